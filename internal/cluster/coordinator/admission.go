@@ -91,7 +91,7 @@ func (t *ticket) classifyCost(cost query.Cost) costClass {
 	return mediumClass
 }
 
-// admitCost is the Admit of query.Limits. A query that turns out larger than expected moves to the gate of its class.
+// admitCost is the Admit of query.Limits. A query that is larger than estimated moves to the gate of its class.
 func (t *ticket) admitCost(ctx context.Context, cost query.Cost) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -108,10 +108,12 @@ func (t *ticket) admitCost(ctx context.Context, cost query.Cost) error {
 	}
 	deadline, hasDeadline := ctx.Deadline()
 	if expected := t.estimateDuration(cost.SelectedCount); hasDeadline && expected > time.Until(deadline) {
-		return query.Refusef("the %d selected messages would take this collector about %s more, beyond the limit of %s; narrow the window, add a filter or repeat the query later",
+		return query.Refusef("the %d selected messages would take this collector about %s more, "+
+			"beyond the limit of %s; narrow the window, add a filter or repeat the query later",
 			cost.SelectedCount, expected.Round(100*time.Millisecond), queryTimeout)
 	}
-	t.selectedCount, t.selectedAt = cost.SelectedCount, time.Now()
+	t.selectedCount = cost.SelectedCount
+	t.selectedAt = time.Now()
 	return nil
 }
 
@@ -167,5 +169,7 @@ func (t *ticket) leaveClass() {
 		t.pace.Store(&pace{time.Since(t.selectedAt) / time.Duration(t.selectedCount), time.Now()})
 	}
 	t.leaveGate()
-	t.class, t.leaveGate, t.selectedCount = noClass, func() {}, 0
+	t.class = noClass
+	t.leaveGate = func() {}
+	t.selectedCount = 0
 }

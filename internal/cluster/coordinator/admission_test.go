@@ -59,7 +59,7 @@ func TestLargeQueriesDelayNoSmallOne(t *testing.T) {
 	})
 }
 
-func TestSmallQueryThatTurnsOutLargeGivesUpItsTurn(t *testing.T) {
+func TestSmallQueryThatBecomesLargeIsDemoted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a := newAdmission(schedule.New(1))
 		var tickets []*ticket

@@ -47,7 +47,8 @@ func TestClusterLifecycle(t *testing.T) {
 			}
 			return err
 		}})
-	client, hosts := cluster.Client(0), w.Captures.Hosts()
+	client := cluster.Client(0)
+	hosts := w.Captures.Hosts()
 	expectOfflineAnswers := func(collectorIndexes ...int) {
 		t.Helper()
 		for _, request := range queries {

@@ -49,11 +49,13 @@ func (p *peers) ReadExchanges(ctx context.Context, requests []observe.ExchangeRe
 	}
 	header := exchangeHeader{modelVersion: p.engine.ModelVersion()}
 	if schedule.GetPriority(ctx) == schedule.Backlog {
-		header.backfillSender, header.backfillPosition = p.node.Self().ID, p.presolver.GetPosition()
+		header.backfillSender = p.node.Self().ID
+		header.backfillPosition = p.presolver.GetPosition()
 	}
 	// A caller that can wait shares its calls with the others. If an owner fails, this collector reads the segments
 	// itself: another would have to read most of them too.
-	batcher, isShared := p.exchangeBatcher, presolve.TakeBatchedRound(ctx)
+	batcher := p.exchangeBatcher
+	isShared := presolve.TakeBatchedRound(ctx)
 	if !isShared {
 		batcher = p.newExchangeBatcher(schedule.Detach(ctx), 0)
 	}
@@ -119,7 +121,8 @@ func (c *Coordinator) serveExchanges(ctx context.Context, data []byte) ([]byte, 
 	if err != nil {
 		return nil, err
 	}
-	session, exchanges := engine.NewSession(query.SessionOptions{}), make([][]byte, len(call.requests))
+	session := engine.NewSession(query.SessionOptions{})
+	exchanges := make([][]byte, len(call.requests))
 	priority := schedule.PeerRead
 	if call.backfillSender != "" {
 		priority = schedule.Backlog

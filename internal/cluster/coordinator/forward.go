@@ -73,7 +73,8 @@ func (e *execution) answerAnywhere(ctx context.Context) (api.Response, error) {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	start, localEnd := time.Now(), make(chan struct{})
+	start := time.Now()
+	localEnd := make(chan struct{})
 	routes := []route{localRoute, laterOfferRoute}
 	if e.admission.smallLatency.getMedian() > forwardDelay {
 		routes = []route{firstOfferRoute, localRoute, laterOfferRoute}
@@ -103,8 +104,8 @@ func (e *execution) answerAnywhere(ctx context.Context) (api.Response, error) {
 	return api.Response{}, cmp.Or(localErr, context.Cause(ctx))
 }
 
-// repeatOffers offers the query at doubling intervals while peers decline it, since it is ever more likely to be stuck
-// here. It makes a last offer once localEnd is closed.
+// repeatOffers offers the query at doubling intervals while peers decline it, since a local stall becomes more
+// probable. It makes a last offer once localEnd is closed.
 func (e *execution) repeatOffers(ctx context.Context, start time.Time, localEnd <-chan struct{}) (api.Response, error) {
 	for delay := time.Duration(0); ; delay = max(2*delay, forwardDelay/2) {
 		select {
@@ -126,7 +127,7 @@ func isDeclined(err error) bool { return api.GetStatusCode(err) == http.StatusTo
 // offerQuery returns the answer of a random peer, which stops working on it when ctx ends. The query takes at least
 // latency on this collector.
 func (e *execution) offerQuery(ctx context.Context, latency time.Duration) (api.Response, error) {
-	peers := e.listPromptPeers()
+	peers := e.listResponsivePeers()
 	if len(peers) == 0 || ctx.Err() != nil {
 		return api.Response{}, errNoPeer
 	}
@@ -177,8 +178,8 @@ func (c *Coordinator) serveForwarded(ctx context.Context, data []byte) ([]byte, 
 
 func isUnavailable(missing trace.Missing) bool { return missing.Reason == string(timeline.Unavailable) }
 
-// listPromptPeers returns the other collectors that may answer queries and are not suspect.
-func (c *Coordinator) listPromptPeers() []api.Member {
+// listResponsivePeers returns the other collectors that may answer queries and are not suspect.
+func (c *Coordinator) listResponsivePeers() []api.Member {
 	return slices.DeleteFunc(c.node.LiveMembers(), func(member api.Member) bool {
 		return member.ID == c.node.Self().ID || c.node.Endpoint().IsSuspect(member)
 	})

@@ -33,7 +33,8 @@ func TestBlockedCollectorRelaysTheAnswersOfAPeer(t *testing.T) {
 	for coordinators[0].admission.gates[smallClass].tryAdmit() != nil {
 	}
 
-	offline, queries := w.NewEngine(t, w.Captures, query.Options{}), w.ReadQueries(t, workload.QueriesFile)
+	offline := w.NewEngine(t, w.Captures, query.Options{})
+	queries := w.ReadQueries(t, workload.QueriesFile)
 	for _, request := range queries {
 		for range latencySampleCount { // so that the peer declines the first offer
 			coordinators[1].admission.smallLatency.addSample(forwardDelay)

@@ -159,7 +159,8 @@ func (g *queryGate) startQueries() {
 			index = len(g.queue) - 1
 		}
 		close(g.queue[index])
-		g.queue, g.startedAt = slices.Delete(g.queue, index, index+1), time.Now()
+		g.queue = slices.Delete(g.queue, index, index+1)
+		g.startedAt = time.Now()
 	}
 }
 
@@ -174,7 +175,8 @@ func (g *queryGate) finishQuery(start time.Time) {
 	}
 	switch {
 	case latency > g.targetLatency && !start.Before(g.decreasedAt): // earlier queries ran under the previous limit
-		g.limit, g.decreasedAt = g.limit/2, time.Now()
+		g.limit /= 2
+		g.decreasedAt = time.Now()
 	case latency < g.targetLatency/2 && g.limit < g.initialLimit,
 		latency < g.targetLatency/4 && len(g.queue) > 0 && g.limit < g.maxLimit:
 		g.limit++

@@ -66,7 +66,8 @@ func TestGoodputStaysNearCapacityUnderTenfoldOverload(t *testing.T) {
 				start := time.Now()
 				if release, err := gate.admitQuery(t.Context()); err == nil {
 					runThrashingQuery(cost, &runningCount)
-					if release(); time.Since(start) < queryTimeout {
+					release()
+					if time.Since(start) < queryTimeout {
 						answeredCount.Add(1)
 					}
 				} else if time.Since(start) > 0 {
@@ -87,9 +88,14 @@ func TestGoodputStaysNearCapacityUnderTenfoldOverload(t *testing.T) {
 
 func TestQueriesThatAreAdmittedDuringAFloodStayFast(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const cost, interval, queryCount = 25 * time.Millisecond, 2 * time.Millisecond, 10_000
+		const (
+			cost       = 25 * time.Millisecond
+			interval   = 2 * time.Millisecond
+			queryCount = 10_000
+		)
 		gate := newQueryGate(8, 12, 32, 150*time.Millisecond)
-		processor, floodStart := make(chan struct{}, 1), time.Now()
+		processor := make(chan struct{}, 1)
+		floodStart := time.Now()
 		var answeredCount, slowCount atomic.Int64
 		var queries sync.WaitGroup
 		for range queryCount {

@@ -28,17 +28,18 @@ const expectedJobTime = 2 * time.Second
 type workers struct {
 	*peers
 	jobs *dispatch.Router
-	// listMembers returns the other collectors that were prompt at its first call. The first is worker 1.
+	// listMembers returns the other collectors that were responsive at its first call. The first is worker 1.
 	listMembers func() []api.Member
 }
 
 func (c *Coordinator) newWorkers(ctx context.Context, pending []query.PendingRange, exchanges *peers) *workers {
-	listMembers := sync.OnceValue(c.listPromptPeers)
+	listMembers := sync.OnceValue(c.listResponsivePeers)
 	return &workers{exchanges, c.jobs.NewRouter(ctx, newHeaderEncoder(exchanges.engine, pending)), listMembers}
 }
 
 func (w *workers) AssignHosts(tile timeline.Tile) []int {
-	hosts, members := w.engine.Model().Deployment.Hosts, w.listMembers()
+	hosts := w.engine.Model().Deployment.Hosts
+	members := w.listMembers()
 	assignment := make([]int, len(hosts))
 	for index := range hosts {
 		if targets := w.jobs.ListTargets(w.node.RankOwners(hosts[index].Name, tile.Range().Start)); len(targets) > 0 {

@@ -46,7 +46,8 @@ func newMetrics(registerer prometheus.Registerer, resources *query.Resources) *m
 			Name: "defects_total", Help: "Queries that a defect of this program has ended, by kind: violation or panic.",
 		}, []string{"kind"}),
 		phases: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "phase_seconds_total", Help: "Time that queries have spent in each phase: catalog, admission, selection, traces or agents.",
+			Name: "phase_seconds_total",
+			Help: "Time that queries have spent in each phase: catalog, admission, selection, traces or agents.",
 		}, []string{"phase"}),
 		restarts: factory.NewCounter(prometheus.CounterOpts{Name: "restarts_total",
 			Help: "Attempts at a query that a change of the coverage has discarded."}),
@@ -80,7 +81,8 @@ func registerPresolveMetrics(registerer prometheus.Registerer, resources *query.
 	addCounter("misses_total", "Tiles that were solved for queries.", &resources.SolvedTileCount)
 	addCounter("checked_messages_total", "Captured calls and events of the solved tiles.",
 		&resources.CheckedMessageCount)
-	addCounter("unexplained_messages_total", "Checked messages that no rule of the model explains; kilntrace model check names them.", &resources.UnexplainedMessageCount)
+	addCounter("unexplained_messages_total",
+		"Checked messages that no rule of the model explains; kilntrace model check names them.", &resources.UnexplainedMessageCount)
 }
 
 func registerSchedulerMetrics(registerer prometheus.Registerer, scheduler *schedule.Scheduler) {

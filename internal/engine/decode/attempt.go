@@ -68,7 +68,9 @@ func (c *connectionDecoder) addConnectionError(message wire.Message, direction D
 
 // addConnectionFailure adds the reply that ends call, which was sent in direction, if it lies in the tile.
 // The callee may have closed the connection before the call arrived; the reply then follows the call.
-func (c *connectionDecoder) addConnectionFailure(call wire.Message, callTime int64, direction Direction, outcome wire.ConnectionError, when arrival) {
+func (c *connectionDecoder) addConnectionFailure(
+	call wire.Message, callTime int64, direction Direction, outcome wire.ConnectionError, when arrival,
+) {
 	when.first = max(when.first, callTime+1)
 	when.readable = when.first
 	if c.span.Contains(when.first) {
@@ -128,9 +130,11 @@ func (c *connectionDecoder) findOutcome(a *attempt) {
 			switch {
 			case segment.isOpening():
 				interval := max(initialSYNInterval, 2*(segment.Time-latestSYN))
-				latestSYN, deadline = segment.Time, min(segment.Time+interval, a.syn.Time+connectTimeout-timeline.TileLength)
+				latestSYN = segment.Time
+				deadline = min(segment.Time+interval, a.syn.Time+connectTimeout-timeline.TileLength)
 			case direction != a.direction && segment.Flags&packet.RST != 0:
-				a.outcome, a.end = wire.ConnectionRefused, connection.describeSegment(segment)
+				a.outcome = wire.ConnectionRefused
+				a.end = connection.describeSegment(segment)
 				return
 			default:
 				c.findRejection(a, offset, segment.Time)
@@ -173,7 +177,8 @@ func (c *connectionDecoder) findRejection(a *attempt, offset int, establishTime 
 			return
 		}
 	}
-	a.outcome, a.end = wire.ConnectionAborted, closing.getArrival()
+	a.outcome = wire.ConnectionAborted
+	a.end = closing.getArrival()
 }
 
 // findAttemptComponents returns the caller and the callee of a, each unknown if several are possible.
@@ -227,7 +232,7 @@ type scanKey struct {
 // countAttemptedPorts returns the number of server ports to which the client of a sent a SYN at about that
 // time. A port scan tries more of them than the server has components.
 func (c *connectionDecoder) countAttemptedPorts(a attempt) int {
-	key := scanKey{a.syn.offset, c.current.Peer, c.current.Protocol, a.direction}
+	key := scanKey{offset: a.syn.offset, peer: c.current.Peer, protocol: c.current.Protocol, direction: a.direction}
 	if count, found := c.attemptedPortCounts[key]; found {
 		return count
 	}

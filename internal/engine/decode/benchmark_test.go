@@ -51,10 +51,12 @@ func readSampleTiles(b testing.TB, w *workloadtest.Workload, decoder *decode.Dec
 			frames := capturetest.ReadFrames(b, window.Frames)
 			encoded, err := segment.Encode(segment.Header{Host: sample.name, Range: span}, frames)
 			testutil.NoError(b, err)
-			sample.tile, sample.stored = timeline.TileAt(span.Start), api.EncodedWindow{Pieces: []api.Piece{{Range: span}}, Segments: [][]byte{encoded}}
+			sample.tile = timeline.TileAt(span.Start)
+			sample.stored = api.EncodedWindow{Pieces: []api.Piece{{Range: span}}, Segments: [][]byte{encoded}}
 			sample.packets, err = decoder.ParseWindow(sample.host, window)
 			testutil.NoError(b, err)
-			parsed[sample.tile], samples = sample.packets, append(samples, sample)
+			parsed[sample.tile] = sample.packets
+			samples = append(samples, sample)
 		}
 	}
 	return samples
@@ -135,7 +137,9 @@ func BenchmarkStages(b *testing.B) {
 	measureStage("segment-to-events-alone", func(s *sampleTile) (int, error) {
 		var events []wire.Event
 		window, err := s.stored.Decode()
-		visitErr := decoder.VisitWindow(s.host, window, func(packets *decode.Packets) { events = decoder.DecodeAlone(s.host, s.tile, packets) })
+		visitErr := decoder.VisitWindow(s.host, window, func(packets *decode.Packets) {
+			events = decoder.DecodeAlone(s.host, s.tile, packets)
+		})
 		return len(events) * int(unsafe.Sizeof(wire.Event{})), cmp.Or(err, visitErr)
 	})
 	b.Run("lookback", func(b *testing.B) { reportLookback(b, decoder, samples) })
@@ -151,7 +155,9 @@ func transferExchanges(s *sampleTile) (size int, err error) {
 	for index := 0; index < len(s.packets.Connections) && err == nil; index++ {
 		if peer := s.packets.Connections[index].Peer; !isTransferred[peer] {
 			encoded, _ := s.packets.SelectPeer(peer).MarshalBinary()
-			isTransferred[peer], size, err = true, size+len(encoded), new(decode.Packets).UnmarshalBinary(encoded)
+			isTransferred[peer] = true
+			size += len(encoded)
+			err = new(decode.Packets).UnmarshalBinary(encoded)
 		}
 	}
 	return size, err
@@ -163,7 +169,10 @@ func reportLookback(b *testing.B, decoder *decode.Decoder, samples []sampleTile)
 	const recentTileCount = 5
 	var packetCount, oldPacketCount, oldTileCount, contextCount int
 	for b.Loop() {
-		packetCount, oldPacketCount, oldTileCount, contextCount = 0, 0, 0, 0
+		packetCount = 0
+		oldPacketCount = 0
+		oldTileCount = 0
+		contextCount = 0
 		for _, s := range samples {
 			isRead := map[timeline.Tile]bool{}
 			tap := decoder.DecodeTile(s.host, s.tile, func(tile timeline.Tile) *decode.Packets {

@@ -38,7 +38,8 @@ func newBinaryCodec(p *protocol.Protocol, types []wire.Type) *binaryCodec {
 	if p.Magic != nil {
 		word := p.Magic.Bytes[:min(len(p.Magic.Bytes), wordSize)]
 		b.magicField = compileField(protocol.HeaderField{Offset: p.Magic.Offset, Size: len(word)})
-		b.magicValue, b.hasLongMagic = readInteger(word, b.isLittleEndian), len(p.Magic.Bytes) > wordSize
+		b.magicValue = readInteger(word, b.isLittleEndian)
+		b.hasLongMagic = len(p.Magic.Bytes) > wordSize
 	}
 	b.layoutByID.absent = notLocated
 	for i := range p.Messages {
@@ -64,7 +65,8 @@ func (b *binaryCodec) decodeConnection(c *connectionDecoder) {
 // readSize returns the size of the message at the start of data, which may exceed len(data), or 0 unless
 // data starts with a whole header that has the magic and a possible length.
 func (b *binaryCodec) readSize(data []byte) int {
-	if len(data) < b.HeaderSize || b.magicField.readValue(data) != b.magicValue || b.hasLongMagic && !bytes.HasPrefix(data[b.Magic.Offset:], b.Magic.Bytes) {
+	if len(data) < b.HeaderSize || b.magicField.readValue(data) != b.magicValue ||
+		b.hasLongMagic && !bytes.HasPrefix(data[b.Magic.Offset:], b.Magic.Bytes) {
 		return 0
 	}
 	if b.Header.Length.Size == 0 {
@@ -92,7 +94,12 @@ func (b *binaryCodec) readHeader(c *connectionDecoder, data []byte) binaryHeader
 	if index := b.layoutByID.getValue(b.typeField.readValue(data)); index != notLocated {
 		message = &b.layouts[index]
 	}
-	return binaryHeader{message, from, to, c.site == nil || from != deployment.UnknownComponent && to != deployment.UnknownComponent}
+	return binaryHeader{
+		message:       message,
+		from:          from,
+		to:            to,
+		hasComponents: c.site == nil || from != deployment.UnknownComponent && to != deployment.UnknownComponent,
+	}
 }
 
 // getHosts returns the hosts at the ends of one direction of the current connection.
@@ -125,7 +132,9 @@ func (b *binaryCodec) addMessage(c *connectionDecoder, direction Direction, sequ
 	}
 	event := c.addEvent(direction, sequence, size, when)
 	event.Peer = peer
-	event.From, event.To, event.CallID = header.from, header.to, b.callIDField.readValue(data)
+	event.From = header.from
+	event.To = header.to
+	event.CallID = b.callIDField.readValue(data)
 	if header.message == nil {
 		c.tap.UnknownTypeCount++
 		event.Kind = wire.KindEvent
@@ -158,7 +167,9 @@ func (b *binaryCodec) locateMessages(c *connectionDecoder, segment *Segment, off
 			entry := &list.entries[len(list.entries)-1]
 			entry.layout, entry.valueCount = layout, int32(b.layouts[layout].valueCount)
 			entry.from, entry.to = from, to
-			entry.offset, entry.size, entry.sequence = segment.payloadStart+uint32(offset), uint32(size), segment.Sequence+uint32(offset)
+			entry.offset = segment.payloadStart + uint32(offset)
+			entry.size = uint32(size)
+			entry.sequence = segment.Sequence + uint32(offset)
 		}
 		offset += size
 	}
@@ -167,7 +178,8 @@ func (b *binaryCodec) locateMessages(c *connectionDecoder, segment *Segment, off
 
 // addRecoveredMessage is locateMessages for one message of a recovered segment, whose arrival a locatedMessage cannot hold.
 func (b *binaryCodec) addRecoveredMessage(c *connectionDecoder, segment *Segment, offset, size int) {
-	data, sequence := c.current.GetPayload(segment)[offset:], uint64(segment.Sequence+uint32(offset))
+	data := c.current.GetPayload(segment)[offset:]
+	sequence := uint64(segment.Sequence + uint32(offset))
 	if b.Transport != wire.TCP {
 		sequence = b.sequenceField.readValue(data)
 	}

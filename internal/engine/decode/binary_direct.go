@@ -29,7 +29,9 @@ func (b *binaryCodec) locateSegments(c *connectionDecoder, direction Direction) 
 	c.addSource(b, direction)
 	start := c.getPosition()
 	segments := c.current.Segments[direction]
-	offset, end, isFirst := 0, uint32(0), true
+	offset := 0
+	end := uint32(0)
+	isFirst := true
 	for i := 0; i < len(segments); {
 		segment := &segments[i]
 		if segment.Length == 0 {
@@ -37,7 +39,8 @@ func (b *binaryCodec) locateSegments(c *connectionDecoder, direction Direction) 
 			continue
 		}
 		isValid := segment.isWhole() && (isFirst || offset > 0 || Subtract(segment.Sequence, end) >= 0)
-		isFirst, end = false, segment.GetEnd()
+		isFirst = false
+		end = segment.GetEnd()
 		offset = b.locateMessages(c, segment, offset)
 		if isValid && offset == int(segment.Length) {
 			i, offset = i+1, 0

@@ -53,7 +53,8 @@ func (b *binaryCodec) decodeStream(c *connectionDecoder, direction Direction) {
 			index++
 		}
 		if p := &s.pieces[index]; c.span.Contains(p.segment.Time) {
-			b.addMessage(c, direction, uint64(s.getSequence(message.start)), s.getRun(p, message.start), message.end-message.start, s.describePieces(index, message))
+			b.addMessage(c, direction, uint64(s.getSequence(message.start)), s.getRun(p, message.start),
+				message.end-message.start, s.describePieces(index, message))
 		}
 	}
 	c.countUndecoded(direction)
@@ -119,7 +120,8 @@ func (b *binaryCodec) frameStream(c *connectionDecoder, direction Direction, s *
 	extents := c.extents[direction][:0]
 	for position, found := s.findCaptured(math.MinInt32); found; position, found = s.findCaptured(position) {
 		for data := s.getBytes(position); len(data) > 0; {
-			size, followsMessage := b.readSize(data), len(extents) > 0 && extents[len(extents)-1].end == position
+			size := b.readSize(data)
+			followsMessage := len(extents) > 0 && extents[len(extents)-1].end == position
 			if size > 0 && (followsMessage && b.isPlausible(c, data) ||
 				b.isSynchronized(c, direction, data, s.startsSegment(position)) && !b.overlapsKnownHeader(c, direction, data)) {
 				extents = append(extents, extent{position, position + size})

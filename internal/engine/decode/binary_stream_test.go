@@ -16,7 +16,8 @@ import (
 func generateStream(random *rand.Rand, count int) (data []byte, offsets []int) {
 	for number := range count {
 		body := bytes.Repeat([]byte{'K', 'M', 0, byte(random.IntN(40)), 1, 9}, 20)
-		offsets, data = append(offsets, len(data)), append(data, encodeReport(number, body[:random.IntN(len(body))])...)
+		offsets = append(offsets, len(data))
+		data = append(data, encodeReport(number, body[:random.IntN(len(body))])...)
 	}
 	return data, append(offsets, len(data))
 }
@@ -31,11 +32,21 @@ func TestStreamYieldsExactlyTheWholeMessages(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		tap := newServerTap(t, []uint16{streamPort, noMagicPort}[seed%2])
 		data, offsets := generateStream(random, 300)
-		base, isCaptured, meanGap := -uint32(len(data)/2), make([]bool, len(data)), []time.Duration{1, 20, 150}[seed%3]*millisecond
+		base := -uint32(len(data) / 2)
+		isCaptured := make([]bool, len(data))
+		meanGap := []time.Duration{1, 20, 150}[seed%3] * millisecond
 		var now time.Duration
 		for start, end := random.IntN(50), 0; start < len(data); start = end {
-			end, now = min(len(data), start+1+random.IntN(200)), now+time.Duration(random.Int64N(int64(2*meanGap)))
-			delays := [][]time.Duration{{}, {3 * millisecond}, {0, 0}, {0, 204 * millisecond}, {0, 204 * millisecond, 612 * millisecond}, {0}}[min(random.IntN(30), 5)]
+			end = min(len(data), start+1+random.IntN(200))
+			now += time.Duration(random.Int64N(int64(2*meanGap)))
+			delays := [][]time.Duration{
+				{},
+				{3 * millisecond},
+				{0, 0},
+				{0, 204 * millisecond},
+				{0, 204 * millisecond, 612 * millisecond},
+				{0},
+			}[min(random.IntN(30), 5)]
 			for _, delay := range delays {
 				tap.addPacket(now+delay, Inbound, base+uint32(start), 1, data[start:end])
 				copy(isCaptured[start:end], slices.Repeat([]bool{true}, end-start))
@@ -52,7 +63,8 @@ func TestStreamYieldsExactlyTheWholeMessages(t *testing.T) {
 				actual = append(actual, int(uint32(event.ID.Sequence)-base))
 			}
 		}
-		if slices.Sort(actual); !slices.Equal(actual, expected) {
+		slices.Sort(actual)
+		if !slices.Equal(actual, expected) {
 			t.Errorf("seed %d: %d messages, expected %d; absent offsets %v, unexpected offsets %v",
 				seed, len(actual), len(expected), subtractOffsets(expected, actual), subtractOffsets(actual, expected))
 		}

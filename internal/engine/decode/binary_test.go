@@ -33,7 +33,8 @@ func TestMessageBehindNetworkLossIsReadableOnlyAfterTheRetransmission(t *testing
 	tap.addPacket(810*millisecond, Inbound, 110, 1, encodeReport(2, nil))
 	tap.addPacket(811*millisecond, Outbound, 1, 130, nil)
 	result := tap.decodeAll()
-	if !slices.Equal(listCallIDs(result), []int{1, 3, 2}) || result.Events[1].EffectiveTime != result.Events[2].Time || len(result.Holes) > 0 {
+	if !slices.Equal(listCallIDs(result), []int{1, 3, 2}) || result.Events[1].EffectiveTime != result.Events[2].Time ||
+		len(result.Holes) > 0 {
 		t.Errorf("result is %+v", result)
 	}
 }
@@ -46,7 +47,8 @@ func TestHoleIsAlignedWithMessageBoundaries(t *testing.T) {
 	tap.addPacket(millisecond, Inbound, 25, 1, data[25:])
 	tap.addPacket(2*millisecond, Outbound, 1, 80, nil)
 	result := tap.decodeAll()
-	if len(result.Events) != 2 || result.Events[0].Origin != wire.Lost || result.Events[0].Kind != wire.KindEvent || result.Events[1].CallID != 3 {
+	if len(result.Events) != 2 || result.Events[0].Origin != wire.Lost || result.Events[0].Kind != wire.KindEvent ||
+		result.Events[1].CallID != 3 {
 		t.Errorf("events are %+v, expected message 1 as lost, and message 3", result.Events)
 	}
 	var actual []uint32
@@ -67,7 +69,8 @@ func TestDatagramsWrapAndRevealHoles(t *testing.T) {
 		}
 		expected = append(expected, number, number+1)
 		for _, delay := range []time.Duration{0, 3 * millisecond} {
-			tap.addPacket(time.Duration(number)*millisecond+delay, Inbound, 0, 0, slices.Concat(encodeReport(number, nil), encodeReport(number+1, nil)))
+			tap.addPacket(time.Duration(number)*millisecond+delay, Inbound, 0, 0,
+				slices.Concat(encodeReport(number, nil), encodeReport(number+1, nil)))
 		}
 	}
 	result := tap.decodeAll()
@@ -81,12 +84,15 @@ func TestFieldsAndUndescribedMessages(t *testing.T) {
 	tap := newServerTap(t, streamPort)
 	unknownType, unknownSender := encodeReport(2, nil), encodeReport(3, nil)
 	unknownType[4], unknownSender[5] = 99, 99
-	tap.addPacket(0, Inbound, 0, 1, slices.Concat(encodeReport(1, []byte("\xff\xfe\xd3W17 \x00x")), unknownType, unknownSender, encodeReport(4, []byte{0, 7})))
+	tap.addPacket(0, Inbound, 0, 1,
+		slices.Concat(encodeReport(1, []byte("\xff\xfe\xd3W17 \x00x")), unknownType, unknownSender, encodeReport(4, []byte{0, 7})))
 	result := tap.decodeAll()
-	if !slices.Equal(listCallIDs(result), []int{1, 2, 4}) || result.UnknownComponentCount != 1 || result.Events[1].Type != wire.UnknownType {
+	if !slices.Equal(listCallIDs(result), []int{1, 2, 4}) || result.UnknownComponentCount != 1 ||
+		result.Events[1].Type != wire.UnknownType {
 		t.Fatalf("result is %+v", result)
 	}
-	if expected := []wire.Value{wire.NewNumberValue(1<<64 - 2), wire.NewNumberValue(5), wire.NewTextValue("W17")}; !slices.Equal(result.Events[0].Fields, expected) || !result.Events[0].Failure {
+	expected := []wire.Value{wire.NewNumberValue(1<<64 - 2), wire.NewNumberValue(5), wire.NewTextValue("W17")}
+	if !slices.Equal(result.Events[0].Fields, expected) || !result.Events[0].Failure {
 		t.Errorf("message is %+v, expected a failure with %v", result.Events[0], expected)
 	}
 	if expected := []wire.Value{wire.NewNumberValue(7), {}, {}}; !slices.Equal(result.Events[2].Fields, expected) {

@@ -15,7 +15,8 @@ import (
 // BenchmarkHTTP decodes 2 s of 40 clients, each of which makes 100 requests a second.
 func BenchmarkHTTP(b *testing.B) {
 	const request = "GET /%d HTTP/1.1\r\nHost: timetable\r\nUser-Agent: Go-http-client/1.1\r\nAccept: */*\r\nAccept-Encoding: gzip\r\n\r\n"
-	response := "HTTP/1.1 200 OK\r\nServer: nginx\r\nDate: Fri, 08 Jan 2027 00:00:00 GMT\r\nContent-Type: application/json\r\nContent-Length: 300\r\n\r\n" +
+	response := "HTTP/1.1 200 OK\r\nServer: nginx\r\nDate: Fri, 08 Jan 2027 00:00:00 GMT\r\n" +
+		"Content-Type: application/json\r\nContent-Length: 300\r\n\r\n" +
 		strings.Repeat("x", 300)
 	for _, requestsPerConnection := range []int{200, 1} {
 		tap := newServerTap(b, httpPort)
@@ -27,9 +28,9 @@ func BenchmarkHTTP(b *testing.B) {
 				s.openConnection()
 			}
 			s.sendPayload(toServer, fmt.Sprintf(request, number))
-			s.wait(5 * millisecond)
+			s.advanceTime(5 * millisecond)
 			s.sendPayload(toClient, response)
-			s.wait(5 * millisecond)
+			s.advanceTime(5 * millisecond)
 			if (number+1)%requestsPerConnection == 0 {
 				s.closeConnection(toClient)
 			}
@@ -40,7 +41,11 @@ func BenchmarkHTTP(b *testing.B) {
 
 // BenchmarkRaSTA decodes 10 s of one connection with 100 commands a second, on two channels.
 func BenchmarkRaSTA(b *testing.B) {
-	const command, status, commandCount = 1, 2, 1000
+	const (
+		command      = 1
+		status       = 2
+		commandCount = 1000
+	)
 	tap := newServerTap(b, rastaPort)
 	for index := range uint32(commandCount) {
 		for channel := range time.Duration(2) {

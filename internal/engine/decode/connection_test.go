@@ -49,7 +49,7 @@ func checkConnectionCases(t *testing.T, port uint16, cases []connectionCase) {
 func repeatSYN(s *session, intervals ...time.Duration) {
 	for _, interval := range intervals {
 		s.sendAgain(toServer, packet.SYN, "")
-		s.wait(interval * (time.Second + 30*millisecond))
+		s.advanceTime(interval * (time.Second + 30*millisecond))
 	}
 }
 
@@ -65,22 +65,50 @@ func newExchange(rest func(s *session)) func(s *session) {
 
 var connectionErrorCases = []connectionCase{
 	{"refused", "attempt:refused", (*session).refuseConnection},
-	{"refused after a lost SYN", "attempt:refused", func(s *session) { repeatSYN(s, 1); s.refuseConnection() }},
+	{"refused after a lost SYN", "attempt:refused", func(s *session) {
+		repeatSYN(s, 1)
+		s.refuseConnection()
+	}},
 	{"never answered", "attempt", func(s *session) { repeatSYN(s, 1, 2, 4, 8, 16, 0) }},
 	{"abandoned after one SYN", "attempt", func(s *session) { repeatSYN(s, 0) }},
-	{"unreachable after ARP", "attempt:unreachable", func(s *session) { repeatSYN(s, 1, 1, 1); s.sendUnreachable() }},
-	{"established at the third SYN", "call:reply", func(s *session) { repeatSYN(s, 1, 2); newExchange(func(*session) {})(s) }},
-	{"reset on accept", "attempt:aborted", func(s *session) { s.openConnection(); s.sendSegment(toClient, packet.RST|packet.ACK, "") }},
-	{"connect probe", "", func(s *session) { s.openConnection(); s.closeConnection(toServer) }},
-	{"probe that resets", "", func(s *session) { s.openConnection(); s.sendSegment(toServer, packet.RST|packet.ACK, "") }},
-	{"idle timeout without a call", "", func(s *session) { s.openConnection(); s.wait(2 * time.Second); s.closeConnection(toClient) }},
-	{"idle timeout", "call:reply", newExchange(func(s *session) { s.wait(2 * time.Second); s.closeConnection(toClient) })},
+	{"unreachable after ARP", "attempt:unreachable", func(s *session) {
+		repeatSYN(s, 1, 1, 1)
+		s.sendUnreachable()
+	}},
+	{"established at the third SYN", "call:reply", func(s *session) {
+		repeatSYN(s, 1, 2)
+		newExchange(func(*session) {})(s)
+	}},
+	{"reset on accept", "attempt:aborted", func(s *session) {
+		s.openConnection()
+		s.sendSegment(toClient, packet.RST|packet.ACK, "")
+	}},
+	{"connect probe", "", func(s *session) {
+		s.openConnection()
+		s.closeConnection(toServer)
+	}},
+	{"probe that resets", "", func(s *session) {
+		s.openConnection()
+		s.sendSegment(toServer, packet.RST|packet.ACK, "")
+	}},
+	{"idle timeout without a call", "", func(s *session) {
+		s.openConnection()
+		s.advanceTime(2 * time.Second)
+		s.closeConnection(toClient)
+	}},
+	{"idle timeout", "call:reply", newExchange(func(s *session) {
+		s.advanceTime(2 * time.Second)
+		s.closeConnection(toClient)
+	})},
 	{"close after the reply", "call:reply", newExchange(func(s *session) { s.closeConnection(toClient) })},
-	{"close without a reply", "call:reply call:aborted", newExchange(func(s *session) { s.sendCall(2); s.closeConnection(toClient) })},
+	{"close without a reply", "call:reply call:aborted", newExchange(func(s *session) {
+		s.sendCall(2)
+		s.closeConnection(toClient)
+	})},
 	{"late reset of two calls", "call:reply call:aborted call:aborted", newExchange(func(s *session) {
 		s.sendCall(2)
 		s.sendCall(3)
-		s.wait(3 * time.Second)
+		s.advanceTime(3 * time.Second)
 		s.sendSegment(toClient, packet.RST, "")
 	})},
 	{"call that crosses the close", "call:reply call:aborted", newExchange(func(s *session) {
@@ -88,7 +116,11 @@ var connectionErrorCases = []connectionCase{
 		s.sendCall(2)
 		s.sendSegment(toClient, packet.RST, "")
 	})},
-	{"caller closes first", "call:reply call", newExchange(func(s *session) { s.sendCall(2); s.wait(time.Second); s.closeConnection(toServer) })},
+	{"caller closes first", "call:reply call", newExchange(func(s *session) {
+		s.sendCall(2)
+		s.advanceTime(time.Second)
+		s.closeConnection(toServer)
+	})},
 	{"tap misses the reply", "call:reply call hole", newExchange(func(s *session) {
 		s.sendCall(2)
 		s.isHidden = true
@@ -111,7 +143,7 @@ func TestReplyOnAnotherConnectionIsNoAbort(t *testing.T) {
 		other := s.tap.newSession(s.now, 5, 6)
 		other.ports = [2]uint16{streamPort, clientPort + 1}
 		other.sendReply(1)
-		s.wait(time.Second)
+		s.advanceTime(time.Second)
 		s.closeConnection(toClient)
 	}}})
 }
@@ -152,16 +184,18 @@ func TestConnectionsOfOneFlowStaySeparate(t *testing.T) {
 				s.openConnection()
 				for range 1 + random.IntN(3) {
 					callCount++
-					s.wait([]time.Duration{0, 5, 300}[random.IntN(3)] * millisecond)
+					s.advanceTime([]time.Duration{0, 5, 300}[random.IntN(3)] * millisecond)
 					s.sendCall(callCount)
-					s.wait([]time.Duration{0, 5, 300}[random.IntN(3)] * millisecond)
+					s.advanceTime([]time.Duration{0, 5, 300}[random.IntN(3)] * millisecond)
 					s.sendReply(callCount)
 				}
 				s.closeConnection(Direction(random.IntN(2)))
 				now = s.now + []time.Duration{25, 100, 400}[random.IntN(3)]*millisecond
 			}
 		}
-		if actual, expected := describeExchanges(tap.decodeAll()), strings.TrimSpace(strings.Repeat("call:reply ", callCount)); actual != expected {
+		actual := describeExchanges(tap.decodeAll())
+		expected := strings.TrimSpace(strings.Repeat("call:reply ", callCount))
+		if actual != expected {
 			t.Errorf("seed %d: result is %q, expected %d answered calls", seed, strings.ReplaceAll(actual, "call:reply", "."), callCount)
 		}
 	}
@@ -172,11 +206,11 @@ func TestStalledSenderRepeatsNoMessage(t *testing.T) {
 		nextCall := strings.NewReplacer("002", "003", "\x00\x02", "\x00\x03").Replace(call)
 		newStall := func(repeated string, intervals ...time.Duration) func(*session) {
 			return newExchange(func(s *session) {
-				s.wait(2 * time.Second)
+				s.advanceTime(2 * time.Second)
 				for _, interval := range intervals {
 					s.sendAgain(toServer, packet.ACK, repeated)
 					s.sendAgain(toClient, packet.ACK, "")
-					s.wait(interval * millisecond)
+					s.advanceTime(interval * millisecond)
 				}
 				s.sendAgain(toClient, packet.ACK, "") // the window opens
 				s.sendPayload(toServer, call)
@@ -186,19 +220,19 @@ func TestStalledSenderRepeatsNoMessage(t *testing.T) {
 		// newOutage repeats the first of two calls until the timeout has doubled past limit, and then both.
 		newOutage := func(limit time.Duration) func(*session) {
 			return newExchange(func(s *session) {
-				s.wait(20 * time.Second)
+				s.advanceTime(20 * time.Second)
 				before := s.next
 				s.sendSegment(toServer, packet.ACK, call)
 				s.sendAgain(toServer, packet.ACK, nextCall)
 				s.next = before
 				interval := 200 * millisecond
 				for ; interval < limit; interval *= 2 {
-					s.wait(min(interval, 2*time.Minute))
+					s.advanceTime(min(interval, 2*time.Minute))
 					s.sendAgain(toServer, packet.ACK, call)
 				}
 				// With some start times, a tile ends between the two retransmissions.
-				s.wait(min(interval, 2*time.Minute))
-				s.wait(250*millisecond - s.now.Round(50*millisecond)%(250*millisecond) - 200*time.Microsecond)
+				s.advanceTime(min(interval, 2*time.Minute))
+				s.advanceTime(250*millisecond - s.now.Round(50*millisecond)%(250*millisecond) - 200*time.Microsecond)
 				s.sendPayload(toServer, call)
 				s.sendPayload(toServer, nextCall)
 				s.sendReply(2)
@@ -212,29 +246,29 @@ func TestStalledSenderRepeatsNoMessage(t *testing.T) {
 			{"outage of 51 s", "call:reply call:reply call:reply", newOutage(13 * time.Second)},
 			{"outage of 10 minutes", "call:reply call:reply call:reply", newOutage(500 * time.Second)},
 			{"lost acknowledgement before an outage", "call:reply call:reply", newExchange(func(s *session) {
-				s.wait(200 * time.Second)
+				s.advanceTime(200 * time.Second)
 				before := s.next
 				s.sendPayload(toServer, call)
 				s.next = before
-				s.wait(25 * time.Second)
+				s.advanceTime(25 * time.Second)
 				s.sendPayload(toServer, call)
 				s.sendReply(2)
 			})},
 			{"idle connection", "call:reply call:reply", newExchange(func(s *session) {
-				s.wait(time.Minute)
+				s.advanceTime(time.Minute)
 				s.sendCall(2)
-				s.wait(30 * time.Second)
+				s.advanceTime(30 * time.Second)
 				s.sendReply(2)
 			})},
 			{"dead receiver", "call:reply call", newExchange(func(s *session) {
 				for interval := 200 * millisecond; interval < 4*time.Minute; interval *= 2 {
 					s.sendAgain(toServer, packet.ACK, call)
-					s.wait(min(interval, 2*time.Minute))
+					s.advanceTime(min(interval, 2*time.Minute))
 				}
 			})},
 			{"window closes within the message", "call:reply call:reply", newExchange(func(s *session) {
 				s.sendPayload(toServer, call[:11])
-				s.wait(3 * time.Second)
+				s.advanceTime(3 * time.Second)
 				s.sendPayload(toServer, call[11:])
 				s.sendReply(2)
 			})},
@@ -252,7 +286,7 @@ func TestHTTPFramingOfOrdinaryVariants(t *testing.T) {
 				if payload != "" {
 					s.sendPayload(Direction(index%2), payload)
 				}
-				s.wait(time.Duration(index%2) * 450 * millisecond)
+				s.advanceTime(time.Duration(index%2) * 450 * millisecond)
 			}
 			s.closeConnection(toClient)
 		}
@@ -264,7 +298,7 @@ func TestHTTPFramingOfOrdinaryVariants(t *testing.T) {
 			s.sendPayload(toServer, get)
 			for _, part := range parts {
 				s.sendPayload(toClient, part)
-				s.wait(interval)
+				s.advanceTime(interval)
 			}
 			end(s)
 		}
@@ -275,13 +309,25 @@ func TestHTTPFramingOfOrdinaryVariants(t *testing.T) {
 	const one, two = "call:reply", "call:reply call:reply"
 	checkConnectionCases(t, httpPort, []connectionCase{
 		{"HEAD", two, newDialogue("HEAD /1 HTTP/1.1\r\n\r\n", "HTTP/1.1 200 OK\r\nContent-Length: 900\r\n\r\n", get, ok)},
-		{"HEAD of a chunked body", two, newDialogue("HEAD /1 HTTP/1.1\r\n\r\n", "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n", get, ok)},
+		{"HEAD of a chunked body", two,
+			newDialogue("HEAD /1 HTTP/1.1\r\n\r\n", "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n", get, ok)},
 		{"upgrade", one, newDialogue(get, "HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\n\r\n", "\x81\x01a", "\x81\x01b")},
-		{"two transfer codings", two, newDialogue(get, "HTTP/1.1 200 OK\r\nTransfer-Encoding: gzip\r\ntransfer-encoding: Chunked\r\n\r\n1\r\na\r\n0\r\n\r\n", get, ok)},
+		{
+			"two transfer codings",
+			two,
+			newDialogue(get,
+				"HTTP/1.1 200 OK\r\nTransfer-Encoding: gzip\r\ntransfer-encoding: Chunked\r\n\r\n1\r\na\r\n0\r\n\r\n",
+				get, ok),
+		},
 		{"joined lengths", two, newDialogue(get, "HTTP/1.1 200 OK\r\nContent-Length: 1, 1\r\n\r\na", get, ok)},
 		{"empty line", two, newDialogue(get, ok, "\r\nPROPFIND /1 HTTP/1.1\r\n\r\n", ok)},
 		{"refused expectation", two, newDialogue("PUT /1 HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 500\r\n\r\n", ok, get, ok)},
-		{"met expectation", two, newDialogue("PUT /1 HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n", "HTTP/1.1 100 Continue\r\n\r\n", "ab", ok, get, ok)},
+		{
+			"met expectation",
+			two,
+			newDialogue("PUT /1 HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n",
+				"HTTP/1.1 100 Continue\r\n\r\n", "ab", ok, get, ok),
+		},
 		{"early hints", one, newDialogue(get, "HTTP/1.1 103 Early Hints\r\n\r\n", "", ok)},
 		{"PROXY protocol", one, newDialogue("PROXY TCP4 198.51.100.7 198.51.100.1 1 80\r\n"+get, ok)},
 		{"line feeds only", two, newDialogue("GET /1 HTTP/1.1\n\n", "HTTP/1.1 204\n\n", get, ok)},
@@ -297,7 +343,13 @@ func TestHTTPFramingOfOrdinaryVariants(t *testing.T) {
 		{"body completed after 20 s", one, newSlowResponse(10*time.Second, resetServer, sized, "b", "c")},
 		{"chunks completed after 20 s", one, newSlowResponse(10*time.Second, closeServer, chunked, "1\r\na\r\n", "0\r\n\r\n")},
 		{"chunks completed by a trailer", one, newSlowResponse(2*time.Second, closeServer, chunked, "0\r\nSum: a\r\n\r\n")},
-		{"event stream that ends after 10 s", one, newSlowResponse(5*time.Second, closeServer, strings.Replace(chunked, "OK", "OK\r\nContent-Type: text/event-stream; charset=utf-8", 1), "1\r\na\r\n")},
+		{
+			"event stream that ends after 10 s",
+			one,
+			newSlowResponse(5*time.Second, closeServer,
+				strings.Replace(chunked, "OK", "OK\r\nContent-Type: text/event-stream; charset=utf-8", 1),
+				"1\r\na\r\n"),
+		},
 		{"cut header", "call:aborted", newDialogue(get, "HTTP/1.1 200 OK\r\nContent-Le")},
 		{"cut body of an error", one, newDialogue(get, "HTTP/1.1 500 Error\r\nContent-Length: 900\r\n\r\nabc")},
 		{"slow body", one, newDialogue(get, "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\na", "", "b")},

@@ -156,7 +156,9 @@ func (d *Decoder) DecodeFilteredTile(host deployment.HostIndex, tile timeline.Ti
 	for i := range packets.Connections {
 		c.visitIncarnations(&packets.Connections[i], c.decodeIncarnation)
 	}
-	c.tap.Arena = c.buildEvents(wire.ArenaSize{ReferenceCount: len(c.keys)/eventsPerSpareReference + min(len(c.keys), minSpareReferenceCount)})
+	c.tap.Arena = c.buildEvents(wire.ArenaSize{
+		ReferenceCount: len(c.keys)/eventsPerSpareReference + min(len(c.keys), minSpareReferenceCount),
+	})
 	slices.SortStableFunc(c.tap.Holes, func(a, b Hole) int { return cmp.Compare(a.Span.End, b.Span.End) })
 	slices.SortStableFunc(c.tap.Signals, func(a, b Signal) int { return cmp.Compare(a.Time, b.Time) })
 	d.diagnoseTap(&c.tap, packets)
@@ -205,7 +207,8 @@ func (d *Decoder) locateAlone(host deployment.HostIndex, tile timeline.Tile, pac
 
 func (d *Decoder) newConnectionDecoder(host deployment.HostIndex, tile timeline.Tile, read PacketReader) *connectionDecoder {
 	c := d.connectionDecoders.Get().(*connectionDecoder)
-	c.host, c.span = host, tile.Range()
+	c.host = host
+	c.span = tile.Range()
 	c.resetHistory(tile, read)
 	return c
 }

@@ -29,24 +29,29 @@ func (c *Connection) findRecentDatagram(direction Direction, sequence uint32, pa
 // mayRepeatEarlierTile reports whether one of the first datagrams of direction has a number within the range of the
 // last ones of the tile before.
 func (h *history) mayRepeatEarlierTile(direction Direction) bool {
-	earlier, current := h.getSegments(-1, direction), h.current.Segments[direction]
+	earlier := h.getSegments(-1, direction)
+	current := h.current.Segments[direction]
 	// With few bits, the numbers wrap within the window.
 	isWrapping := h.current.SequenceUnit >= 1<<31/(4*duplicateWindow)
-	if len(earlier) == 0 || !isWrapping && h.current.isInOrder(direction) && h.getConnection(-1).endsAt(direction, h.current.summary.firstSequences[direction]) {
+	if len(earlier) == 0 ||
+		!isWrapping && h.current.isInOrder(direction) &&
+			h.getConnection(-1).endsAt(direction, h.current.summary.firstSequences[direction]) {
 		return false
 	}
 	var recent sequenceSpace
 	for i := max(0, len(earlier)-duplicateWindow); i < len(earlier); i++ {
 		recent.extendRange(earlier[i].Sequence, earlier[i].Sequence)
 	}
-	return isWrapping || slices.ContainsFunc(current[:min(len(current), duplicateWindow)], func(s Segment) bool { return recent.contains(s.Sequence) })
+	return isWrapping ||
+		slices.ContainsFunc(current[:min(len(current), duplicateWindow)], func(s Segment) bool { return recent.contains(s.Sequence) })
 }
 
 // repeatsEarlierTile reports whether the datagram at index repeats one of the tile before. ParseWindow has
 // removed the duplicates within a tile.
 func (h *history) repeatsEarlierTile(direction Direction, index int) bool {
 	datagram := &h.current.Segments[direction][index]
-	return index < duplicateWindow && h.getConnection(-1).findRecentDatagram(direction, datagram.Sequence, h.current.GetPayload(datagram)) != nil
+	return index < duplicateWindow &&
+		h.getConnection(-1).findRecentDatagram(direction, datagram.Sequence, h.current.GetPayload(datagram)) != nil
 }
 
 // removeLateCopies returns connection, which is that of the tile at offset, without the datagrams that a

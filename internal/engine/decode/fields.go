@@ -39,7 +39,12 @@ func newHeaderField(field protocol.HeaderField, isLittleEndian bool) headerField
 	if !isLittleEndian {
 		lowerByteCount = wordSize - lowerByteCount - field.Size
 	}
-	return headerField{wordOffset, 1<<(8*field.Size) - 1, uint8(8 * lowerByteCount), isLittleEndian}
+	return headerField{
+		wordOffset:     wordOffset,
+		mask:           1<<(8*field.Size) - 1,
+		shift:          uint8(8 * lowerByteCount),
+		isLittleEndian: isLittleEndian,
+	}
 }
 
 // readValue returns the value of f in header, or 0 if the protocol lacks the field.
@@ -125,7 +130,8 @@ func (layout *messageLayout) readFields(event *wire.Event, values []wire.Value, 
 			text, _, _ := bytes.Cut(data[field.start:field.end], []byte{0})
 			*value = newTextValue(string(bytes.TrimRight(text, " ")))
 		default:
-			value.Number, value.Present = (field.integer.readValue(data)^field.signBit)-field.signBit, true
+			value.Number = (field.integer.readValue(data) ^ field.signBit) - field.signBit
+			value.Present = true
 		}
 	}
 	event.Fields = values

@@ -13,8 +13,11 @@ func TestHeaderFieldEqualsReadInteger(t *testing.T) {
 			for offset := 0; offset+size <= headerSize; offset++ {
 				for _, isLittleEndian := range []bool{false, true} {
 					field := newHeaderField(protocol.HeaderField{Offset: offset, Size: size}, isLittleEndian)
-					if actual, expected := field.readValue(data[:headerSize]), readInteger(data[offset:][:size], isLittleEndian); actual != expected {
-						t.Errorf("%d bytes at offset %d of %d, little-endian %t: %#x, expected %#x", size, offset, headerSize, isLittleEndian, actual, expected)
+					actual := field.readValue(data[:headerSize])
+					expected := readInteger(data[offset:][:size], isLittleEndian)
+					if actual != expected {
+						t.Errorf("%d bytes at offset %d of %d, little-endian %t: %#x, expected %#x",
+							size, offset, headerSize, isLittleEndian, actual, expected)
 					}
 				}
 			}

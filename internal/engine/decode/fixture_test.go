@@ -60,14 +60,24 @@ func newServerTap(t testing.TB, port uint16) *serverTap {
 func (s *serverTap) addPacket(at time.Duration, direction Direction, sequence, acknowledgement uint32, payload []byte) {
 	hosts, ports := [2]byte{2, 1}, [2]uint16{clientPort, s.port}
 	source, destination := ports[direction], ports[direction.Reverse()]
-	var transport gopacket.SerializableLayer = &layers.TCP{SrcPort: layers.TCPPort(source), DstPort: layers.TCPPort(destination), Seq: sequence, Ack: acknowledgement, ACK: true}
+	var transport gopacket.SerializableLayer = &layers.TCP{
+		SrcPort: layers.TCPPort(source),
+		DstPort: layers.TCPPort(destination),
+		Seq:     sequence,
+		Ack:     acknowledgement,
+		ACK:     true,
+	}
 	network := capturetest.NewIPv4(hosts[direction], hosts[direction.Reverse()], layers.IPProtocolTCP)
 	if s.port == datagramPort || s.port == unframedPort || s.port == rastaPort {
-		transport, network.Protocol = &layers.UDP{SrcPort: layers.UDPPort(source), DstPort: layers.UDPPort(destination)}, layers.IPProtocolUDP
+		transport = &layers.UDP{SrcPort: layers.UDPPort(source), DstPort: layers.UDPPort(destination)}
+		network.Protocol = layers.IPProtocolUDP
 	}
 	link := []gopacket.SerializableLayer{capturetest.NewEthernet(1, 2, layers.EthernetTypeIPv4)}
 	if s.vlan != 0 {
-		link = []gopacket.SerializableLayer{capturetest.NewEthernet(1, 2, layers.EthernetTypeDot1Q), &layers.Dot1Q{VLANIdentifier: s.vlan, Type: layers.EthernetTypeIPv4}}
+		link = []gopacket.SerializableLayer{
+			capturetest.NewEthernet(1, 2, layers.EthernetTypeDot1Q),
+			&layers.Dot1Q{VLANIdentifier: s.vlan, Type: layers.EthernetTypeIPv4},
+		}
 	}
 	frame := capturetest.BuildFrame(s, append(link, network, transport, gopacket.Payload(payload))...)
 	frame.Time = capturetest.StartTime + int64(at)
@@ -87,7 +97,8 @@ func (s *serverTap) decodeAll() (all Tap) {
 	var tiles []timeline.Tile
 	for _, frame := range s.frames {
 		tile := timeline.TileAt(frame.Time)
-		if windows[tile] = append(windows[tile], frame); len(windows[tile]) == 1 {
+		windows[tile] = append(windows[tile], frame)
+		if len(windows[tile]) == 1 {
 			tiles = append(tiles, tile)
 		}
 	}
@@ -105,7 +116,8 @@ func (s *serverTap) decodeAll() (all Tap) {
 	for _, tile := range tiles {
 		tap := s.decoder.DecodeFilteredTile(s.host, tile, read, filter)
 		s.checkDecodeAlone(tile, read(tile), tap)
-		all.Events, all.Holes = append(all.Events, tap.Events...), append(all.Holes, tap.Holes...)
+		all.Events = append(all.Events, tap.Events...)
+		all.Holes = append(all.Holes, tap.Holes...)
 		all.Signals = append(all.Signals, tap.Signals...)
 		all.UndecodedByteCount += tap.UndecodedByteCount
 		all.UnknownComponentCount += tap.UnknownComponentCount

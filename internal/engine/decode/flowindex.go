@@ -13,8 +13,8 @@ type flowIndex []int32
 // maxUnindexedCount is the number of connections up to which a table is not worth its allocation.
 const maxUnindexedCount = 6
 
-// reindex returns the table of connections, in the storage of x, with space for spareCount more.
-func (x flowIndex) reindex(connections []Connection, spareCount int) flowIndex {
+// rebuildIndex returns the table of connections, in the storage of x, with space for spareCount more.
+func (x flowIndex) rebuildIndex(connections []Connection, spareCount int) flowIndex {
 	x = append(x[:0], make([]int32, 2<<bits.Len(uint(len(connections)+spareCount)))...)
 	for i := range connections {
 		*x.findSlot(connections, connections[i].Flow) = int32(i + 1)

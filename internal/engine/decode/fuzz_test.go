@@ -25,7 +25,8 @@ func fuzzConnection(f *testing.F, port uint16, inbound, outbound []byte) {
 			direction := Direction(schedule[0] & 1)
 			data := [2][]byte{inbound, outbound}[direction]
 			start := min(max(0, positions[direction]+int(int8(schedule[2]))), len(data))
-			now, positions[direction] = now+time.Duration(schedule[0])*millisecond, min(start+int(schedule[1]), len(data))
+			now = now + time.Duration(schedule[0])*millisecond
+			positions[direction] = min(start+int(schedule[1]), len(data))
 			tap.addPacket(now, direction, uint32(start), uint32(positions[direction.Reverse()]), data[start:positions[direction]])
 		}
 		result := tap.decodeAll()
@@ -50,7 +51,8 @@ func FuzzBinaryDatagrams(f *testing.F)    { fuzzConnection(f, datagramPort, twoR
 
 func FuzzHTTP(f *testing.F) {
 	requests := "POST /a HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1\r\nx\r\n0\r\n\r\nHEAD /b?c=d HTTP/1.1\r\n\r\n"
-	fuzzConnection(f, httpPort, []byte(requests), slices.Concat([]byte("HTTP/1.1 100 Continue\r\n\r\n"), encodeResponse(1), encodeResponse(2)))
+	fuzzConnection(f, httpPort, []byte(requests),
+		slices.Concat([]byte("HTTP/1.1 100 Continue\r\n\r\n"), encodeResponse(1), encodeResponse(2)))
 }
 
 func FuzzRaSTA(f *testing.F) {
@@ -89,7 +91,7 @@ func FuzzTCPFlags(f *testing.F) {
 		for step := range slices.Chunk(schedule[:min(len(schedule), 120)&^3], 4) {
 			direction := Direction(step[0] & 1)
 			s.vlans[0] = uint16(step[0] & 2)
-			s.wait(time.Duration(step[0]>>2) * 10 * millisecond)
+			s.advanceTime(time.Duration(step[0]>>2) * 10 * millisecond)
 			s.next[direction] += uint32(int8(step[2])) << (step[3] / 16 * 2)
 			if index := int(step[3] % 16); index < len(payloads) {
 				s.sendSegment(direction, packet.Flags(step[1]), payloads[index])

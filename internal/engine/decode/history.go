@@ -66,7 +66,9 @@ func (h *history) visitIncarnations(connection *Connection, visit func()) {
 }
 
 func (h *history) forgetOtherTiles() {
-	h.earlier, h.later, h.earliestParts = h.earlier[:0], h.later[:0], h.earliestParts[:0]
+	h.earlier = h.earlier[:0]
+	h.later = h.later[:0]
+	h.earliestParts = h.earliestParts[:0]
 	h.sparseCount = 0
 }
 
@@ -126,7 +128,14 @@ func (h *history) resetHistory(tile timeline.Tile, read PacketReader) {
 	clear(h.earlier[:cap(h.earlier)])
 	clear(h.earliestParts[:cap(h.earliestParts)])
 	clear(h.later[:cap(h.later)])
-	*h = history{tile: tile, read: read, earlier: h.earlier, later: h.later, earliestParts: h.earliestParts, soleIncarnations: h.soleIncarnations}
+	*h = history{
+		tile:             tile,
+		read:             read,
+		earlier:          h.earlier,
+		later:            h.later,
+		earliestParts:    h.earliestParts,
+		soleIncarnations: h.soleIncarnations,
+	}
 }
 
 func (h *history) readConnection(offset int) *Connection {
@@ -152,7 +161,8 @@ func (h *history) followConnection(offset int) *Connection {
 	if offset > 0 {
 		index = h.latest.findSuccessor(candidates)
 	} else {
-		outermost, index = &h.earliest, findPredecessor(candidates, h.earliest.firstDirection, &h.earliest.first)
+		outermost = &h.earliest
+		index = findPredecessor(candidates, h.earliest.firstDirection, &h.earliest.first)
 	}
 	if index < 0 {
 		return &emptyConnection

@@ -211,19 +211,25 @@ func (h *history) findHoles(direction Direction, lastOffset int) []Hole {
 }
 
 // scanHoles is findHoles for the segments that selectOwn returns, either for revealing holes or for filling them.
-func (h *history) scanHoles(scanner holeScanner, direction Direction, lastOffset int, selectOwn func(segments []Segment, isFilling bool) []Segment) []Hole {
+func (h *history) scanHoles(
+	scanner holeScanner, direction Direction, lastOffset int, selectOwn func(segments []Segment, isFilling bool) []Segment,
+) []Hole {
 	connection := h.current
 	for offset := -1; offset <= 0; offset++ {
 		scanner.scanSegments(selectOwn(h.getSegments(offset, direction), false), h.getSegments(offset, direction.Reverse()))
 	}
 	firstOffset, reordering := -1, maxDatagramReordering
 	if connection.Flow.Transport == wire.RedundantUDP {
-		firstOffset, reordering = -timeline.CountTiles(maxChannelDelay), maxChannelDelay
+		firstOffset = -timeline.CountTiles(maxChannelDelay)
+		reordering = maxChannelDelay
 		lastOffset *= timeline.CountTiles(maxChannelDelay)
 	}
 	var holes []Hole
 	for _, hole := range scanner.holes {
-		hole.Flow, hole.Unit, hole.Peer, hole.Outbound = connection.GetFlow(direction), connection.SequenceUnit, connection.Peer, direction == Outbound
+		hole.Flow = connection.GetFlow(direction)
+		hole.Unit = connection.SequenceUnit
+		hole.Peer = connection.Peer
+		hole.Outbound = direction == Outbound
 		parts := []Hole{hole}
 		for offset := firstOffset; offset <= lastOffset && len(parts) > 0; offset++ {
 			segments := h.getSegments(offset, direction)

@@ -76,7 +76,9 @@ func (h httpCodec) decodeConnection(decoder *connectionDecoder) {
 
 // findRoles finds the server, the component that listens there, and the one that can have called it.
 func (c *httpConnection) findRoles() {
-	c.toServer, c.caller, c.callee = Inbound, deployment.UnknownComponent, deployment.UnknownComponent
+	c.toServer = Inbound
+	c.caller = deployment.UnknownComponent
+	c.callee = deployment.UnknownComponent
 	local, remote := c.current.Flow.Source.Port(), c.current.Flow.Destination.Port()
 	if ports := c.protocol.PortRanges; ports.Contains(remote) && (!ports.Contains(local) || remote < local) {
 		c.toServer = Outbound
@@ -126,12 +128,14 @@ func (c *httpConnection) needsEarlierTiles(first int) bool {
 	for direction := range directionCount {
 		s, extents := &c.streams[direction], c.extents[direction]
 		current := slices.IndexFunc(s.pieces, func(p piece) bool { return c.span.Contains(p.segment.Time) })
-		if current >= 0 && (len(extents) == 0 || extents[0].start > s.pieces[current].start) && -first < timeline.CountTiles(maxBodyDuration) {
+		if current >= 0 && (len(extents) == 0 || extents[0].start > s.pieces[current].start) &&
+			-first < timeline.CountTiles(maxBodyDuration) {
 			return true
 		}
 	}
 	for i := range c.responses {
-		if _, isCurrent := c.describeHead(c.responseStream, &c.responses[i]); isCurrent && !c.responses[i].isInterim() && c.slotOfResponse[i] == 0 {
+		_, isCurrent := c.describeHead(c.responseStream, &c.responses[i])
+		if isCurrent && !c.responses[i].isInterim() && c.slotOfResponse[i] == 0 {
 			return -first < timeline.CountTiles(c.MaxReplyDelay)
 		}
 	}
@@ -141,7 +145,8 @@ func (c *httpConnection) needsEarlierTiles(first int) bool {
 // needsLaterTile reports whether the tile after offset last can complete a header of the current tile.
 func (c *httpConnection) needsLaterTile(last int) bool {
 	for direction := range directionCount {
-		s, messages := &c.streams[direction], c.getMessages(direction)
+		s := &c.streams[direction]
+		messages := c.getMessages(direction)
 		if len(s.pieces) == 0 {
 			continue
 		}
@@ -169,7 +174,7 @@ func (c *httpConnection) needsLaterTile(last int) bool {
 }
 
 // describeHead returns the arrival of the header of message, and whether it starts in the current tile.
-// The body plays no part, since a receiver may act before it.
+// The body is ignored, since a receiver may act before it.
 func (c *httpConnection) describeHead(s *stream, message *httpMessage) (when arrival, isCurrent bool) {
 	when = s.describeExtent(extent{message.start, message.headEnd})
 	return when, c.span.Contains(when.first)
@@ -231,12 +236,21 @@ func (c *httpConnection) addMessage(message, request *httpMessage, described *pr
 		c.tap.UnknownComponentCount++
 		return
 	}
-	direction, kind, from, to := c.toServer, wire.KindCall, c.caller, c.callee
+	direction := c.toServer
+	kind := wire.KindCall
+	from := c.caller
+	to := c.callee
 	if message != request {
-		direction, kind, from, to = direction.Reverse(), wire.KindReply, to, from
+		direction = direction.Reverse()
+		kind = wire.KindReply
+		from, to = to, from
 	}
-	event := c.addEvent(direction, uint64(c.streams[direction].getSequence(message.start)), min(message.end-message.start, math.MaxInt32), when)
-	event.Kind, event.From, event.To, event.CallID = kind, from, to, UnpairedCallID
+	event := c.addEvent(direction, uint64(c.streams[direction].getSequence(message.start)),
+		min(message.end-message.start, math.MaxInt32), when)
+	event.Kind = kind
+	event.From = from
+	event.To = to
+	event.CallID = UnpairedCallID
 	if request != nil {
 		event.CallID = c.getCallID(request)
 	}

@@ -103,7 +103,8 @@ func cutLine(data []byte) (line []byte, size int) {
 
 func (m *httpMessage) parseStatusLine(line []byte) bool {
 	const statusStart, statusEnd = len("HTTP/1.1 "), len("HTTP/1.1 200")
-	if len(line) < statusEnd || !bytes.HasPrefix(line, httpVersion) || line[statusStart-1] != ' ' || len(line) > statusEnd && line[statusEnd] != ' ' {
+	if len(line) < statusEnd || !bytes.HasPrefix(line, httpVersion) || line[statusStart-1] != ' ' ||
+		len(line) > statusEnd && line[statusEnd] != ' ' {
 		return false
 	}
 	status, err := strconv.ParseUint(string(line[statusStart:statusEnd]), 10, 16)
@@ -112,8 +113,10 @@ func (m *httpMessage) parseStatusLine(line []byte) bool {
 }
 
 func (m *httpMessage) parseRequestLine(line []byte) bool {
-	methodEnd, targetEnd := bytes.IndexByte(line, ' '), bytes.LastIndexByte(line, ' ')
-	if methodEnd <= 0 || targetEnd <= methodEnd+1 || len(line)-targetEnd != len(" HTTP/1.1") || !bytes.HasPrefix(line[targetEnd+1:], httpVersion) {
+	methodEnd := bytes.IndexByte(line, ' ')
+	targetEnd := bytes.LastIndexByte(line, ' ')
+	if methodEnd <= 0 || targetEnd <= methodEnd+1 || len(line)-targetEnd != len(" HTTP/1.1") ||
+		!bytes.HasPrefix(line[targetEnd+1:], httpVersion) {
 		return false
 	}
 	m.method, m.target = line[:methodEnd], line[methodEnd+1:targetEnd]
@@ -122,7 +125,7 @@ func (m *httpMessage) parseRequestLine(line []byte) bool {
 
 // parseStartLine parses the first line of data, and returns its size, or 0 if it is no start line.
 func (m *httpMessage) parseStartLine(data []byte, isRequest bool) (size int) {
-	if !isRequest && !bytes.HasPrefix(data, httpVersion) { // spares the search for the end of a long line
+	if !isRequest && !bytes.HasPrefix(data, httpVersion) { // avoids the search for the end of a long line
 		return 0
 	}
 	line, size := cutLine(data)
@@ -294,7 +297,8 @@ func frameHTTP(messages []httpMessage, s *stream, isRequest, hasHeadRequest bool
 		if message.hasEnd {
 			message.skipBody(s, &headers, hasHeadRequest)
 		}
-		messages, position = append(messages, message), message.end
+		messages = append(messages, message)
+		position = message.end
 	}
 	return messages
 }

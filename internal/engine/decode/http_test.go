@@ -18,9 +18,11 @@ func encodeResponse(item int) []byte {
 // TestResponsesPairWithTheirRequests sends batches of pipelined requests, of which some are answered many
 // tiles later. The tap misses some of the exchanges that are not pipelined, or half of one.
 func TestResponsesPairWithTheirRequests(t *testing.T) {
-	requestSize, responseSize := len(encodeRequest(0)), len(encodeResponse(0))
+	requestSize := len(encodeRequest(0))
+	responseSize := len(encodeResponse(0))
 	for seed := range uint64(20) {
-		random, tap := rand.New(rand.NewPCG(seed, 0)), newServerTap(t, httpPort)
+		random := rand.New(rand.NewPCG(seed, 0))
+		tap := newServerTap(t, httpPort)
 		var now time.Duration
 		expectedPairCount := 0
 		for first, count := 0, 0; first < 60; first += count {

@@ -18,7 +18,7 @@ const (
 )
 
 // incarnation is one TCP connection among those with one 5-tuple, in one tile. A 5-tuple has several if a
-// port is reused, or if two VLANs have the same addresses. SYNs and sequence numbers tell them apart, since
+// port is reused, or if two VLANs have the same addresses. SYNs and sequence numbers distinguish them, since
 // only those are equal at both taps.
 type incarnation struct {
 	connection *Connection // holds only the segments of the incarnation
@@ -69,7 +69,8 @@ func (s *sequenceSpace) extendRange(start, end uint32) {
 
 // measureDistance returns how far segment lies from the end of n, and whether it can belong to n.
 func (n *incarnation) measureDistance(direction Direction, segment *Segment) (distance int, isPossible bool) {
-	own, other := &n.spaces[direction], &n.spaces[direction.Reverse()]
+	own := &n.spaces[direction]
+	other := &n.spaces[direction.Reverse()]
 	switch {
 	case segment.isOpening():
 		isCopy := !n.hasPayload || segment.Length > 0 || segment.Time-n.first.Time < maxSYNCopyDelay || own.network != segment.getNetwork()
@@ -107,7 +108,8 @@ func (n *incarnation) addSegment(direction Direction, segment *Segment) {
 	own.isOpened = own.isOpened || segment.Flags&packet.SYN != 0
 	own.isClosed = own.isClosed || segment.Flags&packet.FIN != 0
 	if !own.hasNetwork && !segment.Recovered {
-		own.network, own.hasNetwork = segment.getNetwork(), true
+		own.network = segment.getNetwork()
+		own.hasNetwork = true
 	}
 }
 

@@ -91,7 +91,12 @@ func (p *Packets) UnmarshalBinary(data []byte) error {
 	missing := readList(r, func() timeline.Missing {
 		host, reason := string(r.readByteString()), timeline.Reason(r.readByteString())
 		detail := string(r.readByteString())
-		return timeline.Missing{Host: host, Reason: reason, Detail: detail, Range: timeline.Range{Start: r.readInteger(), End: r.readInteger()}}
+		return timeline.Missing{
+			Host:   host,
+			Reason: reason,
+			Detail: detail,
+			Range:  timeline.Range{Start: r.readInteger(), End: r.readInteger()},
+		}
 	})
 	connections := readList(r, r.readConnection)
 	if !r.IsConsumed() {
@@ -139,12 +144,17 @@ func (r *packetsReader) readConnection() Connection {
 // readSegments is the inverse of appendSegments. Their payloads follow the payloadSize bytes, which it increases.
 func (r *packetsReader) readSegments(payloadSize *int) []Segment {
 	const minEncodedSize = 6
-	segments, previous := make([]Segment, r.CheckCount(r.readInteger(), minEncodedSize)), &Segment{}
+	segments := make([]Segment, r.CheckCount(r.readInteger(), minEncodedSize))
+	previous := &Segment{}
 	for i := range segments {
 		s := &segments[i]
-		s.Time, s.Sequence, s.Length = previous.Time+r.readInteger(), previous.GetEnd()+uint32(r.readInteger()), uint32(r.readInteger())
-		s.Acknowledgement, s.Flags = previous.Acknowledgement+uint32(r.readInteger()), packet.Flags(r.readInteger())
-		s.payloadStart, s.sizeAndNetwork = uint32(*payloadSize), bits.RotateLeft32(uint32(r.readInteger()), 8)
+		s.Time = previous.Time + r.readInteger()
+		s.Sequence = previous.GetEnd() + uint32(r.readInteger())
+		s.Length = uint32(r.readInteger())
+		s.Acknowledgement = previous.Acknowledgement + uint32(r.readInteger())
+		s.Flags = packet.Flags(r.readInteger())
+		s.payloadStart = uint32(*payloadSize)
+		s.sizeAndNetwork = bits.RotateLeft32(uint32(r.readInteger()), 8)
 		*payloadSize += int(s.getPayloadSize())
 		previous = s
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 // Two VLANs can carry UDP flows with equal addresses and ports, each with its own sequence numbers. They can also carry
-// copies of one flow. A copied datagram tells the two cases apart.
+// copies of one flow. A copied datagram distinguishes the two cases.
 
 // mergeNetworks gives the datagrams of c on each group of networks that mirrors connects the lowest network of the group.
 func (c *Connection) mergeNetworks(mirrors [][2]packet.Network) {

@@ -30,7 +30,8 @@ func TestDatagramFlowsOfTwoVLANsStaySeparate(t *testing.T) {
 		}
 		result := tap.decodeAll()
 		if len(result.Events) != 2*(datagramCount-1) || len(result.Holes) != 2 {
-			t.Fatalf("start %d: %d events and the holes %+v, expected %d and 2 holes", otherStart, len(result.Events), result.Holes, 2*(datagramCount-1))
+			t.Fatalf("start %d: %d events and the holes %+v, expected %d and 2 holes",
+				otherStart, len(result.Events), result.Holes, 2*(datagramCount-1))
 		}
 		for index, expected := range []int{100 + lostIndex, otherStart + lostIndex + 9} {
 			if hole := result.Holes[index]; int(hole.Start/hole.Unit) != expected || hole.GetLength() != 1 {

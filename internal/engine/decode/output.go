@@ -49,7 +49,13 @@ func (l *eventList) reset() {
 
 // addSource makes a direction of the current connection the source of the next located messages.
 func (c *connectionDecoder) addSource(codec *binaryCodec, direction Direction) {
-	c.sources = append(c.sources, messageSource{c.current, codec, c.flows[direction], direction, len(c.entries)})
+	c.sources = append(c.sources, messageSource{
+		connection: c.current,
+		codec:      codec,
+		flow:       c.flows[direction],
+		direction:  direction,
+		firstEntry: len(c.entries),
+	})
 }
 
 // listPosition is the state of an eventList to which truncateTo returns.
@@ -128,24 +134,31 @@ func (c *connectionDecoder) buildEvents(size wire.ArenaSize) wire.Arena {
 // buildEvents decodes the located ones of entries to the events at ranks. keys count from tileStart. The messages
 // of one source resemble each other, so the processor predicts these branches far better than in time order.
 func (s *messageSource) buildEvents(arena *wire.Arena, entries []locatedMessage, keys []eventKey, ranks []uint32, tileStart int64) {
-	codec, payloads, events := s.codec, s.connection.payloads, arena.Events
+	codec := s.codec
+	payloads := s.connection.payloads
+	events := arena.Events
 	keys, ranks = keys[:len(entries)], ranks[:len(entries)]
 	for i := range entries {
 		entry := &entries[i]
 		if entry.layout == notLocated {
 			continue
 		}
-		event, layout, data := &events[ranks[i]], &codec.layouts[entry.layout], payloads[entry.offset:][:entry.size]
+		event := &events[ranks[i]]
+		layout := &codec.layouts[entry.layout]
+		data := payloads[entry.offset:][:entry.size]
 		event.ID.Flow, event.ID.Sequence = s.flow, uint64(entry.sequence)
 		if s.flow.Transport != wire.TCP {
 			event.ID.Sequence = codec.sequenceField.readValue(data)
 		}
 		time := tileStart + keys[i].getOffset()
 		event.Time, event.EffectiveTime = time, time
-		event.CallID, event.Type = codec.callIDField.readValue(data), layout.typeIndex
+		event.CallID = codec.callIDField.readValue(data)
+		event.Type = layout.typeIndex
 		event.From, event.To = entry.from, entry.to
 		event.Peer, event.Size = s.connection.Peer, entry.size
-		event.Kind, event.Outbound, event.Failure = layout.kind, s.direction == Outbound, layout.isFailure
+		event.Kind = layout.kind
+		event.Outbound = s.direction == Outbound
+		event.Failure = layout.isFailure
 		if layout.valueCount > 0 {
 			layout.readFields(event, arena.AllocateValues(layout.valueCount), data)
 		}

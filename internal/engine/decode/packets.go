@@ -139,7 +139,8 @@ func (s *Segment) precedes(other *Segment) bool {
 
 // setPayload makes size bytes at offset in the payloads of its connection those of s.
 func (s *Segment) setPayload(offset, size int, network packet.Network) {
-	s.payloadStart, s.sizeAndNetwork = uint32(offset), uint32(min(size, maxPayloadSize))<<8|uint32(network)
+	s.payloadStart = uint32(offset)
+	s.sizeAndNetwork = uint32(min(size, maxPayloadSize))<<8 | uint32(network)
 }
 
 // GetFlow returns the flow of one direction.
@@ -162,7 +163,7 @@ type Packets struct {
 	Counters
 
 	index flowIndex
-	// peers is parallel to Connections, or nil. It spares SelectPeer a cache miss for each connection.
+	// peers is parallel to Connections, or nil. It saves SelectPeer a cache miss for each connection.
 	peers []deployment.HostIndex
 }
 
@@ -189,7 +190,7 @@ func NewPackets(connections []Connection) *Packets {
 	if len(connections) <= maxUnindexedCount {
 		return &Packets{Connections: connections}
 	}
-	return &Packets{Connections: connections, index: flowIndex(nil).reindex(connections, 0)}
+	return &Packets{Connections: connections, index: flowIndex(nil).rebuildIndex(connections, 0)}
 }
 
 var emptyConnection Connection
@@ -272,13 +273,11 @@ func (p *Packets) Size() int {
 	size := int(unsafe.Sizeof(*p)) + len(p.Connections)*int(unsafe.Sizeof(Connection{})+4*unsafe.Sizeof(p.index[0]))
 	for i := range p.Connections {
 		connection := &p.Connections[i]
-		size += (len(connection.Segments[Inbound])+len(connection.Segments[Outbound]))*int(unsafe.Sizeof(Segment{})) + connection.payloadSize
+		size += (len(connection.Segments[Inbound])+len(connection.Segments[Outbound]))*int(unsafe.Sizeof(Segment{})) +
+			connection.payloadSize
 	}
 	return size
 }
-
-// ListMissing returns p.Missing.
-func (p *Packets) ListMissing() []timeline.Missing { return p.Missing }
 
 // SelectSegments returns those of segments, which are sorted by time, that lie in span.
 func SelectSegments(segments []Segment, span timeline.Range) []Segment {

@@ -26,7 +26,8 @@ func TestMarshallingKeepsConnections(t *testing.T) {
 		tap.addPacket(0, Inbound, 1<<32-4, 7, twoReports)
 		tap.addPacket(1, Outbound, 7, 20, encodeReport(3, nil))
 		tap.addPacket(2, Inbound, 1<<32-30, 3, encodeReport(4, nil))
-		original, decoded := tap.parseFrames(tap.frames).SelectPeer(1), &Packets{}
+		original := tap.parseFrames(tap.frames).SelectPeer(1)
+		decoded := &Packets{}
 		encoded, _ := original.MarshalBinary()
 		testutil.NoError(t, decoded.UnmarshalBinary(encoded))
 		for size := range encoded {
@@ -34,7 +35,8 @@ func TestMarshallingKeepsConnections(t *testing.T) {
 				t.Errorf("port %d: the first %d of %d bytes decode", port, size, len(encoded))
 			}
 		}
-		if clear(encoded); len(decoded.Connections) != 1 || !reflect.DeepEqual(decoded.Connections[0].Clone(), original.Connections[0].Clone()) {
+		clear(encoded)
+		if len(decoded.Connections) != 1 || !reflect.DeepEqual(decoded.Connections[0].Clone(), original.Connections[0].Clone()) {
 			t.Errorf("port %d: decoded %+v, expected %+v", port, decoded, original)
 		}
 	}
@@ -47,10 +49,14 @@ func TestRecoveredSegmentAppearsOnlyInTheClone(t *testing.T) {
 	own := tap.parseFrames(tap.frames)
 	clone := own.Connections[0].Clone()
 	clone.InsertRecovered(Inbound, RecoveredSegment{
-		Segment: Segment{Time: capturetest.StartTime + 10, Sequence: 10, Length: 10}, Payload: encodeReport(1, nil), PeerTime: 1 << 60, Uncertainty: 5,
+		Segment:     Segment{Time: capturetest.StartTime + 10, Sequence: 10, Length: 10},
+		Payload:     encodeReport(1, nil),
+		PeerTime:    1 << 60,
+		Uncertainty: 5,
 	})
 	events := tap.decodeAlone(own.ReplaceConnections([]Connection{clone}))
-	if len(events) != 3 || events[1].CallID != 1 || events[1].Origin != wire.Recovered || events[1].PeerTime != 1<<60 || events[1].Uncertainty != 5 {
+	if len(events) != 3 || events[1].CallID != 1 || events[1].Origin != wire.Recovered || events[1].PeerTime != 1<<60 ||
+		events[1].Uncertainty != 5 {
 		t.Errorf("events are %+v, expected three with the second recovered", events)
 	}
 	if events := tap.decodeAlone(own); len(events) != 2 {

@@ -90,9 +90,11 @@ func (w *windowParser) parseWindow(d *Decoder, host deployment.HostIndex, window
 	if size := len(w.table.Payloads); size > maxWindowPayloadSize {
 		return input.Errorf("one tile of a capture holds %d payload bytes, which exceeds the limit of %d", size, maxWindowPayloadSize)
 	}
-	w.Decoder, w.host, w.hasTCPOptions = d, host, false
+	w.Decoder = d
+	w.host = host
+	w.hasTCPOptions = false
 	w.counters = Counters{PacketCount: w.table.FrameCount, UnrelatedPacketCount: w.table.FrameCount - len(w.table.Rows)}
-	w.index = w.index.reindex(nil, len(w.table.Flows)/2)
+	w.index = w.index.rebuildIndex(nil, len(w.table.Flows)/2)
 	w.routeRows()
 	w.allocateSegments()
 	w.distributeRows()
@@ -104,7 +106,13 @@ func (w *windowParser) parseWindow(d *Decoder, host deployment.HostIndex, window
 
 // getPackets returns packets that alias the buffers of w.
 func (w *windowParser) getPackets(window capture.Window) *Packets {
-	packets := &Packets{Connections: w.connections, index: w.index, Counters: w.counters, HasTCPOptions: w.hasTCPOptions, Missing: slices.Clone(window.Missing)}
+	packets := &Packets{
+		Connections:   w.connections,
+		index:         w.index,
+		Counters:      w.counters,
+		HasTCPOptions: w.hasTCPOptions,
+		Missing:       slices.Clone(window.Missing),
+	}
 	for _, drop := range window.Drops {
 		packets.Drops = append(packets.Drops, drop.Range)
 	}
@@ -134,7 +142,9 @@ func (w *windowParser) returnToPool() {
 	w.table.Reset()
 	clear(w.connections)
 	w.Decoder = nil
-	w.connections, w.builders, w.cursors = w.connections[:0], w.builders[:0], w.cursors[:0]
+	w.connections = w.connections[:0]
+	w.builders = w.builders[:0]
+	w.cursors = w.cursors[:0]
 	windowParsers.Put(w)
 }
 
@@ -142,7 +152,9 @@ func (w *windowParser) returnToPool() {
 func (w *windowParser) routeRows() {
 	w.flowRoutes = append(w.flowRoutes[:0], make([]route, len(w.table.Flows))...)
 	w.rowRoutes = slices.Grow(w.rowRoutes[:0], len(w.table.Rows))[:len(w.table.Rows)]
-	rows, flowRoutes, rowRoutes := w.table.Rows, w.flowRoutes, w.rowRoutes
+	rows := w.table.Rows
+	flowRoutes := w.flowRoutes
+	rowRoutes := w.rowRoutes
 	for i := range rows {
 		row := &rows[i]
 		target := &flowRoutes[row.Flow]
@@ -171,7 +183,9 @@ func (w *windowParser) allocateSegments() {
 
 // distributeRows converts each row of a connection to a segment, as if it were one of TCP.
 func (w *windowParser) distributeRows() {
-	rows, segments, cursors := w.table.Rows[:len(w.rowRoutes)], w.segments, w.cursors
+	rows := w.table.Rows[:len(w.rowRoutes)]
+	segments := w.segments
+	cursors := w.cursors
 	for i, target := range w.rowRoutes {
 		row := &rows[i]
 		if target.connection < 0 || row.Unreachable {
@@ -189,7 +203,8 @@ func (w *windowParser) distributeRows() {
 		cursor.next++
 		cursor.payloadSize += int(row.PayloadLength)
 		*segment = Segment{Time: row.Time, Acknowledgement: row.Acknowledgement, Flags: row.Flags}
-		segment.Sequence, segment.Length = row.Sequence+uint32(row.Flags&packet.SYN/packet.SYN), row.PayloadLength+row.CutLength
+		segment.Sequence = row.Sequence + uint32(row.Flags&packet.SYN/packet.SYN)
+		segment.Length = row.PayloadLength + row.CutLength
 		segment.setPayload(row.PayloadOffset, int(row.PayloadLength), row.Network)
 	}
 }
@@ -254,7 +269,9 @@ func (w *windowParser) numberDatagrams(connection *Connection, builder *connecti
 
 // isDuplicate reports whether a datagram on network repeats a recent one of connection. It updates b.highestOffsets
 // and b.mirrors.
-func (b *connectionBuilder) isDuplicate(connection *Connection, direction Direction, sequence uint32, payload []byte, network packet.Network) bool {
+func (b *connectionBuilder) isDuplicate(
+	connection *Connection, direction Direction, sequence uint32, payload []byte, network packet.Network,
+) bool {
 	earlier := connection.Segments[direction]
 	if len(earlier) == 0 {
 		return false

@@ -28,7 +28,8 @@ func (p *Packets) prefetchSegments() (sum int) {
 		}
 		payloads := connection.payloads
 		// With large payloads, most bytes are opaque. A few selected connections need only their own.
-		if len(payloads) == 0 || len(payloads) > maxSize || &payloads[0] == loaded || len(payloads) > 4*len(p.Connections)*connection.payloadSize {
+		if len(payloads) == 0 || len(payloads) > maxSize || &payloads[0] == loaded ||
+			len(payloads) > 4*len(p.Connections)*connection.payloadSize {
 			continue
 		}
 		if len(payloads) > connection.payloadSize {

@@ -124,7 +124,8 @@ func (r rastaCodec) decodeConnection(c *connectionDecoder) {
 	horizon := -timeline.CountTiles(rastaHorizon)
 	for first := -1; ; first = max(2*first, limit) {
 		flows := r.readFlows(c, first)
-		if first > horizon && (len(flows[Inbound].requests)+len(flows[Outbound].requests) > 0 || c.hasRetransmissionRequest(horizon, first-1)) {
+		if first > horizon &&
+			(len(flows[Inbound].requests)+len(flows[Outbound].requests) > 0 || c.hasRetransmissionRequest(horizon, first-1)) {
 			continue
 		}
 		messages := make([]sciMessage, 0, len(flows[Inbound].sent)+len(flows[Outbound].sent))
@@ -207,7 +208,12 @@ func (r rastaCodec) appendMessages(messages []sciMessage, pdus []capturedPDU, di
 		telegrams, _ := pdu.splitTelegrams()
 		for ordinal, telegram := range telegrams {
 			message := sciMessage{
-				telegram: telegram, when: pdu.when, direction: direction, sequence: pdu.sequence, confirmed: pdu.confirmed, ordinal: uint32(ordinal),
+				telegram:  telegram,
+				when:      pdu.when,
+				direction: direction,
+				sequence:  pdu.sequence,
+				confirmed: pdu.confirmed,
+				ordinal:   uint32(ordinal),
 			}
 			message.asReply, message.asRequest = r.describeTelegram(telegram)
 			messages = append(messages, message)
@@ -269,10 +275,15 @@ func (r rastaCodec) addMessage(c *connectionDecoder, message *sciMessage) {
 		}
 	}
 	event := c.addEvent(message.direction, uint64(message.sequence), len(message.telegram), message.when)
-	event.ID.Ordinal, event.Kind, event.From, event.To, event.CallID = message.ordinal, wire.KindEvent, from, to, message.getCallID()
+	event.ID.Ordinal = message.ordinal
+	event.Kind = wire.KindEvent
+	event.From = from
+	event.To = to
+	event.CallID = message.getCallID()
 	described := message.asRequest
 	if message.command != nil {
-		described, event.CallID = message.asReply, message.command.getCallID()
+		described = message.asReply
+		event.CallID = message.command.getCallID()
 	}
 	if described == nil {
 		c.tap.UnknownTypeCount++

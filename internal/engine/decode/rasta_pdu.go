@@ -121,7 +121,8 @@ func (p *rastaPDU) splitTelegrams() (telegrams []telegram, undecodedCount int) {
 		if size < sciHeaderSize || size > len(body)-lengthSize {
 			break
 		}
-		telegrams, body = append(telegrams, body[lengthSize:][:size]), body[lengthSize+size:]
+		telegrams = append(telegrams, body[lengthSize:][:size])
+		body = body[lengthSize+size:]
 	}
 	return telegrams, len(body)
 }

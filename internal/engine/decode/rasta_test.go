@@ -19,7 +19,8 @@ func encodePDU(direction Direction, kind uint16, sequence, confirmed uint32, typ
 	}
 	padding := strings.Repeat("_", sciNameSize-len("client"))
 	for _, messageType := range types {
-		data = append(append(data, sciHeaderSize+1, 0, 0x40, messageType, 0), names[direction]+padding+names[direction.Reverse()]+padding+"\x01"...)
+		data = append(append(data, sciHeaderSize+1, 0, 0x40, messageType, 0),
+			names[direction]+padding+names[direction.Reverse()]+padding+"\x01"...)
 	}
 	order.PutUint16(data, uint16(len(data)))
 	order.PutUint16(data[redundancyHeaderSize:], uint16(len(data)-redundancyHeaderSize))
@@ -51,7 +52,8 @@ func TestSlowChannelAndSlowStatusChangeNoMessage(t *testing.T) {
 	for _, channelDelay := range []time.Duration{0, 450 * millisecond, 1900 * millisecond} {
 		tap := newServerTap(t, rastaPort)
 		for index := range uint32(200) {
-			commands, statuses := map[uint32][]byte{5: {command}, 150: {command}}[index], map[uint32][]byte{90: {status}, 151: {status}}[index]
+			commands := map[uint32][]byte{5: {command}, 150: {command}}[index]
+			statuses := map[uint32][]byte{90: {status}, 151: {status}}[index]
 			for _, delay := range []time.Duration{0, channelDelay} {
 				at := time.Duration(index)*100*millisecond + delay
 				tap.addPacket(at, Outbound, 0, 0, encodePDU(Outbound, dataPDU, index, 499+index, commands...))
@@ -68,7 +70,8 @@ func TestSlowChannelAndSlowStatusChangeNoMessage(t *testing.T) {
 			}
 		}
 		if len(result.Events) != 4 || replyCount != 2 || len(result.Holes) > 0 {
-			t.Errorf("channel delay %v: %d events with %d replies and the holes %+v", channelDelay, len(result.Events), replyCount, result.Holes)
+			t.Errorf("channel delay %v: %d events with %d replies and the holes %+v",
+				channelDelay, len(result.Events), replyCount, result.Holes)
 		}
 	}
 }

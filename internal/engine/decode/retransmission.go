@@ -37,7 +37,9 @@ func (h *history) findFirstTransmission(direction Direction, sequence uint32) (f
 // searchTransmissions is findFirstTransmission. earliestCopy is the offset of the earliest tile with bytes from sequence
 // on, or 0. Nothing in a segment marks it as a retransmission, so the search reaches the previous activity of the flow.
 func (h *history) searchTransmissions(direction Direction, sequence uint32) (first, earliestCopy int) {
-	first, hasContext, earliestActivity := -1, false, 0
+	first = -1
+	hasContext := false
+	earliestActivity := 0
 	isAcknowledged, isTested := false, false
 	// In the usual case, the first tile with a segment ends the search.
 	for offset := -1; offset >= -timeline.CountTiles(maxOutage); offset-- {
@@ -64,7 +66,8 @@ func (h *history) searchTransmissions(direction Direction, sequence uint32) (fir
 			continue
 		}
 		if !isTested {
-			isAcknowledged, isTested = h.isAcknowledged(direction, sequence+1), true
+			isAcknowledged = h.isAcknowledged(direction, sequence+1)
+			isTested = true
 		}
 		// When an outage ends, the sender also repeats the segments that it last sent before the outage.
 		silence := -offset
@@ -92,7 +95,8 @@ func hasBytesFrom(segments []Segment, sequence uint32) bool {
 // sequence, show that the byte at sequence had not been sent. They may be retransmissions themselves
 // if they are not acknowledged, if later bytes are, or if they are one burst with the current tile.
 func (h *history) precedesFirstTransmission(offset int, direction Direction, sequence uint32) bool {
-	earliest, reverse := &h.getSegments(offset, direction)[0], h.getSegments(offset, direction.Reverse())
+	earliest := &h.getSegments(offset, direction)[0]
+	reverse := h.getSegments(offset, direction.Reverse())
 	isAcknowledged := false
 	mayAcknowledgeLater := !h.getConnection(offset).endsAt(direction, sequence)
 	for i := 0; i < len(reverse) && (mayAcknowledgeLater || !isAcknowledged); i++ {
@@ -102,7 +106,9 @@ func (h *history) precedesFirstTransmission(offset int, direction Direction, seq
 		isAcknowledged = isAcknowledged || reverse[i].Acknowledges(earliest.GetEnd())
 	}
 	if !isAcknowledged {
-		_, isAcknowledged = h.findSegment(direction.Reverse(), offset+1, offset+1, func(s *Segment) bool { return s.Acknowledges(earliest.GetEnd()) })
+		_, isAcknowledged = h.findSegment(direction.Reverse(), offset+1, offset+1, func(s *Segment) bool {
+			return s.Acknowledges(earliest.GetEnd())
+		})
 	}
 	return isAcknowledged && earliest.Time < h.tile.Range().Start-retransmissionBurst
 }

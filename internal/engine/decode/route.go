@@ -44,7 +44,9 @@ func (w *windowParser) findRoute(flow packet.Flow, payload []byte) route {
 		if !valid {
 			return route{connection: unrelatedFlow}
 		}
-		flow.Source, flow.Destination, transport = w.nameEndpoint(flow.Source, source), w.nameEndpoint(flow.Destination, destination), wire.RedundantUDP
+		flow.Source = w.getRedundantEndpoint(flow.Source, source)
+		flow.Destination = w.getRedundantEndpoint(flow.Destination, destination)
+		transport = wire.RedundantUDP
 		direction = w.routeFlow(w.host, flow, protocolIndex, payload).direction
 	}
 	outbound := wire.Flow{Source: wire.NewEndpoint(flow.Source), Destination: wire.NewEndpoint(flow.Destination), Transport: transport}
@@ -53,7 +55,12 @@ func (w *windowParser) findRoute(flow packet.Flow, payload []byte) route {
 	}
 	index := w.index.findIndex(w.connections, outbound)
 	if index < 0 {
-		index = w.addConnection(Connection{Flow: outbound, Peer: located.peer, Protocol: int32(protocolIndex), IsMulticast: located.isMulticast})
+		index = w.addConnection(Connection{
+			Flow:        outbound,
+			Peer:        located.peer,
+			Protocol:    int32(protocolIndex),
+			IsMulticast: located.isMulticast,
+		})
 	}
 	return route{index, direction, transport != wire.RedundantUDP}
 }
@@ -68,17 +75,18 @@ func (w *windowParser) addConnection(connection Connection) int32 {
 		connection.SequenceUnit = 1 << (32 - builder.numberer.getSequenceBits())
 	}
 	index := int32(len(w.connections))
-	w.connections, w.builders = append(w.connections, connection), append(w.builders, builder)
+	w.connections = append(w.connections, connection)
+	w.builders = append(w.builders, builder)
 	w.cursors = append(w.cursors, streamCursor{}, streamCursor{})
 	if 2*len(w.connections) > len(w.index) {
-		w.index = w.index.reindex(w.connections, len(w.connections))
+		w.index = w.index.rebuildIndex(w.connections, len(w.connections))
 	}
 	*w.index.findSlot(w.connections, connection.Flow) = index + 1
 	return index
 }
 
-// nameEndpoint returns the endpoint of a wire.RedundantUDP flow, given that of one of its channels.
-func (w *windowParser) nameEndpoint(channel netip.AddrPort, id uint16) netip.AddrPort {
+// getRedundantEndpoint returns the endpoint of a wire.RedundantUDP flow, given that of one of its channels.
+func (w *windowParser) getRedundantEndpoint(channel netip.AddrPort, id uint16) netip.AddrPort {
 	if w.site == nil {
 		return netip.AddrPortFrom(netip.IPv4Unspecified(), id)
 	}

@@ -70,7 +70,8 @@ func newPeerRoute(host deployment.HostIndex, direction Direction, candidates []d
 // isGroupFlow reports whether flow goes to a multicast or broadcast address, with headers that name the receiver.
 func (d *Decoder) isGroupFlow(flow packet.Flow, protocolIndex int) bool {
 	address := flow.Destination.Addr()
-	return flow.Protocol == packet.UDP && d.description.Protocols[protocolIndex].Codec == protocol.Binary && (address.IsMulticast() || isBroadcast(address))
+	return flow.Protocol == packet.UDP && d.description.Protocols[protocolIndex].Codec == protocol.Binary &&
+		(address.IsMulticast() || isBroadcast(address))
 }
 
 func isBroadcast(address netip.Addr) bool { return address.Is4() && address.As4()[3] == 0xff }
@@ -98,7 +99,9 @@ func (d *Decoder) FindReceiverHost(protocolIndex int, payload []byte) deployment
 
 // routeGroupMessage returns the other host of a message to receiver on a multicast connection with peer, and whether
 // the message is between host and another.
-func (d *Decoder) routeGroupMessage(host, peer deployment.HostIndex, direction Direction, receiver deployment.ComponentIndex) (deployment.HostIndex, bool) {
+func (d *Decoder) routeGroupMessage(
+	host, peer deployment.HostIndex, direction Direction, receiver deployment.ComponentIndex,
+) (deployment.HostIndex, bool) {
 	receiverHost := d.site.GetComponentHost(receiver)
 	if direction == Outbound {
 		return receiverHost, receiverHost != host

@@ -34,7 +34,7 @@ func (s *serverTap) newSession(start time.Duration, clientISN, serverISN uint32)
 	return &session{tap: s, now: start, ports: [2]uint16{clientPort, s.port}, next: [2]uint32{clientISN, serverISN}, vlans: []uint16{0}}
 }
 
-func (s *session) wait(duration time.Duration) { s.now += duration }
+func (s *session) advanceTime(duration time.Duration) { s.now += duration }
 
 // buildSegment returns the layers from the IP header on.
 func (s *session) buildSegment(direction Direction, flags packet.Flags, payload string) []gopacket.SerializableLayer {
@@ -46,14 +46,21 @@ func (s *session) buildSegment(direction Direction, flags packet.Flags, payload 
 	if header.ACK {
 		header.Ack = s.next[direction.Reverse()]
 	}
-	return []gopacket.SerializableLayer{capturetest.NewIPv4(hosts[direction], hosts[direction.Reverse()], layers.IPProtocolTCP), header, gopacket.Payload(payload)}
+	return []gopacket.SerializableLayer{
+		capturetest.NewIPv4(hosts[direction], hosts[direction.Reverse()], layers.IPProtocolTCP),
+		header,
+		gopacket.Payload(payload),
+	}
 }
 
 func (s *session) addFrame(ipLayers []gopacket.SerializableLayer) {
 	for _, vlan := range s.vlans {
-		link := []gopacket.SerializableLayer{capturetest.NewEthernet(1, 2, layers.EthernetTypeDot1Q), &layers.Dot1Q{VLANIdentifier: vlan, Type: layers.EthernetTypeIPv4}}
+		link := []gopacket.SerializableLayer{
+			capturetest.NewEthernet(1, 2, layers.EthernetTypeDot1Q),
+			&layers.Dot1Q{VLANIdentifier: vlan, Type: layers.EthernetTypeIPv4},
+		}
 		frame := capturetest.BuildFrame(s.tap, slices.Concat(link, ipLayers)...)
-		s.wait(20 * time.Microsecond)
+		s.advanceTime(20 * time.Microsecond)
 		frame.Time = capturetest.StartTime + int64(s.now)
 		if !s.isHidden {
 			s.tap.frames = append(s.tap.frames, frame)
@@ -101,7 +108,11 @@ func (s *session) refuseConnection() {
 // sendUnreachable sends the ICMP error for a SYN that sendAgain has sent.
 func (s *session) sendUnreachable() {
 	quoted := capturetest.BuildFrame(s.tap, s.buildSegment(toServer, packet.SYN, "")...).Data
-	s.addFrame([]gopacket.SerializableLayer{capturetest.NewIPv4(9, 2, layers.IPProtocolICMPv4), gopacket.Payload{0: 3, 1: 1, 7: 0}, gopacket.Payload(quoted[:28])})
+	s.addFrame([]gopacket.SerializableLayer{
+		capturetest.NewIPv4(9, 2, layers.IPProtocolICMPv4),
+		gopacket.Payload{0: 3, 1: 1, 7: 0},
+		gopacket.Payload(quoted[:28]),
+	})
 }
 
 // sendCall sends a call of the tap's protocol.

@@ -72,7 +72,8 @@ func (h *history) adjoinsEarliestPart(index int) bool {
 		earlier = h.earliestParts[index+1]
 	}
 	for direction := range directionCount {
-		if before, after := &earlier.spaces[direction], &later.spaces[direction]; !before.isKnown || !after.isKnown || before.end != after.start {
+		before, after := &earlier.spaces[direction], &later.spaces[direction]
+		if !before.isKnown || !after.isKnown || before.end != after.start {
 			return false
 		}
 	}

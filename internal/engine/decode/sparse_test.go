@@ -34,13 +34,14 @@ func TestIdleConnectionReadsOnlyTheTileOfItsPreviousActivity(t *testing.T) {
 		for _, idleTime := range []time.Duration{10 * time.Second, time.Minute} {
 			tap := newServerTap(t, port)
 			newExchange(func(s *session) {
-				s.wait(idleTime)
+				s.advanceTime(idleTime)
 				s.sendCall(2)
 				s.sendReply(2)
 			})(tap.newSession(0, 100, 200))
 			result, readCount := tap.decodeLastTile(0)
 			if actual := describeExchanges(*result); actual != "call:reply" || readCount > unfilteredTileCount+3 {
-				t.Errorf("port %d, idle for %v: result is %q after %d tiles, expected one exchange after at most %d", port, idleTime, actual, readCount, unfilteredTileCount+3)
+				t.Errorf("port %d, idle for %v: result is %q after %d tiles, expected one exchange after at most %d",
+					port, idleTime, actual, readCount, unfilteredTileCount+3)
 			}
 		}
 	}
@@ -51,10 +52,10 @@ func TestLateResponsePairsWithARequestThatTheFilterLacks(t *testing.T) {
 		tap := newServerTap(t, httpPort)
 		var requestTile timeline.Tile
 		newExchange(func(s *session) {
-			s.wait(idleTime)
+			s.advanceTime(idleTime)
 			s.sendSegment(toServer, packet.ACK, string(encodeRequest(2)))
 			requestTile = timeline.TileAt(tap.frames[len(tap.frames)-1].Time)
-			s.wait(5 * time.Second)
+			s.advanceTime(5 * time.Second)
 			s.sendReply(2)
 		})(tap.newSession(0, 100, 200))
 		if result, _ := tap.decodeLastTile(requestTile); len(result.Events) != 1 || result.Events[0].CallID == UnpairedCallID {

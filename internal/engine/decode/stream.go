@@ -56,7 +56,9 @@ func (s *stream) addSegments(connection *Connection, segments []Segment) {
 		}
 		s.pieces = append(s.pieces, piece{})
 		p := &s.pieces[len(s.pieces)-1]
-		p.extent, p.segment, p.connection = added, segment, connection
+		p.extent = added
+		p.segment = segment
+		p.connection = connection
 	}
 }
 
@@ -80,13 +82,16 @@ func (s *stream) copyPieces() {
 	var readable int64
 	for i := range s.pieces {
 		p := &s.pieces[i]
-		skipped, payload := Subtract(s.getSequence(p.start), p.segment.Sequence), p.connection.GetPayload(p.segment)
+		skipped := Subtract(s.getSequence(p.start), p.segment.Sequence)
+		payload := p.connection.GetPayload(p.segment)
 		captured := payload[min(skipped, len(payload)):min(skipped+p.end-p.start, len(payload))]
 		if i == 0 || p.start-s.pieces[i-1].end > maxStreamHole {
 			readable = p.segment.Time
 		}
 		readable = max(readable, p.segment.Time)
-		p.offset, p.runEnd, p.readable = len(s.data), p.start+len(captured), readable
+		p.offset = len(s.data)
+		p.runEnd = p.start + len(captured)
+		p.readable = readable
 		s.data = append(s.data, captured...)
 	}
 	for i := len(s.pieces) - 2; i >= 0; i-- {
@@ -168,7 +173,9 @@ func (s *stream) describePieces(index int, message extent) arrival {
 	position, missedByPeer := message.start, false
 	for ; position < message.end && index < len(s.pieces) && s.pieces[index].start <= position; index++ {
 		p := &s.pieces[index]
-		position, when.readable, missedByPeer = p.end, p.readable, missedByPeer || p.segment.MissedByPeer
+		position = p.end
+		when.readable = p.readable
+		missedByPeer = missedByPeer || p.segment.MissedByPeer
 		if p.segment.Recovered {
 			part := p.connection.describeSegment(p.segment)
 			when.origin, when.uncertainty = wire.Recovered, max(when.uncertainty, part.uncertainty)
@@ -194,7 +201,8 @@ func findLowestSequence(segments []Segment) (lowest uint32, isContiguous, found 
 		if !found || Subtract(segment.Sequence, lowest) < 0 {
 			lowest = segment.Sequence
 		}
-		next, found = segment.GetEnd(), true
+		next = segment.GetEnd()
+		found = true
 	}
 	return lowest, isContiguous, found
 }

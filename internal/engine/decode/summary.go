@@ -60,7 +60,8 @@ func (s *plainSummary) summarizeConnection(c *Connection) {
 		if s.isInOrder[direction] && isTCP {
 			first := &segments[0]
 			isEarly := first.Time < timeline.TileAt(first.Time).Range().End-retransmissionBurst
-			s.isSettled[direction] = isEarly && slices.ContainsFunc(c.Segments[1-direction], func(reverse Segment) bool { return reverse.Acknowledges(first.GetEnd()) })
+			s.isSettled[direction] = isEarly &&
+				slices.ContainsFunc(c.Segments[1-direction], func(reverse Segment) bool { return reverse.Acknowledges(first.GetEnd()) })
 		}
 	}
 	for direction, segment := range c.iterateSegments() {
@@ -100,23 +101,27 @@ func (s *plainSummary) addDirection(direction Direction, segments []Segment, isT
 	anyFlags, allFlags := first.Flags, first.Flags
 	for i := range segments {
 		segment := &segments[i]
-		start, acknowledged := int32(segment.Sequence-first.Sequence), int32(segment.Acknowledgement-first.Acknowledgement)
+		start := int32(segment.Sequence - first.Sequence)
+		acknowledged := int32(segment.Acknowledgement - first.Acknowledgement)
 		jumps |= start - next
 		next = start + int32(segment.Length)
 		lowest, highest = min(lowest, start), max(highest, start, next)
-		lowestAcknowledged, highestAcknowledged = min(lowestAcknowledged, acknowledged), max(highestAcknowledged, acknowledged)
+		lowestAcknowledged = min(lowestAcknowledged, acknowledged)
+		highestAcknowledged = max(highestAcknowledged, acknowledged)
 		anyFlags, allFlags = anyFlags|segment.Flags, allFlags&segment.Flags
 		lengths, networks = lengths|segment.Length, networks|(segment.sizeAndNetwork^first.sizeAndNetwork)
 	}
 	own := &s.spaces[direction]
 	own.extendRange(first.Sequence+uint32(lowest), first.Sequence+uint32(highest))
-	own.network, own.hasNetwork = first.getNetwork(), !first.Recovered
+	own.network = first.getNetwork()
+	own.hasNetwork = !first.Recovered
 	s.flags, s.hasPayload = s.flags|anyFlags, s.hasPayload || lengths != 0
 	s.isInOrder[direction], s.firstSequences[direction] = jumps == 0, first.Sequence
 	if !isTCP {
 		return packet.Network(networks) == 0
 	}
-	s.spaces[direction.Reverse()].extendRange(first.Acknowledgement+uint32(lowestAcknowledged), first.Acknowledgement+uint32(highestAcknowledged))
+	s.spaces[direction.Reverse()].extendRange(first.Acknowledgement+uint32(lowestAcknowledged),
+		first.Acknowledgement+uint32(highestAcknowledged))
 	isNear := int(highest)-int(lowest) <= maxStreamHole && int(highestAcknowledged)-int(lowestAcknowledged) <= maxStreamHole
 	return isNear && anyFlags&(packet.SYN|packet.FIN|packet.RST) == 0 && allFlags&packet.ACK != 0 && packet.Network(networks) == 0
 }

@@ -3,7 +3,6 @@ package decode
 import (
 	"unsafe"
 
-	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -15,8 +14,6 @@ type Tap struct {
 	wire.Arena
 	Holes   []Hole // those that a packet of the tile revealed
 	Signals []Signal
-	// Missing lists the absent coverage on which the other fields depend. The reader of the packets sets it.
-	Missing []timeline.Missing
 	// ContextFlows lists, by Connection.Flow, the connections for which DecodeAlone may give other events.
 	ContextFlows []wire.Flow
 	// Causes says, sorted, why application traffic of the tile is not in Events.

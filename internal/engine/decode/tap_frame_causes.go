@@ -16,7 +16,8 @@ const (
 	maxEncapsulationSize = 128
 )
 
-const encapsulationCause = "its application packets lie inside an unsupported encapsulation; capture on an interface behind the tunnel or tag"
+const encapsulationCause = "its application packets lie inside an unsupported encapsulation; " +
+	"capture on an interface behind the tunnel or tag"
 
 // diagnoseSkippedFrames returns the causes among the frames that yielded no packet.
 func (s *tableSurvey) diagnoseSkippedFrames() (causes []string) {
@@ -27,7 +28,9 @@ func (s *tableSurvey) diagnoseSkippedFrames() (causes []string) {
 		case frame.Reason == packet.CutHeader:
 			cutCount++
 		case frame.Reason == packet.UnsupportedLink && (len(s.table.Rows) == 0 || s.containsOwnPacket(frame.Data)):
-			causes = append(causes, fmt.Sprintf("its frames have the unsupported link type %d; capture on an Ethernet interface, or on \"any\"", frame.LinkType))
+			causes = append(causes,
+				fmt.Sprintf("its frames have the unsupported link type %d; capture on an Ethernet interface, or on \"any\"",
+					frame.LinkType))
 		case frame.Reason == packet.NotIP || frame.Reason == packet.OtherProtocol:
 			s.isEncapsulated = s.isEncapsulated || s.containsOwnPacket(frame.Data)
 			if !s.hasOwnTraffic && s.isEncrypted(&frame.Frame) {
@@ -46,8 +49,13 @@ func (s *tableSurvey) diagnoseSkippedFrames() (causes []string) {
 
 // isEncrypted reports whether frame is a MACsec frame, or an IPv4 packet with ESP between the host and a peer.
 func (s *tableSurvey) isEncrypted(frame *packet.Frame) bool {
-	const etherTypeOffset, etherTypeMACsec, protocolESP = 12, "\x88\xe5", 50
-	if frame.LinkType == packet.LinkEthernet && bytes.HasPrefix(frame.Data[min(etherTypeOffset, len(frame.Data)):], []byte(etherTypeMACsec)) {
+	const (
+		etherTypeOffset = 12
+		etherTypeMACsec = "\x88\xe5"
+		protocolESP     = 50
+	)
+	if frame.LinkType == packet.LinkEthernet &&
+		bytes.HasPrefix(frame.Data[min(etherTypeOffset, len(frame.Data)):], []byte(etherTypeMACsec)) {
 		return true
 	}
 	offset, found := frame.FindIPHeader()

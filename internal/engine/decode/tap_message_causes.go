@@ -27,7 +27,8 @@ func (d *Decoder) diagnoseTap(tap *Tap, packets *Packets) {
 	causes := slices.Clone(tap.Causes)
 	for i := range packets.Connections {
 		connection := &packets.Connections[i]
-		described, payloads := &d.description.Protocols[connection.Protocol], listPayloads(connection)
+		described := &d.description.Protocols[connection.Protocol]
+		payloads := listPayloads(connection)
 		isDecoded := hasMessages[connection.Flow] || hasMessages[connection.Flow.Reverse()]
 		if tap.UnknownComponentCount > 0 && (!isDecoded || described.Codec != protocol.HTTP1) {
 			causes = append(causes, d.describeUnknownComponent(connection, payloads))
@@ -110,7 +111,8 @@ func (d *Decoder) describeWrongByteOrder(described *protocol.Protocol, payloads 
 	if isLittleEndian := described.ByteOrder == protocol.LittleEndian; isMessage(isLittleEndian) || !isMessage(!isLittleEndian) {
 		return ""
 	}
-	return fmt.Sprintf("the messages of protocol %q are not %s-endian; correct byte_order in protocol.yaml", described.Name, described.ByteOrder)
+	return fmt.Sprintf("the messages of protocol %q are not %s-endian; correct byte_order in protocol.yaml",
+		described.Name, described.ByteOrder)
 }
 
 // describeUndecodable returns the cause for which payloads, by Direction, that the host exchanged with peer on the
@@ -127,16 +129,20 @@ func (d *Decoder) describeUndecodable(described *protocol.Protocol, peer deploym
 		return ""
 	}
 	isTwoWay := len(payloads[Inbound]) > 0 && len(payloads[Outbound]) > 0
-	if name := nameOtherEncoding(all[0]); name != "" && isTwoWay {
-		return fmt.Sprintf("the traffic on the ports of protocol %q is %s, which cannot be decoded; capture it where it is %s", described.Name, name, described.Codec)
+	if name := identifyOtherEncoding(all[0]); name != "" && isTwoWay {
+		return fmt.Sprintf("the traffic on the ports of protocol %q is %s, which cannot be decoded; capture it where it is %s",
+			described.Name, name, described.Codec)
 	}
 	// An HTTP connection may carry a long body, or another protocol after an upgrade.
-	if described.Codec == protocol.HTTP1 || len(all) < minUndecodableCount || slices.ContainsFunc(all, func(payload []byte) bool { return d.recognizePayload(described, payload, true) }) {
+	if described.Codec == protocol.HTTP1 || len(all) < minUndecodableCount ||
+		slices.ContainsFunc(all, func(payload []byte) bool { return d.recognizePayload(described, payload, true) }) {
 		return ""
 	}
 	hasMagic := described.Codec == protocol.Binary && d.inspectHeader(described, all[0], false).hasMagic
 	if isTwoWay || hasMagic || d.site.Hosts[peer].IsCaptured() && len(all) > maxInspectedPayloads {
-		return fmt.Sprintf("the traffic on the ports of protocol %q does not match its description; compare protocol.yaml with the output of kilntrace capture inspect", described.Name)
+		return fmt.Sprintf("the traffic on the ports of protocol %q does not match its description; "+
+			"compare protocol.yaml with the output of kilntrace capture inspect",
+			described.Name)
 	}
 	return ""
 }
@@ -144,8 +150,10 @@ func (d *Decoder) describeUndecodable(described *protocol.Protocol, peer deploym
 // describeWrongOption returns the cause if one changed key of protocol.yaml would make the first of payloads a message.
 func (d *Decoder) describeWrongOption(described *protocol.Protocol, payloads [][]byte) string {
 	for i := range d.description.Protocols {
-		if other := &d.description.Protocols[i]; other != described && !d.recognizePayload(described, payloads[0], true) && d.recognizePayload(other, payloads[0], false) {
-			return fmt.Sprintf("the ports of protocol %q carry messages of protocol %q; correct ports in protocol.yaml", described.Name, other.Name)
+		other := &d.description.Protocols[i]
+		if other != described && !d.recognizePayload(described, payloads[0], true) && d.recognizePayload(other, payloads[0], false) {
+			return fmt.Sprintf("the ports of protocol %q carry messages of protocol %q; correct ports in protocol.yaml",
+				described.Name, other.Name)
 		}
 	}
 	switch described.Codec {

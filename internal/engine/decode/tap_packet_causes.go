@@ -57,15 +57,17 @@ func (w *windowParser) diagnoseTable() []string {
 	for i := range table.Rows {
 		row := &table.Rows[i]
 		if flow := &s.flows[row.Flow]; flow.kind != peerRoute || flow.protocolIndex < 0 {
-			s.inspectStrayRow(row, flow)
+			s.inspectUnroutedRow(row, flow)
 		} else if row.CutLength == 0 {
 			s.maxWholeLength = max(s.maxWholeLength, row.PayloadLength)
-		} else if !row.Unreachable && !d.isCutHarmless(&d.description.Protocols[flow.protocolIndex], table.GetPayload(row), int(row.CutLength)) {
+		} else if !row.Unreachable &&
+			!d.isCutHarmless(&d.description.Protocols[flow.protocolIndex], table.GetPayload(row), int(row.CutLength)) {
 			s.harmfulCutCount++
 			s.maxCutLength = max(s.maxCutLength, row.PayloadLength)
 		}
 	}
-	causes := append(s.diagnoseSkippedFrames(), s.describeCut(), s.describeUndescribedPort(), s.describeUnknownAddress(), s.describeForeignTraffic(), s.describeAmbiguousFlow())
+	causes := append(s.diagnoseSkippedFrames(), s.describeCut(), s.describeUndescribedPort(),
+		s.describeUnknownAddress(), s.describeForeignTraffic(), s.describeAmbiguousFlow())
 	if w.counters.UndecodedByteCount > 0 {
 		causes = append(causes, s.diagnoseDatagrams()...)
 	}
@@ -94,9 +96,10 @@ func normalizeCauses(causes []string) []string {
 	return slices.Compact(causes)
 }
 
-// inspectStrayRow tests a packet that belongs to no Connection.
-func (s *tableSurvey) inspectStrayRow(row *packet.Row, flow *flowSurvey) {
-	if row.PayloadLength == 0 || row.Unreachable || flow.kind == localRoute || flow.isRecognized || flow.inspectedCount == maxInspectedPayloads {
+// inspectUnroutedRow tests a packet that belongs to no Connection.
+func (s *tableSurvey) inspectUnroutedRow(row *packet.Row, flow *flowSurvey) {
+	if row.PayloadLength == 0 || row.Unreachable || flow.kind == localRoute || flow.isRecognized ||
+		flow.inspectedCount == maxInspectedPayloads {
 		return
 	}
 	flow.inspectedCount++
@@ -123,10 +126,12 @@ func (s *tableSurvey) diagnoseDatagrams() (causes []string) {
 	for i := range s.table.Rows {
 		row := &s.table.Rows[i]
 		flow := &s.flows[row.Flow]
-		if flow.kind != peerRoute || flow.protocolIndex < 0 || s.table.Flows[row.Flow].Protocol != packet.UDP || row.Unreachable || row.CutLength > 0 {
+		if flow.kind != peerRoute || flow.protocolIndex < 0 || s.table.Flows[row.Flow].Protocol != packet.UDP ||
+			row.Unreachable || row.CutLength > 0 {
 			continue
 		}
-		key, payload := trafficKey{flow.peer, flow.protocolIndex}, s.table.GetPayload(row)
+		key := trafficKey{flow.peer, flow.protocolIndex}
+		payload := s.table.GetPayload(row)
 		if _, count := s.codecs[key.protocolIndex].(datagramCodec).numberDatagram(payload); count > 0 {
 			hasWellFormed[key] = true
 		} else if payloads := malformed[key]; len(payload) > 0 {
@@ -154,7 +159,8 @@ func (s *tableSurvey) describeCut() string {
 func (s *tableSurvey) listRecognizedFlows(kind routeKind) (flows []packet.Flow, surveys []flowSurvey) {
 	for i, survey := range s.flows {
 		if survey.isRecognized && survey.kind == kind {
-			flows, surveys = append(flows, s.table.Flows[i]), append(surveys, survey)
+			flows = append(flows, s.table.Flows[i])
+			surveys = append(surveys, survey)
 		}
 	}
 	return flows, surveys
@@ -171,7 +177,8 @@ func (s *tableSurvey) describeUndescribedPort() string {
 			lowest, transport = port, flow.Protocol
 		}
 	}
-	return fmt.Sprintf("it has application messages on %s port %d, which no protocol lists; correct ports and transport in protocol.yaml", wire.Transport(transport), lowest)
+	return fmt.Sprintf("it has application messages on %s port %d, which no protocol lists; correct ports and transport in protocol.yaml",
+		wire.Transport(transport), lowest)
 }
 
 func (s *tableSurvey) describeUnknownAddress() string {
@@ -181,7 +188,8 @@ func (s *tableSurvey) describeUnknownAddress() string {
 	}
 	addresses := make([]netip.Addr, len(flows))
 	for i, flow := range flows {
-		if addresses[i] = flow.Source.Addr(); surveys[i].direction == Outbound {
+		addresses[i] = flow.Source.Addr()
+		if surveys[i].direction == Outbound {
 			addresses[i] = flow.Destination.Addr()
 		}
 	}
@@ -193,7 +201,8 @@ func (s *tableSurvey) describeAmbiguousFlow() string {
 	if flows, _ := s.listRecognizedFlows(ambiguousRoute); len(flows) == 0 {
 		return ""
 	}
-	return "it has application messages between two service addresses that it both lists, so their direction is unknown; let senders use their host's own address"
+	return "it has application messages between two service addresses that it both lists, " +
+		"so their direction is unknown; let senders use their host's own address"
 }
 
 // describeForeignTraffic ignores one-way traffic beside the host's own, since a switch floods such frames to every port.
@@ -221,11 +230,13 @@ func (s *tableSurvey) describeForeignTraffic() string {
 	const remedy = "check that the capture is this host's, and list every address that the host can hold in deployment.yaml"
 	switch len(common) {
 	case 0:
-		return "its capture holds traffic between other hosts, as a merged or mirrored one does; use the host's own capture, or filter it by the host's addresses"
+		return "its capture holds traffic between other hosts, as a merged or mirrored one does; " +
+			"use the host's own capture, or filter it by the host's addresses"
 	case 1:
 		return fmt.Sprintf("its capture holds the traffic of %s, which is not its address; %s", s.describeAddress(common[0]), remedy)
 	}
-	return fmt.Sprintf("its capture holds traffic between %s and %s, neither of which is its address; %s", s.describeAddress(common[0]), s.describeAddress(common[1]), remedy)
+	return fmt.Sprintf("its capture holds traffic between %s and %s, neither of which is its address; %s",
+		s.describeAddress(common[0]), s.describeAddress(common[1]), remedy)
 }
 
 // NamesAddress reports whether one of Packets.Causes is about traffic of address.

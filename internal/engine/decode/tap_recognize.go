@@ -36,7 +36,8 @@ func (d *Decoder) inspectHeader(described *protocol.Protocol, payload []byte, is
 		return header
 	}
 	if magic := described.Magic; magic != nil {
-		if header.hasMagic = bytes.HasPrefix(payload[magic.Offset:], magic.Bytes); !header.hasMagic {
+		header.hasMagic = bytes.HasPrefix(payload[magic.Offset:], magic.Bytes)
+		if !header.hasMagic {
 			return header
 		}
 	}
@@ -73,7 +74,8 @@ func (d *Decoder) recognizePayload(described *protocol.Protocol, payload []byte,
 	if header.hasMagic && isOnPort {
 		return header.isValid && header.countKnownComponents() > 0
 	}
-	return header.isValid && header.countKnownComponents() == 2 && header.from != header.to && (header.hasMagic || isOnPort || header.size == len(payload))
+	return header.isValid && header.countKnownComponents() == 2 && header.from != header.to &&
+		(header.hasMagic || isOnPort || header.size == len(payload))
 }
 
 // matchRequestLine returns the call of described whose request line starts payload, or nil.
@@ -88,7 +90,7 @@ func matchRequestLine(described *protocol.Protocol, payload []byte) *protocol.Me
 	return message
 }
 
-// hasLiteralSegment reports whether a path pattern is specific enough to tell its requests from another service's.
+// hasLiteralSegment reports whether a path pattern is specific enough to distinguish its requests from another service's.
 func hasLiteralSegment(pattern string) bool {
 	return slices.ContainsFunc(strings.Split(pattern, "/"), func(segment string) bool { return segment != "" && segment[0] != '{' })
 }
@@ -105,20 +107,27 @@ func (d *Decoder) isCutHarmless(described *protocol.Protocol, payload []byte, cu
 		}
 		if header.size > len(payload) {
 			return header.size >= len(payload)+cutLength &&
-				!slices.ContainsFunc(header.message.Fields, func(field protocol.Field) bool { return *field.Offset+field.Size > len(payload) })
+				!slices.ContainsFunc(header.message.Fields, func(field protocol.Field) bool {
+					return *field.Offset+field.Size > len(payload)
+				})
 		}
 		payload = payload[header.size:]
 	}
 	return false
 }
 
-// nameOtherEncoding returns the name of a well-known encoding that no codec reads and that starts payload, or "".
-func nameOtherEncoding(payload []byte) string {
-	const handshakeRecord, dataRecord, tlsMajorVersion = 22, 23, 3
+// identifyOtherEncoding returns the name of a well-known encoding that no codec reads and that starts payload, or "".
+func identifyOtherEncoding(payload []byte) string {
+	const (
+		handshakeRecord = 22
+		dataRecord      = 23
+		tlsMajorVersion = 3
+	)
 	switch {
 	case bytes.HasPrefix(payload, []byte("PRI * HTTP/2.0")) || isHTTP2Frames(payload):
 		return "HTTP/2"
-	case len(payload) > 5 && (payload[0] == handshakeRecord || payload[0] == dataRecord) && payload[1] == tlsMajorVersion && payload[2] <= 4:
+	case len(payload) > 5 && (payload[0] == handshakeRecord || payload[0] == dataRecord) &&
+		payload[1] == tlsMajorVersion && payload[2] <= 4:
 		return "TLS"
 	}
 	return ""

@@ -9,8 +9,11 @@ import (
 
 // ExplainAbsence returns the coverage that keeps the absence of a message of flow from the tap of host, at about
 // instant, from proving loss. outbound is its direction at host.
-func (o *Observer) ExplainAbsence(store Store, host deployment.HostIndex, flow wire.Flow, outbound bool, instant int64) (missing []timeline.Missing, err error) {
-	r, tile := o.newReader(store, host), timeline.TileAt(instant)
+func (o *Observer) ExplainAbsence(
+	store Store, host deployment.HostIndex, flow wire.Flow, outbound bool, instant int64,
+) (missing []timeline.Missing, err error) {
+	r := o.newReader(store, host)
+	tile := timeline.TileAt(instant)
 	flow = getOutboundFlow(flow, outbound)
 	for _, peer := range r.listCandidatePeers(flow) {
 		if !o.isCaptured(peer) {
@@ -23,7 +26,11 @@ func (o *Observer) ExplainAbsence(store Store, host deployment.HostIndex, flow w
 		verdict, absent := r.testSkew(peer, instant)
 		missing = append(missing, absent...)
 		if verdict == skewBeyondLimit {
-			missing = append(missing, timeline.Missing{Host: o.model.Deployment.Hosts[host].Name, Range: tile.Range(), Reason: timeline.ClockSkew})
+			missing = append(missing, timeline.Missing{
+				Host:   o.model.Deployment.Hosts[host].Name,
+				Range:  tile.Range(),
+				Reason: timeline.ClockSkew,
+			})
 		} else {
 			missing = append(missing, o.convertCauses(host, tile, r.diagnoseAbsentFlow(peer, flow, outbound, tile))...)
 		}
@@ -32,7 +39,8 @@ func (o *Observer) ExplainAbsence(store Store, host deployment.HostIndex, flow w
 	return append(missing, selectTransient(r.missing)...), r.err
 }
 
-const translationCause = "its capture shows a peer's connection with other ports or addresses, so they are translated on the way; capture on the same side of the translation"
+const translationCause = "its capture shows a peer's connection with other ports or addresses, " +
+	"so they are translated on the way; capture on the same side of the translation"
 
 // isTranslated reports whether the host's tap holds, under another flow, the connection that the tap of peer holds
 // in tile as the reverse of flow.
@@ -49,14 +57,16 @@ func (r *reader) isTranslated(peer deployment.HostIndex, flow wire.Flow, tile ti
 // diagnoseAbsentFlow returns the cause if the host's tap lacks, around tile, the whole kind of one direction of the
 // connection whose outbound flow is given, or else "". A busy host without a sign of loss has not consulted peer.
 func (r *reader) diagnoseAbsentFlow(peer deployment.HostIndex, flow wire.Flow, isOutbound bool, tile timeline.Tile) string {
-	connection, direction := decode.Connection{Flow: flow, Protocol: int32(r.model.Protocol.FindProtocol(flow))}, decode.Inbound
+	connection := decode.Connection{Flow: flow, Protocol: int32(r.model.Protocol.FindProtocol(flow))}
+	direction := decode.Inbound
 	if isOutbound {
 		direction = decode.Outbound
 	}
 	if connection.Protocol < 0 && flow.Transport != wire.RedundantUDP {
 		return ""
 	}
-	kind, search := r.getTrafficKind(peer, &connection, direction), newRepair(r, tile)
+	kind := r.getTrafficKind(peer, &connection, direction)
+	search := newRepair(r, tile)
 	defer search.getPeerTap(peer).recordMissing()
 	if r.hasTrafficKindNear(kind, tile) || !search.isAlwaysAbsent(kind, search.isRepeatedlyMissed) {
 		return ""

@@ -52,7 +52,8 @@ func (r *repair) diagnoseAbsentTraffic() string {
 	}
 	var tested []trafficKind
 	for i := range r.recovered {
-		segment, burst := &r.recovered[i], newRangeAround(r.recovered[i].Time, burstRadius)
+		segment := &r.recovered[i]
+		burst := newRangeAround(r.recovered[i].Time, burstRadius)
 		if isCapturedKind[kinds[i]] || slices.Contains(tested, kinds[i]) || !r.tile.Range().Contains(segment.Time) ||
 			slices.ContainsFunc(lossTimes, burst.Contains) || slices.ContainsFunc(drops, burst.Overlaps) ||
 			!hasPassedHost(segment.source.connection, segment.source.Segment, segment.source.direction) {
@@ -77,14 +78,16 @@ func (r *repair) diagnoseOneWayTraffic() string {
 	for i := range connections {
 		connection := &connections[i]
 		for _, direction := range directions {
-			if len(connection.Segments[direction]) > 0 || connection.Flow.Transport != wire.TCP || len(connection.Segments[direction.Reverse()]) == 0 {
+			if len(connection.Segments[direction]) > 0 || connection.Flow.Transport != wire.TCP ||
+				len(connection.Segments[direction.Reverse()]) == 0 {
 				continue
 			}
 			kind := r.getTrafficKind(connection.Peer, connection, direction)
 			if slices.Contains(tested, kind) || r.hasTrafficKindNear(kind, r.tile) {
 				continue
 			}
-			if tested = append(tested, kind); r.isAlwaysAbsent(kind, r.isRepeatedlyAcknowledged) {
+			tested = append(tested, kind)
+			if r.isAlwaysAbsent(kind, r.isRepeatedlyAcknowledged) {
 				return r.describeAbsentKind(kind)
 			}
 		}
@@ -177,7 +180,8 @@ func (r *repair) isRepeatedlyMissed(kind trafficKind) bool {
 			return true
 		}
 		end = first
-		for limit := max(first-timeline.Tile(4*length), r.tile-timeline.Tile(timeline.CountTiles(absenceLookback))); first > limit; first-- {
+		for limit := max(first-timeline.Tile(4*length),
+			r.tile-timeline.Tile(timeline.CountTiles(absenceLookback))); first > limit; first-- {
 			if r.hasTrafficKind(kind, first-1) || r.hasTrafficKind(kind, first-2) || r.isUncovered(first-1) {
 				break
 			}
@@ -212,7 +216,8 @@ func (r *reader) appendPassedTimes(times []int64, exchange *decode.Packets, kind
 func (r *repair) diagnoseMovedAddress(segment *recoveredSegment) string {
 	atPeer := segment.source.connection
 	if !slices.ContainsFunc(atPeer.Segments[decode.Inbound], isOpening) &&
-		findFirstSegment(r.peers[segment.peer].readExchange(segment.peerTile-1).FindConnection(atPeer.Flow)) == nil && atPeer.Flow.Transport == wire.TCP {
+		findFirstSegment(r.peers[segment.peer].readExchange(segment.peerTile-1).FindConnection(atPeer.Flow)) == nil &&
+		atPeer.Flow.Transport == wire.TCP {
 		return ""
 	}
 	var requests []ExchangeRequest
@@ -221,8 +226,11 @@ func (r *repair) diagnoseMovedAddress(segment *recoveredSegment) string {
 	}
 	for i, exchange := range r.readExchanges(requests) {
 		r.missing = append(r.missing, selectTransient(exchange.Missing)...)
-		if slices.ContainsFunc(exchange.Missing, func(m timeline.Missing) bool { return decode.NamesAddress(m.Detail, atPeer.Flow.Destination.Addr()) }) {
-			return fmt.Sprintf("the traffic of its address %s is in the capture of %s; list that address under both hosts in deployment.yaml",
+		if slices.ContainsFunc(exchange.Missing, func(m timeline.Missing) bool {
+			return decode.NamesAddress(m.Detail, atPeer.Flow.Destination.Addr())
+		}) {
+			return fmt.Sprintf(
+				"the traffic of its address %s is in the capture of %s; list that address under both hosts in deployment.yaml",
 				atPeer.Flow.Destination.Addr(), r.model.Deployment.Hosts[requests[i].Host].Name)
 		}
 	}

@@ -44,7 +44,9 @@ func (r *reader) readAudit(tile timeline.Tile) *audit {
 		var unmatched []deployment.HostIndex
 		for i, exchange := range r.readExchanges(requests) {
 			r.missing = append(r.missing, exchange.Missing...)
-			if slices.ContainsFunc(exchange.Connections, func(connection decode.Connection) bool { return r.lacksKindOf(requests[i].Host, &connection, tile) }) {
+			if slices.ContainsFunc(exchange.Connections, func(connection decode.Connection) bool {
+				return r.lacksKindOf(requests[i].Host, &connection, tile)
+			}) {
 				unmatched = append(unmatched, requests[i].Host)
 			}
 		}

@@ -7,7 +7,7 @@ import (
 )
 
 // Whether a tile is understood depends on other tiles, and on the taps of peers. While one of those is transiently
-// absent, a selection in the tile must name it, or else a complete answer could later turn partial.
+// absent, a selection in the tile must name it, or else a complete answer could later become partial.
 
 // undecided is the reason of an entry of reader.missing that marks a range whose diagnosis awaits coverage beyond
 // Lookahead. No such entry leaves this package.

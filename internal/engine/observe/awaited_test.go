@@ -24,20 +24,29 @@ const httpModel = `{
 		"messages": [{"name": "Get", "kind": "call", "path": "/"}, {"name": "Ok", "kind": "reply", "status": ["200"]}]}]},
 	"deployment": {
 		"hosts": [{"name": "server", "addresses": ["198.51.100.1"]}, {"name": "client", "addresses": ["198.51.100.2"], "captured": false}],
-		"components": [{"id": 1, "name": "web", "class": "Web", "host": "server", "ports": [80]}, {"id": 2, "name": "user", "class": "User", "host": "client"}]},
+		"components": [{"id": 1, "name": "web", "class": "Web", "host": "server", "ports": [80]},
+			{"id": 2, "name": "user", "class": "User", "host": "client"}]},
 	"parameters": {"max_activation": 10000000000}}`
 
 // A response whose body is cut seconds after its header is a failure of the header's tile.
 func TestSelectionAwaitsTheEndOfAnHTTPBody(t *testing.T) {
 	const request, head = "GET / HTTP/1.1\r\n\r\n", "HTTP/1.1 200 OK\r\nContent-Length: 100\r\n\r\nabc"
-	s := &site{T: t, model: &model.Model{}, frames: map[string][]packet.Frame{}}
+	s := &editableWorkload{T: t, model: &model.Model{}, frames: map[string][]packet.Frame{}}
 	testutil.NoError(t, json.Unmarshal([]byte(httpModel), s.model))
 	tile := timeline.TileAt(capturetest.StartTime) + 4
 	addSegment := func(sender deployment.HostIndex, delay time.Duration, header layers.TCP, payload string) {
 		ports := [2]layers.TCPPort{80, 40000}
-		header.SrcPort, header.DstPort, header.ACK = ports[sender], ports[1-sender], true
-		network := &layers.IPv4{Version: 4, Protocol: layers.IPProtocolTCP, SrcIP: s.getAddress(sender).AsSlice(), DstIP: s.getAddress(1 - sender).AsSlice()}
-		frame := capturetest.BuildFrame(t, capturetest.NewEthernet(1, 2, layers.EthernetTypeIPv4), network, &header, gopacket.Payload(payload))
+		header.SrcPort = ports[sender]
+		header.DstPort = ports[1-sender]
+		header.ACK = true
+		network := &layers.IPv4{
+			Version:  4,
+			Protocol: layers.IPProtocolTCP,
+			SrcIP:    s.getAddress(sender).AsSlice(),
+			DstIP:    s.getAddress(1 - sender).AsSlice(),
+		}
+		frame := capturetest.BuildFrame(t, capturetest.NewEthernet(1, 2, layers.EthernetTypeIPv4), network, &header,
+			gopacket.Payload(payload))
 		frame.Time = tile.Range().Start + int64(delay)
 		s.addFrames(0, frame)
 	}

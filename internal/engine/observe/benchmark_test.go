@@ -19,7 +19,8 @@ import (
 // after recovery and pairing (observation), those and their deltas (encode), and the events from the deltas (apply).
 func BenchmarkReadTiles(b *testing.B) {
 	w := workloadtest.OpenOrSimulate(b, *workloadFlag, scenario.Options{HostCount: 40, Seed: 1})
-	site, coverage := w.Model.Deployment, getCoverage(b, w)
+	site := w.Model.Deployment
+	coverage := getCoverage(b, w)
 	windows, packetCount := map[observe.Key]capture.Window{}, 0
 	var keys []observe.Key
 	for index, host := range site.Hosts {
@@ -28,7 +29,8 @@ func BenchmarkReadTiles(b *testing.B) {
 			window := requireValue(w.Captures.ReadWindow(b.Context(), host.Name, tile.Range()))(b)
 			frames := capturetest.ReadFrames(b, window.Frames)
 			window.Frames, packetCount = packet.Frames(frames), packetCount+len(frames)
-			keys, windows[key] = append(keys, key), window
+			keys = append(keys, key)
+			windows[key] = window
 		}
 	}
 	source := sourceFunc(func(name string, span timeline.Range) (capture.Window, error) {
@@ -89,7 +91,8 @@ func BenchmarkReadTiles(b *testing.B) {
 func BenchmarkFindReply(b *testing.B) {
 	w := simulateWorkload(b, "full")
 	observer := observe.NewObserver(w.Model)
-	store, tile := observe.NewMemoryStore(b.Context(), observer, w.Captures), timeline.TileAt(getCoverage(b, w).Start)+8
+	store := observe.NewMemoryStore(b.Context(), observer, w.Captures)
+	tile := timeline.TileAt(getCoverage(b, w).Start) + 8
 	calls := slices.DeleteFunc(slices.Clone(requireValue(observer.ReadObservation(store, 0, tile))(b).Events),
 		func(event wire.Event) bool { return event.Kind != wire.KindCall })
 	finder := observer.NewReplyFinder(store, 0)

@@ -78,7 +78,8 @@ func (r *reader) selectMaskingBursts(event *wire.Event, bursts []timeline.Range,
 func (r *reader) isOppositeFlowActive(event *wire.Event, span timeline.Range) bool {
 	flow, direction := event.ID.Flow, decode.Inbound
 	if !event.Outbound {
-		flow, direction = flow.Reverse(), decode.Outbound
+		flow = flow.Reverse()
+		direction = decode.Outbound
 	}
 	hasBefore, hasAfter := false, false
 	for _, connection := range r.readLocalConnections(flow, timeline.TileAt(span.Start)) {

@@ -34,7 +34,8 @@ func groupCalls(events []wire.Event) map[callKey]*callSeries {
 		}
 		series.calls = append(series.calls, call)
 		series.flows = addFlow(series.flows, call.ID.Flow)
-		series.lowestID, series.highestID = min(series.lowestID, call.CallID), max(series.highestID, call.CallID)
+		series.lowestID = min(series.lowestID, call.CallID)
+		series.highestID = max(series.highestID, call.CallID)
 	}
 	return groups
 }

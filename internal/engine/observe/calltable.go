@@ -13,7 +13,7 @@ import (
 type callKey struct {
 	id             uint64
 	caller, callee deployment.ComponentIndex
-	peer           deployment.HostIndex // set only to tell apart the components that the wire does not name
+	peer           deployment.HostIndex // set only to distinguish the components that the wire does not name
 }
 
 func newCallKey(event *wire.Event, caller, callee deployment.ComponentIndex) callKey {
@@ -57,9 +57,13 @@ func (t *callTable) returnToPool() { callTables.Put(t) }
 // move afterwards. The caller must return the result to its pool.
 func pairEvents(events []wire.Event) *callTable {
 	t := callTables.Get().(*callTable)
-	t.next, t.callIndexes = slices.Grow(t.next[:0], len(events))[:len(events)], slices.Grow(t.callIndexes[:0], len(events))[:len(events)]
-	t.heads, t.unpaired = append(t.heads[:0], make([]int32, 1<<bits.Len(uint(len(events)/2)))...), t.unpaired[:0]
-	heads, next, calls := t.heads, t.next, t.calls[:0]
+	t.next = slices.Grow(t.next[:0], len(events))[:len(events)]
+	t.callIndexes = slices.Grow(t.callIndexes[:0], len(events))[:len(events)]
+	t.heads = append(t.heads[:0], make([]int32, 1<<bits.Len(uint(len(events)/2)))...)
+	t.unpaired = t.unpaired[:0]
+	heads := t.heads
+	next := t.next
+	calls := t.calls[:0]
 	for i := range events {
 		switch event := &events[i]; {
 		case event.Kind == wire.KindCall && !isDerived(event.ID):

@@ -67,7 +67,8 @@ func hasControlSegment(packets *decode.Packets) bool {
 	for i := range packets.Connections {
 		connection := &packets.Connections[i]
 		if connection.Flow.Transport == wire.TCP &&
-			(slices.ContainsFunc(connection.Segments[decode.Inbound], isEmpty) || slices.ContainsFunc(connection.Segments[decode.Outbound], isEmpty)) {
+			(slices.ContainsFunc(connection.Segments[decode.Inbound], isEmpty) ||
+				slices.ContainsFunc(connection.Segments[decode.Outbound], isEmpty)) {
 			return true
 		}
 	}

@@ -17,7 +17,8 @@ const ipLengthOffset = etherTypeOffset + 4
 // addTCPOptions inserts four no-operation options into a TCP frame of the simulator.
 func addTCPOptions(frame *packet.Frame) bool {
 	if frame.Data[protocolOffset] == byte(packet.TCP) {
-		frame.Data, frame.Length = slices.Insert(frame.Data, portsOffset+packet.TCPHeaderSize, 1, 1, 1, 1), frame.Length+4
+		frame.Data = slices.Insert(frame.Data, portsOffset+packet.TCPHeaderSize, 1, 1, 1, 1)
+		frame.Length += 4
 		binary.BigEndian.PutUint16(frame.Data[ipLengthOffset:], binary.BigEndian.Uint16(frame.Data[ipLengthOffset:])+4)
 		frame.Data[portsOffset+12] += 1 << 4
 	}
@@ -30,7 +31,13 @@ func hasPayload(frame *packet.Frame) bool {
 }
 
 func simulateQuietSite(t *testing.T) *workloadtest.Workload {
-	return workloadtest.Simulate(t, scenario.Options{HostCount: 6, HostRate: 100, Duration: 8 * time.Second, Seed: 2, ProfileMessages: 5000})
+	return workloadtest.Simulate(t, scenario.Options{
+		HostCount:       6,
+		HostRate:        100,
+		Duration:        8 * time.Second,
+		Seed:            2,
+		ProfileMessages: 5000,
+	})
 }
 
 func TestFilterForPayloadIsNamed(t *testing.T) {
@@ -54,7 +61,7 @@ func TestGeneratedCaptureWithoutControlPacketsIsUnderstood(t *testing.T) {
 
 func TestTapLossIsNoFilterForPayload(t *testing.T) {
 	w := simulateQuietSite(t)
-	for name, apply := range accidents {
+	for name, apply := range harmlessChanges {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := newSite(t, w)

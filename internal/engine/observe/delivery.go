@@ -19,7 +19,7 @@ func (p *peerTap) belongsToHost(absent absentSegment, tile timeline.Tile, localT
 	if !p.isServiceAddress(connection.Flow.Destination) {
 		return true
 	}
-	return p.heldAddress(connection.Flow.Destination, localTime) && !p.isHeldElsewhere(absent, tile)
+	return p.holdsAddress(connection.Flow.Destination, localTime) && !p.isHeldElsewhere(absent, tile)
 }
 
 // isHeldElsewhere reports whether the tap of another host that lists a service address holds a segment of the peer's
@@ -41,7 +41,9 @@ func (p *peerTap) isHeldElsewhere(absent absentSegment, tile timeline.Tile) bool
 	key := getSegmentKey(absent.connection, absent.Segment)
 	return p.err == nil && slices.ContainsFunc(requests, func(request ExchangeRequest) bool {
 		other := p.otherHolders[request].FindConnection(absent.connection.Flow.Reverse())
-		return slices.ContainsFunc(other.Segments[absent.direction], func(segment decode.Segment) bool { return getSegmentKey(other, &segment) == key })
+		return slices.ContainsFunc(other.Segments[absent.direction], func(segment decode.Segment) bool {
+			return getSegmentKey(other, &segment) == key
+		})
 	})
 }
 
@@ -74,7 +76,7 @@ func (p *peerTap) isDelivered(sent absentSegment, tile timeline.Tile, localTime 
 }
 
 // isControlDelivered is isDelivered for a SYN, FIN or RST without a payload. Nothing acknowledges an RST, but a host
-// that has not received it goes on sending.
+// that has not received it continues to send.
 func (p *peerTap) isControlDelivered(sent absentSegment, localTime int64) bool {
 	if sent.Flags&packet.RST != 0 {
 		local := p.readLocalConnections(sent.connection.Flow.Reverse(), timeline.TileAt(localTime))
@@ -86,7 +88,10 @@ func (p *peerTap) isControlDelivered(sent absentSegment, localTime int64) bool {
 	if sent.Flags&packet.FIN != 0 {
 		end++
 	}
-	answers := decode.SelectSegments(sent.connection.Segments[decode.Inbound], timeline.Range{Start: sent.Time, End: sent.Time + maxAcknowledgementDelay})
+	answers := decode.SelectSegments(sent.connection.Segments[decode.Inbound], timeline.Range{
+		Start: sent.Time,
+		End:   sent.Time + maxAcknowledgementDelay,
+	})
 	return slices.ContainsFunc(answers, func(answer decode.Segment) bool { return answer.Acknowledges(end) })
 }
 
@@ -95,7 +100,9 @@ func (p *peerTap) isControlDelivered(sent absentSegment, localTime int64) bool {
 func findOutcome(sent *decode.Segment, connection *decode.Connection) (isAcknowledged, isDecided bool) {
 	received, transmitted := connection.Segments[decode.Inbound], connection.Segments[decode.Outbound]
 	acknowledgement := slices.IndexFunc(received, func(s decode.Segment) bool { return s.Acknowledges(sent.GetEnd()) })
-	retransmission := slices.IndexFunc(transmitted, func(s decode.Segment) bool { return s.Time > sent.Time && sent.Sequence-s.Sequence < s.Length })
+	retransmission := slices.IndexFunc(transmitted, func(s decode.Segment) bool {
+		return s.Time > sent.Time && sent.Sequence-s.Sequence < s.Length
+	})
 	isAcknowledged = acknowledgement >= 0 && (retransmission < 0 || received[acknowledgement].Time < transmitted[retransmission].Time)
 	return isAcknowledged, isAcknowledged || retransmission >= 0
 }

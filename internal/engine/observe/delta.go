@@ -74,7 +74,9 @@ func (o *Observer) Fingerprint() uint64 {
 // EncodeDelta returns the delta of the observation of host in tile, for Store.ReadDelta.
 func (o *Observer) EncodeDelta(store Store, host deployment.HostIndex, tile timeline.Tile) ([]byte, error) {
 	r := o.newReader(store, host)
-	observation, decoded, own := r.readObservation(tile), r.readMessages(tile), r.readPackets(tile)
+	observation := r.readObservation(tile)
+	decoded := r.readMessages(tile)
+	own := r.readPackets(tile)
 	contextFlows := slices.Concat(decoded.ContextFlows, r.readRepaired(tile).contextFlows)
 	resolutions := r.listResolutions(tile)
 	if r.err != nil {
@@ -83,7 +85,12 @@ func (o *Observer) EncodeDelta(store Store, host deployment.HostIndex, tile time
 	changes := patch{possibleLoss: observation.PossibleLoss, resets: observation.Resets, hasMoves: observation.HasMoves}
 	changes.deletions, changes.insertions = r.compareWithBase(observation.Events, tile, contextFlows)
 	summarized := o.summarizeObservation(&observation.Observation, decoded.openCalls)
-	outlined := outline{lossOutline: observation.losses, missing: observation.Missing, optionalMissing: observation.OptionalMissing, awaited: observation.Awaited}
+	outlined := outline{
+		lossOutline:     observation.losses,
+		missing:         observation.Missing,
+		optionalMissing: observation.OptionalMissing,
+		awaited:         observation.Awaited,
+	}
 	unpaired := decoded.orphans
 	if len(observation.Events) == 0 || len(decoded.Events) == 0 || &observation.Events[0] != &decoded.Events[0] {
 		unpaired = listUnpairedReplies(observation.Events, decoded.orphans)
@@ -132,13 +139,16 @@ func (r *reader) decodeBase(packets *decode.Packets, tile timeline.Tile, resolut
 
 // compareWithBase returns the difference between the base and events, an observation of tile. Besides the events that
 // the tap did not capture, only the connections with contextFlows can differ, so only they are decoded again.
-func (r *reader) compareWithBase(events []wire.Event, tile timeline.Tile, contextFlows []wire.Flow) (deletions []eventKey, insertions []insertion) {
+func (r *reader) compareWithBase(
+	events []wire.Event, tile timeline.Tile, contextFlows []wire.Flow,
+) (deletions []eventKey, insertions []insertion) {
 	own := r.readPackets(tile)
 	var selected []decode.Connection
 	var hasPorts [1 << portHashBits]bool
 	for i := 0; i < len(own.Connections) && len(contextFlows) > 0; i++ {
 		if connection := &own.Connections[i]; slices.Contains(contextFlows, connection.Flow) {
-			selected, hasPorts[hashPorts(connection.Flow)] = append(selected, *connection), true
+			selected = append(selected, *connection)
+			hasPorts[hashPorts(connection.Flow)] = true
 		}
 	}
 	compared := decode.NewPackets(selected)
@@ -148,11 +158,13 @@ func (r *reader) compareWithBase(events []wire.Event, tile timeline.Tile, contex
 	}
 	for i := range events {
 		event := &events[i]
-		if event.Origin == wire.Captured && (!hasPorts[hashPorts(event.ID.Flow)] || !hasConnection(compared, getOutboundFlow(event.ID.Flow, event.Outbound))) {
+		if event.Origin == wire.Captured &&
+			(!hasPorts[hashPorts(event.ID.Flow)] || !hasConnection(compared, getOutboundFlow(event.ID.Flow, event.Outbound))) {
 			continue
 		}
 		for len(base) > 0 && base[0].Time < event.Time {
-			deletions, base = append(deletions, getEventKey(&base[0])), base[1:]
+			deletions = append(deletions, getEventKey(&base[0]))
+			base = base[1:]
 		}
 		match := 0
 		for match < len(base) && base[match].Time == event.Time && !isSameEvent(&base[match], event) {
@@ -190,7 +202,8 @@ func (r *reader) readDelta(tile timeline.Tile) *delta {
 		return nil
 	}
 	var data []byte
-	if data, r.err = r.store.ReadDelta(r.host, tile); data == nil || r.err != nil {
+	data, r.err = r.store.ReadDelta(r.host, tile)
+	if data == nil || r.err != nil {
 		return nil
 	}
 	decoded, err := codec.Decode(data, codeDelta)
@@ -207,7 +220,8 @@ func (r *reader) applyDelta(stored *delta, tile timeline.Tile) (observation *ind
 		return nil
 	}
 	window, err := r.store.ReadWindow(r.host, tile)
-	if r.err = err; err != nil {
+	r.err = err
+	if err != nil {
 		return nil
 	}
 	r.err = r.decoder.VisitWindow(r.host, window, func(captured *decode.Packets) {
@@ -241,13 +255,20 @@ func (r *reader) patchBase(stored *delta, outlined *outline, captured *decode.Pa
 	for i, index := range pairs.unpaired {
 		links.replies[i] = &events[index]
 	}
-	if _, err := codec.Decode(stored.links, func(c *codec.Coder, _ *struct{}) { coder.codeLinks(c, &links) }); err != nil || coder.isInvalid ||
+	if _, err := codec.Decode(stored.links, func(c *codec.Coder, _ *struct{}) { coder.codeLinks(c, &links) }); err != nil ||
+		coder.isInvalid ||
 		stored.computeChecksum(events, captured.Missing) != stored.checksum {
 		return nil
 	}
 	return &indexedObservation{eventSize: arena.Size(), losses: outlined.lossOutline, Observation: wire.Observation{
-		Events: events, PossibleLoss: changes.possibleLoss, Resets: changes.resets, HasMoves: changes.hasMoves,
-		Missing: outlined.missing, OptionalMissing: outlined.optionalMissing, Awaited: outlined.awaited, TapMissing: r.selectOwnMissing(outlined.missing, tile.Range()),
+		Events:          events,
+		PossibleLoss:    changes.possibleLoss,
+		Resets:          changes.resets,
+		HasMoves:        changes.hasMoves,
+		Missing:         outlined.missing,
+		OptionalMissing: outlined.optionalMissing,
+		Awaited:         outlined.awaited,
+		TapMissing:      r.selectOwnMissing(outlined.missing, tile.Range()),
 	}}
 }
 

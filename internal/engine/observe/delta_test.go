@@ -48,14 +48,16 @@ func (s deltaStore) Memoize(key observe.Key, compute func(observe.Store) (observ
 func isSameObservation(a, b *wire.Observation) bool {
 	first, second := *a, *b
 	first.Events, second.Events = nil, nil
-	return reflect.DeepEqual(first, second) && slices.EqualFunc(a.Events, b.Events, func(a, b wire.Event) bool { return reflect.DeepEqual(a, b) })
+	return reflect.DeepEqual(first, second) &&
+		slices.EqualFunc(a.Events, b.Events, func(a, b wire.Event) bool { return reflect.DeepEqual(a, b) })
 }
 
 // checkDeltas verifies, for every host and every tile of span, that the delta and the tile's own packets give the
 // observation, the summary and the replies that the captures give. It returns the numbers of delta bytes and of events.
 func checkDeltas(t *testing.T, m *model.Model, source capture.Source, span timeline.Range) (size, eventCount int) {
 	observer := observe.NewObserver(m)
-	computed, first := observe.NewMemoryStore(t.Context(), observer, source), timeline.TileAt(span.Start)
+	computed := observe.NewMemoryStore(t.Context(), observer, source)
+	first := timeline.TileAt(span.Start)
 	for index := range m.Deployment.Hosts {
 		if !m.Deployment.Hosts[index].IsCaptured() {
 			continue
@@ -74,7 +76,8 @@ func checkDeltas(t *testing.T, m *model.Model, source capture.Source, span timel
 				t.Fatalf("host %d, tile %d: the delta gives another observation", host, tile-first)
 			}
 			if !slices.Equal(*stored.windows, []timeline.Tile{tile}) {
-				t.Fatalf("host %d, tile %d: the delta needs %d reads, expected only that of its tile", host, tile-first, len(*stored.windows))
+				t.Fatalf("host %d, tile %d: the delta needs %d reads, expected only that of its tile",
+					host, tile-first, len(*stored.windows))
 			}
 		}
 		for offset, observation := range expected {
@@ -85,8 +88,16 @@ func checkDeltas(t *testing.T, m *model.Model, source capture.Source, span timel
 }
 
 // checkScreens verifies that a screen for one event, at its time, passes it, and that one for failures passes only those.
-func checkScreens(t *testing.T, observer *observe.Observer, computed, stored observe.Store, host deployment.HostIndex, tile timeline.Tile, observation *wire.Observation) {
-	finder, hasFailure := observer.NewReplyFinder(computed, host), false
+func checkScreens(
+	t *testing.T,
+	observer *observe.Observer,
+	computed, stored observe.Store,
+	host deployment.HostIndex,
+	tile timeline.Tile,
+	observation *wire.Observation,
+) {
+	finder := observer.NewReplyFinder(computed, host)
+	hasFailure := false
 	for i := range observation.Events {
 		event := &observation.Events[i]
 		screen := observe.Screen{Type: event.Type, Component: event.To, Failures: event.Failure}
@@ -102,14 +113,26 @@ func checkScreens(t *testing.T, observer *observe.Observer, computed, stored obs
 			t.Fatalf("the screen %+v rules out %+v; error: %v", screen, event, err)
 		}
 	}
-	isPossible, missing, err := observer.ScreenTile(stored, host, tile.Range(), observe.Screen{Type: wire.UnknownType, Component: deployment.UnknownComponent, Failures: true})
+	isPossible, missing, err := observer.ScreenTile(stored, host, tile.Range(), observe.Screen{
+		Type:      wire.UnknownType,
+		Component: deployment.UnknownComponent,
+		Failures:  true,
+	})
 	isLast := stored.(deltaStore).deltas[tile+1] == nil
-	if err != nil || isPossible && !hasFailure && !isLast && len(observation.PossibleLoss) == 0 || !isPossible && !slices.Equal(missing, observation.TapMissing) {
+	if err != nil || isPossible && !hasFailure && !isLast && len(observation.PossibleLoss) == 0 ||
+		!isPossible && !slices.Equal(missing, observation.TapMissing) {
 		t.Fatalf("the screen for failures in a tile without one returns %v and %v, with error %v", isPossible, missing, err)
 	}
 }
 
-func checkReplies(t *testing.T, observer *observe.Observer, computed, stored observe.Store, host deployment.HostIndex, tile timeline.Tile, observation *wire.Observation) {
+func checkReplies(
+	t *testing.T,
+	observer *observe.Observer,
+	computed, stored observe.Store,
+	host deployment.HostIndex,
+	tile timeline.Tile,
+	observation *wire.Observation,
+) {
 	computedFinder := observer.NewReplyFinder(computed, host)
 	for i := range observation.Events {
 		call := &observation.Events[i]
@@ -123,7 +146,8 @@ func checkReplies(t *testing.T, observer *observe.Observer, computed, stored obs
 		}
 		reply, missing, err := observer.NewReplyFinder(stored, host).FindReply(call)
 		if err != nil || !reflect.DeepEqual(reply, expected) || !slices.Equal(missing, expectedMissing) {
-			t.Fatalf("with deltas the reply is %+v, lacking %v, with error %v; expected %+v, lacking %v", reply, missing, err, expected, expectedMissing)
+			t.Fatalf("with deltas the reply is %+v, lacking %v, with error %v; expected %+v, lacking %v",
+				reply, missing, err, expected, expectedMissing)
 		}
 	}
 }
@@ -139,12 +163,12 @@ func TestDeltasReproduceSimulatedObservations(t *testing.T) {
 	}
 }
 
-func TestDeltasReproduceAFailoverAndMistakes(t *testing.T) {
+func TestDeltasReproduceAFailoverAndMisconfigurations(t *testing.T) {
 	w := simulateWorkload(t, "full")
-	changes := map[string]func(*site){
-		"failover":  func(s *site) { s.failOver(s.coverage.Start + int64(3100*time.Millisecond)) },
-		"snapshots": cutFrames(68), "random loss": accidents["random loss"],
-		"skew": func(s *site) { s.shiftClock(0, 2500*time.Millisecond) },
+	changes := map[string]func(*editableWorkload){
+		"failover":  func(s *editableWorkload) { s.failOver(s.coverage.Start + int64(3100*time.Millisecond)) },
+		"snapshots": cutFrames(68), "random loss": harmlessChanges["random loss"],
+		"skew": func(s *editableWorkload) { s.shiftClock(0, 2500*time.Millisecond) },
 	}
 	for name, apply := range changes {
 		t.Run(name, func(t *testing.T) {
@@ -164,13 +188,16 @@ func TestDeltasReproduceFieldInputs(t *testing.T) {
 		directory := filepath.Dir(path)
 		t.Run(filepath.Base(directory), func(t *testing.T) {
 			t.Parallel()
-			files := learn.Files{Protocol: filepath.Join(directory, "protocol.yaml"), Deployment: filepath.Join(directory, "deployment.yaml")}
+			files := learn.Files{
+				Protocol:   filepath.Join(directory, "protocol.yaml"),
+				Deployment: filepath.Join(directory, "deployment.yaml"),
+			}
 			files.Profiles = requireValue(filepath.Glob(filepath.Join(directory, "profile.*")))(t)
 			m, _, err := learn.BuildFromFiles(files, model.Parameters{MaxActivation: int64(5 * time.Second)})
 			testutil.NoError(t, err)
 			captures := requireValue(capture.OpenDirectory(path))(t)
 			defer captures.Close()
-			s := &site{T: t, model: m, frames: map[string][]packet.Frame{}}
+			s := &editableWorkload{T: t, model: m, frames: map[string][]packet.Frame{}}
 			s.coverage = requireValue(captures.Recording(captures.Hosts()[0]))(t).Coverage()[0]
 			s.coverage.End = min(s.coverage.End, s.coverage.Start+int64(14*time.Second))
 			for _, host := range captures.Hosts() {
@@ -178,7 +205,10 @@ func TestDeltasReproduceFieldInputs(t *testing.T) {
 			}
 			checkDeltas(t, m, captures, s.coverage)
 			index := 0
-			s.changeFrames(func(*packet.Frame) bool { index++; return index%7 != 0 }, s.listCapturedHosts()[0])
+			s.changeFrames(func(*packet.Frame) bool {
+				index++
+				return index%7 != 0
+			}, s.listCapturedHosts()[0])
 			checkDeltas(t, m, s, s.coverage)
 		})
 	}
@@ -186,13 +216,19 @@ func TestDeltasReproduceFieldInputs(t *testing.T) {
 
 func TestDeltaOfOtherCoverageIsIgnored(t *testing.T) {
 	s := newSite(t, simulateWorkload(t, "full"))
-	observer, tile := observe.NewObserver(s.model), timeline.TileAt(s.coverage.End)+100
+	observer := observe.NewObserver(s.model)
+	tile := timeline.TileAt(s.coverage.End) + 100
 	unavailable := sourceFunc(func(host string, span timeline.Range) (capture.Window, error) {
 		return capture.Window{Missing: []timeline.Missing{{Host: host, Range: span, Reason: timeline.Unavailable}}}, nil
 	})
 	idle := requireValue(observer.EncodeDelta(observe.NewMemoryStore(t.Context(), observer, s), 0, tile))(t)
-	stored := deltaStore{observe.NewMemoryStore(t.Context(), observer, unavailable), map[timeline.Tile][]byte{tile: idle}, new([]timeline.Tile)}
-	if observation := requireValue(observer.ReadObservation(stored, 0, tile))(t); !timeline.HasReason(observation.Missing, timeline.Unavailable) {
+	stored := deltaStore{
+		observe.NewMemoryStore(t.Context(), observer, unavailable),
+		map[timeline.Tile][]byte{tile: idle},
+		new([]timeline.Tile),
+	}
+	observation := requireValue(observer.ReadObservation(stored, 0, tile))(t)
+	if !timeline.HasReason(observation.Missing, timeline.Unavailable) {
 		t.Errorf("an unavailable tile lacks %+v", observation.Missing)
 	}
 }
@@ -200,7 +236,8 @@ func TestDeltaOfOtherCoverageIsIgnored(t *testing.T) {
 // FuzzApplyDelta checks that any bytes in place of a delta leave the events of the observation unchanged.
 func FuzzApplyDelta(f *testing.F) {
 	w := simulateWorkload(f, "loss")
-	observer, tile := observe.NewObserver(w.Model), timeline.TileAt(getCoverage(f, w).Start)+12
+	observer := observe.NewObserver(w.Model)
+	tile := timeline.TileAt(getCoverage(f, w).Start) + 12
 	computed := observe.NewMemoryStore(f.Context(), observer, w.Captures)
 	expected := requireValue(observer.ReadObservation(computed, 0, tile))(f)
 	for next := tile - 2; next <= tile+2; next++ {
@@ -216,7 +253,11 @@ func FuzzApplyDelta(f *testing.F) {
 		}) {
 			t.Errorf("the delta %x changes the events", data)
 		}
-		_, _, err := observer.ScreenTile(stored, 0, tile.Range(), observe.Screen{Type: wire.UnknownType, Component: deployment.UnknownComponent, Failures: true})
+		_, _, err := observer.ScreenTile(stored, 0, tile.Range(), observe.Screen{
+			Type:      wire.UnknownType,
+			Component: deployment.UnknownComponent,
+			Failures:  true,
+		})
 		testutil.NoError(t, err)
 	})
 }

@@ -61,7 +61,9 @@ func (d *deltaCoder) codeMissing(c *codec.Coder, missing *timeline.Missing) {
 }
 
 // decodePart decodes a part of the delta of tile that does not refer to its packets.
-func decodePart[Part any](o *Observer, data []byte, tile timeline.Tile, code func(*deltaCoder, *codec.Coder, *Part)) (part Part, isValid bool) {
+func decodePart[Part any](
+	o *Observer, data []byte, tile timeline.Tile, code func(*deltaCoder, *codec.Coder, *Part),
+) (part Part, isValid bool) {
 	coder := deltaCoder{Observer: o, start: tile.Range().Start, isDecoding: true}
 	part, err := codec.Decode(data, func(c *codec.Coder, value *Part) { code(&coder, c, value) })
 	return part, err == nil && !coder.isInvalid
@@ -139,7 +141,8 @@ func (d *deltaCoder) codeResolvedPatch(c *codec.Coder, value *resolvedPatch) {
 
 func (d *deltaCoder) codeResolution(c *codec.Coder, value *resolution) {
 	codec.CodeInteger(c, &value.connection)
-	if d.isInvalid = d.isInvalid || uint(value.connection) >= uint(len(d.packets.Connections)); d.isInvalid {
+	d.isInvalid = d.isInvalid || uint(value.connection) >= uint(len(d.packets.Connections))
+	if d.isInvalid {
 		return
 	}
 	c.CodeBool(&value.isTranslated)
@@ -206,8 +209,12 @@ func getEventFlags(event *wire.Event) int {
 }
 
 func setEventFlags(event *wire.Event, flags int) {
-	event.Outbound, event.Failure, event.DeliveryUnknown = flags&1 != 0, flags>>6&1 != 0, flags>>7&1 != 0
-	event.Origin, event.Kind, event.ConnectionError = wire.Origin(flags>>1&3), wire.Kind(flags>>3&7), wire.ConnectionError(flags>>8)
+	event.Outbound = flags&1 != 0
+	event.Failure = flags>>6&1 != 0
+	event.DeliveryUnknown = flags>>7&1 != 0
+	event.Origin = wire.Origin(flags >> 1 & 3)
+	event.Kind = wire.Kind(flags >> 3 & 7)
+	event.ConnectionError = wire.ConnectionError(flags >> 8)
 }
 
 // codeEvent codes everything but Call.
@@ -236,7 +243,11 @@ func (d *deltaCoder) codeEvent(c *codec.Coder, event, previous *wire.Event) {
 }
 
 func (d *deltaCoder) codeValue(c *codec.Coder, value *wire.Value) {
-	const absent, number, text = 0, 1, 2
+	const (
+		absent = 0
+		number = 1
+		text   = 2
+	)
 	form := convertBool(value.Present) + convertBool(value.Text != "")
 	codec.CodeInteger(c, &form)
 	if d.isDecoding {
@@ -288,14 +299,16 @@ func (d *deltaCoder) codeLinks(c *codec.Coder, links *linkList) {
 		}
 		codec.CodeInteger(c, &word)
 		form := word & (1<<linkFormBits - 1)
-		if d.isInvalid = d.isInvalid || form != noCall && len(calls) == 0; form == noCall || d.isInvalid {
+		d.isInvalid = d.isInvalid || form != noCall && len(calls) == 0
+		if form == noCall || d.isInvalid {
 			continue
 		}
 		if d.isDecoding {
 			id := wire.ID{Flow: reply.ID.Flow.Reverse(), Sequence: predicted + uint64(word>>linkFormBits)}
 			reply.Call = links.arena.CopyRef(&wire.Ref{ID: id, Time: calls[0].time})
 		}
-		if calls = calls[1:]; form == otherCall {
+		calls = calls[1:]
+		if form == otherCall {
 			id := &reply.Call.ID
 			connection := d.codeFlow(c, &id.Flow, !reply.Outbound)
 			codec.CodeDifference(c, &id.Sequence, predictSequence(connection, !reply.Outbound))

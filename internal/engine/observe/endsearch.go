@@ -23,7 +23,8 @@ func (s *endSearch) fetchTiles(peers []deployment.HostIndex, radius timeline.Til
 	for _, peer := range peers {
 		for tile := s.tile - radius; tile <= s.tile+radius && s.isCaptured(peer); tile++ {
 			if request := (ExchangeRequest{Host: peer, Peer: s.host, Tile: tile}); s.exchanges[request] == nil {
-				requests, s.exchanges[request] = append(requests, request), noPackets
+				requests = append(requests, request)
+				s.exchanges[request] = noPackets
 			}
 		}
 	}
@@ -43,7 +44,8 @@ type otherEnd struct {
 // if they do not can the absent coverage of a candidate change the result.
 func (s *endSearch) resolveConnection(connection *decode.Connection) resolution {
 	resolved := resolution{flow: connection.Flow, peer: connection.Peer}
-	candidates, span := s.listCandidatePeers(connection.Flow), measureConnection(connection)
+	candidates := s.listCandidatePeers(connection.Flow)
+	span := measureConnection(connection)
 	var ends []otherEnd
 	var missing []timeline.Missing
 	for _, radius := range [...]timeline.Tile{0, 1, maxSkewTiles + 1} {
@@ -74,7 +76,9 @@ func (s *endSearch) resolveConnection(connection *decode.Connection) resolution 
 
 // findEnds returns what the candidates hold of connection within radius of s.tile, earliest first, and the transient
 // absent coverage there.
-func (s *endSearch) findEnds(connection *decode.Connection, candidates []deployment.HostIndex, radius timeline.Tile) (ends []otherEnd, missing []timeline.Missing) {
+func (s *endSearch) findEnds(
+	connection *decode.Connection, candidates []deployment.HostIndex, radius timeline.Tile,
+) (ends []otherEnd, missing []timeline.Missing) {
 	for _, peer := range candidates {
 		var held timeline.Range
 		var flow wire.Flow
@@ -83,12 +87,13 @@ func (s *endSearch) findEnds(connection *decode.Connection, candidates []deploym
 			missing = append(missing, selectTransient(exchange.Missing)...)
 			if other := findOtherEnd(connection, exchange); other != nil {
 				if common := measureCommonSegments(connection, other); !common.IsEmpty() {
-					held, flow = held.Hull(common), other.Flow.Reverse()
+					held = held.Hull(common)
+					flow = other.Flow.Reverse()
 				}
 			}
 		}
 		if !held.IsEmpty() {
-			ends = append(ends, otherEnd{peer, flow, held.Start, held.End - 1})
+			ends = append(ends, otherEnd{peer: peer, flow: flow, first: held.Start, last: held.End - 1})
 		}
 	}
 	slices.SortStableFunc(ends, func(a, b otherEnd) int { return cmp.Compare(a.first, b.first) })

@@ -44,10 +44,12 @@ func (r *reader) hasReplyToAbsentCall(hole decode.Hole, tile, later timeline.Til
 	for next := tile + 1; next <= later; next++ {
 		events := r.decodePeerAlone(hole.Peer, next)
 		for i := range events {
-			event, key := &events[i], getCallKey(&events[i])
+			event := &events[i]
+			key := getCallKey(&events[i])
 			if event.Kind == wire.KindCall {
 				hasCall[key] = true
-			} else if event.Kind == wire.KindReply && next == later && event.Outbound != hole.Outbound && !hasCall[key] && !r.isOpenBefore(key, tile) {
+			} else if event.Kind == wire.KindReply && next == later && event.Outbound != hole.Outbound && !hasCall[key] &&
+				!r.isOpenBefore(key, tile) {
 				return true
 			}
 		}

@@ -30,7 +30,8 @@ func newCounterpart(proof *wire.Event, span timeline.Range) wire.Event {
 		Kind: wire.KindCall, CallID: proof.CallID, From: proof.To, To: proof.From, Peer: proof.Peer, Outbound: !proof.Outbound,
 	}}
 	if proof.Kind == wire.KindCall {
-		lost.Kind, lost.Call = wire.KindReply, new(proof.Ref())
+		lost.Kind = wire.KindReply
+		lost.Call = new(proof.Ref())
 	}
 	markLost(&lost, span)
 	return lost
@@ -38,7 +39,9 @@ func newCounterpart(proof *wire.Event, span timeline.Range) wire.Event {
 
 // markLost makes event a lost message that lies in span.
 func markLost(event *wire.Event, span timeline.Range) {
-	event.Origin, event.Type, event.Uncertainty = wire.Lost, wire.UnknownType, (span.End-span.Start)/2
+	event.Origin = wire.Lost
+	event.Type = wire.UnknownType
+	event.Uncertainty = (span.End - span.Start) / 2
 	event.Time = span.Start + event.Uncertainty
 	event.EffectiveTime = event.Time
 }
@@ -115,7 +118,8 @@ func (r *reader) listUnansweredCalls(hole decode.Hole, traffic *flowTraffic, til
 	for next := timeline.TileAt(hole.Span.Start - pairingHorizon); next <= tile; next++ {
 		earlier := r.readMessages(next)
 		for _, call := range earlier.openCalls {
-			if call.Time < hole.Span.End && !call.DeliveryUnknown && traffic.canCarryReply(hole, call) && !r.isAnswered(call, hole.Span.End+pairingHorizon, tile+1) {
+			if call.Time < hole.Span.End && !call.DeliveryUnknown && traffic.canCarryReply(hole, call) &&
+				!r.isAnswered(call, hole.Span.End+pairingHorizon, tile+1) {
 				calls = append(calls, call)
 			}
 		}
@@ -131,14 +135,17 @@ func (r *reader) listUnansweredCalls(hole decode.Hole, traffic *flowTraffic, til
 // isAnswered reports whether a tap captured, by deadline, the reply to one of messages.openCalls. After lastDecoded
 // it may overlook a reply that the host's own tap lacks.
 func (r *reader) isAnswered(call *wire.Event, deadline int64, lastDecoded timeline.Tile) bool {
-	key, reference := getCallKey(call), call.Ref()
+	key := getCallKey(call)
+	reference := call.Ref()
 	hasKey := func(event wire.Event) bool { return event.Kind == wire.KindReply && getCallKey(&event) == key }
 	for tile := timeline.TileAt(call.Time - maxClockStep); tile <= timeline.TileAt(deadline); tile++ {
 		if tile > lastDecoded && r.isSelfSufficient(call.Peer, tile) && !slices.ContainsFunc(r.decodePeerAlone(call.Peer, tile), hasKey) {
 			continue
 		}
 		if r.readMessages(tile).countOrphans(key) > 0 &&
-			slices.ContainsFunc(r.readPairing(tile).links, func(link callLink) bool { return link.call != nil && *link.call == reference }) {
+			slices.ContainsFunc(r.readPairing(tile).links, func(link callLink) bool {
+				return link.call != nil && *link.call == reference
+			}) {
 			return true
 		}
 	}
@@ -197,7 +204,8 @@ func (r *reader) findOpposite(own *remainder, tile timeline.Tile) (*remainder, t
 		}
 		remainders := r.readLosses(next).remainders
 		for i := range remainders {
-			if other := &remainders[i]; other.Flow == own.Flow.Reverse() && other.Span.Overlaps(own.Span) && other.traffic.callCount != own.traffic.callCount {
+			other := &remainders[i]
+			if other.Flow == own.Flow.Reverse() && other.Span.Overlaps(own.Span) && other.traffic.callCount != own.traffic.callCount {
 				return other, next
 			}
 		}

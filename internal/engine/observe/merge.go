@@ -47,7 +47,9 @@ func (r *repair) mergeRecovered(own *decode.Packets) *repairedPackets {
 // copyConnection returns a modifiable copy of the host's side of a peer's connection.
 func copyConnection(own *decode.Packets, atPeer *decode.Connection, peer deployment.HostIndex) decode.Connection {
 	connection := own.FindConnection(atPeer.Flow.Reverse()).Clone()
-	connection.Flow, connection.Protocol, connection.SequenceUnit = atPeer.Flow.Reverse(), atPeer.Protocol, atPeer.SequenceUnit
+	connection.Flow = atPeer.Flow.Reverse()
+	connection.Protocol = atPeer.Protocol
+	connection.SequenceUnit = atPeer.SequenceUnit
 	connection.Peer, connection.IsMulticast = peer, atPeer.IsMulticast
 	return connection
 }
@@ -57,12 +59,14 @@ func (r *repair) insertSegment(connection *decode.Connection, recovered *recover
 	source := recovered.source
 	near := decode.SelectSegments(connection.Segments[source.direction], newRangeAround(recovered.Time, burstRadius))
 	if source.connection.Flow.Transport == wire.TCP && len(near) > 0 {
-		atPeer, peerDirection := *source.connection, source.direction.Reverse()
+		atPeer := *source.connection
+		peerDirection := source.direction.Reverse()
 		atPeer.Segments[peerDirection] = decode.SelectSegments(atPeer.Segments[peerDirection], newRangeAround(source.Time, 2*burstRadius))
 		r.peerIndex.indexSegments(measureSequences(near), peerDirection, &atPeer)
 		comparedSpan := recovered.peerTile.Range().Widen(-recovered.Uncertainty)
 		for i := range near {
-			if !near[i].Recovered && comparedSpan.Contains(near[i].Time-recovered.Time+source.Time) && !r.peerIndex.containsPayload(connection, &near[i]) {
+			if !near[i].Recovered && comparedSpan.Contains(near[i].Time-recovered.Time+source.Time) &&
+				!r.peerIndex.containsPayload(connection, &near[i]) {
 				near[i].MissedByPeer = true
 			}
 		}

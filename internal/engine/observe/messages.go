@@ -40,7 +40,8 @@ func (r *reader) readMessages(tile timeline.Tile) *messages {
 		applyHandovers(result.Events, r.listResolutions(tile))
 		pairs := pairEvents(result.Events)
 		defer pairs.returnToPool()
-		result.unpairedEvents, result.hasMoves = newUnpairedEvents(result.Events, pairs), r.hasMoves(result.Events)
+		result.unpairedEvents = newUnpairedEvents(result.Events, pairs)
+		result.hasMoves = r.hasMoves(result.Events)
 		r.missing = append(r.missing, r.convertCauses(r.host, tile, r.diagnoseRequirements(tile, result.Events, pairs.callIndexes))...)
 		return result
 	})

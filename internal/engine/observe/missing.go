@@ -22,7 +22,12 @@ func selectTransient(missing []timeline.Missing) (transient []timeline.Missing) 
 func (o *Observer) convertCauses(host deployment.HostIndex, tile timeline.Tile, causes ...string) (missing []timeline.Missing) {
 	for _, cause := range causes {
 		if cause != "" {
-			missing = append(missing, timeline.Missing{Host: o.model.Deployment.Hosts[host].Name, Range: tile.Range(), Reason: timeline.NotUnderstood, Detail: cause})
+			missing = append(missing, timeline.Missing{
+				Host:   o.model.Deployment.Hosts[host].Name,
+				Range:  tile.Range(),
+				Reason: timeline.NotUnderstood,
+				Detail: cause,
+			})
 		}
 	}
 	return missing
@@ -34,7 +39,12 @@ func splitMissing(all []timeline.Missing, neighbourhood timeline.Range) (require
 	for _, missing := range timeline.NormalizeMissing(slices.Clone(all)) {
 		if !missing.IsTransient() {
 			for _, outside := range timeline.SubtractRanges([]timeline.Range{missing.Range}, []timeline.Range{neighbourhood}) {
-				optional = append(optional, timeline.Missing{Host: missing.Host, Range: outside, Reason: missing.Reason, Detail: missing.Detail})
+				optional = append(optional, timeline.Missing{
+					Host:   missing.Host,
+					Range:  outside,
+					Reason: missing.Reason,
+					Detail: missing.Detail,
+				})
 			}
 			missing.Range = missing.Intersect(neighbourhood)
 		}
@@ -48,7 +58,8 @@ func splitMissing(all []timeline.Missing, neighbourhood timeline.Range) (require
 // appendClipped appends the parts of missing that lie in span to list.
 func appendClipped(list, missing []timeline.Missing, span timeline.Range) []timeline.Missing {
 	for _, entry := range missing {
-		if entry.Range = entry.Intersect(span); !entry.IsEmpty() {
+		entry.Range = entry.Intersect(span)
+		if !entry.IsEmpty() {
 			list = append(list, entry)
 		}
 	}
@@ -59,7 +70,9 @@ func appendClipped(list, missing []timeline.Missing, span timeline.Range) []time
 // of the host's tap, and is left out.
 func (r *reader) selectOwnMissing(missing []timeline.Missing, span timeline.Range) []timeline.Missing {
 	name := r.model.Deployment.Hosts[r.host].Name
-	own := slices.DeleteFunc(appendClipped(nil, missing, span), func(entry timeline.Missing) bool { return entry.Host != name || entry.Reason == timeline.ClockSkew })
+	own := slices.DeleteFunc(appendClipped(nil, missing, span), func(entry timeline.Missing) bool {
+		return entry.Host != name || entry.Reason == timeline.ClockSkew
+	})
 	if len(own) == 0 {
 		return nil
 	}
@@ -77,7 +90,8 @@ func (r *reader) selectRelevant(tile timeline.Tile, events []wire.Event) []timel
 	isAffected := map[string]bool{}
 	hosts := r.model.Deployment.Hosts
 	for i := range events {
-		if event := &events[i]; event.Origin == wire.Lost || event.Kind == wire.KindReply && (event.Call == nil || isDerived(event.Call.ID)) {
+		event := &events[i]
+		if event.Origin == wire.Lost || event.Kind == wire.KindReply && (event.Call == nil || isDerived(event.Call.ID)) {
 			isAffected[hosts[event.Peer].Name] = true
 		}
 	}

@@ -57,7 +57,8 @@ func findNeighbours(m *model.Model) [][]deployment.HostIndex {
 	site := m.Deployment
 	neighbours := make([][]deployment.HostIndex, len(site.Hosts))
 	addNeighbour := func(host, neighbour deployment.HostIndex) {
-		if index, found := slices.BinarySearch(neighbours[host], neighbour); !found && host != neighbour && site.Hosts[neighbour].IsCaptured() {
+		index, found := slices.BinarySearch(neighbours[host], neighbour)
+		if !found && host != neighbour && site.Hosts[neighbour].IsCaptured() {
 			neighbours[host] = slices.Insert(neighbours[host], index, neighbour)
 		}
 	}
@@ -72,7 +73,9 @@ func findNeighbours(m *model.Model) [][]deployment.HostIndex {
 }
 
 // listReceivers returns the peers of sender, or without that key the instances of targetClasses.
-func listReceivers(site *deployment.Deployment, sender *deployment.Component, targetClasses []string) (receivers []deployment.ComponentIndex) {
+func listReceivers(
+	site *deployment.Deployment, sender *deployment.Component, targetClasses []string,
+) (receivers []deployment.ComponentIndex) {
 	for _, name := range sender.Peers {
 		peer, _ := site.FindComponent(name)
 		receivers = append(receivers, peer)

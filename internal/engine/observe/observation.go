@@ -56,7 +56,8 @@ func observeTile(r *reader, tile timeline.Tile) *indexedObservation {
 	}
 	lost = append(lost, lostCalls...)
 	observation := &indexedObservation{losses: r.outlineLosses(tile)}
-	events, hasMoves := slices.Clip(decoded.Events), decoded.hasMoves
+	events := slices.Clip(decoded.Events)
+	hasMoves := decoded.hasMoves
 	if !decoded.linkOrphans(calls) || len(lost) > 0 || decoded.hasUnknownDelivery {
 		arena := mergeLostEvents(r.resolveDelivery(decoded.listLinkedEvents(calls)), lost)
 		events, observation.eventSize = arena.Events, arena.Size()
@@ -154,11 +155,13 @@ func (r *reader) findOrphanCalls(tile timeline.Tile) (decoded *messages, calls [
 	calls = make([]*wire.Ref, len(decoded.orphans))
 	for i := 0; i < len(calls) && r.err == nil; i++ {
 		reply, link := decoded.orphans[i], &links[i]
-		if calls[i] = cmp.Or(link.call, r.findProvedCall(reply, link)); calls[i] == nil && !link.lossSpan.IsEmpty() {
+		calls[i] = cmp.Or(link.call, r.findProvedCall(reply, link))
+		if calls[i] == nil && !link.lossSpan.IsEmpty() {
 			// No other tile knows of this call, so its Time must lie in this one.
 			call := newCounterpart(reply, r.narrowSpan(link.lossSpan))
 			call.Time = min(max(call.Time, tile.Range().Start), reply.Time)
-			calls[i], lostCalls = new(call.Ref()), append(lostCalls, call)
+			calls[i] = new(call.Ref())
+			lostCalls = append(lostCalls, call)
 		}
 	}
 	return decoded, calls, lostCalls

@@ -17,7 +17,8 @@ func findOtherEnd(connection *decode.Connection, packets *decode.Packets) *decod
 	}
 	for i := range packets.Connections {
 		other := &packets.Connections[i]
-		sharesPort := other.Flow.Source.Port() == connection.Flow.Destination.Port() || other.Flow.Destination.Port() == connection.Flow.Source.Port()
+		sharesPort := other.Flow.Source.Port() == connection.Flow.Destination.Port() ||
+			other.Flow.Destination.Port() == connection.Flow.Source.Port()
 		if other.Flow.Transport == connection.Flow.Transport && sharesPort && hasCommonContent(connection, other) {
 			return other
 		}
@@ -45,9 +46,11 @@ func hasCommonContent(connection, other *decode.Connection) bool {
 	for _, direction := range directions {
 		segments := connection.Segments[direction]
 		for i := range segments[:min(len(segments), maxTestedCount)] {
-			segment, key := &segments[i], getSegmentKey(connection, &segments[i])
+			segment := &segments[i]
+			key := getSegmentKey(connection, &segments[i])
 			isCopy := func(candidate decode.Segment) bool {
-				return candidate.Sequence == key.sequence && getSegmentKey(other, &candidate) == key && haveEqualPrefix(connection.GetPayload(segment), other.GetPayload(&candidate))
+				return candidate.Sequence == key.sequence && getSegmentKey(other, &candidate) == key &&
+					haveEqualPrefix(connection.GetPayload(segment), other.GetPayload(&candidate))
 			}
 			if (segment.Length > 0 || segment.Flags&packet.SYN != 0) && slices.ContainsFunc(other.Segments[direction.Reverse()], isCopy) {
 				return true
@@ -97,8 +100,8 @@ func (r *reader) findTranslatedFlow(atPeer *decode.Connection, center timeline.T
 	return flow, false
 }
 
-// heldAddress reports whether the host's tap shows it using the address of endpoint both before and after time.
-func (r *reader) heldAddress(endpoint wire.Endpoint, time int64) bool {
+// holdsAddress reports whether the host's tap shows it using the address of endpoint both before and after time.
+func (r *reader) holdsAddress(endpoint wire.Endpoint, time int64) bool {
 	var used timeline.Range
 	for tile := timeline.TileAt(time) - 1; tile <= timeline.TileAt(time)+1; tile++ {
 		connections := r.readPackets(tile).Connections

@@ -21,11 +21,12 @@ const (
 	maxOutageTiles = timeline.Tile(int64(10*time.Second) / timeline.TileLength)
 	// minBusyPacketCount is the number of packets in two tiles after which silence is worth a search of later tiles.
 	minBusyPacketCount = 20
-	// maxOutageJump tells the bytes of an outage from the random first sequence number of a new connection.
+	// maxOutageJump distinguishes the bytes of an outage from the random first sequence number of a new connection.
 	maxOutageJump = 1 << 26
 )
 
-const outageCause = "its capture has no frame here, although its connections resume with later sequence numbers; the capture was interrupted"
+const outageCause = "its capture has no frame here, although its connections resume with later sequence numbers; " +
+	"the capture was interrupted"
 
 // silenceStart describes the traffic before a tile without frames.
 type silenceStart struct {
@@ -54,7 +55,12 @@ func (r *reader) listOutages(tile timeline.Tile) (missing []timeline.Missing) {
 		span, pending := r.searchOutage(start.before, silent, last)
 		r.awaitCoverage(pending, tile.Range())
 		if !span.IsEmpty() {
-			missing = append(missing, timeline.Missing{Host: r.model.Deployment.Hosts[r.host].Name, Range: span, Reason: timeline.NotUnderstood, Detail: outageCause})
+			missing = append(missing, timeline.Missing{
+				Host:   r.model.Deployment.Hosts[r.host].Name,
+				Range:  span,
+				Reason: timeline.NotUnderstood,
+				Detail: outageCause,
+			})
 		}
 	}
 	return missing

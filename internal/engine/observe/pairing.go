@@ -14,7 +14,7 @@ import (
 const (
 	// maxClockStep is how far a backward step of the clock can move a reply before its call.
 	maxClockStep = int64(100 * time.Millisecond)
-	// lostCallLookback is how far back the call of a reply that is usually prompt is searched, once a
+	// lostCallLookback is how far back the call of a reply that is usually fast is searched, once a
 	// loss can explain its absence.
 	lostCallLookback = int64(time.Second)
 	// maxIDDistance is the largest difference between the ids of two successive calls that are in order.
@@ -131,7 +131,7 @@ func (s *callSearch) linkCall(call *wire.Event) callLink {
 }
 
 // findRecentCall returns the call from the tiles within lostCallLookback if its id is too wide to have wrapped, or nil.
-// That spares most slow calls the search for a loss.
+// Most slow calls then need no search for a loss.
 func (s *callSearch) findRecentCall(skipCount int) *wire.Event {
 	for distance := 2; distance <= timeline.CountTiles(lostCallLookback) && s.idBits >= 32 && skipCount == 0; distance++ {
 		earlier := s.readMessages(s.tile - timeline.Tile(distance))
@@ -173,7 +173,8 @@ func (s *callSearch) scanCalls(tile timeline.Tile) (link callLink, found bool) {
 	if s.err != nil {
 		return link, false
 	}
-	series, bits := decoded.getCallSeries()[s.key.getSeriesKey()], s.idBits
+	series := decoded.getCallSeries()[s.key.getSeriesKey()]
+	bits := s.idBits
 	if series == nil {
 		return link, false
 	}

@@ -26,7 +26,8 @@ func TestLateRetransmissionIsFoundWithoutTheTilesInBetween(t *testing.T) {
 	acknowledgements := map[packet.Flow]packet.Frame{}
 	for _, frame := range slices.Backward(s.frames[s.getName(host)]) {
 		var parsed packet.Packet
-		if frame.Time += delay; !parser.Parse(&frame, &parsed) || parsed.Protocol != packet.TCP {
+		frame.Time += delay
+		if !parser.Parse(&frame, &parsed) || parsed.Protocol != packet.TCP {
 			continue
 		}
 		if acknowledgement, found := acknowledgements[parsed.Reverse()]; found && len(parsed.Payload) > 0 {
@@ -38,10 +39,12 @@ func TestLateRetransmissionIsFoundWithoutTheTilesInBetween(t *testing.T) {
 		}
 	}
 	s.addFrames(host, repeated...)
-	observer, tile := observe.NewObserver(s.model), timeline.TileAt(repeated[0].Time)
+	observer := observe.NewObserver(s.model)
+	tile := timeline.TileAt(repeated[0].Time)
 	computed := observe.NewMemoryStore(t.Context(), observer, s)
 	stored := deltaStore{observe.NewMemoryStore(t.Context(), observer, s), map[timeline.Tile][]byte{}, new([]timeline.Tile)}
-	firstSilent, lastDistant := timeline.TileAt(s.coverage.End)+8, tile-timeline.Tile(timeline.CountTiles(int64(16*time.Second)))-1
+	firstSilent := timeline.TileAt(s.coverage.End) + 8
+	lastDistant := tile - timeline.Tile(timeline.CountTiles(int64(16*time.Second))) - 1
 	for silent := firstSilent; silent <= lastDistant; silent++ {
 		stored.deltas[silent] = requireValue(observer.EncodeDelta(computed, host, silent))(t)
 	}

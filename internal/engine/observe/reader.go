@@ -37,7 +37,9 @@ var readers = sync.Pool{New: func() any { return &reader{} }}
 // acquireReader is newReader for a caller that calls returnToPool. A tile takes about twenty readers.
 func (o *Observer) acquireReader(store Store, host deployment.HostIndex) *reader {
 	r := readers.Get().(*reader)
-	r.Observer, r.store, r.host = o, store, host
+	r.Observer = o
+	r.store = store
+	r.host = host
 	return r
 }
 
@@ -121,9 +123,15 @@ func readPart[T any, P sizedPointer[T]](r *reader, key Key, compute func(*reader
 		if inner.err != nil {
 			return nil, inner.err
 		}
-		return &stageResult{value, resultOverhead + value.Size(), timeline.NormalizeMissing(inner.missing), timeline.NormalizeMissing(inner.unrecovered)}, nil
+		return &stageResult{
+			value:       value,
+			size:        resultOverhead + value.Size(),
+			missing:     timeline.NormalizeMissing(inner.missing),
+			unrecovered: timeline.NormalizeMissing(inner.unrecovered),
+		}, nil
 	})
-	if r.err = err; err != nil {
+	r.err = err
+	if err != nil {
 		return new(T)
 	}
 	computed := result.(*stageResult)
@@ -154,7 +162,8 @@ func (r *reader) readExchanges(requests []ExchangeRequest) []*decode.Packets {
 		return nil
 	}
 	exchanges, err := r.store.ReadExchanges(requests)
-	if r.err = err; err != nil {
+	r.err = err
+	if err != nil {
 		return nil
 	}
 	return exchanges
@@ -163,9 +172,7 @@ func (r *reader) readExchanges(requests []ExchangeRequest) []*decode.Packets {
 // readTap returns the messages of the host's own tap.
 func (r *reader) readTap(tile timeline.Tile) *decode.Tap {
 	return readStage(r, tapStage, tile, func(r *reader, tile timeline.Tile) *decode.Tap {
-		tap := r.decodeTile(tile, r.readPackets)
-		tap.Missing, _ = splitMissing(r.missing, tile.Range())
-		return tap
+		return r.decodeTile(tile, r.readPackets)
 	})
 }
 

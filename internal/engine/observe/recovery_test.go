@@ -32,7 +32,8 @@ func impairFirstHost(w *workloadtest.Workload, skew int64) capture.Source {
 		if host != w.Model.Deployment.Hosts[0].Name {
 			return w.Captures.ReadWindow(context.Background(), host, span)
 		}
-		frames, err := capture.ReadFrames(context.Background(), w.Captures, host, timeline.Range{Start: span.Start - skew, End: span.End - skew})
+		frames, err := capture.ReadFrames(context.Background(), w.Captures, host,
+			timeline.Range{Start: span.Start - skew, End: span.End - skew})
 		var kept packet.Frames
 		for _, frame := range frames {
 			if frame.Time%int64(83*time.Millisecond) >= int64(5*time.Millisecond) {
@@ -46,7 +47,8 @@ func impairFirstHost(w *workloadtest.Workload, skew int64) capture.Source {
 
 // readFirstHost returns the events of host 0 in span that some tap captured.
 func readFirstHost(t *testing.T, observer *observe.Observer, source capture.Source, span timeline.Range) map[wire.ID]wire.Event {
-	store, events := observe.NewMemoryStore(t.Context(), observer, source), map[wire.ID]wire.Event{}
+	store := observe.NewMemoryStore(t.Context(), observer, source)
+	events := map[wire.ID]wire.Event{}
 	for tile := timeline.TileAt(span.Start); tile <= timeline.TileAt(span.End); tile++ {
 		for _, event := range requireValue(observer.ReadObservation(store, 0, tile))(t).Events {
 			if _, exists := events[event.ID]; exists {
@@ -61,7 +63,8 @@ func readFirstHost(t *testing.T, observer *observe.Observer, source capture.Sour
 
 func TestRecoveredTimeIsWithinItsUncertainty(t *testing.T) {
 	w := simulateWorkload(t, "full")
-	observer, span := observe.NewObserver(w.Model), getCoverage(t, w).Widen(-int64(1500*time.Millisecond))
+	observer := observe.NewObserver(w.Model)
+	span := getCoverage(t, w).Widen(-int64(1500 * time.Millisecond))
 	expected := readFirstHost(t, observer, w.Captures, span)
 	for _, skew := range []time.Duration{0, 130 * time.Millisecond, -400 * time.Millisecond, 1300 * time.Millisecond} {
 		t.Run(fmt.Sprint("skew ", skew), func(t *testing.T) {
@@ -75,7 +78,8 @@ func TestRecoveredTimeIsWithinItsUncertainty(t *testing.T) {
 					outsideCount++ // right only if the peer's tap missed it too
 				} else if event.Origin == wire.Recovered && original.Origin == wire.Captured {
 					errors = append(errors, (time.Duration(event.EffectiveTime-original.EffectiveTime) - skew).Abs())
-					if uncertainties = append(uncertainties, time.Duration(event.Uncertainty)); errors[len(errors)-1] > time.Duration(event.Uncertainty) {
+					uncertainties = append(uncertainties, time.Duration(event.Uncertainty))
+					if errors[len(errors)-1] > time.Duration(event.Uncertainty) {
 						outsideCount++
 					}
 				}
@@ -86,47 +90,52 @@ func TestRecoveredTimeIsWithinItsUncertainty(t *testing.T) {
 			if count < 50 || outsideCount > count/25 || uncertainties[count/2] > 200*time.Microsecond {
 				t.Fatalf("%d recovered events, and %d absent or outside their uncertainty, which is %v", count, outsideCount, uncertainties)
 			}
-			t.Logf("%d recovered, %d absent or outside; median error %v, median uncertainty %v", count, outsideCount, errors[count/2], uncertainties[count/2])
+			t.Logf("%d recovered, %d absent or outside; median error %v, median uncertainty %v",
+				count, outsideCount, errors[count/2], uncertainties[count/2])
 		})
 	}
 }
 
 func TestObservationDoesNotDependOnEarlierReads(t *testing.T) {
 	w := simulateWorkload(t, "loss")
-	observer, span := observe.NewObserver(w.Model), getCoverage(t, w)
+	observer := observe.NewObserver(w.Model)
+	span := getCoverage(t, w)
 	warm := observe.NewMemoryStore(t.Context(), observer, w.Captures)
 	for tile := timeline.TileAt(span.End); tile >= timeline.TileAt(span.Start); tile-- {
 		cold := observe.NewMemoryStore(t.Context(), observer, w.Captures)
-		if !reflect.DeepEqual(requireValue(observer.ReadObservation(cold, 0, tile))(t), requireValue(observer.ReadObservation(warm, 0, tile))(t)) {
+		if !reflect.DeepEqual(requireValue(observer.ReadObservation(cold, 0, tile))(t),
+			requireValue(observer.ReadObservation(warm, 0, tile))(t)) {
 			t.Errorf("tile %d differs between an empty and a filled store", tile)
 		}
 	}
 }
 
-// TestEveryFailedOrUnflushedReadIsReported spoils each read of several observations in turn. An error must be returned.
+// TestEveryFailedOrUnflushedReadIsReported fails each read of several observations in turn. An error must be returned.
 // An unflushed tile must be named, unless the observation is the same without it.
 func TestEveryFailedOrUnflushedReadIsReported(t *testing.T) {
 	for _, burstPeriod := range []time.Duration{83 * time.Millisecond, 383 * time.Millisecond} {
 		t.Run(burstPeriod.String(), func(t *testing.T) {
 			t.Parallel()
-			checkSpoiledReads(t, burstPeriod)
+			checkFailedReads(t, burstPeriod)
 		})
 	}
 }
 
-func checkSpoiledReads(t *testing.T, burstPeriod time.Duration) {
+func checkFailedReads(t *testing.T, burstPeriod time.Duration) {
 	s := newSite(t, simulateWorkload(t, "loss"))
 	s.changeFrames(func(frame *packet.Frame) bool {
 		return frame.Time%int64(burstPeriod) >= int64(5*time.Millisecond)
 	}, 0)
-	observer, first := observe.NewObserver(s.model), timeline.TileAt(s.coverage.Start+int64(3*time.Second))
+	observer := observe.NewObserver(s.model)
+	first := timeline.TileAt(s.coverage.Start + int64(3*time.Second))
 	for tile := first; tile < first+4; tile++ {
 		expected := requireValue(observer.ReadObservation(observe.NewMemoryStore(t.Context(), observer, s), 0, tile))(t)
 		for _, failure := range []error{nil, errors.New("read failed")} {
 			for failingRead, readCount := 1, 1; failingRead <= readCount; failingRead++ {
 				readCount = 0
 				source := sourceFunc(func(host string, span timeline.Range) (capture.Window, error) {
-					if readCount++; readCount == failingRead {
+					readCount++
+					if readCount == failingRead {
 						return capture.Window{Missing: []timeline.Missing{{Host: host, Range: span, Reason: timeline.NotFlushed}}}, failure
 					}
 					return s.ReadWindow(t.Context(), host, span)
@@ -138,7 +147,8 @@ func checkSpoiledReads(t *testing.T, burstPeriod time.Duration) {
 				if err != nil {
 					readCount++
 				} else if len(observation.Missing) == 0 && !isSameObservation(observation, expected) {
-					t.Fatalf("read %d of tile %d was unflushed, which changes the observation, but it names no missing range", failingRead, tile-first)
+					t.Fatalf("read %d of tile %d was unflushed, which changes the observation, but it names no missing range",
+						failingRead, tile-first)
 				}
 			}
 		}
@@ -149,15 +159,18 @@ func checkSpoiledReads(t *testing.T, burstPeriod time.Duration) {
 func TestUncapturedTimeThatIsNotNamedChangesNothing(t *testing.T) {
 	for _, name := range []string{"full", "loss"} {
 		w := workloadtest.Simulate(t, scenario.Options{Scenario: name, HostCount: 8, HostRate: 500, Seed: 3, ProfileMessages: 3000})
-		observer, s := observe.NewObserver(w.Model), newSite(t, w)
-		store, comparedCount := observe.NewMemoryStore(t.Context(), observer, w.Captures), 0
+		observer := observe.NewObserver(w.Model)
+		s := newSite(t, w)
+		store := observe.NewMemoryStore(t.Context(), observer, w.Captures)
+		comparedCount := 0
 		for host, covered := range s.observeHosts(s.coverage) {
 			for index, observation := range readObservations(t, observer, store, host, s.coverage) {
 				if len(observation.Missing) > 0 {
 					continue
 				}
 				comparedCount++
-				if !reflect.DeepEqual(observation.Events, covered[index].Events) || !slices.Equal(observation.PossibleLoss, covered[index].PossibleLoss) {
+				if !reflect.DeepEqual(observation.Events, covered[index].Events) ||
+					!slices.Equal(observation.PossibleLoss, covered[index].PossibleLoss) {
 					t.Errorf("%s: tile %d of host %d depends on uncaptured time that it does not name", name, index, host)
 				}
 			}
@@ -186,7 +199,8 @@ func (s stageFromOtherCoverage) Memoize(key observe.Key, compute func(observe.St
 // The query detects such a change and repeats itself, so the observation only has to be sorted, without a panic.
 func TestStagesOfDifferentCoverageGiveAnObservation(t *testing.T) {
 	s := newSite(t, simulateWorkload(t, "loss"))
-	observer, span := observe.NewObserver(s.model), s.coverage.Widen(-int64(2*time.Second))
+	observer := observe.NewObserver(s.model)
+	span := s.coverage.Widen(-int64(2 * time.Second))
 	unavailable := sourceFunc(func(host string, span timeline.Range) (capture.Window, error) {
 		if timeline.TileAt(span.Start)%3 == 0 {
 			return capture.Window{Missing: []timeline.Missing{{Host: host, Range: span, Reason: timeline.Unavailable}}}, nil
@@ -196,7 +210,11 @@ func TestStagesOfDifferentCoverageGiveAnObservation(t *testing.T) {
 	const stageCount = 15
 	for stage := range observe.Stage(stageCount) {
 		for _, sources := range [][2]capture.Source{{s, unavailable}, {unavailable, s}} {
-			store := stageFromOtherCoverage{observe.NewMemoryStore(t.Context(), observer, sources[0]), observe.NewMemoryStore(t.Context(), observer, sources[1]), stage}
+			store := stageFromOtherCoverage{
+				observe.NewMemoryStore(t.Context(), observer, sources[0]),
+				observe.NewMemoryStore(t.Context(), observer, sources[1]),
+				stage,
+			}
 			for tile := timeline.TileAt(span.Start); tile < timeline.TileAt(span.End); tile++ {
 				events := requireValue(observer.ReadObservation(store, 0, tile))(t).Events
 				if !slices.IsSortedFunc(events, func(a, b wire.Event) int { return cmp.Compare(a.Time, b.Time) }) {

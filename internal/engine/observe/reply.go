@@ -82,7 +82,8 @@ func (s *replySearch) readObservation(tile timeline.Tile) *indexedObservation {
 	return entry.observation
 }
 
-// readStoredOutline returns the outline in the stored delta of tile, or nil if there is none or if the observation is at hand.
+// readStoredOutline returns the outline in the stored delta of tile, or nil if there is none or if the observation is
+// already loaded.
 func (s *replySearch) readStoredOutline(tile timeline.Tile) *outline {
 	if entry := &s.recent[uint64(tile)%uint64(len(s.recent))]; entry.observation != nil && entry.tile == tile || s.err != nil {
 		return nil
@@ -91,7 +92,8 @@ func (s *replySearch) readStoredOutline(tile timeline.Tile) *outline {
 	if !found {
 		r := s.observer.newReader(s.store, s.host)
 		stored = r.readStoredOutline(tile)
-		if s.err = r.err; s.stored == nil {
+		s.err = r.err
+		if s.stored == nil {
 			s.stored = map[timeline.Tile]*outline{}
 		}
 		s.stored[tile] = stored
@@ -102,7 +104,8 @@ func (s *replySearch) readStoredOutline(tile timeline.Tile) *outline {
 // findInTile returns the reply in the observation of tile, or nil.
 func (s *replySearch) findInTile(tile timeline.Tile) *wire.Event {
 	if tile != timeline.TileAt(s.call.Time) {
-		if stored := s.readStoredOutline(tile); stored != nil && !slices.ContainsFunc(stored.linkedCalls, func(call linkedCall) bool { return call.time == s.call.Time }) {
+		stored := s.readStoredOutline(tile)
+		if stored != nil && !slices.ContainsFunc(stored.linkedCalls, func(call linkedCall) bool { return call.time == s.call.Time }) {
 			return nil
 		}
 	}
@@ -125,9 +128,11 @@ func (s *replySearch) listMissing(searched timeline.Range) []timeline.Missing {
 	hosts := s.observer.model.Deployment.Hosts
 	missing, _ := splitMissing(s.missing, searched)
 	return slices.DeleteFunc(missing, func(m timeline.Missing) bool {
-		isDistant := m.Reason != timeline.NotCaptured && !m.IsTransient() && m.Start > s.call.Time+pairingHorizon // a cause that hides replies is persistent
+		// a cause that hides replies is persistent
+		isDistant := m.Reason != timeline.NotCaptured && !m.IsTransient() && m.Start > s.call.Time+pairingHorizon
 		// Another host's packets can only reveal a burst that masks the reply.
-		isThirdHost := m.Host != hosts[s.call.Peer].Name && !m.Overlaps(timeline.Range{Start: s.call.Time, End: s.call.Time + pairingHorizon})
+		isThirdHost := m.Host != hosts[s.call.Peer].Name &&
+			!m.Overlaps(timeline.Range{Start: s.call.Time, End: s.call.Time + pairingHorizon})
 		return isDistant || m.Host != hosts[s.host].Name && (!m.IsTransient() || isThirdHost)
 	})
 }
@@ -161,14 +166,15 @@ func (s *replySearch) searchReply() (*wire.Event, timeline.Range) {
 				continue
 			}
 			// A caller that closes first may expect the reply on another connection.
-			isCallerClosed = isCallerClosed || signal.kind == decode.Close && isFromCaller && s.observer.findProtocol(call.ID.Flow).Codec != protocol.HTTP1
+			isCallerClosed = isCallerClosed ||
+				signal.kind == decode.Close && isFromCaller && s.observer.findProtocol(call.ID.Flow).Codec != protocol.HTTP1
 			if signal.kind == decode.Reset || signal.kind == decode.Disconnect || signal.kind == decode.Unreachable && isFromCaller ||
 				signal.kind == decode.Close && isFromCallee && !isCallerClosed {
 				searched.End = min(searched.End, max(signal.time, call.Time)+maxClockStep)
 			}
 		}
 		for _, hole := range losses.holes {
-			if lost == nil && hole.hasSpareReply && hole.flow == calleeFlow && hole.span.End > call.Time-burstRadius && s.isUsuallyPrompt() {
+			if lost == nil && hole.hasSpareReply && hole.flow == calleeFlow && hole.span.End > call.Time-burstRadius && s.isUsuallyFast() {
 				span := timeline.Range{Start: max(hole.span.Start, call.Time+1), End: max(hole.span.End, call.Time+2)}
 				lost = new(newCounterpart(call, narrowToLosses(span, losses.bursts, losses.drops)))
 				searched.End = min(searched.End, lost.Time+lostReplyLookahead)
@@ -177,7 +183,7 @@ func (s *replySearch) searchReply() (*wire.Event, timeline.Range) {
 		if losses.isUncovered {
 			searched.End = min(searched.End, tile.Range().End)
 		}
-		if lost == nil && tile == timeline.TileAt(call.Time+pairingHorizon+lostReplyLookahead) && s.isUsuallyPrompt() {
+		if lost == nil && tile == timeline.TileAt(call.Time+pairingHorizon+lostReplyLookahead) && s.isUsuallyFast() {
 			near := timeline.Range{Start: call.Time, End: min(searched.End, call.Time+pairingHorizon)}
 			if reply := s.inferLostReply(near); reply != nil {
 				return reply, searched
@@ -187,9 +193,9 @@ func (s *replySearch) searchReply() (*wire.Event, timeline.Range) {
 	return lost, searched
 }
 
-// isUsuallyPrompt reports whether another call of the same type has its reply within the tile of the call. A loss near
+// isUsuallyFast reports whether another call of the same type has its reply within the tile of the call. A loss near
 // such a call is a more probable reason for the lack of its reply than a long delay.
-func (s *replySearch) isUsuallyPrompt() bool {
+func (s *replySearch) isUsuallyFast() bool {
 	observation := s.readObservation(timeline.TileAt(s.call.Time))
 	for i := range observation.Events {
 		if other := &observation.Events[i]; other.Kind == wire.KindCall && other.Type == s.call.Type {
@@ -210,7 +216,8 @@ func (s *replySearch) collectLosses(span timeline.Range) (all lossOutline) {
 				all.holes = append(all.holes, hole)
 			}
 		}
-		all.bursts, all.drops = append(all.bursts, losses.bursts...), append(all.drops, losses.drops...)
+		all.bursts = append(all.bursts, losses.bursts...)
+		all.drops = append(all.drops, losses.drops...)
 	}
 	return all
 }
@@ -219,7 +226,8 @@ func (s *replySearch) collectLosses(span timeline.Range) (all lossOutline) {
 func (s *replySearch) inferLostReply(searched timeline.Range) *wire.Event {
 	call := s.call
 	if call.ID.Flow.Transport == wire.TCP { // a datagram, in contrast, may not have arrived
-		losses, calleeFlow := s.collectLosses(searched), hashFlow(call.ID.Flow.Reverse())
+		losses := s.collectLosses(searched)
+		calleeFlow := hashFlow(call.ID.Flow.Reverse())
 		for _, hole := range losses.holes {
 			if hole.flow == calleeFlow && hole.span.End-1 > call.Time {
 				return new(newCounterpart(call, narrowToLosses(hole.span.Intersect(searched), losses.bursts, losses.drops)))
@@ -227,7 +235,8 @@ func (s *replySearch) inferLostReply(searched timeline.Range) *wire.Event {
 		}
 	}
 	searched.End = min(searched.End, call.Time+pairingHorizon)
-	losses, r := s.collectLosses(searched), s.observer.newReader(s.store, s.host)
+	losses := s.collectLosses(searched)
+	r := s.observer.newReader(s.store, s.host)
 	bursts := r.selectMaskingBursts(call, clipRanges(losses.bursts, searched), losses.holes)
 	if s.err == nil {
 		s.err = r.err

@@ -57,7 +57,8 @@ func (r *reader) readResolved(tile timeline.Tile) *resolvedPackets {
 		var candidates []deployment.HostIndex
 		for i := range captured.Connections {
 			if connection := &captured.Connections[i]; r.needsResolution(connection) {
-				unresolved, candidates = append(unresolved, i), append(candidates, r.listCandidatePeers(connection.Flow)...)
+				unresolved = append(unresolved, i)
+				candidates = append(candidates, r.listCandidatePeers(connection.Flow)...)
 			}
 		}
 		search.fetchTiles(candidates, 0)
@@ -92,7 +93,8 @@ func applyResolutions(captured *decode.Packets, resolutions []resolution) *decod
 	}
 	connections := slices.Clone(captured.Connections)
 	for _, resolved := range resolutions {
-		connections[resolved.connection].Flow, connections[resolved.connection].Peer = resolved.flow, resolved.peer
+		connections[resolved.connection].Flow = resolved.flow
+		connections[resolved.connection].Peer = resolved.peer
 	}
 	return copyPackets(captured, connections)
 }
@@ -100,7 +102,10 @@ func applyResolutions(captured *decode.Packets, resolutions []resolution) *decod
 // copyPackets returns a copy of packets that has connections instead of its own.
 func copyPackets(packets *decode.Packets, connections []decode.Connection) *decode.Packets {
 	result := decode.NewPackets(connections)
-	result.Drops, result.Missing, result.Counters, result.Causes = packets.Drops, packets.Missing, packets.Counters, packets.Causes
+	result.Drops = packets.Drops
+	result.Missing = packets.Missing
+	result.Counters = packets.Counters
+	result.Causes = packets.Causes
 	return result
 }
 
@@ -143,7 +148,8 @@ func (r *reader) rankFlow(flow wire.Flow, peer deployment.HostIndex) int {
 
 func (r *reader) needsResolution(connection *decode.Connection) bool {
 	return !connection.IsMulticast &&
-		(r.isServiceAddress(connection.Flow.Destination) || r.isCaptured(connection.Peer) && r.rankFlow(connection.Flow, connection.Peer) > 0)
+		(r.isServiceAddress(connection.Flow.Destination) ||
+			r.isCaptured(connection.Peer) && r.rankFlow(connection.Flow, connection.Peer) > 0)
 }
 
 // listCandidatePeers returns the other hosts that list the destination of an outbound flow.

@@ -18,12 +18,13 @@ import (
 
 // requireJoinedEnds fails unless nothing is missing, and nearly every message between two captured hosts is at both
 // with one ID, each naming the other as its peer. The rest are those that the network lost.
-func (s *site) requireJoinedEnds() map[deployment.HostIndex][]*wire.Observation {
+func (s *editableWorkload) requireJoinedEnds() map[deployment.HostIndex][]*wire.Observation {
 	type end struct {
 		id         wire.ID
 		host, peer deployment.HostIndex
 	}
-	observations, ends := s.observeHosts(s.coverage), map[end]*wire.Event{}
+	observations := s.observeHosts(s.coverage)
+	ends := map[end]*wire.Event{}
 	for host, tiles := range observations {
 		for _, observation := range tiles {
 			if len(observation.Missing) > 0 {
@@ -52,7 +53,7 @@ func (s *site) requireJoinedEnds() map[deployment.HostIndex][]*wire.Observation 
 }
 
 // failOver moves the address and the components of host 1 to a new host at instant, and returns that host.
-func (s *site) failOver(instant int64) deployment.HostIndex {
+func (s *editableWorkload) failOver(instant int64) deployment.HostIndex {
 	s.changeModel(func(m *model.Model) {
 		site := m.Deployment
 		site.Hosts = append(site.Hosts, deployment.Host{Name: "standby", Addresses: []netip.Addr{unlistedAddress, s.getAddress(1)}})
@@ -73,7 +74,8 @@ func TestServiceAddressResolvesToTheHostThatHoldsIt(t *testing.T) {
 	// The primary still retransmits one old segment, after the standby has taken over.
 	frames := s.frames[s.getName(1)]
 	late := frames[slices.IndexFunc(frames, func(frame packet.Frame) bool {
-		return frame.Data[protocolOffset] == byte(packet.TCP) && readAddress(&frame, sourceOffset) == s.getAddress(1) && len(frame.Data) <= 66
+		return frame.Data[protocolOffset] == byte(packet.TCP) && readAddress(&frame, sourceOffset) == s.getAddress(1) &&
+			len(frame.Data) <= 66
 	})]
 	late.Time = s.coverage.Start + int64(3240*time.Millisecond)
 	s.addFrames(1, late)
@@ -136,27 +138,30 @@ func TestMulticastMessageBelongsToTheReceiverInItsHeader(t *testing.T) {
 	s := newSite(t, simulateWorkload(t, "full"))
 	original := s.observeHosts(s.coverage)
 	// Each datagram to host 1 goes to a group instead, which host 2 has joined too.
-	var overheard []packet.Frame
+	var thirdPartyFrames []packet.Frame
 	for _, host := range s.listCapturedHosts() {
 		s.changeFrames(func(frame *packet.Frame) bool {
 			if frame.Data[protocolOffset] == byte(packet.UDP) && readAddress(frame, destinationOffset) == s.getAddress(1) {
 				copy(frame.Data[destinationOffset:], []byte{233, 252, 0, 1})
 				if host == 1 && readAddress(frame, sourceOffset) != s.getAddress(2) {
-					overheard = append(overheard, *frame)
+					thirdPartyFrames = append(thirdPartyFrames, *frame)
 				}
 			}
 			return true
 		}, host)
 	}
-	s.addFrames(2, overheard...)
+	s.addFrames(2, thirdPartyFrames...)
 	countCaptured := func(observations []*wire.Observation) (count int) {
 		for _, observation := range observations {
-			count += len(slices.DeleteFunc(slices.Clone(observation.Events), func(event wire.Event) bool { return event.Origin != wire.Captured }))
+			count += len(slices.DeleteFunc(slices.Clone(observation.Events), func(event wire.Event) bool {
+				return event.Origin != wire.Captured
+			}))
 		}
 		return count
 	}
 	for host, observations := range s.requireJoinedEnds() {
-		if actual, expected := countCaptured(observations), countCaptured(original[host]); actual != expected || len(overheard) == 0 {
+		actual, expected := countCaptured(observations), countCaptured(original[host])
+		if actual != expected || len(thirdPartyFrames) == 0 {
 			t.Errorf("host %d has %d captured messages, expected %d", host, actual, expected)
 		}
 	}

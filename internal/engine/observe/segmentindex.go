@@ -47,13 +47,15 @@ type indexEntry struct {
 
 // indexSegments replaces the content of x with the segments of direction in at most three tiles that touch bounds.
 func (x *segmentIndex) indexSegments(bounds sequenceRange, direction decode.Direction, tiles ...*decode.Connection) {
-	entries, isSorted, previousStart := x.entries[:0], true, math.MinInt
+	entries := x.entries[:0]
+	isSorted := true
+	previousStart := math.MinInt
 	for tileIndex, connection := range tiles {
 		segments := connection.Segments[direction]
 		for i := range segments {
 			start := decode.Subtract(segments[i].Sequence, bounds.base)
 			if end := start + int(segments[i].Length); end >= bounds.low && start <= bounds.high {
-				entries = append(entries, indexEntry{start, end, int32(tileIndex), int32(i)})
+				entries = append(entries, indexEntry{start: start, covered: end, tileIndex: int32(tileIndex), segmentIndex: int32(i)})
 				isSorted, previousStart = isSorted && start >= previousStart, start
 			}
 		}
@@ -92,11 +94,13 @@ func (x *segmentIndex) findCopies(connection *decode.Connection, segment *decode
 	for i := first; i < min(first+maxCopyCandidates, len(x.entries)) && x.entries[i].start == start; i++ {
 		owner := x.tiles[x.entries[i].tileIndex]
 		other := &owner.Segments[x.direction][x.entries[i].segmentIndex]
-		if other.Acknowledgement != segment.Acknowledgement || (other.Length == 0) != (segment.Length == 0) || (other.Flags^segment.Flags)&^packet.PSH != 0 {
+		if other.Acknowledgement != segment.Acknowledgement || (other.Length == 0) != (segment.Length == 0) ||
+			(other.Flags^segment.Flags)&^packet.PSH != 0 {
 			continue
 		}
 		// The sequence and acknowledgement numbers identify a TCP segment, so its payload need not be loaded.
-		if other == segment || connection.Flow.Transport == wire.TCP || haveEqualPrefix(connection.GetPayload(segment), owner.GetPayload(other)) {
+		if other == segment || connection.Flow.Transport == wire.TCP ||
+			haveEqualPrefix(connection.GetPayload(segment), owner.GetPayload(other)) {
 			match, count = other, count+1
 		}
 	}

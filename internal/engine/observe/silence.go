@@ -14,7 +14,7 @@ const (
 	maxSilence = int64(4 * time.Second)
 	// minSilentPDUCount is the number of absent PDUs that a lost heartbeat does not explain.
 	minSilentPDUCount = 2
-	// maxSilentPDUCount tells absent PDUs from the random first sequence number of a new connection.
+	// maxSilentPDUCount distinguishes absent PDUs from the random first sequence number of a new connection.
 	maxSilentPDUCount = 1 << 12
 )
 
@@ -43,7 +43,9 @@ func (r *reader) diagnoseSilence(tile timeline.Tile) string {
 			if next > tile {
 				delete(latest, connection.Flow)
 			} else {
-				latest[connection.Flow] = slices.MaxFunc(sent, func(a, b decode.Segment) int { return decode.Subtract(a.Sequence, b.Sequence) })
+				latest[connection.Flow] = slices.MaxFunc(sent, func(a, b decode.Segment) int {
+					return decode.Subtract(a.Sequence, b.Sequence)
+				})
 			}
 		}
 	}

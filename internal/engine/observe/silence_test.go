@@ -17,15 +17,21 @@ import (
 )
 
 const rastaModel = `{
-	"protocol": {"protocols": [{"name": "sci", "codec": "rasta", "transport": "udp", "ports": ["8888"], "check_code": "A", "safety_code_size": 0,
-		"type_byte_order": "big", "messages": [{"id": 1, "name": "MovePoint", "kind": "event"}]}]},
+	"protocol": {"protocols": [{"name": "sci", "codec": "rasta", "transport": "udp", "ports": ["8888"], "check_code": "A",
+		"safety_code_size": 0, "type_byte_order": "big", "messages": [{"id": 1, "name": "MovePoint", "kind": "event"}]}]},
 	"deployment": {
-		"hosts": [{"name": "interlocking", "addresses": ["198.51.100.1"]}, {"name": "point", "addresses": ["198.51.100.2"], "captured": false}],
-		"components": [{"id": 1, "name": "IXL", "class": "Interlocking", "host": "interlocking"}, {"id": 2, "name": "W1", "class": "Point", "host": "point"}]},
+		"hosts": [{"name": "interlocking", "addresses": ["198.51.100.1"]},
+			{"name": "point", "addresses": ["198.51.100.2"], "captured": false}],
+		"components": [{"id": 1, "name": "IXL", "class": "Interlocking", "host": "interlocking"},
+			{"id": 2, "name": "W1", "class": "Point", "host": "point"}]},
 	"parameters": {"max_activation": 1000000000}}`
 
 func encodeHeartbeat(sequence uint32) []byte {
-	const redundancyHeaderSize, safetyHeaderSize, heartbeatType = 8, 28, 6220
+	const (
+		redundancyHeaderSize = 8
+		safetyHeaderSize     = 28
+		heartbeatType        = 6220
+	)
 	pdu, order := make([]byte, redundancyHeaderSize+safetyHeaderSize), binary.LittleEndian
 	order.PutUint16(pdu, uint16(len(pdu)))
 	header := pdu[redundancyHeaderSize:]
@@ -40,9 +46,14 @@ func encodeHeartbeat(sequence uint32) []byte {
 func TestAbsentRaSTAPDUsAreNamedUnlessOneHeartbeatIsLost(t *testing.T) {
 	const interval, firstAbsent = int64(300 * time.Millisecond), 10
 	for absentCount, isNamed := range map[uint32]bool{0: false, 1: false, 6: true} {
-		s := &site{T: t, model: &model.Model{}, frames: map[string][]packet.Frame{}}
+		s := &editableWorkload{T: t, model: &model.Model{}, frames: map[string][]packet.Frame{}}
 		testutil.NoError(t, json.Unmarshal([]byte(rastaModel), s.model))
-		network := &layers.IPv4{Version: 4, Protocol: layers.IPProtocolUDP, SrcIP: s.getAddress(0).AsSlice(), DstIP: s.getAddress(1).AsSlice()}
+		network := &layers.IPv4{
+			Version:  4,
+			Protocol: layers.IPProtocolUDP,
+			SrcIP:    s.getAddress(0).AsSlice(),
+			DstIP:    s.getAddress(1).AsSlice(),
+		}
 		for sequence := range uint32(30) {
 			frame := capturetest.BuildFrame(t, capturetest.NewEthernet(1, 2, layers.EthernetTypeIPv4), network,
 				&layers.UDP{SrcPort: 8888, DstPort: 8888}, gopacket.Payload(encodeHeartbeat(sequence)))

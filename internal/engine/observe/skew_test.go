@@ -40,8 +40,16 @@ func (s skewedSource) ReadWindow(ctx context.Context, host string, span timeline
 }
 
 func TestPeerSkewDoesNotDuplicateMessages(t *testing.T) {
-	w := workloadtest.Simulate(t, scenario.Options{Application: "random", Scenario: "loss", HostCount: 8, HostRate: 200, Seed: 104, ProfileMessages: 3000})
-	observer, hosts := observe.NewObserver(w.Model), w.Model.Deployment.Hosts
+	w := workloadtest.Simulate(t, scenario.Options{
+		Application:     "random",
+		Scenario:        "loss",
+		HostCount:       8,
+		HostRate:        200,
+		Seed:            104,
+		ProfileMessages: 3000,
+	})
+	observer := observe.NewObserver(w.Model)
+	hosts := w.Model.Deployment.Hosts
 	span := w.ReadQueries(t, workload.WindowQueriesFile)[0].Range()
 	for _, skew := range []int64{timeline.TileLength * 6 / 5, -timeline.TileLength * 8 / 5, timeline.TileLength * 9 / 5} {
 		for _, peer := range hosts[1:] {
@@ -59,13 +67,14 @@ func TestPeerSkewDoesNotDuplicateMessages(t *testing.T) {
 				}
 			}
 			if copyCount := slices.Max(slices.Collect(maps.Values(copyCounts))); copyCount != 1 {
-				t.Errorf("with a skew of %v on %s, a message of %s occurs %d times", time.Duration(skew), peer.Name, hosts[0].Name, copyCount)
+				t.Errorf("with a skew of %v on %s, a message of %s occurs %d times",
+					time.Duration(skew), peer.Name, hosts[0].Name, copyCount)
 			}
 		}
 	}
 }
 
-func (s *site) shiftClock(host deployment.HostIndex, skew time.Duration) {
+func (s *editableWorkload) shiftClock(host deployment.HostIndex, skew time.Duration) {
 	s.changeFrames(func(frame *packet.Frame) bool {
 		frame.Time += int64(skew)
 		return true
@@ -75,7 +84,14 @@ func (s *site) shiftClock(host deployment.HostIndex, skew time.Duration) {
 // TestLargeSkewRecoversNothing shifts one clock beyond the limit, on a busy host under heavy loss and on a host that
 // exchanges a few packets every 3 s. A message that is recovered across that skew would have a wrong time.
 func TestLargeSkewRecoversNothing(t *testing.T) {
-	w := workloadtest.Simulate(t, scenario.Options{Scenario: "loss", HostCount: 6, HostRate: 150, Duration: 12 * time.Second, Seed: 6, ProfileMessages: 3000})
+	w := workloadtest.Simulate(t, scenario.Options{
+		Scenario:        "loss",
+		HostCount:       6,
+		HostRate:        150,
+		Duration:        12 * time.Second,
+		Seed:            6,
+		ProfileMessages: 3000,
+	})
 	for _, isIdle := range []bool{false, true} {
 		for _, skew := range []time.Duration{2500 * time.Millisecond, -2500 * time.Millisecond, 5 * time.Second} {
 			t.Run(fmt.Sprint("idle ", isIdle, " skew ", skew), func(t *testing.T) {
@@ -115,12 +131,14 @@ func TestAbsentCoverageIsNotTakenForSkew(t *testing.T) {
 		return s.ReadWindow(t.Context(), host, span)
 	})
 	observer := observe.NewObserver(s.model)
-	store, explainedCount := observe.NewMemoryStore(t.Context(), observer, source), 0
+	store := observe.NewMemoryStore(t.Context(), observer, source)
+	explainedCount := 0
 	for _, observation := range readObservations(t, observer, store, 0, timeline.Range{Start: s.coverage.Start, End: absent.Start}) {
 		for _, event := range observation.Events {
 			if s.model.Deployment.Hosts[event.Peer].IsCaptured() {
 				explainedCount++
-				if missing := requireValue(observer.ExplainAbsence(store, event.Peer, event.ID.Flow, !event.Outbound, event.Time))(t); timeline.HasReason(missing, timeline.ClockSkew) {
+				missing := requireValue(observer.ExplainAbsence(store, event.Peer, event.ID.Flow, !event.Outbound, event.Time))(t)
+				if timeline.HasReason(missing, timeline.ClockSkew) {
 					t.Fatalf("a skew of 1.9 s is named: %+v", missing)
 				}
 			}
@@ -140,7 +158,10 @@ func TestInterruptionIsNotTakenForSkew(t *testing.T) {
 				t.Parallel()
 				s := newSite(t, w)
 				s.shiftClock(0, skew)
-				outage := timeline.Range{Start: s.coverage.Start + int64(3500*time.Millisecond), End: s.coverage.Start + int64(6500*time.Millisecond)}
+				outage := timeline.Range{
+					Start: s.coverage.Start + int64(3500*time.Millisecond),
+					End:   s.coverage.Start + int64(6500*time.Millisecond),
+				}
 				s.interruptCaptures(outage, s.listCapturedHosts()[:interruptedCount]...)
 				isNamed := s.namesSkew(s, timeline.Range{Start: outage.Start - int64(time.Second), End: outage.End + int64(time.Second)})
 				watermark := timeline.TileAt(outage.End) - 1
@@ -154,7 +175,7 @@ func TestInterruptionIsNotTakenForSkew(t *testing.T) {
 }
 
 // namesSkew reports whether the absence at host 0 of a message that a peer captured in span is explained by clock skew.
-func (s *site) namesSkew(source capture.Source, span timeline.Range) bool {
+func (s *editableWorkload) namesSkew(source capture.Source, span timeline.Range) bool {
 	observer := observe.NewObserver(s.model)
 	store := observe.NewMemoryStore(s.Context(), observer, source)
 	for _, peer := range s.listCapturedHosts()[1:] {

@@ -29,38 +29,41 @@ const (
 	portsOffset       = 34
 )
 
-// site is a workload whose model and frames a test may change.
-type site struct {
+// editableWorkload is a workload whose model and frames a test may change.
+type editableWorkload struct {
 	*testing.T
 	model    *model.Model
 	frames   map[string][]packet.Frame // by host
 	coverage timeline.Range
 }
 
-func newSite(t *testing.T, w *workloadtest.Workload) *site {
-	s := &site{T: t, model: &model.Model{}, frames: map[string][]packet.Frame{}, coverage: getCoverage(t, w)}
+func newSite(t *testing.T, w *workloadtest.Workload) *editableWorkload {
+	s := &editableWorkload{T: t, model: &model.Model{}, frames: map[string][]packet.Frame{}, coverage: getCoverage(t, w)}
 	testutil.NoError(t, json.Unmarshal(requireValue(json.Marshal(w.Model))(t), s.model))
 	for _, host := range w.Captures.Hosts() {
-		s.frames[host] = slices.Clone(requireValue(capture.ReadFrames(t.Context(), w.Captures, host, s.coverage.Widen(timeline.TileLength)))(t))
+		s.frames[host] = slices.Clone(requireValue(capture.ReadFrames(t.Context(), w.Captures, host,
+			s.coverage.Widen(timeline.TileLength)))(t))
 	}
 	return s
 }
 
 // changeModel applies change to the model, and rebuilds what derives from its exported fields.
-func (s *site) changeModel(change func(m *model.Model)) {
+func (s *editableWorkload) changeModel(change func(m *model.Model)) {
 	change(s.model)
 	changed := &model.Model{}
 	testutil.NoError(s, json.Unmarshal(requireValue(json.Marshal(s.model))(s), changed))
 	s.model = changed
 }
 
-func (s *site) getName(host deployment.HostIndex) string { return s.model.Deployment.Hosts[host].Name }
+func (s *editableWorkload) getName(host deployment.HostIndex) string {
+	return s.model.Deployment.Hosts[host].Name
+}
 
-func (s *site) getAddress(host deployment.HostIndex) netip.Addr {
+func (s *editableWorkload) getAddress(host deployment.HostIndex) netip.Addr {
 	return s.model.Deployment.Hosts[host].Addresses[0]
 }
 
-func (s *site) listCapturedHosts() (hosts []deployment.HostIndex) {
+func (s *editableWorkload) listCapturedHosts() (hosts []deployment.HostIndex) {
 	for index := range s.model.Deployment.Hosts {
 		if s.model.Deployment.Hosts[index].IsCaptured() {
 			hosts = append(hosts, deployment.HostIndex(index))
@@ -70,11 +73,12 @@ func (s *site) listCapturedHosts() (hosts []deployment.HostIndex) {
 }
 
 // changeFrames applies change to a copy of each frame of hosts, and keeps those for which it returns true.
-func (s *site) changeFrames(change func(frame *packet.Frame) bool, hosts ...deployment.HostIndex) {
+func (s *editableWorkload) changeFrames(change func(frame *packet.Frame) bool, hosts ...deployment.HostIndex) {
 	for _, host := range hosts {
 		var kept []packet.Frame
 		for _, frame := range s.frames[s.getName(host)] {
-			if frame.Data = slices.Clone(frame.Data); change(&frame) {
+			frame.Data = slices.Clone(frame.Data)
+			if change(&frame) {
 				kept = append(kept, frame)
 			}
 		}
@@ -84,23 +88,27 @@ func (s *site) changeFrames(change func(frame *packet.Frame) bool, hosts ...depl
 }
 
 // addFrames adds frames to the capture of host.
-func (s *site) addFrames(host deployment.HostIndex, frames ...packet.Frame) {
+func (s *editableWorkload) addFrames(host deployment.HostIndex, frames ...packet.Frame) {
 	merged := slices.Concat(s.frames[s.getName(host)], frames)
 	capture.SortPackets(merged)
 	s.frames[s.getName(host)] = merged
 }
 
 // ReadWindow implements capture.Source. It reports all time as covered.
-func (s *site) ReadWindow(_ context.Context, host string, span timeline.Range) (capture.Window, error) {
+func (s *editableWorkload) ReadWindow(_ context.Context, host string, span timeline.Range) (capture.Window, error) {
 	findFrame := func(time int64) int {
-		index, _ := slices.BinarySearchFunc(s.frames[host], time, func(frame packet.Frame, time int64) int { return cmp.Compare(frame.Time, time) })
+		index, _ := slices.BinarySearchFunc(s.frames[host], time, func(frame packet.Frame, time int64) int {
+			return cmp.Compare(frame.Time, time)
+		})
 		return index
 	}
 	return capture.Window{Frames: packet.Frames(s.frames[host][findFrame(span.Start):findFrame(span.End)])}, nil
 }
 
 // readObservations returns the observations of host for the tiles that overlap span.
-func readObservations(t testing.TB, observer *observe.Observer, store observe.Store, host deployment.HostIndex, span timeline.Range) (observations []*wire.Observation) {
+func readObservations(
+	t testing.TB, observer *observe.Observer, store observe.Store, host deployment.HostIndex, span timeline.Range,
+) (observations []*wire.Observation) {
 	for tile := timeline.TileAt(span.Start); tile <= timeline.TileAt(span.End-1); tile++ {
 		observations = append(observations, requireValue(observer.ReadObservation(store, host, tile))(t))
 	}
@@ -108,9 +116,10 @@ func readObservations(t testing.TB, observer *observe.Observer, store observe.St
 }
 
 // observeHosts returns, by captured host, the observations for the tiles that overlap span.
-func (s *site) observeHosts(span timeline.Range) map[deployment.HostIndex][]*wire.Observation {
+func (s *editableWorkload) observeHosts(span timeline.Range) map[deployment.HostIndex][]*wire.Observation {
 	observer := observe.NewObserver(s.model)
-	store, observations := observe.NewMemoryStore(s.Context(), observer, s), map[deployment.HostIndex][]*wire.Observation{}
+	store := observe.NewMemoryStore(s.Context(), observer, s)
+	observations := map[deployment.HostIndex][]*wire.Observation{}
 	for _, host := range s.listCapturedHosts() {
 		observations[host] = readObservations(s, observer, store, host, span)
 	}

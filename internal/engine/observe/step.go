@@ -82,7 +82,8 @@ func (r *repair) findCopyRange(bursts []timeline.Range) (first, last timeline.Ti
 		}
 	}
 	for _, time := range unfollowedTimes {
-		if r.getPacketRate() < minTrustedPacketRate || !slices.ContainsFunc(bursts, func(burst timeline.Range) bool { return burst.Contains(time) }) {
+		if r.getPacketRate() < minTrustedPacketRate ||
+			!slices.ContainsFunc(bursts, func(burst timeline.Range) bool { return burst.Contains(time) }) {
 			return r.tile - radius, r.tile + radius
 		}
 	}
@@ -115,9 +116,11 @@ type flowPosition struct {
 
 func (r *repair) locateInFlow(recovered *recoveredSegment) (position flowPosition) {
 	var before, after *decode.Segment
-	span, direction := newRangeAround(recovered.Time, burstRadius), recovered.source.direction
+	span := newRangeAround(recovered.Time, burstRadius)
+	direction := recovered.source.direction
 	for _, connection := range r.readLocalConnections(recovered.source.connection.Flow.Reverse(), r.tile) {
-		if reverse := connection.Segments[direction.Reverse()]; len(reverse) > 0 && reverse[len(reverse)-1].Acknowledges(recovered.GetEnd()) {
+		reverse := connection.Segments[direction.Reverse()]
+		if len(reverse) > 0 && reverse[len(reverse)-1].Acknowledges(recovered.GetEnd()) {
 			position.isFollowed = true
 		}
 		segments := connection.Segments[direction]

@@ -27,7 +27,8 @@ func stepFirstHost(w *workloadtest.Workload, instant, step int64) capture.Source
 		}
 		var stepped packet.Frames
 		for offset, period := range map[int64]timeline.Range{0: {End: instant}, step: {Start: instant, End: math.MaxInt64}} {
-			frames, err := capture.ReadFrames(context.Background(), w.Captures, host, timeline.Range{Start: span.Start - offset, End: span.End - offset})
+			frames, err := capture.ReadFrames(context.Background(), w.Captures, host,
+				timeline.Range{Start: span.Start - offset, End: span.End - offset})
 			if err != nil {
 				return capture.Window{}, err
 			}
@@ -44,7 +45,9 @@ func stepFirstHost(w *workloadtest.Workload, instant, step int64) capture.Source
 }
 
 // countFalseRecoveries returns the number of recovered messages of host in span that its own tap holds too.
-func countFalseRecoveries(t *testing.T, observer *observe.Observer, store observe.Store, host deployment.HostIndex, span timeline.Range) (count int) {
+func countFalseRecoveries(
+	t *testing.T, observer *observe.Observer, store observe.Store, host deployment.HostIndex, span timeline.Range,
+) (count int) {
 	isCaptured := map[wire.ID]bool{}
 	for tile := timeline.TileAt(span.Start); tile <= timeline.TileAt(span.End); tile++ {
 		for _, event := range requireValue(observer.ReadTap(store, host, tile))(t).Events {
@@ -63,8 +66,15 @@ func countFalseRecoveries(t *testing.T, observer *observe.Observer, store observ
 
 func TestClockStepDoesNotDuplicateMessages(t *testing.T) {
 	for hostRate, application := range map[float64]string{100: "random", 400: "signalling", 1500: "random"} {
-		w := workloadtest.Simulate(t, scenario.Options{Application: application, HostCount: 8, HostRate: hostRate, Seed: 101, ProfileMessages: 3000})
-		observer, coverage := observe.NewObserver(w.Model), getCoverage(t, w)
+		w := workloadtest.Simulate(t, scenario.Options{
+			Application:     application,
+			HostCount:       8,
+			HostRate:        hostRate,
+			Seed:            101,
+			ProfileMessages: 3000,
+		})
+		observer := observe.NewObserver(w.Model)
+		coverage := getCoverage(t, w)
 		for index, milliseconds := range []int64{150, 400, 1000, 1990, -150, -400, -1000, -1990} {
 			t.Run(fmt.Sprintf("rate %v step %d ms", hostRate, milliseconds), func(t *testing.T) {
 				t.Parallel()

@@ -14,7 +14,7 @@ type summary struct {
 	types      []wire.TypeIndex            // sorted
 	components []deployment.ComponentIndex // the senders and receivers, sorted
 	failures   []failureSummary            // in time order
-	// openCalls sums up the calls without a reply in the tile. openCallParts has a bit for each part that holds one.
+	// openCalls summarizes the calls without a reply in the tile. openCallParts has a bit for each part that holds one.
 	openCalls     callDigest
 	openCallParts uint64
 	tapMissing    []timeline.Missing // as in wire.Observation
@@ -51,17 +51,26 @@ func (o *Observer) summarizeObservation(observation *wire.Observation, openCalls
 	hasType, hasComponent := make([]byte, len(o.model.Types)+1), make([]byte, len(o.primaryHosts)+1)
 	for i := range observation.Events {
 		if event := &observation.Events[i]; event.Origin == wire.Captured {
-			hasType[event.Type+1], hasComponent[event.From+1], hasComponent[event.To+1] = 1, 1, 1
+			hasType[event.Type+1] = 1
+			hasComponent[event.From+1] = 1
+			hasComponent[event.To+1] = 1
 			if event.Failure {
-				result.failures = append(result.failures, failureSummary{getTilePart(event.Time), event.Type, event.From, event.To})
+				result.failures = append(result.failures, failureSummary{
+					part:        getTilePart(event.Time),
+					messageType: event.Type,
+					from:        event.From,
+					to:          event.To,
+				})
 			}
 		}
 	}
 	result.failures = slices.Compact(result.failures)
-	result.types, result.components = listMembers[wire.TypeIndex](hasType), listMembers[deployment.ComponentIndex](hasComponent)
+	result.types = listMembers[wire.TypeIndex](hasType)
+	result.components = listMembers[deployment.ComponentIndex](hasComponent)
 	for _, call := range openCalls {
 		// An unanswered call of unknown delivery is in no observation.
-		if !call.DeliveryUnknown || slices.ContainsFunc(observation.Events, func(event wire.Event) bool { return event.Ref() == call.Ref() }) {
+		if !call.DeliveryUnknown ||
+			slices.ContainsFunc(observation.Events, func(event wire.Event) bool { return event.Ref() == call.Ref() }) {
 			result.openCalls.addCall(call.Time)
 			result.openCallParts |= 1 << getTilePart(call.Time)
 		}
@@ -99,8 +108,11 @@ func (s Screen) matchesComponent(component deployment.ComponentIndex) bool {
 // ScreenTile reports whether host can have captured a message in span, which lies in one tile, that matches screen. It
 // calls only Store.ReadDelta, and returns true for a tile without a delta. After false, tapMissing is that of the
 // observation, and FindReply finds a reply, with nothing missing, to each call in span that matches the rest of screen.
-func (o *Observer) ScreenTile(store Store, host deployment.HostIndex, span timeline.Range, screen Screen) (isPossible bool, tapMissing []timeline.Missing, err error) {
-	r, tile := &reader{Observer: o, store: store, host: host}, timeline.TileAt(span.Start)
+func (o *Observer) ScreenTile(
+	store Store, host deployment.HostIndex, span timeline.Range, screen Screen,
+) (isPossible bool, tapMissing []timeline.Missing, err error) {
+	r := &reader{Observer: o, store: store, host: host}
+	tile := timeline.TileAt(span.Start)
 	stored := r.readDelta(tile)
 	if stored == nil {
 		return true, nil, r.err
@@ -126,14 +138,14 @@ func (o *Observer) ScreenTile(store Store, host deployment.HostIndex, span timel
 	return false, decoded.tapMissing, nil
 }
 
-// maxPromptReplyTiles is the number of later tiles whose deltas areAnswered reads.
-const maxPromptReplyTiles = timeline.Tile((pairingHorizon + lostReplyLookahead) / timeline.TileLength)
+// maxFastReplyTiles is the number of later tiles whose deltas areAnswered reads.
+const maxFastReplyTiles = timeline.Tile((pairingHorizon + lostReplyLookahead) / timeline.TileLength)
 
 // areAnswered reports whether stored deltas show that FindReply finds a captured reply to each open call of tile.
 func (r *reader) areAnswered(open callDigest, tile timeline.Tile) bool {
 	var answered callDigest
 	canEndSearch := false // FindReply always reads the next tile, but may stop after that
-	last := tile + max(1, min(maxPromptReplyTiles, timeline.Tile(r.model.Parameters.MaxActivation/timeline.TileLength)-1))
+	last := tile + max(1, min(maxFastReplyTiles, timeline.Tile(r.model.Parameters.MaxActivation/timeline.TileLength)-1))
 	for next := tile; next <= last && (next <= tile+1 || !canEndSearch); next++ {
 		stored := r.readStoredOutline(next)
 		if stored == nil {

@@ -13,7 +13,7 @@ import (
 )
 
 // An observation reads about five tiles of its host and those of its peers. Most tiles are ordinary: their packets
-// are whole messages, and show no fault of the tap. One such tile suffices to tell that a range holds no match.
+// are whole messages, and show no fault of the tap. One such tile suffices to show that a range holds no match.
 
 // ordinaryTile holds the messages of an ordinary tile. For any other tile, span is empty.
 type ordinaryTile struct {
@@ -37,7 +37,8 @@ func (o *Observer) ExcludeByTap(store Store, host deployment.HostIndex, span tim
 	if o.hasSecondaryAddresses || o.decoder.PairsByOrder() {
 		return false, nil // other tiles decide the components or the types of the messages
 	}
-	r, tile := o.newReader(store, host), timeline.TileAt(span.Start)
+	r := o.newReader(store, host)
+	tile := timeline.TileAt(span.Start)
 	ordinary := readPart(r, Key{Tile: tile, Host: host, Stage: tapStage, Part: ordinaryPart}, readOrdinaryTile)
 	if r.err != nil || ordinary.span.IsEmpty() || canMatchError && slices.ContainsFunc(ordinary.errorSpans, span.Overlaps) {
 		return false, r.err
@@ -56,10 +57,14 @@ func (o *Observer) ExcludeByTap(store Store, host deployment.HostIndex, span tim
 }
 
 // uncapturedPackets stands for the tiles around an ordinary one.
-var uncapturedPackets = &decode.Packets{Missing: []timeline.Missing{{Range: timeline.Range{End: math.MaxInt64}, Reason: timeline.NotCaptured}}}
+var uncapturedPackets = &decode.Packets{Missing: []timeline.Missing{{
+	Range:  timeline.Range{End: math.MaxInt64},
+	Reason: timeline.NotCaptured,
+}}}
 
 func readOrdinaryTile(r *reader, tile timeline.Tile) *ordinaryTile {
-	own, tested := r.readPackets(tile), newRepair(r, tile)
+	own := r.readPackets(tile)
+	tested := newRepair(r, tile)
 	if len(own.Missing)+len(own.Causes)+len(own.Drops)+own.CutPacketCount > 0 || tested.isQuiet() {
 		return &ordinaryTile{}
 	}

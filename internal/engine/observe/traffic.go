@@ -59,7 +59,8 @@ func (r *reader) summarizeFlows(holes []decode.Hole, tile timeline.Tile) []flowT
 
 // summarizeFlow summarizes those of events that belong to the connection of hole.
 func (r *reader) summarizeFlow(hole decode.Hole, events []*wire.Event) (traffic flowTraffic) {
-	senders, receivers := make([]deployment.ComponentIndex, 0, len(events)), make([]deployment.ComponentIndex, 0, len(events))
+	senders := make([]deployment.ComponentIndex, 0, len(events))
+	receivers := make([]deployment.ComponentIndex, 0, len(events))
 	var sizes, oppositeSizes sizeSum
 	opposite := hole.Flow.Reverse()
 	for _, event := range events {
@@ -77,7 +78,8 @@ func (r *reader) summarizeFlow(hole decode.Hole, events []*wire.Event) (traffic 
 		}
 		traffic.countMessage(pair, kind)
 		if kind != wire.KindReply {
-			senders, receivers = append(senders, pair.from), append(receivers, pair.to)
+			senders = append(senders, pair.from)
+			receivers = append(receivers, pair.to)
 		}
 	}
 	if sizes.count == 0 {
@@ -105,7 +107,8 @@ func (t *flowTraffic) countMessage(pair componentPair, kind wire.Kind) {
 	case wire.KindCall:
 		t.callCount++
 	case wire.KindReply:
-		if t.replyCount++; !slices.Contains(t.repliers, pair) {
+		t.replyCount++
+		if !slices.Contains(t.repliers, pair) {
 			t.repliers = append(t.repliers, pair)
 		}
 	default:
@@ -119,7 +122,8 @@ func (r *reader) findSoleComponent(seen []deployment.ComponentIndex, flow wire.F
 	site := r.model.Deployment
 	if hosts := site.ListAddressHosts(endpoint.Addr()); len(hosts) == 1 && len(site.ListStandbyComponents(hosts[0])) == 0 {
 		components := site.ListHostComponents(hosts[0])
-		if len(components) == 1 && !slices.ContainsFunc(seen, func(other deployment.ComponentIndex) bool { return other != components[0] }) {
+		if len(components) == 1 &&
+			!slices.ContainsFunc(seen, func(other deployment.ComponentIndex) bool { return other != components[0] }) {
 			return components[0]
 		}
 	}

@@ -9,7 +9,7 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
-// trafficKind is what a capture filter or the choice of an interface can tell apart.
+// trafficKind is what a capture filter or the choice of an interface can distinguish.
 type trafficKind struct {
 	peer      deployment.HostIndex
 	direction decode.Direction // relative to the host
@@ -19,7 +19,7 @@ type trafficKind struct {
 
 func (r *reader) getTrafficKind(peer deployment.HostIndex, connection *decode.Connection, direction decode.Direction) trafficKind {
 	flow := connection.Flow
-	kind := trafficKind{peer, direction, flow.Transport, min(flow.Source.Port(), flow.Destination.Port())}
+	kind := trafficKind{peer: peer, direction: direction, transport: flow.Transport, port: min(flow.Source.Port(), flow.Destination.Port())}
 	if flow.Transport == wire.RedundantUDP {
 		kind.port = 0
 	} else if !r.model.Protocol.Protocols[connection.Protocol].PortRanges.Contains(kind.port) {
@@ -32,7 +32,8 @@ func (r *reader) getTrafficKind(peer deployment.HostIndex, connection *decode.Co
 func (r *reader) hasTrafficKind(kind trafficKind, tile timeline.Tile) bool {
 	connections := r.readPackets(tile).Connections
 	for i := range connections {
-		if c := &connections[i]; c.Peer == kind.peer && len(c.Segments[kind.direction]) > 0 && r.getTrafficKind(c.Peer, c, kind.direction) == kind {
+		c := &connections[i]
+		if c.Peer == kind.peer && len(c.Segments[kind.direction]) > 0 && r.getTrafficKind(c.Peer, c, kind.direction) == kind {
 			return true
 		}
 	}
@@ -56,13 +57,22 @@ func (r *repair) describeAbsentKind(kind trafficKind) string {
 	const prefix = "its capture lacks all "
 	switch peer := r.model.Deployment.Hosts[kind.peer].Name; {
 	case !hasAny:
-		return prefix + "the application traffic that its peers' captures show; check the interface, the capture filter and the clock, and that the capture is this host's"
+		return prefix +
+			"the application traffic that its peers' captures show; check the interface, " +
+			"the capture filter and the clock, and that the capture is this host's"
 	case !hasDirection:
-		return prefix + [...]string{"the packets that it receives", "the packets that it sends"}[kind.direction] + "; capture both directions"
+		return prefix + [...]string{"the packets that it receives", "the packets that it sends"}[kind.direction] +
+			"; capture both directions"
 	case !hasTransport || kind.port == 0:
-		return fmt.Sprintf(prefix+"the %s traffic that its peers' captures show; check the capture filter and the interface", kind.transport)
+		return fmt.Sprintf(prefix+"the %s traffic that its peers' captures show; check the capture filter and the interface",
+			kind.transport)
 	case !hasPeer:
-		return fmt.Sprintf(prefix+"the traffic with %s that the capture of that host shows; check the interface, the capture filter and the addresses in deployment.yaml", peer)
+		return fmt.Sprintf(prefix+
+			"the traffic with %s that the capture of that host shows; check the interface, "+
+			"the capture filter and the addresses in deployment.yaml",
+			peer)
 	}
-	return fmt.Sprintf(prefix+"packets of one or both directions on %s port %d that its peers' captures show; check the capture filter and the interface", kind.transport, kind.port)
+	return fmt.Sprintf(prefix+
+		"packets of one or both directions on %s port %d that its peers' captures show; check the capture filter and the interface",
+		kind.transport, kind.port)
 }

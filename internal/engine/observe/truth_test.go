@@ -79,15 +79,24 @@ func getCoverage(t testing.TB, w *workloadtest.Workload) timeline.Range {
 }
 
 func auditWorkload(t *testing.T, w *workloadtest.Workload) *audit {
-	m, source, coverage := w.Model, w.Captures, getCoverage(t, w)
+	m := w.Model
+	source := w.Captures
+	coverage := getCoverage(t, w)
 	var counts exchangeCounts
 	a := &audit{
-		T: t, model: m, observer: observe.NewObserver(m), span: coverage.Widen(-int64(time.Second)),
-		events: map[eventKey]*wire.Event{}, lost: map[deployment.HostIndex][]*wire.Event{}, totals: map[string]int{}, errors: map[string]int{},
+		T:        t,
+		model:    m,
+		observer: observe.NewObserver(m),
+		span:     coverage.Widen(-int64(time.Second)),
+		events:   map[eventKey]*wire.Event{},
+		lost:     map[deployment.HostIndex][]*wire.Event{},
+		totals:   map[string]int{},
+		errors:   map[string]int{},
 	}
 	a.store = countingStore{observe.NewMemoryStore(t.Context(), a.observer, source), &counts, true}
 	for host := range m.Deployment.Hosts {
-		for tile := timeline.TileAt(coverage.Start); tile <= timeline.TileAt(coverage.End) && m.Deployment.Hosts[host].IsCaptured(); tile++ {
+		for tile := timeline.TileAt(coverage.Start); tile <= timeline.TileAt(coverage.End) &&
+			m.Deployment.Hosts[host].IsCaptured(); tile++ {
 			a.addObservation(deployment.HostIndex(host), tile)
 		}
 	}
@@ -109,7 +118,8 @@ func auditWorkload(t *testing.T, w *workloadtest.Workload) *audit {
 // checkCondition counts an error unless condition holds, and returns condition.
 func (a *audit) checkCondition(condition bool, name string, details ...any) bool {
 	if !condition {
-		if a.errors[name]++; a.errors[name] <= 3 {
+		a.errors[name]++
+		if a.errors[name] <= 3 {
 			for _, detail := range details {
 				a.Logf("%s: %+v", name, detail)
 			}
@@ -119,7 +129,12 @@ func (a *audit) checkCondition(condition bool, name string, details ...any) bool
 }
 
 func getWire(id wire.ID) truth.Wire {
-	return truth.Wire{Transport: id.Flow.Transport.String(), Source: id.Flow.Source.String(), Destination: id.Flow.Destination.String(), Sequence: id.Sequence}
+	return truth.Wire{
+		Transport:   id.Flow.Transport.String(),
+		Source:      id.Flow.Source.String(),
+		Destination: id.Flow.Destination.String(),
+		Sequence:    id.Sequence,
+	}
 }
 
 func (a *audit) addObservation(host deployment.HostIndex, tile timeline.Tile) {
@@ -133,7 +148,9 @@ func (a *audit) addObservation(host deployment.HostIndex, tile timeline.Tile) {
 		if event.Call != nil {
 			others := requireValue(a.observer.ReadObservation(a.store, host, timeline.TileAt(event.Call.Time)))(a).Events
 			first, _ := slices.BinarySearchFunc(others, event.Call.Time, func(e wire.Event, time int64) int { return int(e.Time - time) })
-			a.checkCondition(slices.ContainsFunc(others[first:], func(e wire.Event) bool { return e.Ref() == *event.Call }), "dangling call", event, event.Call)
+			a.checkCondition(slices.ContainsFunc(others[first:], func(e wire.Event) bool {
+				return e.Ref() == *event.Call
+			}), "dangling call", event, event.Call)
 		}
 		if event.ConnectionError != wire.NoConnectionError {
 			continue // the truth lists only application messages
@@ -159,13 +176,15 @@ func (a *audit) checkEvents(flows []truth.Flow) {
 	}
 	for key, event := range a.events {
 		a.checkCondition(observed[key.wire], "in no capture", event)
-		if hasCounterpart(event) && a.events[eventKey{event.Peer, key.wire}] == nil && a.checkCondition(event.Outbound, "absent at sender", event) {
+		if hasCounterpart(event) && a.events[eventKey{event.Peer, key.wire}] == nil &&
+			a.checkCondition(event.Outbound, "absent at sender", event) {
 			a.totals["absent at receiver, "+key.wire.Transport+" "+event.Kind.String()]++
 		}
 	}
 	for _, events := range a.lost {
 		for _, event := range events {
-			a.checkCondition(!hasCounterpart(event) || slices.ContainsFunc(a.lost[event.Peer], func(e *wire.Event) bool { return e.ID == event.ID }), "lost at one host", event)
+			a.checkCondition(!hasCounterpart(event) ||
+				slices.ContainsFunc(a.lost[event.Peer], func(e *wire.Event) bool { return e.ID == event.ID }), "lost at one host", event)
 		}
 	}
 }
@@ -196,14 +215,16 @@ func (a *audit) checkStep(steps []truth.Step, step *truth.Step, componentName st
 	for i, value := range event.Fields {
 		fields[messageType.Fields[i].Name] = value.Number
 	}
-	a.checkCondition(messageType.Name == step.Type && site.Components[event.From].Name == step.From && site.Components[event.To].Name == step.To &&
+	a.checkCondition(messageType.Name == step.Type && site.Components[event.From].Name == step.From &&
+		site.Components[event.To].Name == step.To &&
 		maps.Equal(fields, step.Fields), "content", event, step)
 	isCaptured := slices.ContainsFunc(step.Evidence, func(e truth.Evidence) bool { return e.Host == site.Hosts[host].Name })
 	a.checkCondition(isCaptured == (event.Origin == wire.Captured), "origin", event, step)
 	if step.Kind == wire.KindReply.String() && a.checkCondition(event.Call != nil, "no call", event, steps[*step.Parent]) {
 		call := &steps[*step.Parent]
 		isLost := slices.ContainsFunc(a.lost[host], func(e *wire.Event) bool { return e.Ref() == *event.Call })
-		a.checkCondition(call.Label == truth.Lost && isLost || call.Label == truth.Observed && !isLost && getWire(event.Call.ID) == *call.Wire, "wrong call", event, call)
+		a.checkCondition(call.Label == truth.Lost && isLost ||
+			call.Label == truth.Observed && !isLost && getWire(event.Call.ID) == *call.Wire, "wrong call", event, call)
 	}
 }
 
@@ -247,7 +268,14 @@ func TestSampleWorkloadMatchesTruth(t *testing.T) {
 }
 
 func simulateWorkload(t testing.TB, name string) *workloadtest.Workload {
-	return workloadtest.Simulate(t, scenario.Options{Scenario: name, HostCount: 6, HostRate: 600, Seed: 2, QueryCount: 20, ProfileMessages: 5000})
+	return workloadtest.Simulate(t, scenario.Options{
+		Scenario:        name,
+		HostCount:       6,
+		HostRate:        600,
+		Seed:            2,
+		QueryCount:      20,
+		ProfileMessages: 5000,
+	})
 }
 
 func TestScenariosMatchTruth(t *testing.T) {
@@ -255,7 +283,8 @@ func TestScenariosMatchTruth(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			a := auditWorkload(t, simulateWorkload(t, name))
-			if a.requireNoErrors(strictErrors...); a.totals["recovered"] == 0 || a.totals["steps observed"] == 0 {
+			a.requireNoErrors(strictErrors...)
+			if a.totals["recovered"] == 0 || a.totals["steps observed"] == 0 {
 				t.Error("the workload has no recovered message or no step")
 			}
 		})

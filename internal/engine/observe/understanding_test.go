@@ -26,8 +26,8 @@ import (
 
 var unlistedAddress = netip.MustParseAddr("203.0.113.77")
 
-func cutFrames(length int) func(*site) {
-	return func(s *site) {
+func cutFrames(length int) func(*editableWorkload) {
+	return func(s *editableWorkload) {
 		s.changeFrames(func(frame *packet.Frame) bool {
 			frame.Data = frame.Data[:min(length, len(frame.Data))]
 			return true
@@ -35,18 +35,18 @@ func cutFrames(length int) func(*site) {
 	}
 }
 
-func (s *site) interruptCaptures(span timeline.Range, hosts ...deployment.HostIndex) {
+func (s *editableWorkload) interruptCaptures(span timeline.Range, hosts ...deployment.HostIndex) {
 	s.changeFrames(func(frame *packet.Frame) bool { return !span.Contains(frame.Time) }, hosts...)
 }
 
-func changeStreamProtocol(change func(p *protocol.Protocol)) func(*site) {
-	return func(s *site) { s.changeModel(func(m *model.Model) { change(&m.Protocol.Protocols[0]) }) }
+func changeStreamProtocol(change func(p *protocol.Protocol)) func(*editableWorkload) {
+	return func(s *editableWorkload) { s.changeModel(func(m *model.Model) { change(&m.Protocol.Protocols[0]) }) }
 }
 
-// mistakes lists changes after which every tile of host 0 must name a cause that contains the expected text.
-var mistakes = []struct {
+// misconfigurations lists changes after which every tile of host 0 must name a cause that contains the expected text.
+var misconfigurations = []struct {
 	name, expected string
-	apply          func(s *site)
+	apply          func(s *editableWorkload)
 }{
 	{"snapshot length 68", "snapshot length", cutFrames(68)},
 	{"snapshot length 54", "snapshot length", cutFrames(54)},
@@ -54,67 +54,71 @@ var mistakes = []struct {
 	{"byte order", "byte_order", changeStreamProtocol(func(p *protocol.Protocol) { p.ByteOrder = protocol.LittleEndian })},
 	{"ports", "no protocol lists", changeStreamProtocol(func(p *protocol.Protocol) { p.Ports = []string{"8000-8063"} })},
 	{"magic", "does not match its description", changeStreamProtocol(func(p *protocol.Protocol) { p.Magic.Hex = "abcd" })},
-	{"component id", "which no component has", func(s *site) {
+	{"component id", "which no component has", func(s *editableWorkload) {
 		s.changeModel(func(m *model.Model) { m.Deployment.Components[0].ID = 60000 })
 	}},
-	{"own address", "which is not its address", func(s *site) {
+	{"own address", "which is not its address", func(s *editableWorkload) {
 		s.changeModel(func(m *model.Model) { m.Deployment.Hosts[0].Addresses[0] = unlistedAddress })
 	}},
-	{"address of a peer", "which no host lists", func(s *site) {
+	{"address of a peer", "which no host lists", func(s *editableWorkload) {
 		s.changeModel(func(m *model.Model) { m.Deployment.Hosts[1].Addresses[0] = unlistedAddress })
 	}},
-	{"no UDP on any host", "no packet of protocol", func(s *site) {
+	{"no UDP on any host", "no packet of protocol", func(s *editableWorkload) {
 		s.changeFrames(func(frame *packet.Frame) bool { return frame.Data[protocolOffset] != byte(packet.UDP) }, s.listCapturedHosts()...)
 	}},
-	{"no UDP on one host", "udp", func(s *site) {
+	{"no UDP on one host", "udp", func(s *editableWorkload) {
 		s.changeFrames(func(frame *packet.Frame) bool { return frame.Data[protocolOffset] != byte(packet.UDP) }, 0)
 	}},
-	{"one direction", "both directions", func(s *site) {
+	{"one direction", "both directions", func(s *editableWorkload) {
 		s.changeFrames(func(frame *packet.Frame) bool { return readAddress(frame, destinationOffset) == s.getAddress(0) }, 0)
 	}},
-	{"only requests on every host", "filter", func(s *site) {
+	{"only requests on every host", "filter", func(s *editableWorkload) {
 		s.changeFrames(func(frame *packet.Frame) bool {
 			return frame.Data[protocolOffset] != byte(packet.TCP) || binary.BigEndian.Uint16(frame.Data[portsOffset+2:]) < 10000
 		}, s.listCapturedHosts()...)
 	}},
-	{"a port absent on one host", "port 7001", func(s *site) {
+	{"a port absent on one host", "port 7001", func(s *editableWorkload) {
 		s.changeFrames(func(frame *packet.Frame) bool { return !hasPort(frame, 7001) }, 0)
 	}},
-	{"every capture interrupted", "interrupted", func(s *site) {
+	{"every capture interrupted", "interrupted", func(s *editableWorkload) {
 		s.interruptCaptures(s.coverage.Widen(-int64(900*time.Millisecond)), s.listCapturedHosts()...)
 	}},
-	{"wrong interface", "check the interface", func(s *site) {
+	{"wrong interface", "check the interface", func(s *editableWorkload) {
 		s.changeFrames(func(frame *packet.Frame) bool { return hasPort(frame, 514) }, 0)
 	}},
-	{"swapped files", "(ctl-002), which is not its address", func(s *site) {
+	{"swapped files", "(ctl-002), which is not its address", func(s *editableWorkload) {
 		s.frames[s.getName(0)], s.frames[s.getName(1)] = s.frames[s.getName(1)], s.frames[s.getName(0)]
 	}},
-	{"merged taps", "merged", func(s *site) {
+	{"merged taps", "merged", func(s *editableWorkload) {
 		for _, host := range s.listCapturedHosts()[1:] {
 			s.addFrames(0, s.frames[s.getName(host)]...)
 		}
 	}},
-	{"link type", "link type 147", func(s *site) {
-		s.changeFrames(func(frame *packet.Frame) bool { frame.LinkType = 147; return true }, 0)
-	}},
-	{"encapsulation", "encapsulation", func(s *site) {
+	{"link type", "link type 147", func(s *editableWorkload) {
 		s.changeFrames(func(frame *packet.Frame) bool {
-			frame.Data, frame.Length = slices.Insert(frame.Data, etherTypeOffset, 0x88, 0xb5, 1, 2, 3, 4), frame.Length+6
+			frame.LinkType = 147
+			return true
+		}, 0)
+	}},
+	{"encapsulation", "encapsulation", func(s *editableWorkload) {
+		s.changeFrames(func(frame *packet.Frame) bool {
+			frame.Data = slices.Insert(frame.Data, etherTypeOffset, 0x88, 0xb5, 1, 2, 3, 4)
+			frame.Length += 6
 			return true
 		}, 0)
 	}},
 }
 
-func TestMistakesAreNamedInEveryTile(t *testing.T) {
+func TestMisconfigurationsAreNamedInEveryTile(t *testing.T) {
 	w := workloadtest.Simulate(t, scenario.Options{HostCount: 6, HostRate: 1500, Duration: 4 * time.Second, Seed: 2, ProfileMessages: 5000})
-	for _, mistake := range mistakes {
-		t.Run(mistake.name, func(t *testing.T) {
+	for _, misconfiguration := range misconfigurations {
+		t.Run(misconfiguration.name, func(t *testing.T) {
 			t.Parallel()
 			s := newSite(t, w)
-			mistake.apply(s)
+			misconfiguration.apply(s)
 			for index, observation := range s.observeHosts(s.coverage.Widen(-int64(time.Second)))[0] {
-				if !hasCause(observation.TapMissing, mistake.expected) {
-					t.Fatalf("tile %d lacks %+v, expected a cause with %q", index, observation.TapMissing, mistake.expected)
+				if !hasCause(observation.TapMissing, misconfiguration.expected) {
+					t.Fatalf("tile %d lacks %+v, expected a cause with %q", index, observation.TapMissing, misconfiguration.expected)
 				}
 			}
 		})
@@ -144,8 +148,11 @@ func TestPortThatOneBusyCaptureLacksExplainsAnAbsence(t *testing.T) {
 	observer := observe.NewObserver(s.model)
 	store := observe.NewMemoryStore(t.Context(), observer, s)
 	events := requireValue(observer.ReadObservation(store, 1, timeline.TileAt(s.coverage.Start)+10))(t).Events
-	event := events[slices.IndexFunc(events, func(event wire.Event) bool { return event.Peer == 0 && event.ID.Flow.Destination.Port() == 7001 })]
-	if missing := requireValue(observer.ExplainAbsence(store, 0, event.ID.Flow, !event.Outbound, event.Time))(t); !hasCause(missing, "port 7001") {
+	event := events[slices.IndexFunc(events, func(event wire.Event) bool {
+		return event.Peer == 0 && event.ID.Flow.Destination.Port() == 7001
+	})]
+	missing := requireValue(observer.ExplainAbsence(store, 0, event.ID.Flow, !event.Outbound, event.Time))(t)
+	if !hasCause(missing, "port 7001") {
 		t.Errorf("the absence is explained by %+v, expected the port", missing)
 	}
 }
@@ -157,7 +164,7 @@ func hasCause(missing []timeline.Missing, text string) bool {
 }
 
 // addUnrelatedFrames adds a packet to every tile of host 0.
-func (s *site) addUnrelatedFrames(source, destination netip.Addr, transport layers.IPProtocol, port uint16, payload string) {
+func (s *editableWorkload) addUnrelatedFrames(source, destination netip.Addr, transport layers.IPProtocol, port uint16, payload string) {
 	for time := s.coverage.Start; time < s.coverage.End; time += timeline.TileLength {
 		network := &layers.IPv4{Version: 4, TTL: 64, Protocol: transport, SrcIP: source.AsSlice(), DstIP: destination.AsSlice()}
 		sourcePort := 50000 + uint16(timeline.TileAt(time)%1000)
@@ -165,37 +172,39 @@ func (s *site) addUnrelatedFrames(source, destination netip.Addr, transport laye
 		if transport == layers.IPProtocolUDP {
 			header = &layers.UDP{SrcPort: layers.UDPPort(sourcePort), DstPort: layers.UDPPort(port)}
 		}
-		frame := capturetest.BuildFrame(s, capturetest.NewEthernet(1, 2, layers.EthernetTypeIPv4), network, header, gopacket.Payload(payload))
+		frame := capturetest.BuildFrame(s, capturetest.NewEthernet(1, 2, layers.EthernetTypeIPv4), network, header,
+			gopacket.Payload(payload))
 		frame.Time = time
 		s.addFrames(0, frame)
 	}
 }
 
-// accidents lists changes after which no host may lack anything.
-var accidents = map[string]func(s *site){
-	"scanner": func(s *site) {
+// harmlessChanges lists changes after which no host may lack anything.
+var harmlessChanges = map[string]func(s *editableWorkload){
+	"scanner": func(s *editableWorkload) {
 		for _, source := range []netip.Addr{unlistedAddress, s.getAddress(deployment.HostIndex(len(s.model.Deployment.Hosts) - 1))} {
 			s.addUnrelatedFrames(source, s.getAddress(0), layers.IPProtocolTCP, 7000, "GET / HTTP/1.0\r\n\r\n")
 			s.addUnrelatedFrames(source, s.getAddress(0), layers.IPProtocolTCP, 7001, "\x16\x03\x01\x00\x05hello, a TLS probe")
 			s.addUnrelatedFrames(source, s.getAddress(0), layers.IPProtocolUDP, 7100, strings.Repeat("\x00", 48))
 		}
 	},
-	"other services between hosts": func(s *site) {
+	"other services between hosts": func(s *editableWorkload) {
 		s.addUnrelatedFrames(s.getAddress(0), s.getAddress(1), layers.IPProtocolTCP, 22, "SSH-2.0-OpenSSH_9.6\r\n")
 		s.addUnrelatedFrames(s.getAddress(1), s.getAddress(0), layers.IPProtocolTCP, 9100, "GET /metrics HTTP/1.1\r\n\r\n")
 		s.addUnrelatedFrames(s.getAddress(0), s.getAddress(2), layers.IPProtocolUDP, 514, "<30>daemon: Event E at host")
 	},
-	"a flooded frame": func(s *site) {
+	"a flooded frame": func(s *editableWorkload) {
 		frames := s.frames[s.getName(1)]
 		index := len(frames)/2 + slices.IndexFunc(frames[len(frames)/2:], func(frame packet.Frame) bool {
 			return len(frame.Data) > 80 && readAddress(&frame, destinationOffset) == s.getAddress(2)
 		})
 		s.addFrames(0, frames[index])
 	},
-	"corrupt frames": func(s *site) {
+	"corrupt frames": func(s *editableWorkload) {
 		index := 0
 		s.changeFrames(func(frame *packet.Frame) bool {
-			switch index++; index {
+			index++
+			switch index {
 			case 1000:
 				frame.Data = frame.Data[:20]
 			case 1500, 2001:
@@ -206,18 +215,21 @@ var accidents = map[string]func(s *site){
 			return true
 		}, 0)
 	},
-	"random loss": func(s *site) {
+	"random loss": func(s *editableWorkload) {
 		index := 0
-		s.changeFrames(func(*packet.Frame) bool { index++; return index%13 != 0 }, s.listCapturedHosts()...)
+		s.changeFrames(func(*packet.Frame) bool {
+			index++
+			return index%13 != 0
+		}, s.listCapturedHosts()...)
 	},
-	"long bursts": func(s *site) {
+	"long bursts": func(s *editableWorkload) {
 		s.changeFrames(func(frame *packet.Frame) bool {
 			return frame.Time%int64(700*time.Millisecond) > int64(80*time.Millisecond)
 		}, 0)
 	},
-	"a clock 1.9 s ahead":  func(s *site) { s.shiftClock(0, 1900*time.Millisecond) },
-	"a clock 1.9 s behind": func(s *site) { s.shiftClock(0, -1900*time.Millisecond) },
-	"a forward clock step after a burst": func(s *site) {
+	"a clock 1.9 s ahead":  func(s *editableWorkload) { s.shiftClock(0, 1900*time.Millisecond) },
+	"a clock 1.9 s behind": func(s *editableWorkload) { s.shiftClock(0, -1900*time.Millisecond) },
+	"a forward clock step after a burst": func(s *editableWorkload) {
 		step := s.coverage.Start + int64(2*time.Second)
 		s.changeFrames(func(frame *packet.Frame) bool {
 			if frame.Time >= step {
@@ -226,15 +238,21 @@ var accidents = map[string]func(s *site){
 			return frame.Time < step-int64(8*time.Millisecond) || frame.Time >= step
 		}, 0)
 	},
-	"an idle site": func(s *site) {
+	"an idle site": func(s *editableWorkload) {
 		s.changeFrames(func(frame *packet.Frame) bool { return hasPort(frame, 514) }, s.listCapturedHosts()...)
 	},
 }
 
 func TestUnrelatedTrafficAndTapLossAreUnderstood(t *testing.T) {
 	for _, hostRate := range []float64{100, 1500} {
-		w := workloadtest.Simulate(t, scenario.Options{HostCount: 6, HostRate: hostRate, Duration: 4 * time.Second, Seed: 2, ProfileMessages: 5000})
-		for name, apply := range accidents {
+		w := workloadtest.Simulate(t, scenario.Options{
+			HostCount:       6,
+			HostRate:        hostRate,
+			Duration:        4 * time.Second,
+			Seed:            2,
+			ProfileMessages: 5000,
+		})
+		for name, apply := range harmlessChanges {
 			t.Run(fmt.Sprint(name, " at rate ", hostRate), func(t *testing.T) {
 				t.Parallel()
 				s := newSite(t, w)
@@ -246,7 +264,7 @@ func TestUnrelatedTrafficAndTapLossAreUnderstood(t *testing.T) {
 }
 
 // checkUnderstood verifies that no observation of any host has a missing range.
-func (s *site) checkUnderstood() {
+func (s *editableWorkload) checkUnderstood() {
 	for host, observations := range s.observeHosts(s.coverage.Widen(-timeline.TileLength)) {
 		for _, observation := range observations {
 			if len(observation.Missing) > 0 {

@@ -33,13 +33,21 @@ var busyHostChanges = []string{
 }
 
 func TestCompleteObservationDoesNotChangeWithTheWatermark(t *testing.T) {
-	changes := maps.Clone(accidents)
-	for _, mistake := range mistakes {
-		changes[mistake.name] = mistake.apply
+	changes := maps.Clone(harmlessChanges)
+	for _, misconfiguration := range misconfigurations {
+		changes[misconfiguration.name] = misconfiguration.apply
 	}
-	changes["one capture interrupted"] = func(s *site) { s.interruptCaptures(s.coverage.Widen(-int64(900*time.Millisecond)), 0) }
+	changes["one capture interrupted"] = func(s *editableWorkload) {
+		s.interruptCaptures(s.coverage.Widen(-int64(900*time.Millisecond)), 0)
+	}
 	for _, hostRate := range []float64{100, 1500} {
-		w := workloadtest.Simulate(t, scenario.Options{HostCount: 6, HostRate: hostRate, Duration: 4 * time.Second, Seed: 2, ProfileMessages: 5000})
+		w := workloadtest.Simulate(t, scenario.Options{
+			HostCount:       6,
+			HostRate:        hostRate,
+			Duration:        4 * time.Second,
+			Seed:            2,
+			ProfileMessages: 5000,
+		})
 		for name, apply := range changes {
 			if hostRate > 100 && !slices.Contains(busyHostChanges, name) {
 				continue
@@ -55,8 +63,9 @@ func TestCompleteObservationDoesNotChangeWithTheWatermark(t *testing.T) {
 }
 
 // checkDeliveries verifies that what host 0 reports as complete under each of deliveries is final.
-func (s *site) checkDeliveries() {
-	observer, first := observe.NewObserver(s.model), timeline.TileAt(s.coverage.Start)
+func (s *editableWorkload) checkDeliveries() {
+	observer := observe.NewObserver(s.model)
+	first := timeline.TileAt(s.coverage.Start)
 	final := readObservations(s, observer, observe.NewMemoryStore(s.Context(), observer, s), 0, s.coverage)
 	for name, isAbsent := range deliveries {
 		for watermark := first + 1; watermark < timeline.TileAt(s.coverage.End); watermark += 3 {
@@ -72,7 +81,8 @@ func (s *site) checkDeliveries() {
 				for _, absent := range slices.Concat(early.Missing, early.Awaited) {
 					isObserved := absent.Host == s.getName(0)
 					if absent.IsTransient() && (absent.Reason != timeline.NotFlushed ||
-						!isAbsent(isObserved, timeline.TileAt(absent.Start), watermark) || !isAbsent(isObserved, timeline.TileAt(absent.End-1), watermark)) {
+						!isAbsent(isObserved, timeline.TileAt(absent.Start), watermark) ||
+						!isAbsent(isObserved, timeline.TileAt(absent.End-1), watermark)) {
 						s.Errorf("%s names %+v, which has arrived", label, absent)
 					}
 				}
@@ -82,7 +92,7 @@ func (s *site) checkDeliveries() {
 }
 
 // maskTiles returns the captures of s, in which the tiles that match isAbsent are not flushed.
-func (s *site) maskTiles(isAbsent func(host string, tile timeline.Tile) bool) capture.Source {
+func (s *editableWorkload) maskTiles(isAbsent func(host string, tile timeline.Tile) bool) capture.Source {
 	return sourceFunc(func(host string, span timeline.Range) (capture.Window, error) {
 		if isAbsent(host, timeline.TileAt(span.Start)) {
 			return capture.Window{Missing: []timeline.Missing{{Host: host, Range: span, Reason: timeline.NotFlushed}}}, nil
@@ -97,7 +107,8 @@ func TestOnlyASuspiciousSilenceAwaitsItsEnd(t *testing.T) {
 	for _, sign := range []string{"none", "unacknowledged payload", "packets at peers", "timer"} {
 		t.Run(sign, func(t *testing.T) {
 			s := newSite(t, w)
-			first, silentHosts := timeline.TileAt(s.coverage.Start)+4, s.listCapturedHosts()
+			first := timeline.TileAt(s.coverage.Start) + 4
+			silentHosts := s.listCapturedHosts()
 			if sign == "packets at peers" {
 				silentHosts = silentHosts[:1]
 			}
@@ -121,7 +132,7 @@ func TestOnlyASuspiciousSilenceAwaitsItsEnd(t *testing.T) {
 }
 
 // removeFinalPayloads removes the TCP segments of host that follow the last one without a payload on their connection.
-func (s *site) removeFinalPayloads(host deployment.HostIndex) {
+func (s *editableWorkload) removeFinalPayloads(host deployment.HostIndex) {
 	const tcpHeaderLengthOffset = portsOffset + 12
 	var kept []packet.Frame
 	hasEnd := map[[2]string]bool{}

@@ -11,7 +11,8 @@ func (w Window) Clip(span timeline.Range) Window {
 		}
 	}
 	for _, missing := range w.Missing {
-		if missing.Range = missing.Intersect(span); !missing.IsEmpty() {
+		missing.Range = missing.Intersect(span)
+		if !missing.IsEmpty() {
 			clipped.Missing = append(clipped.Missing, missing)
 		}
 	}

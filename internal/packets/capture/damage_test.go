@@ -33,7 +33,8 @@ func TestDamagedFileCostsOnlyItsTail(t *testing.T) {
 				actual := capturetest.ReadFrames(t, readTestWindow(t, recording, "a", allTime).Frames)
 				capturetest.RequireEqualFrames(t, actual, frames[:max(len(actual), len(frames)/2)])
 				coverage := recording.Coverage()
-				if len(coverage) != 1 || coverage[0].Start != frames[0].Time || len(actual) < len(frames) && coverage[0].End > frames[len(actual)].Time {
+				if len(coverage) != 1 || coverage[0].Start != frames[0].Time ||
+					len(actual) < len(frames) && coverage[0].End > frames[len(actual)].Time {
 					t.Fatalf("%d bytes of %s and %d zeros cover %v with %d packets", size, name, zeroCount, coverage, len(actual))
 				}
 				if zeroCount > 0 {
@@ -45,7 +46,8 @@ func TestDamagedFileCostsOnlyItsTail(t *testing.T) {
 }
 
 func TestTailOfDamagedRotatedFileIsMissing(t *testing.T) {
-	frames, path := capturetest.GenerateTraffic(t, 200, 1000), t.TempDir()
+	frames := capturetest.GenerateTraffic(t, 200, 1000)
+	path := t.TempDir()
 	content := capturetest.EncodePcap(t, frames[:100])
 	capturetest.WriteFile(t, filepath.Join(path, "0.pcap"), content[:len(content)-1])
 	capturetest.WriteFile(t, filepath.Join(path, "2.pcap"), make([]byte, 4096))
@@ -94,7 +96,8 @@ func TestRotationIsCoveredDuringIdleTimeAndTapLoss(t *testing.T) {
 }
 
 func TestDirectoryAssignsOrdinaryFileNamesToHosts(t *testing.T) {
-	frames, path := capturetest.GenerateTraffic(t, 200, 1000), t.TempDir()
+	frames := capturetest.GenerateTraffic(t, 200, 1000)
+	path := t.TempDir()
 	for _, names := range [][2]string{
 		{"flat.pcap", "flat.pcap1"},
 		{"UPPER.PCAP", "upper.pcap01.gz"},

@@ -32,7 +32,11 @@ func OpenDirectory(path string, hostNames ...string) (*Directory, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Directory{hostPaths: hostPaths, recordings: map[string]func() (*Recording, error){}, spill: spillStore{memoryLimit: spillMemoryLimit}}
+	d := &Directory{
+		hostPaths:  hostPaths,
+		recordings: map[string]func() (*Recording, error){},
+		spill:      spillStore{memoryLimit: spillMemoryLimit},
+	}
 	if len(unusedNames) > 0 {
 		detail := fmt.Sprintf("no capture is named after this host, and these match no host: %s", joinNames(unusedNames))
 		d.absent.details = map[int64]string{0: detail}

@@ -134,12 +134,16 @@ func (f Filter) compileExclusions(addressOffset, addressSize, portOffset uint32)
 		exclusions = append(exclusions, bpf.LoadAbsolute{Off: addressOffset + 4*uint32(index), Size: 4}, bpf.StoreScratch{N: index})
 	}
 	for _, endpoint := range f.Excluded {
-		address, tests := endpoint.Addr().Unmap().AsSlice(), rejectPacket
+		address := endpoint.Addr().Unmap().AsSlice()
+		tests := rejectPacket
 		if len(address) != int(addressSize) {
 			continue
 		}
 		prependTest := func(index int, value uint32) {
-			tests = slices.Concat(program{bpf.LoadScratch{N: index}, bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: value, SkipTrue: uint8(len(tests))}}, tests)
+			tests = slices.Concat(program{
+				bpf.LoadScratch{N: index},
+				bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: value, SkipTrue: uint8(len(tests))},
+			}, tests)
 		}
 		for index := range wordCount {
 			prependTest(index, binary.BigEndian.Uint32(address[4*index:]))

@@ -19,7 +19,8 @@ func buildFlowFrame(t *testing.T, protocol layers.IPProtocol, source, destinatio
 	stack := []gopacket.SerializableLayer{
 		capturetest.NewEthernet(1, 2, layers.EthernetTypeIPv6),
 		&layers.IPv6{Version: 6, NextHeader: protocol, SrcIP: source.Addr().AsSlice(), DstIP: destination.Addr().AsSlice()},
-		&layers.UDP{SrcPort: layers.UDPPort(source.Port()), DstPort: layers.UDPPort(destination.Port())}, // TCP has its ports at the same offsets
+		// TCP has its ports at the same offsets
+		&layers.UDP{SrcPort: layers.UDPPort(source.Port()), DstPort: layers.UDPPort(destination.Port())},
 	}
 	if source.Addr().Is4() {
 		stack[0] = capturetest.NewEthernet(1, 2, layers.EthernetTypeIPv4)
@@ -35,7 +36,11 @@ func TestFilterSelectsPortsAndExcludesEndpoints(t *testing.T) {
 	ports, err := ParsePortRanges([]string{"7000-7400", "53"})
 	testutil.NoError(t, err)
 	excluded := []netip.AddrPort{netip.MustParseAddrPort("198.51.100.9:7400"), netip.MustParseAddrPort("[2001:db8::9]:7400")}
-	const tcp, udp, gre = layers.IPProtocolTCP, layers.IPProtocolUDP, layers.IPProtocolGRE
+	const (
+		tcp = layers.IPProtocolTCP
+		udp = layers.IPProtocolUDP
+		gre = layers.IPProtocolGRE
+	)
 	for _, test := range []struct {
 		protocol                            layers.IPProtocol
 		peer                                string

@@ -120,7 +120,8 @@ func (x *fileIndexer) readRecords() error {
 			return err
 		}
 		if time := x.reader.packet.Time; isPacket {
-			x.latestTime, x.lastTime = x.recordSilence(time), time
+			x.latestTime = x.recordSilence(time)
+			x.lastTime = time
 			x.current.span = x.current.span.Hull(timeline.Range{Start: time, End: time + 1})
 			x.current.packetCount++
 			x.ports.addFrame(&x.reader.packet)
@@ -132,7 +133,8 @@ func (x *fileIndexer) readRecords() error {
 		if x.spill != nil {
 			x.records = append(x.records, x.reader.record...)
 		}
-		if x.current.size += len(x.reader.record); x.current.size >= chunkSize {
+		x.current.size += len(x.reader.record)
+		if x.current.size >= chunkSize {
 			if err := x.finishChunk(); err != nil {
 				return err
 			}
@@ -190,7 +192,8 @@ func (x *fileIndex) applyMetadata(metadata *fileMetadata) {
 	}
 	for _, drop := range metadata.drops {
 		drop.End = cmp.Or(drop.End, x.covered.End)
-		if drop.Range = drop.Intersect(x.covered); drop.IsEmpty() {
+		drop.Range = drop.Intersect(x.covered)
+		if drop.IsEmpty() {
 			drop.Range = x.covered
 		}
 		x.drops = append(x.drops, drop)
@@ -201,7 +204,8 @@ func (x *fileIndex) applyMetadata(metadata *fileMetadata) {
 func findLongSilences(busyTiles []timeline.Range) (silences []timeline.Range) {
 	merged := timeline.MergeRanges(busyTiles)
 	for index := 1; index < len(merged); index++ {
-		if silence := (timeline.Range{Start: merged[index-1].End, End: merged[index].Start}); silence.End-silence.Start > maxCoveredSilence {
+		silence := (timeline.Range{Start: merged[index-1].End, End: merged[index].Start})
+		if silence.End-silence.Start > maxCoveredSilence {
 			silences = append(silences, silence)
 		}
 	}

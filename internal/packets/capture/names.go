@@ -49,7 +49,9 @@ func findHostPaths(path string, hostNames []string) (hostPaths map[string][]stri
 		}
 		entryPath := filepath.Join(path, entry.name)
 		if other, found := pathsByStem[[2]string{stem, counter}]; found {
-			return nil, nil, input.Errorf("%s and %s are both captures of host %q; remove one, or move all its files into a subdirectory of that name", other, entryPath, host)
+			return nil, nil, input.Errorf(
+				"%s and %s are both captures of host %q; remove one, or move all its files into a subdirectory of that name",
+				other, entryPath, host)
 		}
 		pathsByStem[[2]string{stem, counter}] = entryPath
 		hostPaths[host] = append(hostPaths[host], entryPath)
@@ -75,7 +77,9 @@ func matchHost(stem string, hostNames []string) (host string, found bool) {
 	for _, name := range hostNames {
 		length := measureNameMatch(stem, strings.ToLower(name))
 		if length > bestLength {
-			host, bestLength, bestCount = name, length, 0
+			host = name
+			bestLength = length
+			bestCount = 0
 		}
 		if length == bestLength {
 			bestCount++

@@ -143,7 +143,9 @@ func (i *pcapngInterface) setPacketData(data []byte, capturedLength, length uint
 	if limit := min(len(data), MaxPacketSize); capturedLength > uint32(limit) {
 		return newPacketSizeError(capturedLength, limit)
 	}
-	result.Data, result.Length, result.LinkType = data[:capturedLength:capturedLength], max(length, capturedLength), i.linkType
+	result.Data = data[:capturedLength:capturedLength]
+	result.Length = max(length, capturedLength)
+	result.LinkType = i.linkType
 	return nil
 }
 
@@ -161,7 +163,8 @@ func (f *pcapngFormat) parseTime(device *pcapngInterface, words []byte) (int64, 
 		seconds = ticks / device.ticksPerSecond
 		nanoseconds, _ = bits.Div64(high, low, device.ticksPerSecond)
 	}
-	if seconds += uint64(device.offsetSeconds); seconds >= maxTimeSeconds {
+	seconds += uint64(device.offsetSeconds)
+	if seconds >= maxTimeSeconds {
 		return 0, fmt.Errorf("timestamp of %d s lies outside the years 1970 to 2106", int64(seconds))
 	}
 	return int64(seconds*1e9 + nanoseconds), nil
@@ -181,7 +184,8 @@ func (f *pcapngFormat) parseInterface(body []byte) error {
 	for code, value := range f.iterateOptions(body[8:]) {
 		switch {
 		case code == timeResolutionOption && len(value) == 1:
-			if device.ticksPerSecond = computeTicksPerSecond(value[0]); device.ticksPerSecond == 0 {
+			device.ticksPerSecond = computeTicksPerSecond(value[0])
+			if device.ticksPerSecond == 0 {
 				return fmt.Errorf("timestamp resolution %#x overflows 64 bits", value[0])
 			}
 		case code == timeOffsetOption && len(value) == 8:

@@ -24,7 +24,8 @@ func checkPortIndex(t *testing.T, recording *Recording, span timeline.Range) (pa
 		packetCount++
 		source, destination := flow.Source.Port(), flow.Destination.Port()
 		instant := timeline.Range{Start: row.Time, End: row.Time + 1}
-		if recording.ExcludesPorts(instant, packet.HashPorts(source, destination)) || recording.ExcludesPorts(instant, packet.HashPorts(destination, source)) {
+		if recording.ExcludesPorts(instant, packet.HashPorts(source, destination)) ||
+			recording.ExcludesPorts(instant, packet.HashPorts(destination, source)) {
 			t.Fatalf("the index of %s excludes the flow %v at time %d", recording.path, flow, row.Time)
 		}
 	}
@@ -33,7 +34,8 @@ func checkPortIndex(t *testing.T, recording *Recording, span timeline.Range) (pa
 
 func TestPortIndexExcludesOnlyAbsentConnectionsOfCoveredRanges(t *testing.T) {
 	frames := capturetest.GenerateTraffic(t, 20_000, 2000)
-	recording, span := openTestRecording(t, writePcap(t, t.TempDir(), "host.pcap", frames)), getSpan(frames)
+	recording := openTestRecording(t, writePcap(t, t.TempDir(), "host.pcap", frames))
+	span := getSpan(frames)
 	if len(recording.chunks) <= 2*chunksPerPortSet || checkPortIndex(t, recording, span) == 0 {
 		t.Fatalf("the capture has only %d chunks, or no TCP packet", len(recording.chunks))
 	}

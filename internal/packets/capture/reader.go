@@ -152,7 +152,8 @@ func (r *Reader) readRecord() (isPacket bool, err error) {
 	}
 	r.offset += int64(len(r.record))
 	if isPacket && !r.hasSupportedPacket {
-		r.hasSupportedPacket, r.unsupportedLink = r.packet.LinkType.IsSupported(), r.packet.LinkType
+		r.hasSupportedPacket = r.packet.LinkType.IsSupported()
+		r.unsupportedLink = r.packet.LinkType
 	}
 	return isPacket, nil
 }

@@ -71,7 +71,8 @@ func openRecording(paths []string, spill *spillStore) (*Recording, error) {
 		r.busyTiles = append(r.busyTiles, file.busyTiles...)
 		r.drops = append(r.drops, file.drops...)
 	}
-	r.coverage, r.bounds = timeline.MergeRanges(r.coverage), computeBounds(r.chunks)
+	r.coverage = timeline.MergeRanges(r.coverage)
+	r.bounds = computeBounds(r.chunks)
 	r.busyTiles = timeline.SubtractRanges(r.busyTiles, timeline.SubtractRanges(r.busyTiles, r.coverage))
 	return r, nil
 }
@@ -176,7 +177,12 @@ func (r *Recording) ReadWindow(ctx context.Context, host string, span timeline.R
 func (r *Recording) listUncovered(host string, span timeline.Range) (missing []timeline.Missing) {
 	first, end := findOverlapping(r.coverage, span)
 	for _, uncovered := range timeline.SubtractRanges([]timeline.Range{span}, r.coverage[first:end]) {
-		missing = append(missing, timeline.Missing{Host: host, Range: uncovered, Reason: timeline.NotCaptured, Detail: r.explainAbsence(uncovered)})
+		missing = append(missing, timeline.Missing{
+			Host:   host,
+			Range:  uncovered,
+			Reason: timeline.NotCaptured,
+			Detail: r.explainAbsence(uncovered),
+		})
 	}
 	return missing
 }

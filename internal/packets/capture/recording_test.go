@@ -66,7 +66,8 @@ func requireCoverage(t *testing.T, recording *Recording, expected ...timeline.Ra
 }
 
 func TestDirectoryWindowsHoldExactlyThePacketsOfTheirRange(t *testing.T) {
-	path, random := t.TempDir(), rand.New(rand.NewPCG(1, 2))
+	path := t.TempDir()
+	random := rand.New(rand.NewPCG(1, 2))
 	frames := capturetest.GenerateTraffic(t, 6000, 2000)
 	shuffled := slices.Clone(frames)
 	for range 20 {
@@ -78,7 +79,12 @@ func TestDirectoryWindowsHoldExactlyThePacketsOfTheirRange(t *testing.T) {
 	writePcap(t, path, "rotated/dump9", frames[:2500])
 	writePcap(t, path, "rotated/dump10.gz", frames[2500:])
 	capturetest.WriteFile(t, filepath.Join(path, "unordered.pcapng"), encodePcapng(t, shuffled))
-	for name, content := range map[string]string{"README.md": "notes", ".hidden.pcap": "x", "rotated/notes.txt": "notes", "rotated/dump11": ""} {
+	for name, content := range map[string]string{
+		"README.md":         "notes",
+		".hidden.pcap":      "x",
+		"rotated/notes.txt": "notes",
+		"rotated/dump11":    "",
+	} {
 		capturetest.WriteFile(t, filepath.Join(path, name), []byte(content))
 	}
 	directory, err := OpenDirectory(path)
@@ -102,13 +108,17 @@ func TestDirectoryWindowsHoldExactlyThePacketsOfTheirRange(t *testing.T) {
 }
 
 func TestDirectoryReportsMissingCoverageAndReadsHostsLazily(t *testing.T) {
-	path, frames := t.TempDir(), capturetest.GenerateTraffic(t, 10, 100)
+	path := t.TempDir()
+	frames := capturetest.GenerateTraffic(t, 10, 100)
 	writePcap(t, path, "a.pcap", frames)
 	capturetest.WriteFile(t, filepath.Join(path, "broken.pcap"), bytes.Repeat([]byte("text"), 10))
 	directory, err := OpenDirectory(path)
 	testutil.NoError(t, err)
 	covered := getSpan(frames)
-	for host, ranges := range map[string][]timeline.Range{"a": {{End: covered.Start}, {Start: covered.End, End: allTime.End}}, "absent": {allTime}} {
+	for host, ranges := range map[string][]timeline.Range{
+		"a":      {{End: covered.Start}, {Start: covered.End, End: allTime.End}},
+		"absent": {allTime},
+	} {
 		actual := readTestWindow(t, directory, host, allTime).Missing
 		if !slices.EqualFunc(actual, ranges, func(missing timeline.Missing, span timeline.Range) bool {
 			return missing == timeline.Missing{Host: host, Range: span, Reason: timeline.NotCaptured}
@@ -163,7 +173,8 @@ func TestStatisticsBlocksWidenCoverageAndReportDrops(t *testing.T) {
 	}
 
 	inMicroseconds := Drop{Range: timeline.Range{Start: start / 1000, End: start/1000 + 60e6}}
-	recording = openTestRecording(t, capturetest.WriteFile(t, filepath.Join(t.TempDir(), "a.pcapng"), encodePcapng(t, frames, inMicroseconds)))
+	recording = openTestRecording(t,
+		capturetest.WriteFile(t, filepath.Join(t.TempDir(), "a.pcapng"), encodePcapng(t, frames, inMicroseconds)))
 	requireCoverage(t, recording, getSpan(frames))
 }
 
@@ -187,7 +198,8 @@ func TestTruncatedFileYieldsWholePacketsThenAnError(t *testing.T) {
 	info, err := os.Stat(path)
 	testutil.NoError(t, errors.Join(err, os.Truncate(path, info.Size()-4)))
 	if recording := openTestRecording(t, path); len(recording.ListTruncations()) != 1 || recording.PacketCount() != len(frames) {
-		t.Errorf("a gzip file without its trailer gave %d packets and the truncations %q", recording.PacketCount(), recording.ListTruncations())
+		t.Errorf("a gzip file without its trailer gave %d packets and the truncations %q",
+			recording.PacketCount(), recording.ListTruncations())
 	}
 }
 
@@ -197,7 +209,8 @@ func TestTsharkReadsWrittenFile(t *testing.T) {
 	}
 	frames := capturetest.GenerateTraffic(t, 1, 1000)
 	path := capturetest.WriteFile(t, filepath.Join(t.TempDir(), "a.pcapng"), encodePcapng(t, frames, Drop{getSpan(frames), 1}))
-	output, err := exec.Command("tshark", "-n", "-r", path, "-T", "fields", "-e", "frame.time_epoch", "-e", "frame.interface_name", "-e", "frame.comment").Output()
+	output, err := exec.Command("tshark", "-n", "-r", path, "-T", "fields", "-e", "frame.time_epoch", "-e",
+		"frame.interface_name", "-e", "frame.comment").Output()
 	testutil.NoError(t, err)
 	if expected := fmt.Sprintf("%d.%09d\teth0\tpacket 0\n", frames[0].Time/1e9, frames[0].Time%1e9); string(output) != expected {
 		t.Errorf("tshark printed %q, expected %q", output, expected)

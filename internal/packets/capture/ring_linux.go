@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// ringBlockTimeout is the age at which the kernel hands over a partly filled block. At low rates
+	// ringBlockTimeout is the age at which the kernel retires a partly filled block. At low rates
 	// the ring therefore bridges a pause of this long per block.
 	ringBlockTimeout = 100 * time.Millisecond
 	// isolatedDropMargin covers the time from a packet's timestamp to its drop.
@@ -43,9 +43,9 @@ type ring struct {
 	memory   []byte
 	socket   int
 
-	blockIndex   int    // the oldest block that the kernel has not got back
+	blockIndex   int    // the oldest block that has not been returned to the kernel
 	isBlockInUse bool   // the caller holds the packets of blockIndex
-	drops        []Drop // by block: the overflow that ended when the kernel got that block back
+	drops        []Drop // by block: the overflow that ended when that block was returned to the kernel
 	isolatedDrop Drop   // for the next batch
 	collectTime  int64  // of the last collectDrops
 	watermark    int64  // as in Batch
@@ -162,7 +162,7 @@ func (r *ring) advanceIfEmpty() error {
 	return nil
 }
 
-// readBlock lends the oldest block, which must be retired, until releaseBlock.
+// readBlock gives the caller the oldest block, which must be retired, until releaseBlock.
 func (r *ring) readBlock() Batch {
 	r.isBlockInUse = true
 	r.parseBlock(r.getBlock(r.blockIndex))
@@ -173,7 +173,7 @@ func (r *ring) readBlock() Batch {
 	return batch
 }
 
-// releaseBlock returns the lent block to the kernel, which ends any overflow.
+// releaseBlock returns the block of readBlock to the kernel, which ends any overflow.
 func (r *ring) releaseBlock() error {
 	if !r.isBlockInUse {
 		return nil
@@ -194,13 +194,14 @@ func (r *ring) collectDrops() error {
 		return fmt.Errorf("read the drop count: %w", err)
 	}
 	span := timeline.Range{Start: r.collectTime, End: time.Now().UnixNano()}
-	if r.collectTime = span.End; statistics.Drops > 0 {
+	r.collectTime = span.End
+	if statistics.Drops > 0 {
 		r.locateDrops(Drop{span, uint64(statistics.Drops)})
 	}
 	return nil
 }
 
-// locateDrops narrows down when the kernel dropped packets.
+// locateDrops bounds the time at which the kernel dropped packets.
 //
 // With a full ring they precede the oldest block's next content, a whole ring later in read order. The
 // kernel also drops single packets while there is room. It flags the blocks that it retires afterwards,
@@ -215,7 +216,8 @@ func (r *ring) locateDrops(drop Drop) {
 				firstFlaggedTime = min(firstFlaggedTime, int64(header.Ts_first_pkt.Sec)*1e9+int64(header.Ts_first_pkt.Usec))
 			}
 		}
-		if drop.Start, drop.Count = max(drop.Start, firstFlaggedTime), 1; drop.IsEmpty() {
+		drop.Start, drop.Count = max(drop.Start, firstFlaggedTime), 1
+		if drop.IsEmpty() {
 			return
 		}
 	}

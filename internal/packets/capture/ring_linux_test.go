@@ -69,8 +69,10 @@ func drainTap(t *testing.T, tap Tap) (packets []Packet, drops []Drop) {
 }
 
 func buildTaggedFrame(t *testing.T, payloadSize int) Packet {
-	return capturetest.BuildFrame(t, capturetest.NewEthernet(1, 2, layers.EthernetTypeDot1Q), &layers.Dot1Q{VLANIdentifier: 7, Priority: 3, Type: layers.EthernetTypeIPv4},
-		capturetest.NewIPv4(1, 2, layers.IPProtocolUDP), &layers.UDP{SrcPort: 1, DstPort: 2}, gopacket.Payload(bytes.Repeat([]byte{9}, payloadSize)))
+	return capturetest.BuildFrame(t, capturetest.NewEthernet(1, 2, layers.EthernetTypeDot1Q),
+		&layers.Dot1Q{VLANIdentifier: 7, Priority: 3, Type: layers.EthernetTypeIPv4},
+		capturetest.NewIPv4(1, 2, layers.IPProtocolUDP), &layers.UDP{SrcPort: 1, DstPort: 2},
+		gopacket.Payload(bytes.Repeat([]byte{9}, payloadSize)))
 }
 
 func TestTapCapturesBothDirectionsLosslessly(t *testing.T) {
@@ -97,8 +99,10 @@ func TestTapLocatesRingOverflow(t *testing.T) {
 			sendFrames(t, "left", slices.Repeat([]Packet{buildTaggedFrame(t, 50000)}, sentCount)...)
 			resumeTime := time.Now().UnixNano()
 			packets, drops := drainTap(t, tap)
-			if len(drops) != 1 || len(packets)+int(drops[0].Count) != sentCount || drops[0].Start != getSpan(packets).End || drops[0].End < resumeTime {
-				t.Fatalf("got %d packets in %v and drops %v, expected the rest of %d dropped until %d", len(packets), getSpan(packets), drops, sentCount, resumeTime)
+			if len(drops) != 1 || len(packets)+int(drops[0].Count) != sentCount ||
+				drops[0].Start != getSpan(packets).End || drops[0].End < resumeTime {
+				t.Fatalf("got %d packets in %v and drops %v, expected the rest of %d dropped until %d",
+					len(packets), getSpan(packets), drops, sentCount, resumeTime)
 			}
 		}
 	})
@@ -106,17 +110,22 @@ func TestTapLocatesRingOverflow(t *testing.T) {
 
 func TestIsolatedDropIsReportedAtItsOwnTime(t *testing.T) {
 	const margin = int64(isolatedDropMargin)
-	for retiredCount, expected := range map[int]Drop{3: {timeline.Range{Start: 1e9 - margin, End: 9e9}, 5}, 4: {timeline.Range{Start: 3e9 - margin, End: 9e9}, 1}} {
+	for retiredCount, expected := range map[int]Drop{
+		3: {timeline.Range{Start: 1e9 - margin, End: 9e9}, 5},
+		4: {timeline.Range{Start: 3e9 - margin, End: 9e9}, 1},
+	} {
 		r := &ring{ringLayout: ringLayout{blockSize: ordinaryBlockSize}, memory: make([]byte, 4*ordinaryBlockSize), drops: make([]Drop, 4)}
 		for index := range retiredCount {
 			_, header := r.getBlock(index)
-			if header.Block_status, header.Ts_first_pkt.Sec = unix.TP_STATUS_USER, uint32(1+index); index >= 2 {
+			header.Block_status, header.Ts_first_pkt.Sec = unix.TP_STATUS_USER, uint32(1+index)
+			if index >= 2 {
 				header.Block_status |= unix.TP_STATUS_LOSING
 			}
 		}
 		r.locateDrops(Drop{timeline.Range{Start: 1e9, End: 9e9}, 5})
 		if hasOverflow := r.drops[0].Count > 0; r.isolatedDrop != expected || hasOverflow != (retiredCount == 4) {
-			t.Errorf("%d of 4 blocks retired: isolated drop %v and overflow %v, expected %v", retiredCount, r.isolatedDrop, r.drops[0], expected)
+			t.Errorf("%d of 4 blocks retired: isolated drop %v and overflow %v, expected %v",
+				retiredCount, r.isolatedDrop, r.drops[0], expected)
 		}
 	}
 }
@@ -133,12 +142,14 @@ func TestTapCapturesRawIPInterface(t *testing.T) {
 		testutil.NoError(t, unix.IoctlIfreq(tunnel, unix.TUNSETIFF, request))
 		capturetest.RunIP(t, "link set tunnel up")
 		tap := openTestTap(t, TapOptions{Interfaces: []string{"tunnel"}, Filter: Filter{Ports: []PortRange{{First: 7000, Last: 7000}}}})
-		selected, other := capturetest.GenerateTraffic(t, 1, 1)[0].Data[14:], buildTaggedFrame(t, 100).Data[18:]
+		selected := capturetest.GenerateTraffic(t, 1, 1)[0].Data[14:]
+		other := buildTaggedFrame(t, 100).Data[18:]
 		for _, data := range [][]byte{other, selected} {
 			_, err = unix.Write(tunnel, data)
 			testutil.NoError(t, err)
 		}
-		if actual, _ := drainTap(t, tap); len(actual) != 1 || actual[0].LinkType != packet.LinkRaw || !bytes.Equal(actual[0].Data, selected) {
+		actual, _ := drainTap(t, tap)
+		if len(actual) != 1 || actual[0].LinkType != packet.LinkRaw || !bytes.Equal(actual[0].Data, selected) {
 			t.Fatalf("captured %v, expected the raw IP packet %v", actual, selected)
 		}
 	})
@@ -238,11 +249,19 @@ func TestTapCapturesFramesOfBigTCPWhole(t *testing.T) {
 func FuzzParseBlock(f *testing.F) {
 	f.Add(bytes.Repeat([]byte{7}, 120), true)
 	f.Fuzz(func(t *testing.T, content []byte, isTagged bool) {
-		const frameOffset, minFrameSize, alignment = 96, 14, 16
+		const (
+			frameOffset  = 96
+			minFrameSize = 14
+			alignment    = 16
+		)
 		if len(content) < 2*minFrameSize || len(content) > maxOrdinaryLength/2 {
 			return
 		}
-		r := &ring{ringLayout: ringLayout{blockSize: ordinaryBlockSize}, memory: make([]byte, ordinaryBlockSize), linkType: packet.LinkEthernet}
+		r := &ring{
+			ringLayout: ringLayout{blockSize: ordinaryBlockSize},
+			memory:     make([]byte, ordinaryBlockSize),
+			linkType:   packet.LinkEthernet,
+		}
 		block, blockHeader := r.getBlock(0)
 		blockHeader.Num_pkts, blockHeader.Offset_to_first_pkt = 2, 64
 		offset := blockHeader.Offset_to_first_pkt
@@ -250,10 +269,18 @@ func FuzzParseBlock(f *testing.F) {
 		for _, data := range [][]byte{content[:len(content)/2], content[len(content)/2:]} {
 			size := uint32(len(data))
 			header := (*unix.Tpacket3Hdr)(unsafe.Pointer(&block[offset]))
-			*header = unix.Tpacket3Hdr{Next_offset: (frameOffset + size + alignment) &^ (alignment - 1), Nsec: offset, Snaplen: size, Len: size, Mac: frameOffset}
+			*header = unix.Tpacket3Hdr{
+				Next_offset: (frameOffset + size + alignment) &^ (alignment - 1),
+				Nsec:        offset,
+				Snaplen:     size,
+				Len:         size,
+				Mac:         frameOffset,
+			}
 			copy(block[offset+frameOffset:], data)
 			if isTagged {
-				header.Status, header.Hv1.Vlan_tpid, header.Hv1.Vlan_tci = unix.TP_STATUS_VLAN_VALID, 0x8100, 7
+				header.Status = unix.TP_STATUS_VLAN_VALID
+				header.Hv1.Vlan_tpid = 0x8100
+				header.Hv1.Vlan_tci = 7
 				data = slices.Concat(data[:2*macAddressSize], []byte{0x81, 0, 0, 7}, data[2*macAddressSize:])
 			}
 			expected = append(expected, Packet{Time: int64(offset), Data: data, Length: uint32(len(data)), LinkType: packet.LinkEthernet})

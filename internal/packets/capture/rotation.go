@@ -29,9 +29,9 @@ type flowExtent struct {
 // areContiguous reports whether the interval between two consecutive files was captured.
 //
 // It was not if a TCP flow skips sequence numbers across it, and it makes up at least half of the time in which that
-// flow was unseen; the second condition tells an absent file from tap loss near the rotation. Short connections and UDP
-// leave no such sign, so an unusually long interval counts only if the flows that continue across it without a skip
-// carry at least half of the packets before it.
+// flow was unseen; the second condition distinguishes an absent file from tap loss near the rotation. Short connections
+// and UDP leave no such sign, so an unusually long interval counts only if the flows that continue across it without a
+// skip carry at least half of the packets before it.
 func areContiguous(earlier, later *fileIndex) (bool, error) {
 	interval := later.covered.Start - earlier.covered.End
 	if interval <= MaxCoveredInterruption {

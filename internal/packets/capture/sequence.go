@@ -1,7 +1,7 @@
 package capture
 
 import (
-	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -72,7 +72,7 @@ func (r *chunkReader) readChunks(chunks []chunk, span timeline.Range) ([]Packet,
 			packets, err = appendPackets(packets, run.format.clone(), buffer[:run.size], span)
 		}
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("%d bytes at offset %d: %w", run.size, run.offset, err)
 		}
 		buffer = buffer[run.size:]
 	}
@@ -90,7 +90,7 @@ func appendPackets(packets []Packet, format fileFormat, records []byte, span tim
 	for len(records) >= recordPrefixSize {
 		size, err := format.measureRecord(records)
 		if err != nil || size > len(records) {
-			return nil, errors.New("record lengths differ from the index")
+			return nil, fmt.Errorf("a record of %d bytes does not fit the remaining %d of its chunk", size, len(records))
 		}
 		isPacket, err := format.parseRecord(records[:size], &frame)
 		if err != nil {

@@ -30,7 +30,8 @@ func (s *spillStore) storeChunk(data []byte) (storage io.ReaderAt, offset int64,
 		return bytes.NewReader(bytes.Clone(data)), 0, nil
 	}
 	s.createOnce.Do(func() {
-		if s.file, s.createError = os.CreateTemp("", "kilntrace-"); s.createError == nil {
+		s.file, s.createError = os.CreateTemp("", "kilntrace-")
+		if s.createError == nil {
 			s.createError = os.Remove(s.file.Name())
 		}
 	})

@@ -74,7 +74,12 @@ func (s *ringSet) addInterface(epoll int, name string, options TapOptions) error
 	}
 	for _, layout := range []ringLayout{
 		{blockSize: ordinaryBlockSize, totalSize: options.BufferSize, maxLength: maxOrdinaryLength},
-		{blockSize: largeBlockSize, totalSize: options.BufferSize / largeRingDivisor, minLength: maxOrdinaryLength + 1, maxLength: math.MaxUint32},
+		{
+			blockSize: largeBlockSize,
+			totalSize: options.BufferSize / largeRingDivisor,
+			minLength: maxOrdinaryLength + 1,
+			maxLength: math.MaxUint32,
+		},
 	} {
 		opened, err := openRing(device, layout, options)
 		if err == nil {

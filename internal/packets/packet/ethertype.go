@@ -72,7 +72,8 @@ func (p *Parser) parseEtherType(etherType uint16, rest layer, result *Packet) Sk
 		if size == vlanTagSize {
 			result.Network = result.Network.addIdentifier(uint32(binary.BigEndian.Uint16(prefix[:]) & 0x0fff))
 		}
-		etherType, rest = binary.BigEndian.Uint16(rest.data[size-2:]), rest.skipHeader(size)
+		etherType = binary.BigEndian.Uint16(rest.data[size-2:])
+		rest = rest.skipHeader(size)
 	}
 	return Malformed
 }
@@ -145,7 +146,11 @@ func (p *Parser) parseMPLS(rest layer, result *Packet) SkipReason {
 }
 
 func (p *Parser) parsePPPoE(rest layer, result *Packet) SkipReason {
-	const headerSize, pppIPv4, pppIPv6 = 8, 0x21, 0x57
+	const (
+		headerSize = 8
+		pppIPv4    = 0x21
+		pppIPv6    = 0x57
+	)
 	if len(rest.data) < headerSize {
 		return rest.explainShortHeader(headerSize)
 	}

@@ -131,7 +131,8 @@ func (p *Parser) parseIPPayload(protocol Protocol, addresses []byte, rest layer,
 			if len(rest.data) < headerSize {
 				return rest.explainShortHeader(headerSize)
 			}
-			protocol, rest = Protocol(rest.data[0]), rest.skipHeader(headerSize)
+			protocol = Protocol(rest.data[0])
+			rest = rest.skipHeader(headerSize)
 		default:
 			return OtherProtocol
 		}
@@ -171,7 +172,8 @@ func setFlow(protocol Protocol, addresses, ports []byte, result *Packet) {
 	if len(addresses) == 8 {
 		source, destination = netip.AddrFrom4([4]byte(addresses)), netip.AddrFrom4([4]byte(addresses[4:]))
 	} else {
-		source, destination = netip.AddrFrom16([16]byte(addresses)), netip.AddrFrom16([16]byte(addresses[16:]))
+		source = netip.AddrFrom16([16]byte(addresses))
+		destination = netip.AddrFrom16([16]byte(addresses[16:]))
 	}
 	result.Source = netip.AddrPortFrom(source, binary.BigEndian.Uint16(ports))
 	result.Destination = netip.AddrPortFrom(destination, binary.BigEndian.Uint16(ports[2:]))

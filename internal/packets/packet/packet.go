@@ -45,7 +45,7 @@ const (
 	ACK
 )
 
-// Network is a hash of the VLAN and tunnel identifiers around a packet. It tells apart the flows of one tap
+// Network is a hash of the VLAN and tunnel identifiers around a packet. It distinguishes the flows of one tap
 // that have equal addresses and ports. Two taps may give one flow different values. It is 0 without
 // an identifier.
 type Network uint8

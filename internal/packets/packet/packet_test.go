@@ -20,8 +20,15 @@ import (
 type stack = []gopacket.SerializableLayer
 
 var expectedSegment = packet.Packet{
-	Flow:     packet.Flow{Source: netip.MustParseAddrPort("198.51.100.1:40000"), Destination: netip.MustParseAddrPort("198.51.100.2:7000"), Protocol: packet.TCP},
-	Sequence: 11, Acknowledgement: 22, Flags: packet.ACK | packet.FIN, Payload: []byte("abc"),
+	Flow: packet.Flow{
+		Source:      netip.MustParseAddrPort("198.51.100.1:40000"),
+		Destination: netip.MustParseAddrPort("198.51.100.2:7000"),
+		Protocol:    packet.TCP,
+	},
+	Sequence:        11,
+	Acknowledgement: 22,
+	Flags:           packet.ACK | packet.FIN,
+	Payload:         []byte("abc"),
 }
 
 func buildHeaders(protocol layers.IPProtocol) stack {
@@ -29,7 +36,8 @@ func buildHeaders(protocol layers.IPProtocol) stack {
 }
 
 func buildSegment(payload []byte) stack {
-	return append(buildHeaders(layers.IPProtocolTCP), &layers.TCP{SrcPort: 40000, DstPort: 7000, Seq: 11, Ack: 22, ACK: true, FIN: true}, gopacket.Payload(payload))
+	return append(buildHeaders(layers.IPProtocolTCP),
+		&layers.TCP{SrcPort: 40000, DstPort: 7000, Seq: 11, Ack: 22, ACK: true, FIN: true}, gopacket.Payload(payload))
 }
 
 // buildEncapsulations returns expectedSegment in each supported encapsulation.
@@ -48,18 +56,33 @@ func buildEncapsulations(t testing.TB) map[string]packet.Frame {
 	for name, layerStack := range map[string]stack{
 		"padded Ethernet": inner,
 		"QinQ": slices.Concat(stack{
-			capturetest.NewEthernet(1, 2, layers.EthernetTypeQinQ), &layers.Dot1Q{Type: layers.EthernetTypeDot1Q}, &layers.Dot1Q{Type: layers.EthernetTypeIPv4},
+			capturetest.NewEthernet(1, 2, layers.EthernetTypeQinQ),
+			&layers.Dot1Q{Type: layers.EthernetTypeDot1Q},
+			&layers.Dot1Q{Type: layers.EthernetTypeIPv4},
 		}, inner[1:]),
 		"IPv4 after an IPv6 extension header": slices.Concat(stack{
 			capturetest.NewEthernet(1, 2, layers.EthernetTypeIPv6),
-			&layers.IPv6{Version: 6, NextHeader: layers.IPProtocolIPv6Destination, SrcIP: net.ParseIP("2001:db8::1"), DstIP: net.ParseIP("2001:db8::2")},
+			&layers.IPv6{
+				Version:    6,
+				NextHeader: layers.IPProtocolIPv6Destination,
+				SrcIP:      net.ParseIP("2001:db8::1"),
+				DstIP:      net.ParseIP("2001:db8::2"),
+			},
 			gopacket.Payload{0: 4, 1: 1, 15: 0},
 		}, inner[1:]),
-		"GRE with key":              slices.Concat(wrap(layers.IPProtocolGRE, &layers.GRE{KeyPresent: true, Protocol: layers.EthernetTypeIPv4}), inner[1:]),
-		"ERSPAN I":                  slices.Concat(wrap(layers.IPProtocolGRE, &layers.GRE{Protocol: 0x88be}), inner),
-		"ERSPAN III with subheader": slices.Concat(wrap(layers.IPProtocolGRE, &layers.GRE{SeqPresent: true, Protocol: 0x22eb}, gopacket.Payload{11: 1, 19: 0}), inner),
-		"VXLAN with identifier":     slices.Concat(wrap(layers.IPProtocolUDP, &layers.UDP{DstPort: 4789}, &layers.VXLAN{ValidIDFlag: true, VNI: 5}), inner),
-		"VXLAN-GPE":                 slices.Concat(wrap(layers.IPProtocolUDP, &layers.UDP{DstPort: 4790}, gopacket.Payload{0: 0x0c, 3: 1, 7: 0}), inner[1:]),
+		"GRE with key": slices.Concat(wrap(layers.IPProtocolGRE, &layers.GRE{
+			KeyPresent: true,
+			Protocol:   layers.EthernetTypeIPv4,
+		}), inner[1:]),
+		"ERSPAN I": slices.Concat(wrap(layers.IPProtocolGRE, &layers.GRE{Protocol: 0x88be}), inner),
+		"ERSPAN III with subheader": slices.Concat(wrap(layers.IPProtocolGRE,
+			&layers.GRE{SeqPresent: true, Protocol: 0x22eb}, gopacket.Payload{11: 1, 19: 0}),
+			inner),
+		"VXLAN with identifier": slices.Concat(wrap(layers.IPProtocolUDP, &layers.UDP{DstPort: 4789},
+			&layers.VXLAN{ValidIDFlag: true, VNI: 5}),
+			inner),
+		"VXLAN-GPE": slices.Concat(wrap(layers.IPProtocolUDP, &layers.UDP{DstPort: 4790}, gopacket.Payload{0: 0x0c, 3: 1, 7: 0}),
+			inner[1:]),
 
 		"VLAN with identifier":              addTag(0x8100, gopacket.Payload{0, 7, 8, 0}, inner[1:]),
 		"HSR":                               addTag(0x892f, gopacket.Payload{4: 8, 5: 0}, inner[1:]),
@@ -78,7 +101,9 @@ func buildEncapsulations(t testing.TB) map[string]packet.Frame {
 		"PBB":                               addTag(0x88e7, gopacket.Payload{3: 0}, inner),
 		"FabricPath":                        addTag(0x8903, gopacket.Payload{1: 0}, inner),
 		"TRILL with options":                addTag(0x22f3, gopacket.Payload{1: 0x40, 9: 0}, inner),
-		"ERSPAN III with IP frame":          slices.Concat(wrap(layers.IPProtocolGRE, &layers.GRE{Protocol: 0x22eb}, gopacket.Payload{10: 2 << 2, 11: 0}), inner[1:]),
+		"ERSPAN III with IP frame": slices.Concat(wrap(layers.IPProtocolGRE, &layers.GRE{Protocol: 0x22eb},
+			gopacket.Payload{10: 2 << 2, 11: 0}),
+			inner[1:]),
 		"EtherIP":                           slices.Concat(wrap(layers.IPProtocolEtherIP, gopacket.Payload{0x30, 0}), inner),
 		"MPLS in IP":                        slices.Concat(wrap(layers.IPProtocolMPLSInIP, gopacket.Payload{2: 1, 3: 0}), inner[1:]),
 		"MPLS in UDP":                       addUDPTunnel(6635, gopacket.Payload{2: 1, 3: 0}, inner[1:]),
@@ -109,7 +134,8 @@ func TestParseFindsInnermostTransportWithoutAllocating(t *testing.T) {
 			var result packet.Packet
 			expected := expectedSegment
 			parser.Parse(&frame, &result)
-			if expected.Network = result.Network; (result.Network != 0) != strings.HasSuffix(name, "identifier") {
+			expected.Network = result.Network
+			if (result.Network != 0) != strings.HasSuffix(name, "identifier") {
 				t.Errorf("network is %d", result.Network)
 			}
 			requirePacket(t, &parser, frame, expected)
@@ -122,7 +148,9 @@ func TestParseFindsInnermostTransportWithoutAllocating(t *testing.T) {
 
 func TestApplicationOnTunnelPortStaysReadable(t *testing.T) {
 	for _, port := range packet.TunnelPorts {
-		frame := capturetest.BuildFrame(t, append(buildHeaders(layers.IPProtocolUDP), &layers.UDP{DstPort: layers.UDPPort(port)}, gopacket.Payload("KM application bytes"))...)
+		frame := capturetest.BuildFrame(t,
+			append(buildHeaders(layers.IPProtocolUDP), &layers.UDP{DstPort: layers.UDPPort(port)},
+				gopacket.Payload("KM application bytes"))...)
 		var result packet.Packet
 		if !new(packet.Parser).Parse(&frame, &result) || result.Destination.Port() != port {
 			t.Errorf("a datagram to port %d is parsed as %+v", port, result)
@@ -137,7 +165,8 @@ func TestTableSamplesSkippedFrames(t *testing.T) {
 			table.AddFrame(new(capturetest.BuildFrame(t, capturetest.NewEthernet(1, 2, etherType), gopacket.Payload{999: 0})))
 		}
 	}
-	if samples := table.SkippedFrames; len(samples) != 8 || samples[0].Reason != packet.NotIP || len(samples[0].Data) != 256 || samples[0].Data[12] != 0x88 {
+	samples := table.SkippedFrames
+	if len(samples) != 8 || samples[0].Reason != packet.NotIP || len(samples[0].Data) != 256 || samples[0].Data[12] != 0x88 {
 		t.Errorf("%d samples, expected 256 bytes of each of 8 frames that are not ARP", len(samples))
 	}
 }
@@ -148,7 +177,8 @@ func TestParseReportsCutBytes(t *testing.T) {
 	var parser packet.Parser
 	for size := range len(whole.Data) {
 		frame, expected := whole, expectedSegment
-		if frame.Data = frame.Data[:size]; size < headerSize {
+		frame.Data = frame.Data[:size]
+		if size < headerSize {
 			parser.Parse(&frame, new(packet.Packet))
 			continue
 		}
@@ -173,7 +203,8 @@ func TestParseDescribesPacketQuotedByUnreachable(t *testing.T) {
 	quoted := capturetest.BuildFrame(t, buildSegment(expectedSegment.Payload)...).Data[14:][:28]
 	buildError := func(code uint8) packet.Frame {
 		return capturetest.BuildFrame(t, append(buildHeaders(layers.IPProtocolICMPv4),
-			&layers.ICMPv4{TypeCode: layers.CreateICMPv4TypeCode(layers.ICMPv4TypeDestinationUnreachable, code)}, gopacket.Payload(quoted))...)
+			&layers.ICMPv4{TypeCode: layers.CreateICMPv4TypeCode(layers.ICMPv4TypeDestinationUnreachable, code)},
+			gopacket.Payload(quoted))...)
 	}
 	var parser packet.Parser
 	requirePacket(t, &parser, buildError(layers.ICMPv4CodePort),
@@ -191,7 +222,8 @@ func TestParseReassemblesFragments(t *testing.T) {
 	for offset := 0; offset < len(transport); offset += 40 {
 		headers := buildHeaders(layers.IPProtocolTCP)
 		ip := headers[1].(*layers.IPv4)
-		if ip.FragOffset = uint16(offset / 8); offset+40 < len(transport) {
+		ip.FragOffset = uint16(offset / 8)
+		if offset+40 < len(transport) {
 			ip.Flags = layers.IPv4MoreFragments
 		}
 		fragments = append(fragments, capturetest.BuildFrame(t, append(headers, gopacket.Payload(transport[offset:][:40]))...))
@@ -233,7 +265,8 @@ func FuzzParse(f *testing.F) {
 		ip := &layers.IPv6{Version: 6, NextHeader: layers.IPProtocolIPv6Fragment, SrcIP: net.IPv6loopback, DstIP: net.IPv6loopback}
 		return capturetest.BuildFrame(f, ip, gopacket.Payload{0: 6, 3: offsetAndFlag, 7: 1}, gopacket.Payload(data)).Data
 	}
-	unreachable := capturetest.BuildFrame(f, capturetest.NewIPv4(2, 1, layers.IPProtocolICMPv4), gopacket.Payload{0: 3, 7: 0}, gopacket.Payload(segment)).Data
+	unreachable := capturetest.BuildFrame(f, capturetest.NewIPv4(2, 1, layers.IPProtocolICMPv4),
+		gopacket.Payload{0: 3, 7: 0}, gopacket.Payload(segment)).Data
 	for _, pair := range [][2][]byte{
 		{buildIPv4Fragment(0, layers.IPv4MoreFragments, segment[20:44]), buildIPv4Fragment(24, 0, segment[44:])},
 		{buildIPv6Fragment(1, segment[20:44]), buildIPv6Fragment(24, segment[44:])},
@@ -246,7 +279,8 @@ func FuzzParse(f *testing.F) {
 		var result packet.Packet
 		for _, data := range [][]byte{first, second} {
 			frame := packet.Frame{Data: data, Length: uint32(len(data)) + uint32(cutLength), LinkType: packet.LinkType(linkType)}
-			if parser.Parse(&frame, &result) && (result.CutLength < 0 || len(result.Payload) > len(first)+len(second) || !result.Source.IsValid()) {
+			if parser.Parse(&frame, &result) &&
+				(result.CutLength < 0 || len(result.Payload) > len(first)+len(second) || !result.Source.IsValid()) {
 				t.Fatalf("inconsistent result %+v", result)
 			}
 		}

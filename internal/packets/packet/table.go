@@ -45,7 +45,10 @@ type Row struct {
 
 // Reset empties t and keeps its buffers.
 func (t *Table) Reset() {
-	t.Rows, t.Flows, t.Payloads, t.FrameCount = t.Rows[:0], t.Flows[:0], t.Payloads[:0], 0
+	t.Rows = t.Rows[:0]
+	t.Flows = t.Flows[:0]
+	t.Payloads = t.Payloads[:0]
+	t.FrameCount = 0
 	t.SkippedFrames, t.sampleCounts = nil, [SkipReasonCount]uint8{}
 	t.parser.Reset()
 }

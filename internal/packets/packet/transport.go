@@ -16,7 +16,8 @@ func parseTCP(addresses []byte, rest layer, result *Packet) SkipReason {
 	headerSize := TCPHeaderSize
 	if len(header) >= TCPHeaderSize {
 		headerSize = int(header[12]>>4) * 4
-		result.Acknowledgement, result.Flags = binary.BigEndian.Uint32(header[8:]), Flags(header[13])
+		result.Acknowledgement = binary.BigEndian.Uint32(header[8:])
+		result.Flags = Flags(header[13])
 	} else if result.Unreachable && len(header) >= minQuotedSize {
 		result.Acknowledgement, result.Flags = 0, 0
 	} else {
@@ -26,7 +27,8 @@ func parseTCP(addresses []byte, rest layer, result *Packet) SkipReason {
 		return Malformed
 	}
 	setFlow(TCP, addresses, header, result)
-	result.Sequence, result.HasOptions = binary.BigEndian.Uint32(header[4:]), headerSize > TCPHeaderSize
+	result.Sequence = binary.BigEndian.Uint32(header[4:])
+	result.HasOptions = headerSize > TCPHeaderSize
 	result.Payload = header[min(headerSize, len(header)):]
 	result.CutLength = rest.length - headerSize - len(result.Payload)
 	return notSkipped
@@ -49,7 +51,10 @@ func (p *Parser) parseUDP(addresses []byte, rest layer, result *Packet) SkipReas
 		return p.parseTunnel(tunnel, rest, result)
 	}
 	setFlow(UDP, addresses, header, result)
-	result.Sequence, result.Acknowledgement, result.Flags, result.HasOptions = 0, 0, 0, false
+	result.Sequence = 0
+	result.Acknowledgement = 0
+	result.Flags = 0
+	result.HasOptions = false
 	result.Payload, result.CutLength = rest.data, rest.length-len(rest.data)
 	return notSkipped
 }

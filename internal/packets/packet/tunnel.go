@@ -73,7 +73,7 @@ func readGREHeader(data []byte) tunnelHeader {
 	case etherTypeEthernet, EtherTypeIPv4, EtherTypeIPv6, etherTypeMPLS, etherTypeMPLSMulticast:
 		return tunnelHeader{size: size, etherType: etherType}
 	case etherTypeERSPAN:
-		// Type I has no header, and is told from type II by the absent sequence number.
+		// Type I has no header, and is distinguished from type II by the absent sequence number.
 		if flags&greSequenceFlag != 0 {
 			size += erspan2HeaderSize
 		}
@@ -124,7 +124,11 @@ func readUDPTunnelHeader(port uint16, payload []byte) tunnelHeader {
 }
 
 func readVXLANHeader(data []byte) tunnelHeader {
-	const groupPolicyFlag, identifierFlag, nextProtocolFlag = 0x80, 0x08, 0x04
+	const (
+		groupPolicyFlag  = 0x80
+		identifierFlag   = 0x08
+		nextProtocolFlag = 0x04
+	)
 	if data[0]&^(groupPolicyFlag|nextProtocolFlag) != identifierFlag || data[7] != 0 {
 		return tunnelHeader{}
 	}
@@ -137,7 +141,9 @@ func readVXLANHeader(data []byte) tunnelHeader {
 }
 
 func readGeneveHeader(data []byte) tunnelHeader {
-	version, optionWordCount, etherType := data[0]>>6, int(data[0]&0x3f), binary.BigEndian.Uint16(data[2:])
+	version := data[0] >> 6
+	optionWordCount := int(data[0] & 0x3f)
+	etherType := binary.BigEndian.Uint16(data[2:])
 	isKnownType := etherType == etherTypeEthernet || etherType == EtherTypeIPv4 || etherType == EtherTypeIPv6
 	if version != 0 || data[1]&0x3f != 0 || data[7] != 0 || !isKnownType {
 		return tunnelHeader{}
@@ -147,7 +153,12 @@ func readGeneveHeader(data []byte) tunnelHeader {
 
 // readGTPHeader reads the header of a GTP-U version 1 user data packet.
 func readGTPHeader(data []byte) tunnelHeader {
-	const version1, extensionFlag, optionFlags, userDataType = 0x30, 0x04, 0x07, 0xff
+	const (
+		version1      = 0x30
+		extensionFlag = 0x04
+		optionFlags   = 0x07
+		userDataType  = 0xff
+	)
 	if data[0]&^optionFlags != version1 || data[1] != userDataType {
 		return tunnelHeader{}
 	}
@@ -164,7 +175,11 @@ func readGTPHeader(data []byte) tunnelHeader {
 
 // readTZSPHeader reads the header of an Ethernet frame that a router mirrors with TZSP version 1.
 func readTZSPHeader(data []byte) tunnelHeader {
-	const ethernetEncapsulation, paddingTag, endTag = 1, 0, 1
+	const (
+		ethernetEncapsulation = 1
+		paddingTag            = 0
+		endTag                = 1
+	)
 	if data[0] != 1 || data[1] > 1 || binary.BigEndian.Uint16(data[2:]) != ethernetEncapsulation {
 		return tunnelHeader{}
 	}

@@ -77,8 +77,8 @@ func (d *decoder) getResiduals(p *storedPacket) *residualWindow {
 
 var decoders = sync.Pool{New: func() any { return &decoder{decompressor: newDecompressor()} }}
 
-// decodeBody validates the body of part, other than by checkFrameSizes, and then calls use unless it has no packets. The payloads are appended
-// to table, or to a temporary one if that is nil. The decoder is valid during the call.
+// decodeBody validates the body of part, other than by checkFrameSizes, and then calls use unless it has no packets.
+// The payloads are appended to table, or to a temporary one if that is nil. The decoder is valid during the call.
 func (part *Part) decodeBody(table *packet.Table, use func(*decoder) error) error {
 	if part.PacketCount == 0 && len(part.body) == 0 {
 		return nil
@@ -89,7 +89,8 @@ func (part *Part) decodeBody(table *packet.Table, use func(*decoder) error) erro
 	if table == nil {
 		d.table = &d.ownTable
 	}
-	reader, packetCount := columnReader{varint.NewReader(part.body)}, int(part.PacketCount)
+	reader := columnReader{varint.NewReader(part.body)}
+	packetCount := int(part.PacketCount)
 	d.declaredSize = reader.readSize()
 	start := part.Range.Start + int64(reader.ReadUnsigned())
 	timeUnit := int64(reader.ReadUnsigned())
@@ -116,11 +117,16 @@ func (part *Part) decodeBody(table *packet.Table, use func(*decoder) error) erro
 
 func (d *decoder) returnToPool() {
 	d.ownTable.Reset()
-	d.table, d.rows, d.timeLows, d.literals = nil, nil, nil, columnReader{}
+	d.table = nil
+	d.rows = nil
+	d.timeLows = nil
+	d.literals = columnReader{}
 	clear(d.wholeFrames)
 	clear(d.trailers)
 	d.wholeFrames, d.trailers = d.wholeFrames[:0], d.trailers[:0]
 	d.maxTrailerSize = 0
-	d.templates, d.headers, d.flows = d.templates[:0], d.headers[:0], d.flows[:0]
+	d.templates = d.templates[:0]
+	d.headers = d.headers[:0]
+	d.flows = d.flows[:0]
 	decoders.Put(d)
 }

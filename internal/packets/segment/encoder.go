@@ -40,7 +40,8 @@ var encoders = sync.Pool{New: func() any {
 func appendBody(encoded []byte, startTime int64, packets []packet.Frame) []byte {
 	e := encoders.Get().(*encoder)
 	defer e.returnToPool()
-	timeUnit, dataSize := e.encodeTimes(packets), 0
+	timeUnit := e.encodeTimes(packets)
+	dataSize := 0
 	for index := range packets {
 		e.encodePacket(&packets[index])
 		dataSize += len(packets[index].Data)
@@ -60,7 +61,10 @@ func (e *encoder) returnToPool() {
 	}
 	clear(e.templateIndexes)
 	clear(e.flowIndexes)
-	e.body, e.templateFlows, e.flows, e.previousFlow = e.body[:0], e.templateFlows[:0], e.flows[:0], 0
+	e.body = e.body[:0]
+	e.templateFlows = e.templateFlows[:0]
+	e.flows = e.flows[:0]
+	e.previousFlow = 0
 	encoders.Put(e)
 }
 

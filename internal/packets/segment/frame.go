@@ -15,18 +15,23 @@ type headerFields struct {
 // getStreamFields returns those of the fields of the packet at index that decodeStreams has set.
 func (d *decoder) getStreamFields(index int) (fields headerFields) {
 	row := &d.rows[index]
-	fields.sequence, fields.acknowledgement, fields.flags = row.Sequence, row.Acknowledgement, row.Flags
+	fields.sequence = row.Sequence
+	fields.acknowledgement = row.Acknowledgement
+	fields.flags = row.Flags
 	return fields
 }
 
 // restoreFields returns all fields of the packet at index. It must be called for each packet in order, after
 // flowState.hasPacket is cleared.
 func (d *decoder) restoreFields(index int) headerFields {
-	p, fields := &d.packets[index], d.getStreamFields(index)
+	p := &d.packets[index]
+	fields := d.getStreamFields(index)
 	if p.template == noTemplate {
 		return fields
 	}
-	t, residuals, time := &d.templates[p.template], d.getResiduals(p), d.rows[index].Time
+	t := &d.templates[p.template]
+	residuals := d.getResiduals(p)
+	time := d.rows[index].Time
 	flow, reverse := &d.flows[t.flowIndex], &d.flows[t.flowIndex^1]
 	if t.isIPv4 {
 		fields.ipv4ID = flow.nextID + uint16(residuals.getResidual(p.mask, idBit, 0))

@@ -46,7 +46,9 @@ func findLayout(frame *packet.Frame) (result layout, found bool) {
 	var transportOffset int
 	switch ip := data[ipOffset:]; {
 	case ip[0] == 0x45 && binary.BigEndian.Uint16(ip[6:])&0x3fff == 0:
-		protocol, transportOffset, result.isIPv4 = packet.Protocol(ip[9]), ipOffset+packet.IPv4HeaderSize, true
+		protocol = packet.Protocol(ip[9])
+		transportOffset = ipOffset + packet.IPv4HeaderSize
+		result.isIPv4 = true
 	case ip[0]>>4 == 6:
 		protocol, transportOffset = packet.Protocol(ip[6]), ipOffset+packet.IPv6HeaderSize
 	}
@@ -57,9 +59,11 @@ func findLayout(frame *packet.Frame) (result layout, found bool) {
 	if !result.isTCP && protocol != packet.UDP || len(data) < transportOffset+transportSize {
 		return result, false
 	}
-	result.hasTimestamps = transportSize >= tcpEchoOffset+4 && binary.BigEndian.Uint32(data[transportOffset+packet.TCPHeaderSize:]) == tcpTimestampPrefix
+	result.hasTimestamps = transportSize >= tcpEchoOffset+4 &&
+		binary.BigEndian.Uint32(data[transportOffset+packet.TCPHeaderSize:]) == tcpTimestampPrefix
 	result.linkType, result.ipOffset = frame.LinkType, uint8(ipOffset)
-	result.transportOffset, result.headerSize = uint8(transportOffset), uint8(transportOffset+transportSize)
+	result.transportOffset = uint8(transportOffset)
+	result.headerSize = uint8(transportOffset + transportSize)
 	return result, true
 }
 

@@ -112,7 +112,8 @@ func (f *flowState) updateOptions(reverse *flowState, time int64, fields *tcpFie
 func (f *flowState) subtractPrefix(payload []byte) {
 	for index := 0; index+4 <= min(len(payload), prefixSize); index += 4 {
 		stored, shift := &f.prefix[index/8], 8*(index%8)
-		word, previous := binary.LittleEndian.Uint32(payload[index:]), uint32(*stored>>shift)
+		word := binary.LittleEndian.Uint32(payload[index:])
+		previous := uint32(*stored >> shift)
 		const high = highBits >> 32
 		binary.LittleEndian.PutUint32(payload[index:], ((word|high)-previous&^high)^(word^^previous)&high)
 		*stored ^= uint64(word^previous) << shift
@@ -120,7 +121,9 @@ func (f *flowState) subtractPrefix(payload []byte) {
 }
 
 // prefixMasks holds, by the number of predicted 32-bit words, their masks within flowState.prefix.
-var prefixMasks = [8][4]uint64{{}, {1<<32 - 1}, {1<<64 - 1}, {1<<64 - 1, 1<<32 - 1}, {1<<64 - 1, 1<<64 - 1}, {1<<64 - 1, 1<<64 - 1, 1<<32 - 1}}
+var prefixMasks = [8][4]uint64{
+	{}, {1<<32 - 1}, {1<<64 - 1}, {1<<64 - 1, 1<<32 - 1}, {1<<64 - 1, 1<<64 - 1}, {1<<64 - 1, 1<<64 - 1, 1<<32 - 1},
+}
 
 // restoreWord is the inverse of subtractPrefix for the bytes of mask in one element of flowState.prefix. It returns the
 // other bytes of difference unchanged.

@@ -13,7 +13,9 @@ import (
 
 // decodeTimes replaces d.rows by rows that have only a time. The first interval counts from start.
 func (d *decoder) decodeTimes(span timeline.Range, start, unit int64) error {
-	rows, highs, lows := d.rows, d.numbers[timeHighColumn], d.timeLows
+	rows := d.rows
+	highs := d.numbers[timeHighColumn]
+	lows := d.timeLows
 	lowCount := 0
 	if unit == 1 {
 		lowCount = len(rows)
@@ -40,9 +42,14 @@ func (d *decoder) decodeTimes(span timeline.Range, start, unit int64) error {
 // decodeStructure fills d.packets, and reads the templates, whole frames and trailers.
 func (d *decoder) decodeStructure() error {
 	d.packets = slices.Grow(d.packets[:0], len(d.rows))[:len(d.rows)]
-	packets, references, masks := d.packets, d.numbers[referenceColumn], d.numbers[maskColumn]
+	packets := d.packets
+	references := d.numbers[referenceColumn]
+	masks := d.numbers[maskColumn]
 	residualCount := len(d.numbers[residualColumn]) - len(residualWindow{})
-	referenceIndex, maskIndex, residualIndex, previousFlow := 0, 0, 0, 0
+	referenceIndex := 0
+	maskIndex := 0
+	residualIndex := 0
+	previousFlow := 0
 	for index := range packets {
 		if referenceIndex >= len(references) {
 			return newPacketError(index)
@@ -152,8 +159,12 @@ func (d *decoder) decodePayloads() {
 	// A prefix is written beyond the end of a shorter payload. Loading the next one from there would wait for that store.
 	d.buffers[shortPayloadColumn] = append(d.buffers[shortPayloadColumn][:0], restored...)
 	differences := d.buffers[shortPayloadColumn][:len(restored)]
-	packets, lengths, flows := d.packets, d.numbers[lengthColumn], d.flows
-	rows, lengthIndex, offset := d.rows[:len(packets)], 0, 0
+	packets := d.packets
+	lengths := d.numbers[lengthColumn]
+	flows := d.flows
+	rows := d.rows[:len(packets)]
+	lengthIndex := 0
+	offset := 0
 	for index := range packets {
 		if packets[index].template == noTemplate {
 			continue
@@ -168,8 +179,10 @@ func (d *decoder) decodePayloads() {
 		}
 		row.PayloadOffset = short.start + offset
 		end := offset + prefixSize
-		target, source := (*[prefixSize]byte)(restored[offset:end:end]), (*[prefixSize]byte)(differences[offset:end:end])
-		prefix, masks := &flows[packets[index].flowIndex].prefix, &prefixMasks[uint(min(size, prefixSize))/4%8]
+		target := (*[prefixSize]byte)(restored[offset:end:end])
+		source := (*[prefixSize]byte)(differences[offset:end:end])
+		prefix := &flows[packets[index].flowIndex].prefix
+		masks := &prefixMasks[uint(min(size, prefixSize))/4%8]
 		offset += size
 		order := binary.LittleEndian
 		order.PutUint64(target[:], restoreWord(&prefix[0], order.Uint64(source[:]), masks[0]))
@@ -194,7 +207,9 @@ func (d *decoder) measureFrame(p *storedPacket, t *template, payloadSize int) in
 func (d *decoder) decodeStreams() {
 	unusedFlow := int32(len(d.flows))
 	d.flows = append(d.flows, flowState{}, flowState{})
-	rows, templates, flows := d.rows[:len(d.packets)], d.templates, d.flows
+	rows := d.rows[:len(d.packets)]
+	templates := d.templates
+	flows := d.flows
 	for index := range templates {
 		templates[index].streamIndex = unusedFlow
 		if templates[index].isTCP {
@@ -216,7 +231,11 @@ func (d *decoder) decodeStreams() {
 			flags ^= packet.Flags(residuals.getResidual(p.mask, flagsBit, beforeFlags))
 		}
 		flow.updateStream(reverse, sequence+row.PayloadLength, acknowledgement)
-		row.Sequence, row.Acknowledgement, row.Flags = sequence&t.tcpMask, acknowledgement&t.tcpMask, flags&packet.Flags(t.tcpMask)
-		row.Flow, row.Network, row.HasOptions = t.tableFlow, t.network, t.hasOptions
+		row.Sequence = sequence & t.tcpMask
+		row.Acknowledgement = acknowledgement & t.tcpMask
+		row.Flags = flags & packet.Flags(t.tcpMask)
+		row.Flow = t.tableFlow
+		row.Network = t.network
+		row.HasOptions = t.hasOptions
 	}
 }

@@ -41,7 +41,8 @@ func requireContent(t testing.TB, encoded []byte, frames []packet.Frame) {
 	header, decoded, err := Decode(encoded)
 	testutil.NoError(t, err)
 	expected := testHeader
-	if expected.PacketCount, expected.Hash = uint32(len(frames)), header.Hash; header != expected {
+	expected.PacketCount, expected.Hash = uint32(len(frames)), header.Hash
+	if header != expected {
 		t.Fatalf("header is %+v, expected %+v", header, expected)
 	}
 	requirePart(t, encoded, header.Range, frames)
@@ -74,7 +75,8 @@ func wrapBody(body []byte, packetCount uint32) []byte {
 
 // generateIrregularTraffic returns traffic in which half of the frames are corrupted, cut or extended.
 func generateIrregularTraffic(t testing.TB, packetCount int, seed uint64) []packet.Frame {
-	frames, random := capturetest.GenerateTraffic(t, packetCount, 5000), rand.New(rand.NewPCG(seed, 0))
+	frames := capturetest.GenerateTraffic(t, packetCount, 5000)
+	random := rand.New(rand.NewPCG(seed, 0))
 	for index := range frames {
 		frame := &frames[index]
 		frame.Time -= frame.Time % (1 + 999*int64(seed%2))
@@ -86,9 +88,12 @@ func generateIrregularTraffic(t testing.TB, packetCount int, seed uint64) []pack
 		case 2:
 			frame.Data = frame.Data[:random.IntN(len(frame.Data))]
 		case 3:
-			frame.Data, frame.Length = append(frame.Data, 1, 2, 3, 4), frame.Length+4
+			frame.Data = append(frame.Data, 1, 2, 3, 4)
+			frame.Length += 4
 		case 4:
-			frame.Data, frame.Length, frame.LinkType = frame.Data[14:], frame.Length-14, packet.LinkRaw
+			frame.Data = frame.Data[14:]
+			frame.Length -= 14
+			frame.LinkType = packet.LinkRaw
 		case 5:
 			frame.Data[23] = byte(packet.UDP)
 			binary.BigEndian.PutUint16(frame.Data[38:], uint16(len(frame.Data)-34))
@@ -168,7 +173,8 @@ func TestEncodeRefusesInconsistentSegments(t *testing.T) {
 		"packet at the end":      func(header *Header, frames []packet.Frame) { header.Range.End = frames[1].Time },
 		"unsorted packets":       func(_ *Header, frames []packet.Frame) { slices.Reverse(frames) },
 	} {
-		header, frames := testHeader, capturetest.GenerateTraffic(t, 2, 5000)
+		header := testHeader
+		frames := capturetest.GenerateTraffic(t, 2, 5000)
 		modify(&header, frames)
 		if _, err := Encode(header, frames); !errors.Is(err, ErrMalformed) {
 			t.Errorf("%s: error is %v, expected ErrMalformed", name, err)
@@ -253,7 +259,12 @@ func FuzzRoundTrip(f *testing.F) {
 	f.Fuzz(func(t *testing.T, first, second []byte, linkType uint16) {
 		var frames []packet.Frame
 		for _, data := range [][]byte{first, second, first, second} {
-			frames = append(frames, packet.Frame{Time: capturetest.StartTime, Data: data, Length: uint32(len(data)), LinkType: packet.LinkType(linkType)})
+			frames = append(frames, packet.Frame{
+				Time:     capturetest.StartTime,
+				Data:     data,
+				Length:   uint32(len(data)),
+				LinkType: packet.LinkType(linkType),
+			})
 		}
 		requireContent(t, encodeTestSegment(t, frames), frames)
 	})

@@ -49,7 +49,8 @@ func (d *decoder) appendFrames(frames []packet.Frame, span timeline.Range) ([]pa
 	for index := range d.flows {
 		d.flows[index].hasPacket = false
 	}
-	frames, storage := slices.Grow(frames, len(d.rows)), make([]byte, d.declaredSize)
+	frames = slices.Grow(frames, len(d.rows))
+	storage := make([]byte, d.declaredSize)
 	for index := range d.rows {
 		fields := d.restoreFields(index)
 		if span.Contains(d.rows[index].Time) {
@@ -117,7 +118,8 @@ func (d *decoder) addRows(span timeline.Range) error {
 		if !span.Contains(row.Time) {
 			continue
 		}
-		templateIndex, size := d.packets[index].template, d.measurePacket(index)
+		templateIndex := d.packets[index].template
+		size := d.measurePacket(index)
 		if templateIndex == noTemplate || size > maxTemplatedFrameSize || !d.parseTemplate(&d.templates[templateIndex]) {
 			d.frameBuffer = append(d.frameBuffer[:0], make([]byte, size)...)
 			table.AddFrame(new(d.buildFrame(index, new(d.getStreamFields(index)), d.frameBuffer)))
@@ -140,6 +142,7 @@ func (d *decoder) parseTemplate(t *template) bool {
 		t.tableFlow = payloadDependentFlow
 		return false
 	}
-	t.tableFlow, t.network = d.table.AddFlow(&parsed.Flow), parsed.Network
+	t.tableFlow = d.table.AddFlow(&parsed.Flow)
+	t.network = parsed.Network
 	return true
 }

@@ -14,7 +14,7 @@ type template struct {
 	network                        packet.Network // which parseTemplate sets
 	headerOffset                   int32          // in decoder.headers
 	flowIndex                      int32          // into decoder.flows
-	// streamIndex is flowIndex for TCP, and otherwise that of an unused flow. tcpMask is then 0. They spare a branch.
+	// streamIndex is flowIndex for TCP, and otherwise that of an unused flow. tcpMask is then 0. They save a branch.
 	streamIndex int32
 	tcpMask     uint32
 	hasOptions  bool
@@ -71,7 +71,9 @@ func (d *decoder) addReverseTemplate(distance uint64) int {
 	t, headerOffset := d.templates[original], len(d.headers)
 	d.headers = append(d.headers, d.getHeader(&t)...)
 	t.reverseHeader(d.headers[headerOffset:])
-	t.headerOffset, t.flowIndex, t.tableFlow = int32(headerOffset), t.flowIndex^1, unparsedFlow
+	t.headerOffset = int32(headerOffset)
+	t.flowIndex = t.flowIndex ^ 1
+	t.tableFlow = unparsedFlow
 	d.templates = append(d.templates, t)
 	return len(d.templates) - 1
 }

@@ -31,7 +31,11 @@ const (
 // runBackfill derives what the passes have not: imports, skipped tiles, the time around a restart or a collector's
 // death, and the records that late data, an import or a new model has outdated.
 func (p *Presolver) runBackfill(ctx context.Context) {
-	list := &blockList{cluster: p.cluster, startSlot: timeline.SlotAt(time.Now().UnixNano()), trustedEnd: time.Now().Add(-recheckedLength).UnixNano()}
+	list := &blockList{
+		cluster:    p.cluster,
+		startSlot:  timeline.SlotAt(time.Now().UnixNano()),
+		trustedEnd: time.Now().Add(-recheckedLength).UnixNano(),
+	}
 	for pause := listInterval; wait.Sleep(ctx, pause); {
 		engine, err := p.cluster.FindEngine("", time.Now().UnixNano())
 		if err != nil {
@@ -69,7 +73,8 @@ func (p *Presolver) visitDueBlocks(ctx context.Context, list *blockList, pending
 }
 
 func (p *Presolver) visitBlock(ctx context.Context, current *snapshot, next *block, span timeline.Range) {
-	v, start := &visit{Presolver: p, block: next, span: span, snapshot: current}, time.Now()
+	v := &visit{Presolver: p, block: next, span: span, snapshot: current}
+	start := time.Now()
 	var visited *query.Engine
 	for _, instant := range []int64{span.Start, span.End - 1} {
 		if engine, err := p.cluster.FindEngine("", instant); err == nil && engine != visited {

@@ -146,7 +146,8 @@ func (l *blockList) listCovered(ctx context.Context, engine *query.Engine,
 func (l *blockList) updateSignature(current *block, pending []api.PendingRange) {
 	reach := current.span.Widen(blockMargin)
 	if generation := l.cluster.CoverageGeneration(); generation != current.generation {
-		current.version, current.generation = l.cluster.GetCoverageVersion(reach), generation
+		current.version = l.cluster.GetCoverageVersion(reach)
+		current.generation = generation
 	}
 	signature := current.version
 	for _, next := range pending {
@@ -164,6 +165,9 @@ func (l *blockList) updateSignature(current *block, pending []api.PendingRange) 
 	if !current.isSettled {
 		current.awaitsDecisions = false
 		current.isTrusted = current.isTrusted && current.signature == 0
-		current.signature, current.isDone, current.retryAt, current.retryDelay = signature, false, time.Time{}, 0
+		current.signature = signature
+		current.isDone = false
+		current.retryAt = time.Time{}
+		current.retryDelay = 0
 	}
 }

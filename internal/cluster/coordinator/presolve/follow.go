@@ -104,7 +104,7 @@ func (f *follower) applyPoll(ctx context.Context, pending []api.PendingRange) {
 			f.startPasses(ctx, name, host)
 		}
 		for _, running := range host.passes {
-			running.notify(host.hostState)
+			running.notifyState(host.hostState)
 		}
 	}
 	f.measureLags()
@@ -144,6 +144,6 @@ func (f *follower) startPasses(ctx context.Context, name string, host *liveHost)
 	for column := range query.ColumnCount {
 		started := f.newPass(name, column, host.hostState)
 		host.passes = append(host.passes, started)
-		f.running.Go(func() { started.run(ctx) })
+		f.running.Go(func() { started.runPass(ctx) })
 	}
 }

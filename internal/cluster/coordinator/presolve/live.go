@@ -80,8 +80,8 @@ func (p *pass) getOverdueTime(state hostState) int64 {
 	return p.getLag(state) - timeline.TileLength - columnSettings[p.column].lookahead
 }
 
-// notify replaces any earlier state that the pass has not received. Only one goroutine may call it.
-func (p *pass) notify(state hostState) {
+// notifyState replaces any earlier state that the pass has not received. Only one goroutine may call it.
+func (p *pass) notifyState(state hostState) {
 	select {
 	case <-p.wakeups:
 	default:
@@ -91,16 +91,16 @@ func (p *pass) notify(state hostState) {
 	}
 }
 
-// run returns once wakeups is closed.
-func (p *pass) run(ctx context.Context) {
+// runPass returns once wakeups is closed.
+func (p *pass) runPass(ctx context.Context) {
 	for state := range p.wakeups {
-		for ctx.Err() == nil && p.advance(ctx, state) && len(p.wakeups) == 0 {
+		for ctx.Err() == nil && p.advanceTile(ctx, state) && len(p.wakeups) == 0 {
 		}
 	}
 }
 
-// advance derives the next tile if it is due, and reports whether it has.
-func (p *pass) advance(ctx context.Context, state hostState) bool {
+// advanceTile derives the next tile if it is due, and reports whether it has.
+func (p *pass) advanceTile(ctx context.Context, state hostState) bool {
 	slot := timeline.SlotAt(p.tile.Range().Start)
 	isTooLate := p.tile == getFirstTile(slot) && p.getLag(state) > columnSettings[p.column].maxLag
 	if isTooLate || slot < state.getContinuousSlot() {
@@ -157,7 +157,8 @@ func (p *pass) deriveTile(ctx context.Context, current *snapshot, session *query
 		if err := p.storeSlot(ctx, session, host, slot, p.column); err != nil {
 			return err
 		}
-		p.stored, p.failureCount = storedSlot{session.Engine(), host, slot}, 0
+		p.stored = storedSlot{session.Engine(), host, slot}
+		p.failureCount = 0
 	case p.tile == getFirstTile(slot)+handlerDelay && p.column == query.Decisions && p.stored.slot == slot-1:
 		p.callHandlers(ctx, current.getSession(p.stored.engine, session.Priority(), 0), p.stored.host, p.stored.slot)
 	}

@@ -26,7 +26,8 @@ func TestLiveSlotsGetAFailureIndexWithoutTheBackfill(t *testing.T) {
 		go p.followLiveHosts(t.Context())
 		go p.followFailureIndexes(t.Context())
 		c.sleepUntil(captureLength)
-		slot, variant := timeline.SlotAt(c.captured.Start+int64(4*time.Second)), c.engine.GetVariant(query.FailureIndex)
+		slot := timeline.SlotAt(c.captured.Start + int64(4*time.Second))
+		variant := c.engine.GetVariant(query.FailureIndex)
 		if _, found := c.Get(query.SiteName, slot.Range(), variant); !found {
 			t.Fatal("6 s after its end, the slot has no failure index")
 		}

@@ -27,7 +27,9 @@ func (p *Presolver) RegisterMetrics(registerer prometheus.Registerer) {
 		func() float64 { return time.Duration(p.backlogCount.Load() * blockLength).Seconds() })
 	for column := range query.ColumnCount {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "lag_seconds", Help: "Distance of the slowest pass from its host's watermark.", ConstLabels: prometheus.Labels{"column": column.String()},
+			Name:        "lag_seconds",
+			Help:        "Distance of the slowest pass from its host's watermark.",
+			ConstLabels: prometheus.Labels{"column": column.String()},
 		}, func() float64 { return time.Duration(p.lags[column].Load()).Seconds() })
 	}
 }

@@ -174,7 +174,8 @@ func (c *liveCluster) countValidSlots(t *testing.T, offset time.Duration) (count
 	for host := range deployment.HostIndex(len(c.Hosts())) {
 		found, err := session.HasSlot(t.Context(), host, timeline.SlotAt(c.captured.Start+int64(offset)),
 			query.Decisions)
-		if testutil.NoError(t, err); found {
+		testutil.NoError(t, err)
+		if found {
 			count++
 		}
 	}
@@ -184,7 +185,8 @@ func (c *liveCluster) countValidSlots(t *testing.T, offset time.Duration) (count
 // expectStoredAnswers requires the answers of the capture files from the records alone.
 func (c *liveCluster) expectStoredAnswers(t *testing.T, w *workloadtest.Workload) {
 	resources := query.NewResources(query.DefaultCacheSize, query.DefaultMaxSteps)
-	stored, offline := w.NewEngine(t, w.Captures, query.Options{Resources: resources, Records: c}), w.NewEngine(t,
+	stored := w.NewEngine(t, w.Captures, query.Options{Resources: resources, Records: c})
+	offline := w.NewEngine(t,
 		w.Captures, query.Options{})
 	for _, request := range w.ReadQueries(t, workload.QueriesFile) {
 		if !bytes.Equal(workloadtest.Explain(t, stored, request).AppendJSON(nil),
@@ -295,7 +297,8 @@ func TestTimeBeforeACrashIsDerivedAtOnceAfterTheRestart(t *testing.T) {
 func TestLongBackfillDerivesTheDeltasOfABlockFirst(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, _ *workloadtest.Workload, c *liveCluster) {
 		c.sleepUntil(time.Hour)
-		p, next := New(c), &block{span: timeline.Range{Start: c.captured.Start / blockLength * blockLength}}
+		p := New(c)
+		next := &block{span: timeline.Range{Start: c.captured.Start / blockLength * blockLength}}
 		next.span.End = next.span.Start + blockLength
 		p.backlogCount.Store(maxUndeferredCount + 1)
 		countRecords := func(column query.Column) int {

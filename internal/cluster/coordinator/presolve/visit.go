@@ -62,7 +62,8 @@ func (v *visit) visitEngine(ctx context.Context, engine *query.Engine) {
 	session := v.snapshot.getSession(engine, schedule.Backlog, 0)
 	plans, arrivingCount, err := v.planHosts(ctx, session)
 	if arrivingCount != v.arrivingCount {
-		v.arrivingCount, v.arrivalChangedAt = arrivingCount, time.Now()
+		v.arrivingCount = arrivingCount
+		v.arrivalChangedAt = time.Now()
 	}
 	// A backlog outdates the records of all its host's peers when it arrives.
 	if errors.Is(err, errBacklogArriving) || arrivingCount > 0 && time.Since(v.arrivalChangedAt) < stragglerTimeout {
@@ -153,7 +154,7 @@ func (v *visit) planHost(ctx context.Context, session *query.Session, plan *host
 // listAbsentColumns returns the columns of slot that this collector should derive. The records in trusted are not read.
 //
 // A collector that is new, or was down, ranks first for slots that others have derived. It takes their records, and
-// leaves the trusted slots of which it holds no segment alone.
+// skips the trusted slots of which it holds no segment.
 func (v *visit) listAbsentColumns(ctx context.Context, session *query.Session, host deployment.HostIndex,
 	slot timeline.Slot, trusted [query.ColumnCount][]timeline.Range) (absent []query.Column) {
 	engine := session.Engine()

@@ -34,7 +34,8 @@ func RequireEqualTables(t testing.TB, actual, expected packet.FrameSequence) {
 	testutil.NoError(t, actual.ParseInto(&actualTable))
 	testutil.NoError(t, expected.ParseInto(&expectedTable))
 	if actualTable.FrameCount != expectedTable.FrameCount || len(actualTable.Rows) != len(expectedTable.Rows) {
-		t.Fatalf("%d frames give %d rows, expected %d and %d", actualTable.FrameCount, len(actualTable.Rows), expectedTable.FrameCount, len(expectedTable.Rows))
+		t.Fatalf("%d frames give %d rows, expected %d and %d",
+			actualTable.FrameCount, len(actualTable.Rows), expectedTable.FrameCount, len(expectedTable.Rows))
 	}
 	for index := range actualTable.Rows {
 		if actualRow, expectedRow := resolveRow(&actualTable, index), resolveRow(&expectedTable, index); actualRow != expectedRow {

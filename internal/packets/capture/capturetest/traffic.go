@@ -33,17 +33,32 @@ func BuildFrame(t testing.TB, stack ...gopacket.SerializableLayer) packet.Frame 
 	if err := gopacket.SerializeLayers(buffer, gopacket.SerializeOptions{FixLengths: true, ComputeChecksums: true}, stack...); err != nil {
 		t.Fatal(err)
 	}
-	return packet.Frame{Time: StartTime, Data: bytes.Clone(buffer.Bytes()), Length: uint32(len(buffer.Bytes())), LinkType: packet.LinkEthernet}
+	return packet.Frame{
+		Time:     StartTime,
+		Data:     bytes.Clone(buffer.Bytes()),
+		Length:   uint32(len(buffer.Bytes())),
+		LinkType: packet.LinkEthernet,
+	}
 }
 
 // NewEthernet returns the header of a frame between two hosts that are identified by a number.
 func NewEthernet(source, destination byte, etherType layers.EthernetType) *layers.Ethernet {
-	return &layers.Ethernet{SrcMAC: net.HardwareAddr{2, 0, 0, 0, 0, source}, DstMAC: net.HardwareAddr{2, 0, 0, 0, 0, destination}, EthernetType: etherType}
+	return &layers.Ethernet{
+		SrcMAC:       net.HardwareAddr{2, 0, 0, 0, 0, source},
+		DstMAC:       net.HardwareAddr{2, 0, 0, 0, 0, destination},
+		EthernetType: etherType,
+	}
 }
 
 // NewIPv4 returns the header of a packet between two hosts that are identified by a number.
 func NewIPv4(source, destination byte, protocol layers.IPProtocol) *layers.IPv4 {
-	return &layers.IPv4{Version: 4, TTL: 64, Protocol: protocol, SrcIP: net.IP{198, 51, 100, source}, DstIP: net.IP{198, 51, 100, destination}}
+	return &layers.IPv4{
+		Version:  4,
+		TTL:      64,
+		Protocol: protocol,
+		SrcIP:    net.IP{198, 51, 100, source},
+		DstIP:    net.IP{198, 51, 100, destination},
+	}
 }
 
 type endpoint struct {
@@ -58,9 +73,18 @@ func GenerateTraffic(t testing.TB, packetCount int, packetsPerSecond float64) []
 	random := rand.New(rand.NewPCG(1, 1))
 	var endpoints [2 * 40]endpoint
 	for index := range endpoints {
-		endpoints[index] = endpoint{1, 7000, uint16(random.Uint32()), random.Uint32(), random.Uint32(), random.Uint32(), 0}
+		endpoints[index] = endpoint{
+			host:            1,
+			port:            7000,
+			ipID:            uint16(random.Uint32()),
+			sequence:        random.Uint32(),
+			timestampOffset: random.Uint32(),
+			messageCount:    random.Uint32(),
+			timestamp:       0,
+		}
 		if index%2 == 1 {
-			endpoints[index].host, endpoints[index].port = byte(2+index/4), uint16(32768+random.IntN(28000))
+			endpoints[index].host = byte(2 + index/4)
+			endpoints[index].port = uint16(32768 + random.IntN(28000))
 		}
 	}
 	frames, time := make([]packet.Frame, packetCount), StartTime
@@ -106,7 +130,9 @@ func (e *endpoint) buildSegment(t testing.TB, receiver *endpoint, time int64, pa
 			{OptionType: layers.TCPOptionKindTimestamps, OptionData: timestamps},
 		},
 	}, gopacket.Payload(payload))
-	e.ipID, e.sequence, e.timestamp = e.ipID+1, e.sequence+uint32(len(payload)), milliseconds+e.timestampOffset
+	e.ipID++
+	e.sequence += uint32(len(payload))
+	e.timestamp = milliseconds + e.timestampOffset
 	frame.Time = time
 	return frame
 }
