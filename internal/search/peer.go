@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/gob"
+	"fmt"
 	"time"
 
 	"kilntrace/internal/base/schedule"
@@ -67,6 +68,7 @@ func (t task) getPriority() schedule.Priority {
 type envelope[Request any] struct {
 	CatalogIndex uint64
 	ModelVersion string
+	EntryVariant uint64 // of the caller, which can read no other format
 	Class        workClass
 	Timeout      time.Duration
 	Request      Request
@@ -108,6 +110,9 @@ func newPeerMethod[Request, Response any](s *Service, name string, run func(task
 		if err != nil {
 			return response, err
 		}
+		if variant := store.GetEntryVariant(); variant != received.EntryVariant {
+			return response, fmt.Errorf("the caller's search index has format variant %x, expected %x", received.EntryVariant, variant)
+		}
 		return run(task{s, store, min(received.Class, background)}, ctx, received.Request)
 	}
 	return peerMethod[Request, Response]{run, rpc.NewMethod(s.Cluster.Endpoint(), name, newGobCodec[envelope[Request]](), newGobCodec[Response](), serve)}
@@ -122,7 +127,10 @@ func (m peerMethod[Request, Response]) callMember(ctx context.Context, t task, m
 	if deadline, found := ctx.Deadline(); found {
 		timeout = time.Until(deadline)
 	}
-	return m.remote.Call(ctx, member, envelope[Request]{t.Cluster.CatalogIndex(), t.store.Model.Version(), t.class, timeout, request})
+	return m.remote.Call(ctx, member, envelope[Request]{
+		CatalogIndex: t.Cluster.CatalogIndex(), ModelVersion: t.store.Model.Version(), EntryVariant: t.store.GetEntryVariant(),
+		Class: t.class, Timeout: timeout, Request: request,
+	})
 }
 
 func newGobCodec[Value any]() rpc.Codec[Value] {

@@ -82,6 +82,13 @@ func (e *Engine) bindHistory(host string) func(timeline.Range) uint64 {
 	return func(span timeline.Range) uint64 { return e.history.GetCoverageVersion(span, host) }
 }
 
+// tagInputs returns the form in which value is stored or sent, with a result whose format is that of column. A build
+// with another format then finds a wrong version, whichever way the result reached it. It is its own inverse.
+func (e *Engine) tagInputs(value inputs, column Column) inputs {
+	value.version ^= e.GetVariant(column)
+	return value
+}
+
 // inputRecorder collects the spans that one computation reads. It is safe for concurrent use, and may be nil.
 type inputRecorder struct {
 	mutex sync.Mutex

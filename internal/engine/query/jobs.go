@@ -109,7 +109,8 @@ func (s *Session) encodeJobOutput(ctx context.Context, request *job) (data []byt
 		return nil, errHistoryChanged
 	}
 	err = s.runTask(ctx, func(context.Context) error {
-		data = codec.Encode(&encodedOutput{computed.inputs, *computed.value.(*jobOutput)}, newOutputCoder(request))
+		encoded := &encodedOutput{s.engine.tagInputs(computed.inputs, Decisions), *computed.value.(*jobOutput)}
+		data = codec.Encode(encoded, newOutputCoder(request))
 		return nil
 	})
 	return data, err

@@ -44,8 +44,9 @@ type RecordFetcher interface {
 	Fetch(ctx context.Context, host string, span timeline.Range, variant uint64) (data []byte, found bool)
 }
 
-// recordFormat changes with the encoding of a record, so that none is read by another release.
-const recordFormat = 2
+// recordFormat changes with the encoding of a record or an exchange, so that no other build reads it.
+// TestDerivedDataChangesOnlyWithItsVariant in package tests fails if it does not.
+const recordFormat = 3
 
 // decisionsFormat is recordFormat for the column Decisions alone.
 const decisionsFormat = 1
@@ -98,9 +99,9 @@ func newRecordCoder(tile timeline.Tile) func(*codec.Coder, *encodedRecord) {
 	}
 }
 
-func encodeRecord(source *result) []byte {
+func (e *Engine) encodeRecord(source *result, column Column) []byte {
 	value := source.value.(*record)
-	return codec.Encode(&encodedRecord{source.inputs, *value}, newRecordCoder(value.first))
+	return codec.Encode(&encodedRecord{e.tagInputs(source.inputs, column), *value}, newRecordCoder(value.first))
 }
 
 // computeVariants returns the key under which the engine stores each column.

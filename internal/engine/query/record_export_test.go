@@ -23,3 +23,12 @@ func TruncateSolutions(data []byte, first timeline.Tile) ([]byte, error) {
 	}
 	return codec.Encode(&decoded, newRecordCoder(first)), nil
 }
+
+// ChangeVariants makes e stand for a build in which every column has another format.
+func (e *Engine) ChangeVariants() {
+	variants := e.getVariants()
+	for column := range variants {
+		variants[column]++
+	}
+	e.getVariants = func() [LockIndex + 1]uint64 { return variants }
+}

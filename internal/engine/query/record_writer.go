@@ -30,7 +30,7 @@ func (s *Session) EncodeTile(ctx context.Context, key TileKey) (data []byte, err
 		if err == nil && loaded.isUnversioned {
 			return errHistoryChanged
 		} else if err == nil {
-			data = encodeRecord(loaded)
+			data = s.engine.encodeRecord(loaded, key.Column)
 		}
 		return err
 	})
@@ -71,7 +71,8 @@ func (s *Session) putRecord(key TileKey, whole *result) error {
 	case slices.ContainsFunc(whole.gaps, func(absent gap) bool { return absent.reason == timeline.Unavailable }):
 		return errUnavailable
 	}
-	s.engine.records.Put(s.engine.getRecordName(key), key.getSlotRange(), s.engine.GetVariant(key.Column), encodeRecord(whole))
+	data := s.engine.encodeRecord(whole, key.Column)
+	s.engine.records.Put(s.engine.getRecordName(key), key.getSlotRange(), s.engine.GetVariant(key.Column), data)
 	return nil
 }
 

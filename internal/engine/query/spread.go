@@ -67,7 +67,8 @@ func (p *spread) runJob(ctx context.Context, host deployment.HostIndex, request 
 	data := p.workers.RunJob(ctx, worker, codec.Encode(request, codeJob))
 	_ = p.runTask(ctx, func(ctx context.Context) error { // after an error, output is nil
 		decoded, err := codec.Decode(data, newOutputCoder(request))
-		if err == nil && len(decoded.output.Matches) == len(request.Probes) && p.newLoader(ctx).acceptsInputs(&decoded.inputs) {
+		if err == nil && len(decoded.output.Matches) == len(request.Probes) &&
+			p.newLoader(ctx).acceptsInputs(&decoded.inputs, Decisions) {
 			output = &decoded.output
 		}
 		return nil

@@ -1,0 +1,48 @@
+package query_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"kilntrace/internal/engine/query"
+)
+
+// engineOwners is a query.Owners that serves every tile from one engine.
+type engineOwners struct {
+	engine      *query.Engine
+	servedCount atomic.Int64
+}
+
+func (o *engineOwners) ReadTile(ctx context.Context, _ *query.Session, key query.TileKey) ([]byte, error) {
+	data, err := o.engine.NewSession(query.SessionOptions{}).EncodeTile(ctx, key)
+	if err == nil {
+		o.servedCount.Add(1)
+	}
+	return data, nil
+}
+
+// A call for a tile names no format, so the record itself must show that its owner runs another build.
+func TestRecordOfAnOwnerWithAnotherFormatIsRecomputed(t *testing.T) {
+	w := simulateBusyWorkload(t, "full")
+	source, queries := &maskedSource{Source: w.Captures}, listTestQueries(t, w)[:4]
+	newEngine := func(resources *query.Resources) *query.Engine {
+		records := &memoryRecords{records: map[recordKey][]byte{}}
+		return w.NewEngine(t, source, query.Options{History: source, Records: records, Resources: resources})
+	}
+	expected := explainAll(t, newEngine(nil), query.SessionOptions{}, queries)
+	for _, isForeign := range []bool{false, true} {
+		owners := &engineOwners{engine: newEngine(nil)}
+		if isForeign {
+			owners.engine.ChangeVariants()
+		}
+		resources := query.NewResources(query.DefaultCacheSize, query.DefaultMaxSteps)
+		actual := explainAll(t, newEngine(resources), query.SessionOptions{Owners: owners}, queries)
+		expectEqualAnswers(t, "with owners", queries, actual, expected)
+		decodedCount := resources.DecodedTileCount.Load()
+		if owners.servedCount.Load() == 0 || (resources.SolvedTileCount.Load() > 0) != isForeign {
+			t.Errorf("isForeign=%t: the owner served %d tiles, and the caller decoded %d and solved %d", isForeign,
+				owners.servedCount.Load(), decodedCount, resources.SolvedTileCount.Load())
+		}
+	}
+}
