@@ -3,6 +3,7 @@ package observe
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"kilntrace/internal/base/timeline"
@@ -12,8 +13,9 @@ import (
 )
 
 // A capture filter that lacks a port or a transport on every host leaves no sign in any tap. Only the model shows it:
-// calls are answered successfully although a call that their handler always makes first is not on the wire, or a
-// protocol on which running components must be sending has no packet at all.
+// calls are answered successfully although a call that their handler always makes first is not on the wire, a handler
+// makes its calls although neither its trigger nor its reply is, or a protocol on which running components must be
+// sending has no packet at all.
 
 const (
 	// minActivationCount and minActivationSpread describe the activations in one tile that no loss burst explains.
@@ -34,7 +36,7 @@ type successes struct {
 // result of pairEvents.
 func (r *reader) diagnoseRequirements(tile timeline.Tile, events []wire.Event, callIndexes []int32) string {
 	for _, group := range r.countSuccesses(events, callIndexes) {
-		if group.count < minActivationCount || group.span.End-group.span.Start < minActivationSpread {
+		if !group.isSignificant() {
 			continue
 		}
 		for _, message := range group.Messages {
@@ -49,7 +51,65 @@ func (r *reader) diagnoseRequirements(tile timeline.Tile, events []wire.Event, c
 			}
 		}
 	}
+	if cause := r.diagnoseAbsentTrigger(tile, events, callIndexes); cause != "" {
+		return cause
+	}
 	return r.diagnoseTimers(tile, events)
+}
+
+func (s *successes) isSignificant() bool {
+	return s.count >= minActivationCount && s.span.End-s.span.Start >= minActivationSpread
+}
+
+// diagnoseAbsentTrigger returns the cause if a component makes the calls of a handler whose trigger tile lacks,
+// or "". Failed calls do not count, since they may be retried. A component that drains a queue sends replies.
+func (r *reader) diagnoseAbsentTrigger(tile timeline.Tile, events []wire.Event, callIndexes []int32) string {
+	for _, component := range r.model.Deployment.ListHostComponents(r.host) {
+		requirements := r.getRequirements()[component]
+		for i := range requirements {
+			if len(requirements[i].Effects) == 0 || canHoldTrigger(events, &requirements[i]) {
+				continue
+			}
+			effects := countEffects(&requirements[i], events, callIndexes)
+			if effects.isSignificant() && len(r.readPackets(tile).Missing) == 0 && !r.hasMoves(events) {
+				return r.describeAbsentTrigger(&requirements[i])
+			}
+		}
+	}
+	return ""
+}
+
+// canHoldTrigger reports whether events hold a message that may be the trigger of required or the reply to one.
+func canHoldTrigger(events []wire.Event, required *requirement) bool {
+	for i := range events {
+		event := &events[i]
+		local, isCandidate := event.To, event.Type == required.Trigger
+		if event.Outbound {
+			local, isCandidate = event.From, event.Kind == wire.KindReply && event.Call == nil
+		}
+		if (isCandidate || event.Type == wire.UnknownType) && (local == required.Component || local == deployment.UnknownComponent) {
+			return true
+		}
+	}
+	return false
+}
+
+// countEffects counts the distinct milliseconds in which a call of required.Effects was sent that succeeds in events.
+func countEffects(required *requirement, events []wire.Event, callIndexes []int32) successes {
+	effects := successes{requirement: required}
+	sendTimes := map[int64]bool{} // the calls of one fanout count about once
+	for i := range events {
+		reply := &events[i]
+		if reply.Outbound || reply.Call == nil || reply.Failure {
+			continue
+		}
+		if call := &events[callIndexes[i]]; call.From == required.Component && slices.Contains(required.Effects, call.Type) {
+			sendTimes[call.Time/int64(time.Millisecond)] = true
+			effects.span = effects.span.Hull(newRangeAround(call.Time, 0))
+		}
+	}
+	effects.count = len(sendTimes)
+	return effects
 }
 
 func (r *reader) countSuccesses(events []wire.Event, callIndexes []int32) (groups []successes) {
@@ -152,9 +212,18 @@ func listProtocolsOfTypes(description *protocol.Description) map[wire.TypeIndex]
 	return protocols
 }
 
+// commonFilterRemedy is part of each cause of diagnoseRequirements, and of no other.
+const commonFilterRemedy = "check that the capture filter of every host admits"
+
+// ConcernsAllHosts reports whether absent is the sign of a filter that every tap may have. Only the hosts whose rules
+// require a filtered message show that sign, so it also puts in doubt the hosts that show none.
+func ConcernsAllHosts(absent timeline.Missing) bool {
+	return absent.Reason == timeline.NotUnderstood && strings.Contains(absent.Detail, commonFilterRemedy)
+}
+
 func describeSilentProtocol(silent *protocol.Protocol) string {
 	return fmt.Sprintf("its capture has no packet of protocol %q, on which the model requires its running components to send; "+
-		"check that the capture filter admits the %s ports of protocol.yaml", silent.Name, silent.Transport)
+		commonFilterRemedy+" the %s ports of protocol.yaml", silent.Name, silent.Transport)
 }
 
 func (r *reader) describeAbsentCall(call requiredMessage) string {
@@ -163,6 +232,12 @@ func (r *reader) describeAbsentCall(call requiredMessage) string {
 		receiver = " to " + components[call.Receiver].Name
 	}
 	return fmt.Sprintf("requests succeed without the call %s from %s%s that the model requires; "+
-		"check that the capture filter admits every port of protocol.yaml, or else rebuild the model",
+		commonFilterRemedy+" every port of protocol.yaml, or else rebuild the model",
 		r.model.Types[call.Type].Name, components[call.Sender].Name, receiver)
+}
+
+func (r *reader) describeAbsentTrigger(required *requirement) string {
+	return fmt.Sprintf("%s handles the call %s, but its capture has no such call and no reply; "+
+		commonFilterRemedy+" every port of protocol.yaml, or else rebuild the model",
+		r.model.Deployment.Components[required.Component].Name, r.model.Types[required.Trigger].Name)
 }

@@ -2,6 +2,7 @@ package observe
 
 import (
 	"math/bits"
+	"slices"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/model/deployment"
@@ -30,8 +31,8 @@ func hashIndex[Index ~int32](index Index) byte {
 	return byte(index%255) + 1
 }
 
-// ListFailureMarks returns the marks of host in tile. It calls only Store.ReadDelta. Those of a tile without a delta
-// match every screen.
+// ListFailureMarks returns the marks of host in tile. It calls only Store.ReadDelta. Those of a tile without a delta,
+// or with a range that ConcernsAllHosts, match every screen.
 func (o *Observer) ListFailureMarks(store Store, host deployment.HostIndex,
 	tile timeline.Tile) (marks FailureMarks, hasDelta bool, err error) {
 	r, matchAll := o.newReader(store, host), FailureMarks{anyPart, anyHash, anyHash, anyHash}
@@ -42,6 +43,9 @@ func (o *Observer) ListFailureMarks(store Store, host deployment.HostIndex,
 	decoded, isValid := decodePart(o, stored.summary, tile, (*deltaCoder).codeSummary)
 	if !isValid {
 		return matchAll, false, nil
+	}
+	if slices.ContainsFunc(decoded.tapMissing, ConcernsAllHosts) {
+		return matchAll, true, nil
 	}
 	if len(decoded.tapMissing) > 0 || decoded.isAwaiting {
 		marks = marks.addMark(lackingPart, anyHash, anyHash, anyHash)

@@ -18,6 +18,8 @@ type requirement struct {
 	Trigger    wire.TypeIndex
 	IsFrequent bool // the trigger is a timer that fires minActivationCount times within timerSilenceTiles
 	Messages   []requiredMessage
+	// Effects holds the types of the calls that Component sends only at once after a call Trigger from another host.
+	Effects []wire.TypeIndex
 }
 
 type requiredMessage struct {
@@ -29,14 +31,18 @@ type requiredMessage struct {
 // requirementFinder derives requirements from a model.
 type requirementFinder struct {
 	*model.Model
-	rules map[[2]string]*model.Rule // by class and trigger
+	rules      map[[2]string]*model.Rule // by class and trigger
+	stepCounts map[[2]string]int         // by class and message
 }
 
 // findRequirements returns, by component, the requirements of its triggers that have any.
 func findRequirements(m *model.Model) [][]requirement {
-	finder := requirementFinder{m, map[[2]string]*model.Rule{}}
+	finder := requirementFinder{m, map[[2]string]*model.Rule{}, map[[2]string]int{}}
 	for i := range m.Rules {
 		finder.rules[[2]string{m.Rules[i].Class, m.Rules[i].Trigger}] = &m.Rules[i]
+		for step := range model.WalkSteps(m.Rules[i].Steps) {
+			finder.stepCounts[[2]string{m.Rules[i].Class, step.Message}]++
+		}
 	}
 	requirements := make([][]requirement, len(m.Deployment.Components))
 	for i := range m.Rules {
@@ -46,7 +52,10 @@ func findRequirements(m *model.Model) [][]requirement {
 		isFrequent := period > 0 && minActivationCount*period <= timerSilenceTiles*timeline.TileLength
 		for _, component := range m.Deployment.ListClassComponents(rule.Class) {
 			if messages := finder.listMessages(component, rule, 0); len(messages) > 0 {
-				requirements[component] = append(requirements[component], requirement{component, trigger, isFrequent, messages})
+				requirements[component] = append(requirements[component], requirement{
+					Component: component, Trigger: trigger, IsFrequent: isFrequent, Messages: messages,
+					Effects: finder.listEffects(component, rule),
+				})
 			}
 		}
 	}
@@ -72,6 +81,55 @@ func (f requirementFinder) listMessages(component deployment.ComponentIndex, rul
 		}
 	}
 	return messages
+}
+
+// listEffects returns requirement.Effects for rule.
+func (f requirementFinder) listEffects(component deployment.ComponentIndex, rule *model.Rule) (effects []wire.TypeIndex) {
+	trigger, isMessage := f.FindType(rule.Trigger)
+	if !isMessage || f.Types[trigger].Kind != wire.KindCall || f.hasLocalSender(component, rule.Trigger) {
+		return nil
+	}
+	for _, step := range listFirstCalls(rule.Steps) {
+		isPrompt := step.Count > 0 && step.Sharing == nil && step.Delay.Percentile(99) < minActivationSpread/4
+		if isPrompt && f.countSendingSteps(rule.Class, step.Message) == 1 {
+			messageType, _ := f.FindType(step.Message)
+			effects = append(effects, messageType)
+		}
+	}
+	return effects
+}
+
+// listFirstCalls returns the calls of steps that wait for no other call, and are in no choice or loop.
+func listFirstCalls(steps []model.Step) (calls []*model.Step) {
+	index := slices.IndexFunc(steps, func(step model.Step) bool { return step.Operation != model.Send })
+	if index < 0 {
+		return nil
+	}
+	switch step := &steps[index]; step.Operation {
+	case model.Call:
+		calls = append(calls, step)
+	case model.Parallel:
+		for _, branch := range step.Branches {
+			calls = append(calls, listFirstCalls(branch)...)
+		}
+	}
+	return calls
+}
+
+// hasLocalSender reports whether a component that can share a host with receiver has a step that sends message.
+func (f requirementFinder) hasLocalSender(receiver deployment.ComponentIndex, message string) bool {
+	site := f.Deployment
+	return slices.ContainsFunc(site.ListComponentHosts(receiver), func(host deployment.HostIndex) bool {
+		return slices.ContainsFunc(slices.Concat(site.ListHostComponents(host), site.ListStandbyComponents(host)),
+			func(sender deployment.ComponentIndex) bool {
+				return f.countSendingSteps(site.Components[sender].Class, message) > 0
+			})
+	})
+}
+
+// countSendingSteps returns the number of steps in the rules of class that send message.
+func (f requirementFinder) countSendingSteps(class, message string) int {
+	return f.stepCounts[[2]string{class, message}]
 }
 
 // splitReceivers returns the peers of sender that have class, by whether they may run on its primary host.

@@ -38,8 +38,7 @@ func (s *Session) EncodeExchange(ctx context.Context, request observe.ExchangeRe
 		return nil, errHistoryChanged
 	}
 	packets, err := computed.value.(*decode.Packets).MarshalBinary()
-	encoded := &encodedExchange{s.engine.tagInputs(computed.inputs, Deltas), packets}
-	return codec.Encode(encoded, newExchangeCoder(request.Tile)), err
+	return codec.Encode(&encodedExchange{computed.inputs, packets}, newExchangeCoder(request.Tile)), err
 }
 
 func (l tileLoader) ReadExchanges(requests []observe.ExchangeRequest) ([]*decode.Packets, error) {
@@ -106,7 +105,7 @@ func (l tileLoader) acceptExchange(request observe.ExchangeRequest, data []byte)
 	generation := l.engine.getGeneration()
 	packets := &decode.Packets{}
 	encoded, err := codec.Decode(data, newExchangeCoder(request.Tile))
-	if err != nil || !l.acceptsInputs(&encoded.inputs, Deltas) || packets.UnmarshalBinary(encoded.packets) != nil {
+	if err != nil || !l.acceptsInputs(&encoded.inputs) || packets.UnmarshalBinary(encoded.packets) != nil {
 		return nil
 	}
 	accepted := newResult(packets, encoded.inputs, generation)

@@ -146,7 +146,7 @@ func (f *Filter) Hosts() []deployment.HostIndex {
 // needsCoverage reports whether what the tap of host lacks can hold a match that the query would not find otherwise. A
 // host that can neither run the filter's component nor one of its peers has a message of it only if the deployment is
 // stale. The tap at the other end then selects that message, and its trace names the host. The reason for the lack
-// does not matter, since absent data can arrive and then not be understood.
+// does not matter, since absent data can arrive and then not be understood. The exception is observe.ConcernsAllHosts.
 func (f *Filter) needsCoverage(host deployment.HostIndex) bool {
 	if f.component == deployment.UnknownComponent || f.host != deployment.UnknownHost {
 		return true

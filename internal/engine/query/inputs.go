@@ -89,6 +89,12 @@ func (e *Engine) tagInputs(value inputs, column Column) inputs {
 	return value
 }
 
+// acceptsTagged is acceptsInputs for a result of Engine.tagInputs, which it undoes in decoded.
+func (l tileLoader) acceptsTagged(decoded *inputs, column Column) bool {
+	*decoded = l.engine.tagInputs(*decoded, column)
+	return l.acceptsInputs(decoded)
+}
+
 // inputRecorder collects the spans that one computation reads. It is safe for concurrent use, and may be nil.
 type inputRecorder struct {
 	mutex sync.Mutex

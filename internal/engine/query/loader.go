@@ -109,10 +109,8 @@ func (l tileLoader) isValid(candidate *result) bool {
 	return l.view.hasGaps(l.ctx, candidate.spans, candidate.gaps)
 }
 
-// acceptsInputs reports whether the session may use a result that was stored or sent with the given inputs, in the
-// format of column. It undoes Engine.tagInputs in decoded.
-func (l tileLoader) acceptsInputs(decoded *inputs, column Column) bool {
-	*decoded = l.engine.tagInputs(*decoded, column)
+// acceptsInputs reports whether the session may use a result that was stored or sent with the given inputs.
+func (l tileLoader) acceptsInputs(decoded *inputs) bool {
 	return decoded.isWellFormed(len(l.engine.hostNames)) && l.engine.computeVersion(decoded.spans) == decoded.version &&
 		l.view.hasGaps(l.ctx, decoded.spans, decoded.gaps)
 }

@@ -143,7 +143,7 @@ func (l tileLoader) decodeRecord(key TileKey, data []byte) *result {
 	}
 	generation := l.engine.getGeneration()
 	decoded, err := codec.Decode(data, newRecordCoder(key.Tile))
-	if err != nil || !decoded.containsTile(key.Tile) || !l.acceptsInputs(&decoded.inputs, key.Column) {
+	if err != nil || !decoded.containsTile(key.Tile) || !l.acceptsTagged(&decoded.inputs, key.Column) {
 		return nil
 	}
 	return newResult(&decoded.record, decoded.inputs, generation)

@@ -7,6 +7,7 @@ import (
 
 	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/observe"
 	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -156,7 +157,7 @@ func (r *hostReader) selectObserved(plan *Plan, tile timeline.Tile) (probes []st
 
 func (r *hostReader) addTapMissing(missing []timeline.Missing, plan *Plan) {
 	for _, absent := range missing {
-		if absent.Overlaps(plan.window) && plan.filter.needsCoverage(r.host) {
+		if absent.Overlaps(plan.window) && (observe.ConcernsAllHosts(absent) || plan.filter.needsCoverage(r.host)) {
 			absent.Range = absent.Intersect(plan.window)
 			r.missing = append(r.missing, absent)
 		}

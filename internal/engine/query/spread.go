@@ -68,7 +68,7 @@ func (p *spread) runJob(ctx context.Context, host deployment.HostIndex, request 
 	_ = p.runTask(ctx, func(ctx context.Context) error { // after an error, output is nil
 		decoded, err := codec.Decode(data, newOutputCoder(request))
 		if err == nil && len(decoded.output.Matches) == len(request.Probes) &&
-			p.newLoader(ctx).acceptsInputs(&decoded.inputs, Decisions) {
+			p.newLoader(ctx).acceptsTagged(&decoded.inputs, Decisions) {
 			output = &decoded.output
 		}
 		return nil

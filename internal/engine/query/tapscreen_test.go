@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"time"
 
 	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
@@ -77,7 +78,7 @@ func checkExclusion(t *testing.T, observer *observe.Observer, store observe.Stor
 	return true
 }
 
-// filteredSource serves the capture of host as a tap with a wrong filter would.
+// filteredSource serves the capture of host, or of every host if it is empty, as a tap with a wrong filter would.
 type filteredSource struct {
 	*maskedSource
 	host      string
@@ -86,7 +87,7 @@ type filteredSource struct {
 
 func (s filteredSource) ReadWindow(ctx context.Context, host string, span timeline.Range) (capture.Window, error) {
 	window, err := s.maskedSource.ReadWindow(ctx, host, span)
-	if err != nil || host != s.host {
+	if err != nil || host != s.host && s.host != "" {
 		return window, err
 	}
 	frames, err := window.ReadFrames()
@@ -119,6 +120,39 @@ func TestFaultyTapGivesTheSameAnswersWithAndWithoutRecords(t *testing.T) {
 			return missing.Host == source.host && missing.Reason == string(timeline.NotUnderstood)
 		}) {
 			t.Errorf("the answer to %+v does not name the tap that lacks UDP", request)
+		}
+	}
+}
+
+// Only some hosts show the sign of such a filter, and they can be far from the component.
+func TestFilterOfEveryHostLeavesNoQueryOfAllHostsComplete(t *testing.T) {
+	w := workloadtest.Simulate(t, scenario.Options{HostCount: 24, Duration: 4 * time.Second, Seed: 6, ProfileMessages: 20_000})
+	start := getSpan(t, w).Start + 1500e6
+	var queries []trace.Query
+	for index, component := range w.Model.Deployment.Components {
+		queries = append(queries, trace.Query{
+			Start: trace.Time(start), End: trace.Time(start + 1e6), Component: component.Name, Failures: index%2 == 0,
+		})
+	}
+	lacksPort := func(port uint16) func(*packet.Packet) bool {
+		return func(parsed *packet.Packet) bool {
+			return parsed.Flow.Source.Port() == port || parsed.Flow.Destination.Port() == port
+		}
+	}
+	for name, isDropped := range map[string]func(*packet.Packet) bool{
+		"TCP":               func(parsed *packet.Packet) bool { return parsed.Flow.Protocol == packet.TCP },
+		"port of a callee":  lacksPort(7002),
+		"port of a trigger": lacksPort(7000),
+	} {
+		source := filteredSource{&maskedSource{Source: w.Captures}, "", isDropped}
+		stored := w.NewEngine(t, source, query.Options{History: source, Records: &memoryRecords{records: map[recordKey][]byte{}}})
+		storeSpan(t, stored.NewSession(query.SessionOptions{}), timeline.SlotAt(start).Range())
+		for _, engine := range []*query.Engine{w.NewEngine(t, source, query.Options{}), stored} {
+			for _, request := range queries {
+				if answer := workloadtest.Explain(t, engine, request); answer.Status != trace.Partial {
+					t.Fatalf("without the %s, the answer to %+v is %s", name, request, answer.Status)
+				}
+			}
 		}
 	}
 }
