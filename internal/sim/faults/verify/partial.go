@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/packets/capture"
@@ -62,7 +63,20 @@ func (c *checker) checkPartial(ctx context.Context, o *oracle, event history.Que
 	}
 	omitted := findNeeded(expected, subtractByHost(unsent, named))
 	transient := groupMissing(missing, timeline.ClockSkew, timeline.NotUnderstood, timeline.NotCaptured)
+	transient = subtractByHost(transient, c.listKnownDowntime(event.Interval.Start))
 	return c.checkDependenciesNamed(ctx, o, partialAnswer{event, missing, encoded, unsent, transient}, omitted)
+}
+
+// listKnownDowntime returns the downtime that was acknowledged before deadline. An answer that names it as not flushed
+// must not hide it from the oracle.
+func (c *checker) listKnownDowntime(deadline int64) hostRanges {
+	downtime := hostRanges{}
+	for host := range c.byHost {
+		downtime[host] = c.listRanges(host, func(e *entry) bool {
+			return e.Uncovered && e.storedAt < deadline && slices.Contains(e.outcomes, api.Stored)
+		})
+	}
+	return downtime
 }
 
 // checkNamedRanges checks that no named range was acknowledged before the query and within reach.

@@ -34,7 +34,7 @@ func (c *checker) checkDurability(host string) {
 	c.report.Counts["segments acknowledged"] += len(acknowledged)
 	for _, e := range acknowledged {
 		// Where one agent took over from another, a part of the segment may belong to the other.
-		shared := c.listSharedRanges(e)
+		shared := c.listCededRanges(e, audits[0])
 		switch {
 		case e.holderCount == 0:
 			c.report.AddViolation(LostSegment, "%v was acknowledged at %s and is on no collector", e,
@@ -46,6 +46,22 @@ func (c *checker) checkDurability(host string) {
 			c.report.AddViolation(CopiesRestored, "%v has %d copies", e, e.holderCount)
 		}
 	}
+}
+
+// listCededRanges returns the time that e need not serve: audit serves it from another epoch, or that epoch has it as
+// downtime or in a segment that was not rejected. Time that both epochs captured and were refused is lost.
+func (c *checker) listCededRanges(e *entry, audit history.Audit) []timeline.Range {
+	ceded := c.listRanges(e.Host, func(other *entry) bool {
+		isRejected := slices.Contains(other.outcomes, api.NotOwned) ||
+			!other.Uncovered && slices.Contains(other.outcomes, api.PartlyOwned)
+		return other.Epoch != e.Epoch && other.Range.Overlaps(e.Range) && !isRejected
+	})
+	for _, piece := range audit.Pieces {
+		if other := c.byID[piece.Segment]; other != nil && other.Epoch != e.Epoch && piece.Overlaps(e.Range) {
+			ceded = append(ceded, piece.Range)
+		}
+	}
+	return ceded
 }
 
 func (c *checker) checkAudit(audit, reference history.Audit) {

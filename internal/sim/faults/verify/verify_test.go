@@ -213,3 +213,24 @@ func TestBalanceLimit(t *testing.T) {
 	events.Audits[0].Copies = events.Audits[0].Copies[:1]
 	expectViolation(t, events, Balance, (*checker).checkBalance)
 }
+
+func TestTimeThatTwoEpochsWereRefusedIsLost(t *testing.T) {
+	shared := timeline.Range{Start: 2*second + second/2, End: 3 * second}
+	data, err := segment.Encode(segment.Header{Host: testHost, Epoch: 2, Range: shared}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	header, _ := segment.ParseHeader(data)
+	for outcome, expected := range map[api.Outcome]Rule{api.Pending: "", api.NotOwned: LostSegment} {
+		events := buildHistory(t)
+		events.Uploads[2].Outcomes[0] = api.PartlyOwned
+		changeAudits(func(a *history.Audit) { a.Pieces[2].End = shared.Start })(events)
+		events.Add(history.History{
+			Segments: []history.Segment{{Time: shared.End, Data: data}},
+			Uploads: []history.Upload{{
+				Interval: shared, Segments: []history.SegmentID{history.GetSegmentID(header)}, Outcomes: []api.Outcome{outcome},
+			}},
+		})
+		expectViolation(t, events, expected, func(c *checker) { c.checkDurability(testHost) })
+	}
+}
