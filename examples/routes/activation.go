@@ -57,7 +57,9 @@ func (a *activation) newRecord(kind, messageType, to string, values fields) reco
 // newReplyRecord leaves To empty, since the callee of an HTTP call does not know its caller.
 func (a *activation) newReplyRecord(reply result) record {
 	created := a.newRecord("reply", reply.replyType, "", nil)
-	created.ID, created.Cause, created.Link = formatReplyID(a.triggerID), reply.cause, reply.link
+	created.ID = formatReplyID(a.triggerID)
+	created.Cause = reply.cause
+	created.Link = reply.link
 	if reply.isFailure() {
 		created.Failure, created.Fields = true, fields{"reason": reply.reason}
 		span := trace.SpanFromContext(a.ctx)
@@ -69,7 +71,8 @@ func (a *activation) newReplyRecord(reply result) record {
 
 // startSpan starts a span of component for message.
 func (p *process) startSpan(ctx context.Context, component string, kind trace.SpanKind, message record) (context.Context, trace.Span) {
-	return p.tracer.Start(ctx, message.Type, trace.WithSpanKind(kind), withComponent(component), trace.WithAttributes(convertFields(message.Fields)...))
+	return p.tracer.Start(ctx, message.Type, trace.WithSpanKind(kind), withComponent(component),
+		trace.WithAttributes(convertFields(message.Fields)...))
 }
 
 // receiveMessage starts the activation of a message within the process. The caller ends the span.
@@ -77,7 +80,7 @@ func (p *process) receiveMessage(ctx context.Context, kind trace.SpanKind, messa
 	message.ReceiveTime = getTime()
 	p.log.addRecord(message)
 	ctx, span := p.startSpan(ctx, message.To, kind, message)
-	return &activation{p, ctx, message.To, message.ID, message.Fields}, span
+	return &activation{process: p, ctx: ctx, component: message.To, triggerID: message.ID, fields: message.Fields}, span
 }
 
 // callLocal calls a component of the same process, on the caller's goroutine.
@@ -90,7 +93,8 @@ func (a *activation) callLocal(to, messageType string, values fields, handle fun
 	replyRecord := callee.newReplyRecord(reply)
 	serverSpan.SetAttributes(attribute.String("kilntrace.reply", reply.replyType))
 	serverSpan.End()
-	replyRecord.ReceiveTime, reply.messageID = getTime(), replyRecord.ID
+	replyRecord.ReceiveTime = getTime()
+	reply.messageID = replyRecord.ID
 	a.log.addRecord(replyRecord)
 	return reply
 }
@@ -115,9 +119,10 @@ func (p *process) handleEvent(received event, handle func(*activation)) {
 }
 
 func (p *process) handleTimer(component, name string, handle func(*activation)) {
-	now, id := getTime(), p.log.allocateID()
+	now := getTime()
+	id := p.log.allocateID()
 	p.log.addRecord(record{ID: id, Kind: "timer", Type: "timer:" + name, From: component, To: component, SendTime: now, ReceiveTime: now})
 	ctx, span := p.tracer.Start(context.Background(), name, withComponent(component))
 	defer span.End()
-	handle(&activation{p, ctx, component, id, nil})
+	handle(&activation{process: p, ctx: ctx, component: component, triggerID: id, fields: nil})
 }

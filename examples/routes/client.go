@@ -23,7 +23,12 @@ type client struct {
 
 func (p *process) newClient(caller, callee, address string, timeout time.Duration) *client {
 	transport := &http.Transport{DialContext: p.dialServer, MaxIdleConnsPerHost: maxIdleConnections}
-	return &client{callee, address, timeout, otelhttp.NewTransport(transport, otelhttp.WithSpanOptions(withComponent(caller)))}
+	return &client{
+		callee:    callee,
+		address:   address,
+		timeout:   timeout,
+		transport: otelhttp.NewTransport(transport, otelhttp.WithSpanOptions(withComponent(caller))),
+	}
 }
 
 // callRemote waits for the reply, the timeout, or the loss of the connection.

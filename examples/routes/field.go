@@ -58,7 +58,8 @@ func (c *fieldController) handleMovePoint(r request) {
 
 // driveMotor waits for the motor of the point. moveID names the MovePoint call in the log.
 func (c *fieldController) driveMotor(a *activation, moveID string) result {
-	selected, arrivalTime := &c.motors[a.fields["point"]%motorCount], time.Now()
+	selected := &c.motors[a.fields["point"]%motorCount]
+	arrivalTime := time.Now()
 	selected.mutex.Lock()
 	defer selected.mutex.Unlock()
 	if selected.stallEndTime.After(arrivalTime) {
@@ -66,7 +67,8 @@ func (c *fieldController) driveMotor(a *activation, moveID string) result {
 	}
 	if a.sampleEvent(0.002) {
 		time.Sleep(stallTime)
-		selected.stalledID, selected.stallEndTime = a.triggerID, time.Now()
+		selected.stalledID = a.triggerID
+		selected.stallEndTime = time.Now()
 	}
 	time.Sleep(a.sampleDelay(throwTime))
 	if a.sampleEvent(0.006) {

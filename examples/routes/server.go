@@ -24,7 +24,7 @@ type request struct {
 }
 
 func (p *process) newServer(component, address string, workerCount int) *server {
-	return &server{p, component, address, http.NewServeMux(), make(chan struct{}, workerCount)}
+	return &server{process: p, component: component, address: address, mux: http.NewServeMux(), workers: make(chan struct{}, workerCount)}
 }
 
 type requestIDKey struct{}
@@ -53,7 +53,7 @@ func (s *server) newActivation(received *http.Request) *activation {
 		}
 	}
 	ctx := context.WithoutCancel(received.Context())
-	return &activation{s.process, ctx, s.component, ctx.Value(requestIDKey{}).(string), values}
+	return &activation{process: s.process, ctx: ctx, component: s.component, triggerID: ctx.Value(requestIDKey{}).(string), fields: values}
 }
 
 // serveRequests listens until ctx ends, and then closes every connection.

@@ -40,7 +40,8 @@ func startTracing(config processConfig) (stop func(context.Context) error, err e
 	}
 	provider := sdktrace.NewTracerProvider(
 		sdktrace.WithBatcher(exporter, sdktrace.WithBlocking()),
-		sdktrace.WithResource(resource.NewSchemaless(attribute.String("service.name", config.role), attribute.String("host.name", config.host))))
+		sdktrace.WithResource(resource.NewSchemaless(attribute.String("service.name", config.role),
+			attribute.String("host.name", config.host))))
 	otel.SetTracerProvider(provider)
 	otel.SetTextMapPropagator(propagation.TraceContext{})
 	return provider.Shutdown, nil
