@@ -150,18 +150,22 @@ func (s *Site) getComponentName(p participant) string {
 }
 
 // completeParticipants fills in unknown components from the pairs that the deployment allows between two
-// hosts. It takes the first pair, and reports whether that was the only one.
-func (s *Site) completeParticipants(from, to *participant) (unique bool) {
+// hosts. It takes the first pair whose sender has a rule that sends messageType, or else the first pair, and reports
+// whether there was only one.
+func (s *Site) completeParticipants(from, to *participant, messageType wire.TypeIndex) (unique bool) {
 	senders := s.listComponents(*from)
 	receivers := s.listComponents(*to)
-	pairCount := 0
+	pairCount, isModeled := 0, false
 	for _, sender := range senders {
+		_, sendsType := s.findFlag(s.propagators, participant{component: sender}, messageType)
 		for _, receiver := range receivers {
-			if s.deployment.HasPeer(sender, receiver) {
-				pairCount++
-				if pairCount == 1 {
-					from.component, to.component = sender, receiver
-				}
+			if !s.deployment.HasPeer(sender, receiver) {
+				continue
+			}
+			pairCount++
+			if pairCount == 1 || sendsType && !isModeled {
+				from.component, to.component = sender, receiver
+				isModeled = sendsType
 			}
 		}
 	}

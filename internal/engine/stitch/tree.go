@@ -185,11 +185,12 @@ func (t *tree) assignParticipants(n *node) {
 	}
 	n.from.component = selectKnown(event.From, callee, sender.From, receiver.From)
 	n.to.component = selectKnown(event.To, caller, receiver.To, sender.To)
-	initiator, target := &n.from, &n.to
+	initiator, target, initiatedType := &n.from, &n.to, primary.Type
 	if primary.Kind == wire.KindReply {
-		initiator, target = target, initiator
+		initiator, target, initiatedType = target, initiator, wire.UnknownType
 	}
-	if min(n.from.component, n.to.component) == deployment.UnknownComponent && !t.completeParticipants(initiator, target) {
+	isOpen := min(n.from.component, n.to.component) == deployment.UnknownComponent
+	if isOpen && !t.completeParticipants(initiator, target, initiatedType) {
 		n.confidence = conflictConfidence
 	}
 }
