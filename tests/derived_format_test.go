@@ -158,6 +158,7 @@ func encodeExchange(t *testing.T, session *query.Session, host deployment.HostIn
 	return data
 }
 
+// encodeEntry returns the search entry of slot, followed by the file of a block that holds only its content.
 func encodeEntry(t *testing.T, session *query.Session, rules *index.Rules, host deployment.HostIndex, slot timeline.Slot) []byte {
 	var entry *index.Entry
 	_, err := session.Derive(t.Context(), host, slot, func(ctx context.Context, source query.Derivation) (err error) {
@@ -165,5 +166,17 @@ func encodeEntry(t *testing.T, session *query.Session, rules *index.Rules, host 
 		return err
 	})
 	testutil.NoError(t, err)
-	return index.EncodeEntry(entry, slot)
+	root := t.TempDir()
+	content := &index.Content{
+		Block: index.BlockAt(slot.Range().Start), Dependencies: index.Dependencies{Missing: entry.Missing},
+		Traffic: []index.Traffic{entry.Traffic}, Findings: entry.Sightings,
+	}
+	testutil.NoError(t, index.NewStore(root, rules).WriteBlock(content))
+	paths, err := filepath.Glob(filepath.Join(root, "*", "blocks", "*", "*"))
+	if err != nil || len(paths) != 1 {
+		t.Fatalf("the block has the files %q with error %v, expected one", paths, err)
+	}
+	block, err := os.ReadFile(paths[0])
+	testutil.NoError(t, err)
+	return append(index.EncodeEntry(entry, slot), block...)
 }
