@@ -31,8 +31,13 @@ func (s *Solver) FindRun(host deployment.HostIndex, event *wire.Event, solutions
 	} else {
 		run, err = whole.findQuietRun(source.host, request)
 	}
-	if err != nil || run != nil && run.containsEvent(event) {
-		return run, err
+	if err != nil {
+		return nil, err
+	}
+	if run != nil && run.containsEvent(event) {
+		whole.boundByStaleModel(run, source.events)
+		run.boundUnprovedSteps(source.unavailable)
+		return run, nil
 	}
 	if run != nil && run.containsEvent(request) {
 		request = event // a second reply to one call
@@ -105,10 +110,11 @@ type assembly struct {
 	parts     []part
 	tiles     []timeline.Tile // that the run may reach, sorted
 	// members holds the trigger and the outbound calls and events, each from the partial run of its own tile.
-	members  []move
-	moves    []move // of the whole run
-	loaded   []move // storage of the moves of parts
-	replayer replayer
+	members   []move
+	moves     []move // of the whole run
+	loaded    []move // storage of the moves of parts
+	replayer  replayer
+	staleScan staleScan
 }
 
 func (a *assembly) assembleRun(source *decisions, start *storedRun) (*Run, error) {
@@ -157,6 +163,9 @@ func (a *assembly) addContinuations(tile timeline.Tile) error {
 }
 
 func isRequest(m *move) bool { return m.event != nil && m.event.Kind != wire.KindReply }
+
+// lacksMessage reports whether the rule continues at m with a message that the path does not have.
+func lacksMessage(m move) bool { return m.action == lattice.Suspend || m.action == lattice.Omit }
 
 func isSameEvent(a, b *wire.Event) bool {
 	return a == b || a != nil && b != nil && a.Time == b.Time && a.ID == b.ID
@@ -245,6 +254,9 @@ func (a *assembly) buildRun() (*Run, error) {
 		for len(moves) > 1 && moves[len(moves)-1].event == nil {
 			moves = moves[:len(moves)-1]
 		}
+		confidence = min(confidence, unknownConfidence)
+	}
+	if slices.ContainsFunc(moves, lacksMessage) {
 		confidence = min(confidence, unknownConfidence)
 	}
 	for index := range moves {

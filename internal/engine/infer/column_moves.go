@@ -261,7 +261,7 @@ func (c *columnCoder) predictShape(known shape) shape {
 		}
 	case instruction.Operation == program.Reply:
 		known.hasEvent = known.depth == 0 && known.action == lattice.Transmit
-	case known.action != lattice.Suspend:
+	case known.action != lattice.Suspend && known.action != lattice.Omit:
 		targets := &handler.Targets[instruction.Index]
 		known.hasEvent = len(targets.Remote) > 0 && known.action != lattice.Expire
 		if len(targets.Hidden) > 0 {

@@ -8,6 +8,7 @@ import (
 	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/lattice"
 	"kilntrace/internal/engine/infer/logspace"
+	"kilntrace/internal/engine/infer/program"
 )
 
 // estimate holds what is needed to state the confidence of one run and its steps. There are two sources of error:
@@ -19,7 +20,7 @@ type estimate struct {
 	path          float32   // probability of the chosen path, given the run's events
 	totalOdds     float32   // of the chosen solution and all alternatives
 	maxConfidence float32
-	// hasGuess: the path has a step that the learner added to a mined rule without a profiled case.
+	// hasGuess: isGuessedStep holds for a step of the path.
 	hasGuess   bool
 	stepMasses []float64 // scratch of computeStepProbability
 }
@@ -32,8 +33,7 @@ func (p *problem) estimateConfidence(run int) estimate {
 		result.totalOdds += alternative.Odds
 	}
 	result.hasGuess = slices.ContainsFunc(chosen.Path, func(edge int32) bool {
-		label := p.labels[run][edge]
-		return label != nil && label.Action == lattice.Transmit && !label.Instruction.IsProfiled && label.Program.Mined
+		return isGuessedStep(p.labels[run][edge])
 	})
 	if result.hasGuess {
 		result.path = min(result.path, approximateConfidence)
@@ -45,6 +45,15 @@ func (p *problem) estimateConfidence(run int) estimate {
 		result.maxConfidence = min(result.maxConfidence, approximateConfidence)
 	}
 	return result
+}
+
+// isGuessedStep reports whether label, which may be nil, is a step that the learner added to a mined rule without a
+// profiled case. A call or event on the wire that is no failure does not count: it shows only the sender's peers.
+func isGuessedStep(label *lattice.Label) bool {
+	if label == nil || label.Action != lattice.Transmit || label.Instruction.IsProfiled || !label.Program.Mined {
+		return false
+	}
+	return label.Event == assign.None || label.Instruction.Failure || label.Instruction.Operation == program.Reply
 }
 
 // hasLateRareFault reports whether the chosen path has a fault that the profile hardly showed, and the next wire message
@@ -128,6 +137,10 @@ func (e *estimate) computeStepConfidence(edge int32) (float32, []alternative) {
 	confidence := e.maxConfidence * float32(min(probability, 1)) *
 		min(agreeingOdds/e.totalOdds, e.boundByPrices(edge, float32(probability)))
 	confidence = min(confidence, e.boundByTruncation(step))
+	if step.Event != assign.None && e.window.Events[step.Event].IsCrossed {
+		// No lattice holds the other grouping, in which the competing burst has one of these messages.
+		confidence = min(confidence, truncatedCompetitorConfidence)
+	}
 	if e.hasGuess && step.Event == assign.None {
 		confidence = min(confidence, approximateConfidence) // the true path may have hidden steps that the model lacks
 	}

@@ -106,3 +106,18 @@ func TestMemberOfABatchHasAnotherKeyThanItsCall(t *testing.T) {
 		t.Errorf("the member's run has the confidence %v, expected at least 0.9", run.Confidence)
 	}
 }
+
+func TestUnprofiledEventOfAMinedRuleLeavesItsHiddenStepsCertain(t *testing.T) {
+	h := newOriginHost(t, func(front, lock *model.Rule) {
+		check, reply := front.Steps[0], front.Steps[2]
+		check.Count, reply.Count, lock.Steps[0].Branches[0][0].Count = 400, 400, 400
+		notify := model.Step{Operation: model.Send, Name: "Gossip", Message: "Gossip", To: "Point", Delay: check.Delay}
+		front.Mined, front.Count, front.Steps = true, 400, []model.Step{check, notify, reply}
+	})
+	trigger := h.addEvent(0, request, nil, 7)
+	notice := h.addEvent(600, gossip, nil)
+	run := h.expectRun(t, "Request (Check) (Free) Gossip Granted", trigger, notice, h.addEvent(800, granted, trigger))
+	if confidence := run.Steps[1].Confidence; confidence < 0.99 {
+		t.Errorf("the check has the confidence %v, expected at least 0.99", confidence)
+	}
+}

@@ -80,6 +80,7 @@ func (p *problem) extractDecisions(tile timeline.Tile, events []wire.Event) {
 		extracted.eventConfidence *= 1 - omissionProbabilities[run]
 		p.storeRun(run, &extracted)
 	}
+	d.unavailable = p.listUnavailable()
 }
 
 func (p *problem) isInCore(event int32) bool {

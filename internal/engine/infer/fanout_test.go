@@ -83,3 +83,20 @@ func TestFanoutStaysWholeAcrossAStall(t *testing.T) {
 		h.expectRun(t, "Request (Check) (Free) Move Moved Move Moved Granted", events...)
 	}
 }
+
+func TestFanoutsInAnotherOrderAtEachPeerAreUncertain(t *testing.T) {
+	h := newFanoutHost(t, time.Second)
+	trigger, first, second := h.addFanout(1000, 1600, 3000)
+	innerTrigger, innerFirst, innerSecond := h.addFanout(1800, 2400, 2405)
+	for index, call := range []*wire.Event{first, second, innerFirst, innerSecond} {
+		h.addEvent(5000+10_000*int64(index), moved, call)
+	}
+	h.addEvent(15_200, granted, trigger)
+	h.addEvent(35_200, granted, innerTrigger)
+	for _, call := range []*wire.Event{second, innerSecond} {
+		run := h.findRun(t, call)
+		if confidence := run.Steps[run.findStep(call)].Confidence; confidence > 0.9 {
+			t.Errorf("call %d has the confidence %v, expected at most 0.9", call.ID.Sequence, confidence)
+		}
+	}
+}

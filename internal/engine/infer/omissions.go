@@ -92,9 +92,13 @@ func (p *problem) boundByUnexplainedFailures(run int) float32 {
 		last = max(last, event)
 	}
 	bound, end := float32(1), p.window.Events[max(first, last)].Time
+	root := &p.window.Events[first]
 	for _, index := range p.unexplainedFailures {
 		call := &p.window.Events[index]
-		if index < first || call.Partner > last || call.Time > end+staleStepDelay || !p.involvesComponent(run, call.Source.From) {
+		// The root of a timer's run is its first wire message, which its hidden steps precede.
+		isEarlier := index < first && (!root.IsOutbound || call.Time < root.Time-staleStepDelay)
+		if isEarlier || call.Partner > last || call.Time > end+staleStepDelay ||
+			!p.involvesComponent(run, call.Source.From) {
 			continue
 		}
 		if call.Partner != assign.None && end-p.window.Events[call.Partner].Time <= staleStepDelay {

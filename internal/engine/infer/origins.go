@@ -38,7 +38,7 @@ type originVote struct {
 
 // hashFailure returns a key that is not 0 for the edges on which the origin of a failure can depend.
 func (p *problem) hashFailure(label *lattice.Label) uint64 {
-	if label == nil || label.Instruction == nil || label.Action == lattice.Suspend {
+	if label == nil || label.Instruction == nil || label.Action == lattice.Suspend || label.Action == lattice.Omit {
 		return 0
 	}
 	isFailure := label.Instruction.Failure || label.Action == lattice.Expire || label.Action == lattice.Abort ||

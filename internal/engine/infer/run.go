@@ -23,6 +23,9 @@ type Run struct {
 	// IsSearchTruncated marks a run with an unmodeled step in a tile whose search was cut short. The model may well
 	// allow that step.
 	IsSearchTruncated bool
+	// IsModelStale marks a run whose tile holds a message that no rule sends. The model may then lack hidden
+	// steps of any run.
+	IsModelStale bool
 }
 
 // Step is a message or timer of a run.

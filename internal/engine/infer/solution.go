@@ -97,6 +97,8 @@ type decisionHeader struct {
 	// quietParts has a bit for each of quietPartCount equal parts of events. It is set if the part holds the trigger of a
 	// stored run whose handler is quiet.
 	quietParts uint64
+	// unavailable holds the components of the host that refused or aborted a call in the tile, sorted.
+	unavailable []deployment.ComponentIndex
 }
 
 const quietPartCount = 32

@@ -375,3 +375,13 @@ func TestReplyThatTheNetworkLostIsNoPause(t *testing.T) {
 		t.Errorf("links %+v and gaps %+v, expected only a loss in the network", links, result.Gaps)
 	}
 }
+
+func TestStaleModelLowersOnlyTheConfidenceOfTheTrace(t *testing.T) {
+	runs := newRefusalRuns()
+	runs.callee.Run.IsModelStale, runs.unrelated.Run.IsModelStale = true, true
+	stitched := runs.stitchProbes(t, NewProbe(alpha, runs.caller.Run.Steps[refusalIndex].Event))[0]
+	if stitched.Confidence != conflictConfidence || stitched.Cause.Confidence != 1 {
+		t.Errorf("the trace has the confidence %v and its cause %v, expected %v and 1",
+			stitched.Confidence, stitched.Cause.Confidence, conflictConfidence)
+	}
+}

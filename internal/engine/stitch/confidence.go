@@ -18,6 +18,9 @@ func (t *tree) assignConfidences() {
 	for _, v := range t.vertices {
 		t.confidence *= v.match.Run.Confidence * t.estimateCoverageConfidence(v)
 	}
+	if slices.ContainsFunc(t.vertices, func(v *vertex) bool { return v.match.Run.IsModelStale }) {
+		t.confidence *= conflictConfidence // a release that added one step may have added hidden ones to any run
+	}
 	for _, n := range t.nodes {
 		if n.parent == nil && t.root.ends[0].isInbound() && t.hasTap(n.from.host) {
 			n.confidence *= conflictConfidence // only a timer or a host without a tap starts a trace

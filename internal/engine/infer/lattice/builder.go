@@ -26,6 +26,8 @@ const (
 	Join
 	// Suspend ends a thread that continues between Label.Earliest and Label.Latest, beyond the horizon.
 	Suspend
+	// Omit stands for an event of Label.Instruction that no tap shows, although none shows a loss.
+	Omit
 	// Deviate ends a run that stops following its rule.
 	Deviate
 )

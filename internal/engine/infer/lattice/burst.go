@@ -52,7 +52,38 @@ func (w *Window) groupBursts(target *stream, senders []program.Sender) {
 		for _, radius := range [...]delay.Ticks{spread / 2, spread, reorderLimit} {
 			w.groupNearest(target, fanouts, radius)
 		}
+	default:
+		return
 	}
+	w.markCrossedBursts(target)
+}
+
+// markCrossedBursts sets IsCrossed on consecutive bursts whose messages are not in the same order at every peer. Each
+// flow keeps the order of atomic fanouts, so such bursts may have exchanged a message.
+func (w *Window) markCrossedBursts(target *stream) {
+	previous := assign.None
+	for _, entry := range target.candidates {
+		if w.Events[entry.event].Next == assign.None {
+			continue
+		}
+		if w.areCrossed(previous, entry.event) {
+			w.Events[previous].IsCrossed, w.Events[entry.event].IsCrossed = true, true
+		}
+		previous = entry.event
+	}
+}
+
+// areCrossed compares the captured messages of two bursts peer by peer. The indexes of events are in time order.
+func (w *Window) areCrossed(first, second int32) bool {
+	var isBefore, isAfter bool
+	for first != assign.None && second != assign.None {
+		left, right := &w.Events[first], &w.Events[second]
+		if left.To == right.To && left.Origin == wire.Captured && right.Origin == wire.Captured {
+			isBefore, isAfter = isBefore || first < second, isAfter || first > second
+		}
+		first, second = left.Next, right.Next
+	}
+	return isBefore && isAfter
 }
 
 // groupIsolated groups the messages that left together, one to each peer, with no other of the stream among them.

@@ -40,9 +40,7 @@ func (b *Builder) sendOnWire(f *frame, instruction *program.Instruction, to depl
 			continue
 		}
 		if b.Beam.Exhaustive && instruction.Operation == program.Send {
-			result = append(result, *s)
-			result[len(result)-1].previous = instruction.Type
-			result[len(result)-1].addScore(undetectedLossScore)
+			result = append(result, b.omitEvent(f, instruction, *s))
 		}
 		if !s.bounded && b.suspendThread(f, instruction, s, 0) {
 			result = append(result, *s)
@@ -50,6 +48,15 @@ func (b *Builder) sendOnWire(f *frame, instruction *program.Instruction, to depl
 	}
 	b.releaseStates(states)
 	return result
+}
+
+// omitEvent returns the successor of a state whose event every tap missed.
+func (b *Builder) omitEvent(f *frame, instruction *program.Instruction, s state) state {
+	label := f.newLabel(Omit, instruction, deployment.UnknownComponent)
+	s.previous = instruction.Type
+	s.addScore(undetectedLossScore)
+	b.advanceState(&s, assign.None, b.addLabel(&label))
+	return s
 }
 
 func (b *Builder) isInFocus(found match) bool {

@@ -36,6 +36,8 @@ type Message struct {
 	IsOutbound, IsFailure, DeliveryUnknown bool
 	HasConnectionError                     bool
 	IsFollower                             bool
+	// IsCrossed: the event leads a burst that is before another at one peer and after it at another peer.
+	IsCrossed bool
 	// IsSuccess: the message is no failure, and is known to have arrived.
 	IsSuccess bool
 	// isAmbiguous: several streams hold the event, so it is in no burst.
@@ -62,6 +64,8 @@ type Tile struct {
 	// CheckedCount is the number of captured calls and events, and UnhandledCount that of the received ones among
 	// them that trigger no program.
 	CheckedCount, UnhandledCount int
+	// Unavailable holds the components of the host that refused or closed the connection of a call.
+	Unavailable []deployment.ComponentIndex
 
 	origin                         int64
 	messages                       []Message
@@ -142,6 +146,7 @@ func (t *Tile) reset(library *program.Library, host *program.Host, start int64, 
 	t.triggers = slices.Grow(t.triggers[:0], eventCount/4)
 	t.activeTriggers, t.slowReplies = t.activeTriggers[:0], t.slowReplies[:0]
 	t.CheckedCount, t.UnhandledCount = 0, 0
+	t.Unavailable = t.Unavailable[:0]
 	t.typeCounts = resizeFilled(t.typeCounts, int32(len(library.Model.Types)+1), 0)
 	t.streams = slices.Grow(t.streams[:0], len(host.Streams))[:len(host.Streams)]
 	for index := range t.streams {
@@ -223,6 +228,10 @@ func (x *Indexer) addReply(source *wire.Event, m *Message, index int32) {
 		x.silences.addOutbound(m, x.host)
 	} else {
 		x.silences.addInbound(m, nil)
+	}
+	isRefusal := m.HasConnectionError && m.IsOutbound
+	if isRefusal && m.From != deployment.UnknownComponent && !slices.Contains(x.Unavailable, m.From) {
+		x.Unavailable = append(x.Unavailable, m.From)
 	}
 	if source.Call != nil && source.Time-source.Call.Time >= MinSlowCall {
 		x.slowReplies = append(x.slowReplies, SlowReply{source.Call.Time, index})

@@ -28,6 +28,7 @@ type Library struct {
 
 	types           map[string]wire.TypeIndex
 	handlers        map[string][]*Handler // by class
+	sentTypes       [][]bool              // by component and type; nil for a class without rules
 	codes           map[string]*codeUsage // by field name
 	pooledDelay     *delay.Distribution   // for steps that the profile rarely exercised
 	unprofiledDelay *delay.Delay
@@ -67,6 +68,7 @@ func Compile(source *model.Model, disabledEvidence ...string) (*Library, error) 
 		rule := &source.Rules[index]
 		library.handlers[rule.Class] = append(library.handlers[rule.Class], library.compileRule(rule))
 	}
+	library.indexSentTypes()
 	library.linkDependents()
 	library.boundAssumedTimeouts()
 	library.estimateFailureShares()

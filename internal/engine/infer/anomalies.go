@@ -1,0 +1,86 @@
+package infer
+
+import (
+	"slices"
+
+	"kilntrace/internal/engine/infer/lattice"
+	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// The solver assumes that every component is up and follows its rule. Where that is false, a run's own messages need
+// not contradict it, but the other traffic of its tile often does. FindRun applies these bounds, since the tile does
+// not solve its leaf runs and quiet runs.
+
+// staleScan remembers the result for the latest tile, in which the next run usually lies too.
+type staleScan struct {
+	firstEvent *wire.Event // identifies the immutable events of the tile
+	isStale    bool
+}
+
+// hasUnmodeledRequest reports whether the events of a tile hold a call or an event that no rule of its sender sends.
+func (s *staleScan) hasUnmodeledRequest(library *program.Library, events []wire.Event) bool {
+	if len(events) == 0 {
+		return false
+	}
+	if s.firstEvent != &events[0] {
+		s.firstEvent = &events[0]
+		s.isStale = false
+		for index := 0; index < len(events) && !s.isStale; index++ {
+			event := &events[index]
+			s.isStale = library.LacksSendingRule(event.From, event.Type) && event.Kind != wire.KindReply
+		}
+	}
+	return s.isStale
+}
+
+// boundByStaleModel sets Run.IsModelStale from events, those of the tile in which run starts.
+func (a *assembly) boundByStaleModel(run *Run, events []wire.Event) {
+	run.IsModelStale = a.staleScan.hasUnmodeledRequest(a.solver.library, events)
+	if run.IsModelStale && run.Steps[0].Kind == wire.KindTimer {
+		// A timer can explain any message of its type, also that of a step which the model lacks.
+		run.boundStep(slices.IndexFunc(run.Steps, func(step Step) bool { return step.Event != nil }), unknownConfidence)
+	}
+}
+
+// listUnavailable returns decisionHeader.unavailable, once p.decisions holds the runs of the tile.
+func (p *problem) listUnavailable() []deployment.ComponentIndex {
+	unavailable := append([]deployment.ComponentIndex(nil), p.tiles.getCore().Unavailable...)
+	for index := range p.decisions.moves {
+		if stored := &p.decisions.moves[index]; stored.action == lattice.Abort {
+			unavailable = append(unavailable, deployment.ComponentIndex(stored.to))
+		}
+	}
+	slices.Sort(unavailable)
+	return slices.Compact(unavailable)
+}
+
+// boundStep limits the confidence of the step at index, and so that of the run.
+func (r *Run) boundStep(index int, maxConfidence float64) {
+	r.Steps[index].Confidence = min(r.Steps[index].Confidence, maxConfidence)
+	r.Confidence = min(r.Confidence, maxConfidence)
+}
+
+// boundUnprovedSteps bounds the hidden steps from or to an unavailable component on which no sent wire message depends.
+// A component that is down leaves the same packets as one that executes them.
+func (r *Run) boundUnprovedSteps(unavailable []deployment.ComponentIndex) {
+	if len(unavailable) == 0 {
+		return
+	}
+	isProved := make([]bool, len(r.Steps))
+	for index := len(r.Steps) - 1; index > 0; index-- {
+		step := &r.Steps[index]
+		if isProved[index] || step.Event != nil && step.Event.Outbound && !step.Event.IsConnectionFailure() {
+			for _, earlier := range append([]int{step.Parent, step.Cause}, step.After...) {
+				if earlier != NoStep {
+					isProved[earlier] = true
+				}
+			}
+			continue
+		}
+		if step.Event == nil && (slices.Contains(unavailable, step.From) || slices.Contains(unavailable, step.To)) {
+			r.boundStep(index, unknownConfidence)
+		}
+	}
+}
