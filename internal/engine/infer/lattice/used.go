@@ -40,7 +40,7 @@ func (b *Builder) recordUse(f *frame, s *state, consumed int32, future program.S
 		isAvailable := event.Stream < 0 || future.Contains(int(event.Stream)) || event.From < 0 || event.Type < 0
 		if isAvailable && event.Time+2*event.Uncertainty >= earliest {
 			b.usedEvents = append(b.usedEvents, index)
-			s.usedHash += uint32(assign.HashEvent(index)>>32)
+			s.usedHash += uint32(assign.HashEvent(index) >> 32)
 		}
 	}
 	for _, index := range previous {
