@@ -44,9 +44,11 @@ var mutations = map[string]mutation{
 			for _, t := range byID { answer.Traces = append(answer.Traces, t) }
 		}`,
 	},
-	"forget-spool":        {"kilntrace/internal/agent/spool", `names, err := listFiles\(files\)`, `$0; names = nil`},
-	"forget-awaited":      {"kilntrace/internal/engine/observe", `r\.takeAwaited\(tile\)`, `$0[:0]`},
-	"other-model-records": {"kilntrace/internal/engine/query", `decisionsFormat, e\.version\)`, `decisionsFormat)`},
+	"forget-spool":   {"kilntrace/internal/agent/spool", `names, err := listFiles\(files\)`, `$0; names = nil`},
+	"forget-awaited": {"kilntrace/internal/engine/observe", `r\.takeAwaited\(tile\)`, `$0[:0]`},
+	// The two models of a fixture usually differ in deltaKey too.
+	"other-model-records": {"kilntrace/internal/engine/query",
+		`deltaKey, Decisions, decisionsFormat, e\.version\)`, `nil, Decisions, decisionsFormat)`},
 	"stale-records": {"kilntrace/internal/engine/query",
 		`l\.view\.hasGaps\(l\.ctx, decoded\.spans, decoded\.gaps\)`, `true`},
 	"unversioned-records": {"kilntrace/internal/engine/query",
