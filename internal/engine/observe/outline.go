@@ -1,6 +1,8 @@
 package observe
 
 import (
+	"unsafe"
+
 	"github.com/cespare/xxhash/v2"
 
 	"kilntrace/internal/base/timeline"
@@ -71,6 +73,29 @@ func (r *reader) outlineHoles(span timeline.Range) (holes []outlineHole) {
 		holes = append(holes, outlineHole{flow: hashFlow(hole.Flow), span: hole.Span, hasCapturedPeer: r.isCaptured(hole.Peer)})
 	}
 	return holes
+}
+
+// outlinePart is the Key.Part of observationStage that holds a storedOutline.
+const outlinePart = 1
+
+// storedOutline is the outline in the stored delta of a tile, or nil if there was none.
+type storedOutline struct{ *outline }
+
+func (s *storedOutline) Size() int {
+	if s.outline == nil {
+		return 0
+	}
+	return len(s.linkedCalls)*int(unsafe.Sizeof(linkedCall{})) + len(s.holes)*int(unsafe.Sizeof(outlineHole{})) +
+		len(s.signals)*int(unsafe.Sizeof(outlineSignal{})) + (len(s.bursts)+len(s.drops))*int(unsafe.Sizeof(timeline.Range{}))
+}
+
+// readCachedOutline is readStoredOutline for the search for a reply, which reads an outline once for each call that is
+// open at the end of an earlier tile. It may return nil although a delta has been stored since an earlier call.
+func (r *reader) readCachedOutline(tile timeline.Tile) *outline {
+	key := Key{Tile: tile, Host: r.host, Stage: observationStage, Part: outlinePart}
+	return readPart(r, key, func(r *reader, tile timeline.Tile) *storedOutline {
+		return &storedOutline{r.readStoredOutline(tile)}
+	}).outline
 }
 
 // readStoredOutline returns the outline in the stored delta of tile, or nil.

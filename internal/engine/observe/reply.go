@@ -90,9 +90,10 @@ func (s *replySearch) readStoredOutline(tile timeline.Tile) *outline {
 	}
 	stored, found := s.stored[tile]
 	if !found {
-		r := s.observer.newReader(s.store, s.host)
-		stored = r.readStoredOutline(tile)
+		r := s.observer.acquireReader(s.store, s.host)
+		stored = r.readCachedOutline(tile)
 		s.err = r.err
+		r.returnToPool()
 		if s.stored == nil {
 			s.stored = map[timeline.Tile]*outline{}
 		}

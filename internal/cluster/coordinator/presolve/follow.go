@@ -105,6 +105,7 @@ func (f *follower) applyPoll(ctx context.Context, pending []api.PendingRange) {
 		}
 		for _, running := range host.passes {
 			running.notifyState(host.hostState)
+			running.startDueTiles(ctx, host.hostState, &f.running)
 		}
 	}
 	f.measureLags()

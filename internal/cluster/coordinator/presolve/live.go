@@ -46,6 +46,10 @@ type pass struct {
 	// wakeups receives the state of the host after each poll at which tile is due. It is closed when the pass should end.
 	wakeups   chan hostState
 	nextStart atomic.Int64 // of tile
+	// slowUntil is the timeline.Tile before which the host counts as slow. startedEnd follows the latest tile that
+	// startDueTiles has started; only the follower uses it.
+	slowUntil  atomic.Int64
+	startedEnd timeline.Tile
 
 	tile         timeline.Tile // the next
 	stored       storedSlot    // the latest
@@ -75,9 +79,16 @@ func (p *pass) moveTo(tile timeline.Tile) {
 // getLag returns how far the next tile is behind the watermark of state. It is safe for concurrent use.
 func (p *pass) getLag(state hostState) int64 { return state.watermark - p.nextStart.Load() }
 
+// getNextTile returns p.tile. It is safe for concurrent use.
+func (p *pass) getNextTile() timeline.Tile { return timeline.TileAt(p.nextStart.Load()) }
+
 // getOverdueTime returns for how long the next tile has been due. It is negative if that has yet to arrive.
 func (p *pass) getOverdueTime(state hostState) int64 {
-	return p.getLag(state) - timeline.TileLength - columnSettings[p.column].lookahead
+	return p.getTileOverdueTime(state, p.getNextTile())
+}
+
+func (p *pass) getTileOverdueTime(state hostState, tile timeline.Tile) int64 {
+	return state.watermark - tile.Range().End - columnSettings[p.column].lookahead
 }
 
 // notifyState replaces any earlier state that the pass has not received. Only one goroutine may call it.
@@ -149,7 +160,7 @@ func (p *pass) tryTile(ctx context.Context, state hostState) bool {
 
 func (p *pass) deriveTile(ctx context.Context, current *snapshot, session *query.Session,
 	host deployment.HostIndex) error {
-	if err := session.DeriveTile(ctx, query.TileKey{Host: host, Tile: p.tile, Column: p.column}); err != nil {
+	if err := p.deriveTimedTile(ctx, session, host, p.tile); err != nil {
 		return err
 	}
 	switch slot := timeline.SlotAt(p.tile.Range().Start); {

@@ -136,6 +136,8 @@ func (w *Wait) listCompetingCalls(history History) ([]competingCall, error) {
 			found := w.newCompetingCall(newUse(run, index))
 			competitors = append(competitors, found)
 			switch {
+			case w.refutesEveryQueue(&found):
+				start, isQueueEmpty = math.MaxInt64, true
 			case isQueueEmpty:
 			case found.end > w.start:
 				start = max(min(start, found.start-blockerAgeFactor*duration), earliestStart)
@@ -155,6 +157,21 @@ func (w *Wait) listCompetingCalls(history History) ([]competingCall, error) {
 	return competitors, err
 }
 
+// refutesEveryQueue reports whether other has overtaken the waiting call both in the queue of its type and in that of its
+// key, if it has one. No further competitor can then yield a blocker.
+func (w *Wait) refutesEveryQueue(other *competingCall) bool {
+	return w.endsFirst(other) && other.isReplyCaptured() && (other.hasSameKey || !w.hasKey())
+}
+
+// endsFirst reports whether other arrived after the waiting call, and ended well before it.
+func (w *Wait) endsFirst(other *competingCall) bool {
+	return other.start > w.start && other.end < w.end-(w.end-w.start)/4
+}
+
+func (w *Wait) hasKey() bool {
+	return slices.ContainsFunc(getValues(w.call), func(value wire.Value) bool { return value.Present })
+}
+
 func (w *Wait) newCompetingCallFilter() func(*wire.Event) bool {
 	leadsToHiddenCall := w.catalog.newTriggerFilter(w.host, w.run, w.catalog.getTypeName(w.call))
 	return func(event *wire.Event) bool {
@@ -170,9 +187,8 @@ func (w *Wait) isCompetingCall(run *infer.Run, index int) bool {
 
 func (w *Wait) newCompetingCall(call use) competingCall {
 	step := &call.run.Steps[call.request]
-	key := getValues(w.call)
 	result := competingCall{use: call, start: step.ReceiveTime, end: notAnswered}
-	result.hasSameKey = slices.ContainsFunc(key, func(value wire.Value) bool { return value.Present }) && slices.Equal(getValues(step), key)
+	result.hasSameKey = w.hasKey() && slices.Equal(getValues(step), getValues(w.call))
 	switch {
 	case call.reply == infer.NoStep:
 	case step.Event != nil:
@@ -218,7 +234,7 @@ func (w *Wait) isOvertaken(competitors []competingCall) bool {
 	for _, other := range competitors {
 		switch {
 		case other.start <= w.start:
-		case other.end >= w.end-(w.end-w.start)/4:
+		case !w.endsFirst(&other):
 			balance--
 		case other.isReplyCaptured():
 			return true

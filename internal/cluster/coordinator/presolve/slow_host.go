@@ -1,0 +1,71 @@
+package presolve
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"kilntrace/internal/base/schedule"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/base/wait"
+	"kilntrace/internal/engine/query"
+	"kilntrace/internal/model/deployment"
+)
+
+// A pass derives one tile after another, so it uses one core at most. In a failure storm, a tile of the hottest hosts takes
+// longer to solve than it lasts, and most queries read those tiles. The due tiles of such a host are therefore derived
+// concurrently, and its pass finds them in memory. journal/failure-storms.md has the measurements.
+
+const (
+	// A host is slow for slowTileCount tiles after one whose task has taken minSlowDuration.
+	minSlowDuration = time.Duration(timeline.TileLength / 2)
+	slowTileCount   = 40
+	// maxConcurrentTiles bounds the tiles of one pass that are in progress.
+	maxConcurrentTiles = 8
+)
+
+// deriveTimedTile derives tile, and marks the host as slow if that takes long. The wait for a core does not count.
+func (p *pass) deriveTimedTile(ctx context.Context, session *query.Session, host deployment.HostIndex, tile timeline.Tile) error {
+	return session.Engine().Scheduler().Run(ctx, session.Priority(), func(ctx context.Context) error {
+		start := time.Now()
+		err := session.DeriveTile(ctx, query.TileKey{Host: host, Tile: tile, Column: p.column})
+		if p.column == query.Decisions && time.Since(start) >= minSlowDuration {
+			p.slowUntil.Store(int64(tile + slowTileCount))
+		}
+		return err
+	})
+}
+
+// startDueTiles starts, in running, each due tile of a slow host after the next one. Only one goroutine may call it.
+func (p *pass) startDueTiles(ctx context.Context, state hostState, running *sync.WaitGroup) {
+	next := p.getNextTile()
+	end := min(next+maxConcurrentTiles, timeline.Tile(p.slowUntil.Load()))
+	for tile := max(next+1, p.startedEnd); tile < end && p.getTileOverdueTime(state, tile) >= 0; tile++ {
+		dueTime := time.Now().Add(-time.Duration(p.getTileOverdueTime(state, tile)))
+		running.Go(func() { p.deriveLaterTile(schedule.WithDueTime(ctx, dueTime), tile) })
+		p.startedEnd = tile + 1
+	}
+}
+
+// deriveLaterTile derives tile once its inputs have arrived, unless the pass reaches it first. It leaves errors to the pass.
+func (p *pass) deriveLaterTile(ctx context.Context, tile timeline.Tile) {
+	engine, err := p.cluster.FindEngine("", timeline.SlotAt(tile.Range().Start).Range().Start)
+	if err != nil {
+		return
+	}
+	host, isKnown := engine.Model().Deployment.FindHost(p.host)
+	if !isKnown {
+		return
+	}
+	var needed *query.PendingError
+	for deadline := time.Now().Add(maxPeerLag); p.getNextTile() < tile && time.Now().Before(deadline); {
+		session := p.latest.Load().getSession(engine, columnSettings[p.column].priority, maxPeerLag)
+		if needed == nil || !session.IsAwaited(needed) {
+			needed, _ = errors.AsType[*query.PendingError](p.deriveTimedTile(withBatchedRounds(ctx), session, host, tile))
+		}
+		if needed == nil || !wait.Sleep(ctx, activePollInterval) {
+			return
+		}
+	}
+}

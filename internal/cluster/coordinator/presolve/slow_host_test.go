@@ -1,0 +1,55 @@
+package presolve
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/query"
+	"kilntrace/internal/packets/capture"
+	"kilntrace/internal/sim/workload/workloadtest"
+)
+
+// delayedSource takes delay for each read.
+type delayedSource struct {
+	capture.Source
+	delay time.Duration
+}
+
+func (s delayedSource) ReadWindow(ctx context.Context, host string, span timeline.Range) (capture.Window, error) {
+	time.Sleep(s.delay)
+	return s.Source.ReadWindow(ctx, host, span)
+}
+
+func TestOnlySlowHostDerivesDueTilesBeforeItsPass(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, w *workloadtest.Workload, c *liveCluster) {
+		c.sleepUntil(captureLength)
+		for _, delay := range []time.Duration{0, minSlowDuration} {
+			resources := query.NewResources(query.DefaultCacheSize, query.DefaultMaxSteps)
+			c.engine = w.NewEngine(t, delayedSource{w.Captures, delay}, query.Options{Resources: resources, Records: c})
+			p := New(c)
+			p.latest.Store(p.newSnapshot(nil))
+			session := c.engine.NewSession(query.SessionOptions{})
+			state := hostState{watermark: c.captured.Start + int64(6*time.Second)}
+			tested := p.newPass(c.engine.Model().Deployment.Hosts[0].Name, query.Decisions, state)
+			testutil.NoError(t, tested.deriveTimedTile(t.Context(), session, 0, tested.tile))
+
+			var running sync.WaitGroup
+			tested.startDueTiles(t.Context(), state, &running)
+			running.Wait()
+
+			for tile := tested.tile + 1; tile < tested.tile+maxConcurrentTiles; tile++ {
+				checkedCount := resources.CheckedMessageCount.Load()
+				testutil.NoError(t, session.DeriveTile(t.Context(), query.TileKey{Tile: tile, Column: query.Decisions}))
+				wasDerived := resources.CheckedMessageCount.Load() == checkedCount
+				if expected := delay > 0 && tested.getTileOverdueTime(state, tile) >= 0; wasDerived != expected {
+					t.Errorf("read delay %s: tile %d of the pass was derived early: %t, expected %t",
+						delay, tile-tested.tile, wasDerived, expected)
+				}
+			}
+		}
+	})
+}
