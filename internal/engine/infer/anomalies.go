@@ -38,9 +38,25 @@ func (s *staleScan) hasUnmodeledRequest(library *program.Library, events []wire.
 // boundByStaleModel sets Run.IsModelStale from events, those of the tile in which run starts.
 func (a *assembly) boundByStaleModel(run *Run, events []wire.Event) {
 	run.IsModelStale = a.staleScan.hasUnmodeledRequest(a.solver.library, events)
-	if run.IsModelStale && run.Steps[0].Kind == wire.KindTimer {
+	if !run.IsModelStale {
+		return
+	}
+	a.boundUnprofiledOrigins(run)
+	if run.Steps[0].Kind == wire.KindTimer {
 		// A timer can explain any message of its type, also that of a step which the model lacks.
 		run.boundStep(slices.IndexFunc(run.Steps, func(step Step) bool { return step.Event != nil }), unknownConfidence)
+	}
+}
+
+// boundUnprofiledOrigins bounds the causes of run, which a.replayer has just replayed, that end in a failure without a
+// profiled case. Under a stale model, such a failure probably propagates a hidden call that the rule lacks.
+func (a *assembly) boundUnprofiledOrigins(run *Run) {
+	r := &a.replayer
+	for index := range r.steps {
+		if r.steps[index].HasFailed() && r.isGuess(r.findOrigin(index)) {
+			step := &run.Steps[index]
+			step.CauseConfidence = min(step.CauseConfidence, unknownConfidence)
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package infer
 
 import (
 	"testing"
+	"time"
 
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/wire"
@@ -70,5 +71,20 @@ func TestRunThatLacksTheLastMessageOfItsRuleIsUncertain(t *testing.T) {
 	if run := h.findRun(t, trigger); run.Confidence > unknownConfidence {
 		t.Errorf("the run %q has the confidence %v, expected at most %v",
 			h.formatRun(run), run.Confidence, unknownConfidence)
+	}
+}
+
+func TestUnprofiledOriginIsUncertainUnderAStaleModel(t *testing.T) {
+	for _, isStale := range []bool{false, true} {
+		h := newTestHost(t, time.Second)
+		trigger := h.addEvent(1000, request, nil, 7)
+		refusal := h.addEvent(1600, refused, trigger)
+		if isStale {
+			h.addEvent(200_000, gossip, nil)
+		}
+		run := h.expectRun(t, "Request (Check) (Blocked) Refused:cause=2", trigger, refusal)
+		if confidence := run.Steps[3].CauseConfidence; confidence <= unknownConfidence != isStale {
+			t.Errorf("with isStale %v, the cause has the confidence %v", isStale, confidence)
+		}
 	}
 }

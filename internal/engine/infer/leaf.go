@@ -87,13 +87,13 @@ func (a *assembly) findLeafRun(event *wire.Event) (*Run, error) {
 		}
 	}
 	run := &Run{Steps: a.replayer.replayMoves(a.moves), Confidence: 1}
-	a.boundByStaleModel(run, observation.Events)
 	if reply := &run.Steps[len(run.Steps)-1]; len(run.Steps) > 1 && reply.Failure {
 		reply.CauseConfidence = a.replayer.details[len(run.Steps)-1].probability
 		if handler.Mined && !a.moves[1].instruction.IsProfiled {
 			reply.CauseConfidence = min(reply.CauseConfidence, minedGuessConfidence)
 		}
 	}
+	a.boundByStaleModel(run, observation.Events)
 	return run, nil
 }
 
