@@ -53,6 +53,9 @@ const (
 	endImbalance   = 1.03
 	// minGainDivisor gives the least share of a collector's load that is worth a move.
 	minGainDivisor = 1000
+	// A host with over hotHostFactor times the mean load moves only if no other can. The cost of its packets can be several
+	// times the usual one, as in a failure storm. Each of its owners then seems slow, and would pass it on to the next.
+	hotHostFactor = 4
 )
 
 // ownerShare is the hosts of one member.
@@ -85,7 +88,9 @@ func BalanceOwners(members []Member, speeds, loads map[string]float64, current m
 		totalLoad += loads[host]
 	}
 	meanTime := totalLoad / totalSpeed
-	for limit := startImbalance * meanTime; moveOneHost(shares, loads, limit); {
+	hotLoad := hotHostFactor * totalLoad / float64(len(loads))
+	limit := startImbalance * meanTime
+	for moveOneHost(shares, loads, limit, hotLoad) || moveOneHost(shares, loads, limit, totalLoad) {
 		limit = endImbalance * meanTime
 	}
 	owners := map[string]string{}
@@ -98,8 +103,8 @@ func BalanceOwners(members []Member, speeds, loads map[string]float64, current m
 }
 
 // moveOneHost moves a host to the share that takes the least time, from the slowest one above limit that has a suitable
-// host. It reports whether it found one.
-func moveOneHost(shares []*ownerShare, loads map[string]float64, limit float64) bool {
+// host of at most maxLoad. It reports whether it found one.
+func moveOneHost(shares []*ownerShare, loads map[string]float64, limit, maxLoad float64) bool {
 	target := slices.MinFunc(shares, func(a, b *ownerShare) int { return cmp.Compare(a.getTime(), b.getTime()) })
 	var source *ownerShare
 	var best int
@@ -111,7 +116,7 @@ func moveOneHost(shares []*ownerShare, loads map[string]float64, limit float64) 
 		bestGain := limit / minGainDivisor
 		for index, host := range share.hosts {
 			gain := min(loads[host]/share.speed, share.getTime()-(target.load+loads[host])/target.speed)
-			if gain > bestGain {
+			if gain > bestGain && loads[host] <= maxLoad {
 				source = share
 				best = index
 				bestGain = gain

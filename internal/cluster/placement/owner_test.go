@@ -99,3 +99,37 @@ func TestSlowOwnerKeepsAShareOfHostsThatFitsItsSpeed(t *testing.T) {
 		t.Errorf("the member with a third of the speed owns %d hosts, expected about %d", len(owners), expected)
 	}
 }
+
+func TestOwnerOfAnExpensiveHostKeepsItAndShedsOthers(t *testing.T) {
+	const hotHost, hotCostFactor = "host-0", 8
+	members := makeMembers(4)
+	loads := map[string]float64{}
+	for i := range 600 {
+		loads[fmt.Sprint("host-", i)] = 1
+	}
+	loads[hotHost] = 12
+	costs := maps.Clone(loads)
+	costs[hotHost] *= hotCostFactor
+	owners := BalanceOwners(members, nil, loads, nil)
+	hotOwner := owners[hotHost]
+	imbalance, assignments := measureOwnerImbalance(members, costs, owners)
+	for round := range 10 {
+		ownedLoads, ownedCosts, speeds := map[string]float64{}, map[string]float64{}, map[string]float64{}
+		for host, owner := range owners {
+			ownedLoads[owner] += loads[host]
+			ownedCosts[owner] += costs[host]
+		}
+		for owner, load := range ownedLoads {
+			speeds[owner] = load / ownedCosts[owner]
+		}
+		owners = BalanceOwners(members, speeds, loads, assignments)
+		imbalance, assignments = measureOwnerImbalance(members, costs, owners)
+		if owners[hotHost] != hotOwner {
+			t.Errorf("round %d: the hot host moved from %s to %s", round, hotOwner, owners[hotHost])
+			hotOwner = owners[hotHost]
+		}
+	}
+	if imbalance > startImbalance {
+		t.Errorf("the busiest member has %.2f times the mean cost, expected at most %.2f", imbalance, startImbalance)
+	}
+}
