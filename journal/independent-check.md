@@ -96,3 +96,68 @@ Each of P1 to P8 has a rule. These parts have none:
 - P5 beyond the scorer's invariants. The oracle shares the solver with the collectors.
 - `balance` needs a minute of capture, so the default schedules skip it.
 - Clock steps and real power losses need separate machines, which this check did not use.
+
+# The check after the second round
+
+Another model, which wrote none of the code that it checked, on the same machine at a load average of 20 to 90.
+
+## The four changes of the checker
+
+They are listed in [awaited-coverage.md](awaited-coverage.md#a-segment-across-a-takeover).
+
+| change | verdict |
+|---|---|
+| `partly_owned` | Weaker. Any overlapping segment of another epoch excused the time, even a rejected one. If both agents were refused and nobody served it, `wrong-missing` used to fail and now nothing did. `lost-segment` now fails. |
+| `not_understood` near a paused mirror | As strict. It needs the new fault, its host and its time, and the bytes are still compared. No rule requires that a pause is named. |
+| Downtime that is on a disk and was never acknowledged | As strict. The range comes from the agent's own segment, and captured segments had the same treatment. |
+| A mask hides downtime | Weaker. An answer that named acknowledged downtime as `not_flushed` hid it from the oracle, which then needed fewer ranges. Such downtime is no longer masked. |
+
+The two tightenings were written by this reader. `short-missing` was caught in 2 of 3 schedules after them.
+
+## Wrong answers that were fixed
+
+**A filter on every host.** `kilnsim simulate --hosts 24 --seed 9611` with 16 mistakes of tap or description, and 221 queries by type,
+component, host and `--failures`, each compared with the clean answer. Complete answers that were empty or different:
+
+| every tap lacks | `0bc4870`, of 91 by component or failures | `a807517`, of the same | now, of 209 without `--host` | now, of 12 with it |
+|---|--:|--:|--:|--:|
+| TCP | 0 | 20 | 0 | 10 |
+| port 7002 | 0 | 2 | 0 | 0 |
+| port 7000 | 31 | 31 | 0 | 1 |
+
+`84abe2d` dropped what distant hosts did not understand, but only 3 of 24 hosts showed that TCP was absent. The signs of such a filter now count
+in every query of all hosts. An answer can still turn from complete to partial if all hosts with a sign are distant and not flushed; awaiting them would
+make every query partial while any agent is silent. The exclusion of a tile by its tap (`37b55f1`) gave no wrong answer.
+
+Port 7000 carried the triggers of every handler with a required call, so no sign existed. A handler that makes its first calls successfully for 100 ms,
+without a trigger or an unpaired reply in the tile, is now one. Requiring that its component serves no call at all failed, since probes used another port.
+In all scenarios at seed 9632 only `controller-death` and `failover` had partial answers, as many as before.
+
+A query with `--host` reads too few hosts to see these signs. That is still a wrong answer.
+
+**Records of another format.** The stores were keyed by format, but the call for a tile named only the model version. An owner of an older build returned its own
+encoding, and the entropy decoder accepts most bytes. Records and job outputs now carry their variant in the version of their inputs, and search calls name
+their format. `TestDerivedDataChangesOnlyWithItsVariant` pins the bytes of every column, of exchanges and of search entries and blocks; it failed for a planted change of one
+adaptive model, which the golden answers did not notice. Six schedules with `--previous` of `c9e6104` passed; they were not run before the fix.
+
+**A guessed sender.** With HTTP cut at 96 bytes, a call that no run explained went to the first component with that peer, whose class never sends it (1 violation
+in 391 answers). The guess now prefers a class that does: 0 violations at five lengths from 80 to 104.
+
+## False alarm
+
+A live recording of 24 machines gave 814 `observed_not_captured`. A separate parser found each of those 765 messages in the capture files, at every tap that its evidence names;
+for TCP it also compared the type, the sender and the receiver. The recording's truth lists only the traces of the answers that were given then. The scorer was not changed.
+
+## Runs
+
+Fresh seeds, each run once. The promises are the rows of [Guarantees](../docs/guarantees.md); those under "Promises that no schedule tests" above are unchanged.
+
+| commit | seeds | passed |
+|---|---|--:|
+| `00a81ca` | 9701 to 9738 | 38 of 38 |
+| `778cdb8` | 9801 to 9876, the figures of Guarantees | 76 of 76 |
+| `778cdb8`, all processes on two cores that other work also used | 9911 to 9918 | 8 of 8 |
+| `a807517`; `778cdb8` | 9601; 9901, with each of the five upgrades from `90afa06` | 10 of 10 |
+
+On seeds 9751 to 9753, `unversioned-records` was caught in 3 schedules, and `stale-records` and `damaged-records` in 1 each. `other-model-records` was caught in none, because the
+fixtures' two models also differ in the key of their deltas. Without that part of the key too, it was caught in 3.
