@@ -38,7 +38,13 @@ func (p *pass) deriveTimedTile(ctx context.Context, session *query.Session, host
 }
 
 // startDueTiles starts, in running, each due tile of a slow host after the next one. Only one goroutine may call it.
+//
+// It starts none while many passes are behind. The cores of one slow host then serve a hundred others, and nearly every
+// query reads some of those.
 func (p *pass) startDueTiles(ctx context.Context, state hostState, running *sync.WaitGroup) {
+	if p.isBehind.Load() {
+		return
+	}
 	next := p.getNextTile()
 	end := min(next+maxConcurrentTiles, timeline.Tile(p.slowUntil.Load()))
 	for tile := max(next+1, p.startedEnd); tile < end && p.getTileOverdueTime(state, tile) >= 0; tile++ {

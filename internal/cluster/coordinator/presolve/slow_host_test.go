@@ -27,10 +27,14 @@ func (s delayedSource) ReadWindow(ctx context.Context, host string, span timelin
 func TestOnlySlowHostDerivesDueTilesBeforeItsPass(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, w *workloadtest.Workload, c *liveCluster) {
 		c.sleepUntil(captureLength)
-		for _, delay := range []time.Duration{0, minSlowDuration} {
+		for _, test := range []struct {
+			readDelay             time.Duration
+			isBehind, startsTiles bool
+		}{{0, false, false}, {minSlowDuration, false, true}, {minSlowDuration, true, false}} {
 			resources := query.NewResources(query.DefaultCacheSize, query.DefaultMaxSteps)
-			c.engine = w.NewEngine(t, delayedSource{w.Captures, delay}, query.Options{Resources: resources, Records: c})
+			c.engine = w.NewEngine(t, delayedSource{w.Captures, test.readDelay}, query.Options{Resources: resources, Records: c})
 			p := New(c)
+			p.isBehind.Store(test.isBehind)
 			p.latest.Store(p.newSnapshot(nil))
 			session := c.engine.NewSession(query.SessionOptions{})
 			state := hostState{watermark: c.captured.Start + int64(6*time.Second)}
@@ -45,9 +49,9 @@ func TestOnlySlowHostDerivesDueTilesBeforeItsPass(t *testing.T) {
 				checkedCount := resources.CheckedMessageCount.Load()
 				testutil.NoError(t, session.DeriveTile(t.Context(), query.TileKey{Tile: tile, Column: query.Decisions}))
 				wasDerived := resources.CheckedMessageCount.Load() == checkedCount
-				if expected := delay > 0 && tested.getTileOverdueTime(state, tile) >= 0; wasDerived != expected {
-					t.Errorf("read delay %s: tile %d of the pass was derived early: %t, expected %t",
-						delay, tile-tested.tile, wasDerived, expected)
+				if expected := test.startsTiles && tested.getTileOverdueTime(state, tile) >= 0; wasDerived != expected {
+					t.Errorf("%+v: tile %d of the pass was derived early: %t, expected %t",
+						test, tile-tested.tile, wasDerived, expected)
 				}
 			}
 		}
