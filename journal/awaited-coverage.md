@@ -88,7 +88,7 @@ On a 32-core machine at a load average of 15 to 45. `mirror-pause` is drawn last
 The figures of [Guarantees](../docs/guarantees.md#measured) are those of the last row. The earlier failures 31, 286, 5224, 5243, 5246, 5272 and 5332 passed
 once each with the first fixes. Seed 8101 passed with each of the five upgrades, near `8e38d0c`.
 
-The refusals under skew are not gone. With a whole schedule pinned to two cores that other work also used, `availability` failed in 3 of 5 schedules
+The refusals under skew were not gone. With a whole schedule pinned to two cores that other work also used, `availability` failed in 3 of 5 schedules
 before (31, 286, 319, 346, 507) and in 2 of 5 after. In a second run 31, 286 and 319 all failed, and all passed without their skew, within 3.3 s.
 What remains is processor time: fresh partial results are derived again for each set of watermarks, and repair took 2.7 s of the 12 s of
-seed 286, a third of it in `findShift` and a third in the skew test.
+seed 286, a third of it in `findShift` and a third in the skew test. [Fresh queries under clock skew](skew-cost.md) continues from there.

@@ -59,6 +59,8 @@ type Loader[Value any] struct {
 	IsValid func(Value) bool
 	// Compute returns the value, and whether other callers may get it.
 	Compute func() (value Value, isShared bool, err error)
+	// CanReplace, if set, reports whether a shared result of Compute may replace a cached value.
+	CanReplace func(cached, computed Value) bool
 }
 
 type flightKey[Key comparable] struct {
@@ -213,10 +215,26 @@ func (c *Cache[Key, Value]) computeValue(key Key, loader Loader[Value], current 
 	current.value = value
 	current.hasSucceeded = err == nil
 	current.isShared = isShared && err == nil
-	if current.isShared {
-		c.Add(key, value)
+	if !current.isShared {
+		return value, err
 	}
-	return value, err
+	if loader.CanReplace != nil {
+		if cached, found := c.peekValue(key); found && !loader.CanReplace(cached, value) {
+			return value, nil
+		}
+	}
+	c.Add(key, value)
+	return value, nil
+}
+
+// peekValue is Get without an effect on the statistics or the eviction.
+func (c *Cache[Key, Value]) peekValue(key Key) (value Value, found bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if cached := c.entries[key]; cached != nil {
+		return cached.value, true
+	}
+	return value, false
 }
 
 func (c *Cache[Key, Value]) finishFlight(id flightKey[Key], current *flight[Value]) {

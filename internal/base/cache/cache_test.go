@@ -48,6 +48,19 @@ func TestReplacesInvalidValue(t *testing.T) {
 	}
 }
 
+func TestKeepsValueThatMustNotBeReplaced(t *testing.T) {
+	c := New[string, block](100)
+	loadBlock(t, c, "a", 40)
+	for _, step := range []struct{ computed, expectedCached block }{{7, 40}, {50, 50}} {
+		loader := newLoader(func(block) bool { return false }, func() (block, bool, error) { return step.computed, true, nil })
+		loader.CanReplace = func(cached, computed block) bool { return computed > cached }
+		loaded, _ := c.Load(t.Context(), "a", loader)
+		if cached, _ := c.Get("a"); loaded != step.computed || cached != step.expectedCached {
+			t.Errorf("step %+v: loaded %d, cached %d", step, loaded, cached)
+		}
+	}
+}
+
 func TestConcurrentLoadsShareOnlySharedValues(t *testing.T) {
 	for name, test := range map[string]struct {
 		shared        bool
@@ -94,7 +107,7 @@ func TestWaitEndsWithContext(t *testing.T) {
 func TestLoadDoesNotWaitForAnotherGroup(t *testing.T) {
 	c := New[string, block](100)
 	value, err := c.Load(t.Context(), "a", newLoader(acceptAll, func() (block, bool, error) {
-		inner, err := c.Load(t.Context(), "a", Loader[block]{1, acceptAll, func() (block, bool, error) { return 5, true, nil }})
+		inner, err := c.Load(t.Context(), "a", Loader[block]{Group: 1, IsValid: acceptAll, Compute: func() (block, bool, error) { return 5, true, nil }})
 		return inner, true, err
 	}))
 	if value != 5 || err != nil {

@@ -97,7 +97,7 @@ type earlyAttempt struct {
 }
 
 func (e *execution) runEarlyAttempt(ctx context.Context) *earlyAttempt {
-	return &earlyAttempt{e.runAttempt(ctx, e.newSession(ctx, e.engine, e.convertPending())), e.pending}
+	return &earlyAttempt{e.runAttempt(ctx, e.replaceSession(ctx)), e.pending}
 }
 
 // finishAttempts continues from early, if the confirmed state would have given the same result. early may be nil.
@@ -105,9 +105,10 @@ func (e *execution) finishAttempts(ctx context.Context, early *earlyAttempt) (*t
 	if early != nil && early.session.Engine() == e.engine && early.version == e.getCoverageVersion() {
 		_, isRefusal := errors.AsType[*query.Refusal](early.err)
 		isCurrent := early.err == nil && haveEqualWatermarks(early.answer.Missing, early.pending, e.pending)
-		if isRefusal || isCurrent {
+		_, isAbandoned := errors.AsType[*abandonedError](early.err)
+		if isRefusal || isCurrent || isAbandoned {
 			return e.repeatAttempts(ctx, early.attempt)
 		}
 	}
-	return e.repeatAttempts(ctx, e.runAttempt(ctx, e.newSession(ctx, e.engine, e.convertPending())))
+	return e.repeatAttempts(ctx, e.runAttempt(ctx, e.replaceSession(ctx)))
 }

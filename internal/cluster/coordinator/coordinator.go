@@ -83,6 +83,7 @@ type Coordinator struct {
 	metrics         *metrics
 	// declinedAt is when a peer last declined a forwarded query.
 	declinedAt atomic.Pointer[time.Time]
+	slowdown   slowdown
 	// latestPending is the latest result of Node.ListPending.
 	latestPending atomic.Pointer[pendingList]
 }

@@ -32,8 +32,8 @@ const (
 
 var errUnstableCoverage = query.Refusef("the coverage changed during each of %d attempts, since collectors are failing or captures are being replaced; repeat the query", maxRestarts+1)
 
-// execution is one query. It is the only place that repeats a query's work, and does so only after it has seen the
-// coverage change. Each attempt reuses the cached tiles that are still valid.
+// execution is one query. It is the only place that repeats a query's work, and does so only for a change of
+// the coverage. Each attempt reuses the cached tiles that are still valid.
 type execution struct {
 	*Coordinator
 	request      trace.Query
@@ -45,6 +45,8 @@ type execution struct {
 	engine  *query.Engine
 	plan    *query.Plan
 	pending []api.PendingRange
+	// cancelSession ends the work of the latest session on other collectors.
+	cancelSession context.CancelFunc
 	// selectedEngine is engine, for a caller that has stopped waiting.
 	selectedEngine atomic.Pointer[query.Engine]
 }
@@ -52,7 +54,14 @@ type execution struct {
 func (c *Coordinator) newExecution(request trace.Query, modelVersion string) (*execution, error) {
 	start, err := findStart(request)
 	return &execution{Coordinator: c, request: request, modelVersion: modelVersion, start: start,
-		flushTimeout: time.Now().Add(maxFlushWait)}, err
+		flushTimeout: time.Now().Add(maxFlushWait), cancelSession: func() {}}, err
+}
+
+// replaceSession cancels the latest session, and returns one under e.pending.
+func (e *execution) replaceSession(ctx context.Context) *query.Session {
+	e.cancelSession()
+	ctx, e.cancelSession = context.WithCancel(ctx)
+	return e.newSession(ctx, e.engine, e.convertPending())
 }
 
 // attempt is the outcome of one execution of the plan.
@@ -93,6 +102,10 @@ func (e *execution) repeatAttempts(ctx context.Context, latest attempt) (*trace.
 	for restartCount := 0; ; {
 		session := latest.session
 		needed, isPending := errors.AsType[*query.PendingError](latest.err)
+		if abandoned, isAbandoned := errors.AsType[*abandonedError](latest.err); isAbandoned {
+			latest = e.runAttempt(ctx, e.waitForWatermarks(ctx, abandoned.restartTime))
+			continue
+		}
 		isDefect := classifyDefect(latest.err) != ""
 		mayRestart := isDefect || e.canRestart(ctx, restartCount)
 		switch {
@@ -108,7 +121,7 @@ func (e *execution) repeatAttempts(ctx context.Context, latest attempt) (*trace.
 		case e.getCoverageVersion() != latest.version,
 			mayRestart && e.hasClosedHole(ctx, session):
 			e.pending = e.listPending(ctx, 0)
-			session = e.newSession(ctx, e.engine, e.convertPending())
+			session = e.replaceSession(ctx)
 		case mayRestart && session.CountHoles() != latest.holeCount:
 			// The session now lacks those holes from the start.
 		default:
@@ -141,11 +154,21 @@ func (e *execution) executePlan(ctx context.Context, session *query.Session) (*t
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go watchPriority(ctx, session, ticket, cancel)
+	var isModerate atomic.Bool
+	pending, window := e.pending, e.plan.Window()
+	abandonTimer := e.slowdown.startTimer(ctx, func() time.Duration {
+		if !isModerate.Load() {
+			return 0
+		}
+		return measureShortfall(pending, window)
+	}, cancel)
+	defer abandonTimer.Stop()
 	timer, phase := e.metrics.startPhaseTimer(), "selection"
 	defer func() { timer.finishPhase(phase) }()
 	admitCost := func(ctx context.Context, cost query.Cost) error {
 		timer.finishPhase(phase)
 		defer timer.finishPhase("admission")
+		isModerate.Store(cost.IsModerate())
 		if cost.IsSelected {
 			phase = "traces"
 		}
@@ -197,13 +220,14 @@ func (e *execution) hasClosedHole(ctx context.Context, session *query.Session) b
 func (e *execution) waitForArrival(ctx context.Context, previous *query.Session,
 	needed *query.PendingError) (*query.Session, error) {
 	defer e.metrics.startPhaseTimer().finishPhase("agents")
+	e.cancelSession()
 	if previous.HasClosingGaps() {
 		// Each upload would discard that work again, so the next attempt is the last.
 		wait.Sleep(ctx, min(time.Until(e.flushTimeout), time.Duration(e.getHorizon()-needed.End+timeline.TileLength)))
 	}
 	for wait.Sleep(ctx, pollInterval) {
 		e.pending = e.listPending(ctx, pollInterval/2)
-		if session := e.newSession(ctx, e.engine, e.convertPending()); !session.IsAwaited(needed) {
+		if session := e.replaceSession(ctx); !session.IsAwaited(needed) {
 			return session, nil
 		}
 	}

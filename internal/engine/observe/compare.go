@@ -41,21 +41,46 @@ func (c *comparison) getClock() *clockMap {
 func (r *repair) compareTaps(exchange *decode.Packets, center timeline.Tile) *comparison {
 	result := &comparison{anchors: make([]anchor, 0, countSegments(exchange)), offsets: noOffsets}
 	for i := range exchange.Connections {
-		connection := &exchange.Connections[i]
-		local := r.readLocalConnections(connection.Flow.Reverse(), center)
-		if local[0].Flow == local[1].Flow && local[1].Flow == local[2].Flow && local[1].Flow != connection.Flow.Reverse() {
-			if flow, found := r.findTranslatedFlow(connection, center); found {
-				translated := *connection
-				translated.Flow = flow.Reverse()
-				connection, local = &translated, r.readLocalConnections(flow, center)
-			}
-		}
+		connection, local := r.pairConnection(&exchange.Connections[i], center)
 		for _, direction := range directions {
 			r.compareFlow(result, connection, local, direction)
 		}
 	}
 	slices.SortStableFunc(result.absent, func(a, b absentSegment) int { return cmp.Compare(a.Time, b.Time) })
 	return result
+}
+
+// pairConnection returns a connection of the peer under the flow that the host's tap gives it, and the host's packets of
+// that flow in the tiles before, at and after center.
+func (r *repair) pairConnection(connection *decode.Connection, center timeline.Tile) (*decode.Connection, [3]*decode.Connection) {
+	local := r.readLocalConnections(connection.Flow.Reverse(), center)
+	if local[0].Flow == local[1].Flow && local[1].Flow == local[2].Flow && local[1].Flow != connection.Flow.Reverse() {
+		if flow, found := r.findTranslatedFlow(connection, center); found {
+			translated := *connection
+			translated.Flow = flow.Reverse()
+			return &translated, r.readLocalConnections(flow, center)
+		}
+	}
+	return connection, local
+}
+
+// sharesSequences reports whether the host's tap holds, in center or an adjacent tile, a sequence number within the range
+// of a flow of exchange. Otherwise compareTaps would find no anchor.
+func (r *repair) sharesSequences(exchange *decode.Packets, center timeline.Tile) bool {
+	for i := range exchange.Connections {
+		connection, local := r.pairConnection(&exchange.Connections[i], center)
+		for _, direction := range directions {
+			segments := connection.Segments[direction.Reverse()]
+			if len(segments) == 0 {
+				continue
+			}
+			r.localIndex.indexSegments(measureSequences(segments), direction, local[:]...)
+			if len(r.localIndex.entries) > 0 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // compareFlow adds the segments of the peer's connection that have direction at the host to result.

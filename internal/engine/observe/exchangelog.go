@@ -1,56 +1,125 @@
 package observe
 
 import (
+	"cmp"
+	"slices"
+	"sort"
+
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
 	"kilntrace/internal/model/wire"
 )
 
-// packetKey identifies a packet with a payload at both taps. It has no addresses, since they may be translated.
-type packetKey struct {
+// flowKey identifies a flow at both taps. It has no addresses, since they may be translated.
+type flowKey struct {
 	sourcePort, destinationPort uint16
-	sequence                    uint32
 	transport                   wire.Transport
 }
 
-func getPacketKey(flow wire.Flow, segment *decode.Segment) packetKey {
-	return packetKey{flow.Source.Port(), flow.Destination.Port(), segment.Sequence, flow.Transport}
+func getFlowKey(flow wire.Flow) flowKey {
+	return flowKey{flow.Source.Port(), flow.Destination.Port(), flow.Transport}
 }
 
-type receivedPacket struct {
-	packetKey
-	time int64
+// flowSegments is the segments of one flow in one tile. They belong to an exchange, and must not be modified.
+type flowSegments struct {
+	flow     flowKey
+	segments []decode.Segment
 }
 
-// exchangeLog is what one tap holds of the payloads between two hosts.
+// sentPacket is a segment with a payload.
+type sentPacket struct {
+	sequence uint32
+	time     int64
+}
+
+// sentFlow is what a tap holds of one outbound flow.
+type sentFlow struct {
+	tiles   [][]decode.Segment
+	packets []sentPacket // those of tiles, sorted by sequence; nil until a search needs them
+}
+
+// exchangeLog is what one tap holds of the packets between two hosts.
 type exchangeLog struct {
-	sendTimes map[packetKey][]int64
-	received  []receivedPacket
-	missing   []timeline.Missing
+	sent       map[flowKey]*sentFlow
+	received   []flowSegments
+	missing    []timeline.Missing
+	hasPayload bool
 	// hasDelivery is set if a packet was received, or if a datagram was sent, whose delivery leaves no sign.
 	hasDelivery bool
 }
 
 // newExchangeLogs returns empty logs for the two taps of a pair of hosts.
 func newExchangeLogs() [2]*exchangeLog {
-	return [2]*exchangeLog{{sendTimes: map[packetKey][]int64{}}, {sendTimes: map[packetKey][]int64{}}}
+	return [2]*exchangeLog{{sent: map[flowKey]*sentFlow{}}, {sent: map[flowKey]*sentFlow{}}}
 }
 
-func (l *exchangeLog) isEmpty() bool { return len(l.sendTimes)+len(l.received) == 0 }
+func hasPayload(segments []decode.Segment) bool {
+	return slices.ContainsFunc(segments, func(segment decode.Segment) bool { return segment.Length > 0 })
+}
 
 func (l *exchangeLog) addPackets(packets *decode.Packets) {
 	l.missing = append(l.missing, packets.Missing...)
-	for _, connection := range packets.Connections {
-		l.hasDelivery = l.hasDelivery || len(connection.Segments[decode.Inbound]) > 0 || connection.Flow.Transport != wire.TCP
-		for _, segment := range connection.Segments[decode.Outbound] {
-			if key := getPacketKey(connection.Flow, &segment); segment.Length > 0 && len(l.sendTimes[key]) < maxCopyCandidates {
-				l.sendTimes[key] = append(l.sendTimes[key], segment.Time)
+	for i := range packets.Connections {
+		connection := &packets.Connections[i]
+		inbound, outbound := connection.Segments[decode.Inbound], connection.Segments[decode.Outbound]
+		l.hasDelivery = l.hasDelivery || len(inbound) > 0 || connection.Flow.Transport != wire.TCP
+		if hasPayload(inbound) {
+			l.received, l.hasPayload = append(l.received, flowSegments{getFlowKey(connection.Flow.Reverse()), inbound}), true
+		}
+		if hasPayload(outbound) {
+			l.addSent(getFlowKey(connection.Flow), outbound)
+		}
+	}
+}
+
+func (l *exchangeLog) addSent(key flowKey, segments []decode.Segment) {
+	flow := l.sent[key]
+	if flow == nil {
+		flow = &sentFlow{}
+		l.sent[key] = flow
+	}
+	flow.tiles, flow.packets = append(flow.tiles, segments), nil
+	l.hasPayload = true
+}
+
+// findCopies reports whether f holds a packet with the sequence number of received, and whether one of those lies within
+// maxAgreedDistance of it. f may be nil.
+func (f *sentFlow) findCopies(received *decode.Segment) (hasCopy, isAgreed bool) {
+	if f == nil {
+		return false, false
+	}
+	if f.packets == nil {
+		f.sortPackets()
+	}
+	first := sort.Search(len(f.packets), func(i int) bool { return f.packets[i].sequence >= received.Sequence })
+	for _, sent := range f.packets[first:min(first+maxCopyCandidates, len(f.packets))] {
+		if sent.sequence != received.Sequence {
+			break
+		}
+		if measureDistance(sent.time, received.Time) <= maxAgreedDistance {
+			return true, true
+		}
+		hasCopy = true
+	}
+	return hasCopy, false
+}
+
+// sortPackets sets f.packets. They are nearly always in sequence order already.
+func (f *sentFlow) sortPackets() {
+	segmentCount := 0
+	for _, segments := range f.tiles {
+		segmentCount += len(segments)
+	}
+	f.packets = make([]sentPacket, 0, segmentCount)
+	for _, segments := range f.tiles {
+		for i := range segments {
+			if segments[i].Length > 0 {
+				f.packets = append(f.packets, sentPacket{segments[i].Sequence, segments[i].Time})
 			}
 		}
-		for _, segment := range connection.Segments[decode.Inbound] {
-			if segment.Length > 0 {
-				l.received = append(l.received, receivedPacket{getPacketKey(connection.Flow.Reverse(), &segment), segment.Time})
-			}
-		}
+	}
+	compareSequences := func(a, b sentPacket) int { return cmp.Compare(a.sequence, b.sequence) }
+	if !slices.IsSortedFunc(f.packets, compareSequences) {
+		slices.SortStableFunc(f.packets, compareSequences)
 	}
 }

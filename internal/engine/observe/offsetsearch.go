@@ -1,7 +1,6 @@
 package observe
 
 import (
-	"slices"
 	"time"
 
 	"kilntrace/internal/base/timeline"
@@ -52,14 +51,19 @@ func (t *skewTest) findNearestCopy(a, b deployment.HostIndex) skewVerdict {
 func (t *skewTest) judgeNearestCopy(taps [2]*exchangeLog) (verdict skewVerdict) {
 	var nearest int64
 	for index, receiver := range taps {
-		for _, received := range receiver.received {
-			sendTimes, distance := taps[1-index].sendTimes[received.packetKey], measureDistance(received.time, t.instant)
-			if len(sendTimes) == 0 || verdict != skewUnknown && distance >= nearest {
-				continue
-			}
-			verdict, nearest = skewBeyondLimit, distance
-			if slices.ContainsFunc(sendTimes, newRangeAround(received.time, maxAgreedDistance).Contains) {
-				verdict = skewWithinLimit
+		for _, flow := range receiver.received {
+			sent := taps[1-index].sent[flow.flow]
+			for i := range flow.segments {
+				received := &flow.segments[i]
+				distance := measureDistance(received.Time, t.instant)
+				if received.Length == 0 || verdict != skewUnknown && distance >= nearest {
+					continue
+				}
+				if hasCopy, isAgreed := sent.findCopies(received); isAgreed {
+					verdict, nearest = skewWithinLimit, distance
+				} else if hasCopy {
+					verdict, nearest = skewBeyondLimit, distance
+				}
 			}
 		}
 	}

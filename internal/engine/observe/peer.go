@@ -125,6 +125,9 @@ func (p *peerTap) findShift(tile timeline.Tile) bool {
 	}
 	for distance := step; distance <= timeline.CountTiles(wire.MaxSkew)+1; distance += step {
 		for _, center := range []timeline.Tile{tile - timeline.Tile(distance), tile + timeline.Tile(distance)} {
+			if !p.sharesSequences(p.readExchange(tile), center) {
+				continue
+			}
 			if compared := p.compareTaps(p.readExchange(tile), center); compared.hasAnchors() {
 				p.updateShift(compared.getClock())
 				return true

@@ -221,7 +221,7 @@ func (t *skewTest) compareHosts(a, b deployment.HostIndex) skewEvidence {
 	evidence := skewEvidence{hasCopy: sides[0].hasCopy || sides[1].hasCopy}
 	evidence.canHaveCopy = taps[0].hasDelivery || taps[1].hasDelivery
 	for _, side := range sides {
-		if !side.hasCopy && !taps[0].isEmpty() && !taps[1].isEmpty() {
+		if !side.hasCopy && taps[0].hasPayload && taps[1].hasPayload {
 			evidence.lossCount += countSeparateLosses(side.missedTimes)
 			evidence.uncoveredCount += countSeparateLosses(side.uncoveredTimes)
 		}
@@ -247,28 +247,37 @@ func countSeparateLosses(times []int64) (count int) {
 	return count
 }
 
+// compareLogs leaves the times of a side incomplete once that has a copy.
 func (t *skewTest) compareLogs(taps [2]*exchangeLog) (sides [2]skewSide) {
 	for index, receiver := range taps {
-		sender := taps[1-index]
-		for _, received := range receiver.received {
-			if !newRangeAround(t.instant, wire.MaxSkew).Contains(received.time) {
-				continue
-			}
-			side, reach := &sides[0], newRangeAround(received.time, maxAgreedDistance)
-			if received.time >= t.instant {
-				side = &sides[1]
-			}
-			switch {
-			case slices.ContainsFunc(sender.sendTimes[received.packetKey], reach.Contains):
-				side.hasCopy = true
-			case !slices.ContainsFunc(sender.missing, func(m timeline.Missing) bool { return m.Overlaps(reach) }):
-				side.missedTimes = append(side.missedTimes, received.time)
-			case !slices.ContainsFunc(sender.missing, func(m timeline.Missing) bool { return m.Contains(received.time) }):
-				side.uncoveredTimes = append(side.uncoveredTimes, received.time)
-			}
+		for _, flow := range receiver.received {
+			t.compareReceived(&sides, flow, taps[1-index])
 		}
 	}
 	return sides
+}
+
+// compareReceived adds the payloads of flow that lie within wire.MaxSkew of t.instant to sides.
+func (t *skewTest) compareReceived(sides *[2]skewSide, flow flowSegments, sender *exchangeLog) {
+	sent, span := sender.sent[flow.flow], newRangeAround(t.instant, wire.MaxSkew)
+	for i := range flow.segments {
+		received := &flow.segments[i]
+		side, reach := &sides[0], newRangeAround(received.Time, maxAgreedDistance)
+		if received.Time >= t.instant {
+			side = &sides[1]
+		}
+		if side.hasCopy || received.Length == 0 || !span.Contains(received.Time) {
+			continue
+		}
+		switch _, isAgreed := sent.findCopies(received); {
+		case isAgreed:
+			side.hasCopy = true
+		case !slices.ContainsFunc(sender.missing, func(m timeline.Missing) bool { return m.Overlaps(reach) }):
+			side.missedTimes = append(side.missedTimes, received.Time)
+		case !slices.ContainsFunc(sender.missing, func(m timeline.Missing) bool { return m.Contains(received.Time) }):
+			side.uncoveredTimes = append(side.uncoveredTimes, received.Time)
+		}
+	}
 }
 
 // readTaps returns the logs of a and of b, from one batch of reads.

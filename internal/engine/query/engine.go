@@ -48,6 +48,7 @@ type Engine struct {
 	hostHistories     []atomic.Pointer[hostHistory] // by host
 	getVariants       func() [LockIndex + 1]uint64
 	reproducibleReads bool
+	prefetches        prefetchTable
 }
 
 // NewEngine returns an Engine that reads every packet through source.

@@ -24,6 +24,9 @@ const (
 	estimateTolerance = 10
 )
 
+// moderateSelectedCount is the greatest Cost.SelectedCount of a query that is cheap to repeat.
+const moderateSelectedCount = 2000
+
 // Work is counted in computed results, of about 0.2 ms each.
 const (
 	// smallQueryWork is the work after which a query is no longer urgent, whatever its Cost.
@@ -43,12 +46,17 @@ type Cost struct {
 }
 
 // IsSmall reports whether a query of cost c usually takes milliseconds.
-func (c Cost) IsSmall() bool {
+func (c Cost) IsSmall() bool { return c.selectsAtMost(smallSelectedCount) }
+
+// IsModerate reports whether a query of cost c takes well under a second once its tiles are derived.
+func (c Cost) IsModerate() bool { return c.selectsAtMost(moderateSelectedCount) }
+
+// selectsAtMost reports whether c has at most smallTileCount tiles and maxCount selected messages.
+func (c Cost) selectsAtMost(maxCount int) bool {
 	if !c.IsSelected {
 		c.SelectedCount /= estimateTolerance
 	}
-
-	return c.TileCount <= smallTileCount && c.SelectedCount <= smallSelectedCount
+	return c.TileCount <= smallTileCount && c.SelectedCount <= maxCount
 }
 
 // Limits bounds one query.

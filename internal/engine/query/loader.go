@@ -147,6 +147,9 @@ func (l tileLoader) loadValid(key resultKey, compute func(tileLoader) (sized, er
 		}
 		return computed, err == nil && !computed.isUnversioned, err
 	}}
+	if l.view.pending != nil {
+		loader.CanReplace = l.canReplace
+	}
 	if l.owners != nil {
 		// The work for another collector must not wait for a computation that may be waiting for that collector.
 		loader.Group = 1
@@ -157,6 +160,12 @@ func (l tileLoader) loadValid(key resultKey, compute func(tileLoader) (sized, er
 		l.hasPinned.Store(true)
 	}
 	return loaded, err
+}
+
+// canReplace keeps a result without gaps in the cache if computed lacks only what is about to arrive. The session pins
+// computed, and every later one can use cached.
+func (l tileLoader) canReplace(cached, computed *result) bool {
+	return len(cached.gaps) > 0 || !slices.ContainsFunc(computed.gaps, l.view.isClosing)
 }
 
 // loadResult returns the value of loadValid, and makes it an input of the computation in progress.

@@ -1,9 +1,17 @@
 package query_test
 
 import (
+	"context"
+	"math"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/observe"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/sim/scenario"
@@ -26,5 +34,52 @@ func TestSkewDoesNotMultiplyRoundTrips(t *testing.T) {
 		if roundCount := countRounds(skew); roundCount > limit {
 			t.Errorf("a skew of %v takes %d round trips, expected at most %d", skew, roundCount, limit)
 		}
+	}
+}
+
+// slowPeers supplies no exchange, after a second, and counts the requested ones.
+type slowPeers struct{ requestCount atomic.Int64 }
+
+func (p *slowPeers) ReadExchanges(_ context.Context, requests []observe.ExchangeRequest) [][]byte {
+	p.requestCount.Add(int64(len(requests)))
+	time.Sleep(time.Duration(min(len(requests), 1)) * time.Second)
+	return nil
+}
+
+func TestConcurrentPrefetchesRequestEachExchangeOnce(t *testing.T) {
+	w := simulateWorkload(t, "full")
+	engine := w.NewEngine(t, w.Captures, query.Options{})
+	synctest.Test(t, func(t *testing.T) {
+		var peers slowPeers
+		var group sync.WaitGroup
+		start := time.Now()
+		for _, tile := range []timeline.Tile{1, 1, 2, 3} {
+			group.Go(func() {
+				store := engine.NewSession(query.SessionOptions{Peers: &peers}).NewStore(t.Context())
+				store.(observe.Prefetcher).PrefetchExchanges([]observe.ExchangeRequest{{Peer: 1, Tile: tile}, {Peer: 1, Tile: tile + 1}})
+				if elapsed := time.Since(start); elapsed != time.Second {
+					t.Errorf("the prefetch of tile %d returned after %v, expected 1s", tile, elapsed)
+				}
+			})
+		}
+		group.Wait()
+		if requestCount := peers.requestCount.Load(); requestCount != 4 {
+			t.Errorf("%d exchanges were requested, expected 4", requestCount)
+		}
+	})
+}
+
+func TestSessionWithEarlierWatermarksKeepsCompleteResultsCached(t *testing.T) {
+	w := simulateWorkload(t, "full")
+	engine, tile := w.NewEngine(t, w.Captures, query.Options{}), timeline.TileAt(getSpan(t, w).Start+2e9)
+	complete, err := engine.NewSession(query.SessionOptions{}).ReadObservation(t.Context(), 0, tile)
+	testutil.NoError(t, err)
+	pending := []query.PendingRange{{Range: timeline.Range{Start: tile.Range().End, End: math.MaxInt64}}}
+	partial, err := engine.NewSession(query.SessionOptions{Pending: pending}).ReadObservation(t.Context(), 0, tile)
+	testutil.NoError(t, err)
+	later, err := engine.NewSession(query.SessionOptions{}).ReadObservation(t.Context(), 0, tile)
+	testutil.NoError(t, err)
+	if !timeline.HasTransient(partial.Missing) || later != complete {
+		t.Errorf("the earlier session lacks %v; the complete observation stayed cached: %t", partial.Missing, later == complete)
 	}
 }
