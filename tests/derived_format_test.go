@@ -86,7 +86,8 @@ func digestDerivedData(t *testing.T, name string, siteModel *model.Model, direct
 	records := hashingRecords{map[uint64]hash.Hash{}, map[string][]byte{}}
 	engine, err := query.NewEngine(siteModel, captures, query.Options{Records: records})
 	testutil.NoError(t, err)
-	session, entries := engine.NewSession(query.SessionOptions{}), index.NewStore("", index.NewRules(siteModel))
+	session := engine.NewSession(query.SessionOptions{})
+	entries := index.NewStore("", index.NewRules(siteModel))
 	extents, err := captures.ReadExtents(t.Context(), captures.Hosts())
 	testutil.NoError(t, err)
 	var hull timeline.Range

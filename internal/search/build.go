@@ -58,7 +58,7 @@ func newBlockRequest(block index.Block) blockRequest {
 
 // requestBlock has the first collector that can, in the order of ownership, bring a block up to date. An owner
 // fails if its disk is full, for example.
-func (t task) requestBlock(ctx context.Context, request blockRequest) (stored storedBlock, err error) {
+func (t indexContext) requestBlock(ctx context.Context, request blockRequest) (stored storedBlock, err error) {
 	for _, member := range t.rankOwners("", request.Block.Range().Start) {
 		stored, err = t.peers.ensureBlock.callMember(ctx, t, member, request)
 		if err == nil || input.IsError(err) || ctx.Err() != nil {
@@ -69,7 +69,7 @@ func (t task) requestBlock(ctx context.Context, request blockRequest) (stored st
 }
 
 // ensureBlock builds a block on this node, unless its stored content is current.
-func (t task) ensureBlock(ctx context.Context, request blockRequest) (storedBlock, error) {
+func (t indexContext) ensureBlock(ctx context.Context, request blockRequest) (storedBlock, error) {
 	key := fmt.Sprint(t.store.Model.Version(), request.Block, request.Limits.Span)
 	flight := t.builders[t.class].flights.DoChan(key, func() (any, error) {
 		ctx, cancel := context.WithTimeout(t.lifetime, rollupTimeout)
@@ -88,7 +88,7 @@ func (t task) ensureBlock(ctx context.Context, request blockRequest) (storedBloc
 	}
 }
 
-func (t task) buildBlock(ctx context.Context, request blockRequest) (index.Dependencies, error) {
+func (t indexContext) buildBlock(ctx context.Context, request blockRequest) (index.Dependencies, error) {
 	rollups := t.builders[t.class].rollups
 	deadline := time.Now().Add(request.Limits.Wait)
 	if err := rollups.Acquire(ctx, 1); err != nil {
@@ -114,7 +114,7 @@ func (t task) buildBlock(ctx context.Context, request blockRequest) (index.Depen
 }
 
 // writeAndCount stores content, and passes the findings that the block's previous content lacked to CountFindings.
-func (t task) writeAndCount(ctx context.Context, content *index.Content) error {
+func (t indexContext) writeAndCount(ctx context.Context, content *index.Content) error {
 	previous := t.countCauses(ctx, content.Block)
 	if err := t.store.WriteBlock(content); err != nil {
 		return err
@@ -128,7 +128,7 @@ func (t task) writeAndCount(ctx context.Context, content *index.Content) error {
 }
 
 // countCauses returns the causes of a stored block, and none if it cannot be read.
-func (t task) countCauses(ctx context.Context, block index.Block) map[Cause]index.CauseCount {
+func (t indexContext) countCauses(ctx context.Context, block index.Block) map[Cause]index.CauseCount {
 	counts := map[Cause]index.CauseCount{}
 	tally, err := t.store.ScanBlocks(ctx, &index.Scan{Span: block.Range(), BucketLength: index.BlockLength}, []index.Block{block})
 	if err == nil {

@@ -24,7 +24,7 @@ const (
 )
 
 // readEntries returns stored entries where they are current, computes and stores others, and waits for the rest.
-func (t task) readEntries(ctx context.Context, request entriesRequest) (encodedEntries, error) {
+func (t indexContext) readEntries(ctx context.Context, request entriesRequest) (encodedEntries, error) {
 	entries := make(encodedEntries, len(request.Hosts))
 	deadline := time.Now().Add(request.Limits.Wait)
 	mayFetch := !isRecent(request.Slot.Range().End, entryDelay)
@@ -35,7 +35,7 @@ func (t task) readEntries(ctx context.Context, request entriesRequest) (encodedE
 		}
 		session.SetPriority(t.getPriority())
 		attempt := &entryAttempt{
-			task: t, session: session, probe: t.newCoverageProbe(ctx), entries: entries, updatable: index.EntrySet{},
+			indexContext: t, session: session, probe: t.newCoverageProbe(ctx), entries: entries, updatable: index.EntrySet{},
 			slot: request.Slot, span: request.Slot.Range().Intersect(request.Limits.Span), mayFetch: mayFetch,
 		}
 		hosts, err = attempt.addEntries(ctx, hosts)
@@ -47,7 +47,7 @@ func (t task) readEntries(ctx context.Context, request entriesRequest) (encodedE
 
 // entryAttempt is one round of readEntries.
 type entryAttempt struct {
-	task
+	indexContext
 	session *query.Session
 	probe   coverageProbe
 	slot    timeline.Slot
@@ -218,7 +218,7 @@ func (a *entryAttempt) hasDecisions(ctx context.Context, host deployment.HostInd
 }
 
 // computeEntry returns the encoded entry of the tiles of slot in span, and stores it if that is the whole slot.
-func (t task) computeEntry(
+func (t indexContext) computeEntry(
 	ctx context.Context, session *query.Session, host deployment.HostIndex, slot timeline.Slot, span timeline.Range,
 ) ([]byte, error) {
 	var entry *index.Entry
@@ -240,10 +240,10 @@ func (t task) computeEntry(
 	return data, nil
 }
 
-func (t task) getEntryKey(host deployment.HostIndex, slot timeline.Slot) EntryKey {
+func (t indexContext) getEntryKey(host deployment.HostIndex, slot timeline.Slot) EntryKey {
 	return EntryKey{t.getHostName(host), slot, t.store.GetEntryVariant()}
 }
 
-func (t task) getHostName(host deployment.HostIndex) string {
+func (t indexContext) getHostName(host deployment.HostIndex) string {
 	return t.store.Model.Deployment.Hosts[host].Name
 }

@@ -109,7 +109,7 @@ func (f *presolvingFixture) buildBlock(t *testing.T, class workClass, wait time.
 	t.Helper()
 	request := newBlockRequest(f.block)
 	request.Limits.Wait = wait
-	stored, err := task{f.Service, f.getStore(f.node.Engine.Model()), class}.ensureBlock(t.Context(), request)
+	stored, err := indexContext{f.Service, f.getStore(f.node.Engine.Model()), class}.ensureBlock(t.Context(), request)
 	testutil.NoError(t, err)
 	return stored.Missing
 }
@@ -199,7 +199,7 @@ func TestChangedCoverageOutdatesOnlyTheEntriesThatReadIt(t *testing.T) {
 func TestBlockDependsOnAllThatItsEntriesRead(t *testing.T) {
 	f := newPresolvingFixture(t)
 	f.checkSearch(t)
-	builder := task{f.Service, f.getStore(f.node.Engine.Model()), historySearch}
+	builder := indexContext{f.Service, f.getStore(f.node.Engine.Model()), historySearch}
 	slot := timeline.SlotAt(f.block.Range().Start)
 	data, _ := f.entries.Get(builder.getEntryKey(0, slot))
 	entry, err := builder.store.DecodeEntry(data, slot)
@@ -280,7 +280,11 @@ func TestBackgroundBuildAwaitsTheBacklogOfOnlyARunningAgent(t *testing.T) {
 	backlog := timeline.Missing{Host: m.Deployment.Hosts[0].Name, Range: timeline.Range{End: api.OpenEnd}, Reason: timeline.NotFlushed}
 	for silence, isAwaited := range map[time.Duration]bool{0: true, time.Hour: false} {
 		f.Cluster = pendingCluster{pending: []api.PendingRange{{Missing: backlog, Silence: silence}}}
-		attempt := &entryAttempt{task: task{f.Service, f.getStore(m), background}, probe: f.newCoverageProbe(t.Context()), slot: slot}
+		attempt := &entryAttempt{
+			indexContext: indexContext{f.Service, f.getStore(m), background},
+			probe:        f.newCoverageProbe(t.Context()),
+			slot:         slot,
+		}
 		attempt.classifyHost(t.Context(), 0, false)
 		if (len(attempt.awaited) == 1) != isAwaited || (len(attempt.computable) == 1) == isAwaited {
 			t.Errorf("after a silence of %s the hosts %v are awaited and %v computed", silence, attempt.awaited, attempt.computable)

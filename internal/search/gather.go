@@ -33,7 +33,7 @@ type entriesRequest struct {
 type encodedEntries map[deployment.HostIndex][]byte
 
 // gatherEntries asks the owner of each host's slot. If that fails, it reads the entries itself.
-func (t task) gatherEntries(ctx context.Context, request entriesRequest) (index.EntrySet, error) {
+func (t indexContext) gatherEntries(ctx context.Context, request entriesRequest) (index.EntrySet, error) {
 	hostsByOwner := map[api.Member][]deployment.HostIndex{}
 	for _, host := range request.Hosts {
 		owner := t.rankOwners(t.getHostName(host), request.Slot.Range().Start)[0]
@@ -57,7 +57,7 @@ func (t task) gatherEntries(ctx context.Context, request entriesRequest) (index.
 	return entries, ctx.Err()
 }
 
-func (t task) requestEntries(ctx context.Context, owner api.Member, request entriesRequest) (encodedEntries, error) {
+func (t indexContext) requestEntries(ctx context.Context, owner api.Member, request entriesRequest) (encodedEntries, error) {
 	if owner.ID != t.getSelf().ID {
 		callContext, cancel := context.WithTimeout(ctx, entriesTimeout)
 		defer cancel()

@@ -47,7 +47,7 @@ func (s *Service) NotifyStored(header segment.Header, isFirst bool) {
 // IndexSlot stores the entry of a slot whose observations session has just computed, and schedules the blocks
 // that read it.
 func (s *Service) IndexSlot(ctx context.Context, session *query.Session, host deployment.HostIndex, slot timeline.Slot) {
-	t := task{s, s.getStore(session.Engine().Model()), background}
+	t := indexContext{s, s.getStore(session.Engine().Model()), background}
 	if _, err := t.computeEntry(ctx, session, host, slot, slot.Range()); err != nil && ctx.Err() == nil {
 		s.Logger.Warn("cannot build a search index entry",
 			"host", t.getHostName(host), "start", time.Unix(0, slot.Range().Start), "error", err)
@@ -101,7 +101,7 @@ func (s *Service) indexBlock(ctx context.Context, block index.Block) {
 	if isLiveBlock(block) {
 		request.Limits.Wait = passWait
 	}
-	stored, err := task{s, store, background}.requestBlock(ctx, request)
+	stored, err := indexContext{s, store, background}.requestBlock(ctx, request)
 	if err != nil {
 		s.logBuildFailure(ctx, block, err)
 	}

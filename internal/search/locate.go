@@ -18,7 +18,7 @@ const listTimeout = 2 * time.Second
 
 // modelPart is the blocks of a search to which one model applies.
 type modelPart struct {
-	task
+	indexContext
 	blocks []index.Block
 }
 
@@ -44,7 +44,7 @@ func (s *Service) splitByModel(version string, blocks []index.Block) (parts []mo
 			continue
 		}
 		if len(parts) == 0 || parts[len(parts)-1].store.Model.Version() != store.Model.Version() {
-			parts = append(parts, modelPart{task: task{s, store, historySearch}})
+			parts = append(parts, modelPart{indexContext: indexContext{s, store, historySearch}})
 		}
 		parts[len(parts)-1].blocks = append(parts[len(parts)-1].blocks, block)
 	}
@@ -58,7 +58,7 @@ type blockGroup struct {
 }
 
 // listBlocks returns those of blocks that this node holds for the present captures.
-func (t task) listBlocks(_ context.Context, blocks []index.Block) ([]blockGroup, error) {
+func (t indexContext) listBlocks(_ context.Context, blocks []index.Block) ([]blockGroup, error) {
 	var groups []blockGroup
 	for block, dependencies := range t.store.ListBlocks(blocks) {
 		if !t.hasCurrentVersion(dependencies) {
@@ -73,7 +73,7 @@ func (t task) listBlocks(_ context.Context, blocks []index.Block) ([]blockGroup,
 }
 
 // locateBlocks asks every collector which of blocks it holds. Among several holders it prefers the owner.
-func (t task) locateBlocks(ctx context.Context, blocks []index.Block) map[index.Block]storedBlock {
+func (t indexContext) locateBlocks(ctx context.Context, blocks []index.Block) map[index.Block]storedBlock {
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
 	located := map[index.Block]storedBlock{}
@@ -156,7 +156,7 @@ func selectTransient(located map[index.Block]storedBlock) map[index.Block]stored
 // markStaleBlocks returns the blocks with a missing range in reach that has changed, and applies markOutdated to them.
 // It checks the union of each host's ranges, so an agent that has been down for hours costs one check and not one per
 // block.
-func (t task) markStaleBlocks(ctx context.Context, located map[index.Block]storedBlock, reach timeline.Range) map[index.Block]bool {
+func (t indexContext) markStaleBlocks(ctx context.Context, located map[index.Block]storedBlock, reach timeline.Range) map[index.Block]bool {
 	ctx, cancel := context.WithTimeout(ctx, listTimeout) // an unchecked range counts as changed
 	defer cancel()
 	transient := selectTransient(located)

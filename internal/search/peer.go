@@ -48,8 +48,8 @@ func (s *Service) rankOwners(host string, at int64) []api.Member {
 	return s.Cluster.RankOwners(host, at)
 }
 
-// task is the model and the class under which some work runs, on whichever collector.
-type task struct {
+// indexContext is the model and the class under which some work runs, on whichever collector.
+type indexContext struct {
 	*Service
 	store *index.Store
 	class workClass
@@ -57,7 +57,7 @@ type task struct {
 
 // getPriority returns the priority at which t computes entries. Only a bounded amount may precede the passes: they
 // would skip tiles, which the next search would then have to solve.
-func (t task) getPriority() schedule.Priority {
+func (t indexContext) getPriority() schedule.Priority {
 	if t.class == background || t.class == historySearch && t.IsPresolving {
 		return schedule.Backlog
 	}
@@ -76,7 +76,7 @@ type envelope[Request any] struct {
 
 // peerMethod is a method of task that other collectors may call.
 type peerMethod[Request, Response any] struct {
-	run    func(task, context.Context, Request) (Response, error)
+	run    func(indexContext, context.Context, Request) (Response, error)
 	remote *rpc.Method[envelope[Request], Response] // nil for capture files
 }
 
@@ -89,14 +89,16 @@ type peerMethods struct {
 
 func (s *Service) registerPeerMethods() {
 	s.peers = peerMethods{
-		readEntries: newPeerMethod(s, "search-entries", task.readEntries),
-		ensureBlock: newPeerMethod(s, "search-build", task.ensureBlock),
-		listBlocks:  newPeerMethod(s, "search-list", task.listBlocks),
-		scanBlocks:  newPeerMethod(s, "search-scan", task.scanBlocks),
+		readEntries: newPeerMethod(s, "search-entries", indexContext.readEntries),
+		ensureBlock: newPeerMethod(s, "search-build", indexContext.ensureBlock),
+		listBlocks:  newPeerMethod(s, "search-list", indexContext.listBlocks),
+		scanBlocks:  newPeerMethod(s, "search-scan", indexContext.scanBlocks),
 	}
 }
 
-func newPeerMethod[Request, Response any](s *Service, name string, run func(task, context.Context, Request) (Response, error)) peerMethod[Request, Response] {
+func newPeerMethod[Request, Response any](
+	s *Service, name string, run func(indexContext, context.Context, Request) (Response, error),
+) peerMethod[Request, Response] {
 	if s.Cluster == nil {
 		return peerMethod[Request, Response]{run: run}
 	}
@@ -113,13 +115,18 @@ func newPeerMethod[Request, Response any](s *Service, name string, run func(task
 		if variant := store.GetEntryVariant(); variant != received.EntryVariant {
 			return response, fmt.Errorf("the caller's search index has format variant %x, expected %x", received.EntryVariant, variant)
 		}
-		return run(task{s, store, min(received.Class, background)}, ctx, received.Request)
+		return run(indexContext{s, store, min(received.Class, background)}, ctx, received.Request)
 	}
-	return peerMethod[Request, Response]{run, rpc.NewMethod(s.Cluster.Endpoint(), name, newGobCodec[envelope[Request]](), newGobCodec[Response](), serve)}
+	return peerMethod[Request, Response]{
+		run,
+		rpc.NewMethod(s.Cluster.Endpoint(), name, newGobCodec[envelope[Request]](), newGobCodec[Response](), serve),
+	}
 }
 
 // callMember runs the method on member, which may be this node.
-func (m peerMethod[Request, Response]) callMember(ctx context.Context, t task, member api.Member, request Request) (Response, error) {
+func (m peerMethod[Request, Response]) callMember(
+	ctx context.Context, t indexContext, member api.Member, request Request,
+) (Response, error) {
 	if member.ID == t.getSelf().ID {
 		return m.run(t, ctx, request)
 	}

@@ -76,7 +76,7 @@ func (p *preparation) listRequiredBlocks(ctx context.Context) (live, history []i
 }
 
 func (p *preparation) buildBlocks(ctx context.Context, class workClass, blocks []index.Block) error {
-	builder := task{p.Service, p.store, class}
+	builder := indexContext{p.Service, p.store, class}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentRollups * len(p.listMembers()))
 	for _, block := range blocks {

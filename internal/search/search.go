@@ -114,7 +114,7 @@ type scanRequest struct {
 }
 
 // scanBlocks builds again the blocks that it cannot read, as far as maxRebuildTime allows.
-func (t task) scanBlocks(ctx context.Context, request scanRequest) (*index.Tally, error) {
+func (t indexContext) scanBlocks(ctx context.Context, request scanRequest) (*index.Tally, error) {
 	const maxRebuildTime = 2 * time.Second
 	tally, err := t.store.ScanBlocks(ctx, request.Scan, request.Blocks)
 	if err != nil || len(tally.AbsentBlocks) == 0 {
@@ -133,7 +133,7 @@ func (t task) scanBlocks(ctx context.Context, request scanRequest) (*index.Tally
 }
 
 // gatherTally has each block scanned by its holder, and deletes from located those that were not scanned.
-func (t task) gatherTally(ctx context.Context, scan *index.Scan, located map[index.Block]storedBlock) *index.Tally {
+func (t indexContext) gatherTally(ctx context.Context, scan *index.Scan, located map[index.Block]storedBlock) *index.Tally {
 	unscanned := map[api.Member][]index.Block{}
 	for _, block := range slices.Sorted(maps.Keys(located)) {
 		unscanned[located[block].Holder] = append(unscanned[located[block].Holder], block)

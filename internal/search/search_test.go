@@ -208,7 +208,7 @@ func TestRebuiltBlockIsCountedOnce(t *testing.T) {
 		t.Fatalf("%d findings of old captures are counted", counted)
 	}
 	block := index.BlockAt(int64(result.Start))
-	builder := task{service, service.getStore(node.Engine.Model()), background}
+	builder := indexContext{service, service.getStore(node.Engine.Model()), background}
 	content, err := index.Rollup(builder.store.Rules, block,
 		index.RollupSource{ReadEntries: func(slot timeline.Slot, hosts []deployment.HostIndex) (index.EntrySet, error) {
 			return builder.gatherEntries(t.Context(), entriesRequest{slot, hosts, newBlockRequest(block).Limits})

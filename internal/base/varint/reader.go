@@ -4,13 +4,14 @@ package varint
 // Reader consumes a byte slice. After truncated or malformed input every read returns zero or nil, so callers
 // check for failure once, at the end.
 type Reader struct {
-	data      []byte
+	data      []byte // after a failure, only the bytes that have been read
+	size      int
 	offset    int
 	hasFailed bool
 }
 
 // NewReader returns a Reader at the start of data.
-func NewReader(data []byte) Reader { return Reader{data: data} }
+func NewReader(data []byte) Reader { return Reader{data: data, size: len(data)} }
 
 // ReadUnsigned is the inverse of binary.AppendUvarint. Unlike a call of binary.Uvarint, the loop is small enough to be inlined.
 func (r *Reader) ReadUnsigned() (value uint64) {
@@ -55,10 +56,16 @@ func (r *Reader) CheckCount(count int64, minElementSize int) int {
 func (r *Reader) Len() int { return len(r.data) - r.offset }
 
 // Size returns the length of the whole input.
-func (r *Reader) Size() int { return len(r.data) }
+func (r *Reader) Size() int { return r.size }
+
+// Offset returns the number of bytes that have been read. It does not change after a failure.
+func (r *Reader) Offset() int { return r.offset }
 
 // MarkFailed records that the input is malformed, and discards the rest of it.
-func (r *Reader) MarkFailed() { r.offset, r.hasFailed = len(r.data), true }
+func (r *Reader) MarkFailed() {
+	r.data = r.data[:r.offset]
+	r.hasFailed = true
+}
 
 // HasFailed reports whether a read failed or MarkFailed was called.
 func (r *Reader) HasFailed() bool { return r.hasFailed }

@@ -40,3 +40,13 @@ func TestReaderReturnsZeroAfterAFailure(t *testing.T) {
 		}
 	}
 }
+
+func TestOffsetStaysAtTheFirstFailure(t *testing.T) {
+	r := NewReader([]byte{1, 2, 3, 4})
+	r.ReadUnsigned()
+	r.ReadBytes(4)
+	r.ReadUnsigned()
+	if r.Offset() != 1 || r.Len() != 0 {
+		t.Errorf("the offset is %d with %d unread bytes, expected 1 and 0", r.Offset(), r.Len())
+	}
+}

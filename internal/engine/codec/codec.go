@@ -45,7 +45,7 @@ func Decode[Value any](data []byte, code func(*Coder, *Value)) (value Value, err
 	c := Coder{input: varint.NewReader(data), isDecoding: true}
 	code(&c, &value)
 	if !c.input.IsConsumed() {
-		return value, fmt.Errorf("%d bytes are not an encoding of %T", len(data), value)
+		return value, fmt.Errorf("%d bytes are not an encoding of %T; decoding ended at offset %d", len(data), value, c.input.Offset())
 	}
 	return value, nil
 }

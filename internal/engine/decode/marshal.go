@@ -100,7 +100,8 @@ func (p *Packets) UnmarshalBinary(data []byte) error {
 	})
 	connections := readList(r, r.readConnection)
 	if !r.IsConsumed() {
-		return fmt.Errorf("%d bytes are not an encoding of decode.Packets; reading failed at connection %d", len(data), len(connections))
+		return fmt.Errorf("%d bytes are not an encoding of decode.Packets; decoding ended at offset %d, connection %d",
+			len(data), r.Offset(), len(connections))
 	}
 	*p = *NewPackets(connections)
 	p.Missing = missing

@@ -116,7 +116,8 @@ func (r *reader) countSuccesses(events []wire.Event, callIndexes []int32) (group
 	requirements := r.getRequirements()
 	for i := range events {
 		reply := &events[i]
-		if !reply.Outbound || reply.Call == nil || reply.Failure || reply.Type == wire.UnknownType || reply.From == deployment.UnknownComponent {
+		if !reply.Outbound || reply.Call == nil || reply.Failure || reply.Type == wire.UnknownType ||
+			reply.From == deployment.UnknownComponent {
 			continue
 		}
 		trigger := events[callIndexes[i]].Type
@@ -124,7 +125,8 @@ func (r *reader) countSuccesses(events []wire.Event, callIndexes []int32) (group
 			if required := &requirements[reply.From][j]; required.Trigger == trigger {
 				index := slices.IndexFunc(groups, func(group successes) bool { return group.requirement == required })
 				if index < 0 {
-					index, groups = len(groups), append(groups, successes{requirement: required})
+					index = len(groups)
+					groups = append(groups, successes{requirement: required})
 				}
 				groups[index].count++
 				groups[index].span = groups[index].span.Hull(newRangeAround(reply.Time, 0))

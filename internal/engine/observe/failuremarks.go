@@ -17,8 +17,8 @@ const (
 	markSize = 4
 	// anyPart, in place of a tile part, makes a mark match every screen.
 	anyPart = tilePartCount
-	// lackingPart is the tile part of the first mark if the tile has a TapMissing or an Awaited. It matches no screen.
-	lackingPart = tilePartCount + 1
+	// missingCoveragePart is the tile part of the first mark if the tile has a TapMissing or an Awaited. It matches no screen.
+	missingCoveragePart = tilePartCount + 1
 	// anyHash stands for an unknown component, and as a type for any call that may lack a reply.
 	anyHash = 0
 )
@@ -35,7 +35,8 @@ func hashIndex[Index ~int32](index Index) byte {
 // or with a range that ConcernsAllHosts, match every screen.
 func (o *Observer) ListFailureMarks(store Store, host deployment.HostIndex,
 	tile timeline.Tile) (marks FailureMarks, hasDelta bool, err error) {
-	r, matchAll := o.newReader(store, host), FailureMarks{anyPart, anyHash, anyHash, anyHash}
+	r := o.newReader(store, host)
+	matchAll := FailureMarks{anyPart, anyHash, anyHash, anyHash}
 	stored := r.readDelta(tile)
 	if stored == nil {
 		return matchAll, false, r.err
@@ -48,7 +49,7 @@ func (o *Observer) ListFailureMarks(store Store, host deployment.HostIndex,
 		return matchAll, true, nil
 	}
 	if len(decoded.tapMissing) > 0 || decoded.isAwaiting {
-		marks = marks.addMark(lackingPart, anyHash, anyHash, anyHash)
+		marks = marks.addMark(missingCoveragePart, anyHash, anyHash, anyHash)
 	}
 	for _, failure := range decoded.failures {
 		marks = marks.addMark(failure.part, hashIndex(failure.messageType), hashIndex(failure.from), hashIndex(failure.to))
@@ -71,7 +72,7 @@ func (m FailureMarks) addMark(part, messageType, from, to byte) FailureMarks {
 }
 
 // LacksCoverage reports whether a selection in the tile of m depends on absent coverage.
-func (m FailureMarks) LacksCoverage() bool { return len(m) > 0 && m[0] == lackingPart }
+func (m FailureMarks) LacksCoverage() bool { return len(m) > 0 && m[0] == missingCoveragePart }
 
 // MatchFailureMarks reports whether span can hold a match of screen, which must select failures. marks are those of the
 // tile of span.
@@ -80,7 +81,10 @@ func (o *Observer) MatchFailureMarks(marks FailureMarks, span timeline.Range, sc
 	typeHash, componentHash := hashIndex(screen.Type), hashIndex(screen.Component)
 	matchesCalls := screen.Type == wire.UnknownType || o.model.Types[screen.Type].Kind == wire.KindCall
 	for ; len(marks) >= markSize; marks = marks[markSize:] {
-		part, messageType, from, to := marks[0], marks[1], marks[2], marks[3]
+		part := marks[0]
+		messageType := marks[1]
+		from := marks[2]
+		to := marks[3]
 		if part == anyPart {
 			return true
 		}

@@ -133,7 +133,9 @@ func (f requirementFinder) countSendingSteps(class, message string) int {
 }
 
 // splitReceivers returns the peers of sender that have class, by whether they may run on its primary host.
-func splitReceivers(site *deployment.Deployment, sender deployment.ComponentIndex, class string) (local, remote []deployment.ComponentIndex) {
+func splitReceivers(
+	site *deployment.Deployment, sender deployment.ComponentIndex, class string,
+) (local, remote []deployment.ComponentIndex) {
 	for _, receiver := range listReceivers(site, &site.Components[sender], []string{class}) {
 		switch {
 		case site.Components[receiver].Class != class:

@@ -25,7 +25,8 @@ func (o *engineOwners) ReadTile(ctx context.Context, _ *query.Session, key query
 // A call for a tile names no format, so the record itself must show that its owner runs another build.
 func TestRecordOfAnOwnerWithAnotherFormatIsRecomputed(t *testing.T) {
 	w := simulateBusyWorkload(t, "full")
-	source, queries := &maskedSource{Source: w.Captures}, listTestQueries(t, w)[:4]
+	source := &maskedSource{Source: w.Captures}
+	queries := listTestQueries(t, w)[:4]
 	newEngine := func(resources *query.Resources) *query.Engine {
 		records := &memoryRecords{records: map[recordKey][]byte{}}
 		return w.NewEngine(t, source, query.Options{History: source, Records: records, Resources: resources})

@@ -104,7 +104,7 @@ type inputRecorder struct {
 	hasRecord atomic.Bool
 }
 
-// recordError returns err. A computation of which one read has failed has no result, even if it goes on.
+// recordError returns err. A computation of which one read has failed has no result, even if it continues.
 func (r *inputRecorder) recordError(err error) error {
 	if r != nil && err != nil {
 		r.mutex.Lock()

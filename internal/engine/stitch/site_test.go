@@ -21,7 +21,8 @@ func TestOpenSenderIsOneWhoseRuleSendsTheMessage(t *testing.T) {
 		Rules: []model.Rule{{Class: "Driver", Trigger: "timer:tick", Steps: []model.Step{{Operation: model.Call, Message: "Move"}}}},
 	})
 	for messageType, expected := range map[wire.TypeIndex]deployment.ComponentIndex{0: 1, 1: 0, wire.UnknownType: 0} {
-		from, to := participant{component: deployment.UnknownComponent, host: 0}, participant{component: 2, host: 1}
+		from := participant{component: deployment.UnknownComponent, host: 0}
+		to := participant{component: 2, host: 1}
 		if isUnique := site.completeParticipants(&from, &to, messageType); isUnique || from.component != expected {
 			t.Errorf("type %d: sender %d, isUnique=%t; expected the guess %d", messageType, from.component, isUnique, expected)
 		}

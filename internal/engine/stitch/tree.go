@@ -185,7 +185,9 @@ func (t *tree) assignParticipants(n *node) {
 	}
 	n.from.component = selectKnown(event.From, callee, sender.From, receiver.From)
 	n.to.component = selectKnown(event.To, caller, receiver.To, sender.To)
-	initiator, target, initiatedType := &n.from, &n.to, primary.Type
+	initiator := &n.from
+	target := &n.to
+	initiatedType := primary.Type
 	if primary.Kind == wire.KindReply {
 		initiator, target, initiatedType = target, initiator, wire.UnknownType
 	}

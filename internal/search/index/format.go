@@ -3,6 +3,7 @@ package index
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 
 	"kilntrace/internal/base/timeline"
@@ -50,7 +51,7 @@ type decoder struct{ varint.Reader }
 
 func (d *decoder) getError() error {
 	if d.HasFailed() {
-		return errCorrupt
+		return fmt.Errorf("%w: malformed value at offset %d of a section", errCorrupt, d.Offset())
 	}
 	return nil
 }

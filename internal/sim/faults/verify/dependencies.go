@@ -79,7 +79,7 @@ func (c *checker) listWatermarkTails(answer partialAnswer) (fromFirst, fromLast 
 	return fromFirst, fromLast
 }
 
-func makeTail(start int64) []timeline.Range { return []timeline.Range{{Start: start, End: never}} }
+func makeTail(start int64) []timeline.Range { return []timeline.Range{{Start: start, End: noTime}} }
 
 // reproduceWithUnavailable reports whether the oracle gives exactly the bytes of answer if the ranges that answer names
 // as unavailable have that reason. The engine evaluates the relevance of each missing range by itself, so it can drop an

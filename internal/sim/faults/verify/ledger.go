@@ -13,8 +13,8 @@ import (
 	"kilntrace/internal/sim/faults/history"
 )
 
-// never is the time of something that did not happen.
-const never = math.MaxInt64
+// noTime is the time of something that did not happen.
+const noTime = math.MaxInt64
 
 // entry is the history of one segment.
 type entry struct {
@@ -22,7 +22,7 @@ type entry struct {
 	id          history.SegmentID
 	packets     []capture.Packet
 	seenAt      int64
-	storedAt    int64 // the first acknowledgement, or never
+	storedAt    int64 // the first acknowledgement, or noTime
 	outcomes    []api.Outcome
 	isFinished  bool // its agent got a final outcome, or a fault destroyed its spool
 	holderCount int  // collectors that store it at the end
@@ -53,7 +53,7 @@ func buildLedger(events *history.History) (*ledger, error) {
 			continue
 		}
 		l.byID[id] = &entry{
-			Header: header, id: id, packets: packets, seenAt: recorded.Time, storedAt: never,
+			Header: header, id: id, packets: packets, seenAt: recorded.Time, storedAt: noTime,
 			isFinished: slices.Contains(events.Discarded, id), holderCount: len(copies[id]), size: len(recorded.Data),
 		}
 		l.byHost[header.Host] = append(l.byHost[header.Host], l.byID[id])
@@ -79,7 +79,8 @@ func (l *ledger) addUpload(upload history.Upload) error {
 				formatRange(upload.Interval), id)
 		}
 		outcome := upload.Outcomes[index]
-		e.outcomes, e.isFinished = append(e.outcomes, outcome), e.isFinished ||
+		e.outcomes = append(e.outcomes, outcome)
+		e.isFinished = e.isFinished ||
 			outcome != api.Pending && !upload.Dropped
 		if outcome.IsDurable() {
 			e.storedAt = min(e.storedAt, upload.Interval.End)
@@ -107,7 +108,7 @@ func (l *ledger) listSharedRanges(e *entry) []timeline.Range {
 // told the agent that another epoch owns a part.
 func (l *ledger) listPromisedRanges(e *entry) []timeline.Range {
 	switch {
-	case e.storedAt == never || e.Uncovered:
+	case e.storedAt == noTime || e.Uncovered:
 		return nil
 	case slices.Contains(e.outcomes, api.Stored):
 		return []timeline.Range{e.Range}

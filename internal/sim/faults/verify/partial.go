@@ -43,13 +43,14 @@ func groupMissing(list []trace.Missing, excluded ...timeline.Reason) hostRanges 
 func (c *checker) checkPartial(ctx context.Context, o *oracle, event history.Query, missing []trace.Missing,
 	encoded []byte) error {
 	// Those ranges are not absent.
-	named, unsent := groupMissing(missing, timeline.ClockSkew, timeline.NotUnderstood), hostRanges{}
+	named := groupMissing(missing, timeline.ClockSkew, timeline.NotUnderstood)
+	unsent := hostRanges{}
 	for host := range c.byHost {
 		sent := c.listRanges(host, func(e *entry) bool { return e.seenAt <= event.Interval.End })
-		unsent[host] = subtractFrom(timeline.Range{End: never}, sent)
+		unsent[host] = subtractFrom(timeline.Range{End: noTime}, sent)
 	}
 	c.checkWindowNamed(event, subtractByHost(unsent, named))
-	// Before a host's first upload the cluster cannot tell unsent from uncaptured time, and reads less.
+	// Before a host's first upload the cluster cannot distinguish unsent from uncaptured time, and reads less.
 	if getDuration(event.Query.Range()) > maxOrdinaryWindow || !c.areEpochsRegistered(event.Interval.Start) {
 		return nil
 	}
@@ -64,7 +65,13 @@ func (c *checker) checkPartial(ctx context.Context, o *oracle, event history.Que
 	omitted := findNeeded(expected, subtractByHost(unsent, named))
 	transient := groupMissing(missing, timeline.ClockSkew, timeline.NotUnderstood, timeline.NotCaptured)
 	transient = subtractByHost(transient, c.listKnownDowntime(event.Interval.Start))
-	return c.checkDependenciesNamed(ctx, o, partialAnswer{event, missing, encoded, unsent, transient}, omitted)
+	return c.checkDependenciesNamed(ctx, o, partialAnswer{
+		event:   event,
+		missing: missing,
+		encoded: encoded,
+		unsent:  unsent,
+		named:   transient,
+	}, omitted)
 }
 
 // listKnownDowntime returns the downtime that was acknowledged before deadline. An answer that names it as not flushed
@@ -135,7 +142,7 @@ func (c *checker) checkWindowNamed(event history.Query, unnamed hostRanges) {
 func (c *checker) areEpochsRegistered(deadline int64) bool {
 	isRegistered := map[uint64]bool{}
 	for _, e := range c.byID {
-		if e.storedAt != never {
+		if e.storedAt != noTime {
 			isRegistered[e.Epoch] = isRegistered[e.Epoch] || e.storedAt < deadline
 		}
 	}

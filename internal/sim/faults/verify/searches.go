@@ -19,7 +19,7 @@ import (
 func (l *ledger) getExtents() map[string]timeline.Range {
 	extents := map[string]timeline.Range{}
 	for host := range l.byHost {
-		if stored := l.listRanges(host, func(e *entry) bool { return e.storedAt != never }); len(stored) > 0 {
+		if stored := l.listRanges(host, func(e *entry) bool { return e.storedAt != noTime }); len(stored) > 0 {
 			extents[host] = timeline.Range{Start: stored[0].Start, End: stored[len(stored)-1].End}
 		}
 	}

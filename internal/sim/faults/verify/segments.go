@@ -18,7 +18,7 @@ func (c *checker) listAudits(host string) []history.Audit {
 // every collector serves it.
 func (c *checker) checkDurability(host string) {
 	audits := c.listAudits(host)
-	acknowledged := slices.DeleteFunc(slices.Clone(c.byHost[host]), func(e *entry) bool { return e.storedAt == never })
+	acknowledged := slices.DeleteFunc(slices.Clone(c.byHost[host]), func(e *entry) bool { return e.storedAt == noTime })
 	if len(audits) == 0 || len(acknowledged) == 0 {
 		c.report.AddViolation(Incomplete, "host %s has %d audits and %d acknowledged segments", host, len(audits),
 			len(acknowledged))
@@ -130,8 +130,8 @@ func (c *checker) checkRecovery() {
 // the start of interval at the earliest, and until the next fault at the latest. It ignores epochs that
 // were not registered before interval.
 func (c *checker) findLongestWait(interval timeline.Range) (longest time.Duration, slowest *entry) {
-	nextFaultStart := int64(never)
-	for _, fault := range c.listFaults(timeline.Range{Start: interval.End, End: never}) {
+	nextFaultStart := int64(noTime)
+	for _, fault := range c.listFaults(timeline.Range{Start: interval.End, End: noTime}) {
 		nextFaultStart = min(nextFaultStart, fault.Interval.Start)
 	}
 	for _, host := range slices.Sorted(maps.Keys(c.byHost)) {
@@ -139,7 +139,7 @@ func (c *checker) findLongestWait(interval timeline.Range) (longest time.Duratio
 		for _, e := range c.byHost[host] {
 			isRegistered[e.Epoch] = isRegistered[e.Epoch] || e.storedAt < interval.Start
 			duration := time.Duration(min(e.storedAt, nextFaultStart) - max(e.seenAt, interval.Start))
-			if isRegistered[e.Epoch] && e.seenAt < interval.End && e.storedAt != never && duration > longest {
+			if isRegistered[e.Epoch] && e.seenAt < interval.End && e.storedAt != noTime && duration > longest {
 				longest, slowest = duration, e
 			}
 		}
@@ -149,12 +149,15 @@ func (c *checker) findLongestWait(interval timeline.Range) (longest time.Duratio
 
 // checkBalance compares the stored bytes of the collectors, after a long run in which none was impaired.
 func (c *checker) checkBalance() {
-	collectorSizes, hostSizes, span := map[string]int{}, map[string]int{}, timeline.Range{Start: never}
+	collectorSizes := map[string]int{}
+	hostSizes := map[string]int{}
+	span := timeline.Range{Start: noTime}
 	for _, audit := range c.Audits {
 		size := 0
 		for _, id := range audit.Copies {
 			if e := c.byID[id]; e != nil {
-				size, span = size+e.size, timeline.Range{
+				size += e.size
+				span = timeline.Range{
 					Start: min(span.Start, e.Range.Start), End: max(span.End, e.Range.End),
 				}
 			}
@@ -162,7 +165,7 @@ func (c *checker) checkBalance() {
 		collectorSizes[audit.Collector] += size
 		hostSizes[audit.Host] += size
 	}
-	if getDuration(span) < MinBalanceDuration || len(c.listImpaired(timeline.Range{End: never})) > 0 {
+	if getDuration(span) < MinBalanceDuration || len(c.listImpaired(timeline.Range{End: noTime})) > 0 {
 		return
 	}
 	c.report.addSample(hostSkew, computePeakRatio(hostSizes))

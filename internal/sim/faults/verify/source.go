@@ -26,16 +26,16 @@ type agentSource struct {
 }
 
 func (c *checker) buildSource(files capture.Source) *agentSource {
-	source := &agentSource{map[string][]piece{}, hostRanges{}, hostRanges{}, files}
+	source := &agentSource{pieces: map[string][]piece{}, uncaptured: hostRanges{}, downtime: hostRanges{}, files: files}
 	for host := range c.byHost {
 		if len(c.listReplayed(host)) > 0 {
 			source.pieces[host] = c.listPieces(host)
 			source.downtime[host] = c.listRanges(host, func(e *entry) bool {
 				// As in listPieces, the audit decides about a segment that was never acknowledged.
-				return e.Uncovered && (e.storedAt != never || e.holderCount > 0)
+				return e.Uncovered && (e.storedAt != noTime || e.holderCount > 0)
 			})
 			source.uncaptured[host] = slices.Clone(source.downtime[host])
-			if stored := c.listRanges(host, func(e *entry) bool { return e.storedAt != never }); len(stored) > 0 {
+			if stored := c.listRanges(host, func(e *entry) bool { return e.storedAt != noTime }); len(stored) > 0 {
 				source.uncaptured[host] = append(source.uncaptured[host], timeline.Range{End: stored[0].Start})
 			}
 		}
@@ -133,7 +133,8 @@ func (s maskedSource) ReadWindow(ctx context.Context, host string, span timeline
 	}
 	var remaining []timeline.Missing
 	for _, missing := range window.Missing {
-		for _, missing.Range = range subtractFrom(missing.Range, hiddenDowntime) {
+		for _, part := range subtractFrom(missing.Range, hiddenDowntime) {
+			missing.Range = part
 			remaining = append(remaining, missing)
 			masks = timeline.SubtractRanges(masks, []timeline.Range{missing.Range})
 		}
@@ -170,7 +171,8 @@ func (s unavailableSource) ReadWindow(ctx context.Context, host string, span tim
 		}
 		relabelled := []timeline.Missing{unavailable}
 		for _, missing := range window.Missing {
-			for _, missing.Range = range subtractFrom(missing.Range, []timeline.Range{unavailable.Range}) {
+			for _, part := range subtractFrom(missing.Range, []timeline.Range{unavailable.Range}) {
+				missing.Range = part
 				relabelled = append(relabelled, missing)
 			}
 		}

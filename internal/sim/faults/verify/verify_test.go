@@ -52,8 +52,8 @@ func addSegment(t *testing.T, events *history.History, index int64) {
 	})
 	for position := range events.Audits {
 		audit := &events.Audits[position]
-		audit.Copies, audit.Pieces = append(audit.Copies, id),
-			append(audit.Pieces, history.Piece{Range: span, Segment: id})
+		audit.Copies = append(audit.Copies, id)
+		audit.Pieces = append(audit.Pieces, history.Piece{Range: span, Segment: id})
 	}
 }
 
@@ -129,8 +129,9 @@ func TestSegmentAndRequestRules(t *testing.T) {
 			}},
 		})},
 		"slow recovery": {RecoveryTime, func(h *history.History) {
-			h.Faults, h.Uploads[2].Interval = []history.Fault{{Interval: makeRange(2, 9), Collectors: []string{"a"},
-				Crash: true}}, makeRange(3, 5)
+			h.Faults = []history.Fault{{Interval: makeRange(2, 9), Collectors: []string{"a"},
+				Crash: true}}
+			h.Uploads[2].Interval = makeRange(3, 5)
 		}},
 		"hold lost": {LostHold, addEvents(history.History{
 			Holds: []string{"1"}, HoldLists: []history.HoldList{{}},
