@@ -38,7 +38,8 @@ func (s *Session) EncodeExchange(ctx context.Context, request observe.ExchangeRe
 		return nil, errHistoryChanged
 	}
 	packets, err := computed.value.(*decode.Packets).MarshalBinary()
-	return codec.Encode(&encodedExchange{computed.inputs, packets}, newExchangeCoder(request.Tile)), err
+	encoded := encodedExchange{s.engine.tagInputs(computed.inputs, Deltas), packets}
+	return codec.Encode(&encoded, newExchangeCoder(request.Tile)), err
 }
 
 func (l tileLoader) ReadExchanges(requests []observe.ExchangeRequest) ([]*decode.Packets, error) {
@@ -105,7 +106,7 @@ func (l tileLoader) acceptExchange(request observe.ExchangeRequest, data []byte)
 	generation := l.engine.getGeneration()
 	packets := &decode.Packets{}
 	encoded, err := codec.Decode(data, newExchangeCoder(request.Tile))
-	if err != nil || !l.acceptsInputs(&encoded.inputs) || packets.UnmarshalBinary(encoded.packets) != nil {
+	if err != nil || !l.acceptsTagged(&encoded.inputs, Deltas) || packets.UnmarshalBinary(encoded.packets) != nil {
 		return nil
 	}
 	accepted := newResult(packets, encoded.inputs, generation)
