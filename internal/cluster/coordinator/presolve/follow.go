@@ -144,6 +144,9 @@ func (f *follower) recordWatermark(name string, watermark int64) {
 func (f *follower) startPasses(ctx context.Context, name string, host *liveHost) {
 	for column := range query.ColumnCount {
 		started := f.newPass(name, column, host.hostState)
+		if column == query.Decisions {
+			started.deltas = host.passes[query.Deltas]
+		}
 		host.passes = append(host.passes, started)
 		f.running.Go(func() { started.runPass(ctx) })
 	}

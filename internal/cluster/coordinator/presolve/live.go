@@ -21,6 +21,8 @@ const (
 	usualLag = 6 * timeline.TileLength
 	// maxFailureCount is the number of errors after which a pass leaves a slot to the backfill.
 	maxFailureCount = 3
+	// maxDecisionsLead is the number of tiles by which the decisions of a host may be ahead of its deltas.
+	maxDecisionsLead = 2
 	// handlerDelay is the tile of the next slot after which a slot's handlers run. Most of its runs have ended then.
 	handlerDelay = 2
 	// handlerReach is how much later than a tile's own decisions the handlers of its slot can read it.
@@ -43,6 +45,7 @@ type pass struct {
 	*Presolver
 	host   string
 	column query.Column
+	deltas *pass // of the same host; nil unless column is query.Decisions
 	// wakeups receives the state of the host after each poll at which tile is due. It is closed when the pass should end.
 	wakeups   chan hostState
 	nextStart atomic.Int64 // of tile
@@ -117,7 +120,13 @@ func (p *pass) advanceTile(ctx context.Context, state hostState) bool {
 	if isTooLate || slot < state.getContinuousSlot() {
 		p.skipTo(state.getFirstSlot())
 	}
-	return p.getOverdueTime(state) >= 0 && p.tryTile(ctx, state)
+	return p.getOverdueTime(state) >= 0 && !p.isAheadOfDeltas() && p.tryTile(ctx, state)
+}
+
+// isAheadOfDeltas reports whether p must wait for p.deltas. Under overload, decisions skip to the present before deltas do.
+// They would compute observations that the deltas reach too late to share, and take the cores that those need to catch up.
+func (p *pass) isAheadOfDeltas() bool {
+	return p.deltas != nil && p.tile > p.deltas.getNextTile()+maxDecisionsLead
 }
 
 func (p *pass) skipTo(slot timeline.Slot) {

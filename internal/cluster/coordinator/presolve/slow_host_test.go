@@ -57,3 +57,21 @@ func TestOnlySlowHostDerivesDueTilesBeforeItsPass(t *testing.T) {
 		}
 	})
 }
+
+func TestDecisionsWaitForLateDeltas(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, _ *workloadtest.Workload, c *liveCluster) {
+		p := New(c)
+		p.latest.Store(p.newSnapshot(nil))
+		host := c.engine.Model().Deployment.Hosts[0].Name
+		state := hostState{watermark: c.captured.Start + int64(7*time.Second)}
+		decisions := p.newPass(host, query.Decisions, state)
+		decisions.deltas = p.newPass(host, query.Deltas, state)
+		first := decisions.tile
+		for _, lead := range []timeline.Tile{maxDecisionsLead + 1, maxDecisionsLead} {
+			decisions.deltas.moveTo(first - lead)
+			if hasAdvanced := decisions.advanceTile(t.Context(), state); hasAdvanced != (lead <= maxDecisionsLead) {
+				t.Errorf("with a lead of %d tiles, the decisions have advanced: %t", lead, hasAdvanced)
+			}
+		}
+	})
+}
