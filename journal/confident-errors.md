@@ -56,7 +56,43 @@ Seeds 9501 to 9508, 30 hosts, `0bc4870` against `9acdce1`, which includes the sp
 | random, `full` | 89.5% to 89.8% | 56.5% to 57.7% | 72.7% to 73.5% | 0.09% to 0.25% |
 | random, `storm` | 85.1% to 86.8% | 29.0% to 30.6% | 43.5% to 52.7% | 0.70% to 0.44% |
 
-The table of all scenarios in docs/accuracy.md and the real application were measured at `45c5701`. Their errors were not examined.
+## Second pass: assumptions that the traffic contradicts
+
+The errors of seeds 9501 and 9502 were examined afterwards, so they are tuning seeds, as are 9503 to 9505 (storms, `hot20`, stale and missing rules) and
+9511 to 9514 (one measurement of all scenarios, which led to the last row). Counts are wrong of confident, on 18 hosts. Each row acts on other workloads.
+
+| kind | change | effect |
+|---|---|---|
+| A trace lacked a hidden step of a newer release | A run is marked if its tile has a call or event that no rule of the sender's class sends. One such run halves the trace | `stale-model` 9501: traces 5 of 5 to 0 of 0 |
+| A timer explained the call of a step that the model lacks | At most 0.5 in such a tile | Signalling `stale-model` 9501: causes 1 to 0 |
+| An event reached a component that was down, and its hidden calls were certain | The tile's header lists the components that refused or aborted a call. Their hidden steps need a later packet, or get 0.5 | Steps of random 9501: `controller-death` 108 to 0, `refusals` 312 to 2, `breakers` 36 to 0, `real-program` 47 to 13; for 2% to 10% of the confident steps |
+| A run ended without a message that its rule requires | At most 0.5 if the path is suspended, or assumes an undetected loss. The latter had no edge, and is now `Omit` | Random `loss` 9501: traces 1 to 0 |
+| Two fanouts exchanged a lagging call when they were grouped | At most 0.85 if their order differs between peers | Random `breakers` 9502: causes 6 to 0, steps 24 to 0 |
+| A timer's refused call preceded its first explained message | Unexplained failures count from 10 ms before that message | Random `refusals` 9501: causes 2 to 1 |
+| An exit that lost its hidden call was an unprofiled origin at 0.995 | At most 0.5 in a stale tile | Random `stale-model` 9513: causes 5 of 36 to 0 of 30 |
+
+**Few confident causes with mined rules.** If the profile has one instance of a peer class or none, the learner offers "to one" and "to all", both unprofiled.
+Every signalling request passes such a step in `RoutePending`, so with that handler mined every run counted as a guess, and was capped at 0.9. A successful call or event
+on the wire no longer counts. Signalling `missing-handlers` 9501 and 9502: 8 to 92 confident causes of 120; `no-structure` 9501: 4 to 48 of 56; none wrong.
+
+Solving costs the same within noise: offline queries took 0.80 to 0.83 s of CPU time before and 0.68 to 0.82 s after on `full`, and 1.75 to 2.66 s and 2.20 to 2.59 s on
+`refusals`. On `full` and `storm` at seeds 9511 to 9518, no figure moved by more than 0.06 points. Those random applications are harder than the reported ones:
+`stated-cause` is 89.2% under `full` and 73.8% in storms.
+
+| dropped attempt | result |
+|---|---|
+| Seek the anomalies among the 128 events on either side of a run | It missed one stale trace, and 185 of the 312 steps, whose only evidence was the hidden aborts of other runs. |
+| Store the stale mark in the tile's header | Leaf runs read no header, and a leaf is where an unknown hidden call lies. One wrong trace stayed. |
+| Cap a twin in a cut lattice although it carries a variable | Signalling storms: 4 wrong causes to 0, for 17% of the confident ones, which misses the target. |
+| Cap twins of triggers within 0.5 ms whose exchange a cut lattice lacks | 4 to 0 for 6%, which would leave about 79%. Within 0.1 ms: 4 to 2, a fit to one incident. |
+
+Still wrong at a high confidence: equal runs that exchange a message which no lattice offers both (`storm`, `hot20`); a hidden retry that succeeds (signalling `loss`); a hidden
+abort taken for an unprofiled fault (`aborts`, `breakers`); a follower of a hidden call that the profile never shows as shared (`single-flight`); and, on the real
+application, the order of two calls that one dead peer aborts together.
+
+**On unused seeds** 9521 to 9524, with nothing changed afterwards: no row exceeds the limit for steps, five exceed that for causes and seven that for traces, so the
+target is missed. All five confident traces of random `stale-model` 9523 are wrong. These errors were not examined. Seeds 9511 to 9514, before the last
+change, gave two, six and five rows. The real application's errors were read, and changed nothing.
 
 ## What remains
 
