@@ -34,9 +34,17 @@ None changes an answer: 100 queries gave the same bytes from the records as the 
 | The balancer moves a hot host only if no other can move | Load counts packets, so each owner of such a host seemed slow and passed it on. In the model of `TestOwnerOfAnExpensiveHostKeepsItAndShedsOthers` it moved in every round, and left an imbalance of 1.43; now it stays, within 1.12. |
 | No concurrent tiles while a quarter of the passes are behind | Not measured alone. In a starved run without it, the passes kept 28% of the decisions for three quarters of the usual solving time. |
 | The decisions of a host wait while they are over two tiles ahead of its deltas | No gain was measured. A starved run skipped deltas while it still solved, and decisions skip to the present 4 s before deltas do. In the only comparison both builds got two cores of the seven that they need, and stored almost nothing. |
+| A pass abandons a started slot at twice its maximum lag | Not measured. In the run below, decisions were 20 to 26 s behind, on inputs that had left the memory. |
 
 With the first two rows, 180 hosts on three collectors with `GOMAXPROCS=4` and 6 queries a second had a median of 56 ms and a p99 of 259 ms, without a refusal, on 7.4 cores.
 The earlier build was not run there. One of 46 answers of that run differed from the answer from capture files. It was not kept, and its cause is unknown.
+
+## The real cluster still collapses
+
+With the first three rows, the four real collectors refused 417 of 491 queries (seed 9703), on 24 cores. Before the queries they had stored 151,000 deltas and 123,000
+decisions, and one collector had skipped more than half of all skipped tiles. In 15 s with queries, of 364 s of CPU time, solving took 95 s, parsing for the exchanges of peers 46 s and garbage
+collection 40 s. Concurrent tiles took under 10 s. The stages no longer fit into the default cache once the passes are seconds behind, so lag raises the cost of each tile.
+The estimate for a storm without skipped tiles is 30 cores, which four such collectors do not have beside their uploads.
 
 ## Dropped
 

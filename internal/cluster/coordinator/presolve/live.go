@@ -21,6 +21,9 @@ const (
 	usualLag = 6 * timeline.TileLength
 	// maxFailureCount is the number of errors after which a pass leaves a slot to the backfill.
 	maxFailureCount = 3
+	// startedSlotLagFactor multiplies the maxLag of a pass within a slot. Beyond that, the remaining tiles would have to
+	// read all their inputs again.
+	startedSlotLagFactor = 2
 	// maxDecisionsLead is the number of tiles by which the decisions of a host may be ahead of its deltas.
 	maxDecisionsLead = 2
 	// handlerDelay is the tile of the next slot after which a slot's handlers run. Most of its runs have ended then.
@@ -116,8 +119,11 @@ func (p *pass) runPass(ctx context.Context) {
 // advanceTile derives the next tile if it is due, and reports whether it has.
 func (p *pass) advanceTile(ctx context.Context, state hostState) bool {
 	slot := timeline.SlotAt(p.tile.Range().Start)
-	isTooLate := p.tile == getFirstTile(slot) && p.getLag(state) > columnSettings[p.column].maxLag
-	if isTooLate || slot < state.getContinuousSlot() {
+	maxLag := columnSettings[p.column].maxLag
+	if p.tile != getFirstTile(slot) {
+		maxLag *= startedSlotLagFactor
+	}
+	if p.getLag(state) > maxLag || slot < state.getContinuousSlot() {
 		p.skipTo(state.getFirstSlot())
 	}
 	return p.getOverdueTime(state) >= 0 && !p.isAheadOfDeltas() && p.tryTile(ctx, state)

@@ -75,3 +75,21 @@ func TestDecisionsWaitForLateDeltas(t *testing.T) {
 		}
 	})
 }
+
+func TestPassAbandonsAStartedSlotOnlyAtAMultipleOfItsMaximumLag(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, _ *workloadtest.Workload, c *liveCluster) {
+		started := timeline.TileAt(c.captured.Start) + 1
+		limit := startedSlotLagFactor * columnSettings[query.Decisions].maxLag
+		for _, lag := range []int64{limit, limit + 1} {
+			p := New(c)
+			p.latest.Store(p.newSnapshot(nil))
+			state := hostState{watermark: started.Range().Start + lag}
+			tested := p.newPass(c.engine.Model().Deployment.Hosts[0].Name, query.Decisions, state)
+			tested.moveTo(started)
+			tested.advanceTile(t.Context(), state)
+			if hasSkipped := p.skippedCount.Load() > 0; hasSkipped != (lag > limit) {
+				t.Errorf("at a lag of %s, the pass has skipped: %t", time.Duration(lag), hasSkipped)
+			}
+		}
+	})
+}
