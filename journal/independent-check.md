@@ -136,7 +136,7 @@ In all scenarios at seed 9632 only `controller-death` and `failover` had partial
 A query with `--host` reads too few hosts to see these signs. That is still a wrong answer.
 
 **Records of another format.** The stores were keyed by format, but the call for a tile named only the model version. An owner of an older build returned its own
-encoding, and the entropy decoder accepts most bytes. Records and job outputs now carry their variant in the version of their inputs, and search calls name
+encoding, and the entropy decoder accepts most bytes. Records, exchanges and job outputs now carry their variant in the version of their inputs, and search calls name
 their format. `TestDerivedDataChangesOnlyWithItsVariant` pins the bytes of every column, of exchanges and of search entries and blocks; it failed for a planted change of one
 adaptive model, which the golden answers did not notice. Six schedules with `--previous` of `c9e6104` passed; they were not run before the fix.
 
@@ -157,7 +157,14 @@ Fresh seeds, each run once. The promises are the rows of [Guarantees](../docs/gu
 | `00a81ca` | 9701 to 9738 | 38 of 38 |
 | `778cdb8` | 9801 to 9876, the figures of Guarantees | 76 of 76 |
 | `778cdb8`, all processes on two cores that other work also used | 9911 to 9918 | 8 of 8 |
+| `4df2ea2` with the tagged exchanges, load average above 70 | 9931 to 9968 | 37 of 38: 9951 had three refusals after 9 s under 1.9 s of skew |
 | `a807517`; `778cdb8` | 9601; 9901, with each of the five upgrades from `90afa06` | 10 of 10 |
 
 On seeds 9751 to 9753, `unversioned-records` was caught in 3 schedules, and `stale-records` and `damaged-records` in 1 each. `other-model-records` was caught in none, because the
 fixtures' two models also differ in the key of their deltas. Without that part of the key too, it was caught in 3.
+
+## Seed 507
+
+It broke `wrong-missing` in 3 of 4 runs: a tile 1.5 s after all mirrors had paused was `not_understood`, for an absent required call. The sign counted activations whose
+replies were recovered, although recovery supplies only some peers' traffic. It now counts captured replies, and the seed passed 4 of 4 runs.
+That tile lies 1.9 s, the skew, after a part of the pause. So the messages were probably recovered at the skewed peer's time instead of the host's. That was not examined.

@@ -42,7 +42,7 @@ Pinned in the same way, at a load average of 60 to 90, seed 9103 (2.5 s) had 7 r
 
 Seed 507 (1.9 s, with a paused mirror) passed 3 of 3 pinned runs before, within 5.1 s, and 2 of 3 after, within 6.9 s. The third broke `wrong-missing` once:
 under the second model, a late query named the last moments of the replay as `not_understood`, because a required call was absent. That diagnosis was not changed,
-but the history was not reproduced on the earlier code, so the cause is open.
+but the history was not reproduced on the earlier code, so the cause was open. [The independent check](independent-check.md#seed-507) has it.
 
 ## Tried without a gain
 

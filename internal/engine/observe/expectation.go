@@ -100,7 +100,7 @@ func countEffects(required *requirement, events []wire.Event, callIndexes []int3
 	sendTimes := map[int64]bool{} // the calls of one fanout count about once
 	for i := range events {
 		reply := &events[i]
-		if reply.Outbound || reply.Call == nil || reply.Failure {
+		if reply.Outbound || reply.Call == nil || reply.Failure || reply.Origin != wire.Captured {
 			continue
 		}
 		if call := &events[callIndexes[i]]; call.From == required.Component && slices.Contains(required.Effects, call.Type) {
@@ -119,6 +119,9 @@ func (r *reader) countSuccesses(events []wire.Event, callIndexes []int32) (group
 		if !reply.Outbound || reply.Call == nil || reply.Failure || reply.Type == wire.UnknownType ||
 			reply.From == deployment.UnknownComponent {
 			continue
+		}
+		if reply.Origin != wire.Captured {
+			continue // recovery supplies the traffic of some peers only, which shows nothing about a filter
 		}
 		trigger := events[callIndexes[i]].Type
 		for j := range requirements[reply.From] {
