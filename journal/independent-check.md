@@ -158,6 +158,7 @@ Fresh seeds, each run once. The promises are the rows of [Guarantees](../docs/gu
 | `778cdb8` | 9801 to 9876, the figures of Guarantees | 76 of 76 |
 | `778cdb8`, all processes on two cores that other work also used | 9911 to 9918 | 8 of 8 |
 | `4df2ea2` with the tagged exchanges, load average above 70 | 9931 to 9968 | 37 of 38: 9951 had three refusals after 9 s under 1.9 s of skew |
+| The code of `ee04fbd` | 9971 to 9978 | 8 of 8 |
 | `a807517`; `778cdb8` | 9601; 9901, with each of the five upgrades from `90afa06` | 10 of 10 |
 
 On seeds 9751 to 9753, `unversioned-records` was caught in 3 schedules, and `stale-records` and `damaged-records` in 1 each. `other-model-records` was caught in none, because the
