@@ -16,6 +16,7 @@ background work followed from its runs. `90afa06` ran on seed 9001 of an earlier
 | `99b0c46` | 3 | 77, 600 s | 99.9% | 53 / 576 | 3.0 | 5.2 | 14.1; 16.9 |
 | `5d149f3` | 3 | 9002, 80 s | 100% | 30 / 92 | 1.2 | 1.8 | 12.4; 14.4 |
 | `c85761f` | 3 | 9002, 600 s | 99.8% | 44 / 440 | 1.1 | 2.0 | 16.7; 17.0 |
+| `90bc1ad` | 3 | 9703, 600 s | 99.6% | 31 / 122 | 6.7; 5 of 62 refused | 2.6 | ; 15.0 |
 | `576a565`, 6 agents absent | 3 | 77, 70 s | 68% partial | 55 / 192 | 1.4 | | 15.2; 17.0 |
 | `c85761f`, 6 agents absent | 3 | 9002, 70 s | 90% partial | 58 / 165 | 2.3 | | ; 16.4 |
 
@@ -60,4 +61,5 @@ With 20 s of history, `90afa06` solves all of it again within seconds of the res
 
 ## Cluster time
 
-This round so far: 118 core-hours of 1,800, of which 40 went to the run of `90afa06`. No live run has been made.
+This round so far: @HOURS@ core-hours of 1,800. Of those, 40 went to the run of `90afa06`, about 180 to [faults at peak and scale](peak-faults.md) with the spoiled runs,
+and about 440 to the [live run on 600 hosts](live-runs.md#the-third-large-run-deltas-and-decisions). The live run on 1,000 machines has not been made.

@@ -173,3 +173,27 @@ Repair copied 307,000 segments within about 20 s of the death. Scoring 12,563 an
 
 The paced replay of 5M messages/s ran twice on 12 collectors, with 32 of 32 and 37 of 38 answers partial. The replay machines spent half of
 their CPU time in the kernel. Page faults and disk reads were suspected, but a smaller heap and a warm page cache did not help.
+
+## The third large run: deltas and decisions
+
+Commit `90bc1ad`, unused seed 9701; `docs/benchmarks.md` has the figures. The hosts had 876 cores: four each for the busiest 8, two for the next 232 and the ten client hosts, and one for the rest.
+
+```
+kilnsim load --site site/site.json --duration 15m --report-interval 30s --window-interval 30s --freshness-interval 5s --absent-hosts ... --compare 16 ...
+```
+
+We ran it although the replays of a storm, a flood and a backlog still missed their targets ([peak-faults.md](peak-faults.md)), because its own events had held in replays.
+
+| period | queries | failure p50 / p99, ms | right within 1 s, lacking only stopped agents | exact queries |
+|---|--:|--:|--:|--:|
+| Before any fault | 4,445 | 56 / 174 | 99.2% | 70% |
+| The minute of the restart | 1,242 | 71 / 570 | 96.9%; 28 failed | 70% |
+| Until the agents stop | 2,384 | 58 / 153 | 99.3% | 74% |
+| Six agents stopped | 3,638 | 58 / 229 | 98.8% | 63% |
+| The minute of the destruction | 1,204 | 94 / 432 | 98.9% | 56% |
+| Afterwards | 4,961 | 77 / 375 | 98.6% | 43% |
+
+- The passes recovered from the death, unlike in the second run: the median was back at about 60 ms once repair had ended, after three minutes.
+- Queries about the time of the stopped agents are slower. The p99 by 30 s rose from about 150 to 250 ms as their share grew. The cause was not traced.
+- Of the 3,566 queries about that time, 1,146 had a trace on a stopped host, and 2,732 were partial.
+- The most frequent true origins of wrong causes were timeouts of `QueryRoute` (91), `CheckSection` (81) and `ReadPoint` (56).

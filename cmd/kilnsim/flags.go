@@ -35,7 +35,7 @@ func addSizeFlags(command *cobra.Command, options *scenario.Options) {
 
 func addCaptureFlags(command *cobra.Command, options *scenario.Options) {
 	flags := command.Flags()
-	flags.DurationVar(&options.Duration, "duration", 0, "length of the captures (default 6s; 38s for long-activations)")
+	flags.DurationVar(&options.Duration, "duration", 0, "length of the captures (default 6s; 38s for long-activations, 10s for failover)")
 	flags.IntVar(&options.QueryCount, "queries", scenario.DefaultQueryCount, "largest number of failure queries")
 }
 
