@@ -38,7 +38,7 @@ func TestStreamYieldsExactlyTheWholeMessages(t *testing.T) {
 		var now time.Duration
 		for start, end := random.IntN(50), 0; start < len(data); start = end {
 			end = min(len(data), start+1+random.IntN(200))
-			now += time.Duration(random.Int64N(int64(2*meanGap)))
+			now += time.Duration(random.Int64N(int64(2 * meanGap)))
 			delays := [][]time.Duration{
 				{},
 				{3 * millisecond},
