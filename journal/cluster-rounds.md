@@ -61,5 +61,5 @@ With 20 s of history, `90afa06` solves all of it again within seconds of the res
 
 ## Cluster time
 
-This round so far: @HOURS@ core-hours of 1,800. Of those, 40 went to the run of `90afa06`, about 180 to [faults at peak and scale](peak-faults.md) with the spoiled runs,
-and about 440 to the [live run on 600 hosts](live-runs.md#the-third-large-run-deltas-and-decisions). The live run on 1,000 machines has not been made.
+This round so far: 775 core-hours of 1,800. Of those, 40 went to the run of `90afa06`, about 180 to [faults at peak and scale](peak-faults.md) with the spoiled runs,
+and about 470 to the [live run on 600 hosts](live-runs.md#the-third-large-run-deltas-and-decisions). The live run on 1,000 machines has not been made.

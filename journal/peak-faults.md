@@ -33,6 +33,22 @@ their entries. Machines differ in speed by up to a factor of two.
   rate were not tried. Twelve collectors were no faster than eight at 5M, so the wait there is not bound by cores.
 - **Windows at 5M** took 7 s on eight collectors at two a second, and 1.8 s on twelve at one a second. Not traced.
 
+## The last builds
+
+Seed 9703, four collectors, in this order. One machine lost a quarter of its processor time to other guests in the last two rows, and was not checked before.
+
+| build | workload | failure p50 / p99, ms | note |
+|---|---|--:|---|
+| `7e81885` | `storm` | 4,009 / 9,024 | 417 of 491 refused |
+| `90bc1ad` | `storm` | 4,007 / 9,024 | 486 of 491 refused |
+| `7e81885` | `full` | 3,019 / 8,035 | 164 of 603 refused; 19 cores without queries |
+| `ee04fbd` | `full` | 39 / 141 | 13 cores |
+| `ee04fbd` | `full` | 45 / 141 | windows 665 / 1,189 ms; last message to answer 2.7 / 3.5 s |
+
+The collapse on `full` is unexplained. That build lacked two later guards against overload, and the machines may have been slowed by other guests. The wait for fresh answers was 1.7 s
+at the median on `90bc1ad`; the restarts of slow fresh queries ([skew-cost.md](skew-cost.md)) may have raised it. On three collectors, two windows a second took 4.0 s
+at the median, against 0.87 s on `c85761f`. That regression was not traced.
+
 ## Runs that were spoiled
 
 - Three replays started after their start time, so some or all agents were absent. With a third of them absent at 5M, half of the queries were refused, many after 9 s. That was not repeated.
