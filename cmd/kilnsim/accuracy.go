@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kilntrace/internal/frontend/cli"
 	"kilntrace/internal/sim/bench"
 	"kilntrace/internal/sim/scenario"
 	"kilntrace/internal/sim/testbed"
@@ -15,7 +16,7 @@ import (
 type accuracyFlags struct {
 	matrix      bench.Matrix
 	location    testbed.Workspace
-	format      reportFormat
+	format      cli.Format
 	plotPath    string
 	wrongCauses bool
 }
@@ -32,7 +33,7 @@ func newAccuracyCommand() *cobra.Command {
 	addSizeFlags(command, &options.matrix.Options)
 	addCaptureFlags(command, &options.matrix.Options)
 	addWorkspaceFlags(command, &options.location.Kilntrace, &options.location.Directory)
-	addFormatFlag(command, &options.format)
+	options.format.Register(command)
 	flags := command.Flags()
 	flags.StringSliceVar(&options.matrix.Scenarios, "scenarios", nil,
 		"scenario `NAMES`, or all (default: full,storm,few-fields if there is no WORKLOAD)")
@@ -67,5 +68,5 @@ func (f *accuracyFlags) runMatrix(command *cobra.Command, workloads []string) er
 	if f.plotPath != "" {
 		err = errors.Join(err, os.WriteFile(f.plotPath, bench.PlotCalibration(&total), 0o644))
 	}
-	return errors.Join(err, f.format.writeReport(command, table, total.ViolationCount))
+	return errors.Join(err, writeReport(command, f.format, table, total.ViolationCount))
 }

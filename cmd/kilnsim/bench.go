@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kilntrace/internal/base/input"
+	"kilntrace/internal/frontend/cli"
 	"kilntrace/internal/sim/bench"
 	"kilntrace/internal/sim/load"
 	"kilntrace/internal/sim/testbed"
@@ -12,7 +13,7 @@ import (
 func newBenchCommand() *cobra.Command {
 	var config bench.Config
 	var location testbed.Workspace
-	var format reportFormat
+	var format cli.Format
 	command := &cobra.Command{
 		Use:   "bench",
 		Short: "Measure accuracy, wait, ingest and storage on a local cluster and a simulated workload",
@@ -28,13 +29,13 @@ func newBenchCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return format.writeReport(command, report, report.CountViolations())
+			return writeReport(command, format, report, report.CountViolations())
 		},
 	}
 	addScenarioFlags(command, &config.Options)
 	addCaptureFlags(command, &config.Options)
 	addWorkspaceFlags(command, &location.Kilntrace, &location.Directory)
-	addFormatFlag(command, &format)
+	format.Register(command)
 	flags := command.Flags()
 	flags.StringVar(&config.Workload, "workload", "", "use this workload `DIR` instead of simulating one")
 	flags.IntVar(&config.CollectorCount, "collector-count", 3, "number of collectors")
@@ -59,7 +60,7 @@ func addQueryRateFlag(command *cobra.Command, rate *float64) {
 func newBenchQueriesCommand() *cobra.Command {
 	var config load.WorkloadConfig
 	var collectors collectorFlags
-	var format reportFormat
+	var format cli.Format
 	command := &cobra.Command{
 		Use:   "queries WORKLOAD --collectors ADDRESS,...",
 		Short: "Time and score a workload's queries on a running cluster that holds its captures",
@@ -75,11 +76,11 @@ func newBenchQueriesCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return format.writeReport(command, report, report.ViolationCount)
+			return writeReport(command, format, report, report.ViolationCount)
 		},
 	}
 	collectors.register(command)
-	addFormatFlag(command, &format)
+	format.Register(command)
 	addQueryRateFlag(command, &config.Rate)
 	flags := command.Flags()
 	flags.IntVar(&config.QueryLimit, "queries", 0, "largest number of failure queries (default: all)")

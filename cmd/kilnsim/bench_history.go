@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kilntrace/internal/frontend/cli"
 	"kilntrace/internal/sim/bench"
 	"kilntrace/internal/sim/load"
 	"kilntrace/internal/sim/testbed"
@@ -26,7 +27,7 @@ func newBenchHistoryCommand() *cobra.Command {
 	var config load.HistoryConfig
 	var collectors collectorFlags
 	var kilntrace, modelPath string
-	var format reportFormat
+	var format cli.Format
 	command := &cobra.Command{
 		Use:   "history WORKLOAD --replay-start TIME --collectors ADDRESS,...",
 		Short: "Time and score queries of any age on a running cluster that ingests a replay",
@@ -45,11 +46,11 @@ func newBenchHistoryCommand() *cobra.Command {
 			if modelPath != "" {
 				err = bench.CompareOffline(command.Context(), testbed.Program(kilntrace), modelPath, config, report)
 			}
-			return errors.Join(err, format.writeReport(command, report, report.ViolationCount))
+			return errors.Join(err, writeReport(command, format, report, report.ViolationCount))
 		},
 	}
 	collectors.register(command)
-	addFormatFlag(command, &format)
+	format.Register(command)
 	addHistoryQueryFlags(command, &config)
 	flags := command.Flags()
 	flags.TimeVar(&config.ReplayStart, "replay-start", time.Time{}, []string{time.RFC3339}, "the --start `TIME` of the kilnsim replay that feeds the cluster")
@@ -66,7 +67,7 @@ func newBenchHistoryCommand() *cobra.Command {
 func newBenchReplayCommand() *cobra.Command {
 	var config bench.ReplayConfig
 	var location testbed.Workspace
-	var format reportFormat
+	var format cli.Format
 	command := &cobra.Command{
 		Use:   "replay",
 		Short: "Run simulate --loop, replay, a cold restart and bench history on a local cluster",
@@ -82,13 +83,13 @@ func newBenchReplayCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return format.writeReport(command, report, report.ViolationCount)
+			return writeReport(command, format, report, report.ViolationCount)
 		},
 	}
 	addScenarioFlags(command, &config.Options)
 	addCaptureFlags(command, &config.Options)
 	addWorkspaceFlags(command, &location.Kilntrace, &location.Directory)
-	addFormatFlag(command, &format)
+	format.Register(command)
 	addHistoryQueryFlags(command, &config.Queries)
 	flags := command.Flags()
 	flags.StringVar(&config.Workload, "workload", "", "use this looped workload `DIR` instead of simulating one")

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kilntrace/internal/base/input"
+	"kilntrace/internal/frontend/cli"
 	"kilntrace/internal/sim/faults"
 	"kilntrace/internal/sim/testbed"
 )
@@ -17,7 +18,7 @@ import (
 func newFaultsCommand() *cobra.Command {
 	var campaign faults.Campaign
 	var mutant string
-	var format reportFormat
+	var format cli.Format
 	command := &cobra.Command{
 		Use:     "faults",
 		Short:   "Run seeded fault schedules on real processes, and check the history against the promises",
@@ -48,7 +49,7 @@ func newFaultsCommand() *cobra.Command {
 				return err
 			}
 			violationCount = report.CountViolations()
-			return format.writeReport(command, report, violationCount)
+			return writeReport(command, format, report, violationCount)
 		},
 	}
 	flags := command.Flags()
@@ -67,7 +68,7 @@ func newFaultsCommand() *cobra.Command {
 		"`DIR` from 'faults prepare' (default: three small workloads)")
 	flags.StringVar(&mutant, "mutant", "",
 		"test a build with the defect `NAME`, from the source tree: "+strings.Join(faults.ListMutants(), ", "))
-	addFormatFlag(command, &format)
+	format.Register(command)
 	command.AddCommand(newFaultsJobCommand(), newFaultsPrepareCommand(), newFaultsHostCommand(), newFaultsUserCommand(),
 		newFaultsCheckCommand())
 	return command

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kilntrace/internal/frontend/cli"
 	"kilntrace/internal/sim/faults"
 	"kilntrace/internal/sim/faults/fixture"
 	"kilntrace/internal/sim/faults/history"
@@ -111,7 +112,7 @@ func newFaultsUserCommand() *cobra.Command {
 }
 
 func newFaultsCheckCommand() *cobra.Command {
-	var format reportFormat
+	var format cli.Format
 	command := &cobra.Command{
 		Use:   "check FIXTURE HISTORY",
 		Short: "Check the history files in a directory tree against the promises",
@@ -130,9 +131,9 @@ func newFaultsCheckCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return format.writeReport(command, report, report.CountViolations())
+			return writeReport(command, format, report, report.CountViolations())
 		},
 	}
-	addFormatFlag(command, &format)
+	format.Register(command)
 	return command
 }

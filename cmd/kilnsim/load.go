@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kilntrace/internal/frontend/cli"
 	"kilntrace/internal/sim/bench"
 	"kilntrace/internal/sim/live"
 	"kilntrace/internal/sim/load"
@@ -15,7 +16,7 @@ func newLoadCommand() *cobra.Command {
 	var sitePath string
 	var collectors collectorFlags
 	var comparison bench.BundleComparison
-	var format reportFormat
+	var format cli.Format
 	command := &cobra.Command{
 		Use:   "load --site FILE --collectors ADDRESS,... --output DIR",
 		Short: "Query a cluster under live load, and score every answer against the hosts' truth logs",
@@ -35,13 +36,13 @@ func newLoadCommand() *cobra.Command {
 			}
 			comparison.Servers, comparison.CredentialsPath = collectors.addresses, collectors.credentialsPath
 			err = comparison.Run(command.Context(), config.Directory, report)
-			return errors.Join(err, format.writeReport(command, report, report.ViolationCount))
+			return errors.Join(err, writeReport(command, format, report, report.ViolationCount))
 		},
 	}
 	addSiteFlag(command, &sitePath)
 	collectors.register(command)
 	addScheduleFlags(command, &config.Schedule, load.DefaultSchedule)
-	addFormatFlag(command, &format)
+	format.Register(command)
 	flags := command.Flags()
 	flags.StringVar(&config.Directory, "output", "", "`DIR` for the answers, the waits and the wrong links")
 	flags.DurationVar(&config.Duration, "duration", load.DefaultSchedule.Duration, "time for which queries are sent")

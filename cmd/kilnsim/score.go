@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kilntrace/internal/base/input"
+	"kilntrace/internal/frontend/cli"
 	"kilntrace/internal/sim/score"
 	"kilntrace/internal/sim/truth"
 	"kilntrace/internal/sim/workload"
@@ -14,7 +15,7 @@ import (
 func newScoreCommand() *cobra.Command {
 	var truthPath, queryFile string
 	var details, wrongCauses bool
-	var format reportFormat
+	var format cli.Format
 	command := &cobra.Command{
 		Use:     "score --truth FILE [ANSWERS]",
 		Short:   "Score the output of explain --queries --format json against ground truth",
@@ -49,7 +50,7 @@ func newScoreCommand() *cobra.Command {
 			if err := scorer.AddAnswers(file, filepath.Base(queryFile), answers, name); err != nil {
 				return err
 			}
-			return format.writeReport(command, &scorer.Report, scorer.Report.ViolationCount)
+			return writeReport(command, format, &scorer.Report, scorer.Report.ViolationCount)
 		},
 	}
 	flags := command.Flags()
@@ -57,7 +58,7 @@ func newScoreCommand() *cobra.Command {
 	flags.StringVar(&queryFile, "queries", workload.QueriesFile, "name of the query file that was answered")
 	flags.BoolVar(&details, "details", false, "print the missing (-) and wrong (+) links of each wrong trace")
 	flags.BoolVar(&wrongCauses, "wrong-causes", false, "print the true (-) and the stated (+) path of each wrong cause")
-	addFormatFlag(command, &format)
+	format.Register(command)
 	cobra.CheckErr(command.MarkFlagRequired("truth"))
 	return command
 }
