@@ -38,7 +38,7 @@ None changes an answer: 100 queries gave the same bytes from the records as the 
 
 With the first two rows, 180 hosts on three collectors with `GOMAXPROCS=4` and 6 queries a second had a median of 56 ms and a p99 of 259 ms, without a refusal, on 7.4 cores.
 The earlier build was not run there. One of 46 answers of that run differed from the answer from capture files. It was not kept, and its cause is unknown.
-The 162 answers of four later runs were identical.
+The 162 answers of four later runs were identical, and so were 200 of two runs of `ee04fbd` at 90 hosts (seeds 77 and 78).
 
 That result did not repeat. With all rows and a load average of 20 to 40, the same run refused 162 of 195 queries. With only the first two it then refused 8 of the first 11. So
 that size is at the limit too, and the later rows do not prevent a collapse. At 60 hosts and 16 queries a second, the last build had a median of 52 ms and a p99 of 289 ms.
