@@ -9,11 +9,13 @@ import (
 
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/engine/trace/tracetest"
+	"kilntrace/internal/model/deployment"
 )
 
 func TestAnswerReportsEachViolation(t *testing.T) {
 	var answer *trace.Answer
 	var current *trace.Trace
+	var site *deployment.Deployment
 	getStep := func(number int) *trace.Step { return &current.Steps[number-1] }
 	missing := []trace.Missing{{Host: "ctl-001", Start: 1, End: 2, Reason: "not_flushed"}}
 	// splitEnds moves the receiver's evidence of a step to a new trace, and adds delay to its capture time.
@@ -28,6 +30,11 @@ func TestAnswerReportsEachViolation(t *testing.T) {
 		answer.Status = trace.Partial
 		answer.Missing = missing
 		answer.Traces = append(answer.Traces, trace.Trace{ID: "b", Steps: []trace.Step{received}})
+	}
+	// moveLock lists lock-01 on desk-01 in the deployment, and states an undeclared placement of component on host.
+	moveLock := func(component, host string) {
+		site.Components[slices.IndexFunc(site.Components, func(c deployment.Component) bool { return c.Name == "lock-01" })].Host = "desk-01"
+		current.Placements = []trace.Placement{{Component: component, Host: host, PrimaryHost: "desk-01"}}
 	}
 	cases := []struct {
 		name     string
@@ -69,6 +76,9 @@ func TestAnswerReportsEachViolation(t *testing.T) {
 		{"cause is no failure", Malformed, func() { getStep(6).Failure = false }},
 		{"tap loss without a gap", LossNotReported, func() { current.Gaps = current.Gaps[:1] }},
 		{"inferred across hosts", CrossHostInferred, func() { getStep(2).To = "point-17" }},
+		{"inferred beside a moved component", "", func() { moveLock("lock-01", "ctl-001") }},
+		{"placement of another component", CrossHostInferred, func() { moveLock("route-01", "ctl-001") }},
+		{"placement on another host", CrossHostInferred, func() { moveLock("lock-01", "desk-01") }},
 		{"observed without evidence", ObservedNotCaptured, func() { getStep(1).Evidence = nil }},
 		{"empty rule", MissingRule, func() { getStep(1).Rule = "" }},
 		{"unmodeled inferred step", MissingRule, func() { getStep(2).Rule = unmodeledRule }},
@@ -92,8 +102,8 @@ func TestAnswerReportsEachViolation(t *testing.T) {
 		{"equal sequence numbers a minute apart", "", func() { splitEnds(60e9) }},
 	}
 	for _, testCase := range cases {
-		fixture, site := tracetest.NewRefusal()
-		answer, current = fixture, &fixture.Traces[0]
+		answer, site = tracetest.NewRefusal()
+		current = &answer.Traces[0]
 		testCase.mutate()
 		err := NewChecker(site).CheckAnswer(answer)
 		var actual Kind

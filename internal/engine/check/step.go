@@ -65,13 +65,21 @@ func (c *traceChecker) checkInferred(step *trace.Step) *Violation {
 		return newViolation(Malformed, "an inferred step has wire or evidence")
 	case fromHosts == nil || toHosts == nil:
 		return newViolation(Malformed, "component %q or %q is not in the deployment", step.From, step.To)
-	case step.FromHost != step.ToHost || !slices.Contains(fromHosts, step.FromHost) || !slices.Contains(toHosts, step.ToHost):
+	case step.FromHost != step.ToHost || !c.mayRunOn(step.From, step.FromHost) || !c.mayRunOn(step.To, step.ToHost):
 		return newViolation(CrossHostInferred, "%s on %s can run on %v, and %s on %s can run on %v",
 			step.From, step.FromHost, fromHosts, step.To, step.ToHost, toHosts)
 	case step.Kind == kindTimer && (step.From != step.To || step.Parent != nil):
 		return newViolation(Malformed, "a timer must be a root with from = to")
 	}
 	return nil
+}
+
+// mayRunOn reports whether the deployment lists host for component, or the trace states that as an undeclared placement.
+func (c *traceChecker) mayRunOn(component, host string) bool {
+	return slices.Contains(c.componentHosts[component], host) ||
+		slices.ContainsFunc(c.trace.Placements, func(placement trace.Placement) bool {
+			return placement.Component == component && placement.Host == host && !placement.Declared
+		})
 }
 
 func checkTransit(step *trace.Step) *Violation {
