@@ -107,6 +107,9 @@ type Builder struct {
 	// loopExits holds, by stratum, the best score with which a state has left the enclosing loops.
 	loopExits [stratumCount]logspace.Score
 	matches   []match
+	// droppedBits has a bit for each event that some state has dropped from its used set for its time.
+	droppedBits []uint64
+	isAncestor  []bool // scratch memory of followsEvent, by node
 	// order, scans and scanned are the scratch memory of findMatches.
 	order   []int64
 	scans   []scan
@@ -148,6 +151,7 @@ func (b *Builder) Build(root Root, workLimit int) (assign.Lattice, []*Label) {
 	b.edges = b.edges[:0]
 	b.labels = append(b.labels[:0], Label{Action: Deviate, Event: assign.None})
 	b.usedEvents, b.workLimit = b.usedEvents[:0], workLimit
+	b.droppedBits = resizeFilled(b.droppedBits, int32(len(b.Window.Events)/64+1), 0)
 	b.callers = append(b.callers[:0], registers{})
 	b.forks = append(b.forks[:0], fork{})
 	for _, hashes := range [...]*hashList{&b.callerHashes, &b.forkHashes} {

@@ -75,8 +75,8 @@ func parseEvents(t *testing.T, text string) []wire.Event {
 	return events
 }
 
-// buildLattice returns the best path of the run that the first Request starts, and the work.
-func buildLattice(t *testing.T, source *model.Model, text string) (path string, work int) {
+// expandRequest returns the lattice of the run that the first Request starts, its labels, and the work.
+func expandRequest(t *testing.T, source *model.Model, text string) (assign.Lattice, []*lattice.Label, int) {
 	t.Helper()
 	library, err := program.Compile(source)
 	testutil.NoError(t, err)
@@ -103,6 +103,13 @@ func buildLattice(t *testing.T, source *model.Model, text string) (path string, 
 	if isExhausted {
 		t.Fatalf("the search used all of its %d states", workLimit)
 	}
+	return built, labels, work
+}
+
+// buildLattice returns the best path of the run that the first Request starts, and the work.
+func buildLattice(t *testing.T, source *model.Model, text string) (path string, work int) {
+	t.Helper()
+	built, labels, work := expandRequest(t, source, text)
 	var words []string
 	for _, edge := range findBestPath(built) {
 		words = appendLabel(words, labels[edge])
@@ -254,6 +261,52 @@ func TestBestPath(t *testing.T) {
 				t.Errorf("best path %q, expected %q", actual, test.expected)
 			}
 		})
+	}
+}
+
+// findRepeatedEvent returns an event that some path of the lattice consumes twice, or assign.None.
+func findRepeatedEvent(built assign.Lattice) int32 {
+	consumed := map[int32]uint64{} // by node: a bit for each event on a path to it
+	for _, edge := range built.Edges {
+		consumed[edge.To] |= consumed[edge.From]
+		if edge.Event == assign.None {
+			continue
+		}
+		if consumed[edge.From]>>edge.Event&1 != 0 {
+			return edge.Event
+		}
+		consumed[edge.To] |= 1 << edge.Event
+	}
+	return assign.None
+}
+
+func TestNoPathSendsAMessageTwice(t *testing.T) {
+	granted, audit := fixture.NewReply("Granted"), fixture.NewAudit()
+	auditAll, slowAudit, slowMove := fixture.NewAudit(), fixture.NewAudit(), fixture.NewMove()
+	slowAudit.Delay, slowMove.Delay = fixture.NewHistogram(3*time.Millisecond), fixture.NewHistogram(3*fixture.StepDelay)
+	fixture.WithFanout(&auditAll)
+	auditAll.Spread = fixture.NewHistogram(fixture.StepDelay)
+	for name, test := range map[string]struct {
+		body   steps
+		events string
+	}{
+		"a fanout after a single message": {
+			body:   steps{audit, auditAll, granted},
+			events: "Request@1000 Audit'@1200 Audit@1400 Audit'@1600 Granted@1800^0",
+		},
+		"sends that each precede the previous one": {
+			body:   steps{audit, slowAudit, audit, audit, granted},
+			events: "Request@1000 Audit@1200 Audit@4100 Audit@4300 Granted@4500^0",
+		},
+		"the repetition of a refused call": {
+			body:   steps{{Operation: model.Parallel, Branches: []steps{{slowMove}, {fixture.NewMove()}}}, granted},
+			events: "Request@1000 SYN@1200 RST@1400^1 Move@1600 Moved@6000^3 Granted@6200^0",
+		},
+	} {
+		built, _, _ := expandRequest(t, fixture.NewModel(test.body...), test.events)
+		if event := findRepeatedEvent(built); event != assign.None {
+			t.Errorf("%s: a path consumes event %d twice", name, event)
+		}
 	}
 }
 

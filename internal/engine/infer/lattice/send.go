@@ -8,7 +8,6 @@ import (
 	"kilntrace/internal/engine/infer/logspace"
 	"kilntrace/internal/engine/infer/program"
 	"kilntrace/internal/model/deployment"
-	"kilntrace/internal/model/wire"
 )
 
 // sendOnWire sends a call or event to a receiver on another host.
@@ -104,14 +103,7 @@ func (b *Builder) consumeMatch(at *sendInstruction, s *state, found *match, fork
 		progress.start = s.clock
 		s.fork = b.saveFork(forkMark, &progress)
 	}
-	future := at.future | at.targets.Future
-	if instruction.FanoutAll {
-		future |= program.ListStreams(at.targets.Hidden)
-		if event.Origin == wire.Lost {
-			future |= 1 << (at.targets.Stream & 63)
-		}
-	}
-	b.recordUse(at.frame, s, found.event, future)
+	b.recordUse(at, s, found.event)
 	s.sentBurst = event.Next != assign.None
 	if instruction.Operation == program.Send {
 		return b.addSuccessor(result, s, label.Event, &label)

@@ -57,7 +57,9 @@ type configuration struct {
 type state struct {
 	configuration
 	used usedSet
-	node int32
+	// droppedEnd is 1 + the highest event that a path to the state has dropped from used for its time; 0 is none.
+	droppedEnd int32
+	node       int32
 	// lastLabel is the highest index into Builder.labels on a path to the state.
 	lastLabel int32
 	// hasHiddenFailure: the best path to the state has a hidden failure or timeout.
@@ -96,6 +98,7 @@ func (b *Builder) findExcess(states []state) logspace.Score {
 // mergePath accounts for the path of other, which has merged into s.
 func (s *state) mergePath(other *state) {
 	s.lastLabel = max(s.lastLabel, other.lastLabel)
+	s.droppedEnd = max(s.droppedEnd, other.droppedEnd)
 	if other.score > s.score {
 		s.score, s.hasHiddenFailure = other.score, other.hasHiddenFailure
 	}

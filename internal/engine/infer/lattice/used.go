@@ -6,6 +6,8 @@ import (
 	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/delay"
 	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
 )
 
 // Parallel threads are expanded one after another, so a later one could consume an event of an earlier one
@@ -16,36 +18,84 @@ type usedSet struct{ start, end int32 }
 
 func (b *Builder) listUsed(s *state) []int32 { return b.usedEvents[s.used.start:s.used.end] }
 
+// hasUsed reports whether a path to s has consumed event.
 func (b *Builder) hasUsed(s *state, event int32) bool {
-	return s.used.start != s.used.end && slices.Contains(b.listUsed(s), event)
+	if s.used.start != s.used.end && slices.Contains(b.listUsed(s), event) {
+		return true
+	}
+	// Each send can precede the previous one, and a caller resumes at its timeout, so a clock can go back without a limit.
+	return event < s.droppedEnd && b.isDropped(event) && b.followsEvent(s.node, event)
 }
 
-// recordUse adds an event, which the state has just sent, to its used set. It drops the events that no
-// stream in future holds, or that are too early for any later instruction, so that states can merge.
-func (b *Builder) recordUse(f *frame, s *state, consumed int32, future program.StreamSet) {
-	if future == 0 {
+func (b *Builder) isDropped(event int32) bool { return b.droppedBits[event/64]>>(event%64)&1 != 0 }
+
+// followsEvent reports whether an edge that consumes event lies on a path to node.
+func (b *Builder) followsEvent(node, event int32) bool {
+	b.isAncestor = resizeFilled(b.isAncestor, b.nodeCount, false)
+	b.isAncestor[node] = true
+	for index := len(b.edges) - 1; index >= 0; index-- {
+		if edge := &b.edges[index]; b.isAncestor[edge.To] {
+			if edge.Event == event {
+				return true
+			}
+			b.isAncestor[edge.From] = true
+		}
+	}
+	return false
+}
+
+// findFutureStreams returns the streams on which a later send can match the event that at has just sent, and those
+// on which one can match an earlier event of the run.
+func (b *Builder) findFutureStreams(at *sendInstruction, sent *Event) (forSent, forEarlier program.StreamSet) {
+	forSent = at.future | at.targets.Future
+	if at.instruction.FanoutAll {
+		forSent |= program.ListStreams(at.targets.Hidden)
+	}
+	peers := b.Window.listFanoutPeers(at.targets)
+	hasNextPeer := at.to != deployment.UnknownComponent && at.to != peers[len(peers)-1] && sent.Next == assign.None
+	mayRepeat := b.mayRetry && sent.Partner != assign.None && b.Window.Events[sent.Partner].IsConnectionFailure()
+	own := program.StreamSet(1) << (at.targets.Stream & 63)
+	switch {
+	case mayRepeat, hasNextPeer && (sent.Origin == wire.Lost || sent.isAmbiguous):
+		return forSent | own, forSent | own
+	case hasNextPeer:
+		return forSent, forSent | own
+	}
+	return forSent, forSent
+}
+
+// recordUse adds an event, which the state has just sent, to its used set. So that states can merge, it drops the
+// events that no later instruction can match, and those that are too early for the next one.
+func (b *Builder) recordUse(at *sendInstruction, s *state, consumed int32) {
+	forSent, forEarlier := b.findFutureStreams(at, &b.Window.Events[consumed])
+	if forEarlier == 0 {
 		s.used, s.usedHash = usedSet{}, 0
 		return
 	}
 	earliest := -delay.MaxTicks
-	if !f.detached && s.fork == 0 && (f.depth == 0 || !s.replied) {
+	if !at.detached && s.fork == 0 && (at.depth == 0 || !s.replied) {
 		earliest = s.clock.findEarliest(b.reorder)
 	}
 	previous := b.listUsed(s)
 	start := len(b.usedEvents)
 	s.usedHash = 0
-	keep := func(index int32) {
+	keep := func(index int32, future program.StreamSet) {
 		event := &b.Window.Events[index]
 		// An event without a sender or a type can be in several streams.
 		isAvailable := event.Stream < 0 || future.Contains(int(event.Stream)) || event.From < 0 || event.Type < 0
-		if isAvailable && event.Time+2*event.Uncertainty >= earliest {
+		switch {
+		case !isAvailable:
+		case event.Time+2*event.Uncertainty >= earliest:
 			b.usedEvents = append(b.usedEvents, index)
 			s.usedHash += uint32(assign.HashEvent(index) >> 32)
+		default:
+			b.droppedBits[index/64] |= 1 << (index % 64)
+			s.droppedEnd = max(s.droppedEnd, index+1)
 		}
 	}
 	for _, index := range previous {
-		keep(index)
+		keep(index, forEarlier)
 	}
-	keep(consumed)
+	keep(consumed, forSent)
 	s.used = usedSet{int32(start), int32(len(b.usedEvents))}
 }
