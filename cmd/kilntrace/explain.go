@@ -3,11 +3,15 @@ package main
 import (
 	"bytes"
 	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
 	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/frontend/cli"
@@ -59,12 +63,15 @@ func (f *explainFlags) explainFromCluster(command *cobra.Command) error {
 		return err
 	}
 	defer client.Close()
-	return f.writeAnswers(command, clusterConcurrency, nil, func(ctx context.Context, request trace.Query) ([]byte, trace.Status, error) {
-		if f.format == cli.JSON && !f.text.ObservedOnly {
-			return client.ExplainJSON(ctx, request, f.source.modelVersion)
-		}
-		return f.formatAnswer(client.Explain(ctx, request, f.source.modelVersion))
-	})
+	// If no collector responds, each further query would only wait for the same timeout.
+	hasResponse := func(err error) bool { return api.GetStatusCode(err) != 0 }
+	return f.writeAnswers(command, clusterConcurrency, nil, hasResponse,
+		func(ctx context.Context, request trace.Query) ([]byte, trace.Status, error) {
+			if f.format == cli.JSON && !f.text.ObservedOnly {
+				return client.ExplainJSON(ctx, request, f.source.modelVersion)
+			}
+			return f.formatAnswer(client.Explain(ctx, request, f.source.modelVersion))
+		})
 }
 
 func (f *explainFlags) explainFromFiles(command *cobra.Command) error {
@@ -73,14 +80,15 @@ func (f *explainFlags) explainFromFiles(command *cobra.Command) error {
 		return err
 	}
 	defer source.captures.Close()
-	return f.writeAnswers(command, runtime.GOMAXPROCS(0), source.findEnd,
+	return f.writeAnswers(command, runtime.GOMAXPROCS(0), source.findEnd, func(error) bool { return true },
 		func(ctx context.Context, request trace.Query) ([]byte, trace.Status, error) {
 			return f.formatAnswer(source.Explain(ctx, request))
 		})
 }
 
+// writeAnswers continues after an error for which isQueryError holds, and prints it in the place of that answer.
 func (f *explainFlags) writeAnswers(command *cobra.Command, concurrency int, findNow func() (time.Time, error),
-	explain func(context.Context, trace.Query) ([]byte, trace.Status, error)) error {
+	isQueryError func(error) bool, explain func(context.Context, trace.Query) ([]byte, trace.Status, error)) error {
 	queries, location, err := f.queries.resolveQueries(findNow)
 	if err != nil {
 		return err
@@ -88,12 +96,19 @@ func (f *explainFlags) writeAnswers(command *cobra.Command, concurrency int, fin
 	output := command.OutOrStdout()
 	f.text.Location = location
 	f.text.Color = render.SupportsColor(output)
+	lineErrors := make([]error, len(queries))
 	statuses, err := query.WriteAnswers(command.Context(), output, queries, concurrency,
 		func(ctx context.Context, index int) ([]byte, trace.Status, error) {
 			text, status, err := explain(ctx, queries[index])
-			return text, status, f.queries.locateError(index, err)
+			err = f.queries.locateError(index, err)
+			if err == nil || len(queries) == 1 || ctx.Err() != nil || !isQueryError(err) {
+				return text, status, err
+			}
+			lineErrors[index] = err
+			text, err = f.formatError(err)
+			return text, "", err
 		})
-	switch {
+	switch err = errors.Join(append(lineErrors, err)...); {
 	case err != nil:
 		return err
 	case statuses[trace.Refused]:
@@ -117,4 +132,13 @@ func (f *explainFlags) formatAnswer(answer *trace.Answer, err error) ([]byte, tr
 		err = answer.WriteJSON(&buffer)
 	}
 	return buffer.Bytes(), answer.Status, err
+}
+
+// formatError returns the line that stands for the answer of a query that ended with queryError.
+func (f *explainFlags) formatError(queryError error) ([]byte, error) {
+	if f.format != cli.JSON {
+		return fmt.Appendf(nil, "No answer: %s\n\n", cli.EscapeControls(queryError.Error())), nil
+	}
+	line, err := json.Marshal(api.Error{Message: queryError.Error()})
+	return append(line, '\n'), err
 }
