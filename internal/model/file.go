@@ -49,6 +49,9 @@ func Parse(data []byte) (*Model, error) {
 	if header.FormatVersion != FormatVersion {
 		return nil, input.Errorf("model format is %d, expected %d; run 'kilntrace model build' again", header.FormatVersion, FormatVersion)
 	}
+	if err := checkDecodedSize(data); err != nil {
+		return nil, input.Errorf("invalid model: %w", err)
+	}
 	m := &Model{}
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/panics"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/model/deployment"
@@ -71,7 +72,8 @@ func (t indexContext) requestBlock(ctx context.Context, request blockRequest) (s
 // ensureBlock builds a block on this node, unless its stored content is current.
 func (t indexContext) ensureBlock(ctx context.Context, request blockRequest) (storedBlock, error) {
 	key := fmt.Sprint(t.store.Model.Version(), request.Block, request.Limits.Span)
-	flight := t.builders[t.class].flights.DoChan(key, func() (any, error) {
+	flight := t.builders[t.class].flights.DoChan(key, func() (_ any, err error) {
+		defer panics.Recover(&err)
 		ctx, cancel := context.WithTimeout(t.lifetime, rollupTimeout)
 		defer cancel()
 		dependencies, err := t.store.ReadDependencies(request.Block)
@@ -82,7 +84,8 @@ func (t indexContext) ensureBlock(ctx context.Context, request blockRequest) (st
 	})
 	select {
 	case result := <-flight:
-		return result.Val.(storedBlock), result.Err
+		stored, _ := result.Val.(storedBlock) // absent after a panic
+		return stored, result.Err
 	case <-ctx.Done():
 		return storedBlock{}, ctx.Err()
 	}

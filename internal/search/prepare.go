@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/panics"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/search/index"
 )
@@ -84,7 +85,8 @@ func (p *preparation) buildBlocks(ctx context.Context, class workClass, blocks [
 			p.queue.scheduleRetry(block, 0)
 			continue
 		}
-		group.Go(func() error {
+		group.Go(func() (err error) {
+			defer panics.Recover(&err)
 			stored, err := builder.requestBlock(ctx, blockRequest{block, p.chooseLimits(ctx)})
 			switch {
 			case input.IsError(err):

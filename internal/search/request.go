@@ -114,7 +114,8 @@ func (r *Request) buildScan(extents map[string]timeline.Range, reference time.Ti
 	}
 	scan.BucketLength = chooseBucketLength(length)
 	if r.Cursor != "" {
-		if _, err := fmt.Sscanf(r.Cursor, cursorFormat, &scan.After.Time, &scan.After.Key, &scan.After.Kind); err != nil {
+		if _, err := fmt.Sscanf(r.Cursor, cursorFormat, &scan.After.Time, &scan.After.Key, &scan.After.Kind); err != nil ||
+			!timeline.IsSupported(time.Unix(0, scan.After.Time)) {
 			return nil, input.Errorf("cursor %q is not one that a search returned", r.Cursor)
 		}
 	}

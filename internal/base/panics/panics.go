@@ -16,7 +16,11 @@ func (e *Error) Error() string { return fmt.Sprintf("internal error: %v\n%s", e.
 
 // Recover sets *err to an *Error if the function that defers it panics.
 func Recover(err *error) {
-	if value := recover(); value != nil {
+	switch value := recover().(type) {
+	case nil:
+	case *Error: // from WaitGroup.Wait
+		*err = value
+	default:
 		*err = &Error{value, string(debug.Stack())}
 	}
 }

@@ -2,7 +2,19 @@
 // Times are Unix nanoseconds on the raw clock of one host.
 package timeline
 
-import "time"
+import (
+	"math"
+	"time"
+)
+
+// MaxTime, the start of the year 2262, bounds every time that enters from a request, an upload or a file. The 100 days
+// that remain to the end of int64 hold every margin and grid that is added to such a time.
+const MaxTime = 9_214_646_400 * int64(time.Second)
+
+// IsSupported reports whether t lies between -MaxTime, in the year 1678, and MaxTime.
+func IsSupported(t time.Time) bool {
+	return !t.Before(time.Unix(0, -MaxTime)) && !t.After(time.Unix(0, MaxTime))
+}
 
 // Range is the half-open interval [Start, End).
 type Range struct{ Start, End int64 }
@@ -32,8 +44,13 @@ func (r Range) Hull(other Range) Range {
 // Overlaps reports whether r and other share an instant.
 func (r Range) Overlaps(other Range) bool { return !r.Intersect(other).IsEmpty() }
 
-// Widen returns r extended by margin at both ends.
-func (r Range) Widen(margin int64) Range { return Range{r.Start - margin, r.End + margin} }
+// Widen returns r extended by margin at both ends. An open end stays open.
+func (r Range) Widen(margin int64) Range {
+	if margin > 0 {
+		r = Range{max(r.Start, math.MinInt64+margin), min(r.End, math.MaxInt64-margin)}
+	}
+	return Range{r.Start - margin, r.End + margin}
+}
 
 // TileLength is the length of a tile in nanoseconds.
 const TileLength = int64(250 * time.Millisecond)

@@ -150,9 +150,9 @@ func MeasureRange(span timeline.Range) time.Duration {
 	return time.Unix(0, span.End).Sub(time.Unix(0, span.Start))
 }
 
-// MakeRange converts [start, end), which must be non-empty and representable in Unix nanoseconds.
+// MakeRange converts [start, end), which must be non-empty and within timeline.MaxTime.
 func MakeRange(start, end time.Time) (timeline.Range, error) {
-	if start.Before(time.Unix(0, math.MinInt64)) || end.After(time.Unix(0, math.MaxInt64)) || !start.Before(end) {
+	if !timeline.IsSupported(start) || !timeline.IsSupported(end) || !start.Before(end) {
 		return timeline.Range{},
 			input.Errorf("start (%s) must be before end (%s), both between the years 1678 and 2261",
 				start.Format(time.RFC3339Nano), end.Format(time.RFC3339Nano))

@@ -14,7 +14,6 @@ import (
 	"kilntrace/internal/engine/codec"
 	"kilntrace/internal/engine/observe"
 	"kilntrace/internal/engine/query"
-	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/model/deployment"
 )
 
@@ -154,7 +153,7 @@ func (c *Coordinator) findExactEngine(modelVersion string) (*query.Engine, error
 }
 
 func isValidTile(engine *query.Engine, host deployment.HostIndex, tile timeline.Tile) bool {
-	lastTile := timeline.TileAt(stitch.MaxTime)
+	lastTile := timeline.TileAt(timeline.MaxTime)
 	return host >= 0 && int(host) < len(engine.Model().Deployment.Hosts) && tile >= -lastTile && tile <= lastTile
 }
 

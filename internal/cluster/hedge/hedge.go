@@ -5,6 +5,8 @@ import (
 	"context"
 	"iter"
 	"time"
+
+	"kilntrace/internal/base/panics"
 )
 
 // Result is the response of one target.
@@ -104,7 +106,11 @@ func (r *run[Target, Value]) startNext() {
 	r.startedCount++
 	r.startedAt = time.Now()
 	go func() {
-		value, err := r.call(r.targets[index])
+		var value Value
+		err := panics.Guard(func() (err error) {
+			value, err = r.call(r.targets[index])
+			return err
+		})()
 		r.results <- indexedResult[Target, Value]{Result[Target, Value]{r.targets[index], value, err}, index}
 	}()
 	r.scheduleCheck(0)

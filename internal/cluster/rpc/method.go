@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/panics"
 	"kilntrace/internal/cluster/api"
 )
 
@@ -70,6 +71,7 @@ func (m *Method[Request, Response]) serveCall(ctx context.Context, data []byte) 
 func (m *Method[Request, Response]) Call(ctx context.Context, target api.Member,
 	request Request) (response Response, err error) {
 	if target.ID == m.session.endpoint.SelfID {
+		defer panics.Recover(&err) // as the server does for a peer
 		return m.handle(ctx, request)
 	}
 	data, err := m.requests.Encode(request)

@@ -9,8 +9,8 @@ import (
 	"hash/maphash"
 	"runtime"
 	"slices"
-	"sync"
 
+	"kilntrace/internal/base/panics"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model/deployment"
 )
@@ -95,7 +95,7 @@ func (c *Checker) CheckAnswer(answer *trace.Answer) error {
 	// Each goroutine checks a contiguous chunk of traces, so the first violation is deterministic.
 	chunks := slices.Collect(slices.Chunk(answer.Traces, max(minChunkLength, len(answer.Traces)/runtime.GOMAXPROCS(0)+1)))
 	violations, hashes := make([]*Violation, len(chunks)), make([][]uint64, len(chunks))
-	var group sync.WaitGroup
+	var group panics.WaitGroup
 	for index, chunk := range chunks {
 		group.Go(func() {
 			checker := traceChecker{Checker: c, complete: answer.Status == trace.Complete, nodes: map[string]int{}}

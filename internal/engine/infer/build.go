@@ -2,9 +2,9 @@ package infer
 
 import (
 	"slices"
-	"sync"
 	"sync/atomic"
 
+	"kilntrace/internal/base/panics"
 	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/lattice"
 	"kilntrace/internal/engine/infer/logspace"
@@ -68,11 +68,11 @@ func (p *problem) buildInParallel(batches [batchCount]batch, beams beamPair, bud
 			}
 		}
 	}
-	var group sync.WaitGroup
+	var group panics.WaitGroup
 	for worker := 1; worker < min(p.parallelism, len(p.builders)); worker++ {
 		group.Go(func() { buildRemaining(&p.builders[worker]) })
 	}
-	buildRemaining(&p.builders[0])
+	group.Run(func() { buildRemaining(&p.builders[0]) })
 	group.Wait()
 	for _, done := range batches {
 		work += done.work

@@ -56,9 +56,16 @@ func NewSolverWithOptions(source *model.Model, options Options) (*Solver, error)
 // parallelism bounds the goroutines that work on a busy tile, the caller's included. It does not affect the result.
 func (s *Solver) SolveTile(host deployment.HostIndex, tile timeline.Tile, observations Observations, parallelism int) (*Solution, error) {
 	p := s.acquireProblem(parallelism)
-	defer s.problems.Put(p)
 	p.tiles = s.tileCaches[host].Swap(nil)
-	defer p.releaseTiles(host)
+	solution, err := p.findSolution(host, tile, observations)
+	// Not deferred: a panic leaves the problem and the cache in an unknown state.
+	p.releaseTiles(host)
+	s.problems.Put(p)
+	return solution, err
+}
+
+func (p *problem) findSolution(host deployment.HostIndex, tile timeline.Tile, observations Observations) (*Solution, error) {
+	s := p.solver
 	extent, err := p.solveTile(host, tile, observations)
 	if err != nil {
 		return nil, err

@@ -3,12 +3,12 @@ package stitch
 import (
 	"encoding/binary"
 	"encoding/hex"
-	"math"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
 	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -17,8 +17,6 @@ const (
 	locatorSize = 16
 	hashBits    = 44 // the host index takes the other 20 bits of the second word
 	hashMask    = 1<<hashBits - 1
-	// MaxTime is the latest time of a Locator or a Probe. Searches around it cannot overflow.
-	MaxTime = math.MaxInt64 - 1<<50
 )
 
 // Locator identifies one message at one tap, and says where to find it. A trace id is the locator of the
@@ -43,7 +41,7 @@ func NewLocator(host deployment.HostIndex, message *wire.Message) Locator {
 // ParseLocator is the inverse of Locator.String.
 func ParseLocator(text string) (Locator, error) {
 	data, err := hex.DecodeString(strings.TrimSpace(text))
-	if err != nil || len(data) != locatorSize || binary.BigEndian.Uint64(data) > MaxTime {
+	if err != nil || len(data) != locatorSize || binary.BigEndian.Uint64(data) > uint64(timeline.MaxTime) {
 		return Locator{}, input.Errorf("%q is not a trace id: expected the %d hexadecimal digits that explain or search printed",
 			text, 2*locatorSize)
 	}

@@ -41,6 +41,8 @@ func (q *Query) Validate() error {
 		return input.Errorf("a query needs start and end, or a trace id")
 	case q.Start < 0 || q.End <= q.Start:
 		return input.Errorf("start %s and end %s do not form a window after 1970", q.Start, q.End)
+	case int64(q.End) > timeline.MaxTime:
+		return input.Errorf("end %s is after the year 2261", q.End)
 	}
 	return nil
 }

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 
+	"kilntrace/internal/base/panics"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/base/varint"
 	"kilntrace/internal/engine/stitch"
@@ -112,7 +112,7 @@ func (s *Store) ScanBlocks(ctx context.Context, scan *Scan, blocks []Block) (*Ta
 	limits := s.getDimensions()
 	tallies := make([]*Tally, min(len(blocks), runtime.GOMAXPROCS(0)))
 	var nextIndex atomic.Int64
-	var group sync.WaitGroup
+	var group panics.WaitGroup
 	for worker := range tallies {
 		group.Go(func() {
 			tallies[worker] = s.NewTally(scan)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/catalog"
 	"kilntrace/internal/cluster/collector/replica"
@@ -59,6 +60,8 @@ func parseSegments(upload api.Upload, frames [][]byte, receivedAt int64) ([]repl
 		case header.Range.IsEmpty() || header.Range.Intersect(epoch.Range()) != header.Range:
 			return nil, input.Errorf("segment %d has the range %v, which is empty or outside its epoch's %v", i,
 				header.Range, epoch.Range())
+		case header.Range.End > timeline.MaxTime:
+			return nil, input.Errorf("segment %d has the range %v, which ends after the year 2261", i, header.Range)
 		}
 		segments[i] = parsed
 	}

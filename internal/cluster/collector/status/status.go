@@ -74,7 +74,8 @@ func (r *Reporter) GetExtents(ctx context.Context) map[string]timeline.Range {
 		if end.IsZero() {
 			continue
 		}
-		if readable := state.Hosts[host.name].ListReadable(timeline.Range{End: end.UnixNano()}); len(readable) > 0 {
+		delivered := timeline.Range{End: min(end.UnixNano(), timeline.MaxTime)} // an earlier release stored any time
+		if readable := state.Hosts[host.name].ListReadable(delivered); len(readable) > 0 {
 			extents[host.name] = timeline.Range{Start: readable[0].Start, End: readable[len(readable)-1].End}
 		}
 	}
@@ -167,7 +168,7 @@ func chooseStatusWindow(hosts []hostProgress, now time.Time) timeline.Range {
 	latest := int64(0)
 	latestPlausible := int64(0)
 	for _, host := range hosts {
-		if end := host.summarizeHost(now).CoveredUntil; !end.IsZero() {
+		if end := host.summarizeHost(now).CoveredUntil; !end.IsZero() && timeline.IsSupported(end) {
 			first = min(first, host.spans[0].Start)
 			latest = max(latest, end.UnixNano())
 			if end.Sub(now) < time.Minute {

@@ -133,7 +133,7 @@ func (l *blockList) listCovered(ctx context.Context, engine *query.Engine,
 			absent[host.Name] = append(absent[host.Name], missing.Range)
 		}
 		for _, span := range timeline.SubtractRanges([]timeline.Range{everything}, absent[host.Name]) {
-			if err == nil && span.End < api.OpenEnd-blockLength { // otherwise the watermark is unknown
+			if err == nil && span.End <= timeline.MaxTime { // otherwise the watermark is unknown
 				covered = append(covered, timeline.Range{Start: span.Start / blockLength * blockLength,
 					End: ((span.End-1)/blockLength + 1) * blockLength})
 			}
