@@ -2,9 +2,11 @@ package search
 
 import (
 	"context"
+	"slices"
 
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model"
@@ -40,11 +42,14 @@ func (n *FileNode) Explain(ctx context.Context, request trace.Query, modelVersio
 
 // FindModel returns the node's only model.
 func (n *FileNode) FindModel(version string, _ int64) (*model.Model, error) {
-	if version != "" && version != n.Engine.Model().Version() {
+	if version != "" && version != n.Engine.ModelVersion() && !slices.Contains(n.Engine.Model().ListVersions(), version) {
 		return nil, input.Errorf("model version %q is not that of the model file, %s", version, n.Engine.Model().Version())
 	}
 	return n.Engine.Model(), nil
 }
+
+// ListModels implements Node. The only model applies to all time.
+func (n *FileNode) ListModels() []api.ModelInfo { return nil }
 
 // NewSession implements Node.
 func (n *FileNode) NewSession(context.Context, *model.Model) (*query.Session, error) {

@@ -90,12 +90,20 @@ func (s *Service) buildQueuedBlocks(ctx context.Context) {
 	}
 }
 
+// indexBlock builds block under each model that applies in it. Without a model, a later sweep or search builds it.
 func (s *Service) indexBlock(ctx context.Context, block index.Block) {
-	store, err := s.findStore("", block.Range().End-1)
-	if err != nil {
-		s.queue.markIndexed(block) // no model applies yet; a later sweep or search builds the block
-		return
+	parts, _ := s.splitByModel("", block.Range(), []index.Block{block})
+	isIndexed := true
+	for _, part := range parts {
+		isIndexed = s.indexPart(ctx, part.store, block) && isIndexed
 	}
+	if isIndexed {
+		s.queue.markIndexed(block)
+	}
+}
+
+// indexPart builds block in store, schedules any later build that it needs, and reports whether it lacks no entry.
+func (s *Service) indexPart(ctx context.Context, store *index.Store, block index.Block) bool {
 	request := newBlockRequest(block)
 	age := measureAge(block.Range().End)
 	if isLiveBlock(block) {
@@ -109,9 +117,8 @@ func (s *Service) indexBlock(ctx context.Context, block index.Block) {
 		if age.Abs() < maxTrackedAge {
 			s.queue.scheduleRetry(block, max(minRetryDelay, age/retryAgeDivisor))
 		}
-		return
+		return false
 	}
-	s.queue.markIndexed(block)
 	// The search for a lost reply ends within seconds, and that for an absent one after the longest activation.
 	switch remaining := time.Duration(store.Model.Parameters.MaxActivation) - age; {
 	case remaining <= 0 || !timeline.HasReason(stored.Missing, timeline.NotFlushed):
@@ -120,6 +127,7 @@ func (s *Service) indexBlock(ctx context.Context, block index.Block) {
 	default:
 		s.queue.scheduleRetry(block, remaining+flushDelay)
 	}
+	return true
 }
 
 func (s *Service) logBuildFailure(ctx context.Context, block index.Block, err error) {
@@ -135,7 +143,7 @@ func (s *Service) sweepIndex(ctx context.Context, retention time.Duration) {
 		s.Logger.Warn("cannot remove expired search index files", "error", err)
 	}
 	span := timeline.Range{Start: now.Add(-retention).UnixNano(), End: now.Add(-time.Minute).UnixNano()}
-	parts, _ := s.splitByModel("", listCapturedBlocks(s.node.GetExtents(ctx), span)) // without a model there is no index
+	parts, _ := s.splitByModel("", span, listCapturedBlocks(s.node.GetExtents(ctx), span)) // without a model there is no index
 	for _, part := range parts {
 		stored := part.locateBlocks(ctx, part.blocks)
 		for _, block := range part.blocks {

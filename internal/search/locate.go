@@ -16,12 +16,6 @@ import (
 // listTimeout is how long a search waits for a collector's list of blocks, and then for the checks of their coverage.
 const listTimeout = 2 * time.Second
 
-// modelPart is the blocks of a search to which one model applies.
-type modelPart struct {
-	indexContext
-	blocks []index.Block
-}
-
 // listCapturedBlocks returns, in order, the blocks in which span overlaps the extent of some host.
 func listCapturedBlocks(extents map[string]timeline.Range, span timeline.Range) []index.Block {
 	var blocks []index.Block
@@ -34,21 +28,6 @@ func listCapturedBlocks(extents map[string]timeline.Range, span timeline.Range) 
 		}
 	}
 	return slices.Compact(blocks)
-}
-
-// splitByModel leaves out the blocks that precede every model. It fails if that leaves none.
-func (s *Service) splitByModel(version string, blocks []index.Block) (parts []modelPart, err error) {
-	for _, block := range blocks {
-		var store *index.Store
-		if store, err = s.findStore(version, block.Range().End-1); err != nil {
-			continue
-		}
-		if len(parts) == 0 || parts[len(parts)-1].store.Model.Version() != store.Model.Version() {
-			parts = append(parts, modelPart{indexContext: indexContext{s, store, historySearch}})
-		}
-		parts[len(parts)-1].blocks = append(parts[len(parts)-1].blocks, block)
-	}
-	return parts, err
 }
 
 // blockGroup is blocks with equal storedBlock.Missing.

@@ -20,7 +20,8 @@ const (
 
 // Result is the outcome of a search. Its counts cover the whole window, and Findings one page of it.
 type Result struct {
-	ModelVersion string           `json:"model_version"` // at the end of the window
+	ModelVersion string           `json:"model_version"`    // at the end of the window
+	Models       []ModelRange     `json:"models,omitempty"` // if several apply in the window; earliest first
 	Status       trace.Status     `json:"status"`
 	Start        trace.Time       `json:"start"`
 	End          trace.Time       `json:"end"`
@@ -33,6 +34,13 @@ type Result struct {
 	NextCursor   string           `json:"next_cursor,omitempty"`
 	Histogram    Histogram        `json:"histogram"`
 	Hosts        []HostTraffic    `json:"hosts"`
+}
+
+// ModelRange is a part of a window, and the model under which its findings were found.
+type ModelRange struct {
+	Version string     `json:"version"`
+	Start   trace.Time `json:"start"`
+	End     trace.Time `json:"end"`
 }
 
 // Finding is one failure, timeout, unanswered call, reset or stopped periodic message.
@@ -115,7 +123,7 @@ type resultBuilder struct {
 	scanned    []timeline.Range
 }
 
-func newResultBuilder(scan *index.Scan, modelVersion string) *resultBuilder {
+func newResultBuilder(scan *index.Scan) *resultBuilder {
 	histogramStart := trace.Time(scan.Span.Start - scan.Span.Start%scan.BucketLength)
 	return &resultBuilder{
 		scan:       scan,
@@ -124,7 +132,7 @@ func newResultBuilder(scan *index.Scan, modelVersion string) *resultBuilder {
 		causes:     map[Cause]index.CauseCount{},
 		traffic:    map[string]index.Traffic{},
 		result: Result{
-			ModelVersion: modelVersion, Status: trace.Complete, Start: trace.Time(scan.Span.Start), End: trace.Time(scan.Span.End),
+			Status: trace.Complete, Start: trace.Time(scan.Span.Start), End: trace.Time(scan.Span.End),
 			Types: []TypeCount{}, Components: []ComponentCount{}, Findings: []Finding{}, Hosts: []HostTraffic{},
 			Histogram: Histogram{histogramStart, scan.BucketLength, map[string][]int64{}},
 		},
@@ -132,15 +140,18 @@ func newResultBuilder(scan *index.Scan, modelVersion string) *resultBuilder {
 }
 
 // addPart adds the tally of the scanned blocks. Parts are added in time order.
-func (b *resultBuilder) addPart(m *model.Model, tally *index.Tally, scanned map[index.Block]storedBlock) {
-	clipBlock := func(block index.Block) timeline.Range { return block.Range().Intersect(b.scan.Span) }
+func (b *resultBuilder) addPart(part modelPart, tally *index.Tally, scanned map[index.Block]storedBlock) {
+	m := part.store.Model
+	b.result.ModelVersion = m.Version()
+	b.result.Models = append(b.result.Models, ModelRange{m.Version(), trace.Time(part.span.Start), trace.Time(part.span.End)})
+	clipBlock := func(block index.Block) timeline.Range { return block.Range().Intersect(part.span) }
 	for block := range scanned {
 		b.scanned = append(b.scanned, clipBlock(block))
 	}
 	b.missing = append(b.missing, mergeDependencies(scanned, clipBlock)...)
 	b.missing = append(b.missing, tally.Pending...)
-	last := scanned[index.BlockAt(b.scan.Span.End-1)]
-	following := timeline.Range{Start: b.scan.Span.End, End: b.scan.Span.End + index.Lookahead}
+	last := scanned[index.BlockAt(part.span.End-1)]
+	following := timeline.Range{Start: part.span.End, End: part.span.End + index.Lookahead}
 	for _, missing := range last.Missing {
 		missing.Range = last.getRange(missing).Intersect(following)
 		if missing.IsTransient() {
@@ -165,7 +176,7 @@ func (b *resultBuilder) addPart(m *model.Model, tally *index.Tally, scanned map[
 	for position := range tally.Findings {
 		b.result.Findings = append(b.result.Findings, describeFinding(m, &tally.Findings[position]))
 	}
-	b.addBuckets(tally)
+	b.addBuckets(tally, b.scan.BucketAt(part.span.Start))
 }
 
 // addCauses adds the causes of a tally under m to counts.
@@ -195,7 +206,8 @@ func (b *resultBuilder) listCauses() []CauseCount {
 	return causes[:min(len(causes), maxCauseCounts)]
 }
 
-func (b *resultBuilder) addBuckets(tally *index.Tally) {
+// addBuckets adds the buckets of tally to those of the result from firstBucket on.
+func (b *resultBuilder) addBuckets(tally *index.Tally, firstBucket int) {
 	series := b.result.Histogram.Counts
 	for bucket, counts := range tally.Buckets {
 		for kind, name := range index.KindNames {
@@ -203,9 +215,9 @@ func (b *resultBuilder) addBuckets(tally *index.Tally) {
 				continue
 			}
 			if series[name] == nil {
-				series[name] = make([]int64, len(tally.Buckets))
+				series[name] = make([]int64, b.scan.BucketAt(b.scan.Span.End-1)+1)
 			}
-			series[name][bucket] += counts[kind]
+			series[name][firstBucket+bucket] += counts[kind]
 		}
 	}
 }
@@ -234,6 +246,9 @@ func (r *Result) IsIndexing() bool {
 // buildResult names every instant that is neither scanned nor uncaptured as not indexed.
 func (b *resultBuilder) buildResult(uncaptured []timeline.Missing) *Result {
 	result := &b.result
+	if len(result.Models) == 1 {
+		result.Models = nil
+	}
 	for _, missing := range uncaptured {
 		b.missing = append(b.missing, missing)
 		b.scanned = append(b.scanned, missing.Range)

@@ -29,44 +29,43 @@ func (s *Service) Search(ctx context.Context, request Request, progress func(don
 		return nil, api.Errorf(http.StatusServiceUnavailable, "%d other searches are running: %v", maxConcurrentSearches, err)
 	}
 	defer s.searches.Release(1)
-	if s.Cluster != nil {
-		if err := s.Cluster.SyncCatalog(ctx); err != nil {
-			return nil, api.Errorf(http.StatusServiceUnavailable, "the catalog is not current: %v", err)
-		}
+	if err := s.confirmCatalog(ctx); err != nil {
+		return nil, err
 	}
 	extents := s.node.GetExtents(ctx)
 	scan, err := request.buildScan(extents, s.GetReferenceTime(ctx))
 	if err != nil {
 		return nil, err
 	}
-	latest, err := s.findStore(request.ModelVersion, scan.Span.End-1)
+	blocks := listCapturedBlocks(extents, scan.Span)
+	parts, err := s.splitByModel(request.ModelVersion, scan.Span, blocks)
 	if err != nil {
 		return nil, err
 	}
-	blocks := listCapturedBlocks(extents, scan.Span)
-	parts, err := s.splitByModel(request.ModelVersion, blocks)
-	if err := cmp.Or(scan.Filter.Validate(latest.Model), err); err != nil {
+	scans, err := splitScan(scan, parts)
+	if err != nil {
 		return nil, err
 	}
 	buildCtx, cancel := limitBuildTime(ctx, request.Wait)
 	defer cancel()
-	builder := newResultBuilder(scan, latest.Model.Version())
-	if request.Wait > 0 && s.Cluster == nil && len(parts) > 0 {
+	builder := newResultBuilder(scan)
+	if request.Wait > 0 && s.Cluster == nil && len(blocks) > 0 {
 		if err := parts[0].buildPreview(ctx, max(scan.Span.Start, scan.After.Time, getHull(extents).Start)); err != nil {
 			return nil, err
 		}
 	}
-	for _, part := range parts {
-		located, err := part.prepareBlocks(buildCtx, scan.Span, progress)
+	for position, part := range parts {
+		located, err := part.prepareBlocks(buildCtx, part.span, progress)
 		if err != nil {
 			return nil, err
 		}
-		builder.addPart(part.store.Model, part.gatherTally(ctx, scan, located), located)
+		builder.addPart(part, part.gatherTally(ctx, scans[position], located), located)
 	}
 	if ctx.Err() == context.Canceled {
 		return nil, ctx.Err()
 	}
-	return builder.buildResult(s.listUncaptured(ctx, latest.Model, scan.Span, blocks, extents)), nil
+	uncaptured := s.listUncaptured(ctx, parts[len(parts)-1].store.Model, scan.Span, blocks, extents)
+	return builder.buildResult(append(uncaptured, listUnmodeled(scan.Span, blocks, parts)...)), nil
 }
 
 // limitBuildTime returns a context that ends after wait, unless that is 0, or after two thirds of the time of ctx.

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/model"
 	"kilntrace/internal/packets/capture"
@@ -31,6 +32,8 @@ const (
 type Node interface {
 	capture.Source
 	FindModel(version string, at int64) (*model.Model, error)
+	// ListModels returns the published models, whose From are the only times at which FindModel changes.
+	ListModels() []api.ModelInfo
 	// NewSession returns a session under m with the present view of the coverage.
 	NewSession(ctx context.Context, m *model.Model) (*query.Session, error)
 	// GetExtents returns, by host, the range from its first capture to its last.

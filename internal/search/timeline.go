@@ -58,7 +58,7 @@ func (s *Service) BuildTimeline(ctx context.Context, request Request, explain ap
 		return nil, input.Errorf("a timeline of %s needs a type or a field value; without one the limit is %s",
 			length, maxUnfilteredTimeline)
 	}
-	m, err := s.node.FindModel(request.ModelVersion, span.Start)
+	m, err := s.FindModel(ctx, request.ModelVersion, span.Start)
 	if err != nil {
 		return nil, err
 	}
@@ -76,7 +76,7 @@ func (s *Service) BuildTimeline(ctx context.Context, request Request, explain ap
 	if query.Fields, err = trace.ParseFields(request.Fields); err != nil {
 		return nil, err
 	}
-	answer, err := explain(ctx, query, request.ModelVersion)
+	answer, err := explain(ctx, query, m.Version())
 	if err != nil {
 		return nil, err
 	}

@@ -40,7 +40,7 @@ func TestModelsApplyFromTheirTimeAfterARestart(t *testing.T) {
 	}
 }
 
-func TestModelOfAnEarlierSolverRevisionIsFoundByBothVersions(t *testing.T) {
+func TestModelOfAnEarlierSolverRevisionIsFoundByEveryVersion(t *testing.T) {
 	f := startFixture(t, 3, collectortest.Options{})
 	loaded, err := model.Load("../../model/testdata/site.model")
 	requireSuccess(t, err)
@@ -56,7 +56,7 @@ func TestModelOfAnEarlierSolverRevisionIsFoundByBothVersions(t *testing.T) {
 			t.Errorf("FetchModel(%q): %v", version, err)
 		}
 	}
-	for _, version := range []string{loaded.Version(), published.Version, ""} {
+	for _, version := range []string{loaded.Version(), loaded.ComputeVersion(model.SolverRevision - 1), published.Version, ""} {
 		if found, err := f.Nodes[1].FindModel(version, baseTime); err != nil || found.Version() != loaded.Version() {
 			t.Errorf("FindModel(%q): wrong model or error %v", version, err)
 		}

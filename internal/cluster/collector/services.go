@@ -71,6 +71,9 @@ func (n *Node) LoadModel(version string, at int64) (*models.Loaded, error) {
 // FindModelVersion is models.Registry.FindVersion.
 func (n *Node) FindModelVersion(at int64) string { return n.models.FindVersion(at) }
 
+// ListModels returns the published models by the local catalog, oldest first.
+func (n *Node) ListModels() []api.ModelInfo { return models.ListPublished(n.cluster.GetState()) }
+
 // FindModel is LoadModel for a caller that attaches nothing to the model.
 func (n *Node) FindModel(version string, at int64) (*model.Model, error) {
 	loaded, err := n.LoadModel(version, at)

@@ -81,6 +81,9 @@ func (e *execution) answerQuery(ctx context.Context) (*trace.Answer, error) {
 	}
 	e.pending = proof.pending
 	answer, err := e.finishAttempts(ctx, early)
+	if e.request.Trace != "" && e.modelVersion == "" && isUndecoded(answer, err) {
+		answer, err = e.openUnderOtherModels(ctx, answer, err)
+	}
 	if api.GetStatusCode(err) == http.StatusServiceUnavailable {
 		return nil, query.Refusef("this collector cannot answer now: %v", err)
 	} else if err != nil {

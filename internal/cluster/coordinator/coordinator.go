@@ -50,6 +50,7 @@ type Node interface {
 	ListRecentPending(ctx context.Context, maxAge time.Duration) ([]api.PendingRange, error)
 	HoldsSegments(host string, span timeline.Range) bool
 	FindModelVersion(at int64) string
+	ListModels() []api.ModelInfo
 	LoadModel(version string, at int64) (*models.Loaded, error)
 	RankOwners(host string, at int64) []api.Member
 	GetOwner(host string) api.Member

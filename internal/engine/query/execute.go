@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/stitch"
@@ -91,9 +90,10 @@ func (s *Session) ExecutePlan(ctx context.Context, plan *Plan, limits Limits) (*
 	if err != nil {
 		return nil, err
 	}
-	if plan.locator != nil && len(selected.probes)+len(selected.missing) == 0 {
-		return nil, input.Errorf("trace id %q matches no message of host %s at %s; it belongs to other captures or to another deployment",
-			plan.Query.Trace, s.engine.hostNames[plan.locator.Host], trace.Time(plan.locator.Time))
+	if plan.locator != nil && len(selected.probes) == 0 {
+		if selected, err = s.selectOnOtherHosts(ctx, plan, selected); err != nil {
+			return nil, err
+		}
 	}
 	cost.SelectedCount, cost.IsSelected = len(selected.probes), true
 	if err := s.admitCost(ctx, limits, cost); err != nil {

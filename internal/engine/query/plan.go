@@ -1,7 +1,6 @@
 package query
 
 import (
-	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/engine/trace"
@@ -33,12 +32,11 @@ func (e *Engine) PlanQuery(query trace.Query) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	if hosts := e.model.Deployment.Hosts; int(locator.Host) >= len(hosts) || !hosts[locator.Host].IsCaptured() {
-		return nil, input.Errorf("trace id %q does not belong to the deployment of model %s", query.Trace, e.version)
+	plan := &Plan{Query: query, filter: filter, locator: &locator, window: timeline.Range{Start: locator.Time, End: locator.Time + 1}}
+	if hosts := e.model.Deployment.Hosts; int(locator.Host) < len(hosts) && hosts[locator.Host].IsCaptured() {
+		plan.hosts = []deployment.HostIndex{locator.Host}
 	}
-	window := timeline.Range{Start: locator.Time, End: locator.Time + 1}
-	return &Plan{Query: query, filter: filter, locator: &locator, window: window,
-		hosts: []deployment.HostIndex{locator.Host}}, nil
+	return plan, nil
 }
 
 // Window returns the range in which the plan selects messages.

@@ -166,7 +166,7 @@ func (r *hostReader) addTapMissing(missing []timeline.Missing, plan *Plan) {
 
 func (r *hostReader) isSelected(plan *Plan, event *wire.Event) (bool, error) {
 	if plan.locator != nil {
-		return event.Origin != wire.Lost && stitch.NewLocator(r.host, &event.Message) == *plan.locator, nil
+		return event.Origin != wire.Lost && stitch.NewLocator(plan.locator.Host, &event.Message) == *plan.locator, nil
 	}
 	filter := plan.filter
 	message := filter.widenComponent(r.host, &event.Message)

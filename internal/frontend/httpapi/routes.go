@@ -78,7 +78,7 @@ func DescribeSite(m *model.Model) *Site {
 }
 
 func (s *server) serveSite(w http.ResponseWriter, r *http.Request) error {
-	m, err := s.node.FindModel(r.URL.Query().Get("model_version"), math.MaxInt64)
+	m, err := s.search.FindModel(r.Context(), r.URL.Query().Get("model_version"), math.MaxInt64)
 	if err != nil {
 		return err
 	}
@@ -103,7 +103,7 @@ func findMedianExtent(extents map[string]timeline.Range) (start, end trace.Time)
 }
 
 func (s *server) serveRules(w http.ResponseWriter, r *http.Request) error {
-	m, err := s.node.FindModel(r.URL.Query().Get("model_version"), math.MaxInt64)
+	m, err := s.search.FindModel(r.Context(), r.URL.Query().Get("model_version"), math.MaxInt64)
 	if err == nil {
 		api.WriteJSON(w, describe.FormatRules(m))
 	}

@@ -183,6 +183,7 @@ export interface HostTraffic {
 
 export interface SearchResult {
   model_version: string;
+  models?: { version: string; start: string; end: string }[];
   status: string;
   start: string;
   end: string;

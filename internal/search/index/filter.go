@@ -23,6 +23,8 @@ type Filter struct {
 	// Cause is the type of the origin, or of the call to which that replies. CauseComponent is Cause.Component.
 	Cause, CauseComponent string
 	Fields                []string // NAME=VALUE, as in a query
+	// ExcludesAll selects nothing, whatever the other members.
+	ExcludesAll bool
 }
 
 // Validate returns an input.Error if f has a name or a value that m does not know.
@@ -134,7 +136,7 @@ func newMatcher(m *model.Model, filter Filter) (*matcher, error) {
 		}
 	}
 	for kind, name := range KindNames {
-		result.excludedKinds[kind] = len(names) > 0 && !slices.Contains(names, name)
+		result.excludedKinds[kind] = filter.ExcludesAll || len(names) > 0 && !slices.Contains(names, name)
 	}
 	return result, nil
 }

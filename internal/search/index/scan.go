@@ -24,6 +24,8 @@ type Scan struct {
 	// After and Limit select the findings to list. They do not affect counts.
 	After Position
 	Limit int
+	// FirstTrafficBlock is the earliest block that counts in Tally.Traffic.
+	FirstTrafficBlock Block
 }
 
 // BucketAt returns the index of the histogram bucket that contains t.
@@ -194,7 +196,9 @@ func (s *scanner) scanFile(file *sectionReader) (err error) {
 		}
 	}
 	for host, traffic := range s.traffic {
-		s.tally.Traffic[host].Add(traffic)
+		if s.block >= s.FirstTrafficBlock {
+			s.tally.Traffic[host].Add(traffic)
+		}
 	}
 	for _, group := range s.groups {
 		if group.countsWhole && !isListed {

@@ -25,10 +25,10 @@ type Registry struct {
 	cluster *membership.Cluster
 	// loaders holds, by published version, a function that parses the model once. No lock is held meanwhile.
 	loaders *lru.Cache[string, func() (*Loaded, error)]
-	// currentVersions maps the published version of each model that was ever loaded to its model.Model.Version.
-	// They differ if a release with another solver revision published it.
-	currentVersions sync.Map
-	publishMutex    sync.Mutex // bounds the memory of concurrent publications
+	// statedVersions maps the published version of each model that was ever looked up by another version to its
+	// model.Model.ListVersions.
+	statedVersions sync.Map
+	publishMutex   sync.Mutex // bounds the memory of concurrent publications
 }
 
 // Loaded is a parsed model with the values that were built from it. They leave the cache together.
@@ -55,8 +55,8 @@ func NewRegistry(cluster *membership.Cluster) *Registry {
 }
 
 // LoadModel returns the published model of the given version, by the local catalog. With an empty
-// version it returns the most recently published model that applies at the given time. A model that
-// another solver revision published is found both by its version then and by its version now.
+// version it returns the most recently published model that applies at the given time. A model is
+// found by the version that any release states for it.
 func (r *Registry) LoadModel(version string, at int64) (*Loaded, error) {
 	published, err := r.findPublished(r.cluster.GetState(), version, at)
 	if err != nil {
@@ -83,20 +83,24 @@ func (r *Registry) findPublished(state *catalog.State, version string, at int64)
 			time.Unix(0, at).UTC().Format(time.RFC3339))
 	}
 	for _, published := range slices.Backward(state.Models) {
-		if r.hasCurrentVersion(published, version) {
+		if r.hasVersion(published, version) {
 			return published, nil
 		}
 	}
 	return catalog.Model{}, input.Errorf("model version %q is not published; see `kilntrace model list`", version)
 }
 
-// hasCurrentVersion reports whether answers under a published model state version.
-func (r *Registry) hasCurrentVersion(published catalog.Model, version string) bool {
-	if current, found := r.currentVersions.Load(published.Version); found {
-		return current == version
+// hasVersion reports whether the answers of some release under a published model state version.
+func (r *Registry) hasVersion(published catalog.Model, version string) bool {
+	versions, found := r.statedVersions.Load(published.Version)
+	if !found {
+		loaded, err := r.loadPublished(published)
+		if err != nil {
+			return false
+		}
+		versions, _ = r.statedVersions.LoadOrStore(published.Version, loaded.ListVersions())
 	}
-	loaded, err := r.loadPublished(published)
-	return err == nil && loaded.Version() == version
+	return slices.Contains(versions.([]string), version)
 }
 
 func (r *Registry) loadPublished(published catalog.Model) (*Loaded, error) {
@@ -119,7 +123,6 @@ func (r *Registry) parseModel(published catalog.Model) (*Loaded, error) {
 	if err != nil {
 		return nil, fmt.Errorf("model %s: %w", published.Version, err)
 	}
-	r.currentVersions.Store(published.Version, parsed.Version())
 	return &Loaded{Model: parsed}, nil
 }
 

@@ -36,6 +36,9 @@ func WriteResult(output io.Writer, result *search.Result, options render.Options
 	writeFindings(table, result.Findings, options.Location)
 	fmt.Fprintf(table, "%d of %s from %s to %s\n", len(result.Findings), render.FormatCount(int(result.Total), "finding"),
 		render.FormatTime(result.Start, options.Location), render.FormatTime(result.End, options.Location))
+	for _, part := range result.Models {
+		fmt.Fprintf(table, "Model %s from %s\n", render.Escape(part.Version), render.FormatTime(part.Start, options.Location))
+	}
 	writeCounts(table, "By type", result.Types, func(entry search.TypeCount) string {
 		return strings.TrimSpace(fmt.Sprint(entry.Type, " ", entry.Kind, " ", entry.Count))
 	})

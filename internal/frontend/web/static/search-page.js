@@ -90,7 +90,7 @@ function createResults(result) {
         ),
     ),
   );
-  const rows = result.findings.map((finding) => createFindingCells(finding, result.model_version));
+  const rows = result.findings.map((finding) => createFindingCells(finding, findModelVersion(result, finding.time)));
   const table = createTable(["Captured", "Kind", "Message", "From → to", "Details"], rows);
   return [
     overview,
@@ -101,6 +101,15 @@ function createResults(result) {
       createBlock("card findings", table, createPager(result)),
     ),
   ];
+}
+
+/**
+ * Returns the version of the model under which the findings at time were found.
+ * @param {SearchResult} result
+ * @param {string} time
+ */
+function findModelVersion({ models, model_version }, time) {
+  return models?.find(({ end }) => time < end)?.version ?? model_version;
 }
 
 /** @param {Finding} finding */
@@ -115,7 +124,8 @@ function formatCause({ type, outcome }) {
 }
 
 /** @param {SearchResult} result */
-function createCauses({ causes, model_version }) {
+function createCauses(result) {
+  const { causes } = result;
   const createCells = (/** @type {CauseCount} */ entry) => [
     createElement(
       "a",
@@ -125,7 +135,11 @@ function createCauses({ causes, model_version }) {
     formatCause(entry),
     entry.component,
     ...[entry.first, entry.last].map((time) => createElement("code", {}, formatTime(time, getTimeZone()))),
-    createElement("a", { href: buildLink("trace", { id: entry.example, model_version }, []) }, "explain"),
+    createElement(
+      "a",
+      { href: buildLink("trace", { id: entry.example, model_version: findModelVersion(result, entry.first) }, []) },
+      "explain",
+    ),
   ];
   const createCauseTable = (/** @type {CauseCount[]} */ entries) =>
     createTable(["By root cause", "Origin", "Component", "First", "Last", "Example"], entries.map(createCells));
