@@ -16,7 +16,11 @@ import (
 // releaseVersion is set by scripts/release.sh. Other builds report the version that Go derives.
 var releaseVersion string
 
-func main() { os.Exit(cli.Execute(newRootCommand())) }
+func main() {
+	// By default a panic or a fatal error exits with status 2, which here means bad input and stops a service for good.
+	debug.SetTraceback("crash")
+	os.Exit(cli.Execute(newRootCommand()))
+}
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "kilntrace", Short: "Explain failures from passive captures"}

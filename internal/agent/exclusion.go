@@ -3,29 +3,94 @@ package agent
 import (
 	"context"
 	"log/slog"
+	"net"
 	"net/http/httptrace"
 	"net/netip"
 	"slices"
 	"sync"
 
 	"kilntrace/internal/packets/capture"
+	"kilntrace/internal/packets/packet"
 )
 
-// excludeConnections returns a context whose HTTP connections tap does not capture. Each endpoint is
-// added to filter before its first SYN, which covers DNS names and collectors learned from the roster.
-func excludeConnections(ctx context.Context, tap capture.Tap, filter capture.Filter, logger *slog.Logger) context.Context {
-	var mutex sync.Mutex
-	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{ConnectStart: func(_, address string) {
-		mutex.Lock()
-		defer mutex.Unlock()
-		endpoint, err := netip.ParseAddrPort(address)
-		if err != nil || slices.Contains(filter.Excluded, endpoint) {
-			return
+// maxUploadSockets bounds the latest connections that uploadExcluder remembers.
+const maxUploadSockets = 256
+
+// uploadSocket identifies a connection whose remote address the host may translate.
+type uploadSocket struct {
+	local      netip.AddrPort
+	remotePort uint16
+}
+
+// uploadExcluder keeps the agent's uploads out of its capture, in which each would cause a larger one. The kernel's filter
+// removes them from plain frames, and removeUploads from tags, tunnels and translated connections.
+type uploadExcluder struct {
+	tap    capture.Tap
+	logger *slog.Logger
+	parser packet.Parser
+
+	mutex   sync.Mutex
+	filter  capture.Filter
+	sockets []uploadSocket
+}
+
+// traceConnections returns a context whose HTTP connections are excluded. Each endpoint is added before its first SYN,
+// which covers DNS names and collectors learned from the roster.
+func (e *uploadExcluder) traceConnections(ctx context.Context) context.Context {
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{ConnectStart: e.addEndpoint, GotConn: e.addSocket})
+}
+
+func (e *uploadExcluder) addEndpoint(_, address string) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	endpoint, err := netip.ParseAddrPort(address)
+	if endpoint = normalizeEndpoint(endpoint); err != nil || slices.Contains(e.filter.Excluded, endpoint) {
+		return
+	}
+	e.filter.Excluded = append(e.filter.Excluded, endpoint)
+	e.filter.Excluded = e.filter.Excluded[max(0, len(e.filter.Excluded)-capture.MaxFilterEndpoints):]
+	if err := e.tap.SetFilter(e.filter); err != nil {
+		e.logger.Warn("the kernel does not exclude uploads, so they take room in the ring", "collector", address, "error", err)
+	}
+}
+
+func (e *uploadExcluder) addSocket(info httptrace.GotConnInfo) {
+	local, isLocalTCP := info.Conn.LocalAddr().(*net.TCPAddr)
+	remote, isRemoteTCP := info.Conn.RemoteAddr().(*net.TCPAddr)
+	if !isLocalTCP || !isRemoteTCP {
+		return
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if socket := (uploadSocket{normalizeEndpoint(local.AddrPort()), uint16(remote.Port)}); !slices.Contains(e.sockets, socket) {
+		e.sockets = append(e.sockets[max(0, len(e.sockets)+1-maxUploadSockets):], socket)
+	}
+}
+
+// normalizeEndpoint returns endpoint as a packet states it.
+func normalizeEndpoint(endpoint netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(endpoint.Addr().Unmap().WithZone(""), endpoint.Port())
+}
+
+// removeUploads filters frames in place.
+func (e *uploadExcluder) removeUploads(frames []capture.Packet) []capture.Packet {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	var parsed packet.Packet
+	kept := frames[:0]
+	for index := range frames {
+		isUpload := e.parser.Parse(&frames[index], &parsed) && parsed.Protocol == packet.TCP &&
+			(e.isUpload(parsed.Source, parsed.Destination) || e.isUpload(parsed.Destination, parsed.Source))
+		if !isUpload {
+			kept = append(kept, frames[index])
 		}
-		filter.Excluded = append(filter.Excluded, endpoint)
-		filter.Excluded = filter.Excluded[max(0, len(filter.Excluded)-capture.MaxFilterEndpoints):]
-		if err := tap.SetFilter(filter); err != nil {
-			logger.Error("cannot exclude uploads from the capture", "collector", address, "error", err)
-		}
-	}})
+	}
+	return kept
+}
+
+func (e *uploadExcluder) isUpload(local, remote netip.AddrPort) bool {
+	if !slices.ContainsFunc(e.filter.Excluded, func(endpoint netip.AddrPort) bool { return endpoint.Port() == remote.Port() }) {
+		return false
+	}
+	return slices.Contains(e.filter.Excluded, remote) || slices.Contains(e.sockets, uploadSocket{local, remote.Port()})
 }

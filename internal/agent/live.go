@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"kilntrace/internal/agent/spool"
@@ -18,7 +19,13 @@ import (
 const (
 	// draftQueueLength is how many segments wait for a slow disk before the ring starts to fill.
 	draftQueueLength = 8
-	liveBatchSize    = 1 << 20 // of encoded segments
+	// maxQueuedSize bounds the packets that wait for the disk or are being encoded. It exceeds segment.MaxDecodedSize.
+	maxQueuedSize = 8 << 20
+	liveBatchSize = 1 << 20 // of encoded segments
+	// A live segment has at most maxLiveSegmentSize of packets, which a link of 150 kbit/s carries within the time that a
+	// collector allows a request. A lower rate limit reduces that, down to minLiveSegmentSize.
+	maxLiveSegmentSize = 512 << 10
+	minLiveSegmentSize = 16 << 10
 	// backlogInterval is the pause of the backlog upload after a failure, or while it has nothing to send.
 	backlogInterval = 500 * time.Millisecond
 	// drainTimeout bounds the wait at shutdown for the watermark to pass the time of the signal.
@@ -42,11 +49,13 @@ type liveAgent struct {
 	CaptureConfig
 	metrics   *metrics
 	sender    *sender
-	spooled   chan struct{} // signals a new segment in the spool
+	excluder  *uploadExcluder
+	queued    *semaphore.Weighted // of maxQueuedSize
+	spooled   chan struct{}       // signals a new segment in the spool
 	dropCount atomic.Uint64
 	clockLead atomic.Int64
 
-	clockWarning, archiveWarning rate.Sometimes
+	clockWarning, archiveWarning, readWarning rate.Sometimes
 }
 
 // Capture captures and uploads until ctx is done or an error that retrying cannot fix occurs.
@@ -59,13 +68,16 @@ func Capture(ctx context.Context, config CaptureConfig) error {
 	}
 	a := &liveAgent{CaptureConfig: config, metrics: newMetrics(config.Metrics), spooled: make(chan struct{}, 1)}
 	a.sender = newSender(config.Config, a.metrics)
+	a.excluder = &uploadExcluder{tap: a.Tap, filter: a.Filter, logger: a.Logger}
+	a.queued = semaphore.NewWeighted(maxQueuedSize)
 	a.clockWarning.Interval = warningInterval
 	a.archiveWarning.Interval = warningInterval
+	a.readWarning.Interval = warningInterval
 	writer := newSpoolWriter(a)
 	clock := startCaptureClock(a.readClock(), writer.end)
 	a.Logger.Info("capturing", "host", a.Host, "pending_segments", a.Spool.GetBacklog().SegmentCount)
 
-	uploadContext, stopUploads := context.WithCancel(excludeConnections(context.WithoutCancel(ctx), a.Tap, a.Filter, a.Logger))
+	uploadContext, stopUploads := context.WithCancel(a.excluder.traceConnections(context.WithoutCancel(ctx)))
 	defer stopUploads()
 	group, uploadContext := errgroup.WithContext(uploadContext)
 	pendingSegments := make(chan pendingSegment, draftQueueLength)
@@ -89,6 +101,7 @@ func (a *liveAgent) readTap(clock *captureClock, isStopping func() bool, pending
 	var stopTime, drainDeadline int64 // in capture and in monotonic time; 0 until the stop
 	for {
 		batch, tapError := a.Tap.ReadBatch()
+		batch.Packets = a.excluder.removeUploads(batch.Packets)
 		isFirstStop := stopTime == 0 && isStopping()
 		a.metrics.capturedPackets.Add(float64(len(batch.Packets)))
 		sealer.addTapBatch(clock, batch, a.readClock(), a.Uploader.GetClusterTime())
@@ -102,11 +115,12 @@ func (a *liveAgent) readTap(clock *captureClock, isStopping func() bool, pending
 			sealer.sealRemainder()
 		}
 		for _, sealed := range sealer.takePendingSegments() {
-			parts, err := splitSegment(sealed)
+			parts, err := splitToSize(sealed, max(a.sender.limitToBurst(maxLiveSegmentSize), minLiveSegmentSize))
 			if err != nil {
 				return err
 			}
 			for _, part := range parts {
+				_ = a.queued.Acquire(context.Background(), int64(measurePackets(part.packets))) // fails only if its context ends
 				pendingSegments <- part
 			}
 		}
@@ -134,15 +148,19 @@ func (a *liveAgent) waitForUploads(ctx context.Context) {
 	a.Logger.Info("stopped", "pending_segments", a.Spool.GetBacklog().SegmentCount)
 }
 
+// isFatal reports whether err ends a live agent. A certificate that does not match does not: while credentials are replaced,
+// either side can get its file first.
+func isFatal(err error) bool { return api.IsPermanent(err) && !api.IsCertificateError(err) }
+
 func (a *liveAgent) uploadRecent(ctx context.Context) error {
 	for ctx.Err() == nil {
-		lease := a.Spool.LeaseRecent(maxBatchSegments, liveBatchSize)
+		lease := a.Spool.LeaseRecent(maxBatchSegments, a.sender.limitToBurst(liveBatchSize))
 		if lease == nil {
 			select {
 			case <-a.spooled:
 			case <-ctx.Done():
 			}
-		} else if err := a.uploadLease(ctx, lease, false); api.IsPermanent(err) {
+		} else if err := a.uploadLease(ctx, lease, false); isFatal(err) {
 			return err
 		} else if err != nil {
 			wait.Sleep(ctx, retryDelay)
@@ -154,13 +172,14 @@ func (a *liveAgent) uploadRecent(ctx context.Context) error {
 func (a *liveAgent) uploadBacklog(ctx context.Context) error {
 	segmentCount := maxBatchSegments
 	for ctx.Err() == nil {
+		a.Spool.RetryUnreadable()
 		if a.Spool.GetBacklog().SegmentCount == 0 {
 			wait.Sleep(ctx, spool.RecentDuration)
 		} else if size := a.sender.getSpareBandwidth(liveBatchSize); size <= 0 {
 			wait.Sleep(ctx, retryDelay)
 		} else if lease := a.Spool.LeaseOldest(segmentCount, size); lease == nil {
 			wait.Sleep(ctx, backlogInterval)
-		} else if err := a.uploadLease(ctx, lease, true); api.IsPermanent(err) {
+		} else if err := a.uploadLease(ctx, lease, true); isFatal(err) {
 			return err
 		} else if err != nil {
 			segmentCount = 1 // enough to detect the end of an outage
@@ -177,8 +196,10 @@ func (a *liveAgent) uploadLease(ctx context.Context, lease *spool.Lease, isBackl
 	segments, err := lease.ReadSegments()
 	defer lease.Release()
 	if err != nil {
-		a.sender.failureWarning.Do(func() { a.Logger.Error("cannot read the spool; retrying", "error", err) })
-		return err
+		a.readWarning.Do(func() { a.Logger.Error("cannot read spooled segments; uploading the others first", "error", err) })
+	}
+	if len(segments) == 0 {
+		return nil
 	}
 	others := lease.GetOtherBacklog()
 	outcomes, err := a.sender.sendSegments(ctx, lease.GetEpoch(), segments, api.AgentReport{

@@ -264,7 +264,7 @@ func TestUploadsAreExcludedBeforeTheyConnect(t *testing.T) {
 	uploader, err := api.NewUploader([]string{address}, nil)
 	requireNoError(t, err)
 	defer uploader.Close()
-	_, _ = uploader.Upload(excludeConnections(t.Context(), tap, capture.Filter{}, slog.Default()), api.Epoch{}, nil, api.AgentReport{})
+	_, _ = uploader.Upload((&uploadExcluder{tap: tap, logger: slog.Default()}).traceConnections(t.Context()), api.Epoch{}, nil, api.AgentReport{})
 	filter := filterAtRequest.Load()
 	if filter == nil || !slices.Equal(filter.Excluded, []netip.AddrPort{netip.MustParseAddrPort(address)}) {
 		t.Errorf("filter is %+v, expected it to exclude %s", filter, address)

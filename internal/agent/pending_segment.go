@@ -2,6 +2,7 @@ package agent
 
 import (
 	"fmt"
+	"sort"
 
 	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/packets/segment"
@@ -13,39 +14,58 @@ type pendingSegment struct {
 	packets []capture.Packet // sorted by time
 }
 
-// splitSegment divides whole into adjacent segments within segment.MaxDecodedSize. The first one keeps the
-// drop count and the clock step.
+// splitSegment is splitToSize with the largest segments.
 func splitSegment(whole pendingSegment) ([]pendingSegment, error) {
+	return splitToSize(whole, segment.MaxDecodedSize)
+}
+
+// splitToSize divides whole into adjacent segments within preferredSize, which only the packets of one timestamp may
+// exceed, up to segment.MaxDecodedSize. The first one keeps the drop count and the clock step. Any may lack the dropped
+// packets, so the others count 1.
+func splitToSize(whole pendingSegment, preferredSize int) ([]pendingSegment, error) {
 	var parts []pendingSegment
 	for {
-		count := countFittingPackets(whole.packets)
-		if count == len(whole.packets) {
+		count, err := countPartPackets(whole.packets, preferredSize)
+		if err != nil {
+			return nil, err
+		} else if count == len(whole.packets) {
 			return append(parts, whole), nil
 		}
-		// A segment holds every packet of its range, so packets with equal times stay together.
 		splitTime := whole.packets[count].Time
-		for count > 0 && whole.packets[count-1].Time == splitTime {
-			count--
-		}
-		if count == 0 {
-			return nil, fmt.Errorf("the packets with timestamp %s exceed the limit of %d bytes for one timestamp",
-				formatTime(splitTime), segment.MaxDecodedSize)
-		}
 		part := pendingSegment{whole.Header, whole.packets[:count]}
 		part.Range.End = splitTime
 		parts = append(parts, part)
 		whole.Range.Start = splitTime
-		whole.DropCount = 0
+		whole.DropCount = min(whole.DropCount, 1)
 		whole.ClockStep = 0
 		whole.packets = whole.packets[count:]
 	}
 }
 
-func countFittingPackets(packets []capture.Packet) int {
+// countPartPackets returns how many of packets the next segment takes. A segment holds every packet of its range, so packets
+// with equal times stay together.
+func countPartPackets(packets []capture.Packet, preferredSize int) (int, error) {
+	count := countFittingPackets(packets, preferredSize)
+	if count == len(packets) {
+		return count, nil
+	}
+	splitTime := packets[count].Time
+	if earlierCount := sort.Search(count, func(index int) bool { return packets[index].Time == splitTime }); earlierCount > 0 {
+		return earlierCount, nil
+	}
+	count = sort.Search(len(packets), func(index int) bool { return packets[index].Time > splitTime })
+	if measurePackets(packets[:count]) > segment.MaxDecodedSize {
+		return 0, fmt.Errorf("the packets with timestamp %s exceed the limit of %d bytes for one timestamp",
+			formatTime(splitTime), segment.MaxDecodedSize)
+	}
+	return count, nil
+}
+
+func countFittingPackets(packets []capture.Packet, maxSize int) int {
 	size := 0
 	for index := range packets {
 		size += segment.MeasurePacket(&packets[index])
-		if size > segment.MaxDecodedSize {
+		if size > maxSize {
 			return index
 		}
 	}

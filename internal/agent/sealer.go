@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -17,8 +18,10 @@ const (
 	// maxCoveredInterruption is the longest ring overflow or clock step that a covered segment reports.
 	// A longer overflow becomes an uncovered segment, and captureClock removes a longer step.
 	maxCoveredInterruption = capture.MaxCoveredInterruption
-	// maxUnsealedSize is the size of the waiting packets at which they are sealed without sealDelay.
+	// maxUnsealedSize is the size of the waiting packets at which the older half is sealed without sealDelay.
 	maxUnsealedSize = 16 << 20
+	// maxWaitingSize is the size at which further packets are dropped, since another ring holds the watermark back.
+	maxWaitingSize = 2 * maxUnsealedSize
 )
 
 // sealer is the state machine that cuts a tap's batches into adjacent segments. It performs no I/O.
@@ -29,6 +32,7 @@ type sealer struct {
 	packets         []capture.Packet // unsealed; each Time >= sealedEnd
 	size            int              // measurePackets(packets)
 	drops           []capture.Drop   // each counts in the first segment that ends after its Start, and as 1 in the others that it overlaps
+	overflows       []timeline.Range // merged; each becomes an uncovered segment once every ring has been read past it
 	clockStep       int64            // goes to the next segment
 	lateCount       uint64           // packets that arrived for sealed time; goes to the next segment
 	pendingSegments []pendingSegment
@@ -48,7 +52,11 @@ func (s *sealer) addTapBatch(clock *captureClock, batch capture.Batch, reading c
 // addBatch takes a batch in capture time, and the step of the host's clock since the previous one.
 func (s *sealer) addBatch(batch capture.Batch, clockStep int64) {
 	s.clockStep += clockStep
-	s.copyPackets(batch.Packets)
+	if s.size < maxWaitingSize {
+		s.copyPackets(batch.Packets)
+	} else {
+		s.dropPackets(batch.Packets)
+	}
 	if batch.Drop.Count > 0 {
 		s.drops = append(s.drops, batch.Drop)
 	}
@@ -56,18 +64,35 @@ func (s *sealer) addBatch(batch capture.Batch, clockStep int64) {
 		s.drops = append(s.drops, batch.IsolatedDrop)
 	}
 	if drop := batch.Drop; drop.Count > 0 && drop.End-drop.Start > maxCoveredInterruption {
-		s.sealUntil(drop.Start)
-		s.skipUntil(drop.End)
+		s.overflows = timeline.MergeRanges(append(s.overflows, drop.Range))
 	}
 	s.watermark = max(s.watermark, batch.Watermark)
 	s.sealUntil(timeline.TileAt(s.watermark - sealDelay).Range().Start)
 	if s.size > maxUnsealedSize {
-		s.sealUntil(s.watermark - int64(time.Millisecond))
+		s.sealUntil(min(s.findMedianTime(), s.watermark-int64(time.Millisecond)))
+	}
+}
+
+// findMedianTime returns the time before which half of the unsealed bytes lie.
+func (s *sealer) findMedianTime() int64 {
+	capture.SortPackets(s.packets)
+	return s.packets[countFittingPackets(s.packets, s.size/2)].Time + 1
+}
+
+// dropPackets counts packets as dropped in the range that they span.
+func (s *sealer) dropPackets(packets []capture.Packet) {
+	drop := capture.Drop{Count: uint64(len(packets))}
+	for index := range packets {
+		drop.Range = drop.Hull(timeline.Range{Start: packets[index].Time, End: packets[index].Time + 1})
+	}
+	if drop.Count > 0 {
+		s.drops = append(s.drops, drop)
 	}
 }
 
 // jumpTo seals the time before end, which all packets precede, and continues at start.
 func (s *sealer) jumpTo(end, start int64) {
+	s.overflows = timeline.SubtractRanges(s.overflows, []timeline.Range{{Start: end, End: math.MaxInt64}})
 	s.sealUntil(end)
 	for _, drop := range s.drops {
 		s.lateCount += drop.Count
@@ -108,8 +133,25 @@ func (s *sealer) copyPackets(packets []capture.Packet) {
 	}
 }
 
-// sealUntil seals the time before end. A segment with packets or drops stays within one tile.
+// sealUntil seals the time before end. An overflow that ends later waits, unless other rings fill the memory meanwhile.
 func (s *sealer) sealUntil(end int64) {
+	for len(s.overflows) > 0 && s.overflows[0].Start < end {
+		overflow := s.overflows[0]
+		s.coverUntil(overflow.Start)
+		if overflow.End > end {
+			if s.size > maxUnsealedSize {
+				s.skipUntil(end)
+			}
+			return
+		}
+		s.skipUntil(overflow.End)
+		s.overflows = s.overflows[1:]
+	}
+	s.coverUntil(end)
+}
+
+// coverUntil seals the time before end as covered. A segment with packets or drops stays within one tile.
+func (s *sealer) coverUntil(end int64) {
 	if end > s.sealedEnd {
 		capture.SortPackets(s.packets)
 	}

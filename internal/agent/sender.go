@@ -44,6 +44,9 @@ func (s *sender) sendSegments(ctx context.Context, epoch api.Epoch, segments [][
 	if !wait.Sleep(ctx, s.reserveBandwidth(segments)) {
 		return make([]api.Outcome, len(segments)), ctx.Err()
 	}
+	if s.limiter != nil {
+		ctx = api.WithRepeatLimit(ctx, s.waitForBandwidth)
+	}
 	outcomes, err := s.uploader.Upload(ctx, epoch, segments, report)
 	for index, outcome := range outcomes {
 		s.recordOutcome(outcome, len(segments[index]))
@@ -51,7 +54,7 @@ func (s *sender) sendSegments(ctx context.Context, epoch api.Epoch, segments [][
 	switch {
 	case err == nil && s.isFailing.Swap(false):
 		s.logger.Info("uploads resumed")
-	case err != nil && ctx.Err() == nil && !api.IsPermanent(err):
+	case err != nil && ctx.Err() == nil && !isFatal(err):
 		s.metrics.uploadErrors.Inc()
 		s.failureWarning.Do(func() {
 			s.isFailing.Store(true)
@@ -86,6 +89,22 @@ func (s *sender) reserveBandwidth(segments [][]byte) (delay time.Duration) {
 		}
 	}
 	return delay
+}
+
+// waitForBandwidth is an api.WaitForBandwidthFunc. What it has not waited for when ctx ends is not charged.
+func (s *sender) waitForBandwidth(ctx context.Context, size int) (err error) {
+	for ; size > 0 && err == nil; size -= s.limiter.Burst() {
+		err = s.limiter.WaitN(ctx, s.limitToBurst(size))
+	}
+	return err
+}
+
+// limitToBurst returns size, or the bytes of one second if those are fewer.
+func (s *sender) limitToBurst(size int) int {
+	if s.limiter == nil {
+		return size
+	}
+	return min(size, s.limiter.Burst())
 }
 
 // getSpareBandwidth returns how many bytes, up to limit, can be sent while half of the burst stays

@@ -70,6 +70,9 @@ func (w *spoolWriter) writeBatch(batch []pendingSegment) {
 	if err := w.appendBatch(batch); err != nil {
 		w.discardBatch(batch, err)
 	}
+	for _, next := range batch {
+		w.agent.queued.Release(int64(measurePackets(next.packets)))
+	}
 }
 
 func (w *spoolWriter) appendBatch(batch []pendingSegment) error {

@@ -23,11 +23,11 @@ func LockDirectory(path string) (*Directory, error) {
 		d.lockFile, err = files.Lock("agent")
 	}
 	if err != nil {
-		return nil, input.Errorf("spool directory: %w", err)
+		return nil, input.ClassifySystemError("spool directory", err)
 	}
 	if err := unix.Access(path, unix.W_OK); err != nil {
 		d.Close()
-		return nil, input.Errorf("spool directory %s is not writable: %w", path, err)
+		return nil, input.ClassifySystemError("spool directory "+path+" is not writable", err)
 	}
 	return d, nil
 }

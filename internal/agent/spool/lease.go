@@ -95,8 +95,8 @@ func (l *Lease) GetOtherBacklog() Backlog {
 }
 
 // ReadSegments returns the leased segments. It logs and discards those that were deleted or damaged on disk.
-func (l *Lease) ReadSegments() ([][]byte, error) {
-	var segments [][]byte
+// It leaves out those with any other error, which it returns; they wait for RetryUnreadable.
+func (l *Lease) ReadSegments() (segments [][]byte, failure error) {
 	for index := range l.entries {
 		leased := &l.entries[index]
 		encoded, err := l.spool.readSegment(leased)
@@ -110,10 +110,11 @@ func (l *Lease) ReadSegments() ([][]byte, error) {
 			leased.isFinished = true
 			leased.file.isDamaged.Store(true)
 		default:
-			return nil, err
+			leased.isUnreadable, failure = true, err
+			leased.file.isDamaged.Store(true)
 		}
 	}
-	return segments, nil
+	return segments, failure
 }
 
 func (s *Spool) readSegment(location *entry) ([]byte, error) {
@@ -137,16 +138,24 @@ func (l *Lease) Release() {
 	s := l.spool
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	first := sort.Search(len(s.pending), func(index int) bool { return s.pending[index].sequence >= l.entries[0].sequence })
-	var remaining []entry
 	for _, leased := range l.entries {
-		if !leased.isFinished {
-			remaining = append(remaining, leased)
-			continue
+		s.pending[s.findEntry(leased.sequence)] = leased
+		switch {
+		case leased.isUnreadable:
+			s.setAside(leased)
+		case leased.isFinished:
+			s.pendingBytes -= int64(leased.size)
+			leased.file.pendingCount--
+			s.removeIfFinished(leased.file)
 		}
-		s.pendingBytes -= int64(leased.size)
-		leased.file.pendingCount--
-		s.removeIfFinished(leased.file)
 	}
-	s.pending = slices.Replace(s.pending, first, first+len(l.entries), remaining...)
+	// RetryUnreadable may have put other entries between the leased ones.
+	first, end := s.findEntry(l.entries[0].sequence), s.findEntry(l.entries[len(l.entries)-1].sequence)+1
+	remaining := slices.DeleteFunc(slices.Clone(s.pending[first:end]), func(e entry) bool { return e.isFinished || e.isUnreadable })
+	s.pending = slices.Replace(s.pending, first, end, remaining...)
+}
+
+// findEntry returns the index in pending of the first entry from sequence on.
+func (s *Spool) findEntry(sequence uint64) int {
+	return sort.Search(len(s.pending), func(index int) bool { return s.pending[index].sequence >= sequence })
 }

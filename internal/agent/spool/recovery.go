@@ -16,13 +16,16 @@ import (
 
 const damagedSuffix = ".damaged"
 
+// maxFileSegments exceeds the number of segments in any file.
+const maxFileSegments = 1 << 20
+
 type fileName struct {
 	name          string
 	epochStart    int64
 	firstSequence uint64
 }
 
-// Open reads the spool in files. Every intact segment becomes pending.
+// Open reads the spool in files. Every intact segment becomes pending. A file that cannot be read stays for the next start.
 func Open(files fileutil.FileSystem, options Options) (*Spool, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	s := &Spool{options: options, files: files, openTime: time.Now()}
@@ -46,7 +49,18 @@ func Open(files fileutil.FileSystem, options Options) (*Spool, error) {
 	if s.newest == nil {
 		return s, nil
 	}
-	return s, s.syncFile(s.newest.name)
+	if err := s.syncFile(s.newest.name); err != nil {
+		options.Logger.Error("cannot sync the newest spool file; starting a new epoch", "error", err)
+		s.recovered.Final = true
+	}
+	return s, nil
+}
+
+// skipFile makes a new epoch and later sequence numbers follow an unreadable file, unless a later file is recovered. The
+// collectors may hold any of its segments.
+func (s *Spool) skipFile(name fileName, cause error) {
+	s.options.Logger.Error("cannot read a spool file; the next start tries it again", "file", name.name, "error", cause)
+	s.recovered.Host, s.recovered.Sequence, s.recovered.Final = s.options.Host, name.firstSequence+maxFileSegments, true
 }
 
 func listFiles(files fileutil.FileSystem) ([]fileName, error) {
@@ -68,7 +82,8 @@ func listFiles(files fileutil.FileSystem) ([]fileName, error) {
 func (s *Spool) recoverFile(name fileName, endSequence uint64) error {
 	data, err := fileutil.ReadFile(s.files, name.name)
 	if err != nil {
-		return err
+		s.skipFile(name, err)
+		return nil
 	}
 	file, damagedSize := &spoolFile{name: name.name}, 0
 	for offset := 0; offset < len(data); {
@@ -95,11 +110,15 @@ func (s *Spool) recoverFile(name fileName, endSequence uint64) error {
 	}
 	switch {
 	case file.pendingCount > 0:
-		return nil
 	case len(data) > 0:
-		return s.files.Rename(name.name, name.name+damagedSuffix)
+		err = s.files.Rename(name.name, name.name+damagedSuffix)
+	default:
+		err = s.files.Remove(name.name)
 	}
-	return s.files.Remove(name.name)
+	if err != nil {
+		s.options.Logger.Warn("cannot set aside a spool file without segments", "error", err)
+	}
+	return nil
 }
 
 // syncFile makes a recovered file durable, since a killed agent may have left it in the page cache only.

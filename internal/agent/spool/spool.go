@@ -56,7 +56,9 @@ type Spool struct {
 	newest       *spoolFile
 	pending      []entry // by ascending sequence
 	pendingBytes int64
-	charge       int64 // the sum over all files
+	unreadable   []entry       // not pending until retryTime
+	retryTime    time.Duration // since openTime
+	charge       int64         // the sum over all files
 }
 
 type spoolFile struct {
@@ -76,6 +78,7 @@ type entry struct {
 	offset, size uint32
 	isLeased     bool
 	isFinished   bool
+	isUnreadable bool
 }
 
 func makeEpoch(header *segment.Header, start int64) api.Epoch {

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,10 +28,9 @@ const (
 	uploadTimeout      = 30 * time.Second
 	rosterTimeout      = 3 * time.Second
 	rosterInterval     = time.Second // the minimum between background refreshes
-	// A batch also goes to the next collector after minHedgeDelay plus hedgeDelayPerByte for each
-	// byte in flight. minHedgeDelay exceeds the first collector's own delay for a slow replica.
-	minHedgeDelay     = 400 * time.Millisecond
-	hedgeDelayPerByte = 250 * time.Nanosecond
+	// A batch also goes to the next collector after minHedgeDelay plus the time that the link takes for the
+	// bytes in flight. minHedgeDelay exceeds the first collector's own delay for a slow replica.
+	minHedgeDelay = 400 * time.Millisecond
 	// maxHedgedRequests bounds the collectors that work on one batch at a time.
 	maxHedgedRequests = 3
 	// suspectDuration is how long a collector that failed or was slow ranks last.
@@ -42,6 +43,7 @@ type Uploader struct {
 	client  *Client
 	seeds   []Member // the configured addresses, without ids
 	latency hedge.Latency
+	link    linkSpeed
 	backlog backlogWindow
 	clusterClock
 
@@ -133,20 +135,31 @@ func splitBatches(segments [][]byte) ([]batch, error) {
 
 func (u *Uploader) sendBatch(ctx context.Context, upload Upload, slot timeline.Slot,
 	segments [][]byte) ([]Outcome, error) {
-	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	body := EncodeFrames(segments)
-	delay := u.latency.GetDelay(minHedgeDelay) + time.Duration(u.addInFlight(len(body)))*hedgeDelayPerByte
+	delay := u.latency.GetDelay(minHedgeDelay) + u.link.estimateTransfer(u.addInFlight(len(body)))
 	defer u.addInFlight(-len(body))
 	targets := u.rankTargets(upload.Epoch.Host, slot)
 	var failure error
+	var credit copyCredit
+	credit.count.Store(1)
 	slots := semaphore.NewWeighted(maxHedgedRequests)
 	for result := range hedge.Run(ctx, targets, 1, delay, func(target Member) (UploadResult, error) {
 		if err := slots.Acquire(ctx, 1); err != nil {
 			return UploadResult{}, err
 		}
 		defer slots.Release(1)
-		return u.postBatch(ctx, target, upload, body, 2*maxHedgedRequests*delay)
+		if err := credit.acquireCopy(ctx, len(body)); err != nil {
+			return UploadResult{}, err
+		}
+		var isConnected atomic.Bool
+		traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) }})
+		result, err := u.postBatch(traced, target, upload, body, min(2*maxHedgedRequests*delay, uploadTimeout))
+		if !isConnected.Load() {
+			credit.count.Add(1)
+		}
+		return result, err
 	}) {
 		switch {
 		case result.Err == nil && len(result.Value.Outcomes) != len(segments):
@@ -178,13 +191,14 @@ func (u *Uploader) postBatch(ctx context.Context, target Member, upload Upload, 
 	timeout time.Duration) (UploadResult, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	start := time.Now()
+	start, initialSize := time.Now(), u.addInFlight(0)
 	result, err := u.client.ForMember(target).PostSegments(ctx, SegmentsPath, upload, body)
 	if err == nil {
 		u.addSample(result.ClusterTime, start)
 	}
 	if err == nil || errors.Is(err, context.DeadlineExceeded) { // timeouts lengthen the next timeout
 		u.latency.Observe(time.Since(start))
+		u.link.recordTransfer(max(initialSize, u.addInFlight(0)), time.Since(start))
 	}
 	return result, err
 }

@@ -82,7 +82,19 @@ func (f Filter) compileProgram(linkType LinkType) program {
 		compileBranch(bpf.JumpEqual, packet.EtherTypeIPv4, f.compileIPv4(ipOffset)),
 		compileBranch(bpf.JumpEqual, packet.EtherTypeIPv6, f.compileIPv6(ipOffset)),
 		compileAcceptance(packet.EncapsulationEtherTypes),
+		f.compileSNAPTest(ipOffset),
 		fallback)
+}
+
+// compileSNAPTest accepts a frame with an LLC/SNAP header at offset, given its EtherType field in the accumulator.
+func (f Filter) compileSNAPTest(offset uint32) program {
+	if len(f.Ports) == 0 {
+		return nil
+	}
+	return compileBranch(bpf.JumpLessOrEqual, packet.MaxIEEE8023Length, slices.Concat(
+		program{bpf.LoadAbsolute{Off: offset, Size: 4}},
+		compileBranch(bpf.JumpEqual, packet.SNAPPrefix, acceptPacket),
+		rejectPacket))
 }
 
 // compileAcceptance accepts a packet if the accumulator is one of values, and continues otherwise.

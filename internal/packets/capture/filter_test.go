@@ -2,6 +2,7 @@ package capture
 
 import (
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 
@@ -115,6 +116,16 @@ func TestPortFilterAcceptsEncapsulations(t *testing.T) {
 	for _, frame := range frames {
 		if !runFilter(t, filter, packet.LinkEthernet, frame) {
 			t.Errorf("the filter rejects %x", frame)
+		}
+	}
+}
+
+func TestPortFilterAcceptsOnlyLLCFramesWithSNAP(t *testing.T) {
+	filter := Filter{Ports: []PortRange{{First: 7000, Last: 7000}}}
+	for header, expected := range map[string]bool{"\xaa\xaa\x03\x00\x00\x00\x08\x00": true, "\x42\x42\x03\x00\x00\x00\x00\x00": false} {
+		frame := slices.Concat(make([]byte, 12), []byte{0, 46}, []byte(header), make([]byte, 38))
+		if actual := runFilter(t, filter, packet.LinkEthernet, frame); actual != expected {
+			t.Errorf("LLC header %x is accepted: %t, expected %t", header, actual, expected)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package capture
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/netip"
@@ -17,6 +18,7 @@ import (
 	"github.com/gopacket/gopacket/layers"
 	"golang.org/x/sys/unix"
 
+	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/packets/capture/capturetest"
@@ -169,9 +171,10 @@ func TestTapAcceptsLargestFilter(t *testing.T) {
 
 func TestTapSurvivesLinkDownAndReportsRemoval(t *testing.T) {
 	runInNamespace(t, func() {
-		for name, message := range map[string]string{"lo": "loopback", "absent": `"absent"`} {
-			_, err := OpenTap(TapOptions{Interfaces: []string{name}})
-			requireInputError(t, err, message)
+		_, err := OpenTap(TapOptions{Interfaces: []string{"lo"}})
+		requireInputError(t, err, "loopback")
+		if _, err = OpenTap(TapOptions{Interfaces: []string{"absent"}}); input.IsError(err) || !strings.Contains(fmt.Sprint(err), `"absent"`) {
+			t.Errorf("error is %v, expected one that names the interface and lets a service restart", err)
 		}
 		tap := openTestTap(t, TapOptions{Interfaces: []string{"left"}})
 		capturetest.RunIP(t, "link set left down")

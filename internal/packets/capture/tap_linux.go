@@ -67,7 +67,8 @@ func OpenTap(options TapOptions) (_ Tap, err error) {
 func (s *ringSet) addInterface(epoll int, name string, options TapOptions) error {
 	device, err := net.InterfaceByName(name)
 	if err != nil {
-		return input.Errorf("interface %q: %w ('ip link' lists the interfaces)", name, err)
+		// No input.Error: the interface may yet appear, so a service manager should start the agent again.
+		return fmt.Errorf("interface %q: %w ('ip link' lists the interfaces)", name, err)
 	}
 	if device.Flags&net.FlagLoopback != 0 {
 		return input.Errorf("interface %q is a loopback interface; name the one that connects this host to the others", name)

@@ -27,8 +27,10 @@ const (
 	etherTypeEthernet      = 0x6558
 
 	etherTypeARP = 0x0806
-	// maxIEEE8023Length is the largest value of the EtherType field that is the length of an LLC frame.
-	maxIEEE8023Length = 1500
+	// MaxIEEE8023Length is the largest value of the EtherType field that is the length of an LLC frame.
+	MaxIEEE8023Length = 1500
+	// SNAPPrefix is the first four bytes of an LLC header that an EtherType follows.
+	SNAPPrefix = 0xaaaa0300
 )
 
 // EncapsulationEtherTypes lists the EtherTypes, other than those of IP, behind which Parser finds IP.
@@ -113,7 +115,7 @@ func measureTag(etherType uint16, prefix [tagPrefixSize]byte) int {
 		optionWordCount := int(binary.BigEndian.Uint16(prefix[:]) >> 6 & 0x1f)
 		return 6 + 4*optionWordCount + ethernetHeaderSize
 	}
-	if etherType <= maxIEEE8023Length && prefix == [...]byte{0xaa, 0xaa, 0x03, 0x00} { // LLC with SNAP
+	if etherType <= MaxIEEE8023Length && binary.BigEndian.Uint32(prefix[:]) == SNAPPrefix {
 		return 8
 	}
 	return 0
