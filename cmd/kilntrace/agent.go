@@ -145,9 +145,8 @@ func (f *agentFlags) importFiles(command *cobra.Command, config agent.Config, up
 		Config:         config,
 		ConnectTimeout: f.connectTimeout,
 		OnProgress:     func(packetCount int) { _ = progress.Add(packetCount) },
-	}
-	if !f.skipsHostCheck {
-		importConfig.DescribeHost = uploader.DescribeHost
+		DescribeHost:   uploader.DescribeHost,
+		SkipsHostCheck: f.skipsHostCheck,
 	}
 	return agent.Import(command.Context(), recording, importConfig)
 }

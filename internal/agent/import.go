@@ -3,6 +3,8 @@ package agent
 import (
 	"context"
 	"fmt"
+	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,21 +30,25 @@ type ImportConfig struct {
 	Config
 	// ConnectTimeout, unless 0, is how long to retry while no collector has ever responded.
 	ConnectTimeout time.Duration
-	// DescribeHost is api.Uploader.DescribeHost. Unless it is nil, a capture of another host is refused.
+	// DescribeHost is api.Uploader.DescribeHost. If it is nil, the import cannot notice the removal of its epoch.
 	DescribeHost func(ctx context.Context, host string, at int64) (api.HostDescription, error)
+	// SkipsHostCheck uploads the capture although DescribeHost shows that it is of another host.
+	SkipsHostCheck bool
 	// OnProgress, unless nil, is called concurrently with the packet count of each finished batch.
 	OnProgress func(packetCount int)
 }
 
 type importer struct {
 	ImportConfig
-	recording *capture.Recording
-	epoch     api.Epoch
-	sender    *sender
-	workers   *errgroup.Group
-	startTime time.Time
+	recording  *capture.Recording
+	epoch      api.Epoch
+	sender     *sender
+	workers    *errgroup.Group
+	startTime  time.Time
+	startIndex uint64 // see api.AgentReport
 
 	nextSequence uint64
+	segmentCount int
 	batch        []pendingSegment
 	batchSize    int
 
@@ -65,11 +71,7 @@ func Import(ctx context.Context, recording *capture.Recording, config ImportConf
 		config.Logger.Warn("the capture has no packets and covers no time; nothing to upload")
 		return nil
 	}
-	digest := xxh3.New()
-	if err := recording.WriteContent(digest); err != nil {
-		return err
-	}
-	epoch := api.Epoch{Host: config.Host, ID: digest.Sum64(), Start: coverage[0].Start, End: coverage[len(coverage)-1].End}
+	epoch := api.Epoch{Host: config.Host, Start: coverage[0].Start, End: coverage[len(coverage)-1].End}
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(1 + importWorkerCount)
 	i := &importer{
@@ -77,10 +79,8 @@ func Import(ctx context.Context, recording *capture.Recording, config ImportConf
 		epoch: epoch, sender: newSender(config.Config, newMetrics(config.Metrics)),
 	}
 	workers.Go(func() error {
-		if i.DescribeHost != nil {
-			if err := i.checkHost(ctx); err != nil {
-				return err
-			}
+		if err := i.identifyEpoch(ctx); err != nil {
+			return err
 		}
 		return i.readRecording(ctx)
 	})
@@ -90,11 +90,36 @@ func Import(ctx context.Context, recording *capture.Recording, config ImportConf
 	if rejected := timeline.MergeRanges(i.rejected); len(rejected) > 0 {
 		return input.Errorf("%d of %d segments were not stored: the cluster holds another capture of host %q between %s and %s; "+
 			"if that one is wrong, find it with 'kilntrace epoch list' and remove it with 'kilntrace epoch remove'",
-			len(i.rejected), i.nextSequence, config.Host, formatTime(rejected[0].Start), formatTime(rejected[len(rejected)-1].End))
+			len(i.rejected), i.segmentCount, config.Host, formatTime(rejected[0].Start), formatTime(rejected[len(rejected)-1].End))
 	}
-	config.Logger.Info("capture stored", "host", config.Host, "packets", recording.PacketCount(), "segments", i.nextSequence,
+	config.Logger.Info("capture stored", "host", config.Host, "packets", recording.PacketCount(), "segments", i.segmentCount,
 		"start", formatTime(epoch.Start), "end", formatTime(epoch.End))
 	return nil
+}
+
+// identifyEpoch sets the id of the epoch and the start index, unless the capture is of another host.
+func (i *importer) identifyEpoch(ctx context.Context) (err error) {
+	var description api.HostDescription
+	if i.DescribeHost != nil {
+		description, err = i.fetchDescription(ctx)
+	}
+	if err == nil && !i.SkipsHostCheck {
+		err = i.checkHost(ctx, description)
+	}
+	if err != nil {
+		return err
+	}
+	i.startIndex = description.CatalogIndex
+	digest := xxh3.New()
+	if err := i.recording.WriteContent(digest); err != nil {
+		return err
+	}
+	// An earlier release hashed no metadata. A repetition of its import must have the same id.
+	if !slices.Contains(description.Epochs, api.FormatEpoch(digest.Sum64())) {
+		err = i.recording.WriteMetadata(digest)
+	}
+	i.epoch.ID = digest.Sum64()
+	return err
 }
 
 func (i *importer) readRecording(ctx context.Context) error {
@@ -135,7 +160,8 @@ func (i *importer) addIdleRange(ctx context.Context, span timeline.Range) {
 	i.addDraft(ctx, pendingSegment{Header: segment.Header{Range: span}})
 }
 
-// addDraft numbers next, unless its range is empty, and passes a full batch to a worker.
+// addDraft numbers next, unless its range is empty, and passes a full batch to a worker. Each batch claims only the covered
+// range in which it lies, so that another capture can fill the time between those ranges.
 func (i *importer) addDraft(ctx context.Context, next pendingSegment) {
 	if next.Range.IsEmpty() {
 		return
@@ -146,15 +172,22 @@ func (i *importer) addDraft(ctx context.Context, next pendingSegment) {
 	next.Sequence = i.nextSequence
 	next.Final = next.Range.End == epoch.End
 	i.nextSequence++
+	if next.Uncovered {
+		return
+	}
+	coverage := i.recording.Coverage()
+	covered := coverage[sort.Search(len(coverage), func(index int) bool { return coverage[index].End >= next.Range.End })]
+	epoch.Start, epoch.End = covered.Start, covered.End
+	i.segmentCount++
 	i.batch = append(i.batch, next)
 	i.batchSize += measurePackets(next.packets)
-	if batch := i.batch; next.Final || len(batch) == maxBatchSegments || i.batchSize >= importBatchSize {
+	if batch := i.batch; next.Range.End == epoch.End || len(batch) == maxBatchSegments || i.batchSize >= importBatchSize {
 		i.batch, i.batchSize = nil, 0
-		i.workers.Go(func() error { return i.storeBatch(ctx, batch) })
+		i.workers.Go(func() error { return i.storeBatch(ctx, epoch, batch) })
 	}
 }
 
-func (i *importer) storeBatch(ctx context.Context, batch []pendingSegment) (err error) {
+func (i *importer) storeBatch(ctx context.Context, epoch api.Epoch, batch []pendingSegment) (err error) {
 	segments, packetCount := make([][]byte, len(batch)), 0
 	for index, next := range batch {
 		if segments[index], err = segment.Encode(next.Header, next.packets); err != nil {
@@ -164,7 +197,7 @@ func (i *importer) storeBatch(ctx context.Context, batch []pendingSegment) (err 
 	}
 	clear(batch) // frees the packets during the upload
 	for {
-		if segments, err = i.attemptUpload(ctx, segments); err != nil {
+		if segments, err = i.attemptUpload(ctx, epoch, segments); err != nil {
 			return err
 		} else if len(segments) == 0 {
 			break
@@ -181,8 +214,8 @@ func (i *importer) storeBatch(ctx context.Context, batch []pendingSegment) (err 
 }
 
 // attemptUpload returns the segments to resend, or an error that ends the import.
-func (i *importer) attemptUpload(ctx context.Context, segments [][]byte) (pending [][]byte, err error) {
-	outcomes, err := i.sender.sendSegments(ctx, i.epoch, segments, api.AgentReport{Backlog: true})
+func (i *importer) attemptUpload(ctx context.Context, epoch api.Epoch, segments [][]byte) (pending [][]byte, err error) {
+	outcomes, err := i.sender.sendSegments(ctx, epoch, segments, api.AgentReport{Backlog: true, StartIndex: i.startIndex})
 	if api.IsPermanent(err) {
 		return nil, err
 	}

@@ -24,11 +24,10 @@ const (
 )
 
 // checkHost returns an input error if the published model shows that the recording is not that of i.Host.
-func (i *importer) checkHost(ctx context.Context) error {
-	description, err := i.fetchDescription(ctx)
+func (i *importer) checkHost(ctx context.Context, description api.HostDescription) error {
 	switch {
-	case err != nil || description.ModelVersion == "":
-		return err
+	case description.ModelVersion == "":
+		return nil
 	case !description.IsKnown:
 		return input.Errorf("host %q is not in the published model %s; %s", i.Host, description.ModelVersion, forceAdvice)
 	}

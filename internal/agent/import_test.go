@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net/netip"
 	"path/filepath"
 	"slices"
@@ -106,4 +107,61 @@ func TestImportRefusesTheCaptureOfAnotherHost(t *testing.T) {
 			t.Errorf("address %q: error is %v, expected %q", test.address, err, test.expected)
 		}
 	}
+}
+
+// importFixture imports directories of pcap files as host a.
+type importFixture struct {
+	*collectortest.Cluster
+	t      *testing.T
+	config ImportConfig
+}
+
+func startImportFixture(t *testing.T) *importFixture {
+	cluster := collectortest.Start(t, 2, collectortest.Options{})
+	uploader, err := api.NewUploader(cluster.Addresses, nil)
+	requireNoError(t, err)
+	t.Cleanup(uploader.Close)
+	return &importFixture{cluster, t, ImportConfig{Config: Config{Host: "a", Uploader: uploader}, DescribeHost: uploader.DescribeHost}}
+}
+
+func (f *importFixture) importFiles(files ...[]byte) *capture.Recording {
+	f.t.Helper()
+	directory := f.t.TempDir()
+	for index, data := range files {
+		capturetest.WriteFile(f.t, filepath.Join(directory, fmt.Sprintf("%d.pcap", index)), data)
+	}
+	recording, err := capture.OpenRecording(directory)
+	requireNoError(f.t, err)
+	f.t.Cleanup(func() { recording.Close() })
+	requireNoError(f.t, Import(f.t.Context(), recording, f.config))
+	return recording
+}
+
+func (f *importFixture) checkFrames(recording *capture.Recording) {
+	f.t.Helper()
+	expected, err := recording.ReadWindow(f.t.Context(), "a", recording.Coverage()[0])
+	requireNoError(f.t, err)
+	actual, err := f.Client(1).ReadWindow(f.t.Context(), "a", recording.Coverage()[0])
+	requireNoError(f.t, err)
+	capturetest.RequireEqualFrames(f.t, capturetest.ReadFrames(f.t, actual.Frames), capturetest.ReadFrames(f.t, expected.Frames))
+}
+
+func TestImportFillsTheHoleOfAnEarlierOne(t *testing.T) {
+	f := startImportFixture(t)
+	frames := capturetest.GenerateTraffic(t, 900, 100)
+	f.importFiles(capturetest.EncodePcap(t, frames[:200]), capturetest.EncodePcap(t, frames[700:]))
+	f.checkFrames(f.importFiles(capturetest.EncodePcap(t, frames[300:600])))
+}
+
+func TestCorrectedLinkTypeReplacesARemovedImport(t *testing.T) {
+	f := startImportFixture(t)
+	corrected := capturetest.EncodePcap(t, capturetest.GenerateTraffic(t, 300, 100))
+	wrong := slices.Clone(corrected)
+	wrong[20] = 113 // Linux cooked capture
+	f.importFiles(wrong)
+	epochs, err := f.Client(0).ListEpochs(t.Context(), "a")
+	requireNoError(t, err)
+	_, err = f.Client(0).RemoveEpoch(t.Context(), "a", epochs[0].Epoch)
+	requireNoError(t, err)
+	f.checkFrames(f.importFiles(corrected))
 }

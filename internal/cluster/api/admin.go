@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"net/http"
 	"net/url"
 	"slices"
@@ -41,10 +40,7 @@ var AllTime = time.Unix(0, 0).UTC()
 func (c *Client) PublishModel(ctx context.Context, data []byte, from time.Time) (info ModelInfo, err error) {
 	parameters := url.Values{}
 	setTime(parameters, "from", from)
-	body, err := c.Call(ctx, http.MethodPost, ModelsPath+"?"+parameters.Encode(), data)
-	if err == nil {
-		err = json.Unmarshal(body, &info)
-	}
+	err = c.sendChange(ctx, http.MethodPost, ModelsPath+"?"+parameters.Encode(), data, &info)
 	return info, err
 }
 
@@ -86,7 +82,7 @@ type CreatedHold struct {
 
 // AddHold creates a hold and returns it with its ID.
 func (c *Client) AddHold(ctx context.Context, hold Hold) (created CreatedHold, err error) {
-	err = c.CallJSON(ctx, http.MethodPost, HoldsPath, hold, &created)
+	err = c.requestChange(ctx, http.MethodPost, HoldsPath, hold, &created)
 	return created, err
 }
 
@@ -98,7 +94,7 @@ func (c *Client) ListHolds(ctx context.Context) (holds []Hold, err error) {
 
 // ReleaseHold deletes the hold with the given id.
 func (c *Client) ReleaseHold(ctx context.Context, id string) error {
-	return c.CallJSON(ctx, http.MethodDelete, HoldsPath+"/"+url.PathEscape(id), nil, nil)
+	return c.requestChange(ctx, http.MethodDelete, HoldsPath+"/"+url.PathEscape(id), nil, new(Hold))
 }
 
 // DecommissionRequest asks for a collector to leave the cluster.
@@ -113,7 +109,7 @@ func (c *Client) Decommission(ctx context.Context, request DecommissionRequest,
 	reportProgress func(CollectorStatus)) (member Member, err error) {
 	roster, err := c.GetRoster(ctx)
 	if err == nil {
-		err = c.CallJSON(ctx, http.MethodPost, DecommissionPath, request, &member)
+		err = c.requestChange(ctx, http.MethodPost, DecommissionPath, request, &member)
 	}
 	var last CollectorStatus
 	for observer, attempt := c, 0; err == nil && wait.Sleep(ctx, 250*time.Millisecond); attempt++ {

@@ -2,7 +2,6 @@ package api
 
 import (
 	"bytes"
-	"context"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -25,13 +24,13 @@ func (f HandlerFunc) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // NewJSONHandler returns a handler that decodes a request of at most maxSize bytes, and responds with the result of
 // handle.
 func NewJSONHandler[Request, Response any](maxSize int64,
-	handle func(context.Context, Request) (Response, error)) HandlerFunc {
+	handle func(*http.Request, Request) (Response, error)) HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		var request Request
 		if err := ReadJSON(w, r, maxSize, &request); err != nil {
 			return err
 		}
-		return NewResultHandler(func(r *http.Request) (Response, error) { return handle(r.Context(), request) })(w, r)
+		return NewResultHandler(func(r *http.Request) (Response, error) { return handle(r, request) })(w, r)
 	}
 }
 

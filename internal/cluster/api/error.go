@@ -18,6 +18,8 @@ import (
 type Error struct {
 	Status  int    `json:"-"`
 	Message string `json:"error"`
+	// CatalogIndex accompanies http.StatusPreconditionFailed. It is the CatalogIndexHeader for the next attempt.
+	CatalogIndex uint64 `json:"catalog_index,omitempty"`
 }
 
 func (e *Error) Error() string { return e.Message }
@@ -51,7 +53,11 @@ func ChooseStatusCode(err error) int {
 
 // WriteError responds with err and the status of ChooseStatusCode.
 func WriteError(w http.ResponseWriter, err error) {
-	writeJSONStatus(w, ChooseStatusCode(err), Error{Message: err.Error()})
+	body := Error{Message: err.Error()}
+	if refusal, found := errors.AsType[*Error](err); found {
+		body.CatalogIndex = refusal.CatalogIndex
+	}
+	writeJSONStatus(w, ChooseStatusCode(err), body)
 }
 
 // readError converts a response with an error status into an Error.

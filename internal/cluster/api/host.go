@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"net/http"
 	"net/netip"
@@ -22,6 +23,10 @@ type HostDescription struct {
 	ModelVersion string       `json:"model_version"` // empty if no model applies
 	IsKnown      bool         `json:"known"`         // the model lists the host
 	Addresses    []netip.Addr `json:"addresses"`
+	// CatalogIndex includes every change that was committed before the request.
+	CatalogIndex uint64 `json:"catalog_index"`
+	// Epochs are the ids of the epochs that own some time of the host, as in EpochInfo.
+	Epochs []string `json:"epochs"`
 }
 
 // DescribeHost returns what the model that applies at the given time says about host.
@@ -31,6 +36,9 @@ func (c *Client) DescribeHost(ctx context.Context, host string, at int64) (descr
 	err = c.CallJSON(ctx, http.MethodGet, HostPath+"?"+parameters.Encode(), nil, &description)
 	return description, err
 }
+
+// FormatEpoch returns the text of the id of an epoch.
+func FormatEpoch(id uint64) string { return fmt.Sprintf("%016x", id) }
 
 // EpochInfo is one uninterrupted range that an epoch owns.
 type EpochInfo struct {
@@ -48,7 +56,7 @@ func (c *Client) ListEpochs(ctx context.Context, host string) (epochs []EpochInf
 
 // RemoveEpoch releases the time of an epoch for another capture, and returns the ranges that were readable.
 func (c *Client) RemoveEpoch(ctx context.Context, host, epoch string) (removed []EpochInfo, err error) {
-	err = c.CallJSON(ctx, http.MethodDelete, EpochsPath+"?"+url.Values{"host": {host}, "epoch": {epoch}}.Encode(), nil,
+	err = c.requestChange(ctx, http.MethodDelete, EpochsPath+"?"+url.Values{"host": {host}, "epoch": {epoch}}.Encode(), nil,
 		&removed)
 	return removed, err
 }

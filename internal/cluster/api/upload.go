@@ -51,12 +51,28 @@ type AgentReport struct {
 	// ClockLead is how far the times in its segments are ahead of the host's clock, in nanoseconds.
 	ClockLead int64 `json:"clock_lead,omitempty"`
 	Backlog   bool  `json:"backlog,omitempty"` // the upload is not live data, so it has lower priority
+
+	// The fields below reach only the first collector.
+
+	// StartIndex is the HostDescription.CatalogIndex at the start of an import. Only an import that started after the
+	// removal of its epoch registers it again. 0 counts as a start at the time of the upload.
+	StartIndex uint64 `json:"start_index,omitempty"`
+	// Process is set by a live agent in the uploads of the epoch that it has created or continued.
+	Process Process `json:"process,omitzero"`
+}
+
+// Process is one run of a live agent. Two of them continue one epoch if its spool was copied or restored.
+type Process struct {
+	ID    uint64 `json:"id"`
+	Start int64  `json:"start"` // the end of the spool's segments when the process started, or 0 if it had none
 }
 
 // Upload is the metadata of a batch of segments.
 type Upload struct {
 	Epoch  Epoch       `json:"epoch"`
 	Report AgentReport `json:"report"`
+	// ClusterID, unless empty, makes a collector of another cluster refuse the upload.
+	ClusterID string `json:"cluster_id,omitempty"`
 }
 
 // Outcome is the result of uploading one segment.
@@ -70,6 +86,8 @@ const (
 	Conflict Outcome = "conflict"  // a segment of the same epoch and range is stored with other content
 	// PartlyOwned is Stored for a captured range of which another epoch owns a part. Readers ignore that part.
 	PartlyOwned Outcome = "partly_owned"
+	// Superseded says that another process has continued the epoch from a copy of the spool.
+	Superseded Outcome = "superseded"
 )
 
 // IsDurable reports whether two collectors have synced the segment.
@@ -88,6 +106,9 @@ type UploadResult struct {
 type Roster struct {
 	Version uint64   `json:"version"` // the catalog index of the last change
 	Members []Member `json:"members"`
+	// ClusterID and CatalogIndex are set only in a response. The index may be stale.
+	ClusterID    string `json:"cluster_id,omitempty"`
+	CatalogIndex uint64 `json:"catalog_index,omitempty"`
 }
 
 // GetRoster returns the roster as the collector knows it.

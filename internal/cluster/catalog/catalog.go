@@ -53,7 +53,9 @@ type Config struct {
 	Client    *api.Client
 	// GetDowntime returns for how long the member with the given id has been unreachable, or 0.
 	GetDowntime func(id string) time.Duration
-	Logger      *slog.Logger
+	// GetTime returns the cluster's time. If it is nil, that is the local clock.
+	GetTime func() time.Time
+	Logger  *slog.Logger
 }
 
 // Catalog is one collector's replica. It is safe for concurrent use.
@@ -80,6 +82,9 @@ func Open(config Config) (*Catalog, error) {
 	log, err := openLogStore(config.Directory)
 	if err != nil {
 		return nil, err
+	}
+	if config.GetTime == nil {
+		config.GetTime = time.Now
 	}
 	c := &Catalog{config: config, log: log, isNew: log.nodeID == ""}
 	if c.isNew {
@@ -131,6 +136,7 @@ func (c *Catalog) Run(ctx context.Context) error {
 	group.Go(func() error { return c.maintainMembership(ctx) })
 	group.Go(func() error {
 		for wait.SleepUntilTick(ctx, idleInterval) {
+			c.activateModel(ctx)
 			c.reconcileServers(ctx)
 		}
 		return nil

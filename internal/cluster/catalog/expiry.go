@@ -40,6 +40,21 @@ type Removal struct {
 	Epoch uint64 `json:"epoch"`
 }
 
+// RemovedEpoch is the record of the removals of an epoch, whose segments stay on the disks and may still arrive.
+type RemovedEpoch struct {
+	Epoch  uint64
+	Index  uint64 // of the last removal
+	Ranges []timeline.Range
+}
+
+// FindRemoved returns the record of epoch, which is the zero value if it was never removed.
+func (h Host) FindRemoved(epoch uint64) RemovedEpoch {
+	if index := slices.IndexFunc(h.Removed, func(removed RemovedEpoch) bool { return removed.Epoch == epoch }); index >= 0 {
+		return h.Removed[index]
+	}
+	return RemovedEpoch{}
+}
+
 // clipRanges returns the parts of the sorted, disjoint ranges that lie in r.
 func clipRanges(ranges []timeline.Range, r timeline.Range) (clipped []timeline.Range) {
 	first := sort.Search(len(ranges), func(i int) bool { return ranges[i].End > r.Start })
@@ -151,8 +166,16 @@ func (s *State) applyRemoval(removal Removal) {
 		return
 	}
 	host := s.Hosts[removal.Host]
+	removed := RemovedEpoch{removal.Epoch, s.Index, slices.Clone(host.FindRemoved(removal.Epoch).Ranges)}
 	for _, span := range host.listSpansOf(removal.Epoch) {
 		host = host.releaseRange(span.Range)
+		removed.Ranges = append(removed.Ranges, span.Range)
+	}
+	if s.HasCurrentProtocol() {
+		removed.Ranges = timeline.MergeRanges(removed.Ranges)
+		host.Removed = append(removeMatches(host.Removed, func(other RemovedEpoch) bool {
+			return other.Epoch == removal.Epoch
+		}), removed)
 	}
 	host.Fenced = false // the new version invalidates the takeover in progress
 	host.Renewals = removeMatches(host.Renewals, func(renewal Renewal) bool { return renewal.Epoch == removal.Epoch })

@@ -26,6 +26,12 @@ type Host struct {
 	// collector delete them.
 	Expired  []timeline.Range `json:",omitempty"`
 	Renewals []Renewal        `json:",omitempty"` // at most one for each epoch
+	// The fields below stay zero until State.HasCurrentProtocol.
+	Removed []RemovedEpoch `json:",omitempty"` // at most one for each epoch
+	Writer  Writer         `json:",omitzero"`
+	// ImportIndex is the highest Claim.StartIndex. Each run of an import thus changes Version, even if its epoch owns
+	// its range already, so that no earlier request removes it afterwards.
+	ImportIndex uint64 `json:",omitempty"`
 }
 
 // Span is a range and its owner.
@@ -48,6 +54,8 @@ type Claim struct {
 	Version    uint64           `json:"version"`
 	Watermarks map[uint64]int64 `json:"watermarks,omitempty"` // by epoch
 	Renewal    *Renewal         `json:"renewal,omitempty"`    // of the claimant
+	// StartIndex is the api.AgentReport.StartIndex of an import. It requires State.HasCurrentProtocol.
+	StartIndex uint64 `json:"start_index,omitempty"`
 }
 
 // ClipSpans returns the parts of the spans that lie in r.

@@ -62,6 +62,9 @@ func (c *Catalog) submitCommand(ctx context.Context, command Command, mayForward
 		if err := waitForFuture(ctx, future); err != nil {
 			return 0, err
 		}
+		if command.Announce != nil {
+			c.activateModel(ctx)
+		}
 		return future.Index(), c.checkDurable() // the only voter commits alone
 	}
 	address, id := node.LeaderWithID()

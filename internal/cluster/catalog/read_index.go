@@ -22,14 +22,25 @@ const (
 // A committed entry is in the logs of a majority of voters. If no log of some majority extends past
 // the local state, that state is therefore current. This takes one round trip and no leader, so
 // queries continue during an election. Only if the leader was lost during a change do they wait for the next one.
+// The state has no PendingModel.
 func (c *Catalog) Sync(ctx context.Context) (*State, error) {
-	state, _, err := c.confirmState(ctx)
-	return state, err
+	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
+	defer cancel()
+	for delay := pollInterval; ; delay = min(2*delay, retryInterval) {
+		state, _, err := c.confirmState(ctx)
+		if err != nil || state.PendingModel == nil {
+			return state, err
+		}
+		if !wait.Sleep(ctx, delay) {
+			return nil, api.Errorf(http.StatusServiceUnavailable,
+				"the publication of model %s has not finished, which requires a catalog leader", state.PendingModel.Version)
+		}
+	}
 }
 
-// confirmState implements Sync, and also returns the highest term of the voters that responded.
+// confirmState returns a current state, and the highest term of the voters that responded. ctx must have a deadline.
 func (c *Catalog) confirmState(ctx context.Context) (*State, uint64, error) {
-	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan probeResult)
 	round := confirmationRound{startedAt: time.Now(), voters: map[string]*voterProgress{}}

@@ -25,6 +25,16 @@ type State struct {
 	Owners        map[string]placement.Assignment `json:",omitempty"` // by host
 	Models        []Model                         // in order of publication
 	Holds         []api.Hold
+
+	// The fields below stay zero until HasCurrentProtocol, since a snapshot of an earlier release would omit them.
+
+	// PendingModel is a publication whose From is not decided yet. No query is answered while there is one.
+	PendingModel *PendingModel `json:",omitempty"`
+	// Changes are the latest commands with a Request. ForgottenIndex is the index of the last one before them.
+	Changes        []Change `json:",omitempty"`
+	ForgottenIndex uint64   `json:",omitempty"`
+	// DepartureIndex is the index at which a member last left the roster without handing over its segments.
+	DepartureIndex uint64 `json:",omitempty"`
 }
 
 // Model is a published model.
@@ -39,8 +49,10 @@ type Upgrade struct {
 	RosterVersion uint64 `json:"roster_version"`
 }
 
-// Command is one change of the catalog. Exactly one field besides ClusterID and Repeated is set.
-// Every command is idempotent, since a proposal whose outcome is unknown is repeated.
+// Command is one change of the catalog. Exactly one field besides ClusterID, Repeated and Request is set.
+//
+// A proposal whose outcome is unknown is repeated, and any copy may arrive late. A command that could then undo a later
+// one has a Request, or another condition.
 type Command struct {
 	ClusterID   string         `json:"cluster_id,omitempty"` // the proposer's; the first command sets the cluster's
 	Join        *api.Member    `json:"join,omitempty"`       // also replaces any other identity at its address
@@ -60,10 +72,20 @@ type Command struct {
 	Expire      *Expiry                         `json:"expire,omitempty"`
 	RemoveEpoch *Removal                        `json:"remove_epoch,omitempty"`
 	Assign      map[string]placement.Assignment `json:"assign,omitempty"` // by host; the other hosts keep their owners
+
+	// The fields below require State.HasCurrentProtocol.
+	Request  *Request    `json:"request,omitempty"`
+	Announce *Model      `json:"announce,omitempty"` // sets State.PendingModel
+	Activate *Activation `json:"activate,omitempty"`
+	Resume   *Resumption `json:"resume,omitempty"`
 }
 
-// IsUpgraded reports whether every member has the peer protocol of this release.
-func (s *State) IsUpgraded() bool { return s.Protocol >= api.ProtocolVersion }
+// IsUpgraded reports whether every member has at least peer protocol 2.
+func (s *State) IsUpgraded() bool { return s.Protocol >= 2 }
+
+// HasCurrentProtocol reports whether every member has peer protocol 3. Before that, every replica must apply each
+// command exactly as protocol 2 does.
+func (s *State) HasCurrentProtocol() bool { return s.Protocol >= 3 }
 
 // FindMember returns the member with the given id.
 func (s *State) FindMember(id string) (api.Member, bool) {
@@ -89,6 +111,9 @@ func (s *State) ListStorageMembers() []api.Member {
 func (s State) applyCommand(index uint64, command Command) *State {
 	s.Index = index
 	s.ClusterID = cmp.Or(s.ClusterID, command.ClusterID)
+	if command.Request != nil && !s.admitRequest(command) {
+		return &s
+	}
 	switch {
 	case command.Join != nil:
 		s.addMember(*command.Join)
@@ -99,6 +124,7 @@ func (s State) applyCommand(index uint64, command Command) *State {
 		s.Retired = append(slices.Clip(s.Retired), command.Retire)
 		s.removeMembers(hasID(command.Retire))
 	case command.Remove != "":
+		s.recordDeparture(hasID(command.Remove))
 		s.removeMembers(hasID(command.Remove))
 	case command.Fence != nil:
 		s.applyFence(*command.Fence)
@@ -118,9 +144,13 @@ func (s State) applyCommand(index uint64, command Command) *State {
 		maps.Copy(owners, command.Assign)
 		s.Owners = owners
 	case command.Publish != nil:
-		s.Models = append(removeMatches(s.Models, func(model Model) bool {
-			return model.Version == command.Publish.Version && model.From.Equal(command.Publish.From)
-		}), *command.Publish)
+		s.addModel(*command.Publish)
+	case command.Announce != nil:
+		s.PendingModel = &PendingModel{*command.Announce, index}
+	case command.Activate != nil:
+		s.applyActivation(*command.Activate)
+	case command.Resume != nil:
+		s.applyResumption(*command.Resume)
 	case command.AddHold != nil:
 		s.Holds = append(removeMatches(s.Holds, func(hold api.Hold) bool { return hold.ID == command.AddHold.ID }),
 			*command.AddHold)
@@ -146,6 +176,7 @@ func (s *State) applyClaim(claim Claim) {
 		host = host.applyRenewal(*claim.Renewal)
 	}
 	host.Fenced = false
+	host.ImportIndex = max(host.ImportIndex, claim.StartIndex)
 	host.Spans = host.applyClaim(claim)
 	s.setHost(claim.Epoch.Host, host)
 	s.CoverageIndex = s.Index
@@ -153,6 +184,9 @@ func (s *State) applyClaim(claim Claim) {
 
 func (s *State) applyEnd(epoch api.Epoch, repeated timeline.Range) {
 	host := s.Hosts[epoch.Host]
+	if s.HasCurrentProtocol() && !host.GetOwnership(epoch.ID, timeline.Range{Start: epoch.End, End: api.OpenEnd}).Owned {
+		return // a late copy would mark the time of later epochs as repeated
+	}
 	host.Fenced = false
 	host.Spans = host.applyEnd(epoch)
 	host.Repeated = host.addRepeated(repeated)
@@ -164,11 +198,26 @@ func (s *State) addMember(joining api.Member) {
 	if slices.Contains(s.Retired, joining.ID) {
 		return
 	}
+	s.recordDeparture(func(member api.Member) bool { return member.ID != joining.ID && member.Address == joining.Address })
 	s.removeMembers(func(member api.Member) bool {
 		return member.ID == joining.ID || member.Address == joining.Address
 	})
 	s.Roster.Members = append(s.Roster.Members, joining)
 	slices.SortFunc(s.Roster.Members, func(a, b api.Member) int { return cmp.Compare(a.Address, b.Address) })
+}
+
+func (s *State) recordDeparture(matches func(api.Member) bool) {
+	if s.HasCurrentProtocol() && slices.ContainsFunc(s.Roster.Members, matches) {
+		s.DepartureIndex = s.Index
+	}
+}
+
+// GetDepartureIndex returns an index after which no member has left the roster without handing over its segments.
+func (s *State) GetDepartureIndex() uint64 {
+	if s.HasCurrentProtocol() {
+		return s.DepartureIndex
+	}
+	return s.Roster.Version
 }
 
 func (s *State) removeMembers(matches func(api.Member) bool) {

@@ -102,5 +102,8 @@ func (n *Node) getRoster(*http.Request) (api.Roster, error) {
 	if state.Index == 0 {
 		return api.Roster{}, membership.ErrNotJoined
 	}
-	return api.Roster{Version: state.Roster.Version, Members: state.ListStorageMembers()}, nil
+	return api.Roster{
+		Version: state.Roster.Version, Members: state.ListStorageMembers(), ClusterID: state.ClusterID,
+		CatalogIndex: state.Index,
+	}, nil
 }

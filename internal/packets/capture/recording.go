@@ -166,6 +166,26 @@ func (r *Recording) WriteContent(digest io.Writer) error {
 	return binary.Write(digest, binary.LittleEndian, r.coverage)
 }
 
+// WriteMetadata writes to digest what decides the meaning of the records besides the input of WriteContent: the headers of
+// pcap files, and the drop counts.
+func (r *Recording) WriteMetadata(digest io.Writer) error {
+	var headers [][2]int64
+	for _, c := range r.chunks {
+		if format, isPcap := c.format.(*pcapFormat); isPcap {
+			headers = append(headers, [2]int64{int64(format.linkType), format.nanosecondsPerTick})
+		}
+	}
+	if err := binary.Write(digest, binary.LittleEndian, slices.Compact(headers)); err != nil {
+		return err
+	}
+	for _, drop := range r.drops {
+		if err := binary.Write(digest, binary.LittleEndian, [3]int64{drop.Start, drop.End, int64(drop.Count)}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // ReadWindow implements Source. host only labels the missing ranges.
 func (r *Recording) ReadWindow(ctx context.Context, host string, span timeline.Range) (Window, error) {
 	if err := ctx.Err(); err != nil || span.IsEmpty() {

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"cmp"
-	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
@@ -12,6 +11,7 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/catalog"
+	"kilntrace/internal/cluster/collector/membership"
 )
 
 // ListEpochs answers a GET of api.EpochsPath.
@@ -34,7 +34,7 @@ func listEpochs(state *catalog.State, hosts ...string) []api.EpochInfo {
 	epochs := []api.EpochInfo{}
 	for _, host := range hosts {
 		for _, span := range state.Hosts[host].ListReadable(timeline.Range{End: api.OpenEnd}) {
-			info := api.EpochInfo{Host: host, Epoch: formatEpoch(span.Epoch), Start: time.Unix(0, span.Start).UTC()}
+			info := api.EpochInfo{Host: host, Epoch: api.FormatEpoch(span.Epoch), Start: time.Unix(0, span.Start).UTC()}
 			if span.End != api.OpenEnd {
 				info.End = time.Unix(0, span.End).UTC()
 			}
@@ -50,8 +50,6 @@ func listEpochs(state *catalog.State, hosts ...string) []api.EpochInfo {
 	return epochs
 }
 
-func formatEpoch(id uint64) string { return fmt.Sprintf("%016x", id) }
-
 // RemoveEpoch answers a DELETE of api.EpochsPath. The epoch's segments stay on the disks until their retention ends.
 func (s Service) RemoveEpoch(r *http.Request) ([]api.EpochInfo, error) {
 	parameters := r.URL.Query()
@@ -61,26 +59,31 @@ func (s Service) RemoveEpoch(r *http.Request) ([]api.EpochInfo, error) {
 			parameters.Get("epoch"))
 	}
 	removal := catalog.Removal{Host: parameters.Get("host"), Epoch: id}
-	before, err := s.Cluster.SyncState(r.Context())
-	if err == nil {
-		err = before.CheckRemoval(removal)
+	listRanges := func(state *catalog.State) []api.EpochInfo {
+		return slices.DeleteFunc(listEpochs(state, removal.Host), func(info api.EpochInfo) bool {
+			return info.Epoch != api.FormatEpoch(id)
+		})
 	}
+	removed, after, err := membership.CommitChange(s.Cluster, r,
+		func(state *catalog.State) (*catalog.Command, []api.EpochInfo, error) {
+			command := catalog.Command{RemoveEpoch: &removal}
+			err := state.CheckRemoval(removal)
+			if removed, found := membership.FindDeletion[[]api.EpochInfo](state, r, command); found && err != nil &&
+				len(listRanges(state)) == 0 {
+				return nil, removed, nil
+			}
+			if err == nil && !state.IsUpgraded() {
+				err = api.Errorf(http.StatusConflict, "an epoch can be removed only once every collector runs this release")
+			}
+			return &command, listRanges(state), err
+		})
 	if err != nil {
 		return nil, err
 	}
-	if !before.IsUpgraded() {
-		return nil, api.Errorf(http.StatusConflict,
-			"an epoch can be removed only once every collector runs this release")
-	}
-	after, err := s.Cluster.ProposeCommand(r.Context(), catalog.Command{RemoveEpoch: &removal})
-	if err != nil {
-		return nil, err
-	}
-	isOther := func(info api.EpochInfo) bool { return info.Epoch != formatEpoch(id) }
-	if len(slices.DeleteFunc(listEpochs(after, removal.Host), isOther)) > 0 {
+	if !after.HasCurrentProtocol() && len(listRanges(after)) > 0 { // protocol 2 records no outcome
 		return nil, cmp.Or(after.CheckRemoval(removal),
-			api.Errorf(http.StatusConflict, "an agent is still uploading epoch %s", formatEpoch(id)))
+			api.Errorf(http.StatusConflict, "an agent is still uploading epoch %s", api.FormatEpoch(id)))
 	}
-	s.Cluster.Logger.Info("removed epoch", "host", removal.Host, "epoch", formatEpoch(id))
-	return slices.DeleteFunc(listEpochs(before, removal.Host), isOther), nil
+	s.Cluster.Logger.Info("removed epoch", "host", removal.Host, "epoch", api.FormatEpoch(id))
+	return removed, nil
 }

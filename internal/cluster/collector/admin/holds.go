@@ -2,7 +2,6 @@
 package admin
 
 import (
-	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -27,30 +26,29 @@ type Service struct {
 }
 
 // AddHold creates hold. Time in it without packets is held too, since an import or an agent may still deliver it.
-func (s Service) AddHold(ctx context.Context, hold api.Hold) (created api.CreatedHold, err error) {
+func (s Service) AddHold(r *http.Request, hold api.Hold) (created api.CreatedHold, err error) {
 	span, err := api.MakeRange(hold.Start, hold.End)
 	if err != nil {
 		return created, err
-	}
-	state, err := s.Cluster.SyncState(ctx)
-	if err != nil {
-		return created, err
-	}
-	hosts := s.Models.ListHosts(state)
-	for _, host := range hold.Hosts { // a misspelt name would silently hold nothing
-		if _, found := slices.BinarySearch(hosts, host); !found {
-			return created, input.Errorf("unknown host %q: it has no agent and is not in the latest model", host)
-		}
 	}
 	slices.Sort(hold.Hosts)
 	hash := sha256.Sum256(fmt.Appendf(nil, "%q %v %q", hold.Hosts, span, hold.Note))
 	hold.ID = hex.EncodeToString(hash[:6])
 	hold.Start, hold.End = hold.Start.UTC(), hold.End.UTC()
-	if state, err = s.Cluster.ProposeCommand(ctx, catalog.Command{AddHold: &hold}); err != nil {
+	_, state, err := membership.CommitChange(s.Cluster, r, func(state *catalog.State) (*catalog.Command, string, error) {
+		hosts := s.Models.ListHosts(state)
+		for _, host := range hold.Hosts { // a misspelt name would silently hold nothing
+			if _, found := slices.BinarySearch(hosts, host); !found {
+				return nil, "", input.Errorf("unknown host %q: it has no agent and is not in the latest model", host)
+			}
+		}
+		return &catalog.Command{AddHold: &hold}, hold.ID, nil
+	})
+	if err != nil {
 		return created, err
 	}
-	hosts = slices.DeleteFunc(hosts, func(host string) bool { return !hold.IncludesHost(host) })
-	missing := s.Status.ListMissing(ctx, state, hosts, span)
+	hosts := slices.DeleteFunc(s.Models.ListHosts(state), func(host string) bool { return !hold.IncludesHost(host) })
+	missing := s.Status.ListMissing(r.Context(), state, hosts, span)
 	if len(hosts) == 0 { // the cluster knows no host at all
 		missing = []timeline.Missing{{Range: span, Reason: timeline.NotCaptured}}
 	}
@@ -66,17 +64,24 @@ func (s Service) ListHolds(r *http.Request) ([]api.Hold, error) {
 	return append([]api.Hold{}, state.Holds...), nil
 }
 
-// ReleaseHold deletes the hold in the path value id, and returns it.
+// ReleaseHold deletes the hold in the path value id, and returns it. A repeated request gets only its id and range.
 func (s Service) ReleaseHold(r *http.Request) (api.Hold, error) {
-	holds, err := s.ListHolds(r)
-	if err != nil {
-		return api.Hold{}, err
-	}
 	id := r.PathValue("id")
-	index := slices.IndexFunc(holds, func(hold api.Hold) bool { return hold.ID == id })
-	if index < 0 {
-		return api.Hold{}, input.Errorf("no hold has the id %q", id)
+	var released api.Hold
+	hold, _, err := membership.CommitChange(s.Cluster, r, func(state *catalog.State) (*catalog.Command, api.Hold, error) {
+		command := catalog.Command{ReleaseHold: id}
+		if index := slices.IndexFunc(state.Holds, func(hold api.Hold) bool { return hold.ID == id }); index >= 0 {
+			released = state.Holds[index]
+			// The catalog keeps the result, so it omits the fields that may be large.
+			return &command, api.Hold{ID: id, Start: released.Start, End: released.End}, nil
+		}
+		if hold, found := membership.FindDeletion[api.Hold](state, r, command); found {
+			return nil, hold, nil
+		}
+		return nil, api.Hold{}, input.Errorf("no hold has the id %q", id)
+	})
+	if released.ID != "" {
+		hold = released
 	}
-	_, err = s.Cluster.ProposeCommand(r.Context(), catalog.Command{ReleaseHold: id})
-	return holds[index], err
+	return hold, err
 }

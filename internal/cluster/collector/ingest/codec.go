@@ -36,7 +36,7 @@ func newCopyRequest(upload replica.Upload) *copyRequest {
 	return &copyRequest{upload, sync.OnceValues(func() ([]byte, error) { return appendUpload(nil, upload), nil })}
 }
 
-// copyHeader is encoded as its fields in order, and those of api.AgentReport in place of Report.
+// copyHeader is encoded as its fields in order, and those of api.AgentReport up to Backlog in place of Report.
 type copyHeader struct {
 	Report      api.AgentReport
 	ReceivedAt  int64

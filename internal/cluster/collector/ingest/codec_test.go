@@ -38,10 +38,19 @@ func FuzzDecodeUpload(f *testing.F) {
 	})
 }
 
-// Collectors of protocol 1 use package binary. The test also fails if api.AgentReport gains a field.
+// Collectors of protocol 1 use package binary. A copy omits the fields of api.AgentReport that only the first collector uses.
 func TestCopyHeaderHasTheEncodingOfProtocol1(t *testing.T) {
 	header := copyHeader{makeUpload(t, "host").Report, 6, 7}
-	expected, err := binary.Append(nil, binary.LittleEndian, &header)
+	report := header.Report
+	expected, err := binary.Append(nil, binary.LittleEndian, struct {
+		Report      [5]int64
+		Backlog     bool
+		ReceivedAt  int64
+		HostVersion uint64
+	}{
+		[5]int64{report.PendingSegments, report.PendingBytes, report.PendingStart, int64(report.DropCount), report.ClockLead},
+		report.Backlog, 6, 7,
+	})
 	testutil.NoError(t, err)
 	actual := appendCopyHeader(nil, header)
 	if !slices.Equal(actual, expected) || decodeCopyHeader((*[copyHeaderSize]byte)(actual)) != header {

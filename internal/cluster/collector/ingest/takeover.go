@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/catalog"
@@ -17,37 +18,43 @@ import (
 // maxClaimAttempts bounds the retries of a claim that concurrent claims invalidate.
 const maxClaimAttempts = 3
 
-// ensureClaim returns the host's ownership once every instant of segments belongs either to epoch
-// or, until its removal or expiry, to another epoch.
-func (s *Service) ensureClaim(ctx context.Context, epoch api.Epoch, segments []replica.Segment) (catalog.Host, error) {
-	state := s.cluster.GetState()
-	if epoch.End != api.OpenEnd && isPartlyForeign(state.Hosts[epoch.Host], segments) {
-		var err error
-		// The other epoch may just have been removed for this import.
-		if state, err = s.cluster.SyncState(ctx); err != nil {
+// ensureClaim returns the host's ownership once every instant of segments that the upload may claim belongs either to
+// its epoch or, until its removal or expiry, to another epoch.
+func (s *Service) ensureClaim(ctx context.Context, upload api.Upload, segments []replica.Segment) (catalog.Host, error) {
+	epoch := upload.Epoch
+	// An import may follow the removal or the expiry of its range. A live epoch loses time only after a fence.
+	if epoch.End != api.OpenEnd {
+		if err := s.cluster.SyncShared(ctx); err != nil {
 			return catalog.Host{}, err
 		}
 	}
-	for attempt := 0; s.needsClaim(state, epoch, segments); attempt++ {
+	for attempt := 0; ; attempt++ {
+		state := s.cluster.GetState()
+		claim, err := s.planClaim(state, upload, segments)
+		if claim == nil {
+			return state.Hosts[epoch.Host], err
+		}
 		if attempt == maxClaimAttempts {
 			return catalog.Host{},
 				api.Errorf(http.StatusServiceUnavailable, "several epochs are claiming host %q at once", epoch.Host)
 		}
 		// The parallel batches of one agent share a claim, instead of invalidating each other's.
-		_, err, _ := s.claims.Do(fmt.Sprint(epoch), func() (any, error) {
+		_, err, _ = s.claims.Do(fmt.Sprint(claim.Epoch, claim.StartIndex), func() (any, error) {
 			ctx := context.WithoutCancel(ctx) // each step has a timeout
 			state, err := s.cluster.SyncState(ctx)
-			if err != nil || !s.needsClaim(state, epoch, segments) {
+			if err != nil {
 				return nil, err
 			}
-			return nil, s.claimRange(ctx, state, epoch, s.planRenewal(state, epoch, segments))
+			claim, _ := s.planClaim(state, upload, segments) // the next attempt returns the error
+			if claim == nil {
+				return nil, nil
+			}
+			return nil, s.claimRange(ctx, state, *claim)
 		})
 		if err != nil {
 			return catalog.Host{}, fmt.Errorf("register epoch %016x of host %q: %w", epoch.ID, epoch.Host, err)
 		}
-		state = s.cluster.GetState()
 	}
-	return state.Hosts[epoch.Host], nil
 }
 
 // isPartlyForeign reports whether another epoch owns some time of segments.
@@ -59,14 +66,59 @@ func isPartlyForeign(host catalog.Host, segments []replica.Segment) bool {
 	})
 }
 
-func (s *Service) needsClaim(state *catalog.State, epoch api.Epoch, segments []replica.Segment) bool {
-	host := state.Hosts[epoch.Host]
-	for i := range segments {
-		if ownership := host.GetOwnership(epoch.ID, segments[i].Range); ownership.Unowned || ownership.Contested {
-			return true
+// planClaim returns the next claim that segments need, without its version and watermarks, or nil.
+func (s *Service) planClaim(state *catalog.State, upload api.Upload, segments []replica.Segment) (*catalog.Claim, error) {
+	epoch, host, startIndex := upload.Epoch, state.Hosts[upload.Epoch.Host], upload.Report.StartIndex
+	if startIndex != 0 && startIndex < host.FindRemoved(epoch.ID).Index {
+		return nil, input.Errorf("epoch %016x of host %q was removed after this import began", epoch.ID, epoch.Host)
+	}
+	if !state.HasCurrentProtocol() || startIndex > state.Index {
+		startIndex = 0
+	}
+	for _, claimable := range listClaimable(host, upload, segments) {
+		epoch.Start, epoch.End = claimable.Start, claimable.End
+		claim := &catalog.Claim{
+			Epoch: epoch, StartIndex: startIndex, Renewal: s.planRenewal(state, upload.Epoch, segments),
+		}
+		if claim.Renewal != nil {
+			claim.Renewal.Range = claim.Renewal.Intersect(claimable)
+			if upload.Epoch.End != api.OpenEnd || host.GetOwnership(epoch.ID, claim.Renewal.Range).Expired {
+				return claim, nil
+			}
+			claim.Renewal = nil
+		}
+		for i := range segments {
+			needed := segments[i].Intersect(claimable)
+			if ownership := host.GetOwnership(epoch.ID, needed); !needed.IsEmpty() &&
+				(ownership.Unowned || ownership.Contested || host.Fenced || startIndex > host.ImportIndex) {
+				return claim, nil
+			}
 		}
 	}
-	return host.Fenced || s.planRenewal(state, epoch, segments) != nil
+	return nil, nil
+}
+
+// listClaimable returns the parts of its epoch's range that an upload may claim. A live epoch never regains the time that
+// was removed from it. It takes that of another removed epoch only as it delivers it, since its agent may have given up
+// its segments there.
+func listClaimable(host catalog.Host, upload api.Upload, segments []replica.Segment) []timeline.Range {
+	claimable := []timeline.Range{upload.Epoch.Range()}
+	if upload.Epoch.End != api.OpenEnd || len(host.Removed) == 0 {
+		return claimable
+	}
+	for _, removed := range host.Removed {
+		claimable = timeline.SubtractRanges(claimable, removed.Ranges)
+	}
+	for i := range segments {
+		delivered := segments[i].Range
+		if !upload.Report.Backlog { // the agent has sent nothing later
+			delivered.End = api.OpenEnd
+		}
+		if !segments[i].Header.Uncovered {
+			claimable = append(claimable, delivered)
+		}
+	}
+	return timeline.SubtractRanges(claimable, host.FindRemoved(upload.Epoch.ID).Ranges)
 }
 
 // planRenewal returns the renewal that segments need, or nil. An import renews its whole range in each renewal period,
@@ -79,8 +131,8 @@ func (s *Service) planRenewal(state *catalog.State, epoch api.Epoch, segments []
 			renewed = renewed.Hull(segments[i].Range)
 		}
 	}
-	if epoch.End != api.OpenEnd &&
-		(!renewed.IsEmpty() || s.replica.NeedsRenewal(host.FindRenewal(epoch.ID).ReceivedAt, now)) {
+	if last := host.FindRenewal(epoch.ID); epoch.End != api.OpenEnd &&
+		(!renewed.IsEmpty() || s.replica.NeedsRenewal(last.ReceivedAt, now) || last.Intersect(epoch.Range()) != epoch.Range()) {
 		renewed = epoch.Range()
 	}
 	if renewed.IsEmpty() || !state.IsUpgraded() {
@@ -89,10 +141,10 @@ func (s *Service) planRenewal(state *catalog.State, epoch api.Epoch, segments []
 	return &catalog.Renewal{Range: renewed, Epoch: epoch.ID, ReceivedAt: max(now, s.cluster.GetReceiptTime())}
 }
 
-// claimRange proposes a claim for epoch, after a fence if it takes time from another epoch.
+// claimRange completes and proposes a result of planClaim, after a fence if it takes time from another epoch.
 // catalog.Host describes the protocol.
-func (s *Service) claimRange(ctx context.Context, state *catalog.State, epoch api.Epoch,
-	renewal *catalog.Renewal) error {
+func (s *Service) claimRange(ctx context.Context, state *catalog.State, planned catalog.Claim) error {
+	epoch := planned.Epoch
 	claim, isTakeover, err := s.prepareClaim(ctx, state, epoch)
 	if err == nil && isTakeover && !state.Hosts[epoch.Host].Fenced {
 		state, err = s.cluster.ProposeCommand(ctx,
@@ -108,7 +160,7 @@ func (s *Service) claimRange(ctx context.Context, state *catalog.State, epoch ap
 	if err != nil {
 		return err
 	}
-	claim.Renewal = renewal
+	claim.Renewal, claim.StartIndex = planned.Renewal, planned.StartIndex
 	if _, err = s.cluster.ProposeCommand(ctx, catalog.Command{Claim: &claim}); err == nil {
 		s.cluster.Logger.Info("registered epoch", "host", epoch.Host, "epoch", fmt.Sprintf("%016x", epoch.ID),
 			"start", time.Unix(0, epoch.Start).UTC(), "takeover", isTakeover)

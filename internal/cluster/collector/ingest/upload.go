@@ -129,7 +129,7 @@ func (s *Service) ingestSegments(ctx context.Context, upload api.Upload,
 	if len(segments) == 0 {
 		return nil, nil
 	}
-	host, err := s.ensureClaim(ctx, upload.Epoch, segments)
+	host, err := s.ensureClaim(ctx, upload, segments)
 	if err != nil {
 		return nil, err
 	}

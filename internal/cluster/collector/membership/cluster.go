@@ -45,7 +45,7 @@ type Cluster struct {
 	sharedSyncs                                *coalescer
 }
 
-// Open opens the catalog. It takes the credentials of config.Client, and sets config.GetDowntime.
+// Open opens the catalog. It takes the credentials of config.Client, and sets the functions of config.
 func Open(config catalog.Config) (_ *Cluster, err error) {
 	client := config.Client
 	c := &Cluster{
@@ -54,6 +54,7 @@ func Open(config catalog.Config) (_ *Cluster, err error) {
 	}
 	config.Client = c.controlClient
 	config.GetDowntime = func(id string) time.Duration { return c.GetPeer(id).GetDowntime() }
+	config.GetTime = c.GetTime
 	if c.Catalog, err = catalog.Open(config); err != nil {
 		return nil, err
 	}

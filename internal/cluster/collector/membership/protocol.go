@@ -18,7 +18,7 @@ const upgradeInterval = time.Second
 // upgradeCatalog waits until every member runs this protocol version, and then enables its catalog commands.
 func (c *Cluster) upgradeCatalog(ctx context.Context) {
 	isOutdated := func(member api.Member) bool { return c.GetPeer(member.ID).Protocol < api.ProtocolVersion }
-	for !c.GetState().IsUpgraded() && wait.SleepUntilTick(ctx, upgradeInterval) {
+	for !c.GetState().HasCurrentProtocol() && wait.SleepUntilTick(ctx, upgradeInterval) {
 		roster := c.GetState().Roster
 		if !c.IsLeader() || slices.ContainsFunc(roster.Members, isOutdated) {
 			continue

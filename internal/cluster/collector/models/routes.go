@@ -2,8 +2,8 @@ package models
 
 import (
 	"cmp"
-	"context"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -11,6 +11,7 @@ import (
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/catalog"
+	"kilntrace/internal/cluster/collector/membership"
 	"kilntrace/internal/cluster/credentials"
 	"kilntrace/internal/model"
 )
@@ -27,7 +28,7 @@ func (r *Registry) ServePublish(w http.ResponseWriter, request *http.Request) er
 	if err != nil {
 		return err
 	}
-	info, err := r.publishModel(request.Context(), data, from)
+	info, err := r.publishModel(request, data, from)
 	if err == nil {
 		api.WriteJSON(w, info)
 	}
@@ -35,33 +36,53 @@ func (r *Registry) ServePublish(w http.ResponseWriter, request *http.Request) er
 }
 
 // publishModel implements api.Client.PublishModel.
-func (r *Registry) publishModel(ctx context.Context, data []byte, from time.Time) (api.ModelInfo, error) {
+func (r *Registry) publishModel(request *http.Request, data []byte, from time.Time) (api.ModelInfo, error) {
 	parsed, err := model.Parse(data)
 	if err != nil {
 		return api.ModelInfo{}, input.Errorf("invalid model: %w", err)
 	}
-	state, err := r.cluster.SyncState(ctx)
+	published := catalog.Model{
+		ModelInfo: api.ModelInfo{Version: parsed.Version(), Size: len(data)}, Compressed: zstd.EncodeTo(nil, data),
+	}
+	info, state, err := membership.CommitChange(r.cluster, request,
+		func(state *catalog.State) (*catalog.Command, api.ModelInfo, error) {
+			published.PublishedAt = r.cluster.GetTime().UTC()
+			command := planPublication(state, published, from)
+			return &command, cmp.Or(command.Publish, command.Announce).ModelInfo, nil
+		})
+	if err == nil && state.PendingModel != nil {
+		state, err = r.cluster.SyncState(request.Context())
+	}
 	if err != nil {
 		return api.ModelInfo{}, err
 	}
-	info := api.ModelInfo{
-		Version: parsed.Version(), From: from, PublishedAt: r.cluster.GetTime().UTC(), Size: len(data),
-	}
-	if from.IsZero() && len(state.Models) > 0 {
-		latest := state.Models[len(state.Models)-1]
-		if latest.Version == info.Version && latest.From.Before(info.PublishedAt) {
-			return latest.ModelInfo, nil // a repeated request
+	for _, model := range slices.Backward(state.Models) { // the leader has decided the time of an announced model
+		if model.Version == info.Version {
+			info = model.ModelInfo
+			break
 		}
-		info.From = info.PublishedAt
-	} else if !from.After(api.AllTime) {
-		info.From = time.Time{}
-	}
-	command := catalog.Command{Publish: &catalog.Model{ModelInfo: info, Compressed: zstd.EncodeTo(nil, data)}}
-	if _, err := r.cluster.ProposeCommand(ctx, command); err != nil {
-		return api.ModelInfo{}, err
 	}
 	r.cluster.Logger.Info("published model", "version", info.Version, "bytes", info.Size, "from", info.From)
 	return info, nil
+}
+
+// planPublication returns the command that makes published apply from the given time, or by default if that is zero.
+func planPublication(state *catalog.State, published catalog.Model, from time.Time) catalog.Command {
+	if !from.IsZero() || len(state.Models) == 0 {
+		if from.After(api.AllTime) {
+			published.From = from
+		}
+		return catalog.Command{Publish: &published}
+	}
+	if latest := state.Models[len(state.Models)-1]; latest.Version == published.Version &&
+		latest.From.Before(published.PublishedAt) {
+		return catalog.Command{Publish: &latest} // changes nothing, but outdates the earlier requests
+	}
+	published.From = published.PublishedAt
+	if !state.HasCurrentProtocol() {
+		return catalog.Command{Publish: &published}
+	}
+	return catalog.Command{Announce: &published}
 }
 
 // ListModels answers a GET of api.ModelsPath.
@@ -99,12 +120,19 @@ func (r *Registry) DescribeHost(request *http.Request) (description api.HostDesc
 			holder.Name, name)
 	}
 	at, err := api.ParseTime(request.URL.Query(), "at")
-	if err == nil {
-		_, err = r.cluster.SyncState(request.Context())
-	}
 	if err != nil {
 		return description, err
 	}
+	state, err := r.cluster.SyncState(request.Context())
+	if err != nil {
+		return description, err
+	}
+	description.CatalogIndex, description.Epochs = state.Index, []string{}
+	for _, span := range state.Hosts[name].Spans {
+		description.Epochs = append(description.Epochs, api.FormatEpoch(span.Epoch))
+	}
+	slices.Sort(description.Epochs)
+	description.Epochs = slices.Compact(description.Epochs)
 	loaded, err := r.LoadModel("", cmp.Or(at, time.Now()).UnixNano())
 	if input.IsError(err) { // no model applies
 		return description, nil

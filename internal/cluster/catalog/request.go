@@ -1,0 +1,78 @@
+package catalog
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+)
+
+// maxChangeCount bounds State.Changes. A request that is older than all of them has no effect.
+const maxChangeCount = 1024
+
+// Request makes an operator's command take effect at most once, and never after a later change of the same object.
+type Request struct {
+	ID        string          `json:"id"`
+	BaseIndex uint64          `json:"base_index"` // committed before the request was made
+	Result    json.RawMessage `json:"result"`     // the response, which a repeated request gets too
+}
+
+// Change is a command with a Request that has taken effect.
+type Change struct {
+	Object    string
+	Index     uint64
+	RequestID string
+	Result    json.RawMessage
+}
+
+// NameObject returns the Change.Object of c.
+func (c Command) NameObject() string {
+	switch {
+	case c.AddHold != nil:
+		return "hold " + c.AddHold.ID
+	case c.ReleaseHold != "":
+		return "hold " + c.ReleaseHold
+	case c.RemoveEpoch != nil:
+		return fmt.Sprintf("epoch %016x of host %q", c.RemoveEpoch.Epoch, c.RemoveEpoch.Host)
+	case c.Publish != nil, c.Announce != nil:
+		return "the list of models"
+	}
+	return "the roster"
+}
+
+// FindChange returns the latest change that matches.
+func (s *State) FindChange(matches func(Change) bool) (Change, bool) {
+	for _, change := range slices.Backward(s.Changes) {
+		if matches(change) {
+			return change, true
+		}
+	}
+	return Change{}, false
+}
+
+// IsOutdated reports whether the object of command may have changed after the BaseIndex of its Request.
+func (s *State) IsOutdated(command Command) bool {
+	object := command.NameObject()
+	latest, _ := s.FindChange(func(change Change) bool { return change.Object == object })
+	index := max(latest.Index, s.ForgottenIndex)
+	switch {
+	case command.RemoveEpoch != nil:
+		index = max(index, s.Hosts[command.RemoveEpoch.Host].Version)
+	case command.Drain != "", command.Remove != "":
+		index = max(index, s.Roster.Version)
+	}
+	return index > command.Request.BaseIndex
+}
+
+// admitRequest reports whether command takes effect, and then records its Change.
+func (s *State) admitRequest(command Command) bool {
+	request := command.Request
+	_, isRepeated := s.FindChange(func(change Change) bool { return change.RequestID == request.ID })
+	if isRepeated || s.IsOutdated(command) || command.RemoveEpoch != nil && s.CheckRemoval(*command.RemoveEpoch) != nil {
+		return false
+	}
+	if len(s.Changes) == maxChangeCount {
+		s.ForgottenIndex, s.Changes = s.Changes[0].Index, s.Changes[1:]
+	}
+	s.Changes = append(slices.Clip(s.Changes), Change{command.NameObject(), s.Index, request.ID, request.Result})
+	return true
+}

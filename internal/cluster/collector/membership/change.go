@@ -1,0 +1,90 @@
+package membership
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/catalog"
+)
+
+const maxRequestIDLength = 128
+
+// CommitChange commits the command that prepare returns for a current state, at most once for all copies of request.
+// It returns the result of prepare for the copy that took effect, and a state that includes it. A nil command means that
+// nothing needs to change.
+func CommitChange[Result any](c *Cluster, request *http.Request,
+	prepare func(*catalog.State) (*catalog.Command, Result, error)) (result Result, state *catalog.State, err error) {
+	requestID, clientIndex, err := parseChangeHeaders(request.Header)
+	if err != nil {
+		return result, nil, err
+	}
+	ctx := request.Context()
+	isOwn := func(change catalog.Change) bool { return change.RequestID == requestID }
+	for range api.MaxChangeAttempts {
+		if state, err = c.SyncState(ctx); err != nil {
+			return result, nil, err
+		}
+		if change, found := state.FindChange(isOwn); found {
+			return decodeResult[Result](change, state)
+		}
+		var command *catalog.Command
+		if command, result, err = prepare(state); err != nil || command == nil {
+			return result, state, err
+		}
+		if !state.HasCurrentProtocol() {
+			state, err = c.ProposeCommand(ctx, *command)
+			return result, state, err
+		}
+		command.Request = &catalog.Request{ID: requestID, BaseIndex: min(cmp.Or(clientIndex, state.Index), state.Index)}
+		if state.IsOutdated(*command) { // only the client knows whether it is still waiting
+			return result, nil, &api.Error{
+				Status: http.StatusPreconditionFailed, CatalogIndex: state.Index,
+				Message: fmt.Sprintf("%s has changed since the request was sent; repeat it", command.NameObject()),
+			}
+		}
+		if command.Request.Result, err = json.Marshal(result); err != nil {
+			return result, nil, err
+		}
+		if state, err = c.ProposeCommand(ctx, *command); err != nil {
+			return result, nil, err
+		}
+		if change, found := state.FindChange(isOwn); found {
+			return decodeResult[Result](change, state)
+		}
+	}
+	return result, nil, api.Errorf(http.StatusServiceUnavailable, "%d concurrent changes of the same object came first",
+		api.MaxChangeAttempts)
+}
+
+func decodeResult[Result any](change catalog.Change, state *catalog.State) (result Result, _ *catalog.State, err error) {
+	err = json.Unmarshal(change.Result, &result)
+	return result, state, err
+}
+
+// parseChangeHeaders returns a new id, and the index 0, in place of absent headers.
+func parseChangeHeaders(header http.Header) (requestID string, catalogIndex uint64, err error) {
+	requestID = cmp.Or(header.Get(api.RequestIDHeader), rand.Text())
+	if len(requestID) > maxRequestIDLength {
+		return "", 0, input.Errorf("header %s has %d bytes, expected at most %d", api.RequestIDHeader, len(requestID),
+			maxRequestIDLength)
+	}
+	if catalogIndex, err = strconv.ParseUint(cmp.Or(header.Get(api.CatalogIndexHeader), "0"), 10, 64); err != nil {
+		return "", 0, input.Errorf("header %s: %w", api.CatalogIndexHeader, err)
+	}
+	return requestID, catalogIndex, nil
+}
+
+// FindDeletion returns the result of the latest change of the object of command, which the caller knows to be deleted,
+// if request has no id. Such a request may be a repetition of that change.
+func FindDeletion[Result any](state *catalog.State, request *http.Request,
+	command catalog.Command) (result Result, found bool) {
+	change, found := state.FindChange(func(change catalog.Change) bool { return change.Object == command.NameObject() })
+	found = found && request.Header.Get(api.RequestIDHeader) == "" && json.Unmarshal(change.Result, &result) == nil
+	return result, found
+}
