@@ -20,7 +20,9 @@ groups:
           summary: "The model lists {{ $labels.host }} as captured, but no agent has registered under that name."
 
       - alert: KilntraceAgentWithoutPackets
-        expr: min by (host) (kilntrace_agent_idle_seconds) > 600
+        expr: >
+          min by (host) (kilntrace_agent_idle_seconds) > 600
+          unless on (host) time() - max by (host) (kilntrace_agent_last_upload_timestamp_seconds) >= 60
         labels: {severity: warning}
         annotations:
           summary: "The agent of {{ $labels.host }} has captured nothing for 10 minutes; check --interface and --ports."
@@ -35,8 +37,16 @@ groups:
         annotations:
           summary: "The spool of {{ $labels.host }} holds more than 256 MiB; a full spool drops packets."
 
+      # A series that is new, or returns after an outage, has no earlier sample in the range. It is compared with its last
+      # one before that, or with 0 if there is none or the agent has restarted.
       - alert: KilntraceAgentDrops
-        expr: max by (host) (increase(kilntrace_agent_dropped_packets_total[10m])) > 100
+        expr: >
+          max by (host) (increase(kilntrace_agent_dropped_packets_total[10m])) > 100
+          or (max by (host) (kilntrace_agent_dropped_packets_total)
+          unless max by (host) (kilntrace_agent_dropped_packets_total offset 10m))
+          - (max by (host) (last_over_time(kilntrace_agent_dropped_packets_total[3h] offset 10m))
+          <= max by (host) (kilntrace_agent_dropped_packets_total)
+          or 0 * max by (host) (kilntrace_agent_dropped_packets_total)) > 100
         labels: {severity: warning}
         annotations:
           summary: "The agent of {{ $labels.host }} drops packets; its log says whether --buffer-size or --spool-size is too small."
@@ -94,8 +104,18 @@ groups:
         annotations:
           summary: "Collector {{ $labels.instance }} has less than 10% free; a full disk refuses writes."
 
+      - alert: KilntraceDiskError
+        expr: kilntrace_disk_error == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of collector {{ $labels.instance }} fails, hangs or is read-only; its copies count as lost."
+
+      # The count starts again at each restart, and may be above 0 at the first scrape.
       - alert: KilntraceCorruptRecords
-        expr: delta(kilntrace_corrupt_records[1h]) > 0
+        expr: >
+          increase(kilntrace_corrupt_records[1h]) > 0
+          or (kilntrace_corrupt_records > 0 unless kilntrace_corrupt_records offset 10m)
         labels: {severity: warning}
         annotations:
           summary: "Collector {{ $labels.instance }} has found corrupt records; repair replaces them, but check its disk."

@@ -19,6 +19,7 @@ tests:
       - {series: 'kilntrace_findings_total{cause="Jam",component="a",outcome="failure"}', values: 0+60x29 1800+6000x11}
       - {series: 'kilntrace_findings_total{cause="Jam",component="b",outcome="failure"}', values: 0+60x41}
       - {series: kilntrace_corrupt_records, values: 2+0x20 3+0x20}
+      - {series: kilntrace_disk_error, values: 0+0x20 1+0x20}
       - {series: kilntrace_catalog_current, values: 1+0x20 0+0x20}
       - {series: kilntrace_catalog_disk_error, values: 0+0x20 1+0x20}
       - {series: 'kilntrace_query_steps_total{kind="observed"}', values: 0+1000x41}
@@ -33,5 +34,26 @@ tests:
       - {series: kilntrace_stored_bytes, values: 500+0x20 995+0x20}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 20m, exp_samples: []}
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 40m, exp_samples: [{value: 16}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 40m, exp_samples: [{value: 17}]}
       - {expr: 'count(ALERTS{alertname="KilntraceAgentStopped"})', eval_time: 8h, exp_samples: [{value: 1}]}
+
+  # The collectors are down from minute 21 to 35, and their counts start again.
+  - interval: 1m
+    input_series:
+      - {series: 'kilntrace_agent_dropped_packets_total{host="dropping"}', values: 500+0x20 stale _x14 900+0x20}
+      - {series: 'kilntrace_agent_dropped_packets_total{host="restarted"}', values: 500+0x20 stale _x14 200+0x20}
+      - {series: 'kilntrace_agent_dropped_packets_total{host="new"}', values: _x36 200+0x20}
+      - {series: 'kilntrace_agent_dropped_packets_total{host="healthy"}', values: 500+0x20 stale _x14 500+0x20}
+      - {series: 'kilntrace_corrupt_records{instance="1"}', values: 5+0x20 stale _x14 2+0x20}
+      - {series: 'kilntrace_corrupt_records{instance="2"}', values: 5+0x20 stale _x14 0+0x20}
+    promql_expr_test:
+      - expr: count by (host) (ALERTS{alertname="KilntraceAgentDrops"})
+        eval_time: 38m
+        exp_samples:
+          - {labels: '{host="dropping"}', value: 1}
+          - {labels: '{host="restarted"}', value: 1}
+          - {labels: '{host="new"}', value: 1}
+      - expr: count by (instance) (ALERTS{alertname="KilntraceCorruptRecords"})
+        eval_time: 50m
+        exp_samples: [{labels: '{instance="1"}', value: 1}]
+      - {expr: 'ALERTS{alertname="KilntraceAgentDrops"}', eval_time: 50m, exp_samples: []}

@@ -18,6 +18,7 @@ type FileSystem interface {
 	Open(name string) (File, error)
 	Rename(oldName, newName string) error
 	Remove(name string) error
+	Truncate(name string, size int64) error
 	List() ([]string, error)
 	SyncDirectory() error
 	// GetCapacity returns the free and total bytes of the underlying device.
@@ -82,6 +83,11 @@ func (d Directory) Rename(oldName, newName string) error {
 
 // Remove implements FileSystem.
 func (d Directory) Remove(name string) error { return os.Remove(d.joinPath(name)) }
+
+// Truncate implements FileSystem.
+func (d Directory) Truncate(name string, size int64) error {
+	return os.Truncate(d.joinPath(name), size)
+}
 
 // List implements FileSystem.
 func (d Directory) List() ([]string, error) {

@@ -40,6 +40,7 @@ const (
 	CollectorCatalogError CollectorState = "catalog_error"
 	CollectorSlow         CollectorState = "slow" // writes are diverted to other collectors
 	CollectorFull         CollectorState = "disk_full"
+	CollectorDiskError    CollectorState = "disk_error" // see CollectorStatus.DiskError
 	CollectorDraining     CollectorState = "draining"
 	CollectorDown         CollectorState = "down"
 )
@@ -56,6 +57,8 @@ type CollectorStatus struct {
 	RepairBacklog  int            `json:"repair_backlog"`  // partitions whose copies are unchecked or too few
 	CorruptRecords int64          `json:"corrupt_records"` // found since the process started
 	CatalogError   string         `json:"catalog_error,omitempty"`
+	// DiskError is why the disk of the segments cannot be relied on. Its copies then count as lost.
+	DiskError string `json:"disk_error,omitempty"`
 	// PassSeconds is the time of all its cores that the live passes have taken since the process started.
 	PassSeconds float64 `json:"pass_seconds,omitempty"`
 }

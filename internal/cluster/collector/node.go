@@ -20,6 +20,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"net/netip"
@@ -137,11 +138,12 @@ func (n *Node) openServices() error {
 	n.reader = read.New(n.cluster, n.replica, metrics)
 	n.relay = read.NewRelay(n.reader)
 	n.repair = repair.New(n.cluster, n.replica, n.derived, n.config.Retention, n.scheduler, metrics)
-	n.retention = retention.New(n.cluster, retention.Config{
-		Period: n.config.Retention, Segments: segments, Derived: n.derived.Records, OnDeleted: n.repair.CheckPartitions,
-	}, metrics)
 	n.models = models.NewRegistry(n.cluster)
 	n.status = status.NewReporter(n.cluster, n.replica, n.models)
+	n.retention = retention.New(n.cluster, retention.Config{
+		Period: n.config.Retention, Segments: segments, Derived: n.derived.Records, OnDeleted: n.repair.CheckPartitions,
+		SurveyCopies: n.repair.SurveyCopies, ListDeleted: n.status.ListDeleted,
+	}, metrics)
 	n.cluster.DescribeStorage = n.describeStorage
 	n.cluster.Endpoint.RegisterMetrics(metrics)
 	registerer.MustRegister(n.status)
@@ -161,7 +163,21 @@ func (n *Node) openSegments() (*store.Store, error) {
 	}
 	return store.Open(files, store.Options{
 		MaxBytes: n.config.MaxStoredBytes, SyncInterval: groupCommitInterval, Logger: n.config.Logger,
+		CreateDirectory: func() error { return n.recreateDirectory(files) },
 	})
+}
+
+// recreateDirectory creates a deleted subdirectory of the data directory, unless that was itself deleted or unmounted.
+func (n *Node) recreateDirectory(directory fileutil.Directory) error {
+	locked, lockedErr := n.lockFile.Stat()
+	current, err := os.Stat(n.config.DataDirectory)
+	if err = errors.Join(err, lockedErr); err != nil {
+		return err
+	} else if !os.SameFile(locked, current) {
+		return fmt.Errorf("%s is no longer the directory that the collector has opened", n.config.DataDirectory)
+	}
+	_, err = fileutil.CreateDirectory(string(directory))
+	return err
 }
 
 func (n *Node) describeStorage() api.CollectorStatus {
@@ -186,7 +202,7 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error { return n.serveRequests(ctx) })
 	group.Go(func() error { return n.cluster.Run(ctx) })
 	for _, task := range []func(context.Context){n.ingest.Run, n.derived.Run, n.repair.Run, n.repair.RunScrubber,
-		n.retention.Run} {
+		n.repair.RunDiskChecks, n.retention.Run} {
 		group.Go(func() error {
 			task(ctx)
 			return nil

@@ -27,6 +27,21 @@ type Member struct {
 	Zone    string `json:"zone,omitempty"`
 }
 
+// SharesZone reports whether m and other are in one zone. A member without a zone is a zone of its own.
+func (m Member) SharesZone(other Member) bool {
+	return m.ID == other.ID || m.Zone != "" && m.Zone == other.Zone
+}
+
+// CountZones returns the number of zones that members are in.
+func CountZones(members []Member) (zoneCount int) {
+	for i, member := range members {
+		if !slices.ContainsFunc(members[:i], member.SharesZone) {
+			zoneCount++
+		}
+	}
+	return zoneCount
+}
+
 // Rank returns members in order of preference for the slot of host. The best member of each zone
 // precedes the second member of any zone; a member without a zone is a zone of its own.
 func Rank(members []Member, host string, slot timeline.Slot) []Member {
@@ -77,6 +92,23 @@ func Defer(ranked []Member, isDeferred func(Member) bool) []Member {
 		}
 	}
 	return append(preferred, deferred...)
+}
+
+// DeferWithinZones is Defer, after which the first preferred member of each zone precedes the second of any zone.
+func DeferWithinZones(ranked []Member, isDeferred func(Member) bool) []Member {
+	spread := make([]Member, 0, len(ranked))
+	var repeated, deferred []Member
+	for _, member := range ranked {
+		switch {
+		case isDeferred(member):
+			deferred = append(deferred, member)
+		case slices.ContainsFunc(spread, member.SharesZone):
+			repeated = append(repeated, member)
+		default:
+			spread = append(spread, member)
+		}
+	}
+	return append(append(spread, repeated...), deferred...)
 }
 
 // MixBits is the SplitMix64 finalizer, a bijection in which each input bit affects every output bit.

@@ -88,3 +88,16 @@ func BenchmarkImbalance(b *testing.B) {
 		}
 	}
 }
+
+func TestDeferredMemberIsReplacedFromItsZone(t *testing.T) {
+	var members []Member
+	for _, id := range []string{"a1", "a2", "b1", "b2", "c1", "c2"} {
+		members = append(members, Member{ID: id, Zone: id[:1]})
+	}
+	for slot := range timeline.Slot(100) {
+		ranked := DeferWithinZones(Rank(members, "host", slot), func(member Member) bool { return member.ID == "c1" })
+		if CountZones(ListHolders(ranked)) != CopyCount || ranked[len(members)-1].ID != "c1" {
+			t.Fatalf("slot %d: ranking %v, expected one holder in each zone and c1 last", slot, ranked)
+		}
+	}
+}

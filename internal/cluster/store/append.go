@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"syscall"
 	"time"
 )
 
@@ -147,6 +146,7 @@ func (q *groupQueue) reuseBuffer(data []byte) {
 func (s *Store) writeGroup(g *group) (replaced *writer) {
 	s.writerMutex.Lock()
 	defer s.writerMutex.Unlock()
+	defer s.health.operations.endOperation(s.health.operations.beginOperation())
 	if s.writer != nil && !s.writer.hasFreeSpace(s.options.PartitionSize) {
 		replaced, s.writer = s.writer, nil
 	}
@@ -157,7 +157,10 @@ func (s *Store) writeGroup(g *group) (replaced *writer) {
 			err = s.writeToActive(g)
 		}
 	}
-	if errors.Is(err, syscall.ENOSPC) {
+	if err != nil && !s.closed {
+		s.health.recordFailure(err)
+	}
+	if isOutOfSpace(err) {
 		g.err = ErrFull
 	} else if err != nil {
 		g.err = fmt.Errorf("append %d records: %w", len(g.entries), err)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 	"time"
 )
@@ -33,44 +34,131 @@ func (s *Store) ListExpired(now, cutoff time.Time) []PartitionID {
 	return expired
 }
 
-// Compact replaces a sealed partition by one of the same age that holds only the given entries of it. It may use the
-// reserved space, which holds a whole partition, so that a full store can always shrink.
+// GetSealTime returns the time from which the age of a partition counts. It is zero until ListExpired has set it.
+func (s *Store) GetSealTime(id PartitionID) time.Time {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if p := s.partitions[id]; p != nil && p.SealedAt != 0 {
+		return time.Unix(0, p.SealedAt)
+	}
+	return time.Time{}
+}
+
+// Compact replaces a sealed partition by one of the same age that holds only the given entries of it, which are in file
+// order. It may use the reserved space, which holds a whole partition. If another program has taken that, it needs only
+// space for one record. It fails for a partition with records that may yet become readable, since kept cannot list them.
 func (s *Store) Compact(id PartitionID, kept []Entry) error {
-	old := s.getPartition(id)
-	if old == nil || len(kept) == 0 {
+	s.mutex.RLock()
+	old := s.partitions[id]
+	mayRecover := old != nil && old.retry.mayRecover()
+	s.mutex.RUnlock()
+	if mayRecover {
+		return fmt.Errorf("compact %s: %w", id.dataName(), errUnreadable)
+	} else if old == nil || len(kept) == 0 {
 		return s.Delete(id)
 	}
+	err := s.replacePartition(old, func(w *writer) error { return s.moveRecords(w, old, kept) })
+	if isOutOfSpace(err) && s.getPartition(id) == old {
+		err = s.replacePartition(old, func(w *writer) error { return s.moveFromEnd(w, old, kept) })
+	}
+	if err != nil {
+		return fmt.Errorf("compact %s: %w", id.dataName(), err)
+	}
+	return nil
+}
+
+// replacePartition lets fill write a new partition, and deletes old if it succeeds.
+func (s *Store) replacePartition(old *partition, fill func(*writer) error) error {
 	s.writerMutex.Lock()
 	w, err := s.createWriter()
 	s.writerMutex.Unlock()
 	if err != nil {
 		return err
 	}
-	entries, err := s.copyRecords(w, kept)
-	if err != nil {
-		return errors.Join(fmt.Errorf("compact %s: %w", id.dataName(), err), w.file.Close(), s.Delete(w.partition.ID))
+	if err = fill(w); err == nil {
+		err = s.Delete(old.ID)
 	}
-	s.mutex.Lock()
-	w.partition.SealedAt = old.SealedAt
-	s.addEntries(w.partition, entries)
-	s.mutex.Unlock()
-	return errors.Join(s.Delete(id), s.sealWriter(w))
+	return errors.Join(err, s.sealWriter(w))
 }
 
-// copyRecords makes the intact records of sources durable in w, and returns their new entries.
-func (s *Store) copyRecords(w *writer, sources []Entry) (copies []Entry, err error) {
+// moveRecords makes sources, which are records of old, durable and visible in w.
+func (s *Store) moveRecords(w *writer, old *partition, sources []Entry) error {
 	var buffer []byte
-	err = s.ReadBatches(sources, func(records []Record) error {
+	var copies []Entry
+	err := s.ReadBatches(sources, func(records []Record) error {
 		var entries []Entry
 		buffer, entries = encodeRecords(buffer[:0], nil, records)
 		written, err := w.writeRecords(buffer, entries)
 		copies = append(copies, written...)
 		return err
 	})
-	if err != nil {
-		return nil, err
+	if err == nil && len(copies) < len(sources) { // the next attempt knows whether they may recover
+		err = fmt.Errorf("%w: %d of %d records", ErrCorrupt, len(sources)-len(copies), len(sources))
 	}
-	return copies, w.syncFile()
+	if err == nil {
+		err = w.syncFile()
+	}
+	if err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	w.partition.SealedAt = old.SealedAt
+	s.addEntries(w.partition, copies)
+	s.mutex.Unlock()
+	s.onPublished(w.partition.ID)
+	return nil
+}
+
+// moveFromEnd is moveRecords in batches that fit the free space, last records first. It truncates old before each.
+func (s *Store) moveFromEnd(w *writer, old *partition, sources []Entry) error {
+	for len(sources) > 0 {
+		if err := s.truncatePartition(old, sources[len(sources)-1].getEndOffset()); err != nil {
+			return err
+		}
+		free, _, err := s.files.GetCapacity()
+		if err != nil {
+			return err
+		}
+		first := len(sources) - 1
+		for size := sources[first].getRecordSize(); first > 0; first-- {
+			if size += sources[first-1].getRecordSize(); size > min(free/2, maxBatchSize) {
+				break
+			}
+		}
+		if err := s.moveRecords(w, old, sources[first:]); err != nil {
+			return err
+		}
+		sources = sources[:first]
+	}
+	return nil
+}
+
+// truncatePartition drops the records of p from the offset size on. It moves the index to memory, which frees its file.
+func (s *Store) truncatePartition(p *partition, size int64) error {
+	entries, err := s.searchOrRebuild(p, allKeys)
+	if err != nil {
+		return err
+	}
+	entries = slices.DeleteFunc(entries, func(entry Entry) bool { return entry.getEndOffset() > size })
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	s.mutex.Lock()
+	if s.partitions[p.ID] != p || p.retry.mayRecover() {
+		s.mutex.Unlock()
+		return errUnreadable
+	}
+	s.storedBytes -= p.Size
+	s.segmentCount -= int64(p.EntryCount)
+	p.Size, p.EntryCount = 0, 0
+	p.memory, p.isUnindexed, s.manifestStale = memoryIndex{}, true, true
+	maps.DeleteFunc(p.CorruptOffsets, func(offset uint32, _ bool) bool { return int64(offset) >= size })
+	s.addEntries(p, entries)
+	s.mutex.Unlock()
+	s.openFiles.forgetFile(fileKey{p.ID, true})
+	if err := s.files.Remove(p.ID.indexName()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return s.files.Truncate(p.ID.dataName(), size)
 }
 
 // removeLostPartition forgets a partition whose data file another program has deleted. Its records count as corrupt,

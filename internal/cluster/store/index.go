@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"slices"
 	"sort"
-	"syscall"
 )
 
 const (
@@ -50,10 +49,10 @@ func readIndexEntries(file io.ReaderAt, position, count int) ([]Entry, error) {
 	for offset, end := position*indexEntrySize, (position+count)*indexEntrySize; offset < end; offset += len(buffer) {
 		data := buffer[:min(len(buffer), end-offset)]
 		_, err := file.ReadAt(data, int64(offset))
-		if errors.Is(err, syscall.EIO) || errors.Is(err, io.EOF) {
+		if errors.Is(err, io.EOF) {
 			return nil, fmt.Errorf("%w: read %d bytes at offset %d: %v", ErrCorrupt, len(data), offset, err)
 		} else if err != nil {
-			return nil, err
+			return nil, classifyReadError(err)
 		}
 		for encoded := range slices.Chunk(data, indexEntrySize) {
 			if crc32.Checksum(encoded[:indexEntrySize-4], checksumTable) != byteOrder.Uint32(encoded[indexEntrySize-4:]) {
@@ -71,12 +70,13 @@ func readIndexEntries(file io.ReaderAt, position, count int) ([]Entry, error) {
 
 // searchIndexFile returns the entries in keys of a partition's index file, which must hold entryCount entries.
 func (s *Store) searchIndexFile(id PartitionID, entryCount int, keys keyRange) ([]Entry, error) {
+	defer s.health.operations.endOperation(s.health.operations.beginOperation())
 	key := fileKey{id, true}
 	file, err := s.openFiles.acquireFile(s.files, key)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w: %v", ErrCorrupt, err)
 	} else if err != nil {
-		return nil, err
+		return nil, classifyReadError(err)
 	}
 	defer file.release()
 	entries, err := searchIndex(file, entryCount, keys)

@@ -197,10 +197,24 @@ func (s *Store) matchPartitions(ranges ...bucketRange) (matches []partitionMatch
 	return matches
 }
 
-// searchPartition returns the intact entries of p in keys. It rebuilds a corrupt index file.
+// searchPartition returns the intact entries of p in keys.
 func (s *Store) searchPartition(p *partition, keys keyRange) ([]Entry, error) {
+	entries, err := s.searchOrRebuild(p, keys)
+	if err != nil {
+		return nil, err
+	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if len(p.CorruptOffsets) == 0 {
+		return entries, nil
+	}
+	return slices.DeleteFunc(entries, func(entry Entry) bool { return p.CorruptOffsets[entry.offset] }), nil
+}
+
+// searchOrRebuild returns all entries of p in keys. It rebuilds a corrupt index file.
+func (s *Store) searchOrRebuild(p *partition, keys keyRange) ([]Entry, error) {
 	entries, err := s.searchIndexOf(p, keys)
-	if errors.Is(err, ErrCorrupt) {
+	if errors.Is(err, ErrCorrupt) && !s.isDiskFailure(err) {
 		s.maintenanceMutex.Lock()
 		if entries, err = s.searchIndexOf(p, keys); errors.Is(err, ErrCorrupt) {
 			s.options.Logger.Warn("rebuilding corrupt index", "partition", p.ID, "error", err)
@@ -216,12 +230,7 @@ func (s *Store) searchPartition(p *partition, keys keyRange) ([]Entry, error) {
 	for i := range entries {
 		entries[i].Partition = p.ID
 	}
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	if len(p.CorruptOffsets) == 0 {
-		return entries, nil
-	}
-	return slices.DeleteFunc(entries, func(entry Entry) bool { return p.CorruptOffsets[entry.offset] }), nil
+	return entries, nil
 }
 
 func (s *Store) searchIndexOf(p *partition, keys keyRange) ([]Entry, error) {

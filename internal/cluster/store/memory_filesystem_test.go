@@ -19,6 +19,8 @@ type memoryFileSystem struct {
 	syncedNames map[string]*memoryInode
 	// injectError, if set, is called under mutex before each mutation, and may fail it.
 	injectError func(operation string) error
+	// capacity, if not 0, is the total size of the files above which a write fails.
+	capacity int64
 }
 
 type memoryInode struct {
@@ -101,6 +103,15 @@ func (m *memoryFileSystem) Remove(name string) error {
 	})
 }
 
+func (m *memoryFileSystem) Truncate(name string, size int64) error {
+	return m.mutate("truncate", func() error {
+		inode := m.names[name]
+		inode.data = inode.data[:size]
+		inode.syncedData = inode.syncedData[:min(size, int64(len(inode.syncedData)))]
+		return nil
+	})
+}
+
 func (m *memoryFileSystem) List() ([]string, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -114,7 +125,21 @@ func (m *memoryFileSystem) SyncDirectory() error {
 	})
 }
 
-func (m *memoryFileSystem) GetCapacity() (free, total int64, err error) { return 1 << 40, 1 << 40, nil }
+func (m *memoryFileSystem) GetCapacity() (free, total int64, err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.capacity == 0 {
+		return 1 << 40, 1 << 40, nil
+	}
+	return m.capacity - m.countBytes(), m.capacity, nil
+}
+
+func (m *memoryFileSystem) countBytes() (byteCount int64) {
+	for _, inode := range m.names {
+		byteCount += int64(len(inode.data))
+	}
+	return byteCount
+}
 
 func (f memoryFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	f.system.mutex.Lock()
@@ -131,6 +156,10 @@ func (f memoryFile) ReadAt(buffer []byte, offset int64) (int, error) {
 
 func (f memoryFile) WriteAt(data []byte, offset int64) (int, error) {
 	return len(data), f.system.mutate("write", func() error {
+		if growth := offset + int64(len(data)-len(f.data)); f.system.capacity != 0 &&
+			f.system.countBytes()+growth > f.system.capacity {
+			return syscall.ENOSPC
+		}
 		f.data = append(f.data, make([]byte, max(0, int(offset)+len(data)-len(f.data)))...)
 		copy(f.data[offset:], data)
 		return nil

@@ -24,8 +24,9 @@ func (s *Store) Read(entries []Entry) ([]Record, error) {
 		case err == nil && record.Descriptor == entry.Descriptor:
 			records = append(records, record)
 			continue
+		case s.isDiskFailure(err):
 		case err == nil, errors.Is(err, ErrCorrupt):
-			s.markCorrupt(entry)
+			s.markCorrupt(entry, errors.Is(err, errUnreadable))
 			continue
 		case errors.Is(err, fs.ErrNotExist) && s.getPartition(entry.Partition) == nil: // it has expired
 			continue
@@ -39,10 +40,16 @@ func (s *Store) Read(entries []Entry) ([]Record, error) {
 	return records, nil
 }
 
+// isDiskFailure reports whether err is a read error of a disk that fails as a whole, and so says nothing about a record.
+func (s *Store) isDiskFailure(err error) bool {
+	return errors.Is(err, errUnreadable) && s.GetDiskError() != nil
+}
+
 func (s *Store) readEntry(entry Entry) (Record, error) {
+	defer s.health.operations.endOperation(s.health.operations.beginOperation())
 	file, err := s.openFiles.acquireFile(s.files, fileKey{partition: entry.Partition})
 	if err != nil {
-		return Record{}, err
+		return Record{}, classifyReadError(err)
 	}
 	defer file.release()
 	return readRecord(file, entry.offset, entry.Size)
@@ -86,12 +93,15 @@ func (s *Store) ReadBatches(entries []Entry, visit func([]Record) error) error {
 	return nil
 }
 
-func (s *Store) markCorrupt(entry Entry) {
+func (s *Store) markCorrupt(entry Entry, isReadError bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	p := s.partitions[entry.Partition]
-	if p == nil || p.CorruptOffsets[entry.offset] {
+	if p == nil || p.CorruptOffsets[entry.offset] || int64(entry.offset) >= p.Size { // a compaction has cut it off
 		return
+	}
+	if isReadError {
+		p.retry = retryState{hasReadError: true, isIncomplete: p.retry.isIncomplete}
 	}
 	if p.CorruptOffsets == nil {
 		p.CorruptOffsets = map[uint32]bool{}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"syscall"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/placement"
@@ -92,6 +91,10 @@ type Entry struct {
 	Partition PartitionID
 }
 
+func (e Entry) getRecordSize() int64 { return recordHeaderSize + int64(e.Size) }
+
+func (e Entry) getEndOffset() int64 { return int64(e.offset) + e.getRecordSize() }
+
 // AppendKey appends the KeySize bytes that encode key.
 func AppendKey(buffer []byte, key Key) []byte {
 	for _, value := range [...]uint64{uint64(key.Host), key.Epoch, uint64(key.Start), uint64(key.End)} {
@@ -145,10 +148,10 @@ func readRecord(file io.ReaderAt, offset, size uint32) (Record, error) {
 
 // readRecordInto is readRecord with a buffer of the record's encoded size.
 func readRecordInto(data []byte, file io.ReaderAt, offset uint32) (Record, error) {
-	if _, err := file.ReadAt(data, int64(offset)); errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) {
+	if _, err := file.ReadAt(data, int64(offset)); errors.Is(err, io.EOF) {
 		return Record{}, fmt.Errorf("%w: read %d bytes at offset %d: %v", ErrCorrupt, len(data), offset, err)
 	} else if err != nil {
-		return Record{}, err
+		return Record{}, classifyReadError(err)
 	}
 	if string(data[:4]) != recordMagic || byteOrder.Uint32(data[4:])^offset != crc32.Checksum(data[8:], checksumTable) {
 		return Record{}, fmt.Errorf("%w: the record at offset %d has a wrong magic or checksum", ErrCorrupt, offset)
@@ -157,13 +160,14 @@ func readRecordInto(data []byte, file io.ReaderAt, offset uint32) (Record, error
 }
 
 // scanRecords returns an entry for each valid record of a data file. After invalid bytes it
-// continues at the next magic, so corruption loses only the records that it touches.
-func scanRecords(file io.ReaderAt, fileSize int64) ([]Entry, error) {
-	var entries []Entry
+// continues at the next magic, so corruption loses only the records that it touches. If the
+// device fails to return some bytes, it returns the other entries and errUnreadable.
+func scanRecords(file io.ReaderAt, fileSize int64) (entries []Entry, readErr error) {
 	chunk := make([]byte, 1024)
 	for offset := int64(0); offset+recordHeaderSize <= fileSize; {
 		length, err := file.ReadAt(chunk[:min(int64(len(chunk)), fileSize-offset)], offset)
-		if errors.Is(err, syscall.EIO) { // an unreadable sector must not keep the collector from starting
+		if isDeviceError(err) {
+			readErr = classifyReadError(err)
 			offset += int64(len(chunk))
 			continue
 		} else if err != nil {
@@ -182,6 +186,9 @@ func scanRecords(file io.ReaderAt, fileSize int64) ([]Entry, error) {
 			record, err = readRecord(file, uint32(offset), size)
 		}
 		switch {
+		case errors.Is(err, errUnreadable):
+			readErr = err
+			offset++
 		case errors.Is(err, ErrCorrupt):
 			offset++
 		case err != nil:
@@ -191,5 +198,5 @@ func scanRecords(file io.ReaderAt, fileSize int64) ([]Entry, error) {
 			offset += recordHeaderSize + int64(size)
 		}
 	}
-	return entries, nil
+	return entries, readErr
 }

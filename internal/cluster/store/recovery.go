@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"kilntrace/internal/base/fileutil"
 )
@@ -36,21 +37,22 @@ func Open(files fileutil.FileSystem, options Options) (*Store, error) {
 	}
 	options.MaxBytes = cmp.Or(options.MaxBytes, math.MaxInt64)
 	options.MaxCachedBytes = cmp.Or(options.MaxCachedBytes, 1<<30)
+	options.StallTimeout = cmp.Or(options.StallTimeout, 5*time.Second)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	s := &Store{
 		files: files, options: options,
 		partitions: map[PartitionID]*partition{}, byGroup: map[uint64][]*partition{},
-		watermarks: map[EpochKey]Watermark{},
+		watermarks: map[EpochKey]Watermark{}, onPublished: func(PartitionID) {},
 	}
 	ids, err := listDataFiles(files)
 	if err != nil {
 		return nil, err
 	}
 	s.loadManifest(ids)
-	for _, id := range slices.Sorted(maps.Keys(ids)) {
+	for index, id := range slices.Sorted(maps.Keys(ids)) {
 		s.nextID = max(s.nextID, id+1)
 		if s.partitions[id] == nil {
-			if err := s.recoverPartition(id); err != nil {
+			if err := s.recoverPartition(id, index == len(ids)-1); err != nil {
 				return nil, fmt.Errorf("recover %s: %w", id.dataName(), err)
 			}
 		}
@@ -108,30 +110,56 @@ func (s *Store) loadManifest(ids map[PartitionID]bool) {
 	}
 }
 
-// recoverPartition summarizes a partition that the manifest lacks.
-func (s *Store) recoverPartition(id PartitionID) error {
+// recoverPartition summarizes a partition that the manifest lacks. It counts as sealed at its latest receipt, unless it
+// was the active one: that may hold only receipts from before the collector had compared its clock with others.
+func (s *Store) recoverPartition(id PartitionID, isNewest bool) error {
 	p := &partition{ID: id}
 	s.partitions[id], s.manifestStale = p, true
 	data, err := fileutil.ReadFile(s.files, id.indexName())
 	if err == nil && len(data) > 0 && len(data)%indexEntrySize == 0 {
 		if entries, err := readIndexEntries(bytes.NewReader(data), 0, len(data)/indexEntrySize); err == nil {
 			s.addEntries(p, entries)
+			p.SealedAt = findLatestReceipt(entries)
 			return nil
 		}
 	}
-	return s.rebuildIndex(p)
+	if err := s.rebuildIndex(p); err != nil || isNewest || p.retry.isIncomplete {
+		return err
+	}
+	entries, err := s.ListEntries(id)
+	p.SealedAt = findLatestReceipt(entries)
+	return err
 }
 
-// rebuildIndex replaces the index of p by scanning its data file. The caller holds s.maintenanceMutex.
-func (s *Store) rebuildIndex(p *partition) error {
-	var entries []Entry
-	file, size, err := fileutil.OpenWithSize(s.files, p.ID.dataName())
-	if err == nil {
-		defer file.Close()
-		entries, err = scanRecords(file, size)
-		err = errors.Join(err, file.Sync()) // after a crash of the process, records may be only in the page cache
+// findLatestReceipt returns Unix nanoseconds, or 0 if no entry has a time of receipt.
+func findLatestReceipt(entries []Entry) (latest int64) {
+	for _, entry := range entries {
+		latest = max(latest, int64(entry.ReceivedAt)*int64(time.Second))
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	return latest
+}
+
+// scanDataFile is scanRecords for the data file of a partition. A deleted file has no entries.
+func (s *Store) scanDataFile(id PartitionID) ([]Entry, error) {
+	file, size, err := fileutil.OpenWithSize(s.files, id.dataName())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, classifyReadError(err)
+	}
+	defer file.Close()
+	if err := file.Sync(); err != nil { // after a crash of the process, records may be only in the page cache
+		return nil, classifyReadError(err)
+	}
+	return scanRecords(file, size)
+}
+
+// rebuildIndex replaces the index of p by scanning its data file. After a read error the index stays in memory, and
+// CheckDisk scans the file again. The caller holds s.maintenanceMutex.
+func (s *Store) rebuildIndex(p *partition) error {
+	entries, err := s.scanDataFile(p.ID)
+	isIncomplete := errors.Is(err, errUnreadable)
+	if err != nil && !isIncomplete {
 		return err
 	}
 	s.mutex.Lock()
@@ -139,8 +167,13 @@ func (s *Store) rebuildIndex(p *partition) error {
 	s.segmentCount -= int64(p.EntryCount)
 	p.EntryCount, p.CorruptOffsets = 0, nil
 	p.memory, p.isUnindexed = memoryIndex{}, true
+	p.retry.isIncomplete, p.retry.hasReadError = isIncomplete, isIncomplete
 	s.addEntries(p, entries)
 	s.mutex.Unlock()
+	if isIncomplete {
+		s.options.Logger.Warn("data file is partly unreadable", "file", p.ID.dataName(), "error", err)
+		return nil
+	}
 	if err := s.writeIndex(p); err != nil { // a full disk must not prevent reads
 		s.options.Logger.Error("cannot write index; it stays in memory", "partition", p.ID, "error", err)
 		return nil

@@ -32,7 +32,11 @@ type Options struct {
 	SyncInterval time.Duration
 	// MaxCachedBytes is how much of the latest appends stays in the page cache; default 1 GiB.
 	MaxCachedBytes int64
-	Logger         *slog.Logger
+	// StallTimeout is the time after which an unfinished read or write counts as a disk error; default 5 s.
+	StallTimeout time.Duration
+	// CreateDirectory, if set, is called by CheckDisk when the directory has been deleted.
+	CreateDirectory func() error
+	Logger          *slog.Logger
 }
 
 // PartitionID numbers the partitions in order of creation.
@@ -52,6 +56,7 @@ type partition struct {
 
 	memory      memoryIndex // nil once the index file is written and another partition has been sealed
 	isUnindexed bool        // its index file is not written yet
+	retry       retryState
 }
 
 // EpochKey identifies an epoch of a host.
@@ -100,7 +105,14 @@ type Store struct {
 
 	corruptCount atomic.Int64
 	openFiles    openFiles
+	health       diskHealth
+	checkCount   int // the calls of CheckDisk
+	onPublished  func(PartitionID)
 }
+
+// OnPublished registers a function that is told of each partition whose records become visible without an Append: by a
+// compaction, before the previous partition is deleted, or after a read error. Call it before the store is shared.
+func (s *Store) OnPublished(observe func(PartitionID)) { s.onPublished = observe }
 
 // addEntries accounts for durable entries of p. The caller holds s.mutex.
 func (s *Store) addEntries(p *partition, entries []Entry) {
@@ -120,7 +132,7 @@ func (s *Store) addEntries(p *partition, entries []Entry) {
 		}
 		s.watermarks[key] = s.watermarks[key].Merge(watermark)
 
-		size := max(p.Size, int64(entry.offset)+recordHeaderSize+int64(entry.Size))
+		size := max(p.Size, entry.getEndOffset())
 		s.storedBytes, p.Size = s.storedBytes+size-p.Size, size
 	}
 	p.EntryCount += len(entries)

@@ -12,9 +12,11 @@ func (s *Store) Verify(entries []Entry, keepsCache bool) error {
 	if len(entries) == 0 {
 		return nil
 	}
+	generation := s.health.operations.beginOperation()
 	file, err := s.openFiles.acquireFile(s.files, fileKey{partition: entries[0].Partition})
+	s.health.operations.endOperation(generation)
 	if err != nil {
-		_, err = s.Read(entries[:1]) // handles a deleted file
+		_, err = s.Read(entries) // handles a deleted or unreadable file
 		return err
 	}
 	defer file.release()
@@ -24,8 +26,10 @@ func (s *Store) Verify(entries []Entry, keepsCache bool) error {
 		size := recordHeaderSize + int(entry.Size)
 		buffer = slices.Grow(buffer[:0], size)[:size]
 		end = max(end, int64(entry.offset)+int64(size))
-		if record, err := readRecordInto(buffer, file, entry.offset); err == nil &&
-			record.Descriptor == entry.Descriptor {
+		generation := s.health.operations.beginOperation()
+		record, err := readRecordInto(buffer, file, entry.offset)
+		s.health.operations.endOperation(generation)
+		if err == nil && record.Descriptor == entry.Descriptor {
 			continue
 		}
 		if _, err := s.Read([]Entry{entry}); err != nil { // marks it corrupt if it fails again

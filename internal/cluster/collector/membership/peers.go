@@ -41,11 +41,16 @@ func (p Peer) GetDowntime() time.Duration {
 
 // isShedding reports whether new segments should go to other collectors first.
 func (p Peer) isShedding() bool {
-	return p.Status.State == api.CollectorSlow || p.Status.State == api.CollectorFull
+	return p.Status.State == api.CollectorSlow || p.Status.State == api.CollectorFull || p.HasDiskError()
 }
 
-// RefusesWrites reports whether the member is down or full.
-func (p Peer) RefusesWrites() bool { return p.IsDown() || p.Status.State == api.CollectorFull }
+// HasDiskError reports whether the disk of the member's segments fails, hangs or is read-only.
+func (p Peer) HasDiskError() bool { return p.Status.DiskError != "" }
+
+// RefusesWrites reports whether the member is down or full, or has a disk error.
+func (p Peer) RefusesWrites() bool {
+	return p.IsDown() || p.Status.State == api.CollectorFull || p.HasDiskError()
+}
 
 type peerTable struct {
 	byID                          sync.Map // of Peer; each key has one writer
@@ -95,6 +100,14 @@ func (c *Cluster) isLive(member api.Member) bool {
 func (c *Cluster) BindToPeer(parent context.Context, member api.Member,
 	timeout time.Duration) (context.Context, context.CancelFunc) {
 	return bindToCondition(parent, timeout, heartbeatTimeout/2, func() bool { return c.IsDown(member) })
+}
+
+// BindToDisk is BindToPeer for a request that needs the disk of member. It also ends once that has an error.
+func (c *Cluster) BindToDisk(parent context.Context, member api.Member,
+	timeout time.Duration) (context.Context, context.CancelFunc) {
+	return bindToCondition(parent, timeout, heartbeatTimeout/2, func() bool {
+		return c.IsDown(member) || c.GetPeer(member.ID).HasDiskError()
+	})
 }
 
 // BindToResponsivePeer is BindToPeer for a request that can be repeated later. It ends as soon as member is suspect.

@@ -18,11 +18,15 @@ func (c *Cluster) RankHolders(state *catalog.State, host string, at int64) []api
 }
 
 // RankWriteTargets returns the collectors that take the data of host at the given time, in order of preference. Those
-// that shed writes and then those that are down come last.
+// that shed writes and then those that are down come last. The others are spread over zones.
 func (c *Cluster) RankWriteTargets(host string, at int64) []api.Member {
 	state := c.GetState()
 	ranked := rankMembers(state, state.ListStorageMembers(), host, at)
-	ranked = placement.Defer(ranked, func(member api.Member) bool { return c.GetPeer(member.ID).isShedding() })
+	ranked = placement.DeferWithinZones(ranked, func(member api.Member) bool {
+		peer := c.GetPeer(member.ID)
+		return peer.isShedding() || peer.IsDown()
+	})
+	ranked = placement.Defer(ranked, func(member api.Member) bool { return c.GetPeer(member.ID).HasDiskError() })
 	return placement.Defer(ranked, c.IsDown)
 }
 

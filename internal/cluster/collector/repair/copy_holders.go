@@ -1,11 +1,11 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
+	"time"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
@@ -16,53 +16,134 @@ import (
 	"kilntrace/internal/cluster/store"
 )
 
-// copyHolders records which collectors hold one segment, as indexes into those that are up and not draining.
+// copyHolders records which collectors hold one segment, as indexes into those whose copies count.
 type copyHolders struct {
 	key             store.Key
 	ranked, holders []int
 }
 
-// restoreCopies counts the copies of local segments and sends the missing ones to the best-ranked
-// collectors. Copies anywhere count, so adding a collector moves no data. It reports whether every
-// segment now has enough copies.
-func (s *Service) restoreCopies(ctx context.Context, state *catalog.State,
-	keys []store.Key) (isComplete bool, err error) {
+// shortage is what some segments still lack after a repair.
+type shortage int
+
+const (
+	lacksNothing shortage = iota
+	lacksZone             // they have enough copies, in fewer zones than the cluster has
+	lacksCopy
+)
+
+// copyGoal is the copies that each segment needs, and the collectors whose copies count.
+type copyGoal struct {
+	members              []api.Member
+	copyCount, zoneCount int
+}
+
+func (s *Service) newCopyGoal(state *catalog.State) copyGoal {
 	members := state.ListStorageMembers()
-	requiredCount := min(placement.CopyCount, max(len(members), placement.AcknowledgeCount))
-	members = slices.DeleteFunc(members, s.cluster.IsDown)
+	goal := copyGoal{
+		copyCount: min(placement.CopyCount, max(len(members), placement.AcknowledgeCount)),
+		zoneCount: min(placement.CopyCount, placement.CountZones(members)),
+	}
+	goal.members = slices.DeleteFunc(members, func(member api.Member) bool {
+		return s.hasLostCopies(member) || s.findFailures.isExcluded(member.ID)
+	})
+	return goal
+}
+
+// hasLostCopies reports whether member is down or has a disk error.
+func (s *Service) hasLostCopies(member api.Member) bool {
+	peer := s.cluster.GetPeer(member.ID)
+	return peer.IsDown() || peer.HasDiskError()
+}
+
+// addsZone reports whether the member at index is in another zone than all of holders.
+func (g copyGoal) addsZone(holders []int, index int) bool {
+	return !slices.ContainsFunc(holders, func(holder int) bool { return g.members[holder].SharesZone(g.members[index]) })
+}
+
+func (g copyGoal) measureShortage(holders []int) shortage {
+	if len(holders) < g.copyCount {
+		return lacksCopy
+	}
+	zoneCount := 0
+	for i, holder := range holders {
+		if g.addsZone(holders[:i], holder) {
+			zoneCount++
+		}
+	}
+	if zoneCount < g.zoneCount {
+		return lacksZone
+	}
+	return lacksNothing
+}
+
+// chooseTarget returns the best-ranked collector that takes writes and brings holderSet nearer to the goal. It prefers a
+// zone without a copy.
+func (g copyGoal) chooseTarget(holderSet *copyHolders, takesWrites []bool) (target int, found bool) {
+	remaining := g.measureShortage(holderSet.holders)
+	for _, index := range holderSet.ranked {
+		switch {
+		case remaining == lacksNothing || !takesWrites[index] || slices.Contains(holderSet.holders, index):
+		case g.addsZone(holderSet.holders, index):
+			return index, true
+		case remaining == lacksCopy && !found:
+			target, found = index, true
+		}
+	}
+	return target, found
+}
+
+// restoreCopies counts the copies of local segments and sends the missing ones to the best-ranked collectors. Copies
+// anywhere count, so adding a collector to a zone moves no data. A collector whose requests keep failing is left out.
+func (s *Service) restoreCopies(ctx context.Context, state *catalog.State, keys []store.Key) (shortage, error) {
+	goal := s.newCopyGoal(state)
+	members := goal.members
 	holderSets := s.newHolderSets(state, members, keys)
 	topCount := min(len(members), placement.CopyCount)
 	for _, ranks := range [][2]int{{0, topCount}, {topCount, len(members)}} {
 		if err := s.countCopies(ctx, members, holderSets, ranks[0], ranks[1]); err != nil {
-			return false, err
+			return lacksCopy, err
 		}
 		holderSets = slices.DeleteFunc(holderSets, func(holderSet *copyHolders) bool {
-			return len(holderSet.holders) >= requiredCount
+			return goal.measureShortage(holderSet.holders) == lacksNothing
 		})
 	}
-	transfers, isComplete := s.planTransfers(members, holderSets, requiredCount)
-	var group errgroup.Group
-	for index, planned := range transfers {
-		group.Go(func() error { return s.runTransfer(ctx, members[index], planned) })
-	}
-	return isComplete, group.Wait()
+	transfers, remaining := s.planTransfers(goal, holderSets)
+	_, err := callMembers(ctx, s.sendFailures, members, slices.Collect(maps.Keys(transfers)),
+		func(index int) (struct{}, error) {
+			return struct{}{}, s.runTransfer(ctx, members[index], transfers[index])
+		})
+	return remaining, err
 }
 
-// planTransfers returns the missing copies by the index of their target, and whether every one has a target.
-func (s *Service) planTransfers(members []api.Member, holderSets []*copyHolders,
-	requiredCount int) (transfers map[int]transfer, isComplete bool) {
-	transfers, isComplete = map[int]transfer{}, true
-	ownIndex := slices.Index(members, s.cluster.Self())
+// callMembers calls the members at indexes concurrently, waits for all of them, and records the outcomes in failures.
+func callMembers[Value any](ctx context.Context, failures failureTable, members []api.Member, indexes []int,
+	call func(index int) (Value, error)) (values map[int]Value, err error) {
+	values = map[int]Value{}
+	start := time.Now()
+	for result := range hedge.RunAll(ctx, indexes, call) {
+		failures.recordResult(members[result.Target].ID, start, time.Now(), result.Err)
+		values[result.Target], err = result.Value, cmp.Or(err, result.Err)
+	}
+	return values, cmp.Or(err, ctx.Err())
+}
+
+// planTransfers returns the missing copies by the index of their target, and what has no target.
+func (s *Service) planTransfers(goal copyGoal, holderSets []*copyHolders) (map[int]transfer, shortage) {
+	transfers, remaining := map[int]transfer{}, lacksNothing
+	ownIndex := slices.IndexFunc(goal.members, s.cluster.IsSelf)
+	takesWrites := make([]bool, len(goal.members))
+	for index, member := range goal.members {
+		takesWrites[index] = !s.cluster.GetPeer(member.ID).RefusesWrites() && !s.sendFailures.isExcluded(member.ID)
+	}
 	for _, holderSet := range holderSets {
 		// The holders agree on one of them, by the slot so that each reads neighbouring records.
 		slices.Sort(holderSet.holders)
 		slot := uint64(holderSet.key.Host) + uint64(timeline.SlotAt(holderSet.key.Start))
 		isSender := len(holderSet.holders) == 0 || holderSet.holders[slot%uint64(len(holderSet.holders))] == ownIndex
-		for _, index := range holderSet.ranked {
-			isCandidate := !slices.Contains(holderSet.holders, index) &&
-				!s.cluster.GetPeer(members[index].ID).RefusesWrites()
-			if !isCandidate || len(holderSet.holders) >= requiredCount {
-				continue
+		for {
+			index, found := goal.chooseTarget(holderSet, takesWrites)
+			if !found {
+				break
 			}
 			holderSet.holders = append(holderSet.holders, index)
 			planned := transfers[index]
@@ -73,9 +154,9 @@ func (s *Service) planTransfers(members []api.Member, holderSets []*copyHolders,
 			}
 			transfers[index] = planned
 		}
-		isComplete = isComplete && len(holderSet.holders) >= requiredCount
+		remaining = max(remaining, goal.measureShortage(holderSet.holders))
 	}
-	return transfers, isComplete
+	return transfers, remaining
 }
 
 // newHolderSets returns the copyHolders of each key that counts only the local copy. The keys of one slot share a ranking.
@@ -85,7 +166,7 @@ func (s *Service) newHolderSets(state *catalog.State, members []api.Member, keys
 		slot timeline.Slot
 	}
 	holderSets, rankings := make([]*copyHolders, len(keys)), map[hostSlot][]int{}
-	ownIndex := slices.Index(members, s.cluster.Self())
+	ownIndex := slices.IndexFunc(members, s.cluster.IsSelf)
 	names := replica.IndexHostNames(state)
 	for i, key := range keys {
 		group := hostSlot{key.Host, timeline.SlotAt(key.Start)}
@@ -107,7 +188,7 @@ func (s *Service) newHolderSets(state *catalog.State, members []api.Member, keys
 func (s *Service) countCopies(ctx context.Context, members []api.Member, holderSets []*copyHolders, firstRank,
 	endRank int) error {
 	requests := map[int][]*copyHolders{}
-	ownIndex := slices.Index(members, s.cluster.Self())
+	ownIndex := slices.IndexFunc(members, s.cluster.IsSelf)
 	for _, holderSet := range holderSets {
 		for _, index := range holderSet.ranked[firstRank:endRank] {
 			if index != ownIndex {
@@ -115,21 +196,23 @@ func (s *Service) countCopies(ctx context.Context, members []api.Member, holderS
 			}
 		}
 	}
-	for result := range hedge.RunAll(ctx, slices.Collect(maps.Keys(requests)), func(index int) ([]byte, error) {
-		keys := make([]store.Key, len(requests[index]))
+	responses, err := callMembers(ctx, s.findFailures, members, slices.Collect(maps.Keys(requests)),
+		func(index int) ([]CopyAge, error) {
+			keys := make([]store.Key, len(requests[index]))
+			for i, holderSet := range requests[index] {
+				keys[i] = holderSet.key
+			}
+			return s.findOnPeer(ctx, members[index], FindPath, keys)
+		})
+	if err != nil {
+		return err
+	}
+	for index, ages := range responses {
 		for i, holderSet := range requests[index] {
-			keys[i] = holderSet.key
-		}
-		return s.findOnPeer(ctx, members[index], keys)
-	}) {
-		if result.Err != nil {
-			return result.Err
-		}
-		for i, holderSet := range requests[result.Target] {
-			if result.Value[i] != 0 {
-				holderSet.holders = append(holderSet.holders, result.Target)
+			if ages[i] != NoCopy {
+				holderSet.holders = append(holderSet.holders, index)
 			}
 		}
 	}
-	return ctx.Err()
+	return nil
 }

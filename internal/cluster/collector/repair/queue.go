@@ -30,9 +30,10 @@ type recentSegment struct {
 type queue struct {
 	mutex  sync.Mutex
 	recent []recentSegment // oldest first
-	// pending holds the partitions to check, and underReplicated those for which the last check
-	// found no collector to take a missing copy.
-	pending, underReplicated map[store.PartitionID]bool
+	// pending holds the partitions to check.
+	pending map[store.PartitionID]bool
+	// shortages holds what partitions lack, from the check that found it until a complete check no longer does.
+	shortages map[store.PartitionID]shortage
 	// passRemainder is the rest of the current pass over pending, newest partition last. Partitions
 	// that are added meanwhile wait for the next pass, so repeated failures starve none.
 	passRemainder []store.PartitionID
@@ -74,10 +75,12 @@ func (q *queue) addPending(partitions ...store.PartitionID) {
 	}
 }
 
-func (q *queue) retryUnderReplicated() {
+func (q *queue) retryShortages() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	maps.Copy(q.pending, q.underReplicated)
+	for id := range q.shortages {
+		q.pending[id] = true
+	}
 }
 
 // peekPending returns the next partition to check. It stays in the backlog until popPending.
@@ -92,7 +95,6 @@ func (q *queue) peekPending() (id store.PartitionID, found bool) {
 	}
 	id = q.passRemainder[len(q.passRemainder)-1]
 	delete(q.pending, id)
-	delete(q.underReplicated, id)
 	return id, true
 }
 
@@ -102,22 +104,39 @@ func (q *queue) popPending() {
 	q.passRemainder = q.passRemainder[:len(q.passRemainder)-1]
 }
 
-func (q *queue) markUnderReplicated(id store.PartitionID) {
+// recordShortage takes the result of a check. Only one of the whole partition can lower its shortage.
+func (q *queue) recordShortage(id store.PartitionID, remaining shortage, isWholePartition bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.underReplicated[id] = true
+	if !isWholePartition {
+		remaining = max(remaining, q.shortages[id])
+	}
+	if remaining == lacksNothing {
+		delete(q.shortages, id)
+	} else {
+		q.shortages[id] = remaining
+	}
 }
 
 func (q *queue) countBacklog() int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return max(len(q.pending), len(q.passRemainder), len(q.underReplicated))
+	return max(len(q.pending), len(q.passRemainder), q.countUnderReplicatedLocked())
 }
 
 func (q *queue) countUnderReplicated() int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return len(q.underReplicated)
+	return q.countUnderReplicatedLocked()
+}
+
+func (q *queue) countUnderReplicatedLocked() (partitionCount int) {
+	for _, remaining := range q.shortages {
+		if remaining == lacksCopy {
+			partitionCount++
+		}
+	}
+	return partitionCount
 }
 
 func (q *queue) hasRecent() bool {

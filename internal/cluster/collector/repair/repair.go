@@ -40,6 +40,8 @@ type Service struct {
 	scheduler     *schedule.Scheduler
 	queue         queue
 	scrubbedBytes prometheus.Counter
+	// Only Run uses these tables. A collector may answer a count, and yet fail to store.
+	findFailures, sendFailures failureTable
 }
 
 // New returns the Service of the segments in local, which are kept for retention. It copies their derived records with
@@ -48,7 +50,8 @@ func New(cluster *membership.Cluster, local *replica.Replica, records *derived.S
 	scheduler *schedule.Scheduler, metrics promauto.Factory) *Service {
 	s := &Service{
 		cluster: cluster, replica: local, derived: records, retention: retention, scheduler: scheduler,
-		queue: queue{pending: map[store.PartitionID]bool{}, underReplicated: map[store.PartitionID]bool{}},
+		queue:        queue{pending: map[store.PartitionID]bool{}, shortages: map[store.PartitionID]shortage{}},
+		findFailures: failureTable{}, sendFailures: failureTable{},
 		scrubbedBytes: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "scrubbed_bytes_total", Help: "Bytes verified by the scrubber.",
 		}),
@@ -62,6 +65,7 @@ func New(cluster *membership.Cluster, local *replica.Replica, records *derived.S
 	},
 		func() float64 { return float64(s.CountUnderReplicated()) })
 	local.OnStored(s.queue.addRecent)
+	local.OnPublished(func(id store.PartitionID) { s.queue.addPending(id) })
 	return s
 }
 
@@ -79,9 +83,10 @@ func (s *Service) Run(ctx context.Context) {
 			lastLosses = losses
 			s.queue.addPending(s.replica.ListPartitions()...)
 		}
-		if recoveryCount := s.cluster.CountRecoveries(); recoveryCount != lastRecoveryCount {
+		findsAgain, sendsAgain := s.findFailures.endExclusions(time.Now()), s.sendFailures.endExclusions(time.Now())
+		if recoveryCount := s.cluster.CountRecoveries(); recoveryCount != lastRecoveryCount || findsAgain || sendsAgain {
 			lastRecoveryCount = recoveryCount
-			s.queue.retryUnderReplicated()
+			s.queue.retryShortages()
 		}
 		isBusy = s.repairNext(ctx, state)
 		if !isBusy && state.IsDraining(s.cluster.Self().ID) {
@@ -103,8 +108,8 @@ func (s *Service) CountUnderReplicated() int { return s.queue.countUnderReplicat
 func (s *Service) describeLosses(state *catalog.State) string {
 	var text strings.Builder
 	for _, member := range state.ListStorageMembers() {
-		if peer := s.cluster.GetPeer(member.ID); peer.GetDowntime() < repairGracePeriod {
-			fmt.Fprintln(&text, member.ID, peer.Incarnation, peer.Status.CorruptRecords)
+		if peer := s.cluster.GetPeer(member.ID); peer.GetDowntime() < repairGracePeriod && !peer.HasDiskError() {
+			fmt.Fprintln(&text, member.ID, member.Zone, peer.Incarnation, peer.Status.CorruptRecords)
 		}
 	}
 	return text.String()
@@ -119,7 +124,8 @@ func (s *Service) isInGracePeriod(member api.Member) bool {
 // checked a partition without an error.
 func (s *Service) repairNext(ctx context.Context, state *catalog.State) bool {
 	for id, descriptors := range s.queue.takeRecent() {
-		s.requeueOnError(ctx, id, s.repairSegments(ctx, state, id, descriptors))
+		remaining, err := s.repairSegments(ctx, state, descriptors)
+		s.recordCheck(ctx, id, remaining, false, err)
 	}
 	id, found := s.queue.peekPending()
 	if !found {
@@ -127,15 +133,16 @@ func (s *Service) repairNext(ctx context.Context, state *catalog.State) bool {
 	}
 	defer s.queue.popPending()
 	start := time.Now()
+	remaining := lacksNothing
 	entries, err := s.listEntries(ctx, id)
 	if err == nil {
 		descriptors := make([]store.Descriptor, len(entries))
 		for i, entry := range entries {
 			descriptors[i] = entry.Descriptor
 		}
-		err = s.repairSegments(ctx, state, id, descriptors)
+		remaining, err = s.repairSegments(ctx, state, descriptors)
 	}
-	s.requeueOnError(ctx, id, err)
+	s.recordCheck(ctx, id, remaining, true, err)
 	wait.Sleep(ctx, time.Duration(len(entries))*time.Second/maxCheckRate-time.Since(start))
 	return err == nil
 }
@@ -149,36 +156,44 @@ func (s *Service) listEntries(ctx context.Context, id store.PartitionID) (entrie
 	return entries, err
 }
 
-func (s *Service) requeueOnError(ctx context.Context, id store.PartitionID, err error) {
-	if err != nil && ctx.Err() == nil {
+// recordCheck queues a partition again if its check has failed. Until a check succeeds, it counts as under-replicated,
+// unless the local disk has failed: the other holders then count its copies.
+func (s *Service) recordCheck(ctx context.Context, id store.PartitionID, remaining shortage, isWholePartition bool,
+	err error) {
+	if err == nil {
+		s.queue.recordShortage(id, remaining, isWholePartition)
+		return
+	}
+	s.queue.addPending(id)
+	if ctx.Err() == nil && s.replica.GetDiskError() == nil {
 		s.cluster.Logger.Warn("repair failed and will be retried", "partition", id, "error", err)
-		s.queue.addPending(id)
+		s.queue.recordShortage(id, lacksCopy, false)
 	}
 }
 
-// repairSegments restores the copies of segments in the partition id. It skips those past their
-// retention, which would otherwise be copied back to each collector that deletes them.
-func (s *Service) repairSegments(ctx context.Context, state *catalog.State, id store.PartitionID,
-	descriptors []store.Descriptor) error {
+// repairSegments restores the copies of those segments that are served, held, or within their retention: the local
+// catalog may not know a new epoch yet. Any other would be copied back to each collector that deletes it.
+func (s *Service) repairSegments(ctx context.Context, state *catalog.State,
+	descriptors []store.Descriptor) (remaining shortage, err error) {
 	now, _ := membership.FindMedians(s.cluster.ListClocks())
 	cutoff := now.Add(-s.retention).Unix()
 	holds := replica.CompileHolds(state.Holds)
+	names := replica.IndexHostNames(state)
 	var keys []store.Key
 	for _, descriptor := range descriptors {
-		if int64(descriptor.ReceivedAt) > cutoff+1 || holds.CoversKey(descriptor.Key) {
-			keys = append(keys, descriptor.Key)
+		if key := descriptor.Key; int64(descriptor.ReceivedAt) > cutoff+1 || holds.CoversKey(key) ||
+			replica.IsServed(state.Hosts[names[key.Host]], key) {
+			keys = append(keys, key)
 		}
 	}
 	for batch := range slices.Chunk(keys, maxCheckedKeys) {
-		isComplete, err := s.restoreCopies(ctx, state, batch)
+		lacking, err := s.restoreCopies(ctx, state, batch)
 		if err != nil {
-			return err
+			return lacksCopy, err
 		}
-		if !isComplete {
-			s.queue.markUnderReplicated(id)
-		}
+		remaining = max(remaining, lacking)
 	}
-	return nil
+	return remaining, nil
 }
 
 // retireIfDrained leaves the cluster once other collectors hold every local segment and the vote.

@@ -23,7 +23,16 @@ const (
 	minScrubPause    = 3 * time.Second
 	maxScrubPause    = time.Hour
 	scrubPauseFactor = 20
+
+	diskCheckInterval = time.Second
 )
+
+// RunDiskChecks probes the disk until ctx ends. The heartbeat carries the result.
+func (s *Service) RunDiskChecks(ctx context.Context) {
+	for wait.Sleep(ctx, diskCheckInterval) {
+		s.replica.CheckDisk()
+	}
+}
 
 // RunScrubber reads every record periodically. The store drops those that fail their checksum, and
 // the count in this collector's heartbeat makes the other collectors replace them.
@@ -37,7 +46,7 @@ func (s *Service) RunScrubber(ctx context.Context) {
 			err := s.scrubPartition(ctx, ids[index], len(ids)-index <= cachedPartitionCount)
 			if ctx.Err() != nil {
 				return
-			} else if err != nil {
+			} else if err != nil && s.replica.GetDiskError() == nil {
 				s.cluster.Logger.Error("cannot scrub partition", "partition", ids[index], "error", err)
 			}
 		}

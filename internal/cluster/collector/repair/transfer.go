@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -45,13 +46,13 @@ func (s *Service) runTransfer(ctx context.Context, member api.Member, planned tr
 	// The last keys come first, so that this collector and the one that owns them send the same ones only briefly.
 	slices.Reverse(planned.shared)
 	for keys := range slices.Chunk(planned.shared, recheckedKeyCount) {
-		found, err := s.findOnPeer(ctx, member, keys)
+		found, err := s.findOnPeer(ctx, member, FindPath, keys)
 		if err != nil {
 			return err
 		}
 		var absent []store.Key
 		for i, key := range keys {
-			if found[i] == 0 {
+			if found[i] == NoCopy {
 				absent = append(absent, key)
 			}
 		}
@@ -62,8 +63,8 @@ func (s *Service) runTransfer(ctx context.Context, member api.Member, planned tr
 	return nil
 }
 
-// findOnPeer returns one byte per key, which is not 0 if member holds the segment.
-func (s *Service) findOnPeer(ctx context.Context, member api.Member, keys []store.Key) ([]byte, error) {
+// findOnPeer returns the CopyAge of each key on member. path is FindPath, with any parameters.
+func (s *Service) findOnPeer(ctx context.Context, member api.Member, path string, keys []store.Key) ([]CopyAge, error) {
 	if len(keys) == 0 {
 		return nil, nil
 	}
@@ -71,16 +72,16 @@ func (s *Service) findOnPeer(ctx context.Context, member api.Member, keys []stor
 	for _, key := range keys {
 		body = store.AppendKey(body, key)
 	}
-	ctx, cancel := s.cluster.BindToPeer(ctx, member, replica.TransferTimeout)
+	ctx, cancel := s.cluster.BindToDisk(ctx, member, replica.TransferTimeout)
 	defer cancel()
-	found, err := s.cluster.GetBulkClient(member).Call(ctx, http.MethodPost, FindPath, body)
+	found, err := s.cluster.GetBulkClient(member).Call(ctx, http.MethodPost, path, body)
 	if err == nil && len(found) != len(keys) {
 		err = fmt.Errorf("collector %s returned %d results for %d keys", member.Address, len(found), len(keys))
 	}
 	return found, err
 }
 
-// ServeFind responds with one byte for each key of the request, which is not 0 if this collector holds the segment.
+// ServeFind responds with the CopyAge of each key of the request.
 func (s *Service) ServeFind(w http.ResponseWriter, r *http.Request) error {
 	body, err := api.ReadBody(w, r, maxCheckedKeys*store.KeySize)
 	if err != nil {
@@ -94,10 +95,13 @@ func (s *Service) ServeFind(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	response := make([]byte, len(keys))
+	cutoff, parseErr := strconv.ParseInt(r.URL.Query().Get(cutoffParameter), 10, 64)
+	response := make([]CopyAge, len(keys))
 	for i, key := range keys {
-		if _, found := entries[key]; found {
-			response[i] = 1
+		if entry, found := entries[key]; found && parseErr == nil {
+			response[i] = s.classifyCopy(entry, cutoff)
+		} else if found {
+			response[i] = UnknownAge
 		}
 	}
 	api.WriteBytes(w, response)

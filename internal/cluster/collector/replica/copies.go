@@ -28,7 +28,7 @@ func (r *Replica) SendCopies(ctx context.Context, member api.Member, records []s
 	for i, record := range records {
 		frames[i] = append(binary.LittleEndian.AppendUint32(nil, record.ReceivedAt), record.Data...)
 	}
-	ctx, cancel := r.cluster.BindToPeer(ctx, member, TransferTimeout)
+	ctx, cancel := r.cluster.BindToDisk(ctx, member, TransferTimeout)
 	defer cancel()
 	_, err := r.cluster.GetBulkClient(member).Call(ctx, http.MethodPost, CopiesPath, api.EncodeFrames(frames))
 	if err == nil {

@@ -44,3 +44,10 @@ func (s HoldSet) CoversKey(key store.Key) bool {
 		return hold.span.Overlaps(key.Range) && (len(hold.hosts) == 0 || hold.hosts[key.Host])
 	})
 }
+
+// IsServed reports whether a read of host can return a part of the segment with the given key.
+func IsServed(host catalog.Host, key store.Key) bool {
+	return slices.ContainsFunc(host.ListReadable(key.Range), func(span catalog.Span) bool {
+		return span.Epoch == key.Epoch
+	})
+}

@@ -268,7 +268,9 @@ func (r *Replica) DescribeStorage() api.CollectorStatus {
 		State: api.CollectorReady, SegmentCount: usage.SegmentCount, StoredBytes: usage.StoredBytes,
 		FreeBytes: usage.FreeBytes, CorruptRecords: usage.CorruptCount,
 	}
-	if usage.FreeBytes < minFreeBytes+r.freeBytesAtRefusal.Load() {
+	if err := r.GetDiskError(); err != nil {
+		status.State, status.DiskError = api.CollectorDiskError, err.Error()
+	} else if usage.FreeBytes < minFreeBytes+r.freeBytesAtRefusal.Load() || r.IsOutOfSpace() {
 		status.State = api.CollectorFull
 	} else if slowUntil := r.slowUntil.Load(); slowUntil != nil && time.Now().Before(*slowUntil) {
 		status.State = api.CollectorSlow

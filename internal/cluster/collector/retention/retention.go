@@ -1,7 +1,8 @@
 // Package retention expires segments and derived records.
 //
 // When a partition has outlived the retention period, its collector first proposes the expiry of the ranges in it, so
-// that no collector or cache serves them any more. It then deletes the records that the catalog no longer needs. Any
+// that no collector or cache serves them any more. It leaves out the segments of which another collector has a younger
+// copy. It then deletes the records that the catalog no longer needs. Any
 // others, such as held ones, move to a smaller partition of the same age.
 package retention
 
@@ -15,11 +16,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/catalog"
 	"kilntrace/internal/cluster/collector/membership"
+	"kilntrace/internal/cluster/collector/repair"
 	"kilntrace/internal/cluster/collector/replica"
 	"kilntrace/internal/cluster/store"
 )
@@ -27,7 +28,7 @@ import (
 const (
 	// stepsPerMargin is the number of expiry checks between two seals of the active partition.
 	stepsPerMargin = 10
-	// maxPartitionsPerExpiry bounds the size of a catalog command.
+	// maxPartitionsPerExpiry bounds the index entries in memory.
 	maxPartitionsPerExpiry = 16
 )
 
@@ -41,6 +42,10 @@ type Config struct {
 	Segments, Derived *store.Store
 	// OnDeleted is told of each partition of Segments that was deleted or replaced.
 	OnDeleted func(...store.PartitionID)
+	// SurveyCopies is repair.Service.SurveyCopies.
+	SurveyCopies func(context.Context, *catalog.State, []store.Key, int64) ([]repair.CopyAge, int)
+	// ListDeleted is status.Reporter.ListDeleted.
+	ListDeleted func(context.Context, *catalog.State, time.Time) []catalog.EpochRanges
 }
 
 // Service is used by one goroutine.
@@ -50,6 +55,8 @@ type Service struct {
 	// heldPartitions have only held records under heldUnder, so they need no check until the holds change.
 	heldPartitions    map[partitionKey]bool
 	heldUnder         []api.Hold
+	unconfirmed       []proposal // since the last confirmExpiries
+	silentSince       time.Time  // of the consecutive surveys that too few collectors answered
 	expiredPartitions prometheus.Counter
 }
 
@@ -72,8 +79,9 @@ func New(cluster *membership.Cluster, config Config, metrics promauto.Factory) *
 func (s *Service) Run(ctx context.Context) {
 	for step := 1; wait.Sleep(ctx, GetMargin(s.Period)/stepsPerMargin); step++ {
 		var err error
+		s.Derived.CheckDisk()
 		if step%stepsPerMargin == 0 {
-			err = errors.Join(s.Segments.Seal(), s.Derived.Seal())
+			err = errors.Join(s.Segments.Seal(), s.Derived.Seal(), s.ExpireDeleted(ctx, s.cluster.ListClocks()))
 		}
 		err = errors.Join(err, s.DeleteExpired(ctx, s.cluster.ListClocks()), s.Segments.Checkpoint(),
 			s.Derived.Checkpoint())
@@ -89,13 +97,10 @@ func (s *Service) DeleteExpired(ctx context.Context, clocks []time.Time) (failur
 	if len(clocks) < 2 {
 		return nil
 	}
-	holds := s.cluster.GetState().Holds
-	if !slices.EqualFunc(holds, s.heldUnder, func(a, b api.Hold) bool { return a.ID == b.ID }) {
-		s.heldUnder = holds
-		clear(s.heldPartitions)
-	}
-	lower, upper := membership.FindMedians(clocks)
-	cutoff := lower.Add(-s.Period - GetMargin(s.Period))
+	failure = s.confirmExpiries(ctx)
+	s.trackHolds(s.cluster.GetState().Holds)
+	_, upper := membership.FindMedians(clocks)
+	cutoff := s.getCutoff(clocks)
 	for _, records := range []*store.Store{s.Segments, s.Derived} {
 		ids := slices.DeleteFunc(records.ListExpired(upper, cutoff), func(id store.PartitionID) bool {
 			return s.heldPartitions[partitionKey{records, id}]
@@ -110,6 +115,19 @@ func (s *Service) DeleteExpired(ctx context.Context, clocks []time.Time) (failur
 		}
 	}
 	return failure
+}
+
+func (s *Service) getCutoff(clocks []time.Time) time.Time {
+	lower, _ := membership.FindMedians(clocks)
+	return lower.Add(-s.Period - GetMargin(s.Period))
+}
+
+// trackHolds forgets heldPartitions unless holds are those under which they were found.
+func (s *Service) trackHolds(holds []api.Hold) {
+	if !slices.EqualFunc(holds, s.heldUnder, func(a, b api.Hold) bool { return a.ID == b.ID }) {
+		s.heldUnder = holds
+		clear(s.heldPartitions)
+	}
 }
 
 func (s *Service) expirePartitions(ctx context.Context, state *catalog.State, records *store.Store,
@@ -127,36 +145,11 @@ func (s *Service) expirePartitions(ctx context.Context, state *catalog.State, re
 			return err
 		}
 	}
+	s.trackHolds(state.Holds)
 	for i, id := range ids {
 		failure = cmp.Or(s.shrinkPartition(state, partitionKey{records, id}, entries[i]), failure)
 	}
 	return failure
-}
-
-// proposeExpiry returns a state in which the ranges of the segments of entries have expired, unless they are held or
-// renewed.
-func (s *Service) proposeExpiry(ctx context.Context, state *catalog.State, entries []store.Entry,
-	cutoff int64) (*catalog.State, error) {
-	holds := replica.CompileHolds(state.Holds)
-	rangesByEpoch := map[store.EpochKey][]timeline.Range{}
-	for _, entry := range entries {
-		if key := (store.EpochKey{Host: entry.Host, Epoch: entry.Epoch}); !holds.CoversKey(entry.Key) {
-			rangesByEpoch[key] = append(rangesByEpoch[key], entry.Range)
-		}
-	}
-	expiry := catalog.Expiry{Cutoff: cutoff}
-	names := replica.IndexHostNames(state)
-	for key, ranges := range rangesByEpoch {
-		candidate := catalog.EpochRanges{Host: names[key.Host], Epoch: key.Epoch, Ranges: timeline.MergeRanges(ranges)}
-		candidate.Ranges = state.ListExpiring(candidate, cutoff)
-		if len(candidate.Ranges) > 0 {
-			expiry.Ranges = append(expiry.Ranges, candidate)
-		}
-	}
-	if len(expiry.Ranges) == 0 || !state.IsUpgraded() {
-		return state, nil
-	}
-	return s.cluster.ProposeCommand(ctx, catalog.Command{Expire: &expiry})
 }
 
 // shrinkPartition deletes the records of a partition, except those of entries that are held or still readable. During a
@@ -197,7 +190,5 @@ func (s *Service) isReadable(host catalog.Host, partition partitionKey, entry st
 		})
 		return isRenewed && !host.GetOwnership(0, entry.Range).Expired
 	}
-	return slices.ContainsFunc(host.ListReadable(entry.Range), func(span catalog.Span) bool {
-		return span.Epoch == entry.Epoch
-	})
+	return replica.IsServed(host, entry.Key)
 }

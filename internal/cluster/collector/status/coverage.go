@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/catalog"
 	"kilntrace/internal/cluster/collector/membership"
@@ -26,11 +27,14 @@ type rangeClass struct {
 type storedRanges struct {
 	Class  rangeClass
 	Ranges []timeline.Range
+	// HasDiskError says that these ranges do not count as copies, although they may be readable.
+	HasDiskError bool `json:",omitempty"`
 }
 
 // inventory is the ranges that the responding collectors hold. A range appears once per copy.
 type inventory struct {
 	ranges      map[rangeClass][]timeline.Range
+	unreliable  map[rangeClass][]timeline.Range // those of ranges that are on a disk with an error
 	silentCount int
 }
 
@@ -48,17 +52,24 @@ func (r *Reporter) listStoredRanges(ctx context.Context, window timeline.Range) 
 		return ctx.Err()
 	})
 	var stored []storedRanges
+	hasDiskError := r.replica.GetDiskError() != nil
 	for class, ranges := range byClass {
-		stored = append(stored, storedRanges{class, timeline.MergeRanges(ranges)})
+		stored = append(stored, storedRanges{class, timeline.MergeRanges(ranges), hasDiskError})
 	}
 	return stored, err
 }
 
 func (r *Reporter) collectInventory(ctx context.Context, state *catalog.State, window timeline.Range) inventory {
 	responses := membership.GatherResponses(ctx, r.cluster, state, r.coverage, window)
-	result := inventory{map[rangeClass][]timeline.Range{}, len(state.Roster.Members) - len(responses)}
+	result := inventory{
+		ranges: map[rangeClass][]timeline.Range{}, unreliable: map[rangeClass][]timeline.Range{},
+		silentCount: len(state.Roster.Members) - len(responses),
+	}
 	for _, stored := range slices.Concat(responses...) {
 		result.ranges[stored.Class] = append(result.ranges[stored.Class], stored.Ranges...)
+		if stored.HasDiskError {
+			result.unreliable[stored.Class] = append(result.unreliable[stored.Class], stored.Ranges...)
+		}
 	}
 	return result
 }
@@ -83,11 +94,11 @@ func (v inventory) describeCoverage(state *catalog.State, host hostProgress, win
 
 // describeSpan extends list, which ends at the start of span, to its end.
 func (v inventory) describeSpan(list *coverageList, host string, span catalog.Span, progress replica.Progress) {
-	copyCount, uncoveredCount := 0, 0
+	copyCount, unreliableCount, uncoveredCount := 0, 0, 0
 	for _, edge := range v.listEdges(store.EpochKey{Host: store.HashHost(host), Epoch: span.Epoch}, span.Range) {
 		switch {
 		case copyCount > 0:
-			list.extendCoverage(edge.time, api.Covered, min(copyCount, placement.CopyCount))
+			list.extendCoverage(edge.time, api.Covered, min(max(1, copyCount-unreliableCount), placement.CopyCount))
 		case uncoveredCount > 0:
 			list.extendCoverage(edge.time, string(timeline.NotCaptured), 0)
 		default:
@@ -97,24 +108,29 @@ func (v inventory) describeSpan(list *coverageList, host string, span catalog.Sp
 			}
 		}
 		copyCount += edge.copyChange
+		unreliableCount += edge.unreliableChange
 		uncoveredCount += edge.uncoveredChange
 	}
 }
 
 // rangeEdge is an instant at which the number of stored ranges changes.
 type rangeEdge struct {
-	time                        int64
-	copyChange, uncoveredChange int
+	time                                          int64
+	copyChange, unreliableChange, uncoveredChange int
 }
 
 // listEdges returns the sorted edges of an epoch's ranges within span. The last is at span.End.
 func (v inventory) listEdges(key store.EpochKey, span timeline.Range) []rangeEdge {
 	edges := []rangeEdge{{time: span.End}}
-	for isUncovered, change := range map[bool]rangeEdge{false: {copyChange: 1}, true: {uncoveredChange: 1}} {
-		for _, stored := range v.ranges[rangeClass{key, isUncovered}] {
+	for change, ranges := range map[rangeEdge][]timeline.Range{
+		{copyChange: 1}:       v.ranges[rangeClass{key, false}],
+		{unreliableChange: 1}: v.unreliable[rangeClass{key, false}],
+		{uncoveredChange: 1}:  v.ranges[rangeClass{key, true}],
+	} {
+		for _, stored := range ranges {
 			if part := stored.Intersect(span); !part.IsEmpty() {
-				edges = append(edges, rangeEdge{part.Start, change.copyChange, change.uncoveredChange},
-					rangeEdge{part.End, -change.copyChange, -change.uncoveredChange})
+				edges = append(edges, rangeEdge{part.Start, change.copyChange, change.unreliableChange, change.uncoveredChange},
+					rangeEdge{part.End, -change.copyChange, -change.unreliableChange, -change.uncoveredChange})
 			}
 		}
 	}
@@ -139,31 +155,97 @@ func (l *coverageList) extendCoverage(end int64, state string, copies int) {
 	l.end = end
 }
 
-// ListMissing returns the time in window of which the cluster has no packets of the given hosts, except what running
-// agents are about to deliver. Beyond the limit of a status window it reads no index, and lists only what the catalog
-// shows.
+const (
+	// repairTimeout is how long ListMissing waits for a second copy.
+	repairTimeout      = 4 * time.Second
+	repairPollInterval = 500 * time.Millisecond
+	singleCopyDetail   = "only one collector with a working disk holds it, so the loss of that collector would lose it; " +
+		"see kilntrace status"
+)
+
+// ListMissing returns the time in window of which the cluster has no packets of the given hosts, or only one copy,
+// except what running agents are about to deliver. If the stored time in window exceeds the limit of a status window,
+// it reads no index, and lists only what the catalog and the watermarks show.
 func (r *Reporter) ListMissing(ctx context.Context, state *catalog.State, names []string,
-	window timeline.Range) (missing []timeline.Missing) {
-	hasReadableTime := slices.ContainsFunc(names, func(name string) bool {
-		return len(state.Hosts[name].ListReadable(window)) > 0
-	})
-	if !hasReadableTime || api.MeasureRange(window) > getWindowLimit(len(state.Hosts)) {
-		for _, name := range names {
-			missing = append(missing, state.ListUnreadable(name, window)...)
+	window timeline.Range) []timeline.Missing {
+	hasOneCopy := func(missing timeline.Missing) bool { return missing.Detail == singleCopyDetail }
+	for deadline := time.Now().Add(repairTimeout); ; {
+		missing := r.findMissing(ctx, state, names, window)
+		if !slices.ContainsFunc(missing, hasOneCopy) || time.Now().After(deadline) || !wait.Sleep(ctx, repairPollInterval) {
+			return missing
 		}
-		return timeline.NormalizeMissing(missing)
 	}
+}
+
+func (r *Reporter) findMissing(ctx context.Context, state *catalog.State, names []string,
+	window timeline.Range) (missing []timeline.Missing) {
 	hosts := r.gatherHostProgress(ctx, state, names)
-	stored := r.collectInventory(ctx, state, window)
+	var storedWindow timeline.Range
 	for _, host := range hosts {
-		isLive := host.summarizeHost(time.Now()).State == api.AgentLive
+		for _, uploaded := range host.listUploaded(state, window) {
+			storedWindow = storedWindow.Hull(uploaded.Range)
+		}
+	}
+	var stored inventory
+	if api.MeasureRange(storedWindow) > getWindowLimit(len(state.Hosts)) {
+		stored = assumeInventory(state, hosts, window)
+	} else {
+		stored = r.collectInventory(ctx, state, storedWindow)
+	}
+	for _, host := range hosts {
+		pending := host.listPending()
 		for _, part := range stored.describeCoverage(state, host, window) {
-			reason := timeline.Reason(part.State)
-			if part.State != api.Covered && !(isLive && reason == timeline.NotFlushed) {
-				span := timeline.Range{Start: part.Start.UnixNano(), End: part.End.UnixNano()}
-				missing = append(missing, timeline.Missing{Host: host.name, Range: span, Reason: reason})
+			absent := timeline.Missing{Host: host.name, Reason: timeline.Reason(part.State)}
+			ranges := []timeline.Range{{Start: part.Start.UnixNano(), End: part.End.UnixNano()}}
+			if part.State == api.Covered {
+				if part.Copies >= placement.AcknowledgeCount {
+					continue
+				}
+				absent.Reason, absent.Detail = timeline.Unavailable, singleCopyDetail
+			}
+			if part.State == api.Covered || absent.Reason == timeline.NotFlushed {
+				ranges = timeline.SubtractRanges(ranges, pending)
+			}
+			for _, absent.Range = range ranges {
+				missing = append(missing, absent)
 			}
 		}
 	}
 	return missing
+}
+
+// listUploaded returns the readable time in window that lies below the watermark of its epoch.
+func (h hostProgress) listUploaded(state *catalog.State, window timeline.Range) (uploaded []catalog.Span) {
+	for i, span := range h.spans {
+		span.End = min(span.End, h.progress[i].End)
+		if part := span.Intersect(window); !part.IsEmpty() {
+			uploaded = append(uploaded, state.Hosts[h.name].ListReadable(part)...)
+		}
+	}
+	return uploaded
+}
+
+// assumeInventory returns an inventory with enough copies of all the time that hosts have uploaded in window.
+func assumeInventory(state *catalog.State, hosts []hostProgress, window timeline.Range) inventory {
+	assumed := inventory{ranges: map[rangeClass][]timeline.Range{}}
+	for _, host := range hosts {
+		for _, span := range host.listUploaded(state, window) {
+			class := rangeClass{EpochKey: store.EpochKey{Host: store.HashHost(host.name), Epoch: span.Epoch}}
+			assumed.ranges[class] = append(assumed.ranges[class],
+				slices.Repeat([]timeline.Range{span.Range}, placement.AcknowledgeCount)...)
+		}
+	}
+	return assumed
+}
+
+// listPending returns the time that running agents may still deliver: each only that of its own epoch.
+func (h hostProgress) listPending() (pending []timeline.Range) {
+	for i, span := range h.spans {
+		if progress := h.progress[i]; progress.Report != nil && progress.ReportAge < silenceTimeout &&
+			progress.End < span.End {
+			span.Start = max(span.Start, progress.GetPendingStart())
+			pending = append(pending, span.Range)
+		}
+	}
+	return pending
 }

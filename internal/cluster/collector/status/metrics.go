@@ -3,6 +3,7 @@ package status
 import (
 	"context"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -25,6 +26,8 @@ func (r *Reporter) Collect(output chan<- prometheus.Metric) {
 	series.addGauge("free_bytes", "Bytes that this collector may still store.", float64(status.FreeBytes))
 	series.addGauge("corrupt_records", "Records found corrupt or deleted since the process started.",
 		float64(status.CorruptRecords))
+	series.addFlag("disk_error", "1 while the disk of this collector's segments fails, hangs or is read-only.",
+		status.DiskError != "")
 	series.addGauge("collectors", "Members of the roster.", float64(len(state.Roster.Members)))
 	series.addGauge("live_collectors", "Members that this collector reaches, itself included.",
 		float64(len(r.cluster.LiveMembers())))
@@ -63,13 +66,31 @@ func (r *Reporter) collectHost(series seriesWriter, name string, spans []catalog
 	}
 	series.addGauge("agent_last_upload_timestamp_seconds", "When this collector last received a segment of the host.",
 		float64(status.LastUpload.UnixMilli())/1000)
-	series.addGauge("agent_idle_seconds", "Time without a packet before the end of the host's latest segment here.",
-		max(0, status.CoveredUntil.Sub(lastPacket).Seconds()))
+	idleDuration := max(0, status.CoveredUntil.Sub(lastPacket))
+	if spans[len(spans)-1].End == api.OpenEnd { // otherwise the value would freeze once this collector stops storing
+		idleDuration += r.watermarkAges.measureAge(name, status.CoveredUntil, time.Now())
+	}
+	series.addGauge("agent_idle_seconds", "Time since the host's latest packet here; the least value of all collectors counts.",
+		idleDuration.Seconds())
 	series.addGauge("agent_pending_bytes", "Unacknowledged bytes in the agent's spool, as of the last upload.",
 		float64(status.PendingBytes))
 	const dropHelp = "Packets that the kernel or a full spool dropped since the agent started, as of the last upload."
 	series.addGauge("agent_dropped_packets", dropHelp, float64(status.DropCount))
 	series.addSample("agent_dropped_packets_total", dropHelp, prometheus.CounterValue, float64(status.DropCount))
+}
+
+// ageTable holds the scrape at which the watermark of each host last changed. Its zero value is ready for concurrent use.
+type ageTable struct{ byHost sync.Map }
+
+type watermarkChange struct{ watermark, changedAt time.Time }
+
+// measureAge returns for how long the calls for host have had the same watermark.
+func (t *ageTable) measureAge(host string, watermark, now time.Time) time.Duration {
+	if value, found := t.byHost.Load(host); found && value.(watermarkChange).watermark.Equal(watermark) {
+		return now.Sub(value.(watermarkChange).changedAt)
+	}
+	t.byHost.Store(host, watermarkChange{watermark, now})
+	return 0
 }
 
 // escapeLabel replaces the characters that a terminal could interpret by Go escapes. Distinct names stay distinct.

@@ -41,6 +41,8 @@ type Reporter struct {
 	replica  *replica.Replica
 	models   *models.Registry
 	coverage *rpc.Method[timeline.Range, []storedRanges]
+
+	watermarkAges ageTable
 }
 
 // NewReporter returns a Reporter whose own segments are in local.

@@ -42,6 +42,9 @@ func WriteStatus(output io.Writer, status api.Status) error {
 	}
 	table.addRow()
 	for _, collector := range status.Collectors {
+		if collector.DiskError != "" {
+			table.addRow(fmt.Sprintf("the disk of collector %s has failed: %s", collector.Address, collector.DiskError))
+		}
 		if collector.CatalogError != "" {
 			table.addRow(fmt.Sprintf("collector %s cannot write its catalog: %s", collector.Address,
 				collector.CatalogError))
@@ -134,8 +137,8 @@ const maxGapRows = 20
 // WriteHoldGaps prints the ranges of a new hold of which the cluster has no packets.
 func WriteHoldGaps(output io.Writer, gaps []trace.Missing) error {
 	table := newTable(output)
-	table.addRow("the hold was created, but the cluster has no packets to keep in " + render.FormatCount(len(gaps),
-		"range") + ":")
+	table.addRow("the hold was created, but the cluster has no packets to keep, or only one copy, in " +
+		render.FormatCount(len(gaps), "range") + ":")
 	table.addRow("HOST", "START", "END", "REASON")
 	for _, gap := range gaps[:min(len(gaps), maxGapRows)] {
 		table.addRow(cmp.Or(gap.Host, "all"), formatTime(time.Unix(0, int64(gap.Start))),

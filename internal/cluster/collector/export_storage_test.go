@@ -1,0 +1,30 @@
+package collector
+
+import (
+	"context"
+	"time"
+
+	"kilntrace/internal/cluster/collector/replica"
+)
+
+// StoreCopies stores segments on n alone, as received at the given time.
+func (n *Node) StoreCopies(segments [][]byte, receivedAt time.Time) (err error) {
+	parsed := make([]replica.Segment, len(segments))
+	for i, data := range segments {
+		if parsed[i], err = replica.ParseSegment(data, receivedAt.Unix()); err != nil {
+			return err
+		}
+	}
+	_, err = n.replica.StoreSegments(parsed, false)
+	return err
+}
+
+// DeleteExpired runs a step of retention as if every clock showed now.
+func (n *Node) DeleteExpired(ctx context.Context, now time.Time) error {
+	return n.retention.DeleteExpired(ctx, []time.Time{now, now})
+}
+
+// ExpireDeleted is retention.Service.ExpireDeleted as if every clock showed now.
+func (n *Node) ExpireDeleted(ctx context.Context, now time.Time) error {
+	return n.retention.ExpireDeleted(ctx, []time.Time{now, now})
+}

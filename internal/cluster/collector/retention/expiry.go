@@ -1,0 +1,213 @@
+package retention
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/catalog"
+	"kilntrace/internal/cluster/collector/repair"
+	"kilntrace/internal/cluster/collector/replica"
+	"kilntrace/internal/cluster/placement"
+	"kilntrace/internal/cluster/store"
+)
+
+const (
+	// maxRangesPerExpiry keeps a catalog command below 4 MiB.
+	maxRangesPerExpiry = 16 << 10
+	// maxSurveyDelay is how long an expiry waits for the collectors that may hold the younger copies of its segments.
+	maxSurveyDelay = 30 * time.Minute
+)
+
+// proposal is the segments whose expiry this collector has proposed with one cutoff.
+type proposal struct {
+	keys   []store.Key
+	cutoff int64
+}
+
+// groupRanges returns the merged ranges of keys, by epoch.
+func groupRanges(keys []store.Key) map[store.EpochKey][]timeline.Range {
+	rangesByEpoch := map[store.EpochKey][]timeline.Range{}
+	for _, key := range keys {
+		epoch := store.EpochKey{Host: key.Host, Epoch: key.Epoch}
+		rangesByEpoch[epoch] = append(rangesByEpoch[epoch], key.Range)
+	}
+	for epoch, ranges := range rangesByEpoch {
+		rangesByEpoch[epoch] = timeline.MergeRanges(ranges)
+	}
+	return rangesByEpoch
+}
+
+// listExpiring returns the time that an expiry of keys would newly expire.
+func listExpiring(state *catalog.State, keys []store.Key, cutoff int64) (expiring []catalog.EpochRanges) {
+	names := replica.IndexHostNames(state)
+	for epoch, ranges := range groupRanges(keys) {
+		candidate := catalog.EpochRanges{Host: names[epoch.Host], Epoch: epoch.Epoch, Ranges: ranges}
+		if candidate.Ranges = state.ListExpiring(candidate, cutoff); len(candidate.Ranges) > 0 {
+			expiring = append(expiring, candidate)
+		}
+	}
+	return expiring
+}
+
+// selectExpiring returns the keys of those entries that are not held, and whose expiry would change the catalog.
+func selectExpiring(state *catalog.State, entries []store.Entry, cutoff int64) (keys []store.Key) {
+	holds := replica.CompileHolds(state.Holds)
+	for _, entry := range entries {
+		if !holds.CoversKey(entry.Key) {
+			keys = append(keys, entry.Key)
+		}
+	}
+	rangesByEpoch := map[store.EpochKey][]timeline.Range{}
+	for _, expiring := range listExpiring(state, keys, cutoff) {
+		rangesByEpoch[store.EpochKey{Host: store.HashHost(expiring.Host), Epoch: expiring.Epoch}] =
+			timeline.MergeRanges(expiring.Ranges)
+	}
+	return slices.DeleteFunc(keys, func(key store.Key) bool {
+		ranges := rangesByEpoch[store.EpochKey{Host: key.Host, Epoch: key.Epoch}]
+		index, _ := slices.BinarySearchFunc(ranges, key.Start, func(r timeline.Range, start int64) int {
+			if r.End <= start {
+				return -1
+			}
+			return 1
+		})
+		return index == len(ranges) || !ranges[index].Overlaps(key.Range)
+	})
+}
+
+// proposeExpiry returns a state in which the ranges of the segments of entries have expired, unless they are held or
+// renewed, or another collector has received them again since cutoff.
+func (s *Service) proposeExpiry(ctx context.Context, state *catalog.State, entries []store.Entry,
+	cutoff int64) (*catalog.State, error) {
+	keys := selectExpiring(state, entries, cutoff)
+	if len(keys) == 0 || !state.IsUpgraded() {
+		return state, nil
+	}
+	ages, silentCount := s.SurveyCopies(ctx, state, keys, cutoff)
+	if err := s.checkSurvey(silentCount); err != nil {
+		return nil, err
+	}
+	keys = selectByAge(keys, ages, repair.NoCopy, repair.OldCopy)
+	s.unconfirmed = append(s.unconfirmed, proposal{keys, cutoff})
+	return s.commitExpiry(ctx, state, listExpiring(state, keys, cutoff), cutoff)
+}
+
+func selectByAge(keys []store.Key, ages []repair.CopyAge, selectedAges ...repair.CopyAge) (selected []store.Key) {
+	for i, key := range keys {
+		if slices.Contains(selectedAges, ages[i]) {
+			selected = append(selected, key)
+		}
+	}
+	return selected
+}
+
+// checkSurvey fails if a later acknowledgement may have reached only collectors that did not respond.
+func (s *Service) checkSurvey(silentCount int) error {
+	if silentCount < placement.AcknowledgeCount {
+		s.silentSince = time.Time{}
+		return nil
+	}
+	if s.silentSince.IsZero() {
+		s.silentSince = time.Now()
+	}
+	if time.Since(s.silentSince) > maxSurveyDelay {
+		return nil
+	}
+	return fmt.Errorf("%d collectors that did not respond may hold younger copies of expiring segments", silentCount)
+}
+
+// commitExpiry expires the given time, in commands of at most maxRangesPerExpiry ranges.
+func (s *Service) commitExpiry(ctx context.Context, state *catalog.State, expiring []catalog.EpochRanges,
+	cutoff int64) (_ *catalog.State, err error) {
+	for _, ranges := range splitRanges(expiring, maxRangesPerExpiry) {
+		state, err = s.cluster.ProposeCommand(ctx, catalog.Command{Expire: &catalog.Expiry{Cutoff: cutoff, Ranges: ranges}})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return state, nil
+}
+
+// splitRanges returns the ranges of epochs in batches of at most maxCount.
+func splitRanges(epochs []catalog.EpochRanges, maxCount int) (batches [][]catalog.EpochRanges) {
+	remainingCount := 0
+	for _, epoch := range epochs {
+		for ranges := epoch.Ranges; len(ranges) > 0; {
+			if remainingCount == 0 {
+				batches, remainingCount = append(batches, nil), maxCount
+			}
+			count := min(len(ranges), remainingCount)
+			epoch.Ranges, ranges, remainingCount = ranges[:count], ranges[count:], remainingCount-count
+			batches[len(batches)-1] = append(batches[len(batches)-1], epoch)
+		}
+	}
+	return batches
+}
+
+// confirmExpiries repeats the surveys of the previous step. An upload that was acknowledged between a survey and its
+// expiry has registered no renewal, so this collector registers it.
+func (s *Service) confirmExpiries(ctx context.Context) error {
+	for len(s.unconfirmed) > 0 {
+		state, err := s.cluster.SyncState(ctx)
+		if err != nil {
+			return err
+		}
+		next := s.unconfirmed[0]
+		ages, silentCount := s.SurveyCopies(ctx, state, next.keys, next.cutoff)
+		if err := s.checkSurvey(silentCount); err != nil {
+			return err
+		}
+		names := replica.IndexHostNames(state)
+		for epoch, ranges := range groupRanges(selectByAge(next.keys, ages, repair.YoungCopy)) {
+			for _, span := range ranges {
+				if state, err = s.renewRange(ctx, state, names[epoch.Host], epoch.Epoch, span); err != nil {
+					return err
+				}
+			}
+		}
+		s.unconfirmed = s.unconfirmed[1:]
+	}
+	return nil
+}
+
+// renewRange makes the expired time that epoch owns in span readable again.
+func (s *Service) renewRange(ctx context.Context, state *catalog.State, name string, epoch uint64,
+	span timeline.Range) (_ *catalog.State, err error) {
+	for _, owned := range state.Hosts[name].ClipSpans(span) {
+		isExpired := func() bool { return state.Hosts[name].GetOwnership(epoch, owned.Range).Expired }
+		if owned.Epoch != epoch || !isExpired() {
+			continue
+		}
+		if host := state.Hosts[name]; !host.Fenced { // a claim would end the takeover
+			state, err = s.cluster.ProposeCommand(ctx, catalog.Command{Claim: &catalog.Claim{
+				Epoch: api.Epoch{Host: name, ID: epoch, Start: owned.Start, End: owned.End}, Version: host.Version,
+				Renewal: &catalog.Renewal{Range: owned.Range, Epoch: epoch, ReceivedAt: s.cluster.GetReceiptTime()},
+			}})
+			if err != nil {
+				return nil, err
+			}
+		}
+		if isExpired() {
+			return nil, fmt.Errorf("renew %v of host %q: its epochs are changing", owned.Range, name)
+		}
+	}
+	return state, nil
+}
+
+// ExpireDeleted records the expiry of old time whose segments are gone without one: an earlier release has deleted
+// them, or all their holders have left. Only the leader does so.
+func (s *Service) ExpireDeleted(ctx context.Context, clocks []time.Time) error {
+	if len(clocks) < 2 || !s.cluster.IsLeader() || !s.cluster.GetState().IsUpgraded() {
+		return nil
+	}
+	state, err := s.cluster.SyncState(ctx)
+	if err != nil {
+		return err
+	}
+	cutoff := s.getCutoff(clocks)
+	_, err = s.commitExpiry(ctx, state, s.ListDeleted(ctx, state, cutoff), cutoff.Unix())
+	return err
+}
