@@ -18,6 +18,9 @@ import (
 // rollupTimeout bounds the building of one block, which continues after its request has ended.
 const rollupTimeout = 5 * time.Minute
 
+// usualReach is the distance from a block within which nearly every build reads.
+const usualReach = int64(5 * time.Minute)
+
 // maxCountedAge is the age from which the findings of a block are history, which Options.CountFindings omits.
 const maxCountedAge = 10 * time.Minute
 
@@ -101,19 +104,48 @@ func (t indexContext) buildBlock(ctx context.Context, request blockRequest) (ind
 	readEntries := func(slot timeline.Slot, hosts []deployment.HostIndex) (index.EntrySet, error) {
 		return t.gatherEntries(ctx, entriesRequest{slot, hosts, entryLimits{request.Limits.Span, time.Until(deadline)}})
 	}
-	siteVersion := t.getSiteVersion()
+	neighborhood := request.Block.Range().Widen(usualReach)
+	siteVersion, nearVersion := t.getSiteVersion(), t.getCoverageVersion(neighborhood)
 	content, err := index.Rollup(t.store.Rules, request.Block, index.RollupSource{ReadEntries: readEntries, IsConcurrent: t.IsPresolving})
 	if err != nil {
 		return index.Dependencies{}, err
 	}
 	content.CoverageVersion = t.getCoverageVersion(content.Reach)
-	if t.getSiteVersion() != siteVersion { // the entries may precede the change, so the block is stored as stale
+	isUnchanged := t.getSiteVersion() == siteVersion ||
+		content.Reach.Intersect(neighborhood) == content.Reach && t.getCoverageVersion(neighborhood) == nearVersion
+	if !isUnchanged { // the entries may precede the change, so the block is stored as stale
 		content.CoverageVersion = ^content.CoverageVersion
+	}
+	if stored, isBetter := t.findBetterContent(ctx, content); isBetter {
+		return stored, nil
 	}
 	if t.CountFindings == nil || time.Since(time.Unix(0, request.Block.Range().End)) > maxCountedAge {
 		return content.Dependencies, t.store.WriteBlock(content)
 	}
 	return content.Dependencies, t.writeAndCount(ctx, content)
+}
+
+// findBetterContent returns the dependencies of the stored block if content, being stale or partly unindexed, has nothing
+// that the block lacks. A build of another class or process may have stored it while content was rolled up.
+func (t indexContext) findBetterContent(ctx context.Context, content *index.Content) (stored index.Dependencies, isBetter bool) {
+	unindexed := map[string][]timeline.Range{}
+	for _, missing := range content.Missing {
+		if missing.Reason == NotIndexed {
+			unindexed[missing.Host] = append(unindexed[missing.Host], missing.Range)
+		}
+	}
+	isCurrent := t.hasCurrentVersion(content.Dependencies)
+	if isCurrent && len(unindexed) == 0 {
+		return stored, false
+	}
+	stored, err := t.store.ReadDependencies(content.Block)
+	if err != nil || !t.hasCurrentVersion(stored) {
+		return stored, false
+	}
+	probe := t.newCoverageProbe(ctx)
+	return stored, !isCurrent || !slices.ContainsFunc(stored.Missing, func(missing timeline.Missing) bool {
+		return len(timeline.SubtractRanges([]timeline.Range{missing.Range}, unindexed[missing.Host])) > 0 && probe.hasChanged(missing)
+	})
 }
 
 // writeAndCount stores content, and passes the findings that the block's previous content lacked to CountFindings.

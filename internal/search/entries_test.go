@@ -224,12 +224,17 @@ func TestNoSlotBesideExpiredTimeIsSolved(t *testing.T) {
 	f.node.expired = timeline.Range{End: f.block.Range().Start}
 	result := searchAllPages(t, f.Service, Request{})
 	end := f.block.Range().Start + expiryReach
+	inWindowCount := 0
 	for _, missing := range result.Missing {
-		if missing.Reason != string(timeline.Expired) || int64(missing.End) != end {
+		isInWindow := missing.End > result.Start // the others are the expired margin before it
+		if missing.Reason != string(timeline.Expired) || isInWindow && int64(missing.End) != end {
 			t.Errorf("the search lacks %+v, expected only expired ranges up to %d", missing, end)
 		}
+		if isInWindow {
+			inWindowCount++
+		}
 	}
-	if len(result.Missing) != len(f.node.Extents) || result.Total == 0 || int64(result.Findings[0].Time) < end {
+	if inWindowCount != len(f.node.Extents) || result.Total == 0 || int64(result.Findings[0].Time) < end {
 		t.Errorf("the search has %d findings and lacks %v, expected one range for each host", result.Total, result.Missing)
 	}
 }

@@ -13,10 +13,7 @@ func describeFinding(m *model.Model, finding *index.Finding) Finding {
 	var step trace.Step
 	step.AddFields(getType(m, finding.CallType), finding.CallFields)
 	step.AddFields(getType(m, finding.Type), finding.Fields)
-	fromHost, toHost := finding.Peer, finding.Host
-	if finding.Outbound {
-		fromHost, toHost = toHost, fromHost
-	}
+	fromHost, toHost := finding.GetHosts()
 	described := Finding{
 		Time: trace.Time(finding.Time), Host: m.Deployment.Hosts[finding.Host].Name,
 		Kind: finding.Kind.String(), Type: getType(m, finding.Type).Name,
@@ -31,6 +28,8 @@ func describeFinding(m *model.Model, finding *index.Finding) Finding {
 		described.Cause = &FindingCause{describeCause(m, finding.Origin.Cause), trace.Observed}
 		if finding.Origin.IsHidden {
 			described.Cause.Label = trace.Inferred
+		} else if finding.Origin.IsLost {
+			described.Cause.Label = trace.Lost
 		}
 	}
 	return described
@@ -41,6 +40,7 @@ func describeCause(m *model.Model, cause index.Cause) Cause {
 		getType(m, cause.Type).Name,
 		getEndpointName(m.Deployment, cause.Component, deployment.UnknownHost),
 		index.OutcomeNames[cause.Outcome],
+		cause.IsUnresolved,
 	}
 }
 

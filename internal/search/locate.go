@@ -40,15 +40,20 @@ type blockGroup struct {
 func (t indexContext) listBlocks(_ context.Context, blocks []index.Block) ([]blockGroup, error) {
 	var groups []blockGroup
 	for block, dependencies := range t.store.ListBlocks(blocks) {
-		if !t.hasCurrentVersion(dependencies) {
-			continue
+		if t.hasCurrentVersion(dependencies) {
+			groups = addToGroups(groups, block, dependencies)
 		}
-		if missing := makeRelative(block, dependencies.Missing); len(groups) == 0 || !slices.Equal(groups[len(groups)-1].Missing, missing) {
-			groups = append(groups, blockGroup{Missing: missing})
-		}
-		groups[len(groups)-1].Blocks = append(groups[len(groups)-1].Blocks, block)
 	}
 	return groups, nil
+}
+
+// addToGroups adds block to the last of groups if that has its missing ranges, which it changes by makeRelative.
+func addToGroups(groups []blockGroup, block index.Block, dependencies index.Dependencies) []blockGroup {
+	if missing := makeRelative(block, dependencies.Missing); len(groups) == 0 || !slices.Equal(groups[len(groups)-1].Missing, missing) {
+		groups = append(groups, blockGroup{Missing: missing})
+	}
+	groups[len(groups)-1].Blocks = append(groups[len(groups)-1].Blocks, block)
+	return groups
 }
 
 // locateBlocks asks every collector which of blocks it holds. Among several holders it prefers the owner.

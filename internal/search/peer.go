@@ -84,7 +84,7 @@ type peerMethods struct {
 	readEntries peerMethod[entriesRequest, encodedEntries]
 	ensureBlock peerMethod[blockRequest, storedBlock]
 	listBlocks  peerMethod[[]index.Block, []blockGroup]
-	scanBlocks  peerMethod[scanRequest, *index.Tally]
+	scanBlocks  peerMethod[scanRequest, scanResponse]
 }
 
 func (s *Service) registerPeerMethods() {

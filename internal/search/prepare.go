@@ -24,7 +24,6 @@ const (
 // preparation builds the blocks that one search needs. Its methods may run concurrently.
 type preparation struct {
 	modelPart
-	span     timeline.Range
 	progress func(done, total int) // may be nil
 
 	mutex                     sync.Mutex
@@ -32,12 +31,10 @@ type preparation struct {
 	builtCount, requiredCount int
 }
 
-// prepareBlocks locates the blocks of p, and builds absent and stale ones for a search of span until ctx ends. It leaves
+// prepareBlocks locates the blocks of p, and builds absent and stale ones until ctx ends. It leaves
 // the rest to the background. A stale block stays usable, since it names the coverage that it lacks.
-func (p modelPart) prepareBlocks(
-	ctx context.Context, span timeline.Range, progress func(done, total int),
-) (map[index.Block]storedBlock, error) {
-	current := &preparation{modelPart: p, span: span, progress: progress, located: p.locateBlocks(context.WithoutCancel(ctx), p.blocks)}
+func (p modelPart) prepareBlocks(ctx context.Context, progress func(done, total int)) (map[index.Block]storedBlock, error) {
+	current := &preparation{modelPart: p, progress: progress, located: p.locateBlocks(context.WithoutCancel(ctx), p.blocks)}
 	live, history := current.listRequiredBlocks(context.WithoutCancel(ctx))
 	current.requiredCount = len(live) + len(history)
 	classes, ctx := errgroup.WithContext(ctx)
@@ -60,9 +57,14 @@ func (p modelPart) buildPreview(ctx context.Context, start int64) error {
 	return nil // the build of the whole block logs any other error
 }
 
+// getReach returns the time on which the findings of p can depend.
+func (p modelPart) getReach() timeline.Range {
+	return timeline.Range{End: p.span.End + max(p.store.Model.Parameters.MaxActivation, index.MaxSilence) + index.Lookahead}
+}
+
 // listRequiredBlocks returns the absent and the stale blocks by workClass, and marks the stale ones as outdated.
 func (p *preparation) listRequiredBlocks(ctx context.Context) (live, history []index.Block) {
-	stale := p.markStaleBlocks(ctx, p.located, timeline.Range{End: p.span.End + p.store.Model.Parameters.MaxActivation + index.Lookahead})
+	stale := p.markStaleBlocks(ctx, p.located, p.getReach())
 	for _, block := range p.blocks {
 		_, found := p.located[block]
 		switch {
@@ -109,7 +111,9 @@ func (p *preparation) chooseLimits(ctx context.Context) entryLimits {
 		return entryLimits{Span: timeline.Range{End: math.MaxInt64}}
 	}
 	end := max(p.span.End, GetLiveEnd(time.Now()).UnixNano()) + index.Lookahead
-	limits := entryLimits{Span: timeline.Range{End: timeline.SlotAt(end - 1).Range().End}, Wait: maxEntryWait}
+	// Only the next periodic message shows that the last one in the window has not stopped.
+	lastInstant := max(end-1, p.span.End+p.store.LongestPeriod)
+	limits := entryLimits{Span: timeline.Range{End: timeline.SlotAt(lastInstant).Range().End}, Wait: maxEntryWait}
 	if deadline, found := ctx.Deadline(); found {
 		limits.Wait = time.Until(deadline) - rollupReserve
 	}

@@ -66,6 +66,8 @@ type Cause struct {
 	Type      string `json:"type"`
 	Component string `json:"component"` // the sender of a failure message, or the callee of a failed call
 	Outcome   string `json:"outcome"`   // one of index.OutcomeNames
+	// Unresolved says that this is only the last known failure of the chain, which may continue at its sender.
+	Unresolved bool `json:"unresolved,omitempty"`
 }
 
 // FindingCause is the most probable origin of one finding.
@@ -121,12 +123,14 @@ type resultBuilder struct {
 	traffic    map[string]index.Traffic
 	missing    []timeline.Missing
 	scanned    []timeline.Range
+	extents    map[string]timeline.Range
 }
 
-func newResultBuilder(scan *index.Scan) *resultBuilder {
+func newResultBuilder(scan *index.Scan, extents map[string]timeline.Range) *resultBuilder {
 	histogramStart := trace.Time(scan.Span.Start - scan.Span.Start%scan.BucketLength)
 	return &resultBuilder{
 		scan:       scan,
+		extents:    extents,
 		types:      map[TypeCount]int64{},
 		components: map[string]int64{},
 		causes:     map[Cause]index.CauseCount{},
@@ -149,15 +153,7 @@ func (b *resultBuilder) addPart(part modelPart, tally *index.Tally, scanned map[
 		b.scanned = append(b.scanned, clipBlock(block))
 	}
 	b.missing = append(b.missing, mergeDependencies(scanned, clipBlock)...)
-	b.missing = append(b.missing, tally.Pending...)
-	last := scanned[index.BlockAt(part.span.End-1)]
-	following := timeline.Range{Start: part.span.End, End: part.span.End + index.Lookahead}
-	for _, missing := range last.Missing {
-		missing.Range = last.getRange(missing).Intersect(following)
-		if missing.IsTransient() {
-			b.missing = append(b.missing, missing)
-		}
-	}
+	b.addOuterMissing(part.span, tally.Pending, scanned)
 	for key, count := range tally.Types {
 		b.result.Total += count
 		b.types[TypeCount{Kind: key.Kind.String(), Type: getType(m, key.Type).Name}] += count
@@ -177,6 +173,26 @@ func (b *resultBuilder) addPart(part modelPart, tally *index.Tally, scanned map[
 		b.result.Findings = append(b.result.Findings, describeFinding(m, &tally.Findings[position]))
 	}
 	b.addBuckets(tally, b.scan.BucketAt(part.span.Start))
+}
+
+// addOuterMissing adds the absent coverage outside span on which its findings depend: that in its margins, and the pending
+// ranges of its tally. The time before a host's first capture and after its last merely ends a search, as in a query.
+func (b *resultBuilder) addOuterMissing(span timeline.Range, pending []timeline.Missing, scanned map[index.Block]storedBlock) {
+	for _, missing := range pending {
+		if missing.Reason == timeline.NotCaptured {
+			missing.Range = missing.Intersect(b.extents[missing.Host])
+		}
+		b.missing = append(b.missing, missing)
+	}
+	addMargin := func(stored storedBlock, margin timeline.Range) {
+		for _, missing := range stored.Missing {
+			if missing.Range = stored.getRange(missing).Intersect(margin); index.MattersInMargin(missing) {
+				b.missing = append(b.missing, missing)
+			}
+		}
+	}
+	addMargin(scanned[index.BlockAt(span.Start)], timeline.Range{Start: span.Start - index.Lookahead, End: span.Start})
+	addMargin(scanned[index.BlockAt(span.End-1)], timeline.Range{Start: span.End, End: span.End + index.Lookahead})
 }
 
 // addCauses adds the causes of a tally under m to counts.

@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"kilntrace/internal/base/timeline"
@@ -48,18 +49,19 @@ func (s *Service) Search(ctx context.Context, request Request, progress func(don
 	}
 	buildCtx, cancel := limitBuildTime(ctx, request.Wait)
 	defer cancel()
-	builder := newResultBuilder(scan)
+	builder := newResultBuilder(scan, extents)
 	if request.Wait > 0 && s.Cluster == nil && len(blocks) > 0 {
 		if err := parts[0].buildPreview(ctx, max(scan.Span.Start, scan.After.Time, getHull(extents).Start)); err != nil {
 			return nil, err
 		}
 	}
 	for position, part := range parts {
-		located, err := part.prepareBlocks(buildCtx, part.span, progress)
+		located, err := part.prepareBlocks(buildCtx, progress)
 		if err != nil {
 			return nil, err
 		}
-		builder.addPart(part, part.gatherTally(ctx, scans[position], located), located)
+		tally, scanned := part.gatherTally(ctx, scans[position], located)
+		builder.addPart(part, tally, scanned)
 	}
 	if ctx.Err() == context.Canceled {
 		return nil, ctx.Err()
@@ -112,43 +114,78 @@ type scanRequest struct {
 	Blocks []index.Block
 }
 
-// scanBlocks builds again the blocks that it cannot read, as far as maxRebuildTime allows.
-func (t indexContext) scanBlocks(ctx context.Context, request scanRequest) (*index.Tally, error) {
+// scanResponse is a tally with the dependencies of the files that it counts.
+type scanResponse struct {
+	Tally  *index.Tally
+	Groups []blockGroup // may also list some of Tally.AbsentBlocks
+}
+
+// scanBlocks builds again the blocks that are unreadable or of other captures, as far as maxRebuildTime allows.
+func (t indexContext) scanBlocks(ctx context.Context, request scanRequest) (scanResponse, error) {
 	const maxRebuildTime = 2 * time.Second
-	tally, err := t.store.ScanBlocks(ctx, request.Scan, request.Blocks)
-	if err != nil || len(tally.AbsentBlocks) == 0 {
-		return tally, err
+	response, err := t.scanCurrentBlocks(ctx, request)
+	if err != nil || len(response.Tally.AbsentBlocks) == 0 {
+		return response, err
 	}
-	t.Logger.Warn("rebuilding unreadable search index blocks", "count", len(tally.AbsentBlocks))
+	t.Logger.Warn("rebuilding unreadable or outdated search index blocks", "count", len(response.Tally.AbsentBlocks))
 	buildCtx, cancel := context.WithTimeout(ctx, maxRebuildTime)
 	defer cancel()
-	for _, block := range tally.AbsentBlocks {
+	for _, block := range response.Tally.AbsentBlocks {
 		if _, err := t.ensureBlock(buildCtx, newBlockRequest(block)); err != nil {
 			t.logBuildFailure(buildCtx, block, err)
 			break
 		}
 	}
-	return t.store.ScanBlocks(ctx, request.Scan, request.Blocks)
+	return t.scanCurrentBlocks(ctx, request)
 }
 
-// gatherTally has each block scanned by its holder, and deletes from located those that were not scanned.
-func (t indexContext) gatherTally(ctx context.Context, scan *index.Scan, located map[index.Block]storedBlock) *index.Tally {
-	unscanned := map[api.Member][]index.Block{}
+func (t indexContext) scanCurrentBlocks(ctx context.Context, request scanRequest) (response scanResponse, err error) {
+	var mutex sync.Mutex
+	response.Tally, err = t.store.ScanAcceptedBlocks(ctx, request.Scan, request.Blocks,
+		func(block index.Block, dependencies index.Dependencies) bool {
+			if !t.hasCurrentVersion(dependencies) {
+				return false
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			response.Groups = addToGroups(response.Groups, block, dependencies)
+			return true
+		})
+	return response, err
+}
+
+// gatherTally has each located block scanned by its holder. It returns the blocks that were scanned, with the dependencies
+// that they had then.
+func (p modelPart) gatherTally(
+	ctx context.Context, scan *index.Scan, located map[index.Block]storedBlock,
+) (tally *index.Tally, scanned map[index.Block]storedBlock) {
+	assigned := map[api.Member][]index.Block{}
 	for _, block := range slices.Sorted(maps.Keys(located)) {
-		unscanned[located[block].Holder] = append(unscanned[located[block].Holder], block)
+		assigned[located[block].Holder] = append(assigned[located[block].Holder], block)
 	}
-	tally := t.store.NewTally(scan)
-	assigned := maps.Clone(unscanned)
-	for result := range hedge.RunAll(ctx, slices.Collect(maps.Keys(assigned)), func(holder api.Member) (*index.Tally, error) {
-		return t.peers.scanBlocks.callMember(ctx, t, holder, scanRequest{scan, assigned[holder]})
+	tally, scanned = p.store.NewTally(scan), map[index.Block]storedBlock{}
+	for result := range hedge.RunAll(ctx, slices.Collect(maps.Keys(assigned)), func(holder api.Member) (scanResponse, error) {
+		return p.peers.scanBlocks.callMember(ctx, p.indexContext, holder, scanRequest{scan, assigned[holder]})
 	}) {
-		if result.Err == nil {
-			tally.Add(result.Value, scan.Limit)
-			unscanned[result.Target] = result.Value.AbsentBlocks
+		if result.Err != nil {
+			continue
+		}
+		tally.Add(result.Value.Tally, scan.Limit)
+		for _, group := range result.Value.Groups {
+			for _, block := range group.Blocks {
+				scanned[block] = storedBlock{block, result.Target, group.Missing}
+			}
 		}
 	}
-	for _, block := range slices.Concat(slices.Collect(maps.Values(unscanned))...) {
-		delete(located, block)
+	for _, block := range tally.AbsentBlocks {
+		delete(scanned, block)
 	}
-	return tally
+	// A block that was marked as stale and not rebuilt is marked again.
+	changed := maps.Clone(scanned)
+	maps.DeleteFunc(changed, func(block index.Block, stored storedBlock) bool {
+		return slices.Equal(stored.Missing, located[block].Missing)
+	})
+	p.markStaleBlocks(ctx, changed, p.getReach())
+	maps.Copy(scanned, changed)
+	return tally, scanned
 }

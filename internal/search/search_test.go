@@ -21,7 +21,11 @@ import (
 )
 
 func openScenario(t *testing.T, name string) (*workloadtest.Workload, *FileNode, *Service) {
-	w := workloadtest.Simulate(t, scenario.Options{Scenario: name, HostCount: 8, HostRate: 1000, Seed: 4, ProfileMessages: 20_000})
+	return openWorkload(t, scenario.Options{Scenario: name, HostCount: 8, HostRate: 1000, Seed: 4, ProfileMessages: 20_000})
+}
+
+func openWorkload(t *testing.T, options scenario.Options) (*workloadtest.Workload, *FileNode, *Service) {
+	w := workloadtest.Simulate(t, options)
 	node, err := NewFileNode(t.Context(), w.NewEngine(t, w.Captures, query.Options{}), w.Captures)
 	if err != nil {
 		t.Fatal(err)
@@ -160,7 +164,7 @@ func TestCauseOfEachFindingIsThatOfItsTrace(t *testing.T) {
 		if slices.ContainsFunc(tree.Nodes, func(node *trace.Node) bool { return node.Step == nil }) {
 			continue // a chain in the index ends at a message that every tap missed
 		}
-		expected := FindingCause{Cause{origin.Type, origin.From, "failure"}, origin.Label}
+		expected := FindingCause{Cause{Type: origin.Type, Component: origin.From, Outcome: "failure"}, origin.Label}
 		if origin.Outcome != "" {
 			expected.Component, expected.Outcome = origin.To, "timeout"
 		}

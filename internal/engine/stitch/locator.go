@@ -15,8 +15,9 @@ import (
 
 const (
 	locatorSize = 16
-	hashBits    = 44 // the host index takes the other 20 bits of the second word
-	hashMask    = 1<<hashBits - 1
+	// HashBits is the size of Locator.Hash. The host index takes the other 20 bits of the second word.
+	HashBits = 44
+	hashMask = 1<<HashBits - 1
 )
 
 // Locator identifies one message at one tap, and says where to find it. A trace id is the locator of the
@@ -46,13 +47,13 @@ func ParseLocator(text string) (Locator, error) {
 			text, 2*locatorSize)
 	}
 	word := binary.BigEndian.Uint64(data[8:])
-	return Locator{deployment.HostIndex(word >> hashBits), int64(binary.BigEndian.Uint64(data)), word & hashMask}, nil
+	return Locator{deployment.HostIndex(word >> HashBits), int64(binary.BigEndian.Uint64(data)), word & hashMask}, nil
 }
 
 // String returns 32 hexadecimal digits.
 func (l Locator) String() string {
 	var data [locatorSize]byte
 	binary.BigEndian.PutUint64(data[:], uint64(l.Time))
-	binary.BigEndian.PutUint64(data[8:], uint64(l.Host)<<hashBits|l.Hash)
+	binary.BigEndian.PutUint64(data[8:], uint64(l.Host)<<HashBits|l.Hash)
 	return hex.EncodeToString(data[:])
 }

@@ -159,6 +159,7 @@ export interface Cause {
   type: string;
   component: string;
   outcome: string;
+  unresolved?: boolean;
 }
 
 export interface CauseCount extends Cause {

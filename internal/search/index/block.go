@@ -92,11 +92,13 @@ func (f *Finding) getGroup() Group {
 	return Group{Kind: f.Kind, Type: f.Type, Component: *responsible, Cause: f.Origin.Cause}
 }
 
+type groupKey [8]int32
+
 // getKey returns the members of g, in the order in which they are sorted and stored.
-func (g Group) getKey() [7]int32 {
-	return [...]int32{
+func (g Group) getKey() groupKey {
+	return groupKey{
 		int32(g.Kind), int32(g.Type), int32(g.Component), int32(g.Cause.Type), int32(g.Cause.CallType),
-		int32(g.Cause.Component), int32(g.Cause.Outcome),
+		int32(g.Cause.Component), int32(g.Cause.Outcome), int32(convertFlag(g.Cause.IsUnresolved)),
 	}
 }
 
@@ -106,4 +108,6 @@ type Content struct {
 	Dependencies
 	Traffic  []Traffic // by host
 	Findings []Finding
+	// Influences lists what parts of Missing can change, unless the margins of a window imply it.
+	Influences []Influence
 }

@@ -3,6 +3,7 @@ package index
 import (
 	"slices"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer"
 	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/model/deployment"
@@ -33,6 +34,8 @@ type Cause struct {
 	// Component is the sender of a failure message, or the callee of a failed call.
 	Component deployment.ComponentIndex
 	Outcome   Outcome
+	// IsUnresolved says that this is only the last known failure of the chain: the index lacks the run that sent it.
+	IsUnresolved bool
 }
 
 var noCause = Cause{Type: wire.UnknownType, CallType: wire.UnknownType, Component: deployment.UnknownComponent, Outcome: NoCause}
@@ -40,11 +43,12 @@ var noCause = Cause{Type: wire.UnknownType, CallType: wire.UnknownType, Componen
 // Origin is where the chain of causes from a finding ends. In an Entry it ends on the entry's host.
 type Origin struct {
 	Cause
-	IsHidden bool
+	IsHidden, IsLost bool
 	// NextKey, in an Entry, is the Record.Key of an origin that the host received. The chain continues at its sender's
 	// sighting. It is 0 for any other origin.
 	NextKey  uint64
 	NextTime int64
+	NextHost deployment.HostIndex // the sender's
 }
 
 // getOwnOrigin returns the origin of a finding that is its own cause.
@@ -63,19 +67,69 @@ func (f *Finding) getOwnOrigin() Origin {
 // findRun returns the run of event and its index in it. The run is nil if it is not available.
 func (b *entryBuilder) findRun(event *wire.Event) (*infer.Run, int, error) {
 	match, err := b.observer.FindRun(b.ctx, stitch.NewProbe(b.host, event))
-	b.entry.Missing = append(b.entry.Missing, match.Missing...)
+	b.runMissing = append(b.runMissing, match.Missing...)
 	return match.Run, match.Step, err
 }
 
-// findOrigin follows a failure message to its origin on the host, through a shared call too.
-func (b *entryBuilder) findOrigin(failure *Finding, event *wire.Event) (Origin, error) {
-	if !event.Outbound {
-		return Origin{Cause: failure.getOwnOrigin().Cause, NextKey: failure.Key, NextTime: failure.Time}, nil
+// takeRunMissing returns the absent coverage of the runs that were found since its last call.
+func (b *entryBuilder) takeRunMissing() (missing []timeline.Missing) {
+	missing, b.runMissing = b.runMissing, nil
+	return missing
+}
+
+// completeRecord takes from the run of event what the packets leave open, as a trace does: the component on this host, and
+// for a connection attempt also the call that it stands for.
+func (b *entryBuilder) completeRecord(record *Record, event *wire.Event) error {
+	local := record.To
+	if event.Outbound {
+		local = record.From
+	}
+	if local != deployment.UnknownComponent && !event.IsConnectionAttempt() {
+		return nil
 	}
 	run, index, err := b.findRun(event)
 	if run == nil || err != nil {
-		return failure.getOwnOrigin(), err
+		return err
 	}
+	step := &run.Steps[index]
+	if step.Kind == wire.KindReply && step.Parent != infer.NoStep {
+		record.completeParticipants(run.Steps[step.Parent].To, run.Steps[step.Parent].From)
+	}
+	record.completeParticipants(step.From, step.To)
+	if record.Type == wire.UnknownType {
+		record.Type = step.Type
+	}
+	return nil
+}
+
+// completeParticipants replaces the unknown components of r.
+func (r *Record) completeParticipants(from, to deployment.ComponentIndex) {
+	if r.From == deployment.UnknownComponent {
+		r.From = from
+	}
+	if r.To == deployment.UnknownComponent {
+		r.To = to
+	}
+}
+
+// findOrigin follows a failure message to its origin on the host.
+func (b *entryBuilder) findOrigin(failure *Finding, event *wire.Event) (Origin, error) {
+	origin := failure.getOwnOrigin()
+	if !event.Outbound {
+		origin.NextKey, origin.NextTime, origin.NextHost = failure.Key, failure.Time, event.Peer
+		if event.Kind != wire.KindReply || event.Call != nil {
+			return origin, nil
+		}
+	}
+	run, index, err := b.findRun(event) // that of a reply without a call names the time that may hold the call
+	if run == nil || err != nil || !event.Outbound {
+		return origin, err
+	}
+	return b.followCauses(run, index)
+}
+
+// followCauses returns the origin on the host of the failure at index in run, through a shared call too.
+func (b *entryBuilder) followCauses(run *infer.Run, index int) (Origin, error) {
 	index = stitch.FindLocalOrigin(run, index)
 	if shared := run.Steps[index].SharedCause; shared != nil {
 		other, call, err := b.findRun(shared)
@@ -87,7 +141,23 @@ func (b *entryBuilder) findOrigin(failure *Finding, event *wire.Event) (Origin, 
 			index = stitch.FindLocalOrigin(other, findCallFailure(other, call))
 		}
 	}
-	return b.describeOrigin(run, index), nil
+	return describeOrigin(run, index), nil
+}
+
+// addLostFailure records the origin of the reply to a received call, if both taps missed it and it was a failure. It returns
+// the absent coverage on which that record depends.
+func (b *entryBuilder) addLostFailure(call *wire.Event) ([]Influence, error) {
+	run, index, err := b.findRun(call)
+	failure := Finding{b.newRecord(call), Failure}
+	failure.Key, failure.Outbound = getLostReplyKey(failure.Key), true
+	failure.Type, failure.Fields, failure.From, failure.To = wire.UnknownType, nil, call.To, call.From
+	if run != nil && err == nil {
+		if reply := findCallFailure(run, index); reply != index {
+			failure.Origin, err = b.followCauses(run, reply)
+			b.entry.Recovered = append(b.entry.Recovered, failure)
+		}
+	}
+	return appendInfluences(nil, b.takeRunMissing(), failure.getSubject(), getInstant(call.Time)), err
 }
 
 // findCallFailure returns the index of the failure reply to a call, or else that of the call.
@@ -101,7 +171,7 @@ func findCallFailure(run *infer.Run, call int) int {
 	return reply
 }
 
-func (b *entryBuilder) describeOrigin(run *infer.Run, index int) Origin {
+func describeOrigin(run *infer.Run, index int) Origin {
 	step := &run.Steps[index]
 	if step.Event != nil && step.Event.IsConnectionFailure() && step.Parent != infer.NoStep {
 		call := &run.Steps[step.Parent]
@@ -110,15 +180,19 @@ func (b *entryBuilder) describeOrigin(run *infer.Run, index int) Origin {
 	origin := Origin{
 		Cause:    Cause{Type: step.Type, CallType: wire.UnknownType, Component: step.From, Outcome: FailureMessage},
 		IsHidden: step.Event == nil,
+		IsLost:   step.Event != nil && step.Event.Origin == wire.Lost,
 	}
 	switch {
 	case step.Aborted || step.Event != nil && step.Event.IsConnectionAttempt():
 		origin.Component, origin.Outcome = step.To, AbortedCall
 	case step.Kind == wire.KindCall && (step.TimedOut || !step.Failure):
 		origin.Component, origin.Outcome = step.To, NoTimelyReply
-	case step.Event != nil && !step.Event.Outbound:
-		origin.NextKey = stitch.NewLocator(b.host, &step.Event.Message).Hash
-		origin.NextTime = step.Event.Time
+	case step.Event != nil && !step.Event.Outbound && step.Failure:
+		origin.NextKey, origin.NextTime, origin.NextHost = computeKey(step.Event), step.Event.Time, step.Event.Peer
+		if origin.IsLost && step.Kind == wire.KindReply && step.Parent != infer.NoStep && run.Steps[step.Parent].Event != nil {
+			call := run.Steps[step.Parent].Event
+			origin.NextKey, origin.NextTime = getLostReplyKey(computeKey(call)), call.Time
+		}
 	}
 	if step.Kind == wire.KindReply && step.Parent != infer.NoStep {
 		origin.CallType = run.Steps[step.Parent].Type
@@ -126,30 +200,38 @@ func (b *entryBuilder) describeOrigin(run *infer.Run, index int) Origin {
 	return origin
 }
 
-// sentFailures holds the sightings of failures at their senders, by Record.Key.
-type sentFailures map[uint64][]*Finding
-
-func newSentFailures(sightings []*Finding) sentFailures {
-	sent := sentFailures{}
-	for _, sighting := range sightings {
-		if sighting.Kind == Failure && sighting.Outbound {
-			sent[sighting.Key] = append(sent[sighting.Key], sighting)
-		}
-	}
-	return sent
+// computeKey returns the Record.Key of event: the hash of its stitch.Locator, and above that a part of the digest by
+// which a trace tells apart the datagrams with one sequence number. The highest bit is 0.
+func computeKey(event *wire.Event) uint64 {
+	return (stitch.NewLocator(0, &event.Message).Hash | uint64(stitch.NewProbe(0, event).Digest)<<stitch.HashBits) &^ lostReplyBit
 }
 
-// resolveOrigin follows origin across hosts. It ends at a received failure whose sender has no sighting of it.
-func (s sentFailures) resolveOrigin(origin Origin) Origin {
-	for range maxChainLength {
-		candidates := s[origin.NextKey]
-		next := slices.IndexFunc(candidates, func(sighting *Finding) bool { return isNear(sighting.Time, origin.NextTime) })
-		if origin.NextKey == 0 || next < 0 {
+const lostReplyBit = 1 << 63
+
+// getLostReplyKey returns the key of a reply that both taps missed, which only its call identifies.
+func getLostReplyKey(callKey uint64) uint64 { return callKey | lostReplyBit }
+
+// resolveOrigin follows the origin of finding across hosts. It ends at a failure from a host without a tap, and is
+// unresolved at one whose sender has no sighting of it.
+func (r *rollup) resolveOrigin(finding *Finding, known sightingIndex) Origin {
+	origin := finding.Origin
+	for length := 0; origin.NextKey != 0 && r.getHistory(origin.NextHost) != nil; length++ {
+		sent := known.findNearest(sightingKey{origin.NextKey, Failure}, origin.NextTime, true)
+		radius := wire.MaxSkew
+		if sent != nil {
+			radius = measureDistance(sent.Time, origin.NextTime)
+		}
+		searched := getInstant(origin.NextTime).Widen(radius)
+		r.requireHistory(origin.NextHost, searched.Start, searched.End)
+		if sent == nil || length == maxChainLength {
+			r.addHostInfluences(finding, origin.NextHost, searched)
+			origin.IsUnresolved = true
 			break
 		}
-		origin = candidates[next].Origin
+		r.inheritInfluences(finding, sent.Finding)
+		origin = sent.Origin
 	}
-	origin.NextKey, origin.NextTime = 0, 0
+	origin.NextKey, origin.NextTime, origin.NextHost = 0, 0, 0
 	return origin
 }
 
@@ -171,5 +253,5 @@ func (c *CauseCount) Add(other CauseCount) {
 
 // GetLocator returns the locator of the finding's message.
 func (f *Finding) GetLocator() stitch.Locator {
-	return stitch.Locator{Host: f.Host, Time: f.Time, Hash: f.Key}
+	return stitch.Locator{Host: f.Host, Time: f.Time, Hash: f.Key & (1<<stitch.HashBits - 1)}
 }

@@ -20,7 +20,7 @@ const maxActivityGap = int64(500 * time.Millisecond)
 
 // Record is one tap's sighting of a message or of a connection reset.
 type Record struct {
-	Key        uint64 // identifies the message at both taps
+	Key        uint64 // identifies the message at both taps; see computeKey
 	Time       int64
 	Duration   int64 // see Kind
 	Host, Peer deployment.HostIndex
@@ -33,6 +33,14 @@ type Record struct {
 	// ConnectionError says why an Unanswered call has no reply, if a packet shows it.
 	ConnectionError wire.ConnectionError
 	Origin          Origin
+}
+
+// GetHosts returns the hosts of the sender and of the receiver.
+func (r *Record) GetHosts() (from, to deployment.HostIndex) {
+	if r.Outbound {
+		return r.Host, r.Peer
+	}
+	return r.Peer, r.Host
 }
 
 // Activity is an uninterrupted series of one sender's periodic messages of one type.
@@ -67,8 +75,11 @@ type Entry struct {
 	Traffic
 	Sightings []Finding
 	// Recovered holds the sent failures that only the peer's tap captured. They are no findings, but continue chains of causes.
+	// A failure that both taps missed has the time of its call, and the key of getLostReplyKey.
 	Recovered  []Finding
 	Activities []Activity
+	// Influences lists what parts of Missing can change, except for the OpenInfluences of OpenCalls.
+	Influences, OpenInfluences []Influence
 	// OpenCalls holds the calls whose search for a reply ended at transient missing coverage.
 	OpenCalls []OpenCall
 	// BaseMissing is Missing without the ranges of OpenCalls. It is set only if there are any.

@@ -8,7 +8,8 @@ import (
 // An entry has the encodings of a block file, with times from the start of its slot:
 //
 //	provenance, update provenance, missing ranges, reach, traffic, open call count, {time, key}..., base missing ranges,
-//	sighting count, {group, row}..., recovered count, {group, row}..., {start, group, row of the last message}...
+//	influences, open influences, sighting count, {group, row}..., recovered count, {group, row}...,
+//	{start, group, row of the last message}...
 
 // EncodeEntry returns the stored form of an entry of slot.
 func EncodeEntry(entry *Entry, slot timeline.Slot) []byte {
@@ -20,6 +21,7 @@ func EncodeEntry(entry *Entry, slot timeline.Slot) []byte {
 		data = appendIntegers(data, call.Time-start, int64(call.Key))
 	}
 	data = appendMissing(data, entry.BaseMissing, start)
+	data = encodeInfluences(encodeInfluences(data, entry.Influences, start), entry.OpenInfluences, start)
 	data = appendFindings(appendFindings(data, entry.Sightings, start), entry.Recovered, start)
 	for _, activity := range entry.Activities {
 		last := &Finding{activity.Last, Stopped}
@@ -53,6 +55,8 @@ func (r *Rules) DecodeEntry(data []byte, slot timeline.Slot) (*Entry, error) {
 		entry.OpenCalls = append(entry.OpenCalls, OpenCall{start + d.ReadSigned(), uint64(d.ReadSigned())})
 	}
 	entry.BaseMissing = d.readMissing(start)
+	entry.Influences = d.readInfluences(start, &limits)
+	entry.OpenInfluences = d.readInfluences(start, &limits)
 	entry.Sightings = d.readFindings(start, &limits)
 	entry.Recovered = d.readFindings(start, &limits)
 	for d.Len() > 0 {

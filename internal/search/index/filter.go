@@ -33,21 +33,14 @@ func (f Filter) Validate(m *model.Model) error {
 	return err
 }
 
-// redirectHiddenNames makes a type or a component that is never on the wire select the findings that it causes.
-func (f *Filter) redirectHiddenNames(m *model.Model) {
-	if f.Cause == "" && isHiddenType(m, f.Type) {
-		f.Type, f.Cause = "", f.Type
-	}
-	if component, found := m.Deployment.FindComponent(f.Component); found && f.CauseComponent == "" && isHidden(m, component) {
-		f.Component, f.CauseComponent = "", f.Component
-	}
-}
-
 // isHiddenType reports whether rules send the type with the given name, and only to components on their own host.
 func isHiddenType(m *model.Model, name string) bool {
 	isSent := false
 	for index := range m.Rules {
 		rule := &m.Rules[index]
+		if rule.Trigger == name && hasRemoteClient(m, rule.Class) {
+			return false
+		}
 		for step := range model.WalkSteps(rule.Steps) {
 			if !step.IsMessage() || step.Message != name {
 				continue
@@ -60,6 +53,22 @@ func isHiddenType(m *model.Model, name string) bool {
 		}
 	}
 	return isSent
+}
+
+// hasRemoteClient reports whether a component that no rule describes, and that can therefore send any request, can have a
+// peer of receiverClass on another host.
+func hasRemoteClient(m *model.Model, receiverClass string) bool {
+	isKnown := map[string]bool{}
+	for index := range m.Rules {
+		isKnown[m.Rules[index].Class] = true
+	}
+	for _, component := range m.Deployment.Components {
+		if !isKnown[component.Class] && crossesHosts(m.Deployment, component.Class, receiverClass) {
+			return true
+		}
+		isKnown[component.Class] = true
+	}
+	return false
 }
 
 // crossesHosts reports whether a component of senderClass can have a peer of receiverClass on another host.
@@ -100,22 +109,28 @@ type matcher struct {
 	causeType      wire.TypeIndex
 	causeComponent deployment.ComponentIndex
 	fields         *query.Filter // nil without field filters
+	// A type or a component that the model never puts on the wire also selects the findings whose hidden origin it is.
+	isTypeHidden, isComponentHidden bool
 }
 
 func newMatcher(m *model.Model, filter Filter) (*matcher, error) {
-	filter.redirectHiddenNames(m)
 	fields, err := trace.ParseFields(filter.Fields)
 	if err != nil {
 		return nil, err
 	}
 	result := &matcher{site: m.Deployment}
-	if resolved, err := query.NewFilter(m, trace.Query{Component: filter.Component, Type: filter.Type, Fields: fields}); err != nil {
+	if _, err := query.NewFilter(m, trace.Query{Component: filter.Component, Type: filter.Type, Fields: fields}); err != nil {
 		return nil, err
-	} else if len(fields) > 0 {
-		result.fields = resolved
+	}
+	if len(fields) > 0 {
+		if result.fields, err = query.NewFilter(m, trace.Query{Fields: fields}); err != nil {
+			return nil, err
+		}
 	}
 	result.component, _ = m.Deployment.FindComponent(filter.Component)
 	result.typeIndex, _ = m.FindType(filter.Type)
+	result.isTypeHidden = result.typeIndex >= 0 && isHiddenType(m, filter.Type)
+	result.isComponentHidden = result.component >= 0 && isHidden(m, result.component)
 	var found bool
 	if result.responsible, found = m.Deployment.FindComponent(filter.Responsible); !found && filter.Responsible != "" {
 		return nil, input.Errorf("component %q is not in the model's deployment", filter.Responsible)
@@ -141,27 +156,39 @@ func newMatcher(m *model.Model, filter Filter) (*matcher, error) {
 	return result, nil
 }
 
+// hasType reports whether typeIndex is that of the origin, or of the call to which it replies.
+func (c *Cause) hasType(typeIndex wire.TypeIndex) bool {
+	return typeIndex == c.Type || typeIndex == c.CallType
+}
+
 // matchGroup reports whether some findings of group may match, and whether all of them do.
 func (m *matcher) matchGroup(group Group) (matchesSome, matchesAll bool) {
-	matchesSome = !m.excludedKinds[group.Kind] && (m.typeIndex < 0 || m.typeIndex == group.Type) &&
-		(m.responsible < 0 || m.responsible == group.Component)
 	cause := &group.Cause
-	matchesSome = matchesSome && (m.causeType < 0 || m.causeType == cause.Type || m.causeType == cause.CallType) &&
+	hasType := m.typeIndex < 0 || m.typeIndex == group.Type
+	matchesSome = !m.excludedKinds[group.Kind] && (hasType || m.isTypeHidden && cause.hasType(m.typeIndex)) &&
+		(m.responsible < 0 || m.responsible == group.Component) && (m.causeType < 0 || cause.hasType(m.causeType)) &&
 		(m.causeComponent < 0 || m.causeComponent == cause.Component)
-	return matchesSome, m.host < 0 && m.component < 0 && m.fields == nil
+	return matchesSome, hasType && m.host < 0 && m.component < 0 && m.fields == nil
 }
 
 // matchFinding reports whether a finding of a group that may match does.
 func (m *matcher) matchFinding(finding *Finding) bool {
-	involvesHost := func(host deployment.HostIndex) bool { return finding.Host == host || finding.Peer == host }
-	if m.host >= 0 && !involvesHost(m.host) {
-		return false
-	}
-	if m.component >= 0 && finding.From != m.component && finding.To != m.component &&
-		(finding.Kind != Reset || !involvesHost(m.site.GetComponentHost(m.component))) {
+	if m.host >= 0 && finding.Host != m.host && finding.Peer != m.host ||
+		m.typeIndex >= 0 && m.typeIndex != finding.Type && !finding.Origin.IsHidden ||
+		m.component >= 0 && !m.involvesComponent(finding) {
 		return false
 	}
 	return m.fields == nil || m.fields.MatchContent(
-		&wire.Message{Type: finding.Type, From: finding.From, To: finding.To, Fields: finding.Fields},
-		&wire.Message{Type: finding.CallType, Fields: finding.CallFields})
+		&wire.Message{Type: finding.Type, Fields: finding.Fields}, &wire.Message{Type: finding.CallType, Fields: finding.CallFields})
+}
+
+// involvesComponent reports whether m.component is an end of finding, can be one that is unidentified, or is its hidden origin.
+func (m *matcher) involvesComponent(finding *Finding) bool {
+	fromHost, toHost := finding.GetHosts()
+	isEnd := func(end, opposite deployment.ComponentIndex, host deployment.HostIndex) bool {
+		return end == m.component || end == deployment.UnknownComponent && m.site.MayRunOn(m.component, host) &&
+			(opposite == deployment.UnknownComponent || m.site.HasPeer(m.component, opposite) || m.site.HasPeer(opposite, m.component))
+	}
+	return isEnd(finding.From, finding.To, fromHost) || isEnd(finding.To, finding.From, toHost) ||
+		m.isComponentHidden && finding.Origin.IsHidden && finding.Origin.Component == m.component
 }

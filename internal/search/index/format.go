@@ -15,11 +15,12 @@ import (
 // A block file has three sections, so that a reader stops after those that it needs. Integers are signed
 // varints, times count from the start of the block, and a string is its length followed by its bytes.
 //
-//	dependencies: coverage version, reach start, reach end, range count, {host, reason, detail, start, end}...
+//	dependencies: coverage version, reach start, reach end, range count, {host, reason, detail, start, end}...,
+//	              influence count, {host, reason, detail, start, end, general, group, affected start, affected end}...
 //	summary:      host count, {message count, hole count, last message}..., {group, row count, byte count, first time, last time}...
-//	group:        kind, type, component, and the type, call type, component and outcome of the cause
+//	group:        kind, type, component, and the type, call type, component, outcome and unresolved flag of the cause
 //	rows:         {time, other component, host, peer, outbound, connection error, key, duration, fields, call type,
-//	              call fields, hidden origin, next key, [next time]}..., in the order of the groups
+//	              call fields, hidden origin, lost origin, next key, [next host, next time]}..., in the order of the groups
 const (
 	dependencySection = iota
 	summarySection
@@ -90,12 +91,13 @@ func encodeContent(content *Content) [][]byte {
 			first.Time-start, sorted[rowCount-1].Time-start)
 		sorted = sorted[rowCount:]
 	}
-	return [][]byte{dependencySection: appendDependencies(nil, content.Dependencies, start), summarySection: summary, rowSection: rows}
+	dependencies := encodeInfluences(appendDependencies(nil, content.Dependencies, start), content.Influences, start)
+	return [][]byte{dependencySection: dependencies, summarySection: summary, rowSection: rows}
 }
 
 // keyedFinding repeats the group of a finding, so that sorting moves and reads few bytes.
 type keyedFinding struct {
-	groupKey [7]int32
+	groupKey groupKey
 	*Finding
 }
 
@@ -130,26 +132,53 @@ func (d *decoder) readRange(start int64) timeline.Range {
 func appendMissing(buffer []byte, ranges []timeline.Missing, start int64) []byte {
 	buffer = appendIntegers(buffer, int64(len(ranges)))
 	for _, missing := range ranges {
-		buffer = appendString(appendString(appendString(buffer, missing.Host), string(missing.Reason)), missing.Detail)
-		buffer = appendRange(buffer, missing.Range, start)
+		buffer = appendMissingRange(buffer, missing, start)
 	}
 	return buffer
 }
 
+func appendMissingRange(buffer []byte, missing timeline.Missing, start int64) []byte {
+	buffer = appendString(appendString(appendString(buffer, missing.Host), string(missing.Reason)), missing.Detail)
+	return appendRange(buffer, missing.Range, start)
+}
+
 func (d *decoder) readMissing(start int64) (ranges []timeline.Missing) {
 	for range d.readLength() {
-		missing := timeline.Missing{Host: d.readString(), Reason: timeline.Reason(d.readString()), Detail: d.readString()}
-		missing.Range = d.readRange(start)
-		ranges = append(ranges, missing)
+		ranges = append(ranges, d.readMissingRange(start))
 	}
 	return ranges
 }
 
+func (d *decoder) readMissingRange(start int64) timeline.Missing {
+	return timeline.Missing{Host: d.readString(), Reason: timeline.Reason(d.readString()), Detail: d.readString(), Range: d.readRange(start)}
+}
+
+func encodeInfluences(buffer []byte, influences []Influence, start int64) []byte {
+	buffer = appendIntegers(buffer, int64(len(influences)))
+	for _, influence := range influences {
+		buffer = appendIntegers(appendMissingRange(buffer, influence.Missing, start), convertFlag(influence.IsGeneral))
+		buffer = appendRange(appendGroup(buffer, influence.Group), influence.Affected, start)
+	}
+	return buffer
+}
+
+func (d *decoder) readInfluences(start int64, limits *dimensions) (influences []Influence) {
+	for range d.readLength() {
+		influences = append(influences, Influence{
+			d.readMissingRange(start), Subject{IsGeneral: d.ReadSigned() == 1, Group: d.readGroup(limits)}, d.readRange(start),
+		})
+	}
+	return influences
+}
+
 func decodeDependencies(section []byte, block Block) (Dependencies, error) {
 	d := decoder{varint.NewReader(section)}
-	start := block.Range().Start
-	dependencies := Dependencies{CoverageVersion: uint64(d.ReadSigned()), Reach: d.readRange(start), Missing: d.readMissing(start)}
+	dependencies := d.readDependencies(block.Range().Start)
 	return dependencies, d.getError()
+}
+
+func (d *decoder) readDependencies(start int64) Dependencies {
+	return Dependencies{CoverageVersion: uint64(d.ReadSigned()), Reach: d.readRange(start), Missing: d.readMissing(start)}
 }
 
 func appendTraffic(buffer []byte, traffic Traffic, start int64) []byte {
@@ -177,10 +206,11 @@ func (d *decoder) readGroup(limits *dimensions) Group {
 		Type:      wire.TypeIndex(d.readIndex(limits.typeCount)),
 		Component: deployment.ComponentIndex(d.readIndex(limits.componentCount)),
 		Cause: Cause{
-			Type:      wire.TypeIndex(d.readIndex(limits.typeCount)),
-			CallType:  wire.TypeIndex(d.readIndex(limits.typeCount)),
-			Component: deployment.ComponentIndex(d.readIndex(limits.componentCount)),
-			Outcome:   Outcome(max(0, d.readIndex(len(OutcomeNames)))),
+			Type:         wire.TypeIndex(d.readIndex(limits.typeCount)),
+			CallType:     wire.TypeIndex(d.readIndex(limits.typeCount)),
+			Component:    deployment.ComponentIndex(d.readIndex(limits.componentCount)),
+			Outcome:      Outcome(max(0, d.readIndex(len(OutcomeNames)))),
+			IsUnresolved: d.ReadSigned() == 1,
 		},
 	}
 }
@@ -190,9 +220,10 @@ func appendRow(rows []byte, finding *Finding, start int64) []byte {
 	rows = appendIntegers(rows, finding.Time-start, int64(*other), int64(finding.Host), int64(finding.Peer), convertFlag(finding.Outbound),
 		int64(finding.ConnectionError), int64(finding.Key), finding.Duration)
 	rows = appendIntegers(appendValues(rows, finding.Fields), int64(finding.CallType))
-	rows = appendIntegers(appendValues(rows, finding.CallFields), convertFlag(finding.Origin.IsHidden), int64(finding.Origin.NextKey))
+	rows = appendIntegers(appendValues(rows, finding.CallFields), convertFlag(finding.Origin.IsHidden), convertFlag(finding.Origin.IsLost),
+		int64(finding.Origin.NextKey))
 	if finding.Origin.NextKey != 0 {
-		rows = appendIntegers(rows, finding.Origin.NextTime-start)
+		rows = appendIntegers(rows, int64(finding.Origin.NextHost), finding.Origin.NextTime-start)
 	}
 	return rows
 }
@@ -221,8 +252,9 @@ func (d *decoder) readRow(finding *Finding, group Group, start int64, limits *di
 	finding.Fields = d.readValues(finding.Fields[:0])
 	finding.CallType = wire.TypeIndex(d.readIndex(limits.typeCount))
 	finding.CallFields = d.readValues(finding.CallFields[:0])
-	finding.Origin = Origin{Cause: group.Cause, IsHidden: d.ReadSigned() == 1, NextKey: uint64(d.ReadSigned())}
+	finding.Origin = Origin{Cause: group.Cause, IsHidden: d.ReadSigned() == 1, IsLost: d.ReadSigned() == 1, NextKey: uint64(d.ReadSigned())}
 	if finding.Origin.NextKey != 0 {
+		finding.Origin.NextHost = deployment.HostIndex(d.readIndex(limits.hostCount))
 		finding.Origin.NextTime = start + d.ReadSigned()
 	}
 }

@@ -46,6 +46,7 @@ type entryBuilder struct {
 	calls       []capturedCall     // in time order
 	activities  map[streamKey]int  // index of the stream's latest element of entry.Activities
 	openMissing []timeline.Missing // of entry.OpenCalls
+	runMissing  []timeline.Missing // of the runs that were found for the current finding
 }
 
 // BuildEntry returns the findings that the tap of host captured in span, which is whole tiles of one slot. The caller
@@ -76,17 +77,21 @@ func BuildEntry(ctx context.Context, rules *Rules, observer Observer, host deplo
 }
 
 // UpdateEntry returns the present result of BuildEntry, given an earlier one whose BaseMissing is still missing. It repeats
-// only the searches for the replies to previous.OpenCalls, and so reads few tiles and no solution. The caller sets UpdateProvenance.
+// only the searches for the replies to previous.OpenCalls, and so reads few tiles. The caller sets UpdateProvenance.
 func UpdateEntry(ctx context.Context, rules *Rules, observer Observer, host deployment.HostIndex, previous *Entry) (*Entry, error) {
 	b := &entryBuilder{ctx: ctx, rules: rules, observer: observer, host: host, entry: *previous}
 	b.entry.Missing = slices.Clone(previous.BaseMissing)
-	b.entry.OpenCalls = nil
+	b.entry.OpenCalls, b.entry.OpenInfluences = nil, nil
+	b.entry.Influences = slices.Clone(previous.Influences)
 	isOpen := make(map[OpenCall]bool, len(previous.OpenCalls))
 	for _, call := range previous.OpenCalls {
 		isOpen[call] = true
 	}
 	b.entry.Sightings = slices.DeleteFunc(slices.Clone(previous.Sightings), func(sighting Finding) bool {
 		return (sighting.Kind == Unanswered || sighting.Kind == Timeout) && isOpen[OpenCall{sighting.Time, sighting.Key}]
+	})
+	b.entry.Recovered = slices.DeleteFunc(slices.Clone(previous.Recovered), func(failure Finding) bool {
+		return failure.Key&lostReplyBit != 0 && isOpen[OpenCall{failure.Time, failure.Key &^ lostReplyBit}]
 	})
 	for _, open := range previous.OpenCalls {
 		call, err := b.findCall(open)
@@ -107,6 +112,7 @@ func UpdateEntry(ctx context.Context, rules *Rules, observer Observer, host depl
 
 func (b *entryBuilder) finishEntry() *Entry {
 	b.entry.Missing = timeline.NormalizeMissing(append(b.entry.Missing, b.openMissing...))
+	b.entry.Influences, b.entry.OpenInfluences = mergeInfluences(b.entry.Influences), mergeInfluences(b.entry.OpenInfluences)
 	return new(b.entry)
 }
 
@@ -117,8 +123,7 @@ func (b *entryBuilder) findCall(open OpenCall) (*wire.Event, error) {
 	}
 	for index := range observation.Events {
 		event := &observation.Events[index]
-		if event.Time == open.Time && event.Kind == wire.KindCall && event.Origin == wire.Captured &&
-			b.newRecord(&event.Message).Key == open.Key {
+		if event.Time == open.Time && event.Kind == wire.KindCall && event.Origin == wire.Captured && computeKey(event) == open.Key {
 			return event, nil
 		}
 	}
@@ -131,6 +136,11 @@ func (b *entryBuilder) addTile(tile timeline.Tile) error {
 		return err
 	}
 	b.entry.Missing = append(b.entry.Missing, observation.Missing...)
+	for _, missing := range observation.Missing {
+		if influence := (Influence{missing, anySubject, tile.Range()}); MattersInMargin(missing) && !influence.isImplied() {
+			b.entry.Influences = append(b.entry.Influences, influence)
+		}
+	}
 	if b.calls == nil { // about every second event is a call
 		b.calls = make([]capturedCall, 0, len(observation.Events)*int(timeline.SlotLength/timeline.TileLength)/2)
 	}
@@ -140,7 +150,7 @@ func (b *entryBuilder) addTile(tile timeline.Tile) error {
 		}
 	}
 	for index := range observation.Resets {
-		reset := b.newRecord(&observation.Resets[index])
+		reset := b.newRecord(&wire.Event{Message: observation.Resets[index]})
 		reset.Type = wire.UnknownType
 		reset.From = deployment.UnknownComponent
 		reset.To = deployment.UnknownComponent
@@ -170,8 +180,10 @@ func (b *entryBuilder) addEvent(event *wire.Event) error {
 	if event.Outbound {
 		b.entry.LastMessage = event.Time
 	}
-	if b.rules.getExpectation(event.From, event.Type).period > 0 {
-		b.extendActivity(event)
+	if b.rules.expectMessage(b.host, event).period > 0 {
+		if err := b.extendActivity(event); err != nil {
+			return err
+		}
 	}
 	if event.Failure {
 		return b.addFailure(event)
@@ -203,13 +215,16 @@ func (b *entryBuilder) pairReply(reply *wire.Event) {
 	for ; index < len(b.calls) && b.calls[index].time == reply.Call.Time; index++ {
 		if captured := &b.calls[index]; captured.reply == nil && captured.call.ID == reply.Call.ID {
 			captured.reply = reply
-			captured.isTimely = !reply.IsConnectionFailure() && !b.rules.exceedsTimeout(captured.call, reply.Time-captured.time)
+			captured.isTimely = !reply.IsConnectionFailure() && reply.Time-captured.time <= b.rules.expectMessage(b.host, captured.call).shortestTimeout
 		}
 	}
 }
 
 func (b *entryBuilder) addFailure(event *wire.Event) error {
-	failure := Finding{b.newRecord(&event.Message), Failure}
+	failure := Finding{b.newRecord(event), Failure}
+	if err := b.completeRecord(&failure.Record, event); err != nil {
+		return err
+	}
 	if event.Call != nil {
 		observation, err := b.observer.ReadObservation(b.ctx, b.host, timeline.TileAt(event.Call.Time))
 		if err != nil {
@@ -222,6 +237,7 @@ func (b *entryBuilder) addFailure(event *wire.Event) error {
 	}
 	var err error
 	failure.Origin, err = b.findOrigin(&failure, event)
+	b.addMissing(&failure, b.takeRunMissing())
 	if event.Origin == wire.Recovered {
 		b.entry.Recovered = append(b.entry.Recovered, failure)
 	} else {
@@ -236,6 +252,12 @@ func (b *entryBuilder) addSighting(finding Finding) {
 	b.entry.Sightings = append(b.entry.Sightings, finding)
 }
 
+// addMissing records absent coverage on which finding depends.
+func (b *entryBuilder) addMissing(finding *Finding, missing []timeline.Missing) {
+	b.entry.Missing = append(b.entry.Missing, missing...)
+	b.entry.Influences = appendInfluences(b.entry.Influences, missing, finding.getSubject(), getInstant(finding.Time))
+}
+
 // addCall adds a call that timed out or was not answered. reply is nil unless the slot holds it.
 func (b *entryBuilder) addCall(call, reply *wire.Event) (err error) {
 	var missing []timeline.Missing
@@ -243,38 +265,58 @@ func (b *entryBuilder) addCall(call, reply *wire.Event) (err error) {
 		if reply, missing, err = b.observer.FindReply(b.ctx, b.host, call); err != nil {
 			return err
 		}
-		b.addSearchMissing(call, missing)
 	}
-	kind := Unanswered
-	duration := int64(0)
-	connectionError := call.ConnectionError
-	switch {
-	case reply == nil:
-		duration = b.measureSilence(call, missing)
-		if duration < min(minSilence, b.rules.Model.Parameters.MaxActivation) {
-			return nil
+	finding := Finding{b.newRecord(call), Unanswered}
+	isFinding, err := b.classifyCall(&finding, call, reply, missing)
+	if err != nil {
+		return err
+	}
+	finding.Origin = finding.getOwnOrigin()
+	if isFinding {
+		b.entry.Sightings = append(b.entry.Sightings, finding)
+	}
+	missing = append(b.takeRunMissing(), missing...)
+	influences := appendInfluences(nil, missing, finding.getSubject(), getInstant(call.Time))
+	if reply != nil && reply.Origin == wire.Lost && !call.Outbound && call.Peer >= 0 && b.rules.Model.Deployment.Hosts[call.Peer].IsCaptured() {
+		lostInfluences, err := b.addLostFailure(call)
+		if err != nil {
+			return err
 		}
-	case reply.IsConnectionFailure():
-		duration, connectionError = reply.Time-call.Time, reply.ConnectionError
-	case reply.Origin != wire.Lost && b.rules.exceedsTimeout(call, reply.Time-call.Time):
-		kind, duration = Timeout, reply.Time-call.Time
-	default:
+		for _, influence := range lostInfluences {
+			missing, influences = append(missing, influence.Missing), append(influences, influence)
+		}
+	}
+	if !timeline.HasTransient(missing) {
+		b.entry.Missing, b.entry.Influences = append(b.entry.Missing, missing...), append(b.entry.Influences, influences...)
 		return nil
 	}
-	record := b.newRecord(&call.Message)
-	record.Duration, record.ConnectionError = duration, connectionError
-	b.addSighting(Finding{record, kind})
+	b.entry.OpenCalls = append(b.entry.OpenCalls, OpenCall{call.Time, finding.Key})
+	b.openMissing, b.entry.OpenInfluences = append(b.openMissing, missing...), append(b.entry.OpenInfluences, influences...)
 	return nil
 }
 
-// addSearchMissing records the absent coverage on which the search for the reply to call depends.
-func (b *entryBuilder) addSearchMissing(call *wire.Event, missing []timeline.Missing) {
-	if !timeline.HasTransient(missing) {
-		b.entry.Missing = append(b.entry.Missing, missing...)
-		return
+// classifyCall reports whether call is a finding, and if so completes finding. missing is that of the search for reply.
+func (b *entryBuilder) classifyCall(finding *Finding, call, reply *wire.Event, missing []timeline.Missing) (isFinding bool, err error) {
+	expected := b.rules.expectMessage(b.host, call)
+	finding.ConnectionError = call.ConnectionError
+	switch {
+	case reply == nil:
+		finding.Duration = b.measureSilence(call, missing)
+		if finding.Duration < min(minSilence, b.rules.Model.Parameters.MaxActivation) {
+			return false, nil
+		}
+	case reply.IsConnectionFailure():
+		finding.Duration, finding.ConnectionError = reply.Time-call.Time, reply.ConnectionError
+	case reply.Origin != wire.Lost && reply.Time-call.Time > expected.shortestTimeout:
+		finding.Kind, finding.Duration = Timeout, reply.Time-call.Time
+	default:
+		return false, nil
 	}
-	b.entry.OpenCalls = append(b.entry.OpenCalls, OpenCall{call.Time, b.newRecord(&call.Message).Key})
-	b.openMissing = append(b.openMissing, missing...)
+	err = b.completeRecord(&finding.Record, call)
+	if finding.From != deployment.UnknownComponent {
+		expected.timeout = b.rules.getExpectation(finding.From, finding.Type).timeout
+	}
+	return finding.Kind != Timeout || expected.timeout > 0 && finding.Duration > expected.timeout, err
 }
 
 // measureSilence returns for how long after call the tap would have seen a reply.
@@ -296,21 +338,34 @@ func findCoverageEnd(missing []timeline.Missing, host string, span timeline.Rang
 	return span.End
 }
 
-func (b *entryBuilder) extendActivity(event *wire.Event) {
-	key := streamKey{event.From, event.Type}
-	record := b.newRecord(&event.Message)
+// extendActivity adds event to the activity of its sender, if that sends it periodically. Where the packets leave several
+// senders open, only the tap of their host can tell them apart.
+func (b *entryBuilder) extendActivity(event *wire.Event) error {
+	record := b.newRecord(event)
+	record.completeParticipants(b.rules.expectMessage(b.host, event).soleSender, record.To)
+	if record.From == deployment.UnknownComponent && event.Outbound {
+		if err := b.completeRecord(&record, event); err != nil {
+			return err
+		}
+		b.addMissing(&Finding{record, Stopped}, b.takeRunMissing())
+	}
+	if b.rules.getExpectation(record.From, record.Type).period == 0 {
+		return nil
+	}
+	key := streamKey{record.From, record.Type}
 	if index, found := b.activities[key]; found && record.Time-b.entry.Activities[index].Last.Time <= maxActivityGap {
 		b.entry.Activities[index].Last = record
-		return
+		return nil
 	}
 	b.activities[key] = len(b.entry.Activities)
 	b.entry.Activities = append(b.entry.Activities, Activity{record.Time, record})
+	return nil
 }
 
-func (b *entryBuilder) newRecord(message *wire.Message) Record {
+func (b *entryBuilder) newRecord(event *wire.Event) Record {
 	return Record{
-		Key: stitch.NewLocator(b.host, message).Hash, Time: message.Time,
-		Host: b.host, Peer: message.Peer, From: message.From, To: message.To, Outbound: message.Outbound,
-		Type: message.Type, Fields: message.Fields, CallType: wire.UnknownType, Origin: Origin{Cause: noCause},
+		Key: computeKey(event), Time: event.Time,
+		Host: b.host, Peer: event.Peer, From: event.From, To: event.To, Outbound: event.Outbound,
+		Type: event.Type, Fields: event.Fields, CallType: wire.UnknownType, Origin: Origin{Cause: noCause},
 	}
 }

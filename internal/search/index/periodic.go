@@ -3,51 +3,97 @@ package index
 import (
 	"cmp"
 	"slices"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
 )
 
 // missedPeriods is the number of periods without a message after which a periodic message has stopped.
 const missedPeriods = 4
 
+// MaxSilence is the longest time after a periodic message that decides whether it has stopped.
+const MaxSilence = missedPeriods * maxPeriod
+
 // listStopped returns the periodic messages in the block after which their sender fell silent.
 func (r *rollup) listStopped() []Finding {
 	var findings []Finding
-	activities := r.mergeActivities()
+	activities, lastRecords := r.mergeActivities()
 	for index, activity := range activities {
-		if !r.block.Range().Contains(activity.Last.Time) {
+		if !r.block.Range().Widen(wire.MaxSkew).Contains(activity.Last.Time) {
 			continue
 		}
-		var previous, next *Activity
-		if index > 0 && activities[index-1].getStream() == activity.getStream() {
-			previous = activities[index-1]
+		period := r.rules.getExpectation(activity.Last.From, activity.Last.Type).period
+		if index+1 < len(activities) && activities[index+1].getStream() == activity.getStream() &&
+			activities[index+1].Start <= activity.Last.Time+getSilence(period) {
+			continue
 		}
-		if index+1 < len(activities) && activities[index+1].getStream() == activity.getStream() {
-			next = activities[index+1]
-		}
-		finding := Finding{activity.Last, Stopped}
-		finding.Duration = r.rules.getExpectation(finding.From, finding.Type).period
-		if r.hasStopped(previous, activity, next, finding.Duration) {
+		copies := listCopies(lastRecords[activity.Last.Key], &activity.Last)
+		finding := Finding{*copies[0], Stopped}
+		finding.Duration = period
+		if r.block.Range().Contains(finding.Time) && r.hasStopped(&finding, copies, activities[:index+1]) {
 			findings = append(findings, finding)
 		}
 	}
 	return findings
 }
 
-// hasStopped reports whether activity recurred at period, and its last tap then captured a silence.
-func (r *rollup) hasStopped(previous, activity, next *Activity, period int64) bool {
-	last := &activity.Last
-	silence := max(minSilence, missedPeriods*period)
-	if next != nil && next.Start <= last.Time+silence {
-		return false
-	}
-	r.requireHistory(last.Peer, last.Time-2*period, last.Time+silence)
-	r.requireHistory(last.Host, last.Time-2*period, last.Time+silence)
-	// Production may run the timer more slowly than the profile did, so the period must have been seen.
-	recurred := last.Time-activity.Start >= max(period, maxActivityGap) || previous != nil && last.Time-previous.Last.Time <= 2*period
-	return recurred && r.histories[last.Host].findCoverageEnd(last.Time) >= last.Time+silence
+// getSilence returns for how long a message with the given period must be absent to have stopped.
+func getSilence(period int64) int64 { return max(minSilence, missedPeriods*period) }
+
+// listCopies returns each tap's sighting of last among records, which have its key: the sender's, then by host.
+func listCopies(records []*Record, last *Record) []*Record {
+	copies := slices.DeleteFunc(slices.Clone(records), func(record *Record) bool { return !isNear(record.Time, last.Time) })
+	slices.SortFunc(copies, func(a, b *Record) int {
+		return cmp.Or(cmp.Compare(convertFlag(b.Outbound), convertFlag(a.Outbound)), cmp.Compare(a.Host, b.Host), cmp.Compare(b.Time, a.Time))
+	})
+	return slices.CompactFunc(copies, func(a, b *Record) bool { return a.Host == b.Host })
 }
 
-// mergeActivities returns the union over all taps, sorted by stream and time.
-func (r *rollup) mergeActivities() []*Activity {
+// hasStopped reports whether the last of activities, which no other follows, recurred at its period, and a tap with one
+// of the copies of its last message then captured a silence. It records the absent coverage that leaves this open.
+func (r *rollup) hasStopped(finding *Finding, copies []*Record, activities []*Activity) bool {
+	period := finding.Duration
+	recurred := hasRecurred(activities, period)
+	isSilent := false
+	for _, sighting := range copies {
+		past := timeline.Range{Start: sighting.Time - 2*period, End: sighting.Time}
+		future := timeline.Range{Start: sighting.Time, End: sighting.Time + getSilence(period)}
+		for _, host := range []deployment.HostIndex{sighting.Host, sighting.Peer} {
+			r.requireHistory(host, past.Start, future.End)
+			if recurred {
+				r.addHostInfluences(finding, host, future)
+			} else {
+				r.addHostInfluences(finding, host, past)
+			}
+		}
+		isSilent = isSilent || r.histories[sighting.Host].findCoverageEnd(sighting.Time) >= future.End
+	}
+	return recurred && isSilent
+}
+
+// hasRecurred reports whether the last of activities shows period, since production may run a timer more slowly than
+// the profile did. Under skew, the previous activity can be the other tap's copy of the same message.
+func hasRecurred(activities []*Activity, period int64) bool {
+	latest := activities[len(activities)-1]
+	for _, earlier := range slices.Backward(activities) {
+		if earlier.getStream() != latest.getStream() {
+			break
+		} else if earlier.Last.Key != latest.Last.Key {
+			return latest.Last.Time-earlier.Last.Time <= 2*period
+		} else if earlier.Last.Time-earlier.Start >= max(period, maxActivityGap) {
+			return true
+		} else if earlier != latest && earlier.Last.Host == latest.Last.Host { // the protocol repeats its keys
+			return latest.Last.Time-earlier.Last.Time <= 2*period
+		}
+		latest = earlier
+	}
+	return false
+}
+
+// mergeActivities returns the union over all taps, sorted by stream and time, and each tap's last records by key.
+func (r *rollup) mergeActivities() (merged []*Activity, lastRecords map[uint64][]*Record) {
+	lastRecords = map[uint64][]*Record{}
 	type keyedActivity struct {
 		stream uint64
 		start  int64
@@ -62,13 +108,13 @@ func (r *rollup) mergeActivities() []*Activity {
 			for index := range entry.Activities {
 				activity := &entry.Activities[index]
 				activities = append(activities, keyedActivity{activity.getStream(), activity.Start, activity})
+				lastRecords[activity.Last.Key] = append(lastRecords[activity.Last.Key], &activity.Last)
 			}
 		}
 	}
 	slices.SortFunc(activities, func(a, b keyedActivity) int {
 		return cmp.Or(cmp.Compare(a.stream, b.stream), cmp.Compare(a.start, b.start))
 	})
-	var merged []*Activity
 	for _, activity := range activities {
 		last := len(merged) - 1
 		if last < 0 || merged[last].getStream() != activity.stream || activity.Start-merged[last].Last.Time > maxActivityGap {
@@ -77,7 +123,7 @@ func (r *rollup) mergeActivities() []*Activity {
 			merged[last].Last = activity.Last
 		}
 	}
-	return merged
+	return merged, lastRecords
 }
 
 // getStream returns a number that identifies the sender and the type of a.

@@ -32,13 +32,15 @@ type hostHistory struct {
 }
 
 // rollup joins entries. It starts from the block and one slot on either side, and extends the history of
-// a host only while a silence there is undecided.
+// a host only while a silence there is undecided, or a chain of causes leads there.
 type rollup struct {
 	rules     *Rules
 	block     Block
 	histories []*hostHistory // by host; nil if it is not captured
 	// requiredSpans is the history that the current pass found to be needed.
 	requiredSpans map[deployment.HostIndex]timeline.Range
+	// influences is those that the current pass found on the joins between entries.
+	influences []Influence
 }
 
 // Rollup returns the content of block. The caller sets CoverageVersion.
@@ -57,14 +59,17 @@ func Rollup(rules *Rules, block Block, source RollupSource) (*Content, error) {
 			r.requireHistory(host, span.Start-wire.MaxSkew, span.End+wire.MaxSkew)
 		}
 	}
-	var stopped []Finding
+	var findings []Finding
 	for len(r.requiredSpans) > 0 {
 		if err := r.extendHistories(source); err != nil {
 			return nil, err
 		}
-		stopped = r.listStopped()
+		r.influences = nil
+		if findings = r.listStopped(); len(r.requiredSpans) == 0 {
+			findings = append(r.mergeSightings(), findings...)
+		}
 	}
-	return r.buildContent(append(r.mergeSightings(), stopped...)), nil
+	return r.buildContent(findings), nil
 }
 
 // requireHistory requests another pass, unless the history of host includes [start, end).
@@ -142,56 +147,137 @@ func (h *hostHistory) findCoverageEnd(start int64) int64 {
 	return end
 }
 
-// listSightings returns each tap's findings in and near the block, and the failures that it recovered.
-func (r *rollup) listSightings() (sightings, recovered []*Finding) {
-	span := r.block.Range().Widen(wire.MaxSkew)
+// addHostInfluences records that finding depends on what the tap of host lacks in span.
+func (r *rollup) addHostInfluences(finding *Finding, host deployment.HostIndex, span timeline.Range) {
+	history := r.getHistory(host)
+	if history == nil {
+		return
+	}
+	for _, entry := range history.listEntries(span.Start, span.End) {
+		for _, missing := range entry.Missing {
+			if missing.Range = missing.Intersect(span); missing.Host == history.name && !missing.IsEmpty() {
+				r.influences = append(r.influences, Influence{missing, finding.getSubject(), getInstant(finding.Time)})
+			}
+		}
+	}
+}
+
+// inheritInfluences records that finding depends on all that another sighting depends on.
+func (r *rollup) inheritInfluences(finding, other *Finding) {
+	for _, entry := range r.histories[other.Host].listEntries(other.Time, other.Time+1) {
+		for _, influences := range [...][]Influence{entry.Influences, entry.OpenInfluences} {
+			for _, influence := range influences {
+				if influence.Affected.Contains(other.Time) && (influence.IsGeneral || influence.Subject == other.getSubject()) {
+					r.influences = append(r.influences, Influence{influence.Missing, finding.getSubject(), getInstant(finding.Time)})
+				}
+			}
+		}
+	}
+}
+
+// sightingKey is equal for the sightings of one finding, and for those of others whose message has the same key.
+type sightingKey struct {
+	key  uint64
+	kind Kind
+}
+
+// getSightingKey makes one finding of a call that one tap finds late and the other unanswered.
+func (f *Finding) getSightingKey() sightingKey {
+	if f.Kind == Timeout {
+		return sightingKey{f.Key, Unanswered}
+	}
+	return sightingKey{f.Key, f.Kind}
+}
+
+// tapSighting is an element of Entry.Sightings or of Entry.Recovered.
+type tapSighting struct {
+	*Finding
+	isRecovered bool
+}
+
+type sightingIndex map[sightingKey][]tapSighting
+
+// findNearest returns the sender's or a receiver's sighting that is nearest to time, as a trace joins them, or nil.
+func (x sightingIndex) findNearest(key sightingKey, time int64, outbound bool) (nearest *tapSighting) {
+	candidates := x[key]
+	for index := range candidates {
+		candidate := &candidates[index]
+		if candidate.Outbound == outbound && isNear(candidate.Time, time) &&
+			(nearest == nil || measureDistance(candidate.Time, time) < measureDistance(nearest.Time, time)) {
+			nearest = candidate
+		}
+	}
+	return nearest
+}
+
+// isCopy reports whether the finding of a receiver's sighting is listed at its sender, or at another receiver.
+func (x sightingIndex) isCopy(received *Finding) bool {
+	key := received.getSightingKey()
+	if sent := x.findNearest(key, received.Time, true); sent != nil && !sent.isRecovered {
+		return true
+	}
+	return slices.ContainsFunc(x[key], func(other tapSighting) bool {
+		return !other.Outbound && other.Host < received.Host && isNear(other.Time, received.Time)
+	})
+}
+
+// indexSightings returns the sightings of all entries, and lists each tap's findings in the block.
+func (r *rollup) indexSightings() (known sightingIndex, inBlock []*Finding) {
+	known = sightingIndex{}
 	for _, history := range r.histories {
 		if history == nil {
 			continue
 		}
-		for _, entry := range history.listEntries(span.Start, span.End) {
+		for _, entry := range history.entries {
 			for index := range entry.Sightings {
-				sightings = append(sightings, &entry.Sightings[index])
+				sighting := &entry.Sightings[index]
+				known[sighting.getSightingKey()] = append(known[sighting.getSightingKey()], tapSighting{sighting, false})
+				if r.block.Range().Contains(sighting.Time) {
+					inBlock = append(inBlock, sighting)
+				}
 			}
 			for index := range entry.Recovered {
-				recovered = append(recovered, &entry.Recovered[index])
+				sighting := &entry.Recovered[index]
+				known[sighting.getSightingKey()] = append(known[sighting.getSightingKey()], tapSighting{sighting, true})
 			}
 		}
 	}
-	return sightings, recovered
+	return known, inBlock
 }
 
-// mergeSightings keeps the sender's sighting of each finding, or else the receiver's, if it lies in the block.
+// mergeSightings keeps the sender's sighting of each finding, or else a receiver's, if it lies in the block.
 func (r *rollup) mergeSightings() (findings []Finding) {
-	sightings, recovered := r.listSightings()
-	sent := newSentFailures(slices.Concat(sightings, recovered))
-	sendTimes := make(map[uint64][]int64, len(sightings)/2)
-	findings = make([]Finding, 0, len(sightings)/2)
-	// A call that one tap finds late and the other unanswered is one finding.
-	getKey := func(sighting *Finding) uint64 {
-		if sighting.Kind == Timeout {
-			return sighting.Key<<3 | uint64(Unanswered)
+	known, inBlock := r.indexSightings()
+	for _, sighting := range inBlock {
+		if !sighting.Outbound && known.isCopy(sighting) {
+			continue
 		}
-		return sighting.Key<<3 | uint64(sighting.Kind)
-	}
-	for _, sighting := range sightings {
-		if sighting.Outbound {
-			sendTimes[getKey(sighting)] = append(sendTimes[getKey(sighting)], sighting.Time)
+		finding := *sighting
+		if min(finding.From, finding.To) == deployment.UnknownComponent && finding.Kind != Reset {
+			r.completeFromOtherTap(&finding, known)
 		}
-	}
-	for _, sighting := range sightings {
-		isCopy := !sighting.Outbound &&
-			slices.ContainsFunc(sendTimes[getKey(sighting)], func(time int64) bool { return isNear(time, sighting.Time) })
-		if !isCopy && r.block.Range().Contains(sighting.Time) {
-			finding := *sighting
-			finding.Origin = sent.resolveOrigin(finding.Origin)
-			findings = append(findings, finding)
-		}
+		finding.Origin = r.resolveOrigin(&finding, known)
+		findings = append(findings, finding)
 	}
 	return findings
 }
 
-func isNear(a, b int64) bool { return max(a, b)-min(a, b) <= wire.MaxSkew }
+// completeFromOtherTap takes the components that finding lacks from the sighting at the other end, whose run has them.
+func (r *rollup) completeFromOtherTap(finding *Finding, known sightingIndex) {
+	other := known.findNearest(finding.getSightingKey(), finding.Time, !finding.Outbound)
+	if other == nil {
+		return
+	}
+	r.inheritInfluences(finding, other.Finding)
+	finding.completeParticipants(other.From, other.To)
+	if finding.Kind != Failure {
+		finding.Origin = finding.getOwnOrigin()
+	}
+}
+
+func measureDistance(a, b int64) int64 { return max(a, b) - min(a, b) }
+
+func isNear(a, b int64) bool { return measureDistance(a, b) <= wire.MaxSkew }
 
 func (r *rollup) buildContent(findings []Finding) *Content {
 	span := r.block.Range()
@@ -202,6 +288,7 @@ func (r *rollup) buildContent(findings []Finding) *Content {
 		}
 		for _, entry := range history.listEntries(span.Start, span.End) {
 			content.Traffic[host].Add(entry.Traffic)
+			r.influences = append(r.influences, entry.listInfluences()...)
 		}
 		for _, entry := range history.entries {
 			content.Missing = append(content.Missing, entry.Missing...)
@@ -210,5 +297,6 @@ func (r *rollup) buildContent(findings []Finding) *Content {
 		content.Reach = content.Reach.Hull(history.span)
 	}
 	content.Missing = timeline.NormalizeMissing(content.Missing)
+	content.Influences = mergeInfluences(slices.DeleteFunc(r.influences, Influence.isImplied))
 	return content
 }

@@ -87,6 +87,8 @@ type testTaps struct {
 	events       [2][]wire.Event
 	skew         int64
 	coverageEnds [2]int64 // 0: unlimited
+	// findRun may be nil. Without a run, each failure is its own origin.
+	findRun func(stitch.Probe) stitch.Match
 }
 
 func convertTime(milliseconds int64) int64 { return testBlock.Range().Start + milliseconds*millisecond }
@@ -177,18 +179,19 @@ func (s *testTaps) buildEntry(t *testing.T, rules *Rules, host deployment.HostIn
 	return stored
 }
 
+func (s *testTaps) rollUpBlock(t *testing.T, rules *Rules, block Block) *Content {
+	content, err := Rollup(rules, block, RollupSource{ReadEntries: func(slot timeline.Slot, _ []deployment.HostIndex) (EntrySet, error) {
+		return EntrySet{0: s.buildEntry(t, rules, 0, slot), 1: s.buildEntry(t, rules, 1, slot)}, nil
+	}})
+	testutil.NoError(t, err)
+	return content
+}
+
 // describeFindings rolls up testBlock and its two neighbors.
 func (s *testTaps) describeFindings(t *testing.T, rules *Rules) string {
 	var descriptions []string
 	for block := testBlock - 1; block <= testBlock+1; block++ {
-		content, err := Rollup(rules, block,
-			RollupSource{ReadEntries: func(slot timeline.Slot, _ []deployment.HostIndex) (EntrySet, error) {
-				return EntrySet{0: s.buildEntry(t, rules, 0, slot), 1: s.buildEntry(t, rules, 1, slot)}, nil
-			}})
-		if err != nil {
-			t.Fatal(err)
-		}
-		for _, finding := range content.Findings {
+		for _, finding := range s.rollUpBlock(t, rules, block).Findings {
 			description := fmt.Sprint(finding.Kind, " at ", (finding.Time-convertTime(0))/millisecond)
 			if finding.Kind == Timeout || finding.Kind == Unanswered {
 				description += fmt.Sprint(" for ", finding.Duration/millisecond)
@@ -305,6 +308,25 @@ func TestRollupCountsEachFindingOnce(t *testing.T) {
 			s.sendHeartbeats(0, 5000, 200, 0, 1)
 			s.coverageEnds = [2]int64{5100, 5100}
 		}},
+		{"heartbeats stop with the sender's tap, whose clock is ahead", "stopped at 5003", func() {
+			s.sendHeartbeats(0, 5000, 200, 0, 1)
+			s.coverageEnds[1] = 5100
+		}},
+		{"heartbeats stop, and the sender's clock is 1.9 s behind", "stopped at 9103", func() {
+			s.skew = -1900
+			s.sendHeartbeats(0, 11000, 200, 0, 1)
+		}},
+		{"one heartbeat at two taps 0.6 s apart", "", func() {
+			s.skew = 600
+			s.recordMessage(heartbeatType, 100, 0, 1)
+		}},
+		{"failure missed by its sender's tap repeats a sequence number", "failure at 1110 with its call, failure at 113 with its call", func() {
+			for _, start := range []int64{100, 1100} {
+				s.recordMessage(moveType, start, 0, 1)
+				s.recordMessage(jammedType, start+10, []deployment.HostIndex{0, 1}[:2-start/1000]...)
+			}
+			s.events[0][3].ID, s.events[1][3].ID = s.events[0][1].ID, s.events[1][1].ID
+		}},
 		{"heartbeats are slower than in the profile", "", func() { s.sendHeartbeats(0, 30000, 3000, 0, 1) }},
 	}
 	rules := NewRules(newTestModel(t, 2))
@@ -317,9 +339,11 @@ func TestRollupCountsEachFindingOnce(t *testing.T) {
 	}
 }
 
-// FindRun implements Observer. Without a run, each failure is its own origin.
-func (s *testTaps) FindRun(context.Context, stitch.Probe) (stitch.Match, error) {
-	return stitch.Match{}, nil
+func (s *testTaps) FindRun(_ context.Context, probe stitch.Probe) (stitch.Match, error) {
+	if s.findRun == nil {
+		return stitch.Match{}, nil
+	}
+	return s.findRun(probe), nil
 }
 
 func TestUpdatedEntryEqualsARebuiltOne(t *testing.T) {

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -19,12 +20,15 @@ const noTimeout = math.MaxInt64
 type expectation struct {
 	timeout int64 // the longest with which the class makes the call; 0 if it never does
 	period  int64 // of a regular timer that always sends the message; else 0
+	isSent  bool
 }
 
 // Rules holds the timeouts and periods of a model. It is immutable.
 type Rules struct {
-	Model        *model.Model
-	expectations [][]expectation // by sending component, then by type
+	Model *model.Model
+	// LongestPeriod is that of the periodic messages, or 0.
+	LongestPeriod int64
+	expectations  [][]expectation // by sending component, then by type
 }
 
 // NewRules derives the rules of m.
@@ -39,6 +43,7 @@ func NewRules(m *model.Model) *Rules {
 		for step := range model.WalkSteps(rule.Steps) {
 			if typeIndex, found := m.FindType(step.Message); found {
 				byClass[rule.Class][typeIndex].addStep(rule, step)
+				rules.LongestPeriod = max(rules.LongestPeriod, byClass[rule.Class][typeIndex].period)
 			}
 		}
 	}
@@ -49,6 +54,7 @@ func NewRules(m *model.Model) *Rules {
 }
 
 func (e *expectation) addStep(rule *model.Rule, step *model.Step) {
+	e.isSent = true
 	if step.Operation == model.Call {
 		e.timeout = max(e.timeout, step.Timeout)
 		if step.Timeout == 0 {
@@ -70,8 +76,42 @@ func (r *Rules) getExpectation(sender deployment.ComponentIndex, typeIndex wire.
 	return r.expectations[sender][typeIndex]
 }
 
-// exceedsTimeout reports whether the sender of call had stopped waiting after latency.
-func (r *Rules) exceedsTimeout(call *wire.Event, latency int64) bool {
-	timeout := r.getExpectation(call.From, call.Type).timeout
-	return timeout > 0 && latency > timeout
+// messageExpectation is what the model expects of one message, over all components that can have sent it.
+type messageExpectation struct {
+	shortestTimeout, timeout int64                     // the least and the greatest expectation.timeout; shortestTimeout is never 0
+	period                   int64                     // the greatest expectation.period
+	soleSender               deployment.ComponentIndex // or deployment.UnknownComponent
+}
+
+// expectMessage returns the expectation of an event of host. Packets can leave its sender open, as HTTP does.
+func (r *Rules) expectMessage(host deployment.HostIndex, event *wire.Event) messageExpectation {
+	if event.From != deployment.UnknownComponent {
+		expected := r.getExpectation(event.From, event.Type)
+		return messageExpectation{cmp.Or(expected.timeout, noTimeout), expected.timeout, expected.period, event.From}
+	}
+	merged := messageExpectation{shortestTimeout: noTimeout, soleSender: deployment.UnknownComponent}
+	if !event.Outbound {
+		host = event.Peer
+	}
+	if host < 0 {
+		return merged
+	}
+	site, senderCount := r.Model.Deployment, 0
+	for _, senders := range [...][]deployment.ComponentIndex{site.ListHostComponents(host), site.ListStandbyComponents(host)} {
+		for _, sender := range senders {
+			expected := r.getExpectation(sender, event.Type)
+			if !expected.isSent || event.To != deployment.UnknownComponent && !site.HasPeer(sender, event.To) {
+				continue
+			}
+			merged = messageExpectation{
+				min(merged.shortestTimeout, cmp.Or(expected.timeout, noTimeout)), max(merged.timeout, expected.timeout),
+				max(merged.period, expected.period), sender,
+			}
+			senderCount++
+		}
+	}
+	if senderCount != 1 {
+		merged.soleSender = deployment.UnknownComponent
+	}
+	return merged
 }

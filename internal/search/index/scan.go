@@ -2,6 +2,7 @@ package index
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -11,7 +12,6 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/base/varint"
 	"kilntrace/internal/engine/stitch"
-	"kilntrace/internal/model"
 	"kilntrace/internal/model/wire"
 )
 
@@ -46,8 +46,8 @@ type Tally struct {
 	Causes       map[Cause]*CauseCount // without noCause
 	Traffic      []Traffic             // by host, of the whole blocks
 	Findings     []Finding             // the first Scan.Limit after Scan.After, sorted
-	AbsentBlocks []Block               // could not be read
-	// Pending is absent coverage, possibly outside Scan.Span, whose arrival could change a finding.
+	AbsentBlocks []Block               // could not be read, or were not accepted
+	// Pending is the absent coverage of each Influence that affects Scan.Span and does not lie within it.
 	Pending []timeline.Missing
 }
 
@@ -107,6 +107,12 @@ func (s *Store) NewTally(scan *Scan) *Tally {
 
 // ScanBlocks scans blocks in parallel.
 func (s *Store) ScanBlocks(ctx context.Context, scan *Scan, blocks []Block) (*Tally, error) {
+	return s.ScanAcceptedBlocks(ctx, scan, blocks, func(Block, Dependencies) bool { return true })
+}
+
+// ScanAcceptedBlocks is ScanBlocks for the blocks that satisfy accept, which it calls concurrently. A build can replace a
+// file at any time, so only the dependencies that accept receives belong to the findings in the tally.
+func (s *Store) ScanAcceptedBlocks(ctx context.Context, scan *Scan, blocks []Block, accept func(Block, Dependencies) bool) (*Tally, error) {
 	matcher, err := newMatcher(s.Model, scan.Filter)
 	if err != nil {
 		return nil, err
@@ -118,7 +124,7 @@ func (s *Store) ScanBlocks(ctx context.Context, scan *Scan, blocks []Block) (*Ta
 	for worker := range tallies {
 		group.Go(func() {
 			tallies[worker] = s.NewTally(scan)
-			current := &scanner{Scan: scan, model: s.Model, matcher: matcher, tally: tallies[worker], limits: limits}
+			current := &scanner{Scan: scan, accept: accept, matcher: matcher, tally: tallies[worker], limits: limits}
 			for index := nextIndex.Add(1) - 1; index < int64(len(blocks)) && ctx.Err() == nil; index = nextIndex.Add(1) - 1 {
 				current.block = blocks[index]
 				if readSections(s.getBlockPath(current.block), current.scanFile) != nil {
@@ -155,22 +161,25 @@ type groupRows struct {
 // scanner scans one block at a time, and reuses its buffers.
 type scanner struct {
 	*Scan
-	model   *model.Model
+	accept  func(Block, Dependencies) bool
 	matcher *matcher
 	limits  dimensions
 	tally   *Tally
 
-	block                      Block
-	dependencySection, section []byte
-	traffic                    []Traffic
-	groups                     []groupRows
-	openGroups                 []groupRows // those that satisfy mayChangeMatch
-	finding                    Finding
+	block   Block
+	section []byte
+	traffic []Traffic
+	groups  []groupRows
+	finding Finding
 }
 
 // scanFile changes the tally only after every section that it needs has passed its checksum.
 func (s *scanner) scanFile(file *sectionReader) (err error) {
-	if s.dependencySection, err = file.readSection(s.dependencySection); err != nil {
+	if s.section, err = file.readSection(s.section); err != nil {
+		return err
+	}
+	influences, err := s.decodeInfluences()
+	if err != nil {
 		return err
 	}
 	if s.section, err = file.readSection(s.section); err != nil {
@@ -179,22 +188,14 @@ func (s *scanner) scanFile(file *sectionReader) (err error) {
 	if err := s.decodeSummary(); err != nil {
 		return err
 	}
-	transient, err := s.listTransientDependencies()
-	if err != nil {
-		return err
-	}
 	span := s.block.Range()
 	isListed := span.End > s.After.Time && s.acceptsPosition(Position{Time: span.Start})
-	if len(transient) > 0 || slices.ContainsFunc(s.groups, func(group groupRows) bool { return isListed || !group.countsWhole }) {
+	if slices.ContainsFunc(s.groups, func(group groupRows) bool { return isListed || !group.countsWhole }) {
 		if s.section, err = file.readSection(s.section); err != nil {
 			return err
 		}
 	}
-	if len(transient) > 0 {
-		if err := s.addPendingRanges(transient); err != nil {
-			return err
-		}
-	}
+	s.addInfluences(influences)
 	for host, traffic := range s.traffic {
 		if s.block >= s.FirstTrafficBlock {
 			s.tally.Traffic[host].Add(traffic)
@@ -211,13 +212,31 @@ func (s *scanner) scanFile(file *sectionReader) (err error) {
 	return nil
 }
 
+var errNotAccepted = errors.New("the dependencies of the block were not accepted")
+
+// decodeInfluences passes the dependencies in s.section to s.accept. It returns the influences that follow them, unless all
+// absent coverage lies within s.Span.
+func (s *scanner) decodeInfluences() (influences []Influence, err error) {
+	d := decoder{varint.NewReader(s.section)}
+	start := s.block.Range().Start
+	dependencies := d.readDependencies(start)
+	if slices.ContainsFunc(dependencies.Missing, func(missing timeline.Missing) bool { return missing.Intersect(s.Span) != missing.Range }) {
+		influences = d.readInfluences(start, &s.limits)
+	}
+	if err := d.getError(); err != nil {
+		return nil, err
+	} else if !s.accept(s.block, dependencies) {
+		return nil, errNotAccepted
+	}
+	return influences, nil
+}
+
 // decodeSummary fills in s.traffic, and s.groups with the groups that may hold a match.
 func (s *scanner) decodeSummary() error {
 	d := decoder{varint.NewReader(s.section)}
 	span := s.block.Range()
 	s.traffic = s.traffic[:0]
 	s.groups = s.groups[:0]
-	s.openGroups = s.openGroups[:0]
 	for range d.readIndex(s.limits.hostCount + 1) {
 		s.traffic = append(s.traffic, d.readTraffic(span.Start))
 	}
@@ -229,9 +248,6 @@ func (s *scanner) decodeSummary() error {
 		group.end = offset
 		group.firstTime = span.Start + d.ReadSigned()
 		group.lastTime = span.Start + d.ReadSigned()
-		if (group.Kind == Unanswered || group.Kind == Stopped) && s.mayChangeMatch(group.Group) {
-			s.openGroups = append(s.openGroups, group)
-		}
 		if matchesSome, matchesAll := s.matcher.matchGroup(group.Group); matchesSome {
 			group.countsWhole = matchesAll && inOneBucket && s.hasEarlierExample(group)
 			s.groups = append(s.groups, group)

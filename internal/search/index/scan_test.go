@@ -212,24 +212,3 @@ func BenchmarkScanBlocks(b *testing.B) {
 		}
 	}
 }
-
-func TestScanNamesTheUnflushedRangeThatMayHoldAReply(t *testing.T) {
-	store := NewStore(t.TempDir(), NewRules(newTestModel(t, 3)))
-	unflushed := timeline.Missing{
-		Host:   "host-1",
-		Range:  timeline.Range{Start: convertTime(5000), End: convertTime(12000)},
-		Reason: timeline.NotFlushed,
-	}
-	unrelated := unflushed
-	unrelated.Host = "host-2"
-	writeBlock(t, store, &Content{
-		Block: testBlock, Dependencies: Dependencies{Missing: []timeline.Missing{unflushed, unrelated}},
-		Findings: []Finding{{Record{Time: convertTime(1000), Peer: 1, To: 1, Type: moveType, CallType: wire.UnknownType}, Unanswered}},
-	})
-	for end, expected := range map[int64][]timeline.Missing{500: nil, 2000: {unflushed}} {
-		scan := &Scan{Span: timeline.Range{Start: convertTime(0), End: convertTime(end)}, BucketLength: BlockLength}
-		if tally, err := store.ScanBlocks(t.Context(), scan, []Block{testBlock}); err != nil || !slices.Equal(tally.Pending, expected) {
-			t.Errorf("a scan up to %d ms gives the pending ranges %v and the error %v, expected %v", end, tally.Pending, err, expected)
-		}
-	}
-}

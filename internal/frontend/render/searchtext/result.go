@@ -87,7 +87,10 @@ func writeCauses(table io.Writer, causes []search.CauseCount, location *time.Loc
 func formatCause(cause search.Cause) string {
 	name := render.Escape(cmp.Or(cause.Type, trace.UnknownType))
 	if cause.Outcome != index.OutcomeNames[index.FailureMessage] {
-		return name + " " + render.Escape(cause.Outcome)
+		name += " " + render.Escape(cause.Outcome)
+	}
+	if cause.Unresolved {
+		return "unresolved, at or before " + name
 	}
 	return name
 }
@@ -101,7 +104,8 @@ func formatFinding(finding search.Finding, location *time.Location) string {
 			time.Duration(finding.DurationNS).Round(100*time.Microsecond)))
 	}
 	cause := finding.Cause
-	if cause != nil && (cause.Type != finding.Type || cause.Outcome == "failure" && cause.Component != finding.From) && cause.Type != "" {
+	if cause != nil && (cause.Unresolved ||
+		(cause.Type != finding.Type || cause.Outcome == "failure" && cause.Component != finding.From) && cause.Type != "") {
 		details = strings.TrimSpace(fmt.Sprintf("%s (cause: %s of %s, %s)",
 			details, formatCause(cause.Cause), render.Escape(cause.Component), render.Escape(cause.Label)))
 	}

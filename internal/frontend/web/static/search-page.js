@@ -114,13 +114,16 @@ function findModelVersion({ models, model_version }, time) {
 
 /** @param {Finding} finding */
 function createCauseNote({ type, from, cause }) {
-  if (!cause || (cause.type === type && (cause.outcome !== "failure" || cause.component === from))) return false;
-  return createBlock("muted", `${labelSymbols[cause.label]} ${formatCause(cause)} of ${cause.component}`);
+  const isOwnCause = cause?.type === type && (cause.outcome !== "failure" || cause.component === from);
+  if (!cause || (isOwnCause && !cause.unresolved)) return false;
+  const symbol = labelSymbols[cause.label] ?? labelSymbols.gap;
+  return createBlock("muted", `${symbol} ${formatCause(cause)} of ${cause.component}`);
 }
 
 /** @param {Cause} cause */
-function formatCause({ type, outcome }) {
-  return `${type || "unknown"}${outcome === "failure" ? "" : ` ${outcome}`}`;
+function formatCause({ type, outcome, unresolved }) {
+  const name = `${type || "unknown"}${outcome === "failure" ? "" : ` ${outcome}`}`;
+  return unresolved ? `unresolved, at or before ${name}` : name;
 }
 
 /** @param {SearchResult} result */

@@ -1,0 +1,229 @@
+package index
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/infer"
+	"kilntrace/internal/engine/stitch"
+	"kilntrace/internal/model"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// scanWindow scans testBlock from start to end, which are in milliseconds.
+func (s *testTaps) scanWindow(t *testing.T, start, end int64, filter Filter) *Tally {
+	t.Helper()
+	store := NewStore(t.TempDir(), NewRules(s.model))
+	writeBlock(t, store, s.rollUpBlock(t, store.Rules, testBlock))
+	scan := &Scan{Filter: filter, Span: timeline.Range{Start: convertTime(start), End: convertTime(end)}, BucketLength: BlockLength, Limit: 100}
+	tally, err := store.ScanBlocks(t.Context(), scan, []Block{testBlock})
+	testutil.NoError(t, err)
+	return tally
+}
+
+// findEvent returns the event that probe asks for.
+func (s *testTaps) findEvent(probe stitch.Probe) *wire.Event {
+	events := s.events[probe.Host]
+	return &events[slices.IndexFunc(events, func(event wire.Event) bool { return probe.Accepts(&event) && event.Time == probe.Time })]
+}
+
+func newStep(event *wire.Event, parent, cause int) infer.Step {
+	return infer.Step{
+		Event: event, Parent: parent, Cause: cause, Kind: event.Kind, Type: event.Type, From: event.From, To: event.To, Failure: event.Failure,
+	}
+}
+
+func TestScanNamesTheUnflushedRangeThatMayHoldAReply(t *testing.T) {
+	taps := &testTaps{model: newTestModel(t, 2), coverageEnds: [2]int64{5000, 0}}
+	taps.recordMessage(moveType, 1000, 0, 1)
+	unflushed := taps.listMissing(0, timeline.Range{End: convertTime(41_000)})
+	for _, test := range []struct {
+		end      int64
+		filter   Filter
+		expected []timeline.Missing
+	}{
+		{500, Filter{}, nil},
+		{2000, Filter{}, unflushed},
+		{2000, Filter{Kinds: "timeout"}, unflushed},
+		{2000, Filter{Type: "Jammed"}, nil},
+		{2000, Filter{Responsible: "point-0"}, nil},
+	} {
+		if pending := taps.scanWindow(t, 0, test.end, test.filter).Pending; !slices.Equal(pending, test.expected) {
+			t.Errorf("a scan of %+v up to %d ms gives the pending ranges %v, expected %v", test.filter, test.end, pending, test.expected)
+		}
+	}
+}
+
+func TestScanNamesTheUnflushedRangeThatDecidesASilence(t *testing.T) {
+	taps := &testTaps{model: newTestModel(t, 2), coverageEnds: [2]int64{9000, 9000}}
+	taps.model.Rules[1].Period = model.Histogram{model.HistogramBin(3000 * millisecond): 8}
+	taps.sendHeartbeats(-9000, 3000, 3000, 0, 1)
+	if tally := taps.scanWindow(t, 2000, 4000, Filter{}); len(tally.Findings) > 0 || !timeline.HasTransient(tally.Pending) {
+		t.Errorf("an undecided silence gives the findings %v and the pending ranges %v", tally.Findings, tally.Pending)
+	}
+	for _, tally := range []*Tally{taps.scanWindow(t, 0, 2000, Filter{}), taps.scanWindow(t, 2000, 4000, Filter{Kinds: "failure"})} {
+		if len(tally.Pending) > 0 {
+			t.Errorf("a scan that cannot list the message has the pending ranges %v", tally.Pending)
+		}
+	}
+}
+
+// newChainTaps has failure events: the first from host 1, the second from host 0 because of it, and so on.
+func newChainTaps(t *testing.T, times ...int64) *testTaps {
+	taps := &testTaps{model: newTestModel(t, 2)}
+	for position, milliseconds := range times {
+		taps.recordMessage(heartbeatType, milliseconds, 0, 1)
+		for tap := range taps.events {
+			event := &taps.events[tap][position]
+			event.Type, event.Failure = jammedType, true
+			event.From, event.To = deployment.ComponentIndex(1-position%2), deployment.ComponentIndex(position%2)
+			event.Outbound = int(event.From) == tap
+		}
+	}
+	taps.findRun = func(probe stitch.Probe) stitch.Match {
+		event := taps.findEvent(probe)
+		steps := []infer.Step{newStep(event, infer.NoStep, infer.NoStep)}
+		if position := event.ID.Sequence; position > 0 && event.Outbound {
+			steps = []infer.Step{newStep(&taps.events[probe.Host][position-1], infer.NoStep, infer.NoStep), newStep(event, 0, 0)}
+		}
+		return stitch.Match{Run: &infer.Run{Steps: steps}, Step: len(steps) - 1}
+	}
+	return taps
+}
+
+func TestChainOfCausesLeavesTheBlock(t *testing.T) {
+	taps := newChainTaps(t, -16_000, -7000, 1000)
+	findings := taps.scanWindow(t, 0, 2000, Filter{}).Findings
+
+	if len(findings) != 1 || findings[0].Origin.IsUnresolved || findings[0].Origin.Component != 1 {
+		t.Fatalf("the findings are %+v, expected one that originates in component 1", findings)
+	}
+	unavailable := timeline.Missing{Host: "host-1", Range: timeline.Range{Start: convertTime(-16_500), End: convertTime(-16_400)}, Reason: timeline.Unavailable}
+	findRun := taps.findRun
+	taps.findRun = func(probe stitch.Probe) stitch.Match {
+		match := findRun(probe)
+		if probe.ID.Sequence == 0 {
+			match.Missing = []timeline.Missing{unavailable}
+		}
+		return match
+	}
+	if pending := taps.scanWindow(t, 0, 2000, Filter{}).Pending; !slices.Equal(pending, []timeline.Missing{unavailable}) {
+		t.Errorf("the pending ranges are %v, expected that of the origin's run", pending)
+	}
+}
+
+func TestChainWithoutTheSendersSightingIsUnresolved(t *testing.T) {
+	taps := newChainTaps(t, 100, 200, 300)
+	taps.events[0][1].Origin, taps.events[1][1].Origin = wire.Lost, wire.Lost
+	findings := taps.scanWindow(t, 250, 2000, Filter{}).Findings
+	if len(findings) != 1 || !findings[0].Origin.IsUnresolved || !findings[0].Origin.IsLost {
+		t.Errorf("the findings are %+v, expected one whose cause is lost and unresolved", findings)
+	}
+}
+
+func TestChainTakesTheNearestOfEqualSequenceNumbers(t *testing.T) {
+	taps := newChainTaps(t, 100, 1100, 1101) // the second failure becomes an unrelated repetition of the first
+	for tap := range taps.events {
+		events := taps.events[tap]
+		events[1] = events[0]
+		events[1].Time += 1000 * millisecond
+		events[2].From, events[2].To, events[2].Outbound = 0, 1, tap == 0
+	}
+	findRun := taps.findRun
+	taps.findRun = func(probe stitch.Probe) stitch.Match {
+		match := findRun(probe)
+		if probe.Host == 1 && probe.Time < convertTime(1000) {
+			match.Run.Steps[0].Type = movedType
+		}
+		return match
+	}
+	findings := taps.scanWindow(t, 0, 2000, Filter{Responsible: "point-0"}).Findings
+	if len(findings) != 1 || findings[0].Origin.Type != jammedType {
+		t.Errorf("the findings are %+v, expected one that originates in the later failure", findings)
+	}
+}
+
+// newSharedHostTaps has a third component on host 0, and packets that identify no component of that host. The runs
+// attribute every message to the third.
+func newSharedHostTaps(t *testing.T, record func(*testTaps)) *testTaps {
+	site := newTestModel(t, 2)
+	site.Deployment = &deployment.Deployment{
+		Hosts:      site.Deployment.Hosts,
+		Components: append(site.Deployment.Components, deployment.Component{ID: 3, Name: "point-2", Class: "Point", Host: "host-0"}),
+	}
+	taps := &testTaps{model: site}
+	record(taps)
+	for _, events := range taps.events {
+		for index := range events {
+			if event := &events[index]; event.From == 0 {
+				event.From = deployment.UnknownComponent
+			} else {
+				event.To = deployment.UnknownComponent
+			}
+		}
+	}
+	taps.findRun = func(probe stitch.Probe) stitch.Match {
+		step := newStep(taps.findEvent(probe), infer.NoStep, infer.NoStep)
+		if probe.Host == 0 && probe.Outbound {
+			step.From = 2
+		} else if probe.Host == 0 {
+			step.To = 2
+		}
+		return stitch.Match{Run: &infer.Run{Steps: []infer.Step{step}}}
+	}
+	return taps
+}
+
+func TestRunIdentifiesTheComponentThatPacketsLeaveOpen(t *testing.T) {
+	taps := newSharedHostTaps(t, func(taps *testTaps) {
+		taps.recordMessage(moveType, 100, 0, 1)
+		taps.recordMessage(jammedType, 400, 0, 1)
+	})
+	for component, expected := range map[string][]Kind{"": {Timeout, Failure}, "point-2": {Timeout, Failure}, "point-0": nil} {
+		var kinds []Kind
+		for _, finding := range taps.scanWindow(t, 0, 1000, Filter{Component: component}).Findings {
+			kinds = append(kinds, finding.Kind)
+		}
+		if !slices.Equal(kinds, expected) {
+			t.Errorf("component %q has the findings %v, expected %v", component, kinds, expected)
+		}
+	}
+}
+
+func TestPeriodicMessageOfAnOpenSenderStops(t *testing.T) {
+	taps := newSharedHostTaps(t, func(taps *testTaps) {
+		taps.sendHeartbeats(0, 3000, 200, 0, 1)
+		for tap, events := range taps.events {
+			for index := range events {
+				events[index].From, events[index].To, events[index].Outbound = 0, 1, tap == 0
+			}
+		}
+	})
+	if findings := taps.scanWindow(t, 0, 9000, Filter{}).Findings; len(findings) != 1 || findings[0].Kind != Stopped || findings[0].From != 2 {
+		t.Errorf("the findings are %+v, expected that the message of component 2 stopped", findings)
+	}
+}
+
+func TestRequestOfAClientIsNoHiddenType(t *testing.T) {
+	m := newTestModel(t, 1)
+	m.Deployment = &deployment.Deployment{
+		Hosts: append(m.Deployment.Hosts,
+			deployment.Host{Name: "office", Addresses: []netip.Addr{netip.MustParseAddr("10.1.0.1")}, Captured: new(false)}),
+		Components: append(m.Deployment.Components, deployment.Component{ID: 2, Name: "desk", Class: "Desk", Host: "office"}),
+	}
+	m.Rules[0].Steps = []model.Step{{Operation: model.Reply, Message: "Jammed"}}
+	m.Rules[1].Steps = []model.Step{{Operation: model.Call, Message: "Move", To: "Point"}} // within the host
+	matcher, err := newMatcher(m, Filter{Type: "Jammed"})
+	testutil.NoError(t, err)
+	downstream := Cause{Type: heartbeatType, CallType: wire.UnknownType}
+	if matchesSome, _ := matcher.matchGroup(Group{Kind: Failure, Type: jammedType, Cause: downstream}); !matchesSome {
+		t.Error("the type does not select its own findings")
+	}
+	if matchesSome, _ := matcher.matchGroup(Group{Kind: Failure, Type: heartbeatType, Cause: Cause{Type: jammedType}}); matchesSome {
+		t.Error("the type selects the findings that it causes")
+	}
+}

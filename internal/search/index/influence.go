@@ -1,0 +1,116 @@
+package index
+
+import (
+	"cmp"
+	"slices"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/model/wire"
+)
+
+// Lookahead is the margin on either side of a finding within which packets of any host can create it, or move it to the
+// other tap's time.
+const Lookahead = max(minSilence, wire.MaxSkew)
+
+// MattersInMargin reports whether missing makes the findings within Lookahead of it incomplete, whatever they are. Time
+// that was never captured or is not understood does so only through an Influence.
+func MattersInMargin(missing timeline.Missing) bool {
+	return missing.IsTransient() || missing.Reason == timeline.Expired
+}
+
+// Influence is absent coverage that can create, change or remove findings at another time than its own. A result
+// depends on the absent coverage in its window, on that in the margins of its window, and on the influences that affect it.
+type Influence struct {
+	timeline.Missing
+	Subject
+	Affected timeline.Range // holds the times of those findings
+}
+
+// Subject is the findings that an Influence can change.
+type Subject struct {
+	// Group has the cause that the findings have now. An Unanswered call can become a Timeout, and the reverse.
+	Group
+	IsGeneral bool // every finding, whatever Group
+}
+
+var anySubject = Subject{Group: Group{Cause: noCause}, IsGeneral: true}
+
+// getSubject returns the subject that includes f. That of a failure has no cause, since any influence can change it.
+func (f *Finding) getSubject() Subject {
+	group := f.getGroup()
+	switch f.Kind {
+	case Failure:
+		group.Cause = noCause
+	case Timeout:
+		group.Kind = Unanswered
+	}
+	return Subject{Group: group}
+}
+
+func getInstant(time int64) timeline.Range { return timeline.Range{Start: time, End: time + 1} }
+
+func appendInfluences(influences []Influence, missing []timeline.Missing, subject Subject, affected timeline.Range) []Influence {
+	for _, absent := range missing {
+		influences = append(influences, Influence{absent, subject, affected})
+	}
+	return influences
+}
+
+// isImplied reports whether every window that overlaps i.Affected has all of i.Range in itself or in its margins.
+func (i Influence) isImplied() bool {
+	return MattersInMargin(i.Missing) && i.Start >= i.Affected.End-1-Lookahead && i.End <= i.Affected.Start+1+Lookahead
+}
+
+// mergeInfluences sorts influences, and joins those of one subject and tile whose ranges touch.
+func mergeInfluences(influences []Influence) (merged []Influence) {
+	compareKeys := func(a, b *Influence) int {
+		aGroup, bGroup := a.getKey(), b.getKey()
+		return cmp.Or(cmp.Compare(timeline.TileAt(a.Affected.Start), timeline.TileAt(b.Affected.Start)),
+			cmp.Compare(a.Host, b.Host), cmp.Compare(a.Reason, b.Reason), cmp.Compare(a.Detail, b.Detail),
+			cmp.Compare(convertFlag(a.IsGeneral), convertFlag(b.IsGeneral)), slices.Compare(aGroup[:], bGroup[:]))
+	}
+	slices.SortFunc(influences, func(a, b Influence) int { return cmp.Or(compareKeys(&a, &b), cmp.Compare(a.Start, b.Start)) })
+	for _, next := range influences {
+		if last := len(merged) - 1; last >= 0 && compareKeys(&merged[last], &next) == 0 && next.Start <= merged[last].End {
+			merged[last].Range, merged[last].Affected = merged[last].Hull(next.Range), merged[last].Affected.Hull(next.Affected)
+		} else {
+			merged = append(merged, next)
+		}
+	}
+	return merged
+}
+
+// listInfluences returns the influences of the entry, those of its open calls included.
+func (e *Entry) listInfluences() []Influence { return slices.Concat(e.Influences, e.OpenInfluences) }
+
+// mayMatch reports whether a finding of subject matches now, or could once an influence has changed it.
+func (m *matcher) mayMatch(subject Subject) bool {
+	if subject.IsGeneral {
+		return slices.Contains(m.excludedKinds[:], false)
+	}
+	group, relaxed := subject.Group, *m
+	if group.Kind == Failure {
+		relaxed.causeType, relaxed.causeComponent = -1, -1
+		if m.isTypeHidden {
+			relaxed.typeIndex = -1
+		}
+	}
+	if group.Component < 0 {
+		relaxed.responsible = -1
+	}
+	if matches, _ := relaxed.matchGroup(group); matches || group.Kind != Unanswered {
+		return matches
+	}
+	group.Kind = Timeout
+	matches, _ := relaxed.matchGroup(group)
+	return matches
+}
+
+// addInfluences adds to the tally those of the block's influences that affect s.Span from outside.
+func (s *scanner) addInfluences(influences []Influence) {
+	for _, influence := range influences {
+		if influence.Affected.Overlaps(s.Span) && influence.Intersect(s.Span) != influence.Range && s.matcher.mayMatch(influence.Subject) {
+			s.tally.Pending = append(s.tally.Pending, influence.Missing)
+		}
+	}
+}

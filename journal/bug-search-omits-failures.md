@@ -1,0 +1,17 @@
+# Bugs 8.4 and 8.5: a search omits failures, or states another cause than `explain`
+
+**Found by** independent testers (models) of the parts query and known issues.
+
+| How it showed | Cause | Fix | Test in `internal/search/index` |
+|---|---|---|---|
+| No HTTP timeout, stopped request or `--component` match if two components of a host call one service. A refused connection had no type or callee. | The index took components and types only from packets. | `completeRecord` takes them from the run, and the rollup from the other tap's sighting. An end that stays unknown matches each component that it can be. | `TestRunIdentifiesTheComponentThatPacketsLeaveOpen`, `TestPeriodicMessageOfAnOpenSenderStops` |
+| `--type` of a wire type was empty. | Clients have no rules, so their requests passed for hidden, and the filter was replaced by `--cause`. | A name always selects its own findings. It adds others only if their origin really is hidden. Clients count as senders. | `TestRequestOfAClientIsNoHiddenType` |
+| The stopped heartbeat of a dead host depended on the sign of its skew. | Only the tap with the greater raw time was asked for the silence. | Every tap that has the last message is asked, and the finding is the sender's sighting. | `TestRollupCountsEachFindingOnce` |
+| Another request's cause, or no finding, when sequence numbers repeat. | The first sighting within 2 s was taken. | The key includes the datagram digest of `stitch.Probe`, and the nearest sighting is taken, recovered ones included. | `TestChainTakesTheNearestOfEqualSequenceNumbers` |
+| A slow chain, or one with a lost reply, ended early and looked resolved. | The rollup read 2 s beyond its block, and a lost reply had no record. | The rollup reads as far as a chain leads. The callee records a lost failure reply under the key of its call. Any other early end is `unresolved`. | `TestChainOfCausesLeavesTheBlock`, `TestChainWithoutTheSendersSightingIsUnresolved` |
+
+Each test failed before the fix. A failure that several receivers captured, from a sender without a tap, now counts once.
+
+**Cost.** The index formats changed. On capture files, a tile is now also solved if it has a late call or a periodic message of an open sender, or a reply that both taps missed.
+
+**Left.** A chain through an event that every tap missed is `unresolved`, although `explain` can often follow it.
