@@ -108,7 +108,7 @@ func (f *agentFlags) runAgent(command *cobra.Command) (err error) {
 	if f.readPath != "" {
 		return f.importFiles(command, config, uploader)
 	}
-	return f.captureInterface(command.Context(), config)
+	return f.captureInterface(command.Context(), config, uploader)
 }
 
 func (f *agentFlags) parseUploadRate() (int, error) {
@@ -151,7 +151,7 @@ func (f *agentFlags) importFiles(command *cobra.Command, config agent.Config, up
 	return agent.Import(command.Context(), recording, importConfig)
 }
 
-func (f *agentFlags) captureInterface(ctx context.Context, config agent.Config) error {
+func (f *agentFlags) captureInterface(ctx context.Context, config agent.Config, uploader *api.Uploader) error {
 	if f.spoolDirectory == "" {
 		return input.Errorf("--spool-dir is required with --interface")
 	}
@@ -169,6 +169,7 @@ func (f *agentFlags) captureInterface(ctx context.Context, config agent.Config) 
 		return err
 	}
 	defer directory.Close()
+	uploader.PersistBinding(directory)
 	segments, err := spool.Open(directory, spool.Options{Host: f.host, MaxSize: spoolSize, Logger: config.Logger})
 	if err != nil {
 		return err

@@ -47,13 +47,14 @@ type CaptureConfig struct {
 
 type liveAgent struct {
 	CaptureConfig
-	metrics   *metrics
-	sender    *sender
-	excluder  *uploadExcluder
-	queued    *semaphore.Weighted // of maxQueuedSize
-	spooled   chan struct{}       // signals a new segment in the spool
-	dropCount atomic.Uint64
-	clockLead atomic.Int64
+	metrics    *metrics
+	sender     *sender
+	resumption *resumingUploader
+	excluder   *uploadExcluder
+	queued     *semaphore.Weighted // of maxQueuedSize
+	spooled    chan struct{}       // signals a new segment in the spool
+	dropCount  atomic.Uint64
+	clockLead  atomic.Int64
 
 	clockWarning, archiveWarning, readWarning rate.Sometimes
 }
@@ -67,6 +68,9 @@ func Capture(ctx context.Context, config CaptureConfig) error {
 		config.readClock = func() clockReading { return readClock(origin) }
 	}
 	a := &liveAgent{CaptureConfig: config, metrics: newMetrics(config.Metrics), spooled: make(chan struct{}, 1)}
+	recovered, _, _ := a.Spool.GetRecovered()
+	a.resumption = newResumingUploader(config.Uploader, recovered)
+	config.Uploader = a.resumption
 	a.sender = newSender(config.Config, a.metrics)
 	a.excluder = &uploadExcluder{tap: a.Tap, filter: a.Filter, logger: a.Logger}
 	a.queued = semaphore.NewWeighted(maxQueuedSize)

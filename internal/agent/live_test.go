@@ -2,6 +2,7 @@ package agent
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -89,12 +90,13 @@ func (f *fakeTap) Close() error { return nil }
 
 // liveFixture runs agents on one spool directory, in the virtual time of synctest.
 type liveFixture struct {
-	t          *testing.T
-	directory  string
-	traffic    []capture.Packet
-	uploader   *fakeUploader
-	spoolSize  int64
-	uploadRate int
+	t           *testing.T
+	directory   string
+	traffic     []capture.Packet
+	uploader    *fakeUploader
+	replacement Uploader // of uploader, unless nil
+	spoolSize   int64
+	uploadRate  int
 }
 
 // emptyPools discards the pooled zstd coders, whose channels must not enter or leave a synctest bubble.
@@ -133,7 +135,7 @@ func (f *liveFixture) runAgent(script func()) error {
 	result := make(chan error)
 	go func() {
 		result <- Capture(ctx, CaptureConfig{
-			Config:       Config{Host: "a", Uploader: f.uploader, UploadRate: f.uploadRate},
+			Config:       Config{Host: "a", Uploader: cmp.Or(f.replacement, Uploader(f.uploader)), UploadRate: f.uploadRate},
 			Tap:          &fakeTap{packets: f.traffic},
 			Spool:        segments,
 			FlushTimeout: time.Second,

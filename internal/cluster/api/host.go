@@ -23,6 +23,7 @@ type HostDescription struct {
 	ModelVersion string       `json:"model_version"` // empty if no model applies
 	IsKnown      bool         `json:"known"`         // the model lists the host
 	Addresses    []netip.Addr `json:"addresses"`
+	ClusterID    string       `json:"cluster_id"`
 	// CatalogIndex includes every change that was committed before the request.
 	CatalogIndex uint64 `json:"catalog_index"`
 	// Epochs are the ids of the epochs that own some time of the host, as in EpochInfo.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"kilntrace/internal/base/fileutil"
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/credentials"
@@ -46,9 +48,12 @@ type Uploader struct {
 	link    linkSpeed
 	backlog backlogWindow
 	clusterClock
+	bindingFiles  fileutil.FileSystem // may be nil
+	adoptionMutex sync.Mutex          // orders the writes to bindingFiles
 
 	mutex         sync.Mutex
 	roster        Roster
+	binding       clusterBinding
 	refreshedAt   time.Time
 	suspectUntil  map[string]time.Time // by address
 	inFlightBytes int
@@ -79,17 +84,19 @@ type batch struct {
 }
 
 // Upload sends the encoded segments of epoch. It returns one outcome per segment even with an
-// error, which explains the Pending ones.
+// error, which explains the Pending ones. Without segments it asks whether report.Process may continue epoch, and a refusal
+// has the status http.StatusGone.
 func (u *Uploader) Upload(ctx context.Context, epoch Epoch, segments [][]byte, report AgentReport) ([]Outcome, error) {
 	outcomes := make([]Outcome, len(segments))
 	batches, err := splitBatches(segments)
 	if err != nil {
 		return outcomes, err
 	}
-	if !u.hasRoster() {
-		if err := u.refreshRoster(ctx); err != nil {
-			return outcomes, err
-		}
+	if len(segments) == 0 && report.Process.ID != 0 {
+		batches = []batch{{}}
+	}
+	if err := u.ensureRoster(ctx); err != nil {
+		return outcomes, err
 	}
 	group, untilError := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelBatches)
@@ -104,8 +111,8 @@ func (u *Uploader) Upload(ctx context.Context, epoch Epoch, segments [][]byte, r
 			if err := untilError.Err(); err != nil {
 				return err
 			}
-			result, err := u.sendBatch(ctx, Upload{Epoch: epoch, Report: report}, batch.slot,
-				segments[batch.start:batch.end])
+			result, err := u.sendBatch(ctx, Upload{Epoch: epoch, Report: report, ClusterID: u.getBinding().ClusterID},
+				batch.slot, segments[batch.start:batch.end])
 			copy(outcomes[batch.start:batch.end], result)
 			return err
 		})
@@ -172,7 +179,8 @@ func (u *Uploader) sendBatch(ctx context.Context, upload Upload, slot timeline.S
 			}
 			return result.Value.Outcomes, nil
 		case IsPermanent(result.Err) &&
-			GetStatusCode(result.Err) != 0, GetStatusCode(result.Err) == http.StatusConflict:
+			GetStatusCode(result.Err) != 0, GetStatusCode(result.Err) == http.StatusConflict,
+			GetStatusCode(result.Err) == http.StatusGone:
 			return nil, result.Err
 		}
 		failure = selectError(failure, result.Err)
@@ -219,10 +227,14 @@ func (u *Uploader) addInFlight(size int) int {
 	return u.inFlightBytes
 }
 
-func (u *Uploader) hasRoster() bool {
+func (u *Uploader) ensureRoster(ctx context.Context) error {
 	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	return len(u.roster.Members) > 0
+	hasRoster := len(u.roster.Members) > 0
+	u.mutex.Unlock()
+	if hasRoster {
+		return nil
+	}
+	return u.refreshRoster(ctx)
 }
 
 // rankTargets returns the roster in placement order, then the other seeds, with suspects last.
@@ -255,20 +267,22 @@ func (u *Uploader) recordResponse(ctx context.Context, failed []Member, rosterVe
 }
 
 func (u *Uploader) refreshRoster(ctx context.Context) error {
-	roster, err := callAnyCollector(ctx, u, (*Client).GetRoster)
+	roster, err := u.fetchRoster(ctx)
 	if err != nil {
 		return fmt.Errorf("get roster: %w", err)
 	}
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	u.roster = roster
+	u.adoptRoster(roster)
 	return nil
 }
 
 // DescribeHost returns what the model that applies at the given time says about host.
 func (u *Uploader) DescribeHost(ctx context.Context, host string, at int64) (HostDescription, error) {
+	if err := u.ensureRoster(ctx); err != nil {
+		return HostDescription{}, err
+	}
 	return callAnyCollector(ctx, u, func(client *Client, ctx context.Context) (HostDescription, error) {
-		return client.DescribeHost(ctx, host, at)
+		description, err := client.DescribeHost(ctx, host, at)
+		return description, cmp.Or(err, u.checkCluster(description.ClusterID))
 	})
 }
 

@@ -192,6 +192,9 @@ func (c *Catalog) enableElections() error {
 // Self returns this collector.
 func (c *Catalog) Self() api.Member { return c.self }
 
+// IsNew reports whether this process has created the collector's identity, so that its disk cannot be an old one.
+func (c *Catalog) IsNew() bool { return c.isNew }
+
 // GetState returns the local state, which is committed but may be stale.
 func (c *Catalog) GetState() *State {
 	if node := c.raft.Load(); node != nil {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"time"
@@ -82,10 +84,17 @@ func (c *Catalog) requestJoin(ctx context.Context) error {
 		_, err := c.submitCommand(ctx, command, false)
 		return err
 	}
+	contacts := c.listContacts()
+	if command.ClusterID == "" {
+		var err error
+		if command.ClusterID, err = c.chooseCluster(ctx, contacts); err != nil {
+			return err
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, rpcTimeout)
 	defer cancel()
 	err := errNoLeader
-	for result := range hedge.Run(ctx, c.listContacts(), 1, rpcTimeout/8, func(contact api.Member) (any, error) {
+	for result := range hedge.Run(ctx, contacts, 1, rpcTimeout/8, func(contact api.Member) (any, error) {
 		return nil, c.config.Client.ForMember(contact).CallJSON(ctx, http.MethodPost, proposePath, command, nil)
 	}) {
 		if err = result.Err; err == nil || api.IsPermanent(err) || api.GetStatusCode(err) == http.StatusGone {
@@ -93,6 +102,30 @@ func (c *Catalog) requestJoin(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// chooseCluster returns the id of the cluster to which most contacts belong. One with a new disk may have been started with
+// --bootstrap by mistake.
+func (c *Catalog) chooseCluster(ctx context.Context, contacts []api.Member) (string, error) {
+	counts, failure := map[string]int{}, errNoLeader
+	for result := range hedge.RunAll(ctx, contacts,
+		func(contact api.Member) (probeResult, error) { return c.probeReplica(ctx, contact, "") }) {
+		if id := result.Value.ClusterID; result.Err == nil && id != "" {
+			if counts[id]++; 2*counts[id] > len(contacts) {
+				break
+			}
+		} else if result.Err != nil && !api.IsPermanent(failure) {
+			failure = result.Err
+		}
+	}
+	id, isUnique := api.FindPlurality(counts)
+	switch {
+	case len(counts) == 0:
+		return "", failure
+	case !isUnique:
+		return "", fmt.Errorf("the addresses of --join belong to different clusters: %v", slices.Sorted(maps.Keys(counts)))
+	}
+	return id, nil
 }
 
 func countTargetVoters(state *State) int {
@@ -158,7 +191,9 @@ func planChange(state *State, servers []raft.Server, getDowntime func(id string)
 		case slices.Contains(voters, member):
 		case !slices.Contains(nonvoters, member):
 			return serverChange{addNonvoter, member}, true
-		case getDowntime(member.ID) > memberRemovalDelay:
+		// Two members that are cut off together go on acknowledging uploads, so a takeover must wait for them.
+		case getDowntime(member.ID) > memberRemovalDelay && !slices.ContainsFunc(state.Roster.Members,
+			func(other api.Member) bool { return other != member && getDowntime(other.ID) > 0 }):
 			return serverChange{expireMember, member}, true
 		}
 	}

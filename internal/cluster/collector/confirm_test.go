@@ -24,6 +24,10 @@ func TestTakeoverChangesNoRangeThatWasRead(t *testing.T) {
 	areOthersFull.Store(true)
 	f.Stop(1, 2)
 	f.Restart(1, 2)
+	f.WaitUntilReady()
+	for _, node := range f.Nodes { // or the only copy could be one that a restarted disk has forgotten
+		collectortest.WaitUntil(t, "the watermarks are copied", node.HasCopiedWatermarks)
+	}
 	if _, err := f.tryUpload(first, makeSegments(t, first, 4, 6)); err == nil {
 		t.Fatal("an upload was acknowledged with two of three disks full")
 	}

@@ -42,6 +42,8 @@ type Service struct {
 	claims           singleflight.Group
 	pacer            backlogPacer
 	traffic          trafficCounter
+	copies           watermarkCopies
+	witness          *rpc.Method[witnessRequest, witnessResponse]
 	trafficMethod    *rpc.Method[struct{}, trafficReport]
 
 	uploadedSegments, uploadErrors *prometheus.CounterVec
@@ -70,11 +72,15 @@ func New(cluster *membership.Cluster, local *replica.Replica, metrics promauto.F
 	s.replication = rpc.NewMethod(s.Endpoint, "replicate", uploadCodec, outcomeCodec, s.storeCopy)
 	s.batchReplication = rpc.NewMethod(s.Endpoint, "replicate-batch", batchCodec, resultCodec, s.storeBatch)
 	s.trafficMethod = rpc.NewJSONMethod(cluster.Endpoint, "traffic", s.traffic.takeReport)
+	s.witness = rpc.NewJSONMethod(cluster.Endpoint, "witness", s.answerWitnessRequest)
 	return s
 }
 
-// Run balances the owners until ctx ends, and then closes the replication connections.
+// Run balances the owners and copies watermarks until ctx ends, and then closes the replication connections.
 func (s *Service) Run(ctx context.Context) {
 	defer s.Endpoint.Close()
+	var loops sync.WaitGroup
+	defer loops.Wait()
+	loops.Go(func() { s.copyWatermarks(ctx) })
 	s.balanceOwners(ctx)
 }

@@ -12,7 +12,6 @@ import (
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/catalog"
 	"kilntrace/internal/cluster/collector/replica"
-	"kilntrace/internal/cluster/placement"
 )
 
 // maxClaimAttempts bounds the retries of a claim that concurrent claims invalidate.
@@ -181,7 +180,7 @@ func (s *Service) prepareClaim(ctx context.Context, state *catalog.State,
 	if host.Fenced {
 		request.FenceIndex = host.Version
 	}
-	progress, responseCount := s.replica.GatherProgress(ctx, state, request)
+	progress, gatherErr := s.gatherWatermarks(ctx, state, request)
 	for i, span := range contested {
 		claim.Watermarks[span.Epoch] = progress[i].End
 		if progress[i].End >= span.End {
@@ -193,10 +192,8 @@ func (s *Service) prepareClaim(ctx context.Context, state *catalog.State,
 				api.Errorf(http.StatusConflict, "another agent (epoch %016x) is uploading as this host", span.Epoch)
 		}
 	}
-	silentCount := len(state.Roster.Members) - responseCount
-	if isTakeover && silentCount >= placement.AcknowledgeCount {
-		return claim, true, api.Errorf(http.StatusServiceUnavailable,
-			"%d unreachable collectors may hold later segments of the host's previous epoch", silentCount)
+	if isTakeover && gatherErr != nil {
+		return claim, true, gatherErr
 	}
 	return claim, isTakeover, nil
 }

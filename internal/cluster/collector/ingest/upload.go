@@ -89,6 +89,10 @@ func (s *Service) takeUpload(w http.ResponseWriter, r *http.Request) error {
 		return api.Errorf(http.StatusForbidden, "the credentials of agent %q may not upload as host %q", holder.Name,
 			upload.Epoch.Host)
 	}
+	if id := s.cluster.GetState().ClusterID; upload.ClusterID != "" && upload.ClusterID != id {
+		return api.Errorf(http.StatusMisdirectedRequest, "collector %s is not in the agent's cluster %s",
+			s.cluster.Self().Address, upload.ClusterID)
+	}
 	return s.Budget.AdmitFrames(w, r, upload.Report.Backlog, func(frames [][]byte) error {
 		segments, err := parseSegments(upload, frames, s.cluster.GetReceiptTime())
 		if err != nil {
@@ -126,6 +130,10 @@ func (s *Service) checkContent(ctx context.Context, segments []replica.Segment) 
 // ingestSegments registers the epoch if necessary and replicates the segments that it owns.
 func (s *Service) ingestSegments(ctx context.Context, upload api.Upload,
 	segments []replica.Segment) ([]api.Outcome, error) {
+	process := upload.Report.Process
+	if len(segments) == 0 && process.ID != 0 {
+		return nil, s.resumeEpoch(ctx, upload)
+	}
 	if len(segments) == 0 {
 		return nil, nil
 	}
@@ -141,8 +149,12 @@ func (s *Service) ingestSegments(ctx context.Context, upload api.Upload,
 	var accepted []replica.Segment
 	var acceptedIndexes []int
 	for i, next := range segments {
-		if !host.GetOwnership(upload.Epoch.ID, next.Range).Owned {
+		if host.IsSuperseded(upload.Epoch.ID, process, next.End) {
+			outcomes[i] = api.Superseded
+		} else if !host.GetOwnership(upload.Epoch.ID, next.Range).Owned {
 			outcomes[i] = api.NotOwned
+		} else if upload.Epoch.End == api.OpenEnd && s.overlapsStored(&next) {
+			outcomes[i] = api.Conflict
 		} else if outcomes[i] != api.Conflict {
 			accepted = append(accepted, next)
 			acceptedIndexes = append(acceptedIndexes, i)
@@ -162,6 +174,9 @@ func (s *Service) ingestSegments(ctx context.Context, upload api.Upload,
 		s.replica.Confirmations.RaiseConfirmedEnd(accepted[i].GetEpochKey(), accepted[i].End)
 	}
 	s.countOutcomes(upload, segments, outcomes)
+	if slices.Contains(outcomes, api.Superseded) {
+		return outcomes, nil
+	}
 	return outcomes, s.endEpoch(ctx, upload.Epoch, host, segments)
 }
 

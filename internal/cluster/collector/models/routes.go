@@ -127,7 +127,7 @@ func (r *Registry) DescribeHost(request *http.Request) (description api.HostDesc
 	if err != nil {
 		return description, err
 	}
-	description.CatalogIndex, description.Epochs = state.Index, []string{}
+	description.ClusterID, description.CatalogIndex, description.Epochs = state.ClusterID, state.Index, []string{}
 	for _, span := range state.Hosts[name].Spans {
 		description.Epochs = append(description.Epochs, api.FormatEpoch(span.Epoch))
 	}
