@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -18,18 +19,20 @@ import (
 
 // fieldExpectation is the content of the expected.json of a field input.
 type fieldExpectation struct {
-	BuildFlags         []string `json:"build_flags"`
-	ExplainFlags       []string `json:"explain_flags"`
-	Traces             []string `json:"traces"`
-	RulesContain       []string `json:"rules_contain"`
-	RulesLack          []string `json:"rules_lack"`
-	PartialSuffices    bool     `json:"partial_suffices"`
-	LossReportSuffices bool     `json:"loss_report_suffices"`
-	WarningSuffices    bool     `json:"warning_suffices"`
+	BuildFlags         []string          `json:"build_flags"`
+	ExplainFlags       []string          `json:"explain_flags"`
+	Traces             []string          `json:"traces"`
+	RulesContain       []string          `json:"rules_contain"`
+	RulesLack          []string          `json:"rules_lack"`
+	PartialSuffices    bool              `json:"partial_suffices"`
+	LossReportSuffices bool              `json:"loss_report_suffices"`
+	ErrorSuffices      bool              `json:"error_suffices"`
+	Environment        map[string]string `json:"environment"`
+	WarningSuffices    bool              `json:"warning_suffices"`
 }
 
 // runFieldCommand returns the standard output and error of a command that must exit with one of statuses.
-func runFieldCommand(t *testing.T, arguments []string, statuses ...int) (output, errorOutput string) {
+func runFieldCommand(t testing.TB, arguments []string, statuses ...int) (output, errorOutput string) {
 	var stdout, stderr strings.Builder
 	root := newRootCommand()
 	root.SetArgs(arguments)
@@ -41,11 +44,47 @@ func runFieldCommand(t *testing.T, arguments []string, statuses ...int) (output,
 	return stdout.String(), stderr.String()
 }
 
+// openFieldBugs holds the known issue of each input that does not give its expected result.
+var openFieldBugs = map[string]string{
+	"http-status-line-in-body":   "6.1",
+	"http-request-in-body":       "6.1",
+	"http-method-name-in-body":   "6.1",
+	"http-request-after-upgrade": "6.1",
+
+	"http-response-before-request": "6.2",
+
+	"binary-reply-cut-by-close":        "6.4",
+	"http-unframed-body-reset":         "6.4",
+	"http-half-close-cut-response":     "6.4",
+	"http-reset-before-retransmission": "6.4",
+	"http-reset-after-upload":          "6.4",
+	"http-connect-chunked":             "6.4",
+	"tcp-reset-with-payload":           "6.4",
+	"tcp-reset-outside-window":         "6.4",
+
+	"tcp-syn-accepted-after-refusal": "6.5",
+
+	"udp-fragments-in-two-tiles": "6.6",
+
+	"http-status-line-whitespace":   "6.7",
+	"http-folded-transfer-encoding": "6.7",
+	"http-query-semicolon":          "6.7",
+
+	"otlp-retries-in-one-client-span": "7.7",
+	"jaeger-partial-span-first":       "7.7",
+	"zipkin-own-parent":               "7.7",
+	"otlp-millisecond-start-times":    "7.7",
+
+	"time-posix-tz":           "9.3",
+	"time-repeated-hour":      "9.3",
+	"query-number-with-point": "9.3",
+}
+
 func TestFieldInputsGiveTheirExpectedResults(t *testing.T) {
-	paths, err := filepath.Glob(filepath.Join(capturetest.FindShared(t, "cases/field"), "*", "expected.json"))
+	paths, err := filepath.Glob(filepath.Join(capturetest.FindShared(t, "cases"), "field*", "*", "expected.json"))
 	testutil.NoError(t, err)
-	if len(paths) < 32 {
-		t.Fatalf("found %d inputs, expected at least 32", len(paths))
+	if len(paths) < 58 {
+		t.Fatalf("found %d inputs, expected at least 58", len(paths))
 	}
 	for _, path := range paths {
 		directory := filepath.Dir(path)
@@ -54,30 +93,57 @@ func TestFieldInputsGiveTheirExpectedResults(t *testing.T) {
 			testutil.NoError(t, err)
 			var expected fieldExpectation
 			testutil.NoError(t, json.Unmarshal(text, &expected))
-			profiles, err := filepath.Glob(filepath.Join(directory, "profile.*"))
-			testutil.NoError(t, err)
-			modelPath := filepath.Join(t.TempDir(), "site.model")
-			_, warnings := runFieldCommand(t, slices.Concat([]string{
-				"model",
-				"build",
-				"--protocol",
-				filepath.Join(directory, "protocol.yaml"),
-				"--deployment",
-				filepath.Join(directory, "deployment.yaml"),
-				"--output",
-				modelPath,
-				"--profile",
-			}, profiles, expected.BuildFlags), 0)
-			if expected.Traces != nil {
-				checkFieldAnswer(t, modelPath, filepath.Join(directory, "captures"), &expected)
-			} else if !expected.WarningSuffices || !strings.Contains(warnings, "warning:") {
-				checkFieldRules(t, modelPath, &expected)
+			if !hasEnvironment(expected.Environment) {
+				rerunWithEnvironment(t, expected.Environment)
+			} else if bug, isOpen := openFieldBugs[filepath.Base(directory)]; isOpen {
+				testutil.ExpectFailure(t, bug, func(t testing.TB) { checkFieldInput(t, directory, &expected) })
+			} else {
+				checkFieldInput(t, directory, &expected)
 			}
 		})
 	}
 }
 
-func checkFieldRules(t *testing.T, modelPath string, expected *fieldExpectation) {
+func hasEnvironment(variables map[string]string) bool {
+	for name, value := range variables {
+		if os.Getenv(name) != value {
+			return false
+		}
+	}
+	return true
+}
+
+// rerunWithEnvironment runs t in a new process, since a process reads its time zone only once.
+func rerunWithEnvironment(t *testing.T, variables map[string]string) {
+	command := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
+	command.Env = os.Environ()
+	for name, value := range variables {
+		command.Env = append(command.Env, name+"="+value)
+	}
+	if output, err := command.CombinedOutput(); err != nil || !strings.Contains(string(output), "--- PASS: "+t.Name()) {
+		t.Fatalf("error %v with the environment %v:\n%s", err, variables, output)
+	}
+}
+
+func checkFieldInput(t testing.TB, directory string, expected *fieldExpectation) {
+	directory, err := filepath.Abs(directory)
+	testutil.NoError(t, err)
+	t.Chdir(directory) // the flags name files in it
+	profiles, err := filepath.Glob(filepath.Join(directory, "profile.*"))
+	testutil.NoError(t, err)
+	modelPath := filepath.Join(t.TempDir(), "site.model")
+	_, warnings := runFieldCommand(t, slices.Concat([]string{
+		"model", "build", "--protocol", filepath.Join(directory, "protocol.yaml"),
+		"--deployment", filepath.Join(directory, "deployment.yaml"), "--output", modelPath, "--profile",
+	}, profiles, expected.BuildFlags), 0)
+	if expected.Traces != nil {
+		checkFieldAnswer(t, modelPath, filepath.Join(directory, "captures"), expected)
+	} else if !expected.WarningSuffices || !strings.Contains(warnings, "warning:") {
+		checkFieldRules(t, modelPath, expected)
+	}
+}
+
+func checkFieldRules(t testing.TB, modelPath string, expected *fieldExpectation) {
 	rules, _ := runFieldCommand(t, []string{"model", "show", modelPath}, 0)
 	for _, text := range slices.Concat(expected.RulesContain, expected.RulesLack) {
 		if isExpected := slices.Contains(expected.RulesContain, text); strings.Contains(rules, text) != isExpected {
@@ -86,12 +152,19 @@ func checkFieldRules(t *testing.T, modelPath string, expected *fieldExpectation)
 	}
 }
 
-func checkFieldAnswer(t *testing.T, modelPath, captureDirectory string, expected *fieldExpectation) {
-	const partialStatus = 3
+func checkFieldAnswer(t testing.TB, modelPath, captureDirectory string, expected *fieldExpectation) {
+	const inputStatus, partialStatus = 2, 3
 	arguments := slices.Concat([]string{
 		"explain", "--model", modelPath, "--captures", captureDirectory, "--format", "json",
 	}, expected.ExplainFlags)
-	output, _ := runFieldCommand(t, arguments, 0, partialStatus)
+	statuses := []int{0, partialStatus}
+	if expected.ErrorSuffices {
+		statuses = append(statuses, inputStatus)
+	}
+	output, errorOutput := runFieldCommand(t, arguments, statuses...)
+	if expected.ErrorSuffices && output == "" && errorOutput != "" {
+		return
+	}
 	var answer trace.Answer
 	testutil.NoError(t, json.Unmarshal([]byte(output), &answer))
 	reportsLoss := slices.ContainsFunc(answer.Traces, func(explained trace.Trace) bool {

@@ -54,14 +54,9 @@ func registerSource(ctx context.Context, mux *http.ServeMux, source *sourceFlags
 		httpapi.RegisterProxyRoutes(mux.Handle, client)
 		return client.Close, nil
 	}
-	files, err := openIndexedFiles(ctx, &source.files)
-	if err != nil {
-		return nil, err
-	}
-	httpapi.RegisterRoutes(mux.Handle, files.node, files.search, files.node.Explain)
-	mux.Handle("POST "+api.ExplainPath, api.NewExplainHandler(files.node.Explain))
-	go files.search.RunIndexer(0)
-	return files.close, nil
+	files := &fileServer{ctx: ctx, flags: &source.files}
+	mux.Handle("/", files)
+	return files.close, files.reloadIfChanged()
 }
 
 func serveUntilCanceled(command *cobra.Command, address string, handler http.Handler) error {

@@ -37,7 +37,7 @@ func (d *Directory) OpenArchive(maxSize int64) *Archive {
 	return a
 }
 
-// AddSegment durably writes the packets of an encoded segment, if it has any.
+// AddSegment durably writes the packets and the range of an encoded segment, unless it is uncovered.
 func (a *Archive) AddSegment(encoded []byte) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -45,7 +45,7 @@ func (a *Archive) AddSegment(encoded []byte) error {
 		return fmt.Errorf("%s has reached its limit of %d bytes", a.Path, a.maxSize)
 	}
 	header, packets, err := segment.Decode(encoded)
-	if err != nil || len(packets) == 0 {
+	if err != nil || header.Uncovered {
 		return err
 	}
 	content, err := encodeCaptureFile(header, packets)

@@ -1,6 +1,7 @@
 package input
 
 import (
+	"bytes"
 	"io"
 	"os"
 	"path/filepath"
@@ -28,10 +29,10 @@ func Open(path string) (io.ReadCloser, error) {
 	var decompressor io.ReadCloser
 	switch strings.ToLower(filepath.Ext(path)) {
 	case ".gz":
-		decompressor, err = gzip.NewReader(file)
+		decompressor, err = gzip.NewReader(trimZeroTail(file))
 	case ".zst":
 		var decoder *zstd.Decoder
-		if decoder, err = zstd.NewReader(file, zstd.WithDecoderConcurrency(1)); err == nil {
+		if decoder, err = zstd.NewReader(trimZeroTail(file), zstd.WithDecoderConcurrency(1)); err == nil {
 			decompressor = decoder.IOReadCloser()
 		}
 	default:
@@ -45,6 +46,29 @@ func Open(path string) (io.ReadCloser, error) {
 		decompressor.Close()
 		return file.Close()
 	}}, nil
+}
+
+// trimZeroTail returns the content of file without the zeros that a crash leaves of unwritten pages. A decompressor would turn
+// them into data, whereas it reports an early end.
+func trimZeroTail(file *os.File) io.Reader {
+	const minTailSize = 64 // exceeds the zeros in which an intact file can end
+	info, err := file.Stat()
+	if err != nil || !info.Mode().IsRegular() {
+		return file
+	}
+	end, page := info.Size(), make([]byte, 64<<10)
+	for keptSize := 0; keptSize == 0 && end > 0; {
+		part := page[:min(end, int64(len(page)))]
+		if _, err := file.ReadAt(part, end-int64(len(part))); err != nil {
+			return file // the decompressor gets the same error
+		}
+		keptSize = len(bytes.TrimRight(part, "\x00"))
+		end -= int64(len(part) - keptSize)
+	}
+	if info.Size()-end < minTailSize {
+		return file
+	}
+	return io.LimitReader(file, end)
 }
 
 // OpenText is Open for text files: it yields UTF-8 without a byte-order mark.

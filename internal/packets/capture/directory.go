@@ -3,15 +3,12 @@ package capture
 import (
 	"context"
 	"fmt"
-	"io"
 	"maps"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"kilntrace/internal/base/timeline"
 )
@@ -70,28 +67,6 @@ func (d *Directory) ReadWindow(ctx context.Context, host string, span timeline.R
 		return Window{}, err
 	}
 	return recording.ReadWindow(ctx, host, span)
-}
-
-// WriteFingerprint writes the name, inode, size and change times of every file to digest, to identify the captures without
-// reading their packets. It fails for a pipe.
-func (d *Directory) WriteFingerprint(digest io.Writer) error {
-	fmt.Fprintln(digest, d.absent.details)
-	for _, host := range d.Hosts() {
-		paths, err := listAllFiles(d.hostPaths[host])
-		if err != nil {
-			return err
-		}
-		for _, path := range paths {
-			var status unix.Stat_t
-			if err := unix.Stat(path, &status); err != nil {
-				return fmt.Errorf("%s: %w", path, err)
-			} else if status.Mode&unix.S_IFMT != unix.S_IFREG {
-				return fmt.Errorf("%s is not a regular file", path)
-			}
-			fmt.Fprintln(digest, host, filepath.Base(path), status.Dev, status.Ino, status.Size, status.Mtim, status.Ctim)
-		}
-	}
-	return nil
 }
 
 // ReadExtents indexes the files of hosts in parallel. It returns, for each that has a capture, the range from its

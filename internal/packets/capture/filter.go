@@ -63,8 +63,25 @@ func compileLengthTest(minLength, maxLength uint32) program {
 		compileBranch(bpf.JumpGreaterThan, maxLength, rejectPacket))
 }
 
+// jumpToPortTests stands for a jump to the program's end, with both ports in the accumulator. The kernel charges a program against
+// net.core.optmem_max, so it holds the port tests once.
+var jumpToPortTests = bpf.Jump{Skip: math.MaxUint32}
+
 // compileProgram returns the classic BPF program for frames of linkType, which is LinkEthernet or LinkRaw.
 func (f Filter) compileProgram(linkType LinkType) program {
+	headerTests := f.compileLink(linkType)
+	for index, instruction := range headerTests {
+		if instruction == jumpToPortTests {
+			headerTests[index] = bpf.Jump{Skip: uint32(len(headerTests) - index - 1)}
+		}
+	}
+	return slices.Concat(headerTests,
+		program{bpf.TAX{}, bpf.ALUOpConstant{Op: bpf.ALUOpShiftRight, Val: 16}}, f.compilePortTest(),
+		program{bpf.TXA{}, bpf.ALUOpConstant{Op: bpf.ALUOpAnd, Val: math.MaxUint16}}, f.compilePortTest(),
+		rejectPacket)
+}
+
+func (f Filter) compileLink(linkType LinkType) program {
 	fallback := acceptPacket
 	if len(f.Ports) > 0 {
 		fallback = rejectPacket
@@ -127,7 +144,7 @@ func (f Filter) compileTransport(ipOffset, sourceOffset, addressSize uint32) pro
 		f.compileExclusions(sourceOffset+addressSize, addressSize, ipOffset+2))
 	portTests := acceptPacket
 	if len(f.Ports) > 0 {
-		portTests = slices.Concat(f.compilePortTest(ipOffset), f.compilePortTest(ipOffset+2), rejectPacket)
+		portTests = program{bpf.LoadIndirect{Off: ipOffset, Size: 4}, jumpToPortTests}
 	}
 	tunnelTests := slices.Concat(program{bpf.LoadIndirect{Off: ipOffset + 2, Size: 2}}, compileAcceptance(packet.TunnelPorts))
 	return slices.Concat(
@@ -166,9 +183,8 @@ func (f Filter) compileExclusions(addressOffset, addressSize, portOffset uint32)
 	return exclusions
 }
 
-// compilePortTest accepts a packet whose port is in f.Ports, and continues otherwise.
-func (f Filter) compilePortTest(portOffset uint32) program {
-	tests := program{bpf.LoadIndirect{Off: portOffset, Size: 2}}
+// compilePortTest accepts a packet if the accumulator is in f.Ports, and continues otherwise.
+func (f Filter) compilePortTest() (tests program) {
 	for _, ports := range f.Ports {
 		tests = slices.Concat(tests, program{
 			bpf.JumpIf{Cond: bpf.JumpLessThan, Val: uint32(ports.First), SkipTrue: 2},

@@ -2,12 +2,15 @@ package capture
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/timeline"
@@ -27,6 +30,7 @@ type chunk struct {
 	offset      int64 // in storage
 	size        int
 	packetCount int
+	checksum    uint64     // of the records, since a file can be replaced while it is in use
 	format      fileFormat // the state before the first record
 	ports       *portSet   // shared with adjacent chunks
 }
@@ -43,12 +47,15 @@ func (path fileStorage) ReadAt(buffer []byte, offset int64) (int, error) {
 	return file.ReadAt(buffer, offset)
 }
 
-// fileIndex is the result of one pass over a file.
+// fileIndex is the result of one pass over a file, or over one section of a pcapng file.
 type fileIndex struct {
-	chunks    []chunk
-	covered   timeline.Range
-	busyTiles []timeline.Range // of the tiles that hold a packet
-	drops     []Drop
+	chunks     []chunk
+	recorded   timeline.Range // from the first packet to the last; covered if there is none
+	covered    timeline.Range
+	isDeclared bool // statistics blocks state a range
+	path       string
+	busyTiles  []timeline.Range // of the tiles that hold a packet
+	drops      []Drop
 	// longestSilence is the greatest time by which a packet follows all earlier ones, up to maxCoveredSilence.
 	longestSilence int64
 	silences       []timeline.Range // those above maxCoveredSilence
@@ -58,26 +65,27 @@ type fileIndex struct {
 
 type fileIndexer struct {
 	fileIndex
-	reader  *Reader
-	spill   *spillStore // nil if the file itself allows random access
-	current chunk
-	records []byte // of current, if they are to be spilled
-	ports   portCollector
+	sections []*fileIndex // the finished ones
+	reader   *Reader
+	spill    *spillStore // nil if the file itself allows random access
+	current  chunk
+	records  []byte // of current
+	ports    portCollector
 
 	latestTime, lastTime int64 // the greatest and the last time of the packets so far
 }
 
 // indexFile validates and indexes the file at path. The content of a compressed file or a pipe goes to spill.
-func indexFile(path string, spill *spillStore) (*fileIndex, error) {
+func indexFile(path string, spill *spillStore) ([]*fileIndex, error) {
 	reader, err := OpenFile(path)
 	if errors.Is(err, ErrTruncated) {
-		return &fileIndex{truncation: describeTruncation(path, 0)}, nil
+		return []*fileIndex{{truncation: describeTruncation(path, 0)}}, nil
 	} else if err != nil {
 		return nil, err
 	}
 	defer reader.Close()
 	indexer := fileIndexer{reader: reader, ports: portCollector{current: &portSet{}}}
-	indexer.name = filepath.Base(path)
+	indexer.name, indexer.path = filepath.Base(path), path
 	if !isRegularFile(reader.source) {
 		indexer.spill = spill
 	}
@@ -88,9 +96,32 @@ func indexFile(path string, spill *spillStore) (*fileIndex, error) {
 	if reader.metadata.hasUntimedPacket {
 		return nil, input.Errorf("%s: Simple Packet Blocks have no timestamps; capture again with tcpdump or dumpcap", path)
 	}
-	index := indexer.fileIndex // a copy does not keep the reader's buffers alive
-	index.applyMetadata(&reader.metadata)
-	return &index, nil
+	indexer.finishSection()
+	return indexer.sections, nil
+}
+
+func (x *fileIndexer) finishSection() {
+	section, metadata := x.fileIndex, &x.reader.metadata // a copy does not keep the reader's buffers alive
+	section.applyMetadata(metadata)
+	x.sections = append(x.sections, &section)
+	x.fileIndex, x.latestTime = fileIndex{name: x.name, path: x.path}, 0
+	metadata.declared, metadata.drops = timeline.Range{}, nil
+}
+
+// startSection ends a section at the header that was just read. Files that were joined with cat cover what they would apart.
+func (x *fileIndexer) startSection() error {
+	if err := x.finishChunk(); err != nil {
+		return err
+	}
+	x.finishSection()
+	x.startChunk()
+	x.current.offset -= int64(len(x.reader.record))
+	return nil
+}
+
+func (x *fileIndexer) isAtLaterSection() bool {
+	_, isPcapng := x.reader.format.(*pcapngFormat)
+	return isPcapng && x.reader.offset > int64(len(x.reader.record)) && binary.LittleEndian.Uint32(x.reader.record) == sectionHeaderBlock
 }
 
 func describeTruncation(path string, offset int64) string {
@@ -129,10 +160,13 @@ func (x *fileIndexer) readRecords() error {
 				tileRange = timeline.TileAt(time).Range()
 				x.busyTiles = append(x.busyTiles, tileRange)
 			}
+		} else if x.isAtLaterSection() {
+			if err := x.startSection(); err != nil {
+				return err
+			}
+			tileRange = timeline.Range{}
 		}
-		if x.spill != nil {
-			x.records = append(x.records, x.reader.record...)
-		}
+		x.records = append(x.records, x.reader.record...)
 		x.current.size += len(x.reader.record)
 		if x.current.size >= chunkSize {
 			if err := x.finishChunk(); err != nil {
@@ -173,7 +207,7 @@ func (x *fileIndexer) finishChunk() (err error) {
 	if x.spill != nil {
 		x.current.storage, x.current.offset, err = x.spill.storeChunk(x.records)
 	}
-	x.current.ports = x.ports.current
+	x.current.ports, x.current.checksum = x.ports.current, xxh3.Hash(x.records)
 	x.chunks = append(x.chunks, x.current)
 	if len(x.chunks)%chunksPerPortSet == 0 {
 		x.ports.finishSet()
@@ -185,10 +219,14 @@ func (x *fileIndexer) finishChunk() (err error) {
 func (x *fileIndex) applyMetadata(metadata *fileMetadata) {
 	// Some versions of dumpcap write the statistics' times in microseconds whatever the interface's
 	// resolution, which dates them in January 1970. Such a range must not count as covered.
-	if metadata.declared.Start > x.covered.Start/2 {
+	x.recorded, x.isDeclared = x.covered, metadata.declared.Start > x.covered.Start/2
+	if x.isDeclared {
 		x.covered = x.covered.Hull(metadata.declared)
 	} else {
 		x.silences = findLongSilences(x.busyTiles)
+	}
+	if x.recorded.IsEmpty() {
+		x.recorded = x.covered
 	}
 	for _, drop := range metadata.drops {
 		drop.End = cmp.Or(drop.End, x.covered.End)

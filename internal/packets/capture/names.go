@@ -96,6 +96,10 @@ func measureNameMatch(stem, hostName string) int {
 	if strings.HasPrefix(hostName, stem+".") {
 		return len(stem)
 	}
+	label, _, _ := strings.Cut(hostName, ".")
+	if suffix, found := strings.CutPrefix(stem, label); found && stemSuffix.MatchString(suffix) && suffix[0] != '.' {
+		return len(label)
+	}
 	return 0
 }
 

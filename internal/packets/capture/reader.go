@@ -84,7 +84,9 @@ type Reader struct {
 // OpenFile opens a capture file, which may be compressed as input.Open describes.
 func OpenFile(path string) (*Reader, error) {
 	file, err := input.Open(path)
-	if err != nil {
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return nil, input.Errorf("%s: %w inside the header of its compression", path, ErrTruncated)
+	} else if err != nil {
 		return nil, err
 	}
 	reader, err := NewReader(file, path)
@@ -100,6 +102,8 @@ func NewReader(source io.Reader, name string) (*Reader, error) {
 	header, err := r.buffered.Peek(pcapHeaderSize)
 	if (err == nil || err == io.EOF) && len(bytes.TrimLeft(header, "\x00")) == 0 {
 		return nil, r.describeError(errZeroFilled)
+	} else if errors.Is(err, io.ErrUnexpectedEOF) || err == io.EOF && hasMagicNumber(header) {
+		return nil, r.describeError(err)
 	} else if err != nil {
 		return nil, input.Errorf("%s: %w: cannot read a file header from its %d bytes: %v", name, errNotCapture, len(header), err)
 	}
@@ -113,6 +117,14 @@ func NewReader(source io.Reader, name string) (*Reader, error) {
 	r.offset = pcapHeaderSize
 	_, err = r.buffered.Discard(pcapHeaderSize)
 	return r, err
+}
+
+// hasMagicNumber reports whether the incomplete header starts as a capture does.
+func hasMagicNumber(header []byte) bool {
+	padded := make([]byte, pcapHeaderSize)
+	copy(padded, header)
+	_, err := parsePcapHeader(padded)
+	return !errors.Is(err, errNotCapture) || binary.LittleEndian.Uint32(padded) == sectionHeaderBlock
 }
 
 // Next returns the next packet, whose Data is valid until the following call, or io.EOF.

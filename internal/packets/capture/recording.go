@@ -27,8 +27,9 @@ type Recording struct {
 	busyTiles []timeline.Range // the covered parts of the tiles that hold a packet, merged
 	drops     []Drop
 	// details holds the known causes of uncovered ranges, by their starts. The first range starts at 0.
-	details     map[int64]string
-	truncations []string
+	details             map[int64]string
+	truncations         []string
+	hasUncoveredPackets bool // which no window holds
 }
 
 // OpenRecording reads the file or directory at path once, to validate and index it.
@@ -49,50 +50,27 @@ func openRecording(paths []string, spill *spillStore) (*Recording, error) {
 		return nil, err
 	}
 	r := &Recording{path: paths[0], details: map[int64]string{}}
-	var latest *fileIndex // the file that ends last so far
 	for _, file := range files {
 		if file.truncation != "" {
 			r.truncations = append(r.truncations, file.truncation)
 			r.details[file.covered.End] = file.truncation
 		}
-		if file.covered.IsEmpty() {
-			continue
+		if !file.covered.IsEmpty() {
+			r.chunks = append(r.chunks, file.chunks...)
+			r.busyTiles = append(r.busyTiles, file.busyTiles...)
+			r.drops = append(r.drops, file.drops...)
 		}
-		if latest != nil && latest.covered.End < file.covered.Start {
-			if err := r.addRotation(latest, file); err != nil {
-				return nil, err
-			}
-		}
-		if latest == nil || file.covered.End > latest.covered.End {
-			latest = file
-		}
-		r.coverage = append(r.coverage, timeline.SubtractRanges([]timeline.Range{file.covered}, file.silences)...)
-		r.chunks = append(r.chunks, file.chunks...)
-		r.busyTiles = append(r.busyTiles, file.busyTiles...)
-		r.drops = append(r.drops, file.drops...)
 	}
-	r.coverage = timeline.MergeRanges(r.coverage)
+	if r.coverage, err = computeCoverage(files, r.details); err != nil {
+		return nil, r.describeRereadError(err)
+	}
+	r.hasUncoveredPackets = slices.ContainsFunc(r.chunks, func(c chunk) bool {
+		first, end := findOverlapping(r.coverage, c.span)
+		return first == end || r.coverage[first].Intersect(c.span) != c.span
+	})
 	r.bounds = computeBounds(r.chunks)
 	r.busyTiles = timeline.SubtractRanges(r.busyTiles, timeline.SubtractRanges(r.busyTiles, r.coverage))
 	return r, nil
-}
-
-// addRotation adds the interval between two consecutive files to the coverage, or explains its absence.
-func (r *Recording) addRotation(earlier, later *fileIndex) error {
-	if earlier.truncation != "" {
-		return nil
-	}
-	interval := timeline.Range{Start: earlier.covered.End, End: later.covered.Start}
-	isContiguous, err := areContiguous(earlier, later)
-	if err != nil {
-		return r.describeRereadError(err)
-	}
-	if isContiguous {
-		r.coverage = append(r.coverage, interval)
-	} else {
-		r.details[interval.Start] = fmt.Sprintf("a file is absent between %s and %s, or the capture was stopped", earlier.name, later.name)
-	}
-	return nil
 }
 
 // indexFiles returns the indexes of the files at or below roots, ordered by their starts.
@@ -101,18 +79,19 @@ func indexFiles(roots []string, spill *spillStore) ([]*fileIndex, error) {
 	if err != nil {
 		return nil, err
 	}
-	files, fileErrors := make([]*fileIndex, len(paths)), make([]error, len(paths))
+	sections, fileErrors := make([][]*fileIndex, len(paths)), make([]error, len(paths))
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for index, filePath := range paths {
 		group.Go(func() error {
-			files[index], fileErrors[index] = indexFile(filePath, spill)
+			sections[index], fileErrors[index] = indexFile(filePath, spill)
 			return fileErrors[index]
 		})
 	}
 	if group.Wait() != nil {
 		return nil, cmp.Or(fileErrors...) // the first in file order, whatever the scheduling
 	}
+	files := slices.Concat(sections...)
 	slices.SortStableFunc(files, func(a, b *fileIndex) int { return cmp.Compare(a.covered.Start, b.covered.Start) })
 	return files, nil
 }

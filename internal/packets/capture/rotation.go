@@ -28,14 +28,18 @@ type flowExtent struct {
 
 // areContiguous reports whether the interval between two consecutive files was captured.
 //
+// It was not if both files declare their ranges, or if counterStep, the rise of the counter in their names, exceeds 1.
 // It was not if a TCP flow skips sequence numbers across it, and it makes up at least half of the time in which that
 // flow was unseen; the second condition distinguishes an absent file from tap loss near the rotation. Short connections
 // and UDP leave no such sign, so an unusually long interval counts only if the flows that continue across it without a
-// skip carry at least half of the packets before it.
-func areContiguous(earlier, later *fileIndex) (bool, error) {
+// skip carry at least half of the packets before it. So does one in which a whole file would fit, unless counterStep is 1.
+func areContiguous(earlier, later *fileIndex, counterStep int) (bool, error) {
 	interval := later.covered.Start - earlier.covered.End
 	if interval <= MaxCoveredInterruption {
 		return true, nil
+	}
+	if counterStep > 1 || earlier.isDeclared && later.isDeclared && counterStep != 1 {
+		return false, nil
 	}
 	tail, tailError := new(chunkReader).readChunks(earlier.chunks[max(0, len(earlier.chunks)-boundaryChunkCount):], earlier.covered)
 	head, headError := new(chunkReader).readChunks(later.chunks[:min(len(later.chunks), boundaryChunkCount)], later.covered)
@@ -56,7 +60,8 @@ func areContiguous(earlier, later *fileIndex) (bool, error) {
 			return false, nil
 		}
 	}
-	isOrdinary := interval <= silenceFactor*max(earlier.longestSilence, later.longestSilence)
+	fileLength := max(earlier.covered.End-earlier.covered.Start, later.covered.End-later.covered.Start)
+	isOrdinary := interval <= silenceFactor*max(earlier.longestSilence, later.longestSilence) && (counterStep == 1 || interval < fileLength/2)
 	return isOrdinary || continuedCount > 0 && 2*continuedCount >= len(tail), nil
 }
 

@@ -1,9 +1,12 @@
 package capture
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
+
+	"github.com/zeebo/xxh3"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/packets/packet"
@@ -40,7 +43,7 @@ func (f recordedFrames) readSorted(reader *chunkReader) ([]Packet, error) {
 	if err != nil {
 		return nil, f.recording.describeRereadError(err)
 	}
-	if len(f.recording.truncations) > 0 {
+	if f.recording.hasUncoveredPackets {
 		frames = slices.DeleteFunc(frames, func(frame Packet) bool { return !f.recording.isCovered(frame.Time) })
 	}
 	SortPackets(frames)
@@ -63,11 +66,14 @@ func (r *chunkReader) readChunks(chunks []chunk, span timeline.Range) ([]Packet,
 	r.records, r.packets = slices.Grow(r.records, totalSize), slices.Grow(r.packets, packetCount)
 	buffer, packets := r.records[:totalSize], r.packets
 	for len(chunks) > 0 {
-		run := chunks[0]
+		run, remaining := chunks[0], chunks
 		for chunks = chunks[1:]; len(chunks) > 0 && run.isFollowedBy(&chunks[0]); chunks = chunks[1:] {
 			run.size += chunks[0].size
 		}
 		_, err := run.storage.ReadAt(buffer[:run.size], run.offset)
+		if err == nil {
+			err = verifyChunks(remaining[:len(remaining)-len(chunks)], buffer)
+		}
 		if err == nil {
 			packets, err = appendPackets(packets, run.format.clone(), buffer[:run.size], span)
 		}
@@ -77,6 +83,16 @@ func (r *chunkReader) readChunks(chunks []chunk, span timeline.Range) ([]Packet,
 		buffer = buffer[run.size:]
 	}
 	return packets, nil
+}
+
+func verifyChunks(chunks []chunk, records []byte) error {
+	for _, c := range chunks {
+		if xxh3.Hash(records[:c.size]) != c.checksum {
+			return errors.New("the content differs")
+		}
+		records = records[c.size:]
+	}
+	return nil
 }
 
 // isFollowedBy reports whether one read of an uncompressed file can fetch both chunks.

@@ -1,0 +1,104 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/frontend/httpapi"
+	"kilntrace/internal/packets/capture"
+)
+
+// growthReloadInterval is the least time between two reloads for files that only grow, as under a running tcpdump. Until then,
+// their new time is not_captured.
+const growthReloadInterval = time.Minute
+
+// fileServer serves a model and capture files, and opens them again after they have changed.
+type fileServer struct {
+	ctx   context.Context
+	flags *fileFlags
+
+	mutex      sync.RWMutex // a request holds it for reading
+	files      *indexedFiles
+	mux        *http.ServeMux
+	states     map[string]capture.FileState // by path, from before files was opened
+	growthTime time.Time                    // of the latest reload for growth
+}
+
+// readStates leaves out what it cannot read, such as a pipe. A directory is not assigned to hosts, so every capture counts.
+func (s *fileServer) readStates() map[string]capture.FileState {
+	states := map[string]capture.FileState{}
+	states[s.flags.modelPath], _ = capture.ReadFileState(s.flags.modelPath)
+	if captures, err := capture.OpenDirectory(s.flags.capturesPath); err == nil {
+		_ = captures.VisitFiles(func(_, path string, state capture.FileState) { states[path] = state })
+	}
+	return states
+}
+
+// classifyChange requires the mutex.
+func (s *fileServer) classifyChange(states map[string]capture.FileState) (needsReload, isGrowth bool) {
+	if s.files == nil {
+		return true, false
+	}
+	for path, earlier := range s.states {
+		if states[path] != earlier && (path == s.flags.modelPath || !states[path].HasGrownFrom(earlier)) {
+			return true, false
+		}
+	}
+	return !maps.Equal(states, s.states) && time.Since(s.growthTime) >= growthReloadInterval, true
+}
+
+// reloadIfChanged opens the files unless they are open and unchanged.
+func (s *fileServer) reloadIfChanged() error {
+	s.mutex.RLock()
+	needsReload, _ := s.classifyChange(s.readStates())
+	s.mutex.RUnlock()
+	if !needsReload {
+		return nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	states := s.readStates()
+	needsReload, isGrowth := s.classifyChange(states)
+	if !needsReload {
+		return nil
+	}
+	files, err := openIndexedFiles(s.ctx, s.flags)
+	if err != nil {
+		return err
+	}
+	if s.files != nil {
+		s.files.close()
+	}
+	s.files, s.states, s.mux = files, states, http.NewServeMux()
+	if isGrowth {
+		s.growthTime = time.Now()
+	}
+	httpapi.RegisterRoutes(s.mux.Handle, files.node, files.search, files.node.Explain)
+	s.mux.Handle("POST "+api.ExplainPath, api.NewExplainHandler(files.node.Explain))
+	go files.search.RunIndexer(0)
+	return nil
+}
+
+func (s *fileServer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if strings.HasPrefix(r.URL.Path, "/api/") {
+		if err := s.reloadIfChanged(); err != nil {
+			api.WriteError(w, fmt.Errorf("the files have changed: %w", err))
+			return
+		}
+	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	s.mux.ServeHTTP(w, r)
+}
+
+func (s *fileServer) close() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.files.close()
+}

@@ -1,0 +1,50 @@
+package capture
+
+import (
+	"regexp"
+	"slices"
+	"strconv"
+)
+
+var (
+	// toolCounter matches the counter of tcpdump -C, which its first file lacks, or that of dumpcap -b.
+	toolCounter = regexp.MustCompile(`(?i)^(?:(.+)_(\d{5})_\d{14}\.\w+|(.+\.(?:pcap|pcapng|cap))\.?(\d{0,6}))(?:\.gz|\.zst)?$`)
+	// lastNumber matches the last number of a name, if it is short enough to be a counter and not a time.
+	lastNumber = regexp.MustCompile(`^(.*\D|)(\d{1,3}|0\d{4,5})\D*$`)
+)
+
+// measureCounterStep returns by how much the counter that pattern finds rises from one name to the next, or 0 if they have none
+// in common. A ring of files starts again at 0.
+func measureCounterStep(pattern *regexp.Regexp, earlierName, laterName string) int {
+	parseName := func(name string) (stem string, counter int, found bool) {
+		groups := pattern.FindStringSubmatch(name)
+		if groups == nil {
+			return "", 0, false
+		}
+		first := 1 + max(0, slices.IndexFunc(groups[1:], func(group string) bool { return group != "" }))/2*2
+		counter, _ = strconv.Atoi(groups[first+1]) // an absent counter is 0
+		return groups[first], counter, true
+	}
+	earlierStem, earlier, hasEarlier := parseName(earlierName)
+	laterStem, later, hasLater := parseName(laterName)
+	if !hasEarlier || !hasLater || earlierStem != laterStem {
+		return 0
+	}
+	return max(later-earlier, 0)
+}
+
+// listCounterSteps returns measureCounterStep for each rotation of files. A number that no tool is known to write is a counter
+// only if it rises by 1 at some rotation.
+func listCounterSteps(files []*fileIndex) []int {
+	steps, guesses := make([]int, len(files)-1), make([]int, len(files)-1)
+	for index := range steps {
+		steps[index] = measureCounterStep(toolCounter, files[index].name, files[index+1].name)
+		guesses[index] = measureCounterStep(lastNumber, files[index].name, files[index+1].name)
+	}
+	for index, guess := range guesses {
+		if steps[index] == 0 && guess > 1 && slices.Contains(guesses, 1) {
+			steps[index] = guess
+		}
+	}
+	return steps
+}
