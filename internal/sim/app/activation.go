@@ -76,17 +76,22 @@ func (a *activation) recoverFailures(step *Step, callee int) {
 }
 
 // attributeFailure sets the origin of a failure message that step sends. A step that assigns a reason is an
-// origin, and any other propagates the first failure.
+// origin. Any other propagates the first failure of the calls in whose cases it lies, or else the first of all.
 func (a *activation) attributeFailure(message *Message, step *Step) {
 	assignsReason := slices.ContainsFunc(step.Assign, func(assignment Assignment) bool { return assignment.Variable == ReasonVariable })
 	if assignsReason || len(a.failures) == 0 {
 		message.Link = a.link
 		return
 	}
-	first := a.failures[0]
+	first := a.failures[max(slices.IndexFunc(a.failures, step.reactsTo), 0)]
 	message.Cause = first.message
 	message.Link = first.link
 	a.values[ReasonVariable] = first.reason
+}
+
+// reactsTo reports whether s lies in a case of the call that had the failure.
+func (s *Step) reactsTo(received failure) bool {
+	return received.step != nil && slices.Contains(s.enclosingCalls, callTarget{received.step.To, received.step.Message})
 }
 
 func (a *activation) runSteps(steps []Step, next func()) {

@@ -3,6 +3,7 @@ package app
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -44,6 +45,13 @@ func (s *System) Compile() error {
 func (s *System) resolveStep(step *Step, types map[string]*MessageType) error {
 	if step.Operation == Loop && step.Condition == OnFailure {
 		step.Branches[0][0].Retried = true
+	}
+	for _, callCase := range step.Cases {
+		WalkSteps(callCase.Steps, func(inner *Step) {
+			if target := (callTarget{step.To, step.Message}); !slices.Contains(inner.enclosingCalls, target) {
+				inner.enclosingCalls = append(slices.Clip(inner.enclosingCalls), target)
+			}
+		})
 	}
 	if step.Message == "" {
 		return nil

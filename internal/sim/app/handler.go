@@ -116,8 +116,12 @@ type Step struct {
 	Lock          *Lock     `json:",omitempty"`
 	MaxIterations int       `json:",omitempty"`
 
-	messageType *MessageType
+	messageType    *MessageType
+	enclosingCalls []callTarget // the calls in whose cases the step lies
 }
+
+// callTarget identifies a call step and its retries, which are copies of it.
+type callTarget struct{ class, message string }
 
 // Case holds the steps that run after a call, if it is the first case that matches an outcome.
 type Case struct {

@@ -117,6 +117,10 @@ func TestControlFlow(t *testing.T) {
 				},
 			}}, call, onFailure}, failed, "Ask Done Ask Done Ask Failed(6) Failed(6)",
 		},
+		"an ignored failure is no cause of a later case": {
+			steps{call, {Operation: app.Call, To: "Slow", Message: "Ask", Timeout: time.Millisecond, Cases: limited.Cases}}, failed,
+			"Ask Failed(2) Ask Failed(3) Done",
+		},
 		"an aborted call is the cause": {steps{limited, done}, app.Step{Operation: app.Abort}, "Ask Failed(1)"},
 		"a held lock refuses":          {steps{newLock(1, 2*time.Second), done}, done, "Failed(1)"},
 		"a lock expires":               {steps{newLock(1, time.Millisecond), done}, done, "Done"},

@@ -148,8 +148,8 @@ type Message struct {
 	// Parent is the message, as passed to Node.Deliver, that started the sending activation. It is nil
 	// for a root.
 	Parent *Message
-	// Cause, on a failure message, is the failure message (as delivered) that the activation received
-	// first, or its own call (as sent) that got no reply. It is nil if the failure originates here.
+	// Cause, on a failure message, is the failure message (as delivered) to which the activation
+	// reacts, or its own call (as sent) that got no reply. It is nil if the failure originates here.
 	Cause *Message
 	// Link is set on an originating failure whose reason lies in other requests, and on a call (as
 	// delivered) that waited for a worker.
