@@ -206,6 +206,9 @@ func (g *callGroup) resumeActivation() {
 	if ended.step.Retried && !current.lastCallFailed {
 		current.recoverFailures(ended.step, anyCallee)
 	}
+	if ended.step.Tolerated {
+		current.failures = slices.DeleteFunc(current.failures, func(received failure) bool { return received.step == ended.step })
+	}
 	if ended.firstCase < len(ended.step.Cases) {
 		current.runSteps(ended.step.Cases[ended.firstCase].Steps, ended.next)
 	} else {

@@ -102,6 +102,8 @@ type Step struct {
 	Sharing    Sharing       `json:",omitempty"`
 	// Retried marks each attempt of a call. One that succeeds recovers the earlier ones with its Message.
 	Retried bool `json:",omitempty"`
+	// Tolerated marks a call whose failure no later step depends on.
+	Tolerated bool `json:",omitempty"`
 	// Breaker names the circuit breaker that counts this call, or that this choice tests.
 	Breaker string `json:",omitempty"`
 

@@ -26,6 +26,14 @@ const (
 	mutexStall            = 120 * time.Millisecond
 	// slowReplyProbability is the share of replies that come after the timeout of a call that is retried.
 	slowReplyProbability = 0.004
+	// A call that is tolerated fails with toleratedFaultProbability, and its caller by itself with ownFaultProbability.
+	toleratedFaultProbability = 0.3
+	ownFaultProbability       = 0.02
+	// ownFaultReason is the reason of such a fault.
+	ownFaultReason = 98
+	// proceedCommand is the value of the field "command" in a call, and StopCommand that in the fail-safe command after it.
+	proceedCommand = 4
+	StopCommand    = 1
 )
 
 // SampleSubset returns one in divisor of the values, rounded up.
@@ -121,6 +129,87 @@ func AddRetries(system *app.System, random *rand.Rand) {
 		}
 		if reply := &call.callee.Steps[len(call.callee.Steps)-1]; call.Timeout > 0 && reply.Stall == 0 {
 			withStall(slowReplyProbability, call.Timeout*3/2)(reply)
+		}
+	}
+}
+
+// findFailureExit returns the failure reply with which the handler of call ends after its failure, or nil.
+func findFailureExit(system *app.System, call interaction) *app.Step {
+	failed := findFailureCase(system, call.Step)
+	if failed != nil && failed.Steps[0].Operation == app.Reply && isFallibleLeaf(call.callee) {
+		return &failed.Steps[0]
+	}
+	return nil
+}
+
+// AddToleratedFailures makes half of the handlers that end after the failure of a leaf call another leaf first, as a
+// cache: that fails often, and they ignore it. They then also fail by themselves at times.
+func AddToleratedFailures(system *app.System, random *rand.Rand) {
+	var calls []interaction
+	var handlers []*app.Handler
+	for _, handler := range system.Handlers {
+		for index := range handler.Steps {
+			step := &handler.Steps[index]
+			call := interaction{step, system.FindHandler(step.To, step.Message)}
+			if findFailureExit(system, call) != nil && !slices.Contains(handlers, handler) {
+				calls, handlers = append(calls, call), append(handlers, handler)
+			}
+		}
+	}
+	for _, call := range SampleSubset(calls, 2, random) {
+		handler := handlers[slices.Index(calls, call)]
+		lookup := addCacheLookup(system, call)
+		refusal := *findFailureExit(system, call)
+		refusal.Assign = slices.Clip(refusal.Assign)
+		withReason(ownFaultReason)(&refusal)
+		handler.Steps = slices.Insert(slices.Clone(handler.Steps), 0, lookup, newFault(ownFaultProbability, refusal))
+	}
+}
+
+// addCacheLookup returns a tolerated call to the class that call addresses. It adds its types and its handler, unless
+// they exist.
+func addCacheLookup(system *app.System, call interaction) app.Step {
+	name := call.Message + "Lookup"
+	if !slices.ContainsFunc(system.Types, func(t *app.MessageType) bool { return t.Name == name }) {
+		request := *system.FindType(call.Message)
+		request.Name = name
+		system.Types = append(system.Types, &request,
+			&app.MessageType{Name: name + "Done", Kind: app.KindReply, Transport: request.Transport},
+			&app.MessageType{Name: name + "Failed", Kind: app.KindReply, Transport: request.Transport, Failure: true})
+		failed, done := newReply(name+"Failed"), newReply(name+"Done")
+		failed.Gap, done.Gap = minGap, minGap
+		system.Handlers = append(system.Handlers,
+			&app.Handler{Class: call.To, Trigger: name, Steps: []app.Step{newFault(toleratedFaultProbability, failed), done}})
+	}
+	return app.Step{
+		Operation: app.Call, To: call.To, Message: name, Gap: call.Gap, Timeout: call.Timeout, Assign: call.Assign, Tolerated: true,
+	}
+}
+
+// AddFailSafeCommands makes half of the handlers that end after the failure of a leaf first send it the same call with
+// another value of a new field. That is no retry: they fail whatever its outcome. Those leaves fail more often.
+func AddFailSafeCommands(system *app.System, random *rand.Rand) {
+	calls := SampleSubset(listInteractions(system, func(i interaction) bool { return findFailureExit(system, i) != nil }), 2, random)
+	boostFaults(listCallees(calls))
+	for _, callee := range listCallees(calls) {
+		request := system.FindType(callee.Trigger)
+		request.Fields = append(slices.Clip(request.Fields), app.Field{Name: "command", Size: 1, Variable: app.FirstDecoyVariable})
+	}
+	assignCommand := func(step *app.Step, value uint64) {
+		step.Assign = append(slices.Clip(step.Assign), app.Assignment{Variable: app.FirstDecoyVariable, Base: value})
+	}
+	for _, call := range listInteractions(system, func(i interaction) bool { return slices.Contains(listCallees(calls), i.callee) }) {
+		assignCommand(call.Step, proceedCommand)
+	}
+	for _, call := range calls {
+		stop := *call.Step
+		stop.Cases, stop.Tolerated = nil, true
+		assignCommand(&stop, StopCommand)
+		call.Cases = slices.Clone(call.Cases)
+		for i := range call.Cases {
+			if isFailureOutcome(system, call.Cases[i].When) {
+				call.Cases[i].Steps = slices.Concat([]app.Step{stop}, call.Cases[i].Steps)
+			}
 		}
 	}
 }

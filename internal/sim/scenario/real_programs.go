@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"kilntrace/internal/sim/app"
@@ -20,6 +21,8 @@ var realProgramDefinitions = []*definition{
 	{name: "worker-pools", modifiers: []modifier{design.AddWorkerPools}},
 	{name: "mutexes", modifiers: []modifier{design.AddMutexes}, isAffected: hasLink(truth.WaitLink)},
 	{name: "retries", modifiers: []modifier{design.AddRetries}, isAffected: isRecovered},
+	{name: "tolerated-failures", modifiers: []modifier{design.AddToleratedFailures}, isAffected: followsToleratedFailure},
+	{name: "fail-safe", modifiers: []modifier{design.AddFailSafeCommands}, isAffected: isFailSafeCommand},
 	{name: "single-flight", modifiers: []modifier{design.AddSingleFlight}, isAffected: hasLink(truth.SharedLink)},
 	{name: "batches", modifiers: []modifier{design.AddBatches}},
 	{name: "parallel-starts", modifiers: []modifier{design.ShareParallelStarts}},
@@ -52,6 +55,17 @@ var realProgramDefinitions = []*definition{
 func isRecovered(step *simulate.Step) bool { return step.Recovered }
 func isAborted(step *simulate.Step) bool   { return step.Aborted }
 func isTimedOut(step *simulate.Step) bool  { return step.TimedOut }
+
+func isFailSafeCommand(step *simulate.Step) bool {
+	return step.DescribeFields()["command"] == design.StopCommand
+}
+
+// followsToleratedFailure reports whether step is a failure whose activation took in the failure of a cache lookup.
+func followsToleratedFailure(step *simulate.Step) bool {
+	return step.Type.Failure && slices.ContainsFunc(step.Trace.Steps[:step.Index], func(earlier *simulate.Step) bool {
+		return strings.HasSuffix(earlier.Type.Name, "LookupFailed") && earlier.FindParent().FindParent() == step.FindParent()
+	})
+}
 
 func hasLink(kind string) func(*simulate.Step) bool {
 	return func(step *simulate.Step) bool { return len(step.ListLinkedSteps()) > 0 && step.Link.Kind == kind }

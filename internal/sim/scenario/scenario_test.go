@@ -195,6 +195,22 @@ var scenarioChecks = map[string]func(outcome){
 			return step.Operation == app.Parallel && step.Gap > 0
 		}), 2, 2)
 	},
+	"tolerated-failures": func(o outcome) {
+		o.expectStep("a fault of its own after a tolerated failure", func(step *simulate.Step) bool {
+			return followsToleratedFailure(step) && step.Cause == nil
+		})
+		o.expectNoStep("caused by a tolerated failure", func(step *simulate.Step) bool {
+			return step.Cause != nil && strings.HasSuffix(step.Cause.Type.Name, "LookupFailed")
+		})
+	},
+	"fail-safe": func(o outcome) {
+		o.expectStep("a fail-safe command", isFailSafeCommand)
+		o.expectNoStep("recovered by a fail-safe command", func(step *simulate.Step) bool {
+			return step.Recovered && step.Type.Failure && slices.ContainsFunc(step.Trace.Steps, func(other *simulate.Step) bool {
+				return isFailSafeCommand(other) && other.FindParent() == step.FindParent().FindParent()
+			})
+		})
+	},
 	"send-delays": func(o outcome) {
 		o.expectStep("a datagram that took 4 ms", func(step *simulate.Step) bool {
 			return step.Flow != nil && step.Flow.Transport == app.UDP && step.ReceiveTime-step.SendTime > 4e6
