@@ -118,6 +118,53 @@ func TestConflictLeadsToTheHolderOfAnOpposingKeyUntilItsLockExpires(t *testing.T
 	}
 }
 
+// addHiddenUse adds a run of beta in which trigger leads to a hidden message, with the given key unless that is 0.
+func (f *fixture) addHiddenUse(trigger wire.Event, messageType wire.TypeIndex, key uint64) {
+	run := f.startRun(beta, trigger)
+	run.addStep(0, f.newMessage(beta, beta, messageType)).Fields = []wire.Value{{Number: key, Present: key != 0}, {}}
+	if messageType == requestType {
+		run.addStep(1, f.newMessage(beta, beta, doneType))
+	}
+}
+
+func TestHolderWhoseRequestHasTheKeyInAnotherFieldOrNotAtAll(t *testing.T) {
+	for name, test := range map[string]struct {
+		releasedKey, acquiredKey uint64 // 0 if no packet shows it
+		expected                 string
+	}{
+		"in another field":        {7, 7, "held_by owner 7 from desk, 4ms earlier, 1.00, 0 holes"},
+		"only in the release":     {7, 0, "held_by owner 0 from desk, 4ms earlier, 0.50, 0 holes"},
+		"only in the acquisition": {0, 7, "held_by owner 7 from desk, 4ms earlier, 1.00, 0 holes"},
+		"in neither":              {0, 0, "held_by owner 1 from desk, 9ms earlier, 0.50, 0 holes"},
+	} {
+		f := newLockFixture()
+		f.model.Rules = []model.Rule{{Class: "beta", Trigger: "Notice", Steps: []model.Step{
+			{Operation: model.Call, Message: "Request", To: "beta"}, {Operation: model.Send, Message: "Notice", To: "beta"},
+		}}}
+		f.addRelayedCall(7, 1, doneType)
+		f.addHiddenUse(f.newKeyedMessage(desk, beta, noticeType, 3, test.releasedKey), noticeType, test.releasedKey)
+		f.addHiddenUse(f.newKeyedMessage(desk, beta, noticeType, 3, test.acquiredKey), requestType, test.acquiredKey)
+		if actual := f.describeLinks(t, f.addRelayedCall(7, 9, refusedType)); actual != test.expected {
+			t.Errorf("%s: links %q, expected %q", name, actual, test.expected)
+		}
+	}
+}
+
+func TestSharedLockIsHeldUntilEachOwnerReleasesIt(t *testing.T) {
+	for releasingOwner, expectedOwner := range map[uint64]int{1: 2, 2: 1, 3: 2} {
+		f := newLockFixture()
+		f.model.Resources[0].OpposingKeys = [][2]uint64{{7, 17}}
+		f.addRelayedCall(17, 1, doneType)
+		f.count += 1000
+		f.addRelayedCall(17, 2, doneType)
+		f.startRun(beta, f.newKeyedMessage(desk, beta, noticeType, 17, releasingOwner))
+		actual := f.describeLinks(t, f.addRelayedCall(7, 9, refusedType))
+		if !strings.HasPrefix(actual, fmt.Sprint("held_by owner ", expectedOwner)) || !strings.Contains(actual, " 1.00, ") {
+			t.Errorf("after a release by owner %d: links %q, expected owner %d with confidence 1", releasingOwner, actual, expectedOwner)
+		}
+	}
+}
+
 func TestLongSearchNearTheDeadlineMakesTheAnswerPartial(t *testing.T) {
 	f := newLockFixture()
 	f.addRelayedCall(7, 1, doneType)

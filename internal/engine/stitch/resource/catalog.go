@@ -18,11 +18,20 @@ const presumedReliability = 0.9
 // Catalog holds the resources of a model. It is immutable.
 type Catalog struct {
 	model    *model.Model
-	handoffs map[string][]handoff // by message type
+	handoffs map[string][]handoff   // by message type
+	keyless  map[string]keylessUses // by the name of a lock
 }
 
 // NewCatalog returns the Catalog of source.
-func NewCatalog(source *model.Model) *Catalog { return &Catalog{source, indexHandoffs(source.Rules)} }
+func NewCatalog(source *model.Model) *Catalog {
+	c := &Catalog{model: source, handoffs: indexHandoffs(source.Rules), keyless: map[string]keylessUses{}}
+	for index := range source.Resources {
+		if lock := &source.Resources[index]; lock.Kind == model.Lock && lock.KeyField != "" {
+			c.keyless[lock.Name] = keylessUses{c.findKeylessTriggers(lock, lock.Acquisitions), c.findKeylessTriggers(lock, lock.Releases)}
+		}
+	}
+	return c
+}
 
 // Conflict is a failure reply that a resource explains.
 type Conflict struct {

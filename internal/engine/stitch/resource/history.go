@@ -12,6 +12,8 @@ import (
 // Filter selects the events of a scan.
 type Filter struct {
 	Accept func(*wire.Event) bool // called concurrently
+	// Skip, unless nil, omits an accepted event. It is called in the order of the scan, after the later events are visited.
+	Skip func(*wire.Event) bool
 	// Locks, if not empty, lets the scan omit the events whose runs neither acquire nor release any of them.
 	Locks []LockID
 }
@@ -32,7 +34,7 @@ func scanRuns(history History, start *int64, end int64, filter Filter, visit fun
 		if err != nil {
 			return err
 		}
-		if visited[event.Ref()] {
+		if visited[event.Ref()] || filter.Skip != nil && filter.Skip(event) {
 			continue
 		}
 		run, err := history.FindRun(event)

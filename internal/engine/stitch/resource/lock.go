@@ -1,6 +1,7 @@
 package resource
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,6 +16,10 @@ const (
 	reorderMargin = int64(50 * time.Millisecond)
 	// missedUseOdds are the odds that the true holder's acquisition is in no run, relative to a certain holder.
 	missedUseOdds = 0.002
+	// unknownKeyConfidence is the most that is stated for a holder that an acquisition with an unknown key may be or replace.
+	unknownKeyConfidence = 0.5
+	// maxUnknownKeyCount bounds such acquisitions in one search.
+	maxUnknownKeyCount = 16
 )
 
 // lockUse is an acquisition or a release with a key that excludes that of a conflict.
@@ -24,10 +29,17 @@ type lockUse struct {
 	key, owner wire.Value
 }
 
+// lockHistory holds the uses of a lock that a search has found.
+type lockHistory struct {
+	acquisitions, releases []lockUse
+	unknown                []lockUse // the acquisitions whose key no packet shows
+	isShared               bool      // several owners can hold one key
+}
+
 // findHolder searches back to the last use of the lock that certainly precedes the conflict. The conflict proves
 // that the lock was held, so the holder is the latest acquisition that no release has undone.
 func (c *Conflict) findHolder(history History) ([]Reason, error) {
-	var acquisitions, releases []lockUse
+	uses := lockHistory{isShared: len(c.Resource.OpposingKeys) > 0}
 	now := c.findInstant()
 	keys := c.Resource.ListExcludedKeys(c.key.Number)
 	margin := reorderMargin + 2*(now.estimate-c.run.Steps[0].ReceiveTime)
@@ -36,34 +48,35 @@ func (c *Conflict) findHolder(history History) ([]Reason, error) {
 		start = max(start, now.earliest-c.Resource.Expiry-margin)
 	}
 	decidedKeys := map[uint64]bool{}
-	err := scanRuns(history, &start, now.latest+1, c.newKeyFilter(keys), func(run *infer.Run) {
+	err := scanRuns(history, &start, now.latest+1, c.newKeyFilter(keys, &uses), func(run *infer.Run) {
 		for index := range run.Steps {
 			candidate, isAcquisition, isUse := c.catalog.findLockUse(c.Resource, run, index)
 			if !isUse || run.Steps[index].To != c.component {
 				continue
 			}
-			key := c.catalog.findValue(candidate, c.Resource.KeyField)
-			if key.Present != c.key.Present || !slices.Contains(keys, key.Number) {
-				continue
-			}
 			found := lockUse{
 				use:     candidate,
 				instant: candidate.findInstant(),
-				key:     key,
+				key:     c.catalog.findValue(candidate, c.Resource.KeyField),
 				owner:   c.catalog.findValue(candidate, c.Resource.OwnerField),
 			}
-			if isAcquisition {
-				acquisitions = append(acquisitions, found)
-			} else {
-				releases = append(releases, found)
+			switch {
+			case found.key.Present != c.key.Present && isAcquisition:
+				uses.unknown = append(uses.unknown, found)
+				continue
+			case found.key.Present != c.key.Present || !slices.Contains(keys, found.key.Number):
+				continue
+			case isAcquisition:
+				uses.acquisitions = append(uses.acquisitions, found)
+			default:
+				uses.releases = append(uses.releases, found)
 			}
-			// A release by another owner has no effect, so only an acquisition proves the lock's state then.
-			if found.latest > now.earliest || !isAcquisition && found.owner.Present {
+			isHolder := isAcquisition && !slices.ContainsFunc(uses.releases, found.hasSameHold)
+			// A release by one owner says nothing about the others, nor does a released acquisition of a shared lock.
+			if found.latest > now.earliest || found.owner.Present && (!isAcquisition || uses.isShared && !isHolder) {
 				continue
 			}
-			// An acquisition whose key has no later use is a holder.
-			isHolder := isAcquisition && !slices.ContainsFunc(releases, func(release lockUse) bool { return release.key == key })
-			decidedKeys[key.Number] = true
+			decidedKeys[found.key.Number] = true
 			if isHolder || len(decidedKeys) == len(keys) {
 				start = max(start, found.earliest-margin)
 			}
@@ -72,65 +85,103 @@ func (c *Conflict) findHolder(history History) ([]Reason, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c.chooseHolder(acquisitions, releases, now), nil
+	return c.chooseHolder(&uses, now), nil
 }
 
-// newKeyFilter accepts the events that carry one of keys, in the key's field or in one that carries the key of the
-// conflict in its run.
-func (c *Conflict) newKeyFilter(keys []uint64) (filter Filter) {
-	types, names := c.catalog.model.Types, []string{c.Resource.KeyField}
-	for _, step := range c.run.Steps {
-		for index := 0; step.Event != nil && step.Kind != wire.KindReply && index < len(step.Event.Fields); index++ {
-			if value := step.Event.Fields[index]; value.Present && value.Number == c.key.Number {
-				names = append(names, types[step.Event.Type].Fields[index].Name)
-			}
+// hasSameHold reports whether both uses have one key, and no two different owners.
+func (u *lockUse) hasSameHold(other lockUse) bool {
+	return other.key == u.key && (!u.owner.Present || !other.owner.Present || u.owner.Number == other.owner.Number)
+}
+
+// newKeyFilter accepts the events that have one of keys in any field, since a value can have another name in each
+// type. Until uses holds maxUnknownKeyCount unknown ones, it also accepts the triggers that do not carry the key.
+func (c *Conflict) newKeyFilter(keys []uint64, uses *lockHistory) (filter Filter) {
+	hasKey := func(event *wire.Event) bool {
+		if !c.key.Present {
+			return event.Kind != wire.KindReply
 		}
+		return slices.ContainsFunc(event.Fields, func(value wire.Value) bool {
+			return value.Present && slices.Contains(keys, value.Number)
+		})
 	}
-	filter.Accept = func(event *wire.Event) bool {
-		for index, value := range event.Fields {
-			if c.key.Present && value.Present && slices.Contains(keys, value.Number) &&
-				slices.Contains(names, types[event.Type].Fields[index].Name) {
-				return true
-			}
-		}
-		return !c.key.Present && event.Kind != wire.KindReply
+	keyless := c.catalog.keyless[c.Resource.Name].acquisitions
+	filter.Accept = func(event *wire.Event) bool { return hasKey(event) || keyless.contains(event) }
+	filter.Skip = func(event *wire.Event) bool { return len(uses.unknown) >= maxUnknownKeyCount && !hasKey(event) }
+	if !isIndexed(c.Resource) {
+		return filter
 	}
-	for index := 0; isIndexed(c.Resource) && index < len(keys); index++ {
-		filter.Locks = append(filter.Locks, newLockID(c.component, keys[index]))
+	for _, key := range keys {
+		filter.Locks = append(filter.Locks, newLockID(c.component, wire.Value{Number: key, Present: c.key.Present}))
 	}
+	filter.Locks = append(filter.Locks, newLockID(c.component, wire.Value{}))
 	return filter
 }
 
-func (c *Conflict) chooseHolder(acquisitions, releases []lockUse, now instant) []Reason {
+func (c *Conflict) chooseHolder(uses *lockHistory, now instant) []Reason {
+	weights := make([]float64, len(uses.acquisitions))
+	for index := range uses.acquisitions {
+		weights[index] = c.estimateHold(&uses.acquisitions[index], uses, now)
+	}
 	var holder *lockUse
 	holderWeight, totalWeight := 0.0, missedUseOdds
-	for index := range acquisitions {
-		candidate := &acquisitions[index]
-		weight := candidate.estimatePrecedence(now)
-		if end, found := candidate.findEnd(acquisitions, releases); found {
-			weight *= 1 - end.estimatePrecedence(now)
-		}
-		if expiry := c.Resource.Expiry; expiry > 0 {
-			weight *= max(now.estimatePrecedence(instant{
-				candidate.earliest + expiry, candidate.estimate + expiry, candidate.latest + expiry,
-			}), missedUseOdds)
+	for index, weight := range weights {
+		candidate := &uses.acquisitions[index]
+		for position, later := range uses.acquisitions {
+			// Of the owners that share a lock, the latest is stated.
+			if later.key == candidate.key && later.estimate > candidate.estimate && !candidate.isEndedBy(later, uses) {
+				weight *= 1 - weights[position]
+			}
 		}
 		totalWeight += weight
 		if weight > holderWeight {
 			holder, holderWeight = candidate, weight
 		}
 	}
-	if holder == nil {
+	confidence := holderWeight / totalWeight
+	keyless := c.catalog.keyless[c.Resource.Name]
+	isUnknownHolder := func(unknown lockUse) bool { return unknown.estimate < now.estimate && uses.followsKnownUses(unknown) }
+	switch candidates := slices.DeleteFunc(uses.unknown, func(unknown lockUse) bool { return !isUnknownHolder(unknown) }); {
+	case holder == nil && len(candidates) == 0:
 		return nil
+	case holder == nil:
+		holder = new(slices.MaxFunc(candidates, func(a, b lockUse) int { return cmp.Compare(a.estimate, b.estimate) }))
+		confidence = unknownKeyConfidence / float64(len(candidates))
+	case len(keyless.releases.types) > 0 && (len(candidates) > 0 || keyless.acquisitions.hasTimer):
+		confidence *= unknownKeyConfidence
 	}
-	return []Reason{{holder.run, holder.request, holderWeight / totalWeight * holder.getConfidence() * c.estimateReliability()}}
+	return []Reason{{holder.run, holder.request, confidence * holder.getConfidence() * c.estimateReliability()}}
 }
 
-// findEnd returns when the hold that u acquired ended: at the next release by its owner, or the next acquisition.
-func (u *lockUse) findEnd(acquisitions, releases []lockUse) (end instant, found bool) {
-	for index, other := range slices.Concat(acquisitions, releases) {
-		isOtherOwner := index >= len(acquisitions) && u.owner.Present && other.owner.Present && u.owner.Number != other.owner.Number
-		if other.key == u.key && other.estimate > u.estimate && !isOtherOwner && (!found || other.estimate < end.estimate) {
+// followsKnownUses reports whether unknown is later than every use that proves the state of the lock.
+func (h *lockHistory) followsKnownUses(unknown lockUse) bool {
+	return !slices.ContainsFunc(h.acquisitions, func(known lockUse) bool { return known.earliest > unknown.latest }) &&
+		!slices.ContainsFunc(h.releases, func(known lockUse) bool { return known.earliest > unknown.latest && !known.owner.Present })
+}
+
+// estimateHold returns the probability that an acquisition holds its lock at now.
+func (c *Conflict) estimateHold(acquisition *lockUse, uses *lockHistory, now instant) float64 {
+	weight := acquisition.estimatePrecedence(now)
+	if end, found := acquisition.findEnd(uses); found {
+		weight *= 1 - end.estimatePrecedence(now)
+	}
+	if expiry := c.Resource.Expiry; expiry > 0 {
+		weight *= max(now.estimatePrecedence(instant{
+			acquisition.earliest + expiry, acquisition.estimate + expiry, acquisition.latest + expiry,
+		}), missedUseOdds)
+	}
+	return weight
+}
+
+// isEndedBy reports whether a later acquisition replaces u. Other owners of a shared lock do not.
+func (u *lockUse) isEndedBy(acquisition lockUse, uses *lockHistory) bool {
+	return u.hasSameHold(acquisition) || !uses.isShared && acquisition.key == u.key
+}
+
+// findEnd returns when the hold that u acquired ended: at the next release by its owner, or the acquisition that replaces it.
+func (u *lockUse) findEnd(uses *lockHistory) (end instant, found bool) {
+	for index, other := range slices.Concat(uses.acquisitions, uses.releases) {
+		endsHold := u.hasSameHold(other) || index < len(uses.acquisitions) && u.isEndedBy(other, uses)
+		if endsHold && other.estimate > u.estimate && (!found || other.estimate < end.estimate) {
 			end, found = other.instant, true
 		}
 	}

@@ -16,8 +16,13 @@ import (
 // LockID is a hash of the component and the key of a lock.
 type LockID uint32
 
-func newLockID(component deployment.ComponentIndex, key uint64) LockID {
-	return LockID(xxhash.Sum64(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(nil, uint32(component)), key)))
+// newLockID returns one id for all unknown keys of component.
+func newLockID(component deployment.ComponentIndex, key wire.Value) LockID {
+	data := binary.LittleEndian.AppendUint32(nil, uint32(component))
+	if key.Present {
+		data = binary.LittleEndian.AppendUint64(data, key.Number)
+	}
+	return LockID(xxhash.Sum64(data))
 }
 
 // isIndexed reports whether resource is a lock that can be held for long enough to need the lock indexes.
@@ -35,8 +40,9 @@ func (c *Catalog) HasLocks(host deployment.HostIndex) bool {
 // MayCarryLockKey reports whether the search for the holder of some lock can examine the run of event.
 func (c *Catalog) MayCarryLockKey(event *wire.Event) bool {
 	return slices.ContainsFunc(event.Fields, func(value wire.Value) bool { return value.Present }) ||
-		event.Kind != wire.KindReply &&
-			slices.ContainsFunc(c.model.Resources, func(lock model.Resource) bool { return lock.Kind == model.Lock && lock.KeyField == "" })
+		event.Kind != wire.KindReply && slices.ContainsFunc(c.model.Resources, func(lock model.Resource) bool {
+			return lock.Kind == model.Lock && (lock.KeyField == "" || c.keyless[lock.Name].acquisitions.contains(event))
+		})
 }
 
 // AddLockIDs adds the locks that run acquires or releases to locks.
@@ -44,8 +50,12 @@ func (c *Catalog) AddLockIDs(locks map[LockID]bool, run *infer.Run) {
 	for position := range c.model.Resources {
 		lock := &c.model.Resources[position]
 		for index := range run.Steps {
-			if candidate, _, isUse := c.findLockUse(lock, run, index); isUse {
-				locks[newLockID(run.Steps[index].To, c.findValue(candidate, lock.KeyField).Number)] = true
+			candidate, isAcquisition, isUse := c.findLockUse(lock, run, index)
+			if !isUse {
+				continue
+			}
+			if key := c.findValue(candidate, lock.KeyField); key.Present || isAcquisition || lock.KeyField == "" {
+				locks[newLockID(run.Steps[index].To, key)] = true
 			}
 		}
 	}
