@@ -49,7 +49,8 @@ func TestFailingQueryKeepsTheOtherAnswers(t *testing.T) {
 	}
 
 	server.Close()
-	if output := runCommand(t, "explain --queries queries.jsonl --format json --server "+server.URL, 1, ""); strings.Contains(output, "\n") {
+	output := runCommand(t, "explain --queries queries.jsonl --format json --server "+server.URL, 1, "")
+	if strings.Contains(output, "\n") {
 		t.Errorf("without a collector the output is %q, expected one error", output)
 	}
 }

@@ -78,6 +78,8 @@ func TestAccuracyOfSimulatedApplications(t *testing.T) {
 		{"signalling", "failover", "101", limits{score.StatedCauseOutsideSwitch: 0.97}},
 		{"signalling", "single-flight", "102", limits{score.StatedCause: 0.72}},
 		{"signalling", "batches", "101,102", limits{score.StatedCause: 0.87}},
+		{"signalling", "fail-safe", "101", limits{score.StatedCause: 0.97, score.ConfidentCauses: 0.9}},
+		{"random", "tolerated-failures", "101,102,103", limits{score.StatedCause: 0.9}},
 		{"random", "full", "101,102,103", limits{score.StatedCause: 0.92, score.ConfidentCauses: 0.75, score.Exact: 0.63}},
 		{"random", "storm", "101,102,103", limits{score.StatedCause: 0.84, score.ConfidentCauses: 0.35}},
 		{"random", "real-program", "101", limits{score.StatedCause: 0.69}},

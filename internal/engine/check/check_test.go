@@ -33,7 +33,8 @@ func TestAnswerReportsEachViolation(t *testing.T) {
 	}
 	// moveLock lists lock-01 on desk-01 in the deployment, and states an undeclared placement of component on host.
 	moveLock := func(component, host string) {
-		site.Components[slices.IndexFunc(site.Components, func(c deployment.Component) bool { return c.Name == "lock-01" })].Host = "desk-01"
+		index := slices.IndexFunc(site.Components, func(c deployment.Component) bool { return c.Name == "lock-01" })
+		site.Components[index].Host = "desk-01"
 		current.Placements = []trace.Placement{{Component: component, Host: host, PrimaryHost: "desk-01"}}
 	}
 	cases := []struct {

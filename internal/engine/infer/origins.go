@@ -185,7 +185,9 @@ func (e *estimate) addVotes(votes []originVote, moves []move, probability float6
 		share, index := 1.0, failure
 		for ; r.details[index].isLinked; index = r.steps[index].Cause {
 			link := &r.details[index].causeLink
-			if link.alternativeCause != NoStep {
+			if link.alternativeCause == index {
+				addVote(failure, index, share*link.alternativeProbability)
+			} else if link.alternativeCause != NoStep {
 				addVote(failure, r.findOrigin(link.alternativeCause), share*link.alternativeProbability)
 			}
 			share = float64(share * link.probability)

@@ -10,8 +10,8 @@ import (
 )
 
 // A failure that an activation sends propagates one of those that it took in: a failure as its trigger, a failure
-// reply, or a call that timed out or was aborted. That is the first that no retry recovered, unless the control
-// flow or a copied field shows another.
+// reply, or a call that timed out or was aborted. That is the first that no retry recovered and on which the model shows
+// it to depend, unless a copied field shows another. Without such a dependence it originates in its sender.
 
 // causeLink says how certain Step.Cause is, given the steps of the run.
 type causeLink struct {
@@ -30,7 +30,8 @@ type receivedFailure struct {
 	time   int64
 	// latestTime, unless 0, is the timeout of an aborted call, until which the activation may have waited.
 	latestTime int64
-	weight     float64
+	program.Dependence
+	weight float64
 }
 
 // HasFailed reports whether the step is a failure message, or a call that timed out or was aborted.
@@ -65,18 +66,78 @@ func (r *replayer) findFailure(call int) int {
 	return NoStep
 }
 
+// markRecovered sets Step.Recovered. A repetition after which the rule fails all the same is no retry.
 func (r *replayer) markRecovered() {
-	for call := 1; call < len(r.steps); call++ {
+	for call := len(r.steps) - 1; call > 0; call-- {
 		if r.details[call].instruction == nil || r.findFailure(call) == NoStep {
 			continue
 		}
 		for retry := call + 1; retry < len(r.steps) && !r.steps[call].Recovered; retry++ {
-			r.steps[call].Recovered = r.isRetry(call, retry) && r.details[retry].reply != NoStep && r.findFailure(retry) == NoStep
-		}
-		if reply := r.details[call].reply; reply != NoStep {
-			r.steps[reply].Recovered = r.steps[call].Recovered && r.steps[reply].Failure
+			hasSucceeded := r.details[retry].reply != NoStep && r.findFailure(retry) == NoStep
+			r.setRecovered(call, (hasSucceeded || r.steps[retry].Recovered) && r.isRetry(call, retry))
 		}
 	}
+	var revoked []int
+	for call := range r.steps {
+		if step := &r.steps[call]; step.Recovered && step.Kind == wire.KindCall && r.failsAfterRepetition(call) {
+			revoked = append(revoked, call)
+		}
+	}
+	for _, call := range revoked {
+		r.setRecovered(call, false)
+	}
+}
+
+func (r *replayer) setRecovered(call int, isRecovered bool) {
+	r.steps[call].Recovered = isRecovered
+	if reply := r.details[call].reply; reply != NoStep {
+		r.steps[reply].Recovered = isRecovered && r.steps[reply].Failure
+	}
+}
+
+// failsAfterRepetition reports whether the activation of a failed call sends a failure that the model shows to depend on
+// it despite the repetition, and that no other failure explains.
+func (r *replayer) failsAfterRepetition(call int) bool {
+	activation := r.steps[call].Parent
+	for index := call + 1; index < len(r.steps); index++ {
+		step, more := &r.steps[index], &r.details[index]
+		if !step.Failure || step.Parent != activation || more.instruction == nil || more.isConcurrentWith(&r.details[call]) {
+			continue
+		}
+		earlier := r.describeFailure(index, &receivedFailure{step: r.findFailure(call), sender: call})
+		if r.library.FailsAfterRepetition(r.details[activation].receiver.Handler, more.instruction, &earlier) &&
+			!slices.ContainsFunc(r.listReceivedFailures(index), receivedFailure.isFatal) {
+			return true
+		}
+	}
+	return false
+}
+
+func (f receivedFailure) isFatal() bool { return f.Strength >= minFatalStrength }
+
+// describeFailure returns what the model needs to know of a failure that precedes the step at index.
+func (r *replayer) describeFailure(index int, source *receivedFailure) program.EarlierFailure {
+	earlier, next := program.EarlierFailure{NextIndex: math.MaxInt}, source.sender+1
+	if source.shared != nil {
+		earlier.Instruction, earlier.Outcome = source.shared.instruction, source.shared.outcome
+		next = r.joins[slices.IndexFunc(r.joins, func(other join) bool { return other.move == source.shared })].position
+	} else {
+		earlier.Instruction, earlier.Outcome = r.details[source.sender].instruction, r.steps[source.step].Type
+		if r.steps[source.step].TimedOut {
+			earlier.Outcome = program.Timeout
+		} else if r.steps[source.step].Aborted {
+			earlier.Outcome = program.Aborted
+		}
+	}
+	for ; next < index && earlier.NextIndex == math.MaxInt; next++ {
+		// A fork, and the attempts of one call, leave a failure as their context.
+		later := r.details[next].instruction
+		if later != nil && r.steps[next].Parent == r.steps[index].Parent && !earlier.Instruction.SharesForkWith(later) &&
+			(later.Type != earlier.Instruction.Type || r.findFailure(next) == NoStep) {
+			earlier.NextIndex = later.Index
+		}
+	}
+	return earlier
 }
 
 // isRetry reports whether the later of two steps repeats the request of the earlier call.
@@ -90,10 +151,36 @@ func (r *replayer) isRetry(call, later int) bool {
 	if instruction.FanoutAll && first.To != second.To {
 		return false
 	}
-	// A request for another key is no retry. A field without a variable, such as an attempt counter, may differ.
-	return first.Event == nil || second.Event == nil || !slices.ContainsFunc(instruction.Bindings, func(binding program.Binding) bool {
-		return binding.Slot != program.NoSlot && haveDifferentValues(first.Event, second.Event, binding.Field)
-	})
+	for _, binding := range instruction.Bindings {
+		if r.changesRequest(call, later, &binding) {
+			return false
+		}
+	}
+	return true
+}
+
+// changesRequest reports whether the later of two calls asks for something else in the field of binding: another key,
+// or another of a few constants. An attempt counter and a field with arbitrary values, such as a time, may differ.
+func (r *replayer) changesRequest(call, later int, binding *program.Binding) bool {
+	first, second := r.steps[call].Event, r.steps[later].Event
+	var before, after uint64
+	switch {
+	case first == nil || second == nil:
+		var isBeforeKnown, isAfterKnown bool
+		before, isBeforeKnown = r.library.FindConstant(r.details[call].instruction, binding.Field)
+		after, isAfterKnown = r.library.FindConstant(r.details[later].instruction, binding.Field)
+		if !isBeforeKnown || !isAfterKnown || before == after {
+			return false
+		}
+	case !haveDifferentValues(first, second, binding.Field):
+		return false
+	case binding.Slot != program.NoSlot:
+		return true
+	default:
+		before, after = first.Fields[binding.Field].Number, second.Fields[binding.Field].Number
+	}
+	isCounter := after == before+1 && r.library.Model.Types[r.details[later].instruction.Type].Fields[binding.Field].ValueNames == nil
+	return binding.Source != 0 && !isCounter
 }
 
 // listReceivedFailures returns the failures that can have caused a failure step, the earliest first.
@@ -135,6 +222,11 @@ func (r *replayer) listReceivedFailures(index int) (receivedFailures []receivedF
 		}
 	}
 	slices.SortStableFunc(receivedFailures, func(a, b receivedFailure) int { return cmp.Compare(a.time, b.time) })
+	for position := range receivedFailures {
+		next := &receivedFailures[position]
+		earlier := r.describeFailure(index, next)
+		next.Dependence = r.library.EstimateDependence(r.details[activation].receiver.Handler, r.details[index].instruction, &earlier)
+	}
 	return receivedFailures
 }
 
@@ -173,30 +265,50 @@ func (r *replayer) estimateSendTime(call int) int64 {
 func (r *replayer) linkCause(index int, fields []wire.Value) float64 {
 	step, link := &r.steps[index], &r.details[index].causeLink
 	*link = causeLink{isLinked: true, probability: 1, alternativeCause: NoStep}
-	if r.steps[step.Parent].Failure {
+	receivedFailures := r.listReceivedFailures(index)
+	isTriggerFailure := r.steps[step.Parent].Failure
+	switch {
+	case len(receivedFailures) > 0:
+	case isTriggerFailure:
 		step.Cause = step.Parent
 		return unknownValueLikelihood
+	default:
+		return r.linkOwnOrigin(index, fields)
 	}
-	receivedFailures := r.listReceivedFailures(index)
-	if len(receivedFailures) == 0 {
-		if r.followsUnexplainedSilence(index) {
-			link.probability = weakGuessConfidence
-		}
-		if r.details[index].instruction.IsReaction {
-			link.probability = unknownConfidence // the run probably lacks the failure that it reacts to
-		}
-		return r.weighOwnFields(index, fields)
+	// The step itself is one more candidate, or the trigger if that is a failure.
+	own := receivedFailure{step: index, sender: index, weight: r.weighOrder(receivedFailures)}
+	if isTriggerFailure {
+		own.step = step.Parent
 	}
-	r.weighOrder(index, receivedFailures)
-	var priorTotal, total float64
+	priorTotal := own.weight
+	if own.weight > 0 {
+		own.weight = float64(own.weight * r.weighOwnFields(index, r.selectCopiedFields(index, fields)))
+	}
+	total := own.weight
 	for position := range receivedFailures {
 		next := &receivedFailures[position]
 		priorTotal += next.weight
 		next.weight = float64(next.weight * r.weighCopiedFields(index, next, fields))
 		total += next.weight
 	}
+	if own.weight > 0 {
+		receivedFailures = append(receivedFailures, own)
+	}
 	slices.SortStableFunc(receivedFailures, func(a, b receivedFailure) int { return cmp.Compare(b.weight, a.weight) })
+	if len(receivedFailures) > 1 {
+		link.alternativeCause = receivedFailures[1].step
+		link.alternativeProbability = receivedFailures[1].weight / total
+	}
+	if receivedFailures[0].step == index {
+		link.probability = 1
+		likelihood := r.linkOwnOrigin(index, fields)
+		link.probability = min(link.probability, own.weight/total)
+		return likelihood
+	}
 	step.Cause, link.probability = receivedFailures[0].step, receivedFailures[0].weight/total
+	if step.Cause != step.Parent && !receivedFailures[0].isFatal() {
+		link.probability = min(link.probability, approximateConfidence) // the profile does not tell the earlier calls apart
+	}
 	if shared := receivedFailures[0].shared; shared != nil {
 		step.SharedCause = shared.shared
 		if shared.shared == nil {
@@ -205,15 +317,38 @@ func (r *replayer) linkCause(index int, fields []wire.Value) float64 {
 			link.probability = min(link.probability, approximateConfidence) // only its time names the leader of a hidden call
 		}
 	}
-	if len(receivedFailures) > 1 {
-		link.alternativeCause = receivedFailures[1].step
-		link.alternativeProbability = receivedFailures[1].weight / total
-	}
 	likelihood := total / priorTotal
 	if likelihood <= mismatchLikelihood && step.Event != nil && r.hasWireOrigin(index) {
 		link.probability = min(link.probability, unknownConfidence) // the fields name a failure that the run lacks
 	}
 	return likelihood
+}
+
+// linkOwnOrigin is linkCause for a failure that originates in its sender.
+func (r *replayer) linkOwnOrigin(index int, fields []wire.Value) float64 {
+	link := &r.details[index].causeLink
+	if r.followsUnexplainedSilence(index) {
+		link.probability = weakGuessConfidence
+	}
+	if r.details[index].instruction.IsReaction {
+		link.probability = unknownConfidence // the run probably lacks the failure that it reacts to
+	}
+	return r.weighOwnFields(index, fields)
+}
+
+// selectCopiedFields returns the values of fields that weighCopiedFields counts.
+func (r *replayer) selectCopiedFields(index int, fields []wire.Value) []wire.Value {
+	selected := make([]wire.Value, len(fields))
+	for _, binding := range r.details[index].instruction.Bindings {
+		if isCopiedFromReply(&binding) && binding.Field < len(fields) {
+			selected[binding.Field] = fields[binding.Field]
+		}
+	}
+	return selected
+}
+
+func isCopiedFromReply(binding *program.Binding) bool {
+	return binding.Slot != program.NoSlot && binding.Slot < program.LocalSlots && !binding.Fresh
 }
 
 // followsUnexplainedSilence reports whether an unprofiled failure was captured so long after the previous step of its
@@ -232,27 +367,21 @@ func (r *replayer) hasWireOrigin(index int) bool {
 	return r.details[r.findOrigin(index)].instruction == nil
 }
 
-// weighOrder gives each receivedFailure its weight by control flow and time.
-func (r *replayer) weighOrder(index int, receivedFailures []receivedFailure) {
-	getCall := func(next *receivedFailure) *program.Instruction {
-		if next.shared != nil {
-			return next.shared.instruction
-		}
-		return r.details[next.sender].instruction
-	}
-	failure := r.details[index].instruction
-	isInCase := slices.ContainsFunc(receivedFailures, func(next receivedFailure) bool { return getCall(&next).Encloses(failure) })
+// weighOrder gives each receivedFailure its weight by dependence and time. It returns the weight of the alternative that
+// the activation tolerated them all.
+func (r *replayer) weighOrder(receivedFailures []receivedFailure) float64 {
+	firstFatal := slices.IndexFunc(receivedFailures, receivedFailure.isFatal)
+	toleratedShare, baseline := 1.0, 1.0
 	for position := range receivedFailures {
 		next := &receivedFailures[position]
-		next.weight = 1
-		if position > 0 {
-			next.weight = r.estimateOvertakeOdds(&receivedFailures[0], next)
+		odds := toleratedShare
+		if firstFatal >= 0 && position > firstFatal {
+			odds = max(odds, r.estimateOvertakeOdds(&receivedFailures[firstFatal], next))
 		}
-		// An earlier failure that the activation sent stands for its own cause.
-		if isInCase && !getCall(next).Encloses(failure) && next.step != next.sender {
-			next.weight *= toleratedFailureOdds
-		}
+		next.weight = float64(odds * next.Strength)
+		toleratedShare, baseline = float64(toleratedShare*(1-next.Strength)), min(baseline, next.Baseline)
 	}
+	return float64(toleratedShare * baseline)
 }
 
 // estimateOvertakeOdds returns the odds that the activation propagates later rather than first.
@@ -321,8 +450,7 @@ func (r *replayer) weighCopiedFields(index int, source *receivedFailure, fields 
 	likelihood := 1.0
 	var sourceFields []wire.Value // what fields implies for a hidden source
 	for _, binding := range r.details[index].instruction.Bindings {
-		if binding.Slot == program.NoSlot || binding.Slot >= program.LocalSlots || binding.Fresh ||
-			binding.Field >= len(fields) || !fields[binding.Field].Present {
+		if !isCopiedFromReply(&binding) || binding.Field >= len(fields) || !fields[binding.Field].Present {
 			continue
 		}
 		position := -1

@@ -136,8 +136,8 @@ const (
 	laterFailureOdds = 0.002
 	// laterPeerOdds are the odds that the calls of a fanout that leave together time out against the order of the peers.
 	laterPeerOdds = 0.1
-	// toleratedFailureOdds applies to a failure if the propagating step is in the case of another call.
-	toleratedFailureOdds = 1e-4
+	// minFatalStrength is the program.Dependence.Strength from which a handler usually propagates a failure.
+	minFatalStrength = 0.5
 	// unknownValueLikelihood is that of a field value about which a cause says nothing, and mismatchLikelihood
 	// the least probability that a copied field differs from its source.
 	unknownValueLikelihood = 0.1

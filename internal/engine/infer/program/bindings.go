@@ -131,3 +131,15 @@ func findSlot(variable model.Variable) Slot {
 	}
 	return Slot(variable - 1)
 }
+
+// FindConstant returns the value of a field, if message is known to send only one.
+func (l *Library) FindConstant(message *Instruction, field int) (value uint64, isConstant bool) {
+	for _, binding := range message.Bindings {
+		if shares := l.ValueDistributions[binding.Source].Shares; binding.Field == field && len(shares) == 1 {
+			for value = range shares {
+				return value, binding.Slot == NoSlot || binding.Fresh
+			}
+		}
+	}
+	return 0, false
+}

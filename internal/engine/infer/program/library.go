@@ -111,6 +111,8 @@ func (l *Library) compileRule(rule *model.Rule) *Handler {
 	}
 	handler.typicalReplyDelay = findTypicalReplyDelay(rule)
 	handler.Body = l.compileBlock(handler, rule.Steps)
+	findGuards(rule.Steps, handler.Body, nil, nil, 0)
+	handler.recoveryCount = l.countRecoveries(rule.Steps)
 	handler.IsLeaf = !slices.ContainsFunc(handler.Messages, func(message *Instruction) bool {
 		isRepeated := slices.ContainsFunc(handler.Messages[:message.Index], func(earlier *Instruction) bool {
 			return earlier.Type == message.Type

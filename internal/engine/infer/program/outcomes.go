@@ -50,6 +50,9 @@ func (l *Library) compileOutcomes(handler *Handler, step *model.Step, call *Inst
 		call.Outcomes = append(call.Outcomes, compiled)
 		handler.hasUnhandledFailure = handler.hasUnhandledFailure || compiled.Failure && compiled.Case < 0
 	}
+	call.hasOnlyFailed = total > 1 && !slices.ContainsFunc(step.Outcomes, func(outcome model.Outcome) bool {
+		return outcome.Count > 0 && !l.isFailureOutcome(l.findType(outcome.Reply))
+	})
 	call.Aborts = listAborts(call)
 	if step.Timeout == 0 {
 		score := assumedTimeoutScore - logspace.Log(float64(min(total+1, 256)))

@@ -51,6 +51,7 @@ type Handler struct {
 	Duration delay.Ticks
 
 	typicalReplyDelay model.Histogram
+	recoveryCount     int // of the profiled activations that repeated a failed call with success
 	// hasUnhandledFailure, during compilation: a call has a failure without a case, and no choice has reacted to it.
 	hasUnhandledFailure bool
 }
@@ -104,6 +105,10 @@ type Instruction struct {
 	endIndex int
 	// threads lists the branches of Parallel instructions that enclose a message, outermost first.
 	threads []thread
+	// guards lists the choices on the way to a message, and enclosingCall is the innermost call in whose case it lies.
+	guards        []guard
+	enclosingCall *Instruction
+	hasOnlyFailed bool // the profile has the call, but never its success
 }
 
 type thread struct {
@@ -119,6 +124,11 @@ func (i *Instruction) IsConcurrentWith(other *Instruction) bool {
 		}
 	}
 	return i == other
+}
+
+// SharesForkWith reports whether both messages lie in one parallel step or fanout.
+func (i *Instruction) SharesForkWith(other *Instruction) bool {
+	return i == other && i.FanoutAll || len(i.threads) > 0 && len(other.threads) > 0 && i.threads[0].fork == other.threads[0].fork
 }
 
 // Encloses reports whether message is in a case of the call i.

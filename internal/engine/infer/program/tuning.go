@@ -43,6 +43,13 @@ const (
 	assumedTimeoutScore = -3 * logspace.Bit
 	// keyedJoinScore is the log probability of joining an open call with the same key.
 	keyedJoinScore = -1 * logspace.Bit
+	// toleratedFailureOdds are the odds that a failed call causes a failure which its handler sends whatever its outcome.
+	toleratedFailureOdds = 1e-4
+	// unprofiledToleranceOdds are the odds that a failure which can originate in its sender did so, if it follows a
+	// failure that the profile lacks.
+	unprofiledToleranceOdds = 0.5
+	// maxMisalignedShare is the share of profiled activations that may seem to tolerate a failure which is always fatal.
+	maxMisalignedShare = 0.03
 	// minUnseenShare is the least probability of a value that the profile lacks.
 	minUnseenShare = 0.003
 	// codePriorCount is the pseudo-count of faults with a second code, and of codes with a second fault.

@@ -1,0 +1,168 @@
+package infer
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kilntrace/internal/engine/infer/program/programtest"
+	"kilntrace/internal/model"
+	"kilntrace/internal/model/wire"
+)
+
+// newMoveStep returns a call without cases that the profile shows with Moved and with Blocked.
+func newMoveStep(name string, movedCount, blockedCount int) model.Step {
+	return model.Step{
+		Operation: model.Call, Name: name, Message: "Move", To: "Point", Count: movedCount + blockedCount,
+		Delay:    programtest.NewHistogram(200 * time.Microsecond),
+		Outcomes: []model.Outcome{{Reply: "Moved", Count: movedCount}, {Reply: "Blocked", Count: blockedCount}},
+	}
+}
+
+// newExitStep returns a choice whose second branch refuses the request.
+func newExitStep(decisions ...model.Decision) model.Step {
+	return model.Step{Operation: model.Choice, Branches: [][]model.Step{{}, programtest.NewRefusal()}, Decisions: decisions}
+}
+
+// newDecision returns the context after the outcome previous, in which refusedCount of totalCount activations refused.
+func newDecision(hasFailed bool, previous string, refusedCount, totalCount int) model.Decision {
+	return model.Decision{Failed: hasFailed, Previous: previous, Counts: []int{totalCount - refusedCount, refusedCount}}
+}
+
+// moveCall is a captured Move with its value and its reply.
+type moveCall struct {
+	value uint64
+	reply wire.TypeIndex
+}
+
+// solveMoves returns the run of a request that makes the given calls under steps, and is then answered with final.
+func solveMoves(t *testing.T, steps []model.Step, final wire.TypeIndex, calls ...moveCall) *Run {
+	t.Helper()
+	h := newOriginHost(t, func(front, _ *model.Rule) {
+		front.Count, front.Steps = 1000, append(slices.Clone(steps), programtest.NewReply("Granted"))
+	})
+	trigger, now := h.addEvent(0, request, nil, 7), int64(200)
+	for _, call := range calls {
+		h.addEvent(now+1000, call.reply, h.addEvent(now, movePoint, nil, call.value))
+		now += 1200
+	}
+	run := h.findRun(t, h.addEvent(now, final, trigger))
+	if len(run.Steps) != 2+2*len(calls) || slices.ContainsFunc(run.Steps, func(step Step) bool { return step.Rule == UnmodeledRule }) {
+		t.Fatalf("the rule does not explain the run %q", h.formatRun(run))
+	}
+	return run
+}
+
+func TestFailureIsACauseOnlyAsFarAsTheModelShowsDependence(t *testing.T) {
+	const firstReply, secondReply = 2, 4
+	move, ownFault := newMoveStep("Move", 700, 300), newDecision(false, "Moved", 35, 700)
+	fatalMove := newMoveStep("Fatal", 990, 10)
+	fatalMove.Cases = []model.Case{{When: "Blocked", Steps: programtest.NewRefusal()}}
+	refusingMove := newMoveStep("Refusing", 990, 10)
+	refusingMove.Cases = []model.Case{{When: "Moved", Steps: programtest.NewRefusal()}}
+	once, twice := []moveCall{{1, blocked}}, []moveCall{{1, blocked}, {1, blocked}}
+	for name, test := range map[string]struct {
+		steps                        []model.Step
+		calls                        []moveCall
+		cause                        int
+		minConfidence, maxConfidence float64
+	}{
+		"as frequent after a failure": {
+			[]model.Step{move, newExitStep(ownFault, newDecision(true, "Blocked", 16, 300))}, once, NoStep, 0.7, 0.98,
+		},
+		"more frequent only by chance": {
+			[]model.Step{move, newExitStep(newDecision(false, "Moved", 5, 350), newDecision(true, "Blocked", 5, 143))}, once, NoStep, 0.6, 0.98,
+		},
+		"always after a failure": {
+			[]model.Step{move, newExitStep(ownFault, newDecision(true, "Blocked", 300, 300))}, once, firstReply, 0.99, 1,
+		},
+		"more frequent after a failure": {
+			[]model.Step{move, newExitStep(ownFault, newDecision(true, "Blocked", 60, 300))}, once, firstReply, 0.6, 0.9,
+		},
+		"an own fault after an unprofiled failure": {
+			[]model.Step{newMoveStep("Move", 700, 0), newExitStep(ownFault)}, once, firstReply, 0.5, 0.8,
+		},
+		"no own fault, and an unprofiled failure": {
+			[]model.Step{newMoveStep("Move", 700, 0), newExitStep(newDecision(false, "Moved", 0, 700))}, once, firstReply, 0.99, 1,
+		},
+		"a tolerated failure before the case of a fatal one": {[]model.Step{move, fatalMove}, twice, secondReply, 0.99, 1},
+		"a tolerated failure before the case of a success": {
+			[]model.Step{withRoute(move), withRoute(refusingMove)}, []moveCall{{1, blocked}, {7, moved}}, NoStep, 0.99, 1,
+		},
+	} {
+		run := solveMoves(t, test.steps, refused, test.calls...)
+		refusal := run.Steps[len(run.Steps)-1]
+		if refusal.Cause != test.cause || refusal.CauseConfidence < test.minConfidence || refusal.CauseConfidence > test.maxConfidence {
+			t.Errorf("%s: cause %d with confidence %v, expected %d with %v to %v",
+				name, refusal.Cause, refusal.CauseConfidence, test.cause, test.minConfidence, test.maxConfidence)
+		}
+		if refusal.CauseConfidence < 0.99 && len(refusal.AlternativeOrigins) == 0 {
+			t.Errorf("%s: the refusal has no alternative origin", name)
+		}
+	}
+}
+
+// withRoute binds the field of call to a variable of its own.
+func withRoute(call model.Step) model.Step {
+	call.Fields = []model.Binding{{Field: "route", Variable: 1, Fresh: true}}
+	return call
+}
+
+func TestOnlyTheSameRequestWithoutALaterFailureIsARetry(t *testing.T) {
+	newSteps := func(afterRepetition ...model.Step) []model.Step {
+		first, second := newMoveStep("First", 900, 100), newMoveStep("Second", 100, 0)
+		constants := []model.Binding{{Field: "route", Values: map[uint64]int{1: 100, 2: 100, 4: 100}}}
+		first.Fields, second.Fields = constants, constants
+		first.Cases = []model.Case{{When: "Blocked", Steps: append([]model.Step{second}, afterRepetition...)}}
+		return []model.Step{first}
+	}
+	ownFault := newDecision(false, "Moved", 45, 900)
+	for name, test := range map[string]struct {
+		steps                   []model.Step
+		firstValue, secondValue uint64
+		final                   wire.TypeIndex
+		isRetry                 bool
+	}{
+		"the same request":      {newSteps(), 4, 4, granted, true},
+		"an attempt counter":    {newSteps(), 1, 2, granted, true},
+		"another constant":      {newSteps(), 4, 1, granted, false},
+		"a refusal in the case": {newSteps(programtest.NewRefusal()...), 4, 4, refused, false},
+		"a refusal in every repetition": {
+			append(newSteps(), newExitStep(ownFault, newDecision(true, "Moved", 100, 100))), 4, 4, refused, false,
+		},
+		"an own fault after a few": {
+			append(newSteps(), newExitStep(ownFault, newDecision(true, "Moved", 5, 100))), 4, 4, refused, true,
+		},
+		"a counter and a refusal always": {newSteps(programtest.NewRefusal()...), 1, 2, refused, false},
+	} {
+		run := solveMoves(t, test.steps, test.final, moveCall{test.firstValue, blocked}, moveCall{test.secondValue, moved})
+		expectedCause := NoStep
+		if test.final == refused && !test.isRetry {
+			expectedCause = 2
+		}
+		if last := run.Steps[len(run.Steps)-1]; run.Steps[2].Recovered != test.isRetry || last.Cause != expectedCause {
+			t.Errorf("%s: recovered is %v and the cause %d, expected %v and %d",
+				name, run.Steps[2].Recovered, last.Cause, test.isRetry, expectedCause)
+		}
+	}
+}
+
+func TestHandlerOfAFailureEventCanPropagateAnotherFailure(t *testing.T) {
+	source := newTestModel(0)
+	source.Types[request].Failure = true
+	move := newMoveStep("Move", 990, 10)
+	move.Cases = []model.Case{{When: "Blocked", Steps: programtest.NewRefusal()}}
+	source.Rules[0].Steps = slices.Concat([]model.Step{move}, programtest.NewRefusal())
+	solver, err := NewSolver(source)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for reply, expected := range map[wire.TypeIndex]string{
+		moved: "Request Move Moved Refused:cause=0", blocked: "Request Move Blocked Refused:cause=2",
+	} {
+		h := &testHost{solver: solver}
+		trigger := h.addEvent(0, request, nil, 7)
+		h.addEvent(1200, reply, h.addEvent(200, movePoint, nil, 7))
+		h.expectRun(t, expected, trigger, h.addEvent(1400, refused, trigger))
+	}
+}

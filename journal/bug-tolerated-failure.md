@@ -1,0 +1,44 @@
+# 7.3: a tolerated failure was the certain cause, and a fail-safe command a retry
+
+**Found by** an independent tester (a model), of the engine: `engine-tolerated-failure-stated-as-certain-cause` and `engine-fail-safe-command-counts-as-retry`.
+
+**How it showed.** A gateway ignores cache errors and refuses 5% of the requests by itself. Each refusal after a cache error had that as its cause, at confidence 1.
+And `SetSignal aspect=1` after a failed `SetSignal aspect=4` marked the failure as recovered, so the refusal that followed had no cause.
+
+**Cause.** `linkCause` normalized over the failures that an activation had taken in, and never weighed the step itself. `isRetry` compared only fields that are bound to a variable,
+and ignored what the rule does next. The simulator's truth used the same "first failure" rule, and no scenario had either pattern.
+
+**Fix.** `program/dependence.go` estimates, from counts that models already hold, the probability that an earlier failure makes the handler send a failure, and the probability that it does so anyway:
+
+| the later failure | dependence |
+|---|---|
+| Is unconditional in a case of the failed call | Certain. |
+| Lies in a case of a later call, or is always sent | None. |
+| Lies behind choices, and the profile never tolerated the earlier failure | Certain if the handler never fails by itself. Otherwise the odds of an own fault are 0.5, times the own share for each profiled case. |
+| Lies behind choices, and the profile tolerated it at times | The excess of its share after that failure over its share without one, less two standard errors. Failures that a retry recovered are subtracted first. |
+| Is a failure only by the value of a field | Certain if that value is copied from the failed reply, or in a branch of its own; otherwise odds of 0.5. |
+
+The first failure that triggers it wins, so a tolerated one no longer precedes a fatal one. The handler of a failure event is treated alike, with its trigger in the place of an own fault.
+
+A repetition is no retry if it differs in a field with few values, other than an unnamed one that rises by 1, or if the rule fails after it whatever its outcome. Hidden calls are compared by
+the constants of their steps. A repetition to another receiver is still a retry.
+
+**The simulator's truth** now gives a failure in a call's case that call as its cause. This is a separate commit, and needs a second reader. `tolerated-failures` and `fail-safe` are new scenarios.
+
+**Test.** `infer/propagation_test.go` (10 of its 16 first rows failed before), `TestControlFlow` (`sim/app`), and two rows of the accuracy gate. Both cases and their controls hold.
+
+**Tuning seeds:** 7001 and 7002, at 12 hosts with 100 queries; 158 for 7.2; and 101 to 103 of the gate. There the plain excess blamed the lookup in 7 of 66 failures, since
+5 of 143 against 5 of 350 looked like a dependence; hence the standard errors. `170a731` against the fix:
+
+| workload | failures | stated-cause | confident causes | of those, wrong |
+|---|--:|--:|--:|--:|
+| `tolerated-failures`, signalling | 54 | 90.7% to 100% | 27.8% to 20.4% | 33.3% to 0% |
+| `tolerated-failures`, random | 59 | 74.6% to 100% | 72.9% to 59.3% | 23.3% to 0% |
+| `fail-safe`, signalling | 117 | 23.1% to 100% | 23.9% to 100% | 3.6% to 0% |
+| `fail-safe`, random | 202 | 32.7% to 99.5% | 30.2% to 97.0% | 1.6% to 0.5% |
+| 17 other scenarios, both applications | 7,709 | 91.61%, unchanged | 66.53% to 66.52% | 0.39%, unchanged |
+
+**Cost.** A new solver revision; the model format is unchanged.
+
+**Left.** A decision's context holds only the latest outcome, so two earlier calls, of which one is tolerated and one fatal after further steps, share their counts. Such a cause has at most 0.9.
+A fail-safe value that is the previous one plus 1, has no name, and is followed by no failure gives the same packets as an attempt counter, and counts as a retry.
