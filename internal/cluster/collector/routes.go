@@ -89,6 +89,9 @@ func (n *Node) checkReadiness(r *http.Request) (map[string]string, error) {
 	if err := n.cluster.GetDiskError(); err != nil {
 		return nil, api.Errorf(http.StatusServiceUnavailable, "the catalog has a disk error: %v", err)
 	}
+	if err := n.replica.GetDiskError(); err != nil {
+		return nil, api.Errorf(http.StatusServiceUnavailable, "the segments have a disk error: %v", err)
+	}
 	if !n.cluster.HasJoined() {
 		return nil, membership.ErrNotJoined
 	}

@@ -15,6 +15,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/catalog"
 	"kilntrace/internal/cluster/collector"
 	"kilntrace/internal/cluster/collector/collectortest"
 	"kilntrace/internal/cluster/collector/repair"
@@ -100,7 +101,7 @@ func TestCopiesOnAFailedDiskAreReplaced(t *testing.T) {
 	f.breakDisk(3)
 	f.waitForSegments(makeRange(0, 160), 160, 0, 1, 2)
 	collectortest.WaitUntil(t, "the failed collector says so", func() bool {
-		return strings.Contains(f.readMetrics(3), "kilntrace_disk_error 1") &&
+		return f.Client(3).CheckReady(t.Context()) != nil && strings.Contains(f.readMetrics(3), "kilntrace_disk_error 1") &&
 			slices.ContainsFunc(f.getStatus(0).Collectors, func(status api.CollectorStatus) bool {
 				return status.State == api.CollectorDiskError && strings.Contains(status.DiskError, "not a directory")
 			})
@@ -270,4 +271,25 @@ func TestHoldBeyondTheStatusWindowStillCountsCopies(t *testing.T) {
 	}
 	const endTile = int(48 * time.Hour / time.Duration(timeline.TileLength))
 	f.checkHoldLacks(0, endTile, makeMissing(0, 8, timeline.Unavailable), makeMissing(8, endTile, timeline.NotCaptured))
+}
+
+func TestDrainingCollectorThatStartsAloneChecksItsPartitions(t *testing.T) {
+	f := startFixture(t, 4, collectortest.Options{})
+	for _, node := range f.Nodes {
+		node.GetReplica().RequireFreeBytes(1 << 60) // so that the drain cannot end
+	}
+	const index = 3
+	for _, node := range f.Nodes {
+		collectortest.WaitUntil(t, "the heartbeats report the full disks", func() bool {
+			return f.Nodes[index].GetCluster().GetPeer(node.Self().ID).RefusesWrites()
+		})
+	}
+	requireSuccess(t, f.Nodes[index].StoreCopies(makeSegments(t, makeLiveEpoch(1, 0), 0, 8), time.Now()))
+	_, err := f.Nodes[index].GetCluster().ProposeCommand(t.Context(), catalog.Command{Drain: f.Nodes[index].Self().ID})
+	requireSuccess(t, err)
+	requireSuccess(t, f.Nodes[index].GetCluster().PersistState())
+	f.Stop(index)
+	f.Stop(0, 1, 2, 3)
+	f.Restart(index)
+	collectortest.WaitUntil(t, "the missing copies are reported", func() bool { return f.Nodes[index].CountUnderReplicated() > 0 })
 }

@@ -90,7 +90,7 @@ func (s *Service) Run(ctx context.Context) {
 		}
 		isBusy = s.repairNext(ctx, state)
 		if !isBusy && state.IsDraining(s.cluster.Self().ID) {
-			s.retireIfDrained(ctx)
+			s.retireIfDrained(ctx, lastLosses)
 		}
 	}
 }
@@ -104,9 +104,11 @@ func (s *Service) CountBacklog() int { return s.queue.countBacklog() }
 // CountUnderReplicated returns the number of partitions whose missing copies no collector could take.
 func (s *Service) CountUnderReplicated() int { return s.queue.countUnderReplicated() }
 
-// describeLosses returns a text that changes whenever some collector may have lost segments.
+// describeLosses returns a text that changes whenever some collector may have lost segments. It is never empty,
+// and also changes once the catalog, which says what is served, is current after a start.
 func (s *Service) describeLosses(state *catalog.State) string {
 	var text strings.Builder
+	fmt.Fprintln(&text, s.cluster.HasJoined(), state.IsDraining(s.cluster.Self().ID))
 	for _, member := range state.ListStorageMembers() {
 		if peer := s.cluster.GetPeer(member.ID); peer.GetDowntime() < repairGracePeriod && !peer.HasDiskError() {
 			fmt.Fprintln(&text, member.ID, member.Zone, peer.Incarnation, peer.Status.CorruptRecords)
@@ -196,14 +198,22 @@ func (s *Service) repairSegments(ctx context.Context, state *catalog.State,
 	return remaining, nil
 }
 
-// retireIfDrained leaves the cluster once other collectors hold every local segment and the vote.
-func (s *Service) retireIfDrained(ctx context.Context) {
+// retireIfDrained leaves the cluster once other collectors hold every local segment and the vote. checkedLosses is
+// the describeLosses under which the partitions were checked.
+func (s *Service) retireIfDrained(ctx context.Context, checkedLosses string) {
 	id := s.cluster.Self().ID
 	_, isMember := s.cluster.GetState().FindMember(id)
 	if !isMember || s.queue.countBacklog() > 0 || s.queue.hasRecent() || s.cluster.IsVoter(id) {
 		return
 	}
-	if _, err := s.cluster.ProposeCommand(ctx, catalog.Command{Retire: id}); err != nil && ctx.Err() == nil {
+	// The check must not be outdated by a wait for a leader.
+	state, err := s.cluster.SyncState(ctx)
+	if err != nil || s.describeLosses(state) != checkedLosses || slices.ContainsFunc(state.Roster.Members, s.isInGracePeriod) {
+		return
+	}
+	limited, cancel := context.WithTimeout(ctx, repairGracePeriod)
+	defer cancel()
+	if _, err := s.cluster.ProposeCommand(limited, catalog.Command{Retire: id}); err != nil && ctx.Err() == nil {
 		s.cluster.Logger.Warn("cannot leave the cluster yet", "error", err)
 	}
 }
