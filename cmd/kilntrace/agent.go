@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"runtime"
+	"runtime/debug"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -29,6 +30,13 @@ const liveAgentThreadCount = 1
 
 // liveAgentBallastSize is untouched memory that counts as live heap, so that garbage is collected less often.
 const liveAgentBallastSize = 6 << 20
+
+// liveAgentMemoryLimit makes the garbage collector keep a live agent within the 256 MiB of its unit, which also holds the
+// rings. The index of the spool adds one part in spoolIndexDivisor of its size.
+const (
+	liveAgentMemoryLimit = 96 << 20
+	spoolIndexDivisor    = 50
+)
 
 type agentFlags struct {
 	host, readPath, spoolDirectory    string
@@ -126,7 +134,7 @@ func startMetricsServer(address string, registry *prometheus.Registry) (*http.Se
 	}
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
-		return nil, input.Errorf("--metrics-listen: %w", err)
+		return nil, input.ClassifySystemError("--metrics-listen", err)
 	}
 	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	server := &http.Server{Handler: promhttp.HandlerFor(registry, promhttp.HandlerOpts{}), ReadHeaderTimeout: 10 * time.Second}
@@ -162,6 +170,7 @@ func (f *agentFlags) captureInterface(ctx context.Context, config agent.Config, 
 		return err
 	}
 	runtime.GOMAXPROCS(liveAgentThreadCount)
+	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), liveAgentMemoryLimit+spoolSize/spoolIndexDivisor))
 	defer runtime.KeepAlive(make([]byte, liveAgentBallastSize))
 	f.tap.BufferSize, f.tap.Filter.Ports = int(bufferSize), ports
 	directory, err := spool.LockDirectory(f.spoolDirectory)

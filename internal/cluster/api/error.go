@@ -40,10 +40,14 @@ func GetStatusCode(err error) int {
 // IsPermanent reports whether repeating the request that returned err cannot succeed.
 func IsPermanent(err error) bool { return input.IsError(err) }
 
-// ChooseStatusCode returns the status of an Error, 400 for an input.Error, and 500 for any other error.
+// ChooseStatusCode returns the status of an Error, 400 for an input.Error, and 500 for any other error. A mismatch of this
+// server's credentials with a peer's is no mistake of the client, and gives 503.
 func ChooseStatusCode(err error) int {
 	if status := GetStatusCode(err); status != 0 {
 		return status
+	}
+	if IsCertificateError(err) {
+		return http.StatusServiceUnavailable
 	}
 	if input.IsError(err) {
 		return http.StatusBadRequest
@@ -81,15 +85,15 @@ func readError(response *http.Response) error {
 // classifyTransportError marks the errors that wrong credentials cause as input errors.
 func classifyTransportError(address string, err error) error {
 	if invalid, found := errors.AsType[x509.CertificateInvalidError](err); found && invalid.Reason == x509.Expired {
-		return input.Errorf("the certificate of collector %s has expired, unless this machine's clock is wrong: %s",
-			address, invalid.Detail)
+		return certificateError{input.Errorf("the certificate of collector %s has expired, unless this machine's clock is wrong: %s",
+			address, invalid.Detail)}
 	}
 	if _, found := errors.AsType[*tls.CertificateVerificationError](err); found {
-		return input.Errorf("collector %s does not match --credentials: %w", address, err)
+		return certificateError{input.Errorf("collector %s does not match --credentials: %w", address, err)}
 	}
 	alert, found := errors.AsType[*net.OpError](err)
 	if found && alert.Op == "remote error" && strings.Contains(alert.Error(), "certificate") {
-		return input.Errorf("collector %s rejects --credentials: %w", address, err)
+		return certificateError{input.Errorf("collector %s rejects --credentials: %w", address, err)}
 	}
 	if errors.Is(err, http.ErrSchemeMismatch) {
 		return input.Errorf("collector %s runs without TLS, but --credentials was given", address)

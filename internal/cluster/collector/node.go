@@ -94,7 +94,7 @@ func Open(config Config) (_ *Node, err error) {
 	}
 	n.lifetime, n.endLifetime = context.WithCancel(context.Background())
 	if n.listener, err = net.Listen("tcp", config.Listen); err != nil {
-		return nil, input.Errorf("--listen: %w", err)
+		return nil, input.ClassifySystemError("--listen", err)
 	}
 	if err := n.openServices(); err != nil {
 		n.releaseResources()
@@ -159,7 +159,7 @@ func (n *Node) openSegments() (*store.Store, error) {
 		n.lockFile, err = fileutil.Directory(n.config.DataDirectory).Lock("collector")
 	}
 	if err != nil {
-		return nil, input.Errorf("--data-dir: %w", err)
+		return nil, input.ClassifySystemError("--data-dir", err)
 	}
 	return store.Open(files, store.Options{
 		MaxBytes: n.config.MaxStoredBytes, SyncInterval: groupCommitInterval, Logger: n.config.Logger,
