@@ -41,6 +41,10 @@ func (r Reason) IsFinal() bool {
 // IsTransient reports whether m may gain coverage without an import or a new model.
 func (m Missing) IsTransient() bool { return !m.Reason.IsFinal() }
 
+// IsUnreadable reports whether m may have been captured, although its packets cannot be read now: it is transient or
+// has expired. A result that would have read such a range can differ from that of the whole capture, so it must name it.
+func (m Missing) IsUnreadable() bool { return m.IsTransient() || m.Reason == Expired }
+
 // HasTransient reports whether any range of missing is transient.
 func HasTransient(missing []Missing) bool { return slices.ContainsFunc(missing, Missing.IsTransient) }
 

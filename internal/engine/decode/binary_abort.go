@@ -72,7 +72,7 @@ func (b *binaryCodec) listMessages(c *connectionDecoder, direction Direction, ki
 }
 
 // listOtherReplies returns the replies on all connections with the current peer, from firstTile to the
-// next tile. Some applications reply on a connection of their own.
+// next tile. Some applications reply on a connection of their own. The replies on a sibling belong to its own calls.
 func (b *binaryCodec) listOtherReplies(c *connectionDecoder, direction Direction, firstTile timeline.Tile) (replies []streamMessage) {
 	s := &c.streams[direction]
 	for tile := firstTile; tile <= c.tile+1; tile++ {
@@ -80,7 +80,8 @@ func (b *binaryCodec) listOtherReplies(c *connectionDecoder, direction Direction
 		for i := range connections {
 			other := &connections[i]
 			segments := other.Segments[direction]
-			if other.Peer != c.current.Peer || other.Protocol != c.current.Protocol || len(segments) == 0 {
+			if other.Peer != c.current.Peer || other.Protocol != c.current.Protocol || len(segments) == 0 ||
+				c.IsSibling(c.flows[direction.Reverse()], other.GetFlow(direction)) {
 				continue
 			}
 			s.reset(segments[0].Sequence)

@@ -11,6 +11,8 @@ const (
 	maxBackoff = int64(125 * time.Second)
 	// maxOutage is how long Linux retransmits a segment before it closes the connection.
 	maxOutage = int64(1000 * time.Second)
+	// MaxBackoff and MaxOutage bound the search for the other end of a retransmitted message in the same way.
+	MaxBackoff, MaxOutage = maxBackoff, maxOutage
 	// contextLookback is how long the search continues among other segments that are not acknowledged.
 	contextLookback = int64(time.Second)
 	// retransmissionBurst is how long a sender takes to retransmit its outstanding segments after an outage.

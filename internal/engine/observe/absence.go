@@ -36,7 +36,7 @@ func (o *Observer) ExplainAbsence(
 		}
 	}
 	r.removeUndecided(tile)
-	return append(missing, selectTransient(r.missing)...), r.err
+	return append(missing, selectUnreadable(r.missing)...), r.err
 }
 
 const translationCause = "its capture shows a peer's connection with other ports or addresses, " +

@@ -225,7 +225,7 @@ func (r *repair) diagnoseMovedAddress(segment *recoveredSegment) string {
 		requests = append(requests, ExchangeRequest{Host: substitute, Peer: segment.peer, Tile: r.tile})
 	}
 	for i, exchange := range r.readExchanges(requests) {
-		r.missing = append(r.missing, selectTransient(exchange.Missing)...)
+		r.missing = append(r.missing, selectUnreadable(exchange.Missing)...)
 		if slices.ContainsFunc(exchange.Missing, func(m timeline.Missing) bool {
 			return decode.NamesAddress(m.Detail, atPeer.Flow.Destination.Addr())
 		}) {

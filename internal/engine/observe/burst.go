@@ -6,6 +6,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
 
@@ -32,11 +33,7 @@ func (r *reader) listBursts(span timeline.Range) []timeline.Range {
 // The result is never empty.
 func (r *reader) narrowSpan(span timeline.Range) timeline.Range {
 	span.Start = min(span.Start, span.End-1)
-	var drops []timeline.Range
-	for tile := timeline.TileAt(span.Start); tile <= timeline.TileAt(span.End-1); tile++ {
-		drops = append(drops, r.readPackets(tile).Drops...)
-	}
-	return narrowToLosses(span, r.listBursts(span), drops)
+	return narrowToLosses(span, r.listBursts(span), r.listDrops(span))
 }
 
 // narrowToLosses is narrowSpan for given bursts and drops.
@@ -59,10 +56,14 @@ func clipRanges(ranges []timeline.Range, span timeline.Range) []timeline.Range {
 	return timeline.MergeRanges(clipped)
 }
 
-// listMaskingBursts returns the bursts in span in which every tap can have missed the call or the reply
+// listMaskingBursts returns the bursts, or else the drops, in span in which every tap can have missed the call or the reply
 // of event without a hole on its flow.
 func (r *reader) listMaskingBursts(event *wire.Event, span timeline.Range) []timeline.Range {
-	return r.selectMaskingBursts(event, r.listBursts(span), r.outlineHoles(span))
+	bursts := r.selectMaskingBursts(event, r.listBursts(span), r.outlineHoles(span))
+	if len(bursts) == 0 {
+		return r.selectMaskingDrops(event, r.listDrops(span), span)
+	}
+	return bursts
 }
 
 // selectMaskingBursts is listMaskingBursts for given bursts, whose storage it reuses, and holes.
@@ -71,6 +72,41 @@ func (r *reader) selectMaskingBursts(event *wire.Event, bursts []timeline.Range,
 		isShared := slices.ContainsFunc(holes, func(hole outlineHole) bool { return hole.hasCapturedPeer && hole.span.Overlaps(burst) })
 		return !isShared && r.isCaptured(event.Peer) || r.isOppositeFlowActive(event, burst)
 	})
+}
+
+// maxDropLength is the length of the longest drop that can stand for one lost message. The drop count of a statistics
+// block may span a whole file, and says little about any instant of it.
+const maxDropLength = int64(2 * time.Second)
+
+// selectMaskingDrops returns the parts of drops in span in which every tap can have missed the call or the reply of event
+// without a hole on its flow.
+func (r *reader) selectMaskingDrops(event *wire.Event, drops []timeline.Range, span timeline.Range) []timeline.Range {
+	return slices.DeleteFunc(clipDrops(drops, span), func(drop timeline.Range) bool {
+		return r.isOppositeFlowActive(event, drop) || r.isCaptured(event.Peer) && !r.hasPeerDrop(event.Peer, drop.Widen(assumedSkew))
+	})
+}
+
+// clipDrops is clipRanges for those of drops that are not longer than maxDropLength.
+func clipDrops(drops []timeline.Range, span timeline.Range) []timeline.Range {
+	merged := timeline.MergeRanges(slices.Clone(drops))
+	return clipRanges(slices.DeleteFunc(merged, func(drop timeline.Range) bool { return drop.End-drop.Start > maxDropLength }), span)
+}
+
+// listDrops returns the drops of the tiles that overlap span.
+func (r *reader) listDrops(span timeline.Range) (drops []timeline.Range) {
+	for tile := timeline.TileAt(span.Start); tile <= timeline.TileAt(span.End-1); tile++ {
+		drops = append(drops, r.readCapturedPackets(tile).Drops...)
+	}
+	return drops
+}
+
+// hasPeerDrop reports whether the tap of peer reported a drop in span.
+func (r *reader) hasPeerDrop(peer deployment.HostIndex, span timeline.Range) bool {
+	atPeer := r.newReader(r.store, peer)
+	atPeer.err = r.err
+	drops := atPeer.listDrops(span)
+	r.missing, r.err = append(r.missing, selectUnreadable(atPeer.missing)...), atPeer.err
+	return len(clipDrops(drops, span)) > 0
 }
 
 // isOppositeFlowActive reports whether the flow opposite to that of event has packets shortly before and

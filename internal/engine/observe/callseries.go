@@ -2,6 +2,7 @@ package observe
 
 import (
 	"slices"
+	"sync"
 
 	"kilntrace/internal/model/wire"
 )
@@ -11,6 +12,8 @@ type callSeries struct {
 	calls               []*wire.Event
 	flows               []wire.Flow // of calls, without repeats
 	lowestID, highestID uint64
+	// hasSharedID reports whether two of calls have one id on different flows.
+	hasSharedID func() bool
 }
 
 // getSeriesKey returns the key of the callSeries of the call with key k.
@@ -30,6 +33,7 @@ func groupCalls(events []wire.Event) map[callKey]*callSeries {
 		series := groups[key]
 		if series == nil {
 			series = &callSeries{lowestID: call.CallID}
+			series.hasSharedID = sync.OnceValue(series.findSharedID)
 			groups[key] = series
 		}
 		series.calls = append(series.calls, call)
@@ -38,6 +42,17 @@ func groupCalls(events []wire.Event) map[callKey]*callSeries {
 		series.highestID = max(series.highestID, call.CallID)
 	}
 	return groups
+}
+
+func (s *callSeries) findSharedID() bool {
+	flows := map[uint64]wire.Flow{}
+	for _, call := range s.calls {
+		if flow, found := flows[call.CallID]; found && flow != call.ID.Flow {
+			return true
+		}
+		flows[call.CallID] = call.ID.Flow
+	}
+	return false
 }
 
 // addFlow appends flow to flows unless they contain it.

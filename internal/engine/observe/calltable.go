@@ -52,10 +52,11 @@ var callTables = sync.Pool{New: func() any { return &callTable{} }}
 
 func (t *callTable) returnToPool() { callTables.Put(t) }
 
-// pairEvents pairs each reply with the latest earlier call that has its key and no reply. It leaves out the messages
+// pairEvents pairs each reply with the latest earlier call that has its key and no reply. It prefers a call on the
+// reply's own connection, and takes none on a sibling, since only other tiles can justify that. It leaves out the messages
 // that only a hole shows, so it pairs the events of an observation as it pairs the decoded ones. The events must not
 // move afterwards. The caller must return the result to its pool.
-func pairEvents(events []wire.Event) *callTable {
+func (o *Observer) pairEvents(events []wire.Event) *callTable {
 	t := callTables.Get().(*callTable)
 	t.next = slices.Grow(t.next[:0], len(events))[:len(events)]
 	t.callIndexes = slices.Grow(t.callIndexes[:0], len(events))[:len(events)]
@@ -72,11 +73,21 @@ func pairEvents(events []wire.Event) *callTable {
 			calls = append(calls, int32(i))
 		case event.Kind == wire.KindReply:
 			key := newCallKey(event, event.To, event.From)
-			link := &heads[key.getSlot(len(heads))]
-			for *link != 0 && newCallKey(&events[*link-1], events[*link-1].From, events[*link-1].To) != key {
-				link = &next[*link-1]
+			var link *int32
+			for other := &heads[key.getSlot(len(heads))]; *other != 0; other = &next[*other-1] {
+				call := &events[*other-1]
+				if newCallKey(call, call.From, call.To) != key {
+					continue
+				}
+				if call.ID.Flow == event.ID.Flow.Reverse() {
+					link = other
+					break
+				}
+				if link == nil && !o.decoder.IsSibling(call.ID.Flow, event.ID.Flow) {
+					link = other
+				}
 			}
-			if *link == 0 || isDerived(event.ID) {
+			if link == nil || isDerived(event.ID) {
 				t.unpaired = append(t.unpaired, int32(i))
 				continue
 			}

@@ -48,8 +48,8 @@ func (p *peerTap) isHeldElsewhere(absent absentSegment, tile timeline.Tile) bool
 }
 
 // isDelivered reports whether a segment that the peer sent in tile, and that would have reached the
-// host at localTime, can have done so. Without a clock, localTime is a guess, so TCP needs an acknowledgement.
-func (p *peerTap) isDelivered(sent absentSegment, tile timeline.Tile, localTime int64, hasClock bool) bool {
+// host at localTime, can have done so. TCP needs an acknowledgement, at either tap, before the next transmission.
+func (p *peerTap) isDelivered(sent absentSegment, tile timeline.Tile, localTime int64) bool {
 	if sent.connection.Flow.Transport != wire.TCP {
 		return !slices.ContainsFunc(sent.connection.Rejections, func(rejection decode.Rejection) bool {
 			return rejection.Direction == decode.Outbound && rejection.Time >= sent.Time && rejection.Time < sent.Time+burstRadius
@@ -61,18 +61,21 @@ func (p *peerTap) isDelivered(sent absentSegment, tile timeline.Tile, localTime 
 	if isAcknowledged, isDecided := findOutcome(sent.Segment, sent.connection); isDecided {
 		return isAcknowledged
 	}
-	isRefused := false
+	isAnswered := false
 	for _, local := range p.readLocalConnections(sent.connection.Flow.Reverse(), timeline.TileAt(localTime)) {
 		for i := range local.Segments[decode.Outbound] {
 			answer := &local.Segments[decode.Outbound][i]
-			if answer.Acknowledges(sent.GetEnd()) && answer.Time-localTime < tile.Range().End-sent.Time {
+			if !answer.Acknowledges(sent.GetEnd()) {
+				continue
+			}
+			if answer.Time-localTime < tile.Range().End-sent.Time {
 				return true
 			}
-			isRefused = isRefused || answer.Flags&packet.RST != 0
+			isAnswered = isAnswered || answer.Time-localTime < (tile+1).Range().End-sent.Time
 		}
 	}
 	isAcknowledged, isDecided := findOutcome(sent.Segment, p.readExchange(tile+1).FindConnection(sent.connection.Flow))
-	return isAcknowledged || !isDecided && !isRefused && hasClock
+	return isAcknowledged || !isDecided && isAnswered
 }
 
 // isControlDelivered is isDelivered for a SYN, FIN or RST without a payload. Nothing acknowledges an RST, but a host

@@ -98,7 +98,7 @@ func (o *Observer) EncodeDelta(store Store, host deployment.HostIndex, tile time
 	outlined.linkedCalls = make([]linkedCall, 0, len(unpaired))
 	for _, reply := range unpaired {
 		if reply.Call != nil {
-			isObserved := reply.Origin != wire.Lost && !isDerived(reply.Call.ID)
+			isObserved := reply.Origin != wire.Lost && !isDerived(reply.Call.ID) && !reply.IsConnectionFailure()
 			outlined.linkedCalls = append(outlined.linkedCalls, linkedCall{reply.Call.Time, isObserved})
 		}
 	}
@@ -249,7 +249,7 @@ func (r *reader) patchBase(stored *delta, outlined *outline, captured *decode.Pa
 		return nil
 	}
 	events := slices.Clip(arena.Events)
-	pairs := pairEvents(events)
+	pairs := r.pairEvents(events)
 	defer pairs.returnToPool()
 	links := linkList{replies: make([]*wire.Event, len(pairs.unpaired)), calls: outlined.linkedCalls, arena: &arena}
 	for i, index := range pairs.unpaired {

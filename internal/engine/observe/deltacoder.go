@@ -95,6 +95,7 @@ func (d *deltaCoder) codeOutline(c *codec.Coder, value *outline) {
 		d.codeRange(c, &hole.span)
 		c.CodeBool(&hole.hasCapturedPeer)
 		c.CodeBool(&hole.hasSpareReply)
+		codec.CodeInteger(c, &hole.occupancy)
 	})
 	codec.CodeSlice(c, &value.bursts, d.codeRange)
 	codec.CodeSlice(c, &value.drops, d.codeRange)

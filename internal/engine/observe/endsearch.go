@@ -74,8 +74,8 @@ func (s *endSearch) resolveConnection(connection *decode.Connection) resolution 
 	return resolved
 }
 
-// findEnds returns what the candidates hold of connection within radius of s.tile, earliest first, and the transient
-// absent coverage there.
+// findEnds returns what the candidates hold of connection within radius of s.tile, earliest first, and the unreadable
+// coverage there.
 func (s *endSearch) findEnds(
 	connection *decode.Connection, candidates []deployment.HostIndex, radius timeline.Tile,
 ) (ends []otherEnd, missing []timeline.Missing) {
@@ -84,7 +84,7 @@ func (s *endSearch) findEnds(
 		var flow wire.Flow
 		for tile := s.tile - radius; tile <= s.tile+radius && s.isCaptured(peer); tile++ {
 			exchange := s.exchanges[ExchangeRequest{Host: peer, Peer: s.host, Tile: tile}]
-			missing = append(missing, selectTransient(exchange.Missing)...)
+			missing = append(missing, selectUnreadable(exchange.Missing)...)
 			if other := findOtherEnd(connection, exchange); other != nil {
 				if common := measureCommonSegments(connection, other); !common.IsEmpty() {
 					held = held.Hull(common)

@@ -79,7 +79,7 @@ func (m FailureMarks) LacksCoverage() bool { return len(m) > 0 && m[0] == missin
 func (o *Observer) MatchFailureMarks(marks FailureMarks, span timeline.Range, screen Screen) bool {
 	first, last := getTilePart(span.Start), getTilePart(span.End-1)
 	typeHash, componentHash := hashIndex(screen.Type), hashIndex(screen.Component)
-	matchesCalls := screen.Type == wire.UnknownType || o.model.Types[screen.Type].Kind == wire.KindCall
+	matchesCalls := o.matchesType(screen, wire.UnknownType)
 	for ; len(marks) >= markSize; marks = marks[markSize:] {
 		part := marks[0]
 		messageType := marks[1]

@@ -50,7 +50,18 @@ func markLost(event *wire.Event, span timeline.Range) {
 type losses struct {
 	proved     []wire.Event // lost calls whose reply was captured, and lost replies whose call was
 	remainders []remainder
+	occupancy  map[decode.Hole]occupancy
 }
+
+// occupancy compares the length of a hole with the replies that it would have to hold.
+type occupancy uint8
+
+const (
+	hasRoom          occupancy = iota // for the reply to every open call near it
+	probablyTooShort                  // by the usual size of a message
+	tooShort                          // so some of those calls are merely slow, or have no reply
+	fullyExplained                    // it is exactly the replies to calls that were lost too
+)
 
 // remainder is a hole that holds count messages besides the proved ones.
 type remainder struct {
@@ -68,14 +79,27 @@ func (r *reader) readLosses(tile timeline.Tile) *losses {
 }
 
 func explainHoles(r *reader, tile timeline.Tile) *losses {
-	result := &losses{}
+	result := &losses{occupancy: map[decode.Hole]occupancy{}}
 	claimed := map[*wire.Event]bool{}
 	holes := r.readMessages(tile).Holes
 	for i, traffic := range r.summarizeFlows(holes, tile) {
 		hole := holes[i]
 		proved := r.findLostCalls(hole, tile)
+		open := r.listUnansweredCalls(hole, &traffic, tile)
+		if len(open) > 0 || traffic.hasOnlyReplies {
+			pairCount, isExact := r.countUnprovedCalls(hole, &traffic, tile)
+			switch spareCount := traffic.estimateRemainder(hole, len(proved)+pairCount); {
+			case isExact && spareCount == 0:
+				result.occupancy[hole], open = fullyExplained, nil
+			case spareCount >= len(open):
+			case traffic.isCountExact(hole) && (isExact || pairCount == 0):
+				result.occupancy[hole] = tooShort
+			default:
+				result.occupancy[hole] = probablyTooShort
+			}
+		}
 		// The latest calls come first: an older one without a reply is more probably still running.
-		for _, call := range slices.Backward(r.listUnansweredCalls(hole, &traffic, tile)) {
+		for _, call := range slices.Backward(open) {
 			if !claimed[call] && len(proved) < traffic.getCapacity(hole) {
 				claimed[call] = true
 				span := timeline.Range{Start: max(hole.Span.Start, call.EffectiveTime+1), End: hole.Span.End}
@@ -88,6 +112,33 @@ func explainHoles(r *reader, tile timeline.Tile) *losses {
 		}
 	}
 	return result
+}
+
+// maxPromptDelay is the longest time between a call and a reply that counts as prompt.
+const maxPromptDelay = int64(50 * time.Millisecond)
+
+// countUnprovedCalls returns the number of calls that the opposite flow lost at the time of hole, which tile revealed,
+// and that no captured reply proves. isExact is set if their replies lie in hole, and both numbers are no estimates.
+func (r *reader) countUnprovedCalls(hole decode.Hole, traffic *flowTraffic, tile timeline.Tile) (count int, isExact bool) {
+	isExact = traffic.hasOnlyReplies && traffic.isCountExact(hole)
+	for next := tile - 1; next <= tile+1; next++ {
+		decoded := r.readMessages(next)
+		for _, other := range decoded.Holes {
+			if other.Flow != hole.Flow.Reverse() || !other.Span.Overlaps(hole.Span) {
+				continue
+			}
+			if opposite := r.summarizeFlows([]decode.Hole{other}, next)[0]; opposite.callCount > traffic.callCount {
+				count += max(0, opposite.estimateRemainder(other, len(r.findLostCalls(other, next))))
+				isExact = isExact && opposite.isCountExact(other) && opposite.eventCount+opposite.replyCount == 0
+			}
+		}
+		// On a flow with slow replies, the hole may hold the reply to an old call instead.
+		isExact = isExact && !slices.ContainsFunc(decoded.orphans, func(reply *wire.Event) bool {
+			return reply.ID.Flow == hole.Flow && reply.Time > next.Range().Start+maxPromptDelay &&
+				!hole.Span.Widen(maxPromptDelay).Contains(reply.Time)
+		})
+	}
+	return count, isExact && count > 0
 }
 
 // findLostCalls returns the calls in hole, which tile revealed, that a reply proves.
@@ -142,7 +193,7 @@ func (r *reader) isAnswered(call *wire.Event, deadline int64, lastDecoded timeli
 		if tile > lastDecoded && r.isSelfSufficient(call.Peer, tile) && !slices.ContainsFunc(r.decodePeerAlone(call.Peer, tile), hasKey) {
 			continue
 		}
-		if r.readMessages(tile).countOrphans(key) > 0 &&
+		if r.readMessages(tile).hasOrphan(key) &&
 			slices.ContainsFunc(r.readPairing(tile).links, func(link callLink) bool {
 				return link.call != nil && *link.call == reference
 			}) {

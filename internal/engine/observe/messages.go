@@ -38,7 +38,7 @@ func (r *reader) readMessages(tile timeline.Tile) *messages {
 		result := &messages{Tap: *tap}
 		result.getCallSeries = sync.OnceValue(func() map[callKey]*callSeries { return groupCalls(result.Events) })
 		applyHandovers(result.Events, r.listResolutions(tile))
-		pairs := pairEvents(result.Events)
+		pairs := r.pairEvents(result.Events)
 		defer pairs.returnToPool()
 		result.unpairedEvents = newUnpairedEvents(result.Events, pairs)
 		result.hasMoves = r.hasMoves(result.Events)

@@ -8,14 +8,18 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
-// selectTransient returns the transient entries of missing.
-func selectTransient(missing []timeline.Missing) (transient []timeline.Missing) {
+// selectUnreadable returns the entries of missing that are transient or have expired.
+func selectUnreadable(missing []timeline.Missing) (unreadable []timeline.Missing) {
 	for _, entry := range missing {
-		if entry.IsTransient() {
-			transient = append(transient, entry)
+		if entry.IsUnreadable() {
+			unreadable = append(unreadable, entry)
 		}
 	}
-	return transient
+	return unreadable
+}
+
+func hasUnreadable(missing []timeline.Missing) bool {
+	return slices.ContainsFunc(missing, timeline.Missing.IsUnreadable)
 }
 
 // convertCauses returns tile of host as not understood, once for each of causes that is not empty.
@@ -33,11 +37,11 @@ func (o *Observer) convertCauses(host deployment.HostIndex, tile timeline.Tile, 
 	return missing
 }
 
-// splitMissing returns the absent coverage that makes a result partial, and the rest: the final ranges outside
-// neighbourhood.
+// splitMissing returns the absent coverage that makes a result partial, and the rest: the ranges outside
+// neighbourhood that are neither transient nor expired.
 func splitMissing(all []timeline.Missing, neighbourhood timeline.Range) (required, optional []timeline.Missing) {
 	for _, missing := range timeline.NormalizeMissing(slices.Clone(all)) {
-		if !missing.IsTransient() {
+		if !missing.IsUnreadable() {
 			for _, outside := range timeline.SubtractRanges([]timeline.Range{missing.Range}, []timeline.Range{neighbourhood}) {
 				optional = append(optional, timeline.Missing{
 					Host:   missing.Host,
@@ -53,6 +57,23 @@ func splitMissing(all []timeline.Missing, neighbourhood timeline.Range) (require
 		}
 	}
 	return required, optional
+}
+
+// requireCallSearch makes the host's earlier time that is not understood count for observation, if that has a reply
+// without a captured call. The call may lie in that time.
+func (r *reader) requireCallSearch(observation *wire.Observation, tile timeline.Tile) {
+	if len(observation.OptionalMissing) == 0 || !slices.ContainsFunc(observation.Events, func(event wire.Event) bool {
+		return event.Kind == wire.KindReply && event.Origin != wire.Lost && (event.Call == nil || isDerived(event.Call.ID))
+	}) {
+		return
+	}
+	searched := timeline.Range{Start: tile.Range().Start - r.model.Parameters.MaxActivation, End: tile.Range().Start}
+	for _, absent := range r.selectOwnMissing(observation.OptionalMissing, searched) {
+		if absent.Reason == timeline.NotUnderstood {
+			observation.Missing = append(observation.Missing, absent)
+		}
+	}
+	observation.Missing = timeline.NormalizeMissing(observation.Missing)
 }
 
 // appendClipped appends the parts of missing that lie in span to list.
@@ -80,7 +101,7 @@ func (r *reader) selectOwnMissing(missing []timeline.Missing, span timeline.Rang
 }
 
 // selectRelevant returns the ranges of suspected loss that can change events, the observation of tile. Those of other
-// tiles can only if an event with their host, or the call of one, is lost. A range that can still arrive counts
+// tiles can only if an event with their host, or the call of one, is lost. An unreadable range counts
 // for any lost event, since a recovered packet may narrow its time, and next to tile, into which its burst may reach.
 func (r *reader) selectRelevant(tile timeline.Tile, events []wire.Event) []timeline.Missing {
 	unrecovered := r.unrecovered
@@ -96,7 +117,7 @@ func (r *reader) selectRelevant(tile timeline.Tile, events []wire.Event) []timel
 		}
 	}
 	return slices.DeleteFunc(unrecovered, func(m timeline.Missing) bool {
-		canArrive := m.IsTransient() && (len(isAffected) > 0 || m.Overlaps(tile.Range().Widen(burstRadius)))
-		return !isAffected[m.Host] && !canArrive && !m.Overlaps(tile.Range())
+		isRequired := m.IsUnreadable() && (len(isAffected) > 0 || m.Overlaps(tile.Range().Widen(burstRadius)))
+		return !isAffected[m.Host] && !isRequired && !m.Overlaps(tile.Range())
 	})
 }

@@ -76,6 +76,7 @@ func observeTile(r *reader, tile timeline.Tile) *indexedObservation {
 	r.missing = append(r.missing, r.selectRelevant(tile, events)...)
 	observation.Awaited = r.takeAwaited(tile)
 	observation.Missing, observation.OptionalMissing = splitMissing(r.missing, tile.Range().Widen(neighbourhood))
+	r.requireCallSearch(&observation.Observation, tile)
 	observation.TapMissing = r.selectOwnMissing(observation.Missing, tile.Range())
 	return observation
 }

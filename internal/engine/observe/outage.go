@@ -74,7 +74,7 @@ func (r *reader) isSilent(tile timeline.Tile) bool {
 
 // findSilenceStart searches the maxOutageTiles before tile, up to the first absent coverage.
 func findSilenceStart(r *reader, tile timeline.Tile) *silenceStart {
-	defer func() { r.missing = selectTransient(r.missing) }()
+	defer func() { r.missing = selectUnreadable(r.missing) }()
 	for before := tile - 1; before >= tile-maxOutageTiles && r.err == nil; before-- {
 		last := r.readPackets(before)
 		if len(last.Missing) > 0 {
@@ -128,7 +128,7 @@ func (r *reader) hasFrequentTimer() bool {
 }
 
 // searchOutage returns the interruption that follows before and contains silent, if the frames resume by last. Without
-// one, pending is the transient absent coverage that may yet show it.
+// one, pending is the unreadable coverage that may yet show it.
 func (r *reader) searchOutage(before, silent, last timeline.Tile) (span timeline.Range, pending []timeline.Missing) {
 	search := r.newReader(r.store, r.host) // the final ranges in distant tiles do not concern the caller
 	search.err = r.err
@@ -142,7 +142,7 @@ func (r *reader) searchOutage(before, silent, last timeline.Tile) (span timeline
 			break
 		}
 	}
-	r.err, pending = search.err, selectTransient(search.missing)
+	r.err, pending = search.err, selectUnreadable(search.missing)
 	if len(pending) > 0 {
 		return timeline.Range{}, pending
 	}

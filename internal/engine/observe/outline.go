@@ -31,6 +31,7 @@ type outlineHole struct {
 	span            timeline.Range
 	hasCapturedPeer bool
 	hasSpareReply   bool // it holds a reply that no nearby call accounts for
+	occupancy       occupancy
 }
 
 type outlineSignal struct {
@@ -41,7 +42,7 @@ type outlineSignal struct {
 
 type linkedCall struct {
 	time       int64
-	isObserved bool // neither the call nor its reply is lost
+	isObserved bool // neither the call nor its reply is lost, and the reply is no connection failure
 }
 
 // flowHash stands for a flow. It is the same in every process.
@@ -59,6 +60,7 @@ func (r *reader) outlineLosses(tile timeline.Tile) lossOutline {
 	losses.holes = r.outlineHoles(tile.Range())
 	for i, hole := range r.listHoles(tile.Range()) {
 		losses.holes[i].hasSpareReply = r.hasSpareReply(hole)
+		losses.holes[i].occupancy = r.readLosses(timeline.TileAt(hole.Span.End - 1)).occupancy[hole]
 	}
 	for _, signal := range r.readMessages(tile).Signals {
 		if signal.Kind != decode.Heartbeat {

@@ -47,7 +47,7 @@ func (r *reader) readPairing(tile timeline.Tile) *pairing {
 		result := &pairing{decoded: decoded, links: make([]callLink, len(orphans))}
 		for i, reply := range orphans {
 			search := callSearch{reader: r, reply: reply, key: getCallKey(reply), tile: tile}
-			result.links[i] = search.findCall(int(decoded.orphanRanks[i]))
+			result.links[i] = search.findCall(decoded.countOrphans(decoded.previousOrphans[i], search.competesForCall))
 		}
 		return result
 	})
@@ -70,23 +70,27 @@ type callSearch struct {
 	isPassed bool
 	// fallback is the range between the calls with the adjacent ids, if it shows no loss.
 	fallback timeline.Range
+	// sibling is the latest open call with the key on a sibling of the reply's connection, or nil.
+	sibling *wire.Event
 }
 
 // findCall skips the latest skipCount open calls with the key, which belong to earlier replies.
 func (s *callSearch) findCall(skipCount int) callLink {
 	isUnpaired := s.reply.CallID == decode.UnpairedCallID && s.findProtocol(s.reply.ID.Flow).Codec == protocol.HTTP1
 	s.upper = s.reply.Time
+	s.listOpenCalls(s.readMessages(s.tile)) // for s.sibling
+	isCut := false
 	for distance := 1; !isUnpaired && distance <= timeline.CountTiles(s.model.Parameters.MaxActivation); distance++ {
 		tile := s.tile - timeline.Tile(distance)
 		earlier := s.readMessages(tile)
-		open := earlier.listOpenCalls(s.key)
+		open := s.listOpenCalls(earlier)
 		if skipCount < len(open) && !earlier.hasUnknownDelivery {
 			return callLink{call: open[len(open)-1-skipCount].ShareRef()} // loading the call would miss the processor's cache
 		}
 		if skipCount < len(open) {
 			return s.linkCall(open[len(open)-1-skipCount])
 		}
-		skipCount += earlier.countOrphans(s.key) - len(open)
+		skipCount += s.countCompetitors(earlier) - len(open)
 		if distance == 1 {
 			s.idBits = s.getIDBits()
 			if call := s.findRecentCall(skipCount); call != nil {
@@ -102,23 +106,95 @@ func (s *callSearch) findCall(skipCount int) callLink {
 		if link, found := s.scanCalls(tile); found {
 			return link
 		}
+		if s.isPassed && s.acceptsSibling() {
+			return s.linkCall(s.sibling)
+		}
 		if distance == timeline.CountTiles(lostCallLookback) && s.hasRecentSameTileReply() {
 			if link, found := s.findLoss(timeline.Range{Start: s.reply.Time - timeline.TileLength, End: s.upper}); found {
 				return link
 			}
 		}
-		if s.isUncovered(tile) {
+		if isCut = s.isUncovered(tile); isCut {
 			break
 		}
 	}
 	if link, found := s.findLoss(timeline.Range{Start: s.reply.Time - lostCallLookback, End: s.reply.Time}); found {
 		return link
 	}
+	if s.reply.ID.Flow.Transport == wire.TCP {
+		searched := timeline.Range{Start: s.reply.Time - s.model.Parameters.MaxActivation, End: s.reply.Time + 1}
+		if span := s.findLastIdleHole(s.reply, searched); !span.IsEmpty() {
+			return callLink{lossSpan: span}
+		}
+	}
+	if s.acceptsSibling() && (!isCut || s.isOpenedAfter(s.sibling.Time)) {
+		return s.linkCall(s.sibling)
+	}
 	if s.fallback.IsEmpty() && !isUnpaired && s.isCovered(s.reply.Time-lostCallLookback) && s.hasRecentSameTileReply() {
 		// A loss without a sign is more probable than a call from before the capture, or from beyond MaxActivation.
 		s.fallback = timeline.Range{Start: s.reply.Time - burstRadius, End: s.reply.Time}
 	}
 	return callLink{lossSpan: s.fallback}
+}
+
+func (s *callSearch) isSibling(callFlow wire.Flow) bool {
+	return s.decoder.IsSibling(callFlow, s.reply.ID.Flow)
+}
+
+// competesForCall reports whether another reply with the key can have the same call.
+func (s *callSearch) competesForCall(other *wire.Event) bool {
+	return !s.isSibling(other.ID.Flow.Reverse())
+}
+
+func (s *callSearch) countCompetitors(decoded *messages) int {
+	return decoded.countOrphans(decoded.findGroup(s.key).lastOrphan, s.competesForCall)
+}
+
+// listOpenCalls returns the open calls of decoded with the key, other than those on a sibling, from which it sets s.sibling.
+func (s *callSearch) listOpenCalls(decoded *messages) []*wire.Event {
+	open := decoded.listOpenCalls(s.key)
+	isOnSibling := func(call *wire.Event) bool { return s.isSibling(call.ID.Flow) }
+	if !slices.ContainsFunc(open, isOnSibling) {
+		return open
+	}
+	for _, call := range open {
+		if isOnSibling(call) && call.Time <= s.reply.Time && (s.sibling == nil || call.Time > s.sibling.Time) {
+			s.sibling = call
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(open), isOnSibling)
+}
+
+// acceptsSibling reports whether s.sibling can be the call, once the reply's own connection has none. It cannot if its own
+// connection answers it, or if the connections evidently number their calls separately.
+func (s *callSearch) acceptsSibling() bool {
+	if s.sibling == nil {
+		return false
+	}
+	isOwnReply := func(reply *wire.Event) bool {
+		return reply.ID.Flow == s.sibling.ID.Flow.Reverse() && reply.Time >= s.sibling.Time
+	}
+	for tile := timeline.TileAt(s.sibling.Time) - 1; tile <= s.tile+1; tile++ {
+		decoded := s.readMessages(tile)
+		if s.err != nil || decoded.countOrphans(decoded.findGroup(s.key).lastOrphan, isOwnReply) > 0 {
+			return false
+		}
+		if series := decoded.getCallSeries()[s.key.getSeriesKey()]; series != nil && len(series.flows) > 1 && series.hasSharedID() {
+			return false
+		}
+	}
+	return true
+}
+
+// isOpenedAfter reports whether the reply's connection has a SYN after time, so that it cannot have carried an earlier call.
+func (s *callSearch) isOpenedAfter(time int64) bool {
+	for tile := timeline.TileAt(time); tile <= s.tile; tile++ {
+		connection := s.readPackets(tile).FindConnection(getOutboundFlow(s.reply.ID.Flow, s.reply.Outbound))
+		if slices.ContainsFunc(connection.Segments[decode.Outbound], isOpening) {
+			return true
+		}
+	}
+	return false
 }
 
 // linkCall returns the link to call. A call of unknown delivery that was not answered within
@@ -135,10 +211,10 @@ func (s *callSearch) linkCall(call *wire.Event) callLink {
 func (s *callSearch) findRecentCall(skipCount int) *wire.Event {
 	for distance := 2; distance <= timeline.CountTiles(lostCallLookback) && s.idBits >= 32 && skipCount == 0; distance++ {
 		earlier := s.readMessages(s.tile - timeline.Tile(distance))
-		if open := earlier.listOpenCalls(s.key); len(open) > 0 {
+		if open := s.listOpenCalls(earlier); len(open) > 0 {
 			return open[len(open)-1]
 		}
-		skipCount = earlier.countOrphans(s.key)
+		skipCount = s.countCompetitors(earlier)
 	}
 	return nil
 }
@@ -150,8 +226,8 @@ func (s *callSearch) findLaterCall() *wire.Event {
 		tolerance = assumedSkew
 	}
 	for tile := s.tile; tile <= timeline.TileAt(s.reply.Time+tolerance); tile++ {
-		for _, call := range s.readMessages(tile).listOpenCalls(s.key) {
-			if call.Time >= s.reply.Time && call.Time <= s.reply.Time+tolerance && s.readMessages(tile+1).countOrphans(s.key) == 0 {
+		for _, call := range s.listOpenCalls(s.readMessages(tile)) {
+			if call.Time >= s.reply.Time && call.Time <= s.reply.Time+tolerance && s.countCompetitors(s.readMessages(tile+1)) == 0 {
 				return call
 			}
 		}
@@ -178,7 +254,7 @@ func (s *callSearch) scanCalls(tile timeline.Tile) (link callLink, found bool) {
 	if series == nil {
 		return link, false
 	}
-	if tile < s.tile && series.followsID(s.key.id, bits) {
+	if tile < s.tile && series.followsID(s.key.id, bits) && !slices.ContainsFunc(series.flows, s.isSibling) {
 		for _, flow := range series.flows {
 			s.flows = addFlow(s.flows, flow)
 		}
@@ -186,7 +262,7 @@ func (s *callSearch) scanCalls(tile timeline.Tile) (link callLink, found bool) {
 		return link, false
 	}
 	for _, call := range slices.Backward(series.calls) {
-		if call.Time > s.reply.Time {
+		if call.Time > s.reply.Time || s.isSibling(call.ID.Flow) {
 			continue
 		}
 		s.flows = addFlow(s.flows, call.ID.Flow)

@@ -74,14 +74,14 @@ func (p *peerTap) readExchange(tile timeline.Tile) *decode.Packets {
 	return p.exchanges[tile]
 }
 
-// recordMissing records the transient absent coverage of the peer on which the repair depends. findUnfilled records
-// the final ranges that leave a hole.
+// recordMissing records the unreadable coverage of the peer on which the repair depends. findUnfilled records
+// the other ranges that leave a hole.
 func (p *peerTap) recordMissing() {
 	hasPackets := false
 	var missing []timeline.Missing
 	for _, exchange := range p.exchanges { // the result is normalized
 		hasPackets = hasPackets || len(exchange.Connections) > 0
-		missing = append(missing, selectTransient(exchange.Missing)...)
+		missing = append(missing, selectUnreadable(exchange.Missing)...)
 	}
 	if hasPackets || len(p.suspected) == 0 {
 		p.missing = append(p.missing, missing...)
@@ -228,7 +228,7 @@ func (p *peerTap) recoverTile(tile timeline.Tile) {
 			segment.Time, uncertainty = clock.convertTime(absent.Time, absent.direction)
 		}
 		segment.PeerTime, segment.Uncertainty = absent.Time, min(uncertainty, timeline.TileLength)
-		if p.span.Contains(segment.Time) && p.isCovered(segment.Time) && p.belongsToHost(absent, tile, segment.Time) && (absent.direction == decode.Outbound || p.isDelivered(absent, tile, segment.Time, clock != nil)) {
+		if p.span.Contains(segment.Time) && p.isCovered(segment.Time) && p.belongsToHost(absent, tile, segment.Time) && (absent.direction == decode.Outbound || p.isDelivered(absent, tile, segment.Time)) {
 			p.recovered = append(p.recovered, recoveredSegment{segment, absent, p.peer, tile, tile + p.shift})
 		}
 	}
@@ -254,7 +254,7 @@ func (p *peerTap) isSkewed(tile timeline.Tile, clock *clockMap) bool {
 	verdict, missing := p.testSkew(p.peer, compared.absent[0].Time)
 	p.missing = append(p.missing, missing...)
 	if verdict >= skewUnproved { // otherwise the absent packets could be the sign of a wrong tap
-		p.awaitCoverage(selectTransient(missing), p.tile.Range())
+		p.awaitCoverage(selectUnreadable(missing), p.tile.Range())
 	}
 	return verdict >= skewUnproved
 }

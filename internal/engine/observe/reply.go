@@ -1,7 +1,9 @@
 package observe
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
@@ -31,9 +33,9 @@ func (o *Observer) NewReplyFinder(store Store, host deployment.HostIndex) *Reply
 // model's MaxActivation, before the callee closed the connection, or before the coverage ends. It passes over a tile
 // with a stored delta without reading its packets.
 //
-// missing is empty if a tap captured the reply. Otherwise it lists the absent coverage that may hold it or
-// explain its lack, with final ranges only if they ended an unsuccessful search. A Lost reply that lies in a hole far from its call,
-// or on a flow that was idle, is in no Observation.
+// missing is empty if a tap captured the reply. Otherwise it lists the absent coverage that may hold it or explain its
+// lack. Time that was never captured is left out if a loss or a close explains the lack. A Lost reply that lies in a hole
+// far from its call, or on a flow that was idle, is in no Observation.
 func (f *ReplyFinder) FindReply(call *wire.Event) (reply *wire.Event, missing []timeline.Missing, err error) {
 	search := replySearch{ReplyFinder: f, call: call}
 	// Nearly every reply was captured in the tile of its call or in the next.
@@ -52,10 +54,12 @@ func (f *ReplyFinder) FindReply(call *wire.Event) (reply *wire.Event, missing []
 	}
 	if reply != nil && reply.Origin != wire.Lost {
 		return reply, nil, nil
-	} else if reply != nil {
-		searched = timeline.Range{}
 	}
-	return reply, search.listMissing(searched), nil
+	missing = search.listMissing(searched)
+	return reply, slices.DeleteFunc(missing, func(m timeline.Missing) bool {
+		isAfterClose := search.closeTime != 0 && m.Start > search.closeTime+closeGracePeriod
+		return (reply != nil || isAfterClose) && (m.Reason == timeline.NotCaptured || m.Reason == timeline.ClockSkew)
+	}), nil
 }
 
 // replySearch is the state of one call of FindReply. After an error, every tile is uncovered.
@@ -64,8 +68,14 @@ type replySearch struct {
 	call    *wire.Event
 	stored  map[timeline.Tile]*outline // nil for a tile without a stored delta
 	missing []timeline.Missing
-	err     error
+	// closeTime is 0, or the time of a signal after which a reply is improbable but possible. See readSignals.
+	closeTime      int64
+	isCallerClosed bool
+	err            error
 }
+
+// closeGracePeriod is how long after closeTime the captures must continue without a reply.
+const closeGracePeriod = int64(time.Second)
 
 var failedObservation = &indexedObservation{losses: lossOutline{isUncovered: true}}
 
@@ -124,36 +134,38 @@ func (s *replySearch) readLosses(tile timeline.Tile) *lossOutline {
 	return &observation.losses
 }
 
-// listMissing returns the absent coverage that may hold the reply. Final ranges count only within searched.
+// listMissing returns the absent coverage that may hold the reply. Readable ranges count only within searched.
 func (s *replySearch) listMissing(searched timeline.Range) []timeline.Missing {
 	hosts := s.observer.model.Deployment.Hosts
 	missing, _ := splitMissing(s.missing, searched)
 	return slices.DeleteFunc(missing, func(m timeline.Missing) bool {
-		// a cause that hides replies is persistent
-		isDistant := m.Reason != timeline.NotCaptured && !m.IsTransient() && m.Start > s.call.Time+pairingHorizon
+		// Skew hides no packet of the host's own tap.
+		isDistant := m.Reason == timeline.ClockSkew && m.Start > s.call.Time+pairingHorizon
 		// Another host's packets can only reveal a burst that masks the reply.
 		isThirdHost := m.Host != hosts[s.call.Peer].Name &&
 			!m.Overlaps(timeline.Range{Start: s.call.Time, End: s.call.Time + pairingHorizon})
-		return isDistant || m.Host != hosts[s.host].Name && (!m.IsTransient() || isThirdHost)
+		return isDistant || m.Host != hosts[s.host].Name && (!m.IsUnreadable() || isThirdHost)
 	})
 }
 
-// lostReplyLookahead is how long after a Lost reply a captured one is still searched: a call that is merely
-// slow also gets a Lost reply if its flow has a hole.
+// lostReplyLookahead is how long after a Lost reply a captured one is still searched, although the hole has room for
+// it and no other call competes for that.
 const lostReplyLookahead = 3 * pairingHorizon
 
-// searchReply returns the reply from the observations, or else the range in which there is none.
+// searchReply returns the reply from the observations, or else the range in which there is none. A call that is merely
+// slow also gets a Lost reply if its flow has a hole, so only an uncontested hole shortens the search.
 func (s *replySearch) searchReply() (*wire.Event, timeline.Range) {
 	call, first := s.call, timeline.TileAt(s.call.Time)
 	searched := timeline.Range{Start: call.Time, End: call.Time + s.observer.model.Parameters.MaxActivation}
-	callerFlow, calleeFlow := hashFlow(call.ID.Flow), hashFlow(call.ID.Flow.Reverse())
-	isCallerClosed := false
 	var lost *wire.Event
 	for tile := first; tile <= timeline.TileAt(searched.End-1); tile++ {
 		if reply := s.findInTile(tile); reply != nil && reply.Origin != wire.Lost {
 			return reply, searched
 		} else if reply != nil && lost == nil {
-			lost, searched.End = reply, min(searched.End, reply.Time+lostReplyLookahead)
+			lost = reply
+			if !s.isContested(lost) {
+				searched.End = min(searched.End, lost.Time+lostReplyLookahead)
+			}
 		}
 		if tile == first+1 && timeline.TileAt(call.Time-maxClockStep) < first {
 			if reply := s.findInTile(first - 1); reply != nil {
@@ -161,37 +173,82 @@ func (s *replySearch) searchReply() (*wire.Event, timeline.Range) {
 			}
 		}
 		losses := s.readLosses(tile)
-		for _, signal := range losses.signals {
-			isFromCaller, isFromCallee := signal.flow == callerFlow, signal.flow == calleeFlow
-			if signal.time < call.Time-burstRadius || !isFromCaller && !isFromCallee {
-				continue
-			}
-			// A caller that closes first may expect the reply on another connection.
-			isCallerClosed = isCallerClosed ||
-				signal.kind == decode.Close && isFromCaller && s.observer.findProtocol(call.ID.Flow).Codec != protocol.HTTP1
-			if signal.kind == decode.Reset || signal.kind == decode.Disconnect || signal.kind == decode.Unreachable && isFromCaller ||
-				signal.kind == decode.Close && isFromCallee && !isCallerClosed {
-				searched.End = min(searched.End, max(signal.time, call.Time)+maxClockStep)
-			}
-		}
-		for _, hole := range losses.holes {
-			if lost == nil && hole.hasSpareReply && hole.flow == calleeFlow && hole.span.End > call.Time-burstRadius && s.isUsuallyFast() {
-				span := timeline.Range{Start: max(hole.span.Start, call.Time+1), End: max(hole.span.End, call.Time+2)}
-				lost = new(newCounterpart(call, narrowToLosses(span, losses.bursts, losses.drops)))
-				searched.End = min(searched.End, lost.Time+lostReplyLookahead)
-			}
+		if end, found := s.readSignals(losses.signals); found {
+			searched.End = min(searched.End, max(end, call.Time)+maxClockStep)
 		}
 		if losses.isUncovered {
 			searched.End = min(searched.End, tile.Range().End)
 		}
-		if lost == nil && tile == timeline.TileAt(call.Time+pairingHorizon+lostReplyLookahead) && s.isUsuallyFast() {
-			near := timeline.Range{Start: call.Time, End: min(searched.End, call.Time+pairingHorizon)}
-			if reply := s.inferLostReply(near); reply != nil {
-				return reply, searched
+	}
+	return lost, searched
+}
+
+// isContested reports whether lost, the reply from an observation, may stand for a call that is merely slow: its hole is
+// too short, or seems so while the call was overdue already.
+func (s *replySearch) isContested(lost *wire.Event) bool {
+	return slices.ContainsFunc(s.readLosses(timeline.TileAt(lost.Time)).holes, func(hole outlineHole) bool {
+		return hole.span.Contains(lost.Time) &&
+			(hole.occupancy == tooShort || hole.occupancy == probablyTooShort && s.isOverdueAt(hole.span.Start))
+	})
+}
+
+// isOverdueAt reports whether the call had been open for far longer at instant than the others of its type in its tile.
+func (s *replySearch) isOverdueAt(instant int64) bool {
+	var longest int64
+	first := timeline.TileAt(s.call.Time)
+	calls := s.readObservation(first).Events
+	for tile := first; tile <= first+1; tile++ {
+		observation := s.readObservation(tile)
+		for i := range calls {
+			if other := &calls[i]; other.Kind == wire.KindCall && other.Type == s.call.Type {
+				if reply := observation.findReply(other); reply != nil && reply.Origin != wire.Lost {
+					longest = max(longest, reply.Time-other.Time)
+				}
 			}
 		}
 	}
-	return lost, searched
+	return instant-s.call.Time > 2*longest+maxPromptDelay
+}
+
+// readSignals returns the time of the first of signals after which no reply can follow. It sets s.closeTime at one that
+// proves less: a close by both ends in which the caller was first, since the reply may come on another connection, and an
+// ICMP error that may concern another datagram. A TCP connection survives an ICMP error.
+func (s *replySearch) readSignals(signals []outlineSignal) (end int64, found bool) {
+	if len(signals) == 0 {
+		return 0, false
+	}
+	call := s.call
+	callerFlow, calleeFlow := hashFlow(call.ID.Flow), hashFlow(call.ID.Flow.Reverse())
+	for _, signal := range signals {
+		isFromCaller, isFromCallee := signal.flow == callerFlow, signal.flow == calleeFlow
+		if signal.time < call.Time-burstRadius || !isFromCaller && !isFromCallee {
+			continue
+		}
+		isRejected := signal.kind == decode.Unreachable && isFromCaller && call.ID.Flow.Transport != wire.TCP
+		switch {
+		case signal.kind == decode.Close && isFromCaller:
+			s.isCallerClosed = s.observer.findProtocol(call.ID.Flow).Codec != protocol.HTTP1
+		case signal.kind == decode.Reset, signal.kind == decode.Disconnect, signal.kind == decode.Close && !s.isCallerClosed,
+			isRejected && s.isSoleDatagramBefore(signal.time):
+			return signal.time, true
+		case s.closeTime == 0 && (signal.kind == decode.Close || isRejected):
+			s.closeTime = signal.time
+		}
+	}
+	return 0, false
+}
+
+// isSoleDatagramBefore reports whether the call is the only message of its flow in the burstRadius before end.
+func (s *replySearch) isSoleDatagramBefore(end int64) bool {
+	span := timeline.Range{Start: end - burstRadius, End: end + 1}
+	for tile := timeline.TileAt(span.Start); tile <= timeline.TileAt(end) && span.Contains(s.call.Time); tile++ {
+		if slices.ContainsFunc(s.readObservation(tile).Events, func(other wire.Event) bool {
+			return span.Contains(other.Time) && other.ID.Flow == s.call.ID.Flow && other.ID != s.call.ID
+		}) {
+			return false
+		}
+	}
+	return span.Contains(s.call.Time)
 }
 
 // isUsuallyFast reports whether another call of the same type has its reply within the tile of the call. A loss near
@@ -225,25 +282,60 @@ func (s *replySearch) collectLosses(span timeline.Range) (all lossOutline) {
 
 // inferLostReply returns a lost reply if the call has none in searched, or nil if no loss can hold it.
 func (s *replySearch) inferLostReply(searched timeline.Range) *wire.Event {
-	call := s.call
-	if call.ID.Flow.Transport == wire.TCP { // a datagram, in contrast, may not have arrived
-		losses := s.collectLosses(searched)
-		calleeFlow := hashFlow(call.ID.Flow.Reverse())
-		for _, hole := range losses.holes {
-			if hole.flow == calleeFlow && hole.span.End-1 > call.Time {
-				return new(newCounterpart(call, narrowToLosses(hole.span.Intersect(searched), losses.bursts, losses.drops)))
-			}
-		}
-	}
-	searched.End = min(searched.End, call.Time+pairingHorizon)
-	losses := s.collectLosses(searched)
 	r := s.observer.newReader(s.store, s.host)
-	bursts := r.selectMaskingBursts(call, clipRanges(losses.bursts, searched), losses.holes)
-	if s.err == nil {
-		s.err = r.err
-	}
-	if len(bursts) == 0 {
+	r.err = s.err
+	span := s.findReplyLoss(r, searched)
+	s.missing, s.err = append(s.missing, selectUnreadable(r.missing)...), cmp.Or(s.err, r.err)
+	if span.IsEmpty() {
 		return nil
 	}
-	return new(newCounterpart(call, bursts[0]))
+	return new(newCounterpart(s.call, span))
+}
+
+// findReplyLoss returns the range of the loss that most probably holds the reply, or an empty one.
+func (s *replySearch) findReplyLoss(r *reader, searched timeline.Range) timeline.Range {
+	call, losses := s.call, s.collectLosses(searched)
+	span := s.selectHole(losses.holes, searched)
+	near := timeline.Range{Start: call.Time, End: min(searched.End, call.Time+pairingHorizon)}
+	signless := near // the range in which a loss can have left no hole
+	if call.ID.Flow.Transport == wire.TCP {
+		activity := r.scanConnection(call, searched)
+		if idle := activity.holes; len(idle) > 0 && (span.IsEmpty() || idle[0].End < span.End) {
+			span = idle[0]
+		}
+		signless = timeline.Range{Start: max(call.Time, activity.lastTime), End: searched.End}
+		if activity.hasPayload || r.findProtocol(call.ID.Flow).Codec == protocol.HTTP1 { // otherwise the reply may use another connection
+			near = near.Intersect(signless)
+		}
+	}
+	if !span.IsEmpty() {
+		return narrowToLosses(span, losses.bursts, losses.drops)
+	}
+	masks := r.selectMaskingBursts(call, clipRanges(losses.bursts, near), losses.holes)
+	if masks = append(masks, r.selectMaskingDrops(call, losses.drops, signless)...); len(masks) > 0 {
+		return masks[0]
+	}
+	return timeline.Range{}
+}
+
+// selectHole returns the part of searched that lies in the first of holes that can hold the reply, or an empty range. One
+// with a spare reply takes precedence if it follows soon. A datagram needs one, since it may not have arrived.
+func (s *replySearch) selectHole(holes []outlineHole, searched timeline.Range) (selected timeline.Range) {
+	call, calleeFlow := s.call, hashFlow(s.call.ID.Flow.Reverse())
+	for _, hole := range holes {
+		if hole.flow != calleeFlow || hole.occupancy == fullyExplained || hole.span.End-1 <= call.Time {
+			continue
+		}
+		span := hole.span.Intersect(timeline.Range{Start: call.Time + 1, End: searched.End})
+		if !selected.IsEmpty() && span.Start > selected.End+lostReplyLookahead {
+			break
+		}
+		if hole.hasSpareReply && s.isUsuallyFast() {
+			return span
+		}
+		if selected.IsEmpty() && call.ID.Flow.Transport == wire.TCP {
+			selected = span
+		}
+	}
+	return selected
 }

@@ -126,7 +126,7 @@ func (t *skewTest) excludeOutage(a, b deployment.HostIndex) skewVerdict {
 	if t.hasOutage(a, b) || t.hasOutage(b, a) {
 		return cmp.Or(t.searchOffset(a, b), skewUnproved)
 	}
-	if timeline.HasTransient(t.missing[earlierCount:]) {
+	if hasUnreadable(t.missing[earlierCount:]) {
 		return max(t.searchOffset(a, b), skewUnproved)
 	}
 	return skewBeyondLimit
@@ -137,7 +137,7 @@ func (t *skewTest) excludeOutage(a, b deployment.HostIndex) skewVerdict {
 func (t *skewTest) hasOutage(host, peer deployment.HostIndex) bool {
 	r := t.newReader(t.store, host)
 	r.err = t.err
-	defer func() { t.missing, t.err = append(t.missing, selectTransient(r.missing)...), r.err }()
+	defer func() { t.missing, t.err = append(t.missing, selectUnreadable(r.missing)...), r.err }()
 	var requests []ExchangeRequest
 	for tile := t.first; tile <= t.last; tile++ {
 		requests = append(requests, ExchangeRequest{Host: host, Peer: peer, Tile: tile})

@@ -49,12 +49,18 @@ func (o *Observer) summarizeObservation(observation *wire.Observation, openCalls
 	result := summary{tapMissing: observation.TapMissing, isAwaiting: len(observation.Awaited) > 0}
 	// The sets are offset by one, for the unknown type and component.
 	hasType, hasComponent := make([]byte, len(o.model.Types)+1), make([]byte, len(o.primaryHosts)+1)
+	var failedCalls []wire.Ref // those that a connection failure ends
+	for i := range observation.Events {
+		if event := &observation.Events[i]; event.IsConnectionFailure() && event.Call != nil {
+			failedCalls = append(failedCalls, *event.Call)
+		}
+	}
 	for i := range observation.Events {
 		if event := &observation.Events[i]; event.Origin == wire.Captured {
 			hasType[event.Type+1] = 1
 			hasComponent[event.From+1] = 1
 			hasComponent[event.To+1] = 1
-			if event.Failure {
+			if event.Failure || event.IsConnectionAttempt() || len(failedCalls) > 0 && slices.Contains(failedCalls, event.Ref()) {
 				result.failures = append(result.failures, failureSummary{
 					part:        getTilePart(event.Time),
 					messageType: event.Type,
@@ -95,8 +101,15 @@ type Screen struct {
 	Failures  bool                      // only failures and unanswered calls match
 }
 
-func (s Screen) matchesFailure(failure failureSummary) bool {
-	return (s.Type == wire.UnknownType || s.Type == failure.messageType) &&
+// matchesType reports whether a message of messageType can match screen. One of unknown type may be a connection attempt,
+// which stands for a call.
+func (o *Observer) matchesType(screen Screen, messageType wire.TypeIndex) bool {
+	return screen.Type == wire.UnknownType || screen.Type == messageType ||
+		messageType == wire.UnknownType && o.model.Types[screen.Type].Kind == wire.KindCall
+}
+
+func (o *Observer) matchesFailure(s Screen, failure failureSummary) bool {
+	return o.matchesType(s, failure.messageType) &&
 		(s.matchesComponent(failure.from) || s.matchesComponent(failure.to))
 }
 
@@ -121,17 +134,17 @@ func (o *Observer) ScreenTile(
 	if !isValid || decoded.isAwaiting {
 		return true, nil, nil
 	}
-	if screen.Type != wire.UnknownType && !slices.Contains(decoded.types, screen.Type) ||
+	if !slices.ContainsFunc(decoded.types, func(other wire.TypeIndex) bool { return o.matchesType(screen, other) }) ||
 		!slices.ContainsFunc(decoded.components, screen.matchesComponent) {
 		return false, decoded.tapMissing, nil
 	}
 	first, last := getTilePart(span.Start), getTilePart(min(span.End, tile.Range().End)-1)
 	if !screen.Failures || slices.ContainsFunc(decoded.failures, func(failure failureSummary) bool {
-		return first <= failure.part && failure.part <= last && screen.matchesFailure(failure)
+		return first <= failure.part && failure.part <= last && o.matchesFailure(screen, failure)
 	}) {
 		return true, nil, nil
 	}
-	matchesCalls := screen.Type == wire.UnknownType || o.model.Types[screen.Type].Kind == wire.KindCall
+	matchesCalls := o.matchesType(screen, wire.UnknownType)
 	if matchesCalls && decoded.openCallParts>>first<<(tilePartCount-1-last+first) != 0 && !r.areAnswered(decoded.openCalls, tile) {
 		return true, nil, r.err
 	}

@@ -78,11 +78,11 @@ func readOrdinaryTile(r *reader, tile timeline.Tile) *ordinaryTile {
 	if len(tap.Causes)+tap.UndecodedByteCount+tap.UnknownComponentCount > 0 || slices.ContainsFunc(tap.Events, isLost) {
 		return &ordinaryTile{}
 	}
-	pairs := pairEvents(tap.Events)
+	pairs := r.pairEvents(tap.Events)
 	defer pairs.returnToPool()
 	isFaulty := r.diagnoseRequirements(tile, tap.Events, pairs.callIndexes) != "" || r.diagnoseControlFilter(tile) != "" ||
 		tested.diagnoseOneWayTraffic() != "" || len(r.readAudit(tile).unmatchedPeers) > 0
-	if isFaulty || len(selectTransient(r.missing)) > 0 {
+	if isFaulty || len(selectUnreadable(r.missing)) > 0 {
 		return &ordinaryTile{}
 	}
 	ordinary := &ordinaryTile{events: tap.Events}

@@ -28,6 +28,7 @@ type flowTraffic struct {
 	from, to                          deployment.ComponentIndex // of every call and event, or unknown
 	repliers                          []componentPair           // of the replies on the flow
 	hasOnlyReplies                    bool
+	hasOneSize                        bool // at least minSampleCount messages of the flow have meanSize, and none has another size
 }
 
 type componentPair struct{ from, to deployment.ComponentIndex }
@@ -82,6 +83,7 @@ func (r *reader) summarizeFlow(hole decode.Hole, events []*wire.Event) (traffic 
 			receivers = append(receivers, pair.to)
 		}
 	}
+	traffic.hasOneSize = sizes.count >= minSampleCount && sizes.total == sizes.count*sizes.largest
 	if sizes.count == 0 {
 		sizes = oppositeSizes
 	}
@@ -95,11 +97,12 @@ func (r *reader) summarizeFlow(hole decode.Hole, events []*wire.Event) (traffic 
 	return traffic
 }
 
-type sizeSum struct{ count, total int }
+type sizeSum struct{ count, total, largest int }
 
 func (s *sizeSum) addSize(size uint32) {
 	s.count++
 	s.total += int(size)
+	s.largest = max(s.largest, int(size))
 }
 
 func (t *flowTraffic) countMessage(pair componentPair, kind wire.Kind) {
@@ -149,6 +152,11 @@ func (t *flowTraffic) getCapacity(hole decode.Hole) int {
 		return hole.GetLength()
 	}
 	return max(1, hole.GetLength()/max(minMessageSize, t.meanSize/2))
+}
+
+// isCountExact reports whether the length of hole gives the number of its messages.
+func (t *flowTraffic) isCountExact(hole decode.Hole) bool {
+	return hole.Flow.Transport != wire.TCP || t.hasOneSize && t.meanSize > 0 && hole.GetLength()%t.meanSize == 0
 }
 
 // estimateRemainder returns the most probable number of messages in hole besides provedCount.

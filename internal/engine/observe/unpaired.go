@@ -15,7 +15,7 @@ type unpairedEvents struct {
 	// linkOrphans, and no stage may read it.
 	orphans            []*wire.Event
 	orphanIndexes      []int32 // into the events, parallel to orphans
-	orphanRanks        []int32 // the number of earlier orphans with the same key, parallel to orphans
+	previousOrphans    []int32 // the index of the previous orphan with the same key plus 1, or 0; parallel to orphans
 	hasUnknownDelivery bool    // one of openCalls has DeliveryUnknown
 
 	groupedCalls []*wire.Event // openCalls, grouped by key
@@ -25,8 +25,9 @@ type unpairedEvents struct {
 
 // keyGroup is the unpaired events with one key.
 type keyGroup struct {
-	key                               callKey
-	firstCall, callCount, orphanCount int32 // the first is an index into groupedCalls
+	key                  callKey
+	firstCall, callCount int32 // the first is an index into groupedCalls
+	lastOrphan           int32 // as in previousOrphans
 }
 
 func newUnpairedEvents(events []wire.Event, pairs *callTable) unpairedEvents {
@@ -35,14 +36,13 @@ func newUnpairedEvents(events []wire.Event, pairs *callTable) unpairedEvents {
 	pointers := make([]*wire.Event, callCount+count)
 	u := unpairedEvents{
 		openCalls: pointers[:callCount], groupedCalls: pointers[callCount : 2*callCount], orphans: pointers[2*callCount:],
-		orphanIndexes: slices.Clone(pairs.unpaired), orphanRanks: make([]int32, len(pairs.unpaired)),
+		orphanIndexes: slices.Clone(pairs.unpaired), previousOrphans: make([]int32, len(pairs.unpaired)),
 		groups: make([]keyGroup, 0, count), slots: make([]int32, 2<<bits.Len(uint(count))),
 	}
 	for i, index := range u.orphanIndexes {
 		u.orphans[i] = &events[index]
 		group := u.addGroup(getCallKey(u.orphans[i]))
-		u.orphanRanks[i] = group.orphanCount
-		group.orphanCount++
+		u.previousOrphans[i], group.lastOrphan = group.lastOrphan, int32(i+1)
 	}
 	for i, index := range callIndexes {
 		u.openCalls[i] = &events[index]
@@ -100,4 +100,14 @@ func (u *unpairedEvents) listOpenCalls(key callKey) []*wire.Event {
 	return u.groupedCalls[group.firstCall:][:group.callCount]
 }
 
-func (u *unpairedEvents) countOrphans(key callKey) int { return int(u.findGroup(key).orphanCount) }
+func (u *unpairedEvents) hasOrphan(key callKey) bool { return u.findGroup(key).lastOrphan != 0 }
+
+// countOrphans returns the number of orphans for which isCounted holds, from last, as in previousOrphans, backward.
+func (u *unpairedEvents) countOrphans(last int32, isCounted func(*wire.Event) bool) (count int) {
+	for ; last != 0; last = u.previousOrphans[last-1] {
+		if isCounted(u.orphans[last-1]) {
+			count++
+		}
+	}
+	return count
+}

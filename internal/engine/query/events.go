@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"sort"
 
 	"kilntrace/internal/base/timeline"
@@ -31,6 +32,23 @@ func (r *hostReader) findEvent(probe stitch.Probe, optional bool) (*wire.Event, 
 		}
 		first, last = min(first, tile), max(last, tile)
 	}
+}
+
+// findRetransmittedEvent returns the other end of a TCP message that arrived more than probe.Radius after its first
+// transmission, or nil.
+func (r *hostReader) findRetransmittedEvent(probe stitch.Probe) (event *wire.Event, err error) {
+	if probe.ID.Flow.Transport != wire.TCP || probe.Lost || probe.Radius < stitch.MaxSkew {
+		return nil, nil
+	}
+	missing, readErr := r.engine.observer.VisitTransmissions(r.tileLoader, r.host, probe.ID, probe.Outbound, probe.Time,
+		func(instant int64) bool {
+			moved := probe
+			moved.Time = instant
+			event, err = r.findEvent(moved, true)
+			return event != nil || err != nil
+		})
+	r.addMissing(missing, true)
+	return event, cmp.Or(err, readErr)
 }
 
 // findNearestEvent scans events, which are sorted by time, outward from probe.Time.

@@ -134,7 +134,7 @@ func (s *Session) buildAnswer(ctx context.Context, plan *Plan, selected selectio
 		return steps.addSteps(count)
 	})
 	stitcher.LooksUpEveryEnd = s.engine.reproducibleReads
-	stitcher.Component = plan.filter.component
+	stitcher.Component, stitcher.Type = plan.filter.component, plan.filter.messageType
 	if workers != nil {
 		stitcher.SetRemoteSource(workers)
 	}

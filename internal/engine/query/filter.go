@@ -15,13 +15,14 @@ import (
 
 // Filter is the filters of a query, with their names resolved. It ignores the query's window.
 type Filter struct {
-	site        *deployment.Deployment
-	host        deployment.HostIndex      // UnknownHost: any
-	component   deployment.ComponentIndex // UnknownComponent: any
-	messageType wire.TypeIndex            // UnknownType: any
-	fields      []fieldFilter
-	failures    bool
-	screen      observe.Screen // matches at least what the filter does
+	site         *deployment.Deployment
+	host         deployment.HostIndex      // UnknownHost: any
+	component    deployment.ComponentIndex // UnknownComponent: any
+	messageType  wire.TypeIndex            // UnknownType: any
+	fields       []fieldFilter
+	failures     bool
+	matchesCalls bool           // messageType is any, or that of a call
+	screen       observe.Screen // matches at least what the filter does
 }
 
 // fieldFilter holds the condition of one field name, for each type that has the field.
@@ -55,6 +56,7 @@ func NewFilter(source *model.Model, query trace.Query) (*Filter, error) {
 		}
 		filter.fields = append(filter.fields, conditions)
 	}
+	filter.matchesCalls = filter.messageType == wire.UnknownType || source.Types[filter.messageType].Kind == wire.KindCall
 	isFailureType := filter.messageType != wire.UnknownType && source.Types[filter.messageType].Failure
 	filter.screen = observe.Screen{
 		Type: filter.messageType, Component: filter.component, Failures: filter.failures || isFailureType,
@@ -155,6 +157,17 @@ func (f *Filter) needsCoverage(host deployment.HostIndex) bool {
 		func(other deployment.ComponentIndex) bool {
 			return other == f.component || f.site.HasPeer(other, f.component) || f.site.HasPeer(f.component, other)
 		})
+}
+
+// widenType returns a connection attempt with the filter's type, if that is of a call, and any other message as it is. Only
+// the trace decides which call the attempt stands for.
+func (f *Filter) widenType(message *wire.Message) *wire.Message {
+	if !message.IsConnectionAttempt() || !f.matchesCalls {
+		return message
+	}
+	widened := *message
+	widened.Type = f.messageType
+	return &widened
 }
 
 // widenComponent returns message with the filter's component in place of an unknown sender or receiver that it can be.

@@ -59,6 +59,9 @@ func (r *hostReader) FindRun(_ context.Context, probe stitch.Probe) (stitch.Matc
 func (r *hostReader) matchProbe(probe stitch.Probe) (stitch.Match, error) {
 	r.dependencies = dependencies{}
 	event, err := r.findEvent(probe, false)
+	if err == nil && event == nil {
+		event, err = r.findRetransmittedEvent(probe)
+	}
 	if err != nil {
 		return stitch.Match{}, err
 	}
@@ -68,9 +71,9 @@ func (r *hostReader) matchProbe(probe stitch.Probe) (stitch.Match, error) {
 		return match, err
 	}
 	// Which of a run's events a query probes depends on timing, so the search adds only the absent coverage that can
-	// still bring a nearer event, and adds none to the run.
+	// hold a nearer event, and adds none to the run.
 	searchMissing := slices.DeleteFunc(r.missing, func(absent timeline.Missing) bool {
-		return !absent.IsTransient() || probe.AcceptsOnly(event)
+		return !absent.IsUnreadable() || probe.AcceptsOnly(event)
 	})
 	r.dependencies = dependencies{}
 	match, err := r.matchEvent(event)
@@ -172,11 +175,15 @@ func startsWithOrphan(run *infer.Run) bool {
 
 // requireStart makes the host's uncaptured past count as missing, for a reply whose call may lie in it.
 func (r *hostReader) requireStart(run *infer.Run) {
-	if !startsWithOrphan(run) {
-		return
+	if startsWithOrphan(run) {
+		r.requireEarlier(r.optionalMissing, run.Steps[0].Event.Time)
 	}
-	for _, absent := range r.optionalMissing {
-		if absent.Host == r.engine.hostNames[r.host] && absent.Start < run.Steps[0].Event.Time {
+}
+
+// requireEarlier makes the host's own ranges of missing that start before end count as missing.
+func (r *hostReader) requireEarlier(missing []timeline.Missing, end int64) {
+	for _, absent := range missing {
+		if absent.Host == r.engine.hostNames[r.host] && absent.Start < end {
 			r.missing = append(r.missing, absent)
 		}
 	}

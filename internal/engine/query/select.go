@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 
 	"kilntrace/internal/base/schedule"
@@ -119,7 +120,7 @@ func (r *hostReader) excludeByTap(plan *Plan, tile timeline.Tile) (isExcluded bo
 			filter.canMatchContent(filter.widenComponent(r.host, &event.Message))
 	}
 	return r.engine.observer.ExcludeByTap(r.tileLoader, r.host, plan.window.Intersect(tile.Range()), canMatch,
-		filter.messageType == wire.UnknownType)
+		filter.matchesCalls)
 }
 
 // selectObserved is selectInTile by the delta or the observation.
@@ -169,28 +170,37 @@ func (r *hostReader) isSelected(plan *Plan, event *wire.Event) (bool, error) {
 		return event.Origin != wire.Lost && stitch.NewLocator(plan.locator.Host, &event.Message) == *plan.locator, nil
 	}
 	filter := plan.filter
-	message := filter.widenComponent(r.host, &event.Message)
+	message := filter.widenType(filter.widenComponent(r.host, &event.Message))
 	switch {
 	case event.Origin != wire.Captured || !filter.canMatchContent(message):
 		return false, nil
-	case filter.failures && !event.Failure:
+	case filter.failures && !event.Failure && !event.IsConnectionAttempt():
 		if event.Kind != wire.KindCall || !filter.MatchContent(message, nil) {
 			return false, nil
 		}
-		return r.isUnanswered(event)
+		return r.hasFailed(event)
 	case filter.MatchContent(message, nil):
 		return true, nil
 	case event.Call == nil:
-		return false, nil
+		return false, r.requireCall(event)
 	}
 	call, err := r.findEvent(stitch.Probe{ID: event.Call.ID, Time: event.Call.Time, Outbound: !event.Outbound}, true)
 	return call != nil && filter.MatchContent(message, &call.Message), err
 }
 
-// isUnanswered reports whether the captures prove that call has no reply. If the search for the reply ends at a range
-// that was never captured, there is no proof, and none can follow.
-func (r *hostReader) isUnanswered(call *wire.Event) (bool, error) {
+// requireCall names the absent coverage that may hold the call of reply, which was not found.
+func (r *hostReader) requireCall(reply *wire.Event) error {
+	observation, err := r.loadObservation(timeline.TileAt(reply.Time))
+	if err == nil {
+		r.requireEarlier(slices.Concat(observation.Missing, observation.OptionalMissing), reply.Time)
+	}
+	return err
+}
+
+// hasFailed reports whether the captures prove that call was aborted, or has no reply. It names the absent coverage that
+// leaves this open.
+func (r *hostReader) hasFailed(call *wire.Event) (bool, error) {
 	reply, missing, err := r.getReplyFinder().FindReply(call)
-	r.addMissing(missing, true)
-	return reply == nil && len(missing) == 0, err
+	r.addMissing(missing, false)
+	return reply == nil && len(missing) == 0 || reply != nil && reply.IsConnectionFailure(), err
 }

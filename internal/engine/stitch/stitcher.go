@@ -8,6 +8,7 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
 )
 
 // Stitcher collects the traces of one query.
@@ -18,6 +19,8 @@ type Stitcher struct {
 	// Component, unless it is deployment.UnknownComponent, discards the selected messages that their traces attribute
 	// to other components. It must be set before Finish.
 	Component deployment.ComponentIndex
+	// Type, unless it is wire.UnknownType, does the same for the connection attempts that stand for calls of other types.
+	Type wire.TypeIndex
 
 	ctx          context.Context
 	site         *Site
@@ -42,7 +45,7 @@ func New(ctx context.Context, site *Site, source Source, reserveSteps func(count
 	if !isExecutor {
 		executor = directExecutor{source}
 	}
-	s := &Stitcher{Component: deployment.UnknownComponent, ctx: ctx, site: site, source: source, executor: executor,
+	s := &Stitcher{Component: deployment.UnknownComponent, Type: wire.UnknownType, ctx: ctx, site: site, source: source, executor: executor,
 		reserveSteps: reserveSteps, versions: map[runKey]*vertex{}}
 	s.lookups = newLookupQueue(ctx, s.runBatch)
 	return s
@@ -78,7 +81,7 @@ func (s *Stitcher) Finish() ([]trace.Trace, []timeline.Missing, error) {
 	if err := s.runInChunks(len(roots), 8, buildRoot); err != nil {
 		return nil, nil, err
 	}
-	if s.Component != deployment.UnknownComponent {
+	if s.Component != deployment.UnknownComponent || s.Type != wire.UnknownType {
 		s.discardOtherComponents(roots, traces)
 	}
 	traces = slices.DeleteFunc(traces, func(built trace.Trace) bool { return built.ID == "" })
@@ -94,11 +97,16 @@ func (s *Stitcher) runInChunks(count, chunkLength int, process func(index int)) 
 	})
 }
 
-// discardOtherComponents removes the selected messages that do not involve s.Component, and empties the traces that
+// discardOtherComponents removes the selected messages that do not involve s.Component or lack s.Type, and empties the traces that
 // have no other. traces is parallel to roots.
 func (s *Stitcher) discardOtherComponents(roots []*vertex, traces []trace.Trace) {
 	s.selected = slices.DeleteFunc(s.selected, func(selected *end) bool {
-		if selected.Event.From == s.Component || selected.Event.To == s.Component {
+		if s.Type != wire.UnknownType && selected.Event.IsConnectionAttempt() {
+			if built := getSendingEnd(selected).node; built == nil || built.primary.Type != s.Type {
+				return true
+			}
+		}
+		if s.Component == deployment.UnknownComponent || selected.Event.From == s.Component || selected.Event.To == s.Component {
 			return false
 		}
 		built := getSendingEnd(selected).node

@@ -66,7 +66,7 @@ type Observation struct {
 	// TapMissing lists the ranges of the tile that the host's own tap lacks or that are not understood. Only they can
 	// hide a Captured event.
 	TapMissing []timeline.Missing
-	// Awaited lists the transient entries of Missing whose arrival can change TapMissing or the Captured events. A
+	// Awaited lists the unreadable entries of Missing whose packets can change TapMissing or the Captured events. A
 	// selection of such events depends on no coverage besides these two lists.
 	Awaited []timeline.Missing
 	// Resets holds the TCP resets and RaSTA disconnections, sorted by Time, with only ID.Flow, Time, Peer and Outbound known.

@@ -66,6 +66,9 @@ func buildEdges(hostCount int, samples []Sample, transit Transit) [][]edge {
 	return edges
 }
 
+// maxRoundTrip is the longest sum of two transits that are taken to be equal, in nanoseconds.
+const maxRoundTrip = 100_000_000
+
 // estimatePair returns the offset of forward's receiver relative to its sender. backward may be nil.
 func estimatePair(forward, backward *Sample, transit Transit) Offset {
 	if backward == nil || forward.Uncertainty > 0 || backward.Uncertainty > 0 {
@@ -74,5 +77,9 @@ func estimatePair(forward, backward *Sample, transit Transit) Offset {
 	// Both transits are positive, so the offset lies in (-forward.Delta, backward.Delta). The round trip
 	// is negative only if a clock stepped between the two messages.
 	roundTrip := forward.Delta + backward.Delta
+	if roundTrip > maxRoundTrip { // one of the two was retransmitted, which is far more probable than half that time as skew
+		value := min(max(0, transit.Typical-forward.Delta), backward.Delta-transit.Typical)
+		return Offset{value, max(value+forward.Delta, backward.Delta-value)}
+	}
 	return Offset{(backward.Delta - forward.Delta) / 2, (max(roundTrip, -roundTrip) + 1) / 2}
 }

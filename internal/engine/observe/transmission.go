@@ -1,0 +1,109 @@
+package observe
+
+import (
+	"slices"
+	"time"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+	"kilntrace/internal/packets/packet"
+)
+
+// The time of a TCP message is that of its first transmission at the sender, and that of the first one that arrives at
+// the receiver. After a network outage the two are further apart than any skew. The sender's tap holds every transmission.
+
+const (
+	// maxFirstTimeout bounds the time before a first retransmission. Each later one takes at most twice as long as the last.
+	maxFirstTimeout = int64(4 * time.Second)
+	// maxBackoffTiles and maxRetransmissionTiles bound the time between two transmissions, and that of all of them.
+	maxBackoffTiles        = timeline.Tile(decode.MaxBackoff / timeline.TileLength)
+	maxRetransmissionTiles = timeline.Tile(decode.MaxOutage / timeline.TileLength)
+)
+
+// VisitTransmissions calls visit with the times at which the tap of host can hold the TCP message id, if that was
+// retransmitted, until it returns true. The other end of the message has the time instant at the other host. outbound is
+// its direction at host. missing is the unreadable coverage that may hold further transmissions.
+func (o *Observer) VisitTransmissions(store Store, host deployment.HostIndex, id wire.ID, outbound bool, instant int64,
+	visit func(time int64) (isFound bool)) (missing []timeline.Missing, err error) {
+	r := o.newReader(store, host)
+	if outbound {
+		r.visitEarlierTransmissions(id, instant, visit)
+	} else {
+		for _, sender := range r.listCandidatePeers(id.Flow.Reverse()) {
+			if o.isCaptured(sender) {
+				r.visitLaterTransmissions(sender, id, instant, visit)
+			}
+		}
+	}
+	return selectUnreadable(r.missing), r.err
+}
+
+// listTransmissions returns the times of the outbound segments of connection that hold the first byte of id.
+func listTransmissions(connection *decode.Connection, id wire.ID) (times []int64) {
+	for _, segment := range connection.Segments[decode.Outbound] {
+		if uint32(id.Sequence)-segment.Sequence < segment.Length {
+			times = append(times, segment.Time)
+		}
+	}
+	return times
+}
+
+// visitEarlierTransmissions goes backward through the host's own transmissions of id, from one near instant.
+func (r *reader) visitEarlierTransmissions(id wire.ID, instant int64, visit func(int64) bool) {
+	scan, near := connectionScan{reader: r, flow: id.Flow}, newRangeAround(instant, wire.MaxCopyDistance)
+	last := timeline.TileAt(near.End - 1)
+	isRepeated := false
+	for tile, first := last, timeline.TileAt(near.Start); tile >= max(first, last-maxRetransmissionTiles) && r.err == nil; tile-- {
+		if !scan.mayHoldConnection(tile) {
+			continue
+		}
+		connection := r.readPackets(tile).FindConnection(id.Flow)
+		sent, times := connection.Segments[decode.Outbound], listTransmissions(connection, id)
+		isRepeated = isRepeated || slices.ContainsFunc(times, near.Contains)
+		if !isRepeated {
+			continue
+		}
+		if len(times) > 0 && times[0] < near.Start && visit(times[0]) || r.isUncovered(tile) || slices.ContainsFunc(sent, isOpening) {
+			return
+		}
+		if hasPayload(sent) { // while the message is outstanding, the sender may repeat only earlier bytes
+			first = tile - maxBackoffTiles
+		}
+	}
+}
+
+// visitLaterTransmissions goes forward through the tap of sender, from its transmission of id at instant until that is
+// acknowledged, or no longer repeated.
+func (r *reader) visitLaterTransmissions(sender deployment.HostIndex, id wire.ID, instant int64, visit func(int64) bool) {
+	isFinal := func(segment decode.Segment) bool {
+		return segment.Time >= instant && (segment.Flags&packet.RST != 0 ||
+			segment.Acknowledges(uint32(id.Sequence)+1))
+	}
+	first, deadline := timeline.TileAt(instant), instant+maxFirstTimeout
+	for tile := first; tile <= min(timeline.TileAt(deadline), first+maxRetransmissionTiles); tile++ {
+		exchanges := r.readExchanges([]ExchangeRequest{{Host: sender, Peer: r.host, Tile: tile}})
+		if r.err != nil {
+			return
+		}
+		connection := exchanges[0].FindConnection(id.Flow)
+		times := listTransmissions(connection, id)
+		if tile == first && len(times) == 0 || slices.ContainsFunc(times, func(time int64) bool { return time > instant && visit(time) }) ||
+			slices.ContainsFunc(connection.Segments[decode.Inbound], isFinal) {
+			return
+		}
+		if absent := selectUnreadable(exchanges[0].Missing); len(absent) > 0 {
+			r.missing = append(r.missing, absent...)
+			return
+		}
+		for _, segment := range decode.SelectSegments(connection.Segments[decode.Outbound], timeline.Range{Start: instant + 1, End: tile.Range().End}) {
+			if segment.Flags&(packet.RST|packet.SYN) != 0 {
+				return
+			}
+			if segment.Length > 0 && decode.Subtract(segment.Sequence, uint32(id.Sequence)) <= 0 {
+				deadline = segment.Time + min(decode.MaxBackoff, maxFirstTimeout+3*(segment.Time-instant))
+			}
+		}
+	}
+}
