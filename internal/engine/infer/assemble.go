@@ -274,7 +274,11 @@ func (a *assembly) buildRun() (*Run, error) {
 	run := &Run{Steps: a.replayer.replayMoves(moves)}
 	for _, member := range a.members {
 		if !run.containsEvent(member.event) {
-			run.addUnmodeled(member.event, min(len(run.Steps)-1, 0))
+			parent := run.findActivation(&member)
+			if parent == NoStep && len(run.Steps) > 0 {
+				continue // FindRun makes it a run of its own
+			}
+			run.addUnmodeled(member.event, parent)
 		}
 		if member.reply != nil && !run.containsEvent(member.reply) {
 			run.addUnmodeled(member.reply, run.findStep(member.event))
@@ -287,6 +291,29 @@ func (a *assembly) buildRun() (*Run, error) {
 	run.Confidence = float64(confidence)
 	run.linkUnmodeledFailures()
 	return run, a.setOriginConfidences(run, moves)
+}
+
+// findActivation returns the step that most probably started the activation which sent member: the trigger, or else the
+// latest hidden message to its sender. It returns NoStep if that received nothing in r.
+func (r *Run) findActivation(member *move) int {
+	sender := member.event.From
+	if sender == deployment.UnknownComponent && member.program != nil {
+		sender = member.program.Component
+	}
+	activation := NoStep
+	for index := range r.Steps {
+		step := &r.Steps[index]
+		if step.To != sender || step.Kind == wire.KindReply || step.Event != nil && step.Event.Outbound {
+			continue
+		}
+		if index == 0 {
+			return 0
+		}
+		if step.ReceiveTime <= member.event.EffectiveTime && (activation == NoStep || step.ReceiveTime >= r.Steps[activation].ReceiveTime) {
+			activation = index
+		}
+	}
+	return activation
 }
 
 func (r *Run) findStep(event *wire.Event) int {

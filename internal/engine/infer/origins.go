@@ -323,7 +323,7 @@ func (a *assembly) convertAlternativeOrigin(run *Run, source *alternativeOrigin)
 }
 
 // linkUnmodeledFailures gives each failure that this host sent outside its rule the likeliest cause: the first
-// failure that the run's outermost activation took in.
+// failure that its activation took in.
 func (r *Run) linkUnmodeledFailures() {
 	for index := range r.Steps {
 		step := &r.Steps[index]
@@ -333,8 +333,8 @@ func (r *Run) linkUnmodeledFailures() {
 		step.CauseConfidence = unknownConfidence * step.Confidence
 		for earlier := 1; earlier < index && step.Cause == NoStep; earlier++ {
 			other := &r.Steps[earlier]
-			isTakenIn := other.Parent == 0 && !other.Failure ||
-				other.Kind == wire.KindReply && other.Parent > 0 && r.Steps[other.Parent].Parent == 0
+			isTakenIn := other.Parent == step.Parent && !other.Failure ||
+				other.Kind == wire.KindReply && other.Parent > 0 && r.Steps[other.Parent].Parent == step.Parent
 			if isTakenIn && other.HasFailed() && !other.Recovered && other.SendTime <= step.SendTime {
 				step.Cause = earlier
 			}

@@ -71,7 +71,8 @@ func TestFailureIsACauseOnlyAsFarAsTheModelShowsDependence(t *testing.T) {
 			[]model.Step{move, newExitStep(ownFault, newDecision(true, "Blocked", 16, 300))}, once, NoStep, 0.7, 0.98,
 		},
 		"more frequent only by chance": {
-			[]model.Step{move, newExitStep(newDecision(false, "Moved", 5, 350), newDecision(true, "Blocked", 5, 143))}, once, NoStep, 0.6, 0.98,
+			[]model.Step{move, newExitStep(newDecision(false, "Moved", 5, 350), newDecision(true, "Blocked", 5, 143))},
+			once, NoStep, 0.6, 0.98,
 		},
 		"always after a failure": {
 			[]model.Step{move, newExitStep(ownFault, newDecision(true, "Blocked", 300, 300))}, once, firstReply, 0.99, 1,
