@@ -19,15 +19,19 @@ func (p *peerTap) belongsToHost(absent absentSegment, tile timeline.Tile, localT
 	if !p.isServiceAddress(connection.Flow.Destination) {
 		return true
 	}
-	return p.holdsAddress(connection.Flow.Destination, localTime) && !p.isHeldElsewhere(absent, tile)
+	if !p.holdsAddress(connection.Flow.Destination, localTime, directions[:]...) || p.isHeldElsewhere(absent, tile, 1) {
+		return false
+	}
+	// Only the holder receives on the address. Otherwise the next holder's clock may be as far off as any.
+	return p.holdsAddress(connection.Flow.Destination, localTime, decode.Inbound) || !p.isHeldElsewhere(absent, tile, maxSkewTiles+1)
 }
 
 // isHeldElsewhere reports whether the tap of another host that lists a service address holds a segment of the peer's
-// tile. A host that has given up the address may still send on it, so its own traffic does not prove the opposite.
-func (p *peerTap) isHeldElsewhere(absent absentSegment, tile timeline.Tile) bool {
+// tile, within radius of that. A host that has given up the address may still send on it.
+func (p *peerTap) isHeldElsewhere(absent absentSegment, tile, radius timeline.Tile) bool {
 	var requests []ExchangeRequest
 	for _, other := range p.model.Deployment.ListAddressHosts(absent.connection.Flow.Destination.Addr()) {
-		for next := tile - 1; next <= tile+1 && other != p.host && other != p.peer && p.isCaptured(other); next++ {
+		for next := tile - radius; next <= tile+radius && other != p.host && other != p.peer && p.isCaptured(other); next++ {
 			requests = append(requests, ExchangeRequest{Host: other, Peer: p.peer, Tile: next})
 		}
 	}

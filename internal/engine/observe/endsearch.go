@@ -55,7 +55,7 @@ func (s *endSearch) resolveConnection(connection *decode.Connection) resolution 
 			ends, missing = ends[:1], nil
 			break
 		}
-		if len(ends) > 0 && radius > 0 {
+		if len(ends) > 0 && radius == 1 && s.isEnclosed(connection, ends) {
 			break
 		}
 	}
@@ -72,6 +72,18 @@ func (s *endSearch) resolveConnection(connection *decode.Connection) resolution 
 		resolved.nextPeer, resolved.handoverTime = latest.peer, latest.first
 	}
 	return resolved
+}
+
+// isEnclosed reports whether ends hold the first and the last segment of connection, or else its segments in the
+// adjacent tile. No other candidate, whose clock may be further off, can then have held the address.
+func (s *endSearch) isEnclosed(connection *decode.Connection, ends []otherEnd) bool {
+	continuesIn := func(tile timeline.Tile, end otherEnd) bool {
+		held, _ := s.findEnds(s.readCapturedPackets(tile).FindConnection(connection.Flow), []deployment.HostIndex{end.peer}, 1)
+		return len(held) > 0
+	}
+	span := measureConnection(connection)
+	latest := slices.MaxFunc(ends, func(a, b otherEnd) int { return cmp.Compare(a.last, b.last) })
+	return (ends[0].first == span.Start || continuesIn(s.tile-1, ends[0])) && (latest.last == span.End-1 || continuesIn(s.tile+1, latest))
 }
 
 // findEnds returns what the candidates hold of connection within radius of s.tile, earliest first, and the unreadable

@@ -61,13 +61,15 @@ func hasCommonContent(connection, other *decode.Connection) bool {
 }
 
 // measureConnection returns the range from the first segment of connection to its last.
-func measureConnection(connection *decode.Connection) (span timeline.Range) {
-	for _, segments := range connection.Segments {
-		if len(segments) > 0 {
-			span = span.Hull(timeline.Range{Start: segments[0].Time, End: segments[len(segments)-1].Time + 1})
-		}
+func measureConnection(connection *decode.Connection) timeline.Range {
+	return measureSegments(connection.Segments[decode.Inbound]).Hull(measureSegments(connection.Segments[decode.Outbound]))
+}
+
+func measureSegments(segments []decode.Segment) timeline.Range {
+	if len(segments) == 0 {
+		return timeline.Range{}
 	}
-	return span
+	return timeline.Range{Start: segments[0].Time, End: segments[len(segments)-1].Time + 1}
 }
 
 // measureCommonSegments returns the range of those segments of connection that its other end holds too. Of several
@@ -100,14 +102,17 @@ func (r *reader) findTranslatedFlow(atPeer *decode.Connection, center timeline.T
 	return flow, false
 }
 
-// holdsAddress reports whether the host's tap shows it using the address of endpoint both before and after time.
-func (r *reader) holdsAddress(endpoint wire.Endpoint, time int64) bool {
+// holdsAddress reports whether the host's tap shows it using the address of endpoint, in the given directions, both
+// before and after time.
+func (r *reader) holdsAddress(endpoint wire.Endpoint, time int64, directions ...decode.Direction) bool {
 	var used timeline.Range
 	for tile := timeline.TileAt(time) - 1; tile <= timeline.TileAt(time)+1; tile++ {
 		connections := r.readPackets(tile).Connections
 		for i := range connections {
-			if connections[i].Flow.Source.Addr() == endpoint.Addr() {
-				used = used.Hull(measureConnection(&connections[i]))
+			for _, direction := range directions {
+				if connections[i].Flow.Source.Addr() == endpoint.Addr() {
+					used = used.Hull(measureSegments(connections[i].Segments[direction]))
+				}
 			}
 		}
 	}

@@ -97,6 +97,23 @@ func TestServiceAddressResolvesToTheHostThatHoldsIt(t *testing.T) {
 	}
 }
 
+func TestServiceAddressResolvesToAStandbyWithASkewedClock(t *testing.T) {
+	for _, skew := range []time.Duration{700 * time.Millisecond, -700 * time.Millisecond} {
+		s := newSite(t, simulateWorkload(t, "full"))
+		moveTime := s.coverage.Start + int64(3100*time.Millisecond)
+		standby := s.failOver(moveTime)
+		s.shiftClock(standby, skew)
+		tile := timeline.TileAt(moveTime)
+		for host, observations := range s.observeHosts(tile.Range()) {
+			for _, event := range observations[0].Events {
+				if event.Peer == 1 && event.Origin == wire.Captured && event.Time > moveTime+int64(50*time.Millisecond) {
+					t.Fatalf("with a skew of %s, host %d has the old holder as its peer %s after the move", skew, host, time.Duration(event.Time-moveTime))
+				}
+			}
+		}
+	}
+}
+
 func TestTranslatedAddressGivesOneIDAtBothTaps(t *testing.T) {
 	for name, index := range map[string]int{"public address first": 0, "public address second": 1} {
 		t.Run(name, func(t *testing.T) {
