@@ -29,3 +29,9 @@ idle time is partial until 40 s are flushed; it was 2 s.
 
 **Left.** A call that stalls exactly when a hole with messages of several sizes opens can still get a false gap, if its reply is over 1.5 s late. A drop
 count that spans over 2 s, as that of a whole pcapng file, is only `possible_loss`.
+
+## The backward search (`core-slow-reply-paired-with-invented-call`)
+
+An independent tester (a model) of the core found the same rule in `findCall`: after 1 s, any burst before a reply passed for the loss of its call, although
+the captured call lay further back. The search now ends early only for a call id below 32 bits, and only at a hole on the call's flow.
+`TestBurstNearASlowCallInventsNoMessage` shows it. A lost call that its neighbours' ids do not locate now costs a search of the whole longest activation.

@@ -25,19 +25,21 @@ func (o *Observer) ExplainAbsence(
 		}
 		verdict, absent := r.testSkew(peer, instant)
 		missing = append(missing, absent...)
+		skewed := timeline.Missing{Host: o.model.Deployment.Hosts[host].Name, Range: tile.Range(), Reason: timeline.ClockSkew}
 		if verdict == skewBeyondLimit {
-			missing = append(missing, timeline.Missing{
-				Host:   o.model.Deployment.Hosts[host].Name,
-				Range:  tile.Range(),
-				Reason: timeline.ClockSkew,
-			})
-		} else {
-			missing = append(missing, o.convertCauses(host, tile, r.diagnoseAbsentFlow(peer, flow, outbound, tile))...)
+			missing = append(missing, skewed)
+		} else if cause := r.diagnoseAbsentFlow(peer, flow, outbound, tile); cause != "" {
+			missing = append(missing, o.convertCauses(host, tile, cause)...)
+		} else if verdict == skewUntested && !timeline.HasTransient(absent) {
+			skewed.Detail = untestedDetail
+			missing = append(missing, skewed)
 		}
 	}
 	r.removeUndecided(tile)
 	return append(missing, selectUnreadable(r.missing)...), r.err
 }
+
+const untestedDetail = "its tap lacks a peer's message, and has no packet in common with that peer by which to compare their clocks"
 
 const translationCause = "its capture shows a peer's connection with other ports or addresses, " +
 	"so they are translated on the way; capture on the same side of the translation"

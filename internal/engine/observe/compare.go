@@ -50,6 +50,21 @@ func (r *repair) compareTaps(exchange *decode.Packets, center timeline.Tile) *co
 	return result
 }
 
+// compareWithTile is compareTaps for the host's packets own alone.
+func (r *repair) compareWithTile(exchange, own *decode.Packets) *comparison {
+	result := &comparison{offsets: noOffsets}
+	for i := range exchange.Connections {
+		connection := &exchange.Connections[i]
+		local := findOtherEnd(connection, own)
+		for _, direction := range directions {
+			if local != nil {
+				r.compareFlow(result, connection, [3]*decode.Connection{local, {}, {}}, direction)
+			}
+		}
+	}
+	return result
+}
+
 // pairConnection returns a connection of the peer under the flow that the host's tap gives it, and the host's packets of
 // that flow in the tiles before, at and after center.
 func (r *repair) pairConnection(connection *decode.Connection, center timeline.Tile) (*decode.Connection, [3]*decode.Connection) {

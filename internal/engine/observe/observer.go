@@ -7,6 +7,7 @@
 //	resolution   the same, with the peers of service addresses and without address translation
 //	tap holes    the sequence numbers that those lack
 //	neighbours   for a quiet host, its packets as the taps of all its neighbours captured them
+//	peer tiles, tile clock  when the host last had traffic with a peer, and the offset of their clocks then
 //	offset, skew whether a peer's clock is too far from the host's to compare their taps
 //	audit        for a busy host, the peers that have traffic with it of a kind that its tap lacks
 //	outage       whether a tile without frames lies in an interruption of the capture
@@ -44,7 +45,10 @@ const (
 	tapStage
 	tapHoleStage
 	neighbourStage
+	peerTileStage
+	tileClockStage
 	offsetStage
+	distantOffsetStage
 	skewStage
 	auditStage
 	outageStage

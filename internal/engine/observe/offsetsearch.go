@@ -1,28 +1,46 @@
 package observe
 
 import (
+	"cmp"
 	"time"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/model/deployment"
 )
 
+type offsetSearch struct{ before, after time.Duration }
+
 // offsetSearches holds the growing ranges around an instant in which a packet of both taps is searched. Only those that
 // reach past the instant wait for coverage.
-var offsetSearches = [...]struct{ before, after time.Duration }{
+var offsetSearches = []offsetSearch{
 	{8 * time.Second, 0}, {32 * time.Second, 0},
 	{32 * time.Second, 2 * time.Second}, {32 * time.Second, 5 * time.Second}, {32 * time.Second, 10 * time.Second},
 }
 
+// distantSearches is offsetSearches for two hosts whose clocks nothing nearer has tested.
+var distantSearches = []offsetSearch{{128 * time.Second, 0}, {512 * time.Second, 0}}
+
 // searchOffset returns the verdict of the packet nearest to t.instant that the taps of a and b both hold. The search
 // is long, so the instants of one slot share it.
 func (t *skewTest) searchOffset(a, b deployment.HostIndex) skewVerdict {
+	return t.runOffsetSearches(offsetStage, offsetSearches, a, b)
+}
+
+// searchDistantOffset is the last resort after searchOffset. Without a packet in both taps, an absent one is no sign of loss.
+func (t *skewTest) searchDistantOffset(a, b deployment.HostIndex) skewVerdict {
+	if timeline.HasTransient(t.missing) {
+		return skewUntested
+	}
+	return cmp.Or(t.runOffsetSearches(distantOffsetStage, distantSearches, a, b), skewUntested)
+}
+
+func (t *skewTest) runOffsetSearches(stage Stage, searches []offsetSearch, a, b deployment.HostIndex) skewVerdict {
 	r, start := t.newReader(t.store, min(a, b)), timeline.SlotAt(max(t.instant, 0)).Range().Start
 	r.err = t.err
-	key := Key{Tile: timeline.TileAt(start), Host: r.host, Stage: offsetStage, Part: int32(max(a, b))}
+	key := Key{Tile: timeline.TileAt(start), Host: r.host, Stage: stage, Part: int32(max(a, b))}
 	result := readPart(r, key, func(r *reader, _ timeline.Tile) *skewResult {
 		search := &skewTest{Observer: r.Observer, store: r.store, instant: start}
-		verdict := search.findNearestCopy(min(a, b), max(a, b))
+		verdict := search.findNearestCopy(searches, min(a, b), max(a, b))
 		r.err = search.err
 		return &skewResult{verdict, timeline.NormalizeMissing(search.missing)}
 	})
@@ -32,10 +50,10 @@ func (t *skewTest) searchOffset(a, b deployment.HostIndex) skewVerdict {
 
 // findNearestCopy reads each tile once. It reads no further ahead than the first range with an unflushed tile, since
 // every use of the result has to confirm that each such tile is still absent.
-func (t *skewTest) findNearestCopy(a, b deployment.HostIndex) skewVerdict {
+func (t *skewTest) findNearestCopy(searches []offsetSearch, a, b deployment.HostIndex) skewVerdict {
 	taps, center := newExchangeLogs(), timeline.TileAt(t.instant)
 	first, last := center+1, center // of the tiles in taps
-	for _, search := range offsetSearches {
+	for _, search := range searches {
 		nextFirst, nextLast := timeline.TileAt(t.instant-int64(search.before)), timeline.TileAt(t.instant+int64(search.after))+1
 		earlierCount := len(t.missing)
 		t.addTaps(taps, appendPairRequests(appendPairRequests(nil, a, b, nextFirst, first-1), a, b, last+1, nextLast))

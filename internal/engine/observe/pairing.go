@@ -109,8 +109,9 @@ func (s *callSearch) findCall(skipCount int) callLink {
 		if s.isPassed && s.acceptsSibling() {
 			return s.linkCall(s.sibling)
 		}
-		if distance == timeline.CountTiles(lostCallLookback) && s.hasRecentSameTileReply() {
-			if link, found := s.findLoss(timeline.Range{Start: s.reply.Time - timeline.TileLength, End: s.upper}); found {
+		// An id that is wide enough proves its call at any distance. A narrower one may match a call whose reply was lost.
+		if distance == timeline.CountTiles(lostCallLookback) && s.idBits < 32 && s.hasRecentSameTileReply() {
+			if link, found := s.findHole(timeline.Range{Start: s.reply.Time - timeline.TileLength, End: s.upper}); found {
 				return link
 			}
 		}
@@ -288,6 +289,17 @@ func (s *callSearch) scanCalls(tile timeline.Tile) (link callLink, found bool) {
 // findLoss returns the latest hole in span on a flow that can have carried the call. Without one, it
 // returns the latest range in span in which every tap between the two hosts may have missed packets.
 func (s *callSearch) findLoss(span timeline.Range) (link callLink, found bool) {
+	if link, found = s.findHole(span); found || span.IsEmpty() {
+		return link, found
+	}
+	if bursts := s.listMaskingBursts(s.reply, span); len(bursts) > 0 {
+		return callLink{lossSpan: bursts[len(bursts)-1]}, true
+	}
+	return link, false
+}
+
+// findHole is findLoss for the holes alone.
+func (s *callSearch) findHole(span timeline.Range) (link callLink, found bool) {
 	if span.IsEmpty() {
 		return link, false
 	}
@@ -295,9 +307,6 @@ func (s *callSearch) findLoss(span timeline.Range) (link callLink, found bool) {
 		if (hole.Flow == s.reply.ID.Flow.Reverse() || slices.Contains(s.flows, hole.Flow)) && hole.Span.End-1 > span.Start {
 			return callLink{lossSpan: hole.Span.Intersect(span), hole: hole}, true
 		}
-	}
-	if bursts := s.listMaskingBursts(s.reply, span); len(bursts) > 0 {
-		return callLink{lossSpan: bursts[len(bursts)-1]}, true
 	}
 	return link, false
 }

@@ -34,6 +34,7 @@ type peerTap struct {
 	matched      *offsetRange     // set if the host's tap holds all of the repaired tile
 	suspected    []timeline.Range // the ranges for which it was consulted
 	searched     []timeline.Tile  // whose absent segments have been recovered
+	isUntested   bool             // nothing shows that the clock of the peer is near the host's
 	isPrefetched bool             // see prefetchAroundSkew
 }
 
@@ -148,11 +149,12 @@ func (p *peerTap) updateShift(clock *clockMap) bool {
 	return true
 }
 
-// listTiles returns the peer's tiles that cover spans, which are on the host's clock.
-func (p *peerTap) listTiles(spans []timeline.Range) []peerTile {
+// listTiles returns the peer's tiles that cover spans, which are on the host's clock. isDetected says that the
+// connections with the peer show the loss.
+func (p *peerTap) listTiles(spans []timeline.Range, isDetected bool) []peerTile {
 	p.suspected = append(p.suspected, spans...)
 	if len(p.readExchange(p.tile).Connections) == 0 {
-		return p.coverSpans(spans, -assumedSkew, assumedSkew)
+		return p.coverByEarlierOffset(spans, isDetected)
 	}
 	if offsets, isMatched := p.matchTile(p.tile); isMatched {
 		return p.coverSpans(spans, offsets.min-offsetMargin, offsets.max+offsetMargin)
@@ -162,7 +164,7 @@ func (p *peerTap) listTiles(spans []timeline.Range) []peerTile {
 	}
 	same := p.compareTile(p.tile)
 	if !same.hasAnchors() {
-		return p.coverSpans(spans, -assumedSkew, assumedSkew)
+		return p.coverByEarlierOffset(spans, isDetected)
 	}
 	return p.coverSpans(spans, same.offsets.min-offsetMargin, same.offsets.max+offsetMargin)
 }
@@ -220,6 +222,10 @@ func (p *peerTap) recoverTile(tile timeline.Tile) {
 	if clock != nil && p.updateShift(clock) {
 		clock = p.findClock(tile)
 	}
+	nearClock := clock
+	if clock == nil {
+		clock = p.findLatestClock(tile-maxOffsetAge, tile)
+	}
 	earlierCount := len(p.recovered)
 	for _, absent := range p.compareTile(tile).absent {
 		segment := decode.RecoveredSegment{Segment: *absent.Segment, Payload: absent.connection.GetPayload(absent.Segment)}
@@ -239,7 +245,7 @@ func (p *peerTap) recoverTile(tile timeline.Tile) {
 		// The messages would be on the right clock, but could not be joined to the peer's.
 		p.missing = append(p.missing, timeline.Missing{Host: p.model.Deployment.Hosts[p.host].Name, Range: p.tile.Range(), Reason: timeline.ClockSkew})
 		p.recovered = p.recovered[:earlierCount]
-	} else if p.isSkewed(tile, clock) {
+	} else if p.isSkewed(tile, nearClock) {
 		p.recovered = p.recovered[:earlierCount]
 	}
 }
@@ -256,5 +262,6 @@ func (p *peerTap) isSkewed(tile timeline.Tile, clock *clockMap) bool {
 	if verdict >= skewUnproved { // otherwise the absent packets could be the sign of a wrong tap
 		p.awaitCoverage(selectUnreadable(missing), p.tile.Range())
 	}
-	return verdict >= skewUnproved
+	p.isUntested = p.isUntested || verdict == skewUntested
+	return verdict >= skewUnproved && verdict != skewUntested
 }

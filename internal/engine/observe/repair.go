@@ -109,18 +109,21 @@ func repairTile(source *reader, tile timeline.Tile) *repairedPackets {
 	holes := selectHoles(slices.Concat(r.readTapHoles(tile), r.readTapHoles(tile+1)), r.span)
 	detected := r.findSuspectedLosses(holes)
 	r.prefetchExchanges(detected)
-	r.consultPeers(detected)
+	r.consultPeers(detected, true)
 	bursts := slices.Concat(own.Drops, r.findUnfilled(holes))
 	suspected := slices.Clone(bursts)
 	for i := range r.recovered {
 		suspected = append(suspected, newRangeAround(r.recovered[i].Time, burstRadius))
 	}
-	r.consultPeers(r.propagateSuspectedLosses(suspected))
+	r.consultPeers(r.propagateSuspectedLosses(suspected), false)
 	slices.SortStableFunc(r.recovered, func(a, b recoveredSegment) int { return cmp.Compare(a.Time, b.Time) })
 	r.discardTimeShifted(bursts)
 	r.discardUnconfirmedControls(bursts)
 	r.markUnknownDelivery(bursts)
 	cause := cmp.Or(r.diagnoseAbsentTraffic(), r.diagnoseOneWayTraffic())
+	if cause == "" { // a tap on the wrong interface explains why it shares no packet with its peers
+		r.recovered = slices.DeleteFunc(r.recovered, func(segment recoveredSegment) bool { return r.peers[segment.peer].isUntested })
+	}
 	r.missing = append(r.missing, r.convertCauses(r.host, tile, cause)...)
 	for _, tap := range r.peers {
 		tap.recordMissing()
@@ -223,12 +226,12 @@ func (r *repair) listSameTiles(suspected suspectedLosses) (tiles []peerTile) {
 
 // consultPeers recovers what the captured ones of the suspected peers hold, with at most two batches of reads:
 // the tile itself, which gives the clock difference, and then the tiles into which that moves the ranges.
-func (r *repair) consultPeers(suspected suspectedLosses) {
+func (r *repair) consultPeers(suspected suspectedLosses, isDetected bool) {
 	var coveringTiles []peerTile
 	sameTiles := r.listSameTiles(suspected)
 	r.fetchExchanges(sameTiles)
 	for _, same := range sameTiles {
-		coveringTiles = append(coveringTiles, same.tap.listTiles(suspected.getSpans(same.tap.peer))...)
+		coveringTiles = append(coveringTiles, same.tap.listTiles(suspected.getSpans(same.tap.peer), isDetected)...)
 	}
 	r.fetchExchanges(coveringTiles)
 	for _, covering := range coveringTiles {

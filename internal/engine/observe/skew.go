@@ -33,6 +33,7 @@ const (
 	skewUnknown skewVerdict = iota // there is too little traffic
 	skewWithinLimit
 	skewUnproved // the taps share no packet, but absent coverage may hold the copies
+	skewUntested // no tap shares a packet with another, so the clocks may differ by any amount
 	skewBeyondLimit
 )
 
@@ -77,7 +78,13 @@ func (r *reader) computeSkew(peer deployment.HostIndex, instant int64) *skewResu
 		verdict = cmp.Or(test.searchOffset(r.host, peer), verdict)
 	}
 	if verdict == skewUnknown {
-		verdict = max(test.searchReferences(r.host, peer), test.searchReferences(peer, r.host))
+		own, other := test.searchReferences(r.host, peer), test.searchReferences(peer, r.host)
+		if verdict = max(own, other); verdict == skewWithinLimit {
+			verdict = min(own, other)
+		}
+	}
+	if verdict == skewUnknown {
+		verdict = test.searchDistantOffset(r.host, peer)
 	}
 	r.err = test.err
 	var required timeline.Range

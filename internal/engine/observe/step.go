@@ -14,6 +14,9 @@ import (
 // Below minTrustedPacketRate packets per second, the few segments that a step has shifted may all lie in a burst by chance.
 const minTrustedPacketRate = 400
 
+// Fewer than minOrderedCount segments of a flow can be in order although a backward step has interleaved two periods.
+const minOrderedCount = 32
+
 // discardTimeShifted removes the recovered segments that only seem missed, because a step of one of the two
 // clocks has put the host's copies beyond the compared tiles. The times of the other segments from that peer
 // are then unreliable, so it removes those too. bursts are ranges in which the tap is known to have missed packets.
@@ -69,7 +72,7 @@ func (r *repair) findCopyRange(bursts []timeline.Range) (first, last timeline.Ti
 		if position.isOutOfOrder {
 			return r.tile - radius, r.tile + radius
 		}
-		if !position.isPreceded {
+		if !position.isPreceded || position.segmentCount < minOrderedCount && !r.hasLaterAnchor(segment) {
 			first = r.tile - radius
 		}
 		if segment.comparedTile != r.tile {
@@ -90,6 +93,14 @@ func (r *repair) findCopyRange(bursts []timeline.Range) (first, last timeline.Ti
 	return first, last
 }
 
+// hasLaterAnchor reports whether both taps hold a later packet of the peer's tile of segment at the same offset, so that
+// no clock has stepped before it.
+func (r *repair) hasLaterAnchor(segment *recoveredSegment) bool {
+	return slices.ContainsFunc(r.peers[segment.peer].compareTile(segment.peerTile).anchors, func(other anchor) bool {
+		return other.peerTime > segment.PeerTime && measureDistance(other.offset, segment.Time-segment.PeerTime) < assumedSkew
+	})
+}
+
 // isOverlaid reports whether an acknowledgement or datagram number that the host sent in tile is lower than the
 // one before it, as happens where a backward step of its clock has given two periods the same times.
 func (r *reader) isOverlaid(tile timeline.Tile) bool {
@@ -106,9 +117,60 @@ func (r *reader) isOverlaid(tile timeline.Tile) bool {
 	return false
 }
 
+const overlayCause = "its clock stepped back, so its capture holds two periods with the same times; " +
+	"split the capture at the step, and shift one part with editcap -t"
+
+// diagnoseOverlay returns the cause if a backward step of more than maxClockStep has given two periods the times of
+// tile, or else "". The acknowledgement numbers that a host sends never decrease, except by a capture's reordering.
+func (r *reader) diagnoseOverlay(tile timeline.Tile) string {
+	if !r.isOverlaid(tile) {
+		return ""
+	}
+	for _, connection := range r.readPackets(tile).Connections {
+		var sent []decode.Segment
+		for _, part := range r.readLocalConnections(connection.Flow, tile) {
+			sent = append(sent, part.Segments[decode.Outbound]...)
+		}
+		isOtherConnection := func(segment decode.Segment) bool { return isOpening(segment) || !segment.SharesNetwork(&sent[0]) }
+		if !slices.ContainsFunc(sent, isOtherConnection) && countLateSegments(sent, connection.Flow.Transport) >= minSeparateLosses {
+			return overlayCause
+		}
+	}
+	return ""
+}
+
+// countLateSegments returns how often sent, one flow in time order, falls back behind a segment whose time is over
+// maxClockStep earlier. A restart does so once, and copies do not count.
+func countLateSegments(sent []decode.Segment, transport wire.Transport) (count int) {
+	getProgress := func(segment *decode.Segment) uint32 {
+		if transport == wire.TCP {
+			return segment.Acknowledgement
+		}
+		return segment.Sequence
+	}
+	isSeen := map[[2]uint32]bool{}
+	for i, earlier := 0, 0; i < len(sent); i++ {
+		key := [2]uint32{sent[i].Sequence, sent[i].Acknowledgement}
+		isCopy := isSeen[key]
+		isSeen[key] = true
+		for sent[earlier].Time < sent[i].Time-maxClockStep {
+			earlier++
+		}
+		isAhead := func(other decode.Segment) bool {
+			return decode.Subtract(getProgress(&other), getProgress(&sent[i])) > 0
+		}
+		if i > 0 && !isCopy && sent[i].Flags&packet.RST == 0 && isAhead(sent[i-1]) &&
+			slices.ContainsFunc(sent[max(0, earlier-minOrderedCount):earlier], isAhead) {
+			count++
+		}
+	}
+	return count
+}
+
 // flowPosition relates a recovered segment to the host's own segments of its flow in the repaired tile and
 // the two adjacent ones.
 type flowPosition struct {
+	segmentCount int
 	isPreceded   bool // by a lower sequence number, which rules out a copy in an earlier tile
 	isFollowed   bool // by a higher one or by its acknowledgement, which rules out a copy in a later tile
 	isOutOfOrder bool // a higher one comes clearly earlier, or the next one that comes clearly later is lower
@@ -127,6 +189,7 @@ func (r *repair) locateInFlow(recovered *recoveredSegment) (position flowPositio
 		if len(segments) == 0 {
 			continue
 		}
+		position.segmentCount += len(segments)
 		position.isPreceded = position.isPreceded || decode.Subtract(segments[0].Sequence, recovered.Sequence) <= 0
 		position.isFollowed = position.isFollowed || decode.Subtract(segments[len(segments)-1].Sequence, recovered.Sequence) > 0
 		if index := countSegmentsBefore(segments, span.Start); index > 0 {

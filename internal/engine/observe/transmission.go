@@ -24,20 +24,21 @@ const (
 
 // VisitTransmissions calls visit with the times at which the tap of host can hold the TCP message id, if that was
 // retransmitted, until it returns true. The other end of the message has the time instant at the other host. outbound is
-// its direction at host. missing is the unreadable coverage that may hold further transmissions.
+// its direction at host. missing is the unreadable coverage that may hold further transmissions. isAcknowledged says that the
+// sender of an inbound message has received its acknowledgement.
 func (o *Observer) VisitTransmissions(store Store, host deployment.HostIndex, id wire.ID, outbound bool, instant int64,
-	visit func(time int64) (isFound bool)) (missing []timeline.Missing, err error) {
+	visit func(time int64) (isFound bool)) (isAcknowledged bool, missing []timeline.Missing, err error) {
 	r := o.newReader(store, host)
 	if outbound {
 		r.visitEarlierTransmissions(id, instant, visit)
 	} else {
 		for _, sender := range r.listCandidatePeers(id.Flow.Reverse()) {
 			if o.isCaptured(sender) {
-				r.visitLaterTransmissions(sender, id, instant, visit)
+				isAcknowledged = r.visitLaterTransmissions(sender, id, instant, visit) || isAcknowledged
 			}
 		}
 	}
-	return selectUnreadable(r.missing), r.err
+	return isAcknowledged, selectUnreadable(r.missing), r.err
 }
 
 // listTransmissions returns the times of the outbound segments of connection that hold the first byte of id.
@@ -76,34 +77,38 @@ func (r *reader) visitEarlierTransmissions(id wire.ID, instant int64, visit func
 
 // visitLaterTransmissions goes forward through the tap of sender, from its transmission of id at instant until that is
 // acknowledged, or no longer repeated.
-func (r *reader) visitLaterTransmissions(sender deployment.HostIndex, id wire.ID, instant int64, visit func(int64) bool) {
+func (r *reader) visitLaterTransmissions(
+	sender deployment.HostIndex, id wire.ID, instant int64, visit func(int64) bool,
+) (isAcknowledged bool) {
 	isFinal := func(segment decode.Segment) bool {
-		return segment.Time >= instant && (segment.Flags&packet.RST != 0 ||
-			segment.Acknowledges(uint32(id.Sequence)+1))
+		return segment.Time >= instant && (segment.Flags&packet.RST != 0 || segment.Acknowledges(uint32(id.Sequence)+1))
 	}
 	first, deadline := timeline.TileAt(instant), instant+maxFirstTimeout
 	for tile := first; tile <= min(timeline.TileAt(deadline), first+maxRetransmissionTiles); tile++ {
 		exchanges := r.readExchanges([]ExchangeRequest{{Host: sender, Peer: r.host, Tile: tile}})
 		if r.err != nil {
-			return
+			return false
 		}
 		connection := exchanges[0].FindConnection(id.Flow)
-		times := listTransmissions(connection, id)
-		if tile == first && len(times) == 0 || slices.ContainsFunc(times, func(time int64) bool { return time > instant && visit(time) }) ||
-			slices.ContainsFunc(connection.Segments[decode.Inbound], isFinal) {
-			return
+		times, received := listTransmissions(connection, id), connection.Segments[decode.Inbound]
+		if tile == first && len(times) == 0 || slices.ContainsFunc(times, func(time int64) bool { return time > instant && visit(time) }) {
+			return false
+		}
+		if index := slices.IndexFunc(received, isFinal); index >= 0 {
+			return received[index].Flags&packet.RST == 0
 		}
 		if absent := selectUnreadable(exchanges[0].Missing); len(absent) > 0 {
 			r.missing = append(r.missing, absent...)
-			return
+			return false
 		}
 		for _, segment := range decode.SelectSegments(connection.Segments[decode.Outbound], timeline.Range{Start: instant + 1, End: tile.Range().End}) {
 			if segment.Flags&(packet.RST|packet.SYN) != 0 {
-				return
+				return false
 			}
 			if segment.Length > 0 && decode.Subtract(segment.Sequence, uint32(id.Sequence)) <= 0 {
 				deadline = segment.Time + min(decode.MaxBackoff, maxFirstTimeout+3*(segment.Time-instant))
 			}
 		}
 	}
+	return false
 }

@@ -35,12 +35,12 @@ func (r *hostReader) findEvent(probe stitch.Probe, optional bool) (*wire.Event, 
 }
 
 // findRetransmittedEvent returns the other end of a TCP message that arrived more than probe.Radius after its first
-// transmission, or nil.
-func (r *hostReader) findRetransmittedEvent(probe stitch.Probe) (event *wire.Event, err error) {
+// transmission, or nil. isAcknowledged is that of stitch.Match.
+func (r *hostReader) findRetransmittedEvent(probe stitch.Probe) (event *wire.Event, isAcknowledged bool, err error) {
 	if probe.ID.Flow.Transport != wire.TCP || probe.Lost || probe.Radius < stitch.MaxSkew {
-		return nil, nil
+		return nil, false, nil
 	}
-	missing, readErr := r.engine.observer.VisitTransmissions(r.tileLoader, r.host, probe.ID, probe.Outbound, probe.Time,
+	isAcknowledged, missing, readErr := r.engine.observer.VisitTransmissions(r.tileLoader, r.host, probe.ID, probe.Outbound, probe.Time,
 		func(instant int64) bool {
 			moved := probe
 			moved.Time = instant
@@ -48,7 +48,7 @@ func (r *hostReader) findRetransmittedEvent(probe stitch.Probe) (event *wire.Eve
 			return event != nil || err != nil
 		})
 	r.addMissing(missing, true)
-	return event, cmp.Or(err, readErr)
+	return event, isAcknowledged, cmp.Or(err, readErr)
 }
 
 // findNearestEvent scans events, which are sorted by time, outward from probe.Time.

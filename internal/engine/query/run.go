@@ -59,15 +59,21 @@ func (r *hostReader) FindRun(_ context.Context, probe stitch.Probe) (stitch.Matc
 func (r *hostReader) matchProbe(probe stitch.Probe) (stitch.Match, error) {
 	r.dependencies = dependencies{}
 	event, err := r.findEvent(probe, false)
+	if err == nil && event == nil && probe.FieldDigest != 0 {
+		anyFields := probe
+		anyFields.FieldDigest = 0
+		event, err = r.findEvent(anyFields, false)
+	}
+	isAcknowledged := false
 	if err == nil && event == nil {
-		event, err = r.findRetransmittedEvent(probe)
+		event, isAcknowledged, err = r.findRetransmittedEvent(probe)
 	}
 	if err != nil {
 		return stitch.Match{}, err
 	}
 	if event == nil {
 		match, err := r.explainAbsence(probe)
-		match.Missing = timeline.NormalizeMissing(r.missing)
+		match.Missing, match.IsAcknowledged = timeline.NormalizeMissing(r.missing), isAcknowledged
 		return match, err
 	}
 	// Which of a run's events a query probes depends on timing, so the search adds only the absent coverage that can

@@ -21,7 +21,7 @@ func (t *tree) getDelivery(n *node) string {
 	if n.hasObservedEffect || !t.hasTap(n.to.host) || n.receiver != nil && !n.receiver.Event.DeliveryUnknown {
 		return ""
 	}
-	if _, captured := findCaptureTime(n.receiver, n.sender); captured {
+	if _, captured := findCaptureTime(n.receiver, n.sender); captured || n.sender.isAcknowledged {
 		return ""
 	}
 	call := n

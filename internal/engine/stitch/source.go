@@ -27,6 +27,23 @@ type Probe struct {
 	Lost     bool
 	// Digest is 0, or the result of digestDatagram. It distinguishes the datagrams of two VLANs that have one ID.
 	Digest uint32
+	// FieldDigest is 0, or the result of digestFields. It distinguishes the datagrams that have one ID and header because
+	// their numbers have wrapped or restarted. A lookup falls back to 0, since one tap may hold a corrupt copy.
+	FieldDigest uint32
+}
+
+const digestMultiplier = 0x9e3779b97f4a7c15
+
+// digestFields returns a hash of the fields of a UDP message that has any, or else 0.
+func digestFields(event *wire.Event) uint32 {
+	if event.ID.Flow.Transport != wire.UDP || len(event.Fields) == 0 {
+		return 0
+	}
+	var hash uint64
+	for _, field := range event.Fields {
+		hash = (hash + field.Number + 1) * digestMultiplier
+	}
+	return uint32(hash>>32) | 1
 }
 
 // digestDatagram returns a hash of the header of a captured or recovered UDP message, or else 0.
@@ -34,23 +51,23 @@ func digestDatagram(event *wire.Event) uint32 {
 	if event.ID.Flow.Transport != wire.UDP || event.Origin == wire.Lost {
 		return 0
 	}
-	const multiplier = 0x9e3779b97f4a7c15
 	route := uint64(uint32(event.From))<<32 | uint64(uint32(event.To))
-	return uint32(((route*multiplier+event.CallID)*multiplier+uint64(event.Type))*multiplier>>32) | 1
+	return uint32(((route*digestMultiplier+event.CallID)*digestMultiplier+uint64(event.Type))*digestMultiplier>>32) | 1
 }
 
 // NewProbe returns the probe that finds exactly event, of host.
 func NewProbe(host deployment.HostIndex, event *wire.Event) Probe {
 	return Probe{
 		Host: host, ID: event.ID, Time: event.Time, Outbound: event.Outbound, Lost: event.Origin == wire.Lost,
-		Digest: digestDatagram(event),
+		Digest: digestDatagram(event), FieldDigest: digestFields(event),
 	}
 }
 
 // Accepts reports whether event has the probe's ID and flags.
 func (p *Probe) Accepts(event *wire.Event) bool {
 	return event.ID.Sequence == p.ID.Sequence && event.ID == p.ID && event.Outbound == p.Outbound &&
-		(event.Origin == wire.Lost) == p.Lost && (p.Digest == 0 || p.Digest == digestDatagram(event))
+		(event.Origin == wire.Lost) == p.Lost && (p.Digest == 0 || p.Digest == digestDatagram(event)) &&
+		(p.FieldDigest == 0 || p.FieldDigest == digestFields(event))
 }
 
 func (p *Probe) getDistance(event *wire.Event) int64 {
@@ -63,6 +80,8 @@ type Match struct {
 	Step         int        // index of the event in Run.Steps
 	Unanswered   []int      // the steps that are calls and provably have no reply
 	PossibleLoss []timeline.Range
+	// IsAcknowledged is set without Run if the tap of the message's sender holds its TCP acknowledgement.
+	IsAcknowledged bool
 	// Missing is the absent coverage on which Run depends, whichever probe found it, or else that which may hide the event.
 	Missing []timeline.Missing
 	// SearchMissing is the absent coverage that may hold an event nearer to the probe than the one that was found.

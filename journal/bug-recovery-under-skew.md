@@ -1,0 +1,22 @@
+# Under skew or a clock step, messages were misplaced, joined wrongly or doubled (5.5)
+
+**Found by** independent testers (models) of the engine and of the known issues.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| With 0.4 to 1.9 s of skew, one tap's miss on a quiet connection became a network loss, and the messages of a mirror pause appeared 1.9 s later in other traces. | Without a common packet in the same tile, the repair assumed 10 ms of skew. | The offset comes from the host's latest traffic with that peer, up to 32 s back (`observe/offset.go`). A message whose acknowledgement the sender holds is never `not_delivered`. |
+| Datagrams with an 8-bit sequence number were joined to copies of another wrap. | A lookup compared the header only. | It prefers equal fields, and falls back to the header. |
+| After a backward step, a message of an idle flow was in two traces. | Two segments that enclosed it passed for proof of order. | Below 32 segments and without a later packet in both taps, the host's own copy is sought in the past. |
+| A period that a backward step wrote twice gave split traces in complete answers. | Nothing named it in files. | It is `not_understood` where a flow falls back three times behind a segment that is over 100 ms earlier. |
+| A skew of 60 s between quiet hosts passed for tap loss. | Clocks that no packet had tested counted as agreeing. | The search extends to 512 s, and untested clocks are `clock_skew`. The neighbours clear a pair only if they clear both hosts. |
+
+**Tests.** `internal/engine/query/journey_clock_test.go`. Each test fails on 170a731, except `TestTapLossOfQuietHostsIsNoSkew`, which guards the old behaviour.
+
+**Cost.** A host below 1,000 packets a second reads up to 8 s of its own past for each neighbour without traffic in the tile. An exchange that one tap
+missed is partial if it is the only one of its hosts in 512 s.
+
+**Left.** Two datagrams with equal sequence numbers, headers and fields are still joined by raw time. A busy host does not search its past for the peers that
+a burst may concern, so under skew a whole exchange that it missed on an idle flow is not recovered; nor is one that a quiet host missed over 8 s after their last packet.
+
+`known-19` is open: with half of 600 hosts 2.5 s ahead, a window query on files takes over 10 s. A profile on 120 hosts shows no single waste: the failed
+lookups take 23% of the time, the skew tests 12%, and the repair and decoding of the tiles that they reach most of the rest.
