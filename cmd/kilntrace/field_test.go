@@ -46,29 +46,9 @@ func runFieldCommand(t testing.TB, arguments []string, statuses ...int) (output,
 
 // openFieldBugs holds the known issue of each input that does not give its expected result.
 var openFieldBugs = map[string]string{
-	"http-status-line-in-body":   "6.1",
-	"http-request-in-body":       "6.1",
-	"http-method-name-in-body":   "6.1",
-	"http-request-after-upgrade": "6.1",
-
-	"http-response-before-request": "6.2",
-
-	"binary-reply-cut-by-close":        "6.4",
-	"http-unframed-body-reset":         "6.4",
-	"http-half-close-cut-response":     "6.4",
-	"http-reset-before-retransmission": "6.4",
-	"http-reset-after-upload":          "6.4",
-	"http-connect-chunked":             "6.4",
-	"tcp-reset-with-payload":           "6.4",
-	"tcp-reset-outside-window":         "6.4",
-
-	"tcp-syn-accepted-after-refusal": "6.5",
-
 	"udp-fragments-in-two-tiles": "6.6",
 
-	"http-status-line-whitespace":   "6.7",
-	"http-folded-transfer-encoding": "6.7",
-	"http-query-semicolon":          "6.7",
+	"http-query-semicolon": "6.7",
 
 	"otlp-retries-in-one-client-span": "7.7",
 	"jaeger-partial-span-first":       "7.7",
@@ -195,7 +175,9 @@ func formatObservedSteps(explained trace.Trace) string {
 		} else if step.Label == trace.Observed {
 			words = append(words, step.Type)
 		}
-		if step.Outcome != "" {
+		if step.Outcome != "" && step.Label == trace.Observed {
+			words[len(words)-1] += "!" + step.Outcome
+		} else if step.Outcome != "" {
 			words = append(words, step.Outcome)
 		}
 	}

@@ -14,10 +14,8 @@ import (
 const (
 	// connectTimeout is how long after its first SYN a connection may be established without being a failure.
 	connectTimeout = int64(4 * time.Second)
-	// initialSYNInterval is the time to the first retransmission of a SYN (RFC 6298). It then doubles at most.
-	initialSYNInterval = int64(time.Second)
-	// maxSYNInterval is how far back the earlier transmission of an unanswered SYN is searched.
-	maxSYNInterval = int64(17 * time.Second)
+	// maxRefusalInterval is how soon a caller repeats a SYN that was refused, as Windows does after 500 ms.
+	maxRefusalInterval = int64(600 * time.Millisecond)
 	// maxRejectionDelay is how soon after accepting a connection a server must close it to reject it. A later
 	// close is an idle timeout.
 	maxRejectionDelay = int64(250 * time.Millisecond)
@@ -31,17 +29,21 @@ type attempt struct {
 	direction Direction // of syn
 	outcome   wire.ConnectionError
 	end       arrival // of the packet that shows outcome; unused for wire.ConnectionTimeout
+	// isUndecided says that the only SYN has no answer, and that the tap has dropped packets that may hold one.
+	isUndecided bool
 }
 
-// addAttempt adds the events of the current incarnation that lie in the tile, if it failed before it
-// carried payload.
-func (c *connectionDecoder) addAttempt() {
-	a, found := c.findFailedAttempt()
-	if !found {
-		return
-	}
+// addAttempt adds the events of a, the failed attempt of the current incarnation, that lie in the tile.
+func (c *connectionDecoder) addAttempt(a attempt) {
 	from, to, isExpected := c.findAttemptComponents(a)
 	if !isExpected {
+		return
+	}
+	if a.isUndecided {
+		if c.span.Contains(a.syn.Time) {
+			c.tap.Causes = normalizeCauses(append(c.tap.Causes, "a connection attempt has no answer, but the capture has dropped "+
+				"packets that may hold one; capture with a larger buffer"))
+		}
 		return
 	}
 	initialSequence := a.syn.Sequence - 1
@@ -79,9 +81,10 @@ func (c *connectionDecoder) addConnectionFailure(
 	}
 }
 
-// findFailedAttempt returns the failed attempt to which the segments of the current tile belong.
+// findFailedAttempt returns the attempt to which the segments of the current tile belong, if it failed before the
+// connection carried payload.
 func (c *connectionDecoder) findFailedAttempt() (a attempt, found bool) {
-	if c.site == nil || c.current.hasPayload() {
+	if c.site == nil || c.current.Flow.Transport != wire.TCP || c.current.hasEstablishedPayload() {
 		return a, false
 	}
 	// Only an ICMP error can be late: a router first waits for ARP.
@@ -90,15 +93,19 @@ func (c *connectionDecoder) findFailedAttempt() (a attempt, found bool) {
 		firstOffset = -timeline.CountTiles(connectTimeout)
 	}
 	for a, found = c.findSYN(firstOffset, 0); found; {
-		c.findOutcome(&a)
-		if a.outcome == wire.NoConnectionError || a.syn.offset < -timeline.CountTiles(connectTimeout) {
+		if a.syn.offset < -timeline.CountTiles(connectTimeout) {
+			break
+		}
+		if c.findOutcome(&a); a.outcome == wire.NoConnectionError {
 			break
 		}
 		interval := connectTimeout
 		if a.outcome == wire.ConnectionTimeout {
-			interval = maxSYNInterval
+			interval = maxBackoff
 		}
+		c.isSearching = true
 		earlier, isRetransmission := c.findSYN(a.syn.offset-timeline.CountTiles(interval)-1, a.syn.offset-1)
+		c.isSearching = false
 		if !isRetransmission {
 			return a, true
 		}
@@ -110,7 +117,7 @@ func (c *connectionDecoder) findFailedAttempt() (a attempt, found bool) {
 // findSYN returns the first SYN of the latest tile at the offsets first to last that has one, unless a
 // payload follows it.
 func (h *history) findSYN(first, last int) (a attempt, found bool) {
-	for offset := last; offset >= first && !h.getConnection(offset).hasPayload(); offset-- {
+	for offset := last; offset >= first && !h.getConnection(offset).hasEstablishedPayload() && !h.lacksWholeTile(offset); offset-- {
 		for direction := range directionCount {
 			if syn, found := h.findSegment(direction, offset, offset, (*Segment).isOpening); found {
 				return attempt{syn: syn, direction: direction}, true
@@ -120,23 +127,26 @@ func (h *history) findSYN(first, last int) (a attempt, found bool) {
 	return a, false
 }
 
-// findOutcome sets a.outcome and a.end. It reads later tiles only while the SYN can still be retransmitted.
+// findOutcome sets a.outcome, a.end and a.isUndecided. It reads later tiles only while the SYN can still be repeated.
 func (c *connectionDecoder) findOutcome(a *attempt) {
-	latestSYN := a.syn.Time
-	deadline := latestSYN + initialSYNInterval
-	for offset := a.syn.offset; c.getSpan(offset).Start <= deadline+timeline.TileLength; offset++ {
+	a.outcome = wire.ConnectionTimeout
+	deadline := a.syn.Time + connectTimeout
+	firstAnswer := timeline.Range{Start: a.syn.Time, End: a.syn.Time + maxRejectionDelay}
+	isRepeated, hasDrops, lacksCoverage := false, false, false
+	for offset := a.syn.offset; c.getSpan(offset).Start <= deadline; offset++ {
 		connection := c.getConnection(offset)
 		for direction, segment := range connection.iterateSegments() {
 			switch {
-			case segment.isOpening():
-				interval := max(initialSYNInterval, 2*(segment.Time-latestSYN))
-				latestSYN = segment.Time
-				deadline = min(segment.Time+interval, a.syn.Time+connectTimeout-timeline.TileLength)
+			case segment.Time > deadline:
+			case segment.isOpening(): // the caller has had no answer, or has not accepted it
+				isRepeated = isRepeated || segment.Time >= a.syn.Time+maxSYNCopyDelay
+				deadline = a.syn.Time + connectTimeout
 			case direction != a.direction && segment.Flags&packet.RST != 0:
-				a.outcome = wire.ConnectionRefused
-				a.end = connection.describeSegment(segment)
-				return
+				a.outcome, a.end = wire.ConnectionRefused, connection.describeSegment(segment)
+				deadline = min(deadline, segment.Time+maxRefusalInterval)
+			case a.outcome == wire.ConnectionRefused && segment.Flags&packet.RST != 0:
 			default:
+				a.outcome = wire.NoConnectionError
 				c.findRejection(a, offset, segment.Time)
 				return
 			}
@@ -147,18 +157,16 @@ func (c *connectionDecoder) findOutcome(a *attempt) {
 				return
 			}
 		}
-		if c.mayLackPackets(offset, timeline.Range{Start: a.syn.Time, End: a.syn.Time + maxRejectionDelay}) {
-			return
+		packets := c.readTile(offset)
+		hasDrops = hasDrops || slices.ContainsFunc(packets.Drops, firstAnswer.Overlaps)
+		lacksCoverage = lacksCoverage ||
+			slices.ContainsFunc(packets.Missing, func(missing timeline.Missing) bool { return missing.Overlaps(firstAnswer) })
+	}
+	if a.outcome == wire.ConnectionTimeout && !isRepeated {
+		if a.isUndecided = hasDrops; lacksCoverage {
+			a.outcome = wire.NoConnectionError
 		}
 	}
-	a.outcome = wire.ConnectionTimeout
-}
-
-// mayLackPackets reports whether the tap dropped packets or was not capturing in span, in the tile at offset.
-func (h *history) mayLackPackets(offset int, span timeline.Range) bool {
-	packets := h.readTile(offset)
-	return slices.ContainsFunc(packets.Drops, span.Overlaps) ||
-		slices.ContainsFunc(packets.Missing, func(missing timeline.Missing) bool { return missing.Overlaps(span) })
 }
 
 // findRejection sets the outcome of a, which was established at establishTime in the tile at offset, if the

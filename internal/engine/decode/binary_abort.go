@@ -27,7 +27,7 @@ func (b *binaryCodec) addAborts(c *connectionDecoder) {
 // abortCalls is addAborts for the calls of one direction.
 func (b *binaryCodec) abortCalls(c *connectionDecoder, direction Direction) {
 	first := 0
-	for first > -timeline.CountTiles(maxAbortDelay) && !c.isOpenedAt(first) {
+	for first > -timeline.CountTiles(c.getMaxCallAge()) && !c.isOpenedAt(first) && !c.lacksWholeTile(first) {
 		first--
 	}
 	closing, found := c.findFirstClose(direction.Reverse(), first, 0)
@@ -40,6 +40,10 @@ func (b *binaryCodec) abortCalls(c *connectionDecoder, direction Direction) {
 	}
 	replyStream := c.assembleStream(direction.Reverse(), closing.Sequence, first, 0)
 	replies := b.listMessages(c, direction.Reverse(), wire.KindReply, replyStream)
+	if extents := c.extents[direction.Reverse()]; len(replies) > 0 &&
+		b.isCutReply(c, direction.Reverse(), replyStream, extents[len(extents)-1]) {
+		replies = replies[:len(replies)-1]
+	}
 	calls = slices.DeleteFunc(removeAnswered(calls, replies), func(call streamMessage) bool {
 		// The reply may be among the bytes that the tap lacks.
 		start := Subtract(call.acknowledgement, replyStream.base)
@@ -81,6 +85,7 @@ func (b *binaryCodec) listOtherReplies(c *connectionDecoder, direction Direction
 			other := &connections[i]
 			segments := other.Segments[direction]
 			if other.Peer != c.current.Peer || other.Protocol != c.current.Protocol || len(segments) == 0 ||
+				other.Flow == c.current.Flow && tile <= c.tile ||
 				c.IsSibling(c.flows[direction.Reverse()], other.GetFlow(direction)) {
 				continue
 			}

@@ -2,16 +2,13 @@ package decode
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/model/wire"
 )
 
 const (
-	// contextSegmentCount is the number of segments before a tile from which framing starts. By the tile's
-	// first byte it has then found the message boundaries, whatever the opaque bytes hold.
-	contextSegmentCount = 6
 	// chainLength is the number of headers after a candidate header that must be valid too.
 	chainLength = 2
 	// maxLookahead is how long after its tile the last byte of a message may arrive, unless
@@ -26,25 +23,26 @@ func (b *binaryCodec) decodeStream(c *connectionDecoder, direction Direction) {
 		return
 	}
 	first, isRepeated := c.findFirstTransmission(direction, lowest)
+	start, isAtBoundary := b.findFramingStart(c, direction, first, isRepeated)
 	// A later tile may fill a hole.
-	if (isContiguous || c.isAlone) && !isRepeated && c.continuesStream(direction, first, lowest) && b.locateSegments(c, direction) {
+	if (isContiguous || c.isAlone) && !isRepeated && isAtBoundary && c.continuesStream(direction, first, lowest) &&
+		b.locateSegments(c, direction) {
 		return
 	}
 	c.isSelfContained = false
 	s := &c.streams[direction]
-	if first < -1 || !isContiguous || !b.frameContinuation(c, direction, lowest) {
-		for last := 0; last <= timeline.CountTiles(maxLookahead) || c.isSenderBlocked(direction, last); last++ {
-			if last > 1 && len(c.getSegments(last, direction)) == 0 {
-				continue
-			}
-			c.assembleStream(direction, lowest, first, last)
-			if last == 0 && s.hasGapBefore(s.findFinalPiece(c.span)) {
-				continue // needsLaterTile would be true whatever the framing
-			}
-			b.frameStream(c, direction, s)
-			if !b.needsLaterTile(c, direction, last) {
-				break
-			}
+	first = min(first, start)
+	for last := 0; last <= timeline.CountTiles(maxLookahead) || b.isSenderBlocked(c, direction, last); last++ {
+		if last > 1 && len(c.getSegments(last, direction)) == 0 {
+			continue
+		}
+		c.assembleStream(direction, lowest, first, last)
+		if last == 0 && s.hasGapBefore(s.findFinalPiece(c.span)) {
+			continue // needsLaterTile would be true whatever the framing
+		}
+		b.frameStream(c, direction, s)
+		if !b.needsLaterTile(c, direction, last) {
+			break
 		}
 	}
 	index := 0 // of the piece in which message starts
@@ -52,7 +50,7 @@ func (b *binaryCodec) decodeStream(c *connectionDecoder, direction Direction) {
 		for s.pieces[index].end <= message.start {
 			index++
 		}
-		if p := &s.pieces[index]; c.span.Contains(p.segment.Time) {
+		if p := &s.pieces[index]; c.span.Contains(p.segment.Time) && !b.isCutReply(c, direction, s, message) {
 			b.addMessage(c, direction, uint64(s.getSequence(message.start)), s.getRun(p, message.start),
 				message.end-message.start, s.describePieces(index, message))
 		}
@@ -62,33 +60,35 @@ func (b *binaryCodec) decodeStream(c *connectionDecoder, direction Direction) {
 
 // isSenderBlocked reports whether the rest of an incomplete message can still start in the tile at offset:
 // the stream that reaches to the tile before ends inside it, and nothing later is acknowledged.
-func (c *connectionDecoder) isSenderBlocked(direction Direction, offset int) bool {
+func (b *binaryCodec) isSenderBlocked(c *connectionDecoder, direction Direction, offset int) bool {
 	s := &c.streams[direction]
-	if offset > timeline.CountTiles(maxLookback) || s.hasGapBefore(len(s.pieces)-1) || len(c.readTile(offset-1).Missing) > 0 {
+	if offset > timeline.CountTiles(c.getMaxMessageDuration()) || s.hasGapBefore(len(s.pieces)-1) || len(c.readTile(offset-1).Missing) > 0 {
 		return false
 	}
 	end := s.getSequence(s.pieces[len(s.pieces)-1].end)
 	_, isClosed := c.findSegment(direction, 0, offset-1, (*Segment).isClosing)
 	_, isPassed := c.findSegment(direction.Reverse(), 0, offset-1, func(s *Segment) bool { return s.isClosing() || s.Acknowledges(end+1) })
-	isPartial := slices.ContainsFunc(c.extents[direction], func(message extent) bool { return message.end > s.pieces[len(s.pieces)-1].end })
-	// Acknowledged bytes outside every message are not of the protocol.
+	framedEnd := s.pieces[0].start
+	if extents := c.extents[direction]; len(extents) > 0 {
+		framedEnd = extents[len(extents)-1].end
+	}
+	// A message or its header lacks its end. Other acknowledged bytes outside every message are not of the protocol.
+	// A lone byte may be a keep-alive probe.
+	isPartial := s.pieces[len(s.pieces)-1].end-framedEnd < b.HeaderSize && len(s.data) > 1
 	return !isClosed && !isPassed && (isPartial || !c.isAcknowledged(direction, end))
 }
 
-// frameContinuation frames a tile whose segments are contiguous from lowest on, with only the last
-// segments of the previous tile. It fails unless they end at lowest and the tile ends with a message.
-func (b *binaryCodec) frameContinuation(c *connectionDecoder, direction Direction, lowest uint32) bool {
-	previous := c.getSegments(-1, direction)
-	if len(previous) < contextSegmentCount || previous[len(previous)-1].GetEnd() != lowest || hasBytesFrom(previous, lowest) {
+// isCutReply reports whether message, which is framed in s, is a reply within which its sender has closed the connection.
+// The call then has no reply.
+func (b *binaryCodec) isCutReply(c *connectionDecoder, direction Direction, s *stream, message extent) bool {
+	if message.end <= s.pieces[len(s.pieces)-1].end || c.isAlone {
 		return false
 	}
-	s := &c.streams[direction]
-	s.reset(lowest)
-	s.addSegments(c.getConnection(-1), previous[len(previous)-contextSegmentCount:])
-	s.addSegments(c.current, c.getSegments(0, direction))
-	s.copyPieces()
-	b.frameStream(c, direction, s)
-	return !b.needsLaterTile(c, direction, 0)
+	if header := b.readHeader(c, s.getBytes(message.start)); header.message == nil || header.message.kind != wire.KindReply {
+		return false
+	}
+	closing, isClosed := c.findClose(direction, 0, len(c.later))
+	return isClosed && Subtract(closing.GetEnd(), s.base) < message.end
 }
 
 // needsLaterTile reports whether the stream, which reaches to the tile at offset last, lacks bytes that a

@@ -69,6 +69,54 @@ var connectionErrorCases = []connectionCase{
 		repeatSYN(s, 1)
 		s.refuseConnection()
 	}},
+	{"refused three times", "attempt:refused", func(s *session) {
+		for range 3 {
+			initial := s.next[toServer]
+			s.refuseConnection()
+			s.next[toServer] = initial
+			s.advanceTime(500 * millisecond)
+		}
+	}},
+	{"accepted after a refusal", "call:reply", func(s *session) {
+		initial := s.next
+		s.refuseConnection()
+		s.next = initial
+		s.advanceTime(500 * millisecond)
+		newExchange(func(*session) {})(s)
+	}},
+	{"established at a second SYN after 3 s", "call:reply", func(s *session) {
+		repeatSYN(s, 3)
+		newExchange(func(*session) {})(s)
+	}},
+	{"never answered in two minutes", "attempt", func(s *session) { repeatSYN(s, 1, 2, 4, 8, 16, 32, 64, 0) }},
+	{"refused with payload", "attempt:refused", func(s *session) {
+		s.sendAgain(toServer, packet.SYN, s.encodeCall(1))
+		s.next = [2]uint32{s.next[toServer] + 1, 0}
+		s.sendSegment(toClient, packet.RST|packet.ACK, "")
+	}},
+	{"never answered with payload", "attempt", func(s *session) {
+		s.sendAgain(toServer, packet.SYN, s.encodeCall(1))
+		s.advanceTime(time.Second)
+		repeatSYN(s, 2, 4, 0)
+	}},
+	{"reset with a diagnostic text", "call:reply call:aborted", newExchange(func(s *session) {
+		s.sendCall(2)
+		s.sendSegment(toClient, packet.RST|packet.ACK, "out of memory")
+	})},
+	{"reset with an old sequence number", "call:reply call:reply", newExchange(func(s *session) {
+		s.sendCall(2)
+		s.advanceTime(600 * millisecond)
+		s.next[toClient] -= 5
+		s.sendAgain(toClient, packet.RST, "")
+		s.next[toClient] += 5
+		s.advanceTime(600 * millisecond)
+		s.sendReply(2)
+	})},
+	{"reset after 20 s", "call:reply call:aborted", newExchange(func(s *session) {
+		s.sendCall(2)
+		s.advanceTime(20 * time.Second)
+		s.sendSegment(toClient, packet.RST, "")
+	})},
 	{"never answered", "attempt", func(s *session) { repeatSYN(s, 1, 2, 4, 8, 16, 0) }},
 	{"abandoned after one SYN", "attempt", func(s *session) { repeatSYN(s, 0) }},
 	{"unreachable after ARP", "attempt:unreachable", func(s *session) {
@@ -331,6 +379,14 @@ func TestHTTPFramingOfOrdinaryVariants(t *testing.T) {
 		{"early hints", one, newDialogue(get, "HTTP/1.1 103 Early Hints\r\n\r\n", "", ok)},
 		{"PROXY protocol", one, newDialogue("PROXY TCP4 198.51.100.7 198.51.100.1 1 80\r\n"+get, ok)},
 		{"line feeds only", two, newDialogue("GET /1 HTTP/1.1\n\n", "HTTP/1.1 204\n\n", get, ok)},
+		{"whitespace in start lines", two, newDialogue("GET  /1\tHTTP/1.1 \r\n\r\n", "HTTP/1.1  204  None\r\n\r\n", get, "HTTP/1.1 204None\r\n\r\n")},
+		{"folded coding", two, newDialogue(get, "HTTP/1.1 200 OK\r\nTransfer-Encoding:\r\n chunked\r\n\r\n0\r\n\r\n", get, ok)},
+		{"space before a colon", two, newDialogue(get, "HTTP/1.1 200 OK\r\nContent-Length : 1\r\n\r\na", get, ok)},
+		{"HTTP after an upgrade", one, newDialogue(get, "HTTP/1.1 101 Switching Protocols\r\n\r\n", get, ok, get, ok, get, "")},
+		{"tunnel with a coding", one,
+			newDialogue("CONNECT a:1 HTTP/1.1\r\n\r\n", "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n", get, ok, "ab", "cd")},
+		{"response before its request", one, newDialogue("", "HTTP/1.1 503 Busy\r\nContent-Length: 0\r\n\r\n", get)},
+		{"response to no request", one, newDialogue(get, ok, "", "HTTP/1.1 503 Busy\r\nContent-Length: 0\r\n\r\n")},
 		{"body that ends with the connection", one, newDialogue("GET /1 HTTP/1.0\r\n\r\n", "HTTP/1.0 200 OK\r\n\r\nbody", "", "more")},
 		{"408 on an unused connection", "", newDialogue("", "", "", "HTTP/1.1 408 Request Timeout\r\n\r\n")},
 		{"408 on an idle connection", one, newDialogue(get, ok, "", "HTTP/1.1 408 Request Timeout\r\n\r\n")},
@@ -350,6 +406,37 @@ func TestHTTPFramingOfOrdinaryVariants(t *testing.T) {
 				strings.Replace(chunked, "OK", "OK\r\nContent-Type: text/event-stream; charset=utf-8", 1),
 				"1\r\na\r\n"),
 		},
+		{"event stream reset within a chunk", "call:aborted", newSlowResponse(500*millisecond, resetServer,
+			strings.Replace(chunked, "OK", "OK\r\nContent-Type: text/event-stream", 1), "40\r\ndata: ")},
+		{"body reset after 60 s", "call:aborted", newSlowResponse(30*time.Second, resetServer, sized, "b")},
+		{"reset of a body without a length", "call:aborted", newSlowResponse(time.Second, resetServer, "HTTP/1.0 200 OK\r\n\r\na", "b")},
+		{"reset within the status line", "call:aborted", newSlowResponse(time.Second, resetServer, "HTTP/1.1 20")},
+		{"pause within the status line", one, newSlowResponse(3*time.Second, closeServer, ok[:6], ok[6:])},
+		{"caller gives up on a stalled body", "call",
+			newSlowResponse(time.Second, func(s *session) { s.sendSegment(toServer, packet.RST|packet.ACK, "") }, sized)},
+		{"caller does not want the body", one, newSlowResponse(0, func(s *session) { s.closeConnection(toServer) }, sized)},
+		{"cut response after HEAD", "call:reply call:aborted",
+			newDialogue("HEAD /1 HTTP/1.1\r\n\r\n", ok, get, "HTTP/1.1 200 OK\r\nContent-Length: 900\r\n\r\n")},
+		{"close after a slow upload", "call:aborted",
+			newDialogue("PUT /1 HTTP/1.1\r\nContent-Length: 2\r\n\r\n", "", "a", "", "b", "")},
+		{"cut response after a half-close", "call:aborted", func(s *session) {
+			s.openConnection()
+			s.sendPayload(toServer, get)
+			s.sendSegment(toServer, packet.FIN|packet.ACK, "")
+			s.sendPayload(toClient, sized)
+			s.sendSegment(toClient, packet.FIN|packet.ACK, "")
+		}},
+		{"reset before a retransmission", "call:aborted", func(s *session) {
+			s.openConnection()
+			s.sendPayload(toServer, get)
+			s.sendPayload(toClient, sized)
+			received := s.next[toClient]
+			s.sendSegment(toClient, packet.ACK, "b")
+			s.sendSegment(toClient, packet.ACK, "c")
+			s.sendSegment(toClient, packet.RST|packet.ACK, "")
+			s.next[toClient] = received
+			s.sendSegment(toServer, packet.ACK, "")
+		}},
 		{"cut header", "call:aborted", newDialogue(get, "HTTP/1.1 200 OK\r\nContent-Le")},
 		{"cut body of an error", one, newDialogue(get, "HTTP/1.1 500 Error\r\nContent-Length: 900\r\n\r\nabc")},
 		{"slow body", one, newDialogue(get, "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\na", "", "b")},
@@ -363,4 +450,59 @@ func TestHTTPFramingOfOrdinaryVariants(t *testing.T) {
 		}},
 		{"close on accept", "attempt:aborted", newDialogue()},
 	})
+}
+
+func TestRepeatedSYNIsATimeoutDespiteDrops(t *testing.T) {
+	for _, isRepeated := range []bool{true, false} {
+		tap := newServerTap(t, httpPort)
+		tap.hasDrops = true
+		if s := tap.newSession(0, 1, 2); isRepeated {
+			repeatSYN(s, 1, 2, 0)
+		} else {
+			repeatSYN(s, 0)
+		}
+		if result := tap.decodeAll(); (describeExchanges(result) == "attempt") != isRepeated || (len(result.Causes) == 0) != isRepeated {
+			t.Errorf("repeated: %t: result %q with the causes %q", isRepeated, describeExchanges(result), result.Causes)
+		}
+	}
+}
+
+func TestBinaryMessagesThatEndLate(t *testing.T) {
+	const reply = "KM\x00\x0e\x15\x01\x02\x00\x02\x00abcd"
+	newPause := func(size int, pause time.Duration, finish func(*session)) func(*session) {
+		return newExchange(func(s *session) {
+			s.sendCall(2)
+			s.sendPayload(toClient, reply[:size])
+			s.advanceTime(pause)
+			finish(s)
+		})
+	}
+	checkConnectionCases(t, streamPort, []connectionCase{
+		{"pause within the header", "call:reply call:reply", newPause(4, 2*time.Second, func(s *session) { s.sendPayload(toClient, reply[4:]) })},
+		{"pause of 20 s", "call:reply call:reply", newPause(12, 20*time.Second, func(s *session) { s.sendPayload(toClient, reply[12:]) })},
+		{"close within the reply", "call:reply call:aborted", newPause(12, 0, func(s *session) { s.closeConnection(toClient) })},
+		{"late close within the reply", "call:reply call:aborted", newPause(12, 3*time.Second, func(s *session) { s.closeConnection(toClient) })},
+	})
+}
+
+func TestMalformedStatusLineIsNotUnderstood(t *testing.T) {
+	tap := newServerTap(t, httpPort)
+	s := tap.newSession(0, 1, 2)
+	s.openConnection()
+	s.sendCall(1)
+	s.sendPayload(toClient, "ICY 200 OK\r\n\r\n")
+	if causes := tap.decodeAll().Causes; len(causes) != 1 {
+		t.Errorf("causes %q, expected one", causes)
+	}
+}
+
+func TestListeningPortDecidesTheRoles(t *testing.T) {
+	tap := newServerTap(t, httpPort)
+	tap.decoder.description.Protocols[4].PortRanges[0].First = httpPort - 1
+	s := tap.newSession(0, 1, 2)
+	s.ports[toServer] = httpPort - 1
+	newExchange(func(*session) {})(s)
+	if actual := describeExchanges(tap.decodeAll()); actual != "call:reply" {
+		t.Errorf("result is %q", actual)
+	}
 }

@@ -220,29 +220,41 @@ func (c *connectionDecoder) returnToPool() {
 	c.connectionDecoders.Put(c)
 }
 
-// decodeMessages adds the messages of the current incarnation.
-func (c *connectionDecoder) decodeMessages() {
+// startIncarnation resets the state of the previous incarnation.
+func (c *connectionDecoder) startIncarnation() {
 	c.flows = [2]wire.Flow{c.current.GetFlow(Inbound), c.current.GetFlow(Outbound)}
 	c.extents = [2][]extent{c.extents[Inbound][:0], c.extents[Outbound][:0]}
 	c.isIdle, c.isSelfContained = false, false
+}
+
+// decodeMessages adds the messages of the current incarnation.
+func (c *connectionDecoder) decodeMessages() {
+	c.startIncarnation()
 	c.codecs[c.current.Protocol].decodeConnection(c)
 }
 
 // decodeIncarnation adds the messages, holes, signals and connection errors of the current incarnation.
 func (c *connectionDecoder) decodeIncarnation() {
+	failed, hasFailed := c.findFailedAttempt()
+	if hasFailed && failed.syn.Length > 0 && failed.outcome != wire.ConnectionAborted { // the callee never had the payload
+		c.startIncarnation()
+		c.addContextFlow()
+		c.addSignals()
+		c.addAttempt(failed)
+		return
+	}
 	c.decodeMessages()
 	if !c.isSelfContained {
 		c.addContextFlow()
 	}
 	c.addHoles()
-	c.addSignals()
-	if c.current.Flow.Transport != wire.TCP {
-		return
+	if hasFailed {
+		c.addAttempt(failed)
 	}
-	c.addAttempt()
-	if binary, isBinary := c.codecs[c.current.Protocol].(*binaryCodec); isBinary && c.site != nil {
+	if binary, isBinary := c.codecs[c.current.Protocol].(*binaryCodec); isBinary && c.site != nil && binary.Transport == wire.TCP {
 		binary.addAborts(c)
 	}
+	c.addSignals()
 }
 
 // addContextFlow records that DecodeAlone may give other events for the current connection.
@@ -269,7 +281,9 @@ func (c *connectionDecoder) addSignals() {
 	}
 	for direction := Inbound; direction < directionCount && c.flags&(packet.FIN|packet.RST) != 0; direction++ {
 		for i := range c.current.Segments[direction] {
-			if segment := &c.current.Segments[direction][i]; segment.Flags&packet.RST != 0 {
+			if segment := &c.current.Segments[direction][i]; c.isStaleReset(direction, 0, segment) {
+				continue
+			} else if segment.Flags&packet.RST != 0 {
 				c.addSignal(Reset, direction, segment.Time)
 			} else if segment.Flags&packet.FIN != 0 {
 				c.addSignal(Close, direction, segment.Time)

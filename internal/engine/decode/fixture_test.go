@@ -33,11 +33,12 @@ const (
 // serverTap builds the capture of host 0, which has one connection from host 1.
 type serverTap struct {
 	testing.TB
-	decoder *Decoder
-	host    deployment.HostIndex // whose tap decodes the frames
-	port    uint16
-	vlan    uint16 // of the frames of addPacket; 0 is untagged
-	frames  []capture.Packet
+	decoder  *Decoder
+	host     deployment.HostIndex // whose tap decodes the frames
+	port     uint16
+	vlan     uint16 // of the frames of addPacket; 0 is untagged
+	frames   []capture.Packet
+	hasDrops bool // in every tile with a frame
 }
 
 func newServerTap(t testing.TB, port uint16) *serverTap {
@@ -109,6 +110,9 @@ func (s *serverTap) decodeAll() (all Tap) {
 		}
 		if parsed[tile] == nil {
 			parsed[tile] = s.parseFrames(windows[tile])
+			if s.hasDrops {
+				parsed[tile].Drops = []timeline.Range{tile.Range()}
+			}
 		}
 		return parsed[tile]
 	}
@@ -119,6 +123,7 @@ func (s *serverTap) decodeAll() (all Tap) {
 		all.Events = append(all.Events, tap.Events...)
 		all.Holes = append(all.Holes, tap.Holes...)
 		all.Signals = append(all.Signals, tap.Signals...)
+		all.Causes = append(all.Causes, tap.Causes...)
 		all.UndecodedByteCount += tap.UndecodedByteCount
 		all.UnknownComponentCount += tap.UnknownComponentCount
 		for _, event := range tap.Events {

@@ -10,11 +10,17 @@ import (
 )
 
 const (
-	// maxLookback is how long a sender may be blocked within a message. Only a retransmission is decoded from earlier tiles.
+	// maxLookback is the least of Decoder.getMaxMessageDuration.
 	maxLookback = int64(16 * time.Second)
-	// maxAbortDelay is how long before the close of a connection its open calls are searched.
+	// maxAbortDelay is the least of Decoder.getMaxCallAge.
 	maxAbortDelay = int64(5 * time.Second)
 )
+
+// getMaxMessageDuration returns how long a sender may be blocked within a binary message.
+func (d *Decoder) getMaxMessageDuration() int64 { return max(d.MaxReplyDelay, maxLookback) }
+
+// getMaxCallAge returns how long before a close or an HTTP response the calls that it ends are searched.
+func (d *Decoder) getMaxCallAge() int64 { return max(d.MaxReplyDelay, maxAbortDelay) }
 
 const nearTileRadius = 8
 
@@ -211,14 +217,45 @@ func (h *history) isOpenedAt(offset int) bool {
 	return false
 }
 
+// findClose returns the first FIN or RST of direction at the offsets first to last that its receiver accepts.
+func (h *history) findClose(direction Direction, first, last int) (closing locatedSegment, found bool) {
+	for offset := first; offset <= last; offset++ {
+		closing, found = h.findSegment(direction, offset, offset, func(s *Segment) bool {
+			return s.isClosing() && !h.isStaleReset(direction, offset, s)
+		})
+		if found {
+			break
+		}
+	}
+	return closing, found
+}
+
+// isStaleReset reports whether segment, which is of direction in the tile at offset, is an RST whose sequence number its
+// receiver had already acknowledged, and so ignores (RFC 9293, section 3.5.3). It reads no further earlier tile.
+func (h *history) isStaleReset(direction Direction, offset int, segment *Segment) bool {
+	if segment.Flags&packet.RST == 0 {
+		return false
+	}
+	// An RST may repeat the number of a FIN. Refusing a SYN, it has the number 0.
+	const finLength = 1
+	for ; offset >= -len(h.earlier) && segment.Sequence != 0; offset-- {
+		for _, reverse := range slices.Backward(h.getSegments(offset, direction.Reverse())) {
+			if reverse.Time < segment.Time && reverse.Flags&packet.ACK != 0 {
+				return reverse.Acknowledges(segment.Sequence + finLength + 1)
+			}
+		}
+	}
+	return false
+}
+
 // findFirstClose returns the first FIN or RST of direction at the offsets first to last, unless it answers
 // one of the other direction. Of two FINs that cross, each is the first.
 func (h *history) findFirstClose(direction Direction, first, last int) (closing locatedSegment, found bool) {
-	closing, found = h.findSegment(direction, first, last, (*Segment).isClosing)
+	closing, found = h.findClose(direction, first, last)
 	if !found {
 		return closing, false
 	}
-	other, isOtherClosed := h.findSegment(direction.Reverse(), first, closing.offset, (*Segment).isClosing)
+	other, isOtherClosed := h.findClose(direction.Reverse(), first, closing.offset)
 	if isOtherClosed && (other.Flags|closing.Flags)&packet.RST != 0 {
 		return closing, closing.Time < other.Time
 	}

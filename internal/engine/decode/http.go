@@ -1,10 +1,9 @@
 package decode
 
 import (
+	"fmt"
 	"math"
-	"slices"
 	"time"
-	"unicode"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/model/deployment"
@@ -16,12 +15,8 @@ import (
 // has the client's port and the sequence number of the request.
 const UnpairedCallID = math.MaxUint64
 
-const (
-	// maxRequestHeadDuration is how long a client may take to send the header of a request.
-	maxRequestHeadDuration = int64(16 * time.Second)
-	// maxBodyDuration is how far back the header of a body is searched. Later bytes count as undecoded.
-	maxBodyDuration = int64(4 * time.Second)
-)
+// maxHeadDuration is how long a sender may take for the start line and the header of a message.
+const maxHeadDuration = int64(16 * time.Second)
 
 // httpCodec decodes HTTP/1.0 and HTTP/1.1.
 type httpCodec struct{ *protocol.Protocol }
@@ -36,6 +31,7 @@ type httpConnection struct {
 	isServerClosing bool // in the current tile, and before the client
 	isOpened        bool // the streams start with the SYN in opening
 	opening         locatedSegment
+	oldestCallTime  int64 // of a request that the current tile may end
 }
 
 func (h httpCodec) decodeConnection(decoder *connectionDecoder) {
@@ -53,24 +49,13 @@ func (h httpCodec) decodeConnection(decoder *connectionDecoder) {
 		c.isSelfContained = true
 		return
 	}
-	last := 0
-	for {
-		c.assembleMessages(first, last)
-		if c.needsEarlierTiles(first) {
-			first = max(2*first, -timeline.CountTiles(max(c.MaxReplyDelay, maxAbortDelay)))
-		} else if c.needsLaterTile(last) {
-			last++
-		} else if end, found := c.findBodyEnd(last); found {
-			last = end
-		} else {
-			break
-		}
-	}
+	c.oldestCallTime = c.getSpan(min(first, -timeline.CountTiles(c.getMaxCallAge()))).Start
+	window := c.assembleWindow(first)
 	c.addRequests()
-	c.addResponses(last)
+	c.addResponses(window)
 	c.isSelfContained = !c.hasReadOtherSegments()
 	if c.site != nil && !c.isAlone {
-		c.addAborts(first, last)
+		c.addAborts(window)
 	}
 }
 
@@ -80,11 +65,16 @@ func (c *httpConnection) findRoles() {
 	c.caller = deployment.UnknownComponent
 	c.callee = deployment.UnknownComponent
 	local, remote := c.current.Flow.Source.Port(), c.current.Flow.Destination.Port()
-	if ports := c.protocol.PortRanges; ports.Contains(remote) && (!ports.Contains(local) || remote < local) {
+	ports := c.protocol.PortRanges
+	if ports.Contains(remote) && (!ports.Contains(local) || remote < local) {
 		c.toServer = Outbound
 	}
 	if c.site == nil {
 		return
+	}
+	// The kernel may have given the client a port of the protocol.
+	if ports.Contains(local) && ports.Contains(remote) && !c.hasListener(c.toServer) && c.hasListener(c.toServer.Reverse()) {
+		c.toServer = c.toServer.Reverse()
 	}
 	clientHost, serverHost := c.getHosts(c.toServer)
 	c.callee = c.site.FindListener(serverHost, c.flows[c.toServer].Destination.Port())
@@ -93,12 +83,24 @@ func (c *httpConnection) findRoles() {
 	}
 }
 
-// assembleMessages frames and pairs the messages of the tiles at the offsets first to last.
-func (c *httpConnection) assembleMessages(first, last int) {
+// hasListener reports whether the deployment has a component that listens at the destination of direction.
+func (c *httpConnection) hasListener(direction Direction) bool {
+	_, host := c.getHosts(direction)
+	return c.site.MayRunOn(c.site.FindListener(host, c.flows[direction].Destination.Port()), host)
+}
+
+// assembleMessages frames and pairs the messages of the tiles in window.
+func (c *httpConnection) assembleMessages(window httpWindow) {
 	toClient := c.toServer.Reverse()
-	requestStream := c.assembleStream(c.toServer, c.findBase(c.toServer), first, last)
-	c.frameStreams(requestStream, c.assembleStream(toClient, c.findBase(toClient), first, last))
-	c.opening, c.isOpened = c.findSegment(c.toServer, first, 0, (*Segment).isOpening)
+	requestStream := c.assembleStream(c.toServer, c.findBase(c.toServer), window.first, window.last)
+	responseStream := c.assembleStream(toClient, c.findBase(toClient), window.first, window.last)
+	c.opening, c.isOpened = c.findSegment(c.toServer, window.first, 0, (*Segment).isOpening)
+	options := framingOptions{mayStartInBody: window.isCutOff}
+	options.firstResponseTime = min(c.getSpan(window.first).Start+maxBodyDuration, c.span.Start)
+	c.frameStreams(requestStream, responseStream, options)
+	if c.isOpened {
+		c.pairEarlyResponse(Subtract(c.opening.Sequence, requestStream.base))
+	}
 	for direction := range directionCount {
 		c.extents[direction] = c.extents[direction][:0]
 		for _, message := range c.getMessages(direction) {
@@ -112,65 +114,6 @@ func (c *httpConnection) getMessages(direction Direction) []httpMessage {
 		return c.requests
 	}
 	return c.responses
-}
-
-// needsEarlierTiles reports whether the tiles before offset first can hold the request of a response of
-// the current tile, the header of a body that reaches into it, or a request that its close aborts.
-func (c *httpConnection) needsEarlierTiles(first int) bool {
-	for offset := first; offset <= 0; offset++ {
-		if c.isOpened || len(c.listMissing(offset)) > 0 {
-			return false
-		}
-	}
-	if len(c.requestStream.pieces)+len(c.responseStream.pieces) == 0 {
-		return -first < timeline.CountTiles(maxAbortDelay)
-	}
-	for direction := range directionCount {
-		s, extents := &c.streams[direction], c.extents[direction]
-		current := slices.IndexFunc(s.pieces, func(p piece) bool { return c.span.Contains(p.segment.Time) })
-		if current >= 0 && (len(extents) == 0 || extents[0].start > s.pieces[current].start) &&
-			-first < timeline.CountTiles(maxBodyDuration) {
-			return true
-		}
-	}
-	for i := range c.responses {
-		_, isCurrent := c.describeHead(c.responseStream, &c.responses[i])
-		if isCurrent && !c.responses[i].isInterim() && c.slotOfResponse[i] == 0 {
-			return -first < timeline.CountTiles(c.MaxReplyDelay)
-		}
-	}
-	return false
-}
-
-// needsLaterTile reports whether the tile after offset last can complete a header of the current tile.
-func (c *httpConnection) needsLaterTile(last int) bool {
-	for direction := range directionCount {
-		s := &c.streams[direction]
-		messages := c.getMessages(direction)
-		if len(s.pieces) == 0 {
-			continue
-		}
-		final := s.pieces[len(s.pieces)-1]
-		if last == 0 && s.pieces[0].runEnd < final.end {
-			return true
-		}
-		unframed := s.pieces[0].start
-		if len(messages) > 0 {
-			message := &messages[len(messages)-1]
-			unframed = message.end
-			if !message.hasEnd && message.end == message.headEnd {
-				unframed = message.start
-			}
-		}
-		limit := maxLookahead
-		if head := s.getBytes(unframed); direction == c.toServer && len(head) > 0 && unicode.IsUpper(rune(head[0])) {
-			limit = maxRequestHeadDuration
-		}
-		if unframed < final.end && c.span.Contains(s.pieces[s.findPiece(unframed)].segment.Time) && last < timeline.CountTiles(limit) {
-			return true
-		}
-	}
-	return false
 }
 
 // describeHead returns the arrival of the header of message, and whether it starts in the current tile.
@@ -192,11 +135,11 @@ func (c *httpConnection) addRequests() {
 	c.countUndecoded(c.toServer)
 }
 
-// addResponses adds those of the current tile. The streams reach to the tile at offset last.
-func (c *httpConnection) addResponses(last int) {
+// addResponses adds those of the current tile.
+func (c *httpConnection) addResponses(window httpWindow) {
 	for i := range c.responses {
 		response := &c.responses[i]
-		when, isCurrent := c.describeHead(c.responseStream, response)
+		when, isCurrent := c.describeResponse(i)
 		if !isCurrent {
 			continue
 		}
@@ -205,11 +148,53 @@ func (c *httpConnection) addResponses(last int) {
 		if response.isInterim() || request == nil && !c.mayAnswerLostRequest(response) {
 			continue
 		}
-		if i+1 < len(c.responses) || !c.addCutResponse(when, last) {
+		if request != nil && c.isOutdated(request) {
+			request = nil
+		}
+		if i+1 < len(c.responses) || request == nil || !c.addCutResponse(when, window) {
 			c.addMessage(response, request, c.protocol.MatchStatus(response.status), nil, when)
 		}
 	}
 	c.countUndecoded(c.toServer.Reverse())
+	c.diagnoseResponses()
+}
+
+// describeResponse is describeHead for the response at index. One that has crossed its request follows it.
+func (c *httpConnection) describeResponse(index int) (when arrival, isCurrent bool) {
+	when, _ = c.describeHead(c.responseStream, &c.responses[index])
+	if c.responses[index].isEarly {
+		sent, _ := c.describeHead(c.requestStream, c.slots[c.slotOfResponse[index]].request)
+		when.first = max(when.first, sent.first+1)
+		when.readable = max(when.readable, when.first)
+	}
+	return when, c.span.Contains(when.first)
+}
+
+// isOutdated reports whether request is too old for a reply in the current tile.
+func (c *httpConnection) isOutdated(request *httpMessage) bool {
+	return c.requestStream.getSegment(request.start).Time < c.oldestCallTime
+}
+
+// diagnoseResponses adds a cause if the server answers an open request, in the current tile, with a line that is no
+// status line. The call would otherwise pass for unanswered.
+func (c *httpConnection) diagnoseResponses() {
+	open := c.listOpenRequests()
+	if len(open) == 0 || c.callee == deployment.UnknownComponent || c.isAlone {
+		return
+	}
+	s, position := c.responseStream, c.requestStream.getAcknowledged(open[0].start, c.responseStream)
+	if count := len(c.responses); count > 0 && !c.responses[count-1].hasEnd {
+		return
+	} else if count > 0 {
+		position = c.responses[count-1].end
+	} else if !c.isOpened {
+		return
+	}
+	if _, size := cutLine(s.getBytes(position)); size > 0 && c.span.Contains(s.getSegment(position).Time) &&
+		(c.isOpened || c.surveyTurns().hasTurn) {
+		c.tap.Causes = normalizeCauses(append(c.tap.Causes, fmt.Sprintf(
+			"a response on the ports of protocol %q has no valid HTTP/1 status line; see kilntrace capture inspect", c.protocol.Name)))
+	}
 }
 
 // mayAnswerLostRequest reports whether the tap may lack the request of response. Otherwise the server has

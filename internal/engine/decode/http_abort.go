@@ -3,28 +3,43 @@ package decode
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
+	"kilntrace/internal/packets/packet"
+)
+
+const (
+	// maxAwaitedBodySize is the number of bytes of a response up to which its end is awaited, since they are reassembled.
+	maxAwaitedBodySize = 1 << 28
+	// maxEventStreamDelay is how long after its header the close of an event stream may cut it.
+	maxEventStreamDelay = int64(4 * time.Second)
+	// minStallDuration is the silence within a body after which the caller's close is a timeout. A caller that does not
+	// want the body closes sooner.
+	minStallDuration = int64(100 * time.Millisecond)
 )
 
 // addAborts adds a connection failure for each request that is open when the server closes the connection.
-// The streams hold the tiles at the offsets first to last.
-func (c *httpConnection) addAborts(first, last int) {
+func (c *httpConnection) addAborts(window httpWindow) {
 	open := c.listOpenRequests()
-	c.isIdle = len(open) == 0 && (len(c.requests) > 0 || c.isOpened && len(c.requestStream.pieces) == 0)
+	isReceiving := len(c.responses) > 0 && c.responses[len(c.responses)-1].exceedsStream(c.responseStream)
+	c.isIdle = len(open) == 0 && !isReceiving && (len(c.requests) > 0 || c.isOpened && len(c.requestStream.pieces) == 0)
 	if len(open) == 0 || c.callee == deployment.UnknownComponent {
 		return
 	}
-	closing, found := c.findFirstClose(c.toServer.Reverse(), first, last)
+	closing, found := c.findFirstClose(c.toServer.Reverse(), window.first, window.last)
 	for i := 0; i < len(open) && found; i++ {
 		// The response may be among bytes that the tap lacks.
 		accounted := c.requestStream.getAcknowledged(open[i].start, c.responseStream)
 		if len(c.responses) > 0 {
 			accounted = max(accounted, c.responses[len(c.responses)-1].end)
 		}
-		if closing.follows(c.responseStream.getSequence(accounted)) {
+		if rest := c.responseStream.getBytes(accounted); !bytes.ContainsRune(rest, '\n') { // a part of a status line
+			accounted += len(rest)
+		}
+		if closing.follows(c.responseStream.getSequence(accounted)) && !c.isOutdated(&open[i]) {
 			c.abortRequest(&open[i], closing.getArrival())
 		}
 	}
@@ -37,57 +52,74 @@ func (c *httpConnection) abortRequest(request *httpMessage, when arrival) {
 	c.addConnectionFailure(call, sent.first, c.toServer, wire.ConnectionAborted, when)
 }
 
-// findIncompleteExchange returns the request of the last response if that reports success, starts in the
-// current tile and needs more bytes than its stream holds. Otherwise it returns nil.
-func (c *httpConnection) findIncompleteExchange() (request *httpMessage) {
+// findSuccessfulExchange returns the last response and its request, if that response reports success, starts in the
+// current tile and may have a body. Otherwise it returns nil.
+func (c *httpConnection) findSuccessfulExchange() (request, response *httpMessage) {
 	const firstErrorStatus = 400
-	if len(c.responses) == 0 || c.callee == deployment.UnknownComponent || c.isAlone {
-		return nil
+	if len(c.responses) == 0 || c.callee == deployment.UnknownComponent || c.isAlone || c.isTunnel {
+		return nil, nil
 	}
 	index := len(c.responses) - 1
-	response, request := &c.responses[index], c.slots[c.slotOfResponse[index]].request
+	response, request = &c.responses[index], c.slots[c.slotOfResponse[index]].request
 	if request == nil || string(request.method) == "HEAD" || response.isInterim() || response.status >= firstErrorStatus {
-		return nil
+		return nil, nil
 	}
-	if _, isCurrent := c.describeHead(c.responseStream, response); !isCurrent || !response.exceedsStream(c.responseStream) {
-		return nil
+	if _, isCurrent := c.describeResponse(index); !isCurrent {
+		return nil, nil
 	}
-	return request
+	return request, response
 }
 
-// maxAwaitedBodySize is the number of bytes of a response up to which its end is awaited, since they are reassembled.
-const maxAwaitedBodySize = 1 << 28
+// findCallerEnd returns the segment up to the tile at offset last with which the caller has stopped reading response. A
+// FIN before the response is a half-close, or else an RST follows.
+func (c *httpConnection) findCallerEnd(response *httpMessage, last int) (end locatedSegment, found bool) {
+	isReading := func(s *Segment) bool { return s.Acknowledges(c.responseStream.getSequence(response.start + 1)) }
+	if end, found = c.findClose(c.toServer, 0, last); found && end.Flags&packet.RST == 0 && !isReading(end.Segment) {
+		return c.findSegment(c.toServer, 0, last, func(s *Segment) bool { return s.Flags&packet.RST != 0 })
+	}
+	return end, found
+}
 
 // findBodyEnd returns the offset of the first tile after last that can show whether an incomplete response of the
-// current tile is completed or cut. It searches up to Decoder.MaxReplyDelay.
+// current tile is completed or cut. It searches up to Decoder.MaxReplyDelay; if the response states its length, from its
+// latest bytes.
 func (c *httpConnection) findBodyEnd(last int) (offset int, found bool) {
 	toClient := c.toServer.Reverse()
-	if c.findIncompleteExchange() == nil {
+	_, response := c.findSuccessfulExchange()
+	if response == nil || !response.isDelimitedByClose && !response.exceedsStream(c.responseStream) {
 		return 0, false
 	}
-	if _, isClosed := c.findSegment(toClient, 0, last, (*Segment).isClosing); isClosed {
+	s := c.responseStream
+	hasLength := response.hasEnd && !response.isDelimitedByClose
+	isReceived := func(segment *Segment) bool { return hasLength && segment.Acknowledges(s.getSequence(response.end)) }
+	_, isClosed := c.findClose(toClient, 0, last)
+	_, isAbandoned := c.findCallerEnd(response, last)
+	if _, hasArrived := c.findSegment(c.toServer, 0, last, isReceived); hasArrived || isClosed || isAbandoned {
 		return 0, false
 	}
-	response, base := &c.responses[len(c.responses)-1], c.responseStream.base
-	isReceived := func(s *Segment) bool { return response.hasEnd && s.Acknowledges(base+uint32(response.end)) }
-	if _, hasArrived := c.findSegment(c.toServer, 0, last, isReceived); hasArrived || response.isEventStream() {
-		return 0, false
+	limit := timeline.CountTiles(c.MaxReplyDelay)
+	if response.isEventStream() {
+		limit, hasLength = timeline.CountTiles(maxEventStreamDelay), false
 	}
-	isPastLimit := func(s Segment) bool { return Subtract(s.GetEnd(), base)-response.start > maxAwaitedBodySize }
-	for offset = last + 1; offset <= timeline.CountTiles(c.MaxReplyDelay) && !c.lacksWholeTile(offset); offset++ {
+	isPastLimit := func(segment Segment) bool {
+		return Subtract(segment.GetEnd(), s.base)-response.start > maxAwaitedBodySize
+	}
+	progressOffset := 0
+	if hasLength {
+		progressOffset = int(timeline.TileAt(s.pieces[len(s.pieces)-1].segment.Time) - c.tile)
+	}
+	for offset = last + 1; offset <= min(progressOffset+limit, timeline.CountTiles(maxOutage)) && !c.lacksWholeTile(offset); offset++ {
 		connection := c.getConnection(offset)
 		if slices.ContainsFunc(connection.Segments[toClient], isPastLimit) {
 			break
 		}
 		for direction, segment := range connection.iterateSegments() {
-			if direction == toClient && (segment.isClosing() || response.mayEndWith(connection, segment, base)) {
+			if segment.isClosing() || direction == toClient && response.mayEndWith(connection, segment, s.base) ||
+				direction == c.toServer && (segment.Length > 0 || isReceived(segment)) {
 				return offset, true
 			}
-			if direction == c.toServer && segment.isClosing() {
-				return 0, false // the caller ended the exchange
-			}
-			if direction == c.toServer && (segment.Length > 0 || isReceived(segment)) {
-				return offset, true
+			if hasLength && segment.Length > 0 {
+				progressOffset = offset
 			}
 		}
 	}
@@ -105,27 +137,105 @@ func (m *httpMessage) isEventStream() bool {
 func (m *httpMessage) mayEndWith(connection *Connection, segment *Segment, base uint32) bool {
 	const lastChunk = "0\r\n\r\n"
 	if m.hasEnd {
-		return Subtract(segment.GetEnd(), base) >= m.end
+		return !m.isDelimitedByClose && Subtract(segment.GetEnd(), base) >= m.end
 	}
 	payload := connection.GetPayload(segment)
 	return segment.Length > 0 && (!segment.isWhole() || len(payload) < len(lastChunk) || bytes.HasSuffix(payload, []byte(lastChunk)))
 }
 
-// addCutResponse adds a connection failure in place of the last response, whose header has the arrival when, if
-// the server closed the connection within it. The streams reach to the tile at offset last.
-func (c *httpConnection) addCutResponse(when arrival, last int) (isCut bool) {
-	request := c.findIncompleteExchange()
+// addCutResponse reports whether the connection has ended within the last response, whose header has the arrival when.
+// The call then has no reply. If the server has ended it, it adds a connection failure.
+func (c *httpConnection) addCutResponse(when arrival, window httpWindow) (isCut bool) {
+	request, response := c.findSuccessfulExchange()
 	if request == nil {
 		return false
 	}
-	s := c.responseStream
-	closing, isClosed := c.findFirstClose(c.toServer.Reverse(), 0, last)
-	if !isClosed || Subtract(closing.GetEnd(), s.base) > s.pieces[len(s.pieces)-1].end {
-		return false
+	closing, isCut := c.findCuttingClose(response, window)
+	if !isCut {
+		closing, isCut = c.findResetBeforeDelivery(response)
+	}
+	if !isCut {
+		return c.isAbandoned(response, window.last)
 	}
 	if closing.offset == 0 { // the event must lie in this tile
 		when = closing.getArrival()
 	}
 	c.abortRequest(request, when)
 	return true
+}
+
+// findCuttingClose returns the server's close, if that precedes the end of response and the caller was still reading.
+func (c *httpConnection) findCuttingClose(response *httpMessage, window httpWindow) (closing locatedSegment, found bool) {
+	s := c.responseStream
+	end := s.pieces[len(s.pieces)-1].end
+	closing, found = c.findClose(c.toServer.Reverse(), 0, window.last)
+	if !found {
+		return closing, false
+	}
+	if callerEnd, isEnded := c.findCallerEnd(response, closing.offset); isEnded && callerEnd.Time <= closing.Time {
+		return closing, false
+	}
+	isReset := closing.Flags&packet.RST != 0
+	if response.isEventStream() {
+		isWithinChunk := !response.isDelimitedByClose && response.end > end
+		if closing.Time-s.getSegment(response.start).Time > maxEventStreamDelay || !isReset && !isWithinChunk {
+			return closing, false
+		}
+	}
+	if response.isDelimitedByClose {
+		return closing, isReset
+	}
+	closeEnd := Subtract(closing.GetEnd(), s.base)
+	return closing, response.exceedsStream(s) && (closeEnd <= end || response.hasEnd && closeEnd < response.end)
+}
+
+// findResetBeforeDelivery returns the server's RST, if the caller has repeated its acknowledgement of only a part of
+// response, and never acknowledges more: the network has lost a segment, which the server no longer retransmits.
+func (c *httpConnection) findResetBeforeDelivery(response *httpMessage) (reset locatedSegment, found bool) {
+	s := c.responseStream
+	if !response.hasEnd || s.findPiece(response.start) == len(s.pieces)-1 {
+		return reset, false
+	}
+	acknowledged, repeatCount := response.start, 0
+	limit := 1 // the last tile to read
+	for offset := 0; offset <= limit && !c.lacksWholeTile(offset); offset++ {
+		connection := c.getConnection(offset)
+		for direction, segment := range connection.iterateSegments() {
+			switch position := Subtract(segment.Acknowledgement, s.base); {
+			case direction != c.toServer:
+				if !found && segment.Flags&packet.RST != 0 && Subtract(segment.Sequence, s.base) >= acknowledged {
+					reset, found, limit = locatedSegment{segment, connection, offset}, true, offset+1
+				}
+			case segment.isClosing() && !found, segment.Acknowledges(s.getSequence(response.end)):
+				return reset, false
+			case segment.Flags != packet.ACK || segment.Length > 0:
+			case position > acknowledged:
+				acknowledged, repeatCount = position, 0
+			case position == acknowledged && position > response.start:
+				if repeatCount++; !found {
+					limit = timeline.CountTiles(c.MaxReplyDelay)
+				}
+			}
+		}
+	}
+	return reset, found && repeatCount > 0
+}
+
+// isAbandoned reports whether the caller has closed the connection, up to the tile at offset last, after the server had
+// stalled within the header of response or within a body of a stated length.
+func (c *httpConnection) isAbandoned(response *httpMessage, last int) bool {
+	s := c.responseStream
+	final := &s.pieces[len(s.pieces)-1]
+	if !response.exceedsStream(s) || response.isChunked {
+		return false
+	}
+	callerEnd, found := c.findCallerEnd(response, last)
+	if !found || callerEnd.Acknowledges(s.getSequence(final.end+1)) {
+		return false
+	}
+	index := len(s.pieces) - 1
+	for index > 0 && s.pieces[index].segment.Time > callerEnd.Time {
+		index--
+	}
+	return s.pieces[index].end > response.start && callerEnd.Time-s.pieces[index].segment.Time >= minStallDuration
 }

@@ -10,6 +10,9 @@ import (
 // MaxHTTPHeadSize is the size limit of an HTTP start line with its header fields, in bytes.
 const MaxHTTPHeadSize = 1 << 16
 
+// lineWhitespace separates the parts of a start line.
+const lineWhitespace = " \t"
+
 // The statuses that affect framing and pairing.
 const (
 	statusSwitchingProtocols = 101
@@ -30,6 +33,19 @@ type httpMessage struct {
 	hasEnd        bool // the message is known to end at extent.end
 	isUnfinished  bool // its header or its chunks lack their end
 	isUnsolicited bool // the server sent the response to close an idle connection
+	isEarly       bool // the server sent the response before its request had arrived
+	// isDelimitedByClose says that the response has no length, so that only a FIN completes it.
+	isDelimitedByClose bool
+	isChunked          bool
+}
+
+// framingOptions is what is known about the context of a stream.
+type framingOptions struct {
+	// mayStartInBody makes framing start only where the sender has received new bytes since its previous segment. The
+	// first captured segment may start a response only from firstResponseTime on.
+	mayStartInBody    bool
+	firstResponseTime int64
+	pairer            forwardPairer // only for responses
 }
 
 // isInterim reports whether m is a response that ends no request. Status 101 is the last response of its
@@ -40,20 +56,38 @@ func (m *httpMessage) isInterim() bool {
 
 // cutHeaderValue returns the value of line if it is a header field with name.
 func cutHeaderValue(line []byte, name string) (value []byte, found bool) {
-	if len(line) > len(name) && line[len(name)] == ':' && bytes.EqualFold(line[:len(name)], []byte(name)) {
-		return bytes.TrimSpace(line[len(name)+1:]), true
+	if len(line) <= len(name) || !bytes.EqualFold(line[:len(name)], []byte(name)) {
+		return nil, false
 	}
-	return nil, false
+	value, found = bytes.CutPrefix(bytes.TrimLeft(line[len(name):], " \t"), []byte(":"))
+	if !found {
+		return nil, false
+	}
+	return bytes.TrimSpace(value), true
+}
+
+// cutField is cutLine for a header field, which includes its continuation lines (RFC 9112, section 5.2).
+func cutField(data []byte) (field []byte, size int) {
+	field, size = cutLine(data)
+	for len(field) > 0 && size < len(data) && (data[size] == ' ' || data[size] == '\t') {
+		line, lineSize := cutLine(data[size:])
+		if lineSize == 0 {
+			break
+		}
+		field, size = data[:size+len(line)], size+lineSize
+	}
+	return field, size
 }
 
 // findHeader returns the value of the first header field with name.
 func (m *httpMessage) findHeader(name string) (value []byte, found bool) {
-	for line := range bytes.Lines(m.header) {
-		if value, found := cutHeaderValue(line, name); found {
-			return value, true
+	for header := m.header; ; {
+		field, size := cutField(header)
+		if value, found := cutHeaderValue(field, name); found || size == 0 {
+			return value, found
 		}
+		header = header[size:]
 	}
-	return nil, false
 }
 
 // bodyHeaders holds the header fields that delimit the body of a message.
@@ -64,7 +98,7 @@ type bodyHeaders struct {
 	hasExpectation bool
 }
 
-// addLine updates h from one line of a header, which must not be empty.
+// addLine updates h from one field of a header, which must not be empty.
 func (h *bodyHeaders) addLine(line []byte) {
 	const lowerCaseBit = 0x20
 	switch line[0] | lowerCaseBit {
@@ -75,7 +109,7 @@ func (h *bodyHeaders) addLine(line []byte) {
 		}
 	case 't':
 		value, _ := cutHeaderValue(line, "Transfer-Encoding")
-		if codings := bytes.TrimRight(value, ", \t"); len(codings) > 0 {
+		if codings := bytes.TrimRight(value, ", \t\r\n"); len(codings) > 0 {
 			h.coding = bytes.TrimSpace(codings[bytes.LastIndexByte(codings, ',')+1:])
 		}
 	case 'e':
@@ -101,25 +135,34 @@ func cutLine(data []byte) (line []byte, size int) {
 	return line, size
 }
 
+// parseStatusLine accepts any whitespace between the parts of line (RFC 9112, section 4), and none before the reason.
 func (m *httpMessage) parseStatusLine(line []byte) bool {
-	const statusStart, statusEnd = len("HTTP/1.1 "), len("HTTP/1.1 200")
-	if len(line) < statusEnd || !bytes.HasPrefix(line, httpVersion) || line[statusStart-1] != ' ' ||
-		len(line) > statusEnd && line[statusEnd] != ' ' {
+	const versionSize, statusSize = len("HTTP/1.1"), len("200")
+	if len(line) <= versionSize || !bytes.HasPrefix(line, httpVersion) {
 		return false
 	}
-	status, err := strconv.ParseUint(string(line[statusStart:statusEnd]), 10, 16)
+	rest := bytes.TrimLeft(line[versionSize:], lineWhitespace)
+	if len(rest) == len(line)-versionSize || len(rest) < statusSize ||
+		len(rest) > statusSize && '0' <= rest[statusSize] && rest[statusSize] <= '9' {
+		return false
+	}
+	status, err := strconv.ParseUint(string(rest[:statusSize]), 10, 16)
 	m.status = uint16(status)
 	return err == nil && status >= 100
 }
 
+// parseRequestLine accepts any whitespace between and after the parts of line (RFC 9112, section 3).
 func (m *httpMessage) parseRequestLine(line []byte) bool {
-	methodEnd := bytes.IndexByte(line, ' ')
-	targetEnd := bytes.LastIndexByte(line, ' ')
-	if methodEnd <= 0 || targetEnd <= methodEnd+1 || len(line)-targetEnd != len(" HTTP/1.1") ||
-		!bytes.HasPrefix(line[targetEnd+1:], httpVersion) {
+	line = bytes.TrimRight(line, lineWhitespace)
+	methodEnd := bytes.IndexAny(line, lineWhitespace)
+	targetEnd := bytes.LastIndexAny(line, lineWhitespace)
+	if methodEnd <= 0 || len(line)-targetEnd != len(" HTTP/1.1") || !bytes.HasPrefix(line[targetEnd+1:], httpVersion) {
 		return false
 	}
-	m.method, m.target = line[:methodEnd], line[methodEnd+1:targetEnd]
+	m.method, m.target = line[:methodEnd], bytes.Trim(line[methodEnd:targetEnd], lineWhitespace)
+	if len(m.target) == 0 {
+		return false
+	}
 	return !bytes.ContainsFunc(m.method, func(r rune) bool { return (r < 'A' || r > 'Z') && r != '-' && r != '_' })
 }
 
@@ -145,7 +188,7 @@ func (m *httpMessage) parseHead(s *stream, position int, isRequest bool) (header
 	}
 	headSize := headerStart
 	for {
-		line, size := cutLine(data[headSize:])
+		line, size := cutField(data[headSize:])
 		headSize += size
 		if len(line) == 0 {
 			m.hasEnd, m.isUnfinished = size > 0, size == 0
@@ -158,23 +201,19 @@ func (m *httpMessage) parseHead(s *stream, position int, isRequest bool) (header
 	return headers, true
 }
 
-// skipBody extends m, whose header is whole, over its body. hasHeadRequest is set if m is a response and the
-// stream of the requests holds a HEAD.
-func (m *httpMessage) skipBody(s *stream, headers *bodyHeaders, hasHeadRequest bool) {
+// skipBody extends m, whose header is whole, over its body. request is that of a response, or nil.
+func (m *httpMessage) skipBody(s *stream, headers *bodyHeaders, request *httpMessage) {
 	if m.status == statusSwitchingProtocols { // another protocol follows
 		m.end = s.pieces[len(s.pieces)-1].end
 		return
 	}
-	if m.isInterim() || m.status == statusNoContent || m.status == statusNotModified || m.omitsBody(s, headers, hasHeadRequest) {
-		return
-	}
-	if hasHeadRequest && len(s.getBytes(m.end)) == 0 {
-		m.hasEnd = false
+	if m.isInterim() || m.status == statusNoContent || m.status == statusNotModified ||
+		request != nil && string(request.method) == "HEAD" || request == nil && m.omitsBody(s, headers) {
 		return
 	}
 	switch coding := headers.coding; {
 	case bytes.EqualFold(coding, []byte("chunked")):
-		m.hasEnd = m.skipChunks(s)
+		m.hasEnd, m.isChunked = m.skipChunks(s), true
 		m.isUnfinished = !m.hasEnd
 	case headers.hasLength && (coding == nil || m.status == 0 || bytes.EqualFold(coding, []byte("identity"))):
 		length, err := strconv.ParseUint(string(bytes.TrimSpace(headers.length)), 10, 48)
@@ -183,20 +222,19 @@ func (m *httpMessage) skipBody(s *stream, headers *bodyHeaders, hasHeadRequest b
 			m.end += int(length)
 		}
 	case m.status != 0: // the body ends with the connection
-		m.end = s.pieces[len(s.pieces)-1].end
+		m.end, m.isDelimitedByClose = s.pieces[len(s.pieces)-1].end, true
 	}
 }
 
 // omitsBody reports whether the next message follows the header of m, whatever body that announces. It does
 // after a response to HEAD, and after a request whose expectation the server refused. The message of the
 // other direction may lie in a tile that was not read, but it shows in the acknowledgements.
-func (m *httpMessage) omitsBody(s *stream, headers *bodyHeaders, hasHeadRequest bool) bool {
+func (m *httpMessage) omitsBody(s *stream, headers *bodyHeaders) bool {
 	isRequest := m.status == 0
 	if isRequest && !headers.hasExpectation || new(httpMessage).parseStartLine(s.getBytes(m.end), isRequest) == 0 {
 		return false
 	}
-	own, next := s.pieces[s.findPiece(m.start)].segment, s.pieces[s.findPiece(m.end)].segment
-	return hasHeadRequest || next.Acknowledgement != own.Acknowledgement
+	return s.getSegment(m.end).Acknowledgement != s.getSegment(m.start).Acknowledgement
 }
 
 // exceedsStream reports whether m, the last message of s, is known to need more bytes than s holds.
@@ -278,8 +316,17 @@ func findStatusLine(line []byte) int {
 	}
 }
 
+// mayStartFraming reports whether the first message of a stream that may start within a body can be at position.
+func (o *framingOptions) mayStartFraming(s *stream, position int, isRequest bool) bool {
+	index := s.findPiece(position)
+	if index == 0 {
+		return isRequest || s.pieces[0].segment.Time >= o.firstResponseTime
+	}
+	return s.followsOtherDirection(index)
+}
+
 // frameHTTP appends the requests or the responses whose start lines s holds to messages, which is empty.
-func frameHTTP(messages []httpMessage, s *stream, isRequest, hasHeadRequest bool) []httpMessage {
+func frameHTTP(messages []httpMessage, s *stream, isRequest bool, options *framingOptions) []httpMessage {
 	for position, found := s.findCaptured(math.MinInt32); found; position, found = s.findCaptured(position) {
 		if data := s.getBytes(position); data[0] == '\r' || data[0] == '\n' { // RFC 9112, section 2.2
 			position++
@@ -288,14 +335,25 @@ func frameHTTP(messages []httpMessage, s *stream, isRequest, hasHeadRequest bool
 			}
 			continue
 		}
+		if options.mayStartInBody && len(messages) == 0 && !options.mayStartFraming(s, position, isRequest) {
+			position = s.pieces[s.findPiece(position)].end
+			continue
+		}
 		var message httpMessage
 		headers, isMessage := message.parseHead(s, position, isRequest)
-		if !isMessage {
+		if !isMessage && options.mayStartInBody && len(messages) == 0 {
+			position = s.pieces[s.findPiece(position)].end
+			continue
+		} else if !isMessage {
 			position += findHTTPStart(s.getBytes(position), isRequest)
 			continue
 		}
+		var request *httpMessage
+		if !isRequest {
+			request = options.pairer.findRequest(messages, &message)
+		}
 		if message.hasEnd {
-			message.skipBody(s, &headers, hasHeadRequest)
+			message.skipBody(s, &headers, request)
 		}
 		messages = append(messages, message)
 		position = message.end

@@ -18,17 +18,73 @@ type httpExchanges struct {
 	requests, responses           []httpMessage
 	slots                         []requestSlot // slots[0] stands for everything before requestStream
 	slotOfResponse                []int         // unused for an interim response
+	isTunnel                      bool          // another protocol follows the last response
 }
 
 // frameStreams replaces the content of x, whose buffers it reuses.
-func (x *httpExchanges) frameStreams(requestStream, responseStream *stream) {
+func (x *httpExchanges) frameStreams(requestStream, responseStream *stream, options framingOptions) {
 	x.requestStream, x.responseStream = requestStream, responseStream
-	x.requests = frameHTTP(x.requests[:0], requestStream, true, false)
-	hasHeadRequest := slices.ContainsFunc(x.requests, func(m httpMessage) bool { return string(m.method) == "HEAD" })
-	x.responses = frameHTTP(x.responses[:0], responseStream, false, hasHeadRequest)
-	x.markIdleTimeout()
+	x.requests = frameHTTP(x.requests[:0], requestStream, true, &options)
 	x.listSlots()
+	options.pairer = forwardPairer{httpExchanges: x}
+	x.responses = frameHTTP(x.responses[:0], responseStream, false, &options)
+	x.markIdleTimeout()
 	x.pairResponses()
+	x.removeTunnel()
+}
+
+// removeTunnel removes the messages that follow an upgrade or a successful CONNECT, which are of another protocol.
+func (x *httpExchanges) removeTunnel() {
+	x.isTunnel = false
+	for i := range x.responses {
+		response, request := &x.responses[i], x.slots[x.slotOfResponse[i]].request
+		isConnected := request != nil && response.status/100 == 2 && string(request.method) == "CONNECT"
+		if response.status != statusSwitchingProtocols && !isConnected {
+			continue
+		}
+		lastStart := x.responseStream.getAcknowledged(response.start, x.requestStream) - 1
+		if request != nil {
+			lastStart = request.start
+		}
+		response.end = x.responseStream.pieces[len(x.responseStream.pieces)-1].end
+		response.hasEnd, response.isUnfinished, response.isDelimitedByClose = true, false, false
+		x.responses, x.isTunnel = x.responses[:i+1], true
+		x.requests = x.requests[:sort.Search(len(x.requests), func(i int) bool { return x.requests[i].start > lastStart })]
+		x.listSlots()
+		x.pairResponses()
+		return
+	}
+}
+
+// pairEarlyResponse handles a last response that the server sent while no request was open, as when it refuses a new
+// connection. The client reads it as the response to its next request. The request stream was opened at start.
+func (x *httpExchanges) pairEarlyResponse(start int) {
+	index := len(x.responses) - 1
+	if index < 0 || x.responses[index].isInterim() || x.responses[index].status == statusRequestTimeout {
+		return
+	}
+	response := &x.responses[index]
+	answeredCount := 0
+	for i := range index {
+		if !x.responses[i].isInterim() {
+			answeredCount++
+		}
+	}
+	if answeredCount > len(x.requests) || x.requestStream.hasGapBefore(len(x.requestStream.pieces)-1) {
+		return
+	}
+	if answeredCount > 0 {
+		start = x.requests[answeredCount-1].end
+	}
+	if x.responseStream.getAcknowledged(response.start, x.requestStream) != start {
+		return
+	}
+	response.isUnsolicited = true
+	x.pairResponses()
+	if answeredCount < len(x.requests) && x.requests[answeredCount].start == start {
+		response.isUnsolicited, response.isEarly = false, true
+		x.slotOfResponse[index] = slices.IndexFunc(x.slots, func(slot requestSlot) bool { return slot.request == &x.requests[answeredCount] })
+	}
 }
 
 // markIdleTimeout marks a last response with status 408 that acknowledges nothing new.
@@ -53,7 +109,7 @@ func (x *httpExchanges) listOpenRequests() []httpMessage {
 
 // getAcknowledged returns the position in other up to which the sender of position in s had received.
 func (s *stream) getAcknowledged(position int, other *stream) int {
-	return Subtract(s.pieces[s.findPiece(position)].segment.Acknowledgement, other.base)
+	return Subtract(s.getSegment(position).Acknowledgement, other.base)
 }
 
 func (x *httpExchanges) listSlots() {
@@ -83,25 +139,47 @@ func (x *httpExchanges) pairResponses() {
 		if response.isInterim() {
 			continue
 		}
-		acknowledged := x.responseStream.getAcknowledged(response.start, x.requestStream)
-		limit = min(limit, sort.Search(len(x.slots), func(slot int) bool { return x.slots[slot].start >= acknowledged })-1)
+		limit = min(limit, x.findAcknowledgedSlot(response.start))
 		x.slotOfResponse[i] = limit
 		if x.slots[limit].request != nil {
 			limit--
 		}
 	}
-	acknowledging := 0
-	for i, response := range x.responses {
-		if i == 0 || !x.responses[i-1].hasEnd || x.responses[i-1].end != response.start {
-			limit = len(x.slots)
-		}
-		acknowledging = x.findAcknowledgingSlot(acknowledging, response.start)
-		limit = min(limit, acknowledging)
-		if !response.isInterim() {
-			x.slotOfResponse[i] = min(x.slotOfResponse[i], limit)
-			limit = x.slotOfResponse[i] + 1
-		}
+	pairer := forwardPairer{httpExchanges: x}
+	for i := range x.responses {
+		x.slotOfResponse[i] = pairer.pairResponse(x.responses[:i], &x.responses[i], x.slotOfResponse[i])
 	}
+}
+
+// findAcknowledgedSlot returns the last slot whose start the response at position acknowledges.
+func (x *httpExchanges) findAcknowledgedSlot(position int) int {
+	acknowledged := x.responseStream.getAcknowledged(position, x.requestStream)
+	return sort.Search(len(x.slots), func(slot int) bool { return x.slots[slot].start >= acknowledged }) - 1
+}
+
+// forwardPairer applies the bounds of pairResponses that follow from the earlier responses.
+type forwardPairer struct {
+	*httpExchanges
+	acknowledging, limit int
+}
+
+// pairResponse returns the latest slot up to maxSlot that response can answer. It has been called for each of earlier.
+func (p *forwardPairer) pairResponse(earlier []httpMessage, response *httpMessage, maxSlot int) (slot int) {
+	if last := len(earlier) - 1; last < 0 || !earlier[last].hasEnd || earlier[last].end != response.start {
+		p.limit = len(p.slots)
+	}
+	p.acknowledging = p.findAcknowledgingSlot(p.acknowledging, response.start)
+	p.limit = min(p.limit, p.acknowledging)
+	slot = min(maxSlot, p.limit)
+	if !response.isInterim() {
+		p.limit = slot + 1
+	}
+	return slot
+}
+
+// findRequest is pairResponse for a response whose successors are not framed yet. It returns nil if the request is unknown.
+func (p *forwardPairer) findRequest(earlier []httpMessage, response *httpMessage) *httpMessage {
+	return p.slots[p.pairResponse(earlier, response, p.findAcknowledgedSlot(response.start))].request
 }
 
 // findAcknowledgingSlot returns the first slot from first on whose request acknowledges the response

@@ -97,7 +97,7 @@ func (n *incarnation) isOnOtherNetwork(direction Direction, segment *Segment) bo
 func (n *incarnation) addSegment(direction Direction, segment *Segment) {
 	own := &n.spaces[direction]
 	n.flags |= segment.Flags
-	n.hasPayload = n.hasPayload || segment.Length > 0
+	n.hasPayload = n.hasPayload || segment.Length > 0 && !segment.isOpening()
 	if segment.Flags&packet.ACK != 0 {
 		n.spaces[direction.Reverse()].extendRange(segment.Acknowledgement, segment.Acknowledgement)
 	}

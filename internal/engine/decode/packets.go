@@ -115,6 +115,15 @@ func (c *Connection) hasPayload() bool {
 	return false
 }
 
+// hasEstablishedPayload is hasPayload without that of a client's SYN (RFC 7413), which a failed attempt never delivers.
+func (c *Connection) hasEstablishedPayload() bool {
+	if c.summary.isPlain && c.hasSummary() {
+		return c.summary.hasPayload
+	}
+	isEstablished := func(s Segment) bool { return s.Length > 0 && !s.isOpening() }
+	return slices.ContainsFunc(c.Segments[Inbound], isEstablished) || slices.ContainsFunc(c.Segments[Outbound], isEstablished)
+}
+
 // iterateSegments yields the segments of both directions in time order.
 func (c *Connection) iterateSegments() iter.Seq2[Direction, *Segment] {
 	return func(yield func(Direction, *Segment) bool) {

@@ -201,9 +201,13 @@ func (w *windowParser) distributeRows() {
 		cursor := &cursors[target.getStream()]
 		segment := &segments[cursor.next]
 		cursor.next++
-		cursor.payloadSize += int(row.PayloadLength)
 		*segment = Segment{Time: row.Time, Acknowledgement: row.Acknowledgement, Flags: row.Flags}
 		segment.Sequence = row.Sequence + uint32(row.Flags&packet.SYN/packet.SYN)
+		if row.Flags&packet.RST != 0 { // its payload is a diagnostic text, and no part of the stream
+			segment.setPayload(row.PayloadOffset, 0, row.Network)
+			continue
+		}
+		cursor.payloadSize += int(row.PayloadLength)
 		segment.Length = row.PayloadLength + row.CutLength
 		segment.setPayload(row.PayloadOffset, int(row.PayloadLength), row.Network)
 	}

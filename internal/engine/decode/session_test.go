@@ -115,14 +115,15 @@ func (s *session) sendUnreachable() {
 	})
 }
 
-// sendCall sends a call of the tap's protocol.
-func (s *session) sendCall(number int) {
+// encodeCall returns a call of the tap's protocol.
+func (s *session) encodeCall(number int) string {
 	if s.tap.port == httpPort {
-		s.sendPayload(toServer, string(encodeRequest(number)))
-	} else {
-		s.sendPayload(toServer, string([]byte{'K', 'M', 0, 10, 20, 2, 1, byte(number >> 8), byte(number), 0}))
+		return string(encodeRequest(number))
 	}
+	return string([]byte{'K', 'M', 0, 10, 20, 2, 1, byte(number >> 8), byte(number), 0})
 }
+
+func (s *session) sendCall(number int) { s.sendPayload(toServer, s.encodeCall(number)) }
 
 func (s *session) sendReply(number int) {
 	if s.tap.port == httpPort {

@@ -57,7 +57,12 @@ func (h *history) finishSearch(first int, isRepeated bool) {
 	} else if previous >= 0 && h.adjoinsEarliestPart(previous) {
 		h.sparseCount = max(h.sparseCount, previous+1)
 	}
-	if count := max(unfilteredTileCount, h.sparseCount); count < len(h.earlier) {
+	h.forgetEarlierTiles(max(unfilteredTileCount, h.sparseCount))
+}
+
+// forgetEarlierTiles makes getConnection read all but the nearest count earlier tiles again.
+func (h *history) forgetEarlierTiles(count int) {
+	if count < len(h.earlier) {
 		h.earliest = h.earliestParts[count]
 		h.earlier, h.earliestParts = h.earlier[:count], h.earliestParts[:count]
 		maps.DeleteFunc(h.incarnations, func(offset int, _ []incarnation) bool { return offset < -count })

@@ -128,6 +128,16 @@ func (s *stream) getRun(p *piece, position int) []byte {
 	return s.data[p.offset+position-p.start : p.offset+p.runEnd-p.start]
 }
 
+// getSegment returns the segment of the first piece that ends after position, which must exist.
+func (s *stream) getSegment(position int) *Segment { return s.pieces[s.findPiece(position)].segment }
+
+// followsOtherDirection reports whether the sender has received new bytes between the piece at index and the one before
+// it, or a hole lies between them.
+func (s *stream) followsOtherDirection(index int) bool {
+	previous, own := &s.pieces[index-1], &s.pieces[index]
+	return previous.end != own.start || previous.segment.Acknowledgement != own.segment.Acknowledgement
+}
+
 // startsSegment reports whether position, which must be in a piece, is the first byte of its segment.
 func (s *stream) startsSegment(position int) bool {
 	return s.pieces[s.findPiece(position)].segment.Sequence == s.getSequence(position)

@@ -1,0 +1,183 @@
+package decode
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"kilntrace/internal/model/wire"
+	"kilntrace/internal/packets/packet"
+)
+
+// conversation writes a seeded connection to a session, and returns its true messages in the form of describeMessages.
+type conversation func(s *session, random *rand.Rand) (expected []string)
+
+// checkGridIndependence decodes each conversation at several positions against the tile grid, and at both taps.
+func checkGridIndependence(t *testing.T, port uint16, seedCount uint64, converse conversation) {
+	template := newServerTap(t, port)
+	for seed := range seedCount {
+		for shift := range 4 {
+			tap := &serverTap{TB: t, decoder: template.decoder, port: port}
+			if shift%2 == 1 {
+				tap.host = 1
+			}
+			s := tap.newSession(time.Duration(shift)*67*millisecond+time.Duration(seed)*millisecond, 1<<32-500, 77777)
+			s.openConnection()
+			expected := converse(s, rand.New(rand.NewPCG(seed, 6)))
+			result := tap.decodeAll()
+			actual := describeMessages(result)
+			slices.Sort(expected)
+			if !slices.Equal(actual, expected) || len(result.Holes)+len(result.Causes) > 0 {
+				t.Fatalf("seed %d, shift %d: %d holes, causes %q, messages\n%q, expected\n%q", seed, shift, len(result.Holes),
+					result.Causes, actual, expected)
+			}
+		}
+	}
+}
+
+// describeMessages returns, sorted, the number of each call and event, and of each reply with that of its call.
+func describeMessages(tap Tap) (descriptions []string) {
+	getNumber := func(event *wire.Event) string {
+		if len(event.Fields) > 0 && event.Fields[0].Text != "" {
+			return strings.TrimLeft(event.Fields[0].Text, "0")
+		}
+		return fmt.Sprint(event.CallID)
+	}
+	callNumbers := map[uint64]string{}
+	for i := range tap.Events {
+		switch event := &tap.Events[i]; {
+		case event.Kind != wire.KindReply:
+			callNumbers[event.CallID] = getNumber(event)
+			descriptions = append(descriptions, getNumber(event))
+		case event.ConnectionError != wire.NoConnectionError:
+			descriptions = append(descriptions, callNumbers[event.CallID]+" aborted")
+		default:
+			descriptions = append(descriptions, callNumbers[event.CallID]+" answered by "+getNumber(event))
+		}
+	}
+	slices.Sort(descriptions)
+	return descriptions
+}
+
+func chooseDuration(random *rand.Rand, milliseconds ...time.Duration) time.Duration {
+	return milliseconds[random.IntN(len(milliseconds))] * millisecond
+}
+
+// sendInParts sends payload in segments that end at random bytes or lines, with pauses.
+func sendInParts(s *session, random *rand.Rand, direction Direction, payload string) {
+	for payload != "" {
+		size := []int{len(payload), 1 + random.IntN(len(payload)), strings.IndexByte(payload, '\n') + 1}[random.IntN(3)]
+		if size == 0 {
+			size = len(payload)
+		}
+		s.sendPayload(direction, payload[:size])
+		if payload = payload[size:]; payload != "" {
+			s.advanceTime(chooseDuration(random, 0, 0, 0, 90, 300))
+		}
+	}
+}
+
+// encodeBody returns the rest of a header, and a body that resembles HTTP messages.
+func encodeBody(random *rand.Rand) (header, body string) {
+	parts := []string{string(encodeRequest(999)), string(encodeResponse(999)), "HTTP/1.1 503 Busy\r\n\r\n", `"OUTPUT 4"}`, "text\r\n"}
+	for range random.IntN(5) {
+		body += parts[random.IntN(len(parts))]
+	}
+	if body != "" && random.IntN(2) == 0 {
+		return "Transfer-Encoding: chunked\r\n\r\n", fmt.Sprintf("%x\r\n%s\r\n0\r\n\r\n", len(body), body)
+	}
+	return fmt.Sprintf("Content-Length: %d\r\n\r\n", len(body)), body
+}
+
+func TestHTTPBodiesDoNotDependOnTheTileGrid(t *testing.T) {
+	checkGridIndependence(t, httpPort, 200, func(s *session, random *rand.Rand) (expected []string) {
+		for number := 1; ; number++ {
+			s.advanceTime(chooseDuration(random, 0, 30, 400, 3000))
+			method := []string{"POST", "POST", "PROPFIND", "HEAD"}[random.IntN(4)]
+			header, body := encodeBody(random)
+			sendInParts(s, random, toServer, fmt.Sprintf("%s /%d HTTP/1.1\r\n%s%s", method, number, header, body))
+			expected = append(expected, fmt.Sprint(number))
+			s.advanceTime(chooseDuration(random, 0, 2, 300, 2000))
+			header, body = encodeBody(random)
+			if method == "HEAD" {
+				body = ""
+			}
+			response := fmt.Sprintf("HTTP/1.1 200 OK\r\nItem: %d\r\n%s%s", number, header, body)
+			if method != "HEAD" && random.IntN(12) == 0 {
+				sendInParts(s, random, toClient, response[:random.IntN(len(response))])
+				s.advanceTime(chooseDuration(random, 0, 300, 2000))
+				s.sendSegment(toClient, packet.ACK|[]packet.Flags{packet.FIN, packet.RST}[random.IntN(2)], "")
+				return append(expected, fmt.Sprint(number, " aborted"))
+			}
+			sendInParts(s, random, toClient, response)
+			if expected = append(expected, fmt.Sprint(number, " answered by ", number)); number == 15 {
+				s.closeConnection(Direction(random.IntN(2)))
+				return expected
+			}
+		}
+	})
+}
+
+func TestPipelinedResponsesDoNotDependOnTheTileGrid(t *testing.T) {
+	checkGridIndependence(t, httpPort, 60, func(s *session, random *rand.Rand) (expected []string) {
+		const requestCount = 40
+		interval, latency := chooseDuration(random, 30, 100, 400), chooseDuration(random, 20, 410, 801, 1100, 3000)
+		jitter := chooseDuration(random, 0, 0, 200)
+		sendTimes := []time.Duration{s.now}
+		for range requestCount {
+			sendTimes = append(sendTimes, sendTimes[len(sendTimes)-1]+interval+time.Duration(random.Int64N(int64(jitter)+1)))
+		}
+		for sent, answered := 0, 0; answered < requestCount; {
+			if sent < requestCount && sendTimes[sent+1] <= sendTimes[answered+1]+latency {
+				sent++
+				s.now = max(s.now, sendTimes[sent])
+				s.sendCall(sent)
+				expected = append(expected, fmt.Sprint(sent))
+				continue
+			}
+			answered++
+			s.now = max(s.now, sendTimes[answered]+latency)
+			s.sendReply(answered)
+			expected = append(expected, fmt.Sprint(answered, " answered by ", answered))
+		}
+		return expected
+	})
+}
+
+func TestBinaryPayloadsDoNotDependOnTheTileGrid(t *testing.T) {
+	for _, port := range []uint16{streamPort, noMagicPort} {
+		checkGridIndependence(t, port, 40, func(s *session, random *rand.Rand) (expected []string) {
+			segmentSize := []int{530, 1400, 1448}[random.IntN(3)] // the first two are multiples of the embedded size
+			for number := 1; number <= 12; number++ {
+				s.advanceTime(chooseDuration(random, 0, 30, 400, 3000))
+				embedded := bytes.Repeat(encodeReport(999, nil), []int{0, 3, 200, 4000}[random.IntN(4)])
+				pace := chooseDuration(random, 0, 5, 40)
+				for segment := range slices.Chunk(encodeReport(number, embedded), segmentSize) {
+					s.sendPayload(toServer, string(segment))
+					s.advanceTime(pace + chooseDuration(random, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 600))
+				}
+				expected = append(expected, fmt.Sprint(number))
+			}
+			return expected
+		})
+	}
+}
+
+func TestStatusLineInAnEndlessBodyIsNoResponse(t *testing.T) {
+	checkGridIndependence(t, httpPort, 1, func(s *session, _ *rand.Rand) []string {
+		s.sendCall(1)
+		s.sendPayload(toClient, "HTTP/1.1 200 OK\r\nItem: 1\r\nTransfer-Encoding: chunked\r\n\r\n")
+		for range 100 {
+			s.advanceTime(time.Second)
+			s.sendPayload(toClient, "13\r\nHTTP/1.1 503 Busy\r\n\r\n")
+		}
+		s.sendPayload(toClient, "0\r\n\r\n")
+		s.sendCall(2)
+		s.sendReply(2)
+		return []string{"1", "1 answered by 1", "2", "2 answered by 2"}
+	})
+}

@@ -1,0 +1,17 @@
+# Framing started within a body, and pipelined responses shifted (bugs 6.1, 6.2)
+
+Found by an independent tester (a model) of the engine, by one of field inputs, and (a split method) by one of the clients.
+
+- **How it showed.** HTTP text in a slow body became calls and failures, or hid real ones. A journal of binary messages across a tile boundary became 659 alarms.
+  With requests pipelined every 400 ms and answered after 1.1 s, every response went to a later request. All answers were `complete`.
+- **Cause.** A tile was framed from the first bytes of an earlier tile that resembled a message, and paired from wherever that range began.
+- **Fix, HTTP** (`http_history.go`). The range grows until its start is known: the SYN, or four turns whose responses are prompt and whose pauses are irregular.
+  Alternation alone proves nothing, since a client with several open requests alternates too, and a periodic one can even seem prompt. Otherwise it grows to 128 turns
+  (further if pipelining shows) or 40 s. If it then has no turn, a message starts only where the other side has sent something. The request's method now decides whether a
+  response has a body, nothing after an upgrade or a CONNECT is framed, and a response that crosses its request answers it.
+- **Fix, binary** (`binary_boundary.go`). Embedded headers are valid, so only segment sizes are evidence. Framing starts in the nearest tile in which a message fills its
+  segments exactly or ends with a short one, or else a longest message back. The direct path checks the previous tile with payload in the same way.
+- **Tests.** `grid_test.go` generates seeded connections, decodes each at four positions against the grid, and compares with what was sent. The field inputs are in `field_test.go`.
+- **Cost.** Each binary tile reads the headers of its predecessor once more. An HTTP connection with regular traffic is reassembled from up to 128 exchanges for each tile.
+- **Left.** A bounded history cannot be exact; [protocols](../docs/protocols.md#limits) has the bounds. A pipeline of constant depth that is older than the history gives the same packets,
+  within it, as a connection without pipelining. So do HTTP in an older tunnel, and a binary message that is written over three tiles in small segments of whole embedded messages.
