@@ -168,21 +168,17 @@ func (r *reader) findOrphanCalls(tile timeline.Tile) (decoded *messages, calls [
 	return decoded, calls, lostCalls
 }
 
-// resolveDelivery returns events without the unanswered calls of unknown delivery, which the network lost. The answered
-// ones were delivered, and are replaced by copies that say so. It reuses the storage of events.
+// resolveDelivery replaces each call of unknown delivery that is answered within pairingHorizon by a copy that was
+// delivered, and returns events. The others stay, since their handler may be slow or hang.
 func (r *reader) resolveDelivery(events []*wire.Event) []*wire.Event {
-	resolved := events[:0]
-	for _, event := range events {
-		if event.Kind == wire.KindCall && event.DeliveryUnknown {
-			if !r.isAnswered(event, event.Time+pairingHorizon, timeline.TileAt(event.Time+pairingHorizon)) {
-				continue
-			}
-			event = new(*event)
-			event.DeliveryUnknown = false
+	for index, event := range events {
+		if event.Kind == wire.KindCall && event.DeliveryUnknown &&
+			r.isAnswered(event, event.Time+pairingHorizon, timeline.TileAt(event.Time+pairingHorizon)) {
+			events[index] = new(*event)
+			events[index].DeliveryUnknown = false
 		}
-		resolved = append(resolved, event)
 	}
-	return resolved
+	return events
 }
 
 // findProvedCall returns the lost call of reply if the hole of link accounts for it, or else nil.

@@ -84,17 +84,14 @@ func (s *callSearch) findCall(skipCount int) callLink {
 		tile := s.tile - timeline.Tile(distance)
 		earlier := s.readMessages(tile)
 		open := s.listOpenCalls(earlier)
-		if skipCount < len(open) && !earlier.hasUnknownDelivery {
-			return callLink{call: open[len(open)-1-skipCount].ShareRef()} // loading the call would miss the processor's cache
-		}
 		if skipCount < len(open) {
-			return s.linkCall(open[len(open)-1-skipCount])
+			return callLink{call: open[len(open)-1-skipCount].ShareRef()} // loading the call would miss the processor's cache
 		}
 		skipCount += s.countCompetitors(earlier) - len(open)
 		if distance == 1 {
 			s.idBits = s.getIDBits()
 			if call := s.findRecentCall(skipCount); call != nil {
-				return s.linkCall(call)
+				return callLink{call: call.ShareRef()}
 			}
 			if call := s.findLaterCall(); call != nil {
 				return callLink{call: call.ShareRef()}
@@ -107,7 +104,7 @@ func (s *callSearch) findCall(skipCount int) callLink {
 			return link
 		}
 		if s.isPassed && s.acceptsSibling() {
-			return s.linkCall(s.sibling)
+			return callLink{call: s.sibling.ShareRef()}
 		}
 		// An id that is wide enough proves its call at any distance. A narrower one may match a call whose reply was lost.
 		if distance == timeline.CountTiles(lostCallLookback) && s.idBits < 32 && s.hasRecentSameTileReply() {
@@ -129,7 +126,7 @@ func (s *callSearch) findCall(skipCount int) callLink {
 		}
 	}
 	if s.acceptsSibling() && (!isCut || s.isOpenedAfter(s.sibling.Time)) {
-		return s.linkCall(s.sibling)
+		return callLink{call: s.sibling.ShareRef()}
 	}
 	if s.fallback.IsEmpty() && !isUnpaired && s.isCovered(s.reply.Time-lostCallLookback) && s.hasRecentSameTileReply() {
 		// A loss without a sign is more probable than a call from before the capture, or from beyond MaxActivation.
@@ -196,15 +193,6 @@ func (s *callSearch) isOpenedAfter(time int64) bool {
 		}
 	}
 	return false
-}
-
-// linkCall returns the link to call. A call of unknown delivery that was not answered within
-// pairingHorizon is in no observation, so it counts as lost.
-func (s *callSearch) linkCall(call *wire.Event) callLink {
-	if call.DeliveryUnknown && s.tile > timeline.TileAt(call.Time+pairingHorizon) {
-		return callLink{lossSpan: newRangeAround(call.Time, call.Uncertainty)}
-	}
-	return callLink{call: call.ShareRef()}
 }
 
 // findRecentCall returns the call from the tiles within lostCallLookback if its id is too wide to have wrapped, or nil.

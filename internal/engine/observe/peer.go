@@ -234,7 +234,8 @@ func (p *peerTap) recoverTile(tile timeline.Tile) {
 			segment.Time, uncertainty = clock.convertTime(absent.Time, absent.direction)
 		}
 		segment.PeerTime, segment.Uncertainty = absent.Time, min(uncertainty, timeline.TileLength)
-		if p.span.Contains(segment.Time) && p.isCovered(segment.Time) && p.belongsToHost(absent, tile, segment.Time) && (absent.direction == decode.Outbound || p.isDelivered(absent, tile, segment.Time)) {
+		if p.span.Contains(segment.Time) && p.isCovered(segment.Time) && !p.hasAlteredCopy(absent, tile, &segment) &&
+			p.belongsToHost(absent, tile, segment.Time) && (absent.direction == decode.Outbound || p.isDelivered(absent, tile, segment.Time)) {
 			p.recovered = append(p.recovered, recoveredSegment{segment, absent, p.peer, tile, tile + p.shift})
 		}
 	}

@@ -74,12 +74,8 @@ func (o *Observer) summarizeObservation(observation *wire.Observation, openCalls
 	result.types = listMembers[wire.TypeIndex](hasType)
 	result.components = listMembers[deployment.ComponentIndex](hasComponent)
 	for _, call := range openCalls {
-		// An unanswered call of unknown delivery is in no observation.
-		if !call.DeliveryUnknown ||
-			slices.ContainsFunc(observation.Events, func(event wire.Event) bool { return event.Ref() == call.Ref() }) {
-			result.openCalls.addCall(call.Time)
-			result.openCallParts |= 1 << getTilePart(call.Time)
-		}
+		result.openCalls.addCall(call.Time)
+		result.openCallParts |= 1 << getTilePart(call.Time)
 	}
 	return result
 }

@@ -68,6 +68,9 @@ func (r *hostReader) matchProbe(probe stitch.Probe) (stitch.Match, error) {
 	if err == nil && event == nil {
 		event, isAcknowledged, err = r.findRetransmittedEvent(probe)
 	}
+	if err == nil && event == nil {
+		event, err = r.findAlteredEvent(probe)
+	}
 	if err != nil {
 		return stitch.Match{}, err
 	}

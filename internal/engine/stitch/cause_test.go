@@ -195,6 +195,30 @@ func markConnectionError(message wire.Event, connectionError wire.ConnectionErro
 	return message
 }
 
+// The call first goes to beta, which has given up the service address. gamma then resets its retransmission.
+func TestCallThatIsRetransmittedToAnotherHolderIsOneStep(t *testing.T) {
+	f := newFixture()
+	caller := f.startRun(alpha, f.newMessage(desk, alpha, requestType))
+	call := f.newMessage(alpha, beta, requestType)
+	abort := markConnectionError(f.newMessage(gamma, alpha, refusedType), wire.ConnectionAborted)
+	caller.addStep(0, call, 0).Aborted = true
+	caller.addStep(1, abort, 1)
+	caller.addStep(0, f.newMessage(alpha, desk, refusedType), 2).Cause = 1
+	f.startRun(beta, call)
+	retransmission := call
+	retransmission.To = deployment.ComponentIndex(gamma)
+	f.startRun(gamma, retransmission).addStep(0, abort)
+	all := f.stitchProbes(t, f.listProbes()...)
+	if actual, expected := describeTraces(all), "Request>alpha(Refused>desk Request>beta[aborted])"; actual != expected {
+		t.Fatalf("traces %s, expected %s", actual, expected)
+	}
+	for _, probe := range f.listProbes() {
+		if alone := f.stitchProbes(t, probe); !reflect.DeepEqual(alone, all) {
+			t.Errorf("message %v at host %d alone selects %s", probe.ID, probe.Host, describeTraces(alone))
+		}
+	}
+}
+
 func TestFailedConnectionIsTheCause(t *testing.T) {
 	for connectionError, expected := range map[wire.ConnectionError]string{
 		wire.ConnectionRefused:     "connection>beta[connection_refused]",

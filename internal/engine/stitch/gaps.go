@@ -28,7 +28,8 @@ func (t *tree) getDelivery(n *node) string {
 	if n.parent != nil && n.parent.reply == n {
 		call = n.parent
 	}
-	if n.receiver == nil && !n.hasEffect && len(n.sender.missing) == 0 && !n.sender.peerHasLoss && call.getOutcome() != "" {
+	isAbsent := n.receiver == nil || n.receiver.Event.Kind == wire.KindCall // it then has DeliveryUnknown
+	if isAbsent && !n.hasEffect && len(n.sender.missing) == 0 && !n.sender.peerHasLoss && call.getOutcome() != "" {
 		return trace.NotDelivered
 	}
 	return trace.UnknownDelivery

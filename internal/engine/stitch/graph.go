@@ -82,10 +82,22 @@ func (e *end) isCaptured() bool { return e != nil && e.Event != nil && e.Event.O
 
 // getJoined returns the opposite end if each of the two lookups yielded the other, or nil.
 func (e *end) getJoined() *end {
-	if e == nil || e.choice == nil || e.choice.choice != e {
+	if e == nil || e.choice == nil || e.choice.choice != e ||
+		e.choice.vertex.findRetransmitted() != nil || e.vertex.findRetransmitted() != nil {
 		return nil
 	}
 	return e.choice
+}
+
+// findRetransmitted returns the sender's end if v only received, and at most reset, the retransmission of a TCP message
+// that was first sent to another holder of a service address. Such a run is in no trace. Otherwise it returns nil.
+func (v *vertex) findRetransmitted() *end {
+	first := &v.ends[0]
+	if !first.isInbound() || first.choice == nil || first.choice.Event.Peer == v.host || first.Event.ID.Flow.Transport != wire.TCP ||
+		slices.ContainsFunc(v.ends[1:], func(e end) bool { return e.Event != nil && !e.Event.IsConnectionFailure() }) {
+		return nil
+	}
+	return first.choice
 }
 
 // findOpposite returns the other host's view of the same message, or nil. The relation is symmetric.

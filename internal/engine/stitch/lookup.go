@@ -152,7 +152,7 @@ func (s *Stitcher) listUniquePairs(origin, found *end) (pairs [2][2]*end) {
 }
 
 func isUniquePair(a, b *end) bool {
-	if a == nil || b == nil || a.isLost() {
+	if a == nil || b == nil || a.isLost() || b.Event != nil && (a.Event.Peer != b.vertex.host || b.Event.Peer != a.vertex.host) {
 		return false
 	}
 	probe := a.newOppositeProbe()

@@ -125,6 +125,9 @@ func (s *Stitcher) discardOtherComponents(roots []*vertex, traces []trace.Trace)
 
 // getSendingEnd returns the end of the message of selected whose run decides its trace.
 func getSendingEnd(selected *end) *end {
+	if sender := selected.vertex.findRetransmitted(); sender != nil {
+		return sender
+	}
 	if sender := selected.findOpposite(); sender != nil && selected.isInbound() {
 		return sender
 	}

@@ -60,6 +60,8 @@ type Site struct {
 	Offsets [3]time.Duration
 	// Misses reports whether the tap of host misses a packet that is added later, and that passes it at time at. It may be nil.
 	Misses func(host Host, at time.Duration) bool
+	// Alter, unless nil, can change the frame of a packet that is added later, as the tap of host holds it.
+	Alter func(host Host, at time.Duration, frame []byte)
 	// Missing and Drops are on the raw clocks. No two of Missing may overlap.
 	Missing []timeline.Missing
 	Drops   [3][]capture.Drop
@@ -140,6 +142,9 @@ func NewSite(t testing.TB, codec Codec, serviceTime, length time.Duration) *Site
 	return site
 }
 
+// CaptureOffice gives the host of desk a tap.
+func (s *Site) CaptureOffice() { s.Model.Deployment.Hosts[Office].Captured = nil }
+
 func generateProfile(codec Codec, serviceTime time.Duration) []byte {
 	var profile bytes.Buffer
 	random, count := rand.New(rand.NewPCG(1, 1)), 0
@@ -196,6 +201,11 @@ func encodeIP(from, to Host, protocol byte, body []byte) []byte {
 func (s *Site) addPacket(at time.Duration, from, to Host, protocol byte, body []byte, taps Taps) {
 	data := append([]byte{2, 0, 0, 0, 0, 2, 2, 0, 0, 0, 0, 1, 8, 0}, encodeIP(from, to, protocol, body)...)
 	addFrame := func(host Host, at time.Duration) {
+		data := data
+		if s.Alter != nil {
+			data = slices.Clone(data)
+			s.Alter(host, at, data)
+		}
 		if s.Misses == nil || !s.Misses(host, at) {
 			s.frames[host] = append(s.frames[host],
 				packet.Frame{Time: StartTime + int64(at+s.Offsets[host]), Data: data, Length: uint32(len(data)), LinkType: packet.LinkEthernet})
@@ -221,10 +231,7 @@ func (s *Site) RemoveRange(host Host, start, end time.Duration, reason timeline.
 
 // ReadWindow implements capture.Source. NewEngine must precede it.
 func (s *Site) ReadWindow(_ context.Context, name string, span timeline.Range) (capture.Window, error) {
-	host := Gateway
-	if name == Timetable.String() {
-		host = Timetable
-	}
+	host := Host(slices.IndexFunc([]Host{Office, Gateway, Timetable}, func(host Host) bool { return host.String() == name }))
 	window, covered := capture.Window{Drops: s.Drops[host]}, NewRange(0, s.length)
 	for _, outside := range timeline.SubtractRanges([]timeline.Range{span}, []timeline.Range{covered}) {
 		window.Missing = append(window.Missing, timeline.Missing{Host: name, Range: outside, Reason: timeline.NotCaptured})

@@ -1,0 +1,91 @@
+package observe
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/model/protocol"
+	"kilntrace/internal/model/wire"
+)
+
+// hasAlteredCopy reports whether the host's tap holds a datagram of the peer's tile with other bytes, as after a bit error
+// or a middlebox: one with its sequence number and length, at about the estimated time, that the peer's tap lacks. If
+// the two copies differ in their headers, nothing tells which is right, so that time is not understood.
+func (p *peerTap) hasAlteredCopy(absent absentSegment, tile timeline.Tile, estimated *decode.RecoveredSegment) bool {
+	if absent.connection.Flow.Transport != wire.UDP {
+		return false
+	}
+	header := p.findProtocol(absent.connection.Flow).Header
+	if header == nil {
+		return false
+	}
+	radius := estimated.Uncertainty + burstRadius
+	isAtPeer := func(local *decode.Connection, own *decode.Segment) bool {
+		span := newRangeAround(absent.Time, 2*radius)
+		for next := timeline.TileAt(span.Start); next <= timeline.TileAt(span.End-1); next++ {
+			atPeer := absent.connection
+			if next != tile {
+				atPeer = p.readExchange(next).FindConnection(atPeer.Flow)
+			}
+			near := decode.SelectSegments(atPeer.Segments[absent.direction.Reverse()], span)
+			if slices.ContainsFunc(near, func(other decode.Segment) bool {
+				return other.Sequence == own.Sequence && haveEqualPrefix(local.GetPayload(own), atPeer.GetPayload(&other))
+			}) {
+				return true
+			}
+		}
+		return false
+	}
+	for _, local := range p.readLocalConnections(absent.connection.Flow.Reverse(), timeline.TileAt(estimated.Time)) {
+		near := decode.SelectSegments(local.Segments[absent.direction], newRangeAround(estimated.Time, radius))
+		for i := range near {
+			own, payload := &near[i], local.GetPayload(&near[i])
+			isRenumbered := measureDistance(own.Time, estimated.Time) <= estimated.Uncertainty+offsetMargin &&
+				differsOnlyIn(header.Sequence, payload, estimated.Payload)
+			if own.Length != absent.Length || own.Sequence != absent.Sequence && !isRenumbered || isAtPeer(local, own) {
+				continue
+			}
+			if p.tile.Range().Contains(own.Time) && !haveEqualIdentity(header, payload, estimated.Payload) {
+				p.missing = append(p.missing, p.describeAlteredHeader(own.Time))
+			}
+			return own.Sequence == absent.Sequence
+		}
+	}
+	return false
+}
+
+// splitAtField returns the bytes of data before, in and after field.
+func splitAtField(data []byte, field protocol.HeaderField) (before, within, after []byte) {
+	start, end := min(field.Offset, len(data)), min(field.Offset+field.Size, len(data))
+	return data[:start], data[start:end], data[end:]
+}
+
+func differsOnlyIn(field protocol.HeaderField, a, b []byte) bool {
+	beforeA, _, afterA := splitAtField(a, field)
+	beforeB, _, afterB := splitAtField(b, field)
+	return bytes.Equal(beforeA, beforeB) && haveEqualPrefix(afterA, afterB)
+}
+
+// haveEqualIdentity reports whether two datagrams start with the same type, components, call id and sequence number.
+func haveEqualIdentity(header *protocol.Header, a, b []byte) bool {
+	for _, field := range [...]protocol.HeaderField{header.Type, header.Source, header.Destination, header.CallID, header.Sequence} {
+		_, first, _ := splitAtField(a, field)
+		_, second, _ := splitAtField(b, field)
+		if !haveEqualPrefix(first, second) {
+			return false
+		}
+	}
+	return true
+}
+
+func (p *peerTap) describeAlteredHeader(time int64) timeline.Missing {
+	hosts := p.model.Deployment.Hosts
+	return timeline.Missing{
+		Host: hosts[p.host].Name, Range: newRangeAround(time, 0), Reason: timeline.NotUnderstood,
+		Detail: fmt.Sprintf("a datagram has another header in the tap of %s; check the taps and the network for bit errors",
+			hosts[p.peer].Name),
+	}
+}

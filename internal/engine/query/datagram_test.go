@@ -1,0 +1,75 @@
+package query_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"kilntrace/internal/engine/trace"
+	. "kilntrace/internal/sim/journeytest"
+)
+
+func TestDatagramThatDiffersBetweenTheTapsIsOneMessage(t *testing.T) {
+	const (
+		payloadOffset = 42
+		whole         = "complete; PlanJourney 15 (GetTrain 15 (Ok), Ok)"
+	)
+	for name, test := range map[string]struct {
+		offset   int
+		isInAll  bool // as for a hop count that a middlebox changes
+		expected string
+	}{
+		"a bit of a field":       {19, false, whole},
+		"a byte of every packet": {12, true, whole},
+		"a bit of the call id":   {11, false, "partial not_understood"},
+		"a bit of the sequence":  {15, false, "partial not_understood"},
+		"a bit of the type":      {3, false, "partial not_understood"},
+	} {
+		for _, isReply := range []bool{false, true} {
+			site, outer, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
+			journeys := listJourneys(30, 50*millisecond, 2*millisecond)
+			receiver, arrival := Timetable, journeys[15].Time+GatewayDelay+Transit
+			if isReply {
+				receiver, arrival = Gateway, arrival+2*millisecond
+			}
+			site.Alter = func(host Host, at time.Duration, frame []byte) {
+				if host == receiver && (at == arrival || test.isInAll) {
+					frame[payloadOffset+test.offset] ^= 1
+				}
+			}
+			AddJourneys(outer, inner, journeys...)
+			actual := DescribeAnswer(site.Explain(arrival-10*millisecond, arrival+10*millisecond, trace.Query{}))
+			if actual != test.expected && (test.expected == whole || !strings.HasPrefix(actual, test.expected)) {
+				t.Errorf("%s at %s: the answer is %q, expected %q", name, receiver, actual, test.expected)
+			}
+		}
+	}
+}
+
+func TestSlowDatagramCallThatItsReceiversTapMissedKeepsItsTrace(t *testing.T) {
+	for serviceTime, expected := range map[time.Duration]string{
+		900 * millisecond: "complete; PlanJourney 15 (GetTrain 15 capture_loss@app-2 (Ok), Ok)",
+		3 * second:        "complete; PlanJourney 15 (GetTrain 15 capture_loss@app-2 (Ok), Ok)",
+		time.Hour:         "complete; PlanJourney 15 unanswered (GetTrain 15 unanswered not_delivered network_loss@app-2)",
+	} {
+		site, outer, inner := newJourneySite(t, BinaryUDP, 900*millisecond)
+		journeys := listJourneys(60, 100*millisecond, 900*millisecond)
+		journeys[15].ServiceTime, journeys[15].Taps[1] = serviceTime, SenderTap
+		AddJourneys(outer, inner, journeys...)
+		answer := explainWithDeltas(t, site, 50*second, 56*second, selectTrain(15))
+		checkAnswer(t, answer, expected)
+		if gap := answer.Traces[0].Gaps[0]; !NewRange(51500*millisecond, 51540*millisecond).Contains(int64(gap.Start)) {
+			t.Errorf("after %s: the gap starts at %s, expected the time of the call", serviceTime, gap.Start)
+		}
+	}
+}
+
+func TestHangingHandlerOfADatagramCallThatItsTapMissedKeepsItsTrace(t *testing.T) {
+	site, outer, inner := newJourneySite(t, BinaryUDP, 900*millisecond)
+	site.CaptureOffice()
+	journeys := listJourneys(60, 100*millisecond, 900*millisecond)
+	journeys[15].ServiceTime, journeys[15].Taps[0] = time.Hour, SenderTap
+	AddJourneys(outer, inner, journeys...)
+	checkAnswer(t, site.Explain(50*second, 56*second, selectTrain(15)),
+		"complete; PlanJourney 15 unanswered capture_loss@app-1 (GetTrain 15 unanswered)")
+}
