@@ -50,11 +50,6 @@ var openFieldBugs = map[string]string{
 
 	"http-query-semicolon": "6.7",
 
-	"otlp-retries-in-one-client-span": "7.7",
-	"jaeger-partial-span-first":       "7.7",
-	"zipkin-own-parent":               "7.7",
-	"otlp-millisecond-start-times":    "7.7",
-
 	"time-posix-tz":           "9.3",
 	"time-repeated-hour":      "9.3",
 	"query-number-with-point": "9.3",

@@ -142,7 +142,7 @@ func (c *spanConverter) convertBatches() error {
 				continue
 			}
 			sender.markReceived()
-			if _, err := c.addExchange(sender.spanContext, exchange{linked, batch.span}, batch.endpoint); err != nil {
+			if _, err := c.addExchange(sender.spanContext, exchange{sender: linked, receiver: batch.span}, batch.endpoint); err != nil {
 				return locateError(batch.span, err)
 			}
 		}
@@ -178,6 +178,7 @@ func (c *spanConverter) convertUnreceived() error {
 // addExchange adds an event, or a call and its reply.
 func (c *spanConverter) addExchange(context spanContext, sides exchange, to *Endpoint) (*Message, error) {
 	sender, receiver := cmp.Or(sides.sender, sides.receiver), cmp.Or(sides.receiver, sides.sender)
+	sides.receiverClass = to.Class
 	messageType, fields := c.types.findType(sides)
 	message := &Message{
 		Kind: messageType.Kind, Type: messageType.Name, From: cmp.Or(context.endpoint, &externalSender), To: to,

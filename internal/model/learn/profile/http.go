@@ -1,6 +1,7 @@
 package profile
 
 import (
+	"cmp"
 	"encoding/json"
 	"net/url"
 	"slices"
@@ -22,7 +23,7 @@ func (r *typeResolver) matchHTTPRequest(e exchange) (name string, fields map[str
 	if query := e.findAttribute("url.query"); query != "" {
 		target.RawQuery = query
 	}
-	for _, described := range r.description.Protocols {
+	for _, described := range r.selectProtocols(e) {
 		if message, fields := described.MatchRequest(method, target.RequestURI()); message != nil {
 			return message.Name, fields
 		}
@@ -30,16 +31,60 @@ func (r *typeResolver) matchHTTPRequest(e exchange) (name string, fields map[str
 	return "", nil
 }
 
-// matchHTTPStatus returns the reply of call's protocol that matches the status attribute of a span, or "".
-func (r *typeResolver) matchHTTPStatus(e exchange, call string) string {
-	status, err := strconv.ParseUint(e.findAttribute(httpStatusKeys...), 10, 16)
-	for _, described := range r.description.Protocols {
-		reply := described.MatchStatus(uint16(status))
-		if err == nil && reply != nil && slices.ContainsFunc(described.Messages, func(m protocol.Message) bool { return m.Name == call }) {
-			return reply.Name
+// selectProtocols returns the http1 protocols that the decoder would use: those on the port that the spans name, or
+// else on the ports of the receiver's class. If neither selects one, it returns all.
+func (r *typeResolver) selectProtocols(e exchange) []protocol.Protocol {
+	var spanPorts []uint16
+	for _, s := range e.listSpans() {
+		_, text := findAddress(s)
+		if port, err := strconv.ParseUint(cmp.Or(s.attributes["net.host.port"], text), 10, 16); err == nil {
+			spanPorts = append(spanPorts, uint16(port))
 		}
 	}
-	return ""
+	ofSpans, ofClass := r.listHTTPProtocols(spanPorts), r.classProtocols[e.receiverClass]
+	// The test environment can use other ports than the deployment.
+	indexes := slices.DeleteFunc(ofSpans, func(index int) bool { return len(ofClass) > 0 && !slices.Contains(ofClass, index) })
+	if len(indexes) == 0 {
+		indexes = ofClass
+	}
+	if len(indexes) == 0 {
+		return r.description.Protocols
+	}
+	var selected []protocol.Protocol
+	for _, index := range indexes {
+		selected = append(selected, r.description.Protocols[index])
+	}
+	return selected
+}
+
+// listHTTPProtocols returns the indexes of the http1 protocols on ports.
+func (r *typeResolver) listHTTPProtocols(ports []uint16) (indexes []int) {
+	for _, port := range ports {
+		index := r.description.FindProtocolByPorts(wire.TCP, port, port)
+		if index >= 0 && r.description.Protocols[index].Codec == protocol.HTTP1 && !slices.Contains(indexes, index) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// matchHTTPStatus returns the reply of call's protocol that matches the status attribute of a span, or "". hasStatus
+// reports whether call is of an http1 protocol, and the spans have a status.
+func (r *typeResolver) matchHTTPStatus(e exchange, call string) (name string, hasStatus bool) {
+	status, err := strconv.ParseUint(e.findAttribute(httpStatusKeys...), 10, 16)
+	if err != nil || status == 0 {
+		return "", false
+	}
+	for _, described := range slices.Concat(r.selectProtocols(e), r.description.Protocols) {
+		hasCall := slices.ContainsFunc(described.Messages, func(m protocol.Message) bool { return m.Name == call })
+		if hasCall && described.Codec == protocol.HTTP1 {
+			if reply := described.MatchStatus(uint16(status)); reply != nil {
+				return reply.Name, true
+			}
+			return "", true
+		}
+	}
+	return "", false
 }
 
 // listHeaderKeys returns, by type and field, the attribute in which an SDK records the field's HTTP header.

@@ -44,7 +44,10 @@ func ListFollowingReplies(types []wire.Type, call string) (replies []string) {
 }
 
 // exchange holds the spans of one message. One of them is nil if that side is not instrumented.
-type exchange struct{ sender, receiver *span }
+type exchange struct {
+	sender, receiver *span
+	receiverClass    string // empty if it is not known
+}
 
 // listSpans returns the spans that exist, that of the receiver first.
 func (e exchange) listSpans() []*span {
@@ -65,9 +68,10 @@ func (e exchange) findAttribute(keys ...string) string {
 // typeResolver maps the names in spans to the types and fields of the protocol.
 type typeResolver struct {
 	*loader
-	triggers   map[string]*wire.Type // calls and events, by normalized name
-	fieldNames map[string]bool       // of all types
-	headerKeys map[[2]string]string  // the attribute of each HTTP header field, by type and field
+	triggers       map[string]*wire.Type // calls and events, by normalized name
+	fieldNames     map[string]bool       // of all types
+	headerKeys     map[[2]string]string  // the attribute of each HTTP header field, by type and field
+	classProtocols map[string][]int      // the indexes of the http1 protocols on the ports of each class
 }
 
 func newTypeResolver(l *loader) *typeResolver {
@@ -76,6 +80,12 @@ func newTypeResolver(l *loader) *typeResolver {
 		triggers:   map[string]*wire.Type{},
 		fieldNames: map[string]bool{},
 		headerKeys: listHeaderKeys(l.description),
+	}
+	r.classProtocols = map[string][]int{}
+	for _, component := range l.deployment.Components {
+		indexes := slices.Concat(r.classProtocols[component.Class], r.listHTTPProtocols(component.Ports))
+		slices.Sort(indexes)
+		r.classProtocols[component.Class] = slices.Compact(indexes)
 	}
 	for index, messageType := range l.types {
 		if messageType.Kind != wire.KindReply {
@@ -170,9 +180,13 @@ func (r *typeResolver) findType(e exchange) (*wire.Type, map[string]string) {
 // findReplyType returns the type and the fields of a reply.
 func (r *typeResolver) findReplyType(e exchange, call string) (*wire.Type, map[string]string) {
 	name := e.findAttribute(replyKey)
-	isFailed := e.listSpans()[0].failed
-	described := cmp.Or(r.described[name], r.described[r.matchHTTPStatus(e, call)])
-	if described == nil && name == "" {
+	// By the OpenTelemetry conventions only the client span marks a refusal, such as HTTP 4xx, as an error.
+	isFailed := e.listSpans()[0].failed || e.sender != nil && e.sender.failed && !e.isAbandoned()
+	statusReply, hasStatus := r.matchHTTPStatus(e, call)
+	described := cmp.Or(r.described[name], r.described[statusReply])
+	if described == nil && name == "" && hasStatus {
+		r.warnings.addName("HTTP statuses that match no reply of the protocol", call+" "+e.findAttribute(httpStatusKeys...))
+	} else if described == nil && name == "" {
 		described = r.guessReplyType(call, isFailed)
 	}
 	if described != nil {

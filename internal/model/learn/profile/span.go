@@ -69,11 +69,23 @@ func convertMicroseconds(microseconds int64) int64 {
 	return min(max(microseconds, 0), maxTime/1000+1) * 1000
 }
 
+// compareVersions orders the reports of one span, the final one first. An exporter can also report a span when it starts.
+func compareVersions(a, b *span) int {
+	getEnd := func(s *span) int64 {
+		if s.end > maxTime {
+			return 0
+		}
+		return s.end
+	}
+	return cmp.Or(cmp.Compare(getEnd(b), getEnd(a)), cmp.Compare(len(b.attributes), len(a.attributes)))
+}
+
 // linkSpans drops repeated spans, builds the trees and returns their roots, all in an order that does not
 // depend on the files.
 func linkSpans(spans []*span, warnings *warningSet) (roots []*span) {
 	slices.SortStableFunc(spans, func(a, b *span) int {
-		return cmp.Or(cmp.Compare(a.id.trace, b.id.trace), cmp.Compare(a.id.span, b.id.span), cmp.Compare(a.kind, b.kind))
+		return cmp.Or(cmp.Compare(a.id.trace, b.id.trace), cmp.Compare(a.id.span, b.id.span), cmp.Compare(a.kind, b.kind),
+			compareVersions(a, b))
 	})
 	spans = slices.CompactFunc(spans, func(a, b *span) bool { return a.id == b.id && a.kind == b.kind })
 	spans = slices.DeleteFunc(spans, func(s *span) bool {
@@ -93,6 +105,9 @@ func linkSpans(spans []*span, warnings *warningSet) (roots []*span) {
 		}
 	}
 	for _, s := range spans {
+		if s.parentID == s.id {
+			s.parentID = spanID{}
+		}
 		s.parent = cmp.Or(s.parent, byID[s.parentID])
 		s.followLinks(byID)
 		if s.isOrphan() && !s.isReceiver() {
@@ -111,7 +126,25 @@ func linkSpans(spans []*span, warnings *warningSet) (roots []*span) {
 			s.estimateEnd()
 		}
 	}
+	warnOfCycles(spans, roots, warnings)
+	refineStarts(spans, warnings)
+	for _, s := range spans {
+		s.splitAttempts(warnings)
+	}
 	return roots
+}
+
+// warnOfCycles names the spans that are under none of roots.
+func warnOfCycles(spans, roots []*span, warnings *warningSet) {
+	isReached := make(map[*span]bool, len(spans))
+	for pending := slices.Clone(roots); len(pending) > 0; pending = append(pending[1:], pending[0].children...) {
+		isReached[pending[0]] = true
+	}
+	for _, s := range spans {
+		if !isReached[s] {
+			warnings.addName("spans that are ignored because their ancestors form a cycle", s.formatLocation())
+		}
+	}
 }
 
 func (s *span) formatLocation() string { return s.path + ": " + s.id.span }

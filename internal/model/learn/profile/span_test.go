@@ -125,6 +125,34 @@ func TestSpanSemantics(t *testing.T) {
 		{"a span that ends before it starts",
 			[]string{"2 1 route-manager client GET 100 50" + getTrain + statusOkay, "3 2 trains server GET 200 1200"},
 			[]string{"GetTrain RM>Register 100-200 [{train 7}]", "Ok Register>RM 1200-1100"}, "end before they start"},
+		{"two attempts in one client span",
+			[]string{
+				"2 1 route-manager client GET 100 5300" + getTrain + statusOkay,
+				"3 2 trains server GET 200 1200 error=true http.status_code=503", "4 2 trains server GET 4200 5200",
+			},
+			[]string{
+				"GetTrain RM>Register 100-200 [{train 7}]", "ServerError Register>RM 1200-1300",
+				"GetTrain RM>Register 4100-4200 [{train 7}]", "Ok Register>RM 5200-5300",
+			}, ""},
+		{"a span that is also reported at its start",
+			[]string{
+				"2 1 route-manager client GET 100 101" + getTrain, "2 1 route-manager client GET 100 1300" + getTrain + statusOkay,
+				"3 2 trains server GET 200 1200",
+			},
+			[]string{"GetTrain RM>Register 100-200 [{train 7}]", "Ok Register>RM 1200-1300"}, ""},
+		{"spans that are each other's parent", []string{"2 3 trains server GET 200 1200", "3 2 trains server GET 200 1200"}, nil, "cycle"},
+		{"a refusal that only the client marks",
+			[]string{"2 1 route-manager client Find 100 400 error=refused", "3 2 trains server Find 200 300"},
+			[]string{"Find RM>Register 100-200", "Find failure Register>RM 300-400"}, "no type of the protocol"},
+		{"a status that the protocol lacks",
+			[]string{"2 1 route-manager client GET 100 1300 error=true http.status_code=409" + getTrain, "3 2 trains server GET 200 1200"},
+			[]string{"GetTrain RM>Register 100-200 [{train 7}]", "GetTrain failure Register>RM 1200-1300"}, "match no reply"},
+		{"the protocol on the port",
+			[]string{
+				"2 1 route-manager client GET 100 1300 http.method=GET http.url=http://10.9.9.9:9090/trains/7" + statusOkay,
+				"3 2 trains server GET 200 1200",
+			},
+			[]string{"Administer RM>Register 100-200", "Administered Register>RM 1200-1300"}, ""},
 		{"a span whose parent is absent",
 			[]string{"2 77 route-manager client GET 100 1300" + getTrain + statusOkay, "3 2 trains server GET 200 1200"},
 			[]string{"GetTrain RM>Register 100-200 [{train 7}]", "Ok Register>RM 1200-1300"}, "parent the profile lacks"},
@@ -142,6 +170,35 @@ func TestSpanSemantics(t *testing.T) {
 				t.Errorf("warnings are %q, expected %q", warnings, test.warning)
 			}
 		})
+	}
+}
+
+func TestSpanThatIsItsOwnParentIsARoot(t *testing.T) {
+	result, err := loadTexts(t, formatZipkinSpans(1, strings.Replace(rootSpan, "1 0", "1 1", 1)))
+	testutil.NoError(t, err)
+	if actual := formatLastTrace(result); !slices.Equal(actual, []string{rootCall, rootReply}) {
+		t.Errorf("got %q, expected the call and its reply", actual)
+	}
+}
+
+func TestStartsInWholeMillisecondsMakeNoCallsConcurrent(t *testing.T) {
+	for _, test := range []struct {
+		rootEnd, secondStart, secondEnd int
+		isSequence                      bool
+	}{{3900, 2000, 3400, true}, {2300, 1000, 2400, false}} {
+		var texts []string
+		for trace := 1; trace <= 3; trace++ {
+			texts = append(texts, formatZipkinSpans(trace, fmt.Sprint("1 0 route-manager server SetRoute 1000 ", 1000+test.rootEnd),
+				"2 1 route-manager client GET 1000 2400 peer.service=trains"+getTrain+statusOkay,
+				fmt.Sprint("3 1 route-manager client GET ", test.secondStart, " ", test.secondEnd, " peer.service=trains",
+					getTrain, statusOkay)))
+		}
+		result, err := loadTexts(t, texts...)
+		testutil.NoError(t, err)
+		calls := slices.DeleteFunc(slices.Clone(result.Messages), func(m *Message) bool { return m.Type != "GetTrain" })
+		if isSequence := calls[1].SendTime > calls[0].Reply.ReceiveTime; isSequence != test.isSequence {
+			t.Errorf("%+v: got %q", test, formatLastTrace(result))
+		}
 	}
 }
 

@@ -25,3 +25,10 @@ protocols:
       - {name: Ok, kind: reply, status: ["200"]}
       - {name: NotFound, kind: reply, status: ["404"], failure: true}
       - {name: ServerError, kind: reply, status: ["500-599"], failure: true}
+  - name: administration
+    codec: http1
+    transport: tcp
+    ports: ["9090"]
+    messages:
+      - {name: Administer, kind: call, method: GET, path: "/trains/7"}
+      - {name: Administered, kind: reply, status: ["200"]}
