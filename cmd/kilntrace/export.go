@@ -95,7 +95,7 @@ func (f *exportFlags) exportFromFiles(command *cobra.Command, format export.Form
 	return f.writeFile(command, format, subject)
 }
 
-// answerQueries fills in the queries and answers of subject, all under the model of the first.
+// answerQueries fills in the queries and answers of subject. An export holds one model, so they must all have it.
 func (f *exportFlags) answerQueries(
 	command *cobra.Command, subject *export.Subject, findNow func() (time.Time, error), explain api.ExplainFunc,
 ) (err error) {
@@ -104,16 +104,18 @@ func (f *exportFlags) answerQueries(
 	} else if len(subject.Queries) == 0 {
 		return input.Errorf("%s holds no query", f.queries.queriesPath)
 	}
-	modelVersion := f.source.modelVersion
 	for index, query := range subject.Queries {
-		answer, err := explain(command.Context(), query, modelVersion)
+		answer, err := explain(command.Context(), query, f.source.modelVersion)
 		if err != nil {
 			return f.queries.locateError(index, err)
 		} else if answer.Status == trace.Refused {
 			return reportRefusal(command, answer.Reason)
 		}
 		subject.Answers = append(subject.Answers, answer)
-		modelVersion = answer.ModelVersion
+		if first := subject.Answers[0].ModelVersion; answer.ModelVersion != first {
+			return f.queries.locateError(index, input.Errorf("model %s applies to this query and model %s to the first, but one export holds "+
+				"one model; export them separately, or give --model-version", answer.ModelVersion, first))
+		}
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/cluster/collector"
 	"kilntrace/internal/cluster/collector/collectortest"
 	"kilntrace/internal/cluster/coordinator"
@@ -83,7 +84,19 @@ func TestInvestigation(t *testing.T) {
 		runCommand(t, "__complete search"+source+" --component l", 0, "lock-table-01")
 	}
 	runCommand(t, "verify incident --sha256 00", 1, "verification failed")
+	runCommand(t, "verify incident --sha256=", 2, "the value is empty")
+	runCommand(t, "explain --host="+window+server, 2, "the value is empty")
+	runCommand(t, "epoch remov ctl-001 1f", 2, `unknown command "remov"`)
 	runCommand(t, "verify report.html", 2, "not a bundle")
 	runCommand(t, "verify absent", 2, "no such file")
 	runCommand(t, "serve --listen 0.0.0.0:0"+server, 2, "not a loopback address")
+
+	w.Model.Parameters.MaxActivation++
+	laterData, err := w.Model.Marshal()
+	testutil.NoError(t, err)
+	testutil.NoError(t, os.WriteFile("later", laterData, 0o600))
+	runCommand(t, "model publish later --from 2027-01-08T00:00:03Z"+server, 0, "")
+	testutil.NoError(t, os.WriteFile("queries", []byte(`{"start": "2027-01-08T00:00:02Z", "end": "2027-01-08T00:00:02.01Z"}
+{"start": "2027-01-08T00:00:04Z", "end": "2027-01-08T00:00:04.01Z"}`), 0o600))
+	runCommand(t, "export --queries queries --output both.zip"+server, 2, "queries:2: model ")
 }

@@ -10,6 +10,7 @@ import (
 	"kilntrace/internal/base/timespec"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/frontend/cli"
 )
 
 // queryFlags describe one query, or name a file of queries.
@@ -32,6 +33,7 @@ func (f *queryFlags) registerFlags(command *cobra.Command) {
 	flags.BoolVar(&f.query.Failures, "failures", false, "select failure messages and calls that were never answered")
 	flags.StringVar(&f.query.Trace, "trace", "", "open the trace with this `ID`, from explain or search")
 	flags.StringVar(&f.queriesPath, "queries", "", "`FILE` with one query in JSON on each line")
+	cli.RejectEmpty(flags, "host", "component", "type", "trace", "queries")
 	for _, name := range []string{"start", "end", "around", "since", "host", "component", "type", "field", "failures", "trace"} {
 		command.MarkFlagsMutuallyExclusive("queries", name)
 	}

@@ -55,6 +55,7 @@ Exit status: 0 complete, 3 partial, 4 refused, 2 bad usage or input, 1 other err
 	flags.StringVar(&options.request.Cursor, "cursor", "", "continue from the `CURSOR` that the previous page printed")
 	flags.DurationVar(&options.request.Wait, "wait", 0,
 		"wait at most `DURATION` for the index, and name the rest as not_indexed (default: 6s on a cluster, no limit for files)")
+	cli.RejectEmpty(flags, "kind", "host", "responsible", "cause", "cause-component")
 	return command
 }
 

@@ -37,6 +37,7 @@ func (f *searchFlags) registerFlags(command *cobra.Command, defaultRadius string
 	flags.StringVar(&f.request.Type, "type", "", "only messages of type `NAME`")
 	flags.StringArrayVar(&f.request.Fields, "field", nil,
 		"only messages with this `NAME=VALUE`; a reply without the field matches on its call's (repeatable)")
+	cli.RejectEmpty(flags, "component", "type")
 }
 
 // fetchResult sends the request to path on a cluster, or calls searchFiles.

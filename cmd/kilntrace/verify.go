@@ -32,6 +32,7 @@ Exit status: 0 everything matches, 1 something differs, 2 the file is not a bund
 		},
 	}
 	command.Flags().StringVar(&expectedDigest, "sha256", "", "also require the `DIGEST` that export printed")
+	cli.RejectEmpty(command.Flags(), "sha256")
 	return command
 }
 

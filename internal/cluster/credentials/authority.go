@@ -20,6 +20,7 @@ import (
 
 	"software.sslmate.com/src/go-pkcs12"
 
+	"kilntrace/internal/base/fileutil"
 	"kilntrace/internal/base/input"
 )
 
@@ -196,5 +197,5 @@ func encodePEM(kind string, data []byte) []byte {
 
 func (i *issuer) writeFile(path string, data []byte) error {
 	i.writtenPaths = append(i.writtenPaths, path)
-	return os.WriteFile(path, data, 0o600)
+	return fileutil.WritePrivate(path, data)
 }

@@ -36,6 +36,7 @@ func Execute(root *cobra.Command) int {
 	defer stop()
 	context.AfterFunc(ctx, stop) // a second signal terminates the process
 	root.SilenceErrors, root.SilenceUsage = true, true
+	root.InitDefaultCompletionCmd()
 	started := false
 	recordStart(root, &started)
 	command, err := root.ExecuteContextC(ctx)
@@ -57,6 +58,10 @@ func Execute(root *cobra.Command) int {
 
 // recordStart sets *started when a command's RunE begins. Every earlier error is a usage error.
 func recordStart(command *cobra.Command, started *bool) {
+	if command.HasParent() && !command.Runnable() { // cobra would answer a misspelt subcommand with the help and status 0
+		command.Args = cobra.NoArgs
+		command.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
+	}
 	if run := command.RunE; run != nil {
 		command.RunE = func(command *cobra.Command, args []string) error {
 			*started = true

@@ -49,6 +49,7 @@ type hostCoverage struct {
 	Ranges  []coverageRange `json:"ranges"` // those that were read
 	Missing []coverageRange `json:"missing,omitempty"`
 	Drops   []coverageRange `json:"drops,omitempty"`
+	Omitted []omittedFrames `json:"omitted,omitempty"`
 }
 
 type coverageRange struct {
@@ -78,12 +79,13 @@ func describeCoverage(captured *hostCapture) (coverage hostCoverage) {
 	for _, drop := range captured.Drops {
 		coverage.Drops = append(coverage.Drops, coverageRange{Start: trace.Time(drop.Start), End: trace.Time(drop.End), Count: drop.Count})
 	}
+	coverage.Omitted = captured.omitted
 	return coverage
 }
 
 // restoreCapture reverses describeCoverage.
 func (c hostCoverage) restoreCapture(host string) *hostCapture {
-	captured := &hostCapture{}
+	captured := &hostCapture{omitted: c.Omitted}
 	for _, span := range c.Ranges {
 		captured.ranges = append(captured.ranges, span.getRange())
 	}
@@ -137,15 +139,10 @@ func writeBundle(ctx context.Context, output io.Writer, subject *Subject) error 
 	if err != nil {
 		return err
 	}
-	removeUnrelatedFrames(captures, subject.Model.Protocol, answers)
-	if subject.Answers, err = explainQueries(ctx, subject.Model, captures, subject.Queries); err != nil {
+	if captures, err = redactCaptures(ctx, subject, captures, answers); err != nil {
 		return err
 	}
-	for index, original := range answers {
-		if err := checkRecomputation(original, subject.Answers[index]); err != nil {
-			return fmt.Errorf("query %d without the packets of other ports: %w", index+1, err)
-		}
-	}
+	subject.Answers = answers
 	return writeArchive(output, subject, captures)
 }
 

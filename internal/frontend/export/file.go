@@ -7,10 +7,8 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 
-	"github.com/google/renameio/v2"
-
+	"kilntrace/internal/base/fileutil"
 	"kilntrace/internal/base/input"
 )
 
@@ -31,7 +29,7 @@ func (f Format) WriteFile(ctx context.Context, path string, subject *Subject, re
 			return "", input.Errorf("%s exists and has other content; give --force to replace it", path)
 		}
 	}
-	err = renameio.WriteFile(path, content.Bytes(), 0o600, renameio.WithTempDir(filepath.Dir(path)))
+	err = fileutil.WritePrivate(path, content.Bytes())
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
 		return "", input.Errorf("cannot write %s: %w", path, errors.Unwrap(err))
 	}

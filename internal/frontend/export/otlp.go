@@ -14,6 +14,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/frontend/render"
 )
 
 var spanKinds = map[string]ptrace.SpanKind{trace.KindCall: ptrace.SpanKindServer, trace.KindEvent: ptrace.SpanKindConsumer}
@@ -27,13 +28,30 @@ type otlpBuilder struct {
 
 func buildOTLP(answer *trace.Answer) ptrace.Traces {
 	builder := otlpBuilder{answer, ptrace.NewTraces(), map[[2]string]ptrace.SpanSlice{}}
+	selected := render.ListSelectedSteps(answer)
 	for index := range answer.Traces {
-		builder.addTrace(&answer.Traces[index])
+		builder.addTrace(&answer.Traces[index], selected[answer.Traces[index].ID])
+	}
+	if len(answer.Traces) == 0 {
+		builder.addEmptyAnswer()
 	}
 	return builder.traces
 }
 
-func (b *otlpBuilder) addTrace(current *trace.Trace) {
+// addEmptyAnswer adds one span that carries the status and the missing ranges of an answer without a trace.
+func (b *otlpBuilder) addEmptyAnswer() {
+	span := b.addSpan("kilntrace", "")
+	span.SetName("answer without a trace")
+	span.SetTraceID(convertTraceID(string(b.answer.AppendJSON(nil))))
+	span.SetSpanID(pcommon.SpanID{7: 1})
+	if len(b.answer.Missing) > 0 {
+		span.SetStartTimestamp(pcommon.Timestamp(b.answer.Missing[0].Start))
+		span.SetEndTimestamp(span.StartTimestamp())
+	}
+	b.describeAnswer(span)
+}
+
+func (b *otlpBuilder) addTrace(current *trace.Trace, selectedIDs []string) {
 	tree := trace.NewTree(current)
 	traceID := convertTraceID(current.ID)
 	spanIDs := map[*trace.Node]pcommon.SpanID{}
@@ -44,6 +62,10 @@ func (b *otlpBuilder) addTrace(current *trace.Trace) {
 		var span ptrace.Span
 		if node.Step != nil {
 			span = b.addStep(node)
+			describeCause(span.Attributes(), "kilntrace.", tree, node.Step)
+			if slices.Contains(selectedIDs, node.ID()) {
+				span.Attributes().PutBool("kilntrace.selected", true)
+			}
 		} else {
 			span = b.addLostMessage(node)
 		}
@@ -54,6 +76,10 @@ func (b *otlpBuilder) addTrace(current *trace.Trace) {
 		span.Attributes().PutStr("kilntrace.id", node.ID())
 		if node.Parent == nil {
 			b.describeTrace(span, current)
+			if explained := render.ListExplained(current, tree, selectedIDs); len(explained) > 0 {
+				span.Attributes().PutStr("kilntrace.trace.failure", explained[0].ID)
+				describeCause(span.Attributes(), "kilntrace.trace.", tree, explained[0])
+			}
 		}
 	}
 }
@@ -127,7 +153,7 @@ func (b *otlpBuilder) addStep(node *trace.Node) ptrace.Span {
 func describeStep(attributes pcommon.Map, step *trace.Step) {
 	values := map[string]string{
 		"label": step.Label, "rule": step.Rule, "kind": step.Kind, "from": step.From, "to": step.To,
-		"cause": step.Cause, "outcome": step.Outcome, "delivery": step.Delivery,
+		"outcome": step.Outcome, "delivery": step.Delivery,
 	}
 	for name, value := range step.Fields {
 		values["field."+name] = fmt.Sprint(value)
@@ -135,6 +161,21 @@ func describeStep(attributes pcommon.Map, step *trace.Step) {
 	}
 	putStrings(attributes, "kilntrace.", values)
 	attributes.PutDouble("kilntrace.confidence", step.Confidence)
+}
+
+// describeCause records the stated cause of step, if it has one.
+func describeCause(attributes pcommon.Map, prefix string, tree *trace.Tree, step *trace.Step) {
+	cause := render.FindStatedCause(tree, step)
+	if cause == nil {
+		return
+	}
+	putStrings(attributes, prefix, map[string]string{
+		"cause": cause.Step, "cause_trace": cause.Trace, "cause_type": cause.Type, "cause_from": cause.From, "cause_to": cause.To,
+	})
+	attributes.PutDouble(prefix+"cause_confidence", cause.Probability)
+	if step.Recovered {
+		attributes.PutBool(prefix+"recovered", true)
+	}
 }
 
 func (b *otlpBuilder) addLostMessage(node *trace.Node) ptrace.Span {
@@ -153,24 +194,25 @@ func describeGap(attributes pcommon.Map, gap *trace.Gap) {
 
 func describeRange(attributes pcommon.Map, span trace.Missing) {
 	putStrings(attributes, "kilntrace.", map[string]string{
-		"host": span.Host, "start": span.Start.String(), "end": span.End.String(), "reason": span.Reason,
+		"host": span.Host, "start": span.Start.String(), "end": span.End.String(), "reason": span.Reason, "detail": span.Detail,
 	})
+}
+
+// describeAnswer records on a root span what applies to the whole answer.
+func (b *otlpBuilder) describeAnswer(root ptrace.Span) {
+	putStrings(root.Attributes(), "kilntrace.trace.", map[string]string{
+		"status": string(b.answer.Status), "model_version": b.answer.ModelVersion,
+	})
+	for _, missing := range b.answer.Missing {
+		describeRange(addEvent(root, "missing"), missing)
+	}
 }
 
 // describeTrace records on the root span what applies to the whole trace.
 func (b *otlpBuilder) describeTrace(root ptrace.Span, current *trace.Trace) {
-	attributes := root.Attributes()
-	putStrings(attributes, "kilntrace.trace.", map[string]string{
-		"id": current.ID, "status": string(b.answer.Status), "model_version": b.answer.ModelVersion,
-	})
-	attributes.PutDouble("kilntrace.trace.confidence", current.Confidence)
-	if current.Cause != nil {
-		attributes.PutStr("kilntrace.trace.cause", current.Cause.Step)
-		attributes.PutDouble("kilntrace.trace.cause_confidence", current.Cause.Confidence)
-	}
-	for _, missing := range b.answer.Missing {
-		describeRange(addEvent(root, "missing"), missing)
-	}
+	root.Attributes().PutStr("kilntrace.trace.id", current.ID)
+	root.Attributes().PutDouble("kilntrace.trace.confidence", current.Confidence)
+	b.describeAnswer(root)
 	for _, loss := range current.PossibleLoss {
 		describeRange(addEvent(root, "possible_loss"), trace.Missing{Host: loss.Host, Start: loss.Start, End: loss.End})
 	}

@@ -7,7 +7,6 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"kilntrace/internal/base/timeline"
@@ -24,6 +23,9 @@ const (
 	failureContext = int64(time.Second)
 )
 
+// fragmentReach is how far from a step's time the other IP fragments of its datagram are sought.
+const fragmentReach = int64(2 * time.Second)
+
 // annotation is one evidence entry of a step.
 type annotation struct {
 	timeline.Range // from the capture time to the end of the context
@@ -34,7 +36,8 @@ type annotation struct {
 type exportedPacket struct {
 	capture.Packet
 	host     string
-	header   packet.Packet // zero for an IP fragment that completes no datagram
+	header   packet.Packet // for an IP fragment, that of its datagram; zero if that is incomplete
+	datagram uint64        // see packet.Parser.DatagramNumber
 	comments []string
 	selected bool
 }
@@ -51,9 +54,9 @@ func writePcapng(ctx context.Context, output io.Writer, answer *trace.Answer, so
 		packets = append(packets, selected...)
 	}
 	slices.SortStableFunc(packets, func(a, b exportedPacket) int { return cmp.Compare(a.Time, b.Time) })
-	writer := capture.NewWriter(output)
+	writer := capture.NewWriter(output, describeAnswer(answer)...)
 	for _, current := range packets {
-		if err := writer.WritePacket(current.host, current.Packet, strings.Join(current.comments, "\n")); err != nil {
+		if err := writer.WritePacket(current.host, current.Packet, current.comments...); err != nil {
 			return err
 		}
 	}
@@ -63,6 +66,7 @@ func writePcapng(ctx context.Context, output io.Writer, answer *trace.Answer, so
 func listAnnotations(answer *trace.Answer) map[string][]annotation {
 	annotationsByHost := map[string][]annotation{}
 	for _, current := range answer.Traces {
+		tree := trace.NewTree(&current)
 		for _, step := range current.Steps {
 			length := stepContext
 			if step.Outcome != "" || step.Delivery != "" {
@@ -71,31 +75,75 @@ func listAnnotations(answer *trace.Answer) map[string][]annotation {
 			for _, evidence := range step.Evidence {
 				span := timeline.Range{Start: int64(evidence.CaptureTime), End: int64(evidence.CaptureTime) + length}
 				annotationsByHost[evidence.Host] = append(annotationsByHost[evidence.Host],
-					annotation{span, step.Wire, formatComment(&current, &step)})
+					annotation{span, step.Wire, formatComment(answer.Status, &current, tree, &step)})
 			}
 		}
 	}
 	return annotationsByHost
 }
 
-func formatComment(current *trace.Trace, step *trace.Step) string {
+// describeAnswer returns the comments of the file: the status, the missing ranges and the causes that explain states.
+func describeAnswer(answer *trace.Answer) []string {
+	comments := []string{fmt.Sprintf("kilntrace answer: status %s; model %s", answer.Status, answer.ModelVersion)}
+	for _, missing := range answer.Missing {
+		comment := fmt.Sprintf("missing: host %s from %s to %s: %s", missing.Host, missing.Start, missing.End, missing.Reason)
+		if missing.Detail != "" {
+			comment += ": " + missing.Detail
+		}
+		comments = append(comments, render.Escape(comment))
+	}
+	selected := render.ListSelectedSteps(answer)
+	for _, current := range answer.Traces {
+		tree := trace.NewTree(&current)
+		for _, failure := range render.ListExplained(&current, tree, selected[current.ID]) {
+			comments = append(comments, render.Escape(fmt.Sprintf("trace %s explains %s %s: %s",
+				current.ID, failure.ID, failure.Type, formatFailure(tree, failure))))
+		}
+	}
+	return comments
+}
+
+func formatFailure(tree *trace.Tree, failure *trace.Step) string {
+	cause := render.FindStatedCause(tree, failure)
+	if cause == nil {
+		return "outcome unknown"
+	}
+	text := fmt.Sprintf("%s, cause %s (%s %s from %s to %s), cause confidence %v", cmp.Or(failure.Outcome, "failure"),
+		cmp.Or(cause.Step, "in trace "+cause.Trace), cause.Label, cmp.Or(cause.Type, "message"), cause.From, cause.To, cause.Probability)
+	if failure.Recovered {
+		text += ", recovered by a retry"
+	}
+	return text
+}
+
+func formatComment(status trace.Status, current *trace.Trace, tree *trace.Tree, step *trace.Step) string {
 	comment := fmt.Sprintf("trace %s step %s: %s %s from %s to %s {%s}; rule %s; confidence %v", current.ID, step.ID,
 		step.Kind, step.Type, step.From, step.To, render.FormatFields(step.Fields, step.ValueNames), step.Rule, step.Confidence)
 	if step.Parent != nil {
 		comment += "; parent " + *step.Parent
 	}
 	if step.Failure {
-		comment += "; " + cmp.Or(step.Outcome, "failure") + ", cause " + step.Cause
+		comment += "; " + formatFailure(tree, step)
+	}
+	if step.Delivery != "" {
+		comment += "; delivery " + step.Delivery
+	}
+	if status != trace.Complete {
+		comment += "; the answer is " + string(status) + ", see the comment of the file"
 	}
 	return render.Escape(comment)
 }
 
 // selectPackets returns the annotated packets of host, and the packets of their connections that follow.
 func selectPackets(ctx context.Context, source capture.Source, host string, annotations []annotation) ([]exportedPacket, error) {
-	packets, err := readPackets(ctx, source, host, annotations)
+	packets, err := readPackets(ctx, source, host, annotations, stepContext)
+	if slices.ContainsFunc(packets, func(current exportedPacket) bool { return current.datagram != 0 && current.header.Protocol == 0 }) {
+		packets, err = readPackets(ctx, source, host, annotations, fragmentReach)
+	}
 	if err != nil {
 		return nil, err
 	}
+	isSelected := map[uint64]bool{} // by datagram
 	compareTime := func(current exportedPacket, t int64) int { return cmp.Compare(current.Time, t) }
 	for _, current := range annotations {
 		first, _ := slices.BinarySearchFunc(packets, current.Start, compareTime)
@@ -104,24 +152,26 @@ func selectPackets(ctx context.Context, source capture.Source, host string, anno
 		if target == nil {
 			return nil, fmt.Errorf("the capture of %s has no packet at %s", host, trace.Time(current.Start))
 		}
-		target.comments = append(target.comments, current.comment)
+		target.comments, target.selected = append(target.comments, current.comment), true
 		for index := first; index < end; index++ {
-			if flow := packets[index].header.Flow; flow == target.header.Flow || flow == target.header.Flow.Reverse() {
+			if flow := packets[index].header.Flow; flow.Protocol != 0 && (flow == target.header.Flow || flow == target.header.Flow.Reverse()) {
 				packets[index].selected = true
+				isSelected[packets[index].datagram] = packets[index].datagram != 0
 			}
 		}
 	}
-	return slices.DeleteFunc(packets, func(current exportedPacket) bool { return !current.selected }), nil
+	return slices.DeleteFunc(packets, func(current exportedPacket) bool { return !current.selected && !isSelected[current.datagram] }), nil
 }
 
-// readPackets parses the packets around annotations. It selects every IP fragment, since they name no ports.
-func readPackets(ctx context.Context, source capture.Source, host string, annotations []annotation) ([]exportedPacket, error) {
+// readPackets parses the packets within margin of annotations.
+func readPackets(ctx context.Context, source capture.Source, host string, annotations []annotation, margin int64) ([]exportedPacket, error) {
 	var spans []timeline.Range
 	for _, current := range annotations {
-		spans = append(spans, timeline.Range{Start: current.Start - stepContext, End: current.End})
+		spans = append(spans, current.Widen(margin))
 	}
 	var packets []exportedPacket
 	var parser packet.Parser
+	fragments := map[uint64][]int{} // indexes into packets, by datagram
 	for _, span := range timeline.MergeRanges(spans) {
 		frames, err := capture.ReadFrames(ctx, source, host, span)
 		if err != nil {
@@ -129,10 +179,14 @@ func readPackets(ctx context.Context, source capture.Source, host string, annota
 		}
 		for _, frame := range frames {
 			var header packet.Packet
-			if fragmentCount := parser.Skipped[packet.Fragment]; parser.Parse(&frame, &header) {
-				packets = append(packets, exportedPacket{Packet: frame, host: host, header: header})
-			} else if parser.Skipped[packet.Fragment] > fragmentCount {
-				packets = append(packets, exportedPacket{Packet: frame, host: host, selected: true})
+			if parser.Parse(&frame, &header) {
+				for _, earlier := range fragments[parser.DatagramNumber] {
+					packets[earlier].header = header
+				}
+				packets = append(packets, exportedPacket{Packet: frame, host: host, header: header, datagram: parser.DatagramNumber})
+			} else if parser.DatagramNumber != 0 {
+				fragments[parser.DatagramNumber] = append(fragments[parser.DatagramNumber], len(packets))
+				packets = append(packets, exportedPacket{Packet: frame, host: host, datagram: parser.DatagramNumber})
 			}
 		}
 	}

@@ -1,7 +1,13 @@
 package export
 
 import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
 	"slices"
+	"sort"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
@@ -10,9 +16,80 @@ import (
 	"kilntrace/internal/packets/packet"
 )
 
-// removeUnrelatedFrames removes from captures the frames that are not on a port of description. A host keeps all frames
-// if an answer says that its traffic was not understood, because they are the evidence of that.
-func removeUnrelatedFrames(captures snapshot, description *protocol.Description, answers []*trace.Answer) {
+// omittedFrames counts the frames of one tile that a bundle omits. Whether a tap captured anything tells an idle
+// application from an interrupted capture, so an answer depends on that count.
+type omittedFrames struct {
+	Time  trace.Time `json:"time"` // of the first
+	Count uint32     `json:"count"`
+}
+
+// placeholderData is an Ethernet frame of the type for local experiments, which stands for an omitted one.
+var placeholderData = append(make([]byte, 12), 0x88, 0xb5)
+
+// checkOmitted validates what a manifest says about omitted frames, and charges their placeholders to budget.
+func checkOmitted(omitted []omittedFrames, budget *sizeBudget) error {
+	for index, current := range omitted {
+		if index > 0 && current.Time <= omitted[index-1].Time {
+			return fmt.Errorf("the omitted frames at %s are not in time order", current.Time)
+		} else if err := budget.consumeBytes(int(current.Count) * packetOverhead); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listFrames returns at least the frames of h in span, with a placeholder for each omitted one.
+func (h *hostCapture) listFrames(span timeline.Range) packet.Frames {
+	omitted := sliceByTime(h.omitted, span, func(current omittedFrames) int64 { return int64(current.Time) })
+	if len(omitted) == 0 {
+		return h.frames
+	}
+	frames := slices.Clone(sliceByTime(h.frames, span, func(frame packet.Frame) int64 { return frame.Time }))
+	for _, current := range omitted {
+		placeholder := packet.Frame{Time: int64(current.Time), LinkType: packet.LinkEthernet, Data: placeholderData}
+		frames = append(frames, slices.Repeat([]packet.Frame{placeholder}, int(current.Count))...)
+	}
+	slices.SortStableFunc(frames, func(a, b packet.Frame) int { return cmp.Compare(a.Time, b.Time) })
+	return frames
+}
+
+// sliceByTime returns the part of sorted that lies in span.
+func sliceByTime[Element any](sorted []Element, span timeline.Range, getTime func(Element) int64) []Element {
+	findIndex := func(time int64) int {
+		return sort.Search(len(sorted), func(index int) bool { return getTime(sorted[index]) >= time })
+	}
+	return sorted[findIndex(span.Start):max(findIndex(span.Start), findIndex(span.End))]
+}
+
+// redactCaptures returns captures without the frames that are not on a port of the model, if they still give exactly
+// answers. A host keeps all frames if an answer says that its traffic was not understood, because they are the evidence
+// of that; every host does if that evidence lies on others.
+func redactCaptures(ctx context.Context, subject *Subject, captures snapshot, answers []*trace.Answer) (snapshot, error) {
+	isEvidence := listEvidenceHosts(captures, answers)
+	redacted := maps.Clone(captures)
+	for host, captured := range captures {
+		if !isEvidence[host] {
+			redacted[host] = removeUnrelatedFrames(*captured, subject.Model.Protocol)
+		}
+	}
+	recomputed, err := explainQueries(ctx, subject.Model, redacted, subject.Queries)
+	if err != nil {
+		return nil, err
+	}
+	for index, original := range answers {
+		switch {
+		case bytes.Equal(original.AppendJSON(nil), recomputed[index].AppendJSON(nil)):
+		case len(isEvidence) > 0:
+			return captures, nil
+		default:
+			return nil, fmt.Errorf("query %d: the %s answer differs without the packets of other ports", index+1, original.Status)
+		}
+	}
+	return redacted, nil
+}
+
+// listEvidenceHosts returns the hosts whose packets an answer finds not to be understood.
+func listEvidenceHosts(captures snapshot, answers []*trace.Answer) map[string]bool {
 	isEvidence := map[string]bool{}
 	for _, answer := range answers {
 		for _, missing := range answer.Missing {
@@ -26,14 +103,11 @@ func removeUnrelatedFrames(captures snapshot, description *protocol.Description,
 			}
 		}
 	}
-	for host, captured := range captures {
-		if !isEvidence[host] {
-			captured.frames = selectRelatedFrames(captured.frames, description)
-		}
-	}
+	return isEvidence
 }
 
-func selectRelatedFrames(frames packet.Frames, description *protocol.Description) packet.Frames {
+func removeUnrelatedFrames(captured hostCapture, description *protocol.Description) *hostCapture {
+	frames := captured.frames
 	var parser packet.Parser
 	var parsed packet.Packet
 	isRelated := make([]bool, len(frames))
@@ -52,11 +126,16 @@ func selectRelatedFrames(frames packet.Frames, description *protocol.Description
 			}
 		}
 	}
-	var related packet.Frames
+	captured.frames = nil
 	for index, frame := range frames {
-		if isRelated[index] {
-			related = append(related, frame)
+		switch last := len(captured.omitted) - 1; {
+		case isRelated[index]:
+			captured.frames = append(captured.frames, frame)
+		case last >= 0 && timeline.TileAt(int64(captured.omitted[last].Time)) == timeline.TileAt(frame.Time):
+			captured.omitted[last].Count++
+		default:
+			captured.omitted = append(captured.omitted, omittedFrames{trace.Time(frame.Time), 1})
 		}
 	}
-	return related
+	return &captured
 }

@@ -152,6 +152,7 @@ type hostCapture struct {
 	Drops   []capture.Drop
 	Missing []timeline.Missing
 	ranges  []timeline.Range
+	omitted []omittedFrames // sorted
 }
 
 // mergeTiles removes the splits at tile boundaries.
@@ -166,7 +167,7 @@ func (h *hostCapture) mergeTiles() {
 
 // clipWindow returns the part of h in span. Time outside h.ranges is unavailable.
 func (h *hostCapture) clipWindow(host string, span timeline.Range) capture.Window {
-	window := capture.Window{Frames: h.frames, Drops: h.Drops, Missing: h.Missing}.Clip(span)
+	window := capture.Window{Frames: h.listFrames(span), Drops: h.Drops, Missing: h.Missing}.Clip(span)
 	for _, absent := range timeline.SubtractRanges([]timeline.Range{span}, h.ranges) {
 		window.Missing = append(window.Missing, timeline.Missing{Host: host, Range: absent, Reason: timeline.Unavailable})
 	}

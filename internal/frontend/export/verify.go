@@ -178,6 +178,9 @@ func (c *bundleContent) parseCaptures() error {
 	for host, coverage := range c.manifest.Coverage {
 		name := getCaptureName(host)
 		captured := coverage.restoreCapture(host)
+		if err := checkOmitted(captured.omitted, &c.budget); err != nil {
+			return input.Errorf("%s: host %q: %w", manifestName, host, err)
+		}
 		reader, err := capture.NewReader(bytes.NewReader(c.members[name]), name)
 		for err == nil {
 			var packet capture.Packet

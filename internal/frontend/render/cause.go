@@ -21,9 +21,9 @@ var outcomeDescriptions = map[string]string{
 	trace.HostUnreachable:   "was not sent: the host was unreachable",
 }
 
-// listExplained returns the steps whose cause the output states: one for each origin among selectedIDs, or else
+// ListExplained returns the steps whose cause the output states: one for each origin among selectedIDs, or else
 // the outermost failure of the trace.
-func listExplained(current *trace.Trace, tree *trace.Tree, selectedIDs []string) []*trace.Step {
+func ListExplained(current *trace.Trace, tree *trace.Tree, selectedIDs []string) []*trace.Step {
 	if len(selectedIDs) == 0 && current.Cause != nil {
 		selectedIDs = []string{current.Cause.Effect}
 	}
@@ -95,6 +95,30 @@ func (t *tracePrinter) printCause(failure *trace.Step) {
 		return node == origin || node.Step == nil || node.Step.Cause != failure.Cause
 	}))
 	t.printLine("")
+}
+
+// FindStatedCause returns the origin that every form of an answer states for failure, with its confidence as the
+// probability. It has a Trace instead of a Step if it lies in the trace of a shared call. It is nil if failure has no cause.
+func FindStatedCause(tree *trace.Tree, failure *trace.Step) *trace.Candidate {
+	origin := tree.ByID[failure.Cause]
+	if origin == nil {
+		return nil
+	} else if shared := findSharedOrigin(failure, origin); shared != nil {
+		return shared
+	} else if origin.Step != nil {
+		return &trace.Candidate{Reference: trace.NewReference(origin.Step), Probability: failure.CauseConfidence}
+	}
+	lost := trace.Reference{Step: origin.ID(), Label: trace.Lost, From: origin.Gap.From, To: origin.Gap.To}
+	return &trace.Candidate{Reference: lost, Probability: failure.CauseConfidence}
+}
+
+// ListSelectedSteps returns the ids of the steps that the query of answer asked about, by trace id.
+func ListSelectedSteps(answer *trace.Answer) map[string][]string {
+	selected := map[string][]string{}
+	for _, selection := range answer.Selected {
+		selected[selection.Trace] = selection.Steps
+	}
+	return selected
 }
 
 // findSharedOrigin returns the origin of failure if that is in the trace of a shared call, or else nil.

@@ -31,7 +31,7 @@ type tracePrinter struct {
 func newTracePrinter(p *printer, current *trace.Trace, selectedIDs []string) *tracePrinter {
 	t := &tracePrinter{printer: p, trace: current, tree: trace.NewTree(current)}
 	if !p.ObservedOnly {
-		t.explained = listExplained(current, t.tree, selectedIDs)
+		t.explained = ListExplained(current, t.tree, selectedIDs)
 	}
 	for index, node := range t.tree.Nodes {
 		if index == 0 || node.Time < t.start {

@@ -120,7 +120,7 @@ func TestReportExplainsTheSelectedStep(t *testing.T) {
 	}}
 	browser := openReport(t, answer)
 	for selector, expected := range map[string]string{
-		"h1": "CauseAudit", "h1 .badge.warning": "60%", ".details": "Confidence60%", ".trace-summary .candidate": "40%Jam",
+		"h1": "CauseAudit", "h1 .badge.warning": "60%", ".details": "Cause confidence60%", ".trace-summary .candidate": "40%Jam",
 		".reason": "point-17 ran on ctl-002", ".notice summary": "not understood: snaplen 68", "#node-s5": "not delivered",
 	} {
 		browser.WaitForText(selector, expected)
@@ -130,4 +130,12 @@ func TestReportExplainsTheSelectedStep(t *testing.T) {
 	browser.SaveScreenshot("candidates")
 	browser.Do(chromedp.Focus("header select"), chromedp.KeyEvent(kb.ArrowDown))
 	browser.WaitForText("h1", "No reply in the dataReadPoint")
+}
+
+func TestReportStatesOneCauseForASharedCall(t *testing.T) {
+	browser := openReport(t, tracetest.NewSharedCall())
+	browser.WaitForText("h1", "CauseLampFailed")
+	browser.WaitForText(".row[aria-selected=true] .badge.cause", "from the shared call")
+	browser.WaitForText(".details", "OriginLampFailed (in another trace)")
+	browser.WaitForText(".details", "Cause confidence95%")
 }

@@ -24,26 +24,42 @@ type writerInterface struct {
 	linkType LinkType
 }
 
-// NewWriter starts a file on output. The caller must call Flush.
-func NewWriter(output io.Writer) *Writer {
+// NewWriter starts a file on output, with comments on its section. The caller must call Flush.
+func NewWriter(output io.Writer, comments ...string) *Writer {
 	w := &Writer{output: bufio.NewWriterSize(output, 64<<10), interfaceIDs: map[writerInterface]uint32{}, latestIDs: map[string]uint32{}}
 	const version, unknownSectionLength = 1, math.MaxUint32
 	w.startBlock(sectionHeaderBlock, byteOrderMagic, version, unknownSectionLength, unknownSectionLength)
+	w.appendComments(comments)
 	_ = w.finishBlock() // bufio.Writer repeats the error
 	return w
 }
 
-// WritePacket writes frame as captured on the named interface, with comment unless that is empty.
-func (w *Writer) WritePacket(interfaceName string, frame Packet, comment string) error {
+// WritePacket writes frame as captured on the named interface, with those of comments that are not empty.
+func (w *Writer) WritePacket(interfaceName string, frame Packet, comments ...string) error {
 	id := w.declareInterface(writerInterface{interfaceName, frame.LinkType})
 	capturedLength := uint32(len(frame.Data))
 	w.startBlock(enhancedPacketBlock, id, uint32(frame.Time>>32), uint32(frame.Time), capturedLength, max(frame.Length, capturedLength))
 	w.appendPadded(frame.Data)
-	if comment != "" {
-		w.appendOption(commentOption, []byte(comment))
+	w.appendComments(comments)
+	return w.finishBlock()
+}
+
+// appendComments joins comments by newlines into as few options as hold them, and ends the options if there is any.
+func (w *Writer) appendComments(comments []string) {
+	var joined []byte
+	for _, comment := range comments {
+		if len(joined) > 0 && len(joined)+len("\n")+len(comment) > math.MaxUint16 {
+			w.appendOption(commentOption, joined)
+			joined = joined[:0]
+		} else if len(joined) > 0 {
+			joined = append(joined, '\n')
+		}
+		joined = append(joined, comment...)
+	}
+	if len(joined) > 0 {
+		w.appendOption(commentOption, joined)
 		w.appendOption(endOption, nil)
 	}
-	return w.finishBlock()
 }
 
 // WriteStatistics declares that the named interface was captured throughout covered, and has dropped

@@ -157,3 +157,21 @@ func NewFanout(hostCount, callCount int) (*trace.Answer, *deployment.Deployment)
 	b.trace.Cause = &trace.Cause{Step: path[3], Path: path, Confidence: refusal.CauseConfidence, Effect: refusal.ID}
 	return b.buildAnswer(), &b.site
 }
+
+// NewSharedCall returns the answer of NewRefusal, in which the failures result from a call of another trace.
+func NewSharedCall() *trace.Answer {
+	answer, _ := NewRefusal()
+	origin := trace.Reference{
+		Trace: "0000000000000001000000000000000a", Label: trace.Inferred, Type: "LampFailed", From: "lamp", To: "signal", FromHost: "h", ToHost: "h",
+	}
+	for index := range answer.Traces[0].Steps {
+		step := &answer.Traces[0].Steps[index]
+		if step.Failure {
+			step.CauseConfidence, step.CauseCandidates = 0.02, []trace.Candidate{{Reference: origin, Probability: 0.95}}
+		}
+		if step.Cause == step.ID {
+			step.Links = []trace.Link{{Relation: trace.SharedCall, Label: trace.Inferred, Confidence: 0.95, Target: origin, Request: &origin}}
+		}
+	}
+	return answer
+}

@@ -7,7 +7,16 @@ import { createBadges } from "./diagram-row.js";
 import { createBlock, createCopyButton, createElement, createSpan } from "./dom.js";
 import { formatConfidence, formatDuration, formatFields, formatTime, formatValue, measureDuration } from "./format.js";
 import { createRuleText, describeRuleStep } from "./rules.js";
-import { formatType, hasCaptureGap, isEstimated, isUncertain, labelSymbols, listPath } from "./trace-tree.js";
+import {
+  findSharedOrigin,
+  formatType,
+  getCauseMarker,
+  hasCaptureGap,
+  isEstimated,
+  isUncertain,
+  labelSymbols,
+  listPath,
+} from "./trace-tree.js";
 
 /** @type {Record<string, string>} */
 const labelDescriptions = {
@@ -37,7 +46,7 @@ export function createDetails(tree, node, options, references) {
     createBlock(
       "badges",
       createSpan(`badge ${label}`, `${labelSymbols[label]} ${label}`),
-      ...createBadges(node, node === tree.cause),
+      ...createBadges(node, getCauseMarker(tree, node)),
     ),
     createElement("p", { class: "muted" }, labelDescriptions[label]),
     createList({
@@ -48,7 +57,10 @@ export function createDetails(tree, node, options, references) {
       Timeline:
         timelineLink && createElement("a", { href: timelineLink, class: "related" }, "other requests at this time"),
     }),
-    createSection("Cause", createCause(node === tree.cause ? tree.failure?.step : step, createNodeLink, references)),
+    createSection(
+      "Cause",
+      createCause(tree, node === tree.cause ? tree.failure?.step : step, createNodeLink, references),
+    ),
     createSection("What else may have happened", createAlternatives(node, options, references)),
     ...(step ? createStepSections(tree, step, options) : []),
     createSection(
@@ -59,18 +71,22 @@ export function createDetails(tree, node, options, references) {
 }
 
 /**
+ * @param {TraceTree} tree
  * @param {Step | undefined} failure
  * @param {(id: string) => Child} createNodeLink
  * @param {References} references
  */
-function createCause(failure, createNodeLink, references) {
+function createCause(tree, failure, createNodeLink, references) {
   if (!failure?.cause) return [];
   const candidates = failure.cause_candidates ?? [];
+  const shared = findSharedOrigin(tree, failure);
   return [
     createList({
       Failure: failure.cause !== failure.id && createNodeLink(failure.id),
-      Origin: createNodeLink(failure.cause),
-      Confidence: formatConfidence(failure.cause_confidence ?? 0),
+      Origin: shared
+        ? references.createLink(shared, `${shared.type} (in another trace)`)
+        : createNodeLink(failure.cause),
+      "Cause confidence": formatConfidence(shared?.probability ?? failure.cause_confidence ?? 0),
     }),
     candidates.length > 0 && createElement("p", { class: "muted" }, "Possible origins, by any path:"),
     ...candidates.map((candidate) => references.createCandidate(candidate)),

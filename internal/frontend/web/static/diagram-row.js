@@ -26,7 +26,7 @@ const maxIndentDepth = 9;
  * @property {TraceNode} node
  * @property {number} depth indentation level
  * @property {number} collapsedCount descendants that are not shown
- * @property {boolean} isCause
+ * @property {string} causeMarker see getCauseMarker
  * @property {boolean} isCausal on the path to the cause, or to a failure that it caused
  */
 
@@ -67,7 +67,7 @@ export function createRow(row, layout, geometry, onExpand) {
  * @param {Row} row
  * @param {() => void} onExpand
  */
-function createSummary({ node, depth, collapsedCount, isCause }, onExpand) {
+function createSummary({ node, depth, collapsedCount, causeMarker }, onExpand) {
   const symbolAttributes = { class: "symbol", role: "img", "aria-label": node.label };
   const symbol = createElement("span", symbolAttributes, labelSymbols[node.label]);
   const title = `Expand: ${formatCount(collapsedCount, "more step")} under this one`;
@@ -79,7 +79,7 @@ function createSummary({ node, depth, collapsedCount, isCause }, onExpand) {
       "div",
       { class: "names", title: `${formatType(node)} ${formatEndpoints(node)}` },
       createSpan("type", formatType(node)),
-      ...createBadges(node, isCause),
+      ...createBadges(node, causeMarker),
       createSpan("endpoints", formatEndpoints(node)),
     ),
     collapsedCount > 0 &&
@@ -90,16 +90,16 @@ function createSummary({ node, depth, collapsedCount, isCause }, onExpand) {
 /**
  * Returns a badge for each property of node that needs attention.
  * @param {TraceNode} node
- * @param {boolean} isCause
+ * @param {string} causeMarker see getCauseMarker
  */
-export function createBadges(node, isCause) {
+export function createBadges(node, causeMarker) {
   const { step } = node;
-  const causeBadge = isCause && createSpan("badge cause", "cause");
+  const causeBadge = causeMarker && createSpan("badge cause", causeMarker);
   if (!step) return [causeBadge];
   return [
     causeBadge,
     step.failure &&
-      (!isCause || step.outcome !== undefined) &&
+      (!causeMarker || step.outcome !== undefined) &&
       createSpan("badge failure", `✕ ${step.outcome?.replaceAll("_", " ") ?? "failure"}`),
     step.recovered && createSpan("badge", "recovered"),
     step.delivery &&

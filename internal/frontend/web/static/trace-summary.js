@@ -13,7 +13,7 @@ import {
   formatValue,
   measureDuration,
 } from "./format.js";
-import { formatType, labelSymbols, uncertainBelow } from "./trace-tree.js";
+import { findSharedOrigin, formatType, labelSymbols, uncertainBelow } from "./trace-tree.js";
 
 /** @type {Record<string, string>} */
 const outcomeDescriptions = {
@@ -155,15 +155,13 @@ export class References {
  * @param {TraceTree} tree
  * @returns {[string, Reference, number | undefined]}
  */
-function getHeadline({ trace, nodes, failure, cause }) {
+function getHeadline(tree) {
+  const { trace, nodes, failure, cause } = tree;
   if (!failure?.step) return ["No failure", getReference(nodes[0]), trace.confidence];
   if (!cause) return ["No reply in the data", getReference(failure), undefined];
   const prefix = failure.step.recovered ? "Recovered by a retry" : "Cause";
-  const [first] = failure.step.cause_candidates ?? [];
-  const isShared = cause.step?.links?.some(
-    (link) => link.relation === "shared_call" && link.target?.trace === first?.trace,
-  );
-  return isShared ? [prefix, first, first.probability] : [prefix, getReference(cause), failure.step.cause_confidence];
+  const shared = findSharedOrigin(tree, failure.step);
+  return shared ? [prefix, shared, shared.probability] : [prefix, getReference(cause), failure.step.cause_confidence];
 }
 
 /**

@@ -87,6 +87,29 @@ function createNodes(trace) {
 }
 
 /**
+ * Returns the origin of failure if that is in the trace of a shared call. It then replaces the failure's own cause.
+ * @param {TraceTree} tree
+ * @param {Step | undefined} failure
+ */
+export function findSharedOrigin({ nodesByID }, failure) {
+  const [first] = failure?.cause_candidates ?? [];
+  const links = nodesByID.get(failure?.cause ?? "")?.step?.links ?? [];
+  return links.some((link) => link.relation === "shared_call" && link.target?.trace === first?.trace)
+    ? first
+    : undefined;
+}
+
+/**
+ * Returns the text that marks the end of the chain of causes in this trace, or "" for any other node.
+ * @param {TraceTree} tree
+ * @param {TraceNode} node
+ */
+export function getCauseMarker(tree, node) {
+  if (node !== tree.cause) return "";
+  return findSharedOrigin(tree, tree.failure?.step) ? "from the shared call" : "cause";
+}
+
+/**
  * Returns the nodes from the root to node.
  * @param {TraceNode | undefined} node
  */

@@ -8,7 +8,7 @@ import { createBlock, createElement, setChildren } from "./dom.js";
 import { createLegend } from "./legend.js";
 import { Toolbar } from "./toolbar.js";
 import { createTraceSummary, References } from "./trace-summary.js";
-import { buildTree, findCausalNodes, listPath } from "./trace-tree.js";
+import { buildTree, findCausalNodes, getCauseMarker, listPath } from "./trace-tree.js";
 
 export class TraceView {
   #tree;
@@ -160,7 +160,7 @@ export class TraceView {
         node,
         depth: state.order || state.observed ? 0 : node.depth,
         collapsedCount: collapsedCounts.get(node) ?? 0,
-        isCause: node === tree.cause,
+        causeMarker: getCauseMarker(tree, node),
         isCausal: this.#causalNodes.has(node),
       }));
     const waterfallDuration = state.layout === "waterfall" ? Math.max(tree.duration, 1) : 0;
