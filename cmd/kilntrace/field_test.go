@@ -46,10 +46,6 @@ func runFieldCommand(t testing.TB, arguments []string, statuses ...int) (output,
 
 // openFieldBugs holds the known issue of each input that does not give its expected result.
 var openFieldBugs = map[string]string{
-	"udp-fragments-in-two-tiles": "6.6",
-
-	"http-query-semicolon": "6.7",
-
 	"time-posix-tz":           "9.3",
 	"time-repeated-hour":      "9.3",
 	"query-number-with-point": "9.3",

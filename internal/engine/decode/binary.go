@@ -229,13 +229,8 @@ func (b *binaryCodec) decodeDatagrams(c *connectionDecoder, direction Direction)
 		return
 	}
 	c.addSource(b, direction)
-	mayRepeat := c.mayRepeatEarlierTile(direction)
 	for i := range datagrams {
 		datagram := &datagrams[i]
-		if mayRepeat && c.repeatsEarlierTile(direction, i) {
-			c.isSelfContained = false
-			continue
-		}
 		data := c.current.GetPayload(datagram)
 		if !c.current.IsMulticast {
 			data = data[b.locateMessages(c, datagram, 0):]

@@ -144,6 +144,7 @@ func (d *Decoder) DecodeTile(host deployment.HostIndex, tile timeline.Tile, read
 // DecodeFilteredTile is DecodeTile, but it skips the earlier tiles that filter excludes. Only if PairsByOrder holds
 // may read give recovered segments in a tile that is more than 1 s earlier.
 func (d *Decoder) DecodeFilteredTile(host deployment.HostIndex, tile timeline.Tile, read PacketReader, filter TileFilter) *Tap {
+	read = (&fragmentJoiner{Decoder: d, host: host, read: read}).readJoined
 	packets := read(tile)
 	c := d.newConnectionDecoder(host, tile, read)
 	defer c.returnToPool()
@@ -244,9 +245,10 @@ func (c *connectionDecoder) decodeIncarnation() {
 		return
 	}
 	c.decodeMessages()
-	if !c.isSelfContained {
+	if !c.isSelfContained || c.hasRemovedCopies || c.current.hasJoinedFragments {
 		c.addContextFlow()
 	}
+	c.diagnoseNetworks()
 	c.addHoles()
 	if hasFailed {
 		c.addAttempt(failed)

@@ -2,23 +2,34 @@ package decode
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"time"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/model/wire"
+	"kilntrace/internal/packets/packet"
 )
 
 // maxChannelDelay is how much later than the fastest redundant channel another may deliver its copy.
 const maxChannelDelay = int64(2 * time.Second)
 
-// duplicateWindow is the number of earlier datagrams of a flow among which a duplicate is recognized.
-const duplicateWindow = 32
+const (
+	// duplicateWindow is the number of earlier datagrams among which a duplicate is recognized, if their numbers have 8 bits.
+	duplicateWindow = 32
+	// maxCopyDelay is how much later than a datagram with a wider number a redundant link may deliver its copy.
+	maxCopyDelay = int64(time.Second)
+)
+
+// getDuplicateWindow returns the number of datagrams of c within which their numbers cannot wrap.
+func (c *Connection) getDuplicateWindow() int {
+	return max(duplicateWindow, 1<<29/int(max(1, c.SequenceUnit)))
+}
 
 // findRecentDatagram returns the one of the last datagrams of direction that has sequence and payload, or nil.
 func (c *Connection) findRecentDatagram(direction Direction, sequence uint32, payload []byte) *Segment {
 	datagrams := c.Segments[direction]
-	for i := max(0, len(datagrams)-duplicateWindow); i < len(datagrams); i++ {
+	for i := len(datagrams) - 1; i >= max(0, len(datagrams)-min(c.getDuplicateWindow(), maxDatagramHole)); i-- {
 		if datagrams[i].Sequence == sequence && bytes.Equal(c.GetPayload(&datagrams[i]), payload) {
 			return &datagrams[i]
 		}
@@ -26,39 +37,165 @@ func (c *Connection) findRecentDatagram(direction Direction, sequence uint32, pa
 	return nil
 }
 
-// mayRepeatEarlierTile reports whether one of the first datagrams of direction has a number within the range of the
-// last ones of the tile before.
-func (h *history) mayRepeatEarlierTile(direction Direction) bool {
-	earlier := h.getSegments(-1, direction)
-	current := h.current.Segments[direction]
-	// With few bits, the numbers wrap within the window.
-	isWrapping := h.current.SequenceUnit >= 1<<31/(4*duplicateWindow)
-	if len(earlier) == 0 ||
-		!isWrapping && h.current.isInOrder(direction) &&
-			h.getConnection(-1).endsAt(direction, h.current.summary.firstSequences[direction]) {
+// removeLateDatagrams is removeLateCopies for plain UDP. ParseWindow has removed the duplicates within a tile.
+func (h *history) removeLateDatagrams(connection *Connection, offset int) *Connection {
+	result := connection
+	for direction := range directionCount {
+		if len(connection.Segments[direction]) == 0 {
+			continue
+		}
+		own, window := connection.measureSequences(direction), connection.getDuplicateWindow()
+		var originals map[uint32][]byte // by sequence number
+		tileCount := timeline.CountTiles(maxCopyDelay)
+		if window == duplicateWindow { // a sender that restarts repeats so few numbers too often
+			tileCount = 1
+		}
+		for earlier, remaining := offset-1, window; earlier >= offset-tileCount && remaining > 0; earlier-- {
+			source := h.readConnection(earlier)
+			datagrams := source.Segments[direction]
+			datagrams, remaining = datagrams[max(0, len(datagrams)-remaining):], remaining-len(datagrams)
+			if len(datagrams) == 0 || window > duplicateWindow && !source.measureSequences(direction).overlaps(own) {
+				continue
+			}
+			if originals == nil {
+				originals = map[uint32][]byte{}
+			}
+			for i := range datagrams {
+				originals[datagrams[i].Sequence] = source.GetPayload(&datagrams[i])
+			}
+		}
+		index := 0
+		isCopy := func(datagram Segment) bool {
+			index++
+			return index <= window && bytes.Equal(originals[datagram.Sequence], connection.GetPayload(&datagram))
+		}
+		if originals != nil {
+			result = new(*result)
+			result.Segments[direction] = slices.DeleteFunc(slices.Clone(connection.Segments[direction]), isCopy)
+		}
+	}
+	return result
+}
+
+// measureSequences returns the range of the numbers of the datagrams of direction, without its end.
+func (c *Connection) measureSequences(direction Direction) (space sequenceSpace) {
+	datagrams := c.Segments[direction]
+	if c.isInOrder(direction) {
+		space.extendRange(c.summary.firstSequences[direction], c.summary.spaces[direction].end-1)
+		return space
+	}
+	for i := range datagrams {
+		space.extendRange(datagrams[i].Sequence, datagrams[i].GetEnd()-1)
+	}
+	return space
+}
+
+func (s sequenceSpace) overlaps(other sequenceSpace) bool {
+	return s.contains(other.start) || other.contains(s.start)
+}
+
+// removeLateSYNs is removeLateCopies for TCP. Any other copy is harmless, but that of a SYN would open another connection.
+func (h *history) removeLateSYNs(connection *Connection, offset int) *Connection {
+	if connection.summary.isPlain && connection.hasSummary() {
+		return connection
+	}
+	result := connection
+	for direction := range directionCount {
+		isCopy := func(s Segment) bool {
+			return s.Flags&packet.SYN != 0 && h.isLateSYN(connection, offset, direction, &s)
+		}
+		if slices.ContainsFunc(connection.Segments[direction], isCopy) {
+			result = new(*result)
+			result.Segments[direction] = slices.DeleteFunc(slices.Clone(connection.Segments[direction]), isCopy)
+		}
+	}
+	return result
+}
+
+// isLateSYN reports whether syn, a segment of direction in the tile at offset, repeats the SYN of a connection that has
+// been established within the last tile length. After a close, a stack with constant initial sequence numbers sends an
+// equal SYN, but the other side then repeats its own too.
+func (h *history) isLateSYN(connection *Connection, offset int, direction Direction, syn *Segment) bool {
+	recent := timeline.Range{Start: syn.Time - timeline.TileLength, End: syn.Time}
+	listSegments := func(direction Direction, span timeline.Range, otherOffset int) (segments []Segment) {
+		segments = SelectSegments(connection.Segments[direction], span)
+		if other := SelectSegments(h.readConnection(otherOffset).Segments[direction], span); len(other) > 0 {
+			segments = slices.Concat(other, segments)
+		}
+		return segments
+	}
+	own := listSegments(direction, recent, offset-1)
+	var original *Segment
+	for i := range own {
+		if own[i].Flags&packet.SYN != 0 && own[i].Sequence == syn.Sequence && original == nil {
+			original = &own[i]
+		}
+	}
+	if original == nil {
 		return false
 	}
-	var recent sequenceSpace
-	for i := max(0, len(earlier)-duplicateWindow); i < len(earlier); i++ {
-		recent.extendRange(earlier[i].Sequence, earlier[i].Sequence)
+	recent.Start = original.Time
+	since := slices.Concat(SelectSegments(own, recent), listSegments(direction.Reverse(), recent, offset-1))
+	if !slices.ContainsFunc(since, func(s Segment) bool { return s.Flags&(packet.SYN|packet.RST) == 0 }) {
+		return false
 	}
-	return isWrapping ||
-		slices.ContainsFunc(current[:min(len(current), duplicateWindow)], func(s Segment) bool { return recent.contains(s.Sequence) })
+	closedAt := int64(math.MaxInt64)
+	for i := range since {
+		if since[i].isClosing() {
+			closedAt = min(closedAt, since[i].Time)
+		}
+	}
+	if closedAt == math.MaxInt64 {
+		return true
+	}
+	reverse := listSegments(direction.Reverse(), timeline.Range{Start: closedAt, End: syn.Time + 1}, offset-1)
+	if syn.isOpening() {
+		reverse = listSegments(direction.Reverse(), timeline.Range{Start: syn.Time, End: syn.Time + timeline.TileLength}, offset+1)
+	}
+	return !slices.ContainsFunc(reverse, func(s Segment) bool { return s.Flags&(packet.SYN|packet.RST) != 0 })
 }
 
-// repeatsEarlierTile reports whether the datagram at index repeats one of the tile before. ParseWindow has
-// removed the duplicates within a tile.
-func (h *history) repeatsEarlierTile(direction Direction, index int) bool {
-	datagram := &h.current.Segments[direction][index]
-	return index < duplicateWindow &&
-		h.getConnection(-1).findRecentDatagram(direction, datagram.Sequence, h.current.GetPayload(datagram)) != nil
+// diagnoseNetworks adds a cause if two VLANs carry different bytes under one sequence number of the current incarnation.
+// They are then two connections that cannot be told apart at both taps.
+func (c *connectionDecoder) diagnoseNetworks() {
+	if c.site == nil || c.current.Flow.Transport != wire.TCP || c.current.summary.isPlain && c.current.hasSummary() {
+		return
+	}
+	for _, segments := range c.current.Segments {
+		if !slices.ContainsFunc(segments, func(s Segment) bool { return s.getNetwork() != segments[0].getNetwork() }) {
+			continue
+		}
+		bySequence := map[uint32]*Segment{}
+		for i := range segments {
+			segment := &segments[i]
+			if segment.Length <= 1 || segment.Recovered { // a keep-alive probe has an arbitrary byte
+				continue
+			}
+			other := bySequence[segment.Sequence]
+			bySequence[segment.Sequence] = segment
+			if other == nil || other.getNetwork() == segment.getNetwork() {
+				continue
+			}
+			first, second := c.current.GetPayload(other), c.current.GetPayload(segment)
+			if size := min(len(first), len(second)); !bytes.Equal(first[:size], second[:size]) {
+				c.tap.Causes = normalizeCauses(append(c.tap.Causes, "two VLANs carry different connections with equal addresses, "+
+					"ports and sequence numbers; capture only one of them"))
+				return
+			}
+		}
+	}
 }
 
-// removeLateCopies returns connection, which is that of the tile at offset, without the datagrams that a
-// faster redundant channel has delivered.
+// removeLateCopies returns connection, which is that of the tile at offset, without the copies that a slower redundant
+// link or channel delivers.
 func (h *history) removeLateCopies(connection *Connection, offset int) *Connection {
-	if connection.Flow.Transport != wire.RedundantUDP {
+	switch {
+	case connection == &emptyConnection:
 		return connection
+	case connection.Flow.Transport == wire.TCP:
+		return h.removeLateSYNs(connection, offset)
+	case connection.Flow.Transport != wire.RedundantUDP:
+		return h.removeLateDatagrams(connection, offset)
 	}
 	result := *connection
 	for direction, datagrams := range connection.Segments {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/bits"
-	"strings"
 
 	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
@@ -128,7 +127,7 @@ func (layout *messageLayout) readFields(event *wire.Event, values []wire.Value, 
 		case field.end > len(data):
 		case field.isText:
 			text, _, _ := bytes.Cut(data[field.start:field.end], []byte{0})
-			*value = newTextValue(string(bytes.TrimRight(text, " ")))
+			*value = wire.NewTextValue(string(bytes.TrimRight(text, " ")))
 		default:
 			value.Number = (field.integer.readValue(data) ^ field.signBit) - field.signBit
 			value.Present = true
@@ -138,9 +137,4 @@ func (layout *messageLayout) readFields(event *wire.Event, values []wire.Value, 
 	if layout.failing != nil {
 		event.Failure = layout.failing.IsFailure(values)
 	}
-}
-
-// newTextValue replaces invalid UTF-8, so that the value is the same after a JSON round trip.
-func newTextValue(text string) wire.Value {
-	return wire.NewTextValue(strings.ToValidUTF8(text, "\uFFFD"))
 }

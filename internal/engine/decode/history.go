@@ -46,6 +46,7 @@ type history struct {
 	// soleIncarnations is the storage of those that are the only one of their tile.
 	soleIncarnations []incarnation
 	flags            packet.Flags // of the segments of current
+	hasRemovedCopies bool         // current lacks segments that repeat those of another tile
 	prefetched       int          // see prefetch.go
 }
 
@@ -54,12 +55,13 @@ func (h *history) visitIncarnations(connection *Connection, visit func()) {
 	h.current, h.incarnations = connection, nil
 	h.soleIncarnations, h.flags = h.soleIncarnations[:0], 0
 	h.forgetOtherTiles()
+	h.current = h.removeLateCopies(connection, 0)
+	h.hasRemovedCopies = h.current.countSegments() < connection.countSegments()
 	if connection.Flow.Transport != wire.TCP {
-		h.current = h.removeLateCopies(connection, 0)
 		visit()
 		return
 	}
-	incarnations := h.listIncarnations(connection)
+	incarnations := h.listIncarnations(h.current)
 	if len(incarnations) > 1 {
 		h.incarnations = map[int][]incarnation{}
 	}
@@ -80,7 +82,7 @@ func (h *history) forgetOtherTiles() {
 
 // listIncarnations is splitIncarnations, without allocation in the usual case.
 func (h *history) listIncarnations(connection *Connection) []incarnation {
-	if connection == &emptyConnection {
+	if connection.countSegments()+len(connection.Rejections) == 0 {
 		return nil
 	}
 	index := len(h.soleIncarnations)
@@ -158,7 +160,7 @@ func (h *history) followConnection(offset int) *Connection {
 	}
 	candidates, found := h.incarnations[offset]
 	if !found {
-		candidates = h.listIncarnations(h.readConnection(offset))
+		candidates = h.listIncarnations(h.removeLateCopies(h.readConnection(offset), offset))
 	}
 	if h.incarnations != nil {
 		h.incarnations[offset] = candidates

@@ -248,12 +248,12 @@ func (c *httpConnection) addMessage(message, request *httpMessage, described *pr
 	}
 	values := c.allocateValues(len(c.types[described.Type].Fields))
 	for _, text := range texts {
-		values[text.Index] = newTextValue(text.Text)
+		values[text.Index] = wire.NewTextValue(text.Text)
 	}
 	for i := range described.Fields {
 		if field := &described.Fields[i]; field.Header != "" {
 			if text, found := message.findHeader(field.Header); found {
-				values[field.Index] = newTextValue(string(text))
+				values[field.Index] = wire.NewTextValue(string(text))
 			}
 		}
 	}

@@ -90,9 +90,10 @@ type Connection struct {
 	SequenceUnit uint32 // see Segment.Sequence
 	IsMulticast  bool   // one address of Flow is that of a group, so each message names its own peer
 
-	payloads    []byte       // shared by the connections of a tile
-	summary     plainSummary // only for TCP
-	payloadSize int          // of its own segments
+	hasJoinedFragments bool         // a segment has fragments in the tile before
+	payloads           []byte       // shared by the connections of a tile
+	summary            plainSummary // only for TCP
+	payloadSize        int          // of its own segments
 }
 
 // GetPayload returns the captured bytes of segment, which must be one of c's.
@@ -167,6 +168,7 @@ type Packets struct {
 	Drops       []timeline.Range   // where the tap's drop counter rose
 	Missing     []timeline.Missing // the parts of the tile without coverage
 	Causes      []string           // why traffic of the tile is not understood
+	Fragments   packet.Frames      // of the IP packets that the tile does not complete
 	// HasTCPOptions is set by ParseWindow if a segment of Connections has TCP options.
 	HasTCPOptions bool
 	Counters
@@ -274,6 +276,7 @@ func (p *Packets) ReplaceConnections(replacements []Connection) *Packets {
 	}
 	replaced.Drops, replaced.Missing = p.Drops, p.Missing
 	replaced.Causes, replaced.Counters = p.Causes, p.Counters
+	replaced.Fragments = p.Fragments
 	return replaced
 }
 
@@ -284,6 +287,9 @@ func (p *Packets) Size() int {
 		connection := &p.Connections[i]
 		size += (len(connection.Segments[Inbound])+len(connection.Segments[Outbound]))*int(unsafe.Sizeof(Segment{})) +
 			connection.payloadSize
+	}
+	for i := range p.Fragments {
+		size += len(p.Fragments[i].Data)
 	}
 	return size
 }

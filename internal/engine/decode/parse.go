@@ -63,6 +63,7 @@ func (d *Decoder) ParseWindow(host deployment.HostIndex, window capture.Window) 
 	packets := w.getPackets(window)
 	packets.Connections, packets.index = slices.Clone(w.connections), slices.Clone(w.index)
 	packets.peers = listPeers(w.connections)
+	packets.Fragments = w.table.ListIncompleteFragments()
 	w.copyPayloads(packets.Connections)
 	if c := w.counters; c.UnrelatedPacketCount+c.UnknownPeerCount+c.CutPacketCount+c.UndecodedByteCount > 0 {
 		packets.Causes = w.diagnoseTable()

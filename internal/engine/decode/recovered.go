@@ -62,10 +62,16 @@ func (c *Connection) InsertRecovered(direction Direction, recovered RecoveredSeg
 	var recovery [recoverySize]byte
 	binary.LittleEndian.PutUint64(recovery[peerTimeOffset:], uint64(recovered.PeerTime))
 	binary.LittleEndian.PutUint32(recovery[uncertaintyOffset:], uint32(recovered.Uncertainty))
-	segment, segments := recovered.Segment, c.Segments[direction]
+	segment := recovered.Segment
 	segment.setPayload(len(c.payloads), len(recovered.Payload), 0)
 	segment.Recovered = true
 	c.payloads = append(append(c.payloads, recovered.Payload[:segment.getPayloadSize()]...), recovery[:]...)
+	c.insertSegment(direction, segment)
+}
+
+// insertSegment inserts segment, whose payload ends c.payloads, after the segments of direction that are not later.
+func (c *Connection) insertSegment(direction Direction, segment Segment) {
+	segments := c.Segments[direction]
 	c.payloadSize = len(c.payloads)
 	index := sort.Search(len(segments), func(i int) bool { return segments[i].Time > segment.Time })
 	c.Segments[direction] = slices.Insert(segments, index, segment)

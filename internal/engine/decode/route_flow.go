@@ -71,7 +71,7 @@ func newPeerRoute(host deployment.HostIndex, direction Direction, candidates []d
 func (d *Decoder) isGroupFlow(flow packet.Flow, protocolIndex int) bool {
 	address := flow.Destination.Addr()
 	return flow.Protocol == packet.UDP && d.description.Protocols[protocolIndex].Codec == protocol.Binary &&
-		(address.IsMulticast() || isBroadcast(address))
+		(address.IsMulticast() || flow.IsLinkBroadcast || isBroadcast(address))
 }
 
 func isBroadcast(address netip.Addr) bool { return address.Is4() && address.As4()[3] == 0xff }

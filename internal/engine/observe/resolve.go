@@ -106,6 +106,7 @@ func copyPackets(packets *decode.Packets, connections []decode.Connection) *deco
 	result.Missing = packets.Missing
 	result.Counters = packets.Counters
 	result.Causes = packets.Causes
+	result.Fragments = packets.Fragments
 	return result
 }
 

@@ -98,16 +98,30 @@ func (m *RequestMatcher) addField(message *Message, name, text string) {
 }
 
 func (m *RequestMatcher) addQueryValues(message *Message, rawQuery string) {
-	var query url.Values
-	for i := 0; i < len(message.Fields) && rawQuery != ""; i++ {
-		field := &message.Fields[i]
-		if field.Query != "" && query == nil {
-			query, _ = url.ParseQuery(rawQuery) // the well-formed parameters remain
-		}
-		if field.Query != "" && query.Has(field.Query) {
-			m.addField(message, field.Name, query.Get(field.Query))
+	for i := range message.Fields {
+		if field := &message.Fields[i]; field.Query != "" {
+			if value, found := findQueryValue(rawQuery, field.Query); found {
+				m.addField(message, field.Name, value)
+			}
 		}
 	}
+}
+
+// findQueryValue returns the first value of the parameter name. Unlike url.ParseQuery, it accepts a semicolon, and keeps
+// a value with a malformed escape as it is.
+func findQueryValue(rawQuery, name string) (value string, found bool) {
+	unescape := func(text string) string {
+		if unescaped, err := url.QueryUnescape(text); err == nil {
+			return unescaped
+		}
+		return text
+	}
+	for parameter := range strings.SplitSeq(rawQuery, "&") {
+		if key, value, _ := strings.Cut(parameter, "="); unescape(key) == name {
+			return unescape(value), true
+		}
+	}
+	return "", false
 }
 
 // MatchStatus returns the first reply of an http1 protocol that lists status, or nil. A successful

@@ -7,14 +7,19 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 )
 
 // NewNumberValue returns the value of an integer in two's complement.
 func NewNumberValue(number uint64) Value { return Value{Number: number, Present: true} }
 
 // NewTextValue returns the value of text. It equals the value of the integer that text spells in
-// canonical decimal, so a number keeps its identity when it is copied into a URL or a string field.
+// canonical decimal, so a number keeps its identity when it is copied into a URL or a string field. A byte that is not UTF-8
+// becomes \xNN, so that different texts stay different after a JSON round trip.
 func NewTextValue(text string) Value {
+	if !utf8.ValidString(text) {
+		text = escapeInvalidBytes(text)
+	}
 	value := Value{Text: text, Present: true}
 	digits := strings.TrimPrefix(text, "-")
 	if text == "0" || digits != "" && digits[0] >= '1' && digits[0] <= '9' {
@@ -28,6 +33,20 @@ func NewTextValue(text string) Value {
 	hash.Write([]byte(text))
 	value.Number = hash.Sum64()
 	return value
+}
+
+func escapeInvalidBytes(text string) string {
+	var escaped strings.Builder
+	for len(text) > 0 {
+		character, size := utf8.DecodeRuneInString(text)
+		if character == utf8.RuneError && size == 1 {
+			fmt.Fprintf(&escaped, `\x%02x`, text[0])
+		} else {
+			escaped.WriteString(text[:size])
+		}
+		text = text[size:]
+	}
+	return escaped.String()
 }
 
 // ParseValue converts user input to a value of f: text for a text field, otherwise a value name, or an

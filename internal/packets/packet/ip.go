@@ -35,6 +35,7 @@ const (
 
 func (p *Parser) parseIP(rest layer, result *Packet) SkipReason {
 	p.ipHeaderCount++
+	result.SlicedLength = 0
 	if p.ipHeaderCount > maxIPHeaderCount {
 		return Malformed
 	}
@@ -64,6 +65,9 @@ func (p *Parser) parseIPv4(rest layer, result *Packet) SkipReason {
 		if totalLength < headerSize {
 			return Malformed
 		}
+		if totalLength > rest.length && hasValidChecksum(header[:headerSize]) { // and so is not corrupt
+			result.SlicedLength = totalLength - rest.length
+		}
 		rest = limitIPLength(rest, totalLength, result)
 	}
 	rest = rest.skipHeader(headerSize)
@@ -87,9 +91,20 @@ func (p *Parser) parseIPv6(rest layer, result *Packet) SkipReason {
 	rest = rest.skipHeader(IPv6HeaderSize)
 	// Jumbograms and segmentation offload leave the payload length 0.
 	if payloadLength := int(binary.BigEndian.Uint16(header[4:])); payloadLength != 0 {
+		result.SlicedLength = max(0, payloadLength-rest.length)
 		rest = limitIPLength(rest, payloadLength, result)
 	}
 	return p.parseIPPayload(Protocol(header[6]), header[8:40], rest, result)
+}
+
+// hasValidChecksum reports whether the checksum of an IPv4 header is right, or was left to the interface.
+func hasValidChecksum(header []byte) bool {
+	const checksumOffset = 10
+	sum := 0
+	for offset := 0; offset < len(header); offset += 2 {
+		sum += int(binary.BigEndian.Uint16(header[offset:]))
+	}
+	return sum%0xffff == 0 || binary.BigEndian.Uint16(header[checksumOffset:]) == 0
 }
 
 // limitIPLength applies the length field of an IP header. Only a packet that an ICMP error quotes can be

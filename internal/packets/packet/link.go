@@ -80,3 +80,17 @@ func (p *Parser) parseLink(linkType LinkType, frame layer, result *Packet) SkipR
 	}
 	return p.parseEtherType(binary.BigEndian.Uint16(frame.data[etherTypeOffset:]), frame.skipHeader(headerSize), result)
 }
+
+// isBroadcast reports whether the link header, which must have been captured, shows a broadcast.
+func (f *Frame) isBroadcast() bool {
+	const broadcastPacketType, cookedV2TypeOffset = 1, 10
+	switch f.LinkType {
+	case LinkEthernet:
+		return string(f.Data[:6]) == "\xff\xff\xff\xff\xff\xff"
+	case LinkLinuxCooked:
+		return binary.BigEndian.Uint16(f.Data) == broadcastPacketType
+	case LinkLinuxCookedV2:
+		return f.Data[cookedV2TypeOffset] == broadcastPacketType
+	}
+	return false
+}

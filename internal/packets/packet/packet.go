@@ -28,10 +28,14 @@ const (
 type Flow struct {
 	Source, Destination netip.AddrPort
 	Protocol            Protocol
+	// IsLinkBroadcast says that the frame of a UDP datagram went to the broadcast address of its link.
+	IsLinkBroadcast bool
 }
 
 // Reverse returns the opposite direction of f.
-func (f Flow) Reverse() Flow { return Flow{f.Destination, f.Source, f.Protocol} }
+func (f Flow) Reverse() Flow {
+	return Flow{Source: f.Destination, Destination: f.Source, Protocol: f.Protocol}
+}
 
 // Flags is a set of TCP flags.
 type Flags uint8
@@ -73,6 +77,9 @@ type Packet struct {
 	Payload []byte
 	// CutLength is the number of payload bytes after Payload that were on the wire but not captured.
 	CutLength int
+	// SlicedLength is the number of further bytes of a TCP segment that only its IP header shows, since a mirror has cut
+	// the frame before the capture.
+	SlicedLength int
 }
 
 // SkipReason says why a frame yields no Packet.
@@ -142,6 +149,10 @@ func (p *Parser) parseFrame(frame *Frame, result *Packet) SkipReason {
 	if reason != notSkipped {
 		p.Skipped[reason]++
 	}
+	if result.Protocol != TCP || result.Unreachable || p.DatagramNumber != 0 {
+		result.SlicedLength = 0
+	}
+	result.IsLinkBroadcast = reason == notSkipped && result.Protocol == UDP && p.ipHeaderCount == 1 && frame.isBroadcast()
 	return reason
 }
 

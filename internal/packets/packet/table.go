@@ -1,6 +1,9 @@
 package packet
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // Table holds the TCP and UDP packets of consecutive frames in a compact form, in buffers that can be
 // reused. The zero value is empty and ready for use. It is not safe for concurrent use.
@@ -14,9 +17,43 @@ type Table struct {
 	SkippedFrames []SkippedFrame
 
 	parser       Parser
+	fragments    []numberedFragment
 	sampleCounts [SkipReasonCount]uint8 // of SkippedFrames
 	// recentFlows is a direct-mapped cache of indexes into Flows. An entry may be stale.
 	recentFlows [1 << flowHashBits]int32
+}
+
+// numberedFragment is a copy of the frame of an IP fragment, with its Parser.DatagramNumber.
+type numberedFragment struct {
+	Frame
+	number uint64
+}
+
+// ListIncompleteFragments returns the frames of the IP packets that still lack a fragment. They stay valid after Reset.
+func (t *Table) ListIncompleteFragments() (frames Frames) {
+	t.forgetCompleteFragments()
+	for _, fragment := range t.fragments {
+		frames = append(frames, fragment.Frame)
+	}
+	return frames
+}
+
+func (t *Table) forgetCompleteFragments() {
+	t.fragments = slices.DeleteFunc(t.fragments, func(fragment numberedFragment) bool {
+		_, isPending := slices.BinarySearchFunc(t.parser.datagrams, fragment.number,
+			func(pending *datagram, number uint64) int { return cmp.Compare(pending.number, number) })
+		return !isPending
+	})
+}
+
+func (t *Table) addFragment(frame *Frame) {
+	if len(t.fragments) == cap(t.fragments) {
+		t.forgetCompleteFragments()
+		t.fragments = slices.Grow(t.fragments, len(t.fragments))
+	}
+	fragment := numberedFragment{*frame, t.parser.DatagramNumber}
+	fragment.Data = slices.Clone(frame.Data)
+	t.fragments = append(t.fragments, fragment)
 }
 
 // SkippedFrame is a frame that gave no Row, with a copy of at most its first maxSkippedFrameSize bytes.
@@ -50,6 +87,7 @@ func (t *Table) Reset() {
 	t.Payloads = t.Payloads[:0]
 	t.FrameCount = 0
 	t.SkippedFrames, t.sampleCounts = nil, [SkipReasonCount]uint8{}
+	t.fragments = nil
 	t.parser.Reset()
 }
 
@@ -67,7 +105,7 @@ func (t *Table) AddFrame(frame *Frame) {
 	}
 	t.AddRow(Row{
 		Time: frame.Time, Flow: t.findParsedFlow(&parsed.Flow),
-		PayloadOffset: len(t.Payloads), PayloadLength: uint32(len(parsed.Payload)), CutLength: uint32(parsed.CutLength),
+		PayloadOffset: len(t.Payloads), PayloadLength: uint32(len(parsed.Payload)), CutLength: uint32(parsed.CutLength + parsed.SlicedLength),
 		Sequence: parsed.Sequence, Acknowledgement: parsed.Acknowledgement, Flags: parsed.Flags,
 		HasOptions: parsed.HasOptions, Network: parsed.Network, Unreachable: parsed.Unreachable,
 	})
@@ -76,6 +114,9 @@ func (t *Table) AddFrame(frame *Frame) {
 
 func (t *Table) skipFrame(frame *Frame, reason SkipReason) {
 	t.FrameCount++
+	if reason == Fragment {
+		t.addFragment(frame)
+	}
 	if reason == Fragment || t.parser.isControlFrame || t.sampleCounts[reason] == maxSkippedFrames {
 		return
 	}
