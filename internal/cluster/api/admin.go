@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
@@ -123,7 +124,15 @@ func (c *Client) Decommission(ctx context.Context, request DecommissionRequest,
 			return collector.ID == member.ID
 		})
 		if index < 0 {
-			return member, nil
+			later, err := observer.GetRoster(ctx)
+			switch {
+			case err != nil:
+				continue
+			case request.Force || later.CatalogIndex == 0 || slices.Contains(later.Retired, member.ID): // an earlier release lists none
+				return member, nil
+			}
+			return member, fmt.Errorf("collector %s has left the roster before its segments were copied; start it again on its disk",
+				member.Address)
 		}
 		current := status.Collectors[index]
 		if current.State != last.State || current.RepairBacklog != last.RepairBacklog {

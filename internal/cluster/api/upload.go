@@ -106,9 +106,10 @@ type UploadResult struct {
 type Roster struct {
 	Version uint64   `json:"version"` // the catalog index of the last change
 	Members []Member `json:"members"`
-	// ClusterID and CatalogIndex are set only in a response. The index may be stale.
-	ClusterID    string `json:"cluster_id,omitempty"`
-	CatalogIndex uint64 `json:"catalog_index,omitempty"`
+	// The fields below are set only in a response. The index may be stale.
+	ClusterID    string   `json:"cluster_id,omitempty"`
+	CatalogIndex uint64   `json:"catalog_index,omitempty"`
+	Retired      []string `json:"retired,omitempty"` // the ids of the collectors that have handed over their segments
 }
 
 // GetRoster returns the roster as the collector knows it.

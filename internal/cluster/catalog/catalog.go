@@ -53,6 +53,9 @@ type Config struct {
 	Client    *api.Client
 	// GetDowntime returns for how long the member with the given id has been unreachable, or 0.
 	GetDowntime func(id string) time.Duration
+	// CannotConnect, unless nil, reports whether the member with the given id is up, and has for some time been unable to
+	// connect to this one.
+	CannotConnect func(id string) bool
 	// GetTime returns the cluster's time. If it is nil, that is the local clock.
 	GetTime func() time.Time
 	Logger  *slog.Logger
@@ -60,20 +63,26 @@ type Config struct {
 
 // Catalog is one collector's replica. It is safe for concurrent use.
 type Catalog struct {
-	config    Config
-	self      api.Member
-	isNew     bool // the identity was created by this process, so it has never voted
-	log       *logStore
-	machine   *stateMachine
-	transport *transport
+	config      Config
+	self        api.Member
+	isNew       bool // the identity was created by this process, so it has never voted
+	incarnation string
+	addresses   addressBook
+	handovers   handoverTable
+	log         *logStore
+	machine     *stateMachine
+	transport   *transport
 
 	lifetime    context.Context // ends when Run stops
 	endLifetime context.CancelFunc
 
-	raft    atomic.Pointer[raft.Raft] // nil until the vote guard has a floor
-	floor   atomic.Pointer[voteFloor]
-	joined  atomic.Bool
-	isStale atomic.Bool // the last periodic Sync failed
+	raft        atomic.Pointer[raft.Raft] // nil until the vote guard has a floor
+	floor       atomic.Pointer[voteFloor]
+	joined      atomic.Bool
+	hasDiverged atomic.Bool                // see checkHistory
+	adopterID   atomic.Pointer[string]     // see acceptAdoption
+	lastJoiner  atomic.Pointer[api.Member] // of the latest request to join that failed
+	isStale     atomic.Bool                // the last periodic Sync failed
 }
 
 // Open loads the replica in config.Directory. A directory without one gets a new identity.
@@ -86,7 +95,7 @@ func Open(config Config) (*Catalog, error) {
 	if config.GetTime == nil {
 		config.GetTime = time.Now
 	}
-	c := &Catalog{config: config, log: log, isNew: log.nodeID == ""}
+	c := &Catalog{config: config, log: log, isNew: log.nodeID == "", incarnation: generateID()}
 	if c.isNew {
 		err = log.writeRecord(logRecord{NodeID: generateID()})
 	}
@@ -98,8 +107,13 @@ func Open(config Config) (*Catalog, error) {
 			config.Directory)
 	case config.Recover && isEmpty:
 		err = input.Errorf("%s holds no catalog to recover", config.Directory)
-	case config.Bootstrap || config.Recover:
+	case config.Bootstrap:
 		err = c.becomeOnlyVoter()
+	case config.Recover:
+		c.machine = newStateMachine(log)
+		if err = c.checkMajorityLost(); err == nil {
+			err = c.becomeOnlyVoter()
+		}
 	}
 	if err := cmp.Or(err, log.getFailure()); err != nil {
 		log.file.Close()
@@ -125,6 +139,7 @@ func (c *Catalog) Handler() http.Handler {
 	mux.Handle("POST "+votePath, serveRPC[raft.RequestVoteRequest](c.transport))
 	mux.Handle("POST "+preVotePath, serveRPC[raft.RequestPreVoteRequest](c.transport))
 	mux.Handle("POST "+proposePath, api.HandlerFunc(c.serveProposal))
+	mux.Handle("POST "+handoverPath, api.HandlerFunc(c.serveHandover))
 	mux.Handle("GET "+probePath, api.HandlerFunc(c.serveProbe))
 	return mux
 }
@@ -149,15 +164,28 @@ func (c *Catalog) Run(ctx context.Context) error {
 	err := group.Wait()
 	if node := c.raft.Load(); node != nil {
 		err = errors.Join(err, node.Shutdown().Error())
+		c.sendHandover()
 	}
 	_ = c.log.markCommitted(c.GetState().Index) // without the mark, the next start learns the index from the others
 	return errors.Join(err, c.log.file.Close())
 }
 
 func (c *Catalog) runRaft(ctx context.Context) error {
-	err := c.runVoteGuard(ctx)
+	var floor *voteFloor
+	if c.isNew || c.config.Bootstrap || c.config.Recover {
+		floor = &voteFloor{}
+	}
+	err := c.runVoteGuard(ctx, floor)
 	for err == nil && wait.SleepUntilTick(ctx, idleInterval) {
-		_ = c.log.markCommitted(c.GetState().Index) // after an error, the next iteration tries again
+		if c.hasDiverged.Load() {
+			if floor, err = c.replaceLog(ctx); floor != nil {
+				err = c.runVoteGuard(ctx, floor)
+			}
+			continue
+		}
+		state := c.GetState()
+		_ = c.log.markCommitted(state.Index) // after an error, the next iteration tries again
+		c.log.requireProtocol(state.Protocol)
 		c.compactLog()
 		if c.isOnlyPeerReplaced(ctx) {
 			err = c.restartAsOnlyVoter()
@@ -209,10 +237,10 @@ func (c *Catalog) PersistState() error {
 	return errors.Join(err, c.log.syncFile())
 }
 
-// IsLeader reports whether this replica believes that it is the Raft leader.
+// IsLeader reports whether this replica believes that it is the Raft leader, and its disk does not hang.
 func (c *Catalog) IsLeader() bool {
 	node := c.raft.Load()
-	return node != nil && node.State() == raft.Leader
+	return node != nil && node.State() == raft.Leader && c.log.getStall() == nil
 }
 
 // IsVoter reports whether the member with the given id is a voter in the local configuration.
@@ -234,10 +262,15 @@ func (c *Catalog) listVoters() (voters []api.Member) {
 	return voters
 }
 
+// getClient returns a client of member at its current address.
+func (c *Catalog) getClient(member api.Member) *api.Client {
+	return c.config.Client.ForMember(c.addresses.resolveMember(member))
+}
+
 // listContacts returns every known address of another collector, without ids.
 func (c *Catalog) listContacts(extra ...api.Member) (contacts []api.Member) {
 	addresses := slices.Clone(c.config.Join)
-	for _, member := range slices.Concat(c.listVoters(), c.GetState().Roster.Members, extra) {
+	for _, member := range slices.Concat(c.listVoters(), c.GetState().Roster.Members, c.addresses.listContacts(), extra) {
 		addresses = append(addresses, member.Address)
 	}
 	for _, address := range addresses {

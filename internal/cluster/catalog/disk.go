@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -10,12 +11,32 @@ import (
 	"kilntrace/internal/cluster/api"
 )
 
-// diskRetryInterval is the time between attempts to write a failed log to a new file.
-const diskRetryInterval = time.Second
+const (
+	// diskRetryInterval is the time between attempts to write a failed log to a new file.
+	diskRetryInterval = time.Second
+	// A write and its fsync hang after stallTimeout, plus stallTimeoutPerByte for each byte.
+	stallTimeout        = 2 * time.Second
+	stallTimeoutPerByte = 200 * time.Nanosecond
+)
+
+// watchWrite makes getStall report a write of size bytes that takes too long, until the caller calls finish. The caller
+// holds s.mutex.
+func (s *logStore) watchWrite(size int) (finish func()) {
+	s.writeDeadline.Store(new(time.Now().Add(stallTimeout + time.Duration(size)*stallTimeoutPerByte)))
+	return func() { s.writeDeadline.Store(nil) }
+}
+
+// getStall returns an error while a write hangs. Raft's main loop then waits too, but its heartbeats would continue.
+func (s *logStore) getStall() error {
+	if deadline := s.writeDeadline.Load(); deadline != nil && time.Now().After(*deadline) {
+		return fmt.Errorf("a write to %s has taken over %s", logName, stallTimeout)
+	}
+	return nil
+}
 
 // GetDiskError returns the error that keeps this replica from storing changes, or nil.
 func (c *Catalog) GetDiskError() error {
-	if err := c.log.getFailure(); err != nil {
+	if err := cmp.Or(c.log.getFailure(), c.log.getStall()); err != nil {
 		return err
 	}
 	if err := c.log.writeError.Load(); err != nil {

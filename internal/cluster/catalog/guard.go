@@ -11,7 +11,6 @@ import (
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/api"
-	"kilntrace/internal/cluster/hedge"
 )
 
 // Raft assumes that a voter never forgets a vote or an entry. A restored disk breaks that, and a
@@ -28,6 +27,14 @@ const (
 type voteFloor struct {
 	Term     uint64      `json:"term"`     // it voted in no later term
 	Position logPosition `json:"position"` // it helped to commit no later entry
+}
+
+// merge returns the floor that bounds both f and other.
+func (f voteFloor) merge(other voteFloor) voteFloor {
+	if f.Position.isBefore(other.Position) {
+		f.Position = other.Position
+	}
+	return voteFloor{max(f.Term, other.Term), f.Position}
 }
 
 // permitsVote reports whether a replica that had reached the floor could have granted request.
@@ -52,22 +59,38 @@ type probeResult struct {
 	Floor     *voteFloor   `json:"floor,omitempty"` // nil while the replica's own guard is waiting
 	// Confirmed is set on request if a majority of voters has just confirmed the replica's state.
 	Confirmed *voteFloor `json:"confirmed,omitempty"`
+	// HandedOver is the final floor of the previous process of the requester, if that stopped in order.
+	HandedOver     *voteFloor `json:"handed_over,omitempty"`
+	IsAdopted      bool       `json:"adopted,omitempty"` // on request; see acceptAdoption
+	Stamp          int64      `json:"stamp,omitempty"`   // of the last entry; see getStamp
+	CommittedStamp int64      `json:"committed_stamp,omitempty"`
+	Incarnation    string     `json:"incarnation,omitempty"` // differs after every start
 }
 
 func (c *Catalog) describeLog() probeResult {
 	state := c.GetState()
-	return probeResult{
+	result := probeResult{
 		NodeID: c.self.ID, ClusterID: state.ClusterID, Committed: c.log.getPosition(state.Index), Floor: c.floor.Load(),
-		Term: c.log.getTerm(), Position: c.log.getLastPosition(), Voters: c.listVoters(),
+		Term: c.log.getTerm(), Position: c.log.getLastPosition(), Voters: c.listVoters(), Incarnation: c.incarnation,
 	}
+	result.Stamp, result.CommittedStamp = c.log.findStamp(result.Position), c.log.findStamp(result.Committed)
+	return result
 }
 
 func (c *Catalog) serveProbe(w http.ResponseWriter, r *http.Request) error {
+	parameters := r.URL.Query()
+	handedOver := c.recordRestart(parameters)
+	if address := parameters.Get("address"); address != "" {
+		c.addresses.addContacts(api.Member{Address: address})
+	}
 	result := c.describeLog()
-	if r.URL.Query().Has("confirm") && result.Floor != nil {
+	result.HandedOver = handedOver
+	result.IsAdopted = parameters.Has("adopt") && c.acceptAdoption(r.Context(), parameters.Get("adopt"), parameters.Get("lost"))
+	if parameters.Has("confirm") && result.Floor != nil {
 		ctx, cancel := context.WithTimeout(r.Context(), probeTimeout/4)
 		defer cancel()
-		if state, term, err := c.confirmState(ctx); err == nil {
+		parameters.Del("confirm")
+		if state, term, err := c.confirmState(ctx, "?"+parameters.Encode()); err == nil {
 			result.Confirmed = &voteFloor{term, c.log.getPosition(state.Index)}
 		}
 	}
@@ -84,17 +107,17 @@ func (c *Catalog) probeReplica(ctx context.Context, member api.Member, query str
 	}
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	err = c.config.Client.ForMember(member).CallJSON(ctx, http.MethodGet, probePath+query, nil, &result)
+	err = c.getClient(member).CallJSON(ctx, http.MethodGet, probePath+query, nil, &result)
 	return result, err
 }
 
-// runVoteGuard starts Raft once there is a floor, and enables elections once the log has reached it.
-func (c *Catalog) runVoteGuard(ctx context.Context) error {
-	floor := &voteFloor{}
+// runVoteGuard starts Raft once there is a floor, and enables elections once the log has reached it. floor is nil unless one
+// is known. It returns early if the log has diverged.
+func (c *Catalog) runVoteGuard(ctx context.Context, floor *voteFloor) error {
 	warnAt := time.Now().Add(3 * time.Second)
 	var voters []api.Member
-	for needsFloor := !c.isNew && !c.config.Bootstrap && !c.config.Recover; ; {
-		if needsFloor {
+	for ; !c.hasDiverged.Load(); floor = nil {
+		if floor == nil {
 			var err error
 			if floor, voters, err = c.findFloor(ctx, voters); err != nil {
 				return err
@@ -114,9 +137,10 @@ func (c *Catalog) runVoteGuard(ctx context.Context) error {
 				"voters", voters)
 		}
 		if !wait.Sleep(ctx, retryInterval) {
-			return nil
+			break
 		}
 	}
+	return nil
 }
 
 func (c *Catalog) adoptFloor(floor *voteFloor) error {
@@ -137,34 +161,48 @@ func (c *Catalog) adoptFloor(floor *voteFloor) error {
 // voters of the latest log that it saw, which the next call probes too.
 func (c *Catalog) findFloor(ctx context.Context, knownVoters []api.Member) (*voteFloor, []api.Member, error) {
 	own := c.describeLog()
-	contacts := c.listContacts(knownVoters...)
-	results := map[string]probeResult{}
-	for response := range hedge.RunAll(ctx, contacts,
-		func(contact api.Member) (probeResult, error) { return c.probeReplica(ctx, contact, "?confirm") }) {
-		result, address := response.Value, response.Target.Address
-		if response.Err != nil {
-			continue
+	results := c.probeContacts(ctx, c.listContacts(knownVoters...), true)
+	recorded := map[api.Member]bool{}
+	for _, result := range results {
+		for _, voter := range slices.Concat(own.Voters, result.Voters) {
+			recorded[voter] = voter.ID == c.self.ID
 		}
+	}
+	for voter, isSelf := range recorded {
+		if isSelf {
+			if err := c.checkSoleProcess(ctx, voter, c.self.Address, c.incarnation); err != nil {
+				return nil, nil, err
+			}
+		}
+	}
+	for _, result := range results {
+		if result.Confirmed != nil && (own.ClusterID == "" || result.ClusterID == own.ClusterID) {
+			if result.Committed.Index <= own.Committed.Index && c.log.contradicts(result.Committed, result.CommittedStamp) {
+				c.hasDiverged.Store(true) // this replica may be the only voter of its history, which no leader would correct
+				return nil, nil, nil
+			}
+			return result.Confirmed, result.Voters, nil
+		}
+	}
+	for address, result := range results {
 		if own.ClusterID != "" && result.ClusterID != "" && result.ClusterID != own.ClusterID {
-			if !slices.ContainsFunc(c.GetState().Roster.Members,
+			if slices.Contains(c.config.Join, address) && !slices.ContainsFunc(c.GetState().Roster.Members,
 				func(member api.Member) bool { return member.Address == address }) {
 				return nil, nil, input.Errorf("%s belongs to cluster %s, but %s to cluster %s", c.config.Directory,
 					own.ClusterID, address, result.ClusterID)
 			}
-			result = probeResult{}
+			results[address] = probeResult{}
 		}
-		if result.Confirmed != nil {
-			return result.Confirmed, result.Voters, nil
-		}
-		results[address] = result
 	}
-	floor, voters := compareLogs(own, results, len(contacts))
+	floor, voters := compareLogs(own, results, removeMatches(c.config.Join, func(address string) bool {
+		return address == c.self.Address
+	}))
 	return floor, voters, nil
 }
 
 // compareLogs returns a floor if results, by address, intersect every majority that own may have
-// belonged to. It also returns the voters of the latest log.
-func compareLogs(own probeResult, results map[string]probeResult, contactCount int) (*voteFloor, []api.Member) {
+// belonged to. It also returns the voters of the latest log. joinAddresses are those of the other collectors in --join.
+func compareLogs(own probeResult, results map[string]probeResult, joinAddresses []string) (*voteFloor, []api.Member) {
 	floor, voters := &voteFloor{own.Term, own.Position}, own.Voters
 	for _, result := range results {
 		floor.Term = max(floor.Term, result.Term)
@@ -174,19 +212,26 @@ func compareLogs(own probeResult, results map[string]probeResult, contactCount i
 			floor.Position, voters = result.Position, result.Voters
 		}
 	}
-	comparedCount, silentCount := 0, 0
+	comparedCount, silentCount, isHandedOver := 0, 0, false
 	for _, voter := range voters {
-		switch result, responded := results[voter.Address]; {
+		address, found := findAddress(voter, results)
+		switch _, isReplaced := results[voter.Address]; {
 		case voter.ID == own.NodeID:
-		case !responded:
-			silentCount++
-		case result.NodeID == voter.ID: // otherwise its disk is gone, and waiting cannot help
+		case found:
 			comparedCount++
+			if result := results[address]; result.HandedOver != nil && isHandoverValid(result.Voters, own.NodeID, voter.ID) {
+				*floor, isHandedOver = floor.merge(*result.HandedOver), true
+			}
+		case !isReplaced: // otherwise its disk is gone, and waiting cannot help
+			silentCount++
 		}
 	}
-	sufficient := silentCount == 0 || comparedCount > len(voters)-countMajority(voters)
-	if len(voters) <= 1 { // the disk may predate every other member
-		sufficient = len(voters) == 1 && silentCount == 0 && len(results) == contactCount
+	sufficient := silentCount == 0 || comparedCount > len(voters)-countMajority(voters) || isHandedOver
+	if len(voters) <= 1 { // the disk may predate every other member, which only --join then names
+		sufficient = len(voters) == 1 && silentCount == 0 && !slices.ContainsFunc(joinAddresses, func(address string) bool {
+			_, responded := results[address]
+			return !responded
+		})
 	}
 	if !sufficient {
 		return nil, voters

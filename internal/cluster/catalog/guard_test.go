@@ -42,7 +42,7 @@ func TestFloorRequiresIntersectingEveryMajority(t *testing.T) {
 		for _, member := range makeMembers(test.replaced) {
 			results[member.Address] = probeResult{NodeID: "new"}
 		}
-		floor, _ := compareLogs(own, results, 4)
+		floor, _ := compareLogs(own, results, []string{"b", "c", "d", "e"})
 		if (floor != nil) != test.expectFloor || floor != nil && *floor != (voteFloor{3, logPosition{2, 9}}) {
 			t.Errorf("%+v: floor = %+v", test, floor)
 		}

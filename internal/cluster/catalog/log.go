@@ -14,8 +14,11 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"kilntrace/internal/base/fileutil"
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/cluster/api"
 
 	"github.com/hashicorp/raft"
 )
@@ -36,6 +39,8 @@ type logRecord struct {
 	Number    *uint64     `json:"number,omitempty"`
 	Committed uint64      `json:"committed,omitempty"`
 	Snapshot  *snapshot   `json:"snapshot,omitempty"`
+	// Protocol is the least api.ProtocolVersion that may open the log; see makeProtocolRecord.
+	Protocol int `json:"protocol,omitempty"`
 }
 
 // logStore is Raft's log and stable store: the library's in-memory store, with a checksummed file
@@ -54,10 +59,13 @@ type logStore struct {
 	snapshotMutex sync.RWMutex // held exclusively while a snapshot replaces entries
 	snapshot      atomic.Pointer[snapshot]
 
-	failure    atomic.Pointer[error] // why the file may lack a change that is in memory
-	writeError atomic.Pointer[error] // why the last append of entries was refused
+	failure       atomic.Pointer[error]     // why the file may lack a change that is in memory
+	writeError    atomic.Pointer[error]     // why the last append of entries was refused
+	writeDeadline atomic.Pointer[time.Time] // of the file operation in progress, or nil
 
 	mutex         sync.Mutex
+	protocol      int  // of the latest record with one
+	isTruncated   bool // the last change of the entries deleted the end of the log
 	file          fileutil.File
 	size          int64 // of the valid records
 	allocated     int64
@@ -113,13 +121,21 @@ func (s *logStore) applyRecord(record logRecord) error {
 		s.stableRecords[record.Key] = record
 	}
 	switch {
+	case record.Protocol > api.ProtocolVersion:
+		return input.Errorf("it requires peer protocol %d, and this release has %d; there is no downgrade", record.Protocol,
+			api.ProtocolVersion)
+	case record.Protocol != 0:
+		s.protocol = record.Protocol
 	case record.Snapshot != nil:
 		return errors.Join(s.InmemStore.StoreLogs(record.Entries), s.applySnapshot(record.Snapshot))
 	case record.NodeID != "":
 		s.nodeID = record.NodeID
 	case record.Entries != nil:
+		s.isTruncated = false
 		return s.InmemStore.StoreLogs(record.Entries)
 	case record.Delete != nil:
+		last, _ := s.LastIndex() // the in-memory store returns no error
+		s.isTruncated = s.isTruncated || record.Delete[1] >= last
 		return s.InmemStore.DeleteRange(record.Delete[0], record.Delete[1])
 	case record.Number != nil:
 		return s.InmemStore.SetUint64([]byte(record.Key), *record.Number)
@@ -154,12 +170,14 @@ func (s *logStore) writeRecord(record logRecord) error {
 	if s.getFailure() != nil {
 		return s.applyRecord(record)
 	}
+	defer s.watchWrite(len(data))()
 	isCommitMark := record.Committed != 0
 	err = s.appendData(data)
 	switch {
 	case err != nil && isCommitMark:
 		return err
-	case err != nil && record.Entries != nil:
+	// After an error that follows a truncation, Raft would keep its former last index and reject every append.
+	case err != nil && record.Entries != nil && record.Protocol == 0 && !s.isTruncated:
 		s.writeError.Store(&err)
 		return err
 	case err == nil && !isCommitMark:
@@ -202,6 +220,7 @@ func (s *logStore) syncFile() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.getFailure() == nil {
+		defer s.watchWrite(0)()
 		s.recordFailure(s.file.Sync())
 	}
 	return s.getFailure()
@@ -223,6 +242,9 @@ func (s *logStore) rewriteFile() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	records := slices.AppendSeq([]logRecord{{NodeID: s.nodeID}}, maps.Values(s.stableRecords))
+	if s.protocol != 0 {
+		records = slices.Insert(records, 0, makeProtocolRecord(s.protocol))
+	}
 	// One record holds the snapshot and the entries, since neither is valid without the other.
 	content := logRecord{Snapshot: s.snapshot.Load()}
 	first, _ := s.FirstIndex() // the in-memory store returns no error
@@ -233,6 +255,7 @@ func (s *logStore) rewriteFile() error {
 	if err != nil {
 		return err
 	}
+	defer s.watchWrite(len(data))()
 	const temporaryName = logName + fileutil.TemporarySuffix
 	file, err := s.directory.Create(temporaryName)
 	if err != nil {
@@ -254,6 +277,7 @@ func (s *logStore) rewriteFile() error {
 		return err
 	}
 	s.failure.Store(nil)
+	s.writeError.Store(nil)
 	return nil
 }
 
@@ -267,6 +291,23 @@ func (s *logStore) markCommitted(index uint64) error {
 		return nil
 	}
 	return s.writeRecord(logRecord{Committed: index})
+}
+
+// makeProtocolRecord returns the record that keeps earlier releases from opening the log, since they would skip commands.
+// Those of protocols 1 and 2 ignore unknown fields and erase what they cannot parse. Only a null entry makes them exit,
+// with a panic, before they write.
+func makeProtocolRecord(protocol int) logRecord {
+	return logRecord{Protocol: protocol, Entries: []*raft.Log{nil}}
+}
+
+// requireProtocol makes the log refuse the releases that precede the catalog's protocol.
+func (s *logStore) requireProtocol(protocol int) {
+	s.mutex.Lock()
+	isRequired := protocol <= s.protocol
+	s.mutex.Unlock()
+	if !isRequired && protocol == api.ProtocolVersion {
+		_ = s.writeRecord(makeProtocolRecord(protocol)) // an error becomes the store's failure
+	}
 }
 
 func (s *logStore) StoreLog(entry *raft.Log) error { return s.StoreLogs([]*raft.Log{entry}) }

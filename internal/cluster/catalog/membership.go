@@ -12,6 +12,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
+	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/hedge"
@@ -45,6 +46,9 @@ func (c *Catalog) maintainMembership(ctx context.Context) error {
 			state, err = c.Sync(syncCtx)
 			cancel()
 			c.isStale.Store(err != nil)
+			if err != nil && c.floor.Load() != nil {
+				c.probeContacts(ctx, c.listContacts(), false) // finds the voters that have moved
+			}
 		}
 		if err == nil && slices.Contains(state.Roster.Members, c.self) {
 			if c.joined.Load() || c.hasFinalRole(state) {
@@ -56,6 +60,8 @@ func (c *Catalog) maintainMembership(ctx context.Context) error {
 		switch err := c.requestJoin(ctx); {
 		case api.GetStatusCode(err) == http.StatusGone:
 			return ErrRetired
+		case api.GetStatusCode(err) == http.StatusConflict:
+			return &input.Error{Err: err}
 		case api.IsPermanent(err) && c.GetState().Index == 0:
 			return err
 		case err != nil && time.Now().After(warnAt):
@@ -97,11 +103,50 @@ func (c *Catalog) requestJoin(ctx context.Context) error {
 	for result := range hedge.Run(ctx, contacts, 1, rpcTimeout/8, func(contact api.Member) (any, error) {
 		return nil, c.config.Client.ForMember(contact).CallJSON(ctx, http.MethodPost, proposePath, command, nil)
 	}) {
-		if err = result.Err; err == nil || api.IsPermanent(err) || api.GetStatusCode(err) == http.StatusGone {
+		if err = result.Err; err == nil || api.IsPermanent(err) || api.GetStatusCode(err) == http.StatusGone ||
+			api.GetStatusCode(err) == http.StatusConflict {
 			break
 		}
 	}
 	return err
+}
+
+// checkJoin, on the leader, returns why the Join of command must not be committed, if it has one.
+func (c *Catalog) checkJoin(ctx context.Context, state *State, command Command) error {
+	if command.Join == nil {
+		return nil
+	}
+	// A join replaces the identity at its address, so neither a wrong address nor a delayed request may pass.
+	joining := *command.Join
+	result, err := c.probeReplica(ctx, api.Member{Address: joining.Address}, "")
+	switch {
+	case joining == c.self:
+		return nil
+	case err != nil:
+		return api.Errorf(http.StatusServiceUnavailable, "the leader cannot connect to the joining collector: %v", err)
+	case result.NodeID != joining.ID:
+		return input.Errorf("collector %s responds at %s, not the joining collector %s; correct its --advertise",
+			result.NodeID, joining.Address, joining.ID)
+	}
+	previous, _ := state.FindMember(joining.ID)
+	return c.checkSoleProcess(ctx, previous, joining.Address, result.Incarnation)
+}
+
+// checkSoleProcess returns an error if another process than incarnation, which runs at address, responds as recorded.
+// Both would vote under one id.
+func (c *Catalog) checkSoleProcess(ctx context.Context, recorded api.Member, address, incarnation string) error {
+	if recorded.ID == "" || recorded.Address == address {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout/2)
+	defer cancel()
+	other, err := c.probeReplica(ctx, api.Member{Address: recorded.Address}, "")
+	if err != nil || other.NodeID != recorded.ID || other.Incarnation == incarnation {
+		return nil
+	}
+	return &input.Error{Err: api.Errorf(http.StatusConflict,
+		"collector %s is already running at %s, so the data directory at %s is a copy; empty it to add a collector",
+		recorded.ID, recorded.Address, address)}
 }
 
 // chooseCluster returns the id of the cluster to which most contacts belong. One with a new disk may have been started with
@@ -141,7 +186,8 @@ func (c *Catalog) reconcileServers(ctx context.Context) {
 		change, found := planChange(c.GetState(), c.listServers(), c.config.GetDowntime, func(member api.Member) bool {
 			index := c.GetState().Index
 			result, err := c.probeReplica(ctx, member, "")
-			return err == nil && result.Floor != nil && result.Position.Index >= index
+			return err == nil && result.Floor != nil && result.Position.Index >= index &&
+				c.log.getPosition(result.Position.Index) == result.Position
 		})
 		if !found {
 			return
@@ -174,17 +220,31 @@ type serverChange struct {
 func planChange(state *State, servers []raft.Server, getDowntime func(id string) time.Duration,
 	hasCaughtUp func(api.Member) bool) (serverChange, bool) {
 	var voters, nonvoters []api.Member
+	remove := func(server raft.Server) (serverChange, bool) {
+		return serverChange{removeServer, api.Member{ID: string(server.ID), Address: string(server.Address)}}, true
+	}
 	for _, server := range servers {
-		switch member, found := state.FindMember(string(server.ID)); {
-		case !found:
-			return serverChange{removeServer, api.Member{ID: string(server.ID), Address: string(server.Address)}}, true
-		case member.Address != string(server.Address):
+		if _, found := state.FindMember(string(server.ID)); !found {
+			return remove(server)
+		}
+	}
+	var blocking []raft.Server // Raft refuses a configuration with one address twice
+	for _, server := range servers {
+		member, _ := state.FindMember(string(server.ID))
+		index := slices.IndexFunc(servers, func(other raft.Server) bool { return string(other.Address) == member.Address })
+		switch {
+		case index < 0:
 			return serverChange{addNonvoter, member}, true // updates the address; a voter stays a voter
+		case servers[index].ID != server.ID:
+			blocking = append(blocking, servers[index])
 		case server.Suffrage == raft.Voter:
 			voters = append(voters, member)
 		default:
 			nonvoters = append(nonvoters, member)
 		}
+	}
+	if len(blocking) > 0 { // members have exchanged their addresses, so one is removed and added again
+		return remove(blocking[0])
 	}
 	for _, member := range state.Roster.Members {
 		switch {
@@ -215,11 +275,23 @@ func planVoterChange(state *State, voters, nonvoters []api.Member, getDowntime f
 		}
 	}
 	compareZoneSizes := func(a, b api.Member) int { return cmp.Compare(zoneSizes[a.Zone], zoneSizes[b.Zone]) }
+	// Raft uses a configuration as soon as it is appended, so each must have a majority that is up.
+	demote := func(preferred api.Member) (serverChange, bool) {
+		others := removeMatches(voters, hasID(preferred.ID))
+		down := removeMatches(others, func(voter api.Member) bool { return getDowntime(voter.ID) == 0 })
+		if len(others)-len(down) >= countMajority(others) {
+			return serverChange{demoteVoter, preferred}, true
+		}
+		if index := slices.IndexFunc(down, isLeaving); index >= 0 {
+			return serverChange{demoteVoter, down[index]}, true
+		}
+		return serverChange{}, false
+	}
 	if len(voters) > targetCount {
 		if index := slices.IndexFunc(voters, isLeaving); index >= 0 {
-			return serverChange{demoteVoter, voters[index]}, true
+			return demote(voters[index])
 		}
-		return serverChange{demoteVoter, slices.MaxFunc(voters, compareZoneSizes)}, true
+		return demote(slices.MaxFunc(voters, compareZoneSizes))
 	}
 	slices.SortStableFunc(nonvoters, compareZoneSizes)
 	for _, candidate := range nonvoters {
@@ -228,6 +300,9 @@ func planVoterChange(state *State, voters, nonvoters []api.Member, getDowntime f
 			getDowntime(candidate.ID) == 0 && hasCaughtUp(candidate) {
 			return serverChange{promoteVoter, candidate}, true
 		}
+	}
+	if index := slices.IndexFunc(voters, func(voter api.Member) bool { return state.IsDraining(voter.ID) }); index >= 0 {
+		return demote(voters[index]) // it cannot leave with its vote
 	}
 	return serverChange{}, false
 }

@@ -20,6 +20,7 @@ func TestVotersConvergeToTheRoster(t *testing.T) {
 		{roster: "abc", voters: "abc", down: "c", expected: "abc"},
 		{roster: "abcd", voters: "abc", down: "b", expected: "acd"},
 		{roster: "abcde", voters: "abcde", draining: "e", expected: "bcd"},
+		{roster: "abcde", voters: "abcde", down: "de", draining: "a", expected: "bce"},
 		{roster: "abcd", zones: "xxyz", voters: "abc", expected: "bcd"},
 	} {
 		state := &State{
@@ -56,6 +57,15 @@ func TestVotersConvergeToTheRoster(t *testing.T) {
 				t.Fatalf("%+v does not converge", test)
 			}
 			applyChange(change)
+			upCount, voterCount := 0, 0
+			for _, server := range servers {
+				if server.Suffrage == raft.Voter {
+					upCount, voterCount = upCount+1-strings.Count(test.down, string(server.ID)), voterCount+1
+				}
+			}
+			if 2*upCount <= voterCount {
+				t.Fatalf("%+v: %v has no majority that is up", test, servers)
+			}
 		}
 		var voters []string
 		for _, server := range servers {
@@ -66,6 +76,30 @@ func TestVotersConvergeToTheRoster(t *testing.T) {
 		slices.Sort(voters)
 		if strings.Join(voters, "") != test.expected || len(servers) != len(test.roster) {
 			t.Errorf("%+v: servers = %v", test, servers)
+		}
+	}
+}
+
+func TestMemberAtTheAddressOfARemovedOneWaitsForThatRemoval(t *testing.T) {
+	state := &State{Roster: api.Roster{Members: []api.Member{{ID: "a", Address: "a"}, {ID: "b", Address: "c"}}}}
+	servers := []raft.Server{{ID: "a", Address: "a"}, {ID: "b", Address: "b"}, {ID: "c", Address: "c"}}
+	change, _ := planChange(state, servers, func(string) time.Duration { return 0 }, nil)
+	if change.action != removeServer || change.member.ID != "c" {
+		t.Errorf("change %+v, expected the removal of c", change)
+	}
+}
+
+func TestMembersThatAreDownTogetherStayInTheRoster(t *testing.T) {
+	state := &State{Roster: api.Roster{Members: makeMembers("abcd")}}
+	var servers []raft.Server
+	for _, member := range state.Roster.Members {
+		servers = append(servers, raft.Server{ID: raft.ServerID(member.ID), Address: raft.ServerAddress(member.Address)})
+	}
+	servers[3].Suffrage = raft.Nonvoter
+	for down, expected := range map[string]bool{"d": true, "cd": false} {
+		getDowntime := func(id string) time.Duration { return time.Duration(strings.Count(down, id)) * time.Hour }
+		if change, _ := planChange(state, servers, getDowntime, nil); (change.action == expireMember) != expected {
+			t.Errorf("with %s down the change is %+v", down, change)
 		}
 	}
 }

@@ -58,6 +58,9 @@ func (c *Catalog) submitCommand(ctx context.Context, command Command, mayForward
 	case c.IsLeader() && command.Join != nil && slices.Contains(state.Roster.Members, *command.Join):
 		return state.Index, nil
 	case c.IsLeader():
+		if err := c.checkJoin(ctx, state, command); err != nil {
+			return 0, err
+		}
 		future := node.Apply(data, rpcTimeout)
 		if err := waitForFuture(ctx, future); err != nil {
 			return 0, err
@@ -71,7 +74,7 @@ func (c *Catalog) submitCommand(ctx context.Context, command Command, mayForward
 	if id == "" || !mayForward {
 		return 0, errNoLeader
 	}
-	leader := c.config.Client.ForMember(api.Member{ID: string(id), Address: string(address)})
+	leader := c.getClient(api.Member{ID: string(id), Address: string(address)})
 	err = leader.CallJSON(ctx, http.MethodPost, proposePath+"?forwarded", json.RawMessage(data), &index)
 	return index, err
 }
@@ -103,6 +106,8 @@ func (c *Catalog) serveProposal(w http.ResponseWriter, r *http.Request) error {
 	index, err := c.submitCommand(r.Context(), command, !r.URL.Query().Has("forwarded"))
 	if err == nil {
 		api.WriteJSON(w, index)
+	} else if command.Join != nil {
+		c.lastJoiner.Store(command.Join)
 	}
 	return err
 }

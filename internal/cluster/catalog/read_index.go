@@ -2,8 +2,8 @@ package catalog
 
 import (
 	"context"
-	"math"
 	"net/http"
+	"slices"
 	"time"
 
 	"kilntrace/internal/base/wait"
@@ -19,7 +19,7 @@ const (
 
 // Sync returns a state that includes every change committed before the call.
 //
-// A committed entry is in the logs of a majority of voters. If no log of some majority extends past
+// A committed entry is in the logs of a majority of voters. If each log of some majority ends within
 // the local state, that state is therefore current. This takes one round trip and no leader, so
 // queries continue during an election. Only if the leader was lost during a change do they wait for the next one.
 // The state has no PendingModel.
@@ -27,7 +27,7 @@ func (c *Catalog) Sync(ctx context.Context) (*State, error) {
 	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
 	defer cancel()
 	for delay := pollInterval; ; delay = min(2*delay, retryInterval) {
-		state, _, err := c.confirmState(ctx)
+		state, _, err := c.confirmState(ctx, "")
 		if err != nil || state.PendingModel == nil {
 			return state, err
 		}
@@ -39,7 +39,8 @@ func (c *Catalog) Sync(ctx context.Context) (*State, error) {
 }
 
 // confirmState returns a current state, and the highest term of the voters that responded. ctx must have a deadline.
-func (c *Catalog) confirmState(ctx context.Context) (*State, uint64, error) {
+// Each probe has the given query.
+func (c *Catalog) confirmState(ctx context.Context, query string) (*State, uint64, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan probeResult)
@@ -47,15 +48,20 @@ func (c *Catalog) confirmState(ctx context.Context) (*State, uint64, error) {
 	ticker := time.NewTicker(retryInterval)
 	defer ticker.Stop()
 	for {
+		if err := c.checkDivergence(); err != nil {
+			return nil, 0, err
+		}
 		state := c.GetState()
 		voters := c.listVoters()
 		for _, voter := range voters {
 			if round.voters[voter.ID] == nil {
-				round.voters[voter.ID] = &voterProgress{lastIndex: math.MaxUint64, respondedAt: round.startedAt}
-				go c.pollVoter(ctx, voter, results)
+				round.voters[voter.ID] = &voterProgress{respondedAt: round.startedAt}
+				go c.pollVoter(ctx, voter, query, results)
 			}
 		}
-		confirmedCount, respondingCount := round.countVoters(voters, state.Index)
+		confirmedCount, respondingCount := round.countVoters(voters, func(end logEnd) bool {
+			return end.Index <= state.Index && !c.log.contradicts(end.logPosition, end.stamp)
+		})
 		if confirmedCount >= countMajority(voters) {
 			return state, round.term, nil
 		}
@@ -67,7 +73,7 @@ func (c *Catalog) confirmState(ctx context.Context) (*State, uint64, error) {
 		}
 		select {
 		case result := <-results:
-			c.learnCommit(result.Committed)
+			c.learnCommit(result.Committed, result.CommittedStamp)
 			round.addResult(result)
 		case <-ticker.C:
 		case <-ctx.Done():
@@ -83,26 +89,35 @@ type confirmationRound struct {
 }
 
 type voterProgress struct {
-	lastIndex   uint64 // the lowest end of its log
+	ends        []logEnd // each that its log has had
 	respondedAt time.Time
 }
 
+type logEnd struct {
+	logPosition
+	stamp int64
+}
+
 func (r *confirmationRound) addResult(result probeResult) {
+	end := logEnd{result.Position, result.Stamp}
 	if result.Position.isBefore(result.Floor.Position) {
-		result.Position = result.Floor.Position
+		end = logEnd{result.Floor.Position, 0}
 	}
 	if voter := r.voters[result.NodeID]; voter != nil {
-		voter.lastIndex = min(voter.lastIndex, result.Position.Index)
+		if !slices.Contains(voter.ends, end) {
+			voter.ends = append(voter.ends, end)
+		}
 		voter.respondedAt = time.Now()
 	}
 	r.term = max(r.term, result.Term)
 }
 
-// countVoters returns how many of voters have no entry after index, and how many responded within majorityTimeout.
-func (r *confirmationRound) countVoters(voters []api.Member, index uint64) (confirmedCount, respondingCount int) {
+// countVoters returns how many of voters had a log whose end isApplied, and how many responded within majorityTimeout.
+func (r *confirmationRound) countVoters(voters []api.Member,
+	isApplied func(logEnd) bool) (confirmedCount, respondingCount int) {
 	for _, voter := range voters {
 		progress := r.voters[voter.ID]
-		if progress.lastIndex <= index {
+		if slices.ContainsFunc(progress.ends, isApplied) {
 			confirmedCount++
 		}
 		if time.Since(progress.respondedAt) < majorityTimeout {
@@ -113,10 +128,10 @@ func (r *confirmationRound) countVoters(voters []api.Member, index uint64) (conf
 }
 
 // pollVoter sends the results of a voter whose guard has a floor, until ctx ends.
-func (c *Catalog) pollVoter(ctx context.Context, voter api.Member, results chan<- probeResult) {
+func (c *Catalog) pollVoter(ctx context.Context, voter api.Member, query string, results chan<- probeResult) {
 	for delay := pollInterval; ; delay = min(2*delay, retryInterval) {
 		// Cancelling the requests to the slower voters would close their connections on every call.
-		if result, err := c.probeReplica(c.lifetime, voter, ""); err == nil && result.Floor != nil {
+		if result, err := c.probeReplica(c.lifetime, voter, query); err == nil && result.Floor != nil {
 			select {
 			case results <- result:
 			case <-ctx.Done():
@@ -130,8 +145,9 @@ func (c *Catalog) pollVoter(ctx context.Context, voter api.Member, results chan<
 
 // learnCommit applies the local log up to a position that another replica knows to be committed,
 // without waiting for Raft's next message. Logs that share a position are equal up to it.
-func (c *Catalog) learnCommit(committed logPosition) {
-	if committed.Index <= c.log.getLastPosition().Index && c.log.getPosition(committed.Index) == committed {
+func (c *Catalog) learnCommit(committed logPosition, stamp int64) {
+	if committed.Index <= c.log.getLastPosition().Index && c.log.getPosition(committed.Index) == committed &&
+		!c.log.contradicts(committed, stamp) {
 		c.machine.applyCommitted(committed.Index)
 	}
 }

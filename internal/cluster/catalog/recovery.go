@@ -4,20 +4,37 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"net/url"
 	"slices"
+	"time"
 
 	"github.com/hashicorp/raft"
 
+	"kilntrace/internal/base/input"
 	"kilntrace/internal/cluster/api"
 )
 
 // recoveryTermStep puts a forced configuration in a term that no former voter has reached.
 const recoveryTermStep = 1000
 
+// checkMajorityLost refuses a recovery beside a working catalog, whose later changes it would discard.
+func (c *Catalog) checkMajorityLost() error {
+	for address, result := range c.probeContacts(context.Background(), c.listContacts(), true) {
+		if result.Confirmed != nil && result.ClusterID == c.GetState().ClusterID {
+			return input.Errorf("collector %s has a working catalog majority; restart with --join instead of --recover-catalog",
+				address)
+		}
+	}
+	return nil
+}
+
 // becomeOnlyVoter commits a configuration of this collector alone. Raft must not be running.
 func (c *Catalog) becomeOnlyVoter() error {
 	term := c.log.getTerm() + recoveryTermStep
 	lastIndex := c.log.getLastPosition().Index
+	if lastIndex > 0 { // of two recoveries from one log, the later has the higher term
+		term = max(term, uint64(max(0, time.Now().UnixMilli())))
+	}
 	configuration := raft.Configuration{
 		Servers: []raft.Server{{ID: raft.ServerID(c.self.ID), Address: raft.ServerAddress(c.self.Address)}},
 	}
@@ -37,23 +54,50 @@ func (c *Catalog) becomeOnlyVoter() error {
 			Index: lastIndex + 1 + uint64(len(entries)), Term: term, Type: raft.LogCommand, Data: data,
 		})
 	}
+	for _, entry := range entries {
+		entry.AppendedAt = time.Now()
+	}
 	if err := errors.Join(c.log.SetUint64(currentTermKey, term), c.log.StoreLogs(entries)); err != nil {
 		return err
 	}
 	return c.log.writeRecord(logRecord{Committed: lastIndex + uint64(len(entries))})
 }
 
-// isOnlyPeerReplaced reports whether this is a cluster of two whose other collector has returned
-// with an empty disk. No majority can form again, but every commit needed this replica, so it
-// holds all of them.
+// isOnlyPeerReplaced reports whether this is a cluster of two whose other voter has been replaced: another identity responds at
+// its address, or a new collector asks to join and cannot reach it either. No majority can form again, but every commit
+// needed this replica, so it holds all of them.
 func (c *Catalog) isOnlyPeerReplaced(ctx context.Context) bool {
 	others := removeMatches(c.listVoters(), hasID(c.self.ID))
 	if len(c.listServers()) != 2 || len(others) != 1 || !c.IsVoter(c.self.ID) ||
 		c.GetState().IsDraining(c.self.ID) || c.config.GetDowntime(others[0].ID) == 0 {
 		return false
 	}
-	result, err := c.probeReplica(ctx, api.Member{Address: others[0].Address}, "")
-	return err == nil && result.NodeID != others[0].ID && result.Position.Index == 0
+	results := c.probeContacts(ctx, c.listContacts(), false)
+	if _, found := findAddress(others[0], results); found {
+		return false
+	}
+	if result, found := results[others[0].Address]; found {
+		return result.Position.Index == 0 ||
+			result.ClusterID == c.GetState().ClusterID && !c.log.getLastPosition().isBefore(result.Position)
+	}
+	joiner := c.lastJoiner.Swap(nil)
+	if joiner == nil || c.config.GetDowntime(others[0].ID) < voterReplacementDelay {
+		return false
+	}
+	// If the other voter is only cut off from this one, at most one of them may continue with the new collector.
+	result, err := c.probeReplica(ctx, *joiner, "?"+url.Values{"adopt": {c.self.ID}, "lost": {others[0].Address}}.Encode())
+	return err == nil && result.IsAdopted
+}
+
+// acceptAdoption reports whether this empty replica lets the voter with the given id continue without the one at lostAddress.
+func (c *Catalog) acceptAdoption(ctx context.Context, id, lostAddress string) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout/2)
+	defer cancel()
+	if _, err := c.probeReplica(ctx, api.Member{Address: lostAddress}, ""); err == nil || api.GetStatusCode(err) != 0 ||
+		c.log.getLastPosition().Index != 0 {
+		return false
+	}
+	return c.adopterID.CompareAndSwap(nil, &id) || *c.adopterID.Load() == id
 }
 
 // restartAsOnlyVoter restarts Raft with becomeOnlyVoter.

@@ -2,10 +2,13 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -83,9 +86,13 @@ func (t *transport) AppendEntries(id raft.ServerID, address raft.ServerAddress, 
 		timeout += time.Duration(len(entry.Data)) * rpcTimeoutPerByte
 	}
 	isTarget := func(server raft.Server) bool { return server.ID == id && server.Address == address }
-	for {
-		err := t.callPeer(id, address, appendPath, timeout, request, response)
-		if err == nil || !wait.Sleep(t.catalog.lifetime, retryInterval) || !t.catalog.IsLeader() ||
+	path := appendPath
+	if stamp := t.catalog.log.findStamp(logPosition{request.PrevLogTerm, request.PrevLogEntry}); stamp != 0 {
+		path += "?previous=" + strconv.FormatInt(stamp, 10)
+	}
+	for node := t.catalog.raft.Load(); ; {
+		err := t.callPeer(id, address, path, timeout, request, response)
+		if err == nil || !wait.Sleep(t.catalog.lifetime, retryInterval) || node == nil || node.State() != raft.Leader ||
 			t.catalog.log.getTerm() != request.Term || !slices.ContainsFunc(t.catalog.listServers(), isTarget) {
 			return err
 		}
@@ -108,13 +115,27 @@ func (t *transport) RequestPreVote(id raft.ServerID, address raft.ServerAddress,
 
 func (t *transport) callPeer(id raft.ServerID, address raft.ServerAddress, path string, timeout time.Duration, request,
 	response any) error {
-	if err := t.catalog.checkDurable(); err != nil {
+	if err := t.catalog.checkLeadership(); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(t.catalog.lifetime, timeout)
 	defer cancel()
 	target := api.Member{ID: string(id), Address: string(address)}
-	return t.catalog.config.Client.ForMember(target).CallJSON(ctx, http.MethodPost, path, request, response)
+	return t.catalog.getClient(target).CallJSON(ctx, http.MethodPost, path, request, response)
+}
+
+// checkLeadership returns an error while this replica cannot serve as the leader. It then sends no heartbeat and no request
+// for a vote, so that the others elect another.
+func (c *Catalog) checkLeadership() error {
+	if err := cmp.Or(c.checkDurable(), c.log.getStall(), c.checkDivergence()); err != nil || c.config.CannotConnect == nil {
+		return err
+	}
+	voters := c.listVoters()
+	cutOff := removeMatches(voters, func(voter api.Member) bool { return !c.config.CannotConnect(voter.ID) })
+	if len(cutOff) >= countMajority(voters) {
+		return fmt.Errorf("%d of %d voters cannot connect to collector %s", len(cutOff), len(voters), c.self.Address)
+	}
+	return nil
 }
 
 // serveRPC returns the handler of the Raft RPC with the given request type.
@@ -122,6 +143,10 @@ func serveRPC[Request any](t *transport) api.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		request := new(Request)
 		if err := api.ReadJSON(w, r, maxAppendEntries*2*MaxCommandSize, request); err != nil {
+			return err
+		}
+		previousStamp, _ := strconv.ParseInt(r.URL.Query().Get("previous"), 10, 64) // an earlier release sends none
+		if err := cmp.Or(t.catalog.log.getStall(), t.catalog.checkHistory(request, previousStamp)); err != nil {
 			return err
 		}
 		response, err := t.deliverRPC(r.Context(), request)
@@ -135,11 +160,39 @@ func serveRPC[Request any](t *transport) api.HandlerFunc {
 	}
 }
 
+// isDisplacedCandidate reports whether request asks for a vote from another address than that of its voter. That process has
+// a copy of the voter's data directory, and lacks what the voter has acknowledged.
+func (c *Catalog) isDisplacedCandidate(request any) bool {
+	var header raft.RPCHeader
+	switch r := request.(type) {
+	case *raft.RequestVoteRequest:
+		header = r.RPCHeader
+	case *raft.RequestPreVoteRequest:
+		header = r.RPCHeader
+	default:
+		return false
+	}
+	return slices.ContainsFunc(c.listVoters(), func(voter api.Member) bool {
+		return voter.ID == string(header.ID) && c.addresses.resolveMember(voter).Address != string(header.Addr)
+	})
+}
+
 // deliverRPC passes a request to Raft, unless the vote guard refuses it, and returns the response.
 func (t *transport) deliverRPC(ctx context.Context, request any) (any, error) {
-	if t.catalog.raft.Load() == nil || !t.catalog.floor.Load().permitsVote(request) {
+	node, floor := t.catalog.raft.Load(), t.catalog.floor.Load()
+	if node == nil || floor == nil || !floor.permitsVote(request) || t.catalog.isDisplacedCandidate(request) {
 		return nil, api.Errorf(http.StatusServiceUnavailable, "collector %s is withholding its vote",
 			t.catalog.self.Address)
+	}
+	// Raft refuses votes while it knows a leader, and forgets one only when it may call an election itself.
+	if node.ReloadableConfig().HeartbeatTimeout == noElection && time.Since(node.LastContact()) > heartbeatTimeout {
+		switch r := request.(type) {
+		case *raft.RequestVoteRequest:
+			r.LeadershipTransfer = true
+		case *raft.RequestPreVoteRequest: // permitsVote has compared the logs
+			term := t.catalog.log.getTerm()
+			return &raft.RequestPreVoteResponse{Term: max(r.Term, term), Granted: r.Term >= term}, nil
+		}
 	}
 	responses := make(chan raft.RPCResponse, 1)
 	rpc, requests := raft.RPC{Command: request, RespChan: responses}, t.requests

@@ -107,6 +107,6 @@ func (n *Node) getRoster(*http.Request) (api.Roster, error) {
 	}
 	return api.Roster{
 		Version: state.Roster.Version, Members: state.ListStorageMembers(), ClusterID: state.ClusterID,
-		CatalogIndex: state.Index,
+		CatalogIndex: state.Index, Retired: state.Retired,
 	}, nil
 }

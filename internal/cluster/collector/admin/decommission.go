@@ -32,7 +32,8 @@ func (s Service) planDecommission(ctx context.Context, state *catalog.State,
 	}
 	member := state.Roster.Members[index]
 	command := catalog.Command{Drain: member.ID}
-	remainingCount := len(slices.DeleteFunc(slices.DeleteFunc(state.ListStorageMembers(), isNamed), s.Cluster.IsDown))
+	refusesWrites := func(member api.Member) bool { return s.Cluster.GetPeer(member.ID).RefusesWrites() }
+	remainingCount := len(slices.DeleteFunc(slices.DeleteFunc(state.ListStorageMembers(), isNamed), refusesWrites))
 	switch _, probeErr := s.Cluster.FetchHeartbeat(ctx, member); {
 	case probeErr != nil && request.Force:
 		command = catalog.Command{Remove: member.ID}
@@ -40,7 +41,7 @@ func (s Service) planDecommission(ctx context.Context, state *catalog.State,
 		return nil, member, input.Errorf("collector %s is down and cannot hand over its segments; --force removes it anyway",
 			member.Address)
 	case remainingCount < placement.AcknowledgeCount:
-		return nil, member, input.Errorf("only %d running collector would remain, and an acknowledgement requires %d",
+		return nil, member, input.Errorf("only %d running collector with disk space would remain, and an acknowledgement requires %d",
 			remainingCount, placement.AcknowledgeCount)
 	}
 	return &command, member, nil

@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"log/slog"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -54,6 +55,10 @@ func Open(config catalog.Config) (_ *Cluster, err error) {
 	}
 	config.Client = c.controlClient
 	config.GetDowntime = func(id string) time.Duration { return c.GetPeer(id).GetDowntime() }
+	config.CannotConnect = func(id string) bool {
+		peer := c.GetPeer(id)
+		return !peer.IsDown() && slices.Contains(peer.Unreachable, c.Self().ID)
+	}
 	config.GetTime = c.GetTime
 	if c.Catalog, err = catalog.Open(config); err != nil {
 		return nil, err

@@ -26,6 +26,8 @@ const (
 	heartbeatTimeout   = maxSilentTickCount * heartbeatInterval
 	// suspectSilence is the time without a heartbeat after which reads and tasks prefer other collectors.
 	suspectSilence = heartbeatInterval * 7 / 4
+	// unreachableDelay is the downtime after which a collector tells a member that it cannot connect to it.
+	unreachableDelay = 2 * time.Second
 )
 
 // Heartbeat is a collector's report on itself.
@@ -35,6 +37,8 @@ type Heartbeat struct {
 	Incarnation string              `json:"incarnation"`
 	Time        time.Time           `json:"time"`
 	Protocol    int                 `json:"protocol"` // api.ProtocolVersion; version 1 sends none
+	// Unreachable lists the ids of the members that have been down for unreachableDelay.
+	Unreachable []string `json:"unreachable,omitempty"`
 }
 
 // monitorPeers is the collector's only failure detector. It runs monitorPeer for each member of the roster.
@@ -163,7 +167,14 @@ func (c *Cluster) DescribeSelf() Heartbeat {
 	case !c.IsCurrent():
 		status.State = api.CollectorNotReady
 	}
+	var unreachable []string
+	for _, member := range c.GetState().Roster.Members {
+		if c.GetPeer(member.ID).GetDowntime() > unreachableDelay {
+			unreachable = append(unreachable, member.ID)
+		}
+	}
 	return Heartbeat{
+		Unreachable: unreachable,
 		Status:      status,
 		Joined:      c.HasJoined(),
 		Incarnation: c.incarnation,

@@ -1,0 +1,161 @@
+package catalog
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"log/slog"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"kilntrace/internal/base/fileutil"
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/wait"
+	"kilntrace/internal/cluster/api"
+)
+
+// startReplica runs a replica until the test ends. Without join addresses it creates a cluster.
+func startReplica(t *testing.T, join ...string) *Catalog {
+	server := httptest.NewUnstartedServer(nil)
+	address := server.Listener.Addr().String()
+	client, err := api.NewClient(address, nil)
+	testutil.NoError(t, err)
+	c, err := Open(Config{
+		Directory: t.TempDir(), Address: address, Bootstrap: join == nil, Join: join, Client: client,
+		GetDowntime: func(string) time.Duration { return 0 }, Logger: slog.New(slog.DiscardHandler),
+	})
+	testutil.NoError(t, err)
+	server.Config.Handler = c.Handler()
+	server.Start()
+	ctx, cancel := context.WithCancel(context.Background())
+	stopped := make(chan error)
+	go func() { stopped <- c.Run(ctx) }()
+	t.Cleanup(func() {
+		cancel()
+		<-stopped
+		server.CloseClientConnections()
+		server.Close()
+	})
+	for !c.HasJoined() && wait.Sleep(t.Context(), retryInterval) {
+	}
+	return c
+}
+
+// faultyFile calls beforeWrite before each write, and returns its error.
+type faultyFile struct {
+	fileutil.File
+	beforeWrite func() error
+}
+
+func (f faultyFile) WriteAt(data []byte, offset int64) (int, error) {
+	if err := f.beforeWrite(); err != nil {
+		return 0, err
+	}
+	return f.File.WriteAt(data, offset)
+}
+
+func injectWriteFault(log *logStore, beforeWrite func() error) {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	log.file = faultyFile{log.file, beforeWrite}
+}
+
+func TestLeaderWithAHungDiskIsReplaced(t *testing.T) {
+	t.Parallel()
+	leader := startReplica(t)
+	follower := startReplica(t, leader.self.Address)
+	startReplica(t, leader.self.Address)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	injectWriteFault(leader.log, func() error {
+		<-ctx.Done()
+		return nil
+	})
+	_, err := follower.Propose(ctx, Command{AddHold: &api.Hold{ID: "h"}})
+	testutil.NoError(t, err)
+}
+
+func TestVoterThatCatchesUpForgetsASilentLeader(t *testing.T) {
+	t.Parallel()
+	client, err := api.NewClient("127.0.0.1:1", nil)
+	testutil.NoError(t, err)
+	c, err := Open(Config{Directory: t.TempDir(), Address: "127.0.0.1:1", Client: client, Logger: slog.New(slog.DiscardHandler)})
+	testutil.NoError(t, err)
+	defer c.log.file.Close()
+	testutil.NoError(t, c.adoptFloor(&voteFloor{1, logPosition{1, 9}}))
+	defer c.raft.Load().Shutdown()
+	makeHeader := func(id string) raft.RPCHeader {
+		return raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: []byte(id), Addr: []byte(id)}
+	}
+	_, err = c.transport.deliverRPC(t.Context(), &raft.AppendEntriesRequest{RPCHeader: makeHeader("lost"), Term: 1})
+	testutil.NoError(t, err)
+	time.Sleep(heartbeatTimeout + retryInterval)
+	preVote, err := c.transport.deliverRPC(t.Context(),
+		&raft.RequestPreVoteRequest{RPCHeader: makeHeader("next"), Term: 2, LastLogTerm: 1, LastLogIndex: 9})
+	testutil.NoError(t, err)
+	vote, err := c.transport.deliverRPC(t.Context(),
+		&raft.RequestVoteRequest{RPCHeader: makeHeader("next"), Term: 2, LastLogTerm: 1, LastLogIndex: 9})
+	testutil.NoError(t, err)
+	if !preVote.(*raft.RequestPreVoteResponse).Granted || !vote.(*raft.RequestVoteResponse).Granted {
+		t.Errorf("pre-vote %+v and vote %+v", preVote, vote)
+	}
+}
+
+func TestFailedAppendAfterATruncationIsHiddenFromRaft(t *testing.T) {
+	directory := t.TempDir()
+	log := openTestLog(t, directory)
+	testutil.NoError(t, log.StoreLogs([]*raft.Log{{Index: 1, Term: 1}, {Index: 2, Term: 1}}))
+	testutil.NoError(t, log.DeleteRange(2, 2))
+	injectWriteFault(log, func() error { return syscall.ENOSPC })
+	if err := log.StoreLog(&raft.Log{Index: 2, Term: 2}); err != nil || log.getFailure() == nil {
+		t.Fatalf("error %v and failure %v, expected only a failure", err, log.getFailure())
+	}
+	testutil.NoError(t, log.rewriteFile())
+	if position := openTestLog(t, directory).getLastPosition(); position != (logPosition{2, 2}) {
+		t.Errorf("the log ends at %+v", position)
+	}
+}
+
+func TestHandoverServesOnlyTheNextProcess(t *testing.T) {
+	c := &Catalog{}
+	c.handovers.updateProcess("b", func(process *knownProcess) { *process = knownProcess{"first", nil, &voteFloor{Term: 7}} })
+	for index, incarnation := range []string{"second", "second", "third"} {
+		floor := c.recordRestart(map[string][]string{"for": {"b"}, "incarnation": {incarnation}})
+		if (floor != nil) != (index < 2) {
+			t.Errorf("the %s process has the floor %v", incarnation, floor)
+		}
+	}
+}
+
+func TestUpgradedLogHasARecordThatEarlierReleasesCannotApply(t *testing.T) {
+	t.Parallel()
+	c := startReplica(t)
+	hasNullEntry := func() bool {
+		data, err := os.ReadFile(filepath.Join(c.config.Directory, logName))
+		testutil.NoError(t, err)
+		for len(data) > logHeaderSize {
+			end := min(len(data), logHeaderSize+int(binary.LittleEndian.Uint32(data)))
+			var record struct{ Entries []*raft.Log }
+			if json.Unmarshal(data[logHeaderSize:end], &record) == nil && slices.Contains(record.Entries, nil) {
+				return true
+			}
+			data = data[end:]
+		}
+		return false
+	}
+	for deadline := time.Now().Add(30 * time.Second); !hasNullEntry(); time.Sleep(retryInterval) {
+		if time.Now().After(deadline) {
+			t.Fatal("the log has no such record")
+		}
+	}
+	if testutil.NoError(t, c.log.rewriteFile()); !hasNullEntry() {
+		t.Error("a compaction has dropped the record")
+	}
+}

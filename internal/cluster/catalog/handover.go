@@ -1,0 +1,103 @@
+package catalog
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/hedge"
+)
+
+// One of three voters that stops in order hands its final floor to the other two, so that its next process needs only one
+// of them. No process of that voter gets a floor unless both others are probed, directly or for a confirmation. Each probe
+// names the process, so a handover is given only to the first process that follows it.
+
+const (
+	handoverPath       = PathPrefix + "handover"
+	handoverTimeout    = 300 * time.Millisecond
+	handoverVoterCount = 3
+)
+
+// handover is the floor of a process that has stopped Raft for good.
+type handover struct {
+	NodeID      string    `json:"node_id"`
+	Incarnation string    `json:"incarnation"`
+	Floor       voteFloor `json:"floor"`
+}
+
+// handoverTable holds the latest process of each other replica. Its zero value is empty.
+type handoverTable struct {
+	mutex sync.Mutex
+	byID  map[string]knownProcess
+}
+
+type knownProcess struct {
+	incarnation      string
+	inherited, final *voteFloor // of the process before it, and its own; nil if unknown
+}
+
+func (t *handoverTable) updateProcess(id string, update func(*knownProcess)) knownProcess {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.byID == nil {
+		t.byID = map[string]knownProcess{}
+	}
+	process := t.byID[id]
+	update(&process)
+	t.byID[id] = process
+	return process
+}
+
+// describeRestart returns the parameters of a probe on which this process's floor may rest.
+func (c *Catalog) describeRestart() url.Values {
+	return url.Values{"for": {c.self.ID}, "incarnation": {c.incarnation}, "address": {c.self.Address}}
+}
+
+// recordRestart takes the parameters of describeRestart, and returns the floor that was handed over for that process, or nil.
+func (c *Catalog) recordRestart(restart url.Values) *voteFloor {
+	if !restart.Has("for") {
+		return nil
+	}
+	return c.handovers.updateProcess(restart.Get("for"), func(process *knownProcess) {
+		if incarnation := restart.Get("incarnation"); process.incarnation != incarnation {
+			*process = knownProcess{incarnation: incarnation, inherited: process.final}
+		}
+	}).inherited
+}
+
+func (c *Catalog) serveHandover(w http.ResponseWriter, r *http.Request) error {
+	var request handover
+	if err := api.ReadJSON(w, r, 4<<10, &request); err != nil {
+		return err
+	}
+	c.handovers.updateProcess(request.NodeID, func(process *knownProcess) {
+		if process.incarnation == "" || process.incarnation == request.Incarnation { // otherwise a later one has started
+			*process = knownProcess{incarnation: request.Incarnation, final: &request.Floor}
+		}
+	})
+	return nil
+}
+
+// sendHandover requires that Raft has stopped. Without the handover, the next process needs both other voters.
+func (c *Catalog) sendHandover() {
+	floor, voters := c.floor.Load(), c.listVoters()
+	if floor == nil || c.checkDivergence() != nil || !c.GetState().HasCurrentProtocol() || !isHandoverValid(voters, c.self.ID) {
+		return
+	}
+	request := handover{c.self.ID, c.incarnation, floor.merge(voteFloor{c.log.getTerm(), c.log.getLastPosition()})}
+	ctx, cancel := context.WithTimeout(context.Background(), handoverTimeout)
+	defer cancel()
+	for range hedge.RunAll(ctx, removeMatches(voters, hasID(c.self.ID)), func(voter api.Member) (any, error) {
+		return nil, c.getClient(voter).CallJSON(ctx, http.MethodPost, handoverPath, request, nil)
+	}) {
+	}
+}
+
+func isHandoverValid(voters []api.Member, ids ...string) bool {
+	return len(voters) == handoverVoterCount &&
+		!slices.ContainsFunc(ids, func(id string) bool { return !slices.ContainsFunc(voters, hasID(id)) })
+}
