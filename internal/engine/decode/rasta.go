@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"sort"
 	"time"
 
 	"kilntrace/internal/base/timeline"
@@ -70,11 +69,11 @@ func (r rastaCodec) appendPDUs(pdus []capturedPDU, c *connectionDecoder, offset 
 	return pdus
 }
 
-// readFlows returns both directions from the tile at offset first until the PDUs of the current tile are
-// confirmed.
-func (r rastaCodec) readFlows(c *connectionDecoder, first int) (flows [2]rastaFlow) {
+// readFlows returns both directions from the tile at offset first to that at offset last, and on until the PDUs of the
+// current tile are confirmed and a slow channel has delivered those before them.
+func (r rastaCodec) readFlows(c *connectionDecoder, first, last int) (flows [2]rastaFlow) {
 	horizon := timeline.CountTiles(rastaHorizon)
-	for offset, isOpen := first, true; offset <= 0 || offset <= horizon && isOpen; offset++ {
+	for offset, isOpen := first, true; offset <= last || offset <= horizon && isOpen; offset++ {
 		for direction := range directionCount {
 			flows[direction].sent = r.appendPDUs(flows[direction].sent, c, offset, direction)
 			flows[direction.Reverse()].received = flows[direction].sent
@@ -82,7 +81,8 @@ func (r rastaCodec) readFlows(c *connectionDecoder, first int) (flows [2]rastaFl
 		isOpen = false
 		for direction := range directionCount {
 			current := c.getSegments(0, direction)
-			isOpen = isOpen || len(current) > 0 && !flows[direction].isConfirmed(current[len(current)-1].Sequence)
+			isOpen = isOpen || len(current) > 0 && !flows[direction].isConfirmed(current[len(current)-1].Sequence) ||
+				offset >= 0 && flows[direction].lacksConfirmedPDU(c.span)
 		}
 	}
 	for direction := range directionCount {
@@ -92,7 +92,7 @@ func (r rastaCodec) readFlows(c *connectionDecoder, first int) (flows [2]rastaFl
 }
 
 func (r rastaCodec) isAwaited(c *connectionDecoder, hole Hole) bool {
-	flows := r.readFlows(c, -timeline.CountTiles(rastaHorizon))
+	flows := r.readFlows(c, -timeline.CountTiles(rastaHorizon), 0)
 	return flows[Inbound].isRejected(hole.Start)
 }
 
@@ -107,6 +107,8 @@ type sciMessage struct {
 	// asReply and asRequest are its descriptions as a reply and as a call or an event. Each may be nil.
 	asReply, asRequest *messageLayout
 	command            *sciMessage // the call that it answers, or nil
+	isAmbiguous        bool        // as far as the packets show, it may answer another call
+	isSuperseded       bool        // of a call
 }
 
 func (m *sciMessage) getCallID() uint64 { return uint64(m.sequence)<<16 | uint64(m.ordinal) }
@@ -122,18 +124,25 @@ func (r rastaCodec) decodeConnection(c *connectionDecoder) {
 	}
 	limit := -timeline.CountTiles(max(c.MaxReplyDelay, rastaHorizon))
 	horizon := -timeline.CountTiles(rastaHorizon)
-	for first := -1; ; first = max(2*first, limit) {
-		flows := r.readFlows(c, first)
-		if first > horizon &&
-			(len(flows[Inbound].requests)+len(flows[Outbound].requests) > 0 || c.hasRetransmissionRequest(horizon, first-1)) {
+	pairing := statusPairing{types: c.types, span: c.span, maxDelay: max(c.MaxReplyDelay, rastaHorizon)}
+	for first, last := -1, 0; ; {
+		flows := r.readFlows(c, first, last)
+		if first > horizon && (flows[Inbound].hasRetransmission() || flows[Outbound].hasRetransmission() || c.hasRetransmission(horizon, first-1)) {
+			first *= 2
 			continue
 		}
 		messages := make([]sciMessage, 0, len(flows[Inbound].sent)+len(flows[Outbound].sent))
 		messages = r.appendMessages(messages, flows[Inbound].listAccepted(), Inbound)
 		messages = r.appendMessages(messages, flows[Outbound].listTransmissions(), Outbound)
 		slices.SortStableFunc(messages, func(a, b sciMessage) int { return cmp.Compare(a.when.first, b.when.first) })
-		isDecided := pairStatuses(messages, c.span, &flows, max(c.MaxReplyDelay, rastaHorizon))
-		if !isDecided && first > limit && !c.lacksWholeTile(first) {
+		sortCausally(messages)
+		pairing.pairStatuses(messages, &flows)
+		if pairing.requiredStart < c.getSpan(first).Start && first > limit && !c.lacksWholeTile(first) {
+			first = max(2*first, limit)
+			continue
+		}
+		if pairing.isAmbiguous && last == 0 {
+			last = -horizon
 			continue
 		}
 		for i := range messages {
@@ -145,38 +154,19 @@ func (r rastaCodec) decodeConnection(c *connectionDecoder) {
 	}
 }
 
-// hasRetransmissionRequest reports whether one of the tiles at the offsets first to last has such a PDU.
-func (h *history) hasRetransmissionRequest(first, last int) bool {
+// hasRetransmission reports whether one of the tiles at the offsets first to last has a PDU of a retransmission.
+func (h *history) hasRetransmission(first, last int) bool {
 	for offset := first; offset <= last; offset++ {
 		connection := h.readConnection(offset)
 		for _, segments := range connection.Segments {
 			for i := range segments {
-				if readPDUKind(connection.GetPayload(&segments[i])) == retransmissionRequestPDU {
+				if isOfRetransmission(readPDUKind(connection.GetPayload(&segments[i]))) {
 					return true
 				}
 			}
 		}
 	}
 	return false
-}
-
-// pairStatuses sets the command of each of messages that lies in span. It reports whether earlier messages
-// cannot change the result.
-func pairStatuses(messages []sciMessage, span timeline.Range, flows *[2]rastaFlow, maxDelay int64) (isDecided bool) {
-	isDecided = true
-	for i := range messages {
-		status := &messages[i]
-		if !span.Contains(status.when.first) || status.asReply == nil {
-			continue
-		}
-		start, isConnectionStart := flows[status.direction].findConnectionStart(status.when.first)
-		start = max(start, status.when.first-maxDelay)
-		first := sort.Search(i, func(j int) bool { return messages[j].when.first >= start })
-		command, isFinal := findCommand(status, messages[first:i])
-		status.command = command
-		isDecided = isDecided && (isFinal || isConnectionStart)
-	}
-	return isDecided
 }
 
 // addSignals adds the heartbeats and disconnections of the tile, and counts its PDUs and telegrams.
@@ -236,34 +226,6 @@ func (r rastaCodec) describeTelegram(t telegram) (asReply, asRequest *messageLay
 	return asReply, asRequest
 }
 
-// findCommand returns the call that status answers, or nil: the latest one between its two names that its
-// sender had accepted and that no earlier status answered. SCI has no call id. isFinal is false if the
-// search reached the start of earlier.
-func findCommand(status *sciMessage, earlier []sciMessage) (command *sciMessage, isFinal bool) {
-	var unpaired []*sciMessage // the statuses after earlier[i] that have no command yet, latest first
-	for i := len(earlier) - 1; i >= 0; i-- {
-		other := &earlier[i]
-		if other.hasNames(status.getSenderBytes(), status.getReceiverBytes()) && other.asReply != nil {
-			unpaired = append(unpaired, other)
-		}
-		isCall := other.asRequest != nil && other.asRequest.kind == wire.KindCall
-		if isCall && other.hasNames(status.getReceiverBytes(), status.getSenderBytes()) && status.confirmsCommand(other) {
-			index := len(unpaired) - 1
-			for index >= 0 && !unpaired[index].confirmsCommand(other) {
-				index--
-			}
-			if index < 0 {
-				return other, true
-			}
-			if status.when.first-other.when.first > rastaHorizon {
-				return nil, true
-			}
-			unpaired = slices.Delete(unpaired, index, index+1)
-		}
-	}
-	return nil, false
-}
-
 func (r rastaCodec) addMessage(c *connectionDecoder, message *sciMessage) {
 	from, to := deployment.UnknownComponent, deployment.UnknownComponent
 	if c.site != nil {
@@ -283,7 +245,9 @@ func (r rastaCodec) addMessage(c *connectionDecoder, message *sciMessage) {
 	described := message.asRequest
 	if message.command != nil {
 		described = message.asReply
-		event.CallID = message.command.getCallID()
+		event.CallID, event.IsCallAmbiguous = message.command.getCallID(), message.isAmbiguous
+	} else if described == nil && message.asReply != nil {
+		described, event.CallID = message.asReply, UnpairedCallID
 	}
 	if described == nil {
 		c.tap.UnknownTypeCount++

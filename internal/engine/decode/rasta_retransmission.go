@@ -3,6 +3,8 @@ package decode
 import (
 	"bytes"
 	"slices"
+
+	"kilntrace/internal/base/timeline"
 )
 
 // capturedPDU is a PDU with the datagram that holds it.
@@ -54,9 +56,9 @@ func (f *rastaFlow) isRejected(sequence uint32) bool {
 		if sequence-request.confirmed-1 >= maxDatagramHole {
 			continue
 		}
+		// Any PDU that confirms the request follows the response, which the tap may have missed.
 		isAfterResponse := slices.ContainsFunc(f.sent, func(pdu capturedPDU) bool {
-			return pdu.kind == retransmissionResponsePDU && isAfter(pdu.sequence, request.confirmed) && isAfter(sequence, pdu.sequence) &&
-				!isAfter(request.sequence, pdu.confirmed)
+			return isAfter(pdu.sequence, request.confirmed) && !isAfter(pdu.sequence, sequence) && pdu.confirmed-request.sequence < maxDatagramHole
 		})
 		if !isAfterResponse {
 			return true
@@ -69,15 +71,30 @@ func (f *rastaFlow) isRejected(sequence uint32) bool {
 // PDU. A retransmission has a new sequence number and does not name the old one, but keeps the order.
 func (f *rastaFlow) matchRetransmissions() (repeatedBy map[int]int, isRepeat map[int]bool) {
 	repeatedBy, isRepeat = map[int]int{}, map[int]bool{}
-	for i, original := range f.sent {
-		if !original.isData() || !f.isRejected(original.sequence) {
-			continue
-		}
+	matchOriginal := func(i int, canRepeat func(repeat *capturedPDU) bool) {
 		for j := i + 1; j < len(f.sent); j++ {
-			if f.sent[j].kind == retransmittedDataPDU && !isRepeat[j] && bytes.Equal(f.sent[j].body, original.body) {
+			if repeat := &f.sent[j]; repeat.kind == retransmittedDataPDU && !isRepeat[j] && bytes.Equal(repeat.body, f.sent[i].body) && canRepeat(repeat) {
 				repeatedBy[i], isRepeat[j] = j, true
 				break
 			}
+		}
+	}
+	if !f.hasRetransmission() {
+		return repeatedBy, isRepeat
+	}
+	for i, original := range f.sent {
+		if original.isData() && f.isRejected(original.sequence) {
+			matchOriginal(i, func(*capturedPDU) bool { return true })
+		}
+	}
+	// If the tap missed the request, the type of a PDU still proves that it repeats one that had not been confirmed.
+	for i, original := range f.sent {
+		if _, isMatched := repeatedBy[i]; original.isData() && !isMatched {
+			matchOriginal(i, func(repeat *capturedPDU) bool {
+				return repeat.when.first-original.when.first <= rastaHorizon && !slices.ContainsFunc(f.received, func(pdu capturedPDU) bool {
+					return pdu.confirmed-original.sequence < maxDatagramHole && !isAfter(pdu.sequence, repeat.confirmed)
+				})
+			})
 		}
 	}
 	return repeatedBy, isRepeat
@@ -101,5 +118,42 @@ func (f *rastaFlow) listTransmissions() []capturedPDU {
 
 // listAccepted returns the data PDUs that the receiver passed to its application.
 func (f *rastaFlow) listAccepted() []capturedPDU {
-	return slices.DeleteFunc(slices.Clone(f.sent), func(pdu capturedPDU) bool { return !pdu.isData() || f.isRejected(pdu.sequence) })
+	pdus := make([]capturedPDU, 0, len(f.sent))
+	repeatedBy, _ := f.matchRetransmissions()
+	for i, pdu := range f.sent {
+		if _, isRepeated := repeatedBy[i]; pdu.isData() && !isRepeated && !f.isRejected(pdu.sequence) {
+			pdus = append(pdus, pdu)
+		}
+	}
+	return pdus
+}
+
+func isOfRetransmission(kind uint16) bool {
+	return kind == retransmissionRequestPDU || kind == retransmittedDataPDU
+}
+
+// hasRetransmission reports whether the receiver asked for PDUs again, or the sender repeated one.
+func (f *rastaFlow) hasRetransmission() bool {
+	return len(f.requests) > 0 || slices.ContainsFunc(f.sent, func(pdu capturedPDU) bool { return pdu.kind == retransmittedDataPDU })
+}
+
+// lacksConfirmedPDU reports whether f.sent lacks a PDU that the receiver confirmed in span, between two that it has or after
+// the last.
+func (f *rastaFlow) lacksConfirmedPDU(span timeline.Range) bool {
+	last := len(f.received) - 1
+	for last >= 0 && !span.Contains(f.received[last].when.first) {
+		last--
+	}
+	if last < 0 {
+		return false
+	}
+	confirmed := f.received[last].confirmed
+	var presentCount, expectedCount uint32
+	for _, pdu := range f.sent {
+		if distance := confirmed - pdu.sequence; distance < maxDatagramHole {
+			presentCount, expectedCount = presentCount+1, max(expectedCount, distance+1)
+		}
+	}
+	// With none present, the PDU may be older than f.sent, or yet to come.
+	return presentCount < expectedCount || presentCount == 0 && f.received[last].isData()
 }

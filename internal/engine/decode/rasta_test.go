@@ -2,7 +2,7 @@ package decode
 
 import (
 	"encoding/binary"
-	"slices"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -35,12 +35,8 @@ func TestStatusAnswersOnlyAConfirmedCommand(t *testing.T) {
 	tap.addPacket(400*millisecond, Inbound, 0, 0, encodePDU(Inbound, dataPDU, 51, 10, status, status))
 	tap.addPacket(450*millisecond, Inbound, 0, 0, encodePDU(Inbound, heartbeatPDU, 53, 10))
 	result := tap.decodeAll()
-	var kinds []wire.Kind
-	for _, event := range result.Events {
-		kinds = append(kinds, event.Kind)
-	}
-	if expected := []wire.Kind{wire.KindCall, wire.KindEvent, wire.KindReply, wire.KindEvent}; !slices.Equal(kinds, expected) {
-		t.Fatalf("kinds are %v, expected %v", kinds, expected)
+	if actual, expected := describeStatuses(result), "50:none 51:10 51:none"; actual != expected || len(result.Events) != 4 {
+		t.Fatalf("%d events have the statuses %q, expected 4 with %q", len(result.Events), actual, expected)
 	}
 	if result.Events[2].CallID != result.Events[0].CallID || result.Events[3].ID.Ordinal != 1 || len(result.Holes) != 1 {
 		t.Errorf("result is %+v", result)
@@ -85,5 +81,94 @@ func TestRejectedPDUsAreNeitherMessagesNorHoles(t *testing.T) {
 	tap.addPacket(262*millisecond, Inbound, 0, 0, encodePDU(Inbound, retransmittedDataPDU, 5, 10, 1))
 	if result := tap.decodeAll(); len(result.Events) != 1 || result.Events[0].ID.Sequence != 5 || len(result.Holes) > 0 {
 		t.Errorf("result is %+v, expected only the retransmission", result)
+	}
+}
+
+// describeStatuses returns the sequence number of each reply and that of its command, with "?" if that is ambiguous.
+func describeStatuses(tap Tap) string {
+	var words []string
+	for _, event := range tap.Events {
+		word := fmt.Sprintf("%d:%d", event.ID.Sequence, event.CallID>>16)
+		if event.CallID == UnpairedCallID {
+			word = fmt.Sprintf("%d:none", event.ID.Sequence)
+		} else if event.IsCallAmbiguous {
+			word += "?"
+		}
+		if event.Kind == wire.KindReply && event.Type != wire.UnknownType {
+			words = append(words, word)
+		}
+	}
+	return strings.Join(words, " ")
+}
+
+func TestStatusesOfOpenCommands(t *testing.T) {
+	const command, status, positionStatus = 1, 2, 3
+	type sent struct {
+		at                    time.Duration // in milliseconds
+		messageType, position byte
+	}
+	for name, test := range map[string]struct {
+		telegrams []sent // the commands are numbered from 10, and the statuses from 50
+		expected  string
+	}{
+		"in order":               {[]sent{{0, command, 1}, {1, command, 2}, {2, command, 3}, {5, status, 0}, {6, status, 0}, {7, status, 0}}, "50:10? 51:11? 52:12?"},
+		"in order, slow":         {[]sent{{0, command, 1}, {900, command, 2}, {3000, status, 0}, {3900, status, 0}}, "50:10? 51:11?"},
+		"one unanswered":         {[]sent{{0, command, 1}, {500, command, 2}, {505, status, 0}, {9000, command, 3}, {9005, status, 0}}, "50:11? 51:12"},
+		"equal fields":           {[]sent{{0, command, 1}, {1, command, 2}, {5, positionStatus, 1}, {6, positionStatus, 2}}, "50:10 51:11"},
+		"equal fields, reversed": {[]sent{{0, command, 1}, {1, command, 2}, {5, positionStatus, 2}, {6, positionStatus, 1}}, "50:11 51:10"},
+		"equal fields, slow":     {[]sent{{0, command, 1}, {2500, command, 2}, {3000, positionStatus, 1}, {5500, positionStatus, 2}}, "50:10 51:11"},
+		"superseded":             {[]sent{{0, command, 1}, {5000, command, 1}, {5005, positionStatus, 1}, {5500, positionStatus, 1}}, "50:11 51:none"},
+	} {
+		for _, start := range []time.Duration{0, 244} { // the second puts the end of a tile between two statuses
+			tap, sequences := newServerTap(t, rastaPort), [2]uint32{Inbound: 50, Outbound: 10}
+			for _, next := range test.telegrams {
+				direction := Inbound
+				if next.messageType == command {
+					direction = Outbound
+				}
+				pdu := encodePDU(direction, dataPDU, sequences[direction], sequences[direction.Reverse()]-1, next.messageType)
+				pdu[len(pdu)-1] = next.position
+				tap.addPacket((start+next.at)*millisecond+millisecond/2, direction, 0, 0, pdu)
+				sequences[direction]++
+			}
+			if actual := describeStatuses(tap.decodeAll()); actual != test.expected {
+				t.Errorf("%s, from %d ms on: the statuses are %q, expected %q", name, start, actual, test.expected)
+			}
+		}
+	}
+}
+
+func TestStatusAnswersACommandOfWhichTheTapHasOnlyTheSlowCopy(t *testing.T) {
+	for _, channelDelay := range []time.Duration{3 * millisecond, 400 * millisecond, 1900 * millisecond} {
+		tap := newServerTap(t, rastaPort)
+		tap.addPacket(0, Inbound, 0, 0, encodePDU(Inbound, heartbeatPDU, 9, 49))
+		tap.addPacket(101*millisecond, Outbound, 0, 0, encodePDU(Outbound, dataPDU, 50, 10, 2))
+		tap.addPacket(100*millisecond+channelDelay, Inbound, 0, 0, encodePDU(Inbound, dataPDU, 10, 49, 1))
+		if actual := describeStatuses(tap.decodeAll()); actual != "50:10" {
+			t.Errorf("channel delay %v: the statuses are %q, expected %q", channelDelay, actual, "50:10")
+		}
+	}
+}
+
+func TestRetransmissionNeedsNeitherOfItsControlPDUs(t *testing.T) {
+	for _, missed := range []uint16{0, retransmissionRequestPDU, retransmissionResponsePDU} {
+		tap, at := newServerTap(t, rastaPort), time.Duration(0)
+		addPDU := func(direction Direction, kind uint16, sequence, confirmed uint32, types ...byte) {
+			if at += 60 * millisecond; kind != missed {
+				tap.addPacket(at, direction, 0, 0, encodePDU(direction, kind, sequence, confirmed, types...))
+			}
+		}
+		addPDU(Inbound, heartbeatPDU, 49, 9)
+		addPDU(Outbound, dataPDU, 10, 49, 1)
+		addPDU(Outbound, heartbeatPDU, 11, 49)
+		addPDU(Inbound, retransmissionRequestPDU, 50, 9)
+		addPDU(Outbound, retransmissionResponsePDU, 12, 50)
+		addPDU(Outbound, retransmittedDataPDU, 13, 50, 1)
+		addPDU(Inbound, dataPDU, 51, 13, 2)
+		addPDU(Outbound, dataPDU, 14, 51, 1)
+		addPDU(Inbound, dataPDU, 52, 14, 2)
+		if result := tap.decodeAll(); describeStatuses(result) != "51:13 52:14" || len(result.Events) != 4 {
+			t.Errorf("without a PDU of type %d, %d events have the statuses %q", missed, len(result.Events), describeStatuses(result))
+		}
 	}
 }

@@ -206,7 +206,7 @@ func predictSequence(connection *decode.Connection, isOutbound bool) uint64 {
 // getEventFlags packs the small fields of event.
 func getEventFlags(event *wire.Event) int {
 	return convertBool(event.Outbound) | int(event.Origin)<<1 | int(event.Kind)<<3 | convertBool(event.Failure)<<6 |
-		convertBool(event.DeliveryUnknown)<<7 | int(event.ConnectionError)<<8
+		convertBool(event.DeliveryUnknown)<<7 | convertBool(event.IsCallAmbiguous)<<8 | int(event.ConnectionError)<<9
 }
 
 func setEventFlags(event *wire.Event, flags int) {
@@ -215,7 +215,8 @@ func setEventFlags(event *wire.Event, flags int) {
 	event.DeliveryUnknown = flags>>7&1 != 0
 	event.Origin = wire.Origin(flags >> 1 & 3)
 	event.Kind = wire.Kind(flags >> 3 & 7)
-	event.ConnectionError = wire.ConnectionError(flags >> 8)
+	event.IsCallAmbiguous = flags>>8&1 != 0
+	event.ConnectionError = wire.ConnectionError(flags >> 9)
 }
 
 // codeEvent codes everything but Call.

@@ -189,7 +189,7 @@ func (r *reader) isAnswered(call *wire.Event, deadline int64, lastDecoded timeli
 	key := getCallKey(call)
 	reference := call.Ref()
 	hasKey := func(event wire.Event) bool { return event.Kind == wire.KindReply && getCallKey(&event) == key }
-	for tile := timeline.TileAt(call.Time - maxClockStep); tile <= timeline.TileAt(deadline); tile++ {
+	for tile := timeline.TileAt(call.Time - getMaxReplyLead(call)); tile <= timeline.TileAt(deadline); tile++ {
 		if tile > lastDecoded && r.isSelfSufficient(call.Peer, tile) && !slices.ContainsFunc(r.decodePeerAlone(call.Peer, tile), hasKey) {
 			continue
 		}

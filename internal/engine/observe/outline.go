@@ -1,12 +1,14 @@
 package observe
 
 import (
+	"math"
 	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
 
@@ -67,7 +69,24 @@ func (r *reader) outlineLosses(tile timeline.Tile) lossOutline {
 			losses.signals = append(losses.signals, outlineSignal{hashFlow(signal.Flow), signal.Time, signal.Kind})
 		}
 	}
+	events := r.readMessages(tile).Events
+	isListed := map[flowHash]bool{}
+	for i := len(events) - 1; i >= 0; i-- {
+		if event := &events[i]; event.Type == wire.UnknownType && event.Kind == wire.KindEvent && event.Origin != wire.Lost {
+			if hash := hashCall(event.CallID, event.To, event.From); !isListed[hash] && event.ID.Flow.Transport != wire.RedundantUDP {
+				losses.signals, isListed[hash] = append(losses.signals, outlineSignal{hash, event.Time, undescribedMessage}), true
+			}
+		}
+	}
 	return losses
+}
+
+// undescribedMessage is the kind of an outlineSignal for the last message of an unknown type that has one call id in its
+// tile. Its flow is the hashCall of the call that it would answer.
+const undescribedMessage = decode.SignalKind(math.MaxUint8)
+
+func hashCall(id uint64, caller, callee deployment.ComponentIndex) flowHash {
+	return flowHash(mixWords(id, uint64(caller)<<32|uint64(uint32(callee))) >> 36)
 }
 
 func (r *reader) outlineHoles(span timeline.Range) (holes []outlineHole) {

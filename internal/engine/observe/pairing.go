@@ -21,6 +21,15 @@ const (
 	maxIDDistance = 1024
 )
 
+// getMaxReplyLead returns how far before its call a reply on the connection of event can have been captured. On redundant
+// channels, the tap may hold only the slow copy of the call.
+func getMaxReplyLead(event *wire.Event) int64 {
+	if event.ID.Flow.Transport == wire.RedundantUDP {
+		return decode.MaxChannelDelay
+	}
+	return maxClockStep
+}
+
 // callLink is the result of the search for the call of a reply. If the search failed, it is the zero value.
 type callLink struct {
 	call *wire.Ref // the call, if a tap captured it; it points into the events of its tile
@@ -76,7 +85,7 @@ type callSearch struct {
 
 // findCall skips the latest skipCount open calls with the key, which belong to earlier replies.
 func (s *callSearch) findCall(skipCount int) callLink {
-	isUnpaired := s.reply.CallID == decode.UnpairedCallID && s.findProtocol(s.reply.ID.Flow).Codec == protocol.HTTP1
+	isUnpaired := s.reply.CallID == decode.UnpairedCallID && s.findProtocol(s.reply.ID.Flow).Codec != protocol.Binary
 	s.upper = s.reply.Time
 	s.listOpenCalls(s.readMessages(s.tile)) // for s.sibling
 	isCut := false
@@ -210,7 +219,7 @@ func (s *callSearch) findRecentCall(skipCount int) *wire.Event {
 
 // findLaterCall returns a call that an estimated time or a clock step has placed after the reply, or nil.
 func (s *callSearch) findLaterCall() *wire.Event {
-	tolerance := maxClockStep
+	tolerance := getMaxReplyLead(s.reply)
 	if s.idBits <= 8 { // the id may be in use again by then
 		tolerance = assumedSkew
 	}

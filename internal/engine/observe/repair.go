@@ -119,6 +119,7 @@ func repairTile(source *reader, tile timeline.Tile) *repairedPackets {
 	slices.SortStableFunc(r.recovered, func(a, b recoveredSegment) int { return cmp.Compare(a.Time, b.Time) })
 	r.discardTimeShifted(bursts)
 	r.discardUnconfirmedControls(bursts)
+	r.discardUndeliveredFastCopies()
 	r.markUnknownDelivery(bursts)
 	cause := cmp.Or(r.diagnoseAbsentTraffic(), r.diagnoseOneWayTraffic())
 	if cause == "" { // a tap on the wrong interface explains why it shares no packet with its peers
@@ -282,6 +283,27 @@ func (r *repair) discardUnconfirmedControls(bursts []timeline.Range) {
 		}
 		local := r.readLocalConnections(segment.source.connection.Flow.Reverse(), r.tile)
 		return !slices.ContainsFunc(local[:], func(c *decode.Connection) bool { return findFirstSegment(c) != nil })
+	})
+}
+
+// discardUndeliveredFastCopies removes the recovered RaSTA datagrams that the host received only later, on a slow channel.
+// If it confirmed one before that, its tap has missed the fast copy.
+func (r *repair) discardUndeliveredFastCopies() {
+	r.recovered = slices.DeleteFunc(r.recovered, func(segment recoveredSegment) bool {
+		flow := segment.source.connection.Flow.Reverse()
+		if flow.Transport != wire.RedundantUDP || segment.source.direction != decode.Inbound {
+			return false
+		}
+		for tile := timeline.TileAt(segment.Time); tile <= timeline.TileAt(segment.Time+decode.MaxChannelDelay); tile++ {
+			own := r.readPackets(tile).FindConnection(flow)
+			confirmedAt, isConfirmed := own.FindRaSTAConfirmation(segment.Sequence)
+			if index := slices.IndexFunc(own.Segments[decode.Inbound], func(other decode.Segment) bool { return other.Sequence == segment.Sequence }); index >= 0 {
+				return !isConfirmed || confirmedAt >= own.Segments[decode.Inbound][index].Time
+			} else if isConfirmed {
+				break
+			}
+		}
+		return false
 	})
 }
 

@@ -167,12 +167,13 @@ func (s *replySearch) searchReply() (*wire.Event, timeline.Range) {
 				searched.End = min(searched.End, lost.Time+lostReplyLookahead)
 			}
 		}
-		if tile == first+1 && timeline.TileAt(call.Time-maxClockStep) < first {
-			if reply := s.findInTile(first - 1); reply != nil {
+		for earlier := first - 1; tile == first+1 && earlier >= timeline.TileAt(call.Time-getMaxReplyLead(call)); earlier-- {
+			if reply := s.findInTile(earlier); reply != nil {
 				return reply, searched
 			}
 		}
 		losses := s.readLosses(tile)
+		s.findUndescribedReply(losses.signals)
 		if end, found := s.readSignals(losses.signals); found {
 			searched.End = min(searched.End, max(end, call.Time)+maxClockStep)
 		}
@@ -236,6 +237,17 @@ func (s *replySearch) readSignals(signals []outlineSignal) (end int64, found boo
 		}
 	}
 	return 0, false
+}
+
+const undescribedReplyCause = "a message of a type that protocol.yaml lacks has the id of an open call, and may be its reply; describe that type"
+
+// findUndescribedReply names the tile of each of signals that may be the reply as not understood.
+func (s *replySearch) findUndescribedReply(signals []outlineSignal) {
+	for _, signal := range signals {
+		if signal.kind == undescribedMessage && signal.time >= s.call.Time && signal.flow == hashCall(s.call.CallID, s.call.From, s.call.To) {
+			s.missing = append(s.missing, s.observer.convertCauses(s.host, timeline.TileAt(signal.time), undescribedReplyCause)...)
+		}
+	}
 }
 
 // isSoleDatagramBefore reports whether the call is the only message of its flow in the burstRadius before end.

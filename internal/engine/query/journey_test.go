@@ -296,3 +296,12 @@ func explainWithDeltas(t *testing.T, site *Site, start, end time.Duration, filte
 	}
 	return expected
 }
+
+func TestUndescribedMessageThatMayBeTheReplyIsNamed(t *testing.T) {
+	for callID, expected := range map[int]string{7: "partial not_understood", 8: "complete; GetTrain 1 unanswered"} {
+		site, _, inner := newJourneySite(t, BinaryTCP, 2*millisecond)
+		inner.Send(50*second, Client, Message{Type: "GetTrain", CallID: 7, Train: 1}, BothTaps)
+		inner.Send(53*second, Server, Message{Type: "Undescribed", CallID: callID}, BothTaps)
+		checkAnswer(t, explainWithDeltas(t, site, 50*second, 51*second, failures), expected)
+	}
+}

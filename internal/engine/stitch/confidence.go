@@ -12,6 +12,9 @@ import (
 // disagree, a root whose sender is unknown, or a component that is one of several candidates.
 const conflictConfidence = 0.5
 
+// orderedReplyConfidence is the factor for a reply that only its order assigns to one of several open calls.
+const orderedReplyConfidence = 0.8
+
 // assignConfidences sets the confidence of each node and of the tree. The runs of a trace are solved
 // independently, so their confidences multiply.
 func (t *tree) assignConfidences() {
@@ -27,6 +30,9 @@ func (t *tree) assignConfidences() {
 		}
 		if n.isLost() && t.lacksView(n) {
 			n.confidence *= conflictConfidence
+		}
+		if !n.isHidden() && n.primary.Event.IsCallAmbiguous {
+			n.confidence *= orderedReplyConfidence
 		}
 		t.confidence *= n.confidence
 		if n.sender != nil && n.sender.lacksOpposite() && t.canContinue(n) {

@@ -49,6 +49,8 @@ type Event struct {
 	// DeliveryUnknown marks a Recovered inbound datagram with no other sign of tap loss around it: the
 	// network may have lost it instead.
 	DeliveryUnknown bool
+	// IsCallAmbiguous marks a reply without a call id that had several open calls, and was paired by their order.
+	IsCallAmbiguous bool
 }
 
 // Ref returns the reference to e.

@@ -62,7 +62,7 @@ type Message struct {
 }
 
 func (c *Connection) encodeMessage(side Side, message Message) []byte {
-	typeIndex := slices.Index([]string{"PlanJourney", "GetTrain", "Ok", "ServerError", "Alarm"}, message.Type)
+	typeIndex := slices.Index([]string{"PlanJourney", "GetTrain", "Ok", "ServerError", "Alarm", "Undescribed"}, message.Type)
 	if c.site.codec == HTTP && side == Client {
 		return fmt.Appendf(nil, "GET /%s/%d HTTP/1.1\r\nHost: site\r\n\r\n", [...]string{"journeys", "trains"}[typeIndex], message.Train)
 	} else if c.site.codec == HTTP {

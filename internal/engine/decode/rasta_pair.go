@@ -1,0 +1,185 @@
+package decode
+
+import (
+	"math"
+	"slices"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/model/wire"
+)
+
+// SCI has no call id. A status first takes the latest open command between its two names that it confirms, since that
+// choice depends only on the recent past: one unanswered command shifts no later status. Equal fields overrule it. Then
+// the commands that were open together and were all answered get their statuses in order.
+
+// MaxChannelDelay is how much later than the fastest redundant channel another may deliver its copy.
+const MaxChannelDelay = maxChannelDelay
+
+// sortCausally moves each of messages, which are in time order, before those that its sequence number shows to be later.
+// A tap that has only the slow channel's copy of a PDU holds it late.
+func sortCausally(messages []sciMessage) {
+	isWithin := func(distance uint32) bool { return distance < maxDatagramHole }
+	for i := range messages {
+		late, position := messages[i], i
+		for j := i - 1; j >= 0 && late.when.first-messages[j].when.first <= maxChannelDelay; j-- {
+			other := &messages[j]
+			if other.direction == late.direction && !isWithin(other.sequence-late.sequence-1) {
+				break
+			}
+			if other.direction == late.direction || isWithin(other.confirmed-late.sequence) && !late.confirmsCommand(other) {
+				position = j
+			}
+			if position == j && other.direction == Outbound && late.direction == Inbound {
+				late.when.readable = min(late.when.readable, other.when.first-1)
+			}
+		}
+		copy(messages[position+1:], messages[position:i])
+		messages[position] = late
+	}
+}
+
+// exchangeKey identifies the commands from one name to another, and their statuses.
+type exchangeKey struct {
+	caller, callee [sciNameSize]byte
+	direction      Direction // of the commands
+}
+
+// sciExchange holds the messages of one exchangeKey.
+type sciExchange struct {
+	open     []*sciMessage // the commands without a status, earliest first
+	answers  []*sciMessage // the statuses with a command
+	commands []*sciMessage
+}
+
+// statusPairing is the state of pairStatuses.
+type statusPairing struct {
+	types    []wire.Type
+	span     timeline.Range // of the tile
+	maxDelay int64
+	// requiredStart is the time from which on the messages decide the statuses in span.
+	requiredStart int64
+	// isAmbiguous is set if a status in span had several open commands, so that later statuses matter too.
+	isAmbiguous bool
+}
+
+// pairStatuses sets the command of each of messages, which are in causal order.
+func (p *statusPairing) pairStatuses(messages []sciMessage, flows *[2]rastaFlow) {
+	p.requiredStart, p.isAmbiguous = math.MaxInt64, false
+	exchanges := map[exchangeKey]*sciExchange{}
+	getExchange := func(caller, callee []byte, direction Direction) *sciExchange {
+		key := exchangeKey{[sciNameSize]byte(caller), [sciNameSize]byte(callee), direction}
+		if exchanges[key] == nil {
+			exchanges[key] = &sciExchange{}
+		}
+		return exchanges[key]
+	}
+	for i := range messages {
+		message := &messages[i]
+		if message.asReply != nil {
+			start, _ := flows[message.direction].findConnectionStart(message.when.first)
+			p.pairStatus(message, getExchange(message.getReceiverBytes(), message.getSenderBytes(), message.direction.Reverse()), start)
+		}
+		if message.command == nil && message.asRequest != nil && message.asRequest.kind == wire.KindCall {
+			exchange := getExchange(message.getSenderBytes(), message.getReceiverBytes(), message.direction)
+			for _, other := range exchange.open {
+				other.isSuperseded = other.isSuperseded || message.when.first-other.when.first > rastaHorizon
+			}
+			exchange.open, exchange.commands = append(exchange.open, message), append(exchange.commands, message)
+		}
+	}
+	for _, exchange := range exchanges {
+		p.orderAnswers(exchange.answers)
+	}
+}
+
+// pairStatus gives status its command. connectionStart is 0 if it is not known.
+func (p *statusPairing) pairStatus(status *sciMessage, exchange *sciExchange, connectionStart int64) {
+	start := max(connectionStart, status.when.first-p.maxDelay)
+	exchange.open = slices.DeleteFunc(exchange.open, func(command *sciMessage) bool { return command.when.first < start })
+	var best *sciMessage
+	bestScore, rivalCount := math.MinInt, 0
+	for _, command := range slices.Backward(exchange.open) {
+		// A superseded command needs equal fields, and a later command that cannot be meant.
+		if !status.confirmsCommand(command) || command.isSuperseded && (best == nil || bestScore >= 0) {
+			continue
+		}
+		score := p.compareFields(command, status)
+		if score > bestScore && (!command.isSuperseded || score > 0) {
+			best, bestScore, rivalCount = command, score, 0
+		} else if score == bestScore && !command.isSuperseded {
+			rivalCount++
+		}
+	}
+	if best != nil {
+		status.command, status.isAmbiguous = best, rivalCount > 0
+		exchange.open = slices.DeleteFunc(exchange.open, func(command *sciMessage) bool { return command == best })
+		exchange.answers = append(exchange.answers, status)
+	}
+	if !p.span.Contains(status.when.first) {
+		return
+	}
+	p.isAmbiguous = p.isAmbiguous || status.isAmbiguous
+	required := start
+	if best != nil && bestScore >= 0 {
+		required = best.when.first - rastaHorizon
+	} else if index := slices.IndexFunc(exchange.commands, status.confirmsCommand); best == nil && index >= 0 {
+		required = exchange.commands[len(exchange.commands)-1].when.first - rastaHorizon // it has superseded the earlier ones
+	}
+	p.requiredStart = min(p.requiredStart, max(required, start))
+}
+
+// orderAnswers exchanges the commands of two of answers if the later status has the earlier command, unless their fields
+// speak against it.
+func (p *statusPairing) orderAnswers(answers []*sciMessage) {
+	for i, later := range answers {
+		first := i
+		for first > 0 && later.when.first-answers[first-1].when.first <= rastaHorizon {
+			first--
+		}
+		for _, earlier := range answers[first:i] {
+			if earlier.isAmbiguous && earlier.command.follows(later.command) && !later.command.isSuperseded &&
+				p.compareFields(later.command, earlier)+p.compareFields(earlier.command, later) >=
+					p.compareFields(earlier.command, earlier)+p.compareFields(later.command, later) {
+				earlier.command, later.command, later.isAmbiguous = later.command, earlier.command, true
+			}
+		}
+	}
+}
+
+// follows reports whether m was sent after other, a message of the same direction and connection.
+func (m *sciMessage) follows(other *sciMessage) bool {
+	return m.sequence-other.sequence-1 < maxDatagramHole || m.sequence == other.sequence && m.ordinal > other.ordinal
+}
+
+// compareFields returns 1 if the fields that command and status both have are equal, -1 if one differs, and 0 without any.
+func (p *statusPairing) compareFields(command, status *sciMessage) (score int) {
+	readValues := func(layout *messageLayout, data []byte) []wire.Value {
+		var event wire.Event
+		layout.readFields(&event, make([]wire.Value, layout.valueCount), data)
+		return event.Fields
+	}
+	for index, field := range p.types[command.asRequest.typeIndex].Fields {
+		other := p.types[status.asReply.typeIndex].FindField(field.Name)
+		if other < 0 {
+			continue
+		}
+		sent, returned := readValues(command.asRequest, command.telegram)[index], readValues(status.asReply, status.telegram)[other]
+		if sent.Present && returned.Present && sent.Number != returned.Number {
+			return -1
+		} else if sent.Present && returned.Present {
+			score = 1
+		}
+	}
+	return score
+}
+
+// FindRaSTAConfirmation returns the time of the first outbound PDU of c that names sequence as the last one received.
+func (c *Connection) FindRaSTAConfirmation(sequence uint32) (time int64, found bool) {
+	for i := range c.Segments[Outbound] {
+		segment := &c.Segments[Outbound][i]
+		if pdu, valid := parseRaSTAHeader(c.GetPayload(segment)); valid && pdu.confirmed == sequence {
+			return segment.Time, true
+		}
+	}
+	return 0, false
+}
