@@ -11,6 +11,7 @@
 | A skew of 60 s between quiet hosts passed for tap loss. | Clocks that no packet had tested counted as agreeing. | The search extends to 512 s, and untested clocks are `clock_skew`. The neighbours clear a pair only if they clear both hosts. |
 
 **Tests.** `internal/engine/query/journey_clock_test.go`. Each test fails on 170a731, except `TestTapLossOfQuietHostsIsNoSkew`, which guards the old behaviour.
+`TestMissesOfOneTapChangeNoTrace` draws the codec, the rate, the skew and the misses of one tap; 300 seeds pass.
 
 **Cost.** A host below 1,000 packets a second reads up to 8 s of its own past for each neighbour without traffic in the tile. An exchange that one tap
 missed is partial if it is the only one of its hosts in 512 s.

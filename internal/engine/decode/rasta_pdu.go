@@ -131,10 +131,6 @@ func (p *rastaPDU) splitTelegrams() (telegrams []telegram, undecodedCount int) {
 func (t telegram) getSenderBytes() []byte   { return t[3:][:sciNameSize] }
 func (t telegram) getReceiverBytes() []byte { return t[3+sciNameSize:][:sciNameSize] }
 
-func (t telegram) hasNames(sender, receiver []byte) bool {
-	return bytes.Equal(t.getSenderBytes(), sender) && bytes.Equal(t.getReceiverBytes(), receiver)
-}
-
 func (t telegram) getSender() string   { return trimName(t.getSenderBytes()) }
 func (t telegram) getReceiver() string { return trimName(t.getReceiverBytes()) }
 

@@ -7,6 +7,7 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
 	"kilntrace/internal/model/wire"
+	"kilntrace/internal/packets/packet"
 )
 
 // A capture filter that keeps only packets with payload hides refused and aborted connections. It shows where a
@@ -30,6 +31,9 @@ const controlFilterCause = "its capture has no TCP packet without payload, so it
 func (r *reader) diagnoseControlFilter(tile timeline.Tile) string {
 	if !r.readCapturedPackets(tile).HasTCPOptions {
 		return ""
+	}
+	if cause := r.diagnoseAbsentHandshakes(tile); cause != "" {
+		return cause
 	}
 	idleEnds := map[wire.Flow]int64{} // the time of the first segment in the later tiles
 	var idleStarts []int64
@@ -59,6 +63,86 @@ func (r *reader) diagnoseControlFilter(tile timeline.Tile) string {
 		}
 	}
 	return ""
+}
+
+const (
+	handshakeFilterCause = "its capture has no SYN although connections start, so it hides refused and aborted connections; " +
+		"use a capture filter that also keeps SYN, FIN, RST and ACK packets"
+	// newConnectionLookback is how long a connection must have had no packet to count as new.
+	newConnectionLookback = int64(10 * time.Second)
+)
+
+// diagnoseAbsentHandshakes returns the cause if connections start without a SYN in a way that tap loss does not explain,
+// or "": one does in a tap without any empty segment, or minAbsentAcknowledgementCount short ones do one after another.
+func (r *reader) diagnoseAbsentHandshakes(tile timeline.Tile) string {
+	own := r.readCapturedPackets(tile)
+	isPayloadOnly := !hasControlSegment(own)
+	if !isPayloadOnly && !slices.ContainsFunc(own.Connections, hasFIN) {
+		return ""
+	}
+	type candidate struct {
+		connection *decode.Connection
+		tile       timeline.Tile
+	}
+	var closed []candidate
+	segmentCount := 0
+	for earlier := tile; earlier > tile-timeline.Tile(timeline.CountTiles(controlLookback)); earlier-- {
+		packets := r.readCapturedPackets(earlier)
+		if len(packets.Missing)+len(packets.Drops) > 0 || isPayloadOnly && hasControlSegment(packets) {
+			return ""
+		}
+		for i := range packets.Connections {
+			connection := &packets.Connections[i]
+			if hasFlags(connection, packet.SYN) {
+				return ""
+			} else if hasFIN(*connection) {
+				closed = append(closed, candidate{connection, earlier})
+			}
+			if connection.Flow.Transport == wire.TCP {
+				segmentCount += len(connection.Segments[decode.Inbound])
+			}
+		}
+	}
+	for i := 0; isPayloadOnly && segmentCount >= minBusyPacketCount && i < len(own.Connections); i++ {
+		if r.isNewConnection(&own.Connections[i], tile) {
+			return controlFilterCause
+		}
+	}
+	var startTimes []int64
+	for _, next := range closed {
+		if len(closed) >= minAbsentAcknowledgementCount && r.isNewConnection(next.connection, next.tile) {
+			startTimes = append(startTimes, measureConnection(next.connection).Start)
+		}
+	}
+	if countSeparateLosses(startTimes) >= minAbsentAcknowledgementCount {
+		return handshakeFilterCause
+	}
+	return ""
+}
+
+func hasFlags(connection *decode.Connection, flags packet.Flags) bool {
+	hasAny := func(segment decode.Segment) bool { return segment.Flags&flags != 0 }
+	return slices.ContainsFunc(connection.Segments[decode.Inbound], hasAny) || slices.ContainsFunc(connection.Segments[decode.Outbound], hasAny)
+}
+
+func hasFIN(connection decode.Connection) bool { return hasFlags(&connection, packet.FIN) }
+
+// isNewConnection reports whether connection, which is of tile, has payload in both directions, and no packet in the covered
+// newConnectionLookback before tile.
+func (r *reader) isNewConnection(connection *decode.Connection, tile timeline.Tile) bool {
+	if connection.Flow.Transport != wire.TCP || !hasPayload(connection.Segments[decode.Inbound]) || !hasPayload(connection.Segments[decode.Outbound]) {
+		return false
+	}
+	scan := connectionScan{reader: r, flow: connection.Flow}
+	for earlier := tile - 1; earlier >= tile-timeline.Tile(timeline.CountTiles(newConnectionLookback)); earlier-- {
+		if !scan.mayHoldConnection(earlier) {
+			continue
+		}
+		if packets := r.readCapturedPackets(earlier); len(packets.Missing) > 0 || hasConnection(packets, connection.Flow) {
+			return false
+		}
+	}
+	return true
 }
 
 // hasControlSegment reports whether packets has a TCP segment without payload.

@@ -54,6 +54,9 @@ func (r *reader) diagnoseRequirements(tile timeline.Tile, events []wire.Event, c
 	if cause := r.diagnoseAbsentTrigger(tile, events, callIndexes); cause != "" {
 		return cause
 	}
+	if cause := r.diagnoseSparseRequirements(tile, events); cause != "" {
+		return cause
+	}
 	return r.diagnoseTimers(tile, events)
 }
 
@@ -224,6 +227,13 @@ const commonFilterRemedy = "check that the capture filter of every host admits"
 // require a filtered message show that sign, so it also puts in doubt the hosts that show none.
 func ConcernsAllHosts(absent timeline.Missing) bool {
 	return absent.Reason == timeline.NotUnderstood && strings.Contains(absent.Detail, commonFilterRemedy)
+}
+
+// HasRequirements reports whether the model requires messages of a component of host, so that it can show such a sign.
+func (o *Observer) HasRequirements(host deployment.HostIndex) bool {
+	return slices.ContainsFunc(o.model.Deployment.ListHostComponents(host), func(component deployment.ComponentIndex) bool {
+		return len(o.getRequirements()[component]) > 0
+	})
 }
 
 func describeSilentProtocol(silent *protocol.Protocol) string {

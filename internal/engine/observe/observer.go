@@ -9,6 +9,7 @@
 //	neighbours   for a quiet host, its packets as the taps of all its neighbours captured them
 //	peer tiles, tile clock  when the host last had traffic with a peer, and the offset of their clocks then
 //	offset, skew whether a peer's clock is too far from the host's to compare their taps
+//	requirement  which messages that the model requires the host's tap holds
 //	audit        for a busy host, the peers that have traffic with it of a kind that its tap lacks
 //	outage       whether a tile without frames lies in an interruption of the capture
 //	repair       the own packets plus those that only a peer's tap holds, placed on the host's clock
@@ -50,6 +51,7 @@ const (
 	offsetStage
 	distantOffsetStage
 	skewStage
+	requirementStage
 	auditStage
 	outageStage
 	repairStage

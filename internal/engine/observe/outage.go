@@ -19,6 +19,10 @@ import (
 const (
 	// maxOutageTiles is how far from a tile without frames the traffic before and after it is searched.
 	maxOutageTiles = timeline.Tile(int64(10*time.Second) / timeline.TileLength)
+	// maxSteadyOutageTiles is that distance if the frames of other services have stopped too. A hold's default margin covers it.
+	maxSteadyOutageTiles = timeline.Tile(int64(55*time.Second) / timeline.TileLength)
+	// steadyTileCount is the number of successive tiles with frames after which silence is a sign by itself.
+	steadyTileCount = 8
 	// minBusyPacketCount is the number of packets in two tiles after which silence is worth a search of later tiles.
 	minBusyPacketCount = 20
 	// maxOutageJump distinguishes the bytes of an outage from the random first sequence number of a new connection.
@@ -34,6 +38,9 @@ type silenceStart struct {
 	isOpen   bool          // before exists, and has a TCP connection that can resume
 	isBusy   bool          // before ends two tiles with minBusyPacketCount packets
 	isAbrupt bool          // a TCP payload is unacknowledged, so an acknowledgement or a retransmission is due
+	// isSteady is set if each of the steadyTileCount tiles up to before has frames, and hasBackground if each has some that
+	// are not the application's. Those continue while that is idle.
+	isSteady, hasBackground bool
 }
 
 func (*silenceStart) Size() int { return 0 }
@@ -45,11 +52,13 @@ func (r *reader) listOutages(tile timeline.Tile) (missing []timeline.Missing) {
 			continue
 		}
 		start := readStage(r, outageStage, silent, findSilenceStart)
-		if !start.isOpen || !start.isBusy {
+		if !start.isOpen || !start.isBusy && !start.isSteady {
 			continue
 		}
 		last := tile + 1
-		if start.isAbrupt || r.hasFrequentTimer() || len(r.readRepaired(tile).changedFlows) > 0 {
+		if start.hasBackground {
+			last = start.before + maxSteadyOutageTiles
+		} else if start.isAbrupt || start.isSteady || r.hasFrequentTimer() || len(r.readRepaired(tile).changedFlows) > 0 {
 			last = silent + maxOutageTiles
 		}
 		span, pending := r.searchOutage(start.before, silent, last)
@@ -72,20 +81,31 @@ func (r *reader) isSilent(tile timeline.Tile) bool {
 	return own.PacketCount == 0 && len(own.Missing)+len(own.Drops) == 0
 }
 
-// findSilenceStart searches the maxOutageTiles before tile, up to the first absent coverage.
+// findSilenceStart searches the maxSteadyOutageTiles before tile, up to the first absent coverage.
 func findSilenceStart(r *reader, tile timeline.Tile) *silenceStart {
 	defer func() { r.missing = selectUnreadable(r.missing) }()
-	for before := tile - 1; before >= tile-maxOutageTiles && r.err == nil; before-- {
+	for before := tile - 1; before >= tile-maxSteadyOutageTiles && r.err == nil; before-- {
 		last := r.readPackets(before)
 		if len(last.Missing) > 0 {
 			break
 		}
 		if last.PacketCount > 0 {
 			previous := r.readPackets(before - 1)
-			return &silenceStart{
+			start := &silenceStart{
 				before: before, isOpen: slices.ContainsFunc(last.Connections, canResume),
 				isBusy: last.PacketCount+previous.PacketCount >= minBusyPacketCount, isAbrupt: endsUnacknowledged(previous, last),
+				isSteady: true, hasBackground: true,
 			}
+			for earlier := before; earlier > before-steadyTileCount && start.isSteady; earlier-- {
+				own := r.readPackets(earlier)
+				start.isSteady = own.PacketCount > 0
+				start.hasBackground = start.hasBackground && own.UnrelatedPacketCount > 0
+				start.isOpen = start.isOpen || start.isSteady && slices.ContainsFunc(own.Connections, canResume)
+			}
+			if before < tile-maxOutageTiles && !start.hasBackground {
+				break
+			}
+			return start
 		}
 	}
 	return &silenceStart{}
@@ -161,11 +181,15 @@ func (r *reader) measureOutage(before, after timeline.Tile) timeline.Range {
 			if first := findFirstSegment(&resumed); first != nil {
 				span.End = min(span.End, first.Time)
 			}
-			earlier := r.readPackets(before).FindConnection(resumed.Flow)
+			latest := before
+			for latest > before-steadyTileCount && !hasConnection(r.readPackets(latest), resumed.Flow) && len(r.readPackets(latest).Missing) == 0 {
+				latest--
+			}
+			earlier := r.readPackets(latest).FindConnection(resumed.Flow)
 			isFirst := next == after || !hasConnection(r.readPackets(after), resumed.Flow)
 			if jump, found := measureSequenceJump(earlier, &resumed); found && isFirst && jump < maxOutageJump {
 				skippedSize += max(jump-1, 0) // one sequence number alone is a FIN
-				sentSize += countSentBytes(earlier) + countSentBytes(r.readPackets(before-1).FindConnection(resumed.Flow))
+				sentSize += countSentBytes(earlier) + countSentBytes(r.readPackets(latest-1).FindConnection(resumed.Flow))
 			}
 		}
 	}

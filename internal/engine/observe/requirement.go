@@ -20,6 +20,8 @@ type requirement struct {
 	Messages   []requiredMessage
 	// Effects holds the types of the calls that Component sends only at once after a call Trigger from another host.
 	Effects []wire.TypeIndex
+	// FirstCalls holds those of Messages that also a failing activation sends.
+	FirstCalls []requiredMessage
 }
 
 type requiredMessage struct {
@@ -54,7 +56,7 @@ func findRequirements(m *model.Model) [][]requirement {
 			if messages := finder.listMessages(component, rule, 0); len(messages) > 0 {
 				requirements[component] = append(requirements[component], requirement{
 					Component: component, Trigger: trigger, IsFrequent: isFrequent, Messages: messages,
-					Effects: finder.listEffects(component, rule),
+					Effects: finder.listEffects(component, rule), FirstCalls: finder.selectFirstCalls(component, rule, messages),
 				})
 			}
 		}
@@ -81,6 +83,19 @@ func (f requirementFinder) listMessages(component deployment.ComponentIndex, rul
 		}
 	}
 	return messages
+}
+
+// selectFirstCalls returns requirement.FirstCalls for rule: those of its first call, if every profiled activation made it.
+func (f requirementFinder) selectFirstCalls(component deployment.ComponentIndex, rule *model.Rule, messages []requiredMessage) []requiredMessage {
+	for step := range model.WalkSteps(rule.Steps) {
+		if step.Operation != model.Call || step.Count == 0 {
+			continue
+		}
+		return slices.DeleteFunc(slices.Clone(messages), func(message requiredMessage) bool {
+			return step.Count < rule.Count || message.Sender != component || step.Message != f.Types[message.Type].Name
+		})
+	}
+	return nil
 }
 
 // listEffects returns requirement.Effects for rule.

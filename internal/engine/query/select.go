@@ -61,6 +61,11 @@ func (s *Session) selectMessages(ctx context.Context, plan *Plan, list scanList,
 	for _, part := range parts {
 		whole.addSelection(part)
 	}
+	if err != nil {
+		return whole, err
+	}
+	signs, err := s.consultWitnesses(ctx, plan)
+	whole.addSelection(selection{missing: signs})
 	return whole, err
 }
 

@@ -79,7 +79,8 @@ func (c *Connection) encodePacket(side Side, flags packet.Flags, payload []byte)
 		return udpProtocol, append(append(binary.BigEndian.AppendUint16(body, uint16(8+len(payload))), 0, 0), payload...)
 	}
 	body = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(body, c.sequences[side]), c.sequences[1-side])
-	return tcpProtocol, append(append(body, 0x50, byte(flags), 0xff, 0xff, 0, 0, 0, 0), payload...)
+	body = append(body, 0x80, byte(flags), 0xff, 0xff, 0, 0, 0, 0, 1, 1, 8, 10, 0, 0, 0, 1, 0, 0, 0, 1) // with a timestamp option
+	return tcpProtocol, append(body, payload...)
 }
 
 // SendControl sends a TCP segment without a payload.

@@ -62,6 +62,8 @@ type Site struct {
 	Misses func(host Host, at time.Duration) bool
 	// Alter, unless nil, can change the frame of a packet that is added later, as the tap of host holds it.
 	Alter func(host Host, at time.Duration, frame []byte)
+	// Filter reports whether the tap of host passes frame, whenever that was added. It may be nil.
+	Filter func(host Host, frame packet.Frame) bool
 	// Missing and Drops are on the raw clocks. No two of Missing may overlap.
 	Missing []timeline.Missing
 	Drops   [3][]capture.Drop
@@ -247,7 +249,8 @@ func (s *Site) ReadWindow(_ context.Context, name string, span timeline.Range) (
 		return index
 	}
 	window.Frames = packet.Frames(slices.DeleteFunc(slices.Clone(s.frames[host][findFrame(span.Start):findFrame(span.End)]), func(frame packet.Frame) bool {
-		return slices.ContainsFunc(window.Missing, func(missing timeline.Missing) bool { return missing.Contains(frame.Time) })
+		return s.Filter != nil && !s.Filter(host, frame) ||
+			slices.ContainsFunc(window.Missing, func(missing timeline.Missing) bool { return missing.Contains(frame.Time) })
 	}))
 	return window.Clip(span), nil
 }

@@ -1,0 +1,129 @@
+package query_test
+
+import (
+	"encoding/binary"
+	"strings"
+	"testing"
+	"time"
+
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/packets/packet"
+	. "kilntrace/internal/sim/journeytest"
+)
+
+// The offsets in the frames of a Site.
+const (
+	protocolOffset = 23
+	portsOffset    = 34
+	flagsOffset    = 47
+	payloadOffset  = 66
+)
+
+func lacksTimetablePort(_ Host, frame packet.Frame) bool {
+	return binary.BigEndian.Uint16(frame.Data[portsOffset:]) != 8082 && binary.BigEndian.Uint16(frame.Data[portsOffset+2:]) != 8082
+}
+
+func checkStatus(t testing.TB, answer *trace.Answer, expected string) {
+	t.Helper()
+	if actual, _, _ := strings.Cut(DescribeAnswer(answer), ";"); actual != expected {
+		t.Errorf("the answer is %q, expected %q", actual, expected)
+	}
+}
+
+func TestCommonFilterIsNamedAtAnyRateAndForAnyHost(t *testing.T) {
+	for _, interval := range []time.Duration{20 * millisecond, 125 * millisecond, 3 * second} {
+		site, outer, inner := newJourneySite(t, HTTP, 2*millisecond)
+		AddJourneys(outer, inner, listJourneys(int(20*second/interval), interval, 2*millisecond)...)
+		for _, filters := range []trace.Query{{}, {Host: Timetable.String()}, {Component: "timetable"}, {Type: "GetTrain"}} {
+			site.Filter = nil
+			checkStatus(t, site.Explain(62*second, 63*second, filters), "complete")
+			site.Filter = lacksTimetablePort
+			checkStatus(t, explainWithDeltas(t, site, 62*second, 63*second, filters), "partial not_understood")
+		}
+	}
+}
+
+func TestInterruptionOfASteadyCaptureIsNamed(t *testing.T) {
+	for _, test := range []struct{ interval, length time.Duration }{
+		{20 * millisecond, 3 * second}, {400 * millisecond, 3 * second}, {20 * millisecond, 25 * second},
+	} {
+		site, outer, inner := newJourneySite(t, HTTP, 2*millisecond)
+		AddJourneys(outer, inner, listJourneys(int(40*second/test.interval), test.interval, 2*millisecond)...)
+		pause := NewRange(55*second, 55*second+test.length)
+		site.Filter = func(_ Host, frame packet.Frame) bool { return !pause.Contains(frame.Time) }
+		for _, start := range []time.Duration{56 * second, 53*second + test.length} {
+			checkStatus(t, site.Explain(start, start+second/2, failures), "partial not_understood")
+		}
+	}
+}
+
+func TestPausedHostsAreNoInterruption(t *testing.T) {
+	site, outer, inner := newJourneySite(t, HTTP, 2*millisecond)
+	journeys := listJourneys(600, 20*millisecond, 2*millisecond)
+	AddJourneys(outer, inner, append(journeys[:249], journeys[400:]...)...)
+	site.Filter = func(_ Host, frame packet.Frame) bool { return !NewRange(55*second, 58*second).Contains(frame.Time) }
+	checkStatus(t, site.Explain(56*second, 57*second, failures), "complete")
+}
+
+func TestFilterThatHidesHandshakesIsNamed(t *testing.T) {
+	for name, passesTCP := range map[string]func(data []byte) bool{
+		"none":         func([]byte) bool { return true },
+		"no SYN":       func(data []byte) bool { return packet.Flags(data[flagsOffset])&(packet.SYN|packet.RST) == 0 },
+		"payload only": func(data []byte) bool { return len(data) > payloadOffset },
+	} {
+		site, outer, inner := newJourneySite(t, HTTP, 2*millisecond)
+		for _, journey := range listJourneys(200, 100*millisecond, 2*millisecond) {
+			if journey.Train == 120 {
+				inner = site.Connect(journey.Time-millisecond, Timetable)
+			}
+			if name == "no SYN" {
+				outer.SendControl(journey.Time-90*millisecond, Client, packet.FIN|packet.ACK)
+				outer = site.Connect(journey.Time-millisecond, Gateway)
+			}
+			AddJourneys(outer, inner, journey)
+		}
+		site.Filter = func(_ Host, frame packet.Frame) bool {
+			return frame.Data[protocolOffset] != byte(packet.TCP) || passesTCP(frame.Data)
+		}
+		expected := "partial not_understood"
+		if name == "none" {
+			expected = "complete"
+		}
+		t.Run(name, func(t *testing.T) { checkStatus(t, site.Explain(62*second, 62100*millisecond, failures), expected) })
+	}
+}
+
+func TestFirstCallThatEveryTapMissedIsPossibleLoss(t *testing.T) {
+	site, outer, inner := newJourneySite(t, HTTP, 2*millisecond)
+	journeys := listJourneys(9, second, 2*millisecond)
+	journeys[5].IsRefused = true
+	AddJourneys(outer, inner, journeys...)
+	site.Filter = func(host Host, frame packet.Frame) bool {
+		return lacksTimetablePort(host, frame) || !NewRange(55*second, 56*second).Contains(frame.Time)
+	}
+	answer := site.Explain(54*second, 57*second, trace.Query{})
+	checkStatus(t, answer, "complete")
+	for index, found := range answer.Traces {
+		if hasLoss := len(found.Gaps)+len(found.PossibleLoss) > 0; hasLoss != (index == 1) {
+			t.Errorf("the trace %q has the possible loss %+v", DescribeTrace(&found), found.PossibleLoss)
+		}
+	}
+}
+
+// The next datagram of the flow shows the hole, a second later.
+func TestEventThatEveryTapMissedOnAnIdleFlowIsReported(t *testing.T) {
+	site, _, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
+	for train, taps := range []Taps{BothTaps, NoTap, BothTaps} {
+		inner.Send(time.Duration(50+train)*second, Client, Message{Type: "Alarm", Train: train}, taps)
+	}
+	answer := site.Explain(49*second, 54*second, failures)
+	testutil.ExpectFailure(t, "5.7", func(t testing.TB) {
+		for _, found := range answer.Traces {
+			if len(found.Gaps)+len(found.PossibleLoss) > 0 {
+				return
+			}
+		}
+		checkStatus(t, answer, "partial not_understood")
+	})
+}
