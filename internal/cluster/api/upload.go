@@ -43,7 +43,8 @@ func (e Epoch) Range() timeline.Range { return timeline.Range{Start: e.Start, En
 // AgentReport is the state of an agent at the time of an upload.
 type AgentReport struct {
 	// PendingSegments, PendingBytes and PendingStart describe the unacknowledged segments outside
-	// this upload. PendingStart is the start of the oldest, and is ignored if there are none.
+	// this upload. PendingStart is the start of the oldest, or 0 if there are none. It also includes the other
+	// requests of one Uploader.Upload.
 	PendingSegments int64  `json:"pending_segments,omitempty"`
 	PendingBytes    int64  `json:"pending_bytes,omitempty"`
 	PendingStart    int64  `json:"pending_start,omitempty"`

@@ -81,6 +81,7 @@ type batch struct {
 	slot       timeline.Slot
 	start, end int // indexes into the segments of an Upload call
 	size       int
+	startTime  int64
 }
 
 // Upload sends the encoded segments of epoch. It returns one outcome per segment even with an
@@ -94,6 +95,9 @@ func (u *Uploader) Upload(ctx context.Context, epoch Epoch, segments [][]byte, r
 	}
 	if len(segments) == 0 && report.Process.ID != 0 {
 		batches = []batch{{}}
+	}
+	if len(batches) > 1 && epoch.End == OpenEnd && (report.PendingSegments == 0 || batches[0].startTime < report.PendingStart) {
+		report.PendingStart = batches[0].startTime // any batch may be the last that arrives
 	}
 	if err := u.ensureRoster(ctx); err != nil {
 		return outcomes, err
@@ -131,7 +135,7 @@ func splitBatches(segments [][]byte) ([]batch, error) {
 		last := len(batches) - 1
 		if last < 0 || batches[last].slot != slot || batches[last].size+len(data) > maxBatchSize ||
 			i-batches[last].start == MaxUploadSegments {
-			batches = append(batches, batch{slot: slot, start: i})
+			batches = append(batches, batch{slot: slot, start: i, startTime: header.Range.Start})
 			last++
 		}
 		batches[last].end = i + 1

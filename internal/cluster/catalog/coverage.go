@@ -22,7 +22,7 @@ func (h Host) ListReadable(r timeline.Range) []Span {
 	}
 	var readable []Span
 	for _, span := range spans {
-		for _, part := range timeline.SubtractRanges([]timeline.Range{span.Range}, expired) {
+		for _, part := range timeline.SubtractRanges([]timeline.Range{span.Range}, clipRanges(expired, span.Range)) {
 			span.Range = part
 			readable = append(readable, span)
 		}

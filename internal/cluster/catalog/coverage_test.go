@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"runtime"
 	"testing"
 
 	"kilntrace/internal/base/timeline"
@@ -22,5 +23,21 @@ func TestBoundCoverageVersionEqualsTheLookedUpOne(t *testing.T) {
 				t.Errorf("host %s has version %x in %v, expected %x", name, actual, span, expected)
 			}
 		}
+	}
+}
+
+func TestListReadableIsLinearInTheExpiredImports(t *testing.T) {
+	const importCount = 2000
+	var host Host
+	for index := range int64(importCount) {
+		r := timeline.Range{Start: 2 * index, End: 2*index + 1}
+		host.Spans, host.Expired = append(host.Spans, Span{Range: r, Epoch: uint64(index)}), append(host.Expired, r)
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	readable := host.ListReadable(timeline.Range{End: 2 * importCount})
+	runtime.ReadMemStats(&after)
+	if size := after.TotalAlloc - before.TotalAlloc; len(readable) > 0 || size > 4000*importCount {
+		t.Errorf("%d readable spans after allocating %d bytes", len(readable), size)
 	}
 }

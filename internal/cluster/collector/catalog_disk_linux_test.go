@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -62,4 +63,18 @@ func TestCatalogDiskErrorIsReportedUntilTheDiskRecovers(t *testing.T) {
 
 	requireSuccess(t, os.Remove(obstacle))
 	f.WaitUntilReady()
+}
+
+func TestCollectorWithAStaleCatalogGetsNoTasks(t *testing.T) {
+	f := startFixture(t, 3, collectortest.Options{})
+	stale := (f.findLeader() + 1) % 3
+	logPath := filepath.Join(f.Directories[stale], "catalog.log")
+	requireSuccess(t, os.Mkdir(logPath+fileutil.TemporarySuffix, 0o700)) // no new log can be created while it exists
+	failOpenFile(t, logPath)
+	for tile := range 3 {
+		f.addHold(f.findLeader(), tile, tile+1)
+	}
+	collectortest.WaitUntil(t, "the others avoid it", func() bool {
+		return !slices.Contains(f.Nodes[(stale+1)%3].LiveMembers(), f.Nodes[stale].Self())
+	})
 }

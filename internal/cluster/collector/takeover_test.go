@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"kilntrace/internal/base/fileutil"
 	"kilntrace/internal/base/timeline"
@@ -160,4 +161,18 @@ func TestOnlyOneProcessContinuesAnEpoch(t *testing.T) {
 		t.Errorf("a second capture of stored time has the outcome %q", outcomes[0])
 	}
 	f.checkWindow(makeRange(0, 9), makePackets(epoch, 0, 8), makeMissing(8, 9, timeline.NotFlushed))
+}
+
+func TestUndeliveredPartOfAnUploadIsNotFlushed(t *testing.T) {
+	f := startFixture(t, 3, collectortest.Options{})
+	epoch := makeLiveEpoch(1, 0)
+	f.uploadTiles(epoch, 100, 101)
+	segments := makeSegments(t, epoch, 0, 16) // two requests, of which the second is refused
+	segments[15] = truncateBody(t, segments[15])
+	collectortest.WaitUntil(t, "the first request is stored", func() bool {
+		outcomes, _ := f.uploader.Upload(t.Context(), epoch, segments, api.AgentReport{Backlog: true})
+		return outcomes[0] == api.Stored
+	})
+	time.Sleep(2100 * time.Millisecond) // until the agent counts as silent
+	f.checkWindow(makeRange(8, 16), nil, makeMissing(8, 16, timeline.NotFlushed))
 }

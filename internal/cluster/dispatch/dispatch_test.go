@@ -87,3 +87,17 @@ func TestSuspectCollectorIsSkipped(t *testing.T) {
 	router.cluster.Endpoint().IsSuspect = func(member api.Member) bool { return member == owners[0] }
 	expectResult(t, router, owners, "second header task")
 }
+
+func TestOwnerThatFinishesNoTaskIsSkipped(t *testing.T) {
+	router, owners := newTestRouter(t, newOwner(t, "first", func(ctx context.Context) error {
+		<-ctx.Done()
+		return nil
+	}))
+	router.policy = router.cluster.Endpoint().NewHedgePolicy(minHedgeDelay)
+	for range stallThreshold {
+		expectResult(t, router, owners, "")
+	}
+	if targets := router.ListTargets(owners); len(targets) > 0 {
+		t.Errorf("targets %v, expected none", targets)
+	}
+}

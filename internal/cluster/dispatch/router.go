@@ -30,23 +30,24 @@ type Dispatcher struct {
 	cluster Cluster
 	service string
 	policy  *hedge.Policy[api.Member]
+	stalls  stallTable
 }
 
 // NewDispatcher returns a Dispatcher for the service with the given name.
 func NewDispatcher(cluster Cluster, service string) *Dispatcher {
 	policy := cluster.Endpoint().NewHedgePolicy(minHedgeDelay)
 	policy.IsOrderFixed = true
-	return &Dispatcher{cluster, service, policy}
+	return &Dispatcher{cluster: cluster, service: service, policy: policy}
 }
 
-// ListTargets returns the first owners that are not suspect, up to this collector. It is empty if this collector
+// ListTargets returns the first owners that are neither suspect nor stalled, up to this collector. It is empty if this collector
 // should run the task.
 func (d *Dispatcher) ListTargets(owners []api.Member) (targets []api.Member) {
 	for _, owner := range owners {
 		if owner.ID == d.cluster.Self().ID || len(targets) == placement.CopyCount {
 			break
 		}
-		if !d.cluster.Endpoint().IsSuspect(owner) {
+		if !d.cluster.Endpoint().IsSuspect(owner) && !d.stalls.isStalled(owner.ID) {
 			targets = append(targets, owner)
 		}
 	}
@@ -81,8 +82,11 @@ func (r *Router) RunTask(ctx context.Context, targets []api.Member, request []by
 		return r.session.Call(ctx, target, request)
 	}
 	readyAt := time.Now().Add(expectedTime)
+	hasFirstEnded := false
 	for result := range hedge.RunAdaptive(ctx, r.policy, append(slices.Clip(targets), self), readyAt, callTarget) {
+		hasFirstEnded = hasFirstEnded || result.Target == targets[0]
 		if result.Err == nil {
+			r.stalls.recordTask(targets[0].ID, !hasFirstEnded)
 			return result.Value
 		}
 	}

@@ -12,6 +12,8 @@ const (
 	// The token bucket of a Policy gains one token for every callsPerHedge calls, and holds at most maxHedgeTokens.
 	callsPerHedge  = 10
 	maxHedgeTokens = 256
+	// tokenlessDelay is the latency from which a call to an outlier is duplicated without a token, since it may never end.
+	tokenlessDelay = time.Second
 	// maxCheckDelay bounds the time until a call to a suspect target is duplicated.
 	maxCheckDelay = 100 * time.Millisecond
 )
@@ -80,7 +82,7 @@ func (r adaptiveRun[Target]) shouldHedge(latest Target, elapsed time.Duration) b
 	if latency < r.minDelay || latency < r.latencies.getOutlierLimit(latest) {
 		return false
 	}
-	if r.tokenDeficit.Add(callsPerHedge) > maxHedgeTokens*callsPerHedge {
+	if latency < tokenlessDelay && r.tokenDeficit.Add(callsPerHedge) > maxHedgeTokens*callsPerHedge {
 		r.tokenDeficit.Add(-callsPerHedge)
 		return false
 	}

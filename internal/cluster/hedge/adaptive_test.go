@@ -23,10 +23,13 @@ func TestPolicyDuplicatesOnlyOutliers(t *testing.T) {
 		expectedHedgeCount uint64
 		maxWait            time.Duration
 	}{
-		"healthy":           {[...]time.Duration{fast, fast, fast, fast}, 10, 0, 0, fast},
-		"one slow peer":     {[...]time.Duration{slow, fast, fast, fast}, 10, 0, 10, minDelay + fast},
-		"slow cluster":      {[...]time.Duration{slow, slow, slow, slow}, 10, 0, 0, slow},
-		"exhausted budget":  {[...]time.Duration{slow, fast, fast, fast}, 2 * maxHedgeTokens, 0, maxHedgeTokens, slow},
+		"healthy":          {[...]time.Duration{fast, fast, fast, fast}, 10, 0, 0, fast},
+		"one slow peer":    {[...]time.Duration{slow, fast, fast, fast}, 10, 0, 10, minDelay + fast},
+		"slow cluster":     {[...]time.Duration{slow, slow, slow, slow}, 10, 0, 0, slow},
+		"exhausted budget": {[...]time.Duration{tokenlessDelay - fast, fast, fast, fast}, 2 * maxHedgeTokens, 0, maxHedgeTokens, tokenlessDelay},
+		"stalled peer": {
+			[...]time.Duration{slow, fast, fast, fast}, 2 * maxHedgeTokens, 0, 2 * maxHedgeTokens, tokenlessDelay + maxCheckDelay + fast,
+		},
 		"waiting for input": {[...]time.Duration{slow, fast, fast, fast}, 10, slow, 0, slow},
 	} {
 		synctest.Test(t, func(t *testing.T) {

@@ -37,6 +37,8 @@ type Heartbeat struct {
 	Incarnation string              `json:"incarnation"`
 	Time        time.Time           `json:"time"`
 	Protocol    int                 `json:"protocol"` // api.ProtocolVersion; version 1 sends none
+	// IsIsolated says that its catalog is not current, or that it cannot connect to most members, so its tasks would fail.
+	IsIsolated bool `json:"isolated,omitempty"`
 	// Unreachable lists the ids of the members that have been down for unreachableDelay.
 	Unreachable []string `json:"unreachable,omitempty"`
 }
@@ -168,13 +170,19 @@ func (c *Cluster) DescribeSelf() Heartbeat {
 		status.State = api.CollectorNotReady
 	}
 	var unreachable []string
-	for _, member := range c.GetState().Roster.Members {
-		if c.GetPeer(member.ID).GetDowntime() > unreachableDelay {
+	members, downCount := c.GetState().Roster.Members, 0
+	for _, member := range members {
+		downtime := c.GetPeer(member.ID).GetDowntime()
+		if downtime > 0 {
+			downCount++
+		}
+		if downtime > unreachableDelay {
 			unreachable = append(unreachable, member.ID)
 		}
 	}
 	return Heartbeat{
 		Unreachable: unreachable,
+		IsIsolated:  !c.IsCurrent() || status.CatalogError != "" || 2*downCount > len(members),
 		Status:      status,
 		Joined:      c.HasJoined(),
 		Incarnation: c.incarnation,

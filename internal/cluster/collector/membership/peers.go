@@ -92,7 +92,8 @@ func (c *Cluster) LiveMembers() []api.Member {
 
 func (c *Cluster) isLive(member api.Member) bool {
 	peer := c.GetPeer(member.ID)
-	return c.IsSelf(member) || peer.Joined && !peer.IsDown()
+	isImpaired := peer.IsIsolated && !c.GetPeer(c.Self().ID).IsIsolated // without a majority, the owners stay as they are
+	return c.IsSelf(member) || peer.Joined && !peer.IsDown() && !isImpaired
 }
 
 // BindToPeer returns a context for a request to member. It ends after timeout, or earlier if member

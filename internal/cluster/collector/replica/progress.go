@@ -37,7 +37,7 @@ func (p Progress) GetPendingStart() int64 {
 	case p.IsActive():
 		start -= reorderingLength
 	}
-	if p.Report != nil && p.Report.PendingSegments > 0 {
+	if p.Report != nil && (p.Report.PendingSegments > 0 || p.Report.PendingStart > 0) {
 		start = min(start, p.Report.PendingStart)
 	}
 	return start

@@ -1,0 +1,15 @@
+# Bug 3.2: a leader that cannot work keeps leading
+
+**Found by** independent testers (models) of the parts storage and partition.
+
+**How it showed.** With the leader's disk hung, every query was refused. With its inbound connections dropped, no change was accepted.
+
+**Cause.** Raft's heartbeats come from goroutines that need no disk, on connections that the leader opens.
+
+**Fix.** A replica sends no Raft request while a write of its log has taken over 2 s, or while most voters say in their heartbeats that they have been unable to connect to it for 2 s. It therefore neither stays nor becomes the leader.
+
+**Tests.** `TestLeaderWithAHungDiskIsReplaced`, `TestLeaderThatNobodyCanConnectToIsReplaced`.
+
+**Cost.** An fsync of over 2 s on the leader causes an election.
+
+**Left.** A voter with a failed catalog disk is not replaced by a spare while its heartbeats continue.
