@@ -153,6 +153,8 @@ func (c *httpConnection) addResponses(window httpWindow) {
 		}
 		if i+1 < len(c.responses) || request == nil || !c.addCutResponse(when, window) {
 			c.addMessage(response, request, c.protocol.MatchStatus(response.status), nil, when)
+		} else {
+			c.addContextFlow()
 		}
 	}
 	c.countUndecoded(c.toServer.Reverse())

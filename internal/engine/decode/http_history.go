@@ -56,7 +56,7 @@ func (c *httpConnection) extendWindow(window httpWindow) httpWindow {
 		needsEarlier, isAtLimit := c.needsEarlierTiles(window.first)
 		if needsEarlier && !isAtLimit {
 			window.first = c.findEarlierOffset(window.first)
-		} else if needsEarlier && !window.isCutOff && !c.surveyTurns().hasTurn {
+		} else if needsEarlier && !window.isCutOff && c.hasReadOtherSegments() && !c.surveyTurns().hasTurn {
 			window.isCutOff = true
 		} else if last, found := c.findLaterOffset(window.last); found {
 			window.last = last
