@@ -100,7 +100,11 @@ func (p *problem) solveTile(host deployment.HostIndex, tile timeline.Tile, obser
 		}
 	}
 	tileCount := len(extent.tiles)
-	starts, err := extent.addCauses(unexplained, true)
+	delayed, err := extent.listDelayedEvents(&p.window)
+	if err != nil {
+		return nil, err
+	}
+	starts, err := extent.addCauses(append(unexplained, delayed...), true)
 	if len(extent.tiles) == tileCount {
 		p.addRuns(starts)
 	} else if len(starts) > 0 {

@@ -39,6 +39,10 @@ const (
 	maxDelayClasses = 32
 	// maxLookback bounds the search for the start of a long run.
 	maxLookback = int64(120 * time.Second)
+	// maxReadDelay is how far back messages that become readable late are searched. maxDelayedTiles bounds the tiles of
+	// that search, with those of slow calls.
+	maxReadDelay    = int64(time.Second)
+	maxDelayedTiles = 12
 	// maxTiles bounds the tiles that this search reads, and maxScans the events that it examines.
 	maxTiles = 48
 	maxScans = 500_000
@@ -169,6 +173,8 @@ const (
 	// unknownConfidence is the most that is stated where the alternatives were not weighed: the work budget
 	// ran out, the run deviates from its rule, or tiles disagree.
 	unknownConfidence = 0.5
+	// lackedCallConfidence is the most for an origin beside a wait that only the timeout of a call which the run lacks explains.
+	lackedCallConfidence = 0.25
 	// approximateConfidence is the most for a run with an extreme delay, whose density is mostly assumed.
 	approximateConfidence = 0.9
 	// minAlternativeProbability and maxAlternatives select the alternatives that a step lists.

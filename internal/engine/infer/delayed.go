@@ -1,0 +1,50 @@
+package infer
+
+import (
+	"slices"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/infer/lattice"
+	"kilntrace/internal/model/wire"
+)
+
+// A received message lies in the tile of its first byte. If a later segment is slow or retransmitted, it becomes readable,
+// and its run continues, several tiles later.
+
+// listDelayedEvents returns the events before the visible range that become readable in it, and adds their tiles to
+// the scope. It searches maxReadDelay back, and the tiles of the calls that the window answers.
+func (s *scope) listDelayedEvents(window *lattice.Window) (delayed []*wire.Event, err error) {
+	var tiles []timeline.Tile
+	for tile := timeline.TileAt(s.core.Start - maxReadDelay); tile.Range().Start < s.visible.Start; tile++ {
+		tiles = append(tiles, tile)
+	}
+	for _, slow := range window.SlowReplies {
+		tile := timeline.TileAt(slow.CallTime)
+		isAnswer := window.Events[slow.Event].IsOutbound
+		if isAnswer && slow.CallTime < s.visible.Start && len(tiles) < maxDelayedTiles && !slices.Contains(tiles, tile) {
+			tiles = append(tiles, tile)
+		}
+	}
+	isDelayed := func(event wire.Event) bool {
+		return event.EffectiveTime >= max(s.visible.Start, event.Time+visibility/2) && event.EffectiveTime < s.contested.End
+	}
+	for _, tile := range tiles {
+		observation, err := s.observations.ReadObservation(tile, true)
+		if err != nil {
+			return nil, err
+		}
+		if !slices.ContainsFunc(observation.Events, isDelayed) {
+			continue
+		}
+		events, err := s.readTile(tile)
+		if err != nil {
+			return nil, err
+		}
+		for index := range events {
+			if isDelayed(events[index]) {
+				delayed = append(delayed, &events[index])
+			}
+		}
+	}
+	return delayed, nil
+}

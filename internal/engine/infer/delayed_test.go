@@ -1,0 +1,34 @@
+package infer
+
+import (
+	"testing"
+	"time"
+
+	"kilntrace/internal/engine/infer/program/programtest"
+	"kilntrace/internal/model"
+	"kilntrace/internal/model/wire"
+)
+
+func TestRunContinuesWhenItsDelayedMessageBecomesReadable(t *testing.T) {
+	delayLastByte := func(h *testHost, event *wire.Event, microseconds int64) *wire.Event {
+		return h.editEvent(event, func(event *wire.Event) { event.EffectiveTime += 1000 * microseconds })
+	}
+	for _, delay := range []int64{204_000, 612_000, 980_000, 9_000_000} {
+		h := newTestHost(t, time.Second)
+		trigger := delayLastByte(h, h.addEvent(200_000, request, nil, 7), delay)
+		call := h.addEvent(200_600+delay, movePoint, nil, 7)
+		h.expectRun(t, grantedRun, trigger, call, h.addEvent(205_000+delay, moved, call), h.addEvent(205_200+delay, granted, trigger))
+	}
+	for _, delay := range []int64{204_000, 612_000, 980_000} {
+		h := newEditedHost(t, func(_ *model.Model, steps []model.Step) []model.Step {
+			steps[1].Timeout = 0
+			return []model.Step{steps[1], programtest.NewReply("Granted"), steps[1]}
+		})
+		trigger := h.addEvent(200_000, request, nil, 7)
+		first := h.addEvent(200_200, movePoint, nil, 7)
+		reply := delayLastByte(h, h.addEvent(205_000, moved, first), delay)
+		final, second := h.addEvent(205_200+delay, granted, trigger), h.addEvent(205_400+delay, movePoint, nil, 7)
+		h.expectRun(t, "Request Move Moved Granted Move Moved", trigger, first, reply, final, second,
+			h.addEvent(210_000+delay, moved, second))
+	}
+}
