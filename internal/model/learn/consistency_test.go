@@ -44,6 +44,22 @@ func TestBuildReportsInputsThatDisagree(t *testing.T) {
 	}
 }
 
+// The connection closes after 3 ms, and the callee works on for 20 ms.
+func TestAbortCanPrecedeTheEndOfTheCallee(t *testing.T) {
+	f := &fixture{}
+	for range 3 {
+		f.startActivation(1)
+		f.addMessage(f.addMessage(f.trigger, "call", "Ask", "m1", "a1", 100, nil), "event", "Note", "a1", "b1", 20_000, nil)
+		f.addReply("Refused", 3100)
+	}
+	result, warnings := buildModel(t, f.writeInputs(t,
+		`[{call: {to: A, message: Ask, timeout_ms: 50}}, {choice: [[{reply: Refused}], [{reply: Done}]]}]`))
+	aborted := findStep(t, result.FindRule("M", "Start"), 1).FindOutcome(model.AbortedOutcome)
+	if aborted == nil || aborted.Count != 3 || strings.Contains(strings.Join(warnings, "\n"), "M/Start") {
+		t.Errorf("the aborted outcome is %+v with warnings %q, expected 3 aborts in the static handler", aborted, warnings)
+	}
+}
+
 func TestAbortTakesTheTimeoutCase(t *testing.T) {
 	f := &fixture{}
 	for range 3 {

@@ -59,16 +59,23 @@ func HasExpired(call *profile.Message, timeout int64) bool {
 }
 
 // EstimateAbortTime returns the AbandonTime of call. Where the profile lacks it, the result is a lower
-// bound: the send time plus the time for which the callee was active.
+// bound: the send time plus the time for which the callee was active. A closed connection does not stop the callee, so
+// the result precedes the caller's last message, if that follows the call.
 func EstimateAbortTime(call *profile.Message) int64 {
 	if call.AbandonTime != 0 {
 		return call.AbandonTime
 	}
-	call = call.GetSentCall()
-	if !call.Received {
-		return call.SendTime
+	sent := call.GetSentCall()
+	if !sent.Received {
+		return sent.SendTime
 	}
-	return call.SendTime + call.FindLastEventTime() - call.ReceiveTime
+	estimate := sent.SendTime + sent.FindLastEventTime() - sent.ReceiveTime
+	if call.Parent != nil && len(call.Parent.Children) > 0 {
+		if last := call.Parent.Children[len(call.Parent.Children)-1].SendTime; last > sent.SendTime && last <= estimate {
+			return sent.SendTime
+		}
+	}
+	return estimate
 }
 
 // parseCall tries the readings of the calls of execution: with the step's timeout; with a reply near the
