@@ -43,7 +43,7 @@ func measureAccuracy(t *testing.T, args ...string) (rows []accuracyRow) {
 
 // checkLimits accepts allowedErrors wrong confident statements even where that exceeds their ceiling, since
 // one error in a small sample does.
-func (r accuracyRow) checkLimits(t *testing.T, floors limits, allowedErrors int) {
+func (r accuracyRow) checkLimits(t testing.TB, floors limits, allowedErrors int) {
 	t.Helper()
 	metrics := r.Accuracy.Metrics
 	if count := metrics[score.StatedCause].Total; count < minGatedFailures {
@@ -89,6 +89,18 @@ func TestAccuracyOfSimulatedApplications(t *testing.T) {
 			rows := measureAccuracy(t, "--applications", test.application, "--scenarios", test.scenario, "--seeds", test.seeds,
 				"--hosts", "12", "--queries", "80", "--jobs", "1")
 			rows[0].checkLimits(t, test.floors, 1)
+		})
+	}
+}
+
+func TestCalibrationInAStormAndUnderAStaleModel(t *testing.T) {
+	for scenario, arguments := range map[string][]string{
+		"storm": {"--seeds", "7002", "--hosts", "12"}, "stale-model": {"--seeds", "9523", "--hosts", "18"},
+	} {
+		t.Run(scenario, func(t *testing.T) {
+			t.Parallel()
+			row := measureAccuracy(t, append(arguments, "--applications", "random", "--scenarios", scenario, "--queries", "100")...)[0]
+			testutil.ExpectFailure(t, "7.5", func(t testing.TB) { row.checkLimits(t, nil, 1) })
 		})
 	}
 }

@@ -284,13 +284,16 @@ func (a *assembly) buildRun() (*Run, error) {
 			run.addUnmodeled(member.reply, run.findStep(member.event))
 		}
 	}
+	isTruncated := slices.ContainsFunc(a.parts, func(next part) bool { return next.isTruncated })
 	if slices.ContainsFunc(run.Steps, func(step Step) bool { return step.Rule == UnmodeledRule }) {
 		confidence = min(confidence, unknownConfidence)
-		run.IsSearchTruncated = slices.ContainsFunc(a.parts, func(next part) bool { return next.isTruncated })
+		run.IsSearchTruncated = isTruncated
 	}
 	run.Confidence = float64(confidence)
 	run.linkUnmodeledFailures()
-	return run, a.setOriginConfidences(run, moves)
+	err := a.setOriginConfidences(run, moves)
+	a.replayer.boundByLackedCalls(run, isTruncated)
+	return run, err
 }
 
 // findActivation returns the step that most probably started the activation which sent member: the trigger, or else the

@@ -108,7 +108,7 @@ func (t *tree) mayHideCause(origin *node) bool {
 	switch sender := origin.sender; {
 	case !origin.primary.Failure:
 		return false
-	case sender == nil || sender.vertex.root != t.root:
+	case sender == nil || sender.vertex.root != t.root || sender.Rule == infer.UnmodeledRule && sender.findCause() == infer.NoStep:
 		return t.canPropagate(origin.from, origin.primary.Type)
 	}
 	return origin.sender.findCause() != infer.NoStep // listPropagation did not reach it

@@ -1,0 +1,94 @@
+package infer
+
+import (
+	"slices"
+
+	"kilntrace/internal/engine/infer/program"
+)
+
+// A call can time out before it reaches the wire, as while its connection waits for the retransmission of a SYN. No lattice
+// has that path. The run then shows a wait of at least the timeout, which its stated origin does not explain.
+
+// boundByLackedCalls limits the confidence of each cause of run for which the timeout of such a call is a rival. If
+// isTruncated, the search has left calls unexplained, so any of them may be the one that timed out instead of a hidden call.
+func (r *replayer) boundByLackedCalls(run *Run, isTruncated bool) {
+	for index := range r.steps {
+		if !r.steps[index].HasFailed() || r.details[index].instruction == nil {
+			continue
+		}
+		origin := r.findOrigin(index)
+		if step := &r.steps[origin]; isTruncated && step.TimedOut && step.Event == nil || r.mayLackTimedOutCall(origin) {
+			run.Steps[index].CauseConfidence = min(run.Steps[index].CauseConfidence, lackedCallConfidence)
+		}
+	}
+}
+
+// mayLackTimedOutCall reports whether a handler above origin has a call to another host whose timeout fits in a wait
+// that origin leaves unexplained.
+func (r *replayer) mayLackTimedOutCall(origin int) bool {
+	wait := r.measureUnexplainedWait(origin)
+	if wait < minStall || r.steps[origin].SharedCause != nil {
+		return false
+	}
+	for activation := r.steps[origin].Parent; activation != NoStep; activation = r.steps[activation].Parent {
+		handler := r.details[activation].receiver
+		if handler != nil && slices.ContainsFunc(handler.Messages, func(call *program.Instruction) bool {
+			timeout := call.Timeout.Nanoseconds()
+			return timeout > 0 && timeout <= wait && handler.Targets[call.Index].Stream >= 0
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
+// measureUnexplainedWait returns the longest wait before an attempt of origin if that is a captured call which timed out,
+// or the wait before the first captured failure that it causes if it is hidden. It is 0 if the model explains it.
+func (r *replayer) measureUnexplainedWait(origin int) int64 {
+	step := &r.steps[origin]
+	if step.Event != nil {
+		var longest int64
+		for index := 1; index <= origin && step.TimedOut; index++ {
+			if r.details[index].instruction == r.details[origin].instruction && r.steps[index].Event != nil {
+				longest = max(longest, r.measureSilence(index))
+			}
+		}
+		return longest
+	}
+	for index := origin + 1; index < len(r.steps); index++ {
+		if effect := &r.steps[index]; effect.Event == nil || !effect.Failure || r.findOrigin(index) != origin {
+			continue
+		}
+		outcome := r.details[origin].instruction.FindOutcome(program.Aborted)
+		if step.Aborted && (outcome == nil || outcome.Delay == nil) || r.steps[index].Stall > 0 {
+			return r.measureSilence(index)
+		}
+		break
+	}
+	return 0
+}
+
+// measureSilence returns the time from the previous wire message of the run to the one at index. It returns 0 if that is
+// within silenceFactor times the usual delays between them, or if the run waits for a timeout or a shared call.
+func (r *replayer) measureSilence(index int) int64 {
+	step, latest := &r.steps[index], r.steps[0].ReceiveTime
+	for _, earlier := range r.steps[:index] {
+		if earlier.Event != nil && earlier.ReceiveTime <= step.SendTime {
+			latest = max(latest, earlier.ReceiveTime)
+		}
+	}
+	var usualDelay int64
+	for position := 1; position <= index; position++ {
+		earlier, instruction := &r.steps[position], r.details[position].instruction
+		if instruction != nil && earlier.SendTime > latest {
+			usualDelay += instruction.Delay.Median.Nanoseconds()
+		}
+		if position < index && earlier.TimedOut {
+			return 0
+		}
+	}
+	if silence := step.SendTime - step.Event.Uncertainty - latest; len(r.joins) == 0 && silence > silenceFactor*usualDelay {
+		return silence
+	}
+	return 0
+}
