@@ -13,7 +13,7 @@ and ignored what the rule does next. The simulator's truth used the same "first 
 | the later failure | dependence |
 |---|---|
 | Is unconditional in a case of the failed call | Certain. |
-| Lies in a case of a later call, or is always sent | None. |
+| Lies in a case of a later call, or is always sent | None. That includes a fallback call in the case of the failed one, unless that case fails anyway. |
 | Lies behind choices, and the profile never tolerated the earlier failure | Certain if the handler never fails by itself. Otherwise the odds of an own fault are 0.5, times the own share for each profiled case. |
 | Lies behind choices, and the profile tolerated it at times | The excess of its share after that failure over its share without one, less two standard errors. Failures that a retry recovered are subtracted first. |
 | Is a failure only by the value of a field | Certain if that value is copied from the failed reply, or in a branch of its own; otherwise odds of 0.5. |

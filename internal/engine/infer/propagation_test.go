@@ -109,6 +109,24 @@ func withRoute(call model.Step) model.Step {
 	return call
 }
 
+// After the failure of a hidden check, the front asks a point instead.
+func TestFailureOfAFallbackIsTheCauseUnlessTheHandlerFailsAnyway(t *testing.T) {
+	for expected, afterFallback := range map[string][]model.Step{
+		"Request (Check) (Blocked) Move Blocked Refused:cause=4": nil,
+		"Request (Check) (Blocked) Move Blocked Refused:cause=2": programtest.NewRefusal(),
+	} {
+		h := newOriginHost(t, func(front, _ *model.Rule) {
+			fallback := newMoveStep("Fallback", 90, 10)
+			fallback.Cases = []model.Case{{When: "Blocked", Steps: programtest.NewRefusal()}}
+			front.Steps[0].Cases[0].Steps = append([]model.Step{fallback}, afterFallback...)
+			front.Steps = slices.Delete(front.Steps, 1, 2)
+		})
+		trigger := h.addEvent(0, request, nil, 7)
+		h.addEvent(1600, blocked, h.addEvent(600, movePoint, nil, 7))
+		h.expectRun(t, expected, trigger, h.addEvent(1800, refused, trigger))
+	}
+}
+
 func TestOnlyTheSameRequestWithoutALaterFailureIsARetry(t *testing.T) {
 	newSteps := func(afterRepetition ...model.Step) []model.Step {
 		first, second := newMoveStep("First", 900, 100), newMoveStep("Second", 100, 0)

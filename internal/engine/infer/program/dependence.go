@@ -178,8 +178,9 @@ func (l *Library) EstimateDependence(handler *Handler, failure *Instruction, ear
 	}
 	guards := failure.listGuardsAfter(earlier.Instruction)
 	isEnclosed := earlier.Instruction.Encloses(failure)
-	if call := failure.enclosingCall; call != nil && !isEnclosed && call.Index > earlier.Instruction.Index &&
-		earlier.Instruction.Operation == Call && (len(guards) == 0 || guards[0].start > call.Index) {
+	if call := failure.enclosingCall; call != nil && call.Index > earlier.Instruction.Index &&
+		earlier.Instruction.Operation == Call && (len(guards) == 0 || guards[0].start > call.Index) &&
+		(!isEnclosed || handler.isFallback(call, earlier.Instruction)) {
 		return Dependence{Strength: toleratedFailureOdds, Baseline: 1} // it reacts to a later call
 	}
 	if len(guards) == 0 {
@@ -205,6 +206,28 @@ func (l *Library) EstimateDependence(handler *Handler, failure *Instruction, ear
 		baseline = l.countOwnFailures(handler, failure.Type)
 	}
 	return estimateExcess(baseline, tally{after.passed, after.passed + toleratedCount})
+}
+
+// isFallback reports whether call, which lies in a case of first, is another call whose success can spare h a failure.
+func (h *Handler) isFallback(call, first *Instruction) bool {
+	return call.Type != first.Type && !slices.ContainsFunc(h.Messages[call.endIndex:first.endIndex], func(message *Instruction) bool {
+		return message.Failure && message.enclosingCall == first && len(message.listGuardsAfter(first)) == 0 &&
+			first.findCase(message) == first.findCase(call)
+	})
+}
+
+// findCase returns the index of the case of the call i that encloses message.
+func (i *Instruction) findCase(message *Instruction) int {
+	var contains func(block []Instruction) bool
+	contains = func(block []Instruction) bool {
+		for index := range block {
+			if &block[index] == message || slices.ContainsFunc(block[index].Branches, contains) {
+				return true
+			}
+		}
+		return false
+	}
+	return slices.IndexFunc(i.Branches, contains)
 }
 
 // estimateByValue is EstimateDependence for a message that only the value of a field makes a failure. The profile counts
