@@ -1,6 +1,6 @@
 # Bug 2.2: delayed and repeated commands
 
-**Found by** independent testers (models) of the parts partition and clients.
+**Found by** independent testers (models) of the parts partition, clients and operator.
 
 **How it showed.** A release, removal or publication that a broken link had delayed was applied after the command that reversed it. A slow publication applied to time that
 was already answered. A repeated `DELETE` exited 2.
@@ -11,12 +11,14 @@ was already answered. A repeated `DELETE` exited 2.
 has not changed since that index. A repetition gets the recorded result. After a conflict only the client tries again, since only it knows that it is still waiting. A deadline would have
 needed agreeing clocks.
 
-A publication from now has two entries. `Announce` makes `Sync` wait; the leader then reads the clock and commits `Activate`. `EndEpoch` applies once, and the leader admits a `Join` only
+A publication from now has two entries. `Announce` makes `Sync` wait; the leader then reads the clock and commits `Activate`. A query about time after its own
+beginning confirms the catalog again at its end. A client gives a collector of an earlier release an explicit time, since the second release applied a model without one to all time. `EndEpoch` applies once, and the leader admits a `Join` only
 if that identity responds at its address.
 
 The new fields are proposed, and the new state is kept, only once `Upgrade` has recorded protocol 3. Until then both releases apply the log alike, and either may send its snapshot.
 
 **Tests.** `TestDelayedRequestUndoesNoLaterChange`, `TestRepeatedDeletionSucceeds`, `TestSlowPublicationAppliesToNoTimeUnderTheEarlierModel`,
+`TestQueryThatAwaitsAnAgentSeesAPublicationBeforeItsStart`, `TestLaterModelGetsATimeFromTheClientOfAnEarlierCollector`,
 `TestLateCopyOfAProposalHasNoEffect`, `TestLateEndOfAnEpochMarksNoLaterTimeAsRepeated`, `TestStateHasNoNewFieldBeforeTheUpgrade`.
 
 **Cost.** One more request for each command. Queries wait for one commit during a publication, or for an election if the leader is lost in it. Peer protocol 3.

@@ -12,4 +12,5 @@
 
 **Cost.** One commit for each covered range of an import.
 
-**Left.** Holes that an earlier release imported stay owned until their epoch is removed or expires. After all collectors restart, a silent agent's backlog below its watermark is `unavailable` until it uploads again.
+**Left.** Holes that an earlier release imported stay owned until their epoch is removed or expires. After all collectors restart, a silent agent's backlog below its watermark is `unavailable` until it uploads again
+(`TestBacklogIsNotFlushedAfterAllCollectorsRestart`).

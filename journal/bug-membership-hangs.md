@@ -30,4 +30,4 @@
 **Cost.** An orderly stop takes up to 0.3 s longer.
 
 **Left.** After a crash of a second of three voters, queries are still refused. Its latest disk and a backup from before a commit with the dead voter look the same to the survivor, so no
-automatic fix is safe. For the same reason a lone voter waits for every address of its `--join`.
+automatic fix is safe (`TestRestartWithoutAHandoverAndWithOneVoterDown`). For the same reason a lone voter waits for every address of its `--join`.

@@ -7,15 +7,15 @@
 **Cause.** A takeover counted silent members of the present roster, and took every responder for a witness of what was acknowledged.
 
 **Fix.** After its start and after each departure without a drain, a collector copies the watermarks of every other. A takeover tolerates a silent collector only if each responder
-that may have an old disk has copied its watermarks, and one has done so since the last departure. It uses the copies too. A member does not expire from the roster while another is down.
+that may have an old disk has copied its watermarks, and one has done so since the last departure. It uses the copies too. A member does not expire from the roster while another is down,
+and takes no upload once a heartbeat shows a departure that it has missed.
 Waiting for repair was considered, but its end says nothing about a restored disk.
 
 **Tests.** `TestTakeoverWaitsForTheLastHolderOfAnAcknowledgedSegment` (empty disk, old disk, forced removal), `TestTakeoverToleratesOneCollectorThatStopsAfterAReplacement`,
-`TestMembersThatAreDownTogetherStayInTheRoster`. `TestTakeoverChangesNoRangeThatWasRead` now waits for the copies before it makes its only copy: made earlier, that copy cannot be told from one
+`TestCollectorThatHasLeftAcknowledgesNothing`, `TestMembersThatAreDownTogetherStayInTheRoster`. `TestTakeoverChangesNoRangeThatWasRead` now waits for the copies before it makes its only copy: made earlier, that copy cannot be told from one
 that a restarted disk has forgotten, and the takeover rightly leaves it.
 
 **Cost.** With one collector down, a restart or a departure of another blocks takeovers until it returns, expires or is removed with `--force`. The new agent spools meanwhile.
 Two collectors that are down for good stay in the roster until `--force`.
 
-**Left.** In that state a query names the silent collector's segments `not_flushed` instead of `unavailable`; it is partial either way. A collector that has expired alone, and is
-later cut off together with a member and an agent, can still acknowledge by its old roster.
+**Left.** In that state a query names the silent collector's segments `not_flushed` instead of `unavailable`; it is partial either way. `TestAcknowledgedTimeOnASilentCollectorIsUnavailable` shows it.

@@ -39,6 +39,17 @@ var AllTime = time.Unix(0, 0).UTC()
 // PublishModel stores a model file in the catalog, applying from the given time. With a zero from, the first model
 // applies to all time, and a later one from now.
 func (c *Client) PublishModel(ctx context.Context, data []byte, from time.Time) (info ModelInfo, err error) {
+	// A collector of the second release would apply a later model to all time. No earlier release states a catalog index.
+	if roster, err := c.GetRoster(ctx); err != nil {
+		return info, err
+	} else if from.IsZero() && roster.CatalogIndex == 0 {
+		models, err := c.ListModels(ctx)
+		if err != nil {
+			return info, err
+		} else if len(models) > 0 {
+			from = time.Now()
+		}
+	}
 	parameters := url.Values{}
 	setTime(parameters, "from", from)
 	err = c.sendChange(ctx, http.MethodPost, ModelsPath+"?"+parameters.Encode(), data, &info)

@@ -144,6 +144,7 @@ func TestRepeatedDeletionSucceeds(t *testing.T) {
 func TestSlowPublicationAppliesToNoTimeUnderTheEarlierModel(t *testing.T) {
 	f := startFixture(t, 3, collectortest.Options{})
 	f.publishModel(0, time.Time{})
+	f.checkHoldCount(0) // every catalog is current
 	data, leader := encodeModelVariant(t, 1), f.findLeader()
 	f.Stop(leader) // the proposal waits for an election, and queries do not
 	var publication sync.WaitGroup

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/collector"
 	"kilntrace/internal/cluster/collector/collectortest"
@@ -287,4 +288,15 @@ func TestDecommissionFailsIfTheCollectorLeavesWithoutItsDrain(t *testing.T) {
 	if _, err := client.Decommission(t.Context(), api.DecommissionRequest{Collector: member.ID}, func(api.CollectorStatus) {}); err == nil {
 		t.Error("the decommission of a collector that lost its disk has succeeded")
 	}
+}
+
+func TestRestartWithoutAHandoverAndWithOneVoterDown(t *testing.T) {
+	f := startFixture(t, 3, collectortest.Options{})
+	f.Stop(2, 1, 0) // the first collector forgets the handover of the second, which is then as after a crash
+	f.Restart(0, 1)
+	testutil.ExpectFailure(t, "3.4", func(t testing.TB) {
+		if _, err := f.Client(0).ListHolds(t.Context()); err != nil {
+			t.Error(err)
+		}
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/fileutil"
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/collector"
@@ -32,11 +33,7 @@ func TestTakeoverWaitsForTheLastHolderOfAnAcknowledgedSegment(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := startFixture(t, 5, collectortest.Options{Configure: func(index int, config *collector.Config) {
-				if index < 3 {
-					config.MaxStoredBytes = 1 // so that only the last two hold segments
-				}
-			}})
+			f := startFixture(t, 5, collectortest.Options{Configure: configureTwoHolders})
 			first, second := makeLiveEpoch(1, 0), makeLiveEpoch(2, 0)
 			f.Stop(4)
 			restore := f.backUpDisk(4)
@@ -175,4 +172,71 @@ func TestUndeliveredPartOfAnUploadIsNotFlushed(t *testing.T) {
 	})
 	time.Sleep(2100 * time.Millisecond) // until the agent counts as silent
 	f.checkWindow(makeRange(8, 16), nil, makeMissing(8, 16, timeline.NotFlushed))
+}
+
+func TestCollectorThatHasLeftAcknowledgesNothing(t *testing.T) {
+	f := startFixture(t, 4, collectortest.Options{})
+	epoch := makeLiveEpoch(1, 0)
+	f.uploadTiles(epoch, 0, 1)
+	f.checkHoldCount(0) // every catalog is current
+	spare := slices.IndexFunc(f.Nodes, func(node *collector.Node) bool { return !f.Nodes[0].GetCluster().IsVoter(node.Self().ID) })
+	f.Stop(spare)
+	_, err := f.Client(0).Decommission(t.Context(), api.DecommissionRequest{Collector: f.Addresses[spare], Force: true},
+		func(api.CollectorStatus) {})
+	requireSuccess(t, err)
+	f.Stop(slices.DeleteFunc([]int{1, 2, 3}, func(index int) bool { return index == spare })...)
+	collectortest.WaitUntil(t, "there is no leader", func() bool { return !f.Nodes[0].GetCluster().IsLeader() })
+	f.Restart(spare)
+	collectortest.WaitUntil(t, "it has a heartbeat", func() bool {
+		return f.Nodes[spare].GetCluster().GetPeer(f.Nodes[0].Self().ID).Joined
+	})
+	if _, err := f.Client(spare).PostSegments(t.Context(), api.SegmentsPath, api.Upload{Epoch: epoch},
+		api.EncodeFrames(makeSegments(t, epoch, 1, 2))); err == nil {
+		t.Error("a segment was acknowledged with one copy in the roster")
+	}
+}
+
+func TestAcknowledgedTimeOnASilentCollectorIsUnavailable(t *testing.T) {
+	f := startFixture(t, 5, collectortest.Options{Configure: configureTwoHolders})
+	f.uploadTiles(makeLiveEpoch(1, 0), 0, 4)
+	f.Stop(3)
+	f.wipeDisks(4)
+	f.Restart(4)
+	f.WaitUntilReady()
+	window, err := f.Client(0).ReadWindow(t.Context(), "host", makeRange(0, 4))
+	if err != nil || len(window.Missing) != 1 {
+		t.Fatalf("missing %v and error %v", window.Missing, err)
+	}
+	testutil.ExpectFailure(t, "2.3", func(t testing.TB) {
+		if reason := window.Missing[0].Reason; reason != timeline.Unavailable {
+			t.Errorf("acknowledged time has the reason %q", reason)
+		}
+	})
+}
+
+func TestBacklogIsNotFlushedAfterAllCollectorsRestart(t *testing.T) {
+	f := startFixture(t, 2, collectortest.Options{})
+	epoch := makeLiveEpoch(1, 0)
+	_, err := f.uploader.Upload(t.Context(), epoch, makeSegments(t, epoch, 100, 101),
+		api.AgentReport{PendingSegments: 100, PendingStart: epoch.Start})
+	requireSuccess(t, err)
+	f.Stop(0, 1)
+	f.Restart(0, 1)
+	f.WaitUntilReady()
+	window, err := f.Client(0).ReadWindow(t.Context(), "host", makeRange(0, 4))
+	if err != nil || len(window.Missing) != 1 {
+		t.Fatalf("missing %v and error %v", window.Missing, err)
+	}
+	testutil.ExpectFailure(t, "2.6", func(t testing.TB) {
+		if reason := window.Missing[0].Reason; reason != timeline.NotFlushed {
+			t.Errorf("spooled time has the reason %q", reason)
+		}
+	})
+}
+
+// configureTwoHolders leaves space for segments only on the last two of five collectors.
+func configureTwoHolders(index int, config *collector.Config) {
+	if index < 3 {
+		config.MaxStoredBytes = 1
+	}
 }

@@ -64,6 +64,7 @@ func (e *execution) answerLocally(ctx context.Context) (response api.Response, e
 func (e *execution) answerQuery(ctx context.Context) (*trace.Answer, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	beganAt := time.Now()
 	latest, proof := e.latestPending.Load(), e.startConfirmation(ctx, cancel)
 	var early *earlyAttempt
 	if latest != nil && time.Since(latest.listedAt) < maxPendingAge && e.selectEngine() == nil {
@@ -81,6 +82,9 @@ func (e *execution) answerQuery(ctx context.Context) (*trace.Answer, error) {
 	}
 	e.pending = proof.pending
 	answer, err := e.finishAttempts(ctx, early)
+	if err == nil && e.modelVersion == "" && e.start > beganAt.Add(-maxClockOffset).UnixNano() {
+		answer, err = e.repeatAfterPublication(ctx, answer)
+	}
 	if e.request.Trace != "" && e.modelVersion == "" && isUndecoded(answer, err) {
 		answer, err = e.openUnderOtherModels(ctx, answer, err)
 	}
@@ -91,6 +95,21 @@ func (e *execution) answerQuery(ctx context.Context) (*trace.Answer, error) {
 	}
 	describeAgents(answer.Missing, e.pending)
 	return answer, nil
+}
+
+// maxClockOffset is how far this collector's clock may be ahead of the time that the leader gives a publication.
+const maxClockOffset = 500 * time.Millisecond
+
+// repeatAfterPublication returns answer, unless a model has been published for its time while the query waited for agents.
+func (e *execution) repeatAfterPublication(ctx context.Context, answer *trace.Answer) (*trace.Answer, error) {
+	if err := e.node.SyncCatalog(ctx); err != nil {
+		return nil, query.Refusef("this collector cannot confirm that its catalog is current: %v", err)
+	}
+	previous := e.engine.ModelVersion()
+	if err := e.selectEngine(); err != nil || e.engine.ModelVersion() == previous {
+		return answer, err
+	}
+	return e.finishAttempts(ctx, nil)
 }
 
 // earlyAttempt is an attempt that started before the confirmation.

@@ -93,6 +93,9 @@ func (s *Service) takeUpload(w http.ResponseWriter, r *http.Request) error {
 		return api.Errorf(http.StatusMisdirectedRequest, "collector %s is not in the agent's cluster %s",
 			s.cluster.Self().Address, upload.ClusterID)
 	}
+	if s.cluster.MayHaveLeft() {
+		return api.Errorf(http.StatusServiceUnavailable, "the roster of collector %s is outdated", s.cluster.Self().Address)
+	}
 	return s.Budget.AdmitFrames(w, r, upload.Report.Backlog, func(frames [][]byte) error {
 		segments, err := parseSegments(upload, frames, s.cluster.GetReceiptTime())
 		if err != nil {

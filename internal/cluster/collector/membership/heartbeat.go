@@ -37,6 +37,8 @@ type Heartbeat struct {
 	Incarnation string              `json:"incarnation"`
 	Time        time.Time           `json:"time"`
 	Protocol    int                 `json:"protocol"` // api.ProtocolVersion; version 1 sends none
+	// DepartureIndex is that of its catalog.State.
+	DepartureIndex uint64 `json:"departure_index,omitempty"`
 	// IsIsolated says that its catalog is not current, or that it cannot connect to most members, so its tasks would fail.
 	IsIsolated bool `json:"isolated,omitempty"`
 	// Unreachable lists the ids of the members that have been down for unreachableDelay.
@@ -181,12 +183,13 @@ func (c *Cluster) DescribeSelf() Heartbeat {
 		}
 	}
 	return Heartbeat{
-		Unreachable: unreachable,
-		IsIsolated:  !c.IsCurrent() || status.CatalogError != "" || 2*downCount > len(members),
-		Status:      status,
-		Joined:      c.HasJoined(),
-		Incarnation: c.incarnation,
-		Time:        time.Now().Round(0),
-		Protocol:    api.ProtocolVersion,
+		Unreachable:    unreachable,
+		DepartureIndex: c.GetState().DepartureIndex,
+		IsIsolated:     !c.IsCurrent() || status.CatalogError != "" || 2*downCount > len(members),
+		Status:         status,
+		Joined:         c.HasJoined(),
+		Incarnation:    c.incarnation,
+		Time:           time.Now().Round(0),
+		Protocol:       api.ProtocolVersion,
 	}
 }

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -70,6 +71,16 @@ func (c *Cluster) IsDown(member api.Member) bool { return c.GetPeer(member.ID).I
 // IsSuspect reports whether member is down, or its heartbeat is so late that other collectors should be asked first.
 func (c *Cluster) IsSuspect(member api.Member) bool {
 	return !c.IsSelf(member) && c.GetPeer(member.ID).isSuspect()
+}
+
+// MayHaveLeft reports whether a peer knows of a departure from the roster that the local catalog lacks. A takeover would not
+// wait for the copies of a collector that has left.
+func (c *Cluster) MayHaveLeft() bool {
+	state := c.GetState()
+	return slices.ContainsFunc(state.Roster.Members, func(member api.Member) bool {
+		peer := c.GetPeer(member.ID)
+		return !peer.IsDown() && peer.DepartureIndex > state.Index
+	})
 }
 
 // CountSuspicions returns how many suspicions of other collectors have ended in a heartbeat or a failure.
