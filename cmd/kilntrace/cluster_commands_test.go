@@ -17,6 +17,7 @@ func TestClusterCommands(t *testing.T) {
 	version := checkCommand("model publish ../../internal/model/testdata/site.model --server ADDRESS", 0, "")
 	checkCommand("model list --server ADDRESS --format json", 0, `"version":"`+version+`"`)
 	checkCommand("status --server ADDRESS", 0, "never_seen")
+	checkCommand("status --server ADDRESS --timezone +05:45", 0, "+05:45")
 	checkCommand("status --server ADDRESS --since 2d", 2, "exceeds the limit")
 	output := checkCommand("hold --server ADDRESS --start 2027-01-08T03:00:00Z --end 2027-01-08T03:30:00Z", 3,
 		"2027-01-08T03:00:00.000Z  2027-01-08T03:30:00.000Z  not_captured")

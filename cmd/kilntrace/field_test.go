@@ -45,11 +45,7 @@ func runFieldCommand(t testing.TB, arguments []string, statuses ...int) (output,
 }
 
 // openFieldBugs holds the known issue of each input that does not give its expected result.
-var openFieldBugs = map[string]string{
-	"time-posix-tz":           "9.3",
-	"time-repeated-hour":      "9.3",
-	"query-number-with-point": "9.3",
-}
+var openFieldBugs = map[string]string{}
 
 func TestFieldInputsGiveTheirExpectedResults(t *testing.T) {
 	paths, err := filepath.Glob(filepath.Join(capturetest.FindShared(t, "cases"), "field*", "*", "expected.json"))

@@ -100,3 +100,24 @@ func TestInvestigation(t *testing.T) {
 {"start": "2027-01-08T00:00:04Z", "end": "2027-01-08T00:00:04.01Z"}`), 0o600))
 	runCommand(t, "export --queries queries --output both.zip"+server, 2, "queries:2: model ")
 }
+
+func TestTimesOfAQueriesFileMeanWhatTheFlagsDo(t *testing.T) {
+	w := workloadtest.Simulate(t, scenario.Options{HostCount: 6, HostRate: 200, Seed: 2, QueryCount: 1, ProfileMessages: 10_000})
+	t.Chdir(w.Directory)
+	modelData, err := w.Model.Marshal()
+	testutil.NoError(t, err)
+	testutil.NoError(t, os.WriteFile("model", modelData, 0o600))
+	const explain = "explain --model model --captures captures --format json --timezone UTC"
+	for start, end := range map[string]string{"2027-01-08T00:00:02": "00:00:02.1", "00:00:02": "00:00:02.1", "00:00:05.9": "now"} {
+		testutil.NoError(t, os.WriteFile("queries", []byte(`{"start": "`+start+`", "end": "`+end+`"}`), 0o600))
+		status := map[bool]int{true: 3}[end == "now"]
+		runCommand(t, explain+" --queries queries", status, runCommand(t, explain+" --start "+start+" --end "+end, status, "traces"))
+	}
+	for line, expected := range map[string]string{
+		`{"end": "2027-01-08T00:00:02Z"}`:                                    "needs start and end",
+		`{"start": "00:00:02", "end": "00:00:03", "fields": {"route": 1.0}}`: "several spellings",
+	} {
+		testutil.NoError(t, os.WriteFile("queries", []byte(line), 0o600))
+		runCommand(t, explain+" --queries queries", 2, expected)
+	}
+}

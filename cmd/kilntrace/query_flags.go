@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -46,7 +47,11 @@ func (f *queryFlags) resolveQueries(findNow func() (time.Time, error)) (queries 
 		return nil, nil, fmt.Errorf("--timezone: %w", err)
 	}
 	if f.queriesPath != "" {
-		queries, f.lineNumbers, err = query.ReadQueries(f.queriesPath, timespec.Parser{Location: location, Reference: time.Now()})
+		times := timespec.Parser{Location: location, Reference: time.Now()}
+		if findNow != nil {
+			times.FindReference = sync.OnceValues(findNow)
+		}
+		queries, f.lineNumbers, err = query.ReadQueries(f.queriesPath, times)
 		return queries, location, err
 	}
 	if f.query.Fields, err = trace.ParseFields(f.fields); err != nil {

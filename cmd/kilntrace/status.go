@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"io"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,7 +23,11 @@ Coverage is of the latest five minutes of data, unless the time flags give a win
 		Args: cobra.NoArgs,
 	}
 	window.AddFlags(command.Flags(), timespec.DefaultRadius)
-	setReportAction(command, func(client *api.Client, ctx context.Context) (api.Status, error) {
+	var location *time.Location
+	setReportAction(command, func(client *api.Client, ctx context.Context) (_ api.Status, err error) {
+		if location, err = timespec.ParseLocation(window.Timezone); err != nil {
+			return api.Status{}, fmt.Errorf("--timezone: %w", err)
+		}
 		if !window.IsSet() {
 			return client.GetStatus(ctx, time.Time{}, time.Time{})
 		}
@@ -30,6 +36,8 @@ Coverage is of the latest five minutes of data, unless the time flags give a win
 			return api.Status{}, err
 		}
 		return client.GetStatus(ctx, time.Unix(0, span.Start), time.Unix(0, span.End))
-	}, statustext.WriteStatus)
+	}, func(output io.Writer, status api.Status) error {
+		return statustext.WriteStatusIn(output, status, location)
+	})
 	return command
 }

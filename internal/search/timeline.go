@@ -3,13 +3,20 @@ package search
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
 
 	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/engine/query"
 	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/model"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+	"kilntrace/internal/search/index"
 )
 
 // DefaultTimelineRadius is the half-width of a timeline given by Around alone.
@@ -18,6 +25,8 @@ const DefaultTimelineRadius = "2s"
 const (
 	defaultTimelineLength = "4s"
 	maxUnfilteredTimeline = 10 * time.Minute
+	// maxShortTimeline is the length up to which a timeline follows every message of its hosts before it filters.
+	maxShortTimeline = 10 * time.Second
 )
 
 // Timeline is the requests that reached one component, optionally with some field values. One may have changed the
@@ -41,7 +50,7 @@ type RelatedRequest struct {
 }
 
 // BuildTimeline uses the window, the component, the fields and the type of request. It selects on the
-// component's host, because the component itself may receive only hidden messages, and follows no message to another host.
+// component's hosts, because the component itself may receive only hidden messages, and follows no message to another host.
 func (s *Service) BuildTimeline(ctx context.Context, request Request, explain api.ExplainFunc) (*Timeline, error) {
 	if request.Component == "" {
 		return nil, input.Errorf("a timeline needs a component")
@@ -66,27 +75,116 @@ func (s *Service) BuildTimeline(ctx context.Context, request Request, explain ap
 	if !found {
 		return nil, input.Errorf("component %q is not in the deployment", request.Component)
 	}
-	query := trace.Query{
-		Start:   trace.Time(span.Start),
-		End:     trace.Time(span.End),
-		Host:    m.Deployment.Components[component].Host,
-		Type:    request.Type,
-		IsLocal: true,
-	}
-	if query.Fields, err = trace.ParseFields(request.Fields); err != nil {
+	selection := trace.Query{Start: trace.Time(span.Start), End: trace.Time(span.End), Type: request.Type}
+	if selection.Fields, err = trace.ParseFields(request.Fields); err != nil {
 		return nil, err
 	}
-	answer, err := explain(ctx, query, m.Version())
+	answers, err := selectVisits(ctx, m, component, selection, explain)
 	if err != nil {
 		return nil, err
 	}
-	if answer.Status == trace.Refused {
-		return nil, api.Errorf(http.StatusServiceUnavailable, "%s", answer.Reason)
+	merged := &trace.Answer{Status: trace.Complete, Missing: []trace.Missing{}}
+	for _, answer := range answers {
+		if answer.Status == trace.Refused {
+			return nil, api.Errorf(http.StatusServiceUnavailable, "%s", answer.Reason)
+		}
+		merged.Traces = append(merged.Traces, answer.Traces...)
+		for _, missing := range answer.Missing {
+			if merged.Status = trace.Partial; len(answers) == 1 || !slices.Contains(merged.Missing, missing) {
+				merged.Missing = append(merged.Missing, missing)
+			}
+		}
 	}
 	return &Timeline{
-		ModelVersion: answer.ModelVersion, Status: answer.Status, Start: query.Start, End: query.End, Missing: answer.Missing,
-		Component: request.Component, Relation: "related", Requests: listRelatedRequests(answer, request.Component),
+		ModelVersion: m.Version(), Status: merged.Status, Start: selection.Start, End: selection.End, Missing: merged.Missing,
+		Component: request.Component, Relation: "related", Requests: listRelatedRequests(merged, request.Component),
 	}, nil
+}
+
+// selectVisits returns the visits that pass the filters of selection on each host that may run component. For one without
+// a tap, or one that has no visit there and may have moved elsewhere, it adds the whole traces of its observed messages.
+func selectVisits(
+	ctx context.Context, m *model.Model, component deployment.ComponentIndex, selection trace.Query, explain api.ExplainFunc,
+) ([]*trace.Answer, error) {
+	filter, err := query.NewFilter(m, selection)
+	if err != nil {
+		return nil, err
+	}
+	local, length := selection, time.Duration(selection.End-selection.Start)
+	isHidden := hasHiddenName(m, selection)
+	if isHidden && length > maxUnfilteredTimeline {
+		return nil, input.Errorf("the type or a field of the filter is never on the wire, so the timeline is limited to %s", maxUnfilteredTimeline)
+	} else if isHidden || length <= maxShortTimeline {
+		local.Type, local.Fields = "", nil
+	}
+	site, name := m.Deployment, m.Deployment.Components[component].Name
+	hosts := slices.DeleteFunc(slices.Clone(site.ListComponentHosts(component)), func(host deployment.HostIndex) bool {
+		return !site.Hosts[host].IsCaptured()
+	})
+	answers := make([]*trace.Answer, len(hosts))
+	err = schedule.RunAll(ctx, len(hosts), len(hosts), func(ctx context.Context, position int) (err error) {
+		onHost := local
+		onHost.Host, onHost.IsLocal = site.Hosts[hosts[position]].Name, true
+		answers[position], err = explain(ctx, onHost, m.Version())
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	hasVisit := slices.ContainsFunc(answers, func(answer *trace.Answer) bool { return len(listRelatedRequests(answer, name)) > 0 })
+	for _, answer := range answers {
+		if local.Type != selection.Type || len(local.Fields) != len(selection.Fields) {
+			answer.Traces = slices.DeleteFunc(answer.Traces, func(visit trace.Trace) bool { return !hasMatchingStep(m, filter, &visit) })
+		}
+	}
+	lacksTap := len(hosts) < len(site.ListComponentHosts(component))
+	if hasVisit || !lacksTap && length > maxShortTimeline {
+		return answers, nil
+	}
+	selection.Component = name
+	elsewhere, err := explain(ctx, selection, m.Version())
+	if err == nil && (lacksTap || len(elsewhere.Traces) > 0) {
+		answers = append(answers, elsewhere)
+	}
+	return answers, err
+}
+
+// hasHiddenName reports whether the type of selection, or every type with one of its fields, is never on the wire.
+func hasHiddenName(m *model.Model, selection trace.Query) bool {
+	for name := range selection.Fields {
+		if !slices.ContainsFunc(m.Types, func(other wire.Type) bool { return other.FindField(name) >= 0 && !index.IsHiddenType(m, other.Name) }) {
+			return true
+		}
+	}
+	return selection.Type != "" && index.IsHiddenType(m, selection.Type)
+}
+
+// hasMatchingStep reports whether an observed or a hidden step of visit passes filter.
+func hasMatchingStep(m *model.Model, filter *query.Filter, visit *trace.Trace) bool {
+	return slices.ContainsFunc(trace.NewTree(visit).Nodes, func(node *trace.Node) bool {
+		if node.Step == nil {
+			return false
+		}
+		var call *wire.Message
+		if node.Step.Kind == trace.KindReply && node.Parent != nil && node.Parent.Step != nil {
+			call = convertStep(m, node.Parent.Step)
+		}
+		return filter.MatchContent(convertStep(m, node.Step), call)
+	})
+}
+
+// convertStep returns a message with the type and the fields of step.
+func convertStep(m *model.Model, step *trace.Step) *wire.Message {
+	message := &wire.Message{}
+	message.Type, _ = m.FindType(step.Type)
+	for _, field := range getType(m, message.Type).Fields {
+		var value wire.Value
+		if printed, found := step.Fields[field.Name]; found {
+			value, _ = field.ParseValue(fmt.Sprint(printed)) // a value that does not parse is absent
+		}
+		message.Fields = append(message.Fields, value)
+	}
+	return message
 }
 
 func listRelatedRequests(answer *trace.Answer, component string) []RelatedRequest {

@@ -33,6 +33,17 @@ type Parser struct {
 	Location *time.Location
 	// Reference is "now". A time of day without a date is its latest occurrence at or before Reference.
 	Reference time.Time
+	// FindReference, if set, replaces Reference. It is called only for a time that needs it.
+	FindReference func() (time.Time, error)
+
+	isForward bool // a time of day is its first occurrence at or after Reference
+}
+
+func (p Parser) getReference() (time.Time, error) {
+	if p.FindReference != nil {
+		return p.FindReference()
+	}
+	return p.Reference, nil
 }
 
 // ParseTime accepts RFC 3339; the same with a space, without seconds, without an offset or in ISO 8601
@@ -40,7 +51,7 @@ type Parser struct {
 // and "now". A local time that a clock change skips or repeats is an error.
 func (p Parser) ParseTime(text string) (time.Time, error) {
 	if isNow(text) {
-		return p.Reference, nil
+		return p.getReference()
 	}
 	normalized := strings.ToUpper(strings.TrimSpace(text))
 	var parsed time.Time
@@ -56,6 +67,14 @@ func (p Parser) ParseTime(text string) (time.Time, error) {
 		return time.Time{}, input.Errorf("time %q is outside the years %d to %d", text, minYear, maxYear)
 	}
 	return parsed, nil
+}
+
+// ParseEnd is ParseTime for the end of a window. An end without a date is its first occurrence from start on.
+func (p Parser) ParseEnd(text string, start time.Time) (time.Time, error) {
+	if !isNow(text) {
+		p = Parser{Location: p.Location, Reference: start, isForward: true}
+	}
+	return p.ParseTime(text)
 }
 
 func isNow(text string) bool { return strings.EqualFold(strings.TrimSpace(text), "now") }
@@ -78,7 +97,11 @@ func (p Parser) parseCalendarTime(text, normalized string) (time.Time, error) {
 		return time.Time{}, input.Errorf("time %q has an hour, minute or second out of range", text)
 	}
 	if match[1] == "" {
-		return resolveWallTime(text, p.findLatestWallTime(timeOfDay, location), location)
+		reference, err := p.getReference()
+		if err != nil {
+			return time.Time{}, err
+		}
+		return resolveWallTime(text, findWallTime(reference, timeOfDay, location, p.isForward), location)
 	}
 	month := time.Month(parseDigits(match[2]))
 	date := time.Date(parseDigits(match[1]), month, parseDigits(match[3]), 0, 0, 0, 0, time.UTC)
@@ -102,19 +125,25 @@ func parseTimeOfDay(hourText, minuteText, secondText, fraction, meridiem string)
 	return time.Duration(hour*3600+minute*60+second)*time.Second + time.Duration(parseFraction(fraction)), valid
 }
 
-// findLatestWallTime returns the last wall clock reading of timeOfDay up to p.Reference, labelled as UTC.
-func (p Parser) findLatestWallTime(timeOfDay time.Duration, location *time.Location) time.Time {
-	reference := p.Reference.UTC().Add(getOffset(p.Reference, location))
-	wallTime := reference.Truncate(24 * time.Hour).Add(timeOfDay)
-	if wallTime.After(reference) {
-		return wallTime.AddDate(0, 0, -1)
+// findWallTime returns the last wall clock reading of timeOfDay up to reference, or with isForward the first from it on,
+// labelled as UTC. It compares instants, since the readings are not in order when the clocks move back.
+func findWallTime(reference time.Time, timeOfDay time.Duration, location *time.Location, isForward bool) time.Time {
+	direction := -1
+	if isForward {
+		direction = 1
 	}
-	return wallTime
+	reading := reference.UTC().Add(getOffset(reference, location))
+	wallTime := reading.Truncate(24 * time.Hour).Add(timeOfDay)
+	instants := listInstants(wallTime, location)
+	if slices.ContainsFunc(instants, func(instant time.Time) bool { return instant.Compare(reference) != -direction }) ||
+		len(instants) == 0 && wallTime.Compare(reading) != -direction {
+		return wallTime
+	}
+	return wallTime.AddDate(0, 0, direction)
 }
 
-// resolveWallTime returns the only instant at which the clocks of location read wallTime.
-func resolveWallTime(text string, wallTime time.Time, location *time.Location) (time.Time, error) {
-	var instants []time.Time
+// listInstants returns the instants at which the clocks of location read wallTime.
+func listInstants(wallTime time.Time, location *time.Location) (instants []time.Time) {
 	for _, days := range []int{-2, 0, 2} {
 		offset := getOffset(wallTime.AddDate(0, 0, days), location)
 		instant := wallTime.Add(-offset).In(location)
@@ -122,6 +151,12 @@ func resolveWallTime(text string, wallTime time.Time, location *time.Location) (
 			instants = append(instants, instant)
 		}
 	}
+	return instants
+}
+
+// resolveWallTime returns the only instant at which the clocks of location read wallTime.
+func resolveWallTime(text string, wallTime time.Time, location *time.Location) (time.Time, error) {
+	instants := listInstants(wallTime, location)
 	switch len(instants) {
 	case 0:
 		return time.Time{}, input.Errorf("time %q does not exist in %s: the clocks moved forward over it on %s",
@@ -145,7 +180,7 @@ func ParseLocation(name string) (*time.Location, error) {
 	normalized := strings.ToUpper(name)
 	switch normalized {
 	case "", "LOCAL":
-		return time.Local, nil
+		return loadSystemLocation(), nil
 	case "Z", "UTC", "GMT":
 		return time.UTC, nil
 	}

@@ -67,11 +67,7 @@ func (w *Window) resolveBounds(parser Parser) (start, end time.Time, err error) 
 	if start, err = parser.ParseTime(w.Start); err != nil {
 		return start, end, fmt.Errorf("--start: %w", err)
 	}
-	if !isNow(w.End) {
-		// An end without a date is its first occurrence from the start on.
-		parser.Reference = start.In(parser.Location).AddDate(0, 0, 1).Add(-1)
-	}
-	if end, err = parser.ParseTime(w.End); err != nil {
+	if end, err = parser.ParseEnd(w.End, start); err != nil {
 		return start, end, fmt.Errorf("--end: %w", err)
 	}
 	if !end.After(start) {

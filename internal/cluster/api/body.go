@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"slices"
 
@@ -50,6 +51,9 @@ func ReadBody(w http.ResponseWriter, r *http.Request, maxSize int64) ([]byte, er
 	if r.ContentLength <= maxSize {
 		body, err := readAll(http.MaxBytesReader(w, r.Body, maxSize), r.ContentLength)
 		if _, exceeded := errors.AsType[*http.MaxBytesError](err); !exceeded {
+			if _, isTransport := errors.AsType[net.Error](err); err != nil && !isTransport && len(r.TransferEncoding) > 0 {
+				return nil, input.Errorf("request body: %w", err) // its chunks are malformed
+			}
 			return body, err
 		}
 	}

@@ -95,6 +95,11 @@ func (s *Session) ExecutePlan(ctx context.Context, plan *Plan, limits Limits) (*
 			return nil, err
 		}
 	}
+	if plan.Query.IsLocal && plan.filter.acceptsAll() {
+		if err := s.selectRecovered(ctx, plan, scans.scans, &selected); err != nil {
+			return nil, err
+		}
+	}
 	cost.SelectedCount, cost.IsSelected = len(selected.probes), true
 	if err := s.admitCost(ctx, limits, cost); err != nil {
 		return nil, err

@@ -69,20 +69,18 @@ func parseQuery(line []byte, times timespec.Parser) (query trace.Query, err erro
 	if _, err := decoder.Token(); err != io.EOF {
 		return query, errors.New("text follows the query; expected one JSON object on each line")
 	}
-	if query.Start, err = parseTime(parsed.Start, times); err != nil {
-		return query, fmt.Errorf("start: %w", err)
-	}
-	if query.End, err = parseTime(parsed.End, times); err != nil {
-		return query, fmt.Errorf("end: %w", err)
+	if (parsed.Start == nil) != (parsed.End == nil) {
+		return query, errors.New("a query needs start and end, or a trace id")
+	} else if parsed.Start != nil { // each is a string or a number
+		start, err := times.ParseTime(fmt.Sprint(parsed.Start))
+		if err != nil {
+			return query, fmt.Errorf("start: %w", err)
+		}
+		end, err := times.ParseEnd(fmt.Sprint(parsed.End), start)
+		if err != nil {
+			return query, fmt.Errorf("end: %w", err)
+		}
+		query.Start, query.End = trace.Time(start.UnixNano()), trace.Time(end.UnixNano())
 	}
 	return query, query.Validate()
-}
-
-// parseTime converts a JSON string or number. An absent value yields 0.
-func parseTime(value any, times timespec.Parser) (trace.Time, error) {
-	if value == nil {
-		return 0, nil
-	}
-	parsed, err := times.ParseTime(fmt.Sprint(value))
-	return trace.Time(parsed.UnixNano()), err
 }

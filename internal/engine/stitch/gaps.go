@@ -21,8 +21,10 @@ func (t *tree) getDelivery(n *node) string {
 	if n.hasObservedEffect || !t.hasTap(n.to.host) || n.receiver != nil && !n.receiver.Event.DeliveryUnknown {
 		return ""
 	}
-	if _, captured := findCaptureTime(n.receiver, n.sender); captured || n.sender.isAcknowledged {
+	if _, captured := findCaptureTime(n.receiver, n.sender); captured || n.sender != nil && n.sender.isAcknowledged {
 		return ""
+	} else if n.sender == nil { // the trace is restricted to the receiver's tap
+		return trace.UnknownDelivery
 	}
 	call := n
 	if n.parent != nil && n.parent.reply == n {

@@ -3,6 +3,7 @@ package trace
 import (
 	"encoding/json"
 	"fmt"
+	"strconv"
 	"strings"
 
 	"kilntrace/internal/base/input"
@@ -65,6 +66,9 @@ func (f *FieldFilters) UnmarshalJSON(data []byte) error {
 			}
 		} else if first != '-' && (first < '0' || first > '9') {
 			return fmt.Errorf("field %q must be a number or a string", name)
+		} else if number, err := strconv.ParseFloat(text, 64); strings.ContainsAny(text, ".eE") &&
+			(err != nil || strconv.FormatFloat(number, 'f', -1, 64) != text) { // a text field compares the spelling
+			return fmt.Errorf("field %q: the number %s has several spellings; give an integer, or the exact text as a string", name, text)
 		}
 		(*f)[name] = text
 	}

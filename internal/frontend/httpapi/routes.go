@@ -15,6 +15,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/engine/query"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/frontend/export"
 	"kilntrace/internal/frontend/render/describe"
@@ -31,6 +32,8 @@ const (
 )
 
 const searchTimeout = 9 * time.Second
+
+var errTimelineTimeout = query.Refusef("the timeline did not finish within %s; narrow the window", searchTimeout)
 
 type server struct {
 	node    search.Node
@@ -117,8 +120,14 @@ func (s *server) serveSearch(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *server) serveTimeline(w http.ResponseWriter, r *http.Request) error {
+	ctx := r.Context()
+	if s.search.Cluster != nil { // a timeline can take several queries
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, searchTimeout, errTimelineTimeout)
+		defer cancel()
+	}
 	return serveRequest(w, r, func(request search.Request) (any, error) {
-		return s.search.BuildTimeline(r.Context(), request, s.explain)
+		return s.search.BuildTimeline(ctx, request, s.explain)
 	})
 }
 

@@ -33,8 +33,8 @@ func (f Filter) Validate(m *model.Model) error {
 	return err
 }
 
-// isHiddenType reports whether rules send the type with the given name, and only to components on their own host.
-func isHiddenType(m *model.Model, name string) bool {
+// IsHiddenType reports whether rules send the type with the given name, and only to components on their own host.
+func IsHiddenType(m *model.Model, name string) bool {
 	isSent := false
 	for index := range m.Rules {
 		rule := &m.Rules[index]
@@ -46,7 +46,7 @@ func isHiddenType(m *model.Model, name string) bool {
 				continue
 			}
 			isSent = true
-			if step.Operation == model.Reply && !isHiddenType(m, rule.Trigger) ||
+			if step.Operation == model.Reply && !IsHiddenType(m, rule.Trigger) ||
 				step.Operation != model.Reply && crossesHosts(m.Deployment, rule.Class, step.To) {
 				return false
 			}
@@ -129,7 +129,7 @@ func newMatcher(m *model.Model, filter Filter) (*matcher, error) {
 	}
 	result.component, _ = m.Deployment.FindComponent(filter.Component)
 	result.typeIndex, _ = m.FindType(filter.Type)
-	result.isTypeHidden = result.typeIndex >= 0 && isHiddenType(m, filter.Type)
+	result.isTypeHidden = result.typeIndex >= 0 && IsHiddenType(m, filter.Type)
 	result.isComponentHidden = result.component >= 0 && isHidden(m, result.component)
 	var found bool
 	if result.responsible, found = m.Deployment.FindComponent(filter.Responsible); !found && filter.Responsible != "" {

@@ -24,6 +24,12 @@ const idleThreshold = 5 * time.Second
 
 // WriteStatus prints the collectors and hosts of status.
 func WriteStatus(output io.Writer, status api.Status) error {
+	return WriteStatusIn(output, status, time.UTC)
+}
+
+// WriteStatusIn is WriteStatus with the times in location.
+func WriteStatusIn(output io.Writer, status api.Status, location *time.Location) error {
+	formatTime := func(value time.Time) string { return formatTimeIn(value, location) }
 	table := newTable(output)
 	catalog, model := "catalog current", "no model published"
 	if !status.CatalogCurrent {
@@ -173,11 +179,13 @@ func (t table) addRow(cells ...any) {
 	fmt.Fprintln(t, strings.Join(texts, "\t"))
 }
 
-func formatTime(value time.Time) string {
+func formatTime(value time.Time) string { return formatTimeIn(value, time.UTC) }
+
+func formatTimeIn(value time.Time, location *time.Location) string {
 	if value.IsZero() {
 		return ""
 	}
-	return value.UTC().Format("2006-01-02T15:04:05.000Z")
+	return value.In(location).Format("2006-01-02T15:04:05.000Z07:00")
 }
 
 func formatSize(size int64) string { return humanize.Bytes(uint64(max(size, 0))) }
