@@ -12,6 +12,7 @@ import (
 
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/engine/query"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/frontend/cli"
 	"kilntrace/internal/frontend/export"
@@ -122,7 +123,9 @@ func (f *exportFlags) answerQueries(
 
 func (f *exportFlags) writeFile(command *cobra.Command, format export.Format, subject *export.Subject) error {
 	digest, err := format.WriteFile(command.Context(), f.path, subject, f.replace)
-	if err != nil {
+	if refusal, isRefusal := errors.AsType[*query.Refusal](err); isRefusal {
+		return reportRefusal(command, refusal.Error())
+	} else if err != nil {
 		return err
 	}
 	fmt.Fprintf(command.OutOrStdout(), "Wrote %s (%s): %s\nSHA-256 %s\n", render.Escape(f.path), format.Name,

@@ -78,6 +78,7 @@ func TestInvestigation(t *testing.T) {
 		exported := strings.Fields(runCommand(t, "export --force --output incident"+selection, 0, "(bundle): 1 trace, status complete"))
 		runCommand(t, "verify incident --sha256 "+exported[len(exported)-1], 0, "Recomputed byte for byte")
 
+		runCommand(t, "export --force --output day --type RouteRefused --around 2027-01-08T00:00Z --radius 12h"+source, 3, "status partial")
 		runCommand(t, "search --around 2027-01-08T00:00Z"+source, 3, "not_captured")
 		runCommand(t, "search --around 2026-10-25T02:30 --timezone Europe/Berlin"+source, 2, "occurred twice")
 		runCommand(t, "search --field reason=Misspelt"+source, 2, "OpposingRouteLocked")

@@ -94,7 +94,9 @@ func (s *fileServer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	s.mux.ServeHTTP(w, r)
+	if err := api.ServeWellFormed(w, r, s.mux); err != nil {
+		api.WriteError(w, err)
+	}
 }
 
 func (s *fileServer) close() {

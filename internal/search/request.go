@@ -48,7 +48,8 @@ func (r *Request) mapParameters() map[string]*string {
 	return map[string]*string{
 		"start": &r.Start, "end": &r.End, "around": &r.Around, "radius": &r.Radius, "since": &r.Since, "timezone": &r.Timezone,
 		"kind": &r.Kinds, "host": &r.Host, "component": &r.Component, "responsible": &r.Responsible, "type": &r.Type,
-		"cause": &r.Cause, "cause_component": &r.CauseComponent, "model_version": &r.ModelVersion, "cursor": &r.Cursor,
+		"cause": &r.Cause, "cause_component": &r.CauseComponent, "cause_outcome": &r.CauseOutcome,
+		"model_version": &r.ModelVersion, "cursor": &r.Cursor,
 	}
 }
 

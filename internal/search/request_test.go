@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 )
 
@@ -40,6 +41,18 @@ func FuzzParseRequest(f *testing.F) {
 		parameters, _ = url.ParseQuery(request.Encode())
 		if again, err := ParseRequest(parameters); err != nil || !reflect.DeepEqual(again, request) {
 			t.Fatalf("%q reads as %+v, and its encoding as %+v: %v", text, request, again, err)
+		}
+	})
+}
+
+func TestDefaultWindowKeepsTheTimeThatASlightlyCutCaptureLacks(t *testing.T) {
+	testutil.ExpectFailure(t, "9.4", func(t testing.TB) {
+		const millisecond = int64(time.Millisecond)
+		extents := map[string]timeline.Range{
+			"a": {End: 6000 * millisecond}, "b": {End: 5999 * millisecond}, "c": {End: 5998 * millisecond}, "cut": {End: 5940 * millisecond},
+		}
+		if window := chooseDefaultWindow(extents, time.Now()); window.End < extents["c"].End {
+			t.Errorf("the window ends at %d, expected the end of the whole captures", window.End)
 		}
 	})
 }

@@ -154,7 +154,7 @@ func (c *Client) Do(request *http.Request) (*http.Response, error) {
 }
 
 func (c *Client) sendOnce(request *http.Request) (*http.Response, error) {
-	if isQueryPath(request.URL.Path) {
+	if isQueryPath(request.URL.Path) || c.isInteractive(request) {
 		return c.sendQuery(request)
 	}
 	return c.sendRequest(request)

@@ -19,13 +19,13 @@ func GuardOrigin(next http.Handler) http.Handler {
 		if err := protection.Check(r); err != nil {
 			return Errorf(http.StatusForbidden, "%v", err)
 		}
-		return serveWellFormed(w, r, next)
+		return ServeWellFormed(w, r, next)
 	})
 }
 
-// serveWellFormed refuses a malformed query string, of which url.URL.Query would silently drop parameters. It also gives
+// ServeWellFormed refuses a malformed query string, of which url.URL.Query would silently drop parameters. It also gives
 // the refusals of an http.ServeMux the form of an Error.
-func serveWellFormed(w http.ResponseWriter, r *http.Request, next http.Handler) error {
+func ServeWellFormed(w http.ResponseWriter, r *http.Request, next http.Handler) error {
 	if _, err := url.ParseQuery(r.URL.RawQuery); err != nil {
 		return input.Errorf("query string: %w; percent-encode each semicolon and percent sign", err)
 	}

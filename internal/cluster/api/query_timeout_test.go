@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bufio"
 	"context"
 	"io"
 	"net"
@@ -35,4 +36,30 @@ func TestQueryEndsWhenCollectorIsPaused(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestCommandWaitsOnlyWhileTheCollectorAnswersProbes(t *testing.T) {
+	const pauseDelay = 20 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		transport := &http.Transport{DisableKeepAlives: true, DialContext: func(context.Context, string, string) (net.Conn, error) {
+			local, remote := net.Pipe()
+			go func() {
+				defer remote.Close()
+				request, err := http.ReadRequest(bufio.NewReader(remote))
+				if err == nil && request.URL.Path == RosterPath && time.Since(start) < pauseDelay {
+					io.WriteString(remote, "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
+				}
+				io.Copy(io.Discard, remote)
+			}()
+			return local, nil
+		}}
+		client := &Client{address: "127.0.0.1:7400", scheme: "http", http: &http.Client{Transport: transport}}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err := client.Call(ctx, http.MethodGet, StatusPath, nil)
+		if elapsed := time.Since(start); err == nil || elapsed < pauseDelay || elapsed > pauseDelay+10*time.Second {
+			t.Errorf("error %v after %s, expected one within 10 s of the pause", err, elapsed)
+		}
+	})
 }

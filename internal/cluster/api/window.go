@@ -64,6 +64,19 @@ func (c *Client) ReadWindow(ctx context.Context, host string, span timeline.Rang
 	return window.Decode()
 }
 
+// UncoveredPath is the route that lists, from the catalog alone, the time of one host without a capture.
+const UncoveredPath = "/api/v1/uncovered"
+
+// ListUncovered implements query.CoverageLister for the whole cluster. A collector of an earlier release lists nothing.
+func (c *Client) ListUncovered(ctx context.Context, host string, span timeline.Range) (uncovered []timeline.Missing, err error) {
+	span.End = min(span.End, timeline.MaxTime)
+	err = c.CallJSON(ctx, http.MethodGet, UncoveredPath+"?"+EncodeHostRange(host, span).Encode(), nil, &uncovered)
+	if GetStatusCode(err) == http.StatusNotFound {
+		return nil, nil
+	}
+	return uncovered, err
+}
+
 // ReadSegments returns the segments of host, of any epoch, that overlap span and are on this collector's disk.
 func (c *Client) ReadSegments(ctx context.Context, host string, span timeline.Range) ([][]byte, error) {
 	return c.FetchSegments(ctx, SegmentsPath, EncodeHostRange(host, span), new(any))

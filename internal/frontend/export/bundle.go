@@ -116,7 +116,7 @@ func explainQueries(ctx context.Context, m *model.Model, source capture.Source, 
 		if answers[index], err = engine.Explain(ctx, current); err != nil {
 			return nil, err
 		} else if answers[index].Status == trace.Refused {
-			return nil, fmt.Errorf("query %d was refused: %s", index+1, answers[index].Reason)
+			return nil, query.Refusef("query %d was refused: %s", index+1, answers[index].Reason)
 		}
 	}
 	return answers, nil

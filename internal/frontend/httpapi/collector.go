@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/collector"
 	"kilntrace/internal/cluster/collector/derived"
 	"kilntrace/internal/cluster/coordinator"
@@ -38,6 +39,7 @@ func Attach(ctx context.Context, node *collector.Node, queries *coordinator.Coor
 	RegisterRoutes(func(pattern string, handler http.Handler) {
 		node.Handle(pattern, credentials.Reader, handler)
 	}, source, service, queries.Explain)
+	node.Handle("GET "+api.UncoveredPath, credentials.Reader, api.NewResultHandler(source.serveUncovered))
 	node.Metrics().MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "kilntrace_search_queued_blocks", Help: "Blocks of the search index that await a background build.",
 	}, func() float64 { return float64(service.CountQueuedBlocks()) }))
@@ -71,6 +73,17 @@ func (n searchNode) ListExpired(ctx context.Context, host string, span timeline.
 		}
 	}
 	return expired
+}
+
+func (n searchNode) serveUncovered(r *http.Request) ([]timeline.Missing, error) {
+	span, err := api.ParseRange(r.URL.Query())
+	if err == nil {
+		err = n.SyncCatalog(r.Context())
+	}
+	if err != nil {
+		return nil, err
+	}
+	return n.ListUncovered(r.Context(), r.URL.Query().Get("host"), span)
 }
 
 // derivedEntries is a search.EntryStore whose entries are replicated and expired with their segments.

@@ -14,7 +14,9 @@ func RegisterProxyRoutes(handle func(pattern string, handler http.Handler), clie
 	web.RegisterRoutes(handle)
 	forwardRequest := api.HandlerFunc(func(w http.ResponseWriter, r *http.Request) error {
 		response, err := client.Send(r.Context(), http.MethodGet, r.URL.RequestURI(), nil)
-		if err != nil {
+		if err != nil && api.ChooseStatusCode(err) == http.StatusInternalServerError && api.GetStatusCode(err) == 0 {
+			return api.Errorf(http.StatusServiceUnavailable, "%v", err)
+		} else if err != nil {
 			return err
 		}
 		defer response.Body.Close()

@@ -5,6 +5,7 @@ package httpapi
 import (
 	"bytes"
 	"context"
+	"errors"
 	"math"
 	"mime"
 	"net/http"
@@ -58,6 +59,8 @@ type Site struct {
 	ModelVersion  string     `json:"model_version"`
 	Start         trace.Time `json:"start,omitzero"` // the median over the hosts, like End
 	End           trace.Time `json:"end,omitzero"`
+	EarliestStart trace.Time `json:"earliest_start,omitzero"` // of any host, like LatestEnd
+	LatestEnd     trace.Time `json:"latest_end,omitzero"`
 	CapturedHosts []string   `json:"captured_hosts"`
 	Components    []string   `json:"components"`
 	Types         []string   `json:"types"`
@@ -86,7 +89,13 @@ func (s *server) serveSite(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	site := DescribeSite(m)
-	site.Start, site.End = findMedianExtent(s.node.GetExtents(r.Context()))
+	extents := s.node.GetExtents(r.Context())
+	site.Start, site.End = findMedianExtent(extents)
+	var hull timeline.Range
+	for _, extent := range extents {
+		hull = hull.Hull(extent)
+	}
+	site.EarliestStart, site.LatestEnd = trace.Time(hull.Start), trace.Time(hull.End)
 	api.WriteJSON(w, site)
 	return nil
 }
@@ -188,11 +197,16 @@ func (s *server) serveExport(w http.ResponseWriter, r *http.Request, query trace
 
 // buildExport returns the whole file, so that an error never ends as a truncated download.
 func (s *server) buildExport(ctx context.Context, format export.Format, subject *export.Subject) ([]byte, error) {
-	if err := s.exports.Acquire(ctx, 1); err != nil {
-		return nil, err
+	waitCtx, cancel := context.WithTimeout(ctx, searchTimeout)
+	defer cancel()
+	if err := s.exports.Acquire(waitCtx, 1); err != nil {
+		return nil, api.Errorf(http.StatusServiceUnavailable, "other exports are running: %v", err)
 	}
 	defer s.exports.Release(1) // also after a panic, from which net/http recovers
 	var file bytes.Buffer
 	err := format.Write(ctx, &file, subject)
+	if refusal, isRefusal := errors.AsType[*query.Refusal](err); isRefusal {
+		return nil, api.Errorf(http.StatusServiceUnavailable, "%v", refusal)
+	}
 	return file.Bytes(), err
 }

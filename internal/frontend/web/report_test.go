@@ -139,3 +139,43 @@ func TestReportStatesOneCauseForASharedCall(t *testing.T) {
 	browser.WaitForText(".details", "OriginLampFailed (in another trace)")
 	browser.WaitForText(".details", "Cause confidence95%")
 }
+
+func TestReportOfAPartialAnswerConfirmsNoSuccess(t *testing.T) {
+	answer, _ := tracetest.NewRefusal()
+	answer.Traces[0].Cause, answer.Selected = nil, nil
+	answer.Status, answer.Missing = trace.Partial, []trace.Missing{{Host: "a", Start: tracetest.Start, End: tracetest.Start + 1, Reason: "expired"}}
+	openReport(t, answer).WaitForText("h1", "No failure can be confirmed")
+}
+
+func TestReportSaysThatTheNetworkLostAReply(t *testing.T) {
+	answer, _ := tracetest.NewRefusal()
+	steps := answer.Traces[0].Steps
+	call, reply := &steps[0], &steps[len(steps)-1]
+	call.Failure, call.Outcome, call.Cause = true, trace.Timeout, call.ID
+	reply.Delivery, reply.ReceiveTime = trace.NotDelivered, 0
+	answer.Selected = []trace.Selection{{Trace: answer.Traces[0].ID, Steps: []string{call.ID}}}
+	browser := openReport(t, answer)
+	browser.WaitForText("h1", "timed out; the network did not deliver its reply")
+	browser.Do(chromedp.Focus("[name=layout]"), chromedp.KeyEvent(kb.ArrowDown))
+	browser.WaitForText("#node-s1 text", "reply not delivered")
+}
+
+func TestReportCountsTimeFromALostRoot(t *testing.T) {
+	answer, _ := tracetest.NewRefusal()
+	current := &answer.Traces[0]
+	start := current.Steps[0].SendTime - 4e6
+	current.Gaps = append(current.Gaps, trace.Gap{ID: "g9", Reason: trace.CaptureLoss, Start: start, End: start + 1})
+	current.Steps[0].Parent = new("g9")
+	openReport(t, answer).WaitForText("#node-s1 .offset", "4.000")
+}
+
+func TestReportControls(t *testing.T) {
+	answer, _ := tracetest.NewRefusal()
+	browser := openReport(t, answer)
+	browser.WaitForText(".details > dl", "Confidence") // of an inferred step
+	browser.Click("[name=observed]")
+	browser.WaitForText(".details .badges", "observed")
+	browser.Click("[name=observed]")
+	browser.Do(chromedp.KeyEvent(kb.Tab), chromedp.Focus("[name=scope]"), chromedp.KeyEvent(kb.ArrowRight))
+	browser.WaitForText(".row-count", "8 of 8 shown")
+}

@@ -141,6 +141,8 @@ export interface Site {
   model_version: string;
   start?: string;
   end?: string;
+  earliest_start?: string;
+  latest_end?: string;
   captured_hosts: string[];
   components: string[];
   types: string[];
@@ -245,11 +247,13 @@ export interface TraceTree {
 
 /** The shareable state of a trace view. The names and values are those of the link's parameters. */
 export type ViewState = Record<
-  "step" | "scope" | "layout" | "order" | "zoom" | "observed" | "details" | "rows" | "top",
+  "step" | "steps" | "scope" | "layout" | "order" | "zoom" | "observed" | "details" | "rows" | "top",
   string
 >;
 
 export interface TraceViewOptions {
+  /** The answer lacks some coverage, so the trace may lack a failure. */
+  isPartial?: boolean;
   timeZone: string;
   /** The initial ViewState. */
   parameters: URLSearchParams;

@@ -22,7 +22,10 @@ type Filter struct {
 	Type        string
 	// Cause is the type of the origin, or of the call to which that replies. CauseComponent is Cause.Component.
 	Cause, CauseComponent string
-	Fields                []string // NAME=VALUE, as in a query
+	// CauseOutcome is one of OutcomeNames, or unresolvedName. With it, the three members select exactly one Cause, so an
+	// empty name is one that is unknown.
+	CauseOutcome string
+	Fields       []string // NAME=VALUE, as in a query
 	// ExcludesAll selects nothing, whatever the other members.
 	ExcludesAll bool
 }
@@ -111,6 +114,8 @@ type matcher struct {
 	fields         *query.Filter // nil without field filters
 	// A type or a component that the model never puts on the wire also selects the findings whose hidden origin it is.
 	isTypeHidden, isComponentHidden bool
+	isTypeUnknown                   bool // only findings without a described type match
+	causeOutcome                    string
 }
 
 func newMatcher(m *model.Model, filter Filter) (*matcher, error) {
@@ -118,7 +123,13 @@ func newMatcher(m *model.Model, filter Filter) (*matcher, error) {
 	if err != nil {
 		return nil, err
 	}
-	result := &matcher{site: m.Deployment}
+	result := &matcher{site: m.Deployment, causeOutcome: filter.CauseOutcome}
+	if _, found := m.FindType(filter.Type); !found && filter.Type == trace.UnknownType {
+		filter.Type, result.isTypeUnknown = "", true
+	}
+	if filter.CauseOutcome != unresolvedName && !slices.Contains(OutcomeNames[:], filter.CauseOutcome) {
+		return nil, input.Errorf("cause outcome %q is not one of %s%s", filter.CauseOutcome, strings.Join(OutcomeNames[:], ", "), unresolvedName)
+	}
 	if _, err := query.NewFilter(m, trace.Query{Component: filter.Component, Type: filter.Type, Fields: fields}); err != nil {
 		return nil, err
 	}
@@ -156,6 +167,15 @@ func newMatcher(m *model.Model, filter Filter) (*matcher, error) {
 	return result, nil
 }
 
+const unresolvedName = "unresolved"
+
+func (c *Cause) getOutcomeName() string {
+	if c.IsUnresolved {
+		return unresolvedName
+	}
+	return OutcomeNames[c.Outcome]
+}
+
 // hasType reports whether typeIndex is that of the origin, or of the call to which it replies.
 func (c *Cause) hasType(typeIndex wire.TypeIndex) bool {
 	return typeIndex == c.Type || typeIndex == c.CallType
@@ -164,7 +184,10 @@ func (c *Cause) hasType(typeIndex wire.TypeIndex) bool {
 // matchGroup reports whether some findings of group may match, and whether all of them do.
 func (m *matcher) matchGroup(group Group) (matchesSome, matchesAll bool) {
 	cause := &group.Cause
-	hasType := m.typeIndex < 0 || m.typeIndex == group.Type
+	if m.causeOutcome != "" && (cause.getOutcomeName() != m.causeOutcome || cause.Type != m.causeType || cause.Component != m.causeComponent) {
+		return false, false
+	}
+	hasType := m.typeIndex < 0 && !m.isTypeUnknown || m.typeIndex == group.Type
 	matchesSome = !m.excludedKinds[group.Kind] && (hasType || m.isTypeHidden && cause.hasType(m.typeIndex)) &&
 		(m.responsible < 0 || m.responsible == group.Component) && (m.causeType < 0 || cause.hasType(m.causeType)) &&
 		(m.causeComponent < 0 || m.causeComponent == cause.Component)

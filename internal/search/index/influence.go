@@ -90,7 +90,7 @@ func (m *matcher) mayMatch(subject Subject) bool {
 	}
 	group, relaxed := subject.Group, *m
 	if group.Kind == Failure {
-		relaxed.causeType, relaxed.causeComponent = -1, -1
+		relaxed.causeType, relaxed.causeComponent, relaxed.causeOutcome = -1, -1, ""
 		if m.isTypeHidden {
 			relaxed.typeIndex = -1
 		}

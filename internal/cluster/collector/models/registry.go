@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -18,7 +19,10 @@ import (
 	"kilntrace/internal/model"
 )
 
-const maxCachedModels = 4
+const (
+	maxCachedModels           = 4
+	maxConcurrentPublications = 8
+)
 
 // Registry is a collector's only cache of models. It is safe for concurrent use.
 type Registry struct {
@@ -28,7 +32,8 @@ type Registry struct {
 	// statedVersions maps the published version of each model that was ever looked up by another version to its
 	// model.Model.ListVersions.
 	statedVersions sync.Map
-	publishMutex   sync.Mutex // bounds the memory of concurrent publications
+	publishMutex   sync.Mutex   // lets one publication at a time be parsed
+	publishCount   atomic.Int32 // of the publications in progress, each of which holds its body
 }
 
 // Loaded is a parsed model with the values that were built from it. They leave the cache together.

@@ -22,12 +22,16 @@ func (r *Registry) ServePublish(w http.ResponseWriter, request *http.Request) er
 	if err != nil {
 		return err
 	}
-	r.publishMutex.Lock()
-	defer r.publishMutex.Unlock()
+	defer r.publishCount.Add(-1)
+	if r.publishCount.Add(1) > maxConcurrentPublications {
+		return api.Errorf(http.StatusServiceUnavailable, "%d other publications are in progress", maxConcurrentPublications)
+	}
 	data, err := api.ReadBody(w, request, api.MaxModelSize)
 	if err != nil {
 		return err
 	}
+	r.publishMutex.Lock() // only now, since a client can stall in its body
+	defer r.publishMutex.Unlock()
 	info, err := r.publishModel(request, data, from)
 	if err == nil {
 		api.WriteJSON(w, info)

@@ -25,7 +25,7 @@ function renderHeader(page) {
   const current = getRoute().page;
   const links = Object.entries({ search: "Failures", timeline: "Timeline", coverage: "Coverage" }).map(
     ([name, label]) => {
-      const href = buildLink(name, {}, name === "timeline" ? [] : windowParameters);
+      const href = buildLink(name, {}, windowParameters);
       return createElement("a", { href, "aria-current": name === current && "page" }, label);
     },
   );
@@ -35,9 +35,10 @@ function renderHeader(page) {
     Object.fromEntries(zones.map((name) => [name, name])),
     getTimeZone(),
   );
+  // A typed time would mean another instant in the new zone, and only a result says which instant it is.
+  const hasTypedTime = ["start", "around"].some((name) => getRoute().parameters.has(name));
+  zone.disabled = hasTypedTime && !page.pinnedParameters;
   zone.addEventListener("change", () => {
-    // A typed time would mean another instant in the new zone.
-    const hasTypedTime = ["start", "around"].some((name) => getRoute().parameters.has(name));
     location.assign(buildLink(current, { ...(hasTypedTime && page.pinnedParameters), timezone: zone.value }));
   });
   const buildSharedLink = () =>
@@ -60,7 +61,15 @@ function showProgress(load) {
   const cancelLoad = () => {
     load.abort();
     main.ariaBusy = "false";
-    if (!main.querySelector("div")) setChildren(main, [createErrorNotice("The request was canceled.")]);
+    // The address already names the new page, so nothing of the previous result may remain.
+    /** @type {Page} */
+    const page = {
+      title: "Canceled",
+      content: [main.querySelector("form") ?? false, createErrorNotice("The request was canceled.")],
+    };
+    document.title = `${page.title} · Kilntrace`;
+    renderHeader(page);
+    setChildren(main, page.content);
   };
   setChildren(progress, [elapsed, createElement("button", { click: cancelLoad }, "Cancel")]);
   const timer = setInterval(() => {

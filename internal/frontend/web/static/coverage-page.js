@@ -1,18 +1,21 @@
 // The coverage map: for each host, which parts of the window were captured, and what its tap saw.
 
 /** @import { Missing, SearchResult, Site } from "../types.js" */
+import { fetchJSON } from "./api.js";
 import { createBlock, createElement, createShape, createSpan, createTable } from "./dom.js";
 import { formatCount, formatDuration, formatNumber, formatTime, measureDuration } from "./format.js";
-import { allHosts, describeReason, isBeyondCaptures, searchReasonLabels } from "./missing.js";
+import { allHosts, describeReason, searchReasonLabels } from "./missing.js";
 import { buildLink, getTimeZone } from "./route.js";
 import { createTimeAxis, locateRange } from "./time-axis.js";
-import { createWindowForm, fetchSite, loadWindowPage } from "./window-form.js";
+import { createWindowForm, loadWindowPage, setKnownSite } from "./window-form.js";
 
 const stripHeight = 14;
 
 /** @param {AbortSignal} signal */
 export async function loadCoveragePage(signal) {
-  const site = await fetchSite(signal);
+  /** @type {Site} Unlike the other pages, this one is wrong without the present list of hosts. */
+  const site = await fetchJSON("site", new URLSearchParams(), signal);
+  setKnownSite(site);
   return loadWindowPage({ title: "Coverage", form: createWindowForm([]), path: "search", signal }, (result) => [
     createCoverageMap(site, result),
   ]);
@@ -24,13 +27,20 @@ export async function loadCoveragePage(signal) {
  * @param {SearchResult} result
  */
 function createCoverageMap(site, result) {
-  const missingByHost = Map.groupBy(result.missing, (range) => range.host);
+  const inWindow = result.missing
+    .map((range) => ({
+      ...range,
+      start: range.start > result.start ? range.start : result.start,
+      end: range.end < result.end ? range.end : result.end,
+    }))
+    .filter((range) => range.start < range.end);
+  const missingByHost = Map.groupBy(inWindow, (range) => range.host);
   const trafficByHost = new Map(result.hosts.map((traffic) => [traffic.host, traffic]));
   const hosts = site.captured_hosts
     .map((name) => {
       const missing = [name, allHosts].flatMap((host) => missingByHost.get(host) ?? []);
       const missingDuration = missing.reduce((sum, range) => sum + measureDuration(range.start, range.end), 0);
-      return { name, missing, missingDuration, isCovered: missing.every((range) => isBeyondCaptures(range, site)) };
+      return { name, missing, missingDuration, isCovered: missing.length === 0 };
     })
     .sort((a, b) => b.missingDuration - a.missingDuration);
   const rows = hosts.map(({ name, missing, missingDuration }) => {
@@ -50,13 +60,16 @@ function createCoverageMap(site, result) {
     createSpan("", createSpan(`marker reason-${reason}`), label),
   );
   const coveredCount = hosts.filter((host) => host.isCovered).length;
-  const scope = result.missing.some((range) => isBeyondCaptures(range, site)) ? " while the captures ran" : "";
   const heading = createElement(
     "h1",
     {},
-    `${formatNumber(coveredCount)} of ${formatCount(hosts.length, "captured host")} fully covered${scope}`,
+    `${formatNumber(coveredCount)} of ${formatCount(hosts.length, "captured host")} fully covered`,
   );
-  return createBlock("card coverage", heading, createBlock("legend", ...legend), table);
+  const note = createBlock(
+    "muted",
+    "The counts of messages and holes are of the whole 10 s blocks that the window overlaps.",
+  );
+  return createBlock("card coverage", heading, createBlock("legend", ...legend), table, note);
 }
 
 /**

@@ -53,6 +53,7 @@ export function createDetails(tree, node, options, references) {
       From: createSpan("", from.component, from.host && createSpan("muted", ` on ${from.host}`)),
       To: createSpan("", to.component, to.host && createSpan("muted", ` on ${to.host}`)),
       Parent: node.parent && createSpan("", createNodeLink(node.parent.id), isUncertain(node) && parentConfidence),
+      Confidence: step?.label === "inferred" && formatConfidence(step.confidence),
       After: after.length > 0 && createBlock("scroll after", ...after.map(createNodeLink)),
       Timeline:
         timelineLink && createElement("a", { href: timelineLink, class: "related" }, "other requests at this time"),

@@ -167,9 +167,11 @@ function createArrow(node, { centers, laneWidth, availableWidth }, rowHeight) {
 function createBar(node, width, { rowHeight, waterfallDuration }) {
   const reply = node.children.find((child) => child.step?.kind === "reply");
   const end = (reply ?? node).receiveTime;
-  const [left, right] = [node.time, end].map((time) => 4 + (time / waterfallDuration) * (width - 10));
+  const [left, right] = [node.time, end].map((time) => 4 + Math.min(time / waterfallDuration, 1) * (width - 10));
   const estimate = isEstimated(node.step, "send") || isEstimated((reply ?? node).step, "receive") ? "~" : "";
-  const text = [reply && estimate + formatDuration(end - node.time), node.step && formatFields(node.step)];
+  const latency =
+    reply?.step?.delivery === "not_delivered" ? "reply not delivered" : estimate + formatDuration(end - node.time);
+  const text = [reply && latency, node.step && formatFields(node.step)];
   const size = { width: Math.max(2, right - left), height: rowHeight / 2 };
   return [
     createShape("rect", { class: "line span", x: left, y: rowHeight / 4, ...size }),

@@ -9,6 +9,8 @@ import { formatDuration } from "./format.js";
 
 const maxSummaryWidth = 480;
 const overscanRows = 12;
+/** The rows that a large window shows. */
+const maxRowsInView = 100;
 /** The width of a printed page in portrait orientation, in pixels. */
 const printWidth = 700;
 
@@ -103,11 +105,14 @@ export class Diagram {
     const { element } = this;
     const { rowHeight } = this.#geometry;
     const index = this.#findSelectedIndex();
+    const visibleHeight = element.clientHeight - this.#heading.offsetHeight;
     if (element.clientHeight > 0 && this.#initialRowIndex !== undefined) {
-      element.scrollTop = this.#initialRowIndex * rowHeight;
+      // A selection below the first row may have been in view in a larger window.
+      const bottom =
+        index >= this.#initialRowIndex && index - this.#initialRowIndex < maxRowsInView ? (index + 1) * rowHeight : 0;
+      element.scrollTop = Math.max(this.#initialRowIndex * rowHeight, bottom - visibleHeight);
       this.#initialRowIndex = undefined;
     } else if (index >= 0) {
-      const visibleHeight = element.clientHeight - this.#heading.offsetHeight;
       const top = Math.max(element.scrollTop, (index + 3) * rowHeight - visibleHeight);
       element.scrollTop = Math.min(top, (index - 2) * rowHeight);
     }
@@ -136,7 +141,8 @@ export class Diagram {
    * @param {KeyboardEvent} event
    */
   #handleKey(event) {
-    const isEditing = event.target instanceof Element && event.target.matches("select, [type=search]");
+    const isEditing =
+      event.target instanceof Element && event.target.matches("select, [type=search], [type=radio]:focus-visible");
     if (event.altKey || event.ctrlKey || event.metaKey || isEditing || !this.element.isConnected) return;
     const index = this.#findSelectedIndex();
     const { onSelect, onExpand, onCollapse } = this.#handlers;

@@ -5,7 +5,7 @@ import { createBlock, createElement, createSpan, createTable } from "./dom.js";
 import { formatCount, formatTime, measureDuration } from "./format.js";
 
 const maxListedRanges = 200;
-/** How much later than most a host's capture can start, or how much earlier end, without being named. */
+/** How much later than the first a host's capture can start, or how much before the last end, without being named. */
 const edgeTolerance = 50e6;
 
 /** The host of a missing range that applies to every host. */
@@ -39,8 +39,12 @@ export function describeReason({ reason, detail }) {
  * @param {Site} [site]
  */
 export function isBeyondCaptures(range, site) {
-  if (!site?.start || !site.end || !["not_captured", "not_flushed"].includes(range.reason)) return false;
-  return Math.min(measureDuration(site.start, range.end), measureDuration(range.start, site.end)) <= edgeTolerance;
+  if (!site?.earliest_start || !site.latest_end || !["not_captured", "not_flushed"].includes(range.reason))
+    return false;
+  return (
+    Math.min(measureDuration(site.earliest_start, range.end), measureDuration(range.start, site.latest_end)) <=
+    edgeTolerance
+  );
 }
 
 /**
@@ -64,8 +68,8 @@ export function createMissingNotice(missing, timeZone, site) {
     const reason = reasons.length === 1 ? ` (${reasons[0]})` : "";
     findings.push(`${formatCount(within.length, "range")} missing on ${hostList}${reason}`);
   }
-  if (beyond.length > 0 && site?.start && site.end) {
-    const [start, end] = [site.start, site.end].map((time) => formatTime(time, timeZone));
+  if (beyond.length > 0 && site?.earliest_start && site.latest_end) {
+    const [start, end] = [site.earliest_start, site.latest_end].map((time) => formatTime(time, timeZone));
     findings.push(`the window reaches beyond the captures, which run from ${start} to ${end}`);
   }
   const rows = [...within, ...beyond]

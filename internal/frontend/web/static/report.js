@@ -34,7 +34,9 @@ const views = answer.traces.flatMap((trace, index) => {
 /** @param {number} index */
 function showView(index) {
   const { trace, failureID } = views[index] ?? {};
-  const view = trace && new TraceView(trace, { timeZone, failureID, rules, parameters: new URLSearchParams() });
+  const isPartial = answer.missing.length > 0;
+  const view =
+    trace && new TraceView(trace, { timeZone, failureID, rules, isPartial, parameters: new URLSearchParams() });
   setChildren(main, [
     createMissingNotice(answer.missing, timeZone),
     view?.element ?? createBlock("empty", "The answer holds no trace."),

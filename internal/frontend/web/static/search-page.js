@@ -28,12 +28,13 @@ const durationLabels = { timeout: "reply after", unanswered: "no reply for at le
 /** @param {AbortSignal} signal */
 export async function loadSearchPage(signal) {
   const site = await fetchSite(signal);
+  const kinds = getRoute().parameters.get("kind") ?? "";
   const form = createWindowForm([
     createElement(
       "label",
       {},
       "Kind",
-      createSelect({ name: "kind" }, kindLabels, getRoute().parameters.get("kind") ?? ""),
+      createSelect({ name: "kind" }, kinds in kindLabels ? kindLabels : { ...kindLabels, [kinds]: kinds }, kinds),
     ),
     createInput("type", "Message type", { suggestions: site.types }),
     createInput("component", "Component", { suggestions: site.components }),
@@ -62,11 +63,16 @@ function createResults(result) {
     location.assign(buildRefinedLink(replaceWindow(start, end))),
   );
   const overview = createBlock("card", createElement("h1", {}, formatCount(result.total, "finding"), range), histogram);
-  if (result.total === 0)
-    return [overview, createBlock("empty", "Nothing matches. Widen the window or remove a filter.")];
+  if (result.total === 0) {
+    const text =
+      result.missing.length > 0
+        ? "No finding in the data that is available so far."
+        : "Nothing matches. Widen the window or remove a filter.";
+    return [overview, createBlock("empty", text)];
+  }
   const types = result.types.map(({ kind, type, count }) =>
     createFacetEntry(
-      { kind, type },
+      { kind, type: type || "unknown" },
       count,
       createKindMarker(kind),
       type || kind,
@@ -132,7 +138,13 @@ function createCauses(result) {
   const createCells = (/** @type {CauseCount} */ entry) => [
     createElement(
       "a",
-      { href: buildRefinedLink({ cause: entry.type, cause_component: entry.component }) },
+      {
+        href: buildRefinedLink({
+          cause: entry.type,
+          cause_component: entry.component,
+          cause_outcome: entry.unresolved ? "unresolved" : entry.outcome,
+        }),
+      },
       formatCount(entry.count, "finding"),
     ),
     formatCause(entry),

@@ -24,7 +24,7 @@ export async function loadTimelinePage(signal) {
 }
 
 /** @param {Timeline} timeline */
-function createTimeline({ requests, model_version }) {
+function createTimeline({ requests, model_version, start, end }) {
   const cards = requests.map(({ trace, steps }) => {
     const href = buildLink("trace", { id: trace, model_version }, []);
     const failure = steps.findLast((step) => step.failure);
@@ -37,6 +37,8 @@ function createTimeline({ requests, model_version }) {
       createSpan("", `${steps[0].from} → ${steps[0].to}`),
       createElement("code", {}, formatFields(steps[0])),
       createSpan("muted", formatCount(steps.length, "step")),
+      (steps[0].send_time < start || steps[0].send_time >= end) &&
+        createSpan("badge outside", "starts outside the window"),
       failure &&
         createSpan(
           "badge failure",
@@ -49,11 +51,12 @@ function createTimeline({ requests, model_version }) {
     details.addEventListener("toggle", appendSteps, { once: true });
     return details;
   });
+  const range = createSpan("muted", ` from ${formatTime(start, getTimeZone())} to ${formatTime(end, getTimeZone())}`);
   const caveat =
     "Related, not causal: these requests passed through the same component, and no message links one to another.";
   return [
     createBlock("notice", caveat),
-    createBlock("card", createElement("h1", {}, formatCount(requests.length, "related request")), ...cards),
+    createBlock("card", createElement("h1", {}, formatCount(requests.length, "related request"), range), ...cards),
   ];
 }
 

@@ -45,6 +45,7 @@ export async function loadTracePage(signal) {
   const view = new TraceView(trace, {
     timeZone,
     parameters,
+    isPartial: answer.missing.length > 0,
     failureID: answer.selected?.[0].steps[0],
     rules: await fetchJSON("rules", modelParameters, signal),
     actions: createElement("details", { class: "downloads" }, createElement("summary", {}, "Download"), menu),

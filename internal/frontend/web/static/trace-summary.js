@@ -4,6 +4,7 @@
 /** @import { Child } from "./dom.js" */
 import { createBlock, createElement, createSpan } from "./dom.js";
 import {
+  addDuration,
   formatConfidence,
   formatCount,
   formatDuration,
@@ -43,6 +44,13 @@ function describeEndpoints({ from, from_host, to, to_host }) {
 function getReference({ id, step, label, from, to }) {
   const hosts = { from_host: from.host || "?", to_host: to.host || "?" };
   return { type: "lost message", from: from.component, to: to.component, ...hosts, ...step, step: id, label };
+}
+
+/** @param {TraceNode | undefined} node */
+function describeDelivery(node) {
+  if (node?.step?.delivery === "not_delivered") return "; the network did not deliver it";
+  const lacksReply = node?.children.some(({ step }) => step?.kind === "reply" && step.delivery === "not_delivered");
+  return lacksReply ? "; the network did not deliver its reply" : "";
 }
 
 /** @param {string} label */
@@ -153,10 +161,12 @@ export class References {
 /**
  * Returns the prefix, the subject and the confidence of the headline.
  * @param {TraceTree} tree
+ * @param {boolean} [isPartial]
  * @returns {[string, Reference, number | undefined]}
  */
-function getHeadline(tree) {
+function getHeadline(tree, isPartial) {
   const { trace, nodes, failure, cause } = tree;
+  if (!failure?.step && isPartial) return ["No failure can be confirmed", getReference(nodes[0]), undefined];
   if (!failure?.step) return ["No failure", getReference(nodes[0]), trace.confidence];
   if (!cause) return ["No reply in the data", getReference(failure), undefined];
   const prefix = failure.step.recovered ? "Recovered by a retry" : "Cause";
@@ -168,13 +178,13 @@ function getHeadline(tree) {
  * @param {TraceTree} tree
  * @param {string} timeZone
  */
-function createFacts({ trace, nodes, failure, cause, duration }, timeZone) {
+function createFacts({ trace, nodes, nodesByID, failure, cause, duration }, timeZone) {
   const observedCount = trace.steps.filter((step) => step.label === "observed").length;
   const hosts = new Set(trace.steps.flatMap((step) => [step.from_host, step.to_host]));
   const lossHosts = [...new Set(trace.possible_loss?.map((loss) => loss.host))];
   const facts = [
     failure && cause && failure !== cause && `Explains ${formatType(failure)} from ${failure.from.component}`,
-    `${formatType(nodes[0])} at ${formatTime(trace.steps[0].send_time, timeZone)} ${timeZone}`,
+    `${formatType(nodes[0])} at ${formatTime(addDuration(trace.steps[0].send_time, -(nodesByID.get(trace.steps[0].id)?.time ?? 0)), timeZone)} ${timeZone}`,
     formatDuration(duration),
     formatCount(hosts.size, "host"),
     `${formatNumber(observedCount)} observed and ${formatCount(trace.steps.length - observedCount, "inferred step")}`,
@@ -214,14 +224,14 @@ function createPlacements(placements, timeZone) {
  * @param {References} references
  * @param {TraceViewOptions} options
  */
-export function createTraceSummary(tree, references, { timeZone, actions }) {
-  const [prefix, subject, confidence] = getHeadline(tree);
+export function createTraceSummary(tree, references, { timeZone, actions, isPartial }) {
+  const [prefix, subject, confidence] = getHeadline(tree, isPartial);
   const candidates = tree.failure?.step?.cause_candidates ?? [];
   const headline = createElement(
     "h1",
     {},
     createSpan("prefix", prefix),
-    describeMessage(subject),
+    describeMessage(subject) + describeDelivery(tree.nodesByID.get(subject.step ?? "")),
     createSpan("endpoints", describeEndpoints(subject)),
     createLabelBadge(subject.label),
     confidence === undefined ? createSpan("badge warning", "outcome unknown") : createConfidenceBadge(confidence),

@@ -25,17 +25,18 @@ export function buildTree(trace, failureID = trace.cause?.effect) {
   const nodes = [];
   for (let node = stack.pop(); node; node = stack.pop()) {
     nodes.push(node);
+    // A lost message has only a range, which may start before its parent.
+    for (const child of node.children.filter((other) => !other.step))
+      child.time = child.receiveTime = Math.max(child.time, node.time);
     for (const child of node.children.sort((a, b) => a.time - b.time).toReversed()) {
       child.depth = node.depth + 1;
       stack.push(child);
     }
-    // A lost message has only a range. Keep it between its parent and its children.
-    if (!node.step) {
-      node.time = Math.max(node.parent?.time ?? 0, Math.min(node.time, node.children[0]?.time ?? Infinity));
-      node.receiveTime = node.time;
-    }
   }
-  const duration = nodes.reduce((end, node) => Math.max(end, node.receiveTime), 0);
+  // Times count from the earliest node up to the last step, as in the text of explain.
+  const start = nodes.reduce((earliest, node) => Math.min(earliest, node.time), 0);
+  for (const node of nodes) [node.time, node.receiveTime] = [node.time - start, node.receiveTime - start];
+  const duration = nodes.reduce((end, node) => (node.step ? Math.max(end, node.receiveTime) : end), 0);
   const failure = nodesByID.get(failureID ?? "");
   return { trace, nodes, nodesByID, failure, cause: nodesByID.get(failure?.step?.cause ?? ""), duration };
 }

@@ -37,8 +37,14 @@ export class TraceView {
    * @param {TraceViewOptions} options
    */
   constructor(trace, options) {
-    const { parameters } = options;
+    const parameters = new URLSearchParams(options.parameters);
     const tree = buildTree(trace, options.failureID);
+    // The ids of steps are positions, which change if the trace gains coverage.
+    const steps = hashSteps(trace);
+    const hasChanged =
+      (parameters.get("steps") ?? steps) !== steps ||
+      (parameters.has("step") && !tree.nodesByID.has(parameters.get("step") ?? ""));
+    if (hasChanged) for (const name of ["step", "rows", "top"]) parameters.delete(name);
     const getChoice = (/** @type {string} */ name, /** @type {string[]} */ values) =>
       values.find((value) => value === parameters.get(name)) ?? "";
     this.#tree = tree;
@@ -46,6 +52,7 @@ export class TraceView {
     this.#causalNodes = findCausalNodes(tree);
     this.#state = {
       step: (tree.nodesByID.get(parameters.get("step") ?? "") ?? tree.cause ?? tree.failure ?? tree.nodes[0]).id,
+      steps,
       scope: tree.failure ? getChoice("scope", ["all"]) : "all",
       layout: getChoice("layout", ["waterfall"]),
       order: getChoice("order", ["time"]),
@@ -69,7 +76,13 @@ export class TraceView {
       this.#details,
     );
     const summary = createTraceSummary(tree, this.#references, options);
-    this.element = createBlock("trace-view", summary, this.#toolbar.element, panes);
+    const notice =
+      hasChanged &&
+      createBlock(
+        "notice warning changed",
+        "The trace has other steps than when this link was made, so its selection is not restored.",
+      );
+    this.element = createBlock("trace-view", notice, summary, this.#toolbar.element, panes);
     this.#diagram.restoreScroll(parameters.get("top"));
     this.#showNodes(decodeNodes(tree.nodes, parameters.get("rows")) ?? this.#listScope());
   }
@@ -81,6 +94,14 @@ export class TraceView {
     const selected = nodesByID.get(this.#state.step);
     if (changes.scope === "" && failure && selected && !this.#causalNodes.has(selected)) {
       this.#state.step = (cause ?? failure).id;
+    }
+    const current = nodesByID.get(this.#state.step);
+    if (current && !this.#passesFilter(current)) {
+      const replacement = [...listPath(current).reverse(), ...this.#tree.nodes].find((node) =>
+        this.#passesFilter(node),
+      );
+      this.#state.step = (replacement ?? current).id;
+      for (const node of listPath(replacement)) this.#visibleNodes.add(node);
     }
     this.#showNodes(changes.scope === undefined ? [...this.#visibleNodes] : this.#listScope());
   }
@@ -170,6 +191,20 @@ export class TraceView {
     setChildren(this.#details, createDetails(tree, selected, this.#options, this.#references));
     this.#options.onStateChange?.(state);
   }
+}
+
+/**
+ * Returns the FNV-1a hash of what the ids of trace stand for.
+ * @param {Trace} trace
+ */
+function hashSteps({ steps, gaps }) {
+  const text = [
+    ...steps.map(({ id, type, from, to }) => [id, type, from, to]),
+    ...gaps.map(({ id, from, to }) => [id, from, to]),
+  ].join();
+  let hash = 0x811c9dc5;
+  for (let index = 0; index < text.length; index++) hash = Math.imul(hash ^ text.charCodeAt(index), 0x01000193);
+  return (hash >>> 0).toString(16);
 }
 
 /**

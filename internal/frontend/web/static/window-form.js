@@ -105,6 +105,11 @@ export async function fetchSite(signal) {
   return knownSite;
 }
 
+/** @param {Site} site */
+export function setKnownSite(site) {
+  knownSite = site;
+}
+
 /**
  * Sends the current parameters to path, and shows the result or the error under form.
  * @param {{ title: string, form: HTMLElement, path: string, signal: AbortSignal }} request
@@ -118,19 +123,21 @@ export async function loadWindowPage({ title, form, path, signal }, createConten
     ?.split(/[\s,]+(?=[\w.-]+=)/) ?? [])
     parameters.append("field", field);
   const results = createBlock("window-results");
+  const indexingNotice = createBlock("notice", "The index is being built. This page updates itself.");
   const showResult = async (/** @type {string} */ wait) => {
     if (path === "search") parameters.set("wait", wait);
     const result = await fetchJSON(path, parameters, signal);
     const isIndexing = result.missing.some((/** @type {Missing} */ range) => range.reason === "not_indexed");
     setChildren(results, [
-      isIndexing && createBlock("notice", "The index is being built. This page updates itself."),
+      isIndexing && indexingNotice,
       createMissingNotice(result.missing, getTimeZone(), knownSite),
       ...createContent(result),
     ]);
     if (isIndexing) setTimeout(() => showResult(laterWait).catch(showError), refreshDelayMilliseconds);
     return result;
   };
-  const showError = (/** @type {unknown} */ error) => signal.aborted || results.prepend(createErrorNotice(error));
+  const showError = (/** @type {unknown} */ error) =>
+    signal.aborted || indexingNotice.replaceWith(createErrorNotice(error));
   try {
     const { start, end } = await showResult(firstWait);
     return { title, content: [form, results], pinnedParameters: replaceWindow(start, end) };

@@ -1,0 +1,125 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/collector/collectortest"
+	"kilntrace/internal/engine/query"
+	"kilntrace/internal/frontend/web/browsertest"
+	"kilntrace/internal/packets/capture"
+	"kilntrace/internal/search"
+	"kilntrace/internal/sim/scenario"
+	"kilntrace/internal/sim/workload/workloadtest"
+)
+
+// cutSource ends the captures of some hosts early.
+type cutSource struct {
+	capture.Source
+	extents map[string]timeline.Range
+}
+
+func (s cutSource) ReadWindow(ctx context.Context, host string, span timeline.Range) (capture.Window, error) {
+	if span.Start >= s.extents[host].End {
+		return capture.Window{Missing: []timeline.Missing{{Host: host, Range: span, Reason: timeline.NotCaptured}}}, nil
+	}
+	return s.Source.ReadWindow(ctx, host, span)
+}
+
+func TestPagesClaimOnlyWhatTheResultHolds(t *testing.T) {
+	browser := browsertest.Start(t)
+	w := simulateStorm(t)
+	extents, err := w.Captures.ReadExtents(t.Context(), w.Captures.Hosts())
+	testutil.NoError(t, err)
+	for _, host := range w.Captures.Hosts()[2:] {
+		extents[host] = timeline.Range{Start: extents[host].Start, End: captureStart.Add(4 * time.Second).UnixNano()}
+	}
+	source := cutSource{w.Captures, extents}
+	node := &search.FileNode{Source: source, Engine: w.NewEngine(t, source, query.Options{}), Extents: extents}
+	service := search.NewService(t.Context(), node, search.Options{Directory: t.TempDir()})
+	t.Cleanup(service.Close)
+	routes, mux := http.NewServeMux(), http.NewServeMux()
+	RegisterRoutes(routes.Handle, node, service, node.Explain)
+	var isSuspended, isSiteFailing atomic.Bool
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case isSuspended.Load():
+			<-r.Context().Done()
+		case isSiteFailing.Load() && r.URL.Path == SitePath:
+			api.WriteError(w, api.Errorf(http.StatusServiceUnavailable, "no majority"))
+		default:
+			routes.ServeHTTP(w, r)
+		}
+	})
+	baseURL := startServer(t, mux)
+	const early = "start=2027-01-08T00:00:01Z&end=2027-01-08T00:00:02Z"
+	id := fetchIndexedResult(t, baseURL+api.SearchPath+"?kind=failure&"+early).Findings[0].Trace
+
+	browser.Open(baseURL + "/#/coverage?start=2027-01-08T00:00:04.5Z&end=2027-01-08T00:00:05Z")
+	browser.WaitForText(".notice summary", "missing on ctl-003")
+	browser.WaitUntil(`/^[012] of 6/.test(document.querySelector("h1").textContent)`)
+	browser.Open(baseURL + "/#/coverage?start=2027-01-08T03:00:00Z&end=2027-01-08T03:01:00Z")
+	browser.WaitForText("h1", "0 of 6 captured hosts")
+	browser.Open(baseURL + "/#/search?start=2027-01-08T03:00:00Z&end=2027-01-08T03:01:00Z")
+	browser.WaitForText(".empty", "available so far")
+
+	browser.Open(baseURL + "/#/timeline?component=lock-table-01&" + early)
+	browser.WaitForText("h1", "from 2027-01-08 00:00:01")
+	browser.Open(baseURL + "/#/trace?step=s2&steps=0&id=" + id)
+	browser.WaitForText(".notice.changed", "other steps")
+	browser.Open(baseURL + "/#/search?around=25:00")
+	browser.WaitUntil(`document.querySelector("[name=timezone]")?.disabled`)
+
+	browser.Open(baseURL + "/#/search?kind=failure,timeout&" + early)
+	browser.WaitUntil(`document.querySelector(".findings") && document.querySelector("[name=kind]").value === "failure,timeout"`)
+	browser.WaitUntil(`document.querySelector("nav a[href*=timeline]").href.includes("start=")`)
+	isSuspended.Store(true)
+	browser.Evaluate(`location.hash += "&field=route=1"`)
+	collectortest.WaitUntil(t, "the load can be canceled", func() bool {
+		return browser.Evaluate(`(button = document.querySelector(".progress button"), button?.click(), Boolean(button))`) == "true"
+	})
+	browser.WaitUntil(`!document.querySelector(".findings") && document.querySelector("[role=alert]")`)
+	isSuspended.Store(false)
+
+	isSiteFailing.Store(true)
+	browser.Open(baseURL + "/#/coverage")
+	browser.WaitForText("[role=alert]", "no majority")
+}
+
+// The parameters are those of the links of the search page.
+func TestEachCountSelectsThatManyFindings(t *testing.T) {
+	w := workloadtest.Simulate(t, scenario.Options{Scenario: "refusals", HostCount: 6, HostRate: 500, Seed: 1, ProfileMessages: 20_000})
+	searchURL := serveFiles(t, w) + api.SearchPath + "?"
+	result := fetchResult(t, searchURL)
+	checkCount := func(expected int64, parameters url.Values) {
+		t.Helper()
+		if actual := fetchResult(t, searchURL+parameters.Encode()).Total; actual != expected {
+			t.Errorf("%v selects %d findings, expected %d", parameters, actual, expected)
+		}
+	}
+	if len(result.Causes) < 5 {
+		t.Fatalf("the search has only the causes %v", result.Causes)
+	}
+	for _, entry := range result.Causes {
+		if entry.Unresolved {
+			entry.Outcome = "unresolved"
+		}
+		checkCount(entry.Count, url.Values{"cause": {entry.Type}, "cause_component": {entry.Component}, "cause_outcome": {entry.Outcome}})
+	}
+	for _, entry := range result.Types {
+		if entry.Type == "" {
+			entry.Type = "unknown"
+		}
+		checkCount(entry.Count, url.Values{"kind": {entry.Kind}, "type": {entry.Type}})
+	}
+	for _, entry := range result.Components {
+		checkCount(entry.Count, url.Values{"responsible": {entry.Component}})
+	}
+}

@@ -1,0 +1,13 @@
+# Bug 9.5: commands wait from 30 s to minutes
+
+**Found by** an independent tester (a model) of the part clients.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A bundle of a long window from a cluster took minutes, or exited 1. | The client could not list uncaptured time, so it read each tile. | `GET /api/v1/uncovered`. A refused recomputation exits 4. | `TestInvestigation` |
+| `status`, `hold`, `export` and the trace page waited 60 s for a paused collector. | Only queries had a silence timeout. | After 5.8 s of silence on any other route, the collector must answer a probe within 4 s. `serve` reports 503. | `TestCommandWaitsOnlyWhileTheCollectorAnswersProbes` |
+| A stalled publication blocked the others. | The lock was taken before the body was read. | It is taken afterwards, and at most 8 bodies are in progress. | `TestStalledPublicationBlocksNoOther` |
+
+Each test failed before the fix; `TestInvestigation` also has checks of bugs 9.1 and 9.2. A download now waits at most 9 s for other exports.
+
+**Left, without an attempt.** A bundle still reads each tile after a live agent's watermark, so a window that reaches hours into the future is slow or refused.

@@ -1,0 +1,18 @@
+# Bug 8.6: a complete timeline omits visits
+
+**Found by** an independent tester (a model) of the part query.
+
+**How it showed.** A timeline was complete and empty after a failover, or with a hidden type, and lacked a visit whose message the host's own tap had missed.
+
+**Cause.** It was a `--host` query of the primary host, which selects only captured messages, and applies the filters before any hidden step exists.
+
+**Fix.** It reads the primary and every standby host. `selectRecovered` adds the messages that only a peer's tap has. Up to 10 s, or with a name that is never on the wire, it follows
+every message and filters the steps afterwards. A component without a tap, or without a visit on its hosts, is sought by a `--component` query.
+Following recovered messages exposed a nil sender in `getDelivery`, which is fixed too.
+
+**Tests.** `TestTimelineHasEachVisitThatTheTracesShow` failed before the fix. `TestSearchAgreesWithExplain` is the seeded test of agreement, on files; `TestClusterMatchesFiles` ties a cluster to the files.
+
+**Cost.** One query for each host of the component. A filtered timeline of up to 10 s costs as much as an unfiltered one, and an empty one scans every host.
+
+**Left, without an attempt.** A filtered timeline above 10 s matches only the messages that the host's tap captured, unless its name is never on the wire. On a host that the deployment
+does not list, only observed messages are found, and only if the window of at most 10 s has no visit on the listed hosts. A visit whose only message every tap missed has no id, and is not listed.
