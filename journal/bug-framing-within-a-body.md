@@ -12,6 +12,7 @@ Found by an independent tester (a model) of the engine, by one of field inputs, 
 - **Fix, binary** (`binary_boundary.go`). Embedded headers are valid, so only segment sizes are evidence. Framing starts in the nearest tile in which a message fills its
   segments exactly or ends with a short one, or else a longest message back. The direct path checks the previous tile with payload in the same way.
 - **Tests.** `grid_test.go` generates seeded connections, decodes each at four positions against the grid, and compares with what was sent. The field inputs are in `field_test.go`.
-- **Cost.** Each binary tile reads the headers of its predecessor once more. An HTTP connection with regular traffic is reassembled from up to 128 exchanges for each tile.
+- **Cost.** `BenchmarkHTTP` with 200 requests a connection takes 3.7 to 5.3 µs a message instead of 1.0 to 1.1 (two runs each, on a busy machine); for binary decoding the change was within the
+  noise of those runs. Each binary tile reads the headers of its predecessor once more. An HTTP connection with regular traffic is reassembled from up to 128 exchanges for each tile.
 - **Left.** A bounded history cannot be exact; [protocols](../docs/protocols.md#limits) has the bounds. A pipeline of constant depth that is older than the history gives the same packets,
   within it, as a connection without pipelining. So do HTTP in an older tunnel, and a binary message that is written over three tiles in small segments of whole embedded messages.

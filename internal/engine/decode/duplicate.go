@@ -17,8 +17,8 @@ const maxChannelDelay = int64(2 * time.Second)
 const (
 	// duplicateWindow is the number of earlier datagrams among which a duplicate is recognized, if their numbers have 8 bits.
 	duplicateWindow = 32
-	// maxCopyDelay is how much later than a datagram with a wider number a redundant link may deliver its copy.
-	maxCopyDelay = int64(time.Second)
+	// MaxDatagramDelay is how late the network may deliver a datagram with a wider number, or its copy.
+	MaxDatagramDelay = int64(time.Second)
 )
 
 // getDuplicateWindow returns the number of datagrams of c within which their numbers cannot wrap.
@@ -46,7 +46,7 @@ func (h *history) removeLateDatagrams(connection *Connection, offset int) *Conne
 		}
 		own, window := connection.measureSequences(direction), connection.getDuplicateWindow()
 		var originals map[uint32][]byte // by sequence number
-		tileCount := timeline.CountTiles(maxCopyDelay)
+		tileCount := timeline.CountTiles(MaxDatagramDelay)
 		if window == duplicateWindow { // a sender that restarts repeats so few numbers too often
 			tileCount = 1
 		}

@@ -15,7 +15,7 @@ const (
 	// A jump of more than maxStreamHole bytes or maxDatagramHole messages is a new connection, not a hole.
 	maxStreamHole   = 1 << 22
 	maxDatagramHole = 1 << 12
-	// maxDatagramReordering is how far from a hole, in time, a datagram may fill it.
+	// maxDatagramReordering is how far from a hole, in time, a datagram with an 8-bit number may fill it.
 	maxDatagramReordering = int64(100 * time.Millisecond)
 )
 
@@ -223,6 +223,11 @@ func (h *history) scanHoles(
 		firstOffset = -timeline.CountTiles(maxChannelDelay)
 		reordering = maxChannelDelay
 		lastOffset *= timeline.CountTiles(maxChannelDelay)
+	} else if connection.Flow.Transport == wire.UDP && connection.getDuplicateWindow() > duplicateWindow {
+		firstOffset, reordering = -timeline.CountTiles(MaxDatagramDelay), MaxDatagramDelay
+		if direction == Inbound {
+			lastOffset *= timeline.CountTiles(MaxDatagramDelay)
+		}
 	}
 	var holes []Hole
 	for _, hole := range scanner.holes {
@@ -232,7 +237,12 @@ func (h *history) scanHoles(
 		hole.Outbound = direction == Outbound
 		parts := []Hole{hole}
 		for offset := firstOffset; offset <= lastOffset && len(parts) > 0; offset++ {
-			segments := h.getSegments(offset, direction)
+			var segments []Segment
+			if connection.Flow.Transport == wire.UDP && offset < -1 { // removing their copies would read still earlier tiles
+				segments = h.readConnection(offset).Segments[direction]
+			} else {
+				segments = h.getSegments(offset, direction)
+			}
 			if connection.Flow.Transport != wire.TCP {
 				segments = SelectSegments(segments, hole.Span.Widen(reordering))
 			}

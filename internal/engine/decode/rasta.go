@@ -12,7 +12,7 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
-// rastaHorizon is how far from a telegram its retransmission is searched. After that time, a command is also
+// rastaHorizon is how far from a telegram its retransmission is searched, unless confirmations show a longer outage. After that time, a command is also
 // superseded by the next one.
 const rastaHorizon = int64(2 * time.Second)
 
@@ -73,7 +73,8 @@ func (r rastaCodec) appendPDUs(pdus []capturedPDU, c *connectionDecoder, offset 
 // current tile are confirmed and a slow channel has delivered those before them.
 func (r rastaCodec) readFlows(c *connectionDecoder, first, last int) (flows [2]rastaFlow) {
 	horizon := timeline.CountTiles(rastaHorizon)
-	for offset, isOpen := first, true; offset <= last || offset <= horizon && isOpen; offset++ {
+	isInOutage := false
+	for offset, isOpen := first, true; offset <= last || offset <= horizon && isOpen || isInOutage; offset++ {
 		for direction := range directionCount {
 			flows[direction].sent = r.appendPDUs(flows[direction].sent, c, offset, direction)
 			flows[direction.Reverse()].received = flows[direction].sent
@@ -84,6 +85,8 @@ func (r rastaCodec) readFlows(c *connectionDecoder, first, last int) (flows [2]r
 			isOpen = isOpen || len(current) > 0 && !flows[direction].isConfirmed(current[len(current)-1].Sequence) ||
 				offset >= 0 && flows[direction].lacksConfirmedPDU(c.span)
 		}
+		isInOutage = isOpen && horizon <= offset && offset < timeline.CountTiles(c.MaxReplyDelay) && !c.lacksWholeTile(offset) &&
+			(flows[Inbound].mayRetransmit(c.span) || flows[Outbound].mayRetransmit(c.span))
 	}
 	for direction := range directionCount {
 		flows[direction].indexRequests()
@@ -129,6 +132,10 @@ func (r rastaCodec) decodeConnection(c *connectionDecoder) {
 		flows := r.readFlows(c, first, last)
 		if first > horizon && (flows[Inbound].hasRetransmission() || flows[Outbound].hasRetransmission() || c.hasRetransmission(horizon, first-1)) {
 			first *= 2
+			continue
+		}
+		if (flows[Inbound].lacksRequestedPDU() || flows[Outbound].lacksRequestedPDU()) && first > limit && !c.lacksWholeTile(first) {
+			first = max(2*first, limit)
 			continue
 		}
 		messages := make([]sciMessage, 0, len(flows[Inbound].sent)+len(flows[Outbound].sent))

@@ -128,6 +128,11 @@ func (f *rastaFlow) listAccepted() []capturedPDU {
 	return pdus
 }
 
+// IsRaSTARetransmission reports whether datagram holds a data PDU that repeats an earlier one.
+func IsRaSTARetransmission(datagram []byte) bool {
+	return readPDUKind(datagram) == retransmittedDataPDU
+}
+
 func isOfRetransmission(kind uint16) bool {
 	return kind == retransmissionRequestPDU || kind == retransmittedDataPDU
 }
@@ -135,6 +140,24 @@ func isOfRetransmission(kind uint16) bool {
 // hasRetransmission reports whether the receiver asked for PDUs again, or the sender repeated one.
 func (f *rastaFlow) hasRetransmission() bool {
 	return len(f.requests) > 0 || slices.ContainsFunc(f.sent, func(pdu capturedPDU) bool { return pdu.kind == retransmittedDataPDU })
+}
+
+// mayRetransmit reports whether the last data PDU of span is unconfirmed, on a connection that has not ended since.
+func (f *rastaFlow) mayRetransmit(span timeline.Range) bool {
+	for _, pdu := range slices.Backward(f.sent) {
+		if pdu.isData() && span.Contains(pdu.when.first) {
+			endsConnection := func(other capturedPDU) bool {
+				return other.when.first > pdu.when.first && (other.kind == disconnectionPDU || other.kind == connectionRequestPDU)
+			}
+			return !f.isConfirmed(pdu.sequence) && !slices.ContainsFunc(f.sent, endsConnection) && !slices.ContainsFunc(f.received, endsConnection)
+		}
+	}
+	return false
+}
+
+// lacksRequestedPDU reports whether the receiver has asked for a PDU that precedes f.sent.
+func (f *rastaFlow) lacksRequestedPDU() bool {
+	return len(f.requests) > 0 && len(f.sent) > 0 && isAfter(f.sent[0].sequence, f.requests[0].confirmed+1)
 }
 
 // lacksConfirmedPDU reports whether f.sent lacks a PDU that the receiver confirmed in span, between two that it has or after

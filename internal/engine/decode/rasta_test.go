@@ -172,3 +172,22 @@ func TestRetransmissionNeedsNeitherOfItsControlPDUs(t *testing.T) {
 		}
 	}
 }
+
+func TestRetransmissionAfterALongOutageIsOneMessage(t *testing.T) {
+	const command = 1
+	tap := newServerTap(t, rastaPort)
+	const period, outageEnd = 300 * millisecond, 15
+	tap.addPacket(0, Outbound, 0, 0, encodePDU(Outbound, heartbeatPDU, 0, 99))
+	tap.addPacket(period, Outbound, 0, 0, encodePDU(Outbound, dataPDU, 1, 99, command))
+	for sequence := uint32(2); sequence <= outageEnd; sequence++ {
+		tap.addPacket(time.Duration(sequence)*period, Outbound, 0, 0, encodePDU(Outbound, heartbeatPDU, sequence, 99))
+	}
+	end := outageEnd * period
+	tap.addPacket(end+millisecond, Inbound, 0, 0, encodePDU(Inbound, retransmissionRequestPDU, 100, 0))
+	tap.addPacket(end+2*millisecond, Outbound, 0, 0, encodePDU(Outbound, retransmissionResponsePDU, outageEnd+1, 100))
+	tap.addPacket(end+3*millisecond, Outbound, 0, 0, encodePDU(Outbound, retransmittedDataPDU, outageEnd+2, 100, command))
+	tap.addPacket(end+period, Inbound, 0, 0, encodePDU(Inbound, heartbeatPDU, 101, outageEnd+2))
+	if events := tap.decodeAll().Events; len(events) != 1 || events[0].ID.Sequence != outageEnd+2 {
+		t.Errorf("events are %+v, expected one with the number of the retransmission", events)
+	}
+}

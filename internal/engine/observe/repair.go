@@ -1,6 +1,7 @@
 package observe
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -121,6 +122,7 @@ func repairTile(source *reader, tile timeline.Tile) *repairedPackets {
 	r.discardUnconfirmedControls(bursts)
 	r.discardUndeliveredFastCopies()
 	r.markUnknownDelivery(bursts)
+	r.discardDelayedDatagrams()
 	cause := cmp.Or(r.diagnoseAbsentTraffic(), r.diagnoseOneWayTraffic())
 	if cause == "" { // a tap on the wrong interface explains why it shares no packet with its peers
 		r.recovered = slices.DeleteFunc(r.recovered, func(segment recoveredSegment) bool { return r.peers[segment.peer].isUntested })
@@ -301,6 +303,25 @@ func (r *repair) discardUndeliveredFastCopies() {
 				return !isConfirmed || confirmedAt >= own.Segments[decode.Inbound][index].Time
 			} else if isConfirmed {
 				break
+			}
+		}
+		return false
+	})
+}
+
+// discardDelayedDatagrams removes those recovered datagrams with an unknown delivery that the host's tap captured later.
+func (r *repair) discardDelayedDatagrams() {
+	r.recovered = slices.DeleteFunc(r.recovered, func(segment recoveredSegment) bool {
+		flow := segment.source.connection.Flow.Reverse()
+		if !segment.DeliveryUnknown || flow.Transport != wire.UDP {
+			return false
+		}
+		for tile := timeline.TileAt(segment.Time); tile <= timeline.TileAt(segment.Time+decode.MaxDatagramDelay); tile++ {
+			own := r.readPackets(tile).FindConnection(flow)
+			if slices.ContainsFunc(own.Segments[decode.Inbound], func(other decode.Segment) bool {
+				return other.Time > segment.Time && other.Sequence == segment.Sequence && bytes.Equal(own.GetPayload(&other), segment.Payload)
+			}) {
+				return true
 			}
 		}
 		return false

@@ -22,18 +22,23 @@ const (
 	maxRetransmissionTiles = timeline.Tile(decode.MaxOutage / timeline.TileLength)
 )
 
-// VisitTransmissions calls visit with the times at which the tap of host can hold the TCP message id, if that was
+// VisitTransmissions calls visit with the times at which the tap of host can hold the TCP or RaSTA message id, if that was
 // retransmitted, until it returns true. The other end of the message has the time instant at the other host. outbound is
 // its direction at host. missing is the unreadable coverage that may hold further transmissions. isAcknowledged says that the
 // sender of an inbound message has received its acknowledgement.
 func (o *Observer) VisitTransmissions(store Store, host deployment.HostIndex, id wire.ID, outbound bool, instant int64,
 	visit func(time int64) (isFound bool)) (isAcknowledged bool, missing []timeline.Missing, err error) {
 	r := o.newReader(store, host)
-	if outbound {
+	isRaSTA := id.Flow.Transport == wire.RedundantUDP
+	if outbound && isRaSTA {
+		r.visitOriginalPDUs(id, instant, visit)
+	} else if outbound {
 		r.visitEarlierTransmissions(id, instant, visit)
 	} else {
 		for _, sender := range r.listCandidatePeers(id.Flow.Reverse()) {
-			if o.isCaptured(sender) {
+			if o.isCaptured(sender) && isRaSTA {
+				r.visitRetransmittedPDU(sender, id, instant, visit)
+			} else if o.isCaptured(sender) {
 				isAcknowledged = r.visitLaterTransmissions(sender, id, instant, visit) || isAcknowledged
 			}
 		}
@@ -111,4 +116,62 @@ func (r *reader) visitLaterTransmissions(
 		}
 	}
 	return false
+}
+
+// A RaSTA message has the time of its first transmission at the sender, and the sequence number of its last one.
+
+// findPDU returns the first outbound datagram of connection with the sequence number of id, or nil.
+func findPDU(connection *decode.Connection, id wire.ID) *decode.Segment {
+	sent := connection.Segments[decode.Outbound]
+	if index := slices.IndexFunc(sent, func(pdu decode.Segment) bool { return pdu.Sequence == uint32(id.Sequence) }); index >= 0 {
+		return &sent[index]
+	}
+	return nil
+}
+
+// visitOriginalPDUs goes backward through the host's PDUs that the one with id, near instant, can repeat.
+func (r *reader) visitOriginalPDUs(id wire.ID, instant int64, visit func(int64) bool) {
+	near := newRangeAround(instant, wire.MaxCopyDistance)
+	var repeat []byte
+	first := timeline.TileAt(near.Start)
+	for tile := timeline.TileAt(near.End - 1); tile >= first && r.err == nil; tile-- {
+		connection := r.readPackets(tile).FindConnection(id.Flow)
+		if pdu := findPDU(connection, id); pdu != nil && decode.IsRaSTARetransmission(connection.GetPayload(pdu)) {
+			repeat, first = connection.GetPayload(pdu), timeline.TileAt(pdu.Time-r.model.Parameters.MaxActivation)
+		}
+		if repeat == nil {
+			continue
+		}
+		for _, pdu := range connection.Segments[decode.Outbound] {
+			if pdu.Time < near.Start && len(connection.GetPayload(&pdu)) == len(repeat) && visit(pdu.Time) {
+				return
+			}
+		}
+		if r.isUncovered(tile) {
+			return
+		}
+	}
+}
+
+// visitRetransmittedPDU goes forward through the tap of sender, from instant to the PDU with the sequence number of id.
+func (r *reader) visitRetransmittedPDU(sender deployment.HostIndex, id wire.ID, instant int64, visit func(int64) bool) {
+	hasPassed := func(pdu decode.Segment) bool { return decode.Subtract(pdu.Sequence, uint32(id.Sequence)) >= 0 }
+	for tile := timeline.TileAt(instant); tile <= timeline.TileAt(instant+r.model.Parameters.MaxActivation); tile++ {
+		exchanges := r.readExchanges([]ExchangeRequest{{Host: sender, Peer: r.host, Tile: tile}})
+		if r.err != nil {
+			return
+		}
+		connection := exchanges[0].FindConnection(id.Flow)
+		if pdu := findPDU(connection, id); pdu != nil && pdu.Time > instant {
+			visit(pdu.Time)
+		}
+		sent := connection.Segments[decode.Outbound]
+		if slices.ContainsFunc(sent, hasPassed) || tile == timeline.TileAt(instant) && len(sent) == 0 {
+			return
+		}
+		if absent := selectUnreadable(exchanges[0].Missing); len(absent) > 0 {
+			r.missing = append(r.missing, absent...)
+			return
+		}
+	}
 }

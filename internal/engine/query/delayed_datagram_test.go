@@ -1,0 +1,26 @@
+package query_test
+
+import (
+	"testing"
+	"time"
+
+	. "kilntrace/internal/sim/journeytest"
+)
+
+func TestDelayedDatagramIsOneStepWithoutAGap(t *testing.T) {
+	for _, delay := range []time.Duration{400 * millisecond, 800 * millisecond} {
+		site, outer, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
+		journeys := listJourneys(100, 50*millisecond, 2*millisecond)
+		AddJourneys(outer, inner, journeys[:40]...)
+		const at = 52 * second
+		reply := Message{Type: "Ok", CallID: 999, Train: 999}
+		lateOuter := site.Connect(45*second, Gateway)
+		lateOuter.Send(at-GatewayDelay, Client, Message{Type: "PlanJourney", CallID: 999, Train: 999}, BothTaps)
+		inner.Send(at, Client, Message{Type: "GetTrain", CallID: 999, Train: 999}, BothTaps)
+		inner.Transmit(at+2*millisecond, Server, reply, SenderTap)
+		inner.Send(at+2*millisecond+delay, Server, reply, ReceiverTap)
+		lateOuter.Send(at+2*millisecond+delay+GatewayDelay, Server, Message{Type: "Ok", CallID: 999}, BothTaps)
+		AddJourneys(outer, inner, journeys[40:]...)
+		checkAnswer(t, site.Explain(50*second, 56*second, selectTrain(999)), "complete; PlanJourney 999 (GetTrain 999 (Ok), Ok)")
+	}
+}
