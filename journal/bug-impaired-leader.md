@@ -6,10 +6,10 @@
 
 **Cause.** Raft's heartbeats come from goroutines that need no disk, on connections that the leader opens.
 
-**Fix.** A replica sends no Raft request while a write of its log has taken over 2 s, or while most voters say in their heartbeats that they have been unable to connect to it for 2 s. It therefore neither stays nor becomes the leader.
+**Fix.** A replica sends no Raft request while a write of its log has taken over 2 s, or while most voters say in their heartbeats that they have been unable to connect to it for 2 s. It therefore neither stays nor becomes the leader. After 5 s of a catalog disk error, a spare takes its vote.
 
-**Tests.** `TestLeaderWithAHungDiskIsReplaced`, `TestLeaderThatNobodyCanConnectToIsReplaced`.
+**Tests.** `TestLeaderWithAHungDiskIsReplaced`, `TestLeaderThatNobodyCanConnectToIsReplaced`, `TestVoterWithAFailedCatalogDiskIsReplaced`.
 
 **Cost.** An fsync of over 2 s on the leader causes an election.
 
-**Left.** A voter with a failed catalog disk is not replaced by a spare while its heartbeats continue.
+**Left.** A follower that alone cannot connect to the leader accepts no change; a `--server` list moves on.

@@ -13,6 +13,7 @@ import (
 
 	"kilntrace/internal/base/fileutil"
 	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/collector"
 	"kilntrace/internal/cluster/collector/collectortest"
 )
 
@@ -77,4 +78,18 @@ func TestCollectorWithAStaleCatalogGetsNoTasks(t *testing.T) {
 	collectortest.WaitUntil(t, "the others avoid it", func() bool {
 		return !slices.Contains(f.Nodes[(stale+1)%3].LiveMembers(), f.Nodes[stale].Self())
 	})
+}
+
+func TestVoterWithAFailedCatalogDiskIsReplaced(t *testing.T) {
+	f := startFixture(t, 4, collectortest.Options{})
+	leader := f.findLeader()
+	cluster := f.Nodes[leader].GetCluster()
+	failed := slices.IndexFunc(f.Nodes, func(node *collector.Node) bool {
+		return node != f.Nodes[leader] && cluster.IsVoter(node.Self().ID)
+	})
+	logPath := filepath.Join(f.Directories[failed], "catalog.log")
+	requireSuccess(t, os.Mkdir(logPath+fileutil.TemporarySuffix, 0o700)) // no new log can be created while it exists
+	failOpenFile(t, logPath)
+	f.addHold(leader, 0, 1)
+	collectortest.WaitUntil(t, "it has lost its vote", func() bool { return !cluster.IsVoter(f.Nodes[failed].Self().ID) })
 }

@@ -54,7 +54,7 @@ func Open(config catalog.Config) (_ *Cluster, err error) {
 		controlClient: client.NewPool(), heartbeatClient: client.NewStreamPool(), bulkClient: client.NewPool(),
 	}
 	config.Client = c.controlClient
-	config.GetDowntime = func(id string) time.Duration { return c.GetPeer(id).GetDowntime() }
+	config.GetDowntime = func(id string) time.Duration { return c.GetPeer(id).getCatalogDowntime() }
 	config.CannotConnect = func(id string) bool {
 		peer := c.GetPeer(id)
 		return !peer.IsDown() && slices.Contains(peer.Unreachable, c.Self().ID)

@@ -106,6 +106,9 @@ func (c *Cluster) receiveHeartbeats(ctx context.Context, member api.Member) erro
 func (c *Cluster) recordHeartbeat(member api.Member, report Heartbeat) {
 	previous := c.GetPeer(member.ID)
 	state := Peer{Heartbeat: report, receivedAt: time.Now()}
+	if report.Status.CatalogError != "" {
+		state.catalogErrorSince = cmp.Or(previous.catalogErrorSince, state.receivedAt)
+	}
 	if previous.IsDown() {
 		c.Logger.Info("collector is up", "id", member.ID, "address", member.Address)
 	} else if previous.isSuspect() && !c.IsSelf(member) {

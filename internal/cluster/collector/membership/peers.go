@@ -21,8 +21,9 @@ type Peer struct {
 	// HasTimedOut says that the last probe got no response, as opposed to a refusal.
 	HasTimedOut bool
 
-	receivedAt time.Time
-	downSince  time.Time // zero while the member responds
+	receivedAt        time.Time
+	downSince         time.Time // zero while the member responds
+	catalogErrorSince time.Time // zero while its catalog can be written
 }
 
 // IsDown reports whether the member's heartbeats have stopped.
@@ -38,6 +39,17 @@ func (p Peer) GetDowntime() time.Duration {
 		return 0
 	}
 	return max(1, time.Since(p.downSince))
+}
+
+// maxCatalogErrorTime is long enough to cost a member its vote, and too short to remove it from the roster.
+const maxCatalogErrorTime = time.Minute
+
+// getCatalogDowntime is GetDowntime for a member that also counts as down while it cannot write its catalog.
+func (p Peer) getCatalogDowntime() time.Duration {
+	if p.catalogErrorSince.IsZero() {
+		return p.GetDowntime()
+	}
+	return max(1, p.GetDowntime(), min(time.Since(p.catalogErrorSince), maxCatalogErrorTime))
 }
 
 // isShedding reports whether new segments should go to other collectors first.
