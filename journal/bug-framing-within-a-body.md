@@ -11,6 +11,8 @@ Found by an independent tester (a model) of the engine, by one of field inputs, 
   response has a body, nothing after an upgrade or a CONNECT is framed, and a response that crosses its request answers it.
 - **Fix, binary** (`binary_boundary.go`). Embedded headers are valid, so only segment sizes are evidence. Framing starts in the nearest tile in which a message fills its
   segments exactly or ends with a short one, or else a longest message back. The direct path checks the previous tile with payload in the same way.
+- **A mistake in the fix.** The rule for a crossing response counted from the SYN, and shifted responses if the tap had missed the first request. A seeded test with tap loss
+  found it; it is now `TestMissedMessagesShiftNoResponse`. Fuzzing found two connections that were not marked as needing their history.
 - **Tests.** `grid_test.go` generates seeded connections, decodes each at four positions against the grid, and compares with what was sent. The field inputs are in `field_test.go`.
 - **Cost.** `BenchmarkHTTP` with 200 requests a connection takes 3.7 to 5.3 µs a message instead of 1.0 to 1.1 (two runs each, on a busy machine); for binary decoding the change was within the
   noise of those runs. Each binary tile reads the headers of its predecessor once more. An HTTP connection with regular traffic is reassembled from up to 128 exchanges for each tile.

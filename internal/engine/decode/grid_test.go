@@ -181,3 +181,33 @@ func TestStatusLineInAnEndlessBodyIsNoResponse(t *testing.T) {
 		return []string{"1", "1 answered by 1", "2", "2 answered by 2"}
 	})
 }
+
+func TestMissedMessagesShiftNoResponse(t *testing.T) {
+	template := newServerTap(t, httpPort)
+	for seed := range uint64(100) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		tap := &serverTap{TB: t, decoder: template.decoder, port: httpPort}
+		s := tap.newSession(time.Duration(seed)*millisecond, 5, 9)
+		s.isHidden = seed%2 == 0
+		s.openConnection()
+		var expected []string
+		for number := 1; number <= 30; number++ {
+			callNumber := ""
+			s.advanceTime(chooseDuration(random, 0, 30, 30, 400, 3000))
+			if s.isHidden = random.IntN(8) == 0; !s.isHidden {
+				callNumber = fmt.Sprint(number)
+				expected = append(expected, callNumber)
+			}
+			s.sendCall(number)
+			s.advanceTime(chooseDuration(random, 0, 2, 300))
+			if s.isHidden = random.IntN(8) == 0; !s.isHidden {
+				expected = append(expected, fmt.Sprint(callNumber, " answered by ", number))
+			}
+			s.sendReply(number)
+		}
+		slices.Sort(expected)
+		if actual := describeMessages(tap.decodeAll()); !slices.Equal(actual, expected) {
+			t.Errorf("seed %d: messages\n%q, expected\n%q", seed, actual, expected)
+		}
+	}
+}

@@ -70,11 +70,14 @@ func (x *httpExchanges) pairEarlyResponse(start int) {
 			answeredCount++
 		}
 	}
-	if answeredCount > len(x.requests) || x.requestStream.hasGapBefore(len(x.requestStream.pieces)-1) {
+	if answeredCount > len(x.requests) {
 		return
 	}
-	if answeredCount > 0 {
-		start = x.requests[answeredCount-1].end
+	for _, request := range x.requests[:answeredCount] {
+		if request.start != start { // the tap lacks a request, which one of the responses answers
+			return
+		}
+		start = request.end
 	}
 	if x.responseStream.getAcknowledged(response.start, x.requestStream) != start {
 		return
