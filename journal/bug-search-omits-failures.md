@@ -15,3 +15,8 @@ Each test failed before the fix. A failure that several receivers captured, from
 **Cost.** The index formats changed. On capture files, a tile is now also solved if it has a late call or a periodic message of an open sender, or a reply that both taps missed.
 
 **Left.** A chain through an event that every tap missed is `unresolved`, although `explain` can often follow it.
+
+## Resets of idle HTTP connections
+
+An independent tester (a model) of the core found that `--kind reset` omitted them: the decoder dropped every signal of a connection without an open request, so that its close ends
+no call. Such a reset is now the signal `IdleReset`, which only the search uses. `TestResetOfAnIdleHTTPConnectionIsAFinding` failed before the fix. A site that ends each connection by a reset gets as many findings.

@@ -10,9 +10,9 @@
 every message and filters the steps afterwards. A component without a tap, or without a visit on its hosts, is sought by a `--component` query.
 Following recovered messages exposed a nil sender in `getDelivery`, which is fixed too.
 
-**Tests.** `TestTimelineHasEachVisitThatTheTracesShow` failed before the fix. `TestSearchAgreesWithExplain` is the seeded test of agreement, on files; `TestClusterMatchesFiles` ties a cluster to the files.
+**Tests.** `TestTimelineHasEachVisitThatTheTracesShow` and `TestLongFilteredTimelineHasTheVisitThatItsTapMissed` failed before the fix. `TestSearchAgreesWithExplain` is the seeded test of agreement, on files; `TestClusterMatchesFiles` ties a cluster to the files.
 
-**Cost.** One query for each host of the component. A filtered timeline of up to 10 s costs as much as an unfiltered one, and an empty one scans every host.
+**Cost.** One query for each host of the component. A filtered timeline of up to 10 s costs as much as an unfiltered one, and an empty one scans every host. A timeline by type decodes every tile of its window.
 
-**Left, without an attempt.** A filtered timeline above 10 s matches only the messages that the host's tap captured, unless its name is never on the wire. On a host that the deployment
-does not list, only observed messages are found, and only if the window of at most 10 s has no visit on the listed hosts. A visit whose only message every tap missed has no id, and is not listed.
+**Left.** A move to a host that the deployment does not list is followed only if the window has at most 10 s and no visit on the listed hosts; finding it always would scan every host
+for every timeline. `TestTimelineFollowsAnUndeclaredMove` has that part as an expected failure. A visit whose only message every tap missed has no id, and is not listed.

@@ -8,14 +8,18 @@ import (
 
 	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/query"
 	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/model"
+	"kilntrace/internal/packets/packet"
 	"kilntrace/internal/search/index"
+	"kilntrace/internal/sim/journeytest"
 	"kilntrace/internal/sim/scenario"
 )
 
 // checkTimeline requires each message that the traces show component to receive well inside span, by its type and the
 // raw time of an observed one.
-func checkTimeline(t *testing.T, node *FileNode, service *Service, span timeline.Range, filter index.Filter) (checkedCount int) {
+func checkTimeline(t testing.TB, node *FileNode, service *Service, span timeline.Range, filter index.Filter) (checkedCount int) {
 	t.Helper()
 	answer, err := node.Explain(t.Context(), trace.Query{Start: trace.Time(span.Start), End: trace.Time(span.End)}, "")
 	testutil.NoError(t, err)
@@ -136,4 +140,67 @@ func TestSearchAgreesWithExplain(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestResetOfAnIdleHTTPConnectionIsAFinding(t *testing.T) {
+	site := journeytest.NewSite(t, journeytest.HTTP, time.Millisecond, 20*time.Second)
+	outer, inner := site.Connect(5*time.Second, journeytest.Gateway), site.Connect(5*time.Second, journeytest.Timetable)
+	journeytest.AddJourneys(outer, inner, journeytest.Journey{Time: 5100 * time.Millisecond, ServiceTime: time.Millisecond})
+	inner.SendControl(5150*time.Millisecond, journeytest.Server, packet.RST|packet.ACK)
+	span := journeytest.NewRange(4*time.Second, 6*time.Second)
+	service := NewService(t.Context(), &FileNode{site, site.NewEngine(), map[string]timeline.Range{"app-1": span}}, Options{Directory: t.TempDir()})
+	t.Cleanup(service.Close)
+	if findings := searchAllPages(t, service, Request{Window: newWindow(span.Start, span.End)}).Findings; len(findings) != 1 || findings[0].Kind != "reset" {
+		t.Errorf("the findings are %+v, expected one reset", findings)
+	}
+}
+
+func TestLongFilteredTimelineHasTheVisitThatItsTapMissed(t *testing.T) {
+	_, node, service := openWorkload(t, scenario.Options{Scenario: "loss", HostCount: 6, HostRate: 400, Seed: 1, ProfileMessages: 20_000})
+	span := getHull(node.Extents).Widen(-int64(time.Second))
+	answer, err := node.Explain(t.Context(), trace.Query{Start: trace.Time(span.Start), End: trace.Time(span.End)}, "")
+	testutil.NoError(t, err)
+	checkedCount := 0
+	for _, current := range answer.Traces {
+		for _, step := range current.Steps {
+			if checkedCount == 5 || step.Kind != trace.KindEvent || len(step.Evidence) != 1 || step.Evidence[0].Host == step.ToHost ||
+				step.Delivery != "" || !span.Contains(int64(step.SendTime)) {
+				continue
+			}
+			checkedCount++
+			request := Request{Window: newWindow(span.Start, span.Start+int64(time.Minute)), Filter: index.Filter{Component: step.To, Type: step.Type}}
+			result, err := service.BuildTimeline(t.Context(), request, node.Explain)
+			testutil.NoError(t, err)
+			if !slices.ContainsFunc(result.Requests, func(visit RelatedRequest) bool {
+				return slices.ContainsFunc(visit.Steps, func(other trace.Step) bool { return other.Wire != nil && *other.Wire == *step.Wire })
+			}) {
+				t.Errorf("the timeline of %s lacks %s of trace %s", step.To, step.Type, current.ID)
+			}
+		}
+	}
+	if checkedCount == 0 {
+		t.Error("no tap missed an event")
+	}
+}
+
+func TestTimelineFollowsAnUndeclaredMove(t *testing.T) {
+	w, files, _ := openWorkload(t, scenario.Options{Scenario: "failover", HostCount: 6, HostRate: 400, Seed: 1, ProfileMessages: 20_000})
+	for position := range w.Model.Deployment.Components {
+		w.Model.Deployment.Components[position].StandbyHosts = nil
+	}
+	data, err := w.Model.Marshal()
+	testutil.NoError(t, err)
+	w.Model, err = model.Parse(data)
+	testutil.NoError(t, err)
+	node := &FileNode{w.Captures, w.NewEngine(t, w.Captures, query.Options{}), files.Extents}
+	service := NewService(t.Context(), node, Options{Directory: t.TempDir()})
+	t.Cleanup(service.Close)
+	start := getHull(node.Extents).Start + int64(7*time.Second)
+	filter := index.Filter{Component: "route-manager-01", Type: "SetRoute"}
+	if checkTimeline(t, node, service, timeline.Range{Start: start, End: start + int64(time.Second)}, filter) == 0 {
+		t.Error("route-manager-01 receives nothing after the move")
+	}
+	testutil.ExpectFailure(t, "8.6", func(t testing.TB) { // the window holds the move
+		checkTimeline(t, node, service, timeline.Range{Start: start - int64(5*time.Second), End: start + int64(time.Second)}, filter)
+	})
 }

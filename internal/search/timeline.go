@@ -132,21 +132,25 @@ func selectVisits(
 		return nil, err
 	}
 	hasVisit := slices.ContainsFunc(answers, func(answer *trace.Answer) bool { return len(listRelatedRequests(answer, name)) > 0 })
-	for _, answer := range answers {
-		if local.Type != selection.Type || len(local.Fields) != len(selection.Fields) {
-			answer.Traces = slices.DeleteFunc(answer.Traces, func(visit trace.Trace) bool { return !hasMatchingStep(m, filter, &visit) })
+	lacksTap := len(hosts) < len(site.ListComponentHosts(component))
+	if !hasVisit && (lacksTap || length <= maxShortTimeline) {
+		local.Component = name
+		elsewhere, err := explain(ctx, local, m.Version())
+		if err != nil {
+			return nil, err
+		} else if lacksTap || len(elsewhere.Traces) > 0 {
+			answers = append(answers, elsewhere)
 		}
 	}
-	lacksTap := len(hosts) < len(site.ListComponentHosts(component))
-	if hasVisit || !lacksTap && length > maxShortTimeline {
-		return answers, nil
+	isListed := map[string]bool{} // by trace id
+	for _, answer := range answers {
+		answer.Traces = slices.DeleteFunc(answer.Traces, func(visit trace.Trace) bool {
+			isRepeated := isListed[visit.ID]
+			isListed[visit.ID] = true
+			return isRepeated || !hasMatchingStep(m, filter, &visit)
+		})
 	}
-	selection.Component = name
-	elsewhere, err := explain(ctx, selection, m.Version())
-	if err == nil && (lacksTap || len(elsewhere.Traces) > 0) {
-		answers = append(answers, elsewhere)
-	}
-	return answers, err
+	return answers, nil
 }
 
 // hasHiddenName reports whether the type of selection, or every type with one of its fields, is never on the wire.

@@ -278,21 +278,24 @@ func (c *connectionDecoder) addSignal(kind SignalKind, direction Direction, time
 
 // addSignals adds the signals of the transport layer.
 func (c *connectionDecoder) addSignals() {
+	reset := Reset
 	if c.isIdle {
-		return
+		reset = IdleReset
 	}
 	for direction := Inbound; direction < directionCount && c.flags&(packet.FIN|packet.RST) != 0; direction++ {
 		for i := range c.current.Segments[direction] {
 			if segment := &c.current.Segments[direction][i]; c.isStaleReset(direction, 0, segment) {
 				continue
 			} else if segment.Flags&packet.RST != 0 {
-				c.addSignal(Reset, direction, segment.Time)
-			} else if segment.Flags&packet.FIN != 0 {
+				c.addSignal(reset, direction, segment.Time)
+			} else if segment.Flags&packet.FIN != 0 && !c.isIdle {
 				c.addSignal(Close, direction, segment.Time)
 			}
 		}
 	}
 	for _, rejection := range c.current.Rejections {
-		c.addSignal(Unreachable, rejection.Direction, rejection.Time)
+		if !c.isIdle {
+			c.addSignal(Unreachable, rejection.Direction, rejection.Time)
+		}
 	}
 }

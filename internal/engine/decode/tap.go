@@ -57,10 +57,11 @@ const (
 	Unreachable                   // an ICMP error rejected a packet of Flow
 	Heartbeat                     // RaSTA heartbeat
 	Disconnect                    // RaSTA disconnection request
+	IdleReset                     // TCP RST of a connection without an open call
 )
 
 func (k SignalKind) String() string {
-	return [...]string{"reset", "close", "unreachable", "heartbeat", "disconnect"}[k]
+	return [...]string{"reset", "close", "unreachable", "heartbeat", "disconnect", "idle reset"}[k]
 }
 
 // Signal is a packet that shows the state of a connection and is not a message.

@@ -105,7 +105,7 @@ func mergeLostEvents(sources []*wire.Event, lost []wire.Event) wire.Arena {
 
 func listResets(signals []decode.Signal) (resets []wire.Message) {
 	for _, signal := range signals {
-		if signal.Kind == decode.Reset || signal.Kind == decode.Disconnect {
+		if signal.Kind == decode.Reset || signal.Kind == decode.IdleReset || signal.Kind == decode.Disconnect {
 			resets = append(resets, newReset(signal))
 		}
 	}

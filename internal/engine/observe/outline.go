@@ -65,7 +65,7 @@ func (r *reader) outlineLosses(tile timeline.Tile) lossOutline {
 		losses.holes[i].occupancy = r.readLosses(timeline.TileAt(hole.Span.End - 1)).occupancy[hole]
 	}
 	for _, signal := range r.readMessages(tile).Signals {
-		if signal.Kind != decode.Heartbeat {
+		if signal.Kind != decode.Heartbeat && signal.Kind != decode.IdleReset {
 			losses.signals = append(losses.signals, outlineSignal{hashFlow(signal.Flow), signal.Time, signal.Kind})
 		}
 	}

@@ -95,7 +95,7 @@ func (s *Session) ExecutePlan(ctx context.Context, plan *Plan, limits Limits) (*
 			return nil, err
 		}
 	}
-	if plan.Query.IsLocal && plan.filter.acceptsAll() {
+	if plan.Query.IsLocal {
 		if err := s.selectRecovered(ctx, plan, scans.scans, &selected); err != nil {
 			return nil, err
 		}

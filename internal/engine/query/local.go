@@ -9,7 +9,7 @@ import (
 )
 
 // selectRecovered adds the messages that the tap of a local query missed and a peer's tap captured, since the query scans
-// no other tap. It also adds the absent coverage whose arrival can recover more.
+// no other tap. A reply that lacks a field of the filter counts as a match. It also adds the absent coverage whose arrival can recover more.
 func (s *Session) selectRecovered(ctx context.Context, plan *Plan, scans []scan, selected *selection) error {
 	parts := make([]selection, len(scans))
 	err := s.runTasks(ctx, len(scans), maxConcurrentScans, func(ctx context.Context, index int) error {
@@ -22,7 +22,7 @@ func (s *Session) selectRecovered(ctx context.Context, plan *Plan, scans []scan,
 			}
 			events := sliceEvents(observation.Events, plan.window)
 			for position := range events {
-				if events[position].Origin == wire.Recovered {
+				if events[position].Origin == wire.Recovered && plan.filter.canMatchContent(&events[position].Message) {
 					part.probes = append(part.probes, stitch.NewProbe(next.host, &events[position]))
 				}
 			}

@@ -63,6 +63,17 @@ func TestBrowserAgainstCluster(t *testing.T) {
 	browser.WaitForText("h1", "Cause")
 	traceURL := browser.Evaluate("location.href")
 
+	cluster.Stop(1, 2)
+	for _, refusedURL := range []string{traceURL, url + "/#/search", url + "/#/coverage", url + "/#/timeline?component=lock-table-01"} {
+		browser.Open(refusedURL)
+		browser.WaitForText("[role=alert]", "catalog")
+	}
+	cluster.Restart(1, 2)
+	cluster.WaitUntilReady()
+	browser.Open(url + "/#/search?start=2027-01-08T00:00:02Z&end=2027-01-08T00:00:04Z&type=RouteRefused")
+	browser.Click(".findings td a")
+	browser.WaitForText("h1", "Cause")
+
 	cluster.Stop(0, 1, 2)
 	browser.Click(".downloads summary")
 	browser.Click("[href*='format=bundle']")

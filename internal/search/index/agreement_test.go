@@ -227,3 +227,17 @@ func TestRequestOfAClientIsNoHiddenType(t *testing.T) {
 		t.Error("the type selects the findings that it causes")
 	}
 }
+
+func TestReplyThatTheCallerStillAcceptedIsNoTimeout(t *testing.T) {
+	testutil.ExpectFailure(t, "9.4", func(inner testing.TB) {
+		taps := &testTaps{model: newTestModel(t, 2)}
+		taps.recordMessage(moveType, 100, 0, 1)
+		taps.recordMessage(movedType, 151, 0, 1)
+		taps.findRun = func(probe stitch.Probe) stitch.Match { // the call is not TimedOut
+			return stitch.Match{Run: &infer.Run{Steps: []infer.Step{newStep(taps.findEvent(probe), infer.NoStep, infer.NoStep)}}}
+		}
+		if findings := taps.scanWindow(t, 0, 1000, Filter{}).Findings; len(findings) > 0 {
+			inner.Errorf("the findings are %+v, although the trace has no failure", findings)
+		}
+	})
+}
