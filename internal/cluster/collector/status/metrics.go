@@ -2,12 +2,14 @@ package status
 
 import (
 	"context"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/catalog"
 	"kilntrace/internal/cluster/collector/replica"
@@ -38,9 +40,10 @@ func (r *Reporter) Collect(output chan<- prometheus.Metric) {
 		r.cluster.GetDiskError() != nil)
 	series.addSample("peer_suspicions_total", "Times that another collector's heartbeats were late or failed.",
 		prometheus.CounterValue, float64(r.cluster.CountSuspicions()))
-	ownedCount := 0
+	ownedCount, modelHosts := 0, r.models.ListHosts(&catalog.State{})
 	for _, name := range r.models.ListHosts(state) {
-		r.collectHost(seriesWriter{output, prometheus.Labels{"host": escapeLabel(name)}}, name, state.Hosts[name].Spans)
+		r.collectHost(seriesWriter{output, prometheus.Labels{"host": escapeLabel(name)}}, name, state.Hosts[name],
+			slices.Contains(modelHosts, name))
 		if len(state.Hosts[name].Spans) > 0 && r.cluster.IsSelf(r.cluster.GetOwner(name)) {
 			ownedCount++
 		}
@@ -48,9 +51,10 @@ func (r *Reporter) Collect(output chan<- prometheus.Metric) {
 	series.addGauge("owned_hosts", "Hosts whose segments this collector processes as they arrive.", float64(ownedCount))
 }
 
-func (r *Reporter) collectHost(series seriesWriter, name string, spans []catalog.Span) {
-	series.addFlag("agent_registered", "1 if the host has an epoch; 0 if only the latest model lists it.",
-		len(spans) > 0)
+func (r *Reporter) collectHost(series seriesWriter, name string, host catalog.Host, isInModel bool) {
+	spans := host.Spans
+	series.addFlag("agent_registered", "0 if the latest model lists the host and it has no unexpired epoch; otherwise 1.",
+		!isInModel || len(host.ListReadable(timeline.Range{End: api.OpenEnd})) > 0)
 	series.addFlag("agent_expected", "1 if the host's last epoch is a live capture.", len(spans) > 0 &&
 		spans[len(spans)-1].End == api.OpenEnd)
 	// Cannot fail without a fence.

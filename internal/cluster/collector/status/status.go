@@ -95,7 +95,9 @@ func (h hostProgress) summarizeHost(now time.Time) api.HostStatus {
 		if progress.PacketEnd > span.Start {
 			status.LastPacket = time.Unix(0, min(progress.PacketEnd, span.End)).UTC()
 		}
-		if uploadedAt := now.Add(-progress.ReportAge); progress.Report != nil && uploadedAt.After(status.LastUpload) {
+		last := h.spans[len(h.spans)-1]
+		isAgent := last.End != api.OpenEnd || span.Epoch == last.Epoch // an import says nothing about a live agent
+		if uploadedAt := now.Add(-progress.ReportAge); isAgent && progress.Report != nil && uploadedAt.After(status.LastUpload) {
 			status.LastUpload = uploadedAt.UTC()
 			status.DropCount = progress.Report.DropCount
 			status.PendingSegments = progress.Report.PendingSegments
