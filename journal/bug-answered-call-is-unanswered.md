@@ -11,7 +11,7 @@ hole on the flow, whatever that hole held.
 **Fix.**
 - After a failed search for a reply or a call on TCP, the sequence numbers on both sides of each idle time are compared (`observe/idle.go`). The port filters
   locate those times, so the packets of a busy connection are not read.
-- A drop of at most 2 s can hold a reply if the connection has no later packet, and the peer has no tap or dropped at that time too.
+- A drop that is located within a tile can hold a reply if the connection has no later packet, and the peer has no tap or dropped at that time too.
 - An ICMP error ends no search on TCP. On UDP it does if the call is the only datagram that it can concern. Otherwise it, like a close by the caller and
   then the callee, only lets the end of the captures count as proof.
 - Each hole has an *occupancy*. One that is exactly the replies to lost calls holds no other reply. If one is too short for the open calls, their
@@ -27,8 +27,9 @@ hole on the flow, whatever that hole held.
 **Cost.** The outline of a delta has one more byte for each hole. On a live cluster, a trace whose reply was lost in a contested hole, a burst, a drop or an
 idle time is partial until 40 s are flushed; it was 2 s.
 
-**Left.** A call that stalls exactly when a hole with messages of several sizes opens can still get a false gap, if its reply is over 1.5 s late. A drop
-count that spans over 2 s, as that of a whole pcapng file, is only `possible_loss`.
+**Left.** A call that stalls exactly when a hole with messages of several sizes opens can still get a false gap, if its reply is over 1.5 s late. The drop
+count of a pcapng statistics block is only `possible_loss`: a first version measured the length of a drop, but such a count arrives in pieces of one tile, and
+would have hidden the unanswered calls of a quiet file.
 
 ## The backward search (`core-slow-reply-paired-with-invented-call`)
 

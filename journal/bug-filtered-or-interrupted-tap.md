@@ -8,6 +8,7 @@
 | At 8 requests a second, no query saw that filter. | Successes were counted within one tile. | They are counted since the last required call, up to 32 s back. |
 | A paused mirror passed for an idle host. | Without an unacknowledged payload, a peer or a timer, the silence was not searched; nor at a low rate, or beyond 10 s. | Steady frames for 2 s are a sign too. If they are of other services, the search reaches 55 s. |
 | A filter without SYN, or for payload on busy connections, hid a refused connection. | Only idle connections were a sign. | Connections that start without a handshake are one too. |
+| One drop count of a pcapng file turned off the tests for a filter in the whole file (a lead of the bug list). | Any drop excused absent packets. | Only one that is located within a tile does. |
 | An exchange that both taps missed on an idle flow, or in a very large hole, left no trace. | Holes are found within two tiles, and up to 4 MiB. | A handler that replies without the call that it always makes first has `possible_loss`. That needs no later packet. |
 
 **Tests.** `internal/engine/query/journey_filter_test.go`. `TestPausedHostsAreNoInterruption` guards the old behaviour. That a witness which has not flushed

@@ -34,7 +34,7 @@ func hasPassedHost(connection *decode.Connection, segment *decode.Segment, direc
 
 // diagnoseAbsentTraffic returns the cause if the host's tap lacks a whole kind of the recovered segments, or "".
 func (r *repair) diagnoseAbsentTraffic() string {
-	drops := r.readPackets(r.tile).Drops
+	drops := selectLocated(r.readPackets(r.tile).Drops)
 	isCapturedKind := map[trafficKind]bool{}
 	kinds := make([]trafficKind, len(r.recovered))
 	var lossTimes []int64 // of kinds that the tap does capture
@@ -203,7 +203,7 @@ func (r *reader) appendPassedTimes(times []int64, exchange *decode.Packets, kind
 			time := segments[j].Time + offset
 			isNew := len(times) == 0 || measureDistance(time, times[len(times)-1]) > burstRadius
 			if isNew && hasPassedHost(connection, &segments[j], kind.direction) && r.isCovered(time) &&
-				!slices.ContainsFunc(r.readPackets(timeline.TileAt(time)).Drops, newRangeAround(time, burstRadius).Overlaps) {
+				!slices.ContainsFunc(selectLocated(r.readPackets(timeline.TileAt(time)).Drops), newRangeAround(time, burstRadius).Overlaps) {
 				times = append(times, time)
 			}
 		}

@@ -74,22 +74,23 @@ func (r *reader) selectMaskingBursts(event *wire.Event, bursts []timeline.Range,
 	})
 }
 
-// maxDropLength is the length of the longest drop that can stand for one lost message. The drop count of a statistics
-// block may span a whole file, and says little about any instant of it.
-const maxDropLength = int64(2 * time.Second)
+// selectLocated returns those of drops that are shorter than a tile. The count of a statistics block may span a whole file.
+// It then comes as a drop of each whole tile that has a packet, and says little about any of them.
+func selectLocated(drops []timeline.Range) (located []timeline.Range) {
+	for _, drop := range drops {
+		if drop.End-drop.Start < timeline.TileLength {
+			located = append(located, drop)
+		}
+	}
+	return located
+}
 
 // selectMaskingDrops returns the parts of drops in span in which every tap can have missed the call or the reply of event
 // without a hole on its flow.
 func (r *reader) selectMaskingDrops(event *wire.Event, drops []timeline.Range, span timeline.Range) []timeline.Range {
-	return slices.DeleteFunc(clipDrops(drops, span), func(drop timeline.Range) bool {
+	return slices.DeleteFunc(clipRanges(selectLocated(drops), span), func(drop timeline.Range) bool {
 		return r.isOppositeFlowActive(event, drop) || r.isCaptured(event.Peer) && !r.hasPeerDrop(event.Peer, drop.Widen(assumedSkew))
 	})
-}
-
-// clipDrops is clipRanges for those of drops that are not longer than maxDropLength.
-func clipDrops(drops []timeline.Range, span timeline.Range) []timeline.Range {
-	merged := timeline.MergeRanges(slices.Clone(drops))
-	return clipRanges(slices.DeleteFunc(merged, func(drop timeline.Range) bool { return drop.End-drop.Start > maxDropLength }), span)
 }
 
 // listDrops returns the drops of the tiles that overlap span.
@@ -106,7 +107,7 @@ func (r *reader) hasPeerDrop(peer deployment.HostIndex, span timeline.Range) boo
 	atPeer.err = r.err
 	drops := atPeer.listDrops(span)
 	r.missing, r.err = append(r.missing, selectUnreadable(atPeer.missing)...), atPeer.err
-	return len(clipDrops(drops, span)) > 0
+	return slices.ContainsFunc(selectLocated(drops), span.Overlaps)
 }
 
 // isOppositeFlowActive reports whether the flow opposite to that of event has packets shortly before and

@@ -39,7 +39,7 @@ func (r *reader) diagnoseControlFilter(tile timeline.Tile) string {
 	var idleStarts []int64
 	for earlier := tile; earlier > tile-timeline.Tile(timeline.CountTiles(controlLookback)); earlier-- {
 		packets := r.readCapturedPackets(earlier)
-		if len(packets.Missing)+len(packets.Drops) > 0 || hasControlSegment(packets) {
+		if len(packets.Missing)+len(selectLocated(packets.Drops)) > 0 || hasControlSegment(packets) {
 			return ""
 		}
 		for i := range packets.Connections {
@@ -88,7 +88,7 @@ func (r *reader) diagnoseAbsentHandshakes(tile timeline.Tile) string {
 	segmentCount := 0
 	for earlier := tile; earlier > tile-timeline.Tile(timeline.CountTiles(controlLookback)); earlier-- {
 		packets := r.readCapturedPackets(earlier)
-		if len(packets.Missing)+len(packets.Drops) > 0 || isPayloadOnly && hasControlSegment(packets) {
+		if len(packets.Missing)+len(selectLocated(packets.Drops)) > 0 || isPayloadOnly && hasControlSegment(packets) {
 			return ""
 		}
 		for i := range packets.Connections {

@@ -2,12 +2,15 @@ package query_test
 
 import (
 	"encoding/binary"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/packets/packet"
 	. "kilntrace/internal/sim/journeytest"
 )
@@ -126,4 +129,36 @@ func TestEventThatEveryTapMissedOnAnIdleFlowIsReported(t *testing.T) {
 		}
 		checkStatus(t, answer, "partial not_understood")
 	})
+}
+
+func TestDropCountOfAWholeFileHidesNoFilter(t *testing.T) {
+	for name, filter := range map[string]func(Host, packet.Frame) bool{
+		"one tap lacks a port": func(host Host, frame packet.Frame) bool { return host == Gateway || lacksTimetablePort(host, frame) },
+		"payload only": func(_ Host, frame packet.Frame) bool {
+			return frame.Data[protocolOffset] != byte(packet.TCP) || len(frame.Data) > payloadOffset
+		},
+	} {
+		site, outer, inner := newJourneySite(t, HTTP, 2*millisecond)
+		AddJourneys(outer, inner, listJourneys(40, 600*millisecond, 2*millisecond)...)
+		for at := time.Duration(0); at < 100*second; at += 250 * millisecond {
+			site.Drops[Timetable] = append(site.Drops[Timetable], capture.Drop{Range: NewRange(at, at+250*millisecond), Count: 1})
+		}
+		site.Filter = filter
+		t.Run(name, func(t *testing.T) {
+			answer := site.Explain(62*second, 64*second, trace.Query{Host: Timetable.String()})
+			if !slices.ContainsFunc(answer.Missing, func(missing trace.Missing) bool {
+				return missing.Host == Timetable.String() && missing.Reason == string(timeline.NotUnderstood)
+			}) {
+				t.Errorf("the answer lacks %+v, expected time of %s that is not understood", answer.Missing, Timetable)
+			}
+		})
+	}
+}
+
+func TestReplyInAMirrorPauseLeavesItsCallUndecided(t *testing.T) {
+	site, outer, inner := newJourneySite(t, BinaryTCP, 2*millisecond)
+	AddJourneys(outer, inner, listJourneys(600, 20*millisecond, 2*millisecond)...)
+	AddJourneys(site.Connect(45*second, Gateway), site.Connect(45*second, Timetable), Journey{Time: 52010 * millisecond, ServiceTime: 4 * second, Train: 999})
+	site.Filter = func(_ Host, frame packet.Frame) bool { return !NewRange(55*second, 58*second).Contains(frame.Time) }
+	checkAnswer(t, site.Explain(52*second, 53*second, failures), "partial not_understood")
 }

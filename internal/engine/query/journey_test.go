@@ -126,13 +126,14 @@ func TestMissedMessageOnAnIdleConnectionIsAGap(t *testing.T) {
 }
 
 func TestReportedDropCanHoldAReply(t *testing.T) {
-	for dropLength, expected := range map[time.Duration]string{
-		30 * millisecond: "complete",
-		40 * second:      "complete; PlanJourney 0 unanswered (GetTrain 0 (Ok))", // the count of a whole file
+	for drop, expected := range map[timeline.Range]string{
+		NewRange(50022*millisecond, 50052*millisecond): "complete",
+		// The count of a whole file comes with each tile that has a packet.
+		NewRange(50*second, 50250*millisecond): "complete; PlanJourney 0 unanswered (GetTrain 0 (Ok))",
 	} {
 		site, outer, inner := newJourneySite(t, HTTP, 2*millisecond)
 		site.Misses = func(host Host, at time.Duration) bool { return host == Gateway && at > 50022900*time.Microsecond }
-		site.Drops[Gateway] = []capture.Drop{{Range: NewRange(50022*millisecond, 50022*millisecond+dropLength), Count: 2}}
+		site.Drops[Gateway] = []capture.Drop{{Range: drop, Count: 2}}
 		AddJourneys(outer, inner, listJourneys(1, 0, 2*millisecond)...)
 		checkAnswer(t, site.Explain(50*second, 51*second, failures), expected)
 	}

@@ -157,3 +157,20 @@ func TestExchangesOfPeersChangeNoAnswerUnderSkew(t *testing.T) {
 		t.Error("the query asked no peer")
 	}
 }
+
+// The first pair of hosts beyond the limit settles that the answer is partial, so the others need not be searched as widely.
+func TestWideSkewReadsFewMoreTiles(t *testing.T) {
+	w := workloadtest.Simulate(t, scenario.Options{HostCount: 8, HostRate: 1500, Duration: 10 * time.Second, Seed: 5, ProfileMessages: 10_000})
+	start := trace.Time(getSpan(t, w).Start + 6e9)
+	countReads := func(skew int64) int64 {
+		source := &maskedSource{Source: skewedSource{w.Captures, w.Captures.Hosts()[:4], skew}}
+		workloadtest.Explain(t, w.NewEngine(t, source, query.Options{}), trace.Query{Start: start, End: start + 5e6})
+		return source.readCount.Load()
+	}
+	unskewedCount, skewedCount := countReads(0), countReads(25e8)
+	testutil.ExpectFailure(t, "5.5", func(t testing.TB) {
+		if skewedCount > 2*unskewedCount {
+			t.Errorf("the query reads %d tiles under skew, and %d without it", skewedCount, unskewedCount)
+		}
+	})
+}
