@@ -276,7 +276,11 @@ func (b *entryBuilder) addCall(call, reply *wire.Event) (err error) {
 		b.entry.Sightings = append(b.entry.Sightings, finding)
 	}
 	missing = append(b.takeRunMissing(), missing...)
-	influences := appendInfluences(nil, missing, finding.getSubject(), getInstant(call.Time))
+	var influences []Influence
+	// The search for a reply that the taps missed can only end in a late one, which is no finding without a timeout.
+	if reply == nil || reply.Origin != wire.Lost || b.rules.expectMessage(b.host, call).shortestTimeout != noTimeout {
+		influences = appendInfluences(nil, missing, finding.getSubject(), getInstant(call.Time))
+	}
 	if reply != nil && reply.Origin == wire.Lost && !call.Outbound && call.Peer >= 0 && b.rules.Model.Deployment.Hosts[call.Peer].IsCaptured() {
 		lostInfluences, err := b.addLostFailure(call)
 		if err != nil {

@@ -160,12 +160,15 @@ func (s *testTaps) ReadObservation(_ context.Context, host deployment.HostIndex,
 }
 
 func (s *testTaps) FindReply(_ context.Context, host deployment.HostIndex, call *wire.Event) (*wire.Event, []timeline.Missing, error) {
+	var lost *wire.Event
 	for _, event := range s.events[host] {
-		if event.Call != nil && *event.Call == call.Ref() {
+		if isReply := event.Call != nil && *event.Call == call.Ref(); isReply && event.Origin == wire.Lost {
+			lost = &event
+		} else if isReply {
 			return &event, nil, nil
 		}
 	}
-	return nil, s.listMissing(host, timeline.Range{Start: call.Time, End: call.Time + s.model.Parameters.MaxActivation}), nil
+	return lost, s.listMissing(host, timeline.Range{Start: call.Time, End: call.Time + s.model.Parameters.MaxActivation}), nil
 }
 
 // buildEntry returns the entry as it is after storage.
