@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
 )
@@ -210,4 +211,40 @@ func TestMissedMessagesShiftNoResponse(t *testing.T) {
 			t.Errorf("seed %d: messages\n%q, expected\n%q", seed, actual, expected)
 		}
 	}
+}
+
+func TestPipelineThatIsOlderThanTheHistoryKeepsItsPairs(t *testing.T) {
+	tap := newServerTap(t, httpPort)
+	s := tap.newSession(0, 1, 2)
+	s.openConnection()
+	s.sendCall(1)
+	for number := 2; number <= 100; number++ { // one or two requests are open at all times
+		s.advanceTime(500 * millisecond)
+		s.sendCall(number)
+		s.advanceTime(500 * millisecond)
+		s.sendReply(number - 1)
+	}
+	actual := describeMessages(tap.decodeAll())
+	testutil.ExpectFailure(t, "6.2", func(t testing.TB) {
+		if !slices.Contains(actual, "90 answered by 90") {
+			t.Error("request 90 lacks its own response")
+		}
+	})
+}
+
+func TestMessageInSmallSegmentsOfEmbeddedMessagesIsOneMessage(t *testing.T) {
+	tap := newServerTap(t, streamPort)
+	s := tap.newSession(0, 1, 2)
+	s.openConnection()
+	embedded := encodeReport(999, nil)
+	for segment := range slices.Chunk(encodeReport(1, bytes.Repeat(embedded, 10)), len(embedded)) {
+		s.sendPayload(toServer, string(segment))
+		s.advanceTime(100 * millisecond)
+	}
+	actual := describeMessages(tap.decodeAll())
+	testutil.ExpectFailure(t, "6.1", func(t testing.TB) {
+		if len(actual) != 1 {
+			t.Errorf("messages %q, expected one", actual)
+		}
+	})
 }
