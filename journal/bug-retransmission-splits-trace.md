@@ -13,6 +13,9 @@ recovered a transmission that never arrived. And the two ends of a message were 
 stays mutual. Such a message is no sample of the clocks, and a round trip above 100 ms is no longer split evenly between the two directions, which
 had shown half of the delay as skew.
 
+`search` listed such a failure once for each tap, and left the causes behind it unresolved. If a receiver's sighting has no sender's near it, the rollup now
+searches the sender's earlier entries, up to 128 s back (`TestRetransmittedFailureIsOneFinding`).
+
 **Tests.** `TestRetransmittedMessageIsOneStep` (calls and replies, 1.4 to 12.6 s, with the transit time) and `TestSegmentThatIsNeverAcknowledgedIsNotDelivered`.
 
 **Cost.** On a live cluster, a trace with an unacknowledged segment is partial while the sender may still repeat it: 4 s after the first transmission, and

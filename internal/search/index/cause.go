@@ -206,6 +206,9 @@ func computeKey(event *wire.Event) uint64 {
 	return (stitch.NewLocator(0, &event.Message).Hash | uint64(stitch.NewProbe(0, event).Digest)<<stitch.HashBits) &^ lostReplyBit
 }
 
+// isDatagramKey reports whether key is that of a UDP message. Only those have a digest, whose lowest bit is set.
+func isDatagramKey(key uint64) bool { return key>>stitch.HashBits&1 != 0 }
+
 const lostReplyBit = 1 << 63
 
 // getLostReplyKey returns the key of a reply that both taps missed, which only its call identifies.
@@ -217,12 +220,15 @@ func (r *rollup) resolveOrigin(finding *Finding, known sightingIndex) Origin {
 	origin := finding.Origin
 	for length := 0; origin.NextKey != 0 && r.getHistory(origin.NextHost) != nil; length++ {
 		sent := known.findNearest(sightingKey{origin.NextKey, Failure}, origin.NextTime, true)
+		if sent == nil && origin.NextKey&lostReplyBit == 0 {
+			sent = r.findFirstTransmission(sightingKey{origin.NextKey, Failure}, origin.NextHost, origin.NextTime, known)
+		}
 		radius := wire.MaxSkew
 		if sent != nil {
 			radius = measureDistance(sent.Time, origin.NextTime)
 		}
 		searched := getInstant(origin.NextTime).Widen(radius)
-		r.requireHistory(origin.NextHost, searched.Start, searched.End)
+		r.requireHistory(origin.NextHost, searched.Start, min(searched.End, origin.NextTime+wire.MaxSkew+1))
 		if sent == nil || length == maxChainLength {
 			r.addHostInfluences(finding, origin.NextHost, searched)
 			origin.IsUnresolved = true

@@ -7,6 +7,7 @@ import (
 
 	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/decode"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -249,7 +250,7 @@ func (r *rollup) indexSightings() (known sightingIndex, inBlock []*Finding) {
 func (r *rollup) mergeSightings() (findings []Finding) {
 	known, inBlock := r.indexSightings()
 	for _, sighting := range inBlock {
-		if !sighting.Outbound && known.isCopy(sighting) {
+		if !sighting.Outbound && (known.isCopy(sighting) || r.isRetransmitted(sighting, known)) {
 			continue
 		}
 		finding := *sighting
@@ -260,6 +261,42 @@ func (r *rollup) mergeSightings() (findings []Finding) {
 		findings = append(findings, finding)
 	}
 	return findings
+}
+
+// isRetransmitted reports whether the sender lists the failure of a receiver's sighting at its first transmission.
+func (r *rollup) isRetransmitted(received *Finding, known sightingIndex) bool {
+	key := received.getSightingKey()
+	if received.Kind != Failure || known.findNearest(key, received.Time, true) != nil {
+		return false
+	}
+	sent := r.findFirstTransmission(key, received.Peer, received.Time, known)
+	return sent != nil && !sent.isRecovered
+}
+
+// findFirstTransmission returns the sighting at sender of a message that arrived at time, more than wire.MaxSkew after it
+// was first sent, or nil. It extends the history of sender step by step, up to absent coverage or decode.MaxBackoff.
+func (r *rollup) findFirstTransmission(key sightingKey, sender deployment.HostIndex, time int64, known sightingIndex) *tapSighting {
+	history := r.getHistory(sender)
+	if history == nil || isDatagramKey(key.key) {
+		return nil
+	}
+	for lookback := 2 * wire.MaxSkew; lookback < 2*decode.MaxBackoff; lookback *= 2 {
+		span := timeline.Range{Start: max(time-lookback, 0), End: time}
+		if r.requireHistory(sender, span.Start, span.End); span.Start < history.span.Start {
+			return nil // until the next pass
+		}
+		for index := range known[key] {
+			if sent := &known[key][index]; sent.Outbound && sent.Host == sender && span.Contains(sent.Time) {
+				return sent
+			}
+		}
+		for _, entry := range history.listEntries(span.Start, span.End) {
+			if slices.ContainsFunc(entry.Missing, func(missing timeline.Missing) bool { return missing.Host == history.name && missing.Overlaps(span) }) {
+				return nil
+			}
+		}
+	}
+	return nil
 }
 
 // completeFromOtherTap takes the components that finding lacks from the sighting at the other end, whose run has them.
