@@ -13,4 +13,4 @@
 **Cost.** One commit for each covered range of an import.
 
 **Left.** Holes that an earlier release imported stay owned until their epoch is removed or expires. After all collectors restart, a silent agent's backlog below its watermark is `unavailable` until it uploads again
-(`TestBacklogIsNotFlushedAfterAllCollectorsRestart`).
+(`TestBacklogIsNotFlushedAfterAllCollectorsRestart`). Reports are kept only in memory, and without one a spooled range and a lost one look the same. Storing them was not tried.

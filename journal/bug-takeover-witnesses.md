@@ -18,4 +18,5 @@ that a restarted disk has forgotten, and the takeover rightly leaves it.
 **Cost.** With one collector down, a restart or a departure of another blocks takeovers until it returns, expires or is removed with `--force`. The new agent spools meanwhile.
 Two collectors that are down for good stay in the roster until `--force`.
 
-**Left.** In that state a query names the silent collector's segments `not_flushed` instead of `unavailable`; it is partial either way. `TestAcknowledgedTimeOnASilentCollectorIsUnavailable` shows it.
+**Left.** In that state a query names the silent collector's segments `not_flushed` instead of `unavailable`; it is partial either way. The responders see the same whether the
+lost disk had acknowledged that time or the agent never sent it, and `unavailable` would be the false reason in the second, commoner case. `TestAcknowledgedTimeOnASilentCollectorIsUnavailable` shows it.
