@@ -28,14 +28,37 @@ In `refusals` 7002, two profiled activations did not parse, since the learner to
 added a refusal inside a parallel branch, which then absorbed 30 activations as faults of the handler itself, and was stated at 0.99. The abort may now precede the callee's end. The two confident errors
 are gone; `stated-cause` of that workload fell from 222 to 216 of 288, by equal alarms that changed their path.
 
-**Test.** Both tests of `infer/unsent_test.go`, `TestUnmodeledFailureOfAHandlerWithCallsIsAnImprobableOrigin` (`engine/stitch`) and `TestAbortCanPrecedeTheEndOfTheCallee`
-(`model/learn`) failed before. **Cost.** A new solver revision.
+## A stale model
+
+The five confident traces of random `stale-model` 9523 each lack hidden steps. Their hosts had 3% to 6% unexplained messages, but of types that some rule sends, so no tile counted as stale. A tile now also
+does if at least 3 and 5% of the messages of one stream are in no run. That is one bit in the header of its decisions, and it halves only the confidence of traces. None of the five is confident any longer.
+With all fixes, on 17 scenarios at seeds 7001 and 7002, confident traces went from 19.2% to 18.1%, and the wrong ones among them from 0.38% to 0.16%. 9523 is now a tuning seed.
+
+**Test.** Both tests of `infer/unsent_test.go`, `TestRecurringUnexplainedMessagesMarkTheRunsOfTheirTile` (`engine/infer`), `TestUnmodeledFailureOfAHandlerWithCallsIsAnImprobableOrigin` (`engine/stitch`),
+`TestAbortCanPrecedeTheEndOfTheCallee` (`model/learn`) and `TestCalibrationUnderAStaleModel` failed before. **Cost.** A new solver revision and format of decisions.
+
+## On unused seeds
+
+Seeds 7101 to 7108, 12 hosts and 100 queries; `170a731` against the fixes of part 7, before the rules for a fallback call and a stale stream. Seed 7106 was examined afterwards.
+
+| workload | failures | stated-cause | exact | confident causes | of those, wrong |
+|---|--:|--:|--:|--:|--:|
+| `full`, signalling | 372 | 99.73 | 77.01 | 95.16 | 0 |
+| `full`, random | 493 | 99.19 | 74.36 to 74.60 | 84.38 | 0 |
+| `storm`, signalling | 1,892 | 95.72 | 30.37 | 70.88 | 0.37 |
+| `storm`, random | 2,316 | 86.92 to 86.87 | 27.24 to 27.29 | 48.79 to 48.45 | 0.35 to 0.36 |
+| `refusals`, signalling | 2,445 | 96.89 to 96.40 | 68.38 to 67.92 | 72.23 to 72.39 | 0.06 |
+| `refusals`, random | 2,684 | 75.41 to 75.30 | 43.63 to 46.29 | 38.67 to 39.57 | 0.19 |
+| `tolerated-failures`, signalling | 563 | 86.68 to 98.40 | 5.80 | 36.77 to 33.75 | 25.12 to 0 |
+| `tolerated-failures`, random | 387 | 82.43 to 98.71 | 42.07 | 57.62 to 48.32 | 22.87 to 0 |
+| `fail-safe`, signalling | 814 | 8.97 to 99.75 | 71.45 | 8.48 to 96.93 | 0 |
+| `fail-safe`, random | 789 | 38.40 to 98.23 | 72.33 to 72.48 | 33.71 to 87.83 | 1.13 to 0 |
+
+The fall in signalling `refusals` is 12 equal alarms of seed 7106, whose path is a guess under either model; the old model gives the old figure. The corrected model is kept, since the old one invents a fault.
+Confident traces of random `refusals` that were wrong fell from 19.6% to 2.6%. Whole-capture queries of 270 small workloads (seeds 7201 to 7470, 27 scenarios, about a third with a moved component) ended in no error.
 
 ## Left
 
-`TestCalibrationInAStormAndUnderAStaleModel` is expected to fail.
-
-- **A stale model.** The five confident traces of random 9523 each lack a hidden step. A release that adds a hidden call within the usual delay gives the same packets on its host as no release. Other hosts show that
-  the model is stale, but using that would make a trace depend on the whole site. The manual now says that a confidence assumes the model.
-- **Storms.** Equal runs exchange a message that no lattice offers both. confident-errors.md has the attempts; none was added.
+- **Storms.** Equal runs exchange a message that no lattice offers both. confident-errors.md has the attempts; none was added. `TestCalibrationInAStorm` is expected to fail.
+- **A stale model without a sign.** A release that adds only a hidden call, within the usual delay, gives the same packets as no release. The manual says that a confidence assumes the model.
 - Rows 8 and 54 of the list (two calls that one peer aborts, and links) were not examined.

@@ -93,16 +93,20 @@ func TestAccuracyOfSimulatedApplications(t *testing.T) {
 	}
 }
 
-func TestCalibrationInAStormAndUnderAStaleModel(t *testing.T) {
-	for scenario, arguments := range map[string][]string{
-		"storm": {"--seeds", "7002", "--hosts", "12"}, "stale-model": {"--seeds", "9523", "--hosts", "18"},
-	} {
-		t.Run(scenario, func(t *testing.T) {
-			t.Parallel()
-			row := measureAccuracy(t, append(arguments, "--applications", "random", "--scenarios", scenario, "--queries", "100")...)[0]
-			testutil.ExpectFailure(t, "7.5", func(t testing.TB) { row.checkLimits(t, nil, 1) })
-		})
-	}
+func measureRandomApplication(t *testing.T, scenario, seed, hostCount string) accuracyRow {
+	return measureAccuracy(t, "--applications", "random", "--scenarios", scenario, "--seeds", seed, "--hosts", hostCount,
+		"--queries", "100")[0]
+}
+
+func TestCalibrationUnderAStaleModel(t *testing.T) {
+	t.Parallel()
+	measureRandomApplication(t, "stale-model", "9523", "18").checkLimits(t, nil, 1)
+}
+
+func TestCalibrationInAStorm(t *testing.T) {
+	t.Parallel()
+	row := measureRandomApplication(t, "storm", "7002", "12")
+	testutil.ExpectFailure(t, "7.5", func(t testing.TB) { row.checkLimits(t, nil, 1) })
 }
 
 // The application runs in real time, so its floors allow for a loaded machine.

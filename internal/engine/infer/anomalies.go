@@ -60,6 +60,22 @@ func (a *assembly) boundUnprofiledOrigins(run *Run) {
 	}
 }
 
+// hasRecurringUnexplained returns decisionHeader.lacksStep.
+func (p *problem) hasRecurringUnexplained() bool {
+	counts := make([]struct{ total, unexplained int }, len(p.window.Host.Streams))
+	for _, index := range p.coreRequests {
+		if event := &p.window.Events[index]; event.Stream >= 0 && event.IsChecked() {
+			counts[event.Stream].total++
+			if p.isUnexplained(index) {
+				counts[event.Stream].unexplained++
+			}
+		}
+	}
+	return slices.ContainsFunc(counts, func(count struct{ total, unexplained int }) bool {
+		return count.unexplained >= minRecurringCount && count.unexplained*recurringDivisor >= count.total
+	})
+}
+
 // listUnavailable returns decisionHeader.unavailable, once p.decisions holds the runs of the tile.
 func (p *problem) listUnavailable() []deployment.ComponentIndex {
 	unavailable := append([]deployment.ComponentIndex(nil), p.tiles.getCore().Unavailable...)

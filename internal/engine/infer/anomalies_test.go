@@ -40,6 +40,19 @@ func TestMessageWithoutARuleMarksTheRunsOfItsTile(t *testing.T) {
 	}
 }
 
+func TestRecurringUnexplainedMessagesMarkTheRunsOfTheirTile(t *testing.T) {
+	for count, isStale := range map[int64]bool{1: false, 4: true} {
+		h := newTestHost(t, time.Second)
+		events := h.addGrant(1000, 600, 5000, 1)
+		for index := range count {
+			h.addEvent(101_000+index*20_000, moved, h.addEvent(100_000+index*20_000, movePoint, nil, 2))
+		}
+		if run := h.expectRun(t, grantedRun, events...); run.IsModelStale != isStale {
+			t.Errorf("with %d unexplained calls IsModelStale is %v, expected %v", count, run.IsModelStale, isStale)
+		}
+	}
+}
+
 func TestHiddenStepsOfAnUnavailableComponentNeedAPacketAfterThem(t *testing.T) {
 	for _, isUnavailable := range []bool{false, true} {
 		h := newEditedHost(t, func(_ *model.Model, steps []model.Step) []model.Step {

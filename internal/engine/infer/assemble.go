@@ -36,6 +36,7 @@ func (s *Solver) FindRun(host deployment.HostIndex, event *wire.Event, solutions
 	}
 	if run != nil && run.containsEvent(event) {
 		whole.boundByStaleModel(run, source.events)
+		run.IsModelStale = run.IsModelStale || source.lacksStep
 		run.boundUnprovedSteps(source.unavailable)
 		return run, nil
 	}

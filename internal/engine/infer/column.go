@@ -15,7 +15,7 @@ import (
 
 // The stored form of decisions is one stream of package entropy, with models that start anew in each tile:
 //
-//	event count, isTruncated, unavailable, variant of the host, quietParts,
+//	event count, isTruncated, lacksStep, unavailable, variant of the host, quietParts,
 //	then for each run a true bit and the run, then a false bit
 //
 // The functions of the column_*.go files define it for both directions. Each takes the value to encode, which is
@@ -172,6 +172,7 @@ func (c *columnCoder) codeHeader(host deployment.HostIndex) {
 	count := int32(len(c.events))
 	c.requireRange("event count", c.CodeNumber(&c.models.header, count), count, len(c.events)+1)
 	c.isTruncated = c.codeFlag(&c.models.header, c.isTruncated)
+	c.lacksStep = c.codeFlag(&c.models.header, c.lacksStep)
 	c.unavailable = c.codeComponents(c.unavailable)
 	variant := c.host.Variant
 	if c.codeFlag(&c.models.header, !variant.IsZero()) {

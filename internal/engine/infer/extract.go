@@ -65,6 +65,7 @@ func (p *problem) extractDecisions(tile timeline.Tile, events []wire.Event) {
 	slices.SortStableFunc(runs, func(a, b int) int { return cmp.Compare(p.roots[a].Event, p.roots[b].Event) })
 	p.findTruncations()
 	d.isTruncated = (p.hasUnexplained || len(p.deviatingRuns) > 0) && p.hasCut
+	d.lacksStep = p.hasUnexplained && p.hasRecurringUnexplained()
 	omissionProbabilities := p.estimateOmissionProbabilities(runs)
 	for _, run := range runs {
 		if omissionProbabilities[run] == 0 && p.isDecidedEarlier(run) {

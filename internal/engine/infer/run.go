@@ -23,8 +23,8 @@ type Run struct {
 	// IsSearchTruncated marks a run with an unmodeled step in a tile whose search was cut short. The model may well
 	// allow that step.
 	IsSearchTruncated bool
-	// IsModelStale marks a run whose tile holds a message that no rule sends. The model may then lack hidden
-	// steps of any run.
+	// IsModelStale marks a run whose tile holds a message that no rule sends, or recurring ones that no run explains.
+	// The model may then lack hidden steps of any run.
 	IsModelStale bool
 }
 

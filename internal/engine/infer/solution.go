@@ -94,6 +94,8 @@ type decisionHeader struct {
 	events []wire.Event
 	// isTruncated: some run has no path, and the beam cut some lattice.
 	isTruncated bool
+	// lacksStep: so many messages of one stream are in no run that the model probably lacks a step which sends them.
+	lacksStep bool
 	// quietParts has a bit for each of quietPartCount equal parts of events. It is set if the part holds the trigger of a
 	// stored run whose handler is quiet.
 	quietParts uint64

@@ -129,6 +129,9 @@ const (
 	weakGuessConfidence = 0.9
 	silenceFactor       = 5
 	minSilence          = int64(time.Millisecond) // shorter delays are usual for a scheduler
+	// A stream has recurring unexplained messages from minRecurringCount in a tile, and one in recurringDivisor of its own.
+	minRecurringCount = 3
+	recurringDivisor  = 20
 	// rareFaultCount is the number of profiled cases below which the delay and the fields of a fault are mostly assumed.
 	rareFaultCount = 5
 	// sharedFailureRadius is the time within which the runs that share a failed call send their failures.
