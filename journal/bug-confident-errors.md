@@ -61,4 +61,5 @@ Confident traces of random `refusals` that were wrong fell from 19.6% to 2.6%. W
 
 - **Storms.** Equal runs exchange a message that no lattice offers both. confident-errors.md has the attempts; none was added. `TestCalibrationInAStorm` is expected to fail.
 - **A stale model without a sign.** A release that adds only a hidden call, within the usual delay, gives the same packets as no release. The manual says that a confidence assumes the model.
+- `known-07` holds because none of its traces is confident (23 are in its control, none wrong). The scorer's JSON now has a `*-wrong` metric as 0 of 0 in that case; it was absent.
 - Rows 8 and 54 of the list (two calls that one peer aborts, and links) were not examined.

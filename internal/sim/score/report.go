@@ -104,6 +104,8 @@ func (r *Report) countClaim(confidentMetric, wrongMetric string, calibration *Ca
 	r.countTrial(confidentMetric, confidence >= ConfidenceThreshold)
 	if confidence >= ConfidenceThreshold {
 		r.countTrial(wrongMetric, !right)
+	} else {
+		r.addRatio(wrongMetric, Ratio{}) // The JSON report has wrongMetric as 0 of 0 if no statement is confident.
 	}
 }
 
