@@ -56,6 +56,7 @@ func checkTimeline(t testing.TB, node *FileNode, service *Service, span timeline
 }
 
 func TestTimelineHasEachVisitThatTheTracesShow(t *testing.T) {
+	t.Parallel()
 	for name, offset := range map[string]time.Duration{"failover": 7 * time.Second, "loss": 2 * time.Second} {
 		w, node, service := openWorkload(t, scenario.Options{Scenario: name, HostCount: 6, HostRate: 400, Seed: 1, ProfileMessages: 20_000})
 		start := getHull(node.Extents).Start + int64(offset)
@@ -107,8 +108,10 @@ func checkCause(t *testing.T, finding Finding, tree *trace.Tree, step *trace.Ste
 }
 
 func TestSearchAgreesWithExplain(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"loss", "refusals", "aborts", "retries", "wrap", "controller-death", "clock-steps"} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			_, node, service := openWorkload(t, scenario.Options{Scenario: name, HostCount: 6, HostRate: 400, Seed: 3, ProfileMessages: 20_000})
 			span := getHull(node.Extents).Widen(-int64(1500 * time.Millisecond))
 			result := searchAllPages(t, service, Request{Limit: MaxLimit})
@@ -143,6 +146,7 @@ func TestSearchAgreesWithExplain(t *testing.T) {
 }
 
 func TestResetOfAnIdleHTTPConnectionIsAFinding(t *testing.T) {
+	t.Parallel()
 	site := journeytest.NewSite(t, journeytest.HTTP, time.Millisecond, 20*time.Second)
 	outer, inner := site.Connect(5*time.Second, journeytest.Gateway), site.Connect(5*time.Second, journeytest.Timetable)
 	journeytest.AddJourneys(outer, inner, journeytest.Journey{Time: 5100 * time.Millisecond, ServiceTime: time.Millisecond})
@@ -156,6 +160,7 @@ func TestResetOfAnIdleHTTPConnectionIsAFinding(t *testing.T) {
 }
 
 func TestLongFilteredTimelineHasTheVisitThatItsTapMissed(t *testing.T) {
+	t.Parallel()
 	_, node, service := openWorkload(t, scenario.Options{Scenario: "loss", HostCount: 6, HostRate: 400, Seed: 1, ProfileMessages: 20_000})
 	span := getHull(node.Extents).Widen(-int64(time.Second))
 	answer, err := node.Explain(t.Context(), trace.Query{Start: trace.Time(span.Start), End: trace.Time(span.End)}, "")
@@ -184,6 +189,7 @@ func TestLongFilteredTimelineHasTheVisitThatItsTapMissed(t *testing.T) {
 }
 
 func TestTimelineFollowsAnUndeclaredMove(t *testing.T) {
+	t.Parallel()
 	w, files, _ := openWorkload(t, scenario.Options{Scenario: "failover", HostCount: 6, HostRate: 400, Seed: 1, ProfileMessages: 20_000})
 	for position := range w.Model.Deployment.Components {
 		w.Model.Deployment.Components[position].StandbyHosts = nil

@@ -36,6 +36,7 @@ func newWindow(start, end int64) timespec.Window {
 
 // A complete result must be that of the whole captures, however near its window lies to time that is absent.
 func TestCompleteSearchDoesNotDependOnAbsentTime(t *testing.T) {
+	t.Parallel()
 	w, files, whole := openWorkload(t, scenario.Options{
 		Scenario: "storm", HostCount: 6, HostRate: 400, Seed: 4, Duration: 12 * time.Second, ProfileMessages: 20_000,
 	})
@@ -79,6 +80,7 @@ func writePreview(t *testing.T, service *Service, node *FileNode) (builder index
 }
 
 func TestPreviewDoesNotReplaceAWholeBlock(t *testing.T) {
+	t.Parallel()
 	_, node, service := openScenario(t, "full")
 	searchAllPages(t, service, Request{})
 	other := NewService(t.Context(), node, Options{Directory: service.Directory})
@@ -90,6 +92,7 @@ func TestPreviewDoesNotReplaceAWholeBlock(t *testing.T) {
 }
 
 func TestSearchNamesWhatTheScannedFileLacks(t *testing.T) {
+	t.Parallel()
 	_, node, service := openScenario(t, "full")
 	store := service.getStore(node.Engine.Model())
 	block := index.BlockAt(getMiddle(node))
@@ -105,6 +108,7 @@ func TestSearchNamesWhatTheScannedFileLacks(t *testing.T) {
 }
 
 func TestSearchRebuildsABlockThatAnOutdatedBuildReplaced(t *testing.T) {
+	t.Parallel()
 	_, node, service := openScenario(t, "full")
 	store := service.getStore(node.Engine.Model())
 	outdated := &index.Content{Block: index.BlockAt(getMiddle(node)), Dependencies: index.Dependencies{CoverageVersion: 1}}
