@@ -23,6 +23,8 @@ import (
 const (
 	importWorkerCount = 8
 	importBatchSize   = 2 << 20 // of decoded packets
+	// minFutureSilence is how far a silence must reach beyond the present to show a step of the capture's clock.
+	minFutureSilence = int64(10 * time.Second)
 )
 
 // ImportConfig configures Import.
@@ -65,6 +67,12 @@ func Import(ctx context.Context, recording *capture.Recording, config ImportConf
 	}
 	for _, truncation := range recording.ListTruncations() {
 		config.Logger.Warn("the rest of a file is not uploaded", "cause", truncation)
+	}
+	// Time that has yet to pass was not captured. Stored as idle, it would make the cluster reject the host's live agent.
+	now := time.Now().UnixNano()
+	if silence := recording.UncoverSilence(timeline.Range{Start: now, End: now + minFutureSilence}); !silence.IsEmpty() {
+		config.Logger.Warn("a packet has a time in the future; the silence before it is not covered",
+			"start", formatTime(silence.Start), "end", formatTime(silence.End))
 	}
 	coverage := recording.Coverage()
 	if len(coverage) == 0 {

@@ -1,8 +1,11 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -50,13 +53,14 @@ type liveAgent struct {
 	metrics    *metrics
 	sender     *sender
 	resumption *resumingUploader
+	rejections *rejectionKeeper
 	excluder   *uploadExcluder
 	queued     *semaphore.Weighted // of maxQueuedSize
 	spooled    chan struct{}       // signals a new segment in the spool
 	dropCount  atomic.Uint64
 	clockLead  atomic.Int64
 
-	clockWarning, archiveWarning, readWarning rate.Sometimes
+	clockWarning, readWarning rate.Sometimes
 }
 
 // Capture captures and uploads until ctx is done or an error that retrying cannot fix occurs.
@@ -75,7 +79,7 @@ func Capture(ctx context.Context, config CaptureConfig) error {
 	a.excluder = &uploadExcluder{tap: a.Tap, filter: a.Filter, logger: a.Logger}
 	a.queued = semaphore.NewWeighted(maxQueuedSize)
 	a.clockWarning.Interval = warningInterval
-	a.archiveWarning.Interval = warningInterval
+	a.rejections = newRejectionKeeper(a)
 	a.readWarning.Interval = warningInterval
 	writer := newSpoolWriter(a)
 	clock := startCaptureClock(a.readClock(), writer.end)
@@ -176,7 +180,7 @@ func (a *liveAgent) uploadRecent(ctx context.Context) error {
 func (a *liveAgent) uploadBacklog(ctx context.Context) error {
 	segmentCount := maxBatchSegments
 	for ctx.Err() == nil {
-		a.Spool.RetryUnreadable()
+		a.Spool.RetryPostponed()
 		if a.Spool.GetBacklog().SegmentCount == 0 {
 			wait.Sleep(ctx, spool.RecentDuration)
 		} else if size := a.sender.getSpareBandwidth(liveBatchSize); size <= 0 {
@@ -210,31 +214,21 @@ func (a *liveAgent) uploadLease(ctx context.Context, lease *spool.Lease, isBackl
 		PendingSegments: others.SegmentCount, PendingBytes: others.ByteCount, PendingStart: others.Start,
 		DropCount: a.dropCount.Load(), ClockLead: a.clockLead.Load(), Backlog: isBacklog,
 	})
+	// The cluster will reject the oldest segments of a standby anyway, and a takeover needs room for the newest.
+	if isBacklog && api.GetStatusCode(err) == http.StatusConflict && a.Spool.IsMostlyFull() {
+		outcomes, err = slices.Repeat([]api.Outcome{api.NotOwned}, len(segments)), nil
+	}
 	for index, outcome := range outcomes {
-		if outcome != api.Pending && outcome != api.Stored {
-			a.archiveSegment(segments[index])
-		}
-		if outcome != api.Pending {
+		switch {
+		case outcome == api.Pending:
+			err = cmp.Or(err, errors.New("a segment was not acknowledged"))
+		case outcome == api.Stored || a.rejections.keepSegment(segments[index]):
 			lease.Acknowledge(index)
-		} else if err == nil {
-			err = errors.New("a segment was not acknowledged")
+		default:
+			lease.Postpone(index)
 		}
 	}
 	return err
-}
-
-func (a *liveAgent) archiveSegment(encoded []byte) {
-	if a.Archive == nil {
-		return
-	}
-	err := a.Archive.AddSegment(encoded)
-	a.archiveWarning.Do(func() {
-		if err != nil {
-			a.Logger.Error("cannot keep rejected segments; discarding them", "error", err)
-		} else {
-			a.Logger.Warn("keeping rejected segments as capture files", "directory", a.Archive.Path)
-		}
-	})
 }
 
 func (a *liveAgent) updateBacklogMetrics() {

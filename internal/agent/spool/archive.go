@@ -42,7 +42,7 @@ func (a *Archive) AddSegment(encoded []byte) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.size >= a.maxSize {
-		return fmt.Errorf("%s has reached its limit of %d bytes", a.Path, a.maxSize)
+		return fmt.Errorf("%w: %s has reached its limit of %d bytes", ErrFull, a.Path, a.maxSize)
 	}
 	header, packets, err := segment.Decode(encoded)
 	if err != nil || header.Uncovered {
@@ -56,8 +56,10 @@ func (a *Archive) AddSegment(encoded []byte) error {
 	if err != nil {
 		return err
 	}
-	a.size += computeCharge(len(content))
-	return fileutil.WriteFile(directory, fmt.Sprintf("%016x.pcapng.zst", header.Sequence), content)
+	if err = fileutil.WriteFile(directory, fmt.Sprintf("%016x.pcapng.zst", header.Sequence), content); err == nil {
+		a.size += computeCharge(len(content))
+	}
+	return err
 }
 
 func encodeCaptureFile(header segment.Header, packets []capture.Packet) ([]byte, error) {

@@ -95,7 +95,7 @@ func (l *Lease) GetOtherBacklog() Backlog {
 }
 
 // ReadSegments returns the leased segments. It logs and discards those that were deleted or damaged on disk.
-// It leaves out those with any other error, which it returns; they wait for RetryUnreadable.
+// It leaves out those with any other error, which it returns; they wait for RetryPostponed.
 func (l *Lease) ReadSegments() (segments [][]byte, failure error) {
 	for index := range l.entries {
 		leased := &l.entries[index]
@@ -110,7 +110,7 @@ func (l *Lease) ReadSegments() (segments [][]byte, failure error) {
 			leased.isFinished = true
 			leased.file.isDamaged.Store(true)
 		default:
-			leased.isUnreadable, failure = true, err
+			leased.isPostponed, failure = true, err
 			leased.file.isDamaged.Store(true)
 		}
 	}
@@ -133,6 +133,9 @@ func (s *Spool) readSegment(location *entry) ([]byte, error) {
 // Acknowledge marks the segment at index of ReadSegments' result as needing no further upload.
 func (l *Lease) Acknowledge(index int) { l.entries[l.readable[index]].isFinished = true }
 
+// Postpone sets the segment at index of ReadSegments' result aside until RetryPostponed.
+func (l *Lease) Postpone(index int) { l.entries[l.readable[index]].isPostponed = true }
+
 // Release removes the acknowledged segments from the spool, and makes the others available again.
 func (l *Lease) Release() {
 	s := l.spool
@@ -141,7 +144,7 @@ func (l *Lease) Release() {
 	for _, leased := range l.entries {
 		s.pending[s.findEntry(leased.sequence)] = leased
 		switch {
-		case leased.isUnreadable:
+		case leased.isPostponed:
 			s.setAside(leased)
 		case leased.isFinished:
 			s.pendingBytes -= int64(leased.size)
@@ -149,9 +152,9 @@ func (l *Lease) Release() {
 			s.removeIfFinished(leased.file)
 		}
 	}
-	// RetryUnreadable may have put other entries between the leased ones.
+	// RetryPostponed may have put other entries between the leased ones.
 	first, end := s.findEntry(l.entries[0].sequence), s.findEntry(l.entries[len(l.entries)-1].sequence)+1
-	remaining := slices.DeleteFunc(slices.Clone(s.pending[first:end]), func(e entry) bool { return e.isFinished || e.isUnreadable })
+	remaining := slices.DeleteFunc(slices.Clone(s.pending[first:end]), func(e entry) bool { return e.isFinished || e.isPostponed })
 	s.pending = slices.Replace(s.pending, first, end, remaining...)
 }
 

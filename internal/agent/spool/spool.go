@@ -32,7 +32,7 @@ const (
 	minSegmentCharge = 4 << 10
 )
 
-// ErrFull is wrapped by the error of an Append that would exceed the size limit.
+// ErrFull is wrapped by the error of an Append or an Archive.AddSegment that would exceed the size limit.
 var ErrFull = errors.New("spool is full")
 
 // Options configures Open.
@@ -56,7 +56,7 @@ type Spool struct {
 	newest       *spoolFile
 	pending      []entry // by ascending sequence
 	pendingBytes int64
-	unreadable   []entry       // not pending until retryTime
+	postponed    []entry       // not pending until retryTime
 	retryTime    time.Duration // since openTime
 	charge       int64         // the sum over all files
 }
@@ -78,7 +78,7 @@ type entry struct {
 	offset, size uint32
 	isLeased     bool
 	isFinished   bool
-	isUnreadable bool
+	isPostponed  bool
 }
 
 func makeEpoch(header *segment.Header, start int64) api.Epoch {
@@ -90,6 +90,13 @@ func computeCharge(size int) int64 { return int64(max(recordHeaderSize+size, min
 // GetRecovered returns the last segment that Open found, and the start of its epoch.
 func (s *Spool) GetRecovered() (last segment.Header, epochStart int64, found bool) {
 	return s.recovered, s.recoveredStart, s.recovered.Host != ""
+}
+
+// IsMostlyFull reports whether the spool has reached three quarters of its size limit.
+func (s *Spool) IsMostlyFull() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.charge >= s.options.MaxSize/4*3
 }
 
 // Append durably adds the next segments, of one epoch, all or none. After an error the caller may reuse their

@@ -35,7 +35,7 @@ func TestUnreadableFileDelaysOnlyItsOwnSegments(t *testing.T) {
 	acknowledgeLease(t, leaseOldest(s, 100), 4, 5, 6, 7)
 	disk.badName = ""
 	s.openTime = s.openTime.Add(-time.Minute)
-	s.RetryUnreadable()
+	s.RetryPostponed()
 	acknowledgeLease(t, leaseOldest(s, 100), 0, 1, 2, 3)
 	if backlog := s.GetBacklog(); backlog != (Backlog{}) {
 		t.Errorf("backlog is %+v, expected none", backlog)

@@ -1,6 +1,7 @@
 package credentials
 
 import (
+	"bytes"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -71,14 +72,15 @@ func Initialize(directory string, request Request) ([]string, error) {
 
 func (i *issuer) joinPath(name string) string { return filepath.Join(i.directory, name) }
 
+// isAbsent counts an empty file, which an earlier release left on a full disk.
 func isAbsent(path string) bool {
-	_, err := os.Stat(path)
-	return errors.Is(err, fs.ErrNotExist)
+	info, err := os.Stat(path)
+	return errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() == 0
 }
 
 func (i *issuer) openAuthority() (err error) {
 	if isAbsent(i.joinPath(authorityName)) {
-		if !isAbsent(i.joinPath("ca.pem")) {
+		if !isAbsent(i.joinPath("ca.pem")) || !isAbsent(i.joinPath("collector.pem")) {
 			return input.Errorf("%s is missing; without it no credentials can be added to this cluster",
 				i.joinPath(authorityName))
 		}
@@ -95,10 +97,14 @@ func (i *issuer) openAuthority() (err error) {
 	if err := checkAuthorityExpiry(i.joinPath(authorityName), i.authority.Leaf); err != nil {
 		return err
 	}
-	if !isAbsent(i.joinPath("ca.pem")) {
-		return nil
+	if isAbsent(i.joinPath("ca.pem")) {
+		return i.writeFile(i.joinPath("ca.pem"), encodePEM("CERTIFICATE", i.authority.Leaf.Raw))
 	}
-	return i.writeFile(i.joinPath("ca.pem"), encodePEM("CERTIFICATE", i.authority.Leaf.Raw))
+	existing, err := os.ReadFile(i.joinPath("ca.pem"))
+	if block, _ := pem.Decode(existing); block != nil && !bytes.Equal(block.Bytes, i.authority.Leaf.Raw) {
+		return input.Errorf("%s is the key of another authority than %s", i.joinPath(authorityName), i.joinPath("ca.pem"))
+	}
+	return err
 }
 
 func newTemplate(holder Holder) *x509.Certificate {
@@ -158,8 +164,10 @@ func (i *issuer) ensureBrowserArchive() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(i.writeFile(i.joinPath("reader.p12.password"), []byte(password+"\n")),
-		i.writeFile(i.joinPath("reader.p12"), archive))
+	if err := i.writeFile(i.joinPath("reader.p12.password"), []byte(password+"\n")); err != nil {
+		return err
+	}
+	return i.writeFile(i.joinPath("reader.p12"), archive)
 }
 
 // issueCertificate writes a new key with its certificate, which is self-signed if there is no authority yet.
@@ -196,6 +204,9 @@ func encodePEM(kind string, data []byte) []byte {
 }
 
 func (i *issuer) writeFile(path string, data []byte) error {
-	i.writtenPaths = append(i.writtenPaths, path)
-	return fileutil.WritePrivate(path, data)
+	err := fileutil.WritePrivate(path, data)
+	if err == nil {
+		i.writtenPaths = append(i.writtenPaths, path)
+	}
+	return err
 }

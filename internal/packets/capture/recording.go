@@ -125,6 +125,16 @@ func (r *Recording) isCovered(time int64) bool {
 	return first < end
 }
 
+// UncoverSilence removes from the coverage the interval between two packets that contains all of span, and returns it. It must
+// precede any concurrent use.
+func (r *Recording) UncoverSilence(span timeline.Range) (silence timeline.Range) {
+	if first, end := findOverlapping(r.busyTiles, span); first == end && first > 0 && first < len(r.busyTiles) && r.isCovered(span.Start) {
+		silence = timeline.Range{Start: r.busyTiles[first-1].End, End: r.busyTiles[first].Start}
+		r.coverage = timeline.SubtractRanges(r.coverage, []timeline.Range{silence})
+	}
+	return silence
+}
+
 // PacketCount returns the number of packets in all files.
 func (r *Recording) PacketCount() int {
 	count := 0

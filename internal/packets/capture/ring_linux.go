@@ -29,6 +29,8 @@ const (
 	macAddressSize     = 6
 )
 
+var errInterfaceRemoved = errors.New("the interface was removed")
+
 // ringLayout is the memory of a ring, and the range of the lengths of the frames that it receives.
 type ringLayout struct {
 	blockSize, totalSize int
@@ -49,6 +51,7 @@ type ring struct {
 	isolatedDrop Drop   // for the next batch
 	collectTime  int64  // of the last collectDrops
 	watermark    int64  // as in Batch
+	removalTime  int64  // at which the interface was found absent, or 0
 	packets      []Packet
 }
 
@@ -149,7 +152,10 @@ func (r *ring) advanceIfEmpty() error {
 	boundTime := time.Now().UnixNano()
 	address, err := unix.Getsockname(r.socket)
 	if link, isLink := address.(*unix.SockaddrLinklayer); isLink && link.Ifindex != r.device.Index {
-		return errors.New("the interface was removed")
+		if _, err := net.InterfaceByName(r.device.Name); err == nil { // its successor's packets are not captured
+			return errInterfaceRemoved
+		}
+		r.removalTime = cmp.Or(r.removalTime, boundTime)
 	}
 	if err := cmp.Or(err, r.collectDrops()); err != nil {
 		return err

@@ -185,8 +185,31 @@ func TestTapSurvivesLinkDownAndReportsRemoval(t *testing.T) {
 			t.Fatalf("captured %d packets after the link came up, expected 1", len(packets))
 		}
 		capturetest.RunIP(t, "link delete left")
-		if _, err := tap.ReadBatch(); err == nil || !strings.Contains(err.Error(), "removed") {
-			t.Fatalf("error is %v, expected the removal of the interface", err)
+		readUntilRemoval(t, tap)
+	})
+}
+
+// readUntilRemoval returns the number of packets before the error of a removed interface.
+func readUntilRemoval(t *testing.T, tap Tap) (packetCount int) {
+	for range 100 {
+		batch, err := tap.ReadBatch()
+		if packetCount += len(batch.Packets); strings.Contains(fmt.Sprint(err), "removed") {
+			return packetCount
+		}
+		testutil.NoError(t, err)
+	}
+	t.Fatal("100 batches followed the removal of the interface, expected an error")
+	return 0
+}
+
+func TestRemovalOfOneInterfaceKeepsThePacketsOfAnother(t *testing.T) {
+	runInNamespace(t, func() {
+		capturetest.RunIP(t, "link add second type veth peer name other", "link set second up", "link set other up")
+		tap := openTestTap(t, TapOptions{Interfaces: []string{"left", "second"}, BufferSize: 16 << 20})
+		sendFrames(t, "right", capturetest.GenerateTraffic(t, 20, 1000)...)
+		capturetest.RunIP(t, "link delete second")
+		if count := readUntilRemoval(t, tap); count != 20 {
+			t.Errorf("read %d packets, expected 20", count)
 		}
 	})
 }

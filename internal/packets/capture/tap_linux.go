@@ -26,7 +26,8 @@ const (
 	// largeRingDivisor gives the size of that ring from TapOptions.BufferSize.
 	largeRingDivisor = 4
 
-	idleReadTimeout = ringBlockTimeout * 3 / 2
+	removalDrainTimeout = 2 * time.Second
+	idleReadTimeout     = ringBlockTimeout * 3 / 2
 )
 
 // ringSet is a Tap that merges the rings of some interfaces.
@@ -141,7 +142,14 @@ func (s *ringSet) ReadBatch() (batch Batch, err error) {
 		batch.IsolatedDrop = batch.IsolatedDrop.merge(r.isolatedDrop)
 		r.isolatedDrop = Drop{}
 	}
-	return batch, nil
+	// The removal of an interface ends the capture once every ring has been read past it, by the margin of a reader that reorders.
+	return batch, s.forEachRing(func(r *ring) error {
+		if r.removalTime != 0 && (batch.Watermark >= r.removalTime+int64(idleReadTimeout) ||
+			time.Now().UnixNano()-r.removalTime > int64(removalDrainTimeout)) {
+			return errInterfaceRemoved
+		}
+		return nil
+	})
 }
 
 // findOldestRetired returns the ring with the least watermark among those that have a block to read, or nil.
