@@ -126,7 +126,7 @@ The 21 machines ran on `00bdf18`, with `--host-rate 1270`; a run before it with 
 Seeds 1 to 518, the mutants, the upgrades and the overloads ran on the code of `4bc3032`; 505 of the 518 passed.
 Seeds 1001 to 1111 ran on `f169fb8`, which changed the scheduling of presolving and indexing; 109 passed. Seeds 2001 to 2111
 ran on `4305850`; 109 passed. Balance was measured on
-earlier commits of the same day. No failed schedule was repeated for these counts. [Guarantees](../docs/guarantees.md#known-failures)
+earlier commits of the same day. No failed schedule was repeated for these counts. [Guarantees](../README.md#known-issues)
 lists the open failures. Eleven of the 17 need the skew that the harness did not inject before.
 
 - The fix for seed 61 was incomplete. `FindRun` drops the probe's final absences and keeps its transient ones, which are permanent
