@@ -13,3 +13,7 @@ most once a minute, since an index of a running tcpdump would otherwise never fi
 **Tests.** `TestReplacedFileIsAnErrorAndAGrownOneIsNot`, `TestServeFollowsChangedCaptureFiles`.
 
 **Cost.** A hash of every byte that is indexed or read, and a `stat` of every file for each request.
+
+An independent tester (a model) of this fix found that one unused entry turned the detection off, and that a larger replacement passed for
+growth. The directory is now walked by `stat` alone, growth must keep both ends of the earlier content, and a new file reloads at once. A model
+from a pipe is kept across reloads.

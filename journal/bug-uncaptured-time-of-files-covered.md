@@ -24,3 +24,17 @@ import whose coverage changes by this is another epoch than under the previous r
 **Left.** With arbitrary names, rotation by size and only UDP or short connections, "a burst filled a file that was deleted" and "nothing
 was sent" give identical files if the interval is within the ordinary silences and below half a file's length. So do an idle interface
 and one whose series has under 32 packets.
+
+## Regressions of the first fix
+
+An independent tester (a model) of these fixes found four ordinary sets of files that had become partial.
+
+| files | cause | fix | test |
+|---|---|---|---|
+| One dumpcap on two interfaces | Its files overlap by 250 ms, so they became two series | `mayFollow` allows a consecutive counter or a short overlap | `TestOverlappingFilesOfOneDumpcapAreOneSeries` |
+| A short capture of a management network | Any flow of its own uncovered the rest | Beyond its ends, a series counts only if its flows share a port with the other's | `TestShortCaptureOfOtherPortsUncoversNothing` |
+| `dump-10-01`, `dump-10-03` | The minute was read as a counter | A part of a time is none | `TestCoverageOfRotatedFiles` |
+| `tcpdump -G` with two packets a file | Every silence could hold a file | It must also exceed the longest silence by a quarter | `TestRotationsOfAQuietHostAreCovered` |
+
+The second leaves a case open, as an expected failure: a second interface with another protocol of the application, whose capture ends early.
+Telling it from a management network needs the described ports, which an import does not know. An import now warns if it leaves packets out.

@@ -39,7 +39,7 @@ func TestAnswersChangeOnlyWithTheSolverRevision(t *testing.T) {
 			if _, err := os.Stat(path); err != nil && *createsGolden {
 				writeGoldenBundle(t, path, options)
 			} else if err != nil {
-				t.Fatalf("%v; for a new revision, run go test ./tests -create-golden and delete the older directory", err)
+				t.Fatalf("%v; for a new revision, run go test ./tests -create-golden", err)
 			}
 			result, err := export.VerifyFile(t.Context(), path, "")
 			if err != nil {
@@ -49,6 +49,15 @@ func TestAnswersChangeOnlyWithTheSolverRevision(t *testing.T) {
 				t.Fatalf("%s holds %d traces of revision %d", path, len(traces), result.SolverRevision)
 			}
 		})
+	}
+}
+
+func TestBundlesOfTheThirdReleaseAreIntact(t *testing.T) {
+	for name := range goldenWorkloads {
+		result, err := export.VerifyFile(t.Context(), filepath.Join("testdata", "solver-revision-3", name+".zip"), "")
+		if err != nil || result.SolverRevision != 3 {
+			t.Errorf("%s: error %v, expected an intact bundle of revision 3", name, err)
+		}
 	}
 }
 

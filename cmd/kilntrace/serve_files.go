@@ -27,26 +27,29 @@ type fileServer struct {
 	files      *indexedFiles
 	mux        *http.ServeMux
 	states     map[string]capture.FileState // by path, from before files was opened
+	edgeHashes map[string]uint64            // by path, for the sizes in states
 	growthTime time.Time                    // of the latest reload for growth
 }
 
-// readStates leaves out what it cannot read, such as a pipe. A directory is not assigned to hosts, so every capture counts.
 func (s *fileServer) readStates() map[string]capture.FileState {
-	states := map[string]capture.FileState{}
-	states[s.flags.modelPath], _ = capture.ReadFileState(s.flags.modelPath)
-	if captures, err := capture.OpenDirectory(s.flags.capturesPath); err == nil {
-		_ = captures.VisitFiles(func(_, path string, state capture.FileState) { states[path] = state })
-	}
+	states := capture.ReadFileStates(s.flags.capturesPath)
+	states[s.flags.modelPath], _ = capture.ReadFileState(s.flags.modelPath) // zero for a pipe
 	return states
+}
+
+// hasGrown requires the mutex.
+func (s *fileServer) hasGrown(path string, state capture.FileState) bool {
+	size := s.states[path].Size
+	return path != s.flags.modelPath && state.Size > size && capture.HashFileEdges(path, size) == s.edgeHashes[path]
 }
 
 // classifyChange requires the mutex.
 func (s *fileServer) classifyChange(states map[string]capture.FileState) (needsReload, isGrowth bool) {
-	if s.files == nil {
+	if s.files == nil || len(states) != len(s.states) {
 		return true, false
 	}
 	for path, earlier := range s.states {
-		if states[path] != earlier && (path == s.flags.modelPath || !states[path].HasGrownFrom(earlier)) {
+		if states[path] != earlier && !s.hasGrown(path, states[path]) {
 			return true, false
 		}
 	}
@@ -68,6 +71,12 @@ func (s *fileServer) reloadIfChanged() error {
 	if !needsReload {
 		return nil
 	}
+	edgeHashes := map[string]uint64{}
+	for path, state := range states {
+		if state.Size > 0 {
+			edgeHashes[path] = capture.HashFileEdges(path, state.Size)
+		}
+	}
 	files, err := openIndexedFiles(s.ctx, s.flags)
 	if err != nil {
 		return err
@@ -75,7 +84,7 @@ func (s *fileServer) reloadIfChanged() error {
 	if s.files != nil {
 		s.files.close()
 	}
-	s.files, s.states, s.mux = files, states, http.NewServeMux()
+	s.files, s.states, s.edgeHashes, s.mux = files, states, edgeHashes, http.NewServeMux()
 	if isGrowth {
 		s.growthTime = time.Now()
 	}

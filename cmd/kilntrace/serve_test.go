@@ -18,10 +18,13 @@ import (
 func TestServeFollowsChangedCaptureFiles(t *testing.T) {
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	w := workloadtest.Simulate(t, scenario.Options{HostCount: 6, HostRate: 200, Seed: 2, QueryCount: 1, ProfileMessages: 10_000})
-	source := &sourceFlags{files: fileFlags{filepath.Join(w.Directory, "model"), filepath.Join(w.Directory, "captures")}}
+	source := &sourceFlags{files: fileFlags{modelPath: filepath.Join(w.Directory, "model"), capturesPath: filepath.Join(w.Directory, "captures")}}
 	modelData, err := w.Model.Marshal()
 	testutil.NoError(t, err)
 	testutil.NoError(t, os.WriteFile(source.files.modelPath, modelData, 0o600))
+	for _, unused := range []string{"other.pcap", "other.pcap.gz"} {
+		testutil.NoError(t, os.WriteFile(filepath.Join(source.files.capturesPath, unused), nil, 0o600))
+	}
 	mux := http.NewServeMux()
 	closeSource, err := registerSource(t.Context(), mux, source)
 	testutil.NoError(t, err)
@@ -44,4 +47,6 @@ func TestServeFollowsChangedCaptureFiles(t *testing.T) {
 	requireStatus(trace.Partial)
 	testutil.NoError(t, os.WriteFile(paths[0], content, 0o600))
 	requireStatus(trace.Complete)
+	testutil.NoError(t, os.WriteFile(paths[0], make([]byte, 2*len(content)), 0o600)) // larger, but no growth
+	requireStatus(trace.Partial)
 }

@@ -39,7 +39,10 @@ func (f *sourceFlags) usesCluster() (bool, error) {
 }
 
 // fileFlags name a model and capture files.
-type fileFlags struct{ modelPath, capturesPath string }
+type fileFlags struct {
+	modelPath, capturesPath string
+	pipedModel              *model.Model // which cannot be read again
+}
 
 func (f *fileFlags) registerFlags(command *cobra.Command) {
 	command.Flags().StringVar(&f.modelPath, "model", "", "model `FILE` from 'kilntrace model build'")
@@ -53,6 +56,17 @@ type fileSource struct {
 	captures *capture.Directory
 }
 
+func (f *fileFlags) loadModel() (*model.Model, error) {
+	if f.pipedModel != nil {
+		return f.pipedModel, nil
+	}
+	loaded, err := model.Load(f.modelPath)
+	if _, stateError := capture.ReadFileState(f.modelPath); stateError != nil {
+		f.pipedModel = loaded
+	}
+	return loaded, err
+}
+
 func (f *fileFlags) openSource() (*fileSource, error) {
 	if f.modelPath == "" || f.capturesPath == "" {
 		return nil, input.Errorf("--model and --captures are both required")
@@ -60,7 +74,7 @@ func (f *fileFlags) openSource() (*fileSource, error) {
 	hosts, _ := os.ReadDir(f.capturesPath) // capture.OpenDirectory reports an error
 	cacheSize := query.ChooseCacheSize(len(hosts))
 	gctune.Tune(gctune.Budget{Minimum: 256 << 20, Maximum: cacheSize * 3 / 2})
-	loaded, err := model.Load(f.modelPath)
+	loaded, err := f.loadModel()
 	if err != nil {
 		return nil, err
 	}

@@ -68,6 +68,10 @@ func Import(ctx context.Context, recording *capture.Recording, config ImportConf
 	for _, truncation := range recording.ListTruncations() {
 		config.Logger.Warn("the rest of a file is not uploaded", "cause", truncation)
 	}
+	if recording.HasUncoveredPackets() {
+		config.Logger.Warn("packets in time that the files cover only in part are not uploaded; keep the files, " +
+			"for which 'kilntrace explain --captures' names the cause")
+	}
 	// Time that has yet to pass was not captured. Stored as idle, it would make the cluster reject the host's live agent.
 	now := time.Now().UnixNano()
 	if silence := recording.UncoverSilence(timeline.Range{Start: now, End: now + minFutureSilence}); !silence.IsEmpty() {
@@ -123,10 +127,12 @@ func (i *importer) identifyEpoch(ctx context.Context) (err error) {
 		return err
 	}
 	// An earlier release hashed no metadata. A repetition of its import must have the same id.
-	if !slices.Contains(description.Epochs, api.FormatEpoch(digest.Sum64())) {
-		err = i.recording.WriteMetadata(digest)
+	earlierID := digest.Sum64()
+	err = i.recording.WriteMetadata(digest)
+	isListed := func(id uint64) bool { return slices.Contains(description.Epochs, api.FormatEpoch(id)) }
+	if i.epoch.ID = digest.Sum64(); isListed(earlierID) && !isListed(i.epoch.ID) {
+		i.epoch.ID = earlierID
 	}
-	i.epoch.ID = digest.Sum64()
 	return err
 }
 

@@ -91,6 +91,9 @@ func (c stepChecker) matchesStep(event *wire.Event, step *trace.Step) bool {
 	if *actual != *step.Wire || !c.matchesComponent(event.From, step.From) || !c.matchesComponent(event.To, step.To) {
 		return false
 	}
+	if event.IsConnectionAttempt() { // inference supplies its type
+		return step.Outcome != "" && len(step.Fields) == 0
+	}
 	if _, isDescribed := c.model.FindType(step.Type); !isDescribed {
 		return len(step.Fields) == 0
 	} else if event.Type == wire.UnknownType {

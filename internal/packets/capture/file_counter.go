@@ -11,6 +11,8 @@ var (
 	toolCounter = regexp.MustCompile(`(?i)^(?:(.+)_(\d{5})_\d{14}\.\w+|(.+\.(?:pcap|pcapng|cap))\.?(\d{0,6}))(?:\.gz|\.zst)?$`)
 	// lastNumber matches the last number of a name, if it is short enough to be a counter and not a time.
 	lastNumber = regexp.MustCompile(`^(.*\D|)(\d{1,3}|0\d{4,5})\D*$`)
+	// timeOfDay matches a name whose last number is a part of a time or a date.
+	timeOfDay = regexp.MustCompile(`\d\d[-_:.hm]\d\d\D*$`)
 )
 
 // measureCounterStep returns by how much the counter that pattern finds rises from one name to the next, or 0 if they have none
@@ -39,7 +41,9 @@ func listCounterSteps(files []*fileIndex) []int {
 	steps, guesses := make([]int, len(files)-1), make([]int, len(files)-1)
 	for index := range steps {
 		steps[index] = measureCounterStep(toolCounter, files[index].name, files[index+1].name)
-		guesses[index] = measureCounterStep(lastNumber, files[index].name, files[index+1].name)
+		if !timeOfDay.MatchString(files[index].name) {
+			guesses[index] = measureCounterStep(lastNumber, files[index].name, files[index+1].name)
+		}
 	}
 	for index, guess := range guesses {
 		if steps[index] == 0 && guess > 1 && slices.Contains(guesses, 1) {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"path/filepath"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 )
 
@@ -27,13 +28,39 @@ func ReadFileState(path string) (FileState, error) {
 	return FileState{uint64(status.Dev), status.Ino, status.Size, status.Mtim, status.Ctim}, nil
 }
 
-// HasGrownFrom reports whether s is the file of earlier with more bytes.
-func (s FileState) HasGrownFrom(earlier FileState) bool {
-	return s.Device == earlier.Device && s.Inode == earlier.Inode && s.Size > earlier.Size
+// HashFileEdges returns a hash of both ends of the first size bytes of a file, which appending to it does not change.
+func HashFileEdges(path string, size int64) uint64 {
+	const edgeSize = 4 << 10
+	length := min(size, edgeSize)
+	edges := make([]byte, 2*length)
+	// What cannot be read stays zero, which differs from any content that could.
+	_, _ = fileStorage(path).ReadAt(edges[:length], 0)
+	_, _ = fileStorage(path).ReadAt(edges[length:], size-length)
+	return xxh3.Hash(edges)
 }
 
-// VisitFiles calls visit with the present state of every file of the hosts, in a fixed order.
-func (d *Directory) VisitFiles(visit func(host, path string, state FileState)) error {
+// ReadFileStates returns the states of the visible regular files in and below a directory of captures, by path.
+func ReadFileStates(directory string) map[string]FileState {
+	states := map[string]FileState{}
+	addFileStates(states, directory, maxDirectoryDepth)
+	return states
+}
+
+func addFileStates(states map[string]FileState, directory string, remainingDepth int) {
+	entries, _ := listVisibleEntries(directory) // the files of an unreadable directory count as absent
+	for _, entry := range entries {
+		if path := filepath.Join(directory, entry.name); entry.isDirectory && remainingDepth > 0 {
+			addFileStates(states, path, remainingDepth-1)
+		} else if state, err := ReadFileState(path); err == nil {
+			states[path] = state
+		}
+	}
+}
+
+// WriteFingerprint writes the name and the state of every file to digest, to identify the captures without reading their
+// packets. It fails for a pipe.
+func (d *Directory) WriteFingerprint(digest io.Writer) error {
+	fmt.Fprintln(digest, d.absent.details)
 	for _, host := range d.Hosts() {
 		paths, err := listAllFiles(d.hostPaths[host])
 		if err != nil {
@@ -44,15 +71,8 @@ func (d *Directory) VisitFiles(visit func(host, path string, state FileState)) e
 			if err != nil {
 				return err
 			}
-			visit(host, path, state)
+			fmt.Fprintln(digest, host, filepath.Base(path), state)
 		}
 	}
 	return nil
-}
-
-// WriteFingerprint writes the name and the state of every file to digest, to identify the captures without reading their
-// packets. It fails for a pipe.
-func (d *Directory) WriteFingerprint(digest io.Writer) error {
-	fmt.Fprintln(digest, d.absent.details)
-	return d.VisitFiles(func(host, path string, state FileState) { fmt.Fprintln(digest, host, filepath.Base(path), state) })
 }

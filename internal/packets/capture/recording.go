@@ -205,6 +205,9 @@ func (r *Recording) explainAbsence(uncovered timeline.Range) string {
 	return r.details[coverageEnd]
 }
 
+// HasUncoveredPackets reports whether some packets may lie outside the coverage, so that no window holds them.
+func (r *Recording) HasUncoveredPackets() bool { return r.hasUncoveredPackets }
+
 // ListTruncations describes each file whose content ends early.
 func (r *Recording) ListTruncations() []string { return r.truncations }
 

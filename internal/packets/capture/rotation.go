@@ -32,7 +32,8 @@ type flowExtent struct {
 // It was not if a TCP flow skips sequence numbers across it, and it makes up at least half of the time in which that
 // flow was unseen; the second condition distinguishes an absent file from tap loss near the rotation. Short connections
 // and UDP leave no such sign, so an unusually long interval counts only if the flows that continue across it without a
-// skip carry at least half of the packets before it. So does one in which a whole file would fit, unless counterStep is 1.
+// skip carry at least half of the packets before it. So does one in which a whole file would fit and that exceeds
+// every silence by a quarter, unless counterStep is 1.
 func areContiguous(earlier, later *fileIndex, counterStep int) (bool, error) {
 	interval := later.covered.Start - earlier.covered.End
 	if interval <= MaxCoveredInterruption {
@@ -61,7 +62,9 @@ func areContiguous(earlier, later *fileIndex, counterStep int) (bool, error) {
 		}
 	}
 	fileLength := max(earlier.covered.End-earlier.covered.Start, later.covered.End-later.covered.Start)
-	isOrdinary := interval <= silenceFactor*max(earlier.longestSilence, later.longestSilence) && (counterStep == 1 || interval < fileLength/2)
+	silence := max(earlier.longestSilence, later.longestSilence)
+	mayHoldFile := counterStep != 1 && interval >= fileLength/2 && interval > silence+silence/4
+	isOrdinary := interval <= silenceFactor*silence && !mayHoldFile
 	return isOrdinary || continuedCount > 0 && 2*continuedCount >= len(tail), nil
 }
 

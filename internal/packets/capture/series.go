@@ -65,7 +65,7 @@ func groupSeries(files []*fileIndex) (allSeries []*series) {
 		var best *series
 		for _, candidate := range allSeries {
 			last := candidate.getLast()
-			if last.recorded.End <= min(file.recorded.Start+MaxCoveredInterruption, file.recorded.End) && (best == nil || cmp.Or(
+			if mayFollow(last, file) && (best == nil || cmp.Or(
 				cmp.Compare(measureCommonPrefix(last.path, file.path), measureCommonPrefix(best.getLast().path, file.path)),
 				cmp.Compare(last.recorded.End, best.getLast().recorded.End)) > 0) {
 				best = candidate
@@ -78,6 +78,15 @@ func groupSeries(files []*fileIndex) (allSeries []*series) {
 		best.files = append(best.files, file)
 	}
 	return allSeries
+}
+
+// mayFollow reports whether later can be the next file of the process that wrote earlier. The files of a process that reads
+// several interfaces overlap by the time for which it buffers each.
+func mayFollow(earlier, later *fileIndex) bool {
+	overlap := earlier.recorded.End - later.recorded.Start
+	shorterLength := min(earlier.recorded.End-earlier.recorded.Start, later.recorded.End-later.recorded.Start)
+	return measureCounterStep(toolCounter, earlier.name, later.name) == 1 && earlier.recorded.End <= later.recorded.End+minSteadyLength ||
+		earlier.recorded.End <= later.recorded.End && overlap <= max(MaxCoveredInterruption, min(minSteadyLength, shorterLength/4))
 }
 
 func measureCommonPrefix(a, b string) (length int) {
@@ -137,24 +146,28 @@ func (s *series) listLackingTime(union []timeline.Range, allSeries []*series) ([
 	})
 	for _, other := range allSeries {
 		if rest := timeline.SubtractRanges(lacking, other.coverage); !slices.Equal(rest, lacking) {
-			if isForeign, err := s.hasOwnFlows(other); err != nil {
+			hasOwnFlows, sharesTheirPorts, err := s.compareFlows(other)
+			if err != nil {
 				return nil, err
-			} else if !isForeign {
+			} else if !hasOwnFlows {
 				lacking = rest
+			} else if !sharesTheirPorts { // a capture of other services, which may start and end at any time
+				lacking = timeline.SubtractRanges(lacking, timeline.SubtractRanges(other.coverage, []timeline.Range{hull}))
 			}
 		}
 	}
 	return lacking, nil
 }
 
-// hasOwnFlows reports whether s has traffic that other lacks while both capture.
-func (s *series) hasOwnFlows(other *series) (bool, error) {
+// compareFlows reports whether s has flows that other lacks while both capture, and whether other has flows on their ports, as
+// two networks of one application do.
+func (s *series) compareFlows(other *series) (hasOwnFlows, sharesTheirPorts bool, err error) {
 	isShared := func(span timeline.Range) bool {
 		first, end := findOverlapping(other.coverage, span)
 		return first < end
 	}
 	candidates := s.listChunks(isShared)
-	totalCount, foreignCount := 0, 0
+	totalCount, foreignCount, sharedPortCount := 0, 0, 0
 	for index := 0; index < len(candidates); index += 1 + len(candidates)/sampleCount {
 		sample := candidates[index]
 		first, _ := findOverlapping(other.coverage, sample.span)
@@ -167,15 +180,22 @@ func (s *series) hasOwnFlows(other *series) (bool, error) {
 		own, ownError := countFlowPackets([]chunk{sample}, span)
 		others, otherError := countFlowPackets(reference, span.Widen(MaxCoveredInterruption))
 		if err := cmp.Or(ownError, otherError); err != nil {
-			return false, err
+			return false, false, err
+		}
+		otherPorts := map[uint16]bool{}
+		for flow := range others {
+			otherPorts[flow.Source.Port()], otherPorts[flow.Destination.Port()] = true, true
 		}
 		for flow, count := range own {
 			if totalCount += count; others[flow] == 0 {
 				foreignCount += count
+				if otherPorts[flow.Source.Port()] || otherPorts[flow.Destination.Port()] {
+					sharedPortCount += count
+				}
 			}
 		}
 	}
-	return foreignCount*foreignDivisor > totalCount, nil
+	return foreignCount*foreignDivisor > totalCount, sharedPortCount*foreignDivisor > totalCount, nil
 }
 
 func (s *series) listChunks(accept func(timeline.Range) bool) (chunks []chunk) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/gopacket/gopacket/layers"
 
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/packets/capture/capturetest"
 )
@@ -53,6 +54,9 @@ func TestCoverageOfRotatedFiles(t *testing.T) {
 		"short absent numbered file": {hole: [2]int64{14, 16}, files: map[string]file{
 			"p1.pcap": {source: 1, end: 1}, "p2.pcap": {source: 1, start: 1, end: 14, silence: [2]int64{2, 8}},
 			"p4.pcap": {source: 1, start: 16, end: 30}}},
+		"minutes in the names": {files: map[string]file{
+			"d-10-00.pcap": {source: 1, end: 10}, "d-10-01.pcap": {source: 1, start: 10, end: 20, silence: [2]int64{12, 18}},
+			"d-10-03.pcap": {source: 1, start: 21, end: 30}}},
 		"ordinary silence between times": {files: map[string]file{
 			"12-00-00.pcap": {source: 1, end: 14, silence: [2]int64{2, 8}}, "12-00-15.pcap": {source: 1, start: 16, end: 30}}},
 	} {
@@ -94,4 +98,45 @@ func TestSectionsOfOneFileCoverLikeFiles(t *testing.T) {
 			t.Errorf("read %d frames with error %v, expected 250", len(frames), err)
 		}
 	}
+}
+
+// makeOtherDatagrams is makeDatagrams between other ports.
+func makeOtherDatagrams(t *testing.T, source byte, startSecond, endSecond int64) []Packet {
+	const portsOffset = 14 + 20
+	frames := makeDatagrams(t, source, startSecond, endSecond)
+	for _, frame := range frames {
+		copy(frame.Data[portsOffset:], []byte{2, 2, 2, 2})
+	}
+	return frames
+}
+
+func TestOverlappingFilesOfOneDumpcapAreOneSeries(t *testing.T) {
+	directory, first, second := t.TempDir(), makeDatagrams(t, 1, 0, 30), makeDatagrams(t, 2, 0, 30)
+	for index := range 3 { // the second interface is written 300 ms later
+		frames := slices.Concat(first[100*index:100*index+100], second[max(0, 100*index-3):100*index+97])
+		writePcap(t, directory, fmt.Sprintf("d_%05d_20270108000000.pcap", index+1), frames)
+	}
+	requireOnlyHole(t, "dumpcap", openTestRecording(t, directory), [2]int64{})
+}
+
+func TestShortCaptureOfOtherPortsUncoversNothing(t *testing.T) {
+	directory := t.TempDir()
+	writePcap(t, directory, "eth0.pcap", makeDatagrams(t, 1, 0, 30))
+	writePcap(t, directory, "eth1.pcap", makeOtherDatagrams(t, 2, 0, 20))
+	recording := openTestRecording(t, directory)
+	requireOnlyHole(t, "a management network", recording, [2]int64{})
+	// The files are the same if those ports belong to the application. Only its protocol description could tell.
+	testutil.ExpectFailure(t, "4.3", func(t testing.TB) {
+		if recording.isCovered(capturetest.StartTime + int64(25*time.Second)) {
+			t.Error("the time after the end of the second capture is covered")
+		}
+	})
+}
+
+func TestRotationsOfAQuietHostAreCovered(t *testing.T) {
+	directory, frames := t.TempDir(), makeDatagrams(t, 1, 0, 32)
+	for index := 0; index < len(frames); index += 20 {
+		writePcap(t, directory, fmt.Sprintf("d-%d.pcap", 1_800_000_000+index/10), []Packet{frames[index], frames[index+10]})
+	}
+	requireOnlyHole(t, "one packet a second", openTestRecording(t, directory), [2]int64{})
 }
