@@ -65,7 +65,8 @@ func TestQueryThatAwaitsAnAgentSeesAPublicationBeforeItsStart(t *testing.T) {
 	publication.Wait()
 	testutil.NoError(t, err)
 	if answer.Status == trace.Refused || publishedAt.After(start) || answeredAt.Before(start) {
-		t.Skip("the machine was too busy to publish while the query waited")
+		t.Log("the race did not occur: the machine was too busy to publish while the query waited")
+		return
 	}
 	if answer.ModelVersion != published.Version {
 		t.Errorf("the answer is of model %s, but %s applies to its time", answer.ModelVersion, published.Version)

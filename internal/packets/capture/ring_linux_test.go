@@ -191,15 +191,25 @@ func TestTapSurvivesLinkDownAndReportsRemoval(t *testing.T) {
 
 // readUntilRemoval returns the number of packets before the error of a removed interface.
 func readUntilRemoval(t *testing.T, tap Tap) (packetCount int) {
-	for range 100 {
+	for range 6 { // each takes at most idleReadTimeout, and a stall of the machine only makes them fewer
 		batch, err := tap.ReadBatch()
 		if packetCount += len(batch.Packets); strings.Contains(fmt.Sprint(err), "removed") {
 			return packetCount
 		}
 		testutil.NoError(t, err)
 	}
-	t.Fatal("100 batches followed the removal of the interface, expected an error")
+	t.Fatal("6 batches followed the removal of the interface, expected an error")
 	return 0
+}
+
+func TestRecreatedInterfaceEndsTheCaptureAtOnce(t *testing.T) {
+	runInNamespace(t, func() {
+		tap := openTestTap(t, TapOptions{Interfaces: []string{"left"}})
+		capturetest.RunIP(t, "link delete left", "link add left type veth peer name right")
+		if batch, err := tap.ReadBatch(); batch.Watermark != 0 || !strings.Contains(fmt.Sprint(err), "removed") {
+			t.Errorf("watermark %d and error %v, expected none and the removal", batch.Watermark, err)
+		}
+	})
 }
 
 func TestRemovalOfOneInterfaceKeepsThePacketsOfAnother(t *testing.T) {

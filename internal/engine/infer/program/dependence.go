@@ -180,7 +180,7 @@ func (l *Library) EstimateDependence(handler *Handler, failure *Instruction, ear
 	isEnclosed := earlier.Instruction.Encloses(failure)
 	if call := failure.enclosingCall; call != nil && call.Index > earlier.Instruction.Index &&
 		earlier.Instruction.Operation == Call && (len(guards) == 0 || guards[0].start > call.Index) &&
-		(!isEnclosed || handler.isFallback(call, earlier.Instruction)) {
+		(!isEnclosed || handler.isFallback(call, earlier.Instruction) && call.failsOnlyAfterFailure(failure)) {
 		return Dependence{Strength: toleratedFailureOdds, Baseline: 1} // it reacts to a later call
 	}
 	if len(guards) == 0 {
@@ -214,6 +214,19 @@ func (h *Handler) isFallback(call, first *Instruction) bool {
 		return message.Failure && message.enclosingCall == first && len(message.listGuardsAfter(first)) == 0 &&
 			first.findCase(message) == first.findCase(call)
 	})
+}
+
+// failsOnlyAfterFailure reports whether the case of the call i that holds failure is one for its failures, and some success of
+// i avoids a failure. A miss of a cache, or a rollback, leaves the earlier failure as the cause.
+func (i *Instruction) failsOnlyAfterFailure(failure *Instruction) bool {
+	position, canSucceed := i.findCase(failure), false
+	for _, outcome := range i.Outcomes {
+		if !outcome.Failure && outcome.Case == position {
+			return false
+		}
+		canSucceed = canSucceed || !outcome.Failure && (outcome.Case < 0 || !sendsFailure(i.Branches[outcome.Case]))
+	}
+	return canSucceed
 }
 
 // findCase returns the index of the case of the call i that encloses message.
