@@ -14,6 +14,8 @@ to the term. Nothing checked that an id has one process, and the data directory 
 - A request of a leader that contradicts an applied entry never reaches Raft. The replica stops Raft, waits for a majority without it, erases its log and catches up.
 - A recovery takes its term from the clock, and is refused beside a working majority.
 - A collector exits if another process responds under its id, and votes are refused to a candidate at another address than its voter's.
+- The leader records a new address only once its failure detector has the old one down. At first any failed probe of the old address sufficed, and a test run under load showed a copy
+  in the roster: a probe also fails if it is slow, or if the copy exits and so cancels its request (`TestJoinFromACopyIsRefusedIfTheProbeOfTheOriginalFails`). A move waits up to 1 s longer.
 - After the upgrade the log has a record with a null entry. Both earlier releases skip unknown fields and erase records that they cannot parse, so a panic is the only exit that a record can cause. Moving the file would have changed the documented layout.
 
 **Tests.** `TestCollectorsThatAreAheadAdoptTheRecoveredCatalog`, `TestSurvivorOfAnEarlierRecoveryAdoptsTheLaterOne`, `TestRecoveryIsRefusedBesideAMajority`,

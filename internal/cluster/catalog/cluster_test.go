@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"log/slog"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -80,6 +81,50 @@ func TestLeaderWithAHungDiskIsReplaced(t *testing.T) {
 	})
 	_, err := follower.Propose(ctx, Command{AddHold: &api.Hold{ID: "h"}})
 	testutil.NoError(t, err)
+}
+
+func TestJoinFromACopyIsRefusedIfTheProbeOfTheOriginalFails(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		name                 string
+		downtime             time.Duration // of the original
+		isCanceled, expected bool
+	}{
+		{name: "timeout while its heartbeats arrive"},
+		{name: "canceled request", downtime: time.Second, isCanceled: true},
+		{name: "timeout while it is down", downtime: time.Second, expected: true},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			original := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+				if test.isCanceled {
+					cancel()
+				}
+				<-r.Context().Done()
+			}))
+			defer original.Close()
+			copied := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				api.WriteJSON(w, probeResult{NodeID: "a", Incarnation: "copy"})
+			}))
+			defer copied.Close()
+			client, err := api.NewClient(original.URL, nil)
+			testutil.NoError(t, err)
+			defer client.Close()
+			c := &Catalog{self: api.Member{ID: "leader"}}
+			c.config = Config{Client: client, GetDowntime: func(string) time.Duration { return test.downtime }}
+			state := &State{}
+			state.Roster.Members = []api.Member{{ID: "a", Address: original.Listener.Addr().String()}}
+			command := Command{Join: &api.Member{ID: "a", Address: copied.Listener.Addr().String()}}
+			err = c.checkJoin(ctx, state, command)
+			for attempt := 0; test.expected && err != nil && attempt < 30; attempt++ { // the probe of copied has a timeout too
+				err = c.checkJoin(ctx, state, command)
+			}
+			if (err == nil) != test.expected || api.IsPermanent(err) {
+				t.Errorf("checkJoin returned %v, expected acceptance %t and no permanent error", err, test.expected)
+			}
+		})
+	}
 }
 
 func TestVoterThatCatchesUpForgetsASilentLeader(t *testing.T) {

@@ -170,7 +170,7 @@ func (c *Catalog) findFloor(ctx context.Context, knownVoters []api.Member) (*vot
 	}
 	for voter, isSelf := range recorded {
 		if isSelf {
-			if err := c.checkSoleProcess(ctx, voter, c.self.Address, c.incarnation); err != nil {
+			if _, err := c.checkSoleProcess(ctx, voter, c.self.Address, c.incarnation); err != nil {
 				return nil, nil, err
 			}
 		}

@@ -129,22 +129,28 @@ func (c *Catalog) checkJoin(ctx context.Context, state *State, command Command) 
 			result.NodeID, joining.Address, joining.ID)
 	}
 	previous, _ := state.FindMember(joining.ID)
-	return c.checkSoleProcess(ctx, previous, joining.Address, result.Incarnation)
+	isSilent, err := c.checkSoleProcess(ctx, previous, joining.Address, result.Incarnation)
+	// A probe also fails if it is slow, or if the joining collector cancels its request. Only the failure detector shows that
+	// the previous process has stopped.
+	if isSilent && (ctx.Err() != nil || c.config.GetDowntime(previous.ID) == 0) {
+		return api.Errorf(http.StatusServiceUnavailable, "collector %s may still be running at %s", previous.ID, previous.Address)
+	}
+	return err
 }
 
 // checkSoleProcess returns an error if another process than incarnation, which runs at address, responds as recorded.
-// Both would vote under one id.
-func (c *Catalog) checkSoleProcess(ctx context.Context, recorded api.Member, address, incarnation string) error {
+// Both would vote under one id. isSilent says that the probe of the recorded address failed.
+func (c *Catalog) checkSoleProcess(ctx context.Context, recorded api.Member, address, incarnation string) (isSilent bool, err error) {
 	if recorded.ID == "" || recorded.Address == address {
-		return nil
+		return false, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout/2)
 	defer cancel()
 	other, err := c.probeReplica(ctx, api.Member{Address: recorded.Address}, "")
 	if err != nil || other.NodeID != recorded.ID || other.Incarnation == incarnation {
-		return nil
+		return err != nil, nil
 	}
-	return &input.Error{Err: api.Errorf(http.StatusConflict,
+	return false, &input.Error{Err: api.Errorf(http.StatusConflict,
 		"collector %s is already running at %s, so the data directory at %s is a copy; empty it to add a collector",
 		recorded.ID, recorded.Address, address)}
 }
