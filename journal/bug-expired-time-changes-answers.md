@@ -22,8 +22,12 @@ named nothing for a reply without a call. The search for a lost reply passed ove
 spread evenly over the capture passed on 170a731, so it now puts them 1 to 9 s from the removed range. Scripted packets: `TestCallIsNotUnansweredIfItsReplyMayLieInMissingTime`,
 `TestFieldFilterNamesTheTimeThatMayHoldTheCall`, `TestRunBesideAReplyToAnExpiredCallIsPartial` and `TestLostReplyLiesInTheFirstHole`.
 
-**Cost.** More answers beside expired time are partial. The search for an earlier transmission reaches 125 s back on an idle connection, so a trace on
-such a connection needs a hold with a margin above the default minute. A `--failures` window with a call that is still open when the capture files end is partial.
+**A regression.** With this fix and that of late datagrams, the case `partition-delayed-proposal-undoes-later-change` got a partial answer 2 s inside a hold without a margin.
+`readBoundaryHoles` searched 1 s back for copies in repaired tiles, and the repair of each searched 1 s further. It now reads the same tiles as the decoder (`readContext`;
+`TestSearchForLateDatagramsDoesNotReachDistantExpiredTime`).
+
+**Cost.** More answers beside expired time are partial. The search for an earlier transmission reaches 125 s back on an idle connection, so the default
+margin of a hold is 3 minutes instead of 1. A trace on such a connection can be partial in an older hold: its first transmission may really lie in the expired time. A `--failures` window with a call that is still open when the capture files end is partial.
 
 **Left.** Time that was never captured still ends the search for a distant call without making the *other* runs of that tile partial, as documented.
 Naming it would make a host's whole tile partial for each reply to a call from before the capture.

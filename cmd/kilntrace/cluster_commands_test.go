@@ -22,7 +22,7 @@ func TestClusterCommands(t *testing.T) {
 	output := checkCommand("hold --server ADDRESS --start 2027-01-08T03:00:00Z --end 2027-01-08T03:30:00Z", 3,
 		"2027-01-08T03:00:00.000Z  2027-01-08T03:30:00.000Z  not_captured")
 	id, _, _ := strings.Cut(output, "\n")
-	checkCommand("hold list --server ADDRESS", 0, id+"  2027-01-08T02:59:00.000Z  2027-01-08T03:31:00.000Z")
+	checkCommand("hold list --server ADDRESS", 0, id+"  2027-01-08T02:57:00.000Z  2027-01-08T03:33:00.000Z")
 	checkCommand("hold release "+id+" --server ADDRESS", 0, "")
 	checkCommand("hold release "+id+" --server ADDRESS", 2, "no hold has the id")
 	checkCommand("hold --server ADDRESS --since 1h --host misspelt", 2, `unknown host "misspelt"`)

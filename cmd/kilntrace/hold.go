@@ -16,8 +16,9 @@ import (
 	"kilntrace/internal/frontend/render/statustext"
 )
 
-// holdMargin exceeds the longest default activation, so that a hold keeps whole traces.
-const holdMargin = time.Minute
+// holdMargin keeps what the traces of a range depend on: a call lies up to learn.DefaultMaxActivation before its reply, and its
+// first transmission is searched up to decode.MaxBackoff before that.
+const holdMargin = 3 * time.Minute
 
 func newHoldCommand() *cobra.Command {
 	var window timespec.Window

@@ -28,13 +28,7 @@ func (r *reader) readMessages(tile timeline.Tile) *messages {
 			if other.Range().Start >= tile.Range().End+Lookahead { // as for the end of a long HTTP body
 				r.awaitTile(other, tile.Range())
 			}
-			if (other < tile-1 || other > tile+1) && !r.decoder.PairsByOrder() {
-				return r.readPackets(other) // searched only for retransmissions, which is not worth a repair
-			}
-			if other == tile+1 && !r.decoder.PairsByOrder() && !r.hasLossAtEnd(tile) {
-				return r.readPackets(other) // its repair would wait for one more tile
-			}
-			return r.readRepairedPackets(other)
+			return r.readContext(tile, other)
 		})
 		result := &messages{Tap: *tap}
 		result.getCallSeries = sync.OnceValue(func() map[callKey]*callSeries { return groupCalls(result.Events) })
@@ -47,6 +41,17 @@ func (r *reader) readMessages(tile timeline.Tile) *messages {
 		r.missing = append(r.missing, r.convertCauses(r.host, tile, r.diagnoseRequirements(tile, result.Events, pairs.callIndexes))...)
 		return result
 	})
+}
+
+// readContext returns the packets of other with which tile is decoded.
+func (r *reader) readContext(tile, other timeline.Tile) *decode.Packets {
+	if (other < tile-1 || other > tile+1) && !r.decoder.PairsByOrder() {
+		return r.readPackets(other) // searched only for retransmissions, which is not worth a repair
+	}
+	if other == tile+1 && !r.decoder.PairsByOrder() && !r.hasLossAtEnd(tile) {
+		return r.readPackets(other) // its repair would wait for one more tile
+	}
+	return r.readRepairedPackets(other)
 }
 
 // hasLossAtEnd reports whether the host's tap has a hole that a packet recovered into the next tile may fill.

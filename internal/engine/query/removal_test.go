@@ -100,3 +100,18 @@ func TestRemovedRangeIsNamedOrIrrelevant(t *testing.T) {
 		}
 	}
 }
+
+// The search for late copies of a datagram reads 1 s back. Done on repaired tiles, whose repair does the same, it read twice as far.
+func TestSearchForLateDatagramsDoesNotReachDistantExpiredTime(t *testing.T) {
+	w := workloadtest.Simulate(t, scenario.Options{
+		Scenario: "full", HostCount: 6, HostRate: 200, Seed: 1, Duration: 6 * time.Second, ProfileMessages: 20_000,
+	})
+	start := getSpan(t, w).Start + int64(3*time.Second)
+	source := removingSource{w.Captures, w.Captures.Hosts(), timeline.Range{End: start - int64(2250*time.Millisecond)}, timeline.Expired}
+	request := trace.Query{Start: trace.Time(start), End: trace.Time(start + 1e8), Host: "ctl-001"}
+	expected := workloadtest.Explain(t, w.NewEngine(t, w.Captures, query.Options{}), request)
+	actual := workloadtest.Explain(t, w.NewEngine(t, source, query.Options{}), request)
+	if actual.Status != trace.Complete || len(actual.Traces) == 0 || !bytes.Equal(actual.AppendJSON(nil), expected.AppendJSON(nil)) {
+		t.Errorf("the answer has %d traces and lacks %+v, expected the %d of the whole captures", len(actual.Traces), actual.Missing, len(expected.Traces))
+	}
+}
