@@ -15,7 +15,7 @@
 | The leader is lost while a voter catches up | Raft never forgot that leader | The voter grants votes after a heartbeat timeout |
 | A cluster of two gets its old disk back, or a new address | Only an empty disk at the same address counted | Any other identity there, or a new collector that cannot reach the peer either and accepts only one survivor |
 | A full disk after a truncation | Raft keeps a wrong last index after the error | The store keeps the entries in memory and rewrites its file |
-| One voter is down, and another restarts in order | Its disk might be old | It hands its final floor to the others, for its next process only |
+| One voter is down, and another restarts in order | Its disk might be old | It hands its final floor to one other voter, for its next process only |
 | A decommission with voters down | The first leaving voter was demoted | Each configuration has a majority that is up |
 | Two decommissions at once, or a full collector | The count was checked before the commit, and included full disks | The command is conditional on the roster |
 | A drain is abandoned | The client took any departure for success | It checks that the id has retired |
@@ -27,7 +27,7 @@
 `TestVotersConvergeToTheRoster`, `TestConcurrentDecommissionsLeaveTwoCollectors`, `TestDecommissionCountsNoFullCollector`, `TestDecommissionFailsIfTheCollectorLeavesWithoutItsDrain`,
 `TestMemberAtTheAddressOfARemovedOneWaitsForThatRemoval`.
 
-**Cost.** An orderly stop takes up to 0.3 s longer.
+**Cost.** An orderly stop takes two more requests, and up to 2 s if the other voters hang.
 
 **Left.** After a crash of a second of three voters, queries are still refused. Its latest disk and a backup from before a commit with the dead voter look the same to the survivor, so no
 automatic fix is safe (`TestRestartWithoutAHandoverAndWithOneVoterDown`). For the same reason a lone voter waits for every address of its `--join`.

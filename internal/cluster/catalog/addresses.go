@@ -51,14 +51,24 @@ func (b *addressBook) resolveMember(member api.Member) api.Member {
 func (b *addressBook) locateVoters(voters []api.Member, results map[string]probeResult) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.moved == nil {
-		b.moved = map[api.Member]string{}
-	}
+	moved := map[api.Member]string{}
 	for _, voter := range voters {
-		if address, found := findAddress(voter, results); found {
-			b.moved[voter] = address
+		address, found := findAddress(voter, results)
+		if !found {
+			address, found = b.moved[voter]
+		}
+		if found && address != voter.Address {
+			moved[voter] = address
 		}
 	}
+	b.moved = moved
+}
+
+// hasMovedVoters reports whether the last locateVoters left a voter at another address than its recorded one.
+func (b *addressBook) hasMovedVoters() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return len(b.moved) > 0
 }
 
 // findAddress returns the address of the result of member, preferably its recorded one.

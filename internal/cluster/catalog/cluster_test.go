@@ -83,6 +83,10 @@ func TestLeaderWithAHungDiskIsReplaced(t *testing.T) {
 	testutil.NoError(t, err)
 }
 
+func serveProbeResult(result probeResult) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) { api.WriteJSON(w, result) }
+}
+
 func TestJoinFromACopyIsRefusedIfTheProbeOfTheOriginalFails(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {
@@ -104,9 +108,7 @@ func TestJoinFromACopyIsRefusedIfTheProbeOfTheOriginalFails(t *testing.T) {
 				<-r.Context().Done()
 			}))
 			defer original.Close()
-			copied := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-				api.WriteJSON(w, probeResult{NodeID: "a", Incarnation: "copy"})
-			}))
+			copied := httptest.NewServer(serveProbeResult(probeResult{NodeID: "a", Incarnation: "copy"}))
 			defer copied.Close()
 			client, err := api.NewClient(original.URL, nil)
 			testutil.NoError(t, err)

@@ -6,19 +6,17 @@ import (
 	"net/url"
 	"slices"
 	"sync"
-	"time"
 
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/hedge"
 )
 
-// One of three voters that stops in order hands its final floor to the other two, so that its next process needs only one
-// of them. No process of that voter gets a floor unless both others are probed, directly or for a confirmation. Each probe
-// names the process, so a handover is given only to the first process that follows it.
+// One of three voters that stops in order hands its final floor to one other, so that its next process needs only that one.
+// Without the handover it needs both others, so no process gets a floor unless the holder is probed, directly or for a
+// confirmation. Each probe names the process, so a handover is given only to the first process that follows it.
 
 const (
 	handoverPath       = PathPrefix + "handover"
-	handoverTimeout    = 300 * time.Millisecond
 	handoverVoterCount = 3
 )
 
@@ -89,11 +87,15 @@ func (c *Catalog) sendHandover() {
 		return
 	}
 	request := handover{c.self.ID, c.incarnation, floor.merge(voteFloor{c.log.getTerm(), c.log.getLastPosition()})}
-	ctx, cancel := context.WithTimeout(context.Background(), handoverTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), rpcTimeout)
 	defer cancel()
-	for range hedge.RunAll(ctx, removeMatches(voters, hasID(c.self.ID)), func(voter api.Member) (any, error) {
-		return nil, c.getClient(voter).CallJSON(ctx, http.MethodPost, handoverPath, request, nil)
-	}) {
+	for result := range hedge.RunAll(ctx, removeMatches(voters, hasID(c.self.ID)),
+		func(voter api.Member) (probeResult, error) { return c.probeReplica(ctx, voter, "") }) {
+		if result.Err == nil {
+			// A failed request may still arrive, and a second holder would not learn that the handover has been used.
+			_ = c.getClient(result.Target).CallJSON(ctx, http.MethodPost, handoverPath, request, nil)
+			return
+		}
 	}
 }
 

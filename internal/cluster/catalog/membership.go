@@ -46,8 +46,8 @@ func (c *Catalog) maintainMembership(ctx context.Context) error {
 			state, err = c.Sync(syncCtx)
 			cancel()
 			c.isStale.Store(err != nil)
-			if err != nil && c.floor.Load() != nil {
-				c.probeContacts(ctx, c.listContacts(), false) // finds the voters that have moved
+			if (err != nil || c.addresses.hasMovedVoters()) && c.floor.Load() != nil {
+				c.probeContacts(ctx, c.listContacts(), false) // finds the voters that have moved or returned
 			}
 		}
 		if err == nil && slices.Contains(state.Roster.Members, c.self) {

@@ -160,9 +160,9 @@ func serveRPC[Request any](t *transport) api.HandlerFunc {
 	}
 }
 
-// isDisplacedCandidate reports whether request asks for a vote from another address than that of its voter. That process has
-// a copy of the voter's data directory, and lacks what the voter has acknowledged.
-func (c *Catalog) isDisplacedCandidate(request any) bool {
+// isDisplacedCandidate reports whether request asks for a vote for another process than the one at the address of its voter.
+// That process has a copy of the voter's data directory, and lacks what the voter has acknowledged.
+func (c *Catalog) isDisplacedCandidate(ctx context.Context, request any) bool {
 	var header raft.RPCHeader
 	switch r := request.(type) {
 	case *raft.RequestVoteRequest:
@@ -173,14 +173,27 @@ func (c *Catalog) isDisplacedCandidate(request any) bool {
 		return false
 	}
 	return slices.ContainsFunc(c.listVoters(), func(voter api.Member) bool {
-		return voter.ID == string(header.ID) && c.addresses.resolveMember(voter).Address != string(header.Addr)
+		return voter.ID == string(header.ID) && !c.isSameProcess(ctx, c.addresses.resolveMember(voter).Address, string(header.Addr))
 	})
+}
+
+// isSameProcess reports whether two addresses are equal, or one process responds at both, as after a change of --advertise.
+func (c *Catalog) isSameProcess(ctx context.Context, address, otherAddress string) bool {
+	if address == otherAddress {
+		return true
+	}
+	result, err := c.probeReplica(ctx, api.Member{Address: address}, "")
+	if err != nil {
+		return false
+	}
+	other, err := c.probeReplica(ctx, api.Member{Address: otherAddress}, "")
+	return err == nil && other.NodeID == result.NodeID && other.Incarnation == result.Incarnation
 }
 
 // deliverRPC passes a request to Raft, unless the vote guard refuses it, and returns the response.
 func (t *transport) deliverRPC(ctx context.Context, request any) (any, error) {
 	node, floor := t.catalog.raft.Load(), t.catalog.floor.Load()
-	if node == nil || floor == nil || !floor.permitsVote(request) || t.catalog.isDisplacedCandidate(request) {
+	if node == nil || floor == nil || !floor.permitsVote(request) || t.catalog.isDisplacedCandidate(ctx, request) {
 		return nil, api.Errorf(http.StatusServiceUnavailable, "collector %s is withholding its vote",
 			t.catalog.self.Address)
 	}

@@ -1,0 +1,14 @@
+# A stale handover let a restored disk vote (regression of the fix of 3.4)
+
+**Found by** an independent tester (a model) of the catalog's fixes.
+
+**How it showed.** Voter A stopped in order, was backed up, and restarted while C was cut off. A and B acknowledged a hold. B went down and A was restored.
+A and C elected a leader without the hold, and overwrote B's entry.
+
+**Cause.** Both other voters got the handover, but one sufficed for a restart. C never learned of A's second process, and gave the floor of the first to the third.
+
+**Fix.** Only one voter gets the handover: the first that responds to a probe, with no retry at the other. Every later process needs that voter, alone or with the other, and so uses the handover up.
+
+**Test.** `TestHandoverHasOneHolder`. `TestOrderlyRestartWithOneVoterDown` shows that a handover still arrives.
+
+**Cost.** If the holder fails between a voter's stop and its start, that voter waits for it, as after a crash.
