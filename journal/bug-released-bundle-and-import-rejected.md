@@ -8,7 +8,8 @@ imported by this release and then by the previous one, this release refused it t
 **Cause.** The check of observed steps, which only other revisions reach, wanted the packet to state the step's type; a SYN has none. The
 import preferred the earlier release's id whenever the catalog listed it.
 
-**Fix.** A connection attempt matches by its wire identity. The earlier id is used only if the present one is not listed. The golden bundles of
+**Fix.** A connection attempt matches by its wire identity. The earlier id is used only if the present one is not listed, or if the collector is of that
+release. An earlier agent still exits 2 on a file that this release has imported. The golden bundles of
 revision 3 stay in the tests.
 
 **Tests.** `TestBundlesOfTheThirdReleaseAreIntact`, `TestImportKeepsItsIDBesideThatOfAnEarlierRelease`.
