@@ -22,7 +22,7 @@ const (
 	pollInterval = 25 * time.Millisecond
 	// priorityCheckInterval is how soon a small query that turns out large leaves its class.
 	priorityCheckInterval = 100 * time.Millisecond
-	// maxRestarts limits the attempts that a change of the coverage discards.
+	// maxRestarts limits the sessions that a change of the coverage discards.
 	maxRestarts = 2
 	// recheckTimeout limits the reads that test whether a hole has closed.
 	recheckTimeout = 200 * time.Millisecond
@@ -122,8 +122,10 @@ func (e *execution) repeatAttempts(ctx context.Context, latest attempt) (*trace.
 			mayRestart && e.hasClosedHole(ctx, session):
 			e.pending = e.listPending(ctx, 0)
 			session = e.replaceSession(ctx)
-		case mayRestart && session.CountHoles() != latest.holeCount:
-			// The session now lacks those holes from the start.
+		case session.CountHoles() != latest.holeCount && (mayRestart || latest.answer.Status != trace.Complete):
+			// The answer may use packets of a range that it names as missing. The session now lacks those holes from the
+			// start. They only accumulate, so the deadline of ctx is the only limit.
+			restartCount = min(restartCount, maxRestarts-1)
 		default:
 			return latest.answer, latest.err
 		}
