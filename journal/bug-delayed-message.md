@@ -10,4 +10,4 @@
 
 **Test.** `TestRunContinuesWhenItsDelayedMessageBecomesReadable` (`engine/infer`) failed before. The script and its control hold.
 
-**Cost.** Such a tile reads three more observations, and at most twelve. **Left.** An event or a reply whose last byte is over 1 s late, and a call of that kind whose reply is not within 250 ms of the tile, still split their trace.
+**Cost.** Such a tile reads three more observations, and at most twelve. **Left.** An event whose last byte is over 1 s late (`TestRunContinuesAfterAnEventWhoseLastByteIsOverASecondLate`, an expected failure), and a call of that kind whose reply is not within 250 ms of the tile, still split their trace. So may such a reply, although a run with one open call stayed whole for delays of up to 20 s.

@@ -11,8 +11,12 @@
 | One drop count of a pcapng file turned off the tests for a filter in the whole file (a lead of the bug list). | Any drop excused absent packets. | Only one that is located within a tile does. |
 | An exchange that both taps missed on an idle flow, or in a very large hole, left no trace. | Holes are found within two tiles, and up to 4 MiB. | A handler that replies without the call that it always makes first has `possible_loss`. That needs no later packet. |
 
-**Tests.** `internal/engine/query/journey_filter_test.go`. `TestPausedHostsAreNoInterruption` guards the old behaviour. That a witness which has not flushed
-is named needs a third captured host, and only the case `known-03` shows it.
+**Tests.** `internal/engine/query/journey_filter_test.go`. `TestPausedHostsAreNoInterruption` guards the old behaviour. `TestQueryOfASilentComponentAwaitsItsWitness`
+shows that a witness which has not flushed is named.
+
+**A mistake in the fix**, found by an independent tester (a model) of the change: five pooled connections that were idle for 12 s and then closed passed for new ones without
+a SYN, so an unfiltered tap was `not_understood`. A connection's earlier packets are now searched for 128 s (`TestIdleConnectionsOfAPoolAreNoFilter`). Connections that were
+idle for longer, or since before the capture, still give that partial answer.
 
 **Cost.** A query about an idle component depends on up to 8 more hosts. A host whose steady traffic stops with a connection open makes a live answer
 partial for 10 s, or 55 s if all its frames stop.

@@ -18,4 +18,4 @@ Found by an independent tester (a model) of the engine, by one of field inputs, 
   noise of those runs. Each binary tile reads the headers of its predecessor once more. An HTTP connection with regular traffic is reassembled from up to 128 exchanges for each tile.
 - **Left.** A bounded history cannot be exact; [protocols](../docs/protocols.md#limits) has the bounds. A pipeline of constant depth that is older than the history gives the same packets,
   within it, as a connection without pipelining. So do HTTP in an older tunnel, and a binary message that is written over three tiles in small segments of whole embedded messages.
-  `grid_test.go` has the first and the last as tests that are expected to fail.
+  `grid_test.go` has all three as tests that are expected to fail.

@@ -22,3 +22,11 @@ a burst may concern, so under skew a whole exchange that it missed on an idle fl
 `known-19` is open: with half of 600 hosts 2.5 s ahead, a window query on files takes over 10 s. A profile on 120 hosts shows no single waste: the failed
 lookups take 23% of the time, the skew tests 12%, and the repair and decoding of the tiles that they reach most of the rest. Ending a lookup at the verdict of the skew test was
 not built: it saves at most that 23%, and near 2.1 s the two ends would disagree. `TestWideSkewReadsFewMoreTiles` is the expected failure.
+
+**Two regressions**, found by an independent tester (a model) of the change:
+
+- Three datagrams that were resent unchanged after 1 s passed for a backward step. Before that verdict, datagrams that repeat one of the last 16 s are now left out
+  (`TestResentDatagramsAreNoClockStep`).
+- Open: a UDP peer that no datagram has reached, and that shares no packet with any tap for 512 s or since the captures began, is `clock_skew` instead of a `network_loss` gap
+  (`TestUDPPeerThatNoDatagramHasReachedIsNoSkew`, an expected failure). A peer that receives them all, with a clock that is off by more than the searched time, gives the same
+  packets in that time, so the answer stays partial.

@@ -20,7 +20,7 @@ and ignored what the rule does next. The simulator's truth used the same "first 
 
 The first failure that triggers it wins, so a tolerated one no longer precedes a fatal one. The handler of a failure event is treated alike, with its trigger in the place of an own fault.
 
-A repetition is no retry if it differs in a field with few values, other than an unnamed one that rises by 1, or if the rule fails after it whatever its outcome. Hidden calls are compared by
+A repetition is no retry if it differs in a field with few values, other than an unnamed one that rises or falls by 1, or if the rule fails after it whatever its outcome. Hidden calls are compared by
 the constants of their steps. A repetition to another receiver is still a retry.
 
 **The simulator's truth** now gives a failure in a call's case that call as its cause. This is a separate commit, and needs a second reader. `tolerated-failures` and `fail-safe` are new scenarios.
@@ -41,4 +41,8 @@ the constants of their steps. A repetition to another receiver is still a retry.
 **Cost.** A new solver revision; the model format is unchanged.
 
 **Left.** A decision's context holds only the latest outcome, so two earlier calls, of which one is tolerated and one fatal after further steps, share their counts. Such a cause has at most 0.9.
-A fail-safe value that is the previous one plus 1, has no name, and is followed by no failure gives the same packets as an attempt counter, and counts as a retry.
+A fail-safe value that is the previous one plus or minus 1, has no name, and is followed by no failure gives the same packets as an attempt counter, and counts as a retry.
+
+**A mistake in the fix**, found by an independent tester (a model) of the change: a retry whose `attempts_left` fell from 2 to 1 was no retry. A countdown is now a counter too
+(a row of `TestOnlyTheSameRequestWithoutALaterFailureIsARetry`). A retry that changes a constant in another way, such as a doubled timeout, has the packets of a fail-safe command,
+and is still no retry (`TestRepetitionWithADoubledTimeoutFieldIsARetry`, an expected failure).

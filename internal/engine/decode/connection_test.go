@@ -352,6 +352,7 @@ func TestHTTPFramingOfOrdinaryVariants(t *testing.T) {
 		}
 	}
 	const sized, chunked = "HTTP/1.1 200 OK\r\nContent-Length: 3\r\n\r\na", "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"
+	large := "HTTP/1.1 200 OK\r\nContent-Length: 99000\r\n\r\n" + strings.Repeat("a", 30000)
 	closeServer := func(s *session) { s.closeConnection(toClient) }
 	resetServer := func(s *session) { s.sendSegment(toClient, packet.RST, "") }
 	const one, two = "call:reply", "call:reply call:reply"
@@ -414,6 +415,24 @@ func TestHTTPFramingOfOrdinaryVariants(t *testing.T) {
 		{"pause within the status line", one, newSlowResponse(3*time.Second, closeServer, ok[:6], ok[6:])},
 		{"caller gives up on a stalled body", "call",
 			newSlowResponse(time.Second, func(s *session) { s.sendSegment(toServer, packet.RST|packet.ACK, "") }, sized)},
+		{"caller leaves a large body unread", one,
+			newSlowResponse(300*millisecond, func(s *session) { s.sendSegment(toServer, packet.RST|packet.ACK, "") }, large)},
+		{"caller gives up on a large stalled body", "call", newSlowResponse(time.Second, func(s *session) { s.closeConnection(toServer) }, large)},
+		{"response without a length on a reused connection", two, newDialogue(get, "HTTP/1.1 205 Reset Content\r\n\r\n", get, ok)},
+		{"request with an excessive length", two, newDialogue("GET /1 HTTP/1.1\r\nContent-Length: 900\r\n\r\n", ok, get, ok)},
+		{"request after one-byte keep-alive probes", two, func(s *session) {
+			s.openConnection()
+			s.sendPayload(toServer, get)
+			s.sendPayload(toClient, ok)
+			for range 6 {
+				s.advanceTime(15 * time.Second)
+				s.next[toServer]--
+				s.sendPayload(toServer, "\x00")
+			}
+			s.advanceTime(8 * time.Second)
+			s.sendPayload(toServer, get)
+			s.sendPayload(toClient, ok)
+		}},
 		{"caller does not want the body", one, newSlowResponse(0, func(s *session) { s.closeConnection(toServer) }, sized)},
 		{"cut response after HEAD", "call:reply call:aborted",
 			newDialogue("HEAD /1 HTTP/1.1\r\n\r\n", ok, get, "HTTP/1.1 200 OK\r\nContent-Length: 900\r\n\r\n")},

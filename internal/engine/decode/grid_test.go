@@ -183,6 +183,25 @@ func TestStatusLineInAnEndlessBodyIsNoResponse(t *testing.T) {
 	})
 }
 
+func TestSurplusResponseHidesNoLaterResponse(t *testing.T) {
+	tap := newServerTap(t, httpPort)
+	s := tap.newSession(0, 1, 2)
+	s.openConnection()
+	s.sendCall(1)
+	s.sendPayload(toClient, string(encodeResponse(1))+string(encodeResponse(999)))
+	for number := 2; number <= 10; number++ {
+		s.advanceTime(time.Second)
+		s.sendCall(number)
+		s.sendReply(number)
+	}
+	actual := describeMessages(tap.decodeAll())
+	for number := 2; number <= 10; number++ {
+		if !slices.Contains(actual, fmt.Sprint(number, " answered by ", number)) {
+			t.Fatalf("request %d lacks its own response in %q", number, actual)
+		}
+	}
+}
+
 func TestMissedMessagesShiftNoResponse(t *testing.T) {
 	template := newServerTap(t, httpPort)
 	for seed := range uint64(100) {
@@ -245,6 +264,32 @@ func TestMessageInSmallSegmentsOfEmbeddedMessagesIsOneMessage(t *testing.T) {
 	testutil.ExpectFailure(t, "6.1", func(t testing.TB) {
 		if len(actual) != 1 {
 			t.Errorf("messages %q, expected one", actual)
+		}
+	})
+}
+
+func TestHTTPInATunnelThatIsOlderThanTheHistoryIsNotDecoded(t *testing.T) {
+	decodeTunnel := func(exchangeCount int) []string {
+		tap := newServerTap(t, httpPort)
+		s := tap.newSession(0, 1, 2)
+		s.openConnection()
+		s.sendCall(1)
+		s.sendPayload(toClient, "HTTP/1.1 101 Switching Protocols\r\nItem: 1\r\n\r\n")
+		for index := range exchangeCount {
+			s.advanceTime(time.Second)
+			s.sendCall(2 + index)
+			s.sendReply(2 + index)
+		}
+		return describeMessages(tap.decodeAll())
+	}
+	expected := decodeTunnel(0)
+	if actual := decodeTunnel(3); !slices.Equal(actual, expected) {
+		t.Errorf("messages %q in a tunnel of 3 s, expected %q", actual, expected)
+	}
+	actual := decodeTunnel(60)
+	testutil.ExpectFailure(t, "6.1", func(t testing.TB) {
+		if !slices.Equal(actual, expected) {
+			t.Errorf("messages %q in a tunnel of 60 s, expected %q", actual, expected)
 		}
 	})
 }

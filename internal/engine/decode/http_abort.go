@@ -19,6 +19,8 @@ const (
 	// minStallDuration is the silence within a body after which the caller's close is a timeout. A caller that does not
 	// want the body closes sooner.
 	minStallDuration = int64(100 * time.Millisecond)
+	// minReceiveBufferSize is the number of bytes of a response from which a full receive window can explain that silence.
+	minReceiveBufferSize = 8 << 10
 )
 
 // addAborts adds a connection failure for each request that is open when the server closes the connection.
@@ -237,5 +239,8 @@ func (c *httpConnection) isAbandoned(response *httpMessage, last int) bool {
 	for index > 0 && s.pieces[index].segment.Time > callerEnd.Time {
 		index--
 	}
-	return s.pieces[index].end > response.start && callerEnd.Time-s.pieces[index].segment.Time >= minStallDuration
+	receivedSize := s.pieces[index].end - response.start
+	// A close with unread bytes sends an RST. A caller that waits for the server has read all of them, and sends a FIN.
+	isBlockedByCaller := callerEnd.Flags&packet.RST != 0 && receivedSize >= minReceiveBufferSize
+	return receivedSize > 0 && !isBlockedByCaller && callerEnd.Time-s.pieces[index].segment.Time >= minStallDuration
 }

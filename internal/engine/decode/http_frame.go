@@ -46,6 +46,7 @@ type framingOptions struct {
 	mayStartInBody    bool
 	firstResponseTime int64
 	pairer            forwardPairer // only for responses
+	reverse           *stream       // the other direction of the connection
 }
 
 // isInterim reports whether m is a response that ends no request. Status 101 is the last response of its
@@ -322,7 +323,33 @@ func (o *framingOptions) mayStartFraming(s *stream, position int, isRequest bool
 	if index == 0 {
 		return isRequest || s.pieces[0].segment.Time >= o.firstResponseTime
 	}
-	return s.followsOtherDirection(index)
+	followsProbe := isRequest && index == 1 && s.pieces[0].segment.Length == 1 // a keep-alive probe repeats one old byte
+	return followsProbe || s.followsOtherDirection(index)
+}
+
+// endAtNextTurn ends the body of m, which has a wrong length or none, where its sender starts a new message in return to
+// a message of reverse. It considers only the first bytes that the sender wrote after it had received anything new.
+func (m *httpMessage) endAtNextTurn(s, reverse *stream) {
+	isRequest := m.status == 0
+	if m.end == m.headEnd || m.isChunked || !isRequest && !m.isDelimitedByClose {
+		return
+	}
+	acknowledged := s.getAcknowledged(m.start, reverse)
+	for _, next := range s.pieces[s.findPiece(m.headEnd):] {
+		if next.start >= m.end {
+			return
+		}
+		if next.start < m.headEnd || Subtract(next.segment.Acknowledgement, reverse.base) <= acknowledged {
+			continue
+		}
+		var received httpMessage
+		if new(httpMessage).parseStartLine(s.getBytes(next.start), isRequest) > 0 &&
+			received.parseStartLine(reverse.getBytes(acknowledged), !isRequest) > 0 && !received.isInterim() &&
+			reverse.getAcknowledged(acknowledged, s) == next.start {
+			m.end, m.isDelimitedByClose = next.start, false
+		}
+		return
+	}
 }
 
 // frameHTTP appends the requests or the responses whose start lines s holds to messages, which is empty.
@@ -354,6 +381,7 @@ func frameHTTP(messages []httpMessage, s *stream, isRequest bool, options *frami
 		}
 		if message.hasEnd {
 			message.skipBody(s, &headers, request)
+			message.endAtNextTurn(s, options.reverse)
 		}
 		messages = append(messages, message)
 		position = message.end

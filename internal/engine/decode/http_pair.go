@@ -24,9 +24,10 @@ type httpExchanges struct {
 // frameStreams replaces the content of x, whose buffers it reuses.
 func (x *httpExchanges) frameStreams(requestStream, responseStream *stream, options framingOptions) {
 	x.requestStream, x.responseStream = requestStream, responseStream
+	options.reverse = responseStream
 	x.requests = frameHTTP(x.requests[:0], requestStream, true, &options)
 	x.listSlots()
-	options.pairer = forwardPairer{httpExchanges: x}
+	options.pairer, options.reverse = forwardPairer{httpExchanges: x}, requestStream
 	x.responses = frameHTTP(x.responses[:0], responseStream, false, &options)
 	x.markIdleTimeout()
 	x.pairResponses()
@@ -66,12 +67,15 @@ func (x *httpExchanges) pairEarlyResponse(start int) {
 	response := &x.responses[index]
 	answeredCount := 0
 	for i := range index {
-		if !x.responses[i].isInterim() {
-			answeredCount++
+		if x.responses[i].isInterim() {
+			continue
 		}
-	}
-	if answeredCount > len(x.requests) {
-		return
+		// After a surplus response, the count includes a request that is still open.
+		if answeredCount == len(x.requests) ||
+			x.responseStream.getAcknowledged(x.responses[i].start, x.requestStream) <= x.requests[answeredCount].start {
+			return
+		}
+		answeredCount++
 	}
 	for _, request := range x.requests[:answeredCount] {
 		if request.start != start { // the tap lacks a request, which one of the responses answers

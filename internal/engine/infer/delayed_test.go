@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/engine/infer/program/programtest"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/wire"
@@ -31,4 +32,21 @@ func TestRunContinuesWhenItsDelayedMessageBecomesReadable(t *testing.T) {
 		h.expectRun(t, "Request Move Moved Granted Move Moved", trigger, first, reply, final, second,
 			h.addEvent(210_000+delay, moved, second))
 	}
+}
+
+func TestRunContinuesAfterAnEventWhoseLastByteIsOverASecondLate(t *testing.T) {
+	source := newTestModel(0)
+	source.Types[request].Kind = wire.KindEvent
+	source.Rules[0].Steps = source.Rules[0].Steps[1:2]
+	source.Rules[0].Steps[0].Cases, source.Rules[0].Steps[0].Outcomes = nil, []model.Outcome{{Reply: "Moved", Count: 400}}
+	solver, err := NewSolver(source)
+	testutil.NoError(t, err)
+	checkRun := func(t testing.TB, delay int64) {
+		h := &testHost{solver: solver}
+		trigger := h.editEvent(h.addEvent(200_000, request, nil, 7), func(event *wire.Event) { event.EffectiveTime += 1000 * delay })
+		call := h.addEvent(200_200+delay, movePoint, nil, 7)
+		h.expectRun(t, "Request Move Moved", trigger, call, h.addEvent(205_000+delay, moved, call))
+	}
+	checkRun(t, 612_000)
+	testutil.ExpectFailure(t, "delayed-message", func(t testing.TB) { checkRun(t, 3_000_000) })
 }

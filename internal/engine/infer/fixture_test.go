@@ -173,7 +173,7 @@ func (h *testHost) FindReply(call *wire.Event) (*wire.Event, error) {
 	return nil, nil
 }
 
-func (h *testHost) findRun(t *testing.T, event *wire.Event) *Run {
+func (h *testHost) findRun(t testing.TB, event *wire.Event) *Run {
 	t.Helper()
 	run, err := h.solver.FindRun(0, event, h)
 	if err != nil {
@@ -205,7 +205,7 @@ func (h *testHost) formatRun(run *Run) string {
 }
 
 // expectRun checks that each of events yields the expected run, which holds all of them.
-func (h *testHost) expectRun(t *testing.T, expected string, events ...*wire.Event) (run *Run) {
+func (h *testHost) expectRun(t testing.TB, expected string, events ...*wire.Event) (run *Run) {
 	t.Helper()
 	for _, event := range events {
 		run = h.findRun(t, event)

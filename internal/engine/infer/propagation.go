@@ -179,7 +179,8 @@ func (r *replayer) changesRequest(call, later int, binding *program.Binding) boo
 	default:
 		before, after = first.Fields[binding.Field].Number, second.Fields[binding.Field].Number
 	}
-	isCounter := after == before+1 && r.library.Model.Types[r.details[later].instruction.Type].Fields[binding.Field].ValueNames == nil
+	isCounter := (after == before+1 || after+1 == before) &&
+		r.library.Model.Types[r.details[later].instruction.Type].Fields[binding.Field].ValueNames == nil
 	return binding.Source != 0 && !isCounter
 }
 

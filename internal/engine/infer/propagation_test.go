@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/engine/infer/program/programtest"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/wire"
@@ -127,6 +128,19 @@ func TestFailureOfAFallbackIsTheCauseUnlessTheHandlerFailsAnyway(t *testing.T) {
 	}
 }
 
+func TestRepetitionWithADoubledTimeoutFieldIsARetry(t *testing.T) {
+	first, second := newMoveStep("First", 900, 100), newMoveStep("Second", 100, 0)
+	first.Fields = []model.Binding{{Field: "route", Values: map[uint64]int{100: 1000}}}
+	second.Fields = []model.Binding{{Field: "route", Values: map[uint64]int{200: 100}}}
+	first.Cases = []model.Case{{When: "Blocked", Steps: []model.Step{second}}}
+	run := solveMoves(t, []model.Step{first}, granted, moveCall{100, blocked}, moveCall{200, moved})
+	testutil.ExpectFailure(t, "7.3", func(t testing.TB) {
+		if !run.Steps[2].Recovered {
+			t.Error("the failure of the first call is not recovered")
+		}
+	})
+}
+
 func TestOnlyTheSameRequestWithoutALaterFailureIsARetry(t *testing.T) {
 	newSteps := func(afterRepetition ...model.Step) []model.Step {
 		first, second := newMoveStep("First", 900, 100), newMoveStep("Second", 100, 0)
@@ -144,6 +158,7 @@ func TestOnlyTheSameRequestWithoutALaterFailureIsARetry(t *testing.T) {
 	}{
 		"the same request":      {newSteps(), 4, 4, granted, true},
 		"an attempt counter":    {newSteps(), 1, 2, granted, true},
+		"a countdown":           {newSteps(), 2, 1, granted, true},
 		"another constant":      {newSteps(), 4, 1, granted, false},
 		"a refusal in the case": {newSteps(programtest.NewRefusal()...), 4, 4, refused, false},
 		"a refusal in every repetition": {

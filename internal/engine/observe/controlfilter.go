@@ -68,8 +68,10 @@ func (r *reader) diagnoseControlFilter(tile timeline.Tile) string {
 const (
 	handshakeFilterCause = "its capture has no SYN although connections start, so it hides refused and aborted connections; " +
 		"use a capture filter that also keeps SYN, FIN, RST and ACK packets"
-	// newConnectionLookback is how long a connection must have had no packet to count as new.
+	// A connection counts as new if it has had no packet for maxPoolIdleTime, or since the start of coverage that is at
+	// least newConnectionLookback long. One in a pool is usually closed or probed within maxPoolIdleTime.
 	newConnectionLookback = int64(10 * time.Second)
+	maxPoolIdleTime       = int64(128 * time.Second)
 )
 
 // diagnoseAbsentHandshakes returns the cause if connections start without a SYN in a way that tap loss does not explain,
@@ -113,9 +115,9 @@ func (r *reader) diagnoseAbsentHandshakes(tile timeline.Tile) string {
 		if len(closed) >= minAbsentAcknowledgementCount && r.isNewConnection(next.connection, next.tile) {
 			startTimes = append(startTimes, measureConnection(next.connection).Start)
 		}
-	}
-	if countSeparateLosses(startTimes) >= minAbsentAcknowledgementCount {
-		return handshakeFilterCause
+		if countSeparateLosses(startTimes) >= minAbsentAcknowledgementCount {
+			return handshakeFilterCause
+		}
 	}
 	return ""
 }
@@ -128,18 +130,20 @@ func hasFlags(connection *decode.Connection, flags packet.Flags) bool {
 func hasFIN(connection decode.Connection) bool { return hasFlags(&connection, packet.FIN) }
 
 // isNewConnection reports whether connection, which is of tile, has payload in both directions, and no packet in the covered
-// newConnectionLookback before tile.
+// time before tile, which must last newConnectionLookback and is searched up to maxPoolIdleTime.
 func (r *reader) isNewConnection(connection *decode.Connection, tile timeline.Tile) bool {
 	if connection.Flow.Transport != wire.TCP || !hasPayload(connection.Segments[decode.Inbound]) || !hasPayload(connection.Segments[decode.Outbound]) {
 		return false
 	}
 	scan := connectionScan{reader: r, flow: connection.Flow}
-	for earlier := tile - 1; earlier >= tile-timeline.Tile(timeline.CountTiles(newConnectionLookback)); earlier-- {
+	for earlier := tile - 1; earlier >= tile-timeline.Tile(timeline.CountTiles(maxPoolIdleTime)) && r.err == nil; earlier-- {
 		if !scan.mayHoldConnection(earlier) {
 			continue
 		}
-		if packets := r.readCapturedPackets(earlier); len(packets.Missing) > 0 || hasConnection(packets, connection.Flow) {
+		if packets := r.readCapturedPackets(earlier); hasConnection(packets, connection.Flow) {
 			return false
+		} else if len(packets.Missing) > 0 {
+			return earlier < tile-timeline.Tile(timeline.CountTiles(newConnectionLookback))
 		}
 	}
 	return true

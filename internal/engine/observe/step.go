@@ -3,6 +3,7 @@ package observe
 import (
 	"slices"
 	"sort"
+	"time"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
@@ -132,11 +133,47 @@ func (r *reader) diagnoseOverlay(tile timeline.Tile) string {
 			sent = append(sent, part.Segments[decode.Outbound]...)
 		}
 		isOtherConnection := func(segment decode.Segment) bool { return isOpening(segment) || !segment.SharesNetwork(&sent[0]) }
-		if !slices.ContainsFunc(sent, isOtherConnection) && countLateSegments(sent, connection.Flow.Transport) >= minSeparateLosses {
+		if slices.ContainsFunc(sent, isOtherConnection) || countLateSegments(sent, connection.Flow.Transport) < minSeparateLosses {
+			continue
+		}
+		if connection.Flow.Transport == wire.TCP || r.hasLateNewDatagrams(connection.Flow, tile) {
 			return overlayCause
 		}
 	}
 	return ""
+}
+
+// maxResendDelay is how far back the first transmission of a datagram that its sender repeats unchanged is searched.
+const maxResendDelay = int64(16 * time.Second)
+
+// hasLateNewDatagrams reports whether the datagrams of flow around tile fall back minSeparateLosses times without those
+// that repeat one of an earlier tile.
+func (r *reader) hasLateNewDatagrams(flow wire.Flow, tile timeline.Tile) bool {
+	var sent []decode.Segment
+	var payloads []string // of sent
+	for _, part := range r.readLocalConnections(flow, tile) {
+		for _, datagram := range part.Segments[decode.Outbound] {
+			sent, payloads = append(sent, datagram), append(payloads, string(part.GetPayload(&datagram)))
+		}
+	}
+	for earlier := tile - 2; earlier >= tile-timeline.Tile(timeline.CountTiles(maxResendDelay)) && !r.isUncovered(earlier); earlier-- {
+		part, isSentEarlier := r.readPackets(earlier).FindConnection(flow), map[string]bool{}
+		for _, datagram := range part.Segments[decode.Outbound] {
+			isSentEarlier[string(part.GetPayload(&datagram))] = true
+		}
+		keptCount := 0
+		for index, payload := range payloads {
+			if !isSentEarlier[payload] {
+				sent[keptCount], payloads[keptCount] = sent[index], payload
+				keptCount++
+			}
+		}
+		sent, payloads = sent[:keptCount], payloads[:keptCount]
+		if countLateSegments(sent, flow.Transport) < minSeparateLosses {
+			return false
+		}
+	}
+	return true
 }
 
 // countLateSegments returns how often sent, one flow in time order, falls back behind a segment whose time is over

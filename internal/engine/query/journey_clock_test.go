@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/engine/trace"
 	. "kilntrace/internal/sim/journeytest"
 )
@@ -139,4 +140,33 @@ func TestBurstNearASlowCallInventsNoMessage(t *testing.T) {
 			checkAnswer(t, site.Explain(50*second, 60*second, selectTrain(999)), "complete; PlanJourney 999 (GetTrain 999 (Ok), Ok)")
 		}
 	})
+}
+
+func TestResentDatagramsAreNoClockStep(t *testing.T) {
+	site, _, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
+	copies := map[int]Connection{} // by train, inner with the sequence number of that datagram
+	for train := range 200 {
+		at := 50*second + time.Duration(train)*20*millisecond
+		copies[train] = *inner
+		if lost := train - 50; 100 <= lost && lost < 103 {
+			resending := copies[lost]
+			resending.Send(at-5*millisecond, Client, Message{Type: "Alarm", Train: lost}, BothTaps)
+		}
+		taps := BothTaps
+		if 100 <= train && train < 103 {
+			taps = SenderTap
+		}
+		inner.Send(at, Client, Message{Type: "Alarm", Train: train}, taps)
+	}
+	checkStatus(t, site.Explain(51*second, 54*second, trace.Query{}), "complete")
+}
+
+// A receiver whose clock is off by more than the length of its capture gives the same packets.
+func TestUDPPeerThatNoDatagramHasReachedIsNoSkew(t *testing.T) {
+	site, _, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
+	for train := range 10 {
+		inner.Send(time.Duration(50+train)*second, Client, Message{Type: "Alarm", Train: train}, SenderTap)
+	}
+	answer := site.Explain(55*second, 56*second, trace.Query{})
+	testutil.ExpectFailure(t, "5.5", func(t testing.TB) { checkStatus(t, answer, "complete") })
 }

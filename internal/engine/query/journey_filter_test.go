@@ -162,3 +162,31 @@ func TestReplyInAMirrorPauseLeavesItsCallUndecided(t *testing.T) {
 	site.Filter = func(_ Host, frame packet.Frame) bool { return !NewRange(55*second, 58*second).Contains(frame.Time) }
 	checkAnswer(t, site.Explain(52*second, 53*second, failures), "partial not_understood")
 }
+
+// Only the tap of Gateway, which is no peer of archive, can show that every tap lacks a port.
+func TestQueryOfASilentComponentAwaitsItsWitness(t *testing.T) {
+	site := NewEditedSite(t, HTTP, 2*millisecond, 100*second, strings.NewReplacer(
+		"hosts:\n", "hosts:\n  - {name: app-3, addresses: [198.51.100.4]}\n  - {name: remote, addresses: [198.51.100.5], captured: false}\n",
+		"components:\n", "components:\n  - {id: 4, name: archive, class: Archive, host: app-3, peers: []}\n"+
+			"  - {id: 5, name: viewer, class: Viewer, host: remote, peers: [archive]}\n"))
+	filters := trace.Query{Component: "archive", Failures: true}
+	checkStatus(t, site.Explain(62*second, 63*second, filters), "complete")
+	site.RemoveRange(Gateway, 60*second, 100*second, timeline.NotFlushed)
+	checkStatus(t, site.Explain(62*second, 63*second, filters), "partial "+string(timeline.NotFlushed))
+}
+
+func TestIdleConnectionsOfAPoolAreNoFilter(t *testing.T) {
+	site := NewSite(t, HTTP, 2*millisecond, 130*second)
+	for train := range 6 {
+		at := 50*second + time.Duration(train)*300*millisecond
+		inner := site.Connect(at-millisecond, Timetable)
+		for _, sendTime := range []time.Duration{at, at + 30*second} {
+			inner.Send(sendTime, Client, Message{Type: "GetTrain", Train: train}, BothTaps)
+			inner.Send(sendTime+2*millisecond, Server, Message{Type: "Ok"}, BothTaps)
+		}
+		inner.SendControl(at+30003*millisecond, Client, packet.FIN|packet.ACK)
+		inner.SendControl(at+30004*millisecond, Server, packet.FIN|packet.ACK)
+		inner.SendControl(at+30005*millisecond, Client, packet.ACK)
+	}
+	checkStatus(t, site.Explain(80*second, 82*second, trace.Query{}), "complete")
+}

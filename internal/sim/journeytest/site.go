@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -121,6 +122,11 @@ protocols:
 
 // NewSite returns a site whose captures have the given length. In its profile, timetable takes about serviceTime.
 func NewSite(t testing.TB, codec Codec, serviceTime, length time.Duration) *Site {
+	return NewEditedSite(t, codec, serviceTime, length, strings.NewReplacer())
+}
+
+// NewEditedSite is NewSite with the replacements of edits in the text of its deployment.
+func NewEditedSite(t testing.TB, codec Codec, serviceTime, length time.Duration, edits *strings.Replacer) *Site {
 	description := map[Codec]string{
 		HTTP: httpText, BinaryTCP: fmt.Sprintf(binaryText, "tcp", ""),
 		BinaryUDP: fmt.Sprintf(binaryText, "udp", ", sequence: {offset: 15, size: 1}"),
@@ -132,7 +138,7 @@ func NewSite(t testing.TB, codec Codec, serviceTime, length time.Duration) *Site
 		return path
 	}
 	built, _, err := learn.BuildFromFiles(learn.Files{
-		Protocol: writeFile("protocol.yaml", []byte(description)), Deployment: writeFile("deployment.yaml", []byte(deploymentText)),
+		Protocol: writeFile("protocol.yaml", []byte(description)), Deployment: writeFile("deployment.yaml", []byte(edits.Replace(deploymentText))),
 		Profiles: []string{writeFile("profile.jsonl", generateProfile(codec, serviceTime))},
 	}, model.Parameters{})
 	testutil.NoError(t, err)
@@ -234,6 +240,9 @@ func (s *Site) RemoveRange(host Host, start, end time.Duration, reason timeline.
 // ReadWindow implements capture.Source. NewEngine must precede it.
 func (s *Site) ReadWindow(_ context.Context, name string, span timeline.Range) (capture.Window, error) {
 	host := Host(slices.IndexFunc([]Host{Office, Gateway, Timetable}, func(host Host) bool { return host.String() == name }))
+	if host < 0 { // a host that NewEditedSite has added, whose tap is idle
+		return capture.Window{Frames: packet.Frames(nil)}, nil
+	}
 	window, covered := capture.Window{Drops: s.Drops[host]}, NewRange(0, s.length)
 	for _, outside := range timeline.SubtractRanges([]timeline.Range{span}, []timeline.Range{covered}) {
 		window.Missing = append(window.Missing, timeline.Missing{Host: name, Range: outside, Reason: timeline.NotCaptured})

@@ -1,0 +1,17 @@
+# Regressions of the longer HTTP history and of the stall rule
+
+**Found by** an independent tester (a model) of the fixes of 6.1, 6.2 and 6.4. Every answer was `complete`, and 170a731 was right.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A request after 40 s of one-byte keep-alive probes was absent. | The probe passed for a part of a body, within which no message starts. | A request may follow a lone first byte. |
+| After a 205 without a length, or a request with an excessive one, later exchanges vanished for 40 s. | That body swallowed the whole history. | It ends where its sender starts a new message in return to one of the other side. |
+| After a surplus response, later calls were `unanswered`. | Responses were counted from the SYN, so the last seemed to have no request. | The count holds only while each response acknowledges its request. |
+| A caller that left a large body unread for 300 ms and closed had no reply. | A full receive window passed for a stalled server. | An RST after 8 KiB of the response is no stall, since a caller that has read everything sends a FIN. |
+
+**Tests.** Four cases of `TestHTTPFramingOfOrdinaryVariants`, and `TestSurplusResponseHidesNoLaterResponse`.
+
+**Cost.** Not measured. The segments of a body without chunks are scanned once more.
+
+**Left.** Segments do not keep their window, so a caller that resets a truly stalled body of over 8 KiB (`SO_LINGER` of 0) has a success, as in 170a731. A response with an
+excessive `Content-Length` still covers the later ones; a client that follows the standard reads it in the same way.
