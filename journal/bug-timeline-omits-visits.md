@@ -16,3 +16,7 @@ Following recovered messages exposed a nil sender in `getDelivery`, which is fix
 
 **Left.** A move to a host that the deployment does not list is followed only if the window has at most 10 s and no visit on the listed hosts; finding it always would scan every host
 for every timeline. `TestTimelineFollowsAnUndeclaredMove` has that part as an expected failure. A visit whose only message every tap missed has no id, and is not listed.
+
+An independent tester (a model) of this fix found that a filtered timeline of up to 10 s was refused on a host with 50,000 messages/s, since it
+follows every message first. After a refusal it now applies the filter first, as for a longer window
+(`TestShortTimelineOfABusyHostAppliesItsFilterFirst`). A short one is also partial for a missing range of a visit that the filter discards.

@@ -117,6 +117,15 @@ func selectVisits(
 	} else if isHidden || length <= maxShortTimeline {
 		local.Type, local.Fields = "", nil
 	}
+	// A host that is too busy for all its messages is asked as for a long window.
+	explainVisits := func(ctx context.Context, visits trace.Query) (*trace.Answer, error) {
+		answer, err := explain(ctx, visits, m.Version())
+		if err == nil && answer.Status == trace.Refused && !isHidden && (visits.Type != selection.Type || len(visits.Fields) != len(selection.Fields)) {
+			visits.Type, visits.Fields = selection.Type, selection.Fields
+			return explain(ctx, visits, m.Version())
+		}
+		return answer, err
+	}
 	site, name := m.Deployment, m.Deployment.Components[component].Name
 	hosts := slices.DeleteFunc(slices.Clone(site.ListComponentHosts(component)), func(host deployment.HostIndex) bool {
 		return !site.Hosts[host].IsCaptured()
@@ -125,7 +134,7 @@ func selectVisits(
 	err = schedule.RunAll(ctx, len(hosts), len(hosts), func(ctx context.Context, position int) (err error) {
 		onHost := local
 		onHost.Host, onHost.IsLocal = site.Hosts[hosts[position]].Name, true
-		answers[position], err = explain(ctx, onHost, m.Version())
+		answers[position], err = explainVisits(ctx, onHost)
 		return err
 	})
 	if err != nil {
@@ -135,7 +144,7 @@ func selectVisits(
 	lacksTap := len(hosts) < len(site.ListComponentHosts(component))
 	if !hasVisit && (lacksTap || length <= maxShortTimeline) {
 		local.Component = name
-		elsewhere, err := explain(ctx, local, m.Version())
+		elsewhere, err := explainVisits(ctx, local)
 		if err != nil {
 			return nil, err
 		} else if lacksTap || len(elsewhere.Traces) > 0 {
