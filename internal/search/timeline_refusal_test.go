@@ -12,6 +12,7 @@ import (
 func TestShortTimelineOfABusyHostAppliesItsFilterFirst(t *testing.T) {
 	site, err := model.Load("../model/testdata/site.model")
 	testutil.NoError(t, err)
+	site.Rules = nil // on its one host, they make every type hidden
 	explain := func(_ context.Context, query trace.Query, _ string) (*trace.Answer, error) {
 		if query.Type == "" {
 			return &trace.Answer{Status: trace.Refused, Reason: "the query selects too many messages"}, nil
@@ -21,6 +22,6 @@ func TestShortTimelineOfABusyHostAppliesItsFilterFirst(t *testing.T) {
 	answers, err := selectVisits(t.Context(), site, 0, trace.Query{Start: 1e9, End: 2e9, Type: site.Protocol.Types()[0].Name}, explain)
 	testutil.NoError(t, err)
 	if len(answers) != 1 || answers[0].Status != trace.Complete {
-		t.Errorf("answers are %+v, expected a complete one", answers)
+		t.Errorf("%d answers start with %+v, expected one that is complete", len(answers), *answers[0])
 	}
 }
