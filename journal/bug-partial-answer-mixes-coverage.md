@@ -1,13 +1,13 @@
-# Bug 10.2: a partial answer mixes two states of the coverage
+# A partial answer mixed two states of the coverage (10.2)
 
-**Found by** an independent tester (a model) of the part partition.
+**Found by** an independent tester (a model) of network partitions.
 
-**How it showed.** While the links of one collector flapped, its partial answers cited packets inside ranges that they named as `unavailable`, and stated confidence 1 where the cap of 0.9 applies.
-No complete answer was affected.
+**How it showed.** While a collector's links flapped, slow partial answers cited packets of ranges that they named as `unavailable`, and lacked the confidence cap.
 
-**Cause.** Tiles that an attempt loads before it finds a hole still hold the hole's packets. `repeatAttempts` (internal/cluster/coordinator) repeats such an attempt only within the first 4.5 s and
-two restarts. After that it returns the mixed answer.
+**Cause.** An attempt that finds a hole may already hold packets of that range. It was repeated only in the first half of the query's time and at most twice. After that, its answer was returned.
 
-**Fix.** Not fixed yet; no fix was attempted.
+**Fix.** Such an attempt is always repeated unless its answer is complete. The holes of a session only accumulate, so the repetitions end, at the latest in a refusal at the deadline.
 
-**Test.** `TestPartialAnswerCitesNoMissingRange`, an allowed failure, makes a stubbed source unavailable in the middle of a query that has 4.5 s left. With the whole 9 s left, it passes. It does not check the confidence cap.
+**Test.** `TestPartialAnswerCitesNoMissingRange` makes a source unavailable in the middle of a query that has 4.5 s left.
+
+**Cost.** A query that finds a new hole late takes another attempt, and is refused if that does not fit.

@@ -42,17 +42,15 @@ func TestPartialAnswerCitesNoMissingRange(t *testing.T) {
 		return site.ReadWindow(ctx, host, span)
 	}})
 	publishModel(t, client, site.Model)
-	testutil.AllowFailure(t, "10.2", func(t testing.TB) { // the order of concurrent reads varies
-		for readCount := range queryCount {
-			remainingReads.Store(int64(readCount))
-			ctx, cancel := context.WithTimeout(t.Context(), queryTimeout/2)
-			answer, err := c.Explain(ctx, newJourneyQuery(time.Duration(readCount)*queryInterval, time.Second), "")
-			cancel()
-			testutil.NoError(t, err)
-			if evidence, missing, found := findEvidenceInMissingRange(answer); found {
-				t.Fatalf("with an outage after %d reads, the %s answer cites %+v within its missing range %+v",
-					readCount, answer.Status, evidence, missing)
-			}
+	for readCount := range queryCount {
+		remainingReads.Store(int64(readCount))
+		ctx, cancel := context.WithTimeout(t.Context(), queryTimeout/2)
+		answer, err := c.Explain(ctx, newJourneyQuery(time.Duration(readCount)*queryInterval, time.Second), "")
+		cancel()
+		testutil.NoError(t, err)
+		if evidence, missing, found := findEvidenceInMissingRange(answer); found {
+			t.Fatalf("with an outage after %d reads, the %s answer cites %+v within its missing range %+v",
+				readCount, answer.Status, evidence, missing)
 		}
-	})
+	}
 }
