@@ -13,3 +13,6 @@ release. An earlier agent still exits 2 on a file that this release has imported
 revision 3 stay in the tests.
 
 **Tests.** `TestBundlesOfTheThirdReleaseAreIntact`, `TestImportKeepsItsIDBesideThatOfAnEarlierRelease`.
+
+**Open.** Where a fix of the decoder changes a step (bytes that are not UTF-8, some RaSTA pairings, late copies), an intact bundle of revision 3
+exits 1, and its trace id may not open. The same test holds that as an expected failure. Checking such a step against the frames is yet to be tried.

@@ -59,6 +59,11 @@ func TestBundlesOfTheThirdReleaseAreIntact(t *testing.T) {
 			t.Errorf("%s: error %v, expected an intact bundle of revision 3", name, err)
 		}
 	}
+	// That release printed a byte of a field that is not UTF-8 in another way.
+	testutil.ExpectFailure(t, "9.1", func(t testing.TB) {
+		_, err := export.VerifyFile(t.Context(), filepath.Join("testdata", "solver-revision-3", "latin1-field.zip"), "")
+		testutil.NoError(t, err)
+	})
 }
 
 func writeGoldenBundle(t *testing.T, path string, options scenario.Options) {

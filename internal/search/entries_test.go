@@ -16,6 +16,7 @@ import (
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/search/index"
 )
@@ -224,7 +225,7 @@ func TestNoSlotBesideExpiredTimeIsSolved(t *testing.T) {
 	f.node.expired = timeline.Range{End: f.block.Range().Start}
 	result := searchAllPages(t, f.Service, Request{})
 	end := f.block.Range().Start + expiryReach
-	inWindowCount := 0
+	inWindowCount, hasMargin := 0, map[string]bool{}
 	for _, missing := range result.Missing {
 		isInWindow := missing.End > result.Start // the others are the expired margin before it
 		if missing.Reason != string(timeline.Expired) || isInWindow && int64(missing.End) != end {
@@ -232,7 +233,10 @@ func TestNoSlotBesideExpiredTimeIsSolved(t *testing.T) {
 		}
 		if isInWindow {
 			inWindowCount++
+		} else if hasMargin[missing.Host] || int64(result.Start-missing.Start) != wire.MaxSkew || int64(missing.End) != f.block.Range().Start {
+			t.Errorf("the search lacks %+v, expected for each host at most one margin, of wire.MaxSkew before the window", missing)
 		}
+		hasMargin[missing.Host] = true
 	}
 	if inWindowCount != len(f.node.Extents) || result.Total == 0 || int64(result.Findings[0].Time) < end {
 		t.Errorf("the search has %d findings and lacks %v, expected one range for each host", result.Total, result.Missing)

@@ -37,6 +37,19 @@ func newStep(event *wire.Event, parent, cause int) infer.Step {
 	}
 }
 
+func TestScanNamesOnlyTheUnflushedTapsOfAnOpenCall(t *testing.T) {
+	taps := &testTaps{model: newTestModel(t, 2), coverageEnds: [2]int64{0, 5000}}
+	taps.recordMessage(moveType, 1000, 0, 1)
+	pending := taps.scanWindow(t, 0, 2000, Filter{}).Pending
+	if expected := taps.listMissing(1, timeline.Range{End: convertTime(41_003)}); !slices.Equal(pending, expected) {
+		t.Errorf("the pending ranges of an open call are %v, expected the callee's %v", pending, expected)
+	}
+	taps.recordMessage(movedType, 1010, 0, 1)
+	if pending := taps.scanWindow(t, 0, 2000, Filter{}).Pending; pending != nil {
+		t.Errorf("the pending ranges are %v, expected none for a host without an open call", pending)
+	}
+}
+
 func TestScanNamesTheUnflushedRangeThatMayHoldAReply(t *testing.T) {
 	taps := &testTaps{model: newTestModel(t, 2), coverageEnds: [2]int64{5000, 0}}
 	taps.recordMessage(moveType, 1000, 0, 1)
