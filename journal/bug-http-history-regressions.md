@@ -7,9 +7,10 @@
 | A request after 40 s of one-byte keep-alive probes was absent. | The probe passed for a part of a body, within which no message starts. | A request may follow a lone first byte. |
 | After a 205 without a length, or a request with an excessive one, later exchanges vanished for 40 s. | That body swallowed the whole history. | It ends where its sender starts a new message in return to one of the other side. |
 | After a surplus response, later calls were `unanswered`. | Responses were counted from the SYN, so the last seemed to have no request. | The count holds only while each response acknowledges its request. |
+| A missed message beside a pipelined HEAD hid the later responses. | The response to the HEAD seemed to answer a GET, so its length covered them. | A pipelined response has no body if a status line follows its header, and the requests have a HEAD or a hole. |
 | A caller that left a large body unread for 300 ms and closed had no reply. | A full receive window passed for a stalled server. | An RST after 8 KiB of the response is no stall, since a caller that has read everything sends a FIN. |
 
-**Tests.** Four cases of `TestHTTPFramingOfOrdinaryVariants`, and `TestSurplusResponseHidesNoLaterResponse`.
+**Tests.** Four cases of `TestHTTPFramingOfOrdinaryVariants`, `TestSurplusResponseHidesNoLaterResponse` and `TestMissedMessageBesideAPipelinedHEADHidesNoLaterResponse`.
 
 **Cost.** Not measured. The segments of a body without chunks are scanned once more.
 

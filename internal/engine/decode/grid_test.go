@@ -202,6 +202,27 @@ func TestSurplusResponseHidesNoLaterResponse(t *testing.T) {
 	}
 }
 
+func TestMissedMessageBesideAPipelinedHEADHidesNoLaterResponse(t *testing.T) {
+	for missedIndex := range 4 {
+		tap := newServerTap(t, httpPort)
+		s := tap.newSession(0, 1, 2)
+		s.openConnection()
+		for index, payload := range []string{
+			s.encodeCall(1), "HEAD /2 HTTP/1.1\r\n\r\n", s.encodeCall(3),
+			string(encodeResponse(1)), "HTTP/1.1 200 OK\r\nContent-Length: 9000\r\n\r\n", string(encodeResponse(3)),
+		} {
+			s.isHidden = index == missedIndex
+			s.sendPayload(Direction(index/3), payload)
+		}
+		s.advanceTime(5 * time.Second)
+		s.sendCall(4)
+		s.sendReply(4)
+		if actual := describeMessages(tap.decodeAll()); !slices.Contains(actual, "4 answered by 4") {
+			t.Errorf("without message %d, request 4 lacks its response in %q", missedIndex, actual)
+		}
+	}
+}
+
 func TestMissedMessagesShiftNoResponse(t *testing.T) {
 	template := newServerTap(t, httpPort)
 	for seed := range uint64(100) {

@@ -379,7 +379,7 @@ func frameHTTP(messages []httpMessage, s *stream, isRequest bool, options *frami
 		if !isRequest {
 			request = options.pairer.findRequest(messages, &message)
 		}
-		if message.hasEnd {
+		if message.hasEnd && (isRequest || !options.pairer.mayAnswerHEAD(request, &message)) {
 			message.skipBody(s, &headers, request)
 			message.endAtNextTurn(s, options.reverse)
 		}

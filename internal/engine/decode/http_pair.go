@@ -189,6 +189,17 @@ func (p *forwardPairer) findRequest(earlier []httpMessage, response *httpMessage
 	return p.slots[p.pairResponse(earlier, response, p.findAcknowledgedSlot(response.start))].request
 }
 
+// mayAnswerHEAD reports whether response, which seems to answer the pipelined request, has no body since it may answer a
+// HEAD instead: a missed message shifts the pairing, and a status line follows its header. request is nil if it is unknown.
+func (x *httpExchanges) mayAnswerHEAD(request, response *httpMessage) bool {
+	if request != nil && x.requestStream.getAcknowledged(request.start, x.responseStream) >= response.start ||
+		new(httpMessage).parseStartLine(x.responseStream.getBytes(response.headEnd), false) == 0 {
+		return false
+	}
+	return x.requestStream.hasGapBefore(len(x.requestStream.pieces)-1) ||
+		request != nil && slices.ContainsFunc(x.requests, func(other httpMessage) bool { return string(other.method) == "HEAD" })
+}
+
 // findAcknowledgingSlot returns the first slot from first on whose request acknowledges the response
 // stream up to position, or len(x.slots).
 func (x *httpExchanges) findAcknowledgingSlot(first, position int) int {
