@@ -110,6 +110,7 @@ type sciMessage struct {
 	// asReply and asRequest are its descriptions as a reply and as a call or an event. Each may be nil.
 	asReply, asRequest *messageLayout
 	command            *sciMessage // the call that it answers, or nil
+	alternative        *sciMessage // of a failure: a superseded call with equal fields, or nil
 	isAmbiguous        bool        // as far as the packets show, it may answer another call
 	isSuperseded       bool        // of a call
 }

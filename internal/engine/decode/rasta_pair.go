@@ -98,14 +98,26 @@ func (p *statusPairing) pairStatus(status *sciMessage, exchange *sciExchange, co
 	exchange.open = slices.DeleteFunc(exchange.open, func(command *sciMessage) bool { return command.when.first < start })
 	var best *sciMessage
 	bestScore, rivalCount := math.MinInt, 0
+	// A failure may report the actual value instead of the commanded one.
+	isFailure := p.types[status.asReply.typeIndex].Failure
+	isRevisionPossible := p.reviseFailure(status, exchange)
 	for _, command := range slices.Backward(exchange.open) {
 		// A superseded command needs equal fields, and a later command that cannot be meant.
 		if !status.confirmsCommand(command) || command.isSuperseded && (best == nil || bestScore >= 0) {
 			continue
 		}
 		score := p.compareFields(command, status)
-		if score > bestScore && (!command.isSuperseded || score > 0) {
-			best, bestScore, rivalCount = command, score, 0
+		if isFailure && command.isSuperseded {
+			if score > 0 && status.alternative == nil {
+				status.alternative = command
+				rivalCount++
+			}
+		} else if score > bestScore && (!command.isSuperseded || score > 0) {
+			rivalCount = 0
+			if best != nil && (isFailure || command.isSuperseded) {
+				rivalCount++
+			}
+			best, bestScore = command, score
 		} else if score == bestScore && !command.isSuperseded {
 			rivalCount++
 		}
@@ -125,7 +137,31 @@ func (p *statusPairing) pairStatus(status *sciMessage, exchange *sciExchange, co
 	} else if index := slices.IndexFunc(exchange.commands, status.confirmsCommand); best == nil && index >= 0 {
 		required = exchange.commands[len(exchange.commands)-1].when.first - rastaHorizon // it has superseded the earlier ones
 	}
+	if isRevisionPossible {
+		required = start
+	}
 	p.requiredStart = min(p.requiredStart, max(required, start))
+}
+
+// reviseFailure reopens the command of the preceding failure, if that has the fields of a superseded command, and status has
+// those of the reopened one. The failure then answers the superseded command. The result is true if only the presence of
+// that command decides.
+func (p *statusPairing) reviseFailure(status *sciMessage, exchange *sciExchange) bool {
+	if len(exchange.answers) == 0 {
+		return false
+	}
+	failure := exchange.answers[len(exchange.answers)-1]
+	command := failure.command
+	if !p.types[failure.asReply.typeIndex].Failure || status.when.first-failure.when.first > rastaHorizon ||
+		p.compareFields(command, failure) >= 0 || p.compareFields(command, status) <= 0 ||
+		exchange.commands[len(exchange.commands)-1] != command {
+		return false
+	}
+	if index := slices.Index(exchange.open, failure.alternative); index >= 0 {
+		exchange.open = append(slices.Delete(exchange.open, index, index+1), command)
+		failure.command = failure.alternative
+	}
+	return true
 }
 
 // orderAnswers exchanges the commands of two of answers if the later status has the earlier command, unless their fields

@@ -102,7 +102,7 @@ func describeStatuses(tap Tap) string {
 }
 
 func TestStatusesOfOpenCommands(t *testing.T) {
-	const command, status, positionStatus = 1, 2, 3
+	const command, status, positionStatus, failure = 1, 2, 3, 4
 	type sent struct {
 		at                    time.Duration // in milliseconds
 		messageType, position byte
@@ -116,7 +116,10 @@ func TestStatusesOfOpenCommands(t *testing.T) {
 		"one unanswered":         {[]sent{{0, command, 1}, {500, command, 2}, {505, status, 0}, {9000, command, 3}, {9005, status, 0}}, "50:11? 51:12"},
 		"equal fields":           {[]sent{{0, command, 1}, {1, command, 2}, {5, positionStatus, 1}, {6, positionStatus, 2}}, "50:10 51:11"},
 		"equal fields, reversed": {[]sent{{0, command, 1}, {1, command, 2}, {5, positionStatus, 2}, {6, positionStatus, 1}}, "50:11 51:10"},
-		"equal fields, slow":     {[]sent{{0, command, 1}, {2500, command, 2}, {3000, positionStatus, 1}, {5500, positionStatus, 2}}, "50:10 51:11"},
+		"equal fields, slow":     {[]sent{{0, command, 1}, {2500, command, 2}, {3000, positionStatus, 1}, {5500, positionStatus, 2}}, "50:10? 51:11"},
+		"failure, old value":     {[]sent{{0, command, 1}, {7000, command, 2}, {7005, failure, 1}}, "50:11?"},
+		"failure, overlap":       {[]sent{{0, command, 1}, {500, command, 2}, {505, failure, 1}}, "50:10?"},
+		"failure, slow":          {[]sent{{0, command, 1}, {7000, command, 2}, {7005, failure, 1}, {8500, positionStatus, 2}}, "50:10? 51:11"},
 		"superseded":             {[]sent{{0, command, 1}, {5000, command, 1}, {5005, positionStatus, 1}, {5500, positionStatus, 1}}, "50:11 51:none"},
 	} {
 		for _, start := range []time.Duration{0, 244} { // the second puts the end of a tile between two statuses

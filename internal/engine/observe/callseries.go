@@ -12,7 +12,7 @@ type callSeries struct {
 	calls               []*wire.Event
 	flows               []wire.Flow // of calls, without repeats
 	lowestID, highestID uint64
-	// hasSharedID reports whether two of calls have one id on different flows.
+	// hasSharedID reports whether about half of calls or more have the id of another call on a different flow. Retries do not count.
 	hasSharedID func() bool
 }
 
@@ -33,7 +33,7 @@ func groupCalls(events []wire.Event) map[callKey]*callSeries {
 		series := groups[key]
 		if series == nil {
 			series = &callSeries{lowestID: call.CallID}
-			series.hasSharedID = sync.OnceValue(series.findSharedID)
+			series.hasSharedID = sync.OnceValue(func() bool { return hasSharedIDs(series.calls) })
 			groups[key] = series
 		}
 		series.calls = append(series.calls, call)
@@ -44,15 +44,45 @@ func groupCalls(events []wire.Event) map[callKey]*callSeries {
 	return groups
 }
 
-func (s *callSeries) findSharedID() bool {
-	flows := map[uint64]wire.Flow{}
-	for _, call := range s.calls {
-		if flow, found := flows[call.CallID]; found && flow != call.ID.Flow {
-			return true
+const (
+	// maxSharedIDDistance is the number of calls after which an equal id may come from the wrap of an 8-bit counter.
+	maxSharedIDDistance = 128
+	// maxCounterStep is the largest difference between the ids of two successive calls that use one counter.
+	maxCounterStep = 8
+	// minFlowChangeCount is the number of changes of flow between successive calls that can show a common counter.
+	minFlowChangeCount = 4
+)
+
+// hasSharedIDs is callSeries.hasSharedID for calls.
+func hasSharedIDs(calls []*wire.Event) bool {
+	lastIndexes, sharedCount := map[uint64]int{}, 0
+	for i, call := range calls {
+		if last, found := lastIndexes[call.CallID]; found && i-last < maxSharedIDDistance &&
+			calls[last].ID.Flow != call.ID.Flow && !isRetry(calls[last], call) {
+			sharedCount++
 		}
-		flows[call.CallID] = call.ID.Flow
+		lastIndexes[call.CallID] = i
 	}
-	return false
+	return 4*sharedCount >= len(calls)
+}
+
+// isRetry reports whether later has the type and the fields of earlier. It is false for a type without fields.
+func isRetry(earlier, later *wire.Event) bool {
+	return earlier.Type == later.Type && len(later.Fields) > 0 && slices.Equal(earlier.Fields, later.Fields)
+}
+
+// hasCommonCounter reports whether the flows of calls take their ids, which wrap at bits, from one counter.
+func hasCommonCounter(calls []*wire.Event, bits int) bool {
+	changeCount, adjacentCount := 0, 0
+	for i := 1; i < len(calls); i++ {
+		if previous, call := calls[i-1], calls[i]; previous.ID.Flow != call.ID.Flow {
+			changeCount++
+			if step := subtractIDs(call.CallID, previous.CallID, bits); step != 0 && max(step, -step) <= maxCounterStep {
+				adjacentCount++
+			}
+		}
+	}
+	return changeCount >= minFlowChangeCount && 4*adjacentCount >= 3*changeCount && !hasSharedIDs(calls)
 }
 
 // addFlow appends flow to flows unless they contain it.

@@ -53,7 +53,8 @@ var callTables = sync.Pool{New: func() any { return &callTable{} }}
 func (t *callTable) returnToPool() { callTables.Put(t) }
 
 // pairEvents pairs each reply with the latest earlier call that has its key and no reply. It prefers a call on the
-// reply's own connection, and takes none on a sibling, since only other tiles can justify that. It leaves out the messages
+// reply's own connection, and takes none on a sibling, since only other tiles can justify that, unless the own call is from an earlier
+// use of an id of a common counter and has had a reply on a sibling. It leaves out the messages
 // that only a hole shows, so it pairs the events of an observation as it pairs the decoded ones. The events must not
 // move afterwards. The caller must return the result to its pool.
 func (o *Observer) pairEvents(events []wire.Event) *callTable {
@@ -65,6 +66,7 @@ func (o *Observer) pairEvents(events []wire.Event) *callTable {
 	heads := t.heads
 	next := t.next
 	calls := t.calls[:0]
+	var counters commonCounters
 	for i := range events {
 		switch event := &events[i]; {
 		case event.Kind == wire.KindCall && !isDerived(event.ID):
@@ -73,7 +75,7 @@ func (o *Observer) pairEvents(events []wire.Event) *callTable {
 			calls = append(calls, int32(i))
 		case event.Kind == wire.KindReply:
 			key := newCallKey(event, event.To, event.From)
-			var link *int32
+			var link, sibling *int32
 			for other := &heads[key.getSlot(len(heads))]; *other != 0; other = &next[*other-1] {
 				call := &events[*other-1]
 				if newCallKey(call, call.From, call.To) != key {
@@ -81,10 +83,15 @@ func (o *Observer) pairEvents(events []wire.Event) *callTable {
 				}
 				if call.ID.Flow == event.ID.Flow.Reverse() {
 					link = other
+					if sibling != nil && counters.isCommon(o, events, call) && t.isLastUnpairedBetween(events, key, *other-1, *sibling-1) {
+						link = sibling
+					}
 					break
 				}
 				if link == nil && !o.decoder.IsSibling(call.ID.Flow, event.ID.Flow) {
 					link = other
+				} else if link == nil && sibling == nil {
+					sibling = other
 				}
 			}
 			if link == nil || isDerived(event.ID) {
@@ -100,6 +107,38 @@ func (o *Observer) pairEvents(events []wire.Event) *callTable {
 	}
 	t.calls = calls
 	return t
+}
+
+// isLastUnpairedBetween reports whether the latest unpaired reply with key lies between the indexes first and last of events.
+func (t *callTable) isLastUnpairedBetween(events []wire.Event, key callKey, first, last int32) bool {
+	for i := len(t.unpaired) - 1; i >= 0 && t.unpaired[i] > first; i-- {
+		if reply := &events[t.unpaired[i]]; getCallKey(reply) == key && !isDerived(reply.ID) {
+			return t.unpaired[i] < last
+		}
+	}
+	return false
+}
+
+// commonCounters caches hasCommonCounter for the calls of one list of events, by series key.
+type commonCounters map[callKey]bool
+
+func (c *commonCounters) isCommon(o *Observer, events []wire.Event, call *wire.Event) bool {
+	key := getCallKey(call).getSeriesKey()
+	isCommon, found := (*c)[key]
+	if !found {
+		var calls []*wire.Event
+		for i := range events {
+			if other := &events[i]; other.Kind == wire.KindCall && !isDerived(other.ID) && getCallKey(other).getSeriesKey() == key {
+				calls = append(calls, other)
+			}
+		}
+		if *c == nil {
+			*c = commonCounters{}
+		}
+		isCommon = hasCommonCounter(calls, o.getCallIDBits(call.ID.Flow))
+		(*c)[key] = isCommon
+	}
+	return isCommon
 }
 
 // listOpenCalls returns the indexes of the calls without a reply, sorted. The result is valid until returnToPool.

@@ -72,7 +72,7 @@ func (r *reader) outlineLosses(tile timeline.Tile) lossOutline {
 	events := r.readMessages(tile).Events
 	isListed := map[flowHash]bool{}
 	for i := len(events) - 1; i >= 0; i-- {
-		if event := &events[i]; event.Type == wire.UnknownType && event.Kind == wire.KindEvent && event.Origin != wire.Lost {
+		if event := &events[i]; isUndescribed(event) {
 			if hash := hashCall(event.CallID, event.To, event.From); !isListed[hash] && event.ID.Flow.Transport != wire.RedundantUDP {
 				losses.signals, isListed[hash] = append(losses.signals, outlineSignal{hash, event.Time, undescribedMessage}), true
 			}

@@ -88,11 +88,15 @@ func (s *callSearch) findCall(skipCount int) callLink {
 	isUnpaired := s.reply.CallID == decode.UnpairedCallID && s.findProtocol(s.reply.ID.Flow).Codec != protocol.Binary
 	s.upper = s.reply.Time
 	s.listOpenCalls(s.readMessages(s.tile)) // for s.sibling
-	isCut := false
+	isCut, firstTile := false, s.tile
 	for distance := 1; !isUnpaired && distance <= timeline.CountTiles(s.model.Parameters.MaxActivation); distance++ {
 		tile := s.tile - timeline.Tile(distance)
 		earlier := s.readMessages(tile)
 		open := s.listOpenCalls(earlier)
+		firstTile = tile
+		if s.isSiblingLatestUse(tile, open) {
+			return callLink{call: s.sibling.ShareRef()}
+		}
 		if skipCount < len(open) {
 			return callLink{call: open[len(open)-1-skipCount].ShareRef()} // loading the call would miss the processor's cache
 		}
@@ -102,7 +106,7 @@ func (s *callSearch) findCall(skipCount int) callLink {
 			if call := s.findRecentCall(skipCount); call != nil {
 				return callLink{call: call.ShareRef()}
 			}
-			if call := s.findLaterCall(); call != nil {
+			if call := s.findLaterCall(); call != nil && !s.isSiblingOpen() {
 				return callLink{call: call.ShareRef()}
 			}
 			if link, found := s.scanCalls(s.tile); found {
@@ -134,7 +138,7 @@ func (s *callSearch) findCall(skipCount int) callLink {
 			return callLink{lossSpan: span}
 		}
 	}
-	if s.acceptsSibling() && (!isCut || s.isOpenedAfter(s.sibling.Time)) {
+	if s.acceptsSibling() && (!isCut || s.hasCommonCounter() || s.isOpenedAfter(firstTile.Range().Start)) {
 		return callLink{call: s.sibling.ShareRef()}
 	}
 	if s.fallback.IsEmpty() && !isUnpaired && s.isCovered(s.reply.Time-lostCallLookback) && s.hasRecentSameTileReply() {
@@ -179,7 +183,7 @@ func (s *callSearch) acceptsSibling() bool {
 		return false
 	}
 	isOwnReply := func(reply *wire.Event) bool {
-		return reply.ID.Flow == s.sibling.ID.Flow.Reverse() && reply.Time >= s.sibling.Time
+		return reply.ID.Flow == s.sibling.ID.Flow.Reverse() && reply.Time >= s.sibling.Time && !s.isIDReusedBefore(reply.Time)
 	}
 	for tile := timeline.TileAt(s.sibling.Time) - 1; tile <= s.tile+1; tile++ {
 		decoded := s.readMessages(tile)
@@ -191,6 +195,61 @@ func (s *callSearch) acceptsSibling() bool {
 		}
 	}
 	return true
+}
+
+// hasCommonCounter reports whether the connections of the pool use one counter of call ids in the tiles around s.sibling.
+func (s *callSearch) hasCommonCounter() bool {
+	center, calls := timeline.TileAt(s.sibling.Time), []*wire.Event(nil)
+	for tile := center - 1; tile <= center+1; tile++ {
+		decoded := s.readMessages(tile)
+		if s.err != nil {
+			return false
+		}
+		if series := decoded.getCallSeries()[s.key.getSeriesKey()]; series != nil {
+			calls = append(calls, series.calls...)
+		}
+	}
+	return hasCommonCounter(calls, s.getIDBits())
+}
+
+// hasOrphanIn reports whether a reply with the key and without a call in its tile lies in span.
+func (s *callSearch) hasOrphanIn(span timeline.Range) bool {
+	isInSpan := func(reply *wire.Event) bool { return span.Contains(reply.Time) }
+	for tile := timeline.TileAt(span.Start); tile <= timeline.TileAt(span.End-1); tile++ {
+		if decoded := s.readMessages(tile); decoded.countOrphans(decoded.findGroup(s.key).lastOrphan, isInSpan) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// isSiblingLatestUse reports whether s.sibling is the call because it is the latest use of an id from a common counter, and has
+// no reply yet. open holds the other open calls of tile. An earlier one must have had a reply on a sibling, or precede the wrap
+// of an 8-bit id.
+func (s *callSearch) isSiblingLatestUse(tile timeline.Tile, open []*wire.Event) bool {
+	if s.sibling == nil || len(open) > 0 && open[len(open)-1].Time >= s.sibling.Time {
+		return false
+	}
+	isLatest := min(timeline.TileAt(s.sibling.Time), s.tile-1) == tile && s.getIDBits() <= 8 ||
+		len(open) > 0 && s.hasOrphanIn(timeline.Range{Start: open[len(open)-1].Time, End: s.sibling.Time})
+	return isLatest && s.isSiblingOpen()
+}
+
+// isSiblingOpen reports whether s.sibling has its id from a common counter, and no reply before this one.
+func (s *callSearch) isSiblingOpen() bool {
+	return s.sibling != nil && !s.hasOrphanIn(timeline.Range{Start: s.sibling.Time, End: s.reply.Time}) && s.hasCommonCounter()
+}
+
+// isIDReusedBefore reports whether another call takes the id from a common counter between the reply and end.
+func (s *callSearch) isIDReusedBefore(end int64) bool {
+	for tile := s.tile; tile <= timeline.TileAt(end); tile++ {
+		if slices.ContainsFunc(s.readMessages(tile).listOpenCalls(s.key), func(call *wire.Event) bool {
+			return call.Time > s.reply.Time && call.Time <= end
+		}) {
+			return s.hasCommonCounter()
+		}
+	}
+	return false
 }
 
 // isOpenedAfter reports whether the reply's connection has a SYN after time, so that it cannot have carried an earlier call.
@@ -234,8 +293,11 @@ func (s *callSearch) findLaterCall() *wire.Event {
 }
 
 // getIDBits returns the width of the reply's call id.
-func (s *callSearch) getIDBits() int {
-	if header := s.findProtocol(s.reply.ID.Flow).Header; header != nil {
+func (s *callSearch) getIDBits() int { return s.getCallIDBits(s.reply.ID.Flow) }
+
+// getCallIDBits returns the width of the call ids on flow.
+func (o *Observer) getCallIDBits(flow wire.Flow) int {
+	if header := o.findProtocol(flow).Header; header != nil {
 		return max(8, 8*header.CallID.Size)
 	}
 	return 64

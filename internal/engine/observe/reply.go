@@ -244,10 +244,66 @@ const undescribedReplyCause = "a message of a type that protocol.yaml lacks has 
 // findUndescribedReply names the tile of each of signals that may be the reply as not understood.
 func (s *replySearch) findUndescribedReply(signals []outlineSignal) {
 	for _, signal := range signals {
-		if signal.kind == undescribedMessage && signal.time >= s.call.Time && signal.flow == hashCall(s.call.CallID, s.call.From, s.call.To) {
+		if signal.kind == undescribedMessage && signal.time >= s.call.Time && signal.flow == hashCall(s.call.CallID, s.call.From, s.call.To) &&
+			s.hasPossibleReply(timeline.TileAt(signal.time)) {
 			s.missing = append(s.missing, s.observer.convertCauses(s.host, timeline.TileAt(signal.time), undescribedReplyCause)...)
 		}
 	}
+}
+
+// hasPossibleReply reports whether tile has an undescribed message with the key of the call that is not part of a counter of
+// the callee's own. It is also true if the packets of tile cannot be read.
+func (s *replySearch) hasPossibleReply(tile timeline.Tile) bool {
+	r := s.observer.newReader(s.store, s.host)
+	r.err = s.err
+	defer func() { s.err = cmp.Or(s.err, r.err) }()
+	events, key, hasCounterMessage := r.readMessages(tile).Events, getCallKey(s.call), false
+	for i := range events {
+		if event := &events[i]; isUndescribed(event) && event.Time >= s.call.Time && newCallKey(event, event.To, event.From) == key {
+			if !r.continuesOwnCounter(event) {
+				return true
+			}
+			hasCounterMessage = true
+		}
+	}
+	return !hasCounterMessage
+}
+
+func isUndescribed(event *wire.Event) bool {
+	return event.Type == wire.UnknownType && event.Kind == wire.KindEvent && event.Origin != wire.Lost
+}
+
+// counterSampleCount is the number of predecessors by which continuesOwnCounter classifies a message.
+const counterSampleCount = 4
+
+// continuesOwnCounter reports whether the undescribed messages of the same flow and size before message count up to its id, and
+// most of them have the id of no open call. The size stands for the type, which an event does not keep.
+func (r *reader) continuesOwnCounter(message *wire.Event) bool {
+	bits, last := r.getCallIDBits(message.ID.Flow), timeline.TileAt(message.Time)
+	var pending []callKey // of the predecessors for which no earlier call or reply has been found
+	sampleCount, unsolicitedCount := 0, 0
+	for tile := last; tile >= last-timeline.Tile(timeline.CountTiles(r.model.Parameters.MaxActivation)); tile-- {
+		events := r.readMessages(tile).Events
+		for i := len(events) - 1; i >= 0; i-- {
+			switch event := &events[i]; {
+			case event.Time > message.Time || event.ID == message.ID:
+			case event.Kind == wire.KindCall || event.Kind == wire.KindReply:
+				if index := slices.Index(pending, getCallKey(event)); index >= 0 {
+					pending = slices.Delete(pending, index, index+1)
+					unsolicitedCount += convertBool(event.Kind == wire.KindReply)
+				}
+			case sampleCount < counterSampleCount && isUndescribed(event) && event.ID.Flow == message.ID.Flow && event.Size == message.Size:
+				if sampleCount++; subtractIDs(message.CallID, event.CallID, bits) != int64(sampleCount) {
+					return false
+				}
+				pending = append(pending, newCallKey(event, event.To, event.From))
+			}
+		}
+		if r.err != nil || r.isUncovered(tile) || sampleCount == counterSampleCount && len(pending) == 0 {
+			return r.err == nil && 2*unsolicitedCount > counterSampleCount
+		}
+	}
+	return 2*(unsolicitedCount+len(pending)) > counterSampleCount
 }
 
 // isSoleDatagramBefore reports whether the call is the only message of its flow in the burstRadius before end.

@@ -51,3 +51,4 @@ protocols:
       - {id: 1, name: Command, kind: call, fields: [{name: position, offset: 43, size: 1}]}
       - {id: 2, name: Status, kind: reply}
       - {id: 3, name: PositionStatus, kind: reply, fields: [{name: position, offset: 43, size: 1}]}
+      - {id: 4, name: PositionFailure, kind: reply, failure: true, fields: [{name: position, offset: 43, size: 1}]}

@@ -1,0 +1,94 @@
+package query_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/model/protocol"
+	. "kilntrace/internal/sim/journeytest"
+)
+
+// poolTraffic describes calls with ids from one counter on three connections, each answered on any of them.
+type poolTraffic struct {
+	start, interval time.Duration
+	isNarrow        bool // call_id has 8 bits
+	retryPeriod     int  // every call with a multiple of it as its id is repeated; or 0
+	hasReplyOnly    bool // the third connection carries no call
+}
+
+func checkPoolPairing(t testing.TB, traffic poolTraffic) {
+	const callCount = 700
+	site, random := NewSite(t, BinaryTCP, traffic.interval/4, 100*second), rand.New(rand.NewPCG(1, 1))
+	if traffic.isNarrow {
+		site.Model.Protocol.Protocols[0].Header.CallID = protocol.HeaderField{Offset: 11, Size: 1}
+	}
+	var pool []*Connection
+	for range 3 {
+		pool = append(pool, site.Connect(traffic.start-2*second, Timetable))
+	}
+	at, callerCount, expected := traffic.start, len(pool), "complete"
+	if traffic.hasReplyOnly {
+		callerCount--
+	}
+	addExchange := func(train, caller int) {
+		pool[caller].Send(at, Client, Message{Type: "GetTrain", CallID: train, Train: train}, BothTaps)
+		outcome := [...]string{"Ok", "ServerError"}[random.IntN(2)]
+		pool[random.IntN(len(pool))].Send(at+traffic.interval/4, Server, Message{Type: outcome, CallID: train}, BothTaps)
+		expected += fmt.Sprintf("; GetTrain %d (%s)", train, outcome)
+		at += traffic.interval
+	}
+	for train := 1; train <= callCount; train++ {
+		caller := random.IntN(callerCount)
+		if addExchange(train, caller); traffic.retryPeriod > 0 && train%traffic.retryPeriod == 0 {
+			addExchange(train, (caller+1)%callerCount)
+		}
+	}
+	actual := DescribeAnswer(site.Explain(traffic.start-second, at+second, trace.Query{}))
+	if actual != expected {
+		t.Errorf("%+v: %d calls are unanswered in %.200q", traffic, strings.Count(actual, "unanswered"), actual)
+	}
+}
+
+func TestRepliesOnAnyConnectionOfAPoolKeepTheirCalls(t *testing.T) {
+	for name, traffic := range map[string]poolTraffic{
+		"retry":                    {start: 50 * second, interval: 10 * millisecond, retryPeriod: 13},
+		"retry at a low rate":      {start: 42 * second, interval: 70 * millisecond, retryPeriod: 261},
+		"wrap in 0.85 s":           {start: 50 * second, interval: 3300 * time.Microsecond, isNarrow: true},
+		"wrap in 0.5 s":            {start: 50 * second, interval: 2 * millisecond, isNarrow: true},
+		"wrap in 0.3 s":            {start: 50 * second, interval: 1200 * time.Microsecond, isNarrow: true},
+		"wrap within a tile":       {start: 50 * second, interval: 500 * time.Microsecond, isNarrow: true},
+		"start of the captures":    {start: 5 * second, interval: 10 * millisecond, hasReplyOnly: true},
+		"start, at a low rate too": {start: 5 * second, interval: 125 * millisecond, hasReplyOnly: true},
+	} {
+		t.Run(name, func(t *testing.T) { checkPoolPairing(t, traffic) })
+	}
+}
+
+func TestPoolRepliesKeepTheirCallsWithRetriesAtALowRate(t *testing.T) {
+	testutil.ExpectFailure(t, "pool-retry", func(t testing.TB) {
+		checkPoolPairing(t, poolTraffic{start: 5 * second, interval: 100 * millisecond, retryPeriod: 13})
+	})
+}
+
+// The callee sends an undescribed message every 100 ms, whose ids pass that of the unanswered call 30.
+func TestUndescribedHeartbeatHidesNoUnansweredCall(t *testing.T) {
+	for areOthersAnswered, expected := range map[bool]string{true: "complete; GetTrain 30 unanswered", false: "partial not_understood"} {
+		site, _, inner := newJourneySite(t, BinaryTCP, 2*millisecond)
+		for id := 20; id <= 30; id++ {
+			at := 47*second + time.Duration(id)*100*millisecond
+			inner.Send(at, Client, Message{Type: "GetTrain", CallID: id, Train: id}, BothTaps)
+			if id != 30 && areOthersAnswered {
+				inner.Send(at+2*millisecond, Server, Message{Type: "Ok", CallID: id}, BothTaps)
+			}
+		}
+		for id := range 50 {
+			inner.Send(51*second+time.Duration(id)*100*millisecond, Server, Message{Type: "Undescribed", CallID: id}, BothTaps)
+		}
+		checkAnswer(t, explainWithDeltas(t, site, 49950*millisecond, 51*second, failures), expected)
+	}
+}
