@@ -9,6 +9,11 @@ A and C elected a leader without the hold, and overwrote B's entry.
 
 **Fix.** Only one voter gets the handover: the first that responds to a probe, with no retry at the other. Every later process needs that voter, alone or with the other, and so uses the handover up.
 
-**Test.** `TestHandoverHasOneHolder`. `TestOrderlyRestartWithOneVoterDown` shows that a handover still arrives.
+The tester then showed the same loss with four collectors: once a spare had taken A's vote, A restarted without the holder. So there is no handover in a cluster with a spare,
+and the holder withholds one if its log has a later configuration.
+
+**Tests.** `TestHandoverHasOneHolder`, `TestHandoverEndsWithAChangeOfTheConfiguration`. `TestOrderlyRestartWithOneVoterDown` shows that a handover still arrives.
 
 **Cost.** If the holder fails between a voter's stop and its start, that voter waits for it, as after a crash.
+
+**Left.** By reading, not reproduced: a holder that is forced out of the roster while it runs, and is cut off from the leader, does not see that change. It could still vouch for a restored disk.

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"encoding/json"
+	"net/http"
 	"net/http/httptest"
 	"testing"
 	"time"
@@ -69,5 +71,29 @@ func TestHandoverHasOneHolder(t *testing.T) {
 	}
 	if holderCount > 1 {
 		t.Errorf("%d voters hold the handover, expected at most 1", holderCount)
+	}
+}
+
+// Other voters can give a process its floor without the holder, which then takes that process's successor for the next one.
+func TestHandoverEndsWithAChangeOfTheConfiguration(t *testing.T) {
+	t.Parallel()
+	holder := startReplica(t)
+	floor := &voteFloor{holder.log.getTerm(), holder.log.getLastPosition()}
+	holder.handovers.updateProcess("a", func(process *knownProcess) { process.final = floor })
+	fetchHandover := func() *voteFloor {
+		var result probeResult
+		recorder := httptest.NewRecorder()
+		testutil.NoError(t, holder.serveProbe(recorder, httptest.NewRequest(http.MethodGet, probePath+"?for=a&incarnation=next", nil)))
+		testutil.NoError(t, json.Unmarshal(recorder.Body.Bytes(), &result))
+		return result.HandedOver
+	}
+	_, err := holder.Propose(t.Context(), Command{AddHold: &api.Hold{ID: "h"}})
+	testutil.NoError(t, err)
+	if fetchHandover() == nil {
+		t.Error("a command has ended the handover")
+	}
+	startReplica(t, holder.self.Address)
+	if actual := fetchHandover(); actual != nil {
+		t.Errorf("the handover is %+v after another voter has joined, expected none", actual)
 	}
 }

@@ -84,7 +84,11 @@ func (c *Catalog) serveProbe(w http.ResponseWriter, r *http.Request) error {
 		c.addresses.addContacts(api.Member{Address: address})
 	}
 	result := c.describeLog()
-	result.HandedOver = handedOver
+	if handedOver != nil {
+		if _, configured := c.log.findConfiguration(); !handedOver.Position.isBefore(configured) {
+			result.HandedOver = handedOver
+		}
+	}
 	result.IsAdopted = parameters.Has("adopt") && c.acceptAdoption(r.Context(), parameters.Get("adopt"), parameters.Get("lost"))
 	if parameters.Has("confirm") && result.Floor != nil {
 		ctx, cancel := context.WithTimeout(r.Context(), probeTimeout/4)

@@ -14,6 +14,7 @@ import (
 // One of three voters that stops in order hands its final floor to one other, so that its next process needs only that one.
 // Without the handover it needs both others, so no process gets a floor unless the holder is probed, directly or for a
 // confirmation. Each probe names the process, so a handover is given only to the first process that follows it.
+// That holds only for those three voters. So there is no handover in a cluster with a spare, and a later configuration ends it.
 
 const (
 	handoverPath       = PathPrefix + "handover"
@@ -82,8 +83,9 @@ func (c *Catalog) serveHandover(w http.ResponseWriter, r *http.Request) error {
 
 // sendHandover requires that Raft has stopped. Without the handover, the next process needs both other voters.
 func (c *Catalog) sendHandover() {
-	floor, voters := c.floor.Load(), c.listVoters()
-	if floor == nil || c.checkDivergence() != nil || !c.GetState().HasCurrentProtocol() || !isHandoverValid(voters, c.self.ID) {
+	floor, voters, state := c.floor.Load(), c.listVoters(), c.GetState()
+	if floor == nil || c.checkDivergence() != nil || !state.HasCurrentProtocol() || !isHandoverValid(voters, c.self.ID) ||
+		len(state.Roster.Members) > handoverVoterCount {
 		return
 	}
 	request := handover{c.self.ID, c.incarnation, floor.merge(voteFloor{c.log.getTerm(), c.log.getLastPosition()})}

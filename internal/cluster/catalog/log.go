@@ -369,14 +369,20 @@ func (s *logStore) getLastPosition() logPosition {
 
 // findServers returns the servers of the latest configuration in the log.
 func (s *logStore) findServers() []raft.Server {
+	servers, _ := s.findConfiguration()
+	return servers
+}
+
+// findConfiguration is findServers with the position of their entry. That of a compacted entry has the snapshot's term.
+func (s *logStore) findConfiguration() ([]raft.Server, logPosition) {
 	var entry raft.Log
 	for index := s.getLastPosition().Index; index > s.getSnapshotIndex(); index-- {
 		if s.GetLog(index, &entry) == nil && entry.Type == raft.LogConfiguration {
-			return raft.DecodeConfiguration(entry.Data).Servers
+			return raft.DecodeConfiguration(entry.Data).Servers, logPosition{entry.Term, index}
 		}
 	}
 	if stored := s.snapshot.Load(); stored != nil {
-		return stored.Meta.Configuration.Servers
+		return stored.Meta.Configuration.Servers, logPosition{stored.Meta.Term, stored.Meta.ConfigurationIndex}
 	}
-	return nil
+	return nil, logPosition{}
 }
