@@ -25,7 +25,7 @@ not built: it saves at most that 23%, and near 2.1 s the two ends would disagree
 
 **Two regressions**, found by an independent tester (a model) of the change:
 
-- Three datagrams that were resent unchanged after 1 s passed for a backward step. Before that verdict, datagrams that repeat one of the last 16 s are now left out
+- Three datagrams that were resent unchanged after 1 s passed for a backward step. Before that verdict, datagrams that repeat one within the longest activation (at least 16 s) are now left out
   (`TestResentDatagramsAreNoClockStep`).
 - Open: a UDP peer that no datagram has reached, and that shares no packet with any tap for 512 s or since the captures began, is `clock_skew` instead of a `network_loss` gap
   (`TestUDPPeerThatNoDatagramHasReachedIsNoSkew`, an expected failure). A peer that receives them all, with a clock that is off by more than the searched time, gives the same

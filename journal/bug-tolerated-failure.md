@@ -44,5 +44,5 @@ the constants of their steps. A repetition to another receiver is still a retry.
 A fail-safe value that is the previous one plus or minus 1, has no name, and is followed by no failure gives the same packets as an attempt counter, and counts as a retry.
 
 **A mistake in the fix**, found by an independent tester (a model) of the change: a retry whose `attempts_left` fell from 2 to 1 was no retry. A countdown is now a counter too
-(a row of `TestOnlyTheSameRequestWithoutALaterFailureIsARetry`). A retry that changes a constant in another way, such as a doubled timeout, has the packets of a fail-safe command,
-and is still no retry (`TestRepetitionWithADoubledTimeoutFieldIsARetry`, an expected failure).
+(a row of `TestOnlyTheSameRequestWithoutALaterFailureIsARetry`). So is a value of 10 or more that doubles, like a timeout. A retry that changes a constant in another way has the packets of a fail-safe command,
+and is still no retry (`TestRepetitionWithALongerTimeoutFieldIsARetry`, in part an expected failure).

@@ -352,7 +352,7 @@ func TestHTTPFramingOfOrdinaryVariants(t *testing.T) {
 		}
 	}
 	const sized, chunked = "HTTP/1.1 200 OK\r\nContent-Length: 3\r\n\r\na", "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"
-	large := "HTTP/1.1 200 OK\r\nContent-Length: 99000\r\n\r\n" + strings.Repeat("a", 30000)
+	large := "HTTP/1.1 200 OK\r\nContent-Length: 99000\r\n\r\n" + strings.Repeat("a", 60000)
 	closeServer := func(s *session) { s.closeConnection(toClient) }
 	resetServer := func(s *session) { s.sendSegment(toClient, packet.RST, "") }
 	const one, two = "call:reply", "call:reply call:reply"
@@ -417,6 +417,8 @@ func TestHTTPFramingOfOrdinaryVariants(t *testing.T) {
 			newSlowResponse(time.Second, func(s *session) { s.sendSegment(toServer, packet.RST|packet.ACK, "") }, sized)},
 		{"caller leaves a large body unread", one,
 			newSlowResponse(300*millisecond, func(s *session) { s.sendSegment(toServer, packet.RST|packet.ACK, "") }, large)},
+		{"caller resets a stalled body of 20 kB", "call",
+			newSlowResponse(time.Second, func(s *session) { s.sendSegment(toServer, packet.RST|packet.ACK, "") }, large[:20000])},
 		{"caller gives up on a large stalled body", "call", newSlowResponse(time.Second, func(s *session) { s.closeConnection(toServer) }, large)},
 		{"response without a length on a reused connection", two, newDialogue(get, "HTTP/1.1 205 Reset Content\r\n\r\n", get, ok)},
 		{"request with an excessive length", two, newDialogue("GET /1 HTTP/1.1\r\nContent-Length: 900\r\n\r\n", ok, get, ok)},

@@ -314,3 +314,35 @@ func TestHTTPInATunnelThatIsOlderThanTheHistoryIsNotDecoded(t *testing.T) {
 		}
 	})
 }
+
+func TestBodyAfterAContinueResponseIsNoRequest(t *testing.T) {
+	checkGridIndependence(t, httpPort, 1, func(s *session, _ *rand.Rand) []string {
+		body := s.encodeCall(999)
+		s.sendPayload(toServer, fmt.Sprintf("POST /1 HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n", len(body)))
+		s.sendPayload(toClient, "HTTP/1.1 100 Continue\r\n\r\n")
+		s.advanceTime(100 * millisecond)
+		s.sendPayload(toServer, body)
+		s.sendReply(1)
+		s.advanceTime(time.Second)
+		s.sendCall(2)
+		s.sendReply(2)
+		return []string{"1", "1 answered by 1", "2", "2 answered by 2"}
+	})
+}
+
+func TestResetOfALargeStalledBodyWithAnOpenWindowIsNoSuccess(t *testing.T) {
+	tap := newServerTap(t, httpPort)
+	s := tap.newSession(0, 1, 2)
+	s.window = 60000
+	s.openConnection()
+	s.sendCall(1)
+	s.sendPayload(toClient, "HTTP/1.1 200 OK\r\nContent-Length: 99000\r\n\r\n"+strings.Repeat("a", 50000))
+	s.advanceTime(time.Second)
+	s.sendSegment(toServer, packet.RST|packet.ACK, "")
+	actual := describeExchanges(tap.decodeAll())
+	testutil.ExpectFailure(t, "6.4", func(t testing.TB) {
+		if actual != "call" {
+			t.Errorf("exchanges %q, expected a call without a reply", actual)
+		}
+	})
+}

@@ -20,7 +20,8 @@ const (
 	// want the body closes sooner.
 	minStallDuration = int64(100 * time.Millisecond)
 	// minReceiveBufferSize is the number of bytes of a response from which a full receive window can explain that silence.
-	minReceiveBufferSize = 8 << 10
+	// It is half of the usual initial window.
+	minReceiveBufferSize = 32 << 10
 )
 
 // addAborts adds a connection failure for each request that is open when the server closes the connection.

@@ -203,13 +203,13 @@ func (m *httpMessage) parseHead(s *stream, position int, isRequest bool) (header
 }
 
 // skipBody extends m, whose header is whole, over its body. request is that of a response, or nil.
-func (m *httpMessage) skipBody(s *stream, headers *bodyHeaders, request *httpMessage) {
+func (m *httpMessage) skipBody(s, reverse *stream, headers *bodyHeaders, request *httpMessage) {
 	if m.status == statusSwitchingProtocols { // another protocol follows
 		m.end = s.pieces[len(s.pieces)-1].end
 		return
 	}
 	if m.isInterim() || m.status == statusNoContent || m.status == statusNotModified ||
-		request != nil && string(request.method) == "HEAD" || request == nil && m.omitsBody(s, headers) {
+		request != nil && string(request.method) == "HEAD" || request == nil && m.omitsBody(s, reverse, headers) {
 		return
 	}
 	switch coding := headers.coding; {
@@ -230,12 +230,17 @@ func (m *httpMessage) skipBody(s *stream, headers *bodyHeaders, request *httpMes
 // omitsBody reports whether the next message follows the header of m, whatever body that announces. It does
 // after a response to HEAD, and after a request whose expectation the server refused. The message of the
 // other direction may lie in a tile that was not read, but it shows in the acknowledgements.
-func (m *httpMessage) omitsBody(s *stream, headers *bodyHeaders) bool {
+func (m *httpMessage) omitsBody(s, reverse *stream, headers *bodyHeaders) bool {
 	isRequest := m.status == 0
 	if isRequest && !headers.hasExpectation || new(httpMessage).parseStartLine(s.getBytes(m.end), isRequest) == 0 {
 		return false
 	}
-	return s.getSegment(m.end).Acknowledgement != s.getSegment(m.start).Acknowledgement
+	before, after := s.getAcknowledged(m.start, reverse), s.getAcknowledged(m.end, reverse)
+	var received httpMessage
+	if _, found := received.parseHead(reverse, before, false); isRequest && found && received.isInterim() && received.headEnd == after {
+		return false // the server has asked for the body
+	}
+	return after != before
 }
 
 // exceedsStream reports whether m, the last message of s, is known to need more bytes than s holds.
@@ -380,7 +385,7 @@ func frameHTTP(messages []httpMessage, s *stream, isRequest bool, options *frami
 			request = options.pairer.findRequest(messages, &message)
 		}
 		if message.hasEnd && (isRequest || !options.pairer.mayAnswerHEAD(request, &message)) {
-			message.skipBody(s, &headers, request)
+			message.skipBody(s, options.reverse, &headers, request)
 			message.endAtNextTurn(s, options.reverse)
 		}
 		messages = append(messages, message)

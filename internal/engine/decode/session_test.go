@@ -28,6 +28,7 @@ type session struct {
 	next     [2]uint32 // sequence numbers, by direction
 	vlans    []uint16  // each gets a copy of every frame; 0 is untagged
 	isHidden bool      // the tap misses the frames
+	window   uint16    // that every segment advertises
 }
 
 func (s *serverTap) newSession(start time.Duration, clientISN, serverISN uint32) *session {
@@ -42,6 +43,7 @@ func (s *session) buildSegment(direction Direction, flags packet.Flags, payload 
 	header := &layers.TCP{
 		SrcPort: layers.TCPPort(s.ports[direction]), DstPort: layers.TCPPort(s.ports[direction.Reverse()]), Seq: s.next[direction],
 		SYN: flags&packet.SYN != 0, FIN: flags&packet.FIN != 0, RST: flags&packet.RST != 0, ACK: flags&packet.ACK != 0,
+		Window: s.window,
 	}
 	if header.ACK {
 		header.Ack = s.next[direction.Reverse()]

@@ -160,7 +160,7 @@ func (r *replayer) isRetry(call, later int) bool {
 }
 
 // changesRequest reports whether the later of two calls asks for something else in the field of binding: another key,
-// or another of a few constants. An attempt counter and a field with arbitrary values, such as a time, may differ.
+// or another of a few constants. An attempt counter, a doubled timeout and a field with arbitrary values, such as a time, may differ.
 func (r *replayer) changesRequest(call, later int, binding *program.Binding) bool {
 	first, second := r.steps[call].Event, r.steps[later].Event
 	var before, after uint64
@@ -179,7 +179,8 @@ func (r *replayer) changesRequest(call, later int, binding *program.Binding) boo
 	default:
 		before, after = first.Fields[binding.Field].Number, second.Fields[binding.Field].Number
 	}
-	isCounter := (after == before+1 || after+1 == before) &&
+	const minBackoffValue = 10 // smaller values are more often constants than durations
+	isCounter := (after == before+1 || after+1 == before || after == 2*before && before >= minBackoffValue) &&
 		r.library.Model.Types[r.details[later].instruction.Type].Fields[binding.Field].ValueNames == nil
 	return binding.Source != 0 && !isCounter
 }

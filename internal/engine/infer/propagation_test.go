@@ -128,17 +128,18 @@ func TestFailureOfAFallbackIsTheCauseUnlessTheHandlerFailsAnyway(t *testing.T) {
 	}
 }
 
-func TestRepetitionWithADoubledTimeoutFieldIsARetry(t *testing.T) {
-	first, second := newMoveStep("First", 900, 100), newMoveStep("Second", 100, 0)
-	first.Fields = []model.Binding{{Field: "route", Values: map[uint64]int{100: 1000}}}
-	second.Fields = []model.Binding{{Field: "route", Values: map[uint64]int{200: 100}}}
-	first.Cases = []model.Case{{When: "Blocked", Steps: []model.Step{second}}}
-	run := solveMoves(t, []model.Step{first}, granted, moveCall{100, blocked}, moveCall{200, moved})
-	testutil.ExpectFailure(t, "7.3", func(t testing.TB) {
-		if !run.Steps[2].Recovered {
-			t.Error("the failure of the first call is not recovered")
+func TestRepetitionWithALongerTimeoutFieldIsARetry(t *testing.T) {
+	checkRetry := func(tb testing.TB, secondValue uint64) {
+		first, second := newMoveStep("First", 900, 100), newMoveStep("Second", 100, 0)
+		first.Fields = []model.Binding{{Field: "route", Values: map[uint64]int{100: 1000}}}
+		second.Fields = []model.Binding{{Field: "route", Values: map[uint64]int{secondValue: 100}}}
+		first.Cases = []model.Case{{When: "Blocked", Steps: []model.Step{second}}}
+		if run := solveMoves(t, []model.Step{first}, granted, moveCall{100, blocked}, moveCall{secondValue, moved}); !run.Steps[2].Recovered {
+			tb.Errorf("a repetition with the value %d does not recover the failure", secondValue)
 		}
-	})
+	}
+	checkRetry(t, 200)
+	testutil.ExpectFailure(t, "7.3", func(tb testing.TB) { checkRetry(tb, 150) })
 }
 
 func TestOnlyTheSameRequestWithoutALaterFailureIsARetry(t *testing.T) {

@@ -143,7 +143,8 @@ func (r *reader) diagnoseOverlay(tile timeline.Tile) string {
 	return ""
 }
 
-// maxResendDelay is how far back the first transmission of a datagram that its sender repeats unchanged is searched.
+// maxResendDelay is how far back the first transmission of a datagram that its sender repeats unchanged is searched,
+// unless the longest activation is longer.
 const maxResendDelay = int64(16 * time.Second)
 
 // hasLateNewDatagrams reports whether the datagrams of flow around tile fall back minSeparateLosses times without those
@@ -156,7 +157,8 @@ func (r *reader) hasLateNewDatagrams(flow wire.Flow, tile timeline.Tile) bool {
 			sent, payloads = append(sent, datagram), append(payloads, string(part.GetPayload(&datagram)))
 		}
 	}
-	for earlier := tile - 2; earlier >= tile-timeline.Tile(timeline.CountTiles(maxResendDelay)) && !r.isUncovered(earlier); earlier-- {
+	first := tile - timeline.Tile(timeline.CountTiles(max(maxResendDelay, r.model.Parameters.MaxActivation)))
+	for earlier := tile - 2; earlier >= first && !r.isUncovered(earlier); earlier-- {
 		part, isSentEarlier := r.readPackets(earlier).FindConnection(flow), map[string]bool{}
 		for _, datagram := range part.Segments[decode.Outbound] {
 			isSentEarlier[string(part.GetPayload(&datagram))] = true

@@ -143,22 +143,26 @@ func TestBurstNearASlowCallInventsNoMessage(t *testing.T) {
 }
 
 func TestResentDatagramsAreNoClockStep(t *testing.T) {
-	site, _, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
-	copies := map[int]Connection{} // by train, inner with the sequence number of that datagram
-	for train := range 200 {
-		at := 50*second + time.Duration(train)*20*millisecond
-		copies[train] = *inner
-		if lost := train - 50; 100 <= lost && lost < 103 {
-			resending := copies[lost]
-			resending.Send(at-5*millisecond, Client, Message{Type: "Alarm", Train: lost}, BothTaps)
+	const interval = 20 * millisecond
+	for _, lag := range []int{50, 850} { // in datagrams
+		site, _, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
+		copies := map[int]Connection{} // by train, inner with the sequence number of that datagram
+		for train := range lag + 150 {
+			at := 50*second + time.Duration(train)*interval
+			copies[train] = *inner
+			if lost := train - lag; 100 <= lost && lost < 103 {
+				resending := copies[lost]
+				resending.Send(at-5*millisecond, Client, Message{Type: "Alarm", Train: lost}, BothTaps)
+			}
+			taps := BothTaps
+			if 100 <= train && train < 103 {
+				taps = SenderTap
+			}
+			inner.Send(at, Client, Message{Type: "Alarm", Train: train}, taps)
 		}
-		taps := BothTaps
-		if 100 <= train && train < 103 {
-			taps = SenderTap
-		}
-		inner.Send(at, Client, Message{Type: "Alarm", Train: train}, taps)
+		start := 51*second + time.Duration(lag)*interval
+		checkStatus(t, site.Explain(start, start+2*second, trace.Query{}), "complete")
 	}
-	checkStatus(t, site.Explain(51*second, 54*second, trace.Query{}), "complete")
 }
 
 // A receiver whose clock is off by more than the length of its capture gives the same packets.

@@ -175,18 +175,25 @@ func TestQueryOfASilentComponentAwaitsItsWitness(t *testing.T) {
 	checkStatus(t, site.Explain(62*second, 63*second, filters), "partial "+string(timeline.NotFlushed))
 }
 
-func TestIdleConnectionsOfAPoolAreNoFilter(t *testing.T) {
-	site := NewSite(t, HTTP, 2*millisecond, 130*second)
+// explainDrainedPool returns the answer for six connections that carry one more exchange after idleTime, and close.
+func explainDrainedPool(t *testing.T, idleTime time.Duration) *trace.Answer {
+	site := NewSite(t, HTTP, 2*millisecond, 100*second+idleTime)
 	for train := range 6 {
 		at := 50*second + time.Duration(train)*300*millisecond
 		inner := site.Connect(at-millisecond, Timetable)
-		for _, sendTime := range []time.Duration{at, at + 30*second} {
+		for _, sendTime := range []time.Duration{at, at + idleTime} {
 			inner.Send(sendTime, Client, Message{Type: "GetTrain", Train: train}, BothTaps)
 			inner.Send(sendTime+2*millisecond, Server, Message{Type: "Ok"}, BothTaps)
 		}
-		inner.SendControl(at+30003*millisecond, Client, packet.FIN|packet.ACK)
-		inner.SendControl(at+30004*millisecond, Server, packet.FIN|packet.ACK)
-		inner.SendControl(at+30005*millisecond, Client, packet.ACK)
+		inner.SendControl(at+idleTime+3*millisecond, Client, packet.FIN|packet.ACK)
+		inner.SendControl(at+idleTime+4*millisecond, Server, packet.FIN|packet.ACK)
+		inner.SendControl(at+idleTime+5*millisecond, Client, packet.ACK)
 	}
-	checkStatus(t, site.Explain(80*second, 82*second, trace.Query{}), "complete")
+	return site.Explain(50*second+idleTime, 52*second+idleTime, trace.Query{})
+}
+
+func TestIdleConnectionsOfAPoolAreNoFilter(t *testing.T) {
+	checkStatus(t, explainDrainedPool(t, 30*second), "complete")
+	answer := explainDrainedPool(t, 180*second)
+	testutil.ExpectFailure(t, "5.7", func(t testing.TB) { checkStatus(t, answer, "complete") })
 }
