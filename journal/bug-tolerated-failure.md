@@ -23,7 +23,7 @@ The first failure that triggers it wins, so a tolerated one no longer precedes a
 A repetition is no retry if it differs in a field with few values, other than an unnamed one that rises or falls by 1, or if the rule fails after it whatever its outcome. Hidden calls are compared by
 the constants of their steps. A repetition to another receiver is still a retry.
 
-**The simulator's truth** now gives a failure in a call's case that call as its cause. This is a separate commit, and needs a second reader. `tolerated-failures` and `fail-safe` are new scenarios.
+**The simulator's truth** now gives a failure in a call's case that call as its cause. This is a separate commit, which a second reader has [accepted](second-readings.md). `tolerated-failures` and `fail-safe` are new scenarios.
 
 **Test.** `infer/propagation_test.go` (10 of its 16 first rows failed before), `TestControlFlow` (`sim/app`), and two rows of the accuracy gate. Both cases and their controls hold.
 

@@ -1,6 +1,6 @@
 # Second readings of changed tests
 
-Each change was read by an independent tester (a model) who had not written it.
+Each change was read by a model that had not written it.
 
 | change | verdict | consequence |
 |---|---|---|
@@ -13,4 +13,9 @@ Each change was read by an independent tester (a model) who had not written it.
 | `TestNoSlotBesideExpiredTimeIsSolved` | Accepted any margin | It bounds the margin of each host. |
 | `TestScanNamesTheUnflushedRangeThatMayHoldAReply` | Lost the callee's tap and the unrelated range | `TestScanNamesOnlyTheUnflushedTapsOfAnOpenCall` has both. |
 
-The tightenings in the last four rows follow the readers' advice, and were not read again.
+| later change | verdict |
+|---|---|
+| `TestStatusesOfOpenCommands`, "equal fields, slow" | The same pairs, of which one is now ambiguous, as the packets are. As strict. |
+| `TestHealthyShortConnectionsGiveNoFinding` | It still forbids every finding for which the capture has no RST. It lets one RST count twice, since loopback shows each frame twice; that double count is not traced. |
+
+The tightenings in the last four rows of the first table follow the readers' advice, and were not read again.
