@@ -12,4 +12,7 @@ Found by an independent tester (a model) of storage, and one of the operator's t
 - **A lead, also fixed.** An expiry is split into commands of 16,384 ranges, so it cannot exceed the size limit of a command.
 - **Tests.** `TestOldCopyDoesNotExpireALaterReceipt`, `TestSplitRangesBoundsEachCommand`.
 - **Cost.** Two lookups of each expiring segment on every collector. `/peer/v1/find` has a new optional parameter.
-- **Left.** An upload in the milliseconds between survey and expiry reads as `expired` for up to a minute, and for good if the proposer also dies in that minute.
+- **A stopped proposer.** The second survey was only in the proposer's memory, so its death left such an upload expired for good (found by reading). Each holder now checks
+  every partition once after sealing it, and its last 64 after a start, and renews the expired time of its young copies (`TestHolderRenewsALaterReceiptWithoutTheProposer`).
+  That costs one more read of each index.
+- **Left.** An upload in the milliseconds between survey and expiry reads as `expired` for up to a minute, or for 12 minutes if the proposer dies. Nothing is deleted meanwhile.

@@ -9,7 +9,7 @@ import (
 // commit takes. It is therefore published in two steps. Announce makes Sync wait, so that every query under the earlier
 // models has begun before its commit. The leader then reads the clock, and commits that time with Activate.
 
-// PendingModel is an announced model.
+// PendingModel is an announced model. Its activation keeps the distance from its PublishedAt to its From.
 type PendingModel struct {
 	Model
 	Index uint64 `json:"index"` // of the announcement
@@ -32,7 +32,7 @@ func (s *State) applyActivation(activation Activation) {
 		return
 	}
 	model := s.PendingModel.Model
-	model.From, model.PublishedAt = activation.From, activation.From
+	model.From, model.PublishedAt = activation.From.Add(model.From.Sub(model.PublishedAt)), activation.From
 	s.addModel(model)
 	s.PendingModel = nil
 }

@@ -28,3 +28,8 @@ func (n *Node) DeleteExpired(ctx context.Context, now time.Time) error {
 func (n *Node) ExpireDeleted(ctx context.Context, now time.Time) error {
 	return n.retention.ExpireDeleted(ctx, []time.Time{now, now})
 }
+
+// RenewReceived is retention.Service.RenewReceived as if every clock showed now.
+func (n *Node) RenewReceived(ctx context.Context, now time.Time) error {
+	return n.retention.RenewReceived(ctx, []time.Time{now, now})
+}

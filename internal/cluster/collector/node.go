@@ -134,12 +134,14 @@ func (n *Node) openServices() error {
 		return err
 	}
 	n.replica = replica.New(n.cluster, segments, retention.GetMargin(n.config.Retention), metrics)
+	n.replica.RestoreReports(fileutil.Directory(n.config.DataDirectory))
 	n.ingest = ingest.New(n.cluster, n.replica, metrics)
 	n.reader = read.New(n.cluster, n.replica, metrics)
 	n.relay = read.NewRelay(n.reader)
 	n.repair = repair.New(n.cluster, n.replica, n.derived, n.config.Retention, n.scheduler, metrics)
 	n.models = models.NewRegistry(n.cluster)
 	n.status = status.NewReporter(n.cluster, n.replica, n.models)
+	n.models.GetExtents = n.status.GetExtents
 	n.retention = retention.New(n.cluster, retention.Config{
 		Period: n.config.Retention, Segments: segments, Derived: n.derived.Records, OnDeleted: n.repair.CheckPartitions,
 		SurveyCopies: n.repair.SurveyCopies, ListDeleted: n.status.ListDeleted,
@@ -187,6 +189,10 @@ func (n *Node) describeStorage() api.CollectorStatus {
 	return description
 }
 
+func (n *Node) saveReports(ctx context.Context) {
+	n.replica.SaveReports(ctx, fileutil.Directory(n.config.DataDirectory))
+}
+
 func (n *Node) releaseResources() {
 	n.listener.Close()
 	n.lockFile.Close() // a nil *os.File only returns an error
@@ -202,7 +208,7 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error { return n.serveRequests(ctx) })
 	group.Go(func() error { return n.cluster.Run(ctx) })
 	for _, task := range []func(context.Context){n.ingest.Run, n.derived.Run, n.repair.Run, n.repair.RunScrubber,
-		n.repair.RunDiskChecks, n.retention.Run} {
+		n.repair.RunDiskChecks, n.retention.Run, n.saveReports} {
 		group.Go(func() error {
 			task(ctx)
 			return nil

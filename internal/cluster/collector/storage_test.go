@@ -218,6 +218,27 @@ func TestOldCopyDoesNotExpireALaterReceipt(t *testing.T) {
 	f.checkWindow(makeRange(0, 12), makePackets(epoch, 0, 8), makeMissing(8, 12, timeline.Expired))
 }
 
+func TestHolderRenewsALaterReceiptWithoutTheProposer(t *testing.T) {
+	f := startFixture(t, 3, collectortest.Options{})
+	f.waitForUpgrade()
+	epoch := makeLiveEpoch(1, 0)
+	f.uploadTiles(epoch, 0, 8)
+	f.waitForCopies(0, 8, 3)
+	f.expirePartitions(0)
+	now := time.Now().Add(overdueAge)
+	for _, node := range f.Nodes[1:] { // as if between the survey and the expiry
+		requireSuccess(t, node.StoreCopies(makeSegments(t, epoch, 0, 4), now))
+	}
+	f.Stop(0, 1, 2)
+	f.Restart(0, 1, 2)
+	f.checkWindow(makeRange(0, 8), nil, makeMissing(0, 8, timeline.Expired))
+	f.Nodes[1].GetReplica().ListExpired(now, time.Time{}) // sets the age of the sealed partition
+	for range 2 {
+		requireSuccess(t, f.Nodes[1].RenewReceived(t.Context(), now))
+	}
+	f.checkWindow(makeRange(0, 8), makePackets(epoch, 0, 4), makeMissing(4, 8, timeline.Expired))
+}
+
 func TestTimeThatWasDeletedWithoutAnExpiryExpires(t *testing.T) {
 	f := startFixture(t, 3, collectortest.Options{})
 	f.waitForUpgrade()

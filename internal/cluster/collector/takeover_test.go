@@ -227,11 +227,14 @@ func TestBacklogIsNotFlushedAfterAllCollectorsRestart(t *testing.T) {
 	if err != nil || len(window.Missing) != 1 {
 		t.Fatalf("missing %v and error %v", window.Missing, err)
 	}
-	testutil.ExpectFailure(t, "2.6", func(t testing.TB) {
-		if reason := window.Missing[0].Reason; reason != timeline.NotFlushed {
-			t.Errorf("spooled time has the reason %q", reason)
-		}
-	})
+	if reason := window.Missing[0].Reason; reason != timeline.NotFlushed {
+		t.Errorf("spooled time has the reason %q", reason)
+	}
+	f.waitForUpgrade()
+	for _, node := range f.Nodes {
+		requireSuccess(t, node.ExpireDeleted(t.Context(), time.Now()))
+	}
+	f.checkWindow(makeRange(0, 4), nil, makeMissing(0, 4, timeline.NotFlushed))
 }
 
 // configureTwoHolders leaves space for segments only on the last two of five collectors.

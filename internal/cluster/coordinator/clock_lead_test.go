@@ -16,8 +16,25 @@ import (
 )
 
 func TestPublicationChangesNoAnswerOfAHostWhoseClockIsAhead(t *testing.T) {
+	before, after := explainAroundPublication(t, 50*time.Second)
+	checkEqualModel(t, before, after)
+}
+
+func TestPublicationChangesNoAnswerOfAHostWhoseClockIsFarAhead(t *testing.T) {
+	before, after := explainAroundPublication(t, time.Hour)
+	testutil.ExpectFailure(t, "2.2", func(t testing.TB) { checkEqualModel(t, before, after) })
+}
+
+func checkEqualModel(t testing.TB, before, after *trace.Answer) {
+	if after.ModelVersion != before.ModelVersion {
+		t.Errorf("a publication changed the model of a %s answer from %s to %s", before.Status, before.ModelVersion, after.ModelVersion)
+	}
+}
+
+// explainAroundPublication asks about the last second of a host whose clock is ahead by clockLead.
+func explainAroundPublication(t *testing.T, clockLead time.Duration) (before, after *trace.Answer) {
 	t.Parallel()
-	const clockLead = 20 * time.Second
+	const captureLength = 20 * time.Second
 	cluster := collectortest.Start(t, 2, collectortest.Options{Attach: func(_ context.Context, node *collector.Node) error {
 		_, err := Attach(node, Options{CacheSize: 64 << 20})
 		return err
@@ -26,10 +43,10 @@ func TestPublicationChangesNoAnswerOfAHostWhoseClockIsAhead(t *testing.T) {
 	site, err := model.Load("../../model/testdata/site.model")
 	testutil.NoError(t, err)
 	publishModel(t, client, site)
-	first := timeline.TileAt(time.Now().UnixNano())
+	first := timeline.TileAt(time.Now().Add(clockLead - captureLength).UnixNano())
 	epoch := api.Epoch{Host: site.Deployment.Hosts[0].Name, ID: 1, Start: first.Range().Start, End: api.OpenEnd}
 	var segments [][]byte
-	for tile := first; tile.Range().Start < epoch.Start+int64(clockLead); tile++ {
+	for tile := first; tile.Range().Start < epoch.Start+int64(captureLength); tile++ {
 		data, err := segment.Encode(segment.Header{Host: epoch.Host, Epoch: epoch.ID, Sequence: uint64(tile - first), Range: tile.Range()}, nil)
 		testutil.NoError(t, err)
 		segments = append(segments, data)
@@ -41,7 +58,7 @@ func TestPublicationChangesNoAnswerOfAHostWhoseClockIsAhead(t *testing.T) {
 		_, err := uploader.Upload(t.Context(), epoch, segments, api.AgentReport{})
 		return err == nil
 	})
-	start := trace.Time(epoch.Start + int64(clockLead/2))
+	start := trace.Time(epoch.Start + int64(captureLength-time.Second))
 	explainWindow := func() (answer *trace.Answer) {
 		collectortest.WaitUntil(t, "the query is not refused", func() bool {
 			answer, err = client.Explain(t.Context(), trace.Query{Start: start, End: start + 1e6, Host: epoch.Host}, "")
@@ -49,13 +66,8 @@ func TestPublicationChangesNoAnswerOfAHostWhoseClockIsAhead(t *testing.T) {
 		})
 		return answer
 	}
-	before := explainWindow()
+	before = explainWindow()
 	site.Parameters.MaxActivation++
 	publishModel(t, client, site)
-	after := explainWindow()
-	testutil.AllowFailure(t, "2.2", func(t testing.TB) { // on a loaded machine, the publication can follow the window
-		if after.ModelVersion != before.ModelVersion {
-			t.Errorf("a publication changed the model of a %s answer from %s to %s", before.Status, before.ModelVersion, after.ModelVersion)
-		}
-	})
+	return before, explainWindow()
 }

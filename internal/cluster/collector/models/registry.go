@@ -2,6 +2,7 @@
 package models
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/catalog"
 	"kilntrace/internal/cluster/collector/membership"
@@ -26,6 +28,9 @@ const (
 
 // Registry is a collector's only cache of models. It is safe for concurrent use.
 type Registry struct {
+	// GetExtents is status.Reporter.GetExtents. Set it before the first publication.
+	GetExtents func(context.Context) map[string]timeline.Range
+
 	cluster *membership.Cluster
 	// loaders holds, by published version, a function that parses the model once. No lock is held meanwhile.
 	loaders *lru.Cache[string, func() (*Loaded, error)]

@@ -2,6 +2,7 @@ package models
 
 import (
 	"cmp"
+	"context"
 	"net/http"
 	"slices"
 	"time"
@@ -9,12 +10,16 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/catalog"
 	"kilntrace/internal/cluster/collector/membership"
 	"kilntrace/internal/cluster/credentials"
 	"kilntrace/internal/model"
 )
+
+// maxClockLead bounds how long a host whose clock is ahead can postpone a model for all hosts.
+const maxClockLead = time.Minute
 
 // ServePublish serves a POST of api.ModelsPath.
 func (r *Registry) ServePublish(w http.ResponseWriter, request *http.Request) error {
@@ -48,10 +53,14 @@ func (r *Registry) publishModel(request *http.Request, data []byte, from time.Ti
 	published := catalog.Model{
 		ModelInfo: api.ModelInfo{Version: parsed.Version(), Size: len(data)}, Compressed: zstd.EncodeTo(nil, data),
 	}
+	var clockLead time.Duration
+	if from.IsZero() {
+		clockLead = r.measureClockLead(request.Context())
+	}
 	info, state, err := membership.CommitChange(r.cluster, request,
 		func(state *catalog.State) (*catalog.Command, api.ModelInfo, error) {
 			published.PublishedAt = r.cluster.GetTime().UTC()
-			command := planPublication(state, published, from)
+			command := planPublication(state, published, from, clockLead)
 			return &command, cmp.Or(command.Publish, command.Announce).ModelInfo, nil
 		})
 	if err == nil && state.PendingModel != nil {
@@ -70,8 +79,21 @@ func (r *Registry) publishModel(request *http.Request, data []byte, from time.Ti
 	return info, nil
 }
 
+// measureClockLead returns a bound on how far the stored segments of any host are ahead of the cluster's clock. It ignores
+// the hosts that are ahead by more than maxClockLead.
+func (r *Registry) measureClockLead(ctx context.Context) (lead time.Duration) {
+	now := r.cluster.GetTime().UnixNano()
+	for _, extent := range r.GetExtents(ctx) {
+		if hostLead := time.Duration(extent.End - now); hostLead > 0 && hostLead <= maxClockLead {
+			lead = max(lead, hostLead+time.Duration(2*timeline.TileLength)) // one segment is open, and one in flight
+		}
+	}
+	return lead
+}
+
 // planPublication returns the command that makes published apply from the given time, or by default if that is zero.
-func planPublication(state *catalog.State, published catalog.Model, from time.Time) catalog.Command {
+func planPublication(state *catalog.State, published catalog.Model, from time.Time,
+	clockLead time.Duration) catalog.Command {
 	if !from.IsZero() || len(state.Models) == 0 {
 		if from.After(api.AllTime) {
 			published.From = from
@@ -79,10 +101,10 @@ func planPublication(state *catalog.State, published catalog.Model, from time.Ti
 		return catalog.Command{Publish: &published}
 	}
 	if latest := state.Models[len(state.Models)-1]; latest.Version == published.Version &&
-		latest.From.Before(published.PublishedAt) {
+		latest.From.Before(published.PublishedAt.Add(clockLead)) {
 		return catalog.Command{Publish: &latest} // changes nothing, but outdates the earlier requests
 	}
-	published.From = published.PublishedAt
+	published.From = published.PublishedAt.Add(clockLead)
 	if !state.HasCurrentProtocol() {
 		return catalog.Command{Publish: &published}
 	}

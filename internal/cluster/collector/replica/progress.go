@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"kilntrace/internal/cluster/api"
@@ -21,12 +20,17 @@ const (
 // Progress is what one or several collectors know about the uploads of an epoch.
 type Progress struct {
 	store.Watermark
-	Report    *api.AgentReport `json:",omitempty"` // of the latest upload; nil if none came since the collector started
+	Report    *api.AgentReport `json:",omitempty"` // of the latest upload; nil if none is known
 	ReportAge time.Duration    `json:",omitempty"`
+	// IsRestored says that Report predates a restart of its collector, so it shows the backlog but no running agent.
+	IsRestored bool `json:",omitempty"`
 }
 
+// HasCurrentReport reports whether a running collector has received Report.
+func (p Progress) HasCurrentReport() bool { return p.Report != nil && !p.IsRestored }
+
 // IsActive reports whether the epoch's agent is running.
-func (p Progress) IsActive() bool { return p.Report != nil && p.ReportAge < activityTimeout }
+func (p Progress) IsActive() bool { return p.HasCurrentReport() && p.ReportAge < activityTimeout }
 
 // GetPendingStart returns the time from which the agent may still deliver segments.
 func (p Progress) GetPendingStart() int64 {
@@ -48,7 +52,7 @@ func MergeProgress(merged, others []Progress) {
 	for i, other := range others[:min(len(others), len(merged))] {
 		merged[i].Watermark = merged[i].Merge(other.Watermark)
 		if other.Report != nil && (merged[i].Report == nil || other.ReportAge < merged[i].ReportAge) {
-			merged[i].Report, merged[i].ReportAge = other.Report, other.ReportAge
+			merged[i].Report, merged[i].ReportAge, merged[i].IsRestored = other.Report, other.ReportAge, other.IsRestored
 		}
 	}
 }
@@ -84,8 +88,8 @@ func (r *Replica) GetProgress(ctx context.Context, request ProgressRequest) ([]P
 	for i, key := range request.Epochs {
 		progress[i].Watermark = r.readWatermark(key, request.FenceIndex)
 		if report, found := r.reports.getReport(key); found {
-			progress[i].Report = &report.AgentReport
-			progress[i].ReportAge = time.Since(report.receivedAt)
+			progress[i].Report, progress[i].IsRestored = &report.AgentReport, report.isRestored
+			progress[i].ReportAge = max(0, time.Since(report.ReceivedAt))
 		}
 	}
 	return progress, nil
@@ -112,37 +116,10 @@ func (r *Replica) GatherProgress(ctx context.Context, state *catalog.State, requ
 	return merged, len(responses)
 }
 
-// GetSilence returns the time since this collector stored an upload of the epoch, or api.UnknownSilence.
+// GetSilence returns the time since this process stored an upload of the epoch, or api.UnknownSilence.
 func (r *Replica) GetSilence(key store.EpochKey) time.Duration {
-	if report, found := r.reports.getReport(key); found {
-		return time.Since(report.receivedAt)
+	if report, found := r.reports.getReport(key); found && !report.isRestored {
+		return time.Since(report.ReceivedAt)
 	}
 	return api.UnknownSilence
-}
-
-// reportTable holds the latest report of each epoch. Its zero value is empty.
-type reportTable struct {
-	mutex   sync.Mutex
-	byEpoch map[store.EpochKey]receivedReport
-}
-
-type receivedReport struct {
-	api.AgentReport
-	receivedAt time.Time
-}
-
-func (t *reportTable) setReport(key store.EpochKey, report api.AgentReport) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.byEpoch == nil {
-		t.byEpoch = map[store.EpochKey]receivedReport{}
-	}
-	t.byEpoch[key] = receivedReport{report, time.Now()}
-}
-
-func (t *reportTable) getReport(key store.EpochKey) (report receivedReport, found bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	report, found = t.byEpoch[key]
-	return report, found
 }

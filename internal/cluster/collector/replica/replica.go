@@ -127,7 +127,9 @@ func (r *Replica) StoreUploads(uploads []Upload) ([]Result, error) {
 	for i := range uploads {
 		results[i].Err = checkOwnership(state, &uploads[i])
 		if results[i].Err == nil {
-			r.reports.setReport(uploads[i].Segments[0].GetEpochKey(), uploads[i].Report)
+			r.reports.setReport(receivedReport{
+				AgentReport: uploads[i].Report, Key: uploads[i].Segments[0].GetEpochKey(), ReceivedAt: time.Now(),
+			})
 			segments = append(segments, uploads[i].Segments...)
 		}
 	}

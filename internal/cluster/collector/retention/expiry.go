@@ -9,6 +9,7 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/catalog"
+	"kilntrace/internal/cluster/collector/membership"
 	"kilntrace/internal/cluster/collector/repair"
 	"kilntrace/internal/cluster/collector/replica"
 	"kilntrace/internal/cluster/placement"
@@ -160,15 +161,72 @@ func (s *Service) confirmExpiries(ctx context.Context) error {
 		if err := s.checkSurvey(silentCount); err != nil {
 			return err
 		}
-		names := replica.IndexHostNames(state)
-		for epoch, ranges := range groupRanges(selectByAge(next.keys, ages, repair.YoungCopy)) {
-			for _, span := range ranges {
-				if state, err = s.renewRange(ctx, state, names[epoch.Host], epoch.Epoch, span); err != nil {
-					return err
-				}
-			}
+		if err := s.renewKeys(ctx, state, selectByAge(next.keys, ages, repair.YoungCopy)); err != nil {
+			return err
 		}
 		s.unconfirmed = s.unconfirmed[1:]
+	}
+	return nil
+}
+
+// RenewReceived renews the expired time of which a recently sealed partition has a copy within the retention period. It
+// replaces confirmExpiries if the proposer of that expiry has stopped. Each partition is checked once, at the second call
+// that finds it sealed, so that an expiry which was in progress during its last write has been committed.
+func (s *Service) RenewReceived(ctx context.Context, clocks []time.Time) error {
+	if len(clocks) < 2 || !s.cluster.GetState().IsUpgraded() {
+		return nil
+	}
+	state, err := s.cluster.SyncState(ctx)
+	if err != nil {
+		return err
+	}
+	_, now := membership.FindMedians(clocks)
+	callCounts := map[store.PartitionID]int{}
+	for _, id := range s.listRecentPartitions() {
+		if callCounts[id] = s.sealedCallCounts[id] + 1; callCounts[id] != 2 {
+			continue
+		}
+		if failure := s.renewPartition(ctx, state, id, now.Add(-s.Period).Unix()); failure != nil {
+			callCounts[id], err = 1, failure
+		}
+	}
+	s.sealedCallCounts = callCounts
+	return err
+}
+
+// listRecentPartitions returns the sealed partitions that this process has written, and the last ones before them.
+func (s *Service) listRecentPartitions() []store.PartitionID {
+	return slices.DeleteFunc(s.Segments.ListPartitions(), func(id store.PartitionID) bool {
+		return id < s.firstRecentID || s.Segments.GetSealTime(id).IsZero()
+	})
+}
+
+func (s *Service) renewPartition(ctx context.Context, state *catalog.State, id store.PartitionID, cutoff int64) error {
+	if s.Segments.GetSealTime(id).Unix() < cutoff {
+		return nil
+	}
+	entries, err := s.Segments.ListEntries(id)
+	if err != nil {
+		return err
+	}
+	var keys []store.Key
+	for _, entry := range entries {
+		if int64(entry.ReceivedAt) >= cutoff {
+			keys = append(keys, entry.Key)
+		}
+	}
+	return s.renewKeys(ctx, state, keys)
+}
+
+// renewKeys is renewRange for the ranges of keys.
+func (s *Service) renewKeys(ctx context.Context, state *catalog.State, keys []store.Key) (err error) {
+	names := replica.IndexHostNames(state)
+	for epoch, ranges := range groupRanges(keys) {
+		for _, span := range ranges {
+			if state, err = s.renewRange(ctx, state, names[epoch.Host], epoch.Epoch, span); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }

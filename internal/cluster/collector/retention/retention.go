@@ -30,6 +30,8 @@ const (
 	stepsPerMargin = 10
 	// maxPartitionsPerExpiry bounds the index entries in memory.
 	maxPartitionsPerExpiry = 16
+	// recheckedPartitionCount is the number of partitions of earlier processes that RenewReceived checks.
+	recheckedPartitionCount = 64
 )
 
 // GetMargin returns the longest life of an active partition. It is also the time that partitions are kept beyond the
@@ -58,6 +60,9 @@ type Service struct {
 	unconfirmed       []proposal // since the last confirmExpiries
 	silentSince       time.Time  // of the consecutive surveys that too few collectors answered
 	expiredPartitions prometheus.Counter
+	// sealedCallCounts is how many calls of RenewReceived have found each partition from firstRecentID on sealed.
+	sealedCallCounts map[store.PartitionID]int
+	firstRecentID    store.PartitionID
 }
 
 type partitionKey struct {
@@ -67,8 +72,12 @@ type partitionKey struct {
 
 // New returns a Service.
 func New(cluster *membership.Cluster, config Config, metrics promauto.Factory) *Service {
+	var firstRecentID store.PartitionID
+	if ids := config.Segments.ListPartitions(); len(ids) > recheckedPartitionCount {
+		firstRecentID = ids[len(ids)-recheckedPartitionCount]
+	}
 	return &Service{
-		Config: config, cluster: cluster, heldPartitions: map[partitionKey]bool{},
+		Config: config, cluster: cluster, firstRecentID: firstRecentID, heldPartitions: map[partitionKey]bool{},
 		expiredPartitions: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "expired_partitions_total", Help: "Partitions of segments deleted by retention.",
 		}),
@@ -83,8 +92,8 @@ func (s *Service) Run(ctx context.Context) {
 		if step%stepsPerMargin == 0 {
 			err = errors.Join(s.Segments.Seal(), s.Derived.Seal(), s.ExpireDeleted(ctx, s.cluster.ListClocks()))
 		}
-		err = errors.Join(err, s.DeleteExpired(ctx, s.cluster.ListClocks()), s.Segments.Checkpoint(),
-			s.Derived.Checkpoint())
+		err = errors.Join(err, s.DeleteExpired(ctx, s.cluster.ListClocks()), s.RenewReceived(ctx, s.cluster.ListClocks()),
+			s.Segments.Checkpoint(), s.Derived.Checkpoint())
 		if err != nil && ctx.Err() == nil {
 			s.cluster.Logger.Warn("retention failed and will be retried", "error", err)
 		}

@@ -241,7 +241,7 @@ func assumeInventory(state *catalog.State, hosts []hostProgress, window timeline
 // listPending returns the time that running agents may still deliver: each only that of its own epoch.
 func (h hostProgress) listPending() (pending []timeline.Range) {
 	for i, span := range h.spans {
-		if progress := h.progress[i]; progress.Report != nil && progress.ReportAge < silenceTimeout &&
+		if progress := h.progress[i]; progress.HasCurrentReport() && progress.ReportAge < silenceTimeout &&
 			progress.End < span.End {
 			span.Start = max(span.Start, progress.GetPendingStart())
 			pending = append(pending, span.Range)

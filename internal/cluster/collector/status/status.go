@@ -97,7 +97,7 @@ func (h hostProgress) summarizeHost(now time.Time) api.HostStatus {
 		}
 		last := h.spans[len(h.spans)-1]
 		isAgent := last.End != api.OpenEnd || span.Epoch == last.Epoch // an import says nothing about a live agent
-		if uploadedAt := now.Add(-progress.ReportAge); isAgent && progress.Report != nil && uploadedAt.After(status.LastUpload) {
+		if uploadedAt := now.Add(-progress.ReportAge); isAgent && progress.HasCurrentReport() && uploadedAt.After(status.LastUpload) {
 			status.LastUpload = uploadedAt.UTC()
 			status.DropCount = progress.Report.DropCount
 			status.PendingSegments = progress.Report.PendingSegments

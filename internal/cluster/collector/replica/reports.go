@@ -1,0 +1,104 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"sync"
+	"time"
+
+	"kilntrace/internal/base/fileutil"
+	"kilntrace/internal/base/wait"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/store"
+)
+
+// Only an agent's report distinguishes the time in its spool from lost time, so the reports outlast a restart.
+
+const (
+	reportsFileName    = "agent-reports.json"
+	reportSaveInterval = 2 * time.Second
+)
+
+// reportTable holds the latest report of each epoch. Its zero value is empty.
+type reportTable struct {
+	mutex   sync.Mutex
+	byEpoch map[store.EpochKey]receivedReport
+}
+
+type receivedReport struct {
+	api.AgentReport
+	Key        store.EpochKey `json:"key"`
+	ReceivedAt time.Time      `json:"received_at"`
+	isRestored bool           // an earlier process received it
+}
+
+func (t *reportTable) setReport(report receivedReport) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.byEpoch == nil {
+		t.byEpoch = map[store.EpochKey]receivedReport{}
+	}
+	t.byEpoch[report.Key] = report
+}
+
+func (t *reportTable) getReport(key store.EpochKey) (report receivedReport, found bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	report, found = t.byEpoch[key]
+	return report, found
+}
+
+// RestoreReports reads what SaveReports has written to directory. Call it before the first write.
+func (r *Replica) RestoreReports(directory fileutil.Directory) {
+	var reports []receivedReport
+	data, err := fileutil.ReadFile(directory, reportsFileName)
+	if err == nil {
+		err = json.Unmarshal(data, &reports)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		r.cluster.Logger.Warn("ignoring the saved reports of the agents", "file", reportsFileName, "error", err)
+		return
+	}
+	for _, report := range reports {
+		report.isRestored = true
+		r.reports.setReport(report)
+	}
+}
+
+// SaveReports keeps the reports of the live epochs in directory, and writes them a last time when ctx ends.
+func (r *Replica) SaveReports(ctx context.Context, directory fileutil.Directory) {
+	var saved []byte
+	for isRunning := true; isRunning; {
+		isRunning = wait.Sleep(ctx, reportSaveInterval)
+		reports := r.listLiveReports()
+		if len(reports) == 0 { // also while the catalog is being restored
+			continue
+		}
+		data, err := json.Marshal(reports)
+		if err == nil && !bytes.Equal(data, saved) {
+			err = fileutil.WriteFile(directory, reportsFileName, data)
+		}
+		if err != nil { // the store and the catalog report a failed disk
+			r.cluster.Logger.Debug("cannot save the reports of the agents", "error", err)
+			continue
+		}
+		saved = data
+	}
+}
+
+func (r *Replica) listLiveReports() (reports []receivedReport) {
+	state := r.cluster.GetState()
+	for _, name := range state.ListHostNames() {
+		spans := state.Hosts[name].Spans
+		if len(spans) == 0 || spans[len(spans)-1].End != api.OpenEnd {
+			continue
+		}
+		if report, found := r.reports.getReport(ListEpochKeys(name, spans[len(spans)-1:])[0]); found {
+			reports = append(reports, report)
+		}
+	}
+	return reports
+}
