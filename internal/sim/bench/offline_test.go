@@ -16,6 +16,7 @@ import (
 	"kilntrace/internal/sim/load"
 	"kilntrace/internal/sim/loop"
 	"kilntrace/internal/sim/scenario"
+	"kilntrace/internal/sim/testbed"
 	"kilntrace/internal/sim/workload"
 )
 
@@ -52,12 +53,10 @@ func TestComparedCapturesCoverTheLongestActivation(t *testing.T) {
 	for _, extent := range extents {
 		end = max(end, extent.End)
 	}
-	testutil.ExpectFailure(t, "11.5", func(t testing.TB) {
-		margin := time.Unix(0, end).Sub(config.ReplayStart.Add(manifest.Period))
-		if expected := time.Duration(built.Parameters.MaxActivation); margin < expected {
-			t.Errorf("the captures end %v after the iteration, but an answer can depend on the next %v", margin, expected)
-		}
-	})
+	margin := time.Unix(0, end).Sub(config.ReplayStart.Add(manifest.Period))
+	if expected := time.Duration(built.Parameters.MaxActivation); margin < expected {
+		t.Errorf("the captures end %v after the iteration, but an answer can depend on the next %v", margin, expected)
+	}
 }
 
 func TestDifferingAnswerKeepsItsCaptures(t *testing.T) {
@@ -70,11 +69,36 @@ func TestDifferingAnswerKeepsItsCaptures(t *testing.T) {
 	if report.ViolationCount != 1 {
 		t.Fatalf("ViolationCount is %d, expected 1", report.ViolationCount)
 	}
-	testutil.ExpectFailure(t, "11.5", func(t testing.TB) {
-		for _, name := range []string{workload.CaptureDirectory, workload.QueriesFile} {
-			if paths, _ := filepath.Glob(filepath.Join(config.Directory, "*", name)); len(paths) == 0 {
-				t.Errorf("the output directory lacks %s, so the difference cannot be reproduced", name)
-			}
+	for _, name := range []string{workload.CaptureDirectory, workload.QueriesFile, differingFile} {
+		if paths, _ := filepath.Glob(filepath.Join(config.Directory, "*", name)); len(paths) == 0 {
+			t.Errorf("the output directory lacks %s, so the difference cannot be reproduced", name)
 		}
-	})
+	}
+}
+
+func TestWholeCapturesSpanTheReplayAndEveryAnswerIsCompared(t *testing.T) {
+	config := simulateLoop(t)
+	const answer = "{}\n"
+	testutil.NoError(t, os.WriteFile(filepath.Join(config.Directory, "answers.jsonl"), []byte(answer), 0o600))
+	// In place of kilntrace, the script prints the queries file, whose lines differ from answer.
+	script := filepath.Join(t.TempDir(), "explain")
+	testutil.NoError(t, os.WriteFile(script, []byte("#!/bin/sh\ncat \"$7\"\n"), 0o700))
+	due := config.ReplayStart.Add(2 * time.Minute)
+	samples := slices.Repeat([]*load.Sample{{Status: trace.Complete, Size: len(answer), Due: due, Query: trace.Query{Failures: true}}}, comparisonBatchSize/2)
+	report := &load.Report{Kinds: slices.Repeat([]load.KindReport{{Samples: samples}}, 3)}
+	testutil.NoError(t, compareWithWholeCaptures(t.Context(), testbed.Program(script), "site.model", config, report))
+	if report.ViolationCount != 3*len(samples) {
+		t.Fatalf("ViolationCount is %d, expected %d", report.ViolationCount, 3*len(samples))
+	}
+	paths, _ := filepath.Glob(filepath.Join(config.Directory, "*", workload.CaptureDirectory))
+	captures, err := capture.OpenDirectory(paths[0])
+	testutil.NoError(t, err)
+	defer captures.Close()
+	extents, err := captures.ReadExtents(t.Context(), captures.Hosts())
+	testutil.NoError(t, err)
+	for host, extent := range extents {
+		if extent.Start > config.ReplayStart.Add(time.Second).UnixNano() || extent.End < due.UnixNano() {
+			t.Errorf("the capture of %v covers %v, expected all time from %v to %v", host, extent, config.ReplayStart, due)
+		}
+	}
 }

@@ -86,7 +86,11 @@ func RunReplay(ctx context.Context, workspace *testbed.Workspace, config ReplayC
 		return nil, err
 	}
 	cluster.Close()
-	return report, CompareOffline(ctx, b.kilntrace, b.modelPath, queries, report)
+	err = compareWithWholeCaptures(ctx, b.kilntrace, b.modelPath, queries, report)
+	if report.Identical.Count < report.Identical.Total {
+		workspace.IsTemporary = false // the model and the collectors' data are evidence too
+	}
+	return report, err
 }
 
 // startSecureCluster creates credentials, starts the collectors and publishes the model.
