@@ -16,4 +16,5 @@ and the holder withholds one if its log has a later configuration.
 
 **Cost.** If the holder fails between a voter's stop and its start, that voter waits for it, as after a crash.
 
-**Left.** By reading, not reproduced: a holder that is forced out of the roster while it runs, and is cut off from the leader, does not see that change. It could still vouch for a restored disk.
+**A removed holder.** By reading, not reproduced on processes: a holder that is forced out of the roster and then cut off never sees the later configuration. While the stopped
+voter is down, its removal commits only through its own log, so any later change of the roster there, committed or not, ends the handover too (`TestHandoverEndsWithAChangeOfTheRoster`).

@@ -76,6 +76,17 @@ func TestHandoverHasOneHolder(t *testing.T) {
 
 // Other voters can give a process its floor without the holder, which then takes that process's successor for the next one.
 func TestHandoverEndsWithAChangeOfTheConfiguration(t *testing.T) {
+	checkHandoverEnds(t, func(holder *Catalog) { startReplica(t, holder.self.Address) })
+}
+
+func TestHandoverEndsWithAChangeOfTheRoster(t *testing.T) {
+	checkHandoverEnds(t, func(holder *Catalog) {
+		_, err := holder.Propose(t.Context(), Command{Remove: "b"})
+		testutil.NoError(t, err)
+	})
+}
+
+func checkHandoverEnds(t *testing.T, changeMembership func(holder *Catalog)) {
 	t.Parallel()
 	holder := startReplica(t)
 	floor := &voteFloor{holder.log.getTerm(), holder.log.getLastPosition()}
@@ -92,8 +103,8 @@ func TestHandoverEndsWithAChangeOfTheConfiguration(t *testing.T) {
 	if fetchHandover() == nil {
 		t.Error("a command has ended the handover")
 	}
-	startReplica(t, holder.self.Address)
+	changeMembership(holder)
 	if actual := fetchHandover(); actual != nil {
-		t.Errorf("the handover is %+v after another voter has joined, expected none", actual)
+		t.Errorf("the handover is %+v after a change of the membership, expected none", actual)
 	}
 }

@@ -84,10 +84,8 @@ func (c *Catalog) serveProbe(w http.ResponseWriter, r *http.Request) error {
 		c.addresses.addContacts(api.Member{Address: address})
 	}
 	result := c.describeLog()
-	if handedOver != nil {
-		if _, configured := c.log.findConfiguration(); !handedOver.Position.isBefore(configured) {
-			result.HandedOver = handedOver
-		}
+	if handedOver != nil && !c.hasMembershipChanged(handedOver.Position) {
+		result.HandedOver = handedOver
 	}
 	result.IsAdopted = parameters.Has("adopt") && c.acceptAdoption(r.Context(), parameters.Get("adopt"), parameters.Get("lost"))
 	if parameters.Has("confirm") && result.Floor != nil {

@@ -14,7 +14,8 @@ import (
 // One of three voters that stops in order hands its final floor to one other, so that its next process needs only that one.
 // Without the handover it needs both others, so no process gets a floor unless the holder is probed, directly or for a
 // confirmation. Each probe names the process, so a handover is given only to the first process that follows it.
-// That holds only for those three voters. So there is no handover in a cluster with a spare, and a later configuration ends it.
+// That holds only for those three voters. So there is no handover in a cluster with a spare, and a later configuration
+// or roster ends it.
 
 const (
 	handoverPath       = PathPrefix + "handover"
@@ -104,4 +105,12 @@ func (c *Catalog) sendHandover() {
 func isHandoverValid(voters []api.Member, ids ...string) bool {
 	return len(voters) == handoverVoterCount &&
 		!slices.ContainsFunc(ids, func(id string) bool { return !slices.ContainsFunc(voters, hasID(id)) })
+}
+
+// hasMembershipChanged reports whether an entry after position, committed or not, changes the voters or the roster. After a
+// change of the roster, the leader can take this replica's vote without reaching it.
+func (c *Catalog) hasMembershipChanged(position logPosition) bool {
+	_, configured := c.log.findConfiguration()
+	return position.isBefore(configured) ||
+		c.log.replayEntries(c.GetState(), c.log.getLastPosition().Index).Roster.Version > position.Index
 }

@@ -48,6 +48,15 @@ func TestUncoveredAndFinalSegmentsReadAsNotCaptured(t *testing.T) {
 		makeMissing(resumeTile+100, resumeTile+104, timeline.NotCaptured))
 }
 
+func TestFinalSegmentOfARestoredSpoolReleasesNoStoredTime(t *testing.T) {
+	f := startFixture(t, 5, collectortest.Options{})
+	epoch := makeLiveEpoch(1, 0)
+	f.uploadTiles(epoch, 0, 16)
+	f.uploadSegments(epoch,
+		encodeSegment(t, segment.Header{Host: "host", Epoch: 1, Range: makeRange(2, 4), Uncovered: true, Final: true}, nil))
+	f.checkWindow(makeRange(0, 16), makePackets(epoch, 0, 16))
+}
+
 func TestOneCopyIsNeverAcknowledged(t *testing.T) {
 	f := startFixture(t, 3, collectortest.Options{})
 	epoch := makeLiveEpoch(1, 0)

@@ -279,6 +279,26 @@ func TestIdleTimeGrowsOnACollectorThatStoresNothing(t *testing.T) {
 	}
 }
 
+func TestHoldCountsCopiesOfStoredTimeBeyondTheStatusWindow(t *testing.T) {
+	f := startFixture(t, 3, collectortest.Options{})
+	const laterTile = int(48 * time.Hour / time.Duration(timeline.TileLength))
+	f.uploadTiles(makeImportEpoch(1, 0, 8), 0, 8)
+	f.uploadTiles(makeImportEpoch(2, laterTile, laterTile+8), laterTile, laterTile+8)
+	f.waitForCopies(0, 8, 3)
+	f.waitForCopies(laterTile, laterTile+8, 3)
+	uncaptured := makeMissing(8, laterTile, timeline.NotCaptured)
+	f.checkHoldLacks(0, laterTile+8, uncaptured)
+	for _, node := range f.Nodes {
+		node.GetReplica().RequireFreeBytes(1 << 60) // so that repair has no target
+	}
+	for _, node := range f.Nodes[1:] {
+		requireSuccess(t, node.GetReplica().Seal())
+		requireSuccess(t, node.GetReplica().Delete(store.PartitionID(0)))
+	}
+	f.checkHoldLacks(0, laterTile+8, makeMissing(0, 8, timeline.Unavailable), uncaptured,
+		makeMissing(laterTile, laterTile+8, timeline.Unavailable))
+}
+
 func TestHoldBeyondTheStatusWindowStillCountsCopies(t *testing.T) {
 	f := startFixture(t, 3, collectortest.Options{})
 	f.uploadTiles(makeImportEpoch(1, 0, 8), 0, 8)

@@ -15,6 +15,7 @@ import (
 	"kilntrace/internal/cluster/collector/replica"
 	"kilntrace/internal/cluster/placement"
 	"kilntrace/internal/cluster/store"
+	"kilntrace/internal/engine/stitch"
 )
 
 // rangeClass separates the captured and the uncovered segments of an epoch.
@@ -161,11 +162,14 @@ const (
 	repairPollInterval = 500 * time.Millisecond
 	singleCopyDetail   = "only one collector with a working disk holds it, so the loss of that collector would lose it; " +
 		"see kilntrace status"
+	// countTimeout is the time after which ListMissing begins no further scan of the indexes.
+	countTimeout    = 3 * time.Second
+	uncountedDetail = "it is held, but the range is too long to count its copies; check it with kilntrace status"
 )
 
 // ListMissing returns the time in window of which the cluster has no packets of the given hosts, or only one copy,
-// except what running agents are about to deliver. If the stored time in window exceeds the limit of a status window,
-// it reads no index, and lists only what the catalog and the watermarks show.
+// except what running agents are about to deliver. Stored time whose copies it could not count within countTimeout is
+// stitch.NotSearched.
 func (r *Reporter) ListMissing(ctx context.Context, state *catalog.State, names []string,
 	window timeline.Range) []timeline.Missing {
 	hasOneCopy := func(missing timeline.Missing) bool { return missing.Detail == singleCopyDetail }
@@ -180,19 +184,15 @@ func (r *Reporter) ListMissing(ctx context.Context, state *catalog.State, names 
 func (r *Reporter) findMissing(ctx context.Context, state *catalog.State, names []string,
 	window timeline.Range) (missing []timeline.Missing) {
 	hosts := r.gatherHostProgress(ctx, state, names)
-	var storedWindow timeline.Range
+	stored, countedEnd := r.countCopies(ctx, state, hosts, window)
+	uncounted := timeline.Range{Start: countedEnd, End: window.End}
+	stored.assumeCopies(state, hosts, uncounted)
 	for _, host := range hosts {
-		for _, uploaded := range host.listUploaded(state, window) {
-			storedWindow = storedWindow.Hull(uploaded.Range)
+		for _, span := range host.listUploaded(state, uncounted) {
+			missing = append(missing, timeline.Missing{
+				Host: host.name, Range: span.Range, Reason: stitch.NotSearched, Detail: uncountedDetail,
+			})
 		}
-	}
-	var stored inventory
-	if api.MeasureRange(storedWindow) > getWindowLimit(len(state.Hosts)) {
-		stored = assumeInventory(state, hosts, window)
-	} else {
-		stored = r.collectInventory(ctx, state, storedWindow)
-	}
-	for _, host := range hosts {
 		pending := host.listPending()
 		for _, part := range stored.describeCoverage(state, host, window) {
 			absent := timeline.Missing{Host: host.name, Reason: timeline.Reason(part.State)}
@@ -225,17 +225,51 @@ func (h hostProgress) listUploaded(state *catalog.State, window timeline.Range) 
 	return uploaded
 }
 
-// assumeInventory returns an inventory with enough copies of all the time that hosts have uploaded in window.
-func assumeInventory(state *catalog.State, hosts []hostProgress, window timeline.Range) inventory {
-	assumed := inventory{ranges: map[rangeClass][]timeline.Range{}}
+// countCopies collects the inventory of the time that hosts have uploaded in window, one status window at a time. It
+// returns the time up to which it came within countTimeout.
+func (r *Reporter) countCopies(ctx context.Context, state *catalog.State, hosts []hostProgress,
+	window timeline.Range) (stored inventory, countedEnd int64) {
+	var remaining []timeline.Range
+	for _, host := range hosts {
+		for _, uploaded := range host.listUploaded(state, window) {
+			remaining = append(remaining, uploaded.Range)
+		}
+	}
+	stored = inventory{ranges: map[rangeClass][]timeline.Range{}, unreliable: map[rangeClass][]timeline.Range{}}
+	limit, deadline := int64(getWindowLimit(len(state.Hosts))), time.Now().Add(countTimeout)
+	for remaining = timeline.MergeRanges(remaining); len(remaining) > 0; {
+		start := remaining[0].Start
+		if time.Now().After(deadline) {
+			return stored, start
+		}
+		part := timeline.Range{Start: start, End: start + min(limit, remaining[len(remaining)-1].End-start)}
+		next := r.collectInventory(ctx, state, part)
+		appendClipped(stored.ranges, next.ranges, part)
+		appendClipped(stored.unreliable, next.unreliable, part)
+		stored.silentCount = max(stored.silentCount, next.silentCount)
+		remaining = timeline.SubtractRanges(remaining, []timeline.Range{part})
+	}
+	return stored, window.End
+}
+
+// appendClipped adds the parts of source that lie in window to target, so that a segment in two windows counts once.
+func appendClipped(target, source map[rangeClass][]timeline.Range, window timeline.Range) {
+	for class, ranges := range source {
+		for _, span := range ranges {
+			target[class] = append(target[class], span.Intersect(window))
+		}
+	}
+}
+
+// assumeCopies adds enough copies of all the time that hosts have uploaded in window.
+func (v inventory) assumeCopies(state *catalog.State, hosts []hostProgress, window timeline.Range) {
 	for _, host := range hosts {
 		for _, span := range host.listUploaded(state, window) {
 			class := rangeClass{EpochKey: store.EpochKey{Host: store.HashHost(host.name), Epoch: span.Epoch}}
-			assumed.ranges[class] = append(assumed.ranges[class],
+			v.ranges[class] = append(v.ranges[class],
 				slices.Repeat([]timeline.Range{span.Range}, placement.AcknowledgeCount)...)
 		}
 	}
-	return assumed
 }
 
 // listPending returns the time that running agents may still deliver: each only that of its own epoch.
