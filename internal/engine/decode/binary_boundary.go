@@ -1,7 +1,10 @@
 package decode
 
 import (
+	"math"
+
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/packets/packet"
 )
 
 // The opaque bytes of a message may hold valid headers, so a header alone does not show a message boundary. The sizes of
@@ -14,12 +17,19 @@ const (
 	minFullSegmentSize = 512
 )
 
+// writeTileCount consecutive tiles with payload in which every write ends with a message count as an anchor.
+const writeTileCount = 4
+
 // tileFraming is what the segments of one direction in one tile show about message boundaries.
 type tileFraming struct {
 	size int // of the payloads
 	// hasAnchor says that one message fills its segments exactly, or that messages end with a segment that is not full.
-	hasAnchor      bool
-	endsAtBoundary bool
+	hasAnchor bool
+	// hasWholeWrites says that messages end with a segment that may end a write, and that only longer segments end
+	// within a message.
+	hasWholeWrites   bool
+	startsWithHeader bool
+	endsAtBoundary   bool
 }
 
 // findFramingStart returns the offset of the nearest tile with an anchor, or else of the earliest one that can hold the
@@ -35,14 +45,19 @@ func (b *binaryCodec) findFramingStart(c *connectionDecoder, direction Direction
 	c.isSearching = true
 	defer func() { c.isSearching = false }()
 	start, isAtBoundary = -1, true
-	size := 0
+	size, wholeWriteCount := 0, 0
+	isAligned := true // no message crosses from one of the surveyed tiles into the next
 	for offset := first; offset >= first+1-timeline.CountTiles(c.getMaxMessageDuration()); offset-- {
 		if connection := c.getConnection(offset); len(connection.Segments[direction]) > 0 {
 			if framing := b.surveyTile(c, connection, direction); framing.size > 0 {
-				isNearest := size == 0
 				start, size = offset, size+framing.size
-				isAtBoundary = isNearest && framing.endsAtBoundary && (framing.hasAnchor || c.isOpenedAt(offset))
-				if framing.hasAnchor || size >= b.getMaxSize() {
+				if wholeWriteCount++; !framing.hasWholeWrites {
+					wholeWriteCount = 0
+				}
+				isAnchored := framing.hasAnchor || wholeWriteCount == writeTileCount
+				isAtBoundary = isAligned && framing.endsAtBoundary && (isAnchored || framing.startsWithHeader)
+				isAligned = isAtBoundary && framing.startsWithHeader
+				if isAnchored || size >= b.getMaxSize() {
 					break
 				}
 			}
@@ -66,6 +81,8 @@ func (b *binaryCodec) surveyTile(c *connectionDecoder, connection *Connection, d
 	var next, longest uint32 // the sequence number after the previous segment, and the greatest length so far
 	remaining := 0           // of the open message
 	isFramed, isAligned, hasFailed := false, false, false
+	// The least lengths of the segments that end with a message and may end a write, and of those that end within one.
+	minWriteEnd, minUnaligned := uint32(math.MaxUint32), uint32(math.MaxUint32)
 	for i := range segments {
 		segment := &segments[i]
 		if segment.Length == 0 || framing.size > 0 && Subtract(segment.GetEnd(), next) <= 0 {
@@ -78,6 +95,7 @@ func (b *binaryCodec) surveyTile(c *connectionDecoder, connection *Connection, d
 		if !isFramed {
 			remaining = 0
 		}
+		isFirst := framing.size == 0
 		framing.size, next, longest = framing.size+int(segment.Length), segment.GetEnd(), max(longest, segment.Length)
 		position := remaining
 		for position < len(payload) {
@@ -88,11 +106,18 @@ func (b *binaryCodec) surveyTile(c *connectionDecoder, connection *Connection, d
 			isAligned, position = position == 0, position+size
 		}
 		wasFramed := isFramed || position > remaining
+		framing.startsWithHeader = framing.startsWithHeader || isFirst && wasFramed
 		isFramed, remaining = position >= int(segment.Length), position-int(segment.Length)
 		hasFailed = hasFailed || wasFramed && !isFramed
 		isShort := segment.Length < maxTinySegmentSize || segment.Length < min(longest, minFullSegmentSize)
 		framing.hasAnchor = framing.hasAnchor || isFramed && remaining == 0 && (isAligned || isShort)
+		if !isFramed || remaining != 0 {
+			minUnaligned = min(minUnaligned, segment.Length)
+		} else if segment.Flags&packet.PSH != 0 || segment.Length < max(longest, minFullSegmentSize) {
+			minWriteEnd = min(minWriteEnd, segment.Length)
+		}
 	}
+	framing.hasWholeWrites = minWriteEnd < minUnaligned && !hasFailed
 	framing.endsAtBoundary = isFramed && remaining == 0 && !hasFailed
 	return framing
 }

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"math"
 	"regexp"
+	"slices"
 	"strconv"
+	"strings"
 )
 
 // MaxHTTPHeadSize is the size limit of an HTTP start line with its header fields, in bytes.
@@ -122,7 +124,8 @@ func (h *bodyHeaders) addLine(line []byte) {
 var (
 	httpVersion = []byte("HTTP/1.")
 	// A request that follows no framed message is recognized only by a standard method.
-	standardMethod = regexp.MustCompile(`(GET|HEAD|POST|PUT|PATCH|DELETE|OPTIONS|TRACE|CONNECT) `)
+	standardMethods = []string{"GET", "HEAD", "POST", "PUT", "PATCH", "DELETE", "OPTIONS", "TRACE", "CONNECT"}
+	standardMethod  = regexp.MustCompile("(" + strings.Join(standardMethods, "|") + ") ")
 )
 
 // cutLine returns the first line of data without its terminator, and the size with it, which is 0 if data
@@ -322,6 +325,24 @@ func findStatusLine(line []byte) int {
 	}
 }
 
+// findRequestStart returns the first position at which a request can start, given m, whose start no earlier message
+// proves. Its line may begin with the end of a body whose header the tap lacks.
+func (m *httpMessage) findRequestStart(s *stream) int {
+	line, _ := cutLine(s.getBytes(m.start))
+	isStandard, hasWhitespace := slices.Contains(standardMethods, string(m.method)), bytes.ContainsAny(m.target, lineWhitespace)
+	if isStandard && !hasWhitespace {
+		return m.start
+	}
+	for _, match := range slices.Backward(standardMethod.FindAllIndex(line, -1)) {
+		start := m.start + match[0]
+		if index := s.findPiece(start); match[0] > 0 && new(httpMessage).parseRequestLine(line[match[0]:]) &&
+			(hasWhitespace || s.pieces[index].start == start && s.followsOtherDirection(index)) {
+			return start
+		}
+	}
+	return m.start
+}
+
 // mayStartFraming reports whether the first message of a stream that may start within a body can be at position.
 func (o *framingOptions) mayStartFraming(s *stream, position int, isRequest bool) bool {
 	index := s.findPiece(position)
@@ -336,8 +357,12 @@ func (o *framingOptions) mayStartFraming(s *stream, position int, isRequest bool
 // a message of reverse. It considers only the first bytes that the sender wrote after it had received anything new.
 func (m *httpMessage) endAtNextTurn(s, reverse *stream) {
 	isRequest := m.status == 0
-	if m.end == m.headEnd || m.isChunked || !isRequest && !m.isDelimitedByClose {
+	if m.end == m.headEnd || m.isChunked {
 		return
+	}
+	if !isRequest && !m.isDelimitedByClose &&
+		(m.end == s.pieces[len(s.pieces)-1].end || new(httpMessage).parseStartLine(s.getBytes(m.end), false) > 0) {
+		return // the stream confirms the length
 	}
 	acknowledged := s.getAcknowledged(m.start, reverse)
 	for _, next := range s.pieces[s.findPiece(m.headEnd):] {
@@ -379,6 +404,12 @@ func frameHTTP(messages []httpMessage, s *stream, isRequest bool, options *frami
 		} else if !isMessage {
 			position += findHTTPStart(s.getBytes(position), isRequest)
 			continue
+		}
+		if last := len(messages) - 1; isRequest && (last < 0 || !messages[last].hasEnd || messages[last].end != position) {
+			if start := message.findRequestStart(s); start > position {
+				position = start
+				continue
+			}
 		}
 		var request *httpMessage
 		if !isRequest {

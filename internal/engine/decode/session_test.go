@@ -43,7 +43,7 @@ func (s *session) buildSegment(direction Direction, flags packet.Flags, payload 
 	header := &layers.TCP{
 		SrcPort: layers.TCPPort(s.ports[direction]), DstPort: layers.TCPPort(s.ports[direction.Reverse()]), Seq: s.next[direction],
 		SYN: flags&packet.SYN != 0, FIN: flags&packet.FIN != 0, RST: flags&packet.RST != 0, ACK: flags&packet.ACK != 0,
-		Window: s.window,
+		PSH: flags&packet.PSH != 0, Window: s.window,
 	}
 	if header.ACK {
 		header.Ack = s.next[direction.Reverse()]

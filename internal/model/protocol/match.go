@@ -46,10 +46,7 @@ func (m *RequestMatcher) MatchRequest(p *Protocol, method []byte, target string)
 	}
 	m.segments = m.segments[:0]
 	for segment := range strings.SplitSeq(path, "/") {
-		if decoded, err := url.PathUnescape(segment); err == nil {
-			segment = decoded
-		}
-		m.segments = append(m.segments, segment)
+		m.segments = append(m.segments, unescapeSegment(segment))
 	}
 	for i := range p.Messages {
 		message := &p.Messages[i]
@@ -62,6 +59,14 @@ func (m *RequestMatcher) MatchRequest(p *Protocol, method []byte, target string)
 	}
 	m.Fields = m.Fields[:0]
 	return nil
+}
+
+// unescapeSegment percent-decodes a path segment, unless it has a malformed escape.
+func unescapeSegment(segment string) string {
+	if decoded, err := url.PathUnescape(segment); err == nil {
+		return decoded
+	}
+	return segment
 }
 
 // matchPath reports whether m.segments match the path of message, and adds the values of its parameters.
@@ -81,7 +86,7 @@ func (m *RequestMatcher) matchPath(message *Message) bool {
 			return true
 		case isParameter && segments[0] != "":
 			m.addField(message, name, segments[0])
-		case expected != segments[0]:
+		case expected != segments[0] && unescapeSegment(expected) != segments[0]:
 			return false
 		}
 		segments = segments[1:]

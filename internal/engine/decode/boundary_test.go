@@ -1,0 +1,137 @@
+package decode
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/model/protocol"
+	"kilntrace/internal/model/wire"
+	"kilntrace/internal/packets/packet"
+)
+
+func TestCoalescedMessagesNeedNoLongHistory(t *testing.T) {
+	for _, bodySize := range []int{90, 600} {
+		tap := newServerTap(t, streamPort)
+		s := tap.newSession(0, 1, 2)
+		for number := range 100 {
+			s.advanceTime(250 * millisecond)
+			body := make([]byte, bodySize)
+			s.sendSegment(toServer, packet.PSH|packet.ACK, string(encodeReport(2*number, body))+string(encodeReport(2*number+1, body)))
+			s.sendSegment(toClient, packet.ACK, "")
+		}
+		windows := map[timeline.Tile]packet.Frames{}
+		var last timeline.Tile
+		for _, frame := range tap.frames {
+			last = timeline.TileAt(frame.Time)
+			windows[last] = append(windows[last], frame)
+		}
+		earliest := last
+		result := tap.decoder.DecodeTile(tap.host, last, func(tile timeline.Tile) *Packets {
+			earliest = min(earliest, tile)
+			return tap.parseFrames(windows[tile])
+		})
+		if len(result.Events) != 2 || last-earliest > unfilteredTileCount || len(result.ContextFlows) > 0 {
+			t.Errorf("body size %d: %d messages from %d earlier tiles, expected 2 from at most %d without reassembly",
+				bodySize, len(result.Events), last-earliest, unfilteredTileCount)
+		}
+	}
+}
+
+func TestRequestAfterABodyWithoutItsHeadIsDecoded(t *testing.T) {
+	for _, body := range []string{`{"name": "OUTPUT 4"}`, "ROUTE 7 LOCKED", "ABC"} {
+		tap := newServerTap(t, httpPort)
+		s := tap.newSession(0, 1, 2)
+		s.openConnection()
+		s.isHidden = true
+		s.sendPayload(toServer, fmt.Sprintf("POST /1 HTTP/1.1\r\nContent-Length: %d\r\n\r\n", len(body)))
+		s.isHidden = false
+		s.sendPayload(toServer, body)
+		s.sendReply(1)
+		start := uint64(s.next[toServer])
+		s.sendCall(2)
+		s.sendReply(2)
+		if events := tap.decodeAll().Events; len(events) != 3 || events[1].ID.Sequence != start || events[2].CallID != events[1].CallID {
+			t.Errorf("body %q: events %+v lack the answered request at sequence number %d", body, events, start)
+		}
+	}
+}
+
+func TestExcessiveContentLengthHidesNoLaterResponse(t *testing.T) {
+	checkGridIndependence(t, httpPort, 10, func(s *session, random *rand.Rand) []string {
+		s.sendCall(1)
+		s.sendPayload(toClient, "HTTP/1.1 200 OK\r\nItem: 1\r\nContent-Length: 9000\r\n\r\nok")
+		for number := 2; number <= 3; number++ {
+			s.advanceTime(chooseDuration(random, 0, 400, 3000))
+			s.sendCall(number)
+			s.advanceTime(chooseDuration(random, 0, 400))
+			s.sendReply(number)
+		}
+		s.closeConnection(Direction(random.IntN(2)))
+		return []string{"1", "1 answered by 1", "2", "2 answered by 2", "3", "3 answered by 3"}
+	})
+}
+
+func TestPathLiteralMayBePercentEncoded(t *testing.T) {
+	for _, path := range []string{"/main%20line", "/main line"} {
+		described := protocol.Protocol{Codec: protocol.HTTP1, Messages: []protocol.Message{{Kind: wire.KindCall, Path: path}}}
+		if message, _ := described.MatchRequest("GET", "/main%20line"); message == nil {
+			t.Errorf("path %q does not match its request", path)
+		}
+	}
+}
+
+func TestResponseWithASlowHeaderIsAReply(t *testing.T) {
+	tap := newServerTap(t, httpPort)
+	s := tap.newSession(0, 1, 2)
+	s.openConnection()
+	s.sendCall(1)
+	response := string(encodeResponse(1))
+	s.sendPayload(toClient, response[:5])
+	s.advanceTime(17 * time.Second)
+	s.sendPayload(toClient, response[5:])
+	actual := describeExchanges(tap.decodeAll())
+	testutil.ExpectFailure(t, "6.4", func(t testing.TB) {
+		if actual != "call:reply" {
+			t.Errorf("result is %q, expected an answered call", actual)
+		}
+	})
+}
+
+func TestClientMayUseAPortThatItsHostLists(t *testing.T) {
+	tap := newServerTap(t, httpPort)
+	tap.host = 1
+	s := tap.newSession(0, 1, 2)
+	s.ports[toServer] = httpPort
+	s.openConnection()
+	s.sendCall(1)
+	s.sendReply(1)
+	actual := describeExchanges(tap.decodeAll())
+	testutil.ExpectFailure(t, "listed-client-port", func(t testing.TB) {
+		if actual != "call:reply" {
+			t.Errorf("result is %q, expected an answered call", actual)
+		}
+	})
+}
+
+func TestFailureWithoutItsOpaqueEndIsAFailure(t *testing.T) {
+	tap := newServerTap(t, streamPort)
+	s := tap.newSession(0, 1, 2)
+	s.openConnection()
+	jammed := string(encodeReport(1, []byte{2: 5 << 4, 1999: 0}))
+	s.sendPayload(toServer, jammed[:1400])
+	s.isHidden = true
+	s.sendPayload(toServer, jammed[1400:])
+	s.isHidden = false
+	s.closeConnection(toServer)
+	events := tap.decodeAll().Events
+	testutil.ExpectFailure(t, "lost-tail", func(t testing.TB) {
+		if !slices.ContainsFunc(events, func(event wire.Event) bool { return event.Failure }) {
+			t.Errorf("events %+v have no failure", events)
+		}
+	})
+}

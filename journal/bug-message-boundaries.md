@@ -1,0 +1,28 @@
+# Message boundaries after coalescing, loss and a wrong length
+
+**Found by** independent testers (models) of the fixes of part 6, and by reading the code. The tests are in `boundary_test.go`.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| With two binary messages a segment, a 10 s query on one connection took 0.31 to 0.72 s instead of 0.04 s (one run each). | No segment was an anchor, so each tile reassembled 40 s. | Four tiles whose writes end with a message are an anchor, and tiles that no message crosses are not reassembled. It takes 0.04 s again. |
+| A GET after a POST whose head every tap missed had no type. | The end of the body passed for the start of its request line. | Where no message proves the start, a later standard method wins if the target has whitespace, or if it starts a segment after a response. |
+| An excessive `Content-Length` covered later responses. | Only requests ended at the next turn. | Responses do too, unless the stream ends or has a status line at the stated length. |
+| `%20` in a literal of `path` matched no request. | Only the request was decoded. | The literal is decoded too. |
+
+**Cost.** A long binary message whose writes end with embedded messages in four consecutive tiles yields those messages. A pipelined response whose body
+pauses exactly before an embedded status line, at the next request, can end there.
+
+**The property test.** `grid_test.go` takes its truth from what it sent, but had no coalescing, retransmission or loss of single segments. `transport_test.go` adds those for
+`binary` and `http1`; RaSTA has no such test. It is expected to fail for HTTP with loss (`partial-head`): a response can pair with the wrong request, or be absent.
+
+## Trials on generated captures
+
+| Input | Result |
+|---|---|
+| A request split after its first byte, of which one tap misses a part | Observed, with a gap. If each tap misses another part, or both miss the second, it is a gap. |
+| Both taps miss the first byte | A call of type `unknown` without a gap, as in 170a731 (`partial-head`). Rejecting the rest of a standard method removed the call and gave no gap, so that was undone. A hole of one byte passes for a FIN. |
+| A binary failure reply without its end | Selected by `--failures` if one tap has it. If neither has, it is not: a lost message has no type (`lost-tail`, open, no fix tried). |
+| A lost SYN-ACK | Right with an ordinary client port. |
+| A client port that a component of the client's host lists | The exchange is absent, also with the SYN-ACK (`listed-client-port`, open, no fix tried). The SYN should decide the roles. |
+| A start line or a response header in two tiles | One reply, with pauses of 0.3 and 2 s. With 17 s the call is `unanswered` in a complete answer (6.4, open, no fix tried). |
+| ICMP time exceeded for a SYN | `connection_timeout`, as documented. |
