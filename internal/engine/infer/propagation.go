@@ -160,7 +160,7 @@ func (r *replayer) isRetry(call, later int) bool {
 }
 
 // changesRequest reports whether the later of two calls asks for something else in the field of binding: another key,
-// or another of a few constants. An attempt counter, a doubled timeout and a field with arbitrary values, such as a time, may differ.
+// or another of a few constants. A parameter of the attempt and a field with arbitrary values, such as a time, may differ.
 func (r *replayer) changesRequest(call, later int, binding *program.Binding) bool {
 	first, second := r.steps[call].Event, r.steps[later].Event
 	var before, after uint64
@@ -179,10 +179,37 @@ func (r *replayer) changesRequest(call, later int, binding *program.Binding) boo
 	default:
 		before, after = first.Fields[binding.Field].Number, second.Fields[binding.Field].Number
 	}
-	const minBackoffValue = 10 // smaller values are more often constants than durations
-	isCounter := (after == before+1 || after+1 == before || after == 2*before && before >= minBackoffValue) &&
-		r.library.Model.Types[r.details[later].instruction.Type].Fields[binding.Field].ValueNames == nil
-	return binding.Source != 0 && !isCounter
+	return binding.Source != 0 && !r.isAttemptParameter(call, later, binding.Field, before, after)
+}
+
+// isAttemptParameter reports whether field, whose constant changes from before in call to after in later, describes the
+// attempt, like a counter or a timeout, and not the request. A value with a name is a request. So is one that first attempts
+// also have, if the repetition always has it. One that only repetitions have is a parameter if the activation then reports
+// success. If neither shows, it is a parameter if it counts or doubles.
+func (r *replayer) isAttemptParameter(call, later, field int, before, after uint64) bool {
+	const (
+		minBackoffValue = 10   // smaller values are more often constants than durations
+		minRequestShare = 0.05 // a lower share of the first attempts may be misaligned repetitions
+	)
+	first, repetition := r.details[call].instruction, r.details[later].instruction
+	if r.library.Model.Types[repetition.Type].Fields[field].ValueNames != nil {
+		return false
+	}
+	isFirstAttemptValue := first == repetition || slices.ContainsFunc(first.Bindings, func(binding program.Binding) bool {
+		return binding.Field == field && r.library.ValueDistributions[binding.Source].Shares[after] >= minRequestShare
+	})
+	if _, isConstant := r.library.FindConstant(repetition, field); isFirstAttemptValue && isConstant && first != repetition {
+		return false
+	}
+	return !isFirstAttemptValue && r.reportsSuccessAfter(later) ||
+		after == before+1 || after+1 == before || after == 2*before && before >= minBackoffValue
+}
+
+// reportsSuccessAfter reports whether the activation that sent the step at index later replies, and sends no failure.
+func (r *replayer) reportsSuccessAfter(index int) bool {
+	activation := r.steps[index].Parent
+	return r.details[activation].reply > index &&
+		!slices.ContainsFunc(r.steps[index:], func(step Step) bool { return step.Parent == activation && step.Failure })
 }
 
 // listReceivedFailures returns the failures that can have caused a failure step, the earliest first.

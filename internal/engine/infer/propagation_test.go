@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/engine/infer/program/programtest"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/wire"
@@ -139,7 +138,22 @@ func TestRepetitionWithALongerTimeoutFieldIsARetry(t *testing.T) {
 		}
 	}
 	checkRetry(t, 200)
-	testutil.ExpectFailure(t, "7.3", func(tb testing.TB) { checkRetry(tb, 150) })
+	checkRetry(t, 150)
+	checkRetry(t, 30)
+}
+
+// First attempts ask for 1, 2 or 4. After a failure the handler always asks for 1.
+func TestFallbackToAValueOfFirstAttemptsIsNoRetry(t *testing.T) {
+	first, second := newMoveStep("First", 900, 100), newMoveStep("Second", 100, 0)
+	first.Fields = []model.Binding{{Field: "route", Values: map[uint64]int{1: 300, 2: 300, 4: 400}}}
+	second.Fields = []model.Binding{{Field: "route", Values: map[uint64]int{1: 100}}}
+	first.Cases = []model.Case{{When: "Blocked", Steps: []model.Step{second}}}
+	for firstValue, isRetry := range map[uint64]bool{1: true, 2: false, 4: false} {
+		run := solveMoves(t, []model.Step{first}, granted, moveCall{firstValue, blocked}, moveCall{1, moved})
+		if run.Steps[2].Recovered != isRetry {
+			t.Errorf("with the first value %d, recovered is %v, expected %v", firstValue, run.Steps[2].Recovered, isRetry)
+		}
+	}
 }
 
 func TestOnlyTheSameRequestWithoutALaterFailureIsARetry(t *testing.T) {

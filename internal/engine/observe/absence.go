@@ -30,13 +30,26 @@ func (o *Observer) ExplainAbsence(
 			missing = append(missing, skewed)
 		} else if cause := r.diagnoseAbsentFlow(peer, flow, outbound, tile); cause != "" {
 			missing = append(missing, o.convertCauses(host, tile, cause)...)
-		} else if verdict == skewUntested && !timeline.HasTransient(absent) {
+		} else if verdict == skewUntested && !timeline.HasTransient(absent) && (outbound || !r.isRejectedAt(peer, flow.Reverse(), instant)) {
 			skewed.Detail = untestedDetail
 			missing = append(missing, skewed)
 		}
 	}
 	r.removeUndecided(tile)
 	return append(missing, selectUnreadable(r.missing)...), r.err
+}
+
+// isRejectedAt reports whether the tap of sender holds an ICMP error for its datagram of flow at instant. That explains
+// the absence at the receiver with any skew.
+func (r *reader) isRejectedAt(sender deployment.HostIndex, flow wire.Flow, instant int64) bool {
+	for tile := timeline.TileAt(instant); tile <= timeline.TileAt(instant+burstRadius) && flow.Transport != wire.TCP; tile++ {
+		for _, exchange := range r.readExchanges([]ExchangeRequest{{Host: sender, Peer: r.host, Tile: tile}}) {
+			if isRejected(exchange.FindConnection(flow), instant) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 const untestedDetail = "its tap lacks a peer's message, and has no packet in common with that peer by which to compare their clocks"

@@ -51,6 +51,8 @@ const (
 	maxCounterStep = 8
 	// minFlowChangeCount is the number of changes of flow between successive calls that can show a common counter.
 	minFlowChangeCount = 4
+	// sparseSampleCount is the number of calls by which the counter of a pool with little traffic is classified.
+	sparseSampleCount = 32
 )
 
 // hasSharedIDs is callSeries.hasSharedID for calls.
@@ -83,6 +85,18 @@ func hasCommonCounter(calls []*wire.Event, bits int) bool {
 		}
 	}
 	return changeCount >= minFlowChangeCount && 4*adjacentCount >= 3*changeCount && !hasSharedIDs(calls)
+}
+
+// areIDsInOrder reports whether each of calls has a higher id than the one before it, or is a retry of that call with its id.
+func areIDsInOrder(calls []*wire.Event, bits int) bool {
+	for i := 1; i < len(calls); i++ {
+		previous, call := calls[i-1], calls[i]
+		step := subtractIDs(call.CallID, previous.CallID, bits)
+		if step < 0 || step == 0 && (previous.Type != call.Type || !slices.Equal(previous.Fields, call.Fields)) {
+			return false
+		}
+	}
+	return true
 }
 
 // addFlow appends flow to flows unless they contain it.

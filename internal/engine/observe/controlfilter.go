@@ -112,7 +112,7 @@ func (r *reader) diagnoseAbsentHandshakes(tile timeline.Tile) string {
 	}
 	var startTimes []int64
 	for _, next := range closed {
-		if len(closed) >= minAbsentAcknowledgementCount && r.isNewConnection(next.connection, next.tile) {
+		if len(closed) >= minAbsentAcknowledgementCount && mayFollowHandshake(next.connection) && r.isNewConnection(next.connection, next.tile) {
 			startTimes = append(startTimes, measureConnection(next.connection).Start)
 		}
 		if countSeparateLosses(startTimes) >= minAbsentAcknowledgementCount {
@@ -128,6 +128,17 @@ func hasFlags(connection *decode.Connection, flags packet.Flags) bool {
 }
 
 func hasFIN(connection decode.Connection) bool { return hasFlags(&connection, packet.FIN) }
+
+// mayFollowHandshake reports whether connection can start right after a SYN-ACK that a filter has dropped. A filter that keeps
+// its other empty acknowledgements also keeps the last one of the handshake, whereas an idle connection resumes with payload.
+func mayFollowHandshake(connection *decode.Connection) bool {
+	isEmptyAcknowledgement := func(segment decode.Segment) bool {
+		return segment.Length == 0 && segment.Flags&(packet.FIN|packet.RST) == 0
+	}
+	return isEmptyAcknowledgement(*connection.FindFirstSegment()) ||
+		!slices.ContainsFunc(connection.Segments[decode.Inbound], isEmptyAcknowledgement) &&
+			!slices.ContainsFunc(connection.Segments[decode.Outbound], isEmptyAcknowledgement)
+}
 
 // isNewConnection reports whether connection, which is of tile, has payload in both directions, and no packet in the covered
 // time before tile, which must last newConnectionLookback and is searched up to maxPoolIdleTime.

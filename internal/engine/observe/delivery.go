@@ -55,9 +55,7 @@ func (p *peerTap) isHeldElsewhere(absent absentSegment, tile, radius timeline.Ti
 // host at localTime, can have done so. TCP needs an acknowledgement, at either tap, before the next transmission.
 func (p *peerTap) isDelivered(sent absentSegment, tile timeline.Tile, localTime int64) bool {
 	if sent.connection.Flow.Transport != wire.TCP {
-		return !slices.ContainsFunc(sent.connection.Rejections, func(rejection decode.Rejection) bool {
-			return rejection.Direction == decode.Outbound && rejection.Time >= sent.Time && rejection.Time < sent.Time+burstRadius
-		})
+		return !isRejected(sent.connection, sent.Time)
 	}
 	if sent.Length == 0 {
 		return p.isControlDelivered(sent, localTime)
@@ -80,6 +78,13 @@ func (p *peerTap) isDelivered(sent absentSegment, tile timeline.Tile, localTime 
 	}
 	isAcknowledged, isDecided := findOutcome(sent.Segment, p.readExchange(tile+1).FindConnection(sent.connection.Flow))
 	return isAcknowledged || !isDecided && isAnswered
+}
+
+// isRejected reports whether an ICMP error follows the datagram that connection sent at sendTime.
+func isRejected(connection *decode.Connection, sendTime int64) bool {
+	return slices.ContainsFunc(connection.Rejections, func(rejection decode.Rejection) bool {
+		return rejection.Direction == decode.Outbound && rejection.Time >= sendTime && rejection.Time < sendTime+burstRadius
+	})
 }
 
 // isControlDelivered is isDelivered for a SYN, FIN or RST without a payload. Nothing acknowledges an RST, but a host

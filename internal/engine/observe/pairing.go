@@ -198,6 +198,7 @@ func (s *callSearch) acceptsSibling() bool {
 }
 
 // hasCommonCounter reports whether the connections of the pool use one counter of call ids in the tiles around s.sibling.
+// If those have too few calls to show it, the earlier calls within MaxActivation decide.
 func (s *callSearch) hasCommonCounter() bool {
 	center, calls := timeline.TileAt(s.sibling.Time), []*wire.Event(nil)
 	for tile := center - 1; tile <= center+1; tile++ {
@@ -209,7 +210,23 @@ func (s *callSearch) hasCommonCounter() bool {
 			calls = append(calls, series.calls...)
 		}
 	}
-	return hasCommonCounter(calls, s.getIDBits())
+	if hasCommonCounter(calls, s.getIDBits()) {
+		return true
+	}
+	if len(calls) >= sparseSampleCount || !areIDsInOrder(calls, s.getIDBits()) {
+		return false
+	}
+	first := center - timeline.Tile(timeline.CountTiles(s.model.Parameters.MaxActivation))
+	for tile := center - 2; tile >= first && len(calls) < sparseSampleCount && !s.isUncovered(tile+1); tile-- {
+		decoded := s.readMessages(tile)
+		if s.err != nil {
+			return false
+		}
+		if series := decoded.getCallSeries()[s.key.getSeriesKey()]; series != nil {
+			calls = slices.Concat(series.calls, calls)
+		}
+	}
+	return areIDsInOrder(calls, s.getIDBits()) && hasCommonCounter(calls, s.getIDBits())
 }
 
 // hasOrphanIn reports whether a reply with the key and without a call in its tile lies in span.
@@ -267,8 +284,11 @@ func (s *callSearch) isOpenedAfter(time int64) bool {
 // Most slow calls then need no search for a loss.
 func (s *callSearch) findRecentCall(skipCount int) *wire.Event {
 	for distance := 2; distance <= timeline.CountTiles(lostCallLookback) && s.idBits >= 32 && skipCount == 0; distance++ {
-		earlier := s.readMessages(s.tile - timeline.Tile(distance))
-		if open := s.listOpenCalls(earlier); len(open) > 0 {
+		tile := s.tile - timeline.Tile(distance)
+		earlier := s.readMessages(tile)
+		if open := s.listOpenCalls(earlier); s.isSiblingLatestUse(tile, open) {
+			return s.sibling
+		} else if len(open) > 0 {
 			return open[len(open)-1]
 		}
 		skipCount = s.countCompetitors(earlier)

@@ -276,12 +276,12 @@ func isUndescribed(event *wire.Event) bool {
 // counterSampleCount is the number of predecessors by which continuesOwnCounter classifies a message.
 const counterSampleCount = 4
 
-// continuesOwnCounter reports whether the undescribed messages of the same flow and size before message count up to its id, and
-// most of them have the id of no open call. The size stands for the type, which an event does not keep.
+// continuesOwnCounter reports whether the undescribed messages of the same flow and size before message reach its id in equal
+// steps, which may be 0, and most of them have the id of no open call. The size stands for the type, which an event does not keep.
 func (r *reader) continuesOwnCounter(message *wire.Event) bool {
 	bits, last := r.getCallIDBits(message.ID.Flow), timeline.TileAt(message.Time)
 	var pending []callKey // of the predecessors for which no earlier call or reply has been found
-	sampleCount, unsolicitedCount := 0, 0
+	sampleCount, unsolicitedCount, idStep := 0, 0, int64(0)
 	for tile := last; tile >= last-timeline.Tile(timeline.CountTiles(r.model.Parameters.MaxActivation)); tile-- {
 		events := r.readMessages(tile).Events
 		for i := len(events) - 1; i >= 0; i-- {
@@ -293,7 +293,9 @@ func (r *reader) continuesOwnCounter(message *wire.Event) bool {
 					unsolicitedCount += convertBool(event.Kind == wire.KindReply)
 				}
 			case sampleCount < counterSampleCount && isUndescribed(event) && event.ID.Flow == message.ID.Flow && event.Size == message.Size:
-				if sampleCount++; subtractIDs(message.CallID, event.CallID, bits) != int64(sampleCount) {
+				if sampleCount++; sampleCount == 1 {
+					idStep = subtractIDs(message.CallID, event.CallID, bits)
+				} else if subtractIDs(message.CallID, event.CallID+uint64(int64(sampleCount)*idStep), bits) != 0 {
 					return false
 				}
 				pending = append(pending, newCallKey(event, event.To, event.From))

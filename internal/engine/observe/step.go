@@ -148,7 +148,8 @@ func (r *reader) diagnoseOverlay(tile timeline.Tile) string {
 const maxResendDelay = int64(16 * time.Second)
 
 // hasLateNewDatagrams reports whether the datagrams of flow around tile fall back minSeparateLosses times without those
-// that repeat one of an earlier tile.
+// that repeat one of an earlier tile, or that precede every datagram of the searched time. The period before a step
+// continues those, so only a repetition of an older datagram precedes them, unless the sequence numbers can have wrapped.
 func (r *reader) hasLateNewDatagrams(flow wire.Flow, tile timeline.Tile) bool {
 	var sent []decode.Segment
 	var payloads []string // of sent
@@ -158,10 +159,14 @@ func (r *reader) hasLateNewDatagrams(flow wire.Flow, tile timeline.Tile) bool {
 		}
 	}
 	first := tile - timeline.Tile(timeline.CountTiles(max(maxResendDelay, r.model.Parameters.MaxActivation)))
+	var earlierSequences []uint32
+	usedSpace, oldestTile := uint64(0), tile // of earlierSequences
 	for earlier := tile - 2; earlier >= first && !r.isUncovered(earlier); earlier-- {
 		part, isSentEarlier := r.readPackets(earlier).FindConnection(flow), map[string]bool{}
 		for _, datagram := range part.Segments[decode.Outbound] {
 			isSentEarlier[string(part.GetPayload(&datagram))] = true
+			earlierSequences = append(earlierSequences, datagram.Sequence)
+			usedSpace, oldestTile = usedSpace+uint64(part.SequenceUnit), earlier
 		}
 		keptCount := 0
 		for index, payload := range payloads {
@@ -175,7 +180,13 @@ func (r *reader) hasLateNewDatagrams(flow wire.Flow, tile timeline.Tile) bool {
 			return false
 		}
 	}
-	return true
+	const maxUsedSpace = 1 << 30 // a quarter of the sequence numbers
+	if usedSpace < maxUsedSpace && oldestTile < first+(tile-first)/2 {
+		sent = slices.DeleteFunc(sent, func(datagram decode.Segment) bool {
+			return !slices.ContainsFunc(earlierSequences, func(earlier uint32) bool { return decode.Subtract(earlier, datagram.Sequence) <= 0 })
+		})
+	}
+	return countLateSegments(sent, flow.Transport) >= minSeparateLosses
 }
 
 // countLateSegments returns how often sent, one flow in time order, falls back behind a segment whose time is over

@@ -174,3 +174,52 @@ func TestUDPPeerThatNoDatagramHasReachedIsNoSkew(t *testing.T) {
 	answer := site.Explain(55*second, 56*second, trace.Query{})
 	testutil.ExpectFailure(t, "5.5", func(t testing.TB) { checkStatus(t, answer, "complete") })
 }
+
+func TestDatagramWithAnICMPErrorIsNoSkew(t *testing.T) {
+	site, _, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
+	for train := range 10 {
+		at := time.Duration(50+train) * second
+		inner.Send(at, Client, Message{Type: "GetTrain", CallID: train, Train: train}, SenderTap)
+		inner.Reject(at + millisecond)
+	}
+	checkAnswer(t, site.Explain(55*second, 56*second, trace.Query{}), "complete; GetTrain 5 unanswered not_delivered network_loss@app-2")
+}
+
+// After one datagram a second for 50 s, a burst of new ones alternates with repetitions of the first four, or with the
+// period before a backward step.
+func TestDatagramsResentAfterTheLongestActivationAreNoClockStep(t *testing.T) {
+	for isStep, expected := range map[bool]string{false: "complete", true: "partial not_understood"} {
+		site, _, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
+		lagging, firstTrain := new(*inner), 0
+		for train := range 50 {
+			inner.Send(time.Duration(10+train)*second, Client, Message{Type: "Alarm", Train: train}, BothTaps)
+		}
+		if isStep {
+			lagging, firstTrain = inner, 50
+		}
+		for index := range 4 {
+			lagging.Send(time.Duration(60150+40*index)*millisecond, Client, Message{Type: "Alarm", Train: firstTrain + index}, BothTaps)
+		}
+		for index := range 10 {
+			inner.Send(time.Duration(60000+40*index)*millisecond, Client, Message{Type: "Alarm", Train: 60 + index}, BothTaps)
+		}
+		checkStatus(t, site.Explain(60*second, 61*second, trace.Query{}), expected)
+	}
+}
+
+// The sender starts again with the same port, sequence numbers and payloads. A network that copies its datagrams gives the
+// receiver the same packets.
+func TestDatagramsOfARestartedSenderAreNoCopies(t *testing.T) {
+	checkRestart := func(t testing.TB, delay time.Duration) {
+		site, _, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
+		for _, start := range []time.Duration{50 * second, 50*second + delay} {
+			restarted := *inner
+			for train := range 3 {
+				restarted.Send(start+time.Duration(train)*2*millisecond, Client, Message{Type: "Alarm", Train: train}, BothTaps)
+			}
+		}
+		checkAnswer(t, site.Explain(49*second, 56*second, trace.Query{}), "complete"+strings.Repeat("; Alarm 0; Alarm 1; Alarm 2", 2))
+	}
+	checkRestart(t, 1500*millisecond)
+	testutil.ExpectFailure(t, "udp-restart", func(t testing.TB) { checkRestart(t, 400*millisecond) })
+}

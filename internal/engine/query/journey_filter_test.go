@@ -74,13 +74,16 @@ func TestFilterThatHidesHandshakesIsNamed(t *testing.T) {
 		"none":         func([]byte) bool { return true },
 		"no SYN":       func(data []byte) bool { return packet.Flags(data[flagsOffset])&(packet.SYN|packet.RST) == 0 },
 		"payload only": func(data []byte) bool { return len(data) > payloadOffset },
+		"no SYN or empty ACK": func(data []byte) bool {
+			return len(data) > payloadOffset || packet.Flags(data[flagsOffset])&packet.FIN != 0
+		},
 	} {
 		site, outer, inner := newJourneySite(t, HTTP, 2*millisecond)
 		for _, journey := range listJourneys(200, 100*millisecond, 2*millisecond) {
 			if journey.Train == 120 {
 				inner = site.Connect(journey.Time-millisecond, Timetable)
 			}
-			if name == "no SYN" {
+			if strings.HasPrefix(name, "no SYN") {
 				outer.SendControl(journey.Time-90*millisecond, Client, packet.FIN|packet.ACK)
 				outer = site.Connect(journey.Time-millisecond, Gateway)
 			}
@@ -194,6 +197,5 @@ func explainDrainedPool(t *testing.T, idleTime time.Duration) *trace.Answer {
 
 func TestIdleConnectionsOfAPoolAreNoFilter(t *testing.T) {
 	checkStatus(t, explainDrainedPool(t, 30*second), "complete")
-	answer := explainDrainedPool(t, 180*second)
-	testutil.ExpectFailure(t, "5.7", func(t testing.TB) { checkStatus(t, answer, "complete") })
+	checkStatus(t, explainDrainedPool(t, 180*second), "complete")
 }

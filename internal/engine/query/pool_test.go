@@ -23,7 +23,7 @@ type poolTraffic struct {
 
 func checkPoolPairing(t testing.TB, traffic poolTraffic) {
 	const callCount = 700
-	site, random := NewSite(t, BinaryTCP, traffic.interval/4, 100*second), rand.New(rand.NewPCG(1, 1))
+	site, random := NewSite(t, BinaryTCP, traffic.interval/4, max(100*second, 20*second+(callCount+100)*traffic.interval)), rand.New(rand.NewPCG(1, 1))
 	if traffic.isNarrow {
 		site.Model.Protocol.Protocols[0].Header.CallID = protocol.HeaderField{Offset: 11, Size: 1}
 	}
@@ -70,9 +70,29 @@ func TestRepliesOnAnyConnectionOfAPoolKeepTheirCalls(t *testing.T) {
 }
 
 func TestPoolRepliesKeepTheirCallsWithRetriesAtALowRate(t *testing.T) {
-	testutil.ExpectFailure(t, "pool-retry", func(t testing.TB) {
+	for _, interval := range []time.Duration{210 * millisecond, 330 * millisecond, 1100 * millisecond} {
+		checkPoolPairing(t, poolTraffic{start: 5 * second, interval: interval, retryPeriod: 13})
+	}
+	testutil.ExpectFailure(t, "pool-retry", func(t testing.TB) { // both exchanges can lie in one tile
 		checkPoolPairing(t, poolTraffic{start: 5 * second, interval: 100 * millisecond, retryPeriod: 13})
 	})
+}
+
+// Each connection polls one train with its own counter, and the calls overlap. The second connection always gets a failure.
+func TestSparsePollsWithSeparateCountersKeepTheirReplies(t *testing.T) {
+	for _, idLead := range []int{0, 1, -1, 3} {
+		site, expected := NewSite(t, BinaryTCP, 600*millisecond, 100*second), "complete"
+		pool := []*Connection{site.Connect(45*second, Timetable), site.Connect(45*second, Timetable)}
+		for id := 5; id < 30; id++ {
+			at := time.Duration(45+id) * second
+			pool[0].Send(at, Client, Message{Type: "GetTrain", CallID: id, Train: 1}, BothTaps)
+			pool[1].Send(at+300*millisecond, Client, Message{Type: "GetTrain", CallID: id + idLead, Train: 1}, BothTaps)
+			pool[0].Send(at+600*millisecond, Server, Message{Type: "Ok", CallID: id}, BothTaps)
+			pool[1].Send(at+900*millisecond, Server, Message{Type: "ServerError", CallID: id + idLead}, BothTaps)
+			expected += "; GetTrain 1 (Ok); GetTrain 1 (ServerError)"
+		}
+		checkAnswer(t, site.Explain(49*second, 76*second, trace.Query{}), expected)
+	}
 }
 
 // The callee sends an undescribed message every 100 ms, whose ids pass that of the unanswered call 30.
@@ -91,4 +111,36 @@ func TestUndescribedHeartbeatHidesNoUnansweredCall(t *testing.T) {
 		}
 		checkAnswer(t, explainWithDeltas(t, site, 49950*millisecond, 51*second, failures), expected)
 	}
+}
+
+// The ids of the heartbeat are constant, or pass that of the call 300 in steps other than 1.
+func TestUndescribedHeartbeatWithAnyIDStepIsNoReply(t *testing.T) {
+	runWithCodecs(t, []Codec{BinaryTCP, BinaryUDP}, func(t *testing.T, codec Codec) {
+		for _, idStep := range []int{0, 2, -1} {
+			for replyType, expected := range map[string]string{"": "complete; GetTrain 1 unanswered", "Ok": "complete; GetTrain 1 (Ok)"} {
+				site, _, inner := newJourneySite(t, codec, 2*millisecond)
+				for index := range 80 {
+					at := 47*second + time.Duration(index)*100*millisecond
+					inner.Send(at, Server, Message{Type: "Undescribed", CallID: 300 + (index-50)*idStep}, BothTaps)
+					if index != 30 {
+						continue
+					}
+					inner.Send(at+10*millisecond, Client, Message{Type: "GetTrain", CallID: 300, Train: 1}, BothTaps)
+					if replyType != "" {
+						inner.Send(at+12*millisecond, Server, Message{Type: replyType, CallID: 300}, BothTaps)
+					}
+				}
+				checkAnswer(t, explainWithDeltas(t, site, 50*second, 51*second, trace.Query{Type: "GetTrain"}), expected)
+			}
+		}
+	})
+}
+
+func TestUndescribedRepliesToCallsWithOneIDAreNoHeartbeat(t *testing.T) {
+	site, _, inner := newJourneySite(t, BinaryTCP, 2*millisecond)
+	for at := 46 * second; at <= 55*second; at += second {
+		inner.Send(at, Client, Message{Type: "GetTrain", CallID: 7, Train: 1}, BothTaps)
+		inner.Send(at+2*millisecond, Server, Message{Type: "Undescribed", CallID: 7}, BothTaps)
+	}
+	checkAnswer(t, site.Explain(55*second, 56*second, failures), "partial not_understood")
 }
