@@ -16,7 +16,8 @@ shows that a witness which has not flushed is named.
 
 **A mistake in the fix**, found by an independent tester (a model) of the change: five pooled connections that were idle for 12 s and then closed passed for new ones without
 a SYN, so an unfiltered tap was `not_understood`. A connection's earlier packets are now searched for 128 s (`TestIdleConnectionsOfAPoolAreNoFilter`). Connections that were
-idle for longer, or since before the capture, still give that partial answer (an expected failure in that test).
+idle for longer, or since before the capture, still gave that partial answer. A filter for SYN keeps the handshake's last acknowledgement, whereas an idle connection resumes with
+payload, so a connection that has empty acknowledgements now counts as new only if it starts with one. That filter goes unnoticed if every client sends its request in that acknowledgement.
 
 **Cost.** A query about an idle component depends on up to 8 more hosts. A host whose steady traffic stops with a connection open makes a live answer
 partial for 10 s, or 55 s if all its frames stop.

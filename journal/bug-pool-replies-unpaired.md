@@ -12,6 +12,9 @@
 
 **Cost.** Only a reply with an open call of its id on a sibling does more work. It may read one more tile on either side of that call.
 
-**Left.** A common counter needs four changes of connection within one to three tiles. Below that rate, if a call is answered on a sibling and then
-repeated with its id, a reply can still take the call of its own connection, and the other call is `unanswered`.
-`TestPoolRepliesKeepTheirCallsWithRetriesAtALowRate` shows it. Equal fields alone cannot decide: separately numbered connections that poll have them too.
+**At a low rate** three tiles hold too few calls to show a common counter. The last 32 calls within the longest activation then decide, if their ids are in order.
+The shortcut for wide ids (`findRecentCall`) also ignored a later use of the id. `TestPoolRepliesKeepTheirCallsWithRetriesAtALowRate` failed before, and
+`TestSparsePollsWithSeparateCountersKeepTheirReplies` guards separately numbered connections.
+
+**Left.** If a call, its reply on a sibling, its repetition and a reply on the first connection all lie in one tile with under four changes of connection, that reply takes the first call,
+and the repetition is `unanswered` (an expected failure in that test). The pairing within a tile reads no other tile. Equal fields alone cannot decide: separately numbered connections that poll have them too.

@@ -30,3 +30,8 @@ not built: it saves at most that 23%, and near 2.1 s the two ends would disagree
 - Open: a UDP peer that no datagram has reached, and that shares no packet with any tap for 512 s or since the captures began, is `clock_skew` instead of a `network_loss` gap
   (`TestUDPPeerThatNoDatagramHasReachedIsNoSkew`, an expected failure). A peer that receives them all, with a clock that is off by more than the searched time, gives the same
   packets in that time, so the answer stays partial.
+  An ICMP error in the sender's tap tells the two apart, and now gives a complete answer (`TestDatagramWithAnICMPErrorIsNoSkew`).
+
+Datagrams that were resent after the longest activation still passed for a step. The period before a step continues the flow's earlier numbers, so datagrams that precede all of
+those are now left out too (`TestDatagramsResentAfterTheLongestActivationAreNoClockStep`). That needs a flow which used under a quarter of its sequence numbers in that time, and sent in
+its first half. Otherwise the answer stays partial.

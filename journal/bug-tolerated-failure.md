@@ -44,5 +44,14 @@ the constants of their steps. A repetition to another receiver is still a retry.
 A fail-safe value that is the previous one plus or minus 1, has no name, and is followed by no failure gives the same packets as an attempt counter, and counts as a retry.
 
 **A mistake in the fix**, found by an independent tester (a model) of the change: a retry whose `attempts_left` fell from 2 to 1 was no retry. A countdown is now a counter too
-(a row of `TestOnlyTheSameRequestWithoutALaterFailureIsARetry`). So is a value of 10 or more that doubles, like a timeout. A retry that changes a constant in another way has the packets of a fail-safe command,
-and is still no retry (`TestRepetitionWithALongerTimeoutFieldIsARetry`, in part an expected failure).
+(a row of `TestOnlyTheSameRequestWithoutALaterFailureIsARetry`). So is a value of 10 or more that doubles, like a timeout.
+
+A retry that changed a constant in another way was then still no retry, and a fail-safe value that differed by 1 was one. `isAttemptParameter` now asks the profile first:
+
+| evidence | verdict | test |
+|---|---|---|
+| The repetition always has one value, which at least 5% of the first attempts also have | Another request | `TestFallbackToAValueOfFirstAttemptsIsNoRetry` |
+| Only repetitions have the value, and the activation then replies with success | A retry | `TestRepetitionWithALongerTimeoutFieldIsARetry` |
+
+Both tests failed before. Without either, the arithmetic still decides. A handler without a reply that sends 2 and then 1, where no first attempt has 1, gives the same packets and
+profile for a countdown and for a fail-safe command. So does a handler that reports success after an unnamed fail-safe value. Names for the values in protocol.yaml decide both.

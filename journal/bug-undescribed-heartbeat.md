@@ -13,4 +13,8 @@
 **Cost.** For a call without a reply and such a message, up to `MaxActivation` of earlier packets are decoded.
 
 **Left.** The answer stays `partial` if the preceding ids belong to open calls too, since the messages may then be their replies. It also does for a
-heartbeat whose id is constant or has another step, or if the captures start too late to show that no call was open.
+heartbeat with random ids, or if the captures start too late to show that no call was open.
+
+**Constant ids.** A heartbeat whose id was constant, or had another step than 1, still made the answer partial. Any equal step now counts
+(`TestUndescribedHeartbeatWithAnyIDStepIsNoReply`; `TestUndescribedRepliesToCallsWithOneIDAreNoHeartbeat` guards real replies). Traffic in which every call is answered was complete
+with such a heartbeat, on TCP and UDP, at periods from 10 ms to 1 s.
