@@ -69,10 +69,22 @@ func listQueriesNear(random *rand.Rand, span, captured timeline.Range) (queries 
 	return queries
 }
 
+// addHostQueries returns queries and, for each one for failures, the same query for one of hosts.
+func addHostQueries(queries []trace.Query, hosts []string) []trace.Query {
+	for _, request := range queries {
+		if request.Failures {
+			request.Host = hosts[len(queries)%len(hosts)]
+			queries = append(queries, request)
+		}
+	}
+	return queries
+}
+
 // The whole captures give the expected answers, so the test finds each dependency that an answer does not name.
 func TestRemovedRangeIsNamedOrIrrelevant(t *testing.T) {
 	for name, length := range map[string]time.Duration{
 		"loss": 16 * time.Second, "long-activations": 38 * time.Second, "storm": 12 * time.Second, "controller-death": 12 * time.Second,
+		"retries": 12 * time.Second, "aborts": 12 * time.Second,
 	} {
 		w := workloadtest.Simulate(t, scenario.Options{Scenario: name, HostCount: 6, HostRate: 200, Seed: 22, Duration: length, ProfileMessages: 10_000})
 		captured, whole := getSpan(t, w), w.NewEngine(t, w.Captures, query.Options{})
@@ -82,7 +94,7 @@ func TestRemovedRangeIsNamedOrIrrelevant(t *testing.T) {
 				for range *removalCount {
 					source := drawRemoval(random, w, captured, reason)
 					engine := w.NewEngine(t, source, query.Options{})
-					for _, request := range listQueriesNear(random, source.span, captured) {
+					for _, request := range addHostQueries(listQueriesNear(random, source.span, captured), w.Captures.Hosts()) {
 						expected, actual := workloadtest.Explain(t, whole, request), workloadtest.Explain(t, engine, request)
 						if slices.ContainsFunc(actual.Missing, source.isNamed) {
 							namedCount++
