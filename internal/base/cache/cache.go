@@ -130,6 +130,17 @@ func (c *Cache[Key, Value]) Remove(key Key) {
 	}
 }
 
+// RemoveFunc deletes the values whose keys satisfy isObsolete.
+func (c *Cache[Key, Value]) RemoveFunc(isObsolete func(Key) bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for key, cached := range c.entries {
+		if isObsolete(key) {
+			c.removeEntry(cached)
+		}
+	}
+}
+
 // evictOldest removes the oldest entry, or queues it again. Only an entry of the current period is queued again, so
 // the queue stays sorted by period. It requires the mutex.
 func (c *Cache[Key, Value]) evictOldest() {

@@ -36,7 +36,7 @@ func NewExplainHandler(explain ExplainFunc) http.Handler {
 
 // NewResponseHandler is NewExplainHandler for a function that may relay the answer of another collector.
 func NewResponseHandler(respond func(context.Context, trace.Query, string) (Response, error)) http.Handler {
-	return HandlerFunc(func(w http.ResponseWriter, r *http.Request) error {
+	return HoldAnswers(func(w http.ResponseWriter, r *http.Request) error {
 		var query trace.Query
 		if err := ReadJSON(w, r, MaxQuerySize, &query); err != nil {
 			return err

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/cluster/collector/collectortest"
 )
 
@@ -17,14 +16,12 @@ func TestErrorOfOversizedHeadersIsJSON(t *testing.T) {
 	requireSuccess(t, err)
 	request.Header.Set("Padding", strings.Repeat("a", 80<<10))
 	request.Close = true
-	testutil.ExpectFailure(t, "9.5", func(t testing.TB) {
-		response, err := http.DefaultClient.Do(request)
-		requireSuccess(t, err)
-		defer response.Body.Close()
-		body, err := io.ReadAll(response.Body)
-		var decoded struct{ Error string }
-		if response.StatusCode != http.StatusRequestHeaderFieldsTooLarge || json.Unmarshal(body, &decoded) != nil || decoded.Error == "" {
-			t.Errorf("status %d, body %q and error %v, expected status 431 with an error in JSON", response.StatusCode, body, err)
-		}
-	})
+	response, err := http.DefaultClient.Do(request)
+	requireSuccess(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	var decoded struct{ Error string }
+	if response.StatusCode != http.StatusRequestHeaderFieldsTooLarge || json.Unmarshal(body, &decoded) != nil || decoded.Error == "" {
+		t.Errorf("status %d, body %q and error %v, expected status 431 with an error in JSON", response.StatusCode, body, err)
+	}
 }

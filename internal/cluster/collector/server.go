@@ -21,13 +21,13 @@ const (
 
 func (n *Node) serveRequests(ctx context.Context) error {
 	server := &http.Server{
-		Handler:           api.GuardOrigin(n.mux),
+		Handler:           limitHeaders(api.GuardOrigin(n.mux)),
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       30 * time.Second,
-		WriteTimeout:      5 * time.Minute,
+		WriteTimeout:      api.SendTimeout,
 		IdleTimeout:       idleTimeout,
 		ConnState:         new(idleConnections).recordState,
-		MaxHeaderBytes:    64 << 10,
+		MaxHeaderBytes:    maxParsedHeaderSize,
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 4096},
 		ErrorLog:          slog.NewLogLogger(n.Logger().Handler(), slog.LevelDebug),
 	}

@@ -57,11 +57,9 @@ func TestUnsentAnswersCountAgainstTheStepLimit(t *testing.T) {
 			heldSteps += answerSteps
 		}
 	}
-	testutil.AllowFailure(t, "10.3", func(t testing.TB) { // on a loaded machine, queries are refused for their duration
-		if heldSteps > stepLimit {
-			t.Errorf("the unsent answers of %d clients hold %d steps, above the limit of %d", clientCount, heldSteps, stepLimit)
-		}
-	})
+	if heldSteps > stepLimit {
+		t.Errorf("the unsent answers of %d clients hold %d steps, above the limit of %d", clientCount, heldSteps, stepLimit)
+	}
 }
 
 func TestEvictedModelsAreReleased(t *testing.T) {
@@ -94,10 +92,8 @@ func TestEvictedModelsAreReleased(t *testing.T) {
 			reachableCount++
 		}
 	}
-	testutil.ExpectFailure(t, "10.3", func(t testing.TB) {
-		if reachableCount > modelCount {
-			t.Errorf("%d compiled models are reachable after %d queries, expected at most one for each of the %d published",
-				reachableCount, modelCount*roundCount, modelCount)
-		}
-	})
+	if reachableCount > modelCount {
+		t.Errorf("%d compiled models are reachable after %d queries, expected at most one for each of the %d published",
+			reachableCount, modelCount*roundCount, modelCount)
+	}
 }

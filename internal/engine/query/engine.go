@@ -33,6 +33,7 @@ type Options struct {
 
 // Engine answers queries under one model. It is safe for concurrent use.
 type Engine struct {
+	id        uint64 // unique among the engines of resources
 	model     *model.Model
 	version   string
 	hostNames []string
@@ -66,6 +67,7 @@ func NewEngine(interactionModel *model.Model, source capture.Source, options Opt
 		observer: observe.NewObserver(interactionModel), solver: solver, reproducibleReads: options.ReproducibleReads,
 		site: stitch.NewSite(interactionModel), checker: check.NewChecker(interactionModel.Deployment),
 	}
+	e.id = e.resources.registerEngine(e)
 	e.hostHistories = make([]atomic.Pointer[hostHistory], len(interactionModel.Deployment.Hosts))
 	e.getVariants = sync.OnceValue(e.computeVariants)
 	for _, host := range interactionModel.Deployment.Hosts {

@@ -68,7 +68,7 @@ func (l tileLoader) ReadExchanges(requests []observe.ExchangeRequest) ([]*decode
 
 func (e *Engine) getExchangeKey(request observe.ExchangeRequest) resultKey {
 	return resultKey{
-		engine: e, tile: request.Tile, host: request.Host, kind: exchangeResult, variant: int32(request.Peer),
+		engineID: e.id, tile: request.Tile, host: request.Host, kind: exchangeResult, variant: int32(request.Peer),
 	}
 }
 

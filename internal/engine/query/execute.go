@@ -128,6 +128,7 @@ func (s *Session) chargeWork(amount int64) {
 func (s *Session) buildAnswer(ctx context.Context, plan *Plan, selected selection, workers *spread) (*trace.Answer, error) {
 	steps := reservation{resources: s.engine.resources}
 	defer steps.releaseSteps()
+	steps.transferToHold(ctx) // frees those of an earlier attempt
 	site, checker := s.engine.site, s.engine.checker
 	if plan.Query.IsLocal && len(plan.hosts) == 1 {
 		site, checker = site.RestrictToTap(plan.hosts[0]), checker.RestrictToTap(plan.Query.Host)
@@ -163,5 +164,6 @@ func (s *Session) buildAnswer(ctx context.Context, plan *Plan, selected selectio
 	if err := s.runTask(ctx, func(context.Context) error { return checker.CheckAnswer(answer) }); err != nil {
 		return nil, err
 	}
+	steps.transferToHold(ctx)
 	return answer, nil
 }

@@ -30,10 +30,10 @@ const (
 
 // resultKey identifies a derived result. It has no padding, so a map hashes it in one step.
 type resultKey struct {
-	engine *Engine
-	tile   timeline.Tile
-	host   deployment.HostIndex
-	kind   resultKind
+	engineID uint64 // not a pointer, which would keep an unused engine in memory
+	tile     timeline.Tile
+	host     deployment.HostIndex
+	kind     resultKind
 	// variant is the observe.Stage of a stage, the Column of a record, or the peer of an exchange. It is 1
 	// for a solution that does not come from stored decisions.
 	variant int32
@@ -85,7 +85,7 @@ func (l tileLoader) ReadWindow(host deployment.HostIndex, tile timeline.Tile) (c
 
 func (l tileLoader) Memoize(key observe.Key,
 	compute func(observe.Store) (observe.Result, error)) (observe.Result, error) {
-	stageKey := resultKey{engine: l.engine, tile: key.Tile, host: key.Host, kind: stageResult, variant: int32(key.Stage), part: key.Part}
+	stageKey := resultKey{engineID: l.engine.id, tile: key.Tile, host: key.Host, kind: stageResult, variant: int32(key.Stage), part: key.Part}
 	value, err := l.loadResult(stageKey, func(inner tileLoader) (sized, error) {
 		if key.IsObservation() {
 			inner.window = inner.prefetchTile(key.Host, key.Tile)

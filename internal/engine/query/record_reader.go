@@ -27,13 +27,13 @@ func (e *Engine) getRecordName(key TileKey) string {
 
 // getTileKey returns the key of the record that holds only the tile of key.
 func (e *Engine) getTileKey(key TileKey) resultKey {
-	return resultKey{engine: e, tile: key.Tile, host: key.Host, kind: tileRecordResult, variant: int32(key.Column)}
+	return resultKey{engineID: e.id, tile: key.Tile, host: key.Host, kind: tileRecordResult, variant: int32(key.Column)}
 }
 
 // getSlotKey returns the key of the record that holds the whole slot of key.
 func (e *Engine) getSlotKey(key TileKey) resultKey {
 	return resultKey{
-		engine: e, tile: getFirstTile(key.Tile), host: key.Host, kind: slotRecordResult, variant: int32(key.Column),
+		engineID: e.id, tile: getFirstTile(key.Tile), host: key.Host, kind: slotRecordResult, variant: int32(key.Column),
 	}
 }
 

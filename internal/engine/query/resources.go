@@ -3,6 +3,7 @@ package query
 import (
 	"runtime"
 	"sync/atomic"
+	"weak"
 
 	"kilntrace/internal/base/cache"
 	"kilntrace/internal/base/schedule"
@@ -40,6 +41,7 @@ type Resources struct {
 	restored                   restoredQueue // of the finished queries
 	maxRestoredSize, maxSteps  int64
 	stepCount                  atomic.Int64
+	engineCount                atomic.Uint64
 }
 
 // NewResources returns Resources with a cache of cacheSize bytes, under which the queries in progress
@@ -53,6 +55,21 @@ func NewResources(cacheSize, maxSteps int64) *Resources {
 
 		maxRestoredSize: cacheSize / restoredShare, maxSteps: maxSteps,
 	}
+}
+
+// registerEngine returns the id of engine in the keys of the caches. Its results are removed once it is unreachable: no
+// other engine can use them, and they refer to parts of the compiled model that their sizes omit.
+func (r *Resources) registerEngine(engine *Engine) uint64 {
+	id := r.engineCount.Add(1)
+	runtime.AddCleanup(engine, func(pointer weak.Pointer[Resources]) {
+		if shared := pointer.Value(); shared != nil {
+			isObsolete := func(key resultKey) bool { return key.engineID == id }
+			shared.stages.RemoveFunc(isObsolete)
+			shared.solutions.RemoveFunc(isObsolete)
+			shared.records.RemoveFunc(isObsolete)
+		}
+	}, weak.Make(r))
+	return id
 }
 
 // ReleaseOldTiles ends a period, and drops the decoded and solved tiles that were added before the last periodCount.
@@ -98,7 +115,7 @@ func (r *reservation) addSteps(count int) error {
 	if r.resources.stepCount.Add(int64(count)) > r.resources.maxSteps &&
 		r.stepCount > min(smallQuerySteps, r.resources.maxSteps) {
 		r.releaseSteps() // at once, so that one refusal frees steps for the other queries
-		r.refusal = Refusef("the traces in progress exceed the limit of %d steps; narrow the window or add a filter",
+		r.refusal = Refusef("the traces in progress exceed the limit of %d steps, unsent answers included; narrow the window, add a filter or repeat the query later",
 			r.resources.maxSteps)
 	}
 	return r.refusal
@@ -109,6 +126,8 @@ func (r *reservation) addSteps(count int) error {
 const smallQuerySteps = 5000
 
 func (r *reservation) releaseSteps() {
-	r.resources.stepCount.Add(-r.stepCount)
-	r.stepCount = 0
+	if r.stepCount != 0 {
+		r.resources.stepCount.Add(-r.stepCount)
+		r.stepCount = 0
+	}
 }

@@ -19,7 +19,7 @@ type solvedTile struct {
 func (t *solvedTile) Size() int { return t.Solution.Size() + t.observation.Size() }
 
 func (r *hostReader) getSolutionKey(tile timeline.Tile) resultKey {
-	key := resultKey{engine: r.engine, tile: tile, host: r.host, kind: solutionResult}
+	key := resultKey{engineID: r.engine.id, tile: tile, host: r.host, kind: solutionResult}
 	if r.ignoresDecisions {
 		key.variant = 1
 	}

@@ -10,6 +10,7 @@ import (
 	"mime"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -32,15 +33,26 @@ const (
 	TracePath = "/api/v1/traces/{id}"
 )
 
-const searchTimeout = 9 * time.Second
+const (
+	searchTimeout = 9 * time.Second
+	// exportTimeout limits the building of one export on a collector. With the query and the wait for other exports,
+	// it stays below the minute for which api.Client awaits a response.
+	exportTimeout = 40 * time.Second
+	// maxExportCount limits the exports that are running or waiting.
+	maxExportCount = 16
+)
+
+var errExportTimeout = query.Refusef("the export did not finish within %s; use `kilntrace export`", exportTimeout)
 
 var errTimelineTimeout = query.Refusef("the timeline did not finish within %s; narrow the window", searchTimeout)
 
 type server struct {
-	node    search.Node
-	search  *search.Service
-	explain api.ExplainFunc
-	exports *semaphore.Weighted // an export holds its captures in memory, so one runs at a time
+	node        search.Node
+	search      *search.Service
+	explain     api.ExplainFunc
+	exports     *semaphore.Weighted // an export holds its captures in memory, so one runs at a time
+	exportCount atomic.Int32        // running or waiting
+	downloads   api.SendBudget
 }
 
 // RegisterRoutes passes each http.ServeMux pattern to handle.
@@ -50,8 +62,8 @@ func RegisterRoutes(handle func(pattern string, handler http.Handler), node sear
 	handle("GET "+SitePath, api.HandlerFunc(s.serveSite))
 	handle("GET "+RulesPath, api.HandlerFunc(s.serveRules))
 	handle("GET "+api.SearchPath, api.HandlerFunc(s.serveSearch))
-	handle("GET "+api.TimelinePath, api.HandlerFunc(s.serveTimeline))
-	handle("GET "+TracePath, api.HandlerFunc(s.serveTrace))
+	handle("GET "+api.TimelinePath, api.HoldAnswers(s.serveTimeline))
+	handle("GET "+TracePath, api.HoldAnswers(s.serveTrace))
 }
 
 // Site lists the names that filters accept, and the time that the captures span.
@@ -188,6 +200,11 @@ func (s *server) serveExport(w http.ResponseWriter, r *http.Request, query trace
 	if err != nil {
 		return err
 	}
+	release, err := s.downloads.ReserveBytes(len(file))
+	if err != nil {
+		return err
+	}
+	defer release()
 	w.Header().Set("Content-Type", format.ContentType)
 	w.Header().Set("Content-Disposition",
 		mime.FormatMediaType("attachment", map[string]string{"filename": "trace-" + query.Trace + format.Extensions[0]}))
@@ -197,14 +214,25 @@ func (s *server) serveExport(w http.ResponseWriter, r *http.Request, query trace
 
 // buildExport returns the whole file, so that an error never ends as a truncated download.
 func (s *server) buildExport(ctx context.Context, format export.Format, subject *export.Subject) ([]byte, error) {
+	defer s.exportCount.Add(-1)
+	if s.exportCount.Add(1) > maxExportCount {
+		return nil, api.Errorf(http.StatusServiceUnavailable, "%d other exports are running or waiting", maxExportCount)
+	}
 	waitCtx, cancel := context.WithTimeout(ctx, searchTimeout)
 	defer cancel()
 	if err := s.exports.Acquire(waitCtx, 1); err != nil {
 		return nil, api.Errorf(http.StatusServiceUnavailable, "other exports are running: %v", err)
 	}
 	defer s.exports.Release(1) // also after a panic, from which net/http recovers
+	if s.search.Cluster != nil {
+		ctx, cancel = context.WithTimeoutCause(ctx, exportTimeout, errExportTimeout)
+		defer cancel()
+	}
 	var file bytes.Buffer
 	err := format.Write(ctx, &file, subject)
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
 	if refusal, isRefusal := errors.AsType[*query.Refusal](err); isRefusal {
 		return nil, api.Errorf(http.StatusServiceUnavailable, "%v", refusal)
 	}

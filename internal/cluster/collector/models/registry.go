@@ -37,6 +37,7 @@ type Registry struct {
 	// statedVersions maps the published version of each model that was ever looked up by another version to its
 	// model.Model.ListVersions.
 	statedVersions sync.Map
+	downloads      api.SendBudget
 	publishMutex   sync.Mutex   // lets one publication at a time be parsed
 	publishCount   atomic.Int32 // of the publications in progress, each of which holds its body
 }

@@ -130,6 +130,11 @@ func (r *Registry) ServeModel(w http.ResponseWriter, request *http.Request) erro
 	if err != nil {
 		return err
 	}
+	release, err := r.downloads.ReserveBytes(published.Size)
+	if err != nil {
+		return err
+	}
+	defer release()
 	data, err := zstd.DecodeTo(nil, published.Compressed)
 	if err == nil {
 		api.WriteBytes(w, data)

@@ -208,6 +208,6 @@ func (v *visit) listCovered(ctx context.Context, host string, pending []api.Pend
 }
 
 func (v *visit) isResponsible(engine *query.Engine, host string, slot timeline.Slot) bool {
-	applicable, _ := v.cluster.FindEngine("", slot.Range().Start)
-	return applicable == engine && v.cluster.OwnsSlot(host, slot)
+	applicable, err := v.cluster.FindEngine("", slot.Range().Start)
+	return err == nil && applicable.ModelVersion() == engine.ModelVersion() && v.cluster.OwnsSlot(host, slot)
 }

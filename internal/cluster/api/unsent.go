@@ -1,0 +1,66 @@
+package api
+
+import (
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"kilntrace/internal/engine/query"
+)
+
+// This file bounds the memory of the responses that clients have yet to read.
+
+const (
+	// SendTimeout is how long a client may take to read a response.
+	SendTimeout = 5 * time.Minute
+	// overLimitSendTimeout replaces it for a small answer, which is never refused, while the step limit is exceeded.
+	overLimitSendTimeout = 2 * time.Second
+)
+
+// HoldAnswers keeps the steps of the answer that next computes reserved until next has sent its response.
+func HoldAnswers(next HandlerFunc) HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		ctx, hold := query.WithAnswerHold(r.Context())
+		defer hold.Release()
+		return next(&deadlineWriter{ResponseWriter: w, hold: hold}, r.WithContext(ctx))
+	}
+}
+
+// deadlineWriter sets the write deadline of a response at its first Write.
+type deadlineWriter struct {
+	http.ResponseWriter
+	hold        *query.AnswerHold
+	hasDeadline bool
+}
+
+func (w *deadlineWriter) Write(data []byte) (int, error) {
+	if !w.hasDeadline {
+		w.hasDeadline = true
+		timeout := SendTimeout
+		if w.hold.IsOverLimit() {
+			timeout = overLimitSendTimeout
+		}
+		// It fails only for a writer without a connection.
+		_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(timeout))
+	}
+	return w.ResponseWriter.Write(data)
+}
+
+// maxUnsentSize is the limit of a SendBudget, in bytes.
+const maxUnsentSize = 256 << 20
+
+// SendBudget bounds the total size of the response bodies of one route that are being sent. The zero value is ready
+// for concurrent use.
+type SendBudget struct{ size atomic.Int64 }
+
+// ReserveBytes returns an Error with status 503 if size and the other bodies exceed the limit together. A single body
+// may have any size.
+func (b *SendBudget) ReserveBytes(size int) (release func(), err error) {
+	release = func() { b.size.Add(-int64(size)) }
+	if total := b.size.Add(int64(size)); total > max(maxUnsentSize, int64(size)) {
+		release()
+		return nil, Errorf(http.StatusServiceUnavailable, "other clients are still downloading %d bytes; repeat the request later",
+			total-int64(size))
+	}
+	return release, nil
+}
