@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -52,11 +53,15 @@ func (e *execution) answerLocally(ctx context.Context) (response api.Response, e
 		}
 		return response, err
 	}
-	response.Answer, err = e.answerQuery(ctx)
-	if err == nil {
-		e.metrics.recordSteps(response.Answer)
+	ctx, refuse := context.WithCancelCause(ctx)
+	defer refuse(nil)
+	finishWatch := e.congestion.watchQuery(refuse)
+	defer func() { finishWatch(err) }()
+	if response.Answer, err = e.answerQuery(ctx); err != nil {
+		return api.Response{}, cmp.Or(context.Cause(ctx), err)
 	}
-	return response, err
+	e.metrics.recordSteps(response.Answer)
+	return response, nil
 }
 
 // answerQuery answers by a catalog and by watermarks that are provably current. The proof takes a round trip to the

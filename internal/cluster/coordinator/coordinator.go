@@ -85,6 +85,8 @@ type Coordinator struct {
 	// declinedAt is when a peer last declined a forwarded query.
 	declinedAt atomic.Pointer[time.Time]
 	slowdown   slowdown
+	congestion congestionLimiter
+	queryCount atomic.Int32 // in progress in runQuery
 	// latestPending is the latest result of Node.ListPending.
 	latestPending atomic.Pointer[pendingList]
 }
@@ -134,6 +136,8 @@ func (c *Coordinator) runQuery(ctx context.Context, request trace.Query, modelVe
 			c.node.Logger().Error("query failed", "query", request, "error", err)
 		}
 	}(time.Now())
+	c.queryCount.Add(1)
+	defer c.queryCount.Add(-1)
 	limited, cancel := c.limitQuery(ctx)
 	defer cancel()
 	e, err := c.newExecution(request, modelVersion)

@@ -146,20 +146,25 @@ func (e *execution) canRestart(ctx context.Context, restartCount int) bool {
 
 func (e *execution) runAttempt(ctx context.Context, session *query.Session) attempt {
 	started := attempt{session: session, version: e.getCoverageVersion(), holeCount: session.CountHoles()}
-	started.answer, started.err = e.executePlan(ctx, session)
+	var isModerate atomic.Bool
+	started.err = e.congestion.runLimited(ctx, isModerate.Load, func(ctx context.Context) (err error) {
+		started.answer, err = e.executePlan(ctx, session, &isModerate)
+		return err
+	})
 	return started
 }
 
-func (e *execution) executePlan(ctx context.Context, session *query.Session) (*trace.Answer, error) {
+// executePlan keeps isModerate equal to query.Cost.IsModerate of the latest known cost.
+func (e *execution) executePlan(ctx context.Context, session *query.Session, isModerate *atomic.Bool) (*trace.Answer, error) {
 	ticket := e.admission.newTicket(len(e.node.LiveMembers()))
 	defer ticket.release()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go watchPriority(ctx, session, ticket, cancel)
-	var isModerate atomic.Bool
 	pending, window := e.pending, e.plan.Window()
 	abandonTimer := e.slowdown.startTimer(ctx, func() time.Duration {
-		if !isModerate.Load() {
+		// The only query in progress has no other to share its results with, so waiting would only shorten its time.
+		if !isModerate.Load() || e.queryCount.Load() <= 1 && e.slowdown.isActive() {
 			return 0
 		}
 		return measureShortfall(pending, window)

@@ -47,25 +47,23 @@ func TestOverloadRefusesNoQueryAtItsTimeout(t *testing.T) {
 	}
 	readCost.Store(int64(queryCost) / readCount.Load())
 
-	testutil.AllowFailure(t, "10.5", func(t testing.TB) {
-		var timeoutCount atomic.Int64
-		var clients sync.WaitGroup
-		for index := range queryCount {
-			clients.Go(func() {
-				answer, err := c.Explain(t.Context(), newJourneyQuery(time.Duration(index+2)*windowInterval, time.Millisecond), "")
-				if err != nil {
-					t.Error(err)
-				} else if answer.Reason == errQueryTimeout.Error() {
-					timeoutCount.Add(1)
-				}
-			})
-			time.Sleep(arrivalInterval)
-		}
-		clients.Wait()
-		if count := timeoutCount.Load(); count > 0 {
-			t.Errorf("%d of %d queries were refused only after %v, expected an answer or an early refusal", count, queryCount, queryTimeout)
-		}
-	})
+	var timeoutCount atomic.Int64
+	var clients sync.WaitGroup
+	for index := range queryCount {
+		clients.Go(func() {
+			answer, err := c.Explain(t.Context(), newJourneyQuery(time.Duration(index+2)*windowInterval, time.Millisecond), "")
+			if err != nil {
+				t.Error(err)
+			} else if answer.Reason == errQueryTimeout.Error() {
+				timeoutCount.Add(1)
+			}
+		})
+		time.Sleep(arrivalInterval)
+	}
+	clients.Wait()
+	if count := timeoutCount.Load(); count > 0 {
+		t.Errorf("%d of %d queries were refused only after %v, expected an answer or an early refusal", count, queryCount, queryTimeout)
+	}
 }
 
 // TestFreshQueryThatFitsItsTimeoutIsAnswered has a watermark near the window, as under clock skew. An attempt takes
@@ -87,11 +85,9 @@ func TestFreshQueryThatFitsItsTimeoutIsAnswered(t *testing.T) {
 		},
 	})
 	publishModel(t, client, site.Model)
-	testutil.AllowFailure(t, "10.5", func(t testing.TB) {
-		answer, err := c.Explain(t.Context(), request, "")
-		testutil.NoError(t, err)
-		if answer.Status == trace.Refused {
-			t.Errorf("a query that needs %v is refused: %s", attemptCost, answer.Reason)
-		}
-	})
+	answer, err := c.Explain(t.Context(), request, "")
+	testutil.NoError(t, err)
+	if answer.Status == trace.Refused {
+		t.Errorf("a query that needs %v is refused: %s", attemptCost, answer.Reason)
+	}
 }
