@@ -56,6 +56,14 @@ func (n *FileNode) NewSession(context.Context, *model.Model) (*query.Session, er
 	return n.Engine.NewSession(query.SessionOptions{}), nil
 }
 
+// ListUncovered implements Node. It lists nothing unless Source is a query.CoverageLister.
+func (n *FileNode) ListUncovered(ctx context.Context, host string, span timeline.Range) ([]timeline.Missing, error) {
+	if lister, isLister := n.Source.(query.CoverageLister); isLister {
+		return lister.ListUncovered(ctx, host, span)
+	}
+	return nil, nil
+}
+
 // ListExpired implements Node. Files do not expire.
 func (n *FileNode) ListExpired(context.Context, string, timeline.Range) []timeline.Range { return nil }
 

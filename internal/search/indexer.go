@@ -143,7 +143,7 @@ func (s *Service) sweepIndex(ctx context.Context, retention time.Duration) {
 		s.Logger.Warn("cannot remove expired search index files", "error", err)
 	}
 	span := timeline.Range{Start: now.Add(-retention).UnixNano(), End: now.Add(-time.Minute).UnixNano()}
-	parts, _ := s.splitByModel("", span, listCapturedBlocks(s.node.GetExtents(ctx), span)) // without a model there is no index
+	parts, _ := s.splitByModel("", span, s.listCapturedBlocks(ctx, s.node.GetExtents(ctx), span)) // without a model there is no index
 	for _, part := range parts {
 		stored := part.locateBlocks(ctx, part.blocks)
 		for _, block := range part.blocks {

@@ -16,15 +16,31 @@ import (
 // listTimeout is how long a search waits for a collector's list of blocks, and then for the checks of their coverage.
 const listTimeout = 2 * time.Second
 
-// listCapturedBlocks returns, in order, the blocks in which span overlaps the extent of some host.
-func listCapturedBlocks(extents map[string]timeline.Range, span timeline.Range) []index.Block {
-	var blocks []index.Block
-	for _, extent := range timeline.MergeRanges(slices.Collect(maps.Values(extents))) {
-		extent = extent.Intersect(span)
-		if !extent.IsEmpty() {
-			for block := index.BlockAt(extent.Start); block.Range().Start < extent.End; block++ {
-				blocks = append(blocks, block)
+// minSkippedLength is the least time without a capture, within the extent of a host, that needs no block.
+const minSkippedLength = time.Minute
+
+// listCapturedBlocks returns, in order, the blocks in which span overlaps the captured time of some host.
+func (s *Service) listCapturedBlocks(ctx context.Context, extents map[string]timeline.Range, span timeline.Range) []index.Block {
+	var captured []timeline.Range
+	for host, extent := range extents {
+		if !extent.Overlaps(span) {
+			continue
+		}
+		// After an error the time counts as captured, and the build of its blocks reports the error.
+		uncovered, _ := s.node.ListUncovered(ctx, host, extent.Intersect(span))
+		var skipped []timeline.Range
+		for _, missing := range uncovered {
+			if (missing.Reason == timeline.NotCaptured || missing.Reason == timeline.Expired) &&
+				api.MeasureRange(missing.Range) >= minSkippedLength {
+				skipped = append(skipped, missing.Range)
 			}
+		}
+		captured = append(captured, timeline.SubtractRanges([]timeline.Range{extent.Intersect(span)}, skipped)...)
+	}
+	var blocks []index.Block
+	for _, part := range timeline.MergeRanges(captured) {
+		for block := index.BlockAt(part.Start); block.Range().Start < part.End; block++ {
+			blocks = append(blocks, block)
 		}
 	}
 	return slices.Compact(blocks)

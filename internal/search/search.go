@@ -38,7 +38,7 @@ func (s *Service) Search(ctx context.Context, request Request, progress func(don
 	if err != nil {
 		return nil, err
 	}
-	blocks := listCapturedBlocks(extents, scan.Span)
+	blocks := s.listCapturedBlocks(ctx, extents, scan.Span)
 	parts, err := s.splitByModel(request.ModelVersion, scan.Span, blocks)
 	if err != nil {
 		return nil, err

@@ -31,6 +31,7 @@ const (
 // Node is the captures and the models of a site: a collector, or a FileNode.
 type Node interface {
 	capture.Source
+	query.CoverageLister
 	FindModel(version string, at int64) (*model.Model, error)
 	// ListModels returns the published models, whose From are the only times at which FindModel changes.
 	ListModels() []api.ModelInfo

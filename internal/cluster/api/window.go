@@ -64,7 +64,7 @@ func (c *Client) ReadWindow(ctx context.Context, host string, span timeline.Rang
 	return window.Decode()
 }
 
-// UncoveredPath is the route that lists, from the catalog alone, the time of one host without a capture.
+// UncoveredPath is the route that lists, without reading packets, the time of one host without a capture.
 const UncoveredPath = "/api/v1/uncovered"
 
 // ListUncovered implements query.CoverageLister for the whole cluster. A collector of an earlier release lists nothing.

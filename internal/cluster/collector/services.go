@@ -95,10 +95,11 @@ func (n *Node) HoldsSegments(host string, span timeline.Range) bool {
 	return len(entries) > 0
 }
 
-// ListUncovered returns the time in span that no epoch of host owns or that has expired. It reads only the local
-// catalog.
-func (n *Node) ListUncovered(_ context.Context, host string, span timeline.Range) ([]timeline.Missing, error) {
-	return timeline.NormalizeMissing(n.cluster.GetState().ListUnreadable(host, span)), nil
+// ListUncovered returns the time in span that no epoch of host owns or that has expired, by the local catalog, and
+// the result of read.Reader.ListDowntime.
+func (n *Node) ListUncovered(ctx context.Context, host string, span timeline.Range) ([]timeline.Missing, error) {
+	state := n.cluster.GetState()
+	return timeline.NormalizeMissing(append(state.ListUnreadable(host, span), n.reader.ListDowntime(ctx, state, host, span)...)), nil
 }
 
 // ListPending is read.Reader.ListPending.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
+	"maps"
 	"math"
 	"math/bits"
 	"slices"
@@ -14,7 +16,7 @@ import (
 var allKeys = bucketRange{0, math.MaxUint64}.selectAllHosts()
 
 // Lookup returns the segments of host that overlap span, sorted by start. Its time is linear in
-// the length of span, which callers bound.
+// the stored time in span.
 func (s *Store) Lookup(host HostKey, span timeline.Range) ([]Entry, error) {
 	var entries []Entry
 	ranges := listBucketRanges(span)
@@ -100,7 +102,16 @@ func listKeyRanges(bucket bucket, hosts []HostKey) (ranges []keyRange) {
 // Scan calls visit with batches of the entries of every host that overlap span, roughly in time
 // order. A segment may be visited more than once. Scan stops at the first error of visit.
 func (s *Store) Scan(span timeline.Range, visit func([]Entry) error) error {
-	for _, buckets := range listBucketRanges(span) {
+	return s.ScanLong(span, 0, visit)
+}
+
+// ScanLong is Scan for the segments of at least minLength nanoseconds. It reads no bucket of shorter ones.
+func (s *Store) ScanLong(span timeline.Range, minLength int64, visit func([]Entry) error) error {
+	isExcluded := func(entry Entry) bool { return !entry.Overlaps(span) || entry.End-entry.Start < minLength }
+	for level, buckets := range listBucketRanges(span) {
+		if bucketLengths[level] < minLength {
+			continue
+		}
 		visited := map[*partition]bool{}
 		for _, match := range s.matchPartitions(buckets) {
 			if visited[match.partition] {
@@ -109,7 +120,7 @@ func (s *Store) Scan(span timeline.Range, visit func([]Entry) error) error {
 			visited[match.partition] = true
 			entries, err := s.searchPartition(match.partition, buckets.selectAllHosts())
 			if err == nil {
-				err = visit(slices.DeleteFunc(entries, func(entry Entry) bool { return !entry.Overlaps(span) }))
+				err = visit(slices.DeleteFunc(entries, isExcluded))
 			}
 			if err != nil {
 				return err
@@ -185,7 +196,7 @@ func (s *Store) matchPartitions(ranges ...bucketRange) (matches []partitionMatch
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	for _, buckets := range ranges {
-		for group := uint64(buckets.first / bucketsPerMask); group <= uint64(buckets.last/bucketsPerMask); group++ {
+		for group := range s.iterateGroups(uint64(buckets.first/bucketsPerMask), uint64(buckets.last/bucketsPerMask)) {
 			for _, p := range s.byGroup[group] {
 				index, _ := p.findMask(group)
 				if bits := p.Masks[index].Bits & maskRange(group, buckets); bits != 0 {
@@ -195,6 +206,23 @@ func (s *Store) matchPartitions(ranges ...bucketRange) (matches []partitionMatch
 		}
 	}
 	return matches
+}
+
+// iterateGroups yields, in order, at least the keys of byGroup from first to last. Its time does not grow with empty
+// time between them. It requires the mutex.
+func (s *Store) iterateGroups(first, last uint64) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		if last <= first+uint64(len(s.byGroup)) {
+			for group := first; group <= last && yield(group); group++ {
+			}
+			return
+		}
+		for _, group := range slices.Sorted(maps.Keys(s.byGroup)) {
+			if first <= group && group <= last && !yield(group) {
+				return
+			}
+		}
+	}
 }
 
 // searchPartition returns the intact entries of p in keys.

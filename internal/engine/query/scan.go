@@ -84,7 +84,7 @@ func (s *Session) listUncoveredTiles(ctx context.Context, host deployment.HostIn
 		}
 	}
 	absent = slices.DeleteFunc(slices.Clone(absent), func(missing timeline.Missing) bool {
-		return missing.Reason != timeline.NotCaptured && missing.Reason != timeline.Expired
+		return missing.Reason != timeline.NotCaptured && missing.Reason != timeline.Expired && missing.Reason != timeline.NotFlushed
 	})
 	for _, pending := range s.view.listPending(host) {
 		span := timeline.Range{Start: max(pending.Start, pending.AwaitEnd), End: pending.End}

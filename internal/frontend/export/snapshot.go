@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/timeline"
@@ -48,10 +49,12 @@ type recorder struct {
 	mutex     sync.Mutex
 	tiles     map[tileKey]func() (hostCapture, error)
 	uncovered []timeline.Missing // the results of ListUncovered
+	// unflushed holds, by host, the whole tiles that ListUncovered has returned as not flushed. They stay so.
+	unflushed map[string][]timeline.Range
 }
 
 func newRecorder(ctx context.Context, upstream capture.Source) *recorder {
-	return &recorder{ctx: ctx, upstream: upstream, tiles: map[tileKey]func() (hostCapture, error){}}
+	return &recorder{ctx: ctx, upstream: upstream, tiles: map[tileKey]func() (hostCapture, error){}, unflushed: map[string][]timeline.Range{}}
 }
 
 // ReadWindow implements capture.Source.
@@ -75,15 +78,55 @@ func (r *recorder) ListUncovered(ctx context.Context, host string, span timeline
 	uncovered, err := lister.ListUncovered(ctx, host, span)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	uncovered = slices.DeleteFunc(slices.Clone(uncovered), func(missing timeline.Missing) bool {
+		if isLongUnflushed(missing) {
+			r.addUnflushed(host, missing.Range)
+		}
+		return missing.Reason == timeline.NotFlushed
+	})
+	uncovered = append(uncovered, r.listUnflushed(host, span)...)
 	r.uncovered = append(r.uncovered, uncovered...)
 	return uncovered, err
+}
+
+// isLongUnflushed reports whether missing is so much unflushed time that its tiles should not be read one by one.
+func isLongUnflushed(missing timeline.Missing) bool {
+	return missing.Reason == timeline.NotFlushed && missing.End-missing.Start >= int64(time.Minute)
+}
+
+// addUnflushed adds the whole tiles of span that have not been read to unflushed. It requires the mutex.
+func (r *recorder) addUnflushed(host string, span timeline.Range) {
+	var read []timeline.Range
+	for key := range r.tiles {
+		if key.host == host {
+			read = append(read, key.tile.Range())
+		}
+	}
+	tiles := timeline.Range{Start: timeline.TileAt(span.Start - 1).Range().End, End: timeline.TileAt(span.End).Range().Start}
+	r.unflushed[host] = timeline.MergeRanges(append(r.unflushed[host], timeline.SubtractRanges([]timeline.Range{tiles}, read)...))
+}
+
+// listUnflushed requires the mutex.
+func (r *recorder) listUnflushed(host string, span timeline.Range) (missing []timeline.Missing) {
+	for _, unflushed := range r.unflushed[host] {
+		if part := unflushed.Intersect(span); !part.IsEmpty() {
+			missing = append(missing, timeline.Missing{Host: host, Range: part, Reason: timeline.NotFlushed})
+		}
+	}
+	return missing
 }
 
 func (r *recorder) appendTile(target *hostCapture, key tileKey) error {
 	r.mutex.Lock()
 	readTile, found := r.tiles[key]
 	if !found {
-		readTile = sync.OnceValues(func() (hostCapture, error) { return r.fetchTile(key) })
+		unflushed := r.listUnflushed(key.host, key.tile.Range())
+		readTile = sync.OnceValues(func() (hostCapture, error) {
+			if unflushed != nil {
+				return hostCapture{Missing: unflushed}, nil
+			}
+			return r.fetchTile(key)
+		})
 		r.tiles[key] = readTile
 	}
 	r.mutex.Unlock()
@@ -142,7 +185,7 @@ func (s snapshot) ReadWindow(_ context.Context, host string, span timeline.Range
 func (s snapshot) ListUncovered(_ context.Context, host string, span timeline.Range) ([]timeline.Missing, error) {
 	missing := capture.Window{Missing: cmp.Or(s[host], &hostCapture{}).Missing}.Clip(span).Missing
 	return slices.DeleteFunc(missing, func(absent timeline.Missing) bool {
-		return absent.Reason != timeline.NotCaptured && absent.Reason != timeline.Expired
+		return absent.Reason != timeline.NotCaptured && absent.Reason != timeline.Expired && !isLongUnflushed(absent)
 	}), nil
 }
 

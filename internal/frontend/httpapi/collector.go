@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"path/filepath"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -38,8 +39,8 @@ func Attach(ctx context.Context, node *collector.Node, queries *coordinator.Coor
 	})
 	RegisterRoutes(func(pattern string, handler http.Handler) {
 		node.Handle(pattern, credentials.Reader, handler)
-	}, source, service, queries.Explain)
-	node.Handle("GET "+api.UncoveredPath, credentials.Reader, api.NewResultHandler(source.serveUncovered))
+	}, exportNode{source}, service, queries.Explain)
+	node.Handle("GET "+api.UncoveredPath, credentials.Reader, api.NewResultHandler(exportNode{source}.serveUncovered))
 	node.Metrics().MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "kilntrace_search_queued_blocks", Help: "Blocks of the search index that await a background build.",
 	}, func() float64 { return float64(service.CountQueuedBlocks()) }))
@@ -66,7 +67,7 @@ func (n searchNode) NewSession(ctx context.Context, m *model.Model) (*query.Sess
 }
 
 func (n searchNode) ListExpired(ctx context.Context, host string, span timeline.Range) (expired []timeline.Range) {
-	uncovered, _ := n.ListUncovered(ctx, host, span) // it reads only the local catalog, which cannot fail
+	uncovered, _ := n.ListUncovered(ctx, host, span) // it never fails
 	for _, missing := range uncovered {
 		if missing.Reason == timeline.Expired {
 			expired = append(expired, missing.Range)
@@ -75,7 +76,25 @@ func (n searchNode) ListExpired(ctx context.Context, host string, span timeline.
 	return expired
 }
 
-func (n searchNode) serveUncovered(r *http.Request) ([]timeline.Missing, error) {
+// exportNode is the source of exports, whose engine has no watermarks.
+type exportNode struct{ searchNode }
+
+// ListUncovered also lists the time beyond the watermarks of host, if span is long enough to justify polling them.
+func (n exportNode) ListUncovered(ctx context.Context, host string, span timeline.Range) ([]timeline.Missing, error) {
+	uncovered, err := n.searchNode.ListUncovered(ctx, host, span)
+	if err != nil || api.MeasureRange(span) < time.Minute {
+		return uncovered, err
+	}
+	pending, _ := n.ListPending(ctx, 0) // without watermarks, the export reads each tile
+	for _, next := range pending {
+		if next.Host == host && next.Overlaps(span) {
+			uncovered = append(uncovered, timeline.Missing{Host: host, Range: next.Intersect(span), Reason: timeline.NotFlushed})
+		}
+	}
+	return timeline.NormalizeMissing(uncovered), nil
+}
+
+func (n exportNode) serveUncovered(r *http.Request) ([]timeline.Missing, error) {
 	span, err := api.ParseRange(r.URL.Query())
 	if err == nil {
 		err = n.SyncCatalog(r.Context())

@@ -64,14 +64,12 @@ func startImportedCluster(t *testing.T, epochs ...[]segment.Header) (source sear
 // TestUncoveredTimeOfAnImportIsNotScanned has the segments of a capture file with one wrong timestamp.
 func TestUncoveredTimeOfAnImportIsNotScanned(t *testing.T) {
 	source := startImportedCluster(t, []segment.Header{{Range: earlierCapture}, {Range: uncapturedSpan, Uncovered: true}, {Range: laterCapture}})
-	testutil.ExpectFailure(t, "10.4", func(t testing.TB) {
-		answer, err := source.queries.Explain(t.Context(),
-			trace.Query{Start: trace.Time(importedSpan.Start), End: trace.Time(importedSpan.End), Failures: true}, "")
-		testutil.NoError(t, err)
-		if answer.Status != trace.Partial {
-			t.Errorf("a query of two captured tiles is %s, expected %s: %s", answer.Status, trace.Partial, answer.Reason)
-		}
-	})
+	answer, err := source.queries.Explain(t.Context(),
+		trace.Query{Start: trace.Time(importedSpan.Start), End: trace.Time(importedSpan.End), Failures: true}, "")
+	testutil.NoError(t, err)
+	if answer.Status != trace.Partial {
+		t.Errorf("a query of two captured tiles is %s, expected %s: %s", answer.Status, trace.Partial, answer.Reason)
+	}
 }
 
 func TestSearchIndexesNoTimeBetweenTwoImports(t *testing.T) {
@@ -80,17 +78,15 @@ func TestSearchIndexesNoTimeBetweenTwoImports(t *testing.T) {
 	defer service.Close()
 	request := search.Request{Wait: 200 * time.Millisecond}
 	request.Start, request.End = trace.Time(importedSpan.Start).String(), trace.Time(importedSpan.End).String()
-	testutil.ExpectFailure(t, "10.4", func(t testing.TB) {
-		result, err := service.Search(t.Context(), request, nil)
-		testutil.NoError(t, err)
-		for _, missing := range result.Missing {
-			span := timeline.Range{Start: int64(missing.Start), End: int64(missing.End)}
-			if span.Overlaps(uncapturedSpan.Widen(-int64(time.Hour))) && missing.Reason != string(timeline.NotCaptured) {
-				t.Errorf("%v without captures is %s, expected %s", time.Duration(span.End-span.Start), missing.Reason, timeline.NotCaptured)
-			}
+	result, err := service.Search(t.Context(), request, nil)
+	testutil.NoError(t, err)
+	for _, missing := range result.Missing {
+		span := timeline.Range{Start: int64(missing.Start), End: int64(missing.End)}
+		if span.Overlaps(uncapturedSpan.Widen(-int64(time.Hour))) && missing.Reason != string(timeline.NotCaptured) {
+			t.Errorf("%v without captures is %s, expected %s", time.Duration(span.End-span.Start), missing.Reason, timeline.NotCaptured)
 		}
-		if count := service.CountQueuedBlocks(); count > 2 {
-			t.Errorf("%d blocks are queued, although only 2 have a capture", count)
-		}
-	})
+	}
+	if count := service.CountQueuedBlocks(); count > 2 {
+		t.Errorf("%d blocks are queued, although only 2 have a capture", count)
+	}
 }

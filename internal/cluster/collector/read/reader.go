@@ -32,6 +32,7 @@ type Reader struct {
 	limiter       limiter // of the reads for other collectors
 	poller        watermarkPoller
 	peerReads     prometheus.Counter
+	downtime      downtimeLister
 }
 
 // New returns a Reader whose own segments are in local.
@@ -47,6 +48,8 @@ func New(cluster *membership.Cluster, local *replica.Replica, metrics promauto.F
 		r.readForPeer)
 	r.confirmations = rpc.NewJSONMethod(cluster.Endpoint, "confirm", r.confirmLocally)
 	r.watermarks = rpc.NewMethod(cluster.Endpoint, "watermarks", epochCodec, watermarkCodec, r.getLocalWatermarks)
+	r.downtime.uncovered = rpc.NewJSONMethod(cluster.Endpoint, "uncovered-segments", r.listLocalUncovered)
+	r.downtime.captured = rpc.NewJSONMethod(cluster.Endpoint, "captured-ranges", r.listLocalCaptured)
 	return r
 }
 
