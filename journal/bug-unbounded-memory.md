@@ -7,7 +7,12 @@
 **Cause.** `buildAnswer` releases a query's steps before the answer is sent, which can take 5 minutes. The registry keeps four compiled models, but each key of the tile cache points to its engine, so an
 evicted engine stays reachable and uncounted.
 
-**Fix.** Not fixed yet; no fix was attempted.
+**Fix.**
+- The explain, trace and timeline routes keep the steps of their latest answer reserved until the response is sent (`query.AnswerHold`). A small answer is still never refused; above the limit its client has 2 s to read it.
+- Unsent exports may take 256 MiB together, or be one file of any size.
+- A cache key holds the id of its engine, and an engine's tiles are removed once it is unreachable. The backfill compares model versions instead of pointers.
 
-**Tests.** `TestUnsentAnswersCountAgainstTheStepLimit`, an allowed failure: four stalled responses hold 24,000 steps under a limit of 12,000. `TestEvictedModelsAreReleased`, an expected failure: 20 engines are
-reachable after 20 queries of five models. It passes if the tile cache is emptied first.
+**Tests.** `TestUnsentAnswersCountAgainstTheStepLimit` and `TestEvictedModelsAreReleased` were expected failures. The case of the slow readers now peaks at 1.96 GiB with 40 clients. That of the five models was not run again,
+and no test covers the 2 s.
+
+**Cost.** Slow readers can have other large queries refused for up to 5 minutes. Queries under five models in turn still compile their model each time. The solver's indexes and the catalog's compressed models stay outside `--cache-size`.

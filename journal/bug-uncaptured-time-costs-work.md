@@ -8,6 +8,10 @@ imports 20 days apart named the time between them `not_indexed`, and queued 50,0
 **Cause.** `Node.ListUncovered` reads only the catalog, so the backfill and the scan limit take uncovered segments within an epoch for captured time. `listCapturedBlocks` (internal/search) takes all time
 between a host's first and last capture for captured.
 
-**Fix.** Not fixed yet; no fix was attempted.
+**Fix.** `ListUncovered` also lists the uncovered segments of a minute or more (`read.Reader.ListDowntime`). As in a read, a captured segment on any collector takes precedence, and nothing is listed while two collectors are silent.
+A search builds no block for such time, or for the time between epochs. A lookup in the store no longer visits empty time.
 
-**Tests.** `TestUncoveredTimeOfAnImportIsNotScanned` and `TestSearchIndexesNoTimeBetweenTwoImports` are expected failures. The first shows the refusal; no test measures the work of the backfill.
+**Tests.** `TestUncoveredTimeOfAnImportIsNotScanned` and `TestSearchIndexesNoTimeBetweenTwoImports` were expected failures. In the two cases, idle collectors now use 0.7 and 0.5 CPU s, against the reported 70 and 54.
+No test measures the backfill over an uncovered segment.
+
+**Cost.** A window of a minute or more takes one more round of calls between collectors, and another for each host with such a segment. The backfill makes the same calls. Collectors of earlier releases count as silent.

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/wait"
 )
 
@@ -80,6 +81,18 @@ func TestQueriesThatAwaitOneStallAreAllAnswered(t *testing.T) {
 		})
 		if len(durations[nil]) != 60 {
 			t.Errorf("durations: %v, expected 60 answers", durations)
+		}
+	})
+}
+
+func TestQueriesBeyondTheCapacityAreRefusedEarly(t *testing.T) {
+	var durations map[error][]time.Duration
+	synctest.Test(t, func(t *testing.T) {
+		durations = runLimitedQueries(t, new(congestionLimiter), 30, time.Second, newSharedCore(6*time.Second))
+	})
+	testutil.ExpectFailure(t, "10.5", func(t testing.TB) {
+		if count := len(durations[errQueryTimeout]); count > 0 {
+			t.Errorf("%d of 30 queries were refused only after %v", count, queryTimeout)
 		}
 	})
 }
