@@ -135,3 +135,42 @@ func TestFailureWithoutItsOpaqueEndIsAFailure(t *testing.T) {
 		}
 	})
 }
+
+func TestCutChunkedBodyWithAMissedSegmentIsAborted(t *testing.T) {
+	checkOutcome := func(t testing.TB, missedIndex int) {
+		tap := newServerTap(t, httpPort)
+		s := tap.newSession(0, 1, 2)
+		s.openConnection()
+		s.sendCall(1)
+		for index, part := range []string{"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n", "ff\r\n", "first", "second"} {
+			s.isHidden = index == missedIndex
+			s.sendPayload(toClient, part)
+		}
+		s.isHidden = false
+		s.closeConnection(toClient)
+		if actual := describeMessages(tap.decodeAll()); !slices.Equal(actual, []string{"1", "1 aborted"}) {
+			t.Errorf("without segment %d: messages %q, expected an aborted call", missedIndex, actual)
+		}
+	}
+	checkOutcome(t, 2)
+	checkOutcome(t, 3)
+	testutil.ExpectFailure(t, "6.4", func(t testing.TB) { checkOutcome(t, 1) })
+}
+
+func TestCloseThatAcknowledgesAMissedFINAbortsNoCall(t *testing.T) {
+	for _, port := range []uint16{httpPort, streamPort} {
+		tap := newServerTap(t, port)
+		s := tap.newSession(0, 1, 2)
+		s.openConnection()
+		s.sendCall(1)
+		s.advanceTime(time.Second)
+		s.isHidden = true
+		s.sendSegment(toServer, packet.FIN|packet.ACK, "")
+		s.isHidden = false
+		s.sendSegment(toClient, packet.FIN|packet.ACK, "")
+		s.sendSegment(toServer, packet.ACK, "")
+		if actual := describeExchanges(tap.decodeAll()); actual != "call" {
+			t.Errorf("port %d: result is %q, expected a call without a reply", port, actual)
+		}
+	}
+}

@@ -254,7 +254,7 @@ func (h *history) isStaleReset(direction Direction, offset int, segment *Segment
 // one of the other direction. Of two FINs that cross, each is the first.
 func (h *history) findFirstClose(direction Direction, first, last int) (closing locatedSegment, found bool) {
 	closing, found = h.findClose(direction, first, last)
-	if !found {
+	if !found || h.acknowledgesFIN(direction, closing, first) {
 		return closing, false
 	}
 	other, isOtherClosed := h.findClose(direction.Reverse(), first, closing.offset)
@@ -262,6 +262,22 @@ func (h *history) findFirstClose(direction Direction, first, last int) (closing 
 		return closing, closing.Time < other.Time
 	}
 	return closing, !isOtherClosed || !closing.Acknowledges(other.getControlEnd())
+}
+
+// acknowledgesFIN reports whether segment, which is of direction, acknowledges one sequence number more than the payloads
+// of the other direction from the tile at offset first on. That shows a FIN even if the tap has missed it.
+func (h *history) acknowledgesFIN(direction Direction, segment locatedSegment, first int) bool {
+	if segment.Flags&packet.ACK == 0 {
+		return false
+	}
+	finSequence := segment.Acknowledgement - 1
+	_, isReached := h.findSegment(direction.Reverse(), first, segment.offset, func(s *Segment) bool {
+		return s.Length > 0 && s.GetEnd() == finSequence
+	})
+	_, isPassed := h.findSegment(direction.Reverse(), first, segment.offset, func(s *Segment) bool {
+		return (s.Length > 0 || s.Flags&packet.FIN != 0) && Subtract(s.GetEnd(), finSequence) > 0
+	})
+	return isReached && !isPassed
 }
 
 // isClosedFirst reports whether the current tile holds a FIN or RST of direction, whose sender closed first.

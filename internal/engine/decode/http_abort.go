@@ -189,7 +189,8 @@ func (c *httpConnection) findCuttingClose(response *httpMessage, window httpWind
 		return closing, isReset
 	}
 	closeEnd := Subtract(closing.GetEnd(), s.base)
-	return closing, response.exceedsStream(s) && (closeEnd <= end || response.hasEnd && closeEnd < response.end)
+	return closing, response.exceedsStream(s) &&
+		(closeEnd <= end || closeEnd < response.end || response.isUnfinished && closeEnd == response.end)
 }
 
 // findResetBeforeDelivery returns the server's RST, if the caller has repeated its acknowledgement of only a part of

@@ -253,7 +253,8 @@ func (m *httpMessage) exceedsStream(s *stream) bool {
 		return m.hasEnd && m.end > end
 	}
 	// Its end may be among bytes that the tap lacks, or follow a malformed line.
-	return m.start+len(s.getBytes(m.start)) == end && !bytes.ContainsRune(s.getBytes(m.end), '\n')
+	rest := s.getBytes(m.end)
+	return m.end+len(rest) >= end && !bytes.ContainsRune(rest, '\n')
 }
 
 // skipChunks extends m over its chunks and trailer, and reports whether it reached their end.
