@@ -13,4 +13,5 @@
 Each test failed before the fix; `TestInvestigation` stopped at its check of bug 9.2, and the case `clients-export-queries-use-wrong-model` shows the first row.
 
 **Cost.** The manifest gains `omitted`. `kilntrace.trace.cause` of OTLP is now that of the selected failure, and is absent if the origin is in another trace.
-If a `not_understood` diagnosis needs the other ports of other hosts, the bundle keeps them for every host.
+The fix at first kept the other ports of every host if an answer with `not_understood` changed without them, which weakened promise W6. Such an export now fails
+("never keeps the other ports of an unnamed host" in `TestBundle`).

@@ -7,4 +7,4 @@ shows that. `search` lists every reset, as documented, so the test expected the 
 
 **Fix.** The test counts the RST segments of its capture, and allows those findings and no other. Without an RST it still requires none. Its workload is unchanged.
 
-**Left.** One RST gave two findings. The capture on loopback holds each frame twice, which is the likely cause; that was not traced.
+One RST gave two findings; see `bug-search-omits-failures.md`. The test now requires one finding for each distinct RST.

@@ -14,10 +14,13 @@
 | The list | Several kinds in the form; no "Nothing matches" in a partial result; no "updates itself" beside an error; a note on block counts; no zone change on an error page; the confidence of inferred steps; the selection in a smaller window; "All steps" by keyboard; the details under "Observed only". |
 
 **Tests.** `TestPagesClaimOnlyWhatTheResultHolds`, `TestEachCountSelectsThatManyFindings` and four tests in `report_test.go` failed before the fix; each stopped at its first check.
-No test covers the scroll position, the note, the mark of a visit, or the notice beside an error. Against a cluster, the pages are tested only with expired data, refusals and stopped collectors.
+Against a cluster, `TestBrowserAgainstCluster` covers expired and refused answers, and `TestPagesNameUnflushedAndUnavailableTime` the other two reasons.
+`TestClusterAgreesWithExplain` compares findings, traces, timelines and counts in eight scenarios.
 
 **Left.** The default window still shrinks, and is complete, if one file lacks less than its last 100 ms. A cut file and a host that is quiet for that time have the same extent, so a
 lower limit would make the default search of healthy captures partial. The result states its window. `TestDefaultWindowKeepsTheTimeThatASlightlyCutCaptureLacks` is expected to fail.
 
-The second half of WEB6 is open too. A search lists a reply after 50.1 ms as a timeout by its documented rule, while the run, at a trace confidence of 0.099, has the caller accept it.
-No fix was tried: letting so uncertain a run overrule the packets would drop true timeouts. `TestReplyThatTheCallerStillAcceptedIsNoTimeout` is expected to fail.
+The second half of WEB6 is in `bug-search-omits-failures.md`.
+
+A page used only one of two `field` parameters, since the form has one input; `getRoute` now joins them. A refused timeline of capture files exited 1, since only
+the call of a cluster converted the refusal; `fetchResult` now does so for both (`TestRefusedTimelineOfFilesExitsAsRefused`).

@@ -14,5 +14,16 @@ revision 3 stay in the tests.
 
 **Tests.** `TestBundlesOfTheThirdReleaseAreIntact`, `TestImportKeepsItsIDBesideThatOfAnEarlierRelease`.
 
-**Open.** Where a fix of the decoder changes a step (bytes that are not UTF-8, some RaSTA pairings, late copies), an intact bundle of revision 3
-exits 1, and its trace id may not open. The same test holds that as an expected failure. Checking such a step against the frames is yet to be tried.
+## Steps that this release decodes differently (9.1)
+
+**How it showed.** Of the bundles that 170a731 exports from the field inputs, 7 exited 1, as did one with a field that is not UTF-8. Six trace ids did not open.
+
+**Cause.** Both required a message of today's decoder at that time. It now reads those packets as part of a body, a cut response or a repeated SYN.
+
+**Fix.** `verify` decodes the step's packets again without their history, and without the close of their connection; the time, identity, type and fields must still match.
+An id without a message selects the message with its identity, or the latest one before its segment on that flow, within the longest activation.
+
+**Tests.** `TestBundlesOfTheThirdReleaseAreIntact` and `TestTraceIDsOfAnEarlierRevisionOpen` hold the inputs that the executable rejected before the fix.
+`TestEachChangedStepOfAnEarlierRevisionIsAMismatch` edits each of their steps.
+
+**Not tried.** A bundle of RaSTA traffic in which a status was a reply and is now an event of another type.

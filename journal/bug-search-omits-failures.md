@@ -20,3 +20,13 @@ Each test failed before the fix. A failure that several receivers captured, from
 
 An independent tester (a model) of the core found that `--kind reset` omitted them: the decoder dropped every signal of a connection without an open request, so that its close ends
 no call. Such a reset is now the signal `IdleReset`, which only the search uses. `TestResetOfAnIdleHTTPConnectionIsAFinding` failed before the fix. A site that ends each connection by a reset gets as many findings.
+
+## Timeouts, repeated resets and stale peers
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A reply just above the timeout was a finding, although the trace had the caller accept it (9.4). | The index compared the reply time with the longest timeout; a trace asks the caller's run. | The run decides from half of the shortest timeout on, and for a reply that the caller's tap lacks. Its acceptance, up to twice the timeout, overrules the callee's sighting. | `TestReplyThatTheCallerStillAcceptedIsNoTimeout`; `TestSearchAgreesWithExplain` no longer exempts timeouts |
+| One RST gave two findings. | Each captured copy was a sighting. | Resets of one flow at one tap within 100 ms count once. | `TestResetOfAnIdleHTTPConnectionIsAFinding` |
+| `--component` omitted a finding with an unidentified end if `peers` was stale (a lead, reproduced). | Only the search consulted `peers`. | The end matches each component that may run on its host, as in `explain`. | `TestComponentFilterIgnoresAStalePeersList` |
+
+**Cost.** The index is computed again. On capture files, a tile is also solved if it has such a slow call or missed reply; the time was not measured.

@@ -14,9 +14,18 @@ Following recovered messages exposed a nil sender in `getDelivery`, which is fix
 
 **Cost.** One query for each host of the component. A filtered timeline of up to 10 s costs as much as an unfiltered one, and an empty one scans every host. A timeline by type decodes every tile of its window.
 
-**Left.** A move to a host that the deployment does not list is followed only if the window has at most 10 s and no visit on the listed hosts; finding it always would scan every host
-for every timeline. `TestTimelineFollowsAnUndeclaredMove` has that part as an expected failure. A visit whose only message every tap missed has no id, and is not listed.
-
 An independent tester (a model) of this fix found that a filtered timeline of up to 10 s was refused on a host with 50,000 messages/s, since it
 follows every message first. After a refusal it now applies the filter first, as for a longer window
 (`TestShortTimelineOfABusyHostAppliesItsFilterFirst`). A short one is also partial for a missing range of a visit that the filter discards.
+
+## Three further omissions
+
+| How it showed | Cause | Fix | Test, which was an expected failure |
+|---|---|---|---|
+| A window that holds a move to an unlisted host lacked the later visits. | Other hosts were asked only if the listed ones had no visit. | If the component is silent for 250 ms at either end of the window, all hosts are asked for up to 4 s there. Each host that this reveals is read for the whole window. | `TestTimelineFollowsAnUndeclaredMove` |
+| Refused connections were absent. | A SYN names no component, and the caller's run was not read. | The attempt takes its type and components from its whole trace. | `TestTimelineHasTheConnectionsThatItsHostRefused` |
+| A complete timeline lacked a visit that every tap missed. | It has no message to select. | Its time is a missing range, `not_captured`. | `TestCompleteTimelineHasTheVisitThatEveryTapMissed` |
+
+**Cost.** Up to two short queries of all hosts, and one query for each refused connection. Any request to the host that both taps missed makes the timeline partial.
+
+**Left.** A stay on an unlisted host is missed if no matching trace shows it in those 4 s, or if that query is refused. `TestTimelineFollowsAnUndeclaredMove` has that as an expected failure.

@@ -52,18 +52,17 @@ func TestAnswersChangeOnlyWithTheSolverRevision(t *testing.T) {
 	}
 }
 
+// Beside goldenWorkloads, the bundles hold inputs that this release decodes differently.
 func TestBundlesOfTheThirdReleaseAreIntact(t *testing.T) {
-	for name := range goldenWorkloads {
-		result, err := export.VerifyFile(t.Context(), filepath.Join("testdata", "solver-revision-3", name+".zip"), "")
-		if err != nil || result.SolverRevision != 3 {
-			t.Errorf("%s: error %v, expected an intact bundle of revision 3", name, err)
+	paths, err := filepath.Glob(filepath.Join("testdata", "solver-revision-3", "*.zip"))
+	if err != nil || len(paths) <= len(goldenWorkloads) {
+		t.Fatalf("found the bundles %v, with the error %v", paths, err)
+	}
+	for _, path := range paths {
+		if result, err := export.VerifyFile(t.Context(), path, ""); err != nil || result.SolverRevision != 3 {
+			t.Errorf("%s: error %v, expected an intact bundle of revision 3", path, err)
 		}
 	}
-	// That release printed a byte of a field that is not UTF-8 in another way.
-	testutil.ExpectFailure(t, "9.1", func(t testing.TB) {
-		_, err := export.VerifyFile(t.Context(), filepath.Join("testdata", "solver-revision-3", "latin1-field.zip"), "")
-		testutil.NoError(t, err)
-	})
 }
 
 func writeGoldenBundle(t *testing.T, path string, options scenario.Options) {

@@ -49,6 +49,11 @@ func fetchResult[Result any](command *cobra.Command, f *searchFlags, path string
 	if f.request.Wait < 0 {
 		return nil, input.Errorf("--wait %s is negative", f.request.Wait)
 	}
+	defer func() {
+		if api.GetStatusCode(err) == http.StatusServiceUnavailable {
+			err = reportRefusal(command, err.Error())
+		}
+	}()
 	if usesCluster, err := f.source.usesCluster(); err != nil {
 		return nil, err
 	} else if usesCluster {
@@ -79,9 +84,7 @@ func (f *searchFlags) callCluster(command *cobra.Command, path string, result an
 		f.request.Window = timespec.Window{Start: trace.Time(span.Start).String(), End: trace.Time(span.End).String()}
 	}
 	body, err := client.Call(command.Context(), http.MethodGet, path+"?"+f.request.Encode(), nil)
-	if api.GetStatusCode(err) == http.StatusServiceUnavailable {
-		return reportRefusal(command, err.Error())
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	decoder := json.NewDecoder(bytes.NewReader(body))

@@ -135,7 +135,7 @@ func TestSearchAgreesWithExplain(t *testing.T) {
 			}
 			for _, current := range failures.Traces {
 				for _, step := range current.Steps {
-					if step.Failure && step.Outcome != trace.Timeout && step.Wire != nil && span.Contains(int64(step.SendTime)) &&
+					if step.Failure && step.Wire != nil && span.Contains(int64(step.SendTime)) &&
 						!slices.ContainsFunc(step.Evidence, func(tap trace.Evidence) bool { return isListed[tap.CaptureTime] }) {
 						t.Errorf("%s %s of trace %s is no finding", step.Type, step.Outcome, current.ID)
 					}
@@ -151,6 +151,7 @@ func TestResetOfAnIdleHTTPConnectionIsAFinding(t *testing.T) {
 	outer, inner := site.Connect(5*time.Second, journeytest.Gateway), site.Connect(5*time.Second, journeytest.Timetable)
 	journeytest.AddJourneys(outer, inner, journeytest.Journey{Time: 5100 * time.Millisecond, ServiceTime: time.Millisecond})
 	inner.SendControl(5150*time.Millisecond, journeytest.Server, packet.RST|packet.ACK)
+	inner.SendControl(5150*time.Millisecond+5*time.Microsecond, journeytest.Server, packet.RST|packet.ACK) // a copy
 	span := journeytest.NewRange(4*time.Second, 6*time.Second)
 	service := NewService(t.Context(), &FileNode{site, site.NewEngine(), map[string]timeline.Range{"app-1": span}}, Options{Directory: t.TempDir()})
 	t.Cleanup(service.Close)
@@ -206,7 +207,8 @@ func TestTimelineFollowsAnUndeclaredMove(t *testing.T) {
 	if checkTimeline(t, node, service, timeline.Range{Start: start, End: start + int64(time.Second)}, filter) == 0 {
 		t.Error("route-manager-01 receives nothing after the move")
 	}
-	testutil.ExpectFailure(t, "8.6", func(t testing.TB) { // the window holds the move
-		checkTimeline(t, node, service, timeline.Range{Start: start - int64(5*time.Second), End: start + int64(time.Second)}, filter)
+	checkTimeline(t, node, service, timeline.Range{Start: start - int64(5*time.Second), End: start + int64(time.Second)}, filter)
+	testutil.ExpectFailure(t, "8.6", func(t testing.TB) { // no message shows the component at either end of the window
+		checkTimeline(t, node, service, timeline.Range{Start: start - int64(5*time.Second), End: start + int64(time.Minute)}, filter)
 	})
 }

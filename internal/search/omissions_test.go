@@ -30,12 +30,10 @@ func TestCompleteTimelineHasTheVisitThatEveryTapMissed(t *testing.T) {
 	request := Request{Window: newWindow(span.Start, span.End), Filter: index.Filter{Component: "timetable"}}
 	result, err := service.BuildTimeline(t.Context(), request, node.Explain)
 	testutil.NoError(t, err)
-	testutil.ExpectFailure(t, "8.6", func(t testing.TB) {
-		if result.Status == trace.Complete && len(result.Requests) != len(journeys) {
-			t.Errorf("the complete timeline lists %d of %d visits; explain states %s", len(result.Requests), len(journeys),
-				journeytest.DescribeAnswer(site.Explain(4*time.Second, 6*time.Second, trace.Query{})))
-		}
-	})
+	if result.Status == trace.Complete && len(result.Requests) != len(journeys) {
+		t.Errorf("the complete timeline lists %d of %d visits; explain states %s", len(result.Requests), len(journeys),
+			journeytest.DescribeAnswer(site.Explain(4*time.Second, 6*time.Second, trace.Query{})))
+	}
 }
 
 func TestEachTimeoutOfACompleteTraceIsAFinding(t *testing.T) {
@@ -88,20 +86,18 @@ func TestTimelineHasTheConnectionsThatItsHostRefused(t *testing.T) {
 			}
 		}
 	}
-	testutil.ExpectFailure(t, "8.6", func(t testing.TB) {
-		for _, current := range answer.Traces {
-			for _, step := range current.Steps {
-				for _, tap := range step.Evidence {
-					isMissing := slices.ContainsFunc(result.Missing, func(missing trace.Missing) bool {
-						return missing.Host == tap.Host && missing.Start <= tap.CaptureTime && tap.CaptureTime < missing.End
-					})
-					if step.To == component && step.Outcome == "connection_refused" && tap.Host == step.ToHost &&
-						span.Contains(int64(tap.CaptureTime)) && !isListed[tap.CaptureTime] && !isMissing {
-						t.Errorf("the %s timeline, with the missing ranges %v, lacks the refused %s that %s captured at %s",
-							result.Status, result.Missing, step.Type, tap.Host, tap.CaptureTime)
-					}
+	for _, current := range answer.Traces {
+		for _, step := range current.Steps {
+			for _, tap := range step.Evidence {
+				isMissing := slices.ContainsFunc(result.Missing, func(missing trace.Missing) bool {
+					return missing.Host == tap.Host && missing.Start <= tap.CaptureTime && tap.CaptureTime < missing.End
+				})
+				if step.To == component && step.Outcome == "connection_refused" && tap.Host == step.ToHost &&
+					span.Contains(int64(tap.CaptureTime)) && !isListed[tap.CaptureTime] && !isMissing {
+					t.Errorf("the %s timeline, with the missing ranges %v, lacks the refused %s that %s captured at %s",
+						result.Status, result.Missing, step.Type, tap.Host, tap.CaptureTime)
 				}
 			}
 		}
-	})
+	}
 }

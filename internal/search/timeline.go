@@ -10,8 +10,10 @@ import (
 
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/schedule"
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/engine/query"
+	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
@@ -27,6 +29,8 @@ const (
 	maxUnfilteredTimeline = 10 * time.Minute
 	// maxShortTimeline is the length up to which a timeline follows every message of its hosts before it filters.
 	maxShortTimeline = 10 * time.Second
+	// maxSilenceProbe is the length of a query of all hosts for a component that may have moved.
+	maxSilenceProbe = int64(4 * time.Second)
 )
 
 // Timeline is the requests that reached one component, optionally with some field values. One may have changed the
@@ -83,6 +87,7 @@ func (s *Service) BuildTimeline(ctx context.Context, request Request, explain ap
 	if err != nil {
 		return nil, err
 	}
+	isNamed := map[trace.Missing]bool{}
 	merged := &trace.Answer{Status: trace.Complete, Missing: []trace.Missing{}}
 	for _, answer := range answers {
 		if answer.Status == trace.Refused {
@@ -90,7 +95,8 @@ func (s *Service) BuildTimeline(ctx context.Context, request Request, explain ap
 		}
 		merged.Traces = append(merged.Traces, answer.Traces...)
 		for _, missing := range answer.Missing {
-			if merged.Status = trace.Partial; len(answers) == 1 || !slices.Contains(merged.Missing, missing) {
+			if merged.Status = trace.Partial; !isNamed[missing] {
+				isNamed[missing] = true
 				merged.Missing = append(merged.Missing, missing)
 			}
 		}
@@ -130,13 +136,16 @@ func selectVisits(
 	hosts := slices.DeleteFunc(slices.Clone(site.ListComponentHosts(component)), func(host deployment.HostIndex) bool {
 		return !site.Hosts[host].IsCaptured()
 	})
-	answers := make([]*trace.Answer, len(hosts))
-	err = schedule.RunAll(ctx, len(hosts), len(hosts), func(ctx context.Context, position int) (err error) {
-		onHost := local
-		onHost.Host, onHost.IsLocal = site.Hosts[hosts[position]].Name, true
-		answers[position], err = explainVisits(ctx, onHost)
-		return err
-	})
+	explainHosts := func(hosts []deployment.HostIndex) ([]*trace.Answer, error) {
+		answers := make([]*trace.Answer, len(hosts))
+		return answers, schedule.RunAll(ctx, len(hosts), len(hosts), func(ctx context.Context, position int) (err error) {
+			onHost := local
+			onHost.Host, onHost.IsLocal = site.Hosts[hosts[position]].Name, true
+			answers[position], err = explainVisits(ctx, onHost)
+			return err
+		})
+	}
+	answers, err := explainHosts(hosts)
 	if err != nil {
 		return nil, err
 	}
@@ -150,6 +159,33 @@ func selectVisits(
 		} else if lacksTap || len(elsewhere.Traces) > 0 {
 			answers = append(answers, elsewhere)
 		}
+	} else {
+		var otherHosts []deployment.HostIndex
+		for _, silence := range listSilences(answers, name, selection.Range()) {
+			probe := local
+			probe.Component, probe.Start, probe.End = name, trace.Time(silence.Start), trace.Time(silence.End)
+			answer, err := explainVisits(ctx, probe)
+			if err != nil {
+				return nil, err
+			}
+			for _, current := range answer.Traces {
+				for _, placement := range current.Placements {
+					host, found := site.FindHost(placement.Host)
+					if found && placement.Component == name && site.Hosts[host].IsCaptured() &&
+						!slices.Contains(hosts, host) && !slices.Contains(otherHosts, host) {
+						otherHosts = append(otherHosts, host)
+					}
+				}
+			}
+		}
+		moved, err := explainHosts(otherHosts)
+		if err != nil {
+			return nil, err
+		}
+		answers = append(answers, moved...)
+	}
+	if err := completeAttempts(ctx, m, answers, explain); err != nil {
+		return nil, err
 	}
 	isListed := map[string]bool{} // by trace id
 	for _, answer := range answers {
@@ -160,6 +196,55 @@ func selectVisits(
 		})
 	}
 	return answers, nil
+}
+
+// listSilences returns the start and the end of span, each of at most maxSilenceProbe, if answers have no message from
+// component there. It may then have run on another host.
+func listSilences(answers []*trace.Answer, component string, span timeline.Range) []timeline.Range {
+	head := timeline.Range{Start: span.Start, End: min(span.End, span.Start+maxSilenceProbe)}
+	tail := timeline.Range{Start: max(span.Start, span.End-maxSilenceProbe), End: span.End}
+	for _, answer := range answers {
+		for _, visit := range answer.Traces {
+			for _, step := range visit.Steps {
+				if step.From == component {
+					head.End, tail.Start = min(head.End, int64(step.SendTime)), max(tail.Start, int64(step.SendTime))
+				}
+			}
+		}
+	}
+	return slices.DeleteFunc([]timeline.Range{head, tail}, func(silence timeline.Range) bool { return silence.End-silence.Start < timeline.TileLength })
+}
+
+// completeAttempts gives each failed connection attempt that a host received the type and the components that it has in its
+// whole trace. A SYN states none, and only the caller's run supplies them.
+func completeAttempts(ctx context.Context, m *model.Model, answers []*trace.Answer, explain api.ExplainFunc) error {
+	for _, answer := range answers {
+		attempts := slices.DeleteFunc(slices.Clone(answer.Traces), func(visit trace.Trace) bool {
+			return len(visit.Steps) != 1 || visit.Steps[0].Type != stitch.ConnectionType || visit.Steps[0].Wire == nil
+		})
+		wholes := make([]*trace.Answer, len(attempts))
+		err := schedule.RunAll(ctx, len(attempts), maxConcurrentSearches, func(ctx context.Context, position int) (err error) {
+			wholes[position], err = explain(ctx, trace.Query{Trace: attempts[position].ID}, m.Version())
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		for position, whole := range wholes {
+			if answer.Missing = append(answer.Missing, whole.Missing...); whole.Status == trace.Refused {
+				answer.Status, answer.Reason = whole.Status, whole.Reason
+			}
+			attempt := &attempts[position].Steps[0]
+			for _, current := range whole.Traces {
+				for _, step := range current.Steps {
+					if step.Wire != nil && *step.Wire == *attempt.Wire {
+						attempt.Type, attempt.From, attempt.To = step.Type, step.From, step.To
+					}
+				}
+			}
+		}
+	}
+	return nil
 }
 
 // hasHiddenName reports whether the type of selection, or every type with one of its fields, is never on the wire.

@@ -83,18 +83,17 @@ func writeProxyProfile(w *profileWriter) {
 	}
 }
 
-// countResets returns the number of distinct RST segments in frames, and that of their copies, since loopback shows each twice.
+// countResets returns the number of distinct RST segments in frames; loopback shows each twice.
 // Without TIME-WAIT, the kernel at times drops a socket in FIN-WAIT-2, and then answers the peer's FIN with one.
-func countResets(frames []packet.Frame) (resetCount, copyCount int) {
+func countResets(frames []packet.Frame) int {
 	const protocolOffset, flagsOffset = 23, 47 // after an Ethernet header, and an IPv4 header without options
 	resets := map[string]bool{}
 	for _, frame := range frames {
 		if data := frame.Data; len(data) > flagsOffset && data[protocolOffset] == byte(packet.TCP) && packet.Flags(data[flagsOffset])&packet.RST != 0 {
 			resets[string(data)] = true
-			copyCount++
 		}
 	}
-	return len(resets), copyCount
+	return len(resets)
 }
 
 // TestHealthyShortConnectionsGiveNoFinding makes 12,000 connections from 500 ports.
@@ -141,9 +140,9 @@ func TestHealthyShortConnectionsGiveNoFinding(t *testing.T) {
 		defer service.Close()
 		result, err := service.Search(t.Context(), search.Request{}, nil)
 		testutil.NoError(t, err)
-		resetCount, copyCount := countResets(frames)
+		resetCount := countResets(frames)
 		isOnlyResets := len(result.Types) == 0 || len(result.Types) == 1 && result.Types[0].Kind == "reset"
-		if int(result.Total) < resetCount || int(result.Total) > copyCount || !isOnlyResets {
+		if int(result.Total) != resetCount || !isOnlyResets {
 			t.Errorf("search has %d findings, expected only the %d resets of the capture: %+v", result.Total, resetCount, result.Types)
 		}
 	})

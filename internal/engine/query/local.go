@@ -9,7 +9,8 @@ import (
 )
 
 // selectRecovered adds the messages that the tap of a local query missed and a peer's tap captured, since the query scans
-// no other tap. A reply that lacks a field of the filter counts as a match. It also adds the absent coverage whose arrival can recover more.
+// no other tap. A reply that lacks a field of the filter counts as a match. It also adds the absent coverage whose arrival can recover more,
+// and the time of each request that every tap missed, whose visit may have no message to select.
 func (s *Session) selectRecovered(ctx context.Context, plan *Plan, scans []scan, selected *selection) error {
 	parts := make([]selection, len(scans))
 	err := s.runTasks(ctx, len(scans), maxConcurrentScans, func(ctx context.Context, index int) error {
@@ -24,6 +25,13 @@ func (s *Session) selectRecovered(ctx context.Context, plan *Plan, scans []scan,
 			for position := range events {
 				if events[position].Origin == wire.Recovered && plan.filter.canMatchContent(&events[position].Message) {
 					part.probes = append(part.probes, stitch.NewProbe(next.host, &events[position]))
+				} else if lost := &events[position]; lost.Origin == wire.Lost && !lost.Outbound && lost.Kind != wire.KindReply {
+					part.missing = append(part.missing, timeline.Missing{
+						Host:   s.engine.hostNames[next.host],
+						Range:  timeline.Range{Start: lost.Time, End: lost.Time + 1}.Widen(lost.Uncertainty),
+						Reason: timeline.NotCaptured,
+						Detail: "every tap missed a message to this host",
+					})
 				}
 			}
 			for _, absent := range observation.Missing {

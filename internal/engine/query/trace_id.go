@@ -3,10 +3,16 @@ package query
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+	"kilntrace/internal/packets/capture"
+	"kilntrace/internal/packets/packet"
 )
 
 // ErrUnknownTrace is in the input.Error of a trace id whose message no capture holds under the model.
@@ -34,6 +40,56 @@ func (s *Session) selectOnOtherHosts(ctx context.Context, plan *Plan, absent sel
 		return selection{}, input.Errorf("trace id %q does not belong to the deployment of model %s; %w",
 			plan.Query.Trace, s.engine.version, ErrUnknownTrace)
 	}
+	if selected, err := s.selectByPacket(ctx, plan); err != nil || len(selected.probes)+len(selected.missing) > 0 {
+		return selected, err
+	}
 	return selection{}, input.Errorf("trace id %q matches no message of host %s at %s; %w",
 		plan.Query.Trace, s.engine.hostNames[plan.locator.Host], trace.Time(plan.locator.Time), ErrUnknownTrace)
+}
+
+// selectByPacket returns the message to which the packet of a trace id belongs. An earlier solver revision printed ids of packets
+// that start no message in this one: a copy, a repeated SYN, or a part of a body.
+func (s *Session) selectByPacket(ctx context.Context, plan *Plan) (selected selection, err error) {
+	locator := *plan.locator
+	frames, err := capture.ReadFrames(ctx, s.engine.source, s.engine.hostNames[locator.Host], plan.window)
+	if err != nil || len(frames) == 0 {
+		return selection{}, err
+	}
+	hasHash := func(id wire.ID) bool {
+		return stitch.NewLocator(locator.Host, &wire.Message{ID: id}).Hash == locator.Hash
+	}
+	var segment wire.ID
+	for index := range frames {
+		var parsed packet.Packet
+		if new(packet.Parser).Parse(&frames[index], &parsed) {
+			flow := wire.Flow{Source: wire.NewEndpoint(parsed.Source), Destination: wire.NewEndpoint(parsed.Destination), Transport: wire.TCP}
+			for offset := range uint32(len(parsed.Payload)) {
+				if id := (wire.ID{Flow: flow, Sequence: uint64(parsed.Sequence + offset)}); hasHash(id) {
+					segment = id
+				}
+			}
+		}
+	}
+	reader := s.newReader(ctx, locator.Host)
+	firstTile := timeline.TileAt(max(0, locator.Time-s.engine.model.Parameters.MaxActivation))
+	for tile := timeline.TileAt(locator.Time) + 1; tile >= firstTile; tile-- {
+		observation, err := reader.loadObservation(tile)
+		if err != nil {
+			return selection{}, err
+		}
+		for index := range slices.Backward(observation.Events) {
+			event := &observation.Events[index]
+			precedesSegment := event.ID.Flow == segment.Flow && event.Time <= locator.Time && int32(segment.Sequence-event.ID.Sequence) >= 0
+			if event.Origin == wire.Captured && (precedesSegment || hasHash(event.ID)) {
+				selected.probes = []stitch.Probe{stitch.NewProbe(locator.Host, event)}
+				return selected, nil
+			}
+		}
+		for _, absent := range observation.TapMissing {
+			if absent.Reason != timeline.NotCaptured {
+				selected.missing = append(selected.missing, absent)
+			}
+		}
+	}
+	return selected, nil
 }

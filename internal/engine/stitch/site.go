@@ -16,8 +16,8 @@ import (
 // defaultTransit is the network delay assumed if the profile has no sample.
 const defaultTransit = int64(100 * time.Microsecond)
 
-// connectionType names a failed connection for which no rule gives the message that it was to carry.
-const connectionType = "connection"
+// ConnectionType names a failed connection for which no rule gives the message that it was to carry.
+const ConnectionType = "connection"
 
 // Site holds what stitching needs from a model. It is immutable.
 type Site struct {

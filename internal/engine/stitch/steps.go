@@ -76,7 +76,7 @@ func (t *tree) formatStep(n *node) {
 	}
 	step.EstimatedTime = n.getEstimatedTime()
 	if n.primary.Type == wire.UnknownType && n.getConnectionError() != wire.NoConnectionError {
-		step.Type = connectionType
+		step.Type = ConnectionType
 	}
 	if n.abort != nil {
 		step.Abort = &trace.Abort{Time: trace.Time(n.abort.times.Receive), Evidence: t.formatEvidence(n.abort)}

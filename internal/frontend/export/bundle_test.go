@@ -116,6 +116,16 @@ func TestBundle(t *testing.T) {
 			t.Errorf("the bundle holds %d of %d syslog packets, expected none of several", inBundle, inSource)
 		}
 	})
+	t.Run("never keeps the other ports of an unnamed host", func(t *testing.T) {
+		content, err := parseBundle(bundle)
+		testutil.NoError(t, err)
+		answers := slices.Clone(subject.Answers)
+		answers[0] = new(*answers[0])
+		answers[0].Missing = []trace.Missing{{Host: expected.Traces[0].Clocks[0].Host, Reason: string(timeline.NotUnderstood), Detail: "filter"}}
+		if _, err := redactCaptures(t.Context(), subject, content.captures, answers); err == nil {
+			t.Error("an answer that the redacted captures do not give is exported")
+		}
+	})
 	t.Run("does not complete a partial answer", func(t *testing.T) {
 		partial := *subject.Answers[0]
 		partial.Status = trace.Partial

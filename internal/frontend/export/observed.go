@@ -21,22 +21,30 @@ type stepChecker struct {
 	model    *model.Model
 	observer *observe.Observer
 	store    observe.Store
+	captures snapshot
+}
+
+func newStepChecker(ctx context.Context, m *model.Model, captures snapshot) (stepChecker, error) {
+	engine, err := query.NewEngine(m, captures, query.Options{})
+	if err != nil {
+		return stepChecker{}, err
+	}
+	return stepChecker{m, observe.NewObserver(m), engine.NewSession(query.SessionOptions{}).NewStore(ctx), captures}, nil
 }
 
 // checkObservedSteps returns the recorded answers of content, if each of their observed steps is in its captures.
 func checkObservedSteps(ctx context.Context, content *bundleContent) ([]*trace.Answer, error) {
-	engine, err := query.NewEngine(content.model, content.captures, query.Options{})
+	checker, err := newStepChecker(ctx, content.model, content.captures)
 	if err != nil {
 		return nil, err
 	}
-	checker := stepChecker{content.model, observe.NewObserver(content.model), engine.NewSession(query.SessionOptions{}).NewStore(ctx)}
 	var answers []*trace.Answer
 	for line := range bytes.Lines(content.members[answersName]) {
 		answer, err := trace.ParseAnswer(line)
 		if err != nil {
 			return nil, fmt.Errorf("%w: line %d of %s: %v", ErrMismatch, len(answers)+1, answersName, err)
 		}
-		if err := checker.checkAnswer(answer); err != nil {
+		if err := checker.checkAnswer(ctx, answer); err != nil {
 			return nil, err
 		}
 		answers = append(answers, answer)
@@ -48,7 +56,7 @@ func checkObservedSteps(ctx context.Context, content *bundleContent) ([]*trace.A
 	return answers, nil
 }
 
-func (c stepChecker) checkAnswer(answer *trace.Answer) error {
+func (c stepChecker) checkAnswer(ctx context.Context, answer *trace.Answer) error {
 	for _, current := range answer.Traces {
 		for _, step := range current.Steps {
 			if step.Label == trace.Inferred {
@@ -58,7 +66,11 @@ func (c stepChecker) checkAnswer(answer *trace.Answer) error {
 				return fmt.Errorf("%w: observed step %q of trace %q names no packet", ErrMismatch, step.ID, current.ID)
 			}
 			for _, evidence := range step.Evidence {
-				if isCaptured, err := c.isCaptured(&step, evidence); err != nil {
+				isCaptured, err := c.isCaptured(&step, evidence)
+				if err == nil && !isCaptured {
+					isCaptured, err = c.isStatedByPackets(ctx, &step, evidence)
+				}
+				if err != nil {
 					return err
 				} else if !isCaptured {
 					return fmt.Errorf("%w: step %q of trace %q is not in the capture of %q at %s",
@@ -102,7 +114,9 @@ func (c stepChecker) matchesStep(event *wire.Event, step *trace.Step) bool {
 	messageType := &c.model.Types[event.Type]
 	var decoded trace.Step
 	decoded.AddFields(messageType, event.Fields)
-	hasEqualFields := maps.EqualFunc(decoded.Fields, step.Fields, func(a, b any) bool { return fmt.Sprint(a) == fmt.Sprint(b) })
+	hasEqualFields := maps.EqualFunc(decoded.Fields, step.Fields, func(a, b any) bool {
+		return fmt.Sprint(a) == fmt.Sprint(b) || escapedByte.ReplaceAllString(fmt.Sprint(a), "\uFFFD") == fmt.Sprint(b)
+	})
 	return hasEqualFields && messageType.Name == step.Type && (step.Failure == event.Failure || step.Outcome != "")
 }
 

@@ -63,7 +63,7 @@ func sliceByTime[Element any](sorted []Element, span timeline.Range, getTime fun
 
 // redactCaptures returns captures without the frames that are not on a port of the model, if they still give exactly
 // answers. A host keeps all frames if an answer says that its traffic was not understood, because they are the evidence
-// of that; every host does if that evidence lies on others.
+// of that.
 func redactCaptures(ctx context.Context, subject *Subject, captures snapshot, answers []*trace.Answer) (snapshot, error) {
 	isEvidence := listEvidenceHosts(captures, answers)
 	redacted := maps.Clone(captures)
@@ -77,11 +77,7 @@ func redactCaptures(ctx context.Context, subject *Subject, captures snapshot, an
 		return nil, err
 	}
 	for index, original := range answers {
-		switch {
-		case bytes.Equal(original.AppendJSON(nil), recomputed[index].AppendJSON(nil)):
-		case len(isEvidence) > 0:
-			return captures, nil
-		default:
+		if !bytes.Equal(original.AppendJSON(nil), recomputed[index].AppendJSON(nil)) {
 			return nil, fmt.Errorf("query %d: the %s answer differs without the packets of other ports", index+1, original.Status)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
 
 	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/cluster/api"
@@ -153,6 +154,16 @@ func TestBrowserFollowsALargeTraceAndPages(t *testing.T) {
 	browser.WaitUntil(`document.querySelector(".diagram").scrollTop === 800 && document.querySelector(".span") &&
 		!document.querySelector(".details").checkVisibility()`)
 	browser.SaveScreenshot("waterfall")
+
+	browser.Open(url + "/#/trace?scope=all&top=0&id=" + largest)
+	browser.Click("#node-s1 .summary")
+	browser.Do(chromedp.KeyEvent(strings.Repeat(kb.ArrowDown, 16)))
+	browser.WaitUntil(`location.hash.match(/step=(\w+)/)?.[1] === document.querySelector(".row[aria-selected=true]").id.slice(5)`)
+	link := browser.Evaluate(`location.href.replace(/&top=\d+/, "") + "&top=1"`)
+	browser.Do(chromedp.EmulateViewport(1024, 600))
+	browser.Open(link)
+	browser.WaitUntil(`document.querySelector(".row[aria-selected=true]")?.getBoundingClientRect().bottom <=
+		document.querySelector(".diagram").getBoundingClientRect().bottom + 1`)
 
 	browser.Do(chromedp.EmulateViewport(1024, 720))
 	browser.Open(url)

@@ -1,8 +1,10 @@
 package httpapi
 
 import (
+	"bytes"
 	"context"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"sync/atomic"
 	"testing"
@@ -47,12 +49,16 @@ func TestPagesClaimOnlyWhatTheResultHolds(t *testing.T) {
 	t.Cleanup(service.Close)
 	routes, mux := http.NewServeMux(), http.NewServeMux()
 	RegisterRoutes(routes.Handle, node, service, node.Explain)
-	var isSuspended, isSiteFailing atomic.Bool
+	var isSuspended, isSiteFailing, isIndexing, isSearchFailing atomic.Bool
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case isSuspended.Load():
 			<-r.Context().Done()
-		case isSiteFailing.Load() && r.URL.Path == SitePath:
+		case isIndexing.Load() && r.URL.Path == api.SearchPath:
+			recorder := httptest.NewRecorder()
+			routes.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, r.URL.String(), nil))
+			w.Write(bytes.ReplaceAll(recorder.Body.Bytes(), []byte("not_captured"), []byte("not_indexed")))
+		case isSiteFailing.Load() && r.URL.Path == SitePath, isSearchFailing.Load() && r.URL.Path == api.SearchPath:
 			api.WriteError(w, api.Errorf(http.StatusServiceUnavailable, "no majority"))
 		default:
 			routes.ServeHTTP(w, r)
@@ -64,6 +70,7 @@ func TestPagesClaimOnlyWhatTheResultHolds(t *testing.T) {
 
 	browser.Open(baseURL + "/#/coverage?start=2027-01-08T00:00:04.5Z&end=2027-01-08T00:00:05Z")
 	browser.WaitForText(".notice summary", "missing on ctl-003")
+	browser.WaitForText(".coverage", "whole 10 s blocks")
 	browser.WaitUntil(`/^[012] of 6/.test(document.querySelector("h1").textContent)`)
 	browser.Open(baseURL + "/#/coverage?start=2027-01-08T03:00:00Z&end=2027-01-08T03:01:00Z")
 	browser.WaitForText("h1", "0 of 6 captured hosts")
@@ -72,6 +79,10 @@ func TestPagesClaimOnlyWhatTheResultHolds(t *testing.T) {
 
 	browser.Open(baseURL + "/#/timeline?component=lock-table-01&" + early)
 	browser.WaitForText("h1", "from 2027-01-08 00:00:01")
+	browser.WaitForText(".badge.outside", "starts outside the window")
+	browser.Open(baseURL + "/#/search?field=route=1&field=reason=2&" + early)
+	browser.WaitUntil(`document.querySelector("[name=field]")?.value === "route=1 reason=2" &&
+		performance.getEntriesByType("resource").some(entry => entry.name.includes("field=route%3D1&field=reason%3D2"))`)
 	browser.Open(baseURL + "/#/trace?step=s2&steps=0&id=" + id)
 	browser.WaitForText(".notice.changed", "other steps")
 	browser.Open(baseURL + "/#/search?around=25:00")
@@ -88,24 +99,34 @@ func TestPagesClaimOnlyWhatTheResultHolds(t *testing.T) {
 	browser.WaitUntil(`!document.querySelector(".findings") && document.querySelector("[role=alert]")`)
 	isSuspended.Store(false)
 
+	isIndexing.Store(true)
+	isSearchFailing.Store(true)
+	browser.Open(baseURL + "/#/search?start=2027-01-08T03:00:00Z&end=2027-01-08T03:01:00Z")
+	browser.WaitForText("main", "This page updates itself")
+	browser.WaitUntil(`!document.querySelector("main").textContent.includes("Nothing matches")`)
+	isIndexing.Store(false)
+	browser.WaitUntil(`document.querySelector("[role=alert]") && !document.querySelector("main").textContent.includes("updates itself")`)
+
 	isSiteFailing.Store(true)
 	browser.Open(baseURL + "/#/coverage")
 	browser.WaitForText("[role=alert]", "no majority")
 }
 
-// The parameters are those of the links of the search page.
 func TestEachCountSelectsThatManyFindings(t *testing.T) {
 	w := workloadtest.Simulate(t, scenario.Options{Scenario: "refusals", HostCount: 6, HostRate: 500, Seed: 1, ProfileMessages: 20_000})
-	searchURL := serveFiles(t, w) + api.SearchPath + "?"
-	result := fetchResult(t, searchURL)
+	if causes := checkCounts(t, serveFiles(t, w)+api.SearchPath+"?").Causes; len(causes) < 5 {
+		t.Errorf("the search has only the causes %v", causes)
+	}
+}
+
+// checkCounts follows each count of a search, with the parameters of the links of the search page.
+func checkCounts(t *testing.T, searchURL string) search.Result {
+	result := fetchIndexedResult(t, searchURL)
 	checkCount := func(expected int64, parameters url.Values) {
 		t.Helper()
 		if actual := fetchResult(t, searchURL+parameters.Encode()).Total; actual != expected {
 			t.Errorf("%v selects %d findings, expected %d", parameters, actual, expected)
 		}
-	}
-	if len(result.Causes) < 5 {
-		t.Fatalf("the search has only the causes %v", result.Causes)
 	}
 	for _, entry := range result.Causes {
 		if entry.Unresolved {
@@ -122,4 +143,5 @@ func TestEachCountSelectsThatManyFindings(t *testing.T) {
 	for _, entry := range result.Components {
 		checkCount(entry.Count, url.Values{"responsible": {entry.Component}})
 	}
+	return result
 }

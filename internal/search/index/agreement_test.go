@@ -242,17 +242,15 @@ func TestRequestOfAClientIsNoHiddenType(t *testing.T) {
 }
 
 func TestReplyThatTheCallerStillAcceptedIsNoTimeout(t *testing.T) {
-	testutil.ExpectFailure(t, "9.4", func(inner testing.TB) {
-		taps := &testTaps{model: newTestModel(t, 2)}
-		taps.recordMessage(moveType, 100, 0, 1)
-		taps.recordMessage(movedType, 151, 0, 1)
-		taps.findRun = func(probe stitch.Probe) stitch.Match { // the call is not TimedOut
-			return stitch.Match{Run: &infer.Run{Steps: []infer.Step{newStep(taps.findEvent(probe), infer.NoStep, infer.NoStep)}}}
-		}
-		if findings := taps.scanWindow(t, 0, 1000, Filter{}).Findings; len(findings) > 0 {
-			inner.Errorf("the findings are %+v, although the trace has no failure", findings)
-		}
-	})
+	taps := &testTaps{model: newTestModel(t, 2)}
+	taps.recordMessage(moveType, 100, 0, 1)
+	taps.recordMessage(movedType, 151, 0, 1)
+	taps.findRun = func(probe stitch.Probe) stitch.Match { // the call is not TimedOut
+		return stitch.Match{Run: &infer.Run{Steps: []infer.Step{newStep(taps.findEvent(probe), infer.NoStep, infer.NoStep)}}}
+	}
+	if findings := taps.scanWindow(t, 0, 1000, Filter{}).Findings; len(findings) > 0 {
+		t.Errorf("the findings are %+v, although the trace has no failure", findings)
+	}
 }
 
 func TestLostReplyIsAwaitedOnlyIfALateOneWouldBeAFinding(t *testing.T) {
@@ -264,5 +262,16 @@ func TestLostReplyIsAwaitedOnlyIfALateOneWouldBeAFinding(t *testing.T) {
 		if pending := taps.scanWindow(t, 0, 1000, Filter{}).Pending; (len(pending) > 0) != (timeout > 0) {
 			t.Errorf("with a timeout of %d ns the pending ranges are %v", timeout, pending)
 		}
+	}
+}
+
+func TestComponentFilterIgnoresAStalePeersList(t *testing.T) {
+	taps := newSharedHostTaps(t, func(taps *testTaps) { taps.recordMessage(moveType, 100, 0, 1) })
+	taps.findRun = func(stitch.Probe) stitch.Match { return stitch.Match{} }
+	site := taps.model.Deployment
+	site.Components[1].Peers, site.Components[2].Peers = []string{"point-0"}, []string{"point-0"}
+	taps.model.Deployment = &deployment.Deployment{Hosts: site.Hosts, Components: site.Components}
+	if findings := taps.scanWindow(t, 0, 1000, Filter{Component: "point-2"}).Findings; len(findings) != 1 {
+		t.Errorf("the findings are %+v, expected the call that point-2 may have sent", findings)
 	}
 }

@@ -76,6 +76,7 @@ type Entry struct {
 	Sightings []Finding
 	// Recovered holds the sent failures that only the peer's tap captured. They are no findings, but continue chains of causes.
 	// A failure that both taps missed has the time of its call, and the key of getLostReplyKey.
+	// It also holds the late calls whose reply the caller still accepted.
 	Recovered  []Finding
 	Activities []Activity
 	// Influences lists what parts of Missing can change, except for the OpenInfluences of OpenCalls.

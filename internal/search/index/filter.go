@@ -208,10 +208,9 @@ func (m *matcher) matchFinding(finding *Finding) bool {
 // involvesComponent reports whether m.component is an end of finding, can be one that is unidentified, or is its hidden origin.
 func (m *matcher) involvesComponent(finding *Finding) bool {
 	fromHost, toHost := finding.GetHosts()
-	isEnd := func(end, opposite deployment.ComponentIndex, host deployment.HostIndex) bool {
-		return end == m.component || end == deployment.UnknownComponent && m.site.MayRunOn(m.component, host) &&
-			(opposite == deployment.UnknownComponent || m.site.HasPeer(m.component, opposite) || m.site.HasPeer(opposite, m.component))
+	isEnd := func(end deployment.ComponentIndex, host deployment.HostIndex) bool {
+		return end == m.component || end == deployment.UnknownComponent && m.site.MayRunOn(m.component, host)
 	}
-	return isEnd(finding.From, finding.To, fromHost) || isEnd(finding.To, finding.From, toHost) ||
+	return isEnd(finding.From, fromHost) || isEnd(finding.To, toHost) ||
 		m.isComponentHidden && finding.Origin.IsHidden && finding.Origin.Component == m.component
 }

@@ -91,7 +91,7 @@ func UpdateEntry(ctx context.Context, rules *Rules, observer Observer, host depl
 		return (sighting.Kind == Unanswered || sighting.Kind == Timeout) && isOpen[OpenCall{sighting.Time, sighting.Key}]
 	})
 	b.entry.Recovered = slices.DeleteFunc(slices.Clone(previous.Recovered), func(failure Finding) bool {
-		return failure.Key&lostReplyBit != 0 && isOpen[OpenCall{failure.Time, failure.Key &^ lostReplyBit}]
+		return (failure.Key&lostReplyBit != 0 || failure.Kind == Timeout) && isOpen[OpenCall{failure.Time, failure.Key &^ lostReplyBit}]
 	})
 	for _, open := range previous.OpenCalls {
 		call, err := b.findCall(open)
@@ -215,7 +215,7 @@ func (b *entryBuilder) pairReply(reply *wire.Event) {
 	for ; index < len(b.calls) && b.calls[index].time == reply.Call.Time; index++ {
 		if captured := &b.calls[index]; captured.reply == nil && captured.call.ID == reply.Call.ID {
 			captured.reply = reply
-			captured.isTimely = !reply.IsConnectionFailure() && reply.Time-captured.time <= b.rules.expectMessage(b.host, captured.call).shortestTimeout
+			captured.isTimely = !reply.IsConnectionFailure() && !b.rules.expectMessage(b.host, captured.call).allowsTimeout(captured.call, reply)
 		}
 	}
 }
@@ -311,7 +311,7 @@ func (b *entryBuilder) classifyCall(finding *Finding, call, reply *wire.Event, m
 		}
 	case reply.IsConnectionFailure():
 		finding.Duration, finding.ConnectionError = reply.Time-call.Time, reply.ConnectionError
-	case reply.Origin != wire.Lost && reply.Time-call.Time > expected.shortestTimeout:
+	case call.Outbound && expected.allowsTimeout(call, reply), reply.Origin != wire.Lost && reply.Time-call.Time > expected.shortestTimeout:
 		finding.Kind, finding.Duration = Timeout, reply.Time-call.Time
 	default:
 		return false, nil
@@ -320,7 +320,24 @@ func (b *entryBuilder) classifyCall(finding *Finding, call, reply *wire.Event, m
 	if finding.From != deployment.UnknownComponent {
 		expected.timeout = b.rules.getExpectation(finding.From, finding.Type).timeout
 	}
-	return finding.Kind != Timeout || expected.timeout > 0 && finding.Duration > expected.timeout, err
+	if finding.Kind != Timeout || err != nil {
+		return true, err
+	}
+	isLate := reply.Origin != wire.Lost && expected.timeout > 0 && finding.Duration > expected.timeout
+	if !call.Outbound {
+		return isLate, nil
+	}
+	// The caller's run decides, as in a trace.
+	switch run, index, err := b.findRun(call); {
+	case run == nil || err != nil:
+		return isLate, err
+	case run.Steps[index].TimedOut:
+		return true, nil
+	case isLate && finding.Duration/timeoutMarginFactor <= expected.timeout:
+		b.entry.Recovered = append(b.entry.Recovered, *finding) // overrules the callee's sighting
+		return false, nil
+	}
+	return isLate, nil
 }
 
 // measureSilence returns for how long after call the tap would have seen a reply.

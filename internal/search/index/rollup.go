@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/timeline"
@@ -14,6 +15,9 @@ import (
 
 // maxReadSlots is the number of slots that a rollup reads at first, and so a concurrency that never limits it.
 const maxReadSlots = int((BlockLength + 2*wire.MaxSkew) / timeline.SlotLength)
+
+// maxResetInterval is below TCP's shortest retransmission timeout, so the refusal of a repeated SYN is another reset.
+const maxResetInterval = int64(100 * time.Millisecond)
 
 // RollupSource supplies the entries of a rollup.
 type RollupSource struct {
@@ -211,15 +215,32 @@ func (x sightingIndex) findNearest(key sightingKey, time int64, outbound bool) (
 	return nearest
 }
 
-// isCopy reports whether the finding of a receiver's sighting is listed at its sender, or at another receiver.
+// isCopy reports whether the finding of a receiver's sighting is listed at its sender or at another receiver, or is
+// a timeout whose caller accepted the reply.
 func (x sightingIndex) isCopy(received *Finding) bool {
 	key := received.getSightingKey()
-	if sent := x.findNearest(key, received.Time, true); sent != nil && !sent.isRecovered {
+	if sent := x.findNearest(key, received.Time, true); sent != nil && (!sent.isRecovered || sent.Kind == Timeout && received.Kind == Timeout) {
 		return true
 	}
 	return slices.ContainsFunc(x[key], func(other tapSighting) bool {
 		return !other.Outbound && other.Host < received.Host && isNear(other.Time, received.Time)
 	})
+}
+
+// isRepeatedReset reports whether the tap of sighting has just captured another reset of its flow: a copy of the frame, or the
+// answer to a further segment. A connection is reset once.
+func (x sightingIndex) isRepeatedReset(sighting *Finding) bool {
+	if sighting.Kind != Reset {
+		return false
+	}
+	for _, other := range x[sighting.getSightingKey()] { // those of one host are in the order of its entries
+		if other.Finding == sighting {
+			break
+		} else if other.Host == sighting.Host && other.Outbound == sighting.Outbound && measureDistance(other.Time, sighting.Time) <= maxResetInterval {
+			return true
+		}
+	}
+	return false
 }
 
 // indexSightings returns the sightings of all entries, and lists each tap's findings in the block.
@@ -250,7 +271,7 @@ func (r *rollup) indexSightings() (known sightingIndex, inBlock []*Finding) {
 func (r *rollup) mergeSightings() (findings []Finding) {
 	known, inBlock := r.indexSightings()
 	for _, sighting := range inBlock {
-		if !sighting.Outbound && (known.isCopy(sighting) || r.isRetransmitted(sighting, known)) {
+		if known.isRepeatedReset(sighting) || !sighting.Outbound && (known.isCopy(sighting) || r.isRetransmitted(sighting, known)) {
 			continue
 		}
 		finding := *sighting

@@ -16,11 +16,15 @@ const maxPeriod = int64(5 * time.Second)
 // noTimeout is the timeout of a call that some handler of the class awaits without limit.
 const noTimeout = math.MaxInt64
 
+// timeoutMarginFactor bounds, on either side of a timeout, the reply times for which the solver weighs both outcomes.
+const timeoutMarginFactor = 2
+
 // expectation is what the model expects of one message type from one class.
 type expectation struct {
-	timeout int64 // the longest with which the class makes the call; 0 if it never does
-	period  int64 // of a regular timer that always sends the message; else 0
-	isSent  bool
+	timeout      int64 // the longest with which the class makes the call; 0 if it never does
+	period       int64 // of a regular timer that always sends the message; else 0
+	isSent       bool
+	leastTimeout int64 // the shortest with which the class makes the call; 0 if it has none
 }
 
 // Rules holds the timeouts and periods of a model. It is immutable.
@@ -59,6 +63,8 @@ func (e *expectation) addStep(rule *model.Rule, step *model.Step) {
 		e.timeout = max(e.timeout, step.Timeout)
 		if step.Timeout == 0 {
 			e.timeout = noTimeout
+		} else {
+			e.leastTimeout = min(cmp.Or(e.leastTimeout, noTimeout), step.Timeout)
 		}
 	}
 	if rule.Period.Total() == 0 || step.Count*100 < rule.Count*99 {
@@ -78,7 +84,7 @@ func (r *Rules) getExpectation(sender deployment.ComponentIndex, typeIndex wire.
 
 // messageExpectation is what the model expects of one message, over all components that can have sent it.
 type messageExpectation struct {
-	shortestTimeout, timeout int64                     // the least and the greatest expectation.timeout; shortestTimeout is never 0
+	shortestTimeout, timeout int64                     // of expectation.leastTimeout and of expectation.timeout; shortestTimeout is never 0
 	period                   int64                     // the greatest expectation.period
 	soleSender               deployment.ComponentIndex // or deployment.UnknownComponent
 }
@@ -87,7 +93,7 @@ type messageExpectation struct {
 func (r *Rules) expectMessage(host deployment.HostIndex, event *wire.Event) messageExpectation {
 	if event.From != deployment.UnknownComponent {
 		expected := r.getExpectation(event.From, event.Type)
-		return messageExpectation{cmp.Or(expected.timeout, noTimeout), expected.timeout, expected.period, event.From}
+		return messageExpectation{cmp.Or(expected.leastTimeout, noTimeout), expected.timeout, expected.period, event.From}
 	}
 	merged := messageExpectation{shortestTimeout: noTimeout, soleSender: deployment.UnknownComponent}
 	if !event.Outbound {
@@ -104,7 +110,7 @@ func (r *Rules) expectMessage(host deployment.HostIndex, event *wire.Event) mess
 				continue
 			}
 			merged = messageExpectation{
-				min(merged.shortestTimeout, cmp.Or(expected.timeout, noTimeout)), max(merged.timeout, expected.timeout),
+				min(merged.shortestTimeout, cmp.Or(expected.leastTimeout, noTimeout)), max(merged.timeout, expected.timeout),
 				max(merged.period, expected.period), sender,
 			}
 			senderCount++
@@ -114,4 +120,10 @@ func (r *Rules) expectMessage(host deployment.HostIndex, event *wire.Event) mess
 		merged.soleSender = deployment.UnknownComponent
 	}
 	return merged
+}
+
+// allowsTimeout reports whether the run of call can state a timeout in spite of reply. A stalled caller times out
+// although the reply reached its tap somewhat earlier, and a reply that its tap lacks may not have been delivered.
+func (e messageExpectation) allowsTimeout(call, reply *wire.Event) bool {
+	return e.shortestTimeout != noTimeout && (reply.Origin != wire.Captured || reply.Time-call.Time > e.shortestTimeout/timeoutMarginFactor)
 }
