@@ -30,3 +30,8 @@ no call. Such a reset is now the signal `IdleReset`, which only the search uses.
 | `--component` omitted a finding with an unidentified end if `peers` was stale (a lead, reproduced). | Only the search consulted `peers`. | The end matches each component that may run on its host, as in `explain`. | `TestComponentFilterIgnoresAStalePeersList` |
 
 **Cost.** The index is computed again. On capture files, a tile is also solved if it has such a slow call or missed reply; the time was not measured.
+
+**Left (8.4).** `TestEachTimeoutOfACompleteTraceIsAFinding` still fails as expected. Its traces state timeouts of calls whose replies both taps captured after 75 and 137 ms,
+under a timeout of 498 ms, so the trace appears to be wrong and not the search. The solver's cause was not traced; `Expire` in `replayCauses` marks the last call of a level whatever its reply.
+
+**Leads that were only read.** The two steps of `prepareBlocks` still ignore the deadline. `isCopy` counts a multicast failure once.
