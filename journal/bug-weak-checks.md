@@ -1,13 +1,23 @@
-# Bugs 11.1, 11.2, 11.4 and 11.5: checks that miss defects
+# Bugs 11.1 to 11.5: checks that miss defects
 
 **Found by** independent testers (models), in a review of the checks.
 
-| bug | How it showed | Cause | Fix | Tests (expected failures) |
+| bug | How it showed | Cause | Fix | Tests |
 |---|---|---|---|---|
 | 11.1 | With a warm Go cache, CI passed a panic that was planted in the collector. | The tests of real processes build the programs in a subprocess, which the test cache does not see. | `.ci/run` passes `-count=1`. | None. |
-| 11.2 | The fault checker reports no violation for acknowledged time that no collector serves. | `listCededRanges` does not clip a piece to its segment, excuses a part of a `stored` segment, and lets two `stored` segments excuse each other. | Not fixed yet. | `TestSecondEpochExcusesNoLoss` |
-| 11.4 | Testers found bugs with faults and requests that no schedule has. | The schedules lack expiry, the removal of an epoch, a model for later time only, a failed or hung disk, a delayed command, timelines and exports. | Not fixed yet. | `TestSchedulesIncludeTheFaultsOfPastBugs`, `TestHistoryRecordsTimelinesAndExports` |
-| 11.5 | An answer of `kilnsim bench replay` differed from that of the files, and could not be examined. | The files end 3 s after the iteration, although an answer can depend on the next 40 s. Both answers are kept, but the files and the queries are deleted. | Not fixed yet. | `TestComparedCapturesCoverTheLongestActivation`, `TestDifferingAnswerKeepsItsCaptures` |
+| 11.2 | The fault checker reports no violation for acknowledged time that no collector serves. | `listCededRanges` does not clip a piece to its segment, excuses a part of a `stored` segment, and lets two `stored` segments excuse each other. | Pieces are clipped, and a `stored` segment cedes nothing. `unavailable` excuses only while a collector is impaired. Each rule has a planted violation. `-race` covers the engine, but for `observe` and most of `query`. | `TestSecondEpochExcusesNoLoss`, `TestPlantedWrongResultsAreViolations` |
+| 11.4 | Testers found bugs with faults and requests that no schedule has. | The schedules lack expiry, the removal of an epoch, a model for later time only, a failed or hung disk, a delayed command, timelines and exports. | Ten more kinds of fault, timelines, bundles, four more rules, and selection by the ground truth. | `TestPromisesHoldUnderPartialFailuresAndDeletions`, `TestDeletionKeepsExactlyWhatItMust`, `TestSchedulesIncludeTheFaultsOfPastBugs` |
+| 11.5 | An answer of `kilnsim bench replay` differed from that of the files, and could not be examined. | The files end 3 s after the iteration, although an answer can depend on the next 40 s. Both answers are kept, but the files and the queries are deleted. | Every complete answer is compared, with files of the whole replay, which stay after a difference. | `TestWholeCapturesSpanTheReplayAndEveryAnswerIsCompared`, `TestComparedCapturesCoverTheLongestActivation`, `TestDifferingAnswerKeepsItsCaptures` |
+| 11.3 | By reading: tests with limits in real time can fail on a busy machine. | They ran beside the processor-bound tests, and one expected a search index within 6 s. | CI runs them apart, and that search is repeated while it is `not_indexed`. No limit changed. | None. |
+| Row 66 | `kilnsim truth` accepted lossy captures, and its truth was wrong. | It numbers the messages of a connection by counting. | A hole in a TCP stream is an input error. | `TestLossyCaptureIsAnInputError` |
 
-**Left without a test.** No test or mutant would notice a fault checker that accepted every answer, and `-race` omits the engine (11.2). The oracle of the fault schedules shares the engine (11.4).
-The tests of 11.4 check only that the kinds and the records exist.
+**Runs.** In a storm on 8 hosts, 5,497 of 5,497 complete answers equalled those of whole files; 3,439 of the queries were repeats.
+Seeds 89008 to 89016 passed. Seed 89017 tried to remove the last live epoch of a host, which the product refuses, so `epoch-removal` now imports files.
+With `-race`, `observe` took 6 minutes on 4 cores, and `query` did not end in 10. The only test that failed until then replaced the caches under a
+running prefetch; it now takes a new engine for each query. `TestHistoryRecordsTimelinesAndExports` checked only that two fields exist, and the planted violations replace it.
+With 47 kinds instead of 37, a seed gives another schedule than before, unless `--faults` names the kinds.
+
+**Open.** An answer before the final round may name acknowledged downtime as `not_flushed`. The truth of a fixture has only a sample of its traces, and
+bounds wrong inferences only for imports. No schedule has a faulty tap, a `--server` list or a lost rename (row 61). Power loss at full load (62), the
+surviving mutants (64) and the allowances of the accuracy gate (65) are unchanged. A live truth still holds only the traces answered then (66).
+The tests in real time still fail if the machine stalls, and two capture tests skip on some kernels.

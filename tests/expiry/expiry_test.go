@@ -66,9 +66,17 @@ func (f *fixture) runOnWindow(args ...string) []byte {
 	return output
 }
 
+// runQuery repeats a search whose index is still being built.
 func (f *fixture) runQuery(command string, sourceArgs ...string) (decoded result) {
-	output := f.runOnWindow(append([]string{command, "--format", "json"}, sourceArgs...)...)
-	testutil.NoError(f.t, json.Unmarshal(output, &decoded))
+	testutil.NoError(f.t, testbed.WaitUntil(f.t.Context(), func(context.Context) error {
+		decoded = result{}
+		output := f.runOnWindow(append([]string{command, "--format", "json"}, sourceArgs...)...)
+		testutil.NoError(f.t, json.Unmarshal(output, &decoded))
+		if slices.ContainsFunc(decoded.Missing, func(missing trace.Missing) bool { return missing.Reason == "not_indexed" }) {
+			return fmt.Errorf("%s lacks %v", command, decoded.Missing)
+		}
+		return nil
+	}))
 	return decoded
 }
 

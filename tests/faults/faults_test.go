@@ -48,6 +48,7 @@ func runSchedule(t *testing.T, campaign faults.Campaign, seed uint64, kinds ...s
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
+	t.Parallel()
 	campaign := prepareCampaign(t)
 	for index, kinds := range [][]string{
 		{"power-loss-all", "agent-kill", "model-publication"},
@@ -74,4 +75,30 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 			t.Errorf("expected lost segments:\n%v", report)
 		}
 	})
+}
+
+func TestPromisesHoldUnderPartialFailuresAndDeletions(t *testing.T) {
+	t.Parallel()
+	campaign := prepareCampaign(t)
+	var err error
+	if campaign.Fixtures, err = faults.WriteDefaultFixtures(t.Context(), campaign.Kilntrace, "", t.TempDir()); err != nil {
+		t.Fatal(err)
+	}
+	total := verify.NewReport()
+	for index, kinds := range [][]string{
+		{"failed-disk", "later-model", "expiry", faults.NoFault},
+		{"hung-disk", "epoch-removal", faults.NoFault},
+		{"delayed-command", "late-import"},
+		{"leader-inbound-cut", faults.NoFault},
+	} {
+		total.Merge(strings.Join(kinds, ","), runSchedule(t, campaign, uint64(89100+index), kinds...))
+	}
+	if total.CountViolations() > 0 {
+		t.Errorf("expected no violation:\n%v", total)
+	}
+	for _, name := range []string{verify.ComparedTraces, verify.ComparedFindings, verify.ComparedVisits, verify.VerifiedBundles, verify.TrueSelections} {
+		if total.Counts[name] == 0 {
+			t.Errorf("the count of %q is 0", name)
+		}
+	}
 }

@@ -3,8 +3,8 @@ package kilnsim
 import "testing"
 
 // The history spans two iterations of the loop, so a counter that does not continue shows as a violation.
+// The replay runs in real time, so the test is not parallel with the processor-bound accuracy tests.
 func TestQueriesOfReplayedHistory(t *testing.T) {
-	t.Parallel()
 	output := runKilnsim(t, "bench", "replay", "--hosts", "6", "--host-rate", "1500", "--duration", "5s", "--profile-messages", "20000",
 		"--history", "10s", "--query-duration", "1s", "--query-rate", "5", "--window-interval", "2s",
 		"--oversized-interval", "2s", "--report-interval", "2s")

@@ -40,10 +40,10 @@ func TestFailureIndexSavesReadsAndChangesNoAnswer(t *testing.T) {
 		maps.DeleteFunc(unindexed.records, func(key recordKey, _ []byte) bool { return key.host == query.SiteName })
 		explainWith := func(records *memoryRecords) (answers [][]byte, readCount int64) {
 			counted := &countingRecords{memoryRecords: records}
-			resources := query.NewResources(query.DefaultCacheSize, query.DefaultMaxSteps)
-			engine := w.NewEngine(t, source, query.Options{Resources: resources, History: source, Records: counted})
 			for index := range queries {
-				resources.ReplaceCache(query.DefaultCacheSize)
+				// An engine of its own has empty caches, which no prefetch of the previous query still reads.
+				resources := query.NewResources(query.DefaultCacheSize, query.DefaultMaxSteps)
+				engine := w.NewEngine(t, source, query.Options{Resources: resources, History: source, Records: counted})
 				answers = append(answers, explainAll(t, engine, query.SessionOptions{}, queries[index:index+1])...)
 			}
 			return answers, counted.readCount.Load()

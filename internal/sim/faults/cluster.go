@@ -32,6 +32,7 @@ type testCluster struct {
 	user           *probe.User
 	collectors     []*collector // the last one is a spare, which only a fault starts
 	hosts          []*host
+	collectorArgs  []string // added at each start of a collector
 }
 
 // collector is a machine with its own network namespace and disk.
@@ -172,7 +173,7 @@ func (c *collector) startProcess(membership string) (err error) {
 	if zoneCount := c.site.schedule.ZoneCount; zoneCount > 0 {
 		args = append(args, "--zone", fmt.Sprintf("zone-%d", c.index%zoneCount))
 	}
-	c.process, err = c.site.StartProcess(c.getName(), c.namespace, args...)
+	c.process, err = c.site.StartProcess(c.getName(), c.namespace, append(args, c.site.collectorArgs...)...)
 	c.isMember.Store(err == nil)
 	return err
 }

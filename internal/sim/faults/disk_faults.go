@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"kilntrace/internal/sim/faults/disk"
 	"kilntrace/internal/sim/faults/history"
 )
 
@@ -46,6 +47,19 @@ func (i *injection) slowDisk() error {
 	c.disk.SetSyncDelay(drawDuration(i.random, 100*time.Millisecond, detectionDelay))
 	i.waitFor(i.duration)
 	c.disk.SetSyncDelay(0)
+	return i.waitForRecovery(c)
+}
+
+func (i *injection) failDisk() error { return i.impairDisk((*disk.Disk).SetFailed) }
+
+func (i *injection) hangDisk() error { return i.impairDisk((*disk.Disk).SetHung) }
+
+// impairDisk sets a state of one disk, which in half of the cases is the leader's.
+func (i *injection) impairDisk(setState func(*disk.Disk, bool)) error {
+	c := []func() *collector{i.impairAny, i.impairLeader}[i.random.IntN(2)]()
+	setState(c.disk, true)
+	i.waitFor(i.duration + partialFailureExtension)
+	setState(c.disk, false)
 	return i.waitForRecovery(c)
 }
 

@@ -17,6 +17,10 @@ import (
 // allows for one probe that times out and for the next one.
 const detectionDelay = 1500 * time.Millisecond
 
+// partialFailureExtension lengthens a fault that leaves its collector responding, so that it outlasts the 2 s for
+// which a query waits for the catalog.
+const partialFailureExtension = 3 * time.Second
+
 // injection is one fault in progress.
 type injection struct {
 	*testCluster
@@ -92,15 +96,21 @@ func (i *injection) impairFirst(candidates []*collector) *collector {
 func (i *injection) impairAny() *collector { return i.impairFirst(i.shuffleMembers()) }
 
 // impairLeader impairs the catalog's leader, or any collector if there is none.
-func (i *injection) impairLeader() *collector {
+func (i *injection) impairLeader() *collector { return i.impairFirst(i.listLeaderFirst()) }
+
+func (i *injection) impairFollower() *collector { return i.impairFirst(i.listLeaderFirst()[1:]) }
+
+// listLeaderFirst returns the members in random order, after the catalog's leader if there is one.
+func (i *injection) listLeaderFirst() []*collector {
 	ctx, cancel := context.WithTimeout(i.ctx, time.Second)
 	defer cancel()
 	members := i.shuffleMembers()
 	status, _ := i.user.GetClient(members[0].address.String()).GetStatus(ctx, time.Time{}, time.Time{})
 	if index := slices.IndexFunc(status.Collectors, func(c api.CollectorStatus) bool { return c.Leader }); index >= 0 {
-		members = slices.Insert(members, 0, i.collectors[slices.Index(i.Collectors, status.Collectors[index].Address)])
+		leader := i.collectors[slices.Index(i.Collectors, status.Collectors[index].Address)]
+		members = slices.Insert(slices.DeleteFunc(members, func(c *collector) bool { return c == leader }), 0, leader)
 	}
-	return i.impairFirst(members)
+	return members
 }
 
 // impairHosts acquires hosts, which are in the order of the site, and records them as impaired.

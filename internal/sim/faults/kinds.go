@@ -11,6 +11,8 @@ const (
 	removesCollector                         // the collector does not return
 	restartsAll                              // needs every voter, until an absent one has been replaced
 	onlyFirst                                // too costly to be added to other faults
+	deletesData                              // on purpose, so it follows the final queries
+	needsImports                             // the agents must import files
 )
 
 type faultKind struct {
@@ -58,6 +60,16 @@ var faultKinds = []*faultKind{
 	{"day-query", 0, (*injection).queryWholeDay},
 	{"model-publication", 0, (*injection).publishModel},
 	{"bad-input", 0, (*injection).sendBadInput},
+	{"failed-disk", 0, (*injection).failDisk},
+	{"hung-disk", 0, (*injection).hangDisk},
+	{"leader-inbound-cut", 0, (*injection).cutLeaderInbound},
+	{"leader-outbound-cut", 0, (*injection).cutLeaderOutbound},
+	{"follower-inbound-cut", 0, (*injection).cutFollowerInbound},
+	{"follower-outbound-cut", 0, (*injection).cutFollowerOutbound},
+	{"delayed-command", 0, (*injection).delayCommand},
+	{"later-model", 0, (*injection).publishLaterModel},
+	{"expiry", deletesData | onlyFirst, (*injection).expireData},
+	{"epoch-removal", deletesData | onlyFirst | needsImports, (*injection).removeEpoch}, // the last live epoch cannot be removed
 }
 
 // mirrorPause is added to the faults of some schedules.

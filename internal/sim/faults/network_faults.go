@@ -79,6 +79,26 @@ func (i *injection) partitionOneWay(port uint16) error {
 	return i.partitionNetwork(links, port, c)
 }
 
+func (i *injection) cutLeaderInbound() error { return i.cutInbound(i.impairLeader()) }
+
+func (i *injection) cutLeaderOutbound() error { return i.cutOutbound(i.impairLeader()) }
+
+func (i *injection) cutFollowerInbound() error { return i.cutInbound(i.impairFollower()) }
+
+func (i *injection) cutFollowerOutbound() error { return i.cutOutbound(i.impairFollower()) }
+
+// cutInbound lets no collector call c, which still calls the others.
+func (i *injection) cutInbound(c *collector) error {
+	i.duration += partialFailureExtension
+	return i.partitionNetwork(reverseLinks(listOutgoing([]*collector{c}, i.collectors)), collectorPort, c)
+}
+
+// cutOutbound lets c call no collector, while the others still call it.
+func (i *injection) cutOutbound(c *collector) error {
+	i.duration += partialFailureExtension
+	return i.partitionNetwork(listOutgoing([]*collector{c}, i.collectors), collectorPort, c)
+}
+
 // breakLink separates two collectors, which both still reach the others.
 func (i *injection) breakLink() error {
 	ends := i.impairCollectors(i.shuffleMembers()[:2]...)

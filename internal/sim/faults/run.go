@@ -194,5 +194,8 @@ func (s *testCluster) finishRun(ctx context.Context) error {
 	}
 	err := s.user.Audit(ctx, listAddresses(members))
 	s.user.SendFinalQueries(ctx, newRandom(s.schedule.Seed, queryStream), listAddresses(members), finalQueryCount)
-	return err
+	if err != nil || s.schedule.deletion == nil {
+		return err
+	}
+	return s.injectFault(ctx, step{kind: s.schedule.deletion}, newRandom(s.schedule.Seed, lateFaultStream))
 }

@@ -22,7 +22,8 @@ type Schedule struct {
 	Skew           time.Duration // delays the replay of one host, whose packets then look as if its clock were ahead
 	AddsHolds      bool          // so many that the catalog is compacted, and a returning collector needs a snapshot
 	steps          []step
-	lateSteps      []step // each starts once the captures are uploaded and presolved
+	lateSteps      []step     // each starts once the captures are uploaded and presolved
+	deletion       *faultKind // follows the final queries, unless nil
 }
 
 // step is one fault of a schedule.
@@ -71,6 +72,13 @@ func NewSchedule(seed uint64, options ScheduleOptions) (*Schedule, error) {
 		kinds = drawKinds(random, faultKinds[seed%uint64(len(faultKinds))])
 	}
 	for _, kind := range kinds {
+		if kind.traits&deletesData != 0 {
+			if s.deletion != nil {
+				return nil, input.Errorf("a schedule cannot have both faults %s and %s", s.deletion.name, kind.name)
+			}
+			s.deletion = kind
+			continue
+		}
 		next := step{kind, drawDuration(random, time.Second/2, 3*time.Second),
 			drawDuration(random, time.Second/10, 3*time.Second)}
 		if random.IntN(6) == 0 { // long enough for repair to start and for a voter to be replaced
@@ -82,10 +90,15 @@ func NewSchedule(seed uint64, options ScheduleOptions) (*Schedule, error) {
 			s.CollectorCount = max(s.CollectorCount, min(3+len(kinds), 5))
 		}
 	}
+	if s.deletion != nil && s.deletion.traits&needsImports != 0 {
+		if s.Imports = true; s.hasTrait(needsCapture) {
+			return nil, newImportConflict(s.deletion, options)
+		}
+	}
 	s.CollectorCount = cmp.Or(options.CollectorCount, s.CollectorCount)
 	err = errors.Join(err, s.addLateSteps(options))
 	if random := newRandom(seed, variationStream); len(options.Kinds) == 0 {
-		s.Skew, s.AddsHolds = skews[random.IntN(len(skews))], random.IntN(3) == 0
+		s.Skew, s.AddsHolds = skews[random.IntN(len(skews))], random.IntN(3) == 0 && s.deletion == nil
 		if random.IntN(6) == 0 && !s.Imports {
 			s.steps = append(s.steps, step{mirrorPause, drawDuration(random, time.Second/2, 3*time.Second),
 				drawDuration(random, time.Second/2, 4*time.Second)})
@@ -107,8 +120,7 @@ func (s *Schedule) addLateSteps(options ScheduleOptions) (err error) {
 	switch {
 	case options.LateKind == lateImport.name:
 		if s.hasTrait(needsCapture) {
-			return input.Errorf("%s needs agents that import files, and one of the faults %v needs a live capture",
-				lateImport.name, options.Kinds)
+			return newImportConflict(lateImport, options)
 		}
 		kinds, s.Imports = append(kinds, lateImport), true
 	case options.LateKind == derivedDamage.name:
@@ -125,6 +137,10 @@ func (s *Schedule) addLateSteps(options ScheduleOptions) (err error) {
 		s.lateSteps = append(s.lateSteps, step{kind: kind, duration: duration})
 	}
 	return err
+}
+
+func newImportConflict(kind *faultKind, options ScheduleOptions) error {
+	return input.Errorf("%s needs agents that import files, and one of the faults %v needs a live capture", kind.name, options.Kinds)
 }
 
 func (s *Schedule) hasLateImport() bool {
@@ -152,7 +168,8 @@ func drawKinds(random *rand.Rand, first *faultKind) []*faultKind {
 	kinds, traits := []*faultKind{first}, first.traits
 	for range random.IntN(3) {
 		kind := faultKinds[random.IntN(len(faultKinds))]
-		if kind.traits&(traits&destroysData|onlyFirst) == 0 && !slices.Contains(kinds, kind) {
+		if kind.traits&(traits&destroysData|onlyFirst) == 0 && !slices.Contains(kinds, kind) &&
+			(traits&needsImports == 0 || kind.traits&needsCapture == 0) {
 			kinds, traits = append(kinds, kind), traits|kind.traits
 		}
 	}
@@ -178,6 +195,9 @@ func (s *Schedule) String() string {
 	}
 	for _, next := range s.lateSteps {
 		text += fmt.Sprintf(" %s@presolved+%v", next.kind.name, next.duration)
+	}
+	if s.deletion != nil {
+		text += " " + s.deletion.name + "@end"
 	}
 	return text
 }

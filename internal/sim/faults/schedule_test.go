@@ -17,7 +17,11 @@ func TestSchedulesAreSeededAndWithinThePromises(t *testing.T) {
 		if repeated, _ := NewSchedule(seed, ScheduleOptions{}); repeated.String() != schedule.String() {
 			t.Errorf("seed %d gives both %v and %v", seed, schedule, repeated)
 		}
-		combinations[combination{schedule.steps[0].kind.name, seed % uint64(len(defaultWorkloads))}] = true
+		first := schedule.deletion
+		if first == nil {
+			first = schedule.steps[0].kind
+		}
+		combinations[combination{first.name, seed % uint64(len(defaultWorkloads))}] = true
 		var traits faultTraits
 		for _, next := range schedule.steps {
 			if next.kind.traits&traits&destroysData != 0 || schedule.Imports && next.kind.traits&needsCapture != 0 {

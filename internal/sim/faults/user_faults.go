@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"errors"
 	"time"
 
 	"kilntrace/internal/base/timeline"
@@ -45,6 +46,51 @@ func (i *injection) publishModel() error {
 		i.queryWindow(address, i.user.GetInnerWindow(time.Millisecond))
 	}
 	return err
+}
+
+// publishLaterModel publishes the second model for the second half of the captures, and queries both halves.
+func (i *injection) publishLaterModel() error {
+	addresses, from := listAddresses(i.shuffleMembers()), i.user.Span.Start+(i.user.Span.End-i.user.Span.Start)/2
+	err := i.user.PublishModelFrom(i.ctx, fixture.SecondModelFile, addresses, from)
+	for _, address := range addresses {
+		for _, start := range []int64{from - 1, from} {
+			i.queryWindow(address, timeline.Range{Start: start, End: start + int64(10*time.Millisecond)})
+		}
+	}
+	return err
+}
+
+// delayCommand releases a hold through a follower whose packets to the leader are dropped, so that TCP delivers the
+// proposal later. Meanwhile the hold is released through the others and created again. A copy of the release also
+// reaches every collector at the end. The hold must stay.
+func (i *injection) delayCommand() error {
+	addresses := listAddresses(i.shuffleMembers())
+	span := timeline.Range{Start: i.user.Span.Start - int64(2*time.Hour), End: i.user.Span.Start - int64(time.Hour)}
+	id, err := i.user.CreateHold(i.ctx, addresses, span)
+	if err != nil {
+		return err
+	}
+	sendRelease, err := i.user.PrepareRelease(i.ctx, addresses, id)
+	if err != nil {
+		return err
+	}
+	members := i.listLeaderFirst()
+	impaired := i.impairCollectors(members[:2]...)
+	cutErr := i.cutLinks([]link{{members[1], members[0]}}, collectorPort, func() {
+		sendRelease(members[1].address.String())
+		others := listAddresses(append(members[2:], members[0]))
+		if err = i.user.ReleaseHold(i.ctx, others, id); err == nil {
+			id, err = i.user.CreateHold(i.ctx, others, span)
+		}
+	})
+	if err := errors.Join(err, cutErr, i.waitForRecovery(impaired...)); err != nil {
+		return err
+	}
+	i.Recorder.Record(history.History{Holds: []string{id}})
+	for _, address := range addresses {
+		sendRelease(address)
+	}
+	return nil
 }
 
 func (i *injection) sendBadInput() error { return i.user.SendBadRequests(i.ctx, i.drawAddress()) }

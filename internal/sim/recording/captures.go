@@ -29,10 +29,12 @@ type matcher struct {
 	*run
 	flows     []*simulate.Flow
 	flowsByID map[[2]netip.AddrPort]*simulate.Flow
+	// streams holds the bytes of each flow that the current file has, as offsets from the first one.
+	streams map[*simulate.Flow]*stream
 }
 
 // matchCaptures sets the flow, the sequence number and the sightings of each message between hosts. It
-// returns the flows, and the time that all captures cover. The captures must be free of loss.
+// returns the flows, and the time that all captures cover. It refuses a capture with loss, since that shifts the N of every later id.
 func (r *run) matchCaptures(directory string) ([]*simulate.Flow, timeline.Range, error) {
 	m := &matcher{run: r, flowsByID: map[[2]netip.AddrPort]*simulate.Flow{}}
 	span := timeline.Range{End: math.MaxInt64}
@@ -73,10 +75,11 @@ func (m *matcher) matchFile(path string, host int) (covered timeline.Range, err 
 	if err != nil {
 		return covered, err
 	}
+	m.streams = map[*simulate.Flow]*stream{}
 	for {
 		frame, info, err := reader.ReadPacketData()
 		if errors.Is(err, io.EOF) {
-			return covered, nil
+			return covered, m.checkStreams()
 		} else if err != nil {
 			return covered, err
 		}
@@ -99,6 +102,7 @@ func (m *matcher) matchPacket(captured gopacket.Packet, host int, captureTime in
 	source := netip.AddrPortFrom(netip.AddrFrom4([4]byte(ip.SrcIP)), uint16(tcp.SrcPort))
 	destination := netip.AddrPortFrom(netip.AddrFrom4([4]byte(ip.DstIP)), uint16(tcp.DstPort))
 	flow := m.internFlow(source, destination)
+	m.addToStreams(flow, tcp)
 	if tcp.SYN && !tcp.ACK && !slices.Contains(flow.SYNSequences, uint64(tcp.Seq)) {
 		flow.SYNSequences = append(flow.SYNSequences, uint64(tcp.Seq))
 	}

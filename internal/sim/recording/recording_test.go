@@ -39,7 +39,8 @@ var testLog = strings.ReplaceAll(`
 {"id":"C#1/reply","parent":"C#1","kind":"reply","type":"BadGateway","from":"gateway","send_ns":5000900000,"failure":true,"fields":{"reason":8},"cause":"g-1"}
 `, "C#", "198.51.100.1:20001>198.51.100.2:8080#")
 
-func encodeCapture(t *testing.T) []byte {
+// encodeCapture leaves a hole of lostSize bytes between the two requests.
+func encodeCapture(t *testing.T, lostSize uint32) []byte {
 	var file bytes.Buffer
 	writer := pcapgo.NewWriterNanos(&file)
 	testutil.NoError(t, writer.WriteFileHeader(65535, layers.LinkTypeRaw))
@@ -49,7 +50,7 @@ func encodeCapture(t *testing.T) []byte {
 		payload      string
 	}{
 		{1000, 100, "POST /a"}, {1100, 900, "HTTP/1.1 200"}, {1300, 900, "HTTP/1.1 200"}, // a retransmission
-		{5000, 107, "POST /a"}, {5001, 912, "HTTP/1.1 502"}, {9000, 114, ""},
+		{5000, 107 + lostSize, "POST /a"}, {5001, 912, "HTTP/1.1 502"}, {9000, 114 + lostSize, ""},
 	} {
 		ip := &layers.IPv4{Version: 4, Protocol: layers.IPProtocolTCP, SrcIP: []byte{198, 51, 100, 1}, DstIP: []byte{198, 51, 100, 2}}
 		tcp := &layers.TCP{SrcPort: 20001, DstPort: 8080, Seq: segment.sequence}
@@ -73,7 +74,7 @@ func encodeCapture(t *testing.T) []byte {
 func writeRecording(t *testing.T, productionLog string) string {
 	directory := t.TempDir()
 	for name, content := range map[string]string{
-		workload.DeploymentFile: testDeployment, "captures/front.pcap": string(encodeCapture(t)),
+		workload.DeploymentFile: testDeployment, "captures/front.pcap": string(encodeCapture(t, 0)),
 		"logs/test/all.jsonl": testLog, "logs/production/all.jsonl": productionLog,
 	} {
 		path := filepath.Join(directory, name)
@@ -110,5 +111,13 @@ func TestBadLogsAreInputErrors(t *testing.T) {
 		if _, err := WriteWorkload(writeRecording(t, log), 1); !input.IsError(err) || !strings.Contains(err.Error(), expected) {
 			t.Errorf("got %v, expected an input error with %q", err, expected)
 		}
+	}
+}
+
+func TestLossyCaptureIsAnInputError(t *testing.T) {
+	directory := writeRecording(t, testLog)
+	testutil.NoError(t, os.WriteFile(filepath.Join(directory, "captures/front.pcap"), encodeCapture(t, 7), 0o644))
+	if _, err := WriteWorkload(directory, 1); !input.IsError(err) || !strings.Contains(err.Error(), "lacks 7 bytes") {
+		t.Errorf("got %v, expected an input error about 7 lost bytes", err)
 	}
 }

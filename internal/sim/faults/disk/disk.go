@@ -1,4 +1,4 @@
-// Package disk is a FUSE file system that can lose power, fill up and become slow under an unmodified
+// Package disk is a FUSE file system that can lose power, fill up, fail, hang and become slow under an unmodified
 // process. It keeps its files in a backing directory, and an undo log of what was not synced.
 package disk
 
@@ -23,6 +23,8 @@ type Disk struct {
 
 	server    *fuse.Server
 	isFull    atomic.Bool
+	isFailed  atomic.Bool
+	isHung    atomic.Bool
 	syncDelay atomic.Int64
 
 	mutex         sync.Mutex // orders writes, syncs and power losses
@@ -62,6 +64,12 @@ func (d *Disk) Unmount() error { return d.server.Unmount() }
 
 // SetFull makes every operation that needs more space fail with ENOSPC, or succeed again.
 func (d *Disk) SetFull(isFull bool) { d.isFull.Store(isFull) }
+
+// SetFailed makes every creation, read, write and fsync fail with EIO, or succeed again.
+func (d *Disk) SetFailed(isFailed bool) { d.isFailed.Store(isFailed) }
+
+// SetHung makes every creation, read, write and fsync block, or lets them continue.
+func (d *Disk) SetHung(isHung bool) { d.isHung.Store(isHung) }
 
 // SetSyncDelay sets the duration of an fsync.
 func (d *Disk) SetSyncDelay(delay time.Duration) { d.syncDelay.Store(int64(delay)) }

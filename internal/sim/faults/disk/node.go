@@ -10,6 +10,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"kilntrace/internal/base/wait"
 )
 
 // node is a file or a directory. Its exported methods implement the interfaces of package fs.
@@ -30,7 +32,7 @@ func (n *node) getBackingPath() (path string, exists bool) {
 
 func (n *node) Create(ctx context.Context, name string, flags, mode uint32,
 	out *fuse.EntryOut) (child *fs.Inode, handle fs.FileHandle, fuseFlags uint32, errno syscall.Errno) {
-	errno = n.createChild(func() (*fs.Inode, syscall.Errno) {
+	errno = n.createChild(ctx, func() (*fs.Inode, syscall.Errno) {
 		child, handle, fuseFlags, errno = n.LoopbackNode.Create(ctx, name, flags, mode, out)
 		return child, errno
 	})
@@ -39,14 +41,17 @@ func (n *node) Create(ctx context.Context, name string, flags, mode uint32,
 
 func (n *node) Mkdir(ctx context.Context, name string, mode uint32,
 	out *fuse.EntryOut) (child *fs.Inode, errno syscall.Errno) {
-	errno = n.createChild(func() (*fs.Inode, syscall.Errno) {
+	errno = n.createChild(ctx, func() (*fs.Inode, syscall.Errno) {
 		child, errno = n.LoopbackNode.Mkdir(ctx, name, mode, out)
 		return child, errno
 	})
 	return child, errno
 }
 
-func (n *node) createChild(create func() (*fs.Inode, syscall.Errno)) syscall.Errno {
+func (n *node) createChild(ctx context.Context, create func() (*fs.Inode, syscall.Errno)) syscall.Errno {
+	if errno := n.waitForDevice(ctx); errno != fs.OK {
+		return errno
+	}
 	if n.disk.isFull.Load() {
 		return syscall.ENOSPC
 	}
@@ -60,6 +65,9 @@ func (n *node) createChild(create func() (*fs.Inode, syscall.Errno)) syscall.Err
 }
 
 func (n *node) Write(ctx context.Context, handle fs.FileHandle, data []byte, offset int64) (uint32, syscall.Errno) {
+	if errno := n.waitForDevice(ctx); errno != fs.OK {
+		return 0, errno
+	}
 	n.disk.mutex.Lock()
 	defer n.disk.mutex.Unlock()
 	var attributes fuse.AttrOut
@@ -96,6 +104,9 @@ func (n *node) readOldData(record *undoRecord) error {
 
 // Fsync syncs nothing if its caller is killed during the delay.
 func (n *node) Fsync(ctx context.Context, _ fs.FileHandle, _ uint32) syscall.Errno {
+	if errno := n.waitForDevice(ctx); errno != fs.OK {
+		return errno
+	}
 	if delay := time.Duration(n.disk.syncDelay.Load()); delay > 0 {
 		select {
 		case <-time.After(delay):
@@ -131,4 +142,24 @@ func (n *node) Statfs(ctx context.Context, out *fuse.StatfsOut) syscall.Errno {
 		out.Bfree, out.Bavail = 0, 0
 	}
 	return errno
+}
+
+func (n *node) Read(ctx context.Context, handle fs.FileHandle, buffer []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
+	if errno := n.waitForDevice(ctx); errno != fs.OK {
+		return nil, errno
+	}
+	return handle.(fs.FileReader).Read(ctx, buffer, offset)
+}
+
+// waitForDevice blocks while the disk is hung, and returns EIO if it has failed.
+func (n *node) waitForDevice(ctx context.Context) syscall.Errno {
+	for n.disk.isHung.Load() {
+		if !wait.Sleep(ctx, 10*time.Millisecond) {
+			return syscall.EINTR
+		}
+	}
+	if n.disk.isFailed.Load() {
+		return syscall.EIO
+	}
+	return fs.OK
 }

@@ -40,6 +40,9 @@ type History struct {
 	Uploads      []Upload      `json:"uploads,omitempty"`
 	Queries      []Query       `json:"queries,omitempty"`
 	Searches     []Search      `json:"searches,omitempty"`
+	Timelines    []Search      `json:"timelines,omitempty"`
+	Exports      []Search      `json:"exports,omitempty"` // Parameters is a trace id, and Result a bundle
+	Deletions    []Deletion    `json:"deletions,omitempty"`
 	Publications []Publication `json:"publications,omitempty"`
 	Holds        []string      `json:"holds,omitempty"` // the ids of those that were acknowledged
 	HoldLists    []HoldList    `json:"hold_lists,omitempty"`
@@ -90,7 +93,7 @@ type Query struct {
 	StatusCode int            `json:"status_code,omitempty"` // of Error; 0 if there was no response
 }
 
-// Search is a search and its result.
+// Search is a search, a timeline or an export, and its result.
 type Search struct {
 	Interval   timeline.Range `json:"interval"`
 	Collector  string         `json:"collector"`
@@ -100,10 +103,21 @@ type Search struct {
 	Error      string         `json:"error,omitempty"`
 }
 
-// Publication is an attempt, with its retries, to publish a model for all time.
+// Publication is an attempt, with its retries, to publish a model.
 type Publication struct {
 	Interval timeline.Range `json:"interval"`
 	Version  string         `json:"version"`
+	From     int64          `json:"from,omitempty"` // the model applies to queries that start at or after it
+}
+
+// Deletion is an expiry or the removal of an epoch, and what the collectors store and serve afterwards.
+type Deletion struct {
+	Start  int64           `json:"start"`           // every later query follows the end of the deletion
+	Reason timeline.Reason `json:"reason"`          // that answers must state for the deleted time
+	Held   timeline.Range  `json:"held,omitzero"`   // of an expiry: the time of every host that must stay
+	Host   string          `json:"host,omitempty"`  // of a removal
+	Epoch  uint64          `json:"epoch,omitempty"` // of a removal
+	Audits []Audit         `json:"audits"`
 }
 
 // HoldList is the holds that one collector lists at the end of a run.

@@ -22,18 +22,21 @@ const (
 // WaitForCopies waits until collectors hold history.CopyCount copies of each of their segments that
 // starts before end, or else for repairTimeout.
 func (u *User) WaitForCopies(ctx context.Context, collectors []string, end int64) {
+	u.waitForCopiesIn(ctx, collectors, timeline.Range{Start: u.Span.Start - auditMargin, End: end})
+}
+
+func (u *User) waitForCopiesIn(ctx context.Context, collectors []string, span timeline.Range) {
 	ctx, cancel := context.WithTimeout(ctx, repairTimeout)
 	defer cancel()
-	for !u.areCopiesRestored(ctx, collectors, end) && wait.Sleep(ctx, 400*time.Millisecond) {
+	for !u.areCopiesRestored(ctx, collectors, span) && wait.Sleep(ctx, 400*time.Millisecond) {
 	}
 }
 
-func (u *User) areCopiesRestored(ctx context.Context, collectors []string, end int64) bool {
+func (u *User) areCopiesRestored(ctx context.Context, collectors []string, span timeline.Range) bool {
 	for _, host := range u.config.Fixture.Hosts {
 		var audits []history.Audit
 		for _, collector := range collectors {
-			ids, err := identifySegments(u.GetClient(collector).ReadSegments(ctx, host,
-				timeline.Range{Start: u.Span.Start - auditMargin, End: end}))
+			ids, err := identifySegments(u.GetClient(collector).ReadSegments(ctx, host, span))
 			if err != nil {
 				return false
 			}

@@ -4,9 +4,13 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/base64"
+	"net/http"
+	"slices"
+	"strconv"
 	"sync"
 	"time"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/sim/faults/history"
@@ -51,4 +55,49 @@ func (u *User) recordHoldList(ctx context.Context, collector string) error {
 	}
 	u.config.Recorder.Record(history.History{HoldLists: []history.HoldList{list}})
 	return err
+}
+
+// CreateHold holds span on every host and returns the id. It records nothing.
+func (u *User) CreateHold(ctx context.Context, collectors []string, span timeline.Range) (id string, err error) {
+	err = u.retryRequest(ctx, collectors, func(ctx context.Context, client *api.Client) error {
+		created, err := client.AddHold(ctx, api.Hold{Start: time.Unix(0, span.Start), End: time.Unix(0, span.End)})
+		id = created.ID
+		return err
+	})
+	return id, err
+}
+
+// ReleaseHold releases the hold id, unless an earlier request has.
+func (u *User) ReleaseHold(ctx context.Context, collectors []string, id string) error {
+	return u.retryRequest(ctx, collectors, func(ctx context.Context, client *api.Client) error {
+		holds, err := client.ListHolds(ctx)
+		if err == nil && slices.ContainsFunc(holds, func(hold api.Hold) bool { return hold.ID == id }) {
+			err = client.ReleaseHold(ctx, id)
+		}
+		return err
+	})
+}
+
+// PrepareRelease returns a function that sends a release of the hold id as if it had been issued now. The function
+// waits for a second at most, and ignores the response.
+func (u *User) PrepareRelease(ctx context.Context, collectors []string, id string) (send func(collector string), err error) {
+	var roster api.Roster
+	err = u.retryRequest(ctx, collectors, func(ctx context.Context, client *api.Client) (err error) {
+		if _, err = client.ListHolds(ctx); err == nil { // makes the collector's catalog current
+			roster, err = client.GetRoster(ctx)
+		}
+		return err
+	})
+	requestID := rand.Text()
+	return func(collector string) {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		client := u.GetClient(collector)
+		request, _ := client.NewRequest(ctx, http.MethodDelete, api.HoldsPath+"/"+id, nil) // the URL is valid
+		request.Header.Set(api.RequestIDHeader, requestID)
+		request.Header.Set(api.CatalogIndexHeader, strconv.FormatUint(roster.CatalogIndex, 10))
+		if response, err := client.Do(request); err == nil {
+			response.Body.Close()
+		}
+	}, err
 }

@@ -16,9 +16,11 @@ import (
 	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/sim/faults/fixture"
 	"kilntrace/internal/sim/faults/history"
 	"kilntrace/internal/sim/testbed"
+	"kilntrace/internal/sim/workload"
 )
 
 const (
@@ -30,6 +32,9 @@ const (
 	minOverloadInterval = 500 * time.Microsecond
 	queriesPerSearch    = 10
 	searchRadius        = int64(500 * time.Millisecond)
+	timelineRadius      = int64(100 * time.Millisecond)
+	// The positions, among queriesPerSearch queries, of those that come with a timeline and with an export.
+	timelineOffset, exportOffset = 3, 7
 	// edgeMargin is the distance from the ends of the captures at which an answer can be complete.
 	edgeMargin = int64(1500 * time.Millisecond)
 	// finalWindowLength is the time of which the final queries select every message.
@@ -45,12 +50,17 @@ type User struct {
 	// Span is the time that the hosts' packets have in the cluster.
 	Span         timeline.Range
 	answerHashes sync.Map
+	components   []deployment.Component
 }
 
 // NewUser returns a User with the fixture's credentials.
 func NewUser(config *Config) (*User, error) {
+	described, err := deployment.Load(config.Fixture.GetPath(workload.DeploymentFile))
+	if err != nil {
+		return nil, err
+	}
 	client, err := config.Fixture.NewClient(config.Collectors[0], fixture.AdminCredentials)
-	return &User{config: config, client: client, Span: config.Fixture.Span}, err
+	return &User{config: config, client: client, Span: config.Fixture.Span, components: described.Components}, err
 }
 
 // Close closes idle connections.
@@ -66,30 +76,42 @@ func (u *User) GetClient(address string) *api.Client {
 	return u.client.ForMember(api.Member{Address: address})
 }
 
-// PublishModel publishes a model of the fixture, and tries the collectors in turn until one succeeds.
+// PublishModel publishes a model of the fixture for all time.
 func (u *User) PublishModel(ctx context.Context, entry string, collectors []string) error {
+	return u.PublishModelFrom(ctx, entry, collectors, api.AllTime.UnixNano())
+}
+
+// PublishModelFrom publishes a model of the fixture for the queries that start at or after from.
+func (u *User) PublishModelFrom(ctx context.Context, entry string, collectors []string, from int64) error {
 	data, err := os.ReadFile(u.config.Fixture.GetPath(entry))
 	if err != nil {
 		return err
 	}
 	start := history.Now()
-	attemptCount := 0
-	return testbed.WaitUntil(ctx, func(ctx context.Context) error {
-		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-		defer cancel()
-		attemptCount++
-		info, err := u.GetClient(collectors[attemptCount%len(collectors)]).PublishModel(ctx, data, api.AllTime)
+	return u.retryRequest(ctx, collectors, func(ctx context.Context, client *api.Client) error {
+		info, err := client.PublishModel(ctx, data, time.Unix(0, from).UTC())
 		if err == nil {
 			u.config.Recorder.Record(history.History{
-				Publications: []history.Publication{{Interval: history.Since(start), Version: info.Version}},
+				Publications: []history.Publication{{Interval: history.Since(start), Version: info.Version, From: from}},
 			})
 		}
 		return err
 	})
 }
 
-// SendQuery sends event.Query to event.Collector and records the result.
-func (u *User) SendQuery(ctx context.Context, event history.Query) {
+// retryRequest tries collectors in turn until send succeeds.
+func (u *User) retryRequest(ctx context.Context, collectors []string, send func(context.Context, *api.Client) error) error {
+	attemptCount := 0
+	return testbed.WaitUntil(ctx, func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		attemptCount++
+		return send(ctx, u.GetClient(collectors[attemptCount%len(collectors)]))
+	})
+}
+
+// SendQuery sends event.Query to event.Collector and records the result. It returns the answer, or nil.
+func (u *User) SendQuery(ctx context.Context, event history.Query) []byte {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	start := history.Now()
@@ -105,6 +127,7 @@ func (u *User) SendQuery(ctx context.Context, event history.Query) {
 		}
 	}
 	u.config.Recorder.Record(history.History{Queries: []history.Query{event}})
+	return answer
 }
 
 // drawQuery returns a query for failures, for one host or for everything, that starts in starts.
@@ -142,7 +165,7 @@ func (u *User) SendQueriesUntil(ctx context.Context, random *rand.Rand, collecto
 }
 
 // sendQueryStream sends a query at each interval, whether or not earlier ones have been answered, and
-// sometimes a search around it.
+// sometimes a search or a timeline around it, or an export of one of its traces.
 func (u *User) sendQueryStream(ctx context.Context, random *rand.Rand, collectors []string, interval time.Duration,
 	getStarts func() (starts timeline.Range, isDone bool)) {
 	var queries sync.WaitGroup
@@ -153,9 +176,16 @@ func (u *User) sendQueryStream(ctx context.Context, random *rand.Rand, collector
 			return
 		}
 		event := history.Query{Collector: collectors[random.IntN(len(collectors))], Query: u.drawQuery(random, starts)}
-		queries.Go(func() { u.SendQuery(ctx, event) })
-		if queryCount%queriesPerSearch == 0 {
-			queries.Go(func() { u.sendSearch(ctx, event.Collector, event.Query.Range().Widen(searchRadius), false) })
+		queries.Go(func() {
+			if answer := u.SendQuery(ctx, event); queryCount%queriesPerSearch == exportOffset {
+				u.exportTrace(ctx, event.Collector, answer, false)
+			}
+		})
+		switch window := event.Query.Range(); queryCount % queriesPerSearch {
+		case 0:
+			queries.Go(func() { u.sendSearch(ctx, event.Collector, window.Widen(searchRadius), false) })
+		case timelineOffset:
+			queries.Go(func() { u.sendTimeline(ctx, event.Collector, window.Widen(timelineRadius), false) })
 		}
 	}
 }
@@ -168,9 +198,22 @@ func (u *User) GetInnerWindow(length time.Duration) timeline.Range {
 }
 
 // SendFinalQueries sends the same queryCount queries, spread over Span, to each of collectors, and asks each
-// for every message of its share of finalWindowLength. It sends each a search, and repeats all that
+// for every message of its share of finalWindowLength. It sends each a search, a timeline and an export, and repeats all that
 // once presolving has ended.
 func (u *User) SendFinalQueries(ctx context.Context, random *rand.Rand, collectors []string, queryCount int64) {
+	events := u.drawFinalQueries(random, collectors, queryCount)
+	u.repeatAfterPresolving(ctx, collectors, func() {
+		u.sendConcurrently(ctx, events)
+		for _, collector := range collectors {
+			u.sendSearch(ctx, collector, u.Span.Widen(-edgeMargin), true)
+			query := u.drawQuery(random, u.Span.Widen(-edgeMargin))
+			u.sendTimeline(ctx, collector, query.Range().Widen(timelineRadius), true)
+			u.exportTrace(ctx, collector, u.SendQuery(ctx, history.Query{Collector: collector, Query: query, Final: true}), true)
+		}
+	})
+}
+
+func (u *User) drawFinalQueries(random *rand.Rand, collectors []string, queryCount int64) []history.Query {
 	var events []history.Query
 	stride := (u.Span.End - u.Span.Start) / queryCount
 	for index := range queryCount {
@@ -188,12 +231,7 @@ func (u *User) SendFinalQueries(ctx context.Context, random *rand.Rand, collecto
 			Collector: collector, Query: trace.Query{Start: start, End: start + share}, Final: true,
 		})
 	}
-	u.repeatAfterPresolving(ctx, collectors, func() {
-		u.sendConcurrently(ctx, events)
-		for _, collector := range collectors {
-			u.sendSearch(ctx, collector, u.Span.Widen(-edgeMargin), true)
-		}
-	})
+	return events
 }
 
 func (u *User) sendConcurrently(ctx context.Context, events []history.Query) {

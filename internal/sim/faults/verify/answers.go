@@ -45,9 +45,10 @@ func newOracle(modelPath string, source *agentSource) (o *oracle, err error) {
 // answerChecker checks the content of answers.
 type answerChecker struct {
 	*checker
-	oracles []*oracle
-	scorers map[string]*score.Scorer // by model version
-	truth   *score.Oracle
+	oracles  []*oracle
+	scorers  map[string]*score.Scorer // by model version
+	truth    *score.Oracle
+	selector *trueSelector
 }
 
 func (c *checker) checkAnswers(ctx context.Context, files *fixture.Fixture) error {
@@ -60,6 +61,9 @@ func (c *checker) checkAnswers(ctx context.Context, files *fixture.Fixture) erro
 		return err
 	}
 	source := c.buildSource(files.Captures)
+	if a.selector, err = newTrueSelector(ctx, files, source, truthFile.Traces); err != nil {
+		return err
+	}
 	for _, entry := range []string{fixture.FirstModelFile, fixture.SecondModelFile} {
 		next, err := newOracle(files.GetPath(entry), source)
 		if err == nil {
@@ -76,7 +80,8 @@ func (c *checker) checkAnswers(ctx context.Context, files *fixture.Fixture) erro
 		}
 	}
 	defer a.collectTraceViolations()
-	return a.checkDistinctAnswers(ctx)
+	defer a.checkInference()
+	return errors.Join(a.checkDistinctAnswers(ctx), a.checkExports(ctx))
 }
 
 // findOracle returns the oracle whose model has the given version in any release, or nil.
@@ -132,10 +137,22 @@ func (a *answerChecker) checkAnswer(ctx context.Context, encoded []byte, events 
 		return fmt.Errorf("the answer has the unknown model version %q", answer.ModelVersion)
 	}
 	a.scorers[answer.ModelVersion] = cmp.Or(a.scorers[answer.ModelVersion], &score.Scorer{})
-	a.scorers[answer.ModelVersion].AddAnswer(a.truth, &truth.Query{File: describeQuery(events[0])}, answer)
+	selection := a.selector.selectMessages(events[0])
+	if answer.Status == trace.Complete {
+		a.report.Counts[TrueSelections] += len(selection.Selected)
+	}
+	a.scorers[answer.ModelVersion].AddAnswer(a.truth, selection, answer)
 	for _, event := range events {
 		a.checkModelVersion(event, o.model.Version())
-		a.checkNamedRanges(event, answer.Missing)
+		followsDeletion := len(a.Deletions) > 0 && event.Interval.Start > a.Deletions[0].Start
+		if followsDeletion {
+			a.checkAfterDeletion(a.Deletions[0], event, &answer.Answer)
+		} else {
+			a.checkNamedRanges(event, answer.Missing)
+		}
+		if followsDeletion && answer.Status == trace.Partial { // the oracle still has the deleted time
+			continue
+		}
 		if answer.ModelVersion != o.model.Version() { // the oracle has only the present solver
 			a.report.Counts["answers of an earlier release"]++
 			continue
@@ -159,12 +176,13 @@ func (c *checker) checkRefusals(events []history.Query, reason string) {
 	}
 }
 
-// checkModelVersion checks that version was the latest published one at some time during the query.
+// checkModelVersion checks that version was, at some time during the query, the latest published one that applies to its start.
 func (c *checker) checkModelVersion(event history.Query, version string) {
 	if !slices.ContainsFunc(c.Publications, func(used history.Publication) bool {
-		return used.Version == version && used.Interval.Start < event.Interval.End &&
+		return used.Version == version && used.From <= int64(event.Query.Start) && used.Interval.Start < event.Interval.End &&
 			!slices.ContainsFunc(c.Publications, func(later history.Publication) bool {
-				return used.Interval.End < later.Interval.Start && later.Interval.End < event.Interval.Start
+				return later.From <= int64(event.Query.Start) &&
+					used.Interval.End < later.Interval.Start && later.Interval.End < event.Interval.Start
 			})
 	}) {
 		c.report.AddViolation(StaleModel, "%s used model %s", describeQuery(event), version)

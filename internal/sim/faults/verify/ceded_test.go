@@ -48,11 +48,9 @@ func TestSecondEpochExcusesNoLoss(t *testing.T) {
 			c, err := newChecker(events)
 			testutil.NoError(t, err)
 			c.checkDurability(testHost)
-			testutil.ExpectFailure(t, "11.2", func(t testing.TB) {
-				if _, found := c.report.Violations[LostSegment]; !found {
-					t.Errorf("violations are %q, expected %q", c.report.Examples, LostSegment)
-				}
-			})
+			if _, found := c.report.Violations[LostSegment]; !found {
+				t.Errorf("violations are %q, expected %q", c.report.Examples, LostSegment)
+			}
 		})
 	}
 }

@@ -43,7 +43,11 @@ func (c *checker) checkDependenciesNamed(ctx context.Context, o *oracle, answer 
 	if len(omitted) == 0 {
 		return nil
 	}
-	isExplained, err := o.reproduceWithUnavailable(ctx, answer, fromFirst)
+	var isExplained bool
+	var err error
+	if len(c.listImpaired(answer.event.Interval)) > 0 { // otherwise no range can be unavailable
+		isExplained, err = o.reproduceWithUnavailable(ctx, answer, fromFirst)
+	}
 	if err == nil && !isExplained {
 		isExplained, err = c.findEarlierWatermark(ctx, o, answer, fromFirst)
 	}

@@ -132,7 +132,7 @@ func (c *checker) checkWindowNamed(event history.Query, unnamed hostRanges) {
 	for _, host := range slices.Sorted(maps.Keys(unnamed)) {
 		omitted := intersectRanges(event.Query.Range(), unnamed[host])
 		if len(omitted) > 0 && (event.Query.Host == "" || event.Query.Host == host) {
-			c.report.AddViolation(WrongMissing, "%s does not name %s of host %s, which was not sent yet",
+			c.report.AddViolation(WrongMissing, "%s does not name %s of host %s, which was deleted or not sent yet",
 				describeQuery(event), formatRange(omitted[0]), host)
 		}
 	}

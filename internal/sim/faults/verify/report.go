@@ -21,10 +21,14 @@ const (
 	TraceInvariant Rule = "trace-invariant" // P3 to P6
 	WrongAnswer    Rule = "wrong-answer"    // P7 and P8
 	WrongSearch    Rule = "wrong-search"
-	StaleModel     Rule = "stale-model"   // P7
-	WrongMissing   Rule = "wrong-missing" // P8
-	Availability   Rule = "availability"  // P8
-	QueryTime      Rule = "query-time"    // P8
+	WrongTimeline  Rule = "wrong-timeline"
+	WrongExport    Rule = "wrong-export"
+	WrongInference Rule = "wrong-inference" // by the ground truth
+	DeletedData    Rule = "deleted-data"    // expired or removed time is served
+	StaleModel     Rule = "stale-model"     // P7
+	WrongMissing   Rule = "wrong-missing"   // P8
+	Availability   Rule = "availability"    // P8
+	QueryTime      Rule = "query-time"      // P8
 	RecoveryTime   Rule = "recovery-time"
 	Balance        Rule = "balance"
 	BadInput       Rule = "bad-input"
@@ -35,8 +39,12 @@ const (
 
 // The keys in Report.Counts that show whether a run has tested anything.
 const (
-	ComparedTraces = "traces compared with the oracle"
-	StoredTiles    = "final tiles from stored decisions"
+	ComparedTraces   = "traces compared with the oracle"
+	ComparedFindings = "findings compared with the oracle"
+	ComparedVisits   = "timeline visits compared with the oracle"
+	VerifiedBundles  = "bundles verified"
+	TrueSelections   = "messages selected by the ground truth"
+	StoredTiles      = "final tiles from stored decisions"
 )
 
 // The names of the samples.

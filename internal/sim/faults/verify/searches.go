@@ -31,15 +31,20 @@ type searchResult struct {
 	ModelVersion string          `json:"model_version"`
 	Status       trace.Status    `json:"status"`
 	Findings     json.RawMessage `json:"findings"`
+	Models       []modelRange    `json:"models"` // empty if one model applies
+}
+
+type modelRange struct {
+	Version    string
+	Start, End trace.Time
 }
 
 func describeSearch(event history.Search) string {
-	return fmt.Sprintf("search on %s during %s", event.Collector, formatRange(event.Interval))
+	return fmt.Sprintf("request %s on %s during %s", event.Parameters, event.Collector, formatRange(event.Interval))
 }
 
 // checkSearchRequest checks everything about a search but its result.
 func (c *checker) checkSearchRequest(event history.Search) {
-	c.report.Counts["searches"]++
 	if duration := getDuration(event.Interval); duration > MaxQueryDuration {
 		c.report.AddViolation(QueryTime, "%s took %v", describeSearch(event), duration)
 	}
@@ -63,14 +68,45 @@ func (c *checker) checkSearchResults(ctx context.Context, o *oracle) error {
 		if event.Error == "" {
 			err = json.Unmarshal(event.Result, &result)
 		}
-		if err == nil && result.ModelVersion == o.model.Version() && (event.Final || result.Status == trace.Complete) {
-			err = c.compareSearch(ctx, service, event, result)
+		if err == nil && event.Error == "" && (event.Final || result.Status == trace.Complete) {
+			if len(result.Models) > 0 {
+				err = c.compareSearchPart(ctx, service, o, event, result)
+			} else if result.ModelVersion == o.model.Version() {
+				err = c.compareSearch(ctx, service, event, result)
+			}
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", describeSearch(event), err)
 		}
 	}
-	return nil
+	return c.checkTimelines(ctx, service, files, o)
+}
+
+// compareSearchPart compares the findings of a search across several models, in the time to which that of o applies.
+func (c *checker) compareSearchPart(ctx context.Context, service *search.Service, o *oracle, event history.Search, result searchResult) error {
+	var findings []json.RawMessage
+	var times []struct{ Time trace.Time }
+	parameters, err := url.ParseQuery(event.Parameters)
+	if err := errors.Join(err, json.Unmarshal(result.Findings, &findings), json.Unmarshal(result.Findings, &times)); err != nil {
+		return err
+	}
+	for _, part := range result.Models {
+		if part.Version != o.model.Version() || result.Status != trace.Complete { // a part of a partial search may be complete
+			continue
+		}
+		selected := []json.RawMessage{}
+		for index, finding := range times {
+			if part.Start <= finding.Time && finding.Time < part.End {
+				selected = append(selected, findings[index])
+			}
+		}
+		parameters.Set("start", part.Start.String())
+		parameters.Set("end", part.End.String())
+		event.Parameters = parameters.Encode()
+		result.Findings, _ = json.Marshal(selected) // was parsed above
+		err = errors.Join(err, c.compareSearch(ctx, service, event, result))
+	}
+	return err
 }
 
 func (c *checker) compareSearch(ctx context.Context, service *search.Service, event history.Search,
@@ -82,7 +118,7 @@ func (c *checker) compareSearch(ctx context.Context, service *search.Service, ev
 		return err
 	}
 	c.report.Counts["searches "+string(expected.Status)+" and compared"]++
-	c.report.Counts["findings compared with the oracle"] += len(expected.Findings)
+	c.report.Counts[ComparedFindings] += len(expected.Findings)
 	actualFindings, _ := json.Marshal(result.Findings) // escapes as the next line does
 	expectedFindings, err := json.Marshal(expected.Findings)
 	if result.Status != expected.Status {

@@ -49,8 +49,12 @@ func (c *checker) checkDurability(host string) {
 }
 
 // listCededRanges returns the time that e need not serve: audit serves it from another epoch, or that epoch has it as
-// downtime or in a segment that was not rejected. Time that both epochs captured and were refused is lost.
+// downtime or in a segment that was not rejected. Time that both epochs captured and were refused is lost. A segment with
+// the outcome api.Stored cedes nothing.
 func (c *checker) listCededRanges(e *entry, audit history.Audit) []timeline.Range {
+	if slices.Contains(e.outcomes, api.Stored) {
+		return nil
+	}
 	ceded := c.listRanges(e.Host, func(other *entry) bool {
 		isRejected := slices.Contains(other.outcomes, api.NotOwned) ||
 			!other.Uncovered && slices.Contains(other.outcomes, api.PartlyOwned)
@@ -58,7 +62,7 @@ func (c *checker) listCededRanges(e *entry, audit history.Audit) []timeline.Rang
 	})
 	for _, piece := range audit.Pieces {
 		if other := c.byID[piece.Segment]; other != nil && other.Epoch != e.Epoch && piece.Overlaps(e.Range) {
-			ceded = append(ceded, piece.Range)
+			ceded = append(ceded, piece.Intersect(other.Range))
 		}
 	}
 	return ceded

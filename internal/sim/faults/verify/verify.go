@@ -58,6 +58,9 @@ func (c *checker) checkSegments(hosts []string) {
 		c.checkDurability(host)
 		c.checkResends(host)
 		c.checkCapture(host)
+		for _, deletion := range c.Deletions {
+			c.checkDeletion(deletion, host)
+		}
 	}
 	c.checkRecovery()
 	c.checkBalance()
@@ -80,8 +83,11 @@ func (c *checker) checkRequests() {
 				query.Error)
 		}
 	}
-	for _, event := range c.Searches {
-		c.checkSearchRequest(event)
+	for kind, events := range map[string][]history.Search{"searches": c.Searches, "timelines": c.Timelines, "exports": c.Exports} {
+		c.report.Counts[kind] += len(events)
+		for _, event := range events {
+			c.checkSearchRequest(event)
+		}
 	}
 	for _, request := range c.BadRequests {
 		c.checkBadRequest(request)
