@@ -110,7 +110,7 @@ func (c *Checker) CheckAnswer(answer *trace.Answer) error {
 		return violation
 	}
 	if answer.Status == trace.Partial {
-		if violation := c.checkJoinedEnds(answer.Traces); violation != nil {
+		if violation := c.checkJoinedEnds(answer); violation != nil {
 			return violation
 		}
 	}

@@ -3,9 +3,11 @@ package check
 import (
 	"fmt"
 	"iter"
+	"maps"
 	"math/bits"
 	"slices"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model/wire"
 )
@@ -74,27 +76,43 @@ func checkUniqueMessages(traces []trace.Trace, hashes []uint64) *Violation {
 // unpairedSighting is the only evidence of a step between two hosts that both have a tap.
 type unpairedSighting struct {
 	trace.Evidence
+	step   *trace.Step
 	hasGap bool // a gap says that the other tap missed the message
 }
 
+// mayEqual reports whether s and other, which have one wire id, can be the two ends of one message. They are two messages
+// with a wrapped sequence number if they differ, or if the other end of each is absent for a stated reason.
+func (s unpairedSighting) mayEqual(other unpairedSighting, missing []trace.Missing) bool {
+	distance := max(s.CaptureTime-other.CaptureTime, other.CaptureTime-s.CaptureTime)
+	if s.Direction == other.Direction || distance > trace.Time(wire.MaxCopyDistance) || s.step.Type != other.step.Type ||
+		!maps.Equal(s.step.Fields, other.step.Fields) {
+		return false
+	}
+	const tolerance = trace.Time(timeline.TileLength) // for the clock skew
+	isExplained := func(end unpairedSighting, peer string) bool {
+		return end.hasGap || distance > tolerance && slices.ContainsFunc(missing, func(absent trace.Missing) bool {
+			return absent.Host == peer && absent.Start-tolerance <= end.CaptureTime && end.CaptureTime < absent.End+tolerance
+		})
+	}
+	return !isExplained(s, other.Host) || !isExplained(other, s.Host)
+}
+
 // checkJoinedEnds verifies that the sender's and the receiver's sighting of one message are not two steps.
-// That needs absent coverage: if gaps explain both steps, their sequence number has wrapped.
-func (c *Checker) checkJoinedEnds(traces []trace.Trace) *Violation {
+// That needs absent coverage.
+func (c *Checker) checkJoinedEnds(answer *trace.Answer) *Violation {
 	seen := map[trace.Wire][]unpairedSighting{}
-	for _, current := range traces {
+	for _, current := range answer.Traces {
 		for index := range current.Steps {
 			step := &current.Steps[index]
 			if len(step.Evidence) != 1 || !c.capturedHosts[step.FromHost] || !c.capturedHosts[step.ToHost] {
 				continue
 			}
 			unpaired := unpairedSighting{
-				step.Evidence[0],
+				step.Evidence[0], step,
 				slices.ContainsFunc(current.Gaps, func(gap trace.Gap) bool { return gap.Step != nil && *gap.Step == step.ID }),
 			}
 			for _, other := range seen[*step.Wire] {
-				distance := max(unpaired.CaptureTime-other.CaptureTime, other.CaptureTime-unpaired.CaptureTime)
-				if other.Direction != unpaired.Direction && distance <= trace.Time(wire.MaxCopyDistance) &&
-					(!unpaired.hasGap || !other.hasGap) {
+				if unpaired.mayEqual(other, answer.Missing) {
 					return &Violation{
 						Kind:    DuplicateMessage,
 						TraceID: current.ID,

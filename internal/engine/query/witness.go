@@ -93,14 +93,14 @@ func (r *hostReader) isComponentSilent(component deployment.ComponentIndex, span
 	return true, nil
 }
 
-// listCommonFilterSigns returns the host's ranges in span that concern all hosts, or that can still arrive.
+// listCommonFilterSigns returns the host's ranges in span that concern all hosts, or that could hold a sign and are unreadable.
 func (r *hostReader) listCommonFilterSigns(span timeline.Range, silent deployment.ComponentIndex) (signs []timeline.Missing, err error) {
 	for tile := timeline.TileAt(span.Start); tile.Range().Start < span.End && err == nil; tile++ {
 		var missing []timeline.Missing
 		_, missing, err = r.screenComponent(silent, tile)
 		for _, absent := range missing {
 			absent.Range = absent.Intersect(span)
-			if absent.Host == r.engine.hostNames[r.host] && !absent.IsEmpty() && (observe.ConcernsAllHosts(absent) || absent.IsTransient()) {
+			if absent.Host == r.engine.hostNames[r.host] && !absent.IsEmpty() && (observe.ConcernsAllHosts(absent) || absent.IsUnreadable()) {
 				signs = append(signs, absent)
 			}
 		}

@@ -1,0 +1,46 @@
+package query_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/trace"
+	. "kilntrace/internal/sim/journeytest"
+)
+
+func TestWrappedSequenceNumbersBesideMissingRangesAreSeparateMessages(t *testing.T) {
+	traceCounts := map[string]int{}
+	for _, reason := range []timeline.Reason{timeline.NotFlushed, timeline.Expired, timeline.NotCaptured} {
+		for _, trainCount := range []int{1, 1000} { // with 1, the messages are equal but for their times
+			site, _, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
+			for index := range 1500 {
+				inner.Send(50*second+time.Duration(index)*4*millisecond, Client, Message{Type: "Alarm", Train: index % trainCount}, BothTaps)
+			}
+			site.RemoveRange(Gateway, 53*second, 100*second, reason)
+			site.RemoveRange(Timetable, 0, 52500*millisecond, reason)
+			answer := site.Explain(50*second, 57*second, failures)
+			checkStatus(t, answer, "partial "+string(reason))
+			traceCounts[fmt.Sprintf("%d trains beside %s time", trainCount, reason)] = len(answer.Traces)
+		}
+	}
+	testutil.ExpectFailure(t, "wrapped-sequence", func(t testing.TB) {
+		for name, traceCount := range traceCounts {
+			if traceCount != 1500 {
+				t.Errorf("%d traces of %s, expected 1500", traceCount, name)
+			}
+		}
+	})
+}
+
+func TestQueryOfASilentComponentNamesItsExpiredWitness(t *testing.T) {
+	site := NewEditedSite(t, HTTP, 2*millisecond, 100*second, strings.NewReplacer(
+		"hosts:\n", "hosts:\n  - {name: app-3, addresses: [198.51.100.4]}\n  - {name: remote, addresses: [198.51.100.5], captured: false}\n",
+		"components:\n", "components:\n  - {id: 4, name: archive, class: Archive, host: app-3, peers: []}\n"+
+			"  - {id: 5, name: viewer, class: Viewer, host: remote, peers: [archive]}\n"))
+	site.RemoveRange(Gateway, 0, 100*second, timeline.Expired)
+	checkStatus(t, site.Explain(62*second, 63*second, trace.Query{Component: "archive", Failures: true}), "partial expired")
+}
