@@ -151,9 +151,12 @@ func (s *Spool) writeRecords(file *spoolFile, records []byte) error {
 	}
 	if err != nil {
 		// If the truncation fails too, the next file supersedes these records by its sequence number.
-		return errors.Join(err, s.writer.Truncate(file.size), s.Close())
+		err = errors.Join(err, s.writer.Truncate(file.size), s.Close())
+		if file.size == 0 { // the next attempt may use another name
+			err = errors.Join(err, s.files.Remove(file.name))
+		}
 	}
-	return nil
+	return err
 }
 
 func (s *Spool) addEntry(file *spoolFile, header *segment.Header, offset int64, size int, recentUntil time.Duration) {

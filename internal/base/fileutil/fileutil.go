@@ -125,10 +125,11 @@ func WriteFile(files FileSystem, name string, data []byte) error {
 		return err
 	}
 	_, err = file.WriteAt(data, 0)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
+	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+		err = files.Rename(name+TemporarySuffix, name)
 	}
-	if err := files.Rename(name+TemporarySuffix, name); err != nil {
+	if err != nil {
+		_ = files.Remove(name + TemporarySuffix) // callers classify only the first error
 		return err
 	}
 	return files.SyncDirectory()
