@@ -36,5 +36,14 @@ An independent tester (a model) of these fixes found four ordinary sets of files
 | `dump-10-01`, `dump-10-03` | The minute was read as a counter | A part of a time is none | `TestCoverageOfRotatedFiles` |
 | `tcpdump -G` with two packets a file | Every silence could hold a file | It must also exceed the longest silence by a quarter | `TestRotationsOfAQuietHostAreCovered` |
 
-The second leaves a case open, as an expected failure: a second interface with another protocol of the application, whose capture ends early.
-Telling it from a management network needs the described ports, which an import does not know. An import now warns if it leaves packets out.
+An import now warns if it leaves packets out.
+
+## A second interface with another protocol of the application
+
+The second of those fixes left its time covered if that capture started late or ended early. The files equal those of a management network, so the model
+decides: a series also counts beyond its ends if one of its own sampled flows has a described port. An import gets the ports with the description of its host.
+Without a published model it cannot know the coverage, and exits 2 unless it is forced.
+
+**Tests.** `TestShortCaptureOfOtherPortsUncoversNothing`, `TestImportCoversByThePortsOfThePublishedModel`.
+
+**Cost.** Such an import hashes its files twice. The flows are sampled at eight times, so a described flow that is absent from all samples is missed.

@@ -66,7 +66,7 @@ func newAgentCommand() *cobra.Command {
 	flags.StringSliceVar(&options.tap.Interfaces, "interface", nil, "`NAME` of a network interface to capture; repeat it for several")
 	flags.StringVar(&options.readPath, "read", "", "upload this capture `FILE`, or directory of rotated files, and exit")
 	flags.BoolVar(&options.skipsHostCheck, "force", false,
-		"with --read, upload a capture that the published model does not attribute to --host")
+		"with --read, upload a capture that the published model does not attribute to --host, or whose coverage needs a model")
 	flags.StringSliceVar(&options.ports, "ports", nil,
 		"capture only these TCP and UDP `PORTS`, such as 7000-7063,7100 (default: all traffic)")
 	flags.BoolVar(&options.tap.Promiscuous, "promiscuous", false, "also capture frames addressed to other hosts, as on a mirror port")

@@ -13,6 +13,7 @@ import (
 	"kilntrace/internal/frontend/gctune"
 	"kilntrace/internal/model"
 	"kilntrace/internal/packets/capture"
+	"kilntrace/internal/packets/packet"
 )
 
 // sourceFlags choose between a cluster and capture files.
@@ -86,6 +87,8 @@ func (f *fileFlags) openSource() (*fileSource, error) {
 	if err != nil {
 		return nil, err
 	}
+	tcpPorts, udpPorts := loaded.Protocol.ListPortRanges()
+	captures.SetDescribedPorts(packet.PortRanges{TCP: tcpPorts, UDP: udpPorts})
 	engine, err := query.NewEngine(loaded, captures, query.Options{Resources: query.NewResources(cacheSize, query.DefaultMaxSteps)})
 	if err != nil {
 		captures.Close()

@@ -68,10 +68,6 @@ func Import(ctx context.Context, recording *capture.Recording, config ImportConf
 	for _, truncation := range recording.ListTruncations() {
 		config.Logger.Warn("the rest of a file is not uploaded", "cause", truncation)
 	}
-	if recording.HasUncoveredPackets() {
-		config.Logger.Warn("packets in time that the files cover only in part are not uploaded; keep the files, " +
-			"for which 'kilntrace explain --captures' names the cause")
-	}
 	// Time that has yet to pass was not captured. Stored as idle, it would make the cluster reject the host's live agent.
 	now := time.Now().UnixNano()
 	if silence := recording.UncoverSilence(timeline.Range{Start: now, End: now + minFutureSilence}); !silence.IsEmpty() {
@@ -94,6 +90,10 @@ func Import(ctx context.Context, recording *capture.Recording, config ImportConf
 		if err := i.identifyEpoch(ctx); err != nil {
 			return err
 		}
+		if recording.HasUncoveredPackets() {
+			config.Logger.Warn("packets in time that the files cover only in part are not uploaded; keep the files, " +
+				"for which 'kilntrace explain --captures' names the cause")
+		}
 		return i.readRecording(ctx)
 	})
 	if err := workers.Wait(); err != nil {
@@ -105,11 +105,11 @@ func Import(ctx context.Context, recording *capture.Recording, config ImportConf
 			len(i.rejected), i.segmentCount, config.Host, formatTime(rejected[0].Start), formatTime(rejected[len(rejected)-1].End))
 	}
 	config.Logger.Info("capture stored", "host", config.Host, "packets", recording.PacketCount(), "segments", i.segmentCount,
-		"start", formatTime(epoch.Start), "end", formatTime(epoch.End))
+		"start", formatTime(i.epoch.Start), "end", formatTime(i.epoch.End))
 	return nil
 }
 
-// identifyEpoch sets the id of the epoch and the start index, unless the capture is of another host.
+// identifyEpoch sets the id and the range of the epoch and the start index, unless the capture is of another host.
 func (i *importer) identifyEpoch(ctx context.Context) (err error) {
 	var description api.HostDescription
 	if i.DescribeHost != nil {
@@ -122,6 +122,27 @@ func (i *importer) identifyEpoch(ctx context.Context) (err error) {
 		return err
 	}
 	i.startIndex = description.CatalogIndex
+	// The id depends on the coverage. The repetition of an import keeps both.
+	if err := i.setEpochID(description); err != nil || slices.Contains(description.Epochs, api.FormatEpoch(i.epoch.ID)) {
+		return err
+	}
+	if description.ModelVersion == "" && description.CatalogIndex != 0 && !i.SkipsHostCheck && i.recording.DependsOnDescribedPorts() {
+		return input.Errorf("the captures of the interfaces of host %q start or end at different times, and only a model tells "+
+			"whether the shorter one has its protocols; publish the model first, or %s", i.Host, forceAdvice)
+	}
+	if !i.recording.UncoverDescribedPorts(description.Ports) {
+		return nil
+	}
+	coverage := i.recording.Coverage()
+	if len(coverage) == 0 {
+		return input.Errorf("the captures of the interfaces of host %q have no time in common; if they were only idle, "+
+			"join the files with mergecap", i.Host)
+	}
+	i.epoch.Start, i.epoch.End = coverage[0].Start, coverage[len(coverage)-1].End
+	return i.setEpochID(description)
+}
+
+func (i *importer) setEpochID(description api.HostDescription) (err error) {
 	digest := xxh3.New()
 	if err := i.recording.WriteContent(digest); err != nil {
 		return err

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+
+	"kilntrace/internal/packets/packet"
 )
 
 // The routes that describe a host and its epochs.
@@ -28,6 +30,8 @@ type HostDescription struct {
 	CatalogIndex uint64 `json:"catalog_index"`
 	// Epochs are the ids of the epochs that own some time of the host, as in EpochInfo.
 	Epochs []string `json:"epochs"`
+	// Ports are those of the model's protocols.
+	Ports packet.PortRanges `json:"ports"`
 }
 
 // DescribeHost returns what the model that applies at the given time says about host.

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/packets/packet"
 )
 
 // Directory is a Source over a directory with the capture files of each host. It reads a host's files
@@ -20,6 +21,8 @@ type Directory struct {
 	hostPaths  map[string][]string
 	absent     Recording // of a host without files
 	spill      spillStore
+
+	describedPorts packet.PortRanges
 }
 
 // OpenDirectory lists the captures in the directory at path, and assigns them to hostNames. Without
@@ -43,7 +46,11 @@ func OpenDirectory(path string, hostNames ...string) (*Directory, error) {
 		d.recordings[host] = sync.OnceValues(func() (*Recording, error) {
 			semaphore <- struct{}{}
 			defer func() { <-semaphore }()
-			return openRecording(paths, &d.spill)
+			recording, err := openRecording(paths, &d.spill)
+			if err == nil {
+				recording.UncoverDescribedPorts(d.describedPorts)
+			}
+			return recording, err
 		})
 	}
 	return d, nil

@@ -30,6 +30,7 @@ type Recording struct {
 	details             map[int64]string
 	truncations         []string
 	hasUncoveredPackets bool // which no window holds
+	conditionalHoles    []conditionalHoles
 }
 
 // OpenRecording reads the file or directory at path once, to validate and index it.
@@ -61,16 +62,23 @@ func openRecording(paths []string, spill *spillStore) (*Recording, error) {
 			r.drops = append(r.drops, file.drops...)
 		}
 	}
-	if r.coverage, err = computeCoverage(files, r.details); err != nil {
+	coverage, conditional, err := computeCoverage(files, r.details)
+	if err != nil {
 		return nil, r.describeRereadError(err)
 	}
+	r.bounds, r.conditionalHoles = computeBounds(r.chunks), conditional
+	r.setCoverage(coverage)
+	return r, nil
+}
+
+// setCoverage requires coverage to lie within any earlier one.
+func (r *Recording) setCoverage(coverage []timeline.Range) {
+	r.coverage = coverage
 	r.hasUncoveredPackets = slices.ContainsFunc(r.chunks, func(c chunk) bool {
 		first, end := findOverlapping(r.coverage, c.span)
 		return first == end || r.coverage[first].Intersect(c.span) != c.span
 	})
-	r.bounds = computeBounds(r.chunks)
 	r.busyTiles = timeline.SubtractRanges(r.busyTiles, timeline.SubtractRanges(r.busyTiles, r.coverage))
-	return r, nil
 }
 
 // indexFiles returns the indexes of the files at or below roots, ordered by their starts.

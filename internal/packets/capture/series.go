@@ -30,31 +30,36 @@ type series struct {
 
 // computeCoverage returns the time in which files, ordered by their starts, hold the whole traffic of their host. It adds
 // the causes of the holes to details.
-func computeCoverage(files []*fileIndex, details map[int64]string) ([]timeline.Range, error) {
+func computeCoverage(files []*fileIndex, details map[int64]string) ([]timeline.Range, []conditionalHoles, error) {
 	allSeries := groupSeries(files)
 	var union, holes []timeline.Range
 	for _, next := range allSeries {
 		if err := next.addCoverage(details); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		union = append(union, next.coverage...)
 	}
 	union = timeline.MergeRanges(union)
 	if len(allSeries) > maxParallelSeries {
-		return union, nil
+		return union, nil, nil
 	}
+	var allConditional []conditionalHoles
 	for _, next := range allSeries {
-		lacking, err := next.listLackingTime(union, allSeries)
+		lacking, conditional, err := next.listLackingTime(union, allSeries)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
+		}
+		detail := fmt.Sprintf("%s belongs to a second capture of this host, which lacks "+
+			"this time; if its interface was only idle, join the files with mergecap", next.files[0].name)
+		if conditional.detail = detail; len(conditional.ranges) > 0 {
+			allConditional = append(allConditional, conditional)
 		}
 		for _, hole := range lacking {
-			details[hole.Start] = cmp.Or(details[hole.Start], fmt.Sprintf("%s belongs to a second capture of this host, which lacks "+
-				"this time; if its interface was only idle, join the files with mergecap", next.files[0].name))
+			details[hole.Start] = cmp.Or(details[hole.Start], detail)
 		}
 		holes = append(holes, lacking...)
 	}
-	return timeline.SubtractRanges(union, holes), nil
+	return timeline.SubtractRanges(union, holes), allConditional, nil
 }
 
 // groupSeries continues, with each file, the series that has ended before it and has the most similar path.
@@ -128,7 +133,7 @@ func (s *series) addCoverage(details map[int64]string) error {
 }
 
 // listLackingTime returns the parts of union in which s has captured nothing, and no other series has its traffic.
-func (s *series) listLackingTime(union []timeline.Range, allSeries []*series) ([]timeline.Range, error) {
+func (s *series) listLackingTime(union []timeline.Range, allSeries []*series) ([]timeline.Range, conditionalHoles, error) {
 	packetCount, silence := 0, MaxCoveredInterruption
 	for _, file := range s.files {
 		silence = max(silence, silenceFactor*file.longestSilence)
@@ -138,30 +143,32 @@ func (s *series) listLackingTime(union []timeline.Range, allSeries []*series) ([
 	}
 	hull := s.files[0].covered.Hull(s.getLast().covered)
 	if packetCount < minSteadyPackets || hull.End-hull.Start < minSteadyLength {
-		return nil, nil
+		return nil, conditionalHoles{}, nil
 	}
 	lacking := slices.DeleteFunc(timeline.SubtractRanges(union, s.coverage), func(part timeline.Range) bool {
 		isEdge := part.End == hull.Start || part.Start == hull.End && s.getLast().truncation == ""
 		return isEdge && part.End-part.Start <= silence
 	})
+	conditional := conditionalHoles{ranges: lacking, ports: map[packet.Ports]bool{}}
 	for _, other := range allSeries {
-		if rest := timeline.SubtractRanges(lacking, other.coverage); !slices.Equal(rest, lacking) {
-			hasOwnFlows, sharesTheirPorts, err := s.compareFlows(other)
+		if rest := timeline.SubtractRanges(conditional.ranges, other.coverage); !slices.Equal(rest, conditional.ranges) {
+			hasOwnFlows, sharesTheirPorts, err := s.compareFlows(other, conditional.ports)
 			if err != nil {
-				return nil, err
+				return nil, conditionalHoles{}, err
 			} else if !hasOwnFlows {
-				lacking = rest
+				lacking, conditional.ranges = timeline.SubtractRanges(lacking, other.coverage), rest
 			} else if !sharesTheirPorts { // a capture of other services, which may start and end at any time
 				lacking = timeline.SubtractRanges(lacking, timeline.SubtractRanges(other.coverage, []timeline.Range{hull}))
 			}
 		}
 	}
-	return lacking, nil
+	conditional.ranges = timeline.SubtractRanges(conditional.ranges, lacking)
+	return lacking, conditional, nil
 }
 
 // compareFlows reports whether s has flows that other lacks while both capture, and whether other has flows on their ports, as
-// two networks of one application do.
-func (s *series) compareFlows(other *series) (hasOwnFlows, sharesTheirPorts bool, err error) {
+// two networks of one application do. It adds the ports of those flows to ownPorts.
+func (s *series) compareFlows(other *series, ownPorts map[packet.Ports]bool) (hasOwnFlows, sharesTheirPorts bool, err error) {
 	isShared := func(span timeline.Range) bool {
 		first, end := findOverlapping(other.coverage, span)
 		return first < end
@@ -189,6 +196,7 @@ func (s *series) compareFlows(other *series) (hasOwnFlows, sharesTheirPorts bool
 		for flow, count := range own {
 			if totalCount += count; others[flow] == 0 {
 				foreignCount += count
+				ownPorts[packet.Ports{Protocol: flow.Protocol, Source: flow.Source.Port(), Destination: flow.Destination.Port()}] = true
 				if otherPorts[flow.Source.Port()] || otherPorts[flow.Destination.Port()] {
 					sharedPortCount += count
 				}

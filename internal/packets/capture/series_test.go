@@ -9,9 +9,9 @@ import (
 
 	"github.com/gopacket/gopacket/layers"
 
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/packets/capture/capturetest"
+	"kilntrace/internal/packets/packet"
 )
 
 // makeDatagrams returns ten datagrams a second from the host with the given number.
@@ -125,12 +125,15 @@ func TestShortCaptureOfOtherPortsUncoversNothing(t *testing.T) {
 	writePcap(t, directory, "eth1.pcap", makeOtherDatagrams(t, 2, 0, 20))
 	recording := openTestRecording(t, directory)
 	requireOnlyHole(t, "a management network", recording, [2]int64{})
-	// The files are the same if those ports belong to the application. Only its protocol description could tell.
-	testutil.ExpectFailure(t, "4.3", func(t testing.TB) {
-		if recording.isCovered(capturetest.StartTime + int64(25*time.Second)) {
-			t.Error("the time after the end of the second capture is covered")
-		}
-	})
+	const port = 0x0202
+	if recording.UncoverDescribedPorts(packet.PortRanges{TCP: [][2]uint16{{port, port}}, UDP: [][2]uint16{{1, port - 1}, {port + 1, 65535}}}) {
+		t.Error("ports that the second capture lacks have changed the coverage")
+	}
+	// The files are the same if those ports belong to the application. Only its protocol description can tell.
+	recording.UncoverDescribedPorts(packet.PortRanges{UDP: [][2]uint16{{port, port}}})
+	if recording.isCovered(capturetest.StartTime+int64(25*time.Second)) || !recording.isCovered(capturetest.StartTime+int64(15*time.Second)) {
+		t.Errorf("the coverage is %v, expected it to end with the second capture", recording.Coverage())
+	}
 }
 
 func TestRotationsOfAQuietHostAreCovered(t *testing.T) {

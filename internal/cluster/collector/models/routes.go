@@ -171,6 +171,7 @@ func (r *Registry) DescribeHost(request *http.Request) (description api.HostDesc
 		return description, err
 	}
 	description.ModelVersion = loaded.Version()
+	description.Ports.TCP, description.Ports.UDP = loaded.Protocol.ListPortRanges()
 	for _, host := range loaded.Deployment.Hosts {
 		if host.Name == name {
 			description.IsKnown, description.Addresses = true, host.Addresses
