@@ -10,4 +10,16 @@
 
 **Test.** `TestWrappedSequenceNumbersBesideMissingRangesAreSeparateMessages` ended in the error before the fix. The tester's script and its control pass.
 
-**Left.** The test showed a second bug: a receiver's message whose copy lies in the missing time is joined to the sender's older message with that number, and is absent from the partial answer (`wrapped-sequence`).
+## The wrong join
+
+**How it showed.** That test had fewer traces than messages: a receiver's message whose copy lay in the missing time was joined to the sender's older one with that number.
+
+**Cause.** A lookup took the nearest readable datagram, also with other fields, although missing time could hold a better one. If both true copies were missing, the two lookups confirmed each other.
+
+**Fix.** `query/wrapped.go` rejects a datagram with other fields if the tap lacks time within the skew, and one with equal fields if the tap lacks nearer time and that datagram
+evidently repeats often enough. The answer names that time. The stitcher does not join two ends that both rejected their match.
+
+**Test.** The first test now counts its traces. `TestSkewedDatagramsBesideMissingRangesJoinOnlyTheirOwnCopies` failed before too.
+
+**Cost.** A datagram with a corrupt field, under a skew above 20 ms and within 2 s of missing time, is two steps of a partial answer.
+**Left.** Wholly equal datagrams that are under 250 ms apart at the two taps are still joined by time.

@@ -91,7 +91,7 @@ func (s unpairedSighting) mayEqual(other unpairedSighting, missing []trace.Missi
 	const tolerance = trace.Time(timeline.TileLength) // for the clock skew
 	isExplained := func(end unpairedSighting, peer string) bool {
 		return end.hasGap || distance > tolerance && slices.ContainsFunc(missing, func(absent trace.Missing) bool {
-			return absent.Host == peer && absent.Start-tolerance <= end.CaptureTime && end.CaptureTime < absent.End+tolerance
+			return absent.Host == peer && absent.Start-distance <= end.CaptureTime && end.CaptureTime < absent.End+distance
 		})
 	}
 	return !isExplained(s, other.Host) || !isExplained(other, s.Host)

@@ -64,6 +64,11 @@ func (r *hostReader) matchProbe(probe stitch.Probe) (stitch.Match, error) {
 		anyFields.FieldDigest = 0
 		event, err = r.findEvent(anyFields, false)
 	}
+	if err == nil && event != nil {
+		if rivals, err := r.listMissingRivals(probe, event); err != nil || len(rivals) > 0 {
+			return stitch.Match{Missing: timeline.NormalizeMissing(r.missing), SearchMissing: rivals}, err
+		}
+	}
 	isAcknowledged := false
 	if err == nil && event == nil {
 		event, isAcknowledged, err = r.findRetransmittedEvent(probe)

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
 	. "kilntrace/internal/sim/journeytest"
@@ -27,13 +26,39 @@ func TestWrappedSequenceNumbersBesideMissingRangesAreSeparateMessages(t *testing
 			traceCounts[fmt.Sprintf("%d trains beside %s time", trainCount, reason)] = len(answer.Traces)
 		}
 	}
-	testutil.ExpectFailure(t, "wrapped-sequence", func(t testing.TB) {
-		for name, traceCount := range traceCounts {
-			if traceCount != 1500 {
-				t.Errorf("%d traces of %s, expected 1500", traceCount, name)
+	for name, traceCount := range traceCounts {
+		if traceCount != 1500 {
+			t.Errorf("%d traces of %s, expected 1500", traceCount, name)
+		}
+	}
+}
+
+// The taps overlap for 0.5 s on the true clock. Equal messages need a skew below half of the 1,024 ms of a wrap.
+func TestSkewedDatagramsBesideMissingRangesJoinOnlyTheirOwnCopies(t *testing.T) {
+	for _, reason := range []timeline.Reason{timeline.NotFlushed, timeline.NotCaptured} {
+		for trainCount, skews := range map[int][]time.Duration{
+			1:    {100 * millisecond, 400 * millisecond, -400 * millisecond},
+			1500: {400 * millisecond, 900 * millisecond, -900 * millisecond, 1900 * millisecond},
+		} {
+			for _, skew := range skews {
+				site, _, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
+				site.Offsets[Timetable] = skew
+				for index := range 1500 {
+					inner.Send(50*second+time.Duration(index)*4*millisecond, Client, Message{Type: "Alarm", Train: index % trainCount}, BothTaps)
+				}
+				site.RemoveRange(Gateway, 53*second, 100*second, reason)
+				site.RemoveRange(Timetable, 0, 52500*millisecond+skew, reason)
+				answer, joinedCount := site.Explain(48*second, 59*second, failures), 0
+				for _, found := range answer.Traces {
+					joinedCount += len(found.Steps[0].Evidence) - 1
+				}
+				if len(answer.Traces) != 1500 || joinedCount != 125 {
+					t.Errorf("%d trains, skew %s, %s: %d traces of which %d have both ends, expected 1500 and 125",
+						trainCount, skew, reason, len(answer.Traces), joinedCount)
+				}
 			}
 		}
-	})
+	}
 }
 
 func TestQueryOfASilentComponentNamesItsExpiredWitness(t *testing.T) {

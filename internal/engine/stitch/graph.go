@@ -48,12 +48,13 @@ type end struct {
 	// counterpart is the reply of a wire call, or the call of a wire reply, in the same run.
 	counterpart *end
 	// choice is the result of looking up the opposite end, and missing the coverage that the lookup lacked.
-	choice         *end
-	missing        []timeline.Missing
-	peerHasLoss    bool  // the lookup found possible loss at the peer's tap
-	isAcknowledged bool  // see Match
-	peerHasTap     bool  // it is a wire message whose other host is captured
-	node           *node // set while the trace is built
+	choice           *end
+	missing          []timeline.Missing
+	peerHasLoss      bool  // the lookup found possible loss at the peer's tap
+	isAcknowledged   bool  // see Match
+	hasRejectedMatch bool  // see Match.SearchMissing
+	peerHasTap       bool  // it is a wire message whose other host is captured
+	node             *node // set while the trace is built
 }
 
 func newVertex(host deployment.HostIndex, match Match, site *Site) *vertex {

@@ -78,6 +78,7 @@ func (s *Stitcher) recordMatch(unresolved []*end, match *Match, found, origin *e
 	if origin != nil {
 		origin.missing, origin.peerHasLoss = missing, len(match.PossibleLoss) > 0
 		origin.isAcknowledged = match.IsAcknowledged
+		origin.hasRejectedMatch = match.Run == nil && len(match.SearchMissing) > 0
 	}
 	pairs := s.listUniquePairs(origin, found)
 	s.mutex.Lock()

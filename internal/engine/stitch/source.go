@@ -84,7 +84,8 @@ type Match struct {
 	IsAcknowledged bool
 	// Missing is the absent coverage on which Run depends, whichever probe found it, or else that which may hide the event.
 	Missing []timeline.Missing
-	// SearchMissing is the absent coverage that may hold an event nearer to the probe than the one that was found.
+	// SearchMissing is the absent coverage that may hold an event nearer to the probe than the one that was found. Without
+	// Run, it is set only if the event that was found has been rejected for that reason.
 	SearchMissing []timeline.Missing
 }
 

@@ -54,7 +54,10 @@ func (s *Stitcher) reconcileVersions() {
 				current.choice = nil
 			}
 			if current.choice == nil && len(current.missing) > 0 {
-				current.choice = kept.findNearest(current.newOppositeProbe())
+				nearest := kept.findNearest(current.newOppositeProbe())
+				if nearest != nil && (!current.hasRejectedMatch || !nearest.hasRejectedMatch) {
+					current.choice = nearest
+				}
 			}
 		}
 	}
