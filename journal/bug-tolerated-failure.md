@@ -55,3 +55,14 @@ A retry that changed a constant in another way was then still no retry, and a fa
 
 Both tests failed before. Without either, the arithmetic still decides. A handler without a reply that sends 2 and then 1, where no first attempt has 1, gives the same packets and
 profile for a countdown and for a fail-safe command. So does a handler that reports success after an unnamed fail-safe value. Names for the values in protocol.yaml decide both.
+
+## The handler's next call passed for a retry
+
+**Found by** an independent tester (a model) of the change above. A handler always set signal 30 and then signal 77, and the failure of the first was `recovered`.
+
+| Cause | Fix |
+|---|---|
+| Nothing tested that the later call depends on the failure. A loop over items without a variable had the same mistake. | A call that the rule also makes after a success (`program/repetition.go`) is a retry only if it is captured, and equal in receiver and fields. |
+| A constant of the instance has no distribution, so it passed for an arbitrary value, such as a time. | It is judged like any other constant. |
+
+**Tests.** `TestCallThatTheHandlerMakesRegardlessIsARetryOnlyIfItIsEqual` and `TestFailSafeCommandWithAConstantOfItsInstanceIsNoRetry` failed before. Both scripts and their controls hold.

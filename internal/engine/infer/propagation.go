@@ -151,12 +151,20 @@ func (r *replayer) isRetry(call, later int) bool {
 	if instruction.FanoutAll && first.To != second.To {
 		return false
 	}
+	areCaptured := first.Event != nil && second.Event != nil
+	earlier := r.describeFailure(later, &receivedFailure{step: r.findFailure(call), sender: call})
+	if r.library.SendsRegardless(r.details[first.Parent].receiver.Handler, instruction, &earlier) { // only an equal message repeats the request
+		return areCaptured && first.To == second.To && slices.Equal(first.Event.Fields, second.Event.Fields)
+	}
 	for _, binding := range instruction.Bindings {
 		if r.changesRequest(call, later, &binding) {
 			return false
 		}
 	}
-	return true
+	return !areCaptured || first.To != second.To || !slices.ContainsFunc(instruction.InstanceFields, func(field int) bool {
+		return haveDifferentValues(first.Event, second.Event, field) &&
+			!r.isAttemptParameter(call, later, field, first.Event.Fields[field].Number, second.Event.Fields[field].Number)
+	})
 }
 
 // changesRequest reports whether the later of two calls asks for something else in the field of binding: another key,

@@ -215,3 +215,58 @@ func TestHandlerOfAFailureEventCanPropagateAnotherFailure(t *testing.T) {
 		h.expectRun(t, expected, trigger, h.addEvent(1400, refused, trigger))
 	}
 }
+
+func TestCallThatTheHandlerMakesRegardlessIsARetryOnlyIfItIsEqual(t *testing.T) {
+	newPair := func(firstField, secondField model.Binding) (first, second model.Step) {
+		first, second = newMoveStep("First", 900, 100), newMoveStep("Second", 1000, 0)
+		firstField.Field, secondField.Field = "route", "route"
+		first.Fields, second.Fields = []model.Binding{firstField}, []model.Binding{secondField}
+		return first, second
+	}
+	newChoice := func(call model.Step, countAfterSuccess int) model.Step {
+		return model.Step{Operation: model.Choice, Branches: [][]model.Step{{}, {call}},
+			Decisions: []model.Decision{newDecision(false, "Moved", countAfterSuccess, 900), newDecision(true, "Blocked", 70, 100)}}
+	}
+	newLoop := func(countAfterSuccess int) []model.Step {
+		return []model.Step{{Operation: model.Loop, MaxIterations: 2, Branches: [][]model.Step{{newMoveStep("Each", 900, 100)}}, Decisions: []model.Decision{
+			{Counts: []int{0, 1000}}, {Iteration: 1, Previous: "Moved", Counts: []int{900 - countAfterSuccess, countAfterSuccess}},
+			{Iteration: 1, Failed: true, Previous: "Blocked", Counts: []int{0, 100}},
+		}}}
+	}
+	first, second := newPair(model.Binding{Stated: []uint64{30}}, model.Binding{Stated: []uint64{77}})
+	firstOfInstance, secondOfInstance := newPair(model.Binding{PerInstance: true}, model.Binding{PerInstance: true})
+	exiting := first
+	exiting.Cases = []model.Case{{When: "Moved", Steps: []model.Step{programtest.NewReply("Granted"), {Operation: model.Return}}}}
+	for name, test := range map[string]struct {
+		steps       []model.Step
+		secondValue uint64
+		isRetry     bool
+	}{
+		"stated values":                  {[]model.Step{first, second}, 77, false},
+		"values of the instance":         {[]model.Step{firstOfInstance, secondOfInstance}, 77, false},
+		"an equal call":                  {[]model.Step{firstOfInstance, secondOfInstance}, 30, true},
+		"an optional call":               {[]model.Step{first, newChoice(second, 600)}, 77, false},
+		"a call only after a failure":    {[]model.Step{first, newChoice(second, 0)}, 77, true},
+		"a success ends the activation":  {[]model.Step{exiting, second}, 77, true},
+		"a loop over items":              {newLoop(800), 77, false},
+		"a loop until the first success": {newLoop(0), 77, true},
+	} {
+		if run := solveMoves(t, test.steps, granted, moveCall{30, blocked}, moveCall{test.secondValue, moved}); run.Steps[2].Recovered != test.isRetry {
+			t.Errorf("%s: recovered is %v, expected %v", name, run.Steps[2].Recovered, test.isRetry)
+		}
+	}
+}
+
+// The handler sends 1 after the failure of 4, and then refuses in half of the cases for reasons of its own.
+func TestFailSafeCommandWithAConstantOfItsInstanceIsNoRetry(t *testing.T) {
+	first, second := newMoveStep("First", 900, 100), newMoveStep("Second", 100, 0)
+	first.Fields = []model.Binding{{Field: "route", PerInstance: true}}
+	second.Fields, first.Cases = first.Fields, []model.Case{{When: "Blocked"}}
+	first.Cases[0].Steps = []model.Step{second}
+	steps := []model.Step{first, newExitStep(newDecision(false, "Moved", 450, 900), newDecision(true, "Moved", 50, 100))}
+	for secondValue, isRetry := range map[uint64]bool{1: false, 4: true, 5: true} {
+		if run := solveMoves(t, steps, refused, moveCall{4, blocked}, moveCall{secondValue, moved}); run.Steps[2].Recovered != isRetry {
+			t.Errorf("with the second value %d, recovered is %v, expected %v", secondValue, run.Steps[2].Recovered, isRetry)
+		}
+	}
+}

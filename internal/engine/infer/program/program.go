@@ -76,6 +76,8 @@ type Instruction struct {
 	LeadsBranch bool
 	Spread      *delay.Delay
 	Bindings    []Binding
+	// InstanceFields lists the fields of a call with a constant value for each pair of instances. They have no Binding.Source.
+	InstanceFields []int
 	// Destination binds the receiving component; its Slot and KeySlot may be NoSlot.
 	Destination Binding
 	Timeout     delay.Ticks
@@ -109,6 +111,8 @@ type Instruction struct {
 	guards        []guard
 	enclosingCall *Instruction
 	hasOnlyFailed bool // the profile has the call, but never its success
+	// isRepeatedRegardless: the innermost loop around it also repeats without a failure.
+	isRepeatedRegardless bool
 }
 
 type thread struct {
