@@ -21,7 +21,7 @@ pauses exactly before an embedded status line, at the next request, can end ther
 |---|---|
 | A request split after its first byte, of which one tap misses a part | Observed, with a gap. If each tap misses another part, or both miss the second, it is a gap. |
 | Both taps miss the first byte | A call of type `unknown` without a gap, as in 170a731 (`partial-head`). Rejecting the rest of a standard method removed the call and gave no gap, so that was undone. A hole of one byte passes for a FIN. |
-| A binary failure reply without its end | Selected by `--failures` if one tap has it. If neither has, it is not: a lost message has no type (`lost-tail`, open, no fix tried). |
+| A binary failure reply without its end | Selected by `--failures` if one tap has it. If neither had, it was not, since a lost message has no type (`lost-tail`). A message whose captured start shows a failure is now observed (`TestFailureWithoutItsOpaqueEndIsAFailure`). |
 | A lost SYN-ACK | Right with an ordinary client port. |
 | A client port that a component of the client's host lists | The exchange is absent, also with the SYN-ACK (`listed-client-port`, open, no fix tried). The SYN should decide the roles. |
 | A start line or a response header in two tiles | One reply, with pauses of 0.3 and 2 s. With 17 s the call is `unanswered` in a complete answer (6.4, open, no fix tried). |

@@ -50,9 +50,12 @@ func (b *binaryCodec) decodeStream(c *connectionDecoder, direction Direction) {
 		for s.pieces[index].end <= message.start {
 			index++
 		}
-		if p := &s.pieces[index]; c.span.Contains(p.segment.Time) && !b.isCutReply(c, direction, s, message) {
-			b.addMessage(c, direction, uint64(s.getSequence(message.start)), s.getRun(p, message.start),
-				message.end-message.start, s.describePieces(index, message))
+		if p := &s.pieces[index]; c.span.Contains(p.segment.Time) && !b.isCut(c, direction, s, message, wire.KindReply) {
+			data, sent := s.getRun(p, message.start), message
+			if b.isCut(c, direction, s, message, wire.KindCall) || b.isFailureEvident(c, data, message) {
+				sent.end = message.start + len(data)
+			}
+			b.addMessage(c, direction, uint64(s.getSequence(message.start)), data, message.end-message.start, s.describePieces(index, sent))
 		}
 	}
 	c.countUndecoded(direction)
@@ -78,16 +81,33 @@ func (b *binaryCodec) isSenderBlocked(c *connectionDecoder, direction Direction,
 	return !isClosed && !isPassed && (isPartial || !c.isAcknowledged(direction, end))
 }
 
-// isCutReply reports whether message, which is framed in s, is a reply within which its sender has closed the connection.
-// The call then has no reply.
-func (b *binaryCodec) isCutReply(c *connectionDecoder, direction Direction, s *stream, message extent) bool {
+// isFailureEvident reports whether data, the captured start of message, lacks some of it but shows a failure. A lost
+// message has no type, so the failure would be hidden.
+func (b *binaryCodec) isFailureEvident(c *connectionDecoder, data []byte, message extent) bool {
+	if len(data) >= message.end-message.start {
+		return false
+	}
+	var event wire.Event
+	if header := b.readHeader(c, data); header.message != nil {
+		c.readMessage(&event, header.message, data)
+	}
+	return event.Failure
+}
+
+// isCut reports whether message, which is framed in s, has kind, and its sender has closed the connection within it. A callee
+// can cut a call too.
+func (b *binaryCodec) isCut(c *connectionDecoder, direction Direction, s *stream, message extent, kind wire.Kind) bool {
 	if message.end <= s.pieces[len(s.pieces)-1].end || c.isAlone {
 		return false
 	}
-	if header := b.readHeader(c, s.getBytes(message.start)); header.message == nil || header.message.kind != wire.KindReply {
+	if header := b.readHeader(c, s.getBytes(message.start)); header.message == nil || header.message.kind != kind {
 		return false
 	}
 	closing, isClosed := c.findClose(direction, 0, len(c.later))
+	if !isClosed && kind == wire.KindCall {
+		closing, isClosed = c.findClose(direction.Reverse(), 0, len(c.later))
+		return isClosed && !closing.Acknowledges(s.getSequence(s.pieces[len(s.pieces)-1].end+1))
+	}
 	return isClosed && Subtract(closing.GetEnd(), s.base) < message.end
 }
 

@@ -129,11 +129,9 @@ func TestFailureWithoutItsOpaqueEndIsAFailure(t *testing.T) {
 	s.isHidden = false
 	s.closeConnection(toServer)
 	events := tap.decodeAll().Events
-	testutil.ExpectFailure(t, "lost-tail", func(t testing.TB) {
-		if !slices.ContainsFunc(events, func(event wire.Event) bool { return event.Failure }) {
-			t.Errorf("events %+v have no failure", events)
-		}
-	})
+	if !slices.ContainsFunc(events, func(event wire.Event) bool { return event.Failure && event.Origin == wire.Captured }) {
+		t.Errorf("events %+v have no captured failure", events)
+	}
 }
 
 func TestCutChunkedBodyWithAMissedSegmentIsAborted(t *testing.T) {

@@ -128,6 +128,8 @@ type connectionDecoder struct {
 	// connection.
 	isSelfContained     bool
 	attemptedPortCounts map[scanKey]int
+	discardedRanges     []discardedRange
+	movedIDs            []wire.ID // of the messages that belong to the earlier tile of their SYN
 }
 
 // The Arena of a Tap has references for the replies whose calls lie in other tiles, unless those are unusually many.
@@ -160,6 +162,8 @@ func (d *Decoder) DecodeFilteredTile(host deployment.HostIndex, tile timeline.Ti
 	c.tap.Arena = c.buildEvents(wire.ArenaSize{
 		ReferenceCount: len(c.keys)/eventsPerSpareReference + min(len(c.keys), minSpareReferenceCount),
 	})
+	c.tap.Events = c.removeMovedMessages(c.tap.Events)
+	c.markDiscardedReplies(c.tap.Events)
 	slices.SortStableFunc(c.tap.Holes, func(a, b Hole) int { return cmp.Compare(a.Span.End, b.Span.End) })
 	slices.SortStableFunc(c.tap.Signals, func(a, b Signal) int { return cmp.Compare(a.Time, b.Time) })
 	d.diagnoseTap(&c.tap, packets)
@@ -217,7 +221,7 @@ func (d *Decoder) newConnectionDecoder(host deployment.HostIndex, tile timeline.
 func (c *connectionDecoder) returnToPool() {
 	c.eventList.reset()
 	c.resetHistory(0, nil)
-	c.tap, c.attemptedPortCounts = Tap{}, nil
+	c.tap, c.attemptedPortCounts, c.discardedRanges, c.movedIDs = Tap{}, nil, nil, nil
 	c.connectionDecoders.Put(c)
 }
 
@@ -248,6 +252,7 @@ func (c *connectionDecoder) decodeIncarnation() {
 	if !c.isSelfContained || c.hasRemovedCopies || c.current.hasJoinedFragments {
 		c.addContextFlow()
 	}
+	c.addDiscardedRanges()
 	c.diagnoseNetworks()
 	c.addHoles()
 	if hasFailed {
@@ -257,6 +262,7 @@ func (c *connectionDecoder) decodeIncarnation() {
 		binary.addAborts(c)
 	}
 	c.addSignals()
+	c.moveDelayedMessage()
 }
 
 // addContextFlow records that DecodeAlone may give other events for the current connection.

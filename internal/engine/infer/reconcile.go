@@ -102,7 +102,8 @@ func mayHaveTimedOut(call *move, reply *wire.Event) bool {
 		return false
 	}
 	timeout := call.instruction.Timeout.Nanoseconds()
-	return reply == nil || reply.Origin != wire.Captured || reply.EffectiveTime-call.event.EffectiveTime >= timeout-timeout/16
+	return reply == nil || reply.Origin != wire.Captured || reply.IsDiscarded ||
+		reply.EffectiveTime-call.event.EffectiveTime >= timeout-timeout/16
 }
 
 // parseAgain finds the best path of root through exactly the given messages, for a run that is quiet, that no

@@ -178,7 +178,7 @@ func (r *replayer) replayTransmission(m *move) {
 	if !isReply {
 		r.stack[m.depth+1] = index
 	}
-	r.steps[index].TimedOut = m.outcome == program.Timeout
+	r.steps[index].TimedOut = m.outcome == program.Timeout || m.reply != nil && m.reply.IsDiscarded
 	if m.reply != nil {
 		r.steps[index].Aborted = m.reply.IsConnectionFailure() && !r.steps[index].TimedOut
 		reply := newWireStep(m.reply, index, m.instruction.Name)

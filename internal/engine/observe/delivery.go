@@ -52,7 +52,8 @@ func (p *peerTap) isHeldElsewhere(absent absentSegment, tile, radius timeline.Ti
 }
 
 // isDelivered reports whether a segment that the peer sent in tile, and that would have reached the
-// host at localTime, can have done so. TCP needs an acknowledgement, at either tap, before the next transmission.
+// host at localTime, can have done so. TCP needs an acknowledgement, at either tap, before the next transmission, or an
+// RST in return at the host's own tap.
 func (p *peerTap) isDelivered(sent absentSegment, tile timeline.Tile, localTime int64) bool {
 	if sent.connection.Flow.Transport != wire.TCP {
 		return !isRejected(sent.connection, sent.Time)
@@ -67,7 +68,9 @@ func (p *peerTap) isDelivered(sent absentSegment, tile timeline.Tile, localTime 
 	for _, local := range p.readLocalConnections(sent.connection.Flow.Reverse(), timeline.TileAt(localTime)) {
 		for i := range local.Segments[decode.Outbound] {
 			answer := &local.Segments[decode.Outbound][i]
-			if !answer.Acknowledges(sent.GetEnd()) {
+			if isResetFor(answer, sent.Segment, localTime) {
+				return true
+			} else if !answer.Acknowledges(sent.GetEnd()) {
 				continue
 			}
 			if answer.Time-localTime < tile.Range().End-sent.Time {
@@ -78,6 +81,13 @@ func (p *peerTap) isDelivered(sent absentSegment, tile timeline.Tile, localTime 
 	}
 	isAcknowledged, isDecided := findOutcome(sent.Segment, p.readExchange(tile+1).FindConnection(sent.connection.Flow))
 	return isAcknowledged || !isDecided && isAnswered
+}
+
+// isResetFor reports whether answer is the RST with which a host without the socket answers sent, which would have reached
+// it at localTime (RFC 9293, section 3.5.2).
+func isResetFor(answer, sent *decode.Segment, localTime int64) bool {
+	return answer.Flags&(packet.RST|packet.ACK) == packet.RST && answer.Sequence == sent.Acknowledgement &&
+		newRangeAround(localTime, burstRadius).Contains(answer.Time)
 }
 
 // isRejected reports whether an ICMP error follows the datagram that connection sent at sendTime.

@@ -98,7 +98,7 @@ func (o *Observer) EncodeDelta(store Store, host deployment.HostIndex, tile time
 	outlined.linkedCalls = make([]linkedCall, 0, len(unpaired))
 	for _, reply := range unpaired {
 		if reply.Call != nil {
-			isObserved := reply.Origin != wire.Lost && !isDerived(reply.Call.ID) && !reply.IsConnectionFailure()
+			isObserved := reply.Origin != wire.Lost && !isDerived(reply.Call.ID) && !reply.EndsCallInFailure()
 			outlined.linkedCalls = append(outlined.linkedCalls, linkedCall{reply.Call.Time, isObserved})
 		}
 	}

@@ -206,7 +206,8 @@ func predictSequence(connection *decode.Connection, isOutbound bool) uint64 {
 // getEventFlags packs the small fields of event.
 func getEventFlags(event *wire.Event) int {
 	return convertBool(event.Outbound) | int(event.Origin)<<1 | int(event.Kind)<<3 | convertBool(event.Failure)<<6 |
-		convertBool(event.DeliveryUnknown)<<7 | convertBool(event.IsCallAmbiguous)<<8 | int(event.ConnectionError)<<9
+		convertBool(event.DeliveryUnknown)<<7 | convertBool(event.IsCallAmbiguous)<<8 | int(event.ConnectionError)<<9 |
+		convertBool(event.IsDiscarded)<<12
 }
 
 func setEventFlags(event *wire.Event, flags int) {
@@ -216,7 +217,8 @@ func setEventFlags(event *wire.Event, flags int) {
 	event.Origin = wire.Origin(flags >> 1 & 3)
 	event.Kind = wire.Kind(flags >> 3 & 7)
 	event.IsCallAmbiguous = flags>>8&1 != 0
-	event.ConnectionError = wire.ConnectionError(flags >> 9)
+	event.ConnectionError = wire.ConnectionError(flags >> 9 & 7)
+	event.IsDiscarded = flags>>12&1 != 0
 }
 
 // codeEvent codes everything but Call.

@@ -49,9 +49,9 @@ func (o *Observer) summarizeObservation(observation *wire.Observation, openCalls
 	result := summary{tapMissing: observation.TapMissing, isAwaiting: len(observation.Awaited) > 0}
 	// The sets are offset by one, for the unknown type and component.
 	hasType, hasComponent := make([]byte, len(o.model.Types)+1), make([]byte, len(o.primaryHosts)+1)
-	var failedCalls []wire.Ref // those that a connection failure ends
+	var failedCalls []wire.Ref // those that a connection failure or a discarded reply ends
 	for i := range observation.Events {
-		if event := &observation.Events[i]; event.IsConnectionFailure() && event.Call != nil {
+		if event := &observation.Events[i]; event.EndsCallInFailure() && event.Call != nil {
 			failedCalls = append(failedCalls, *event.Call)
 		}
 	}

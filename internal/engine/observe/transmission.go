@@ -46,14 +46,20 @@ func (o *Observer) VisitTransmissions(store Store, host deployment.HostIndex, id
 	return isAcknowledged, selectUnreadable(r.missing), r.err
 }
 
-// listTransmissions returns the times of the outbound segments of connection that hold the first byte of id.
+// listTransmissions returns the times of the outbound segments of connection that hold the first byte of id, and of the
+// SYNs for which that byte has waited.
 func listTransmissions(connection *decode.Connection, id wire.ID) (times []int64) {
 	for _, segment := range connection.Segments[decode.Outbound] {
-		if uint32(id.Sequence)-segment.Sequence < segment.Length {
+		if uint32(id.Sequence)-segment.Sequence < segment.Length || opensFor(segment, id) {
 			times = append(times, segment.Time)
 		}
 	}
 	return times
+}
+
+// opensFor reports whether segment is a SYN after which id is the first message.
+func opensFor(segment decode.Segment, id wire.ID) bool {
+	return segment.Flags&(packet.SYN|packet.ACK) == packet.SYN && segment.Sequence == uint32(id.Sequence)
 }
 
 // visitEarlierTransmissions goes backward through the host's own transmissions of id, from one near instant.
@@ -71,10 +77,14 @@ func (r *reader) visitEarlierTransmissions(id wire.ID, instant int64, visit func
 		if !isRepeated {
 			continue
 		}
-		if len(times) > 0 && times[0] < near.Start && visit(times[0]) || r.isUncovered(tile) || slices.ContainsFunc(sent, isOpening) {
+		if len(times) > 0 && times[0] < near.Start && visit(times[0]) || r.isUncovered(tile) {
 			return
 		}
-		if hasPayload(sent) { // while the message is outstanding, the sender may repeat only earlier bytes
+		if index := slices.IndexFunc(sent, isOpening); index >= 0 && !opensFor(sent[index], id) {
+			return
+		} else if index >= 0 {
+			first = timeline.TileAt(sent[index].Time - maxFirstTimeout)
+		} else if hasPayload(sent) { // while the message is outstanding, the sender may repeat only earlier bytes
 			first = tile - maxBackoffTiles
 		}
 	}
@@ -107,10 +117,10 @@ func (r *reader) visitLaterTransmissions(
 			return false
 		}
 		for _, segment := range decode.SelectSegments(connection.Segments[decode.Outbound], timeline.Range{Start: instant + 1, End: tile.Range().End}) {
-			if segment.Flags&(packet.RST|packet.SYN) != 0 {
+			if segment.Flags&(packet.RST|packet.SYN) != 0 && !opensFor(segment, id) {
 				return false
 			}
-			if segment.Length > 0 && decode.Subtract(segment.Sequence, uint32(id.Sequence)) <= 0 {
+			if (segment.Length > 0 || isOpening(segment)) && decode.Subtract(segment.Sequence, uint32(id.Sequence)) <= 0 {
 				deadline = segment.Time + min(decode.MaxBackoff, maxFirstTimeout+3*(segment.Time-instant))
 			}
 		}

@@ -202,10 +202,10 @@ func (r *hostReader) requireCall(reply *wire.Event) error {
 	return err
 }
 
-// hasFailed reports whether the captures prove that call was aborted, or has no reply. It names the absent coverage that
+// hasFailed reports whether the captures prove that call was aborted, or that its caller got no reply. It names the absent coverage that
 // leaves this open.
 func (r *hostReader) hasFailed(call *wire.Event) (bool, error) {
 	reply, missing, err := r.getReplyFinder().FindReply(call)
 	r.addMissing(missing, false)
-	return reply == nil && len(missing) == 0 || reply != nil && reply.IsConnectionFailure(), err
+	return reply == nil && len(missing) == 0 || reply != nil && reply.EndsCallInFailure(), err
 }

@@ -39,12 +39,17 @@ func (n *node) getOutcome() string {
 		return trace.Aborted
 	case n.reply == nil && (n.sender.isUnanswered() || n.receiver.isUnanswered()):
 		return trace.Unanswered
-	case view.TimedOut:
+	case view.TimedOut || n.reply.isDiscarded():
 		return trace.Timeout
 	case n.sender.isUnanswered(): // the reply did not arrive
 		return trace.Unanswered
 	}
 	return ""
+}
+
+// isDiscarded reports whether a tap shows that n is a reply which its closed caller has reset. n may be nil.
+func (n *node) isDiscarded() bool {
+	return n != nil && !n.isHidden() && (n.getView().Event.IsDiscarded || n.receiver != nil && n.receiver.Event.IsDiscarded)
 }
 
 func (e *end) isUnanswered() bool {

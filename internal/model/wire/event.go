@@ -51,7 +51,12 @@ type Event struct {
 	DeliveryUnknown bool
 	// IsCallAmbiguous marks a reply without a call id that had several open calls, and was paired by their order.
 	IsCallAmbiguous bool
+	// IsDiscarded marks a TCP reply that arrived after its caller had closed the socket, so that it was reset and never read.
+	IsDiscarded bool
 }
+
+// EndsCallInFailure reports whether e is a reply that shows that the caller got none.
+func (e *Event) EndsCallInFailure() bool { return e.IsConnectionFailure() || e.IsDiscarded }
 
 // Ref returns the reference to e.
 func (e *Event) Ref() Ref { return Ref{e.ID, e.Time} }

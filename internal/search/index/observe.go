@@ -215,7 +215,7 @@ func (b *entryBuilder) pairReply(reply *wire.Event) {
 	for ; index < len(b.calls) && b.calls[index].time == reply.Call.Time; index++ {
 		if captured := &b.calls[index]; captured.reply == nil && captured.call.ID == reply.Call.ID {
 			captured.reply = reply
-			captured.isTimely = !reply.IsConnectionFailure() && !b.rules.expectMessage(b.host, captured.call).allowsTimeout(captured.call, reply)
+			captured.isTimely = !reply.EndsCallInFailure() && !b.rules.expectMessage(b.host, captured.call).allowsTimeout(captured.call, reply)
 		}
 	}
 }
@@ -311,7 +311,8 @@ func (b *entryBuilder) classifyCall(finding *Finding, call, reply *wire.Event, m
 		}
 	case reply.IsConnectionFailure():
 		finding.Duration, finding.ConnectionError = reply.Time-call.Time, reply.ConnectionError
-	case call.Outbound && expected.allowsTimeout(call, reply), reply.Origin != wire.Lost && reply.Time-call.Time > expected.shortestTimeout:
+	case reply.IsDiscarded, call.Outbound && expected.allowsTimeout(call, reply),
+		reply.Origin != wire.Lost && reply.Time-call.Time > expected.shortestTimeout:
 		finding.Kind, finding.Duration = Timeout, reply.Time-call.Time
 	default:
 		return false, nil
@@ -320,7 +321,7 @@ func (b *entryBuilder) classifyCall(finding *Finding, call, reply *wire.Event, m
 	if finding.From != deployment.UnknownComponent {
 		expected.timeout = b.rules.getExpectation(finding.From, finding.Type).timeout
 	}
-	if finding.Kind != Timeout || err != nil {
+	if finding.Kind != Timeout || err != nil || reply.IsDiscarded {
 		return true, err
 	}
 	isLate := reply.Origin != wire.Lost && expected.timeout > 0 && finding.Duration > expected.timeout

@@ -55,6 +55,20 @@ func (s *Site) Connect(at time.Duration, server Host) *Connection {
 	return c
 }
 
+// ConnectLate is Connect with a SYN at each of times. Only lostTaps hold those before the last. If the server's tap is
+// among them, the network has lost its answers.
+func (s *Site) ConnectLate(server Host, lostTaps Taps, times ...time.Duration) *Connection {
+	for _, at := range times[:len(times)-1] {
+		c := s.newConnection(server)
+		s.connectionCount--
+		c.transmitSegment(at, Client, packet.SYN, nil, lostTaps)
+		if c.sequences[Client]++; lostTaps == BothTaps {
+			c.transmitSegment(at+2*Transit, Server, packet.SYN|packet.ACK, nil, SenderTap)
+		}
+	}
+	return s.Connect(times[len(times)-1], server)
+}
+
 // Message is a call, a reply or an event.
 type Message struct {
 	Type          string
@@ -83,10 +97,14 @@ func (c *Connection) encodePacket(side Side, flags packet.Flags, payload []byte)
 	return tcpProtocol, append(body, payload...)
 }
 
+func (c *Connection) transmitSegment(at time.Duration, side Side, flags packet.Flags, payload []byte, taps Taps) {
+	protocol, body := c.encodePacket(side, flags, payload)
+	c.site.addPacket(at, c.hosts[side], c.hosts[1-side], protocol, body, taps)
+}
+
 // SendControl sends a TCP segment without a payload.
 func (c *Connection) SendControl(at time.Duration, side Side, flags packet.Flags) {
-	protocol, body := c.encodePacket(side, flags, nil)
-	c.site.addPacket(at, c.hosts[side], c.hosts[1-side], protocol, body, BothTaps)
+	c.transmitSegment(at, side, flags, nil, BothTaps)
 	if flags&(packet.SYN|packet.FIN) != 0 {
 		c.sequences[side]++
 	}
@@ -94,8 +112,14 @@ func (c *Connection) SendControl(at time.Duration, side Side, flags packet.Flags
 
 // Transmit sends message without advancing the sequence number, so that the next message repeats it.
 func (c *Connection) Transmit(at time.Duration, side Side, message Message, taps Taps) {
-	protocol, body := c.encodePacket(side, packet.PSH|packet.ACK, c.encodeMessage(side, message))
-	c.site.addPacket(at, c.hosts[side], c.hosts[1-side], protocol, body, taps)
+	c.transmitSegment(at, side, packet.PSH|packet.ACK, c.encodeMessage(side, message), taps)
+}
+
+// SendPart is Send on TCP for the bytes of message from start to end.
+func (c *Connection) SendPart(at time.Duration, side Side, message Message, start, end int, taps Taps) {
+	c.transmitSegment(at, side, packet.PSH|packet.ACK, c.encodeMessage(side, message)[start:end], taps)
+	c.sequences[side] += uint32(end - start)
+	c.SendControl(at+Transit+10*time.Microsecond, 1-side, packet.ACK)
 }
 
 // Send sends message, and on TCP its acknowledgement, which both taps hold.

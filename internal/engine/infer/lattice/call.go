@@ -49,7 +49,8 @@ func (b *Builder) endCall(at *sendInstruction, s *state, reply *Event, label *La
 		}
 		s.addScore(replyScore)
 	}
-	if s.bounded && reply.Time > b.deadline && b.canAssumeTimeout(instruction, call) {
+	isDiscarded := reply.Source != nil && reply.Source.IsDiscarded && instruction.AssumedTimeout != nil
+	if s.bounded && (isDiscarded || reply.Time > b.deadline && b.canAssumeTimeout(instruction, call)) {
 		b.assumeTimeout(s, instruction, call)
 		label.Outcome = program.Timeout
 		return b.addSuccessor(result, s, label.Event, label)

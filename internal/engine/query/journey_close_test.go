@@ -1,0 +1,115 @@
+package query_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/packets/packet"
+	. "kilntrace/internal/sim/journeytest"
+)
+
+// sendDiscardedReply makes the client close at closeTime, and reset the reply that follows at replyTime.
+func sendDiscardedReply(c *Connection, closeTime, replyTime time.Duration, taps Taps) {
+	c.SendControl(closeTime, Client, packet.FIN|packet.ACK)
+	c.SendControl(closeTime+2*Transit, Server, packet.ACK)
+	c.Transmit(replyTime, Server, Message{Type: "Ok", CallID: 1}, taps)
+	c.SendControl(replyTime+Transit+10*time.Microsecond, Client, packet.RST)
+}
+
+// The second time puts the RST into the tile after the reply.
+var lateReplyTimes = []time.Duration{50200 * millisecond, 52*second - Transit - 5*time.Microsecond, 53100 * millisecond}
+
+func TestReplyThatTheClosedCallerResetsIsATimeout(t *testing.T) {
+	runWithCodecs(t, streamCodecs, func(t *testing.T, codec Codec) {
+		for _, replyTime := range lateReplyTimes {
+			for taps, gap := range map[Taps]string{BothTaps: "", SenderTap: " capture_loss@app-1", ReceiverTap: " capture_loss@app-2"} {
+				t.Run(fmt.Sprint(replyTime, gap), func(t *testing.T) {
+					site, outer, inner := newJourneySite(t, codec, 2*millisecond)
+					outer.Send(50020*millisecond, Client, Message{Type: "PlanJourney", CallID: 1, Train: 1}, BothTaps)
+					inner.Send(50020*millisecond+GatewayDelay, Client, Message{Type: "GetTrain", CallID: 1, Train: 1}, BothTaps)
+					sendDiscardedReply(inner, 50120*millisecond, replyTime, taps)
+					outer.Send(50120*millisecond+GatewayDelay, Server, Message{Type: "ServerError", CallID: 1}, BothTaps)
+					expected := "complete; PlanJourney 1 (GetTrain 1 timeout (Ok" + gap + "), ServerError)"
+					answer := site.Explain(50*second, 60*second, trace.Query{})
+					checkAnswer(t, answer, expected)
+					checkAnswer(t, explainWithDeltas(t, site, 50*second, 51*second, trace.Query{Failures: true, Type: "GetTrain"}), expected)
+					if cause := findStep(answer, "ServerError").Cause; cause != findStep(answer, "GetTrain").ID {
+						t.Errorf("the cause of ServerError is %q, expected GetTrain", cause)
+					}
+				})
+			}
+		}
+	})
+}
+
+func TestCallerWithoutATapThatResetsTheReplyHasATimeout(t *testing.T) {
+	runWithCodecs(t, streamCodecs, func(t *testing.T, codec Codec) {
+		for _, replyTime := range lateReplyTimes {
+			site, outer, inner := newJourneySite(t, codec, 2*millisecond)
+			outer.Send(50020*millisecond, Client, Message{Type: "PlanJourney", CallID: 1, Train: 1}, BothTaps)
+			inner.Send(50020*millisecond+GatewayDelay, Client, Message{Type: "GetTrain", CallID: 1, Train: 1}, BothTaps)
+			inner.Send(replyTime-GatewayDelay, Server, Message{Type: "Ok", CallID: 1}, BothTaps)
+			sendDiscardedReply(outer, 50120*millisecond, replyTime, BothTaps)
+			checkAnswer(t, explainWithDeltas(t, site, 50*second, 51*second, failures), "complete; PlanJourney 1 timeout (GetTrain 1 (Ok), Ok)")
+		}
+	})
+}
+
+func TestReplyAfterAHalfCloseIsASuccess(t *testing.T) {
+	runWithCodecs(t, streamCodecs, func(t *testing.T, codec Codec) {
+		site, _, inner := newJourneySite(t, codec, 2*millisecond)
+		inner.Send(50020*millisecond, Client, Message{Type: "GetTrain", CallID: 1, Train: 1}, BothTaps)
+		inner.SendControl(50021*millisecond, Client, packet.FIN|packet.ACK)
+		inner.Send(51100*millisecond, Server, Message{Type: "Ok", CallID: 1}, BothTaps)
+		inner.SendControl(51101*millisecond, Client, packet.RST)
+		checkAnswer(t, site.Explain(50*second, 52*second, trace.Query{}), "complete; GetTrain 1 (Ok)")
+	})
+}
+
+func TestCallAfterARetransmittedSYNStaysInItsTrace(t *testing.T) {
+	runWithCodecs(t, streamCodecs, func(t *testing.T, codec Codec) {
+		for _, delays := range [][]time.Duration{{0, 1030 * millisecond}, {0, second, 2 * second}, {0, second, 3050 * millisecond}} {
+			for _, lostTaps := range []Taps{SenderTap, BothTaps} {
+				site, outer, _ := newJourneySite(t, codec, 2*millisecond)
+				AddJourneys(site.Connect(45*second, Gateway), site.Connect(45*second, Timetable), listJourneys(100, 100*millisecond, 2*millisecond)...)
+				const start = 52050 * millisecond
+				outer.Send(start-GatewayDelay, Client, Message{Type: "PlanJourney", CallID: 999, Train: 999}, BothTaps)
+				var times []time.Duration
+				for _, delay := range delays {
+					times = append(times, start+delay)
+				}
+				inner, at := site.ConnectLate(Timetable, lostTaps, times...), times[len(times)-1]+6*Transit
+				inner.Send(at, Client, Message{Type: "GetTrain", CallID: 999, Train: 999}, BothTaps)
+				inner.Send(at+2*millisecond, Server, Message{Type: "Ok", CallID: 999}, BothTaps)
+				outer.Send(at+2*millisecond+GatewayDelay, Server, Message{Type: "Ok", CallID: 999}, BothTaps)
+				const expected = "complete; PlanJourney 999 (GetTrain 999 (Ok), Ok)"
+				checkAnswer(t, explainWithDeltas(t, site, 50*second, 60*second, selectTrain(999)), expected)
+				checkAnswer(t, site.Explain(at, at+millisecond, selectTrain(999)), expected)
+			}
+		}
+	})
+}
+
+func TestBinaryCallThatItsSenderCutsIsUnanswered(t *testing.T) {
+	for _, flags := range []packet.Flags{packet.FIN, packet.RST} {
+		for _, delay := range []time.Duration{millisecond, 3 * second} {
+			site, _, inner := newJourneySite(t, BinaryTCP, 2*millisecond)
+			inner.SendPart(50020*millisecond, Client, Message{Type: "GetTrain", CallID: 1, Train: 1}, 0, 18, BothTaps)
+			inner.SendControl(50020*millisecond+delay, Client, flags|packet.ACK)
+			if flags == packet.FIN {
+				inner.SendControl(50021*millisecond+delay, Server, packet.FIN|packet.ACK)
+				inner.SendControl(50022*millisecond+delay, Client, packet.ACK)
+			}
+			checkAnswer(t, explainWithDeltas(t, site, 50*second, 51*second, failures), "complete; GetTrain unanswered")
+		}
+	}
+}
+
+func TestBinaryCallThatItsCalleeCutsIsAborted(t *testing.T) {
+	site, _, inner := newJourneySite(t, BinaryTCP, 2*millisecond)
+	inner.SendPart(50020*millisecond, Client, Message{Type: "GetTrain", CallID: 1, Train: 1}, 0, 18, BothTaps)
+	inner.SendControl(51*second, Server, packet.RST|packet.ACK)
+	checkAnswer(t, explainWithDeltas(t, site, 50*second, 51*second, failures), "complete; GetTrain aborted")
+}

@@ -1,0 +1,33 @@
+package search
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/packets/packet"
+	"kilntrace/internal/search/index"
+	"kilntrace/internal/sim/journeytest"
+)
+
+func TestCallWhoseReplyTheClosedCallerResetsIsATimeoutFinding(t *testing.T) {
+	t.Parallel()
+	for _, replyTime := range []time.Duration{5200 * time.Millisecond, 9 * time.Second} {
+		site := journeytest.NewSite(t, journeytest.HTTP, time.Millisecond, time.Minute)
+		inner := site.Connect(time.Second, journeytest.Timetable)
+		inner.Send(5*time.Second, journeytest.Client, journeytest.Message{Type: "GetTrain", Train: 1}, journeytest.BothTaps)
+		inner.SendControl(5100*time.Millisecond, journeytest.Client, packet.FIN|packet.ACK)
+		inner.Transmit(replyTime, journeytest.Server, journeytest.Message{Type: "Ok"}, journeytest.BothTaps)
+		inner.SendControl(replyTime+2*journeytest.Transit, journeytest.Client, packet.RST)
+		extent := journeytest.NewRange(0, time.Minute)
+		node := &FileNode{site, site.NewEngine(), map[string]timeline.Range{"app-1": extent, "app-2": extent}}
+		service := NewService(t.Context(), node, Options{Directory: t.TempDir()})
+		t.Cleanup(service.Close)
+		findings := searchAllPages(t, service, Request{Limit: MaxLimit}).Findings
+		timeouts := slices.DeleteFunc(slices.Clone(findings), func(finding Finding) bool { return finding.Kind != index.Timeout.String() })
+		if len(timeouts) != 1 || timeouts[0].Type != "GetTrain" {
+			t.Errorf("reply at %s: the findings are %+v, expected one timeout of GetTrain", replyTime, findings)
+		}
+	}
+}
