@@ -18,5 +18,9 @@ that a restarted disk has forgotten, and the takeover rightly leaves it.
 **Cost.** With one collector down, a restart or a departure of another blocks takeovers until it returns, expires or is removed with `--force`. The new agent spools meanwhile.
 Two collectors that are down for good stay in the roster until `--force`.
 
-**Left.** In that state a query names the silent collector's segments `not_flushed` instead of `unavailable`; it is partial either way. The responders see the same whether the
-lost disk had acknowledged that time or the agent never sent it, and `unavailable` would be the false reason in the second, commoner case. `TestAcknowledgedTimeOnASilentCollectorIsUnavailable` shows it.
+**The reason in that state.** A query named the silent collector's segments `not_flushed`. The responders see the same whether the lost disk had acknowledged that time or the
+agent never sent it, so the answer now says just that: `unavailable`, since the silent collector may hold the only copy. This applies above the watermark of an agent that is not running,
+while one collector is silent and another has not copied its watermarks since the last departure. Otherwise the copied watermark bounds it.
+`TestAcknowledgedTimeOnASilentCollectorIsUnavailable` now waits until its agent no longer counts as running, since the next upload of a running one raises the watermark.
+
+**Left.** If the second holder returned with an old disk under its own id, the reason is still `not_flushed`. The responders cannot tell that from an ordinary restart, after which it is true.

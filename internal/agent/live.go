@@ -212,7 +212,7 @@ func (a *liveAgent) uploadLease(ctx context.Context, lease *spool.Lease, isBackl
 	others := lease.GetOtherBacklog()
 	outcomes, err := a.sender.sendSegments(ctx, lease.GetEpoch(), segments, api.AgentReport{
 		PendingSegments: others.SegmentCount, PendingBytes: others.ByteCount, PendingStart: others.Start,
-		DropCount: a.dropCount.Load(), ClockLead: a.clockLead.Load(), Backlog: isBacklog,
+		DropCount: a.dropCount.Load(), ClockLead: a.clockLead.Load(), Backlog: isBacklog, Delivered: lease.ListDelivered(),
 	})
 	// The cluster will reject the oldest segments of a standby anyway, and a takeover needs room for the newest.
 	if isBacklog && api.GetStatusCode(err) == http.StatusConflict && a.Spool.IsMostlyFull() {

@@ -8,6 +8,7 @@ import (
 	"sort"
 	"time"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/packets/segment"
 )
@@ -92,6 +93,26 @@ func (l *Lease) GetOtherBacklog() Backlog {
 		backlog.Start = s.pending[oldest].start
 	}
 	return backlog
+}
+
+// ListDelivered returns the first api.MaxDeliveredRanges ranges of the epoch of l that follow a pending segment and have none.
+func (l *Lease) ListDelivered() (delivered []timeline.Range) {
+	s := l.spool
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for rest := s.pending; len(rest) > 0 && rest[0].file.epoch == l.GetEpoch() && len(delivered) < api.MaxDeliveredRanges; {
+		runLength := sort.Search(len(rest), func(index int) bool {
+			return rest[index].sequence != rest[0].sequence+uint64(index) || rest[index].file.epoch != l.GetEpoch()
+		})
+		gap, following := timeline.Range{Start: rest[runLength-1].end, End: s.newest.end}, s.newest
+		if rest = rest[runLength:]; len(rest) > 0 {
+			gap.End, following = rest[0].start, rest[0].file
+		}
+		if following.epoch == l.GetEpoch() && !gap.IsEmpty() {
+			delivered = append(delivered, gap)
+		}
+	}
+	return delivered
 }
 
 // ReadSegments returns the leased segments. It logs and discards those that were deleted or damaged on disk.

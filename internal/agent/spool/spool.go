@@ -65,6 +65,7 @@ type spoolFile struct {
 	name         string
 	epoch        api.Epoch
 	size, charge int64
+	end          int64 // of its last segment
 	pendingCount int
 	isDamaged    atomic.Bool // a read failed, so nothing more is appended
 }
@@ -73,7 +74,7 @@ type spoolFile struct {
 type entry struct {
 	file         *spoolFile
 	sequence     uint64
-	start        int64
+	start, end   int64
 	recentUntil  time.Duration // since Spool.openTime
 	offset, size uint32
 	isLeased     bool
@@ -164,6 +165,7 @@ func (s *Spool) addEntry(file *spoolFile, header *segment.Header, offset int64, 
 		file:        file,
 		sequence:    header.Sequence,
 		start:       header.Range.Start,
+		end:         header.Range.End,
 		recentUntil: recentUntil,
 		offset:      uint32(offset),
 		size:        uint32(size),
@@ -172,6 +174,7 @@ func (s *Spool) addEntry(file *spoolFile, header *segment.Header, offset int64, 
 	s.charge += computeCharge(size)
 	file.size = offset + int64(size)
 	file.charge += computeCharge(size)
+	file.end = header.Range.End
 	file.pendingCount++
 }
 

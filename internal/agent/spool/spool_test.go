@@ -207,3 +207,19 @@ func FuzzRecovery(f *testing.F) {
 		}
 	})
 }
+
+func TestLeaseListsTheDeliveredTimeAfterItsBacklog(t *testing.T) {
+	s := openSpool(t, fileutil.Directory(t.TempDir()))
+	requireNoError(t, appendSegments(t, s, 1, 2, 3, 4, 5, 6, 7))
+	lease := s.LeaseRecent(7, testMaxSize)
+	_, err := lease.ReadSegments()
+	requireNoError(t, err)
+	for _, sequence := range []int{1, 3, 4, 7} {
+		lease.Acknowledge(sequence - 1)
+	}
+	lease.Release()
+	expected := []timeline.Range{{Start: 3, End: 5}, {Start: 7, End: 8}}
+	if delivered := s.LeaseRecent(1, testMaxSize).ListDelivered(); !slices.Equal(delivered, expected) {
+		t.Errorf("delivered %v, expected %v", delivered, expected)
+	}
+}

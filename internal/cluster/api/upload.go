@@ -60,7 +60,12 @@ type AgentReport struct {
 	StartIndex uint64 `json:"start_index,omitempty"`
 	// Process is set by a live agent in the uploads of the epoch that it has created or continued.
 	Process Process `json:"process,omitzero"`
+	// Delivered is some of the time after PendingStart that a live agent will not send again.
+	Delivered []timeline.Range `json:"delivered,omitempty"`
 }
+
+// MaxDeliveredRanges is the limit of the length of AgentReport.Delivered.
+const MaxDeliveredRanges = 8
 
 // Process is one run of a live agent. Two of them continue one epoch if its spool was copied or restored.
 type Process struct {

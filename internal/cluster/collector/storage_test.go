@@ -198,6 +198,18 @@ func TestHoldListsTimeThatOnlyAnEarlierAgentCouldDeliver(t *testing.T) {
 	f.checkHoldLacks(0, 12, makeMissing(4, 8, timeline.NotFlushed))
 }
 
+func TestHoldListsLostTimeWhileABacklogUploads(t *testing.T) {
+	f := startFixture(t, 3, collectortest.Options{})
+	epoch := makeLiveEpoch(1, 0)
+	f.registerEpoch(epoch)
+	// The backlog is tiles 100 to 500. No collector holds the acknowledged time before and after it.
+	_, err := f.uploader.Upload(t.Context(), epoch, makeSegments(t, epoch, 100, 101), api.AgentReport{
+		Backlog: true, PendingSegments: 399, PendingStart: getTileStart(101), Delivered: []timeline.Range{makeRange(500, 1001)},
+	})
+	requireSuccess(t, err)
+	f.checkHoldLacks(90, 510, makeMissing(90, 100, timeline.Unavailable), makeMissing(500, 510, timeline.Unavailable))
+}
+
 func TestOldCopyDoesNotExpireALaterReceipt(t *testing.T) {
 	f := startFixture(t, 3, collectortest.Options{})
 	f.waitForUpgrade()

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"kilntrace/internal/base/fileutil"
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/collector"
 	"kilntrace/internal/cluster/collector/collectortest"
+	"kilntrace/internal/cluster/collector/replica"
 	"kilntrace/internal/packets/segment"
 )
 
@@ -203,15 +203,19 @@ func TestAcknowledgedTimeOnASilentCollectorIsUnavailable(t *testing.T) {
 	f.wipeDisks(4)
 	f.Restart(4)
 	f.WaitUntilReady()
+	time.Sleep(replica.ActivityTimeout) // the next upload of a running agent would raise the watermark
 	window, err := f.Client(0).ReadWindow(t.Context(), "host", makeRange(0, 4))
 	if err != nil || len(window.Missing) != 1 {
 		t.Fatalf("missing %v and error %v", window.Missing, err)
 	}
-	testutil.ExpectFailure(t, "2.3", func(t testing.TB) {
-		if reason := window.Missing[0].Reason; reason != timeline.Unavailable {
-			t.Errorf("acknowledged time has the reason %q", reason)
-		}
-	})
+	if reason := window.Missing[0].Reason; reason != timeline.Unavailable {
+		t.Errorf("acknowledged time has the reason %q", reason)
+	}
+	if pending, err := f.Nodes[0].ListPending(t.Context(), 0); err != nil || len(pending) > 0 {
+		t.Errorf("pending ranges %v and error %v, expected neither", pending, err)
+	}
+	f.Restart(3)
+	f.checkWindow(makeRange(4, 8), nil, makeMissing(4, 8, timeline.NotFlushed))
 }
 
 func TestBacklogIsNotFlushedAfterAllCollectorsRestart(t *testing.T) {

@@ -42,8 +42,8 @@ func FuzzDecodeUpload(f *testing.F) {
 func TestCopyHeaderHasTheEncodingOfProtocol1(t *testing.T) {
 	header := copyHeader{makeUpload(t, "host").Report, 6, 7}
 	report := header.Report
-	if count := reflect.TypeOf(report).NumField(); count != 8 {
-		t.Errorf("AgentReport has %d fields, expected 6 that copies carry and 2 for the first collector; decide for the new one", count)
+	if count := reflect.TypeOf(report).NumField(); count != 9 {
+		t.Errorf("AgentReport has %d fields, expected 6 that copies carry and 3 for the first collector; decide for the new one", count)
 	}
 	expected, err := binary.Append(nil, binary.LittleEndian, struct {
 		Report      [5]int64
@@ -56,7 +56,7 @@ func TestCopyHeaderHasTheEncodingOfProtocol1(t *testing.T) {
 	})
 	testutil.NoError(t, err)
 	actual := appendCopyHeader(nil, header)
-	if !slices.Equal(actual, expected) || decodeCopyHeader((*[copyHeaderSize]byte)(actual)) != header {
+	if !slices.Equal(actual, expected) || !reflect.DeepEqual(decodeCopyHeader((*[copyHeaderSize]byte)(actual)), header) {
 		t.Errorf("%+v encodes to %x, expected %x", header, actual, expected)
 	}
 }

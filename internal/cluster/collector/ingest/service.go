@@ -73,6 +73,7 @@ func New(cluster *membership.Cluster, local *replica.Replica, metrics promauto.F
 	s.batchReplication = rpc.NewMethod(s.Endpoint, "replicate-batch", batchCodec, resultCodec, s.storeBatch)
 	s.trafficMethod = rpc.NewJSONMethod(cluster.Endpoint, "traffic", s.traffic.takeReport)
 	s.witness = rpc.NewJSONMethod(cluster.Endpoint, "witness", s.answerWitnessRequest)
+	local.BoundPeerWatermarks = s.boundPeerWatermarks
 	return s
 }
 

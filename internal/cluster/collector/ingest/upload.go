@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"net/http"
@@ -31,6 +32,10 @@ func parseUploadHeader(text string) (upload api.Upload, err error) {
 	if epoch := upload.Epoch; epoch.Host == "" || epoch.Start < 0 || epoch.Range().IsEmpty() {
 		return upload, input.Errorf("header %s: invalid epoch of host %q with range [%d, %d)", api.UploadHeader,
 			epoch.Host, epoch.Start, epoch.End)
+	}
+	if count := len(upload.Report.Delivered); count > api.MaxDeliveredRanges {
+		return upload, input.Errorf("header %s: %d delivered ranges, expected at most %d", api.UploadHeader, count,
+			api.MaxDeliveredRanges)
 	}
 	return upload, nil
 }
@@ -164,8 +169,9 @@ func (s *Service) ingestSegments(ctx context.Context, upload api.Upload,
 			acceptedIndexes = append(acceptedIndexes, i)
 		}
 	}
+	s.replica.RecordDelivered(segments[0].GetEpochKey(), upload.Report.Delivered)
 	replicated, err := s.replicateUpload(ctx, replica.Upload{
-		Report: upload.Report, HostVersion: host.Version, Segments: accepted, IsFirst: true,
+		Report: completeReport(upload, segments[0].Start), HostVersion: host.Version, Segments: accepted, IsFirst: true,
 	})
 	if err != nil {
 		return nil, err
@@ -182,6 +188,20 @@ func (s *Service) ingestSegments(ctx context.Context, upload api.Upload,
 		return outcomes, nil
 	}
 	return outcomes, s.endEpoch(ctx, upload.Epoch, host, segments)
+}
+
+// completeReport returns the report for the copies of an upload whose segments begin at start. That of a live agent's backlog
+// counts them as pending, since they are not stored yet.
+func completeReport(upload api.Upload, start int64) api.AgentReport {
+	report := upload.Report
+	report.Delivered = nil
+	if report.Backlog && upload.Epoch.End == api.OpenEnd {
+		if upload.ClusterID == "" { // an agent of an earlier release omits its parallel requests
+			start = upload.Epoch.Start
+		}
+		report.PendingStart = min(cmp.Or(report.PendingStart, start), start)
+	}
+	return report
 }
 
 func (s *Service) countOutcomes(upload api.Upload, segments []replica.Segment, outcomes []api.Outcome) {

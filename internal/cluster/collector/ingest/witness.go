@@ -102,6 +102,22 @@ func (s *Service) listUncopied(state *catalog.State) []api.Member {
 	})
 }
 
+// boundPeerWatermarks implements replica.Replica.BoundPeerWatermarks.
+func (s *Service) boundPeerWatermarks(key store.EpochKey) int64 {
+	state := s.cluster.GetState()
+	if state.DepartureIndex == 0 {
+		return 0
+	}
+	s.copies.mutex.Lock()
+	defer s.copies.mutex.Unlock()
+	for _, member := range state.Roster.Members {
+		if s.copies.indexes[member.ID] < state.DepartureIndex && !s.cluster.IsSelf(member) {
+			return api.OpenEnd
+		}
+	}
+	return s.copies.ends[key]
+}
+
 // HasCopiedWatermarks reports whether this collector has the watermarks that a takeover needs of each one that is up.
 func (s *Service) HasCopiedWatermarks() bool { return len(s.listUncopied(s.cluster.GetState())) == 0 }
 

@@ -9,6 +9,7 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/catalog"
+	"kilntrace/internal/cluster/collector/replica"
 	"kilntrace/internal/cluster/hedge"
 	"kilntrace/internal/cluster/placement"
 	"kilntrace/internal/cluster/store"
@@ -126,6 +127,9 @@ func (r *Reader) pollWatermarks(p *watermarkPoller, round *pollRound) {
 	round.pending = make([]api.PendingRange, 0, len(spans))
 	for i, span := range spans {
 		merged, confirmedEnd := mergeWatermarks(responses, i, current.Index)
+		if round.silentCount > 0 && merged.Silence >= replica.ActivityTimeout { // as in ExplainAbsence
+			merged.End = max(merged.End, r.replica.BoundPeerWatermarks(epochs[i]))
+		}
 		round.watermarks[epochs[i]] = mergedWatermark{merged, confirmedEnd}
 		if !current.Hosts[span.host].Fenced {
 			r.replica.Confirmations.RaiseConfirmedEnd(epochs[i], confirmedEnd)

@@ -191,21 +191,27 @@ func addRepeated(missing, repeated []timeline.Missing) []timeline.Missing {
 
 // The details of timeline.Unavailable.
 const (
-	silentDetail = "two or more collectors did not respond; see kilntrace status"
-	absentDetail = "no collector that responded holds it: its copies are lost, or its import was interrupted and must be repeated"
+	silentDetail     = "two or more collectors did not respond; see kilntrace status"
+	absentDetail     = "no collector that responded holds it: its copies are lost, or its import was interrupted and must be repeated"
+	lastHolderDetail = "a collector did not respond, and may hold the only copy, since another has left or lost its disk; see kilntrace status"
 )
 
-// ExplainAbsence splits an owned range that no responding collector holds by reason. An acknowledged
-// segment is on two collectors, so with at most one silent, a range above the watermark was not flushed.
-func ExplainAbsence(host string, absent timeline.Range, progress replica.Progress, silentCount int) []timeline.Missing {
-	boundary := min(max(progress.GetPendingStart(), absent.Start), absent.End)
-	detail := absentDetail
+// ExplainAbsence splits an owned range that no responding collector holds by reason. An acknowledged segment is on two
+// collectors, so with at most one silent, a range above the watermark was not flushed, unless its other holder has left.
+func ExplainAbsence(host string, absent timeline.Range, progress replica.Progress, silentCount int) (missing []timeline.Missing) {
+	pending, detail := progress.ListPending(absent), absentDetail
 	if silentCount >= placement.AcknowledgeCount {
-		boundary, detail = absent.End, silentDetail
+		pending, detail = nil, silentDetail
+	} else if silentCount > 0 && progress.PeerEnd > progress.End && !progress.IsActive() {
+		pending = timeline.SubtractRanges(pending, []timeline.Range{{Start: progress.End, End: progress.PeerEnd}})
+		detail = lastHolderDetail
 	}
-	return slices.DeleteFunc([]timeline.Missing{
-		{Host: host, Range: timeline.Range{Start: absent.Start, End: boundary}, Reason: timeline.Unavailable,
-			Detail: detail},
-		{Host: host, Range: timeline.Range{Start: boundary, End: absent.End}, Reason: timeline.NotFlushed},
-	}, timeline.Missing.IsEmpty)
+	for _, part := range timeline.SubtractRanges([]timeline.Range{absent}, pending) {
+		missing = append(missing, timeline.Missing{Host: host, Range: part, Reason: timeline.Unavailable, Detail: detail})
+	}
+	for _, part := range pending {
+		missing = append(missing, timeline.Missing{Host: host, Range: part, Reason: timeline.NotFlushed})
+	}
+	slices.SortFunc(missing, func(a, b timeline.Missing) int { return cmp.Compare(a.Start, b.Start) })
+	return missing
 }

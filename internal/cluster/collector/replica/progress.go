@@ -2,8 +2,10 @@ package replica
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/catalog"
 	"kilntrace/internal/cluster/collector/membership"
@@ -11,8 +13,8 @@ import (
 )
 
 const (
-	// activityTimeout is how long after its last upload an agent counts as running.
-	activityTimeout = 2 * time.Second
+	// ActivityTimeout is how long after its last upload an agent counts as running.
+	ActivityTimeout = 2 * time.Second
 	// reorderingLength is how far below the watermark of a running agent segments may still be in flight.
 	reorderingLength = int64(5 * time.Second)
 )
@@ -24,19 +26,23 @@ type Progress struct {
 	ReportAge time.Duration    `json:",omitempty"`
 	// IsRestored says that Report predates a restart of its collector, so it shows the backlog but no running agent.
 	IsRestored bool `json:",omitempty"`
+	// Delivered is the latest api.AgentReport.Delivered that was not empty.
+	Delivered []timeline.Range `json:",omitempty"`
+	// PeerEnd is the result of Replica.BoundPeerWatermarks, if that exceeds End.
+	PeerEnd int64 `json:",omitempty"`
 }
 
 // HasCurrentReport reports whether a running collector has received Report.
 func (p Progress) HasCurrentReport() bool { return p.Report != nil && !p.IsRestored }
 
 // IsActive reports whether the epoch's agent is running.
-func (p Progress) IsActive() bool { return p.HasCurrentReport() && p.ReportAge < activityTimeout }
+func (p Progress) IsActive() bool { return p.HasCurrentReport() && p.ReportAge < ActivityTimeout }
 
 // GetPendingStart returns the time from which the agent may still deliver segments.
 func (p Progress) GetPendingStart() int64 {
 	start := p.End
 	switch {
-	case p.IsActive() && p.Report.Backlog:
+	case p.IsActive() && p.Report.Backlog && p.Report.PendingStart == 0: // an import, whose batches have no order
 		return 0
 	case p.IsActive():
 		start -= reorderingLength
@@ -47,10 +53,18 @@ func (p Progress) GetPendingStart() int64 {
 	return start
 }
 
+// ListPending returns the parts of span that the agent may still deliver.
+func (p Progress) ListPending(span timeline.Range) []timeline.Range {
+	span.Start = max(span.Start, p.GetPendingStart())
+	return timeline.SubtractRanges([]timeline.Range{span}, p.Delivered)
+}
+
 // MergeProgress merges others into merged, element by element.
 func MergeProgress(merged, others []Progress) {
 	for i, other := range others[:min(len(others), len(merged))] {
 		merged[i].Watermark = merged[i].Merge(other.Watermark)
+		merged[i].PeerEnd = max(merged[i].PeerEnd, other.PeerEnd)
+		merged[i].Delivered = slices.Concat(merged[i].Delivered, other.Delivered)
 		if other.Report != nil && (merged[i].Report == nil || other.ReportAge < merged[i].ReportAge) {
 			merged[i].Report, merged[i].ReportAge, merged[i].IsRestored = other.Report, other.ReportAge, other.IsRestored
 		}
@@ -87,6 +101,10 @@ func (r *Replica) GetProgress(ctx context.Context, request ProgressRequest) ([]P
 	progress := make([]Progress, len(request.Epochs))
 	for i, key := range request.Epochs {
 		progress[i].Watermark = r.readWatermark(key, request.FenceIndex)
+		progress[i].Delivered = r.reports.getDelivered(key)
+		if end := r.BoundPeerWatermarks(key); end > progress[i].End {
+			progress[i].PeerEnd = end
+		}
 		if report, found := r.reports.getReport(key); found {
 			progress[i].Report, progress[i].IsRestored = &report.AgentReport, report.isRestored
 			progress[i].ReportAge = max(0, time.Since(report.ReceivedAt))

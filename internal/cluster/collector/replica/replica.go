@@ -31,6 +31,10 @@ const (
 
 // Replica is safe for concurrent use.
 type Replica struct {
+	// BoundPeerWatermarks returns a bound on the time of an epoch that another collector may have acknowledged together with
+	// one that has left the roster without a drain, or 0. Set it before the first GetProgress.
+	BoundPeerWatermarks func(store.EpochKey) int64
+
 	*store.Store
 	// Budget bounds the copies that other collectors are sending.
 	Budget Budget

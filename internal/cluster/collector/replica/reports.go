@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/fileutil"
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/store"
@@ -26,6 +27,8 @@ const (
 type reportTable struct {
 	mutex   sync.Mutex
 	byEpoch map[store.EpochKey]receivedReport
+	// delivered maps a store.EpochKey to its api.AgentReport.Delivered, which copies omit and no later report invalidates.
+	delivered sync.Map
 }
 
 type receivedReport struct {
@@ -49,6 +52,19 @@ func (t *reportTable) getReport(key store.EpochKey) (report receivedReport, foun
 	defer t.mutex.Unlock()
 	report, found = t.byEpoch[key]
 	return report, found
+}
+
+func (t *reportTable) getDelivered(key store.EpochKey) []timeline.Range {
+	value, _ := t.delivered.Load(key)
+	ranges, _ := value.([]timeline.Range)
+	return ranges
+}
+
+// RecordDelivered keeps the api.AgentReport.Delivered of an upload for GetProgress.
+func (r *Replica) RecordDelivered(key store.EpochKey, ranges []timeline.Range) {
+	if len(ranges) > 0 {
+		r.reports.delivered.Store(key, ranges)
+	}
 }
 
 // RestoreReports reads what SaveReports has written to directory. Call it before the first write.

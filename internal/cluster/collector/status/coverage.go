@@ -277,8 +277,7 @@ func (h hostProgress) listPending() (pending []timeline.Range) {
 	for i, span := range h.spans {
 		if progress := h.progress[i]; progress.HasCurrentReport() && progress.ReportAge < silenceTimeout &&
 			progress.End < span.End {
-			span.Start = max(span.Start, progress.GetPendingStart())
-			pending = append(pending, span.Range)
+			pending = append(pending, progress.ListPending(span.Range)...)
 		}
 	}
 	return pending
