@@ -27,4 +27,5 @@ The new fields are proposed, and the new state is kept, only once `Upgrade` has 
 
 **Clocks that are ahead.** Answered packets of such a host could lie after the time of a publication. The model now applies later by the largest lead of any host's stored segments
 (`TestPublicationChangesNoAnswerOfAHostWhoseClockIsAhead`). One time holds for all hosts, so a host that is an hour or a year ahead would keep the whole site on a stale model for that long.
-Leads above a minute are therefore ignored (`TestPublicationChangesNoAnswerOfAHostWhoseClockIsFarAhead`, expected to fail).
+No default suits a lead above a minute, so the publication is then refused, names the host, and asks for `--from` (`TestPublicationChangesNoAnswerOfAHostWhoseClockIsFarAhead`).
+The cost is that one host with a wrong clock, or one imported timestamp in the future, makes that flag necessary.

@@ -2,9 +2,11 @@ package coordinator
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
+	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
@@ -16,13 +18,17 @@ import (
 )
 
 func TestPublicationChangesNoAnswerOfAHostWhoseClockIsAhead(t *testing.T) {
-	before, after := explainAroundPublication(t, 50*time.Second)
+	before, after, err := explainAroundPublication(t, 50*time.Second)
+	testutil.NoError(t, err)
 	checkEqualModel(t, before, after)
 }
 
 func TestPublicationChangesNoAnswerOfAHostWhoseClockIsFarAhead(t *testing.T) {
-	before, after := explainAroundPublication(t, time.Hour)
-	testutil.ExpectFailure(t, "2.2", func(t testing.TB) { checkEqualModel(t, before, after) })
+	before, after, err := explainAroundPublication(t, time.Hour)
+	if !input.IsError(err) || !strings.Contains(err.Error(), "--from") {
+		t.Errorf("the publication returned %v, expected an input error that names --from", err)
+	}
+	checkEqualModel(t, before, after)
 }
 
 func checkEqualModel(t testing.TB, before, after *trace.Answer) {
@@ -32,7 +38,7 @@ func checkEqualModel(t testing.TB, before, after *trace.Answer) {
 }
 
 // explainAroundPublication asks about the last second of a host whose clock is ahead by clockLead.
-func explainAroundPublication(t *testing.T, clockLead time.Duration) (before, after *trace.Answer) {
+func explainAroundPublication(t *testing.T, clockLead time.Duration) (before, after *trace.Answer, publishErr error) {
 	t.Parallel()
 	const captureLength = 20 * time.Second
 	cluster := collectortest.Start(t, 2, collectortest.Options{Attach: func(_ context.Context, node *collector.Node) error {
@@ -67,7 +73,10 @@ func explainAroundPublication(t *testing.T, clockLead time.Duration) (before, af
 		return answer
 	}
 	before = explainWindow()
+	publishModel(t, client, site) // a repetition changes nothing, whatever the lead
 	site.Parameters.MaxActivation++
-	publishModel(t, client, site)
-	return before, explainWindow()
+	data, err := site.Marshal()
+	testutil.NoError(t, err)
+	_, publishErr = client.PublishModel(t.Context(), data, time.Time{})
+	return before, explainWindow(), publishErr
 }

@@ -54,14 +54,19 @@ func (r *Registry) publishModel(request *http.Request, data []byte, from time.Ti
 		ModelInfo: api.ModelInfo{Version: parsed.Version(), Size: len(data)}, Compressed: zstd.EncodeTo(nil, data),
 	}
 	var clockLead time.Duration
+	var leadErr error
 	if from.IsZero() {
-		clockLead = r.measureClockLead(request.Context())
+		clockLead, leadErr = r.measureClockLead(request.Context())
 	}
 	info, state, err := membership.CommitChange(r.cluster, request,
 		func(state *catalog.State) (*catalog.Command, api.ModelInfo, error) {
 			published.PublishedAt = r.cluster.GetTime().UTC()
 			command := planPublication(state, published, from, clockLead)
-			return &command, cmp.Or(command.Publish, command.Announce).ModelInfo, nil
+			planned := cmp.Or(command.Publish, command.Announce).ModelInfo
+			if leadErr != nil && !planned.From.Before(published.PublishedAt) { // it is neither the first model nor a repetition
+				return nil, planned, leadErr
+			}
+			return &command, planned, nil
 		})
 	if err == nil && state.PendingModel != nil {
 		state, err = r.cluster.SyncState(request.Context())
@@ -79,16 +84,20 @@ func (r *Registry) publishModel(request *http.Request, data []byte, from time.Ti
 	return info, nil
 }
 
-// measureClockLead returns a bound on how far the stored segments of any host are ahead of the cluster's clock. It ignores
-// the hosts that are ahead by more than maxClockLead.
-func (r *Registry) measureClockLead(ctx context.Context) (lead time.Duration) {
-	now := r.cluster.GetTime().UnixNano()
-	for _, extent := range r.GetExtents(ctx) {
-		if hostLead := time.Duration(extent.End - now); hostLead > 0 && hostLead <= maxClockLead {
+// measureClockLead returns a bound on how far the stored segments of any host are ahead of the cluster's clock. The bound
+// omits the hosts that are ahead by more than maxClockLead, and the error names the furthest of those.
+func (r *Registry) measureClockLead(ctx context.Context) (lead time.Duration, err error) {
+	now, furthest := r.cluster.GetTime().UnixNano(), maxClockLead
+	for host, extent := range r.GetExtents(ctx) {
+		if hostLead := time.Duration(extent.End - now); hostLead > furthest {
+			furthest, err = hostLead, input.Errorf("host %q has packets until %s, %s ahead of the collectors' clock; give --from: "+
+				"a later time keeps its answers, and `--from now` changes those that lie ahead", host,
+				time.Unix(0, extent.End).UTC().Format(time.RFC3339), hostLead.Round(time.Second))
+		} else if hostLead > 0 && hostLead <= maxClockLead {
 			lead = max(lead, hostLead+time.Duration(2*timeline.TileLength)) // one segment is open, and one in flight
 		}
 	}
-	return lead
+	return lead, err
 }
 
 // planPublication returns the command that makes published apply from the given time, or by default if that is zero.
