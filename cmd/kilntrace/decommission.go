@@ -18,10 +18,14 @@ has left the cluster and exited. Interrupting this command does not stop the rem
 		Args: cobra.ExactArgs(1),
 	}
 	command.Flags().BoolVar(&force, "force", false,
-		"remove a collector that is down; repair restores its copies from the others")
+		"remove a collector that is down, whose copies repair then restores, or begin a drain that the others cannot take yet")
 	setClientAction(command, func(client *api.Client, args []string) error {
 		member, err := client.Decommission(command.Context(), api.DecommissionRequest{Collector: args[0], Force: force},
 			func(status api.CollectorStatus) {
+				if status.ID != args[0] && status.Address != args[0] {
+					command.PrintErrf("%s: %s, so it takes no copies\n", status.Address, status.State)
+					return
+				}
 				command.PrintErrf("%s: %s, %d partitions to check or copy\n", status.Address, status.State,
 					status.RepairBacklog)
 			})

@@ -112,11 +112,11 @@ func (c *Client) ReleaseHold(ctx context.Context, id string) error {
 // DecommissionRequest asks for a collector to leave the cluster.
 type DecommissionRequest struct {
 	Collector string `json:"collector"`       // its id or address
-	Force     bool   `json:"force,omitempty"` // remove a collector that is down, without copying its segments
+	Force     bool   `json:"force,omitempty"` // remove a collector that is down, or begin a drain that cannot finish yet
 }
 
 // Decommission removes a collector and returns it once it has left the roster. Meanwhile it calls
-// reportProgress whenever the collector's state or repair backlog changes.
+// reportProgress whenever the collector's state or repair backlog changes, and when another stops taking copies.
 func (c *Client) Decommission(ctx context.Context, request DecommissionRequest,
 	reportProgress func(CollectorStatus)) (member Member, err error) {
 	roster, err := c.GetRoster(ctx)
@@ -124,6 +124,7 @@ func (c *Client) Decommission(ctx context.Context, request DecommissionRequest,
 		err = c.requestChange(ctx, http.MethodPost, DecommissionPath, request, &member)
 	}
 	var last CollectorStatus
+	states := map[string]CollectorState{}
 	for observer, attempt := c, 0; err == nil && wait.Sleep(ctx, 250*time.Millisecond); attempt++ {
 		now := time.Now()
 		status, statusErr := observer.GetStatus(ctx, now, now.Add(1))
@@ -139,11 +140,18 @@ func (c *Client) Decommission(ctx context.Context, request DecommissionRequest,
 			switch {
 			case err != nil:
 				continue
-			case request.Force || later.CatalogIndex == 0 || slices.Contains(later.Retired, member.ID): // an earlier release lists none
+			case request.Force && last.State != CollectorDraining || later.CatalogIndex == 0 || slices.Contains(later.Retired, member.ID): // an earlier release lists none
 				return member, nil
 			}
 			return member, fmt.Errorf("collector %s has left the roster before its segments were copied; start it again on its disk",
 				member.Address)
+		}
+		for _, other := range status.Collectors {
+			refusesWrites := other.State == CollectorDown || other.State == CollectorFull || other.State == CollectorDiskError
+			if other.ID != member.ID && refusesWrites && other.State != states[other.ID] {
+				reportProgress(other)
+			}
+			states[other.ID] = other.State
 		}
 		current := status.Collectors[index]
 		if current.State != last.State || current.RepairBacklog != last.RepairBacklog {

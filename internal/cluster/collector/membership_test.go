@@ -2,6 +2,7 @@ package collector_test
 
 import (
 	"context"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -20,6 +21,7 @@ import (
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/collector"
 	"kilntrace/internal/cluster/collector/collectortest"
+	"kilntrace/internal/packets/segment"
 )
 
 // recoveryFixture is a fixture whose collectors can start with --recover-catalog.
@@ -264,6 +266,50 @@ func TestDecommissionCountsNoFullCollector(t *testing.T) {
 	if err := f.startDecommission(0); !input.IsError(err) {
 		t.Errorf("the decommission returned %v, expected an input error", err)
 	}
+}
+
+func TestDecommissionIsRefusedIfACollectorThatNeedsCopiesIsDown(t *testing.T) {
+	f := startFixture(t, 4, collectortest.Options{})
+	f.uploadTiles(makeLiveEpoch(1, 0), 0, 160)
+	stopped := f.Nodes[3].Self()
+	f.Stop(3)
+	collectortest.WaitUntil(t, "the stop is known", func() bool { return f.Nodes[0].GetCluster().IsDown(stopped) })
+	if err := f.startDecommission(0); !input.IsError(err) {
+		t.Errorf("the decommission returned %v, expected an input error", err)
+	}
+}
+
+func TestDecommissionIsRefusedIfTheOtherDisksCannotHoldItsSegments(t *testing.T) {
+	const maxStoredBytes = 8 << 20
+	f := startFixture(t, 4, collectortest.Options{Configure: func(index int, config *collector.Config) {
+		if index == 3 {
+			config.MaxStoredBytes = maxStoredBytes
+		}
+	}})
+	f.Stop(3)
+	epoch, random := makeLiveEpoch(1, 0), rand.NewChaCha8([32]byte{})
+	for tile := range 2 * maxStoredBytes >> 19 {
+		packets := makePackets(epoch, tile, tile+1)[:1]
+		packets[0].Data = make([]byte, 1<<19)
+		packets[0].Length = 1 << 19
+		_, _ = random.Read(packets[0].Data)
+		f.uploadSegments(epoch, encodeSegment(t, segment.Header{
+			Host: epoch.Host, Epoch: epoch.ID, Sequence: uint64(tile), Range: makeRange(tile, tile+1),
+		}, packets))
+	}
+	f.waitForCopies(0, 2*maxStoredBytes>>19, 3)
+	f.Restart(3)
+	f.WaitUntilReady()
+	collectortest.WaitUntil(t, "every disk is known to take writes", func() bool {
+		return !slices.ContainsFunc(f.Nodes, func(node *collector.Node) bool {
+			peer := f.Nodes[0].GetCluster().GetPeer(node.Self().ID)
+			return peer.RefusesWrites() || node != f.Nodes[3] && peer.Status.StoredBytes < 2*maxStoredBytes
+		})
+	})
+	if err := f.startDecommission(0); !input.IsError(err) {
+		t.Errorf("the decommission returned %v, expected an input error", err)
+	}
+	requireSuccess(t, f.startDecommission(3))
 }
 
 func TestDecommissionFailsIfTheCollectorLeavesWithoutItsDrain(t *testing.T) {

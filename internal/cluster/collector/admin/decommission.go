@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"strings"
 
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/cluster/api"
@@ -32,9 +33,15 @@ func (s Service) planDecommission(ctx context.Context, state *catalog.State,
 	}
 	member := state.Roster.Members[index]
 	command := catalog.Command{Drain: member.ID}
-	refusesWrites := func(member api.Member) bool { return s.Cluster.GetPeer(member.ID).RefusesWrites() }
-	remainingCount := len(slices.DeleteFunc(slices.DeleteFunc(state.ListStorageMembers(), isNamed), refusesWrites))
-	switch _, probeErr := s.Cluster.FetchHeartbeat(ctx, member); {
+	remaining := slices.DeleteFunc(state.ListStorageMembers(), isNamed)
+	var refusing []string
+	for _, other := range remaining {
+		if s.Cluster.GetPeer(other.ID).RefusesWrites() {
+			refusing = append(refusing, other.Address)
+		}
+	}
+	remainingCount := len(remaining) - len(refusing)
+	switch heartbeat, probeErr := s.Cluster.FetchHeartbeat(ctx, member); {
 	case probeErr != nil && request.Force:
 		command = catalog.Command{Remove: member.ID}
 	case probeErr != nil:
@@ -43,6 +50,32 @@ func (s Service) planDecommission(ctx context.Context, state *catalog.State,
 	case remainingCount < placement.AcknowledgeCount:
 		return nil, member, input.Errorf("only %d running collector with disk space would remain, and an acknowledgement requires %d",
 			remainingCount, placement.AcknowledgeCount)
+	case request.Force || state.IsDraining(member.ID) || len(remaining) < placement.CopyCount:
+	case remainingCount < placement.CopyCount:
+		return nil, member, input.Errorf("the drain cannot make %d copies while %s is down, full or has a disk error; repair or "+
+			"remove that collector first, or give --force to wait for it", placement.CopyCount, strings.Join(refusing, ", "))
+	default:
+		if storedBytes, capacity := heartbeat.Status.StoredBytes, s.estimateCapacity(remaining, heartbeat.Status.StoredBytes); capacity < storedBytes {
+			return nil, member, input.Errorf("collector %s stores %d bytes, and the others have space for about %d of them; add a "+
+				"collector first, or give --force to fill their disks", member.Address, storedBytes, capacity)
+		}
 	}
 	return &command, member, nil
+}
+
+// estimateCapacity returns how many of the storedBytes of a leaving collector the remaining ones can take. None takes a second
+// copy of a segment.
+func (s Service) estimateCapacity(remaining []api.Member, storedBytes int64) (capacity int64) {
+	var disks []api.CollectorStatus
+	for _, member := range remaining {
+		if peer := s.Cluster.GetPeer(member.ID); !peer.IsDown() && !peer.HasDiskError() {
+			disks = append(disks, peer.Status)
+			storedBytes += peer.Status.StoredBytes
+		}
+	}
+	uniqueBytes := (storedBytes + placement.CopyCount - 1) / placement.CopyCount
+	for _, disk := range disks {
+		capacity += min(disk.FreeBytes, max(0, uniqueBytes-disk.StoredBytes))
+	}
+	return capacity
 }
