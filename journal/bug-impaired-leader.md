@@ -12,4 +12,9 @@
 
 **Cost.** An fsync of over 2 s on the leader causes an election.
 
+**Slow disks on all voters (a regression).** An independent tester (a model) suspected it, and a test reproduced it: the leader gave up at its first write of over 2 s, and an election needs
+several writes in a row within its timeout. After 1 s of a write, the leader now has the other voters sync their logs, and gives up only if a majority of them does so within 1 s. A follower
+answers heartbeats during its own slow write. The test is `TestLeaderStaysWhileEveryDiskIsSlow`. On such disks a command still times out although it commits, and a leader that is lost is replaced only once they
+are faster, as in `170a731`.
+
 **Left.** A follower that alone cannot connect to the leader accepts no change; a `--server` list moves on.

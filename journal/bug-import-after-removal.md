@@ -23,4 +23,7 @@ A new id after each removal was considered and dropped: scripts remove and impor
 **Cost.** One round trip for each batch of an import, and one commit for each run. An import needs a catalog majority throughout. A backlog in removed time costs a commit for
 each batch. Peer protocol 3.
 
-**Left.** A removal before every collector is upgraded leaves no record. The import of an earlier agent states no index, so it can still revive its epoch.
+**Removals before the upgrade.** On real processes, an epoch that `170a731` had removed was served again once its agent restarted on its spool after the upgrade. Each replica now
+collects such removals as it applies its log, outside the replicated state, and the leader puts them into the `Upgrade` command (`TestUpgradeRecordsTheEarlierRemovals`).
+
+**Left.** An earlier removal that the leader's log has compacted leaves no record. Stored segments without an owner do not show one, since a claim that `--recover-catalog` has discarded leaves the same. The import of an earlier agent states no index, so it can still revive its epoch.

@@ -60,7 +60,7 @@ func TestHandoverHasOneHolder(t *testing.T) {
 	leader := startReplica(t)
 	others := []*Catalog{startReplica(t, leader.self.Address), startReplica(t, leader.self.Address)}
 	waitUntil(t, "there are three voters", func() bool { return len(leader.listVoters()) == handoverVoterCount })
-	_, err := leader.Propose(t.Context(), Command{Upgrade: &Upgrade{api.ProtocolVersion, leader.GetState().Roster.Version}})
+	_, err := leader.Propose(t.Context(), Command{Upgrade: &Upgrade{Protocol: api.ProtocolVersion, RosterVersion: leader.GetState().Roster.Version}})
 	testutil.NoError(t, err)
 	leader.sendHandover()
 	holderCount := 0

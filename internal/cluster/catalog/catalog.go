@@ -22,6 +22,7 @@ import (
 	"github.com/hashicorp/go-hclog"
 	"github.com/hashicorp/raft"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/wait"
@@ -73,6 +74,8 @@ type Catalog struct {
 	machine     *stateMachine
 	transport   *transport
 
+	recoveryWarning rate.Sometimes
+
 	lifetime    context.Context // ends when Run stops
 	endLifetime context.CancelFunc
 
@@ -83,6 +86,8 @@ type Catalog struct {
 	adopterID   atomic.Pointer[string]     // see acceptAdoption
 	lastJoiner  atomic.Pointer[api.Member] // of the latest request to join that failed
 	isStale     atomic.Bool                // the last periodic Sync failed
+	// overtakenWrite is the logStore.writeDeadline of the latest write during which a majority without this replica has synced.
+	overtakenWrite atomic.Pointer[time.Time]
 }
 
 // Open loads the replica in config.Directory. A directory without one gets a new identity.
@@ -124,6 +129,7 @@ func Open(config Config) (*Catalog, error) {
 			"file", logName, "offset", log.size, "bytes", log.erasedSize)
 	}
 	c.machine = newStateMachine(log)
+	c.recoveryWarning.Interval = time.Minute
 	c.transport = &transport{catalog: c, requests: make(chan raft.RPC)}
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	return c, nil
@@ -158,6 +164,12 @@ func (c *Catalog) Run(ctx context.Context) error {
 	})
 	group.Go(func() error {
 		c.monitorDisk(ctx)
+		return nil
+	})
+	group.Go(func() error {
+		for wait.SleepUntilTick(ctx, idleInterval) {
+			c.compareDisks(ctx)
+		}
 		return nil
 	})
 	group.Go(func() error { return c.runRaft(ctx) })
@@ -238,9 +250,11 @@ func (c *Catalog) PersistState() error {
 }
 
 // IsLeader reports whether this replica believes that it is the Raft leader, and its disk does not hang.
-func (c *Catalog) IsLeader() bool {
+func (c *Catalog) IsLeader() bool { return c.isRaftLeader() && c.log.getStall() == nil }
+
+func (c *Catalog) isRaftLeader() bool {
 	node := c.raft.Load()
-	return node != nil && node.State() == raft.Leader && c.log.getStall() == nil
+	return node != nil && node.State() == raft.Leader
 }
 
 // IsVoter reports whether the member with the given id is a voter in the local configuration.

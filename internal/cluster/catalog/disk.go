@@ -9,6 +9,7 @@ import (
 
 	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/hedge"
 )
 
 const (
@@ -30,6 +31,46 @@ func (s *logStore) watchWrite(size int) (finish func()) {
 func (s *logStore) getStall() error {
 	if deadline := s.writeDeadline.Load(); deadline != nil && time.Now().After(*deadline) {
 		return fmt.Errorf("a write to %s has taken over %s", logName, stallTimeout)
+	}
+	return nil
+}
+
+// probeFile rewrites and syncs some of the zeros after the last record. It does not wait for another write.
+func (s *logStore) probeFile() error {
+	if !s.mutex.TryLock() {
+		return api.Errorf(http.StatusServiceUnavailable, "a write to %s is in progress", logName)
+	}
+	finish := s.watchWrite(logHeaderSize)
+	_, err := s.file.WriteAt(make([]byte, logHeaderSize), s.size)
+	finish()
+	s.mutex.Unlock()
+	return cmp.Or(err, s.syncFile())
+}
+
+// compareDisks, on a leader whose write is about to count as hung, finds out whether a majority of other voters can write.
+func (c *Catalog) compareDisks(ctx context.Context) {
+	deadline := c.log.writeDeadline.Load()
+	if deadline == nil || deadline == c.overtakenWrite.Load() || time.Until(*deadline) > stallTimeout/2 || !c.isRaftLeader() {
+		return
+	}
+	voters, syncedCount := c.listVoters(), 0
+	for result := range hedge.RunAll(ctx, removeMatches(voters, hasID(c.self.ID)),
+		func(voter api.Member) (probeResult, error) { return c.probeReplica(ctx, voter, "?sync") }) {
+		if result.Err == nil {
+			syncedCount++
+		}
+		if syncedCount >= countMajority(voters) {
+			c.overtakenWrite.Store(deadline)
+			return
+		}
+	}
+}
+
+// checkStall is logStore.getStall, except on a leader that no majority could replace. An election takes several writes in a
+// row, so voters whose disks are as slow would elect nobody.
+func (c *Catalog) checkStall() error {
+	if err := c.log.getStall(); err != nil && (!c.isRaftLeader() || c.overtakenWrite.Load() == c.log.writeDeadline.Load()) {
+		return err
 	}
 	return nil
 }

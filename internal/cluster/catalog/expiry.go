@@ -55,6 +55,9 @@ func (h Host) FindRemoved(epoch uint64) RemovedEpoch {
 	return RemovedEpoch{}
 }
 
+// ListEarlierRemovals returns, by host, the removals before HasCurrentProtocol that this replica has applied from its log.
+func (s *State) ListEarlierRemovals() map[string][]RemovedEpoch { return s.earlierRemovals }
+
 // clipRanges returns the parts of the sorted, disjoint ranges that lie in r.
 func clipRanges(ranges []timeline.Range, r timeline.Range) (clipped []timeline.Range) {
 	first := sort.Search(len(ranges), func(i int) bool { return ranges[i].End > r.Start })
@@ -166,16 +169,22 @@ func (s *State) applyRemoval(removal Removal) {
 		return
 	}
 	host := s.Hosts[removal.Host]
+	if !s.HasCurrentProtocol() {
+		host.Removed = s.earlierRemovals[removal.Host]
+	}
 	removed := RemovedEpoch{removal.Epoch, s.Index, slices.Clone(host.FindRemoved(removal.Epoch).Ranges)}
 	for _, span := range host.listSpansOf(removal.Epoch) {
 		host = host.releaseRange(span.Range)
 		removed.Ranges = append(removed.Ranges, span.Range)
 	}
-	if s.HasCurrentProtocol() {
-		removed.Ranges = timeline.MergeRanges(removed.Ranges)
-		host.Removed = append(removeMatches(host.Removed, func(other RemovedEpoch) bool {
-			return other.Epoch == removal.Epoch
-		}), removed)
+	removed.Ranges = timeline.MergeRanges(removed.Ranges)
+	host.Removed = append(removeMatches(host.Removed, func(other RemovedEpoch) bool {
+		return other.Epoch == removal.Epoch
+	}), removed)
+	if !s.HasCurrentProtocol() {
+		removals := map[string][]RemovedEpoch{}
+		maps.Copy(removals, s.earlierRemovals)
+		removals[removal.Host], host.Removed, s.earlierRemovals = host.Removed, nil, removals
 	}
 	host.Fenced = false // the new version invalidates the takeover in progress
 	host.Renewals = removeMatches(host.Renewals, func(renewal Renewal) bool { return renewal.Epoch == removal.Epoch })

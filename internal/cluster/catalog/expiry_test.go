@@ -84,7 +84,7 @@ func TestLiveEpochCannotBeRemoved(t *testing.T) {
 
 func TestUpgradeRequiresTheRosterThatWasChecked(t *testing.T) {
 	upgrade := func(rosterVersion uint64) Command {
-		return Command{Upgrade: &Upgrade{api.ProtocolVersion, rosterVersion}}
+		return Command{Upgrade: &Upgrade{Protocol: api.ProtocolVersion, RosterVersion: rosterVersion}}
 	}
 	state := State{}.applyCommand(1, Command{Join: &api.Member{ID: "old"}})
 	if state.applyCommand(2, upgrade(0)).IsUpgraded() || !state.applyCommand(2, upgrade(1)).IsUpgraded() {

@@ -79,6 +79,11 @@ func (c *Catalog) describeLog() probeResult {
 
 func (c *Catalog) serveProbe(w http.ResponseWriter, r *http.Request) error {
 	parameters := r.URL.Query()
+	if parameters.Has("sync") {
+		if err := c.log.probeFile(); err != nil {
+			return err
+		}
+	}
 	handedOver := c.recordRestart(parameters)
 	if address := parameters.Get("address"); address != "" {
 		c.addresses.addContacts(api.Member{Address: address})

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/url"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -84,7 +85,15 @@ func (c *Catalog) isOnlyPeerReplaced(ctx context.Context) bool {
 	if joiner == nil || c.config.GetDowntime(others[0].ID) < voterReplacementDelay {
 		return false
 	}
-	// If the other voter is only cut off from this one, at most one of them may continue with the new collector.
+	// If the other voter is only cut off from this one, it may have a new collector too, and at most one of them may continue.
+	// A refused connection shows that it is not running. Without that evidence, the ids decide.
+	if _, err := c.probeReplica(ctx, others[0], ""); !errors.Is(err, syscall.ECONNREFUSED) && c.self.ID > others[0].ID {
+		c.recoveryWarning.Do(func() {
+			c.config.Logger.Warn("the only other voter may be cut off and continuing; if it is lost, restart this collector "+
+				"with --recover-catalog", "address", others[0].Address)
+		})
+		return false
+	}
 	result, err := c.probeReplica(ctx, *joiner, "?"+url.Values{"adopt": {c.self.ID}, "lost": {others[0].Address}}.Encode())
 	return err == nil && result.IsAdopted
 }

@@ -55,3 +55,17 @@ func TestStateHasNoNewFieldBeforeTheUpgrade(t *testing.T) {
 		t.Errorf("state %+v", state)
 	}
 }
+
+func TestUpgradeRecordsTheEarlierRemovals(t *testing.T) {
+	claimed := applyCommands(&State{Protocol: 2}, makeClaim(&State{}, 1, 0, 5, 1))
+	leader := applyCommands(claimed, Command{RemoveEpoch: &Removal{"host", 1}})
+	upgrade := Command{Upgrade: &Upgrade{Protocol: api.ProtocolVersion, Removed: leader.ListEarlierRemovals()}}
+	restored := *leader // from a snapshot
+	restored.earlierRemovals = nil
+	for _, state := range []*State{leader, &restored} {
+		ranges := applyCommands(state, upgrade).Hosts["host"].FindRemoved(1).Ranges
+		if len(ranges) != 1 || ranges[0] != (timeline.Range{End: 5}) {
+			t.Errorf("removed ranges %v, expected [0, 5)", ranges)
+		}
+	}
+}

@@ -35,6 +35,10 @@ type State struct {
 	ForgottenIndex uint64   `json:",omitempty"`
 	// DepartureIndex is the index at which a member last left the roster without handing over its segments.
 	DepartureIndex uint64 `json:",omitempty"`
+
+	// earlierRemovals takes the place of each Host.Removed until HasCurrentProtocol. No snapshot has it, so it differs between
+	// replicas, and no command reads it.
+	earlierRemovals map[string][]RemovedEpoch
 }
 
 // Model is a published model.
@@ -47,6 +51,8 @@ type Model struct {
 type Upgrade struct {
 	Protocol      int    `json:"protocol"`
 	RosterVersion uint64 `json:"roster_version"`
+	// Removed is the proposer's State.ListEarlierRemovals.
+	Removed map[string][]RemovedEpoch `json:"removed,omitempty"`
 }
 
 // Command is one change of the catalog. Exactly one field besides ClusterID, Repeated and Request is set.
@@ -137,7 +143,7 @@ func (s State) applyCommand(index uint64, command Command) *State {
 	case command.RemoveEpoch != nil:
 		s.applyRemoval(*command.RemoveEpoch)
 	case command.Upgrade != nil && command.Upgrade.RosterVersion == s.Roster.Version:
-		s.Protocol = max(s.Protocol, command.Upgrade.Protocol)
+		s.applyUpgrade(*command.Upgrade)
 	case command.Assign != nil:
 		owners := make(map[string]placement.Assignment, len(s.Owners))
 		maps.Copy(owners, s.Owners)
@@ -158,6 +164,19 @@ func (s State) applyCommand(index uint64, command Command) *State {
 		s.Holds = removeMatches(s.Holds, func(hold api.Hold) bool { return hold.ID == command.ReleaseHold })
 	}
 	return &s
+}
+
+func (s *State) applyUpgrade(upgrade Upgrade) {
+	if upgrade.Protocol <= s.Protocol {
+		return
+	}
+	s.Protocol, s.earlierRemovals, s.Hosts = upgrade.Protocol, nil, maps.Clone(s.Hosts)
+	for name, removed := range upgrade.Removed {
+		if host, found := s.Hosts[name]; found {
+			host.Removed = removed
+			s.Hosts[name] = host
+		}
+	}
 }
 
 func (s *State) applyFence(fence Fence) {

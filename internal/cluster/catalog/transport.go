@@ -127,7 +127,7 @@ func (t *transport) callPeer(id raft.ServerID, address raft.ServerAddress, path 
 // checkLeadership returns an error while this replica cannot serve as the leader. It then sends no heartbeat and no request
 // for a vote, so that the others elect another.
 func (c *Catalog) checkLeadership() error {
-	if err := cmp.Or(c.checkDurable(), c.log.getStall(), c.checkDivergence()); err != nil || c.config.CannotConnect == nil {
+	if err := cmp.Or(c.checkDurable(), c.checkStall(), c.checkDivergence()); err != nil || c.config.CannotConnect == nil {
 		return err
 	}
 	voters := c.listVoters()
@@ -146,7 +146,11 @@ func serveRPC[Request any](t *transport) api.HandlerFunc {
 			return err
 		}
 		previousStamp, _ := strconv.ParseInt(r.URL.Query().Get("previous"), 10, 64) // an earlier release sends none
-		if err := cmp.Or(t.catalog.log.getStall(), t.catalog.checkHistory(request, previousStamp)); err != nil {
+		stall := t.catalog.log.getStall()
+		if r, ok := any(request).(*raft.AppendEntriesRequest); ok && isHeartbeat(r) && r.Term == t.catalog.log.getTerm() {
+			stall = nil // it needs no write
+		}
+		if err := cmp.Or(stall, t.catalog.checkHistory(request, previousStamp)); err != nil {
 			return err
 		}
 		response, err := t.deliverRPC(r.Context(), request)

@@ -19,11 +19,12 @@ const upgradeInterval = time.Second
 func (c *Cluster) upgradeCatalog(ctx context.Context) {
 	isOutdated := func(member api.Member) bool { return c.GetPeer(member.ID).Protocol < api.ProtocolVersion }
 	for !c.GetState().HasCurrentProtocol() && wait.SleepUntilTick(ctx, upgradeInterval) {
-		roster := c.GetState().Roster
+		state := c.GetState()
+		roster := state.Roster
 		if !c.IsLeader() || slices.ContainsFunc(roster.Members, isOutdated) {
 			continue
 		}
-		upgrade := catalog.Upgrade{Protocol: api.ProtocolVersion, RosterVersion: roster.Version}
+		upgrade := catalog.Upgrade{Protocol: api.ProtocolVersion, RosterVersion: roster.Version, Removed: state.ListEarlierRemovals()}
 		if _, err := c.ProposeCommand(ctx, catalog.Command{Upgrade: &upgrade}); err == nil {
 			c.Logger.Info("every collector is upgraded", "protocol", api.ProtocolVersion)
 		}
