@@ -32,6 +32,17 @@ type Host struct {
 	// ImportIndex is the highest Claim.StartIndex. Each run of an import thus changes Version, even if its epoch owns
 	// its range already, so that no earlier request removes it afterwards.
 	ImportIndex uint64 `json:",omitempty"`
+	// UnconfirmedEnds are the latest ends of epochs that were committed while a silent collector could hold later segments.
+	UnconfirmedEnds []EpochEnd `json:",omitempty"`
+}
+
+const maxUnconfirmedEnds = 16
+
+// EpochEnd records that the command at Index ended an epoch.
+type EpochEnd struct {
+	Epoch uint64
+	End   int64
+	Index uint64
 }
 
 // Span is a range and its owner.

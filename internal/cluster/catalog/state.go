@@ -55,7 +55,7 @@ type Upgrade struct {
 	Removed map[string][]RemovedEpoch `json:"removed,omitempty"`
 }
 
-// Command is one change of the catalog. Exactly one field besides ClusterID, Repeated and Request is set.
+// Command is one change of the catalog. Exactly one field besides ClusterID, Repeated, IsUnconfirmed and Request is set.
 //
 // A proposal whose outcome is unknown is repeated, and any copy may arrive late. A command that could then undo a later
 // one has a Request, or another condition.
@@ -84,6 +84,8 @@ type Command struct {
 	Announce *Model      `json:"announce,omitempty"` // sets State.PendingModel
 	Activate *Activation `json:"activate,omitempty"`
 	Resume   *Resumption `json:"resume,omitempty"`
+	// IsUnconfirmed, with EndEpoch, adds to Host.UnconfirmedEnds.
+	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
 }
 
 // IsUpgraded reports whether every member has at least peer protocol 2.
@@ -137,7 +139,7 @@ func (s State) applyCommand(index uint64, command Command) *State {
 	case command.Claim != nil:
 		s.applyClaim(*command.Claim)
 	case command.EndEpoch != nil:
-		s.applyEnd(*command.EndEpoch, command.Repeated)
+		s.applyEnd(*command.EndEpoch, command.Repeated, command.IsUnconfirmed)
 	case command.Expire != nil:
 		s.applyExpiry(*command.Expire)
 	case command.RemoveEpoch != nil:
@@ -201,12 +203,16 @@ func (s *State) applyClaim(claim Claim) {
 	s.CoverageIndex = s.Index
 }
 
-func (s *State) applyEnd(epoch api.Epoch, repeated timeline.Range) {
+func (s *State) applyEnd(epoch api.Epoch, repeated timeline.Range, isUnconfirmed bool) {
 	host := s.Hosts[epoch.Host]
 	if s.HasCurrentProtocol() && !host.GetOwnership(epoch.ID, timeline.Range{Start: epoch.End, End: api.OpenEnd}).Owned {
 		return // a late copy would mark the time of later epochs as repeated
 	}
 	host.Fenced = false
+	if isUnconfirmed {
+		kept := host.UnconfirmedEnds[max(0, len(host.UnconfirmedEnds)-maxUnconfirmedEnds+1):]
+		host.UnconfirmedEnds = append(slices.Clip(kept), EpochEnd{epoch.ID, epoch.End, s.Index})
+	}
 	host.Spans = host.applyEnd(epoch)
 	host.Repeated = host.addRepeated(repeated)
 	s.setHost(epoch.Host, host)

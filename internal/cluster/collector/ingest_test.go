@@ -57,6 +57,27 @@ func TestFinalSegmentOfARestoredSpoolReleasesNoStoredTime(t *testing.T) {
 	f.checkWindow(makeRange(0, 16), makePackets(epoch, 0, 16))
 }
 
+func TestEpochEndsWhileCollectorsAreDownAndRegainsWhatTheyHold(t *testing.T) {
+	f := startFixture(t, 5, collectortest.Options{})
+	epoch, next := makeLiveEpoch(1, 0), makeLiveEpoch(2, 2000)
+	restoreFuncs := []func(){f.breakDisk(0), f.breakDisk(1), f.breakDisk(2)}
+	f.uploadTiles(epoch, 0, 16)
+	f.Stop(3, 4)
+	for _, restore := range restoreFuncs {
+		restore()
+	}
+	f.uploadSegments(epoch,
+		encodeSegment(t, segment.Header{Host: "host", Epoch: 1, Range: makeRange(2, 4), Uncovered: true, Final: true}, nil))
+	f.uploadTiles(next, 2000, 2004)
+	f.Restart(3, 4)
+	f.checkWindow(makeRange(2000, 2004), makePackets(next, 2000, 2004))
+	collectortest.WaitUntil(t, "the later segments are served", func() bool {
+		window, err := f.Client(0).ReadWindow(t.Context(), "host", makeRange(0, 16))
+		return err == nil && len(window.Missing) == 0
+	})
+	f.checkWindow(makeRange(0, 20), makePackets(epoch, 0, 16), makeMissing(16, 20, timeline.NotCaptured))
+}
+
 func TestOneCopyIsNeverAcknowledged(t *testing.T) {
 	f := startFixture(t, 3, collectortest.Options{})
 	epoch := makeLiveEpoch(1, 0)

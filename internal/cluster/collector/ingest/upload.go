@@ -13,10 +13,8 @@ import (
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
-	"kilntrace/internal/cluster/catalog"
 	"kilntrace/internal/cluster/collector/replica"
 	"kilntrace/internal/cluster/credentials"
-	"kilntrace/internal/cluster/store"
 	"kilntrace/internal/packets/segment"
 )
 
@@ -215,31 +213,4 @@ func (s *Service) countOutcomes(upload api.Upload, segments []replica.Segment, o
 			s.traffic.addSegment(&segments[i].Header)
 		}
 	}
-}
-
-// endEpoch releases the time after a Final segment, which readers then report as not captured. If the epoch has later
-// segments, the Final one is from a copy of its spool, and ends nothing.
-func (s *Service) endEpoch(ctx context.Context, epoch api.Epoch, host catalog.Host, segments []replica.Segment) error {
-	index := slices.IndexFunc(segments, func(parsed replica.Segment) bool { return parsed.Header.Final })
-	if index < 0 {
-		return nil
-	}
-	remainder := epoch.Range()
-	remainder.Start, epoch.End = segments[index].End, segments[index].End
-	if !host.GetOwnership(epoch.ID, remainder).Owned {
-		return nil
-	}
-	progress, err := s.gatherWatermarks(ctx, s.cluster.GetState(),
-		replica.ProgressRequest{Epochs: []store.EpochKey{segments[index].GetEpochKey()}})
-	if progress[0].End > epoch.End {
-		s.cluster.Logger.Warn("ignoring the end of an epoch that has later segments; its spool was copied or restored",
-			"host", epoch.Host, "epoch", api.FormatEpoch(epoch.ID))
-		return nil
-	} else if err != nil {
-		return err
-	}
-	_, err = s.cluster.ProposeCommand(ctx, catalog.Command{
-		EndEpoch: &epoch, Repeated: segments[index].Header.GetRepeatedRange(),
-	})
-	return err
 }
