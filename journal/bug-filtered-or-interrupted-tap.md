@@ -22,7 +22,24 @@ payload, so a connection that has empty acknowledgements now counts as new only 
 **Cost.** A query about an idle component depends on up to 8 more hosts. A host whose steady traffic stops with a connection open makes a live answer
 partial for 10 s, or 55 s if all its frames stop.
 
-**Left.** An event or an optional call that both taps miss on an idle flow still leaves no gap (`TestEventThatEveryTapMissedOnAnIdleFlowIsReported`, an expected
-failure). The flow's next packet proves the loss, but every answer near an idle flow would have to wait for that packet, without a bound. For an optional call
-behind a common filter, and for a last datagram, "sent and missed" and "never sent" give identical captures. An interruption above 55 s, or above 10 s on a
-tap that holds only the application's ports, is still named only at its end.
+## Datagrams, idle flows and uncaptured time
+
+**Found by** a model, from leads: a matrix of codecs, rates and mirror pauses gave 36 answers with a false `unanswered`.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A mirror pause in steady UDP traffic gave a complete answer, with a false `unanswered`. | Only TCP connections could show an interruption. | So does a jump of the host's own datagram numbers, other than to 0 or 1. |
+| A UDP reply that every tap missed on an idle flow left its call `unanswered`. | Idle times were compared only on TCP. | `scanDatagrams` does it for a hole in the callee's own tap. |
+| A burst took the reply to a slow nested call and the handler's own reply, and the call of an uncaptured client was `unanswered`. | A burst counted only within 500 ms of the call. | It also does if it holds such a nested reply, and the connection has no later packet. |
+| An event that both taps missed on an idle flow left no sign. | Holes were found within two tiles. | On a quiet host, an idle time of up to 8 s with a hole is `possible_loss` of the message that ends it. That awaits no later packet. |
+| For seconds after time that was not captured, a filter went unnoticed. So did a filter for payload at one request in 3 s. | Each backward search for a sign ended there. | They pass over it, and a quiet host searches 32 s for an empty segment. |
+
+**Tests.** The four of `query/interruption_test.go` and `TestEventThatEveryTapMissedOnAnIdleFlowIsReported` failed before. `TestFirstCallThatEveryTapMissedIsPossibleLoss` required that the next trace
+has no possible loss. It now allows exactly the idle time that holds the missed exchange.
+
+**Cost.** Deltas change. An unanswered UDP call reads its host's packets for the longest activation. A host with only UDP traffic now awaits the end of a silence, as one with TCP does.
+
+**Left.** An event or an optional call that both taps miss on an idle flow leaves no sign on a busy host, or after more than 8 s (an expected failure), nor in the trace that it belongs to. Until
+the flow's next packet, "sent and missed" and "never sent" give identical captures, and a complete answer may not change later. So do a reply in a pause without any other application packet, on a flow that never resumes,
+and a handler that hangs; 9 of the 36 answers are of that kind. In 3 more, the nested reply is a single datagram that the network may have dropped.
+An interruption above 55 s, or above 10 s on a tap that holds only the application's ports, is still named only at its end.

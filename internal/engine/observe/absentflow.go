@@ -121,8 +121,11 @@ func (r *repair) isRepeatedlyAcknowledged(kind trafficKind) bool {
 		if countSeparateLosses(times) >= minSeparateLosses {
 			return true
 		}
-		if tile < r.tile && r.isUncovered(tile) {
+		if tile < r.tile && r.endsSignSearch(tile) {
 			break
+		}
+		if r.isUncovered(tile) { // it may hold the acknowledged bytes
+			clear(later)
 		}
 	}
 	return false
@@ -182,7 +185,7 @@ func (r *repair) isRepeatedlyMissed(kind trafficKind) bool {
 		end = first
 		for limit := max(first-timeline.Tile(4*length),
 			r.tile-timeline.Tile(timeline.CountTiles(absenceLookback))); first > limit; first-- {
-			if r.hasTrafficKind(kind, first-1) || r.hasTrafficKind(kind, first-2) || r.isUncovered(first-1) {
+			if r.hasTrafficKind(kind, first-1) || r.hasTrafficKind(kind, first-2) || r.endsSignSearch(first-1) {
 				break
 			}
 		}

@@ -17,7 +17,7 @@ import (
 const (
 	// delayedAckTimeout is the longest time for which TCP may delay an acknowledgement.
 	delayedAckTimeout = int64(500 * time.Millisecond)
-	// controlLookback is how far back a TCP segment without payload is searched.
+	// controlLookback is the covered time in which a busy host searches a TCP segment without payload.
 	controlLookback = int64(4 * time.Second)
 	// minAbsentAcknowledgementCount is the number of separate bursts of absent acknowledgements that tap loss does not explain.
 	minAbsentAcknowledgementCount = 5
@@ -37,11 +37,19 @@ func (r *reader) diagnoseControlFilter(tile timeline.Tile) string {
 	}
 	idleEnds := map[wire.Flow]int64{} // the time of the first segment in the later tiles
 	var idleStarts []int64
-	for earlier := tile; earlier > tile-timeline.Tile(timeline.CountTiles(controlLookback)); earlier-- {
+	coveredEnd, coveredCount, isQuiet := tile.Range().End, 0, newRepair(r, tile).isQuiet()
+	for earlier := tile; earlier > tile-timeline.Tile(timeline.CountTiles(sparseLookback)) &&
+		(isQuiet || coveredCount < timeline.CountTiles(controlLookback)); earlier-- {
 		packets := r.readCapturedPackets(earlier)
-		if len(packets.Missing)+len(selectLocated(packets.Drops)) > 0 || hasControlSegment(packets) {
+		if hasUnreadable(packets.Missing) || len(selectLocated(packets.Drops)) > 0 || hasControlSegment(packets) || r.err != nil {
 			return ""
 		}
+		if len(packets.Missing) > 0 { // the time before it counts, but it may hold any acknowledgement
+			clear(idleEnds)
+			coveredEnd = earlier.Range().Start
+			continue
+		}
+		coveredCount++
 		for i := range packets.Connections {
 			connection := &packets.Connections[i]
 			if connection.Flow.Transport != wire.TCP || findFirstSegment(connection) == nil {
@@ -49,7 +57,7 @@ func (r *reader) diagnoseControlFilter(tile timeline.Tile) string {
 			}
 			idleEnd, found := idleEnds[connection.Flow]
 			if !found {
-				idleEnd = tile.Range().End
+				idleEnd = coveredEnd
 			}
 			// Without an inbound segment the peer may be unreachable, and then no acknowledgement is due.
 			span := measureConnection(connection)

@@ -10,8 +10,8 @@ import (
 )
 
 // The stages see a hole only if its connection has a packet in the same or the preceding tile. Once the search for a call
-// or a reply on TCP has failed, the sequence numbers before and after each longer idle time are compared too. The port
-// filters locate those times, so a busy connection costs no packets.
+// on TCP, or for a reply, has failed, the sequence numbers before and after each longer idle time are compared too. The port
+// filters locate those times, so a busy TCP connection costs no packets.
 
 // connectionScan follows the connection of a call or a reply, for the payload of the opposite direction.
 type connectionScan struct {
@@ -30,7 +30,20 @@ func (r *reader) newConnectionScan(event *wire.Event) connectionScan {
 
 // mayHoldConnection reports whether tile lacks coverage, or has a connection with the same hash of its ports.
 func (s connectionScan) mayHoldConnection(tile timeline.Tile) bool {
-	return !s.excludesPorts(tile, packet.HashPorts(s.flow.Source.Port(), s.flow.Destination.Port()))
+	return s.flow.Transport != wire.TCP || !s.excludesPorts(tile, packet.HashPorts(s.flow.Source.Port(), s.flow.Destination.Port()))
+}
+
+// measureActivity returns the range of the packets that show the sequence numbers of s.direction. On TCP, acknowledgements do.
+func (s connectionScan) measureActivity(packets *decode.Packets) timeline.Range {
+	connection := packets.FindConnection(s.flow)
+	if s.flow.Transport == wire.TCP {
+		return measureConnection(connection)
+	}
+	return measureSegments(connection.Segments[s.direction])
+}
+
+func (s connectionScan) isActive(packets *decode.Packets) bool {
+	return !s.measureActivity(packets).IsEmpty()
 }
 
 // findPreviousTile returns the latest tile from first to last in which the host's tap holds the connection. It finds none
@@ -40,17 +53,17 @@ func (s connectionScan) findPreviousTile(first, last timeline.Tile) (tile timeli
 		if !s.mayHoldConnection(tile) {
 			continue
 		}
-		if own := s.readPackets(tile); hasConnection(own, s.flow) || len(own.Missing) > 0 {
-			return tile, hasConnection(own, s.flow)
+		if own := s.readPackets(tile); s.isActive(own) || len(own.Missing) > 0 {
+			return tile, s.isActive(own)
 		}
 	}
 	return tile, false
 }
 
-// listHolesBefore returns the ranges in which every tap missed payload, in the idle time that tile ends. It returns none
+// listHolesBefore returns the holes of the repaired packets in the idle time that tile ends. It returns none
 // if that time starts before first.
-func (s connectionScan) listHolesBefore(first, tile timeline.Tile) (spans []timeline.Range) {
-	if !hasConnection(s.readPackets(tile), s.flow) {
+func (s connectionScan) listHolesBefore(first, tile timeline.Tile) (holes []decode.Hole) {
+	if !s.isActive(s.readPackets(tile)) {
 		return nil
 	}
 	previous, found := s.findPreviousTile(first, tile-1)
@@ -58,19 +71,26 @@ func (s connectionScan) listHolesBefore(first, tile timeline.Tile) (spans []time
 		return nil
 	}
 	for next := previous + 1; next <= tile; next++ {
-		if !hasConnection(s.readRepairedPackets(next), s.flow) {
+		if !s.isActive(s.readRepairedPackets(next)) {
 			continue
 		}
 		if next > previous+1 {
-			spans = append(spans, s.compareTiles(previous, next, s.readRepairedPackets)...)
+			holes = append(holes, s.compareTiles(previous, next, s.readRepairedPackets)...)
 		}
 		previous = next
+	}
+	return holes
+}
+
+func listSpans(holes []decode.Hole) (spans []timeline.Range) {
+	for _, hole := range holes {
+		spans = append(spans, hole.Span)
 	}
 	return spans
 }
 
-// compareTiles returns the ranges of the holes that later reveals after earlier, without packets in between.
-func (s connectionScan) compareTiles(earlier, later timeline.Tile, read decode.PacketReader) (spans []timeline.Range) {
+// compareTiles returns the holes that later reveals after earlier, without packets in between.
+func (s connectionScan) compareTiles(earlier, later timeline.Tile, read decode.PacketReader) (holes []decode.Hole) {
 	if len(read(earlier).Missing)+len(read(later).Missing) > 0 {
 		return nil
 	}
@@ -82,16 +102,44 @@ func (s connectionScan) compareTiles(earlier, later timeline.Tile, read decode.P
 	}
 	first := read(later).FindConnection(s.flow).FindFirstSegment()
 	for _, hole := range decode.FindFlowHoles(later, readAdjacent, []wire.Flow{s.flow}) {
-		// One sequence number alone is a FIN.
-		if hole.Outbound != (s.direction == decode.Outbound) || hole.Span.Start >= later.Range().Start || hole.GetLength() <= 1 {
+		isFIN := s.flow.Transport == wire.TCP && hole.GetLength() <= 1
+		isRestart := s.flow.Transport != wire.TCP && isFirstDatagram(hole.End, hole.Unit)
+		if hole.Outbound != (s.direction == decode.Outbound) || hole.Span.Start >= later.Range().Start || isFIN || isRestart {
 			continue
 		}
-		hole.Span.Start = max(hole.Span.Start, measureConnection(read(earlier).FindConnection(s.flow)).End)
+		hole.Span.Start = max(hole.Span.Start, s.measureActivity(read(earlier)).End)
 		if first.Length == 0 && first.Flags == packet.ACK && first.Acknowledgement == hole.End {
 			hole.Span.Start = max(hole.Span.Start, first.Time-maxAcknowledgementDelay)
 		}
-		spans = append(spans, hole.Span)
+		holes = append(holes, hole)
 	}
+	return holes
+}
+
+// isFirstDatagram reports whether sequence is one with which a restarted sender begins. unit is Connection.SequenceUnit.
+func isFirstDatagram(sequence, unit uint32) bool { return sequence/unit <= 1 }
+
+// idleLookback is the longest idle time of a flow whose loss is reported with the packet that ends it.
+const idleLookback = routineOffsetAge
+
+// listIdleLosses returns the idle times that tile ends and in which every tap missed messages. Only a quiet host reads that
+// much of its past anyway.
+func (r *reader) listIdleLosses(tile timeline.Tile) (spans []timeline.Range) {
+	if !newRepair(r, tile).isQuiet() {
+		return nil
+	}
+	search := r.newReader(r.store, r.host) // the final ranges in distant tiles do not concern the caller
+	search.err = r.err
+	for _, connection := range r.readPackets(tile).Connections {
+		if connection.Flow.Transport == wire.RedundantUDP || hasFlags(&connection, packet.SYN) {
+			continue
+		}
+		for _, direction := range directions {
+			scan := connectionScan{reader: search, flow: connection.Flow, direction: direction}
+			spans = append(spans, listSpans(scan.listHolesBefore(tile-idleLookback, tile))...)
+		}
+	}
+	r.missing, r.err = append(r.missing, selectUnreadable(search.missing)...), search.err
 	return spans
 }
 
@@ -110,7 +158,7 @@ func (r *reader) scanConnection(call *wire.Event, span timeline.Range) (activity
 	for tile := first + 1; tile <= last && len(activity.holes) == 0; tile++ {
 		isIdle := !scan.mayHoldConnection(tile)
 		if wasIdle && !isIdle {
-			activity.holes = clipRanges(scan.listHolesBefore(first, tile), span)
+			activity.holes = clipRanges(listSpans(scan.listHolesBefore(first, tile)), span)
 			isIdle = !hasConnection(r.readPackets(tile), scan.flow)
 		}
 		wasIdle = isIdle
@@ -126,6 +174,36 @@ func (r *reader) scanConnection(call *wire.Event, span timeline.Range) (activity
 	return activity
 }
 
+// scanDatagrams is scanConnection for a UDP call. Its holes are those of the callee's own tap, since the network can have
+// dropped a datagram that only the caller's tap lacks.
+func (r *reader) scanDatagrams(call *wire.Event, span timeline.Range) (activity connectionActivity) {
+	if call.Outbound && !r.isCaptured(call.Peer) || call.DeliveryUnknown {
+		return connectionActivity{lastTime: span.End}
+	}
+	scan, first := r.newConnectionScan(call), timeline.TileAt(span.Start-r.model.Parameters.MaxActivation)
+	for tile := timeline.TileAt(span.Start); tile <= timeline.TileAt(span.End-1) && len(activity.holes) == 0 && r.err == nil; tile++ {
+		if active := scan.measureActivity(r.readPackets(tile)); active.End > call.Time {
+			holes := slices.DeleteFunc(scan.listHolesBefore(first, tile), func(hole decode.Hole) bool { return !hole.Outbound && !r.isMissedBySender(hole) })
+			activity.holes, activity.lastTime = clipRanges(listSpans(holes), span), active.End-1
+		}
+	}
+	return activity
+}
+
+// isMissedBySender reports whether the tap of the peer is covered around an inbound hole, and lacks a part of that too.
+func (r *reader) isMissedBySender(hole decode.Hole) bool {
+	var requests []ExchangeRequest
+	for tile := timeline.TileAt(hole.Span.Start - wire.MaxCopyDistance); tile <= timeline.TileAt(hole.Span.End+wire.MaxCopyDistance); tile++ {
+		requests = append(requests, ExchangeRequest{Host: hole.Peer, Peer: r.host, Tile: tile})
+	}
+	parts, isCovered := []decode.Hole{hole}, true
+	for _, exchange := range r.readExchanges(requests) {
+		parts = decode.SubtractSegments(parts, exchange.FindConnection(hole.Flow).Segments[decode.Outbound])
+		r.missing, isCovered = append(r.missing, exchange.Missing...), isCovered && len(exchange.Missing) == 0
+	}
+	return isCovered && len(parts) > 0
+}
+
 // findLastIdleHole returns the part of span that lies in a hole of the caller's flow, in one of the two idle times
 // before reply: the callee may have acknowledged the lost call long before. Without one, it returns an empty range.
 func (r *reader) findLastIdleHole(reply *wire.Event, span timeline.Range) timeline.Range {
@@ -136,8 +214,8 @@ func (r *reader) findLastIdleHole(reply *wire.Event, span timeline.Range) timeli
 		!slices.ContainsFunc(r.readPackets(previous).FindConnection(scan.flow).Segments[:], hasPayload) {
 		holes = scan.listHolesBefore(first, previous)
 	}
-	if holes = clipRanges(holes, span); len(holes) > 0 {
-		return holes[len(holes)-1]
+	if spans := clipRanges(listSpans(holes), span); len(spans) > 0 {
+		return spans[len(spans)-1]
 	}
 	return timeline.Range{}
 }

@@ -211,5 +211,5 @@ func (r *reader) listPossibleLoss(tile timeline.Tile) []timeline.Range {
 	if own.CutPacketCount > 0 {
 		ranges = append(ranges, tile.Range())
 	}
-	return clipRanges(ranges, tile.Range())
+	return timeline.MergeRanges(append(clipRanges(ranges, tile.Range()), r.listIdleLosses(tile)...))
 }

@@ -35,7 +35,7 @@ const outageCause = "its capture has no frame here, although its connections res
 // silenceStart describes the traffic before a tile without frames.
 type silenceStart struct {
 	before   timeline.Tile // the last tile with frames
-	isOpen   bool          // before exists, and has a TCP connection that can resume
+	isOpen   bool          // before exists, and has a connection that can resume
 	isBusy   bool          // before ends two tiles with minBusyPacketCount packets
 	isAbrupt bool          // a TCP payload is unacknowledged, so an acknowledgement or a retransmission is due
 	// isSteady is set if each of the steadyTileCount tiles up to before has frames, and hasBackground if each has some that
@@ -134,10 +134,10 @@ func endsUnacknowledged(previous, last *decode.Packets) bool {
 		})
 }
 
-// canResume reports whether the host has sent on a TCP connection and has not closed it.
+// canResume reports whether the host has sent on a UDP flow, or on a TCP connection that it has not closed.
 func canResume(connection decode.Connection) bool {
 	sent := connection.Segments[decode.Outbound]
-	return connection.Flow.Transport == wire.TCP && len(sent) > 0 && !slices.ContainsFunc(sent, isClosing)
+	return connection.Flow.Transport != wire.RedundantUDP && len(sent) > 0 && !slices.ContainsFunc(sent, isClosing)
 }
 
 // hasFrequentTimer reports whether the model requires a component of the host to send several times a second.
@@ -188,7 +188,7 @@ func (r *reader) measureOutage(before, after timeline.Tile) timeline.Range {
 			earlier := r.readPackets(latest).FindConnection(resumed.Flow)
 			isFirst := next == after || !hasConnection(r.readPackets(after), resumed.Flow)
 			if jump, found := measureSequenceJump(earlier, &resumed); found && isFirst && jump < maxOutageJump {
-				skippedSize += max(jump-1, 0) // one sequence number alone is a FIN
+				skippedSize += max(jump, 0)
 				sentSize += countSentBytes(earlier) + countSentBytes(r.readPackets(latest-1).FindConnection(resumed.Flow))
 			}
 		}
@@ -202,7 +202,7 @@ func (r *reader) measureOutage(before, after timeline.Tile) timeline.Range {
 
 func countSentBytes(connection *decode.Connection) (size int) {
 	for _, segment := range connection.Segments[decode.Outbound] {
-		size += int(segment.Length)
+		size += int(segment.Length / max(connection.SequenceUnit, 1))
 	}
 	return size
 }
@@ -210,13 +210,20 @@ func countSentBytes(connection *decode.Connection) (size int) {
 func isOpening(segment decode.Segment) bool { return segment.Flags&packet.SYN != 0 }
 func isClosing(segment decode.Segment) bool { return segment.Flags&(packet.FIN|packet.RST) != 0 }
 
-// measureSequenceJump returns the number of bytes that the host sent between two parts of a TCP connection and that
-// neither holds. After a network outage the connection resumes with a retransmission, so it is not positive.
+// measureSequenceJump returns the number of TCP bytes or of datagrams that the host sent between two parts of a connection and
+// that neither holds. After a network outage a TCP connection resumes with a retransmission, so it is not positive.
 func measureSequenceJump(earlier, later *decode.Connection) (jump int, found bool) {
 	sent, resumed := earlier.Segments[decode.Outbound], later.Segments[decode.Outbound]
 	if !canResume(*earlier) || len(resumed) == 0 || slices.ContainsFunc(resumed, isOpening) {
 		return 0, false
 	}
 	bounds, next := measureSequences(sent), measureSequences(resumed)
-	return decode.Subtract(next.base+uint32(next.low), bounds.base+uint32(bounds.high)), true
+	if earlier.Flow.Transport == wire.TCP {
+		return decode.Subtract(next.base+uint32(next.low), bounds.base+uint32(bounds.high)) - 1, true // one sequence number alone is a FIN
+	}
+	// A narrow number can wrap in the silence, so only a short step back is a repetition.
+	const maxRepeatedCount = 32
+	unit, end := earlier.SequenceUnit, sent[len(sent)-1].GetEnd()
+	isRepeated := (end-resumed[0].Sequence)/unit <= maxRepeatedCount
+	return int((resumed[0].Sequence - end) / unit), !isRepeated && !isFirstDatagram(resumed[0].Sequence, unit)
 }

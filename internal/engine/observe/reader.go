@@ -192,6 +192,12 @@ func (r *reader) isUncovered(tile timeline.Tile) bool {
 	return uncovered >= timeline.TileLength || r.err != nil
 }
 
+// endsSignSearch reports whether a backward search for the sign of a wrong tap must end at tile. It passes over time that was
+// never captured, as at a restart of the agent, since the sign is in the packets on both sides.
+func (r *reader) endsSignSearch(tile timeline.Tile) bool {
+	return r.isUncovered(tile) && hasUnreadable(r.readPackets(tile).Missing) || r.err != nil
+}
+
 func (o *Observer) isCaptured(host deployment.HostIndex) bool {
 	return o.model.Deployment.Hosts[host].IsCaptured()
 }

@@ -367,9 +367,16 @@ func (s *replySearch) findReplyLoss(r *reader, searched timeline.Range) timeline
 	call, losses := s.call, s.collectLosses(searched)
 	span := s.selectHole(losses.holes, searched)
 	near := timeline.Range{Start: call.Time, End: min(searched.End, call.Time+pairingHorizon)}
-	signless := near // the range in which a loss can have left no hole
-	if call.ID.Flow.Transport == wire.TCP {
+	signless := near         // the range in which a loss can have left no hole
+	lastTime := searched.End // of the packets that would show a hole
+	if call.ID.Flow.Transport == wire.UDP && span.IsEmpty() {
+		activity := r.scanDatagrams(call, searched)
+		if lastTime = activity.lastTime; len(activity.holes) > 0 {
+			span = activity.holes[0]
+		}
+	} else if call.ID.Flow.Transport == wire.TCP {
 		activity := r.scanConnection(call, searched)
+		lastTime = activity.lastTime
 		if idle := activity.holes; len(idle) > 0 && (span.IsEmpty() || idle[0].End < span.End) {
 			span = idle[0]
 		}
@@ -384,6 +391,30 @@ func (s *replySearch) findReplyLoss(r *reader, searched timeline.Range) timeline
 	masks := r.selectMaskingBursts(call, clipRanges(losses.bursts, near), losses.holes)
 	if masks = append(masks, r.selectMaskingDrops(call, losses.drops, signless)...); len(masks) > 0 {
 		return masks[0]
+	}
+	if call.Outbound || r.isCaptured(call.Peer) {
+		return timeline.Range{}
+	}
+	return s.findBurstOfNestedReply(clipRanges(losses.bursts, timeline.Range{Start: max(near.End, call.Time, lastTime), End: searched.End}))
+}
+
+// findBurstOfNestedReply returns the rest of the first of bursts in which the host's tap missed the reply to a call that the
+// callee made right after it received s.call, or an empty range. Its own reply is then likely to follow within that burst.
+func (s *replySearch) findBurstOfNestedReply(bursts []timeline.Range) timeline.Range {
+	nested := timeline.Range{Start: s.call.Time, End: s.call.Time + maxPromptDelay}
+	for _, burst := range bursts {
+		for tile := timeline.TileAt(burst.Start); tile <= timeline.TileAt(burst.End-1); tile++ {
+			stored := s.readStoredOutline(tile)
+			if stored != nil && !slices.ContainsFunc(stored.linkedCalls, func(call linkedCall) bool { return nested.Contains(call.time) }) {
+				continue
+			}
+			for _, reply := range s.readObservation(tile).Events {
+				if reply.Origin == wire.Recovered && !reply.Outbound && reply.Call != nil && nested.Contains(reply.Call.Time) &&
+					burst.Contains(reply.Time) && (reply.To == s.call.To || reply.To == deployment.UnknownComponent) {
+					return timeline.Range{Start: reply.Time, End: burst.End}
+				}
+			}
+		}
 	}
 	return timeline.Range{}
 }

@@ -88,7 +88,7 @@ func (r *reader) succeedsWithout(message requiredMessage, required *requirement,
 		lookback = sparseLookback
 	}
 	var total successes
-	for earlier := tile; earlier >= tile-timeline.Tile(timeline.CountTiles(lookback)) && !r.isUncovered(earlier); earlier-- {
+	for earlier := tile; earlier >= tile-timeline.Tile(timeline.CountTiles(lookback)) && !r.endsSignSearch(earlier); earlier-- {
 		evidence := r.readRequirementEvidence(earlier)
 		if slices.Contains(evidence.sent, message) {
 			return false

@@ -111,27 +111,44 @@ func TestFirstCallThatEveryTapMissedIsPossibleLoss(t *testing.T) {
 	answer := site.Explain(54*second, 57*second, trace.Query{})
 	checkStatus(t, answer, "complete")
 	for index, found := range answer.Traces {
+		if index == 2 { // its call ends the idle time in which the exchange was missed
+			found.PossibleLoss = slices.DeleteFunc(found.PossibleLoss, func(loss trace.PossibleLoss) bool {
+				return NewRange(54020*millisecond, 54030*millisecond).Contains(int64(loss.Start)) && int64(loss.End) < StartTime+int64(56030*millisecond)
+			})
+		}
 		if hasLoss := len(found.Gaps)+len(found.PossibleLoss) > 0; hasLoss != (index == 1) {
 			t.Errorf("the trace %q has the possible loss %+v", DescribeTrace(&found), found.PossibleLoss)
 		}
 	}
 }
 
-// The next datagram of the flow shows the hole, a second later.
+// The next message of the flow shows the hole.
 func TestEventThatEveryTapMissedOnAnIdleFlowIsReported(t *testing.T) {
-	site, _, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
-	for train, taps := range []Taps{BothTaps, NoTap, BothTaps} {
-		inner.Send(time.Duration(50+train)*second, Client, Message{Type: "Alarm", Train: train}, taps)
-	}
-	answer := site.Explain(49*second, 54*second, failures)
-	testutil.ExpectFailure(t, "5.7", func(t testing.TB) {
-		for _, found := range answer.Traces {
-			if len(found.Gaps)+len(found.PossibleLoss) > 0 {
-				return
-			}
+	checkLoss := func(tb testing.TB, codec Codec, interval time.Duration, middleTaps Taps) {
+		site, _, inner := newJourneySite(tb, codec, 2*millisecond)
+		for train, taps := range []Taps{BothTaps, middleTaps, BothTaps} {
+			inner.Send(50*second+time.Duration(train)*interval, Client, Message{Type: "Alarm", Train: train}, taps)
 		}
-		checkStatus(t, answer, "partial not_understood")
-	})
+		missed := NewRange(50*second+interval, 50*second+interval+millisecond)
+		site.Filter = func(_ Host, frame packet.Frame) bool { return middleTaps != NoTap || !missed.Contains(frame.Time) }
+		answer := explainWithDeltas(t, site, 49*second, 52*second+2*interval, failures)
+		checkStatus(tb, answer, "complete")
+		isReported := slices.ContainsFunc(answer.Traces, func(found trace.Trace) bool {
+			return slices.ContainsFunc(found.PossibleLoss, func(loss trace.PossibleLoss) bool {
+				return int64(loss.Start) < missed.Start-int64(interval/2) && missed.End < int64(loss.End)
+			})
+		})
+		if isReported != (middleTaps == NoTap) {
+			tb.Errorf("%s, interval %s, taps %d: the idle time is possible loss: %v", codec, interval, middleTaps, isReported)
+		}
+	}
+	for _, codec := range []Codec{BinaryUDP, BinaryTCP} {
+		for _, taps := range []Taps{NoTap, BothTaps, ReceiverTap} {
+			checkLoss(t, codec, second, taps)
+			checkLoss(t, codec, 3*second, taps)
+		}
+	}
+	testutil.ExpectFailure(t, "5.7", func(t testing.TB) { checkLoss(t, BinaryUDP, 10*second, NoTap) })
 }
 
 func TestDropCountOfAWholeFileHidesNoFilter(t *testing.T) {

@@ -224,3 +224,10 @@ func describeChildren(described *trace.Trace, parent string) string {
 	}
 	return strings.Join(children, ", ")
 }
+
+// WithSequence returns a copy of the UDP flows of c whose client continues with the given sequence number.
+func (c *Connection) WithSequence(sequence uint32) *Connection {
+	copied := *c
+	copied.sequences[Client] = sequence
+	return &copied
+}
