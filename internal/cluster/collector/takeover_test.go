@@ -160,6 +160,25 @@ func TestOnlyOneProcessContinuesAnEpoch(t *testing.T) {
 	f.checkWindow(makeRange(0, 9), makePackets(epoch, 0, 8), makeMissing(8, 9, timeline.NotFlushed))
 }
 
+func TestRecoveredSegmentsOfACopiedSpoolReachNoNewCollector(t *testing.T) {
+	f := startFixture(t, 3, collectortest.Options{})
+	const tileCount = 160
+	epoch := makeLiveEpoch(1, 0)
+	f.uploadTiles(epoch, 0, tileCount)
+	f.waitForCopies(0, tileCount, 3)
+	f.Add()
+	f.WaitUntilReady()
+	for tile := 0; tile < tileCount; tile += 8 {
+		idle := encodeSegment(t, segment.Header{Host: "host", Epoch: 1, Sequence: uint64(tile), Range: makeRange(tile, tile+1)}, nil)
+		collectortest.WaitUntil(t, "the upload has an outcome", func() bool {
+			_, err := f.Client(3).PostSegments(t.Context(), api.SegmentsPath,
+				api.Upload{Epoch: epoch, Report: api.AgentReport{Backlog: true}}, api.EncodeFrames([][]byte{idle}))
+			return err == nil
+		})
+	}
+	f.checkWindow(makeRange(0, tileCount), makePackets(epoch, 0, tileCount))
+}
+
 func TestUndeliveredPartOfAnUploadIsNotFlushed(t *testing.T) {
 	f := startFixture(t, 3, collectortest.Options{})
 	epoch := makeLiveEpoch(1, 0)

@@ -9,6 +9,7 @@ import (
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/catalog"
 	"kilntrace/internal/cluster/collector/replica"
+	"kilntrace/internal/cluster/hedge"
 	"kilntrace/internal/cluster/store"
 )
 
@@ -48,12 +49,52 @@ func (s *Service) resumeEpoch(ctx context.Context, upload api.Upload) error {
 
 // overlapsStored reports whether this collector holds other packets of next's live epoch for a part of its range. One
 // process never captures an instant twice.
-func (s *Service) overlapsStored(next *replica.Segment) bool {
-	if next.Header.Uncovered || s.replica.GetWatermark(next.GetEpochKey()).End <= next.Start {
+func (s *Service) overlapsStored(next store.Descriptor) bool {
+	if next.Flags&store.Uncovered != 0 || s.replica.GetWatermark(store.EpochKey{Host: next.Host, Epoch: next.Epoch}).End <= next.Start {
 		return false
 	}
 	entries, _ := s.replica.Lookup(next.Host, next.Range) // an unreadable index has none
 	return slices.ContainsFunc(entries, func(entry store.Entry) bool {
-		return entry.Epoch == next.Epoch && entry.Range != next.Range && entry.Flags&store.Uncovered == 0
+		return entry.Epoch == next.Epoch && entry.Flags&store.Uncovered == 0 && (entry.Range != next.Range || entry.Digest != next.Digest)
 	})
+}
+
+// listOverlaps returns overlapsStored of each descriptor.
+func (s *Service) listOverlaps(_ context.Context, descriptors []store.Descriptor) ([]bool, error) {
+	overlaps := make([]bool, len(descriptors))
+	for i, descriptor := range descriptors {
+		overlaps[i] = s.overlapsStored(descriptor)
+	}
+	return overlaps, nil
+}
+
+// findConflicts reports, for each segment of a live epoch, whether other packets of that epoch are stored for its time. A
+// process on a copied spool may have captured those that a later process recovers, without passing resumeEpoch. All
+// responsive collectors are asked about them, since a target that lacks the original would store and serve them.
+func (s *Service) findConflicts(ctx context.Context, upload api.Upload, segments []replica.Segment) []bool {
+	if upload.Epoch.End != api.OpenEnd {
+		return make([]bool, len(segments))
+	}
+	descriptors := make([]store.Descriptor, len(segments))
+	for i := range segments {
+		descriptors[i] = segments[i].Descriptor
+	}
+	conflicts, _ := s.listOverlaps(ctx, descriptors)
+	state, process := s.cluster.GetState(), upload.Report.Process
+	if !upload.Report.Backlog || process.ID != 0 && segments[0].Start >= process.Start || !state.HasCurrentProtocol() {
+		return conflicts
+	}
+	peers := slices.DeleteFunc(slices.Clone(state.Roster.Members), func(member api.Member) bool {
+		return s.cluster.IsSelf(member) || s.cluster.IsSuspect(member) || s.cluster.GetPeer(member.ID).HasDiskError()
+	})
+	for result := range hedge.RunAll(ctx, peers, func(member api.Member) ([]bool, error) {
+		ctx, cancel := s.cluster.BindToResponsivePeer(ctx, member, resumptionTimeout)
+		defer cancel()
+		return s.overlaps.Call(ctx, member, descriptors)
+	}) {
+		for i, overlaps := range result.Value[:min(len(result.Value), len(conflicts))] {
+			conflicts[i] = conflicts[i] || overlaps
+		}
+	}
+	return conflicts
 }

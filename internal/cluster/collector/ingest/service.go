@@ -19,6 +19,7 @@ import (
 	"kilntrace/internal/cluster/collector/replica"
 	"kilntrace/internal/cluster/hedge"
 	"kilntrace/internal/cluster/rpc"
+	"kilntrace/internal/cluster/store"
 )
 
 // ReplicationPath is the route of Service.Endpoint.
@@ -44,6 +45,7 @@ type Service struct {
 	traffic          trafficCounter
 	copies           watermarkCopies
 	witness          *rpc.Method[witnessRequest, witnessResponse]
+	overlaps         *rpc.Method[[]store.Descriptor, []bool]
 	trafficMethod    *rpc.Method[struct{}, trafficReport]
 
 	uploadedSegments, uploadErrors *prometheus.CounterVec
@@ -73,6 +75,7 @@ func New(cluster *membership.Cluster, local *replica.Replica, metrics promauto.F
 	s.batchReplication = rpc.NewMethod(s.Endpoint, "replicate-batch", batchCodec, resultCodec, s.storeBatch)
 	s.trafficMethod = rpc.NewJSONMethod(cluster.Endpoint, "traffic", s.traffic.takeReport)
 	s.witness = rpc.NewJSONMethod(cluster.Endpoint, "witness", s.answerWitnessRequest)
+	s.overlaps = rpc.NewJSONMethod(cluster.Endpoint, "overlaps", s.listOverlaps)
 	local.BoundPeerWatermarks = s.boundPeerWatermarks
 	return s
 }

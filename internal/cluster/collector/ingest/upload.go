@@ -153,6 +153,7 @@ func (s *Service) ingestSegments(ctx context.Context, upload api.Upload,
 	if err != nil {
 		return nil, err
 	}
+	conflicts := s.findConflicts(ctx, upload, segments)
 	var accepted []replica.Segment
 	var acceptedIndexes []int
 	for i, next := range segments {
@@ -160,7 +161,7 @@ func (s *Service) ingestSegments(ctx context.Context, upload api.Upload,
 			outcomes[i] = api.Superseded
 		} else if !host.GetOwnership(upload.Epoch.ID, next.Range).Owned {
 			outcomes[i] = api.NotOwned
-		} else if upload.Epoch.End == api.OpenEnd && s.overlapsStored(&next) {
+		} else if conflicts[i] {
 			outcomes[i] = api.Conflict
 		} else if outcomes[i] != api.Conflict {
 			accepted = append(accepted, next)
