@@ -27,7 +27,10 @@ type tileFraming struct {
 	hasAnchor bool
 	// hasWholeWrites says that messages end with a segment that may end a write, and that only longer segments end
 	// within a message.
-	hasWholeWrites   bool
+	hasWholeWrites bool
+	// hasOwnHeader says that some header may be of this connection. The messages that another one embeds are often
+	// between other components.
+	hasOwnHeader     bool
 	startsWithHeader bool
 	endsAtBoundary   bool
 }
@@ -54,7 +57,7 @@ func (b *binaryCodec) findFramingStart(c *connectionDecoder, direction Direction
 				if wholeWriteCount++; !framing.hasWholeWrites {
 					wholeWriteCount = 0
 				}
-				isAnchored := framing.hasAnchor || wholeWriteCount == writeTileCount
+				isAnchored := framing.hasOwnHeader && (framing.hasAnchor || wholeWriteCount >= writeTileCount)
 				isAtBoundary = isAligned && framing.endsAtBoundary && (isAnchored || framing.startsWithHeader)
 				isAligned = isAtBoundary && framing.startsWithHeader
 				if isAnchored || size >= b.getMaxSize() {
@@ -102,6 +105,10 @@ func (b *binaryCodec) surveyTile(c *connectionDecoder, connection *Connection, d
 			size := b.readSize(payload[position:])
 			if size == 0 || !isFramed && position == 0 && !b.isPlausible(c, payload) {
 				break
+			}
+			if !framing.hasOwnHeader {
+				header := b.readHeader(c, payload[position:])
+				framing.hasOwnHeader = !header.hasComponents || c.isOnItsHost(direction, header)
 			}
 			isAligned, position = position == 0, position+size
 		}

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
@@ -95,11 +94,9 @@ func TestResponseWithASlowHeaderIsAReply(t *testing.T) {
 	s.advanceTime(17 * time.Second)
 	s.sendPayload(toClient, response[5:])
 	actual := describeExchanges(tap.decodeAll())
-	testutil.ExpectFailure(t, "6.4", func(t testing.TB) {
-		if actual != "call:reply" {
-			t.Errorf("result is %q, expected an answered call", actual)
-		}
-	})
+	if actual != "call:reply" {
+		t.Errorf("result is %q, expected an answered call", actual)
+	}
 }
 
 func TestClientMayUseAPortThatItsHostLists(t *testing.T) {
@@ -108,14 +105,18 @@ func TestClientMayUseAPortThatItsHostLists(t *testing.T) {
 	s := tap.newSession(0, 1, 2)
 	s.ports[toServer] = httpPort
 	s.openConnection()
-	s.sendCall(1)
-	s.sendReply(1)
-	actual := describeExchanges(tap.decodeAll())
-	testutil.ExpectFailure(t, "listed-client-port", func(t testing.TB) {
-		if actual != "call:reply" {
-			t.Errorf("result is %q, expected an answered call", actual)
-		}
-	})
+	for number := range 2 {
+		s.sendCall(number)
+		s.advanceTime(time.Second)
+		s.sendReply(number)
+		s.advanceTime(time.Minute)
+	}
+	s.sendCall(2)
+	s.advanceTime(time.Second)
+	s.closeConnection(toClient)
+	if actual := describeExchanges(tap.decodeAll()); actual != "call:reply call:reply call:aborted" {
+		t.Errorf("result is %q, expected two answered calls and an aborted one", actual)
+	}
 }
 
 func TestFailureWithoutItsOpaqueEndIsAFailure(t *testing.T) {
@@ -152,7 +153,7 @@ func TestCutChunkedBodyWithAMissedSegmentIsAborted(t *testing.T) {
 	}
 	checkOutcome(t, 2)
 	checkOutcome(t, 3)
-	testutil.ExpectFailure(t, "6.4", func(t testing.TB) { checkOutcome(t, 1) })
+	checkOutcome(t, 1)
 }
 
 func TestCloseThatAcknowledgesAMissedFINAbortsNoCall(t *testing.T) {

@@ -272,6 +272,90 @@ func TestPipelineThatIsOlderThanTheHistoryKeepsItsPairs(t *testing.T) {
 	})
 }
 
+// listReplies returns the numbers of the ambiguous replies of tap, and of the others that have the wrong call.
+func listReplies(tap Tap) (ambiguous, mispaired []string) {
+	callNumbers := map[uint64]string{}
+	for _, event := range tap.Events {
+		switch number := event.Fields[0].Text; {
+		case event.Kind == wire.KindCall:
+			callNumbers[event.CallID] = number
+		case event.IsCallAmbiguous:
+			ambiguous = append(ambiguous, number)
+		case callNumbers[event.CallID] != number:
+			mispaired = append(mispaired, number)
+		}
+	}
+	return ambiguous, mispaired
+}
+
+func TestOldPipelineThatShowsInItsHistoryHasNoCertainWrongPair(t *testing.T) {
+	// A response that repeats a field of its request shows the pipeline, and so do two requests in a row.
+	for _, test := range []struct {
+		replyField string
+		batchSize  int
+	}{{"item", 1}, {"other", 2}} {
+		tap := newServerTap(t, httpPort)
+		for index := range tap.decoder.types {
+			if described := &tap.decoder.types[index]; described.Name == "Ok" {
+				described.Fields[0].Name = test.replyField
+			}
+		}
+		s := tap.newSession(0, 1, 2)
+		s.openConnection()
+		s.sendCall(1)
+		for number := 2; number <= 200; number += test.batchSize {
+			s.advanceTime(500 * millisecond)
+			for index := range test.batchSize {
+				s.sendCall(number + index)
+			}
+			s.advanceTime(500 * millisecond)
+			for index := range test.batchSize {
+				s.sendReply(number + index - 1)
+			}
+		}
+		if _, mispaired := listReplies(tap.decodeAll()); len(mispaired) > 0 {
+			t.Errorf("%+v: the replies %v have the wrong call, and are not ambiguous", test, mispaired)
+		}
+	}
+}
+
+func TestOldConnectionThatDrainsHasNoAmbiguousPair(t *testing.T) {
+	for _, test := range []struct {
+		batchSize      int
+		pause, latency time.Duration
+	}{{1, 500 * millisecond, 500 * millisecond}, {1, 0, 400 * millisecond}, {3, time.Second, 5 * millisecond}} {
+		tap := newServerTap(t, httpPort)
+		s := tap.newSession(0, 1, 2)
+		s.openConnection()
+		for number := 1; number <= 200; number += test.batchSize {
+			s.advanceTime(test.pause)
+			for index := range test.batchSize {
+				s.sendCall(number + index)
+			}
+			s.advanceTime(test.latency)
+			for index := range test.batchSize {
+				s.sendReply(number + index)
+			}
+		}
+		if ambiguous, mispaired := listReplies(tap.decodeAll()); len(ambiguous)+len(mispaired) > 0 {
+			t.Errorf("%+v: the replies %v are ambiguous, and %v have the wrong call", test, ambiguous, mispaired)
+		}
+	}
+}
+
+func TestEmbeddedMessagesOfOtherComponentsStartNoFraming(t *testing.T) {
+	checkGridIndependence(t, streamPort, 1, func(s *session, _ *rand.Rand) []string {
+		embedded := encodeReport(999, nil)
+		embedded[5], embedded[6] = embedded[6], embedded[5] // as in a journal of the messages that the client has received
+		for segment := range slices.Chunk(encodeReport(1, bytes.Repeat(embedded, 30)), len(embedded)) {
+			s.sendPayload(toServer, string(segment))
+			s.advanceTime(100 * millisecond)
+		}
+		s.sendPayload(toServer, string(encodeReport(2, nil)))
+		return []string{"1", "2"}
+	})
+}
+
 func TestMessageInSmallSegmentsOfEmbeddedMessagesIsOneMessage(t *testing.T) {
 	tap := newServerTap(t, streamPort)
 	s := tap.newSession(0, 1, 2)
@@ -331,18 +415,33 @@ func TestBodyAfterAContinueResponseIsNoRequest(t *testing.T) {
 }
 
 func TestResetOfALargeStalledBodyWithAnOpenWindowIsNoSuccess(t *testing.T) {
-	tap := newServerTap(t, httpPort)
-	s := tap.newSession(0, 1, 2)
-	s.window = 60000
-	s.openConnection()
-	s.sendCall(1)
-	s.sendPayload(toClient, "HTTP/1.1 200 OK\r\nContent-Length: 99000\r\n\r\n"+strings.Repeat("a", 50000))
-	s.advanceTime(time.Second)
-	s.sendSegment(toServer, packet.RST|packet.ACK, "")
-	actual := describeExchanges(tap.decodeAll())
+	decodeStall := func(duration time.Duration, isBlocked bool) string {
+		tap := newServerTap(t, httpPort)
+		s := tap.newSession(0, 1, 2)
+		s.window = 60000
+		s.openConnection()
+		s.sendCall(1)
+		s.sendSegment(toClient, packet.PSH|packet.ACK, "HTTP/1.1 200 OK\r\nContent-Length: 99000\r\n\r\n"+strings.Repeat("a", 50000))
+		if isBlocked {
+			s.window = 0
+		}
+		s.sendSegment(toServer, packet.ACK, "")
+		if s.advanceTime(duration / 4); isBlocked { // a window probe
+			s.next[toClient]--
+			s.sendAgain(toClient, packet.ACK, "")
+			s.next[toClient]++
+		}
+		s.advanceTime(duration * 3 / 4)
+		s.sendSegment(toServer, packet.RST|packet.ACK, "")
+		return describeExchanges(tap.decodeAll())
+	}
+	if stalled, blocked := decodeStall(time.Second, false), decodeStall(time.Second, true); stalled != "call" || blocked != "call:reply" {
+		t.Errorf("a stalled body gives %q and an unread one %q, expected a reply only for the second", stalled, blocked)
+	}
+	actual := decodeStall(500*millisecond, false)
 	testutil.ExpectFailure(t, "6.4", func(t testing.TB) {
 		if actual != "call" {
-			t.Errorf("exchanges %q, expected a call without a reply", actual)
+			t.Errorf("exchanges %q after 500 ms, expected a call without a reply", actual)
 		}
 	})
 }

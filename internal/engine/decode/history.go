@@ -16,7 +16,7 @@ const (
 	maxAbortDelay = int64(5 * time.Second)
 )
 
-// getMaxMessageDuration returns how long a sender may be blocked within a binary message.
+// getMaxMessageDuration returns how long a sender may be blocked within a binary message or an HTTP header.
 func (d *Decoder) getMaxMessageDuration() int64 { return max(d.MaxReplyDelay, maxLookback) }
 
 // getMaxCallAge returns how long before a close or an HTTP response the calls that it ends are searched.

@@ -296,9 +296,14 @@ func (c *connectionDecoder) alignHoles(holes []Hole, direction Direction) []Hole
 		}
 		if last := len(aligned) - 1; last >= 0 && aligned[last].End == hole.Start && hole.End != hole.Start {
 			aligned[last].End, aligned[last].Span.End = hole.End, hole.Span.End
-		} else if hole.GetLength() > 1 { // one sequence number alone is a FIN
+		} else if hole.GetLength() > 1 || hole.GetLength() == 1 && c.hasPayloadFrom(direction, hole.End) {
 			aligned = append(aligned, hole)
 		}
 	}
 	return aligned
+}
+
+// hasPayloadFrom reports whether the current tile has bytes of direction from sequence on, so that no FIN precedes them.
+func (h *history) hasPayloadFrom(direction Direction, sequence uint32) bool {
+	return slices.ContainsFunc(h.getSegments(0, direction), func(s Segment) bool { return s.Length > 0 && Subtract(s.Sequence, sequence) >= 0 })
 }

@@ -3,20 +3,17 @@ package decode
 import (
 	"fmt"
 	"math"
-	"time"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
+	"kilntrace/internal/packets/packet"
 )
 
 // UnpairedCallID is the CallID of an HTTP response whose request was not captured. Any other HTTP message
 // has the client's port and the sequence number of the request.
 const UnpairedCallID = math.MaxUint64
-
-// maxHeadDuration is how long a sender may take for the start line and the header of a message.
-const maxHeadDuration = int64(16 * time.Second)
 
 // httpCodec decodes HTTP/1.0 and HTTP/1.1.
 type httpCodec struct{ *protocol.Protocol }
@@ -31,7 +28,8 @@ type httpConnection struct {
 	isServerClosing bool // in the current tile, and before the client
 	isOpened        bool // the streams start with the SYN in opening
 	opening         locatedSegment
-	oldestCallTime  int64 // of a request that the current tile may end
+	oldestCallTime  int64       // of a request that the current tile may end
+	survey          *turnSurvey // of the final window, or nil until it is needed
 }
 
 func (h httpCodec) decodeConnection(decoder *connectionDecoder) {
@@ -69,17 +67,44 @@ func (c *httpConnection) findRoles() {
 	if ports.Contains(remote) && (!ports.Contains(local) || remote < local) {
 		c.toServer = Outbound
 	}
+	// The kernel may have given the client a port of the protocol, even one that a component of its host lists.
+	if ports.Contains(local) && ports.Contains(remote) {
+		if c.site == nil || c.hasListener(Inbound) == c.hasListener(Outbound) {
+			c.findRolesInPackets()
+		} else if !c.hasListener(c.toServer) {
+			c.toServer = c.toServer.Reverse()
+		}
+	}
 	if c.site == nil {
 		return
-	}
-	// The kernel may have given the client a port of the protocol.
-	if ports.Contains(local) && ports.Contains(remote) && !c.hasListener(c.toServer) && c.hasListener(c.toServer.Reverse()) {
-		c.toServer = c.toServer.Reverse()
 	}
 	clientHost, serverHost := c.getHosts(c.toServer)
 	c.callee = c.site.FindListener(serverHost, c.flows[c.toServer].Destination.Port())
 	if c.callee != deployment.UnknownComponent {
 		c.caller = c.site.FindSoleCaller(clientHost, c.callee)
+	}
+}
+
+// findRolesInPackets sets c.toServer by the first SYN or start line of the latest tile that has one.
+func (c *httpConnection) findRolesInPackets() {
+	c.isSearching = true
+	defer func() { c.isSearching = false }()
+	for offset := 0; offset >= -c.getHistoryTileCount() && !c.lacksWholeTile(offset); offset-- {
+		connection := c.getConnection(offset)
+		for direction, segment := range connection.iterateSegments() {
+			switch payload := connection.GetPayload(segment); {
+			case segment.isOpening() || new(httpMessage).parseStartLine(payload, true) > 0:
+				c.toServer = direction
+			case segment.Flags&packet.SYN != 0 || new(httpMessage).parseStartLine(payload, false) > 0:
+				c.toServer = direction.Reverse()
+			default:
+				continue
+			}
+			if offset < 0 && !c.isAlone {
+				c.addContextFlow()
+			}
+			return
+		}
 	}
 }
 
@@ -152,7 +177,11 @@ func (c *httpConnection) addResponses(window httpWindow) {
 			request = nil
 		}
 		if i+1 < len(c.responses) || request == nil || !c.addCutResponse(when, window) {
-			c.addMessage(response, request, c.protocol.MatchStatus(response.status), nil, when)
+			described, count := c.protocol.MatchStatus(response.status), len(c.events)
+			c.addMessage(response, request, described, nil, when)
+			if request != nil && len(c.events) > count {
+				c.events[count].IsCallAmbiguous = c.mayBeShifted(i, described)
+			}
 		} else {
 			c.addContextFlow()
 		}
@@ -248,6 +277,12 @@ func (c *httpConnection) addMessage(message, request *httpMessage, described *pr
 	if event.Origin == wire.Lost {
 		return
 	}
+	event.Type, event.Fields = described.Type, c.readValues(message, described, texts)
+	event.Failure = c.types[described.Type].IsFailure(event.Fields)
+}
+
+// readValues returns the fields of message, which matches described. texts are those of its start line.
+func (c *httpConnection) readValues(message *httpMessage, described *protocol.Message, texts []protocol.FieldText) []wire.Value {
 	values := c.allocateValues(len(c.types[described.Type].Fields))
 	for _, text := range texts {
 		values[text.Index] = wire.NewTextValue(text.Text)
@@ -259,6 +294,5 @@ func (c *httpConnection) addMessage(message, request *httpMessage, described *pr
 			}
 		}
 	}
-	event.Type, event.Fields = described.Type, values
-	event.Failure = c.types[described.Type].IsFailure(values)
+	return values
 }

@@ -22,6 +22,8 @@ const (
 	// minReceiveBufferSize is the number of bytes of a response from which a full receive window can explain that silence.
 	// It is half of the usual initial window.
 	minReceiveBufferSize = 32 << 10
+	// maxFirstProbeDelay is how soon Linux and Windows probe a full receive window.
+	maxFirstProbeDelay = int64(time.Second)
 )
 
 // addAborts adds a connection failure for each request that is open when the server closes the connection.
@@ -243,6 +245,16 @@ func (c *httpConnection) isAbandoned(response *httpMessage, last int) bool {
 	}
 	receivedSize := s.pieces[index].end - response.start
 	// A close with unread bytes sends an RST. A caller that waits for the server has read all of them, and sends a FIN.
-	isBlockedByCaller := callerEnd.Flags&packet.RST != 0 && receivedSize >= minReceiveBufferSize
+	isBlockedByCaller := callerEnd.Flags&packet.RST != 0 && receivedSize >= minReceiveBufferSize &&
+		!c.hasNothingToSend(s.pieces[index].segment, callerEnd)
 	return receivedSize > 0 && !isBlockedByCaller && callerEnd.Time-s.pieces[index].segment.Time >= minStallDuration
+}
+
+// hasNothingToSend reports whether the server's send buffer was empty from its segment final until callerEnd. A sender that a
+// full window blocks probes it. BSD does so only after 5 s, but sets PSH only on the last byte of its buffer.
+func (c *httpConnection) hasNothingToSend(final *Segment, callerEnd locatedSegment) bool {
+	_, hasProbed := c.findSegment(c.toServer.Reverse(), 0, callerEnd.offset, func(s *Segment) bool {
+		return final.Time < s.Time && s.Time < callerEnd.Time
+	})
+	return final.Flags&packet.PSH != 0 && !hasProbed && callerEnd.Time-final.Time >= maxFirstProbeDelay
 }

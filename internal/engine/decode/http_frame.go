@@ -254,7 +254,24 @@ func (m *httpMessage) exceedsStream(s *stream) bool {
 	}
 	// Its end may be among bytes that the tap lacks, or follow a malformed line.
 	rest := s.getBytes(m.end)
-	return m.end+len(rest) >= end && !bytes.ContainsRune(rest, '\n')
+	if m.end+len(rest) >= end {
+		return !bytes.ContainsRune(rest, '\n')
+	}
+	// The tap lacks a chunk size. Chunks end with an empty line, and no later message starts before the next request.
+	return m.isChunked && !s.mayEndWithEmptyLine() && s.getSegment(end-1).Acknowledgement == s.getSegment(m.start).Acknowledgement
+}
+
+// mayEndWithEmptyLine reports whether the captured ones of the last bytes of s allow that it ends with an empty line.
+func (s *stream) mayEndWithEmptyLine() bool {
+	end := s.pieces[len(s.pieces)-1].end
+	return slices.ContainsFunc([]string{"\n\r\n", "\n\n"}, func(suffix string) bool {
+		for index := range len(suffix) {
+			if data := s.getBytes(end - len(suffix) + index); len(data) > 0 && data[0] != suffix[index] {
+				return false
+			}
+		}
+		return true
+	})
 }
 
 // skipChunks extends m over its chunks and trailer, and reports whether it reached their end.
@@ -327,7 +344,7 @@ func findStatusLine(line []byte) int {
 }
 
 // findRequestStart returns the first position at which a request can start, given m, whose start no earlier message
-// proves. Its line may begin with the end of a body whose header the tap lacks.
+// proves. Its line may begin with the end of a body whose header the tap lacks, or lack the start of its method.
 func (m *httpMessage) findRequestStart(s *stream) int {
 	line, _ := cutLine(s.getBytes(m.start))
 	isStandard, hasWhitespace := slices.Contains(standardMethods, string(m.method)), bytes.ContainsAny(m.target, lineWhitespace)
@@ -340,6 +357,9 @@ func (m *httpMessage) findRequestStart(s *stream) int {
 			(hasWhitespace || s.pieces[index].start == start && s.followsOtherDirection(index)) {
 			return start
 		}
+	}
+	if !isStandard && slices.ContainsFunc(standardMethods, func(method string) bool { return strings.HasSuffix(method, string(m.method)) }) {
+		return m.start + len(m.method)
 	}
 	return m.start
 }

@@ -171,11 +171,14 @@ type turnSurvey struct {
 	// that keeps several requests open alternates too.
 	hasQuietState bool
 	isPipelined   bool // some request was sent while another was open
+	// hasIdleTurn says that the pause before some turn was promptFactor times longer than any earlier response took, as
+	// between two batches of a pipeline that drains.
+	hasIdleTurn bool
 }
 
 func (c *httpConnection) surveyTurns() (survey turnSurvey) {
 	var previous *httpMessage // the latest final response
-	var previousPause int64
+	var previousPause, longestDelay int64
 	promptCount := 0
 	for i := range c.responses {
 		response, request := &c.responses[i], c.slots[c.slotOfResponse[i]].request
@@ -192,6 +195,8 @@ func (c *httpConnection) surveyTurns() (survey turnSurvey) {
 		if sent.Time >= c.span.Start {
 			break
 		}
+		delay := c.responseStream.getSegment(response.start).Time - sent.Time
+		longestDelay = max(longestDelay, delay)
 		acknowledged := c.requestStream.getAcknowledged(request.start, c.responseStream)
 		survey.isPipelined = survey.isPipelined || acknowledged <= earlier.start
 		if !earlier.hasEnd || acknowledged != earlier.end ||
@@ -202,7 +207,7 @@ func (c *httpConnection) surveyTurns() (survey turnSurvey) {
 		survey.count++
 		survey.hasTurn = true
 		pause := sent.Time - c.responseStream.getSegment(earlier.start).Time
-		delay := c.responseStream.getSegment(response.start).Time - sent.Time
+		survey.hasIdleTurn = survey.hasIdleTurn || pause > promptFactor*longestDelay && survey.isPipelined
 		if promptCount++; promptFactor*delay >= min(pause, max(pause-previousPause, previousPause-pause)) {
 			promptCount = 0
 		}
@@ -245,6 +250,12 @@ func (c *httpConnection) getLookaheadLimit(direction Direction, last int) int {
 			unframed = message.start
 		}
 	}
+	// After bytes that no message accounts for, one can start where its sender has received something new.
+	for index := len(s.pieces) - 1; index > 0 && s.pieces[index].start > unframed; index-- {
+		if p := &s.pieces[index]; c.span.Contains(p.segment.Time) && p.segment.Acknowledgement != s.pieces[index-1].segment.Acknowledgement {
+			unframed = p.start
+		}
+	}
 	if unframed >= final.end || !c.span.Contains(s.getSegment(unframed).Time) || c.isTunnel {
 		return limit
 	}
@@ -256,7 +267,7 @@ func (c *httpConnection) getLookaheadLimit(direction Direction, last int) int {
 	if closing, isClosed := c.findClose(direction, 0, last); isClosed && closing.follows(s.getSequence(unframed+len(head))) {
 		return limit
 	} else if isStartLine {
-		return timeline.CountTiles(maxHeadDuration)
+		return timeline.CountTiles(c.getMaxMessageDuration())
 	}
 	return timeline.CountTiles(maxLookahead)
 }

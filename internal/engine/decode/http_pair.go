@@ -8,8 +8,9 @@ import (
 
 // requestSlot is a request, or a range of the stream that holds an unknown number of requests.
 type requestSlot struct {
-	start   int
-	request *httpMessage // nil for a range
+	start      int
+	request    *httpMessage // nil for a range
+	mayBeEmpty bool         // the range may hold only the rest of the request before it
 }
 
 // httpExchanges is a reassembled part of an HTTP connection.
@@ -123,10 +124,11 @@ func (x *httpExchanges) listSlots() {
 	x.slots = append(x.slots[:0], requestSlot{start: math.MinInt})
 	for i := range x.requests {
 		request := &x.requests[i]
-		x.slots = append(x.slots, requestSlot{request.start, request})
-		// A FIN or an empty line after a request is too short to be another one.
-		if next := request.end + len("\r\n"); request.hasEnd && (i+1 == len(x.requests) || x.requests[i+1].start > next) {
-			x.slots = append(x.slots, requestSlot{start: next})
+		x.slots = append(x.slots, requestSlot{start: request.start, request: request})
+		// A FIN or an empty line after a request is too short to be another one. The bytes that hold the unknown end of a
+		// request can hold others too.
+		if next := request.end + len("\r\n"); i+1 == len(x.requests) || x.requests[i+1].start > next {
+			x.slots = append(x.slots, requestSlot{start: next, mayBeEmpty: !request.hasEnd})
 		}
 	}
 }
@@ -179,7 +181,9 @@ func (p *forwardPairer) pairResponse(earlier []httpMessage, response *httpMessag
 	p.limit = min(p.limit, p.acknowledging)
 	slot = min(maxSlot, p.limit)
 	if !response.isInterim() {
-		p.limit = slot + 1
+		if p.limit = slot + 1; p.limit < len(p.slots) && p.slots[p.limit].mayBeEmpty {
+			p.limit++
+		}
 	}
 	return slot
 }

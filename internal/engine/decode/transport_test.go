@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
@@ -163,11 +162,7 @@ func TestSegmentationRetransmissionAndTapLossChangeNoCapturedMessage(t *testing.
 			}
 		}
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
-			if c.port == httpPort && c.lossRate > 0 {
-				testutil.ExpectFailure(t, "partial-head", checkSeeds)
-			} else {
-				checkSeeds(t)
-			}
+			checkSeeds(t)
 		})
 	}
 }

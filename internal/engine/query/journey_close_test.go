@@ -113,3 +113,15 @@ func TestBinaryCallThatItsCalleeCutsIsAborted(t *testing.T) {
 	inner.SendControl(51*second, Server, packet.RST|packet.ACK)
 	checkAnswer(t, explainWithDeltas(t, site, 50*second, 51*second, failures), "complete; GetTrain aborted")
 }
+
+func TestRequestWhoseFirstByteEveryTapMissedIsAGap(t *testing.T) {
+	site, outer, inner := newJourneySite(t, HTTP, 2*millisecond)
+	AddJourneys(outer, inner, listJourneys(3, 10*millisecond, 2*millisecond)...)
+	const at, requestSize = 50100 * millisecond, len("GET /trains/7 HTTP/1.1\r\nHost: site\r\n\r\n")
+	outer.Send(at-GatewayDelay, Client, Message{Type: "PlanJourney", Train: 7}, BothTaps)
+	inner.SendPart(at, Client, Message{Type: "GetTrain", Train: 7}, 0, 1, NoTap)
+	inner.SendPart(at+2*Transit, Client, Message{Type: "GetTrain", Train: 7}, 1, requestSize, BothTaps)
+	inner.Send(at+2*millisecond, Server, Message{Type: "Ok"}, BothTaps)
+	outer.Send(at+2*millisecond+GatewayDelay, Server, Message{Type: "Ok"}, BothTaps)
+	checkAnswer(t, site.Explain(50*second, 51*second, selectTrain(7)), "complete; PlanJourney 7 (Ok, ? (Ok))")
+}
