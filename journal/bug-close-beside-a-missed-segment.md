@@ -9,4 +9,4 @@
 
 **Cost.** A missed last segment of one byte passes for a FIN, unless the caller's own FIN is in the tile of the close.
 
-**Left.** If the missed segment holds a chunk size, the response is still a success. The first test shows that as an expected failure.
+If the missed segment holds a chunk size, the response is cut if the stream ends without an empty line and no later request had arrived. The first test has that case.

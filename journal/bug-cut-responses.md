@@ -17,4 +17,4 @@ Found by independent testers (models) of the engine, field inputs, the known iss
   packets; `TestHTTPBodiesDoNotDependOnTheTileGrid`; the field inputs. `field_test.go` now joins an outcome to its step with `!`, as the inputs write it.
 - **Cost.** A window with a response that ends with its connection is complete only at that close.
 - **Left.** A reply after `--max-activation` has no call (`TestResponseAfterTheLongestActivationHasItsCall`, expected to fail): until it comes, its packets
-  equal those of a callee that hangs, so no answer could be final. A stalled chunked body that the caller abandons is a success: a watch that its caller ends gives the same packets.
+  equal those of a callee that hangs, so no answer could be final.

@@ -16,6 +16,9 @@ Found by an independent tester (a model) of the engine, by one of field inputs, 
 - **Tests.** `grid_test.go` generates seeded connections, decodes each at four positions against the grid, and compares with what was sent. The field inputs are in `field_test.go`.
 - **Cost.** `BenchmarkHTTP` with 200 requests a connection takes 3.7 to 5.3 µs a message instead of 1.0 to 1.1 (two runs each, on a busy machine); for binary decoding the change was within the
   noise of those runs. Each binary tile reads the headers of its predecessor once more. An HTTP connection with regular traffic is reassembled from up to 128 exchanges for each tile.
+- **What the history does show.** Without a SYN or a quiet state, a response is ambiguous (confidence 0.8) if requests were pipelined and no long pause followed, or if it repeats a field of an earlier
+  request instead of its own (`http_ambiguity.go`, `TestOldPipelineThatShowsInItsHistoryHasNoCertainWrongPair`; the control is `TestOldConnectionThatDrainsHasNoAmbiguousPair`). A tile whose binary headers
+  all name components of other hosts is no anchor (`TestEmbeddedMessagesOfOtherComponentsStartNoFraming`), so a relay of such messages surveys up to 40 s for each tile.
 - **Left.** A bounded history cannot be exact; [protocols](../docs/protocols.md#limits) has the bounds. A pipeline of constant depth that is older than the history gives the same packets,
   within it, as a connection without pipelining. So do HTTP in an older tunnel, and a binary message that is written over three tiles in small segments of whole embedded messages.
   `grid_test.go` has all three as tests that are expected to fail.

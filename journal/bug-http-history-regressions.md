@@ -15,6 +15,6 @@
 
 **Cost.** Not measured. The segments of a body without chunks are scanned once more.
 
-**Left.** Segments do not keep their window, so a caller that resets a truly stalled body of over 32 KiB (`SO_LINGER` of 0) has a success, as in 170a731 (`TestResetOfALargeStalledBodyWithAnOpenWindowIsNoSuccess`, an expected failure). The limit was 8 KiB
+**Left.** Segments do not keep their window, so a caller that resets a truly stalled body of over 32 KiB (`SO_LINGER` of 0) is recognized only after 1 s, by a final PSH and the lack of a window probe. An earlier reset is a success, as in 170a731 (`TestResetOfALargeStalledBodyWithAnOpenWindowIsNoSuccess`, an expected failure). The limit was 8 KiB
 at first, which a tester showed to be wrong for 20 kB; the true fix is to keep the window. A response with an
 excessive `Content-Length` still covers the later ones; a client that follows the standard reads it in the same way.

@@ -13,16 +13,22 @@
 pauses exactly before an embedded status line, at the next request, can end there.
 
 **The property test.** `grid_test.go` takes its truth from what it sent, but had no coalescing, retransmission or loss of single segments. `transport_test.go` adds those for
-`binary` and `http1`; RaSTA has no such test. It is expected to fail for HTTP with loss (`partial-head`): a response can pair with the wrong request, or be absent.
+`binary` and `http1`; RaSTA has no such test. For HTTP with loss (`partial-head`) it showed three bugs, and now passes, once also with 2,500 seeds.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| After a request with a partial head, all later responses were shifted. | The bytes after it could hold no other request. | They are a range that may hold any number, or none. |
+| After unframed bytes, a start line in two tiles was absent. | Only the first unframed byte could start a head. | So can the latest segment that follows the other direction. |
+| `OST /7` was a call of an unknown type. | Any method was accepted. | The end of a standard method starts no request. One sequence number before payload is a hole, and no FIN (`TestRequestWhoseFirstByteEveryTapMissedIsAGap`). |
 
 ## Trials on generated captures
 
 | Input | Result |
 |---|---|
 | A request split after its first byte, of which one tap misses a part | Observed, with a gap. If each tap misses another part, or both miss the second, it is a gap. |
-| Both taps miss the first byte | A call of type `unknown` without a gap, as in 170a731 (`partial-head`). Rejecting the rest of a standard method removed the call and gave no gap, so that was undone. A hole of one byte passes for a FIN. |
+| Both taps miss the first byte | A gap. |
 | A binary failure reply without its end | Selected by `--failures` if one tap has it. If neither had, it was not, since a lost message has no type (`lost-tail`). A message whose captured start shows a failure is now observed (`TestFailureWithoutItsOpaqueEndIsAFailure`). |
 | A lost SYN-ACK | Right with an ordinary client port. |
-| A client port that a component of the client's host lists | The exchange is absent, also with the SYN-ACK (`listed-client-port`, open, no fix tried). The SYN should decide the roles. |
-| A start line or a response header in two tiles | One reply, with pauses of 0.3 and 2 s. With 17 s the call is `unanswered` in a complete answer (6.4, open, no fix tried). |
+| A client port that a component of the client's host lists | The exchange was absent (`listed-client-port`). The SYN or the start lines now decide the roles (`TestClientMayUseAPortThatItsHostLists`). |
+| A start line or a response header in two tiles | One reply, with pauses of 0.3 and 2 s. With 17 s the call was `unanswered`; a header may now take `--max-activation`, as a binary message may (`TestResponseWithASlowHeaderIsAReply`). |
 | ICMP time exceeded for a SYN | `connection_timeout`, as documented. |

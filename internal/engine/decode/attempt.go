@@ -73,7 +73,7 @@ func (c *connectionDecoder) addConnectionError(message wire.Message, direction D
 func (c *connectionDecoder) addConnectionFailure(
 	call wire.Message, callTime int64, direction Direction, outcome wire.ConnectionError, when arrival,
 ) {
-	when.first = max(when.first, callTime+1)
+	when.delayPast(callTime)
 	when.readable = when.first
 	if c.span.Contains(when.first) {
 		reply := wire.Message{ID: call.ID, CallID: call.CallID, Kind: wire.KindReply, From: call.To, To: call.From}

@@ -47,7 +47,8 @@ func (b *binaryCodec) abortCalls(c *connectionDecoder, direction Direction) {
 	calls = slices.DeleteFunc(removeAnswered(calls, replies), func(call streamMessage) bool {
 		// The reply may be among the bytes that the tap lacks.
 		start := Subtract(call.acknowledgement, replyStream.base)
-		return !closing.follows(replyStream.getSequence(start + len(replyStream.getBytes(start))))
+		end := replyStream.getSequence(start + len(replyStream.getBytes(start)))
+		return !closing.follows(end) && !c.findAcceptedClose(direction.Reverse(), closing).follows(end)
 	})
 	if len(calls) > 0 && len(replies) == 0 {
 		calls = removeAnswered(calls, b.listOtherReplies(c, direction.Reverse(), timeline.TileAt(calls[0].Time)))

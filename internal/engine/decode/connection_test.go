@@ -354,6 +354,7 @@ func TestHTTPFramingOfOrdinaryVariants(t *testing.T) {
 	const sized, chunked = "HTTP/1.1 200 OK\r\nContent-Length: 3\r\n\r\na", "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"
 	large := "HTTP/1.1 200 OK\r\nContent-Length: 99000\r\n\r\n" + strings.Repeat("a", 60000)
 	closeServer := func(s *session) { s.closeConnection(toClient) }
+	closeClient := func(s *session) { s.closeConnection(toServer) }
 	resetServer := func(s *session) { s.sendSegment(toClient, packet.RST, "") }
 	const one, two = "call:reply", "call:reply call:reply"
 	checkConnectionCases(t, httpPort, []connectionCase{
@@ -415,6 +416,10 @@ func TestHTTPFramingOfOrdinaryVariants(t *testing.T) {
 		{"pause within the status line", one, newSlowResponse(3*time.Second, closeServer, ok[:6], ok[6:])},
 		{"caller gives up on a stalled body", "call",
 			newSlowResponse(time.Second, func(s *session) { s.sendSegment(toServer, packet.RST|packet.ACK, "") }, sized)},
+		{"caller gives up on stalled chunks", "call", newSlowResponse(time.Second, closeClient, chunked, "1\r\na\r\n")},
+		{"caller ends a feed after a chunk", one, newSlowResponse(0, closeClient, chunked, "1\r\na\r\n")},
+		{"caller ends an idle feed", one, newSlowResponse(time.Second, closeClient,
+			strings.Replace(chunked, "OK", "OK\r\nContent-Type: application/x-ndjson", 1), "1\r\na\r\n")},
 		{"caller leaves a large body unread", one,
 			newSlowResponse(300*millisecond, func(s *session) { s.sendSegment(toServer, packet.RST|packet.ACK, "") }, large)},
 		{"caller resets a stalled body of 20 kB", "call",

@@ -264,6 +264,26 @@ func (h *history) findFirstClose(direction Direction, first, last int) (closing 
 	return closing, !isOtherClosed || !closing.Acknowledges(other.getControlEnd())
 }
 
+// findAcceptedClose returns closing, a segment of direction, or the RST that the host has accepted instead. If the network
+// has lost the bytes before an RST, the host repeats its acknowledgement (RFC 5961, section 3.2), and gets a second RST with
+// that number.
+func (h *history) findAcceptedClose(direction Direction, closing locatedSegment) locatedSegment {
+	if closing.Flags&packet.RST == 0 || direction != Inbound {
+		return closing
+	}
+	challenge, found := h.findSegment(Outbound, closing.offset, closing.offset+1, func(s *Segment) bool { return s.Time >= closing.Time })
+	if !found || challenge.Flags != packet.ACK || challenge.Acknowledges(closing.Sequence) {
+		return closing
+	}
+	second, found := h.findSegment(Inbound, challenge.offset, closing.offset+1, func(s *Segment) bool {
+		return s.Time >= challenge.Time && s.Flags&packet.RST != 0 && s.Sequence == challenge.Acknowledgement
+	})
+	if !found {
+		return closing
+	}
+	return second
+}
+
 // acknowledgesFIN reports whether segment, which is of direction, acknowledges one sequence number more than the payloads
 // of the other direction from the tile at offset first on. That shows a FIN even if the tap has missed it.
 func (h *history) acknowledgesFIN(direction Direction, segment locatedSegment, first int) bool {

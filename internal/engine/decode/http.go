@@ -195,8 +195,7 @@ func (c *httpConnection) describeResponse(index int) (when arrival, isCurrent bo
 	when, _ = c.describeHead(c.responseStream, &c.responses[index])
 	if c.responses[index].isEarly {
 		sent, _ := c.describeHead(c.requestStream, c.slots[c.slotOfResponse[index]].request)
-		when.first = max(when.first, sent.first+1)
-		when.readable = max(when.readable, when.first)
+		when.delayPast(sent.first)
 	}
 	return when, c.span.Contains(when.first)
 }

@@ -44,7 +44,8 @@ func (c *httpConnection) addAborts(window httpWindow) {
 		if rest := c.responseStream.getBytes(accounted); !bytes.ContainsRune(rest, '\n') { // a part of a status line
 			accounted += len(rest)
 		}
-		if closing.follows(c.responseStream.getSequence(accounted)) && !c.isOutdated(&open[i]) {
+		end := c.responseStream.getSequence(accounted)
+		if (closing.follows(end) || c.findAcceptedClose(c.toServer.Reverse(), closing).follows(end)) && !c.isOutdated(&open[i]) {
 			c.abortRequest(&open[i], closing.getArrival())
 		}
 	}
@@ -138,6 +139,14 @@ func (m *httpMessage) isEventStream() bool {
 	return bytes.EqualFold(bytes.TrimSpace(mediaType), []byte("text/event-stream"))
 }
 
+// isEndless reports whether the media type of m is that of a feed, which its caller ends when it needs no more of it.
+func (m *httpMessage) isEndless() bool {
+	mediaType, _ := m.findHeader("Content-Type")
+	return slices.ContainsFunc([]string{"event-stream", "ndjson", "json-seq", "stream=watch", "x-mixed-replace"}, func(word string) bool {
+		return bytes.Contains(bytes.ToLower(mediaType), []byte(word))
+	})
+}
+
 // mayEndWith reports whether segment, of connection, can hold the last byte of m, whose stream starts at base.
 func (m *httpMessage) mayEndWith(connection *Connection, segment *Segment, base uint32) bool {
 	const lastChunk = "0\r\n\r\n"
@@ -228,11 +237,11 @@ func (c *httpConnection) findResetBeforeDelivery(response *httpMessage) (reset l
 }
 
 // isAbandoned reports whether the caller has closed the connection, up to the tile at offset last, after the server had
-// stalled within the header of response or within a body of a stated length.
+// stalled within the header of response or within a body that has an end.
 func (c *httpConnection) isAbandoned(response *httpMessage, last int) bool {
 	s := c.responseStream
 	final := &s.pieces[len(s.pieces)-1]
-	if !response.exceedsStream(s) || response.isChunked {
+	if !response.exceedsStream(s) || response.isChunked && response.isEndless() {
 		return false
 	}
 	callerEnd, found := c.findCallerEnd(response, last)

@@ -1,6 +1,7 @@
 package decode
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"sort"
@@ -83,6 +84,14 @@ type arrival struct {
 	first, readable int64
 	peerTime        int64
 	provenance
+}
+
+// delayPast moves a to just after callTime, unless it is later.
+func (a *arrival) delayPast(callTime int64) {
+	if a.first <= callTime {
+		a.peerTime = cmp.Or(a.peerTime, a.first)
+		a.first, a.readable = callTime+1, max(a.readable, callTime+1)
+	}
 }
 
 type provenance struct {

@@ -104,7 +104,7 @@ func (p *peerTap) isControlDelivered(sent absentSegment, localTime int64) bool {
 		local := p.readLocalConnections(sent.connection.Flow.Reverse(), timeline.TileAt(localTime))
 		return !slices.ContainsFunc(local[:], func(c *decode.Connection) bool {
 			return countSegmentsBefore(c.Segments[decode.Outbound], localTime+burstRadius) < len(c.Segments[decode.Outbound])
-		})
+		}) && !p.isRetransmitting(sent.connection.Flow.Reverse(), localTime)
 	}
 	end := sent.GetEnd()
 	if sent.Flags&packet.FIN != 0 {
@@ -115,6 +115,31 @@ func (p *peerTap) isControlDelivered(sent absentSegment, localTime int64) bool {
 		End:   sent.Time + maxAcknowledgementDelay,
 	})
 	return slices.ContainsFunc(answers, func(answer decode.Segment) bool { return answer.Acknowledges(end) })
+}
+
+// isRetransmitting reports whether the host's latest payload on flow, just before localTime, repeats the one before it. The
+// network is then losing what the peer sends, and the next retransmission may come only after seconds.
+func (r *reader) isRetransmitting(flow wire.Flow, localTime int64) bool {
+	scan, last := connectionScan{reader: r, flow: flow}, timeline.TileAt(localTime+burstRadius)
+	var latest *decode.Segment
+	for tile := last; tile >= last-1 || latest != nil && tile >= last-maxBackoffTiles; tile-- {
+		if !scan.mayHoldConnection(tile) {
+			continue
+		}
+		sent := r.readPackets(tile).FindConnection(flow).Segments[decode.Outbound]
+		for index := countSegmentsBefore(sent, localTime+burstRadius) - 1; index >= 0; index-- {
+			switch segment := &sent[index]; {
+			case latest == nil && segment.Length > 0:
+				latest = segment
+			case latest == nil || latest.Time-segment.Time > burstRadius: // a nearer one may be a mirror's copy
+				return latest != nil && latest.Sequence-segment.Sequence < segment.Length
+			}
+		}
+		if r.isUncovered(tile) {
+			break
+		}
+	}
+	return false
 }
 
 // findOutcome reports whether the sender's connection shows that sent was acknowledged or retransmitted,

@@ -223,7 +223,8 @@ func setEventFlags(event *wire.Event, flags int) {
 
 // codeEvent codes everything but Call.
 func (d *deltaCoder) codeEvent(c *codec.Coder, event, previous *wire.Event) {
-	flags := getEventFlags(event)
+	const hasCaptureTime = 1 << 13
+	flags := getEventFlags(event) | convertBool(event.Origin == wire.Captured && event.PeerTime != 0)*hasCaptureTime
 	codec.CodeInteger(c, &flags)
 	if d.isDecoding {
 		setEventFlags(event, flags)
@@ -234,7 +235,7 @@ func (d *deltaCoder) codeEvent(c *codec.Coder, event, previous *wire.Event) {
 	codec.CodeDifference(c, &event.Time, previous.Time)
 	codec.CodeDifference(c, &event.EffectiveTime, event.Time)
 	codec.CodeInteger(c, &event.Uncertainty)
-	if event.Origin != wire.Captured {
+	if event.Origin != wire.Captured || flags&hasCaptureTime != 0 {
 		codec.CodeDifference(c, &event.PeerTime, int64(convertBool(event.Origin == wire.Recovered))*event.Time)
 	}
 	codec.CodeInteger(c, &event.CallID)

@@ -25,12 +25,15 @@ const (
 // VisitTransmissions calls visit with the times at which the tap of host can hold the TCP or RaSTA message id, if that was
 // retransmitted, until it returns true. The other end of the message has the time instant at the other host. outbound is
 // its direction at host. missing is the unreadable coverage that may hold further transmissions. isAcknowledged says that the
-// sender of an inbound message has received its acknowledgement.
+// sender of an inbound message has received its acknowledgement, or that the host's tap holds the SYN of a connection attempt.
 func (o *Observer) VisitTransmissions(store Store, host deployment.HostIndex, id wire.ID, outbound bool, instant int64,
 	visit func(time int64) (isFound bool)) (isAcknowledged bool, missing []timeline.Missing, err error) {
 	r := o.newReader(store, host)
 	isRaSTA := id.Flow.Transport == wire.RedundantUDP
-	if outbound && isRaSTA {
+	if id.Ordinal&wire.ConnectionErrorOrdinal != 0 {
+		isAcknowledged = !outbound && r.hasReceivedSYN(id, instant)
+		r.visitResets(id, outbound, instant, visit)
+	} else if outbound && isRaSTA {
 		r.visitOriginalPDUs(id, instant, visit)
 	} else if outbound {
 		r.visitEarlierTransmissions(id, instant, visit)
@@ -44,6 +47,48 @@ func (o *Observer) VisitTransmissions(store Store, host deployment.HostIndex, id
 		}
 	}
 	return isAcknowledged, selectUnreadable(r.missing), r.err
+}
+
+// hasReceivedSYN reports whether the host's tap holds the SYN of the connection attempt id near instant. If the host has
+// answered it, and the network has lost that answer, the attempt has failed only at the caller's tap.
+func (r *reader) hasReceivedSYN(id wire.ID, instant int64) bool {
+	near := newRangeAround(instant, wire.MaxCopyDistance)
+	id.Sequence++ // that of the first byte
+	for tile := timeline.TileAt(near.Start); tile <= timeline.TileAt(near.End-1) && r.err == nil; tile++ {
+		received := r.readPackets(tile).FindConnection(id.Flow.Reverse()).Segments[decode.Inbound]
+		if slices.ContainsFunc(received, func(segment decode.Segment) bool { return opensFor(segment, id) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// visitResets visits the FINs and RSTs of the flow of id in the host's own tap. If the network loses the first, the callee
+// repeats its FIN, or resets each retransmission of the caller. It goes backward from instant at the callee, and forward at
+// the caller, as long as that retransmits.
+func (r *reader) visitResets(id wire.ID, outbound bool, instant int64, visit func(int64) bool) {
+	scan := connectionScan{reader: r, flow: getOutboundFlow(id.Flow, outbound)}
+	first, limit := timeline.TileAt(instant), timeline.Tile(timeline.CountTiles(r.model.Parameters.MaxActivation))
+	isFound := func(segment decode.Segment) bool { return isClosing(segment) && visit(segment.Time) }
+	for tile := first; outbound && tile >= first-limit && r.err == nil; tile-- {
+		if scan.mayHoldConnection(tile) {
+			sent := r.readPackets(tile).FindConnection(scan.flow).Segments[decode.Outbound]
+			if slices.ContainsFunc(sent, isFound) || slices.ContainsFunc(sent, isOpening) || r.isUncovered(tile) {
+				return
+			}
+		}
+	}
+	deadline := instant + maxFirstTimeout
+	for tile := first; !outbound && tile <= min(timeline.TileAt(deadline), first+limit) && r.err == nil; tile++ {
+		connection := r.readPackets(tile).FindConnection(scan.flow)
+		if received := connection.Segments[decode.Inbound]; slices.ContainsFunc(received, isFound) ||
+			slices.ContainsFunc(received, isClosing) || r.isUncovered(tile) {
+			return
+		}
+		for _, segment := range connection.Segments[decode.Outbound] {
+			deadline = max(deadline, segment.Time+maxFirstTimeout+2*(segment.Time-instant))
+		}
+	}
 }
 
 // listTransmissions returns the times of the outbound segments of connection that hold the first byte of id, and of the

@@ -125,3 +125,47 @@ func TestRequestWhoseFirstByteEveryTapMissedIsAGap(t *testing.T) {
 	outer.Send(at+2*millisecond+GatewayDelay, Server, Message{Type: "Ok"}, BothTaps)
 	checkAnswer(t, site.Explain(50*second, 51*second, selectTrain(7)), "complete; PlanJourney 7 (Ok, ? (Ok))")
 }
+
+// newFailingJourney returns a site in which gateway receives a call at 50.02 s, and fails it at failureTime.
+func newFailingJourney(t *testing.T, codec Codec, failureTime time.Duration) (site *Site, inner *Connection) {
+	site, outer, inner := newJourneySite(t, codec, 2*millisecond)
+	outer.Send(50020*millisecond, Client, Message{Type: "PlanJourney", CallID: 1, Train: 1}, BothTaps)
+	outer.Send(failureTime, Server, Message{Type: "ServerError", CallID: 1}, BothTaps)
+	return site, inner
+}
+
+func TestResetThatArrivesAfterAnOutageIsOneAbort(t *testing.T) {
+	runWithCodecs(t, streamCodecs, func(t *testing.T, codec Codec) {
+		site, inner := newFailingJourney(t, codec, 51020*millisecond)
+		for index, delay := range []time.Duration{0, 200, 400, 850, 1700, 3400, 6800} {
+			at := (50020+delay)*millisecond + GatewayDelay
+			inner.Transmit(at, Client, Message{Type: "GetTrain", CallID: 1, Train: 1}, BothTaps)
+			inner.TransmitControl(at+2*millisecond, Server, packet.RST, map[bool]Taps{false: SenderTap, true: BothTaps}[index == 6])
+		}
+		checkAnswer(t, site.Explain(50*second, 60*second, trace.Query{}), "complete; PlanJourney 1 (GetTrain 1 timeout, ServerError)")
+	})
+}
+
+func TestResetAfterALostReplyAbortsTheCall(t *testing.T) {
+	runWithCodecs(t, streamCodecs, func(t *testing.T, codec Codec) {
+		site, inner := newFailingJourney(t, codec, 50023*millisecond)
+		inner.Send(50020*millisecond+GatewayDelay, Client, Message{Type: "GetTrain", CallID: 1, Train: 1}, BothTaps)
+		inner.ResetAfterLostReply(50022300*time.Microsecond, Message{Type: "Ok", CallID: 1})
+		checkAnswer(t, explainWithDeltas(t, site, 50*second, 60*second, trace.Query{}),
+			"complete; PlanJourney 1 (GetTrain 1 aborted (Ok not_delivered network_loss@app-1), ServerError)")
+	})
+}
+
+func TestEvidenceOfAResponseBeforeItsRequestIsItsPacket(t *testing.T) {
+	for _, responseTime := range []time.Duration{50020 * millisecond, 49900 * millisecond} {
+		site, inner := newFailingJourney(t, HTTP, 50021*millisecond)
+		inner.Send(responseTime, Server, Message{Type: "ServerError"}, BothTaps)
+		inner.Send(50020*millisecond+GatewayDelay, Client, Message{Type: "GetTrain", Train: 1}, BothTaps)
+		answer := explainWithDeltas(t, site, 49*second, 60*second, trace.Query{})
+		checkAnswer(t, answer, "complete; PlanJourney 1 (GetTrain 1 (ServerError), ServerError)")
+		if evidence := findStep(answer, "ServerError").Evidence; int64(evidence[0].CaptureTime) != StartTime+int64(responseTime) ||
+			int64(evidence[1].CaptureTime) != StartTime+int64(responseTime+Transit) {
+			t.Errorf("the evidence is %+v, expected the packet at %s", evidence, responseTime)
+		}
+	}
+}

@@ -120,7 +120,7 @@ func (s *Site) formatEvidence(n *node) []trace.Evidence {
 func findCaptureTime(own, opposite *end) (time int64, found bool) {
 	switch {
 	case own.isCaptured():
-		return own.Event.Time, true
+		return own.Event.GetCaptureTime(), true
 	case opposite != nil && opposite.Event.Origin == wire.Recovered:
 		return opposite.Event.PeerTime, true
 	}

@@ -87,13 +87,24 @@ func (c stepChecker) isCaptured(step *trace.Step, evidence trace.Evidence) (bool
 	if !found {
 		return false, nil
 	}
-	observation, err := c.observer.ReadObservation(c.store, host, timeline.TileAt(int64(evidence.CaptureTime)))
-	if err != nil {
-		return false, err
+	captureTime := int64(evidence.CaptureTime)
+	last := timeline.TileAt(captureTime)
+	if step.Kind == trace.KindReply { // one that preceded its call lies in the tile of that call
+		last = timeline.TileAt(captureTime + c.model.Parameters.MaxActivation)
 	}
-	return slices.ContainsFunc(observation.Events, func(event wire.Event) bool {
-		return event.Time == int64(evidence.CaptureTime) && event.Outbound == (evidence.Direction == "send") && c.matchesStep(&event, step)
-	}), nil
+	for tile := timeline.TileAt(captureTime); tile <= last; tile++ {
+		observation, err := c.observer.ReadObservation(c.store, host, tile)
+		if err != nil {
+			return false, err
+		}
+		if slices.ContainsFunc(observation.Events, func(event wire.Event) bool {
+			return (event.Time == captureTime || event.Origin == wire.Captured && event.GetCaptureTime() == captureTime) &&
+				event.Outbound == (evidence.Direction == "send") && c.matchesStep(&event, step)
+		}) {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 // matchesStep compares what the packet itself states. Inference supplies the components that it does not name.

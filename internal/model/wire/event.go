@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -43,9 +44,11 @@ type Event struct {
 	// when its last byte and every earlier byte of the flow had arrived.
 	EffectiveTime int64
 	Uncertainty   int64 // half-width of the range around EffectiveTime; 0 for Captured
-	PeerTime      int64 // for Recovered, the raw capture time at the peer's tap
-	Call          *Ref  // for a reply, its call (which may be Lost); nil if the call was not found
-	Origin        Origin
+	// PeerTime is, for Recovered, the raw capture time at the peer's tap. For Captured it is 0, or the capture time of a reply
+	// that preceded its call, and whose Time follows that call.
+	PeerTime int64
+	Call     *Ref // for a reply, its call (which may be Lost); nil if the call was not found
+	Origin   Origin
 	// DeliveryUnknown marks a Recovered inbound datagram with no other sign of tap loss around it: the
 	// network may have lost it instead.
 	DeliveryUnknown bool
@@ -54,6 +57,9 @@ type Event struct {
 	// IsDiscarded marks a TCP reply that arrived after its caller had closed the socket, so that it was reset and never read.
 	IsDiscarded bool
 }
+
+// GetCaptureTime returns when the host's tap captured the first packet of e, whose Origin is Captured.
+func (e *Event) GetCaptureTime() int64 { return cmp.Or(e.PeerTime, e.Time) }
 
 // EndsCallInFailure reports whether e is a reply that shows that the caller got none.
 func (e *Event) EndsCallInFailure() bool { return e.IsConnectionFailure() || e.IsDiscarded }

@@ -110,6 +110,30 @@ func (c *Connection) SendControl(at time.Duration, side Side, flags packet.Flags
 	}
 }
 
+// TransmitControl sends a TCP segment without a payload, which only taps hold, and does not advance the sequence number.
+func (c *Connection) TransmitControl(at time.Duration, side Side, flags packet.Flags, taps Taps) {
+	c.transmitSegment(at, side, flags, nil, taps)
+}
+
+// ResetAfterLostReply makes the network lose reply, but not the RST that follows it. The client repeats its acknowledgement,
+// and accepts the second RST.
+func (c *Connection) ResetAfterLostReply(at time.Duration, reply Message) {
+	c.Transmit(at, Server, reply, SenderTap)
+	size := uint32(len(c.encodeMessage(Server, reply)))
+	c.sequences[Server] += size
+	c.SendControl(at+Transit, Server, packet.RST|packet.ACK)
+	c.sequences[Server] -= size
+	c.SendControl(at+3*Transit, Client, packet.ACK)
+	c.SendControl(at+5*Transit, Server, packet.RST)
+}
+
+// LoseSYNACK adds a SYN to server, whose answer the network loses.
+func (s *Site) LoseSYNACK(at time.Duration, server Host) {
+	c := s.newConnection(server)
+	c.SendControl(at, Client, packet.SYN)
+	c.TransmitControl(at+2*Transit, Server, packet.SYN|packet.ACK, SenderTap)
+}
+
 // Transmit sends message without advancing the sequence number, so that the next message repeats it.
 func (c *Connection) Transmit(at time.Duration, side Side, message Message, taps Taps) {
 	c.transmitSegment(at, side, packet.PSH|packet.ACK, c.encodeMessage(side, message), taps)
