@@ -7,7 +7,9 @@ import (
 	"unsafe"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/decode"
 	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
 )
 
 // If two taps have no packet in common in one tile, their clocks may still differ by up to wire.MaxSkew. The offset then
@@ -77,6 +79,9 @@ func (r *reader) readTileClock(peer deployment.HostIndex, tile timeline.Tile, in
 			var missing []timeline.Missing
 			for _, exchange := range r.readExchanges(requests) {
 				missing = append(missing, selectUnreadable(exchange.Missing)...)
+				if index > 0 && !search.compareWithTile(exchange, removeSentSegments(own)).hasAnchors() {
+					continue
+				}
 				if compared := search.compareWithTile(exchange, own); compared.hasAnchors() {
 					r.missing = append(r.missing, missing...)
 					return &tileClock{compared.getClock()}
@@ -86,6 +91,18 @@ func (r *reader) readTileClock(peer deployment.HostIndex, tile timeline.Tile, in
 		}
 		return &tileClock{}
 	}).clockMap
+}
+
+// removeSentSegments returns packets without their outbound TCP segments. The network may have dropped those, and the peer's
+// copy of another transmission would then pass for a clock offset.
+func removeSentSegments(packets *decode.Packets) *decode.Packets {
+	connections := slices.Clone(packets.Connections)
+	for i := range connections {
+		if connections[i].Flow.Transport == wire.TCP {
+			connections[i].Segments[decode.Outbound] = nil
+		}
+	}
+	return decode.NewPackets(connections)
 }
 
 // iterateTrafficTiles yields the tiles from last back to first in which the host's tap has traffic with the peer.

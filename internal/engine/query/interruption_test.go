@@ -91,3 +91,29 @@ func TestUncapturedTimeHidesNoSignOfAFilter(t *testing.T) {
 		}
 	}
 }
+
+// From the callee's reply on, the network drops everything. The callee resets the connection, and the caller repeats its call.
+func TestRetransmissionsInAPartitionAreNoClockOffset(t *testing.T) {
+	runWithCodecs(t, streamCodecs, func(t *testing.T, codec Codec) {
+		for _, interval := range []time.Duration{100 * millisecond, 3 * second} {
+			for phase := 13 * millisecond; phase < 250*millisecond; phase += 50 * millisecond {
+				site, outer, inner := newJourneySite(t, codec, 2*millisecond)
+				AddJourneys(outer, inner, listJourneys(3, interval, 2*millisecond)...)
+				at, call := 50*second+3*interval+phase, Message{Type: "GetTrain", CallID: 99, Train: 99}
+				outer.Send(at-GatewayDelay, Client, Message{Type: "PlanJourney", CallID: 99, Train: 99}, BothTaps)
+				caller := *inner
+				site.Misses = func(host Host, time time.Duration) bool { return host == Gateway && time > at }
+				inner.Send(at, Client, call, BothTaps)
+				site.Misses = func(host Host, time time.Duration) bool { return host == Gateway || time != at+69*millisecond }
+				inner.Send(at+69*millisecond, Server, Message{Type: "Ok", CallID: 99}, SenderTap) // without its acknowledgement
+				inner.SendControl(at+69*millisecond, Server, packet.RST|packet.ACK)
+				site.Misses = nil
+				for _, delay := range []time.Duration{208, 420, 848, 1680, 3344, 6700} {
+					caller.Transmit(at+delay*millisecond, Client, call, SenderTap)
+				}
+				answer := site.Explain(at-second, at+second, selectTrain(99))
+				checkAnswer(t, answer, "complete; PlanJourney 99 unanswered (GetTrain 99 unanswered (Ok not_delivered network_loss@app-1))")
+			}
+		}
+	})
+}
