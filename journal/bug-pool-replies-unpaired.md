@@ -16,5 +16,6 @@
 The shortcut for wide ids (`findRecentCall`) also ignored a later use of the id. `TestPoolRepliesKeepTheirCallsWithRetriesAtALowRate` failed before, and
 `TestSparsePollsWithSeparateCountersKeepTheirReplies` guards separately numbered connections.
 
-**Left.** If a call, its reply on a sibling, its repetition and a reply on the first connection all lie in one tile with under four changes of connection, that reply takes the first call,
-and the repetition is `unanswered` (an expected failure in that test). The pairing within a tile reads no other tile. Equal fields alone cannot decide: separately numbered connections that poll have them too.
+**Within one tile.** If a call, its reply on a sibling, its repetition and a reply on the first connection all lay in one tile with too few calls to show a counter, that reply took the first call,
+and the repetition was `unanswered`. The pairing of a tile now leaves such a reply to the search that reads other tiles (`findSameTileCall`). The same test failed before at an interval of 100 ms;
+`TestInterleavedPollsWithSeparateCountersKeepTheirReplies` guards separately numbered connections.

@@ -54,7 +54,7 @@ func (t *callTable) returnToPool() { callTables.Put(t) }
 
 // pairEvents pairs each reply with the latest earlier call that has its key and no reply. It prefers a call on the
 // reply's own connection, and takes none on a sibling, since only other tiles can justify that, unless the own call is from an earlier
-// use of an id of a common counter and has had a reply on a sibling. It leaves out the messages
+// use of an id of a common counter and has had a reply on a sibling. If events do not show such a counter, that reply stays unpaired. It leaves out the messages
 // that only a hole shows, so it pairs the events of an observation as it pairs the decoded ones. The events must not
 // move afterwards. The caller must return the result to its pool.
 func (o *Observer) pairEvents(events []wire.Event) *callTable {
@@ -83,8 +83,11 @@ func (o *Observer) pairEvents(events []wire.Event) *callTable {
 				}
 				if call.ID.Flow == event.ID.Flow.Reverse() {
 					link = other
-					if sibling != nil && counters.isCommon(o, events, call) && t.isLastUnpairedBetween(events, key, *other-1, *sibling-1) {
-						link = sibling
+					if sibling != nil && t.isLastUnpairedBetween(events, key, *other-1, *sibling-1) {
+						link = nil
+						if counters.isCommon(o, events, call) {
+							link = sibling
+						}
 					}
 					break
 				}

@@ -87,7 +87,9 @@ type callSearch struct {
 func (s *callSearch) findCall(skipCount int) callLink {
 	isUnpaired := s.reply.CallID == decode.UnpairedCallID && s.findProtocol(s.reply.ID.Flow).Codec != protocol.Binary
 	s.upper = s.reply.Time
-	s.listOpenCalls(s.readMessages(s.tile)) // for s.sibling
+	if call := s.findSameTileCall(); call != nil {
+		return callLink{call: call.ShareRef()}
+	}
 	isCut, firstTile := false, s.tile
 	for distance := 1; !isUnpaired && distance <= timeline.CountTiles(s.model.Parameters.MaxActivation); distance++ {
 		tile := s.tile - timeline.Tile(distance)
@@ -146,6 +148,21 @@ func (s *callSearch) findCall(skipCount int) callLink {
 		s.fallback = timeline.Range{Start: s.reply.Time - burstRadius, End: s.reply.Time}
 	}
 	return callLink{lossSpan: s.fallback}
+}
+
+// findSameTileCall sets s.sibling from the reply's tile. It returns the call if pairEvents has left the choice between that
+// sibling and a call on the reply's own connection to other tiles, or else nil.
+func (s *callSearch) findSameTileCall() *wire.Event {
+	for _, call := range slices.Backward(s.listOpenCalls(s.readMessages(s.tile))) {
+		if call.Time >= s.reply.Time || call.ID.Flow != s.reply.ID.Flow.Reverse() || isDerived(s.reply.ID) {
+			continue
+		}
+		if s.sibling != nil && s.sibling.Time > call.Time && s.isSiblingOpen() {
+			return s.sibling
+		}
+		return call
+	}
+	return nil
 }
 
 func (s *callSearch) isSibling(callFlow wire.Flow) bool {

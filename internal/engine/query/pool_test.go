@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model/protocol"
 	. "kilntrace/internal/sim/journeytest"
@@ -70,12 +69,9 @@ func TestRepliesOnAnyConnectionOfAPoolKeepTheirCalls(t *testing.T) {
 }
 
 func TestPoolRepliesKeepTheirCallsWithRetriesAtALowRate(t *testing.T) {
-	for _, interval := range []time.Duration{210 * millisecond, 330 * millisecond, 1100 * millisecond} {
+	for _, interval := range []time.Duration{60 * millisecond, 80 * millisecond, 100 * millisecond, 130 * millisecond, 210 * millisecond, 330 * millisecond, 1100 * millisecond} {
 		checkPoolPairing(t, poolTraffic{start: 5 * second, interval: interval, retryPeriod: 13})
 	}
-	testutil.ExpectFailure(t, "pool-retry", func(t testing.TB) { // both exchanges can lie in one tile
-		checkPoolPairing(t, poolTraffic{start: 5 * second, interval: 100 * millisecond, retryPeriod: 13})
-	})
 }
 
 // Each connection polls one train with its own counter, and the calls overlap. The second connection always gets a failure.
@@ -143,4 +139,21 @@ func TestUndescribedRepliesToCallsWithOneIDAreNoHeartbeat(t *testing.T) {
 		inner.Send(at+2*millisecond, Server, Message{Type: "Undescribed", CallID: 7}, BothTaps)
 	}
 	checkAnswer(t, site.Explain(55*second, 56*second, failures), "partial not_understood")
+}
+
+// Three connections number their calls separately and in step. Within one tile the third gets its reply between the calls of the others.
+func TestInterleavedPollsWithSeparateCountersKeepTheirReplies(t *testing.T) {
+	site, expected := NewSite(t, BinaryTCP, 100*millisecond, 100*second), "complete"
+	pool := []*Connection{site.Connect(45*second, Timetable), site.Connect(45*second, Timetable), site.Connect(45*second, Timetable)}
+	for id := 5; id < 20; id++ {
+		at := time.Duration(45+id) * second
+		pool[2].Send(at-50*millisecond, Client, Message{Type: "GetTrain", CallID: id, Train: 1}, BothTaps)
+		pool[0].Send(at+10*millisecond, Client, Message{Type: "GetTrain", CallID: id, Train: 1}, BothTaps)
+		pool[2].Send(at+50*millisecond, Server, Message{Type: "Ok", CallID: id}, BothTaps)
+		pool[1].Send(at+70*millisecond, Client, Message{Type: "GetTrain", CallID: id, Train: 1}, BothTaps)
+		pool[0].Send(at+110*millisecond, Server, Message{Type: "ServerError", CallID: id}, BothTaps)
+		pool[1].Send(at+time.Duration(170+id%2*100)*millisecond, Server, Message{Type: "Ok", CallID: id}, BothTaps)
+		expected += "; GetTrain 1 (Ok); GetTrain 1 (ServerError); GetTrain 1 (Ok)"
+	}
+	checkAnswer(t, explainWithDeltas(t, site, 49*second, 66*second, trace.Query{}), expected)
 }
