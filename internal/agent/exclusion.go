@@ -2,12 +2,14 @@ package agent
 
 import (
 	"context"
+	"crypto/tls"
 	"log/slog"
 	"net"
 	"net/http/httptrace"
 	"net/netip"
 	"slices"
 	"sync"
+	"syscall"
 
 	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/packets/packet"
@@ -16,10 +18,25 @@ import (
 // maxUploadSockets bounds the latest connections that uploadExcluder remembers.
 const maxUploadSockets = 256
 
-// uploadSocket identifies a connection whose remote address the host may translate.
+// uploadSocket is a connection whose remote address the host may translate. It alone has its local port while it is open.
 type uploadSocket struct {
 	local      netip.AddrPort
 	remotePort uint16
+	connection syscall.RawConn
+	translated netip.Addr // the remote address in the capture, once a frame has shown it
+}
+
+func (s *uploadSocket) isOpen() bool { return s.connection.Control(func(uintptr) {}) == nil }
+
+// matchFrame reports whether a frame between local and remote belongs to s.
+func (s *uploadSocket) matchFrame(local, remote netip.AddrPort) bool {
+	if local != s.local || remote.Port() != s.remotePort {
+		return false
+	}
+	if s.translated != remote.Addr() && s.isOpen() {
+		s.translated = remote.Addr()
+	}
+	return s.translated == remote.Addr()
 }
 
 // uploadExcluder keeps the agent's uploads out of its capture, in which each would cause a larger one. The kernel's filter
@@ -31,7 +48,7 @@ type uploadExcluder struct {
 
 	mutex   sync.Mutex
 	filter  capture.Filter
-	sockets []uploadSocket
+	sockets []*uploadSocket
 }
 
 // traceConnections returns a context whose HTTP connections are excluded. Each endpoint is added before its first SYN,
@@ -55,15 +72,23 @@ func (e *uploadExcluder) addEndpoint(_, address string) {
 }
 
 func (e *uploadExcluder) addSocket(info httptrace.GotConnInfo) {
-	local, isLocalTCP := info.Conn.LocalAddr().(*net.TCPAddr)
-	remote, isRemoteTCP := info.Conn.RemoteAddr().(*net.TCPAddr)
-	if !isLocalTCP || !isRemoteTCP {
+	connection := info.Conn
+	if encrypted, isTLS := connection.(*tls.Conn); isTLS {
+		connection = encrypted.NetConn()
+	}
+	socket, isTCP := connection.(*net.TCPConn)
+	if !isTCP {
 		return
 	}
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return
+	}
+	local, remotePort := normalizeEndpoint(socket.LocalAddr().(*net.TCPAddr).AddrPort()), uint16(socket.RemoteAddr().(*net.TCPAddr).Port)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if socket := (uploadSocket{normalizeEndpoint(local.AddrPort()), uint16(remote.Port)}); !slices.Contains(e.sockets, socket) {
-		e.sockets = append(e.sockets[max(0, len(e.sockets)+1-maxUploadSockets):], socket)
+	if !slices.ContainsFunc(e.sockets, func(known *uploadSocket) bool { return known.local == local && known.isOpen() }) {
+		e.sockets = append(e.sockets[max(0, len(e.sockets)+1-maxUploadSockets):], &uploadSocket{local: local, remotePort: remotePort, connection: raw})
 	}
 }
 
@@ -92,5 +117,6 @@ func (e *uploadExcluder) isUpload(local, remote netip.AddrPort) bool {
 	if !slices.ContainsFunc(e.filter.Excluded, func(endpoint netip.AddrPort) bool { return endpoint.Port() == remote.Port() }) {
 		return false
 	}
-	return slices.Contains(e.filter.Excluded, remote) || slices.Contains(e.sockets, uploadSocket{local, remote.Port()})
+	return slices.Contains(e.filter.Excluded, remote) ||
+		slices.ContainsFunc(e.sockets, func(socket *uploadSocket) bool { return socket.matchFrame(local, remote) })
 }

@@ -14,9 +14,13 @@ const (
 	deadStreamTimeout = 1200 * time.Millisecond
 )
 
-// nodeDialer is for agents and collectors. Their requests have timeouts, and their many idle
+// nodeDialer is for collectors. Their requests have timeouts, and their many idle
 // connections should cost no packets.
 var nodeDialer = &net.Dialer{Timeout: dialTimeout}
+
+// uploadDialer is nodeDialer for agents. It binds its local port, which Linux then gives to no other connection, so that
+// the agent can identify its uploads in its own capture.
+var uploadDialer = &net.Dialer{Timeout: dialTimeout, LocalAddr: &net.TCPAddr{}}
 
 // userDialer is for long-running requests. A machine that loses power sends no reset,
 // so only TCP's probes distinguish it from a busy one.
