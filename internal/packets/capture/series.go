@@ -32,9 +32,10 @@ type series struct {
 // the causes of the holes to details.
 func computeCoverage(files []*fileIndex, details map[int64]string) ([]timeline.Range, []conditionalHoles, error) {
 	allSeries := groupSeries(files)
+	emptyFiles := slices.DeleteFunc(slices.Clone(files), func(file *fileIndex) bool { return len(file.chunks) > 0 || file.truncation != "" })
 	var union, holes []timeline.Range
 	for _, next := range allSeries {
-		if err := next.addCoverage(details); err != nil {
+		if err := next.addCoverage(emptyFiles, details); err != nil {
 			return nil, nil, err
 		}
 		union = append(union, next.coverage...)
@@ -104,7 +105,7 @@ func measureCommonPrefix(a, b string) (length int) {
 func (s *series) getLast() *fileIndex { return s.files[len(s.files)-1] }
 
 // addCoverage sets the coverage of s: its files, and the intervals between them in which none can be absent.
-func (s *series) addCoverage(details map[int64]string) error {
+func (s *series) addCoverage(emptyFiles []*fileIndex, details map[int64]string) error {
 	for index, counterStep := range listCounterSteps(s.files) {
 		earlier, later := s.files[index], s.files[index+1]
 		// The last file of a ring buffer declares the start of the whole capture.
@@ -117,7 +118,7 @@ func (s *series) addCoverage(details map[int64]string) error {
 		}
 		if isContiguous, err := areContiguous(earlier, later, counterStep); err != nil {
 			return err
-		} else if isContiguous {
+		} else if isContiguous || counterStep > 1 && countBetween(earlier, later, emptyFiles) == counterStep-1 {
 			s.coverage = append(s.coverage, interval)
 		} else if earlier.path == later.path {
 			details[interval.Start] = fmt.Sprintf("the capture was stopped between two sections of %s", earlier.name)
@@ -130,6 +131,18 @@ func (s *series) addCoverage(details map[int64]string) error {
 	}
 	s.coverage = timeline.MergeRanges(s.coverage)
 	return nil
+}
+
+// countBetween returns how many counters between those of earlier and later belong to emptyFiles, which a tool writes when
+// it rotates on an idle interface.
+func countBetween(earlier, later *fileIndex, emptyFiles []*fileIndex) int {
+	steps := map[int]bool{}
+	for _, file := range emptyFiles {
+		if step := measureCounterStep(toolCounter, earlier.name, file.name); step > 0 && measureCounterStep(toolCounter, file.name, later.name) > 0 {
+			steps[step] = true
+		}
+	}
+	return len(steps)
 }
 
 // listLackingTime returns the parts of union in which s has captured nothing, and no other series has its traffic.
