@@ -15,3 +15,6 @@ Each test failed before the fix; `TestInvestigation` stopped at its check of bug
 **Cost.** The manifest gains `omitted`. `kilntrace.trace.cause` of OTLP is now that of the selected failure, and is absent if the origin is in another trace.
 The fix at first kept the other ports of every host if an answer with `not_understood` changed without them, which weakened promise W6. Such an export now fails
 ("never keeps the other ports of an unnamed host" in `TestBundle`).
+
+That made the export of a partial answer fail where ports are translated (found by an independent tester, a model, of the fix): the diagnosis reads the connections of unnamed
+peers. Those connections are now kept if the tap at their other end has them on a protocol's port (`TestBundleOfTranslatedPortsHasTheAnswerOfExplain`).

@@ -6,12 +6,12 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"net/netip"
 	"slices"
 	"sort"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
-	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
 )
@@ -63,13 +63,24 @@ func sliceByTime[Element any](sorted []Element, span timeline.Range, getTime fun
 
 // redactCaptures returns captures without the frames that are not on a port of the model, if they still give exactly
 // answers. A host keeps all frames if an answer says that its traffic was not understood, because they are the evidence
-// of that.
+// of that. The other hosts then keep the connections that are described in a peer's tap, whose ports may be translated.
 func redactCaptures(ctx context.Context, subject *Subject, captures snapshot, answers []*trace.Answer) (snapshot, error) {
 	isEvidence := listEvidenceHosts(captures, answers)
+	isDescribed := func(parsed *packet.Packet) bool {
+		return subject.Model.Protocol.FindProtocolByPorts(wire.Transport(parsed.Protocol), parsed.Source.Port(), parsed.Destination.Port()) >= 0
+	}
+	var ends map[connectionEnd]bool
+	if len(isEvidence) > 0 {
+		ends = listConnectionEnds(captures, isDescribed)
+	}
+	isKept := func(parsed *packet.Packet) bool {
+		return isDescribed(parsed) || ends[connectionEnd{parsed.Source, parsed.Destination.Addr()}] ||
+			ends[connectionEnd{parsed.Destination, parsed.Source.Addr()}]
+	}
 	redacted := maps.Clone(captures)
 	for host, captured := range captures {
 		if !isEvidence[host] {
-			redacted[host] = removeUnrelatedFrames(*captured, subject.Model.Protocol)
+			redacted[host] = removeUnrelatedFrames(*captured, isKept)
 		}
 	}
 	recomputed, err := explainQueries(ctx, subject.Model, redacted, subject.Queries)
@@ -82,6 +93,27 @@ func redactCaptures(ctx context.Context, subject *Subject, captures snapshot, an
 		}
 	}
 	return redacted, nil
+}
+
+// connectionEnd identifies a TCP connection whatever the port of its other end.
+type connectionEnd struct {
+	local  netip.AddrPort
+	remote netip.Addr
+}
+
+func listConnectionEnds(captures snapshot, isSelected func(*packet.Packet) bool) map[connectionEnd]bool {
+	ends := map[connectionEnd]bool{}
+	var parser packet.Parser
+	var parsed packet.Packet
+	for _, captured := range captures {
+		for index := range captured.frames {
+			if parser.Parse(&captured.frames[index], &parsed) && wire.Transport(parsed.Protocol) == wire.TCP && isSelected(&parsed) {
+				ends[connectionEnd{parsed.Source, parsed.Destination.Addr()}] = true
+				ends[connectionEnd{parsed.Destination, parsed.Source.Addr()}] = true
+			}
+		}
+	}
+	return ends
 }
 
 // listEvidenceHosts returns the hosts whose packets an answer finds not to be understood.
@@ -102,7 +134,7 @@ func listEvidenceHosts(captures snapshot, answers []*trace.Answer) map[string]bo
 	return isEvidence
 }
 
-func removeUnrelatedFrames(captured hostCapture, description *protocol.Description) *hostCapture {
+func removeUnrelatedFrames(captured hostCapture, isKept func(*packet.Packet) bool) *hostCapture {
 	frames := captured.frames
 	var parser packet.Parser
 	var parsed packet.Packet
@@ -115,8 +147,7 @@ func removeUnrelatedFrames(captured hostCapture, description *protocol.Descripti
 			fragments[number] = append(fragments[number], index)
 			members = fragments[number]
 		}
-		if isParsed &&
-			description.FindProtocolByPorts(wire.Transport(parsed.Protocol), parsed.Source.Port(), parsed.Destination.Port()) >= 0 {
+		if isParsed && isKept(&parsed) {
 			for _, member := range members {
 				isRelated[member] = true
 			}
