@@ -243,7 +243,10 @@ func (a *assembly) addTimeoutTiles(call *move) {
 }
 
 func (a *assembly) buildRun() (*Run, error) {
-	whole := a.reconcileParts()
+	whole, err := a.reconcileParts()
+	if err != nil {
+		return nil, err
+	}
 	confidence := whole.pathConfidence
 	for _, next := range a.parts {
 		confidence *= next.eventConfidence
@@ -292,7 +295,7 @@ func (a *assembly) buildRun() (*Run, error) {
 	}
 	run.Confidence = float64(confidence)
 	run.linkUnmodeledFailures()
-	err := a.setOriginConfidences(run, moves)
+	err = a.setOriginConfidences(run, moves)
 	a.replayer.boundByLackedCalls(run, isTruncated)
 	return run, err
 }

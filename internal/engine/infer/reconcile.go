@@ -12,15 +12,47 @@ import (
 )
 
 // reconcileParts returns a partial run whose wire messages are members. Nearly always one tile has seen exactly these.
-func (a *assembly) reconcileParts() partialRun {
+func (a *assembly) reconcileParts() (partialRun, error) {
 	if index := slices.IndexFunc(a.parts, a.isComplete); index >= 0 {
-		return a.parts[index].partialRun
+		return a.parts[index].partialRun, nil
 	}
-	parsed := a.solver.parseAgain(a.parts[0].host, a.members, a.parts[0].moves[0].program, wideBeams, delay.Congested)
+	hostTiles, err := a.readTilesAfterReplies()
+	if err != nil {
+		return partialRun{}, err
+	}
+	parsed := a.solver.parseAgain(a.parts[0].host, a.members, hostTiles, a.parts[0].moves[0].program, wideBeams, delay.Congested)
 	if a.countMembers(&parsed) == len(a.members) && parsed.moves[len(parsed.moves)-1].action != lattice.Deviate {
-		return parsed
+		return parsed, nil
 	}
-	return a.spliceParts()
+	return a.spliceParts(), nil
+}
+
+// readTilesAfterReplies returns the events that follow each timely reply of a call whose timeout the run outlasts.
+func (a *assembly) readTilesAfterReplies() (tiles [][]wire.Event, err error) {
+	var end int64
+	for _, member := range a.members {
+		if end = max(end, member.event.Time); member.reply != nil {
+			end = max(end, member.reply.Time)
+		}
+	}
+	for _, member := range a.members {
+		if member.reply == nil || member.instruction == nil {
+			continue
+		}
+		expiry := member.event.Time + member.instruction.Timeout.Nanoseconds()
+		if expiry <= member.reply.Time || expiry > end {
+			continue
+		}
+		first := timeline.TileAt(member.reply.Time)
+		for tile := first; tile <= min(first+1, timeline.TileAt(expiry)); tile++ {
+			solution, err := a.solutions.ReadSolution(tile)
+			if err != nil {
+				return nil, err
+			}
+			tiles = append(tiles, solution.events)
+		}
+	}
+	return tiles, nil
 }
 
 func (a *assembly) countMembers(candidate *partialRun) (count int) {
@@ -107,9 +139,9 @@ func mayHaveTimedOut(call *move, reply *wire.Event) bool {
 }
 
 // parseAgain finds the best path of root through exactly the given messages, for a run that is quiet, that no
-// single tile saw whole, or about which tiles disagree.
+// single tile saw whole, or about which tiles disagree. hostTiles shows whether its process can have been paused.
 func (s *Solver) parseAgain(
-	host *program.Host, members []move, root *program.Program, beams beamPair, condition delay.Condition,
+	host *program.Host, members []move, hostTiles [][]wire.Event, root *program.Program, beams beamPair, condition delay.Condition,
 ) partialRun {
 	var events []*wire.Event
 	lowestConfidence := float32(1)
@@ -125,6 +157,7 @@ func (s *Solver) parseAgain(
 	p := s.acquireProblem(1)
 	defer s.problems.Put(p)
 	p.fillWindowWithEvents(host, span, events)
+	p.window.HostTiles = hostTiles
 	p.resetForWindow(span, span, visibility)
 	for index, event := range p.window.Events {
 		isTrigger := !event.Source.Outbound && event.Source.Kind != wire.KindReply

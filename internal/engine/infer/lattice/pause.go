@@ -2,6 +2,7 @@ package lattice
 
 import (
 	"slices"
+	"sort"
 
 	"kilntrace/internal/engine/infer/delay"
 	"kilntrace/internal/engine/infer/logspace"
@@ -212,8 +213,22 @@ func (b *Builder) estimateMissInPause(f *frame, replyTime, expiry delay.Ticks) f
 		return 0
 	}
 	stop := b.findPause(f.program, replyTime, replyTime+reorderLimit)
-	if stop == nil || expiry > stop.end {
+	if stop == nil || expiry > stop.end || b.Window.hasOtherSend(f.program, replyTime+reorderLimit, expiry) {
 		return 0
 	}
 	return pausedTimeoutProbability * min(float64(replyTime+reorderLimit-stop.start+1)/float64(stop.firstArrival-stop.start+1), 1)
+}
+
+// hasOtherSend reports whether HostTiles shows the component of handler send a message in (start, end).
+func (w *Window) hasOtherSend(handler *program.Program, start, end delay.Ticks) bool {
+	for _, events := range w.HostTiles {
+		first := sort.Search(len(events), func(index int) bool { return w.ToTicks(events[index].Time) > start })
+		for index := first; index < len(events) && w.ToTicks(events[index].Time) < end; index++ {
+			event := &events[index]
+			if event.Outbound && event.From == handler.Component && event.Origin == wire.Captured && event.ConnectionError == wire.NoConnectionError {
+				return true
+			}
+		}
+	}
+	return false
 }

@@ -44,6 +44,8 @@ type Window struct {
 	SlowReplies        []SlowReply
 	// Unmatched holds the captured calls and events that were sent and belong to no stream.
 	Unmatched []*wire.Event
+	// HostTiles holds whole tiles of the host if Events is only one run, whose silences are then not those of a process.
+	HostTiles [][]wire.Event
 
 	streams                           []stream
 	usedStreams                       program.StreamSet // those with an event from the focus on
@@ -68,6 +70,7 @@ func (w *Window) Reset(library *program.Library, host *program.Host, core timeli
 	w.Host = host
 	w.Origin = alignOrigin(core.Start)
 	w.pauses, w.hasConfirmedPause = w.pauses[:0], false
+	w.HostTiles = nil
 	w.Interrupt()
 	w.Horizon = w.ToTicks(horizon)
 	w.Events = slices.Grow(w.Events[:0], eventCount)
