@@ -14,7 +14,7 @@
 | The list | Several kinds in the form; no "Nothing matches" in a partial result; no "updates itself" beside an error; a note on block counts; no zone change on an error page; the confidence of inferred steps; the selection in a smaller window; "All steps" by keyboard; the details under "Observed only". |
 
 **Tests.** `TestPagesClaimOnlyWhatTheResultHolds`, `TestEachCountSelectsThatManyFindings` and four tests in `report_test.go` failed before the fix; each stopped at its first check.
-Against a cluster, `TestBrowserAgainstCluster` covers expired and refused answers. Unflushed and unavailable time has no browser test.
+Against a cluster, `TestBrowserAgainstCluster` covers expired and refused answers. `TestPagesNameUnflushedAndUnavailableTime` covers the other two.
 `TestClusterAgreesWithExplain` compares findings, traces, timelines and counts in eight scenarios.
 
 **Left.** The default window still shrinks, and is complete, if one file lacks less than its last 100 ms. A cut file and a host that is quiet for that time have the same extent, so a

@@ -31,7 +31,13 @@ no call. Such a reset is now the signal `IdleReset`, which only the search uses.
 
 **Cost.** The index is computed again. On capture files, a tile is also solved if it has such a slow call or missed reply; the time was not measured.
 
-**Left (8.4).** `TestEachTimeoutOfACompleteTraceIsAFinding` still fails as expected. Its traces state timeouts of calls whose replies both taps captured after 75 and 137 ms,
-under a timeout of 498 ms, so the trace appears to be wrong and not the search. The solver's cause was not traced; `Expire` in `replayCauses` marks the last call of a level whatever its reply.
+**Paused callers.** A caller that is stopped from its reply until its timeout can run the timer first, however early the reply was. The index asked the run only from half of the timeout on. It now also asks if the
+caller then sends nothing (`mayTimeOut`). Of 80 seeded workloads, 7 omitted a timeout before, and 1 after (`TestEachTimeoutOfACompleteTraceIsAFinding`). That test's first
+workload showed a wrong trace instead; see `bug-invented-pause.md`.
+
+**Left (8.4).** In that one workload only one tap has the call, and the reply is not delivered. It is the test's expected failure.
+
+**A final reason for time that can arrive.** The browser test of unflushed time showed `not_captured` for a window beyond all captures, although one agent could still deliver it. Only the host with the latest capture
+was asked; now every host is (`TestPagesNameUnflushedAndUnavailableTime`, which failed before).
 
 **Leads that were only read.** The two steps of `prepareBlocks` still ignore the deadline. `isCopy` counts a multicast failure once.

@@ -29,3 +29,10 @@ follows every message first. After a refusal it now applies the filter first, as
 **Cost.** Up to two short queries of all hosts, and one query for each refused connection. Any request to the host that both taps missed makes the timeline partial.
 
 **Left.** A stay on an unlisted host is missed if no matching trace shows it in those 4 s, or if that query is refused. `TestTimelineFollowsAnUndeclaredMove` has that as an expected failure.
+
+**Regressions of these fixes.**
+- An independent tester (a model) of the fix found that one query for each refused connection had the timeline of 6,000 attempts refused. One query now serves a host's attempts in a slot,
+  and that timeline takes 0.9 s (`TestTimelineHasTheConnectionsThatItsHostRefused` counts the queries).
+- A request whose only copy had expired, or was not flushed, was said to be missed by every tap. The timeline now names that range (`TestTimelineBlamesNoTapForAnExpiredCopy`).
+- The fault checker rejected the range of a request that the workload's own taps miss, since it lies in acknowledged segments. It now accepts such a range only if the timeline of the whole
+  captures names exactly the same one.

@@ -1,7 +1,10 @@
 package search
 
 import (
+	"context"
+	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,16 +16,20 @@ import (
 	"kilntrace/internal/sim/scenario"
 )
 
-func TestCompleteTimelineHasTheVisitThatEveryTapMissed(t *testing.T) {
-	t.Parallel()
+// buildTimelineWithLoss returns the timeline of three visits, of which only the given taps captured the second, without
+// the caller's captures if those have expired.
+func buildTimelineWithLoss(t *testing.T, taps journeytest.Taps, hasCallerExpired bool) *Timeline {
 	site := journeytest.NewSite(t, journeytest.BinaryTCP, time.Millisecond, time.Minute)
 	outer, inner := site.Connect(time.Second, journeytest.Gateway), site.Connect(time.Second, journeytest.Timetable)
 	journeys := make([]journeytest.Journey, 3)
 	for position := range journeys {
 		journeys[position] = journeytest.Journey{Time: time.Duration(50+position) * 100 * time.Millisecond, ServiceTime: time.Millisecond, Train: position + 1}
 	}
-	journeys[1].Taps = [4]journeytest.Taps{1: journeytest.NoTap, 2: journeytest.NoTap}
+	journeys[1].Taps = [4]journeytest.Taps{1: taps, 2: journeytest.NoTap}
 	journeytest.AddJourneys(outer, inner, journeys...)
+	if hasCallerExpired {
+		site.RemoveRange(journeytest.Gateway, 0, time.Minute, timeline.Expired)
+	}
 	extent, span := journeytest.NewRange(0, time.Minute), journeytest.NewRange(4*time.Second, 6*time.Second)
 	node := &FileNode{site, site.NewEngine(), map[string]timeline.Range{"app-1": extent, "app-2": extent}}
 	service := NewService(t.Context(), node, Options{Directory: t.TempDir()})
@@ -30,17 +37,50 @@ func TestCompleteTimelineHasTheVisitThatEveryTapMissed(t *testing.T) {
 	request := Request{Window: newWindow(span.Start, span.End), Filter: index.Filter{Component: "timetable"}}
 	result, err := service.BuildTimeline(t.Context(), request, node.Explain)
 	testutil.NoError(t, err)
-	if result.Status == trace.Complete && len(result.Requests) != len(journeys) {
-		t.Errorf("the complete timeline lists %d of %d visits; explain states %s", len(result.Requests), len(journeys),
-			journeytest.DescribeAnswer(site.Explain(4*time.Second, 6*time.Second, trace.Query{})))
+	return result
+}
+
+func TestCompleteTimelineHasTheVisitThatEveryTapMissed(t *testing.T) {
+	t.Parallel()
+	if result := buildTimelineWithLoss(t, journeytest.NoTap, false); result.Status == trace.Complete && len(result.Requests) != 3 {
+		t.Errorf("the complete timeline lists %d of 3 visits", len(result.Requests))
+	}
+}
+
+func TestTimelineBlamesNoTapForAnExpiredCopy(t *testing.T) {
+	t.Parallel()
+	missing := buildTimelineWithLoss(t, journeytest.SenderTap, true).Missing
+	if len(missing) == 0 || slices.ContainsFunc(missing, func(absent trace.Missing) bool { return absent.Reason != string(timeline.Expired) }) {
+		t.Errorf("the missing ranges are %v, expected only expired ones", missing)
 	}
 }
 
 func TestEachTimeoutOfACompleteTraceIsAFinding(t *testing.T) {
 	t.Parallel()
-	_, node, service := openWorkload(t, scenario.Options{Scenario: "real-program", HostCount: 6, HostRate: 400, Seed: 2, ProfileMessages: 20_000})
+	for _, options := range []scenario.Options{
+		{Scenario: "real-program", Seed: 2},                                  // no tile has a whole run, whose own silence is no pause of its process
+		{Scenario: "real-program", Seed: 14}, {Scenario: "pauses", Seed: 26}, // a paused caller misses a timely reply
+	} {
+		t.Run(fmt.Sprint(options.Scenario, "-", options.Seed), func(t *testing.T) {
+			t.Parallel()
+			if omitted := listOmittedTimeouts(t, options); len(omitted) > 0 {
+				t.Errorf("these timeouts are no findings: %q", omitted)
+			}
+		})
+	}
+	omitted := listOmittedTimeouts(t, scenario.Options{Scenario: "pauses", Seed: 6})
+	testutil.ExpectFailure(t, "8.4", func(t testing.TB) { // the caller's tap has neither the call nor its reply
+		if len(omitted) > 0 {
+			t.Errorf("these timeouts are no findings: %q", omitted)
+		}
+	})
+}
+
+func listOmittedTimeouts(t *testing.T, options scenario.Options) (omitted []string) {
+	options.HostCount, options.HostRate, options.ProfileMessages = 6, 400, 20_000
+	_, node, service := openWorkload(t, options)
 	start := getHull(node.Extents).Start + int64(1500*time.Millisecond)
-	span := timeline.Range{Start: start, End: start + int64(time.Second)}
+	span := timeline.Range{Start: start, End: start + int64(3*time.Second)}
 	answer, err := node.Explain(t.Context(), trace.Query{Start: trace.Time(span.Start), End: trace.Time(span.End)}, "")
 	testutil.NoError(t, err)
 	result := searchAllPages(t, service, Request{Limit: MaxLimit})
@@ -51,20 +91,19 @@ func TestEachTimeoutOfACompleteTraceIsAFinding(t *testing.T) {
 	for _, finding := range result.Findings {
 		isListed[finding.Time] = true
 	}
-	testutil.ExpectFailure(t, "8.4", func(t testing.TB) {
-		for _, current := range answer.Traces {
-			for _, step := range current.Steps {
-				if step.Outcome == trace.Timeout && step.Wire != nil && span.Contains(int64(step.SendTime)) &&
-					!slices.ContainsFunc(step.Evidence, func(tap trace.Evidence) bool { return isListed[tap.CaptureTime] }) {
-					single, err := node.Explain(t.Context(), trace.Query{Trace: current.ID}, "")
-					testutil.NoError(t, err)
-					if single.Status == trace.Complete {
-						t.Errorf("the timeout of %s in the complete trace %s is no finding", step.Type, current.ID)
-					}
+	for _, current := range answer.Traces {
+		for _, step := range current.Steps {
+			if step.Outcome == trace.Timeout && step.Wire != nil && span.Contains(int64(step.SendTime)) &&
+				!slices.ContainsFunc(step.Evidence, func(tap trace.Evidence) bool { return isListed[tap.CaptureTime] }) {
+				single, err := node.Explain(t.Context(), trace.Query{Trace: current.ID}, "")
+				testutil.NoError(t, err)
+				if single.Status == trace.Complete {
+					omitted = append(omitted, step.Type+" in "+current.ID)
 				}
 			}
 		}
-	})
+	}
+	return omitted
 }
 
 func TestTimelineHasTheConnectionsThatItsHostRefused(t *testing.T) {
@@ -76,8 +115,16 @@ func TestTimelineHasTheConnectionsThatItsHostRefused(t *testing.T) {
 	answer, err := node.Explain(t.Context(), trace.Query{Start: trace.Time(span.Start), End: trace.Time(span.End), Failures: true}, "")
 	testutil.NoError(t, err)
 	wide := span.Widen(int64(200 * time.Millisecond))
-	result, err := service.BuildTimeline(t.Context(), Request{Window: newWindow(wide.Start, wide.End), Filter: index.Filter{Component: component}}, node.Explain)
+	var queryCount atomic.Int32
+	explain := func(ctx context.Context, selection trace.Query, modelVersion string) (*trace.Answer, error) {
+		queryCount.Add(1)
+		return node.Explain(ctx, selection, modelVersion)
+	}
+	result, err := service.BuildTimeline(t.Context(), Request{Window: newWindow(wide.Start, wide.End), Filter: index.Filter{Component: component}}, explain)
 	testutil.NoError(t, err)
+	if queryCount.Load() > 3 {
+		t.Errorf("the timeline took %d queries, expected a number that does not grow with the attempts", queryCount.Load())
+	}
 	isListed := map[trace.Time]bool{}
 	for _, request := range result.Requests {
 		for _, step := range request.Steps {

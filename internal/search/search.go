@@ -100,9 +100,10 @@ func (s *Service) listUncaptured(
 	}
 	for _, uncaptured := range timeline.SubtractRanges([]timeline.Range{span}, append(captured, expired...)) {
 		reason := timeline.NotCaptured
-		if hosts := slices.Sorted(maps.Keys(extents)); len(hosts) > 0 {
-			latestHost := slices.MaxFunc(hosts, func(a, b string) int { return cmp.Compare(extents[a].End, extents[b].End) })
-			reason = cmp.Or(probe.findReason(latestHost, uncaptured.End-1), timeline.NotFlushed)
+		for _, host := range slices.Sorted(maps.Keys(extents)) { // any host may still deliver it, not only the one that is furthest
+			if reason = cmp.Or(probe.findReason(host, uncaptured.End-1), timeline.NotFlushed); reason != timeline.NotCaptured {
+				break
+			}
 		}
 		missing = append(missing, timeline.Missing{Host: AllHosts, Range: uncaptured, Reason: reason})
 	}

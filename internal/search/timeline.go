@@ -216,15 +216,33 @@ func listSilences(answers []*trace.Answer, component string, span timeline.Range
 }
 
 // completeAttempts gives each failed connection attempt that a host received the type and the components that it has in its
-// whole trace. A SYN states none, and only the caller's run supplies them.
+// whole trace. A SYN states none, and only the caller's run supplies them. One query serves all attempts of a host and slot.
 func completeAttempts(ctx context.Context, m *model.Model, answers []*trace.Answer, explain api.ExplainFunc) error {
+	type hostSlot struct {
+		host string
+		slot timeline.Slot
+	}
 	for _, answer := range answers {
-		attempts := slices.DeleteFunc(slices.Clone(answer.Traces), func(visit trace.Trace) bool {
-			return len(visit.Steps) != 1 || visit.Steps[0].Type != stitch.ConnectionType || visit.Steps[0].Wire == nil
-		})
-		wholes := make([]*trace.Answer, len(attempts))
-		err := schedule.RunAll(ctx, len(attempts), maxConcurrentSearches, func(ctx context.Context, position int) (err error) {
-			wholes[position], err = explain(ctx, trace.Query{Trace: attempts[position].ID}, m.Version())
+		var slots []hostSlot
+		attempts := map[hostSlot][]*trace.Step{}
+		for _, visit := range answer.Traces {
+			if len(visit.Steps) == 1 && visit.Steps[0].Type == stitch.ConnectionType && len(visit.Steps[0].Evidence) > 0 {
+				tap := visit.Steps[0].Evidence[0]
+				key := hostSlot{tap.Host, timeline.SlotAt(int64(tap.CaptureTime))}
+				if attempts[key] = append(attempts[key], &visit.Steps[0]); len(attempts[key]) == 1 {
+					slots = append(slots, key)
+				}
+			}
+		}
+		wholes := make([]*trace.Answer, len(slots))
+		err := schedule.RunAll(ctx, len(slots), maxConcurrentSearches, func(ctx context.Context, position int) (err error) {
+			var span timeline.Range
+			for _, attempt := range attempts[slots[position]] {
+				time := int64(attempt.Evidence[0].CaptureTime)
+				span = span.Hull(timeline.Range{Start: time, End: time + 1})
+			}
+			failures := trace.Query{Host: slots[position].host, Start: trace.Time(span.Start), End: trace.Time(span.End), Failures: true}
+			wholes[position], err = explain(ctx, failures, m.Version())
 			return err
 		})
 		if err != nil {
@@ -234,12 +252,17 @@ func completeAttempts(ctx context.Context, m *model.Model, answers []*trace.Answ
 			if answer.Missing = append(answer.Missing, whole.Missing...); whole.Status == trace.Refused {
 				answer.Status, answer.Reason = whole.Status, whole.Reason
 			}
-			attempt := &attempts[position].Steps[0]
+			steps := map[trace.Wire]trace.Step{}
 			for _, current := range whole.Traces {
 				for _, step := range current.Steps {
-					if step.Wire != nil && *step.Wire == *attempt.Wire {
-						attempt.Type, attempt.From, attempt.To = step.Type, step.From, step.To
+					if step.Wire != nil {
+						steps[*step.Wire] = step
 					}
+				}
+			}
+			for _, attempt := range attempts[slots[position]] {
+				if step, found := steps[*attempt.Wire]; found {
+					attempt.Type, attempt.From, attempt.To = step.Type, step.From, step.To
 				}
 			}
 		}

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"slices"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/stitch"
@@ -26,12 +27,7 @@ func (s *Session) selectRecovered(ctx context.Context, plan *Plan, scans []scan,
 				if events[position].Origin == wire.Recovered && plan.filter.canMatchContent(&events[position].Message) {
 					part.probes = append(part.probes, stitch.NewProbe(next.host, &events[position]))
 				} else if lost := &events[position]; lost.Origin == wire.Lost && !lost.Outbound && lost.Kind != wire.KindReply {
-					part.missing = append(part.missing, timeline.Missing{
-						Host:   s.engine.hostNames[next.host],
-						Range:  timeline.Range{Start: lost.Time, End: lost.Time + 1}.Widen(lost.Uncertainty),
-						Reason: timeline.NotCaptured,
-						Detail: "every tap missed a message to this host",
-					})
+					part.missing = append(part.missing, explainLostRequest(s.engine.hostNames[next.host], lost, observation.Missing)...)
 				}
 			}
 			for _, absent := range observation.Missing {
@@ -46,4 +42,18 @@ func (s *Session) selectRecovered(ctx context.Context, plan *Plan, scans []scan,
 		selected.addSelection(part)
 	}
 	return err
+}
+
+// explainLostRequest returns why no tap shows a request to host: the unreadable ranges among missing, or else tap loss.
+func explainLostRequest(host string, lost *wire.Event, missing []timeline.Missing) []timeline.Missing {
+	unreadable := slices.DeleteFunc(slices.Clone(missing), func(absent timeline.Missing) bool { return !absent.IsUnreadable() })
+	if len(unreadable) > 0 {
+		return unreadable
+	}
+	return []timeline.Missing{{
+		Host:   host,
+		Range:  timeline.Range{Start: lost.Time, End: lost.Time + 1}.Widen(lost.Uncertainty),
+		Reason: timeline.NotCaptured,
+		Detail: "every tap missed a message to this host",
+	}}
 }

@@ -33,7 +33,6 @@ type streamKey struct {
 type capturedCall struct {
 	time        int64
 	call, reply *wire.Event // reply is nil until it is found
-	isTimely    bool        // reply makes no finding
 }
 
 // entryBuilder accumulates the events of one host and slot, in time order.
@@ -43,8 +42,9 @@ type entryBuilder struct {
 	observer    Observer
 	host        deployment.HostIndex
 	entry       Entry
-	calls       []capturedCall     // in time order
-	activities  map[streamKey]int  // index of the stream's latest element of entry.Activities
+	calls       []capturedCall    // in time order
+	activities  map[streamKey]int // index of the stream's latest element of entry.Activities
+	traffic     map[timeline.Tile]tileTraffic
 	openMissing []timeline.Missing // of entry.OpenCalls
 	runMissing  []timeline.Missing // of the runs that were found for the current finding
 }
@@ -52,7 +52,7 @@ type entryBuilder struct {
 // BuildEntry returns the findings that the tap of host captured in span, which is whole tiles of one slot. The caller
 // sets Provenance.
 func BuildEntry(ctx context.Context, rules *Rules, observer Observer, host deployment.HostIndex, span timeline.Range) (*Entry, error) {
-	b := &entryBuilder{ctx: ctx, rules: rules, observer: observer, host: host, activities: map[streamKey]int{}}
+	b := &entryBuilder{ctx: ctx, rules: rules, observer: observer, host: host, activities: map[streamKey]int{}, traffic: map[timeline.Tile]tileTraffic{}}
 	nextTile := timeline.TileAt(span.End)
 	for tile := timeline.TileAt(span.Start); tile < nextTile; tile++ {
 		if err := b.addTile(tile); err != nil {
@@ -63,8 +63,12 @@ func BuildEntry(ctx context.Context, rules *Rules, observer Observer, host deplo
 		return nil, err
 	}
 	for _, captured := range b.calls {
-		if captured.isTimely {
-			continue
+		if reply := captured.reply; reply != nil && !reply.EndsCallInFailure() {
+			if mayTimeOut, err := b.mayTimeOut(captured.call, reply); err != nil {
+				return nil, err
+			} else if !mayTimeOut {
+				continue
+			}
 		}
 		if err := b.addCall(captured.call, captured.reply); err != nil {
 			return nil, err
@@ -79,7 +83,7 @@ func BuildEntry(ctx context.Context, rules *Rules, observer Observer, host deplo
 // UpdateEntry returns the present result of BuildEntry, given an earlier one whose BaseMissing is still missing. It repeats
 // only the searches for the replies to previous.OpenCalls, and so reads few tiles. The caller sets UpdateProvenance.
 func UpdateEntry(ctx context.Context, rules *Rules, observer Observer, host deployment.HostIndex, previous *Entry) (*Entry, error) {
-	b := &entryBuilder{ctx: ctx, rules: rules, observer: observer, host: host, entry: *previous}
+	b := &entryBuilder{ctx: ctx, rules: rules, observer: observer, host: host, entry: *previous, traffic: map[timeline.Tile]tileTraffic{}}
 	b.entry.Missing = slices.Clone(previous.BaseMissing)
 	b.entry.OpenCalls, b.entry.OpenInfluences = nil, nil
 	b.entry.Influences = slices.Clone(previous.Influences)
@@ -215,7 +219,6 @@ func (b *entryBuilder) pairReply(reply *wire.Event) {
 	for ; index < len(b.calls) && b.calls[index].time == reply.Call.Time; index++ {
 		if captured := &b.calls[index]; captured.reply == nil && captured.call.ID == reply.Call.ID {
 			captured.reply = reply
-			captured.isTimely = !reply.EndsCallInFailure() && !b.rules.expectMessage(b.host, captured.call).allowsTimeout(captured.call, reply)
 		}
 	}
 }
@@ -311,8 +314,12 @@ func (b *entryBuilder) classifyCall(finding *Finding, call, reply *wire.Event, m
 		}
 	case reply.IsConnectionFailure():
 		finding.Duration, finding.ConnectionError = reply.Time-call.Time, reply.ConnectionError
-	case reply.IsDiscarded, call.Outbound && expected.allowsTimeout(call, reply),
-		reply.Origin != wire.Lost && reply.Time-call.Time > expected.shortestTimeout:
+	case call.Outbound && !reply.IsDiscarded:
+		if mayTimeOut, err := b.mayTimeOut(call, reply); err != nil || !mayTimeOut {
+			return false, err
+		}
+		fallthrough
+	case reply.IsDiscarded, reply.Origin != wire.Lost && reply.Time-call.Time > expected.shortestTimeout:
 		finding.Kind, finding.Duration = Timeout, reply.Time-call.Time
 	default:
 		return false, nil

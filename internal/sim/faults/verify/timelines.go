@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"slices"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/search"
 	"kilntrace/internal/sim/faults/history"
@@ -32,15 +34,18 @@ func (c *checker) checkTimelines(ctx context.Context, service *search.Service, f
 		}
 		asQuery := convertToQuery(event, trace.Query{Start: actual.Start, End: actual.End})
 		c.checkModelVersion(asQuery, actual.ModelVersion)
-		c.checkNamedRanges(asQuery, actual.Missing)
-		if !event.Final && actual.Status != trace.Complete {
-			continue
-		}
 		expected, err := service.BuildTimeline(ctx, request, files.Explain)
 		actualBytes, actualErr := json.Marshal(&actual)
 		expectedBytes, expectedErr := json.Marshal(expected)
 		if err := errors.Join(err, actualErr, expectedErr); err != nil {
 			return fmt.Errorf("%s: %w", describeSearch(event), err)
+		}
+		// The workload's own tap loss lies in acknowledged time. The whole captures must show exactly that range too.
+		c.checkNamedRanges(asQuery, slices.DeleteFunc(slices.Clone(actual.Missing), func(missing trace.Missing) bool {
+			return missing.Reason == string(timeline.NotCaptured) && missing.Detail != "" && slices.Contains(expected.Missing, missing)
+		}))
+		if !event.Final && actual.Status != trace.Complete {
+			continue
 		}
 		c.report.Counts[ComparedVisits] += len(expected.Requests)
 		if !bytes.Equal(actualBytes, expectedBytes) {
