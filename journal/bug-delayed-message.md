@@ -10,4 +10,17 @@
 
 **Test.** `TestRunContinuesWhenItsDelayedMessageBecomesReadable` (`engine/infer`) failed before. The script and its control hold.
 
-**Cost.** Such a tile reads three more observations, and at most twelve. **Left.** An event whose last byte is over 1 s late (`TestRunContinuesAfterAnEventWhoseLastByteIsOverASecondLate`, an expected failure), and a call of that kind whose reply is not within 250 ms of the tile, still split their trace. So may such a reply, although a run with one open call stayed whole for delays of up to 20 s.
+**Cost.** Such a tile reads three more observations, and at most twelve.
+
+## Over a second late
+
+An event or a slow call that became readable more than 1 s after its first byte still split its trace.
+
+| Cause | Fix |
+|---|---|
+| The search had a fixed distance. | A tile with an unexplained message also follows each connection whose first segment starts no message, or whose acknowledgement jumps over bytes of earlier tiles (`observe/delayed.go`). |
+| A message behind a segment that the network had dropped counted as readable at once, unless the retransmission came within the next tile. | If the host answers it with a duplicate acknowledgement, the retransmission is sought for the longest activation, and at least 16 s. |
+
+**Test.** `TestRequestThatBecomesReadableSecondsLaterKeepsItsCall` (`engine/query`) failed before for both causes. The former expected failure in `engine/infer` now gets its tiles from the fixture.
+
+**Cost.** Deltas change. A tile that ends with a blocked connection is partial until the retransmission is flushed.

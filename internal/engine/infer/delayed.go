@@ -11,8 +11,14 @@ import (
 // A received message lies in the tile of its first byte. If a later segment is slow or retransmitted, it becomes readable,
 // and its run continues, several tiles later.
 
+// DelayLocator is an Observations that can tell from the packets where such messages lie.
+type DelayLocator interface {
+	// ListDelayedTiles returns the tiles before span with a received message that a segment in span can make readable.
+	ListDelayedTiles(span timeline.Range) ([]timeline.Tile, error)
+}
+
 // listDelayedEvents returns the events before the visible range that become readable in it, and adds their tiles to
-// the scope. It searches maxReadDelay back, and the tiles of the calls that the window answers.
+// the scope. It searches maxReadDelay back, the tiles of the calls that the window answers, and those of a DelayLocator.
 func (s *scope) listDelayedEvents(window *lattice.Window) (delayed []*wire.Event, err error) {
 	var tiles []timeline.Tile
 	for tile := timeline.TileAt(s.core.Start - maxReadDelay); tile.Range().Start < s.visible.Start; tile++ {
@@ -23,6 +29,17 @@ func (s *scope) listDelayedEvents(window *lattice.Window) (delayed []*wire.Event
 		isAnswer := window.Events[slow.Event].IsOutbound
 		if isAnswer && slow.CallTime < s.visible.Start && len(tiles) < maxDelayedTiles && !slices.Contains(tiles, tile) {
 			tiles = append(tiles, tile)
+		}
+	}
+	if locator, hasLocator := s.observations.(DelayLocator); hasLocator {
+		located, err := locator.ListDelayedTiles(timeline.Range{Start: s.visible.Start, End: s.contested.End})
+		if err != nil {
+			return nil, err
+		}
+		for _, tile := range located {
+			if !slices.Contains(tiles, tile) {
+				tiles = append(tiles, tile)
+			}
 		}
 	}
 	isDelayed := func(event wire.Event) bool {

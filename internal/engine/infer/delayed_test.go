@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer/program/programtest"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/wire"
@@ -41,12 +42,20 @@ func TestRunContinuesAfterAnEventWhoseLastByteIsOverASecondLate(t *testing.T) {
 	source.Rules[0].Steps[0].Cases, source.Rules[0].Steps[0].Outcomes = nil, []model.Outcome{{Reply: "Moved", Count: 400}}
 	solver, err := NewSolver(source)
 	testutil.NoError(t, err)
-	checkRun := func(t testing.TB, delay int64) {
+	for _, delay := range []int64{612_000, 3_000_000} {
 		h := &testHost{solver: solver}
 		trigger := h.editEvent(h.addEvent(200_000, request, nil, 7), func(event *wire.Event) { event.EffectiveTime += 1000 * delay })
 		call := h.addEvent(200_200+delay, movePoint, nil, 7)
 		h.expectRun(t, "Request Move Moved", trigger, call, h.addEvent(205_000+delay, moved, call))
 	}
-	checkRun(t, 612_000)
-	testutil.ExpectFailure(t, "delayed-message", func(t testing.TB) { checkRun(t, 3_000_000) })
+}
+
+// ListDelayedTiles implements DelayLocator. Package query tests the one that reads packets.
+func (h *testHost) ListDelayedTiles(span timeline.Range) (tiles []timeline.Tile, err error) {
+	for _, event := range h.events {
+		if event.Time < span.Start && span.Contains(event.EffectiveTime) {
+			tiles = append(tiles, timeline.TileAt(event.Time))
+		}
+	}
+	return tiles, nil
 }

@@ -92,6 +92,13 @@ func (r *hostReader) loadObservation(tile timeline.Tile) (observation *wire.Obse
 	return observation, err
 }
 
+// ListDelayedTiles implements infer.DelayLocator.
+func (r *hostReader) ListDelayedTiles(span timeline.Range) ([]timeline.Tile, error) {
+	tiles, missing, err := r.engine.observer.ListDelayedTiles(r.tileLoader, r.host, span)
+	r.addMissing(missing, true)
+	return tiles, err
+}
+
 func (r *hostReader) getReplyFinder() *observe.ReplyFinder {
 	if r.replyFinder == nil {
 		r.replyFinder = r.engine.observer.NewReplyFinder(r.tileLoader, r.host)
