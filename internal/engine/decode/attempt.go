@@ -133,6 +133,8 @@ func (c *connectionDecoder) findOutcome(a *attempt) {
 	deadline := a.syn.Time + connectTimeout
 	firstAnswer := timeline.Range{Start: a.syn.Time, End: a.syn.Time + maxRejectionDelay}
 	isRepeated, hasDrops, lacksCoverage := false, false, false
+	var answer locatedSegment // the first SYN-ACK, which the caller may never get
+	isAnswerIgnored := false
 	for offset := a.syn.offset; c.getSpan(offset).Start <= deadline; offset++ {
 		connection := c.getConnection(offset)
 		for direction, segment := range connection.iterateSegments() {
@@ -140,7 +142,21 @@ func (c *connectionDecoder) findOutcome(a *attempt) {
 			case segment.Time > deadline:
 			case segment.isOpening(): // the caller has had no answer, or has not accepted it
 				isRepeated = isRepeated || segment.Time >= a.syn.Time+maxSYNCopyDelay
+				isAnswerIgnored = isAnswerIgnored || answer.Segment != nil && segment.Time >= answer.Time+maxSYNCopyDelay
 				deadline = a.syn.Time + connectTimeout
+			case direction != a.direction && segment.Flags&packet.SYN != 0:
+				if answer.Segment == nil {
+					a.outcome, answer = wire.ConnectionTimeout, locatedSegment{segment, connection, offset}
+				}
+				// At the callee's tap, the caller's acknowledgement may be what the network has lost.
+				isAnswerIgnored = isAnswerIgnored || direction == Inbound && segment.Time >= answer.Time+maxRejectionDelay
+			case answer.Segment != nil:
+				// A caller that has given up resets the answer. A scanner does so at once.
+				if direction != a.direction || segment.Flags != packet.RST || segment.Time < a.syn.Time+maxRejectionDelay {
+					a.outcome = wire.NoConnectionError
+					c.findRejection(a, answer.offset, answer.Time)
+				}
+				return
 			case direction != a.direction && segment.Flags&packet.RST != 0:
 				a.outcome, a.end = wire.ConnectionRefused, connection.describeSegment(segment)
 				deadline = min(deadline, segment.Time+maxRefusalInterval)
@@ -162,7 +178,11 @@ func (c *connectionDecoder) findOutcome(a *attempt) {
 		lacksCoverage = lacksCoverage ||
 			slices.ContainsFunc(packets.Missing, func(missing timeline.Missing) bool { return missing.Overlaps(firstAnswer) })
 	}
-	if a.outcome == wire.ConnectionTimeout && !isRepeated {
+	if answer.Segment != nil {
+		if !isAnswerIgnored { // the tap has missed the end of the handshake
+			a.outcome = wire.NoConnectionError
+		}
+	} else if a.outcome == wire.ConnectionTimeout && !isRepeated {
 		if a.isUndecided = hasDrops; lacksCoverage {
 			a.outcome = wire.NoConnectionError
 		}

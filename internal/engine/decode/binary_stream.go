@@ -2,10 +2,12 @@ package decode
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/model/wire"
+	"kilntrace/internal/packets/packet"
 )
 
 const (
@@ -70,7 +72,9 @@ func (b *binaryCodec) isSenderBlocked(c *connectionDecoder, direction Direction,
 	}
 	end := s.getSequence(s.pieces[len(s.pieces)-1].end)
 	_, isClosed := c.findSegment(direction, 0, offset-1, (*Segment).isClosing)
-	_, isPassed := c.findSegment(direction.Reverse(), 0, offset-1, func(s *Segment) bool { return s.isClosing() || s.Acknowledges(end+1) })
+	_, isPassed := c.findSegment(direction.Reverse(), 0, offset-1, func(s *Segment) bool {
+		return s.Flags&packet.RST != 0 || s.Acknowledges(end+1) // a FIN may be a half-close
+	})
 	framedEnd := s.pieces[0].start
 	if extents := c.extents[direction]; len(extents) > 0 {
 		framedEnd = extents[len(extents)-1].end
@@ -94,8 +98,8 @@ func (b *binaryCodec) isFailureEvident(c *connectionDecoder, data []byte, messag
 	return event.Failure
 }
 
-// isCut reports whether message, which is framed in s, has kind, and its sender has closed the connection within it. A callee
-// can cut a call too.
+// isCut reports whether message, which is framed in s, has kind, and its end was never sent: one side has closed the connection
+// within it, or its sender has hung there.
 func (b *binaryCodec) isCut(c *connectionDecoder, direction Direction, s *stream, message extent, kind wire.Kind) bool {
 	if message.end <= s.pieces[len(s.pieces)-1].end || c.isAlone {
 		return false
@@ -103,12 +107,12 @@ func (b *binaryCodec) isCut(c *connectionDecoder, direction Direction, s *stream
 	if header := b.readHeader(c, s.getBytes(message.start)); header.message == nil || header.message.kind != kind {
 		return false
 	}
-	closing, isClosed := c.findClose(direction, 0, len(c.later))
-	if !isClosed && kind == wire.KindCall {
-		closing, isClosed = c.findClose(direction.Reverse(), 0, len(c.later))
-		return isClosed && !closing.Acknowledges(s.getSequence(s.pieces[len(s.pieces)-1].end+1))
+	if closing, isClosed := c.findClose(direction, 0, len(c.later)); isClosed {
+		return Subtract(closing.GetEnd(), s.base) < message.end
 	}
-	return isClosed && Subtract(closing.GetEnd(), s.base) < message.end
+	_, isClosed := c.findClose(direction.Reverse(), 0, len(c.later))
+	limit := timeline.CountTiles(c.getMaxMessageDuration())
+	return (isClosed || len(c.later) >= limit) && c.staysAt(direction, s.getSequence(s.pieces[len(s.pieces)-1].end), len(c.later))
 }
 
 // needsLaterTile reports whether the stream, which reaches to the tile at offset last, lacks bytes that a
@@ -200,4 +204,16 @@ func (b *binaryCodec) overlapsKnownHeader(c *connectionDecoder, direction Direct
 		data = data[size:]
 	}
 	return false
+}
+
+// staysAt reports whether the tiles up to offset last are covered, and show that direction has sent no byte from end on.
+func (h *history) staysAt(direction Direction, end uint32, last int) bool {
+	for offset := 0; offset <= last; offset++ {
+		if slices.ContainsFunc(h.getSegments(offset, direction), func(s Segment) bool { return Subtract(s.GetEnd(), end) > 0 }) ||
+			slices.ContainsFunc(h.getSegments(offset, direction.Reverse()), func(s Segment) bool { return s.Acknowledges(end + 1) }) ||
+			len(h.readTile(offset).Missing) > 0 {
+			return false
+		}
+	}
+	return true
 }

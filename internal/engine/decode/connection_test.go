@@ -127,6 +127,30 @@ var connectionErrorCases = []connectionCase{
 		repeatSYN(s, 1, 2)
 		newExchange(func(*session) {})(s)
 	}},
+	{"answer that a caller resets after giving up", "attempt", func(s *session) {
+		s.sendSegment(toServer, packet.SYN, "")
+		s.advanceTime(time.Second)
+		s.sendSegment(toClient, packet.SYN|packet.ACK, "")
+		s.sendSegment(toServer, packet.RST, "")
+	}},
+	{"answers that the caller never gets", "attempt", func(s *session) {
+		for range 3 {
+			initial := s.next
+			s.sendSegment(toServer, packet.SYN, "")
+			s.sendSegment(toClient, packet.SYN|packet.ACK, "")
+			s.next = initial
+			s.advanceTime(time.Second)
+		}
+	}},
+	{"half-open probe", "", func(s *session) {
+		s.sendSegment(toServer, packet.SYN, "")
+		s.sendSegment(toClient, packet.SYN|packet.ACK, "")
+		s.sendSegment(toServer, packet.RST, "")
+	}},
+	{"tap misses the end of the handshake", "", func(s *session) {
+		s.sendSegment(toServer, packet.SYN, "")
+		s.sendSegment(toClient, packet.SYN|packet.ACK, "")
+	}},
 	{"reset on accept", "attempt:aborted", func(s *session) {
 		s.openConnection()
 		s.sendSegment(toClient, packet.RST|packet.ACK, "")
@@ -416,6 +440,13 @@ func TestHTTPFramingOfOrdinaryVariants(t *testing.T) {
 		{"pause within the status line", one, newSlowResponse(3*time.Second, closeServer, ok[:6], ok[6:])},
 		{"caller gives up on a stalled body", "call",
 			newSlowResponse(time.Second, func(s *session) { s.sendSegment(toServer, packet.RST|packet.ACK, "") }, sized)},
+		{"callee hangs within a body", "call", newSlowResponse(time.Second, func(*session) {}, sized, "b")},
+		{"callee hangs within a header", "call", newSlowResponse(time.Second, func(*session) {}, sized[:20])},
+		{"caller blocks a large body for good", one, newSlowResponse(300*millisecond, func(s *session) {
+			s.next[toClient]--
+			s.sendAgain(toClient, packet.ACK, "")
+		}, large)},
+		{"method in lower case", two, newDialogue("patch /1 HTTP/1.1\r\n\r\n", ok, "get /1 HTTP/1.1\r\n\r\n", ok)},
 		{"caller gives up on stalled chunks", "call", newSlowResponse(time.Second, closeClient, chunked, "1\r\na\r\n")},
 		{"caller ends a feed after a chunk", one, newSlowResponse(0, closeClient, chunked, "1\r\na\r\n")},
 		{"caller ends an idle feed", one, newSlowResponse(time.Second, closeClient,
@@ -506,6 +537,15 @@ func TestBinaryMessagesThatEndLate(t *testing.T) {
 	checkConnectionCases(t, streamPort, []connectionCase{
 		{"pause within the header", "call:reply call:reply", newPause(4, 2*time.Second, func(s *session) { s.sendPayload(toClient, reply[4:]) })},
 		{"pause of 20 s", "call:reply call:reply", newPause(12, 20*time.Second, func(s *session) { s.sendPayload(toClient, reply[12:]) })},
+		{"callee hangs within the reply", "call:reply call", newPause(12, 0, func(*session) {})},
+		{"caller gives up within the reply", "call:reply call", newPause(12, 2*time.Second, func(s *session) {
+			s.sendSegment(toServer, packet.FIN|packet.ACK, "")
+		})},
+		{"pause after a half-close", "call:reply call:reply", newPause(12, 0, func(s *session) {
+			s.sendSegment(toServer, packet.FIN|packet.ACK, "")
+			s.advanceTime(3 * time.Second)
+			s.sendPayload(toClient, reply[12:])
+		})},
 		{"close within the reply", "call:reply call:aborted", newPause(12, 0, func(s *session) { s.closeConnection(toClient) })},
 		{"late close within the reply", "call:reply call:aborted", newPause(12, 3*time.Second, func(s *session) { s.closeConnection(toClient) })},
 	})

@@ -24,6 +24,8 @@ const (
 	minReceiveBufferSize = 32 << 10
 	// maxFirstProbeDelay is how soon Linux and Windows probe a full receive window.
 	maxFirstProbeDelay = int64(time.Second)
+	// maxAnyProbeDelay is how soon any stack does. A keep-alive probe comes later.
+	maxAnyProbeDelay = int64(6 * time.Second)
 )
 
 // addAborts adds a connection failure for each request that is open when the server closes the connection.
@@ -169,7 +171,7 @@ func (c *httpConnection) addCutResponse(when arrival, window httpWindow) (isCut 
 		closing, isCut = c.findResetBeforeDelivery(response)
 	}
 	if !isCut {
-		return c.isAbandoned(response, window.last)
+		return c.isAbandoned(response, window.last) || c.hasServerHung(response)
 	}
 	if closing.offset == 0 { // the event must lie in this tile
 		when = closing.getArrival()
@@ -257,6 +259,42 @@ func (c *httpConnection) isAbandoned(response *httpMessage, last int) bool {
 	isBlockedByCaller := callerEnd.Flags&packet.RST != 0 && receivedSize >= minReceiveBufferSize &&
 		!c.hasNothingToSend(s.pieces[index].segment, callerEnd)
 	return receivedSize > 0 && !isBlockedByCaller && callerEnd.Time-s.pieces[index].segment.Time >= minStallDuration
+}
+
+// hasServerHung reports whether the server sends no byte of response, which states its length or lacks the end of its header,
+// for Decoder.MaxReplyDelay, although the connection stays open and the caller's window does not block it.
+func (c *httpConnection) hasServerHung(response *httpMessage) bool {
+	s, toClient := c.responseStream, c.toServer.Reverse()
+	if !response.exceedsStream(s) || response.isChunked || response.isEndless() {
+		return false
+	}
+	final, hasProbed := s.pieces[len(s.pieces)-1].segment, false
+	isComplete := func(end uint32) bool { return response.hasEnd && Subtract(end, s.base) >= response.end }
+	last := 0
+	for ; c.getSpan(last).Start <= final.Time+c.MaxReplyDelay; last++ {
+		for direction, segment := range c.getConnection(last).iterateSegments() {
+			switch {
+			case segment.isClosing() || direction == c.toServer && segment.Time > final.Time && segment.Length > 1:
+				return false
+			case direction == c.toServer:
+				if segment.Flags&packet.ACK != 0 && isComplete(segment.Acknowledgement) {
+					return false
+				}
+			case segment.Length > 0 && Subtract(segment.GetEnd(), final.GetEnd()) > 0:
+				final, hasProbed = segment, false
+				if !response.hasEnd || isComplete(final.GetEnd()) || Subtract(final.GetEnd(), s.base)-response.start > maxAwaitedBodySize {
+					return false
+				}
+			case segment.Time > final.Time && segment.Time < final.Time+maxAnyProbeDelay:
+				hasProbed = true
+			}
+		}
+		if last >= timeline.CountTiles(maxOutage) || c.lacksWholeTile(last) {
+			return false
+		}
+	}
+	isBlocked := hasProbed && Subtract(final.GetEnd(), s.base)-response.start >= minReceiveBufferSize
+	return !isBlocked && c.staysAt(toClient, final.GetEnd(), last-1)
 }
 
 // hasNothingToSend reports whether the server's send buffer was empty from its segment final until callerEnd. A sender that a

@@ -167,7 +167,9 @@ func (m *httpMessage) parseRequestLine(line []byte) bool {
 	if len(m.target) == 0 {
 		return false
 	}
-	return !bytes.ContainsFunc(m.method, func(r rune) bool { return (r < 'A' || r > 'Z') && r != '-' && r != '_' })
+	return !bytes.ContainsFunc(m.method, func(r rune) bool {
+		return (r < 'A' || r > 'Z') && (r < 'a' || r > 'z') && r != '-' && r != '_'
+	})
 }
 
 // parseStartLine parses the first line of data, and returns its size, or 0 if it is no start line.
@@ -351,10 +353,11 @@ func (m *httpMessage) findRequestStart(s *stream) int {
 	if isStandard && !hasWhitespace {
 		return m.start
 	}
+	hasLowerCase := !bytes.Equal(m.method, bytes.ToUpper(m.method))
 	for _, match := range slices.Backward(standardMethod.FindAllIndex(line, -1)) {
 		start := m.start + match[0]
 		if index := s.findPiece(start); match[0] > 0 && new(httpMessage).parseRequestLine(line[match[0]:]) &&
-			(hasWhitespace || s.pieces[index].start == start && s.followsOtherDirection(index)) {
+			(hasWhitespace || hasLowerCase || s.pieces[index].start == start && s.followsOtherDirection(index)) {
 			return start
 		}
 	}

@@ -59,7 +59,7 @@ func (p *peerTap) isDelivered(sent absentSegment, tile timeline.Tile, localTime 
 		return !isRejected(sent.connection, sent.Time)
 	}
 	if sent.Length == 0 {
-		return p.isControlDelivered(sent, localTime)
+		return p.isControlDelivered(sent, localTime) && !p.followsLostPayload(sent, tile, localTime)
 	}
 	if isAcknowledged, isDecided := findOutcome(sent.Segment, sent.connection); isDecided {
 		return isAcknowledged
@@ -115,6 +115,24 @@ func (p *peerTap) isControlDelivered(sent absentSegment, localTime int64) bool {
 		End:   sent.Time + maxAcknowledgementDelay,
 	})
 	return slices.ContainsFunc(answers, func(answer decode.Segment) bool { return answer.Acknowledges(end) })
+}
+
+// followsLostPayload reports whether sent is an RST after payload that has not reached the host. The host would not accept it.
+func (p *peerTap) followsLostPayload(sent absentSegment, tile timeline.Tile, localTime int64) bool {
+	segments := sent.connection.Segments[decode.Outbound]
+	index := slices.IndexFunc(segments, func(s decode.Segment) bool { return s.Length > 0 && s.GetEnd() == sent.Sequence })
+	if sent.Flags&packet.RST == 0 || index < 0 {
+		return false
+	}
+	local := p.readLocalConnections(sent.connection.Flow.Reverse(), timeline.TileAt(localTime))
+	if slices.ContainsFunc(local[:], func(c *decode.Connection) bool {
+		return slices.ContainsFunc(c.Segments[decode.Inbound], func(s decode.Segment) bool { return s.GetEnd() == sent.Sequence })
+	}) {
+		return false
+	}
+	payload := sent
+	payload.Segment = &segments[index]
+	return !p.isDelivered(payload, tile, localTime-(sent.Time-payload.Time))
 }
 
 // isRetransmitting reports whether the host's latest payload on flow, just before localTime, repeats the one before it. The

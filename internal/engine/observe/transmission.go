@@ -25,13 +25,12 @@ const (
 // VisitTransmissions calls visit with the times at which the tap of host can hold the TCP or RaSTA message id, if that was
 // retransmitted, until it returns true. The other end of the message has the time instant at the other host. outbound is
 // its direction at host. missing is the unreadable coverage that may hold further transmissions. isAcknowledged says that the
-// sender of an inbound message has received its acknowledgement, or that the host's tap holds the SYN of a connection attempt.
+// sender of an inbound message has received its acknowledgement.
 func (o *Observer) VisitTransmissions(store Store, host deployment.HostIndex, id wire.ID, outbound bool, instant int64,
 	visit func(time int64) (isFound bool)) (isAcknowledged bool, missing []timeline.Missing, err error) {
 	r := o.newReader(store, host)
 	isRaSTA := id.Flow.Transport == wire.RedundantUDP
 	if id.Ordinal&wire.ConnectionErrorOrdinal != 0 {
-		isAcknowledged = !outbound && r.hasReceivedSYN(id, instant)
 		r.visitResets(id, outbound, instant, visit)
 	} else if outbound && isRaSTA {
 		r.visitOriginalPDUs(id, instant, visit)
@@ -49,18 +48,19 @@ func (o *Observer) VisitTransmissions(store Store, host deployment.HostIndex, id
 	return isAcknowledged, selectUnreadable(r.missing), r.err
 }
 
-// hasReceivedSYN reports whether the host's tap holds the SYN of the connection attempt id near instant. If the host has
+// FindReceivedSYN returns when the tap of host captured the SYN of the connection attempt id near instant, or 0. If the host has
 // answered it, and the network has lost that answer, the attempt has failed only at the caller's tap.
-func (r *reader) hasReceivedSYN(id wire.ID, instant int64) bool {
+func (o *Observer) FindReceivedSYN(store Store, host deployment.HostIndex, id wire.ID, instant int64) (captureTime int64, err error) {
+	r := o.newReader(store, host)
 	near := newRangeAround(instant, wire.MaxCopyDistance)
 	id.Sequence++ // that of the first byte
 	for tile := timeline.TileAt(near.Start); tile <= timeline.TileAt(near.End-1) && r.err == nil; tile++ {
 		received := r.readPackets(tile).FindConnection(id.Flow.Reverse()).Segments[decode.Inbound]
-		if slices.ContainsFunc(received, func(segment decode.Segment) bool { return opensFor(segment, id) }) {
-			return true
+		if index := slices.IndexFunc(received, func(segment decode.Segment) bool { return opensFor(segment, id) }); index >= 0 {
+			return received[index].Time, nil
 		}
 	}
-	return false
+	return 0, r.err
 }
 
 // visitResets visits the FINs and RSTs of the flow of id in the host's own tap. If the network loses the first, the callee

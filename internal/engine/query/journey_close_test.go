@@ -169,3 +169,23 @@ func TestEvidenceOfAResponseBeforeItsRequestIsItsPacket(t *testing.T) {
 		}
 	}
 }
+
+func TestSYNWhoseAnswerIsLostWasDelivered(t *testing.T) {
+	runWithCodecs(t, streamCodecs, func(t *testing.T, codec Codec) {
+		site, _ := newFailingJourney(t, codec, 50520*millisecond)
+		AddJourneys(site.Connect(45*second, Gateway), site.Connect(45*second, Timetable), Journey{Time: 49900 * millisecond, ServiceTime: 2 * millisecond})
+		site.LoseSYNACK(50020*millisecond+GatewayDelay, Timetable)
+		checkAnswer(t, site.Explain(50*second, 60*second, trace.Query{}), "complete; PlanJourney 1 (GetTrain connection_timeout, ServerError)")
+	})
+}
+
+func TestReplyAndResetThatTheNetworkLosesAreNotDelivered(t *testing.T) {
+	runWithCodecs(t, streamCodecs, func(t *testing.T, codec Codec) {
+		site, inner := newFailingJourney(t, codec, 51020*millisecond)
+		inner.Send(50020*millisecond+GatewayDelay, Client, Message{Type: "GetTrain", CallID: 1, Train: 1}, BothTaps)
+		inner.LoseReplyBeforeReset(50022300*time.Microsecond, Message{Type: "Ok", CallID: 1}, SenderTap)
+		inner.TransmitControl(51019*millisecond, Client, packet.FIN|packet.ACK, SenderTap)
+		checkAnswer(t, site.Explain(50*second, 60*second, trace.Query{}),
+			"complete; PlanJourney 1 (GetTrain 1 timeout (Ok not_delivered network_loss@app-1), ServerError)")
+	})
+}

@@ -82,6 +82,9 @@ func (r *hostReader) matchProbe(probe stitch.Probe) (stitch.Match, error) {
 	if event == nil {
 		match, err := r.explainAbsence(probe)
 		match.Missing, match.IsAcknowledged = timeline.NormalizeMissing(r.missing), isAcknowledged
+		if err == nil && !probe.Outbound && probe.ID.Ordinal&wire.ConnectionErrorOrdinal != 0 {
+			match.SYNTime, err = r.engine.observer.FindReceivedSYN(r.tileLoader, r.host, probe.ID, probe.Time)
+		}
 		return match, err
 	}
 	// Which of a run's events a query probes depends on timing, so the search adds only the absent coverage that can

@@ -52,6 +52,7 @@ type end struct {
 	missing          []timeline.Missing
 	peerHasLoss      bool  // the lookup found possible loss at the peer's tap
 	isAcknowledged   bool  // see Match
+	peerSYNTime      int64 // Match.SYNTime
 	hasRejectedMatch bool  // see Match.SearchMissing
 	peerHasTap       bool  // it is a wire message whose other host is captured
 	node             *node // set while the trace is built

@@ -82,6 +82,8 @@ type Match struct {
 	PossibleLoss []timeline.Range
 	// IsAcknowledged is set without Run if the tap of the message's sender holds its TCP acknowledgement.
 	IsAcknowledged bool
+	// SYNTime is, without Run, when the host's tap captured the SYN of a connection attempt that the host has answered, or 0.
+	SYNTime int64
 	// Missing is the absent coverage on which Run depends, whichever probe found it, or else that which may hide the event.
 	Missing []timeline.Missing
 	// SearchMissing is the absent coverage that may hold an event nearer to the probe than the one that was found. Without

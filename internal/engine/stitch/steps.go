@@ -123,6 +123,8 @@ func findCaptureTime(own, opposite *end) (time int64, found bool) {
 		return own.Event.GetCaptureTime(), true
 	case opposite != nil && opposite.Event.Origin == wire.Recovered:
 		return opposite.Event.PeerTime, true
+	case own == nil && opposite != nil && opposite.peerSYNTime != 0:
+		return opposite.peerSYNTime, true
 	}
 	return 0, false
 }

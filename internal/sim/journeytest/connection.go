@@ -115,14 +115,19 @@ func (c *Connection) TransmitControl(at time.Duration, side Side, flags packet.F
 	c.transmitSegment(at, side, flags, nil, taps)
 }
 
-// ResetAfterLostReply makes the network lose reply, but not the RST that follows it. The client repeats its acknowledgement,
-// and accepts the second RST.
-func (c *Connection) ResetAfterLostReply(at time.Duration, reply Message) {
+// LoseReplyBeforeReset makes the network lose reply. taps hold the RST that follows it.
+func (c *Connection) LoseReplyBeforeReset(at time.Duration, reply Message, taps Taps) {
 	c.Transmit(at, Server, reply, SenderTap)
 	size := uint32(len(c.encodeMessage(Server, reply)))
 	c.sequences[Server] += size
-	c.SendControl(at+Transit, Server, packet.RST|packet.ACK)
+	c.TransmitControl(at+Transit, Server, packet.RST|packet.ACK, taps)
 	c.sequences[Server] -= size
+}
+
+// ResetAfterLostReply makes the network lose reply, but not the RST that follows it. The client repeats its acknowledgement,
+// and accepts the second RST.
+func (c *Connection) ResetAfterLostReply(at time.Duration, reply Message) {
+	c.LoseReplyBeforeReset(at, reply, BothTaps)
 	c.SendControl(at+3*Transit, Client, packet.ACK)
 	c.SendControl(at+5*Transit, Server, packet.RST)
 }
