@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"kilntrace/internal/base/input"
@@ -101,8 +102,18 @@ func (t indexContext) buildBlock(ctx context.Context, request blockRequest) (ind
 		return index.Dependencies{}, err
 	}
 	defer rollups.Release(1)
+	type slotEntries struct {
+		slot    timeline.Slot
+		entries index.EntrySet
+	}
+	var mutex sync.Mutex
+	var used []slotEntries
 	readEntries := func(slot timeline.Slot, hosts []deployment.HostIndex) (index.EntrySet, error) {
-		return t.gatherEntries(ctx, entriesRequest{slot, hosts, entryLimits{request.Limits.Span, time.Until(deadline)}})
+		entries, err := t.gatherEntries(ctx, entriesRequest{slot, hosts, entryLimits{request.Limits.Span, time.Until(deadline)}})
+		mutex.Lock()
+		defer mutex.Unlock()
+		used = append(used, slotEntries{slot, entries})
+		return entries, err
 	}
 	neighborhood := request.Block.Range().Widen(usualReach)
 	siteVersion, nearVersion := t.getSiteVersion(), t.getCoverageVersion(neighborhood)
@@ -113,6 +124,17 @@ func (t indexContext) buildBlock(ctx context.Context, request blockRequest) (ind
 	content.CoverageVersion = t.getCoverageVersion(content.Reach)
 	isUnchanged := t.getSiteVersion() == siteVersion ||
 		content.Reach.Intersect(neighborhood) == content.Reach && t.getCoverageVersion(neighborhood) == nearVersion
+	// A change that was undone, or that only the owner of an entry has applied, shows in that entry alone.
+	session, err := t.node.NewSession(ctx, t.store.Model)
+	if err != nil {
+		return index.Dependencies{}, err
+	}
+	for _, read := range used {
+		for _, entry := range read.entries {
+			isPlaceholder := entry.Reach.IsEmpty()
+			isUnchanged = isUnchanged && (isPlaceholder || hasCurrentProvenance(session.Engine(), entry.EntryHeader, read.slot))
+		}
+	}
 	if !isUnchanged { // the entries may precede the change, so the block is stored as stale
 		content.CoverageVersion = ^content.CoverageVersion
 	}

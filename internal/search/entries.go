@@ -140,7 +140,7 @@ func (a *entryAttempt) updateEntry(ctx context.Context, host deployment.HostInde
 // keeps the findings of an entry whose only defect is that some of its missing coverage has arrived.
 func (a *entryAttempt) addStoredEntry(host deployment.HostIndex, data []byte) (isCurrent bool) {
 	header, err := index.DecodeEntryHeader(data, a.slot)
-	if err != nil || !a.hasCurrentProvenance(header) {
+	if err != nil || !hasCurrentProvenance(a.session.Engine(), header, a.slot) {
 		a.addPlaceholder(host, NotIndexed, "")
 		return false
 	}
@@ -162,10 +162,9 @@ func (a *entryAttempt) addStoredEntry(host deployment.HostIndex, data []byte) (i
 	return false
 }
 
-func (a *entryAttempt) hasCurrentProvenance(header index.EntryHeader) bool {
-	engine := a.session.Engine()
-	return engine.IsProvenanceCurrent(header.Provenance, a.slot) &&
-		(len(header.UpdateProvenance) == 0 || engine.IsProvenanceCurrent(header.UpdateProvenance, a.slot))
+func hasCurrentProvenance(engine *query.Engine, header index.EntryHeader, slot timeline.Slot) bool {
+	return engine.IsProvenanceCurrent(header.Provenance, slot) &&
+		(len(header.UpdateProvenance) == 0 || engine.IsProvenanceCurrent(header.UpdateProvenance, slot))
 }
 
 func (a *entryAttempt) addPlaceholder(host deployment.HostIndex, reason timeline.Reason, detail string) {

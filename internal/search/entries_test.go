@@ -318,3 +318,34 @@ func TestLagIsTheAgeOfTheEarliestUnindexedBlock(t *testing.T) {
 		t.Errorf("lag is %s with every recent block indexed, expected 0", lag)
 	}
 }
+
+// hookedEntries calls onPut after each Put.
+type hookedEntries struct {
+	EntryStore
+	onPut func(EntryKey)
+}
+
+func (h hookedEntries) Put(key EntryKey, data []byte) {
+	h.EntryStore.Put(key, data)
+	h.onPut(key)
+}
+
+func TestBlockIsStaleIfAChangeWasUndoneDuringItsBuild(t *testing.T) {
+	f := newPresolvingFixture(t)
+	f.IsPresolving = false // the slots are then read in time order
+	f.node.changedHost, f.node.changed = "ctl-002", f.node.Extents["ctl-002"]
+	changedSlot := timeline.SlotAt(f.node.changed.Start) + 1
+	f.Entries = hookedEntries{f.entries, func(key EntryKey) {
+		if key.Slot == changedSlot-1 || key.Slot == changedSlot {
+			f.node.generation.Store(1)
+		} else {
+			f.node.generation.Store(0)
+		}
+	}}
+	f.buildBlock(t, historySearch, 0)
+	dependencies, err := f.getStore(f.node.Engine.Model()).ReadDependencies(f.block)
+	testutil.NoError(t, err)
+	if f.node.generation.Load() != 0 || f.hasCurrentVersion(dependencies) {
+		t.Errorf("at generation %d, the block with entries of generation 1 is current", f.node.generation.Load())
+	}
+}
