@@ -55,8 +55,11 @@ func (s *Spool) findFirstRecent() int {
 func (s *Spool) leaseEntries(candidates []entry, maxCount, maxSize int) *Lease {
 	first := slices.IndexFunc(candidates, func(candidate entry) bool { return !candidate.isLeased })
 	// An epoch is uploaded whole before the next, whose claim would otherwise take over its remaining time.
+	// Its final segment is the last, since the host would otherwise have no open epoch while its backlog is sent.
 	isAvailable := func(index int) bool {
-		return !candidates[index].isLeased && candidates[index].file.epoch == s.pending[0].file.epoch
+		candidate := &candidates[index]
+		return !candidate.isLeased && candidate.file.epoch == s.pending[0].file.epoch &&
+			(!candidate.isFinal || candidate.sequence == s.pending[0].sequence)
 	}
 	if first < 0 || !isAvailable(first) {
 		return nil

@@ -80,6 +80,7 @@ type entry struct {
 	isLeased     bool
 	isFinished   bool
 	isPostponed  bool
+	isFinal      bool // it ends its epoch
 }
 
 func makeEpoch(header *segment.Header, start int64) api.Epoch {
@@ -169,6 +170,7 @@ func (s *Spool) addEntry(file *spoolFile, header *segment.Header, offset int64, 
 		recentUntil: recentUntil,
 		offset:      uint32(offset),
 		size:        uint32(size),
+		isFinal:     header.Final,
 	})
 	s.pendingBytes += int64(size)
 	s.charge += computeCharge(size)

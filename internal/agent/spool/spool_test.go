@@ -223,3 +223,16 @@ func TestLeaseListsTheDeliveredTimeAfterItsBacklog(t *testing.T) {
 		t.Errorf("delivered %v, expected %v", delivered, expected)
 	}
 }
+
+func TestFinalSegmentFollowsTheBacklogOfItsEpoch(t *testing.T) {
+	s := fillSpool(t, fileutil.Directory(t.TempDir()), 3)
+	s.openTime = s.openTime.Add(-RecentDuration)
+	final, err := segment.Encode(segment.Header{Host: "a", Sequence: 3, Range: timeline.Range{Start: 3, End: 4}, Uncovered: true, Final: true}, nil)
+	requireNoError(t, err)
+	requireNoError(t, s.Append(0, [][]byte{final}))
+	if s.LeaseRecent(100, testMaxSize) != nil {
+		t.Fatal("the final segment is leased before the backlog")
+	}
+	acknowledgeLease(t, leaseOldest(s, 100), 0, 1, 2)
+	acknowledgeLease(t, leaseOldest(s, 100), 3)
+}

@@ -23,6 +23,7 @@ import (
 	"kilntrace/internal/cluster/credentials"
 	"kilntrace/internal/cluster/store"
 	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/packets/segment"
 )
 
 // overdueAge is beyond the default retention and its margin.
@@ -249,6 +250,16 @@ func TestHolderRenewsALaterReceiptWithoutTheProposer(t *testing.T) {
 		requireSuccess(t, f.Nodes[1].RenewReceived(t.Context(), now))
 	}
 	f.checkWindow(makeRange(0, 8), makePackets(epoch, 0, 4), makeMissing(4, 8, timeline.Expired))
+}
+
+func TestLateDowntimeRenewsNoExpiredTime(t *testing.T) {
+	f := startFixture(t, 3, collectortest.Options{})
+	f.waitForUpgrade()
+	f.uploadTiles(makeImportEpoch(2, 4, 8), 4, 8)
+	f.waitForCopies(4, 8, 3)
+	f.expirePartitions(0)
+	f.uploadSegments(makeLiveEpoch(1, 4), encodeSegment(t, segment.Header{Host: "host", Epoch: 1, Range: makeRange(4, 10), Uncovered: true}, nil))
+	f.checkWindow(makeRange(4, 8), nil, makeMissing(4, 8, timeline.Expired))
 }
 
 func TestTimeThatWasDeletedWithoutAnExpiryExpires(t *testing.T) {

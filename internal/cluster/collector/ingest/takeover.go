@@ -121,12 +121,13 @@ func listClaimable(host catalog.Host, upload api.Upload, segments []replica.Segm
 }
 
 // planRenewal returns the renewal that segments need, or nil. An import renews its whole range in each renewal period,
-// since it may repeat an earlier import that is about to expire. A live agent renews only a segment that has expired.
+// since it may repeat an earlier import that is about to expire. A live agent renews only a segment that has expired,
+// and no downtime, which would hide that another epoch's packets were deleted there.
 func (s *Service) planRenewal(state *catalog.State, epoch api.Epoch, segments []replica.Segment) *catalog.Renewal {
 	host, now := state.Hosts[epoch.Host], int64(segments[0].ReceivedAt)
 	var renewed timeline.Range
 	for i := range segments {
-		if host.GetOwnership(epoch.ID, segments[i].Range).Expired {
+		if !segments[i].Header.Uncovered && host.GetOwnership(epoch.ID, segments[i].Range).Expired {
 			renewed = renewed.Hull(segments[i].Range)
 		}
 	}

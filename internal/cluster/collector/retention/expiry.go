@@ -211,7 +211,7 @@ func (s *Service) renewPartition(ctx context.Context, state *catalog.State, id s
 	}
 	var keys []store.Key
 	for _, entry := range entries {
-		if int64(entry.ReceivedAt) >= cutoff {
+		if int64(entry.ReceivedAt) >= cutoff && entry.Flags&store.Uncovered == 0 {
 			keys = append(keys, entry.Key)
 		}
 	}
