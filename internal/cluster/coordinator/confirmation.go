@@ -55,7 +55,7 @@ func (e *execution) answerLocally(ctx context.Context) (response api.Response, e
 	}
 	ctx, refuse := context.WithCancelCause(ctx)
 	defer refuse(nil)
-	finishWatch := e.congestion.watchQuery(refuse)
+	finishWatch := e.congestion.watchQuery(e.isModerate.Load, refuse)
 	defer func() { finishWatch(err) }()
 	if response.Answer, err = e.answerQuery(ctx); err != nil {
 		return api.Response{}, cmp.Or(context.Cause(ctx), err)

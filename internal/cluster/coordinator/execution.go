@@ -49,6 +49,8 @@ type execution struct {
 	cancelSession context.CancelFunc
 	// selectedEngine is engine, for a caller that has stopped waiting.
 	selectedEngine atomic.Pointer[query.Engine]
+	// isModerate is query.Cost.IsModerate of the latest known cost.
+	isModerate atomic.Bool
 }
 
 func (c *Coordinator) newExecution(request trace.Query, modelVersion string) (*execution, error) {
@@ -146,16 +148,11 @@ func (e *execution) canRestart(ctx context.Context, restartCount int) bool {
 
 func (e *execution) runAttempt(ctx context.Context, session *query.Session) attempt {
 	started := attempt{session: session, version: e.getCoverageVersion(), holeCount: session.CountHoles()}
-	var isModerate atomic.Bool
-	started.err = e.congestion.runLimited(ctx, isModerate.Load, func(ctx context.Context) (err error) {
-		started.answer, err = e.executePlan(ctx, session, &isModerate)
-		return err
-	})
+	started.answer, started.err = e.executePlan(ctx, session)
 	return started
 }
 
-// executePlan keeps isModerate equal to query.Cost.IsModerate of the latest known cost.
-func (e *execution) executePlan(ctx context.Context, session *query.Session, isModerate *atomic.Bool) (*trace.Answer, error) {
+func (e *execution) executePlan(ctx context.Context, session *query.Session) (*trace.Answer, error) {
 	ticket := e.admission.newTicket(len(e.node.LiveMembers()))
 	defer ticket.release()
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -164,7 +161,7 @@ func (e *execution) executePlan(ctx context.Context, session *query.Session, isM
 	pending, window := e.pending, e.plan.Window()
 	abandonTimer := e.slowdown.startTimer(ctx, func() time.Duration {
 		// The only query in progress has no other to share its results with, so waiting would only shorten its time.
-		if !isModerate.Load() || e.queryCount.Load() <= 1 && e.slowdown.isActive() {
+		if !e.isModerate.Load() || e.queryCount.Load() <= 1 && e.slowdown.isActive() {
 			return 0
 		}
 		return measureShortfall(pending, window)
@@ -175,7 +172,7 @@ func (e *execution) executePlan(ctx context.Context, session *query.Session, isM
 	admitCost := func(ctx context.Context, cost query.Cost) error {
 		timer.finishPhase(phase)
 		defer timer.finishPhase("admission")
-		isModerate.Store(cost.IsModerate())
+		e.isModerate.Store(cost.IsModerate())
 		if cost.IsSelected {
 			phase = "traces"
 		}

@@ -155,7 +155,7 @@ func (c *Coordinator) serveForwarded(ctx context.Context, data []byte) ([]byte, 
 	if err := json.Unmarshal(data, &request); err != nil {
 		return nil, err
 	}
-	if minSpeedup*c.admission.smallLatency.getMedian() > request.Latency ||
+	if minSpeedup*c.admission.smallLatency.getMedian() > min(request.Latency, forwardTimeout) ||
 		!c.admission.gates[smallClass].hasSpareCapacity() {
 		return nil, errDeclined
 	}
