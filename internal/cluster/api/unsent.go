@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kilntrace/internal/base/unsent"
 	"kilntrace/internal/engine/query"
 )
 
@@ -33,6 +34,9 @@ type deadlineWriter struct {
 	hasDeadline bool
 }
 
+// Unwrap is for http.ResponseController.
+func (w *deadlineWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
 func (w *deadlineWriter) Write(data []byte) (int, error) {
 	if !w.hasDeadline {
 		w.hasDeadline = true
@@ -40,8 +44,8 @@ func (w *deadlineWriter) Write(data []byte) (int, error) {
 		if w.hold.IsOverLimit() {
 			timeout = overLimitSendTimeout
 		}
-		// It fails only for a writer without a connection.
-		_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(timeout))
+		setSendTimeout(w, timeout)
+		w.hold.StartSending(func() { abortResponse(w) })
 	}
 	return w.ResponseWriter.Write(data)
 }
@@ -51,16 +55,29 @@ const maxUnsentSize = 256 << 20
 
 // SendBudget bounds the total size of the response bodies of one route that are being sent. The zero value is ready
 // for concurrent use.
-type SendBudget struct{ size atomic.Int64 }
+type SendBudget struct {
+	size      atomic.Int64
+	responses unsent.List
+}
 
-// ReserveBytes returns an Error with status 503 if size and the other bodies exceed the limit together. A single body
-// may have any size.
-func (b *SendBudget) ReserveBytes(size int) (release func(), err error) {
-	release = func() { b.size.Add(-int64(size)) }
-	if total := b.size.Add(int64(size)); total > max(maxUnsentSize, int64(size)) {
-		release()
+// ReserveBytes reserves size for the body of w. If that and the other bodies exceed the limit together, it aborts the
+// slow ones, or else returns an Error with status 503. A single body may have any size.
+func (b *SendBudget) ReserveBytes(w http.ResponseWriter, size int) (release func(), err error) {
+	b.size.Add(int64(size))
+	if !b.responses.AbortUntil(func() bool { return b.size.Load() <= max(maxUnsentSize, int64(size)) }) {
 		return nil, Errorf(http.StatusServiceUnavailable, "other clients are still downloading %d bytes; repeat the request later",
-			total-int64(size))
+			b.size.Add(-int64(size)))
 	}
-	return release, nil
+	remove := b.responses.AddResponse(func() { abortResponse(w) })
+	return func() {
+		b.size.Add(-int64(size))
+		remove()
+	}, nil
+}
+
+// abortResponse makes the current and all later writes of w fail, so that its client sees an incomplete body.
+func abortResponse(w http.ResponseWriter) { setSendTimeout(w, -time.Second) }
+
+func setSendTimeout(w http.ResponseWriter, timeout time.Duration) {
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(timeout)) // fails only for a writer without a connection
 }

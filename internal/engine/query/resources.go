@@ -7,6 +7,7 @@ import (
 
 	"kilntrace/internal/base/cache"
 	"kilntrace/internal/base/schedule"
+	"kilntrace/internal/base/unsent"
 )
 
 // Defaults for an Engine over capture files.
@@ -41,6 +42,7 @@ type Resources struct {
 	restored                   restoredQueue // of the finished queries
 	maxRestoredSize, maxSteps  int64
 	stepCount                  atomic.Int64
+	unsentAnswers              unsent.List
 	engineCount                atomic.Uint64
 }
 
@@ -56,6 +58,8 @@ func NewResources(cacheSize, maxSteps int64) *Resources {
 		maxRestoredSize: cacheSize / restoredShare, maxSteps: maxSteps,
 	}
 }
+
+func (r *Resources) isWithinStepLimit() bool { return r.stepCount.Load() <= r.maxSteps }
 
 // registerEngine returns the id of engine in the keys of the caches. Its results are removed once it is unreachable: no
 // other engine can use them, and they refer to parts of the compiled model that their sizes omit.
@@ -112,8 +116,8 @@ func (r *reservation) addSteps(count int) error {
 		return r.refusal
 	}
 	r.stepCount += int64(count)
-	if r.resources.stepCount.Add(int64(count)) > r.resources.maxSteps &&
-		r.stepCount > min(smallQuerySteps, r.resources.maxSteps) {
+	r.resources.stepCount.Add(int64(count))
+	if r.stepCount > r.resources.maxSteps || r.stepCount > smallQuerySteps && !r.resources.unsentAnswers.AbortUntil(r.resources.isWithinStepLimit) {
 		r.releaseSteps() // at once, so that one refusal frees steps for the other queries
 		r.refusal = Refusef("the traces in progress exceed the limit of %d steps, unsent answers included; narrow the window, add a filter or repeat the query later",
 			r.resources.maxSteps)

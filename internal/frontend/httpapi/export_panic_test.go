@@ -7,12 +7,10 @@ import (
 
 	"kilntrace/internal/base/panics"
 	"kilntrace/internal/frontend/export"
-
-	"golang.org/x/sync/semaphore"
 )
 
 func TestPanicInAnExportDoesNotBlockLaterExports(t *testing.T) {
-	s := &server{exports: semaphore.NewWeighted(1)}
+	s := newExportServer()
 	format := export.Format{Write: func(context.Context, io.Writer, *export.Subject) error { panic("defect") }}
 	buildExport := func() (err error) {
 		defer panics.Recover(&err)

@@ -200,7 +200,7 @@ func (s *server) serveExport(w http.ResponseWriter, r *http.Request, query trace
 	if err != nil {
 		return err
 	}
-	release, err := s.downloads.ReserveBytes(len(file))
+	release, err := s.downloads.ReserveBytes(w, len(file))
 	if err != nil {
 		return err
 	}

@@ -139,7 +139,7 @@ func (r *Registry) ServeModel(w http.ResponseWriter, request *http.Request) erro
 	if err != nil {
 		return err
 	}
-	release, err := r.downloads.ReserveBytes(published.Size)
+	release, err := r.downloads.ReserveBytes(w, published.Size)
 	if err != nil {
 		return err
 	}
