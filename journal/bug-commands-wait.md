@@ -10,8 +10,8 @@
 
 Each test failed before the fix; `TestInvestigation` also has checks of bugs 9.1 and 9.2. A download now waits at most 9 s for other exports.
 
-| Also | Fix | Test |
+| Also | Fix | Test, which failed without it |
 |---|---|---|
 | A bundle read each tile after a live agent's watermark. | `/api/v1/uncovered` lists that time, and the export keeps it fixed. | `TestRecorderSkipsUnflushedTimeAndKeepsItsWatermarks`, without a cluster |
 | Status 431 was plain text. | A handler applies the limit of 64 KiB. Above 256 KiB, net/http still responds itself, in plain text. | `TestErrorOfOversizedHeadersIsJSON` |
-| Downloads had no queue limit or timeout. | At most 16 run or wait, and a collector builds one for at most 40 s. | None |
+| Downloads had no queue limit or timeout. | At most 16 run or wait, and a collector builds one for at most 40 s. | `TestExportQueueHasALimitAndATimeout`, `TestExportOnACollectorHasATimeout` |

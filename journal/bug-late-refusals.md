@@ -7,24 +7,38 @@
 **Cause.** The passes fall behind, so each query solves its tiles again, and the gate admits more queries than can finish. Under skew, `startTimer` (internal/cluster/coordinator/abandonment.go) discards attempts
 until 5 s, which leaves the last one 4 s. See failure-storms.md and skew-cost.md.
 
-**Fix, in part** (internal/cluster/coordinator/congestion.go).
-- Once an attempt has run for 3 s, only as many slow attempts run as were answered in 3 s, and at least 2. The others are suspended with their cached tiles, and refused when 3 s remain.
-- For 12 s after such a refusal, a query is refused after 0.5 s if more slow ones are in progress than were answered in 6 s.
+**Fix, in part** (internal/cluster/coordinator).
+- Once 6 consecutive slow queries have timed out, only two run, and the others are refused after 0.5 s. The first answer ends that, and so does the absence of any query older than 3 s. A collector without timeouts refuses nothing by this rule.
 - The only query in progress no longer waits for later watermarks after a slow attempt.
+- A peer declines a forwarded query unless it expects to answer within the 2 s for which the sender waits.
 
-Each row is one run of 120 queries, 4 a second, on three collectors of a shared machine. Only rows of equal load average ran at the same time. The skew runs share one core, and the storm runs two.
+In each row, both builds ran three collectors at the same time on the same cores, with 4 queries a second, at a load average of 29 to 42 on 32 cores.
 
-| Load | Build | Load average | Answered | Refused within 2 s | Refused after 9 s |
-|---|---|--:|--:|--:|--:|
-| Skew, 22 hosts | Before | 16 | 70 | 0 | 50 |
-| | After | 16 | 33 | 61 | 14 |
-| | After | 12 | 50 | 55 | 7 |
-| Storm, 60 hosts | Before | 32 | 3 | 0 | 115 |
-| | Suspension, with refusals only from its queue | 32 | 2 | 14 | 29 |
-| | After | 13 | 50 | 35 | 5 |
+| Load | Cores | Answered, before | After | Refused after 9 s, before | After |
+|---|--:|--:|--:|--:|--:|
+| Storm, 60 hosts, 180 queries | 4 | 37 | 65 | 130 | 82 |
+| | 4 | 45 | 69 | 121 | 73 |
+| | 3 | 20 | 9 | 147 | 105 |
+| | 3 | 14 | 18 | 159 | 86 |
+| Skew, 22 hosts, 200 queries | 2 | 151 | 152 | 49 | 48 |
+| | 2 | 140 | 164 | 60 | 36 |
 
-**Cost.** Under skew an overloaded cluster answered about half as many queries as before, while its passes skipped half as many tiles. Of three or more queries that all stall for over 6 s, only two are answered.
+On separate cores the noise is larger than the effect: the same build answered 44 and 101 of 120 under skew, and two storms of 450 queries gave 396 and 318 before, and 408 and 175 after.
 
-**Tests.** `TestOverloadRefusesNoQueryAtItsTimeout` and `TestFreshQueryThatFitsItsTimeoutIsAnswered` were allowed failures. `TestSustainedOverloadRefusesEarlyAndEnds` and `TestQueriesThatAwaitOneStallAreAllAnswered` use a simulated clock.
+**Attempts that failed.** Concurrent queries share their tiles, and the passes take most of a saturated core, so fewer queries do not run much faster. Each figure is the answers to 120 queries under skew, beside those of the unchanged build on another core.
 
-**Open.** Nothing predicts the cost of one query, so those that keep running can still reach 9 s (`TestQueriesBeyondTheCapacityAreRefusedEarly`). Recovery was not measured on a real cluster.
+| Attempt | Result |
+|---|---|
+| Suspend the slow attempts beyond the measured throughput, and refuse them when 3 s remain (b5e17b8, undone) | 33 against 70, and 37 against 44. Of any number of queries behind a stall of over 6 s, only two were certain of an answer. |
+| After a timeout, admit one query more than were answered in 9 s; abandon a last attempt that has unshared results | 22 against 45 |
+| Round the watermarks to 2 s, so that last attempts share their results | 72 against 101: an earlier watermark leaves more to derive. |
+| Wait for the watermarks until 2.5 s remain | 109 against 101, and 62 against 45, all `complete`; with the next row 95 against 86, and 33 against 49. It adds 1.5 s to each. Within the noise, so not kept. |
+| Subtract a pass's wait for skewed peers from its lag | 95 against 84, and 33 against 53, both with the previous row |
+
+**Cost.** With half a core for each collector in a storm, one of two runs answered fewer queries.
+
+**Tests.** `TestSustainedOverloadRefusesEarlyAndEnds` uses a simulated clock. `TestQueriesThatAwaitOneStallAreAllAnswered`, `TestQueriesThatCanFinishAreAnsweredBesideTimeouts` and
+`TestPeerDeclinesAQueryThatItWouldAnswerAfterTheSenderHasLeft` fail on b5e17b8. `TestFreshQueryThatFitsItsTimeoutIsAnswered` was an allowed failure.
+
+**Open.** Nothing predicts the cost of one query, so an overload still begins with timeouts, and has them for as long as some queries finish. `TestQueriesBeyondTheCapacityAreRefusedEarly` is an expected failure, with
+the limits that only b5e17b8 met, and `TestOverloadRefusesNoQueryAtItsTimeout` is an allowed one.
