@@ -238,6 +238,15 @@ func (c *connectionDecoder) decodeMessages() {
 	c.codecs[c.current.Protocol].decodeConnection(c)
 }
 
+// decodeLaterTile returns the messages of the current flow that start in the tile at offset.
+func (c *connectionDecoder) decodeLaterTile(offset int) []wire.Event {
+	later := c.newConnectionDecoder(c.host, c.tile+timeline.Tile(offset), c.read)
+	defer later.returnToPool()
+	later.sparseReader = sparseReader{filter: c.filter, isFilterExact: c.isFilterExact}
+	later.visitIncarnations(later.readTile(0).FindConnection(c.current.Flow), later.decodeMessages)
+	return later.buildEvents(wire.ArenaSize{}).Events
+}
+
 // decodeIncarnation adds the messages, holes, signals and connection errors of the current incarnation.
 func (c *connectionDecoder) decodeIncarnation() {
 	failed, hasFailed := c.findFailedAttempt()
@@ -259,6 +268,7 @@ func (c *connectionDecoder) decodeIncarnation() {
 		c.addAttempt(failed)
 	}
 	if binary, isBinary := c.codecs[c.current.Protocol].(*binaryCodec); isBinary && c.site != nil && binary.Transport == wire.TCP {
+		binary.diagnoseEmbeddedMessages(c)
 		binary.addAborts(c)
 	}
 	c.addSignals()

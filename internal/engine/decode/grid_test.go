@@ -319,6 +319,22 @@ func TestOldPipelineThatShowsInItsHistoryHasNoCertainWrongPair(t *testing.T) {
 	}
 }
 
+func TestFastPipelineWhoseResponsesRepeatAFieldKeepsItsPairs(t *testing.T) {
+	checkGridIndependence(t, httpPort, 1, func(s *session, _ *rand.Rand) (expected []string) {
+		const depth, requestCount = 3, 600
+		for number := 1; number <= requestCount+depth; number++ {
+			if s.advanceTime(5 * millisecond); number > depth {
+				s.sendReply(number - depth)
+			}
+			if s.advanceTime(5 * millisecond); number <= requestCount {
+				s.sendCall(number)
+				expected = append(expected, fmt.Sprint(number), fmt.Sprint(number, " answered by ", number))
+			}
+		}
+		return expected
+	})
+}
+
 func TestOldConnectionThatDrainsHasNoAmbiguousPair(t *testing.T) {
 	for _, test := range []struct {
 		batchSize      int
@@ -365,7 +381,11 @@ func TestMessageInSmallSegmentsOfEmbeddedMessagesIsOneMessage(t *testing.T) {
 		s.sendPayload(toServer, string(segment))
 		s.advanceTime(100 * millisecond)
 	}
-	actual := describeMessages(tap.decodeAll())
+	result := tap.decodeAll()
+	actual := describeMessages(result)
+	if len(actual) != 1 && len(result.Causes) == 0 {
+		t.Errorf("messages %q and no cause, expected one message or a cause", actual)
+	}
 	testutil.ExpectFailure(t, "6.1", func(t testing.TB) {
 		if len(actual) != 1 {
 			t.Errorf("messages %q, expected one", actual)

@@ -39,11 +39,7 @@ func (c *connectionDecoder) moveDelayedMessage() {
 		c.movedIDs = append(c.movedIDs, id)
 		return
 	}
-	later := c.newConnectionDecoder(c.host, c.tile+timeline.Tile(payload.offset), c.read)
-	defer later.returnToPool()
-	later.sparseReader = sparseReader{filter: c.filter, isFilterExact: c.isFilterExact}
-	later.visitIncarnations(later.readTile(0).FindConnection(c.current.Flow), later.decodeMessages)
-	for _, event := range later.buildEvents(wire.ArenaSize{}).Events {
+	for _, event := range c.decodeLaterTile(payload.offset) {
 		if isMoved(&event, id) {
 			event.Time, event.EffectiveTime = syn.Time, syn.Time
 			*c.addEvent(Outbound, id.Sequence, int(event.Size), syn.getArrival()) = event

@@ -24,6 +24,19 @@ func (c *httpConnection) mayBeShifted(index int, described *protocol.Message) bo
 	return !c.survey.hasQuietState && (c.survey.isPipelined && !c.survey.hasIdleTurn || c.echoesEarlierRequest(index, described))
 }
 
+// hasShiftedEcho reports whether echoesEarlierRequest holds for a paired response of the current tile.
+func (c *httpConnection) hasShiftedEcho() bool {
+	for index := range c.responses {
+		response := &c.responses[index]
+		if !response.isInterim() && c.slots[c.slotOfResponse[index]].request != nil &&
+			c.span.Contains(c.responseStream.getSegment(response.start).Time) &&
+			c.echoesEarlierRequest(index, c.protocol.MatchStatus(response.status)) {
+			return true
+		}
+	}
+	return false
+}
+
 // echoesEarlierRequest reports whether a field of the response at index differs from the one with its name in its request,
 // and equals that of an earlier request.
 func (c *httpConnection) echoesEarlierRequest(index int, described *protocol.Message) bool {

@@ -100,8 +100,10 @@ func (c *httpConnection) needsEarlierTiles(first int) (isNeeded, isAtLimit bool)
 	}
 	turns := c.surveyTurns()
 	isLong := turns.count >= maxTurnCount || turns.hasTurn && size > maxTurnHistorySize
-	isPipelined := turns.isPipelined && len(c.responses) < maxTurnCount*maxTurnCount
-	return !turns.hasQuietState && (!isLong || isPipelined), isAtLimit
+	if turns.hasQuietState || !isLong {
+		return !turns.hasQuietState, isAtLimit
+	}
+	return len(c.responses) < maxTurnCount*maxTurnCount && (turns.isPipelined || c.hasShiftedEcho()), isAtLimit
 }
 
 // findCurrentPiece returns the index of the first piece of s that arrived in the current tile, or -1.
