@@ -17,3 +17,5 @@ Found by independent testers (models) of the engine, the known issues, field inp
 - **Cost.** Each UDP flow looks at four earlier tiles. Frames of fragments are copied once. An unconfirmed RaSTA telegram is final only at a disconnection, or after `--max-activation`.
 - **Left.** A TCP segment that is repeated after over 125 s of silence is two messages (`TestRetransmissionAfterAnyPauseIsOneMessage`, expected to fail). Within any fixed look-back, it
   equals the first segment after an idle period, so each of those would have to read all earlier time. Linux never waits that long.
+  If the capture begins after the first transmission, the two are the same bytes. A look-back of 1,000 s was built and dropped: a suspended sender exceeds any bound, while the first message
+  of each idle connection would consult 4,000 tiles instead of 500. On files, a query after 1,045 s of silence took 0.07 s with either; a cluster was not measured.

@@ -19,6 +19,21 @@ Found by an independent tester (a model) of the engine, by one of field inputs, 
 - **What the history does show.** Without a SYN or a quiet state, a response is ambiguous (confidence 0.8) if requests were pipelined and no long pause followed, or if it repeats a field of an earlier
   request instead of its own (`http_ambiguity.go`, `TestOldPipelineThatShowsInItsHistoryHasNoCertainWrongPair`; the control is `TestOldConnectionThatDrainsHasNoAmbiguousPair`). A tile whose binary headers
   all name components of other hosts is no anchor (`TestEmbeddedMessagesOfOtherComponentsStartNoFraming`), so a relay of such messages surveys up to 40 s for each tile.
-- **Left.** A bounded history cannot be exact; [protocols](../docs/protocols.md#limits) has the bounds. A pipeline of constant depth that is older than the history gives the same packets,
-  within it, as a connection without pipelining. So do HTTP in an older tunnel, and a binary message that is written over three tiles in small segments of whole embedded messages.
-  `grid_test.go` has all three as tests that are expected to fail.
+- **Reading further on a sign.** A response that repeats a field of an earlier request lifts the limit of 128 exchanges, so the pipeline is paired from its SYN
+  (`TestFastPipelineWhoseResponsesRepeatAFieldKeepsItsPairs`). The tile with the header of a long binary message decodes the later tiles that follow an anchor within it, and is
+  `not_understood` if they give an embedded message (`binary_embedded.go`, `TestMessageInSmallSegmentsOfEmbeddedMessagesIsOneMessage`). For a generated message of 3 s, windows
+  up to 0.9 s after its header were `partial`; one 1.9 s after it was `complete`, with the embedded messages.
+
+## Left
+
+`grid_test.go` has a test that is expected to fail for each row. If the capture begins, or its retention ends, after the packets in the last column, the two situations give the
+same bytes, so no decoder can be right in both. Otherwise they differ only there, at any distance.
+
+| Misread | The healthy traffic with the same packets | They differ only in |
+|---|---|---|
+| A client keeps two requests open and sends one a second; each takes 1.5 s | A client sends one a second; each takes 0.5 s. In both, every segment acknowledges all earlier ones | The first two requests |
+| HTTP within a tunnel | The same exchanges on a plain connection | The upgrade or CONNECT |
+| A binary message whose segments each hold a whole embedded message between the same hosts | Those messages, sent on their own | The outer header |
+
+- **An attempt that was undone.** Reading every regular connection back for 40 s or 16,384 exchanges only moves the limit, and a query of 5 s on a healthy connection with 200
+  requests a second took 0.51 s instead of 0.12 s (one run each). Reading back to the SYN has no bound, and would make an answer depend on expired time. Doubting every regular connection would doubt each poller.

@@ -41,7 +41,7 @@ func (b *binaryCodec) abortCalls(c *connectionDecoder, direction Direction) {
 	replyStream := c.assembleStream(direction.Reverse(), closing.Sequence, first, 0)
 	replies := b.listMessages(c, direction.Reverse(), wire.KindReply, replyStream)
 	if extents := c.extents[direction.Reverse()]; len(replies) > 0 &&
-		b.isCut(c, direction.Reverse(), replyStream, extents[len(extents)-1], wire.KindReply) {
+		b.isCutReply(c, direction.Reverse(), replyStream, extents[len(extents)-1]) {
 		replies = replies[:len(replies)-1]
 	}
 	calls = slices.DeleteFunc(removeAnswered(calls, replies), func(call streamMessage) bool {

@@ -52,9 +52,9 @@ func (b *binaryCodec) decodeStream(c *connectionDecoder, direction Direction) {
 		for s.pieces[index].end <= message.start {
 			index++
 		}
-		if p := &s.pieces[index]; c.span.Contains(p.segment.Time) && !b.isCut(c, direction, s, message, wire.KindReply) {
+		if p := &s.pieces[index]; c.span.Contains(p.segment.Time) && !b.isCutReply(c, direction, s, message) {
 			data, sent := s.getRun(p, message.start), message
-			if b.isCut(c, direction, s, message, wire.KindCall) || b.isFailureEvident(c, data, message) {
+			if c.isCut(direction, s, message) || b.isFailureEvident(c, data, message) {
 				sent.end = message.start + len(data)
 			}
 			b.addMessage(c, direction, uint64(s.getSequence(message.start)), data, message.end-message.start, s.describePieces(index, sent))
@@ -98,13 +98,19 @@ func (b *binaryCodec) isFailureEvident(c *connectionDecoder, data []byte, messag
 	return event.Failure
 }
 
-// isCut reports whether message, which is framed in s, has kind, and its end was never sent: one side has closed the connection
-// within it, or its sender has hung there.
-func (b *binaryCodec) isCut(c *connectionDecoder, direction Direction, s *stream, message extent, kind wire.Kind) bool {
-	if message.end <= s.pieces[len(s.pieces)-1].end || c.isAlone {
+// isCutReply reports whether message, which is framed in s, is a reply for which isCut holds.
+func (b *binaryCodec) isCutReply(c *connectionDecoder, direction Direction, s *stream, message extent) bool {
+	if !c.isCut(direction, s, message) {
 		return false
 	}
-	if header := b.readHeader(c, s.getBytes(message.start)); header.message == nil || header.message.kind != kind {
+	header := b.readHeader(c, s.getBytes(message.start))
+	return header.message != nil && header.message.kind == wire.KindReply
+}
+
+// isCut reports whether the end of message, which is framed in s, was never sent: one side has closed the connection
+// within it, or its sender has hung there.
+func (c *connectionDecoder) isCut(direction Direction, s *stream, message extent) bool {
+	if message.end <= s.pieces[len(s.pieces)-1].end || c.isAlone {
 		return false
 	}
 	if closing, isClosed := c.findClose(direction, 0, len(c.later)); isClosed {

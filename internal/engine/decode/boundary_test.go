@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
@@ -170,6 +171,90 @@ func TestCloseThatAcknowledgesAMissedFINAbortsNoCall(t *testing.T) {
 		s.sendSegment(toServer, packet.ACK, "")
 		if actual := describeExchanges(tap.decodeAll()); actual != "call" {
 			t.Errorf("port %d: result is %q, expected a call without a reply", port, actual)
+		}
+	}
+}
+
+func TestBinaryMessageThatItsReceiverAbandonsIsNotLost(t *testing.T) {
+	const reply = "KM\x00\x0e\x15\x01\x02\x00\x01\x00abcd"
+	sendFIN := func(s *session) { s.sendSegment(toServer, packet.FIN|packet.ACK, "") }
+	sendUnread := func(s *session, end int) {
+		sendFIN(s)
+		s.advanceTime(300 * millisecond)
+		s.sendSegment(toClient, packet.ACK, reply[12:end])
+		s.sendSegment(toServer, packet.RST, "")
+	}
+	for _, test := range []struct {
+		name, expected string
+		finish         func(*session)
+	}{
+		{"rest after the close", "discarded", func(s *session) { sendUnread(s, len(reply)) }},
+		{"rest at once after the close", "discarded", func(s *session) {
+			sendFIN(s)
+			s.sendSegment(toClient, packet.ACK, reply[12:])
+			s.sendSegment(toServer, packet.RST, "")
+		}},
+		{"rest after a half-close", "captured", func(s *session) {
+			sendFIN(s)
+			s.advanceTime(2 * time.Second)
+			s.sendPayload(toClient, reply[12:])
+		}},
+		{"one more byte after the close", "", func(s *session) { sendUnread(s, 13) }},
+		{"close", "", sendFIN},
+		{"reset", "", func(s *session) { s.sendSegment(toServer, packet.RST|packet.ACK, "") }},
+		{"callee hangs", "", func(*session) {}},
+		{"tap misses the rest", "lost", func(s *session) {
+			s.isHidden = true
+			s.sendPayload(toClient, reply[12:])
+			s.isHidden = false
+			sendFIN(s)
+		}},
+		{"tap misses the rest after a half-close", "lost", func(s *session) {
+			sendFIN(s)
+			s.advanceTime(2 * time.Second)
+			s.next[toClient] += 2
+			s.sendSegment(toServer, packet.ACK, "")
+		}},
+	} {
+		for _, pause := range []time.Duration{0, 300 * millisecond, time.Second, 3 * time.Second} {
+			for host := range deployment.HostIndex(2) {
+				tap := newServerTap(t, streamPort)
+				tap.host = host
+				s := tap.newSession(0, 1, 2)
+				s.openConnection()
+				s.sendCall(1)
+				s.sendPayload(toClient, reply[:12])
+				s.advanceTime(pause)
+				test.finish(s)
+				actual := ""
+				for _, event := range tap.decodeAll().Events {
+					switch {
+					case event.Origin == wire.Lost:
+						actual += "lost"
+					case event.IsDiscarded:
+						actual += "discarded"
+					case event.Kind == wire.KindReply:
+						actual += "captured"
+					}
+				}
+				if actual != test.expected {
+					t.Errorf("%s, pause %v, host %d: the reply is %q, expected %q", test.name, pause, host, actual, test.expected)
+				}
+			}
+		}
+	}
+}
+
+func TestBinaryEventThatACloseCutsIsNotLost(t *testing.T) {
+	for closer := range directionCount {
+		tap := newServerTap(t, streamPort)
+		s := tap.newSession(0, 1, 2)
+		s.openConnection()
+		s.sendPayload(toServer, string(encodeReport(1, make([]byte, 100))[:50]))
+		s.advanceTime(2 * time.Second)
+		s.sendSegment(closer, packet.RST|packet.ACK, "")
+		if events := tap.decodeAll().Events; len(events) != 1 || events[0].Origin != wire.Captured {
+			t.Errorf("reset in direction %d: events %+v, expected a captured one", closer, events)
 		}
 	}
 }
