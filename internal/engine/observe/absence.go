@@ -30,7 +30,7 @@ func (o *Observer) ExplainAbsence(
 			missing = append(missing, skewed)
 		} else if cause := r.diagnoseAbsentFlow(peer, flow, outbound, tile); cause != "" {
 			missing = append(missing, o.convertCauses(host, tile, cause)...)
-		} else if verdict == skewUntested && !timeline.HasTransient(absent) && (outbound || !r.isRejectedAt(peer, flow.Reverse(), instant)) {
+		} else if verdict == skewUntested && !timeline.HasTransient(absent) && !r.isRejectedAt(peer, flow.Reverse(), instant) {
 			skewed.Detail = untestedDetail
 			missing = append(missing, skewed)
 		}

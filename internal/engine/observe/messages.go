@@ -31,6 +31,7 @@ func (r *reader) readMessages(tile timeline.Tile) *messages {
 			return r.readContext(tile, other)
 		})
 		r.delayBlockedEvents(tile, tap)
+		r.addRejectedCalls(tile, tap)
 		result := &messages{Tap: *tap}
 		result.getCallSeries = sync.OnceValue(func() map[callKey]*callSeries { return groupCalls(result.Events) })
 		applyHandovers(result.Events, r.listResolutions(tile))

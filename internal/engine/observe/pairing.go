@@ -1,6 +1,7 @@
 package observe
 
 import (
+	"cmp"
 	"slices"
 	"time"
 	"unsafe"
@@ -81,6 +82,11 @@ type callSearch struct {
 	fallback timeline.Range
 	// sibling is the latest open call with the key on a sibling of the reply's connection, or nil.
 	sibling *wire.Event
+	// answered is the latest call with the key on the reply's connection, if no call with a lower id follows it. sameIDCount
+	// is the length of the series of calls with that id that it ends, and isSeriesCounted is set at the call before those.
+	answered        *wire.Event
+	sameIDCount     int
+	isSeriesCounted bool
 }
 
 // findCall skips the latest skipCount open calls with the key, which belong to earlier replies.
@@ -142,6 +148,9 @@ func (s *callSearch) findCall(skipCount int) callLink {
 	}
 	if s.acceptsSibling() && (!isCut || s.hasCommonCounter() || s.isOpenedAfter(firstTile.Range().Start)) {
 		return callLink{call: s.sibling.ShareRef()}
+	}
+	if s.sameIDCount == 1 { // the callee repeats its reply; an id that successive calls share would not show that
+		return callLink{call: s.answered.ShareRef()}
 	}
 	if s.fallback.IsEmpty() && !isUnpaired && s.isCovered(s.reply.Time-lostCallLookback) && s.hasRecentSameTileReply() {
 		// A loss without a sign is more probable than a call from before the capture, or from beyond MaxActivation.
@@ -367,6 +376,9 @@ func (s *callSearch) scanCalls(tile timeline.Tile) (link callLink, found bool) {
 		if difference > 0 {
 			s.upper, s.isPassed = call.Time, false
 			continue
+		}
+		if s.isSeriesCounted = s.isSeriesCounted || difference < 0; !s.isSeriesCounted && call.ID.Flow == s.reply.ID.Flow.Reverse() {
+			s.answered, s.sameIDCount = cmp.Or(s.answered, call), s.sameIDCount+1
 		}
 		if !s.isPassed && difference < 0 && difference >= -min(maxIDDistance, int64(1)<<(bits-4)) {
 			between := timeline.Range{Start: call.Time, End: s.upper + 1}

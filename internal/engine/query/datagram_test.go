@@ -73,3 +73,36 @@ func TestHangingHandlerOfADatagramCallThatItsTapMissedKeepsItsTrace(t *testing.T
 	checkAnswer(t, site.Explain(50*second, 56*second, selectTrain(15)),
 		"complete; PlanJourney 15 unanswered capture_loss@app-1 (GetTrain 15 unanswered)")
 }
+
+// The error of the call at 52 s arrives in the next tile.
+func TestICMPErrorEndsADatagramCall(t *testing.T) {
+	for _, at := range []time.Duration{52*second - 60*time.Microsecond, 52100 * millisecond} {
+		for _, taps := range []Taps{BothTaps, SenderTap} {
+			site, outer, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
+			AddJourneys(outer, inner, listJourneys(10, 100*millisecond, 2*millisecond)...)
+			outer.Send(at-GatewayDelay, Client, Message{Type: "PlanJourney", CallID: 99, Train: 99}, BothTaps)
+			inner.Send(at, Client, Message{Type: "GetTrain", CallID: 99, Train: 99}, taps)
+			inner.Reject(at + 2*Transit)
+			outer.Send(at+GatewayDelay, Server, Message{Type: "ServerError", CallID: 99}, BothTaps)
+			answer := explainWithDeltas(t, site, 51*second, 53*second, failures)
+			checkAnswer(t, answer, "complete; PlanJourney 99 (GetTrain 99 host_unreachable"+
+				map[Taps]string{SenderTap: " not_delivered network_loss@app-2"}[taps]+", ServerError)")
+			if cause := answer.Traces[0].Cause; cause.Step != findStep(answer, "GetTrain").ID || findStep(answer, "ServerError").Cause != cause.Step {
+				t.Errorf("the cause is %+v, expected the call", cause)
+			}
+		}
+	}
+}
+
+func TestRepeatedReplyProvesNoLostCall(t *testing.T) {
+	runWithCodecs(t, []Codec{BinaryUDP, BinaryTCP}, func(t *testing.T, codec Codec) {
+		for _, delay := range []time.Duration{50 * millisecond, 280 * millisecond} {
+			site, outer, inner := newJourneySite(t, codec, 2*millisecond)
+			journeys := listJourneys(12, 300*millisecond, 2*millisecond)
+			AddJourneys(outer, inner, journeys[:6]...)
+			inner.Send(journeys[5].Time+delay, Server, Message{Type: "Ok", CallID: 5}, BothTaps)
+			AddJourneys(outer, inner, journeys[6:]...)
+			checkAnswer(t, explainWithDeltas(t, site, journeys[5].Time, journeys[6].Time, trace.Query{}), "complete; PlanJourney 5 (GetTrain 5 (Ok), Ok); Ok")
+		}
+	})
+}

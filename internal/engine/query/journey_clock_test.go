@@ -182,7 +182,7 @@ func TestDatagramWithAnICMPErrorIsNoSkew(t *testing.T) {
 		inner.Send(at, Client, Message{Type: "GetTrain", CallID: train, Train: train}, SenderTap)
 		inner.Reject(at + millisecond)
 	}
-	checkAnswer(t, site.Explain(55*second, 56*second, trace.Query{}), "complete; GetTrain 5 unanswered not_delivered network_loss@app-2")
+	checkAnswer(t, site.Explain(55*second, 56*second, trace.Query{}), "complete; GetTrain 5 host_unreachable not_delivered network_loss@app-2")
 }
 
 // After one datagram a second for 50 s, a burst of new ones alternates with repetitions of the first four, or with the

@@ -35,6 +35,7 @@ func (t *tree) addStallLink(failure *node) {
 			found = t.findCallerStall(failure)
 			host = failure.from
 		}
+	case failure.abort.getConnectionError() == wire.ConnectionUnreachable: // no handler received it
 	case step.Outcome == trace.Timeout || step.Outcome == trace.Unanswered:
 		found, host = t.findCalleeStall(failure, deadline)
 	case failure.origin == failure && failure.sender != nil && failure.sender.Stall > 0 && len(failure.after) > 0:

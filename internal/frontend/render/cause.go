@@ -18,7 +18,7 @@ var outcomeDescriptions = map[string]string{
 	trace.Aborted:           "was ended without a reply",
 	trace.ConnectionRefused: "was not sent: the connection was refused",
 	trace.ConnectionTimeout: "was not sent: the connection attempt was never answered",
-	trace.HostUnreachable:   "was not sent: the host was unreachable",
+	trace.HostUnreachable:   "was rejected: its host or port was unreachable",
 }
 
 // ListExplained returns the steps whose cause the output states: one for each origin among selectedIDs, or else

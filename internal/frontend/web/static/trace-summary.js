@@ -23,7 +23,7 @@ const outcomeDescriptions = {
   aborted: "was ended without a reply",
   connection_refused: "was not sent: the connection was refused",
   connection_timeout: "was not sent: the connection attempt was never answered",
-  host_unreachable: "was not sent: the host was unreachable",
+  host_unreachable: "was rejected: its host or port was unreachable",
 };
 
 /** @param {Omit<Reference, "label">} message */
