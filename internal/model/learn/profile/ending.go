@@ -1,7 +1,9 @@
 package profile
 
 import (
+	"net/http"
 	"regexp"
+	"strconv"
 )
 
 // The texts with which HTTP and RPC libraries describe a call that got no reply.
@@ -55,8 +57,10 @@ func (s *span) findAbandonReason() AbandonReason {
 func (e exchange) isAbandoned() bool {
 	client, server := e.sender, e.receiver
 	switch {
-	case client == nil || !client.failed || client.namesReply():
+	case client == nil || !client.failed:
 		return false
+	case client.namesReply():
+		return e.isBodyIncomplete()
 	case client.findAttribute(httpMethodKeys...) != "":
 		return true
 	case server == nil:
@@ -68,6 +72,16 @@ func (e exchange) isAbandoned() bool {
 	}
 	isOutlasted := server.end-server.start > client.end-client.start
 	return isOutlasted || client.findAbandonReason() == Aborted && server.findAbandonReason() == UnknownReason && !server.namesReply()
+}
+
+// isBodyIncomplete reports whether the failed client span read the header of a successful HTTP response, and then timed out
+// or lost its connection. The error of another status, of an RPC or of the server span can describe a call further down.
+func (e exchange) isBodyIncomplete() bool {
+	client, server := e.sender, e.receiver
+	status, err := strconv.Atoi(client.findAttribute(httpStatusKeys...))
+	return err == nil && status < http.StatusBadRequest && client.findAbandonReason() != UnknownReason &&
+		client.findAttribute(replyKey, "rpc.system", "rpc.grpc.status_code", "grpc.status_code") == "" &&
+		(server == nil || server.errorText != client.errorText || client.errorText == "")
 }
 
 // isReplySent reports whether the server answered a call that its client abandoned.

@@ -70,15 +70,16 @@ func (s *span) orderCalls() (hasDelayed bool) {
 }
 
 // splitAttempts gives each server span under the client span s a client span of its own, if s holds several attempts.
-func (s *span) splitAttempts(warnings *warningSet) {
-	if s.kind != clientSpan || len(s.children) < 2 {
+func (s *span) splitAttempts(samples offsetSamples, warnings *warningSet) {
+	servers := s.listAttempts()
+	if len(servers) < 2 {
 		return
 	}
-	attempts := slices.DeleteFunc(slices.Clone(s.children), func(child *span) bool { return child.kind != serverSpan })
-	if len(attempts) < 2 {
-		return
+	attempts, isAligned := samples.alignAttempts(s, servers)
+	if !isAligned {
+		warnings.addName("client spans with server spans on several hosts whose clock offsets are unknown, so that the order of "+
+			"the attempts may be wrong", s.name)
 	}
-	slices.SortStableFunc(attempts, compareStarts)
 	last := len(attempts) - 1
 	// The first attempt starts and the last one ends one transit within s.
 	transit := (s.end - s.start - (attempts[last].end - attempts[0].start)) / 2
@@ -91,14 +92,14 @@ func (s *span) splitAttempts(warnings *warningSet) {
 		return
 	}
 	offset := s.start + transit - attempts[0].start
-	for index, server := range attempts {
-		client := *s
+	for index, attempt := range attempts {
+		client, server := *s, attempt.server
 		client.parent, client.children = s, []*span{server}
 		if index > 0 {
-			client.start = server.start + offset - margin
+			client.start = attempt.start + offset - margin
 		}
 		if index < last { // the outcome that s states is that of the last attempt
-			client.end, client.failed, client.errorText = server.end+offset+margin, false, ""
+			client.end, client.failed, client.errorText = attempt.end+offset+margin, false, ""
 			client.attributes = maps.Clone(s.attributes)
 			for _, key := range append([]string{replyKey}, httpStatusKeys...) {
 				delete(client.attributes, key)

@@ -128,8 +128,9 @@ func linkSpans(spans []*span, warnings *warningSet) (roots []*span) {
 	}
 	warnOfCycles(spans, roots, warnings)
 	refineStarts(spans, warnings)
+	samples := collectOffsetSamples(spans)
 	for _, s := range spans {
-		s.splitAttempts(warnings)
+		s.splitAttempts(samples, warnings)
 	}
 	return roots
 }

@@ -104,6 +104,18 @@ func TestSpanSemantics(t *testing.T) {
 		{"a closed connection",
 			[]string{"2 1 route-manager client GET 100 900 error=EOF" + getTrain, "3 2 trains server GET 200 800" + statusOkay},
 			[]string{"GetTrain RM>Register 100-200 aborted 900 [{train 7}]"}, ""},
+		{"a body that the server cuts off",
+			[]string{"2 1 route-manager client GET 100 900 error=unexpected~EOF" + getTrain + statusOkay, "3 2 trains server GET 200 800" + statusOkay},
+			[]string{"GetTrain RM>Register 100-200 aborted 900 [{train 7}]"}, ""},
+		{"a body that arrives after the timeout",
+			[]string{"2 1 route-manager client GET 100 5100 error=read~timed~out" + getTrain + statusOkay, "3 2 trains server GET 200 9000" + statusOkay},
+			[]string{"GetTrain RM>Register 100-200 timed out 5100 [{train 7}]", "Ok Register>RM 9000"}, ""},
+		{"a body that the client cannot parse",
+			[]string{"2 1 route-manager client GET 100 1300 error=invalid~character" + getTrain + statusOkay, "3 2 trains server GET 200 1200"},
+			[]string{"GetTrain RM>Register 100-200 [{train 7}]", "Ok Register>RM 1200-1300"}, ""},
+		{"a status that reports a timeout further down",
+			[]string{"2 1 route-manager client GET 100 1300 error=gateway~timeout http.status_code=504" + getTrain, "3 2 trains server GET 200 1200"},
+			[]string{"GetTrain RM>Register 100-200 [{train 7}]", "ServerError Register>RM 1200-1300"}, ""},
 		{
 			"a refused connection goes where the address led before",
 			[]string{
