@@ -93,8 +93,13 @@ func (d *Decoder) routeGroupFlow(host deployment.HostIndex, senders []deployment
 // FindReceiverHost returns the primary host of the component to which the first message of payload is addressed, or
 // deployment.UnknownHost. The protocol at protocolIndex must have the binary codec.
 func (d *Decoder) FindReceiverHost(protocolIndex int, payload []byte) deployment.HostIndex {
+	return d.site.GetComponentHost(d.FindReceiver(protocolIndex, payload))
+}
+
+// FindReceiver is FindReceiverHost for the component itself.
+func (d *Decoder) FindReceiver(protocolIndex int, payload []byte) deployment.ComponentIndex {
 	described := &d.description.Protocols[protocolIndex]
-	return d.site.GetComponentHost(d.inspectHeader(described, payload, described.ByteOrder == protocol.LittleEndian).to)
+	return d.inspectHeader(described, payload, described.ByteOrder == protocol.LittleEndian).to
 }
 
 // routeGroupMessage returns the other host of a message to receiver on a multicast connection with peer, and whether

@@ -70,7 +70,7 @@ func observeTile(r *reader, tile timeline.Tile) *indexedObservation {
 		r.missing = append(r.missing, r.convertCauses(r.host, tile, cause)...)
 	}
 	filterCause := r.diagnoseControlFilter(tile)
-	r.missing = append(r.missing, r.convertCauses(r.host, tile, filterCause, r.diagnoseOverlay(tile))...)
+	r.missing = append(r.missing, r.convertCauses(r.host, tile, filterCause, r.diagnoseOverlay(tile), r.diagnoseMovedReceiver(tile))...)
 	r.missing = append(r.missing, r.listOutages(tile)...)
 	observation.Resets = listResets(r.readMessages(tile).Signals)
 	r.missing = append(r.missing, r.selectRelevant(tile, events)...)

@@ -183,3 +183,30 @@ func TestMulticastMessageBelongsToTheReceiverInItsHeader(t *testing.T) {
 		}
 	}
 }
+
+func TestMulticastToAComponentOnItsStandbyIsNotUnderstood(t *testing.T) {
+	s := newSite(t, simulateWorkload(t, "full"))
+	instant := timeline.TileAt((s.coverage.Start + s.coverage.End) / 2).Range().Start
+	s.changeFrames(func(frame *packet.Frame) bool {
+		if frame.Data[protocolOffset] == byte(packet.UDP) && readAddress(frame, destinationOffset) == s.getAddress(1) {
+			copy(frame.Data[destinationOffset:], []byte{233, 252, 0, 1})
+		}
+		return true
+	}, s.listCapturedHosts()...)
+	standby, namedHosts := s.failOver(instant), map[deployment.HostIndex]bool{}
+	for host, observations := range s.observeHosts(s.coverage) {
+		for _, observation := range observations {
+			for _, absent := range observation.TapMissing {
+				if !strings.Contains(absent.Detail, "multicast") {
+					continue
+				}
+				if namedHosts[host] = true; absent.Start < instant-timeline.TileLength {
+					t.Errorf("%+v precedes the failover at %d", absent, instant)
+				}
+			}
+		}
+	}
+	if !namedHosts[standby] || len(namedHosts) < 2 {
+		t.Errorf("the hosts %v name the multicast, expected the standby %d and a sender", namedHosts, standby)
+	}
+}

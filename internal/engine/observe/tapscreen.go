@@ -81,7 +81,7 @@ func readOrdinaryTile(r *reader, tile timeline.Tile) *ordinaryTile {
 	pairs := r.pairEvents(tap.Events)
 	defer pairs.returnToPool()
 	isFaulty := r.diagnoseRequirements(tile, tap.Events, pairs.callIndexes) != "" || r.diagnoseControlFilter(tile) != "" ||
-		tested.diagnoseOneWayTraffic() != "" || len(r.readAudit(tile).unmatchedPeers) > 0
+		tested.diagnoseOneWayTraffic() != "" || len(r.readAudit(tile).unmatchedPeers) > 0 || r.diagnoseMovedReceiver(tile) != ""
 	if isFaulty || len(selectUnreadable(r.missing)) > 0 {
 		return &ordinaryTile{}
 	}
