@@ -14,4 +14,9 @@ A search builds no block for such time, or for the time between epochs. A lookup
 **Tests.** `TestUncoveredTimeOfAnImportIsNotScanned` and `TestSearchIndexesNoTimeBetweenTwoImports` were expected failures. In the two cases, idle collectors now use 0.7 and 0.5 CPU s, against the reported 70 and 54.
 No test measures the backfill over an uncovered segment.
 
-**Cost.** A window of a minute or more takes one more round of calls between collectors, and another for each host with such a segment. The backfill makes the same calls. Collectors of earlier releases count as silent.
+**Regression,** found by an independent tester (a model) who reviewed the fix. With 30 agents down for 65 s and one collector 200 ms away, a search took over 9 s and was `not_indexed`. It made two round trips
+for each host's downtime, and then read each host to name the reason. One list now serves all hosts for 2 s, `ListExpired` reads only the catalog, and listed time is not read. The case takes 0.9 to 1.7 s.
+`TestDowntimeCostsNoRoundTripForEachHost` and `TestSearchReadsNoListedDowntime` failed before.
+
+**Cost.** A window of a minute or more takes up to two more rounds of calls between collectors, at most once in 2 s or for each change of the catalog. The backfill makes the same calls. Collectors of earlier releases count as silent.
+A delayed upload of time that its agent has since declared uncovered can be skipped as `not_captured` for those 2 s.

@@ -94,6 +94,10 @@ func (s *Service) listUncaptured(
 	}
 	expired = timeline.SubtractRanges(timeline.MergeRanges(expired), captured)
 	probe := s.newCoverageProbe(ctx)
+	probe.uncovered = map[string][]timeline.Missing{}
+	for host := range extents {
+		probe.uncovered[host], _ = s.node.ListUncovered(ctx, host, span) // after an error, findReason reads
+	}
 	var missing []timeline.Missing
 	for _, deleted := range expired {
 		missing = append(missing, timeline.Missing{Host: AllHosts, Range: deleted, Reason: timeline.Expired})

@@ -31,10 +31,12 @@ type coverageProbe struct {
 	ctx         context.Context
 	node        Node
 	listPending func() map[string][]api.PendingRange // by host
+	// uncovered holds, by host, results of Node.ListUncovered, whose instants need no read. It may be nil.
+	uncovered map[string][]timeline.Missing
 }
 
 func (s *Service) newCoverageProbe(ctx context.Context) coverageProbe {
-	return coverageProbe{ctx, s.node, sync.OnceValue(func() map[string][]api.PendingRange {
+	return coverageProbe{ctx: ctx, node: s.node, listPending: sync.OnceValue(func() map[string][]api.PendingRange {
 		if s.Cluster == nil {
 			return nil
 		}
@@ -75,6 +77,11 @@ func (p coverageProbe) isUploading(host string) bool {
 func (p coverageProbe) findReason(host string, instant int64) timeline.Reason {
 	if slices.ContainsFunc(p.listPending()[host], func(pending api.PendingRange) bool { return pending.Contains(instant) }) {
 		return timeline.NotFlushed
+	}
+	for _, missing := range p.uncovered[host] {
+		if missing.Contains(instant) {
+			return missing.Reason
+		}
 	}
 	if p.ctx.Err() != nil {
 		return timeline.Unavailable

@@ -102,6 +102,16 @@ func (n *Node) ListUncovered(ctx context.Context, host string, span timeline.Ran
 	return timeline.NormalizeMissing(append(state.ListUnreadable(host, span), n.reader.ListDowntime(ctx, state, host, span)...)), nil
 }
 
+// ListExpired returns the time in span whose captures of host have expired. It reads only the local catalog.
+func (n *Node) ListExpired(_ context.Context, host string, span timeline.Range) (expired []timeline.Range) {
+	for _, missing := range timeline.NormalizeMissing(n.cluster.GetState().ListUnreadable(host, span)) {
+		if missing.Reason == timeline.Expired {
+			expired = append(expired, missing.Range)
+		}
+	}
+	return expired
+}
+
 // ListPending is read.Reader.ListPending.
 func (n *Node) ListPending(ctx context.Context, maxAge time.Duration) ([]api.PendingRange, error) {
 	return n.reader.ListPending(ctx, maxAge)

@@ -66,16 +66,6 @@ func (n searchNode) NewSession(ctx context.Context, m *model.Model) (*query.Sess
 	return n.queries.NewSession(ctx, engine), nil
 }
 
-func (n searchNode) ListExpired(ctx context.Context, host string, span timeline.Range) (expired []timeline.Range) {
-	uncovered, _ := n.ListUncovered(ctx, host, span) // it never fails
-	for _, missing := range uncovered {
-		if missing.Reason == timeline.Expired {
-			expired = append(expired, missing.Range)
-		}
-	}
-	return expired
-}
-
 // exportNode is the source of exports, whose engine has no watermarks.
 type exportNode struct{ searchNode }
 

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"kilntrace/internal/cluster/coordinator"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model"
+	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/packets/segment"
 	"kilntrace/internal/search"
 )
@@ -88,5 +90,50 @@ func TestSearchIndexesNoTimeBetweenTwoImports(t *testing.T) {
 	}
 	if count := service.CountQueuedBlocks(); count > 2 {
 		t.Errorf("%d blocks are queued, although only 2 have a capture", count)
+	}
+}
+
+// TestDowntimeCostsNoRoundTripForEachHost repeats one host's request, as a search of hostCount hosts would.
+func TestDowntimeCostsNoRoundTripForEachHost(t *testing.T) {
+	const hostCount = 600
+	source := startImportedCluster(t, []segment.Header{{Range: earlierCapture}, {Range: uncapturedSpan, Uncovered: true}, {Range: laterCapture}})
+	earlierCount := source.Endpoint().CallCount.Load()
+	for host := range source.GetExtents(t.Context()) {
+		for range hostCount {
+			_, err := source.ListUncovered(t.Context(), host, importedSpan)
+			testutil.NoError(t, err)
+		}
+	}
+	if count := source.Endpoint().CallCount.Load() - earlierCount; count >= hostCount/2 {
+		t.Errorf("%d listings made %d calls to the other collector", hostCount, count)
+	}
+}
+
+// downtimeReadCounter counts the reads of instants that are over a second within uncapturedSpan.
+type downtimeReadCounter struct {
+	searchNode
+	readCount atomic.Int64
+}
+
+func (n *downtimeReadCounter) ReadWindow(ctx context.Context, host string, span timeline.Range) (capture.Window, error) {
+	if span.End-span.Start == 1 && uncapturedSpan.Widen(-int64(time.Second)).Contains(span.Start) {
+		n.readCount.Add(1)
+	}
+	return n.searchNode.ReadWindow(ctx, host, span)
+}
+
+func TestSearchReadsNoListedDowntime(t *testing.T) {
+	source := &downtimeReadCounter{
+		searchNode: startImportedCluster(t, []segment.Header{{Range: earlierCapture}, {Range: uncapturedSpan, Uncovered: true}, {Range: laterCapture}}),
+	}
+	service := search.NewService(t.Context(), source, search.Options{Directory: t.TempDir()})
+	defer service.Close()
+	span := uncapturedSpan.Widen(-int64(time.Hour))
+	var request search.Request
+	request.Start, request.End = trace.Time(span.Start).String(), trace.Time(span.End).String()
+	result, err := service.Search(t.Context(), request, nil)
+	testutil.NoError(t, err)
+	if len(result.Missing) != 1 || result.Missing[0].Reason != string(timeline.NotCaptured) || source.readCount.Load() > 0 {
+		t.Errorf("missing %v after %d reads, expected one range of %s without a read", result.Missing, source.readCount.Load(), timeline.NotCaptured)
 	}
 }

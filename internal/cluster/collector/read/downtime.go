@@ -24,8 +24,8 @@ const (
 	minDowntimeLength = time.Minute
 	// downtimeTimeout limits the wait for one collector.
 	downtimeTimeout = time.Second
-	// candidateLifetime is how long the list of all collectors' long uncovered segments is reused.
-	candidateLifetime = 2 * time.Second
+	// downtimeLifetime is how long a downtimeList is reused.
+	downtimeLifetime = 2 * time.Second
 )
 
 // epochRange is time of one epoch.
@@ -34,8 +34,9 @@ type epochRange struct {
 	Span timeline.Range
 }
 
-// downtimeCandidates is the long uncovered segments of the cluster. An outdated list only costs reads.
-type downtimeCandidates struct {
+// downtimeList is the long uncovered time of all epochs. Callers ask about one host after another, so a list for each
+// would cost them a round trip for each.
+type downtimeList struct {
 	ranges       map[store.EpochKey][]timeline.Range
 	listedAt     time.Time
 	catalogIndex uint64
@@ -43,8 +44,8 @@ type downtimeCandidates struct {
 
 type downtimeLister struct {
 	uncovered *rpc.Method[struct{}, []epochRange]
-	captured  *rpc.Method[[]epochRange, []timeline.Range]
-	latest    atomic.Pointer[downtimeCandidates]
+	captured  *rpc.Method[[]epochRange, []epochRange]
+	latest    atomic.Pointer[downtimeList]
 	listings  singleflight.Group
 }
 
@@ -55,51 +56,66 @@ func (r *Reader) ListDowntime(ctx context.Context, state *catalog.State, host st
 		return nil
 	}
 	defer schedule.Block(ctx)()
-	var candidates []epochRange
-	var uncovered []timeline.Range
 	for _, owner := range state.Hosts[host].ListReadable(span) {
 		if api.MeasureRange(owner.Range) < minDowntimeLength {
 			continue
 		}
-		key := store.EpochKey{Host: store.HashHost(host), Epoch: owner.Epoch}
-		for _, stored := range r.listCandidates(ctx, state).ranges[key] {
-			if part := stored.Intersect(owner.Range); !part.IsEmpty() {
-				candidates, uncovered = append(candidates, epochRange{key, part}), append(uncovered, part)
+		for _, uncovered := range r.getDowntimeList(ctx, state).ranges[store.EpochKey{Host: store.HashHost(host), Epoch: owner.Epoch}] {
+			if part := uncovered.Intersect(owner.Range); !part.IsEmpty() {
+				downtime = append(downtime, timeline.Missing{Host: host, Range: part, Reason: timeline.NotCaptured})
 			}
 		}
 	}
-	if len(candidates) == 0 {
+	return downtime
+}
+
+func (r *Reader) getDowntimeList(ctx context.Context, state *catalog.State) *downtimeList {
+	if latest := r.downtime.latest.Load(); latest != nil && latest.catalogIndex >= state.Index &&
+		time.Since(latest.listedAt) < downtimeLifetime {
+		return latest
+	}
+	listed, _, _ := r.downtime.listings.Do("", func() (any, error) {
+		ranges := r.gatherDowntime(context.WithoutCancel(ctx), state)
+		current := &downtimeList{ranges, time.Now(), state.Index}
+		r.downtime.latest.Store(current)
+		return current, nil
+	})
+	return listed.(*downtimeList)
+}
+
+// gatherDowntime returns the ranges of a downtimeList. It returns none if the silent collectors may hold every copy of a segment.
+func (r *Reader) gatherDowntime(ctx context.Context, state *catalog.State) map[store.EpochKey][]timeline.Range {
+	segments, _ := gatherLists(ctx, r, state, r.downtime.uncovered, struct{}{})
+	if len(segments) == 0 {
 		return nil
+	}
+	downtime := mergeByEpoch(segments)
+	var candidates []epochRange
+	for key, ranges := range downtime {
+		for _, span := range ranges {
+			candidates = append(candidates, epochRange{key, span})
+		}
 	}
 	// As in windowBuilder, a captured segment on any collector takes precedence.
 	captured, silentCount := gatherLists(ctx, r, state, r.downtime.captured, candidates)
 	if silentCount >= placement.AcknowledgeCount {
 		return nil
 	}
-	for _, part := range timeline.SubtractRanges(timeline.MergeRanges(uncovered), captured) {
-		downtime = append(downtime, timeline.Missing{Host: host, Range: part, Reason: timeline.NotCaptured})
+	for key, ranges := range mergeByEpoch(captured) {
+		downtime[key] = timeline.SubtractRanges(downtime[key], ranges)
 	}
 	return downtime
 }
 
-func (r *Reader) listCandidates(ctx context.Context, state *catalog.State) *downtimeCandidates {
-	if latest := r.downtime.latest.Load(); latest != nil && latest.catalogIndex >= state.Index &&
-		time.Since(latest.listedAt) < candidateLifetime {
-		return latest
+func mergeByEpoch(parts []epochRange) map[store.EpochKey][]timeline.Range {
+	merged := map[store.EpochKey][]timeline.Range{}
+	for _, part := range parts {
+		merged[part.Key] = append(merged[part.Key], part.Span)
 	}
-	listed, _, _ := r.downtime.listings.Do("", func() (any, error) {
-		segments, _ := gatherLists(context.WithoutCancel(ctx), r, state, r.downtime.uncovered, struct{}{})
-		current := &downtimeCandidates{map[store.EpochKey][]timeline.Range{}, time.Now(), state.Index}
-		for _, stored := range segments {
-			current.ranges[stored.Key] = append(current.ranges[stored.Key], stored.Span)
-		}
-		for key, ranges := range current.ranges {
-			current.ranges[key] = timeline.MergeRanges(ranges)
-		}
-		r.downtime.latest.Store(current)
-		return current, nil
-	})
-	return listed.(*downtimeCandidates)
+	for key, ranges := range merged {
+		merged[key] = timeline.MergeRanges(ranges)
+	}
+	return merged
 }
 
 // gatherLists concatenates the responses of the roster's members, and counts those that give none. It awaits no suspect.
@@ -132,7 +148,7 @@ func (r *Reader) listLocalUncovered(ctx context.Context, _ struct{}) (uncovered 
 }
 
 // listLocalCaptured returns the parts of candidates of which this collector has a captured segment.
-func (r *Reader) listLocalCaptured(ctx context.Context, candidates []epochRange) (captured []timeline.Range, _ error) {
+func (r *Reader) listLocalCaptured(ctx context.Context, candidates []epochRange) (captured []epochRange, _ error) {
 	for _, candidate := range candidates {
 		entries, err := r.replica.Lookup(candidate.Key.Host, candidate.Span)
 		if err != nil {
@@ -140,11 +156,15 @@ func (r *Reader) listLocalCaptured(ctx context.Context, candidates []epochRange)
 		} else if ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
+		var spans []timeline.Range
 		for _, entry := range entries {
 			if entry.Epoch == candidate.Key.Epoch && entry.Flags&store.Uncovered == 0 {
-				captured = append(captured, entry.Intersect(candidate.Span))
+				spans = append(spans, entry.Intersect(candidate.Span))
 			}
 		}
+		for _, span := range timeline.MergeRanges(spans) {
+			captured = append(captured, epochRange{candidate.Key, span})
+		}
 	}
-	return timeline.MergeRanges(captured), nil
+	return captured, nil
 }
