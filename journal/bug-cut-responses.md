@@ -17,4 +17,5 @@ Found by independent testers (models) of the engine, field inputs, the known iss
   packets; `TestHTTPBodiesDoNotDependOnTheTileGrid`; the field inputs. `field_test.go` now joins an outcome to its step with `!`, as the inputs write it.
 - **Cost.** A window with a response that ends with its connection is complete only at that close.
 - **Left.** A reply after `--max-activation` has no call (`TestResponseAfterTheLongestActivationHasItsCall`, expected to fail): until it comes, its packets
-  equal those of a callee that hangs, so no answer could be final.
+  equal those of a callee that hangs, so no answer could be final. A query at 41 s sees the same bytes for a callee that answers at 45 s and for one that never does, and a complete
+  answer must not change later. The outcome states only that no reply came within that time, and the reply is a trace of its own, of a low confidence. The same test shows that a longer `--max-activation` pairs them.

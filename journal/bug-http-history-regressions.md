@@ -15,6 +15,10 @@
 
 **Cost.** Not measured. The segments of a body without chunks are scanned once more.
 
-**Left.** Segments do not keep their window, so a caller that resets a truly stalled body of over 32 KiB (`SO_LINGER` of 0) is recognized only after 1 s, by a final PSH and the lack of a window probe. An earlier reset is a success, as in 170a731 (`TestResetOfALargeStalledBodyWithAnOpenWindowIsNoSuccess`, an expected failure). The limit was 8 KiB
-at first, which a tester showed to be wrong for 20 kB; the true fix is to keep the window. A response with an
-excessive `Content-Length` still covers the later ones; a client that follows the standard reads it in the same way.
+**The receive window.** A size cannot show who has stopped a body. On real sockets, a caller that reset a body 0.4 s after it had stalled at 200 kB had a success, and one that left a body
+unread behind a receive buffer of 4 KiB was `unanswered`. Each connection now keeps its latest and its greatest window of a tile, and a window below half of the greatest is full
+(`http_window.go`); both runs are then right. The size and the window probes decide only if the tap has missed the last acknowledgement. The tests are `TestReceiveWindowShowsWhoHasStoppedABody` and
+`TestResetOfALargeStalledBodyWithAnOpenWindowIsNoSuccess`. The stored format is unchanged. `BenchmarkDecode` of a segment took 12.1 and 15.1 ms instead of 10.4 and 12.8 ms, on a busy machine;
+the change of `BenchmarkStages/parse-*` was within the noise.
+
+**Left.** A response with an excessive `Content-Length` still covers the later ones; a client that follows the standard reads it in the same way.

@@ -174,4 +174,8 @@ func TestResponseAfterTheLongestActivationHasItsCall(t *testing.T) {
 			t.Errorf("result is %q, expected an answered call", actual)
 		}
 	})
+	tap.decoder.MaxReplyDelay = int64(time.Minute)
+	if actual := describeExchanges(tap.decodeAll()); actual != "call:reply" {
+		t.Errorf("result is %q with a MaxReplyDelay of 1m, expected an answered call", actual)
+	}
 }

@@ -458,10 +458,36 @@ func TestResetOfALargeStalledBodyWithAnOpenWindowIsNoSuccess(t *testing.T) {
 	if stalled, blocked := decodeStall(time.Second, false), decodeStall(time.Second, true); stalled != "call" || blocked != "call:reply" {
 		t.Errorf("a stalled body gives %q and an unread one %q, expected a reply only for the second", stalled, blocked)
 	}
-	actual := decodeStall(500*millisecond, false)
-	testutil.ExpectFailure(t, "6.4", func(t testing.TB) {
-		if actual != "call" {
-			t.Errorf("exchanges %q after 500 ms, expected a call without a reply", actual)
+	if actual := decodeStall(500*millisecond, false); actual != "call" {
+		t.Errorf("exchanges %q after 500 ms, expected a call without a reply", actual)
+	}
+}
+
+func TestReceiveWindowShowsWhoHasStoppedABody(t *testing.T) {
+	// newStall returns a response whose first size bytes leave the caller's window at the value window, until finish.
+	newStall := func(size int, window uint16, finish func(*session)) func(*session) {
+		return func(s *session) {
+			s.window = 4000
+			s.openConnection()
+			s.sendCall(1)
+			s.sendSegment(toClient, packet.ACK, "HTTP/1.1 200 OK\r\nContent-Length: 99000\r\n\r\n"+strings.Repeat("a", size))
+			s.window = window
+			s.sendSegment(toServer, packet.ACK, "")
+			s.advanceTime(300 * millisecond)
+			finish(s)
 		}
+	}
+	sendReset := func(s *session) { s.sendSegment(toServer, packet.RST|packet.ACK, "") }
+	checkConnectionCases(t, httpPort, []connectionCase{
+		{"open window", "call", newStall(50000, 4000, sendReset)},
+		{"full small window", "call:reply", newStall(3900, 0, sendReset)},
+		{"window below one segment", "call:reply", newStall(2900, 1100, sendReset)},
+		{"window that opens at the reset", "call:reply", newStall(50000, 0, func(s *session) {
+			s.window = 4000
+			s.sendSegment(toServer, packet.ACK, "")
+			sendReset(s)
+		})},
+		{"open window without a close", "call", newStall(50000, 4000, func(*session) {})},
+		{"full small window without a close", "call:reply", newStall(3900, 0, func(*session) {})},
 	})
 }

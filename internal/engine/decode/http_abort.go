@@ -19,8 +19,8 @@ const (
 	// minStallDuration is the silence within a body after which the caller's close is a timeout. A caller that does not
 	// want the body closes sooner.
 	minStallDuration = int64(100 * time.Millisecond)
-	// minReceiveBufferSize is the number of bytes of a response from which a full receive window can explain that silence.
-	// It is half of the usual initial window.
+	// minReceiveBufferSize is the number of bytes of a response from which a full receive window can explain that silence,
+	// if the tap has missed that window. It is half of the usual initial window.
 	minReceiveBufferSize = 32 << 10
 	// maxFirstProbeDelay is how soon Linux and Windows probe a full receive window.
 	maxFirstProbeDelay = int64(time.Second)
@@ -256,8 +256,11 @@ func (c *httpConnection) isAbandoned(response *httpMessage, last int) bool {
 	}
 	receivedSize := s.pieces[index].end - response.start
 	// A close with unread bytes sends an RST. A caller that waits for the server has read all of them, and sends a FIN.
-	isBlockedByCaller := callerEnd.Flags&packet.RST != 0 && receivedSize >= minReceiveBufferSize &&
-		!c.hasNothingToSend(s.pieces[index].segment, callerEnd)
+	isBlocked, isKnown := c.isWindowFull(s.getSequence(s.pieces[index].end), callerEnd.offset, callerEnd.Time-minStallDuration)
+	if !isKnown {
+		isBlocked = receivedSize >= minReceiveBufferSize && !c.hasNothingToSend(s.pieces[index].segment, callerEnd)
+	}
+	isBlockedByCaller := callerEnd.Flags&packet.RST != 0 && isBlocked
 	return receivedSize > 0 && !isBlockedByCaller && callerEnd.Time-s.pieces[index].segment.Time >= minStallDuration
 }
 
@@ -293,7 +296,10 @@ func (c *httpConnection) hasServerHung(response *httpMessage) bool {
 			return false
 		}
 	}
-	isBlocked := hasProbed && Subtract(final.GetEnd(), s.base)-response.start >= minReceiveBufferSize
+	isBlocked, isKnown := c.isWindowFull(final.GetEnd(), last-1, c.getSpan(last).Start-minStallDuration)
+	if !isKnown {
+		isBlocked = hasProbed && Subtract(final.GetEnd(), s.base)-response.start >= minReceiveBufferSize
+	}
 	return !isBlocked && c.staysAt(toClient, final.GetEnd(), last-1)
 }
 

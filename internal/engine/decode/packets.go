@@ -90,10 +90,11 @@ type Connection struct {
 	SequenceUnit uint32 // see Segment.Sequence
 	IsMulticast  bool   // one address of Flow is that of a group, so each message names its own peer
 
-	hasJoinedFragments bool         // a segment has fragments in the tile before
-	payloads           []byte       // shared by the connections of a tile
-	summary            plainSummary // only for TCP
-	payloadSize        int          // of its own segments
+	hasJoinedFragments bool             // a segment has fragments in the tile before
+	windows            [2]receiveWindow // by the Direction of the segments; only of the host's own tap
+	payloads           []byte           // shared by the connections of a tile
+	summary            plainSummary     // only for TCP
+	payloadSize        int              // of its own segments
 }
 
 // GetPayload returns the captured bytes of segment, which must be one of c's.

@@ -44,6 +44,7 @@ type connectionBuilder struct {
 type streamCursor struct {
 	rowCount    int32
 	next        int32 // index into windowParser.segments
+	window      receiveWindow
 	payloadSize int
 }
 
@@ -208,6 +209,9 @@ func (w *windowParser) distributeRows() {
 			segment.setPayload(row.PayloadOffset, 0, row.Network)
 			continue
 		}
+		if row.Flags&packet.SYN == 0 { // a SYN has no window scale
+			cursor.window = receiveWindow{latest: row.Window, greatest: max(cursor.window.greatest, row.Window)}
+		}
 		cursor.payloadSize += int(row.PayloadLength)
 		segment.Length = row.PayloadLength + row.CutLength
 		segment.setPayload(row.PayloadOffset, int(row.PayloadLength), row.Network)
@@ -236,6 +240,7 @@ func (w *windowParser) finishConnection(index int) {
 		connection.Segments[direction] = w.segments[cursor.next-cursor.rowCount : cursor.next : cursor.next]
 		if builder.numberer == nil {
 			connection.payloadSize += cursor.payloadSize
+			connection.windows[direction] = cursor.window
 		} else {
 			w.numberDatagrams(connection, builder, direction)
 		}

@@ -67,6 +67,7 @@ type Packet struct {
 	Flow
 	Sequence        uint32 // TCP only
 	Acknowledgement uint32 // TCP only
+	Window          uint16 // TCP only; without its scale
 	Flags           Flags  // TCP only
 	HasOptions      bool   // TCP only
 	Network         Network

@@ -74,6 +74,7 @@ type Row struct {
 	PayloadLength, CutLength  uint32
 	Sequence, Acknowledgement uint32
 	Flow                      int32 // index into Table.Flows
+	Window                    uint16
 	Flags                     Flags
 	HasOptions                bool
 	Network                   Network
@@ -106,7 +107,7 @@ func (t *Table) AddFrame(frame *Frame) {
 	t.AddRow(Row{
 		Time: frame.Time, Flow: t.findParsedFlow(&parsed.Flow),
 		PayloadOffset: len(t.Payloads), PayloadLength: uint32(len(parsed.Payload)), CutLength: uint32(parsed.CutLength + parsed.SlicedLength),
-		Sequence: parsed.Sequence, Acknowledgement: parsed.Acknowledgement, Flags: parsed.Flags,
+		Sequence: parsed.Sequence, Acknowledgement: parsed.Acknowledgement, Window: parsed.Window, Flags: parsed.Flags,
 		HasOptions: parsed.HasOptions, Network: parsed.Network, Unreachable: parsed.Unreachable,
 	})
 	t.Payloads = append(t.Payloads, parsed.Payload...)

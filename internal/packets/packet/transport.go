@@ -18,8 +18,9 @@ func parseTCP(addresses []byte, rest layer, result *Packet) SkipReason {
 		headerSize = int(header[12]>>4) * 4
 		result.Acknowledgement = binary.BigEndian.Uint32(header[8:])
 		result.Flags = Flags(header[13])
+		result.Window = binary.BigEndian.Uint16(header[14:])
 	} else if result.Unreachable && len(header) >= minQuotedSize {
-		result.Acknowledgement, result.Flags = 0, 0
+		result.Acknowledgement, result.Window, result.Flags = 0, 0, 0
 	} else {
 		return rest.explainShortHeader(TCPHeaderSize)
 	}
@@ -53,6 +54,7 @@ func (p *Parser) parseUDP(addresses []byte, rest layer, result *Packet) SkipReas
 	setFlow(UDP, addresses, header, result)
 	result.Sequence = 0
 	result.Acknowledgement = 0
+	result.Window = 0
 	result.Flags = 0
 	result.HasOptions = false
 	result.Payload, result.CutLength = rest.data, rest.length-len(rest.data)

@@ -204,6 +204,7 @@ func (e *encoder) encodeTCP(headers *layout, data []byte, time int64, flow, reve
 	var predicted tcpFields
 	payloadSize := uint32(len(data) - int(headers.headerSize))
 	predicted.sequence, predicted.acknowledgement, predicted.flags = flow.predictStream(reverse, payloadSize)
+	predicted.window = flow.window
 	flow.predictOptions(reverse, time, &predicted)
 	actual := predicted
 	readTCPFields(data[headers.transportOffset:], headers.hasTimestamps, &actual)
@@ -213,7 +214,7 @@ func (e *encoder) encodeTCP(headers *layout, data []byte, time int64, flow, reve
 	e.writeResidual(windowBit, int32(int16(actual.window-predicted.window)))
 	e.writeResidual(timestampBit, int32(actual.timestamp-predicted.timestamp))
 	e.writeResidual(echoBit, int32(actual.echo-predicted.echo))
-	flow.updateStream(reverse, actual.sequence+payloadSize, actual.acknowledgement)
+	flow.updateStream(reverse, actual.sequence+payloadSize, actual.acknowledgement, actual.window)
 	flow.updateOptions(reverse, time, &actual)
 }
 

@@ -17,6 +17,7 @@ func (d *decoder) getStreamFields(index int) (fields headerFields) {
 	row := &d.rows[index]
 	fields.sequence = row.Sequence
 	fields.acknowledgement = row.Acknowledgement
+	fields.window = row.Window
 	fields.flags = row.Flags
 	return fields
 }
@@ -41,7 +42,6 @@ func (d *decoder) restoreFields(index int) headerFields {
 	if t.isTCP {
 		flow.hasPacket = true
 		flow.predictOptions(reverse, time, &fields.tcpFields)
-		fields.window += uint16(residuals.getResidual(p.mask, windowBit, beforeWindow))
 		fields.timestamp += residuals.getResidual(p.mask, timestampBit, beforeTimestamp)
 		fields.echo += residuals.getResidual(p.mask, echoBit, beforeEcho)
 		flow.updateOptions(reverse, time, &fields.tcpFields)

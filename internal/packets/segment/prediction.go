@@ -85,24 +85,21 @@ func (f *flowState) predictStream(reverse *flowState, payloadSize uint32) (seque
 }
 
 // updateStream records a packet whose payload ends at nextSequence.
-func (f *flowState) updateStream(reverse *flowState, nextSequence, acknowledgement uint32) {
-	f.nextSequence, f.hasPacket = nextSequence, true
+func (f *flowState) updateStream(reverse *flowState, nextSequence, acknowledgement uint32, window uint16) {
+	f.nextSequence, f.window, f.hasPacket = nextSequence, window, true
 	if !reverse.hasPacket {
-		reverse.nextSequence = acknowledgement
+		reverse.nextSequence, reverse.window = acknowledgement, window
 	}
 }
 
-// predictOptions predicts the window and the timestamps.
+// predictOptions predicts the timestamps.
 func (f *flowState) predictOptions(reverse *flowState, time int64, fields *tcpFields) {
 	fields.timestamp, fields.echo = toMilliseconds(time)+f.timestampOffset, reverse.timestamp
-	fields.window = f.window
 }
 
 func (f *flowState) updateOptions(reverse *flowState, time int64, fields *tcpFields) {
-	f.window = fields.window
 	f.timestamp, f.timestampOffset = fields.timestamp, fields.timestamp-toMilliseconds(time)
 	if !reverse.hasPacket {
-		reverse.window = fields.window
 		reverse.timestamp, reverse.timestampOffset = fields.echo, fields.echo-toMilliseconds(time)
 	}
 }

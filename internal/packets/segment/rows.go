@@ -224,15 +224,18 @@ func (d *decoder) decodeStreams() {
 		t := &templates[p.template]
 		flow, reverse := &flows[t.streamIndex], &flows[t.streamIndex^1]
 		sequence, acknowledgement, flags := flow.predictStream(reverse, row.PayloadLength)
-		if p.mask&(sequenceBit|acknowledgementBit|flagsBit) != 0 {
+		window := flow.window
+		if p.mask&(sequenceBit|acknowledgementBit|flagsBit|windowBit) != 0 {
 			residuals := d.getResiduals(p)
 			acknowledgement += residuals.getResidual(p.mask, acknowledgementBit, beforeAcknowledgement)
 			sequence += residuals.getResidual(p.mask, sequenceBit, beforeSequence)
 			flags ^= packet.Flags(residuals.getResidual(p.mask, flagsBit, beforeFlags))
+			window += uint16(residuals.getResidual(p.mask, windowBit, beforeWindow))
 		}
-		flow.updateStream(reverse, sequence+row.PayloadLength, acknowledgement)
+		flow.updateStream(reverse, sequence+row.PayloadLength, acknowledgement, window)
 		row.Sequence = sequence & t.tcpMask
 		row.Acknowledgement = acknowledgement & t.tcpMask
+		row.Window = window & uint16(t.tcpMask)
 		row.Flags = flags & packet.Flags(t.tcpMask)
 		row.Flow = t.tableFlow
 		row.Network = t.network
