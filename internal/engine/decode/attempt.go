@@ -14,6 +14,9 @@ import (
 const (
 	// connectTimeout is how long after its first SYN a connection may be established without being a failure.
 	connectTimeout = int64(4 * time.Second)
+	// MaxSYNInterval is the longest time between two SYNs of a connection that is established later than connectTimeout. It
+	// admits a retransmission timeout of 4 s, which coarse timers extend by an eighth.
+	MaxSYNInterval = int64(4600 * time.Millisecond)
 	// maxRefusalInterval is how soon a caller repeats a SYN that was refused, as Windows does after 500 ms.
 	maxRefusalInterval = int64(600 * time.Millisecond)
 	// maxRejectionDelay is how soon after accepting a connection a server must close it to reject it. A later
@@ -31,6 +34,8 @@ type attempt struct {
 	end       arrival // of the packet that shows outcome; unused for wire.ConnectionTimeout
 	// isUndecided says that the only SYN has no answer, and that the tap has dropped packets that may hold one.
 	isUndecided bool
+	// answerDeadline is the time by which the callee has answered, if the connection was established.
+	answerDeadline int64
 }
 
 // addAttempt adds the events of a, the failed attempt of the current incarnation, that lie in the tile.
@@ -129,8 +134,49 @@ func (h *history) findSYN(first, last int) (a attempt, found bool) {
 
 // findOutcome sets a.outcome, a.end and a.isUndecided. It reads later tiles only while the SYN can still be repeated.
 func (c *connectionDecoder) findOutcome(a *attempt) {
+	a.answerDeadline = a.syn.Time + connectTimeout
+	if c.findEarlyOutcome(a); a.outcome != wire.ConnectionTimeout {
+		return
+	}
+	if writeTime, found := c.findLateWrite(a); found {
+		a.outcome, a.answerDeadline = wire.NoConnectionError, writeTime
+	}
+}
+
+// findLateWrite returns the time of the caller's first payload, if a repeated SYN of a has established the connection, and the
+// caller wrote at once. A caller that has given up may complete the handshake for its pool, and writes nothing.
+func (c *connectionDecoder) findLateWrite(a *attempt) (writeTime int64, found bool) {
+	latestSYN, deadline := a.syn.Time, a.syn.Time+connectTimeout
+	isEstablished := false
+	for offset := a.syn.offset; c.getSpan(offset).Start <= deadline; offset++ {
+		for _, segment := range c.getSegments(offset, a.direction) {
+			switch interval := segment.Time - latestSYN; {
+			case segment.Time > deadline || segment.Recovered:
+			case segment.isClosing():
+				return 0, false
+			case segment.isOpening():
+				if interval < maxSYNCopyDelay || segment.Time > a.syn.Time+maxLookback {
+					continue
+				}
+				// The next interval is at most twice as long.
+				latestSYN, deadline = segment.Time, max(deadline, segment.Time+maxRejectionDelay)
+				if 2*interval <= MaxSYNInterval {
+					deadline = max(deadline, segment.Time+min(2*interval+interval/3, MaxSYNInterval))
+				}
+			case segment.Length > 0:
+				return segment.Time, true
+			case !isEstablished:
+				isEstablished, deadline = true, segment.Time+maxFirstWriteDelay
+			}
+		}
+	}
+	return 0, false
+}
+
+// findEarlyOutcome is findOutcome for the packets within connectTimeout.
+func (c *connectionDecoder) findEarlyOutcome(a *attempt) {
 	a.outcome = wire.ConnectionTimeout
-	deadline := a.syn.Time + connectTimeout
+	deadline, latestSYN := a.syn.Time+connectTimeout, a.syn.Time
 	firstAnswer := timeline.Range{Start: a.syn.Time, End: a.syn.Time + maxRejectionDelay}
 	isRepeated, hasDrops, lacksCoverage := false, false, false
 	var answer locatedSegment // the first SYN-ACK, which the caller may never get
@@ -143,7 +189,7 @@ func (c *connectionDecoder) findOutcome(a *attempt) {
 			case segment.isOpening(): // the caller has had no answer, or has not accepted it
 				isRepeated = isRepeated || segment.Time >= a.syn.Time+maxSYNCopyDelay
 				isAnswerIgnored = isAnswerIgnored || answer.Segment != nil && segment.Time >= answer.Time+maxSYNCopyDelay
-				deadline = a.syn.Time + connectTimeout
+				deadline, latestSYN = a.syn.Time+connectTimeout, segment.Time
 			case direction != a.direction && segment.Flags&packet.SYN != 0:
 				if answer.Segment == nil {
 					a.outcome, answer = wire.ConnectionTimeout, locatedSegment{segment, connection, offset}
@@ -167,10 +213,11 @@ func (c *connectionDecoder) findOutcome(a *attempt) {
 				return
 			}
 		}
+		// The caller may take an ICMP error for transient, and repeat its SYN (RFC 1122, section 4.2.3.9).
 		for _, rejection := range connection.Rejections {
-			if rejection.Direction == a.direction && rejection.Sequence+1 == a.syn.Sequence {
+			isDecisive := answer.Segment == nil && (a.outcome == wire.ConnectionTimeout || a.end.first < latestSYN && latestSYN <= rejection.Time)
+			if isDecisive && rejection.Direction == a.direction && rejection.Sequence+1 == a.syn.Sequence {
 				a.outcome, a.end = wire.ConnectionUnreachable, arrival{first: rejection.Time}
-				return
 			}
 		}
 		packets := c.readTile(offset)

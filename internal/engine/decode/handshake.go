@@ -74,7 +74,7 @@ func (c *connectionDecoder) findFirstSYN() (syn locatedSegment, found bool) {
 	}
 	c.isSearching = true
 	defer func() { c.isSearching = false }()
-	interval := timeline.CountTiles(connectTimeout) + 1
+	interval := timeline.CountTiles(MaxSYNInterval)
 	for offset, limit := 0, -interval; offset >= limit && !c.lacksWholeTile(offset); offset-- {
 		if earlier, hasSYN := c.findSegment(Outbound, offset, offset, isCapturedSYN); hasSYN {
 			syn, found, limit = earlier, true, offset-interval
@@ -99,7 +99,7 @@ func (c *connectionDecoder) findWaitingPayload(syn locatedSegment) (payload loca
 		return first, found && first.Time <= deadline
 	}
 	// Without a captured SYN-ACK, any other segment of the peer ends the search.
-	answer, found := findFirst(Inbound, syn.Time+connectTimeout, func(s *Segment) bool { return s.Flags&packet.RST == 0 && !s.Recovered })
+	answer, found := findFirst(Inbound, a.answerDeadline, func(s *Segment) bool { return s.Flags&packet.RST == 0 && !s.Recovered })
 	if !found || !isCapturedSYNACK(answer.Segment) || isPrompt(answer.Segment) {
 		return payload, false
 	}

@@ -18,6 +18,8 @@ const (
 	burstRadius = int64(10 * time.Millisecond)
 	// maxAcknowledgementDelay is how long before a delayed ACK the bytes that it acknowledges are searched.
 	maxAcknowledgementDelay = int64(50 * time.Millisecond)
+	// maxInjectionDistance bounds the time between the RSTs that a firewall sends to the two ends of a connection.
+	maxInjectionDistance = int64(100 * time.Millisecond)
 	// Below quietPacketRate packets per second a burst may leave no sign, so the host always consults its neighbours.
 	quietPacketRate = 1000
 )
@@ -119,6 +121,7 @@ func repairTile(source *reader, tile timeline.Tile) *repairedPackets {
 	r.consultPeers(r.propagateSuspectedLosses(suspected), false)
 	slices.SortStableFunc(r.recovered, func(a, b recoveredSegment) int { return cmp.Compare(a.Time, b.Time) })
 	r.discardTimeShifted(bursts)
+	r.discardInjectedResets()
 	r.discardUnconfirmedControls(bursts)
 	r.discardUndeliveredFastCopies()
 	r.markUnknownDelivery(bursts)
@@ -268,6 +271,21 @@ func (r *repair) findUnfilled(holes []decode.Hole) (spans []timeline.Range) {
 // isCovered reports whether the host's tap was capturing at time.
 func (r *reader) isCovered(time int64) bool {
 	return !slices.ContainsFunc(r.readPackets(timeline.TileAt(time)).Missing, func(m timeline.Missing) bool { return m.Contains(time) })
+}
+
+// discardInjectedResets removes the recovered RSTs that the host would have sent while it received one. No host answers an RST,
+// but a firewall sends one to each end in the name of the other.
+func (r *repair) discardInjectedResets() {
+	r.recovered = slices.DeleteFunc(r.recovered, func(segment recoveredSegment) bool {
+		if segment.Flags&packet.RST == 0 || segment.source.direction != decode.Outbound {
+			return false
+		}
+		local := r.readLocalConnections(segment.source.connection.Flow.Reverse(), r.tile)
+		return slices.ContainsFunc(local[:], func(c *decode.Connection) bool {
+			received := decode.SelectSegments(c.Segments[decode.Inbound], newRangeAround(segment.Time, maxInjectionDistance))
+			return slices.ContainsFunc(received, func(other decode.Segment) bool { return other.Flags&packet.RST != 0 })
+		})
+	})
 }
 
 // discardUnconfirmedControls removes the recovered segments without a payload whose connection the host's tap lacks,

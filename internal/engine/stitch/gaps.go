@@ -18,6 +18,9 @@ func (t *tree) getDelivery(n *node) string {
 	if t.isLostReply(n) {
 		return trace.NotDelivered
 	}
+	if t.isUnconfirmedAbort(n) {
+		return trace.UnknownDelivery
+	}
 	if n.hasObservedEffect || !t.hasTap(n.to.host) || n.receiver != nil && !n.receiver.Event.DeliveryUnknown {
 		return ""
 	}
@@ -35,6 +38,17 @@ func (t *tree) getDelivery(n *node) string {
 		return trace.NotDelivered
 	}
 	return trace.UnknownDelivery
+}
+
+// isUnconfirmedAbort reports whether n is a call that an RST ended, while the callee's tap holds neither of them and shows no
+// loss. A firewall may have answered in the callee's name, so neither that tap nor the network is known to have lost n.
+func (t *tree) isUnconfirmedAbort(n *node) bool {
+	if n.abort == nil || n.abort.getConnectionError() == wire.ConnectionUnreachable || n.abort.sender.isCaptured() ||
+		n.sender == nil || n.receiver != nil || n.reply != nil || !t.hasTap(n.to.host) {
+		return false
+	}
+	_, isCaptured := findCaptureTime(n.receiver, n.sender)
+	return !isCaptured && !n.sender.isAcknowledged && !n.sender.peerHasLoss && len(n.sender.missing) == 0
 }
 
 // isLostReply reports whether n is a datagram that only its sender's tap holds, and whose call timed out although n
@@ -65,7 +79,9 @@ func (t *tree) formatGaps() []trace.Gap {
 		if n.isObserved() {
 			gaps = t.appendTapGap(gaps, n, n.from, n.sender, n.receiver)
 			count := len(gaps)
-			gaps = t.appendTapGap(gaps, n, n.to, n.receiver, n.sender)
+			if !t.isUnconfirmedAbort(n) {
+				gaps = t.appendTapGap(gaps, n, n.to, n.receiver, n.sender)
+			}
 			if len(gaps) > count && t.getDelivery(n) == trace.NotDelivered {
 				gaps[count].Reason = trace.NetworkLoss
 			}

@@ -1,0 +1,88 @@
+package query_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/packets/packet"
+	. "kilntrace/internal/sim/journeytest"
+)
+
+func TestConnectionThatSucceedsAfterErrorsIsNoFailure(t *testing.T) {
+	runWithCodecs(t, streamCodecs, func(t *testing.T, codec Codec) {
+		for _, test := range []struct {
+			delays         []time.Duration // of the SYNs, in milliseconds
+			lostTaps       Taps
+			rejectionCount int
+		}{
+			{[]time.Duration{0, 1030}, SenderTap, 1},
+			{[]time.Duration{0, 1030, 3050}, SenderTap, 2},
+			{[]time.Duration{0, 1030, 3050, 7300}, SenderTap, 0},
+			{[]time.Duration{0, 1030, 3050, 7300}, BothTaps, 0},
+			{[]time.Duration{0, 1020, 2040, 3060, 4080, 5100, 7120, 11400}, SenderTap, 0},
+		} {
+			t.Run(fmt.Sprint(test), func(t *testing.T) {
+				site, outer, _ := newJourneySite(t, codec, 2*millisecond)
+				AddJourneys(site.Connect(45*second, Gateway), site.Connect(45*second, Timetable), listJourneys(150, 100*millisecond, 2*millisecond)...)
+				const start = 52050 * millisecond
+				outer.Send(start-GatewayDelay, Client, Message{Type: "PlanJourney", CallID: 999, Train: 999}, BothTaps)
+				var times []time.Duration
+				for index, delay := range test.delays {
+					if times = append(times, start+delay*millisecond); index < test.rejectionCount {
+						site.RejectNextSYN(times[index]+millisecond, Timetable)
+					}
+				}
+				inner, at := site.ConnectLate(Timetable, test.lostTaps, times...), times[len(times)-1]+6*Transit
+				inner.Send(at, Client, Message{Type: "GetTrain", CallID: 999, Train: 999}, BothTaps)
+				inner.Send(at+2*millisecond, Server, Message{Type: "Ok", CallID: 999}, BothTaps)
+				outer.Send(at+2*millisecond+GatewayDelay, Server, Message{Type: "Ok", CallID: 999}, BothTaps)
+				const expected = "complete; PlanJourney 999 (GetTrain 999 (Ok), Ok)"
+				checkAnswer(t, explainWithDeltas(t, site, 50*second, 65*second, selectTrain(999)), expected)
+				checkAnswer(t, site.Explain(at, at+millisecond, selectTrain(999)), expected)
+				checkAnswer(t, site.Explain(50*second, 65*second, failures), "complete")
+			})
+		}
+	})
+}
+
+func TestLateConnectionWithoutAWriteIsATimeout(t *testing.T) {
+	site, outer, _ := newJourneySite(t, HTTP, 2*millisecond)
+	outer.Send(50*second, Client, Message{Type: "PlanJourney", CallID: 1, Train: 1}, BothTaps)
+	start := 50*second + GatewayDelay
+	site.ConnectLate(Timetable, SenderTap, start, start+second, start+3*second, start+7*second)
+	outer.Send(start+5*second, Server, Message{Type: "ServerError", CallID: 1}, BothTaps)
+	answer := site.Explain(50*second, 51*second, failures)
+	if outcome := findStep(answer, "GetTrain").Outcome; outcome != trace.ConnectionTimeout {
+		t.Errorf("the outcome is %q in %s, expected %s", outcome, DescribeAnswer(answer), trace.ConnectionTimeout)
+	}
+}
+
+func TestResetOfAFirewallEndsTheCallAndBlamesNoTap(t *testing.T) {
+	call := Message{Type: "GetTrain", CallID: 1, Train: 1}
+	const start, end = 50020 * millisecond, 50021 * millisecond
+	runWithCodecs(t, streamCodecs, func(t *testing.T, codec Codec) {
+		for expected, addFault := range map[string]func(*Site, *Connection){
+			"GetTrain connection_refused unknown": func(site *Site, _ *Connection) { site.RefuseAtFirewall(start, Timetable) },
+			"GetTrain 1 aborted unknown": func(_ *Site, inner *Connection) {
+				inner.Transmit(start, Client, call, SenderTap)
+				inner.TransmitControl(end, Server, packet.RST, ReceiverTap)
+			},
+			"GetTrain 1 aborted": func(_ *Site, inner *Connection) {
+				inner.Send(start, Client, call, BothTaps)
+				inner.TransmitControl(end, Server, packet.RST|packet.ACK, ReceiverTap)
+				inner.TransmitControl(end-Transit, Client, packet.RST|packet.ACK, ReceiverTap)
+			},
+		} {
+			t.Run(expected, func(t *testing.T) {
+				site, outer, inner := newJourneySite(t, codec, 2*millisecond)
+				AddJourneys(site.Connect(45*second, Gateway), site.Connect(45*second, Timetable), listJourneys(20, 100*millisecond, 2*millisecond)[1:]...)
+				outer.Send(start-GatewayDelay, Client, Message{Type: "PlanJourney", CallID: 1, Train: 1}, BothTaps)
+				addFault(site, inner)
+				outer.Send(end+GatewayDelay, Server, Message{Type: "ServerError", CallID: 1}, BothTaps)
+				checkAnswer(t, explainWithDeltas(t, site, 50*second, 51*second, failures), "complete; PlanJourney 1 ("+expected+", ServerError)")
+			})
+		}
+	})
+}
