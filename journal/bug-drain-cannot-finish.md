@@ -1,6 +1,6 @@
 # A decommission that could not finish was accepted
 
-**Found by** an independent tester (a model) of the operator's tools, as two leads. Both were reproduced in tests.
+**Found by** an independent tester (a model) of the operator's tools, as two leads, which tests reproduced. A second such tester showed a dead and a full collector on real processes.
 
 **How it showed.** With one of four collectors down, the decommission of another was accepted and did not end. One whose segments the other disks could not hold was accepted too, and would fill them.
 

@@ -1,6 +1,6 @@
 # A hold succeeded on lost time while a backlog was uploaded
 
-**Found by** an independent tester (a model), as a lead from reading the code. Reproduced in a test.
+**Found by** an independent tester (a model) from reading the code, and on real processes by two more, of the core and of the operator's tools.
 
 **How it showed.** While an agent uploaded a backlog, `hold` exited 0 for acknowledged time of that host which no collector held, and queries called it `not_flushed`.
 

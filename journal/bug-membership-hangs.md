@@ -31,3 +31,11 @@
 
 **Left.** After a crash of a second of three voters, queries are still refused. Its latest disk and a backup from before a commit with the dead voter look the same to the survivor, so no
 automatic fix is safe (`TestRestartWithoutAHandoverAndWithOneVoterDown`). For the same reason a lone voter waits for every address of its `--join`.
+
+Three ways around that were examined on paper, and none was built.
+
+| Way | Why not |
+|---|---|
+| Demote the dead voter, so that every commit needs the survivor | If the second voter then loses its disk, the survivor and the returning first are no majority. A passing refusal becomes a manual recovery |
+| Recognize a restore by the file's inode and change time | A snapshot of a volume keeps both |
+| Keep the floor in memory that outlasts the process, such as a file in `/dev/shm` | It helps only if the machine stays up, and it makes the vote depend on state outside the data directory. It is stale if the directory has run elsewhere in between, so the survivor would have to vouch for it too. This one may be safe, but is unproven |

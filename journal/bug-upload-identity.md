@@ -17,7 +17,7 @@ starts a new epoch, which falls under the rules of a takeover. A collector also 
 
 **Cost.** One request and one commit at each restart of an agent. What an agent on a copied spool captures before a collector responds goes to `rejected/`. The file `cluster.json` in the spool.
 
-**Recovered segments.** An independent tester (a model) suspected that they skip this check, and a test reproduced it. A process on a copied spool captures without an uplink, and the next one
+**Recovered segments.** An independent tester (a model) suspected that they skip this check, and one of the operator's tools showed it on real processes. A process on a copied spool captures without an uplink, and the next one
 sends that as backlog. A collector that had joined since lacked the originals, so it stored and served those segments. The first collector now asks all responsive ones for a conflict before it writes a
 recovered segment (`TestRecoveredSegmentsOfACopiedSpoolReachNoNewCollector`). That costs one request to each collector for each such batch. A mark in the spool was rejected: if its removal is lost, an intact spool passes for a copy.
 Where the original agent has not uploaded yet, the first stored segment stays, as between any two agents of one host.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -57,7 +58,7 @@ type liveAgent struct {
 	excluder   *uploadExcluder
 	queued     *semaphore.Weighted // of maxQueuedSize
 	spooled    chan struct{}       // signals a new segment in the spool
-	dropCount  atomic.Uint64
+	drops      dropCounter
 	clockLead  atomic.Int64
 
 	clockWarning, readWarning rate.Sometimes
@@ -88,6 +89,13 @@ func Capture(ctx context.Context, config CaptureConfig) error {
 	uploadContext, stopUploads := context.WithCancel(a.excluder.traceConnections(context.WithoutCancel(ctx)))
 	defer stopUploads()
 	group, uploadContext := errgroup.WithContext(uploadContext)
+	savedDropCount := a.Spool.ReadDropCount()
+	a.drops.total.Store(savedDropCount)
+	saveContext, stopSaving := context.WithCancel(context.WithoutCancel(ctx))
+	var saving sync.WaitGroup
+	defer saving.Wait()
+	defer stopSaving()
+	saving.Go(func() { a.drops.saveUnreported(saveContext, a.Spool, savedDropCount) })
 	pendingSegments := make(chan pendingSegment, draftQueueLength)
 	group.Go(func() error { return a.uploadRecent(uploadContext) })
 	group.Go(func() error { return a.uploadBacklog(uploadContext) })
@@ -209,11 +217,14 @@ func (a *liveAgent) uploadLease(ctx context.Context, lease *spool.Lease, isBackl
 	if len(segments) == 0 {
 		return nil
 	}
-	others := lease.GetOtherBacklog()
+	others, dropCount := lease.GetOtherBacklog(), a.drops.total.Load()
 	outcomes, err := a.sender.sendSegments(ctx, lease.GetEpoch(), segments, api.AgentReport{
 		PendingSegments: others.SegmentCount, PendingBytes: others.ByteCount, PendingStart: others.Start,
-		DropCount: a.dropCount.Load(), ClockLead: a.clockLead.Load(), Backlog: isBacklog, Delivered: lease.ListDelivered(),
+		DropCount: dropCount, ClockLead: a.clockLead.Load(), Backlog: isBacklog, Delivered: lease.ListDelivered(),
 	})
+	if slices.Contains(outcomes, api.Stored) {
+		a.drops.reported.Store(dropCount)
+	}
 	// The cluster will reject the oldest segments of a standby anyway, and a takeover needs room for the newest.
 	if isBacklog && api.GetStatusCode(err) == http.StatusConflict && a.Spool.IsMostlyFull() {
 		outcomes, err = slices.Repeat([]api.Outcome{api.NotOwned}, len(segments)), nil

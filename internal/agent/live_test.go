@@ -40,15 +40,17 @@ type fakeUploader struct {
 	mutex    sync.Mutex
 	epoch    api.Epoch
 	segments map[uint64]storedSegment // by sequence number
+	report   api.AgentReport          // of the last upload that arrived
 }
 
-func (u *fakeUploader) Upload(_ context.Context, epoch api.Epoch, segments [][]byte, _ api.AgentReport) ([]api.Outcome, error) {
+func (u *fakeUploader) Upload(_ context.Context, epoch api.Epoch, segments [][]byte, report api.AgentReport) ([]api.Outcome, error) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	outcomes := make([]api.Outcome, len(segments))
 	if u.isDown.Load() {
 		return outcomes, errUnreachable
 	}
+	u.report = report
 	if u.segments == nil {
 		u.epoch, u.segments = epoch, map[uint64]storedSegment{}
 	}
@@ -206,6 +208,22 @@ func TestFullSpoolKeepsOldSegmentsAndRecordsTheRest(t *testing.T) {
 		if len(uncovered) != 1 || uncovered[0].Sequence == 0 ||
 			int(uncovered[0].DropCount) != len(selectPackets(f.traffic, uncovered[0].Range)) {
 			t.Errorf("uncovered segments are %+v, expected one that counts its packets", uncovered)
+		}
+	})
+}
+
+func TestDropsOfAnOutageAreReportedOnceAfterARestart(t *testing.T) {
+	runLiveTest(t, func(t *testing.T, f *liveFixture) {
+		f.spoolSize = 32 << 10
+		f.uploader.isDown.Store(true)
+		requireNoError(t, f.runAgent(func() { time.Sleep(20 * time.Second) }))
+		f.uploader.isDown.Store(false)
+		f.traffic, f.spoolSize = nil, 1<<20
+		requireNoError(t, f.runAgent(func() { time.Sleep(3 * time.Second) }))
+		firstCount := f.uploader.report.DropCount
+		requireNoError(t, f.runAgent(func() { time.Sleep(3 * time.Second) }))
+		if secondCount := f.uploader.report.DropCount; firstCount < 1000 || secondCount != 0 {
+			t.Errorf("the next processes report %d and %d drops, expected over 1000 and 0", firstCount, secondCount)
 		}
 	})
 }

@@ -168,6 +168,6 @@ func (w *spoolWriter) discardBatch(batch []pendingSegment, cause error) {
 }
 
 func (w *spoolWriter) countDrops(count uint64) {
-	w.agent.dropCount.Add(count)
+	w.agent.drops.total.Add(count)
 	w.agent.metrics.droppedPackets.Add(float64(count))
 }
