@@ -89,7 +89,7 @@ func (f *fileFlags) openSource() (*fileSource, error) {
 	}
 	tcpPorts, udpPorts := loaded.Protocol.ListPortRanges()
 	captures.SetDescribedPorts(packet.PortRanges{TCP: tcpPorts, UDP: udpPorts})
-	engine, err := query.NewEngine(loaded, captures, query.Options{Resources: query.NewResources(cacheSize, query.DefaultMaxSteps)})
+	engine, err := query.NewEngine(loaded, captures, query.Options{Resources: query.NewFileResources(cacheSize)})
 	if err != nil {
 		captures.Close()
 		return nil, err

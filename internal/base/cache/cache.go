@@ -25,6 +25,7 @@ type Statistics struct {
 // It is safe for concurrent use.
 type Cache[Key comparable, Value Sized] struct {
 	capacity int64
+	lenders  []*Cache[Key, Value] // see BorrowCapacity
 
 	mutex      sync.Mutex
 	entries    map[Key]*entry[Key, Value]
@@ -82,6 +83,18 @@ func New[Key comparable, Value Sized](capacity int64) *Cache[Key, Value] {
 	return c
 }
 
+// BorrowCapacity lets c exceed its capacity by what lenders leave unused; its next Add returns what they have since filled.
+// It must precede the first use of c, and no lender may borrow.
+func (c *Cache[Key, Value]) BorrowCapacity(lenders ...*Cache[Key, Value]) { c.lenders = lenders }
+
+func (c *Cache[Key, Value]) computeCapacity() int64 {
+	capacity := c.capacity
+	for _, lender := range c.lenders {
+		capacity += lender.capacity - lender.Statistics().Size
+	}
+	return capacity
+}
+
 // Get returns the cached value of key.
 func (c *Cache[Key, Value]) Get(key Key) (value Value, found bool) {
 	c.mutex.Lock()
@@ -103,17 +116,18 @@ func (c *Cache[Key, Value]) findValue(key Key) (value Value, found bool) {
 // Add stores value under key.
 func (c *Cache[Key, Value]) Add(key Key, value Value) {
 	added := &entry[Key, Value]{key: key, value: value, size: int64(value.Size())}
+	capacity := c.computeCapacity()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.statistics.MissCount++
 	if replaced := c.entries[key]; replaced != nil {
 		c.removeEntry(replaced)
 	}
-	if added.size > c.capacity {
+	if added.size > capacity {
 		return
 	}
 	c.statistics.Size += added.size
-	for c.statistics.Size > c.capacity {
+	for c.statistics.Size > capacity {
 		c.evictOldest()
 	}
 	added.addedIn = c.period

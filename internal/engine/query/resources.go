@@ -20,9 +20,10 @@ const (
 // recordLifetimeFactor is how much longer than a tile its record is kept, which a late pass has yet to store.
 const recordLifetimeFactor = 5
 
-// ChooseCacheSize returns the size of a cache that holds what one instant of hostCount hosts derives from.
+// ChooseCacheSize returns the size of a cache that holds what one instant of hostCount hosts derives from. Under clock skew
+// that is several seconds of each.
 func ChooseCacheSize(hostCount int) int64 {
-	return min(max(DefaultCacheSize, int64(hostCount)*(4<<20)), 3*DefaultCacheSize)
+	return min(max(DefaultCacheSize, int64(hostCount)*(5<<20)), 3*DefaultCacheSize)
 }
 
 // Resources is the memory and processor budget of a process. Engines of several models may share one.
@@ -57,6 +58,14 @@ func NewResources(cacheSize, maxSteps int64) *Resources {
 
 		maxRestoredSize: cacheSize / restoredShare, maxSteps: maxSteps,
 	}
+}
+
+// NewFileResources returns the Resources of a process that queries capture files, which have no records. The stages may take
+// the capacity that the others leave unused: a short query under clock skew solves few tiles, and reads thousands repeatedly.
+func NewFileResources(cacheSize int64) *Resources {
+	resources := NewResources(cacheSize, DefaultMaxSteps)
+	resources.stages.BorrowCapacity(resources.solutions, resources.records)
+	return resources
 }
 
 func (r *Resources) isWithinStepLimit() bool { return r.stepCount.Load() <= r.maxSteps }
