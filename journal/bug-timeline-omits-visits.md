@@ -33,6 +33,6 @@ follows every message first. After a refusal it now applies the filter first, as
 **Regressions of these fixes.**
 - An independent tester (a model) of the fix found that one query for each refused connection had the timeline of 6,000 attempts refused. One query now serves a host's attempts in a slot,
   and that timeline takes 0.9 s (`TestTimelineHasTheConnectionsThatItsHostRefused` counts the queries).
-- A request whose only copy had expired, or was not flushed, was said to be missed by every tap. The timeline now names that range (`TestTimelineBlamesNoTapForAnExpiredCopy`).
+- A request whose only copy had expired, or was not flushed or imported (seed 90013), was said to be missed by every tap. The timeline now names that range (`TestTimelineBlamesNoTapForAnAbsentCapture`).
 - The fault checker rejected the range of a request that the workload's own taps miss, since it lies in acknowledged segments. It now accepts such a range only if the timeline of the whole
   captures names exactly the same one.

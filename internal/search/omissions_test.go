@@ -17,8 +17,8 @@ import (
 )
 
 // buildTimelineWithLoss returns the timeline of three visits, of which only the given taps captured the second, without
-// the caller's captures if those have expired.
-func buildTimelineWithLoss(t *testing.T, taps journeytest.Taps, hasCallerExpired bool) *Timeline {
+// the caller's captures unless callerReason is empty.
+func buildTimelineWithLoss(t *testing.T, taps journeytest.Taps, callerReason timeline.Reason) *Timeline {
 	site := journeytest.NewSite(t, journeytest.BinaryTCP, time.Millisecond, time.Minute)
 	outer, inner := site.Connect(time.Second, journeytest.Gateway), site.Connect(time.Second, journeytest.Timetable)
 	journeys := make([]journeytest.Journey, 3)
@@ -27,8 +27,8 @@ func buildTimelineWithLoss(t *testing.T, taps journeytest.Taps, hasCallerExpired
 	}
 	journeys[1].Taps = [4]journeytest.Taps{1: taps, 2: journeytest.NoTap}
 	journeytest.AddJourneys(outer, inner, journeys...)
-	if hasCallerExpired {
-		site.RemoveRange(journeytest.Gateway, 0, time.Minute, timeline.Expired)
+	if callerReason != "" {
+		site.RemoveRange(journeytest.Gateway, 0, time.Minute, callerReason)
 	}
 	extent, span := journeytest.NewRange(0, time.Minute), journeytest.NewRange(4*time.Second, 6*time.Second)
 	node := &FileNode{site, site.NewEngine(), map[string]timeline.Range{"app-1": extent, "app-2": extent}}
@@ -42,16 +42,18 @@ func buildTimelineWithLoss(t *testing.T, taps journeytest.Taps, hasCallerExpired
 
 func TestCompleteTimelineHasTheVisitThatEveryTapMissed(t *testing.T) {
 	t.Parallel()
-	if result := buildTimelineWithLoss(t, journeytest.NoTap, false); result.Status == trace.Complete && len(result.Requests) != 3 {
+	if result := buildTimelineWithLoss(t, journeytest.NoTap, ""); result.Status == trace.Complete && len(result.Requests) != 3 {
 		t.Errorf("the complete timeline lists %d of 3 visits", len(result.Requests))
 	}
 }
 
-func TestTimelineBlamesNoTapForAnExpiredCopy(t *testing.T) {
+func TestTimelineBlamesNoTapForAnAbsentCapture(t *testing.T) {
 	t.Parallel()
-	missing := buildTimelineWithLoss(t, journeytest.SenderTap, true).Missing
-	if len(missing) == 0 || slices.ContainsFunc(missing, func(absent trace.Missing) bool { return absent.Reason != string(timeline.Expired) }) {
-		t.Errorf("the missing ranges are %v, expected only expired ones", missing)
+	for _, reason := range []timeline.Reason{timeline.Expired, timeline.NotCaptured} {
+		missing := buildTimelineWithLoss(t, journeytest.SenderTap, reason).Missing
+		if len(missing) == 0 || slices.ContainsFunc(missing, func(absent trace.Missing) bool { return absent.Reason != string(reason) || absent.Host != "app-1" }) {
+			t.Errorf("the missing ranges are %v, expected only %s ones of app-1", missing, reason)
+		}
 	}
 }
 

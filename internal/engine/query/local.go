@@ -6,6 +6,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/stitch"
+	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
 
@@ -27,7 +28,7 @@ func (s *Session) selectRecovered(ctx context.Context, plan *Plan, scans []scan,
 				if events[position].Origin == wire.Recovered && plan.filter.canMatchContent(&events[position].Message) {
 					part.probes = append(part.probes, stitch.NewProbe(next.host, &events[position]))
 				} else if lost := &events[position]; lost.Origin == wire.Lost && !lost.Outbound && lost.Kind != wire.KindReply {
-					part.missing = append(part.missing, explainLostRequest(s.engine.hostNames[next.host], lost, observation.Missing)...)
+					part.missing = append(part.missing, s.explainLostRequest(next.host, lost, observation)...)
 				}
 			}
 			for _, absent := range observation.Missing {
@@ -44,14 +45,16 @@ func (s *Session) selectRecovered(ctx context.Context, plan *Plan, scans []scan,
 	return err
 }
 
-// explainLostRequest returns why no tap shows a request to host: the unreadable ranges among missing, or else tap loss.
-func explainLostRequest(host string, lost *wire.Event, missing []timeline.Missing) []timeline.Missing {
-	unreadable := slices.DeleteFunc(slices.Clone(missing), func(absent timeline.Missing) bool { return !absent.IsUnreadable() })
-	if len(unreadable) > 0 {
-		return unreadable
+// explainLostRequest returns why no tap shows a request to host: unreadable time or an absent capture of its sender, or else tap loss.
+func (s *Session) explainLostRequest(host deployment.HostIndex, lost *wire.Event, observation *wire.Observation) []timeline.Missing {
+	causes := slices.DeleteFunc(slices.Concat(observation.Missing, observation.OptionalMissing), func(absent timeline.Missing) bool {
+		return !absent.IsUnreadable() && (lost.Peer < 0 || absent.Host != s.engine.hostNames[lost.Peer])
+	})
+	if len(causes) > 0 {
+		return causes
 	}
 	return []timeline.Missing{{
-		Host:   host,
+		Host:   s.engine.hostNames[host],
 		Range:  timeline.Range{Start: lost.Time, End: lost.Time + 1}.Widen(lost.Uncertainty),
 		Reason: timeline.NotCaptured,
 		Detail: "every tap missed a message to this host",
