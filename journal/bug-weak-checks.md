@@ -21,3 +21,6 @@ With 47 kinds instead of 37, a seed gives another schedule than before, unless `
 bounds wrong inferences only for imports. No schedule has a faulty tap, a `--server` list or a lost rename (row 61). Power loss at full load (62), the
 surviving mutants (64) and the allowances of the accuracy gate (65) are unchanged. A live truth still holds only the traces answered then (66).
 The tests in real time still fail if the machine stalls, and two capture tests skip on some kernels.
+
+**Upgrades.** With `--previous`, the new rule for timelines compared model versions before those of the earlier release were translated, and every schedule failed. It also asked the earlier
+release for timelines of components without a tap, which that refuses. Such a run now asks only for captured components.

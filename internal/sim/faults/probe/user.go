@@ -59,8 +59,12 @@ func NewUser(config *Config) (*User, error) {
 	if err != nil {
 		return nil, err
 	}
+	components := slices.DeleteFunc(slices.Clone(described.Components), func(component deployment.Component) bool {
+		host, _ := described.FindHost(component.Host)
+		return config.Previous != "" && !described.Hosts[host].IsCaptured() // earlier releases refuse its timeline
+	})
 	client, err := config.Fixture.NewClient(config.Collectors[0], fixture.AdminCredentials)
-	return &User{config: config, client: client, Span: config.Fixture.Span, components: described.Components}, err
+	return &User{config: config, client: client, Span: config.Fixture.Span, components: components}, err
 }
 
 // Close closes idle connections.

@@ -66,9 +66,6 @@ func (c *checker) checkAnswers(ctx context.Context, files *fixture.Fixture) erro
 	}
 	for _, entry := range []string{fixture.FirstModelFile, fixture.SecondModelFile} {
 		next, err := newOracle(files.GetPath(entry), source)
-		if err == nil {
-			err = c.checkSearchResults(ctx, next)
-		}
 		if err != nil {
 			return err
 		}
@@ -77,6 +74,11 @@ func (c *checker) checkAnswers(ctx context.Context, files *fixture.Fixture) erro
 	for index, publication := range c.Publications { // an earlier release gives the same model another version
 		if o := a.findOracle(publication.Version); o != nil {
 			c.Publications[index].Version = o.model.Version()
+		}
+	}
+	for _, o := range a.oracles {
+		if err := c.checkSearchResults(ctx, o); err != nil {
+			return err
 		}
 	}
 	defer a.collectTraceViolations()
