@@ -186,6 +186,14 @@ func (c *connectionDecoder) diagnoseNetworks() {
 	}
 }
 
+// RemoveSlowCopies returns connection, a wire.RedundantUDP connection of tile, without the copies of earlier datagrams.
+func RemoveSlowCopies(connection *Connection, tile timeline.Tile, read PacketReader) Connection {
+	h := history{current: connection, tile: tile, read: read}
+	result := h.removeLateCopies(connection, 0)
+	result.UpdateSummary()
+	return *result
+}
+
 // removeLateCopies returns connection, which is that of the tile at offset, without the copies that a slower redundant
 // link or channel delivers.
 func (h *history) removeLateCopies(connection *Connection, offset int) *Connection {
@@ -203,12 +211,12 @@ func (h *history) removeLateCopies(connection *Connection, offset int) *Connecti
 			continue
 		}
 		lowest, isContiguous, _ := findLowestSequence(datagrams)
-		payloads := map[uint32][]byte{} // by sequence number
+		payloads := map[uint32][][]byte{} // by sequence number, which a new connection can repeat
 		for earlier := offset - timeline.CountTiles(maxChannelDelay); earlier < offset; earlier++ {
 			source := h.readConnection(earlier)
 			for i := range source.Segments[direction] {
 				if datagram := &source.Segments[direction][i]; Subtract(datagram.Sequence, lowest) >= 0 {
-					payloads[datagram.Sequence] = source.GetPayload(datagram)
+					payloads[datagram.Sequence] = append(payloads[datagram.Sequence], source.GetPayload(datagram))
 				}
 			}
 		}
@@ -217,8 +225,8 @@ func (h *history) removeLateCopies(connection *Connection, offset int) *Connecti
 		}
 		result.Segments[direction] = slices.DeleteFunc(slices.Clone(datagrams), func(datagram Segment) bool {
 			payload := connection.GetPayload(&datagram)
-			isCopy := bytes.Equal(payloads[datagram.Sequence], payload)
-			payloads[datagram.Sequence] = payload
+			isCopy := slices.ContainsFunc(payloads[datagram.Sequence], func(other []byte) bool { return bytes.Equal(other, payload) })
+			payloads[datagram.Sequence] = append(payloads[datagram.Sequence], payload)
 			return isCopy
 		})
 	}

@@ -220,7 +220,7 @@ func (h *history) scanHoles(
 	}
 	firstOffset, reordering := -1, maxDatagramReordering
 	if connection.Flow.Transport == wire.RedundantUDP {
-		firstOffset = -timeline.CountTiles(maxChannelDelay)
+		firstOffset = -timeline.CountTiles(maxChannelDelay) - 1 // a late copy in the tile before can start a hole
 		reordering = maxChannelDelay
 		lastOffset *= timeline.CountTiles(maxChannelDelay)
 	} else if connection.Flow.Transport == wire.UDP && connection.getDuplicateWindow() > duplicateWindow {
@@ -235,6 +235,11 @@ func (h *history) scanHoles(
 		hole.Unit = connection.SequenceUnit
 		hole.Peer = connection.Peer
 		hole.Outbound = direction == Outbound
+		if connection.Flow.Transport == wire.RedundantUDP {
+			if hole.Start = h.skipToOpening(hole, direction, firstOffset, lastOffset); hole.Start == hole.End {
+				continue
+			}
+		}
 		parts := []Hole{hole}
 		for offset := firstOffset; offset <= lastOffset && len(parts) > 0; offset++ {
 			var segments []Segment

@@ -63,7 +63,7 @@ func (r rastaCodec) appendPDUs(pdus []capturedPDU, c *connectionDecoder, offset 
 		payload := connection.GetPayload(segment)
 		if pdu, valid := parseRaSTAHeader(payload); valid {
 			pdu.body = payload[bodyStart:max(bodyStart, len(payload)-r.checkCode.size-*r.SafetyCodeSize)]
-			pdus = append(pdus, capturedPDU{pdu, connection.describeSegment(segment)})
+			pdus = append(pdus, capturedPDU{rastaPDU: pdu, when: connection.describeSegment(segment)})
 		}
 	}
 	return pdus
@@ -74,16 +74,17 @@ func (r rastaCodec) appendPDUs(pdus []capturedPDU, c *connectionDecoder, offset 
 func (r rastaCodec) readFlows(c *connectionDecoder, first, last int) (flows [2]rastaFlow) {
 	horizon := timeline.CountTiles(rastaHorizon)
 	isInOutage := false
+	var pdus [2][]capturedPDU
 	for offset, isOpen := first, true; offset <= last || offset <= horizon && isOpen || isInOutage; offset++ {
 		for direction := range directionCount {
-			flows[direction].sent = r.appendPDUs(flows[direction].sent, c, offset, direction)
-			flows[direction.Reverse()].received = flows[direction].sent
+			pdus[direction] = r.appendPDUs(pdus[direction], c, offset, direction)
 		}
-		isOpen = false
+		if offset < last {
+			continue
+		}
+		flows, isOpen = newRaSTAFlows(pdus), false
 		for direction := range directionCount {
-			current := c.getSegments(0, direction)
-			isOpen = isOpen || len(current) > 0 && !flows[direction].isConfirmed(current[len(current)-1].Sequence) ||
-				offset >= 0 && flows[direction].lacksConfirmedPDU(c.span)
+			isOpen = isOpen || flows[direction].hasUnconfirmedPDU(c.span) || flows[direction].lacksConfirmedPDU(c.span)
 		}
 		isInOutage = isOpen && horizon <= offset && offset < timeline.CountTiles(c.MaxReplyDelay) && !c.lacksWholeTile(offset) &&
 			(flows[Inbound].mayRetransmit(c.span) || flows[Outbound].mayRetransmit(c.span))
@@ -96,30 +97,38 @@ func (r rastaCodec) readFlows(c *connectionDecoder, first, last int) (flows [2]r
 
 func (r rastaCodec) isAwaited(c *connectionDecoder, hole Hole) bool {
 	flows := r.readFlows(c, -timeline.CountTiles(rastaHorizon), 0)
-	return flows[Inbound].isRejected(hole.Start)
+	next := flows[Inbound].findLastPDU(hole.Span)
+	return next != nil && flows[Inbound].isRejected(hole.Start+next.shift)
 }
 
 // sciMessage is a telegram that an application sent or received.
 type sciMessage struct {
 	telegram
 	when      arrival
+	sendBound int64 // when.first, or the time of a message that shows it to be earlier; set by sortCausally
 	direction Direction
 	sequence  uint32
 	confirmed uint32
+	shift     uint32 // see capturedPDU
 	ordinal   uint32
 	// asReply and asRequest are its descriptions as a reply and as a call or an event. Each may be nil.
 	asReply, asRequest *messageLayout
 	command            *sciMessage // the call that it answers, or nil
 	alternative        *sciMessage // of a failure: a superseded call with equal fields, or nil
 	isAmbiguous        bool        // as far as the packets show, it may answer another call
-	isSuperseded       bool        // of a call
+	successor          *sciMessage // of a call: the first one that supersedes it, or nil
 }
 
-func (m *sciMessage) getCallID() uint64 { return uint64(m.sequence)<<16 | uint64(m.ordinal) }
+func (m *sciMessage) getCallID() uint64 { return uint64(m.sequence-m.shift)<<16 | uint64(m.ordinal) }
 
 // confirmsCommand reports whether the sender of m had accepted command when it sent m.
 func (m *sciMessage) confirmsCommand(command *sciMessage) bool {
 	return !isAfter(command.sequence, m.confirmed)
+}
+
+// isSupersededFor reports whether the sender of status had accepted a command that supersedes m.
+func (m *sciMessage) isSupersededFor(status *sciMessage) bool {
+	return m.successor != nil && status.confirmsCommand(m.successor)
 }
 
 func (r rastaCodec) decodeConnection(c *connectionDecoder) {
@@ -135,7 +144,9 @@ func (r rastaCodec) decodeConnection(c *connectionDecoder) {
 			first *= 2
 			continue
 		}
-		if (flows[Inbound].lacksRequestedPDU() || flows[Outbound].lacksRequestedPDU()) && first > limit && !c.lacksWholeTile(first) {
+		// If the tap has only the slow copy of a connection request, the connection is older.
+		mayPrecedeOpening := len(flows[Inbound].openings) > 0 && flows[Inbound].openings[0]-maxChannelDelay < c.getSpan(first).Start
+		if (mayPrecedeOpening || flows[Inbound].lacksRequestedPDU() || flows[Outbound].lacksRequestedPDU()) && first > limit && !c.lacksWholeTile(first) {
 			first = max(2*first, limit)
 			continue
 		}
@@ -211,6 +222,7 @@ func (r rastaCodec) appendMessages(messages []sciMessage, pdus []capturedPDU, di
 				direction: direction,
 				sequence:  pdu.sequence,
 				confirmed: pdu.confirmed,
+				shift:     pdu.shift,
 				ordinal:   uint32(ordinal),
 			}
 			message.asReply, message.asRequest = r.describeTelegram(telegram)
@@ -244,7 +256,7 @@ func (r rastaCodec) addMessage(c *connectionDecoder, message *sciMessage) {
 			return
 		}
 	}
-	event := c.addEvent(message.direction, uint64(message.sequence), len(message.telegram), message.when)
+	event := c.addEvent(message.direction, uint64(message.sequence-message.shift), len(message.telegram), message.when)
 	event.ID.Ordinal = message.ordinal
 	event.Kind = wire.KindEvent
 	event.From = from

@@ -21,13 +21,14 @@ func sortCausally(messages []sciMessage) {
 	isWithin := func(distance uint32) bool { return distance < maxDatagramHole }
 	for i := range messages {
 		late, position := messages[i], i
+		late.sendBound = late.when.first
 		for j := i - 1; j >= 0 && late.when.first-messages[j].when.first <= maxChannelDelay; j-- {
 			other := &messages[j]
 			if other.direction == late.direction && !isWithin(other.sequence-late.sequence-1) {
 				break
 			}
 			if other.direction == late.direction || isWithin(other.confirmed-late.sequence) && !late.confirmsCommand(other) {
-				position = j
+				position, late.sendBound = j, min(late.sendBound, other.sendBound)
 			}
 			if position == j && other.direction == Outbound && late.direction == Inbound {
 				late.when.readable = min(late.when.readable, other.when.first-1)
@@ -82,7 +83,9 @@ func (p *statusPairing) pairStatuses(messages []sciMessage, flows *[2]rastaFlow)
 		if message.command == nil && message.asRequest != nil && message.asRequest.kind == wire.KindCall {
 			exchange := getExchange(message.getSenderBytes(), message.getReceiverBytes(), message.direction)
 			for _, other := range exchange.open {
-				other.isSuperseded = other.isSuperseded || message.when.first-other.when.first > rastaHorizon
+				if other.successor == nil && message.sendBound-other.sendBound > rastaHorizon {
+					other.successor = message
+				}
 			}
 			exchange.open, exchange.commands = append(exchange.open, message), append(exchange.commands, message)
 		}
@@ -102,23 +105,24 @@ func (p *statusPairing) pairStatus(status *sciMessage, exchange *sciExchange, co
 	isFailure := p.types[status.asReply.typeIndex].Failure
 	isRevisionPossible := p.reviseFailure(status, exchange)
 	for _, command := range slices.Backward(exchange.open) {
+		isSuperseded := command.isSupersededFor(status)
 		// A superseded command needs equal fields, and a later command that cannot be meant.
-		if !status.confirmsCommand(command) || command.isSuperseded && (best == nil || bestScore >= 0) {
+		if !status.confirmsCommand(command) || isSuperseded && (best == nil || bestScore >= 0) {
 			continue
 		}
 		score := p.compareFields(command, status)
-		if isFailure && command.isSuperseded {
+		if isFailure && isSuperseded {
 			if score > 0 && status.alternative == nil {
 				status.alternative = command
 				rivalCount++
 			}
-		} else if score > bestScore && (!command.isSuperseded || score > 0) {
+		} else if score > bestScore && (!isSuperseded || score > 0) {
 			rivalCount = 0
-			if best != nil && (isFailure || command.isSuperseded) {
+			if best != nil && (isFailure || isSuperseded) {
 				rivalCount++
 			}
 			best, bestScore = command, score
-		} else if score == bestScore && !command.isSuperseded {
+		} else if score == bestScore && !isSuperseded {
 			rivalCount++
 		}
 	}
@@ -133,11 +137,20 @@ func (p *statusPairing) pairStatus(status *sciMessage, exchange *sciExchange, co
 	p.isAmbiguous = p.isAmbiguous || status.isAmbiguous
 	required := start
 	if best != nil && bestScore >= 0 {
-		required = best.when.first - rastaHorizon
-	} else if index := slices.IndexFunc(exchange.commands, status.confirmsCommand); best == nil && index >= 0 {
-		required = exchange.commands[len(exchange.commands)-1].when.first - rastaHorizon // it has superseded the earlier ones
+		required = best.sendBound - rastaHorizon
+	} else if best == nil {
+		for _, command := range slices.Backward(exchange.commands) {
+			if status.confirmsCommand(command) {
+				required = command.sendBound - rastaHorizon // it has superseded the earlier ones
+				break
+			}
+		}
 	}
-	if isRevisionPossible {
+	// A status whose own command precedes messages may have taken that of this one.
+	isCommandTaken := best == nil && slices.ContainsFunc(exchange.answers, func(earlier *sciMessage) bool {
+		return p.compareFields(earlier.command, status) > 0 && p.compareFields(earlier.command, earlier) < 0
+	})
+	if isRevisionPossible || isCommandTaken {
 		required = start
 	}
 	p.requiredStart = min(p.requiredStart, max(required, start))
@@ -173,7 +186,7 @@ func (p *statusPairing) orderAnswers(answers []*sciMessage) {
 			first--
 		}
 		for _, earlier := range answers[first:i] {
-			if earlier.isAmbiguous && earlier.command.follows(later.command) && !later.command.isSuperseded &&
+			if earlier.isAmbiguous && earlier.command.follows(later.command) && !later.command.isSupersededFor(later) &&
 				p.compareFields(later.command, earlier)+p.compareFields(earlier.command, later) >=
 					p.compareFields(earlier.command, earlier)+p.compareFields(later.command, later) {
 				earlier.command, later.command, later.isAmbiguous = later.command, earlier.command, true

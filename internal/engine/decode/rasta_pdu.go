@@ -75,6 +75,7 @@ type rastaPDU struct {
 	kind                uint16
 	receiver, sender    uint32
 	sequence, confirmed uint32
+	timestamp           uint32 // on the sender's clock
 	body                []byte
 }
 
@@ -86,7 +87,7 @@ func parseRaSTAHeader(datagram []byte) (pdu rastaPDU, valid bool) {
 	header, order := datagram[redundancyHeaderSize:], binary.LittleEndian
 	return rastaPDU{
 		kind: readPDUKind(datagram), receiver: order.Uint32(header[4:]), sender: order.Uint32(header[8:]),
-		sequence: order.Uint32(header[12:]), confirmed: order.Uint32(header[16:]),
+		sequence: order.Uint32(header[12:]), confirmed: order.Uint32(header[16:]), timestamp: order.Uint32(header[20:]),
 	}, true
 }
 
@@ -108,6 +109,11 @@ func (code checkCode) isIntact(datagram []byte) bool {
 }
 
 func (p *rastaPDU) isData() bool { return p.kind == dataPDU || p.kind == retransmittedDataPDU }
+
+// isOpening reports whether p is the first PDU of its sender on a connection, and so has an arbitrary sequence number.
+func (p *rastaPDU) isOpening() bool {
+	return p.kind == connectionRequestPDU || p.kind == connectionResponsePDU
+}
 
 // telegram is an SCI telegram of at least sciHeaderSize bytes.
 type telegram []byte

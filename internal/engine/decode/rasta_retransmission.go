@@ -11,27 +11,32 @@ import (
 type capturedPDU struct {
 	rastaPDU
 	when arrival
+	// shift has been added to sequence and confirmed; see newRaSTAFlows.
+	shift uint32
 }
 
 // rastaFlow is one direction of a RaSTA connection around a tile. Its lists are in time order.
 type rastaFlow struct {
 	sent, received []capturedPDU
 	requests       []capturedPDU // the retransmission requests among received
-	openings       []int64       // the times of the connection requests and responses among sent
+	openings       []int64       // the times at which a connection starts
 }
 
-// indexRequests sets f.requests and f.openings.
+// indexRequests sets f.requests.
 func (f *rastaFlow) indexRequests() {
 	for _, pdu := range f.received {
 		if pdu.kind == retransmissionRequestPDU {
 			f.requests = append(f.requests, pdu)
 		}
 	}
-	for _, pdu := range f.sent {
-		if pdu.kind == connectionRequestPDU || pdu.kind == connectionResponsePDU {
-			f.openings = append(f.openings, pdu.when.first)
-		}
+}
+
+// findLastPDU returns the last of f.sent in span, or nil.
+func (f *rastaFlow) findLastPDU(span timeline.Range) *capturedPDU {
+	if index := findFirstPDU(f.sent, span.End) - 1; index >= 0 && f.sent[index].when.first >= span.Start {
+		return &f.sent[index]
 	}
+	return nil
 }
 
 // findConnectionStart returns when the connection was last established before time.
@@ -47,7 +52,19 @@ func isAfter(a, b uint32) bool { return Subtract(a, b) > 0 }
 
 // isConfirmed reports whether the receiver has confirmed sequence or a later PDU.
 func (f *rastaFlow) isConfirmed(sequence uint32) bool {
-	return slices.ContainsFunc(f.received, func(pdu capturedPDU) bool { return pdu.confirmed-sequence < maxDatagramHole })
+	return slices.ContainsFunc(f.received, func(pdu capturedPDU) bool {
+		return pdu.confirmed-sequence < maxDatagramHole && pdu.kind != connectionRequestPDU
+	})
+}
+
+// hasUnconfirmedPDU reports whether isConfirmed is false for the last PDU in span, which may be a slow copy, or the highest.
+func (f *rastaFlow) hasUnconfirmedPDU(span timeline.Range) bool {
+	pdus := f.sent[findFirstPDU(f.sent, span.Start):findFirstPDU(f.sent, span.End)]
+	if len(pdus) == 0 {
+		return false
+	}
+	highest := slices.MaxFunc(pdus, func(a, b capturedPDU) int { return Subtract(a.sequence, b.sequence) })
+	return !f.isConfirmed(highest.sequence) || !f.isConfirmed(pdus[len(pdus)-1].sequence)
 }
 
 // isRejected reports whether the receiver asked for the PDU with sequence again, and so did not accept it.
@@ -56,9 +73,11 @@ func (f *rastaFlow) isRejected(sequence uint32) bool {
 		if sequence-request.confirmed-1 >= maxDatagramHole {
 			continue
 		}
-		// Any PDU that confirms the request follows the response, which the tap may have missed.
+		// Any PDU that confirms the request follows the response, which the tap may have missed. A sender that lacks PDUs
+		// itself responds without confirming it.
 		isAfterResponse := slices.ContainsFunc(f.sent, func(pdu capturedPDU) bool {
-			return isAfter(pdu.sequence, request.confirmed) && !isAfter(pdu.sequence, sequence) && pdu.confirmed-request.sequence < maxDatagramHole
+			return isAfter(pdu.sequence, request.confirmed) && !isAfter(pdu.sequence, sequence) &&
+				(pdu.confirmed-request.sequence < maxDatagramHole || pdu.kind == retransmissionResponsePDU && pdu.when.first >= request.when.first)
 		})
 		if !isAfterResponse {
 			return true

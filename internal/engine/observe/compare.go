@@ -149,7 +149,8 @@ func countSegments(packets *decode.Packets) (count int) {
 // readLocalConnections returns the host's packets of flow in the tiles before, at and after center.
 func (r *reader) readLocalConnections(flow wire.Flow, center timeline.Tile) (connections [3]*decode.Connection) {
 	for i := range connections {
-		connections[i] = r.readPackets(center + timeline.Tile(i-1)).FindConnection(flow)
+		tile := center + timeline.Tile(i-1)
+		connections[i] = r.removeSlowCopies(r.readPackets(tile).FindConnection(flow), tile)
 	}
 	return connections
 }

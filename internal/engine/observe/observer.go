@@ -158,6 +158,7 @@ func (o *Observer) ReadExchange(store Store, request ExchangeRequest) (*decode.P
 	if o.hasSecondaryAddresses {
 		exchange = decode.NewPackets(slices.Concat(exchange.Connections, r.selectServiceConnections(own, request.Peer)))
 	}
+	r.removeAllSlowCopies(exchange, request.Tile)
 	exchange.Missing = slices.Concat(own.Missing, o.convertCauses(request.Host, request.Tile, own.Causes...))
 	return checkResult(r, exchange)
 }

@@ -69,7 +69,7 @@ var clockSearches = [...]tileRanges{{{0, 0}}, {{-1, -1}, {1, 1}, {-maxSkewTiles 
 func (r *reader) readTileClock(peer deployment.HostIndex, tile timeline.Tile, index int) *clockMap {
 	key := Key{Tile: tile, Host: r.host, Stage: tileClockStage, Part: int32(int(peer)*len(clockSearches) + index)}
 	return readPart(r, key, func(r *reader, tile timeline.Tile) *tileClock {
-		search, own := newRepair(r, tile), r.readPackets(tile).SelectPeer(peer)
+		search, own := newRepair(r, tile), r.removeAllSlowCopies(r.readPackets(tile).SelectPeer(peer), tile)
 		r.missing = selectUnreadable(r.missing)
 		for _, bounds := range clockSearches[index] {
 			var requests []ExchangeRequest

@@ -29,7 +29,7 @@ func (r *reader) matchExchange(exchange *decode.Packets, center timeline.Tile) (
 		connection := &exchange.Connections[i]
 		var local [len(tiles)]*decode.Connection
 		for j, packets := range tiles {
-			local[j] = packets.FindConnection(connection.Flow.Reverse())
+			local[j] = r.removeSlowCopies(packets.FindConnection(connection.Flow.Reverse()), center+timeline.Tile(j-1))
 		}
 		for _, direction := range directions {
 			if !matchFlow(connection, local, direction, &offsets) {

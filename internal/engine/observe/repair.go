@@ -120,10 +120,11 @@ func repairTile(source *reader, tile timeline.Tile) *repairedPackets {
 	}
 	r.consultPeers(r.propagateSuspectedLosses(suspected), false)
 	slices.SortStableFunc(r.recovered, func(a, b recoveredSegment) int { return cmp.Compare(a.Time, b.Time) })
+	r.discardUndeliveredFastCopies()
+	r.discardSlowlyDelivered()
 	r.discardTimeShifted(bursts)
 	r.discardInjectedResets()
 	r.discardUnconfirmedControls(bursts)
-	r.discardUndeliveredFastCopies()
 	r.markUnknownDelivery(bursts)
 	r.discardDelayedDatagrams()
 	cause := cmp.Or(r.diagnoseAbsentTraffic(), r.diagnoseOneWayTraffic())

@@ -34,8 +34,14 @@ func (r *reader) diagnoseSilence(tile timeline.Tile) string {
 			if connection.Flow.Transport != wire.RedundantUDP || len(sent) == 0 {
 				continue
 			}
-			if previous, found := latest[connection.Flow]; found && next >= tile && next > timeline.TileAt(previous.Time)+1 {
-				lowest := slices.MinFunc(sent, func(a, b decode.Segment) int { return decode.Subtract(a.Sequence, b.Sequence) })
+			// A new connection starts at any number.
+			isOpening := func(pdu decode.Segment) bool { return decode.IsRaSTAOpening(connection.GetPayload(&pdu)) }
+			continued := sent
+			if index := slices.IndexFunc(sent, isOpening); index >= 0 {
+				continued, sent = sent[:index], sent[index:]
+			}
+			if previous, found := latest[connection.Flow]; found && len(continued) > 0 && next >= tile && next > timeline.TileAt(previous.Time)+1 {
+				lowest := slices.MinFunc(continued, func(a, b decode.Segment) int { return decode.Subtract(a.Sequence, b.Sequence) })
 				if count := decode.Subtract(lowest.Sequence, previous.GetEnd()); count >= minSilentPDUCount && count < maxSilentPDUCount {
 					return silenceCause
 				}

@@ -1,0 +1,106 @@
+package decode
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// A new RaSTA connection starts at any sequence number, which may lie among those of the one before it.
+
+// connectionShift separates the sequence numbers of two such connections by far more than maxDatagramHole.
+const connectionShift = 1 << 20
+
+// maxTimestampLead is maxChannelDelay in the unit of the timestamp of a PDU.
+const maxTimestampLead = uint32(maxChannelDelay / int64(time.Millisecond))
+
+// IsRaSTAOpening reports whether datagram holds the first PDU of its sender on a connection.
+func IsRaSTAOpening(datagram []byte) bool {
+	pdu := rastaPDU{kind: readPDUKind(datagram)}
+	return pdu.isOpening()
+}
+
+// listConnectionStarts returns the time of the first captured PDU of each handshake in pdus, which are by direction.
+func listConnectionStarts(pdus *[2][]capturedPDU) (starts []int64) {
+	var openings []*capturedPDU
+	for _, sent := range pdus {
+		for i := range sent {
+			if sent[i].isOpening() {
+				openings = append(openings, &sent[i])
+			}
+		}
+	}
+	slices.SortStableFunc(openings, func(a, b *capturedPDU) int { return cmp.Compare(a.when.first, b.when.first) })
+	answersRequest := func(response, request *capturedPDU) bool {
+		return response.kind == connectionResponsePDU && request.kind == connectionRequestPDU && response.confirmed == request.sequence
+	}
+	for i := 0; i < len(openings); i++ {
+		starts = append(starts, openings[i].when.first)
+		if i+1 < len(openings) && (answersRequest(openings[i+1], openings[i]) || answersRequest(openings[i], openings[i+1])) {
+			i++
+		}
+	}
+	return starts
+}
+
+// findFirstPDU returns the index of the first of pdus from time on.
+func findFirstPDU(pdus []capturedPDU, time int64) int {
+	index, _ := slices.BinarySearchFunc(pdus, time, func(pdu capturedPDU, time int64) int { return cmp.Compare(pdu.when.first, time) })
+	return index
+}
+
+// newRaSTAFlows returns the flows of pdus, which are by direction and which it does not modify. The numbers of a connection
+// that starts near those of the one before it are shifted.
+func newRaSTAFlows(pdus [2][]capturedPDU) (flows [2]rastaFlow) {
+	starts := listConnectionStarts(&pdus)
+	for _, start := range starts {
+		if !slices.ContainsFunc(pdus[:], func(sent []capturedPDU) bool {
+			index := findFirstPDU(sent, start)
+			return 0 < index && index < len(sent) && sent[index].sequence-sent[index-1].sequence+maxDatagramHole < 2*maxDatagramHole
+		}) {
+			continue
+		}
+		for direction, sent := range pdus {
+			pdus[direction] = slices.Clone(sent)
+			shiftConnection(pdus[direction][findFirstPDU(sent, start):])
+		}
+	}
+	for direction := range directionCount {
+		flows[direction] = rastaFlow{sent: pdus[direction], received: pdus[direction.Reverse()], openings: starts}
+	}
+	return flows
+}
+
+// shiftConnection shifts pdus, which one side has sent from the start of a connection on, except for the slow copies of
+// earlier ones.
+func shiftConnection(pdus []capturedPDU) {
+	index := slices.IndexFunc(pdus, func(pdu capturedPDU) bool { return pdu.isOpening() })
+	for i := range pdus {
+		pdu := &pdus[i]
+		if index >= 0 && pdus[index].when.first-pdus[0].when.first <= maxChannelDelay &&
+			pdu.when.first-pdus[0].when.first <= maxChannelDelay && pdus[index].timestamp-pdu.timestamp-1 < maxTimestampLead {
+			continue
+		}
+		pdu.sequence, pdu.confirmed, pdu.shift = pdu.sequence+connectionShift, pdu.confirmed+connectionShift, pdu.shift+connectionShift
+	}
+}
+
+// skipToOpening returns the start of hole, which is of direction, or the number within it at which a RaSTA connection starts in
+// one of the tiles at the offsets first to last. It returns the end if the PDU there may be a late one of the connection before.
+func (h *history) skipToOpening(hole Hole, direction Direction, first, last int) (start uint32) {
+	start = hole.Start
+	hasPredecessor := false
+	for offset := first; offset <= last; offset++ {
+		connection := h.getConnection(offset)
+		for _, pdu := range connection.Segments[direction] {
+			switch isOpening := IsRaSTAOpening(connection.GetPayload(&pdu)); {
+			case isOpening && hasPredecessor:
+				return hole.End
+			case isOpening && pdu.Sequence-start <= hole.End-start:
+				start = pdu.Sequence
+			}
+			hasPredecessor = hasPredecessor || pdu.GetEnd() == hole.End
+		}
+	}
+	return start
+}
