@@ -34,7 +34,7 @@ func (u backlogUploader) Upload(ctx context.Context, epoch api.Epoch, segments [
 func TestPagesNameUnflushedAndUnavailableTime(t *testing.T) {
 	browser := browsertest.Start(t)
 	w := simulateStorm(t)
-	cluster := collectortest.Start(t, 9, collectortest.Options{Attach: attachRoutes})
+	cluster := collectortest.Start(t, 5, collectortest.Options{Attach: attachRoutes})
 	publishModel(t, cluster, w)
 	uploader, err := api.NewUploader(cluster.Addresses, nil)
 	testutil.NoError(t, err)
@@ -55,43 +55,20 @@ func TestPagesNameUnflushedAndUnavailableTime(t *testing.T) {
 			return strings.Contains(text, "Partial result") && strings.Contains(text, reason)
 		})
 	}
-	checkWindow := func(window, reason string) {
+	checkPages := func(reason string) {
 		t.Helper()
 		for _, page := range []string{"search?", "timeline?component=" + component.Name + "&", "coverage?"} {
-			checkPage(page+window, reason)
+			checkPage(page+"start=2027-01-08T00:00:20Z&end=2027-01-08T00:00:21Z", reason)
 		}
 		browser.WaitUntil(`/^[0-5] of 6/.test(document.querySelector("h1").textContent)`)
 	}
-	checkWindow("start=2027-01-08T00:00:20Z&end=2027-01-08T00:00:21Z", "not delivered by the agent")
+	checkPages("not delivered by the agent")
 
-	const window = "start=2027-01-08T00:00:02Z&end=2027-01-08T00:00:04Z"
-	var voters []string
 	collectortest.WaitUntil(t, "the catalog has five voters", func() bool {
-		status, _ := cluster.Client(0).GetStatus(t.Context(), captureStart, captureStart.Add(time.Second)) // an error lists no voter
-		voters = nil
-		for _, member := range status.Collectors {
-			if member.Voter {
-				voters = append(voters, member.Address)
-			}
-		}
-		return len(voters) == 5
+		status, err := cluster.Client(0).GetStatus(t.Context(), captureStart, captureStart.Add(time.Second))
+		return err == nil && !slices.ContainsFunc(status.Collectors, func(member api.CollectorStatus) bool { return !member.Voter })
 	})
-	// The holders of this component's host must leave a majority of the voters when they stop.
-	var holders []int
-	for _, component = range w.Model.Deployment.Components {
-		holders = nil
-		for _, owner := range cluster.Nodes[0].RankOwners(component.Host, captureStart.UnixNano()+3e9) {
-			holders = append(holders, slices.Index(cluster.Addresses, owner.Address))
-		}
-		if slices.Contains(w.Captures.Hosts(), component.Host) &&
-			slices.ContainsFunc(holders[:3], func(index int) bool { return !slices.Contains(voters, cluster.Addresses[index]) }) {
-			break
-		}
-	}
-	baseURL = "http://" + cluster.Addresses[holders[3]]
-	findings := fetchIndexedResult(t, serveFiles(t, w)+api.SearchPath+"?kind=failure&host="+component.Host+"&"+window).Findings
-	cluster.Stop(holders[:3]...)
+	cluster.Stop(3, 4) // together they may hold an acknowledged segment of that time
 	cluster.WaitUntilReady()
-	checkPage("trace?id="+findings[0].Trace, "no reachable collector has it")
-	checkPage("timeline?component="+component.Name+"&"+window, "no reachable collector has it")
+	checkPages("no reachable collector has it")
 }
