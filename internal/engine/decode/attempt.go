@@ -1,6 +1,7 @@
 package decode
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -144,10 +145,10 @@ func (c *connectionDecoder) findOutcome(a *attempt) {
 }
 
 // findLateWrite returns the time of the caller's first payload, if a repeated SYN of a has established the connection, and the
-// caller wrote at once. A caller that has given up may complete the handshake for its pool, and writes nothing.
+// caller wrote at once. A caller that has given up may complete the handshake for its pool; see isPooledWrite.
 func (c *connectionDecoder) findLateWrite(a *attempt) (writeTime int64, found bool) {
 	latestSYN, deadline := a.syn.Time, a.syn.Time+connectTimeout
-	isEstablished := false
+	var establishTime int64
 	for offset := a.syn.offset; c.getSpan(offset).Start <= deadline; offset++ {
 		for _, segment := range c.getSegments(offset, a.direction) {
 			switch interval := segment.Time - latestSYN; {
@@ -164,9 +165,9 @@ func (c *connectionDecoder) findLateWrite(a *attempt) (writeTime int64, found bo
 					deadline = max(deadline, segment.Time+min(2*interval+interval/3, MaxSYNInterval))
 				}
 			case segment.Length > 0:
-				return segment.Time, true
-			case !isEstablished:
-				isEstablished, deadline = true, segment.Time+maxFirstWriteDelay
+				return segment.Time, a.direction == Inbound || !c.isPooledWrite(a.syn.Time, cmp.Or(establishTime, segment.Time), segment.Time)
+			case establishTime == 0:
+				establishTime, deadline = segment.Time, segment.Time+maxFirstWriteDelay
 			}
 		}
 	}

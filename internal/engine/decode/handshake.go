@@ -16,6 +16,9 @@ import (
 // maxFirstWriteDelay is how soon after the handshake a caller writes a message that has waited for it.
 const maxFirstWriteDelay = int64(50 * time.Millisecond)
 
+// maxPooledWriteDelay replaces maxFirstWriteDelay while the caller uses other connections to the same server.
+const maxPooledWriteDelay = int64(5 * time.Millisecond)
+
 func isCapturedSYN(s *Segment) bool { return s.isOpening() && !s.Recovered && s.Length == 0 }
 
 func isCapturedSYNACK(s *Segment) bool {
@@ -109,5 +112,26 @@ func (c *connectionDecoder) findWaitingPayload(syn locatedSegment) (payload loca
 		found = !c.readConnection(offset).hasEstablishedPayload()
 	}
 	return payload, found && payload.Time >= answer.Time && payload.Sequence == syn.Sequence &&
-		len(payload.connection.GetPayload(payload.Segment)) >= c.getProtocol().HeaderSize
+		len(payload.connection.GetPayload(payload.Segment)) >= c.getProtocol().HeaderSize && !c.isPooledWrite(syn.Time, answer.Time, payload.Time)
+}
+
+// isPooledWrite reports whether the host's first write on the current connection, at writeTime, is not the one that has waited
+// since synTime. A pool gives that one any connection that becomes idle, and the new one to a later call. The host has then
+// written to the server meanwhile, and after establishTime it pauses, or receives what can cause a call.
+func (c *connectionDecoder) isPooledWrite(synTime, establishTime, writeTime int64) bool {
+	hasPayloadSince := func(start int64, direction Direction, isSelected func(other wire.Flow) bool) bool {
+		span := timeline.Range{Start: start, End: writeTime}
+		for tile := timeline.TileAt(start); tile <= timeline.TileAt(writeTime); tile++ {
+			connections := c.readTile(int(tile - c.tile)).Connections
+			for i := range connections {
+				if other := &connections[i]; other.Flow != c.current.Flow && isSelected(other.Flow) &&
+					slices.ContainsFunc(SelectSegments(other.Segments[direction], span), func(s Segment) bool { return s.Length > 0 && !s.Recovered }) {
+					return true
+				}
+			}
+		}
+		return false
+	}
+	return (writeTime-establishTime > maxPooledWriteDelay || hasPayloadSince(establishTime, Inbound, func(wire.Flow) bool { return true })) &&
+		hasPayloadSince(synTime, Outbound, func(other wire.Flow) bool { return other.Destination == c.current.Flow.Destination })
 }

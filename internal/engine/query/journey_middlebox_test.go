@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/packets/packet"
 	. "kilntrace/internal/sim/journeytest"
@@ -83,6 +84,39 @@ func TestResetOfAFirewallEndsTheCallAndBlamesNoTap(t *testing.T) {
 				outer.Send(end+GatewayDelay, Server, Message{Type: "ServerError", CallID: 1}, BothTaps)
 				checkAnswer(t, explainWithDeltas(t, site, 50*second, 51*second, failures), "complete; PlanJourney 1 ("+expected+", ServerError)")
 			})
+		}
+	})
+}
+
+func TestCallOnAConnectionThatAnotherRequestOpenedKeepsItsTime(t *testing.T) {
+	runWithCodecs(t, streamCodecs, func(t *testing.T, codec Codec) {
+		const start = 52050 * millisecond
+		for _, times := range [][]time.Duration{{start, start + second}, {start, start + second, start + 3*second, start + 7*second}} {
+			for _, idleTime := range []time.Duration{millisecond, 20 * millisecond} {
+				site, outer, _ := newJourneySite(t, codec, 2*millisecond)
+				AddJourneys(site.Connect(45*second, Gateway), site.Connect(45*second, Timetable), listJourneys(150, 100*millisecond, 2*millisecond)...)
+				pooled := site.ConnectLate(Timetable, SenderTap, times...)
+				AddJourneys(outer, pooled, Journey{Time: times[len(times)-1] + idleTime, ServiceTime: 2 * millisecond, Train: 999})
+				checkAnswer(t, explainWithDeltas(t, site, 50*second, 65*second, selectTrain(999)), "complete; PlanJourney 999 (GetTrain 999 (Ok), Ok)")
+			}
+		}
+	})
+}
+
+// The SYN at 15 s is further from the one before it than decode.MaxSYNInterval.
+func TestConnectionThatSucceedsAfter15SecondsIsNoFailure(t *testing.T) {
+	site, outer, _ := newJourneySite(t, HTTP, 2*millisecond)
+	outer.Send(50*second, Client, Message{Type: "PlanJourney", CallID: 1, Train: 1}, BothTaps)
+	start := 50*second + GatewayDelay
+	inner := site.ConnectLate(Timetable, SenderTap, start, start+second, start+3*second, start+7*second, start+15*second)
+	at := start + 15*second + 6*Transit
+	inner.Send(at, Client, Message{Type: "GetTrain", CallID: 1, Train: 1}, BothTaps)
+	inner.Send(at+2*millisecond, Server, Message{Type: "Ok", CallID: 1}, BothTaps)
+	outer.Send(at+2*millisecond+GatewayDelay, Server, Message{Type: "Ok", CallID: 1}, BothTaps)
+	actual := DescribeAnswer(site.Explain(50*second, 51*second, failures))
+	testutil.ExpectFailure(t, "6.5", func(t testing.TB) {
+		if actual != "complete" {
+			t.Errorf("the failures are %q, expected none", actual)
 		}
 	})
 }
