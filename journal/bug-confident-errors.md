@@ -57,9 +57,28 @@ Seeds 7101 to 7108, 12 hosts and 100 queries; `170a731` against the fixes of par
 The fall in signalling `refusals` is 12 equal alarms of seed 7106, whose path is a guess under either model; the old model gives the old figure. The corrected model is kept, since the old one invents a fault.
 Confident traces of random `refusals` that were wrong fell from 19.6% to 2.6%. Whole-capture queries of 270 small workloads (seeds 7201 to 7470, 27 scenarios, about a third with a moved component) ended in no error.
 
+## Triggers without variables, and a dead callee
+
+| error | cause | fix |
+|---|---|---|
+| The four confident causes of random `storm` 7002 had another request as their root. | Their trigger has no field. The variables of its messages relate those to each other, yet they exempted a cut lattice from the cap for equal messages. | Without a variable in the trigger, every nearby message of the stream counts as equal. |
+| All 17 confident traces of random `controller-death` 9712 had a lost reply that was never sent. | Each call to a dead component took a hole that another reply left 1.5 s later. | A lost reply over 500 ms after its call, from which nothing follows, halves the confidence of its trace. |
+
+The first fix was tuned on 7002 and 9711 to 9718. On the then unused seeds 9719 to 9730 (random, 12 hosts), with `stated-cause` and `exact` unchanged:
+
+| workload | confident causes | of those, wrong | confident traces wrong | confident steps wrong |
+|---|--:|--:|--:|--:|
+| `storm` | 45.8% to 43.9% | 0.83% to 0.71% | 0.86% to 0.87% | 0.30% to 0.28% |
+| `hot20` | 35.8% to 33.2% | 0.80% to 0.78% | 1.72% to 0% | 0.21% to 0.18% |
+
+Two other attempts removed at most one of the four errors, and were dropped: inheriting the confidence of the anchor although a step has a variable, and capping runs whose equal triggers
+both precede their first messages. **Tests.** `TestCalibrationInAStorm` at seed 7002 and `TestCalibrationBesideADeadCallee` failed before.
+
+A cause at 0.5 can list its own step as a candidate at 1.000. That is as documented: the candidate counts any path to the origin. The text output now says so in its heading.
+
 ## Left
 
-- **Storms.** Equal runs exchange a message that no lattice offers both. confident-errors.md has the attempts; none was added. `TestCalibrationInAStorm` is expected to fail.
+- **Storms.** Equal runs exchange a message that no lattice offers both. confident-errors.md has the earlier attempts. `TestCalibrationInAStorm` is expected to fail at seed 9728.
 - **A stale model without a sign.** A release that adds only a hidden call, within the usual delay, gives the same packets as no release. The manual says that a confidence assumes the model.
 - `known-07` holds because none of its traces is confident (23 are in its control, none wrong). The scorer's JSON now has a `*-wrong` metric as 0 of 0 in that case; it was absent.
 - Rows 8 and 54 of the list (two calls that one peer aborts, and links) were not examined.

@@ -7,7 +7,8 @@ were no steps. After 900 ms and 1.5 s all were steps.
 
 **Cause.** A datagram that equals a recent one byte for byte counts as its copy.
 
-**Open.** At the receiver, a network that delivers late copies gives the same packets. The sender's tap could tell the two apart, but both ends must agree on the identity
-of a message. No fix was tried.
+**Open.** No rule can decide it. Two real senders give identical captures at both taps: one that restarts within the delay and repeats its first datagrams, and one that
+retransmits those datagrams unchanged because their acknowledgement is overdue. The second is one message each, as the manual promises for retransmissions. Segments keep the IP
+identification, but both senders give each packet a new one. A restart from another port, or with any other byte, is told apart.
 
 **Test.** `TestDatagramsOfARestartedSenderAreNoCopies`, in part an expected failure.

@@ -103,9 +103,15 @@ func TestCalibrationUnderAStaleModel(t *testing.T) {
 	measureRandomApplication(t, "stale-model", "9523", "18").checkLimits(t, nil, 1)
 }
 
+func TestCalibrationBesideADeadCallee(t *testing.T) {
+	t.Parallel()
+	measureRandomApplication(t, "controller-death", "9712", "12").checkLimits(t, nil, 1)
+}
+
 func TestCalibrationInAStorm(t *testing.T) {
 	t.Parallel()
-	row := measureRandomApplication(t, "storm", "7002", "12")
+	measureRandomApplication(t, "storm", "7002", "12").checkLimits(t, nil, 1)
+	row := measureRandomApplication(t, "storm", "9728", "12")
 	testutil.ExpectFailure(t, "7.5", func(t testing.TB) { row.checkLimits(t, nil, 1) })
 }
 

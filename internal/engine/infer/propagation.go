@@ -153,7 +153,8 @@ func (r *replayer) isRetry(call, later int) bool {
 	}
 	areCaptured := first.Event != nil && second.Event != nil
 	earlier := r.describeFailure(later, &receivedFailure{step: r.findFailure(call), sender: call})
-	if r.library.SendsRegardless(r.details[first.Parent].receiver.Handler, instruction, &earlier) { // only an equal message repeats the request
+	isSilentRetry := first.Aborted && instruction == r.details[call].instruction // by a client library, which no rule shows
+	if !isSilentRetry && r.library.SendsRegardless(r.details[first.Parent].receiver.Handler, instruction, &earlier) {
 		return areCaptured && first.To == second.To && slices.Equal(first.Event.Fields, second.Event.Fields)
 	}
 	for _, binding := range instruction.Bindings {

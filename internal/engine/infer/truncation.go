@@ -48,10 +48,10 @@ func (e *estimate) boundByTruncation(step *lattice.Label) float32 {
 	if !e.hasCut && !e.hasUnexplained {
 		return 1
 	}
-	for equalMessage := range e.window.IterateEqualMessages(step) {
+	for equalMessage := range e.window.IterateEqualMessages(step, !e.hasTriggerVariable()) {
 		owner := e.assignment.Events[equalMessage].Owner
 		if e.isUnexplained(equalMessage) ||
-			owner != assign.None && owner != int32(e.run) && (e.isCut[e.run] || e.isCut[owner]) && !isPinnedByVariable(step) {
+			owner != assign.None && owner != int32(e.run) && (e.isCut[e.run] || e.isCut[owner]) && !e.isPinnedByVariable(step) {
 			return truncatedCompetitorConfidence
 		}
 	}
@@ -66,7 +66,7 @@ func (e *estimate) boundByAnchors(moves []move) {
 	for index := range moves {
 		next := &moves[index]
 		step := e.labels[e.run][next.edge]
-		if !isRequest(next) || step.Action != lattice.Transmit || step.Timing.Chain() == nil || isPinnedByVariable(step) {
+		if !isRequest(next) || step.Action != lattice.Transmit || step.Timing.Chain() == nil || e.isPinnedByVariable(step) {
 			continue
 		}
 		anchor := events[step.Event].Time - step.Timing.Delay()
@@ -83,7 +83,15 @@ func (e *estimate) boundByAnchors(moves []move) {
 
 // isPinnedByVariable reports whether a step of a run's outermost activation carries one of its variables, so that
 // a dropped path seldom could exchange it.
-func isPinnedByVariable(step *lattice.Label) bool {
-	return step.Depth <= 1 &&
-		slices.ContainsFunc(step.Instruction.Bindings, func(binding program.Binding) bool { return binding.Slot != program.NoSlot })
+func (e *estimate) isPinnedByVariable(step *lattice.Label) bool {
+	return step.Depth <= 1 && slices.ContainsFunc(step.Instruction.Bindings, hasVariable) && e.hasTriggerVariable()
 }
+
+// hasTriggerVariable reports whether the run's first message assigns a variable. Otherwise variables relate its sent messages
+// to each other, but not to their trigger.
+func (e *estimate) hasTriggerVariable() bool {
+	root := &e.roots[e.run]
+	return e.window.Events[root.Event].IsOutbound || slices.ContainsFunc(root.Programs[0].Bindings, hasVariable)
+}
+
+func hasVariable(binding program.Binding) bool { return binding.Slot != program.NoSlot }

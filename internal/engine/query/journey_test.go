@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -304,5 +305,28 @@ func TestUndescribedMessageThatMayBeTheReplyIsNamed(t *testing.T) {
 		inner.Send(50*second, Client, Message{Type: "GetTrain", CallID: 7, Train: 1}, BothTaps)
 		inner.Send(53*second, Server, Message{Type: "Undescribed", CallID: callID}, BothTaps)
 		checkAnswer(t, explainWithDeltas(t, site, 50*second, 51*second, failures), expected)
+	}
+}
+
+func TestProxyRepeatsARefusedCallForEachOfItsReceivers(t *testing.T) {
+	for refusedCount := 1; refusedCount <= 3; refusedCount++ {
+		site := NewEditedSite(t, HTTP, 2*millisecond, 100*second, strings.NewReplacer("peers: [timetable]", "peers: [timetable, b, c, d]",
+			"components:\n", "components:\n  - {id: 4, name: b, class: Timetable, host: app-2, peers: [], ports: [9001]}\n"+
+				"  - {id: 5, name: c, class: Timetable, host: app-2, peers: [], ports: [9002]}\n"+
+				"  - {id: 6, name: d, class: Timetable, host: app-2, peers: [], ports: [9003]}\n"))
+		outer, inner, at := site.Connect(45*second, Gateway), site.Connect(45*second, Timetable), 52020*millisecond
+		outer.Send(at, Client, Message{Type: "PlanJourney", Train: 99}, BothTaps)
+		for range refusedCount {
+			at += GatewayDelay
+			site.RefuseConnection(at, Timetable)
+		}
+		inner.Send(at+GatewayDelay, Client, Message{Type: "GetTrain", Train: 99}, BothTaps)
+		inner.Send(at+2500*time.Microsecond, Server, Message{Type: "Ok"}, BothTaps)
+		outer.Send(at+3*millisecond, Server, Message{Type: "Ok"}, BothTaps)
+		answer := site.Explain(52*second, 53*second, trace.Query{})
+		checkAnswer(t, answer, "complete; PlanJourney 99 ("+strings.Repeat("GetTrain connection_refused, ", refusedCount)+"GetTrain 99 (Ok), Ok)")
+		if cause := answer.Traces[0].Cause; cause != nil {
+			t.Errorf("after %d refusals the cause is %+v, expected that the last attempt recovers them", refusedCount, cause)
+		}
 	}
 }

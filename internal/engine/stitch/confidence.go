@@ -31,6 +31,9 @@ func (t *tree) assignConfidences() {
 		if n.isLost() && t.lacksView(n) {
 			n.confidence *= conflictConfidence
 		}
+		if n.isUnconfirmedReply() {
+			n.confidence *= conflictConfidence
+		}
 		if !n.isHidden() && n.primary.Event.IsCallAmbiguous {
 			n.confidence *= orderedReplyConfidence
 		}
@@ -51,6 +54,17 @@ func (t *tree) assignConfidences() {
 	for _, n := range t.nodes {
 		t.confidence = min(t.confidence, n.confidence)
 	}
+}
+
+// maxPromptReplyDelay is how long after a call a hole on its connection counts as evidence for a lost reply by itself.
+const maxPromptReplyDelay = 2 * timeline.TileLength
+
+// isUnconfirmedReply reports whether n is a lost reply in a hole long after its call, and nothing follows from it. The hole
+// may hold another message instead, so that the call has no reply.
+func (n *node) isUnconfirmedReply() bool {
+	call := n.primary.counterpart
+	return n.isLost() && n.primary.Kind == wire.KindReply && !n.hasEffect && call != nil &&
+		n.primary.Event.Time-call.Event.Time > maxPromptReplyDelay
 }
 
 // hasUnreadTraffic reports whether the run of e, which may be nil, depends on traffic of its host that was not understood.

@@ -152,7 +152,7 @@ func (t *tracePrinter) printCandidates(failure *trace.Step) {
 	if len(candidates) == 0 || len(candidates) == 1 && (candidates[0].Probability == failure.CauseConfidence || candidates[0].Step == "") {
 		return
 	}
-	t.printLine("\n%s", t.applyStyle(styleHeading, "Possible origins"))
+	t.printLine("\n%s", t.applyStyle(styleHeading, "Possible origins, by any path"))
 	for _, candidate := range candidates {
 		location := ""
 		if candidate.Trace != "" {

@@ -137,28 +137,33 @@ func (b *Builder) consumeKnownReply(s *state, outcome *program.Outcome, call, re
 }
 
 // sendToOneRemote sends a message to any remote receiver. HTTP clients and proxies repeat a call whose connection
-// failed without telling the handler, so no rule has that step.
+// failed without telling the handler, so no rule has that step. An HTTP proxy tries each of its receivers once.
 func (b *Builder) sendToOneRemote(f *frame, instruction *program.Instruction, states []state) []state {
 	b.mayRetry = b.Window.faults.hasConnectionFailure
 	states = b.sendOnWire(f, instruction, deployment.UnknownComponent, states)
-	if !b.mayRetry {
-		return states
+	iteration, attemptCount := f.iteration, 2
+	if instruction.IsHTTP {
+		attemptCount = min(len(f.program.Targets[instruction.Index].Remote), maxSilentAttempts)
 	}
-	b.mayRetry = false
-	states, retrying := b.extractStates(states, nil, func(s *state) bool { return s.isRetrying })
-	if retrying == nil {
-		return states
+	for attempt := 2; b.mayRetry; attempt++ {
+		b.mayRetry = attempt < attemptCount
+		var retrying []state
+		if states, retrying = b.extractStates(states, nil, func(s *state) bool { return s.isRetrying }); retrying == nil {
+			break
+		}
+		for index := range retrying {
+			retrying[index].isRetrying = false
+		}
+		waitAll(retrying, instruction.Delay)
+		f.iteration = retryIteration - iteration - uint8(attempt-2)*(retryIteration/maxSilentAttempts)
+		states = b.concatenateStates(states, b.sendOnWire(f, instruction, deployment.UnknownComponent, retrying))
 	}
-	for index := range retrying {
-		retrying[index].isRetrying = false
-	}
-	waitAll(retrying, instruction.Delay)
-	iteration := f.iteration
-	f.iteration = retryIteration - iteration
-	retrying = b.sendOnWire(f, instruction, deployment.UnknownComponent, retrying)
-	f.iteration = iteration
-	return b.concatenateStates(states, retrying)
+	b.mayRetry, f.iteration = false, iteration
+	return states
 }
+
+// maxSilentAttempts bounds the attempts of one such call.
+const maxSilentAttempts = 8
 
 // retryIteration gives a repeated call another Label.Iteration than the first.
 const retryIteration = 255

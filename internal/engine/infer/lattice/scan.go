@@ -180,8 +180,8 @@ func findFirstCandidate(candidates []candidate, time delay.Ticks) int {
 }
 
 // IterateEqualMessages yields the other messages of a label's stream that have the same values in its copied fields, and are
-// near enough in time for the step to have sent them.
-func (w *Window) IterateEqualMessages(label *Label) iter.Seq[int32] {
+// near enough in time for the step to have sent them. With ignoresFields, any values will do.
+func (w *Window) IterateEqualMessages(label *Label, ignoresFields bool) iter.Seq[int32] {
 	return func(yield func(int32) bool) {
 		event := &w.Events[label.Event]
 		candidates, radius := w.streams[event.Stream].candidates, reorderLimit
@@ -193,7 +193,7 @@ func (w *Window) IterateEqualMessages(label *Label) iter.Seq[int32] {
 			if entry.time > event.Time+radius {
 				return
 			}
-			if entry.event != label.Event && w.shareFields(label.Instruction.Bindings, label.Event, entry.event) && !yield(entry.event) {
+			if entry.event != label.Event && (ignoresFields || w.shareFields(label.Instruction.Bindings, label.Event, entry.event)) && !yield(entry.event) {
 				return
 			}
 		}

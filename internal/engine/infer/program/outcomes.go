@@ -50,6 +50,7 @@ func (l *Library) compileOutcomes(handler *Handler, step *model.Step, call *Inst
 		call.Outcomes = append(call.Outcomes, compiled)
 		handler.hasUnhandledFailure = handler.hasUnhandledFailure || compiled.Failure && compiled.Case < 0
 	}
+	call.IsHTTP = l.isHTTPType(call.Type)
 	call.InstanceFields = l.listInstanceFields(call.Type, step.Fields)
 	call.hasOnlyFailed = total > 1 && !slices.ContainsFunc(step.Outcomes, func(outcome model.Outcome) bool {
 		return outcome.Count > 0 && !l.isFailureOutcome(l.findType(outcome.Reply))

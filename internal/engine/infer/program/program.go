@@ -65,6 +65,7 @@ type Instruction struct {
 	// IsReaction: the message is a failure in a branch that seems to be taken only after another failure.
 	IsReaction bool
 	IsProfiled bool // the profile has the message
+	IsHTTP     bool // it is a call of the http1 codec
 	Index      int  // into Handler.Messages
 	Name       string
 	Type       wire.TypeIndex

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"kilntrace/internal/model"
+	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
 )
 
@@ -64,4 +65,11 @@ func (l *Library) listInstanceFields(messageType wire.TypeIndex, bindings []mode
 		}
 	}
 	return fields
+}
+
+func (l *Library) isHTTPType(messageType wire.TypeIndex) bool {
+	return l.Model.Protocol != nil && slices.ContainsFunc(l.Model.Protocol.Protocols, func(described protocol.Protocol) bool {
+		return described.Codec == protocol.HTTP1 &&
+			slices.ContainsFunc(described.Messages, func(message protocol.Message) bool { return message.Type == messageType })
+	})
 }
