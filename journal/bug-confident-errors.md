@@ -74,6 +74,9 @@ The first fix was tuned on 7002 and 9711 to 9718. On the then unused seeds 9719 
 Two other attempts removed at most one of the four errors, and were dropped: inheriting the confidence of the anchor although a step has a variable, and capping runs whose equal triggers
 both precede their first messages. **Tests.** `TestCalibrationInAStorm` at seed 7002 and `TestCalibrationBesideADeadCallee` failed before.
 
+In a live failover, 191 traces stated 0.93 and none was right: each lacked calls that had waited for their connection. The bound of `infer/unsent.go` applied only to their causes. It now also applies to the run
+(`TestOriginBesideAWaitOfATimeoutIsUncertain`).
+
 A cause at 0.5 can list its own step as a candidate at 1.000. That is as documented: the candidate counts any path to the origin. The text output now says so in its heading.
 
 ## Left

@@ -37,7 +37,10 @@ partial for 10 s, or 55 s if all its frames stop.
 **Tests.** The four of `query/interruption_test.go` and `TestEventThatEveryTapMissedOnAnIdleFlowIsReported` failed before. `TestFirstCallThatEveryTapMissedIsPossibleLoss` required that the next trace
 has no possible loss. It now allows exactly the idle time that holds the missed exchange.
 
-**Cost.** Deltas change. An unanswered UDP call reads its host's packets for the longest activation. A host with only UDP traffic now awaits the end of a silence, as one with TCP does.
+**Cost.** Deltas change. An unanswered UDP call reads its host's packets for the longest activation. A host with only UDP traffic awaits the end of a silence in which the frames of other services stop too.
+
+**A regression**, found by an independent tester (a model): at first, any 2 s of datagrams made live answers await 10 s of the following silence. Datagrams have no close, so that is no longer a sign by itself
+(`TestEndOfDatagramsOnAnOtherwiseSilentTapAwaitsNothing`).
 
 **Left.** An event or an optional call that both taps miss on an idle flow leaves no sign on a busy host, or after more than 8 s (an expected failure), nor in the trace that it belongs to. Until
 the flow's next packet, "sent and missed" and "never sent" give identical captures, and a complete answer may not change later. So do a reply in a pause without any other application packet, on a flow that never resumes,

@@ -66,3 +66,7 @@ profile for a countdown and for a fail-safe command. So does a handler that repo
 | A constant of the instance has no distribution, so it passed for an arbitrary value, such as a time. | It is judged like any other constant. |
 
 **Tests.** `TestCallThatTheHandlerMakesRegardlessIsARetryOnlyIfItIsEqual` and `TestFailSafeCommandWithAConstantOfItsInstanceIsNoRetry` failed before. Both scripts and their controls hold.
+
+**A regression** of that fix, found by an independent tester (a model): a mined loop holds items and their retries alike, so a retry at another replica was no longer one. A loop that ends less than half as
+often after a failure as after a success now counts as one with retries. In any other, an equal call to another receiver is a retry if it has a field with arbitrary values. The row
+"a loop of items and retries" failed before. The row "a loop over items" had a loop that never ended after a failure, which describes retries; it now ends as often as after a success.

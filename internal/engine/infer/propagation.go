@@ -155,7 +155,7 @@ func (r *replayer) isRetry(call, later int) bool {
 	earlier := r.describeFailure(later, &receivedFailure{step: r.findFailure(call), sender: call})
 	isSilentRetry := first.Aborted && instruction == r.details[call].instruction // by a client library, which no rule shows
 	if !isSilentRetry && r.library.SendsRegardless(r.details[first.Parent].receiver.Handler, instruction, &earlier) {
-		return areCaptured && first.To == second.To && slices.Equal(first.Event.Fields, second.Event.Fields)
+		return areCaptured && slices.Equal(first.Event.Fields, second.Event.Fields) && (first.To == second.To || hasArbitraryField(instruction, second.Event))
 	}
 	for _, binding := range instruction.Bindings {
 		if r.changesRequest(call, later, &binding) {
@@ -166,6 +166,20 @@ func (r *replayer) isRetry(call, later int) bool {
 		return haveDifferentValues(first.Event, second.Event, field) &&
 			!r.isAttemptParameter(call, later, field, first.Event.Fields[field].Number, second.Event.Fields[field].Number)
 	})
+}
+
+// hasArbitraryField reports whether event, a message of call, has a field that is neither a variable nor one of a few constants.
+// Two messages with one such value concern the same item, whatever their receivers.
+func hasArbitraryField(call *program.Instruction, event *wire.Event) bool {
+	for field, value := range event.Fields {
+		isBound := slices.ContainsFunc(call.Bindings, func(binding program.Binding) bool {
+			return binding.Field == field && (binding.Source != 0 || !binding.Fresh)
+		})
+		if value.Present && !isBound && !slices.Contains(call.InstanceFields, field) {
+			return true
+		}
+	}
+	return false
 }
 
 // changesRequest reports whether the later of two calls asks for something else in the field of binding: another key,

@@ -227,10 +227,10 @@ func TestCallThatTheHandlerMakesRegardlessIsARetryOnlyIfItIsEqual(t *testing.T) 
 		return model.Step{Operation: model.Choice, Branches: [][]model.Step{{}, {call}},
 			Decisions: []model.Decision{newDecision(false, "Moved", countAfterSuccess, 900), newDecision(true, "Blocked", 70, 100)}}
 	}
-	newLoop := func(countAfterSuccess int) []model.Step {
+	newLoop := func(countAfterSuccess, countAfterFailure int) []model.Step {
 		return []model.Step{{Operation: model.Loop, MaxIterations: 2, Branches: [][]model.Step{{newMoveStep("Each", 900, 100)}}, Decisions: []model.Decision{
 			{Counts: []int{0, 1000}}, {Iteration: 1, Previous: "Moved", Counts: []int{900 - countAfterSuccess, countAfterSuccess}},
-			{Iteration: 1, Failed: true, Previous: "Blocked", Counts: []int{0, 100}},
+			{Iteration: 1, Failed: true, Previous: "Blocked", Counts: []int{100 - countAfterFailure, countAfterFailure}},
 		}}}
 	}
 	first, second := newPair(model.Binding{Stated: []uint64{30}}, model.Binding{Stated: []uint64{77}})
@@ -248,8 +248,9 @@ func TestCallThatTheHandlerMakesRegardlessIsARetryOnlyIfItIsEqual(t *testing.T) 
 		"an optional call":               {[]model.Step{first, newChoice(second, 600)}, 77, false},
 		"a call only after a failure":    {[]model.Step{first, newChoice(second, 0)}, 77, true},
 		"a success ends the activation":  {[]model.Step{exiting, second}, 77, true},
-		"a loop over items":              {newLoop(800), 77, false},
-		"a loop until the first success": {newLoop(0), 77, true},
+		"a loop over items":              {newLoop(800, 90), 77, false},
+		"a loop of items and retries":    {newLoop(500, 95), 31, true},
+		"a loop until the first success": {newLoop(0, 100), 77, true},
 	} {
 		if run := solveMoves(t, test.steps, granted, moveCall{30, blocked}, moveCall{test.secondValue, moved}); run.Steps[2].Recovered != test.isRetry {
 			t.Errorf("%s: recovered is %v, expected %v", name, run.Steps[2].Recovered, test.isRetry)

@@ -9,7 +9,7 @@ import (
 // A call can time out before it reaches the wire, as while its connection waits for the retransmission of a SYN. No lattice
 // has that path. The run then shows a wait of at least the timeout, which its stated origin does not explain.
 
-// boundByLackedCalls limits the confidence of each cause of run for which the timeout of such a call is a rival. If
+// boundByLackedCalls limits the confidence of run, and of each of its causes for which the timeout of such a call is a rival. If
 // isTruncated, the search has left calls unexplained, so any of them may be the one that timed out instead of a hidden call.
 func (r *replayer) boundByLackedCalls(run *Run, isTruncated bool) {
 	for index := range r.steps {
@@ -18,6 +18,7 @@ func (r *replayer) boundByLackedCalls(run *Run, isTruncated bool) {
 		}
 		origin := r.findOrigin(index)
 		if step := &r.steps[origin]; isTruncated && step.TimedOut && step.Event == nil || r.mayLackTimedOutCall(origin) {
+			run.Confidence = min(run.Confidence, lackedCallConfidence)
 			run.Steps[index].CauseConfidence = min(run.Steps[index].CauseConfidence, lackedCallConfidence)
 		}
 	}

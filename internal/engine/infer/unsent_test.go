@@ -12,6 +12,9 @@ import (
 func TestOriginBesideAWaitOfATimeoutIsUncertain(t *testing.T) {
 	expectConfidence := func(run *Run, isPlausible bool) {
 		t.Helper()
+		if !isPlausible && run.Confidence > 0.5 {
+			t.Errorf("a run that may lack a call has the confidence %v", run.Confidence)
+		}
 		if confidence := run.Steps[len(run.Steps)-1].CauseConfidence; confidence > 0.5 != isPlausible {
 			t.Errorf("a refusal after %s has the confidence %v; expected above 0.5: %v",
 				time.Duration(run.Steps[len(run.Steps)-1].SendTime-run.Steps[0].SendTime), confidence, isPlausible)

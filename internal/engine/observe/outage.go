@@ -34,10 +34,11 @@ const outageCause = "its capture has no frame here, although its connections res
 
 // silenceStart describes the traffic before a tile without frames.
 type silenceStart struct {
-	before   timeline.Tile // the last tile with frames
-	isOpen   bool          // before exists, and has a connection that can resume
-	isBusy   bool          // before ends two tiles with minBusyPacketCount packets
-	isAbrupt bool          // a TCP payload is unacknowledged, so an acknowledgement or a retransmission is due
+	before    timeline.Tile // the last tile with frames
+	isOpen    bool          // before exists, and has a connection that can resume
+	hasStream bool          // such a connection is TCP. Datagrams have no close, so their end alone is no sign
+	isBusy    bool          // before ends two tiles with minBusyPacketCount packets
+	isAbrupt  bool          // a TCP payload is unacknowledged, so an acknowledgement or a retransmission is due
 	// isSteady is set if each of the steadyTileCount tiles up to before has frames, and hasBackground if each has some that
 	// are not the application's. Those continue while that is idle.
 	isSteady, hasBackground bool
@@ -58,7 +59,7 @@ func (r *reader) listOutages(tile timeline.Tile) (missing []timeline.Missing) {
 		last := tile + 1
 		if start.hasBackground {
 			last = start.before + maxSteadyOutageTiles
-		} else if start.isAbrupt || start.isSteady || r.hasFrequentTimer() || len(r.readRepaired(tile).changedFlows) > 0 {
+		} else if start.isAbrupt || start.isSteady && start.hasStream || r.hasFrequentTimer() || len(r.readRepaired(tile).changedFlows) > 0 {
 			last = silent + maxOutageTiles
 		}
 		span, pending := r.searchOutage(start.before, silent, last)
@@ -100,6 +101,7 @@ func findSilenceStart(r *reader, tile timeline.Tile) *silenceStart {
 				own := r.readPackets(earlier)
 				start.isSteady = own.PacketCount > 0
 				start.hasBackground = start.hasBackground && own.UnrelatedPacketCount > 0
+				start.hasStream = start.hasStream || start.isSteady && slices.ContainsFunc(own.Connections, isOpenStream)
 				start.isOpen = start.isOpen || start.isSteady && slices.ContainsFunc(own.Connections, canResume)
 			}
 			if before < tile-maxOutageTiles && !start.hasBackground {
@@ -138,6 +140,10 @@ func endsUnacknowledged(previous, last *decode.Packets) bool {
 func canResume(connection decode.Connection) bool {
 	sent := connection.Segments[decode.Outbound]
 	return connection.Flow.Transport != wire.RedundantUDP && len(sent) > 0 && !slices.ContainsFunc(sent, isClosing)
+}
+
+func isOpenStream(connection decode.Connection) bool {
+	return connection.Flow.Transport == wire.TCP && canResume(connection)
 }
 
 // hasFrequentTimer reports whether the model requires a component of the host to send several times a second.

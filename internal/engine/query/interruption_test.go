@@ -117,3 +117,12 @@ func TestRetransmissionsInAPartitionAreNoClockOffset(t *testing.T) {
 		}
 	})
 }
+
+func TestEndOfDatagramsOnAnOtherwiseSilentTapAwaitsNothing(t *testing.T) {
+	site, outer, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
+	AddJourneys(outer, inner, listJourneys(150, 20*millisecond, 2*millisecond)...)
+	site.Filter = func(_ Host, frame packet.Frame) bool { return len(frame.Data) > 42 } // without the other service
+	site.RemoveRange(Gateway, 57*second, 100*second, timeline.NotFlushed)
+	site.RemoveRange(Timetable, 57*second, 100*second, timeline.NotFlushed)
+	checkStatus(t, site.Explain(52*second, 53100*millisecond, selectTrain(149)), "complete")
+}

@@ -112,7 +112,7 @@ func (l *Library) compileRule(rule *model.Rule) *Handler {
 	handler.typicalReplyDelay = findTypicalReplyDelay(rule)
 	handler.Body = l.compileBlock(handler, rule.Steps)
 	findGuards(rule.Steps, handler.Body, nil, nil, 0)
-	markRepeatedCalls(rule.Steps, handler.Body, false)
+	l.markRepeatedCalls(rule.Steps, handler.Body, false)
 	handler.recoveryCount = l.countRecoveries(rule.Steps)
 	handler.IsLeaf = !slices.ContainsFunc(handler.Messages, func(message *Instruction) bool {
 		isRepeated := slices.ContainsFunc(handler.Messages[:message.Index], func(earlier *Instruction) bool {

@@ -11,25 +11,32 @@ import (
 // A retry is a call that a handler makes because an earlier one failed. The next call of a sequence or of a loop is none.
 
 // markRepeatedCalls sets Instruction.isRepeatedRegardless in block. isRepeated is its value for the innermost loop around block.
-func markRepeatedCalls(steps []model.Step, block []Instruction, isRepeated bool) {
+func (l *Library) markRepeatedCalls(steps []model.Step, block []Instruction, isRepeated bool) {
 	for index := range block {
 		step, instruction := &steps[index], &block[index]
 		instruction.isRepeatedRegardless = isRepeated
 		for position, callCase := range step.Cases {
-			markRepeatedCalls(callCase.Steps, instruction.Branches[position], isRepeated)
+			l.markRepeatedCalls(callCase.Steps, instruction.Branches[position], isRepeated)
 		}
 		for position, branch := range step.Branches {
-			markRepeatedCalls(branch, instruction.Branches[position], instruction.Operation != Loop && isRepeated ||
-				instruction.Operation == Loop && repeatsWithoutFailure(step))
+			l.markRepeatedCalls(branch, instruction.Branches[position], instruction.Operation != Loop && isRepeated ||
+				instruction.Operation == Loop && l.repeatsRegardless(step))
 		}
 	}
 }
 
-// repeatsWithoutFailure reports whether the profile shows loop with a further iteration although no call had failed.
-func repeatsWithoutFailure(loop *model.Step) bool {
+// repeatsRegardless reports whether the profile shows loop with a further iteration although no call had failed. It is false
+// if the loop ends far less often right after a failure, since it then holds the retries of its items too.
+func (l *Library) repeatsRegardless(loop *model.Step) bool {
+	const minExpectedExitCount = 3
 	repeat := guard{branches: []bool{false, true}, decisions: loop.Decisions}
 	counted := repeat.count(func(context *model.Decision) bool { return context.Iteration > 0 && !context.Failed })
-	return counted.passed > float64(maxMisalignedShare*counted.total)
+	after := repeat.count(func(context *model.Decision) bool {
+		return context.Iteration > 0 && l.findFailureState(context.Failed, l.findType(context.Previous)) == hasJustFailed
+	})
+	exitCount, expectedExitCount := after.total-after.passed, float64(after.total*(counted.total-counted.passed))/max(counted.total, 1)
+	hasRetries := expectedExitCount >= minExpectedExitCount && exitCount+exitCount < expectedExitCount
+	return counted.passed > float64(maxMisalignedShare*counted.total) && !hasRetries
 }
 
 // SendsRegardless reports whether handler also sends later if the call of earlier succeeds.
