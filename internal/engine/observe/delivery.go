@@ -65,12 +65,14 @@ func (p *peerTap) isDelivered(sent absentSegment, tile timeline.Tile, localTime 
 		return isAcknowledged
 	}
 	isAnswered := false
-	for _, local := range p.readLocalConnections(sent.connection.Flow.Reverse(), timeline.TileAt(localTime)) {
+	connections := p.readLocalConnections(sent.connection.Flow.Reverse(), timeline.TileAt(localTime))
+	if hasResetFor(connections[:], sent.Segment, localTime) {
+		return true
+	}
+	for _, local := range connections {
 		for i := range local.Segments[decode.Outbound] {
 			answer := &local.Segments[decode.Outbound][i]
-			if isResetFor(answer, sent.Segment, localTime) {
-				return true
-			} else if !answer.Acknowledges(sent.GetEnd()) {
+			if !answer.Acknowledges(sent.GetEnd()) {
 				continue
 			}
 			if answer.Time-localTime < tile.Range().End-sent.Time {
@@ -83,11 +85,19 @@ func (p *peerTap) isDelivered(sent absentSegment, tile timeline.Tile, localTime 
 	return isAcknowledged || !isDecided && isAnswered
 }
 
-// isResetFor reports whether answer is the RST with which a host without the socket answers sent, which would have reached
-// it at localTime (RFC 9293, section 3.5.2).
-func isResetFor(answer, sent *decode.Segment, localTime int64) bool {
-	return answer.Flags&(packet.RST|packet.ACK) == packet.RST && answer.Sequence == sent.Acknowledgement &&
-		newRangeAround(localTime, burstRadius).Contains(answer.Time)
+// hasResetFor reports whether connections hold the RST with which a host without the socket answers sent, which would have
+// reached it at localTime (RFC 9293, section 3.5.2). Each captured payload or FIN with that acknowledgement accounts for one RST.
+func hasResetFor(connections []*decode.Connection, sent *decode.Segment, localTime int64) bool {
+	span, spareCount := newRangeAround(localTime, burstRadius), 0
+	for _, connection := range connections {
+		for _, answer := range decode.SelectSegments(connection.Segments[decode.Outbound], span) {
+			spareCount += convertBool(answer.Flags&(packet.RST|packet.ACK) == packet.RST && answer.Sequence == sent.Acknowledgement)
+		}
+		for _, other := range decode.SelectSegments(connection.Segments[decode.Inbound], span) {
+			spareCount -= convertBool((other.Length > 0 || other.Flags&packet.FIN != 0) && other.Acknowledgement == sent.Acknowledgement)
+		}
+	}
+	return spareCount > 0
 }
 
 // isRejected reports whether an ICMP error follows the datagram that connection sent at sendTime.

@@ -5,6 +5,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
 )
@@ -158,7 +159,7 @@ func (r *reader) scanConnection(call *wire.Event, span timeline.Range) (activity
 	for tile := first + 1; tile <= last && len(activity.holes) == 0; tile++ {
 		isIdle := !scan.mayHoldConnection(tile)
 		if wasIdle && !isIdle {
-			activity.holes = clipRanges(listSpans(scan.listHolesBefore(first, tile)), span)
+			activity.holes = clipRanges(listSpans(scan.removeLostExchanges(scan.listHolesBefore(first, tile), call)), span)
 			isIdle = !hasConnection(r.readPackets(tile), scan.flow)
 		}
 		wasIdle = isIdle
@@ -183,11 +184,103 @@ func (r *reader) scanDatagrams(call *wire.Event, span timeline.Range) (activity 
 	scan, first := r.newConnectionScan(call), timeline.TileAt(span.Start-r.model.Parameters.MaxActivation)
 	for tile := timeline.TileAt(span.Start); tile <= timeline.TileAt(span.End-1) && len(activity.holes) == 0 && r.err == nil; tile++ {
 		if active := scan.measureActivity(r.readPackets(tile)); active.End > call.Time {
-			holes := slices.DeleteFunc(scan.listHolesBefore(first, tile), func(hole decode.Hole) bool { return !hole.Outbound && !r.isMissedBySender(hole) })
+			holes := scan.removeLostExchanges(scan.listTapHolesBefore(first, tile), call)
 			activity.holes, activity.lastTime = clipRanges(listSpans(holes), span), active.End-1
 		}
 	}
 	return activity
+}
+
+// listTapHolesBefore is listHolesBefore without the datagrams that the tap of a captured sender may hold.
+func (s connectionScan) listTapHolesBefore(first, tile timeline.Tile) []decode.Hole {
+	return slices.DeleteFunc(s.listHolesBefore(first, tile), func(hole decode.Hole) bool {
+		return s.flow.Transport != wire.TCP && !hole.Outbound && s.isCaptured(hole.Peer) && !s.isMissedBySender(hole)
+	})
+}
+
+// removeLostExchanges removes those of holes, which lie on the flow of the reply to call, that are exactly the replies to later
+// calls which were lost too. HTTP answers in order, so it has no such hole.
+func (s connectionScan) removeLostExchanges(holes []decode.Hole, call *wire.Event) []decode.Hole {
+	if len(holes) == 0 || s.findProtocol(s.flow).Codec == protocol.HTTP1 {
+		return holes
+	}
+	return slices.DeleteFunc(holes, func(hole decode.Hole) bool {
+		count := s.countHoleMessages(hole)
+		return count > 0 && count <= s.countLaterLostCalls(hole, call)
+	})
+}
+
+// countHoleMessages returns the number of messages in hole, or 0 if its length is no multiple of their size.
+func (r *reader) countHoleMessages(hole decode.Hole) int {
+	if hole.Flow.Transport != wire.TCP {
+		return hole.GetLength()
+	}
+	size := r.summarizeFlows([]decode.Hole{hole}, timeline.TileAt(hole.Span.End-1))[0].meanSize
+	if size == 0 || hole.GetLength()%size != 0 {
+		return 0
+	}
+	return hole.GetLength() / size
+}
+
+// countLaterLostCalls returns the number of calls after call that its flow lost in the idle times that overlap replies, less the
+// captured replies that lack their call. The next call must have its reply by then, since theirs may still follow otherwise. Close
+// to call, where its own reply is expected, the ids must also show that no event was lost instead.
+func (s connectionScan) countLaterLostCalls(replies decode.Hole, call *wire.Event) (count int) {
+	s.direction = s.direction.Reverse()
+	isDistant := replies.Span.Start > call.Time+pairingHorizon
+	first, last := timeline.TileAt(max(replies.Span.Start, call.Time)), timeline.TileAt(replies.Span.End-1)
+	for tile := first; tile <= last; tile++ {
+		for _, hole := range s.listTapHolesBefore(timeline.TileAt(call.Time), tile) {
+			if hole.Span.Overlaps(replies.Span) && (isDistant || s.hasOnlyCallsSince(call, tile)) &&
+				s.answersCallSince(replies.Flow, last, tile.Range().Start) {
+				count += s.countHoleMessages(hole)
+			}
+		}
+	}
+	for tile := first; tile <= last && count > 0; tile++ {
+		paired := s.readPairing(tile)
+		for i, link := range paired.links {
+			count -= convertBool(link.call == nil && paired.decoded.orphans[i].ID.Flow == replies.Flow)
+		}
+	}
+	return count
+}
+
+// answersCallSince reports whether tile has a reply on flow whose call is in tile, or not before start.
+func (r *reader) answersCallSince(flow wire.Flow, tile timeline.Tile, start int64) bool {
+	paired := r.readPairing(tile)
+	for i := 0; r.err == nil && i < len(paired.decoded.Events); i++ {
+		if event := &paired.decoded.Events[i]; event.Kind == wire.KindReply && event.ID.Flow == flow {
+			index, isOrphan := slices.BinarySearch(paired.decoded.orphanIndexes, int32(i))
+			if !isOrphan || paired.links[index].call != nil && paired.links[index].call.Time >= start {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// hasOnlyCallsSince reports whether tile has a later call on the flow of call whose id has advanced as far as its sequence number.
+func (r *reader) hasOnlyCallsSince(call *wire.Event, tile timeline.Tile) bool {
+	return slices.ContainsFunc(r.readMessages(tile).Events, func(later wire.Event) bool {
+		return later.Kind == wire.KindCall && later.ID.Flow == call.ID.Flow && later.CallID-call.CallID == later.ID.Sequence-call.ID.Sequence
+	})
+}
+
+// findIdleDatagramHole returns the part of span that lies in the last idle time with a hole of the caller's UDP flow, or an empty
+// range. isDecided is false if there is none, and no datagram of that flow follows reply up to the tile last.
+func (r *reader) findIdleDatagramHole(reply *wire.Event, span timeline.Range, last timeline.Tile) (hole timeline.Range, isDecided bool) {
+	search := r.newReader(r.store, r.host) // the final ranges in distant tiles do not concern the caller
+	search.err = r.err
+	scan, first := search.newConnectionScan(reply), timeline.TileAt(span.Start-1)
+	for tile := first; tile <= last && !isDecided && search.err == nil; tile++ {
+		for _, part := range clipRanges(listSpans(scan.listTapHolesBefore(first, tile)), span) {
+			hole = part
+		}
+		isDecided = scan.measureActivity(search.readPackets(tile)).End > reply.Time
+	}
+	r.missing, r.err = append(r.missing, selectUnreadable(search.missing)...), search.err
+	return hole, isDecided || !hole.IsEmpty()
 }
 
 // isMissedBySender reports whether the tap of the peer is covered around an inbound hole, and lacks a part of that too.

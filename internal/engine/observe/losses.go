@@ -128,7 +128,7 @@ func (r *reader) countUnprovedCalls(hole decode.Hole, traffic *flowTraffic, tile
 				continue
 			}
 			if opposite := r.summarizeFlows([]decode.Hole{other}, next)[0]; opposite.callCount > traffic.callCount {
-				count += max(0, opposite.estimateRemainder(other, len(r.findLostCalls(other, next))))
+				count += max(0, opposite.estimateRemainder(other, len(r.findLostCalls(other, next))+r.countEarlierLostReplies(hole, other, traffic)))
 				isExact = isExact && opposite.isCountExact(other) && opposite.eventCount+opposite.replyCount == 0
 			}
 		}
@@ -139,6 +139,20 @@ func (r *reader) countUnprovedCalls(hole decode.Hole, traffic *flowTraffic, tile
 		})
 	}
 	return count, isExact && count > 0
+}
+
+// countEarlierLostReplies returns the number of messages in the holes that precede replies on its flow and overlap calls.
+// Each may answer one of those calls.
+func (r *reader) countEarlierLostReplies(replies, calls decode.Hole, traffic *flowTraffic) (count int) {
+	last := timeline.TileAt(replies.Span.End - 1)
+	for tile := last - 1; tile <= last; tile++ {
+		for _, earlier := range r.readMessages(tile).Holes {
+			if earlier.Flow == replies.Flow && decode.Subtract(earlier.Start, replies.Start) < 0 && earlier.Span.Overlaps(calls.Span) {
+				count += traffic.estimateRemainder(earlier, 0)
+			}
+		}
+	}
+	return count
 }
 
 // findLostCalls returns the calls in hole, which tile revealed, that a reply proves.

@@ -149,7 +149,10 @@ func (s *callSearch) findCall(skipCount int) callLink {
 	if s.acceptsSibling() && (!isCut || s.hasCommonCounter() || s.isOpenedAfter(firstTile.Range().Start)) {
 		return callLink{call: s.sibling.ShareRef()}
 	}
-	if s.sameIDCount == 1 { // the callee repeats its reply; an id that successive calls share would not show that
+	if s.sameIDCount == 1 { // the callee may repeat its reply; an id that successive calls share would not show that
+		if span := s.findLostRetry(); !span.IsEmpty() {
+			return callLink{lossSpan: span}
+		}
 		return callLink{call: s.answered.ShareRef()}
 	}
 	if s.fallback.IsEmpty() && !isUnpaired && s.isCovered(s.reply.Time-lostCallLookback) && s.hasRecentSameTileReply() {
@@ -157,6 +160,39 @@ func (s *callSearch) findCall(skipCount int) callLink {
 		s.fallback = timeline.Range{Start: s.reply.Time - burstRadius, End: s.reply.Time}
 	}
 	return callLink{lossSpan: s.fallback}
+}
+
+// findLostRetry returns the range in which every tap missed a datagram with the id of s.answered, or an empty one. The caller's
+// next datagram decides. It is awaited unless two taps show the repetition of a reply of the same type. If there is none, a
+// reply of another type is no repetition.
+func (s *callSearch) findLostRetry() timeline.Range {
+	if s.reply.ID.Flow.Transport != wire.UDP {
+		return timeline.Range{}
+	}
+	between, last := timeline.Range{Start: s.answered.Time + 1, End: s.reply.Time}, s.tile+1
+	previous := s.findPreviousReply(between)
+	isChanged := previous != nil && previous.Type != s.reply.Type
+	if isChanged || !s.isCaptured(s.reply.Peer) {
+		last = s.tile + idleLookback
+	}
+	span, isDecided := s.findIdleDatagramHole(s.reply, between, last)
+	if !isDecided && isChanged {
+		return timeline.Range{Start: previous.Time, End: between.End}
+	}
+	return span
+}
+
+// findPreviousReply returns the latest reply with the key in span, or nil.
+func (s *callSearch) findPreviousReply(span timeline.Range) *wire.Event {
+	for tile := timeline.TileAt(span.End); tile >= timeline.TileAt(span.Start); tile-- {
+		events := s.readMessages(tile).Events
+		for i := len(events) - 1; i >= 0; i-- {
+			if event := &events[i]; event.Kind == wire.KindReply && span.Contains(event.Time) && getCallKey(event) == s.key {
+				return event
+			}
+		}
+	}
+	return nil
 }
 
 // findSameTileCall sets s.sibling from the reply's tile. It returns the call if pairEvents has left the choice between that

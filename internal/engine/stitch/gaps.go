@@ -34,7 +34,7 @@ func (t *tree) getDelivery(n *node) string {
 		call = n.parent
 	}
 	isAbsent := n.receiver == nil || n.receiver.Event.Kind == wire.KindCall // it then has DeliveryUnknown
-	if isAbsent && !n.hasEffect && !n.isDiscarded() && len(n.sender.missing) == 0 && !n.sender.peerHasLoss && call.getOutcome() != "" {
+	if isAbsent && !n.hasEffect && len(n.sender.missing) == 0 && !n.sender.peerHasLoss && call.getOutcome() != "" {
 		return trace.NotDelivered
 	}
 	return trace.UnknownDelivery
