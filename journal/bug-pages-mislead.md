@@ -17,7 +17,10 @@
 Against a cluster, `TestBrowserAgainstCluster` covers expired and refused answers. `TestPagesNameUnflushedAndUnavailableTime` covers the other two.
 `TestClusterAgreesWithExplain` compares findings, traces, timelines and counts in eight scenarios.
 
-**Left.** The default window still shrinks, and is complete, if one file lacks less than its last 100 ms. A cut file and a host that is quiet for that time have the same extent, so a
+**A file that lacks less than its last 100 ms** also shrank the default window. One that ends within a record no longer does, so the search names it, unless most files end that way, as copies of growing files do
+(`TestDefaultSearchNamesAFileThatIsCutNearItsEnd`, which failed before).
+
+**Left.** A file that is cut exactly between two records still shrinks it. Its bytes equal those of a healthy host whose `tcpdump` was stopped 60 ms before the others, or that was quiet for that time, so a
 lower limit would make the default search of healthy captures partial. The result states its window. `TestDefaultWindowKeepsTheTimeThatASlightlyCutCaptureLacks` is expected to fail.
 
 The second half of WEB6 is in `bug-search-omits-failures.md`.

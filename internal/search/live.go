@@ -29,7 +29,7 @@ func GetLiveEnd(now time.Time) time.Time {
 // GetLiveEnd on a cluster.
 func (s *Service) GetReferenceTime(ctx context.Context) time.Time {
 	if s.Cluster == nil {
-		return time.Unix(0, chooseDefaultWindow(s.node.GetExtents(ctx), time.Now()).End)
+		return time.Unix(0, s.getDefaultWindow(ctx, s.node.GetExtents(ctx), time.Now()).End)
 	}
 	return GetLiveEnd(time.Now())
 }

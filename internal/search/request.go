@@ -2,6 +2,7 @@ package search
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"net/url"
 	"slices"
@@ -94,11 +95,11 @@ func (r Request) Encode() string {
 }
 
 // buildScan asks for one finding more than the limit, which shows whether another page follows.
-func (r *Request) buildScan(extents map[string]timeline.Range, reference time.Time) (scan *index.Scan, err error) {
+func (r *Request) buildScan(defaultSpan timeline.Range, reference time.Time) (scan *index.Scan, err error) {
 	if r.Limit < 0 || r.Limit > MaxLimit {
 		return nil, input.Errorf("limit %d is outside 1 to %d", r.Limit, MaxLimit)
 	}
-	scan = &index.Scan{Filter: r.Filter, Limit: cmp.Or(r.Limit, DefaultLimit) + 1, Span: chooseDefaultWindow(extents, reference)}
+	scan = &index.Scan{Filter: r.Filter, Limit: cmp.Or(r.Limit, DefaultLimit) + 1, Span: defaultSpan}
 	// The newest captures of live agents are not indexed yet.
 	if end := reference.UnixNano(); isRecent(scan.Span.End, maxLiveAge) && scan.Span.Start < end {
 		scan.Span.End = min(scan.Span.End, end)
@@ -129,17 +130,36 @@ func formatCursor(position index.Position) string {
 	return fmt.Sprintf(cursorFormat, position.Time, position.Key, position.Kind)
 }
 
+// getDefaultWindow is chooseDefaultWindow for the captures of s. Only a capture file has a known cause for its end.
+func (s *Service) getDefaultWindow(ctx context.Context, extents map[string]timeline.Range, reference time.Time) timeline.Range {
+	isCut := map[string]bool{}
+	for host, extent := range extents {
+		if s.Cluster == nil {
+			uncovered, _ := s.node.ListUncovered(ctx, host, timeline.Range{Start: extent.End, End: extent.End + 1}) // a read reports the error
+			isCut[host] = len(uncovered) > 0 && uncovered[0].Detail != ""
+		}
+	}
+	return chooseDefaultWindow(extents, isCut, reference)
+}
+
 // chooseDefaultWindow returns the last hour of the captures. It omits the short times at both ends in which the captures
-// of a common start or stop differ, and not the time that a host with a shorter capture lacks.
-func chooseDefaultWindow(extents map[string]timeline.Range, reference time.Time) timeline.Range {
+// of a common start or stop differ, and not the time that a host with a shorter capture or a cut file lacks.
+func chooseDefaultWindow(extents map[string]timeline.Range, isCut map[string]bool, reference time.Time) timeline.Range {
 	if len(extents) == 0 {
 		return timeline.Range{Start: reference.UnixNano() - defaultWindow, End: reference.UnixNano()}
 	}
 	outer := getHull(extents)
-	var startDelays, endLeads []int64
-	for _, extent := range extents {
+	var startDelays, endLeads, cutLeads []int64
+	for host, extent := range extents {
 		startDelays = append(startDelays, extent.Start-outer.Start)
-		endLeads = append(endLeads, outer.End-extent.End)
+		if isCut[host] {
+			cutLeads = append(cutLeads, outer.End-extent.End)
+		} else {
+			endLeads = append(endLeads, outer.End-extent.End)
+		}
+	}
+	if len(cutLeads) > len(endLeads) { // files that are copied while they grow all end within a record
+		endLeads = append(endLeads, cutLeads...)
 	}
 	limit := min(edgeTolerance, (outer.End-outer.Start)/20)
 	end := outer.End - measureCommonEdge(endLeads, limit)

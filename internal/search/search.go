@@ -34,7 +34,8 @@ func (s *Service) Search(ctx context.Context, request Request, progress func(don
 		return nil, err
 	}
 	extents := s.node.GetExtents(ctx)
-	scan, err := request.buildScan(extents, s.GetReferenceTime(ctx))
+	reference := s.GetReferenceTime(ctx)
+	scan, err := request.buildScan(s.getDefaultWindow(ctx, extents, reference), reference)
 	if err != nil {
 		return nil, err
 	}
