@@ -35,7 +35,9 @@ no call. Such a reset is now the signal `IdleReset`, which only the search uses.
 caller then sends nothing (`mayTimeOut`). Of 80 seeded workloads, 7 omitted a timeout before, and 1 after (`TestEachTimeoutOfACompleteTraceIsAFinding`). That test's first
 workload showed a wrong trace instead; see `bug-invented-pause.md`.
 
-**Left (8.4).** In that one workload only one tap has the call, and the reply is not delivered. It is the test's expected failure.
+**A call that the caller's tap missed.** In that one workload the callee's tap has the call and a timely reply, which the network lost. The caller's entry examined only captured calls. It now examines recovered
+ones too, and the rollup lists such a failure at the callee's tap, unless that has its own sighting. That workload and `TestFailedCallThatOnlyTheCalleeCapturedCountsOnce` show it. In 40 seeded workloads
+of four scenarios, the findings now equal the failed wire steps of the traces; nothing else in them changed. The format of entries changed.
 
 **A final reason for time that can arrive.** The browser test of unflushed time showed `not_captured` for a window beyond all captures, although one agent could still deliver it. Only the host with the latest capture
 was asked; now every host is (`TestPagesNameUnflushedAndUnavailableTime`, which failed before).

@@ -62,6 +62,7 @@ func TestEachTimeoutOfACompleteTraceIsAFinding(t *testing.T) {
 	for _, options := range []scenario.Options{
 		{Scenario: "real-program", Seed: 2},                                  // no tile has a whole run, whose own silence is no pause of its process
 		{Scenario: "real-program", Seed: 14}, {Scenario: "pauses", Seed: 26}, // a paused caller misses a timely reply
+		{Scenario: "pauses", Seed: 6}, // the caller's tap has neither the call nor its reply
 	} {
 		t.Run(fmt.Sprint(options.Scenario, "-", options.Seed), func(t *testing.T) {
 			t.Parallel()
@@ -70,12 +71,6 @@ func TestEachTimeoutOfACompleteTraceIsAFinding(t *testing.T) {
 			}
 		})
 	}
-	omitted := listOmittedTimeouts(t, scenario.Options{Scenario: "pauses", Seed: 6})
-	testutil.ExpectFailure(t, "8.4", func(t testing.TB) { // the caller's tap has neither the call nor its reply
-		if len(omitted) > 0 {
-			t.Errorf("these timeouts are no findings: %q", omitted)
-		}
-	})
 }
 
 func listOmittedTimeouts(t *testing.T, options scenario.Options) (omitted []string) {

@@ -275,3 +275,51 @@ func TestComponentFilterIgnoresAStalePeersList(t *testing.T) {
 		t.Errorf("the findings are %+v, expected the call that point-2 may have sent", findings)
 	}
 }
+
+func TestStopIsFoundAtAnyPeriodJitterAndSkew(t *testing.T) {
+	for _, period := range []int64{100, 250, 300, 499, 500, 501, 700, 1000, 2000} {
+		for _, skew := range []int64{0, -300, 497, 1500} {
+			for _, count := range []int64{2, 3, 4, 5} {
+				for _, slowdown := range []int64{1, 30} { // a timer that is slower than in the profile never stops
+					taps := &testTaps{model: newTestModel(t, 2), skew: skew}
+					taps.model.Rules[1].Period = model.Histogram{model.HistogramBin(period * millisecond): 8}
+					for remaining := count - 1; remaining >= 0; remaining-- {
+						taps.recordMessage(heartbeatType, 5000-remaining*period*slowdown+remaining%2*4, 0, 1)
+					}
+					findings := taps.rollUpBlock(t, NewRules(taps.model), testBlock).Findings
+					if len(findings) != int(convertFlag(slowdown == 1)) {
+						t.Errorf("%d heartbeats at %d times the period of %d ms, under %d ms of skew, give %d findings",
+							count, slowdown, period, skew, len(findings))
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestFailedCallThatOnlyTheCalleeCapturedCountsOnce(t *testing.T) {
+	for _, isAnswered := range []bool{false, true} {
+		taps := &testTaps{model: newTestModel(t, 2)}
+		taps.recordMessage(moveType, 100, 1)
+		taps.events[0][0].PeerTime = taps.events[1][0].Time
+		if isAnswered { // the network loses the reply
+			taps.recordMessage(movedType, 101, 1)
+			taps.events[0] = taps.events[0][:1]
+		}
+		findings := taps.scanWindow(t, 0, 1000, Filter{}).Findings
+		if len(findings) != 1 || findings[0].Kind != Unanswered || findings[0].Host != 1 || findings[0].Time != convertTime(103) {
+			t.Errorf("with isAnswered %t the findings are %+v, expected one unanswered call at the callee's tap", isAnswered, findings)
+		}
+	}
+}
+
+func TestSkewHidesNoShortStop(t *testing.T) {
+	for _, skew := range []int64{0, 800, -800, 1900, -1900} {
+		taps := &testTaps{model: newTestModel(t, 2), skew: skew}
+		taps.sendHeartbeats(0, 5000, 200, 0, 1)
+		taps.sendHeartbeats(6500, 30000, 200, 0, 1)
+		if findings := taps.scanWindow(t, 0, 10000, Filter{}).Findings; len(findings) != 1 || findings[0].Time != convertTime(5003+skew) {
+			t.Errorf("under %d ms of skew the findings are %+v, expected one stop", skew, findings)
+		}
+	}
+}

@@ -77,14 +77,29 @@ type Entry struct {
 	// Recovered holds the sent failures that only the peer's tap captured. They are no findings, but continue chains of causes.
 	// A failure that both taps missed has the time of its call, and the key of getLostReplyKey.
 	// It also holds the late calls whose reply the caller still accepted.
-	Recovered  []Finding
-	Activities []Activity
+	Recovered      []Finding
+	RecoveredCalls []RecoveredCall
+	Activities     []Activity
 	// Influences lists what parts of Missing can change, except for the OpenInfluences of OpenCalls.
 	Influences, OpenInfluences []Influence
 	// OpenCalls holds the calls whose search for a reply ended at transient missing coverage.
 	OpenCalls []OpenCall
 	// BaseMissing is Missing without the ranges of OpenCalls. It is set only if there are any.
 	BaseMissing []timeline.Missing
+}
+
+// RecoveredCall is a failed call that the host sent, and that only the callee's tap captured, at PeerTime. That tap may
+// show a timely reply, so only the caller's entry has the failure.
+type RecoveredCall struct {
+	Finding
+	PeerTime int64
+}
+
+// getCalleeSighting returns the finding of c as the callee's tap has its call.
+func (c *RecoveredCall) getCalleeSighting() *Finding {
+	sighting := c.Finding
+	sighting.Host, sighting.Peer, sighting.Time, sighting.Outbound = c.Peer, c.Host, c.PeerTime, false
+	return &sighting
 }
 
 // OpenCall identifies a call by the Time and the Key of its Record.

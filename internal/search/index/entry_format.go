@@ -9,7 +9,7 @@ import (
 //
 //	provenance, update provenance, missing ranges, reach, traffic, open call count, {time, key}..., base missing ranges,
 //	influences, open influences, sighting count, {group, row}..., recovered count, {group, row}...,
-//	{start, group, row of the last message}...
+//	recovered call count, {peer time, group, row}..., {start, group, row of the last message}...
 
 // EncodeEntry returns the stored form of an entry of slot.
 func EncodeEntry(entry *Entry, slot timeline.Slot) []byte {
@@ -23,6 +23,10 @@ func EncodeEntry(entry *Entry, slot timeline.Slot) []byte {
 	data = appendMissing(data, entry.BaseMissing, start)
 	data = encodeInfluences(encodeInfluences(data, entry.Influences, start), entry.OpenInfluences, start)
 	data = appendFindings(appendFindings(data, entry.Sightings, start), entry.Recovered, start)
+	data = appendIntegers(data, int64(len(entry.RecoveredCalls)))
+	for _, call := range entry.RecoveredCalls {
+		data = appendRow(appendGroup(appendIntegers(data, call.PeerTime-start), call.getGroup()), &call.Finding, start)
+	}
 	for _, activity := range entry.Activities {
 		last := &Finding{activity.Last, Stopped}
 		data = appendRow(appendGroup(appendIntegers(data, activity.Start-start), last.getGroup()), last, start)
@@ -59,6 +63,11 @@ func (r *Rules) DecodeEntry(data []byte, slot timeline.Slot) (*Entry, error) {
 	entry.OpenInfluences = d.readInfluences(start, &limits)
 	entry.Sightings = d.readFindings(start, &limits)
 	entry.Recovered = d.readFindings(start, &limits)
+	for range d.readLength() {
+		call := RecoveredCall{PeerTime: start + d.ReadSigned()}
+		d.readRow(&call.Finding, d.readGroup(&limits), start, &limits)
+		entry.RecoveredCalls = append(entry.RecoveredCalls, call)
+	}
 	for d.Len() > 0 {
 		activityStart := start + d.ReadSigned()
 		var last Finding

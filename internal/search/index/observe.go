@@ -97,6 +97,9 @@ func UpdateEntry(ctx context.Context, rules *Rules, observer Observer, host depl
 	b.entry.Recovered = slices.DeleteFunc(slices.Clone(previous.Recovered), func(failure Finding) bool {
 		return (failure.Key&lostReplyBit != 0 || failure.Kind == Timeout) && isOpen[OpenCall{failure.Time, failure.Key &^ lostReplyBit}]
 	})
+	b.entry.RecoveredCalls = slices.DeleteFunc(slices.Clone(previous.RecoveredCalls), func(call RecoveredCall) bool {
+		return isOpen[OpenCall{call.Time, call.Key}]
+	})
 	for _, open := range previous.OpenCalls {
 		call, err := b.findCall(open)
 		if err == nil {
@@ -127,7 +130,7 @@ func (b *entryBuilder) findCall(open OpenCall) (*wire.Event, error) {
 	}
 	for index := range observation.Events {
 		event := &observation.Events[index]
-		if event.Time == open.Time && event.Kind == wire.KindCall && event.Origin == wire.Captured && computeKey(event) == open.Key {
+		if event.Time == open.Time && event.Kind == wire.KindCall && event.Origin != wire.Lost && computeKey(event) == open.Key {
 			return event, nil
 		}
 	}
@@ -167,15 +170,16 @@ func (b *entryBuilder) addEvent(event *wire.Event) error {
 	if event.Kind == wire.KindReply && event.Origin != wire.Lost {
 		b.pairReply(event)
 	}
+	isRecoveredSend := event.Origin == wire.Recovered && event.Outbound && event.ConnectionError == wire.NoConnectionError
+	if event.Kind == wire.KindCall && (event.Origin == wire.Captured || isRecoveredSend) {
+		b.calls = append(b.calls, capturedCall{time: event.Time, call: event})
+	}
 	if event.Origin != wire.Captured {
 		b.entry.HoleCount++
-		if event.Origin == wire.Recovered && event.Outbound && event.Failure && event.ConnectionError == wire.NoConnectionError {
+		if isRecoveredSend && event.Failure {
 			return b.addFailure(event)
 		}
 		return nil
-	}
-	if event.Kind == wire.KindCall {
-		b.calls = append(b.calls, capturedCall{time: event.Time, call: event})
 	}
 	if event.ConnectionError != wire.NoConnectionError {
 		return nil // addCall reports it
@@ -275,7 +279,9 @@ func (b *entryBuilder) addCall(call, reply *wire.Event) (err error) {
 		return err
 	}
 	finding.Origin = finding.getOwnOrigin()
-	if isFinding {
+	if isFinding && call.Origin == wire.Recovered {
+		b.entry.RecoveredCalls = append(b.entry.RecoveredCalls, RecoveredCall{finding, call.PeerTime})
+	} else if isFinding {
 		b.entry.Sightings = append(b.entry.Sightings, finding)
 	}
 	missing = append(b.takeRunMissing(), missing...)

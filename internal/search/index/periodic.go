@@ -19,6 +19,14 @@ const MaxSilence = missedPeriods * maxPeriod
 func (r *rollup) listStopped() []Finding {
 	var findings []Finding
 	activities, lastRecords := r.mergeActivities()
+	isListed := map[*Record]bool{} // under skew, each copy of a message can end a merged activity
+	addIfStopped := func(copies []*Record, recurred bool) {
+		finding := Finding{*copies[0], Stopped}
+		finding.Duration = r.rules.getExpectation(finding.From, finding.Type).period
+		if r.block.Range().Contains(finding.Time) && !isListed[copies[0]] && r.hasStopped(&finding, copies, recurred) {
+			findings, isListed[copies[0]] = append(findings, finding), true
+		}
+	}
 	for index, activity := range activities {
 		if !r.block.Range().Widen(wire.MaxSkew).Contains(activity.Last.Time) {
 			continue
@@ -28,14 +36,67 @@ func (r *rollup) listStopped() []Finding {
 			activities[index+1].Start <= activity.Last.Time+getSilence(period) {
 			continue
 		}
-		copies := listCopies(lastRecords[activity.Last.Key], &activity.Last)
-		finding := Finding{*copies[0], Stopped}
-		finding.Duration = period
-		if r.block.Range().Contains(finding.Time) && r.hasStopped(&finding, copies, activities[:index+1]) {
-			findings = append(findings, finding)
+		addIfStopped(listCopies(lastRecords[activity.Last.Key], &activity.Last), hasRecurred(activities[:index+1], period))
+	}
+	// Skew shortens a silence between merged activities. It shows whole at the taps of the sender and of a receiver.
+	for _, sent := range r.listSentActivities() {
+		if !r.block.Range().Contains(sent.Last.Time) || r.continuesAtTap(&sent.Last) {
+			continue
+		}
+		copies := listCopies(lastRecords[sent.Last.Key], &sent.Last)
+		if len(copies) > 1 && !slices.ContainsFunc(copies, r.continuesAtTap) && !r.hasOtherSender(&sent.Last) {
+			addIfStopped(copies, false)
 		}
 	}
 	return findings
+}
+
+// listSentActivities returns the activities at the taps of their senders.
+func (r *rollup) listSentActivities() (sent []*Activity) {
+	for _, history := range r.histories {
+		if history == nil {
+			continue
+		}
+		for _, entry := range history.entries {
+			for index := range entry.Activities {
+				if entry.Activities[index].Last.Outbound {
+					sent = append(sent, &entry.Activities[index])
+				}
+			}
+		}
+	}
+	return sent
+}
+
+// findActivity returns the latest activity of the stream of record that overlaps [start, end] at the tap of h, or nil.
+func (h *hostHistory) findActivity(record *Record, start, end int64) *Activity {
+	for _, entry := range slices.Backward(h.listEntries(start, end+1)) {
+		for index := range slices.Backward(entry.Activities) {
+			if activity := &entry.Activities[index]; activity.Last.From == record.From && activity.Last.Type == record.Type &&
+				activity.Start <= end && activity.Last.Time >= start {
+				return activity
+			}
+		}
+	}
+	return nil
+}
+
+// continuesAtTap reports whether the tap of last captured its stream again before that counts as stopped.
+func (r *rollup) continuesAtTap(last *Record) bool {
+	silence := getSilence(r.rules.getExpectation(last.From, last.Type).period)
+	return r.histories[last.Host].findActivity(last, last.Time+1, last.Time+silence) != nil
+}
+
+// hasOtherSender reports whether another host may have continued the stream of last in time, as after a failover.
+func (r *rollup) hasOtherSender(last *Record) bool {
+	silence := getSilence(r.rules.getExpectation(last.From, last.Type).period)
+	return slices.ContainsFunc(r.histories, func(history *hostHistory) bool {
+		if history == nil || history.host == last.Host {
+			return false
+		}
+		activity := history.findActivity(last, last.Time-wire.MaxSkew, last.Time+silence+wire.MaxSkew)
+		return activity != nil && activity.Last.Outbound
+	})
 }
 
 // getSilence returns for how long a message with the given period must be absent to have stopped.
@@ -50,11 +111,11 @@ func listCopies(records []*Record, last *Record) []*Record {
 	return slices.CompactFunc(copies, func(a, b *Record) bool { return a.Host == b.Host })
 }
 
-// hasStopped reports whether the last of activities, which no other follows, recurred at its period, and a tap with one
-// of the copies of its last message then captured a silence. It records the absent coverage that leaves this open.
-func (r *rollup) hasStopped(finding *Finding, copies []*Record, activities []*Activity) bool {
+// hasStopped reports whether the message of finding, which no other follows, recurred at its period, and a tap with one of its
+// copies then captured a silence. recurred is the result of hasRecurred. It records the absent coverage that leaves this open.
+func (r *rollup) hasStopped(finding *Finding, copies []*Record, recurred bool) bool {
 	period := finding.Duration
-	recurred := hasRecurred(activities, period)
+	recurred = recurred || slices.ContainsFunc(copies, func(sighting *Record) bool { return r.hasRecurredAtTap(sighting, period) })
 	isSilent := false
 	for _, sighting := range copies {
 		past := timeline.Range{Start: sighting.Time - 2*period, End: sighting.Time}
@@ -72,6 +133,12 @@ func (r *rollup) hasStopped(finding *Finding, copies []*Record, activities []*Ac
 	return recurred && isSilent
 }
 
+// hasRecurredAtTap reports whether the tap of last captured its stream from 3/4 of period to twice period earlier. Merged
+// activities cannot show that within maxActivityGap, since they hold the times of several clocks.
+func (r *rollup) hasRecurredAtTap(last *Record, period int64) bool {
+	return r.histories[last.Host].findActivity(last, last.Time-2*period, last.Time-period*3/4) != nil
+}
+
 // hasRecurred reports whether the last of activities shows period, since production may run a timer more slowly than
 // the profile did. Under skew, the previous activity can be the other tap's copy of the same message.
 func hasRecurred(activities []*Activity, period int64) bool {
@@ -81,7 +148,7 @@ func hasRecurred(activities []*Activity, period int64) bool {
 			break
 		} else if earlier.Last.Key != latest.Last.Key {
 			return latest.Last.Time-earlier.Last.Time <= 2*period
-		} else if earlier.Last.Time-earlier.Start >= max(period, maxActivityGap) {
+		} else if earlier.Last.Time-earlier.Start > max(period, maxActivityGap) {
 			return true
 		} else if earlier != latest && earlier.Last.Host == latest.Last.Host { // the protocol repeats its keys
 			return latest.Last.Time-earlier.Last.Time <= 2*period

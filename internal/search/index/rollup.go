@@ -264,7 +264,25 @@ func (r *rollup) indexSightings() (known sightingIndex, inBlock []*Finding) {
 			}
 		}
 	}
-	return known, inBlock
+	return known, append(inBlock, r.listRecoveredCalls(known)...)
+}
+
+// listRecoveredCalls returns the callee's sighting of each RecoveredCall that lies in the block there, unless known has one.
+func (r *rollup) listRecoveredCalls(known sightingIndex) (sightings []*Finding) {
+	for _, history := range r.histories {
+		if history == nil {
+			continue
+		}
+		for _, entry := range history.entries {
+			for index := range entry.RecoveredCalls {
+				sighting := entry.RecoveredCalls[index].getCalleeSighting()
+				if r.block.Range().Contains(sighting.Time) && known.findNearest(sighting.getSightingKey(), sighting.Time, false) == nil {
+					sightings = append(sightings, sighting)
+				}
+			}
+		}
+	}
+	return sightings
 }
 
 // mergeSightings keeps the sender's sighting of each finding, or else a receiver's, if it lies in the block.
