@@ -9,3 +9,6 @@
 **Fix.** Two files are contiguous if each counter between them belongs to an intact empty file.
 
 **Test.** Two rows of `TestCoverageOfRotatedFiles`, of which the first failed before. The tester's script and its control pass.
+
+**A regression**, found by an independent tester (a model) of this fix: an empty file of an earlier run covered the time of an absent file with its counter. The times in the names must now be
+in order, and skipped sequence numbers still make a hole. A third row of that test failed before.

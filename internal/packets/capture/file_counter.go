@@ -52,3 +52,13 @@ func listCounterSteps(files []*fileIndex) []int {
 	}
 	return steps
 }
+
+var rotationTime = regexp.MustCompile(`_\d{5}_(\d{14})\.`)
+
+// findRotationTime returns the digits of the time in a name of dumpcap -b, or "".
+func findRotationTime(name string) string {
+	if groups := rotationTime.FindStringSubmatch(name); groups != nil {
+		return groups[1]
+	}
+	return ""
+}

@@ -33,13 +33,14 @@ type flowExtent struct {
 // flow was unseen; the second condition distinguishes an absent file from tap loss near the rotation. Short connections
 // and UDP leave no such sign, so an unusually long interval counts only if the flows that continue across it without a
 // skip carry at least half of the packets before it. So does one in which a whole file would fit and that exceeds
-// every silence by a quarter, unless counterStep is 1.
-func areContiguous(earlier, later *fileIndex, counterStep int) (bool, error) {
+// every silence by a quarter, unless counterStep is 1. With isIdle, an empty file has each counter between the two, and
+// only skipped sequence numbers count.
+func areContiguous(earlier, later *fileIndex, counterStep int, isIdle bool) (bool, error) {
 	interval := later.covered.Start - earlier.covered.End
 	if interval <= MaxCoveredInterruption {
 		return true, nil
 	}
-	if counterStep > 1 || earlier.isDeclared && later.isDeclared && counterStep != 1 {
+	if !isIdle && (counterStep > 1 || earlier.isDeclared && later.isDeclared && counterStep != 1) {
 		return false, nil
 	}
 	tail, tailError := new(chunkReader).readChunks(earlier.chunks[max(0, len(earlier.chunks)-boundaryChunkCount):], earlier.covered)
@@ -65,7 +66,7 @@ func areContiguous(earlier, later *fileIndex, counterStep int) (bool, error) {
 	silence := max(earlier.longestSilence, later.longestSilence)
 	mayHoldFile := counterStep != 1 && interval >= fileLength/2 && interval > silence+silence/4
 	isOrdinary := interval <= silenceFactor*silence && !mayHoldFile
-	return isOrdinary || continuedCount > 0 && 2*continuedCount >= len(tail), nil
+	return isIdle || isOrdinary || continuedCount > 0 && 2*continuedCount >= len(tail), nil
 }
 
 func measureFlows(frames []Packet) map[packet.Flow]*flowExtent {

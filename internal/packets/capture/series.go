@@ -116,9 +116,10 @@ func (s *series) addCoverage(emptyFiles []*fileIndex, details map[int64]string) 
 		if interval.IsEmpty() || earlier.truncation != "" {
 			continue
 		}
-		if isContiguous, err := areContiguous(earlier, later, counterStep); err != nil {
+		isIdle := counterStep > 1 && countBetween(earlier, later, emptyFiles) == counterStep-1
+		if isContiguous, err := areContiguous(earlier, later, counterStep, isIdle); err != nil {
 			return err
-		} else if isContiguous || counterStep > 1 && countBetween(earlier, later, emptyFiles) == counterStep-1 {
+		} else if isContiguous {
 			s.coverage = append(s.coverage, interval)
 		} else if earlier.path == later.path {
 			details[interval.Start] = fmt.Sprintf("the capture was stopped between two sections of %s", earlier.name)
@@ -138,6 +139,10 @@ func (s *series) addCoverage(emptyFiles []*fileIndex, details map[int64]string) 
 func countBetween(earlier, later *fileIndex, emptyFiles []*fileIndex) int {
 	steps := map[int]bool{}
 	for _, file := range emptyFiles {
+		// dumpcap restarts its counter in each run, and leaves the files of earlier runs.
+		if !slices.IsSorted([]string{findRotationTime(earlier.name), findRotationTime(file.name), findRotationTime(later.name)}) {
+			continue
+		}
 		if step := measureCounterStep(toolCounter, earlier.name, file.name); step > 0 && measureCounterStep(toolCounter, file.name, later.name) > 0 {
 			steps[step] = true
 		}

@@ -54,6 +54,9 @@ func TestCoverageOfRotatedFiles(t *testing.T) {
 		"empty file of dumpcap": {files: map[string]file{
 			"d_00001_20270108000000.pcap": {source: 1, end: 14}, "d_00002_20270108000014.pcap": {},
 			"d_00003_20270108000016.pcap": {source: 1, start: 16, end: 30}}},
+		"empty file of an earlier run of dumpcap": {hole: [2]int64{14, 16}, files: map[string]file{
+			"d_00001_20270108000000.pcap": {source: 1, end: 14, silence: [2]int64{2, 8}}, "d_00002_20270101000014.pcap": {},
+			"d_00003_20270108000016.pcap": {source: 1, start: 16, end: 30}}},
 		"empty and absent file of dumpcap": {hole: [2]int64{14, 16}, files: map[string]file{
 			"d_00001_20270108000000.pcap": {source: 1, end: 14, silence: [2]int64{2, 8}}, "d_00002_20270108000014.pcap": {},
 			"d_00004_20270108000016.pcap": {source: 1, start: 16, end: 30}}},
