@@ -18,3 +18,6 @@ The fix at first kept the other ports of every host if an answer with `not_under
 
 That made the export of a partial answer fail where ports are translated (found by an independent tester, a model, of the fix): the diagnosis reads the connections of unnamed
 peers. Those connections are now kept if the tap at their other end has them on a protocol's port (`TestBundleOfTranslatedPortsHasTheAnswerOfExplain`).
+
+Another such tester found that this also kept an undescribed connection from the client port of a described one. An end is now kept only for TCP, and only if the host's own tap has no described
+connection with it (`TestRedactionOmitsAnotherConnectionFromADescribedClientPort`, which failed before).

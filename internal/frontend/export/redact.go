@@ -12,6 +12,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
 )
@@ -65,24 +66,7 @@ func sliceByTime[Element any](sorted []Element, span timeline.Range, getTime fun
 // answers. A host keeps all frames if an answer says that its traffic was not understood, because they are the evidence
 // of that. The other hosts then keep the connections that are described in a peer's tap, whose ports may be translated.
 func redactCaptures(ctx context.Context, subject *Subject, captures snapshot, answers []*trace.Answer) (snapshot, error) {
-	isEvidence := listEvidenceHosts(captures, answers)
-	isDescribed := func(parsed *packet.Packet) bool {
-		return subject.Model.Protocol.FindProtocolByPorts(wire.Transport(parsed.Protocol), parsed.Source.Port(), parsed.Destination.Port()) >= 0
-	}
-	var ends map[connectionEnd]bool
-	if len(isEvidence) > 0 {
-		ends = listConnectionEnds(captures, isDescribed)
-	}
-	isKept := func(parsed *packet.Packet) bool {
-		return isDescribed(parsed) || ends[connectionEnd{parsed.Source, parsed.Destination.Addr()}] ||
-			ends[connectionEnd{parsed.Destination, parsed.Source.Addr()}]
-	}
-	redacted := maps.Clone(captures)
-	for host, captured := range captures {
-		if !isEvidence[host] {
-			redacted[host] = removeUnrelatedFrames(*captured, isKept)
-		}
-	}
+	redacted := removeUndescribedFrames(captures, subject.Model.Protocol, listEvidenceHosts(captures, answers))
 	recomputed, err := explainQueries(ctx, subject.Model, redacted, subject.Queries)
 	if err != nil {
 		return nil, err
@@ -95,22 +79,45 @@ func redactCaptures(ctx context.Context, subject *Subject, captures snapshot, an
 	return redacted, nil
 }
 
+func removeUndescribedFrames(captures snapshot, description *protocol.Description, isEvidence map[string]bool) snapshot {
+	isDescribed := func(parsed *packet.Packet) bool {
+		return description.FindProtocolByPorts(wire.Transport(parsed.Protocol), parsed.Source.Port(), parsed.Destination.Port()) >= 0
+	}
+	endsByHost, allEnds := map[string]map[connectionEnd]bool{}, map[connectionEnd]bool{}
+	if len(isEvidence) > 0 {
+		for host, captured := range captures {
+			endsByHost[host] = listConnectionEnds(captured, isDescribed)
+			maps.Copy(allEnds, endsByHost[host])
+		}
+	}
+	redacted := maps.Clone(captures)
+	for host, captured := range captures {
+		isTranslated := func(end connectionEnd) bool { return allEnds[end] && !endsByHost[host][end] }
+		if !isEvidence[host] {
+			redacted[host] = removeUnrelatedFrames(*captured, func(parsed *packet.Packet) bool {
+				return isDescribed(parsed) || wire.Transport(parsed.Protocol) == wire.TCP &&
+					(isTranslated(connectionEnd{parsed.Source, parsed.Destination.Addr()}) ||
+						isTranslated(connectionEnd{parsed.Destination, parsed.Source.Addr()}))
+			})
+		}
+	}
+	return redacted
+}
+
 // connectionEnd identifies a TCP connection whatever the port of its other end.
 type connectionEnd struct {
 	local  netip.AddrPort
 	remote netip.Addr
 }
 
-func listConnectionEnds(captures snapshot, isSelected func(*packet.Packet) bool) map[connectionEnd]bool {
+func listConnectionEnds(captured *hostCapture, isSelected func(*packet.Packet) bool) map[connectionEnd]bool {
 	ends := map[connectionEnd]bool{}
 	var parser packet.Parser
 	var parsed packet.Packet
-	for _, captured := range captures {
-		for index := range captured.frames {
-			if parser.Parse(&captured.frames[index], &parsed) && wire.Transport(parsed.Protocol) == wire.TCP && isSelected(&parsed) {
-				ends[connectionEnd{parsed.Source, parsed.Destination.Addr()}] = true
-				ends[connectionEnd{parsed.Destination, parsed.Source.Addr()}] = true
-			}
+	for index := range captured.frames {
+		if parser.Parse(&captured.frames[index], &parsed) && wire.Transport(parsed.Protocol) == wire.TCP && isSelected(&parsed) {
+			ends[connectionEnd{parsed.Source, parsed.Destination.Addr()}] = true
+			ends[connectionEnd{parsed.Destination, parsed.Source.Addr()}] = true
 		}
 	}
 	return ends

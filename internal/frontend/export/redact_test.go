@@ -61,3 +61,25 @@ func TestBundleOfTranslatedPortsHasTheAnswerOfExplain(t *testing.T) {
 		t.Errorf("the bundle lacks %v, and explain %v", result.Answers[0].Missing, expected[0].Missing)
 	}
 }
+
+func TestRedactionOmitsAnotherConnectionFromADescribedClientPort(t *testing.T) {
+	const portsOffset, otherPort = 34, 5432
+	w := workloadtest.Simulate(t, scenario.Options{HostCount: 6, HostRate: 200, Seed: 41, QueryCount: 1, ProfileMessages: 10_000})
+	hosts := w.Captures.Hosts()
+	window, err := w.Captures.ReadWindow(t.Context(), hosts[0], timeline.Range{Start: int64(tracetest.Start + 2e9), End: int64(tracetest.Start + 3e9)})
+	testutil.NoError(t, err)
+	frames, err := window.ReadFrames()
+	testutil.NoError(t, err)
+	described := frames[slices.IndexFunc(frames, func(frame capture.Packet) bool {
+		var parsed packet.Packet
+		return new(packet.Parser).Parse(&frame, &parsed) && parsed.Protocol == packet.TCP && parsed.Destination.Port()/1000 == 7
+	})]
+	other := described
+	other.Data = slices.Clone(other.Data)
+	binary.BigEndian.PutUint16(other.Data[portsOffset+2:], otherPort)
+	captures := snapshot{hosts[0]: {frames: []capture.Packet{described, other}}, hosts[1]: {frames: []capture.Packet{described, other}}}
+	kept := removeUndescribedFrames(captures, w.Model.Protocol, map[string]bool{hosts[1]: true})[hosts[0]].frames
+	if len(kept) != 1 || !bytes.Equal(kept[0].Data, described.Data) {
+		t.Errorf("the understood host keeps %d frames, expected only the described one", len(kept))
+	}
+}
