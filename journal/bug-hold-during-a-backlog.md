@@ -15,3 +15,5 @@ pending segment that it has delivered.
 **Cost.** An optional field in the upload header, and 8 bytes of the agent's memory for each pending segment.
 
 **Left.** An agent of an earlier release reports too little, and keeps the earlier behaviour.
+
+**Postponed segments.** An independent tester (a model) of the fix read that the agent reported an unreadable spool segment as delivered. It no longer does (`TestPostponedSegmentsAreNotDelivered`, which failed before).

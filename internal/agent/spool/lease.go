@@ -115,7 +115,12 @@ func (l *Lease) ListDelivered() (delivered []timeline.Range) {
 			delivered = append(delivered, gap)
 		}
 	}
-	return delivered
+	var postponed []timeline.Range
+	for _, next := range s.postponed {
+		postponed = append(postponed, timeline.Range{Start: next.start, End: next.end})
+	}
+	delivered = timeline.SubtractRanges(delivered, postponed)
+	return delivered[:min(len(delivered), api.MaxDeliveredRanges)]
 }
 
 // ReadSegments returns the leased segments. It logs and discards those that were deleted or damaged on disk.

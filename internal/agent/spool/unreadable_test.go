@@ -55,3 +55,17 @@ func TestOpenContinuesAfterAnUnreadableNewestFile(t *testing.T) {
 	disk.badName = ""
 	acknowledgeLease(t, leaseOldest(openSpool(t, disk), 100), 0, 1, 2, 3, 4, 5, 6, 7, last.Sequence+1)
 }
+
+func TestPostponedSegmentsAreNotDelivered(t *testing.T) {
+	s := openSpool(t, fileutil.Directory(t.TempDir()))
+	requireNoError(t, appendSegments(t, s, 1, 2, 3, 4))
+	lease := s.LeaseRecent(4, testMaxSize)
+	_, err := lease.ReadSegments()
+	requireNoError(t, err)
+	lease.Postpone(1)
+	lease.Acknowledge(2)
+	lease.Release()
+	if delivered := s.LeaseRecent(1, testMaxSize).ListDelivered(); len(delivered) != 1 || delivered[0].Start != 3 || delivered[0].End != 4 {
+		t.Errorf("delivered %v, expected only the time from 3 to 4", delivered)
+	}
+}
