@@ -12,3 +12,13 @@ A drain that loses a target later still waits, since leaving would cost a copy, 
 **Tests.** `TestDecommissionIsRefusedIfACollectorThatNeedsCopiesIsDown`, `TestDecommissionIsRefusedIfTheOtherDisksCannotHoldItsSegments`.
 
 **Cost.** The estimate counts surplus copies as needed, so on nearly full disks it can refuse a drain that would fit.
+
+## Later finds
+
+Independent testers (models) of that fix and of the operator's tools found two regressions and an omission. Their scripts and controls now pass.
+
+| How it showed | Cause | Fix | Test, which failed before |
+|---|---|---|---|
+| Three full and two empty collectors refused a drain that could finish. | A full collector did not count, although it has copies. | It counts with its copies and no free space. | `TestDecommissionCountsTheCopiesOfFullCollectors` |
+| For 0.2 s after a new collector was ready, the others had "space for about 0". | Its first heartbeat had not arrived. | The command fetches one. | Only the tester's script, since it is a race. |
+| A drain that left two collectors filled a small disk, and ended all acknowledgements. | The estimate ran only for three or more. | Each of two needs space for all segments. | `TestDecommissionIsRefusedIfTheOtherDisksCannotHoldItsSegments` |

@@ -280,13 +280,19 @@ func TestDecommissionIsRefusedIfACollectorThatNeedsCopiesIsDown(t *testing.T) {
 }
 
 func TestDecommissionIsRefusedIfTheOtherDisksCannotHoldItsSegments(t *testing.T) {
+	t.Run("two remain", func(t *testing.T) { checkDrainToASmallDisk(t, 2) })
+	t.Run("three remain", func(t *testing.T) { checkDrainToASmallDisk(t, 3) })
+}
+
+// checkDrainToASmallDisk starts smallIndex+1 collectors, of which the last cannot hold the segments of the others.
+func checkDrainToASmallDisk(t *testing.T, smallIndex int) {
 	const maxStoredBytes = 8 << 20
-	f := startFixture(t, 4, collectortest.Options{Configure: func(index int, config *collector.Config) {
-		if index == 3 {
+	f := startFixture(t, smallIndex+1, collectortest.Options{Configure: func(index int, config *collector.Config) {
+		if index == smallIndex {
 			config.MaxStoredBytes = maxStoredBytes
 		}
 	}})
-	f.Stop(3)
+	f.Stop(smallIndex)
 	epoch, random := makeLiveEpoch(1, 0), rand.NewChaCha8([32]byte{})
 	for tile := range 2 * maxStoredBytes >> 19 {
 		packets := makePackets(epoch, tile, tile+1)[:1]
@@ -297,19 +303,19 @@ func TestDecommissionIsRefusedIfTheOtherDisksCannotHoldItsSegments(t *testing.T)
 			Host: epoch.Host, Epoch: epoch.ID, Sequence: uint64(tile), Range: makeRange(tile, tile+1),
 		}, packets))
 	}
-	f.waitForCopies(0, 2*maxStoredBytes>>19, 3)
-	f.Restart(3)
+	f.waitForCopies(0, 2*maxStoredBytes>>19, smallIndex)
+	f.Restart(smallIndex)
 	f.WaitUntilReady()
 	collectortest.WaitUntil(t, "every disk is known to take writes", func() bool {
 		return !slices.ContainsFunc(f.Nodes, func(node *collector.Node) bool {
 			peer := f.Nodes[0].GetCluster().GetPeer(node.Self().ID)
-			return peer.RefusesWrites() || node != f.Nodes[3] && peer.Status.StoredBytes < 2*maxStoredBytes
+			return peer.RefusesWrites() || node != f.Nodes[smallIndex] && peer.Status.StoredBytes < 2*maxStoredBytes
 		})
 	})
 	if err := f.startDecommission(0); !input.IsError(err) {
 		t.Errorf("the decommission returned %v, expected an input error", err)
 	}
-	requireSuccess(t, f.startDecommission(3))
+	requireSuccess(t, f.startDecommission(smallIndex))
 }
 
 func TestDecommissionFailsIfTheCollectorLeavesWithoutItsDrain(t *testing.T) {
@@ -345,4 +351,22 @@ func TestRestartWithoutAHandoverAndWithOneVoterDown(t *testing.T) {
 			t.Error(err)
 		}
 	})
+}
+
+func TestDecommissionCountsTheCopiesOfFullCollectors(t *testing.T) {
+	f := startFixture(t, 5, collectortest.Options{})
+	f.Stop(3, 4)
+	f.uploadTiles(makeLiveEpoch(1, 0), 0, 16)
+	f.waitForCopies(0, 16, 3)
+	for _, node := range f.Nodes[:3] {
+		node.GetReplica().RequireFreeBytes(1 << 60)
+	}
+	f.Restart(3, 4)
+	f.WaitUntilReady()
+	for index, node := range f.Nodes {
+		collectortest.WaitUntil(t, "only the full disks refuse writes", func() bool {
+			return f.Nodes[0].GetCluster().GetPeer(node.Self().ID).RefusesWrites() == (index < 3)
+		})
+	}
+	requireSuccess(t, f.startDecommission(0))
 }

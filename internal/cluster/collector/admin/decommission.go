@@ -34,13 +34,27 @@ func (s Service) planDecommission(ctx context.Context, state *catalog.State,
 	member := state.Roster.Members[index]
 	command := catalog.Command{Drain: member.ID}
 	remaining := slices.DeleteFunc(state.ListStorageMembers(), isNamed)
-	var refusing []string
+	var failed []string
+	var disks []api.CollectorStatus // of the others that have not failed
+	remainingCount := 0
 	for _, other := range remaining {
-		if s.Cluster.GetPeer(other.ID).RefusesWrites() {
-			refusing = append(refusing, other.Address)
+		peer := s.Cluster.GetPeer(other.ID)
+		if !peer.IsDown() && (!peer.Joined || peer.Status.FreeBytes == 0) { // its first heartbeat may not have arrived
+			if heartbeat, err := s.Cluster.FetchHeartbeat(ctx, other); err == nil {
+				peer.Heartbeat = heartbeat
+			}
 		}
+		switch {
+		case peer.IsDown() || peer.HasDiskError():
+			failed = append(failed, other.Address)
+			continue
+		case peer.RefusesWrites():
+			peer.Status.FreeBytes = 0
+		default:
+			remainingCount++
+		}
+		disks = append(disks, peer.Status)
 	}
-	remainingCount := len(remaining) - len(refusing)
 	switch heartbeat, probeErr := s.Cluster.FetchHeartbeat(ctx, member); {
 	case probeErr != nil && request.Force:
 		command = catalog.Command{Remove: member.ID}
@@ -50,32 +64,35 @@ func (s Service) planDecommission(ctx context.Context, state *catalog.State,
 	case remainingCount < placement.AcknowledgeCount:
 		return nil, member, input.Errorf("only %d running collector with disk space would remain, and an acknowledgement requires %d",
 			remainingCount, placement.AcknowledgeCount)
-	case request.Force || state.IsDraining(member.ID) || len(remaining) < placement.CopyCount:
-	case remainingCount < placement.CopyCount:
-		return nil, member, input.Errorf("the drain cannot make %d copies while %s is down, full or has a disk error; repair or "+
-			"remove that collector first, or give --force to wait for it", placement.CopyCount, strings.Join(refusing, ", "))
+	case request.Force || state.IsDraining(member.ID):
+	case len(disks) < min(len(remaining), placement.CopyCount):
+		return nil, member, input.Errorf("the drain cannot make %d copies while %s is down or has a disk error; repair or "+
+			"remove that collector first, or give --force to wait for it", placement.CopyCount, strings.Join(failed, ", "))
 	default:
-		if storedBytes, capacity := heartbeat.Status.StoredBytes, s.estimateCapacity(remaining, heartbeat.Status.StoredBytes); capacity < storedBytes {
+		if storedBytes, shortfall := heartbeat.Status.StoredBytes, estimateShortfall(disks, heartbeat.Status.StoredBytes); shortfall > 0 {
 			return nil, member, input.Errorf("collector %s stores %d bytes, and the others have space for about %d of them; add a "+
-				"collector first, or give --force to fill their disks", member.Address, storedBytes, capacity)
+				"collector first, or give --force to fill their disks", member.Address, storedBytes, storedBytes-shortfall)
 		}
 	}
 	return &command, member, nil
 }
 
-// estimateCapacity returns how many of the storedBytes of a leaving collector the remaining ones can take. None takes a second
-// copy of a segment.
-func (s Service) estimateCapacity(remaining []api.Member, storedBytes int64) (capacity int64) {
-	var disks []api.CollectorStatus
-	for _, member := range remaining {
-		if peer := s.Cluster.GetPeer(member.ID); !peer.IsDown() && !peer.HasDiskError() {
-			disks = append(disks, peer.Status)
-			storedBytes += peer.Status.StoredBytes
+// estimateShortfall returns how many of the storedBytes of a leaving collector the remaining disks cannot take. None takes a
+// second copy of a segment.
+func estimateShortfall(disks []api.CollectorStatus, storedBytes int64) (shortfall int64) {
+	if len(disks) < placement.CopyCount { // each needs every segment, and may have some already
+		for _, disk := range disks {
+			shortfall = max(shortfall, storedBytes-disk.StoredBytes-disk.FreeBytes)
 		}
+		return shortfall
 	}
-	uniqueBytes := (storedBytes + placement.CopyCount - 1) / placement.CopyCount
+	totalBytes := storedBytes
 	for _, disk := range disks {
-		capacity += min(disk.FreeBytes, max(0, uniqueBytes-disk.StoredBytes))
+		totalBytes += disk.StoredBytes
 	}
-	return capacity
+	uniqueBytes, shortfall := (totalBytes+placement.CopyCount-1)/placement.CopyCount, storedBytes
+	for _, disk := range disks {
+		shortfall -= min(disk.FreeBytes, max(0, uniqueBytes-disk.StoredBytes))
+	}
+	return max(0, shortfall)
 }
