@@ -266,3 +266,26 @@ func configureTwoHolders(index int, config *collector.Config) {
 		config.MaxStoredBytes = 1
 	}
 }
+
+func TestUnsentTimeIsNotFlushedIfOneCollectorHasCopiedTheWatermarks(t *testing.T) {
+	f := startFixture(t, 5, collectortest.Options{})
+	f.waitForUpgrade()
+	f.wipeDisks(4)
+	f.Restart(4)
+	f.WaitUntilReady()
+	for _, node := range f.Nodes {
+		requireSuccess(t, node.SyncCatalog(t.Context()))
+		collectortest.WaitUntil(t, "the watermarks are copied", node.HasCopiedWatermarks)
+	}
+	f.uploadTiles(makeLiveEpoch(1, 0), 0, 4)
+	f.Stop(3, 4)
+	f.Restart(4)
+	f.WaitUntilReady()
+	time.Sleep(replica.ActivityTimeout)
+	for _, index := range []int{0, 4} {
+		window, err := f.Client(index).ReadWindow(t.Context(), "host", makeRange(4, 8))
+		if err != nil || !slices.Equal(window.Missing, []timeline.Missing{makeMissing(4, 8, timeline.NotFlushed)}) {
+			t.Errorf("collector %d: missing %v and error %v, expected not_flushed", index, window.Missing, err)
+		}
+	}
+}

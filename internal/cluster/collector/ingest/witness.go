@@ -115,7 +115,7 @@ func (s *Service) boundPeerWatermarks(key store.EpochKey) int64 {
 			return api.OpenEnd
 		}
 	}
-	return s.copies.ends[key]
+	return max(1, s.copies.ends[key]) // 0 would state no bound
 }
 
 // HasCopiedWatermarks reports whether this collector has the watermarks that a takeover needs of each one that is up.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -28,7 +29,7 @@ type Progress struct {
 	IsRestored bool `json:",omitempty"`
 	// Delivered is the latest api.AgentReport.Delivered that was not empty.
 	Delivered []timeline.Range `json:",omitempty"`
-	// PeerEnd is the result of Replica.BoundPeerWatermarks, if that exceeds End.
+	// PeerEnd is the result of Replica.BoundPeerWatermarks.
 	PeerEnd int64 `json:",omitempty"`
 }
 
@@ -63,7 +64,9 @@ func (p Progress) ListPending(span timeline.Range) []timeline.Range {
 func MergeProgress(merged, others []Progress) {
 	for i, other := range others[:min(len(others), len(merged))] {
 		merged[i].Watermark = merged[i].Merge(other.Watermark)
-		merged[i].PeerEnd = max(merged[i].PeerEnd, other.PeerEnd)
+		if other.PeerEnd != 0 { // each collector's bound holds by itself
+			merged[i].PeerEnd = min(cmp.Or(merged[i].PeerEnd, api.OpenEnd), other.PeerEnd)
+		}
 		merged[i].Delivered = slices.Concat(merged[i].Delivered, other.Delivered)
 		if other.Report != nil && (merged[i].Report == nil || other.ReportAge < merged[i].ReportAge) {
 			merged[i].Report, merged[i].ReportAge, merged[i].IsRestored = other.Report, other.ReportAge, other.IsRestored
@@ -102,9 +105,7 @@ func (r *Replica) GetProgress(ctx context.Context, request ProgressRequest) ([]P
 	for i, key := range request.Epochs {
 		progress[i].Watermark = r.readWatermark(key, request.FenceIndex)
 		progress[i].Delivered = r.reports.getDelivered(key)
-		if end := r.BoundPeerWatermarks(key); end > progress[i].End {
-			progress[i].PeerEnd = end
-		}
+		progress[i].PeerEnd = r.BoundPeerWatermarks(key)
 		if report, found := r.reports.getReport(key); found {
 			progress[i].Report, progress[i].IsRestored = &report.AgentReport, report.isRestored
 			progress[i].ReportAge = max(0, time.Since(report.ReceivedAt))
