@@ -8,7 +8,7 @@
 | 11.2 | The fault checker reports no violation for acknowledged time that no collector serves. | `listCededRanges` does not clip a piece to its segment, excuses a part of a `stored` segment, and lets two `stored` segments excuse each other. | Pieces are clipped, and a `stored` segment cedes nothing. `unavailable` excuses only while a collector is impaired. Each rule has a planted violation. `-race` covers the engine, but for `observe` and most of `query`. | `TestSecondEpochExcusesNoLoss`, `TestPlantedWrongResultsAreViolations` |
 | 11.4 | Testers found bugs with faults and requests that no schedule has. | The schedules lack expiry, the removal of an epoch, a model for later time only, a failed or hung disk, a delayed command, timelines and exports. | Ten more kinds of fault, timelines, bundles, four more rules, and selection by the ground truth. | `TestPromisesHoldUnderPartialFailuresAndDeletions`, `TestDeletionKeepsExactlyWhatItMust`, `TestSchedulesIncludeTheFaultsOfPastBugs` |
 | 11.5 | An answer of `kilnsim bench replay` differed from that of the files, and could not be examined. | The files end 3 s after the iteration, although an answer can depend on the next 40 s. Both answers are kept, but the files and the queries are deleted. | Every complete answer is compared, with files of the whole replay, which stay after a difference. | `TestWholeCapturesSpanTheReplayAndEveryAnswerIsCompared`, `TestComparedCapturesCoverTheLongestActivation`, `TestDifferingAnswerKeepsItsCaptures` |
-| 11.3 | By reading: tests with limits in real time can fail on a busy machine. | They ran beside the processor-bound tests, and one expected a search index within 6 s. | CI runs them apart, and that search is repeated while it is `not_indexed`. No limit changed. | None. |
+| 11.3 | By reading: tests with limits in real time can fail on a busy machine. | They ran beside the processor-bound tests, and one expected a search index within 6 s. | CI runs them apart, and that search is repeated while it is `not_indexed`. That search thus no longer has the limit of 6 s, which no document promises; no other limit changed. | None. |
 | Row 66 | `kilnsim truth` accepted lossy captures, and its truth was wrong. | It numbers the messages of a connection by counting. | A hole in a TCP stream is an input error. | `TestLossyCaptureIsAnInputError` |
 
 **Runs.** In a storm on 8 hosts, 5,497 of 5,497 complete answers equalled those of whole files; 3,439 of the queries were repeats.
@@ -24,3 +24,6 @@ The tests in real time still fail if the machine stalls, and two capture tests s
 
 **Upgrades.** With `--previous`, the new rule for timelines compared model versions before those of the earlier release were translated, and every schedule failed. It also asked the earlier
 release for timelines of components without a tap, which that refuses. Such a run now asks only for captured components.
+
+**Second reader.** An independent tester (a model) accepted the changed rules. It noted that partial answers after a deletion skip the oracle, that the model version of searches and exports is not checked,
+and that an upgrade run asks for no timeline of an uncaptured component.

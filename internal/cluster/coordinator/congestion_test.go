@@ -64,6 +64,9 @@ func TestSustainedOverloadRefusesEarlyAndEnds(t *testing.T) {
 		if refusals := durations[errCongested]; len(refusals) <= len(durations[errQueryTimeout]) || slices.Max(refusals) > time.Second {
 			t.Errorf("%d timeouts and the refusals %v, expected more refusals, all within 1 s", len(durations[errQueryTimeout]), refusals)
 		}
+		if len(durations[nil]) < 5 {
+			t.Errorf("%d answers during the overload, expected at least 5", len(durations[nil]))
+		}
 		if later := runLimitedQueries(t, &limiter, 10, 0, newSharedCore(200*time.Millisecond)); len(later[nil]) != 10 {
 			t.Errorf("durations after the overload: %v, expected 10 answers", later)
 		}

@@ -50,21 +50,21 @@ func TestOverloadRefusesNoQueryAtItsTimeout(t *testing.T) {
 	}
 	readCost.Store(int64(queryCost) / readCount.Load())
 
+	var timeoutCount atomic.Int64
+	var clients sync.WaitGroup
+	for index := range queryCount {
+		clients.Go(func() {
+			answer, err := c.Explain(t.Context(), newJourneyQuery(time.Duration(index+2)*windowInterval, time.Millisecond), "")
+			if err != nil {
+				t.Error(err)
+			} else if answer.Reason == errQueryTimeout.Error() {
+				timeoutCount.Add(1)
+			}
+		})
+		time.Sleep(arrivalInterval)
+	}
+	clients.Wait()
 	testutil.AllowFailure(t, "10.5", func(t testing.TB) {
-		var timeoutCount atomic.Int64
-		var clients sync.WaitGroup
-		for index := range queryCount {
-			clients.Go(func() {
-				answer, err := c.Explain(t.Context(), newJourneyQuery(time.Duration(index+2)*windowInterval, time.Millisecond), "")
-				if err != nil {
-					t.Error(err)
-				} else if answer.Reason == errQueryTimeout.Error() {
-					timeoutCount.Add(1)
-				}
-			})
-			time.Sleep(arrivalInterval)
-		}
-		clients.Wait()
 		if count := timeoutCount.Load(); count > 0 {
 			t.Errorf("%d of %d queries were refused only after %v, expected an answer or an early refusal", count, queryCount, queryTimeout)
 		}
