@@ -49,6 +49,9 @@ func (s Service) AddHold(r *http.Request, hold api.Hold) (created api.CreatedHol
 	}
 	hosts := slices.DeleteFunc(s.Models.ListHosts(state), func(host string) bool { return !hold.IncludesHost(host) })
 	missing := s.Status.ListMissing(r.Context(), state, hosts, span)
+	if len(hold.Hosts) == 0 {
+		missing = s.Status.RemoveRetired(r.Context(), state, missing)
+	}
 	if len(hosts) == 0 { // the cluster knows no host at all
 		missing = []timeline.Missing{{Range: span, Reason: timeline.NotCaptured}}
 	}

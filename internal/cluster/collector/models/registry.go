@@ -139,7 +139,9 @@ func (r *Registry) parseModel(published catalog.Model) (*Loaded, error) {
 
 // ListHosts returns the sorted names of the hosts that have an epoch or are captured in the latest model.
 func (r *Registry) ListHosts(state *catalog.State) []string {
-	names := state.ListHostNames()
+	names := slices.DeleteFunc(state.ListHostNames(), func(name string) bool {
+		return len(state.Hosts[name].Spans) == 0 && len(state.Hosts[name].Expired) == 0
+	})
 	if latest, err := r.LoadModel("", math.MaxInt64); err == nil {
 		for _, host := range latest.Deployment.Hosts {
 			if host.IsCaptured() {

@@ -42,8 +42,7 @@ func (r *Reporter) Collect(output chan<- prometheus.Metric) {
 		prometheus.CounterValue, float64(r.cluster.CountSuspicions()))
 	ownedCount, modelHosts := 0, r.models.ListHosts(&catalog.State{})
 	for _, name := range r.models.ListHosts(state) {
-		r.collectHost(seriesWriter{output, prometheus.Labels{"host": escapeLabel(name)}}, name, state.Hosts[name],
-			slices.Contains(modelHosts, name))
+		r.collectHost(seriesWriter{output, prometheus.Labels{"host": escapeLabel(name)}}, state, name, modelHosts)
 		if len(state.Hosts[name].Spans) > 0 && r.cluster.IsSelf(r.cluster.GetOwner(name)) {
 			ownedCount++
 		}
@@ -51,16 +50,18 @@ func (r *Reporter) Collect(output chan<- prometheus.Metric) {
 	series.addGauge("owned_hosts", "Hosts whose segments this collector processes as they arrive.", float64(ownedCount))
 }
 
-func (r *Reporter) collectHost(series seriesWriter, name string, host catalog.Host, isInModel bool) {
+func (r *Reporter) collectHost(series seriesWriter, state *catalog.State, name string, modelHosts []string) {
+	host, isInModel := state.Hosts[name], slices.Contains(modelHosts, name)
 	spans := host.Spans
 	series.addFlag("agent_registered", "0 if the latest model lists the host and it has no unexpired epoch; otherwise 1.",
 		!isInModel || len(host.ListReadable(timeline.Range{End: api.OpenEnd})) > 0)
-	series.addFlag("agent_expected", "1 if the host's last epoch is a live capture.", len(spans) > 0 &&
-		spans[len(spans)-1].End == api.OpenEnd)
 	// Cannot fail without a fence.
 	progress, _ := r.replica.GetProgress(context.Background(),
 		replica.ProgressRequest{Epochs: replica.ListEpochKeys(name, spans)})
-	status := hostProgress{name, spans, progress}.summarizeHost(time.Now())
+	local := hostProgress{name, spans, progress}
+	series.addFlag("agent_expected", "1 if the host's last epoch is a live capture, unless the latest model lacks the host and its packets here have expired.",
+		len(spans) > 0 && spans[len(spans)-1].End == api.OpenEnd && !local.isRetired(state, modelHosts))
+	status := local.summarizeHost(time.Now())
 	if status.LastUpload.IsZero() {
 		return
 	}
