@@ -15,5 +15,4 @@
 | `clients-close-within-binary-call` | See [the cut call](bug-caller-closes-or-reconnects.md). | | | |
 | `clients-lower-case-method-vanishes` | A request with the method `patch` and its 501 were absent. | Only upper case was a method. | Lower case is too. | A case of `TestHTTPFramingOfOrdinaryVariants` |
 
-**Cost.** A watch of type `application/json` that its caller ends within `--max-activation`, after 100 ms of silence, is `unanswered`: it gives the same packets as that timeout.
-An abort that only the callee's tap holds is final 4 s after the caller's last retransmission.
+**Cost.** For watches, see [the later report](bug-paused-responses.md). An abort that only the callee's tap holds is final 4 s after the caller's last retransmission.

@@ -117,8 +117,11 @@ func (c *connectionDecoder) isCut(direction Direction, s *stream, message extent
 		return Subtract(closing.GetEnd(), s.base) < message.end
 	}
 	_, isClosed := c.findClose(direction.Reverse(), 0, len(c.later))
-	limit := timeline.CountTiles(c.getMaxMessageDuration())
-	return (isClosed || len(c.later) >= limit) && c.staysAt(direction, s.getSequence(s.pieces[len(s.pieces)-1].end), len(c.later))
+	end := s.getSequence(s.pieces[len(s.pieces)-1].end)
+	if isClosed {
+		return c.staysAt(direction, end, len(c.later))
+	}
+	return len(c.later) >= timeline.CountTiles(c.getMaxMessageDuration()) && c.hangsAt(direction, end, len(c.later))
 }
 
 // needsLaterTile reports whether the stream, which reaches to the tile at offset last, lacks bytes that a
@@ -222,4 +225,13 @@ func (h *history) staysAt(direction Direction, end uint32, last int) bool {
 		}
 	}
 	return true
+}
+
+// hangsAt is staysAt for an open connection. The bytes before end must be acknowledged or retransmitted. Otherwise the tap has
+// missed their acknowledgement, and so perhaps the bytes after them.
+func (h *history) hangsAt(direction Direction, end uint32, last int) bool {
+	_, isAcknowledged := h.findSegment(direction.Reverse(), 0, last, func(s *Segment) bool { return s.Acknowledges(end) })
+	final, hasFinal := h.findSegment(direction, 0, last, func(s *Segment) bool { return s.GetEnd() == end })
+	_, isRetransmitted := h.findSegment(direction, final.offset+1, last, func(s *Segment) bool { return hasFinal && s.Length > 0 })
+	return (isAcknowledged || isRetransmitted) && h.staysAt(direction, end, last)
 }

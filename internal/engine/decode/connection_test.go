@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
@@ -442,6 +443,22 @@ func TestHTTPFramingOfOrdinaryVariants(t *testing.T) {
 			newSlowResponse(time.Second, func(s *session) { s.sendSegment(toServer, packet.RST|packet.ACK, "") }, sized)},
 		{"callee hangs within a body", "call", newSlowResponse(time.Second, func(*session) {}, sized, "b")},
 		{"callee hangs within a header", "call", newSlowResponse(time.Second, func(*session) {}, sized[:20])},
+		{"callee hangs within a chunk", "call", newSlowResponse(0, func(*session) {}, chunked, "40\r\na\n")},
+		{"callee hangs after a chunk", "call", newSlowResponse(0, func(*session) {}, chunked, "1\r\na\r\n")},
+		{"callee hangs after slow chunks", "call", newSlowResponse(3*time.Second, func(*session) {}, chunked, "2\r\na\n\r\n", "1\r\nb\r\n")},
+		{"callee hangs within indented JSON", "call", newSlowResponse(0, func(*session) {}, chunked, "6\r\n[\n 1,\n\r\n")},
+		{"callee hangs before the chunks of a page", "call", newSlowResponse(0, func(*session) {},
+			strings.Replace(chunked, "OK", "OK\r\nContent-Type: text/html", 1))},
+		{"feed is idle after a line", one, newSlowResponse(time.Second, func(*session) {}, chunked, "1\r\n{\r\n", "2\r\n}\n\r\n")},
+		{"compressed feed is idle", one, newSlowResponse(0, func(*session) {}, chunked, "5\r\na\x00\x00\xff\xff\r\n")},
+		{"binary feed is idle", one, newSlowResponse(0, func(*session) {},
+			strings.Replace(chunked, "OK", "OK\r\nContent-Type: application/grpc-web", 1), "1\r\na\r\n")},
+		{"chunks completed after 60 s", one, newSlowResponse(30*time.Second, func(*session) {}, chunked, "1\r\na\r\n", "0\r\n\r\n")},
+		{"late trailer on an open connection", one, newSlowResponse(time.Second, func(*session) {}, chunked+"1\r\na\r\n", "0\r\nSum: a\r\n\r\n")},
+		{"tap misses the last chunk", one + " hole", newSlowResponse(0, func(s *session) {
+			s.next[toClient] += uint32(len("0\r\n\r\n"))
+			s.sendSegment(toServer, packet.ACK, "")
+		}, chunked, "1\r\na\r\n")},
 		{"caller blocks a large body for good", one, newSlowResponse(300*millisecond, func(s *session) {
 			s.next[toClient]--
 			s.sendAgain(toClient, packet.ACK, "")
@@ -451,6 +468,13 @@ func TestHTTPFramingOfOrdinaryVariants(t *testing.T) {
 		{"caller ends a feed after a chunk", one, newSlowResponse(0, closeClient, chunked, "1\r\na\r\n")},
 		{"caller ends an idle feed", one, newSlowResponse(time.Second, closeClient,
 			strings.Replace(chunked, "OK", "OK\r\nContent-Type: application/x-ndjson", 1), "1\r\na\r\n")},
+		{"caller ends a watch", one, newSlowResponse(time.Second, closeClient,
+			strings.Replace(chunked, "OK", "OK\r\nContent-Type: application/json", 1)+"3\r\n{}\n\r\n")},
+		{"caller ends a log within a usual pause", one, newSlowResponse(300*millisecond, closeClient, chunked, "2\r\na\n\r\n", "2\r\nb\n\r\n")},
+		{"caller gives up after a line of text", "call", newSlowResponse(time.Second, closeClient, chunked+"2\r\na\n\r\n")},
+		{"tap misses the end of a body and its acknowledgement", one, newSlowResponse(0, func(s *session) {
+			s.sendSegment(toClient, packet.ACK, sized)
+		})},
 		{"caller leaves a large body unread", one,
 			newSlowResponse(300*millisecond, func(s *session) { s.sendSegment(toServer, packet.RST|packet.ACK, "") }, large)},
 		{"caller resets a stalled body of 20 kB", "call",
@@ -506,6 +530,21 @@ func TestHTTPFramingOfOrdinaryVariants(t *testing.T) {
 			s.closeConnection(toClient)
 		}},
 		{"close on accept", "attempt:aborted", newDialogue()},
+	})
+}
+
+// The packets equal those of a healthy watch that has one event.
+func TestHangAfterAWholeLineOfJSONIsNoSuccess(t *testing.T) {
+	tap := newServerTap(t, httpPort)
+	s := tap.newSession(0, 1, 2)
+	s.openConnection()
+	s.sendCall(1)
+	s.sendPayload(toClient, "HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nTransfer-Encoding: chunked\r\n\r\n3\r\n{}\n\r\n")
+	actual := describeExchanges(tap.decodeAll())
+	testutil.ExpectFailure(t, "6.4", func(t testing.TB) {
+		if actual != "call" {
+			t.Errorf("result is %q, expected a call without a reply", actual)
+		}
 	})
 }
 

@@ -90,7 +90,7 @@ func (c *httpConnection) findCallerEnd(response *httpMessage, last int) (end loc
 
 // findBodyEnd returns the offset of the first tile after last that can show whether an incomplete response of the
 // current tile is completed or cut. It searches up to Decoder.MaxReplyDelay; if the response states its length, from its
-// latest bytes.
+// latest bytes. Chunks that do not end by then give their last tile, which shows whether the server may have hung.
 func (c *httpConnection) findBodyEnd(last int) (offset int, found bool) {
 	toClient := c.toServer.Reverse()
 	_, response := c.findSuccessfulExchange()
@@ -112,14 +112,14 @@ func (c *httpConnection) findBodyEnd(last int) (offset int, found bool) {
 	isPastLimit := func(segment Segment) bool {
 		return Subtract(segment.GetEnd(), s.base)-response.start > maxAwaitedBodySize
 	}
-	progressOffset := 0
+	progressOffset, chunkOffset := 0, 0
 	if hasLength {
 		progressOffset = int(timeline.TileAt(s.pieces[len(s.pieces)-1].segment.Time) - c.tile)
 	}
 	for offset = last + 1; offset <= min(progressOffset+limit, timeline.CountTiles(maxOutage)) && !c.lacksWholeTile(offset); offset++ {
 		connection := c.getConnection(offset)
 		if slices.ContainsFunc(connection.Segments[toClient], isPastLimit) {
-			break
+			return 0, false
 		}
 		for direction, segment := range connection.iterateSegments() {
 			if segment.isClosing() || direction == toClient && response.mayEndWith(connection, segment, s.base) ||
@@ -128,25 +128,12 @@ func (c *httpConnection) findBodyEnd(last int) (offset int, found bool) {
 			}
 			if hasLength && segment.Length > 0 {
 				progressOffset = offset
+			} else if segment.Length > 0 {
+				chunkOffset = offset
 			}
 		}
 	}
-	return 0, false
-}
-
-// isEventStream reports whether m starts server-sent events. Its body has no end that would be a success.
-func (m *httpMessage) isEventStream() bool {
-	mediaType, _ := m.findHeader("Content-Type")
-	mediaType, _, _ = bytes.Cut(mediaType, []byte(";"))
-	return bytes.EqualFold(bytes.TrimSpace(mediaType), []byte("text/event-stream"))
-}
-
-// isEndless reports whether the media type of m is that of a feed, which its caller ends when it needs no more of it.
-func (m *httpMessage) isEndless() bool {
-	mediaType, _ := m.findHeader("Content-Type")
-	return slices.ContainsFunc([]string{"event-stream", "ndjson", "json-seq", "stream=watch", "x-mixed-replace"}, func(word string) bool {
-		return bytes.Contains(bytes.ToLower(mediaType), []byte(word))
-	})
+	return chunkOffset, chunkOffset > 0 && response.isChunked && !response.isEndless()
 }
 
 // mayEndWith reports whether segment, of connection, can hold the last byte of m, whose stream starts at base.
@@ -261,14 +248,15 @@ func (c *httpConnection) isAbandoned(response *httpMessage, last int) bool {
 		isBlocked = receivedSize >= minReceiveBufferSize && !c.hasNothingToSend(s.pieces[index].segment, callerEnd)
 	}
 	isBlockedByCaller := callerEnd.Flags&packet.RST != 0 && isBlocked
-	return receivedSize > 0 && !isBlockedByCaller && callerEnd.Time-s.pieces[index].segment.Time >= minStallDuration
+	silence := callerEnd.Time - s.pieces[index].segment.Time
+	return receivedSize > 0 && !isBlockedByCaller && silence >= minStallDuration && !response.isEndedFeed(s, silence)
 }
 
-// hasServerHung reports whether the server sends no byte of response, which states its length or lacks the end of its header,
+// hasServerHung reports whether the server sends no byte of response, which is incomplete and no idle feed,
 // for Decoder.MaxReplyDelay, although the connection stays open and the caller's window does not block it.
 func (c *httpConnection) hasServerHung(response *httpMessage) bool {
 	s, toClient := c.responseStream, c.toServer.Reverse()
-	if !response.exceedsStream(s) || response.isChunked || response.isEndless() {
+	if !response.exceedsStream(s) || response.mayBeIdleFeed(s) {
 		return false
 	}
 	final, hasProbed := s.pieces[len(s.pieces)-1].segment, false
@@ -300,7 +288,7 @@ func (c *httpConnection) hasServerHung(response *httpMessage) bool {
 	if !isKnown {
 		isBlocked = hasProbed && Subtract(final.GetEnd(), s.base)-response.start >= minReceiveBufferSize
 	}
-	return !isBlocked && c.staysAt(toClient, final.GetEnd(), last-1)
+	return !isBlocked && c.hangsAt(toClient, final.GetEnd(), last-1)
 }
 
 // hasNothingToSend reports whether the server's send buffer was empty from its segment final until callerEnd. A sender that a
