@@ -12,4 +12,3 @@
 **Cost.** Each outgoing connection tests the port filters of 4 s before it. A tile that ends with unacknowledged payload searches the latest segment of the receiver.
 
 **Left.** A caller that closes after the reply has reached its kernel has acknowledged it, which gives the packets of a caller that has read it.
-A handshake of over 4 s is a `connection_timeout`, and the call after it is a separate step.

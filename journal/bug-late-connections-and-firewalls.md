@@ -11,12 +11,10 @@
 
 A tester (a model) of the fixes then found `review2-pooled-call-moved-before-its-cause`: a pool gave a slowly opened connection to a later request, whose call was dated at the first SYN.
 If the caller has meanwhile written to that server on other connections, a write now counts as having waited only within 5 ms, and if the host received no payload after the handshake
-(`isPooledWrite`; `TestCallOnAConnectionThatAnotherRequestOpenedKeepsItsTime` failed before). The packets do not always decide: a request that arrives just before the handshake ends is still
-moved, and on a very busy host a call that did wait may keep its late time.
+(`isPooledWrite`; `TestCallOnAConnectionThatAnotherRequestOpenedKeepsItsTime` failed before). On a very busy host a call that did wait may keep its late time.
 
 **Tests.** `TestConnectionThatSucceedsAfterErrorsIsNoFailure` and `TestResetOfAFirewallEndsTheCallAndBlamesNoTap` failed before. `TestLateConnectionWithoutAWriteIsATimeout` is a control. Both scripts and their controls hold.
 
-**Cost.** `host_unreachable` is final 4 s after the SYN instead of at once. A timeout whose caller repeats its SYN at 3 s is final after 7.7 s instead of 4 s, and after 11.7 s with the linear timeouts of Linux 6.5.
+**Cost.** `host_unreachable` is final 4 s after the SYN instead of at once.
 
-**Left.** A connection that succeeds at a SYN more than 4.6 s after the one before it (at 15 s or later) is still a `connection_timeout`, as documented, and its call is a trace of its own.
-The tile of the call would have to search that far back for every new connection. This was not attempted (`TestConnectionThatSucceedsAfter15SecondsIsNoFailure`).
+Handshakes of 15 s or more, and further kinds of pools, are in [the later report](bug-slow-handshakes.md).

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/model"
 	"kilntrace/internal/packets/packet"
 	"kilntrace/internal/search/index"
 	"kilntrace/internal/sim/journeytest"
@@ -29,5 +30,31 @@ func TestCallWhoseReplyTheClosedCallerResetsIsATimeoutFinding(t *testing.T) {
 		if len(timeouts) != 1 || timeouts[0].Type != "GetTrain" {
 			t.Errorf("reply at %s: the findings are %+v, expected one timeout of GetTrain", replyTime, findings)
 		}
+	}
+}
+
+func TestHandshakeThatOutlastsTheReplyTimeoutIsNoFinding(t *testing.T) {
+	t.Parallel()
+	site := journeytest.NewSite(t, journeytest.HTTP, 2*time.Millisecond, time.Minute)
+	for ruleIndex := range site.Model.Rules {
+		for step := range model.WalkSteps(site.Model.Rules[ruleIndex].Steps) {
+			if step.Message == "GetTrain" {
+				step.Timeout = int64(500 * time.Millisecond)
+				step.Outcomes = append(step.Outcomes, model.Outcome{Reply: model.TimeoutOutcome, Count: 10})
+			}
+		}
+	}
+	outer, at := site.Connect(time.Second, journeytest.Gateway), 6*time.Second+6*journeytest.Transit
+	outer.Send(5*time.Second, journeytest.Client, journeytest.Message{Type: "PlanJourney", Train: 1}, journeytest.BothTaps)
+	inner := site.ConnectLate(journeytest.Timetable, journeytest.SenderTap, 5*time.Second+journeytest.GatewayDelay, 6*time.Second)
+	inner.Send(at, journeytest.Client, journeytest.Message{Type: "GetTrain", Train: 1}, journeytest.BothTaps)
+	inner.Send(at+2*time.Millisecond, journeytest.Server, journeytest.Message{Type: "Ok"}, journeytest.BothTaps)
+	outer.Send(at+2*time.Millisecond+journeytest.GatewayDelay, journeytest.Server, journeytest.Message{Type: "Ok"}, journeytest.BothTaps)
+	extent := journeytest.NewRange(0, time.Minute)
+	node := &FileNode{site, site.NewEngine(), map[string]timeline.Range{"app-1": extent, "app-2": extent}}
+	service := NewService(t.Context(), node, Options{Directory: t.TempDir()})
+	t.Cleanup(service.Close)
+	if findings := searchAllPages(t, service, Request{Limit: MaxLimit}).Findings; len(findings) > 0 {
+		t.Errorf("the findings are %+v, expected none", findings)
 	}
 }

@@ -15,9 +15,6 @@ import (
 const (
 	// connectTimeout is how long after its first SYN a connection may be established without being a failure.
 	connectTimeout = int64(4 * time.Second)
-	// MaxSYNInterval is the longest time between two SYNs of a connection that is established later than connectTimeout. It
-	// admits a retransmission timeout of 4 s, which coarse timers extend by an eighth.
-	MaxSYNInterval = int64(4600 * time.Millisecond)
 	// maxRefusalInterval is how soon a caller repeats a SYN that was refused, as Windows does after 500 ms.
 	maxRefusalInterval = int64(600 * time.Millisecond)
 	// maxRejectionDelay is how soon after accepting a connection a server must close it to reject it. A later
@@ -26,6 +23,12 @@ const (
 	// attemptCallID is a flag that separates the call ids of attempts from those of messages.
 	attemptCallID = 1 << 62
 )
+
+// GetMaxSYNInterval returns the longest time between two SYNs of a connection that is established later than connectTimeout.
+// The intervals double, so the last is about half of the longest handshake.
+func (d *Decoder) GetMaxSYNInterval() int64 {
+	return min(d.getMaxMessageDuration()/2+int64(time.Second), maxBackoff)
+}
 
 // attempt is the outcome of a SYN.
 type attempt struct {
@@ -148,6 +151,7 @@ func (c *connectionDecoder) findOutcome(a *attempt) {
 // caller wrote at once. A caller that has given up may complete the handshake for its pool; see isPooledWrite.
 func (c *connectionDecoder) findLateWrite(a *attempt) (writeTime int64, found bool) {
 	latestSYN, deadline := a.syn.Time, a.syn.Time+connectTimeout
+	limit := a.syn.Time + c.getMaxMessageDuration()
 	var establishTime int64
 	for offset := a.syn.offset; c.getSpan(offset).Start <= deadline; offset++ {
 		for _, segment := range c.getSegments(offset, a.direction) {
@@ -156,13 +160,13 @@ func (c *connectionDecoder) findLateWrite(a *attempt) (writeTime int64, found bo
 			case segment.isClosing():
 				return 0, false
 			case segment.isOpening():
-				if interval < maxSYNCopyDelay || segment.Time > a.syn.Time+maxLookback {
+				if interval < maxSYNCopyDelay || segment.Time > limit {
 					continue
 				}
 				// The next interval is at most twice as long.
 				latestSYN, deadline = segment.Time, max(deadline, segment.Time+maxRejectionDelay)
-				if 2*interval <= MaxSYNInterval {
-					deadline = max(deadline, segment.Time+min(2*interval+interval/3, MaxSYNInterval))
+				if 2*interval <= min(c.GetMaxSYNInterval(), limit-segment.Time) {
+					deadline = max(deadline, segment.Time+min(2*interval+interval/3, c.GetMaxSYNInterval()))
 				}
 			case segment.Length > 0:
 				return segment.Time, a.direction == Inbound || !c.isPooledWrite(a.syn.Time, cmp.Or(establishTime, segment.Time), segment.Time)

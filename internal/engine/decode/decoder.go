@@ -129,7 +129,8 @@ type connectionDecoder struct {
 	isSelfContained     bool
 	attemptedPortCounts map[scanKey]int
 	discardedRanges     []discardedRange
-	movedIDs            []wire.ID // of the messages that belong to the earlier tile of their SYN
+	movedIDs            []wire.ID                      // of the messages that belong to the earlier tile of their SYN
+	capturedEvents      map[timeline.Tile][]wire.Event // see decodeCapturedTile
 }
 
 // The Arena of a Tap has references for the replies whose calls lie in other tiles, unless those are unusually many.
@@ -221,7 +222,7 @@ func (d *Decoder) newConnectionDecoder(host deployment.HostIndex, tile timeline.
 func (c *connectionDecoder) returnToPool() {
 	c.eventList.reset()
 	c.resetHistory(0, nil)
-	c.tap, c.attemptedPortCounts, c.discardedRanges, c.movedIDs = Tap{}, nil, nil, nil
+	c.tap, c.attemptedPortCounts, c.discardedRanges, c.movedIDs, c.capturedEvents = Tap{}, nil, nil, nil, nil
 	c.connectionDecoders.Put(c)
 }
 

@@ -16,9 +16,6 @@ import (
 // maxFirstWriteDelay is how soon after the handshake a caller writes a message that has waited for it.
 const maxFirstWriteDelay = int64(50 * time.Millisecond)
 
-// maxPooledWriteDelay replaces maxFirstWriteDelay while the caller uses other connections to the same server.
-const maxPooledWriteDelay = int64(5 * time.Millisecond)
-
 func isCapturedSYN(s *Segment) bool { return s.isOpening() && !s.Recovered && s.Length == 0 }
 
 func isCapturedSYNACK(s *Segment) bool {
@@ -44,6 +41,9 @@ func (c *connectionDecoder) moveDelayedMessage() {
 	}
 	for _, event := range c.decodeLaterTile(payload.offset) {
 		if isMoved(&event, id) {
+			if event.Origin == wire.Captured {
+				event.PeerTime = event.Time
+			}
 			event.Time, event.EffectiveTime = syn.Time, syn.Time
 			*c.addEvent(Outbound, id.Sequence, int(event.Size), syn.getArrival()) = event
 		}
@@ -77,7 +77,7 @@ func (c *connectionDecoder) findFirstSYN() (syn locatedSegment, found bool) {
 	}
 	c.isSearching = true
 	defer func() { c.isSearching = false }()
-	interval := timeline.CountTiles(MaxSYNInterval)
+	interval := timeline.CountTiles(c.GetMaxSYNInterval())
 	for offset, limit := 0, -interval; offset >= limit && !c.lacksWholeTile(offset); offset-- {
 		if earlier, hasSYN := c.findSegment(Outbound, offset, offset, isCapturedSYN); hasSYN {
 			syn, found, limit = earlier, true, offset-interval
@@ -113,25 +113,4 @@ func (c *connectionDecoder) findWaitingPayload(syn locatedSegment) (payload loca
 	}
 	return payload, found && payload.Time >= answer.Time && payload.Sequence == syn.Sequence &&
 		len(payload.connection.GetPayload(payload.Segment)) >= c.getProtocol().HeaderSize && !c.isPooledWrite(syn.Time, answer.Time, payload.Time)
-}
-
-// isPooledWrite reports whether the host's first write on the current connection, at writeTime, is not the one that has waited
-// since synTime. A pool gives that one any connection that becomes idle, and the new one to a later call. The host has then
-// written to the server meanwhile, and after establishTime it pauses, or receives what can cause a call.
-func (c *connectionDecoder) isPooledWrite(synTime, establishTime, writeTime int64) bool {
-	hasPayloadSince := func(start int64, direction Direction, isSelected func(other wire.Flow) bool) bool {
-		span := timeline.Range{Start: start, End: writeTime}
-		for tile := timeline.TileAt(start); tile <= timeline.TileAt(writeTime); tile++ {
-			connections := c.readTile(int(tile - c.tile)).Connections
-			for i := range connections {
-				if other := &connections[i]; other.Flow != c.current.Flow && isSelected(other.Flow) &&
-					slices.ContainsFunc(SelectSegments(other.Segments[direction], span), func(s Segment) bool { return s.Length > 0 && !s.Recovered }) {
-					return true
-				}
-			}
-		}
-		return false
-	}
-	return (writeTime-establishTime > maxPooledWriteDelay || hasPayloadSince(establishTime, Inbound, func(wire.Flow) bool { return true })) &&
-		hasPayloadSince(synTime, Outbound, func(other wire.Flow) bool { return other.Destination == c.current.Flow.Destination })
 }

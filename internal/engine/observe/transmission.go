@@ -128,7 +128,7 @@ func (r *reader) visitEarlierTransmissions(id wire.ID, instant int64, visit func
 		if index := slices.IndexFunc(sent, isOpening); index >= 0 && !opensFor(sent[index], id) {
 			return
 		} else if index >= 0 {
-			first = timeline.TileAt(sent[index].Time - decode.MaxSYNInterval)
+			first = timeline.TileAt(sent[index].Time - r.decoder.GetMaxSYNInterval())
 		} else if hasPayload(sent) { // while the message is outstanding, the sender may repeat only earlier bytes
 			first = tile - maxBackoffTiles
 		}

@@ -23,6 +23,10 @@ func TestConnectionThatSucceedsAfterErrorsIsNoFailure(t *testing.T) {
 			{[]time.Duration{0, 1030, 3050, 7300}, SenderTap, 0},
 			{[]time.Duration{0, 1030, 3050, 7300}, BothTaps, 0},
 			{[]time.Duration{0, 1020, 2040, 3060, 4080, 5100, 7120, 11400}, SenderTap, 0},
+			{[]time.Duration{0, 3000, 9000}, SenderTap, 0},
+			{[]time.Duration{0, 1030, 3050, 7300, 15500}, BothTaps, 0},
+			{[]time.Duration{0, 1030, 3050, 7300, 15500, 31900}, SenderTap, 0},
+			{[]time.Duration{0, 1020, 2040, 3060, 4080, 5100, 7120, 11400, 19600, 35800}, SenderTap, 0},
 		} {
 			t.Run(fmt.Sprint(test), func(t *testing.T) {
 				site, outer, _ := newJourneySite(t, codec, 2*millisecond)
@@ -92,7 +96,7 @@ func TestCallOnAConnectionThatAnotherRequestOpenedKeepsItsTime(t *testing.T) {
 	runWithCodecs(t, streamCodecs, func(t *testing.T, codec Codec) {
 		const start = 52050 * millisecond
 		for _, times := range [][]time.Duration{{start, start + second}, {start, start + second, start + 3*second, start + 7*second}} {
-			for _, idleTime := range []time.Duration{millisecond, 20 * millisecond} {
+			for _, idleTime := range []time.Duration{-2 * Transit, millisecond, 20 * millisecond} {
 				site, outer, _ := newJourneySite(t, codec, 2*millisecond)
 				AddJourneys(site.Connect(45*second, Gateway), site.Connect(45*second, Timetable), listJourneys(150, 100*millisecond, 2*millisecond)...)
 				pooled := site.ConnectLate(Timetable, SenderTap, times...)
@@ -103,7 +107,6 @@ func TestCallOnAConnectionThatAnotherRequestOpenedKeepsItsTime(t *testing.T) {
 	})
 }
 
-// The SYN at 15 s is further from the one before it than decode.MaxSYNInterval.
 func TestConnectionThatSucceedsAfter15SecondsIsNoFailure(t *testing.T) {
 	site, outer, _ := newJourneySite(t, HTTP, 2*millisecond)
 	outer.Send(50*second, Client, Message{Type: "PlanJourney", CallID: 1, Train: 1}, BothTaps)
@@ -113,10 +116,61 @@ func TestConnectionThatSucceedsAfter15SecondsIsNoFailure(t *testing.T) {
 	inner.Send(at, Client, Message{Type: "GetTrain", CallID: 1, Train: 1}, BothTaps)
 	inner.Send(at+2*millisecond, Server, Message{Type: "Ok", CallID: 1}, BothTaps)
 	outer.Send(at+2*millisecond+GatewayDelay, Server, Message{Type: "Ok", CallID: 1}, BothTaps)
-	actual := DescribeAnswer(site.Explain(50*second, 51*second, failures))
-	testutil.ExpectFailure(t, "6.5", func(t testing.TB) {
-		if actual != "complete" {
-			t.Errorf("the failures are %q, expected none", actual)
+	checkAnswer(t, site.Explain(50*second, 51*second, failures), "complete")
+}
+
+// explainAbandonedConnect returns the outcome of the call of a request for train 1, which times out after timeout while its
+// pool goes on connecting, with a SYN after each of delays. A later request, for laterTrain, gets that connection.
+func explainAbandonedConnect(t *testing.T, codec Codec, laterTrain int, timeout time.Duration, delays ...time.Duration) string {
+	site, outer, _ := newJourneySite(t, codec, 2*millisecond)
+	outer.Send(50*second, Client, Message{Type: "PlanJourney", CallID: 1, Train: 1}, BothTaps)
+	outer.Send(50*second+timeout, Server, Message{Type: "ServerError", CallID: 1}, BothTaps)
+	var times []time.Duration
+	for _, delay := range delays {
+		times = append(times, 50*second+GatewayDelay+delay)
+	}
+	inner, at := site.ConnectLate(Timetable, SenderTap, times...), times[len(times)-1]+6*Transit
+	outer.Send(at-600*millisecond, Client, Message{Type: "PlanJourney", CallID: 2, Train: laterTrain}, BothTaps)
+	site.ConnectLate(Timetable, SenderTap, at-600*millisecond+GatewayDelay, at+400*millisecond)
+	inner.Send(at, Client, Message{Type: "GetTrain", CallID: 2, Train: laterTrain}, BothTaps)
+	inner.Send(at+2*millisecond, Server, Message{Type: "Ok", CallID: 2}, BothTaps)
+	outer.Send(at+2*millisecond+GatewayDelay, Server, Message{Type: "Ok", CallID: 2}, BothTaps)
+	return findStep(site.Explain(50*second, 51*second, selectTrain(1)), "GetTrain").Outcome
+}
+
+func TestConnectionThatALaterRequestGetsRemainsATimeout(t *testing.T) {
+	runWithCodecs(t, streamCodecs, func(t *testing.T, codec Codec) {
+		delays := []time.Duration{0, second, 3 * second, 7 * second, 15 * second}
+		for _, count := range []int{4, 5} {
+			if outcome := explainAbandonedConnect(t, codec, 2, 5*second, delays[:count]...); outcome != trace.ConnectionTimeout {
+				t.Errorf("%d SYNs: the outcome is %q, expected %s", count, outcome, trace.ConnectionTimeout)
+			}
+		}
+	})
+}
+
+func TestCallAfterABackgroundConnectKeepsItsTime(t *testing.T) {
+	runWithCodecs(t, streamCodecs, func(t *testing.T, codec Codec) {
+		for _, times := range [][]time.Duration{{50 * second, 51 * second}, {50 * second, 51 * second, 53 * second, 57 * second}} {
+			site, outer, _ := newJourneySite(t, codec, 2*millisecond)
+			inner := site.ConnectLate(Timetable, SenderTap, times...)
+			AddJourneys(outer, inner, Journey{Time: times[len(times)-1] + 20*millisecond, ServiceTime: 2 * millisecond, Train: 1})
+			checkAnswer(t, explainWithDeltas(t, site, 50*second, 58*second, selectTrain(1)), "complete; PlanJourney 1 (GetTrain 1 (Ok), Ok)")
+		}
+	})
+}
+
+// The calls of the two requests are equal, so the second may as well be that of the first request.
+func TestEqualCallJustBeforeAPooledHandshakeEndsKeepsItsTime(t *testing.T) {
+	site, outer, inner := newJourneySite(t, HTTP, 2*millisecond)
+	const start, end = 50 * second, 51 * second
+	pooled := site.ConnectLate(Timetable, SenderTap, start+GatewayDelay/2, end)
+	AddJourneys(outer, inner, Journey{Time: start, ServiceTime: 2 * millisecond, Train: 1})
+	AddJourneys(outer, pooled, Journey{Time: end - 2*Transit, ServiceTime: 2 * millisecond, Train: 1})
+	actual := DescribeAnswer(site.Explain(end-millisecond, end+second, selectTrain(1)))
+	testutil.ExpectFailure(t, "pooled-handshake", func(t testing.TB) {
+		if expected := "complete; PlanJourney 1 (GetTrain 1 (Ok), Ok)"; actual != expected {
+			t.Errorf("the answer is %q, expected %q", actual, expected)
 		}
 	})
 }

@@ -45,7 +45,7 @@ type Event struct {
 	EffectiveTime int64
 	Uncertainty   int64 // half-width of the range around EffectiveTime; 0 for Captured
 	// PeerTime is, for Recovered, the raw capture time at the peer's tap. For Captured it is 0, or the capture time of a reply
-	// that preceded its call, and whose Time follows that call.
+	// that preceded its call, and whose Time follows that call, or that of a message whose Time is that of its SYN.
 	PeerTime int64
 	Call     *Ref // for a reply, its call (which may be Lost); nil if the call was not found
 	Origin   Origin
@@ -59,7 +59,15 @@ type Event struct {
 }
 
 // GetCaptureTime returns when the host's tap captured the first packet of e, whose Origin is Captured.
-func (e *Event) GetCaptureTime() int64 { return cmp.Or(e.PeerTime, e.Time) }
+func (e *Event) GetCaptureTime() int64 { return min(cmp.Or(e.PeerTime, e.Time), e.Time) }
+
+// GetConnectDuration returns how long after its Time e was written, because it waited for the handshake of its connection.
+func (e *Event) GetConnectDuration() int64 {
+	if e.Origin != Captured || e.PeerTime == 0 {
+		return 0
+	}
+	return max(e.PeerTime-e.Time, 0)
+}
 
 // EndsCallInFailure reports whether e is a reply that shows that the caller got none.
 func (e *Event) EndsCallInFailure() bool { return e.IsConnectionFailure() || e.IsDiscarded }

@@ -337,7 +337,7 @@ func (b *entryBuilder) classifyCall(finding *Finding, call, reply *wire.Event, m
 	if finding.Kind != Timeout || err != nil || reply.IsDiscarded {
 		return true, err
 	}
-	isLate := reply.Origin != wire.Lost && expected.timeout > 0 && finding.Duration > expected.timeout
+	isLate := reply.Origin != wire.Lost && expected.timeout > 0 && finding.Duration-call.GetConnectDuration() > expected.timeout
 	if !call.Outbound {
 		return isLate, nil
 	}

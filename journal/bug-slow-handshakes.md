@@ -1,0 +1,18 @@
+# Slow handshakes gave false timeouts, and misdated the calls of other requests (bug 6.5)
+
+**Found by** independent testers (models) of the clients and of the fixes of part 6. Every answer was `complete`.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A connection that succeeded after 15 s (9 s with the SYNs of Windows) was a `connection_timeout`. | SYNs were followed only while they were 4.6 s apart. | They are followed for `--max-activation`, like any open call. | `TestConnectionThatSucceedsAfter15SecondsIsNoFailure`, four cases of `TestConnectionThatSucceedsAfterErrorsIsNoFailure` |
+| The call of a request that arrived just before a pooled handshake ended was dated at the first SYN, and hid the timeout of the request that had connected. | Only the time after the handshake was evidence. | A message whose field values reached its sender only after the SYN keeps its time (`decode/pool.go`). | `TestCallOnAConnectionThatAnotherRequestOpenedKeepsItsTime`, `TestConnectionThatALaterRequestGetsRemainsATimeout` |
+| The same with a single connection that is opened in the background (`review1-background-reconnect-misdates-call`, `review1-late-connect-takes-other-requests-call`; regressions). | The rule needed a write on another connection. | The values count without one, and so does a pause with a possible cause in it. | `TestCallAfterABackgroundConnectKeepsItsTime` |
+| A prompt reply after a lost SYN was a `timeout` (`review1-slow-handshake-is-false-timeout`; a regression). | The timeout counted from the SYN. | The event keeps the time of its write. The solver weighs both starts, and `search` follows it. | `TestHandshakeThatOutlastsTheReplyTimeoutIsNoFinding` |
+
+**Cost.** A `connection_timeout` is final about 16 s after its first SYN if the last one came at 7 s, and after 34 s if it came at 15 s. Each new outgoing connection tests the port filters of 21 s
+instead of 4.6 s, so it depends on that time. On generated files with 333 new connections a second, a query of 5 s took 0.36 s instead of 0.19 s, and one with 150 handshakes in an outage of 25 s
+took 2.7 s instead of 0.5 s (one run each).
+
+**Left** (`pooled-handshake`, `TestEqualCallJustBeforeAPooledHandshakeEndsKeepsItsTime`). Two requests with equal values, or none, arrive before the SYN and just before the end of the handshake.
+The call on the new connection is dated at the SYN. That is right if the first request has made it, as a hedged or second call, while the later one shares its result. It is wrong if a pool has given the
+connection to the later one. Both give the same packets.
