@@ -183,7 +183,7 @@ func (r *reader) listUnansweredCalls(hole decode.Hole, traffic *flowTraffic, til
 	for next := timeline.TileAt(hole.Span.Start - pairingHorizon); next <= tile; next++ {
 		earlier := r.readMessages(next)
 		for _, call := range earlier.openCalls {
-			if call.Time < hole.Span.End && !call.DeliveryUnknown && traffic.canCarryReply(hole, call) &&
+			if call.Time < hole.Span.End && !call.DeliveryUnknown && !call.IsConnectionAttempt() && traffic.canCarryReply(hole, call) &&
 				!r.isAnswered(call, hole.Span.End+pairingHorizon, tile+1) {
 				calls = append(calls, call)
 			}

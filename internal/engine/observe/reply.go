@@ -46,7 +46,7 @@ func (f *ReplyFinder) FindReply(call *wire.Event) (reply *wire.Event, missing []
 		}
 	}
 	reply, searched := search.searchReply()
-	if reply == nil {
+	if reply == nil && !call.IsConnectionAttempt() {
 		reply = search.inferLostReply(searched)
 	}
 	if search.err != nil {

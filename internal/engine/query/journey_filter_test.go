@@ -112,6 +112,9 @@ func TestFirstCallThatEveryTapMissedIsPossibleLoss(t *testing.T) {
 	checkStatus(t, answer, "complete")
 	for index, found := range answer.Traces {
 		if index == 2 { // its call ends the idle time in which the exchange was missed
+			if len(found.PossibleLoss) == 0 {
+				t.Errorf("the trace %q has no possible loss", DescribeTrace(&found))
+			}
 			found.PossibleLoss = slices.DeleteFunc(found.PossibleLoss, func(loss trace.PossibleLoss) bool {
 				return NewRange(54020*millisecond, 54030*millisecond).Contains(int64(loss.Start)) && int64(loss.End) < StartTime+int64(56030*millisecond)
 			})

@@ -143,7 +143,8 @@ func (t *tree) addNode(current, opposite *end, parent *node) {
 		n.sender, n.receiver = opposite, current
 	}
 	n.primary = cmp.Or(n.sender, n.receiver)
-	if opposite != nil && n.receiver.Event.Origin < n.sender.Event.Origin {
+	// Only the sender's run has the type of the call that a connection attempt stands for.
+	if opposite != nil && n.receiver.Event.Origin < n.sender.Event.Origin && !n.sender.Event.IsConnectionAttempt() {
 		n.primary = n.receiver
 	}
 	for _, index := range current.After {
