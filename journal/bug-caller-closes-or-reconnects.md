@@ -12,3 +12,5 @@
 **Cost.** Each outgoing connection tests the port filters of 4 s before it. A tile that ends with unacknowledged payload searches the latest segment of the receiver.
 
 **Left.** A caller that closes after the reply has reached its kernel has acknowledged it, which gives the packets of a caller that has read it.
+A caller that half-closes, reads the reply and then sends an RST without an acknowledgement within two tiles has a `timeout` if every tap missed its acknowledgement of the reply.
+The captures then hold its FIN, the reply and its RST, as those of a caller that had closed do.
