@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -221,13 +220,10 @@ func (a *liveAgent) uploadLease(ctx context.Context, lease *spool.Lease, isBackl
 	outcomes, err := a.sender.sendSegments(ctx, lease.GetEpoch(), segments, api.AgentReport{
 		PendingSegments: others.SegmentCount, PendingBytes: others.ByteCount, PendingStart: others.Start,
 		DropCount: dropCount, ClockLead: a.clockLead.Load(), Backlog: isBacklog, Delivered: lease.ListDelivered(),
+		NeedsSpace: isBacklog && a.Spool.IsMostlyFull(),
 	})
 	if slices.Contains(outcomes, api.Stored) {
 		a.drops.reported.Store(dropCount)
-	}
-	// The cluster will reject the oldest segments of a standby anyway, and a takeover needs room for the newest.
-	if isBacklog && api.GetStatusCode(err) == http.StatusConflict && a.Spool.IsMostlyFull() {
-		outcomes, err = slices.Repeat([]api.Outcome{api.NotOwned}, len(segments)), nil
 	}
 	for index, outcome := range outcomes {
 		switch {

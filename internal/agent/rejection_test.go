@@ -19,10 +19,10 @@ import (
 )
 
 // uploaderFunc is an Uploader that gives every segment of a call one outcome.
-type uploaderFunc func(segments [][]byte) (api.Outcome, error)
+type uploaderFunc func(segments [][]byte, report api.AgentReport) (api.Outcome, error)
 
-func (f uploaderFunc) Upload(_ context.Context, _ api.Epoch, segments [][]byte, _ api.AgentReport) ([]api.Outcome, error) {
-	outcome, err := f(segments)
+func (f uploaderFunc) Upload(_ context.Context, _ api.Epoch, segments [][]byte, report api.AgentReport) ([]api.Outcome, error) {
+	outcome, err := f(segments, report)
 	return slices.Repeat([]api.Outcome{outcome}, len(segments)), err
 }
 
@@ -54,7 +54,7 @@ func TestRejectedSegmentsSurviveATransientArchiveError(t *testing.T) {
 		obstacle := filepath.Join(f.directory, "rejected")
 		requireNoError(t, os.WriteFile(obstacle, nil, 0o600))
 		time.AfterFunc(3*time.Second, func() { os.Remove(obstacle) })
-		recording := f.runWithArchive(uploaderFunc(func([][]byte) (api.Outcome, error) { return api.NotOwned, nil }), 20*time.Second)
+		recording := f.runWithArchive(uploaderFunc(func([][]byte, api.AgentReport) (api.Outcome, error) { return api.NotOwned, nil }), 20*time.Second)
 		frames, err := capture.ReadFrames(t.Context(), recording, "a", span)
 		requireNoError(t, err)
 		capturetest.RequireEqualFrames(t, frames, selectPackets(f.traffic, span))
@@ -66,8 +66,11 @@ func TestStandbyKeepsItsNewestSegmentsForTheTakeover(t *testing.T) {
 		f.spoolSize = 256 << 10
 		death := time.Now().Add(30 * time.Second)
 		var hasTimeOfDeath atomic.Bool
-		f.runWithArchive(uploaderFunc(func(segments [][]byte) (api.Outcome, error) {
+		f.runWithArchive(uploaderFunc(func(segments [][]byte, report api.AgentReport) (api.Outcome, error) {
 			if time.Since(death) < 2*time.Second {
+				if last, _ := segment.ParseHeader(segments[len(segments)-1]); report.NeedsSpace && last.Range.End <= death.UnixNano() {
+					return api.NotOwned, nil
+				}
 				return api.Pending, api.Errorf(http.StatusConflict, "another agent is uploading")
 			}
 			for _, encoded := range segments {
@@ -83,6 +86,29 @@ func TestStandbyKeepsItsNewestSegmentsForTheTakeover(t *testing.T) {
 	})
 }
 
+func TestFullSpoolKeepsItsBacklogWhileAnotherEpochUploads(t *testing.T) {
+	runLiveTest(t, func(t *testing.T, f *liveFixture) {
+		f.spoolSize = 256 << 10
+		importEnd := time.Now().Add(30 * time.Second)
+		var hasFirstPacket atomic.Bool
+		f.runWithArchive(uploaderFunc(func(segments [][]byte, _ api.AgentReport) (api.Outcome, error) {
+			if time.Now().Before(importEnd) {
+				return api.Pending, api.Errorf(http.StatusConflict, "another agent is uploading")
+			}
+			for _, encoded := range segments {
+				if header, _ := segment.ParseHeader(encoded); header.Range.Contains(f.traffic[0].Time) && !header.Uncovered {
+					hasFirstPacket.Store(true)
+					return api.Stored, nil
+				}
+			}
+			return api.NotOwned, nil
+		}), 40*time.Second)
+		if !hasFirstPacket.Load() {
+			t.Error("the oldest segment was not sent again after the import")
+		}
+	})
+}
+
 func TestImportDoesNotCoverTheFuture(t *testing.T) {
 	frames, now := capturetest.GenerateTraffic(t, 100, 100), time.Now()
 	for index := range frames {
@@ -93,7 +119,7 @@ func TestImportDoesNotCoverTheFuture(t *testing.T) {
 	requireNoError(t, err)
 	defer recording.Close()
 	var packetCount atomic.Uint32
-	requireNoError(t, Import(t.Context(), recording, ImportConfig{Config: Config{Host: "a", Uploader: uploaderFunc(func(segments [][]byte) (api.Outcome, error) {
+	requireNoError(t, Import(t.Context(), recording, ImportConfig{Config: Config{Host: "a", Uploader: uploaderFunc(func(segments [][]byte, report api.AgentReport) (api.Outcome, error) {
 		for _, encoded := range segments {
 			header, _ := segment.ParseHeader(encoded)
 			if packetCount.Add(header.PacketCount); !header.Uncovered && header.Range.Contains(now.Add(time.Hour).UnixNano()) {

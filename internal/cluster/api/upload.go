@@ -62,6 +62,8 @@ type AgentReport struct {
 	Process Process `json:"process,omitzero"`
 	// Delivered is some of the time after PendingStart that a live agent will not send again.
 	Delivered []timeline.Range `json:"delivered,omitempty"`
+	// NeedsSpace says that a live agent's spool is almost full, so this backlog cannot wait until another epoch stops uploading.
+	NeedsSpace bool `json:"needs_space,omitempty"`
 }
 
 // MaxDeliveredRanges is the limit of the length of AgentReport.Delivered.

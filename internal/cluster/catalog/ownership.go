@@ -14,7 +14,7 @@ import (
 // An instant changes owner only if at most one collector holds a segment of its owner that ends after
 // it. Readers require two, so none has seen data for it. A takeover establishes that in three steps:
 // Fence stops the host's uploads, the claimant collects the watermarks of the current owners, and
-// Claim takes what lies above them.
+// Claim takes what lies above them. The exception is Claim.Downtime, for which no reader has seen packets either.
 type Host struct {
 	Version uint64 // the index of the last change
 	Fenced  bool   // a takeover is in progress; any claim ends it
@@ -67,6 +67,9 @@ type Claim struct {
 	Renewal    *Renewal         `json:"renewal,omitempty"`    // of the claimant
 	// StartIndex is the api.AgentReport.StartIndex of an import. It requires State.HasCurrentProtocol.
 	StartIndex uint64 `json:"start_index,omitempty"`
+	// Downtime is further time that Epoch gets, since its owners have recorded it as uncovered. It requires
+	// State.HasCurrentProtocol.
+	Downtime []timeline.Range `json:"downtime,omitempty"`
 }
 
 // ClipSpans returns the parts of the spans that lie in r.
@@ -121,6 +124,9 @@ func (h Host) removeSpans(r timeline.Range) []Span {
 func (h Host) applyClaim(claim Claim) []Span {
 	claimed := claim.Epoch.Range()
 	claimant := claim.Epoch.ID
+	for _, downtime := range claim.Downtime {
+		h.Spans = normalizeSpans(append(h.removeSpans(downtime), Span{Range: downtime, Epoch: claimant}))
+	}
 	spans := h.removeSpans(claimed)
 	position := claimed.Start
 	for _, span := range h.ClipSpans(claimed) {

@@ -137,6 +137,7 @@ func (n *Node) openServices() error {
 	n.replica.RestoreReports(fileutil.Directory(n.config.DataDirectory))
 	n.ingest = ingest.New(n.cluster, n.replica, metrics)
 	n.reader = read.New(n.cluster, n.replica, metrics)
+	n.ingest.FindDowntime = n.reader.FindDowntime
 	n.relay = read.NewRelay(n.reader)
 	n.repair = repair.New(n.cluster, n.replica, n.derived, n.config.Retention, n.scheduler, metrics)
 	n.models = models.NewRegistry(n.cluster)

@@ -42,8 +42,8 @@ func FuzzDecodeUpload(f *testing.F) {
 func TestCopyHeaderHasTheEncodingOfProtocol1(t *testing.T) {
 	header := copyHeader{makeUpload(t, "host").Report, 6, 7}
 	report := header.Report
-	if count := reflect.TypeOf(report).NumField(); count != 9 {
-		t.Errorf("AgentReport has %d fields, expected 6 that copies carry and 3 for the first collector; decide for the new one", count)
+	if count := reflect.TypeOf(report).NumField(); count != 10 {
+		t.Errorf("AgentReport has %d fields, expected 6 that copies carry and 4 for the first collector; decide for the new one", count)
 	}
 	expected, err := binary.Append(nil, binary.LittleEndian, struct {
 		Report      [5]int64

@@ -14,7 +14,9 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/catalog"
 	"kilntrace/internal/cluster/collector/membership"
 	"kilntrace/internal/cluster/collector/replica"
 	"kilntrace/internal/cluster/hedge"
@@ -31,6 +33,8 @@ type Service struct {
 	Endpoint *rpc.Endpoint
 	// Budget bounds the uploads in progress.
 	Budget replica.Budget
+	// FindDowntime is read.Reader.FindDowntime. Set it before the first upload.
+	FindDowntime func(ctx context.Context, name string, host catalog.Host, spans []catalog.Span) ([]timeline.Range, error)
 
 	cluster          *membership.Cluster
 	replica          *replica.Replica

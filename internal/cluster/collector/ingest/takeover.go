@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -16,6 +17,14 @@ import (
 
 // maxClaimAttempts bounds the retries of a claim that concurrent claims invalidate.
 const maxClaimAttempts = 3
+
+// activeEpochError refuses a claim that would take time from an epoch that is uploading.
+type activeEpochError struct {
+	error
+	start int64 // of that time
+}
+
+func (e activeEpochError) Unwrap() error { return e.error }
 
 // ensureClaim returns the host's ownership once every instant of segments that the upload may claim belongs either to
 // its epoch or, until its removal or expiry, to another epoch.
@@ -38,7 +47,7 @@ func (s *Service) ensureClaim(ctx context.Context, upload api.Upload, segments [
 				api.Errorf(http.StatusServiceUnavailable, "several epochs are claiming host %q at once", epoch.Host)
 		}
 		// The parallel batches of one agent share a claim, instead of invalidating each other's.
-		_, err, _ = s.claims.Do(fmt.Sprint(claim.Epoch, claim.StartIndex), func() (any, error) {
+		_, err, _ = s.claims.Do(fmt.Sprint(claim.Epoch, claim.StartIndex, upload.Report.NeedsSpace), func() (any, error) {
 			ctx := context.WithoutCancel(ctx) // each step has a timeout
 			state, err := s.cluster.SyncState(ctx)
 			if err != nil {
@@ -48,7 +57,14 @@ func (s *Service) ensureClaim(ctx context.Context, upload api.Upload, segments [
 			if claim == nil {
 				return nil, nil
 			}
-			return nil, s.claimRange(ctx, state, *claim)
+			err = s.claimRange(ctx, state, *claim)
+			// The earlier time can be decided now. The agent then stores or archives it, which frees its spool for a takeover.
+			if active, found := errors.AsType[activeEpochError](err); found && upload.Report.NeedsSpace &&
+				active.start > claim.Epoch.Start && active.start >= segments[len(segments)-1].End {
+				claim.Epoch.End = active.start
+				err = s.claimRange(ctx, state, *claim)
+			}
+			return nil, err
 		})
 		if err != nil {
 			return catalog.Host{}, fmt.Errorf("register epoch %016x of host %q: %w", epoch.ID, epoch.Host, err)
@@ -189,8 +205,10 @@ func (s *Service) prepareClaim(ctx context.Context, state *catalog.State,
 		}
 		isTakeover = true
 		if progress[i].IsActive() {
-			return claim, true,
-				api.Errorf(http.StatusConflict, "another agent (epoch %016x) is uploading as this host", span.Epoch)
+			return claim, true, activeEpochError{
+				api.Errorf(http.StatusConflict, "another agent (epoch %016x) is uploading as this host", span.Epoch),
+				max(span.Start, progress[i].End),
+			}
 		}
 	}
 	if isTakeover && gatherErr != nil {

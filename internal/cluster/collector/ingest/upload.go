@@ -144,7 +144,7 @@ func (s *Service) ingestSegments(ctx context.Context, upload api.Upload,
 	if len(segments) == 0 {
 		return nil, nil
 	}
-	host, err := s.ensureClaim(ctx, upload, segments)
+	host, err := s.ensureOwnership(ctx, upload, segments)
 	if err != nil {
 		return nil, err
 	}

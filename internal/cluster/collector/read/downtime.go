@@ -2,6 +2,7 @@ package read
 
 import (
 	"context"
+	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -17,7 +18,7 @@ import (
 	"kilntrace/internal/cluster/store"
 )
 
-// This file lists the long uncovered segments within epochs, which the catalog does not show.
+// This file lists the uncovered segments within epochs, which the catalog does not show.
 
 const (
 	// minDowntimeLength is the length of the shortest listed segment, and of the shortest span for which any is listed.
@@ -43,10 +44,11 @@ type downtimeList struct {
 }
 
 type downtimeLister struct {
-	uncovered *rpc.Method[struct{}, []epochRange]
-	captured  *rpc.Method[[]epochRange, []epochRange]
-	latest    atomic.Pointer[downtimeList]
-	listings  singleflight.Group
+	uncovered   *rpc.Method[struct{}, []epochRange]
+	overlapping *rpc.Method[[]epochRange, []epochRange]
+	captured    *rpc.Method[[]epochRange, []epochRange]
+	latest      atomic.Pointer[downtimeList]
+	listings    singleflight.Group
 }
 
 // ListDowntime returns long ranges in span that an epoch of host owns, and that ReadWindow reports as not captured. It may
@@ -86,8 +88,38 @@ func (r *Reader) getDowntimeList(ctx context.Context, state *catalog.State) *dow
 // gatherDowntime returns the ranges of a downtimeList. It returns none if the silent collectors may hold every copy of a segment.
 func (r *Reader) gatherDowntime(ctx context.Context, state *catalog.State) map[store.EpochKey][]timeline.Range {
 	segments, _ := gatherLists(ctx, r, state, r.downtime.uncovered, struct{}{})
+	downtime, _ := r.subtractCaptured(ctx, state, segments)
+	return downtime
+}
+
+// FindDowntime returns the time that ReadWindow reports as not captured because of an uncovered segment that overlaps one of
+// spans. They belong to host, which has the given name.
+func (r *Reader) FindDowntime(ctx context.Context, name string, host catalog.Host, spans []catalog.Span) ([]timeline.Range, error) {
+	state := r.cluster.GetState()
+	var request []epochRange
+	for _, span := range spans {
+		request = append(request, epochRange{store.EpochKey{Host: store.HashHost(name), Epoch: span.Epoch}, span.Range})
+	}
+	segments, _ := gatherLists(ctx, r, state, r.downtime.overlapping, request)
+	downtime, err := r.subtractCaptured(ctx, state, segments)
+	var owned []timeline.Range
+	for key, ranges := range downtime {
+		for _, uncovered := range ranges {
+			for _, owner := range host.ClipSpans(uncovered) {
+				if owner.Epoch == key.Epoch {
+					owned = append(owned, owner.Range)
+				}
+			}
+		}
+	}
+	return timeline.MergeRanges(owned), err
+}
+
+// subtractCaptured returns, by epoch, the time of the uncovered segments for which that epoch has no captured one.
+func (r *Reader) subtractCaptured(ctx context.Context, state *catalog.State,
+	segments []epochRange) (map[store.EpochKey][]timeline.Range, error) {
 	if len(segments) == 0 {
-		return nil
+		return nil, nil
 	}
 	downtime := mergeByEpoch(segments)
 	var candidates []epochRange
@@ -99,12 +131,13 @@ func (r *Reader) gatherDowntime(ctx context.Context, state *catalog.State) map[s
 	// As in windowBuilder, a captured segment on any collector takes precedence.
 	captured, silentCount := gatherLists(ctx, r, state, r.downtime.captured, candidates)
 	if silentCount >= placement.AcknowledgeCount {
-		return nil
+		return nil, api.Errorf(http.StatusServiceUnavailable,
+			"%d unreachable collectors may hold packets of time that an agent has recorded as downtime", silentCount)
 	}
 	for key, ranges := range mergeByEpoch(captured) {
 		downtime[key] = timeline.SubtractRanges(downtime[key], ranges)
 	}
-	return downtime
+	return downtime, nil
 }
 
 func mergeByEpoch(parts []epochRange) map[store.EpochKey][]timeline.Range {
@@ -147,8 +180,17 @@ func (r *Reader) listLocalUncovered(ctx context.Context, _ struct{}) (uncovered 
 	return uncovered, err
 }
 
-// listLocalCaptured returns the parts of candidates of which this collector has a captured segment.
-func (r *Reader) listLocalCaptured(ctx context.Context, candidates []epochRange) (captured []epochRange, _ error) {
+// listLocalCaptured returns the time of this collector's captured segments that overlap candidates.
+func (r *Reader) listLocalCaptured(ctx context.Context, candidates []epochRange) ([]epochRange, error) {
+	return r.listLocalRanges(ctx, candidates, false)
+}
+
+// listLocalOverlapping returns the time of this collector's uncovered segments that overlap candidates.
+func (r *Reader) listLocalOverlapping(ctx context.Context, candidates []epochRange) ([]epochRange, error) {
+	return r.listLocalRanges(ctx, candidates, true)
+}
+
+func (r *Reader) listLocalRanges(ctx context.Context, candidates []epochRange, isUncovered bool) (ranges []epochRange, _ error) {
 	for _, candidate := range candidates {
 		entries, err := r.replica.Lookup(candidate.Key.Host, candidate.Span)
 		if err != nil {
@@ -158,13 +200,13 @@ func (r *Reader) listLocalCaptured(ctx context.Context, candidates []epochRange)
 		}
 		var spans []timeline.Range
 		for _, entry := range entries {
-			if entry.Epoch == candidate.Key.Epoch && entry.Flags&store.Uncovered == 0 {
-				spans = append(spans, entry.Intersect(candidate.Span))
+			if entry.Epoch == candidate.Key.Epoch && (entry.Flags&store.Uncovered != 0) == isUncovered {
+				spans = append(spans, entry.Range)
 			}
 		}
 		for _, span := range timeline.MergeRanges(spans) {
-			captured = append(captured, epochRange{candidate.Key, span})
+			ranges = append(ranges, epochRange{candidate.Key, span})
 		}
 	}
-	return captured, nil
+	return ranges, nil
 }

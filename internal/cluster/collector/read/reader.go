@@ -49,6 +49,7 @@ func New(cluster *membership.Cluster, local *replica.Replica, metrics promauto.F
 	r.confirmations = rpc.NewJSONMethod(cluster.Endpoint, "confirm", r.confirmLocally)
 	r.watermarks = rpc.NewMethod(cluster.Endpoint, "watermarks", epochCodec, watermarkCodec, r.getLocalWatermarks)
 	r.downtime.uncovered = rpc.NewJSONMethod(cluster.Endpoint, "uncovered-segments", r.listLocalUncovered)
+	r.downtime.overlapping = rpc.NewJSONMethod(cluster.Endpoint, "uncovered-ranges", r.listLocalOverlapping)
 	r.downtime.captured = rpc.NewJSONMethod(cluster.Endpoint, "captured-ranges", r.listLocalCaptured)
 	return r
 }

@@ -1,0 +1,44 @@
+package collector_test
+
+import (
+	"slices"
+	"testing"
+
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/collector/collectortest"
+	"kilntrace/internal/packets/segment"
+)
+
+func TestBacklogOfAFullSpoolIsDecidedWhileAnotherEpochUploads(t *testing.T) {
+	f := startFixture(t, 3, collectortest.Options{})
+	active, waiting := makeImportEpoch(1, 8, 100), makeLiveEpoch(2, 0)
+	var outcomes []api.Outcome
+	collectortest.WaitUntil(t, "the backlog has outcomes", func() bool {
+		f.uploadTiles(active, 8, 16)
+		outcomes, _ = f.uploader.Upload(t.Context(), waiting, makeSegments(t, waiting, 7, 9), api.AgentReport{Backlog: true, NeedsSpace: true})
+		return !slices.Contains(outcomes, api.Pending)
+	})
+	if !slices.Equal(outcomes, []api.Outcome{api.Stored, api.NotOwned}) {
+		t.Errorf("the segments before and in the import have the outcomes %v", outcomes)
+	}
+	f.checkWindow(makeRange(7, 16), slices.Concat(makePackets(waiting, 7, 8), makePackets(active, 8, 16)))
+}
+
+func TestImportFillsTheDowntimeOfALiveEpoch(t *testing.T) {
+	f := startFixture(t, 3, collectortest.Options{})
+	f.waitForUpgrade()
+	live, inner, outer := makeLiveEpoch(1, 0), makeImportEpoch(2, 10, 20), makeImportEpoch(3, 2, 42)
+	f.uploadTiles(live, 0, 6)
+	// As after a restored spool, the downtime overlaps captured time.
+	downtime := encodeSegment(t, segment.Header{Host: "host", Epoch: 1, Sequence: 6, Range: makeRange(4, 40), Uncovered: true}, nil)
+	f.uploadSegments(live, downtime)
+	f.uploadTiles(live, 40, 44)
+	if outcomes := slices.Compact(f.uploadTiles(inner, 10, 20)); !slices.Equal(outcomes, []api.Outcome{api.Stored}) {
+		t.Fatalf("an import within the downtime has the outcomes %v", outcomes)
+	}
+	f.uploadTiles(outer, 2, 42)
+	f.uploadSegments(live, downtime)
+	f.uploadTiles(live, 44, 46)
+	f.checkWindow(makeRange(0, 46), slices.Concat(makePackets(live, 0, 6), makePackets(outer, 6, 10), makePackets(inner, 10, 20),
+		makePackets(outer, 20, 40), makePackets(live, 40, 46)))
+}
