@@ -95,7 +95,7 @@ func UpdateEntry(ctx context.Context, rules *Rules, observer Observer, host depl
 		return (sighting.Kind == Unanswered || sighting.Kind == Timeout) && isOpen[OpenCall{sighting.Time, sighting.Key}]
 	})
 	b.entry.Recovered = slices.DeleteFunc(slices.Clone(previous.Recovered), func(failure Finding) bool {
-		return (failure.Key&lostReplyBit != 0 || failure.Kind == Timeout) && isOpen[OpenCall{failure.Time, failure.Key &^ lostReplyBit}]
+		return (failure.Key&lostReplyBit != 0 || failure.Kind != Failure) && isOpen[OpenCall{failure.Time, failure.Key &^ lostReplyBit}]
 	})
 	b.entry.RecoveredCalls = slices.DeleteFunc(slices.Clone(previous.RecoveredCalls), func(call RecoveredCall) bool {
 		return isOpen[OpenCall{call.Time, call.Key}]
@@ -170,13 +170,13 @@ func (b *entryBuilder) addEvent(event *wire.Event) error {
 	if event.Kind == wire.KindReply && event.Origin != wire.Lost {
 		b.pairReply(event)
 	}
-	isRecoveredSend := event.Origin == wire.Recovered && event.Outbound && event.ConnectionError == wire.NoConnectionError
+	isRecoveredSend := event.Origin == wire.Recovered && event.Outbound && !event.IsConnectionFailure()
 	if event.Kind == wire.KindCall && (event.Origin == wire.Captured || isRecoveredSend) {
 		b.calls = append(b.calls, capturedCall{time: event.Time, call: event})
 	}
 	if event.Origin != wire.Captured {
 		b.entry.HoleCount++
-		if isRecoveredSend && event.Failure {
+		if isRecoveredSend && event.Failure && !event.IsConnectionAttempt() {
 			return b.addFailure(event)
 		}
 		return nil
@@ -279,7 +279,9 @@ func (b *entryBuilder) addCall(call, reply *wire.Event) (err error) {
 		return err
 	}
 	finding.Origin = finding.getOwnOrigin()
-	if isFinding && call.Origin == wire.Recovered {
+	if isFinding && call.Origin == wire.Recovered && call.IsConnectionAttempt() {
+		b.entry.Recovered = append(b.entry.Recovered, finding) // gives the callee's sighting its type
+	} else if isFinding && call.Origin == wire.Recovered {
 		b.entry.RecoveredCalls = append(b.entry.RecoveredCalls, RecoveredCall{finding, call.PeerTime})
 	} else if isFinding {
 		b.entry.Sightings = append(b.entry.Sightings, finding)

@@ -293,7 +293,7 @@ func (r *rollup) mergeSightings() (findings []Finding) {
 			continue
 		}
 		finding := *sighting
-		if min(finding.From, finding.To) == deployment.UnknownComponent && finding.Kind != Reset {
+		if (min(finding.From, finding.To) == deployment.UnknownComponent || finding.Type == wire.UnknownType) && finding.Kind != Reset {
 			r.completeFromOtherTap(&finding, known)
 		}
 		finding.Origin = r.resolveOrigin(&finding, known)
@@ -338,7 +338,7 @@ func (r *rollup) findFirstTransmission(key sightingKey, sender deployment.HostIn
 	return nil
 }
 
-// completeFromOtherTap takes the components that finding lacks from the sighting at the other end, whose run has them.
+// completeFromOtherTap takes the components and the type that finding lacks from the sighting at the other end, whose run has them.
 func (r *rollup) completeFromOtherTap(finding *Finding, known sightingIndex) {
 	other := known.findNearest(finding.getSightingKey(), finding.Time, !finding.Outbound)
 	if other == nil {
@@ -346,6 +346,9 @@ func (r *rollup) completeFromOtherTap(finding *Finding, known sightingIndex) {
 	}
 	r.inheritInfluences(finding, other.Finding)
 	finding.completeParticipants(other.From, other.To)
+	if finding.Type == wire.UnknownType {
+		finding.Type = other.Type
+	}
 	if finding.Kind != Failure {
 		finding.Origin = finding.getOwnOrigin()
 	}
