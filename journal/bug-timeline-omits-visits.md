@@ -28,11 +28,27 @@ follows every message first. After a refusal it now applies the filter first, as
 
 **Cost.** Up to two short queries of all hosts, and one query for each refused connection. Any request to the host that both taps missed makes the timeline partial.
 
-**Left.** A stay on an unlisted host is missed if no matching trace shows it in those 4 s, or if that query is refused. `TestTimelineFollowsAnUndeclaredMove` has that as an expected failure.
-
 **Regressions of these fixes.**
 - An independent tester (a model) of the fix found that one query for each refused connection had the timeline of 6,000 attempts refused. One query now serves a host's attempts in a slot,
   and that timeline takes 0.9 s (`TestTimelineHasTheConnectionsThatItsHostRefused` counts the queries).
 - A request whose only copy had expired, or was not flushed or imported (seed 90013), was said to be missed by every tap. The timeline now names that range (`TestTimelineBlamesNoTapForAnAbsentCapture`).
 - The fault checker rejected the range of a request that the workload's own taps miss, since it lies in acknowledged segments. It now accepts such a range only if the timeline of the whole
   captures names exactly the same one.
+
+## Visits that only a peer's tap shows
+
+**Found by** independent testers (models) of the parts clients and core; the last two rows were known.
+
+| How it showed | Cause | Fix | Test, which failed before |
+|---|---|---|---|
+| `clients-timeline-omits-visits-on-uncaptured-host`, `core-timeline-complete-without-moved-visits`: a window around a failover to a standby without a tap had half of the visits. | Peers were asked only if no tap of the component had a visit. | They are always asked if a listed host has no tap. Their steps on a host that was not read are kept, also those of a probe. | `TestTimelineHasTheVisitsOnAHostWithoutATap` |
+| A refused or partial query of all hosts left the timeline complete. | Its answer was dropped if it had no trace. | A refusal is `not_searched`, and transient missing ranges are kept. | `TestTimelineNamesTheTimeThatMayHideAMove` |
+| A stay on an unlisted host in the middle of a window was missed. | Only the first and last 4 s were probed. | The local query reports when each component sends, whatever the filter. The silences are probed (`listProbes`). | `TestTimelineFollowsAnUndeclaredMove` |
+| The callee's timeline lacked an attempt whose SYN-ACK was lost. | That attempt is an event only at the caller's tap. | The local query reports half-open connections, and their callers are asked for failures. | `TestTimelineHasTheAttemptWhoseSYNACKWasLost` |
+
+**Cost.** Up to 16 probes, of 3,600 host-seconds or 16 s in total, whichever is more. A component with a silence has a partial timeline while a peer's agent has not flushed that time.
+A local query reads the packets of each tile, and a half-open connection costs one query for each caller and slot.
+
+**Left.** The probes have a budget, since a query of all hosts for a long window exceeds the scan limit, and every idle component would then have a partial timeline. A stay on an
+unlisted host that no probe reaches is missed (`TestTimelineHasAMoveInTheMiddleOfALongSilence`, an expected failure). So is one whose caller has no tap, until the unlisted host's
+capture is imported: like `explain --component`, a probe depends only on the hosts of the component and its peers.

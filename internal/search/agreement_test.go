@@ -208,7 +208,5 @@ func TestTimelineFollowsAnUndeclaredMove(t *testing.T) {
 		t.Error("route-manager-01 receives nothing after the move")
 	}
 	checkTimeline(t, node, service, timeline.Range{Start: start - int64(5*time.Second), End: start + int64(time.Second)}, filter)
-	testutil.ExpectFailure(t, "8.6", func(t testing.TB) { // no message shows the component at either end of the window
-		checkTimeline(t, node, service, timeline.Range{Start: start - int64(5*time.Second), End: start + int64(time.Minute)}, filter)
-	})
+	checkTimeline(t, node, service, timeline.Range{Start: start - int64(5*time.Second), End: start + int64(time.Minute)}, filter)
 }

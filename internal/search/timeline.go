@@ -29,8 +29,6 @@ const (
 	maxUnfilteredTimeline = 10 * time.Minute
 	// maxShortTimeline is the length up to which a timeline follows every message of its hosts before it filters.
 	maxShortTimeline = 10 * time.Second
-	// maxSilenceProbe is the length of a query of all hosts for a component that may have moved.
-	maxSilenceProbe = int64(4 * time.Second)
 )
 
 // Timeline is the requests that reached one component, optionally with some field values. One may have changed the
@@ -107,8 +105,8 @@ func (s *Service) BuildTimeline(ctx context.Context, request Request, explain ap
 	}, nil
 }
 
-// selectVisits returns the visits that pass the filters of selection on each host that may run component. For one without
-// a tap, or one that has no visit there and may have moved elsewhere, it adds the whole traces of its observed messages.
+// selectVisits returns the visits that pass the filters of selection on each host that may run component. It adds
+// those that only the taps of other hosts show; see peerSearch.
 func selectVisits(
 	ctx context.Context, m *model.Model, component deployment.ComponentIndex, selection trace.Query, explain api.ExplainFunc,
 ) ([]*trace.Answer, error) {
@@ -151,68 +149,63 @@ func selectVisits(
 	}
 	hasVisit := slices.ContainsFunc(answers, func(answer *trace.Answer) bool { return len(listRelatedRequests(answer, name)) > 0 })
 	lacksTap := len(hosts) < len(site.ListComponentHosts(component))
-	if !hasVisit && (lacksTap || length <= maxShortTimeline) {
-		local.Component = name
-		elsewhere, err := explainVisits(ctx, local)
-		if err != nil {
-			return nil, err
-		} else if lacksTap || len(elsewhere.Traces) > 0 {
-			answers = append(answers, elsewhere)
-		}
-	} else {
-		var otherHosts []deployment.HostIndex
-		for _, silence := range listSilences(answers, name, selection.Range()) {
-			probe := local
-			probe.Component, probe.Start, probe.End = name, trace.Time(silence.Start), trace.Time(silence.End)
-			answer, err := explainVisits(ctx, probe)
-			if err != nil {
-				return nil, err
-			}
-			for _, current := range answer.Traces {
-				for _, placement := range current.Placements {
-					host, found := site.FindHost(placement.Host)
-					if found && placement.Component == name && site.Hosts[host].IsCaptured() &&
-						!slices.Contains(hosts, host) && !slices.Contains(otherHosts, host) {
-						otherHosts = append(otherHosts, host)
-					}
-				}
-			}
-		}
-		moved, err := explainHosts(otherHosts)
+	peers := peerSearch{site, name, local, explainVisits}
+	var wholes []*trace.Answer // of all taps
+	var fallback *trace.Answer // stands in for local answers without a visit
+	if lacksTap || !hasVisit && length <= maxShortTimeline {
+		whole, err := peers.explainComponent(ctx, selection.Range())
 		if err != nil {
 			return nil, err
 		}
-		answers = append(answers, moved...)
+		if !hasVisit && (lacksTap || len(whole.Traces) > 0) {
+			fallback = whole
+		} else if whole.Status != trace.Refused {
+			wholes = append(wholes, whole)
+		}
 	}
+	if fallback != nil {
+		answers = append(answers, fallback)
+	} else if len(wholes) == 0 {
+		if wholes, err = peers.probeSilences(ctx, answers, site.Hosts[hosts[0]].Name); err != nil {
+			return nil, err
+		}
+	}
+	otherHosts := peers.listOtherHosts(wholes, hosts)
+	moved, err := explainHosts(otherHosts)
+	if err != nil {
+		return nil, err
+	}
+	answers, hosts = append(answers, moved...), append(hosts, otherHosts...)
 	if err := completeAttempts(ctx, m, answers, explain); err != nil {
 		return nil, err
 	}
+	removeRepeatedTraces(answers)
+	attempts, err := peers.selectHalfOpenAttempts(ctx, answers)
+	if err != nil {
+		return nil, err
+	}
+	for _, answer := range slices.Concat(answers, attempts, wholes) {
+		answer.Traces = slices.DeleteFunc(answer.Traces, func(visit trace.Trace) bool { return !hasMatchingStep(m, filter, &visit) })
+	}
+	listedMessages := collectMessages(answers)
+	for _, whole := range wholes {
+		if peers.restrictToOtherHosts(whole, hosts, listedMessages); len(whole.Traces)+len(whole.Missing) > 0 {
+			answers = append(answers, whole)
+		}
+	}
+	return append(answers, attempts...), nil
+}
+
+// removeRepeatedTraces keeps the first trace with each id.
+func removeRepeatedTraces(answers []*trace.Answer) {
 	isListed := map[string]bool{} // by trace id
 	for _, answer := range answers {
 		answer.Traces = slices.DeleteFunc(answer.Traces, func(visit trace.Trace) bool {
 			isRepeated := isListed[visit.ID]
 			isListed[visit.ID] = true
-			return isRepeated || !hasMatchingStep(m, filter, &visit)
+			return isRepeated
 		})
 	}
-	return answers, nil
-}
-
-// listSilences returns the start and the end of span, each of at most maxSilenceProbe, if answers have no message from
-// component there. It may then have run on another host.
-func listSilences(answers []*trace.Answer, component string, span timeline.Range) []timeline.Range {
-	head := timeline.Range{Start: span.Start, End: min(span.End, span.Start+maxSilenceProbe)}
-	tail := timeline.Range{Start: max(span.Start, span.End-maxSilenceProbe), End: span.End}
-	for _, answer := range answers {
-		for _, visit := range answer.Traces {
-			for _, step := range visit.Steps {
-				if step.From == component {
-					head.End, tail.Start = min(head.End, int64(step.SendTime)), max(tail.Start, int64(step.SendTime))
-				}
-			}
-		}
-	}
-	return slices.DeleteFunc([]timeline.Range{head, tail}, func(silence timeline.Range) bool { return silence.End-silence.Start < timeline.TileLength })
 }
 
 // completeAttempts gives each failed connection attempt that a host received the type and the components that it has in its

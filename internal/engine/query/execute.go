@@ -95,8 +95,9 @@ func (s *Session) ExecutePlan(ctx context.Context, plan *Plan, limits Limits) (*
 			return nil, err
 		}
 	}
+	var summary trace.LocalSummary
 	if plan.Query.IsLocal {
-		if err := s.selectRecovered(ctx, plan, scans.scans, &selected); err != nil {
+		if summary, err = s.selectRecovered(ctx, plan, scans.scans, &selected); err != nil {
 			return nil, err
 		}
 	}
@@ -104,7 +105,11 @@ func (s *Session) ExecutePlan(ctx context.Context, plan *Plan, limits Limits) (*
 	if err := s.admitCost(ctx, limits, cost); err != nil {
 		return nil, err
 	}
-	return s.buildAnswer(ctx, plan, selected, s.newSpread(plan, cost))
+	answer, err := s.buildAnswer(ctx, plan, selected, s.newSpread(plan, cost))
+	if err == nil {
+		answer.Local = summary
+	}
+	return answer, err
 }
 
 func (s *Session) admitCost(ctx context.Context, limits Limits, cost Cost) error {

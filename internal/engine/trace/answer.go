@@ -1,6 +1,8 @@
 // Package trace defines queries and answers in their external JSON form.
 package trace
 
+import "kilntrace/internal/base/timeline"
+
 // Status says whether an answer had all the captures that it depends on.
 type Status string
 
@@ -63,12 +65,21 @@ const (
 
 // Answer is the result of one query.
 type Answer struct {
-	ModelVersion string      `json:"model_version"`
-	Status       Status      `json:"status"`
-	Reason       string      `json:"reason,omitempty"`
-	Missing      []Missing   `json:"missing"`
-	Selected     []Selection `json:"selected,omitempty"` // in the order of Traces
-	Traces       []Trace     `json:"traces"`
+	ModelVersion string       `json:"model_version"`
+	Status       Status       `json:"status"`
+	Reason       string       `json:"reason,omitempty"`
+	Missing      []Missing    `json:"missing"`
+	Selected     []Selection  `json:"selected,omitempty"` // in the order of Traces
+	Traces       []Trace      `json:"traces"`
+	Local        LocalSummary `json:"-"` // only for Query.IsLocal
+}
+
+// LocalSummary says where the taps of other hosts may show visits that the tap of a local query does not. No filter applies to it.
+type LocalSummary struct {
+	// SendRanges has, by component, the range from its first to its last outbound message in each tile.
+	SendRanges map[string][]timeline.Range
+	// AttemptQueries select the failures of each caller around its half-open connections to the host.
+	AttemptQueries []Query
 }
 
 // Missing is a capture range that an answer depends on and did not have.

@@ -46,8 +46,18 @@ func (s *Site) RefuseConnection(at time.Duration, server Host) {
 
 // Connect opens a connection to server from the host of its caller.
 func (s *Site) Connect(at time.Duration, server Host) *Connection {
-	c := s.newConnection(server)
-	if s.codec != BinaryUDP {
+	return s.newConnection(server).addHandshake(at)
+}
+
+// ConnectToMovedTimetable opens a connection from the gateway to a timetable that runs on Office.
+func (s *Site) ConnectToMovedTimetable(at time.Duration) *Connection {
+	c := s.newConnection(Timetable)
+	c.hosts[Server] = Office
+	return c.addHandshake(at)
+}
+
+func (c *Connection) addHandshake(at time.Duration) *Connection {
+	if c.site.codec != BinaryUDP {
 		c.SendControl(at, Client, packet.SYN)
 		c.SendControl(at+2*Transit, Server, packet.SYN|packet.ACK)
 		c.SendControl(at+4*Transit, Client, packet.ACK)
@@ -82,7 +92,8 @@ func (c *Connection) encodeMessage(side Side, message Message) []byte {
 	} else if c.site.codec == HTTP {
 		return fmt.Appendf(nil, "HTTP/1.1 %d Status\r\nContent-Length: 2\r\n\r\n{}", [...]int{2: 200, 3: 500}[typeIndex])
 	}
-	data := []byte{0xa5, 0x5a, 20, byte(typeIndex + 1), 0, byte(c.hosts[side] + 1), 0, byte(c.hosts[1-side] + 1)}
+	callerID := byte(c.hosts[Client] + 1)
+	data := []byte{0xa5, 0x5a, 20, byte(typeIndex + 1), 0, callerID + byte(side), 0, callerID + byte(1-side)}
 	data = append(binary.BigEndian.AppendUint32(data, uint32(message.CallID)), 0, 0, 0, byte(c.sequences[side]))
 	return binary.BigEndian.AppendUint32(data, uint32(message.Train))
 }

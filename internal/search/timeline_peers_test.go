@@ -1,0 +1,101 @@
+package search
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/stitch"
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/search/index"
+	"kilntrace/internal/sim/journeytest"
+)
+
+// buildTimetableTimeline returns the timeline of timetable from 4 s to end. It refuses the queries for which isRefused, if set, is true.
+func buildTimetableTimeline(t testing.TB, site *journeytest.Site, end time.Duration, isRefused func(trace.Query) bool) *Timeline {
+	t.Helper()
+	span := journeytest.NewRange(4*time.Second, end)
+	node := &FileNode{site, site.NewEngine(), map[string]timeline.Range{"app-1": span}}
+	service := NewService(t.Context(), node, Options{Directory: t.TempDir()})
+	defer service.Close()
+	request := Request{Window: newWindow(span.Start, span.End), Filter: index.Filter{Component: "timetable", Type: "GetTrain"}}
+	result, err := service.BuildTimeline(t.Context(), request, func(ctx context.Context, query trace.Query, version string) (*trace.Answer, error) {
+		if isRefused != nil && isRefused(query) {
+			return &trace.Answer{Status: trace.Refused, Reason: "overload"}, nil
+		}
+		return node.Explain(ctx, query, version)
+	})
+	testutil.NoError(t, err)
+	return result
+}
+
+// newFailoverSite returns a site in which timetable serves a request on app-2 at 6 s, one on office at moveTime, and one on app-2 at returnTime.
+func newFailoverSite(t testing.TB, timetableOptions string, moveTime, returnTime time.Duration) *journeytest.Site {
+	site := journeytest.NewEditedSite(t, journeytest.BinaryTCP, time.Millisecond, returnTime+time.Minute,
+		strings.NewReplacer("host: app-2", "host: app-2"+timetableOptions))
+	outer, inner := site.Connect(5*time.Second, journeytest.Gateway), site.Connect(5*time.Second, journeytest.Timetable)
+	connections := []*journeytest.Connection{inner, site.ConnectToMovedTimetable(moveTime - 100*time.Millisecond), inner}
+	for train, at := range []time.Duration{6 * time.Second, moveTime, returnTime} {
+		journeytest.AddJourneys(outer, connections[train], journeytest.Journey{Time: at, Train: train + 1, ServiceTime: time.Millisecond})
+	}
+	return site
+}
+
+func checkVisitCount(t testing.TB, result *Timeline, expected int) {
+	t.Helper()
+	if result.Status != trace.Complete || len(result.Requests) != expected {
+		t.Errorf("the timeline is %s with %d visits and lacks %v, expected complete with %d", result.Status, len(result.Requests), result.Missing, expected)
+	}
+}
+
+func TestTimelineHasTheVisitsOnAHostWithoutATap(t *testing.T) {
+	t.Parallel()
+	for name, options := range map[string]string{"standby": ", standby_hosts: [office]", "unlisted": ""} {
+		t.Run(name, func(t *testing.T) {
+			site := newFailoverSite(t, options, 15*time.Second, 25*time.Second)
+			checkVisitCount(t, buildTimetableTimeline(t, site, 16*time.Second, nil), 2)
+			checkVisitCount(t, buildTimetableTimeline(t, site, 26*time.Second, nil), 3)
+		})
+	}
+}
+
+func TestTimelineHasAMoveInTheMiddleOfALongSilence(t *testing.T) {
+	t.Parallel()
+	result := buildTimetableTimeline(t, newFailoverSite(t, "", 350*time.Second, 700*time.Second), 701*time.Second, nil)
+	testutil.ExpectFailure(t, "8.6", func(t testing.TB) { checkVisitCount(t, result, 3) })
+}
+
+func TestTimelineNamesTheTimeThatMayHideAMove(t *testing.T) {
+	t.Parallel()
+	site := newFailoverSite(t, "", 15*time.Second, 25*time.Second)
+	refused := buildTimetableTimeline(t, site, 26*time.Second, func(query trace.Query) bool { return query.Host == "" })
+	site.RemoveRange(journeytest.Gateway, 14*time.Second, 16*time.Second, timeline.Unavailable)
+	for reason, result := range map[timeline.Reason]*Timeline{
+		stitch.NotSearched: refused, timeline.Unavailable: buildTimetableTimeline(t, site, 26*time.Second, nil),
+	} {
+		if result.Status != trace.Partial || result.Missing[0].Reason != string(reason) {
+			t.Errorf("the timeline is %s and lacks %v, expected a range that is %s", result.Status, result.Missing, reason)
+		}
+	}
+}
+
+func TestTimelineHasTheAttemptWhoseSYNACKWasLost(t *testing.T) {
+	t.Parallel()
+	for _, codec := range []journeytest.Codec{journeytest.HTTP, journeytest.BinaryTCP} {
+		site := journeytest.NewSite(t, codec, 2*time.Millisecond, 2*time.Minute)
+		outer, inner := site.Connect(45*time.Second, journeytest.Gateway), site.Connect(45*time.Second, journeytest.Timetable)
+		journeytest.AddJourneys(outer, inner, journeytest.Journey{Time: 49900 * time.Millisecond, ServiceTime: 2 * time.Millisecond})
+		outer.Send(50020*time.Millisecond, journeytest.Client, journeytest.Message{Type: "PlanJourney", CallID: 1, Train: 1}, journeytest.BothTaps)
+		site.LoseSYNACK(50020*time.Millisecond+journeytest.GatewayDelay, journeytest.Timetable)
+		outer.Send(50520*time.Millisecond, journeytest.Server, journeytest.Message{Type: "ServerError", CallID: 1}, journeytest.BothTaps)
+		checkVisitCount(t, buildTimetableTimeline(t, site, 50*time.Second, nil), 1)
+		result := buildTimetableTimeline(t, site, 51*time.Second, nil)
+		checkVisitCount(t, result, 2)
+		if step := result.Requests[len(result.Requests)-1].Steps[0]; step.Outcome != "connection_timeout" {
+			t.Errorf("the last visit has the outcome %q, expected connection_timeout", step.Outcome)
+		}
+	}
+}
