@@ -26,4 +26,12 @@ each batch. Peer protocol 3.
 **Removals before the upgrade.** On real processes, an epoch that `170a731` had removed was served again once its agent restarted on its spool after the upgrade. Each replica now
 collects such removals as it applies its log, outside the replicated state, and the leader puts them into the `Upgrade` command (`TestUpgradeRecordsTheEarlierRemovals`).
 
-**Left.** An earlier removal that the leader's log has compacted leaves no record. Stored segments without an owner do not show one, since a claim that `--recover-catalog` has discarded leaves the same. The import of an earlier agent states no index, so it can still revive its epoch.
+**Compacted removals** (`operator-removal-before-upgrade-is-revived`, from an independent tester (a model) of the part operator). A removal that the log had compacted left no record,
+and the epoch returned with its agent. After a compaction, the upgrade now records each host's unowned time before its last span as removed from an unknown epoch
+(`TestUpgradeRecordsTheTimeOfCompactedRemovals`). That alone failed on real processes, since a restarted agent resends acknowledged segments. So before the first claim of a live
+epoch that overlaps such time, the part below its stored watermark is recorded as its own removal (`TestRemovalWithoutARecordIsNotRevived`). Neither step changes an owner, and an
+epoch without stored segments still takes what it delivers. It costs such an epoch one round of watermarks.
+
+**Left.** Stored segments without an owner also remain of a claim that `--recover-catalog` has discarded, and those must return. So a catalog that was ever recovered, as its term
+shows, records no compacted removal (an expected failure in the first test). A restore of most voters from backups leaves no sign: an epoch whose claim it discarded, and whose agent
+returns only after both a successor and the upgrade, counts as removed. The import of an earlier agent states no index, so it can still revive its epoch.

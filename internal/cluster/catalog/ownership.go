@@ -67,6 +67,8 @@ type Claim struct {
 	Renewal    *Renewal         `json:"renewal,omitempty"`    // of the claimant
 	// StartIndex is the api.AgentReport.StartIndex of an import. It requires State.HasCurrentProtocol.
 	StartIndex uint64 `json:"start_index,omitempty"`
+	// Removed, unless empty, is recorded as removed from Epoch, which then claims nothing. It requires State.HasCurrentProtocol.
+	Removed []timeline.Range `json:"removed,omitempty"`
 	// Downtime is further time that Epoch gets, since its owners have recorded it as uncovered. It requires
 	// State.HasCurrentProtocol.
 	Downtime []timeline.Range `json:"downtime,omitempty"`

@@ -193,6 +193,12 @@ func (s *State) applyClaim(claim Claim) {
 	if host.Version != claim.Version {
 		return
 	}
+	if len(claim.Removed) > 0 {
+		host.Removed = append(slices.Clip(host.Removed), RemovedEpoch{claim.Epoch.ID, s.Index, claim.Removed})
+		host.Fenced = false // the new version invalidates the takeover in progress
+		s.setHost(claim.Epoch.Host, host)
+		return
+	}
 	if claim.Renewal != nil {
 		host = host.applyRenewal(*claim.Renewal)
 	}

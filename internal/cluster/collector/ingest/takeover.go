@@ -57,6 +57,9 @@ func (s *Service) ensureClaim(ctx context.Context, upload api.Upload, segments [
 			if claim == nil {
 				return nil, nil
 			}
+			if isRemoved, err := s.attributeRemoval(ctx, state, epoch); isRemoved || err != nil {
+				return nil, err
+			}
 			err = s.claimRange(ctx, state, *claim)
 			// The earlier time can be decided now. The agent then stores or archives it, which frees its spool for a takeover.
 			if active, found := errors.AsType[activeEpochError](err); found && upload.Report.NeedsSpace &&
@@ -70,6 +73,26 @@ func (s *Service) ensureClaim(ctx context.Context, upload api.Upload, segments [
 			return catalog.Host{}, fmt.Errorf("register epoch %016x of host %q: %w", epoch.ID, epoch.Host, err)
 		}
 	}
+}
+
+// attributeRemoval records the removal of a live epoch before the upgrade, if that has no record. The epoch has then stored
+// segments, but no span. Its agent resends acknowledged segments after a restart, which would claim their time again.
+func (s *Service) attributeRemoval(ctx context.Context, state *catalog.State, epoch api.Epoch) (isRemoved bool, err error) {
+	host := state.Hosts[epoch.Host]
+	if epoch.End != api.OpenEnd || len(host.ListUnattributedRemovals(epoch.ID, epoch.Range())) == 0 {
+		return false, nil
+	}
+	progress, err := s.gatherWatermarks(ctx, state,
+		replica.ProgressRequest{Epochs: replica.ListEpochKeys(epoch.Host, []catalog.Span{{Epoch: epoch.ID}})})
+	if err != nil || progress[0].End <= epoch.Start {
+		return false, err
+	}
+	removed := host.ListUnattributedRemovals(epoch.ID, timeline.Range{Start: epoch.Start, End: progress[0].End})
+	if len(removed) == 0 {
+		return false, nil
+	}
+	_, err = s.cluster.ProposeCommand(ctx, catalog.Command{Claim: &catalog.Claim{Epoch: epoch, Version: host.Version, Removed: removed}})
+	return true, err
 }
 
 // isPartlyForeign reports whether another epoch owns some time of segments.

@@ -24,7 +24,7 @@ func (c *Cluster) upgradeCatalog(ctx context.Context) {
 		if !c.IsLeader() || slices.ContainsFunc(roster.Members, isOutdated) {
 			continue
 		}
-		upgrade := catalog.Upgrade{Protocol: api.ProtocolVersion, RosterVersion: roster.Version, Removed: state.ListEarlierRemovals()}
+		upgrade := catalog.Upgrade{Protocol: api.ProtocolVersion, RosterVersion: roster.Version, Removed: c.ListUpgradeRemovals(state)}
 		if _, err := c.ProposeCommand(ctx, catalog.Command{Upgrade: &upgrade}); err == nil {
 			c.Logger.Info("every collector is upgraded", "protocol", api.ProtocolVersion)
 		}

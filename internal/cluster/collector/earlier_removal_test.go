@@ -1,0 +1,36 @@
+package collector_test
+
+import (
+	"slices"
+	"testing"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/catalog"
+	"kilntrace/internal/cluster/collector/collectortest"
+)
+
+func TestRemovalWithoutARecordIsNotRevived(t *testing.T) {
+	f := startFixture(t, 3, collectortest.Options{})
+	removed, successor, unregistered := makeLiveEpoch(1, 4), makeLiveEpoch(2, 8), makeLiveEpoch(3, 0)
+	f.uploadTiles(removed, 4, 8)
+	// The two commands leave the state of an upgrade after a compacted removal: no span, and a record without an epoch.
+	cluster, ended := f.Nodes[0].GetCluster(), removed
+	ended.End = ended.Start
+	state, err := cluster.ProposeCommand(t.Context(), catalog.Command{EndEpoch: &ended})
+	requireSuccess(t, err)
+	_, err = cluster.ProposeCommand(t.Context(), catalog.Command{Claim: &catalog.Claim{
+		Epoch: api.Epoch{Host: "host"}, Version: state.Hosts["host"].Version, Removed: []timeline.Range{makeRange(0, 8)},
+	}})
+	requireSuccess(t, err)
+	f.WaitUntilReady()
+	f.uploadTiles(successor, 8, 10)
+	_, err = f.uploader.Upload(t.Context(), removed, makeSegments(t, removed, 4, 8), api.AgentReport{Backlog: true})
+	requireSuccess(t, err)
+	_, err = f.uploader.Upload(t.Context(), unregistered, makeSegments(t, unregistered, 0, 6), api.AgentReport{Backlog: true})
+	requireSuccess(t, err)
+	f.uploadTiles(removed, 7, 12)
+	f.checkWindow(makeRange(0, 12),
+		slices.Concat(makePackets(unregistered, 0, 6), makePackets(successor, 8, 10), makePackets(removed, 10, 12)),
+		makeMissing(6, 8, timeline.NotCaptured))
+}
