@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/collector/collectortest"
 	"kilntrace/internal/packets/segment"
@@ -22,6 +23,20 @@ func TestBacklogOfAFullSpoolIsDecidedWhileAnotherEpochUploads(t *testing.T) {
 		t.Errorf("the segments before and in the import have the outcomes %v", outcomes)
 	}
 	f.checkWindow(makeRange(7, 16), slices.Concat(makePackets(waiting, 7, 8), makePackets(active, 8, 16)))
+}
+
+func TestDelayedUploadDoesNotHideTheBacklog(t *testing.T) {
+	f := startFixture(t, 5, collectortest.Options{})
+	epoch := makeLiveEpoch(1, 0)
+	collectortest.WaitUntil(t, "the upload is acknowledged", func() bool {
+		_, err := f.uploader.Upload(t.Context(), epoch, makeSegments(t, epoch, 200, 201),
+			api.AgentReport{PendingSegments: 200, PendingStart: epoch.Start})
+		return err == nil
+	})
+	for tile := 0; tile < 64; tile += 8 { // the slots have different holders
+		f.uploadTiles(epoch, tile, tile+1)
+		f.checkWindow(makeRange(80, 90), nil, makeMissing(80, 90, timeline.NotFlushed))
+	}
 }
 
 func TestImportFillsTheDowntimeOfALiveEpoch(t *testing.T) {

@@ -25,6 +25,8 @@ type Progress struct {
 	store.Watermark
 	Report    *api.AgentReport `json:",omitempty"` // of the latest upload; nil if none is known
 	ReportAge time.Duration    `json:",omitempty"`
+	// SentEnd is the highest end of the segments that came with Report or before it, or 0 if that is unknown.
+	SentEnd int64 `json:",omitempty"`
 	// IsRestored says that Report predates a restart of its collector, so it shows the backlog but no running agent.
 	IsRestored bool `json:",omitempty"`
 	// Delivered is the latest api.AgentReport.Delivered that was not empty.
@@ -68,9 +70,20 @@ func MergeProgress(merged, others []Progress) {
 			merged[i].PeerEnd = min(cmp.Or(merged[i].PeerEnd, api.OpenEnd), other.PeerEnd)
 		}
 		merged[i].Delivered = slices.Concat(merged[i].Delivered, other.Delivered)
-		if other.Report != nil && (merged[i].Report == nil || other.ReportAge < merged[i].ReportAge) {
-			merged[i].Report, merged[i].ReportAge, merged[i].IsRestored = other.Report, other.ReportAge, other.IsRestored
-		}
+		merged[i].mergeReport(other)
+	}
+}
+
+// mergeReport keeps the age of the report that arrived last, and also its content unless that is outdated.
+func (p *Progress) mergeReport(other Progress) {
+	earlier, later := other, *p
+	if other.Report != nil && (p.Report == nil || other.ReportAge < p.ReportAge) {
+		earlier, later = later, earlier
+	}
+	p.Report, p.ReportAge, p.IsRestored = later.Report, later.ReportAge, later.IsRestored
+	p.SentEnd = max(earlier.SentEnd, later.SentEnd)
+	if earlier.Report != nil && isOutdated(later.Report, later.SentEnd, earlier.Report, earlier.SentEnd) {
+		p.Report = earlier.Report
 	}
 }
 
@@ -108,7 +121,7 @@ func (r *Replica) GetProgress(ctx context.Context, request ProgressRequest) ([]P
 		progress[i].PeerEnd = r.BoundPeerWatermarks(key)
 		if report, found := r.reports.getReport(key); found {
 			progress[i].Report, progress[i].IsRestored = &report.AgentReport, report.isRestored
-			progress[i].ReportAge = max(0, time.Since(report.ReceivedAt))
+			progress[i].ReportAge, progress[i].SentEnd = max(0, time.Since(report.ReceivedAt)), report.SentEnd
 		}
 	}
 	return progress, nil

@@ -133,6 +133,7 @@ func (r *Replica) StoreUploads(uploads []Upload) ([]Result, error) {
 		if results[i].Err == nil {
 			r.reports.setReport(receivedReport{
 				AgentReport: uploads[i].Report, Key: uploads[i].Segments[0].GetEpochKey(), ReceivedAt: time.Now(),
+				SentEnd: uploads[i].Segments[len(uploads[i].Segments)-1].End,
 			})
 			segments = append(segments, uploads[i].Segments...)
 		}

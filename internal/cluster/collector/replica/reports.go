@@ -35,6 +35,7 @@ type receivedReport struct {
 	api.AgentReport
 	Key        store.EpochKey `json:"key"`
 	ReceivedAt time.Time      `json:"received_at"`
+	SentEnd    int64          `json:"sent_end,omitempty"` // see Progress
 	isRestored bool           // an earlier process received it
 }
 
@@ -44,7 +45,20 @@ func (t *reportTable) setReport(report receivedReport) {
 	if t.byEpoch == nil {
 		t.byEpoch = map[store.EpochKey]receivedReport{}
 	}
+	previous := t.byEpoch[report.Key]
+	if isOutdated(&report.AgentReport, report.SentEnd, &previous.AgentReport, previous.SentEnd) {
+		report.AgentReport = previous.AgentReport
+	}
+	report.SentEnd = max(report.SentEnd, previous.SentEnd)
 	t.byEpoch[report.Key] = report
+}
+
+// isOutdated reports whether report shows an empty spool, but was sent before other, whichever arrived first. Its upload then
+// had the newest segment of the agent, which only later becomes backlog. The ends are their Progress.SentEnd. Any other delayed
+// report still includes all time in the spool.
+func isOutdated(report *api.AgentReport, end int64, other *api.AgentReport, otherEnd int64) bool {
+	return !report.Backlog && report.PendingSegments == 0 && report.PendingStart == 0 && end != 0 &&
+		(end < otherEnd || end == otherEnd && other.Backlog)
 }
 
 func (t *reportTable) getReport(key store.EpochKey) (report receivedReport, found bool) {
