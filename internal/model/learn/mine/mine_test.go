@@ -3,6 +3,7 @@ package mine_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"kilntrace/internal/model/learn/align"
 	"kilntrace/internal/model/learn/learntest"
@@ -14,6 +15,7 @@ func TestMining(t *testing.T) {
 	learntest.RunCases(t, "testdata/cases.txt", func(c *learntest.Case) []string {
 		environment := align.NewEnvironment(c.Messages)
 		timeouts := mine.InferTimeouts(c.Triggers, c.Rule.Steps)
+		timeouts.MarkInheritedDeadlines(c.Triggers)
 		if c.Rule.Mined {
 			c.Rule.Steps = mine.DiscoverSteps(environment, c.Triggers, timeouts)
 		} else {
@@ -22,6 +24,15 @@ func TestMining(t *testing.T) {
 		lines := []string{learntest.FormatSteps(c.Rule.Steps)}
 		if unparsed := environment.Align(c.Rule, c.Triggers).Unparsed; len(unparsed) > 0 {
 			lines = append(lines, fmt.Sprint(len(unparsed), " unparsed"))
+		}
+		return lines
+	})
+}
+
+func TestTimeoutResolution(t *testing.T) {
+	learntest.RunCases(t, "testdata/timeouts.txt", func(c *learntest.Case) (lines []string) {
+		for _, timeout := range mine.InferTimeouts(c.Triggers, nil) {
+			lines = append(lines, time.Duration(timeout).String())
 		}
 		return lines
 	})

@@ -13,6 +13,13 @@ var (
 		`disconnect|unreachable|no route to host|closed idle|connect(ion)?(exception|error)`)
 )
 
+// connectTimeoutText matches the timeout of a connection attempt, which does not bound the wait for a reply.
+var connectTimeoutText = regexp.MustCompile(
+	`(?i)dial tcp[^;]*i/o timeout|connect[\W_]*e?time(d|-|\s|_)*out|connect(exception)?: connection timed out`)
+
+// addressText matches the URL, path or host name of the call, which many libraries repeat in an error text.
+var addressText = regexp.MustCompile(`(://|(^|[\s"'(=])/)[^\s"']*|host='[^']*'|[\w.-]+/[\d.]+:\d+`)
+
 // The status codes that a gRPC client reports by itself.
 const (
 	grpcCancelled        = "1"
@@ -42,8 +49,10 @@ func (s *span) namesReply() bool {
 
 // findAbandonReason returns the reason that the error of a client span states.
 func (s *span) findAbandonReason() AbandonReason {
-	text, code := s.errorText+" "+s.attributes["error.type"], s.attributes["rpc.grpc.status_code"]
+	text, code := addressText.ReplaceAllString(s.errorText, " ")+" "+s.attributes["error.type"], s.attributes["rpc.grpc.status_code"]
 	switch {
+	case code != grpcDeadlineExceeded && connectTimeoutText.MatchString(text):
+		return Aborted
 	case code == grpcDeadlineExceeded || timeoutText.MatchString(text):
 		return TimedOut
 	case code == grpcUnavailable || abortText.MatchString(text):
