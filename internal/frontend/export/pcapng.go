@@ -10,8 +10,11 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/decode"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/frontend/render"
+	"kilntrace/internal/model/protocol"
+	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/packets/packet"
 )
@@ -43,11 +46,11 @@ type exportedPacket struct {
 }
 
 // writePcapng writes the packets of answer's observed steps, with one interface per host and raw times.
-func writePcapng(ctx context.Context, output io.Writer, answer *trace.Answer, source capture.Source) error {
+func writePcapng(ctx context.Context, output io.Writer, answer *trace.Answer, source capture.Source, protocols *protocol.Description) error {
 	var packets []exportedPacket
 	annotationsByHost := listAnnotations(answer)
 	for _, host := range slices.Sorted(maps.Keys(annotationsByHost)) {
-		selected, err := selectPackets(ctx, source, host, annotationsByHost[host])
+		selected, err := selectPackets(ctx, source, protocols, host, annotationsByHost[host])
 		if err != nil {
 			return err
 		}
@@ -135,7 +138,9 @@ func formatComment(status trace.Status, current *trace.Trace, tree *trace.Tree, 
 }
 
 // selectPackets returns the annotated packets of host, and the packets of their connections that follow.
-func selectPackets(ctx context.Context, source capture.Source, host string, annotations []annotation) ([]exportedPacket, error) {
+func selectPackets(
+	ctx context.Context, source capture.Source, protocols *protocol.Description, host string, annotations []annotation,
+) ([]exportedPacket, error) {
 	packets, err := readPackets(ctx, source, host, annotations, stepContext)
 	if slices.ContainsFunc(packets, func(current exportedPacket) bool { return current.datagram != 0 && current.header.Protocol == 0 }) {
 		packets, err = readPackets(ctx, source, host, annotations, fragmentReach)
@@ -148,7 +153,7 @@ func selectPackets(ctx context.Context, source capture.Source, host string, anno
 	for _, current := range annotations {
 		first, _ := slices.BinarySearchFunc(packets, current.Start, compareTime)
 		end, _ := slices.BinarySearchFunc(packets, current.End, compareTime)
-		target := findEvidencePacket(packets[first:end], current)
+		target := findEvidencePacket(packets[first:end], current, protocols)
 		if target == nil {
 			return nil, fmt.Errorf("the capture of %s has no packet at %s", host, trace.Time(current.Start))
 		}
@@ -195,21 +200,30 @@ func readPackets(ctx context.Context, source capture.Source, host string, annota
 
 // findEvidencePacket returns the packet captured at target.Start that matches target.wire best, or nil.
 // A coarse clock gives several packets one time.
-func findEvidencePacket(packets []exportedPacket, target annotation) *exportedPacket {
+func findEvidencePacket(packets []exportedPacket, target annotation, protocols *protocol.Description) *exportedPacket {
 	var best *exportedPacket
 	bestScore := -1
 	for index := 0; index < len(packets) && packets[index].Time == target.Start; index++ {
 		header := &packets[index].header
 		score := min(len(header.Payload), 1)
 		if header.Source.String() == target.wire.Source && header.Destination.String() == target.wire.Destination {
+			score += 2
+		}
+		if containsSequence(header, target.wire.Sequence, protocols) { // also on a translated flow or a RaSTA channel
 			score++
-			if header.Protocol == packet.TCP && uint32(target.wire.Sequence)-header.Sequence < uint32(len(header.Payload)) {
-				score++
-			}
 		}
 		if score > bestScore {
 			best, bestScore = &packets[index], score
 		}
 	}
 	return best
+}
+
+// containsSequence reports whether a message with the given trace.Wire.Sequence starts in the payload of header.
+func containsSequence(header *packet.Packet, sequence uint64, protocols *protocol.Description) bool {
+	if header.Protocol == packet.TCP {
+		return uint32(sequence)-header.Sequence < uint32(len(header.Payload))
+	}
+	index := protocols.FindProtocolByPorts(wire.UDP, header.Source.Port(), header.Destination.Port())
+	return index >= 0 && decode.ContainsSequence(&protocols.Protocols[index], header.Payload, sequence)
 }
