@@ -57,7 +57,11 @@ func parseModelStart(text string) (time.Time, error) {
 	case "all":
 		return api.AllTime, nil
 	}
-	from, err := timespec.Parser{Location: time.Local, Reference: time.Now()}.ParseTime(text)
+	location, err := timespec.ParseLocation("")
+	if err != nil {
+		return time.Time{}, err
+	}
+	from, err := timespec.Parser{Location: location, Reference: time.Now()}.ParseTime(text)
 	if err != nil {
 		return from, input.Errorf("--from: %w", err)
 	}

@@ -71,7 +71,7 @@ func (f *queryFlags) resolveQueries(findNow func() (time.Time, error)) (queries 
 func (f *queryFlags) resolveWindow(findNow func() (time.Time, error)) error {
 	now := time.Now()
 	span, _, err := f.window.Resolve(now)
-	if shifted, _, _ := f.window.Resolve(now.AddDate(1, 0, 0)); findNow != nil && shifted != span {
+	if findNow != nil && f.window.IsRelative() {
 		if now, err = findNow(); err != nil {
 			return err
 		}

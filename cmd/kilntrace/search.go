@@ -31,7 +31,7 @@ Exit status: 0 complete, 3 partial, 4 refused, 2 bad usage or input, 1 other err
   kilntrace search --server 127.0.0.1:7400 --since 15m --kind unanswered,reset,stopped`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			result, err := fetchResult(command, &options, api.SearchPath,
+			result, err := fetchResult(command, &options, api.SearchPath, true,
 				func(ctx context.Context, files *indexedFiles) (*search.Result, error) {
 					return searchFiles(ctx, command, &options, files.search)
 				})

@@ -24,7 +24,8 @@ type indexedFiles struct {
 	close  func()
 }
 
-func openIndexedFiles(ctx context.Context, flags *fileFlags) (*indexedFiles, error) {
+// openIndexedFiles reads the files of every host if needsExtents is set, which a search and a relative window require.
+func openIndexedFiles(ctx context.Context, flags *fileFlags, needsExtents bool) (*indexedFiles, error) {
 	source, err := flags.openSource()
 	if err != nil {
 		return nil, err
@@ -35,7 +36,10 @@ func openIndexedFiles(ctx context.Context, flags *fileFlags) (*indexedFiles, err
 		source.captures.Close()
 		return nil, err
 	}
-	node, err := search.NewFileNode(ctx, source.Engine, source.captures)
+	node := &search.FileNode{Source: source.captures, Engine: source.Engine}
+	if needsExtents {
+		node, err = search.NewFileNode(ctx, source.Engine, source.captures)
+	}
 	service := search.NewService(ctx, node, search.Options{Directory: directory})
 	files := &indexedFiles{node, service, func() {
 		service.Close()

@@ -40,8 +40,8 @@ func (f *searchFlags) registerFlags(command *cobra.Command, defaultRadius string
 	cli.RejectEmpty(flags, "component", "type")
 }
 
-// fetchResult sends the request to path on a cluster, or calls searchFiles.
-func fetchResult[Result any](command *cobra.Command, f *searchFlags, path string,
+// fetchResult sends the request to path on a cluster, or calls searchFiles. See openIndexedFiles for needsExtents.
+func fetchResult[Result any](command *cobra.Command, f *searchFlags, path string, needsExtents bool,
 	searchFiles func(context.Context, *indexedFiles) (*Result, error)) (result *Result, err error) {
 	if f.location, err = timespec.ParseLocation(f.request.Timezone); err != nil {
 		return nil, fmt.Errorf("--timezone: %w", err)
@@ -60,7 +60,7 @@ func fetchResult[Result any](command *cobra.Command, f *searchFlags, path string
 		err = f.callCluster(command, path, &result)
 		return result, err
 	}
-	files, err := openIndexedFiles(command.Context(), &f.source.files)
+	files, err := openIndexedFiles(command.Context(), &f.source.files, needsExtents)
 	if err != nil {
 		return nil, err
 	}

@@ -28,7 +28,7 @@ func TestRefusedTimelineOfFilesExitsAsRefused(t *testing.T) {
 	command.SetContext(t.Context())
 	options.registerFlags(command, search.DefaultTimelineRadius)
 	testutil.NoError(t, command.ParseFlags([]string{"--model", "site.model", "--captures", "captures"}))
-	_, err = fetchResult(command, &options, api.TimelinePath, func(context.Context, *indexedFiles) (*search.Timeline, error) {
+	_, err = fetchResult(command, &options, api.TimelinePath, true, func(context.Context, *indexedFiles) (*search.Timeline, error) {
 		return nil, api.Errorf(http.StatusServiceUnavailable, "the query selects too many messages")
 	})
 	if !errors.Is(err, cli.ExitRefused) {

@@ -77,7 +77,7 @@ func (s *fileServer) reloadIfChanged() error {
 			edgeHashes[path] = capture.HashFileEdges(path, state.Size)
 		}
 	}
-	files, err := openIndexedFiles(s.ctx, s.flags)
+	files, err := openIndexedFiles(s.ctx, s.flags, true)
 	if err != nil {
 		return err
 	}

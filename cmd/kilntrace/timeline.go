@@ -21,7 +21,7 @@ They are only related; no message shows that one caused another.`,
 		Example: "  kilntrace timeline --server 127.0.0.1:7400 --around 03:12:07 --component lock-01 --field route=12",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			result, err := fetchResult(command, &options, api.TimelinePath,
+			result, err := fetchResult(command, &options, api.TimelinePath, !options.request.IsSet() || options.request.IsRelative(),
 				func(ctx context.Context, files *indexedFiles) (*search.Timeline, error) {
 					return files.search.BuildTimeline(ctx, options.request, files.node.Explain)
 				})

@@ -36,7 +36,8 @@ func (i *importer) checkHost(ctx context.Context, description api.HostDescriptio
 		return err
 	}
 	if counts.total > 0 && counts.own == 0 {
-		return input.Errorf("no packet has an address of host %q, which are %v in the published model; %s",
+		return input.Errorf("no packet has an address of host %q, which are %v in the published model; %s, "+
+			"as is right for a standby that used only an address of another host",
 			i.Host, description.Addresses, forceAdvice)
 	}
 	// The capture of a peer holds packets of the host too, but only those that the two exchanged.

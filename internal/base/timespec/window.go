@@ -39,6 +39,14 @@ func (w *Window) AddFlags(flags *pflag.FlagSet, defaultRadius string) {
 // IsSet reports whether any bound of the window is given.
 func (w *Window) IsSet() bool { return w.Start != "" || w.End != "" || w.Around != "" || w.Since != "" }
 
+// IsRelative reports whether the range that Resolve returns depends on its reference.
+func (w *Window) IsRelative() bool {
+	now := time.Now()
+	span, _, _ := w.Resolve(now)
+	shifted, _, _ := w.Resolve(now.AddDate(1, 0, 0))
+	return shifted != span
+}
+
 // Resolve returns the window's range and zone. Since and times without a date count back from reference.
 func (w *Window) Resolve(reference time.Time) (timeline.Range, *time.Location, error) {
 	location, err := ParseLocation(w.Timezone)
