@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"strings"
@@ -8,20 +9,35 @@ import (
 	"time"
 
 	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/sim/journeytest"
 )
 
 func TestBadFileFailsOnlyTheTimelinesThatDependOnIt(t *testing.T) {
-	site := journeytest.NewEditedSite(t, journeytest.BinaryTCP, time.Millisecond, time.Second,
-		strings.NewReplacer("components:\n", "  - {name: depot, addresses: [198.51.100.9]}\ncomponents:\n"))
+	site := journeytest.NewEditedSite(t, journeytest.BinaryTCP, time.Millisecond, 100*time.Second,
+		strings.NewReplacer("components:\n", "  - {name: depot, addresses: [198.51.100.77]}\ncomponents:\n"))
 	data, err := site.Model.Marshal()
 	testutil.NoError(t, err)
 	modelPath, captures := filepath.Join(t.TempDir(), "model.json"), t.TempDir()
 	testutil.NoError(t, os.WriteFile(modelPath, data, 0o600))
 	testutil.NoError(t, os.WriteFile(filepath.Join(captures, "depot.pcap"), []byte(strings.Repeat("no capture", 10)), 0o600))
+	journeytest.AddJourneys(site.Connect(45*time.Second, journeytest.Gateway), site.Connect(45*time.Second, journeytest.Timetable),
+		journeytest.Journey{Time: 50 * time.Second, ServiceTime: time.Millisecond})
+	for _, host := range []string{journeytest.Gateway.String(), journeytest.Timetable.String()} {
+		frames, err := capture.ReadFrames(t.Context(), site, host, journeytest.NewRange(0, 100*time.Second))
+		testutil.NoError(t, err)
+		var content bytes.Buffer
+		writer := capture.NewWriter(&content)
+		for _, frame := range frames {
+			testutil.NoError(t, writer.WritePacket(host, frame))
+		}
+		testutil.NoError(t, writer.Flush())
+		testutil.NoError(t, os.WriteFile(filepath.Join(captures, host+".pcapng"), content.Bytes(), 0o600))
+	}
+	around := time.Unix(0, journeytest.StartTime).Add(50 * time.Second).Format(time.RFC3339Nano)
 	arguments := " --component timetable --model " + modelPath + " --captures " + captures
-	runCommand(t, "timeline --around 2026-09-21T03:00:00Z"+arguments, 3, "app-2")
+	runCommand(t, "timeline --around "+around+arguments, 0, "GetTrain")
 	runCommand(t, "timeline --since 2s"+arguments, 2, "depot.pcap")
 	runCommand(t, "timeline"+arguments, 2, "depot.pcap")
-	runCommand(t, "search --around 2026-09-21T03:00:00Z"+arguments, 2, "depot.pcap")
+	runCommand(t, "search --around "+around+arguments, 2, "depot.pcap")
 }

@@ -17,6 +17,8 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/engine/trace/tracetest"
+	"kilntrace/internal/model"
+	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/packets/packet"
 )
@@ -162,7 +164,8 @@ func TestPcapngHasEveryCommentAndOnlyTheFragmentsOfItsSteps(t *testing.T) {
 		ID: "s1", Wire: &trace.Wire{Source: "10.0.0.1:9", Destination: "10.0.0.2:7000"}, Evidence: []trace.Evidence{{Host: "a", CaptureTime: at}},
 	}
 	answer := &trace.Answer{Traces: []trace.Trace{{ID: "0123456789abcdef0123456789abcdef", Steps: slices.Repeat([]trace.Step{step}, stepCount)}}}
-	file := exportBytes(t, "pcapng", &Subject{Source: frames, Answers: []*trace.Answer{answer}})
+	file := exportBytes(t, "pcapng", &Subject{Model: &model.Model{Protocol: &protocol.Description{}},
+		Source: frames, Answers: []*trace.Answer{answer}})
 	if count := bytes.Count(file, []byte("step s1:")); count != stepCount {
 		t.Errorf("the file has %d comments, expected %d", count, stepCount)
 	}

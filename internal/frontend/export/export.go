@@ -41,7 +41,7 @@ var Formats = []Format{
 		return web.Report{Answer: MergeAnswers(subject.Answers), Rules: describe.FormatRules(subject.Model)}.Write(output)
 	}},
 	{"pcapng", []string{".pcapng"}, "application/x-pcapng", func(ctx context.Context, output io.Writer, subject *Subject) error {
-		return writePcapng(ctx, output, MergeAnswers(subject.Answers), newRecorder(ctx, subject.Source), subject.Model.Protocol)
+		return writePcapng(ctx, output, MergeAnswers(subject.Answers), newRecorder(ctx, subject.Source), subject.Model)
 	}},
 	{"otlp", []string{".otlp.json"}, "application/json", newOTLPWriter(&ptrace.JSONMarshaler{}, "\n")},
 	{"otlp-protobuf", []string{".otlp.pb"}, "application/x-protobuf", newOTLPWriter(&ptrace.ProtoMarshaler{}, "")},

@@ -13,6 +13,7 @@ import (
 	"kilntrace/internal/engine/decode"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/frontend/render"
+	"kilntrace/internal/model"
 	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/capture"
@@ -46,11 +47,11 @@ type exportedPacket struct {
 }
 
 // writePcapng writes the packets of answer's observed steps, with one interface per host and raw times.
-func writePcapng(ctx context.Context, output io.Writer, answer *trace.Answer, source capture.Source, protocols *protocol.Description) error {
+func writePcapng(ctx context.Context, output io.Writer, answer *trace.Answer, source capture.Source, m *model.Model) error {
 	var packets []exportedPacket
 	annotationsByHost := listAnnotations(answer)
 	for _, host := range slices.Sorted(maps.Keys(annotationsByHost)) {
-		selected, err := selectPackets(ctx, source, protocols, host, annotationsByHost[host])
+		selected, err := selectPackets(ctx, source, m.Protocol, host, annotationsByHost[host])
 		if err != nil {
 			return err
 		}
