@@ -10,6 +10,8 @@ took the latest of scattered expiries for a timer and rounded it down below ordi
 
 **Fix.** URLs, paths and host names are removed from the text, and a connect timeout is an abort. A timeout needs a quarter of
 the expiries near it, and the awaited replies are compared with the rounded value; tenths of a millisecond are the fallback.
-Expiries without a timeout count as aborts, as the manual states, with a warning.
+Expiries without a timeout count as aborts, as the manual states, with a warning. That alone split the trace of a call whose reply
+followed its deadline, so such a step is marked `inherits_deadline`, and the solver may assume a timeout at any time after the send.
 
-**Tests.** `TestAbandonReasonIgnoresTheAddressOfTheCall`, `TestTimeoutResolution`, and the "inherited deadlines" cases of `TestMining`.
+**Tests.** `TestCallThatOutlastsAnInheritedDeadlineStaysInItsTrace`,
+`TestAbandonReasonIgnoresTheAddressOfTheCall`, `TestTimeoutResolution`, and the "inherited deadlines" cases of `TestMining`.

@@ -94,6 +94,7 @@ func countOutcome(execution *align.Execution, call *profile.Message, estimatedAb
 	}
 	outcome := step.FindOutcome(end.Name)
 	outcome.Count++
+	step.InheritsDeadline = step.InheritsDeadline || call.HasInheritedDeadline
 	if abortTime := cmp.Or(call.AbandonTime, estimatedAbortTime); end.Name == model.AbortedOutcome && abortTime != 0 {
 		outcome.Delay.Add(abortTime - call.GetSentCall().SendTime)
 	}

@@ -50,7 +50,8 @@ func (b *Builder) endCall(at *sendInstruction, s *state, reply *Event, label *La
 		s.addScore(replyScore)
 	}
 	isDiscarded := reply.Source != nil && reply.Source.IsDiscarded && instruction.AssumedTimeout != nil
-	if s.bounded && (isDiscarded || reply.Time > b.deadline && b.canAssumeTimeout(instruction, call)) {
+	isLate := reply.Time > b.deadline || instruction.InheritsDeadline && reply.Time-2*reply.Uncertainty > b.deadline-b.reorder
+	if s.bounded && (isDiscarded || isLate && b.canAssumeTimeout(instruction, call)) {
 		b.assumeTimeout(s, instruction, call)
 		label.Outcome = program.Timeout
 		return b.addSuccessor(result, s, label.Event, label)
@@ -78,7 +79,8 @@ func (b *Builder) canAssumeTimeout(instruction *program.Instruction, call *Event
 	if instruction.AssumedTimeout == nil {
 		return false
 	}
-	return call.IsConnectionAttempt() || instruction.MayTimeOut && b.deadline-b.reorder-call.Time > instruction.CalleeDuration
+	return call.IsConnectionAttempt() || instruction.InheritsDeadline ||
+		instruction.MayTimeOut && b.deadline-b.reorder-call.Time > instruction.CalleeDuration
 }
 
 // assumeTimeout ends a call that outlasts the run's reply by a timeout that the profile never showed.

@@ -59,7 +59,7 @@ func (l *Library) compileOutcomes(handler *Handler, step *model.Step, call *Inst
 	if step.Timeout == 0 {
 		score := assumedTimeoutScore - logspace.Log(float64(min(total+1, 256)))
 		call.AssumedTimeout = &Outcome{Type: Timeout, Score: score, Failure: true, Case: call.Aborts[0].Case}
-		call.MayTimeOut = handler.Mined
+		call.MayTimeOut, call.InheritsDeadline = handler.Mined, step.InheritsDeadline
 	}
 }
 

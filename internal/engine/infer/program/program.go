@@ -94,8 +94,10 @@ type Instruction struct {
 	AssumedTimeout *Outcome
 	MayTimeOut     bool
 	CalleeDuration delay.Ticks
-	Sharing        *Sharing     // nil unless activations can share the call
-	Retry          *Instruction // the call of the same type with which a case of a call begins, or nil
+	// InheritsDeadline: the assumed timeout may expire at any time after the send.
+	InheritsDeadline bool
+	Sharing          *Sharing     // nil unless activations can share the call
+	Retry            *Instruction // the call of the same type with which a case of a call begins, or nil
 	// Branches holds the branches of a Choice or Parallel, the body of a Loop, or the cases of a Call.
 	Branches      [][]Instruction
 	MaxIterations int

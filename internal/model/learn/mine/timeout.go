@@ -215,7 +215,7 @@ func (t Timeouts) MarkInheritedDeadlines(triggers []*profile.Message) (count int
 	for _, trigger := range triggers {
 		for _, call := range trigger.Children {
 			if call.AbandonReason == profile.TimedOut && t[computeSignature(call)] == 0 {
-				call.AbandonReason = profile.Aborted
+				call.AbandonReason, call.HasInheritedDeadline = profile.Aborted, true
 				count++
 			}
 		}
