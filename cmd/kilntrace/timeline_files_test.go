@@ -21,8 +21,13 @@ func TestBadFileFailsOnlyTheTimelinesThatDependOnIt(t *testing.T) {
 	modelPath, captures := filepath.Join(t.TempDir(), "model.json"), t.TempDir()
 	testutil.NoError(t, os.WriteFile(modelPath, data, 0o600))
 	testutil.NoError(t, os.WriteFile(filepath.Join(captures, "depot.pcap"), []byte(strings.Repeat("no capture", 10)), 0o600))
+	var journeys []journeytest.Journey // without a pause, in which the component would be sought on every host
+	for train := 1; train < 200; train++ {
+		at := 45*time.Second + time.Duration(train)*50*time.Millisecond
+		journeys = append(journeys, journeytest.Journey{Time: at, ServiceTime: time.Millisecond, Train: train})
+	}
 	journeytest.AddJourneys(site.Connect(45*time.Second, journeytest.Gateway), site.Connect(45*time.Second, journeytest.Timetable),
-		journeytest.Journey{Time: 50 * time.Second, ServiceTime: time.Millisecond})
+		journeys...)
 	for _, host := range []string{journeytest.Gateway.String(), journeytest.Timetable.String()} {
 		frames, err := capture.ReadFrames(t.Context(), site, host, journeytest.NewRange(0, 100*time.Second))
 		testutil.NoError(t, err)
@@ -36,7 +41,7 @@ func TestBadFileFailsOnlyTheTimelinesThatDependOnIt(t *testing.T) {
 	}
 	around := time.Unix(0, journeytest.StartTime).Add(50 * time.Second).Format(time.RFC3339Nano)
 	arguments := " --component timetable --model " + modelPath + " --captures " + captures
-	runCommand(t, "timeline --around "+around+arguments, 0, "GetTrain")
+	runCommand(t, "timeline --radius 1s --around "+around+arguments, 0, "GetTrain")
 	runCommand(t, "timeline --since 2s"+arguments, 2, "depot.pcap")
 	runCommand(t, "timeline"+arguments, 2, "depot.pcap")
 	runCommand(t, "search --around "+around+arguments, 2, "depot.pcap")
