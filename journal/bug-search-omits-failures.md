@@ -37,7 +37,7 @@ workload showed a wrong trace instead; see `bug-invented-pause.md`.
 
 **A call that the caller's tap missed.** In that one workload the callee's tap has the call and a timely reply, which the network lost. The caller's entry examined only captured calls. It now examines recovered
 ones too, and the rollup lists such a failure at the callee's tap, unless that has its own sighting. That workload and `TestFailedCallThatOnlyTheCalleeCapturedCountsOnce` show it. In 40 seeded workloads
-of four scenarios, the findings now equal the failed wire steps of the traces; nothing else in them changed. The format of entries changed.
+of four scenarios, the findings now equal the failed wire steps of the traces; nothing else in them changed. The format of entries changed. This also fixes `clients-search-omits-timeout-of-missed-call`, of an independent tester (a model) of the clients.
 
 **A final reason for time that can arrive.** The browser test of unflushed time showed `not_captured` for a window beyond all captures, although one agent could still deliver it. Only the host with the latest capture
 was asked; now every host is (`TestPagesNameUnflushedAndUnavailableTime`, which failed before).

@@ -1,6 +1,6 @@
 # A complete search omitted or doubled a stopped periodic message
 
-**Found by** an independent tester (a model) of the core (`core-search-omits-stopped-500ms-heartbeat`). A sweep over periods and skews for its test showed the other three rows.
+**Found by** an independent tester (a model) of the core (`core-search-omits-stopped-500ms-heartbeat`), and one of the clients (`clients-search-omits-stopped-at-500ms`). A sweep over periods and skews for its test showed the other three rows.
 
 | How it showed | Cause | Fix |
 |---|---|---|

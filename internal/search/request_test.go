@@ -66,7 +66,7 @@ func TestDefaultWindowKeepsTheTimeThatASlightlyCutCaptureLacks(t *testing.T) {
 
 func TestDefaultSearchNamesAFileThatIsCutNearItsEnd(t *testing.T) {
 	t.Parallel()
-	w, node, service := openWorkload(t, scenario.Options{Scenario: "loss", HostCount: 6, HostRate: 400, Seed: 1, ProfileMessages: 20_000})
+	w, _, service := openWorkload(t, scenario.Options{Scenario: "loss", HostCount: 6, HostRate: 400, Seed: 1, ProfileMessages: 20_000})
 	whole := searchAllPages(t, service, Request{})
 	host := w.Model.Deployment.Hosts[0].Name
 	path := filepath.Join(w.Directory, workload.CaptureDirectory, host+".pcap")
@@ -76,7 +76,7 @@ func TestDefaultSearchNamesAFileThatIsCutNearItsEnd(t *testing.T) {
 	captures, err := capture.OpenDirectory(filepath.Dir(path))
 	testutil.NoError(t, err)
 	defer captures.Close()
-	node, err = NewFileNode(t.Context(), w.NewEngine(t, captures, query.Options{}), captures)
+	node, err := NewFileNode(t.Context(), w.NewEngine(t, captures, query.Options{}), captures)
 	testutil.NoError(t, err)
 	if lead := getHull(node.Extents).End - node.Extents[host].End; lead >= minOutlierOffset {
 		t.Fatalf("the cut removes %d ns, expected less than minOutlierOffset", lead)

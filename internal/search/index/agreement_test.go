@@ -1,6 +1,7 @@
 package index
 
 import (
+	"encoding/json"
 	"net/netip"
 	"slices"
 	"testing"
@@ -320,6 +321,47 @@ func TestSkewHidesNoShortStop(t *testing.T) {
 		taps.sendHeartbeats(6500, 30000, 200, 0, 1)
 		if findings := taps.scanWindow(t, 0, 10000, Filter{}).Findings; len(findings) != 1 || findings[0].Time != convertTime(5003+skew) {
 			t.Errorf("under %d ms of skew the findings are %+v, expected one stop", skew, findings)
+		}
+	}
+}
+
+func TestReplyAtTheOtherTapRefutesASilenceThatMissingTimeEnds(t *testing.T) {
+	for cutTap := range 2 {
+		for _, replyTime := range []int64{1100, 2500} { // the tap covers the first, so the network lost that reply
+			taps := &testTaps{model: newTestModel(t, 2)}
+			taps.model.Rules[0].Steps[0].Timeout, taps.coverageEnds[cutTap] = 0, 2200
+			taps.recordMessage(moveType, 100, 0, 1)
+			taps.recordMessage(movedType, replyTime, 0, 1)
+			taps.events[cutTap] = taps.events[cutTap][:1]
+			if findings := taps.scanWindow(t, 0, 1000, Filter{}).Findings; len(findings) != int(convertFlag(cutTap == 0 && replyTime == 1100)) {
+				t.Errorf("with tap %d cut and a reply at %d ms, the findings are %+v", cutTap, replyTime, findings)
+			}
+		}
+	}
+}
+
+func TestUnansweredCallThatArrivedLateCountsOnce(t *testing.T) {
+	taps := &testTaps{model: newTestModel(t, 2)}
+	taps.recordMessage(moveType, 100, 0, 1)
+	taps.events[1][0].Time = convertTime(3200)
+	if findings := taps.scanWindow(t, 0, 9000, Filter{}).Findings; len(findings) != 1 || findings[0].Host != 0 {
+		t.Errorf("the findings are %+v, expected one at the caller", findings)
+	}
+}
+
+func TestTimerWithAPeerOnItsOwnHostStopsOnlyAfterARegularSeries(t *testing.T) {
+	for _, start := range []int64{0, 4200} {
+		taps := &testTaps{model: newTestModel(t, 3)}
+		taps.model.Rules[1].Steps[0].To = "Point"
+		site := taps.model.Deployment
+		site.Hosts, site.Components[2].Host, site.Components[1].Peers = site.Hosts[:2], "host-1", []string{"point-0", "point-2"}
+		data, err := json.Marshal(site)
+		testutil.NoError(t, err)
+		taps.model.Deployment = nil
+		testutil.NoError(t, json.Unmarshal(data, &taps.model.Deployment))
+		taps.sendHeartbeats(start, 5000, 200, 0, 1)
+		if findings := taps.scanWindow(t, 0, 9000, Filter{}).Findings; len(findings) != int(convertFlag(start == 0)) {
+			t.Errorf("heartbeats on the wire from %d to 5000 ms give the findings %+v", start, findings)
 		}
 	}
 }

@@ -76,7 +76,8 @@ type Entry struct {
 	Sightings []Finding
 	// Recovered holds the sent failures that only the peer's tap captured. They are no findings, but continue chains of causes.
 	// A failure that both taps missed has the time of its call, and the key of getLostReplyKey.
-	// It also holds the late calls whose reply the caller still accepted.
+	// It also holds what overrules findings: as Timeout, the late calls whose reply the caller still accepted, and as Unanswered, the
+	// slow calls that have a reply after Duration.
 	Recovered      []Finding
 	RecoveredCalls []RecoveredCall
 	Activities     []Activity

@@ -17,6 +17,9 @@ import (
 // minSilence is how long a tap must have kept capturing before an absent message is a finding.
 const minSilence = int64(time.Second)
 
+// replyTimeTolerance bounds the difference between the times from a call to its reply at the two taps.
+const replyTimeTolerance = int64(100 * time.Millisecond)
+
 // Observer is the part of a query.Session or a query.Derivation that an Entry needs.
 type Observer interface {
 	stitch.Source
@@ -63,7 +66,7 @@ func BuildEntry(ctx context.Context, rules *Rules, observer Observer, host deplo
 		return nil, err
 	}
 	for _, captured := range b.calls {
-		if reply := captured.reply; reply != nil && !reply.EndsCallInFailure() {
+		if reply := captured.reply; reply != nil && !reply.EndsCallInFailure() && !isSlowReply(captured.call, reply) {
 			if mayTimeOut, err := b.mayTimeOut(captured.call, reply); err != nil {
 				return nil, err
 			} else if !mayTimeOut {
@@ -285,6 +288,10 @@ func (b *entryBuilder) addCall(call, reply *wire.Event) (err error) {
 		b.entry.RecoveredCalls = append(b.entry.RecoveredCalls, RecoveredCall{finding, call.PeerTime})
 	} else if isFinding {
 		b.entry.Sightings = append(b.entry.Sightings, finding)
+	} else if reply != nil && isSlowReply(call, reply) {
+		answered := finding
+		answered.Kind, answered.Duration = Unanswered, reply.Time-call.Time
+		b.entry.Recovered = append(b.entry.Recovered, answered)
 	}
 	missing = append(b.takeRunMissing(), missing...)
 	var influences []Influence
@@ -308,6 +315,11 @@ func (b *entryBuilder) addCall(call, reply *wire.Event) (err error) {
 	b.entry.OpenCalls = append(b.entry.OpenCalls, OpenCall{call.Time, finding.Key})
 	b.openMissing, b.entry.OpenInfluences = append(b.openMissing, missing...), append(b.entry.OpenInfluences, influences...)
 	return nil
+}
+
+// isSlowReply reports whether the other tap can find call unanswered if its capture ends before reply.
+func isSlowReply(call, reply *wire.Event) bool {
+	return reply.Origin != wire.Lost && reply.Time-call.Time >= minSilence-replyTimeTolerance
 }
 
 // classifyCall reports whether call is a finding, and if so completes finding. missing is that of the search for reply.

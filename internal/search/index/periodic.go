@@ -12,6 +12,9 @@ import (
 // missedPeriods is the number of periods without a message after which a periodic message has stopped.
 const missedPeriods = 4
 
+// regularPeriodCount is the number of consecutive periods on the wire that show that a timer addresses no peer on its own host.
+const regularPeriodCount = 16
+
 // MaxSilence is the longest time after a periodic message that decides whether it has stopped.
 const MaxSilence = missedPeriods * maxPeriod
 
@@ -116,9 +119,14 @@ func listCopies(records []*Record, last *Record) []*Record {
 func (r *rollup) hasStopped(finding *Finding, copies []*Record, recurred bool) bool {
 	period := finding.Duration
 	recurred = recurred || slices.ContainsFunc(copies, func(sighting *Record) bool { return r.hasRecurredAtTap(sighting, period) })
+	lookback := 2 * period
+	if recurred && r.rules.mayHidePeriodicMessage(&finding.Record) {
+		lookback = (regularPeriodCount + 1) * period
+		recurred = slices.ContainsFunc(copies, func(sighting *Record) bool { return r.isRegularAtTap(sighting, period) })
+	}
 	isSilent := false
 	for _, sighting := range copies {
-		past := timeline.Range{Start: sighting.Time - 2*period, End: sighting.Time}
+		past := timeline.Range{Start: sighting.Time - lookback, End: sighting.Time}
 		future := timeline.Range{Start: sighting.Time, End: sighting.Time + getSilence(period)}
 		for _, host := range []deployment.HostIndex{sighting.Host, sighting.Peer} {
 			r.requireHistory(host, past.Start, future.End)
@@ -131,6 +139,17 @@ func (r *rollup) hasStopped(finding *Finding, copies []*Record, recurred bool) b
 		isSilent = isSilent || r.histories[sighting.Host].findCoverageEnd(sighting.Time) >= future.End
 	}
 	return recurred && isSilent
+}
+
+// isRegularAtTap reports whether the tap of last captured its stream in each of the regularPeriodCount periods before it.
+func (r *rollup) isRegularAtTap(last *Record, period int64) bool {
+	for index := range int64(regularPeriodCount) {
+		expected := getInstant(last.Time - (index+1)*period).Widen(period * 3 / 5)
+		if r.histories[last.Host].findActivity(last, expected.Start, expected.End) == nil {
+			return false
+		}
+	}
+	return true
 }
 
 // hasRecurredAtTap reports whether the tap of last captured its stream from 3/4 of period to twice period earlier. Merged

@@ -194,10 +194,10 @@ func (f *Finding) getSightingKey() sightingKey {
 	return sightingKey{f.Key, f.Kind}
 }
 
-// tapSighting is an element of Entry.Sightings or of Entry.Recovered.
+// tapSighting is an element of Entry.Sightings, of Entry.Recovered or of Entry.RecoveredCalls.
 type tapSighting struct {
 	*Finding
-	isRecovered bool
+	isRecovered, isRecoveredCall bool
 }
 
 type sightingIndex map[sightingKey][]tapSighting
@@ -219,7 +219,8 @@ func (x sightingIndex) findNearest(key sightingKey, time int64, outbound bool) (
 // a timeout whose caller accepted the reply.
 func (x sightingIndex) isCopy(received *Finding) bool {
 	key := received.getSightingKey()
-	if sent := x.findNearest(key, received.Time, true); sent != nil && (!sent.isRecovered || sent.Kind == Timeout && received.Kind == Timeout) {
+	if sent := x.findNearest(key, received.Time, true); sent != nil && !sent.isRecoveredCall &&
+		(!sent.isRecovered || sent.Kind == Timeout && received.Kind == Timeout) {
 		return true
 	}
 	return slices.ContainsFunc(x[key], func(other tapSighting) bool {
@@ -253,14 +254,18 @@ func (r *rollup) indexSightings() (known sightingIndex, inBlock []*Finding) {
 		for _, entry := range history.entries {
 			for index := range entry.Sightings {
 				sighting := &entry.Sightings[index]
-				known[sighting.getSightingKey()] = append(known[sighting.getSightingKey()], tapSighting{sighting, false})
+				known[sighting.getSightingKey()] = append(known[sighting.getSightingKey()], tapSighting{Finding: sighting})
 				if r.block.Range().Contains(sighting.Time) {
 					inBlock = append(inBlock, sighting)
 				}
 			}
 			for index := range entry.Recovered {
 				sighting := &entry.Recovered[index]
-				known[sighting.getSightingKey()] = append(known[sighting.getSightingKey()], tapSighting{sighting, true})
+				known[sighting.getSightingKey()] = append(known[sighting.getSightingKey()], tapSighting{Finding: sighting, isRecovered: true})
+			}
+			for index := range entry.RecoveredCalls {
+				sighting := &entry.RecoveredCalls[index].Finding
+				known[sighting.getSightingKey()] = append(known[sighting.getSightingKey()], tapSighting{sighting, true, true})
 			}
 		}
 	}
@@ -293,6 +298,11 @@ func (r *rollup) mergeSightings() (findings []Finding) {
 			continue
 		}
 		finding := *sighting
+		if answered := r.findAnsweredSighting(sighting, known); answered != nil && answered.isRecovered && !answered.isRecoveredCall {
+			continue
+		} else if answered != nil {
+			finding.Kind, finding.Duration = Timeout, answered.Duration
+		}
 		if (min(finding.From, finding.To) == deployment.UnknownComponent || finding.Type == wire.UnknownType) && finding.Kind != Reset {
 			r.completeFromOtherTap(&finding, known)
 		}
@@ -302,10 +312,24 @@ func (r *rollup) mergeSightings() (findings []Finding) {
 	return findings
 }
 
-// isRetransmitted reports whether the sender lists the failure of a receiver's sighting at its first transmission.
+// findAnsweredSighting returns the other tap's sighting of an unanswered call whose silence ends at absent coverage, if that tap has
+// the reply. It returns nil if the caller's tap covers the time of the reply, since the network has then lost it.
+func (r *rollup) findAnsweredSighting(call *Finding, known sightingIndex) *tapSighting {
+	if call.Kind != Unanswered || call.ConnectionError != wire.NoConnectionError || call.Duration >= r.rules.Model.Parameters.MaxActivation {
+		return nil
+	}
+	other := known.findNearest(call.getSightingKey(), call.Time, !call.Outbound)
+	if other == nil || other.Kind != Timeout && (!other.isRecovered || other.isRecoveredCall) ||
+		call.Outbound && other.Duration+replyTimeTolerance < call.Duration {
+		return nil
+	}
+	return other
+}
+
+// isRetransmitted reports whether the sender lists the finding of a receiver's sighting at its first transmission.
 func (r *rollup) isRetransmitted(received *Finding, known sightingIndex) bool {
 	key := received.getSightingKey()
-	if received.Kind != Failure || known.findNearest(key, received.Time, true) != nil {
+	if received.Kind == Reset || known.findNearest(key, received.Time, true) != nil {
 		return false
 	}
 	sent := r.findFirstTransmission(key, received.Peer, received.Time, known)

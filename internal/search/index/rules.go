@@ -3,6 +3,7 @@ package index
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"kilntrace/internal/model"
@@ -21,10 +22,11 @@ const timeoutMarginFactor = 2
 
 // expectation is what the model expects of one message type from one class.
 type expectation struct {
-	timeout      int64 // the longest with which the class makes the call; 0 if it never does
-	period       int64 // of a regular timer that always sends the message; else 0
-	isSent       bool
-	leastTimeout int64 // the shortest with which the class makes the call; 0 if it has none
+	timeout       int64 // the longest with which the class makes the call; 0 if it never does
+	period        int64 // of a regular timer that always sends the message; else 0
+	isSent        bool
+	receiverClass string // of a periodic message that goes to one instance at a time
+	leastTimeout  int64  // the shortest with which the class makes the call; 0 if it has none
 }
 
 // Rules holds the timeouts and periods of a model. It is immutable.
@@ -72,6 +74,9 @@ func (e *expectation) addStep(rule *model.Rule, step *model.Step) {
 	}
 	if period := rule.Period.Percentile(50); period <= maxPeriod && rule.Period.Percentile(90) <= 2*rule.Period.Percentile(10) {
 		e.period = max(e.period, period)
+		if !step.FanoutAll {
+			e.receiverClass = step.To
+		}
 	}
 }
 
@@ -80,6 +85,15 @@ func (r *Rules) getExpectation(sender deployment.ComponentIndex, typeIndex wire.
 		return expectation{}
 	}
 	return r.expectations[sender][typeIndex]
+}
+
+// mayHidePeriodicMessage reports whether the sender of record can send that periodic message to a peer on its own host instead.
+func (r *Rules) mayHidePeriodicMessage(record *Record) bool {
+	site, class := r.Model.Deployment, r.getExpectation(record.From, record.Type).receiverClass
+	host, _ := record.GetHosts()
+	return host >= 0 && slices.ContainsFunc(site.ListHostComponents(host), func(peer deployment.ComponentIndex) bool {
+		return peer != record.From && site.Components[peer].Class == class && site.HasPeer(record.From, peer)
+	})
 }
 
 // messageExpectation is what the model expects of one message, over all components that can have sent it.

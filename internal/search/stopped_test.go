@@ -1,0 +1,56 @@
+package search
+
+import (
+	"testing"
+	"time"
+
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/model"
+	"kilntrace/internal/search/index"
+	"kilntrace/internal/sim/journeytest"
+)
+
+// searchStops searches a call with a period of 100 ms. From 10 s on, every tap misses it for lossLength, and it is then not
+// sent for stopLength.
+func searchStops(t *testing.T, codec journeytest.Codec, lossLength, stopLength time.Duration) *Result {
+	const period, lossStart = 100 * time.Millisecond, 10 * time.Second
+	site := journeytest.NewSite(t, codec, time.Millisecond, time.Minute)
+	for position := range site.Model.Rules {
+		if rule := &site.Model.Rules[position]; rule.Trigger == "PlanJourney" {
+			rule.Period = model.Histogram{model.HistogramBin(int64(period)): 8}
+		}
+	}
+	var journeys []journeytest.Journey
+	for at := 2 * time.Second; at < 30*time.Second; at += period {
+		journey := journeytest.Journey{Time: at, ServiceTime: time.Millisecond}
+		if lossEnd := lossStart + lossLength; lossStart <= at && at < lossEnd {
+			journey.Taps = [4]journeytest.Taps{journeytest.NoTap, journeytest.NoTap, journeytest.NoTap, journeytest.NoTap}
+		} else if lossEnd <= at && at < lossEnd+stopLength {
+			continue
+		}
+		journeys = append(journeys, journey)
+	}
+	journeytest.AddJourneys(site.Connect(time.Second, journeytest.Gateway), site.Connect(time.Second, journeytest.Timetable), journeys...)
+	extent, span := journeytest.NewRange(0, time.Minute), journeytest.NewRange(5*time.Second, 15*time.Second)
+	node := &FileNode{site, site.NewEngine(), map[string]timeline.Range{"app-1": extent, "app-2": extent}}
+	service := NewService(t.Context(), node, Options{Directory: t.TempDir()})
+	defer service.Close()
+	return searchAllPages(t, service, Request{Window: newWindow(span.Start, span.End), Filter: index.Filter{Kinds: "stopped", Type: "GetTrain"}})
+}
+
+func TestPeriodicMessagesThatEveryTapMissedAreNoStop(t *testing.T) {
+	t.Parallel()
+	for _, codec := range []journeytest.Codec{journeytest.BinaryTCP, journeytest.BinaryUDP} {
+		if stopped := searchStops(t, codec, 100*time.Millisecond, 2*time.Second); stopped.Total != 1 {
+			t.Errorf("a stop after one lost message gives the findings %+v, expected one", stopped.Findings)
+		}
+		lost := searchStops(t, codec, 1200*time.Millisecond, 0)
+		testutil.ExpectFailure(t, "lost-heartbeats", func(t testing.TB) {
+			if lost.Status == trace.Complete && lost.Total > 0 {
+				t.Errorf("the complete search has %d findings, expected none", lost.Total)
+			}
+		})
+	}
+}
