@@ -306,10 +306,13 @@ func checkDrainToASmallDisk(t *testing.T, smallIndex int) {
 	f.waitForCopies(0, 2*maxStoredBytes>>19, smallIndex)
 	f.Restart(smallIndex)
 	f.WaitUntilReady()
-	collectortest.WaitUntil(t, "every disk is known to take writes", func() bool {
+	collectortest.WaitUntil(t, "the usage of every disk is known", func() bool {
 		return !slices.ContainsFunc(f.Nodes, func(node *collector.Node) bool {
 			peer := f.Nodes[0].GetCluster().GetPeer(node.Self().ID)
-			return peer.RefusesWrites() || node != f.Nodes[smallIndex] && peer.Status.StoredBytes < 2*maxStoredBytes
+			if node == f.Nodes[smallIndex] { // repair may have filled it already
+				return peer.RefusesWrites() && peer.Status.StoredBytes == 0
+			}
+			return peer.RefusesWrites() || peer.Status.StoredBytes < 2*maxStoredBytes
 		})
 	})
 	if err := f.startDecommission(0); !input.IsError(err) {
