@@ -79,9 +79,23 @@ In a live failover, 191 traces stated 0.93 and none was right: each lacked calls
 
 A cause at 0.5 can list its own step as a candidate at 1.000. That is as documented: the candidate counts any path to the origin. The text output now says so in its heading.
 
+## Exchanges that no lattice holds
+
+Three of the four confident errors of random `storm` 9728 were equal calls that two runs had exchanged. A lattice drops a path with a long delay, also where the chosen solution only moves that delay
+to the other run. In a tile with a cut lattice or an unexplained message, `infer/swap.go` now weighs each such exchange by the delays of the two messages and of those that await their replies.
+
+| attempt | result |
+|---|---|
+| Only if one of the two lattices was cut | 3 of the 4 errors stayed |
+| Without comparing the receivers and the outcomes of the calls | 1 stayed, but the confident causes of signalling `storm` 101 fell from 142 to 129, below their floor |
+| As built | 1 stayed, with 139 |
+
+On the unused storm seeds 9751 to 9756 (both applications, 12 hosts), wrong confident steps fell from 271 to 197. Confident causes fell from 1,749 to 1,722, with 2 wrong both times.
+`stated-cause` and `exact` do not change. **Test.** `TestCalibrationInAStorm` at seed 9728 failed before. **Cost.** A new solver revision.
+
 ## Left
 
-- **Storms.** Equal runs exchange a message that no lattice offers both. confident-errors.md has the earlier attempts. `TestCalibrationInAStorm` is expected to fail at seed 9728.
+- **Storms.** At seed 9722, 0.84% of the confident steps are wrong, and none of the three attempts above removed one of them. confident-errors.md has the earlier attempts. `TestCalibrationInAStorm` is expected to fail there.
 - **A stale model without a sign.** A release that adds only a hidden call, within the usual delay, gives the same packets as no release. The manual says that a confidence assumes the model.
 - `known-07` holds because none of its traces is confident (23 are in its control, none wrong). The scorer's JSON now has a `*-wrong` metric as 0 of 0 in that case; it was absent.
 - Rows 8 and 54 of the list (two calls that one peer aborts, and links) were not examined.

@@ -111,7 +111,8 @@ func TestCalibrationBesideADeadCallee(t *testing.T) {
 func TestCalibrationInAStorm(t *testing.T) {
 	t.Parallel()
 	measureRandomApplication(t, "storm", "7002", "12").checkLimits(t, nil, 1)
-	row := measureRandomApplication(t, "storm", "9728", "12")
+	measureRandomApplication(t, "storm", "9728", "12").checkLimits(t, nil, 1)
+	row := measureRandomApplication(t, "storm", "9722", "12")
 	testutil.ExpectFailure(t, "7.5", func(t testing.TB) { row.checkLimits(t, nil, 1) })
 }
 

@@ -55,7 +55,7 @@ func (e *estimate) boundByTruncation(step *lattice.Label) float32 {
 			return truncatedCompetitorConfidence
 		}
 	}
-	return 1
+	return e.boundBySwaps(step)
 }
 
 // boundByAnchors lowers the confidence of each call or event among moves, which are those of a cut lattice, to that of

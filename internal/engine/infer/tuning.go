@@ -76,6 +76,8 @@ const (
 	minCongestedSamples = 3
 	// competingCallDistance is the time between two equal calls within which their runs can exchange messages.
 	competingCallDistance = int64(5 * time.Millisecond)
+	// maxSwapDistance is the time between two equal messages up to which boundBySwaps weighs their exchange.
+	maxSwapDistance = 5 * delay.Millisecond
 	// maxDisplacement is the distance from first-in first-out order, in positions, at which its cost saturates.
 	maxDisplacement = 3
 	// maxQueuedStep is the median delay above which a step is taken to wait without occupying its component.

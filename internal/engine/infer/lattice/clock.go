@@ -161,6 +161,14 @@ func (t *Timing) Chain() *delay.Chain { return t[0].chain }
 // Delay returns the time since the latest wire event.
 func (t *Timing) Delay() delay.Ticks { return t[0].anchor }
 
+// AddDelay returns the timing of an event that is later by shift.
+func (t *Timing) AddDelay(shift delay.Ticks) Timing {
+	shifted := *t
+	shifted[0].anchor += shift
+	shifted[1].anchor += shift
+	return shifted
+}
+
 // curves holds the distributions of a clock's estimates.
 type curves [2]delay.Curve
 

@@ -182,12 +182,18 @@ func findFirstCandidate(candidates []candidate, time delay.Ticks) int {
 // IterateEqualMessages yields the other messages of a label's stream that have the same values in its copied fields, and are
 // near enough in time for the step to have sent them. With ignoresFields, any values will do.
 func (w *Window) IterateEqualMessages(label *Label, ignoresFields bool) iter.Seq[int32] {
+	radius := reorderLimit
+	if chain := label.Timing.Chain(); chain != nil {
+		radius += max(chain.Typical, label.Timing.Delay())
+	}
+	return w.IterateMessagesWithin(label, radius, ignoresFields)
+}
+
+// IterateMessagesWithin is IterateEqualMessages for the messages within radius of that of label.
+func (w *Window) IterateMessagesWithin(label *Label, radius delay.Ticks, ignoresFields bool) iter.Seq[int32] {
 	return func(yield func(int32) bool) {
 		event := &w.Events[label.Event]
-		candidates, radius := w.streams[event.Stream].candidates, reorderLimit
-		if chain := label.Timing.Chain(); chain != nil {
-			radius += max(chain.Typical, label.Timing.Delay())
-		}
+		candidates := w.streams[event.Stream].candidates
 		first := findFirstCandidate(candidates, event.Time-radius)
 		for _, entry := range candidates[first:min(first+maxScan, len(candidates))] {
 			if entry.time > event.Time+radius {
