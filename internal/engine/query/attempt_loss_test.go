@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/engine/trace"
 	. "kilntrace/internal/sim/journeytest"
 )
@@ -37,4 +38,24 @@ func TestRefusedCallKeepsItsTypeIfTheCallersTapMissesTheSYN(t *testing.T) {
 		checkAnswer(t, explainWithDeltas(t, site, 52*second, 53*second, trace.Query{Failures: true, Type: "GetTrain"}),
 			"complete; PlanJourney 9 (GetTrain connection_refused capture_loss@app-1, ServerError)")
 	})
+}
+
+// The model has no retry. gateway ignores the ICMP error, and sends the same datagram again.
+func TestDatagramResentAfterAnICMPErrorStaysInItsTrace(t *testing.T) {
+	checkResend := func(t testing.TB, delay time.Duration) {
+		site, outer, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
+		AddJourneys(outer, inner, listJourneys(10, 100*millisecond, 2*millisecond)...)
+		at, call := 52100*millisecond, Message{Type: "GetTrain", CallID: 99, Train: 99}
+		outer.Send(at-GatewayDelay, Client, Message{Type: "PlanJourney", CallID: 99, Train: 99}, BothTaps)
+		inner.Transmit(at, Client, call, BothTaps)
+		inner.Reject(at + 2*Transit)
+		inner.Send(at+delay, Client, call, BothTaps)
+		inner.Send(at+delay+2*millisecond, Server, Message{Type: "Ok", CallID: 99}, BothTaps)
+		outer.Send(at+delay+2*millisecond+GatewayDelay, Server, Message{Type: "Ok", CallID: 99}, BothTaps)
+		if answer := site.Explain(52*second, 55*second, trace.Query{}); len(answer.Traces) != 1 {
+			t.Errorf("after a delay of %s the answer is %q, expected one trace", delay, DescribeAnswer(answer))
+		}
+	}
+	checkResend(t, 100*millisecond)
+	testutil.ExpectFailure(t, "udp-resend", func(t testing.TB) { checkResend(t, 500*millisecond) })
 }

@@ -1,0 +1,12 @@
+# A UDP call that is resent after an ICMP error splits its trace
+
+**Found by** an independent tester (a model) of the changes, as a lead.
+
+**How it shows.** A call gets an ICMP error, is resent unchanged 500 ms later, and is answered. Under a model without that retry, the first datagram is a `host_unreachable` failure that is not
+marked as recovered, and the second starts a trace of its own. Resent within the tile, it is one successful step.
+
+**Cause.** From reading: `findRejectedCall` seeks the reply only in the tile of the error, and the solver has no delay for a retry that the model lacks.
+
+**Open.** No fix has been tried. The search for the reply could extend over `decode.MaxDatagramDelay`.
+
+**Test.** `TestDatagramResentAfterAnICMPErrorStaysInItsTrace`, in part an expected failure.
