@@ -39,6 +39,10 @@ workload showed a wrong trace instead; see `bug-invented-pause.md`.
 ones too, and the rollup lists such a failure at the callee's tap, unless that has its own sighting. That workload and `TestFailedCallThatOnlyTheCalleeCapturedCountsOnce` show it. In 40 seeded workloads
 of four scenarios, the findings now equal the failed wire steps of the traces; nothing else in them changed. The format of entries changed. This also fixes `clients-search-omits-timeout-of-missed-call`, of an independent tester (a model) of the clients.
 
+**A timeout that the model lacks.** An independent tester (a model) of the fixes gave the lead. If a mined handler fails before a slow reply, its trace assumes a timeout, but the index asked no run about a call
+without one. It now does if the host sent a failure between the call and its reply (`TestTimeoutThatTheModelLacksIsAFinding`, which failed before). That reads the tiles between the two; the time was not measured.
+By the code, such a timeout is still omitted if the host then sends no failure; that was not tried.
+
 **A final reason for time that can arrive.** The browser test of unflushed time showed `not_captured` for a window beyond all captures, although one agent could still deliver it. Only the host with the latest capture
 was asked; now every host is (`TestPagesNameUnflushedAndUnavailableTime`, which failed before).
 

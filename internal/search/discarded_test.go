@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model"
 	"kilntrace/internal/packets/packet"
 	"kilntrace/internal/search/index"
@@ -56,5 +57,30 @@ func TestHandshakeThatOutlastsTheReplyTimeoutIsNoFinding(t *testing.T) {
 	t.Cleanup(service.Close)
 	if findings := searchAllPages(t, service, Request{Limit: MaxLimit}).Findings; len(findings) > 0 {
 		t.Errorf("the findings are %+v, expected none", findings)
+	}
+}
+
+func TestTimeoutThatTheModelLacksIsAFinding(t *testing.T) {
+	t.Parallel()
+	countTimeouts := func(timeout time.Duration) int64 {
+		site := journeytest.NewSite(t, journeytest.HTTP, time.Millisecond, time.Minute)
+		outer, inner := site.Connect(time.Second, journeytest.Gateway), site.Connect(time.Second, journeytest.Timetable)
+		outer.Send(5*time.Second, journeytest.Client, journeytest.Message{Type: "PlanJourney", Train: 1}, journeytest.BothTaps)
+		inner.Send(5*time.Second+journeytest.GatewayDelay, journeytest.Client, journeytest.Message{Type: "GetTrain", Train: 1}, journeytest.BothTaps)
+		outer.Send(5*time.Second+timeout, journeytest.Server, journeytest.Message{Type: "ServerError"}, journeytest.BothTaps)
+		inner.Send(5200*time.Millisecond+timeout, journeytest.Server, journeytest.Message{Type: "Ok"}, journeytest.BothTaps)
+		if call := site.Explain(5*time.Second, 6*time.Second, trace.Query{}).Traces[0].Steps[1]; call.Outcome != trace.Timeout {
+			t.Fatalf("after %s the trace has the outcome %q, expected a timeout", timeout, call.Outcome)
+		}
+		extent := journeytest.NewRange(0, time.Minute)
+		node := &FileNode{site, site.NewEngine(), map[string]timeline.Range{"app-1": extent, "app-2": extent}}
+		service := NewService(t.Context(), node, Options{Directory: t.TempDir()})
+		defer service.Close()
+		return searchAllPages(t, service, Request{Filter: index.Filter{Kinds: "timeout"}}).Total
+	}
+	for _, timeout := range []time.Duration{50 * time.Millisecond, 500 * time.Millisecond, 5 * time.Second, 30 * time.Second} {
+		if count := countTimeouts(timeout); count != 1 {
+			t.Errorf("a timeout of %s gives %d findings, expected 1", timeout, count)
+		}
 	}
 }

@@ -32,8 +32,8 @@ func (m messageTimes) hasTime(component deployment.ComponentIndex, start, end in
 	return index < len(times) && times[index] <= end
 }
 
-// tileTraffic is when the components of a host sent messages and received calls in one tile.
-type tileTraffic struct{ sent, called messageTimes }
+// tileTraffic is when the components of a host sent messages, received calls and sent failures in one tile.
+type tileTraffic struct{ sent, called, failed messageTimes }
 
 func (b *entryBuilder) readTraffic(tile timeline.Tile) (tileTraffic, error) {
 	if traffic, found := b.traffic[tile]; found {
@@ -43,9 +43,13 @@ func (b *entryBuilder) readTraffic(tile timeline.Tile) (tileTraffic, error) {
 	if err != nil {
 		return tileTraffic{}, err
 	}
-	traffic := tileTraffic{messageTimes{}, messageTimes{}}
+	traffic := tileTraffic{messageTimes{}, messageTimes{}, messageTimes{}}
 	for index := range observation.Events {
-		switch event := &observation.Events[index]; {
+		event := &observation.Events[index]
+		if event.Outbound && event.Failure {
+			traffic.failed.addTime(event.From, event.Time)
+		}
+		switch {
 		case event.Origin != wire.Captured || event.ConnectionError != wire.NoConnectionError:
 		case event.Outbound:
 			traffic.sent.addTime(event.From, event.Time)
@@ -57,14 +61,27 @@ func (b *entryBuilder) readTraffic(tile timeline.Tile) (tileTraffic, error) {
 	return traffic, nil
 }
 
+// hasFailureDuring reports whether the host sent a failure between call and reply. The run can then assume a timeout that the
+// model lacks.
+func (b *entryBuilder) hasFailureDuring(call, reply *wire.Event) (bool, error) {
+	for tile := timeline.TileAt(call.Time); tile <= timeline.TileAt(reply.Time); tile++ {
+		if traffic, err := b.readTraffic(tile); err != nil || traffic.failed.hasTime(wholeHost, call.Time, reply.Time) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
 // mayTimeOut reports whether the run of call can state a timeout in spite of reply, so that the run must decide.
 func (b *entryBuilder) mayTimeOut(call, reply *wire.Event) (bool, error) {
 	expected := b.rules.expectMessage(b.host, call)
 	if expected.allowsTimeout(call, reply) {
 		return true, nil
 	}
-	if !call.Outbound || expected.shortestTimeout == noTimeout {
+	if !call.Outbound || expected.shortestTimeout == noTimeout && !b.rules.mayAssumeTimeout[call.Type] {
 		return false, nil
+	} else if expected.shortestTimeout == noTimeout {
+		return b.hasFailureDuring(call, reply)
 	}
 	// A caller that was stopped from the reply until the timeout can run its timer first. A captured message rules that
 	// out for good, so the result does not depend on the coverage of these tiles.

@@ -35,11 +35,13 @@ type Rules struct {
 	// LongestPeriod is that of the periodic messages, or 0.
 	LongestPeriod int64
 	expectations  [][]expectation // by sending component, then by type
+	// mayAssumeTimeout holds the types of the calls for which the solver can assume a timeout that their rule lacks.
+	mayAssumeTimeout map[wire.TypeIndex]bool
 }
 
 // NewRules derives the rules of m.
 func NewRules(m *model.Model) *Rules {
-	rules := &Rules{Model: m}
+	rules := &Rules{Model: m, mayAssumeTimeout: map[wire.TypeIndex]bool{}}
 	byClass := map[string][]expectation{}
 	for index := range m.Rules {
 		rule := &m.Rules[index]
@@ -49,6 +51,9 @@ func NewRules(m *model.Model) *Rules {
 		for step := range model.WalkSteps(rule.Steps) {
 			if typeIndex, found := m.FindType(step.Message); found {
 				byClass[rule.Class][typeIndex].addStep(rule, step)
+				if step.Operation == model.Call && step.Timeout == 0 && (rule.Mined || step.InheritsDeadline) {
+					rules.mayAssumeTimeout[typeIndex] = true
+				}
 				rules.LongestPeriod = max(rules.LongestPeriod, byClass[rule.Class][typeIndex].period)
 			}
 		}
