@@ -7,6 +7,6 @@ marked as recovered, and the second starts a trace of its own. Resent within the
 
 **Cause.** From reading: `findRejectedCall` seeks the reply only in the tile of the error, and the solver has no delay for a retry that the model lacks.
 
-**Open.** No fix has been tried. The search for the reply could extend over `decode.MaxDatagramDelay`.
+**Open.** One attempt failed: a search for the reply over the next second only turned the first datagram into an `unanswered` call, since the decoder keeps the resent one as a second message. Treating it as a copy conflicts with bug-udp-restart.md, unless the ICMP error decides; that was not tried.
 
 **Test.** `TestDatagramResentAfterAnICMPErrorStaysInItsTrace`, in part an expected failure.
