@@ -51,6 +51,10 @@ func (s *Service) Search(ctx context.Context, request Request, progress func(don
 	buildCtx, cancel := limitBuildTime(ctx, request.Wait)
 	defer cancel()
 	builder := newResultBuilder(scan, extents)
+	probe := s.newCoverageProbe(ctx)
+	if s.Cluster != nil {
+		go probe.listPending() // the watermarks at the start: what arrives during the search was not flushed
+	}
 	if request.Wait > 0 && s.Cluster == nil && len(blocks) > 0 {
 		if err := parts[0].buildPreview(ctx, max(scan.Span.Start, scan.After.Time, getHull(extents).Start)); err != nil {
 			return nil, err
@@ -66,6 +70,9 @@ func (s *Service) Search(ctx context.Context, request Request, progress func(don
 	}
 	if ctx.Err() == context.Canceled {
 		return nil, ctx.Err()
+	}
+	if s.Cluster != nil {
+		builder.missing = probe.markDelivered(builder.missing)
 	}
 	uncaptured := s.listUncaptured(ctx, parts[len(parts)-1].store.Model, scan.Span, blocks, extents)
 	return builder.buildResult(append(uncaptured, listUnmodeled(scan.Span, blocks, parts)...)), nil

@@ -111,3 +111,29 @@ func markOutdated(missing []timeline.Missing, hasChanged func(timeline.Missing) 
 	}
 	return marked, isOutdated
 }
+
+// markDelivered renames to NotIndexed the timeline.NotFlushed parts of missing that lie below the watermarks and have a capture.
+// A block can name them if it was built, or began to be, before they arrived.
+func (p coverageProbe) markDelivered(missing []timeline.Missing) (marked []timeline.Missing) {
+	var cancel context.CancelFunc
+	p.ctx, cancel = context.WithTimeout(p.ctx, listTimeout)
+	defer cancel()
+	for _, absent := range timeline.NormalizeMissing(missing) {
+		if absent.Reason != timeline.NotFlushed {
+			marked = append(marked, absent)
+			continue
+		}
+		delivered := []timeline.Range{absent.Range}
+		for _, pending := range p.listPending()[absent.Host] {
+			delivered = timeline.SubtractRanges(delivered, []timeline.Range{pending.Range})
+		}
+		delivered = slices.DeleteFunc(delivered, func(part timeline.Range) bool { return !p.hasCapture(absent.Host, part) })
+		for _, part := range delivered {
+			marked = append(marked, timeline.Missing{Host: absent.Host, Range: part, Reason: NotIndexed})
+		}
+		for _, absent.Range = range timeline.SubtractRanges([]timeline.Range{absent.Range}, delivered) {
+			marked = append(marked, absent)
+		}
+	}
+	return marked
+}

@@ -208,7 +208,8 @@ func TestHoldListsLostTimeWhileABacklogUploads(t *testing.T) {
 		Backlog: true, PendingSegments: 399, PendingStart: getTileStart(101), Delivered: []timeline.Range{makeRange(500, 1001)},
 	})
 	requireSuccess(t, err)
-	f.checkHoldLacks(90, 510, makeMissing(90, 100, timeline.Unavailable), makeMissing(500, 510, timeline.Unavailable))
+	f.checkHoldLacks(90, 510, makeMissing(90, 100, timeline.Unavailable), makeMissing(101, 500, timeline.NotFlushed),
+		makeMissing(500, 510, timeline.Unavailable))
 }
 
 func TestOldCopyDoesNotExpireALaterReceipt(t *testing.T) {

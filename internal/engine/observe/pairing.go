@@ -155,11 +155,26 @@ func (s *callSearch) findCall(skipCount int) callLink {
 		}
 		return callLink{call: s.answered.ShareRef()}
 	}
+	possible := s.fallback
 	if s.fallback.IsEmpty() && !isUnpaired && s.isCovered(s.reply.Time-lostCallLookback) && s.hasRecentSameTileReply() {
 		// A loss without a sign is more probable than a call from before the capture, or from beyond MaxActivation.
 		s.fallback = timeline.Range{Start: s.reply.Time - burstRadius, End: s.reply.Time}
+		possible = timeline.Range{Start: firstTile.Range().Start, End: s.reply.Time}
+	}
+	if s.overlapsUnreadable(possible) { // the tap may have captured the call there
+		return callLink{}
 	}
 	return callLink{lossSpan: s.fallback}
+}
+
+// overlapsUnreadable reports whether some of the host's capture of span is transiently missing or has expired.
+func (s *callSearch) overlapsUnreadable(span timeline.Range) bool {
+	for tile := timeline.TileAt(span.Start); !span.IsEmpty() && tile <= timeline.TileAt(span.End-1); tile++ {
+		if hasUnreadable(s.selectOwnMissing(s.readPackets(tile).Missing, span)) {
+			return true
+		}
+	}
+	return false
 }
 
 // findLostRetry returns the range in which every tap missed a datagram with the id of s.answered, or an empty one. The caller's

@@ -157,7 +157,7 @@ func (l *coverageList) extendCoverage(end int64, state string, copies int) {
 }
 
 const (
-	// repairTimeout is how long ListMissing waits for a second copy.
+	// repairTimeout is how long ListMissing waits for a second copy, or for the backlog of a running agent.
 	repairTimeout      = 4 * time.Second
 	repairPollInterval = 500 * time.Millisecond
 	singleCopyDetail   = "only one collector with a working disk holds it, so the loss of that collector would lose it; " +
@@ -168,22 +168,28 @@ const (
 )
 
 // ListMissing returns the time in window of which the cluster has no packets of the given hosts, or only one copy,
-// except what running agents are about to deliver. Stored time whose copies it could not count within countTimeout is
-// stitch.NotSearched.
+// except the time after the latest segment that a running agent has tried to upload. Stored time whose copies it could not
+// count within countTimeout is stitch.NotSearched.
 func (r *Reporter) ListMissing(ctx context.Context, state *catalog.State, names []string,
 	window timeline.Range) []timeline.Missing {
-	hasOneCopy := func(missing timeline.Missing) bool { return missing.Detail == singleCopyDetail }
+	unsent := map[string][]timeline.Range{} // of the first round, since every round has new segments in flight
 	for deadline := time.Now().Add(repairTimeout); ; {
-		missing := r.findMissing(ctx, state, names, window)
-		if !slices.ContainsFunc(missing, hasOneCopy) || time.Now().After(deadline) || !wait.Sleep(ctx, repairPollInterval) {
+		hosts := r.gatherHostProgress(ctx, state, names)
+		for _, host := range hosts {
+			if len(unsent[host.name]) == 0 {
+				_, unsent[host.name] = host.listPending()
+			}
+		}
+		missing, mayImprove := r.findMissing(ctx, state, hosts, unsent, window)
+		if !mayImprove || time.Now().After(deadline) || !wait.Sleep(ctx, repairPollInterval) {
 			return missing
 		}
 	}
 }
 
-func (r *Reporter) findMissing(ctx context.Context, state *catalog.State, names []string,
-	window timeline.Range) (missing []timeline.Missing) {
-	hosts := r.gatherHostProgress(ctx, state, names)
+// findMissing is one round of ListMissing. mayImprove says that repair or a running agent may supply some of missing.
+func (r *Reporter) findMissing(ctx context.Context, state *catalog.State, hosts []hostProgress,
+	unsent map[string][]timeline.Range, window timeline.Range) (missing []timeline.Missing, mayImprove bool) {
 	stored, countedEnd := r.countCopies(ctx, state, hosts, window)
 	uncounted := timeline.Range{Start: countedEnd, End: window.End}
 	stored.assumeCopies(state, hosts, uncounted)
@@ -193,7 +199,7 @@ func (r *Reporter) findMissing(ctx context.Context, state *catalog.State, names 
 				Host: host.name, Range: span.Range, Reason: stitch.NotSearched, Detail: uncountedDetail,
 			})
 		}
-		pending := host.listPending()
+		pending, _ := host.listPending()
 		for _, part := range stored.describeCoverage(state, host, window) {
 			absent := timeline.Missing{Host: host.name, Reason: timeline.Reason(part.State)}
 			ranges := []timeline.Range{{Start: part.Start.UnixNano(), End: part.End.UnixNano()}}
@@ -204,14 +210,16 @@ func (r *Reporter) findMissing(ctx context.Context, state *catalog.State, names 
 				absent.Reason, absent.Detail = timeline.Unavailable, singleCopyDetail
 			}
 			if part.State == api.Covered || absent.Reason == timeline.NotFlushed {
-				ranges = timeline.SubtractRanges(ranges, pending)
+				ranges = timeline.SubtractRanges(ranges, unsent[host.name])
 			}
 			for _, absent.Range = range ranges {
 				missing = append(missing, absent)
+				mayImprove = mayImprove || part.State == api.Covered ||
+					absent.Reason == timeline.NotFlushed && slices.ContainsFunc(pending, absent.Overlaps)
 			}
 		}
 	}
-	return missing
+	return missing, mayImprove
 }
 
 // listUploaded returns the readable time in window that lies below the watermark of its epoch.
@@ -272,13 +280,16 @@ func (v inventory) assumeCopies(state *catalog.State, hosts []hostProgress, wind
 	}
 }
 
-// listPending returns the time that running agents may still deliver: each only that of its own epoch.
-func (h hostProgress) listPending() (pending []timeline.Range) {
+// listPending returns the time that running agents may still deliver: each only that of its own epoch. unsent is the part
+// of it after their latest upload, whether or not that was stored.
+func (h hostProgress) listPending() (pending, unsent []timeline.Range) {
 	for i, span := range h.spans {
 		if progress := h.progress[i]; progress.HasCurrentReport() && progress.ReportAge < silenceTimeout &&
 			progress.End < span.End {
 			pending = append(pending, progress.ListPending(span.Range)...)
+			span.Start = max(span.Start, progress.End, progress.SentEnd)
+			unsent = append(unsent, progress.ListPending(span.Range)...)
 		}
 	}
-	return pending
+	return pending, unsent
 }

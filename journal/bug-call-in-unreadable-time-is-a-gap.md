@@ -1,0 +1,9 @@
+# A call in missing or expired time became a gap
+
+Found by an independent tester (a model) of the core.
+
+- **How it showed.** A partial trace had `capture_loss` gaps at the time of a slow reply, where no tap had lost anything. TCP showed it too.
+- **Cause.** The search for the call assumed a loss without a sign if the instant one second before the reply was covered, even if it had met unreadable time.
+- **Fix.** It assumes none if the call may lie in time that is transiently missing or expired. A live run had 11 such traces before, and none after.
+- **Test.** `TestCallInUnreadableTimeIsNotLost`.
+- **Cost.** Next to such time, a real loss without a sign shows as a reply without a call, in a partial answer. Time that was never captured is treated as before.

@@ -1,0 +1,15 @@
+# A hold reported nothing missing for time that was only in a spool
+
+Found by an independent tester (a model) of the core, as a possible loss.
+
+- **How it showed.** With full collector disks, held time read as `not_flushed`, although its hold had listed nothing. Three collectors with a small `--max-disk`
+  and kills repeated it for 5 of 12 holds, with time up to 40 s old.
+- **No packet was lost.** Once the limit was lifted and the backlog had drained, segments covered all 4,480 held packets of two runs, with three copies and the
+  expected packet counts. Nothing expired early or under a hold. The loss of a spool would have lost the time, however.
+- **Cause.** `hold` omitted all that a running agent may still deliver, however old, and although the cluster refused it.
+- **Fix.** It omits only the time after the agent's latest upload. It waits up to 4 s for the rest, and then lists it. The same run showed it for 0 of 12 holds.
+- **Tests.** `TestHoldListsTheBacklogThatARunningAgentDoesNotDeliver`. `TestHoldListsLostTimeWhileABacklogUploads` expected the omission, and now also requires the backlog.
+- **Cost.** A hold during a catch-up takes 4 s and exits 3. It is held either way.
+- **Expired time that is served again** is the renewal of a segment that its agent sends again.
+- **Left.** An agent counts as running for 5 s after its last upload. A read serves an unacknowledged backlog segment from its only copy, since it confirms only
+  watermarks. While that collector is down, a complete answer is then partial. No fix was attempted (`TestBacklogWithOneCopyIsNotServed`).

@@ -1,0 +1,9 @@
+# A search named delivered time as not flushed
+
+Found by an independent tester (a model) of the core.
+
+- **How it showed.** A search listed time as `not_flushed` that a read had served seconds earlier.
+- **Cause.** A stale block had its own missing ranges renamed, but not those of its influences, and a build may begin before the search does.
+- **Fix.** The result names as `not_indexed` what lay below the watermarks at the start of the search and has a capture. A live run with kills then showed no case.
+- **Test.** `TestDeliveredPartOfAnUnflushedRangeIsNotIndexed` covers the renaming, not a whole search.
+- **Cost.** One poll of the watermarks for each search, and up to two reads for each such range.
