@@ -42,3 +42,15 @@ On separate cores the noise is larger than the effect: the same build answered 4
 
 **Open.** Nothing predicts the cost of one query, so an overload still begins with timeouts, and has them for as long as some queries finish. `TestQueriesBeyondTheCapacityAreRefusedEarly` is an expected failure, with
 the limits that only b5e17b8 met, and `TestOverloadRefusesNoQueryAtItsTimeout` is an allowed one.
+
+## Rows 5, 20 to 23 and 33 on one machine
+
+Other jobs shared the machine, except in the first two rows. None of this has the scale of 600 hosts at which the rows were seen.
+
+| Row | Run | Result |
+|---|---|---|
+| 5, collapse without a fault | `bench replay`, 200 hosts, three runs | None of 1,839 failure queries was refused. |
+| 21, slow windows | The same runs | None of 63 was refused; the slowest took 362 ms. |
+| 20, absent agents | 50 of 150 absent, ten cores for everything | None of 640 queries was refused. Failure queries had a p99 of 1.25 s. |
+| 22 and 23, index and passes after a restart | 90 hosts, three collectors of two cores, all killed for 60 s | All 600 queries after the restart were complete, within 0.26 s. 72 tiles were skipped, none after 18 s. `search --since 1m` was `not_indexed` at 12 and 30 s, and not from 49 s on; it stayed `not_flushed` for a few ranges. |
+| 33, 12 collectors and 60 agents | `faults --faults none`, seeds 91100 and 91101 | On four cores it still shows: 9 violations of `availability` and 3 of `query-time` in 481 queries, and no wrong answer. That is the open part of this bug. On eight cores the first seed passed; the second was stopped before its end. |

@@ -14,3 +14,24 @@
 
 An import costs about 13% more processor time per packet, and a collector about 60 MiB more. Queries are within the noise, and both builds
 scored the same. The workload uses the binary codec; the journal of bug 6.1 has the cost for HTTP. Live ingest was not timed.
+
+## Live load
+
+`kilnsim bench replay --history 60s --query-duration 20s --query-rate 30` on `simulate --hosts 200 --loop --duration 10s --seed 9703`, which is 497,000 messages/s, on the same kind of machine and in
+three alternating runs.
+
+| measure | `170a731` | `da9b3fa` |
+|---|---|---|
+| Cores without queries | 4.02, 3.97, 3.87 | 4.24, 3.90, 4.55 |
+| Failure query, median ms | 18.8, 17.7, 18.5 | 16.8, 18.0, 17.8 |
+| Failure query, p99 ms | 65, 41, 126 | 42, 44, 40 |
+| Window query, median ms | 450, 243, 289 | 241, 232, 269 |
+| Query for a failure as it happens, median ms | 1,348, 1,496, 1,435 | 1,885, 1,855, 1,882 |
+| Largest collector, MiB | 3,417, 3,407, 3,363 | 3,408, 3,436, 3,428 |
+
+A fresh failure is complete about 0.45 s later. The whole command took 190 s and 1,970 CPU s instead of 154 s and 1,090. That lies outside the measured phases, and was not traced; its comparison with
+capture files reads longer files since bug 11.5.
+
+**Live searches in a storm with tap loss.** Of eleven windows of 2 s on 12 hosts, all were complete after 5 to 8 s in `170a731`. Now four take about 40 s. Each has a call whose timeout its run decides, and
+that run has a reply which may be lost or only late, so `explain` is partial for as long. Asking fewer runs freed only one of the four, and was not kept. The set-up of
+`history-publish-rewrites-past-search` waits 30 s for such a search, and so fails for some phases of the wall clock.
