@@ -59,7 +59,7 @@ func (p modelPart) buildPreview(ctx context.Context, start int64) error {
 
 // getReach returns the time on which the findings of p can depend.
 func (p modelPart) getReach() timeline.Range {
-	return timeline.Range{End: p.span.End + max(p.store.Model.Parameters.MaxActivation, index.MaxSilence) + index.Lookahead}
+	return timeline.Range{End: p.span.End + max(p.store.Model.Parameters.MaxActivation, p.store.GetMaxSilence()) + index.Lookahead}
 }
 
 // listRequiredBlocks returns the absent and the stale blocks by workClass, and marks the stale ones as outdated.

@@ -349,8 +349,8 @@ func TestUnansweredCallThatArrivedLateCountsOnce(t *testing.T) {
 	}
 }
 
-func TestTimerWithAPeerOnItsOwnHostStopsOnlyAfterARegularSeries(t *testing.T) {
-	for _, start := range []int64{0, 4200} {
+func TestTimerWithAPeerOnItsOwnHostStopsOnlyAfterARegularSeriesOrALongSilence(t *testing.T) {
+	for _, series := range []struct{ start, resumption, stopCount int64 }{{0, 7000, 1}, {4200, 7000, 0}, {4200, 8600, 1}} {
 		taps := &testTaps{model: newTestModel(t, 3)}
 		taps.model.Rules[1].Steps[0].To = "Point"
 		site := taps.model.Deployment
@@ -359,9 +359,10 @@ func TestTimerWithAPeerOnItsOwnHostStopsOnlyAfterARegularSeries(t *testing.T) {
 		testutil.NoError(t, err)
 		taps.model.Deployment = nil
 		testutil.NoError(t, json.Unmarshal(data, &taps.model.Deployment))
-		taps.sendHeartbeats(start, 5000, 200, 0, 1)
-		if findings := taps.scanWindow(t, 0, 9000, Filter{}).Findings; len(findings) != int(convertFlag(start == 0)) {
-			t.Errorf("heartbeats on the wire from %d to 5000 ms give the findings %+v", start, findings)
+		taps.sendHeartbeats(series.start, 5000, 200, 0, 1)
+		taps.sendHeartbeats(series.resumption, 10000, 200, 0, 1)
+		if findings := taps.scanWindow(t, 0, 9000, Filter{}).Findings; len(findings) != int(series.stopCount) {
+			t.Errorf("the heartbeats %+v, which pause at 5000 ms, give the findings %+v", series, findings)
 		}
 	}
 }

@@ -13,10 +13,13 @@ import (
 const missedPeriods = 4
 
 // regularPeriodCount is the number of consecutive periods on the wire that show that a timer addresses no peer on its own host.
+// Without them, it is the number of periods without a message after which a timer that has such a peer has stopped.
 const regularPeriodCount = 16
 
-// MaxSilence is the longest time after a periodic message that decides whether it has stopped.
-const MaxSilence = missedPeriods * maxPeriod
+// GetMaxSilence bounds the time after a periodic message that decides whether it has stopped.
+func (r *Rules) GetMaxSilence() int64 {
+	return max(missedPeriods*maxPeriod, regularPeriodCount*r.LongestPeriod)
+}
 
 // listStopped returns the periodic messages in the block after which their sender fell silent.
 func (r *rollup) listStopped() []Finding {
@@ -123,11 +126,24 @@ func (r *rollup) hasStopped(finding *Finding, copies []*Record, recurred bool) b
 	if recurred && r.rules.mayHidePeriodicMessage(&finding.Record) {
 		lookback = (regularPeriodCount + 1) * period
 		recurred = slices.ContainsFunc(copies, func(sighting *Record) bool { return r.isRegularAtTap(sighting, period) })
+		silence := max(minSilence, regularPeriodCount*period)
+		resumesAtTap := func(last *Record) bool {
+			return r.histories[last.Host].findActivity(last, last.Time+1, last.Time+silence) != nil
+		}
+		if !recurred && !slices.ContainsFunc(copies, resumesAtTap) && r.confirmSilence(finding, copies, true, lookback, silence) {
+			return true
+		}
 	}
+	return r.confirmSilence(finding, copies, recurred, lookback, getSilence(period))
+}
+
+// confirmSilence reports whether recurred holds and a tap covers the given silence after its copy. It records the absent coverage
+// of that silence, or of lookback unless recurred.
+func (r *rollup) confirmSilence(finding *Finding, copies []*Record, recurred bool, lookback, silence int64) bool {
 	isSilent := false
 	for _, sighting := range copies {
 		past := timeline.Range{Start: sighting.Time - lookback, End: sighting.Time}
-		future := timeline.Range{Start: sighting.Time, End: sighting.Time + getSilence(period)}
+		future := timeline.Range{Start: sighting.Time, End: sighting.Time + silence}
 		for _, host := range []deployment.HostIndex{sighting.Host, sighting.Peer} {
 			r.requireHistory(host, past.Start, future.End)
 			if recurred {
