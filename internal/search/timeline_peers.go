@@ -40,9 +40,9 @@ func (p peerSearch) explainComponent(ctx context.Context, span timeline.Range) (
 	return p.explain(ctx, probe)
 }
 
-// listProbes returns the parts of the window in which the local answers have no message from the component, as far as the
-// budget allows: first those at the ends of the window, then the longest. A long silence is probed at both of its ends.
-func (p peerSearch) listProbes(local []*trace.Answer) (probes []timeline.Range) {
+// listSilences returns the parts of the window in which the local answers have no message from the component: first those
+// at the ends of the window, then the longest.
+func (p peerSearch) listSilences(local []*trace.Answer) []timeline.Range {
 	var active []timeline.Range
 	for _, answer := range local {
 		active = append(active, answer.Local.SendRanges[p.component]...)
@@ -64,9 +64,14 @@ func (p peerSearch) listProbes(local []*trace.Answer) (probes []timeline.Range) 
 		}
 	}
 	slices.SortStableFunc(inner, func(a, b timeline.Range) int { return cmp.Compare(b.End-b.Start, a.End-a.Start) })
+	return slices.Concat(outer, inner)
+}
+
+// listProbes returns as much of silences as the budget allows. A long silence is probed at both of its ends.
+func (p peerSearch) listProbes(silences []timeline.Range) (probes []timeline.Range) {
 	length := max(minProbeLength, probeHostTime/int64(len(p.site.Hosts)))
 	budget := probeBudget * length
-	for _, silence := range slices.Concat(outer, inner) {
+	for _, silence := range silences {
 		head := timeline.Range{Start: silence.Start, End: min(silence.End, silence.Start+length)}
 		for _, probe := range []timeline.Range{head, {Start: max(head.End, silence.End-length), End: silence.End}} {
 			if !probe.IsEmpty() && probe.End-probe.Start <= budget && len(probes) < maxProbeCount {
@@ -78,22 +83,41 @@ func (p peerSearch) listProbes(local []*trace.Answer) (probes []timeline.Range) 
 }
 
 // probeSilences returns the answers of the probes. That of a refused one names its time as not searched, under homeHost.
+// If they show the component on a host without a tap, which no local query can read, further answers name the unprobed time too.
 func (p peerSearch) probeSilences(ctx context.Context, local []*trace.Answer, homeHost string) (answers []*trace.Answer, err error) {
-	for _, span := range p.listProbes(local) {
+	newUnsearchedAnswer := func(span timeline.Range, detail string) *trace.Answer {
+		missing := []timeline.Missing{{Host: homeHost, Range: span, Reason: stitch.NotSearched, Detail: detail}}
+		return &trace.Answer{Status: trace.Partial, Missing: trace.ConvertMissing(missing)}
+	}
+	silences := p.listSilences(local)
+	probes := p.listProbes(silences)
+	for _, span := range probes {
 		answer, err := p.explainComponent(ctx, span)
 		if err != nil {
 			return nil, err
 		}
 		if answer.Status == trace.Refused {
-			answer = &trace.Answer{Status: trace.Partial, Missing: trace.ConvertMissing([]timeline.Missing{{
-				Host: homeHost, Range: span, Reason: stitch.NotSearched,
-				Detail: "the component may have moved, and the query of the other hosts was refused: " + answer.Reason,
-			}})}
+			answer = newUnsearchedAnswer(span, "the component may have moved, and the query of the other hosts was refused: "+answer.Reason)
 		}
 		answers = append(answers, answer)
 	}
 	removeRepeatedTraces(answers)
+	if slices.ContainsFunc(answers, p.hasUncapturedVisit) {
+		for _, span := range timeline.SubtractRanges(silences, probes) {
+			answers = append(answers, newUnsearchedAnswer(span, "the component ran on a host without a tap; ask for a shorter window"))
+		}
+	}
 	return answers, nil
+}
+
+// hasUncapturedVisit reports whether answer shows the component on a host without a tap.
+func (p peerSearch) hasUncapturedVisit(answer *trace.Answer) bool {
+	return slices.ContainsFunc(answer.Traces, func(current trace.Trace) bool {
+		return slices.ContainsFunc(current.Steps, func(step trace.Step) bool {
+			host, found := p.findOtherHost(&step, nil)
+			return found && !p.site.Hosts[host].IsCaptured()
+		})
+	})
 }
 
 // findOtherHost returns the host on which step shows the component, unless that is one of hosts.

@@ -99,3 +99,16 @@ func TestTimelineHasTheAttemptWhoseSYNACKWasLost(t *testing.T) {
 		}
 	}
 }
+
+func TestTimelineNamesTheUnprobedTimeOnAHostWithoutATap(t *testing.T) {
+	t.Parallel()
+	for _, options := range []string{", standby_hosts: [office]", ""} {
+		site := newFailoverSite(t, options, 15*time.Second, 700*time.Second)
+		result := buildTimetableTimeline(t, site, 701*time.Second, func(query trace.Query) bool {
+			return query.Host == "" && time.Duration(query.End-query.Start) > 10*time.Minute
+		})
+		if result.Status != trace.Partial || len(result.Missing) != 1 || result.Missing[0].Reason != string(stitch.NotSearched) {
+			t.Errorf("options %q: the timeline is %s and lacks %v, expected one range that is not searched", options, result.Status, result.Missing)
+		}
+	}
+}
