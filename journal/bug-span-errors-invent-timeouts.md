@@ -15,3 +15,8 @@ followed its deadline, so such a step is marked `inherits_deadline`, and the sol
 
 **Tests.** `TestCallThatOutlastsAnInheritedDeadlineStaysInItsTrace`,
 `TestAbandonReasonIgnoresTheAddressOfTheCall`, `TestTimeoutResolution`, and the "inherited deadlines" cases of `TestMining`.
+
+**Regression.** An independent tester (a model) of the fix found that timeouts under an inherited deadline vanished from `search` or `explain`
+(`review5-inherited-deadline-timeouts-vanish`). The index ignored `inherits_deadline`. And a chance cluster of expiries passed for a timeout, which made the earlier ones plain
+aborts. A cluster now needs twice as many expiries as lie between half of its time and its start. A step with expiries before its timeout also inherits its deadline, in the
+solver and the index. Tests: the "chance cluster" case of `TestTimeoutResolution`, and `TestTimeoutThatTheModelLacksIsAFinding`.

@@ -35,6 +35,8 @@ func (b *Builder) awaitReply(at *sendInstruction, s *state, label *Label, result
 func (b *Builder) endCall(at *sendInstruction, s *state, reply *Event, label *Label, result []state) []state {
 	call := &b.Window.Events[label.FindCall()]
 	instruction := at.instruction
+	isLate := reply.Time > b.deadline || instruction.InheritsDeadline && reply.Time-2*reply.Uncertainty > b.deadline-b.reorder
+	hasExpiredEarly := instruction.InheritsDeadline && s.bounded && isLate && b.deadline-b.reorder < call.Time+instruction.Timeout
 	if timeout := instruction.FindOutcome(program.Timeout); timeout != nil && instruction.Timeout > 0 {
 		timeoutScore, replyScore := b.scoreTimeout(at, call, reply)
 		if timeoutScore.IsPossible() {
@@ -44,13 +46,15 @@ func (b *Builder) endCall(at *sendInstruction, s *state, reply *Event, label *La
 			label.Outcome = program.Timeout
 			result = b.addSuccessor(result, &expired, label.Event, label)
 		}
+		if hasExpiredEarly {
+			replyScore = 0
+		}
 		if !replyScore.IsPossible() {
 			return result
 		}
 		s.addScore(replyScore)
 	}
 	isDiscarded := reply.Source != nil && reply.Source.IsDiscarded && instruction.AssumedTimeout != nil
-	isLate := reply.Time > b.deadline || instruction.InheritsDeadline && reply.Time-2*reply.Uncertainty > b.deadline-b.reorder
 	if s.bounded && (isDiscarded || isLate && b.canAssumeTimeout(instruction, call)) {
 		b.assumeTimeout(s, instruction, call)
 		label.Outcome = program.Timeout

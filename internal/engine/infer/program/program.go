@@ -89,7 +89,7 @@ type Instruction struct {
 	Share float64
 	// Aborts lists how the handler can continue after the connection of a call failed.
 	Aborts []Outcome
-	// AssumedTimeout is set on a call without a known timeout. MayTimeOut: the rule is mined, so it may have one.
+	// AssumedTimeout is set on a call without a known timeout, or with InheritsDeadline. MayTimeOut: the rule is mined, so it may have one.
 	// That would exceed CalleeDuration, the typical time of the callee's slowest profiled path.
 	AssumedTimeout *Outcome
 	MayTimeOut     bool

@@ -193,9 +193,12 @@ func selectTimerOffsets(offsets []int64, minOffset int64) (cluster []int64) {
 func (e *timeoutEvidence) estimateTimeout() (timeout int64, support int) {
 	offsets := e.listOffsets()
 	slices.Sort(e.awaitedTrips)
+	slices.Sort(e.expiries)
 	for index, offset := range offsets {
 		end, _ := slices.BinarySearch(offsets, computeLatestReaction(offset))
-		if (end-index)*maxExpiryRatio < len(e.expiries) {
+		// Scattered expiries cluster by chance, but then many of them also lie shortly before the cluster.
+		precedingCount := e.countExpiriesBefore(offset) - e.countExpiriesBefore(offset/2)
+		if (end-index)*maxExpiryRatio < len(e.expiries) || end-index < 2*precedingCount {
 			continue
 		}
 		rounded := max(offset/timeoutResolution, 1) * timeoutResolution
@@ -207,6 +210,12 @@ func (e *timeoutEvidence) estimateTimeout() (timeout int64, support int) {
 		}
 	}
 	return 0, 0
+}
+
+// countExpiriesBefore requires sorted expiries.
+func (e *timeoutEvidence) countExpiriesBefore(offset int64) int {
+	count, _ := slices.BinarySearch(e.expiries, offset)
+	return count
 }
 
 // MarkInheritedDeadlines marks as aborted the calls of triggers that timed out although t has no timeout for them, and
