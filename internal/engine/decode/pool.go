@@ -56,7 +56,8 @@ func (c *connectionDecoder) isPooledWrite(synTime, establishTime, writeTime int6
 	}
 	message := &events[index]
 	valueCount, earlierCount := countSharedValues(message, message, nil), c.countEarlierValues(message, synTime)
-	if count := c.countLaterValues(message, establishTime); count >= max(earlierCount, 0) && (hasPaused || valueCount == 0 && earlierCount < 0) {
+	if count := c.countLaterValues(message, establishTime); count >= max(earlierCount, 0) && (hasPaused || valueCount == 0 && earlierCount < 0) &&
+		(count > earlierCount || !c.hasOpenCause(message, synTime, count)) {
 		return true
 	}
 	earlierCount = max(earlierCount, 0)
@@ -73,6 +74,31 @@ func (c *connectionDecoder) countEarlierValues(message *wire.Event, synTime int6
 		}
 	}
 	return count
+}
+
+// hasOpenCause reports whether a call or event that countEarlierValues rates at valueCount has no reply before message.
+func (c *connectionDecoder) hasOpenCause(message *wire.Event, synTime int64, valueCount int) bool {
+	for event := range c.iterateEventsBackward(timeline.Range{Start: synTime - maxConnectDelay, End: synTime + 1}) {
+		if event.Kind != wire.KindReply && (mayCause(event, message) || isEqualMessage(event, message)) &&
+			countSharedValues(message, event, nil) == valueCount && (event.Kind != wire.KindCall || !c.hasReplyBefore(event, message.Time)) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasReplyBefore reports whether the tap has captured a reply to call before end.
+func (c *connectionDecoder) hasReplyBefore(call *wire.Event, end int64) bool {
+	span, flow := timeline.Range{Start: call.Time, End: end}, call.ID.Flow.Reverse()
+	for tile := timeline.TileAt(span.Start); tile <= timeline.TileAt(end); tile++ {
+		if slices.ContainsFunc(c.decodeCapturedTile(tile), func(event wire.Event) bool {
+			return event.Kind == wire.KindReply && event.ID.Flow == flow && span.Contains(event.Time) &&
+				(event.CallID == call.CallID || event.CallID == UnpairedCallID)
+		}) {
+			return true
+		}
+	}
+	return false
 }
 
 // countLaterValues is countEarlierValues for the messages from start on that have not yet caused an equal message. A small

@@ -174,3 +174,37 @@ func TestEqualCallJustBeforeAPooledHandshakeEndsKeepsItsTime(t *testing.T) {
 		}
 	})
 }
+
+// A second request for the same train arrives between the handshake and the write, while the first is still open.
+func TestOpenRequestKeepsTheCallThatWaitedForItsHandshake(t *testing.T) {
+	runWithCodecs(t, streamCodecs, func(t *testing.T, codec Codec) {
+		const start = 50*second + GatewayDelay
+		for _, times := range [][]time.Duration{{start, start + second}, {start, start + second, start + 3*second, start + 7*second}} {
+			site, outer, _ := newJourneySite(t, codec, 2*millisecond)
+			other, end := site.Connect(45*second, Gateway), times[len(times)-1]
+			outer.Send(50*second, Client, Message{Type: "PlanJourney", CallID: 1, Train: 1}, BothTaps)
+			inner := site.ConnectLate(Timetable, SenderTap, times...)
+			other.Send(end+4*millisecond, Client, Message{Type: "PlanJourney", CallID: 2, Train: 1}, BothTaps)
+			inner.Send(end+8*millisecond, Client, Message{Type: "GetTrain", CallID: 1, Train: 1}, BothTaps)
+			inner.Send(end+10*millisecond, Server, Message{Type: "Ok", CallID: 1}, BothTaps)
+			outer.Send(end+10*millisecond+GatewayDelay, Server, Message{Type: "Ok", CallID: 1}, BothTaps)
+			inner.Send(end+11*millisecond, Client, Message{Type: "GetTrain", CallID: 2, Train: 1}, BothTaps)
+			inner.Send(end+13*millisecond, Server, Message{Type: "Ok", CallID: 2}, BothTaps)
+			other.Send(end+13*millisecond+GatewayDelay, Server, Message{Type: "Ok", CallID: 2}, BothTaps)
+			checkAnswer(t, explainWithDeltas(t, site, 50*second, 58*second, selectTrain(1)),
+				"complete; PlanJourney 1 (GetTrain 1 (Ok), Ok); PlanJourney 1 (GetTrain 1 (Ok), Ok)")
+		}
+	})
+}
+
+func TestAnsweredRequestDoesNotGetAnEqualCallAfterItsHandshake(t *testing.T) {
+	runWithCodecs(t, streamCodecs, func(t *testing.T, codec Codec) {
+		const start = 50*second + GatewayDelay
+		site, outer, _ := newJourneySite(t, codec, 2*millisecond)
+		outer.Send(50*second, Client, Message{Type: "PlanJourney", CallID: 99, Train: 1}, BothTaps)
+		outer.Send(52*second, Server, Message{Type: "ServerError", CallID: 99}, BothTaps)
+		inner := site.ConnectLate(Timetable, SenderTap, start, start+second, start+3*second, start+7*second)
+		AddJourneys(outer, inner, Journey{Time: 57020 * millisecond, ServiceTime: 2 * millisecond, Train: 1})
+		checkAnswer(t, explainWithDeltas(t, site, 57*second, 58*second, selectTrain(1)), "complete; PlanJourney 1 (GetTrain 1 (Ok), Ok)")
+	})
+}
