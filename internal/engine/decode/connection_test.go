@@ -350,6 +350,7 @@ func TestStalledSenderRepeatsNoMessage(t *testing.T) {
 }
 
 func TestHTTPFramingOfOrdinaryVariants(t *testing.T) {
+	const chunkedJSON = "HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nTransfer-Encoding: chunked\r\n\r\n"
 	const get, ok = "GET /1 HTTP/1.1\r\n\r\n", "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n"
 	// newDialogue alternates between the client and the server. An empty payload is no segment.
 	newDialogue := func(payloads ...string) func(*session) {
@@ -450,6 +451,14 @@ func TestHTTPFramingOfOrdinaryVariants(t *testing.T) {
 		{"callee hangs before the chunks of a page", "call", newSlowResponse(0, func(*session) {},
 			strings.Replace(chunked, "OK", "OK\r\nContent-Type: text/html", 1))},
 		{"feed is idle after a line", one, newSlowResponse(time.Second, func(*session) {}, chunked, "1\r\n{\r\n", "2\r\n}\n\r\n")},
+		{"JSON feed is idle without a newline", one, newSlowResponse(0, func(*session) {}, chunkedJSON, "5\r\n[\"\\\"[\r\n", "2\r\n\"]\r\n")},
+		{"feed of plain bytes is idle", one, newSlowResponse(0, func(*session) {},
+			strings.Replace(chunkedJSON, "json", "octet-stream", 1), "1\r\na\r\n")},
+		{"feed without lines is idle again", one, newSlowResponse(3*time.Second, func(*session) {}, chunked, "1\r\na\r\n", "1\r\nb\r\n")},
+		{"feed in a JSON array is idle again", one,
+			newSlowResponse(3*time.Second, func(*session) {}, chunkedJSON, "4\r\n[{}\n\r\n", "4\r\n,{}\n\r\n")},
+		{"callee hangs within a JSON array", "call", newSlowResponse(0, func(*session) {}, chunkedJSON, "4\r\n[{}\n\r\n")},
+		{"caller times out within a JSON array", "call", newSlowResponse(time.Second, closeClient, chunkedJSON+"4\r\n[{}\n\r\n")},
 		{"compressed feed is idle", one, newSlowResponse(0, func(*session) {}, chunked, "5\r\na\x00\x00\xff\xff\r\n")},
 		{"binary feed is idle", one, newSlowResponse(0, func(*session) {},
 			strings.Replace(chunked, "OK", "OK\r\nContent-Type: application/grpc-web", 1), "1\r\na\r\n")},

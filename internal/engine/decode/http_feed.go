@@ -3,9 +3,13 @@ package decode
 import (
 	"bytes"
 	"slices"
+	"time"
 )
 
 // A feed is a response whose body has no planned end, so that a pause in it is no failure. This file recognizes one.
+
+// minFeedPause is the shortest pause within a body that indicates a feed.
+const minFeedPause = int64(time.Second)
 
 // isEventStream reports whether m starts server-sent events. Its body has no end that would be a success.
 func (m *httpMessage) isEventStream() bool {
@@ -26,7 +30,7 @@ func (m *httpMessage) hasMediaType(substrings ...string) bool {
 }
 
 // mayBeIdleFeed reports whether m, an incomplete response at the end of s, can be a feed that waits for its next record. Many
-// watches and logs have an ordinary media type, but they pause only after a whole chunk and a whole line.
+// watches and logs have an ordinary media type, but they pause only after a whole chunk and a whole record.
 func (m *httpMessage) mayBeIdleFeed(s *stream) bool {
 	const chunkEnd, deflateFlush = "\r\n", "\x00\x00\xff\xff"
 	end, dataEnd := s.pieces[len(s.pieces)-1].end, m.end-len(chunkEnd)
@@ -36,10 +40,17 @@ func (m *httpMessage) mayBeIdleFeed(s *stream) bool {
 		return true
 	case !m.isChunked || dataEnd > end || m.hasMediaType("html", "image/", "pdf"):
 		return false
-	case m.end == m.headEnd || hasType && !m.hasMediaType("json", "text/", "octet-stream"):
+	case m.end == m.headEnd || hasType && !m.hasMediaType("json", "text/"):
 		return true
 	case m.end < end: // the tap lacks a chunk size, or the server has sent only a part of one
 		dataEnd = end - len(chunkEnd)
+	}
+	body, hasPaused := m.scanChunks(s), s.measureLongestPause(m.headEnd) >= minFeedPause
+	switch {
+	case body.isJSON && body.depth == 0 || hasPaused && !body.hasNewline && !body.isWithinJSON():
+		return true
+	case body.isWithinJSON() && m.hasMediaType("json") && !hasPaused:
+		return false
 	}
 	var tail [len(deflateFlush)]byte
 	for index := range tail {
@@ -55,14 +66,66 @@ func (m *httpMessage) mayBeIdleFeed(s *stream) bool {
 }
 
 // isEndedFeed reports whether a caller that closes after silence within m has more probably ended a feed than timed out. That
-// needs whole lines of JSON, or an earlier pause of at least half that duration.
+// needs whole JSON values, or an earlier pause of at least half that duration.
 func (m *httpMessage) isEndedFeed(s *stream, silence int64) bool {
 	if !m.isChunked || m.end == m.headEnd || !m.mayBeIdleFeed(s) {
 		return false
 	}
-	var longestPause int64
-	for index := s.findPiece(m.start) + 1; index < len(s.pieces); index++ {
+	return m.hasMediaType("json") && !m.scanChunks(s).isWithinJSON() || silence <= 2*s.measureLongestPause(m.start)
+}
+
+// measureLongestPause returns the longest time between two successive pieces from position on.
+func (s *stream) measureLongestPause(position int) (longestPause int64) {
+	for index := s.findPiece(position) + 1; index < len(s.pieces); index++ {
 		longestPause = max(longestPause, s.pieces[index].segment.Time-s.pieces[index-1].segment.Time)
 	}
-	return m.hasMediaType("json") || silence <= 2*longestPause
+	return longestPause
+}
+
+// bodySyntax is the lexical state at the end of the data of a chunked body.
+type bodySyntax struct {
+	hasNewline bool
+	hasToken   bool
+	isJSON     bool // the first token opens an object or an array
+	isInString bool
+	isEscaped  bool
+	depth      int // the number of open objects and arrays
+}
+
+func (b bodySyntax) isWithinJSON() bool { return b.isJSON && b.depth > 0 }
+
+// scanChunks returns the state after the chunks of m, an incomplete response at the end of s. It is zero if the tap lacks any byte.
+func (m *httpMessage) scanChunks(s *stream) (body bodySyntax) {
+	if m.headEnd+len(s.getBytes(m.headEnd)) < s.pieces[len(s.pieces)-1].end {
+		return bodySyntax{}
+	}
+	cursor := *m
+	cursor.end = m.headEnd
+	cursor.skipChunks(s, func(position, size int) {
+		data := s.getBytes(position)
+		for _, character := range data[:min(size, len(data))] {
+			body.scanByte(character)
+		}
+	})
+	return body
+}
+
+func (b *bodySyntax) scanByte(character byte) {
+	switch {
+	case character <= ' ':
+		b.hasNewline = b.hasNewline || character == '\n'
+		return
+	case b.isEscaped:
+		b.isEscaped = false
+	case character == '"':
+		b.isInString = !b.isInString
+	case b.isInString:
+		b.isEscaped = character == '\\'
+	case character == '{' || character == '[':
+		b.isJSON = b.isJSON || !b.hasToken
+		b.depth++
+	case character == '}' || character == ']':
+		b.depth--
+	}
+	b.hasToken = true
 }

@@ -219,7 +219,7 @@ func (m *httpMessage) skipBody(s, reverse *stream, headers *bodyHeaders, request
 	}
 	switch coding := headers.coding; {
 	case bytes.EqualFold(coding, []byte("chunked")):
-		m.hasEnd, m.isChunked = m.skipChunks(s), true
+		m.hasEnd, m.isChunked = m.skipChunks(s, nil), true
 		m.isUnfinished = !m.hasEnd
 	case headers.hasLength && (coding == nil || m.status == 0 || bytes.EqualFold(coding, []byte("identity"))):
 		length, err := strconv.ParseUint(string(bytes.TrimSpace(headers.length)), 10, 48)
@@ -276,8 +276,9 @@ func (s *stream) mayEndWithEmptyLine() bool {
 	})
 }
 
-// skipChunks extends m over its chunks and trailer, and reports whether it reached their end.
-func (m *httpMessage) skipChunks(s *stream) bool {
+// skipChunks extends m over its chunks and trailer, and reports whether it reached their end. Unless visitData is nil, it
+// receives the position and size of each chunk's data.
+func (m *httpMessage) skipChunks(s *stream, visitData func(position, size int)) bool {
 	for isTrailer := false; ; {
 		line, lineSize := cutLine(s.getBytes(m.end))
 		if lineSize == 0 {
@@ -297,6 +298,9 @@ func (m *httpMessage) skipChunks(s *stream) bool {
 		}
 		m.end, isTrailer = m.end+lineSize, size == 0
 		if !isTrailer {
+			if visitData != nil {
+				visitData(m.end, int(size))
+			}
 			m.end += int(size) + len("\r\n")
 		}
 	}
