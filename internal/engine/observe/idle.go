@@ -268,19 +268,19 @@ func (r *reader) hasOnlyCallsSince(call *wire.Event, tile timeline.Tile) bool {
 }
 
 // findIdleDatagramHole returns the part of span that lies in the last idle time with a hole of the caller's UDP flow, or an empty
-// range. isDecided is false if there is none, and no datagram of that flow follows reply up to the tile last.
-func (r *reader) findIdleDatagramHole(reply *wire.Event, span timeline.Range, last timeline.Tile) (hole timeline.Range, isDecided bool) {
+// range. The datagram of that flow that follows reply is searched up to the tile last.
+func (r *reader) findIdleDatagramHole(reply *wire.Event, span timeline.Range, last timeline.Tile) (hole timeline.Range) {
 	search := r.newReader(r.store, r.host) // the final ranges in distant tiles do not concern the caller
 	search.err = r.err
 	scan, first := search.newConnectionScan(reply), timeline.TileAt(span.Start-1)
-	for tile := first; tile <= last && !isDecided && search.err == nil; tile++ {
+	for tile, isDecided := first, false; tile <= last && !isDecided && search.err == nil; tile++ {
 		for _, part := range clipRanges(listSpans(scan.listTapHolesBefore(first, tile)), span) {
 			hole = part
 		}
 		isDecided = scan.measureActivity(search.readPackets(tile)).End > reply.Time
 	}
 	r.missing, r.err = append(r.missing, selectUnreadable(search.missing)...), search.err
-	return hole, isDecided || !hole.IsEmpty()
+	return hole
 }
 
 // isMissedBySender reports whether the tap of the peer is covered around an inbound hole, and lacks a part of that too.

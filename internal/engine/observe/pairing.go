@@ -178,8 +178,7 @@ func (s *callSearch) overlapsUnreadable(span timeline.Range) bool {
 }
 
 // findLostRetry returns the range in which every tap missed a datagram with the id of s.answered, or an empty one. The caller's
-// next datagram decides. It is awaited unless two taps show the repetition of a reply of the same type. If there is none, a
-// reply of another type is no repetition.
+// next datagram decides. It is awaited unless two taps show the repetition of a reply of the same type.
 func (s *callSearch) findLostRetry() timeline.Range {
 	if s.reply.ID.Flow.Transport != wire.UDP {
 		return timeline.Range{}
@@ -190,11 +189,7 @@ func (s *callSearch) findLostRetry() timeline.Range {
 	if isChanged || !s.isCaptured(s.reply.Peer) {
 		last = s.tile + idleLookback
 	}
-	span, isDecided := s.findIdleDatagramHole(s.reply, between, last)
-	if !isDecided && isChanged {
-		return timeline.Range{Start: previous.Time, End: between.End}
-	}
-	return span
+	return s.findIdleDatagramHole(s.reply, between, last)
 }
 
 // findPreviousReply returns the latest reply with the key in span, or nil.

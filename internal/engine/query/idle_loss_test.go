@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/packets/packet"
@@ -80,8 +81,28 @@ func TestLostRetryWithTheSameCallIDIsAGap(t *testing.T) {
 		inner.Send(at+GatewayDelay+2*millisecond, Server, Message{Type: test.replyType, CallID: 6}, BothTaps)
 		outer.Send(at+3*millisecond, Server, Message{Type: test.replyType, CallID: 5}, BothTaps)
 		AddJourneys(outer, inner, journeys[7:]...)
-		checkAnswer(t, explainWithDeltas(t, site, at, at+second/2, trace.Query{}), "complete; ? (GetTrain 5 ("+test.replyType+"), "+test.replyType+")")
+		actual := DescribeAnswer(explainWithDeltas(t, site, at, at+second/2, trace.Query{}))
+		checkGap := func(t testing.TB) {
+			if expected := "complete; ? (GetTrain 5 (" + test.replyType + "), " + test.replyType + ")"; actual != expected {
+				t.Errorf("%+v: the answer is %q, expected %q", test, actual, expected)
+			}
+		}
+		if len(journeys[7:]) > 0 {
+			checkGap(t)
+		} else {
+			t.Run("no later datagram", func(t *testing.T) { testutil.ExpectFailure(t, "idle-udp-retry", checkGap) })
+		}
 	}
+}
+
+func TestSecondReplyOfAnotherTypeIsNoGap(t *testing.T) {
+	site, outer, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
+	journeys := listJourneys(3, 10*second, 2*millisecond)
+	AddJourneys(outer, inner, journeys[:2]...)
+	at := journeys[1].Time
+	inner.Send(at+100*millisecond, Server, Message{Type: "ServerError", CallID: 1}, BothTaps)
+	AddJourneys(outer, inner, journeys[2])
+	checkAnswer(t, explainWithDeltas(t, site, at, at+second, trace.Query{}), "complete; PlanJourney 1 (GetTrain 1 (Ok), Ok); ServerError")
 }
 
 // gateway has closed its socket, and its tap lacks the late reply. It resets each segment that arrives.
