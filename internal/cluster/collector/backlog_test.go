@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/collector/collectortest"
@@ -56,4 +57,36 @@ func TestImportFillsTheDowntimeOfALiveEpoch(t *testing.T) {
 	f.uploadTiles(live, 44, 46)
 	f.checkWindow(makeRange(0, 46), slices.Concat(makePackets(live, 0, 6), makePackets(outer, 6, 10), makePackets(inner, 10, 20),
 		makePackets(outer, 20, 40), makePackets(live, 40, 46)))
+}
+
+// startWithDowntime returns a cluster in which a live epoch has stored the tiles [0, 44), of which [4, 40) are uncovered.
+func startWithDowntime(t *testing.T) *fixture {
+	f := startFixture(t, 3, collectortest.Options{})
+	f.waitForUpgrade()
+	live := makeLiveEpoch(1, 0)
+	f.uploadTiles(live, 0, 4)
+	f.uploadSegments(live, encodeSegment(t, segment.Header{Host: "host", Epoch: 1, Sequence: 4, Range: makeRange(4, 40), Uncovered: true}, nil))
+	f.uploadTiles(live, 40, 44)
+	return f
+}
+
+func TestTakeoverLeavesAnInterruptedImportOfDowntime(t *testing.T) {
+	f := startWithDowntime(t)
+	standby, imported := makeLiveEpoch(2, 0), makeImportEpoch(3, 10, 20)
+	f.uploadTiles(imported, 10, 12)
+	f.uploadTiles(standby, 44, 46) // it has archived its earlier segments
+	if outcomes := slices.Compact(f.uploadTiles(imported, 12, 20)); !slices.Equal(outcomes, []api.Outcome{api.Stored}) {
+		t.Fatalf("the rest of the import has the outcomes %v", outcomes)
+	}
+	f.checkWindow(makeRange(10, 20), makePackets(imported, 10, 20))
+	f.checkWindow(makeRange(44, 46), makePackets(standby, 44, 46))
+}
+
+func TestSecondLiveEpochFillsTheDowntimeOfTheFirst(t *testing.T) {
+	outcomes := slices.Compact(startWithDowntime(t).uploadTiles(makeLiveEpoch(2, 10), 10, 20))
+	testutil.ExpectFailure(t, "live-downtime", func(t testing.TB) {
+		if !slices.Equal(outcomes, []api.Outcome{api.Stored}) {
+			t.Errorf("the segments within the downtime have the outcomes %v", outcomes)
+		}
+	})
 }

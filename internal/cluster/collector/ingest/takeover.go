@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -141,7 +142,11 @@ func (s *Service) planClaim(state *catalog.State, upload api.Upload, segments []
 // its segments there.
 func listClaimable(host catalog.Host, upload api.Upload, segments []replica.Segment) []timeline.Range {
 	claimable := []timeline.Range{upload.Epoch.Range()}
-	if upload.Epoch.End != api.OpenEnd || len(host.Removed) == 0 {
+	if upload.Epoch.End != api.OpenEnd {
+		return claimable
+	}
+	claimable = timeline.SubtractRanges(claimable, listUndeliverable(host, upload, segments))
+	if len(host.Removed) == 0 {
 		return claimable
 	}
 	for _, removed := range host.Removed {
@@ -157,6 +162,21 @@ func listClaimable(host catalog.Host, upload api.Upload, segments []replica.Segm
 		}
 	}
 	return timeline.SubtractRanges(claimable, host.FindRemoved(upload.Epoch.ID).Ranges)
+}
+
+// listUndeliverable returns the time of bounded, contested spans that precedes every unacknowledged segment of a live agent.
+// The agent cannot fill it, whereas its owner may be an interrupted import.
+func listUndeliverable(host catalog.Host, upload api.Upload, segments []replica.Segment) (ranges []timeline.Range) {
+	pendingStart := cmp.Or(upload.Report.PendingStart, api.OpenEnd)
+	for i := range segments {
+		pendingStart = min(pendingStart, segments[i].Start)
+	}
+	for _, span := range host.ListContested(upload.Epoch) {
+		if span.End != api.OpenEnd && span.Start < pendingStart {
+			ranges = append(ranges, timeline.Range{Start: span.Start, End: min(span.End, pendingStart)})
+		}
+	}
+	return ranges
 }
 
 // planRenewal returns the renewal that segments need, or nil. An import renews its whole range in each renewal period,
