@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -315,8 +316,14 @@ func checkDrainToASmallDisk(t *testing.T, smallIndex int) {
 			return peer.RefusesWrites() || peer.Status.StoredBytes < 2*maxStoredBytes
 		})
 	})
-	if err := f.startDecommission(0); !input.IsError(err) {
-		t.Errorf("the decommission returned %v, expected an input error", err)
+	var err error
+	collectortest.WaitUntil(t, "the small disk counts as writable", func() bool {
+		f.Nodes[smallIndex].GetReplica().RequireFreeBytes(-1 << 60) // clears the full state that a refused repair copy sets
+		err = f.startDecommission(0)
+		return err == nil || !strings.Contains(err.Error(), "only 1 running collector")
+	})
+	if !input.IsError(err) || !strings.Contains(err.Error(), "have space for about") {
+		t.Fatalf("the decommission returned %v, expected an input error with the capacity estimate", err)
 	}
 	requireSuccess(t, f.startDecommission(smallIndex))
 }
@@ -372,4 +379,41 @@ func TestDecommissionCountsTheCopiesOfFullCollectors(t *testing.T) {
 		})
 	}
 	requireSuccess(t, f.startDecommission(0))
+}
+
+func TestDecommissionIsRefusedIfAThirdCopyNeedsAFullDisk(t *testing.T) {
+	f := startFixture(t, 5, collectortest.Options{})
+	// Collectors 0, 1 and 2 store the first 16 segments. The disks that become full store most of the data.
+	epoch := makeLiveEpoch(1, 0)
+	setFullDisks := func(indexes ...int) {
+		for index, node := range f.Nodes {
+			isFull, requiredBytes := slices.Contains(indexes, index), int64(0)
+			if isFull {
+				requiredBytes = 1 << 60
+			}
+			node.GetReplica().RequireFreeBytes(requiredBytes)
+			for _, observer := range f.Nodes {
+				collectortest.WaitUntil(t, "the disk state is known", func() bool {
+					return observer.GetCluster().GetPeer(node.Self().ID).RefusesWrites() == isFull
+				})
+			}
+		}
+	}
+	setFullDisks(3, 4)
+	f.uploadTiles(epoch, 0, 16)
+	f.waitForCopies(0, 16, 3)
+	setFullDisks(0, 1)
+	f.uploadTiles(epoch, 16, 160)
+	f.waitForCopies(16, 160, 3)
+	setFullDisks(3, 4)
+	if err := f.startDecommission(0); !input.IsError(err) || !strings.Contains(err.Error(), "may need a copy on a full disk") {
+		t.Fatalf("the decommission returned %v, expected an input error about the full disks", err)
+	}
+	setFullDisks(0, 3, 4)
+	err := f.startDecommission(0)
+	testutil.ExpectFailure(t, "full-drain", func(t testing.TB) {
+		if !input.IsError(err) {
+			t.Errorf("the decommission of a full collector returned %v, expected an input error", err)
+		}
+	})
 }

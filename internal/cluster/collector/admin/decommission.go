@@ -36,7 +36,7 @@ func (s Service) planDecommission(ctx context.Context, state *catalog.State,
 	remaining := slices.DeleteFunc(state.ListStorageMembers(), isNamed)
 	var failed []string
 	var disks []api.CollectorStatus // of the others that have not failed
-	remainingCount := 0
+	remainingCount, hasEmptyDisk := 0, false
 	for _, other := range remaining {
 		peer := s.Cluster.GetPeer(other.ID)
 		if !peer.IsDown() && (!peer.Joined || peer.Status.FreeBytes == 0) { // its first heartbeat may not have arrived
@@ -52,6 +52,7 @@ func (s Service) planDecommission(ctx context.Context, state *catalog.State,
 			peer.Status.FreeBytes = 0
 		default:
 			remainingCount++
+			hasEmptyDisk = hasEmptyDisk || peer.Status.StoredBytes == 0
 		}
 		disks = append(disks, peer.Status)
 	}
@@ -72,6 +73,12 @@ func (s Service) planDecommission(ctx context.Context, state *catalog.State,
 		if storedBytes, shortfall := heartbeat.Status.StoredBytes, estimateShortfall(disks, heartbeat.Status.StoredBytes); shortfall > 0 {
 			return nil, member, input.Errorf("collector %s stores %d bytes, and the others have space for about %d of them; add a "+
 				"collector first, or give --force to fill their disks", member.Address, storedBytes, storedBytes-shortfall)
+		}
+		// With two other writable disks, member stores each new segment with both, and no disk could take its copy.
+		if len(remaining) >= placement.CopyCount && remainingCount < placement.CopyCount && !hasEmptyDisk &&
+			heartbeat.Status.StoredBytes > 0 && !s.Cluster.GetPeer(member.ID).RefusesWrites() {
+			return nil, member, input.Errorf("only %d collectors with disk space would remain, so segments of %s may need a copy on a "+
+				"full disk; add a collector first, or give --force to wait for space", remainingCount, member.Address)
 		}
 	}
 	return &command, member, nil
