@@ -4,15 +4,16 @@ import (
 	"slices"
 	"testing"
 
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/catalog"
 	"kilntrace/internal/cluster/collector/collectortest"
 )
 
-func TestRemovalWithoutARecordIsNotRevived(t *testing.T) {
+// startWithUnownedSegments returns a cluster that stores the tiles [4, 8) of removed without a span, and [8, 10) of successor.
+func startWithUnownedSegments(t *testing.T, removed, successor api.Epoch) *fixture {
 	f := startFixture(t, 3, collectortest.Options{})
-	removed, successor, unregistered := makeLiveEpoch(1, 4), makeLiveEpoch(2, 8), makeLiveEpoch(3, 0)
 	f.uploadTiles(removed, 4, 8)
 	// The two commands leave the state of an upgrade after a compacted removal: no span, and a record without an epoch.
 	cluster, ended := f.Nodes[0].GetCluster(), removed
@@ -25,7 +26,26 @@ func TestRemovalWithoutARecordIsNotRevived(t *testing.T) {
 	requireSuccess(t, err)
 	f.WaitUntilReady()
 	f.uploadTiles(successor, 8, 10)
-	_, err = f.uploader.Upload(t.Context(), removed, makeSegments(t, removed, 4, 8), api.AgentReport{Backlog: true})
+	return f
+}
+
+// A restore of the voters that discards a claim leaves the same state after the upgrade as a compacted removal.
+func TestEpochWithADiscardedClaimReturnsAfterTheUpgrade(t *testing.T) {
+	discarded := makeLiveEpoch(1, 4)
+	f := startWithUnownedSegments(t, discarded, makeLiveEpoch(2, 8))
+	outcomes, err := f.uploader.Upload(t.Context(), discarded, makeSegments(t, discarded, 4, 8), api.AgentReport{Backlog: true})
+	requireSuccess(t, err)
+	testutil.ExpectFailure(t, "2.5", func(t testing.TB) {
+		if slices.Contains(outcomes, api.NotOwned) {
+			t.Errorf("the resent segments have the outcomes %v", outcomes)
+		}
+	})
+}
+
+func TestRemovalWithoutARecordIsNotRevived(t *testing.T) {
+	removed, successor, unregistered := makeLiveEpoch(1, 4), makeLiveEpoch(2, 8), makeLiveEpoch(3, 0)
+	f := startWithUnownedSegments(t, removed, successor)
+	_, err := f.uploader.Upload(t.Context(), removed, makeSegments(t, removed, 4, 8), api.AgentReport{Backlog: true})
 	requireSuccess(t, err)
 	_, err = f.uploader.Upload(t.Context(), unregistered, makeSegments(t, unregistered, 0, 6), api.AgentReport{Backlog: true})
 	requireSuccess(t, err)
