@@ -35,8 +35,7 @@ func (o *Observer) ExplainAbsence(
 			missing = append(missing, skewed)
 		}
 	}
-	r.removeUndecided(tile)
-	return append(missing, selectUnreadable(r.missing)...), r.err
+	return omitUndecided(append(missing, selectUnreadable(r.missing)...)), r.err
 }
 
 // isRejectedAt reports whether the tap of sender holds an ICMP error for its datagram of flow at instant. That explains

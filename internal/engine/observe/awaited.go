@@ -27,6 +27,11 @@ func (r *reader) awaitCoverage(pending []timeline.Missing, span timeline.Range) 
 	}
 }
 
+// omitUndecided deletes the undecided entries of missing, for a result that leaves this package. The coverage that they await stays.
+func omitUndecided(missing []timeline.Missing) []timeline.Missing {
+	return slices.DeleteFunc(missing, func(entry timeline.Missing) bool { return entry.Reason == undecided })
+}
+
 // removeUndecided removes the undecided entries from r.missing, and returns the hosts of those that overlap tile.
 func (r *reader) removeUndecided(tile timeline.Tile) (hosts []string) {
 	r.missing = slices.DeleteFunc(r.missing, func(entry timeline.Missing) bool {

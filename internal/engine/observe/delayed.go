@@ -32,7 +32,7 @@ func (o *Observer) ListDelayedTiles(store Store, host deployment.HostIndex, span
 			}
 		}
 	}
-	return tiles, selectUnreadable(r.missing), r.err
+	return tiles, omitUndecided(selectUnreadable(r.missing)), r.err
 }
 
 // completesEarlierBytes reports whether the first payload that connection receives in tile starts no message, or whether the

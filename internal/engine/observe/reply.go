@@ -137,7 +137,7 @@ func (s *replySearch) readLosses(tile timeline.Tile) *lossOutline {
 // listMissing returns the absent coverage that may hold the reply. Readable ranges count only within searched.
 func (s *replySearch) listMissing(searched timeline.Range) []timeline.Missing {
 	hosts := s.observer.model.Deployment.Hosts
-	missing, _ := splitMissing(s.missing, searched)
+	missing, _ := splitMissing(omitUndecided(s.missing), searched)
 	return slices.DeleteFunc(missing, func(m timeline.Missing) bool {
 		// Skew hides no packet of the host's own tap.
 		isDistant := m.Reason == timeline.ClockSkew && m.Start > s.call.Time+pairingHorizon

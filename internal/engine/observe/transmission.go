@@ -45,7 +45,7 @@ func (o *Observer) VisitTransmissions(store Store, host deployment.HostIndex, id
 			}
 		}
 	}
-	return isAcknowledged, selectUnreadable(r.missing), r.err
+	return isAcknowledged, omitUndecided(selectUnreadable(r.missing)), r.err
 }
 
 // FindReceivedSYN returns when the tap of host captured the SYN of the connection attempt id near instant, or 0. If the host has
