@@ -27,7 +27,7 @@ pauses exactly before an embedded status line, at the next request, can end ther
 |---|---|
 | A request split after its first byte, of which one tap misses a part | Observed, with a gap. If each tap misses another part, or both miss the second, it is a gap. |
 | Both taps miss the first byte | A gap. |
-| A binary failure reply without its end | Selected by `--failures` if one tap has it. If neither had, it was not, since a lost message has no type (`lost-tail`). A message whose captured start shows a failure is now observed (`TestFailureWithoutItsOpaqueEndIsAFailure`). |
+| A binary failure reply without its end | Selected by `--failures` if one tap has it. If neither had, it was not, since a lost message has no type (`lost-tail`). Showing it as an observed step was undone: the scorer requires a gap for a message that no tap holds whole, and reported four violations in signalling `storm` 9806. A gap that keeps the type is left to try. `TestFailureWithoutItsOpaqueEndIsAFailure` is expected to fail. |
 | A lost SYN-ACK | Right with an ordinary client port. |
 | A client port that a component of the client's host lists | The exchange was absent (`listed-client-port`). The SYN or the start lines now decide the roles (`TestClientMayUseAPortThatItsHostLists`). |
 | A start line or a response header in two tiles | One reply, with pauses of 0.3 and 2 s. With 17 s the call was `unanswered`; a header may now take `--max-activation`, as a binary message may (`TestResponseWithASlowHeaderIsAReply`). |

@@ -54,7 +54,7 @@ func (b *binaryCodec) decodeStream(c *connectionDecoder, direction Direction) {
 		}
 		if p := &s.pieces[index]; c.span.Contains(p.segment.Time) && !b.isCutReply(c, direction, s, message) {
 			data, sent := s.getRun(p, message.start), message
-			if c.isCut(direction, s, message) || b.isFailureEvident(c, data, message) {
+			if c.isCut(direction, s, message) {
 				sent.end = message.start + len(data)
 			}
 			b.addMessage(c, direction, uint64(s.getSequence(message.start)), data, message.end-message.start, s.describePieces(index, sent))
@@ -83,19 +83,6 @@ func (b *binaryCodec) isSenderBlocked(c *connectionDecoder, direction Direction,
 	// A lone byte may be a keep-alive probe.
 	isPartial := s.pieces[len(s.pieces)-1].end-framedEnd < b.HeaderSize && len(s.data) > 1
 	return !isClosed && !isPassed && (isPartial || !c.isAcknowledged(direction, end))
-}
-
-// isFailureEvident reports whether data, the captured start of message, lacks some of it but shows a failure. A lost
-// message has no type, so the failure would be hidden.
-func (b *binaryCodec) isFailureEvident(c *connectionDecoder, data []byte, message extent) bool {
-	if len(data) >= message.end-message.start {
-		return false
-	}
-	var event wire.Event
-	if header := b.readHeader(c, data); header.message != nil {
-		c.readMessage(&event, header.message, data)
-	}
-	return event.Failure
 }
 
 // isCutReply reports whether message, which is framed in s, is a reply for which isCut holds.

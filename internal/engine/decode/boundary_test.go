@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/protocol"
@@ -131,9 +132,11 @@ func TestFailureWithoutItsOpaqueEndIsAFailure(t *testing.T) {
 	s.isHidden = false
 	s.closeConnection(toServer)
 	events := tap.decodeAll().Events
-	if !slices.ContainsFunc(events, func(event wire.Event) bool { return event.Failure && event.Origin == wire.Captured }) {
-		t.Errorf("events %+v have no captured failure", events)
-	}
+	testutil.ExpectFailure(t, "lost-tail", func(t testing.TB) {
+		if !slices.ContainsFunc(events, func(event wire.Event) bool { return event.Failure && event.Origin == wire.Captured }) {
+			t.Errorf("events %+v have no captured failure", events)
+		}
+	})
 }
 
 func TestCutChunkedBodyWithAMissedSegmentIsAborted(t *testing.T) {
