@@ -35,3 +35,27 @@ capture files reads longer files since bug 11.5.
 **Live searches in a storm with tap loss.** Of eleven windows of 2 s on 12 hosts, all were complete after 5 to 8 s in `170a731`. Now four take about 40 s. Each has a call whose timeout its run decides, and
 that run has a reply which may be lost or only late, so `explain` is partial for as long. Asking fewer runs freed only one of the four, and was not kept. The set-up of
 `history-publish-rewrites-past-search` waits 30 s for such a search, and so fails for some phases of the wall clock.
+A copy that fixes the phase of the replay and the window exits 1 on `170a731` and 0 now; an independent tester (a model) found it as strict.
+The set-up of `partition-spooled-time-reported-as-lost` fails in about a quarter of its runs for a like reason: its last query comes while a reply that the tap missed may still be only late.
+
+## Imports and queries at the end
+
+The command of the first table, again in three alternating runs.
+
+| measure | `170a731` | `d0a9827` |
+|---|---|---|
+| Ingest, thousands of packets/s per collector core | 169, 174, 172 | 133, 134, 137 |
+| Peak memory of a collector, MiB | 496, 467, 480 | 452, 516, 460 |
+| Failure query, median ms | 5.6, 5.7, 5.2 | 5.3, 5.8, 5.4 |
+| Failure query, p99 ms | 12.7, 12.1, 14.7 | 12.9, 11.9, 12.2 |
+| 107 failure queries on files, CPU s | 3.16, 2.93, 3.15 | 3.21, 3.09, 3.14 |
+| Window query, ms | 182, 157, 137 | 189, 174, 154 |
+
+An import now costs about 28% more processor time per packet. The baseline has no `--query-rate`, so these runs sent one query at a time.
+
+| measure | `b682ab9` | `8554800` |
+|---|---|---|
+| Ingest, thousands of packets/s per collector core | 435, 438, 388 | 144, 141, 150 |
+| Failure query, median ms | 10.0, 9.6, 9.3 | 4.1, 3.9, 4.4 |
+| Failure query, p99 ms | 356, 290, 237 | 12.2, 13.2, 11.4 |
+| 107 failure queries on files, CPU s | 18.7, 16.5, 16.0 | 5.4, 3.7, 5.6 |

@@ -52,9 +52,7 @@ func (r *Reporter) ListDeleted(ctx context.Context, state *catalog.State, cutoff
 	return slices.DeleteFunc(candidates, func(candidate catalog.EpochRanges) bool { return len(candidate.Ranges) == 0 })
 }
 
-// listOverdue returns the time before cutoff that can expire, and that its agent is known to have uploaded. It includes
-// what an idle epoch has left undelivered, as with a lost spool, once the epoch has ended and its expiry has begun. A later
-// upload renews that time.
+// listOverdue returns the time before cutoff that can expire, and that its agent is known to have uploaded.
 func (r *Reporter) listOverdue(ctx context.Context, state *catalog.State,
 	cutoff time.Time) (overdue []catalog.EpochRanges) {
 	for _, host := range r.gatherHostProgress(ctx, state, state.ListHostNames()) {
@@ -65,9 +63,6 @@ func (r *Reporter) listOverdue(ctx context.Context, state *catalog.State,
 			}
 			isListed[span.Epoch] = true
 			uploaded := timeline.Range{End: min(cutoff.UnixNano(), host.progress[i].GetPendingStart())}
-			if !host.progress[i].IsActive() && host.hasEndedAndBegunExpiry(state, span.Epoch) {
-				uploaded.End = cutoff.UnixNano()
-			}
 			candidate := catalog.EpochRanges{Host: host.name, Epoch: span.Epoch, Ranges: []timeline.Range{uploaded}}
 			if candidate.Ranges = state.ListExpiring(candidate, cutoff.Unix()); len(candidate.Ranges) > 0 {
 				overdue = append(overdue, candidate)
@@ -75,18 +70,4 @@ func (r *Reporter) listOverdue(ctx context.Context, state *catalog.State,
 		}
 	}
 	return overdue
-}
-
-// hasEndedAndBegunExpiry reports whether epoch has no open span, and some of its time has expired.
-func (h hostProgress) hasEndedAndBegunExpiry(state *catalog.State, epoch uint64) (hasExpiry bool) {
-	for _, span := range h.spans {
-		if span.Epoch != epoch {
-			continue
-		}
-		if span.End == api.OpenEnd {
-			return false
-		}
-		hasExpiry = hasExpiry || state.Hosts[h.name].GetOwnership(epoch, span.Range).Expired
-	}
-	return hasExpiry
 }
