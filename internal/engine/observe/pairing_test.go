@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/observe"
 	"kilntrace/internal/model/wire"
@@ -51,4 +52,24 @@ func TestCallInUnreadableTimeIsNotLost(t *testing.T) {
 			t.Errorf("%s: every reply has a call, expected some from before the pause", reason)
 		}
 	}
+	store := observe.NewMemoryStore(t.Context(), observer, sourceFunc(func(host string, span timeline.Range) (capture.Window, error) {
+		if span.Start < pauseStart && span.Start >= pauseStart-2*timeline.TileLength {
+			return capture.Window{Missing: []timeline.Missing{{Host: host, Range: span, Reason: timeline.NotCaptured}}}, nil
+		}
+		return s.ReadWindow(t.Context(), host, span)
+	}))
+	lostCount := 0
+	for _, host := range s.listCapturedHosts() {
+		observation := requireValue(observer.ReadObservation(store, host, timeline.TileAt(pauseStart+pauseLength)))(t)
+		for _, event := range observation.Events {
+			if event.Origin == wire.Lost && len(observation.PossibleLoss) == 0 {
+				lostCount++
+			}
+		}
+	}
+	testutil.ExpectFailure(t, "downtime-gap", func(t testing.TB) {
+		if lostCount > 0 {
+			t.Errorf("%d calls in a short downtime are lost messages, expected none", lostCount)
+		}
+	})
 }
