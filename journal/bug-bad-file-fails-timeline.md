@@ -12,3 +12,6 @@
 
 **Unchanged.** The tester's script also expects `explain --around 14:14:07` to pass. The date of that time comes from the end of the
 latest capture, which may be the bad one, so the query depends on the file. The manual now says so.
+
+**Left (`bad-file`).** The timeline of a component that pauses still fails, because the component is then sought on every host. 8d4a7d08 replaced the
+test's single request with traffic without a pause, which avoided that case, and a second reader objected. The test has the original case again, as an expected failure.

@@ -19,3 +19,7 @@ chance, and then the local one four times, still is: it gives the packets of a s
 **Left (`lost-heartbeats`).** If every tap misses a periodic message for its whole silence, it is `stopped`, although the sequence numbers show the loss (`clients-search-false-stopped-at-tap-loss`).
 One attempt counted the observations' lost messages in the silence. It passed a unit test and failed the tester's script, and was removed: by the code, a hole has lost messages only if its connection has a
 packet in the same or the preceding tile. `TestPeriodicMessagesThatEveryTapMissedAreNoStop` is expected to fail.
+
+**Left (`local-peers`).** An independent tester (a model) found that 16 silent periods also occur by chance: a healthy 200 ms timer that picks at random among one remote and two (three)
+local peers gave 8 (14) `stopped` findings in 30 minutes (`review6-false-stopped-with-local-peers`). 170a731 gives 115 (90), so the fix stays. The required silence should grow with the
+share of local peers; that was not attempted, for lack of time. `TestTimerWithMostlyLocalPeersHasNotStoppedAfterALikelySilence` shows it as an expected failure.

@@ -20,7 +20,7 @@ import (
 )
 
 // runCommand runs a command line in this process, and returns its output.
-func runCommand(t *testing.T, line string, expectedStatus int, expectedText string) string {
+func runCommand(t testing.TB, line string, expectedStatus int, expectedText string) string {
 	t.Helper()
 	var output strings.Builder
 	root := newRootCommand()

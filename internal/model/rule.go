@@ -65,8 +65,6 @@ type Step struct {
 	Outcomes []Outcome `json:"outcomes,omitempty"` // every reply type that the callee can send, then the other outcomes
 	Cases    []Case    `json:"cases,omitempty"`
 	Sharing  *Sharing  `json:"sharing,omitempty"`
-	// InheritsDeadline: in the profile, the call timed out at varying times after its send. These count as AbortedOutcome.
-	InheritsDeadline bool `json:"inherits_deadline,omitempty"`
 
 	// Choice, Parallel and Loop. A loop's body is Branches[0].
 	Branches      [][]Step   `json:"branches,omitempty"`

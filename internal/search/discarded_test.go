@@ -62,16 +62,8 @@ func TestHandshakeThatOutlastsTheReplyTimeoutIsNoFinding(t *testing.T) {
 
 func TestTimeoutThatTheModelLacksIsAFinding(t *testing.T) {
 	t.Parallel()
-	countTimeouts := func(timeout, modelTimeout time.Duration) int64 {
+	countTimeouts := func(timeout time.Duration) int64 {
 		site := journeytest.NewSite(t, journeytest.HTTP, time.Millisecond, time.Minute)
-		for _, rule := range site.Model.Rules {
-			for step := range model.WalkSteps(rule.Steps) {
-				if step.Operation == model.Call && modelTimeout > 0 {
-					step.Timeout, step.InheritsDeadline = int64(modelTimeout), true
-					step.Outcomes = append(step.Outcomes, model.Outcome{Reply: model.TimeoutOutcome})
-				}
-			}
-		}
 		outer, inner := site.Connect(time.Second, journeytest.Gateway), site.Connect(time.Second, journeytest.Timetable)
 		outer.Send(5*time.Second, journeytest.Client, journeytest.Message{Type: "PlanJourney", Train: 1}, journeytest.BothTaps)
 		inner.Send(5*time.Second+journeytest.GatewayDelay, journeytest.Client, journeytest.Message{Type: "GetTrain", Train: 1}, journeytest.BothTaps)
@@ -87,10 +79,8 @@ func TestTimeoutThatTheModelLacksIsAFinding(t *testing.T) {
 		return searchAllPages(t, service, Request{Filter: index.Filter{Kinds: "timeout"}}).Total
 	}
 	for _, timeout := range []time.Duration{50 * time.Millisecond, 500 * time.Millisecond, 5 * time.Second, 30 * time.Second} {
-		for _, modelTimeout := range []time.Duration{0, timeout + 100*time.Millisecond, timeout + time.Second} {
-			if count := countTimeouts(timeout, modelTimeout); count != 1 {
-				t.Errorf("a timeout of %s, with %s in the model, gives %d findings, expected 1", timeout, modelTimeout, count)
-			}
+		if count := countTimeouts(timeout); count != 1 {
+			t.Errorf("a timeout of %s gives %d findings, expected 1", timeout, count)
 		}
 	}
 }

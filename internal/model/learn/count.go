@@ -94,8 +94,6 @@ func countOutcome(execution *align.Execution, call *profile.Message, estimatedAb
 	}
 	outcome := step.FindOutcome(end.Name)
 	outcome.Count++
-	step.InheritsDeadline = step.InheritsDeadline || call.HasInheritedDeadline ||
-		call.AbandonReason == profile.TimedOut && end.Name == model.AbortedOutcome // before the timeout of the step
 	if abortTime := cmp.Or(call.AbandonTime, estimatedAbortTime); end.Name == model.AbortedOutcome && abortTime != 0 {
 		outcome.Delay.Add(abortTime - call.GetSentCall().SendTime)
 	}

@@ -85,10 +85,6 @@ func (b *builder) fitRule(rule *model.Rule) (warnings []string) {
 		warnings = b.extendTimeouts(rule, triggers)
 	}
 	timeouts := mine.InferTimeouts(triggers, rule.Steps)
-	if count := timeouts.MarkInheritedDeadlines(triggers); count > 0 {
-		warnings = append(warnings, fmt.Sprintf("%q: %d calls timed out at no fixed time after their send, and count as aborted; "+
-			"state timeout_ms if they have a timeout", rule.Name(), count))
-	}
 	if rule.Mined {
 		rule.Steps = mine.DiscoverSteps(b.environment, triggers, timeouts)
 	} else {

@@ -349,16 +349,40 @@ func TestUnansweredCallThatArrivedLateCountsOnce(t *testing.T) {
 	}
 }
 
+// newLocalPeerTaps returns the taps of a site whose timer sends to one remote peer or to one of localCount on its own host.
+func newLocalPeerTaps(t *testing.T, localCount int) *testTaps {
+	t.Helper()
+	taps := &testTaps{model: newTestModel(t, 2+localCount)}
+	taps.model.Rules[1].Steps[0].To = "Point"
+	site := taps.model.Deployment
+	site.Hosts, site.Components[1].Peers = site.Hosts[:2], []string{"point-0"}
+	for index := range localCount {
+		peer := &site.Components[2+index]
+		peer.Host, site.Components[1].Peers = "host-1", append(site.Components[1].Peers, peer.Name)
+	}
+	data, err := json.Marshal(site)
+	testutil.NoError(t, err)
+	taps.model.Deployment = nil
+	testutil.NoError(t, json.Unmarshal(data, &taps.model.Deployment))
+	return taps
+}
+
+// A healthy timer chooses one of three local peers among four 17 times in a row after 0.75% of its remote messages.
+func TestTimerWithMostlyLocalPeersHasNotStoppedAfterALikelySilence(t *testing.T) {
+	taps := newLocalPeerTaps(t, 3)
+	taps.sendHeartbeats(4600, 5000, 200, 0, 1)
+	taps.sendHeartbeats(8600, 10000, 200, 0, 1)
+	findings := taps.scanWindow(t, 0, 9000, Filter{}).Findings
+	testutil.ExpectFailure(t, "local-peers", func(t testing.TB) {
+		if len(findings) != 0 {
+			t.Errorf("17 silent periods give the findings %+v, expected none", findings)
+		}
+	})
+}
+
 func TestTimerWithAPeerOnItsOwnHostStopsOnlyAfterARegularSeriesOrALongSilence(t *testing.T) {
 	for _, series := range []struct{ start, resumption, stopCount int64 }{{0, 7000, 1}, {4200, 7000, 0}, {4200, 8600, 1}} {
-		taps := &testTaps{model: newTestModel(t, 3)}
-		taps.model.Rules[1].Steps[0].To = "Point"
-		site := taps.model.Deployment
-		site.Hosts, site.Components[2].Host, site.Components[1].Peers = site.Hosts[:2], "host-1", []string{"point-0", "point-2"}
-		data, err := json.Marshal(site)
-		testutil.NoError(t, err)
-		taps.model.Deployment = nil
-		testutil.NoError(t, json.Unmarshal(data, &taps.model.Deployment))
+		taps := newLocalPeerTaps(t, 1)
 		taps.sendHeartbeats(series.start, 5000, 200, 0, 1)
 		taps.sendHeartbeats(series.resumption, 10000, 200, 0, 1)
 		if findings := taps.scanWindow(t, 0, 9000, Filter{}).Findings; len(findings) != int(series.stopCount) {

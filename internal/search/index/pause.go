@@ -78,13 +78,10 @@ func (b *entryBuilder) mayTimeOut(call, reply *wire.Event) (bool, error) {
 	if expected.allowsTimeout(call, reply) {
 		return true, nil
 	}
-	if call.Outbound && b.rules.mayAssumeTimeout[call.Type] {
-		if hasFailure, err := b.hasFailureDuring(call, reply); hasFailure || err != nil {
-			return hasFailure, err
-		}
-	}
-	if !call.Outbound || expected.shortestTimeout == noTimeout {
+	if !call.Outbound || expected.shortestTimeout == noTimeout && !b.rules.mayAssumeTimeout[call.Type] {
 		return false, nil
+	} else if expected.shortestTimeout == noTimeout {
+		return b.hasFailureDuring(call, reply)
 	}
 	// A caller that was stopped from the reply until the timeout can run its timer first. A captured message rules that
 	// out for good, so the result does not depend on the coverage of these tiles.

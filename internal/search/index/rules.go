@@ -51,7 +51,7 @@ func NewRules(m *model.Model) *Rules {
 		for step := range model.WalkSteps(rule.Steps) {
 			if typeIndex, found := m.FindType(step.Message); found {
 				byClass[rule.Class][typeIndex].addStep(rule, step)
-				if step.Operation == model.Call && (step.Timeout == 0 && rule.Mined || step.InheritsDeadline) {
+				if step.Operation == model.Call && step.Timeout == 0 && rule.Mined {
 					rules.mayAssumeTimeout[typeIndex] = true
 				}
 				rules.LongestPeriod = max(rules.LongestPeriod, byClass[rule.Class][typeIndex].period)

@@ -35,8 +35,6 @@ func (b *Builder) awaitReply(at *sendInstruction, s *state, label *Label, result
 func (b *Builder) endCall(at *sendInstruction, s *state, reply *Event, label *Label, result []state) []state {
 	call := &b.Window.Events[label.FindCall()]
 	instruction := at.instruction
-	isLate := reply.Time > b.deadline || instruction.InheritsDeadline && reply.Time-2*reply.Uncertainty > b.deadline-b.reorder
-	hasExpiredEarly := instruction.InheritsDeadline && s.bounded && isLate && b.deadline-b.reorder < call.Time+instruction.Timeout
 	if timeout := instruction.FindOutcome(program.Timeout); timeout != nil && instruction.Timeout > 0 {
 		timeoutScore, replyScore := b.scoreTimeout(at, call, reply)
 		if timeoutScore.IsPossible() {
@@ -46,16 +44,13 @@ func (b *Builder) endCall(at *sendInstruction, s *state, reply *Event, label *La
 			label.Outcome = program.Timeout
 			result = b.addSuccessor(result, &expired, label.Event, label)
 		}
-		if hasExpiredEarly {
-			replyScore = 0
-		}
 		if !replyScore.IsPossible() {
 			return result
 		}
 		s.addScore(replyScore)
 	}
 	isDiscarded := reply.Source != nil && reply.Source.IsDiscarded && instruction.AssumedTimeout != nil
-	if s.bounded && (isDiscarded || isLate && b.canAssumeTimeout(instruction, call)) {
+	if s.bounded && (isDiscarded || reply.Time > b.deadline && b.canAssumeTimeout(instruction, call)) {
 		b.assumeTimeout(s, instruction, call)
 		label.Outcome = program.Timeout
 		return b.addSuccessor(result, s, label.Event, label)
@@ -83,8 +78,7 @@ func (b *Builder) canAssumeTimeout(instruction *program.Instruction, call *Event
 	if instruction.AssumedTimeout == nil {
 		return false
 	}
-	return call.IsConnectionAttempt() || instruction.InheritsDeadline ||
-		instruction.MayTimeOut && b.deadline-b.reorder-call.Time > instruction.CalleeDuration
+	return call.IsConnectionAttempt() || instruction.MayTimeOut && b.deadline-b.reorder-call.Time > instruction.CalleeDuration
 }
 
 // assumeTimeout ends a call that outlasts the run's reply by a timeout that the profile never showed.

@@ -56,10 +56,10 @@ func (l *Library) compileOutcomes(handler *Handler, step *model.Step, call *Inst
 		return outcome.Count > 0 && !l.isFailureOutcome(l.findType(outcome.Reply))
 	})
 	call.Aborts = listAborts(call)
-	if step.Timeout == 0 || step.InheritsDeadline {
+	if step.Timeout == 0 {
 		score := assumedTimeoutScore - logspace.Log(float64(min(total+1, 256)))
 		call.AssumedTimeout = &Outcome{Type: Timeout, Score: score, Failure: true, Case: call.Aborts[0].Case}
-		call.MayTimeOut, call.InheritsDeadline = handler.Mined, step.InheritsDeadline
+		call.MayTimeOut = handler.Mined
 	}
 }
 

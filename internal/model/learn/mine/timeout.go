@@ -13,10 +13,6 @@ import (
 const (
 	// timeoutResolution is the unit in which applications are assumed to configure timeouts.
 	timeoutResolution = int64(time.Millisecond)
-	// fineTimeoutResolution replaces timeoutResolution where the awaited replies contradict the rounded timeout.
-	fineTimeoutResolution = timeoutResolution / 10
-	// maxExpiryRatio bounds the number of timed-out calls for each that ended near the timeout. Inherited deadlines are scattered.
-	maxExpiryRatio = 4
 	// timerLead is how long before the send of its call a timer may have started.
 	timerLead = int64(250 * time.Microsecond)
 	// minUnprovenTimeout is the shortest timeout that calls without any reply can establish.
@@ -193,41 +189,16 @@ func selectTimerOffsets(offsets []int64, minOffset int64) (cluster []int64) {
 func (e *timeoutEvidence) estimateTimeout() (timeout int64, support int) {
 	offsets := e.listOffsets()
 	slices.Sort(e.awaitedTrips)
-	slices.Sort(e.expiries)
 	for index, offset := range offsets {
-		end, _ := slices.BinarySearch(offsets, computeLatestReaction(offset))
-		// Scattered expiries cluster by chance, but then many of them also lie shortly before the cluster.
-		precedingCount := e.countExpiriesBefore(offset) - e.countExpiriesBefore(offset/2)
-		if (end-index)*maxExpiryRatio < len(e.expiries) || end-index < 2*precedingCount {
-			continue
+		shorterCount, _ := slices.BinarySearch(e.awaitedTrips, offset)
+		if len(e.awaitedTrips)-shorterCount < len(offsets)-index {
+			end, _ := slices.BinarySearch(offsets, computeLatestReaction(offset))
+			return max(offset/timeoutResolution, 1) * timeoutResolution, end - index
 		}
-		rounded := max(offset/timeoutResolution, 1) * timeoutResolution
-		for _, candidate := range []int64{rounded, (offset - timerLead) / fineTimeoutResolution * fineTimeoutResolution} {
-			shorterCount, _ := slices.BinarySearch(e.awaitedTrips, min(offset, candidate+candidate/16)) // a timer may fire late
-			if len(e.awaitedTrips)-shorterCount < len(offsets)-index {
-				return candidate, end - index
-			}
-		}
+	}
+	if len(e.expiries) > 0 { // a deadline that the callers inherit; the longest wait bounds it
+		longest := slices.Max(slices.Concat(e.expiries, e.awaitedTrips))
+		return (longest/timeoutResolution + 1) * timeoutResolution, 0
 	}
 	return 0, 0
-}
-
-// countExpiriesBefore requires sorted expiries.
-func (e *timeoutEvidence) countExpiriesBefore(offset int64) int {
-	count, _ := slices.BinarySearch(e.expiries, offset)
-	return count
-}
-
-// MarkInheritedDeadlines marks as aborted the calls of triggers that timed out although t has no timeout for them, and
-// returns their number. A deadline that a caller inherits expires at any time after the send, and bounds no other call.
-func (t Timeouts) MarkInheritedDeadlines(triggers []*profile.Message) (count int) {
-	for _, trigger := range triggers {
-		for _, call := range trigger.Children {
-			if call.AbandonReason == profile.TimedOut && t[computeSignature(call)] == 0 {
-				call.AbandonReason, call.HasInheritedDeadline = profile.Aborted, true
-				count++
-			}
-		}
-	}
-	return count
 }

@@ -51,8 +51,6 @@ type Message struct {
 	// it had not received; 0 if the profile does not say.
 	AbandonTime   int64
 	AbandonReason AbandonReason
-	// HasInheritedDeadline: the call counts as Aborted, because no fixed timeout explains its expiry.
-	HasInheritedDeadline bool
 	// IsSendTimeBound: SendTime is an upper bound, as for a reply that is derived from the end of a span.
 	IsSendTimeBound bool
 	// IsUntraced: what the activation sent is unknown, as for a client span whose server span was lost.
