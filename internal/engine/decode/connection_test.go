@@ -1,6 +1,7 @@
 package decode
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -457,6 +458,18 @@ func TestHTTPFramingOfOrdinaryVariants(t *testing.T) {
 		{"feed without lines is idle again", one, newSlowResponse(3*time.Second, func(*session) {}, chunked, "1\r\na\r\n", "1\r\nb\r\n")},
 		{"feed in a JSON array is idle again", one,
 			newSlowResponse(3*time.Second, func(*session) {}, chunkedJSON, "4\r\n[{}\n\r\n", "4\r\n,{}\n\r\n")},
+		{"frequent feed in a JSON array is idle", one,
+			newSlowResponse(50*millisecond, func(*session) {}, append([]string{chunkedJSON + "4\r\n[{}\n\r\n"}, slices.Repeat([]string{"4\r\n,{}\n\r\n"}, 30)...)...)},
+		{"feed in a JSON array without lines is idle", one,
+			newSlowResponse(500*millisecond, func(*session) {}, chunkedJSON, "3\r\n[{}\r\n", "3\r\n,{}\r\n")},
+		{"caller ends a feed in a JSON array", one,
+			newSlowResponse(500*millisecond, closeClient, chunkedJSON, "4\r\n[{}\n\r\n", "4\r\n,{}\n\r\n")},
+		{"caller times out within a slow JSON array", "call", newSlowResponse(200*millisecond, func(s *session) {
+			s.advanceTime(3 * time.Second)
+			closeClient(s)
+		}, chunkedJSON, "4\r\n[{}\n\r\n", "4\r\n,{}\n\r\n")},
+		{"callee hangs within an element of a slow JSON array", "call",
+			newSlowResponse(500*millisecond, func(*session) {}, chunkedJSON, "3\r\n[{}\r\n", "4\r\n,[{}\r\n")},
 		{"callee hangs within a JSON array", "call", newSlowResponse(0, func(*session) {}, chunkedJSON, "4\r\n[{}\n\r\n")},
 		{"caller times out within a JSON array", "call", newSlowResponse(time.Second, closeClient, chunkedJSON+"4\r\n[{}\n\r\n")},
 		{"compressed feed is idle", one, newSlowResponse(0, func(*session) {}, chunked, "5\r\na\x00\x00\xff\xff\r\n")},
@@ -555,6 +568,32 @@ func TestHangAfterAWholeLineOfJSONIsNoSuccess(t *testing.T) {
 			t.Errorf("result is %q, expected a call without a reply", actual)
 		}
 	})
+}
+
+// The packets equal those of a healthy feed whose output buffer was flushed within a record.
+func TestHangWithinATextRecordIsNoSuccess(t *testing.T) {
+	for mediaType, chunks := range map[string][]string{
+		"text/xml":   {"<stops><stop>1</stop>", "<stop>2</stop><stop na"},
+		"text/plain": {"[INFO] started\n[INFO] loading ro"},
+	} {
+		t.Run(mediaType, func(t *testing.T) {
+			tap := newServerTap(t, httpPort)
+			s := tap.newSession(0, 1, 2)
+			s.openConnection()
+			s.sendCall(1)
+			s.sendPayload(toClient, "HTTP/1.1 200 OK\r\nContent-Type: "+mediaType+"\r\nTransfer-Encoding: chunked\r\n\r\n")
+			for _, chunk := range chunks {
+				s.sendPayload(toClient, fmt.Sprintf("%x\r\n%s\r\n", len(chunk), chunk))
+				s.advanceTime(1200 * millisecond)
+			}
+			actual := describeExchanges(tap.decodeAll())
+			testutil.ExpectFailure(t, "6.4", func(t testing.TB) {
+				if actual != "call" {
+					t.Errorf("result is %q, expected a call without a reply", actual)
+				}
+			})
+		})
+	}
 }
 
 func TestRepeatedSYNIsATimeoutDespiteDrops(t *testing.T) {

@@ -46,10 +46,11 @@ func (m *httpMessage) mayBeIdleFeed(s *stream) bool {
 		dataEnd = end - len(chunkEnd)
 	}
 	body, hasPaused := m.scanChunks(s), s.measureLongestPause(m.headEnd) >= minFeedPause
+	isIncremental := s.isIncrementalFrom(m.headEnd)
 	switch {
-	case body.isJSON && body.depth == 0 || hasPaused && !body.hasNewline && !body.isWithinJSON():
+	case body.isJSON && body.depth == 0 || isIncremental && body.isAfterElement || hasPaused && !body.hasNewline && !body.isWithinJSON():
 		return true
-	case body.isWithinJSON() && m.hasMediaType("json") && !hasPaused:
+	case body.isWithinJSON() && m.hasMediaType("json") && !isIncremental:
 		return false
 	}
 	var tail [len(deflateFlush)]byte
@@ -82,6 +83,13 @@ func (s *stream) measureLongestPause(position int) (longestPause int64) {
 	return longestPause
 }
 
+// isIncrementalFrom reports whether the pieces from position on span minFeedPause, or resume after a pause of minStallDuration.
+func (s *stream) isIncrementalFrom(position int) bool {
+	first, last := s.findPiece(position), len(s.pieces)-1
+	return first < last && s.pieces[last].segment.Time-s.pieces[first].segment.Time >= minFeedPause ||
+		s.measureLongestPause(position) >= minStallDuration
+}
+
 // bodySyntax is the lexical state at the end of the data of a chunked body.
 type bodySyntax struct {
 	hasNewline bool
@@ -90,6 +98,9 @@ type bodySyntax struct {
 	isInString bool
 	isEscaped  bool
 	depth      int // the number of open objects and arrays
+
+	isArray        bool // the first token opens an array
+	isAfterElement bool // at most a comma follows a whole object or array in the outermost array
 }
 
 func (b bodySyntax) isWithinJSON() bool { return b.isJSON && b.depth > 0 }
@@ -123,9 +134,12 @@ func (b *bodySyntax) scanByte(character byte) {
 		b.isEscaped = character == '\\'
 	case character == '{' || character == '[':
 		b.isJSON = b.isJSON || !b.hasToken
+		b.isArray = b.isArray || !b.hasToken && character == '['
 		b.depth++
 	case character == '}' || character == ']':
 		b.depth--
 	}
+	b.isAfterElement = b.isArray && b.depth == 1 && !b.isInString &&
+		(character == '}' || character == ']' || character == ',' && b.isAfterElement)
 	b.hasToken = true
 }

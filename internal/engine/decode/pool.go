@@ -76,10 +76,12 @@ func (c *connectionDecoder) countEarlierValues(message *wire.Event, synTime int6
 	return count
 }
 
-// hasOpenCause reports whether a call or event that countEarlierValues rates at valueCount has no reply before message.
+// hasOpenCause reports whether a call or event that countEarlierValues rates at valueCount has no reply before message. An
+// event never has one, so it counts only if valueCount is positive.
 func (c *connectionDecoder) hasOpenCause(message *wire.Event, synTime int64, valueCount int) bool {
 	for event := range c.iterateEventsBackward(timeline.Range{Start: synTime - maxConnectDelay, End: synTime + 1}) {
-		if event.Kind != wire.KindReply && (mayCause(event, message) || isEqualMessage(event, message)) &&
+		if (event.Kind == wire.KindCall || event.Kind != wire.KindReply && valueCount > 0) &&
+			(mayCause(event, message) || isEqualMessage(event, message)) &&
 			countSharedValues(message, event, nil) == valueCount && (event.Kind != wire.KindCall || !c.hasReplyBefore(event, message.Time)) {
 			return true
 		}

@@ -2,6 +2,7 @@ package query_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -207,4 +208,21 @@ func TestAnsweredRequestDoesNotGetAnEqualCallAfterItsHandshake(t *testing.T) {
 		AddJourneys(outer, inner, Journey{Time: 57020 * millisecond, ServiceTime: 2 * millisecond, Train: 1})
 		checkAnswer(t, explainWithDeltas(t, site, 57*second, 58*second, selectTrain(1)), "complete; PlanJourney 1 (GetTrain 1 (Ok), Ok)")
 	})
+}
+
+// The call shares no value with the event before the SYN, nor with the request after the handshake.
+func TestEventWithoutSharedValuesIsNoOpenCause(t *testing.T) {
+	site, outer, _ := newJourneySite(t, BinaryTCP, 2*millisecond)
+	const requestTime = 57020 * millisecond
+	outer.Send(49800*millisecond, Client, Message{Type: "Alarm", Train: 3}, BothTaps)
+	inner := site.ConnectLate(Timetable, SenderTap, 50*second, 51*second, 53*second, 57*second)
+	outer.Send(requestTime, Client, Message{Type: "PlanJourney", CallID: 1, Train: 2}, BothTaps)
+	inner.Send(requestTime+GatewayDelay, Client, Message{Type: "GetTrain", CallID: 1, Train: 1}, BothTaps)
+	inner.Send(requestTime+2*millisecond, Server, Message{Type: "Ok", CallID: 1}, BothTaps)
+	outer.Send(requestTime+2*millisecond+GatewayDelay, Server, Message{Type: "Ok", CallID: 1}, BothTaps)
+	for start, isExpected := range map[time.Duration]bool{49 * second: false, 56 * second: true} {
+		if actual := DescribeAnswer(site.Explain(start, start+2*second, selectTrain(1))); strings.Contains(actual, "GetTrain 1") != isExpected {
+			t.Errorf("the answer from %v is %q, expected the presence of GetTrain 1 to be %t", start, actual, isExpected)
+		}
+	}
 }
