@@ -22,7 +22,7 @@ Independent testers (models) of that fix and of the operator's tools found three
 | Three full and two empty collectors refused a drain that could finish. | A full collector did not count, although it has copies. | It counts with its copies and no free space. | `TestDecommissionCountsTheCopiesOfFullCollectors` |
 | For 0.2 s after a new collector was ready, the others had "space for about 0". | Its first heartbeat had not arrived. | The command fetches one. | Only the tester's script, since it is a race. |
 | A drain that left two collectors filled a small disk, and ended all acknowledgements. | The estimate ran only for three or more. | Each of two needs space for all segments. | `TestDecommissionIsRefusedIfTheOtherDisksCannotHoldItsSegments` |
-| With two of five collectors full, the drain of a third was accepted and did not end (`review4-drain-beside-two-full-never-ends`, a regression of the first row). | A segment on all three writable disks needs a full one for its third copy. | One of the last three writable collectors is refused, unless one of them is empty. | `TestDecommissionIsRefusedIfAThirdCopyNeedsAFullDisk` |
+| With two of five collectors full, the drain of a third was accepted and did not end (`drain-beside-two-full-never-ends`, a regression of the first row). | A segment on all three writable disks needs a full one for its third copy. | One of the last three writable collectors is refused, unless one of them is empty. | `TestDecommissionIsRefusedIfAThirdCopyNeedsAFullDisk` |
 
 A second reader (a model) found that the subtest "two remain" could pass through the refusal for too few writable collectors, once repair had filled the small disk. It now requires the
 capacity estimate's message.

@@ -11,7 +11,7 @@
 Each test failed before its fix, and each script and its control pass.
 
 **Regression.** An independent tester (a model) of the fix found that a dead timer with a local peer was omitted after a short or irregular series, however long
-its silence (`review5-search-omits-stop-with-local-peer`). The 16 silent periods were added for that, with the last case of the test.
+its silence (`search-omits-stop-with-local-peer`). The 16 silent periods were added for that, with the last case of the test.
 
 **Cost.** One record for each slow call and tap. A sender with such a local peer that pauses for under 16 periods after an irregular series is no finding, and one that addresses the remote peer 16 times in a row by
 chance, and then the local one four times, still is: it gives the packets of a stop.
@@ -21,5 +21,5 @@ One attempt counted the observations' lost messages in the silence. It passed a 
 packet in the same or the preceding tile. `TestPeriodicMessagesThatEveryTapMissedAreNoStop` is expected to fail.
 
 **Left (`local-peers`).** An independent tester (a model) found that 16 silent periods also occur by chance: a healthy 200 ms timer that picks at random among one remote and two (three)
-local peers gave 8 (14) `stopped` findings in 30 minutes (`review6-false-stopped-with-local-peers`). 170a731 gives 115 (90), so the fix stays. The required silence should grow with the
+local peers gave 8 (14) `stopped` findings in 30 minutes (`false-stopped-with-local-peers`). 170a731 gives 115 (90), so the fix stays. The required silence should grow with the
 share of local peers; that was not attempted, for lack of time. `TestTimerWithMostlyLocalPeersHasNotStoppedAfterALikelySilence` shows it as an expected failure.

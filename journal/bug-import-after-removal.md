@@ -36,5 +36,5 @@ epoch without stored segments still takes what it delivers. It costs such an epo
 shows, records no compacted removal (an expected failure in the first test). A restore of most voters from backups leaves no sign: an epoch whose claim it discarded, and whose agent
 returns only after both a successor and the upgrade, counts as removed. The import of an earlier agent states no index, so it can still revive its epoch.
 
-An independent tester (a model) of this fix showed the discarded claim on real processes (`review4-discarded-claim-counts-as-removed`). It stays as a trade-off, since a compacted removal leaves
+An independent tester (a model) of this fix showed the discarded claim on real processes (`discarded-claim-counts-as-removed`). It stays as a trade-off, since a compacted removal leaves
 the same state and needs no restore. An import of the agent's `rejected/` restores the segments that it resent. `TestEpochWithADiscardedClaimReturnsAfterTheUpgrade` is the expected failure 2.5.

@@ -17,10 +17,10 @@
 `TestSecondLiveEpochFillsTheDowntimeOfTheFirst` shows that as the expected failure `live-downtime`.
 While the uncovered segment is itself in an agent's backlog, below the watermark, the import exits 2 and must be repeated.
 
-**An interrupted import** (`review4-standby-takes-interrupted-downtime-import`, from an independent tester (a model) of this fix). A standby that had archived its segments of the downtime
+**An interrupted import** (`standby-takes-interrupted-downtime-import`, from an independent tester (a model) of this fix). A standby that had archived its segments of the downtime
 took over, and claimed all above the import's watermark. That time was `unavailable`, and the repeated import exited 2. A live epoch now leaves the part of a bounded span that precedes
 its oldest unacknowledged segment (`listUndeliverable`). `TestTakeoverLeavesAnInterruptedImportOfDowntime` failed before.
 
-**A cluster mixed with `6b01196`** (`review4-downtime-claim-splits-catalog-in-upgrade`, from the same tester). That commit has protocol 3 but ignores `Claim.Downtime`, so an import of
+**A cluster mixed with `6b01196`** (`downtime-claim-splits-catalog-in-upgrade`, from the same tester). That commit has protocol 3 but ignores `Claim.Downtime`, so an import of
 downtime during a rolling upgrade from it makes the catalogs differ. By reading, `Claim.Removed` has the same gap. Nothing was changed: `6b01196` was never released, and the released
 builds have an older protocol, beside which neither field is sent.

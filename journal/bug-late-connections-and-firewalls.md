@@ -9,7 +9,7 @@
 | A firewall's RST for a SYN or a request gave a `capture_loss` gap at the callee | Any RST proved delivery | If the callee's tap holds neither packet and shows no loss, delivery is `unknown` and there is no gap |
 | A firewall that reset both ends gave `unanswered` | Each tap recovered the RST that its peer had received as its own, so the caller seemed to close first | An RST is not recovered as sent if the host received one within 100 ms |
 
-A tester (a model) of the fixes then found `review2-pooled-call-moved-before-its-cause`: a pool gave a slowly opened connection to a later request, whose call was dated at the first SYN.
+A tester (a model) of the fixes then found `pooled-call-moved-before-its-cause`: a pool gave a slowly opened connection to a later request, whose call was dated at the first SYN.
 If the caller has meanwhile written to that server on other connections, a write now counts as having waited only within 5 ms, and if the host received no payload after the handshake
 (`isPooledWrite`; `TestCallOnAConnectionThatAnotherRequestOpenedKeepsItsTime` failed before). On a very busy host a call that did wait may keep its late time.
 

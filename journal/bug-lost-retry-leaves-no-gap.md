@@ -13,7 +13,7 @@
 **Cost.** A live answer about a second reply awaits that datagram for up to 8 s, if the replies differ in type or pass only one tap. Equal replies in two taps await nothing, so a retry that both
 taps missed on an idle flow is then only the `possible_loss` of 5.7.
 
-**Regression.** Another independent tester (a model) of the changes found `review3-second-udp-reply-invents-gap`: without any loss, a second reply of another type had a `capture_loss` gap if the caller
+**Regression.** Another independent tester (a model) of the changes found `second-udp-reply-invents-gap`: without any loss, a second reply of another type had a `capture_loss` gap if the caller
 was then idle for 8 s. The first fix took the other type for proof of a lost call. That rule is removed; `TestSecondReplyOfAnotherTypeIsNoGap` failed with it.
 
 **Left** (`idle-udp-retry`). A callee that replies twice, and a retry that every tap missed, give the same datagrams on that flow until the caller sends again. The first is assumed, so the case of

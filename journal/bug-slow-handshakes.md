@@ -6,10 +6,10 @@
 |---|---|---|---|
 | A connection that succeeded after 15 s (9 s with the SYNs of Windows) was a `connection_timeout`. | SYNs were followed only while they were 4.6 s apart. | They are followed for `--max-activation`, like any open call. | `TestConnectionThatSucceedsAfter15SecondsIsNoFailure`, four cases of `TestConnectionThatSucceedsAfterErrorsIsNoFailure` |
 | The call of a request that arrived just before a pooled handshake ended was dated at the first SYN, and hid the timeout of the request that had connected. | Only the time after the handshake was evidence. | A message whose field values reached its sender only after the SYN keeps its time (`decode/pool.go`). | `TestCallOnAConnectionThatAnotherRequestOpenedKeepsItsTime`, `TestConnectionThatALaterRequestGetsRemainsATimeout` |
-| The same with a single connection that is opened in the background (`review1-background-reconnect-misdates-call`, `review1-late-connect-takes-other-requests-call`; regressions). | The rule needed a write on another connection. | The values count without one, and so does a pause with a possible cause in it. | `TestCallAfterABackgroundConnectKeepsItsTime` |
-| A prompt reply after a lost SYN was a `timeout` (`review1-slow-handshake-is-false-timeout`; a regression). | The timeout counted from the SYN. | The event keeps the time of its write. The solver weighs both starts, and `search` follows it. | `TestHandshakeThatOutlastsTheReplyTimeoutIsNoFinding` |
-| A call that had waited for its handshake split its trace or was a `connection_timeout`, if another request arrived just before the write (`review3-waiting-call-is-false-connection-timeout`; a regression of the third fix). | With equally many shared values, the later request got the call. | The earlier one keeps it unless it has been answered (`hasOpenCause`). | `TestOpenRequestKeepsTheCallThatWaitedForItsHandshake`; `TestAnsweredRequestDoesNotGetAnEqualCallAfterItsHandshake` is a control |
-| A call without fields after a background reconnect was dated at the first SYN if its sender received heartbeats (`review6-heartbeat-misdates-call-after-reconnect`; a regression of the previous fix). | An event has no reply, so each one was an open cause. | An event must share a value with the call. If it shares none, a request between the handshake and the write gets the call. | `TestEventWithoutSharedValuesIsNoOpenCause` |
+| The same with a single connection that is opened in the background (`background-reconnect-misdates-call`, `late-connect-takes-other-requests-call`; regressions). | The rule needed a write on another connection. | The values count without one, and so does a pause with a possible cause in it. | `TestCallAfterABackgroundConnectKeepsItsTime` |
+| A prompt reply after a lost SYN was a `timeout` (`slow-handshake-is-false-timeout`; a regression). | The timeout counted from the SYN. | The event keeps the time of its write. The solver weighs both starts, and `search` follows it. | `TestHandshakeThatOutlastsTheReplyTimeoutIsNoFinding` |
+| A call that had waited for its handshake split its trace or was a `connection_timeout`, if another request arrived just before the write (`waiting-call-is-false-connection-timeout`; a regression of the third fix). | With equally many shared values, the later request got the call. | The earlier one keeps it unless it has been answered (`hasOpenCause`). | `TestOpenRequestKeepsTheCallThatWaitedForItsHandshake`; `TestAnsweredRequestDoesNotGetAnEqualCallAfterItsHandshake` is a control |
+| A call without fields after a background reconnect was dated at the first SYN if its sender received heartbeats (`heartbeat-misdates-call-after-reconnect`; a regression of the previous fix). | An event has no reply, so each one was an open cause. | An event must share a value with the call. If it shares none, a request between the handshake and the write gets the call. | `TestEventWithoutSharedValuesIsNoOpenCause` |
 
 **Cost.** A `connection_timeout` is final about 16 s after its first SYN if the last one came at 7 s, and after 34 s if it came at 15 s. Each new outgoing connection tests the port filters of 21 s
 instead of 4.6 s, so it depends on that time. On generated files with 333 new connections a second, a query of 5 s took 0.36 s instead of 0.19 s, and one with 150 handshakes in an outage of 25 s

@@ -18,9 +18,9 @@ took the latest of scattered expiries for a timer and rounded it down below ordi
 **The attempt that failed.** be27bdb0, e8a49809 and 479855f5 counted scattered expiries as aborts and marked the step `inherits_deadline`, for which the
 solver assumed a timeout at any time after the send. Independent testers (models) found regressions against 170a731 twice:
 
-- `review5-inherited-deadline-timeouts-vanish`: the index ignored the mark, and a chance cluster of expiries passed for a timeout. 479855f5 fixed that.
-- `review6-frequent-deadline-expiries-split-traces`: with 20% of the calls expiring, up to 60 of 60 traces split and blamed the caller.
-  `review6-search-omits-timeout-with-fallback`: a complete search omitted the timeouts after which the caller replied with success.
+- `inherited-deadline-timeouts-vanish`: the index ignored the mark, and a chance cluster of expiries passed for a timeout. 479855f5 fixed that.
+- `frequent-deadline-expiries-split-traces`: with 20% of the calls expiring, up to 60 of 60 traces split and blamed the caller.
+  `search-omits-timeout-with-fallback`: a complete search omitted the timeouts after which the caller replied with success.
 
 A last try removed the penalty of an unprofiled outcome from that assumed timeout. With deadlines of 30 to 200 ms and 5%, 20%, 40% and 60% of 300 calls
 expiring, 0, 60, 118 and 176 traces still split; 170a731 splits 0, 1, 1 and 1. So that penalty alone is not the cause. The regressions are worse than the

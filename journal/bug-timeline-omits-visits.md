@@ -43,7 +43,7 @@ follows every message first. After a refusal it now applies the filter first, as
 |---|---|---|---|
 | `clients-timeline-omits-visits-on-uncaptured-host`, `core-timeline-complete-without-moved-visits`: a window around a failover to a standby without a tap had half of the visits. | Peers were asked only if no tap of the component had a visit. | They are always asked if a listed host has no tap. Their steps on a host that was not read are kept, also those of a probe. | `TestTimelineHasTheVisitsOnAHostWithoutATap` |
 | A refused or partial query of all hosts left the timeline complete. | Its answer was dropped if it had no trace. | A refusal is `not_searched`, and transient missing ranges are kept. | `TestTimelineNamesTheTimeThatMayHideAMove` |
-| `review5-timeline-drops-refused-query`, by a tester of this fix: a complete timeline lacked the middle of a long stay on a host without a tap. | Probes replaced the refused query of the whole window, and cover only the ends of a silence. | If a probe shows the component on such a host, the unprobed time is `not_searched`. | `TestTimelineNamesTheUnprobedTimeOnAHostWithoutATap` |
+| `timeline-drops-refused-query`, by a tester of this fix: a complete timeline lacked the middle of a long stay on a host without a tap. | Probes replaced the refused query of the whole window, and cover only the ends of a silence. | If a probe shows the component on such a host, the unprobed time is `not_searched`. | `TestTimelineNamesTheUnprobedTimeOnAHostWithoutATap` |
 | A stay on an unlisted host in the middle of a window was missed. | Only the first and last 4 s were probed. | The local query reports when each component sends, whatever the filter. The silences are probed (`listProbes`). | `TestTimelineFollowsAnUndeclaredMove` |
 | The callee's timeline lacked an attempt whose SYN-ACK was lost. | That attempt is an event only at the caller's tap. | The local query reports half-open connections, and their callers are asked for failures. | `TestTimelineHasTheAttemptWhoseSYNACKWasLost` |
 
