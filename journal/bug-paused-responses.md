@@ -22,3 +22,6 @@
 | A callee that hangs after an acknowledged part of its reply: `unanswered` | A tap that misses exactly the rest and its acknowledgement, on a connection that is then idle for `--max-activation` |
 
 Brackets are not counted in a body that is compressed or of which the tap lacks a part. Only its last bytes decide.
+
+**An open regression**, found by an independent tester (a model) of these fixes. A feed in one JSON array that is idle for the longest activation after a first burst, or after a number, is `unanswered`; `170a731` gave
+a success, but also for every hang. Within that time the two have the same packets. `TestJSONArrayFeedThatIsIdleAfterABurstIsASuccess` is expected to fail.

@@ -18,3 +18,6 @@ took 2.7 s instead of 0.5 s (one run each).
 **Left** (`pooled-handshake`, `TestEqualCallJustBeforeAPooledHandshakeEndsKeepsItsTime`). Two requests with equal values, or none, arrive before the SYN and just before the end of the handshake.
 The call on the new connection is dated at the SYN. That is right if the first request has made it, as a hedged or second call, while the later one shares its result. It is wrong if a pool has given the
 connection to the later one. Both give the same packets.
+
+**Open**, found by an independent tester (a model) of these fixes, and also in `170a731`. If an event shares no value with its call, another event between the handshake and the write takes that call
+(`TestEventAfterAHandshakeDoesNotTakeTheWaitingCall`, an expected failure). Letting only a call displace an earlier event is left to try.

@@ -59,6 +59,7 @@ func TestReturningAgentDeliversItsBacklogBesideARunningSuccessor(t *testing.T) {
 	}
 	requireSuccess(t, uploadBacklog(4, 12))
 	f.checkWindow(makeRange(4, 8), makePackets(first, 4, 8))
+	f.checkWindow(makeRange(16, 20), nil, makeMissing(16, 20, timeline.NotFlushed))
 	err := uploadBacklog(0, 13)
 	testutil.AllowFailure(t, "expired-spool", func(t testing.TB) { // the successor counts as running only for 2 s
 		if err != nil {

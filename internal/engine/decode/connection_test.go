@@ -596,6 +596,23 @@ func TestHangWithinATextRecordIsNoSuccess(t *testing.T) {
 	}
 }
 
+// Until the feed resumes, the packets equal those of a callee that hangs within an array.
+func TestJSONArrayFeedThatIsIdleAfterABurstIsASuccess(t *testing.T) {
+	tap := newServerTap(t, httpPort)
+	s := tap.newSession(0, 1, 2)
+	s.openConnection()
+	s.sendCall(1)
+	s.sendPayload(toClient, "HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nTransfer-Encoding: chunked\r\n\r\n4\r\n[{}\n\r\n")
+	s.advanceTime(time.Minute)
+	s.sendPayload(toClient, "4\r\n,{}]\r\n0\r\n\r\n")
+	actual := describeExchanges(tap.decodeAll())
+	testutil.ExpectFailure(t, "6.4", func(t testing.TB) {
+		if actual == "call" {
+			t.Error("the call has no reply, expected one")
+		}
+	})
+}
+
 func TestRepeatedSYNIsATimeoutDespiteDrops(t *testing.T) {
 	for _, isRepeated := range []bool{true, false} {
 		tap := newServerTap(t, httpPort)

@@ -226,3 +226,19 @@ func TestEventWithoutSharedValuesIsNoOpenCause(t *testing.T) {
 		}
 	}
 }
+
+// The call shares no value with either event, and the first has caused it.
+func TestEventAfterAHandshakeDoesNotTakeTheWaitingCall(t *testing.T) {
+	site, outer, _ := newJourneySite(t, BinaryTCP, 2*millisecond)
+	outer.Send(50*second-GatewayDelay, Client, Message{Type: "Alarm", Train: 3}, BothTaps)
+	inner := site.ConnectLate(Timetable, SenderTap, 50*second, 51*second, 53*second)
+	outer.Send(53002*millisecond, Client, Message{Type: "Alarm", Train: 2}, BothTaps)
+	inner.Send(53020*millisecond, Client, Message{Type: "GetTrain", CallID: 1, Train: 1}, BothTaps)
+	inner.Send(53022*millisecond, Server, Message{Type: "Ok", CallID: 1}, BothTaps)
+	actual := DescribeAnswer(site.Explain(49*second, 51*second, selectTrain(1)))
+	testutil.ExpectFailure(t, "pooled-handshake", func(t testing.TB) {
+		if !strings.Contains(actual, "GetTrain 1") {
+			t.Errorf("the answer around the first SYN is %q, expected GetTrain 1", actual)
+		}
+	})
+}
