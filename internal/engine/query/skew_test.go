@@ -174,3 +174,29 @@ func TestWideSkewReadsFewMoreTiles(t *testing.T) {
 		}
 	})
 }
+
+func TestMessageIsInOneTraceBeyondTheSkewLimit(t *testing.T) {
+	w := workloadtest.Simulate(t, scenario.Options{HostCount: 6, HostRate: 100, Seed: 1, ProfileMessages: 10_000})
+	start := trace.Time(getSpan(t, w).Start)
+	source := skewedSource{w.Captures, w.Captures.Hosts()[:1], 25e8}
+	answer := workloadtest.Explain(t, w.NewEngine(t, source, query.Options{}), trace.Query{Start: start, End: start + 5e9})
+	if answer.Status != trace.Partial {
+		t.Fatalf("the answer is %s, expected partial", answer.Status)
+	}
+	repeatedCount, isSeen := 0, map[trace.Wire]bool{}
+	for _, current := range answer.Traces {
+		for _, step := range current.Steps {
+			if step.Wire != nil && step.Wire.Transport == "tcp" {
+				if isSeen[*step.Wire] {
+					repeatedCount++
+				}
+				isSeen[*step.Wire] = true
+			}
+		}
+	}
+	testutil.ExpectFailure(t, "skew-copies", func(t testing.TB) {
+		if repeatedCount > 0 {
+			t.Errorf("%d TCP messages are in two traces, expected none", repeatedCount)
+		}
+	})
+}
