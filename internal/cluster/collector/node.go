@@ -140,6 +140,7 @@ func (n *Node) openServices() error {
 	n.ingest.FindDowntime = n.reader.FindDowntime
 	n.relay = read.NewRelay(n.reader)
 	n.repair = repair.New(n.cluster, n.replica, n.derived, n.config.Retention, n.scheduler, metrics)
+	n.reader.SelectServable = n.repair.SelectServable
 	n.models = models.NewRegistry(n.cluster)
 	n.status = status.NewReporter(n.cluster, n.replica, n.models)
 	n.models.GetExtents = n.status.GetExtents

@@ -1,12 +1,14 @@
 package collector_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/collector"
 	"kilntrace/internal/cluster/collector/collectortest"
 )
 
@@ -68,22 +70,104 @@ func TestReturningAgentDeliversItsBacklogBesideARunningSuccessor(t *testing.T) {
 	})
 }
 
-func TestBacklogWithOneCopyIsNotServed(t *testing.T) {
-	f := startFixture(t, 3, collectortest.Options{})
-	epoch := makeLiveEpoch(1, 0)
-	_, err := f.uploader.Upload(t.Context(), epoch, makeSegments(t, epoch, 100, 101),
-		api.AgentReport{PendingSegments: 100, PendingStart: getTileStart(0)})
-	requireSuccess(t, err)
+// backlogFixture is a cluster of three whose live epoch has stored tile 100, and has the earlier tiles in its spool.
+type backlogFixture struct {
+	*fixture
+	epoch  api.Epoch
+	isFull [3]atomic.Bool // at the next start of each collector
+}
+
+func startBacklogFixture(t *testing.T, fullIndexes ...int) *backlogFixture {
+	f := &backlogFixture{epoch: makeLiveEpoch(1, 0)}
+	f.fixture = startFixture(t, 3, collectortest.Options{Configure: func(index int, config *collector.Config) {
+		if f.isFull[index].Load() {
+			config.MaxStoredBytes = 1
+		}
+	}})
+	f.uploadTiles(f.epoch, 100, 101)
 	f.waitForCopies(100, 101, 3)
-	f.checkWindow(makeRange(100, 101), makePackets(epoch, 100, 101)) // every collector confirms the watermark
-	f.breakDisk(0)
-	f.breakDisk(1)
-	requireSuccess(t, f.Nodes[2].StoreCopies(makeSegments(t, epoch, 0, 4), time.Now()))
+	for _, index := range fullIndexes {
+		f.restartCollector(index, true)
+	}
+	return f
+}
+
+func (f *backlogFixture) restartCollector(index int, isFull bool) {
+	f.isFull[index].Store(isFull)
+	f.Stop(index)
+	f.Restart(index)
+	f.WaitUntilReady()
+}
+
+// uploadBacklog sends tiles 0 to 4 once, and waits for copyCount copies.
+func (f *backlogFixture) uploadBacklog(copyCount int) {
+	f.t.Helper()
+	_, err := f.uploader.Upload(f.t.Context(), f.epoch, makeSegments(f.t, f.epoch, 0, 4),
+		api.AgentReport{Backlog: true, PendingSegments: 96, PendingStart: getTileStart(4)})
+	if (err == nil) != (copyCount > 1) {
+		f.t.Fatalf("the upload to %d writable collectors returned %v", copyCount, err)
+	}
+	f.waitForCopies(0, 4, copyCount)
+}
+
+func (f *backlogFixture) waitForRepairCheck() {
+	collectortest.WaitUntil(f.t, "repair has counted the copies", func() bool { return f.Nodes[2].CountUnderReplicated() > 0 })
+}
+
+func TestBacklogWithOneCopyIsNotServed(t *testing.T) {
+	for name, injectFault := range map[string]func(*backlogFixture){
+		"at once":                func(f *backlogFixture) { f.uploadBacklog(1) },
+		"holder restarts":        func(f *backlogFixture) { f.uploadBacklog(1); f.restartCollector(2, false) },
+		"peer stops before":      func(f *backlogFixture) { f.Stop(0); f.WaitUntilReady(); f.uploadBacklog(1) },
+		"peer stops after check": func(f *backlogFixture) { f.uploadBacklog(1); f.waitForRepairCheck(); f.Stop(0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startBacklogFixture(t, 0, 1)
+			injectFault(f)
+			f.checkWindow(makeRange(0, 4), nil, makeMissing(0, 4, timeline.NotFlushed))
+			f.checkWindow(makeRange(100, 101), makePackets(f.epoch, 100, 101))
+			f.restartCollector(0, false)
+			f.waitForCopies(0, 4, 2)
+			f.checkWindow(makeRange(0, 4), makePackets(f.epoch, 0, 4))
+			f.Stop(2)
+			f.checkWindow(makeRange(0, 4), makePackets(f.epoch, 0, 4))
+		})
+	}
+}
+
+func TestReadCopiesABacklogSegmentWithOneCopy(t *testing.T) {
+	f := startBacklogFixture(t)
+	f.uploadBacklog(3)
+	requireSuccess(t, f.Nodes[2].StoreCopies(makeSegments(t, f.epoch, 4, 8), time.Now()))
+	f.checkWindow(makeRange(0, 8), makePackets(f.epoch, 0, 8))
+	f.Stop(2)
+	f.checkWindow(makeRange(0, 8), makePackets(f.epoch, 0, 8))
+}
+
+func TestAcknowledgedBacklogIsServedFromItsLastCopy(t *testing.T) {
+	for name, waitsForRepair := range map[string]bool{"at once": false, "after repair": true} {
+		t.Run(name, func(t *testing.T) {
+			f := startBacklogFixture(t, 1)
+			f.uploadBacklog(2)
+			f.Stop(0)
+			if waitsForRepair {
+				f.waitForRepairCheck()
+			}
+			f.checkWindow(makeRange(0, 4), makePackets(f.epoch, 0, 4))
+		})
+	}
+}
+
+// The running collectors have the same segments and reports as in TestAcknowledgedBacklogIsServedFromItsLastCopy.
+func TestBacklogWithOneCopyIsNotServedIfAPeerStopsBeforeTheCount(t *testing.T) {
+	f := startBacklogFixture(t, 0, 1)
+	f.uploadBacklog(1)
+	f.Stop(0)
 	window, err := f.Nodes[2].ReadWindow(t.Context(), "host", makeRange(0, 4))
 	requireSuccess(t, err)
-	testutil.ExpectFailure(t, "served-backlog", func(t testing.TB) {
+	testutil.AllowFailure(t, "served-backlog", func(t testing.TB) { // repair counts the copies after 3 s
 		if len(window.Missing) == 0 {
-			t.Error("the window is complete, although only one collector can store its segments")
+			t.Error("the window is complete, although only one collector has stored its segments")
 		}
 	})
 }

@@ -200,3 +200,16 @@ func scanRecords(file io.ReaderAt, fileSize int64) (entries []Entry, readErr err
 	}
 	return entries, readErr
 }
+
+// GroupRanges returns the merged ranges of keys, by epoch.
+func GroupRanges(keys []Key) map[EpochKey][]timeline.Range {
+	rangesByEpoch := map[EpochKey][]timeline.Range{}
+	for _, key := range keys {
+		epoch := EpochKey{Host: key.Host, Epoch: key.Epoch}
+		rangesByEpoch[epoch] = append(rangesByEpoch[epoch], key.Range)
+	}
+	for epoch, ranges := range rangesByEpoch {
+		rangesByEpoch[epoch] = timeline.MergeRanges(ranges)
+	}
+	return rangesByEpoch
+}

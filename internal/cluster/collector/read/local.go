@@ -24,7 +24,7 @@ const (
 type segmentRequest struct {
 	Host   string
 	Span   timeline.Range
-	Epochs []store.EpochKey // empty: every epoch
+	Epochs []store.EpochKey // empty: every epoch, and also the segments that a window must not use
 }
 
 type segmentResponse struct {
@@ -61,7 +61,13 @@ func (r *Reader) readLocalSegments(ctx context.Context, request segmentRequest) 
 	if err != nil {
 		return response, err
 	}
-	records, err := r.replica.ReadSelected(store.HashHost(request.Host), request.Span, request.selectEntries)
+	records, err := r.replica.ReadSelected(store.HashHost(request.Host), request.Span, func(entries []store.Entry) ([]store.Entry, error) {
+		entries, err := request.selectEntries(entries)
+		if err != nil || len(request.Epochs) == 0 {
+			return entries, err
+		}
+		return r.SelectServable(ctx, entries)
+	})
 	for _, record := range records {
 		response.segments = append(response.segments, record.Data)
 	}

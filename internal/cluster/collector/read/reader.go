@@ -22,6 +22,9 @@ import (
 
 // Reader is safe for concurrent use.
 type Reader struct {
+	// SelectServable is repair.Service.SelectServable. Set it before the first read.
+	SelectServable func(context.Context, []store.Entry) ([]store.Entry, error)
+
 	cluster *membership.Cluster
 	replica *replica.Replica
 

@@ -112,6 +112,9 @@ func (s *Service) restoreCopies(ctx context.Context, state *catalog.State, keys 
 		func(index int) (struct{}, error) {
 			return struct{}{}, s.runTransfer(ctx, members[index], transfers[index])
 		})
+	if _, isMember := state.FindMember(s.cluster.Self().ID); err == nil && isMember && s.cluster.HasJoined() {
+		s.recordHolders(state, members, keys, holderSets)
+	}
 	return remaining, err
 }
 

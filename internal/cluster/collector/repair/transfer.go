@@ -108,17 +108,22 @@ func (s *Service) ServeFind(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// sendCopies stores the segments of keys, and their derived records, on member.
-func (s *Service) sendCopies(ctx context.Context, member api.Member, keys []store.Key) error {
+// findEntries returns the entries of those keys that are stored, in their order.
+func (s *Service) findEntries(keys []store.Key) (entries []store.Entry, err error) {
 	found, err := s.replica.Find(keys)
-	if err != nil {
-		return err
-	}
-	var entries []store.Entry
 	for _, key := range keys {
 		if entry, exists := found[key]; exists {
 			entries = append(entries, entry)
 		}
+	}
+	return entries, err
+}
+
+// sendCopies stores the segments of keys, and their derived records, on member.
+func (s *Service) sendCopies(ctx context.Context, member api.Member, keys []store.Key) error {
+	entries, err := s.findEntries(keys)
+	if err != nil {
+		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxBatchesInFlight)

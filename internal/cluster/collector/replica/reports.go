@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -79,6 +80,32 @@ func (r *Replica) RecordDelivered(key store.EpochKey, ranges []timeline.Range) {
 	if len(ranges) > 0 {
 		r.reports.delivered.Store(key, ranges)
 	}
+}
+
+// HasBacklog reports whether the epoch's latest report allows unacknowledged segments before those of its upload.
+func (r *Replica) HasBacklog(key store.EpochKey) bool {
+	report, _ := r.reports.getReport(key)
+	return report.Backlog || report.PendingSegments > 0 || report.PendingStart > 0
+}
+
+// IsUploadingBacklog reports whether the epoch's latest upload was not live data.
+func (r *Replica) IsUploadingBacklog(key store.EpochKey) bool {
+	report, _ := r.reports.getReport(key)
+	return report.Backlog
+}
+
+// ListUnacknowledged returns the time below the watermark of each epoch that its report does not show as acknowledged.
+func (r *Replica) ListUnacknowledged() map[store.EpochKey]timeline.Range {
+	r.reports.mutex.Lock()
+	defer r.reports.mutex.Unlock()
+	spans := map[store.EpochKey]timeline.Range{}
+	for key, report := range r.reports.byEpoch {
+		span := timeline.Range{Start: cmp.Or(report.PendingStart, report.SentEnd, api.OpenEnd), End: r.GetWatermark(key).End}
+		if !span.IsEmpty() {
+			spans[key] = span
+		}
+	}
+	return spans
 }
 
 // RestoreReports reads what SaveReports has written to directory. Call it before the first write.

@@ -29,23 +29,10 @@ type proposal struct {
 	cutoff int64
 }
 
-// groupRanges returns the merged ranges of keys, by epoch.
-func groupRanges(keys []store.Key) map[store.EpochKey][]timeline.Range {
-	rangesByEpoch := map[store.EpochKey][]timeline.Range{}
-	for _, key := range keys {
-		epoch := store.EpochKey{Host: key.Host, Epoch: key.Epoch}
-		rangesByEpoch[epoch] = append(rangesByEpoch[epoch], key.Range)
-	}
-	for epoch, ranges := range rangesByEpoch {
-		rangesByEpoch[epoch] = timeline.MergeRanges(ranges)
-	}
-	return rangesByEpoch
-}
-
 // listExpiring returns the time that an expiry of keys would newly expire.
 func listExpiring(state *catalog.State, keys []store.Key, cutoff int64) (expiring []catalog.EpochRanges) {
 	names := replica.IndexHostNames(state)
-	for epoch, ranges := range groupRanges(keys) {
+	for epoch, ranges := range store.GroupRanges(keys) {
 		candidate := catalog.EpochRanges{Host: names[epoch.Host], Epoch: epoch.Epoch, Ranges: ranges}
 		if candidate.Ranges = state.ListExpiring(candidate, cutoff); len(candidate.Ranges) > 0 {
 			expiring = append(expiring, candidate)
@@ -221,7 +208,7 @@ func (s *Service) renewPartition(ctx context.Context, state *catalog.State, id s
 // renewKeys is renewRange for the ranges of keys.
 func (s *Service) renewKeys(ctx context.Context, state *catalog.State, keys []store.Key) (err error) {
 	names := replica.IndexHostNames(state)
-	for epoch, ranges := range groupRanges(keys) {
+	for epoch, ranges := range store.GroupRanges(keys) {
 		for _, span := range ranges {
 			if state, err = s.renewRange(ctx, state, names[epoch.Host], epoch.Epoch, span); err != nil {
 				return err
