@@ -11,5 +11,12 @@ Found by an independent tester (a model) of the core, as a possible loss.
 - **Tests.** `TestHoldListsTheBacklogThatARunningAgentDoesNotDeliver`. `TestHoldListsLostTimeWhileABacklogUploads` expected the omission, and now also requires the backlog.
 - **Cost.** A hold during a catch-up takes 4 s and exits 3. It is held either way.
 - **Expired time that is served again** is the renewal of a segment that its agent sends again.
-- **Left.** An agent counts as running for 5 s after its last upload. A read serves an unacknowledged backlog segment from its only copy, since it confirms only
-  watermarks. While that collector is down, a complete answer is then partial. No fix was attempted (`TestBacklogWithOneCopyIsNotServed`).
+
+## An agent that has just stopped
+
+- **How it showed.** On real processes, an agent was cut off for 2 s of traffic and killed. A hold on that time exited 0.
+- **Cause.** An agent counted as running for 5 s after its last upload.
+- **Fix.** The time after an agent's latest upload is omitted only if that upload arrived after the hold was committed. The same run exits 3, and 8 of 8 holds beside a healthy agent exit 0.
+- **Tests.** `TestHoldListsTheTimeAfterTheLastUploadOfAnAgentThatHasJustStopped`, which failed before. The agent of `TestHoldListsDowntimeButNotTheFutureOfALiveAgent` had
+  stopped before the hold, which is this bug. It now keeps uploading, and the expected result is the same.
+- **Cost.** A hold that reaches the present waits for the next upload of each agent: 0.2 to 0.3 s in place of 0.03 s, and up to 4 s beside one that has just stopped.

@@ -22,6 +22,12 @@ func TestHoldListsTheBacklogThatARunningAgentDoesNotDeliver(t *testing.T) {
 	f.checkHoldLacks(0, 101, makeMissing(4, 100, timeline.NotFlushed))
 }
 
+func TestHoldListsTheTimeAfterTheLastUploadOfAnAgentThatHasJustStopped(t *testing.T) {
+	f := startFixture(t, 3, collectortest.Options{})
+	f.uploadTiles(makeLiveEpoch(1, 0), 0, 4)
+	f.checkHoldLacks(0, 8, makeMissing(4, 8, timeline.NotFlushed))
+}
+
 // startExpiredTakeover returns a cluster whose first epoch owns tiles 0 to 8, and has uploaded 0 to 4. All uploads have expired.
 func startExpiredTakeover(t *testing.T) *fixture {
 	f := startFixture(t, 3, collectortest.Options{})

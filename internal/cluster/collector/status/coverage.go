@@ -157,9 +157,10 @@ func (l *coverageList) extendCoverage(end int64, state string, copies int) {
 }
 
 const (
-	// repairTimeout is how long ListMissing waits for a second copy, or for the backlog of a running agent.
+	// repairTimeout is how long ListMissing waits for a second copy, or for the uploads of a running agent.
 	repairTimeout      = 4 * time.Second
 	repairPollInterval = 500 * time.Millisecond
+	uploadPollInterval = 150 * time.Millisecond
 	singleCopyDetail   = "only one collector with a working disk holds it, so the loss of that collector would lose it; " +
 		"see kilntrace status"
 	// countTimeout is the time after which ListMissing begins no further scan of the indexes.
@@ -172,17 +173,41 @@ const (
 // count within countTimeout is stitch.NotSearched.
 func (r *Reporter) ListMissing(ctx context.Context, state *catalog.State, names []string,
 	window timeline.Range) []timeline.Missing {
-	unsent := map[string][]timeline.Range{} // of the first round, since every round has new segments in flight
-	for deadline := time.Now().Add(repairTimeout); ; {
-		hosts := r.gatherHostProgress(ctx, state, names)
-		for _, host := range hosts {
-			if len(unsent[host.name]) == 0 {
-				_, unsent[host.name] = host.listPending()
-			}
-		}
-		missing, mayImprove := r.findMissing(ctx, state, hosts, unsent, window)
+	deadline := time.Now().Add(repairTimeout)
+	unsent := r.waitForUploads(ctx, state, names, window, deadline) // once, since every round has new segments in flight
+	for {
+		missing, mayImprove := r.findMissing(ctx, state, r.gatherHostProgress(ctx, state, names), unsent, window)
 		if !mayImprove || time.Now().After(deadline) || !wait.Sleep(ctx, repairPollInterval) {
 			return missing
+		}
+	}
+}
+
+// waitForUploads returns, by host, the unsent time in window of the agents that upload between the call and deadline. An
+// earlier upload does not show that its agent still runs.
+func (r *Reporter) waitForUploads(ctx context.Context, state *catalog.State, names []string, window timeline.Range,
+	deadline time.Time) map[string][]timeline.Range {
+	unsent, hasUploaded := map[string][]timeline.Range{}, map[store.EpochKey]bool{}
+	for startedAt := time.Now(); ; {
+		elapsed := time.Since(startedAt)
+		var awaited []string
+		var uploading []store.EpochKey
+		for _, host := range r.gatherHostProgress(ctx, state, names) {
+			for i, key := range replica.ListEpochKeys(host.name, host.spans) {
+				switch ranges := host.listUnsent(i); {
+				case hasUploaded[key] || !slices.ContainsFunc(ranges, window.Overlaps):
+				case host.progress[i].ReportAge < elapsed:
+					unsent[host.name], uploading = append(unsent[host.name], ranges...), append(uploading, key)
+				default:
+					awaited = append(awaited, host.name)
+				}
+			}
+		}
+		for _, key := range uploading {
+			hasUploaded[key] = true
+		}
+		if names = slices.Compact(awaited); len(names) == 0 || elapsed > deadline.Sub(startedAt) || !wait.Sleep(ctx, uploadPollInterval) {
+			return unsent
 		}
 	}
 }
@@ -199,7 +224,7 @@ func (r *Reporter) findMissing(ctx context.Context, state *catalog.State, hosts 
 				Host: host.name, Range: span.Range, Reason: stitch.NotSearched, Detail: uncountedDetail,
 			})
 		}
-		pending, _ := host.listPending()
+		pending := host.listPending()
 		for _, part := range stored.describeCoverage(state, host, window) {
 			absent := timeline.Missing{Host: host.name, Reason: timeline.Reason(part.State)}
 			ranges := []timeline.Range{{Start: part.Start.UnixNano(), End: part.End.UnixNano()}}
@@ -280,16 +305,28 @@ func (v inventory) assumeCopies(state *catalog.State, hosts []hostProgress, wind
 	}
 }
 
-// listPending returns the time that running agents may still deliver: each only that of its own epoch. unsent is the part
-// of it after their latest upload, whether or not that was stored.
-func (h hostProgress) listPending() (pending, unsent []timeline.Range) {
+// mayDeliver reports whether the agent of the span at index counts as running, and has not reached the end of that span.
+func (h hostProgress) mayDeliver(index int) bool {
+	progress := h.progress[index]
+	return progress.HasCurrentReport() && progress.ReportAge < silenceTimeout && progress.End < h.spans[index].End
+}
+
+// listPending returns the time that running agents may still deliver: each only that of its own epoch.
+func (h hostProgress) listPending() (pending []timeline.Range) {
 	for i, span := range h.spans {
-		if progress := h.progress[i]; progress.HasCurrentReport() && progress.ReportAge < silenceTimeout &&
-			progress.End < span.End {
-			pending = append(pending, progress.ListPending(span.Range)...)
-			span.Start = max(span.Start, progress.End, progress.SentEnd)
-			unsent = append(unsent, progress.ListPending(span.Range)...)
+		if h.mayDeliver(i) {
+			pending = append(pending, h.progress[i].ListPending(span.Range)...)
 		}
 	}
-	return pending, unsent
+	return pending
+}
+
+// listUnsent returns the part of listPending in the span at index after its agent's latest upload, whether or not that was stored.
+func (h hostProgress) listUnsent(index int) []timeline.Range {
+	if !h.mayDeliver(index) {
+		return nil
+	}
+	span, progress := h.spans[index].Range, h.progress[index]
+	span.Start = max(span.Start, progress.End, progress.SentEnd)
+	return progress.ListPending(span)
 }

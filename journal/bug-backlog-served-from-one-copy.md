@@ -1,0 +1,14 @@
+# An unacknowledged backlog segment was served from its only copy
+
+Found by a model that investigated an independent tester's report about [holds](bug-hold-omits-backlog.md).
+
+- **How it showed.** On real processes, two of three disks filled while an agent delivered a backlog. Nine tiles read as complete, and as `not_flushed` once the third collector was killed.
+- **Cause.** A read confirmed only that the watermarks of two collectors had passed a range. Small live segments raise them above a backlog that only one collector can store.
+- **Fix.** Each collector remembers the segments of which it has not yet seen a second copy, until repair counts them 3 s after the write. If their agent reports a backlog, it serves one only after
+  it has found or made a second copy. After a restart, the saved report gives the time to check. A segment that has lost its second copy is still served. No peer message has changed.
+- **Tests.** `TestBacklogWithOneCopyIsNotServed` and `TestReadCopiesABacklogSegmentWithOneCopy`, which fail without the fix. The first now makes its only copy by a real upload.
+  `TestAcknowledgedBacklogIsServedFromItsLastCopy` covers the converse.
+- **Cost.** During a backlog or an import, the first read of a segment that is under 3 s old asks the other collectors for its key.
+- **Left.** If a collector fails or leaves between the write and the count, the others have the same segments and reports whether or not it had stored the second copy. The segment may have been
+  acknowledged, so it is served even if no disk takes a copy (`TestBacklogWithOneCopyIsNotServedIfAPeerStopsBeforeTheCount`). A restarted holder counts again, and has the same doubt if a collector
+  is down or has ever left without a drain. It does not check the segments of an import, whose reports are not saved.
