@@ -25,7 +25,7 @@ hole on the flow, whatever that hole held.
 `TestLossOfAnotherExchangeHoldsNoReply`.
 
 **Cost.** The outline of a delta has one more byte for each hole. On a live cluster, a trace whose reply was lost in a contested hole, a burst, a drop or an
-idle time is partial until 40 s are flushed; it was 2 s.
+idle time is partial until 40 s are flushed; it was 2 s. [bug-lost-reply-is-awaited.md](bug-lost-reply-is-awaited.md) shortens that.
 
 **Left.** A call that stalls exactly when a hole with messages of several sizes opens can still get a false gap, if its reply is over 1.5 s late. The drop
 count of a pcapng statistics block is only `possible_loss`: a first version measured the length of a drop, but such a count arrives in pieces of one tile, and

@@ -153,18 +153,19 @@ func (s *replySearch) listMissing(searched timeline.Range) []timeline.Missing {
 const lostReplyLookahead = 3 * pairingHorizon
 
 // searchReply returns the reply from the observations, or else the range in which there is none. A call that is merely
-// slow also gets a Lost reply if its flow has a hole, so only an uncontested hole shortens the search.
+// slow also gets a Lost reply if its flow has a hole, so only an uncontested hole or isReplySent shortens the search.
 func (s *replySearch) searchReply() (*wire.Event, timeline.Range) {
 	call, first := s.call, timeline.TileAt(s.call.Time)
 	searched := timeline.Range{Start: call.Time, End: call.Time + s.observer.model.Parameters.MaxActivation}
 	var lost *wire.Event
+	nextProof := first + maxFastReplyTiles
 	for tile := first; tile <= timeline.TileAt(searched.End-1); tile++ {
 		if reply := s.findInTile(tile); reply != nil && reply.Origin != wire.Lost {
 			return reply, searched
 		} else if reply != nil && lost == nil {
 			lost = reply
 			if !s.isContested(lost) {
-				searched.End = min(searched.End, lost.Time+lostReplyLookahead)
+				searched.End, nextProof = min(searched.End, lost.Time+lostReplyLookahead), 0
 			}
 		}
 		for earlier := first - 1; tile == first+1 && earlier >= timeline.TileAt(call.Time-getMaxReplyLead(call)); earlier-- {
@@ -179,6 +180,12 @@ func (s *replySearch) searchReply() (*wire.Event, timeline.Range) {
 		}
 		if losses.isUncovered {
 			searched.End = min(searched.End, tile.Range().End)
+		}
+		if tile == nextProof && tile.Range().End < searched.End && call.ID.Flow.Transport == wire.TCP && call.Origin != wire.Lost && !call.IsConnectionAttempt() {
+			nextProof += (tile - first) / 2
+			if past := (timeline.Range{Start: call.Time, End: tile.Range().End}); (lost != nil || s.inferLostReply(past) != nil) && s.isReplySent(tile) {
+				return lost, past
+			}
 		}
 	}
 	return lost, searched

@@ -1,0 +1,205 @@
+package observe
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/model/protocol"
+	"kilntrace/internal/model/wire"
+)
+
+// A loss on the flow of a reply does not show that the reply was sent, since the call may be slow. The other messages of
+// a TCP connection can show it, and so end the search long before MaxActivation.
+
+// isReplySent reports whether the messages of the call's connection up to the tile last prove that its reply was sent.
+func (s *replySearch) isReplySent(last timeline.Tile) bool {
+	first := timeline.TileAt(s.call.Time) - 1
+	later, isCovered := s.listConnectionMessages(first, last)
+	firstReply := slices.IndexFunc(later, func(message *wire.Event) bool { return message.Kind == wire.KindReply })
+	if !isCovered || firstReply < 0 {
+		return false
+	}
+	if s.observer.findProtocol(s.call.ID.Flow).Codec == protocol.HTTP1 { // it answers in order
+		return slices.ContainsFunc(later, func(reply *wire.Event) bool { return reply.Call != nil && reply.Call.Time > s.call.Time })
+	}
+	// Unless they hold the start of a gap, earlier messages only make the proof harder, so most slow calls do not read them.
+	if later[firstReply].Time <= s.call.Time && !newReplyAccount(s.call, later).requiresReply(last.Range().End, 0) {
+		return false
+	}
+	earlier, _ := s.listConnectionMessages(timeline.TileAt(s.call.Time-s.observer.model.Parameters.MaxActivation), first-1)
+	return newReplyAccount(s.call, append(earlier, later...)).requiresReply(last.Range().End, minSampleCount)
+}
+
+// listConnectionMessages returns, in time order, the messages of the call's connection that a tap captured in the tiles
+// first to last. Unless isCovered, they start with the latest tile of which the host lacks a part.
+func (s *replySearch) listConnectionMessages(first, last timeline.Tile) (messages []*wire.Event, isCovered bool) {
+	callerFlow, calleeFlow := s.call.ID.Flow, s.call.ID.Flow.Reverse()
+	isCovered = true
+	for tile := last; tile >= first && isCovered; tile-- {
+		observation := s.readObservation(tile)
+		for i := len(observation.Events) - 1; i >= 0; i-- {
+			if event := &observation.Events[i]; event.Peer == s.call.Peer && (event.ID.Flow == callerFlow || event.ID.Flow == calleeFlow) &&
+				event.Origin != wire.Lost && event.ConnectionError == wire.NoConnectionError {
+				messages = append(messages, event)
+			}
+		}
+		isCovered = !s.readLosses(tile).isUncovered && len(observation.TapMissing) == 0
+	}
+	slices.Reverse(messages)
+	return messages, isCovered
+}
+
+// byteGap is the bytes between two consecutive captured messages of a flow, whose times are start and end.
+type byteGap struct {
+	start, end int64
+	length     int
+}
+
+// flowAccount holds what the captured messages of a TCP flow leave out.
+type flowAccount struct {
+	gaps         []byteGap
+	smallestSize int
+	lastTime     int64
+	isOneStream  bool // no messages overlap, and no gap is as long as that between two connections on the same ports
+}
+
+func newFlowAccount(flow wire.Flow, messages []*wire.Event) flowAccount {
+	messages = slices.DeleteFunc(slices.Clone(messages), func(message *wire.Event) bool { return message.ID.Flow != flow })
+	subtractSequences := func(a, b *wire.Event) int { return int(decode.Subtract(uint32(a.ID.Sequence), uint32(b.ID.Sequence))) }
+	slices.SortStableFunc(messages, subtractSequences)
+	account := flowAccount{smallestSize: math.MaxInt, isOneStream: true}
+	for i, message := range messages {
+		account.smallestSize, account.lastTime = min(account.smallestSize, max(1, int(message.Size))), message.Time
+		if i == 0 {
+			continue
+		}
+		previous := messages[i-1]
+		if length := subtractSequences(message, previous) - int(previous.Size); length < 0 || length > maxUnprovedCount*int(previous.Size) {
+			account.isOneStream = false
+		} else if length > 0 {
+			account.gaps = append(account.gaps, byteGap{min(previous.Time, message.Time), message.Time, length})
+		}
+	}
+	return account
+}
+
+// getCapacity returns the largest number of messages that gap can hold.
+func (f *flowAccount) getCapacity(gap byteGap) int { return max(1, gap.length/f.smallestSize) }
+
+// replySamples summarizes captured replies.
+type replySamples struct {
+	count, largestSize int
+	longestDelay       int64
+}
+
+// unansweredCall is a call without a captured reply. One that every tap missed has its earliest possible time, and no type.
+type unansweredCall struct {
+	time      int64
+	typeIndex wire.TypeIndex
+}
+
+// replyAccount compares the bytes that the callee of a binary connection sent unseen with the calls that lack a reply.
+type replyAccount struct {
+	call           *wire.Event
+	caller, callee flowAccount
+	otherCalls     []unansweredCall                // in time order
+	samples        map[wire.TypeIndex]replySamples // by the type of the call; wire.UnknownType has all
+	// isRegular is set if each flow is one stream, and the callee sends only replies to calls of the connection.
+	isRegular bool
+}
+
+func newReplyAccount(call *wire.Event, messages []*wire.Event) *replyAccount {
+	a := &replyAccount{call: call, samples: map[wire.TypeIndex]replySamples{}}
+	a.caller, a.callee = newFlowAccount(call.ID.Flow, messages), newFlowAccount(call.ID.Flow.Reverse(), messages)
+	if !a.caller.isOneStream || !a.callee.isOneStream {
+		return a
+	}
+	open := map[wire.ID]*wire.Event{}
+	var provedTimes []int64 // of the lost calls with a captured reply
+	for _, message := range messages {
+		if message.ID.Flow == call.ID.Flow {
+			if message.Kind == wire.KindCall || isUndescribed(message) {
+				open[message.ID] = message
+			}
+			continue
+		}
+		if message.Kind != wire.KindReply || message.Call != nil && message.Call.ID.Flow != call.ID.Flow {
+			return a
+		}
+		a.addSample(wire.UnknownType, message, 0)
+		switch {
+		case message.Call == nil:
+		case open[message.Call.ID] != nil:
+			a.addSample(open[message.Call.ID].Type, message, message.Time-message.Call.Time)
+			delete(open, message.Call.ID)
+		case isDerived(message.Call.ID):
+			provedTimes = append(provedTimes, message.Call.Time)
+		}
+	}
+	a.addLostCalls(provedTimes)
+	delete(open, call.ID)
+	for _, other := range open {
+		a.otherCalls = append(a.otherCalls, unansweredCall{other.Time, other.Type})
+	}
+	slices.SortFunc(a.otherCalls, func(a, b unansweredCall) int {
+		return cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(a.typeIndex, b.typeIndex))
+	})
+	a.isRegular = true
+	return a
+}
+
+func (a *replyAccount) addSample(callType wire.TypeIndex, reply *wire.Event, delay int64) {
+	samples := a.samples[callType]
+	a.samples[callType] = replySamples{samples.count + 1, max(samples.largestSize, int(reply.Size)), max(samples.longestDelay, delay)}
+}
+
+// addLostCalls adds as many calls as fit in the gaps of the caller, less one for each of provedTimes.
+func (a *replyAccount) addLostCalls(provedTimes []int64) {
+	for _, gap := range a.caller.gaps {
+		count := a.caller.getCapacity(gap)
+		for _, time := range provedTimes {
+			count -= convertBool(gap.start <= time && time < gap.end)
+		}
+		for range count {
+			a.otherCalls = append(a.otherCalls, unansweredCall{gap.start, wire.UnknownType})
+		}
+	}
+}
+
+// requiresReply reports whether the callee's gaps after a.call are longer than the replies to all other calls can be, and no
+// call of its type took as long as it has been open at end. The reply to a type with under minCount samples can have any size.
+func (a *replyAccount) requiresReply(end int64, minCount int) bool {
+	if own := a.samples[a.call.Type]; !a.isRegular || own.count < minCount || own.longestDelay >= end-a.call.Time {
+		return false
+	}
+	var open []unansweredCall
+	remaining, gapLength := a.otherCalls, 0
+	for _, gap := range a.callee.gaps {
+		// A retransmission may yet fill a recent gap, and only the caller's next message shows which of its calls were lost.
+		if gap.end > min(end-lostReplyLookahead, a.caller.lastTime) {
+			break
+		}
+		for len(remaining) > 0 && remaining[0].time <= gap.end {
+			open, remaining = append(open, remaining[0]), remaining[1:]
+		}
+		if gap.end <= a.call.Time {
+			open = open[:max(0, len(open)-a.callee.getCapacity(gap))]
+		} else if gapLength += gap.length; gapLength > a.sumLargestReplies(open, minCount) {
+			return true
+		}
+	}
+	return false
+}
+
+func (a *replyAccount) sumLargestReplies(calls []unansweredCall, minCount int) (size int) {
+	for _, call := range calls {
+		if a.samples[call.typeIndex].count < minCount {
+			return math.MaxInt
+		}
+		size += a.samples[call.typeIndex].largestSize
+	}
+	return size
+}

@@ -1,0 +1,67 @@
+package query_test
+
+import (
+	"testing"
+	"time"
+
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/timeline"
+	. "kilntrace/internal/sim/journeytest"
+)
+
+const (
+	lostReplyAnswer     = "complete; PlanJourney 100 (GetTrain 100 (?), Ok)"
+	capturedReplyAnswer = "complete; PlanJourney 100 (GetTrain 100 (Ok), Ok)"
+)
+
+// checkLiveAnswer checks the trace of journeys[100] with all captures, and with those up to 6 s after its start.
+func checkLiveAnswer(t testing.TB, codec Codec, journeys []Journey, expected, expectedLive string) {
+	t.Helper()
+	site, outer, inner := newJourneySite(t, codec, 2*millisecond)
+	AddJourneys(outer, inner, journeys...)
+	start := journeys[100].Time
+	checkAnswer(t, site.Explain(start, start+10*millisecond, selectTrain(100)), expected)
+	site.RemoveRange(Gateway, start+6*second, 100*second, timeline.NotFlushed)
+	site.RemoveRange(Timetable, start+6*second, 100*second, timeline.NotFlushed)
+	if answer := site.Explain(start, start+10*millisecond, selectTrain(100)); expectedLive != string(answer.Status) {
+		checkAnswer(t, answer, expectedLive)
+	}
+}
+
+func TestReplyThatItsConnectionProvesLostIsNotAwaited(t *testing.T) {
+	journeys := listJourneys(300, 50*millisecond, 2*millisecond)
+	journeys[30].Taps[2] = NoTap
+	journeys[100].ServiceTime, journeys[100].Taps[2] = 1010*millisecond, NoTap
+	checkLiveAnswer(t, BinaryTCP, journeys, lostReplyAnswer, lostReplyAnswer)
+
+	runWithCodecs(t, streamCodecs, func(t *testing.T, codec Codec) { // the connection is idle meanwhile
+		journeys := listJourneys(300, 50*millisecond, 2*millisecond)
+		journeys[100].ServiceTime, journeys[100].Taps[2] = 810*millisecond, NoTap
+		for i := 101; i < len(journeys); i++ {
+			journeys[i].Time += second
+		}
+		checkLiveAnswer(t, codec, journeys, lostReplyAnswer, lostReplyAnswer)
+	})
+}
+
+func TestLostReplyToAnotherCallProvesNoLoss(t *testing.T) {
+	for _, other := range []int{1, 99, 110, 120} {
+		for _, callTaps := range []Taps{BothTaps, NoTap} {
+			journeys := listJourneys(400, 50*millisecond, 2*millisecond)
+			journeys[100].ServiceTime = 10010 * millisecond
+			journeys[other].ServiceTime = time.Duration(120-other)*50*millisecond + 10*millisecond
+			journeys[other].Taps[1], journeys[other].Taps[2] = callTaps, NoTap
+			checkLiveAnswer(t, BinaryTCP, journeys, capturedReplyAnswer, "partial")
+		}
+	}
+}
+
+// Two calls are open at a hole of one reply. Until the other reply comes, the captures are the same whichever it holds.
+func TestLostReplyBesideAStalledCallIsNotAwaited(t *testing.T) {
+	journeys := listJourneys(400, 50*millisecond, 2*millisecond)
+	journeys[99].ServiceTime = 10060 * millisecond
+	journeys[100].ServiceTime, journeys[100].Taps[2] = 1010*millisecond, NoTap
+	testutil.ExpectFailure(t, "awaited-reply", func(t testing.TB) {
+		checkLiveAnswer(t, BinaryTCP, journeys, lostReplyAnswer, lostReplyAnswer)
+	})
+}
