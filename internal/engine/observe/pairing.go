@@ -78,6 +78,8 @@ type callSearch struct {
 	// set once a call with a lower id has been found before upper.
 	upper    int64
 	isPassed bool
+	// lower is the time of the latest call whose id is equal or slightly lower, or 0.
+	lower int64
 	// fallback is the range between the calls with the adjacent ids, if it shows no loss.
 	fallback timeline.Range
 	// sibling is the latest open call with the key on a sibling of the reply's connection, or nil.
@@ -160,21 +162,40 @@ func (s *callSearch) findCall(skipCount int) callLink {
 		// A loss without a sign is more probable than a call from before the capture, or from beyond MaxActivation.
 		s.fallback = timeline.Range{Start: s.reply.Time - burstRadius, End: s.reply.Time}
 		possible = timeline.Range{Start: firstTile.Range().Start, End: s.reply.Time}
+		if s.mayLieInDowntime(firstTile) {
+			return callLink{}
+		}
 	}
-	if s.overlapsUnreadable(possible) { // the tap may have captured the call there
+	if hasUnreadable(s.listOwnMissing(possible)) { // the tap may have captured the call there
 		return callLink{}
 	}
 	return callLink{lossSpan: s.fallback}
 }
 
-// overlapsUnreadable reports whether some of the host's capture of span is transiently missing or has expired.
-func (s *callSearch) overlapsUnreadable(span timeline.Range) bool {
-	for tile := timeline.TileAt(span.Start); !span.IsEmpty() && tile <= timeline.TileAt(span.End-1); tile++ {
-		if hasUnreadable(s.selectOwnMissing(s.readPackets(tile).Missing, span)) {
+// mayLieInDowntime reports whether the call can lie in time that was not captured, given a search that ended at firstTile. The
+// time before the start of the capture counts only if a call with a higher id precedes the reply.
+func (s *callSearch) mayLieInDowntime(firstTile timeline.Tile) bool {
+	span := timeline.Range{Start: max(firstTile.Range().Start, s.lower), End: s.reply.Time}
+	if !timeline.HasReason(s.listOwnMissing(span), timeline.NotCaptured) {
+		return false
+	}
+	if s.upper < s.reply.Time && !s.isSeriesCounted {
+		return true
+	}
+	for tile := firstTile; tile >= s.tile-timeline.Tile(timeline.CountTiles(s.model.Parameters.MaxActivation)); tile-- {
+		if s.isCovered(tile.Range().Start) || s.endsSignSearch(tile) {
 			return true
 		}
 	}
 	return false
+}
+
+// listOwnMissing returns the absent coverage of the host's capture within span.
+func (s *callSearch) listOwnMissing(span timeline.Range) (missing []timeline.Missing) {
+	for tile := timeline.TileAt(span.Start); !span.IsEmpty() && tile <= timeline.TileAt(span.End-1); tile++ {
+		missing = append(missing, s.selectOwnMissing(s.readPackets(tile).Missing, span)...)
+	}
+	return missing
 }
 
 // findLostRetry returns the range in which every tap missed a datagram with the id of s.answered, or an empty one. The caller's
@@ -426,7 +447,11 @@ func (s *callSearch) scanCalls(tile timeline.Tile) (link callLink, found bool) {
 		if s.isSeriesCounted = s.isSeriesCounted || difference < 0; !s.isSeriesCounted && call.ID.Flow == s.reply.ID.Flow.Reverse() {
 			s.answered, s.sameIDCount = cmp.Or(s.answered, call), s.sameIDCount+1
 		}
-		if !s.isPassed && difference < 0 && difference >= -min(maxIDDistance, int64(1)<<(bits-4)) {
+		isInOrder := difference >= -min(maxIDDistance, int64(1)<<(bits-4))
+		if isInOrder {
+			s.lower = max(s.lower, call.Time)
+		}
+		if !s.isPassed && difference < 0 && isInOrder {
 			between := timeline.Range{Start: call.Time, End: s.upper + 1}
 			if link, found = s.findLoss(between); found {
 				return link, true

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/observe"
 	"kilntrace/internal/model/wire"
@@ -67,9 +66,7 @@ func TestCallInUnreadableTimeIsNotLost(t *testing.T) {
 			}
 		}
 	}
-	testutil.ExpectFailure(t, "downtime-gap", func(t testing.TB) {
-		if lostCount > 0 {
-			t.Errorf("%d calls in a short downtime are lost messages, expected none", lostCount)
-		}
-	})
+	if lostCount > 0 {
+		t.Errorf("%d calls in a short downtime are lost messages, expected none", lostCount)
+	}
 }
