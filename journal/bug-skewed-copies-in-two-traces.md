@@ -4,6 +4,11 @@
 
 **How it shows.** The answer is partial and names `clock_skew`. The sender's and the receiver's copy of a message are steps of two traces, which the checker reports as `message_in_two_traces`.
 
-**Cause.** Copies that are over 2 s apart are not joined, as the manual states, and a window longer than the skew selects both.
+**Cause.** Copies that were over 2 s apart were not joined, and a window longer than the skew selects both.
 
-**Open.** No fix was attempted, and the checker is unchanged. `TestMessageIsInOneTraceBeyondTheSkewLimit` is expected to fail.
+**Fix.** After all lookups, `stitch/skew.go` joins the ends that are each other's nearest match, if a lookup has named skew between their hosts. It reads no further data, and the
+trace's clocks get the true offset. A datagram is joined only in the direction of the nearest pair of its flow, since its number may have wrapped. Seed 94045 passes with the unchanged checker.
+
+**Tests.** `TestMessageIsInOneTraceBeyondTheSkewLimit` and `TestWrappedDatagramsBeyondTheSkewLimitAreJoinedOnlyWithTheirCopies`.
+
+**Cost.** A trace of such a partial answer depends on the query: `--trace` or a short window shows only one side of the hop.

@@ -223,3 +223,26 @@ func TestDatagramsOfARestartedSenderAreNoCopies(t *testing.T) {
 	checkRestart(t, 1500*millisecond)
 	testutil.ExpectFailure(t, "udp-restart", func(t testing.TB) { checkRestart(t, 400*millisecond) })
 }
+
+// Equal datagrams repeat their sequence number after 10.24 s, and the window holds the copies of only some.
+func TestWrappedDatagramsBeyondTheSkewLimitAreJoinedOnlyWithTheirCopies(t *testing.T) {
+	for _, skew := range []time.Duration{3 * second, -3 * second} {
+		site, _, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
+		site.Offsets[Timetable] = skew
+		for at := 30 * second; at < 80*second; at += 40 * millisecond {
+			inner.Send(at, Client, Message{Type: "Alarm"}, BothTaps)
+		}
+		joinedCount := 0
+		for _, current := range site.Explain(50020*millisecond, 58020*millisecond, trace.Query{}).Traces {
+			if evidence := current.Steps[0].Evidence; len(evidence) == 2 {
+				joinedCount++
+				if delta := time.Duration(evidence[1].CaptureTime - evidence[0].CaptureTime); delta != skew+Transit {
+					t.Fatalf("two joined copies are %s apart, expected %s", delta, skew+Transit)
+				}
+			}
+		}
+		if joinedCount != 125 {
+			t.Errorf("with a skew of %s, %d datagrams are joined, expected 125", skew, joinedCount)
+		}
+	}
+}

@@ -177,26 +177,36 @@ func TestWideSkewReadsFewMoreTiles(t *testing.T) {
 
 func TestMessageIsInOneTraceBeyondTheSkewLimit(t *testing.T) {
 	w := workloadtest.Simulate(t, scenario.Options{HostCount: 6, HostRate: 100, Seed: 1, ProfileMessages: 10_000})
-	start := trace.Time(getSpan(t, w).Start)
-	source := skewedSource{w.Captures, w.Captures.Hosts()[:1], 25e8}
-	answer := workloadtest.Explain(t, w.NewEngine(t, source, query.Options{}), trace.Query{Start: start, End: start + 5e9})
-	if answer.Status != trace.Partial {
-		t.Fatalf("the answer is %s, expected partial", answer.Status)
-	}
-	repeatedCount, isSeen := 0, map[trace.Wire]bool{}
-	for _, current := range answer.Traces {
-		for _, step := range current.Steps {
-			if step.Wire != nil && step.Wire.Transport == "tcp" {
-				if isSeen[*step.Wire] {
-					repeatedCount++
+	span, hosts := getSpan(t, w), w.Captures.Hosts()
+	for _, skew := range []int64{25e8, -25e8, 4e9} {
+		for _, skewedHosts := range [][]string{hosts[:1], hosts[2:5]} {
+			engine := w.NewEngine(t, skewedSource{w.Captures, skewedHosts, skew}, query.Options{})
+			answer := workloadtest.Explain(t, engine, trace.Query{Start: trace.Time(span.Start), End: trace.Time(span.End)})
+			if answer.Status != trace.Partial {
+				t.Fatalf("the answer is %s, expected partial", answer.Status)
+			}
+			repeatedCount, joinedCount, slowCount, isSeen := 0, 0, 0, map[trace.Wire]bool{}
+			for _, current := range answer.Traces {
+				for _, step := range current.Steps {
+					if step.Wire == nil {
+						continue
+					}
+					if isSeen[*step.Wire] {
+						repeatedCount++
+					}
+					isSeen[*step.Wire] = true
+					if len(step.Evidence) == 2 && slices.Contains(skewedHosts, step.FromHost) != slices.Contains(skewedHosts, step.ToHost) {
+						joinedCount++
+						if step.ReceiveTime-step.SendTime > 1e8 {
+							slowCount++
+						}
+					}
 				}
-				isSeen[*step.Wire] = true
+			}
+			if repeatedCount > 0 || joinedCount == 0 || slowCount > 0 {
+				t.Errorf("skew %d on %v: %d messages are in two traces, and %d of %d joined ones take over 100 ms; expected only fast, joined ones",
+					skew, skewedHosts, repeatedCount, slowCount, joinedCount)
 			}
 		}
 	}
-	testutil.ExpectFailure(t, "skew-copies", func(t testing.TB) {
-		if repeatedCount > 0 {
-			t.Errorf("%d TCP messages are in two traces, expected none", repeatedCount)
-		}
-	})
 }

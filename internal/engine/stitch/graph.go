@@ -54,6 +54,7 @@ type end struct {
 	isAcknowledged   bool  // see Match
 	peerSYNTime      int64 // Match.SYNTime
 	hasRejectedMatch bool  // see Match.SearchMissing
+	exceedsSkew      bool  // of a sender: joinSkewedCopies has set choice
 	peerHasTap       bool  // it is a wire message whose other host is captured
 	node             *node // set while the trace is built
 }

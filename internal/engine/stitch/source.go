@@ -5,7 +5,8 @@
 // once. Two ends are joined only if each lookup yields the other. Joins therefore depend on the captures
 // and the model alone, and partition the runs into trees: a trace is the same whichever message selected
 // it, and no message is in two traces. Where two hosts disagree, the sender's view decides. Where
-// lookups saw different coverage, reconcileVersions restores these properties before the trees are built.
+// lookups saw different coverage, reconcileVersions restores these properties before the trees are built. Beyond MaxSkew no lookup
+// succeeds, so a trace of such a partial answer extends only to the runs that the query has found otherwise.
 package stitch
 
 import (

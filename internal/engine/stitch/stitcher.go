@@ -72,6 +72,7 @@ func (s *Stitcher) Finish() ([]trace.Trace, []timeline.Missing, error) {
 		return nil, nil, err
 	}
 	s.reconcileVersions()
+	s.joinSkewedCopies()
 	if err := s.runInChunks(len(s.vertices), 4096, func(index int) { s.vertices[index].assignParent() }); err != nil {
 		return nil, nil, err
 	}

@@ -43,7 +43,7 @@ func (t *tree) listSamples(clockIndexes map[deployment.HostIndex]int) []clock.Sa
 		if !n.sender.isCaptured() || !n.receiver.isCaptured() {
 			sample.Uncertainty = max(sent.Uncertainty+received.Uncertainty, 1)
 		}
-		if sample.Delta > MaxSkew { // it was retransmitted, and says nothing about the clocks
+		if sample.Delta > MaxSkew && !n.sender.exceedsSkew { // it was retransmitted, and says nothing about the clocks
 			sample.Delta, sample.Uncertainty = t.transit.Typical, MaxSkew
 		}
 		samples = append(samples, sample)
