@@ -20,12 +20,12 @@ Independent testers (models) of that fix and of the operator's tools found three
 | How it showed | Cause | Fix | Test, which failed before |
 |---|---|---|---|
 | Three full and two empty collectors refused a drain that could finish. | A full collector did not count, although it has copies. | It counts with its copies and no free space. | `TestDecommissionCountsTheCopiesOfFullCollectors` |
-| For 0.2 s after a new collector was ready, the others had "space for about 0". | Its first heartbeat had not arrived. | The command fetches one. | Only the tester's script, since it is a race. |
+| For 0.2 s after a new collector was ready, the others had "space for about 0". | Its first heartbeat had not arrived. | The command fetches one. | `TestDecommissionBeforeTheFirstHeartbeats` |
 | A drain that left two collectors filled a small disk, and ended all acknowledgements. | The estimate ran only for three or more. | Each of two needs space for all segments. | `TestDecommissionIsRefusedIfTheOtherDisksCannotHoldItsSegments` |
 | With two of five collectors full, the drain of a third was accepted and did not end (`drain-beside-two-full-never-ends`, a regression of the first row). | A segment on all three writable disks needs a full one for its third copy. | One of the last three writable collectors is refused, unless one of them is empty. | `TestDecommissionIsRefusedIfAThirdCopyNeedsAFullDisk` |
+| The drain of a full collector beside two writable ones was accepted, although a segment had no third disk. | Byte totals do not show which segments disks share. | The command compares the indexes, and refuses if no other full disk has some of its time. | The same |
 
 A second reader (a model) found that the subtest "two remain" could pass through the refusal for too few writable collectors, once repair had filled the small disk. It now requires the
 capacity estimate's message.
 
-**Left.** Byte totals do not show which segments disks share. The drain of a full collector beside two writable ones is accepted, since that is how full disks are replaced. If both
-already store one of its segments, it waits until a third has space (the expected failure `full-drain` in the last test).
+**Left.** The comparison takes the oldest time first, and ends after 3 s. Beyond that the drain is accepted, since that is how full disks are replaced, and may wait until a third disk has space.

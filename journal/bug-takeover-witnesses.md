@@ -24,6 +24,7 @@ while one collector is silent and another has not copied its watermarks since th
 `TestAcknowledgedTimeOnASilentCollectorIsUnavailable` now waits until its agent no longer counts as running, since the next upload of a running one raises the watermark.
 
 **Left.** If the second holder returned with an old disk under its own id, the reason is still `not_flushed`. The responders cannot tell that from an ordinary restart, after which it is true.
+Nothing is taken over or expired meanwhile, also after an earlier departure (`TestOldDiskAfterADepartureLosesNoAcknowledgedTime`, with the expected failure `old-disk`).
 
 **A regression**, found by an independent tester (a model) of the fix. After any past departure, one restarted collector beside a silent one made all unsent and future time `unavailable`, since the
 weakest bound counted. Each collector's copied watermarks are a bound by themselves, so the least now counts (`TestUnsentTimeIsNotFlushedIfOneCollectorHasCopiedTheWatermarks`, which failed before).

@@ -410,10 +410,10 @@ func TestDecommissionIsRefusedIfAThirdCopyNeedsAFullDisk(t *testing.T) {
 		t.Fatalf("the decommission returned %v, expected an input error about the full disks", err)
 	}
 	setFullDisks(0, 3, 4)
-	err := f.startDecommission(0)
-	testutil.ExpectFailure(t, "full-drain", func(t testing.TB) {
-		if !input.IsError(err) {
-			t.Errorf("the decommission of a full collector returned %v, expected an input error", err)
-		}
-	})
+	if err := f.startDecommission(0); !input.IsError(err) || !strings.Contains(err.Error(), "may need a copy on a full disk") {
+		t.Fatalf("the decommission of a full collector returned %v, expected an input error about the full disks", err)
+	}
+	// Collector 4 has each segment of collector 3.
+	_, err := f.Client(1).Decommission(t.Context(), api.DecommissionRequest{Collector: f.Addresses[3]}, func(api.CollectorStatus) {})
+	requireSuccess(t, err)
 }

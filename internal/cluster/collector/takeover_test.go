@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/fileutil"
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/collector"
@@ -288,4 +289,46 @@ func TestUnsentTimeIsNotFlushedIfOneCollectorHasCopiedTheWatermarks(t *testing.T
 			t.Errorf("collector %d: missing %v and error %v, expected not_flushed", index, window.Missing, err)
 		}
 	}
+}
+
+// The other collectors have copied the watermarks since the departure, so their bounds lie below the acknowledged time.
+func TestOldDiskAfterADepartureLosesNoAcknowledgedTime(t *testing.T) {
+	f := startFixture(t, 5, collectortest.Options{Configure: configureTwoHolders})
+	first, second := makeLiveEpoch(1, 0), makeLiveEpoch(2, 0)
+	f.waitForUpgrade()
+	f.wipeDisks(4)
+	f.Restart(4)
+	f.WaitUntilReady()
+	f.Stop(4)
+	restore := f.backUpDisk(4)
+	f.Restart(4)
+	f.WaitUntilReady()
+	for _, node := range f.Nodes {
+		requireSuccess(t, node.SyncCatalog(t.Context()))
+		collectortest.WaitUntil(t, "the watermarks are copied", node.HasCopiedWatermarks)
+	}
+	f.uploadTiles(first, 0, 4)
+	f.Stop(3, 4)
+	restore()
+	f.Restart(4)
+	f.WaitUntilReady()
+	collectortest.WaitUntil(t, "the takeover is refused because of the silent collector", func() bool {
+		_, err := f.Client(0).PostSegments(t.Context(), api.SegmentsPath, api.Upload{Epoch: second},
+			api.EncodeFrames(makeSegments(t, second, 0, 4)))
+		return err != nil && strings.Contains(err.Error(), f.Addresses[3]+" may hold the only copy")
+	})
+	for _, index := range []int{0, 1, 2, 4} {
+		requireSuccess(t, f.Nodes[index].ExpireDeleted(t.Context(), time.Now()))
+	}
+	window, err := f.Client(0).ReadWindow(t.Context(), "host", makeRange(0, 4))
+	if err != nil || len(window.Missing) != 1 || window.Missing[0].Range != makeRange(0, 4) {
+		t.Fatalf("missing %v and error %v", window.Missing, err)
+	}
+	f.Restart(3)
+	f.checkWindow(makeRange(0, 4), makePackets(first, 0, 4))
+	testutil.ExpectFailure(t, "old-disk", func(t testing.TB) {
+		if reason := window.Missing[0].Reason; reason != timeline.Unavailable {
+			t.Errorf("acknowledged time had the reason %q", reason)
+		}
+	})
 }

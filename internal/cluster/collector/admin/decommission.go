@@ -35,6 +35,7 @@ func (s Service) planDecommission(ctx context.Context, state *catalog.State,
 	command := catalog.Command{Drain: member.ID}
 	remaining := slices.DeleteFunc(state.ListStorageMembers(), isNamed)
 	var failed []string
+	var full []api.Member
 	var disks []api.CollectorStatus // of the others that have not failed
 	remainingCount, hasEmptyDisk := 0, false
 	for _, other := range remaining {
@@ -49,7 +50,7 @@ func (s Service) planDecommission(ctx context.Context, state *catalog.State,
 			failed = append(failed, other.Address)
 			continue
 		case peer.RefusesWrites():
-			peer.Status.FreeBytes = 0
+			full, peer.Status.FreeBytes = append(full, other), 0
 		default:
 			remainingCount++
 			hasEmptyDisk = hasEmptyDisk || peer.Status.StoredBytes == 0
@@ -74,9 +75,10 @@ func (s Service) planDecommission(ctx context.Context, state *catalog.State,
 			return nil, member, input.Errorf("collector %s stores %d bytes, and the others have space for about %d of them; add a "+
 				"collector first, or give --force to fill their disks", member.Address, storedBytes, storedBytes-shortfall)
 		}
-		// With two other writable disks, member stores each new segment with both, and no disk could take its copy.
-		if len(remaining) >= placement.CopyCount && remainingCount < placement.CopyCount && !hasEmptyDisk &&
-			heartbeat.Status.StoredBytes > 0 && !s.Cluster.GetPeer(member.ID).RefusesWrites() {
+		// With two other writable disks, each third copy must be on a full one already. That of a new segment is not.
+		takesSegments := !hasEmptyDisk && heartbeat.Status.StoredBytes > 0 && !s.Cluster.GetPeer(member.ID).RefusesWrites()
+		if len(remaining) >= placement.CopyCount && remainingCount < placement.CopyCount &&
+			(takesSegments || s.Status.HasExclusiveTime(ctx, state, member, full)) {
 			return nil, member, input.Errorf("only %d collectors with disk space would remain, so segments of %s may need a copy on a "+
 				"full disk; add a collector first, or give --force to wait for space", remainingCount, member.Address)
 		}
