@@ -15,4 +15,7 @@ Found by an independent tester (a model) of storage, and one of the operator's t
 - **A stopped proposer.** The second survey was only in the proposer's memory, so its death left such an upload expired for good (found by reading). Each holder now checks
   every partition once after sealing it, and its last 64 after a start, and renews the expired time of its young copies (`TestHolderRenewsALaterReceiptWithoutTheProposer`).
   That costs one more read of each index.
-- **Left.** An upload in the milliseconds between survey and expiry reads as `expired` for up to a minute, or for 12 minutes if the proposer dies. Nothing is deleted meanwhile.
+- **A delayed expiry** (a lead from reading). The expiry of time without segments has no second survey. If its proposer paused until the holders had checked the partition, an upload that was
+  acknowledged after its inventory stayed expired. Each holder now also checks all newly expired time at its next step (`TestUploadBetweenTheInventoryAndADelayedExpiryIsRenewed`, which failed before).
+  That costs one scan of the index for that time.
+- **Left.** An upload between a survey or an inventory and its expiry reads as `expired` for up to a minute. Nothing is deleted meanwhile.

@@ -154,3 +154,27 @@ func TestWrongImportCanBeReplaced(t *testing.T) {
 		t.Error("the replacement left the coverage version unchanged")
 	}
 }
+
+func TestUploadBetweenTheInventoryAndADelayedExpiryIsRenewed(t *testing.T) {
+	f := startFixture(t, 3, collectortest.Options{})
+	f.waitForUpgrade()
+	epoch := makeLiveEpoch(1, 0)
+	f.registerEpoch(epoch)
+	renewReceived := func() {
+		for _, node := range f.Nodes {
+			requireSuccess(t, node.GetReplica().Seal())
+			requireSuccess(t, node.DeleteExpired(t.Context(), time.Now()))
+			requireSuccess(t, node.RenewReceived(t.Context(), time.Now()))
+		}
+	}
+	expiry := f.Nodes[0].PlanExpiryOfDeleted(t.Context(), time.Now().Add(-overdueAge))
+	f.uploadTiles(epoch, 0, 4)
+	f.waitForCopies(0, 4, 3)
+	for range 2 { // the check of each sealed partition precedes the expiry
+		renewReceived()
+	}
+	_, err := f.Nodes[0].GetCluster().ProposeCommand(t.Context(), expiry)
+	requireSuccess(t, err)
+	renewReceived()
+	f.checkWindow(makeRange(0, 8), makePackets(epoch, 0, 4), makeMissing(4, 8, timeline.Expired))
+}

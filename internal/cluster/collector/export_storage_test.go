@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"kilntrace/internal/cluster/catalog"
 	"kilntrace/internal/cluster/collector/replica"
 )
 
@@ -32,4 +33,9 @@ func (n *Node) ExpireDeleted(ctx context.Context, now time.Time) error {
 // RenewReceived is retention.Service.RenewReceived as if every clock showed now.
 func (n *Node) RenewReceived(ctx context.Context, now time.Time) error {
 	return n.retention.RenewReceived(ctx, []time.Time{now, now})
+}
+
+// PlanExpiryOfDeleted returns the command that ExpireDeleted would propose for cutoff.
+func (n *Node) PlanExpiryOfDeleted(ctx context.Context, cutoff time.Time) catalog.Command {
+	return catalog.Command{Expire: &catalog.Expiry{Cutoff: cutoff.Unix(), Ranges: n.status.ListDeleted(ctx, n.cluster.GetState(), cutoff)}}
 }

@@ -1,7 +1,9 @@
 package retention
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -158,7 +160,8 @@ func (s *Service) confirmExpiries(ctx context.Context) error {
 
 // RenewReceived renews the expired time of which a recently sealed partition has a copy within the retention period. It
 // replaces confirmExpiries if the proposer of that expiry has stopped. Each partition is checked once, at the second call
-// that finds it sealed, so that an expiry which was in progress during its last write has been committed.
+// that finds it sealed, so that an expiry which was in progress during its last write has been committed. A later
+// expiry, such as that of a paused proposer, is checked at the next call.
 func (s *Service) RenewReceived(ctx context.Context, clocks []time.Time) error {
 	if len(clocks) < 2 || !s.cluster.GetState().IsUpgraded() {
 		return nil
@@ -178,7 +181,46 @@ func (s *Service) RenewReceived(ctx context.Context, clocks []time.Time) error {
 		}
 	}
 	s.sealedCallCounts = callCounts
+	return errors.Join(err, s.renewNewlyExpired(ctx, s.cluster.GetState(), now.Add(-s.Period).Unix()))
+}
+
+// renewNewlyExpired renews the time that has expired since its last success, and has a local copy received since cutoff.
+func (s *Service) renewNewlyExpired(ctx context.Context, state *catalog.State, cutoff int64) error {
+	s.checkedState = cmp.Or(s.checkedState, state)
+	var windows []timeline.Range
+	expiredByHost := map[store.HostKey][]timeline.Range{}
+	for name, host := range state.Hosts {
+		expired := timeline.SubtractRanges(host.Expired, s.checkedState.Hosts[name].Expired)
+		expiredByHost[store.HashHost(name)], windows = expired, append(windows, expired...)
+	}
+	var keys []store.Key
+	for _, window := range timeline.MergeRanges(windows) {
+		if err := s.Segments.Scan(window, func(entries []store.Entry) error {
+			for _, entry := range entries {
+				if s.isRenewable(entry, cutoff) && slices.ContainsFunc(expiredByHost[entry.Host], entry.Overlaps) {
+					keys = append(keys, entry.Key)
+				}
+			}
+			return ctx.Err()
+		}); err != nil {
+			return err
+		}
+	}
+	err := s.renewKeys(ctx, state, keys)
+	if err == nil {
+		s.checkedState = state
+	}
 	return err
+}
+
+// isRenewable reports whether entry has captured time and was received since cutoff. The age of its partition bounds a
+// receipt from a clock that was ahead.
+func (s *Service) isRenewable(entry store.Entry, cutoff int64) bool {
+	if int64(entry.ReceivedAt) < cutoff || entry.Flags&store.Uncovered != 0 {
+		return false
+	}
+	sealedAt := s.Segments.GetSealTime(entry.Partition)
+	return sealedAt.IsZero() || sealedAt.Unix() >= cutoff
 }
 
 // listRecentPartitions returns the sealed partitions that this process has written, and the last ones before them.
@@ -198,7 +240,7 @@ func (s *Service) renewPartition(ctx context.Context, state *catalog.State, id s
 	}
 	var keys []store.Key
 	for _, entry := range entries {
-		if int64(entry.ReceivedAt) >= cutoff && entry.Flags&store.Uncovered == 0 {
+		if s.isRenewable(entry, cutoff) {
 			keys = append(keys, entry.Key)
 		}
 	}

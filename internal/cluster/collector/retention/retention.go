@@ -63,6 +63,7 @@ type Service struct {
 	// sealedCallCounts is how many calls of RenewReceived have found each partition from firstRecentID on sealed.
 	sealedCallCounts map[store.PartitionID]int
 	firstRecentID    store.PartitionID
+	checkedState     *catalog.State // of the last success of renewNewlyExpired
 }
 
 type partitionKey struct {
