@@ -65,6 +65,10 @@ type Step struct {
 	Outcomes []Outcome `json:"outcomes,omitempty"` // every reply type that the callee can send, then the other outcomes
 	Cases    []Case    `json:"cases,omitempty"`
 	Sharing  *Sharing  `json:"sharing,omitempty"`
+	// LongestWait, in nanoseconds, is set if spans often waited beyond Timeout, as under inherited deadlines.
+	// LateReplyCount is then the number of those that ended with their reply.
+	LongestWait    int64 `json:"longest_wait,omitempty"`
+	LateReplyCount int   `json:"late_reply_count,omitempty"`
 
 	// Choice, Parallel and Loop. A loop's body is Branches[0].
 	Branches      [][]Step   `json:"branches,omitempty"`

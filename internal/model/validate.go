@@ -170,6 +170,8 @@ func (v *validator) checkMessageStep(step *Step) {
 	v.requireCondition((step.To == "") == (step.Operation == Reply), "step %q has invalid target class %q", step.Name, step.To)
 	v.requireCondition(len(step.Branches)+len(step.Decisions) == 0, "step %q has branches or decisions", step.Name)
 	v.requireCondition(step.Timeout >= 0 && step.Timeout <= maxHistogramDuration, "step %q has timeout %d", step.Name, step.Timeout)
+	v.requireCondition(step.LongestWait >= 0 && step.LongestWait <= maxHistogramDuration && step.LateReplyCount >= 0,
+		"step %q has longest_wait %d and late_reply_count %d", step.Name, step.LongestWait, step.LateReplyCount)
 	v.requireCondition(step.Operation != Call || len(step.Outcomes) > 0, "call %q has no outcomes", step.Name)
 	if step.Destination != nil {
 		v.checkBinding(step.Destination)

@@ -84,6 +84,7 @@ func (b *builder) fitRule(rule *model.Rule) (warnings []string) {
 	if !rule.Mined {
 		warnings = b.extendTimeouts(rule, triggers)
 	}
+	markAwaitedReplies(triggers)
 	timeouts := mine.InferTimeouts(triggers, rule.Steps)
 	if rule.Mined {
 		rule.Steps = mine.DiscoverSteps(b.environment, triggers, timeouts)

@@ -355,17 +355,28 @@ func (b *entryBuilder) classifyCall(finding *Finding, call, reply *wire.Event, m
 	if !call.Outbound {
 		return isLate, nil
 	}
+	longestWait := max(expected.timeout, b.rules.getExpectation(finding.From, finding.Type).longestWait)
 	// The caller's run decides, as in a trace.
 	switch run, index, err := b.findRun(call); {
 	case run == nil || err != nil:
 		return isLate, err
 	case run.Steps[index].TimedOut:
 		return true, nil
-	case isLate && finding.Duration/timeoutMarginFactor <= expected.timeout:
+	case isLate && finding.Duration/timeoutMarginFactor <= longestWait && !mayIgnoreReply(run, call, reply):
 		b.entry.Recovered = append(b.entry.Recovered, *finding) // overrules the callee's sighting
 		return false, nil
 	}
 	return isLate, nil
+}
+
+// mayIgnoreReply reports whether run sent its own reply or an unmodeled message from call until reply. It then does not show
+// that the caller accepted reply.
+func mayIgnoreReply(run *infer.Run, call, reply *wire.Event) bool {
+	return slices.ContainsFunc(run.Steps, func(step infer.Step) bool {
+		event := step.Event
+		return event != nil && event.Outbound && event.Time >= call.Time && event.Time < reply.Time &&
+			(step.Rule == infer.UnmodeledRule || step.Kind == wire.KindReply && step.Parent == 0)
+	})
 }
 
 // measureSilence returns for how long after call the tap would have seen a reply.

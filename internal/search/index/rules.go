@@ -27,6 +27,7 @@ type expectation struct {
 	isSent        bool
 	receiverClass string // of a periodic message that goes to one instance at a time
 	leastTimeout  int64  // the shortest with which the class makes the call; 0 if it has none
+	longestWait   int64  // the greatest model.Step.LongestWait
 }
 
 // Rules holds the timeouts and periods of a model. It is immutable.
@@ -68,6 +69,7 @@ func (e *expectation) addStep(rule *model.Rule, step *model.Step) {
 	e.isSent = true
 	if step.Operation == model.Call {
 		e.timeout = max(e.timeout, step.Timeout)
+		e.longestWait = max(e.longestWait, step.LongestWait)
 		if step.Timeout == 0 {
 			e.timeout = noTimeout
 		} else {

@@ -127,6 +127,10 @@ func NewSite(t testing.TB, codec Codec, serviceTime, length time.Duration) *Site
 
 // NewEditedSite is NewSite with the replacements of edits in the text of its deployment.
 func NewEditedSite(t testing.TB, codec Codec, serviceTime, length time.Duration, edits *strings.Replacer) *Site {
+	return buildSite(t, codec, length, edits, generateProfile(codec, serviceTime))
+}
+
+func buildSite(t testing.TB, codec Codec, length time.Duration, edits *strings.Replacer, profile []byte) *Site {
 	description := map[Codec]string{
 		HTTP: httpText, BinaryTCP: fmt.Sprintf(binaryText, "tcp", ""),
 		BinaryUDP: fmt.Sprintf(binaryText, "udp", ", sequence: {offset: 15, size: 1}"),
@@ -139,7 +143,7 @@ func NewEditedSite(t testing.TB, codec Codec, serviceTime, length time.Duration,
 	}
 	built, _, err := learn.BuildFromFiles(learn.Files{
 		Protocol: writeFile("protocol.yaml", []byte(description)), Deployment: writeFile("deployment.yaml", []byte(edits.Replace(deploymentText))),
-		Profiles: []string{writeFile("profile.jsonl", generateProfile(codec, serviceTime))},
+		Profiles: []string{writeFile("profile.jsonl", profile)},
 	}, model.Parameters{})
 	testutil.NoError(t, err)
 	site := &Site{Model: built, t: t, codec: codec, length: length}

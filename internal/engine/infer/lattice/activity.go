@@ -185,7 +185,7 @@ func (w *Window) boundMessage(key activityKey, bound *activity, instruction *pro
 		return at
 	}
 	if instruction.Timeout > 0 {
-		duration = min(duration, instruction.Timeout)
+		duration = min(duration, instruction.LongestWait)
 	}
 	return at.addDelay(duration)
 }

@@ -27,17 +27,19 @@ func boundEarlyReply(call *program.Instruction) delay.Ticks {
 // timeout, with the given uncertainty. Unless the run may have failed, only the slack counts before the timeout.
 func (b *Builder) estimateTimeoutProbability(call *program.Instruction, lateness, uncertainty delay.Ticks) float64 {
 	slack := findTimeoutSlack(call) + uncertainty
-	switch {
-	case lateness > slack+call.Timeout/lateReplyDivisor:
+	switch excess := lateness - (call.LongestWait - call.Timeout); {
+	case excess > slack+call.LongestWait/lateReplyDivisor:
 		return 1
-	case lateness >= 0:
-		width := timerUncertainty + call.Timeout/lateWidthDivisor + uncertainty
-		return 1 - float64(width)/float64(2*(width+lateness))
+	case excess >= 0:
+		width := timerUncertainty + call.LongestWait/lateWidthDivisor + uncertainty
+		return 1 - float64(width)/float64(2*(width+excess))
+	case lateness >= 0: // the deadline of this call is unknown
+		return call.ExpiryProbability
 	case -lateness > boundEarlyReply(call)+uncertainty, -lateness > slack && !b.mayFail:
 		return 0
 	}
 	width := timerUncertainty + call.Timeout/earlyWidthDivisor + uncertainty
-	return float64(width) / float64(2*(width-lateness))
+	return call.ExpiryProbability * float64(width) / float64(width-lateness)
 }
 
 // expiredWriteProbability is the prior probability that a call which has waited for its connection timed out, although its reply
@@ -110,7 +112,7 @@ func (b *Builder) awaitBurst(f *frame, s *state, label *Label, result []state) [
 	}
 	earlierProbability := 0.0
 	for _, time := range append(replyTimes, delay.MaxTicks) {
-		probability := b.estimateTimeoutProbability(call, min(time, expiry+2*call.Timeout+delay.Millisecond)-expiry, leader.Uncertainty)
+		probability := b.estimateTimeoutProbability(call, min(time, expiry+2*call.LongestWait+delay.Millisecond)-expiry, leader.Uncertainty)
 		if b.mayFail && time <= expiry {
 			probability = max(probability, b.estimateMissInPause(f, time, expiry)*pausedBurstShare)
 		}

@@ -168,6 +168,8 @@ func (l *Library) compileMessage(handler *Handler, step *model.Step, instruction
 	instruction.Type = l.findType(step.Message)
 	instruction.Failure = l.Model.Types[instruction.Type].Failure
 	instruction.Timeout = delay.FromNanoseconds(step.Timeout)
+	instruction.LongestWait = delay.FromNanoseconds(max(step.Timeout, step.LongestWait))
+	instruction.ExpiryProbability = estimateExpiryProbability(step)
 	instruction.Bindings = l.compileSentBindings(step)
 	instruction.Destination = Binding{Slot: NoSlot, KeySlot: NoSlot}
 	if step.Destination != nil && !step.FanoutAll {

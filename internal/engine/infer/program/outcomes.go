@@ -63,6 +63,15 @@ func (l *Library) compileOutcomes(handler *Handler, step *model.Step, call *Inst
 	}
 }
 
+// estimateExpiryProbability returns Instruction.ExpiryProbability, which is at most 0.5.
+func estimateExpiryProbability(step *model.Step) float64 {
+	expiryCount := 1.0
+	if timeout := step.FindOutcome(model.TimeoutOutcome); timeout != nil {
+		expiryCount += float64(timeout.Count)
+	}
+	return min(0.5, expiryCount/(expiryCount+float64(step.LateReplyCount)))
+}
+
 // listAborts returns the ways in which a handler can continue after an aborted call, the likeliest first. Unless
 // the model states one, that is the case of the timeout, of any failure reply, or none.
 func listAborts(call *Instruction) []Outcome {

@@ -82,7 +82,11 @@ type Instruction struct {
 	// Destination binds the receiving component; its Slot and KeySlot may be NoSlot.
 	Destination Binding
 	Timeout     delay.Ticks
-	Outcomes    []Outcome
+	// LongestWait exceeds Timeout if the timeout varies between calls, and else equals it.
+	// ExpiryProbability is the probability that a call timed out if its reply arrived between the two.
+	LongestWait       delay.Ticks
+	ExpiryProbability float64
+	Outcomes          []Outcome
 	// MaxFaultScore is the log factor by which a failure message can become more frequent than in the profile.
 	MaxFaultScore logspace.Score
 	// Share is the share of its handler's activations that send it, in the profile.

@@ -237,6 +237,9 @@ func (p *printer) printMessage(step *model.Step, depth int) {
 		name := outcome.Reply + p.formatFields(outcome.Reply, outcome.Fields)
 		if outcome.Reply == model.TimeoutOutcome && step.Timeout > 0 {
 			name += " at " + FormatDuration(step.Timeout)
+			if step.LongestWait > step.Timeout {
+				name += " to " + FormatDuration(step.LongestWait)
+			}
 		}
 		if len(outcome.Delay) > 0 {
 			name += " after " + formatDelay(outcome.Delay)

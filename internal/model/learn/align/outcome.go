@@ -26,7 +26,7 @@ func chooseEarlier(a, b Outcome) Outcome {
 
 // FindReply returns the reply to call that the activation took in, or nil if it took in none.
 func (e *Execution) FindReply(call *profile.Message) *profile.Message {
-	if call.IsAnswered() && call.RoundTrip() <= e.Timeout {
+	if call.IsAnswered() && (call.IsReplyAwaited || call.RoundTrip() <= e.Timeout) {
 		return call.Reply
 	}
 	return nil

@@ -3,9 +3,7 @@ package mine_test
 import (
 	"fmt"
 	"testing"
-	"time"
 
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/model/learn/align"
 	"kilntrace/internal/model/learn/learntest"
 	"kilntrace/internal/model/learn/mine"
@@ -26,21 +24,5 @@ func TestMining(t *testing.T) {
 			lines = append(lines, fmt.Sprint(len(unparsed), " unparsed"))
 		}
 		return lines
-	})
-}
-
-func TestInheritedDeadlinesGiveNoTimeoutBelowSuccessfulCalls(t *testing.T) {
-	var timeouts mine.Timeouts
-	learntest.RunCases(t, "testdata/timeouts.txt", func(c *learntest.Case) []string {
-		timeouts = mine.InferTimeouts(c.Triggers, nil)
-		return []string{fmt.Sprintf("%d activations", len(c.Triggers))}
-	})
-	testutil.ExpectFailure(t, "span-deadlines", func(t testing.TB) {
-		const maxLatency = 2500 * time.Microsecond
-		for _, timeout := range timeouts {
-			if timeout > 0 && time.Duration(timeout) < maxLatency {
-				t.Errorf("the timeout is %s, although successful calls take up to %s", time.Duration(timeout), maxLatency)
-			}
-		}
 	})
 }

@@ -51,6 +51,8 @@ type Message struct {
 	// it had not received; 0 if the profile does not say.
 	AbandonTime   int64
 	AbandonReason AbandonReason
+	// IsReplyAwaited: the sender of a call took in its reply, however long that took. Package learn sets it.
+	IsReplyAwaited bool
 	// IsSendTimeBound: SendTime is an upper bound, as for a reply that is derived from the end of a span.
 	IsSendTimeBound bool
 	// IsUntraced: what the activation sent is unknown, as for a client span whose server span was lost.

@@ -1,0 +1,101 @@
+package search
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/search/index"
+	"kilntrace/internal/sim/journeytest"
+)
+
+// newDeadlineSite returns a site whose profiled calls take 15 to 25 ms. Every tenth expires instead, between the two deadlines.
+func newDeadlineSite(t testing.TB, minDeadline, maxDeadline time.Duration) *journeytest.Site {
+	const callCount = 400
+	var calls []journeytest.ProfiledCall
+	for number := range time.Duration(callCount) {
+		call := journeytest.ProfiledCall{Duration: 15*time.Millisecond + 10*time.Millisecond*number/callCount}
+		if number%10 == 0 {
+			call.Duration, call.ErrorText = minDeadline+(maxDeadline-minDeadline)*number/callCount, "context deadline exceeded"
+		} else if number%25 == 1 { // a slow success
+			call.Duration = maxDeadline / 2
+		}
+		calls = append(calls, call)
+	}
+	return journeytest.NewSpanSite(t, time.Minute, calls)
+}
+
+// addExpiredCall adds a journey at 5 s whose gateway fails after deadline, and whose call is answered after latency.
+func addExpiredCall(site *journeytest.Site, deadline, latency time.Duration) {
+	const start = 5*time.Second + journeytest.GatewayDelay
+	outer, inner := site.Connect(time.Second, journeytest.Gateway), site.Connect(time.Second, journeytest.Timetable)
+	outer.Send(5*time.Second, journeytest.Client, journeytest.Message{Type: "PlanJourney", Train: 1}, journeytest.BothTaps)
+	inner.Send(start, journeytest.Client, journeytest.Message{Type: "GetTrain", Train: 1}, journeytest.BothTaps)
+	outer.Send(start+deadline+journeytest.GatewayDelay, journeytest.Server, journeytest.Message{Type: "ServerError"}, journeytest.BothTaps)
+	inner.Send(start+latency, journeytest.Server, journeytest.Message{Type: "Ok"}, journeytest.BothTaps)
+}
+
+// countSiteTimeouts returns the number of timeouts that the traces at 5 s state, and the number that a search lists.
+func countSiteTimeouts(t *testing.T, site *journeytest.Site) (stepCount, findingCount int) {
+	extent := journeytest.NewRange(0, time.Minute)
+	node := &FileNode{site, site.NewEngine(), map[string]timeline.Range{"app-1": extent, "app-2": extent}}
+	service := NewService(t.Context(), node, Options{Directory: t.TempDir()})
+	defer service.Close()
+	stepCount = strings.Count(journeytest.DescribeAnswer(site.Explain(5*time.Second, 6*time.Second, trace.Query{})), "timeout")
+	return stepCount, int(searchAllPages(t, service, Request{Filter: index.Filter{Kinds: "timeout"}}).Total)
+}
+
+func TestReplyWithinTheProfiledWaitsIsNoTimeout(t *testing.T) {
+	t.Parallel()
+	for _, latency := range []time.Duration{60 * time.Millisecond, 200 * time.Millisecond, 380 * time.Millisecond} {
+		site := newDeadlineSite(t, 30*time.Millisecond, 400*time.Millisecond)
+		journeytest.AddJourneys(site.Connect(time.Second, journeytest.Gateway), site.Connect(time.Second, journeytest.Timetable),
+			journeytest.Journey{Time: 5 * time.Second, ServiceTime: latency, Train: 1})
+		if stepCount, findingCount := countSiteTimeouts(t, site); stepCount != 0 || findingCount != 0 {
+			t.Errorf("a success after %s gives %d timeout steps and %d findings, expected none", latency, stepCount, findingCount)
+		}
+		site = newDeadlineSite(t, 30*time.Millisecond, 400*time.Millisecond)
+		addExpiredCall(site, latency-10*time.Millisecond, latency)
+		if stepCount, findingCount := countSiteTimeouts(t, site); stepCount != 1 || findingCount != 1 {
+			t.Errorf("an expiry before a reply after %s gives %d timeout steps and %d findings, expected 1", latency, stepCount, findingCount)
+		}
+	}
+}
+
+func TestCallThatExpiresBeforeTheLearnedTimeoutIsAFinding(t *testing.T) {
+	t.Parallel()
+	countTimeouts := func(latency time.Duration) (stepCount, findingCount int) {
+		site := newDeadlineSite(t, 100*time.Millisecond, 400*time.Millisecond)
+		addExpiredCall(site, 40*time.Millisecond, latency)
+		return countSiteTimeouts(t, site)
+	}
+	for _, latency := range []time.Duration{150 * time.Millisecond, 700 * time.Millisecond} {
+		if _, findingCount := countTimeouts(latency); findingCount != 1 {
+			t.Errorf("a reply after %s gives %d findings, expected 1", latency, findingCount)
+		}
+	}
+	stepCount, findingCount := countTimeouts(70 * time.Millisecond)
+	testutil.ExpectFailure(t, "span-deadlines", func(t testing.TB) {
+		if stepCount != 1 || findingCount != 1 {
+			t.Errorf("a reply before the learned timeout gives %d timeout steps and %d findings, expected 1", stepCount, findingCount)
+		}
+	})
+}
+
+func TestConnectTimeoutOfASpanDoesNotBoundTheWaitForAReply(t *testing.T) {
+	t.Parallel()
+	calls := slices.Repeat([]journeytest.ProfiledCall{{Duration: 20 * time.Millisecond}}, 400)
+	for number := 0; number < len(calls); number += 10 {
+		calls[number] = journeytest.ProfiledCall{Duration: 100 * time.Millisecond, ErrorText: "dial tcp 198.51.100.3:8082: i/o timeout"}
+	}
+	site := journeytest.NewSpanSite(t, time.Minute, calls)
+	journeytest.AddJourneys(site.Connect(time.Second, journeytest.Gateway), site.Connect(time.Second, journeytest.Timetable),
+		journeytest.Journey{Time: 5 * time.Second, ServiceTime: 300 * time.Millisecond, Train: 1})
+	if stepCount, findingCount := countSiteTimeouts(t, site); stepCount != 0 || findingCount != 0 {
+		t.Errorf("a success after 300 ms gives %d timeout steps and %d findings, expected none", stepCount, findingCount)
+	}
+}
