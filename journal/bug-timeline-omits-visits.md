@@ -18,6 +18,10 @@ An independent tester (a model) of this fix found that a filtered timeline of up
 follows every message first. After a refusal it now applies the filter first, as for a longer window
 (`TestShortTimelineOfABusyHostAppliesItsFilterFirst`). A short one is also partial for a missing range of a visit that the filter discards.
 
+An independent tester (a model) of the core found that this also follows a refusal under load, and that the timeline was then complete with 30 of 600 visits (`core-timeline-omits-visits-under-load`):
+the others had the type only as a hidden step. After any refusal, the window is now `not_searched` if the model lets a hidden step match the filter
+(`TestTimelineThatCannotMatchHiddenStepsAfterARefusalIsPartial`, which failed before).
+
 ## Three further omissions
 
 | How it showed | Cause | Fix | Test, which was an expected failure |

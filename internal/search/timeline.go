@@ -126,7 +126,13 @@ func selectVisits(
 		answer, err := explain(ctx, visits, m.Version())
 		if err == nil && answer.Status == trace.Refused && !isHidden && (visits.Type != selection.Type || len(visits.Fields) != len(selection.Fields)) {
 			visits.Type, visits.Fields = selection.Type, selection.Fields
-			return explain(ctx, visits, m.Version())
+			unmatched := trace.ConvertMissing([]timeline.Missing{{
+				Host: cmp.Or(visits.Host, m.Deployment.Components[component].Host), Range: visits.Range(), Reason: stitch.NotSearched,
+				Detail: "the filter was not applied to hidden steps, since the query of all messages was refused: " + answer.Reason,
+			}})
+			if answer, err = explain(ctx, visits, m.Version()); err == nil && answer.Status != trace.Refused && mayMatchHiddenStep(m, selection) {
+				answer.Status, answer.Missing = trace.Partial, slices.Concat(answer.Missing, unmatched)
+			}
 		}
 		return answer, err
 	}
@@ -271,6 +277,38 @@ func hasHiddenName(m *model.Model, selection trace.Query) bool {
 		}
 	}
 	return selection.Type != "" && index.IsHiddenType(m, selection.Type)
+}
+
+// mayMatchHiddenStep reports whether a message between two components of one host can have the type of selection or, without
+// a type, one of its fields.
+func mayMatchHiddenStep(m *model.Model, selection trace.Query) bool {
+	isLocal := map[string]bool{} // by type
+	for _, isReply := range []bool{false, true} {
+		for _, rule := range m.Rules {
+			for step := range model.WalkSteps(rule.Steps) {
+				if step.IsMessage() && !isLocal[step.Message] && isReply == (step.Operation == model.Reply) {
+					isLocal[step.Message] = isReply && isLocal[rule.Trigger] || !isReply && mayShareHost(m.Deployment, rule.Class, step.To)
+				}
+			}
+		}
+	}
+	for name := range selection.Fields {
+		if selection.Type == "" && slices.ContainsFunc(m.Types, func(other wire.Type) bool { return other.FindField(name) >= 0 && isLocal[other.Name] }) {
+			return true
+		}
+	}
+	return isLocal[selection.Type]
+}
+
+// mayShareHost reports whether a component of senderClass can have a peer of receiverClass on its own host.
+func mayShareHost(site *deployment.Deployment, senderClass, receiverClass string) bool {
+	return slices.ContainsFunc(site.ListClassComponents(senderClass), func(sender deployment.ComponentIndex) bool {
+		hosts := site.ListComponentHosts(sender)
+		return slices.ContainsFunc(site.ListClassComponents(receiverClass), func(receiver deployment.ComponentIndex) bool {
+			return site.HasPeer(sender, receiver) &&
+				slices.ContainsFunc(hosts, func(host deployment.HostIndex) bool { return site.MayRunOn(receiver, host) })
+		})
+	})
 }
 
 // hasMatchingStep reports whether an observed or a hidden step of visit passes filter.
