@@ -27,8 +27,18 @@ pauses exactly before an embedded status line, at the next request, can end ther
 |---|---|
 | A request split after its first byte, of which one tap misses a part | Observed, with a gap. If each tap misses another part, or both miss the second, it is a gap. |
 | Both taps miss the first byte | A gap. |
-| A binary failure reply without its end | Selected by `--failures` if one tap has it. If neither had, it was not, since a lost message has no type (`lost-tail`). Showing it as an observed step was undone: the scorer requires a gap for a message that no tap holds whole, and reported four violations in signalling `storm` 9806. A gap that keeps the type is left to try. `TestFailureWithoutItsOpaqueEndIsAFailure` is expected to fail. |
+| A binary failure reply without its end | Selected by `--failures` if one tap has it. If neither had, it was not, since a lost message has no type (`lost-tail`). Showing it as an observed step was undone: the scorer requires a gap for a message that no tap holds whole, and reported four violations in signalling `storm` 9806. The gap now keeps the type; see below. |
 | A lost SYN-ACK | Right with an ordinary client port. |
 | A client port that a component of the client's host lists | The exchange was absent (`listed-client-port`). The SYN or the start lines now decide the roles (`TestClientMayUseAPortThatItsHostLists`). |
 | A start line or a response header in two tiles | One reply, with pauses of 0.3 and 2 s. With 17 s the call was `unanswered`; a header may now take `--max-activation`, as a binary message may (`TestResponseWithASlowHeaderIsAReply`). |
 | ICMP time exceeded for a SYN | `connection_timeout`, as documented. |
+
+## A failure without its end (`lost-tail`)
+
+**Fix.** The message stays lost, and the solver's input is unchanged, but the event records the failure type of its captured start. `--failures` and `--type` select it, and its gap has
+`failure_type`. If its trace has no observed step, the answer is partial. `full` and `storm` with the seeds 9801 and 9806 and 30 hosts have no violation, and the same scores as before.
+
+**Tests.** `TestFailureReplyWhoseEndEveryTapMissedIsSelected` and `TestIncompleteFailureWithoutAnObservedStepMakesTheAnswerPartial`. `TestFailureWithoutItsOpaqueEndIsAFailure` expected a
+captured message, which contradicts the rule for gaps; it now expects a lost one with the type.
+
+**Open.** `search` does not list it (`TestFailureWhoseEndEveryTapMissedIsAFinding`, an expected failure), since a finding needs the id of an observed message. That was not attempted.

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/protocol"
@@ -132,11 +131,9 @@ func TestFailureWithoutItsOpaqueEndIsAFailure(t *testing.T) {
 	s.isHidden = false
 	s.closeConnection(toServer)
 	events := tap.decodeAll().Events
-	testutil.ExpectFailure(t, "lost-tail", func(t testing.TB) {
-		if !slices.ContainsFunc(events, func(event wire.Event) bool { return event.Failure && event.Origin == wire.Captured }) {
-			t.Errorf("events %+v have no captured failure", events)
-		}
-	})
+	if !slices.ContainsFunc(events, func(event wire.Event) bool { return event.LostFailure != 0 && event.Origin == wire.Lost }) {
+		t.Errorf("events %+v have no lost failure", events)
+	}
 }
 
 func TestCutChunkedBodyWithAMissedSegmentIsAborted(t *testing.T) {

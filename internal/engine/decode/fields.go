@@ -108,15 +108,23 @@ func newFixedField(field *protocol.Field, isLittleEndian bool) fixedField {
 	return compiled
 }
 
-// readMessage gives event the type of layout, and the values of the fields that lie within data. A lost event
-// takes only the kind.
+// readMessage gives event the type of layout, and the values of the fields that lie within data.
 func (c *connectionDecoder) readMessage(event *wire.Event, layout *messageLayout, data []byte) {
 	event.Kind = layout.kind
-	if event.Origin == wire.Lost {
-		return
-	}
 	event.Type, event.Failure = layout.typeIndex, layout.isFailure
 	layout.readFields(event, c.allocateValues(layout.valueCount), data)
+	clearLostContent(event)
+}
+
+// clearLostContent removes the type and the fields of event if it is Lost, and records whether they show a failure.
+func clearLostContent(event *wire.Event) {
+	if event.Origin != wire.Lost {
+		return
+	}
+	if event.Failure {
+		event.MarkLostFailure(event.Type)
+	}
+	event.Type, event.Failure, event.Fields = wire.UnknownType, false, nil
 }
 
 // readFields gives event values, which are absent, as its fields, and sets those that lie within data.

@@ -273,11 +273,9 @@ func (c *httpConnection) addMessage(message, request *httpMessage, described *pr
 		c.tap.UnknownTypeCount++
 		return
 	}
-	if event.Origin == wire.Lost {
-		return
-	}
 	event.Type, event.Fields = described.Type, c.readValues(message, described, texts)
 	event.Failure = c.types[described.Type].IsFailure(event.Fields)
+	clearLostContent(event)
 }
 
 // readValues returns the fields of message, which matches described. texts are those of its start line.

@@ -207,7 +207,7 @@ func predictSequence(connection *decode.Connection, isOutbound bool) uint64 {
 func getEventFlags(event *wire.Event) int {
 	return convertBool(event.Outbound) | int(event.Origin)<<1 | int(event.Kind)<<3 | convertBool(event.Failure)<<6 |
 		convertBool(event.DeliveryUnknown)<<7 | convertBool(event.IsCallAmbiguous)<<8 | int(event.ConnectionError)<<9 |
-		convertBool(event.IsDiscarded)<<12
+		convertBool(event.IsDiscarded)<<12 | int(event.LostFailure)<<14
 }
 
 func setEventFlags(event *wire.Event, flags int) {
@@ -219,6 +219,7 @@ func setEventFlags(event *wire.Event, flags int) {
 	event.IsCallAmbiguous = flags>>8&1 != 0
 	event.ConnectionError = wire.ConnectionError(flags >> 9 & 7)
 	event.IsDiscarded = flags>>12&1 != 0
+	event.LostFailure = int32(flags >> 14)
 }
 
 // codeEvent codes everything but Call.
@@ -228,6 +229,7 @@ func (d *deltaCoder) codeEvent(c *codec.Coder, event, previous *wire.Event) {
 	codec.CodeInteger(c, &flags)
 	if d.isDecoding {
 		setEventFlags(event, flags)
+		event.LostFailure = min(max(event.LostFailure, 0), int32(len(d.model.Types))) // the checksum is verified later
 	}
 	connection := d.codeFlow(c, &event.ID.Flow, event.Outbound)
 	codec.CodeDifference(c, &event.ID.Sequence, predictSequence(connection, event.Outbound))

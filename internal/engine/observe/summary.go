@@ -56,14 +56,16 @@ func (o *Observer) summarizeObservation(observation *wire.Observation, openCalls
 		}
 	}
 	for i := range observation.Events {
-		if event := &observation.Events[i]; event.Origin == wire.Captured {
-			hasType[event.Type+1] = 1
+		if event := &observation.Events[i]; event.Origin == wire.Captured || event.LostFailure != 0 {
+			messageType := max(event.Type, event.GetLostFailureType())
+			hasType[messageType+1] = 1
 			hasComponent[event.From+1] = 1
 			hasComponent[event.To+1] = 1
-			if event.Failure || event.IsConnectionAttempt() || len(failedCalls) > 0 && slices.Contains(failedCalls, event.Ref()) {
+			if event.Failure || event.LostFailure != 0 || event.IsConnectionAttempt() ||
+				len(failedCalls) > 0 && slices.Contains(failedCalls, event.Ref()) {
 				result.failures = append(result.failures, failureSummary{
 					part:        getTilePart(event.Time),
-					messageType: event.Type,
+					messageType: messageType,
 					from:        event.From,
 					to:          event.To,
 				})

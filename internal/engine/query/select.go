@@ -176,10 +176,15 @@ func (r *hostReader) isSelected(plan *Plan, event *wire.Event) (bool, error) {
 	}
 	filter := plan.filter
 	message := filter.widenType(filter.widenComponent(r.host, &event.Message))
+	isLostFailure := event.LostFailure != 0 && filter.screen.Failures
+	if isLostFailure {
+		message = new(*message)
+		message.Type, message.Failure = event.GetLostFailureType(), true
+	}
 	switch {
-	case event.Origin != wire.Captured || !filter.canMatchContent(message):
+	case event.Origin != wire.Captured && !isLostFailure || !filter.canMatchContent(message):
 		return false, nil
-	case filter.failures && !event.Failure && !event.IsConnectionAttempt():
+	case filter.failures && !message.Failure && !event.IsConnectionAttempt():
 		if event.Kind != wire.KindCall || !filter.MatchContent(message, nil) {
 			return false, nil
 		}

@@ -72,7 +72,13 @@ func (t *tree) formatGaps() []trace.Gap {
 			if n.receiver != nil && n.receiver.Event.Uncertainty < evidence.Event.Uncertainty {
 				evidence = n.receiver
 			}
-			gaps = append(gaps, t.newGap(n.id, n, participant{host: evidence.vertex.host}, evidence.Event))
+			gap := t.newGap(n.id, n, participant{host: evidence.vertex.host}, evidence.Event)
+			for _, view := range [...]*end{n.receiver, n.sender} {
+				if view != nil && view.Event.LostFailure != 0 {
+					gap.FailureType = t.getTypeName(view.Event.GetLostFailureType())
+				}
+			}
+			gaps = append(gaps, gap)
 		}
 	}
 	for _, n := range t.nodes {

@@ -82,11 +82,25 @@ func (s *Stitcher) Finish() ([]trace.Trace, []timeline.Missing, error) {
 	if err := s.runInChunks(len(roots), 8, buildRoot); err != nil {
 		return nil, nil, err
 	}
+	s.reportUntracedFailures()
 	if s.Component != deployment.UnknownComponent || s.Type != wire.UnknownType {
 		s.discardOtherComponents(roots, traces)
 	}
 	traces = slices.DeleteFunc(traces, func(built trace.Trace) bool { return built.ID == "" })
 	return traces, timeline.NormalizeMissing(slices.Concat(append(missing, s.missing)...)), nil
+}
+
+// reportUntracedFailures names the time of each selected lost failure whose trace has no observed message, and so is omitted.
+func (s *Stitcher) reportUntracedFailures() {
+	for _, selected := range s.selected {
+		event, v := selected.Event, selected.vertex
+		if event.LostFailure != 0 && getSendingEnd(selected).vertex.root.tree == nil && len(v.match.Missing) == 0 {
+			s.missing = append(s.missing, timeline.Missing{
+				Host: s.site.deployment.Hosts[v.host].Name, Range: timeline.Range{Start: event.Time, End: event.Time + 1},
+				Reason: timeline.NotCaptured, Detail: "every tap missed a part of the failure " + s.site.getTypeName(event.GetLostFailureType()),
+			})
+		}
+	}
 }
 
 // runInChunks calls process with each index below count, in tasks of chunkLength calls.

@@ -182,6 +182,8 @@ type Gap struct {
 	Host   string  `json:"host"`
 	Start  Time    `json:"start"`
 	End    Time    `json:"end"`
+	// FailureType is set if the captured start of a message that no tap holds whole shows a failure of that type.
+	FailureType string `json:"failure_type,omitempty"`
 }
 
 // PossibleLoss is a range near the trace in which a tap may have missed messages.

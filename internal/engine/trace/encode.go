@@ -172,6 +172,7 @@ func (e *encoder) addGap(gap *Gap) {
 	e.addString(`,"to":`, gap.To)
 	e.addString(`,"host":`, gap.Host)
 	e.addRange(gap.Start, gap.End)
+	e.addOptionalString(`,"failure_type":`, gap.FailureType)
 	e.addLiteral("}")
 }
 

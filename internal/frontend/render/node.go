@@ -36,6 +36,9 @@ func (t *tracePrinter) printMessage(node *trace.Node) {
 	if gap := node.Gap; gap != nil {
 		t.printStrings(formatName(gap.From), " → ", formatName(gap.To), " ")
 		t.printWord(styleWarning, "message missed by every tap ("+Escape(gap.Reason)+")")
+		if gap.FailureType != "" {
+			t.printWord(styleFailure, "starts as the failure "+Escape(gap.FailureType))
+		}
 		t.printWord(styleFailure, t.getCauseMarker(node))
 		return
 	}

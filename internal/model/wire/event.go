@@ -56,7 +56,15 @@ type Event struct {
 	IsCallAmbiguous bool
 	// IsDiscarded marks a TCP reply that arrived after its caller had closed the socket, so that it was reset and never read.
 	IsDiscarded bool
+	// LostFailure is, for a Lost message whose captured start shows a failure, 1 plus its TypeIndex. Otherwise it is 0.
+	LostFailure int32
 }
+
+// MarkLostFailure records that the captured start of e, which is Lost, shows a failure of messageType.
+func (e *Event) MarkLostFailure(messageType TypeIndex) { e.LostFailure = int32(messageType) + 1 }
+
+// GetLostFailureType returns the argument of MarkLostFailure, or UnknownType.
+func (e *Event) GetLostFailureType() TypeIndex { return TypeIndex(e.LostFailure - 1) }
 
 // GetCaptureTime returns when the host's tap captured the first packet of e, whose Origin is Captured.
 func (e *Event) GetCaptureTime() int64 { return min(cmp.Or(e.PeerTime, e.Time), e.Time) }

@@ -1,0 +1,40 @@
+package query_test
+
+import (
+	"testing"
+
+	"kilntrace/internal/engine/trace"
+	. "kilntrace/internal/sim/journeytest"
+)
+
+func TestFailureReplyWhoseEndEveryTapMissedIsSelected(t *testing.T) {
+	for replyType, expected := range map[string]string{"ServerError": "complete; PlanJourney 1 (GetTrain 1 (?), Ok)", "Ok": "complete"} {
+		for _, headerTaps := range []Taps{BothTaps, SenderTap, ReceiverTap} {
+			site, outer, inner := newJourneySite(t, BinaryTCP, 2*millisecond)
+			at, reply := 50100*millisecond, Message{Type: replyType, CallID: 1}
+			outer.Send(at-GatewayDelay, Client, Message{Type: "PlanJourney", CallID: 1, Train: 1}, BothTaps)
+			inner.Send(at, Client, Message{Type: "GetTrain", CallID: 1, Train: 1}, BothTaps)
+			inner.SendPart(at+millisecond, Server, reply, 0, 17, headerTaps)
+			inner.SendPart(at+2*millisecond, Server, reply, 17, 20, NoTap)
+			outer.Send(at+2*millisecond+GatewayDelay, Server, Message{Type: "Ok", CallID: 1}, BothTaps)
+			byTrain := selectTrain(1)
+			byTrain.Failures = true
+			for _, filters := range []trace.Query{failures, {Type: "ServerError"}, byTrain} {
+				answer := explainWithDeltas(t, site, 50*second, 51*second, filters)
+				checkAnswer(t, answer, expected)
+				if len(answer.Traces) > 0 && answer.Traces[0].Gaps[0].FailureType != replyType {
+					t.Errorf("the gaps are %+v, expected the failure type %s", answer.Traces[0].Gaps, replyType)
+				}
+			}
+			checkAnswer(t, site.Explain(50*second, 51*second, trace.Query{Type: "Alarm"}), "complete")
+		}
+	}
+}
+
+func TestIncompleteFailureWithoutAnObservedStepMakesTheAnswerPartial(t *testing.T) {
+	site, _, inner := newJourneySite(t, BinaryTCP, 2*millisecond)
+	inner.SendPart(50100*millisecond, Client, Message{Type: "Alarm"}, 0, 17, BothTaps)
+	inner.SendPart(50101*millisecond, Client, Message{Type: "Alarm"}, 17, 20, NoTap)
+	checkAnswer(t, explainWithDeltas(t, site, 50*second, 51*second, failures), "partial not_captured")
+	checkAnswer(t, explainWithDeltas(t, site, 50150*millisecond, 51*second, failures), "complete")
+}
