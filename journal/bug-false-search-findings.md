@@ -16,10 +16,27 @@ its silence (`search-omits-stop-with-local-peer`). The 16 silent periods were ad
 **Cost.** One record for each slow call and tap. A sender with such a local peer that pauses for under 16 periods after an irregular series is no finding, and one that addresses the remote peer 16 times in a row by
 chance, and then the local one four times, still is: it gives the packets of a stop.
 
-**Left (`lost-heartbeats`).** If every tap misses a periodic message for its whole silence, it is `stopped`, although the sequence numbers show the loss (`clients-search-false-stopped-at-tap-loss`).
-One attempt counted the observations' lost messages in the silence. It passed a unit test and failed the tester's script, and was removed: by the code, a hole has lost messages only if its connection has a
-packet in the same or the preceding tile. `TestPeriodicMessagesThatEveryTapMissedAreNoStop` is expected to fail.
+## Periodic messages that every tap missed
 
-**Left (`local-peers`).** An independent tester (a model) found that 16 silent periods also occur by chance: a healthy 200 ms timer that picks at random among one remote and two (three)
-local peers gave 8 (14) `stopped` findings in 30 minutes (`false-stopped-with-local-peers`). 170a731 gives 115 (90), so the fix stays. The required silence should grow with the
-share of local peers; that was not attempted, for lack of time. `TestTimerWithMostlyLocalPeersHasNotStoppedAfterALikelySilence` shows it as an expected failure.
+**Found by** an independent tester (a model) of the clients (`clients-search-false-stopped-at-tap-loss`): 1.2 s of loss was `stopped`, although the sequence numbers showed it.
+
+**Cause.** A silence was judged by its length alone. A first attempt counted the observations' lost messages and failed, since a hole on an idle connection has none.
+
+**Fix.** For the first message of an activity, an entry walks back to the stream's previous one (`findLossStart`). If the gaps in the sequence numbers of its flow explain all but half a silence, and the
+timer goes on, there is no finding. A gap explains at most the time that it spans, so a burst on a shared connection hides no stop. `TestPeriodicMessagesThatEveryTapMissedAreNoStop` failed before.
+
+**Cost.** An entry reads one period of earlier observations, and has one more number for each activity. A live search that lists a stop is partial for 8 s longer, or until the timer resumes.
+
+**Left (`lost-heartbeats`).** Until the flow resumes, a stop and a loss give identical captures, so the wait has a limit: a loss that exceeds the silence by over 8 s is still a stop (the same test, as an
+expected failure). By the code, so is one on RaSTA, whose heartbeats use sequence numbers, and one of a timer that alternates between connections, since only one flow is counted.
+
+## Timers with mostly local peers
+
+**Found by** an independent tester (a model) of the fix (`false-stopped-with-local-peers`): a healthy 200 ms timer that picks at random among one remote and two (three) local peers gave 8 (14) findings in 30 minutes.
+
+**Cause.** 16 silent periods sufficed, whatever the share of local peers.
+
+**Fix.** `countSilentPeriods` requires a silence that a uniform choice gives once in 65,536 messages: 16, 28 and 39 periods for one, two and three local peers.
+`TestTimerWithMostlyLocalPeersHasNotStoppedAfterALikelySilence` failed before.
+
+**Cost.** A shorter stop of such a timer is no finding; it gives the packets of a healthy one. At that probability, a healthy one still gives the packets of a stop.

@@ -42,11 +42,19 @@ func searchStops(t *testing.T, codec journeytest.Codec, lossLength, stopLength t
 
 func TestPeriodicMessagesThatEveryTapMissedAreNoStop(t *testing.T) {
 	t.Parallel()
-	for _, codec := range []journeytest.Codec{journeytest.BinaryTCP, journeytest.BinaryUDP} {
+	for _, codec := range []journeytest.Codec{journeytest.HTTP, journeytest.BinaryTCP, journeytest.BinaryUDP} {
 		if stopped := searchStops(t, codec, 100*time.Millisecond, 2*time.Second); stopped.Total != 1 {
 			t.Errorf("a stop after one lost message gives the findings %+v, expected one", stopped.Findings)
 		}
-		lost := searchStops(t, codec, 1200*time.Millisecond, 0)
+		if stopped := searchStops(t, codec, 1200*time.Millisecond, 2*time.Second); stopped.Total != 1 {
+			t.Errorf("a stop after 12 lost messages gives the findings %+v, expected one", stopped.Findings)
+		}
+		for _, length := range []time.Duration{1200 * time.Millisecond, 8 * time.Second} {
+			if lost := searchStops(t, codec, length, 0); lost.Status != trace.Complete || lost.Total > 0 {
+				t.Errorf("on %s, a loss of %s gives a %s search with %d findings, expected a complete one with none", codec, length, lost.Status, lost.Total)
+			}
+		}
+		lost := searchStops(t, codec, 12*time.Second, 0)
 		testutil.ExpectFailure(t, "lost-heartbeats", func(t testing.TB) {
 			if lost.Status == trace.Complete && lost.Total > 0 {
 				t.Errorf("the complete search has %d findings, expected none", lost.Total)

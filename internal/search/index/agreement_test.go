@@ -372,12 +372,15 @@ func TestTimerWithMostlyLocalPeersHasNotStoppedAfterALikelySilence(t *testing.T)
 	taps := newLocalPeerTaps(t, 3)
 	taps.sendHeartbeats(4600, 5000, 200, 0, 1)
 	taps.sendHeartbeats(8600, 10000, 200, 0, 1)
-	findings := taps.scanWindow(t, 0, 9000, Filter{}).Findings
-	testutil.ExpectFailure(t, "local-peers", func(t testing.TB) {
-		if len(findings) != 0 {
-			t.Errorf("17 silent periods give the findings %+v, expected none", findings)
-		}
-	})
+	if findings := taps.scanWindow(t, 0, 9000, Filter{}).Findings; len(findings) != 0 {
+		t.Errorf("17 silent periods give the findings %+v, expected none", findings)
+	}
+	taps = newLocalPeerTaps(t, 3)
+	taps.sendHeartbeats(4600, 5000, 200, 0, 1)
+	taps.sendHeartbeats(14000, 16000, 200, 0, 1)
+	if findings := taps.scanWindow(t, 0, 9000, Filter{}).Findings; len(findings) != 1 {
+		t.Errorf("44 silent periods give the findings %+v, expected one", findings)
+	}
 }
 
 func TestTimerWithAPeerOnItsOwnHostStopsOnlyAfterARegularSeriesOrALongSilence(t *testing.T) {

@@ -47,6 +47,8 @@ func (r *Record) GetHosts() (from, to deployment.HostIndex) {
 type Activity struct {
 	Start int64
 	Last  Record
+	// LossStart is 0, or the time of the previous message if that seems to have stopped, but the sequence numbers show lost ones since.
+	LossStart int64
 }
 
 // Dependencies is what a block assumes about the coverage. It is stale once any of that changes.

@@ -9,7 +9,7 @@ import (
 //
 //	provenance, update provenance, missing ranges, reach, traffic, open call count, {time, key}..., base missing ranges,
 //	influences, open influences, sighting count, {group, row}..., recovered count, {group, row}...,
-//	recovered call count, {peer time, group, row}..., {start, group, row of the last message}...
+//	recovered call count, {peer time, group, row}..., {start, loss start, group, row of the last message}...
 
 // EncodeEntry returns the stored form of an entry of slot.
 func EncodeEntry(entry *Entry, slot timeline.Slot) []byte {
@@ -29,7 +29,7 @@ func EncodeEntry(entry *Entry, slot timeline.Slot) []byte {
 	}
 	for _, activity := range entry.Activities {
 		last := &Finding{activity.Last, Stopped}
-		data = appendRow(appendGroup(appendIntegers(data, activity.Start-start), last.getGroup()), last, start)
+		data = appendRow(appendGroup(appendIntegers(data, activity.Start-start, activity.LossStart), last.getGroup()), last, start)
 	}
 	return data
 }
@@ -69,10 +69,10 @@ func (r *Rules) DecodeEntry(data []byte, slot timeline.Slot) (*Entry, error) {
 		entry.RecoveredCalls = append(entry.RecoveredCalls, call)
 	}
 	for d.Len() > 0 {
-		activityStart := start + d.ReadSigned()
+		activityStart, lossStart := start+d.ReadSigned(), d.ReadSigned()
 		var last Finding
 		d.readRow(&last, d.readGroup(&limits), start, &limits)
-		entry.Activities = append(entry.Activities, Activity{activityStart, last.Record})
+		entry.Activities = append(entry.Activities, Activity{activityStart, last.Record, lossStart})
 	}
 	return entry, d.getError()
 }

@@ -418,8 +418,9 @@ func (b *entryBuilder) extendActivity(event *wire.Event) error {
 		return nil
 	}
 	b.activities[key] = len(b.entry.Activities)
-	b.entry.Activities = append(b.entry.Activities, Activity{record.Time, record})
-	return nil
+	lossStart, err := b.findLossStart(event, b.rules.getExpectation(record.From, record.Type).period)
+	b.entry.Activities = append(b.entry.Activities, Activity{record.Time, record, lossStart})
+	return err
 }
 
 func (b *entryBuilder) newRecord(event *wire.Event) Record {

@@ -13,12 +13,24 @@ import (
 const missedPeriods = 4
 
 // regularPeriodCount is the number of consecutive periods on the wire that show that a timer addresses no peer on its own host.
-// Without them, it is the number of periods without a message after which a timer that has such a peer has stopped.
+// Without them, it is the least number of periods without a message after which a timer that has such a peer has stopped.
 const regularPeriodCount = 16
 
 // GetMaxSilence bounds the time after a periodic message that decides whether it has stopped.
 func (r *Rules) GetMaxSilence() int64 {
-	return max(missedPeriods*maxPeriod, regularPeriodCount*r.LongestPeriod)
+	return max(missedPeriods*maxPeriod, maxSilentPeriodCount*r.LongestPeriod) + maxLossLength + 2*r.LongestPeriod
+}
+
+// maxSilentPeriodCount bounds countSilentPeriods. It suffices for 23 local peers to each remote one.
+const maxSilentPeriodCount = 264
+
+// countSilentPeriods returns after how many silent periods a timer has stopped that chooses among peerCount peers, localCount of them
+// on its own host. A random choice makes that silence as improbable as regularPeriodCount periods are with one local peer of two.
+func countSilentPeriods(localCount, peerCount int) (count int64) {
+	for probability := 1.0; probability > 1.0/(1<<regularPeriodCount) && count < maxSilentPeriodCount; count++ {
+		probability *= float64(localCount) / float64(peerCount)
+	}
+	return max(count, regularPeriodCount)
 }
 
 // listStopped returns the periodic messages in the block after which their sender fell silent.
@@ -123,10 +135,10 @@ func (r *rollup) hasStopped(finding *Finding, copies []*Record, recurred bool) b
 	period := finding.Duration
 	recurred = recurred || slices.ContainsFunc(copies, func(sighting *Record) bool { return r.hasRecurredAtTap(sighting, period) })
 	lookback := 2 * period
-	if recurred && r.rules.mayHidePeriodicMessage(&finding.Record) {
+	if localCount, peerCount := r.rules.countPeriodicReceivers(&finding.Record); recurred && localCount > 0 {
 		lookback = (regularPeriodCount + 1) * period
 		recurred = slices.ContainsFunc(copies, func(sighting *Record) bool { return r.isRegularAtTap(sighting, period) })
-		silence := max(minSilence, regularPeriodCount*period)
+		silence := max(minSilence, countSilentPeriods(localCount, peerCount)*period)
 		resumesAtTap := func(last *Record) bool {
 			return r.histories[last.Host].findActivity(last, last.Time+1, last.Time+silence) != nil
 		}
@@ -154,7 +166,7 @@ func (r *rollup) confirmSilence(finding *Finding, copies []*Record, recurred boo
 		}
 		isSilent = isSilent || r.histories[sighting.Host].findCoverageEnd(sighting.Time) >= future.End
 	}
-	return recurred && isSilent
+	return recurred && isSilent && !slices.ContainsFunc(copies, func(last *Record) bool { return r.isLostAtTap(finding, last) })
 }
 
 // isRegularAtTap reports whether the tap of last captured its stream in each of the regularPeriodCount periods before it.

@@ -3,7 +3,6 @@ package index
 import (
 	"cmp"
 	"math"
-	"slices"
 	"time"
 
 	"kilntrace/internal/model"
@@ -94,13 +93,19 @@ func (r *Rules) getExpectation(sender deployment.ComponentIndex, typeIndex wire.
 	return r.expectations[sender][typeIndex]
 }
 
-// mayHidePeriodicMessage reports whether the sender of record can send that periodic message to a peer on its own host instead.
-func (r *Rules) mayHidePeriodicMessage(record *Record) bool {
+// countPeriodicReceivers returns among how many peers the sender of record chooses for that periodic message, and how many of
+// them are on its own host.
+func (r *Rules) countPeriodicReceivers(record *Record) (localCount, peerCount int) {
 	site, class := r.Model.Deployment, r.getExpectation(record.From, record.Type).receiverClass
 	host, _ := record.GetHosts()
-	return host >= 0 && slices.ContainsFunc(site.ListHostComponents(host), func(peer deployment.ComponentIndex) bool {
-		return peer != record.From && site.Components[peer].Class == class && site.HasPeer(record.From, peer)
-	})
+	for _, peer := range site.ListClassComponents(class) {
+		if peer != record.From && site.HasPeer(record.From, peer) {
+			if peerCount++; site.GetComponentHost(peer) == host {
+				localCount++
+			}
+		}
+	}
+	return localCount, max(peerCount, localCount+1) // the receiver of record may have moved away
 }
 
 // messageExpectation is what the model expects of one message, over all components that can have sent it.
