@@ -1,6 +1,7 @@
 # A hung chunked body was a success, and healthy responses were `unanswered` (bug 6.4)
 
 **Found by** independent testers (models) of the clients and of the fixes of part 6. The tests are cases of `TestHTTPFramingOfOrdinaryVariants`.
+With the fourth and fifth fix reverted, five of their six cases fail; with the last one reverted, three of its five. The others are controls.
 
 | How it showed | Cause | Fix |
 |---|---|---|

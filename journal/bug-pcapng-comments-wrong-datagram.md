@@ -8,4 +8,5 @@
 
 **Fix.** It also compares the sequence field of binary and RaSTA datagrams, and does so on translated flows too.
 
-**Test.** `TestDatagramsWithOneTimestampGetTheirOwnComments`, for the binary codec.
+**Tests.** `TestDatagramsWithOneTimestampGetTheirOwnComments` for the binary codec, and `TestSequenceNumberSelectsAmongPacketsWithOneTimestamp` for RaSTA and
+translated addresses. Each case of the latter fails without its part of the fix.

@@ -7,7 +7,7 @@
 | A connection that succeeded after 15 s (9 s with the SYNs of Windows) was a `connection_timeout`. | SYNs were followed only while they were 4.6 s apart. | They are followed for `--max-activation`, like any open call. | `TestConnectionThatSucceedsAfter15SecondsIsNoFailure`, four cases of `TestConnectionThatSucceedsAfterErrorsIsNoFailure` |
 | The call of a request that arrived just before a pooled handshake ended was dated at the first SYN, and hid the timeout of the request that had connected. | Only the time after the handshake was evidence. | A message whose field values reached its sender only after the SYN keeps its time (`decode/pool.go`). | `TestCallOnAConnectionThatAnotherRequestOpenedKeepsItsTime`, `TestConnectionThatALaterRequestGetsRemainsATimeout` |
 | The same with a single connection that is opened in the background (`background-reconnect-misdates-call`, `late-connect-takes-other-requests-call`; regressions). | The rule needed a write on another connection. | The values count without one, and so does a pause with a possible cause in it. | `TestCallAfterABackgroundConnectKeepsItsTime` |
-| A prompt reply after a lost SYN was a `timeout` (`slow-handshake-is-false-timeout`; a regression). | The timeout counted from the SYN. | The event keeps the time of its write. The solver weighs both starts, and `search` follows it. | `TestHandshakeThatOutlastsTheReplyTimeoutIsNoFinding` |
+| A prompt reply after a lost SYN was a `timeout` (`slow-handshake-is-false-timeout`; a regression). | The timeout counted from the SYN. | The event keeps the time of its write. The solver weighs both starts, and `search` follows it. | `TestHandshakeThatOutlastsTheReplyTimeoutIsNoFinding`; `TestFanoutAcceptsAPromptReplyAfterASlowHandshake` fails without the same rule for a fanout |
 | A call that had waited for its handshake split its trace or was a `connection_timeout`, if another request arrived just before the write (`waiting-call-is-false-connection-timeout`; a regression of the third fix). | With equally many shared values, the later request got the call. | The earlier one keeps it unless it has been answered (`hasOpenCause`). | `TestOpenRequestKeepsTheCallThatWaitedForItsHandshake`; `TestAnsweredRequestDoesNotGetAnEqualCallAfterItsHandshake` is a control |
 | A call without fields after a background reconnect was dated at the first SYN if its sender received heartbeats (`heartbeat-misdates-call-after-reconnect`; a regression of the previous fix). | An event has no reply, so each one was an open cause. | An event must share a value with the call. If it shares none, a request between the handshake and the write gets the call. | `TestEventWithoutSharedValuesIsNoOpenCause` |
 

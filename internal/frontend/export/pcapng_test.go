@@ -1,11 +1,17 @@
 package export
 
 import (
+	"encoding/binary"
+	"net/netip"
 	"testing"
 	"time"
 
+	"kilntrace/internal/base/interval"
 	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/model/protocol"
+	"kilntrace/internal/model/wire"
+	"kilntrace/internal/packets/packet"
 	"kilntrace/internal/sim/journeytest"
 )
 
@@ -27,6 +33,39 @@ func TestDatagramsWithOneTimestampGetTheirOwnComments(t *testing.T) {
 		for _, exported := range packets {
 			if sequence := uint64(exported.header.Payload[sequenceOffset]); (len(exported.comments) > 0) != (sequence == current.wire.Sequence) {
 				t.Errorf("datagram %d has the comments %q for message %d", sequence, exported.comments, current.wire.Sequence)
+			}
+		}
+	}
+}
+
+func TestSequenceNumberSelectsAmongPacketsWithOneTimestamp(t *testing.T) {
+	const rastaSequenceOffset, pduSize = 20, 36
+	source, destination := netip.MustParseAddrPort("198.51.100.1:40000"), netip.MustParseAddrPort("198.51.100.2:8888")
+	protocols := &protocol.Description{Protocols: []protocol.Protocol{
+		{Codec: protocol.RaSTA, Transport: wire.UDP, PortRanges: interval.Ranges{{First: 8888, Last: 8888}}},
+	}}
+	for name, test := range map[string]struct {
+		transport  packet.Protocol
+		wireSource string
+	}{
+		"RaSTA":                     {packet.UDP, source.String()},
+		"RaSTA on a second channel": {packet.UDP, "203.0.113.1:40000"},
+		"translated TCP":            {packet.TCP, "203.0.113.1:40000"},
+	} {
+		packets := make([]exportedPacket, 3)
+		for index := range packets {
+			sequence, payload := uint32(1000+index*pduSize), make([]byte, pduSize)
+			binary.LittleEndian.PutUint32(payload[rastaSequenceOffset:], sequence)
+			header := &packets[index].header
+			header.Protocol, header.Source, header.Destination = test.transport, source, destination
+			header.Sequence, header.Payload = sequence, payload
+		}
+		for index := range packets {
+			target := annotation{wire: &trace.Wire{
+				Source: test.wireSource, Destination: destination.String(), Sequence: uint64(packets[index].header.Sequence),
+			}}
+			if findEvidencePacket(packets, target, protocols) != &packets[index] {
+				t.Errorf("%s: packet %d does not get the comment of sequence number %d", name, index, target.wire.Sequence)
 			}
 		}
 	}
