@@ -10,4 +10,15 @@
 **Tests.** `TestICMPErrorEndsADatagramCall` and `TestRepeatedReplyProvesNoLostCall` failed before. `TestDatagramWithAnICMPErrorIsNoSkew` now expects `host_unreachable` instead of `unanswered`.
 Both scripts and their controls hold.
 
-**Cost.** Deltas change. **Left.** If the flow has several datagrams in the 10 ms before an error, the call stays `unanswered`: the decoder does not compare the quoted bytes.
+**Cost.** Deltas change.
+
+## Busy flows
+
+**Found by** a model, in an audit of this file. With several datagrams in the 10 ms before an error, the call stayed `unanswered`, and could be split from its trace.
+
+**Fix.** If the receiver then sends nothing on that flow for 250 ms, each error goes to the latest datagram that has none yet, also across the end of a tile.
+
+**Tests.** Each case of `TestICMPErrorsEndTheCallsOfABusyFlow` failed before. `TestTransientICMPErrorEndsNoCallOfABusyFlow` is the control. **Cost.** Deltas change.
+
+**Left (`udp-resend`).** If the receiver does send in that time, the call stays `unanswered`, since the decoder does not compare the quoted bytes
+(`TestICMPErrorEndsOneCallOfAFlowThatContinues`, an expected failure).

@@ -12,21 +12,21 @@ import (
 // reports that error to its caller at once.
 func (r *reader) addRejectedCalls(tile timeline.Tile, tap *decode.Tap) {
 	var failures []wire.Event
-	for index, signal := range tap.Signals {
-		if signal.Kind != decode.Unreachable || signal.Flow.Transport != wire.UDP {
-			continue
-		}
+	isMatched := map[*wire.Event]bool{} // each error concerns another datagram
+	for _, signal := range r.listDatagramErrors(tile, tap.Signals) {
 		span := timeline.Range{Start: signal.Time - burstRadius, End: signal.Time}
-		for _, earlier := range tap.Signals[:index] { // each error concerns another datagram
-			if earlier.Kind == decode.Unreachable && earlier.Flow == signal.Flow {
-				span.Start = max(span.Start, earlier.Time)
-			}
-		}
 		var previous []wire.Event
 		if span.Start < tile.Range().Start {
 			previous = r.decodePeerAlone(signal.Peer, tile-1)
 		}
-		if call := findRejectedCall(signal.Flow, span, previous, tap.Events); call != nil {
+		sent := slices.DeleteFunc(listFlowEvents(signal.Flow, span, previous, tap.Events), func(event *wire.Event) bool { return isMatched[event] })
+		// The error need not quote enough to tell several datagrams apart. If the receiver is down, it rejects the latest too.
+		if len(sent) == 0 || len(sent) > 1 && r.hasDatagramAfterError(signal) {
+			continue
+		}
+		call := sent[len(sent)-1]
+		isMatched[call] = true
+		if signal.Time >= tile.Range().Start && isUnansweredCall(call, previous, tap.Events) {
 			failures = append(failures, newRejection(call, signal.Time))
 			tap.ContextFlows = addFlow(tap.ContextFlows, getOutboundFlow(signal.Flow, signal.Outbound))
 		}
@@ -40,26 +40,59 @@ func (r *reader) addRejectedCalls(tile timeline.Tile, tap *decode.Tap) {
 	}
 }
 
-// findRejectedCall returns the only message of flow in span if that is a call without a reply in tiles, or else nil. The
-// error quotes too little to tell several datagrams apart.
-func findRejectedCall(flow wire.Flow, span timeline.Range, tiles ...[]wire.Event) (call *wire.Event) {
+// listDatagramErrors returns the ICMP errors for datagrams among the signals of tile. The first of a flow is preceded by the
+// errors in the previous tile that can concern the same datagrams.
+func (r *reader) listDatagramErrors(tile timeline.Tile, signals []decode.Signal) (selected []decode.Signal) {
+	for _, signal := range signals {
+		if signal.Kind != decode.Unreachable || signal.Flow.Transport != wire.UDP {
+			continue
+		}
+		if start := signal.Time - burstRadius; start < tile.Range().Start &&
+			!slices.ContainsFunc(selected, func(other decode.Signal) bool { return other.Flow == signal.Flow }) {
+			for _, rejection := range r.readPackets(tile - 1).FindConnection(getOutboundFlow(signal.Flow, signal.Outbound)).Rejections {
+				if rejection.Time >= start && (rejection.Direction == decode.Outbound) == signal.Outbound {
+					earlier := signal
+					earlier.Time = rejection.Time
+					selected = append(selected, earlier)
+				}
+			}
+		}
+		selected = append(selected, signal)
+	}
+	return selected
+}
+
+// listFlowEvents returns the events of flow in span, in time order.
+func listFlowEvents(flow wire.Flow, span timeline.Range, tiles ...[]wire.Event) (selected []*wire.Event) {
 	for _, events := range tiles {
 		for i := range events {
-			if event := &events[i]; event.ID.Flow == flow && span.Contains(event.Time) {
-				if call != nil || event.Kind != wire.KindCall {
-					return nil
-				}
-				call = event
+			if event := &events[i]; span.Contains(event.Time) && event.ID.Flow == flow {
+				selected = append(selected, event)
 			}
 		}
 	}
+	return selected
+}
+
+// hasDatagramAfterError reports whether the receiver of signal.Flow sends on it within one tile length after signal.
+func (r *reader) hasDatagramAfterError(signal decode.Signal) bool {
+	tile, direction := timeline.TileAt(signal.Time), decode.Outbound
+	if signal.Outbound {
+		direction = decode.Inbound
+	}
+	span := timeline.Range{Start: signal.Time, End: signal.Time + timeline.TileLength}
+	return slices.ContainsFunc([]timeline.Tile{tile, tile + 1}, func(other timeline.Tile) bool {
+		connection := r.readPackets(other).FindConnection(getOutboundFlow(signal.Flow, signal.Outbound))
+		return len(decode.SelectSegments(connection.Segments[direction], span)) > 0
+	})
+}
+
+// isUnansweredCall reports whether call is a call without a reply in tiles.
+func isUnansweredCall(call *wire.Event, tiles ...[]wire.Event) bool {
 	isReply := func(event wire.Event) bool {
 		return event.Kind == wire.KindReply && event.Time >= call.Time && getCallKey(&event) == getCallKey(call)
 	}
-	if call == nil || slices.ContainsFunc(tiles, func(events []wire.Event) bool { return slices.ContainsFunc(events, isReply) }) {
-		return nil
-	}
-	return call
+	return call.Kind == wire.KindCall && !slices.ContainsFunc(tiles, func(events []wire.Event) bool { return slices.ContainsFunc(events, isReply) })
 }
 
 // newRejection returns the connection failure that ends call at time.

@@ -1,10 +1,12 @@
 package query_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/engine/trace"
 	. "kilntrace/internal/sim/journeytest"
 )
@@ -104,5 +106,73 @@ func TestRepeatedReplyProvesNoLostCall(t *testing.T) {
 			AddJourneys(outer, inner, journeys[6:]...)
 			checkAnswer(t, explainWithDeltas(t, site, journeys[5].Time, journeys[6].Time, trace.Query{}), "complete; PlanJourney 5 (GetTrain 5 (Ok), Ok); Ok")
 		}
+	})
+}
+
+func TestICMPErrorsEndTheCallsOfABusyFlow(t *testing.T) {
+	const microsecond = time.Microsecond
+	for name, test := range map[string]struct {
+		start, interval time.Duration
+		previousLatency time.Duration // of the call 4 ms before start
+	}{
+		"after an answered call":       {52100 * millisecond, 3 * millisecond, 2 * millisecond},
+		"after a call that stays open": {52100 * millisecond, 3 * millisecond, time.Hour},
+		"across the end of a tile":     {52249 * millisecond, 3 * millisecond, 2 * millisecond},
+		"within one round trip":        {52100 * millisecond, 30 * microsecond, 2 * millisecond},
+		"errors in two tiles":          {52249830 * microsecond, 30 * microsecond, 2 * millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			site, outer, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
+			previous := Journey{Time: test.start - 4*millisecond, ServiceTime: test.previousLatency, Train: 10}
+			AddJourneys(outer, inner, listJourneys(10, 100*millisecond, 2*millisecond)...)
+			expectedPrevious := "complete; PlanJourney 10 (GetTrain 10 (Ok), Ok)"
+			if test.previousLatency == time.Hour {
+				outer.Send(previous.Time, Client, Message{Type: "PlanJourney", CallID: 10, Train: 10}, BothTaps)
+				inner.Send(previous.Time+GatewayDelay, Client, Message{Type: "GetTrain", CallID: 10, Train: 10}, BothTaps)
+				expectedPrevious = "complete; PlanJourney 10 unanswered (GetTrain 10 unanswered)"
+			} else {
+				AddJourneys(outer, inner, previous)
+			}
+			trains := []int{11, 12, 13}
+			for index, train := range trains {
+				at := test.start + time.Duration(index)*test.interval
+				outer.Send(at-GatewayDelay, Client, Message{Type: "PlanJourney", CallID: train, Train: train}, BothTaps)
+				inner.Send(at, Client, Message{Type: "GetTrain", CallID: train, Train: train}, BothTaps)
+				inner.Reject(at + 2*Transit)
+				outer.Send(at+GatewayDelay, Server, Message{Type: "ServerError", CallID: train}, BothTaps)
+			}
+			checkAnswer(t, site.Explain(52*second, 53*second, selectTrain(10)), expectedPrevious)
+			for _, train := range trains {
+				checkAnswer(t, explainWithDeltas(t, site, 52*second, 53*second, selectTrain(train)),
+					fmt.Sprintf("complete; PlanJourney %d (GetTrain %d host_unreachable, ServerError)", train, train))
+			}
+		})
+	}
+}
+
+func TestTransientICMPErrorEndsNoCallOfABusyFlow(t *testing.T) {
+	for _, serviceTime := range []time.Duration{2 * millisecond, 400 * millisecond} {
+		for _, errorTime := range []time.Duration{50600 * millisecond, 50749900 * time.Microsecond} {
+			site, outer, inner := newJourneySite(t, BinaryUDP, serviceTime)
+			inner.Reject(errorTime)
+			AddJourneys(outer, inner, listJourneys(400, 3*millisecond, serviceTime)...)
+			checkAnswer(t, site.Explain(50*second, 52*second, failures), "complete")
+		}
+	}
+}
+
+func TestICMPErrorEndsOneCallOfAFlowThatContinues(t *testing.T) {
+	site, outer, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
+	journeys := listJourneys(30, 5*millisecond, 2*millisecond)
+	at := journeys[15].Time + GatewayDelay
+	AddJourneys(outer, inner, journeys[:15]...)
+	outer.Send(at-GatewayDelay, Client, Message{Type: "PlanJourney", CallID: 15, Train: 15}, BothTaps)
+	inner.Send(at, Client, Message{Type: "GetTrain", CallID: 15, Train: 15}, BothTaps)
+	inner.Reject(at + 2*Transit)
+	outer.Send(at+GatewayDelay, Server, Message{Type: "ServerError", CallID: 15}, BothTaps)
+	AddJourneys(outer, inner, journeys[16:]...)
+	answer := site.Explain(50*second, 51*second, selectTrain(15))
+	testutil.ExpectFailure(t, "udp-resend", func(t testing.TB) {
+		checkAnswer(t, answer, "complete; PlanJourney 15 (GetTrain 15 host_unreachable, ServerError)")
 	})
 }
