@@ -13,5 +13,8 @@
 **Unchanged.** The tester's script also expects `explain --around 14:14:07` to pass. The date of that time comes from the end of the
 latest capture, which may be the bad one, so the query depends on the file. The manual now says so.
 
-**Left (`bad-file`).** The timeline of a component that pauses still fails, because the component is then sought on every host. 8d4a7d08 replaced the
-test's single request with traffic without a pause, which avoided that case, and a second reader objected. The test has the original case again, as an expected failure.
+**A component that pauses.** Its timeline still failed, because it is then sought on every host. A second reader found that the test had come to avoid this case.
+Such a query needs the coverage only of the hosts of the component and its peers, so the scan of any other host now treats that host's own bad file as absent (`ignoreUnneededBadFile`).
+`explain --component` had the same mistake. The test has both, which failed before, and a bad file of a peer, which still gives exit status 2.
+
+**Cost.** A stay on an unlisted host that only the bad file shows is omitted, as with an absent file (known issue 8.6).

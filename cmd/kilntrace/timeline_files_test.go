@@ -53,7 +53,11 @@ func TestBadFileFailsOnlyTheTimelinesThatDependOnIt(t *testing.T) {
 	runCommand(t, "search --around "+around+arguments, 2, "depot.pcap")
 
 	arguments = writeSiteWithBadFile(t, journeytest.Journey{Time: 50 * time.Second, ServiceTime: time.Millisecond})
-	testutil.ExpectFailure(t, "bad-file", func(t testing.TB) { // the component pauses
-		runCommand(t, "timeline --around "+around+arguments, 0, "GetTrain")
-	})
+	runCommand(t, "timeline --around "+around+arguments, 0, "GetTrain") // the component pauses
+	runCommand(t, "timeline --radius 20s --around "+around+arguments, 0, "GetTrain")
+	runCommand(t, "explain --around "+around+arguments, 0, "GetTrain")
+
+	_, captures, _ := strings.Cut(arguments, " --captures ")
+	testutil.NoError(t, os.WriteFile(filepath.Join(captures, "app-1.pcapng"), []byte(strings.Repeat("no capture", 10)), 0o600))
+	runCommand(t, "timeline --around "+around+arguments, 2, "app-1.pcapng") // a peer's file is needed
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/model/deployment"
 )
@@ -43,7 +44,7 @@ func (s *Session) listScans(ctx context.Context, plan *Plan, maxTileCount int64)
 	if plan.window.End-plan.window.Start > timeline.SlotLength {
 		err = s.runTasks(ctx, len(plan.hosts), maxConcurrentScans, func(ctx context.Context, index int) (err error) {
 			uncovered[index], err = s.listUncoveredTiles(ctx, plan.hosts[index], plan.window)
-			return err
+			return s.ignoreUnneededBadFile(ctx, plan, scan{plan.hosts[index], plan.window}, err)
 		})
 		if err != nil {
 			return list, err
@@ -71,6 +72,18 @@ func (s *Session) listScans(ctx context.Context, plan *Plan, maxTileCount int64)
 	}
 	list.scans = splitScans(covered)
 	return list, nil
+}
+
+// ignoreUnneededBadFile returns err, the error of a scan that starts with failed, or nil if the host's own capture is invalid there
+// and plan does not need its coverage. That capture then counts as absent.
+func (s *Session) ignoreUnneededBadFile(ctx context.Context, plan *Plan, failed scan, err error) error {
+	if input.IsError(err) && !plan.filter.needsCoverage(failed.host) {
+		_, ownErr := s.engine.source.ReadWindow(ctx, s.engine.hostNames[failed.host], timeline.TileAt(failed.span.Start).Range())
+		if input.IsError(ownErr) {
+			return nil
+		}
+	}
+	return err
 }
 
 // listUncoveredTiles returns the parts of window that lie in tiles of which host has no capture at all.

@@ -77,7 +77,7 @@ func (l tileLoader) runScans(plan *Plan, scans []scan, limit *selectionLimit) (w
 		reader := l.withContext(ctx).newHostReader(next.host)
 		for tile := timeline.TileAt(next.span.Start); tile.Range().Start < next.span.End; tile++ {
 			probes, err := reader.selectInTile(plan, tile)
-			if err != nil {
+			if err := l.ignoreUnneededBadFile(ctx, plan, scan{next.host, tile.Range()}, err); err != nil {
 				return err
 			}
 			if err := limit.addMessages(len(probes)); err != nil {
