@@ -114,7 +114,7 @@ func (h *history) removeLateSYNs(connection *Connection, offset int) *Connection
 
 // isLateSYN reports whether syn, a segment of direction in the tile at offset, repeats the SYN of a connection that has
 // been established within the last tile length. After a close, a stack with constant initial sequence numbers sends an
-// equal SYN, but the other side then repeats its own too.
+// equal SYN, but a new handshake then follows.
 func (h *history) isLateSYN(connection *Connection, offset int, direction Direction, syn *Segment) bool {
 	recent := timeline.Range{Start: syn.Time - timeline.TileLength, End: syn.Time}
 	listSegments := func(direction Direction, span timeline.Range, otherOffset int) (segments []Segment) {
@@ -150,9 +150,26 @@ func (h *history) isLateSYN(connection *Connection, offset int, direction Direct
 	}
 	reverse := listSegments(direction.Reverse(), timeline.Range{Start: closedAt, End: syn.Time + 1}, offset-1)
 	if syn.isOpening() {
-		reverse = listSegments(direction.Reverse(), timeline.Range{Start: syn.Time, End: syn.Time + timeline.TileLength}, offset+1)
+		following := timeline.Range{Start: syn.Time, End: syn.Time + timeline.TileLength}
+		reverse = listSegments(direction.Reverse(), following, offset+1)
+		if rejectsAnswer(listSegments(direction, following, offset+1), reverse) {
+			return true
+		}
 	}
 	return !slices.ContainsFunc(reverse, func(s Segment) bool { return s.Flags&(packet.SYN|packet.RST) != 0 })
+}
+
+// rejectsAnswer reports whether the client reacts to a SYN-ACK among fromServer, but neither acknowledges it nor sends payload.
+func rejectsAnswer(fromClient, fromServer []Segment) bool {
+	index := slices.IndexFunc(fromServer, func(s Segment) bool { return s.Flags&packet.SYN != 0 })
+	if index < 0 {
+		return false
+	}
+	answer := &fromServer[index]
+	return slices.ContainsFunc(fromClient, func(s Segment) bool { return s.Time >= answer.Time && !s.isOpening() }) &&
+		!slices.ContainsFunc(fromClient, func(s Segment) bool {
+			return s.Length > 0 || s.Flags&packet.ACK != 0 && s.Acknowledgement == answer.Sequence
+		})
 }
 
 // diagnoseNetworks adds a cause if two VLANs carry different bytes under one sequence number of the current incarnation.
@@ -201,7 +218,7 @@ func (h *history) removeLateCopies(connection *Connection, offset int) *Connecti
 	case connection == &emptyConnection:
 		return connection
 	case connection.Flow.Transport == wire.TCP:
-		return h.removeLateSYNs(connection, offset)
+		return h.removeCorruptSegments(h.removeLateSYNs(connection, offset), offset)
 	case connection.Flow.Transport != wire.RedundantUDP:
 		return h.removeLateDatagrams(connection, offset)
 	}

@@ -89,6 +89,9 @@ type callSearch struct {
 	answered        *wire.Event
 	sameIDCount     int
 	isSeriesCounted bool
+	// idUseCount is the number of all scanned calls with the key on that connection, and latestUse the latest of them.
+	idUseCount int
+	latestUse  *wire.Event
 }
 
 // findCall skips the latest skipCount open calls with the key, which belong to earlier replies.
@@ -150,6 +153,10 @@ func (s *callSearch) findCall(skipCount int) callLink {
 	}
 	if s.acceptsSibling() && (!isCut || s.hasCommonCounter() || s.isOpenedAfter(firstTile.Range().Start)) {
 		return callLink{call: s.sibling.ShareRef()}
+	}
+	// Ids need not count up. One that only one call has used identifies that call, unless a counter can have wrapped to it.
+	if s.idUseCount == 1 && (s.idBits >= 32 || s.idBits >= 16 && s.fallback.IsEmpty()) {
+		s.answered, s.sameIDCount = s.latestUse, 1
 	}
 	if s.sameIDCount == 1 { // the callee may repeat its reply; an id that successive calls share would not show that
 		if span := s.findLostRetry(); !span.IsEmpty() {
@@ -446,6 +453,9 @@ func (s *callSearch) scanCalls(tile timeline.Tile) (link callLink, found bool) {
 		}
 		if s.isSeriesCounted = s.isSeriesCounted || difference < 0; !s.isSeriesCounted && call.ID.Flow == s.reply.ID.Flow.Reverse() {
 			s.answered, s.sameIDCount = cmp.Or(s.answered, call), s.sameIDCount+1
+		}
+		if difference == 0 && call.ID.Flow == s.reply.ID.Flow.Reverse() {
+			s.latestUse, s.idUseCount = cmp.Or(s.latestUse, call), s.idUseCount+1
 		}
 		isInOrder := difference >= -min(maxIDDistance, int64(1)<<(bits-4))
 		if isInOrder {
