@@ -40,6 +40,19 @@ type history struct {
 	// missing lists the absent coverage that makes the answer partial. A range that was never captured does not,
 	// since no repetition of the query can change the result.
 	missing []timeline.Missing
+	// others holds the results of OpenHost.
+	others        []*history
+	hasPassedLoss bool
+}
+
+// HasPassedLoss implements resource.History.
+func (h *history) HasPassedLoss() bool { return h.hasPassedLoss }
+
+// OpenHost implements resource.History.
+func (h *history) OpenHost(host deployment.HostIndex) resource.History {
+	other := &history{ctx: h.ctx, stitcher: h.stitcher, host: host}
+	h.others = append(h.others, other)
+	return other
 }
 
 // scannedTile is what a scan keeps of one tile.
@@ -80,9 +93,13 @@ func (h *history) ScanBackward(start *int64, end int64, filter resource.Filter) 
 		if h.scanned.IsEmpty() {
 			h.scanned = timeline.Range{Start: end, End: end}
 		}
-		s := &scan{history: h, start: start, accept: filter.Accept, tile: timeline.TileAt(end - 1)}
+		s := &scan{history: h, start: start, tile: timeline.TileAt(end - 1)}
+		isLoss := func(event *wire.Event) bool {
+			return filter.TracksLoss && h.stitcher.site.resources.MayBeLostLockUse(event)
+		}
+		s.accept = func(event *wire.Event) bool { return isLoss(event) || filter.Accept(event) }
 		if len(filter.Locks) > 0 {
-			s.slots = &slotFilter{history: h, locks: filter.Locks}
+			s.slots = &slotFilter{history: h, locks: filter.Locks, endSlot: timeline.SlotAt(end - 1)}
 		}
 		for s.tile.Range().End > *start && s.uncapturedCount < maxUncapturedTiles {
 			if len(s.batch) == 0 && s.readCount >= maxScanBatch && timeLimit.Err() != nil {
@@ -95,9 +112,11 @@ func (h *history) ScanBackward(start *int64, end int64, filter resource.Filter) 
 				return
 			}
 			for index := range slices.Backward(events) {
-				if event := &events[index]; event.Time < *start || event.Time < end && !yield(event, nil) {
+				event := &events[index]
+				if event.Time < *start || event.Time < end && filter.Accept(event) && !yield(event, nil) {
 					return
 				}
+				h.hasPassedLoss = h.hasPassedLoss || event.Time < end && isLoss(event)
 			}
 		}
 	}

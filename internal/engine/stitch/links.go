@@ -113,6 +113,9 @@ func (s *search) addLinks(ctx context.Context, stitcher *Stitcher) (missing []ti
 			best = links
 		}
 		missing = append(missing, past.missing...)
+		for _, other := range past.others {
+			missing = append(missing, other.missing...)
+		}
 	}
 	s.failure.step.Links = append(s.failure.step.Links, best...)
 	return missing, nil
@@ -133,15 +136,19 @@ func (s *search) findLinks(tested hypothesis, past *history) (links []trace.Link
 	}
 	for _, reason := range reasons {
 		link, target := base, &reason.Run.Steps[reason.Step]
-		request, pathConfidence, err := past.findRequest(reason.Run)
+		source := past
+		if reason.History != nil {
+			source = reason.History.(*history)
+		}
+		request, pathConfidence, err := source.findRequest(reason.Run)
 		if err != nil {
 			return nil, err
 		}
-		link.Target = site.newRunReference(past.host, reason.Run, reason.Step)
-		link.Request = &request
+		link.Target = site.newRunReference(source.host, reason.Run, reason.Step)
+		link.Host, link.Request = site.deployment.Hosts[source.host].Name, &request
 		link.Target.SendTime = trace.Time(target.SendTime + owner.findOffset(past.host))
 		link.DurationNS = max(s.at.SendTime-target.SendTime, 0)
-		link.Missing = trace.ConvertMissing(past.listHoles(target.SendTime))
+		link.Missing = trace.ConvertMissing(timeline.NormalizeMissing(append(past.listHoles(target.SendTime), source.listHoles(target.SendTime)...)))
 		if len(link.Missing) > 0 {
 			pathConfidence *= conflictConfidence
 		}

@@ -50,6 +50,9 @@ func (s *Site) BuildLockIndex(
 		}
 		for position := range observation.Events {
 			event := &observation.Events[position]
+			if s.resources.MayBeLostLockUse(event) {
+				locks[resource.LostUseID] = true
+			}
 			if visited[event.Ref()] || !s.resources.MayCarryLockKey(event) {
 				continue
 			}
@@ -82,10 +85,11 @@ func containsAnyLock(index []byte, locks []resource.LockID) bool {
 type slotFilter struct {
 	history *history
 	locks   []resource.LockID
-	// isSkipped holds the slots from latest backward.
-	isSkipped []bool
-	latest    timeline.Slot
-	hasIndex  bool // some slot of the scan has one
+	endSlot timeline.Slot // in which the scan begins
+	// isSkipped and hasLoss hold the slots from latest backward.
+	isSkipped, hasLoss []bool
+	latest             timeline.Slot
+	hasIndex           bool // some slot of the scan has one
 }
 
 // skipsSlot reports whether the index of slot shows that it has no use of the locks. The scan ends at firstSlot.
@@ -96,11 +100,16 @@ func (f *slotFilter) skipsSlot(slot, firstSlot timeline.Slot) (bool, error) {
 			return false, err
 		}
 	}
-	return f.isSkipped[f.latest-slot], nil
+	hasLoss := f.hasLoss[f.latest-slot]
+	if !f.isSkipped[f.latest-slot] || hasLoss && slot == f.endSlot { // that loss can follow the end of the scan
+		return false, nil
+	}
+	f.history.hasPassedLoss = f.history.hasPassedLoss || hasLoss
+	return true, nil
 }
 
 func (f *slotFilter) readIndexes(latest timeline.Slot, slotCount int) error {
-	f.latest, f.isSkipped = latest, make([]bool, slotCount)
+	f.latest, f.isSkipped, f.hasLoss = latest, make([]bool, slotCount), make([]bool, slotCount)
 	isFound := make([]bool, slotCount)
 	var readers errgroup.Group
 	for first := 0; first < slotCount; first += indexesPerTask {
@@ -111,6 +120,7 @@ func (f *slotFilter) readIndexes(latest timeline.Slot, slotCount int) error {
 					index, found := indexes.ReadLockIndex(latest - timeline.Slot(offset))
 					isFound[offset] = found
 					f.isSkipped[offset] = found && !containsAnyLock(index, f.locks)
+					f.hasLoss[offset] = containsAnyLock(index, []resource.LockID{resource.LostUseID})
 				}
 				return nil
 			})

@@ -77,7 +77,7 @@ func (c *Conflict) findOpeners(history History) ([]Reason, error) {
 	}
 	var reasons []Reason
 	for _, failure := range search.listOpeners(first) {
-		reasons = append(reasons, Reason{failure.run, failure.step, probability * failure.confidence})
+		reasons = append(reasons, Reason{Run: failure.run, Step: failure.step, Confidence: probability * failure.confidence})
 		probability *= otherOpenerProbability
 	}
 	return reasons, nil

@@ -1,6 +1,6 @@
 // Package resource finds the request behind a failure: the holder of a lock, the failed calls that opened a circuit
-// breaker, or the request behind which a call waited. All of these are on the host of the failure, so it searches that
-// host's runs backward in time. Every time is on that host's clock.
+// breaker, or the request behind which a call waited. It searches the runs of the failure's host backward in time, and
+// for a lock also those of the other declared hosts of its component. Every time is on the clock of its run's host.
 package resource
 
 import (
@@ -20,13 +20,22 @@ type Catalog struct {
 	model    *model.Model
 	handoffs map[string][]handoff   // by message type
 	keyless  map[string]keylessUses // by the name of a lock
+	// lockClasses holds the classes whose handlers can lead to the acquisition of a lock within their host.
+	lockClasses map[string]bool
 }
 
 // NewCatalog returns the Catalog of source.
 func NewCatalog(source *model.Model) *Catalog {
-	c := &Catalog{model: source, handoffs: indexHandoffs(source.Rules), keyless: map[string]keylessUses{}}
+	c := &Catalog{model: source, handoffs: indexHandoffs(source.Rules), keyless: map[string]keylessUses{}, lockClasses: map[string]bool{}}
 	for index := range source.Resources {
-		if lock := &source.Resources[index]; lock.Kind == model.Lock && lock.KeyField != "" {
+		lock := &source.Resources[index]
+		if lock.Kind != model.Lock {
+			continue
+		}
+		for _, received := range c.listKeySources(lock, lock.Acquisitions) {
+			c.lockClasses[received.class] = true
+		}
+		if lock.KeyField != "" {
 			c.keyless[lock.Name] = keylessUses{c.findKeylessTriggers(lock, lock.Acquisitions), c.findKeylessTriggers(lock, lock.Releases)}
 		}
 	}
@@ -167,6 +176,7 @@ type Reason struct {
 	Run        *infer.Run
 	Step       int
 	Confidence float64
+	History    History // that holds Run; nil stands for the one that was searched
 }
 
 // Explain returns the holder of the lock, or the failures that opened the breaker.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"kilntrace/internal/engine/infer"
+	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
 
@@ -16,6 +17,8 @@ type Filter struct {
 	Skip func(*wire.Event) bool
 	// Locks, if not empty, lets the scan omit the events whose runs neither acquire nor release any of them.
 	Locks []LockID
+	// TracksLoss makes the scan update History.HasPassedLoss.
+	TracksLoss bool
 }
 
 // History is the past of one host.
@@ -25,6 +28,10 @@ type History interface {
 	ScanBackward(start *int64, end int64, filter Filter) iter.Seq2[*wire.Event, error]
 	// FindRun returns the run of event, or nil if it is not available.
 	FindRun(event *wire.Event) (*infer.Run, error)
+	// HasPassedLoss reports whether the scans have so far passed an event for which Catalog.MayBeLostLockUse holds.
+	HasPassedLoss() bool
+	// OpenHost returns the past of another host. The answer depends on what its scans lack too.
+	OpenHost(host deployment.HostIndex) History
 }
 
 // scanRuns calls visit once with the run of each event that History.ScanBackward yields.
@@ -96,6 +103,13 @@ func (u use) findInstant() instant {
 	if result.latest == math.MaxInt64 {
 		result.latest = result.estimate + (result.estimate - result.earliest)
 	}
+	return result
+}
+
+// findLockInstant is findInstant for the use of a lock, which can precede the calls of its handler.
+func (u use) findLockInstant() instant {
+	result := u.findInstant()
+	result.earliest = min(result.earliest, findEarliest(u.run, u.request))
 	return result
 }
 

@@ -31,16 +31,22 @@ type keySource struct {
 // findKeylessTriggers returns the types that lead to one of uses within a host, and that have no field from which its key is copied.
 func (c *Catalog) findKeylessTriggers(lock *model.Resource, uses []model.ResourceUse) triggerSet {
 	result := triggerSet{types: map[wire.TypeIndex]bool{}}
-	var sources []keySource
+	for _, source := range c.listKeySources(lock, uses) {
+		if index, found := c.model.FindType(source.message); found && source.field == "" {
+			result.types[index] = true
+			result.hasTimer = result.hasTimer || c.model.Types[index].Kind == wire.KindTimer
+		}
+	}
+	return result
+}
+
+// listKeySources returns the messages that lead to one of uses within a host.
+func (c *Catalog) listKeySources(lock *model.Resource, uses []model.ResourceUse) (sources []keySource) {
 	for _, use := range uses {
 		sources = append(sources, keySource{message: use.Message, class: lock.Class, field: lock.KeyField})
 	}
 	for next := 0; next < len(sources); next++ {
 		source := sources[next]
-		if index, found := c.model.FindType(source.message); found && source.field == "" {
-			result.types[index] = true
-			result.hasTimer = result.hasTimer || c.model.Types[index].Kind == wire.KindTimer
-		}
 		for _, sender := range c.handoffs[source.message] {
 			if sender.step.To != source.class || !c.mayShareHost(sender.rule.Class, source.class) {
 				continue
@@ -50,7 +56,7 @@ func (c *Catalog) findKeylessTriggers(lock *model.Resource, uses []model.Resourc
 			}
 		}
 	}
-	return result
+	return sources
 }
 
 // traceKey returns where the trigger of h holds the key that its step passes to sent.

@@ -20,13 +20,23 @@ const (
 	unknownKeyConfidence = 0.5
 	// maxUnknownKeyCount bounds such acquisitions in one search.
 	maxUnknownKeyCount = 16
+	// lostUseOdds are added to missedUseOdds if every tap missed a request that can have replaced the holder.
+	lostUseOdds = 0.02
+	// replicationProbability is the probability that a lock stays held when its component moves to another host.
+	replicationProbability = 0.9
+	// releasedElsewhereFactor applies to a holder that released the lock on another host, and has no successor.
+	releasedElsewhereFactor = 0.5
+	// minFailbackTime is the least time in which a component moves to another host and returns.
+	minFailbackTime = int64(time.Second)
 )
 
 // lockUse is an acquisition or a release with a key that excludes that of a conflict.
 type lockUse struct {
 	use
 	instant
-	key, owner wire.Value
+	key, owner   wire.Value
+	history      History
+	precedesLoss bool // a lost request lies between it and the conflict
 }
 
 // lockHistory holds the uses of a lock that a search has found.
@@ -36,30 +46,68 @@ type lockHistory struct {
 	isShared               bool      // several owners can hold one key
 }
 
-// findHolder searches back to the last use of the lock that certainly precedes the conflict. The conflict proves
-// that the lock was held, so the holder is the latest acquisition that no release has undone.
+// findHolder returns the holder of the lock. The conflict proves that it was held, so the holder is the latest
+// acquisition that no release has undone.
 func (c *Conflict) findHolder(history History) ([]Reason, error) {
 	uses := lockHistory{isShared: len(c.Resource.OpposingKeys) > 0}
-	now := c.findInstant()
-	keys := c.Resource.ListExcludedKeys(c.key.Number)
-	margin := reorderMargin + 2*(now.estimate-c.run.Steps[0].ReceiveTime)
+	now := c.findLockInstant()
 	start := now.earliest - MaxLockAge
 	if c.Resource.Expiry > 0 {
-		start = max(start, now.earliest-c.Resource.Expiry-margin)
+		start = max(start, now.earliest-c.Resource.Expiry-c.computeMargin(now))
 	}
+	if err := c.scanUses(history, &start, 0, &uses); err != nil {
+		return nil, err
+	}
+	local := c.chooseHolder(&uses, now)
+	if now.earliest-start < minFailbackTime && len(local) > 0 {
+		return local, nil
+	}
+	site := c.catalog.model.Deployment
+	for _, host := range site.ListComponentHosts(c.component) {
+		if host != c.host && site.Hosts[host].IsCaptured() {
+			if err := c.scanUses(history.OpenHost(host), new(start), wire.MaxSkew, &uses); err != nil {
+				return nil, err
+			}
+		}
+	}
+	reasons := c.chooseHolder(&uses, now)
+	switch {
+	case len(reasons) == 0 && len(local) > 0:
+		local[0].Confidence *= releasedElsewhereFactor
+		return local, nil
+	case len(reasons) > 0 && reasons[0].History != history:
+		reasons[0].Confidence *= replicationProbability
+	}
+	return reasons, nil
+}
+
+// computeMargin returns how long before a use of the lock the event by which a scan finds it may be.
+func (c *Conflict) computeMargin(now instant) int64 {
+	return reorderMargin + 2*(now.estimate-c.run.Steps[0].ReceiveTime)
+}
+
+// scanUses adds those of history to uses, and raises *start to the last one that certainly precedes the conflict.
+// The clock of history differs from that of the conflict by at most maxSkew.
+func (c *Conflict) scanUses(history History, start *int64, maxSkew int64, uses *lockHistory) error {
+	now := c.findLockInstant()
+	keys := c.Resource.ListExcludedKeys(c.key.Number)
 	decidedKeys := map[uint64]bool{}
-	err := scanRuns(history, &start, now.latest+1, c.newKeyFilter(keys, &uses), func(run *infer.Run) {
+	return scanRuns(history, start, now.latest+1, c.newKeyFilter(keys, uses), func(run *infer.Run) {
 		for index := range run.Steps {
 			candidate, isAcquisition, isUse := c.catalog.findLockUse(c.Resource, run, index)
 			if !isUse || run.Steps[index].To != c.component {
 				continue
 			}
 			found := lockUse{
-				use:     candidate,
-				instant: candidate.findInstant(),
-				key:     c.catalog.findValue(candidate, c.Resource.KeyField),
-				owner:   c.catalog.findValue(candidate, c.Resource.OwnerField),
+				use:          candidate,
+				instant:      candidate.findInstant(),
+				key:          c.catalog.findValue(candidate, c.Resource.KeyField),
+				owner:        c.catalog.findValue(candidate, c.Resource.OwnerField),
+				history:      history,
+				precedesLoss: history.HasPassedLoss(),
 			}
+			found.earliest -= maxSkew
+			found.latest += maxSkew
 			switch {
 			case found.key.Present != c.key.Present && isAcquisition:
 				uses.unknown = append(uses.unknown, found)
@@ -78,14 +126,10 @@ func (c *Conflict) findHolder(history History) ([]Reason, error) {
 			}
 			decidedKeys[found.key.Number] = true
 			if isHolder || len(decidedKeys) == len(keys) {
-				start = max(start, found.earliest-margin)
+				*start = max(*start, found.earliest-c.computeMargin(now))
 			}
 		}
 	})
-	if err != nil {
-		return nil, err
-	}
-	return c.chooseHolder(&uses, now), nil
 }
 
 // hasSameHold reports whether both uses have one key, and no two different owners.
@@ -105,6 +149,7 @@ func (c *Conflict) newKeyFilter(keys []uint64, uses *lockHistory) (filter Filter
 		})
 	}
 	keyless := c.catalog.keyless[c.Resource.Name].acquisitions
+	filter.TracksLoss = true
 	filter.Accept = func(event *wire.Event) bool { return hasKey(event) || keyless.contains(event) }
 	filter.Skip = func(event *wire.Event) bool { return len(uses.unknown) >= maxUnknownKeyCount && !hasKey(event) }
 	if !isIndexed(c.Resource) {
@@ -122,6 +167,13 @@ func (c *Conflict) chooseHolder(uses *lockHistory, now instant) []Reason {
 	for index := range uses.acquisitions {
 		weights[index] = c.estimateHold(&uses.acquisitions[index], uses, now)
 	}
+	// A request that has not been answered yet can have taken the lock, unless another one holds it.
+	vacancy := 1 - slices.Max(append([]float64{0}, weights...))
+	for index, pending := range uses.acquisitions {
+		if pending.estimate > now.estimate {
+			weights[index] = max(weights[index], float64(vacancy*pending.findLockInstant().estimatePrecedence(now)))
+		}
+	}
 	var holder *lockUse
 	holderWeight, totalWeight := 0.0, missedUseOdds
 	for index, weight := range weights {
@@ -137,10 +189,14 @@ func (c *Conflict) chooseHolder(uses *lockHistory, now instant) []Reason {
 			holder, holderWeight = candidate, weight
 		}
 	}
+	if holder != nil && holder.precedesLoss {
+		totalWeight += lostUseOdds
+	}
 	confidence := holderWeight / totalWeight
 	keyless := c.catalog.keyless[c.Resource.Name]
 	isUnknownHolder := func(unknown lockUse) bool { return unknown.estimate < now.estimate && uses.followsKnownUses(unknown) }
-	switch candidates := slices.DeleteFunc(uses.unknown, func(unknown lockUse) bool { return !isUnknownHolder(unknown) }); {
+	candidates := slices.DeleteFunc(slices.Clone(uses.unknown), func(unknown lockUse) bool { return !isUnknownHolder(unknown) })
+	switch {
 	case holder == nil && len(candidates) == 0:
 		return nil
 	case holder == nil:
@@ -149,7 +205,7 @@ func (c *Conflict) chooseHolder(uses *lockHistory, now instant) []Reason {
 	case len(keyless.releases.types) > 0 && (len(candidates) > 0 || keyless.acquisitions.hasTimer):
 		confidence *= unknownKeyConfidence
 	}
-	return []Reason{{holder.run, holder.request, confidence * holder.getConfidence() * c.estimateReliability()}}
+	return []Reason{{holder.run, holder.request, confidence * holder.getConfidence() * c.estimateReliability(), holder.history}}
 }
 
 // followsKnownUses reports whether unknown is later than every use that proves the state of the lock.

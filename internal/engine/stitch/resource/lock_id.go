@@ -25,6 +25,15 @@ func newLockID(component deployment.ComponentIndex, key wire.Value) LockID {
 	return LockID(xxhash.Sum64(data))
 }
 
+// LostUseID is listed for the events for which MayBeLostLockUse holds.
+var LostUseID = newLockID(deployment.UnknownComponent, wire.Value{})
+
+// MayBeLostLockUse reports whether event is a message that every tap missed, and that can have led to an acquisition.
+func (c *Catalog) MayBeLostLockUse(event *wire.Event) bool {
+	return event.Origin == wire.Lost && !event.Outbound && event.Kind != wire.KindReply &&
+		(event.To == deployment.UnknownComponent || c.lockClasses[c.model.Deployment.Components[event.To].Class])
+}
+
 // isIndexed reports whether resource is a lock that can be held for long enough to need the lock indexes.
 func isIndexed(resource *model.Resource) bool {
 	return resource.Kind == model.Lock && (resource.Expiry == 0 || resource.Expiry > timeline.SlotLength)

@@ -84,7 +84,7 @@ func (w *Wait) FindBlocker(history History) ([]Reason, error) {
 	if !w.isAnswered {
 		probability = unansweredBlockerProbability * blocker.run.Steps[blocker.request].Confidence
 	}
-	return []Reason{{blocker.run, blocker.request, probability * activityFactors[seen]}}, nil
+	return []Reason{{Run: blocker.run, Step: blocker.request, Confidence: probability * activityFactors[seen]}}, nil
 }
 
 // activity is what shows that the callee as a whole was not paused or starved during a wait.

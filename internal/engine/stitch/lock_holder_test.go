@@ -1,0 +1,122 @@
+package stitch
+
+import (
+	"strings"
+	"testing"
+
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// startSlowRequest starts a request for key 7 whose handler on beta awaits a call. The returned function replies to it.
+func (f *fixture) startSlowRequest(owner uint64, replyType wire.TypeIndex) (*testRun, func()) {
+	run := f.startRun(beta, f.newKeyedMessage(desk, beta, requestType, 7, owner))
+	run.addStep(0, f.newMessage(beta, desk, requestType))
+	return run, func() {
+		run.addStep(1, f.newMessage(desk, beta, doneType))
+		run.addStep(0, f.newMessage(beta, desk, replyType), 2)
+	}
+}
+
+func expectHolder(t *testing.T, name, links, holder, confidence string) {
+	t.Helper()
+	if !strings.HasPrefix(links, "held_by owner "+holder) || !strings.Contains(links, " "+confidence+", ") {
+		t.Errorf("%s: links %q, expected owner %s with confidence %s", name, links, holder, confidence)
+	}
+}
+
+func TestLockIsUsedAtAnyTimeBeforeItsHandlerReplies(t *testing.T) {
+	f := newLockFixture()
+	_, sendReply := f.startSlowRequest(2, doneType)
+	refused := f.addRelayedCall(7, 9, refusedType)
+	sendReply()
+	expectHolder(t, "a slow acquisition", f.describeLinks(t, refused), "2", "0.99")
+
+	f = newLockFixture()
+	f.addRelayedCall(7, 1, doneType)
+	_, sendReply = f.startSlowRequest(2, doneType)
+	refused = f.addRelayedCall(7, 9, refusedType)
+	f.startRun(beta, f.newKeyedMessage(desk, beta, noticeType, 7, 1))
+	sendReply()
+	expectHolder(t, "an acquisition that awaits the release", f.describeLinks(t, refused), "1", "1.00")
+
+	f = newLockFixture()
+	f.addRelayedCall(7, 1, doneType)
+	refused, sendReply = f.startSlowRequest(9, refusedType)
+	f.startRun(beta, f.newKeyedMessage(desk, beta, noticeType, 7, 1))
+	sendReply()
+	expectHolder(t, "a slow refusal", f.describeLinks(t, refused), "1", "0.99")
+}
+
+func TestLostRequestAfterTheAcquisitionMakesTheHolderUncertain(t *testing.T) {
+	for position, confidence := range []string{"1.00", "0.98", "1.00"} {
+		f := newLockFixture()
+		addLossAt := func(current int) {
+			if current == position {
+				f.startRun(beta, markLost(f.newMessage(desk, beta, requestType), 1))
+			}
+		}
+		f.count = 1990
+		addLossAt(0)
+		f.count = 2010
+		f.addRelayedCall(7, 1, doneType)
+		f.count = 30e3
+		addLossAt(1)
+		f.count = 61500
+		refused := f.addRelayedCall(7, 9, refusedType)
+		addLossAt(2)
+		indexed := &indexedFixture{fixture: f, site: NewSite(f.model)}
+		expectHolder(t, "without indexes", f.describeLinks(t, refused), "1", confidence)
+		traces := f.stitchFrom(t, indexed, NewProbe(alpha, refused.Run.Steps[0].Event))
+		expectHolder(t, "with indexes", describeRequestLinks(traces[0]), "1", confidence)
+	}
+}
+
+// addUseOnGamma adds a use of key 7 while the component beta runs on the host gamma.
+func (f *fixture) addUseOnGamma(messageType wire.TypeIndex, owner uint64) {
+	f.count += 10e3
+	run := f.startRun(gamma, f.newKeyedMessage(desk, gamma, messageType, 7, owner))
+	run.Run.Steps[0].To = deployment.ComponentIndex(beta)
+	if messageType == requestType {
+		run.addStep(0, f.newMessage(gamma, desk, doneType)).From = deployment.ComponentIndex(beta)
+	}
+	f.count += 10e3
+}
+
+func TestHolderThatAcquiredTheLockOnAStandbyHost(t *testing.T) {
+	acquireOnPrimary := func(f *fixture) { f.addRelayedCall(7, 1, doneType) }
+	releaseOnStandby := func(f *fixture) { f.addUseOnGamma(noticeType, 1) }
+	acquireOnStandby := func(f *fixture) { f.addUseOnGamma(requestType, 2) }
+	for name, test := range map[string]struct {
+		steps              []func(*fixture)
+		holder, confidence string
+	}{
+		"an idle standby":           {[]func(*fixture){acquireOnPrimary}, "1", "1.00"},
+		"one move":                  {[]func(*fixture){acquireOnStandby}, "2", "0.90"},
+		"a handover on the standby": {[]func(*fixture){acquireOnPrimary, releaseOnStandby, acquireOnStandby}, "2", "0.90"},
+		"a release on the standby":  {[]func(*fixture){acquireOnPrimary, releaseOnStandby}, "1", "0.50"},
+		"an earlier move":           {[]func(*fixture){acquireOnStandby, acquireOnPrimary}, "1", "1.00"},
+	} {
+		f := newLockFixture()
+		f.model.Deployment.Components[beta].StandbyHosts = []string{"gamma"}
+		for _, addStep := range test.steps {
+			addStep(f)
+		}
+		f.count += 10e3
+		expectHolder(t, name, f.describeLinks(t, f.addRelayedCall(7, 9, refusedType)), test.holder, test.confidence)
+	}
+}
+
+func TestHolderThatReleasedTheLockOnAnUndeclaredHostIsUncertain(t *testing.T) {
+	f := newLockFixture()
+	f.addRelayedCall(7, 1, doneType)
+	f.addUseOnGamma(noticeType, 1)
+	f.addUseOnGamma(requestType, 2)
+	links := f.describeLinks(t, f.addRelayedCall(7, 9, refusedType))
+	testutil.ExpectFailure(t, "undeclared-lock-host", func(t testing.TB) {
+		if strings.HasPrefix(links, "held_by owner 1") && strings.Contains(links, " 1.00, ") {
+			t.Errorf("links %q, expected owner 2 or a low confidence", links)
+		}
+	})
+}

@@ -1,0 +1,19 @@
+# The holder of a lock was absent or wrong after a race, a loss or a failover
+
+**Found by** an independent tester (a model) of the clients and connectors. `170a731` has all three.
+
+| Case | How it showed | Cause | Fix (`stitch/resource/lock.go`) |
+|---|---|---|---|
+| `lock-holder-before-its-reply-not-found` | A request was refused while the holder's handler wrote its journal. `held_by` had no target. | A use of a lock was dated after the last call of its handler. | An unanswered acquisition can hold the lock from its receipt, unless another request holds it. A refusal can precede its handler's calls too. |
+| `wrong-lock-holder-after-capture-loss` | A burst took a release and the next acquisition. The former holder had 0.998. | The search read only events that have the key, and a lost one has no fields. | A lost request that can lead to an acquisition limits the confidence to 0.98. The lock index records it, so the search still skips that slot. |
+| `wrong-lock-holder-after-failback` | A holder that had released the lock on the standby had 0.998. After one failover there was no target. | The search read only the host of the conflict. | It also reads the component's other declared hosts, unless the holder is under 1 s old. |
+
+The limits of 0.98, and of 0.9 for a holder on another host, are priors and not measured rates: a lost request usually has another key, and no capture shows whether a lock is replicated.
+
+**Tests.** `TestLockIsUsedAtAnyTimeBeforeItsHandlerReplies`, `TestLostRequestAfterTheAcquisitionMakesTheHolderUncertain` and `TestHolderThatAcquiredTheLockOnAStandbyHost` failed before. The three cases and their controls hold.
+
+**Cost.** A new format of the lock index. On `locks` and `refusals` (seeds 7001 and 7002), as many links are right as before, and the share of confident ones fell from 95% to 89%.
+An answer about an older lock is partial while a standby host's data is unflushed or unavailable.
+
+**Left** (`undeclared-lock-host`). Hosts that `standby_hosts` does not list are not searched, since that would read two hours of every host.
+`TestHolderThatReleasedTheLockOnAnUndeclaredHostIsUncertain` is expected to fail.
