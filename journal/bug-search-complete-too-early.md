@@ -20,7 +20,9 @@ Two existing tests changed. `TestScanNamesTheUnflushedRangeThatMayHoldAReply` wr
 **Cost.** The formats of entries and blocks changed, so both are computed again. In the first test, searches are partial for up to 2.8 s after an unflushed range, 2 s after
 an expired one and 1.2 s after a hole. On a site with a periodic message slower than 2 s, a live search waits for the entry that holds the next one.
 
-The fix of bug 5.2 searches for a reply that the taps missed for up to 40 s. Together with influences, that left live searches of a lossy site partial for as long. A late reply
-is a finding only if its caller has a timeout, so other calls now have no influence (`TestLostReplyIsAwaitedOnlyIfALateOneWouldBeAFinding`).
+The fix of bug 5.2 searches for a reply that the taps missed for up to 40 s. Together with influences, that left live searches of a lossy site partial for as long. A late datagram
+is a finding only if its caller can have a timeout, so other UDP calls have no influence (`TestLostReplyIsAwaitedOnlyIfALateOneWouldBeAFinding`).
 
-**Left.** If such a call was in fact slow, and its callee then closes the connection, a complete search could gain an aborted call. This was not reproduced.
+At first that exemption included TCP. A model then reproduced a complete search that later gained a `timeout`: a stalled call had taken the hole of another reply, and its caller closed the socket before
+the late one came. TCP calls, and those for which the solver may assume a timeout, now keep their influence (`TestSearchAwaitsACallWhoseLostReplyIsUndecided`, which failed before). A search so waits for the
+[undecided lost replies](bug-lost-reply-is-awaited.md) of its window. The suspected case, a close by the callee, gave no finding: `abortCalls` skips a call that a hole follows.

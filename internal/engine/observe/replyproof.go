@@ -118,7 +118,7 @@ func newReplyAccount(call *wire.Event, messages []*wire.Event) *replyAccount {
 		return a
 	}
 	open := map[wire.ID]*wire.Event{}
-	var provedTimes []int64 // of the lost calls with a captured reply
+	var orphans []*wire.Event // the replies to lost calls
 	for _, message := range messages {
 		if message.ID.Flow == call.ID.Flow {
 			if message.Kind == wire.KindCall || isUndescribed(message) {
@@ -136,10 +136,10 @@ func newReplyAccount(call *wire.Event, messages []*wire.Event) *replyAccount {
 			a.addSample(open[message.Call.ID].Type, message, message.Time-message.Call.Time)
 			delete(open, message.Call.ID)
 		case isDerived(message.Call.ID):
-			provedTimes = append(provedTimes, message.Call.Time)
+			orphans = append(orphans, message)
 		}
 	}
-	a.addLostCalls(provedTimes)
+	a.addLostCalls(orphans)
 	delete(open, call.ID)
 	for _, other := range open {
 		a.otherCalls = append(a.otherCalls, unansweredCall{other.Time, other.Type})
@@ -156,27 +156,32 @@ func (a *replyAccount) addSample(callType wire.TypeIndex, reply *wire.Event, del
 	a.samples[callType] = replySamples{samples.count + 1, max(samples.largestSize, int(reply.Size)), max(samples.longestDelay, delay)}
 }
 
-// addLostCalls adds as many calls as fit in the gaps of the caller, less one for each of provedTimes.
-func (a *replyAccount) addLostCalls(provedTimes []int64) {
+// addLostCalls adds as many calls as fit in the gaps of the caller, less one for each of replies. That is the latest before the
+// estimated time of its call.
+func (a *replyAccount) addLostCalls(replies []*wire.Event) {
+	var times []int64
 	for _, gap := range a.caller.gaps {
-		count := a.caller.getCapacity(gap)
-		for _, time := range provedTimes {
-			count -= convertBool(gap.start <= time && time < gap.end)
+		times = append(times, slices.Repeat([]int64{gap.start}, a.caller.getCapacity(gap))...)
+	}
+	slices.Sort(times)
+	for _, reply := range replies {
+		if index, _ := slices.BinarySearch(times, reply.Call.Time+1); index > 0 {
+			times = slices.Delete(times, index-1, index)
 		}
-		for range count {
-			a.otherCalls = append(a.otherCalls, unansweredCall{gap.start, wire.UnknownType})
-		}
+	}
+	for _, time := range times {
+		a.otherCalls = append(a.otherCalls, unansweredCall{time, wire.UnknownType})
 	}
 }
 
-// requiresReply reports whether the callee's gaps after a.call are longer than the replies to all other calls can be, and no
+// requiresReply reports whether the callee's gaps after a.call hold more replies than all other calls can have, and no
 // call of its type took as long as it has been open at end. The reply to a type with under minCount samples can have any size.
 func (a *replyAccount) requiresReply(end int64, minCount int) bool {
 	if own := a.samples[a.call.Type]; !a.isRegular || own.count < minCount || own.longestDelay >= end-a.call.Time {
 		return false
 	}
 	var open []unansweredCall
-	remaining, gapLength := a.otherCalls, 0
+	remaining, replyCount := a.otherCalls, 0
 	for _, gap := range a.callee.gaps {
 		// A retransmission may yet fill a recent gap, and only the caller's next message shows which of its calls were lost.
 		if gap.end > min(end-lostReplyLookahead, a.caller.lastTime) {
@@ -187,19 +192,21 @@ func (a *replyAccount) requiresReply(end int64, minCount int) bool {
 		}
 		if gap.end <= a.call.Time {
 			open = open[:max(0, len(open)-a.callee.getCapacity(gap))]
-		} else if gapLength += gap.length; gapLength > a.sumLargestReplies(open, minCount) {
+		} else if replyCount += a.countRequiredReplies(gap, open, minCount); replyCount > len(open) {
 			return true
 		}
 	}
 	return false
 }
 
-func (a *replyAccount) sumLargestReplies(calls []unansweredCall, minCount int) (size int) {
+// countRequiredReplies returns the least number of replies to calls that fill gap.
+func (a *replyAccount) countRequiredReplies(gap byteGap, calls []unansweredCall, minCount int) int {
+	largestSize := 1
 	for _, call := range calls {
 		if a.samples[call.typeIndex].count < minCount {
-			return math.MaxInt
+			return 1
 		}
-		size += a.samples[call.typeIndex].largestSize
+		largestSize = max(largestSize, a.samples[call.typeIndex].largestSize)
 	}
-	return size
+	return (gap.length + largestSize - 1) / largestSize
 }

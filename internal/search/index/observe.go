@@ -295,8 +295,9 @@ func (b *entryBuilder) addCall(call, reply *wire.Event) (err error) {
 	}
 	missing = append(b.takeRunMissing(), missing...)
 	var influences []Influence
-	// The search for a reply that the taps missed can only end in a late one, which is no finding without a timeout.
-	if reply == nil || reply.Origin != wire.Lost || b.rules.expectMessage(b.host, call).shortestTimeout != noTimeout {
+	// A late reply can replace a lost one. It is a finding if the call has a timeout, or if the caller has closed its TCP socket.
+	if reply == nil || reply.Origin != wire.Lost || call.ID.Flow.Transport == wire.TCP ||
+		b.rules.expectMessage(b.host, call).shortestTimeout != noTimeout || b.rules.mayAssumeTimeout[call.Type] {
 		influences = appendInfluences(nil, missing, finding.getSubject(), getInstant(call.Time))
 	}
 	if reply != nil && reply.Origin == wire.Lost && !call.Outbound && call.Peer >= 0 && b.rules.Model.Deployment.Hosts[call.Peer].IsCaptured() {
