@@ -417,3 +417,17 @@ func TestDecommissionIsRefusedIfAThirdCopyNeedsAFullDisk(t *testing.T) {
 	_, err := f.Client(1).Decommission(t.Context(), api.DecommissionRequest{Collector: f.Addresses[3]}, func(api.CollectorStatus) {})
 	requireSuccess(t, err)
 }
+
+func TestDecommissionOfACollectorWithADiskErrorIsRefused(t *testing.T) {
+	f := startFixture(t, 4, collectortest.Options{})
+	f.uploadTiles(makeLiveEpoch(1, 0), 0, 64)
+	f.breakDisk(3)
+	collectortest.WaitUntil(t, "the disk has an error", func() bool { return f.Nodes[3].GetReplica().GetDiskError() != nil })
+	for _, isForced := range []bool{false, true} {
+		err := f.Client(0).CallJSON(t.Context(), http.MethodPost, api.DecommissionPath,
+			api.DecommissionRequest{Collector: f.Addresses[3], Force: isForced}, nil)
+		if !input.IsError(err) || !strings.Contains(err.Error(), "stop it") {
+			t.Errorf("the decommission with Force %t returned %v, expected an input error with the remedy", isForced, err)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -63,6 +64,9 @@ func (s Service) planDecommission(ctx context.Context, state *catalog.State,
 	case probeErr != nil:
 		return nil, member, input.Errorf("collector %s is down and cannot hand over its segments; --force removes it anyway",
 			member.Address)
+	case heartbeat.Status.DiskError != "" || heartbeat.Status.CatalogError != "":
+		return nil, member, input.Errorf("collector %s cannot drain with a disk error (%s); stop it, and then remove it with --force",
+			member.Address, cmp.Or(heartbeat.Status.DiskError, heartbeat.Status.CatalogError))
 	case remainingCount < placement.AcknowledgeCount:
 		return nil, member, input.Errorf("only %d running collector with disk space would remain, and an acknowledgement requires %d",
 			remainingCount, placement.AcknowledgeCount)
