@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"time"
@@ -49,8 +50,12 @@ still created, the missing ranges are listed, and the exit status is 3.`,
 		if err != nil {
 			return err
 		}
-		if _, err := fmt.Fprintln(command.OutOrStdout(), created.ID); err != nil {
-			return err
+		id := created.ID
+		if !command.Flags().Changed("margin") {
+			id, err = extendHold(command.Context(), client, created.Hold, span)
+		}
+		if _, writeErr := fmt.Fprintln(command.OutOrStdout(), id); err != nil || writeErr != nil {
+			return cmp.Or(err, writeErr)
 		}
 		return reportHoldGaps(command.ErrOrStderr(), created.Missing, span)
 	})
@@ -66,6 +71,48 @@ still created, the missing ranges are listed, and the exit status is 3.`,
 	})
 	command.AddCommand(list, release)
 	return command
+}
+
+// lockQueryTimeout bounds the query of findEarliestAcquisition.
+const lockQueryTimeout = 5 * time.Second
+
+// findEarliestAcquisition returns when the oldest lock that caused a failure in window was acquired. It returns the start of
+// window if that is earlier, or if the query fails.
+func findEarliestAcquisition(ctx context.Context, client *api.Client, window timeline.Range) trace.Time {
+	ctx, cancel := context.WithTimeout(ctx, lockQueryTimeout)
+	defer cancel()
+	earliest := trace.Time(window.Start)
+	if now := time.Now().UnixNano(); window.Contains(now) { // a query would wait for the later time
+		window.End = now
+	}
+	answer, err := client.Explain(ctx, trace.Query{Start: earliest, End: trace.Time(window.End), Failures: true}, "")
+	if err != nil {
+		return earliest
+	}
+	for _, failed := range answer.Traces {
+		for _, step := range failed.Steps {
+			for _, link := range step.Links {
+				if link.Relation == trace.HeldBy && link.Target.SendTime != 0 {
+					earliest = min(earliest, link.Target.SendTime)
+				}
+			}
+		}
+	}
+	return earliest
+}
+
+// extendHold replaces hold by one that also keeps the requests whose locks caused the failures in window. It returns the
+// id of the widest hold that it knows to exist, also with an error.
+func extendHold(ctx context.Context, client *api.Client, hold api.Hold, window timeline.Range) (string, error) {
+	start := time.Unix(0, int64(findEarliestAcquisition(ctx, client, window))).Add(-holdMargin)
+	if !start.Before(hold.Start) {
+		return hold.ID, nil
+	}
+	extended, err := client.AddHold(ctx, api.Hold{Hosts: hold.Hosts, Start: start, End: hold.End, Note: hold.Note})
+	if err != nil {
+		return hold.ID, fmt.Errorf("extend hold %s to the acquisition of a lock: %w", hold.ID, err)
+	}
+	return extended.ID, client.ReleaseHold(ctx, hold.ID)
 }
 
 // reportHoldGaps lists the parts of missing that lie in window, and returns cli.ExitPartial if there are any.

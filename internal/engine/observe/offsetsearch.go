@@ -17,8 +17,11 @@ var offsetSearches = []offsetSearch{
 	{32 * time.Second, 2 * time.Second}, {32 * time.Second, 5 * time.Second}, {32 * time.Second, 10 * time.Second},
 }
 
-// distantSearches is offsetSearches for two hosts whose clocks nothing nearer has tested.
-var distantSearches = []offsetSearch{{128 * time.Second, 0}, {512 * time.Second, 0}}
+// distantSearches is offsetSearches for two hosts whose clocks nothing nearer has tested. An answer names all expired
+// time that they read, so the steps are short up to the default margin of a hold.
+var distantSearches = []offsetSearch{
+	{128 * time.Second, 0}, {160 * time.Second, 0}, {176 * time.Second, 0}, {256 * time.Second, 0}, {512 * time.Second, 0},
+}
 
 // searchOffset returns the verdict of the packet nearest to t.instant that the taps of a and b both hold. The search
 // is long, so the instants of one slot share it.

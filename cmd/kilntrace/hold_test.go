@@ -1,0 +1,51 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"testing"
+	"time"
+
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/collector/collectortest"
+)
+
+func TestDefaultHoldIncludesTheAcquisitionOfALock(t *testing.T) {
+	const conflict = `{"status": "complete", "traces": [{"steps": [{"send_time": "2027-01-08T03:00:10Z",
+		"links": [{"relation": "held_by", "target": {"send_time": "2027-01-08T02:40:00Z"}}]}]}]}`
+	cluster := collectortest.Start(t, 2, collectortest.Options{})
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: cluster.Addresses[0]})
+	getHoldStart := func(answer, flags string) string {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == api.ExplainPath {
+				w.Header().Set(api.StatusHeader, "complete")
+				fmt.Fprintln(w, answer)
+			} else {
+				proxy.ServeHTTP(w, r)
+			}
+		}))
+		defer server.Close()
+		output := runCommand(t, "hold --start 2027-01-08T03:00:00Z --end 2027-01-08T03:01:00Z --server "+server.URL+flags, 3, "not_captured")
+		holds, err := cluster.Client(0).ListHolds(t.Context())
+		if err != nil || len(holds) != 1 || holds[0].ID != output[:len(holds[0].ID)] {
+			t.Fatalf("holds %v and error %v, expected only that of the output %q", holds, err, output)
+		}
+		testutil.NoError(t, cluster.Client(0).ReleaseHold(t.Context(), holds[0].ID))
+		return holds[0].Start.Format(time.TimeOnly)
+	}
+	for flags, expected := range map[string]string{"": "02:37:00", " --margin 1m": "02:59:00"} {
+		if start := getHoldStart(conflict, flags); start != expected {
+			t.Errorf("with the flags %q the hold starts at %s, expected %s", flags, start, expected)
+		}
+	}
+	start := getHoldStart(`{"status": "refused"}`, "")
+	testutil.ExpectFailure(t, "held-lock", func(t testing.TB) {
+		if start > "02:37:00" {
+			t.Errorf("after a refused query the hold starts at %s, expected 02:37:00 or earlier", start)
+		}
+	})
+}

@@ -1,0 +1,13 @@
+# A hold with the default margin did not keep its answers complete
+
+Found by an independent tester (a model) of the core.
+
+| How it showed after expiry | Cause | Fix | Test, which failed before |
+|---|---|---|---|
+| A refusal lost its `held_by`, whose lock was acquired 4 minutes earlier. | A lock is searched for 2 h back, and the margin is 3 minutes. | Without `--margin`, `hold` queries the failures of its window, and extends itself to the earliest acquisition. | `TestDefaultHoldIncludesTheAcquisitionOfALock` |
+| A tap miss between two quiet hosts became partial, although their previous exchange was held. | The search for a common packet grew from 128 s to 512 s at once, and named all that it read. | It grows in shorter steps. | `TestExpiredTimeBeyondTheNearestCommonPacketIsNotNamed` |
+
+- **Cost.** `hold` takes one query of at most 5 s more. The hold exists before that query.
+- **Rejected.** A margin of 2 h. At 600 hosts it keeps about 800 GB for each hold, so a few would fill the disks and stop ingest.
+- **Left.** The hold is not extended if the query is refused or fails, as for a long window of many hosts (the expected failure `held-lock`). An answer also turns partial if its lock had no holder
+  to find, or if its two hosts had no common packet within the margin.
