@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"time"
 )
 
 var (
@@ -55,10 +56,22 @@ func listCounterSteps(files []*fileIndex) []int {
 
 var rotationTime = regexp.MustCompile(`_\d{5}_(\d{14})\.`)
 
-// findRotationTime returns the digits of the time in a name of dumpcap -b, or "".
-func findRotationTime(name string) string {
+// findRotationTime returns the local time in a name of dumpcap -b as if it were UTC, or the zero time.
+func findRotationTime(name string) (local time.Time) {
 	if groups := rotationTime.FindStringSubmatch(name); groups != nil {
-		return groups[1]
+		local, _ = time.Parse("20060102150405", groups[1])
 	}
-	return ""
+	return local
+}
+
+// isRotatedBetween reports whether the times in the names of the three files are in order. If the packets show that
+// daylight saving time has ended between earlier and later, the name of file may have either UTC offset.
+func isRotatedBetween(earlier, file, later *fileIndex) bool {
+	start, rotation, end := findRotationTime(earlier.name), findRotationTime(file.name), findRotationTime(later.name)
+	shift := (time.Duration(later.recorded.Start-earlier.recorded.Start) - end.Sub(start)).Round(time.Hour / 2)
+	if shift != time.Hour {
+		shift = 0
+	}
+	isInRange := func(instant time.Time) bool { return !instant.Before(start) && !instant.After(end.Add(shift)) }
+	return isInRange(rotation) || isInRange(rotation.Add(shift))
 }

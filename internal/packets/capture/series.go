@@ -140,7 +140,7 @@ func countBetween(earlier, later *fileIndex, emptyFiles []*fileIndex) int {
 	steps := map[int]bool{}
 	for _, file := range emptyFiles {
 		// dumpcap restarts its counter in each run, and leaves the files of earlier runs.
-		if !slices.IsSorted([]string{findRotationTime(earlier.name), findRotationTime(file.name), findRotationTime(later.name)}) {
+		if !isRotatedBetween(earlier, file, later) {
 			continue
 		}
 		if step := measureCounterStep(toolCounter, earlier.name, file.name); step > 0 && measureCounterStep(toolCounter, file.name, later.name) > 0 {

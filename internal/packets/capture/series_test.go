@@ -57,6 +57,12 @@ func TestCoverageOfRotatedFiles(t *testing.T) {
 		"empty file of an earlier run of dumpcap": {hole: [2]int64{14, 16}, files: map[string]file{
 			"d_00001_20270108000000.pcap": {source: 1, end: 14, silence: [2]int64{2, 8}}, "d_00002_20270101000014.pcap": {},
 			"d_00003_20270108000016.pcap": {source: 1, start: 16, end: 30}}},
+		"empty files at the end of daylight saving time": {files: map[string]file{
+			"d_00001_20261025025945.pcap": {source: 1, end: 14}, "d_00002_20261025025959.pcap": {}, "d_00003_20261025020000.pcap": {},
+			"d_00004_20261025020001.pcap": {source: 1, start: 16, end: 30}}},
+		"empty file of an earlier run at the end of daylight saving time": {hole: [2]int64{14, 16}, files: map[string]file{
+			"d_00001_20261025025945.pcap": {source: 1, end: 14, silence: [2]int64{2, 8}}, "d_00002_20261025023000.pcap": {},
+			"d_00003_20261025020001.pcap": {source: 1, start: 16, end: 30}}},
 		"empty and absent file of dumpcap": {hole: [2]int64{14, 16}, files: map[string]file{
 			"d_00001_20270108000000.pcap": {source: 1, end: 14, silence: [2]int64{2, 8}}, "d_00002_20270108000014.pcap": {},
 			"d_00004_20270108000016.pcap": {source: 1, start: 16, end: 30}}},
