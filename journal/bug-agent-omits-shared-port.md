@@ -8,6 +8,7 @@
 
 **Fix.** The uploader binds its port, which Linux then gives to no other connection. A closed socket matches only the remote address that its frames had while it was open.
 
-**Test.** `TestClosedUploadExcludesOnlyItsOwnFrames` failed before. The binding is covered only by the tester's script, which now has all 149,998 packets. Its control and `agent-captures-own-uploads` pass.
+**Test.** `TestClosedUploadExcludesOnlyItsOwnFrames` failed before. `TestNoOtherConnectionGetsTheLocalPortOfAnUpload` fails without the binding. The tester's script now has all 149,998 packets. Its control and `agent-captures-own-uploads` pass.
 
-**Cost.** A translated upload that closes before the agent has read any of its frames is captured.
+**A regression**, found by the author of that fix (a model). A translated upload that closed before the agent had read any of its frames, within about 100 ms, was captured. The agent tested
+whether the socket was open when it read the frame. It now compares the frame's time with that of the close. `TestTranslatedUploadIsExcludedIfItClosesBeforeItsFramesAreRead` failed before.

@@ -9,8 +9,8 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
-	"syscall"
 
+	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/packets/packet"
 )
@@ -18,22 +18,20 @@ import (
 // maxUploadSockets bounds the latest connections that uploadExcluder remembers.
 const maxUploadSockets = 256
 
-// uploadSocket is a connection whose remote address the host may translate. It alone has its local port while it is open.
+// uploadSocket is a connection whose remote address the host may translate.
 type uploadSocket struct {
 	local      netip.AddrPort
 	remotePort uint16
-	connection syscall.RawConn
+	connection *api.UploadConnection
 	translated netip.Addr // the remote address in the capture, once a frame has shown it
 }
 
-func (s *uploadSocket) isOpen() bool { return s.connection.Control(func(uintptr) {}) == nil }
-
-// matchFrame reports whether a frame between local and remote belongs to s.
-func (s *uploadSocket) matchFrame(local, remote netip.AddrPort) bool {
+// matchFrame reports whether a frame between local and remote belongs to s, which may have closed since frameTime.
+func (s *uploadSocket) matchFrame(local, remote netip.AddrPort, frameTime int64) bool {
 	if local != s.local || remote.Port() != s.remotePort {
 		return false
 	}
-	if s.translated != remote.Addr() && s.isOpen() {
+	if frameTime < s.connection.GetCloseTime() {
 		s.translated = remote.Addr()
 	}
 	return s.translated == remote.Addr()
@@ -76,19 +74,15 @@ func (e *uploadExcluder) addSocket(info httptrace.GotConnInfo) {
 	if encrypted, isTLS := connection.(*tls.Conn); isTLS {
 		connection = encrypted.NetConn()
 	}
-	socket, isTCP := connection.(*net.TCPConn)
-	if !isTCP {
-		return
-	}
-	raw, err := socket.SyscallConn()
-	if err != nil {
+	socket, isUpload := connection.(*api.UploadConnection)
+	if !isUpload {
 		return
 	}
 	local, remotePort := normalizeEndpoint(socket.LocalAddr().(*net.TCPAddr).AddrPort()), uint16(socket.RemoteAddr().(*net.TCPAddr).Port)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if !slices.ContainsFunc(e.sockets, func(known *uploadSocket) bool { return known.local == local && known.isOpen() }) {
-		e.sockets = append(e.sockets[max(0, len(e.sockets)+1-maxUploadSockets):], &uploadSocket{local: local, remotePort: remotePort, connection: raw})
+	if !slices.ContainsFunc(e.sockets, func(known *uploadSocket) bool { return known.connection == socket }) {
+		e.sockets = append(e.sockets[max(0, len(e.sockets)+1-maxUploadSockets):], &uploadSocket{local: local, remotePort: remotePort, connection: socket})
 	}
 }
 
@@ -104,8 +98,9 @@ func (e *uploadExcluder) removeUploads(frames []capture.Packet) []capture.Packet
 	var parsed packet.Packet
 	kept := frames[:0]
 	for index := range frames {
-		isUpload := e.parser.Parse(&frames[index], &parsed) && parsed.Protocol == packet.TCP &&
-			(e.isUpload(parsed.Source, parsed.Destination) || e.isUpload(parsed.Destination, parsed.Source))
+		frame := &frames[index]
+		isUpload := e.parser.Parse(frame, &parsed) && parsed.Protocol == packet.TCP &&
+			(e.isUpload(parsed.Source, parsed.Destination, frame.Time) || e.isUpload(parsed.Destination, parsed.Source, frame.Time))
 		if !isUpload {
 			kept = append(kept, frames[index])
 		}
@@ -113,10 +108,10 @@ func (e *uploadExcluder) removeUploads(frames []capture.Packet) []capture.Packet
 	return kept
 }
 
-func (e *uploadExcluder) isUpload(local, remote netip.AddrPort) bool {
+func (e *uploadExcluder) isUpload(local, remote netip.AddrPort, frameTime int64) bool {
 	if !slices.ContainsFunc(e.filter.Excluded, func(endpoint netip.AddrPort) bool { return endpoint.Port() == remote.Port() }) {
 		return false
 	}
 	return slices.Contains(e.filter.Excluded, remote) ||
-		slices.ContainsFunc(e.sockets, func(socket *uploadSocket) bool { return socket.matchFrame(local, remote) })
+		slices.ContainsFunc(e.sockets, func(socket *uploadSocket) bool { return socket.matchFrame(local, remote, frameTime) })
 }

@@ -9,6 +9,7 @@ import (
 	"net/http/httptrace"
 	"net/netip"
 	"testing"
+	"time"
 
 	"kilntrace/internal/cluster/api"
 )
@@ -31,14 +32,27 @@ func TestClosedUploadExcludesOnlyItsOwnFrames(t *testing.T) {
 	excluder, connection := connectUploader(t)
 	local, port := connection.LocalAddr().(*net.TCPAddr).AddrPort(), uint16(connection.RemoteAddr().(*net.TCPAddr).Port)
 	translated, application := netip.AddrPortFrom(netip.MustParseAddr("198.51.100.1"), port), netip.AddrPortFrom(netip.MustParseAddr("198.51.100.2"), port)
-	if !excluder.isUpload(local, translated) {
+	if !excluder.isUpload(local, translated, time.Now().UnixNano()) {
 		t.Error("an upload whose destination is translated is captured")
 	}
 	requireNoError(t, connection.Close())
-	if !excluder.isUpload(local, translated) {
+	if !excluder.isUpload(local, translated, time.Now().UnixNano()) {
 		t.Error("the last frames of a translated upload are captured")
 	}
-	if excluder.isUpload(local, application) {
+	if excluder.isUpload(local, application, time.Now().UnixNano()) {
 		t.Errorf("a later connection from %s to %s is omitted", local, application)
+	}
+}
+
+func TestTranslatedUploadIsExcludedIfItClosesBeforeItsFramesAreRead(t *testing.T) {
+	frameTime := time.Now().Add(-time.Second).UnixNano()
+	excluder, connection := connectUploader(t)
+	local, port := connection.LocalAddr().(*net.TCPAddr).AddrPort(), uint16(connection.RemoteAddr().(*net.TCPAddr).Port)
+	requireNoError(t, connection.Close())
+	if excluder.isUpload(local, netip.AddrPortFrom(netip.MustParseAddr("198.51.100.2"), port), time.Now().UnixNano()) {
+		t.Error("a frame that another connection sent after the close is omitted")
+	}
+	if !excluder.isUpload(local, netip.AddrPortFrom(netip.MustParseAddr("198.51.100.1"), port), frameTime) {
+		t.Error("a frame that the upload sent before the close is captured")
 	}
 }
