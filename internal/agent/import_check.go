@@ -80,7 +80,10 @@ func countAddresses(
 	ctx context.Context, recording *capture.Recording, span timeline.Range, ownAddresses []netip.Addr,
 ) (addressCounts, error) {
 	counts := addressCounts{foreign: map[netip.Addr]int{}}
-	peers := map[netip.Addr]bool{}
+	peers, isOwn := map[netip.Addr]bool{}, map[netip.Addr]bool{}
+	for _, address := range ownAddresses {
+		isOwn[normalizeEndpoint(netip.AddrPortFrom(address, 0)).Addr()] = true
+	}
 	var parser packet.Parser
 	var parsed packet.Packet
 	for busy := range recording.SplitBusyRanges(span) {
@@ -93,13 +96,13 @@ func countAddresses(
 				continue
 			}
 			switch source, destination := parsed.Source.Addr(), parsed.Destination.Addr(); {
-			case slices.Contains(ownAddresses, source):
+			case isOwn[source]:
 				peers[destination] = true
 				counts.own++
-			case slices.Contains(ownAddresses, destination):
+			case isOwn[destination]:
 				peers[source] = true
 				counts.own++
-			case destination.IsMulticast():
+			case destination.IsMulticast() || parsed.IsLinkBroadcast:
 				continue
 			default:
 				counts.foreign[source]++

@@ -1,0 +1,54 @@
+package agent
+
+import (
+	"context"
+	"net/netip"
+	"path/filepath"
+	"testing"
+
+	"github.com/gopacket/gopacket/layers"
+
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/packets/capture"
+	"kilntrace/internal/packets/capture/capturetest"
+)
+
+const broadcastOctet = 255
+
+// importDatagrams imports one datagram for each pair of last octets, as the capture of a host with the given address.
+func importDatagrams(t *testing.T, address string, pairs ...[2]byte) error {
+	var frames []capture.Packet
+	for _, pair := range pairs {
+		ethernet := capturetest.NewEthernet(pair[0], pair[1], layers.EthernetTypeIPv4)
+		if pair[1] == broadcastOctet {
+			ethernet.DstMAC = layers.EthernetBroadcast
+		}
+		frames = append(frames, capturetest.BuildFrame(t, ethernet, capturetest.NewIPv4(pair[0], pair[1], layers.IPProtocolUDP),
+			&layers.UDP{SrcPort: 7000, DstPort: 7000}))
+	}
+	recording, err := capture.OpenRecording(capturetest.WriteFile(t, filepath.Join(t.TempDir(), "a.pcap"), capturetest.EncodePcap(t, frames)))
+	requireNoError(t, err)
+	defer recording.Close()
+	return Import(t.Context(), recording, ImportConfig{
+		Config: Config{Host: "a", Uploader: &fakeUploader{}},
+		DescribeHost: func(context.Context, string, int64) (api.HostDescription, error) {
+			return api.HostDescription{ModelVersion: "1", IsKnown: true, Addresses: []netip.Addr{netip.MustParseAddr(address)}}, nil
+		},
+	})
+}
+
+func TestImportAcceptsAnIdleStandbyThatReceivesBroadcasts(t *testing.T) {
+	broadcast, heartbeat := [2]byte{3, broadcastOctet}, [2]byte{3, 4}
+	requireNoError(t, importDatagrams(t, "198.51.100.4", broadcast))
+	requireNoError(t, importDatagrams(t, "198.51.100.4", broadcast, broadcast, heartbeat))
+}
+
+func TestImportRecognizesAnIPv4MappedAddress(t *testing.T) {
+	requireNoError(t, importDatagrams(t, "::ffff:198.51.100.4", [2]byte{3, 4}))
+}
+
+func TestImportAcceptsAStandbyWithAnUnlistedServiceAddress(t *testing.T) {
+	err := importDatagrams(t, "198.51.100.4", [2]byte{2, 50}, [2]byte{50, 2})
+	testutil.ExpectFailure(t, "standby-import", func(t testing.TB) { testutil.NoError(t, err) })
+}
