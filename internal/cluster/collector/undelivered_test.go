@@ -28,34 +28,39 @@ func TestHoldListsTheTimeAfterTheLastUploadOfAnAgentThatHasJustStopped(t *testin
 	f.checkHoldLacks(0, 8, makeMissing(4, 8, timeline.NotFlushed))
 }
 
-// startExpiredTakeover returns a cluster whose first epoch owns tiles 0 to 8, and has uploaded 0 to 4. All uploads have expired.
-func startExpiredTakeover(t *testing.T) *fixture {
-	f := startFixture(t, 3, collectortest.Options{})
+// expireTakeover lets a first epoch own tiles 0 to 8 and upload 0 to 4, and a second upload 8 to 12. It waits until span has expired.
+func (f *fixture) expireTakeover(span timeline.Range) {
 	f.waitForUpgrade()
 	f.uploadTiles(makeLiveEpoch(1, 0), 0, 4)
 	f.uploadTiles(makeLiveEpoch(2, 8), 8, 12)
-	collectortest.WaitUntil(t, "the uploads have expired", func() bool {
-		for index := range f.Nodes {
+	collectortest.WaitUntil(f.t, "the time of both epochs has expired", func() bool {
+		for index, node := range f.Nodes {
 			f.expirePartitions(index)
+			requireSuccess(f.t, node.ExpireDeleted(f.t.Context(), time.Now()))
 		}
-		host := f.Nodes[0].GetCluster().GetState().Hosts["host"]
-		return len(host.ListReadable(makeRange(0, 4)))+len(host.ListReadable(makeRange(8, 12))) == 0
+		return len(f.Nodes[0].GetCluster().GetState().Hosts["host"].ListReadable(span)) == 0
 	})
 	for _, node := range f.Nodes {
-		requireSuccess(t, node.SyncCatalog(t.Context()))
-		requireSuccess(t, node.ExpireDeleted(t.Context(), time.Now()))
+		requireSuccess(f.t, node.SyncCatalog(f.t.Context()))
 	}
-	requireSuccess(t, f.Nodes[0].SyncCatalog(t.Context()))
+}
+
+func startExpiredTakeover(t *testing.T) *fixture {
+	f := startFixture(t, 3, collectortest.Options{})
+	f.expireTakeover(makeRange(0, 12))
 	return f
 }
 
 func TestTimeOfALostSpoolExpires(t *testing.T) {
-	readable := startExpiredTakeover(t).Nodes[0].GetCluster().GetState().Hosts["host"].ListReadable(makeRange(4, 8))
-	testutil.ExpectFailure(t, "expired-spool", func(t testing.TB) {
-		if len(readable) > 0 {
-			t.Errorf("%v has not expired", readable)
-		}
-	})
+	startExpiredTakeover(t).checkHoldLacks(0, 12, makeMissing(0, 12, timeline.Expired))
+}
+
+func TestTimeOfALostSpoolExpiresAfterAPartlyHeldSegment(t *testing.T) {
+	f := startFixture(t, 3, collectortest.Options{})
+	_, err := f.Client(0).AddHold(t.Context(), api.Hold{Start: time.Unix(0, baseTime), End: time.Unix(0, baseTime+timeline.TileLength/2)})
+	requireSuccess(t, err)
+	f.expireTakeover(makeRange(1, 12))
+	f.checkHoldLacks(4, 8, makeMissing(4, 8, timeline.Expired))
 }
 
 func TestReturningAgentDeliversItsBacklogBesideARunningSuccessor(t *testing.T) {
@@ -68,12 +73,9 @@ func TestReturningAgentDeliversItsBacklogBesideARunningSuccessor(t *testing.T) {
 	requireSuccess(t, uploadBacklog(4, 12))
 	f.checkWindow(makeRange(4, 8), makePackets(first, 4, 8))
 	f.checkWindow(makeRange(16, 20), nil, makeMissing(16, 20, timeline.NotFlushed))
-	err := uploadBacklog(0, 13)
-	testutil.AllowFailure(t, "expired-spool", func(t testing.TB) { // the successor counts as running only for 2 s
-		if err != nil {
-			t.Errorf("the resend of expired segments returned %v", err)
-		}
-	})
+	requireSuccess(t, uploadBacklog(0, 13))
+	f.checkWindow(makeRange(0, 14), append(makePackets(first, 0, 8), makePackets(makeLiveEpoch(2, 8), 12, 14)...),
+		makeMissing(8, 12, timeline.Expired))
 }
 
 // backlogFixture is a cluster of three whose live epoch has stored tile 100, and has the earlier tiles in its spool.

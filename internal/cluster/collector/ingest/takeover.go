@@ -121,10 +121,12 @@ func (s *Service) planClaim(state *catalog.State, upload api.Upload, segments []
 		}
 		if claim.Renewal != nil {
 			claim.Renewal.Range = claim.Renewal.Intersect(claimable)
-			if upload.Epoch.End != api.OpenEnd || host.GetOwnership(epoch.ID, claim.Renewal.Range).Expired {
+			if upload.Epoch.End != api.OpenEnd {
 				return claim, nil
 			}
-			claim.Renewal = nil
+			if !host.GetOwnership(epoch.ID, claim.Renewal.Range).Expired {
+				claim.Renewal = nil
+			}
 		}
 		for i := range segments {
 			needed := segments[i].Intersect(claimable)
@@ -132,6 +134,10 @@ func (s *Service) planClaim(state *catalog.State, upload api.Upload, segments []
 				(ownership.Unowned || ownership.Contested || host.Fenced || startIndex > host.ImportIndex) {
 				return claim, nil
 			}
+		}
+		if claim.Renewal != nil { // a claim of the open range would contest a successor
+			claim.Epoch.Start, claim.Epoch.End = claim.Renewal.Start, claim.Renewal.End
+			return claim, nil
 		}
 	}
 	return nil, nil

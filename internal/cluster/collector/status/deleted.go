@@ -14,10 +14,15 @@ import (
 // maxScanGap is the distance up to which two ranges share one scan of the indexes.
 const maxScanGap = int64(10 * time.Minute)
 
-// ListDeleted returns the time that was uploaded, is older than cutoff, and precedes every stored segment of its epoch
-// that can expire. Retention deletes in that order, so a later hole is lost data until its predecessors expire. It
+// overdueTime is the time of an epoch that is old enough to expire.
+type overdueTime struct {
+	catalog.EpochRanges
+	pendingStart int64 // from which the epoch may not have delivered it
+}
+
+// ListDeleted returns the time before cutoff that has no stored segments, and that overdueTime.selectAbsent lets expire. It
 // returns nothing unless every collector responds from a working disk.
-func (r *Reporter) ListDeleted(ctx context.Context, state *catalog.State, cutoff time.Time) []catalog.EpochRanges {
+func (r *Reporter) ListDeleted(ctx context.Context, state *catalog.State, cutoff time.Time) (deleted []catalog.EpochRanges) {
 	if slices.ContainsFunc(state.Roster.Members, func(member api.Member) bool {
 		return r.cluster.GetPeer(member.ID).HasDiskError()
 	}) {
@@ -41,20 +46,30 @@ func (r *Reporter) ListDeleted(ctx context.Context, state *catalog.State, cutoff
 			storedByEpoch[class.EpochKey] = append(storedByEpoch[class.EpochKey], ranges...)
 		}
 	}
-	for i, candidate := range candidates {
+	for _, candidate := range candidates {
 		stored := storedByEpoch[store.EpochKey{Host: store.HashHost(candidate.Host), Epoch: candidate.Epoch}]
-		absent := timeline.SubtractRanges(candidate.Ranges, stored)
-		if present := timeline.SubtractRanges(candidate.Ranges, absent); len(present) > 0 {
-			absent = slices.DeleteFunc(absent, func(span timeline.Range) bool { return span.Start > present[0].Start })
+		if candidate.Ranges = candidate.selectAbsent(stored); len(candidate.Ranges) > 0 {
+			deleted = append(deleted, candidate.EpochRanges)
 		}
-		candidates[i].Ranges = absent
 	}
-	return slices.DeleteFunc(candidates, func(candidate catalog.EpochRanges) bool { return len(candidate.Ranges) == 0 })
+	return deleted
 }
 
-// listOverdue returns the time before cutoff that can expire, and that its agent is known to have uploaded.
-func (r *Reporter) listOverdue(ctx context.Context, state *catalog.State,
-	cutoff time.Time) (overdue []catalog.EpochRanges) {
+// selectAbsent returns the ranges of o outside stored that expire. Retention deletes in order, so a hole in uploaded time is
+// lost data until all its predecessors have expired. Undelivered time waits only for the segment that it directly follows.
+func (o overdueTime) selectAbsent(stored []timeline.Range) []timeline.Range {
+	absent := timeline.SubtractRanges(o.Ranges, stored)
+	present := timeline.SubtractRanges(o.Ranges, absent)
+	return slices.DeleteFunc(absent, func(span timeline.Range) bool {
+		return slices.ContainsFunc(present, func(other timeline.Range) bool {
+			return other.End == span.Start || other.End < span.Start && span.Start < o.pendingStart
+		})
+	})
+}
+
+// listOverdue returns the time before cutoff that can expire: what an agent is known to have uploaded, and what an ended,
+// inactive epoch has left undelivered, as with a lost spool. A later upload renews it.
+func (r *Reporter) listOverdue(ctx context.Context, state *catalog.State, cutoff time.Time) (overdue []overdueTime) {
 	for _, host := range r.gatherHostProgress(ctx, state, state.ListHostNames()) {
 		isListed := map[uint64]bool{}
 		for i, span := range host.spans {
@@ -62,10 +77,14 @@ func (r *Reporter) listOverdue(ctx context.Context, state *catalog.State,
 				continue
 			}
 			isListed[span.Epoch] = true
-			uploaded := timeline.Range{End: min(cutoff.UnixNano(), host.progress[i].GetPendingStart())}
-			candidate := catalog.EpochRanges{Host: host.name, Epoch: span.Epoch, Ranges: []timeline.Range{uploaded}}
+			end, pendingStart, last := cutoff.UnixNano(), host.progress[i].GetPendingStart(), host.spans[len(host.spans)-1]
+			// A collector of an earlier protocol refuses the renewal while a successor uploads.
+			if last.Epoch == span.Epoch && last.End == api.OpenEnd || host.progress[i].IsActive() || !state.HasCurrentProtocol() {
+				end = min(end, pendingStart)
+			}
+			candidate := catalog.EpochRanges{Host: host.name, Epoch: span.Epoch, Ranges: []timeline.Range{{End: end}}}
 			if candidate.Ranges = state.ListExpiring(candidate, cutoff.Unix()); len(candidate.Ranges) > 0 {
-				overdue = append(overdue, candidate)
+				overdue = append(overdue, overdueTime{candidate, pendingStart})
 			}
 		}
 	}
