@@ -13,9 +13,13 @@
 
 **Cost.** One round trip to all collectors for each batch of an import that overlaps another epoch.
 
-**Left.** A second live agent does not take the first one's downtime, since it may have archived a part of it. The import of its `rejected/` now fills it.
-`TestSecondLiveEpochFillsTheDowntimeOfTheFirst` shows that as the expected failure `live-downtime`.
-While the uncovered segment is itself in an agent's backlog, below the watermark, the import exits 2 and must be repeated.
+**A second live agent** (`live-downtime`) did not take the first one's downtime, since it may have archived a part of it. It now takes the part that each batch delivers, at the cost of one catalog
+command a batch, and of the same round trip for each rejected batch. `TestSecondLiveEpochFillsTheDowntimeOfTheFirst` failed before. With real processes, a downtime of 120 s was covered 3 s after the first agent stopped.
+`TestSegmentAcrossATakeoverIsPartlyOwned` expected this bug: `not_captured` for one agent's startup, which the other had captured. It now expects that time to be covered.
+
+**Downtime in a backlog.** While the uncovered segment was itself in an agent's backlog, below the watermark, the import exited 2. It now gets status 409, and so retries, while a running agent has yet to
+deliver that time. `TestImportWaitsForDowntimeInTheBacklogOfARunningAgent` failed before. If the agent has stopped, a spool with packets and one with downtime leave the cluster in the same state. The import
+then exits 2, and its message says to repeat it.
 
 **An interrupted import** (`standby-takes-interrupted-downtime-import`, from an independent tester (a model) of this fix). A standby that had archived its segments of the downtime
 took over, and claimed all above the import's watermark. That time was `unavailable`, and the repeated import exited 2. A live epoch now leaves the part of a bounded span that precedes

@@ -101,7 +101,8 @@ func Import(ctx context.Context, recording *capture.Recording, config ImportConf
 	}
 	if rejected := timeline.MergeRanges(i.rejected); len(rejected) > 0 {
 		return input.Errorf("%d of %d segments were not stored: the cluster holds another capture of host %q between %s and %s; "+
-			"if that one is wrong, find it with 'kilntrace epoch list' and remove it with 'kilntrace epoch remove'",
+			"if that one is wrong, find it with 'kilntrace epoch list' and remove it with 'kilntrace epoch remove'; "+
+			"if 'kilntrace status' shows that time as not_flushed, repeat the import once its agent runs",
 			len(i.rejected), i.segmentCount, config.Host, formatTime(rejected[0].Start), formatTime(rejected[len(rejected)-1].End))
 	}
 	config.Logger.Info("capture stored", "host", config.Host, "packets", recording.PacketCount(), "segments", i.segmentCount,

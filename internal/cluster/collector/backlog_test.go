@@ -1,13 +1,15 @@
 package collector_test
 
 import (
+	"net/http"
 	"slices"
 	"testing"
+	"time"
 
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/collector/collectortest"
+	"kilntrace/internal/cluster/collector/replica"
 	"kilntrace/internal/packets/segment"
 )
 
@@ -83,10 +85,41 @@ func TestTakeoverLeavesAnInterruptedImportOfDowntime(t *testing.T) {
 }
 
 func TestSecondLiveEpochFillsTheDowntimeOfTheFirst(t *testing.T) {
-	outcomes := slices.Compact(startWithDowntime(t).uploadTiles(makeLiveEpoch(2, 10), 10, 20))
-	testutil.ExpectFailure(t, "live-downtime", func(t testing.TB) {
-		if !slices.Equal(outcomes, []api.Outcome{api.Stored}) {
-			t.Errorf("the segments within the downtime have the outcomes %v", outcomes)
+	f, first, second := startWithDowntime(t), makeLiveEpoch(1, 0), makeLiveEpoch(2, 2)
+	// The second agent has archived its other segments.
+	if outcomes := slices.Compact(f.uploadTiles(second, 10, 20)); !slices.Equal(outcomes, []api.Outcome{api.Stored}) {
+		t.Fatalf("the segments within the downtime have the outcomes %v", outcomes)
+	}
+	outcomes := f.uploadSegments(second, slices.Concat(makeSegments(t, second, 37, 38), makeSegments(t, second, 39, 41))...)
+	if !slices.Equal(outcomes, []api.Outcome{api.Stored, api.Stored, api.NotOwned}) {
+		t.Fatalf("the segments around the end of the downtime have the outcomes %v", outcomes)
+	}
+	f.uploadTiles(second, 44, 46)
+	f.checkWindow(makeRange(0, 46), slices.Concat(makePackets(first, 0, 4), makePackets(second, 10, 20), makePackets(second, 37, 38),
+		makePackets(second, 39, 40), makePackets(first, 40, 44), makePackets(second, 44, 46)),
+		makeMissing(4, 10, timeline.NotCaptured), makeMissing(20, 37, timeline.NotCaptured), makeMissing(38, 39, timeline.NotCaptured))
+}
+
+func TestImportWaitsForDowntimeInTheBacklogOfARunningAgent(t *testing.T) {
+	f := startFixture(t, 3, collectortest.Options{})
+	f.waitForUpgrade()
+	live, imported := makeLiveEpoch(1, 0), makeImportEpoch(2, 10, 12)
+	f.uploadTiles(live, 0, 4)
+	var outcomes []api.Outcome
+	var importErr error
+	collectortest.WaitUntil(t, "the import has a result while the agent is active", func() bool {
+		start := time.Now()
+		if _, err := f.uploader.Upload(t.Context(), live, makeSegments(t, live, 100, 101),
+			api.AgentReport{PendingSegments: 1, PendingStart: getTileStart(4)}); err != nil {
+			return false
 		}
+		outcomes, importErr = f.tryUpload(imported, makeSegments(t, imported, 10, 12))
+		return time.Since(start) < replica.ActivityTimeout && api.GetStatusCode(importErr) != http.StatusServiceUnavailable
 	})
+	if api.GetStatusCode(importErr) != http.StatusConflict {
+		t.Fatalf("the import has the outcomes %v and the error %v, expected status 409", outcomes, importErr)
+	}
+	f.uploadSegments(live, encodeSegment(t, segment.Header{Host: "host", Epoch: 1, Sequence: 4, Range: makeRange(4, 100), Uncovered: true}, nil))
+	f.uploadTiles(imported, 10, 12)
+	f.checkWindow(makeRange(10, 12), makePackets(imported, 10, 12))
 }

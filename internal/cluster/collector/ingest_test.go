@@ -130,6 +130,7 @@ func TestSecondAgentTakesOverOnlyAboveTheWatermark(t *testing.T) {
 // A paused agent seals its idle time as one segment, in which the second agent can have started.
 func TestSegmentAcrossATakeoverIsPartlyOwned(t *testing.T) {
 	f := startFixture(t, 3, collectortest.Options{})
+	f.waitForUpgrade()
 	first := makeLiveEpoch(1, 0)
 	second := makeLiveEpoch(2, 5)
 	f.uploadTiles(first, 0, 4)
@@ -139,7 +140,7 @@ func TestSegmentAcrossATakeoverIsPartlyOwned(t *testing.T) {
 	if outcomes := f.uploadSegments(first, idle); outcomes[0] != api.PartlyOwned {
 		t.Errorf("outcomes = %v, expected %q", outcomes, api.PartlyOwned)
 	}
-	f.checkWindow(makeRange(4, 8), makePackets(second, 6, 8), makeMissing(5, 6, timeline.NotCaptured))
+	f.checkWindow(makeRange(4, 8), makePackets(second, 6, 8)) // the idle segment covers the startup
 }
 
 func TestOverlappingImportsKeepWhatWasStoredFirst(t *testing.T) {

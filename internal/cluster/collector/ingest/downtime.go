@@ -12,16 +12,15 @@ import (
 	"kilntrace/internal/cluster/collector/replica"
 )
 
-// ensureOwnership is ensureClaim, after which an import also takes the time that other epochs have recorded as uncovered.
-// A live epoch does not, since its agent may have archived its segments of that time.
+// ensureOwnership is ensureClaim, after which the upload also takes the time that other epochs have recorded as uncovered.
 func (s *Service) ensureOwnership(ctx context.Context, upload api.Upload, segments []replica.Segment) (catalog.Host, error) {
 	epoch := upload.Epoch
 	for attempt := 0; ; attempt++ {
 		host, err := s.ensureClaim(ctx, upload, segments)
-		if err != nil || epoch.End == api.OpenEnd || !s.cluster.GetState().HasCurrentProtocol() {
+		if err != nil || !s.cluster.GetState().HasCurrentProtocol() {
 			return host, err
 		}
-		downtime, err := s.listFillableDowntime(ctx, epoch, host, segments)
+		downtime, err := s.listFillableDowntime(ctx, upload, host, segments)
 		if err != nil || len(downtime) == 0 {
 			return host, err
 		}
@@ -37,20 +36,51 @@ func (s *Service) ensureOwnership(ctx context.Context, upload api.Upload, segmen
 	}
 }
 
-// listFillableDowntime returns the downtime of other epochs that segments overlap. Each range extends as far as the range of
-// epoch allows, so that one claim serves all its batches.
-func (s *Service) listFillableDowntime(ctx context.Context, epoch api.Epoch, host catalog.Host,
+// listFillableDowntime returns the downtime of other epochs that segments overlap. For an import, each range extends as far
+// as its epoch allows, so that one claim serves all its batches. A live epoch takes only the time of segments, since its
+// agent may have archived the others.
+func (s *Service) listFillableDowntime(ctx context.Context, upload api.Upload, host catalog.Host,
 	segments []replica.Segment) ([]timeline.Range, error) {
-	var captured timeline.Range
+	epoch := upload.Epoch
+	var captured []timeline.Range
 	for i := range segments {
-		if !segments[i].Header.Uncovered {
-			captured = captured.Hull(segments[i].Range)
+		if !segments[i].Header.Uncovered && !host.IsSuperseded(epoch.ID, upload.Report.Process, segments[i].End) {
+			captured = append(captured, segments[i].Range)
 		}
 	}
-	foreign := slices.DeleteFunc(host.ClipSpans(captured), func(span catalog.Span) bool { return span.Epoch == epoch.ID })
+	captured = timeline.MergeRanges(captured)
+	var foreign []catalog.Span
+	for _, part := range captured {
+		foreign = append(foreign, slices.DeleteFunc(host.ClipSpans(part), func(span catalog.Span) bool { return span.Epoch == epoch.ID })...)
+	}
 	if len(foreign) == 0 {
 		return nil, nil
 	}
+	excluded := []timeline.Range{{End: epoch.Start}, {Start: epoch.End, End: api.OpenEnd}}
+	if epoch.End == api.OpenEnd {
+		excluded = append(timeline.SubtractRanges([]timeline.Range{{End: api.OpenEnd}}, captured), host.FindRemoved(epoch.ID).Ranges...)
+	}
+	// The backlog is checked first, so that FindDowntime sees every segment that has left it.
+	backlogErr := s.checkOwnerBacklog(ctx, epoch, foreign)
 	downtime, err := s.FindDowntime(ctx, epoch.Host, host, foreign)
-	return timeline.SubtractRanges(downtime, []timeline.Range{{End: epoch.Start}, {Start: epoch.End, End: api.OpenEnd}}), err
+	if downtime = timeline.SubtractRanges(downtime, excluded); err != nil || len(downtime) > 0 {
+		return downtime, err
+	}
+	return nil, backlogErr
+}
+
+// checkOwnerBacklog returns an error that makes an import retry while a running agent has yet to deliver time of spans,
+// which may be downtime. A live epoch does not wait, since its spool may be full.
+func (s *Service) checkOwnerBacklog(ctx context.Context, epoch api.Epoch, spans []catalog.Span) error {
+	if epoch.End == api.OpenEnd {
+		return nil
+	}
+	progress, _ := s.replica.GatherProgress(ctx, s.cluster.GetState(), replica.ProgressRequest{Epochs: replica.ListEpochKeys(epoch.Host, spans)})
+	for i, span := range spans {
+		if progress[i].IsActive() && !progress[i].IsImporting() && len(progress[i].ListPending(span.Range)) > 0 {
+			return api.Errorf(http.StatusConflict, "the agent of epoch %016x has yet to deliver its backlog of this time, "+
+				"which may be its downtime", span.Epoch)
+		}
+	}
+	return nil
 }

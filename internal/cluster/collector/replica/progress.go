@@ -41,11 +41,16 @@ func (p Progress) HasCurrentReport() bool { return p.Report != nil && !p.IsResto
 // IsActive reports whether the epoch's agent is running.
 func (p Progress) IsActive() bool { return p.HasCurrentReport() && p.ReportAge < ActivityTimeout }
 
+// IsImporting reports whether the epoch is a running import.
+func (p Progress) IsImporting() bool {
+	return p.IsActive() && p.Report.Backlog && p.Report.PendingStart == 0
+}
+
 // GetPendingStart returns the time from which the agent may still deliver segments.
 func (p Progress) GetPendingStart() int64 {
 	start := p.End
 	switch {
-	case p.IsActive() && p.Report.Backlog && p.Report.PendingStart == 0: // an import, whose batches have no order
+	case p.IsImporting(): // its batches have no order
 		return 0
 	case p.IsActive():
 		start -= reorderingLength
