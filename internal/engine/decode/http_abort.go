@@ -175,7 +175,9 @@ func (c *httpConnection) findCuttingClose(response *httpMessage, window httpWind
 	if !found {
 		return closing, false
 	}
-	if callerEnd, isEnded := c.findCallerEnd(response, closing.offset); isEnded && callerEnd.Time <= closing.Time {
+	// A coarse clock can give both closes one time. The caller's then acknowledges the FIN that it follows.
+	if callerEnd, isEnded := c.findCallerEnd(response, closing.offset); isEnded && callerEnd.Time <= closing.Time &&
+		!callerEnd.Acknowledges(closing.GetEnd()+1) {
 		return closing, false
 	}
 	isReset := closing.Flags&packet.RST != 0

@@ -231,7 +231,7 @@ func (p *peerTap) recoverTile(tile timeline.Tile) {
 		segment := decode.RecoveredSegment{Segment: *absent.Segment, Payload: absent.connection.GetPayload(absent.Segment)}
 		uncertainty := assumedSkew
 		if clock != nil {
-			segment.Time, uncertainty = clock.convertTime(absent.Time, absent.direction)
+			segment.Time, uncertainty = p.estimateTime(absent, tile, clock)
 		}
 		segment.PeerTime, segment.Uncertainty = absent.Time, min(uncertainty, timeline.TileLength)
 		if p.span.Contains(segment.Time) && p.isCovered(segment.Time) && !p.hasAlteredCopy(absent, tile, &segment) &&

@@ -3,6 +3,7 @@ package stitch
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"kilntrace/internal/engine/infer"
 	"kilntrace/internal/engine/trace"
@@ -15,6 +16,8 @@ const (
 	presumedConfidence = 0.8
 	// minProbability is the least that roundDown does not turn into 0.
 	minProbability = 1e-4
+	// maxAbortRelayDelay is how soon a handler that passes on an abort closes its own connection.
+	maxAbortRelayDelay = int64(100 * time.Millisecond)
 )
 
 // assignCauses explains every failure step, and returns the cause of the trace, or nil.
@@ -94,7 +97,7 @@ func (t *tree) estimateChainConfidence(chain []*node, includesPaths bool) float6
 	if includesPaths {
 		confidence = min(confidence, t.estimateOwnCalls(origin))
 	}
-	if t.mayHideCause(origin) {
+	if t.mayHideCause(origin) || t.findRelayedAbort(origin) != origin {
 		confidence *= conflictConfidence
 	}
 	if origin.isPresumedFailure {
@@ -112,6 +115,23 @@ func (t *tree) mayHideCause(origin *node) bool {
 		return t.canPropagate(origin.from, origin.primary.Type)
 	}
 	return origin.sender.findCause() != infer.NoStep // listPropagation did not reach it
+}
+
+// findRelayedAbort returns the innermost call whose abort the callee of call may have passed on, as a proxy does once it
+// has forwarded a header. It returns call if there is none.
+func (t *tree) findRelayedAbort(call *node) *node {
+	isClosed := func(n *node) bool { return n.abort != nil && n.getOutcome() == trace.Aborted }
+	if !isClosed(call) {
+		return call
+	}
+	for _, n := range t.nodes {
+		if isClosed(n) && n.isSentWithin(call) {
+			if delay := call.abort.times.Send - n.abort.times.Receive; delay >= 0 && delay <= maxAbortRelayDelay {
+				return t.findRelayedAbort(n)
+			}
+		}
+	}
+	return call
 }
 
 // listCandidates returns the most probable origins of chain[0]: the end of chain, and the alternative origins of each run.
@@ -133,6 +153,9 @@ func (t *tree) listCandidates(chain []*node) []trace.Candidate {
 	}
 	if last := len(chain) - 1; chain[last].isPresumedFailure && last > 0 {
 		candidates = addCandidate(candidates, t.newReference(chain[last-1]), float64(reachProbability*(1-presumedConfidence)))
+	}
+	if relayed := t.findRelayedAbort(chain[len(chain)-1]); relayed != chain[len(chain)-1] {
+		candidates = addCandidate(candidates, t.newReference(relayed), float64(reachProbability*(1-conflictConfidence)))
 	}
 	return selectCandidates(candidates)
 }

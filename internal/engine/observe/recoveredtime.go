@@ -1,0 +1,46 @@
+package observe
+
+import (
+	"slices"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/model/wire"
+)
+
+// estimateTime is clockMap.convertTime for a segment of the peer's tile. If the segment waited less in the network than
+// its neighbours, that estimate can contradict a TCP acknowledgement, which then bounds it.
+func (p *peerTap) estimateTime(absent absentSegment, tile timeline.Tile, clock *clockMap) (localTime, uncertainty int64) {
+	localTime, uncertainty = clock.convertTime(absent.Time, absent.direction)
+	if absent.connection.Flow.Transport != wire.TCP {
+		return localTime, uncertainty
+	}
+	// No latency is negative, so the estimate for the other direction is the opposite bound.
+	opposite, _ := clock.convertTime(absent.Time, absent.direction.Reverse())
+	if applySign(localTime-opposite, absent.direction) < minClockStep {
+		return localTime, uncertainty
+	}
+	bound, found := p.findAcknowledgementBound(absent, tile)
+	if !found || applySign(localTime-bound, absent.direction) <= 0 || applySign(opposite-bound, absent.direction) >= 0 {
+		return localTime, uncertainty
+	}
+	return bound + (opposite-bound)/2, measureDistance(opposite, bound) / 2
+}
+
+// findAcknowledgementBound returns when the host's tap captured the first acknowledgement of an inbound segment, or the
+// last payload that an outbound one acknowledges.
+func (p *peerTap) findAcknowledgementBound(absent absentSegment, tile timeline.Tile) (bound int64, found bool) {
+	isBound := func(other decode.Segment) bool {
+		if absent.direction == decode.Inbound {
+			return absent.Length > 0 && other.Acknowledges(absent.GetEnd())
+		}
+		return other.Length > 0 && absent.Acknowledges(other.GetEnd()) && !absent.Acknowledges(other.GetEnd()+1)
+	}
+	for _, local := range p.readLocalConnections(absent.connection.Flow.Reverse(), tile+p.shift) {
+		segments := local.Segments[absent.direction.Reverse()]
+		if index := slices.IndexFunc(segments, isBound); index >= 0 {
+			return segments[index].Time, true
+		}
+	}
+	return 0, false
+}

@@ -1,0 +1,73 @@
+package query_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/packets/packet"
+	. "kilntrace/internal/sim/journeytest"
+)
+
+func TestCallerCloseWithTheTimestampOfTheServersHidesNoCutResponse(t *testing.T) {
+	site, _, inner := newJourneySite(t, HTTP, 2*millisecond)
+	inner.Send(50010*millisecond, Client, Message{Type: "GetTrain", Train: 1}, BothTaps)
+	inner.SendPart(50012*millisecond, Server, Message{Type: "Ok"}, 0, 25, BothTaps)
+	closeTime := 50014 * millisecond
+	inner.SendControl(closeTime, Server, packet.FIN|packet.ACK)
+	inner.TransmitControl(closeTime+Transit, Client, packet.FIN|packet.ACK, SenderTap)
+	inner.TransmitControl(closeTime-Transit, Client, packet.FIN|packet.ACK, ReceiverTap)
+	checkAnswer(t, site.Explain(50*second, 51*second, trace.Query{}), "complete; GetTrain 1 aborted")
+}
+
+func TestAbortThatFollowsANestedAbortIsAnUncertainOrigin(t *testing.T) {
+	for delay, isRelayed := range map[time.Duration]bool{GatewayDelay: true, 2 * second: false} {
+		site, outer, inner := newJourneySite(t, HTTP, 2*millisecond)
+		outer.Send(50010*millisecond, Client, Message{Type: "PlanJourney", Train: 1}, BothTaps)
+		inner.Send(50010*millisecond+GatewayDelay, Client, Message{Type: "GetTrain", Train: 1}, BothTaps)
+		inner.SendControl(50013*millisecond, Server, packet.RST|packet.ACK)
+		outer.SendControl(50013*millisecond+delay, Server, packet.RST|packet.ACK)
+		step := findStep(site.Explain(50*second, 51*second, failures), "PlanJourney")
+		isListed := slices.ContainsFunc(step.CauseCandidates, func(candidate trace.Candidate) bool { return candidate.Type == "GetTrain" })
+		if isListed != isRelayed || isRelayed && step.CauseConfidence > 0.5 {
+			t.Errorf("after %s the cause has the confidence %v and the candidates %+v", delay, step.CauseConfidence, step.CauseCandidates)
+		}
+	}
+}
+
+// The packets of one direction wait in a switch, except the message that the callee's tap misses.
+func TestRecoveredMessageKeepsItsOrderOnACongestedLink(t *testing.T) {
+	checkOrder := func(t testing.TB, codec Codec, congested Side) {
+		const queueDelay = 150 * millisecond
+		site, _, inner := newJourneySite(t, codec, 2*millisecond)
+		const flagsOffset = 47 // the messages carry all acknowledgements
+		site.Filter = func(_ Host, frame packet.Frame) bool {
+			return codec == BinaryUDP || len(frame.Data) <= flagsOffset || packet.Flags(frame.Data[flagsOffset]) != packet.ACK
+		}
+		for train := range 40 {
+			at := 50*second + time.Duration(train)*160*millisecond
+			for side, message := range []Message{{Type: "GetTrain", CallID: train + 1, Train: train}, {Type: "Ok", CallID: train + 1}} {
+				switch {
+				case Side(side) != congested:
+					inner.Send(at, Side(side), message, BothTaps)
+				case train == 20:
+					inner.Send(at, congested, message, [...]Taps{SenderTap, ReceiverTap}[side])
+				default:
+					inner.Transmit(at, congested, message, SenderTap)
+					at += queueDelay
+					inner.Send(at, congested, message, ReceiverTap)
+				}
+				at += 2 * millisecond
+			}
+		}
+		checkAnswer(t, site.Explain(50*second, 58*second, selectTrain(20)),
+			[...]string{"complete; GetTrain 20 capture_loss@app-2 (Ok)", "complete; GetTrain 20 (Ok capture_loss@app-2)"}[congested])
+	}
+	runWithCodecs(t, streamCodecs, func(t *testing.T, codec Codec) {
+		checkOrder(t, codec, Client)
+		checkOrder(t, codec, Server)
+	})
+	testutil.ExpectFailure(t, "congested-udp", func(t testing.TB) { checkOrder(t, BinaryUDP, Server) })
+}
