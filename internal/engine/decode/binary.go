@@ -128,6 +128,9 @@ func (b *binaryCodec) addMessage(c *connectionDecoder, direction Direction, sequ
 		peer, isOwn = c.routeGroupMessage(c.host, peer, direction, header.to)
 	}
 	if !isOwn {
+		if direction == Outbound && header.message != nil {
+			c.diagnoseLocalMulticast(header, data[:min(size, len(data))])
+		}
 		return
 	}
 	event := c.addEvent(direction, sequence, size, when)
@@ -141,6 +144,16 @@ func (b *binaryCodec) addMessage(c *connectionDecoder, direction Direction, sequ
 		return
 	}
 	c.readMessage(event, header.message, data[:min(size, len(data))])
+}
+
+// diagnoseLocalMulticast adds a cause if data, a group message between two components of the host, is a failure. Such a
+// message is inferred like any other within a host, and so no query would select it.
+func (c *connectionDecoder) diagnoseLocalMulticast(header binaryHeader, data []byte) {
+	var event wire.Event
+	if c.readMessage(&event, header.message, data); event.Failure {
+		c.tap.Causes = normalizeCauses(append(c.tap.Causes, "it has the failure "+c.types[event.Type].Name+" in a multicast datagram to "+
+			c.site.Components[header.to].Name+" on the same host, which a trace can only infer; read that datagram in the capture"))
+	}
 }
 
 // locateMessages adds the whole messages of described types and known components that follow offset in segment, which

@@ -13,8 +13,12 @@ import (
 // address may be another host's.
 func (p *peerTap) belongsToHost(absent absentSegment, tile timeline.Tile, localTime int64) bool {
 	connection := absent.connection
-	if connection.IsMulticast && absent.direction == decode.Inbound {
-		return p.decoder.FindReceiverHost(int(connection.Protocol), connection.GetPayload(absent.Segment)) == p.host
+	if connection.IsMulticast {
+		receiver := p.decoder.FindReceiverHost(int(connection.Protocol), connection.GetPayload(absent.Segment))
+		if absent.direction == decode.Outbound { // the tap of any other member is no evidence of the message
+			return receiver == p.peer
+		}
+		return receiver == p.host
 	}
 	if !p.isServiceAddress(connection.Flow.Destination) {
 		return true

@@ -28,6 +28,7 @@ type flowTraffic struct {
 	from, to                          deployment.ComponentIndex // of every call and event, or unknown
 	repliers                          []componentPair           // of the replies on the flow
 	hasOnlyReplies                    bool
+	isToGroup                         bool // the host sends the flow to an unlisted group address, so each message has its own peer
 	hasOneSize                        bool // at least minSampleCount messages of the flow have meanSize, and none has another size
 }
 
@@ -64,10 +65,11 @@ func (r *reader) summarizeFlow(hole decode.Hole, events []*wire.Event) (traffic 
 	receivers := make([]deployment.ComponentIndex, 0, len(events))
 	var sizes, oppositeSizes sizeSum
 	opposite := hole.Flow.Reverse()
+	traffic.isToGroup = hole.Outbound && len(r.model.Deployment.ListAddressHosts(hole.Flow.Destination.Addr())) == 0
 	for _, event := range events {
 		pair, kind := componentPair{event.From, event.To}, event.Kind
 		switch {
-		case event.Peer != hole.Peer:
+		case event.Peer != hole.Peer && !traffic.isToGroup:
 			continue
 		case event.ID.Flow == hole.Flow:
 			sizes.addSize(event.Size)
@@ -142,7 +144,7 @@ func (r *reader) findSoleComponent(seen []deployment.ComponentIndex, flow wire.F
 
 // canCarryReply reports whether the reply to call can be on the flow of hole.
 func (t *flowTraffic) canCarryReply(hole decode.Hole, call *wire.Event) bool {
-	return call.Peer == hole.Peer && call.Outbound != hole.Outbound &&
+	return (call.Peer == hole.Peer || t.isToGroup) && call.Outbound != hole.Outbound &&
 		(call.ID.Flow == hole.Flow.Reverse() || slices.Contains(t.repliers, componentPair{call.To, call.From}))
 }
 

@@ -33,7 +33,8 @@ func (r *reader) hasTrafficKind(kind trafficKind, tile timeline.Tile) bool {
 	connections := r.readPackets(tile).Connections
 	for i := range connections {
 		c := &connections[i]
-		if c.Peer == kind.peer && len(c.Segments[kind.direction]) > 0 && r.getTrafficKind(c.Peer, c, kind.direction) == kind {
+		isWithPeer := c.Peer == kind.peer || c.IsMulticast && kind.direction == decode.Outbound
+		if isWithPeer && len(c.Segments[kind.direction]) > 0 && r.getTrafficKind(kind.peer, c, kind.direction) == kind {
 			return true
 		}
 	}
