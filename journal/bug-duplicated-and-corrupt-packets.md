@@ -1,12 +1,13 @@
 # Duplicated and corrupt packets gave wrong traces
 
-**Found by** an independent tester (a model) of the clients, on real sockets. Every answer was `complete`. The tests are in `engine/query/journey_copies_test.go`.
+**Found by** an independent tester (a model) of the clients. Every answer was `complete`. The tests are in `engine/query/journey_copies_test.go`.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | A copy of a SYN after its short connection was a `connection_timeout` (a regression). | After a close, any SYN-ACK made the copy a new connection, and the caller's RST to the repeated SYN-ACK read as giving up. | It stays a copy if the caller reacts to that SYN-ACK without accepting it. | `TestSYNCopyAfterTheCloseIsNoConnectionAttempt` |
 | A TCP segment with an inverted bit replaced its intact retransmission. | The first copy of each byte won. | A received segment is ignored if a retransmission differs and precedes the acknowledgement (`decode/corrupt.go`). | `TestCorruptSegmentYieldsToItsIntactCopy` |
 | With random call ids, a repeated reply had a lost call. | Any later call with a lower id ended the search for the answered call. | An id of at least 16 bits that only one call has used identifies that call. | `TestRepeatedReplyAfterALowerCallIDProvesNoLostCall` |
+| With every frame captured twice and 300 ms of skew, an answered call was `unanswered`. | Only a packet that each tap held once measured the clocks, so none did, and a SYN was recovered at the peer's raw time. | Copies within 100 µs count as one. | `TestMirroredFramesPlaceAMissedCallUnderSkew` |
 
 **Cost.** A tile that ends with unacknowledged payload also searches the next tile. A call that reuses a wide id within 40 s, and is lost without any sign, leaves no gap.
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"time"
 
 	"kilntrace/internal/engine/decode"
 	"kilntrace/internal/model/wire"
@@ -87,7 +88,11 @@ func (x *segmentIndex) findFirst(start int) int {
 // maxCopyCandidates bounds the segments with one sequence number that findCopies compares.
 const maxCopyCandidates = 64
 
-// findCopies returns the number of segments that are copies of a segment of connection, and one of them.
+// maxMirrorDelay is the time within which one tap captures a frame twice, as on a bridge and on its port.
+const maxMirrorDelay = int64(100 * time.Microsecond)
+
+// findCopies returns the number of segments that are copies of a segment of connection, and one of them. Those within
+// maxMirrorDelay count as one.
 func (x *segmentIndex) findCopies(connection *decode.Connection, segment *decode.Segment) (match *decode.Segment, count int) {
 	start := decode.Subtract(segment.Sequence, x.base)
 	first := x.findFirst(start)
@@ -95,7 +100,8 @@ func (x *segmentIndex) findCopies(connection *decode.Connection, segment *decode
 		owner := x.tiles[x.entries[i].tileIndex]
 		other := &owner.Segments[x.direction][x.entries[i].segmentIndex]
 		if other.Acknowledgement != segment.Acknowledgement || (other.Length == 0) != (segment.Length == 0) ||
-			(other.Flags^segment.Flags)&^packet.PSH != 0 {
+			(other.Flags^segment.Flags)&^packet.PSH != 0 ||
+			match != nil && other.Length == match.Length && other.Time-match.Time < maxMirrorDelay {
 			continue
 		}
 		// The sequence and acknowledgement numbers identify a TCP segment, so its payload need not be loaded.

@@ -91,3 +91,15 @@ func TestRepeatedReplyAfterALowerCallIDProvesNoLostCall(t *testing.T) {
 		}
 	})
 }
+
+func TestMirroredFramesPlaceAMissedCallUnderSkew(t *testing.T) {
+	for _, skew := range []time.Duration{50 * millisecond, 400 * millisecond, -400 * millisecond} {
+		site, outer, inner := newJourneySite(t, HTTP, 2*millisecond)
+		site.Offsets[Timetable] = skew
+		journeys := listJourneys(20, 100*millisecond, 2*millisecond)
+		journeys[10].Taps[1] = ReceiverTap
+		AddJourneys(outer, inner, journeys...)
+		site.DuplicateFrames(3 * time.Microsecond)
+		checkAnswer(t, site.Explain(50*second, 53*second, selectTrain(10)), "complete; PlanJourney 10 (GetTrain 10 capture_loss@app-1 (Ok), Ok)")
+	}
+}
