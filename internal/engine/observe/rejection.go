@@ -26,7 +26,7 @@ func (r *reader) addRejectedCalls(tile timeline.Tile, tap *decode.Tap) {
 		}
 		call := sent[len(sent)-1]
 		isMatched[call] = true
-		if signal.Time >= tile.Range().Start && isUnansweredCall(call, previous, tap.Events) {
+		if signal.Time >= tile.Range().Start && isUnansweredCall(call, previous, tap.Events) && !r.isAnsweredAfter(call, tile) {
 			failures = append(failures, newRejection(call, signal.Time))
 			tap.ContextFlows = addFlow(tap.ContextFlows, getOutboundFlow(signal.Flow, signal.Outbound))
 		}
@@ -93,6 +93,23 @@ func isUnansweredCall(call *wire.Event, tiles ...[]wire.Event) bool {
 		return event.Kind == wire.KindReply && event.Time >= call.Time && getCallKey(&event) == getCallKey(call)
 	}
 	return call.Kind == wire.KindCall && !slices.ContainsFunc(tiles, func(events []wire.Event) bool { return slices.ContainsFunc(events, isReply) })
+}
+
+// isAnsweredAfter reports whether the next message with the key of call, in the tiles after tile that can hold its copy, is a
+// reply. The caller has then ignored the error, and resent the same datagram.
+func (r *reader) isAnsweredAfter(call *wire.Event, tile timeline.Tile) bool {
+	for next := tile + 1; next <= tile+timeline.Tile(timeline.CountTiles(decode.MaxDatagramDelay)); next++ {
+		if r.awaitTile(next, tile.Range()) || r.isUncovered(next) {
+			break
+		}
+		events := r.readTap(next).Events
+		for i := range events {
+			if event := &events[i]; event.CallID == call.CallID && event.Kind != wire.KindEvent && getCallKey(event) == getCallKey(call) {
+				return event.Kind == wire.KindReply
+			}
+		}
+	}
+	return false
 }
 
 // newRejection returns the connection failure that ends call at time.

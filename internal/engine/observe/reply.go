@@ -220,7 +220,7 @@ func (s *replySearch) isOverdueAt(instant int64) bool {
 
 // readSignals returns the time of the first of signals after which no reply can follow. It sets s.closeTime at one that
 // proves less: a close by both ends in which the caller was first, since the reply may come on another connection, and an
-// ICMP error that may concern another datagram. A TCP connection survives an ICMP error.
+// ICMP error that addRejectedCalls has left open. A TCP connection survives an ICMP error.
 func (s *replySearch) readSignals(signals []outlineSignal) (end int64, found bool) {
 	if len(signals) == 0 {
 		return 0, false
@@ -236,8 +236,7 @@ func (s *replySearch) readSignals(signals []outlineSignal) (end int64, found boo
 		switch {
 		case signal.kind == decode.Close && isFromCaller:
 			s.isCallerClosed = s.observer.findProtocol(call.ID.Flow).Codec != protocol.HTTP1
-		case signal.kind == decode.Reset, signal.kind == decode.Disconnect, signal.kind == decode.Close && !s.isCallerClosed,
-			isRejected && s.isSoleDatagramBefore(signal.time):
+		case signal.kind == decode.Reset, signal.kind == decode.Disconnect, signal.kind == decode.Close && !s.isCallerClosed:
 			return signal.time, true
 		case s.closeTime == 0 && (signal.kind == decode.Close || isRejected):
 			s.closeTime = signal.time
@@ -313,19 +312,6 @@ func (r *reader) continuesOwnCounter(message *wire.Event) bool {
 		}
 	}
 	return 2*(unsolicitedCount+len(pending)) > counterSampleCount
-}
-
-// isSoleDatagramBefore reports whether the call is the only message of its flow in the burstRadius before end.
-func (s *replySearch) isSoleDatagramBefore(end int64) bool {
-	span := timeline.Range{Start: end - burstRadius, End: end + 1}
-	for tile := timeline.TileAt(span.Start); tile <= timeline.TileAt(end) && span.Contains(s.call.Time); tile++ {
-		if slices.ContainsFunc(s.readObservation(tile).Events, func(other wire.Event) bool {
-			return span.Contains(other.Time) && other.ID.Flow == s.call.ID.Flow && other.ID != s.call.ID
-		}) {
-			return false
-		}
-	}
-	return span.Contains(s.call.Time)
 }
 
 // isUsuallyFast reports whether another call of the same type has its reply within the tile of the call. A loss near

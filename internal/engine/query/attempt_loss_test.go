@@ -42,8 +42,10 @@ func TestRefusedCallKeepsItsTypeIfTheCallersTapMissesTheSYN(t *testing.T) {
 
 // The model has no retry. gateway ignores the ICMP error, and sends the same datagram again.
 func TestDatagramResentAfterAnICMPErrorStaysInItsTrace(t *testing.T) {
-	checkResend := func(t testing.TB, delay time.Duration) {
+	checkResend := func(t testing.TB, delay time.Duration, sequenceSize int) {
 		site, outer, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
+		header := site.Model.Protocol.Protocols[0].Header
+		header.Sequence.Offset, header.Sequence.Size = 16-sequenceSize, sequenceSize
 		AddJourneys(outer, inner, listJourneys(10, 100*millisecond, 2*millisecond)...)
 		at, call := 52100*millisecond, Message{Type: "GetTrain", CallID: 99, Train: 99}
 		outer.Send(at-GatewayDelay, Client, Message{Type: "PlanJourney", CallID: 99, Train: 99}, BothTaps)
@@ -52,10 +54,11 @@ func TestDatagramResentAfterAnICMPErrorStaysInItsTrace(t *testing.T) {
 		inner.Send(at+delay, Client, call, BothTaps)
 		inner.Send(at+delay+2*millisecond, Server, Message{Type: "Ok", CallID: 99}, BothTaps)
 		outer.Send(at+delay+2*millisecond+GatewayDelay, Server, Message{Type: "Ok", CallID: 99}, BothTaps)
-		if answer := site.Explain(52*second, 55*second, trace.Query{}); len(answer.Traces) != 1 {
-			t.Errorf("after a delay of %s the answer is %q, expected one trace", delay, DescribeAnswer(answer))
-		}
+		checkAnswer(t, site.Explain(52*second, 55*second, trace.Query{}), "complete; PlanJourney 99 (GetTrain 99 (Ok), Ok)")
 	}
-	checkResend(t, 100*millisecond)
-	testutil.ExpectFailure(t, "udp-resend", func(t testing.TB) { checkResend(t, 500*millisecond) })
+	checkResend(t, 100*millisecond, 1)
+	checkResend(t, 200*millisecond, 1)
+	checkResend(t, 500*millisecond, 4)
+	checkResend(t, second, 2)
+	testutil.ExpectFailure(t, "udp-resend", func(t testing.TB) { checkResend(t, 500*millisecond, 1) })
 }
