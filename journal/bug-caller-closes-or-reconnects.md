@@ -13,4 +13,5 @@
 
 **Left.** A caller that closes after the reply has reached its kernel has acknowledged it, which gives the packets of a caller that has read it.
 A caller that half-closes, reads the reply and then sends an RST without an acknowledgement within two tiles has a `timeout` if every tap missed its acknowledgement of the reply.
-The captures then hold its FIN, the reply and its RST, as those of a caller that had closed do.
+The captures then hold its FIN, the reply and its RST, as those of a caller that had closed do (`half-close`). An RST that carries an acknowledgement is told apart.
+`TestReplyAfterAHalfCloseWithAMissedAcknowledgementIsASuccess` has both, the first as an expected failure.

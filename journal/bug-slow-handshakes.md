@@ -20,4 +20,5 @@ The call on the new connection is dated at the SYN. That is right if the first r
 connection to the later one. Both give the same packets.
 
 **Open**, found by an independent tester (a model) of these fixes, and also in `170a731`. If an event shares no value with its call, another event between the handshake and the write takes that call
-(`TestEventAfterAHandshakeDoesNotTakeTheWaitingCall`, an expected failure). Letting only a call displace an earlier event is left to try.
+(`TestEventAfterAHandshakeDoesNotTakeTheWaitingCall`, an expected failure). Letting only a call displace an earlier event was tried and undone. It passed that test, but dated the call
+of an event after a background reconnect at the first SYN (`TestEventAfterABackgroundConnectKeepsItsCall`). Only the rules tell which event causes the call, and the decoder does not depend on them.

@@ -12,3 +12,12 @@ retransmits those datagrams unchanged because their acknowledgement is overdue. 
 identification, but both senders give each packet a new one. A restart from another port, or with any other byte, is told apart.
 
 **Test.** `TestDatagramsOfARestartedSenderAreNoCopies`, in part an expected failure.
+
+## A restart at a higher number (`udp-skip`)
+
+**Found by** a model, from a lead. A callee crashes within a call, and restarts with a sequence number up to 4,096 higher. The call has a lost reply instead of the outcome `unanswered`, so `--failures` omits it.
+Without an open call, the traces near the jump only have `possible_loss`.
+
+**Open.** A callee that sends the reply and some events, all of which both taps miss, gives identical captures. Nothing else was tried.
+
+**Test.** `TestCalleeThatRestartsAtAHigherSequenceNumberLeavesItsCallUnanswered`, in part an expected failure.

@@ -246,3 +246,26 @@ func TestWrappedDatagramsBeyondTheSkewLimitAreJoinedOnlyWithTheirCopies(t *testi
 		}
 	}
 }
+
+// timetable crashes within call 10. After its restart it skips skipCount sequence numbers.
+func TestCalleeThatRestartsAtAHigherSequenceNumberLeavesItsCallUnanswered(t *testing.T) {
+	explainRestart := func(skipCount int) *trace.Answer {
+		site, _, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
+		for train := range 20 {
+			at := 40*second + time.Duration(train)*second
+			inner.Send(at, Client, Message{Type: "GetTrain", CallID: train, Train: train}, BothTaps)
+			if train != 10 {
+				inner.Send(at+2*millisecond, Server, Message{Type: "Ok", CallID: train}, BothTaps)
+				continue
+			}
+			for range skipCount {
+				inner.Send(at, Server, Message{Type: "Ok"}, NoTap)
+			}
+		}
+		return site.Explain(50*second, 51*second, failures)
+	}
+	const expected = "complete; GetTrain 10 unanswered"
+	checkAnswer(t, explainRestart(0), expected)
+	answer := explainRestart(100)
+	testutil.ExpectFailure(t, "udp-skip", func(t testing.TB) { checkAnswer(t, answer, expected) })
+}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/packets/packet"
 	. "kilntrace/internal/sim/journeytest"
@@ -188,4 +189,21 @@ func TestReplyAndResetThatTheNetworkLosesAreNotDelivered(t *testing.T) {
 		checkAnswer(t, site.Explain(50*second, 60*second, trace.Query{}),
 			"complete; PlanJourney 1 (GetTrain 1 timeout (Ok not_delivered network_loss@app-1), ServerError)")
 	})
+}
+
+// The caller has read the reply, and both taps have missed its acknowledgement.
+func TestReplyAfterAHalfCloseWithAMissedAcknowledgementIsASuccess(t *testing.T) {
+	explainReset := func(flags packet.Flags) *trace.Answer {
+		site, _, inner := newJourneySite(t, HTTP, 2*millisecond)
+		inner.Send(50020*millisecond, Client, Message{Type: "GetTrain", Train: 1}, BothTaps)
+		inner.SendControl(50021*millisecond, Client, packet.FIN|packet.ACK)
+		site.Misses = func(_ Host, at time.Duration) bool { return at > 51100*millisecond+Transit && at < 51101*millisecond }
+		inner.Send(51100*millisecond, Server, Message{Type: "Ok"}, BothTaps)
+		inner.SendControl(51101*millisecond, Client, flags)
+		return site.Explain(50*second, 52*second, trace.Query{})
+	}
+	const expected = "complete; GetTrain 1 (Ok)"
+	checkAnswer(t, explainReset(packet.RST|packet.ACK), expected)
+	answer := explainReset(packet.RST)
+	testutil.ExpectFailure(t, "half-close", func(t testing.TB) { checkAnswer(t, answer, expected) })
 }

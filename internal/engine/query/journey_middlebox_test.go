@@ -242,3 +242,14 @@ func TestEventAfterAHandshakeDoesNotTakeTheWaitingCall(t *testing.T) {
 		}
 	})
 }
+
+// The reconnect is in the background, the first event is a heartbeat, and the second has caused the call.
+func TestEventAfterABackgroundConnectKeepsItsCall(t *testing.T) {
+	site, outer, _ := newJourneySite(t, BinaryTCP, 2*millisecond)
+	outer.Send(49800*millisecond, Client, Message{Type: "Alarm", Train: 3}, BothTaps)
+	inner := site.ConnectLate(Timetable, SenderTap, 50*second, 51*second, 53*second)
+	outer.Send(53020*millisecond-GatewayDelay, Client, Message{Type: "Alarm", Train: 2}, BothTaps)
+	inner.Send(53020*millisecond, Client, Message{Type: "GetTrain", CallID: 1, Train: 1}, BothTaps)
+	inner.Send(53022*millisecond, Server, Message{Type: "Ok", CallID: 1}, BothTaps)
+	checkAnswer(t, site.Explain(49*second, 51*second, selectTrain(1)), "complete")
+}

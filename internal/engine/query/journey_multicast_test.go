@@ -45,7 +45,7 @@ func newMulticastSite(t *testing.T, describe func(train int) (receiverID byte, m
 func TestMulticastIsRecoveredOnlyFromTheTapOfItsReceiver(t *testing.T) {
 	for expected, missedBy := range map[string][]Host{
 		"complete; PlanJourney 31 (ServerError capture_loss@app-1)": {Gateway},
-		"complete; PlanJourney 31 (?)":                     {Gateway, Office},
+		"complete; PlanJourney 31 (?)":                              {Gateway, Office},
 	} {
 		site := newMulticastSite(t, func(train int) (byte, []Host) {
 			if train == 31 {
