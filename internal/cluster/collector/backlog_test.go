@@ -105,21 +105,39 @@ func TestImportWaitsForDowntimeInTheBacklogOfARunningAgent(t *testing.T) {
 	f.waitForUpgrade()
 	live, imported := makeLiveEpoch(1, 0), makeImportEpoch(2, 10, 12)
 	f.uploadTiles(live, 0, 4)
-	var outcomes []api.Outcome
-	var importErr error
-	collectortest.WaitUntil(t, "the import has a result while the agent is active", func() bool {
-		start := time.Now()
-		if _, err := f.uploader.Upload(t.Context(), live, makeSegments(t, live, 100, 101),
-			api.AgentReport{PendingSegments: 1, PendingStart: getTileStart(4)}); err != nil {
-			return false
-		}
-		outcomes, importErr = f.tryUpload(imported, makeSegments(t, imported, 10, 12))
-		return time.Since(start) < replica.ActivityTimeout && api.GetStatusCode(importErr) != http.StatusServiceUnavailable
-	})
-	if api.GetStatusCode(importErr) != http.StatusConflict {
-		t.Fatalf("the import has the outcomes %v and the error %v, expected status 409", outcomes, importErr)
+	outcomes, err := f.importBesideAgent(live, api.AgentReport{PendingSegments: 1, PendingStart: getTileStart(4)},
+		func() (api.Epoch, [][]byte) { return imported, makeSegments(t, imported, 10, 12) })
+	if api.GetStatusCode(err) != http.StatusConflict {
+		t.Fatalf("the import has the outcomes %v and the error %v, expected status 409", outcomes, err)
 	}
 	f.uploadSegments(live, encodeSegment(t, segment.Header{Host: "host", Epoch: 1, Sequence: 4, Range: makeRange(4, 100), Uncovered: true}, nil))
 	f.uploadTiles(imported, 10, 12)
 	f.checkWindow(makeRange(10, 12), makePackets(imported, 10, 12))
+}
+
+func TestImportOfFutureTimeDoesNotWaitForARunningAgent(t *testing.T) {
+	f := startFixture(t, 3, collectortest.Options{})
+	live, futureTile := makeLiveEpoch(1, 0), int((time.Now().Add(time.Hour).UnixNano()-baseTime)/timeline.TileLength)
+	outcomes, err := f.importBesideAgent(live, api.AgentReport{}, func() (api.Epoch, [][]byte) {
+		futureTile++ // an attempt during which the agent counted as stopped has taken its tile
+		imported := makeImportEpoch(2, futureTile, futureTile+1)
+		return imported, makeSegments(t, imported, futureTile, futureTile+1)
+	})
+	if err != nil || outcomes[0] != api.NotOwned {
+		t.Errorf("the import has the outcomes %v and the error %v, expected %q", outcomes, err, api.NotOwned)
+	}
+}
+
+// importBesideAgent returns the result of an upload that is decided while live, which uploads tile 100, counts as running.
+func (f *fixture) importBesideAgent(live api.Epoch, report api.AgentReport,
+	makeUpload func() (api.Epoch, [][]byte)) (outcomes []api.Outcome, err error) {
+	collectortest.WaitUntil(f.t, "the import has a result while the agent is active", func() bool {
+		start := time.Now()
+		if _, err = f.uploader.Upload(f.t.Context(), live, makeSegments(f.t, live, 100, 101), report); err != nil {
+			return false
+		}
+		outcomes, err = f.tryUpload(makeUpload())
+		return time.Since(start) < replica.ActivityTimeout && (err == nil || api.GetStatusCode(err) == http.StatusConflict)
+	})
+	return outcomes, err
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"slices"
 	"strconv"
@@ -145,7 +146,9 @@ func (s *Service) ingestSegments(ctx context.Context, upload api.Upload,
 		return nil, nil
 	}
 	host, err := s.ensureOwnership(ctx, upload, segments)
-	if err != nil {
+	if _, isActive := errors.AsType[activeEpochError](err); isActive && s.isFutureOfLiveEpoch(upload.Epoch) {
+		return slices.Repeat([]api.Outcome{api.NotOwned}, len(segments)), nil
+	} else if err != nil {
 		return nil, err
 	}
 	// A conflicting segment is not forwarded: it could reach a collector that lacks the original.

@@ -1,0 +1,11 @@
+# One future timestamp made an import wait beside a live agent
+
+**Found by** an independent tester (a model) of the operator's tools: `operator-future-packet-hangs-import`; also in `170a731`.
+
+**How it showed.** A capture ended with one packet an hour ahead. Its import retried for as long as the host's agent ran, up to that hour.
+
+**Cause.** The packet's tile contested the open span of a running agent. Status 409 makes an import wait until the agent's watermark passes that time.
+
+**Fix.** If such a range starts over 10 s in the future, its segments are `not_owned`. The import stores the rest and exits 2.
+
+**Test.** `TestImportOfFutureTimeDoesNotWaitForARunningAgent` failed before. The tester's script and its control pass.
