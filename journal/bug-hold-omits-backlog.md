@@ -20,3 +20,11 @@ Found by an independent tester (a model) of the core, as a possible loss.
 - **Tests.** `TestHoldListsTheTimeAfterTheLastUploadOfAnAgentThatHasJustStopped`, which failed before. The agent of `TestHoldListsDowntimeButNotTheFutureOfALiveAgent` had
   stopped before the hold, which is this bug. It now keeps uploading, and the expected result is the same.
 - **Cost.** A hold that reaches the present waits for the next upload of each agent: 0.2 to 0.3 s in place of 0.03 s, and up to 4 s beside one that has just stopped.
+
+## A backlog above the watermark
+
+Found by an independent tester (a model) of the operator's tools.
+
+- **How it showed.** An agent returned with a backlog after over 5 minutes. A hold on its spooled time, or on its downtime, exited 0.
+- **Cause.** Such an agent sends its ended epoch oldest first, and nothing live. All time after its latest upload counted as the live edge.
+- **Fix.** If an agent uploads backlog, and its newest segment is over 5 s old, only the time after the hold is omitted (`TestHoldListsTheBacklogAboveTheWatermark`, which failed before).

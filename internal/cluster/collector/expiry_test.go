@@ -1,16 +1,13 @@
 package collector_test
 
 import (
-	"context"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/collector"
 	"kilntrace/internal/cluster/collector/collectortest"
@@ -106,16 +103,7 @@ func TestHoldListsDowntimeButNotTheFutureOfALiveAgent(t *testing.T) {
 	f.uploadTiles(epoch, 0, 4)
 	f.uploadSegments(epoch, encodeSegment(t,
 		segment.Header{Host: "host", Epoch: 1, Range: makeRange(4, 8), Uncovered: true}, nil))
-	ctx, stopAgent := context.WithCancel(t.Context())
-	var agent sync.WaitGroup
-	defer agent.Wait()
-	defer stopAgent()
-	segments := makeSegments(t, epoch, 8, 9)
-	agent.Go(func() {
-		for wait.Sleep(ctx, 50*time.Millisecond) {
-			_, _ = f.tryUpload(epoch, segments) // it is repeated
-		}
-	})
+	f.repeatUpload(epoch, makeSegments(t, epoch, 8, 9), api.AgentReport{})
 	created, err := f.Client(1).AddHold(t.Context(), api.Hold{
 		Start: time.Unix(0, getTileStart(0)), End: time.Unix(0, getTileStart(100)),
 	})

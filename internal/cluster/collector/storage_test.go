@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/catalog"
 	"kilntrace/internal/cluster/collector"
@@ -357,4 +358,24 @@ func TestDrainingCollectorThatStartsAloneChecksItsPartitions(t *testing.T) {
 	f.Stop(0, 1, 2, 3)
 	f.Restart(index)
 	collectortest.WaitUntil(t, "the missing copies are reported", func() bool { return f.Nodes[index].CountUnderReplicated() > 0 })
+}
+
+// repeatUpload sends segments like a running agent, until the test ends.
+func (f *fixture) repeatUpload(epoch api.Epoch, segments [][]byte, report api.AgentReport) {
+	var agent sync.WaitGroup
+	f.t.Cleanup(agent.Wait)
+	agent.Go(func() {
+		for wait.Sleep(f.t.Context(), 50*time.Millisecond) {
+			_, _ = f.uploader.Upload(f.t.Context(), epoch, segments, report) // it is repeated
+		}
+	})
+}
+
+// An agent sends no live segment of an epoch that it has ended, so the watermark lies below its backlog.
+func TestHoldListsTheBacklogAboveTheWatermark(t *testing.T) {
+	f := startFixture(t, 3, collectortest.Options{})
+	epoch := makeLiveEpoch(1, 0)
+	f.uploadTiles(epoch, 0, 4)
+	f.repeatUpload(epoch, makeSegments(t, epoch, 3, 4), api.AgentReport{Backlog: true, PendingSegments: 96, PendingStart: getTileStart(4)})
+	f.checkHoldLacks(0, 8, makeMissing(4, 8, timeline.NotFlushed))
 }

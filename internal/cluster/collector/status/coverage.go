@@ -189,12 +189,12 @@ func (r *Reporter) waitForUploads(ctx context.Context, state *catalog.State, nam
 	deadline time.Time) map[string][]timeline.Range {
 	unsent, hasUploaded := map[string][]timeline.Range{}, map[store.EpochKey]bool{}
 	for startedAt := time.Now(); ; {
-		elapsed := time.Since(startedAt)
+		elapsed, now := time.Since(startedAt), r.cluster.GetTime()
 		var awaited []string
 		var uploading []store.EpochKey
 		for _, host := range r.gatherHostProgress(ctx, state, names) {
 			for i, key := range replica.ListEpochKeys(host.name, host.spans) {
-				switch ranges := host.listUnsent(i); {
+				switch ranges := host.listUnsent(i, now); {
 				case hasUploaded[key] || !slices.ContainsFunc(ranges, window.Overlaps):
 				case host.progress[i].ReportAge < elapsed:
 					unsent[host.name], uploading = append(unsent[host.name], ranges...), append(uploading, key)
@@ -322,11 +322,16 @@ func (h hostProgress) listPending() (pending []timeline.Range) {
 }
 
 // listUnsent returns the part of listPending in the span at index after its agent's latest upload, whether or not that was stored.
-func (h hostProgress) listUnsent(index int) []timeline.Range {
+// If the agent uploads only backlog, the time until now is in its spool, and is not part of the result.
+func (h hostProgress) listUnsent(index int, now time.Time) []timeline.Range {
 	if !h.mayDeliver(index) {
 		return nil
 	}
 	span, progress := h.spans[index].Range, h.progress[index]
 	span.Start = max(span.Start, progress.End, progress.SentEnd)
+	hasSpool := span.End == api.OpenEnd || progress.Report.PendingSegments > 0
+	if hasSpool && progress.Report.Backlog && span.Start < now.Add(-silenceTimeout).UnixNano() {
+		span.Start = now.UnixNano()
+	}
 	return progress.ListPending(span)
 }
