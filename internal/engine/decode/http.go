@@ -265,6 +265,9 @@ func (c *httpConnection) addMessage(message, request *httpMessage, described *pr
 	event.Kind = kind
 	event.From = from
 	event.To = to
+	if direction == Inbound {
+		event.BodyDelay = c.measureBodyDelay(&c.streams[direction], message, when.readable)
+	}
 	event.CallID = UnpairedCallID
 	if request != nil {
 		event.CallID = c.getCallID(request)

@@ -62,6 +62,8 @@ func (c *httpConnection) extendWindow(window httpWindow) httpWindow {
 			window.last = last
 		} else if end, found := c.findBodyEnd(window.last); found {
 			window.last = end
+		} else if window.last == 0 && c.awaitsRequestBody() {
+			window.last = 1
 		} else {
 			return window
 		}

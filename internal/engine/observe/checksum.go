@@ -13,7 +13,7 @@ import (
 // isSameEvent compares everything but Call.
 func isSameEvent(a, b *wire.Event) bool {
 	return a.ID == b.ID && a.Time == b.Time && a.CallID == b.CallID && a.Type == b.Type && a.From == b.From && a.To == b.To &&
-		a.Peer == b.Peer && a.Size == b.Size && getEventFlags(a) == getEventFlags(b) &&
+		a.Peer == b.Peer && a.Size == b.Size && getEventFlags(a) == getEventFlags(b) && a.BodyDelay == b.BodyDelay &&
 		a.EffectiveTime == b.EffectiveTime && a.Uncertainty == b.Uncertainty && a.PeerTime == b.PeerTime && slices.Equal(a.Fields, b.Fields)
 }
 
@@ -21,7 +21,8 @@ func isSameEvent(a, b *wire.Event) bool {
 func hashEvent(event *wire.Event) uint64 {
 	ports := uint64(event.ID.Flow.Source.Port())<<16 | uint64(event.ID.Flow.Destination.Port())
 	hash := mixWords(uint64(event.Time)^ports<<32, event.ID.Sequence^uint64(event.ID.Ordinal)<<32) +
-		mixWords(uint64(event.EffectiveTime+event.Uncertainty)^uint64(event.Size)<<32, event.CallID^uint64(event.Peer)<<48) +
+		mixWords(uint64(event.EffectiveTime+event.Uncertainty+int64(event.BodyDelay))^uint64(event.Size)<<32,
+			event.CallID^uint64(event.Peer)<<48) +
 		mixWords(uint64(event.From)<<32^uint64(uint32(event.To))^uint64(event.PeerTime),
 			uint64(event.Type)<<32^uint64(getEventFlags(event)))
 	for i := range event.Fields {

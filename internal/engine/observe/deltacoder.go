@@ -237,6 +237,7 @@ func (d *deltaCoder) codeEvent(c *codec.Coder, event, previous *wire.Event) {
 	codec.CodeDifference(c, &event.Time, previous.Time)
 	codec.CodeDifference(c, &event.EffectiveTime, event.Time)
 	codec.CodeInteger(c, &event.Uncertainty)
+	codec.CodeInteger(c, &event.BodyDelay)
 	if event.Origin != wire.Captured || flags&hasCaptureTime != 0 {
 		codec.CodeDifference(c, &event.PeerTime, int64(convertBool(event.Origin == wire.Recovered))*event.Time)
 	}

@@ -20,6 +20,16 @@ type wait struct {
 	isNested   bool
 }
 
+// mayAwaitBody reports whether host can have spent most of w waiting for the body of a message that it received.
+func (w wait) mayAwaitBody(host participant) bool {
+	received := w.message.receiver
+	if w.isNested || received == nil || received.Event == nil || received.vertex.host != host.host {
+		return false
+	}
+	bodyDelay := int64(received.Event.BodyDelay)
+	return bodyDelay == wire.MaxBodyDelay || bodyDelay > 0 && w.end != noTime && bodyDelay > (w.end-w.start)/2
+}
+
 // addStallLink says where the time went, if failure is a call without a timely reply, or follows a pause.
 func (t *tree) addStallLink(failure *node) {
 	step := failure.step
@@ -42,7 +52,7 @@ func (t *tree) addStallLink(failure *node) {
 		last := slices.MaxFunc(failure.after, func(a, b *node) int { return cmp.Compare(a.times.Receive, b.times.Receive) })
 		found, host = wait{message: last, start: last.times.Receive, end: failure.times.Send}, failure.from
 	}
-	if found.message == nil || found.message.isLost() {
+	if found.message == nil || found.message.isLost() || found.mayAwaitBody(host) {
 		return
 	}
 	var risks runRisks

@@ -58,7 +58,13 @@ type Event struct {
 	IsDiscarded bool
 	// LostFailure is, for a Lost message whose captured start shows a failure, 1 plus its TypeIndex. Otherwise it is 0.
 	LostFailure int32
+	// BodyDelay is how many nanoseconds after EffectiveTime the body of a received HTTP message ended, up to MaxBodyDelay.
+	// Its receiver can have acted from any time in between.
+	BodyDelay int32
 }
+
+// MaxBodyDelay is the Event.BodyDelay of a body that ends at least that late, or never.
+const MaxBodyDelay = timeline.TileLength
 
 // MarkLostFailure records that the captured start of e, which is Lost, shows a failure of messageType.
 func (e *Event) MarkLostFailure(messageType TypeIndex) { e.LostFailure = int32(messageType) + 1 }

@@ -157,8 +157,13 @@ func (c *Connection) Transmit(at time.Duration, side Side, message Message, taps
 
 // SendPart is Send on TCP for the bytes of message from start to end.
 func (c *Connection) SendPart(at time.Duration, side Side, message Message, start, end int, taps Taps) {
-	c.transmitSegment(at, side, packet.PSH|packet.ACK, c.encodeMessage(side, message)[start:end], taps)
-	c.sequences[side] += uint32(end - start)
+	c.SendBytes(at, side, c.encodeMessage(side, message)[start:end], taps)
+}
+
+// SendBytes is Send on TCP for any payload.
+func (c *Connection) SendBytes(at time.Duration, side Side, payload []byte, taps Taps) {
+	c.transmitSegment(at, side, packet.PSH|packet.ACK, payload, taps)
+	c.sequences[side] += uint32(len(payload))
 	c.SendControl(at+Transit+10*time.Microsecond, 1-side, packet.ACK)
 }
 
