@@ -57,3 +57,8 @@ A local query reads the packets of each tile, and a half-open connection costs o
 **Left.** The probes have a budget, since a query of all hosts for a long window exceeds the scan limit, and every idle component would then have a partial timeline. A stay on an
 unlisted host that no probe reaches is missed (`TestTimelineHasAMoveInTheMiddleOfALongSilence`, an expected failure). So is one whose caller has no tap, until the unlisted host's
 capture is imported: like `explain --component`, a probe depends only on the hosts of the component and its peers.
+
+## Requests listed twice
+
+**Found by** an independent tester (a model) of the clients (`clients-timeline-doubles-requests-with-standby`); a regression of the first fix. With a peer on a standby host of the component, 10 requests gave 20 rows,
+since the peer's visit has the component's messages too. `removePeerVisits` drops a visit that shows the component only on another host that was read. `TestTimelineListsARequestFromAStandbyHostOnce` failed before.

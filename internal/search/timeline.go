@@ -153,9 +153,10 @@ func selectVisits(
 	if err != nil {
 		return nil, err
 	}
+	peers := peerSearch{site, name, local, explainVisits}
+	peers.removePeerVisits(answers, hosts)
 	hasVisit := slices.ContainsFunc(answers, func(answer *trace.Answer) bool { return len(listRelatedRequests(answer, name)) > 0 })
 	lacksTap := len(hosts) < len(site.ListComponentHosts(component))
-	peers := peerSearch{site, name, local, explainVisits}
 	var wholes []*trace.Answer // of all taps
 	var fallback *trace.Answer // stands in for local answers without a visit
 	if lacksTap || !hasVisit && length <= maxShortTimeline {
@@ -181,6 +182,7 @@ func selectVisits(
 	if err != nil {
 		return nil, err
 	}
+	peers.removePeerVisits(slices.Concat(answers[:len(hosts)], moved), slices.Concat(hosts, otherHosts))
 	answers, hosts = append(answers, moved...), append(hosts, otherHosts...)
 	if err := completeAttempts(ctx, m, answers, explain); err != nil {
 		return nil, err

@@ -130,6 +130,23 @@ func (p peerSearch) findOtherHost(step *trace.Step, hosts []deployment.HostIndex
 	return host, found && !slices.Contains(hosts, host)
 }
 
+// removePeerVisits removes from the local answer of each of hosts the visits that show the component only on others of hosts.
+// They are those of its peers, and the other host's answer has their messages.
+func (p peerSearch) removePeerVisits(local []*trace.Answer, hosts []deployment.HostIndex) {
+	for position, answer := range local {
+		others := slices.Delete(slices.Clone(hosts), position, position+1)
+		answer.Traces = slices.DeleteFunc(answer.Traces, func(visit trace.Trace) bool {
+			hasStepOutside := func(hosts []deployment.HostIndex) bool {
+				return slices.ContainsFunc(visit.Steps, func(step trace.Step) bool {
+					_, found := p.findOtherHost(&step, hosts)
+					return found
+				})
+			}
+			return hasStepOutside(nil) && !hasStepOutside(others)
+		})
+	}
+}
+
 // listOtherHosts returns the captured hosts, except for hosts, on which answers show the component.
 func (p peerSearch) listOtherHosts(answers []*trace.Answer, hosts []deployment.HostIndex) (others []deployment.HostIndex) {
 	for _, answer := range answers {

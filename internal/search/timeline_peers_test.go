@@ -112,3 +112,10 @@ func TestTimelineNamesTheUnprobedTimeOnAHostWithoutATap(t *testing.T) {
 		}
 	}
 }
+
+func TestTimelineListsARequestFromAStandbyHostOnce(t *testing.T) {
+	t.Parallel()
+	site := newFailoverSite(t, ", standby_hosts: [app-1]", 15*time.Second, 25*time.Second)
+	checkVisitCount(t, buildTimetableTimeline(t, site, 8*time.Second, nil), 1)
+	checkVisitCount(t, buildTimetableTimeline(t, site, 26*time.Second, nil), 3)
+}
