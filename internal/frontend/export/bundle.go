@@ -148,6 +148,10 @@ func writeBundle(ctx context.Context, output io.Writer, subject *Subject) error 
 
 // checkRecomputation requires that a complete answer is unchanged, and that one which lacks a range permanently stays partial.
 func checkRecomputation(original, recomputed *trace.Answer) error {
+	if original.Status == trace.Complete && original.ModelVersion != recomputed.ModelVersion { // of one model, so the revisions differ
+		return fmt.Errorf("the collector's release has another solver revision than this command (%d), so a bundle cannot reproduce its answer; "+
+			"export with the kilntrace of the collector's release, or in another format", model.SolverRevision)
+	}
 	if original.Status == trace.Complete && !bytes.Equal(original.AppendJSON(nil), recomputed.AppendJSON(nil)) {
 		return fmt.Errorf("the complete answer differs from its recomputation, which is %s", recomputed.Status)
 	}
