@@ -41,4 +41,4 @@ pauses exactly before an embedded status line, at the next request, can end ther
 **Tests.** `TestFailureReplyWhoseEndEveryTapMissedIsSelected` and `TestIncompleteFailureWithoutAnObservedStepMakesTheAnswerPartial`. `TestFailureWithoutItsOpaqueEndIsAFailure` expected a
 captured message, which contradicts the rule for gaps; it now expects a lost one with the type.
 
-**Open.** `search` does not list it (`TestFailureWhoseEndEveryTapMissedIsAFinding`, an expected failure), since a finding needs the id of an observed message. That was not attempted.
+`search` lists it too, and `--trace` accepts the id of that finding (`TestFailureWhoseEndEveryTapMissedIsAFinding`).

@@ -172,7 +172,7 @@ func (r *hostReader) addTapMissing(missing []timeline.Missing, plan *Plan) {
 
 func (r *hostReader) isSelected(plan *Plan, event *wire.Event) (bool, error) {
 	if plan.locator != nil {
-		return event.Origin != wire.Lost && stitch.NewLocator(plan.locator.Host, &event.Message) == *plan.locator, nil
+		return (event.Origin != wire.Lost || event.LostFailure != 0) && stitch.NewLocator(plan.locator.Host, &event.Message) == *plan.locator, nil
 	}
 	filter := plan.filter
 	message := filter.widenType(filter.widenComponent(r.host, &event.Message))

@@ -115,6 +115,7 @@ func (r *Record) completeParticipants(from, to deployment.ComponentIndex) {
 // findOrigin follows a failure message to its origin on the host.
 func (b *entryBuilder) findOrigin(failure *Finding, event *wire.Event) (Origin, error) {
 	origin := failure.getOwnOrigin()
+	origin.IsLost = event.Origin == wire.Lost
 	if !event.Outbound {
 		origin.NextKey, origin.NextTime, origin.NextHost = failure.Key, failure.Time, event.Peer
 		if event.Kind != wire.KindReply || event.Call != nil {
@@ -122,7 +123,7 @@ func (b *entryBuilder) findOrigin(failure *Finding, event *wire.Event) (Origin, 
 		}
 	}
 	run, index, err := b.findRun(event) // that of a reply without a call names the time that may hold the call
-	if run == nil || err != nil || !event.Outbound {
+	if run == nil || err != nil || !event.Outbound || origin.IsLost && run.Steps[index].Type != event.Type {
 		return origin, err
 	}
 	return b.followCauses(run, index)

@@ -179,6 +179,11 @@ func (b *entryBuilder) addEvent(event *wire.Event) error {
 	}
 	if event.Origin != wire.Captured {
 		b.entry.HoleCount++
+		if event.LostFailure != 0 {
+			typed := *event
+			typed.Type = event.GetLostFailureType()
+			return b.addFailure(&typed)
+		}
 		if isRecoveredSend && event.Failure && !event.IsConnectionAttempt() {
 			return b.addFailure(event)
 		}
