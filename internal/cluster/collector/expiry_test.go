@@ -166,3 +166,20 @@ func TestUploadBetweenTheInventoryAndADelayedExpiryIsRenewed(t *testing.T) {
 	renewReceived()
 	f.checkWindow(makeRange(0, 8), makePackets(epoch, 0, 4), makeMissing(4, 8, timeline.Expired))
 }
+
+func TestDeletedTimeExpiresAfterASegmentThatCrossesTheEdgeOfAHold(t *testing.T) {
+	f := startFixture(t, 3, collectortest.Options{})
+	f.waitForUpgrade()
+	epoch := makeLiveEpoch(1, 0)
+	f.registerEpoch(epoch)
+	f.uploadTiles(epoch, 4, 8)
+	f.uploadTiles(epoch, 12, 13)
+	_, err := f.Client(0).AddHold(t.Context(), api.Hold{Start: time.Unix(0, getTileStart(4)+1), End: time.Unix(0, getTileStart(8)-1)})
+	requireSuccess(t, err)
+	for _, node := range f.Nodes {
+		requireSuccess(t, node.ExpireDeleted(t.Context(), time.Now()))
+	}
+	f.checkWindow(makeRange(0, 13), slices.Concat(makePackets(epoch, 4, 8), makePackets(epoch, 12, 13)),
+		makeMissing(0, 4, timeline.Expired), makeMissing(8, 12, timeline.Expired))
+	f.checkHoldLacks(13, 16, makeMissing(13, 16, timeline.Unavailable))
+}

@@ -8,6 +8,7 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/catalog"
+	"kilntrace/internal/cluster/collector/replica"
 	"kilntrace/internal/cluster/store"
 )
 
@@ -35,24 +36,57 @@ func (r *Reporter) ListDeleted(ctx context.Context, state *catalog.State, cutoff
 			windows = append(windows, timeline.Range{Start: span.Start, End: span.End + maxScanGap})
 		}
 	}
-	storedByEpoch := map[store.EpochKey][]timeline.Range{}
-	for _, window := range timeline.MergeRanges(windows) {
-		window.End -= maxScanGap
+	windows = timeline.MergeRanges(windows)
+	for i := range windows {
+		windows[i].End -= maxScanGap
+	}
+	stored, isComplete := r.collectStored(ctx, state, windows)
+	if !isComplete {
+		return nil
+	}
+	held := r.listHeldEdges(ctx, state, windows)
+	for _, candidate := range candidates {
+		key := store.EpochKey{Host: store.HashHost(candidate.Host), Epoch: candidate.Epoch}
+		candidate.Ranges = timeline.SubtractRanges(candidate.Ranges, held[key])
+		if candidate.Ranges = candidate.selectAbsent(stored[key]); len(candidate.Ranges) > 0 {
+			deleted = append(deleted, candidate.EpochRanges)
+		}
+	}
+	return deleted
+}
+
+// collectStored returns the whole ranges of the segments that overlap windows, if every collector responds.
+func (r *Reporter) collectStored(ctx context.Context, state *catalog.State,
+	windows []timeline.Range) (storedByEpoch map[store.EpochKey][]timeline.Range, isComplete bool) {
+	storedByEpoch = map[store.EpochKey][]timeline.Range{}
+	for _, window := range windows {
 		stored := r.collectInventory(ctx, state, window)
 		if stored.silentCount > 0 {
-			return nil
+			return nil, false
 		}
 		for class, ranges := range stored.ranges {
 			storedByEpoch[class.EpochKey] = append(storedByEpoch[class.EpochKey], ranges...)
 		}
 	}
-	for _, candidate := range candidates {
-		stored := storedByEpoch[store.EpochKey{Host: store.HashHost(candidate.Host), Epoch: candidate.Epoch}]
-		if candidate.Ranges = candidate.selectAbsent(stored); len(candidate.Ranges) > 0 {
-			deleted = append(deleted, candidate.EpochRanges)
+	return storedByEpoch, true
+}
+
+// listHeldEdges returns the ranges of the first and the last segments of the holds that touch windows. They are kept whole,
+// so their time outside the hold does not show how far retention has come.
+func (r *Reporter) listHeldEdges(ctx context.Context, state *catalog.State, windows []timeline.Range) map[store.EpochKey][]timeline.Range {
+	var edges []timeline.Range
+	for _, hold := range state.Holds {
+		span := hold.Range()
+		if slices.ContainsFunc(windows, timeline.Range{Start: span.Start - 1, End: span.End + 1}.Overlaps) {
+			edges = append(edges, timeline.Range{Start: span.Start, End: span.Start + 1}, timeline.Range{Start: span.End - 1, End: span.End})
 		}
 	}
-	return deleted
+	held, _ := r.collectStored(ctx, state, timeline.MergeRanges(edges)) // without them, less time expires
+	holds := replica.CompileHolds(state.Holds)
+	for key, ranges := range held {
+		held[key] = slices.DeleteFunc(ranges, func(span timeline.Range) bool { return !holds.CoversKey(store.Key{Host: key.Host, Range: span}) })
+	}
+	return held
 }
 
 // selectAbsent returns the ranges of o outside stored that expire. Retention deletes in order, so a hole in uploaded time is
