@@ -1,8 +1,11 @@
 package collector_test
 
 import (
+	"context"
 	"slices"
+	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -182,4 +185,40 @@ func TestDeletedTimeExpiresAfterASegmentThatCrossesTheEdgeOfAHold(t *testing.T) 
 	f.checkWindow(makeRange(0, 13), slices.Concat(makePackets(epoch, 4, 8), makePackets(epoch, 12, 13)),
 		makeMissing(0, 4, timeline.Expired), makeMissing(8, 12, timeline.Expired))
 	f.checkHoldLacks(13, 16, makeMissing(13, 16, timeline.Unavailable))
+}
+
+func TestCollectorTakesNoUploadThatHasWaitedThroughALongPause(t *testing.T) {
+	var pause sync.RWMutex // blocks the heartbeats of collector 2, by which it detects a pause
+	f := startFixture(t, 3, collectortest.Options{
+		Configure: func(index int, config *collector.Config) { config.Zone = strconv.Itoa(index) },
+		Attach: func(_ context.Context, node *collector.Node) error {
+			if describeStorage := node.GetCluster().DescribeStorage; node.Self().Zone == "2" {
+				node.GetCluster().DescribeStorage = func() api.CollectorStatus {
+					pause.RLock()
+					defer pause.RUnlock()
+					return describeStorage()
+				}
+			}
+			return nil
+		},
+	})
+	epoch := makeLiveEpoch(1, 0)
+	uploadTile := func(index, tile int) error {
+		_, err := f.Client(index).PostSegments(t.Context(), api.SegmentsPath, api.Upload{Epoch: epoch},
+			api.EncodeFrames(makeSegments(t, epoch, tile, tile+1)))
+		return err
+	}
+	pause.Lock()
+	resume := sync.OnceFunc(pause.Unlock)
+	defer resume()
+	collectortest.WaitUntil(t, "uploads are refused", func() bool {
+		err := uploadTile(2, 0)
+		return err != nil && strings.Contains(err.Error(), "pause")
+	})
+	collectortest.WaitUntil(t, "the others take an upload", func() bool { return uploadTile(0, 1) == nil })
+	if count := len(f.readLocalSegments(2, makeRange(1, 2))); count > 0 {
+		t.Errorf("the paused collector has stored %d copies", count)
+	}
+	resume()
+	collectortest.WaitUntil(t, "uploads are taken again", func() bool { return uploadTile(2, 2) == nil })
 }

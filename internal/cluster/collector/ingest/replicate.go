@@ -160,6 +160,9 @@ func (s *Service) storeCopy(_ context.Context, request *copyRequest) ([]api.Outc
 
 // storeCopies requires uploads to be all live or all backlog.
 func (s *Service) storeCopies(uploads []replica.Upload) ([]replica.Result, error) {
+	if err := s.cluster.CheckPause(); err != nil {
+		return nil, err
+	}
 	if !uploads[0].IsFirst { // otherwise Service.Budget has admitted them
 		size := int64(0)
 		for _, upload := range uploads {

@@ -98,6 +98,9 @@ func (s *Service) takeUpload(w http.ResponseWriter, r *http.Request) error {
 		return api.Errorf(http.StatusMisdirectedRequest, "collector %s is not in the agent's cluster %s",
 			s.cluster.Self().Address, upload.ClusterID)
 	}
+	if err := s.cluster.CheckPause(); err != nil {
+		return err
+	}
 	if s.cluster.MayHaveLeft() {
 		return api.Errorf(http.StatusServiceUnavailable, "the roster of collector %s is outdated", s.cluster.Self().Address)
 	}

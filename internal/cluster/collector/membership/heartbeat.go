@@ -109,6 +109,9 @@ func (c *Cluster) recordHeartbeat(member api.Member, report Heartbeat) {
 	if report.Status.CatalogError != "" {
 		state.catalogErrorSince = cmp.Or(previous.catalogErrorSince, state.receivedAt)
 	}
+	if c.IsSelf(member) && !previous.receivedAt.IsZero() && state.receivedAt.Sub(previous.receivedAt) > longPause {
+		c.peers.resumedAt.Store(new(state.receivedAt))
+	}
 	if previous.IsDown() {
 		c.Logger.Info("collector is up", "id", member.ID, "address", member.Address)
 	} else if previous.isSuspect() && !c.IsSelf(member) {

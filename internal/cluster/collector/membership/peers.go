@@ -2,6 +2,7 @@ package membership
 
 import (
 	"context"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -68,6 +69,7 @@ func (p Peer) RefusesWrites() bool {
 type peerTable struct {
 	byID                          sync.Map // of Peer; each key has one writer
 	recoveryCount, suspicionCount atomic.Uint64
+	resumedAt                     atomic.Pointer[time.Time] // the end of this process's last pause of over longPause
 }
 
 // GetPeer returns the state of the member with the given id.
@@ -93,6 +95,22 @@ func (c *Cluster) MayHaveLeft() bool {
 		peer := c.GetPeer(member.ID)
 		return !peer.IsDown() && peer.DepartureIndex > state.Index
 	})
+}
+
+const (
+	// longPause is the pause of this process after which the senders have abandoned the writes in its sockets.
+	longPause = 10 * time.Second
+	// resumeDelay is the time in which it reads those writes.
+	resumeDelay = time.Second
+)
+
+// CheckPause fails until resumeDelay after a longPause. A write from before it would count as a new receipt, and renew expired time.
+func (c *Cluster) CheckPause() error {
+	receivedAt, resumedAt := c.GetPeer(c.Self().ID).receivedAt, c.peers.resumedAt.Load()
+	if !receivedAt.IsZero() && time.Since(receivedAt) > longPause || resumedAt != nil && time.Since(*resumedAt) < resumeDelay {
+		return api.Errorf(http.StatusServiceUnavailable, "collector %s is resuming from a pause of over %s", c.Self().Address, longPause)
+	}
+	return nil
 }
 
 // CountSuspicions returns how many suspicions of other collectors have ended in a heartbeat or a failure.
