@@ -17,5 +17,6 @@ a complete answer with a false unanswered call. Leaving the two ends unjoined in
 
 **Cost.** Deltas change. A tile in which a connection to a service address ends with a missed packet awaits 2.25 s of the other holders' captures.
 
-**Left.** A datagram whose field is corrupt in the sender's tap shows that value. If the network lost a call, and its receiver's rule has only hidden steps, the captures equal those of a
+**Left.** A datagram whose field is corrupt in the sender's tap shows that value
+(`TestFieldThatIsCorruptInTheSendersTapGivesNoCompleteAnswerWithThatValue`, an expected failure). If the network lost a call, and its receiver's rule has only hidden steps, the captures equal those of a
 tap's miss with a hanging handler; it is stated as `not_delivered`.

@@ -12,4 +12,4 @@ Found by independent testers (models) of the engine, field inputs and the client
 
 - **Cause.** The parsers accepted only the canonical form, and what they skipped was not reported.
 - **Tests.** `copies_test.go`, `TestHTTPFramingOfOrdinaryVariants`, `TestMalformedStatusLineIsNotUnderstood`, and the field inputs.
-- **Left.** An unlisted unicast address that ends in `.255` still passes for a broadcast.
+- **Left.** An unlisted unicast address that ends in `.255` still passes for a broadcast (`TestEventToAnUnlistedUnicastAddressIsNotUnderstood`, an expected failure).

@@ -18,6 +18,7 @@ missed is partial if it is the only one of its hosts in 512 s.
 
 **Left.** Two datagrams with equal sequence numbers, headers and fields are still joined by raw time. A busy host does not search its past for the peers that
 a burst may concern, so under skew a whole exchange that it missed on an idle flow is not recovered; nor is one that a quiet host missed over 8 s after their last packet.
+`TestEqualDatagramsWithAWrappingSequenceAreJoinedUnderSkew` and `TestExchangeThatItsCallerMissedOnAnIdleFlowKeepsItsTraceUnderSkew` are expected to fail.
 
 `known-19` is open: with half of 600 hosts 2.5 s ahead, a window query on files takes over 10 s on a busy machine, also after the fix in bug-slow-file-query-under-skew.md. A profile on 120 hosts shows no single waste: the failed
 lookups take 23% of the time, the skew tests 12%, and the repair and decoding of the tiles that they reach most of the rest. Ending a lookup at the verdict of the skew test was

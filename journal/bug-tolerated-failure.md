@@ -41,7 +41,8 @@ the constants of their steps. A repetition to another receiver is still a retry.
 **Cost.** A new solver revision; the model format is unchanged.
 
 **Left.** A decision's context holds only the latest outcome, so two earlier calls, of which one is tolerated and one fatal after further steps, share their counts. Such a cause has at most 0.9.
-A fail-safe value that is the previous one plus or minus 1, has no name, and is followed by no failure gives the same packets as an attempt counter, and counts as a retry.
+A fail-safe value that is the previous one plus or minus 1, has no name, and is followed by no failure gives the same packets as an attempt counter, and counts as a retry
+(`TestUnnamedFailSafeValueNextToTheFailedOneIsNoRetry`, an expected failure).
 
 **A mistake in the fix**, found by an independent tester (a model) of the change: a retry whose `attempts_left` fell from 2 to 1 was no retry. A countdown is now a counter too
 (a row of `TestOnlyTheSameRequestWithoutALaterFailureIsARetry`). So is a value of 10 or more that doubles, like a timeout.

@@ -14,4 +14,5 @@ to the survivor, so only one of the two voters can ever be allowed to continue i
 
 **Cost.** If a lost machine is silent and its replacement has another address, half of the survivors need `--recover-catalog`, as all did in `170a731`.
 
-**Left.** A firewall that answers for a running voter with a refusal looks like a stopped process.
+**Left.** A firewall that answers for a running voter with a refusal looks like a stopped process, so both voters continue
+(`TestOnlyOneOfTwoVotersBehindARejectingFirewallContinues`, an allowed failure).

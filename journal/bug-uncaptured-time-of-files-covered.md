@@ -23,7 +23,7 @@ import whose coverage changes by this is another epoch than under the previous r
 
 **Left.** With arbitrary names, rotation by size and only UDP or short connections, "a burst filled a file that was deleted" and "nothing
 was sent" give identical files if the interval is within the ordinary silences and below half a file's length. So do an idle interface
-and one whose series has under 32 packets.
+and one whose series has under 32 packets. `TestShortAbsentFileWithoutACounterIsUncovered` is expected to fail.
 
 ## Regressions of the first fix
 

@@ -2,7 +2,7 @@
 
 The rows are those of `cases/round3/journal-list.md` in the shared data. No earlier journal file settled one by its number.
 
-*Schedules* are runs of `kilnsim faults` on real processes, on a busy machine: seeds 7001 and 7002 with the named faults, or the old seed. All 23 passed. An old seed now draws other
+*Schedules* are runs of `kilnsim faults` on real processes, on a busy machine: seeds 7001 and 7002 with the named faults, or the old seed. All 23 before row 62 passed. An old seed now draws other
 faults than it did, so its pass does not repeat the old run. The named tests were run again, and pass. No new broken promise was found, but two schedules say little about a rare failure.
 
 | Row | Subject | Tried | Outcome |
@@ -21,9 +21,12 @@ faults than it did, so its pass does not repeat the old run. The named tests wer
 | 38 | Packets of contested time | `duplicate-agent`; `agent-takeover`; `TestRejectedSegmentsSurviveATransientArchiveError` | No loss. Discarding above `--spool-size` was not run; G6 states it, and it keeps the agent's disk bound. |
 | 40 | Unacknowledged packets | `lost-spool,agent-kill`; `full-spool`; `TestEveryTileThatMayLackAPacketHasADropCount` | No unnamed loss. No copy of such packets exists. Uncounted drops are [fixed](bug-packets-absent-from-covered-segments.md). The kernel drop with room left was not tried. |
 | 48 | An import changes a complete answer | Read only | P7 is about equal captures, and an import changes them. Stays documented. |
-| 56 | `model check` misses or invents findings | Not tried | The 40% threshold and the sample are documented. The false finding of storm seed 8 is unsettled. |
+| 56 | `model check` misses or invents findings | `--strict` on random `storm` and `stale-model`, seeds 8, 7001 and 7002, 12 hosts | Each stale model fails. No storm has a finding of unexplained traffic, but each fails on one or two delays whose median is 1.7 to 2.6 times the profiled one, which is the documented test. The 40% threshold is unchanged. |
 | 57 | An agent keeps a wrong clock | `TestLargeClockStepsLoseNoPacket`, `TestTimeThatAClockPassedTwiceIsMissingButKeepsItsFrames` | No loss with simulated clocks. A real step was not tried, since the machine's clock must not be changed. |
 | 59 | Memory outside `--cache-size` | `TestEvictedModelsAreReleased` | The unbounded parts are [fixed](bug-unbounded-memory.md). Solver indexes and the catalog's models stay uncounted; no large site was run. |
+| 62 | Answers after a power loss under load | `power-loss-all`: two small schedules, and two with 14 hosts of 1,270 messages a second | No violation; 343 complete answers equal the oracle's. 600 hosts were not tried on the shared machine. |
+| 64 | Mutants survive | Seeds 9751 to 9753, with and without each mutant | `stale-records` was caught in 3 schedules, `damaged-records` and `short-missing` in 2; all 9 controls passed. Unit tests catch each: `TestRecordsFollowTheCoverage`, `TestBitFlipLosesAtMostOneRecord`, and now `TestAnswerSaysWhetherAnAgentIsLateOrSilent`. |
+| 65 | The accuracy gate allows errors | Random `stale-model`, `loss` and `pauses`, seeds 101 to 103 | None of 302 confident causes is wrong, and at most 0.15% of the confident steps. The three are now in the gate. Its allowance of one error, and of 20 on the real program, stays. |
 
 ## Can a search mix two states of the coverage?
 

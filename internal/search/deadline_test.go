@@ -29,13 +29,13 @@ func newDeadlineSite(t testing.TB, minDeadline, maxDeadline time.Duration) *jour
 	return journeytest.NewSpanSite(t, time.Minute, calls)
 }
 
-// addExpiredCall adds a journey at 5 s whose gateway fails after deadline, and whose call is answered after latency.
-func addExpiredCall(site *journeytest.Site, deadline, latency time.Duration) {
+// addExpiredCall adds a journey at 5 s whose gateway sends replyType after deadline, and whose call is answered after latency.
+func addExpiredCall(site *journeytest.Site, replyType string, deadline, latency time.Duration) {
 	const start = 5*time.Second + journeytest.GatewayDelay
 	outer, inner := site.Connect(time.Second, journeytest.Gateway), site.Connect(time.Second, journeytest.Timetable)
 	outer.Send(5*time.Second, journeytest.Client, journeytest.Message{Type: "PlanJourney", Train: 1}, journeytest.BothTaps)
 	inner.Send(start, journeytest.Client, journeytest.Message{Type: "GetTrain", Train: 1}, journeytest.BothTaps)
-	outer.Send(start+deadline+journeytest.GatewayDelay, journeytest.Server, journeytest.Message{Type: "ServerError"}, journeytest.BothTaps)
+	outer.Send(start+deadline+journeytest.GatewayDelay, journeytest.Server, journeytest.Message{Type: replyType}, journeytest.BothTaps)
 	inner.Send(start+latency, journeytest.Server, journeytest.Message{Type: "Ok"}, journeytest.BothTaps)
 }
 
@@ -59,7 +59,7 @@ func TestReplyWithinTheProfiledWaitsIsNoTimeout(t *testing.T) {
 			t.Errorf("a success after %s gives %d timeout steps and %d findings, expected none", latency, stepCount, findingCount)
 		}
 		site = newDeadlineSite(t, 30*time.Millisecond, 400*time.Millisecond)
-		addExpiredCall(site, latency-10*time.Millisecond, latency)
+		addExpiredCall(site, "ServerError", latency-10*time.Millisecond, latency)
 		if stepCount, findingCount := countSiteTimeouts(t, site); stepCount != 1 || findingCount != 1 {
 			t.Errorf("an expiry before a reply after %s gives %d timeout steps and %d findings, expected 1", latency, stepCount, findingCount)
 		}
@@ -70,7 +70,7 @@ func TestCallThatExpiresBeforeTheLearnedTimeoutIsAFinding(t *testing.T) {
 	t.Parallel()
 	countTimeouts := func(latency time.Duration) (stepCount, findingCount int) {
 		site := newDeadlineSite(t, 100*time.Millisecond, 400*time.Millisecond)
-		addExpiredCall(site, 40*time.Millisecond, latency)
+		addExpiredCall(site, "ServerError", 40*time.Millisecond, latency)
 		return countSiteTimeouts(t, site)
 	}
 	for _, latency := range []time.Duration{150 * time.Millisecond, 700 * time.Millisecond} {
@@ -98,4 +98,20 @@ func TestConnectTimeoutOfASpanDoesNotBoundTheWaitForAReply(t *testing.T) {
 	if stepCount, findingCount := countSiteTimeouts(t, site); stepCount != 0 || findingCount != 0 {
 		t.Errorf("a success after 300 ms gives %d timeout steps and %d findings, expected none", stepCount, findingCount)
 	}
+}
+
+func TestUnprofiledTimeoutBeforeAFallbackIsAFinding(t *testing.T) {
+	t.Parallel()
+	checkFinding := func(checked testing.TB, timeout time.Duration) {
+		site := journeytest.NewSite(t, journeytest.HTTP, time.Millisecond, time.Minute)
+		addExpiredCall(site, "Ok", timeout, 200*time.Millisecond+timeout)
+		if stepCount, findingCount := countSiteTimeouts(t, site); stepCount != 1 || findingCount != 1 {
+			checked.Errorf("after %s the traces state %d timeouts and the search lists %d, expected 1", timeout, stepCount, findingCount)
+		}
+	}
+	for _, timeout := range []time.Duration{20 * time.Millisecond, 100 * time.Millisecond} {
+		checkFinding(t, timeout)
+	}
+	testutil.ExpectFailure(t, "8.4", func(t testing.TB) { checkFinding(t, 5*time.Millisecond) })   // only the trace states it
+	testutil.ExpectFailure(t, "8.4", func(t testing.TB) { checkFinding(t, 500*time.Millisecond) }) // neither does
 }

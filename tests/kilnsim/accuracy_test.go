@@ -82,6 +82,9 @@ func TestAccuracyOfSimulatedApplications(t *testing.T) {
 		{"random", "tolerated-failures", "101,102,103", limits{score.StatedCause: 0.9}},
 		{"random", "full", "101,102,103", limits{score.StatedCause: 0.92, score.ConfidentCauses: 0.75, score.Exact: 0.63}},
 		{"random", "storm", "101,102,103", limits{score.StatedCause: 0.84, score.ConfidentCauses: 0.35}},
+		{"random", "stale-model", "101,102,103", limits{score.StatedCause: 0.83}},
+		{"random", "loss", "101,102,103", limits{score.StatedCause: 0.94}},
+		{"random", "pauses", "101,102,103", limits{score.StatedCause: 0.87}},
 		{"random", "real-program", "101", limits{score.StatedCause: 0.69}},
 	} {
 		t.Run(test.application+"/"+test.scenario, func(t *testing.T) {

@@ -30,7 +30,10 @@ func startReplica(t *testing.T, join ...string) *Catalog {
 
 // startIsolableReplica is startReplica for a replica that, while isIsolated, drops every request and has all others down.
 func startIsolableReplica(t *testing.T, isIsolated *atomic.Bool, join ...string) *Catalog {
-	server := httptest.NewUnstartedServer(nil)
+	return startReplicaOnServer(t, httptest.NewUnstartedServer(nil), isIsolated, join...)
+}
+
+func startReplicaOnServer(t *testing.T, server *httptest.Server, isIsolated *atomic.Bool, join ...string) *Catalog {
 	address := server.Listener.Addr().String()
 	client, err := api.NewClient(address, nil)
 	testutil.NoError(t, err)

@@ -48,11 +48,15 @@ func TestAnswerSaysWhetherAnAgentIsLateOrSilent(t *testing.T) {
 	notFlushed := string(timeline.NotFlushed)
 	missing := []trace.Missing{{Host: "late", Reason: notFlushed}, {Host: "silent", Reason: notFlushed},
 		{Host: "late", Reason: string(timeline.Unavailable)}}
+	const end = trace.Time(time.Minute)
+	for index := range missing {
+		missing[index].End = end
+	}
 	describeAgents(missing,
 		[]api.PendingRange{newPendingRange("late", 0, time.Second), newPendingRange("silent", 0, time.Minute)})
 	for index, expected := range []string{lateAgentDetail, silentAgentDetail, ""} {
-		if missing[index].Detail != expected {
-			t.Errorf("range %+v, expected the detail %q", missing[index], expected)
+		if missing[index].Detail != expected || missing[index].End != end {
+			t.Errorf("range %+v, expected the detail %q and the end %s", missing[index], expected, end)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/engine/infer/program/programtest"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/wire"
@@ -270,4 +271,17 @@ func TestFailSafeCommandWithAConstantOfItsInstanceIsNoRetry(t *testing.T) {
 			t.Errorf("with the second value %d, recovered is %v, expected %v", secondValue, run.Steps[2].Recovered, isRetry)
 		}
 	}
+}
+
+func TestUnnamedFailSafeValueNextToTheFailedOneIsNoRetry(t *testing.T) {
+	first, second := newMoveStep("First", 900, 100), newMoveStep("Second", 100, 0)
+	first.Fields = []model.Binding{{Field: "route", Values: map[uint64]int{2: 500, 4: 500}}}
+	second.Fields = []model.Binding{{Field: "route", Values: map[uint64]int{1: 100}}}
+	first.Cases = []model.Case{{When: "Blocked", Steps: []model.Step{second}}}
+	run := solveMoves(t, []model.Step{first}, granted, moveCall{2, blocked}, moveCall{1, moved})
+	testutil.ExpectFailure(t, "7.3", func(t testing.TB) {
+		if run.Steps[2].Recovered {
+			t.Error("the fail-safe value 1 recovers the failure of value 2")
+		}
+	})
 }

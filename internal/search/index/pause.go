@@ -12,6 +12,10 @@ import (
 // maxSendLatency is how long after a process has stopped its last messages can reach the tap.
 const maxSendLatency = int64(time.Millisecond)
 
+// A success reply can be the fallback after a timeout that the model lacks if it follows the call by minFallbackDelay, and by
+// timeoutMarginFactor times the callee's typical time. Without these bounds, every tile of a busy host would be solved.
+const minFallbackDelay = int64(10 * time.Millisecond)
+
 // wholeHost is the key of messageTimes for the messages of all components.
 const wholeHost = deployment.UnknownComponent
 
@@ -32,8 +36,8 @@ func (m messageTimes) hasTime(component deployment.ComponentIndex, start, end in
 	return index < len(times) && times[index] <= end
 }
 
-// tileTraffic is when the components of a host sent messages, received calls and sent failures in one tile.
-type tileTraffic struct{ sent, called, failed messageTimes }
+// tileTraffic is when the components of a host sent messages, received calls, sent failures and sent replies in one tile.
+type tileTraffic struct{ sent, called, failed, replied messageTimes }
 
 func (b *entryBuilder) readTraffic(tile timeline.Tile) (tileTraffic, error) {
 	if traffic, found := b.traffic[tile]; found {
@@ -43,11 +47,13 @@ func (b *entryBuilder) readTraffic(tile timeline.Tile) (tileTraffic, error) {
 	if err != nil {
 		return tileTraffic{}, err
 	}
-	traffic := tileTraffic{messageTimes{}, messageTimes{}, messageTimes{}}
+	traffic := tileTraffic{messageTimes{}, messageTimes{}, messageTimes{}, messageTimes{}}
 	for index := range observation.Events {
 		event := &observation.Events[index]
 		if event.Outbound && event.Failure {
 			traffic.failed.addTime(event.From, event.Time)
+		} else if event.Outbound && event.Kind == wire.KindReply {
+			traffic.replied.addTime(wholeHost, event.Time)
 		}
 		switch {
 		case event.Origin != wire.Captured || event.ConnectionError != wire.NoConnectionError:
@@ -61,11 +67,13 @@ func (b *entryBuilder) readTraffic(tile timeline.Tile) (tileTraffic, error) {
 	return traffic, nil
 }
 
-// hasFailureDuring reports whether the host sent a failure between call and reply. The run can then assume a timeout that the
-// model lacks.
-func (b *entryBuilder) hasFailureDuring(call, reply *wire.Event) (bool, error) {
+// hasReactionDuring reports whether the host sent a failure, or a reply that can be a fallback, between call and reply. The run can
+// then assume a timeout that the model lacks.
+func (b *entryBuilder) hasReactionDuring(call, reply *wire.Event) (bool, error) {
+	fallbackStart := call.Time + max(minFallbackDelay, timeoutMarginFactor*b.rules.calleeDurations[call.Type])
 	for tile := timeline.TileAt(call.Time); tile <= timeline.TileAt(reply.Time); tile++ {
-		if traffic, err := b.readTraffic(tile); err != nil || traffic.failed.hasTime(wholeHost, call.Time, reply.Time) {
+		if traffic, err := b.readTraffic(tile); err != nil || traffic.failed.hasTime(wholeHost, call.Time, reply.Time) ||
+			traffic.replied.hasTime(wholeHost, fallbackStart, reply.Time) {
 			return err == nil, err
 		}
 	}
@@ -81,7 +89,7 @@ func (b *entryBuilder) mayTimeOut(call, reply *wire.Event) (bool, error) {
 	if !call.Outbound || expected.shortestTimeout == noTimeout && !b.rules.mayAssumeTimeout[call.Type] {
 		return false, nil
 	} else if expected.shortestTimeout == noTimeout {
-		return b.hasFailureDuring(call, reply)
+		return b.hasReactionDuring(call, reply)
 	}
 	// A caller that was stopped from the reply until the timeout can run its timer first. A captured message rules that
 	// out for good, so the result does not depend on the coverage of these tiles.

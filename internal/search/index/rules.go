@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"kilntrace/internal/engine/infer/program"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -37,6 +38,7 @@ type Rules struct {
 	expectations  [][]expectation // by sending component, then by type
 	// mayAssumeTimeout holds the types of the calls for which the solver can assume a timeout that their rule lacks.
 	mayAssumeTimeout map[wire.TypeIndex]bool
+	calleeDurations  map[wire.TypeIndex]int64 // the typical time that the callees of those types take
 }
 
 // NewRules derives the rules of m.
@@ -60,6 +62,11 @@ func NewRules(m *model.Model) *Rules {
 	}
 	for _, component := range m.Deployment.Components {
 		rules.expectations = append(rules.expectations, byClass[component.Class])
+	}
+	if len(rules.mayAssumeTimeout) > 0 {
+		if library, err := program.Compile(m); err == nil { // the engine reports an error
+			rules.calleeDurations = library.ListCalleeDurations()
+		}
 	}
 	return rules
 }

@@ -142,6 +142,21 @@ func (l *Library) boundAssumedTimeouts() {
 	}
 }
 
+// ListCalleeDurations returns, by type, the least CalleeDuration of the calls with MayTimeOut, in nanoseconds.
+func (l *Library) ListCalleeDurations() map[wire.TypeIndex]int64 {
+	durations := map[wire.TypeIndex]int64{}
+	for _, handlers := range l.handlers {
+		for _, handler := range handlers {
+			for _, call := range handler.Messages {
+				if least, found := durations[call.Type]; call.MayTimeOut && (!found || call.CalleeDuration.Nanoseconds() < least) {
+					durations[call.Type] = call.CalleeDuration.Nanoseconds()
+				}
+			}
+		}
+	}
+	return durations
+}
+
 func (l *Library) findHandler(class string, trigger wire.TypeIndex) *Handler {
 	for _, handler := range l.handlers[class] {
 		if handler.Trigger == trigger {
