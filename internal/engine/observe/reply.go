@@ -158,14 +158,14 @@ func (s *replySearch) searchReply() (*wire.Event, timeline.Range) {
 	call, first := s.call, timeline.TileAt(s.call.Time)
 	searched := timeline.Range{Start: call.Time, End: call.Time + s.observer.model.Parameters.MaxActivation}
 	var lost *wire.Event
-	nextProof := first + maxFastReplyTiles
+	nextProof, earlyEnd := first+maxFastReplyTiles, int64(0)
 	for tile := first; tile <= timeline.TileAt(searched.End-1); tile++ {
 		if reply := s.findInTile(tile); reply != nil && reply.Origin != wire.Lost {
 			return reply, searched
 		} else if reply != nil && lost == nil {
 			lost = reply
 			if !s.isContested(lost) {
-				searched.End, nextProof = min(searched.End, lost.Time+lostReplyLookahead), 0
+				earlyEnd = lost.Time + lostReplyLookahead
 			}
 		}
 		for earlier := first - 1; tile == first+1 && earlier >= timeline.TileAt(call.Time-getMaxReplyLead(call)); earlier-- {
@@ -181,12 +181,22 @@ func (s *replySearch) searchReply() (*wire.Event, timeline.Range) {
 		if losses.isUncovered {
 			searched.End = min(searched.End, tile.Range().End)
 		}
-		if tile == nextProof && tile.Range().End < searched.End && call.ID.Flow.Transport == wire.TCP && call.Origin != wire.Lost && !call.IsConnectionAttempt() {
+		if earlyEnd != 0 && tile == timeline.TileAt(earlyEnd-1) {
+			if earlyEnd >= searched.End || !s.hasSurplusCall(lost, tile) {
+				break
+			}
+			nextProof, earlyEnd = max(nextProof, tile+1), 0
+		}
+		if earlyEnd == 0 && tile == nextProof && tile.Range().End < searched.End && call.ID.Flow.Transport == wire.TCP &&
+			call.Origin != wire.Lost && !call.IsConnectionAttempt() {
 			nextProof += (tile - first) / 2
 			if past := (timeline.Range{Start: call.Time, End: tile.Range().End}); (lost != nil || s.inferLostReply(past) != nil) && s.isReplySent(tile) {
 				return lost, past
 			}
 		}
+	}
+	if earlyEnd != 0 {
+		searched.End = min(searched.End, earlyEnd)
 	}
 	return lost, searched
 }

@@ -33,6 +33,27 @@ func (s *replySearch) isReplySent(last timeline.Tile) bool {
 	return newReplyAccount(s.call, append(earlier, later...)).requiresReply(last.Range().End, minSampleCount)
 }
 
+// hasSurplusCall reports whether, up to the tile last, more calls from before lost lack a reply than fit in the gaps of a binary TCP
+// connection. One of them, which may be s.call, is then merely slow.
+func (s *replySearch) hasSurplusCall(lost *wire.Event, last timeline.Tile) bool {
+	if flow := s.call.ID.Flow; flow.Transport != wire.TCP || s.call.Origin == wire.Lost || s.observer.findProtocol(flow).Codec != protocol.Binary {
+		return false
+	}
+	messages, isCovered := s.listConnectionMessages(timeline.TileAt(s.call.Time-pairingHorizon), last)
+	firstReply := slices.IndexFunc(messages, func(message *wire.Event) bool { return message.Kind == wire.KindReply })
+	if !isCovered || firstReply < 0 || messages[firstReply].Time > s.call.Time {
+		return false
+	}
+	account, surplusCount := newReplyAccount(s.call, messages[firstReply:]), 1
+	for _, other := range account.otherCalls {
+		surplusCount += convertBool(other.time <= lost.Time && other.typeIndex != wire.UnknownType)
+	}
+	for _, gap := range account.callee.gaps {
+		surplusCount -= account.callee.getCapacity(gap) * convertBool(gap.start <= lost.Time)
+	}
+	return account.isRegular && account.callee.lastTime > lost.Time && surplusCount > 0
+}
+
 // listConnectionMessages returns, in time order, the messages of the call's connection that a tap captured in the tiles
 // first to last. Unless isCovered, they start with the latest tile of which the host lacks a part.
 func (s *replySearch) listConnectionMessages(first, last timeline.Tile) (messages []*wire.Event, isCovered bool) {
