@@ -50,3 +50,6 @@ stated no timeout (at a confidence of 0.25 after 5 s); that cause was not examin
 was asked; now every host is (`TestPagesNameUnflushedAndUnavailableTime`, which failed before).
 
 **Leads that were only read.** The two steps of `prepareBlocks` still ignore the deadline. `isCopy` counts a multicast failure once.
+
+**A slow call that its handler does not await.** An independent tester (a model) of the clients found a timeout that only the trace stated (`clients-search-omits-timeout-of-unawaited-call`): the handler replied 4 ms after
+a call of 50 ms. The bound of 10 ms now applies to the call's duration, not to the handler's reply. `TestUnprofiledTimeoutBeforeAFallbackIsAFinding` failed before at 5 ms.

@@ -62,3 +62,8 @@ capture is imported: like `explain --component`, a probe depends only on the hos
 
 **Found by** an independent tester (a model) of the clients (`clients-timeline-doubles-requests-with-standby`); a regression of the first fix. With a peer on a standby host of the component, 10 requests gave 20 rows,
 since the peer's visit has the component's messages too. `removePeerVisits` drops a visit that shows the component only on another host that was read. `TestTimelineListsARequestFromAStandbyHostOnce` failed before.
+
+## An absent capture of the only peer
+
+**Found by** an independent tester (a model) of the core (`core-timeline-complete-without-peer-capture`): after a failover to a listed standby without a tap, a timeline was complete with 40 of 80 visits, since the caller's capture had ended.
+`restrictToOtherHosts` dropped every final missing range unless a peer showed a move. With such a standby it now keeps those in which the component is silent (`TestTimelineNamesTheAbsentPeerOfAStandbyWithoutATap`, which failed before).

@@ -109,9 +109,8 @@ func TestUnprofiledTimeoutBeforeAFallbackIsAFinding(t *testing.T) {
 			checked.Errorf("after %s the traces state %d timeouts and the search lists %d, expected 1", timeout, stepCount, findingCount)
 		}
 	}
-	for _, timeout := range []time.Duration{20 * time.Millisecond, 100 * time.Millisecond} {
+	for _, timeout := range []time.Duration{5 * time.Millisecond, 20 * time.Millisecond, 100 * time.Millisecond} {
 		checkFinding(t, timeout)
 	}
-	testutil.ExpectFailure(t, "8.4", func(t testing.TB) { checkFinding(t, 5*time.Millisecond) })   // only the trace states it
 	testutil.ExpectFailure(t, "8.4", func(t testing.TB) { checkFinding(t, 500*time.Millisecond) }) // neither does
 }

@@ -157,6 +157,10 @@ func selectVisits(
 	peers.removePeerVisits(answers, hosts)
 	hasVisit := slices.ContainsFunc(answers, func(answer *trace.Answer) bool { return len(listRelatedRequests(answer, name)) > 0 })
 	lacksTap := len(hosts) < len(site.ListComponentHosts(component))
+	var unobserved []timeline.Range // in which the component may have run on its host without a tap
+	if lacksTap {
+		unobserved = peers.listSilences(answers)
+	}
 	var wholes []*trace.Answer // of all taps
 	var fallback *trace.Answer // stands in for local answers without a visit
 	if lacksTap || !hasVisit && length <= maxShortTimeline {
@@ -197,7 +201,7 @@ func selectVisits(
 	}
 	listedMessages := collectMessages(answers)
 	for _, whole := range wholes {
-		if peers.restrictToOtherHosts(whole, hosts, listedMessages); len(whole.Traces)+len(whole.Missing) > 0 {
+		if peers.restrictToOtherHosts(whole, hosts, listedMessages, unobserved); len(whole.Traces)+len(whole.Missing) > 0 {
 			answers = append(answers, whole)
 		}
 	}

@@ -162,8 +162,10 @@ func (p peerSearch) listOtherHosts(answers []*trace.Answer, hosts []deployment.H
 }
 
 // restrictToOtherHosts removes from whole, an answer of all taps, what the local answers of hosts have. If no step remains, it keeps
-// only the missing ranges that may yet reveal a move.
-func (p peerSearch) restrictToOtherHosts(whole *trace.Answer, hosts []deployment.HostIndex, isListed map[trace.Wire]bool) {
+// only the missing ranges that may yet reveal a move, or that overlap one of unobserved.
+func (p peerSearch) restrictToOtherHosts(
+	whole *trace.Answer, hosts []deployment.HostIndex, isListed map[trace.Wire]bool, unobserved []timeline.Range,
+) {
 	for index := range whole.Traces {
 		whole.Traces[index].Steps = slices.DeleteFunc(whole.Traces[index].Steps, func(step trace.Step) bool {
 			_, found := p.findOtherHost(&step, hosts)
@@ -173,6 +175,9 @@ func (p peerSearch) restrictToOtherHosts(whole *trace.Answer, hosts []deployment
 	whole.Traces = slices.DeleteFunc(whole.Traces, func(current trace.Trace) bool { return len(current.Steps) == 0 })
 	if len(whole.Traces) == 0 {
 		whole.Missing = slices.DeleteFunc(whole.Missing, func(missing trace.Missing) bool {
+			if slices.ContainsFunc(unobserved, timeline.Range{Start: int64(missing.Start), End: int64(missing.End)}.Overlaps) {
+				return false
+			}
 			return timeline.Reason(missing.Reason).IsFinal() || missing.End <= p.selection.Start || missing.Start >= p.selection.End
 		})
 	}

@@ -119,3 +119,12 @@ func TestTimelineListsARequestFromAStandbyHostOnce(t *testing.T) {
 	checkVisitCount(t, buildTimetableTimeline(t, site, 8*time.Second, nil), 1)
 	checkVisitCount(t, buildTimetableTimeline(t, site, 26*time.Second, nil), 3)
 }
+
+func TestTimelineNamesTheAbsentPeerOfAStandbyWithoutATap(t *testing.T) {
+	t.Parallel()
+	site := newFailoverSite(t, ", standby_hosts: [office]", 15*time.Second, 25*time.Second)
+	site.RemoveRange(journeytest.Gateway, 14*time.Second, 16*time.Second, timeline.NotCaptured)
+	if result := buildTimetableTimeline(t, site, 16*time.Second, nil); result.Status != trace.Partial || result.Missing[0].Host != "app-1" {
+		t.Errorf("the timeline is %s and lacks %v, expected a partial one that lacks app-1", result.Status, result.Missing)
+	}
+}

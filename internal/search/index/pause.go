@@ -12,7 +12,7 @@ import (
 // maxSendLatency is how long after a process has stopped its last messages can reach the tap.
 const maxSendLatency = int64(time.Millisecond)
 
-// A success reply can be the fallback after a timeout that the model lacks if it follows the call by minFallbackDelay, and by
+// A success reply can be the fallback after a timeout that the model lacks if the call takes over minFallbackDelay, and over
 // timeoutMarginFactor times the callee's typical time. Without these bounds, every tile of a busy host would be solved.
 const minFallbackDelay = int64(10 * time.Millisecond)
 
@@ -70,10 +70,11 @@ func (b *entryBuilder) readTraffic(tile timeline.Tile) (tileTraffic, error) {
 // hasReactionDuring reports whether the host sent a failure, or a reply that can be a fallback, between call and reply. The run can
 // then assume a timeout that the model lacks.
 func (b *entryBuilder) hasReactionDuring(call, reply *wire.Event) (bool, error) {
-	fallbackStart := call.Time + max(minFallbackDelay, timeoutMarginFactor*b.rules.calleeDurations[call.Type])
+	duration := b.rules.calleeDurations[call.Type]
+	isOverdue := reply.Time-call.Time > max(minFallbackDelay, timeoutMarginFactor*duration)
 	for tile := timeline.TileAt(call.Time); tile <= timeline.TileAt(reply.Time); tile++ {
 		if traffic, err := b.readTraffic(tile); err != nil || traffic.failed.hasTime(wholeHost, call.Time, reply.Time) ||
-			traffic.replied.hasTime(wholeHost, fallbackStart, reply.Time) {
+			isOverdue && traffic.replied.hasTime(wholeHost, call.Time+duration, reply.Time) {
 			return err == nil, err
 		}
 	}
