@@ -8,6 +8,7 @@ Found by a model that investigated an independent tester's report about [holds](
   it has found or made a second copy. After a restart, the saved report gives the time to check. A segment that has lost its second copy is still served. No peer message has changed.
 - **Tests.** `TestBacklogWithOneCopyIsNotServed` and `TestReadCopiesABacklogSegmentWithOneCopy`, which fail without the fix. The first now makes its only copy by a real upload.
   `TestAcknowledgedBacklogIsServedFromItsLastCopy` covers the converse.
+- **A flaky subtest.** "peer stops after check" took a check that had failed during its own set-up for the count, and so often stopped the peer before it. The set-up now waits until repair is idle.
 - **Cost.** During a backlog or an import, the first read of a segment that is under 3 s old asks the other collectors for its key.
 - **Left.** If a collector fails or leaves between the write and the count, the others have the same segments and reports whether or not it had stored the second copy. The segment may have been
   acknowledged, so it is served even if no disk takes a copy (`TestBacklogWithOneCopyIsNotServedIfAPeerStopsBeforeTheCount`). A restarted holder counts again, and has the same doubt if a collector

@@ -96,7 +96,12 @@ func startBacklogFixture(t *testing.T, fullIndexes ...int) *backlogFixture {
 	f.waitForCopies(100, 101, 3)
 	for _, index := range fullIndexes {
 		f.restartCollector(index, true)
+		collectortest.WaitUntil(t, "the disk counts as full", func() bool {
+			return f.Nodes[2].GetCluster().GetPeer(f.Nodes[index].Self().ID).Status.State == api.CollectorFull
+		})
 	}
+	// A check that has failed during a restart counts as under-replicated, and would end waitForRepairCheck.
+	collectortest.WaitUntil(t, "repair is idle", func() bool { return f.Nodes[2].GetCluster().DescribeSelf().Status.RepairBacklog == 0 })
 	return f
 }
 

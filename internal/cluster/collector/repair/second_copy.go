@@ -103,18 +103,22 @@ func (s *Service) ensureSecondCopies(ctx context.Context, keys []store.Key) copy
 	defer cancel()
 	state := s.cluster.GetState()
 	peers := slices.DeleteFunc(slices.Clone(state.Roster.Members), s.cluster.IsSelf)
-	count := s.findSecondCopies(ctx, peers, keys)
-	count.departureIndex = state.DepartureIndex
+	count := s.findSecondCopies(ctx, peers, keys, s.cluster.BindToResponsivePeer)
+	isUp := func(id string) bool { return !s.cluster.GetPeer(id).IsDown() }
 	if len(count.single) > 0 && s.sendSecondCopies(ctx, state, count.single) {
 		count.replicated, count.single = keys, nil
+	} else if len(count.single) > 0 && slices.ContainsFunc(count.silentIDs, isUp) { // it may only be slow
+		count = s.findSecondCopies(ctx, peers, keys, s.cluster.BindToPeer)
 	}
+	count.departureIndex = state.DepartureIndex
 	return count
 }
 
-func (s *Service) findSecondCopies(ctx context.Context, peers []api.Member, keys []store.Key) copyCount {
+func (s *Service) findSecondCopies(ctx context.Context, peers []api.Member, keys []store.Key,
+	bindContext func(context.Context, api.Member, time.Duration) (context.Context, context.CancelFunc)) copyCount {
 	count, isFound := copyCount{single: slices.Clone(keys)}, map[store.Key]bool{}
 	for result := range hedge.RunAll(ctx, peers, func(member api.Member) ([]CopyAge, error) {
-		ctx, cancel := s.cluster.BindToResponsivePeer(ctx, member, secondCopyTimeout/2)
+		ctx, cancel := bindContext(ctx, member, secondCopyTimeout/2)
 		defer cancel()
 		return s.findOnPeer(ctx, member, FindPath, keys)
 	}) {
