@@ -102,15 +102,16 @@ func TestConnectTimeoutOfASpanDoesNotBoundTheWaitForAReply(t *testing.T) {
 
 func TestUnprofiledTimeoutBeforeAFallbackIsAFinding(t *testing.T) {
 	t.Parallel()
-	checkFinding := func(checked testing.TB, timeout time.Duration) {
+	checkFinding := func(checked testing.TB, timeout, latency time.Duration) {
 		site := journeytest.NewSite(t, journeytest.HTTP, time.Millisecond, time.Minute)
-		addExpiredCall(site, "Ok", timeout, 200*time.Millisecond+timeout)
+		addExpiredCall(site, "Ok", timeout, latency)
 		if stepCount, findingCount := countSiteTimeouts(t, site); stepCount != 1 || findingCount != 1 {
 			checked.Errorf("after %s the traces state %d timeouts and the search lists %d, expected 1", timeout, stepCount, findingCount)
 		}
 	}
 	for _, timeout := range []time.Duration{5 * time.Millisecond, 20 * time.Millisecond, 100 * time.Millisecond} {
-		checkFinding(t, timeout)
+		checkFinding(t, timeout, timeout+200*time.Millisecond)
 	}
-	testutil.ExpectFailure(t, "8.4", func(t testing.TB) { checkFinding(t, 500*time.Millisecond) }) // neither does
+	testutil.ExpectFailure(t, "8.4", func(t testing.TB) { checkFinding(t, 5*time.Millisecond, 9*time.Millisecond) })     // only the trace states it
+	testutil.ExpectFailure(t, "8.4", func(t testing.TB) { checkFinding(t, 500*time.Millisecond, 700*time.Millisecond) }) // neither does
 }
