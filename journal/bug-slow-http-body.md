@@ -13,5 +13,16 @@ A pause within a body was stated, at 1.000, as a stall of the host that awaited 
 
 **Cost.** Eight bytes for each event in memory, and a new format of deltas.
 
-**Left** (`slow-upload`, an expected failure in the first test). A handler that awaits a body for much longer still has its calls in another trace, and a confidence of at most 0.5 for its cause.
-The solver keeps one time for each event, so a longer range is not searched. Dating the request at the end of its body would instead split the traces of every streaming proxy.
+## Bodies of over 250 ms, and streamed uploads
+
+**Found by** a model (`slow-upload`), and by an independent tester (a model) of the changes (`streamed-uploads-get-wrong-parents`, a regression of the fix above).
+
+**How it showed.** A handler that awaited a body for over 250 ms had its calls in another trace. With overlapping equal uploads through a streaming nginx, 197 of 200 calls had a wrong parent or none.
+
+**Cause.** The end of a longer body was unknown. A uniform start within the body discarded the sharp delay from the header to the call.
+
+**Fix.** The decoder follows a request to its end (`findRequestEnd`). A run has three alternative starts: the header, the end of the body, and its first 250 ms.
+
+**Tests.** `TestHandlerStartsAtTheHeaderOrAtTheEndOfTheBody`, `TestSlowUploadsKeepTheirCallsOnABusyHost` and `TestEqualUploadsGetTheirOwnCalls`.
+
+**Cost.** The tile of a request's header is final only once the body has ended, as for a response.

@@ -3,7 +3,9 @@ package decode
 import (
 	"time"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/model/wire"
+	"kilntrace/internal/packets/packet"
 )
 
 // minBodyDelay is the least wire.Event.BodyDelay other than 0. The delays of a profile include shorter ones.
@@ -20,7 +22,7 @@ func (c *httpConnection) awaitsRequestBody() bool {
 }
 
 // measureBodyDelay returns the wire.Event.BodyDelay of a received message of s, whose header was readable at headTime.
-func (c *httpConnection) measureBodyDelay(s *stream, message *httpMessage, headTime int64) int32 {
+func (c *httpConnection) measureBodyDelay(s *stream, message *httpMessage, headTime int64) int64 {
 	end := headTime + wire.MaxBodyDelay
 	if !message.exceedsStream(s) {
 		end = min(end, s.describeExtent(message.extent).readable)
@@ -37,5 +39,45 @@ func (c *httpConnection) measureBodyDelay(s *stream, message *httpMessage, headT
 	if isAnswered { // the handler has not waited, or the tap has missed the end of the body
 		return 0
 	}
-	return int32(end - headTime)
+	if s == c.requestStream && end-headTime == wire.MaxBodyDelay {
+		end = max(end, c.findRequestEnd(message))
+	}
+	return end - headTime
+}
+
+// findRequestEnd returns when the host had received the whole of request. It returns 0 if a response, a close, the end of the
+// capture or Decoder.MaxReplyDelay comes first. The tiles after the stream are not reassembled.
+func (c *httpConnection) findRequestEnd(request *httpMessage) (end int64) {
+	s := c.requestStream
+	if !request.exceedsStream(s) {
+		return s.describeExtent(request.extent).readable
+	}
+	lastTime := s.pieces[len(s.pieces)-1].segment.Time
+	for offset := 0; offset <= timeline.CountTiles(c.MaxReplyDelay) && !c.isAlone && !c.lacksWholeTile(offset); offset++ {
+		connection := c.getConnection(offset)
+		for direction, segment := range connection.iterateSegments() {
+			switch {
+			case segment.Time < lastTime:
+			case direction == c.toServer && segment.Length > 0:
+				if request.mayEndWith(connection, segment, s.base) || request.hasEnd && end != 0 { // a retransmission can follow
+					end = segment.Time
+				} else {
+					end = 0
+				}
+			case direction == c.toServer:
+				if segment.Flags&packet.RST != 0 {
+					return end
+				}
+			case segment.isClosing() || segment.Length > 0 && !isInterimResponse(connection.GetPayload(segment)) ||
+				request.hasEnd && segment.Acknowledges(s.getSequence(request.end)):
+				return end
+			}
+		}
+	}
+	return end
+}
+
+func isInterimResponse(payload []byte) bool {
+	var response httpMessage
+	return response.parseStartLine(payload, false) > 0 && response.isInterim()
 }

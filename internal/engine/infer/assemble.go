@@ -216,6 +216,10 @@ func (a *assembly) addPart(source *decisions, stored *storedRun, link *move) err
 			continue
 		}
 		member.confidence = min(member.confidence, maxConfidence)
+		if member.event.BodyDelay > wire.MaxBodyDelay {
+			bodyEnd := member.event.GetLatestReadTime()
+			a.addTiles(bodyEnd, bodyEnd+contestedMargin)
+		}
 		// The partial run has weighed what can follow a reply that it knows.
 		isWeighed := member.reply != nil && !member.reply.Failure && next.moves[len(next.moves)-1].action != lattice.Deviate
 		if (member.reply == nil || member.reply.Origin == wire.Lost) && member.event.Kind == wire.KindCall {

@@ -43,7 +43,8 @@ func (s *scope) listDelayedEvents(window *lattice.Window) (delayed []*wire.Event
 		}
 	}
 	isDelayed := func(event wire.Event) bool {
-		return event.EffectiveTime >= max(s.visible.Start, event.Time+visibility/2) && event.EffectiveTime < s.contested.End
+		readTime := event.GetLatestReadTime()
+		return readTime >= max(s.visible.Start, event.Time+visibility/2) && event.EffectiveTime < s.contested.End
 	}
 	for _, tile := range tiles {
 		observation, err := s.observations.ReadObservation(tile, true)

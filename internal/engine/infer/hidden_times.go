@@ -71,6 +71,9 @@ func (r *replayer) measureStalls() {
 	}
 	// limits holds the latest plausible time of each step.
 	r.limits = append(r.limits[:0], first.ReceiveTime)
+	if first.Event != nil {
+		r.limits[0] = first.Event.GetLatestReadTime()
+	}
 	for index := 1; index < len(r.steps); index++ {
 		step, more := &r.steps[index], &r.details[index]
 		limit := step.SendTime

@@ -21,7 +21,7 @@ func isSameEvent(a, b *wire.Event) bool {
 func hashEvent(event *wire.Event) uint64 {
 	ports := uint64(event.ID.Flow.Source.Port())<<16 | uint64(event.ID.Flow.Destination.Port())
 	hash := mixWords(uint64(event.Time)^ports<<32, event.ID.Sequence^uint64(event.ID.Ordinal)<<32) +
-		mixWords(uint64(event.EffectiveTime+event.Uncertainty+int64(event.BodyDelay))^uint64(event.Size)<<32,
+		mixWords(uint64(event.EffectiveTime+event.Uncertainty+event.BodyDelay)^uint64(event.Size)<<32,
 			event.CallID^uint64(event.Peer)<<48) +
 		mixWords(uint64(event.From)<<32^uint64(uint32(event.To))^uint64(event.PeerTime),
 			uint64(event.Type)<<32^uint64(getEventFlags(event)))

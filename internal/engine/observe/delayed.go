@@ -74,7 +74,7 @@ func (r *reader) listUnreadTiles(flow wire.Flow, end timeline.Tile) (tiles []tim
 				if event.ID.Flow != flow.Reverse() || event.Origin == wire.Lost {
 					continue
 				}
-				if event.EffectiveTime < end.Range().Start {
+				if event.GetLatestReadTime() < end.Range().Start {
 					isRead = true
 				} else if !slices.Contains(tiles, tile) {
 					tiles = append(tiles, tile)

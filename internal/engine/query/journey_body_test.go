@@ -1,10 +1,10 @@
 package query_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/engine/trace"
 	. "kilntrace/internal/sim/journeytest"
 )
@@ -25,15 +25,45 @@ func newUploadSite(t testing.TB, at, bodyDelay, startDelay time.Duration) *Site 
 func TestHandlerStartsAtTheHeaderOrAtTheEndOfTheBody(t *testing.T) {
 	const expected = "complete; PlanJourney 1 (GetTrain 1 (ServerError), ServerError)"
 	for _, at := range []time.Duration{50010 * millisecond, 50240 * millisecond} {
-		for _, bodyDelay := range []time.Duration{20 * millisecond, 50 * millisecond, 210 * millisecond} {
+		for _, bodyDelay := range []time.Duration{20 * millisecond, 50 * millisecond, 210 * millisecond, 300 * millisecond, second, 3 * second, 9 * second} {
 			for _, startDelay := range []time.Duration{0, bodyDelay} {
-				checkAnswer(t, explainWithDeltas(t, newUploadSite(t, at, bodyDelay, startDelay), 50*second, 51*second, failures), expected)
+				checkAnswer(t, explainWithDeltas(t, newUploadSite(t, at, bodyDelay, startDelay), 50*second, 51*second+bodyDelay, failures), expected)
 			}
 		}
 	}
-	checkAnswer(t, newUploadSite(t, 50*second, second, 0).Explain(50*second, 52*second, failures), expected)
-	answer := newUploadSite(t, 50*second, second, second).Explain(50*second, 52*second, failures)
-	testutil.ExpectFailure(t, "slow-upload", func(t testing.TB) { checkAnswer(t, answer, expected) })
+}
+
+// Uploads of 1.3 s overlap each other and 200 prompt requests a second.
+func TestSlowUploadsKeepTheirCallsOnABusyHost(t *testing.T) {
+	const bodyDelay = 1300 * millisecond
+	for _, body := range [][3]string{{"Content-Length: 3\r\n\r\n{", " ", "}"}, {"Transfer-Encoding: chunked\r\n\r\n1\r\na", "\r\n", "0\r\n\r\n"}} {
+		for _, serviceTime := range []time.Duration{2 * millisecond, 700 * millisecond} {
+			site, outer, inner := newJourneySite(t, HTTP, 2*millisecond)
+			sendReplies := func(outer, inner *Connection, at time.Duration) {
+				inner.Send(at, Server, Message{Type: "Ok"}, BothTaps)
+				outer.Send(at+GatewayDelay, Server, Message{Type: "Ok"}, BothTaps)
+			}
+			for index := range 1000 {
+				at := 50*second + time.Duration(index)*5*millisecond
+				outer.Send(at, Client, Message{Type: "PlanJourney", Train: 100 + index}, BothTaps)
+				inner.Send(at+GatewayDelay, Client, Message{Type: "GetTrain", Train: 100 + index}, BothTaps)
+				sendReplies(outer, inner, at+2500*time.Microsecond)
+			}
+			for train := range 20 {
+				outer, inner := site.Connect(45*second, Gateway), site.Connect(45*second, Timetable)
+				at := 50502*millisecond + time.Duration(train)*85*millisecond
+				outer.SendBytes(at, Client, fmt.Appendf(nil, "GET /journeys/%d HTTP/1.1\r\n%s", train, body[0]), BothTaps)
+				outer.SendBytes(at+bodyDelay/2, Client, []byte(body[1]), BothTaps)
+				outer.SendBytes(at+bodyDelay, Client, []byte(body[2]), BothTaps)
+				inner.Send(at+time.Duration(train%2)*bodyDelay+GatewayDelay, Client, Message{Type: "GetTrain", Train: train}, BothTaps)
+				sendReplies(outer, inner, at+bodyDelay+GatewayDelay+serviceTime)
+			}
+			for train := range 20 {
+				checkAnswer(t, site.Explain(50*second, 55*second, selectTrain(train)),
+					fmt.Sprintf("complete; PlanJourney %d (GetTrain %[1]d (Ok), Ok)", train))
+			}
+		}
+	}
 }
 
 func TestReceiverThatAwaitsABodyHasNotStalled(t *testing.T) {
@@ -43,6 +73,42 @@ func TestReceiverThatAwaitsABodyHasNotStalled(t *testing.T) {
 		step := findStep(explainWithDeltas(t, site, 50*second, 51*second, failures), "PlanJourney")
 		if step.Outcome != trace.Unanswered || len(step.Links) != expectedCount {
 			t.Errorf("with the rest %q the outcome is %q with the links %+v, expected %d stalls", rest, step.Outcome, step.Links, expectedCount)
+		}
+	}
+}
+
+// No field tells the requests apart. The gateway calls at the header, or at the end of the body.
+func TestEqualUploadsGetTheirOwnCalls(t *testing.T) {
+	for _, minBodyDelay := range []time.Duration{20 * millisecond, 150 * millisecond, second} {
+		for _, awaitsBody := range []bool{false, true} {
+			site, _, _ := newJourneySite(t, HTTP, 2*millisecond)
+			const requestCount = 200
+			expectedDelays := make([]time.Duration, requestCount)
+			for index := range time.Duration(requestCount) {
+				outer, inner := site.Connect(45*second, Gateway), site.Connect(45*second, Timetable)
+				at := 50*second + index*10*millisecond
+				end := at + minBodyDelay + index%7*10*millisecond + (2+index%7)*millisecond
+				callTime := at + GatewayDelay
+				if awaitsBody {
+					callTime = end + GatewayDelay
+				}
+				outer.SendBytes(at, Client, []byte(requestHead), BothTaps)
+				outer.SendBytes(end, Client, []byte("}"), BothTaps)
+				inner.Send(callTime, Client, Message{Type: "GetTrain", Train: 1}, BothTaps)
+				inner.Send(end+2500*time.Microsecond, Server, Message{Type: "Ok"}, BothTaps)
+				outer.Send(end+3*millisecond, Server, Message{Type: "Ok"}, BothTaps)
+				expectedDelays[index] = callTime - at
+			}
+			answer := site.Explain(50*second, 54*second, trace.Query{})
+			if len(answer.Traces) != requestCount {
+				t.Errorf("minBodyDelay %s, awaitsBody %t: %d traces, expected %d", minBodyDelay, awaitsBody, len(answer.Traces), requestCount)
+				continue
+			}
+			for index, found := range answer.Traces {
+				if len(found.Steps) != 4 || (time.Duration(found.Steps[1].SendTime-found.Steps[0].SendTime)-expectedDelays[index]).Abs() > millisecond {
+					t.Errorf("minBodyDelay %s, awaitsBody %t: request %d lacks its own call", minBodyDelay, awaitsBody, index)
+				}
+			}
 		}
 	}
 }

@@ -58,13 +58,21 @@ type Event struct {
 	IsDiscarded bool
 	// LostFailure is, for a Lost message whose captured start shows a failure, 1 plus its TypeIndex. Otherwise it is 0.
 	LostFailure int32
-	// BodyDelay is how many nanoseconds after EffectiveTime the body of a received HTTP message ended, up to MaxBodyDelay.
-	// Its receiver can have acted from any time in between.
-	BodyDelay int32
+	// BodyDelay is how many nanoseconds after EffectiveTime the body of a received HTTP message ended. Its receiver can have
+	// acted before that.
+	BodyDelay int64
 }
 
-// MaxBodyDelay is the Event.BodyDelay of a body that ends at least that late, or never.
+// MaxBodyDelay is the Event.BodyDelay of a body that ends at least that late, or never. Only a call whose end was captured has more.
 const MaxBodyDelay = timeline.TileLength
+
+// GetLatestReadTime returns when the receiver has e at the latest: at EffectiveTime, or at the end of the body of a call.
+func (e *Event) GetLatestReadTime() int64 {
+	if e.Kind == KindCall {
+		return e.EffectiveTime + e.BodyDelay
+	}
+	return e.EffectiveTime
+}
 
 // MarkLostFailure records that the captured start of e, which is Lost, shows a failure of messageType.
 func (e *Event) MarkLostFailure(messageType TypeIndex) { e.LostFailure = int32(messageType) + 1 }

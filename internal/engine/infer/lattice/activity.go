@@ -53,7 +53,7 @@ func (p progress) joinBranch(other progress) progress {
 // or an event in the focus. withStalls also allows for hidden steps that take far longer than usual.
 func (w *Window) CanSendInFocus(start *Event, handler *program.Program, withStalls bool) bool {
 	bound := w.boundActivity(activityKey{handler, withStalls || w.hasFailureAfter(w.FocusStart, handler)})
-	latest := addTicks(start.Time+start.Uncertainty, bound.lastSend)
+	latest := addTicks(start.Time+start.Uncertainty+delay.FromNanoseconds(start.Source.BodyDelay), bound.lastSend)
 	if !start.IsOutbound && start.Partner != assign.None && w.Events[start.Partner].Origin != wire.Lost {
 		reply := &w.Events[start.Partner]
 		// A reply that is later than its bound shows a stall, which may have delayed any step.

@@ -254,13 +254,31 @@ func (b *Builder) startRun(activation *frame, root Root) []state {
 		To:        handler.Component,
 		Signature: activation.signature,
 	}))
-	// All threads of the run share its start time, so an uncertain one is split into alternatives.
-	start, count := s.clock[0], delay.Ticks(1)
-	if b.trigger != assign.None {
-		count = min(start.uncertainty/startResolution+1, maxStartTimes)
-	}
-	s.addScore(-logspace.Log(float64(count)))
 	states := b.allocateStates()
+	if b.trigger == assign.None {
+		return append(states, s)
+	}
+	if bodyDelay := event.Source.BodyDelay; bodyDelay > 0 {
+		// The handler starts at the header, after a first part of the body, or at its end.
+		s.addScore(-logspace.Log(3))
+		within, atEnd := s, s
+		radius := delay.FromNanoseconds(min(bodyDelay, wire.MaxBodyDelay) / 2)
+		within.clock[0].anchor += radius
+		within.clock[0].uncertainty += radius
+		atEnd.clock[0].anchor = b.Window.ToTicks(event.Source.GetLatestReadTime())
+		states = appendStartTimes(states, within)
+		if bodyDelay != wire.MaxBodyDelay {
+			states = appendStartTimes(states, atEnd)
+		}
+	}
+	return appendStartTimes(states, s)
+}
+
+// appendStartTimes appends s to states. All threads of a run share its start time, so an uncertain one is split into alternatives.
+func appendStartTimes(states []state, s state) []state {
+	start := s.clock[0]
+	count := min(start.uncertainty/startResolution+1, maxStartTimes)
+	s.addScore(-logspace.Log(float64(count)))
 	for index := range count {
 		s.clock[0].uncertainty = start.uncertainty / count
 		s.clock[0].anchor = start.anchor + (2*index+1-count)*s.clock[0].uncertainty

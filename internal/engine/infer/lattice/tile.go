@@ -182,10 +182,6 @@ func (x *Indexer) addMessage(source *wire.Event, m *Message, index int32) {
 		m.MayBeUndelivered = source.Origin == wire.Recovered && !source.Outbound && source.ID.Flow.Transport != wire.TCP
 		m.IsSuccess = !source.Failure && source.Origin != wire.Lost && !m.MayBeUndelivered
 	}
-	if source.BodyDelay > 0 && source.Kind == wire.KindCall {
-		radius := delay.FromNanoseconds(int64(source.BodyDelay) / 2)
-		m.Time, m.Uncertainty = m.Time+radius, m.Uncertainty+radius
-	}
 	m.firstToken, m.tokenCount = int32(len(x.tokens)), 0
 	switch {
 	case m.Kind == wire.KindReply:
