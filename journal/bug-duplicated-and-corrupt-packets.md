@@ -12,3 +12,5 @@
 **Cost.** A tile that ends with unacknowledged payload also searches the next tile. A call that reuses a wide id within 40 s, and is lost without any sign, leaves no gap.
 
 **Open** (`corrupt-segment`). A retransmission after the next tile is not compared, since every tile with unacknowledged payload would await it. The test has that as an expected failure.
+
+The tester also found the mirrored frames as `copies-and-one-miss-give-false-timeout`. That case and its control hold too.

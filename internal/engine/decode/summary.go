@@ -70,6 +70,19 @@ func (s *plainSummary) summarizeConnection(c *Connection) {
 	}
 }
 
+// GetControlFlags returns the SYN, FIN and RST flags of the segments of c.
+func (c *Connection) GetControlFlags() (flags packet.Flags) {
+	if c.summary.isPlain && c.hasSummary() {
+		return 0
+	}
+	for _, segments := range c.Segments {
+		for i := range segments {
+			flags |= segments[i].Flags
+		}
+	}
+	return flags & (packet.SYN | packet.FIN | packet.RST)
+}
+
 // FindFirstSegment returns the earliest segment of either direction or a copy of it, or nil.
 func (c *Connection) FindFirstSegment() (first *Segment) {
 	if c.summary.isPlain && c.summary.segmentCount > 0 && c.hasSummary() {

@@ -149,6 +149,7 @@ func (r *repair) findSuspectedLosses(holes []decode.Hole) suspectedLosses {
 		for _, peer := range r.listUnmatchedPeers(r.tile) {
 			found.addSpan(peer, r.tile.Range())
 		}
+		r.suspectUnclosedConnections(&found)
 	}
 	for tile := r.tile; tile <= r.tile+1; tile++ {
 		connections := r.readPackets(tile).Connections
