@@ -12,6 +12,9 @@ The limits of 0.98, and of 0.9 for a holder on another host, are priors and not 
 
 **Tests.** `TestLockIsUsedAtAnyTimeBeforeItsHandlerReplies`, `TestLostRequestAfterTheAcquisitionMakesTheHolderUncertain` and `TestHolderThatAcquiredTheLockOnAStandbyHost` failed before. The three cases and their controls hold.
 
+**Two mistakes in the fix**, found by an independent tester (a model) of the change. A request that still awaited a holder from before the captures was stated at 0.99; without an earlier release it now has 0.5.
+A hole in the standby's capture was not listed; it now halves the confidence too. The first test's first case and `TestHoleInTheCaptureOfAStandbyHalvesTheConfidence` failed before.
+
 **Cost.** A new format of the lock index. On `locks` and `refusals` (seeds 7001 and 7002), as many links are right as before, and the share of confident ones fell from 95% to 89%.
 An answer about an older lock is partial while a standby host's data is unflushed or unavailable.
 

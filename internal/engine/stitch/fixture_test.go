@@ -57,7 +57,7 @@ type fixture struct {
 	model    *model.Model
 	runs     []*testRun
 	missing  map[deployment.HostIndex][]timeline.Missing
-	holes    []timeline.Missing // of every tap, for the scans of a host
+	holes    []timeline.Missing // of the taps, for the scans of a host
 	selected []trace.Selection  // by the latest query
 	count    int64              // of messages; each is sent a millisecond after the previous
 }
@@ -263,7 +263,7 @@ func (s hostSource) ReadObservation(tile timeline.Tile, _ bool) (*wire.Observati
 	slices.SortFunc(observation.Events, func(a, b wire.Event) int { return cmp.Compare(a.Time, b.Time) })
 	for _, hole := range s.holes {
 		hole.Range = hole.Intersect(tile.Range())
-		if !hole.IsEmpty() {
+		if !hole.IsEmpty() && hole.Host == s.model.Deployment.Hosts[s.host].Name {
 			observation.TapMissing = append(observation.TapMissing, hole)
 		}
 	}

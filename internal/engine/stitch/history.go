@@ -222,9 +222,12 @@ func (h *history) findMatch(probe Probe) (Match, error) {
 	return match, err
 }
 
-// listHoles returns what the host's tap lacks between start and the end of the scan.
+// listHoles returns what the taps of the host and of h.others lack between start and the end of the scan.
 func (h *history) listHoles(start int64) []timeline.Missing {
 	var holes []timeline.Missing
+	for _, other := range h.others {
+		holes = append(holes, other.listHoles(start)...)
+	}
 	for _, hole := range h.holes {
 		hole.Range = hole.Intersect(timeline.Range{Start: start, End: h.scanned.End})
 		if !hole.IsEmpty() {

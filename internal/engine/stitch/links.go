@@ -148,7 +148,7 @@ func (s *search) findLinks(tested hypothesis, past *history) (links []trace.Link
 		link.Host, link.Request = site.deployment.Hosts[source.host].Name, &request
 		link.Target.SendTime = trace.Time(target.SendTime + owner.findOffset(past.host))
 		link.DurationNS = max(s.at.SendTime-target.SendTime, 0)
-		link.Missing = trace.ConvertMissing(timeline.NormalizeMissing(append(past.listHoles(target.SendTime), source.listHoles(target.SendTime)...)))
+		link.Missing = trace.ConvertMissing(past.listHoles(target.SendTime))
 		if len(link.Missing) > 0 {
 			pathConfidence *= conflictConfidence
 		}

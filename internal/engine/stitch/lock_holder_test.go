@@ -31,7 +31,14 @@ func TestLockIsUsedAtAnyTimeBeforeItsHandlerReplies(t *testing.T) {
 	_, sendReply := f.startSlowRequest(2, doneType)
 	refused := f.addRelayedCall(7, 9, refusedType)
 	sendReply()
-	expectHolder(t, "a slow acquisition", f.describeLinks(t, refused), "2", "0.99")
+	expectHolder(t, "a slow acquisition without an earlier use", f.describeLinks(t, refused), "2", "0.50")
+
+	f = newLockFixture()
+	f.startRun(beta, f.newKeyedMessage(desk, beta, noticeType, 7, 1))
+	_, sendReply = f.startSlowRequest(2, doneType)
+	refused = f.addRelayedCall(7, 9, refusedType)
+	sendReply()
+	expectHolder(t, "a slow acquisition after a release", f.describeLinks(t, refused), "2", "0.99")
 
 	f = newLockFixture()
 	f.addRelayedCall(7, 1, doneType)
@@ -106,6 +113,16 @@ func TestHolderThatAcquiredTheLockOnAStandbyHost(t *testing.T) {
 		f.count += 10e3
 		expectHolder(t, name, f.describeLinks(t, f.addRelayedCall(7, 9, refusedType)), test.holder, test.confidence)
 	}
+}
+
+func TestHoleInTheCaptureOfAStandbyHalvesTheConfidence(t *testing.T) {
+	f := newLockFixture()
+	f.model.Deployment.Components[beta].StandbyHosts = []string{"gamma"}
+	f.addRelayedCall(7, 1, doneType)
+	f.addUseOnGamma(requestType, 2)
+	f.count += 10e3
+	f.holes = newMissing("gamma", 15e3, oneHour)
+	expectHolder(t, "a crashed standby", f.describeLinks(t, f.addRelayedCall(7, 9, refusedType)), "1", "0.50")
 }
 
 func TestHolderThatReleasedTheLockOnAnUndeclaredHostIsUncertain(t *testing.T) {

@@ -192,6 +192,9 @@ func (c *Conflict) chooseHolder(uses *lockHistory, now instant) []Reason {
 	if holder != nil && holder.precedesLoss {
 		totalWeight += lostUseOdds
 	}
+	if holder != nil && holder.estimate > now.estimate && len(uses.releases) == 0 {
+		totalWeight += holderWeight // it may be waiting for a holder whose acquisition precedes the search
+	}
 	confidence := holderWeight / totalWeight
 	keyless := c.catalog.keyless[c.Resource.Name]
 	isUnknownHolder := func(unknown lockUse) bool { return unknown.estimate < now.estimate && uses.followsKnownUses(unknown) }
