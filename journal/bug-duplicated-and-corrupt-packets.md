@@ -9,7 +9,9 @@
 | With random call ids, a repeated reply had a lost call. | Any later call with a lower id ended the search for the answered call. | An id of at least 16 bits that only one call has used identifies that call. | `TestRepeatedReplyAfterALowerCallIDProvesNoLostCall` |
 | With every frame captured twice and 300 ms of skew, an answered call was `unanswered`. | Only a packet that each tap held once measured the clocks, so none did, and a SYN was recovered at the peer's raw time. | Copies within 100 µs count as one. | `TestMirroredFramesPlaceAMissedCallUnderSkew` |
 
-**Cost.** A tile that ends with unacknowledged payload also searches the next tile. A call that reuses a wide id within 40 s, and is lost without any sign, leaves no gap.
+**Cost.** A tile that ends with unacknowledged payload also searches the next tile. A call that reuses a wide id within 40 s, and is lost without any sign, leaves no gap if its reply equals the earlier one.
+
+**A regression**, found by an independent tester (a model) of the change: a reply that differed was taken for a repetition too. `TestOtherReplyWithAReusedCallIDProvesALostCall` failed before.
 
 **Open** (`corrupt-segment`). A retransmission after the next tile is not compared, since every tile with unacknowledged payload would await it. The test has that as an expected failure.
 

@@ -155,7 +155,7 @@ func (s *callSearch) findCall(skipCount int) callLink {
 		return callLink{call: s.sibling.ShareRef()}
 	}
 	// Ids need not count up. One that only one call has used identifies that call, unless a counter can have wrapped to it.
-	if s.idUseCount == 1 && (s.idBits >= 32 || s.idBits >= 16 && s.fallback.IsEmpty()) {
+	if s.idUseCount == 1 && (s.idBits >= 32 || s.idBits >= 16 && s.fallback.IsEmpty()) && s.repeatsReplyTo(s.latestUse) {
 		s.answered, s.sameIDCount = s.latestUse, 1
 	}
 	if s.sameIDCount == 1 { // the callee may repeat its reply; an id that successive calls share would not show that
@@ -218,6 +218,12 @@ func (s *callSearch) findLostRetry() timeline.Range {
 		last = s.tile + idleLookback
 	}
 	return s.findIdleDatagramHole(s.reply, between, last)
+}
+
+// repeatsReplyTo reports whether no earlier reply to call differs from s.reply in its type or fields.
+func (s *callSearch) repeatsReplyTo(call *wire.Event) bool {
+	previous := s.findPreviousReply(timeline.Range{Start: call.Time + 1, End: s.reply.Time})
+	return previous == nil || previous.Type == s.reply.Type && slices.Equal(previous.Fields, s.reply.Fields)
 }
 
 // findPreviousReply returns the latest reply with the key in span, or nil.

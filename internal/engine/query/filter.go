@@ -110,6 +110,14 @@ func (f *Filter) canMatchContent(message *wire.Message) bool {
 	})
 }
 
+// needsFieldsOf reports whether the values of the fields of message decide whether it matches.
+func (f *Filter) needsFieldsOf(message *wire.Message) bool {
+	return f.matchHeader(message) && len(f.fields) > 0 && !slices.ContainsFunc(f.fields, func(conditions fieldFilter) bool {
+		_, hasField := conditions[message.Type]
+		return !hasField
+	})
+}
+
 // acceptsAll reports whether every message matches.
 func (f *Filter) acceptsAll() bool {
 	return f.component == deployment.UnknownComponent && f.messageType == wire.UnknownType && len(f.fields) == 0 &&

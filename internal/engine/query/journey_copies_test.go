@@ -103,3 +103,15 @@ func TestMirroredFramesPlaceAMissedCallUnderSkew(t *testing.T) {
 		checkAnswer(t, site.Explain(50*second, 53*second, selectTrain(10)), "complete; PlanJourney 10 (GetTrain 10 capture_loss@app-1 (Ok), Ok)")
 	}
 }
+
+func TestOtherReplyWithAReusedCallIDProvesALostCall(t *testing.T) {
+	site, _, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
+	for index, callID := range []int{2, 3, 1} {
+		at := 50*second + time.Duration(index)*20*millisecond
+		inner.Send(at, Client, Message{Type: "GetTrain", CallID: callID}, BothTaps)
+		inner.Send(at+2*millisecond, Server, Message{Type: "Ok", CallID: callID}, BothTaps)
+	}
+	inner.Send(50120*millisecond, Client, Message{Type: "GetTrain", CallID: 2}, NoTap)
+	inner.Send(50122*millisecond, Server, Message{Type: "ServerError", CallID: 2}, BothTaps)
+	checkAnswer(t, explainWithDeltas(t, site, 50100*millisecond, 51*second, trace.Query{}), "complete; ? (ServerError)")
+}

@@ -38,3 +38,12 @@ func TestIncompleteFailureWithoutAnObservedStepMakesTheAnswerPartial(t *testing.
 	checkAnswer(t, explainWithDeltas(t, site, 50*second, 51*second, failures), "partial not_captured")
 	checkAnswer(t, explainWithDeltas(t, site, 50150*millisecond, 51*second, failures), "complete")
 }
+
+func TestFieldFilterThatAnIncompleteFailureMayMatchMakesTheAnswerPartial(t *testing.T) {
+	site, _, inner := newJourneySite(t, BinaryTCP, 2*millisecond)
+	inner.SendPart(50100*millisecond, Client, Message{Type: "Alarm", Train: 5}, 0, 17, BothTaps)
+	inner.SendPart(50101*millisecond, Client, Message{Type: "Alarm", Train: 5}, 17, 20, NoTap)
+	filters := selectTrain(5)
+	filters.Failures = true
+	checkAnswer(t, explainWithDeltas(t, site, 50*second, 51*second, filters), "partial not_captured")
+}

@@ -180,6 +180,9 @@ func (r *hostReader) isSelected(plan *Plan, event *wire.Event) (bool, error) {
 	if isLostFailure {
 		message = new(*message)
 		message.Type, message.Failure = event.GetLostFailureType(), true
+		if event.Kind != wire.KindReply && filter.needsFieldsOf(message) {
+			r.addMissing([]timeline.Missing{r.engine.site.DescribeLostFailure(r.host, event)}, false)
+		}
 	}
 	switch {
 	case event.Origin != wire.Captured && !isLostFailure || !filter.canMatchContent(message):

@@ -95,11 +95,16 @@ func (s *Stitcher) reportUntracedFailures() {
 	for _, selected := range s.selected {
 		event, v := selected.Event, selected.vertex
 		if event.LostFailure != 0 && getSendingEnd(selected).vertex.root.tree == nil && len(v.match.Missing) == 0 {
-			s.missing = append(s.missing, timeline.Missing{
-				Host: s.site.deployment.Hosts[v.host].Name, Range: timeline.Range{Start: event.Time, End: event.Time + 1},
-				Reason: timeline.NotCaptured, Detail: "every tap missed a part of the failure " + s.site.getTypeName(event.GetLostFailureType()),
-			})
+			s.missing = append(s.missing, s.site.DescribeLostFailure(v.host, event))
 		}
+	}
+}
+
+// DescribeLostFailure returns the missing range of an answer that needs the content of event, a lost failure of host.
+func (s *Site) DescribeLostFailure(host deployment.HostIndex, event *wire.Event) timeline.Missing {
+	return timeline.Missing{
+		Host: s.deployment.Hosts[host].Name, Range: timeline.Range{Start: event.Time, End: event.Time + 1},
+		Reason: timeline.NotCaptured, Detail: "every tap missed a part of the failure " + s.getTypeName(event.GetLostFailureType()),
 	}
 }
 
