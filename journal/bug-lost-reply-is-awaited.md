@@ -14,6 +14,7 @@ In 120 s of `storm` (12 hosts, seed 7), about 30 calls waited; 2 still do. Compa
 No dependency of a search was dropped. A late reply adds tiles to its run, and `reconcileParts` can then choose a path with other timeouts.
 
 **Tests.** `TestReplyThatItsConnectionProvesLostIsNotAwaited` failed before. `TestLostReplyToAnotherCallProvesNoLoss` guards stalled calls.
+A first version kept an answered call open if the taps had missed only its end, and the history case still failed in 2 of 18 runs (`TestAnsweredCallWhoseEndWasMissedDoesNotCompeteForAHole`).
 
 **Cost.** A proof on `binary` reads the host's observations of the preceding 40 s, and names what of them is unreadable. It does not see a call from before the first captured one of its connection. If the reply to such a call
 is lost while another stalls for longer than all of its type, the stalled one gets a false gap.

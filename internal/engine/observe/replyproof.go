@@ -138,12 +138,12 @@ func newReplyAccount(call *wire.Event, messages []*wire.Event) *replyAccount {
 	if !a.caller.isOneStream || !a.callee.isOneStream {
 		return a
 	}
-	open := map[wire.ID]*wire.Event{}
-	var orphans []*wire.Event // the replies to lost calls
+	open, isCaptured := map[wire.ID]*wire.Event{}, map[wire.ID]bool{}
+	var orphans []*wire.Event // the replies to calls that were lost, wholly or in part, or that precede messages
 	for _, message := range messages {
 		if message.ID.Flow == call.ID.Flow {
 			if message.Kind == wire.KindCall || isUndescribed(message) {
-				open[message.ID] = message
+				open[message.ID], isCaptured[message.ID] = message, true
 			}
 			continue
 		}
@@ -156,7 +156,7 @@ func newReplyAccount(call *wire.Event, messages []*wire.Event) *replyAccount {
 		case open[message.Call.ID] != nil:
 			a.addSample(open[message.Call.ID].Type, message, message.Time-message.Call.Time)
 			delete(open, message.Call.ID)
-		case isDerived(message.Call.ID):
+		case !isCaptured[message.Call.ID]:
 			orphans = append(orphans, message)
 		}
 	}

@@ -65,3 +65,19 @@ func TestLostReplyBesideAStalledCallIsNotAwaited(t *testing.T) {
 		checkLiveAnswer(t, BinaryTCP, journeys, lostReplyAnswer, lostReplyAnswer)
 	})
 }
+
+func TestAnsweredCallWhoseEndWasMissedDoesNotCompeteForAHole(t *testing.T) {
+	site, outer, inner := newJourneySite(t, BinaryTCP, 2*millisecond)
+	journeys := listJourneys(300, 50*millisecond, 2*millisecond)
+	journeys[100].ServiceTime, journeys[100].Taps[2] = 1010*millisecond, NoTap
+	AddJourneys(outer, inner, journeys[:50]...)
+	call, at := Message{Type: "GetTrain", CallID: 50, Train: 50}, journeys[50].Time
+	inner.SendPart(at, Client, call, 0, 17, BothTaps)
+	inner.SendPart(at+millisecond, Client, call, 17, 20, NoTap)
+	inner.Send(at+3*millisecond, Server, Message{Type: "Ok", CallID: 50}, BothTaps)
+	AddJourneys(outer, inner, journeys[51:]...)
+	start := journeys[100].Time
+	site.RemoveRange(Gateway, start+6*second, 100*second, timeline.NotFlushed)
+	site.RemoveRange(Timetable, start+6*second, 100*second, timeline.NotFlushed)
+	checkAnswer(t, site.Explain(start, start+10*millisecond, selectTrain(100)), lostReplyAnswer)
+}
