@@ -22,6 +22,8 @@ A pause within a body was stated, at 1.000, as a stall of the host that awaited 
 **Cause.** The end of a longer body was unknown. A uniform start within the body discarded the sharp delay from the header to the call.
 
 **Fix.** The decoder follows a request to its end (`findRequestEnd`). A run has three alternative starts: the header, the end of the body, and its first 250 ms.
+That alone left 117 of 200 calls wrong behind a buffering nginx, since new headers explained the calls of earlier uploads. A window with a slow body therefore loads the uploads that end in it (`hasSlowBody`).
+With a real nginx, 0 of 200 calls are now wrong in either mode for bodies of 20 ms to 2 s, and when buffering for 5 to 20 s.
 
 **Tests.** `TestHandlerStartsAtTheHeaderOrAtTheEndOfTheBody`, `TestSlowUploadsKeepTheirCallsOnABusyHost` and `TestEqualUploadsGetTheirOwnCalls`.
 

@@ -43,8 +43,8 @@ func (s *scope) listDelayedEvents(window *lattice.Window) (delayed []*wire.Event
 		}
 	}
 	isDelayed := func(event wire.Event) bool {
-		readTime := event.GetLatestReadTime()
-		return readTime >= max(s.visible.Start, event.Time+visibility/2) && event.EffectiveTime < s.contested.End
+		span := timeline.Range{Start: max(s.visible.Start, event.Time+visibility/2), End: s.contested.End}
+		return span.Contains(event.EffectiveTime) || span.Contains(event.GetLatestReadTime())
 	}
 	for _, tile := range tiles {
 		observation, err := s.observations.ReadObservation(tile, true)
@@ -65,4 +65,10 @@ func (s *scope) listDelayedEvents(window *lattice.Window) (delayed []*wire.Event
 		}
 	}
 	return delayed, nil
+}
+
+// hasSlowBody reports whether a trigger of window has a slow body. Its run can start at so many times that it would
+// explain the message of an earlier upload, which therefore has to compete from the start.
+func hasSlowBody(window *lattice.Window) bool {
+	return slices.ContainsFunc(window.Triggers, func(index int32) bool { return window.Events[index].Source.BodyDelay > 0 })
 }

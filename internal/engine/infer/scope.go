@@ -71,7 +71,13 @@ func (p *problem) loadScope(host deployment.HostIndex, tile timeline.Tile, obser
 	if err := s.readAhead(&p.window); err != nil {
 		return nil, err
 	}
-	if _, err := s.addCauses(lateReplies, false); err != nil {
+	var delayed []*wire.Event
+	if hasSlowBody(&p.window) {
+		if delayed, err = s.listDelayedEvents(&p.window); err != nil {
+			return nil, err
+		}
+	}
+	if _, err := s.addCauses(append(lateReplies, delayed...), false); err != nil {
 		return nil, err
 	}
 	if len(s.tiles) > tileCount {

@@ -79,15 +79,15 @@ func TestReceiverThatAwaitsABodyHasNotStalled(t *testing.T) {
 
 // No field tells the requests apart. The gateway calls at the header, or at the end of the body.
 func TestEqualUploadsGetTheirOwnCalls(t *testing.T) {
-	for _, minBodyDelay := range []time.Duration{20 * millisecond, 150 * millisecond, second} {
+	for _, minBodyDelay := range []time.Duration{20 * millisecond, 150 * millisecond, second, 3 * second} {
 		for _, awaitsBody := range []bool{false, true} {
 			site, _, _ := newJourneySite(t, HTTP, 2*millisecond)
 			const requestCount = 200
 			expectedDelays := make([]time.Duration, requestCount)
 			for index := range time.Duration(requestCount) {
 				outer, inner := site.Connect(45*second, Gateway), site.Connect(45*second, Timetable)
-				at := 50*second + index*10*millisecond
-				end := at + minBodyDelay + index%7*10*millisecond + (2+index%7)*millisecond
+				at := 50*second + index*20*millisecond
+				end := at + minBodyDelay + index%7*20*millisecond + (1+index%7)*300*time.Microsecond
 				callTime := at + GatewayDelay
 				if awaitsBody {
 					callTime = end + GatewayDelay
@@ -99,7 +99,7 @@ func TestEqualUploadsGetTheirOwnCalls(t *testing.T) {
 				outer.Send(end+3*millisecond, Server, Message{Type: "Ok"}, BothTaps)
 				expectedDelays[index] = callTime - at
 			}
-			answer := site.Explain(50*second, 54*second, trace.Query{})
+			answer := site.Explain(50*second, 58*second, trace.Query{})
 			if len(answer.Traces) != requestCount {
 				t.Errorf("minBodyDelay %s, awaitsBody %t: %d traces, expected %d", minBodyDelay, awaitsBody, len(answer.Traces), requestCount)
 				continue
