@@ -11,5 +11,5 @@ replaced by the middle of the time from that bound to the one that a latency of 
 
 **Test.** `TestRecoveredMessageKeepsItsOrderOnACongestedLink` failed before. The case and its control hold.
 
-**Left** (`congested-udp`, an expected failure in that test). A datagram acknowledges nothing, and its call id is decoded only after the recovery. A reply that is dated over 100 ms before its call is not paired.
-Widening that limit by the measured latency is left to try.
+**UDP** (`congested-udp`). A datagram acknowledges nothing, so the bound is the captured call or reply with the same components and call id (`findExchangeBound`). The same test shows it.
+A header without a call id, an id that recurs within three tiles, and the later messages of a datagram give no bound.

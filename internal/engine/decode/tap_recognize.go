@@ -59,6 +59,27 @@ func (d *Decoder) inspectHeader(described *protocol.Protocol, payload []byte, is
 	return header
 }
 
+// ExchangeKey holds the header values that a binary call shares with its reply.
+type ExchangeKey struct{ callerID, calleeID, callID uint64 }
+
+// ReadExchangeKey returns the key and the kind of the first message of payload, or wire.UnknownKind unless that is a binary
+// call or reply with a call id.
+func (d *Decoder) ReadExchangeKey(described *protocol.Protocol, payload []byte) (ExchangeKey, wire.Kind) {
+	if described.Codec != protocol.Binary || described.Header.CallID.Size == 0 {
+		return ExchangeKey{}, wire.UnknownKind
+	}
+	if header, field := d.inspectHeader(described, payload, described.ByteOrder == protocol.LittleEndian), described.Header.CallID; header.isValid {
+		callID := readInteger(payload[field.Offset:][:field.Size], false)
+		switch kind := header.message.Kind; kind {
+		case wire.KindCall:
+			return ExchangeKey{header.sourceID, header.destinationID, callID}, kind
+		case wire.KindReply:
+			return ExchangeKey{header.destinationID, header.sourceID, callID}, kind
+		}
+	}
+	return ExchangeKey{}, wire.UnknownKind
+}
+
 // recognizePayload reports whether payload starts with a message of described, judging by its content alone. Unless
 // it is on one of the protocol's ports, more must match.
 func (d *Decoder) recognizePayload(described *protocol.Protocol, payload []byte, isOnPort bool) bool {

@@ -9,10 +9,10 @@ import (
 )
 
 // estimateTime is clockMap.convertTime for a segment of the peer's tile. If the segment waited less in the network than
-// its neighbours, that estimate can contradict a TCP acknowledgement, which then bounds it.
+// its neighbours, that estimate can contradict a TCP acknowledgement, or the other half of a UDP call, which then bounds it.
 func (p *peerTap) estimateTime(absent absentSegment, tile timeline.Tile, clock *clockMap) (localTime, uncertainty int64) {
 	localTime, uncertainty = clock.convertTime(absent.Time, absent.direction)
-	if absent.connection.Flow.Transport != wire.TCP {
+	if absent.connection.Flow.Transport == wire.RedundantUDP {
 		return localTime, uncertainty
 	}
 	// No latency is negative, so the estimate for the other direction is the opposite bound.
@@ -20,7 +20,11 @@ func (p *peerTap) estimateTime(absent absentSegment, tile timeline.Tile, clock *
 	if applySign(localTime-opposite, absent.direction) < minClockStep {
 		return localTime, uncertainty
 	}
-	bound, found := p.findAcknowledgementBound(absent, tile)
+	findBound := p.findAcknowledgementBound
+	if absent.connection.Flow.Transport == wire.UDP {
+		findBound = p.findExchangeBound
+	}
+	bound, found := findBound(absent, tile)
 	if !found || applySign(localTime-bound, absent.direction) <= 0 || applySign(opposite-bound, absent.direction) >= 0 {
 		return localTime, uncertainty
 	}
@@ -43,4 +47,29 @@ func (p *peerTap) findAcknowledgementBound(absent absentSegment, tile timeline.T
 		}
 	}
 	return 0, false
+}
+
+// findExchangeBound returns when the host's tap captured the reply to an inbound datagram, or the call that an outbound one
+// answers. Either can use other ports. A call id that the three tiles hold twice gives no bound.
+func (p *peerTap) findExchangeBound(absent absentSegment, tile timeline.Tile) (bound int64, found bool) {
+	described, count := p.findProtocol(absent.connection.Flow), 0
+	expected, kind := p.decoder.ReadExchangeKey(described, absent.connection.GetPayload(absent.Segment))
+	if kind == wire.UnknownKind || (kind == wire.KindCall) != (absent.direction == decode.Inbound) {
+		return 0, false
+	}
+	for next := tile + p.shift - 1; next <= tile+p.shift+1; next++ {
+		connections := p.readPackets(next).Connections
+		for i := range connections {
+			local := &connections[i]
+			if local.Peer != p.peer || local.Flow.Transport != wire.UDP || p.findProtocol(local.Flow) != described {
+				continue
+			}
+			for _, other := range local.Segments[absent.direction.Reverse()] {
+				if key, otherKind := p.decoder.ReadExchangeKey(described, local.GetPayload(&other)); key == expected && otherKind != kind {
+					bound, count = other.Time, count+1
+				}
+			}
+		}
+	}
+	return bound, count == 1
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/packets/packet"
 	. "kilntrace/internal/sim/journeytest"
@@ -65,9 +64,8 @@ func TestRecoveredMessageKeepsItsOrderOnACongestedLink(t *testing.T) {
 		checkAnswer(t, site.Explain(50*second, 58*second, selectTrain(20)),
 			[...]string{"complete; GetTrain 20 capture_loss@app-2 (Ok)", "complete; GetTrain 20 (Ok capture_loss@app-2)"}[congested])
 	}
-	runWithCodecs(t, streamCodecs, func(t *testing.T, codec Codec) {
+	runWithCodecs(t, []Codec{HTTP, BinaryTCP, BinaryUDP}, func(t *testing.T, codec Codec) {
 		checkOrder(t, codec, Client)
 		checkOrder(t, codec, Server)
 	})
-	testutil.ExpectFailure(t, "congested-udp", func(t testing.TB) { checkOrder(t, BinaryUDP, Server) })
 }
