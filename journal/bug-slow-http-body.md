@@ -21,10 +21,15 @@ A pause within a body was stated, at 1.000, as a stall of the host that awaited 
 
 **Cause.** The end of a longer body was unknown. A uniform start within the body discarded the sharp delay from the header to the call.
 
-**Fix.** The decoder follows a request to its end (`findRequestEnd`). A run has three alternative starts: the header, the end of the body, and its first 250 ms.
+**Fix.** The decoder follows a request to its end (`findMessageEnd`). A run has three alternative starts: the header, the end of the body, and its first 250 ms.
 That alone left 117 of 200 calls wrong behind a buffering nginx, since new headers explained the calls of earlier uploads. A window with a slow body therefore loads the uploads that end in it (`hasSlowBody`).
 With a real nginx, 0 of 200 calls are now wrong in either mode for bodies of 20 ms to 2 s, and when buffering for 5 to 20 s.
 
 **Tests.** `TestHandlerStartsAtTheHeaderOrAtTheEndOfTheBody`, `TestSlowUploadsKeepTheirCallsOnABusyHost` and `TestEqualUploadsGetTheirOwnCalls`.
 
 **Cost.** The tile of a request's header is final only once the body has ended, as for a response.
+
+## A stall after a slow body
+
+**Found by** an independent tester (a model) of the changes (`slow-body-removes-stall-link`, a regression of the first fix). A body of 250 ms removed the link of a stall of any length, since it
+passed for one that never ended. Requests and responses now have the true delay. `TestStallAfterASlowBodyKeepsItsLink` shows it. A process that stalls before the body has ended still gets no link.

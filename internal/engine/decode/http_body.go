@@ -39,18 +39,20 @@ func (c *httpConnection) measureBodyDelay(s *stream, message *httpMessage, headT
 	if isAnswered { // the handler has not waited, or the tap has missed the end of the body
 		return 0
 	}
-	if s == c.requestStream && end-headTime == wire.MaxBodyDelay {
-		end = max(end, c.findRequestEnd(message))
+	if end-headTime == wire.MaxBodyDelay {
+		end = max(end, c.findMessageEnd(s, message))
 	}
 	return end - headTime
 }
 
-// findRequestEnd returns when the host had received the whole of request. It returns 0 if a response, a close, the end of the
+// findMessageEnd returns when the host had received the whole of message. It returns 0 if its own payload, a close, the end of the
 // capture or Decoder.MaxReplyDelay comes first. The tiles after the stream are not reassembled.
-func (c *httpConnection) findRequestEnd(request *httpMessage) (end int64) {
-	s := c.requestStream
-	if !request.exceedsStream(s) {
-		return s.describeExtent(request.extent).readable
+func (c *httpConnection) findMessageEnd(s *stream, message *httpMessage) (end int64) {
+	if !message.exceedsStream(s) {
+		return s.describeExtent(message.extent).readable
+	}
+	if s == c.responseStream && (!message.hasEnd || message.isDelimitedByClose || message.end-message.start > maxAwaitedBodySize) {
+		return 0 // findBodyEnd decides how long such a response is awaited
 	}
 	lastTime := s.pieces[len(s.pieces)-1].segment.Time
 	for offset := 0; offset <= timeline.CountTiles(c.MaxReplyDelay) && !c.isAlone && !c.lacksWholeTile(offset); offset++ {
@@ -58,18 +60,18 @@ func (c *httpConnection) findRequestEnd(request *httpMessage) (end int64) {
 		for direction, segment := range connection.iterateSegments() {
 			switch {
 			case segment.Time < lastTime:
-			case direction == c.toServer && segment.Length > 0:
-				if request.mayEndWith(connection, segment, s.base) || request.hasEnd && end != 0 { // a retransmission can follow
+			case direction == Inbound && segment.Length > 0:
+				if message.mayEndWith(connection, segment, s.base) || message.hasEnd && end != 0 { // a retransmission can follow
 					end = segment.Time
 				} else {
 					end = 0
 				}
-			case direction == c.toServer:
+			case direction == Inbound:
 				if segment.Flags&packet.RST != 0 {
 					return end
 				}
 			case segment.isClosing() || segment.Length > 0 && !isInterimResponse(connection.GetPayload(segment)) ||
-				request.hasEnd && segment.Acknowledges(s.getSequence(request.end)):
+				message.hasEnd && segment.Acknowledges(s.getSequence(message.end)):
 				return end
 			}
 		}

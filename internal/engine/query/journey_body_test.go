@@ -112,3 +112,25 @@ func TestEqualUploadsGetTheirOwnCalls(t *testing.T) {
 		}
 	}
 }
+
+func TestStallAfterASlowBodyKeepsItsLink(t *testing.T) {
+	checkStall := func(site *Site) {
+		t.Helper()
+		answer := explainWithDeltas(t, site, 50*second, 51*second, trace.Query{})
+		if links := findStep(answer, "PlanJourney").Links; len(links) != 1 || links[0].Relation != trace.Stall {
+			t.Errorf("%q has the links %+v, expected one stall", DescribeAnswer(answer), links)
+		}
+	}
+	site, outer, _ := newJourneySite(t, HTTP, 2*millisecond)
+	outer.SendBytes(50010*millisecond, Client, []byte(requestHead), BothTaps)
+	outer.SendBytes(50610*millisecond, Client, []byte("}"), BothTaps)
+	checkStall(site)
+	for _, status := range []string{"200 OK", "500 Error"} {
+		site, outer, inner := newJourneySite(t, HTTP, 2*millisecond)
+		outer.Send(50010*millisecond, Client, Message{Type: "PlanJourney", Train: 1}, BothTaps)
+		inner.Send(50010*millisecond+GatewayDelay, Client, Message{Type: "GetTrain", Train: 1}, BothTaps)
+		inner.SendBytes(50013*millisecond, Server, []byte("HTTP/1.1 "+status+"\r\nContent-Length: 2\r\n\r\n{"), BothTaps)
+		inner.SendBytes(50610*millisecond, Server, []byte("}"), BothTaps)
+		checkStall(site)
+	}
+}

@@ -63,7 +63,7 @@ type Event struct {
 	BodyDelay int64
 }
 
-// MaxBodyDelay is the Event.BodyDelay of a body that ends at least that late, or never. Only a call whose end was captured has more.
+// MaxBodyDelay is the Event.BodyDelay of a body that ends at least that late, or never. Only one whose end was captured has more.
 const MaxBodyDelay = timeline.TileLength
 
 // GetLatestReadTime returns when the receiver has e at the latest: at EffectiveTime, or at the end of the body of a call.
