@@ -93,9 +93,15 @@ to the other run. In a tile with a cut lattice or an unexplained message, `infer
 On the unused storm seeds 9751 to 9756 (both applications, 12 hosts), wrong confident steps fell from 271 to 197. Confident causes fell from 1,749 to 1,722, with 2 wrong both times.
 `stated-cause` and `exact` do not change. **Test.** `TestCalibrationInAStorm` at seed 9728 failed before. **Cost.** A new solver revision.
 
+## Two calls that one packet aborts
+
+An independent tester (a model) of other fixes saw confident errors in random `aborts` (16 hosts, 1,200 messages a second). At seed 8813, one RST ended equal calls of two activations, and each alarm
+got the other's call at 1.000. Such a cause is now halved if both calls are in one trace (`stitch/cause.go`): 0 of 36 confident causes are wrong, instead of 2 of 44. `TestCalibrationUnderAborts` failed before.
+
 ## Left
 
 - **Storms.** At seed 9722, 0.84% of the confident steps are wrong, and none of the three attempts above removed one of them. confident-errors.md has the earlier attempts. `TestCalibrationInAStorm` is expected to fail there.
 - **A stale model without a sign.** A release that adds only a hidden call, within the usual delay, gives the same packets as no release. The manual says that a confidence assumes the model.
 - `known-07` holds because none of its traces is confident (23 are in its control, none wrong). The scorer's JSON now has a `*-wrong` metric as 0 of 0 in that case; it was absent.
-- Rows 8 and 54 of the list (two calls that one peer aborts, and links) were not examined.
+- **A hidden abort.** At seed 8811, 3 of 21 confident causes are a hidden failure reply instead of the abort of the same hidden call. Neither sends a packet. That seed is an expected failure.
+- Row 8 of the list was not examined for calls of two traces, nor was row 54 (links).

@@ -20,5 +20,8 @@ Both scripts and their controls hold.
 
 **Tests.** Each case of `TestICMPErrorsEndTheCallsOfABusyFlow` failed before. `TestTransientICMPErrorEndsNoCallOfABusyFlow` is the control. **Cost.** Deltas change.
 
-**Left (`udp-resend`).** If the receiver does send in that time, the call stays `unanswered`, since the decoder does not compare the quoted bytes
+**A regression**, found by an independent tester (a model) of the change: with two calls in one round trip, an error went to the later one. An error that quotes 64 bytes of the payload, or all of it,
+now goes to that datagram. `TestICMPErrorEndsTheCallThatItQuotes` failed before, and the case and its control hold.
+
+**Left (`udp-resend`).** An error that quotes less can still go to the later call. If the receiver then sends within 250 ms, the call stays `unanswered`
 (`TestICMPErrorEndsOneCallOfAFlowThatContinues`, an expected failure).

@@ -119,6 +119,16 @@ func TestCalibrationInAStorm(t *testing.T) {
 	testutil.ExpectFailure(t, "7.5", func(t testing.TB) { row.checkLimits(t, nil, 1) })
 }
 
+func TestCalibrationUnderAborts(t *testing.T) {
+	t.Parallel()
+	measureSeed := func(seed string) accuracyRow {
+		return measureAccuracy(t, "--applications", "random", "--scenarios", "aborts", "--seeds", seed, "--hosts", "16", "--host-rate", "1200")[0]
+	}
+	measureSeed("8813").checkLimits(t, nil, 1)
+	row := measureSeed("8811")
+	testutil.ExpectFailure(t, "7.5", func(t testing.TB) { row.checkLimits(t, nil, 1) })
+}
+
 // The application runs in real time, so its floors allow for a loaded machine.
 func TestAccuracyOfRealApplication(t *testing.T) {
 	if os.Geteuid() != 0 {

@@ -313,6 +313,7 @@ func (c *connectionDecoder) addSignals() {
 	for _, rejection := range c.current.Rejections {
 		if !c.isIdle {
 			c.addSignal(Unreachable, rejection.Direction, rejection.Time)
+			c.tap.Signals[len(c.tap.Signals)-1].Sequence = rejection.Sequence
 		}
 	}
 }

@@ -76,7 +76,7 @@ func Subtract(a, b uint32) int { return int(int32(a - b)) }
 // Rejection is an ICMP destination unreachable error for a packet of a connection.
 type Rejection struct {
 	Time      int64
-	Sequence  uint32    // in the TCP header of the rejected packet
+	Sequence  uint32    // in the TCP header of the rejected packet; for UDP, its packet.HashDatagram or 0
 	Direction Direction // of the rejected packet
 }
 

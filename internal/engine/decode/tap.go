@@ -70,5 +70,6 @@ type Signal struct {
 	Time     int64
 	Peer     deployment.HostIndex
 	Kind     SignalKind
-	Outbound bool // the direction of Flow
+	Outbound bool   // the direction of Flow
+	Sequence uint32 // for Unreachable, Rejection.Sequence
 }

@@ -6,6 +6,7 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
 	"kilntrace/internal/model/wire"
+	"kilntrace/internal/packets/packet"
 )
 
 // addRejectedCalls adds a connection failure to tap for each UDP call that an ICMP error of tile ends. A connected socket
@@ -20,6 +21,9 @@ func (r *reader) addRejectedCalls(tile timeline.Tile, tap *decode.Tap) {
 			previous = r.decodePeerAlone(signal.Peer, tile-1)
 		}
 		sent := slices.DeleteFunc(listFlowEvents(signal.Flow, span, previous, tap.Events), func(event *wire.Event) bool { return isMatched[event] })
+		if quoted := r.selectQuoted(sent, signal); len(quoted) > 0 {
+			sent = quoted
+		}
 		// The error need not quote enough to tell several datagrams apart. If the receiver is down, it rejects the latest too.
 		if len(sent) == 0 || len(sent) > 1 && r.hasDatagramAfterError(signal) {
 			continue
@@ -40,6 +44,19 @@ func (r *reader) addRejectedCalls(tile timeline.Tile, tap *decode.Tap) {
 	}
 }
 
+// selectQuoted returns those of sent whose datagram the error of signal quotes.
+func (r *reader) selectQuoted(sent []*wire.Event, signal decode.Signal) (quoted []*wire.Event) {
+	direction := decode.Direction(convertBool(signal.Outbound))
+	for _, event := range sent {
+		connection := r.readRepairedPackets(timeline.TileAt(event.Time)).FindConnection(getOutboundFlow(signal.Flow, signal.Outbound))
+		segments := decode.SelectSegments(connection.Segments[direction], timeline.Range{Start: event.Time, End: event.Time + 1})
+		if slices.ContainsFunc(segments, func(s decode.Segment) bool { return packet.HashDatagram(connection.GetPayload(&s)) == signal.Sequence }) {
+			quoted = append(quoted, event)
+		}
+	}
+	return quoted
+}
+
 // listDatagramErrors returns the ICMP errors for datagrams among the signals of tile. The first of a flow is preceded by the
 // errors in the previous tile that can concern the same datagrams.
 func (r *reader) listDatagramErrors(tile timeline.Tile, signals []decode.Signal) (selected []decode.Signal) {
@@ -52,7 +69,7 @@ func (r *reader) listDatagramErrors(tile timeline.Tile, signals []decode.Signal)
 			for _, rejection := range r.readPackets(tile - 1).FindConnection(getOutboundFlow(signal.Flow, signal.Outbound)).Rejections {
 				if rejection.Time >= start && (rejection.Direction == decode.Outbound) == signal.Outbound {
 					earlier := signal
-					earlier.Time = rejection.Time
+					earlier.Time, earlier.Sequence = rejection.Time, rejection.Sequence
 					selected = append(selected, earlier)
 				}
 			}

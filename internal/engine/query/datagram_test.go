@@ -176,3 +176,14 @@ func TestICMPErrorEndsOneCallOfAFlowThatContinues(t *testing.T) {
 		checkAnswer(t, answer, "complete; PlanJourney 15 (GetTrain 15 host_unreachable, ServerError)")
 	})
 }
+
+func TestICMPErrorEndsTheCallThatItQuotes(t *testing.T) {
+	for _, start := range []time.Duration{52100 * millisecond, 52249500 * time.Microsecond} {
+		site, _, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
+		rejected := Message{Type: "GetTrain", CallID: 1, Train: 1}
+		inner.RejectNext(start+millisecond, rejected)
+		inner.Send(start, Client, rejected, BothTaps)
+		inner.Send(start+700*time.Microsecond, Client, Message{Type: "GetTrain", CallID: 2, Train: 2}, BothTaps)
+		checkAnswer(t, explainWithDeltas(t, site, 52*second, 53*second, failures), "complete; GetTrain 1 host_unreachable; GetTrain 2 unanswered")
+	}
+}

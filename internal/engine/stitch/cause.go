@@ -97,7 +97,7 @@ func (t *tree) estimateChainConfidence(chain []*node, includesPaths bool) float6
 	if includesPaths {
 		confidence = min(confidence, t.estimateOwnCalls(origin))
 	}
-	if t.mayHideCause(origin) || t.findRelayedAbort(origin) != origin {
+	if t.mayHideCause(origin) || t.findRelayedAbort(origin) != origin || includesPaths && len(chain) > 1 && t.hasEqualAbort(origin) {
 		confidence *= conflictConfidence
 	}
 	if origin.isPresumedFailure {
@@ -115,6 +115,15 @@ func (t *tree) mayHideCause(origin *node) bool {
 		return t.canPropagate(origin.from, origin.primary.Type)
 	}
 	return origin.sender.findCause() != infer.NoStep // listPropagation did not reach it
+}
+
+// hasEqualAbort reports whether the packet that aborted call also aborted one of its type from another activation. The order in which
+// their senders then react is arbitrary.
+func (t *tree) hasEqualAbort(call *node) bool {
+	return call.abort != nil && slices.ContainsFunc(t.nodes, func(n *node) bool {
+		return n.abort != nil && n.parent != call.parent && n.primary.Type == call.primary.Type &&
+			n.abort.primary.Event.Time == call.abort.primary.Event.Time && n.primary.Event.ID.Flow == call.primary.Event.ID.Flow
+	})
 }
 
 // findRelayedAbort returns the innermost call whose abort the callee of call may have passed on, as a proxy does once it

@@ -1,6 +1,9 @@
 package packet
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"hash/crc32"
+)
 
 const (
 	icmpUnreachable         = 3
@@ -9,6 +12,8 @@ const (
 
 	// minQuotedSize is how much of a transport header an ICMP error must quote.
 	minQuotedSize = 8
+	// hashedQuoteSize is how much of a UDP payload identifies it in an ICMP error.
+	hashedQuoteSize = 64
 )
 
 func parseTCP(addresses []byte, rest layer, result *Packet) SkipReason {
@@ -58,7 +63,15 @@ func (p *Parser) parseUDP(addresses []byte, rest layer, result *Packet) SkipReas
 	result.Flags = 0
 	result.HasOptions = false
 	result.Payload, result.CutLength = rest.data, rest.length-len(rest.data)
+	if result.Unreachable && len(rest.data) > 0 && len(rest.data) >= min(rest.length, hashedQuoteSize) {
+		result.Sequence = HashDatagram(rest.data)
+	}
 	return notSkipped
+}
+
+// HashDatagram returns the Packet.Sequence of an ICMP error that quotes the start of a UDP payload. It is never 0.
+func HashDatagram(payload []byte) uint32 {
+	return crc32.ChecksumIEEE(payload[:min(len(payload), hashedQuoteSize)]) | 1
 }
 
 func (p *Parser) parseICMP(protocol Protocol, rest layer, result *Packet) SkipReason {

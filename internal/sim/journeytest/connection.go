@@ -179,8 +179,15 @@ func (c *Connection) Send(at time.Duration, side Side, message Message, taps Tap
 }
 
 // Reject gives the client's tap an ICMP error for a packet of the connection.
-func (c *Connection) Reject(at time.Duration) {
-	protocol, rejected := c.encodePacket(Client, packet.ACK, nil)
+func (c *Connection) Reject(at time.Duration) { c.addRejection(at, nil) }
+
+// RejectNext is Reject with an error that quotes message, which the client sends next.
+func (c *Connection) RejectNext(at time.Duration, message Message) {
+	c.addRejection(at, c.encodeMessage(Client, message))
+}
+
+func (c *Connection) addRejection(at time.Duration, payload []byte) {
+	protocol, rejected := c.encodePacket(Client, packet.ACK, payload)
 	body := append([]byte{3, 1, 0, 0, 0, 0, 0, 0}, encodeIP(c.hosts[Client], c.hosts[Server], protocol, rejected)...)
 	c.site.addPacket(at, c.hosts[Server], c.hosts[Client], icmpProtocol, body, ReceiverTap)
 }
