@@ -13,6 +13,10 @@
 
 **A regression**, found by an independent tester (a model) of the change: a reply that differed was taken for a repetition too. `TestOtherReplyWithAReusedCallIDProvesALostCall` failed before.
 
-**Open** (`corrupt-segment`). A retransmission after the next tile is not compared, since every tile with unacknowledged payload would await it. The test has that as an expected failure.
+**The sender's copy.** An independent tester (a model) of the changes found that a corrupt retransmission before a delayed ACK now replaced the intact segment (a regression). Also, a retransmission after the next
+tile was not compared (`corrupt-segment`). The sender's tap now decides which copy is corrupt, and only a segment that differs from it awaits a later retransmission. The tests are
+`TestCorruptRetransmissionBeforeADelayedACKIsIgnored` and `TestCorruptSegmentYieldsToItsIntactCopy`. A tile whose payload stays unacknowledged through the next one now depends on three tiles of the sender.
+
+**Open** (`corrupt-segment`, an expected failure). Both remain if the sender is not captured, or its clock is over 250 ms off. The TCP checksum could decide, but the packet table lacks it; that was not tried.
 
 The tester also found the mirrored frames as `copies-and-one-miss-give-false-timeout`. That case and its control hold too.

@@ -4,25 +4,37 @@ import (
 	"bytes"
 	"slices"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/packets/packet"
 )
 
 // maxUnacknowledgedCount bounds the segments that are compared with a retransmission. A corrupt one is among the oldest.
 const maxUnacknowledgedCount = 256
 
+// SenderReader returns the peer's side of connection in the tiles around time, or nothing if the peer is not captured.
+type SenderReader func(connection *Connection, time int64) []*Connection
+
 // removeCorruptSegments returns the TCP connection of the tile at offset without the received segments that the host has
 // evidently dropped: before it acknowledges them, a retransmission has other bytes. That may lie in the next tile, unless
-// offset is positive, so that a tile depends on no further packets.
+// offset is positive, so that a tile depends on no further packets. The sender's tap, where it has the segment, decides
+// which copy is corrupt, and whether a later retransmission is awaited.
 func (h *history) removeCorruptSegments(connection *Connection, offset int) *Connection {
 	received, sent := connection.Segments[Inbound], connection.Segments[Outbound]
 	if len(received) == 0 ||
 		len(sent) > 0 && connection.isInOrder(Inbound) && sent[len(sent)-1].Acknowledges(received[len(received)-1].GetEnd()) {
 		return connection
 	}
-	search := corruptionSearch{connection: connection}
+	search := corruptionSearch{connection: connection, readSent: h.readSent}
 	search.scanSegments(connection)
 	if len(search.unacknowledged) > 0 && offset <= 0 {
 		search.scanSegments(h.readConnection(offset + 1))
+		if len(search.unacknowledged) > 0 && !h.lacksWholeTile(offset+1) {
+			_, isAltered := search.compareWithSender(search.unacknowledged[0])
+			last := offset + timeline.CountTiles(maxLookback)
+			for next := offset + 2; isAltered && next <= last && len(search.unacknowledged) > 0 && !h.lacksWholeTile(next); next++ {
+				search.scanSegments(h.readConnection(next))
+			}
+		}
 	}
 	if len(search.corrupt) == 0 {
 		return connection
@@ -35,6 +47,7 @@ func (h *history) removeCorruptSegments(connection *Connection, offset int) *Con
 // corruptionSearch compares the received segments of connection with their retransmissions.
 type corruptionSearch struct {
 	connection          *Connection
+	readSent            SenderReader
 	unacknowledged      []*Segment
 	space               sequenceSpace // of the segments that have been in unacknowledged
 	acknowledgementTime int64         // of the host's latest acknowledgement
@@ -71,14 +84,39 @@ func (s *corruptionSearch) compareRetransmission(later *Segment, payload []byte)
 		if earlier.getNetwork() != later.getNetwork() || later.Time-earlier.Time < retransmissionBurst && s.acknowledgementTime <= earlier.Time {
 			continue
 		}
-		first, distance := s.connection.GetPayload(earlier), Subtract(later.Sequence, earlier.Sequence)
-		first = first[min(max(distance, 0), len(first)):]
-		second := payload[min(max(-distance, 0), len(payload)):]
-		if size := min(len(first), len(second)); !bytes.Equal(first[:size], second[:size]) {
+		if _, isDifferent := compareOverlap(earlier, s.connection.GetPayload(earlier), later, payload); !isDifferent {
+			continue
+		}
+		if isCaptured, isAltered := s.compareWithSender(earlier); isAltered || !isCaptured {
 			if s.corrupt == nil {
 				s.corrupt = map[Segment]bool{}
 			}
 			s.corrupt[*earlier] = true
 		}
 	}
+}
+
+// compareWithSender reports whether the sender's tap has bytes of received, and whether any of those differ.
+func (s *corruptionSearch) compareWithSender(received *Segment) (isCaptured, isAltered bool) {
+	if s.readSent == nil {
+		return false, false
+	}
+	for _, atSender := range s.readSent(s.connection, received.Time) {
+		for i := range atSender.Segments[Outbound] {
+			if sent := &atSender.Segments[Outbound][i]; sent.Length > 1 {
+				overlaps, isDifferent := compareOverlap(received, s.connection.GetPayload(received), sent, atSender.GetPayload(sent))
+				isCaptured, isAltered = isCaptured || overlaps, isAltered || isDifferent
+			}
+		}
+	}
+	return isCaptured, isAltered
+}
+
+// compareOverlap compares the bytes that the payloads of two segments have under the same sequence numbers.
+func compareOverlap(a *Segment, payloadA []byte, b *Segment, payloadB []byte) (overlaps, isDifferent bool) {
+	distance := Subtract(b.Sequence, a.Sequence)
+	payloadA = payloadA[min(max(distance, 0), len(payloadA)):]
+	payloadB = payloadB[min(max(-distance, 0), len(payloadB)):]
+	size := min(len(payloadA), len(payloadB))
+	return size > 0, !bytes.Equal(payloadA[:size], payloadB[:size])
 }

@@ -141,17 +141,19 @@ const (
 
 // DecodeTile returns the messages of host whose first byte was first captured in tile.
 func (d *Decoder) DecodeTile(host deployment.HostIndex, tile timeline.Tile, read PacketReader) *Tap {
-	return d.DecodeFilteredTile(host, tile, read, nil)
+	return d.DecodeFilteredTile(host, tile, read, nil, nil)
 }
 
 // DecodeFilteredTile is DecodeTile, but it skips the earlier tiles that filter excludes. Only if PairsByOrder holds
-// may read give recovered segments in a tile that is more than 1 s earlier.
-func (d *Decoder) DecodeFilteredTile(host deployment.HostIndex, tile timeline.Tile, read PacketReader, filter TileFilter) *Tap {
+// may read give recovered segments in a tile that is more than 1 s earlier. readSent may be nil.
+func (d *Decoder) DecodeFilteredTile(
+	host deployment.HostIndex, tile timeline.Tile, read PacketReader, filter TileFilter, readSent SenderReader,
+) *Tap {
 	read = (&fragmentJoiner{Decoder: d, host: host, read: read}).readJoined
 	packets := read(tile)
 	c := d.newConnectionDecoder(host, tile, read)
 	defer c.returnToPool()
-	c.tap.Counters = packets.Counters
+	c.tap.Counters, c.readSent = packets.Counters, readSent
 	c.sparseReader = sparseReader{filter: filter, isFilterExact: !d.PairsByOrder()}
 	c.prefetched = packets.prefetchConnections() + packets.prefetchSegments()
 	if len(packets.Connections) > 0 {
@@ -222,6 +224,7 @@ func (d *Decoder) newConnectionDecoder(host deployment.HostIndex, tile timeline.
 func (c *connectionDecoder) returnToPool() {
 	c.eventList.reset()
 	c.resetHistory(0, nil)
+	c.readSent = nil
 	c.tap, c.attemptedPortCounts, c.discardedRanges, c.movedIDs, c.capturedEvents = Tap{}, nil, nil, nil, nil
 	c.connectionDecoders.Put(c)
 }
@@ -244,6 +247,7 @@ func (c *connectionDecoder) decodeLaterTile(offset int) []wire.Event {
 	later := c.newConnectionDecoder(c.host, c.tile+timeline.Tile(offset), c.read)
 	defer later.returnToPool()
 	later.sparseReader = sparseReader{filter: c.filter, isFilterExact: c.isFilterExact}
+	later.readSent = c.readSent
 	later.visitIncarnations(later.readTile(0).FindConnection(c.current.Flow), later.decodeMessages)
 	return later.buildEvents(wire.ArenaSize{}).Events
 }

@@ -118,7 +118,7 @@ func (s *serverTap) decodeAll() (all Tap) {
 	}
 	filter := func(tile timeline.Tile, hash packet.PortHash) bool { return NewPortFilter(read(tile)).Excludes(hash) }
 	for _, tile := range tiles {
-		tap := s.decoder.DecodeFilteredTile(s.host, tile, read, filter)
+		tap := s.decoder.DecodeFilteredTile(s.host, tile, read, filter, nil)
 		s.checkDecodeAlone(tile, read(tile), tap)
 		all.Events = append(all.Events, tap.Events...)
 		all.Holes = append(all.Holes, tap.Holes...)

@@ -26,7 +26,7 @@ func (s *serverTap) decodeLastTile(hiddenTile timeline.Tile) (tap *Tap, readCoun
 		}
 		return NewPortFilter(s.parseFrames(windows[tile])).Excludes(hash)
 	}
-	return s.decoder.DecodeFilteredTile(s.host, timeline.TileAt(s.frames[len(s.frames)-1].Time), read, filter), len(isRead)
+	return s.decoder.DecodeFilteredTile(s.host, timeline.TileAt(s.frames[len(s.frames)-1].Time), read, filter, nil), len(isRead)
 }
 
 func TestIdleConnectionReadsOnlyTheTileOfItsPreviousActivity(t *testing.T) {

@@ -89,3 +89,19 @@ func (p *peerTap) describeAlteredHeader(time int64) timeline.Missing {
 			hosts[p.peer].Name),
 	}
 }
+
+// readSenderConnections is a decode.SenderReader. It records the peer's unreadable coverage.
+func (r *reader) readSenderConnections(connection *decode.Connection, time int64) (atSender []*decode.Connection) {
+	if !r.isCaptured(connection.Peer) {
+		return nil
+	}
+	var requests []ExchangeRequest
+	for tile := timeline.TileAt(time) - 1; tile <= timeline.TileAt(time)+1; tile++ {
+		requests = append(requests, ExchangeRequest{Host: connection.Peer, Peer: r.host, Tile: tile})
+	}
+	for _, exchange := range r.readExchanges(requests) {
+		r.missing = append(r.missing, selectUnreadable(exchange.Missing)...)
+		atSender = append(atSender, exchange.FindConnection(connection.Flow.Reverse()))
+	}
+	return atSender
+}

@@ -45,15 +45,19 @@ func TestSYNCopyAfterTheCloseIsNoConnectionAttempt(t *testing.T) {
 	}
 }
 
+// corruptTrain inverts a bit of the train 110 in the callee's tap.
+func corruptTrain(host Host, _ time.Duration, frame []byte) {
+	const payloadOffset = 54
+	if index := max(bytes.LastIndex(frame, []byte("110")), bytes.LastIndexByte(frame, 110)); host == Timetable && index >= payloadOffset {
+		frame[index] ^= 8
+	}
+}
+
 // newCorruptSite returns a site whose callee captures one of two transmissions with another train, and acknowledges the other.
 func newCorruptSite(t *testing.T, codec Codec, corruptTime, intactTime time.Duration) *Site {
 	site, _, inner := newJourneySite(t, codec, 2*millisecond)
 	call := Message{Type: "GetTrain", CallID: 1, Train: 110}
-	site.Alter = func(host Host, _ time.Duration, frame []byte) {
-		if host == Timetable {
-			frame[max(bytes.LastIndex(frame, []byte("110")), bytes.LastIndexByte(frame, 110))] ^= 8
-		}
-	}
+	site.Alter = corruptTrain
 	inner.Transmit(corruptTime, Client, call, BothTaps)
 	site.Alter = nil
 	inner.Send(intactTime, Client, call, BothTaps)
@@ -67,14 +71,35 @@ func TestCorruptSegmentYieldsToItsIntactCopy(t *testing.T) {
 	filters.Host = Timetable.String()
 	runWithCodecs(t, streamCodecs, func(t *testing.T, codec Codec) {
 		for _, at := range []time.Duration{50010 * millisecond, 50200 * millisecond} {
-			for _, site := range []*Site{newCorruptSite(t, codec, at, at+205*millisecond), newCorruptSite(t, codec, at+205*millisecond, at)} {
-				checkAnswer(t, explainWithDeltas(t, site, 50*second, 51*second, filters), expected)
-				checkAnswer(t, site.Explain(50*second, 51*second, trace.Query{}), expected)
+			for _, delay := range []time.Duration{205 * millisecond, 310 * millisecond, second, 3 * second} {
+				for _, site := range []*Site{newCorruptSite(t, codec, at, at+delay), newCorruptSite(t, codec, at+delay, at)} {
+					checkAnswer(t, explainWithDeltas(t, site, 50*second, 54*second, filters), expected)
+					checkAnswer(t, site.Explain(50*second, 54*second, trace.Query{}), expected)
+				}
 			}
 		}
 	})
-	answer := newCorruptSite(t, HTTP, 50*second, 51*second).Explain(50*second, 52*second, filters)
+	site := newCorruptSite(t, HTTP, 50*second, 51*second)
+	site.Model.Deployment.Hosts[Gateway].Captured = new(false)
+	answer := site.Explain(50*second, 52*second, filters)
 	testutil.ExpectFailure(t, "corrupt-segment", func(t testing.TB) { checkAnswer(t, answer, expected) })
+}
+
+func TestCorruptRetransmissionBeforeADelayedACKIsIgnored(t *testing.T) {
+	filters := selectTrain(110)
+	filters.Host = Timetable.String()
+	runWithCodecs(t, streamCodecs, func(t *testing.T, codec Codec) {
+		for _, at := range []time.Duration{50010 * millisecond, 50240 * millisecond} {
+			site, _, inner := newJourneySite(t, codec, 30*millisecond)
+			call := Message{Type: "GetTrain", CallID: 1, Train: 110}
+			inner.Transmit(at, Client, call, BothTaps)
+			site.Alter = corruptTrain
+			inner.Send(at+25*millisecond, Client, call, BothTaps)
+			site.Alter = nil
+			inner.Send(at+30*millisecond, Server, Message{Type: "Ok", CallID: 1}, BothTaps)
+			checkAnswer(t, explainWithDeltas(t, site, 50*second, 51*second, filters), "complete; GetTrain 110 (Ok)")
+		}
+	})
 }
 
 func TestRepeatedReplyAfterALowerCallIDProvesNoLostCall(t *testing.T) {
