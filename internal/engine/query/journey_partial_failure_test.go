@@ -3,6 +3,7 @@ package query_test
 import (
 	"testing"
 
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/engine/trace"
 	. "kilntrace/internal/sim/journeytest"
 )
@@ -46,4 +47,20 @@ func TestFieldFilterThatAnIncompleteFailureMayMatchMakesTheAnswerPartial(t *test
 	filters := selectTrain(5)
 	filters.Failures = true
 	checkAnswer(t, explainWithDeltas(t, site, 50*second, 51*second, filters), "partial not_captured")
+}
+
+func TestFailureOfWhichEachTapHoldsOnePartIsSelected(t *testing.T) {
+	for _, taps := range [][2]Taps{{SenderTap, ReceiverTap}, {ReceiverTap, SenderTap}} {
+		site, _, inner := newJourneySite(t, BinaryTCP, 2*millisecond)
+		reply := Message{Type: "ServerError", CallID: 1}
+		inner.Send(50100*millisecond, Client, Message{Type: "GetTrain", CallID: 1, Train: 1}, BothTaps)
+		inner.SendPart(50102*millisecond, Server, reply, 0, 17, taps[0])
+		inner.SendPart(50402*millisecond, Server, reply, 17, 20, taps[1])
+		answer := explainWithDeltas(t, site, 50*second, 51*second, failures)
+		testutil.ExpectFailure(t, "split-failure", func(t testing.TB) {
+			if len(answer.Traces) != 1 {
+				t.Errorf("the answer is %q, expected the trace of the failure", DescribeAnswer(answer))
+			}
+		})
+	}
 }
