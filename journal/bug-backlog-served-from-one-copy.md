@@ -10,6 +10,6 @@ Found by a model that investigated an independent tester's report about [holds](
   `TestAcknowledgedBacklogIsServedFromItsLastCopy` covers the converse.
 - **A flaky subtest.** "peer stops after check" took a check that had failed during its own set-up for the count, and so often stopped the peer before it. The set-up now waits until repair is idle.
 - **Cost.** During a backlog or an import, the first read of a segment that is under 3 s old asks the other collectors for its key.
-- **Left.** If a collector fails or leaves between the write and the count, the others have the same segments and reports whether or not it had stored the second copy. The segment may have been
+- **Left.** If a collector fails or leaves between 2 s before the write and the count, the others have the same segments and reports whether or not it had stored the second copy. The segment may have been
   acknowledged, so it is served even if no disk takes a copy (`TestBacklogWithOneCopyIsNotServedIfAPeerStopsBeforeTheCount`). A restarted holder counts again, and has the same doubt if a collector
   is down or has ever left without a drain. It does not check the segments of an import, whose reports are not saved.

@@ -112,6 +112,13 @@ func (f *backlogFixture) restartCollector(index int, isFull bool) {
 	f.WaitUntilReady()
 }
 
+func (f *backlogFixture) stopUntilUnreachable(index int) {
+	member := f.Nodes[index].Self()
+	f.Stop(index)
+	f.WaitUntilReady()
+	collectortest.WaitUntil(f.t, "the other collectors report it as down", func() bool { return f.Nodes[2].GetCluster().IsUnreachable(member) })
+}
+
 // uploadBacklog sends tiles 0 to 4 once, and waits for copyCount copies.
 func (f *backlogFixture) uploadBacklog(copyCount int) {
 	f.t.Helper()
@@ -131,7 +138,7 @@ func TestBacklogWithOneCopyIsNotServed(t *testing.T) {
 	for name, injectFault := range map[string]func(*backlogFixture){
 		"at once":                func(f *backlogFixture) { f.uploadBacklog(1) },
 		"holder restarts":        func(f *backlogFixture) { f.uploadBacklog(1); f.restartCollector(2, false) },
-		"peer stops before":      func(f *backlogFixture) { f.Stop(0); f.WaitUntilReady(); f.uploadBacklog(1) },
+		"peer stops before":      func(f *backlogFixture) { f.stopUntilUnreachable(0); f.uploadBacklog(1) },
 		"peer stops after check": func(f *backlogFixture) { f.uploadBacklog(1); f.waitForRepairCheck(); f.Stop(0) },
 	} {
 		t.Run(name, func(t *testing.T) {

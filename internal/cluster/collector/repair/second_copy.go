@@ -27,7 +27,7 @@ func (s *Service) recordReceipts(stored replica.Stored) {
 	state := s.cluster.GetState()
 	next := receipt{storedAt: time.Now(), departureIndex: state.DepartureIndex}
 	for _, member := range state.Roster.Members {
-		if s.hasLostCopies(member) {
+		if peer := s.cluster.GetPeer(member.ID); peer.IsDown() && s.cluster.IsUnreachable(member) || !peer.IsDown() && peer.HasDiskError() {
 			next.failedIDs = append(next.failedIDs, member.ID)
 		}
 	}

@@ -18,7 +18,7 @@ type receipt struct {
 	ranges         []timeline.Range
 	storedAt       time.Time
 	departureIndex uint64   // of the catalog at storedAt
-	failedIDs      []string // the members that were down or had a disk error at storedAt
+	failedIDs      []string // the members that no collector could reach, or that reported a disk error, at storedAt
 }
 
 // copyCount is the result of a search for second copies.
