@@ -50,11 +50,10 @@ still created, the missing ranges are listed, and the exit status is 3.`,
 		if err != nil {
 			return err
 		}
-		id := created.ID
 		if !command.Flags().Changed("margin") {
-			id, err = extendHold(command.Context(), client, created.Hold, span)
+			err = extendHold(command.Context(), client, hold, span)
 		}
-		if _, writeErr := fmt.Fprintln(command.OutOrStdout(), id); err != nil || writeErr != nil {
+		if _, writeErr := fmt.Fprintln(command.OutOrStdout(), created.ID); err != nil || writeErr != nil {
 			return cmp.Or(err, writeErr)
 		}
 		return reportHoldGaps(command.ErrOrStderr(), created.Missing, span)
@@ -101,18 +100,16 @@ func findEarliestAcquisition(ctx context.Context, client *api.Client, window tim
 	return earliest
 }
 
-// extendHold replaces hold by one that also keeps the requests whose locks caused the failures in window. It returns the
-// id of the widest hold that it knows to exist, also with an error.
-func extendHold(ctx context.Context, client *api.Client, hold api.Hold, window timeline.Range) (string, error) {
+// extendHold makes hold also keep the requests whose locks caused the failures in window. hold has the requested range.
+func extendHold(ctx context.Context, client *api.Client, hold api.Hold, window timeline.Range) error {
 	start := time.Unix(0, int64(findEarliestAcquisition(ctx, client, window))).Add(-holdMargin)
 	if !start.Before(hold.Start) {
-		return hold.ID, nil
+		return nil
 	}
-	extended, err := client.AddHold(ctx, api.Hold{Hosts: hold.Hosts, Start: start, End: hold.End, Note: hold.Note})
-	if err != nil {
-		return hold.ID, fmt.Errorf("extend hold %s to the acquisition of a lock: %w", hold.ID, err)
+	if err := client.ExtendHold(ctx, hold, start); err != nil {
+		return fmt.Errorf("extend the hold to the acquisition of a lock: %w", err)
 	}
-	return extended.ID, client.ReleaseHold(ctx, hold.ID)
+	return nil
 }
 
 // reportHoldGaps lists the parts of missing that lie in window, and returns cli.ExitPartial if there are any.

@@ -14,22 +14,44 @@ import (
 	"kilntrace/internal/cluster/collector/collectortest"
 )
 
-func TestDefaultHoldIncludesTheAcquisitionOfALock(t *testing.T) {
-	const conflict = `{"status": "complete", "traces": [{"steps": [{"send_time": "2027-01-08T03:00:10Z",
-		"links": [{"relation": "held_by", "target": {"send_time": "2027-01-08T02:40:00Z"}}]}]}]}`
-	cluster := collectortest.Start(t, 2, collectortest.Options{})
+const lockConflictAnswer = `{"status": "complete", "traces": [{"steps": [{"send_time": "2027-01-08T03:00:10Z",
+	"links": [{"relation": "held_by", "target": {"send_time": "2027-01-08T02:40:00Z"}}]}]}]}`
+
+// runHoldCommand holds 03:00 to 03:01 through a proxy that responds to queries with answer.
+func runHoldCommand(t *testing.T, cluster *collectortest.Cluster, answer, flags string) string {
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: cluster.Addresses[0]})
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == api.ExplainPath {
+			w.Header().Set(api.StatusHeader, "complete")
+			fmt.Fprintln(w, answer)
+		} else {
+			proxy.ServeHTTP(w, r)
+		}
+	}))
+	defer server.Close()
+	return runCommand(t, "hold --start 2027-01-08T03:00:00Z --end 2027-01-08T03:01:00Z --server "+server.URL+flags, 3, "not_captured")
+}
+
+func TestExtendedHoldsKeepTheirIDs(t *testing.T) {
+	cluster := collectortest.Start(t, 2, collectortest.Options{})
+	expected := runHoldCommand(t, cluster, lockConflictAnswer, " --margin 3m")
+	for _, flags := range []string{"", " --margin 3m"} {
+		if output := runHoldCommand(t, cluster, lockConflictAnswer, flags); output != expected {
+			t.Errorf("a repetition with the flags %q prints %q, expected %q", flags, output, expected)
+		}
+	}
+	runHoldCommand(t, cluster, lockConflictAnswer, " --start 2027-01-08T02:55:00Z")
+	holds, err := cluster.Client(0).ListHolds(t.Context())
+	testutil.NoError(t, err)
+	if len(holds) != 2 || !holds[0].Start.Equal(holds[1].Start) || holds[0].Start.Format(time.TimeOnly) != "02:37:00" {
+		t.Errorf("holds %v, expected two that start at 02:37:00", holds)
+	}
+}
+
+func TestDefaultHoldIncludesTheAcquisitionOfALock(t *testing.T) {
+	cluster := collectortest.Start(t, 2, collectortest.Options{})
 	getHoldStart := func(answer, flags string) string {
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if r.URL.Path == api.ExplainPath {
-				w.Header().Set(api.StatusHeader, "complete")
-				fmt.Fprintln(w, answer)
-			} else {
-				proxy.ServeHTTP(w, r)
-			}
-		}))
-		defer server.Close()
-		output := runCommand(t, "hold --start 2027-01-08T03:00:00Z --end 2027-01-08T03:01:00Z --server "+server.URL+flags, 3, "not_captured")
+		output := runHoldCommand(t, cluster, answer, flags)
 		holds, err := cluster.Client(0).ListHolds(t.Context())
 		if err != nil || len(holds) != 1 || holds[0].ID != output[:len(holds[0].ID)] {
 			t.Fatalf("holds %v and error %v, expected only that of the output %q", holds, err, output)
@@ -38,7 +60,7 @@ func TestDefaultHoldIncludesTheAcquisitionOfALock(t *testing.T) {
 		return holds[0].Start.Format(time.TimeOnly)
 	}
 	for flags, expected := range map[string]string{"": "02:37:00", " --margin 1m": "02:59:00"} {
-		if start := getHoldStart(conflict, flags); start != expected {
+		if start := getHoldStart(lockConflictAnswer, flags); start != expected {
 			t.Errorf("with the flags %q the hold starts at %s, expected %s", flags, start, expected)
 		}
 	}

@@ -69,7 +69,7 @@ func (c *Client) FetchModel(ctx context.Context, version string) ([]byte, error)
 
 // Hold exempts the segments that overlap [Start, End) from retention.
 type Hold struct {
-	ID    string    `json:"id,omitempty"`    // derived from the other fields
+	ID    string    `json:"id,omitempty"`    // derived from the other fields before any extension
 	Hosts []string  `json:"hosts,omitempty"` // empty: every host
 	Start time.Time `json:"start"`
 	End   time.Time `json:"end"`
@@ -96,6 +96,15 @@ type CreatedHold struct {
 func (c *Client) AddHold(ctx context.Context, hold Hold) (created CreatedHold, err error) {
 	err = c.requestChange(ctx, http.MethodPost, HoldsPath, hold, &created)
 	return created, err
+}
+
+// ExtendedStartParameter is the query parameter of ExtendHold.
+const ExtendedStartParameter = "extended_start"
+
+// ExtendHold is AddHold with an earlier start, which does not change the ID. A collector of an earlier release ignores start.
+func (c *Client) ExtendHold(ctx context.Context, hold Hold, start time.Time) error {
+	query := url.Values{ExtendedStartParameter: {start.UTC().Format(time.RFC3339Nano)}}
+	return c.requestChange(ctx, http.MethodPost, HoldsPath+"?"+query.Encode(), hold, new(CreatedHold))
 }
 
 // ListHolds returns the holds, oldest first.

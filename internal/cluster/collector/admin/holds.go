@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/timeline"
@@ -34,7 +35,10 @@ func (s Service) AddHold(r *http.Request, hold api.Hold) (created api.CreatedHol
 	slices.Sort(hold.Hosts)
 	hash := sha256.Sum256(fmt.Appendf(nil, "%q %v %q", hold.Hosts, span, hold.Note))
 	hold.ID = hex.EncodeToString(hash[:6])
-	hold.Start, hold.End = hold.Start.UTC(), hold.End.UTC()
+	if span, err = applyExtendedStart(r, span); err != nil {
+		return created, err
+	}
+	hold.Start, hold.End = time.Unix(0, span.Start).UTC(), hold.End.UTC()
 	_, state, err := membership.CommitChange(s.Cluster, r, func(state *catalog.State) (*catalog.Command, string, error) {
 		hosts := s.Models.ListHosts(state)
 		for _, host := range hold.Hosts { // a misspelt name would silently hold nothing
@@ -42,11 +46,17 @@ func (s Service) AddHold(r *http.Request, hold api.Hold) (created api.CreatedHol
 				return nil, "", input.Errorf("unknown host %q: it has no agent and is not in the latest model", host)
 			}
 		}
+		for _, existing := range state.Holds { // a repetition keeps an earlier extension
+			if existing.ID == hold.ID && existing.Start.Before(hold.Start) {
+				hold.Start = existing.Start
+			}
+		}
 		return &catalog.Command{AddHold: &hold}, hold.ID, nil
 	})
 	if err != nil {
 		return created, err
 	}
+	span = hold.Range()
 	hosts := slices.DeleteFunc(s.Models.ListHosts(state), func(host string) bool { return !hold.IncludesHost(host) })
 	missing := s.Status.ListMissing(r.Context(), state, hosts, span)
 	if len(hold.Hosts) == 0 {
@@ -56,6 +66,20 @@ func (s Service) AddHold(r *http.Request, hold api.Hold) (created api.CreatedHol
 		missing = []timeline.Missing{{Range: span, Reason: timeline.NotCaptured}}
 	}
 	return api.CreatedHold{Hold: hold, Missing: trace.ConvertMissing(missing)}, nil
+}
+
+// applyExtendedStart returns the hull of span and the api.ExtendedStartParameter of r, if it has one.
+func applyExtendedStart(r *http.Request, span timeline.Range) (timeline.Range, error) {
+	text := r.URL.Query().Get(api.ExtendedStartParameter)
+	if text == "" {
+		return span, nil
+	}
+	start, err := time.Parse(time.RFC3339Nano, text)
+	if err != nil {
+		return span, input.Errorf("parameter %s: %w", api.ExtendedStartParameter, err)
+	}
+	extended, err := api.MakeRange(start, time.Unix(0, span.End))
+	return span.Hull(extended), err
 }
 
 // ListHolds answers a GET of api.HoldsPath.
