@@ -6,6 +6,9 @@
 
 **Cause.** The packet's tile contested the open span of a running agent. Status 409 makes an import wait until the agent's watermark passes that time.
 
-**Fix.** If such a range starts over 10 s in the future, its segments are `not_owned`. The import stores the rest and exits 2.
+**Fix.** If such a range ends over 10 s in the future, the import claims only the time below the agent's watermark, and later segments are `not_owned`. The import stores the rest and exits 2.
 
 **Test.** `TestImportOfFutureTimeDoesNotWaitForARunningAgent` failed before. The tester's script and its control pass.
+
+**An incomplete first fix**, found by an independent tester (a model) of the cluster's fixes, applied only to a range that started in the future.
+`TestImportThatEndsInTheFutureStoresTheTimeBeforeARunningAgent` failed with it.

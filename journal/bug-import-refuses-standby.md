@@ -13,3 +13,6 @@
 **Open** (`standby-import`). A standby that used a service address which the deployment lists only for the primary is still refused. In `address-failover`, the files of both hosts have only that address and one
 client, with equal link addresses. The standby's own file and the primary's file under the standby's name are thus the same input, and the second must be refused.
 `TestImportAcceptsAStandbyWithAnUnlistedServiceAddress` is expected to fail.
+
+**Cost**, found by an independent tester (a model) of the cluster's fixes. A capture of only broadcasts is accepted under the name of any known host. The captures of their sender and of an idle
+standby that receives them have the same frames.

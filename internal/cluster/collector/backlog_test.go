@@ -128,6 +128,19 @@ func TestImportOfFutureTimeDoesNotWaitForARunningAgent(t *testing.T) {
 	}
 }
 
+func TestImportThatEndsInTheFutureStoresTheTimeBeforeARunningAgent(t *testing.T) {
+	f := startFixture(t, 3, collectortest.Options{})
+	f.waitForUpgrade()
+	imported := makeImportEpoch(2, 0, int((time.Now().Add(time.Hour).UnixNano()-baseTime)/timeline.TileLength))
+	outcomes, err := f.importBesideAgent(makeLiveEpoch(1, 100), api.AgentReport{}, func() (api.Epoch, [][]byte) {
+		return imported, makeSegments(t, imported, 99, 101)
+	})
+	if err != nil || outcomes[0] != api.Stored || outcomes[1] != api.NotOwned {
+		t.Fatalf("the import has the outcomes %v and the error %v, expected %q and %q", outcomes, err, api.Stored, api.NotOwned)
+	}
+	f.checkWindow(makeRange(99, 100), makePackets(imported, 99, 100))
+}
+
 // importBesideAgent returns the result of an upload that is decided while live, which uploads tile 100, counts as running.
 func (f *fixture) importBesideAgent(live api.Epoch, report api.AgentReport,
 	makeUpload func() (api.Epoch, [][]byte)) (outcomes []api.Outcome, err error) {

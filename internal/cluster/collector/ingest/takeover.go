@@ -19,7 +19,7 @@ import (
 // maxClaimAttempts bounds the retries of a claim that concurrent claims invalidate.
 const maxClaimAttempts = 3
 
-// maxImportLead is how far in the future an import's range may start, and still wait for a running agent to pass it.
+// maxImportLead is how far in the future an import's range may end, and still wait for a running agent to pass it.
 const maxImportLead = 10 * time.Second
 
 // activeEpochError refuses a claim that would take time from an epoch that is uploading.
@@ -99,11 +99,12 @@ func (s *Service) attributeRemoval(ctx context.Context, state *catalog.State, ep
 	return true, err
 }
 
-// isFutureOfLiveEpoch reports whether epoch is an import's range that starts over maxImportLead from now, in an open span.
-func (s *Service) isFutureOfLiveEpoch(epoch api.Epoch) bool {
-	spans := s.cluster.GetState().Hosts[epoch.Host].ClipSpans(timeline.Range{Start: epoch.Start, End: api.OpenEnd})
-	return epoch.End != api.OpenEnd && epoch.Start > s.cluster.GetTime().Add(maxImportLead).UnixNano() &&
-		len(spans) == 1 && spans[0].Start == epoch.Start && spans[0].End == api.OpenEnd
+// isFutureOfLiveEpoch reports whether epoch is an import's range that ends over maxImportLead from now, and an open span
+// includes contestedStart.
+func (s *Service) isFutureOfLiveEpoch(epoch api.Epoch, contestedStart int64) bool {
+	spans := s.cluster.GetState().Hosts[epoch.Host].ClipSpans(timeline.Range{Start: contestedStart, End: api.OpenEnd})
+	return epoch.End != api.OpenEnd && epoch.End > s.cluster.GetTime().Add(maxImportLead).UnixNano() &&
+		len(spans) == 1 && spans[0].Start == contestedStart && spans[0].End == api.OpenEnd
 }
 
 // isPartlyForeign reports whether another epoch owns some time of segments.

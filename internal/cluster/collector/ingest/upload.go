@@ -149,9 +149,15 @@ func (s *Service) ingestSegments(ctx context.Context, upload api.Upload,
 		return nil, nil
 	}
 	host, err := s.ensureOwnership(ctx, upload, segments)
-	if _, isActive := errors.AsType[activeEpochError](err); isActive && s.isFutureOfLiveEpoch(upload.Epoch) {
-		return slices.Repeat([]api.Outcome{api.NotOwned}, len(segments)), nil
-	} else if err != nil {
+	if active, isActive := errors.AsType[activeEpochError](err); isActive && s.isFutureOfLiveEpoch(upload.Epoch, active.start) {
+		if !slices.ContainsFunc(segments, func(next replica.Segment) bool { return next.Start < active.start }) {
+			return slices.Repeat([]api.Outcome{api.NotOwned}, len(segments)), nil
+		}
+		truncated := upload
+		truncated.Epoch.End = active.start
+		host, err = s.ensureOwnership(ctx, truncated, segments)
+	}
+	if err != nil {
 		return nil, err
 	}
 	// A conflicting segment is not forwarded: it could reach a collector that lacks the original.
