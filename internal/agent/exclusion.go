@@ -18,12 +18,26 @@ import (
 // maxUploadSockets bounds the latest connections that uploadExcluder remembers.
 const maxUploadSockets = 256
 
-// uploadSocket is a connection whose remote address the host may translate.
+// uploadSocket is a connection whose addresses and remote port the host may translate.
 type uploadSocket struct {
 	local      netip.AddrPort
 	remotePort uint16
 	connection *api.UploadConnection
-	translated netip.Addr // the remote address in the capture, once a frame has shown it
+	translated netip.Addr  // the remote address in the capture, once a frame has shown it
+	syn        capturedSYN // zero until a frame has shown it
+}
+
+// capturedSYN is the first packet of a connection, after the host's address translation.
+type capturedSYN struct {
+	local, remote netip.AddrPort
+	time          int64
+}
+
+// recordSYN keeps syn if it left the local port of s while s was connecting.
+func (s *uploadSocket) recordSYN(syn capturedSYN) {
+	if syn.local.Port() == s.local.Port() && s.connection.DialRange.Contains(syn.time) {
+		s.syn = syn
+	}
 }
 
 // matchFrame reports whether a frame between local and remote belongs to s, which may have closed since frameTime.
@@ -47,6 +61,10 @@ type uploadExcluder struct {
 	mutex   sync.Mutex
 	filter  capture.Filter
 	sockets []*uploadSocket
+	// isUploadPort has the local ports of sockets. It spares most frames a search of them.
+	isUploadPort [1 << 16]bool
+	// latestSYNs is indexed by source port modulo its length. A SYN may be read before its socket is added.
+	latestSYNs [1024]capturedSYN
 }
 
 // traceConnections returns a context whose HTTP connections are excluded. Each endpoint is added before its first SYN,
@@ -81,8 +99,24 @@ func (e *uploadExcluder) addSocket(info httptrace.GotConnInfo) {
 	local, remotePort := normalizeEndpoint(socket.LocalAddr().(*net.TCPAddr).AddrPort()), uint16(socket.RemoteAddr().(*net.TCPAddr).Port)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if !slices.ContainsFunc(e.sockets, func(known *uploadSocket) bool { return known.connection == socket }) {
-		e.sockets = append(e.sockets[max(0, len(e.sockets)+1-maxUploadSockets):], &uploadSocket{local: local, remotePort: remotePort, connection: socket})
+	if slices.ContainsFunc(e.sockets, func(known *uploadSocket) bool { return known.connection == socket }) {
+		return
+	}
+	added := &uploadSocket{local: local, remotePort: remotePort, connection: socket}
+	added.recordSYN(e.latestSYNs[int(local.Port())%len(e.latestSYNs)])
+	e.sockets = append(e.sockets[max(0, len(e.sockets)+1-maxUploadSockets):], added)
+	clear(e.isUploadPort[:])
+	for _, known := range e.sockets {
+		e.isUploadPort[known.local.Port()] = true
+	}
+}
+
+func (e *uploadExcluder) recordSYN(syn capturedSYN) {
+	e.latestSYNs[int(syn.local.Port())%len(e.latestSYNs)] = syn
+	if e.isUploadPort[syn.local.Port()] {
+		for _, socket := range e.sockets {
+			socket.recordSYN(syn)
+		}
 	}
 }
 
@@ -99,7 +133,11 @@ func (e *uploadExcluder) removeUploads(frames []capture.Packet) []capture.Packet
 	kept := frames[:0]
 	for index := range frames {
 		frame := &frames[index]
-		isUpload := e.parser.Parse(frame, &parsed) && parsed.Protocol == packet.TCP &&
+		isTCP := e.parser.Parse(frame, &parsed) && parsed.Protocol == packet.TCP
+		if isTCP && parsed.Flags&(packet.SYN|packet.ACK) == packet.SYN {
+			e.recordSYN(capturedSYN{parsed.Source, parsed.Destination, frame.Time})
+		}
+		isUpload := isTCP &&
 			(e.isUpload(parsed.Source, parsed.Destination, frame.Time) || e.isUpload(parsed.Destination, parsed.Source, frame.Time))
 		if !isUpload {
 			kept = append(kept, frames[index])
@@ -109,6 +147,10 @@ func (e *uploadExcluder) removeUploads(frames []capture.Packet) []capture.Packet
 }
 
 func (e *uploadExcluder) isUpload(local, remote netip.AddrPort, frameTime int64) bool {
+	if e.isUploadPort[local.Port()] &&
+		slices.ContainsFunc(e.sockets, func(socket *uploadSocket) bool { return socket.syn.local == local && socket.syn.remote == remote }) {
+		return true
+	}
 	if !slices.ContainsFunc(e.filter.Excluded, func(endpoint netip.AddrPort) bool { return endpoint.Port() == remote.Port() }) {
 		return false
 	}

@@ -11,7 +11,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gopacket/gopacket/layers"
+
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/packets/capture"
+	"kilntrace/internal/packets/capture/capturetest"
 )
 
 // connectUploader returns an excluder that knows one upload, and that upload's connection.
@@ -55,4 +60,42 @@ func TestTranslatedUploadIsExcludedIfItClosesBeforeItsFramesAreRead(t *testing.T
 	if !excluder.isUpload(local, netip.AddrPortFrom(netip.MustParseAddr("198.51.100.1"), port), frameTime) {
 		t.Error("a frame that the upload sent before the close is captured")
 	}
+}
+
+// countKeptFrames passes a SYN and its reply to excluder. They are between localPort and port 8400 of remoteOctet.
+func countKeptFrames(t *testing.T, excluder *uploadExcluder, localPort int, remoteOctet byte, frameTime int64) int {
+	buildFrame := func(source, destination byte, header *layers.TCP) capture.Packet {
+		frame := capturetest.BuildFrame(t, capturetest.NewEthernet(source, destination, layers.EthernetTypeIPv4),
+			capturetest.NewIPv4(source, destination, layers.IPProtocolTCP), header)
+		frame.Time = frameTime
+		return frame
+	}
+	return len(excluder.removeUploads([]capture.Packet{
+		buildFrame(1, remoteOctet, &layers.TCP{SrcPort: layers.TCPPort(localPort), DstPort: 8400, SYN: true}),
+		buildFrame(remoteOctet, 1, &layers.TCP{SrcPort: 8400, DstPort: layers.TCPPort(localPort), SYN: true, ACK: true}),
+	}))
+}
+
+func TestUploadWithTranslatedAddressesAndRemotePortIsExcluded(t *testing.T) {
+	excluder, connection := connectUploader(t)
+	port, dial := connection.LocalAddr().(*net.TCPAddr).Port, connection.(*api.UploadConnection).DialRange
+	if count := countKeptFrames(t, excluder, port, 2, dial.Start); count != 0 {
+		t.Errorf("%d frames of the upload are captured, expected 0", count)
+	}
+	if count := countKeptFrames(t, excluder, port, 3, dial.End); count != 2 {
+		t.Errorf("%d frames of a later connection with the same local port are captured, expected 2", count)
+	}
+	if count := countKeptFrames(t, excluder, port, 2, dial.End); count != 0 {
+		t.Errorf("%d later frames of the upload are captured, expected 0", count)
+	}
+}
+
+func TestUploadWithATranslatedLocalPortIsExcluded(t *testing.T) {
+	excluder, connection := connectUploader(t)
+	count := countKeptFrames(t, excluder, 1000, 2, connection.(*api.UploadConnection).DialRange.Start)
+	testutil.ExpectFailure(t, "translated-upload", func(t testing.TB) {
+		if count != 0 {
+			t.Errorf("%d frames of the upload are captured, expected 0", count)
+		}
+	})
 }

@@ -5,20 +5,24 @@ import (
 	"net"
 	"sync/atomic"
 	"time"
+
+	"kilntrace/internal/base/timeline"
 )
 
 // UploadConnection is a connection of an Uploader. It alone has its local port while it is open.
 type UploadConnection struct {
 	net.Conn
+	DialRange timeline.Range // includes the time of its SYN
 	closeTime atomic.Pointer[time.Time]
 }
 
 func dialUpload(ctx context.Context, network, address string) (net.Conn, error) {
+	start := time.Now().UnixNano()
 	socket, err := uploadDialer.DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
-	return &UploadConnection{Conn: socket}, nil
+	return &UploadConnection{Conn: socket, DialRange: timeline.Range{Start: start, End: time.Now().UnixNano() + 1}}, nil
 }
 
 // Close implements net.Conn.
