@@ -10,6 +10,7 @@ import (
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/collector"
 	"kilntrace/internal/cluster/collector/collectortest"
+	"kilntrace/internal/packets/segment"
 )
 
 func TestHoldListsTheBacklogThatARunningAgentDoesNotDeliver(t *testing.T) {
@@ -76,6 +77,13 @@ func TestReturningAgentDeliversItsBacklogBesideARunningSuccessor(t *testing.T) {
 	requireSuccess(t, uploadBacklog(0, 13))
 	f.checkWindow(makeRange(0, 14), append(makePackets(first, 0, 8), makePackets(makeLiveEpoch(2, 8), 12, 14)...),
 		makeMissing(8, 12, timeline.Expired))
+}
+
+func TestDowntimeWithinALateBacklogStaysExpired(t *testing.T) {
+	f, standby := startExpiredTakeover(t), makeLiveEpoch(3, 0)
+	downtime := encodeSegment(t, segment.Header{Host: "host", Epoch: 3, Sequence: 1, Range: makeRange(1, 3), Uncovered: true}, nil)
+	f.uploadSegments(standby, makeSegments(t, standby, 0, 1)[0], downtime, makeSegments(t, standby, 3, 4)[0])
+	f.checkWindow(makeRange(0, 4), append(makePackets(standby, 0, 1), makePackets(standby, 3, 4)...), makeMissing(1, 3, timeline.Expired))
 }
 
 // backlogFixture is a cluster of three whose live epoch has stored tile 100, and has the earlier tiles in its spool.

@@ -40,13 +40,16 @@ func (s *Service) ensureClaim(ctx context.Context, upload api.Upload, segments [
 			return catalog.Host{}, err
 		}
 	}
-	for attempt := 0; ; attempt++ {
+	for attempt, renewalCount := 0, 0; ; attempt++ {
 		state := s.cluster.GetState()
 		claim, err := s.planClaim(state, upload, segments)
 		if claim == nil {
 			return state.Hosts[epoch.Host], err
 		}
-		if attempt == maxClaimAttempts {
+		if attempt == 0 { // each expired range takes one claim
+			renewalCount = len(listExpiredRanges(state.Hosts[epoch.Host], segments, epoch.Range()))
+		}
+		if attempt == maxClaimAttempts+renewalCount {
 			return catalog.Host{},
 				api.Errorf(http.StatusServiceUnavailable, "several epochs are claiming host %q at once", epoch.Host)
 		}
@@ -128,7 +131,7 @@ func (s *Service) planClaim(state *catalog.State, upload api.Upload, segments []
 	for _, claimable := range listClaimable(host, upload, segments) {
 		epoch.Start, epoch.End = claimable.Start, claimable.End
 		claim := &catalog.Claim{
-			Epoch: epoch, StartIndex: startIndex, Renewal: s.planRenewal(state, upload.Epoch, segments),
+			Epoch: epoch, StartIndex: startIndex, Renewal: s.planRenewal(state, upload.Epoch, segments, claimable),
 		}
 		if claim.Renewal != nil {
 			claim.Renewal.Range = claim.Renewal.Intersect(claimable)
@@ -196,16 +199,24 @@ func listUndeliverable(host catalog.Host, upload api.Upload, segments []replica.
 	return ranges
 }
 
-// planRenewal returns the renewal that segments need, or nil. An import renews its whole range in each renewal period,
+// listExpiredRanges returns the merged ranges in span of the covered segments that have expired time there.
+func listExpiredRanges(host catalog.Host, segments []replica.Segment, span timeline.Range) (ranges []timeline.Range) {
+	for i := range segments {
+		if part := segments[i].Intersect(span); !segments[i].Header.Uncovered && !part.IsEmpty() && host.GetOwnership(segments[i].Epoch, part).Expired {
+			ranges = append(ranges, part)
+		}
+	}
+	return timeline.MergeRanges(ranges)
+}
+
+// planRenewal returns the next renewal that segments need in claimable, or nil. An import renews its whole range in each renewal period,
 // since it may repeat an earlier import that is about to expire. A live agent renews only a segment that has expired,
 // and no downtime, which would hide that another epoch's packets were deleted there.
-func (s *Service) planRenewal(state *catalog.State, epoch api.Epoch, segments []replica.Segment) *catalog.Renewal {
+func (s *Service) planRenewal(state *catalog.State, epoch api.Epoch, segments []replica.Segment, claimable timeline.Range) *catalog.Renewal {
 	host, now := state.Hosts[epoch.Host], int64(segments[0].ReceivedAt)
 	var renewed timeline.Range
-	for i := range segments {
-		if !segments[i].Header.Uncovered && host.GetOwnership(epoch.ID, segments[i].Range).Expired {
-			renewed = renewed.Hull(segments[i].Range)
-		}
+	if expired := listExpiredRanges(host, segments, claimable); len(expired) > 0 {
+		renewed = expired[0]
 	}
 	if last := host.FindRenewal(epoch.ID); epoch.End != api.OpenEnd &&
 		(!renewed.IsEmpty() || s.replica.NeedsRenewal(last.ReceivedAt, now) || last.Intersect(epoch.Range()) != epoch.Range()) {
