@@ -6,7 +6,7 @@
 
 **Cause.** The packet's tile contested the open span of a running agent. Status 409 makes an import wait until the agent's watermark passes that time.
 
-**Fix.** If such a range ends over 10 s in the future, the import claims only the time below the agent's watermark, and later segments are `not_owned`. The import stores the rest and exits 2.
+**Fix.** If such a range ends over 10 s in the future, the import claims only the time before the agent's span or over 10 s below its watermark, and later segments are `not_owned`. The import stores the rest and exits 2.
 
 **Test.** `TestImportOfFutureTimeDoesNotWaitForARunningAgent` failed before. The tester's script and its control pass.
 

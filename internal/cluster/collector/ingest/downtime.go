@@ -77,7 +77,7 @@ func (s *Service) checkOwnerBacklog(ctx context.Context, epoch api.Epoch, spans 
 	}
 	progress, _ := s.replica.GatherProgress(ctx, s.cluster.GetState(), replica.ProgressRequest{Epochs: replica.ListEpochKeys(epoch.Host, spans)})
 	for i, span := range spans {
-		if progress[i].IsActive() && !progress[i].IsImporting() && len(progress[i].ListPending(span.Range)) > 0 {
+		if progress[i].IsActive() && !progress[i].IsImporting() && len(progress[i].ListPending(span.Intersect(epoch.Range()))) > 0 {
 			return api.Errorf(http.StatusConflict, "the agent of epoch %016x has yet to deliver its backlog of this time, "+
 				"which may be its downtime", span.Epoch)
 		}

@@ -25,7 +25,8 @@ const maxImportLead = 10 * time.Second
 // activeEpochError refuses a claim that would take time from an epoch that is uploading.
 type activeEpochError struct {
 	error
-	start int64 // of that time
+	start     int64 // of that time
+	spanStart int64 // of the contested span that includes it
 }
 
 func (e activeEpochError) Unwrap() error { return e.error }
@@ -278,7 +279,7 @@ func (s *Service) prepareClaim(ctx context.Context, state *catalog.State,
 		if progress[i].IsActive() {
 			return claim, true, activeEpochError{
 				api.Errorf(http.StatusConflict, "another agent (epoch %016x) is uploading as this host", span.Epoch),
-				max(span.Start, progress[i].End),
+				max(span.Start, progress[i].End), span.Start,
 			}
 		}
 	}

@@ -150,11 +150,11 @@ func (s *Service) ingestSegments(ctx context.Context, upload api.Upload,
 	}
 	host, err := s.ensureOwnership(ctx, upload, segments)
 	if active, isActive := errors.AsType[activeEpochError](err); isActive && s.isFutureOfLiveEpoch(upload.Epoch, active.start) {
-		if !slices.ContainsFunc(segments, func(next replica.Segment) bool { return next.Start < active.start }) {
+		truncated := upload // it ends before the segments that the agent may have in flight
+		truncated.Epoch.End = max(active.spanStart, active.start-int64(maxImportLead))
+		if !slices.ContainsFunc(segments, func(next replica.Segment) bool { return next.Start < truncated.Epoch.End }) {
 			return slices.Repeat([]api.Outcome{api.NotOwned}, len(segments)), nil
 		}
-		truncated := upload
-		truncated.Epoch.End = active.start
 		host, err = s.ensureOwnership(ctx, truncated, segments)
 	}
 	if err != nil {
