@@ -23,12 +23,15 @@ chance, and then the local one four times, still is: it gives the packets of a s
 **Cause.** A silence was judged by its length alone. A first attempt counted the observations' lost messages and failed, since a hole on an idle connection has none.
 
 **Fix.** For the first message of an activity, an entry walks back to the stream's previous one (`findLossStart`). If the gaps in the sequence numbers of its flow explain all but half a silence, and the
-timer goes on, there is no finding. A gap explains at most the time that it spans, so a burst on a shared connection hides no stop. `TestPeriodicMessagesThatEveryTapMissedAreNoStop` failed before.
+timer goes on, there is no finding. `TestPeriodicMessagesThatEveryTapMissedAreNoStop` failed before.
+
+**A regression**, found by an independent tester (a model) of the change: one lost segment of a resuming sender hid a stop of 6 s. A gap now explains its time only if it holds the timer's number of
+messages, within 10%. `TestLostBurstOfAResumingSenderHidesNoStop` failed before; the case and its control hold.
 
 **Cost.** An entry reads one period of earlier observations, and has one more number for each activity. A live search that lists a stop is partial for 8 s longer, or until the timer resumes.
 
 **Left (`lost-heartbeats`).** Until the flow resumes, a stop and a loss give identical captures, so the wait has a limit: a loss that exceeds the silence by over 8 s is still a stop (the same test, as an
-expected failure). By the code, so is one on RaSTA, whose heartbeats use sequence numbers, and one of a timer that alternates between connections, since only one flow is counted.
+expected failure). By the code, so is one on RaSTA, whose heartbeats use sequence numbers, and one of a timer that alternates between connections, since only one flow is counted, or that shares its connection with other lost messages.
 
 ## Timers with mostly local peers
 

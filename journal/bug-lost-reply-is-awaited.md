@@ -16,6 +16,12 @@ No dependency of a search was dropped. A late reply adds tiles to its run, and `
 **Tests.** `TestReplyThatItsConnectionProvesLostIsNotAwaited` failed before. `TestLostReplyToAnotherCallProvesNoLoss` guards stalled calls.
 A first version kept an answered call open if the taps had missed only its end, and the history case still failed in 2 of 18 runs (`TestAnsweredCallWhoseEndWasMissedDoesNotCompeteForAHole`).
 
+**Two regressions**, found by an independent tester (a model) of the change. A lost reply that was larger than the captured ones counted as two, and a lost event as one, so a slow call got a false gap.
+A hole now counts only if replies of the captured sizes to the open calls can fill it (`TestLargerLostReplyProvesNoSecondOne` and `TestLostEventProvesNoReply` failed before).
+
+The second stays open as `slow-reply-gap`, if the event has the size of a reply and the flow had no other in 40 s. Until the late reply, those captures equal the ones of a lost reply, and `170a731` is wrong
+there too. The fix was kept, since the wait followed ordinary tap loss, and this needs a rare event, its loss at every tap, and a call that is slower than all of its type.
+
 **Cost.** A proof on `binary` reads the host's observations of the preceding 40 s, and names what of them is unreadable. It does not see a call from before the first captured one of its connection. If the reply to such a call
 is lost while another stalls for longer than all of its type, the stalled one gets a false gap.
 

@@ -15,6 +15,11 @@ import (
 // searchStops searches a call with a period of 100 ms. From 10 s on, every tap misses it for lossLength, and it is then not
 // sent for stopLength.
 func searchStops(t *testing.T, codec journeytest.Codec, lossLength, stopLength time.Duration) *Result {
+	return searchStopsWithBurst(t, codec, lossLength, stopLength, 0)
+}
+
+// searchStopsWithBurst is searchStops for a sender that resumes with burstCount calls at once, which every tap misses.
+func searchStopsWithBurst(t *testing.T, codec journeytest.Codec, lossLength, stopLength time.Duration, burstCount int) *Result {
 	const period, lossStart = 100 * time.Millisecond, 10 * time.Second
 	site := journeytest.NewSite(t, codec, time.Millisecond, time.Minute)
 	for position := range site.Model.Rules {
@@ -22,13 +27,18 @@ func searchStops(t *testing.T, codec journeytest.Codec, lossLength, stopLength t
 			rule.Period = model.Histogram{model.HistogramBin(int64(period)): 8}
 		}
 	}
+	noTaps := [4]journeytest.Taps{journeytest.NoTap, journeytest.NoTap, journeytest.NoTap, journeytest.NoTap}
 	var journeys []journeytest.Journey
 	for at := 2 * time.Second; at < 30*time.Second; at += period {
 		journey := journeytest.Journey{Time: at, ServiceTime: time.Millisecond}
 		if lossEnd := lossStart + lossLength; lossStart <= at && at < lossEnd {
-			journey.Taps = [4]journeytest.Taps{journeytest.NoTap, journeytest.NoTap, journeytest.NoTap, journeytest.NoTap}
+			journey.Taps = noTaps
 		} else if lossEnd <= at && at < lossEnd+stopLength {
 			continue
+		} else if at == lossEnd+stopLength {
+			for remaining := burstCount; remaining > 0; remaining-- {
+				journeys = append(journeys, journeytest.Journey{Time: at - time.Duration(remaining)*3*time.Millisecond, ServiceTime: time.Millisecond, Taps: noTaps})
+			}
 		}
 		journeys = append(journeys, journey)
 	}
@@ -60,5 +70,14 @@ func TestPeriodicMessagesThatEveryTapMissedAreNoStop(t *testing.T) {
 				t.Errorf("the complete search has %d findings, expected none", lost.Total)
 			}
 		})
+	}
+}
+
+func TestLostBurstOfAResumingSenderHidesNoStop(t *testing.T) {
+	t.Parallel()
+	for _, burstCount := range []int{45, 100} {
+		if stopped := searchStopsWithBurst(t, journeytest.BinaryTCP, 0, 6*time.Second, burstCount); stopped.Total != 1 {
+			t.Errorf("a stop before %d lost messages gives the findings %+v, expected one", burstCount, stopped.Findings)
+		}
 	}
 }

@@ -220,8 +220,13 @@ func (a *replyAccount) requiresReply(end int64, minCount int) bool {
 	return false
 }
 
-// countRequiredReplies returns the least number of replies to calls that fill gap.
+// countRequiredReplies returns the least number of replies to calls and a.call that fill gap. It returns 0 if no replies of the
+// captured sizes do, since gap then holds another message.
 func (a *replyAccount) countRequiredReplies(gap byteGap, calls []unansweredCall, minCount int) int {
+	anySize := max(1, a.samples[wire.UnknownType].largestSize)
+	if gap.length > anySize*min(a.callee.getCapacity(gap), len(calls)+1) && minCount > 0 {
+		return 0
+	}
 	largestSize := 1
 	for _, call := range calls {
 		if a.samples[call.typeIndex].count < minCount {

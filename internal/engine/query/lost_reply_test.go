@@ -6,6 +6,7 @@ import (
 
 	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/trace"
 	. "kilntrace/internal/sim/journeytest"
 )
 
@@ -80,4 +81,35 @@ func TestAnsweredCallWhoseEndWasMissedDoesNotCompeteForAHole(t *testing.T) {
 	site.RemoveRange(Gateway, start+6*second, 100*second, timeline.NotFlushed)
 	site.RemoveRange(Timetable, start+6*second, 100*second, timeline.NotFlushed)
 	checkAnswer(t, site.Explain(start, start+10*millisecond, selectTrain(100)), lostReplyAnswer)
+}
+
+// explainSlowCallBesideALoss returns the trace of a call of 10 s, during which every tap misses length bytes from its callee.
+func explainSlowCallBesideALoss(t *testing.T, length int, isReply bool) *trace.Answer {
+	site, outer, inner := newJourneySite(t, BinaryTCP, 2*millisecond)
+	journeys := listJourneys(300, 50*millisecond, 2*millisecond)
+	start := journeys[100].Time
+	AddJourneys(outer, inner, journeys[:100]...)
+	outer.Send(start, Client, Message{Type: "PlanJourney", CallID: 100, Train: 100}, BothTaps)
+	inner.Send(start+GatewayDelay, Client, Message{Type: "GetTrain", CallID: 100, Train: 100}, BothTaps)
+	AddJourneys(outer, inner, journeys[101:120]...)
+	if isReply {
+		inner.Send(journeys[120].Time, Client, Message{Type: "GetTrain", CallID: 120, Train: 120}, BothTaps)
+	}
+	inner.SendBytes(journeys[120].Time+2*millisecond, Server, make([]byte, length), NoTap)
+	AddJourneys(outer, inner, journeys[121:]...)
+	inner.Send(start+10*second, Server, Message{Type: "Ok", CallID: 100}, BothTaps)
+	outer.Send(start+10*second+GatewayDelay, Server, Message{Type: "Ok", CallID: 100}, BothTaps)
+	return site.Explain(start, start+10*millisecond, selectTrain(100))
+}
+
+func TestLargerLostReplyProvesNoSecondOne(t *testing.T) {
+	for _, length := range []int{28, 200} {
+		checkAnswer(t, explainSlowCallBesideALoss(t, length, true), capturedReplyAnswer)
+	}
+}
+
+func TestLostEventProvesNoReply(t *testing.T) {
+	checkAnswer(t, explainSlowCallBesideALoss(t, 28, false), capturedReplyAnswer)
+	answer := explainSlowCallBesideALoss(t, 20, false)
+	testutil.ExpectFailure(t, "slow-reply-gap", func(t testing.TB) { checkAnswer(t, answer, capturedReplyAnswer) })
 }

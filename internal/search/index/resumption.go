@@ -51,8 +51,9 @@ func (b *entryBuilder) findLossStart(event *wire.Event, period int64) (int64, er
 			if other.ID.Flow != event.ID.Flow {
 				continue
 			}
-			// The timer may be somewhat slower than in the profile.
-			lostTime += min(next.Time-other.Time, b.countLostMessages(other, next, event.Size)*period*3/2)
+			if elapsed := next.Time - other.Time; fitsTimer(b.countLostMessages(other, next, event.Size), period, elapsed) {
+				lostTime += elapsed
+			}
 			if next = other; previous != nil && event.Time-other.Time-lostTime <= silence/2 {
 				return previous.Time, nil
 			} else if previous != nil {
@@ -64,6 +65,14 @@ func (b *entryBuilder) findLossStart(event *wire.Event, period int64) (int64, er
 		}
 	}
 	return 0, nil
+}
+
+// fitsTimer reports whether a timer sends about lostCount messages between two that are elapsed apart. Any other loss can be
+// that of a burst with which a stopped sender resumes.
+func fitsTimer(lostCount, period, elapsed int64) bool {
+	const toleranceDivisor = 10
+	difference := (lostCount+1)*period - elapsed
+	return lostCount > 0 && max(difference, -difference) <= elapsed/toleranceDivisor
 }
 
 // countLostMessages returns how many messages of the given size fit between the sequence numbers of two messages of one flow.
