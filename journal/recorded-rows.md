@@ -32,3 +32,13 @@ faults than it did, so its pass does not repeat the old run. The named tests wer
 
 By the code, not within a finding's entry: `Session.Derive` repeats a computation whose inputs gain a hole. A block joins entries of different moments, but names the missing ranges of them all, and is stale while one is
 `unavailable`. A partial search can therefore list a true finding from a range that it names. The schedules above found no wrong search; no test targets this.
+
+## Leads that break no promise
+
+An independent tester (a model) of the clients and connectors left these. Each was reproduced on generated captures.
+
+| Lead | Outcome |
+|---|---|
+| The callee's timeline lacks the `timeout` that `explain` states | The row has the callee's reply and its delay. A timeline describes one visit (S6); the timeout happens at the caller, and the row's id opens that trace. |
+| A loop with more iterations than the profile splits its trace | With 12 iterations against at most 4, the other 8 are `unmodeled` traces at 0.5, and the request's trace has 0.165. That is a stale model, stated as such. `loop: {max}` declares a higher limit. |
+| A hedged call is a recovered `timeout` at confidence 1 | Every parent is right. The first call outlasted the hedge delay, and the caller replied without awaiting it. A timeout with a retry gives the same packets. |

@@ -131,7 +131,7 @@ func measureDistance(a, b int64) int64 { return max(a-b, b-a) }
 // convertTime returns when a packet that the peer captured at peerTime passed the host's tap, and the
 // half-width of the range around that. c must not be empty.
 func (c *clockMap) convertTime(peerTime int64, direction decode.Direction) (localTime, uncertainty int64) {
-	index, _ := slices.BinarySearchFunc(c.anchors, peerTime, func(a anchor, time int64) int { return cmp.Compare(a.peerTime, time) })
+	index := c.findAnchorIndex(peerTime)
 	nearest, other := c.anchors[max(index-1, 0)], c.anchors[min(index, len(c.anchors)-1)]
 	if measureDistance(other.peerTime, peerTime) < measureDistance(nearest.peerTime, peerTime) {
 		nearest, other = other, nearest
@@ -150,4 +150,22 @@ func (c *clockMap) convertTime(peerTime int64, direction decode.Direction) (loca
 		uncertainty += 2 * defaultLatency
 	}
 	return peerTime + findMedian(offsets) + applySign(c.latency, direction), uncertainty
+}
+
+// findAnchorIndex returns the number of anchors before peerTime.
+func (c *clockMap) findAnchorIndex(peerTime int64) int {
+	index, _ := slices.BinarySearchFunc(c.anchors, peerTime, func(a anchor, time int64) int { return cmp.Compare(a.peerTime, time) })
+	return index
+}
+
+// measureSpread returns by how much the latency varies around peerTime. Too few anchors give the round-trip time.
+func (c *clockMap) measureSpread(peerTime int64) int64 {
+	if len(c.anchors) <= anchorRadius {
+		return 2 * c.latency
+	}
+	index, offsets := c.findAnchorIndex(peerTime), noOffsets
+	for _, near := range c.anchors[max(index-minJitterSamples, 0):min(index+minJitterSamples, len(c.anchors))] {
+		offsets.addOffset(near.offset)
+	}
+	return offsets.max - offsets.min
 }

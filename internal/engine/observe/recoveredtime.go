@@ -15,34 +15,74 @@ func (p *peerTap) estimateTime(absent absentSegment, tile timeline.Tile, clock *
 	if absent.connection.Flow.Transport == wire.RedundantUDP {
 		return localTime, uncertainty
 	}
-	// No latency is negative, so the estimate for the other direction is the opposite bound.
-	opposite, _ := clock.convertTime(absent.Time, absent.direction.Reverse())
-	if applySign(localTime-opposite, absent.direction) < minClockStep {
+	if 2*clock.latency < minClockStep {
 		return localTime, uncertainty
 	}
+	spread := clock.measureSpread(absent.Time)
+	uncertainty = max(uncertainty, spread)
 	findBound := p.findAcknowledgementBound
 	if absent.connection.Flow.Transport == wire.UDP {
 		findBound = p.findExchangeBound
 	}
 	bound, found := findBound(absent, tile)
-	if !found || applySign(localTime-bound, absent.direction) <= 0 || applySign(opposite-bound, absent.direction) >= 0 {
+	if middle, isMissed := p.findMissedRoundTrip(absent, tile); isMissed && (!found || applySign(middle-bound, absent.direction) < 0) {
+		bound, found = middle, true
+	}
+	if !found || applySign(localTime-bound, absent.direction) < 0 || measureDistance(localTime, bound) > 2*clock.latency+uncertainty {
 		return localTime, uncertainty
 	}
-	return bound + (opposite-bound)/2, measureDistance(opposite, bound) / 2
+	// No latency is negative, so the estimate for the other direction is the opposite bound.
+	opposite, _ := clock.convertTime(absent.Time, absent.direction.Reverse())
+	margin := max(applySign(bound-opposite, absent.direction), minClockStep) / 2
+	return bound - applySign(margin, absent.direction), max(margin, spread)
+}
+
+// findMissedRoundTrip returns the middle, on the host's clock, of a round trip of the peer that begins or ends with absent, and
+// whose other segment the host's tap has missed too. The two estimates must not pass each other.
+func (p *peerTap) findMissedRoundTrip(absent absentSegment, tile timeline.Tile) (middle int64, found bool) {
+	for _, next := range [...]timeline.Tile{tile, tile + timeline.Tile(applySign(1, absent.direction))} {
+		for _, other := range p.compareTile(next).absent {
+			if other.direction == absent.direction || applySign(other.Time-absent.Time, absent.direction) <= 0 || !p.isRoundTrip(absent, other) {
+				continue
+			}
+			if clock := p.findClock(min(tile, next)); clock != nil { // the same for both segments
+				arrival, _ := clock.convertTime(min(absent.Time, other.Time)+measureDistance(absent.Time, other.Time)/2, decode.Inbound)
+				return arrival - clock.latency, true
+			}
+		}
+	}
+	return 0, false
+}
+
+// isRoundTrip reports whether the outbound one of two opposite segments acknowledges or answers the inbound one.
+func (p *peerTap) isRoundTrip(absent, other absentSegment) bool {
+	flow := absent.connection.Flow
+	if flow.Transport == wire.TCP {
+		return other.connection.Flow == flow && absent.isBoundedBy(*other.Segment)
+	}
+	described := p.findProtocol(flow)
+	if other.connection.Flow.Transport != wire.UDP || p.findProtocol(other.connection.Flow) != described {
+		return false
+	}
+	key, kind := p.decoder.ReadExchangeKey(described, absent.connection.GetPayload(absent.Segment))
+	otherKey, otherKind := p.decoder.ReadExchangeKey(described, other.connection.GetPayload(other.Segment))
+	return kind != wire.UnknownKind && key == otherKey && kind != otherKind && (kind == wire.KindCall) == (absent.direction == decode.Inbound)
+}
+
+// isBoundedBy reports whether other acknowledges the inbound TCP segment a, or is the last payload that the outbound a acknowledges.
+func (a absentSegment) isBoundedBy(other decode.Segment) bool {
+	if a.direction == decode.Inbound {
+		return a.Length > 0 && other.Acknowledges(a.GetEnd())
+	}
+	return other.Length > 0 && a.Acknowledges(other.GetEnd()) && !a.Acknowledges(other.GetEnd()+1)
 }
 
 // findAcknowledgementBound returns when the host's tap captured the first acknowledgement of an inbound segment, or the
 // last payload that an outbound one acknowledges.
 func (p *peerTap) findAcknowledgementBound(absent absentSegment, tile timeline.Tile) (bound int64, found bool) {
-	isBound := func(other decode.Segment) bool {
-		if absent.direction == decode.Inbound {
-			return absent.Length > 0 && other.Acknowledges(absent.GetEnd())
-		}
-		return other.Length > 0 && absent.Acknowledges(other.GetEnd()) && !absent.Acknowledges(other.GetEnd()+1)
-	}
 	for _, local := range p.readLocalConnections(absent.connection.Flow.Reverse(), tile+p.shift) {
 		segments := local.Segments[absent.direction.Reverse()]
-		if index := slices.IndexFunc(segments, isBound); index >= 0 {
+		if index := slices.IndexFunc(segments, absent.isBoundedBy); index >= 0 {
 			return segments[index].Time, true
 		}
 	}

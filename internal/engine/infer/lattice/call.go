@@ -51,9 +51,14 @@ func (b *Builder) endCall(at *sendInstruction, s *state, reply *Event, label *La
 	}
 	isDiscarded := reply.Source != nil && reply.Source.IsDiscarded && instruction.AssumedTimeout != nil
 	if s.bounded && (isDiscarded || reply.Time > b.deadline && b.canAssumeTimeout(instruction, call)) {
-		b.assumeTimeout(s, instruction, call)
+		expired := *s
+		b.assumeTimeout(&expired, instruction, call)
 		label.Outcome = program.Timeout
-		return b.addSuccessor(result, s, label.Event, label)
+		result = b.addSuccessor(result, &expired, label.Event, label)
+		// The time of a recovered reply is an estimate, so it may have arrived before the deadline.
+		if isDiscarded || reply.Origin != wire.Recovered || reply.Time-2*reply.Uncertainty > b.deadline {
+			return result
+		}
 	}
 	if reply.Source == nil && !s.bounded && label.Outcome != program.Timeout {
 		s.status = suspended
