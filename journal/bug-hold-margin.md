@@ -9,5 +9,5 @@ Found by an independent tester (a model) of the core.
 
 - **Cost.** `hold` takes one query of at most 5 s more. The hold exists before that query.
 - **Rejected.** A margin of 2 h. At 600 hosts it keeps about 800 GB for each hold, so a few would fill the disks and stop ingest.
-- **Left.** The hold is not extended if the query is refused or fails, as for a long window of many hosts (the expected failure `held-lock`). An answer also turns partial if its lock had no holder
+- **Left.** `hold` warns, and does not extend the hold, if the query is refused or fails, as for a long window of many hosts (the expected failure `held-lock`). An answer also turns partial if its lock had no holder
   to find, or if its two hosts had no common packet within the margin.

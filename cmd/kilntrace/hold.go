@@ -50,11 +50,12 @@ still created, the missing ranges are listed, and the exit status is 3.`,
 		if err != nil {
 			return err
 		}
+		_, writeErr := fmt.Fprintln(command.OutOrStdout(), created.ID)
 		if !command.Flags().Changed("margin") {
-			err = extendHold(command.Context(), client, hold, span)
+			err = extendHold(command.Context(), client, hold, span, command.ErrOrStderr())
 		}
-		if _, writeErr := fmt.Fprintln(command.OutOrStdout(), created.ID); err != nil || writeErr != nil {
-			return cmp.Or(err, writeErr)
+		if err := cmp.Or(err, writeErr); err != nil {
+			return err
 		}
 		return reportHoldGaps(command.ErrOrStderr(), created.Missing, span)
 	})
@@ -76,8 +77,8 @@ still created, the missing ranges are listed, and the exit status is 3.`,
 const lockQueryTimeout = 5 * time.Second
 
 // findEarliestAcquisition returns when the oldest lock that caused a failure in window was acquired. It returns the start of
-// window if that is earlier, or if the query fails.
-func findEarliestAcquisition(ctx context.Context, client *api.Client, window timeline.Range) trace.Time {
+// window if that is earlier. An error says why an older lock may exist.
+func findEarliestAcquisition(ctx context.Context, client *api.Client, window timeline.Range) (trace.Time, error) {
 	ctx, cancel := context.WithTimeout(ctx, lockQueryTimeout)
 	defer cancel()
 	earliest := trace.Time(window.Start)
@@ -86,7 +87,9 @@ func findEarliestAcquisition(ctx context.Context, client *api.Client, window tim
 	}
 	answer, err := client.Explain(ctx, trace.Query{Start: earliest, End: trace.Time(window.End), Failures: true}, "")
 	if err != nil {
-		return earliest
+		return earliest, err
+	} else if answer.Status == trace.Refused {
+		return earliest, fmt.Errorf("the query was refused: %s", answer.Reason)
 	}
 	for _, failed := range answer.Traces {
 		for _, step := range failed.Steps {
@@ -97,12 +100,21 @@ func findEarliestAcquisition(ctx context.Context, client *api.Client, window tim
 			}
 		}
 	}
-	return earliest
+	for _, absent := range answer.Missing { // reportHoldGaps lists those in window
+		if absent.Start < trace.Time(window.Start) {
+			return earliest, fmt.Errorf("earlier time of host %q is %s", absent.Host, absent.Reason)
+		}
+	}
+	return earliest, nil
 }
 
 // extendHold makes hold also keep the requests whose locks caused the failures in window. hold has the requested range.
-func extendHold(ctx context.Context, client *api.Client, hold api.Hold, window timeline.Range) error {
-	start := time.Unix(0, int64(findEarliestAcquisition(ctx, client, window))).Add(-holdMargin)
+func extendHold(ctx context.Context, client *api.Client, hold api.Hold, window timeline.Range, warnings io.Writer) error {
+	earliest, err := findEarliestAcquisition(ctx, client, window)
+	if err != nil {
+		fmt.Fprintf(warnings, "warning: the hold may lack the acquisition of a lock that is older than --margin: %v\n", err)
+	}
+	start := time.Unix(0, int64(earliest)).Add(-holdMargin)
 	if !start.Before(hold.Start) {
 		return nil
 	}

@@ -29,7 +29,11 @@ func runHoldCommand(t *testing.T, cluster *collectortest.Cluster, answer, flags 
 		}
 	}))
 	defer server.Close()
-	return runCommand(t, "hold --start 2027-01-08T03:00:00Z --end 2027-01-08T03:01:00Z --server "+server.URL+flags, 3, "not_captured")
+	expectedMessage := "not_captured"
+	if answer != lockConflictAnswer {
+		expectedMessage = "warning: the hold may lack the acquisition of a lock"
+	}
+	return runCommand(t, "hold --start 2027-01-08T03:00:00Z --end 2027-01-08T03:01:00Z --server "+server.URL+flags, 3, expectedMessage)
 }
 
 func TestExtendedHoldsKeepTheirIDs(t *testing.T) {
@@ -64,6 +68,8 @@ func TestDefaultHoldIncludesTheAcquisitionOfALock(t *testing.T) {
 			t.Errorf("with the flags %q the hold starts at %s, expected %s", flags, start, expected)
 		}
 	}
+	getHoldStart(`{"status": "partial", "missing": [{"host": "a", "start": "2027-01-08T02:50:00Z", "end": "2027-01-08T02:51:00Z",
+		"reason": "unavailable"}]}`, "")
 	start := getHoldStart(`{"status": "refused"}`, "")
 	testutil.ExpectFailure(t, "held-lock", func(t testing.TB) {
 		if start > "02:37:00" {
