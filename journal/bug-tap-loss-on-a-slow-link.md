@@ -16,3 +16,4 @@
 **Cost.** On such a link, a recovery reads one more tile of the peer.
 
 **Left** (`slow-link-loss`, expected failures in that test). 8 of the 288 cases still differ, all with 150 ms of delay or jitter. A fanout still assumes its timeout from the estimate alone; the test has none.
+Preferring the clock map of a tile with anchors in both directions repaired two of them and broke three others, and was undone.
