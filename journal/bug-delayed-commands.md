@@ -23,7 +23,8 @@ The new fields are proposed, and the new state is kept, only once `Upgrade` has 
 
 **Cost.** One more request for each command. Queries wait for one commit during a publication, or for an election if the leader is lost in it. Peer protocol 3.
 
-**Left.** A mixed cluster has the earlier behaviour. A request without the two headers is ordered from the time at which a collector reads it.
+**Left.** A mixed cluster has the earlier behaviour. A request without the two headers is ordered from the time at which a collector reads it, since a delayed copy and a new request have the same bytes
+(`TestRepeatedReleaseWithoutHeadersKeepsALaterHold`, an expected failure).
 
 **Clocks that are ahead.** Answered packets of such a host could lie after the time of a publication. The model now applies later by the largest lead of any host's stored segments
 (`TestPublicationChangesNoAnswerOfAHostWhoseClockIsAhead`). One time holds for all hosts, so a host that is an hour or a year ahead would keep the whole site on a stale model for that long.

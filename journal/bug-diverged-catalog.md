@@ -24,4 +24,5 @@ The case `operator-diverged-catalog-after-recovery` expects exit status 0 from a
 
 **Cost.** A voter with a stale uncommitted entry confirms nothing until it is overwritten. There is no downgrade.
 
-**Left.** Two histories that each keep a working majority are not merged: the one with the higher term replaces the other.
+**Left.** Two histories that each keep a working majority are not merged: the one with the higher term replaces the other. They arise from `--recover-catalog` without first stopping every collector, against the
+documented procedure, or from [bug 3.4](bug-two-voters-continue-apart.md), which has its own test.

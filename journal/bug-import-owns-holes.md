@@ -12,8 +12,9 @@
 
 **Cost.** One commit for each covered range of an import.
 
-**Left.** Holes that an earlier release imported stay owned until their epoch is removed or expires.
+**Left.** Holes that an earlier release imported stay owned until their epoch is removed or expires. Answers about them stay partial, not wrong.
 
 **After a restart.** Reports were only in memory. After all collectors restarted, a silent agent's backlog was `unavailable`, and then `expired` if it was older than the retention.
 Each collector now saves the reports of the live epochs every 2 s and when it stops (`TestBacklogIsNotFlushedAfterAllCollectorsRestart`). A restored report shows the backlog, but no running agent.
-That costs one small synced file every 2 s. A backlog that was first reported in the 2 s before all its collectors crashed is `unavailable` until the agent uploads again.
+That costs one small synced file every 2 s. A backlog that was first reported in the 2 s before all its collectors crashed is `unavailable` until the agent uploads again
+(`TestUnsavedBacklogIsNotFlushedAfterAllCollectorsCrash`, an expected failure).

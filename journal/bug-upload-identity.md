@@ -22,4 +22,5 @@ sends that as backlog. A collector that had joined since lacked the originals, s
 recovered segment (`TestRecoveredSegmentsOfACopiedSpoolReachNoNewCollector`). That costs one request to each collector for each such batch. A mark in the spool was rejected: if its removal is lost, an intact spool passes for a copy.
 Where the original agent has not uploaded yet, the first stored segment stays, as between any two agents of one host.
 
-**Left.** Agents of earlier releases send neither id. Two copies that start in the same instant without a catalog majority are told apart only by their first conflict. A clone of a running machine's memory has the same process id.
+**Left.** Agents of earlier releases send neither id. Two copies that start in the same instant without a catalog majority are told apart only by their first conflict. A clone of a running machine's memory has the same process id. Its empty segment equals that of the original on an idle host, and
+is served if it comes first (`TestCloneOfARunningAgentReplacesNoPackets`, an expected failure).
