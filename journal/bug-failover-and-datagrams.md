@@ -17,6 +17,9 @@ a complete answer with a false unanswered call. Leaving the two ends unjoined in
 
 **Cost.** Deltas change. A tile in which a connection to a service address ends with a missed packet awaits 2.25 s of the other holders' captures.
 
-**Left.** A datagram whose field is corrupt in the sender's tap shows that value
-(`TestFieldThatIsCorruptInTheSendersTapGivesNoCompleteAnswerWithThatValue`, an expected failure). If the network lost a call, and its receiver's rule has only hidden steps, the captures equal those of a
-tap's miss with a hanging handler; it is stated as `not_delivered`.
+**A field that is corrupt in the sender's tap.** An audit of this file (by a model) showed that value in a complete answer. If the two ends of a datagram differ in their fields, the lookup now reads both frames. If the
+sender's checksum is valid only for the receiver's payload, that instant is `not_understood` (`TestFieldThatIsCorruptInTheSendersTapGivesNoCompleteAnswerWithThatValue`, which failed before).
+
+**Left.** If the sender's copy has no finished checksum, a bit error in its tap and a middlebox that rewrites the field give identical captures, and the sender's value is shown (an expected failure in that test).
+If the network lost a call, and its receiver's rule has only hidden steps, the captures equal those of a
+tap's miss with a hanging handler; it is stated as `not_delivered` (`TestCallThatItsHangingLeafHandlersTapMissedIsDelivered`, an expected failure).

@@ -12,4 +12,7 @@ Found by independent testers (models) of the engine, field inputs and the client
 
 - **Cause.** The parsers accepted only the canonical form, and what they skipped was not reported.
 - **Tests.** `copies_test.go`, `TestHTTPFramingOfOrdinaryVariants`, `TestMalformedStatusLineIsNotUnderstood`, and the field inputs.
-- **Left.** An unlisted unicast address that ends in `.255` still passes for a broadcast (`TestEventToAnUnlistedUnicastAddressIsNotUnderstood`, an expected failure).
+- **Unicast to `.255`.** An audit of this file (by a model) showed that such a datagram to an unlisted address passed for a broadcast that its receiver's tap had missed. If the sender's Ethernet frame is
+  unicast and the receiver's tap lacks it, that tile is now `not_understood` (`TestEventToAnUnlistedUnicastAddressIsNotUnderstood`, which failed before). The frame alone does not decide, since a broadcast
+  to another subnet goes to the router's address. The cost is that such a broadcast makes the answer partial if it is lost or missed. Deltas change.
+- **Left.** A raw or Linux cooked capture has no destination for a sent frame, so that unicast and a lost broadcast give identical captures (an expected failure in that test).

@@ -11,4 +11,5 @@ one decision of all three hosts for each datagram.
 
 **Test.** `TestMulticastToAComponentOnItsStandbyIsNotUnderstood` failed before.
 
-**Cost.** A host with multicast for a component that has standby hosts reads their taps, and awaits them. **Left.** A receiver that sends nothing leaves identical captures on either host.
+**Cost.** A host with multicast for a component that has standby hosts reads their taps, and awaits them. **Left.** A receiver that sends nothing leaves identical captures on either host, and is shown on the primary
+(`TestMulticastToASilentComponentOnItsStandbyIsNotGivenToThePrimary`, an expected failure).

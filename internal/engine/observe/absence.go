@@ -23,6 +23,7 @@ func (o *Observer) ExplainAbsence(
 			missing = append(missing, o.convertCauses(host, tile, translationCause)...)
 			continue
 		}
+		missing = append(missing, o.convertCauses(host, tile, r.diagnoseUnicast(peer, flow.Reverse(), instant))...)
 		verdict, absent := r.testSkew(peer, instant)
 		missing = append(missing, absent...)
 		skewed := timeline.Missing{Host: o.model.Deployment.Hosts[host].Name, Range: tile.Range(), Reason: timeline.ClockSkew}

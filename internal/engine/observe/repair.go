@@ -131,7 +131,7 @@ func repairTile(source *reader, tile timeline.Tile) *repairedPackets {
 	if cause == "" { // a tap on the wrong interface explains why it shares no packet with its peers
 		r.recovered = slices.DeleteFunc(r.recovered, func(segment recoveredSegment) bool { return r.peers[segment.peer].isUntested })
 	}
-	r.missing = append(r.missing, r.convertCauses(r.host, tile, cause)...)
+	r.missing = append(r.missing, r.convertCauses(r.host, tile, cause, r.diagnoseRecoveredUnicast())...)
 	for _, tap := range r.peers {
 		tap.recordMissing()
 	}

@@ -1,11 +1,19 @@
 package query_test
 
 import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/query"
 	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/packets/packet"
 	. "kilntrace/internal/sim/journeytest"
 )
@@ -42,21 +50,50 @@ func TestEqualDatagramsWithAWrappingSequenceAreJoinedUnderSkew(t *testing.T) {
 	testutil.ExpectFailure(t, "5.5", func(t testing.TB) { checkFirstDatagram(t, 900*millisecond) })
 }
 
-func TestFieldThatIsCorruptInTheSendersTapGivesNoCompleteAnswerWithThatValue(t *testing.T) {
-	const trainOffset = 42 + 19
-	site, outer, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
-	journeys := listJourneys(30, 50*millisecond, 2*millisecond)
-	site.Alter = func(host Host, at time.Duration, frame []byte) {
-		if host == Gateway && at == journeys[15].Time+GatewayDelay {
-			frame[trainOffset] ^= 64
-		}
+// setUDPChecksum computes the checksum of frame, which holds a datagram of even length after an IPv4 header without options.
+func setUDPChecksum(frame []byte) {
+	const addressOffset, udpOffset, checksumOffset = 26, 34, 40
+	sum := int(packet.UDP) + len(frame) - udpOffset
+	for offset := addressOffset; offset < len(frame); offset += 2 {
+		sum += int(binary.BigEndian.Uint16(frame[offset:]))
 	}
-	AddJourneys(outer, inner, journeys...)
-	answer := site.Explain(journeys[15].Time, journeys[16].Time, trace.Query{})
+	binary.BigEndian.PutUint16(frame[checksumOffset:], ^uint16(sum%0xffff))
+}
+
+func TestFieldThatIsCorruptInTheSendersTapGivesNoCompleteAnswerWithThatValue(t *testing.T) {
+	const trainOffset, whole = 42 + 19, "complete; PlanJourney 15 (GetTrain 15 (Ok), Ok)"
+	explainCorruption := func(corruptHost Host, hasChecksum bool) *trace.Answer {
+		site, outer, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
+		journeys := listJourneys(30, 50*millisecond, 2*millisecond)
+		site.Alter = func(host Host, at time.Duration, frame []byte) {
+			if hasChecksum {
+				setUDPChecksum(frame)
+			}
+			if sendTime := journeys[15].Time + GatewayDelay; host == corruptHost && at >= sendTime && at <= sendTime+Transit {
+				frame[trainOffset] ^= 64
+			}
+		}
+		AddJourneys(outer, inner, journeys...)
+		return explainWithDeltas(t, site, journeys[15].Time, journeys[16].Time, trace.Query{})
+	}
+	checkAnswer(t, explainCorruption(Timetable, true), whole)
+	checkStatus(t, explainCorruption(Gateway, true), "partial not_understood")
+	answer := explainCorruption(Gateway, false)
 	testutil.ExpectFailure(t, "5.6", func(t testing.TB) {
 		if answer.Status == trace.Complete {
-			checkAnswer(t, answer, "complete; PlanJourney 15 (GetTrain 15 (Ok), Ok)")
+			checkAnswer(t, answer, whole)
 		}
+	})
+}
+
+func TestCallThatItsHangingLeafHandlersTapMissedIsDelivered(t *testing.T) {
+	site, outer, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
+	journeys := listJourneys(30, 50*millisecond, 2*millisecond)
+	journeys[15].ServiceTime, journeys[15].Taps[1] = time.Hour, SenderTap
+	AddJourneys(outer, inner, journeys...)
+	answer := site.Explain(50*second, 52*second, selectTrain(15))
+	testutil.ExpectFailure(t, "5.6", func(t testing.TB) {
+		checkAnswer(t, answer, "complete; PlanJourney 15 unanswered (GetTrain 15 unanswered capture_loss@app-2)")
 	})
 }
 
@@ -92,13 +129,85 @@ func TestInterruptionOfOverAMinuteIsNamedThroughout(t *testing.T) {
 
 func TestEventToAnUnlistedUnicastAddressIsNotUnderstood(t *testing.T) {
 	const lastAddressByteOffset = 33
-	checkAddress := func(t testing.TB, lastByte byte) {
-		site, outer, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
-		AddJourneys(outer, inner, listJourneys(30, 50*millisecond, 2*millisecond)...)
-		site.Alter = func(_ Host, _ time.Duration, frame []byte) { frame[lastAddressByteOffset] = lastByte }
-		site.Connect(45*second, Timetable).Send(50600*millisecond, Client, Message{Type: "Alarm"}, SenderTap)
-		checkStatus(t, site.Explain(50*second, 51*second, failures), "partial not_understood")
+	for name, test := range map[string]struct {
+		lastByte       byte
+		broadcastHosts []Host // whose taps hold the frame with the Ethernet broadcast address
+		taps           Taps
+		expected       string
+	}{
+		"unicast":                     {254, nil, SenderTap, "partial not_understood"},
+		"unicast to .255":             {255, nil, SenderTap, "partial not_understood"},
+		"broadcast":                   {255, []Host{Gateway, Timetable}, BothTaps, "complete"},
+		"lost broadcast":              {255, []Host{Gateway}, SenderTap, "complete"},
+		"broadcast to another subnet": {255, []Host{Timetable}, BothTaps, "complete"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			site, outer, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
+			AddJourneys(outer, inner, listJourneys(30, 50*millisecond, 2*millisecond)...)
+			site.Alter = func(host Host, _ time.Duration, frame []byte) {
+				if frame[lastAddressByteOffset] = test.lastByte; slices.Contains(test.broadcastHosts, host) {
+					copy(frame, "\xff\xff\xff\xff\xff\xff")
+				}
+			}
+			site.Connect(45*second, Timetable).Send(50600*millisecond, Client, Message{Type: "Alarm"}, test.taps)
+			checkStatus(t, site.Explain(50*second, 51*second, failures), test.expected)
+		})
 	}
-	checkAddress(t, 254)
-	testutil.ExpectFailure(t, "6.7", func(t testing.TB) { checkAddress(t, 255) })
+	site, outer, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
+	AddJourneys(outer, inner, listJourneys(30, 50*millisecond, 2*millisecond)...)
+	site.Alter = func(_ Host, _ time.Duration, frame []byte) { frame[lastAddressByteOffset] = 255 }
+	site.Connect(45*second, Timetable).Send(50600*millisecond, Client, Message{Type: "Alarm"}, SenderTap)
+	answer := explainFailuresFromSource(t, site, rawIPSource{site})
+	testutil.ExpectFailure(t, "6.7", func(t testing.TB) { checkStatus(t, answer, "partial not_understood") })
+}
+
+// rawIPSource serves the frames of a site without their Ethernet headers.
+type rawIPSource struct{ *Site }
+
+func (s rawIPSource) ReadWindow(ctx context.Context, host string, span timeline.Range) (capture.Window, error) {
+	const headerSize = 14
+	window, windowErr := s.Site.ReadWindow(ctx, host, span)
+	frames, err := window.ReadFrames()
+	var raw packet.Frames
+	for _, frame := range frames {
+		raw = append(raw, packet.Frame{Time: frame.Time, Data: frame.Data[headerSize:], Length: frame.Length - headerSize, LinkType: packet.LinkRaw})
+	}
+	window.Frames = raw
+	return window, cmp.Or(windowErr, err)
+}
+
+// explainFailuresFromSource returns the failures of second 50 in source, which derives its frames from site.
+func explainFailuresFromSource(t *testing.T, site *Site, source capture.Source) *trace.Answer {
+	site.NewEngine() // sorts the frames
+	engine, err := query.NewEngine(site.Model, source, query.Options{})
+	testutil.NoError(t, err)
+	window := NewRange(50*second, 51*second)
+	answer, err := engine.Explain(t.Context(), trace.Query{Start: trace.Time(window.Start), End: trace.Time(window.End), Failures: true})
+	testutil.NoError(t, err)
+	return answer
+}
+
+// floodedSource serves the frames of Timetable for the host app-3 too.
+type floodedSource struct{ *Site }
+
+func (s floodedSource) ReadWindow(ctx context.Context, host string, span timeline.Range) (capture.Window, error) {
+	if host == "app-3" {
+		host = Timetable.String()
+	}
+	return s.Site.ReadWindow(ctx, host, span)
+}
+
+func TestMulticastToASilentComponentOnItsStandbyIsNotGivenToThePrimary(t *testing.T) {
+	const destinationOffset = 30
+	site := NewEditedSite(t, BinaryUDP, 2*millisecond, 100*second, strings.NewReplacer(
+		"components:", "  - {name: app-3, addresses: [\"198.51.100.4\"]}\ncomponents:", "host: app-2", "host: app-3, standby_hosts: [app-2]"))
+	site.Alter = func(_ Host, _ time.Duration, frame []byte) { copy(frame[destinationOffset:], []byte{233, 252, 0, 1}) }
+	site.Connect(45*second, Timetable).Send(50600*millisecond, Client, Message{Type: "Alarm"}, BothTaps)
+	answer := explainFailuresFromSource(t, site, floodedSource{site})
+	receiverHost := findStep(answer, "Alarm").ToHost
+	testutil.ExpectFailure(t, "silent-standby", func(t testing.TB) {
+		if answer.Status == trace.Complete && receiverHost != Timetable.String() {
+			t.Errorf("a complete answer has the receiver on %s, expected %s", receiverHost, Timetable)
+		}
+	})
 }

@@ -94,3 +94,8 @@ func (f *Frame) isBroadcast() bool {
 	}
 	return false
 }
+
+// IsEthernetUnicast reports whether f has an Ethernet header whose destination is one station.
+func (f *Frame) IsEthernetUnicast() bool {
+	return f.LinkType == LinkEthernet && len(f.Data) > 0 && f.Data[0]&1 == 0
+}
