@@ -28,7 +28,8 @@ hole on the flow, whatever that hole held.
 idle time is partial until 40 s are flushed; it was 2 s. [bug-lost-reply-is-awaited.md](bug-lost-reply-is-awaited.md) shortens that.
 
 **Left.** A call that stalls exactly when a hole with messages of several sizes opens can still get a false gap, if its reply is over 1.5 s late
-(`TestHoleWithMessagesOfSeveralSizesHoldsNoReplyThatComesLater`, an expected failure). The drop
+(`TestHoleWithMessagesOfSeveralSizesHoldsNoReplyThatComesLater`, an expected failure). In that test the hole holds a reply and an event of a reply's size. Until the late reply, its
+captures equal those of two lost replies. Treating every hole as contested was tried, and the test still failed. The drop
 count of a pcapng statistics block is only `possible_loss`: a first version measured the length of a drop, but such a count arrives in pieces of one tile, and
 would have hidden the unanswered calls of a quiet file.
 

@@ -46,6 +46,8 @@ has no possible loss. It now allows exactly the idle time that holds the missed 
 the flow's next packet, "sent and missed" and "never sent" give identical captures, and a complete answer may not change later. So do a reply in a pause without any other application packet, on a flow that never resumes,
 and a handler that hangs; 9 of the 36 answers are of that kind. In 3 more, the nested reply is a single datagram that the network may have dropped.
 An interruption above 55 s, or above 10 s on a tap that holds only the application's ports, is still named only at its end (`TestInterruptionOfOverAMinuteIsNamedThroughout`, an expected failure).
+Until the frames resume, it equals a host that has lost its link. Searching 128 s instead of 55 s passed that test, but was dropped: it exceeds a hold's margin, so a healthy trace on a
+tap that had been idle became `partial` 62 s after expired time. A query beside an idle host also read 609 windows instead of 317.
 
 A search of 128 s instead of 8 s was built and dropped. It passed the expected failure, but a UDP flow has no SYN, so every new flow searched that whole time: a healthy trace 45 s after expired
 time became `partial`. It also only moves the limit, and still marks a later trace instead of the one that lost the message.

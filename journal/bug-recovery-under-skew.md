@@ -20,6 +20,11 @@ missed is partial if it is the only one of its hosts in 512 s.
 a burst may concern, so under skew a whole exchange that it missed on an idle flow is not recovered; nor is one that a quiet host missed over 8 s after their last packet.
 `TestEqualDatagramsWithAWrappingSequenceAreJoinedUnderSkew` and `TestExchangeThatItsCallerMissedOnAnIdleFlowKeepsItsTraceUnderSkew` are expected to fail.
 
+For the idle flow, a quiet host without a known offset was made to search 2 s of each neighbour's tap on either side. That passed the test, but was dropped: with 1.9 s of skew, the answer was complete
+without the exchange while the peer had flushed 0.6 to 1.5 s beyond it, and complete with it later. Awaiting that time would make every quiet host with an idle neighbour depend on 2 s of later packets.
+Within a steady stream of equal datagrams that wraps in 1,024 ms, a skew of 900 ms and one of -124 ms give identical captures. Only the ends of the stream, its jitter or other traffic of the two hosts
+tell them apart; a join that uses those was not tried.
+
 `known-19` is open: with half of 600 hosts 2.5 s ahead, a window query on files takes over 10 s on a busy machine, also after the fix in bug-slow-file-query-under-skew.md. A profile on 120 hosts shows no single waste: the failed
 lookups take 23% of the time, the skew tests 12%, and the repair and decoding of the tiles that they reach most of the rest. Ending a lookup at the verdict of the skew test was
 not built: it saves at most that 23%, and near 2.1 s the two ends would disagree. `TestWideSkewReadsFewMoreTiles` is the expected failure.
