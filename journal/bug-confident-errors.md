@@ -93,6 +93,12 @@ to the other run. In a tile with a cut lattice or an unexplained message, `infer
 On the unused storm seeds 9751 to 9756 (both applications, 12 hosts), wrong confident steps fell from 271 to 197. Confident causes fell from 1,749 to 1,722, with 2 wrong both times.
 `stated-cause` and `exact` do not change. **Test.** `TestCalibrationInAStorm` at seed 9728 failed before. **Cost.** A new solver revision.
 
+## The first attempt of a retry
+
+`known-10` still failed on a busy machine, with 3 and 8 errors. In 24 further recordings it had five confident errors, at most one each, and all five stated a later attempt as the origin. In the four that were read, the run had
+taken an answered call of another request in place of its first attempt, at 0.45 to 0.85. A timeout is now no more certain as an origin than the earlier calls of its type to the same receiver
+(`TestTimeoutAfterAnUncertainEqualCallIsAnUncertainOrigin`, which failed before).
+
 ## Two calls that one packet aborts
 
 An independent tester (a model) of other fixes saw confident errors in random `aborts` (16 hosts, 1,200 messages a second). At seed 8813, one RST ended equal calls of two activations, and each alarm

@@ -52,3 +52,12 @@ func TestImportAcceptsAStandbyWithAnUnlistedServiceAddress(t *testing.T) {
 	err := importDatagrams(t, "198.51.100.4", [2]byte{2, 50}, [2]byte{50, 2})
 	testutil.ExpectFailure(t, "standby-import", func(t testing.TB) { testutil.NoError(t, err) })
 }
+
+func TestImportRefusesTheBroadcastsOfAnotherHostsCapture(t *testing.T) {
+	err := importDatagrams(t, "198.51.100.4", [2]byte{3, broadcastOctet})
+	testutil.ExpectFailure(t, "standby-import", func(t testing.TB) {
+		if err == nil {
+			t.Error("the import succeeded, expected a refusal of the sender's capture")
+		}
+	})
+}

@@ -97,6 +97,9 @@ func (t *tree) estimateChainConfidence(chain []*node, includesPaths bool) float6
 	if includesPaths {
 		confidence = min(confidence, t.estimateOwnCalls(origin))
 	}
+	if len(chain) > 1 {
+		confidence = min(confidence, t.estimateFirstAttempt(origin))
+	}
 	if t.mayHideCause(origin) || t.findRelayedAbort(origin) != origin || includesPaths && len(chain) > 1 && t.hasEqualAbort(origin) {
 		confidence *= conflictConfidence
 	}
@@ -115,6 +118,21 @@ func (t *tree) mayHideCause(origin *node) bool {
 		return t.canPropagate(origin.from, origin.primary.Type)
 	}
 	return origin.sender.findCause() != infer.NoStep // listPropagation did not reach it
+}
+
+// estimateFirstAttempt returns the probability that call, if it is an observed timeout, is not the retry of an earlier one. An earlier
+// call of its type that the run may have taken from another one can stand in place of such an attempt.
+func (t *tree) estimateFirstAttempt(call *node) float64 {
+	probability := 1.0
+	if call.isHidden() || call.getOutcome() != trace.Timeout {
+		return probability
+	}
+	for _, n := range t.nodes {
+		if n.parent == call.parent && n.sender != nil && n.primary.Type == call.primary.Type && n.to == call.to && n.times.Send < call.times.Send {
+			probability = min(probability, n.sender.Confidence)
+		}
+	}
+	return probability
 }
 
 // hasEqualAbort reports whether the packet that aborted call also aborted one of its type from another activation. The order in which

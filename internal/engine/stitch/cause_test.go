@@ -409,3 +409,17 @@ func TestStaleModelLowersOnlyTheConfidenceOfTheTrace(t *testing.T) {
 			stitched.Confidence, stitched.Cause.Confidence, conflictConfidence)
 	}
 }
+
+func TestTimeoutAfterAnUncertainEqualCallIsAnUncertainOrigin(t *testing.T) {
+	for _, confidence := range []float64{0.5, 1} {
+		f := newFixture()
+		caller := f.startRun(alpha, f.newMessage(desk, alpha, requestType))
+		caller.addStep(0, f.newMessage(alpha, desk, requestType)).Confidence = confidence
+		caller.addStep(1, f.newMessage(desk, alpha, doneType))
+		caller.addStep(0, f.newMessage(alpha, desk, requestType), 2).TimedOut = true
+		caller.addStep(0, f.newMessage(alpha, desk, refusedType)).Cause = 3
+		if cause := f.stitchAll(t)[0].Cause; cause.Confidence != confidence {
+			t.Errorf("the cause is %+v, expected the confidence %v", cause, confidence)
+		}
+	}
+}
