@@ -95,9 +95,10 @@ On the unused storm seeds 9751 to 9756 (both applications, 12 hosts), wrong conf
 
 ## The first attempt of a retry
 
-`known-10` still failed on a busy machine, with 3 and 8 errors. In 24 further recordings it had five confident errors, at most one each, and all five stated a later attempt as the origin. In the four that were read, the run had
+`known-10` still failed on a busy machine, with 3 and 8 errors. In 24 further recordings it had five confident errors, at most one each, and all five stated a later attempt as the origin. In those that were read, the run had
 taken an answered call of another request in place of its first attempt, at 0.45 to 0.85. A timeout is now no more certain as an origin than the earlier calls of its type to the same receiver
-(`TestTimeoutAfterAnUncertainEqualCallIsAnUncertainOrigin`, which failed before).
+(`TestTimeoutAfterAnUncertainEqualCallIsAnUncertainOrigin`, which failed before). In 18 runs of the case, no confident cause was then wrong. Two still failed, since their
+mean confidence exceeded the share of right causes by 15 points.
 
 ## Two calls that one packet aborts
 

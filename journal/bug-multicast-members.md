@@ -8,11 +8,8 @@
 | The sender "lacked all the traffic" with a member, and a lost reply was two gaps. | The flow counted only for the receiver of its first datagram. | It counts for every peer. |
 | A failure for a component of the sender's host was absent from a complete answer. | A message within a host is inferred, so the datagram was discarded. | Its tile is `not_understood`, and `detail` names the failure. |
 
-**Events to the sender's host** are now observed steps. The decoder adds a sent and a received copy (`addLocalReceipt`), and the solver sends the events of that pair and protocol on the wire
-(`Variant.GroupEvents`). Doing so only for the captured types turned a lost `Notice` into an inferred `Alarm` at 1.000. `TestMulticastFailureToTheSendersHostIsNotOmittedSilently` and
-`TestEventsOfAMulticastPairAreSentOnTheWire` show it, and the tester's script holds.
+**Open** (`local-multicast`, an expected failure). A datagram to the sender's host is still no observed step, and the inferred one can differ from it. The tester's script requires one, and ends at the partial answer.
 
-**Cost.** A new format of solutions. If the sender's tap misses such an event, its trace lacks the step, and has `possible_loss` and a confidence of 0.5. Unicast events of the same pair and
-protocol are not inferred near a multicast one.
-
-**Open** (`local-multicast`, an expected failure). A multicast call or reply, and an event for a component with standby hosts, are still inferred. That was not attempted.
+**An attempt that was undone** (abe4ee19). The decoder gave such an event a sent and a received copy, and the solver expected all events of that pair and protocol on the wire. Doing so only for the captured types
+had turned a lost `Notice` into an inferred `Alarm`. An independent tester (a model) of the change found two regressions against `170a731`: a multicast heartbeat split all 80 traces with a hidden event
+of that pair, and one missed datagram split its trace without a gap. Both are more ordinary than the bug.

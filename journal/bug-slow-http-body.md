@@ -33,3 +33,11 @@ With a real nginx, 0 of 200 calls are now wrong in either mode for bodies of 20 
 
 **Found by** an independent tester (a model) of the changes (`slow-body-removes-stall-link`, a regression of the first fix). A body of 250 ms removed the link of a stall of any length, since it
 passed for one that never ended. Requests and responses now have the true delay. `TestStallAfterASlowBodyKeepsItsLink` shows it. A process that stalls before the body has ended still gets no link.
+
+## Trailers, and what is left
+
+An independent tester (a model) of these changes found that a chunked upload with a trailer still split its trace. Its end is now recognized (a case of `TestSlowUploadsKeepTheirCallsOnABusyHost`, which failed before).
+
+**Left** (`slow-upload`). A handler that calls between the first 250 ms and the end of a body still splits its trace (`TestHandlerStartsWithinASlowBody`). So does one whose chunked body ends with a retransmission, or whose
+last segment the only tap missed. **Left** (`awaited-upload`). While an upload is in progress, the live answers about other requests near its header are partial, for up to 40 s
+(`TestUploadInProgressLeavesOtherRequestsComplete`). `170a731` answered those at once.

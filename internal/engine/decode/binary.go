@@ -127,9 +127,7 @@ func (b *binaryCodec) addMessage(c *connectionDecoder, direction Direction, sequ
 	if c.current.IsMulticast {
 		peer, isOwn = c.routeGroupMessage(c.host, peer, direction, header.to)
 	}
-	isLocalEvent := !isOwn && direction == Outbound && header.message != nil && header.message.kind == wire.KindEvent &&
-		when.origin == wire.Captured && len(c.site.Components[header.to].StandbyHosts) == 0
-	if !isOwn && !isLocalEvent {
+	if !isOwn {
 		if direction == Outbound && header.message != nil {
 			c.diagnoseLocalMulticast(header, data[:min(size, len(data))])
 		}
@@ -146,25 +144,9 @@ func (b *binaryCodec) addMessage(c *connectionDecoder, direction Direction, sequ
 		return
 	}
 	c.readMessage(event, header.message, data[:min(size, len(data))])
-	if isLocalEvent {
-		c.addLocalReceipt(event)
-	}
 }
 
-// addLocalReceipt adds the received copy of sent, a group event between two components of the host. That is 1 ns later, so that
-// it has its own wire.Ref.
-func (c *connectionDecoder) addLocalReceipt(sent *wire.Event) {
-	captureTime := sent.Time
-	if captureTime+1 == c.span.End {
-		sent.Time, sent.EffectiveTime, sent.PeerTime = captureTime-1, captureTime-1, captureTime
-		c.keys[len(c.keys)-1] = newEventKey(sent.Time-c.span.Start, len(c.entries)-1)
-	}
-	received := *sent
-	received.Outbound, received.Time, received.EffectiveTime, received.PeerTime = false, sent.Time+1, sent.Time+1, captureTime
-	*c.addEvent(Outbound, received.ID.Sequence, int(received.Size), arrival{first: received.Time}) = received
-}
-
-// diagnoseLocalMulticast adds a cause if data, a group message within the host that yields no wire.Event, is a failure. Such a
+// diagnoseLocalMulticast adds a cause if data, a group message between two components of the host, is a failure. Such a
 // message is inferred like any other within a host, and so no query would select it.
 func (c *connectionDecoder) diagnoseLocalMulticast(header binaryHeader, data []byte) {
 	var event wire.Event

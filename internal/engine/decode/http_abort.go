@@ -138,7 +138,10 @@ func (c *httpConnection) findBodyEnd(last int) (offset int, found bool) {
 
 // mayEndWith reports whether segment, of connection, can hold the last byte of m, whose stream starts at base.
 func (m *httpMessage) mayEndWith(connection *Connection, segment *Segment, base uint32) bool {
-	const lastChunk = "0\r\n\r\n"
+	lastChunk := "0\r\n\r\n"
+	if m.status == 0 {
+		lastChunk = "\r\n\r\n" // a trailer can follow it; after a response, the caller's next segment shows that
+	}
 	if m.hasEnd {
 		return !m.isDelimitedByClose && Subtract(segment.GetEnd(), base) >= m.end
 	}

@@ -187,7 +187,6 @@ func (c *columnCoder) codeHeader(host deployment.HostIndex) {
 		for ends = c.codeComponents(ends); len(ends) >= 2; ends = ends[2:] {
 			variant.ExtraPeers = append(variant.ExtraPeers, program.Peer{From: ends[0], To: ends[1]})
 		}
-		variant.GroupEvents = c.codeGroupEvents(variant.GroupEvents)
 		if c.IsDecoding() && c.err == nil {
 			c.host = c.library.LinkVariant(host, variant)
 		}
@@ -306,24 +305,4 @@ func (c *columnCoder) codeResumptions(run *storedRun) {
 			-maxTileOffset, maxTileOffset+1)
 		*later = tileRange{first, last}
 	}
-}
-
-// codeGroupEvents codes program.Variant.GroupEvents.
-func (c *columnCoder) codeGroupEvents(events []program.GroupEvent) (coded []program.GroupEvent) {
-	const maxCount = 1 << 16
-	codeIndex := func(name string, value, low int32, high int) int32 {
-		return c.requireRange(name, c.CodeNumber(&c.models.header, value-low)+low, low, high)
-	}
-	count, componentCount := codeIndex("group event count", int32(len(events)), 0, maxCount), len(c.library.Model.Deployment.Components)
-	for index := 0; index < int(count) && c.err == nil; index++ {
-		var event program.GroupEvent
-		if !c.IsDecoding() {
-			event = events[index]
-		}
-		event.From = deployment.ComponentIndex(codeIndex("sender", int32(event.From), int32(deployment.UnknownComponent), componentCount))
-		event.To = deployment.ComponentIndex(codeIndex("receiver", int32(event.To), int32(deployment.UnknownComponent), componentCount))
-		event.Type = wire.TypeIndex(codeIndex("type", int32(event.Type), 0, len(c.library.Model.Types)))
-		coded = append(coded, event)
-	}
-	return coded
 }

@@ -102,7 +102,7 @@ func readVisibleTiles(library *program.Library, host deployment.HostIndex, tile 
 		s.tiles = append(s.tiles, tileEvents{next, observation})
 		visible = append(visible, observation)
 	}
-	variant := program.Variant{GroupEvents: program.ListGroupEvents(host, visible)}
+	var variant program.Variant
 	variant.Placement, variant.IsMoved = wire.FindPlacement(library.Model.Deployment, host, visible...)
 	s.host = library.LinkVariant(host, variant)
 	margin := contestedMargin

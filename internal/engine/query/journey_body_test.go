@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
 	. "kilntrace/internal/sim/journeytest"
 )
@@ -36,7 +38,11 @@ func TestHandlerStartsAtTheHeaderOrAtTheEndOfTheBody(t *testing.T) {
 // Uploads of 1.3 s overlap each other and 200 prompt requests a second.
 func TestSlowUploadsKeepTheirCallsOnABusyHost(t *testing.T) {
 	const bodyDelay = 1300 * millisecond
-	for _, body := range [][3]string{{"Content-Length: 3\r\n\r\n{", " ", "}"}, {"Transfer-Encoding: chunked\r\n\r\n1\r\na", "\r\n", "0\r\n\r\n"}} {
+	for _, body := range [][3]string{
+		{"Content-Length: 3\r\n\r\n{", " ", "}"},
+		{"Transfer-Encoding: chunked\r\n\r\n1\r\na", "\r\n", "0\r\n\r\n"},
+		{"Transfer-Encoding: chunked\r\n\r\n1\r\na", "\r\n", "0\r\nDigest: a\r\n\r\n"},
+	} {
 		for _, serviceTime := range []time.Duration{2 * millisecond, 700 * millisecond} {
 			site, outer, inner := newJourneySite(t, HTTP, 2*millisecond)
 			sendReplies := func(outer, inner *Connection, at time.Duration) {
@@ -79,6 +85,12 @@ func TestReceiverThatAwaitsABodyHasNotStalled(t *testing.T) {
 
 // No field tells the requests apart. The gateway calls at the header, or at the end of the body.
 func TestEqualUploadsGetTheirOwnCalls(t *testing.T) {
+	checkEqualUploads(t, 10*millisecond, 2*millisecond, millisecond)
+	checkEqualUploads(t, 20*millisecond, 300*time.Microsecond, 300*time.Microsecond)
+}
+
+// checkEqualUploads sends a request every interval. Its body ends minOffset and a multiple of offsetStep after another header.
+func checkEqualUploads(t *testing.T, interval, minOffset, offsetStep time.Duration) {
 	for _, minBodyDelay := range []time.Duration{20 * millisecond, 150 * millisecond, second, 3 * second} {
 		for _, awaitsBody := range []bool{false, true} {
 			site, _, _ := newJourneySite(t, HTTP, 2*millisecond)
@@ -86,8 +98,8 @@ func TestEqualUploadsGetTheirOwnCalls(t *testing.T) {
 			expectedDelays := make([]time.Duration, requestCount)
 			for index := range time.Duration(requestCount) {
 				outer, inner := site.Connect(45*second, Gateway), site.Connect(45*second, Timetable)
-				at := 50*second + index*20*millisecond
-				end := at + minBodyDelay + index%7*20*millisecond + (1+index%7)*300*time.Microsecond
+				at := 50*second + index*interval
+				end := at + minBodyDelay + index%7*interval + minOffset + index%7*offsetStep
 				callTime := at + GatewayDelay
 				if awaitsBody {
 					callTime = end + GatewayDelay
@@ -133,4 +145,20 @@ func TestStallAfterASlowBodyKeepsItsLink(t *testing.T) {
 		inner.SendBytes(50610*millisecond, Server, []byte("}"), BothTaps)
 		checkStall(site)
 	}
+}
+
+func TestHandlerStartsWithinASlowBody(t *testing.T) {
+	answer := newUploadSite(t, 50010*millisecond, 2*second, second).Explain(50*second, 53*second, failures)
+	testutil.ExpectFailure(t, "slow-upload", func(t testing.TB) {
+		checkAnswer(t, answer, "complete; PlanJourney 1 (GetTrain 1 (ServerError), ServerError)")
+	})
+}
+
+func TestUploadInProgressLeavesOtherRequestsComplete(t *testing.T) {
+	site := newUploadSite(t, 50010*millisecond, 25*second, 25*second)
+	AddJourneys(site.Connect(45*second, Gateway), site.Connect(45*second, Timetable), Journey{Time: 50100 * millisecond, ServiceTime: 2 * millisecond, Train: 7})
+	checkAnswer(t, site.Explain(50*second, 51*second, selectTrain(7)), "complete; PlanJourney 7 (GetTrain 7 (Ok), Ok)")
+	site.RemoveRange(Gateway, 62*second, 100*second, timeline.NotFlushed)
+	answer := site.Explain(50*second, 51*second, selectTrain(7))
+	testutil.ExpectFailure(t, "awaited-upload", func(t testing.TB) { checkAnswer(t, answer, "complete; PlanJourney 7 (GetTrain 7 (Ok), Ok)") })
 }

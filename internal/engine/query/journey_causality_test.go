@@ -69,3 +69,18 @@ func TestRecoveredMessageKeepsItsOrderOnACongestedLink(t *testing.T) {
 		checkOrder(t, codec, Server)
 	})
 }
+
+func TestReplyOfWhichOnlyAPartArrivesAnswersNoCall(t *testing.T) {
+	site, _, inner := newJourneySite(t, BinaryTCP, 2*millisecond)
+	reply := Message{Type: "Ok", CallID: 1}
+	inner.Send(50010*millisecond, Client, Message{Type: "GetTrain", CallID: 1, Train: 1}, BothTaps)
+	inner.SendPart(50012*millisecond, Server, reply, 0, 10, BothTaps)
+	for _, delay := range []time.Duration{0, 200, 600, 1400, 3000} {
+		at, retransmitter := (50013+delay)*millisecond, *inner
+		site.Misses = func(_ Host, frameTime time.Duration) bool { return frameTime > at } // nothing acknowledges it
+		retransmitter.SendPart(at, Server, reply, 10, 20, SenderTap)
+	}
+	if step := findStep(site.Explain(50*second, 51*second, trace.Query{}), "GetTrain"); step.Outcome != trace.Unanswered {
+		t.Errorf("the outcome is %q, expected %s", step.Outcome, trace.Unanswered)
+	}
+}

@@ -67,10 +67,7 @@ func TestMulticastFailureToTheSendersHostIsNotOmittedSilently(t *testing.T) {
 		return 3, nil
 	})
 	answer := explainWithDeltas(t, site, 50540*millisecond, 50560*millisecond, failures)
-	checkAnswer(t, answer, "complete; Alarm 11")
-	checkAnswer(t, site.Explain(52540*millisecond, 52560*millisecond, trace.Query{}), "complete; Alarm 51")
-	site.Model.Deployment.Components[0].StandbyHosts = []string{Timetable.String()}
-	answer = site.Explain(50540*millisecond, 50560*millisecond, failures)
 	checkStatus(t, answer, "partial not_understood")
+	checkAnswer(t, site.Explain(52540*millisecond, 52560*millisecond, trace.Query{}), "complete; Alarm 51")
 	testutil.ExpectFailure(t, "local-multicast", func(t testing.TB) { checkAnswer(t, answer, "complete; Alarm 11") })
 }

@@ -41,7 +41,7 @@ func (n *node) getOutcome() string {
 		return trace.Unanswered
 	case view.TimedOut || n.reply.isDiscarded():
 		return trace.Timeout
-	case n.sender.isUnanswered() && (n.reply.sender == nil || !n.reply.sender.isAcknowledged): // the reply did not arrive
+	case n.sender.isUnanswered(): // the reply did not arrive
 		return trace.Unanswered
 	}
 	return ""

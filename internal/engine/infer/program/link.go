@@ -108,11 +108,10 @@ func (l *Library) resolveTargets(host *Host, sender deployment.ComponentIndex, i
 	for _, peer := range peers {
 		// A peer that moves within the window is both remote and hidden. A fanout reaches it only once.
 		isRemote := !slices.Contains(host.Components, peer) || slices.Contains(host.Variant.Departed, peer)
-		isCaptured := instruction.Operation == Send && l.isMulticast(host, GroupEvent{Peer{sender, peer}, instruction.Type})
-		if isRemote || isCaptured {
+		if isRemote {
 			targets.Remote = append(targets.Remote, peer)
 		}
-		if receiver := host.FindProgram(peer, instruction.Type); receiver != nil && !isCaptured && !(isRemote && instruction.FanoutAll) {
+		if receiver := host.FindProgram(peer, instruction.Type); receiver != nil && !(isRemote && instruction.FanoutAll) {
 			targets.Hidden = append(targets.Hidden, receiver)
 		}
 	}

@@ -1,12 +1,10 @@
 package program
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
 	"kilntrace/internal/model/deployment"
-	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
 )
 
@@ -17,38 +15,13 @@ type Variant struct {
 	deployment.Placement
 	// ExtraPeers lists the receivers that the packets show and the senders' peers lists lack.
 	ExtraPeers []Peer
-	// GroupEvents lists the events between two components of the host that the tap captures, since they are multicast.
-	GroupEvents []GroupEvent
-}
-
-// GroupEvent is a type of event with its sender and receiver.
-type GroupEvent struct {
-	Peer
-	Type wire.TypeIndex
-}
-
-// ListGroupEvents returns the sorted Variant.GroupEvents that the observations of host show.
-func ListGroupEvents(host deployment.HostIndex, observations []*wire.Observation) (found []GroupEvent) {
-	for _, observation := range observations {
-		for index := range observation.Events {
-			if event := &observation.Events[index]; event.Peer == host && event.Type != wire.UnknownType {
-				if next := (GroupEvent{Peer{event.From, event.To}, event.Type}); !slices.Contains(found, next) {
-					found = append(found, next)
-				}
-			}
-		}
-	}
-	slices.SortFunc(found, func(a, b GroupEvent) int {
-		return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To), cmp.Compare(a.Type, b.Type))
-	})
-	return found
 }
 
 // Peer is a sender with one of its receivers.
 type Peer struct{ From, To deployment.ComponentIndex }
 
 // IsZero reports whether v is the deployment as it stands.
-func (v *Variant) IsZero() bool { return !v.IsMoved && len(v.ExtraPeers)+len(v.GroupEvents) == 0 }
+func (v *Variant) IsZero() bool { return !v.IsMoved && len(v.ExtraPeers) == 0 }
 
 // LinkVariant returns the programs of a variant of a host.
 func (l *Library) LinkVariant(index deployment.HostIndex, variant Variant) *Host {
@@ -87,20 +60,4 @@ func (l *Library) ListExtraPeers(host *Host, messages []*wire.Event) (peers []Pe
 // IsSameAs reports whether two programs, perhaps of different variants, are one handler at one component.
 func (p *Program) IsSameAs(other *Program) bool {
 	return p == other || p != nil && other != nil && p.Handler == other.Handler && p.Component == other.Component
-}
-
-// isMulticast reports whether host has a group event with the components and the protocol of event. Were only the captured
-// types multicast, a lost datagram would be inferred as one of the others.
-func (l *Library) isMulticast(host *Host, event GroupEvent) bool {
-	for _, captured := range host.Variant.GroupEvents {
-		for index := range l.Model.Protocol.Protocols {
-			hasType := func(messageType wire.TypeIndex) bool {
-				return slices.ContainsFunc(l.Model.Protocol.Protocols[index].Messages, func(m protocol.Message) bool { return m.Type == messageType })
-			}
-			if captured.Peer == event.Peer && hasType(captured.Type) && hasType(event.Type) {
-				return true
-			}
-		}
-	}
-	return false
 }
