@@ -118,7 +118,14 @@ func extendHold(ctx context.Context, client *api.Client, hold api.Hold, window t
 	if !start.Before(hold.Start) {
 		return nil
 	}
-	if err := client.ExtendHold(ctx, hold, start); err != nil {
+	extended, err := client.ExtendHold(ctx, hold, start)
+	if err == nil && extended.Start.After(start) { // the collector is of an earlier release
+		earlier := api.Hold{Hosts: hold.Hosts, Start: start, End: hold.Start, Note: "extends " + extended.ID}
+		if extended, err = client.AddHold(ctx, earlier); err == nil {
+			fmt.Fprintf(warnings, "warning: the collector cannot extend a hold, so hold %s keeps the acquisition of a lock\n", extended.ID)
+		}
+	}
+	if err != nil {
 		return fmt.Errorf("extend the hold to the acquisition of a lock: %w", err)
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"testing"
 	"time"
 
@@ -19,12 +20,18 @@ const lockConflictAnswer = `{"status": "complete", "traces": [{"steps": [{"send_
 
 // runHoldCommand holds 03:00 to 03:01 through a proxy that responds to queries with answer.
 func runHoldCommand(t *testing.T, cluster *collectortest.Cluster, answer, flags string) string {
+	return runHoldCommandThrough(t, cluster, answer, flags, func(*http.Request) {})
+}
+
+// runHoldCommandThrough is runHoldCommand with a proxy that passes each other request to editRequest.
+func runHoldCommandThrough(t *testing.T, cluster *collectortest.Cluster, answer, flags string, editRequest func(*http.Request)) string {
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: cluster.Addresses[0]})
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == api.ExplainPath {
 			w.Header().Set(api.StatusHeader, "complete")
 			fmt.Fprintln(w, answer)
 		} else {
+			editRequest(r)
 			proxy.ServeHTTP(w, r)
 		}
 	}))
@@ -76,4 +83,26 @@ func TestDefaultHoldIncludesTheAcquisitionOfALock(t *testing.T) {
 			t.Errorf("after a refused query the hold starts at %s, expected 02:37:00 or earlier", start)
 		}
 	})
+}
+
+func TestExtensionRestoresNoReleasedHold(t *testing.T) {
+	client := collectortest.Start(t, 2, collectortest.Options{}).Client(0)
+	hold := api.Hold{Start: time.Unix(1_800_000_000, 0), End: time.Unix(1_800_000_060, 0)}
+	created, err := client.AddHold(t.Context(), hold)
+	testutil.NoError(t, err)
+	testutil.NoError(t, client.ReleaseHold(t.Context(), created.ID))
+	_, extensionErr := client.ExtendHold(t.Context(), hold, hold.Start.Add(-time.Hour))
+	if holds, err := client.ListHolds(t.Context()); extensionErr == nil || err != nil || len(holds) > 0 {
+		t.Errorf("holds %v and errors %v, %v, expected a refused extension and no hold", holds, extensionErr, err)
+	}
+}
+
+func TestHoldKeepsAnAcquisitionIfItsCollectorIgnoresTheExtension(t *testing.T) {
+	cluster := collectortest.Start(t, 2, collectortest.Options{})
+	runHoldCommandThrough(t, cluster, lockConflictAnswer, "", func(r *http.Request) { r.URL.RawQuery = "" })
+	holds, err := cluster.Client(0).ListHolds(t.Context())
+	testutil.NoError(t, err)
+	if !slices.ContainsFunc(holds, func(hold api.Hold) bool { return hold.Start.Format(time.TimeOnly) == "02:37:00" }) {
+		t.Errorf("holds %v, expected one that starts at 02:37:00", holds)
+	}
 }

@@ -35,9 +35,18 @@ type capturedSYN struct {
 
 // recordSYN keeps syn if it left the local port of s while s was connecting.
 func (s *uploadSocket) recordSYN(syn capturedSYN) {
-	if syn.local.Port() == s.local.Port() && s.connection.DialRange.Contains(syn.time) {
+	if syn.local.Port() == s.local.Port() && s.connection.DialRange.Contains(syn.time) && isHostAddress(syn.local.Addr()) {
 		s.syn = syn
 	}
+}
+
+// isHostAddress reports whether an interface of this host has address.
+func isHostAddress(address netip.Addr) bool {
+	own, _ := net.InterfaceAddrs() // without them, the frames are kept
+	return slices.ContainsFunc(own, func(other net.Addr) bool {
+		network, isIP := other.(*net.IPNet)
+		return isIP && network.IP.Equal(address.AsSlice())
+	})
 }
 
 // matchFrame reports whether a frame between local and remote belongs to s, which may have closed since frameTime.

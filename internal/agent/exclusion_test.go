@@ -64,9 +64,18 @@ func TestTranslatedUploadIsExcludedIfItClosesBeforeItsFramesAreRead(t *testing.T
 
 // countKeptFrames passes a SYN and its reply to excluder. They are between localPort and port 8400 of remoteOctet.
 func countKeptFrames(t *testing.T, excluder *uploadExcluder, localPort int, remoteOctet byte, frameTime int64) int {
+	return countKeptFramesFrom(t, excluder, net.IPv4(127, 0, 0, 1), localPort, remoteOctet, frameTime)
+}
+
+func countKeptFramesFrom(t *testing.T, excluder *uploadExcluder, client net.IP, localPort int, remoteOctet byte, frameTime int64) int {
 	buildFrame := func(source, destination byte, header *layers.TCP) capture.Packet {
-		frame := capturetest.BuildFrame(t, capturetest.NewEthernet(source, destination, layers.EthernetTypeIPv4),
-			capturetest.NewIPv4(source, destination, layers.IPProtocolTCP), header)
+		network := capturetest.NewIPv4(source, destination, layers.IPProtocolTCP)
+		if header.ACK {
+			network.DstIP = client
+		} else {
+			network.SrcIP = client
+		}
+		frame := capturetest.BuildFrame(t, capturetest.NewEthernet(source, destination, layers.EthernetTypeIPv4), network, header)
 		frame.Time = frameTime
 		return frame
 	}
@@ -98,4 +107,12 @@ func TestUploadWithATranslatedLocalPortIsExcluded(t *testing.T) {
 			t.Errorf("%d frames of the upload are captured, expected 0", count)
 		}
 	})
+}
+
+func TestConnectionOfAnotherHostFromThePortOfAnUploadIsCaptured(t *testing.T) {
+	excluder, connection := connectUploader(t)
+	port, dial := connection.LocalAddr().(*net.TCPAddr).Port, connection.(*api.UploadConnection).DialRange
+	if count := countKeptFramesFrom(t, excluder, net.IPv4(203, 0, 113, 77), port, 2, dial.Start); count != 2 {
+		t.Errorf("%d frames of the other host are captured, expected 2", count)
+	}
 }

@@ -101,10 +101,11 @@ func (c *Client) AddHold(ctx context.Context, hold Hold) (created CreatedHold, e
 // ExtendedStartParameter is the query parameter of ExtendHold.
 const ExtendedStartParameter = "extended_start"
 
-// ExtendHold is AddHold with an earlier start, which does not change the ID. A collector of an earlier release ignores start.
-func (c *Client) ExtendHold(ctx context.Context, hold Hold, start time.Time) error {
+// ExtendHold gives the result of AddHold an earlier start, under the same ID. A collector of an earlier release ignores start.
+func (c *Client) ExtendHold(ctx context.Context, hold Hold, start time.Time) (extended CreatedHold, err error) {
 	query := url.Values{ExtendedStartParameter: {start.UTC().Format(time.RFC3339Nano)}}
-	return c.requestChange(ctx, http.MethodPost, HoldsPath+"?"+query.Encode(), hold, new(CreatedHold))
+	err = c.requestChange(ctx, http.MethodPost, HoldsPath+"?"+query.Encode(), hold, &extended)
+	return extended, err
 }
 
 // ListHolds returns the holds, oldest first.

@@ -62,7 +62,7 @@ func TestUnsavedBacklogIsNotFlushedAfterAllCollectorsCrash(t *testing.T) {
 	requireSuccess(t, err)
 	f.Stop(0, 1)
 	for _, directory := range f.Directories { // as after a crash before the first save
-		requireSuccess(t, os.Remove(filepath.Join(directory, "agent-reports.json")))
+		requireSuccess(t, os.RemoveAll(filepath.Join(directory, "agent-reports.json")))
 	}
 	f.Restart(0, 1)
 	f.WaitUntilReady()

@@ -46,10 +46,11 @@ func (s Service) AddHold(r *http.Request, hold api.Hold) (created api.CreatedHol
 				return nil, "", input.Errorf("unknown host %q: it has no agent and is not in the latest model", host)
 			}
 		}
-		for _, existing := range state.Holds { // a repetition keeps an earlier extension
-			if existing.ID == hold.ID && existing.Start.Before(hold.Start) {
-				hold.Start = existing.Start
-			}
+		index := slices.IndexFunc(state.Holds, func(existing api.Hold) bool { return existing.ID == hold.ID })
+		if index < 0 && r.URL.Query().Has(api.ExtendedStartParameter) {
+			return nil, "", input.Errorf("hold %s cannot be extended, since it does not exist", hold.ID)
+		} else if index >= 0 && state.Holds[index].Start.Before(hold.Start) { // a repetition keeps an earlier extension
+			hold.Start = state.Holds[index].Start
 		}
 		return &catalog.Command{AddHold: &hold}, hold.ID, nil
 	})
