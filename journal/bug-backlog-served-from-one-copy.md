@@ -13,3 +13,8 @@ Found by a model that investigated an independent tester's report about [holds](
 - **Left.** If a collector fails or leaves between 2 s before the write and the count, the others have the same segments and reports whether or not it had stored the second copy. The segment may have been
   acknowledged, so it is served even if no disk takes a copy (`TestBacklogWithOneCopyIsNotServedIfAPeerStopsBeforeTheCount`). A restarted holder counts again, and has the same doubt if a collector
   is down or has ever left without a drain. It does not check the segments of an import, whose reports are not saved.
+
+**An open regression** (`withheld-backlog`), found by an independent tester (a model) of the change. If one of three collectors is full and none can connect to a second, that one still takes uploads and sends their copies. The third
+withholds them until the link returns, and the answer is partial. Nothing is lost. A write does not name its sender; adding that is left to try. `TestBacklogFromAnUnreachableCollectorIsServed` shows it.
+
+That tester also noted that no project test fails if `recordReceipts` stops using `IsUnreachable`, and that "peer stops before" is weaker than it was, since it now waits for that state.

@@ -23,3 +23,6 @@ sender's checksum is valid only for the receiver's payload, that instant is `not
 **Left.** If the sender's copy has no finished checksum, a bit error in its tap and a middlebox that rewrites the field give identical captures, and the sender's value is shown (an expected failure in that test).
 If the network lost a call, and its receiver's rule has only hidden steps, the captures equal those of a
 tap's miss with a hanging handler; it is stated as `not_delivered` (`TestCallThatItsHangingLeafHandlersTapMissedIsDelivered`, an expected failure).
+
+**Two mistakes**, found by an independent tester (a model) of the change for corrupt fields and `.255` addresses. A missed broadcast in a tunnel was called unicast, by its outer header (`TestOuterHeaderOfATunnelShowsNoUnicast`, which
+failed before). `search` and `timeline` still show a field that `explain` knows to be corrupt, since only the join of two taps compares them; that has no test of its own.

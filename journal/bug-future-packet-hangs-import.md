@@ -12,3 +12,6 @@
 
 **An incomplete first fix**, found by an independent tester (a model) of the cluster's fixes, applied only to a range that started in the future.
 `TestImportThatEndsInTheFutureStoresTheTimeBeforeARunningAgent` failed with it.
+
+**Left** (`future-import`), found by an independent tester (a model) of the change. Such an import does not fill downtime of the last 10 s, and blames another capture. A later repetition fills it.
+`TestImportThatEndsInTheFutureFillsRecentDowntime` shows it.

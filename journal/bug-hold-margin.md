@@ -11,3 +11,11 @@ Found by an independent tester (a model) of the core.
 - **Rejected.** A margin of 2 h. At 600 hosts it keeps about 800 GB for each hold, so a few would fill the disks and stop ingest.
 - **Left.** `hold` warns, and does not extend the hold, if the query is refused or fails, as for a long window of many hosts (the expected failure `held-lock`). An answer also turns partial if its lock had no holder
   to find, or if its two hosts had no common packet within the margin.
+
+Three regressions of the extension were found by an independent tester (a model) of the change.
+
+| How it showed | Fix | Test, which failed before |
+|---|---|---|
+| A repetition through a collector of `170a731` shrank the hold, and held data expired. | If the collector ignores the extension, `hold` adds a second hold and says so. | `TestHoldKeepsAnAcquisitionIfItsCollectorIgnoresTheExtension` |
+| The extension undid a release during the query. | Only an existing hold is extended. | `TestExtensionRestoresNoReleasedHold` |
+| Released data stayed on disk if the same id was held again with a later start. | Retention compares the start too. | `TestHoldWithTheSameIDAndALaterStartIsAChange` |

@@ -43,10 +43,11 @@ of four scenarios, the findings now equal the failed wire steps of the traces; n
 without one. It now does if the host sent a failure between the call and its reply (`TestTimeoutThatTheModelLacksIsAFinding`, which failed before). That reads the tiles between the two; the time was not measured.
 An audit of this file (by a model) showed the same omission if the handler falls back to a success. The run is now also asked if the host sent any reply meanwhile, at least 10 ms and twice the callee's
 typical time after the call (`TestUnprofiledTimeoutBeforeAFallbackIsAFinding`, whose case of 100 ms failed before). A first search of `no-structure` on 12 hosts took 0.72 and 0.81 s of user time instead of 0.61 and 0.76 s.
-**Left.** The timeout of a call that is answered within 10 ms is omitted, since asking for each would solve every tile of a busy host. It is an expected failure in that test.
+**Left.** The timeout of a call that is answered within 10 ms is omitted, since asking for each would solve every tile of a busy host. After 500 ms or 5 s, the trace itself
+stated no timeout (at a confidence of 0.25 after 5 s). Both are expected failures in that test.
 
-**A fallback after 500 ms or more.** The same audit found that the trace itself then stated no timeout. No tile sees both the call and the fallback, so `reconcileParts` parses the whole run again. That path had the
-timeout, but was rejected for its deviation, although a rule that lacks a timeout lacks its fallback too. It is now accepted. The cases of 500 ms and 5 s in that test failed before.
+**An attempt that was undone** (0551a55). No tile sees both such a call and its fallback, so `reconcileParts` parses the whole run again, and rejects that path for its deviation. Accepting it stated the timeout. But, as
+an independent tester (a model) of the change found, it also gave a timeout to 1 to 3% of slow, successful calls, whose two tiles had exchanged equal requests.
 
 **A final reason for time that can arrive.** The browser test of unflushed time showed `not_captured` for a window beyond all captures, although one agent could still deliver it. Only the host with the latest capture
 was asked; now every host is (`TestPagesNameUnflushedAndUnavailableTime`, which failed before).

@@ -17,3 +17,9 @@
 
 **Left** (`slow-link-loss`, expected failures in that test). 8 of the 288 cases still differ, all with 150 ms of delay or jitter. A fanout still assumes its timeout from the estimate alone; the test has none.
 Preferring the clock map of a tile with anchors in both directions repaired two of them and broke three others, and was undone.
+
+**Two regressions**, found by an independent tester (a model) of the change. Both cases and their controls now hold. The 288 cases were not run again.
+
+- One queued packet made a missed, late reply so uncertain that its timeout vanished. A received packet is now no more uncertain than its distance from the least latency
+  (`TestQueuedPacketMakesNoMissedLateReplyTimely`, which failed before).
+- The recovery of a burst took quadratic time: 13 s at 35,000 events a second. It now compares 256 segments with each. Only the tester's script measures that.

@@ -8,3 +8,6 @@ Found by an independent tester (a model) of the agent's fixes; also in `170a731`
 - **Test.** `TestUploadWithTranslatedAddressesAndRemotePortIsExcluded` failed before.
 - **Open** (`translated-upload`). If the host translates both the local port and the remote endpoint, the SYN cannot be told from that of an application that connects at the same time.
   `TestUploadWithATranslatedLocalPortIsExcluded` is expected to fail. Matching by payload or by the connection tracking table was not tried.
+
+**A regression**, found by an independent tester (a model) of the change: another host's connection from the port number of an upload, during its dial, was omitted without a sign. The SYN must now have an address of this host.
+`TestConnectionOfAnotherHostFromThePortOfAnUploadIsCaptured` failed before; the case and its control hold.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/collector/collectortest"
@@ -153,4 +154,22 @@ func (f *fixture) importBesideAgent(live api.Epoch, report api.AgentReport,
 		return time.Since(start) < replica.ActivityTimeout && (err == nil || api.GetStatusCode(err) == http.StatusConflict)
 	})
 	return outcomes, err
+}
+
+func TestImportThatEndsInTheFutureFillsRecentDowntime(t *testing.T) {
+	f := startFixture(t, 3, collectortest.Options{})
+	f.waitForUpgrade()
+	live := makeLiveEpoch(1, 90)
+	f.uploadTiles(live, 90, 96)
+	f.uploadSegments(live, encodeSegment(t, segment.Header{Host: "host", Epoch: 1, Range: makeRange(96, 100), Uncovered: true}, nil))
+	imported := makeImportEpoch(2, 0, int((time.Now().Add(time.Hour).UnixNano()-baseTime)/timeline.TileLength))
+	outcomes, err := f.importBesideAgent(live, api.AgentReport{}, func() (api.Epoch, [][]byte) {
+		return imported, makeSegments(t, imported, 97, 98)
+	})
+	requireSuccess(t, err)
+	testutil.AllowFailure(t, "future-import", func(t testing.TB) { // on a slow machine, the agent can count as stopped
+		if outcomes[0] != api.Stored {
+			t.Errorf("the outcome is %q, expected %q", outcomes[0], api.Stored)
+		}
+	})
 }

@@ -21,17 +21,10 @@ func (a *assembly) reconcileParts() (partialRun, error) {
 		return partialRun{}, err
 	}
 	parsed := a.solver.parseAgain(a.parts[0].host, a.members, hostTiles, a.parts[0].moves[0].program, wideBeams, delay.Congested)
-	if a.countMembers(&parsed) == len(a.members) &&
-		(parsed.moves[len(parsed.moves)-1].action != lattice.Deviate || slices.ContainsFunc(parsed.moves, hasAssumedTimeout)) {
+	if a.countMembers(&parsed) == len(a.members) && parsed.moves[len(parsed.moves)-1].action != lattice.Deviate {
 		return parsed, nil
 	}
 	return a.spliceParts(), nil
-}
-
-// hasAssumedTimeout reports whether call ended by a timeout that the model lacks. The rule then lacks the reaction to it too, so
-// a deviation is no evidence against the path.
-func hasAssumedTimeout(call move) bool {
-	return call.action == lattice.Transmit && call.outcome == program.Timeout && call.instruction.AssumedTimeout != nil
 }
 
 // readTilesAfterReplies returns the events that follow each timely reply of a call whose timeout the run outlasts.

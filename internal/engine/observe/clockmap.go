@@ -163,9 +163,15 @@ func (c *clockMap) measureSpread(peerTime int64) int64 {
 	if len(c.anchors) <= anchorRadius {
 		return 2 * c.latency
 	}
+	offsets := c.measureOffsets(peerTime)
+	return offsets.max - offsets.min
+}
+
+// measureOffsets returns the range of the offsets around peerTime.
+func (c *clockMap) measureOffsets(peerTime int64) offsetRange {
 	index, offsets := c.findAnchorIndex(peerTime), noOffsets
 	for _, near := range c.anchors[max(index-minJitterSamples, 0):min(index+minJitterSamples, len(c.anchors))] {
 		offsets.addOffset(near.offset)
 	}
-	return offsets.max - offsets.min
+	return offsets
 }

@@ -72,7 +72,7 @@ func (r *reader) diagnoseUnicast(sender deployment.HostIndex, flow wire.Flow, in
 	}
 	var sent []capturedDatagram
 	sent, r.err = readDatagrams(r.store, sender, flow, instant)
-	if !slices.ContainsFunc(sent, func(datagram capturedDatagram) bool { return datagram.frame.IsEthernetUnicast() }) {
+	if !slices.ContainsFunc(sent, func(datagram capturedDatagram) bool { return datagram.frame.IsEthernetUnicast(address) }) {
 		return ""
 	}
 	return fmt.Sprintf("it lacks a datagram that %s sent in a unicast frame to the address %s, which no host lists; "+

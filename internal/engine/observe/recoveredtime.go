@@ -1,6 +1,7 @@
 package observe
 
 import (
+	"cmp"
 	"slices"
 
 	"kilntrace/internal/base/timeline"
@@ -20,6 +21,9 @@ func (p *peerTap) estimateTime(absent absentSegment, tile timeline.Tile, clock *
 	}
 	spread := clock.measureSpread(absent.Time)
 	uncertainty = max(uncertainty, spread)
+	if absent.direction == decode.Inbound { // one queued packet widens the spread, but none arrives before it was sent
+		uncertainty = min(uncertainty, max(localTime-absent.Time-clock.measureOffsets(absent.Time).min, clock.latency))
+	}
 	findBound := p.findAcknowledgementBound
 	if absent.connection.Flow.Transport == wire.UDP {
 		findBound = p.findExchangeBound
@@ -41,7 +45,7 @@ func (p *peerTap) estimateTime(absent absentSegment, tile timeline.Tile, clock *
 // whose other segment the host's tap has missed too. The two estimates must not pass each other.
 func (p *peerTap) findMissedRoundTrip(absent absentSegment, tile timeline.Tile) (middle int64, found bool) {
 	for _, next := range [...]timeline.Tile{tile, tile + timeline.Tile(applySign(1, absent.direction))} {
-		for _, other := range p.compareTile(next).absent {
+		for _, other := range selectAdjacent(p.compareTile(next).absent, absent) {
 			if other.direction == absent.direction || applySign(other.Time-absent.Time, absent.direction) <= 0 || !p.isRoundTrip(absent, other) {
 				continue
 			}
@@ -52,6 +56,18 @@ func (p *peerTap) findMissedRoundTrip(absent absentSegment, tile timeline.Tile) 
 		}
 	}
 	return 0, false
+}
+
+// maxRoundTripCandidates limits the segments among which the other half of a round trip is searched.
+const maxRoundTripCandidates = 256
+
+// selectAdjacent returns those of segments, which are in time order, that follow the inbound absent or precede the outbound one.
+func selectAdjacent(segments []absentSegment, absent absentSegment) []absentSegment {
+	index, _ := slices.BinarySearchFunc(segments, absent.Time, func(s absentSegment, time int64) int { return cmp.Compare(s.Time, time) })
+	if absent.direction == decode.Inbound {
+		return segments[index:min(index+maxRoundTripCandidates, len(segments))]
+	}
+	return segments[max(index-maxRoundTripCandidates, 0):index]
 }
 
 // isRoundTrip reports whether the outbound one of two opposite segments acknowledges or answers the inbound one.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/packets/packet"
 	. "kilntrace/internal/sim/journeytest"
@@ -83,4 +84,49 @@ func TestReplyOfWhichOnlyAPartArrivesAnswersNoCall(t *testing.T) {
 	if step := findStep(site.Explain(50*second, 51*second, trace.Query{}), "GetTrain"); step.Outcome != trace.Unanswered {
 		t.Errorf("the outcome is %q, expected %s", step.Outcome, trace.Unanswered)
 	}
+}
+
+// Each packet takes 1 ms, and one other reply 30 ms more. The gateway gives up 21 ms before the reply is sent, and misses it.
+func TestQueuedPacketMakesNoMissedLateReplyTimely(t *testing.T) {
+	site, _, _ := newJourneySite(t, BinaryUDP, 2*millisecond)
+	addRequest := func(at, serviceTime, queueDelay time.Duration, train int) {
+		outer, inner := site.Connect(45*second, Gateway), site.Connect(45*second, Timetable)
+		call, reply := Message{Type: "GetTrain", CallID: train, Train: train}, Message{Type: "ServerError", CallID: train}
+		outer.Send(at-GatewayDelay, Client, Message{Type: "PlanJourney", CallID: train, Train: train}, BothTaps)
+		inner.Transmit(at, Client, call, SenderTap)
+		inner.Send(at+millisecond, Client, call, ReceiverTap)
+		inner.Transmit(at+millisecond+serviceTime, Server, reply, SenderTap)
+		wait := 2*millisecond + serviceTime + queueDelay
+		if wait < 100*millisecond {
+			inner.Send(at+wait, Server, reply, ReceiverTap)
+		}
+		outer.Send(at+min(wait, 100*millisecond)+GatewayDelay, Server, reply, BothTaps)
+	}
+	for train := range 40 {
+		addRequest(50*second+time.Duration(train)*50*millisecond, millisecond, 0, train)
+	}
+	addRequest(51075*millisecond, millisecond, 30*millisecond, 99)
+	addRequest(51030*millisecond, 120*millisecond, 0, 100)
+	if step := findStep(site.Explain(51*second, 52*second, selectTrain(100)), "GetTrain"); step.Outcome != trace.Timeout {
+		t.Errorf("the outcome is %q, expected %s", step.Outcome, trace.Timeout)
+	}
+}
+
+func TestFrequentUnprofiledTimeoutsKeepTheirTraces(t *testing.T) {
+	site, _, _ := newJourneySite(t, HTTP, 2*millisecond)
+	const requestCount = 60
+	for train := range requestCount {
+		outer, inner := site.Connect(45*second, Gateway), site.Connect(45*second, Timetable)
+		at := 50*second + time.Duration(train)*20*millisecond
+		outer.Send(at, Client, Message{Type: "PlanJourney", Train: train}, BothTaps)
+		inner.Send(at+GatewayDelay, Client, Message{Type: "GetTrain", Train: train}, BothTaps)
+		outer.Send(at+101*millisecond, Server, Message{Type: "ServerError"}, BothTaps)
+		inner.Send(at+150*millisecond, Server, Message{Type: "Ok"}, BothTaps)
+	}
+	traceCount := len(site.Explain(50*second, 52*second, trace.Query{}).Traces)
+	testutil.ExpectFailure(t, "frequent-timeouts", func(t testing.TB) {
+		if traceCount != requestCount {
+			t.Errorf("%d traces, expected %d", traceCount, requestCount)
+		}
+	})
 }

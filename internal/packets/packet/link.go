@@ -1,6 +1,10 @@
 package packet
 
-import "encoding/binary"
+import (
+	"bytes"
+	"encoding/binary"
+	"net/netip"
+)
 
 // LinkType is a pcap link-layer header type.
 type LinkType uint16
@@ -95,7 +99,9 @@ func (f *Frame) isBroadcast() bool {
 	return false
 }
 
-// IsEthernetUnicast reports whether f has an Ethernet header whose destination is one station.
-func (f *Frame) IsEthernetUnicast() bool {
-	return f.LinkType == LinkEthernet && len(f.Data) > 0 && f.Data[0]&1 == 0
+// IsEthernetUnicast reports whether f has an Ethernet header whose destination is one station, and then no tunnel before
+// the IPv4 destination address.
+func (f *Frame) IsEthernetUnicast(address netip.Addr) bool {
+	const maxAddressEnd = 42 // after two VLAN tags
+	return f.LinkType == LinkEthernet && bytes.Contains(f.Data[:min(len(f.Data), maxAddressEnd)], address.AsSlice()) && f.Data[0]&1 == 0
 }

@@ -134,7 +134,7 @@ func (s *Service) getCutoff(clocks []time.Time) time.Time {
 
 // trackHolds forgets heldPartitions unless holds are those under which they were found.
 func (s *Service) trackHolds(holds []api.Hold) {
-	if !slices.EqualFunc(holds, s.heldUnder, func(a, b api.Hold) bool { return a.ID == b.ID }) {
+	if !slices.EqualFunc(holds, s.heldUnder, func(a, b api.Hold) bool { return a.ID == b.ID && a.Start.Equal(b.Start) }) {
 		s.heldUnder = holds
 		clear(s.heldPartitions)
 	}
