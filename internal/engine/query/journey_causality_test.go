@@ -1,11 +1,11 @@
 package query_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/packets/packet"
 	. "kilntrace/internal/sim/journeytest"
@@ -123,10 +123,9 @@ func TestFrequentUnprofiledTimeoutsKeepTheirTraces(t *testing.T) {
 		outer.Send(at+101*millisecond, Server, Message{Type: "ServerError"}, BothTaps)
 		inner.Send(at+150*millisecond, Server, Message{Type: "Ok"}, BothTaps)
 	}
-	traceCount := len(site.Explain(50*second, 52*second, trace.Query{}).Traces)
-	testutil.ExpectFailure(t, "frequent-timeouts", func(t testing.TB) {
-		if traceCount != requestCount {
-			t.Errorf("%d traces, expected %d", traceCount, requestCount)
-		}
-	})
+	expected := "complete"
+	for train := range requestCount {
+		expected += fmt.Sprintf("; PlanJourney %d (GetTrain %[1]d timeout (Ok), ServerError)", train)
+	}
+	checkAnswer(t, explainWithDeltas(t, site, 50*second, 52*second, trace.Query{}), expected)
 }

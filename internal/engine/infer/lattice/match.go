@@ -131,5 +131,7 @@ func (b *Builder) endsBeforeDeadline(call *Event, instruction *program.Instructi
 		return b.Beam.Exhaustive
 	}
 	reply := &b.Window.Events[call.Partner]
-	return reply.Time-2*reply.Uncertainty <= b.deadline
+	// Too many runs can fail at once for each to get an exhaustive search.
+	return reply.Time-2*reply.Uncertainty <= b.deadline ||
+		b.reply != assign.None && b.Window.Events[b.reply].IsFailure && b.canAssumeTimeout(instruction, call)
 }
