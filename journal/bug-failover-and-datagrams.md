@@ -26,3 +26,5 @@ tap's miss with a hanging handler; it is stated as `not_delivered` (`TestCallTha
 
 **Two mistakes**, found by an independent tester (a model) of the change for corrupt fields and `.255` addresses. A missed broadcast in a tunnel was called unicast, by its outer header (`TestOuterHeaderOfATunnelShowsNoUnicast`, which
 failed before). `search` and `timeline` still show a field that `explain` knows to be corrupt, since only the join of two taps compares them; that has no test of its own.
+
+An independent tester (a model) of these changes found the cost: within a tunnel, a unicast to `.255` passes for a broadcast again (6.7).

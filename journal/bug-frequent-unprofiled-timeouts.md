@@ -10,3 +10,6 @@
 **Fix.** Every search may assume one if the run's reply is a failure. Accuracy on `no-structure`, `stale-model` and `refusals` (seeds 7001 to 7003) is unchanged.
 
 **Test.** `TestFrequentUnprofiledTimeoutsKeepTheirTraces` failed before. The case and its control hold.
+
+**Left** (`assumed-timeout`). An independent tester (a model) of these changes found that a handler which fails by itself can take the successful call of an equal request: 7 false timeouts in
+3,600 requests, at 0.5. `170a731` has none. The fix stays, since the bug split every trace. No project test shows this yet.

@@ -41,3 +41,6 @@ An independent tester (a model) of these changes found that a chunked upload wit
 **Left** (`slow-upload`). A handler that calls between the first 250 ms and the end of a body still splits its trace (`TestHandlerStartsWithinASlowBody`). So does one whose chunked body ends with a retransmission, or whose
 last segment the only tap missed. **Left** (`awaited-upload`). While an upload is in progress, the live answers about other requests near its header are partial, for up to 40 s
 (`TestUploadInProgressLeavesOtherRequestsComplete`). `170a731` answered those at once.
+
+An independent tester (a model) of these changes found that a chunk which ends with a line then passed for the end of a hung upload. A trailer must now follow the last chunk
+(`TestChunkThatEndsWithALineEndsNoUpload`, which failed before).

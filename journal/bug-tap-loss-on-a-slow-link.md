@@ -23,3 +23,5 @@ Preferring the clock map of a tile with anchors in both directions repaired two 
 - One queued packet made a missed, late reply so uncertain that its timeout vanished. A received packet is now no more uncertain than its distance from the least latency
   (`TestQueuedPacketMakesNoMissedLateReplyTimely`, which failed before).
 - The recovery of a burst took quadratic time: 13 s at 35,000 events a second. It now compares 256 segments with each. Only the tester's script measures that.
+
+An independent tester (a model) of these changes found that this limit left TCP calls of a long burst unanswered. It now applies only to UDP; again only the tester's script shows that.

@@ -11,3 +11,6 @@ Found by an independent tester (a model) of the agent's fixes; also in `170a731`
 
 **A regression**, found by an independent tester (a model) of the change: another host's connection from the port number of an upload, during its dial, was omitted without a sign. The SYN must now have an address of this host.
 `TestConnectionOfAnotherHostFromThePortOfAnUploadIsCaptured` failed before; the case and its control hold.
+
+An independent tester (a model) of these changes found the cost: an upload whose source is translated to an address of no interface is captured again
+(`TestUploadWithARoutedSourceAddressIsExcluded`, an expected failure).

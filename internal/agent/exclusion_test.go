@@ -116,3 +116,14 @@ func TestConnectionOfAnotherHostFromThePortOfAnUploadIsCaptured(t *testing.T) {
 		t.Errorf("%d frames of the other host are captured, expected 2", count)
 	}
 }
+
+func TestUploadWithARoutedSourceAddressIsExcluded(t *testing.T) {
+	excluder, connection := connectUploader(t)
+	port, dial := connection.LocalAddr().(*net.TCPAddr).Port, connection.(*api.UploadConnection).DialRange
+	count := countKeptFramesFrom(t, excluder, net.IPv4(203, 0, 113, 78), port, 2, dial.Start)
+	testutil.ExpectFailure(t, "translated-upload", func(t testing.TB) {
+		if count != 0 {
+			t.Errorf("%d frames of the upload are captured, expected 0", count)
+		}
+	})
+}

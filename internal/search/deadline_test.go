@@ -114,4 +114,5 @@ func TestUnprofiledTimeoutBeforeAFallbackIsAFinding(t *testing.T) {
 	}
 	testutil.ExpectFailure(t, "8.4", func(t testing.TB) { checkFinding(t, 5*time.Millisecond, 9*time.Millisecond) })     // only the trace states it
 	testutil.ExpectFailure(t, "8.4", func(t testing.TB) { checkFinding(t, 500*time.Millisecond, 700*time.Millisecond) }) // neither does
+	testutil.ExpectFailure(t, "8.4", func(t testing.TB) { checkFinding(t, 5*time.Second, 5200*time.Millisecond) })
 }

@@ -2,6 +2,7 @@ package decode
 
 import (
 	"bytes"
+	"regexp"
 	"slices"
 	"time"
 
@@ -138,16 +139,17 @@ func (c *httpConnection) findBodyEnd(last int) (offset int, found bool) {
 
 // mayEndWith reports whether segment, of connection, can hold the last byte of m, whose stream starts at base.
 func (m *httpMessage) mayEndWith(connection *Connection, segment *Segment, base uint32) bool {
-	lastChunk := "0\r\n\r\n"
-	if m.status == 0 {
-		lastChunk = "\r\n\r\n" // a trailer can follow it; after a response, the caller's next segment shows that
-	}
+	const lastChunk = "0\r\n\r\n"
 	if m.hasEnd {
 		return !m.isDelimitedByClose && Subtract(segment.GetEnd(), base) >= m.end
 	}
 	payload := connection.GetPayload(segment)
-	return segment.Length > 0 && (!segment.isWhole() || len(payload) < len(lastChunk) || bytes.HasSuffix(payload, []byte(lastChunk)))
+	return segment.Length > 0 && (!segment.isWhole() || len(payload) < len(lastChunk) || bytes.HasSuffix(payload, []byte(lastChunk)) ||
+		bytes.HasSuffix(payload, []byte("\r\n\r\n")) && trailerPattern.Match(payload))
 }
+
+// trailerPattern matches the last chunk of a body and the fields that follow it.
+var trailerPattern = regexp.MustCompile(`(^|\r\n)0\r\n([^\r\n]+:[^\r\n]*\r\n)+\r\n$`)
 
 // addCutResponse reports whether the connection has ended within the last response, whose header has the arrival when.
 // The call then has no reply. If the server has ended it, it adds a connection failure.

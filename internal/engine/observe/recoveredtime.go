@@ -62,7 +62,11 @@ func (p *peerTap) findMissedRoundTrip(absent absentSegment, tile timeline.Tile) 
 const maxRoundTripCandidates = 256
 
 // selectAdjacent returns those of segments, which are in time order, that follow the inbound absent or precede the outbound one.
+// For TCP it returns all, since their comparison decodes nothing.
 func selectAdjacent(segments []absentSegment, absent absentSegment) []absentSegment {
+	if absent.connection.Flow.Transport == wire.TCP {
+		return segments
+	}
 	index, _ := slices.BinarySearchFunc(segments, absent.Time, func(s absentSegment, time int64) int { return cmp.Compare(s.Time, time) })
 	if absent.direction == decode.Inbound {
 		return segments[index:min(index+maxRoundTripCandidates, len(segments))]

@@ -162,3 +162,12 @@ func TestUploadInProgressLeavesOtherRequestsComplete(t *testing.T) {
 	answer := site.Explain(50*second, 51*second, selectTrain(7))
 	testutil.ExpectFailure(t, "awaited-upload", func(t testing.TB) { checkAnswer(t, answer, "complete; PlanJourney 7 (GetTrain 7 (Ok), Ok)") })
 }
+
+func TestChunkThatEndsWithALineEndsNoUpload(t *testing.T) {
+	site, outer, _ := newJourneySite(t, HTTP, 2*millisecond)
+	outer.SendBytes(50010*millisecond, Client, []byte("GET /journeys/1 HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"), BothTaps)
+	outer.SendBytes(51*second, Client, []byte("5\r\na,b\r\n\r\n"), BothTaps)
+	if step := findStep(site.Explain(50*second, 51*second, failures), "PlanJourney"); len(step.Links) > 0 {
+		t.Errorf("the links are %+v, expected no stall", step.Links)
+	}
+}

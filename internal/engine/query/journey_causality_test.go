@@ -2,6 +2,7 @@ package query_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -128,4 +129,30 @@ func TestFrequentUnprofiledTimeoutsKeepTheirTraces(t *testing.T) {
 		expected += fmt.Sprintf("; PlanJourney %d (GetTrain %[1]d timeout (Ok), ServerError)", train)
 	}
 	checkAnswer(t, explainWithDeltas(t, site, 50*second, 52*second, trace.Query{}), expected)
+}
+
+// 5,000 requests a second pass a link of 1 to 21 ms, and the caller's tap misses one call.
+func TestOneRecoveredCallSplitsNoOtherTraceOfABusyHost(t *testing.T) {
+	site, _, _ := newJourneySite(t, HTTP, 2*millisecond)
+	random, train := rand.New(rand.NewPCG(1, 2)), 0
+	for index := range time.Duration(250) {
+		outer, inner := site.Connect(45*second, Gateway), site.Connect(45*second, Timetable)
+		for start := 50*second + index*200*time.Microsecond; start < 50600*millisecond; start += 50 * millisecond {
+			train++
+			at := start + GatewayDelay
+			outer.Send(start, Client, Message{Type: "PlanJourney", Train: train}, BothTaps)
+			for side, message := range []Message{{Type: "GetTrain", Train: train}, {Type: "Ok"}} {
+				if train != 1207 || Side(side) == Server {
+					inner.Transmit(at, Side(side), message, SenderTap)
+				}
+				at += millisecond + time.Duration(random.Int64N(int64(20*millisecond)))
+				inner.Send(at, Side(side), message, ReceiverTap)
+				at += [...]time.Duration{2 * millisecond, GatewayDelay}[side]
+			}
+			outer.Send(at, Server, Message{Type: "Ok"}, BothTaps)
+		}
+	}
+	if traceCount := len(site.Explain(50*second, 51*second, trace.Query{}).Traces); traceCount != train {
+		t.Errorf("%d traces, expected %d", traceCount, train)
+	}
 }

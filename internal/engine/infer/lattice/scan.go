@@ -58,7 +58,9 @@ func (b *Builder) scanStream(at *sendInstruction, s *state, normalizer logspace.
 	// No timing scores above peak, which falls once the scan has passed the typical delay.
 	peak := under.findPeak()
 	content := b.boundContentScore(at, s)
-	candidates := stream.candidates[first:min(first+maxScan*len(at.targets.Remote), len(stream.candidates))]
+	// Only an uncertain event before earliest can match, so those do not count toward maxScan.
+	end := findFirstCandidate(stream.candidates, earliest) + maxScan*len(at.targets.Remote)
+	candidates := stream.candidates[first:min(end, len(stream.candidates))]
 	limit := latest + stream.maxUncertainty
 	for position := 0; position < len(candidates) && normalizer+peak+content.highest >= threshold; position++ {
 		if normalizer+peak+content.mismatch < threshold {
