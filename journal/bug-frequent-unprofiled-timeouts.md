@@ -12,4 +12,4 @@
 **Test.** `TestFrequentUnprofiledTimeoutsKeepTheirTraces` failed before. The case and its control hold.
 
 **Left** (`assumed-timeout`). An independent tester (a model) of these changes found that a handler which fails by itself can take the successful call of an equal request: 7 false timeouts in
-3,600 requests, at 0.5. `170a731` has none. The fix stays, since the bug split every trace. No project test shows this yet.
+3,600 requests, at 0.5. `170a731` has none. The fix stays, since the bug split every trace. `TestOwnFailureTakesNoSuccessfulCallOfAnEqualRequest` is expected to fail.

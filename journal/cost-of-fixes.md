@@ -37,6 +37,7 @@ that run has a reply which may be lost or only late, so `explain` is partial for
 `history-publish-rewrites-past-search` waits 30 s for such a search, and so fails for some phases of the wall clock.
 A copy that fixes the phase of the replay and the window exits 1 on `170a731` and 0 now; an independent tester (a model) found it as strict.
 The set-up of `partition-spooled-time-reported-as-lost` fails in about a quarter of its runs for a like reason: its last query comes while a reply that the tap missed may still be only late.
+bug-lost-reply-is-awaited.md has since shortened most of these waits.
 
 ## Imports and queries at the end
 
@@ -59,3 +60,22 @@ An import now costs about 28% more processor time per packet. The baseline has n
 | Failure query, median ms | 10.0, 9.6, 9.3 | 4.1, 3.9, 4.4 |
 | Failure query, p99 ms | 356, 290, 237 | 12.2, 13.2, 11.4 |
 | 107 failure queries on files, CPU s | 18.7, 16.5, 16.0 | 5.4, 3.7, 5.6 |
+
+## After the fixes of locks, bodies and lost replies
+
+The command of the first table, in three alternating runs.
+
+| measure | `170a731` | `329877f` |
+|---|---|---|
+| Ingest, thousands of packets/s per collector core | 168, 172, 158 | 91, 91, 89 |
+| Peak memory of a collector, MiB | 501, 502, 474 | 667, 599, 562 |
+| Failure query, median ms | 5.9, 5.5, 6.2 | 5.4, 6.0, 5.6 |
+| Failure query, p99 ms | 12.5, 12.1, 12.4 | 14.8, 13.0, 13.3 |
+| 107 failure queries on files, CPU s | 3.55, 2.98, 3.07 | 3.24, 3.60, 3.56 |
+| Window query, ms | 185, 178, 151 | 161, 149, 149 |
+
+A collector now spends about 85% more processor time per imported packet. That includes the derivation and indexing that overlap the import; which fix added the most was not traced.
+On `full` and `storm` (seeds 9811 to 9818), the share of confident links fell from 68% to 56%, and none is wrong.
+
+`TestAccuracyOfRealApplication` failed once, with a `stated-cause` of 92%, while other jobs loaded the machine. On six other recordings, the code before and after these fixes had the same scores, of 97.7% or more.
+Recordings that were starved of processor time had 56% to 84% with both.

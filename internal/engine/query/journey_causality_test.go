@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/packets/packet"
 	. "kilntrace/internal/sim/journeytest"
@@ -155,4 +157,31 @@ func TestOneRecoveredCallSplitsNoOtherTraceOfABusyHost(t *testing.T) {
 	if traceCount := len(site.Explain(50*second, 51*second, trace.Query{}).Traces); traceCount != train {
 		t.Errorf("%d traces, expected %d", traceCount, train)
 	}
+}
+
+// No field tells the requests apart, and the gateway fails every fifth without a call.
+func TestOwnFailureTakesNoSuccessfulCallOfAnEqualRequest(t *testing.T) {
+	site, _, _ := newJourneySite(t, HTTP, 2*millisecond)
+	random, at := rand.New(rand.NewPCG(1, 2)), 50*second
+	drawDelay := func(low, high time.Duration) time.Duration {
+		return low + time.Duration(random.Int64N(int64(high-low)))
+	}
+	for index := range 1000 {
+		outer, inner := site.Connect(45*second, Gateway), site.Connect(45*second, Timetable)
+		at += time.Duration(random.ExpFloat64() * float64(4*millisecond))
+		replyTime, replyType := at+drawDelay(20*millisecond, 90*millisecond), "ServerError"
+		outer.Send(at, Client, Message{Type: "PlanJourney", Train: 7}, BothTaps)
+		if index%5 != 0 {
+			inner.Send(at+drawDelay(200*time.Microsecond, 800*time.Microsecond), Client, Message{Type: "GetTrain", Train: 7}, BothTaps)
+			replyType = "Ok"
+			inner.Send(replyTime, Server, Message{Type: replyType}, BothTaps)
+		}
+		outer.Send(replyTime+drawDelay(200*time.Microsecond, 20*millisecond), Server, Message{Type: replyType}, BothTaps)
+	}
+	timeoutCount := strings.Count(DescribeAnswer(site.Explain(50*second, 56*second, failures)), "timeout")
+	testutil.ExpectFailure(t, "assumed-timeout", func(t testing.TB) {
+		if timeoutCount > 0 {
+			t.Errorf("%d timeouts, expected none", timeoutCount)
+		}
+	})
 }
