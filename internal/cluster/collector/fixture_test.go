@@ -159,6 +159,35 @@ func (f *fixture) waitForCopies(startTile, endTile, copyCount int) {
 	})
 }
 
+// setFullDisks makes exactly the given collectors report a full disk, and waits until every collector knows that.
+func (f *fixture) setFullDisks(indexes ...int) {
+	f.t.Helper()
+	for _, index := range indexes {
+		f.Nodes[index].GetReplica().RequireFreeBytes(1 << 60)
+	}
+	for index, node := range f.Nodes {
+		isFull := slices.Contains(indexes, index)
+		if !isFull {
+			node.GetReplica().RequireFreeBytes(0)
+		}
+		for _, observer := range f.Nodes {
+			collectortest.WaitUntil(f.t, "the disk state is known", func() bool {
+				peer := observer.GetCluster().GetPeer(node.Self().ID)
+				return !peer.IsDown() && (peer.Status.State == api.CollectorFull) == isFull &&
+					peer.Status.StoredBytes == node.GetReplica().GetUsage().StoredBytes
+			})
+		}
+	}
+}
+
+// storeTiles stores segments on the given collectors. An upload would also write to others, if one of these is slow.
+func (f *fixture) storeTiles(epoch api.Epoch, startTile, endTile int, indexes ...int) {
+	f.t.Helper()
+	for _, index := range indexes {
+		requireSuccess(f.t, f.Nodes[index].StoreCopies(makeSegments(f.t, epoch, startTile, endTile), time.Now()))
+	}
+}
+
 func (f *fixture) getStatus(index int) api.Status {
 	f.t.Helper()
 	status, err := f.Client(index).GetStatus(f.t.Context(), time.Time{}, time.Time{})

@@ -385,31 +385,16 @@ func TestDecommissionIsRefusedIfAThirdCopyNeedsAFullDisk(t *testing.T) {
 	f := startFixture(t, 5, collectortest.Options{})
 	// Collectors 0, 1 and 2 store the first 16 segments. The disks that become full store most of the data.
 	epoch := makeLiveEpoch(1, 0)
-	setFullDisks := func(indexes ...int) {
-		for index, node := range f.Nodes {
-			isFull, requiredBytes := slices.Contains(indexes, index), int64(0)
-			if isFull {
-				requiredBytes = 1 << 60
-			}
-			node.GetReplica().RequireFreeBytes(requiredBytes)
-			for _, observer := range f.Nodes {
-				collectortest.WaitUntil(t, "the disk state is known", func() bool {
-					return observer.GetCluster().GetPeer(node.Self().ID).RefusesWrites() == isFull
-				})
-			}
-		}
-	}
-	setFullDisks(3, 4)
-	f.uploadTiles(epoch, 0, 16)
-	f.waitForCopies(0, 16, 3)
-	setFullDisks(0, 1)
-	f.uploadTiles(epoch, 16, 160)
-	f.waitForCopies(16, 160, 3)
-	setFullDisks(3, 4)
+	f.uploadTiles(epoch, 160, 161)
+	f.setFullDisks(0, 1, 2, 3, 4) // so that repair has no target
+	f.storeTiles(epoch, 0, 16, 0, 1, 2)
+	f.storeTiles(epoch, 16, 160, 2, 3, 4)
+	f.storeTiles(epoch, 160, 161, 0, 1, 2, 3, 4)
+	f.setFullDisks(3, 4)
 	if err := f.startDecommission(0); !input.IsError(err) || !strings.Contains(err.Error(), "may need a copy on a full disk") {
 		t.Fatalf("the decommission returned %v, expected an input error about the full disks", err)
 	}
-	setFullDisks(0, 3, 4)
+	f.setFullDisks(0, 3, 4)
 	if err := f.startDecommission(0); !input.IsError(err) || !strings.Contains(err.Error(), "may need a copy on a full disk") {
 		t.Fatalf("the decommission of a full collector returned %v, expected an input error about the full disks", err)
 	}

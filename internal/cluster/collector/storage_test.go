@@ -304,6 +304,16 @@ func TestIdleTimeGrowsOnACollectorThatStoresNothing(t *testing.T) {
 	}
 }
 
+// deleteOtherCopies leaves only the copies on the first of three collectors, and no target for repair.
+func (f *fixture) deleteOtherCopies() {
+	f.t.Helper()
+	f.setFullDisks(0, 1, 2)
+	for _, node := range f.Nodes[1:] {
+		requireSuccess(f.t, node.GetReplica().Seal())
+		requireSuccess(f.t, node.GetReplica().Delete(store.PartitionID(0)))
+	}
+}
+
 func TestHoldCountsCopiesOfStoredTimeBeyondTheStatusWindow(t *testing.T) {
 	f := startFixture(t, 3, collectortest.Options{})
 	const laterTile = int(48 * time.Hour / time.Duration(timeline.TileLength))
@@ -313,13 +323,7 @@ func TestHoldCountsCopiesOfStoredTimeBeyondTheStatusWindow(t *testing.T) {
 	f.waitForCopies(laterTile, laterTile+8, 3)
 	uncaptured := makeMissing(8, laterTile, timeline.NotCaptured)
 	f.checkHoldLacks(0, laterTile+8, uncaptured)
-	for _, node := range f.Nodes {
-		node.GetReplica().RequireFreeBytes(1 << 60) // so that repair has no target
-	}
-	for _, node := range f.Nodes[1:] {
-		requireSuccess(t, node.GetReplica().Seal())
-		requireSuccess(t, node.GetReplica().Delete(store.PartitionID(0)))
-	}
+	f.deleteOtherCopies()
 	f.checkHoldLacks(0, laterTile+8, makeMissing(0, 8, timeline.Unavailable), uncaptured,
 		makeMissing(laterTile, laterTile+8, timeline.Unavailable))
 }
@@ -328,13 +332,7 @@ func TestHoldBeyondTheStatusWindowStillCountsCopies(t *testing.T) {
 	f := startFixture(t, 3, collectortest.Options{})
 	f.uploadTiles(makeImportEpoch(1, 0, 8), 0, 8)
 	f.waitForCopies(0, 8, 3)
-	for _, node := range f.Nodes {
-		node.GetReplica().RequireFreeBytes(1 << 60) // so that repair has no target
-	}
-	for _, node := range f.Nodes[1:] {
-		requireSuccess(t, node.GetReplica().Seal())
-		requireSuccess(t, node.GetReplica().Delete(store.PartitionID(0)))
-	}
+	f.deleteOtherCopies()
 	const endTile = int(48 * time.Hour / time.Duration(timeline.TileLength))
 	f.checkHoldLacks(0, endTile, makeMissing(0, 8, timeline.Unavailable), makeMissing(8, endTile, timeline.NotCaptured))
 }

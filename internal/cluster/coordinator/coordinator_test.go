@@ -3,12 +3,14 @@ package coordinator
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"kilntrace/internal/base/input"
+	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/collector"
 	"kilntrace/internal/cluster/collector/collectortest"
 	"kilntrace/internal/engine/query"
@@ -26,6 +28,16 @@ func countTiles(coordinators []*Coordinator) (solvedCount, decodedCount uint64) 
 		decodedCount += c.resources.DecodedTileCount.Load()
 	}
 	return solvedCount, decodedCount
+}
+
+// explainUntilFinished repeats a query that reaches queryTimeout, as one can under the race detector on a loaded machine.
+func explainUntilFinished(t *testing.T, client *api.Client, request trace.Query, modelVersion string) (answer []byte, err error) {
+	t.Helper()
+	collectortest.WaitUntil(t, "the query finishes within its timeout", func() bool {
+		answer, _, err = client.ExplainJSON(t.Context(), request, modelVersion)
+		return !bytes.Contains(answer, []byte(errQueryTimeout.Error()))
+	})
+	return answer, err
 }
 
 // TestClusterLifecycle follows one cluster from empty, through a late import and a stopped collector, to
@@ -54,8 +66,7 @@ func TestClusterLifecycle(t *testing.T) {
 		for _, request := range queries {
 			expected := append(workloadtest.Explain(t, offline, request).AppendJSON(nil), '\n')
 			for _, index := range collectorIndexes {
-				if actual, _, err := cluster.Client(index).ExplainJSON(t.Context(), request, ""); !bytes.Equal(actual,
-					expected) {
+				if actual, err := explainUntilFinished(t, cluster.Client(index), request, ""); !bytes.Equal(actual, expected) {
 					t.Fatalf("collector %d, query %+v: error %v, answer %.500s\nexpected %.500s", index, request, err,
 						actual, expected)
 				}
@@ -78,11 +89,15 @@ func TestClusterLifecycle(t *testing.T) {
 	}
 
 	w.ImportHosts(t, cluster.Addresses, hosts[1:])
-	answer, err := client.Explain(t.Context(), window, w.Model.Version())
+	var answer struct{ Missing []trace.Missing }
+	encodedAnswer, err := explainUntilFinished(t, client, window, w.Model.Version())
+	if err == nil {
+		err = json.Unmarshal(encodedAnswer, &answer)
+	}
 	if err != nil || !slices.ContainsFunc(answer.Missing, func(missing trace.Missing) bool {
 		return missing.Host == hosts[0]
 	}) {
-		t.Fatalf("the answer does not name %s as missing; error %v", hosts[0], err)
+		t.Fatalf("the answer %.500s does not name %s as missing; error %v", encodedAnswer, hosts[0], err)
 	}
 	w.ImportHosts(t, cluster.Addresses, hosts[:1])
 	expectOfflineAnswers(0, 1)
