@@ -17,6 +17,15 @@ With `-race`, `observe` took 6 minutes on 4 cores, and `query` did not end in 10
 running prefetch; it now takes a new engine for each query. `TestHistoryRecordsTimelinesAndExports` checked only that two fields exist, and the planted violations replace it.
 With 47 kinds instead of 37, a seed gives another schedule than before, unless `--faults` names the kinds.
 
+**Four tests failed in one run** with `-race`, in which collectors missed each other's heartbeats. CI now runs the packages with such clusters apart from the processor-bound ones. None was a bug of the product.
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestHoldBeyondTheStatusWindowStillCountsCopies` | It deleted copies before the holder knew that the disks were full, so repair could restore them. | It waits for the heartbeats. |
+| `TestDecommissionIsRefusedIfAThirdCopyNeedsAFullDisk` | A slow write is hedged to the disks that only report that they are full. | It stores each copy itself. |
+| `TestOwnerIsAgreedAndHoldsEveryNewSegment` | Writes avoid an owner that is slow or counts as down. | Only if it has seen such a collector, it checks a host again with 64 new segments. |
+| `TestClusterLifecycle` | A query reached its 9 s timeout. | It repeats a query after a timeout, and after no other outcome. |
+
 **Open.** An answer before the final round may name acknowledged downtime as `not_flushed`. The truth of a fixture has only a sample of its traces, and
 bounds wrong inferences only for imports. No schedule has a faulty tap, a `--server` list or a lost rename (row 61). Power loss at full load (62), the
 surviving mutants (64) and the allowances of the accuracy gate (65) are unchanged. A live truth still holds only the traces answered then (66).

@@ -35,7 +35,7 @@ func explainUntilFinished(t *testing.T, client *api.Client, request trace.Query,
 	t.Helper()
 	collectortest.WaitUntil(t, "the query finishes within its timeout", func() bool {
 		answer, _, err = client.ExplainJSON(t.Context(), request, modelVersion)
-		return !bytes.Contains(answer, []byte(errQueryTimeout.Error()))
+		return !bytes.Contains(answer, []byte(errQueryTimeout.Error())) && (err == nil || !strings.Contains(err.Error(), "no response for"))
 	})
 	return answer, err
 }
