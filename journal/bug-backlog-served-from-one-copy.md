@@ -18,3 +18,5 @@ Found by a model that investigated an independent tester's report about [holds](
 withholds them until the link returns, and the answer is partial. Nothing is lost. A write does not name its sender; adding that is left to try. `TestBacklogFromAnUnreachableCollectorIsServed` shows it.
 
 That tester also noted that no project test fails if `recordReceipts` stops using `IsUnreachable`, and that "peer stops before" is weaker than it was, since it now waits for that state.
+The case without the wait is part of the open `served-backlog`, and runs as "just before the write" in its test. `TestBacklogWithOneCopyIsNotServedBesideDiskErrors` has disk errors in place of full disks, and
+`TestBacklogWithOneCopyIsNotServedIfAPeerIsSlow` fails unless a slow peer is asked again.

@@ -29,4 +29,6 @@ Independent testers (models) of that fix and of the operator's tools found three
 A second reader (a model) found that the subtest "two remain" could pass through the refusal for too few writable collectors, once repair had filled the small disk. It now requires the
 capacity estimate's message.
 
-**Left.** The comparison takes the oldest time first, and ends after 3 s. Beyond that the drain is accepted, since that is how full disks are replaced, and may wait until a third disk has space.
+The comparison of the indexes first ended after 3 s, or at a collector that did not respond, and then accepted the drain. It now compares one range after another until it has
+seen all, and refuses the drain with the reason if it cannot within 20 s. Both cases of `TestDecommissionComparesTheWholeIndexes` failed before. A store that is larger than that needs
+`--force` even for a drain that would finish, unless a third disk has space.

@@ -67,7 +67,7 @@ still created, the missing ranges are listed, and the exit status is 3.`,
 		Args: cobra.ExactArgs(1),
 	}
 	setClientAction(release, func(client *api.Client, args []string) error {
-		return client.ReleaseHold(release.Context(), args[0])
+		return releaseHold(release.Context(), client, args[0], release.ErrOrStderr())
 	})
 	command.AddCommand(list, release)
 	return command
@@ -119,14 +119,39 @@ func extendHold(ctx context.Context, client *api.Client, hold api.Hold, window t
 		return nil
 	}
 	extended, err := client.ExtendHold(ctx, hold, start)
-	if err == nil && extended.Start.After(start) { // the collector is of an earlier release
-		earlier := api.Hold{Hosts: hold.Hosts, Start: start, End: hold.Start, Note: "extends " + extended.ID}
+	if err == nil && extended.Start.After(start) { // some collector is of an earlier release
+		earlier := api.Hold{Hosts: hold.Hosts, Start: start, End: hold.Start, Note: makeExtensionNote(extended.ID)}
 		if extended, err = client.AddHold(ctx, earlier); err == nil {
-			fmt.Fprintf(warnings, "warning: the collector cannot extend a hold, so hold %s keeps the acquisition of a lock\n", extended.ID)
+			fmt.Fprintf(warnings, "warning: the cluster cannot extend a hold until every collector is upgraded, so hold %s keeps the acquisition of a lock\n", extended.ID)
 		}
 	}
 	if err != nil {
 		return fmt.Errorf("extend the hold to the acquisition of a lock: %w", err)
+	}
+	return nil
+}
+
+// makeExtensionNote returns the note of a hold that extendHold creates in place of an extension of the hold id.
+func makeExtensionNote(id string) string {
+	return "extends " + id + " (kilntrace releases both together)"
+}
+
+// releaseHold deletes the hold id, and those that extendHold has created for it.
+func releaseHold(ctx context.Context, client *api.Client, id string, warnings io.Writer) error {
+	if err := client.ReleaseHold(ctx, id); err != nil {
+		return err
+	}
+	holds, err := client.ListHolds(ctx)
+	if err != nil {
+		fmt.Fprintf(warnings, "warning: hold %s is released, but one that extends it may remain: %v\n", id, err)
+	}
+	for _, hold := range holds {
+		if hold.Note != makeExtensionNote(id) {
+			continue
+		}
+		if err := client.ReleaseHold(ctx, hold.ID); err != nil {
+			return fmt.Errorf("release hold %s, which extends the released hold %s: %w", hold.ID, id, err)
+		}
 	}
 	return nil
 }

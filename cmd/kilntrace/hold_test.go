@@ -7,6 +7,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -36,11 +37,12 @@ func runHoldCommandThrough(t *testing.T, cluster *collectortest.Cluster, answer,
 		}
 	}))
 	defer server.Close()
-	expectedMessage := "not_captured"
-	if answer != lockConflictAnswer {
-		expectedMessage = "warning: the hold may lack the acquisition of a lock"
+	output := runCommand(t, "hold --start 2027-01-08T03:00:00Z --end 2027-01-08T03:01:00Z --server "+server.URL+flags, 3, "not_captured")
+	expectsWarning := answer != lockConflictAnswer
+	if strings.Contains(output, "warning: the hold may lack the acquisition of a lock") != expectsWarning {
+		t.Errorf("output %q, expected the warning about a lock: %t", output, expectsWarning)
 	}
-	return runCommand(t, "hold --start 2027-01-08T03:00:00Z --end 2027-01-08T03:01:00Z --server "+server.URL+flags, 3, expectedMessage)
+	return output
 }
 
 func TestExtendedHoldsKeepTheirIDs(t *testing.T) {
@@ -104,5 +106,17 @@ func TestHoldKeepsAnAcquisitionIfItsCollectorIgnoresTheExtension(t *testing.T) {
 	testutil.NoError(t, err)
 	if !slices.ContainsFunc(holds, func(hold api.Hold) bool { return hold.Start.Format(time.TimeOnly) == "02:37:00" }) {
 		t.Errorf("holds %v, expected one that starts at 02:37:00", holds)
+	}
+}
+
+func TestReleaseIncludesTheHoldThatReplacesAnExtension(t *testing.T) {
+	cluster := collectortest.Start(t, 2, collectortest.Options{})
+	id := strings.Fields(runHoldCommandThrough(t, cluster, lockConflictAnswer, "", func(r *http.Request) { r.URL.RawQuery = "" }))[0]
+	manual, err := cluster.Client(0).AddHold(t.Context(),
+		api.Hold{Start: time.Unix(1_800_000_000, 0), End: time.Unix(1_800_000_060, 0), Note: "extends " + id})
+	testutil.NoError(t, err)
+	runCommand(t, "hold release "+id+" --server "+cluster.Addresses[0], 0, "")
+	if holds, err := cluster.Client(0).ListHolds(t.Context()); err != nil || len(holds) != 1 || holds[0].ID != manual.ID {
+		t.Errorf("holds %v and error %v, expected only the operator's own hold %s", holds, err, manual.ID)
 	}
 }

@@ -2,6 +2,7 @@ package collector_test
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -19,9 +20,13 @@ import (
 
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/collector"
 	"kilntrace/internal/cluster/collector/collectortest"
+	"kilntrace/internal/cluster/rpc"
+	"kilntrace/internal/cluster/store"
 	"kilntrace/internal/packets/segment"
 )
 
@@ -414,5 +419,43 @@ func TestDecommissionOfACollectorWithADiskErrorIsRefused(t *testing.T) {
 		if !input.IsError(err) || !strings.Contains(err.Error(), "stop it") {
 			t.Errorf("the decommission with Force %t returned %v, expected an input error with the remedy", isForced, err)
 		}
+	}
+}
+
+func TestDecommissionComparesTheWholeIndexes(t *testing.T) {
+	const tilesPerDay = int(24 * time.Hour / time.Duration(timeline.TileLength))
+	for name, test := range map[string]struct {
+		scanErr         error
+		expectedMessage string
+	}{
+		"slow scan":   {nil, "may need a copy on a full disk"},
+		"failed scan": {errors.New("input/output error"), "cannot check"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, 5, collectortest.Options{Attach: func(_ context.Context, node *collector.Node) error {
+				// To its peers, each collector lists only the first 160 tiles.
+				rpc.NewJSONMethod(node.Endpoint(), "coverage", func(ctx context.Context, window timeline.Range) ([]map[string]any, error) {
+					if test.scanErr != nil || !window.Overlaps(makeRange(0, 160)) {
+						return nil, test.scanErr
+					}
+					wait.Sleep(ctx, 3100*time.Millisecond)
+					return []map[string]any{{
+						"Class": store.EpochKey{Host: store.HashHost("host"), Epoch: 1}, "Ranges": []timeline.Range{makeRange(0, 160)},
+					}}, nil
+				})
+				return nil
+			}})
+			epoch := makeLiveEpoch(1, 0)
+			f.uploadTiles(epoch, 2*tilesPerDay+1, 2*tilesPerDay+2)
+			f.setFullDisks(0, 1, 2, 3, 4)
+			f.storeTiles(epoch, 0, 16, 0, 1, 2, 3, 4)
+			f.storeTiles(epoch, 16, 160, 2, 3, 4, 4)
+			f.storeTiles(epoch, 2*tilesPerDay, 2*tilesPerDay+1, 0, 1, 2)
+			f.storeTiles(epoch, 2*tilesPerDay+1, 2*tilesPerDay+2, 0, 1, 2, 3, 4)
+			f.setFullDisks(0, 3, 4)
+			if err := f.startDecommission(0); !input.IsError(err) || !strings.Contains(err.Error(), test.expectedMessage) {
+				t.Errorf("the decommission returned %v, expected an input error with %q", err, test.expectedMessage)
+			}
+		})
 	}
 }

@@ -1,6 +1,10 @@
 package collector_test
 
 import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -10,6 +14,9 @@ import (
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/collector"
 	"kilntrace/internal/cluster/collector/collectortest"
+	"kilntrace/internal/cluster/collector/repair"
+	"kilntrace/internal/cluster/credentials"
+	"kilntrace/internal/cluster/store"
 	"kilntrace/internal/packets/segment"
 )
 
@@ -127,14 +134,20 @@ func (f *backlogFixture) stopUntilUnreachable(index int) {
 	collectortest.WaitUntil(f.t, "the other collectors report it as down", func() bool { return f.Nodes[2].GetCluster().IsUnreachable(member) })
 }
 
-// uploadBacklog sends tiles 0 to 4 once, and waits for copyCount copies.
-func (f *backlogFixture) uploadBacklog(copyCount int) {
+// uploadBacklogOnce sends tiles 0 to 4 once.
+func (f *backlogFixture) uploadBacklogOnce(expectsSuccess bool) {
 	f.t.Helper()
 	_, err := f.uploader.Upload(f.t.Context(), f.epoch, makeSegments(f.t, f.epoch, 0, 4),
 		api.AgentReport{Backlog: true, PendingSegments: 96, PendingStart: getTileStart(4)})
-	if (err == nil) != (copyCount > 1) {
-		f.t.Fatalf("the upload to %d writable collectors returned %v", copyCount, err)
+	if (err == nil) != expectsSuccess {
+		f.t.Fatalf("the upload returned %v, expected success: %t", err, expectsSuccess)
 	}
+}
+
+// uploadBacklog is uploadBacklogOnce, and waits for copyCount copies.
+func (f *backlogFixture) uploadBacklog(copyCount int) {
+	f.t.Helper()
+	f.uploadBacklogOnce(copyCount > 1)
 	f.waitForCopies(0, 4, copyCount)
 }
 
@@ -188,15 +201,81 @@ func TestAcknowledgedBacklogIsServedFromItsLastCopy(t *testing.T) {
 
 // The running collectors have the same segments and reports as in TestAcknowledgedBacklogIsServedFromItsLastCopy.
 func TestBacklogWithOneCopyIsNotServedIfAPeerStopsBeforeTheCount(t *testing.T) {
-	f := startBacklogFixture(t, 0, 1)
-	f.uploadBacklog(1)
-	f.Stop(0)
-	window, err := f.Nodes[2].ReadWindow(t.Context(), "host", makeRange(0, 4))
-	requireSuccess(t, err)
-	testutil.AllowFailure(t, "served-backlog", func(t testing.TB) { // repair counts the copies after 3 s
-		if len(window.Missing) == 0 {
-			t.Error("the window is complete, although only one collector has stored its segments")
+	for name, injectFault := range map[string]func(*backlogFixture){
+		"just before the write": func(f *backlogFixture) { f.Stop(0); f.WaitUntilReady(); f.uploadBacklog(1) },
+		"just after the write":  func(f *backlogFixture) { f.uploadBacklog(1); f.Stop(0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startBacklogFixture(t, 0, 1)
+			injectFault(f)
+			window, err := f.Nodes[2].ReadWindow(t.Context(), "host", makeRange(0, 4))
+			requireSuccess(t, err)
+			testutil.AllowFailure(t, "served-backlog", func(t testing.TB) { // repair counts the copies after 3 s
+				if len(window.Missing) == 0 {
+					t.Error("the window is complete, although only one collector has stored its segments")
+				}
+			})
+		})
+	}
+}
+
+func TestBacklogWithOneCopyIsNotServedBesideDiskErrors(t *testing.T) {
+	for name, brokenIndexes := range map[string][]int{"two disk errors": {0, 1}, "peer stops before": {1}} {
+		t.Run(name, func(t *testing.T) {
+			f := startBacklogFixture(t)
+			if len(brokenIndexes) == 1 {
+				f.stopUntilUnreachable(0)
+			}
+			for _, index := range brokenIndexes {
+				f.breakDisk(index)
+				collectortest.WaitUntil(t, "the disk error is known", func() bool {
+					return f.Nodes[2].GetCluster().GetPeer(f.Nodes[index].Self().ID).HasDiskError()
+				})
+			}
+			f.uploadBacklogOnce(false)
+			collectortest.WaitUntil(t, "the only copies are stored", func() bool { return f.Nodes[2].GetReplica().GetUsage().SegmentCount == 5 })
+			window, err := f.Nodes[2].ReadWindow(t.Context(), "host", makeRange(0, 4))
+			requireSuccess(t, err)
+			if expected := makeMissing(0, 4, timeline.NotFlushed); !slices.Equal(window.Missing, []timeline.Missing{expected}) {
+				t.Errorf("the window lacks %v, expected %v", window.Missing, expected)
+			}
+		})
+	}
+}
+
+func TestBacklogWithOneCopyIsNotServedIfAPeerIsSlow(t *testing.T) {
+	const findTimeout = time.Second // of each request for second copies
+	var delaysRequest atomic.Bool
+	attachedCount := 0
+	f := startFixture(t, 3, collectortest.Options{Attach: func(_ context.Context, node *collector.Node) error {
+		if attachedCount++; attachedCount == 1 { // a pattern with a host precedes the collector's own
+			node.Handle("POST "+strings.Split(node.Self().Address, ":")[0]+repair.FindPath, credentials.Collector,
+				api.HandlerFunc(func(w http.ResponseWriter, r *http.Request) error {
+					if delaysRequest.Swap(false) {
+						time.Sleep(2 * findTimeout)
+					}
+					return node.ServeFind(w, r)
+				}))
 		}
+		return nil
+	}})
+	epoch := makeLiveEpoch(1, 0)
+	f.uploadTiles(epoch, 100, 101)
+	f.repeatUpload(epoch, makeSegments(t, epoch, 100, 101), api.AgentReport{PendingSegments: 100, PendingStart: baseTime})
+	key := store.EpochKey{Host: store.HashHost(epoch.Host), Epoch: epoch.ID}
+	collectortest.WaitUntil(t, "the backlog is known", func() bool { return f.Nodes[2].GetReplica().HasBacklog(key) })
+	f.setFullDisks(0, 1) // so that no collector takes a further copy
+	tile := 0
+	collectortest.WaitUntil(t, "the second request ends within its timeout", func() bool {
+		tile++
+		f.storeTiles(epoch, tile, tile+1, 2)
+		delaysRequest.Store(true)
+		startedAt := time.Now()
+		count, err := f.Nodes[2].CountServable(t.Context(), makeRange(tile, tile+1))
+		if err != nil || count > 0 && time.Since(startedAt) < 2*findTimeout && !f.Nodes[2].GetCluster().IsDown(f.Nodes[0].Self()) {
+			t.Fatalf("%d servable segments and error %v, expected none", count, err)
+		}
+		return count == 0
 	})
 }
 

@@ -79,10 +79,21 @@ func (s Service) planDecommission(ctx context.Context, state *catalog.State,
 			return nil, member, input.Errorf("collector %s stores %d bytes, and the others have space for about %d of them; add a "+
 				"collector first, or give --force to fill their disks", member.Address, storedBytes, storedBytes-shortfall)
 		}
+		if len(remaining) < placement.CopyCount || remainingCount >= placement.CopyCount {
+			break
+		}
 		// With two other writable disks, each third copy must be on a full one already. That of a new segment is not.
 		takesSegments := !hasEmptyDisk && heartbeat.Status.StoredBytes > 0 && !s.Cluster.GetPeer(member.ID).RefusesWrites()
-		if len(remaining) >= placement.CopyCount && remainingCount < placement.CopyCount &&
-			(takesSegments || s.Status.HasExclusiveTime(ctx, state, member, full)) {
+		needsFullDisk := takesSegments
+		if !needsFullDisk {
+			var err error
+			if needsFullDisk, err = s.Status.HasExclusiveTime(ctx, state, member, full); err != nil {
+				return nil, member, input.Errorf("only %d collectors with disk space would remain, and this one cannot check that the full ones "+
+					"have every segment of %s (%v); add a collector first, or give --force to begin a drain that may wait for space",
+					remainingCount, member.Address, err)
+			}
+		}
+		if needsFullDisk {
 			return nil, member, input.Errorf("only %d collectors with disk space would remain, so segments of %s may need a copy on a "+
 				"full disk; add a collector first, or give --force to wait for space", remainingCount, member.Address)
 		}

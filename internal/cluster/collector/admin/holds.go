@@ -38,7 +38,8 @@ func (s Service) AddHold(r *http.Request, hold api.Hold) (created api.CreatedHol
 	if span, err = applyExtendedStart(r, span); err != nil {
 		return created, err
 	}
-	hold.Start, hold.End = time.Unix(0, span.Start).UTC(), hold.End.UTC()
+	hold.Start, hold.End = hold.Start.UTC(), hold.End.UTC()
+	requested := hold
 	_, state, err := membership.CommitChange(s.Cluster, r, func(state *catalog.State) (*catalog.Command, string, error) {
 		hosts := s.Models.ListHosts(state)
 		for _, host := range hold.Hosts { // a misspelt name would silently hold nothing
@@ -46,12 +47,11 @@ func (s Service) AddHold(r *http.Request, hold api.Hold) (created api.CreatedHol
 				return nil, "", input.Errorf("unknown host %q: it has no agent and is not in the latest model", host)
 			}
 		}
-		index := slices.IndexFunc(state.Holds, func(existing api.Hold) bool { return existing.ID == hold.ID })
-		if index < 0 && r.URL.Query().Has(api.ExtendedStartParameter) {
+		exists := slices.ContainsFunc(state.Holds, func(existing api.Hold) bool { return existing.ID == hold.ID })
+		if !exists && r.URL.Query().Has(api.ExtendedStartParameter) {
 			return nil, "", input.Errorf("hold %s cannot be extended, since it does not exist", hold.ID)
-		} else if index >= 0 && state.Holds[index].Start.Before(hold.Start) { // a repetition keeps an earlier extension
-			hold.Start = state.Holds[index].Start
 		}
+		hold.Start = chooseHoldStart(state, requested, time.Unix(0, span.Start).UTC())
 		return &catalog.Command{AddHold: &hold}, hold.ID, nil
 	})
 	if err != nil {
@@ -67,6 +67,21 @@ func (s Service) AddHold(r *http.Request, hold api.Hold) (created api.CreatedHol
 		missing = []timeline.Missing{{Range: span, Reason: timeline.NotCaptured}}
 	}
 	return api.CreatedHold{Hold: hold, Missing: trace.ConvertMissing(missing)}, nil
+}
+
+// chooseHoldStart keeps an earlier extension of requested. It ignores extendedStart while the cluster may have a collector of
+// an earlier release, since a repetition through that one would undo the extension.
+func chooseHoldStart(state *catalog.State, requested api.Hold, extendedStart time.Time) time.Time {
+	start := requested.Start
+	if state.HasCurrentProtocol() {
+		start = extendedStart
+	}
+	for _, existing := range state.Holds {
+		if existing.ID == requested.ID && existing.Start.Before(start) {
+			start = existing.Start
+		}
+	}
+	return start
 }
 
 // applyExtendedStart returns the hull of span and the api.ExtendedStartParameter of r, if it has one.

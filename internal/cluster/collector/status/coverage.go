@@ -3,6 +3,7 @@ package status
 import (
 	"cmp"
 	"context"
+	"iter"
 	"slices"
 	"time"
 
@@ -262,27 +263,38 @@ func (h hostProgress) listUploaded(state *catalog.State, window timeline.Range) 
 // returns the time up to which it came within countTimeout.
 func (r *Reporter) countCopies(ctx context.Context, state *catalog.State, hosts []hostProgress,
 	window timeline.Range) (stored inventory, countedEnd int64) {
-	var remaining []timeline.Range
-	for _, host := range hosts {
-		for _, uploaded := range host.listUploaded(state, window) {
-			remaining = append(remaining, uploaded.Range)
-		}
-	}
 	stored = inventory{ranges: map[rangeClass][]timeline.Range{}, unreliable: map[rangeClass][]timeline.Range{}}
-	limit, deadline := int64(getWindowLimit(len(state.Hosts))), time.Now().Add(countTimeout)
-	for remaining = timeline.MergeRanges(remaining); len(remaining) > 0; {
-		start := remaining[0].Start
+	deadline := time.Now().Add(countTimeout)
+	for part := range splitUploaded(state, hosts, window, getWindowLimit(len(state.Hosts))) {
 		if time.Now().After(deadline) {
-			return stored, start
+			return stored, part.Start
 		}
-		part := timeline.Range{Start: start, End: start + min(limit, remaining[len(remaining)-1].End-start)}
 		next := r.collectInventory(ctx, state, part)
 		appendClipped(stored.ranges, next.ranges, part)
 		appendClipped(stored.unreliable, next.unreliable, part)
 		stored.silentCount = max(stored.silentCount, next.silentCount)
-		remaining = timeline.SubtractRanges(remaining, []timeline.Range{part})
 	}
 	return stored, window.End
+}
+
+// splitUploaded yields ascending ranges of at most maxLength that cover the time that hosts have uploaded in window.
+func splitUploaded(state *catalog.State, hosts []hostProgress, window timeline.Range, maxLength time.Duration) iter.Seq[timeline.Range] {
+	return func(yield func(timeline.Range) bool) {
+		var remaining []timeline.Range
+		for _, host := range hosts {
+			for _, uploaded := range host.listUploaded(state, window) {
+				remaining = append(remaining, uploaded.Range)
+			}
+		}
+		for remaining = timeline.MergeRanges(remaining); len(remaining) > 0; {
+			start := remaining[0].Start
+			part := timeline.Range{Start: start, End: start + min(int64(maxLength), remaining[len(remaining)-1].End-start)}
+			if !yield(part) {
+				return
+			}
+			remaining = timeline.SubtractRanges(remaining, []timeline.Range{part})
+		}
+	}
 }
 
 // appendClipped adds the parts of source that lie in window to target, so that a segment in two windows counts once.
