@@ -17,6 +17,14 @@
 tile was not compared (`corrupt-segment`). The sender's tap now decides which copy is corrupt, and only a segment that differs from it awaits a later retransmission. The tests are
 `TestCorruptRetransmissionBeforeADelayedACKIsIgnored` and `TestCorruptSegmentYieldsToItsIntactCopy`. A tile whose payload stays unacknowledged through the next one now depends on three tiles of the sender.
 
-**Open** (`corrupt-segment`, an expected failure). Both remain if the sender is not captured, or its clock is over 250 ms off. The TCP checksum could decide, but the packet table lacks it; that was not tried.
+**The checksum.** Both remained if the sender was not captured, or its clock was over 250 ms off. The receiver's TCP checksum now decides, unless it is 0 or the pseudo-header sum that offload leaves.
+An invalid checksum alone discards nothing: a retransmission must still differ. `TestChecksumIdentifiesTheCorruptCopyWithoutTheSendersTap` failed before. The cost is a second read of the frames of a tile that has
+such a segment, or one from an uncaptured sender that stays unacknowledged through the next tile.
+
+**Open** (`corrupt-segment`, an expected failure). Both remain if such a capture has no finished checksum either. A corrupt segment with an intact retransmission, and an intact segment with a corrupt
+retransmission before its ACK, then give identical captures.
+
+**Frames that expire.** A model found by reading that `readDatagrams` ignored absent coverage. If the frames expired after their events were cached, a corrupt datagram passed for intact.
+That range is now named (`TestDatagramThatExpiresBeforeItsChecksumIsReadIsNamed`, which failed before).
 
 The tester also found the mirrored frames as `copies-and-one-miss-give-false-timeout`. That case and its control hold too.

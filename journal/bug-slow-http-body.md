@@ -38,9 +38,15 @@ passed for one that never ended. Requests and responses now have the true delay.
 
 An independent tester (a model) of these changes found that a chunked upload with a trailer still split its trace. Its end is now recognized (a case of `TestSlowUploadsKeepTheirCallsOnABusyHost`, which failed before).
 
-**Left** (`slow-upload`). A handler that calls between the first 250 ms and the end of a body still splits its trace (`TestHandlerStartsWithinASlowBody`). So does one whose chunked body ends with a retransmission, or whose
-last segment the only tap missed. **Left** (`awaited-upload`). While an upload is in progress, the live answers about other requests near its header are partial, for up to 40 s
+**Left** (`slow-upload`). A handler that calls between the first 250 ms and the end of a body still splits its trace (`TestHandlerStartsWithinASlowBody`).
+**Left** (`awaited-upload`). While an upload is in progress, the live answers about other requests near its header are partial, for up to 40 s
 (`TestUploadInProgressLeavesOtherRequestsComplete`). `170a731` answered those at once.
 
 An independent tester (a model) of these changes found that a chunk which ends with a line then passed for the end of a hung upload. A trailer must now follow the last chunk
 (`TestChunkThatEndsWithALineEndsNoUpload`, which failed before).
+
+## A loss near the end of an upload
+
+The tester of the trailers also found that the trace split if a retransmission followed the last chunk, or if the only tap missed the last segment. `findMessageEnd` took that retransmission for more of the body, and
+ignored the acknowledgement. A segment below the end now moves that end until it is acknowledged, and the ACK of a whole `Content-Length` request dates a missed end.
+`TestUploadWithALossNearItsEndKeepsItsCall` failed before. A missed last chunk, or a missed end whose ACK follows the handler's call, still leaves no time for the end.

@@ -11,12 +11,17 @@ import (
 // maxUnacknowledgedCount bounds the segments that are compared with a retransmission. A corrupt one is among the oldest.
 const maxUnacknowledgedCount = 256
 
-// SenderReader returns the peer's side of connection in the tiles around time, or nothing if the peer is not captured.
-type SenderReader func(connection *Connection, time int64) []*Connection
+// CorruptionEvidence supplies what tells a corrupt copy of a TCP segment from an intact one.
+type CorruptionEvidence interface {
+	// ReadSenderConnections returns the peer's side of connection in the tiles around time, or nothing if the peer is not captured.
+	ReadSenderConnections(connection *Connection, time int64) []*Connection
+	// VerifyChecksum returns the state of the checksum of received, an inbound segment of connection with a payload.
+	VerifyChecksum(connection *Connection, received *Segment) packet.ChecksumState
+}
 
 // removeCorruptSegments returns the TCP connection of the tile at offset without the received segments that the host has
 // evidently dropped: before it acknowledges them, a retransmission has other bytes. That may lie in the next tile, unless
-// offset is positive, so that a tile depends on no further packets. The sender's tap, where it has the segment, decides
+// offset is positive, so that a tile depends on no further packets. The sender's tap, or else the checksum, decides
 // which copy is corrupt, and whether a later retransmission is awaited.
 func (h *history) removeCorruptSegments(connection *Connection, offset int) *Connection {
 	received, sent := connection.Segments[Inbound], connection.Segments[Outbound]
@@ -24,12 +29,12 @@ func (h *history) removeCorruptSegments(connection *Connection, offset int) *Con
 		len(sent) > 0 && connection.isInOrder(Inbound) && sent[len(sent)-1].Acknowledges(received[len(received)-1].GetEnd()) {
 		return connection
 	}
-	search := corruptionSearch{connection: connection, readSent: h.readSent}
+	search := corruptionSearch{connection: connection, evidence: h.evidence}
 	search.scanSegments(connection)
 	if len(search.unacknowledged) > 0 && offset <= 0 {
 		search.scanSegments(h.readConnection(offset + 1))
 		if len(search.unacknowledged) > 0 && !h.lacksWholeTile(offset+1) {
-			_, isAltered := search.compareWithSender(search.unacknowledged[0])
+			_, isAltered := search.verifySegment(search.unacknowledged[0])
 			last := offset + timeline.CountTiles(maxLookback)
 			for next := offset + 2; isAltered && next <= last && len(search.unacknowledged) > 0 && !h.lacksWholeTile(next); next++ {
 				search.scanSegments(h.readConnection(next))
@@ -47,7 +52,7 @@ func (h *history) removeCorruptSegments(connection *Connection, offset int) *Con
 // corruptionSearch compares the received segments of connection with their retransmissions.
 type corruptionSearch struct {
 	connection          *Connection
-	readSent            SenderReader
+	evidence            CorruptionEvidence
 	unacknowledged      []*Segment
 	space               sequenceSpace // of the segments that have been in unacknowledged
 	acknowledgementTime int64         // of the host's latest acknowledgement
@@ -87,7 +92,7 @@ func (s *corruptionSearch) compareRetransmission(later *Segment, payload []byte)
 		if _, isDifferent := compareOverlap(earlier, s.connection.GetPayload(earlier), later, payload); !isDifferent {
 			continue
 		}
-		if isCaptured, isAltered := s.compareWithSender(earlier); isAltered || !isCaptured {
+		if isDecided, isAltered := s.verifySegment(earlier); isAltered || !isDecided {
 			if s.corrupt == nil {
 				s.corrupt = map[Segment]bool{}
 			}
@@ -96,12 +101,21 @@ func (s *corruptionSearch) compareRetransmission(later *Segment, payload []byte)
 	}
 }
 
-// compareWithSender reports whether the sender's tap has bytes of received, and whether any of those differ.
-func (s *corruptionSearch) compareWithSender(received *Segment) (isCaptured, isAltered bool) {
-	if s.readSent == nil {
+// verifySegment reports whether the sender's tap or the checksum decides if received is corrupt, and whether it is.
+func (s *corruptionSearch) verifySegment(received *Segment) (isDecided, isAltered bool) {
+	if s.evidence == nil {
 		return false, false
 	}
-	for _, atSender := range s.readSent(s.connection, received.Time) {
+	if isCaptured, isAltered := s.compareWithSender(received); isCaptured {
+		return true, isAltered
+	}
+	state := s.evidence.VerifyChecksum(s.connection, received)
+	return state != packet.ChecksumUnknown, state == packet.ChecksumInvalid
+}
+
+// compareWithSender reports whether the sender's tap has bytes of received, and whether any of those differ.
+func (s *corruptionSearch) compareWithSender(received *Segment) (isCaptured, isAltered bool) {
+	for _, atSender := range s.evidence.ReadSenderConnections(s.connection, received.Time) {
 		for i := range atSender.Segments[Outbound] {
 			if sent := &atSender.Segments[Outbound][i]; sent.Length > 1 {
 				overlaps, isDifferent := compareOverlap(received, s.connection.GetPayload(received), sent, atSender.GetPayload(sent))

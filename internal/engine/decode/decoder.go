@@ -145,15 +145,15 @@ func (d *Decoder) DecodeTile(host deployment.HostIndex, tile timeline.Tile, read
 }
 
 // DecodeFilteredTile is DecodeTile, but it skips the earlier tiles that filter excludes. Only if PairsByOrder holds
-// may read give recovered segments in a tile that is more than 1 s earlier. readSent may be nil.
+// may read give recovered segments in a tile that is more than 1 s earlier. evidence may be nil.
 func (d *Decoder) DecodeFilteredTile(
-	host deployment.HostIndex, tile timeline.Tile, read PacketReader, filter TileFilter, readSent SenderReader,
+	host deployment.HostIndex, tile timeline.Tile, read PacketReader, filter TileFilter, evidence CorruptionEvidence,
 ) *Tap {
 	read = (&fragmentJoiner{Decoder: d, host: host, read: read}).readJoined
 	packets := read(tile)
 	c := d.newConnectionDecoder(host, tile, read)
 	defer c.returnToPool()
-	c.tap.Counters, c.readSent = packets.Counters, readSent
+	c.tap.Counters, c.evidence = packets.Counters, evidence
 	c.sparseReader = sparseReader{filter: filter, isFilterExact: !d.PairsByOrder()}
 	c.prefetched = packets.prefetchConnections() + packets.prefetchSegments()
 	if len(packets.Connections) > 0 {
@@ -224,7 +224,7 @@ func (d *Decoder) newConnectionDecoder(host deployment.HostIndex, tile timeline.
 func (c *connectionDecoder) returnToPool() {
 	c.eventList.reset()
 	c.resetHistory(0, nil)
-	c.readSent = nil
+	c.evidence = nil
 	c.tap, c.attemptedPortCounts, c.discardedRanges, c.movedIDs, c.capturedEvents = Tap{}, nil, nil, nil, nil
 	c.connectionDecoders.Put(c)
 }
@@ -247,7 +247,7 @@ func (c *connectionDecoder) decodeLaterTile(offset int) []wire.Event {
 	later := c.newConnectionDecoder(c.host, c.tile+timeline.Tile(offset), c.read)
 	defer later.returnToPool()
 	later.sparseReader = sparseReader{filter: c.filter, isFilterExact: c.isFilterExact}
-	later.readSent = c.readSent
+	later.evidence = c.evidence
 	later.visitIncarnations(later.readTile(0).FindConnection(c.current.Flow), later.decodeMessages)
 	return later.buildEvents(wire.ArenaSize{}).Events
 }

@@ -55,14 +55,20 @@ func (c *httpConnection) findMessageEnd(s *stream, message *httpMessage) (end in
 		return 0 // findBodyEnd decides how long such a response is awaited
 	}
 	lastTime := s.pieces[len(s.pieces)-1].segment.Time
+	var endSequence uint32 // follows the latest segment that can hold the last byte
+	isAcknowledged := false
 	for offset := 0; offset <= timeline.CountTiles(c.MaxReplyDelay) && !c.isAlone && !c.lacksWholeTile(offset); offset++ {
 		connection := c.getConnection(offset)
 		for direction, segment := range connection.iterateSegments() {
 			switch {
 			case segment.Time < lastTime:
-			case direction == Inbound && segment.Length > 0:
-				if message.mayEndWith(connection, segment, s.base) || message.hasEnd && end != 0 { // a retransmission can follow
+			case direction == Inbound && segment.Length > 0 && end != 0 && Subtract(segment.GetEnd(), endSequence) <= 0:
+				if !isAcknowledged { // the retransmission can fill a hole
 					end = segment.Time
+				}
+			case direction == Inbound && segment.Length > 0:
+				if message.mayEndWith(connection, segment, s.base) {
+					end, endSequence, isAcknowledged = segment.Time, segment.GetEnd(), false
 				} else {
 					end = 0
 				}
@@ -70,9 +76,15 @@ func (c *httpConnection) findMessageEnd(s *stream, message *httpMessage) (end in
 				if segment.Flags&packet.RST != 0 {
 					return end
 				}
-			case segment.isClosing() || segment.Length > 0 && !isInterimResponse(connection.GetPayload(segment)) ||
-				message.hasEnd && segment.Acknowledges(s.getSequence(message.end)):
+			case segment.isClosing() || segment.Length > 0 && !isInterimResponse(connection.GetPayload(segment)):
 				return end
+			case message.hasEnd && segment.Acknowledges(s.getSequence(message.end)):
+				if end == 0 && s == c.requestStream { // the tap has missed the last segment
+					return segment.Time
+				}
+				return end
+			default:
+				isAcknowledged = isAcknowledged || segment.Acknowledges(endSequence)
 			}
 		}
 	}

@@ -90,8 +90,8 @@ func (p *peerTap) describeAlteredHeader(time int64) timeline.Missing {
 	}
 }
 
-// readSenderConnections is a decode.SenderReader. It records the peer's unreadable coverage.
-func (r *reader) readSenderConnections(connection *decode.Connection, time int64) (atSender []*decode.Connection) {
+// ReadSenderConnections implements decode.CorruptionEvidence. It records the peer's unreadable coverage.
+func (r *reader) ReadSenderConnections(connection *decode.Connection, time int64) (atSender []*decode.Connection) {
 	if !r.isCaptured(connection.Peer) {
 		return nil
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"unsafe"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
@@ -12,7 +13,61 @@ import (
 	"kilntrace/internal/packets/packet"
 )
 
-// A decode.Segment keeps neither the link header nor the checksum. They are read from the frames only if two taps disagree on a datagram.
+// A decode.Segment keeps neither the link header nor the checksum. They are read from the frames only if two taps disagree on a datagram,
+// or if a TCP segment that its sender's tap lacks stays unacknowledged or differs from its retransmission.
+
+// checksumKey identifies a TCP segment within one tap.
+type checksumKey struct {
+	time                        int64
+	sequence                    uint32
+	sourcePort, destinationPort uint16
+}
+
+// checksumTable holds the known checksum states of the TCP payloads of one tile.
+type checksumTable map[checksumKey]packet.ChecksumState
+
+func (t *checksumTable) Size() int { return 2 * len(*t) * int(unsafe.Sizeof(checksumKey{})) }
+
+// checksumPart is the Key.Part of a checksumTable, whose stage is packetStage.
+const checksumPart = 1
+
+// VerifyChecksum implements decode.CorruptionEvidence.
+func (r *reader) VerifyChecksum(connection *decode.Connection, received *decode.Segment) packet.ChecksumState {
+	table := readPart(r, Key{Tile: timeline.TileAt(received.Time), Host: r.host, Stage: packetStage, Part: checksumPart}, buildChecksumTable)
+	return (*table)[checksumKey{received.Time, received.Sequence, connection.Flow.Destination.Port(), connection.Flow.Source.Port()}]
+}
+
+func buildChecksumTable(r *reader, tile timeline.Tile) *checksumTable {
+	table := checksumTable{}
+	r.visitFrames(r.host, tile.Range(), func(frame *packet.Frame, parsed *packet.Packet) {
+		if parsed.Protocol != packet.TCP || len(parsed.Payload) == 0 {
+			return
+		}
+		if state := frame.VerifyTCPChecksum(parsed); state != packet.ChecksumUnknown {
+			table[checksumKey{frame.Time, parsed.Sequence, parsed.Source.Port(), parsed.Destination.Port()}] = state
+		}
+	})
+	return &table
+}
+
+// visitFrames calls visit for each TCP or UDP packet that the tap of host captured in span, which lies in one tile. parsed is valid only
+// during that call. It records the unreadable coverage of span, which can have grown since the packets were decoded.
+func (r *reader) visitFrames(host deployment.HostIndex, span timeline.Range, visit func(frame *packet.Frame, parsed *packet.Packet)) {
+	window, err := r.store.ReadWindow(host, timeline.TileAt(span.Start))
+	if r.err = cmp.Or(r.err, err); r.err != nil {
+		return
+	}
+	window = window.Clip(span)
+	frames, err := window.ReadFrames()
+	r.missing, r.err = append(r.missing, selectUnreadable(window.Missing)...), err
+	var parser packet.Parser
+	var parsed packet.Packet
+	for i := range frames {
+		if parser.Parse(&frames[i], &parsed) && !parsed.Unreachable {
+			visit(&frames[i], &parsed)
+		}
+	}
+}
 
 type capturedDatagram struct {
 	frame  *packet.Frame
@@ -20,32 +75,25 @@ type capturedDatagram struct {
 }
 
 // readDatagrams returns the datagrams with the ports of flow that the tap of host captured at instant.
-func readDatagrams(store Store, host deployment.HostIndex, flow wire.Flow, instant int64) (datagrams []capturedDatagram, err error) {
-	window, err := store.ReadWindow(host, timeline.TileAt(instant))
-	if err != nil {
-		return nil, err
-	}
-	frames, err := window.Clip(newRangeAround(instant, 0)).ReadFrames()
-	var parser packet.Parser
-	for i := range frames {
-		var parsed packet.Packet
-		if parser.Parse(&frames[i], &parsed) && parsed.Protocol == packet.UDP && !parsed.Unreachable &&
-			parsed.Source.Port() == flow.Source.Port() && parsed.Destination.Port() == flow.Destination.Port() {
-			datagrams = append(datagrams, capturedDatagram{&frames[i], parsed})
+func (r *reader) readDatagrams(host deployment.HostIndex, flow wire.Flow, instant int64) (datagrams []capturedDatagram) {
+	r.visitFrames(host, newRangeAround(instant, 0), func(frame *packet.Frame, parsed *packet.Packet) {
+		if parsed.Protocol == packet.UDP && parsed.Source.Port() == flow.Source.Port() && parsed.Destination.Port() == flow.Destination.Port() {
+			datagrams = append(datagrams, capturedDatagram{frame, *parsed})
 		}
-	}
-	return datagrams, err
+	})
+	return datagrams
 }
 
 // DiagnoseCorruptSender returns sendTime as not understood if the sender's copy of received, an event of host, is corrupt: its
-// checksum is valid only for the payload in the tap of host.
+// checksum is valid only for the payload in the tap of host. If a copy is no longer readable, it returns that range.
 func (o *Observer) DiagnoseCorruptSender(
 	store Store, host deployment.HostIndex, received *wire.Event, sendTime int64,
 ) ([]timeline.Missing, error) {
-	sentCopies, senderErr := readDatagrams(store, received.Peer, received.ID.Flow, sendTime)
-	receivedCopies, receiverErr := readDatagrams(store, host, received.ID.Flow, received.Time)
-	if err := cmp.Or(senderErr, receiverErr); err != nil {
-		return nil, err
+	r := o.newReader(store, host)
+	sentCopies := r.readDatagrams(received.Peer, received.ID.Flow, sendTime)
+	receivedCopies := r.readDatagrams(host, received.ID.Flow, received.Time)
+	if r.err != nil || len(r.missing) > 0 {
+		return r.missing, r.err
 	}
 	for _, sent := range sentCopies {
 		matchesChecksum := func(other capturedDatagram) bool {
@@ -70,8 +118,7 @@ func (r *reader) diagnoseUnicast(sender deployment.HostIndex, flow wire.Flow, in
 	if flow.Transport != wire.UDP || !address.IsGlobalUnicast() || len(r.model.Deployment.ListAddressHosts(address)) > 0 || r.err != nil {
 		return ""
 	}
-	var sent []capturedDatagram
-	sent, r.err = readDatagrams(r.store, sender, flow, instant)
+	sent := r.readDatagrams(sender, flow, instant)
 	if !slices.ContainsFunc(sent, func(datagram capturedDatagram) bool { return datagram.frame.IsEthernetUnicast(address) }) {
 		return ""
 	}

@@ -178,7 +178,7 @@ func (r *reader) readTap(tile timeline.Tile) *decode.Tap {
 
 // decodeTile returns the messages of tile, and records what it does not understand of them.
 func (r *reader) decodeTile(tile timeline.Tile, read decode.PacketReader) *decode.Tap {
-	tap := r.decoder.DecodeFilteredTile(r.host, tile, read, r.excludesPorts, r.readSenderConnections)
+	tap := r.decoder.DecodeFilteredTile(r.host, tile, read, r.excludesPorts, r)
 	r.missing = append(r.missing, r.convertCauses(r.host, tile, tap.Causes...)...)
 	return tap
 }

@@ -8,6 +8,7 @@ import (
 	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/packets/packet"
 	. "kilntrace/internal/sim/journeytest"
 )
 
@@ -169,5 +170,43 @@ func TestChunkThatEndsWithALineEndsNoUpload(t *testing.T) {
 	outer.SendBytes(51*second, Client, []byte("5\r\na,b\r\n\r\n"), BothTaps)
 	if step := findStep(site.Explain(50*second, 51*second, failures), "PlanJourney"); len(step.Links) > 0 {
 		t.Errorf("the links are %+v, expected no stall", step.Links)
+	}
+}
+
+func TestUploadWithALossNearItsEndKeepsItsCall(t *testing.T) {
+	const start, end = 50010 * millisecond, 51310 * millisecond
+	chunkedHead := []byte("GET /journeys/1 HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n")
+	chunk, lastChunk := []byte("3\r\nabc\r\n"), []byte("0\r\n\r\n")
+	for name, sendUpload := range map[string]func(*Site, *Connection){
+		"retransmission after the last chunk": func(site *Site, outer *Connection) {
+			outer.SendBytes(start, Client, chunkedHead, BothTaps)
+			retransmitter := *outer
+			site.Misses = func(_ Host, at time.Duration) bool { return at%millisecond > Transit } // the acknowledgements
+			outer.SendBytes(end-210*millisecond, Client, chunk, SenderTap)
+			outer.SendBytes(end-205*millisecond, Client, lastChunk, BothTaps)
+			retransmitter.SendBytes(end, Client, chunk, BothTaps)
+			site.Misses = nil
+			outer.SendControl(end+2*Transit, Server, packet.ACK)
+		},
+		"spurious retransmission": func(_ *Site, outer *Connection) {
+			outer.SendBytes(start, Client, chunkedHead, BothTaps)
+			retransmitter := *outer
+			outer.SendBytes(end-millisecond, Client, chunk, BothTaps)
+			outer.SendBytes(end, Client, lastChunk, BothTaps)
+			retransmitter.SendBytes(end+2*millisecond, Client, chunk, BothTaps)
+		},
+		"missed last segment": func(_ *Site, outer *Connection) {
+			outer.SendBytes(start, Client, []byte(requestHead), BothTaps)
+			outer.SendBytes(end, Client, []byte("}"), NoTap)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			site, outer, inner := newJourneySite(t, HTTP, 2*millisecond)
+			sendUpload(site, outer)
+			inner.Send(end+GatewayDelay, Client, Message{Type: "GetTrain", Train: 1}, BothTaps)
+			inner.Send(end+2500*time.Microsecond, Server, Message{Type: "ServerError"}, BothTaps)
+			outer.Send(end+3*millisecond, Server, Message{Type: "ServerError"}, BothTaps)
+			checkAnswer(t, explainWithDeltas(t, site, 50*second, 52*second, failures), "complete; PlanJourney 1 (GetTrain 1 (ServerError), ServerError)")
+		})
 	}
 }

@@ -1,0 +1,33 @@
+package query_test
+
+import (
+	"testing"
+	"time"
+
+	. "kilntrace/internal/sim/journeytest"
+)
+
+func TestChecksumIdentifiesTheCorruptCopyWithoutTheSendersTap(t *testing.T) {
+	runWithCodecs(t, streamCodecs, func(t *testing.T, codec Codec) {
+		for _, delay := range []time.Duration{25 * millisecond, 310 * millisecond, second, 3 * second} {
+			for _, corruptTime := range []time.Duration{50 * second, 50*second + delay} {
+				for _, isSenderCaptured := range []bool{false, true} {
+					site := NewSite(t, codec, 2*millisecond, 100*second)
+					site.Model.Deployment.Hosts[Gateway].Captured, site.Offsets[Gateway] = &isSenderCaptured, 1500*millisecond
+					site.Alter = func(host Host, at time.Duration, frame []byte) {
+						if SetChecksum(frame); at == corruptTime+Transit {
+							corruptTrain(host, at, frame)
+						}
+					}
+					inner, call := site.Connect(45*second, Timetable), Message{Type: "GetTrain", CallID: 1, Train: 110}
+					inner.Transmit(50*second, Client, call, BothTaps)
+					inner.Send(50*second+delay, Client, call, BothTaps)
+					inner.Send(50*second+delay+2*millisecond, Server, Message{Type: "Ok", CallID: 1}, BothTaps)
+					filters := selectTrain(110)
+					filters.Host = Timetable.String()
+					checkAnswer(t, explainWithDeltas(t, site, 50*second, 54*second, filters), "complete; GetTrain 110 (Ok)")
+				}
+			}
+		}
+	})
+}
