@@ -65,8 +65,7 @@ func (c *Catalog) confirmState(ctx context.Context, query string) (*State, uint6
 		if confirmedCount >= countMajority(voters) {
 			return state, round.term, nil
 		}
-		if ctx.Err() != nil ||
-			respondingCount < countMajority(voters) && time.Since(round.startedAt) >= majorityTimeout {
+		if ctx.Err() != nil || respondingCount < countMajority(voters) && round.hasWaitedForMajority() {
 			return nil, 0, api.Errorf(http.StatusServiceUnavailable,
 				"the catalog is not known to be current: %d of %d voters confirmed it, and a majority is required",
 				confirmedCount, len(voters))
@@ -76,6 +75,7 @@ func (c *Catalog) confirmState(ctx context.Context, query string) (*State, uint6
 			c.learnCommit(result.Committed, result.CommittedStamp)
 			round.addResult(result)
 		case <-ticker.C:
+			round.tickCount++
 		case <-ctx.Done():
 		}
 	}
@@ -86,6 +86,12 @@ type confirmationRound struct {
 	startedAt time.Time
 	voters    map[string]*voterProgress // by id
 	term      uint64                    // the highest
+	tickCount int                       // of retryInterval; a pause of this process adds only one
+}
+
+// hasWaitedForMajority reports whether majorityTimeout has passed, and this process has run for at least a part of it.
+func (r *confirmationRound) hasWaitedForMajority() bool {
+	return time.Since(r.startedAt) >= majorityTimeout && time.Duration(r.tickCount)*retryInterval >= majorityTimeout/2
 }
 
 type voterProgress struct {

@@ -66,16 +66,24 @@ func (c *Catalog) becomeOnlyVoter() error {
 
 // isOnlyPeerReplaced reports whether this is a cluster of two whose other voter has been replaced: another identity responds at
 // its address, or a new collector asks to join and cannot reach it either. No majority can form again, but every commit
-// needed this replica, so it holds all of them.
+// needed this replica, so it holds all of them. A draining non-voter does not count as a third collector, since no leader promotes it.
 func (c *Catalog) isOnlyPeerReplaced(ctx context.Context) bool {
 	others := removeMatches(c.listVoters(), hasID(c.self.ID))
-	if len(c.listServers()) != 2 || len(others) != 1 || !c.IsVoter(c.self.ID) ||
+	nonvoters := removeMatches(c.listServers(), func(server raft.Server) bool { return server.Suffrage == raft.Voter })
+	mayBePromoted := func(server raft.Server) bool { return !c.GetState().IsDraining(string(server.ID)) }
+	if slices.ContainsFunc(nonvoters, mayBePromoted) || len(others) != 1 || !c.IsVoter(c.self.ID) ||
 		c.GetState().IsDraining(c.self.ID) || c.config.GetDowntime(others[0].ID) == 0 {
 		return false
 	}
 	results := c.probeContacts(ctx, c.listContacts(), false)
 	if _, found := findAddress(others[0], results); found {
 		return false
+	}
+	for _, server := range nonvoters { // a longer log could have a promotion that was planned before the drain
+		address, found := findAddress(api.Member{ID: string(server.ID), Address: string(server.Address)}, results)
+		if !found || c.log.getLastPosition().isBefore(results[address].Position) {
+			return false
+		}
 	}
 	if result, found := results[others[0].Address]; found {
 		return result.Position.Index == 0 ||

@@ -10,6 +10,7 @@ import (
 
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/catalog"
 	"kilntrace/internal/cluster/collector"
 	"kilntrace/internal/cluster/collector/collectortest"
 )
@@ -217,6 +218,30 @@ func TestClusterOfTwoSurvivesTheLossOfEitherDisk(t *testing.T) {
 		f.Restart(index)
 		f.checkWindow(makeRange(0, 8), makePackets(epoch, 0, 8))
 		f.waitForCopies(0, 8, 2)
+	}
+}
+
+func TestClusterOfThreeSurvivesALostDiskDuringADrain(t *testing.T) {
+	f := startFixture(t, 3, collectortest.Options{})
+	epoch := makeLiveEpoch(1, 0)
+	f.uploadTiles(epoch, 4, 8)
+	f.waitForCopies(4, 8, 3)
+	hold := f.addHold(0, 4, 8)
+	f.setFullDisks(0, 1) // so that the drain cannot end
+	f.storeTiles(epoch, 0, 4, 2)
+	leaving, survivor := f.Nodes[2].Self(), f.Nodes[0].GetCluster()
+	_, err := survivor.ProposeCommand(t.Context(), catalog.Command{Drain: leaving.ID})
+	requireSuccess(t, err)
+	collectortest.WaitUntil(t, "the draining collector has no vote", func() bool { return !survivor.IsVoter(leaving.ID) })
+	f.wipeDisks(1)
+	f.Restart(1)
+	f.WaitUntilReady()
+	f.Nodes[0].GetReplica().RequireFreeBytes(0)
+	collectortest.WaitUntil(t, "the drain has ended", func() bool { return slices.Contains(survivor.GetState().Retired, leaving.ID) })
+	f.Stop(2)
+	f.checkWindow(makeRange(0, 8), makePackets(epoch, 0, 8))
+	if holds, err := f.Client(1).ListHolds(t.Context()); err != nil || len(holds) != 1 || holds[0].ID != hold.ID {
+		t.Errorf("holds %v and error %v, expected hold %s", holds, err, hold.ID)
 	}
 }
 

@@ -36,11 +36,16 @@ func TestBlockedCollectorRelaysTheAnswersOfAPeer(t *testing.T) {
 	offline := w.NewEngine(t, w.Captures, query.Options{})
 	queries := w.ReadQueries(t, workload.QueriesFile)
 	for _, request := range queries {
-		for range latencySampleCount { // so that the peer declines the first offer
-			coordinators[1].admission.smallLatency.addSample(forwardDelay)
-		}
 		expected := append(workloadtest.Explain(t, offline, request).AppendJSON(nil), '\n')
-		actual, _, err := cluster.Client(0).ExplainJSON(t.Context(), request, "")
+		var actual []byte
+		// On a loaded machine the peer can exceed forwardTimeout, and the blocked collector then refuses the query.
+		collectortest.WaitUntil(t, "the peer answers within its timeout", func() bool {
+			for range latencySampleCount { // so that the peer declines the first offer
+				coordinators[1].admission.smallLatency.addSample(forwardDelay)
+			}
+			actual, _, err = cluster.Client(0).ExplainJSON(t.Context(), request, "")
+			return !bytes.Contains(actual, []byte("the collector is overloaded: the query waited"))
+		})
 		if !bytes.Equal(actual, expected) {
 			t.Errorf("query %+v: error %v, answer %.500s\nexpected %.500s", request, err, actual, expected)
 		}
