@@ -26,6 +26,9 @@ With 47 kinds instead of 37, a seed gives another schedule than before, unless `
 | `TestOwnerIsAgreedAndHoldsEveryNewSegment` | Writes avoid an owner that is slow or counts as down. | Only if it has seen such a collector, it checks a host again with 64 new segments. |
 | `TestClusterLifecycle` | A query reached its 9 s timeout. | It repeats a query after a timeout, and after no other outcome. |
 
+Pauses of the test process also failed `TestBlockedCollectorRelaysTheAnswersOfAPeer`, which now repeats a query that the blocked collector refuses, and `TestLeaderStaysWhileEveryDiskIsSlow`, which
+repeats a failure only after a measured pause. `TestAccuracyOfRealApplication` records real timing, so it still depends on the load; CI runs it alone.
+
 **Open.** An answer before the final round may name acknowledged downtime as `not_flushed`. The truth of a fixture has only a sample of its traces, and
 bounds wrong inferences only for imports. No schedule has a faulty tap, a `--server` list or a lost rename (row 61). Power loss at full load (62), the
 surviving mutants (64) and the allowances of the accuracy gate (65) are unchanged. A live truth still holds only the traces answered then (66).

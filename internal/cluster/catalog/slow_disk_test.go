@@ -3,6 +3,8 @@ package catalog
 import (
 	"context"
 	"encoding/json"
+	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,8 +25,35 @@ func (f slowFile) Sync() error {
 	return f.File.Sync()
 }
 
+// watchPauses returns a function that reports whether this process has since been paused for over limit.
+func watchPauses(ctx context.Context, limit time.Duration) func() bool {
+	var lastTick atomic.Pointer[time.Time]
+	lastTick.Store(new(time.Now()))
+	hasPaused := func() bool { return time.Since(*lastTick.Load()) > limit }
+	go func() {
+		for wait.Sleep(ctx, retryInterval) && !hasPaused() {
+			lastTick.Store(new(time.Now()))
+		}
+	}()
+	return hasPaused
+}
+
+// A pause of the test process rightly ends the leader's lease, so only a failure after one is repeated.
 func TestLeaderStaysWhileEveryDiskIsSlow(t *testing.T) {
 	t.Parallel()
+	const maxAttempts = 5
+	for attempt := 1; ; attempt++ {
+		hasPaused := watchPauses(t.Context(), heartbeatTimeout/2)
+		if err := commitOnSlowDisks(t); err == nil {
+			return
+		} else if !hasPaused() || attempt == maxAttempts {
+			t.Fatal(err)
+		}
+	}
+}
+
+// commitOnSlowDisks returns an error unless a new cluster commits a hold within the term of its first leader.
+func commitOnSlowDisks(t *testing.T) error {
 	leader := startReplica(t)
 	replicas := []*Catalog{leader, startReplica(t, leader.self.Address), startReplica(t, leader.self.Address)}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -37,8 +66,11 @@ func TestLeaderStaysWhileEveryDiskIsSlow(t *testing.T) {
 	term := leader.log.getTerm()
 	data, err := json.Marshal(Command{AddHold: &api.Hold{ID: "hold"}})
 	testutil.NoError(t, err)
-	testutil.NoError(t, waitForFuture(ctx, leader.raft.Load().Apply(data, 0)))
-	if state, err := replicas[1].Sync(ctx); err != nil || len(state.Holds) != 1 || leader.log.getTerm() != term {
-		t.Errorf("error %v and term %d, expected the hold in term %d", err, leader.log.getTerm(), term)
+	if err := waitForFuture(ctx, leader.raft.Load().Apply(data, 0)); err != nil {
+		return err
 	}
+	if state, err := replicas[1].Sync(ctx); err != nil || len(state.Holds) != 1 || leader.log.getTerm() != term {
+		return fmt.Errorf("error %v and term %d, expected the hold in term %d", err, leader.log.getTerm(), term)
+	}
+	return nil
 }
