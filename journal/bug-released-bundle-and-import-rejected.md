@@ -26,4 +26,7 @@ An id without a message selects the message with its identity, or the latest one
 **Tests.** `TestBundlesOfTheThirdReleaseAreIntact` and `TestTraceIDsOfAnEarlierRevisionOpen` hold the inputs that the executable rejected before the fix.
 `TestEachChangedStepOfAnEarlierRevisionIsAMismatch` edits each of their steps.
 
+**A late RaSTA retransmission**, found by an independent tester (a model) of the operator's tools, failed both ways too: it now gives its sequence number to the first transmission.
+`verify` also decodes the step's packet alone, and an id also matches a datagram of its time under an earlier number. The same tests failed on `udp-late-rasta-retransmission.zip`.
+
 **Not tried.** A bundle of RaSTA traffic in which a status was a reply and is now an event of another type.

@@ -62,6 +62,9 @@ func newMetrics(registerer prometheus.Registerer, resources *query.Resources) *m
 	}
 	m.defects.WithLabelValues(violationDefect)
 	m.defects.WithLabelValues(panicDefect)
+	for _, kind := range []string{trace.Observed, trace.Inferred, infer.UnmodeledRule, "gap"} {
+		m.steps.WithLabelValues(kind) // an increase needs a sample before the first answer
+	}
 	return m
 }
 

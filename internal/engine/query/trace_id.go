@@ -47,6 +47,9 @@ func (s *Session) selectOnOtherHosts(ctx context.Context, plan *Plan, absent sel
 		plan.Query.Trace, s.engine.hostNames[plan.locator.Host], trace.Time(plan.locator.Time), ErrUnknownTrace)
 }
 
+// maxRenumbering bounds the sequence numbers between a datagram and its retransmission that selectByPacket tries.
+const maxRenumbering = 1 << 14
+
 // selectByPacket returns the message to which the packet of a trace id belongs. An earlier solver revision printed ids of packets
 // that start no message in this one: a copy, a repeated SYN, or a part of a body.
 func (s *Session) selectByPacket(ctx context.Context, plan *Plan) (selected selection, err error) {
@@ -57,6 +60,18 @@ func (s *Session) selectByPacket(ctx context.Context, plan *Plan) (selected sele
 	}
 	hasHash := func(id wire.ID) bool {
 		return stitch.NewLocator(locator.Host, &wire.Message{ID: id}).Hash == locator.Hash
+	}
+	wasRenumbered := func(event *wire.Event) bool { // by a RaSTA retransmission
+		if event.ID.Flow.Transport == wire.TCP || event.Time != locator.Time {
+			return false
+		}
+		id := event.ID
+		for range maxRenumbering {
+			if id.Sequence = uint64(uint32(id.Sequence - 1)); hasHash(id) {
+				return true
+			}
+		}
+		return false
 	}
 	var segment wire.ID
 	for index := range frames {
@@ -80,7 +95,7 @@ func (s *Session) selectByPacket(ctx context.Context, plan *Plan) (selected sele
 		for index := range slices.Backward(observation.Events) {
 			event := &observation.Events[index]
 			precedesSegment := event.ID.Flow == segment.Flow && event.Time <= locator.Time && int32(segment.Sequence-event.ID.Sequence) >= 0
-			if event.Origin == wire.Captured && (precedesSegment || hasHash(event.ID)) {
+			if event.Origin == wire.Captured && (precedesSegment || hasHash(event.ID) || wasRenumbered(event)) {
 				selected.probes = []stitch.Probe{stitch.NewProbe(locator.Host, event)}
 				return selected, nil
 			}

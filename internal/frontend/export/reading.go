@@ -46,7 +46,9 @@ func (c stepChecker) isStatedByPackets(ctx context.Context, step *trace.Step, ev
 			withoutClose = append(withoutClose, frame)
 		}
 	}
-	for _, selected := range []packet.Frames{withoutHistory, withoutClose} {
+	// A later RaSTA retransmission gives its sequence number to the first transmission.
+	withoutLater := sliceByTime(withoutHistory, timeline.Range{Start: start, End: start + 1}, func(frame packet.Frame) int64 { return frame.Time })
+	for _, selected := range []packet.Frames{withoutHistory, withoutClose, withoutLater} {
 		checker, err := newStepChecker(ctx, c.model, snapshot{evidence.Host: {ranges: captured.ranges, frames: selected}})
 		if err != nil {
 			return false, err
