@@ -22,5 +22,17 @@ sends that as backlog. A collector that had joined since lacked the originals, s
 recovered segment (`TestRecoveredSegmentsOfACopiedSpoolReachNoNewCollector`). That costs one request to each collector for each such batch. A mark in the spool was rejected: if its removal is lost, an intact spool passes for a copy.
 Where the original agent has not uploaded yet, the first stored segment stays, as between any two agents of one host.
 
-**Left.** Agents of earlier releases send neither id. Two copies that start in the same instant without a catalog majority are told apart only by their first conflict. A clone of a running machine's memory has the same process id. Its empty segment equals that of the original on an idle host, and
-is served if it comes first (`TestCloneOfARunningAgentReplacesNoPackets`, an expected failure).
+**Left.** Agents of earlier releases send neither id. Two copies that start in the same instant without a catalog majority are told apart only by their first conflict.
+
+## A memory clone of a running agent
+
+- **How it showed.** The clone has the same process id. If its empty segment came first, that tile was complete and empty, and the original became a standby for good. If both segments shared
+  a write, both were acknowledged.
+- **Cause.** A conflict was recorded nowhere, and only the order of arrival decided it. Writes of one key were not ordered.
+- **Fix.** A holder orders the writes of each key. If a process's own segment with packets conflicts, the catalog records that time as repeated, so it is `not_understood`. If the stored process is
+  idle, and the conflict is within 2 s of the watermark, that process is superseded too. It then waits 5 s, in which the other takes over.
+- **Tests.** `TestCloneOfARunningAgentReplacesNoPackets`, `TestSimultaneousSegmentsOfClonesAreNotBothAcknowledged` and `TestSupersededAgentYieldsToTheOneWithAConflict` fail without the fix.
+  `TestRejectedEmptySegmentOfACloneChangesNothing` and `TestCloneFromAnOldSnapshotDoesNotDisplaceAnIdleAgent` cover the converse.
+- **Cost.** A catalog command of protocol 3. The conflicting tile can turn from complete to partial, and its rejection needs a catalog majority.
+- **Left** (`cloned-agent`). Until the original's first conflicting upload, the cluster gets the same requests as from one agent on an idle host (`TestCloneOfADisconnectedAgentReplacesNoPackets`,
+  an expected failure). If both capture packets, nothing says which is the original, and the first stays, as between any two agents of one name.

@@ -10,8 +10,8 @@ import (
 )
 
 // repeatedDetail is the timeline.Missing.Detail of Host.Repeated.
-const repeatedDetail = "the host's clock passed this time twice, and the cluster holds only the first pass; " +
-	"the second is in the directory rejected/ of the agent's spool"
+const repeatedDetail = "the host's clock passed this time twice, or a clone of its agent captured it too, and " +
+	"the cluster holds only the first pass; the second is in the directory rejected/ of the agent's spool"
 
 // ListReadable returns the parts of the spans that lie in r and have not expired.
 func (h Host) ListReadable(r timeline.Range) []Span {

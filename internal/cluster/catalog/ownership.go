@@ -19,8 +19,8 @@ type Host struct {
 	Version uint64 // the index of the last change
 	Fenced  bool   // a takeover is in progress; any claim ends it
 	Spans   []Span // sorted and disjoint
-	// Repeated is the owned time that the host's clock passed again after a backward step. The cluster
-	// lacks the packets of the second pass.
+	// Repeated is the owned time that the host's clock passed again after a backward step, or that has a Conflict. The
+	// cluster lacks the packets of the second pass.
 	Repeated []timeline.Range
 	// Expired is the owned time whose retention has ended. Readers ignore its segments, and only then may a
 	// collector delete them.

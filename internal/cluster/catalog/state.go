@@ -84,6 +84,7 @@ type Command struct {
 	Announce *Model      `json:"announce,omitempty"` // sets State.PendingModel
 	Activate *Activation `json:"activate,omitempty"`
 	Resume   *Resumption `json:"resume,omitempty"`
+	Conflict *Conflict   `json:"conflict,omitempty"`
 	// IsUnconfirmed, with EndEpoch, adds to Host.UnconfirmedEnds.
 	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
 }
@@ -159,6 +160,8 @@ func (s State) applyCommand(index uint64, command Command) *State {
 		s.applyActivation(*command.Activate)
 	case command.Resume != nil:
 		s.applyResumption(*command.Resume)
+	case command.Conflict != nil:
+		s.applyConflict(*command.Conflict)
 	case command.AddHold != nil:
 		s.Holds = append(removeMatches(s.Holds, func(hold api.Hold) bool { return hold.ID == command.AddHold.ID }),
 			*command.AddHold)

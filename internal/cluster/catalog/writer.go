@@ -3,6 +3,7 @@ package catalog
 import (
 	"maps"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 )
 
@@ -33,4 +34,23 @@ func (s *State) applyResumption(resumption Resumption) {
 		s.Hosts = maps.Clone(s.Hosts)
 		s.Hosts[resumption.Host] = host
 	}
+}
+
+// Conflict records that two processes have captured the same time under one live epoch.
+type Conflict struct {
+	Host   string           `json:"host"`
+	Ranges []timeline.Range `json:"ranges"` // of the rejected segments that have packets
+}
+
+// applyConflict leaves Host.Version unchanged, since it changes no owner.
+func (s *State) applyConflict(conflict Conflict) {
+	host, found := s.Hosts[conflict.Host]
+	if !found {
+		return
+	}
+	for _, rejected := range conflict.Ranges {
+		host.Repeated = host.addRepeated(rejected)
+	}
+	s.Hosts = maps.Clone(s.Hosts)
+	s.Hosts[conflict.Host], s.CoverageIndex = host, s.Index
 }

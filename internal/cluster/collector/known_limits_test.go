@@ -11,27 +11,7 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/collector/collectortest"
-	"kilntrace/internal/packets/capture/capturetest"
-	"kilntrace/internal/packets/segment"
 )
-
-func TestCloneOfARunningAgentReplacesNoPackets(t *testing.T) {
-	f := startFixture(t, 2, collectortest.Options{})
-	epoch, report := makeLiveEpoch(1, 0), api.AgentReport{Process: api.Process{ID: 1, Start: getTileStart(0)}}
-	cloneSegment := encodeSegment(t, segment.Header{Host: "host", Epoch: 1, Sequence: 4, Range: makeRange(4, 5)}, nil)
-	for _, segments := range [][][]byte{makeSegments(t, epoch, 0, 4), {cloneSegment}, makeSegments(t, epoch, 4, 5)} {
-		_, err := f.uploader.Upload(t.Context(), epoch, segments, report)
-		requireSuccess(t, err)
-	}
-	window, err := f.Client(0).ReadWindow(t.Context(), "host", makeRange(4, 5))
-	requireSuccess(t, err)
-	frames := capturetest.ReadFrames(t, window.Frames)
-	testutil.ExpectFailure(t, "cloned-agent", func(t testing.TB) {
-		if len(window.Missing) == 0 && len(frames) == 0 {
-			t.Error("the empty segment of the clone covers the tile in place of the original's packets")
-		}
-	})
-}
 
 func TestRepeatedReleaseWithoutHeadersKeepsALaterHold(t *testing.T) {
 	f := startFixture(t, 2, collectortest.Options{})

@@ -194,6 +194,9 @@ func (s *Service) ingestSegments(ctx context.Context, upload api.Upload,
 		outcomes[acceptedIndexes[i]] = outcome
 		s.replica.Confirmations.RaiseConfirmedEnd(accepted[i].GetEpochKey(), accepted[i].End)
 	}
+	if err := s.recordConflicts(ctx, upload, segments, outcomes); err != nil {
+		return nil, err
+	}
 	s.countOutcomes(upload, segments, outcomes)
 	if slices.Contains(outcomes, api.Superseded) {
 		return outcomes, nil

@@ -44,8 +44,6 @@ func (r *Replica) ServeCopies(w http.ResponseWriter, request *http.Request) erro
 		if err != nil {
 			return err
 		}
-		release := r.incoming.acquireKeys(segments)
-		defer release()
 		_, err = r.StoreSegments(segments, false)
 		return err
 	})
@@ -64,8 +62,8 @@ func parseCopies(frames [][]byte) (segments []Segment, err error) {
 	return segments, nil
 }
 
-// keyLocks orders the requests that bring the same segment. Both remaining holders notice a lost copy at once, and
-// without it each one's would be appended. Its zero value is ready for concurrent use.
+// keyLocks orders the requests that bring the same key, of which each would otherwise be appended. Both remaining holders notice a
+// lost copy at once, and an agent and its clone seal a tile at once. Its zero value is ready for concurrent use.
 type keyLocks struct {
 	mutex    sync.Mutex
 	released map[store.Key]chan struct{} // of the request that holds each key

@@ -51,7 +51,7 @@ type Replica struct {
 	freeBytesAtRefusal atomic.Int64 // the free space when an append last found no free space
 	slowUntil          atomic.Pointer[time.Time]
 	reports            reportTable
-	incoming           keyLocks // of the copies from repair
+	incoming           keyLocks // of the writes in progress
 
 	appendDuration            prometheus.Histogram
 	storedPackets, copiesSent prometheus.Counter
@@ -196,6 +196,8 @@ func (r *Replica) StoreSegments(segments []Segment, isFirst bool) ([]api.Outcome
 	if r.cluster.GetState().IsDraining(r.cluster.Self().ID) {
 		return nil, api.Errorf(http.StatusServiceUnavailable, "collector is being decommissioned")
 	}
+	release := r.incoming.acquireKeys(segments)
+	defer release()
 	outcomes, absent, err := r.CompareWithStored(segments)
 	if err != nil || len(absent) == 0 {
 		return outcomes, err
@@ -244,12 +246,14 @@ func (r *Replica) CompareWithStored(segments []Segment) (outcomes []api.Outcome,
 	entries, err := r.Find(keys)
 	outcomes = slices.Repeat([]api.Outcome{api.Stored}, len(segments))
 	absent = make([]Segment, 0, len(segments))
+	absentDigests := map[store.Key]uint64{}
 	for i, next := range segments {
+		digest, isDuplicate := absentDigests[next.Key]
 		switch entry, found := entries[next.Key]; {
-		case found && entry.Digest != next.Digest:
+		case found && entry.Digest != next.Digest, isDuplicate && digest != next.Digest:
 			outcomes[i] = api.Conflict
 		case !found || r.NeedsRenewal(int64(entry.ReceivedAt), int64(next.ReceivedAt)):
-			absent = append(absent, next)
+			absent, absentDigests[next.Key] = append(absent, next), next.Digest
 		}
 	}
 	return outcomes, absent, err

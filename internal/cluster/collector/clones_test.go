@@ -1,0 +1,106 @@
+package collector_test
+
+import (
+	"slices"
+	"sync"
+	"testing"
+
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/collector/collectortest"
+	"kilntrace/internal/packets/capture/capturetest"
+	"kilntrace/internal/packets/segment"
+)
+
+// cloneFixture uploads as an agent with packets in each tile, and as its idle memory clone.
+type cloneFixture struct {
+	*fixture
+	epoch api.Epoch
+}
+
+// startCloneFixture stores tiles 0 to 4 of the original.
+func startCloneFixture(t *testing.T) cloneFixture {
+	f := cloneFixture{startFixture(t, 2, collectortest.Options{}), makeLiveEpoch(1, 0)}
+	f.waitForUpgrade()
+	f.uploadTiles(f.epoch, 0, 4)
+	return f
+}
+
+func (f cloneFixture) uploadAsProcess(encoded []byte) api.Outcome {
+	outcomes, err := f.uploader.Upload(f.t.Context(), f.epoch, [][]byte{encoded}, api.AgentReport{Process: api.Process{ID: 1}})
+	if err != nil {
+		f.t.Error(err)
+	}
+	for _, node := range f.Nodes { // the next upload can reach either
+		if err := node.SyncCatalog(f.t.Context()); err != nil {
+			f.t.Error(err)
+		}
+	}
+	return outcomes[0]
+}
+
+func (f cloneFixture) uploadOriginal(tile int) api.Outcome {
+	return f.uploadAsProcess(makeSegments(f.t, f.epoch, tile, tile+1)[0])
+}
+
+func (f cloneFixture) uploadEmpty(tile int) api.Outcome {
+	header := segment.Header{Host: "host", Epoch: f.epoch.ID, Sequence: uint64(tile), Range: makeRange(tile, tile+1)}
+	return f.uploadAsProcess(encodeSegment(f.t, header, nil))
+}
+
+func (f cloneFixture) checkPacketsAreNotHidden(t testing.TB, tile int) {
+	window, err := f.Client(0).ReadWindow(f.t.Context(), "host", makeRange(tile, tile+1))
+	if err != nil {
+		f.t.Error(err)
+	} else if len(window.Missing) == 0 && len(capturetest.ReadFrames(t, window.Frames)) == 0 {
+		t.Errorf("the empty segment of the clone covers tile %d in place of the original's packets", tile)
+	}
+}
+
+func TestCloneOfARunningAgentReplacesNoPackets(t *testing.T) {
+	f, successor := startCloneFixture(t), makeLiveEpoch(2, 6)
+	outcomes := []api.Outcome{f.uploadEmpty(4), f.uploadOriginal(4), f.uploadOriginal(4), f.uploadEmpty(5)}
+	if expected := []api.Outcome{api.Stored, api.Conflict, api.Conflict, api.Superseded}; !slices.Equal(outcomes, expected) {
+		t.Errorf("the outcomes are %v, expected %v", outcomes, expected)
+	}
+	f.uploadTiles(successor, 6, 8)
+	f.checkWindow(makeRange(0, 4), makePackets(f.epoch, 0, 4))
+	f.checkPacketsAreNotHidden(t, 4)
+	f.checkWindow(makeRange(5, 8), makePackets(successor, 6, 8), makeMissing(5, 6, timeline.NotFlushed))
+}
+
+func TestRejectedEmptySegmentOfACloneChangesNothing(t *testing.T) {
+	f := startCloneFixture(t)
+	f.uploadEmpty(3)
+	f.uploadOriginal(4)
+	f.checkWindow(makeRange(0, 5), makePackets(f.epoch, 0, 5))
+}
+
+func TestCloneFromAnOldSnapshotDoesNotDisplaceAnIdleAgent(t *testing.T) {
+	f := startCloneFixture(t)
+	outcomes := []api.Outcome{f.uploadEmpty(4), f.uploadEmpty(100), f.uploadOriginal(4), f.uploadEmpty(101)}
+	if expected := []api.Outcome{api.Stored, api.Stored, api.Conflict, api.Stored}; !slices.Equal(outcomes, expected) {
+		t.Errorf("the outcomes are %v, expected %v", outcomes, expected)
+	}
+}
+
+func TestSimultaneousSegmentsOfClonesAreNotBothAcknowledged(t *testing.T) {
+	f := startCloneFixture(t)
+	var original, clone api.Outcome
+	var uploads sync.WaitGroup
+	uploads.Go(func() { original = f.uploadOriginal(4) })
+	uploads.Go(func() { clone = f.uploadEmpty(4) })
+	uploads.Wait()
+	if original == api.Stored && clone == api.Stored {
+		t.Error("two different segments of tile 4 are acknowledged")
+	}
+	f.checkPacketsAreNotHidden(t, 4)
+}
+
+// The cluster receives the same requests from a single agent whose host becomes idle.
+func TestCloneOfADisconnectedAgentReplacesNoPackets(t *testing.T) {
+	f := startCloneFixture(t)
+	f.uploadEmpty(4)
+	testutil.ExpectFailure(t, "cloned-agent", func(t testing.TB) { f.checkPacketsAreNotHidden(t, 4) })
+}
