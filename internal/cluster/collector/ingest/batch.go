@@ -100,6 +100,6 @@ func (s *Service) sendBatch(member api.Member, batch *copyBatch) {
 }
 
 // storeBatch stores this collector's copies of the uploads of a batch.
-func (s *Service) storeBatch(_ context.Context, request *batchRequest) ([]replica.Result, error) {
-	return s.storeCopies(request.uploads)
+func (s *Service) storeBatch(ctx context.Context, request *batchRequest) ([]replica.Result, error) {
+	return s.storeCopies(ctx, request.uploads)
 }

@@ -14,6 +14,7 @@ import (
 	"kilntrace/internal/cluster/collector/replica"
 	"kilntrace/internal/cluster/hedge"
 	"kilntrace/internal/cluster/placement"
+	"kilntrace/internal/cluster/rpc"
 )
 
 const (
@@ -150,8 +151,8 @@ func measureUpload(upload replica.Upload) (size int64) {
 }
 
 // storeCopy stores this collector's copy of an upload.
-func (s *Service) storeCopy(_ context.Context, request *copyRequest) ([]api.Outcome, error) {
-	results, err := s.storeCopies([]replica.Upload{request.Upload})
+func (s *Service) storeCopy(ctx context.Context, request *copyRequest) ([]api.Outcome, error) {
+	results, err := s.storeCopies(ctx, []replica.Upload{request.Upload})
 	if err != nil {
 		return nil, err
 	}
@@ -159,7 +160,7 @@ func (s *Service) storeCopy(_ context.Context, request *copyRequest) ([]api.Outc
 }
 
 // storeCopies requires uploads to be all live or all backlog.
-func (s *Service) storeCopies(uploads []replica.Upload) ([]replica.Result, error) {
+func (s *Service) storeCopies(ctx context.Context, uploads []replica.Upload) ([]replica.Result, error) {
 	if err := s.cluster.CheckPause(); err != nil {
 		return nil, err
 	}
@@ -174,5 +175,5 @@ func (s *Service) storeCopies(uploads []replica.Upload) ([]replica.Result, error
 		}
 		defer release()
 	}
-	return s.replica.StoreUploads(uploads)
+	return s.replica.StoreUploads(uploads, rpc.GetCallerID(ctx))
 }

@@ -26,8 +26,11 @@ const (
 func (s *Service) recordReceipts(stored replica.Stored) {
 	state := s.cluster.GetState()
 	next := receipt{storedAt: time.Now(), departureIndex: state.DepartureIndex}
+	// IsUnreachable omits the links of a collector that is down here, although it may take uploads and send their copies.
+	isSenderUp := stored.SenderID != "" && !s.cluster.GetPeer(stored.SenderID).IsDown()
 	for _, member := range state.Roster.Members {
-		if peer := s.cluster.GetPeer(member.ID); peer.IsDown() && s.cluster.IsUnreachable(member) || !peer.IsDown() && peer.HasDiskError() {
+		peer := s.cluster.GetPeer(member.ID)
+		if peer.IsDown() && isSenderUp && s.cluster.IsUnreachable(member) || !peer.IsDown() && peer.HasDiskError() {
 			next.failedIDs = append(next.failedIDs, member.ID)
 		}
 	}

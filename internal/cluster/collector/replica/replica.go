@@ -61,7 +61,8 @@ type Replica struct {
 type Stored struct {
 	Segments  []Segment
 	Partition store.PartitionID
-	IsFirst   bool // this collector took them from the agent
+	IsFirst   bool   // this collector took them from the agent
+	SenderID  string // of the collector that did, if it has sent them and named itself
 }
 
 // New returns the Replica in segments. A segment that is sent again after renewalPeriod is stored again, so that it is
@@ -122,7 +123,7 @@ type Result struct {
 // StoreUploads makes the segments durable on this collector with one append, except those of an upload that a takeover
 // forbids. An epoch that the local catalog does not know yet is accepted: the first collector has checked it. All uploads
 // have the same IsFirst. An error applies to all of them.
-func (r *Replica) StoreUploads(uploads []Upload) ([]Result, error) {
+func (r *Replica) StoreUploads(uploads []Upload, senderID string) ([]Result, error) {
 	release := r.acquireHostLocks(uploads)
 	defer release()
 	state := r.cluster.GetState()
@@ -141,7 +142,7 @@ func (r *Replica) StoreUploads(uploads []Upload) ([]Result, error) {
 	if len(segments) == 0 {
 		return results, nil
 	}
-	outcomes, err := r.StoreSegments(segments, uploads[0].IsFirst)
+	outcomes, err := r.storeFromSender(segments, uploads[0].IsFirst, senderID)
 	if err != nil {
 		return nil, err
 	}
@@ -193,6 +194,10 @@ func (r *Replica) getLockIndex(host store.HostKey) int {
 
 // StoreSegments appends those segments that this collector lacks, whichever epoch owns their time.
 func (r *Replica) StoreSegments(segments []Segment, isFirst bool) ([]api.Outcome, error) {
+	return r.storeFromSender(segments, isFirst, "")
+}
+
+func (r *Replica) storeFromSender(segments []Segment, isFirst bool, senderID string) ([]api.Outcome, error) {
 	if r.cluster.GetState().IsDraining(r.cluster.Self().ID) {
 		return nil, api.Errorf(http.StatusServiceUnavailable, "collector is being decommissioned")
 	}
@@ -214,7 +219,7 @@ func (r *Replica) StoreSegments(segments []Segment, isFirst bool) ([]api.Outcome
 		r.storedPackets.Add(float64(absent[i].Header.PacketCount))
 	}
 	for _, observe := range r.observers {
-		observe(Stored{absent, partition, isFirst})
+		observe(Stored{absent, partition, isFirst, senderID})
 	}
 	return outcomes, nil
 }
