@@ -26,6 +26,8 @@ const (
 	MaxUploadSegments = 1024
 	// OpenEnd is the Epoch.End of a live capture.
 	OpenEnd = math.MaxInt64
+	// MaxImportLead is how far in the future an import's range may end, and still wait for a running agent to pass it.
+	MaxImportLead = 10 * time.Second
 )
 
 // Epoch is one spool or one imported capture, and the time that it claims for its host.
@@ -39,6 +41,11 @@ type Epoch struct {
 
 // Range returns the claimed interval.
 func (e Epoch) Range() timeline.Range { return timeline.Range{Start: e.Start, End: e.End} }
+
+// IsFutureImport reports whether e is an import that ends over MaxImportLead after now.
+func (e Epoch) IsFutureImport(now time.Time) bool {
+	return e.End != OpenEnd && e.End > now.Add(MaxImportLead).UnixNano()
+}
 
 // AgentReport is the state of an agent at the time of an upload.
 type AgentReport struct {

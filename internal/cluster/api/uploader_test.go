@@ -102,3 +102,15 @@ func FuzzDecodeFrames(f *testing.F) {
 		}
 	})
 }
+
+func TestFutureImportSkipsCollectorsThatMakeItWait(t *testing.T) {
+	uploader := startMockCollectors(t, refuseWith(http.StatusConflict), refuseWith(http.StatusConflict),
+		func(w http.ResponseWriter, _ *http.Request) error {
+			WriteJSON(w, UploadResult{Outcomes: []Outcome{NotOwned}})
+			return nil
+		})
+	outcomes, err := uploader.Upload(t.Context(), Epoch{Host: "host", End: timeline.MaxTime}, makeSegmentPerSlot(t, 20), AgentReport{})
+	if err != nil || !slices.Equal(outcomes, slices.Repeat([]Outcome{NotOwned}, 20)) {
+		t.Errorf("Upload = %v, %v", outcomes, err)
+	}
+}

@@ -167,7 +167,23 @@ func TestImportThatEndsInTheFutureFillsRecentDowntime(t *testing.T) {
 		return imported, makeSegments(t, imported, 97, 98)
 	})
 	requireSuccess(t, err)
-	testutil.AllowFailure(t, "future-import", func(t testing.TB) { // on a slow machine, the agent can count as stopped
+	if outcomes[0] != api.Stored {
+		t.Fatalf("the outcome is %q, expected %q", outcomes[0], api.Stored)
+	}
+	f.uploadTiles(live, 101, 102)
+	f.checkWindow(makeRange(97, 98), makePackets(imported, 97, 98))
+	f.checkWindow(makeRange(100, 102), makePackets(live, 100, 102))
+}
+
+func TestImportFillsTheBacklogOfAStoppedAgent(t *testing.T) {
+	f := startFixture(t, 3, collectortest.Options{})
+	f.waitForUpgrade()
+	live := makeLiveEpoch(1, 0)
+	_, err := f.uploader.Upload(t.Context(), live, makeSegments(t, live, 100, 101), api.AgentReport{PendingSegments: 100, PendingStart: live.Start})
+	requireSuccess(t, err)
+	time.Sleep(replica.ActivityTimeout)
+	outcomes := f.uploadTiles(makeImportEpoch(2, 10, 11), 10, 11)
+	testutil.ExpectFailure(t, "backlog-import", func(t testing.TB) {
 		if outcomes[0] != api.Stored {
 			t.Errorf("the outcome is %q, expected %q", outcomes[0], api.Stored)
 		}

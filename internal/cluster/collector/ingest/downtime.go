@@ -12,15 +12,15 @@ import (
 	"kilntrace/internal/cluster/collector/replica"
 )
 
-// ensureOwnership is ensureClaim, after which the upload also takes the time that other epochs have recorded as uncovered.
+// ensureOwnership is ensurePastClaim, after which the upload also takes the time that other epochs have recorded as uncovered.
 func (s *Service) ensureOwnership(ctx context.Context, upload api.Upload, segments []replica.Segment) (catalog.Host, error) {
 	epoch := upload.Epoch
 	for attempt := 0; ; attempt++ {
-		host, err := s.ensureClaim(ctx, upload, segments)
+		host, claimed, err := s.ensurePastClaim(ctx, upload, segments)
 		if err != nil || !s.cluster.GetState().HasCurrentProtocol() {
 			return host, err
 		}
-		downtime, err := s.listFillableDowntime(ctx, upload, host, segments)
+		downtime, err := s.listFillableDowntime(ctx, upload, claimed, host, segments)
 		if err != nil || len(downtime) == 0 {
 			return host, err
 		}
@@ -38,8 +38,8 @@ func (s *Service) ensureOwnership(ctx context.Context, upload api.Upload, segmen
 
 // listFillableDowntime returns the downtime of other epochs that segments overlap. For an import, each range extends as far
 // as its epoch allows, so that one claim serves all its batches. A live epoch takes only the time of segments, since its
-// agent may have archived the others.
-func (s *Service) listFillableDowntime(ctx context.Context, upload api.Upload, host catalog.Host,
+// agent may have archived the others. Only a backlog within claimed is awaited.
+func (s *Service) listFillableDowntime(ctx context.Context, upload api.Upload, claimed api.Epoch, host catalog.Host,
 	segments []replica.Segment) ([]timeline.Range, error) {
 	epoch := upload.Epoch
 	var captured []timeline.Range
@@ -61,7 +61,7 @@ func (s *Service) listFillableDowntime(ctx context.Context, upload api.Upload, h
 		excluded = append(timeline.SubtractRanges([]timeline.Range{{End: api.OpenEnd}}, captured), host.FindRemoved(epoch.ID).Ranges...)
 	}
 	// The backlog is checked first, so that FindDowntime sees every segment that has left it.
-	backlogErr := s.checkOwnerBacklog(ctx, epoch, foreign)
+	backlogErr := s.checkOwnerBacklog(ctx, claimed, foreign)
 	downtime, err := s.FindDowntime(ctx, epoch.Host, host, foreign)
 	if downtime = timeline.SubtractRanges(downtime, excluded); err != nil || len(downtime) > 0 {
 		return downtime, err

@@ -19,9 +19,6 @@ import (
 // maxClaimAttempts bounds the retries of a claim that concurrent claims invalidate.
 const maxClaimAttempts = 3
 
-// maxImportLead is how far in the future an import's range may end, and still wait for a running agent to pass it.
-const maxImportLead = 10 * time.Second
-
 // activeEpochError refuses a claim that would take time from an epoch that is uploading.
 type activeEpochError struct {
 	error
@@ -83,6 +80,20 @@ func (s *Service) ensureClaim(ctx context.Context, upload api.Upload, segments [
 	}
 }
 
+// ensurePastClaim is ensureClaim, except that an import does not wait for a running agent to pass its future end. It then claims
+// only the time before the segments that the agent may have in flight. The second result has the claimed range.
+func (s *Service) ensurePastClaim(ctx context.Context, upload api.Upload, segments []replica.Segment) (catalog.Host, api.Epoch, error) {
+	host, err := s.ensureClaim(ctx, upload, segments)
+	if active, isActive := errors.AsType[activeEpochError](err); isActive && s.isFutureOfLiveEpoch(upload.Epoch, active.start) {
+		upload.Epoch.End = max(active.spanStart, active.start-int64(api.MaxImportLead))
+		if !slices.ContainsFunc(segments, func(next replica.Segment) bool { return next.Start < upload.Epoch.End }) {
+			return s.cluster.GetState().Hosts[upload.Epoch.Host], upload.Epoch, nil
+		}
+		host, err = s.ensureClaim(ctx, upload, segments)
+	}
+	return host, upload.Epoch, err
+}
+
 // attributeRemoval records the removal of a live epoch before the upgrade, if that has no record. The epoch has then stored
 // segments, but no span. Its agent resends acknowledged segments after a restart, which would claim their time again.
 func (s *Service) attributeRemoval(ctx context.Context, state *catalog.State, epoch api.Epoch) (isRemoved bool, err error) {
@@ -103,11 +114,11 @@ func (s *Service) attributeRemoval(ctx context.Context, state *catalog.State, ep
 	return true, err
 }
 
-// isFutureOfLiveEpoch reports whether epoch is an import's range that ends over maxImportLead from now, and an open span
+// isFutureOfLiveEpoch reports whether epoch is an import's range that ends over api.MaxImportLead from now, and an open span
 // includes contestedStart.
 func (s *Service) isFutureOfLiveEpoch(epoch api.Epoch, contestedStart int64) bool {
 	spans := s.cluster.GetState().Hosts[epoch.Host].ClipSpans(timeline.Range{Start: contestedStart, End: api.OpenEnd})
-	return epoch.End != api.OpenEnd && epoch.End > s.cluster.GetTime().Add(maxImportLead).UnixNano() &&
+	return epoch.IsFutureImport(s.cluster.GetTime()) &&
 		len(spans) == 1 && spans[0].Start == contestedStart && spans[0].End == api.OpenEnd
 }
 

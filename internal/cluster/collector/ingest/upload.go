@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"net/http"
 	"slices"
 	"strconv"
@@ -149,14 +148,6 @@ func (s *Service) ingestSegments(ctx context.Context, upload api.Upload,
 		return nil, nil
 	}
 	host, err := s.ensureOwnership(ctx, upload, segments)
-	if active, isActive := errors.AsType[activeEpochError](err); isActive && s.isFutureOfLiveEpoch(upload.Epoch, active.start) {
-		truncated := upload // it ends before the segments that the agent may have in flight
-		truncated.Epoch.End = max(active.spanStart, active.start-int64(maxImportLead))
-		if !slices.ContainsFunc(segments, func(next replica.Segment) bool { return next.Start < truncated.Epoch.End }) {
-			return slices.Repeat([]api.Outcome{api.NotOwned}, len(segments)), nil
-		}
-		host, err = s.ensureOwnership(ctx, truncated, segments)
-	}
 	if err != nil {
 		return nil, err
 	}
