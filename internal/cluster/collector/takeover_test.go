@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"kilntrace/internal/base/fileutil"
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/catalog"
 	"kilntrace/internal/cluster/collector"
 	"kilntrace/internal/cluster/collector/collectortest"
 	"kilntrace/internal/cluster/collector/replica"
@@ -308,6 +308,10 @@ func TestOldDiskAfterADepartureLosesNoAcknowledgedTime(t *testing.T) {
 		collectortest.WaitUntil(t, "the watermarks are copied", node.HasCopiedWatermarks)
 	}
 	f.uploadTiles(first, 0, 4)
+	collectortest.WaitUntil(t, "a full collector has refused the third copy", func() bool {
+		key := replica.ListEpochKeys("host", []catalog.Span{{Epoch: first.ID}})[0]
+		return slices.ContainsFunc(f.Nodes[:3], func(node *collector.Node) bool { return node.GetReplica().GetSentEnd(key) == getTileStart(4) })
+	})
 	f.Stop(3, 4)
 	restore()
 	f.Restart(4)
@@ -326,9 +330,7 @@ func TestOldDiskAfterADepartureLosesNoAcknowledgedTime(t *testing.T) {
 	}
 	f.Restart(3)
 	f.checkWindow(makeRange(0, 4), makePackets(first, 0, 4))
-	testutil.ExpectFailure(t, "old-disk", func(t testing.TB) {
-		if reason := window.Missing[0].Reason; reason != timeline.Unavailable {
-			t.Errorf("acknowledged time had the reason %q", reason)
-		}
-	})
+	if reason := window.Missing[0].Reason; reason != timeline.Unavailable {
+		t.Errorf("acknowledged time had the reason %q", reason)
+	}
 }

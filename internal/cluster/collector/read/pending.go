@@ -128,7 +128,7 @@ func (r *Reader) pollWatermarks(p *watermarkPoller, round *pollRound) {
 	for i, span := range spans {
 		merged, confirmedEnd := mergeWatermarks(responses, i, current.Index)
 		if round.silentCount > 0 && merged.Silence >= replica.ActivityTimeout { // as in ExplainAbsence
-			merged.End = max(merged.End, r.replica.BoundPeerWatermarks(epochs[i]))
+			merged.End = max(merged.End, r.replica.BoundPeerWatermarks(epochs[i]), r.replica.GetSentEnd(epochs[i]))
 		}
 		round.watermarks[epochs[i]] = mergedWatermark{merged, confirmedEnd}
 		if !current.Hosts[span.host].Fenced {

@@ -193,17 +193,17 @@ func addRepeated(missing, repeated []timeline.Missing) []timeline.Missing {
 const (
 	silentDetail     = "two or more collectors did not respond; see kilntrace status"
 	absentDetail     = "no collector that responded holds it: its copies are lost, or its import was interrupted and must be repeated"
-	lastHolderDetail = "a collector did not respond, and may hold the only copy, since another has left or lost its disk; see kilntrace status"
+	lastHolderDetail = "a collector did not respond, and may hold the only copy, since another has left or restarted; see kilntrace status"
 )
 
 // ExplainAbsence splits an owned range that no responding collector holds by reason. An acknowledged segment is on two
-// collectors, so with at most one silent, a range above the watermark was not flushed, unless its other holder has left.
+// collectors, so with at most one silent, a range above the watermark was not flushed, unless its other holder has lost it.
 func ExplainAbsence(host string, absent timeline.Range, progress replica.Progress, silentCount int) (missing []timeline.Missing) {
 	pending, detail := progress.ListPending(absent), absentDetail
 	if silentCount >= placement.AcknowledgeCount {
 		pending, detail = nil, silentDetail
-	} else if silentCount > 0 && progress.PeerEnd > progress.End && !progress.IsActive() {
-		pending = timeline.SubtractRanges(pending, []timeline.Range{{Start: progress.End, End: progress.PeerEnd}})
+	} else if silentEnd := progress.BoundSilentWatermark(); silentCount > 0 && silentEnd > progress.End && !progress.IsActive() {
+		pending = timeline.SubtractRanges(pending, []timeline.Range{{Start: progress.End, End: silentEnd}})
 		detail = lastHolderDetail
 	}
 	for _, part := range timeline.SubtractRanges([]timeline.Range{absent}, pending) {

@@ -33,6 +33,27 @@ type Progress struct {
 	Delivered []timeline.Range `json:",omitempty"`
 	// PeerEnd is the result of Replica.BoundPeerWatermarks.
 	PeerEnd int64 `json:",omitempty"`
+	// Uptime is the least time since the restart of a collector that has no current report, or 0 if there is none.
+	Uptime time.Duration `json:",omitempty"`
+}
+
+// BoundSilentWatermark returns the time up to which a silent collector may hold the only copy of acknowledged segments, or 0. Their
+// other holder has then left, or has restarted since the last upload, possibly with an old disk.
+func (p Progress) BoundSilentWatermark() int64 {
+	if p.Report == nil || p.Uptime == 0 || p.Uptime > p.ReportAge {
+		return p.PeerEnd
+	}
+	return max(p.PeerEnd, clipToBacklog(p.SentEnd, p.Report))
+}
+
+func clipToBacklog(end int64, report *api.AgentReport) int64 {
+	return min(end, cmp.Or(report.PendingStart, end))
+}
+
+// GetSentEnd returns the end of the epoch's uploads to this collector, stored or refused, or else the start of an earlier backlog.
+func (r *Replica) GetSentEnd(key store.EpochKey) int64 {
+	report, _ := r.reports.getReport(key)
+	return clipToBacklog(report.SentEnd, &report.AgentReport)
 }
 
 // HasCurrentReport reports whether a running collector has received Report.
@@ -73,6 +94,9 @@ func MergeProgress(merged, others []Progress) {
 		merged[i].Watermark = merged[i].Merge(other.Watermark)
 		if other.PeerEnd != 0 { // each collector's bound holds by itself
 			merged[i].PeerEnd = min(cmp.Or(merged[i].PeerEnd, api.OpenEnd), other.PeerEnd)
+		}
+		if other.Uptime != 0 {
+			merged[i].Uptime = min(cmp.Or(merged[i].Uptime, other.Uptime), other.Uptime)
 		}
 		merged[i].Delivered = slices.Concat(merged[i].Delivered, other.Delivered)
 		merged[i].mergeReport(other)
@@ -127,6 +151,9 @@ func (r *Replica) GetProgress(ctx context.Context, request ProgressRequest) ([]P
 		if report, found := r.reports.getReport(key); found {
 			progress[i].Report, progress[i].IsRestored = &report.AgentReport, report.isRestored
 			progress[i].ReportAge, progress[i].SentEnd = max(0, time.Since(report.ReceivedAt)), report.SentEnd
+		}
+		if !progress[i].HasCurrentReport() && !r.cluster.IsNew() {
+			progress[i].Uptime = time.Since(r.startedAt)
 		}
 	}
 	return progress, nil

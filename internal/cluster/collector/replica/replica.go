@@ -51,6 +51,8 @@ type Replica struct {
 	freeBytesAtRefusal atomic.Int64 // the free space when an append last found no free space
 	slowUntil          atomic.Pointer[time.Time]
 	reports            reportTable
+	saveRequests       chan chan struct{} // SaveReports closes each after its next attempt
+	startedAt          time.Time
 	incoming           keyLocks // of the writes in progress
 
 	appendDuration            prometheus.Histogram
@@ -70,7 +72,7 @@ type Stored struct {
 func New(cluster *membership.Cluster, segments *store.Store, renewalPeriod time.Duration,
 	metrics promauto.Factory) *Replica {
 	r := &Replica{
-		Store: segments, cluster: cluster, renewalPeriod: renewalPeriod,
+		Store: segments, cluster: cluster, renewalPeriod: renewalPeriod, saveRequests: make(chan chan struct{}), startedAt: time.Now(),
 		appendDuration: metrics.NewHistogram(prometheus.HistogramOpts{
 			Name: "append_duration_seconds", Help: "Time of a local write and its fsync.", Buckets: DurationBuckets,
 		}),
@@ -142,6 +144,7 @@ func (r *Replica) StoreUploads(uploads []Upload, senderID string) ([]Result, err
 	if len(segments) == 0 {
 		return results, nil
 	}
+	r.ensureBacklogsSaved(uploads)
 	outcomes, err := r.storeFromSender(segments, uploads[0].IsFirst, senderID)
 	if err != nil {
 		return nil, err

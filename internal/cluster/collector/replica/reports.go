@@ -7,12 +7,12 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"slices"
 	"sync"
 	"time"
 
 	"kilntrace/internal/base/fileutil"
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/store"
 )
@@ -22,6 +22,8 @@ import (
 const (
 	reportsFileName    = "agent-reports.json"
 	reportSaveInterval = 2 * time.Second
+	// reportSaveTimeout bounds the wait of an upload for a save, so that a hung disk blocks no takeover.
+	reportSaveTimeout = time.Second
 )
 
 // reportTable holds the latest report of each epoch. Its zero value is empty.
@@ -30,6 +32,8 @@ type reportTable struct {
 	byEpoch map[store.EpochKey]receivedReport
 	// delivered maps a store.EpochKey to its api.AgentReport.Delivered, which copies omit and no later report invalidates.
 	delivered sync.Map
+	// savedStarts is the PendingStart of each report of the last attempt to save. mutex guards it.
+	savedStarts map[store.EpochKey]int64
 }
 
 type receivedReport struct {
@@ -125,25 +129,111 @@ func (r *Replica) RestoreReports(directory fileutil.Directory) {
 	}
 }
 
+// ensureBacklogsSaved waits for a save if one of uploads raises a watermark above a backlog that the saved reports omit. After a
+// crash, that time would otherwise count as lost.
+func (r *Replica) ensureBacklogsSaved(uploads []Upload) {
+	if !slices.ContainsFunc(uploads, r.hasUnsavedBacklog) || r.GetDiskError() != nil {
+		return
+	}
+	saved, timeout := make(chan struct{}), time.After(reportSaveTimeout)
+	select {
+	case r.saveRequests <- saved:
+		select {
+		case <-saved:
+			return
+		case <-timeout:
+		}
+	case <-timeout:
+	}
+	r.ShedWrites(shedDuration)
+	r.reports.markSaved(r.reports.listBacklogs()) // no later upload waits for the same save
+}
+
+func (r *Replica) hasUnsavedBacklog(upload Upload) bool {
+	start, first := upload.Report.PendingStart, &upload.Segments[0]
+	if start == 0 || start >= first.Start {
+		return false
+	}
+	savedStart := r.reports.getSavedStart(first.GetEpochKey())
+	return (savedStart == 0 || savedStart > start) && first.End > r.GetWatermark(first.GetEpochKey()).End
+}
+
+func (t *reportTable) getSavedStart(key store.EpochKey) int64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.savedStarts[key]
+}
+
+func (t *reportTable) markSaved(reports []receivedReport) {
+	starts := make(map[store.EpochKey]int64, len(reports))
+	for _, report := range reports {
+		starts[report.Key] = report.PendingStart
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.savedStarts = starts
+}
+
+func (t *reportTable) listBacklogs() (reports []receivedReport) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, report := range t.byEpoch {
+		if report.PendingStart > 0 {
+			reports = append(reports, report)
+		}
+	}
+	return reports
+}
+
 // SaveReports keeps the reports of the live epochs in directory, and writes them a last time when ctx ends.
 func (r *Replica) SaveReports(ctx context.Context, directory fileutil.Directory) {
 	var saved []byte
 	for isRunning := true; isRunning; {
-		isRunning = wait.Sleep(ctx, reportSaveInterval)
+		requests := r.waitForSaveRequests(ctx)
+		isRunning = ctx.Err() == nil
 		reports := r.listLiveReports()
-		if len(reports) == 0 { // also while the catalog is being restored
-			continue
+		if len(requests) > 0 { // the local catalog may lack their epochs
+			reports = append(reports, r.reports.listBacklogs()...)
 		}
-		data, err := json.Marshal(reports)
-		if err == nil && !bytes.Equal(data, saved) {
-			err = fileutil.WriteFile(directory, reportsFileName, data)
+		if len(reports) > 0 { // there are none while the catalog is being restored
+			saved = r.writeReports(directory, reports, saved)
+			r.reports.markSaved(reports)
 		}
-		if err != nil { // the store and the catalog report a failed disk
-			r.cluster.Logger.Debug("cannot save the reports of the agents", "error", err)
-			continue
+		for _, request := range requests {
+			close(request)
 		}
-		saved = data
 	}
+}
+
+// waitForSaveRequests returns all waiting requests, or none after reportSaveInterval or the end of ctx.
+func (r *Replica) waitForSaveRequests(ctx context.Context) (requests []chan struct{}) {
+	select {
+	case request := <-r.saveRequests:
+		requests = append(requests, request)
+	case <-time.After(reportSaveInterval):
+	case <-ctx.Done():
+	}
+	for {
+		select {
+		case request := <-r.saveRequests:
+			requests = append(requests, request)
+		default:
+			return requests
+		}
+	}
+}
+
+// writeReports returns the content of the file afterwards, given that before.
+func (r *Replica) writeReports(directory fileutil.Directory, reports []receivedReport, saved []byte) []byte {
+	data, err := json.Marshal(reports)
+	if err == nil && !bytes.Equal(data, saved) {
+		err = fileutil.WriteFile(directory, reportsFileName, data)
+	}
+	if err != nil { // the store and the catalog report a failed disk
+		r.cluster.Logger.Debug("cannot save the reports of the agents", "error", err)
+		return saved
+	}
+	return data
 }
 
 func (r *Replica) listLiveReports() (reports []receivedReport) {

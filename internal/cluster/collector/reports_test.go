@@ -1,0 +1,65 @@
+package collector_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/collector/collectortest"
+	"kilntrace/internal/cluster/collector/replica"
+)
+
+func TestBacklogIsNotFlushedIfAllCollectorsCrashAtItsFirstReport(t *testing.T) {
+	f := startFixture(t, 2, collectortest.Options{})
+	epoch, start := makeLiveEpoch(1, 0), time.Now()
+	_, err := f.uploader.Upload(t.Context(), epoch, makeSegments(t, epoch, 100, 101), api.AgentReport{PendingSegments: 100, PendingStart: epoch.Start})
+	requireSuccess(t, err)
+	mayHaveTimedOut := time.Since(start) >= time.Second // the upload does not wait longer for the save
+	contents := map[string][]byte{}
+	for _, directory := range f.Directories {
+		path := filepath.Join(directory, "agent-reports.json")
+		collectortest.WaitUntil(t, "a slow save has ended", func() bool {
+			contents[path], err = os.ReadFile(path)
+			return err == nil || !mayHaveTimedOut
+		})
+	}
+	f.Stop(0, 1)
+	for path, content := range contents { // a crash omits the last save
+		requireSuccess(t, os.WriteFile(path, content, 0o600))
+	}
+	f.Restart(0, 1)
+	f.WaitUntilReady()
+	f.checkWindow(makeRange(0, 4), nil, makeMissing(0, 4, timeline.NotFlushed))
+}
+
+// The collectors that respond have the same disks and have received the same writes as if the agent had sent only tile 0.
+func TestTimeThatOnlyAnOldDiskAndASilentCollectorReceivedIsUnavailable(t *testing.T) {
+	f, epoch := startFixture(t, 5, collectortest.Options{Configure: configureTwoHolders}), makeLiveEpoch(1, 0)
+	f.waitForUpgrade()
+	f.uploadTiles(epoch, 0, 1)
+	f.Stop(4)
+	restore := f.backUpDisk(4)
+	f.Restart(4)
+	f.WaitUntilReady()
+	for _, node := range f.Nodes[3:] {
+		requireSuccess(t, node.StoreCopies(makeSegments(t, epoch, 1, 4), time.Now()))
+	}
+	f.Stop(3, 4)
+	restore()
+	f.Restart(4)
+	f.WaitUntilReady()
+	time.Sleep(replica.ActivityTimeout)
+	window, err := f.Client(0).ReadWindow(t.Context(), "host", makeRange(1, 4))
+	if err != nil || len(window.Missing) != 1 {
+		t.Fatalf("missing %v and error %v", window.Missing, err)
+	}
+	testutil.ExpectFailure(t, "old-disk", func(t testing.TB) {
+		if reason := window.Missing[0].Reason; reason != timeline.Unavailable {
+			t.Errorf("time that was on two disks has the reason %q", reason)
+		}
+	})
+}
