@@ -14,15 +14,18 @@ func TestBacklogFromAnUnreachableSenderIsServed(t *testing.T) {
 	unreachableID := f.Nodes[0].Self().ID
 	f.uploadBacklog(2)
 	f.stopUntilUnreachable(0)
-	for index, senderID := range []string{unreachableID, ""} {
+	refusedID := f.Nodes[2].Self().ID // its write has no second target, so the agent repeats it elsewhere
+	for index, senderIDs := range [][]string{{unreachableID}, {""}, {refusedID, unreachableID}} {
 		tile := 4 + index
 		parsed, err := replica.ParseSegment(makeSegments(t, f.epoch, tile, tile+1)[0], time.Now().Unix())
 		requireSuccess(t, err)
-		results, err := f.Nodes[2].GetReplica().StoreUploads([]replica.Upload{{
-			Report: api.AgentReport{Backlog: true, PendingStart: getTileStart(tile)}, Segments: []replica.Segment{parsed},
-		}}, senderID)
-		requireSuccess(t, err)
-		requireSuccess(t, results[0].Err)
+		for _, senderID := range senderIDs {
+			results, err := f.Nodes[2].GetReplica().StoreUploads([]replica.Upload{{
+				Report: api.AgentReport{Backlog: true, PendingStart: getTileStart(tile)}, Segments: []replica.Segment{parsed},
+			}}, senderID)
+			requireSuccess(t, err)
+			requireSuccess(t, results[0].Err)
+		}
 		f.checkWindow(makeRange(tile, tile+1), makePackets(f.epoch, tile, tile+1))
 	}
 }

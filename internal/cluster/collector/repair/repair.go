@@ -66,6 +66,7 @@ func New(cluster *membership.Cluster, local *replica.Replica, records *derived.S
 	},
 		func() float64 { return float64(s.CountUnderReplicated()) })
 	s.restoreReceipts()
+	local.RecordResend = s.recordResend
 	local.OnStored(s.recordReceipts)
 	local.OnStored(s.queue.addRecent)
 	local.OnPublished(func(id store.PartitionID) { s.queue.addPending(id) })

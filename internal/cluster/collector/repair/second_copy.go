@@ -26,22 +26,38 @@ const (
 func (s *Service) recordReceipts(stored replica.Stored) {
 	state := s.cluster.GetState()
 	next := receipt{storedAt: time.Now(), departureIndex: state.DepartureIndex}
-	// IsUnreachable omits the links of a collector that is down here, although it may take uploads and send their copies.
-	isSenderUp := stored.SenderID != "" && !s.cluster.GetPeer(stored.SenderID).IsDown()
+	isSenderUp := s.isSenderUp(stored.SenderID)
 	for _, member := range state.Roster.Members {
 		peer := s.cluster.GetPeer(member.ID)
 		if peer.IsDown() && isSenderUp && s.cluster.IsUnreachable(member) || !peer.IsDown() && peer.HasDiskError() {
 			next.failedIDs = append(next.failedIDs, member.ID)
 		}
 	}
-	keys := make([]store.Key, len(stored.Segments))
-	for i := range stored.Segments {
-		keys[i] = stored.Segments[i].Key
-	}
-	for epoch, ranges := range store.GroupRanges(keys) {
+	for epoch, ranges := range store.GroupRanges(listKeys(stored.Segments)) {
 		next.ranges = ranges
 		s.singles.addReceipt(epoch, next)
 	}
+}
+
+// isSenderUp reports whether Cluster.IsUnreachable covers the links of the sender of a write. A collector that is down here may still
+// take uploads, store them and send their copies.
+func (s *Service) isSenderUp(senderID string) bool {
+	return senderID != "" && !s.cluster.GetPeer(senderID).IsDown()
+}
+
+// recordResend removes segments from s.singles if their sender may acknowledge them with a copy that no count can find.
+func (s *Service) recordResend(segments []replica.Segment, senderID string) {
+	if !s.isSenderUp(senderID) {
+		s.singles.applyCount(copyCount{replicated: listKeys(segments)}, s.replica.HasBacklog)
+	}
+}
+
+func listKeys(segments []replica.Segment) []store.Key {
+	keys := make([]store.Key, len(segments))
+	for i := range segments {
+		keys[i] = segments[i].Key
+	}
+	return keys
 }
 
 // restoreReceipts adds the time that was unacknowledged when the previous process stopped.

@@ -34,6 +34,8 @@ type Replica struct {
 	// BoundPeerWatermarks returns a bound on the time of an epoch that another collector may have acknowledged together with
 	// one that has left the roster without a drain, or 0. Set it before the first GetProgress.
 	BoundPeerWatermarks func(store.EpochKey) int64
+	// RecordResend is called, and must not block, before a write that includes a stored segment. Set it before the first write.
+	RecordResend func(segments []Segment, senderID string)
 
 	*store.Store
 	// Budget bounds the copies that other collectors are sending.
@@ -207,6 +209,9 @@ func (r *Replica) storeFromSender(segments []Segment, isFirst bool, senderID str
 	release := r.incoming.acquireKeys(segments)
 	defer release()
 	outcomes, absent, err := r.CompareWithStored(segments)
+	if err == nil && len(absent) < len(segments) {
+		r.RecordResend(segments, senderID)
+	}
 	if err != nil || len(absent) == 0 {
 		return outcomes, err
 	}
