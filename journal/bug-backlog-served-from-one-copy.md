@@ -14,8 +14,19 @@ Found by a model that investigated an independent tester's report about [holds](
   acknowledged, so it is served even if no disk takes a copy (`TestBacklogWithOneCopyIsNotServedIfAPeerStopsBeforeTheCount`). A restarted holder counts again, and has the same doubt if a collector
   is down or has ever left without a drain. It does not check the segments of an import, whose reports are not saved.
 
-**An open regression** (`withheld-backlog`), found by an independent tester (a model) of the change. If one of three collectors is full and none can connect to a second, that one still takes uploads and sends their copies. The third
-withholds them until the link returns, and the answer is partial. Nothing is lost. A write does not name its sender; adding that is left to try. `TestBacklogFromAnUnreachableCollectorIsServed` shows it.
+**A failed attempt** (`served-backlog`). The first collector made the only holder count the copies before it refused the upload. The expected failure then passed in 3 of 3 runs. But if the agent's retry was acknowledged and
+its second holder stopped, the segment was withheld, also in 3 of 3 (`TestBacklogThatIsAcknowledgedAfterARefusalIsServedFromItsLastCopy`). That is worse, so it was undone. A count that is saved across a restart
+would be stale in the same way.
+
+**A regression** (`withheld-backlog`), found by an independent tester (a model) of the change. If one of three collectors was full and none could connect to a second, that one still took uploads and sent their copies. The third
+withheld them until the link returned.
+
+- **Fix.** A call names its sender in the session header, which earlier releases ignore. If the sender is down for the holder, or unnamed, no member counts as unreachable, and a resent segment no longer counts as single.
+- **Test.** `TestBacklogFromAnUnreachableSenderIsServed`. The tester's script then passed in 22 of 25 runs.
+- **Cost.** An only copy from a collector of an earlier release is served while another collector is down.
+- **Left.** The one failed run that was examined had another cause, which `170a731` shares. If the full collector cannot store even an empty segment, no second watermark confirms the time. The holder has received the same
+  write whether or not the sender's own succeeded, and if it failed, a takeover may still reassign that time (`TestLatestSegmentIsServedBesideAFullAndAStoppedCollector`). A copy that carried the sender's
+  confirmed end would limit this to the last upload. That changes the encoding of copies, and was not tried.
 
 That tester also noted that no project test fails if `recordReceipts` stops using `IsUnreachable`, and that "peer stops before" is weaker than it was, since it now waits for that state.
 The case without the wait is part of the open `served-backlog`, and runs as "just before the write" in its test. `TestBacklogWithOneCopyIsNotServedBesideDiskErrors` has disk errors in place of full disks, and

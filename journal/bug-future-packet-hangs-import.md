@@ -13,5 +13,8 @@
 **An incomplete first fix**, found by an independent tester (a model) of the cluster's fixes, applied only to a range that started in the future.
 `TestImportThatEndsInTheFutureStoresTheTimeBeforeARunningAgent` failed with it.
 
-**Left** (`future-import`), found by an independent tester (a model) of the change. Such an import does not fill downtime of the last 10 s, and blames another capture. A later repetition fills it.
-`TestImportThatEndsInTheFutureFillsRecentDowntime` shows it.
+**Recent downtime** (`future-import`), found by an independent tester (a model) of the change. Such an import did not fill downtime of the last 10 s. Only its claim is now truncated, and it takes downtime in its whole range.
+`TestImportThatEndsInTheFutureFillsRecentDowntime` failed before, and the tester's script passes.
+
+**A mixed cluster.** A collector of an earlier release still answers 409, which ended each attempt. The uploader now tries the other collectors for such an import (`TestFutureImportSkipsCollectorsThatMakeItWait`).
+Beside two collectors of `170a731`, the import was still retrying after 35 s, and now exits 2 within a second. With no upgraded collector it waits, as in that release.

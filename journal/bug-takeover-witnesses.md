@@ -23,8 +23,11 @@ agent never sent it, so the answer now says just that: `unavailable`, since the 
 while one collector is silent and another has not copied its watermarks since the last departure. Otherwise the copied watermark bounds it.
 `TestAcknowledgedTimeOnASilentCollectorIsUnavailable` now waits until its agent no longer counts as running, since the next upload of a running one raises the watermark.
 
-**Left.** If the second holder returned with an old disk under its own id, the reason is still `not_flushed`. The responders cannot tell that from an ordinary restart, after which it is true.
-Nothing is taken over or expired meanwhile, also after an earlier departure (`TestOldDiskAfterADepartureLosesNoAcknowledgedTime`, with the expected failure `old-disk`).
+**An old disk.** If the second holder returned with an old disk under its own id, the reason was still `not_flushed`. A collector that refused the third copy knows how far the agent has sent. That time is now
+`unavailable` while one collector is silent, if another has restarted since. Nothing is taken over or expired meanwhile (`TestOldDiskAfterADepartureLosesNoAcknowledgedTime`, which failed before).
+
+**Left** (`old-disk`). If no responder received the write, their state equals that after an ordinary restart beside an agent that sent nothing, where `not_flushed` is true
+(`TestTimeThatOnlyAnOldDiskAndASilentCollectorReceivedIsUnavailable`, an expected failure). The poll of the watermarks uses only the writes that its own collector received.
 
 **A regression**, found by an independent tester (a model) of the fix. After any past departure, one restarted collector beside a silent one made all unsent and future time `unavailable`, since the
 weakest bound counted. Each collector's copied watermarks are a bound by themselves, so the least now counts (`TestUnsentTimeIsNotFlushedIfOneCollectorHasCopiedTheWatermarks`, which failed before).

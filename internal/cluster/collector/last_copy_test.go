@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/collector/replica"
 )
@@ -46,4 +47,20 @@ func TestBacklogThatIsAcknowledgedAfterARefusalIsServedFromItsLastCopy(t *testin
 	requireSuccess(t, postBacklog())
 	f.Stop(0)
 	f.checkWindow(makeRange(0, 4), makePackets(f.epoch, 0, 4))
+}
+
+// The running collectors have the same segments and reports as if the write of the first to its own disk had failed.
+func TestLatestSegmentIsServedBesideAFullAndAStoppedCollector(t *testing.T) {
+	f := startBacklogFixture(t, 1)
+	_, err := f.Client(0).PostSegments(t.Context(), api.SegmentsPath, api.Upload{Epoch: f.epoch},
+		api.EncodeFrames(makeSegments(t, f.epoch, 101, 102)))
+	requireSuccess(t, err)
+	f.Stop(0)
+	window, err := f.Nodes[2].ReadWindow(t.Context(), "host", makeRange(101, 102))
+	requireSuccess(t, err)
+	testutil.AllowFailure(t, "withheld-backlog", func(t testing.TB) { // an earlier poll of the watermarks confirms it
+		if len(window.Missing) > 0 {
+			t.Errorf("the window lacks %v", window.Missing)
+		}
+	})
 }
