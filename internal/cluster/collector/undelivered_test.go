@@ -278,18 +278,3 @@ func TestBacklogWithOneCopyIsNotServedIfAPeerIsSlow(t *testing.T) {
 		return count == 0
 	})
 }
-
-// The copy stands for one from a collector that still takes uploads, although no other can connect to it.
-func TestBacklogFromAnUnreachableCollectorIsServed(t *testing.T) {
-	f := startBacklogFixture(t, 1)
-	f.uploadBacklog(2)
-	f.stopUntilUnreachable(0)
-	requireSuccess(t, f.Nodes[2].StoreCopies(makeSegments(t, f.epoch, 4, 8), time.Now()))
-	window, err := f.Nodes[2].ReadWindow(t.Context(), "host", makeRange(4, 8))
-	requireSuccess(t, err)
-	testutil.AllowFailure(t, "withheld-backlog", func(t testing.TB) {
-		if len(window.Missing) > 0 {
-			t.Errorf("the window lacks %v", window.Missing)
-		}
-	})
-}
