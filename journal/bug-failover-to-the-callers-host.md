@@ -5,7 +5,12 @@
 **How it showed.** A callee moved to the host of its only caller, which it lists as a standby. `search` listed the caller's periodic call as `stopped`. Later traces lacked the call, which was now hidden;
 they were `unmodeled`, at a confidence of 0.5.
 
-**Cause.** Only packets show a move, and this callee sends and receives none afterwards.
+**Cause.** The index held no placements, so it took the end of the calls on the wire for their stop.
 
-**Open** (`local-failover`, `TestFailoverToTheCallersHostStopsNoPeriodicCall`). A caller that stops calling gives the same captures. Omitting the finding wherever the callee lists the caller's host would hide those
-true stops. If other messages show the callee on that host, the two can be told apart, but the index holds no placements. That part was not attempted.
+**Fix.** An entry records the tiles in which the solver's placement rule puts a component of another host on its own (`index/placement.go`). A periodic message has not stopped if one end
+appears on the other's host within the silence, and was not there before. So an outage before the move is still a finding, and so is a stop beside a hot standby.
+
+**Test.** The row "a failover" of `TestFailoverToTheCallersHostStopsNoPeriodicCall` failed before. **Cost.** A new format of search entries.
+
+**Left** (`local-failover`, the expected failure of that test). If no packet shows the callee within the silence, two situations give identical captures: it has moved and is called locally,
+or the caller has stopped calling it. Omitting the finding wherever the callee lists the caller's host would hide those true stops.

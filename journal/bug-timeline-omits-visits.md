@@ -67,3 +67,8 @@ since the peer's visit has the component's messages too. `removePeerVisits` drop
 
 **Found by** an independent tester (a model) of the core (`core-timeline-complete-without-peer-capture`): after a failover to a listed standby without a tap, a timeline was complete with 40 of 80 visits, since the caller's capture had ended.
 `restrictToOtherHosts` dropped every final missing range unless a peer showed a move. With such a standby it now keeps those in which the component is silent (`TestTimelineNamesTheAbsentPeerOfAStandbyWithoutATap`, which failed before).
+
+## A lead that is no wrong answer
+
+If the primary's file is absent, a timeline of over 10 s has no rows, whether or not the caller is on a standby. In 16 variants (codec, standby, absent or cut file, window), each
+timeline was `partial` and named that host as `not_captured`.

@@ -13,9 +13,9 @@ import (
 	"kilntrace/internal/sim/journeytest"
 )
 
-// From 10 s on, timetable runs on the host of gateway, whose periodic call continues there.
-func TestFailoverToTheCallersHostStopsNoPeriodicCall(t *testing.T) {
-	t.Parallel()
+// searchLocalFailover searches the stops of a periodic call that is on the wire until 10 s. From sightingStart on, the callee
+// sends events from the host of its caller.
+func searchLocalFailover(t *testing.T, sightingStart time.Duration) *Result {
 	const period = 100 * time.Millisecond
 	site := journeytest.NewEditedSite(t, journeytest.BinaryTCP, time.Millisecond, time.Minute,
 		strings.NewReplacer("host: app-2,", "host: app-2, standby_hosts: [app-1],"))
@@ -25,7 +25,12 @@ func TestFailoverToTheCallersHostStopsNoPeriodicCall(t *testing.T) {
 		}
 	}
 	outer, inner := site.Connect(time.Second, journeytest.Gateway), site.Connect(time.Second, journeytest.Timetable)
+	events := site.Connect(time.Second, journeytest.Gateway)
+	timetableAlarm := []byte{0xa5, 0x5a, 20, 5, 0, 3, 0, 1, 19: 0} // to desk
 	for at := 2 * time.Second; at < 30*time.Second; at += period {
+		if at >= sightingStart {
+			events.SendBytes(at+period/2, journeytest.Server, timetableAlarm, journeytest.BothTaps)
+		}
 		if at < 10*time.Second {
 			journeytest.AddJourneys(outer, inner, journeytest.Journey{Time: at, ServiceTime: time.Millisecond})
 			continue
@@ -37,7 +42,24 @@ func TestFailoverToTheCallersHostStopsNoPeriodicCall(t *testing.T) {
 	node := &FileNode{site, site.NewEngine(), map[string]timeline.Range{"app-1": extent, "app-2": extent}}
 	service := NewService(t.Context(), node, Options{Directory: t.TempDir()})
 	defer service.Close()
-	result := searchAllPages(t, service, Request{Window: newWindow(span.Start, span.End), Filter: index.Filter{Kinds: "stopped", Type: "GetTrain"}})
+	return searchAllPages(t, service, Request{Window: newWindow(span.Start, span.End), Filter: index.Filter{Kinds: "stopped", Type: "GetTrain"}})
+}
+
+func TestFailoverToTheCallersHostStopsNoPeriodicCall(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		sightingStart time.Duration
+		expectedCount int
+	}{
+		"a failover":                       {10300 * time.Millisecond, 0},
+		"a failover after a 5 s outage":    {15 * time.Second, 1},
+		"a true stop beside a hot standby": {0, 1},
+	} {
+		if result := searchLocalFailover(t, test.sightingStart); result.Status != trace.Complete || len(result.Findings) != test.expectedCount {
+			t.Errorf("%s: the search is %s with %d findings, expected complete with %d", name, result.Status, result.Total, test.expectedCount)
+		}
+	}
+	result := searchLocalFailover(t, time.Minute) // no packet shows the move
 	testutil.ExpectFailure(t, "local-failover", func(t testing.TB) {
 		if result.Status == trace.Complete && result.Total > 0 {
 			t.Errorf("the complete search has %d findings, expected none", result.Total)

@@ -83,6 +83,7 @@ type Entry struct {
 	Recovered      []Finding
 	RecoveredCalls []RecoveredCall
 	Activities     []Activity
+	Relocations    []Relocation
 	// Influences lists what parts of Missing can change, except for the OpenInfluences of OpenCalls.
 	Influences, OpenInfluences []Influence
 	// OpenCalls holds the calls whose search for a reply ended at transient missing coverage.

@@ -3,13 +3,15 @@ package index
 import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/base/varint"
+	"kilntrace/internal/model/deployment"
 )
 
 // An entry has the encodings of a block file, with times from the start of its slot:
 //
 //	provenance, update provenance, missing ranges, reach, traffic, open call count, {time, key}..., base missing ranges,
 //	influences, open influences, sighting count, {group, row}..., recovered count, {group, row}...,
-//	recovered call count, {peer time, group, row}..., {start, loss start, group, row of the last message}...
+//	recovered call count, {peer time, group, row}..., relocation count, {component, range}...,
+//	{start, loss start, group, row of the last message}...
 
 // EncodeEntry returns the stored form of an entry of slot.
 func EncodeEntry(entry *Entry, slot timeline.Slot) []byte {
@@ -26,6 +28,10 @@ func EncodeEntry(entry *Entry, slot timeline.Slot) []byte {
 	data = appendIntegers(data, int64(len(entry.RecoveredCalls)))
 	for _, call := range entry.RecoveredCalls {
 		data = appendRow(appendGroup(appendIntegers(data, call.PeerTime-start), call.getGroup()), &call.Finding, start)
+	}
+	data = appendIntegers(data, int64(len(entry.Relocations)))
+	for _, relocation := range entry.Relocations {
+		data = appendRange(appendIntegers(data, int64(relocation.Component)), relocation.Range, start)
 	}
 	for _, activity := range entry.Activities {
 		last := &Finding{activity.Last, Stopped}
@@ -67,6 +73,9 @@ func (r *Rules) DecodeEntry(data []byte, slot timeline.Slot) (*Entry, error) {
 		call := RecoveredCall{PeerTime: start + d.ReadSigned()}
 		d.readRow(&call.Finding, d.readGroup(&limits), start, &limits)
 		entry.RecoveredCalls = append(entry.RecoveredCalls, call)
+	}
+	for range d.readLength() {
+		entry.Relocations = append(entry.Relocations, Relocation{deployment.ComponentIndex(d.readIndex(limits.componentCount)), d.readRange(start)})
 	}
 	for d.Len() > 0 {
 		activityStart, lossStart := start+d.ReadSigned(), d.ReadSigned()

@@ -166,7 +166,9 @@ func (r *rollup) confirmSilence(finding *Finding, copies []*Record, recurred boo
 		}
 		isSilent = isSilent || r.histories[sighting.Host].findCoverageEnd(sighting.Time) >= future.End
 	}
-	return recurred && isSilent && !slices.ContainsFunc(copies, func(last *Record) bool { return r.isLostAtTap(finding, last) })
+	return recurred && isSilent && !slices.ContainsFunc(copies, func(last *Record) bool {
+		return r.becomesHidden(finding, last, silence) || r.isLostAtTap(finding, last)
+	})
 }
 
 // isRegularAtTap reports whether the tap of last captured its stream in each of the regularPeriodCount periods before it.
