@@ -20,3 +20,12 @@ An answer about an older lock is partial while a standby host's data is unflushe
 
 **Left** (`undeclared-lock-host`). Hosts that `standby_hosts` does not list are not searched, since that would read two hours of every host.
 `TestHolderThatReleasedTheLockOnAnUndeclaredHostIsUncertain` is expected to fail.
+
+## A hot standby supplied the holder
+
+**Found by** an independent tester (a model) of the change, as a lead. A client sends each request to both hosts. `held_by` named the standby's later copy, at 0.898, since a second acquisition replaces the first.
+`removeMirroredAcquisitions` now drops an equal request on another host that lies within the skew limit of the local holder's, with no release between them.
+`TestAcquisitionThatAHotStandbyMirrorsIsStatedOnThePrimary` failed before.
+
+A second lead was reproduced, and is intended: if a standby's file is absent, the right holder has 0.499 and the link names that range. A standby that was off, and one that
+ran the component while its capture was lost, leave the same files.

@@ -137,3 +137,18 @@ func TestHolderThatReleasedTheLockOnAnUndeclaredHostIsUncertain(t *testing.T) {
 		}
 	})
 }
+
+func TestAcquisitionThatAHotStandbyMirrorsIsStatedOnThePrimary(t *testing.T) {
+	for isReleased, confidence := range map[bool]string{false: "1.00", true: "0.90"} {
+		f := newLockFixture()
+		f.model.Deployment.Components[beta].StandbyHosts = []string{"gamma"}
+		f.addRelayedCall(7, 1, doneType)
+		f.count -= 9900 // shortens the delay of addUseOnGamma to 100 ms
+		if isReleased {
+			f.addUseOnGamma(noticeType, 1)
+			f.count -= 20e3
+		}
+		f.addUseOnGamma(requestType, 1)
+		expectHolder(t, "an equal acquisition on the standby", f.describeLinks(t, f.addRelayedCall(7, 9, refusedType)), "1", confidence)
+	}
+}

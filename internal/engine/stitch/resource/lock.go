@@ -70,6 +70,9 @@ func (c *Conflict) findHolder(history History) ([]Reason, error) {
 			}
 		}
 	}
+	if len(local) > 0 {
+		uses.removeMirroredAcquisitions(local[0])
+	}
 	reasons := c.chooseHolder(&uses, now)
 	switch {
 	case len(reasons) == 0 && len(local) > 0:
@@ -79,6 +82,26 @@ func (c *Conflict) findHolder(history History) ([]Reason, error) {
 		reasons[0].Confidence *= replicationProbability
 	}
 	return reasons, nil
+}
+
+// removeMirroredAcquisitions removes the copies of the acquisition of holder that a hot standby has received: equal requests
+// on another host, within the clock skew, that follow no release of its hold.
+func (h *lockHistory) removeMirroredAcquisitions(holder Reason) {
+	index := slices.IndexFunc(h.acquisitions, func(next lockUse) bool { return next.run == holder.Run && next.request == holder.Step })
+	if index < 0 {
+		return
+	}
+	original, request := h.acquisitions[index], &holder.Run.Steps[holder.Step]
+	h.acquisitions = slices.DeleteFunc(h.acquisitions, func(other lockUse) bool {
+		isInterveningRelease := func(release lockUse) bool {
+			return original.hasSameHold(release) && original.estimate < release.estimate && release.estimate < other.estimate
+		}
+		step := &other.run.Steps[other.request]
+		hasEqualFields := request.Event != nil && step.Event != nil && slices.Equal(request.Event.Fields, step.Event.Fields)
+		return other.history != original.history && original.hasSameHold(other) && step.Type == request.Type &&
+			(hasEqualFields || original.owner.Present && other.owner.Present) &&
+			other.earliest <= original.latest && !slices.ContainsFunc(h.releases, isInterveningRelease)
+	})
 }
 
 // computeMargin returns how long before a use of the lock the event by which a scan finds it may be.
