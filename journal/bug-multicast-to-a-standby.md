@@ -11,5 +11,12 @@ one decision of all three hosts for each datagram.
 
 **Test.** `TestMulticastToAComponentOnItsStandbyIsNotUnderstood` failed before.
 
-**Cost.** A host with multicast for a component that has standby hosts reads their taps, and awaits them. **Left.** A receiver that sends nothing leaves identical captures on either host, and is shown on the primary
+**Cost.** A host with multicast for a component that has standby hosts reads their taps, and awaits them.
+
+## A receiver that sends nothing
+
+It was still shown on its primary host, although other packets showed the failover. A unicast message to it, or a message from another component of its primary host, now counts too, if the
+standby's tap has one and the primary's tap has none (`runsOnStandby`). Two rows of `TestMulticastToASilentComponentIsPartialIfOtherMessagesShowItsFailover` failed before; the third stays complete.
+
+**Left** (`silent-standby`). Without such a message, two situations give identical captures: both hosts are in the group, and the silent receiver runs on the primary, or on the standby. It is shown on the primary
 (`TestMulticastToASilentComponentOnItsStandbyIsNotGivenToThePrimary`, an expected failure).

@@ -211,3 +211,51 @@ func TestMulticastToASilentComponentOnItsStandbyIsNotGivenToThePrimary(t *testin
 		}
 	})
 }
+
+// standbyFloodSource serves, for the host app-3, the frames that Timetable has in flooded.
+type standbyFloodSource struct {
+	*Site
+	flooded floodedSource
+}
+
+func (s standbyFloodSource) ReadWindow(ctx context.Context, host string, span timeline.Range) (capture.Window, error) {
+	if host == "app-3" {
+		return s.flooded.ReadWindow(ctx, host, span)
+	}
+	return s.Site.ReadWindow(ctx, host, span)
+}
+
+func TestMulticastToASilentComponentIsPartialIfOtherMessagesShowItsFailover(t *testing.T) {
+	const destinationOffset, senderOffset, multicastTime = 30, 47, 50600 * millisecond
+	for name, test := range map[string]struct {
+		side     Side
+		senderID byte
+		expected string
+	}{
+		"a unicast event to it":                 {Client, 2, "partial not_understood"},
+		"an event of its primary host's clock":  {Server, 4, "partial not_understood"},
+		"an event of the standby's own monitor": {Server, 5, "complete"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			newSite := func() *Site {
+				site := NewEditedSite(t, BinaryUDP, 2*millisecond, 100*second, strings.NewReplacer("components:", `  - {name: app-3, addresses: ["198.51.100.4"]}
+components:
+  - {id: 4, name: clock, class: Desk, host: app-3}
+  - {id: 5, name: monitor, class: Desk, host: app-2}`, "host: app-2", "host: app-3, standby_hosts: [app-2]"))
+				site.Alter = func(_ Host, at time.Duration, frame []byte) {
+					if at >= multicastTime {
+						copy(frame[destinationOffset:], []byte{233, 252, 0, 1})
+					} else {
+						frame[senderOffset] = test.senderID
+					}
+				}
+				site.Connect(45*second, Timetable).Send(multicastTime, Client, Message{Type: "Alarm"}, BothTaps)
+				site.NewEngine() // sorts the frames
+				return site
+			}
+			site := newSite()
+			site.Connect(45*second, Timetable).Send(49500*millisecond, test.side, Message{Type: "Alarm"}, BothTaps)
+			checkStatus(t, explainFailuresFromSource(t, site, standbyFloodSource{site, floodedSource{newSite()}}), test.expected)
+		})
+	}
+}
