@@ -159,10 +159,10 @@ func TestOneRecoveredCallSplitsNoOtherTraceOfABusyHost(t *testing.T) {
 	}
 }
 
-// No field tells the requests apart, and the gateway fails every fifth without a call.
-func TestOwnFailureTakesNoSuccessfulCallOfAnEqualRequest(t *testing.T) {
+// countFalseTimeouts explains requests that no field tells apart, of which the gateway fails every fifth without a call.
+func countFalseTimeouts(t *testing.T, seed uint64) int {
 	site, _, _ := newJourneySite(t, HTTP, 2*millisecond)
-	random, at := rand.New(rand.NewPCG(1, 2)), 50*second
+	random, at := rand.New(rand.NewPCG(seed, 2)), 50*second
 	drawDelay := func(low, high time.Duration) time.Duration {
 		return low + time.Duration(random.Int64N(int64(high-low)))
 	}
@@ -178,7 +178,16 @@ func TestOwnFailureTakesNoSuccessfulCallOfAnEqualRequest(t *testing.T) {
 		}
 		outer.Send(replyTime+drawDelay(200*time.Microsecond, 20*millisecond), Server, Message{Type: replyType}, BothTaps)
 	}
-	timeoutCount := strings.Count(DescribeAnswer(site.Explain(50*second, 56*second, failures)), "timeout")
+	return strings.Count(DescribeAnswer(site.Explain(50*second, 56*second, failures)), "timeout")
+}
+
+func TestOwnFailureTakesNoSuccessfulCallOfAnEqualRequest(t *testing.T) {
+	for seed := range uint64(5) {
+		if timeoutCount := countFalseTimeouts(t, seed+1); timeoutCount > 0 {
+			t.Errorf("seed %d: %d timeouts, expected none", seed+1, timeoutCount)
+		}
+	}
+	timeoutCount := countFalseTimeouts(t, 31)
 	testutil.ExpectFailure(t, "assumed-timeout", func(t testing.TB) {
 		if timeoutCount > 0 {
 			t.Errorf("%d timeouts, expected none", timeoutCount)

@@ -1,6 +1,8 @@
 package lattice
 
 import (
+	"slices"
+
 	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/delay"
 	"kilntrace/internal/engine/infer/program"
@@ -53,6 +55,10 @@ func (b *Builder) endCall(at *sendInstruction, s *state, reply *Event, label *La
 	if s.bounded && (isDiscarded || reply.Time > b.deadline && b.canAssumeTimeout(instruction, call)) {
 		expired := *s
 		b.assumeTimeout(&expired, instruction, call)
+		if !b.Beam.Exhaustive && !isDiscarded && reply.IsSuccess && reply.Time-2*reply.Uncertainty > b.deadline &&
+			b.hasSuccessfulCompetitor(label.Event, reply) {
+			expired.addScore(contestedTimeoutScore)
+		}
 		label.Outcome = program.Timeout
 		result = b.addSuccessor(result, &expired, label.Event, label)
 		// The time of a recovered reply is an estimate, so it may have arrived before the deadline.
@@ -84,6 +90,21 @@ func (b *Builder) canAssumeTimeout(instruction *program.Instruction, call *Event
 		return false
 	}
 	return call.IsConnectionAttempt() || instruction.MayTimeOut && b.deadline-b.reorder-call.Time > instruction.CalleeDuration
+}
+
+// hasSuccessfulCompetitor reports whether a request that equals the run's trigger shortly precedes the event call, and succeeds
+// after reply. That request can have awaited the call.
+func (b *Builder) hasSuccessfulCompetitor(call int32, reply *Event) bool {
+	if b.reply == assign.None || b.Window.Events[b.reply].Partner == assign.None {
+		return false
+	}
+	events := b.Window.Events
+	trigger, earlier := &events[events[b.reply].Partner], SelectIndexes(b.Window.Triggers, 0, call)
+	return slices.ContainsFunc(earlier[max(len(earlier)-maxCompetitorCount, 0):], func(index int32) bool {
+		other := &events[index]
+		return other.Partner != assign.None && events[other.Partner].IsSuccess && events[other.Partner].Time >= reply.Time &&
+			other.Type == trigger.Type && other.To == trigger.To && slices.Equal(other.Source.Fields, trigger.Source.Fields)
+	})
 }
 
 // assumeTimeout ends a call that outlasts the run's reply by a timeout that the profile never showed.

@@ -34,6 +34,10 @@ const (
 	deviationScore = -20 * logspace.Bit
 	// failureDeviationScore is added if that leaves a failure reply unexplained, which is rare on any path.
 	failureDeviationScore = -10 * logspace.Bit
+	// contestedTimeoutScore is added outside an exhaustive search to an assumed timeout, if one of the maxCompetitorCount
+	// requests before the call can have awaited it. The timeout then gains too little to make that run deviate.
+	contestedTimeoutScore = -16 * logspace.Bit
+	maxCompetitorCount    = 16
 	// minCoreSize is the number of simultaneous messages to distinct peers that separate sends hardly produce.
 	minCoreSize = 3
 	// minSharedMatchProbability is how reliable a copy must be for all messages of a burst to have its value.
