@@ -17,6 +17,7 @@ func (s *scope) addCauses(queue []*wire.Event, afterTimeout bool) (added []*wire
 	}
 	if s.causes == nil {
 		s.causes = map[*wire.Event]bool{}
+		s.causeMatches = map[causeTile][]*wire.Event{}
 		s.replyTimes = map[callKey]int64{}
 		s.indexedTiles = map[timeline.Tile]bool{}
 	}
@@ -90,6 +91,15 @@ func (s *scope) findCauses(event *wire.Event, afterTimeout bool) ([]*wire.Event,
 		var err error
 		if found, err = s.scanBackward(found, event, causes[:count]); err != nil {
 			return nil, err
+		}
+		for _, cause := range causes[:count] {
+			if cause.Typical.Nanoseconds() >= minLongWait && s.scanBudget > 0 {
+				distant, err := s.findDistantCauses(event, cause)
+				if err != nil {
+					return nil, err
+				}
+				found = append(found, distant...)
+			}
 		}
 		// What follows a timeout is a failure or a retry.
 		causes = causes[count:]

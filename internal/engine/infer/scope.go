@@ -21,9 +21,10 @@ type scope struct {
 	contested    timeline.Range // core, widened by contestedMargin
 	visible      timeline.Range
 	// causes holds events before contested that may start a run which is still active.
-	causes     map[*wire.Event]bool
-	traced     map[*wire.Event]bool
-	scanBudget int
+	causes       map[*wire.Event]bool
+	causeMatches map[causeTile][]*wire.Event
+	traced       map[*wire.Event]bool
+	scanBudget   int
 	// explained holds the events of the runs that a first solution has found.
 	explained map[*wire.Event]bool
 	// replyTimes holds the received replies of indexedTiles.
@@ -136,11 +137,16 @@ func (s *scope) listLateReplies(window *lattice.Window) (replies []*wire.Event) 
 
 // readTile returns the events of a tile, and adds it to the scope. A tile beyond the limits of the search has none.
 func (s *scope) readTile(tile timeline.Tile) ([]wire.Event, error) {
+	return s.readTileWithin(tile, maxTiles)
+}
+
+// readTileWithin is readTile for a scope of at most tileLimit tiles.
+func (s *scope) readTileWithin(tile timeline.Tile, tileLimit int) ([]wire.Event, error) {
 	position, found := slices.BinarySearchFunc(s.tiles, tile, func(next tileEvents, tile timeline.Tile) int {
 		return cmp.Compare(next.tile, tile)
 	})
 	if !found {
-		if len(s.tiles) >= maxTiles || tile.Range().Start < s.core.Start-maxLookback || tile.Range().Start >= s.visible.End {
+		if len(s.tiles) >= tileLimit || tile.Range().Start < s.core.Start-maxLookback || tile.Range().Start >= s.visible.End {
 			return nil, nil
 		}
 		observation, err := s.observations.ReadObservation(tile, true)

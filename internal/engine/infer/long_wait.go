@@ -1,0 +1,90 @@
+package infer
+
+import (
+	"cmp"
+	"slices"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/wire"
+)
+
+// After a profiled wait of seconds, the cause of a message is not among the latest events of its type, and can lie beyond
+// maxTiles. The whole reach of such a wait is searched, and only the tiles of the best candidates join the scope.
+
+// causeTile is a key of scope.causeMatches.
+type causeTile struct {
+	cause program.Cause
+	tile  timeline.Tile
+}
+
+// findDistantCauses returns the events that most probably began the wait of cause before event: those that share the most
+// field values with it, and of these the ones nearest to the typical delay.
+func (s *scope) findDistantCauses(event *wire.Event, cause program.Cause) ([]*wire.Event, error) {
+	end := event.Time - cause.Timeout.Nanoseconds()
+	span := timeline.Range{Start: max(end-cause.Reach.Nanoseconds(), s.core.Start-maxLookback), End: end}
+	var candidates []*wire.Event
+	for tile := timeline.TileAt(span.Start); tile.Range().Start < span.End; tile++ {
+		matches, err := s.listCauseMatches(cause, tile)
+		if err != nil {
+			return nil, err
+		}
+		candidates = append(candidates, matches...)
+	}
+	candidates = slices.DeleteFunc(candidates, func(candidate *wire.Event) bool { return !span.Contains(candidate.Time) })
+	s.scanBudget -= len(candidates)
+	measureDistance := func(candidate *wire.Event) int64 {
+		difference := end - candidate.Time - cause.Typical.Nanoseconds()
+		return max(difference, -difference)
+	}
+	slices.SortStableFunc(candidates, func(a, b *wire.Event) int {
+		return cmp.Or(cmp.Compare(countSharedValues(event, b), countSharedValues(event, a)), cmp.Compare(measureDistance(a), measureDistance(b)))
+	})
+	var found []*wire.Event
+	for _, candidate := range candidates[:min(len(candidates), maxCauses)] {
+		if len(found) >= minCauses && countSharedValues(event, candidate) < countSharedValues(event, candidates[0]) {
+			break
+		}
+		// The run can have started just before the tile of candidate.
+		if _, err := s.readTileWithin(timeline.TileAt(candidate.Time-visibility), maxDistantTiles); err != nil {
+			return nil, err
+		}
+		events, err := s.readTileWithin(timeline.TileAt(candidate.Time), maxDistantTiles)
+		if err != nil {
+			return nil, err
+		}
+		if index := FindEventIndex(events, candidate.Ref()); index >= 0 {
+			found = append(found, &events[index])
+		}
+	}
+	return found, nil
+}
+
+// listCauseMatches returns the events of tile that match cause. It does not add tile to the scope.
+func (s *scope) listCauseMatches(cause program.Cause, tile timeline.Tile) ([]*wire.Event, error) {
+	matches, found := s.causeMatches[causeTile{cause, tile}]
+	if found {
+		return matches, nil
+	}
+	observation, err := s.observations.ReadObservation(tile, true)
+	if err != nil {
+		return nil, err
+	}
+	for index := range observation.Events {
+		if cause.Matches(&observation.Events[index]) {
+			matches = append(matches, new(observation.Events[index]))
+		}
+	}
+	s.causeMatches[causeTile{cause, tile}] = matches
+	return matches, nil
+}
+
+// countSharedValues returns how many field values of event occur in any field of other.
+func countSharedValues(event, other *wire.Event) (count int) {
+	for _, value := range event.Fields {
+		if value.Present && slices.Contains(other.Fields, value) {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,33 @@
+package infer
+
+import (
+	"testing"
+	"time"
+
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/engine/infer/program/programtest"
+	"kilntrace/internal/model"
+	"kilntrace/internal/model/wire"
+)
+
+func TestCallAfterAProfiledLongWaitJoinsItsEvent(t *testing.T) {
+	for _, test := range []struct {
+		wait         time.Duration
+		requestCount int64
+	}{{15 * time.Second, 1}, {35 * time.Second, 1}, {3 * time.Second, 50}} {
+		m := newTestModel(time.Second)
+		move := m.Rules[0].Steps[1]
+		move.Delay, move.Cases = programtest.NewHistogram(test.wait), nil
+		m.Types[request].Kind, m.Rules[0].Steps = wire.KindEvent, []model.Step{move}
+		solver, err := NewSolver(m)
+		testutil.NoError(t, err)
+		h := &testHost{solver: solver}
+		var runs [][]*wire.Event
+		for index := range test.requestCount {
+			start, callTime := index*50_000, index*50_000+test.wait.Microseconds()
+			trigger, call := h.addEvent(start, request, nil, uint64(index)), h.addEvent(callTime, movePoint, nil, uint64(index))
+			runs = append(runs, []*wire.Event{trigger, call, h.addEvent(callTime+1000, moved, call)})
+		}
+		t.Run(test.wait.String(), func(t *testing.T) { h.expectRun(t, "Request Move Moved", runs[0]...) })
+	}
+}

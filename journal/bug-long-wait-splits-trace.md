@@ -1,0 +1,19 @@
+# A profiled wait of seconds after an event splits its trace
+
+**Found by** an independent tester (a model) of the operator's tools (`operator-profiled-wait-splits-trace`). `170a731` has it.
+
+**How it showed.** The handler of an event waits 15 s before its call, as in its profile. The call and the failure after it were `unmodeled` traces of their own.
+
+**Cause.** The backward search added every tile that it passed to the problem, and ended at 48 tiles, or 12 s. It also ended at the 16 latest possible causes, so a wait of 3 s was enough at 20 requests a second.
+
+**Fix.** For a cause with a typical delay of 1 s or more, `infer/long_wait.go` searches its whole reach. It ranks the candidates by the field values that they share with the message, then by their delay.
+Only the tiles of the best 16 join the problem.
+
+| wait | requests a second | whole traces before | with the fix |
+|---|--:|--:|--:|
+| 3 s | 20 | 12 of 553 | 553 |
+| 15 s | 20 | 0 of 553 | 553 |
+| 3 to 27 s | 2 | 11 of 53 | 53 |
+| 35 s | 2 | 0 of 53 | 53 |
+
+**Test.** `TestCallAfterAProfiledLongWaitJoinsItsEvent` failed before. **Cost.** A new solver revision. Such a tile reads the observations of the whole wait: two queries of the second row took 1.5 s instead of 0.9 s.
