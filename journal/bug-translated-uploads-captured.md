@@ -6,11 +6,13 @@ Found by an independent tester (a model) of the agent's fixes; also in `170a731`
 - **Cause.** A frame had to have the socket's local address and remote port.
 - **Fix.** The SYN that leaves the reserved local port during the dial gives the translated endpoints. The port alone would also match another host's connections.
 - **Test.** `TestUploadWithTranslatedAddressesAndRemotePortIsExcluded` failed before.
-- **Open** (`translated-upload`). If the host translates both the local port and the remote endpoint, the SYN cannot be told from that of an application that connects at the same time.
-  `TestUploadWithATranslatedLocalPortIsExcluded` is expected to fail. Matching by payload or by the connection tracking table was not tried.
 
 **A regression**, found by an independent tester (a model) of the change: another host's connection from the port number of an upload, during its dial, was omitted without a sign. The SYN must now have an address of this host.
 `TestConnectionOfAnotherHostFromThePortOfAnUploadIsCaptured` failed before; the case and its control hold.
 
-An independent tester (a model) of these changes found the cost: an upload whose source is translated to an address of no interface is captured again
-(`TestUploadWithARoutedSourceAddressIsExcluded`, an expected failure).
+**A translated local port, or a source address of no interface.** An independent tester (a model) of these changes found the second. The SYN does not identify either upload, so the agent now also compares the first
+64 bytes that follow a SYN of the dial with those that it has written. On real processes, 14 packets were stored in 20 s in each case, in place of over 300.
+`TestUploadWithTranslatedEndpointsIsRecognizedByItsFirstBytes` fails without the fix. The cost is one table lookup for each TCP frame.
+
+**Open** (`translated-upload`). The handshake of such a connection is still captured, since its SYN cannot be told from that of an application that connects at the same time. Nothing grows.
+`TestUploadWithATranslatedLocalPortIsExcluded` and `TestUploadWithARoutedSourceAddressIsExcluded` are expected to fail.

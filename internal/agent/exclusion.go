@@ -31,13 +31,18 @@ type uploadSocket struct {
 type capturedSYN struct {
 	local, remote netip.AddrPort
 	time          int64
+	sequence      uint32
+	prefix        api.StreamPrefix // zero until a frame has shown it
 }
 
-// recordSYN keeps syn if it left the local port of s while s was connecting.
-func (s *uploadSocket) recordSYN(syn capturedSYN) {
-	if syn.local.Port() == s.local.Port() && s.connection.DialRange.Contains(syn.time) && isHostAddress(syn.local.Addr()) {
+// recordSYN keeps syn if it was sent while s was connecting, and has the local port of s or precedes its first bytes.
+func (s *uploadSocket) recordSYN(syn capturedSYN) (isKept bool) {
+	isKept = s.connection.DialRange.Contains(syn.time) && (syn.local.Port() == s.local.Port() && isHostAddress(syn.local.Addr()) ||
+		!s.syn.local.IsValid() && s.connection.HasPrefix(syn.prefix))
+	if isKept {
 		s.syn = syn
 	}
+	return isKept
 }
 
 // isHostAddress reports whether an interface of this host has address.
@@ -70,7 +75,7 @@ type uploadExcluder struct {
 	mutex   sync.Mutex
 	filter  capture.Filter
 	sockets []*uploadSocket
-	// isUploadPort has the local ports of sockets. It spares most frames a search of them.
+	// isUploadPort has the local ports of sockets, also as translated. It spares most frames a search of them.
 	isUploadPort [1 << 16]bool
 	// latestSYNs is indexed by source port modulo its length. A SYN may be read before its socket is added.
 	latestSYNs [1024]capturedSYN
@@ -112,11 +117,13 @@ func (e *uploadExcluder) addSocket(info httptrace.GotConnInfo) {
 		return
 	}
 	added := &uploadSocket{local: local, remotePort: remotePort, connection: socket}
-	added.recordSYN(e.latestSYNs[int(local.Port())%len(e.latestSYNs)])
+	for index := range e.latestSYNs {
+		added.recordSYN(e.latestSYNs[index])
+	}
 	e.sockets = append(e.sockets[max(0, len(e.sockets)+1-maxUploadSockets):], added)
 	clear(e.isUploadPort[:])
 	for _, known := range e.sockets {
-		e.isUploadPort[known.local.Port()] = true
+		e.isUploadPort[known.local.Port()], e.isUploadPort[known.syn.local.Port()] = true, true
 	}
 }
 
@@ -125,6 +132,21 @@ func (e *uploadExcluder) recordSYN(syn capturedSYN) {
 	if e.isUploadPort[syn.local.Port()] {
 		for _, socket := range e.sockets {
 			socket.recordSYN(syn)
+		}
+	}
+}
+
+// recordPrefix offers the SYN of parsed to the sockets again, if parsed has the first bytes of that connection.
+func (e *uploadExcluder) recordPrefix(parsed *packet.Packet) {
+	syn := &e.latestSYNs[int(parsed.Source.Port())%len(e.latestSYNs)]
+	if parsed.Sequence != syn.sequence+1 || parsed.Source != syn.local || parsed.Destination != syn.remote {
+		return
+	}
+	syn.prefix = api.StreamPrefix(parsed.Payload)
+	for _, socket := range e.sockets {
+		if socket.recordSYN(*syn) { // concurrent connections without TLS have equal prefixes, and each takes one SYN
+			e.isUploadPort[syn.local.Port()] = true
+			return
 		}
 	}
 }
@@ -144,7 +166,9 @@ func (e *uploadExcluder) removeUploads(frames []capture.Packet) []capture.Packet
 		frame := &frames[index]
 		isTCP := e.parser.Parse(frame, &parsed) && parsed.Protocol == packet.TCP
 		if isTCP && parsed.Flags&(packet.SYN|packet.ACK) == packet.SYN {
-			e.recordSYN(capturedSYN{parsed.Source, parsed.Destination, frame.Time})
+			e.recordSYN(capturedSYN{local: parsed.Source, remote: parsed.Destination, time: frame.Time, sequence: parsed.Sequence})
+		} else if isTCP && len(parsed.Payload) >= len(api.StreamPrefix{}) {
+			e.recordPrefix(&parsed)
 		}
 		isUpload := isTCP &&
 			(e.isUpload(parsed.Source, parsed.Destination, frame.Time) || e.isUpload(parsed.Destination, parsed.Source, frame.Time))

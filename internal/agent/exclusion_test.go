@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gopacket/gopacket"
 	"github.com/gopacket/gopacket/layers"
 
 	"kilntrace/internal/base/testutil"
@@ -126,4 +127,28 @@ func TestUploadWithARoutedSourceAddressIsExcluded(t *testing.T) {
 			t.Errorf("%d frames of the upload are captured, expected 0", count)
 		}
 	})
+}
+
+func TestUploadWithTranslatedEndpointsIsRecognizedByItsFirstBytes(t *testing.T) {
+	excluder, connection := connectUploader(t)
+	countKeptData := func(localPort layers.TCPPort, path string) int {
+		buildFrame := func(source, destination byte, header *layers.TCP, payload string) capture.Packet {
+			frame := capturetest.BuildFrame(t, capturetest.NewEthernet(source, destination, layers.EthernetTypeIPv4),
+				capturetest.NewIPv4(source, destination, layers.IPProtocolTCP), header, gopacket.Payload(payload))
+			frame.Time = connection.(*api.UploadConnection).DialRange.Start
+			return frame
+		}
+		request := "GET " + path + " HTTP/1.1\r\nHost: " + connection.RemoteAddr().String() + "\r\nUser-Agent: Go-http-client/1.1\r\n\r\n"
+		excluder.removeUploads([]capture.Packet{buildFrame(1, 2, &layers.TCP{SrcPort: localPort, DstPort: 8400, SYN: true, Seq: 7}, "")})
+		return len(excluder.removeUploads([]capture.Packet{
+			buildFrame(1, 2, &layers.TCP{SrcPort: localPort, DstPort: 8400, ACK: true, Seq: 8}, request),
+			buildFrame(2, 1, &layers.TCP{SrcPort: 8400, DstPort: localPort, ACK: true}, "HTTP/1.1 200 OK\r\n"),
+		}))
+	}
+	if count := countKeptData(1000, "/trains"); count != 2 {
+		t.Errorf("%d frames of an application that connects at the same time are captured, expected 2", count)
+	}
+	if count := countKeptData(1001, api.RosterPath); count != 0 {
+		t.Errorf("%d frames of the upload are captured, expected 0", count)
+	}
 }

@@ -14,6 +14,24 @@ type UploadConnection struct {
 	net.Conn
 	DialRange timeline.Range // includes the time of its SYN
 	closeTime atomic.Pointer[time.Time]
+	prefix    atomic.Pointer[StreamPrefix]
+}
+
+// StreamPrefix is the first bytes that a client sends. Those of an upload include the random number of TLS, or the route and the host.
+type StreamPrefix [64]byte
+
+// Write implements net.Conn.
+func (c *UploadConnection) Write(data []byte) (int, error) {
+	if c.prefix.Load() == nil && len(data) >= len(StreamPrefix{}) {
+		c.prefix.Store(new(StreamPrefix(data)))
+	}
+	return c.Conn.Write(data)
+}
+
+// HasPrefix reports whether c has begun to send prefix.
+func (c *UploadConnection) HasPrefix(prefix StreamPrefix) bool {
+	sent := c.prefix.Load()
+	return sent != nil && *sent == prefix
 }
 
 func dialUpload(ctx context.Context, network, address string) (net.Conn, error) {
