@@ -15,7 +15,7 @@ A drain that loses a target later still waits, since leaving would cost a copy, 
 
 ## Later finds
 
-Independent testers (models) of that fix and of the operator's tools found three regressions and an omission. Their scripts and controls now pass.
+Independent testers (models) of that fix and of the operator's tools found regressions and omissions. Their scripts and controls now pass.
 
 | How it showed | Cause | Fix | Test, which failed before |
 |---|---|---|---|
@@ -24,6 +24,7 @@ Independent testers (models) of that fix and of the operator's tools found three
 | A drain that left two collectors filled a small disk, and ended all acknowledgements. | The estimate ran only for three or more. | Each of two needs space for all segments. | `TestDecommissionIsRefusedIfTheOtherDisksCannotHoldItsSegments` |
 | With two of five collectors full, the drain of a third was accepted and did not end (`drain-beside-two-full-never-ends`, a regression of the first row). | A segment on all three writable disks needs a full one for its third copy. | One of the last three writable collectors is refused, unless one of them is empty. | `TestDecommissionIsRefusedIfAThirdCopyNeedsAFullDisk` |
 | The drain of a full collector beside two writable ones was accepted, although a segment had no third disk. | Byte totals do not show which segments disks share. | The command compares the indexes, and refuses if no other full disk has some of its time. | The same |
+| After `decommission --force` of a dead third target, a drain still waited, and two remaining collectors reported missing copies for good. | Repair did not count again when the required number of copies fell. | A change of that number, or of the zones, starts a check. | `TestRemovalOfADeadCollectorEndsTheWaitForItsCopy` |
 | The drain of a collector with a read-only disk was accepted, and did not end. | It could not write the drain to its catalog. | A collector with a disk error is refused, with the remedy. | `TestDecommissionOfACollectorWithADiskErrorIsRefused` |
 
 A second reader (a model) found that the subtest "two remain" could pass through the refusal for too few writable collectors, once repair had filled the small disk. It now requires the

@@ -459,3 +459,15 @@ func TestDecommissionComparesTheWholeIndexes(t *testing.T) {
 		})
 	}
 }
+
+func TestRemovalOfADeadCollectorEndsTheWaitForItsCopy(t *testing.T) {
+	f := startFixture(t, 3, collectortest.Options{})
+	f.uploadTiles(makeLiveEpoch(1, 0), 0, 4)
+	f.waitForCopies(0, 4, 3)
+	dead := f.Nodes[2].Self()
+	f.Stop(2)
+	collectortest.WaitUntil(t, "the missing copy is reported", func() bool { return f.Nodes[0].CountUnderReplicated() > 0 })
+	_, err := f.Client(0).Decommission(t.Context(), api.DecommissionRequest{Collector: dead.ID, Force: true}, func(api.CollectorStatus) {})
+	requireSuccess(t, err)
+	collectortest.WaitUntil(t, "two copies suffice", func() bool { return f.Nodes[0].CountUnderReplicated() == 0 })
+}

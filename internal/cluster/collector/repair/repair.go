@@ -112,7 +112,8 @@ func (s *Service) CountUnderReplicated() int { return s.queue.countUnderReplicat
 // and also changes once the catalog, which says what is served, is current after a start.
 func (s *Service) describeLosses(state *catalog.State) string {
 	var text strings.Builder
-	fmt.Fprintln(&text, s.cluster.HasJoined(), state.IsDraining(s.cluster.Self().ID))
+	goal := s.newCopyGoal(state) // the removal of a dead collector changes nothing else
+	fmt.Fprintln(&text, s.cluster.HasJoined(), state.IsDraining(s.cluster.Self().ID), goal.copyCount, goal.zoneCount)
 	for _, member := range state.ListStorageMembers() {
 		if peer := s.cluster.GetPeer(member.ID); peer.GetDowntime() < repairGracePeriod && !peer.HasDiskError() {
 			fmt.Fprintln(&text, member.ID, member.Zone, peer.Incarnation, peer.Status.CorruptRecords)
