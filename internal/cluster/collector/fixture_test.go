@@ -94,11 +94,16 @@ func (f *fixture) tryUpload(epoch api.Epoch, segments [][]byte) ([]api.Outcome, 
 }
 
 // uploadSegments resends like an agent until every outcome is final.
-func (f *fixture) uploadSegments(epoch api.Epoch, segments ...[]byte) (outcomes []api.Outcome) {
+func (f *fixture) uploadSegments(epoch api.Epoch, segments ...[]byte) []api.Outcome {
+	f.t.Helper()
+	return f.uploadWithReport(epoch, segments, api.AgentReport{})
+}
+
+func (f *fixture) uploadWithReport(epoch api.Epoch, segments [][]byte, report api.AgentReport) (outcomes []api.Outcome) {
 	f.t.Helper()
 	collectortest.WaitUntil(f.t, "the upload is acknowledged", func() bool {
 		var err error
-		if outcomes, err = f.tryUpload(epoch, segments); api.IsPermanent(err) {
+		if outcomes, err = f.uploader.Upload(f.t.Context(), epoch, segments, report); api.IsPermanent(err) {
 			f.t.Fatal(err)
 		}
 		return err == nil

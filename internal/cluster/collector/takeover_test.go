@@ -241,9 +241,7 @@ func TestAcknowledgedTimeOnASilentCollectorIsUnavailable(t *testing.T) {
 func TestBacklogIsNotFlushedAfterAllCollectorsRestart(t *testing.T) {
 	f := startFixture(t, 2, collectortest.Options{})
 	epoch := makeLiveEpoch(1, 0)
-	_, err := f.uploader.Upload(t.Context(), epoch, makeSegments(t, epoch, 100, 101),
-		api.AgentReport{PendingSegments: 100, PendingStart: epoch.Start})
-	requireSuccess(t, err)
+	f.uploadWithReport(epoch, makeSegments(t, epoch, 100, 101), api.AgentReport{PendingSegments: 100, PendingStart: epoch.Start})
 	f.Stop(0, 1)
 	f.Restart(0, 1)
 	f.WaitUntilReady()
