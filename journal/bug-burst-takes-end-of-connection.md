@@ -12,7 +12,8 @@
 
 **Cost.** Two reads of the peer's tap for each new connection that a busy host leaves idle.
 
-**Left** (`silent-burst`, an expected failure in that test). The index and the solver see only the caller's repaired tap. If the burst comes later, and touches no other flow, the call is still `unanswered`.
+**A later burst.** If it touched no other flow, the call was still `unanswered`. A trace now has it as answered if the callee's tap holds the acknowledgement of the reply's last byte, in the tile of the first
+acknowledgement. The same test failed before. An earlier attempt tested only the first byte, and was undone: `TestReplyOfWhichOnlyAPartArrivesAnswersNoCall` failed with it.
 
-**An attempt that was undone.** A call counted as answered if the callee's tap showed an acknowledgement of its reply. An independent tester (a model) of the change found that this held for the first byte, so a reply
-whose rest the network dropped answered its call. `TestReplyOfWhichOnlyAPartArrivesAnswersNoCall` failed with it. Testing the last byte is left to try; a lookup does not carry the size.
+**Left** (`silent-burst`, an expected failure in that test). The index, the selection and the solver see only the caller's repaired tap, which equals that of a call to a hung callee. So `search` and
+`--failures` still list the call. To decide, every unanswered call would have to read, and depend on, 40 s of its callee's tap; that was not built.

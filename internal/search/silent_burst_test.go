@@ -36,10 +36,10 @@ func TestBurstThatTakesTheEndOfAConnectionLeavesItsCallAnswered(t *testing.T) {
 		service := NewService(t.Context(), node, Options{Directory: t.TempDir()})
 		result := searchAllPages(t, service, Request{Window: newWindow(span.Start, span.End), Filter: index.Filter{Kinds: "unanswered"}})
 		service.Close()
+		if !strings.HasPrefix(answer, "complete; GetTrain 0 (Ok") {
+			t.Errorf("after %s the answer is %q, expected an answered call", serviceTime, answer)
+		}
 		checkResults := func(t testing.TB) {
-			if !strings.HasPrefix(answer, "complete; GetTrain 0 (Ok") {
-				t.Errorf("after %s the answer is %q, expected an answered call", serviceTime, answer)
-			}
 			if result.Total > 0 {
 				t.Errorf("after %s the search has %d unanswered calls, expected none", serviceTime, result.Total)
 			}

@@ -79,7 +79,7 @@ func (c *connectionDecoder) addEvent(direction Direction, sequence uint64, size 
 	event.Type = wire.UnknownType
 	event.From, event.To = deployment.UnknownComponent, deployment.UnknownComponent
 	event.Time, event.EffectiveTime = when.first, when.readable
-	event.Origin, event.DeliveryUnknown = when.origin, when.deliveryUnknown
+	event.Origin, event.DeliveryUnknown, event.IsPartlyCaptured = when.origin, when.deliveryUnknown, when.isPartlyCaptured
 	event.PeerTime, event.Uncertainty = when.peerTime, int64(when.uncertainty)
 	event.Outbound = direction == Outbound
 	if event.Outbound {

@@ -95,9 +95,10 @@ func (a *arrival) delayPast(callTime int64) {
 }
 
 type provenance struct {
-	uncertainty     int32
-	origin          wire.Origin
-	deliveryUnknown bool
+	uncertainty      int32
+	origin           wire.Origin
+	deliveryUnknown  bool
+	isPartlyCaptured bool
 }
 
 func (c *Connection) describeSegment(segment *Segment) arrival {

@@ -180,12 +180,13 @@ func (s *stream) describeExtent(message extent) arrival {
 // describePieces is describeExtent, given the index of the piece in which message starts.
 func (s *stream) describePieces(index int, message extent) arrival {
 	when := s.pieces[index].connection.describeSegment(s.pieces[index].segment)
-	position, missedByPeer := message.start, false
+	position, missedByPeer, hasOwnSegment := message.start, false, false
 	for ; position < message.end && index < len(s.pieces) && s.pieces[index].start <= position; index++ {
 		p := &s.pieces[index]
 		position = p.end
 		when.readable = p.readable
 		missedByPeer = missedByPeer || p.segment.MissedByPeer
+		hasOwnSegment = hasOwnSegment || !p.segment.Recovered
 		if p.segment.Recovered {
 			part := p.connection.describeSegment(p.segment)
 			when.origin, when.uncertainty = wire.Recovered, max(when.uncertainty, part.uncertainty)
@@ -195,6 +196,7 @@ func (s *stream) describePieces(index int, message extent) arrival {
 	if position < message.end || missedByPeer && when.origin == wire.Recovered {
 		when.origin = wire.Lost
 	}
+	when.isPartlyCaptured = hasOwnSegment && when.origin == wire.Recovered
 	return when
 }
 

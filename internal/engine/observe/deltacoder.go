@@ -207,7 +207,7 @@ func predictSequence(connection *decode.Connection, isOutbound bool) uint64 {
 func getEventFlags(event *wire.Event) int {
 	return convertBool(event.Outbound) | int(event.Origin)<<1 | int(event.Kind)<<3 | convertBool(event.Failure)<<6 |
 		convertBool(event.DeliveryUnknown)<<7 | convertBool(event.IsCallAmbiguous)<<8 | int(event.ConnectionError)<<9 |
-		convertBool(event.IsDiscarded)<<12 | int(event.LostFailure)<<14
+		convertBool(event.IsDiscarded)<<12 | convertBool(event.IsPartlyCaptured)<<14 | int(event.LostFailure)<<15
 }
 
 func setEventFlags(event *wire.Event, flags int) {
@@ -219,7 +219,8 @@ func setEventFlags(event *wire.Event, flags int) {
 	event.IsCallAmbiguous = flags>>8&1 != 0
 	event.ConnectionError = wire.ConnectionError(flags >> 9 & 7)
 	event.IsDiscarded = flags>>12&1 != 0
-	event.LostFailure = int32(flags >> 14)
+	event.IsPartlyCaptured = flags>>14&1 != 0
+	event.LostFailure = int32(flags >> 15)
 }
 
 // codeEvent codes everything but Call.

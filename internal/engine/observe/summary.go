@@ -56,7 +56,7 @@ func (o *Observer) summarizeObservation(observation *wire.Observation, openCalls
 		}
 	}
 	for i := range observation.Events {
-		if event := &observation.Events[i]; event.Origin == wire.Captured || event.LostFailure != 0 {
+		if event := &observation.Events[i]; event.Origin == wire.Captured || event.IsPartlyCaptured || event.LostFailure != 0 {
 			messageType := max(event.Type, event.GetLostFailureType())
 			hasType[messageType+1] = 1
 			hasComponent[event.From+1] = 1

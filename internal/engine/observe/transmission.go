@@ -24,10 +24,10 @@ const (
 
 // VisitTransmissions calls visit with the times at which the tap of host can hold the TCP or RaSTA message id, if that was
 // retransmitted, until it returns true. The other end of the message has the time instant at the other host. outbound is
-// its direction at host. missing is the unreadable coverage that may hold further transmissions. isAcknowledged says that the
-// sender of an inbound message has received its acknowledgement.
+// its direction at host. missing is the unreadable coverage that may hold further transmissions. acknowledgedSize is, for an inbound
+// message, the number of bytes from its start whose acknowledgement its sender has received, by the end of the tile of the first one.
 func (o *Observer) VisitTransmissions(store Store, host deployment.HostIndex, id wire.ID, outbound bool, instant int64,
-	visit func(time int64) (isFound bool)) (isAcknowledged bool, missing []timeline.Missing, err error) {
+	visit func(time int64) (isFound bool)) (acknowledgedSize int, missing []timeline.Missing, err error) {
 	r := o.newReader(store, host)
 	isRaSTA := id.Flow.Transport == wire.RedundantUDP
 	if id.Ordinal&wire.ConnectionErrorOrdinal != 0 {
@@ -41,11 +41,11 @@ func (o *Observer) VisitTransmissions(store Store, host deployment.HostIndex, id
 			if o.isCaptured(sender) && isRaSTA {
 				r.visitRetransmittedPDU(sender, id, instant, visit)
 			} else if o.isCaptured(sender) {
-				isAcknowledged = r.visitLaterTransmissions(sender, id, instant, visit) || isAcknowledged
+				acknowledgedSize = max(acknowledgedSize, r.visitLaterTransmissions(sender, id, instant, visit))
 			}
 		}
 	}
-	return isAcknowledged, omitUndecided(selectUnreadable(r.missing)), r.err
+	return acknowledgedSize, omitUndecided(selectUnreadable(r.missing)), r.err
 }
 
 // FindReceivedSYN returns when the tap of host captured the SYN of the connection attempt id near instant, or 0. If the host has
@@ -139,7 +139,7 @@ func (r *reader) visitEarlierTransmissions(id wire.ID, instant int64, visit func
 // acknowledged, or no longer repeated.
 func (r *reader) visitLaterTransmissions(
 	sender deployment.HostIndex, id wire.ID, instant int64, visit func(int64) bool,
-) (isAcknowledged bool) {
+) (acknowledgedSize int) {
 	isFinal := func(segment decode.Segment) bool {
 		return segment.Time >= instant && (segment.Flags&packet.RST != 0 || segment.Acknowledges(uint32(id.Sequence)+1))
 	}
@@ -147,30 +147,43 @@ func (r *reader) visitLaterTransmissions(
 	for tile := first; tile <= min(timeline.TileAt(deadline), first+maxRetransmissionTiles); tile++ {
 		exchanges := r.readExchanges([]ExchangeRequest{{Host: sender, Peer: r.host, Tile: tile}})
 		if r.err != nil {
-			return false
+			return 0
 		}
 		connection := exchanges[0].FindConnection(id.Flow)
 		times, received := listTransmissions(connection, id), connection.Segments[decode.Inbound]
 		if tile == first && len(times) == 0 || slices.ContainsFunc(times, func(time int64) bool { return time > instant && visit(time) }) {
-			return false
+			return 0
 		}
 		if index := slices.IndexFunc(received, isFinal); index >= 0 {
-			return received[index].Flags&packet.RST == 0
+			return measureAcknowledged(received[index:], uint32(id.Sequence))
 		}
 		if absent := selectUnreadable(exchanges[0].Missing); len(absent) > 0 {
 			r.missing = append(r.missing, absent...)
-			return false
+			return 0
 		}
 		for _, segment := range decode.SelectSegments(connection.Segments[decode.Outbound], timeline.Range{Start: instant + 1, End: tile.Range().End}) {
 			if segment.Flags&(packet.RST|packet.SYN) != 0 && !opensFor(segment, id) {
-				return false
+				return 0
 			}
 			if (segment.Length > 0 || isOpening(segment)) && decode.Subtract(segment.Sequence, uint32(id.Sequence)) <= 0 {
 				deadline = segment.Time + min(decode.MaxBackoff, maxFirstTimeout+3*(segment.Time-instant))
 			}
 		}
 	}
-	return false
+	return 0
+}
+
+// measureAcknowledged returns the number of bytes from start that received acknowledges before its first RST or later SYN.
+func measureAcknowledged(received []decode.Segment, start uint32) (size int) {
+	for index, segment := range received {
+		if segment.Flags&packet.RST != 0 || index > 0 && segment.Flags&packet.SYN != 0 {
+			break
+		}
+		if segment.Acknowledges(start) {
+			size = max(size, decode.Subtract(segment.Acknowledgement, start))
+		}
+	}
+	return size
 }
 
 // A RaSTA message has the time of its first transmission at the sender, and the sequence number of its last one.

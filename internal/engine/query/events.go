@@ -35,12 +35,12 @@ func (r *hostReader) findEvent(probe stitch.Probe, optional bool) (*wire.Event, 
 }
 
 // findRetransmittedEvent returns the other end of a TCP or RaSTA message that arrived more than probe.Radius after its first
-// transmission, or nil. isAcknowledged is that of stitch.Match.
-func (r *hostReader) findRetransmittedEvent(probe stitch.Probe) (event *wire.Event, isAcknowledged bool, err error) {
+// transmission, or nil. acknowledgedSize is that of stitch.Match.
+func (r *hostReader) findRetransmittedEvent(probe stitch.Probe) (event *wire.Event, acknowledgedSize int, err error) {
 	if probe.ID.Flow.Transport == wire.UDP || probe.Lost || probe.Radius < stitch.MaxSkew {
-		return nil, false, nil
+		return nil, 0, nil
 	}
-	isAcknowledged, missing, readErr := r.engine.observer.VisitTransmissions(r.tileLoader, r.host, probe.ID, probe.Outbound, probe.Time,
+	acknowledgedSize, missing, readErr := r.engine.observer.VisitTransmissions(r.tileLoader, r.host, probe.ID, probe.Outbound, probe.Time,
 		func(instant int64) bool {
 			moved := probe
 			moved.Time = instant
@@ -48,7 +48,7 @@ func (r *hostReader) findRetransmittedEvent(probe stitch.Probe) (event *wire.Eve
 			return event != nil || err != nil
 		})
 	r.addMissing(missing, true)
-	return event, isAcknowledged, cmp.Or(err, readErr)
+	return event, acknowledgedSize, cmp.Or(err, readErr)
 }
 
 // findNearestEvent scans events, which are sorted by time, outward from probe.Time.

@@ -2,8 +2,8 @@ package query_test
 
 import (
 	"testing"
+	"time"
 
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/engine/trace"
 	. "kilntrace/internal/sim/journeytest"
 )
@@ -50,17 +50,24 @@ func TestFieldFilterThatAnIncompleteFailureMayMatchMakesTheAnswerPartial(t *test
 }
 
 func TestFailureOfWhichEachTapHoldsOnePartIsSelected(t *testing.T) {
-	for _, taps := range [][2]Taps{{SenderTap, ReceiverTap}, {ReceiverTap, SenderTap}} {
-		site, _, inner := newJourneySite(t, BinaryTCP, 2*millisecond)
-		reply := Message{Type: "ServerError", CallID: 1}
-		inner.Send(50100*millisecond, Client, Message{Type: "GetTrain", CallID: 1, Train: 1}, BothTaps)
-		inner.SendPart(50102*millisecond, Server, reply, 0, 17, taps[0])
-		inner.SendPart(50402*millisecond, Server, reply, 17, 20, taps[1])
-		answer := explainWithDeltas(t, site, 50*second, 51*second, failures)
-		testutil.ExpectFailure(t, "split-failure", func(t testing.TB) {
-			if len(answer.Traces) != 1 {
-				t.Errorf("the answer is %q, expected the trace of the failure", DescribeAnswer(answer))
+	for _, taps := range [][2]Taps{{SenderTap, ReceiverTap}, {ReceiverTap, SenderTap}, {BothTaps, SenderTap}, {ReceiverTap, BothTaps}} {
+		for _, failureType := range []string{"ServerError", "Alarm"} {
+			for _, skew := range []time.Duration{0, 100 * millisecond} {
+				site, _, inner := newJourneySite(t, BinaryTCP, 2*millisecond)
+				site.Offsets[Timetable] = skew
+				failure := Message{Type: failureType, CallID: 1}
+				if failureType == "ServerError" {
+					inner.Send(50100*millisecond, Client, Message{Type: "GetTrain", CallID: 1, Train: 1}, BothTaps)
+				}
+				inner.SendPart(50102*millisecond, Server, failure, 0, 17, taps[0])
+				inner.SendPart(50402*millisecond, Server, failure, 17, 20, taps[1])
+				for _, filters := range []trace.Query{failures, {Type: failureType}, {}} {
+					answer := explainWithDeltas(t, site, 50*second, 51*second, filters)
+					if skew == 0 && answer.Status != trace.Complete || len(answer.Traces) != 1 || !findStep(answer, failureType).Failure {
+						t.Errorf("taps %v, skew %s: the answer is %q, expected the trace of %s", taps, skew, DescribeAnswer(answer), failureType)
+					}
+				}
 			}
-		})
+		}
 	}
 }

@@ -69,9 +69,9 @@ func (r *hostReader) matchProbe(probe stitch.Probe) (stitch.Match, error) {
 			return stitch.Match{Missing: timeline.NormalizeMissing(r.missing), SearchMissing: rivals}, err
 		}
 	}
-	isAcknowledged := false
+	acknowledgedSize := 0
 	if err == nil && event == nil {
-		event, isAcknowledged, err = r.findRetransmittedEvent(probe)
+		event, acknowledgedSize, err = r.findRetransmittedEvent(probe)
 	}
 	if err == nil && event == nil {
 		event, err = r.findAlteredEvent(probe)
@@ -81,7 +81,7 @@ func (r *hostReader) matchProbe(probe stitch.Probe) (stitch.Match, error) {
 	}
 	if event == nil {
 		match, err := r.explainAbsence(probe)
-		match.Missing, match.IsAcknowledged = timeline.NormalizeMissing(r.missing), isAcknowledged
+		match.Missing, match.AcknowledgedSize = timeline.NormalizeMissing(r.missing), acknowledgedSize
 		if err == nil && !probe.Outbound && probe.ID.Ordinal&wire.ConnectionErrorOrdinal != 0 {
 			match.SYNTime, err = r.engine.observer.FindReceivedSYN(r.tileLoader, r.host, probe.ID, probe.Time)
 		}

@@ -185,7 +185,7 @@ func (r *hostReader) isSelected(plan *Plan, event *wire.Event) (bool, error) {
 		}
 	}
 	switch {
-	case event.Origin != wire.Captured && !isLostFailure || !filter.canMatchContent(message):
+	case event.Origin != wire.Captured && !event.IsPartlyCaptured && !isLostFailure || !filter.canMatchContent(message):
 		return false, nil
 	case filter.failures && !message.Failure && !event.IsConnectionAttempt():
 		if event.Kind != wire.KindCall || !filter.MatchContent(message, nil) {

@@ -41,10 +41,15 @@ func (n *node) getOutcome() string {
 		return trace.Unanswered
 	case view.TimedOut || n.reply.isDiscarded():
 		return trace.Timeout
-	case n.sender.isUnanswered(): // the reply did not arrive
+	case n.sender.isUnanswered() && !n.reply.isWhollyAcknowledged(): // the reply did not arrive
 		return trace.Unanswered
 	}
 	return ""
+}
+
+// isWhollyAcknowledged reports whether the receiver of n, whose tap lacks it, has acknowledged its last byte.
+func (n *node) isWhollyAcknowledged() bool {
+	return n.sender != nil && n.sender.acknowledgedSize > 0 && n.sender.acknowledgedSize >= int(n.sender.Event.Size)
 }
 
 // isDiscarded reports whether a tap shows that n is a reply which its closed caller has reset. n may be nil.

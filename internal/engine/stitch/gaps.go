@@ -24,7 +24,7 @@ func (t *tree) getDelivery(n *node) string {
 	if n.hasObservedEffect || !t.hasTap(n.to.host) || n.receiver != nil && !n.receiver.Event.DeliveryUnknown {
 		return ""
 	}
-	if _, captured := findCaptureTime(n.receiver, n.sender); captured || n.sender != nil && n.sender.isAcknowledged {
+	if _, captured := findCaptureTime(n.receiver, n.sender); captured || n.sender != nil && n.sender.acknowledgedSize > 0 {
 		return ""
 	} else if n.sender == nil { // the trace is restricted to the receiver's tap
 		return trace.UnknownDelivery
@@ -48,7 +48,7 @@ func (t *tree) isUnconfirmedAbort(n *node) bool {
 		return false
 	}
 	_, isCaptured := findCaptureTime(n.receiver, n.sender)
-	return !isCaptured && !n.sender.isAcknowledged && !n.sender.peerHasLoss && len(n.sender.missing) == 0
+	return !isCaptured && n.sender.acknowledgedSize == 0 && !n.sender.peerHasLoss && len(n.sender.missing) == 0
 }
 
 // isLostReply reports whether n is a datagram that only its sender's tap holds, and whose call timed out although n

@@ -51,7 +51,7 @@ type end struct {
 	choice           *end
 	missing          []timeline.Missing
 	peerHasLoss      bool  // the lookup found possible loss at the peer's tap
-	isAcknowledged   bool  // see Match
+	acknowledgedSize int   // see Match
 	peerSYNTime      int64 // Match.SYNTime
 	hasRejectedMatch bool  // see Match.SearchMissing
 	exceedsSkew      bool  // of a sender: joinSkewedCopies has set choice

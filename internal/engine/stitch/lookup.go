@@ -77,7 +77,7 @@ func (s *Stitcher) recordMatch(unresolved []*end, match *Match, found, origin *e
 	missing := slices.Concat(match.Missing, match.SearchMissing)
 	if origin != nil {
 		origin.missing, origin.peerHasLoss = missing, len(match.PossibleLoss) > 0
-		origin.isAcknowledged, origin.peerSYNTime = match.IsAcknowledged, match.SYNTime
+		origin.acknowledgedSize, origin.peerSYNTime = match.AcknowledgedSize, match.SYNTime
 		origin.hasRejectedMatch = match.Run == nil && len(match.SearchMissing) > 0
 	}
 	pairs := s.listUniquePairs(origin, found)

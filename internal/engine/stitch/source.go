@@ -81,8 +81,8 @@ type Match struct {
 	Step         int        // index of the event in Run.Steps
 	Unanswered   []int      // the steps that are calls and provably have no reply
 	PossibleLoss []timeline.Range
-	// IsAcknowledged is set without Run if the tap of the message's sender holds its TCP acknowledgement.
-	IsAcknowledged bool
+	// AcknowledgedSize is, without Run, a number of bytes from the start of a TCP message that its sender's tap shows as acknowledged.
+	AcknowledgedSize int
 	// SYNTime is, without Run, when the host's tap captured the SYN of a connection attempt that the host has answered, or 0.
 	SYNTime int64
 	// Missing is the absent coverage on which Run depends, whichever probe found it, or else that which may hide the event.

@@ -56,6 +56,8 @@ type Event struct {
 	IsCallAmbiguous bool
 	// IsDiscarded marks a TCP reply that arrived after its caller had closed the socket, so that it was reset and never read.
 	IsDiscarded bool
+	// IsPartlyCaptured marks a Recovered TCP message of which the host's own tap holds a segment. The peer's tap may lack that one.
+	IsPartlyCaptured bool
 	// LostFailure is, for a Lost message whose captured start shows a failure, 1 plus its TypeIndex. Otherwise it is 0.
 	LostFailure int32
 	// BodyDelay is how many nanoseconds after EffectiveTime the body of a received HTTP message ended. Its receiver can have
