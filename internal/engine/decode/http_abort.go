@@ -168,7 +168,14 @@ func (c *httpConnection) addCutResponse(when arrival, window httpWindow) (isCut 
 	if closing.offset == 0 { // the event must lie in this tile
 		when = closing.getArrival()
 	}
-	c.abortRequest(request, when)
+	count := len(c.events)
+	if c.abortRequest(request, when); len(c.events) > count {
+		abort := &c.events[count]
+		abort.IsCutResponse = true
+		if closing.offset > 0 && abort.Origin == wire.Captured && !closing.Recovered { // otherwise the sum is no capture time
+			abort.BodyDelay = max(closing.Time-abort.Time, 0)
+		}
+	}
 	return true
 }
 

@@ -178,7 +178,10 @@ func (r *replayer) replayTransmission(m *move) {
 	if !isReply {
 		r.stack[m.depth+1] = index
 	}
-	r.steps[index].TimedOut = m.outcome == program.Timeout || m.reply != nil && m.reply.IsDiscarded
+	// A proxy that streams a response replies before that is cut, for which the solver has to assume a timeout.
+	isStreamed := m.reply != nil && m.reply.IsCutResponse && (m.instruction.Timeout == 0 ||
+		m.event != nil && m.reply.Time-m.event.Time < m.instruction.Timeout.Nanoseconds())
+	r.steps[index].TimedOut = m.outcome == program.Timeout && !isStreamed || m.reply != nil && m.reply.IsDiscarded
 	if m.reply != nil {
 		r.steps[index].Aborted = m.reply.IsConnectionFailure() && !r.steps[index].TimedOut
 		reply := newWireStep(m.reply, index, m.instruction.Name)

@@ -207,7 +207,8 @@ func predictSequence(connection *decode.Connection, isOutbound bool) uint64 {
 func getEventFlags(event *wire.Event) int {
 	return convertBool(event.Outbound) | int(event.Origin)<<1 | int(event.Kind)<<3 | convertBool(event.Failure)<<6 |
 		convertBool(event.DeliveryUnknown)<<7 | convertBool(event.IsCallAmbiguous)<<8 | int(event.ConnectionError)<<9 |
-		convertBool(event.IsDiscarded)<<12 | convertBool(event.IsPartlyCaptured)<<14 | int(event.LostFailure)<<15
+		convertBool(event.IsDiscarded)<<12 | convertBool(event.IsPartlyCaptured)<<14 | convertBool(event.IsCutResponse)<<15 |
+		int(event.LostFailure)<<16
 }
 
 func setEventFlags(event *wire.Event, flags int) {
@@ -220,7 +221,8 @@ func setEventFlags(event *wire.Event, flags int) {
 	event.ConnectionError = wire.ConnectionError(flags >> 9 & 7)
 	event.IsDiscarded = flags>>12&1 != 0
 	event.IsPartlyCaptured = flags>>14&1 != 0
-	event.LostFailure = int32(flags >> 15)
+	event.IsCutResponse = flags>>15&1 != 0
+	event.LostFailure = int32(flags >> 16)
 }
 
 // codeEvent codes everything but Call.

@@ -151,9 +151,11 @@ func (t *tree) findRelayedAbort(call *node) *node {
 	if !isClosed(call) {
 		return call
 	}
+	sendTime, _ := call.abort.getCloseTimes()
 	for _, n := range t.nodes {
 		if isClosed(n) && n.isSentWithin(call) {
-			if delay := call.abort.times.Send - n.abort.times.Receive; delay >= 0 && delay <= maxAbortRelayDelay {
+			_, receiveTime := n.abort.getCloseTimes()
+			if delay := sendTime - receiveTime; delay >= 0 && delay <= maxAbortRelayDelay {
 				return t.findRelayedAbort(n)
 			}
 		}

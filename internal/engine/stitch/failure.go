@@ -27,6 +27,17 @@ func (n *node) getConnectionError() wire.ConnectionError {
 // isAbort reports whether n is a packet that ended its parent without a reply. It is then no step of its own.
 func (n *node) isAbort() bool { return n.parent != nil && n.parent.abort == n }
 
+// getCloseTimes returns when the packet of n, an abort, was sent and received. n.times can be those of the header of a cut response.
+func (n *node) getCloseTimes() (sendTime, receiveTime int64) {
+	var delays [2]int64
+	for index, view := range [...]*end{n.sender, n.receiver} {
+		if view.isCaptured() {
+			delays[index] = view.Event.BodyDelay
+		}
+	}
+	return n.times.Send + cmp.Or(delays[0], delays[1]), n.times.Receive + cmp.Or(delays[1], delays[0])
+}
+
 // getOutcome says how a call failed. It is empty for any other node.
 func (n *node) getOutcome() string {
 	view := n.getView()

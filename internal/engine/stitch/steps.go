@@ -79,7 +79,8 @@ func (t *tree) formatStep(n *node) {
 		step.Type = ConnectionType
 	}
 	if n.abort != nil {
-		step.Abort = &trace.Abort{Time: trace.Time(n.abort.times.Receive), Evidence: t.formatEvidence(n.abort)}
+		_, receiveTime := n.abort.getCloseTimes()
+		step.Abort = &trace.Abort{Time: trace.Time(receiveTime), Evidence: t.formatEvidence(n.abort)}
 	}
 }
 
@@ -119,6 +120,8 @@ func (s *Site) formatEvidence(n *node) []trace.Evidence {
 // findCaptureTime returns when the tap of own's host captured the message. Either end may be nil.
 func findCaptureTime(own, opposite *end) (time int64, found bool) {
 	switch {
+	case own.isCaptured() && own.Event.IsCutResponse && own.Event.BodyDelay > 0:
+		return own.Event.Time + own.Event.BodyDelay, true
 	case own.isCaptured():
 		return own.Event.GetCaptureTime(), true
 	case opposite != nil && opposite.Event.Origin == wire.Recovered:

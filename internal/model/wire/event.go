@@ -58,10 +58,12 @@ type Event struct {
 	IsDiscarded bool
 	// IsPartlyCaptured marks a Recovered TCP message of which the host's own tap holds a segment. The peer's tap may lack that one.
 	IsPartlyCaptured bool
+	// IsCutResponse marks a connection failure that ends a response whose header the caller had, while that was still reading.
+	IsCutResponse bool
 	// LostFailure is, for a Lost message whose captured start shows a failure, 1 plus its TypeIndex. Otherwise it is 0.
 	LostFailure int32
 	// BodyDelay is how many nanoseconds after EffectiveTime the body of a received HTTP message ended. Its receiver can have
-	// acted before that.
+	// acted before that. If IsCutResponse has the Time of its header, since its close lies in a later tile, that is the end at either host.
 	BodyDelay int64
 }
 

@@ -1,0 +1,43 @@
+package query_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/packets/packet"
+	. "kilntrace/internal/sim/journeytest"
+)
+
+// The gateway forwards the start of a response after forwardDelay, and closes as soon as its backend does.
+func TestCutResponseIsAbortedAtItsClose(t *testing.T) {
+	const headerTime, chunkedHead = 50013 * millisecond, "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n5\r\nab"
+	for forwardedHead, expected := range map[string]string{
+		chunkedHead:                 "complete; PlanJourney 1 aborted (GetTrain 1 aborted)",
+		"HTTP/1.0 200 OK\r\n\r\nab": "complete; PlanJourney 1 (GetTrain 1 aborted, Ok)",
+	} {
+		for closeDelay, forwardDelay := range map[time.Duration]time.Duration{
+			50 * millisecond: GatewayDelay, 100 * millisecond: 20 * millisecond, 400 * millisecond: 150 * millisecond, 3 * second: GatewayDelay,
+		} {
+			site, outer, inner := newJourneySite(t, HTTP, 2*millisecond)
+			outer.Send(50010*millisecond, Client, Message{Type: "PlanJourney", Train: 1}, BothTaps)
+			inner.Send(50010*millisecond+GatewayDelay, Client, Message{Type: "GetTrain", Train: 1}, BothTaps)
+			inner.SendBytes(headerTime, Server, []byte(chunkedHead), BothTaps)
+			outer.SendBytes(headerTime+forwardDelay, Server, []byte(forwardedHead), BothTaps)
+			inner.SendControl(headerTime+closeDelay, Server, packet.FIN|packet.ACK)
+			outer.SendControl(headerTime+closeDelay+GatewayDelay, Server, packet.FIN|packet.ACK)
+			answer := explainWithDeltas(t, site, 50*second, 51*second, failures)
+			checkAnswer(t, answer, expected)
+			abort, closeTime := findStep(answer, "GetTrain").Abort, trace.Time(StartTime+int64(headerTime+closeDelay))
+			if abort == nil || time.Duration(abort.Time-closeTime).Abs() > millisecond || abort.Evidence[0].CaptureTime != closeTime {
+				t.Errorf("after %s the abort is %+v, expected the FIN at %d", closeDelay, abort, closeTime)
+			}
+			request := findStep(answer, "PlanJourney")
+			isListed := slices.ContainsFunc(request.CauseCandidates, func(candidate trace.Candidate) bool { return candidate.Type == "GetTrain" })
+			if request.Outcome == trace.Aborted && !isListed {
+				t.Errorf("after %s the candidates are %+v, expected the nested call", closeDelay, request.CauseCandidates)
+			}
+		}
+	}
+}

@@ -1,0 +1,15 @@
+# A cut response had the time of its header, or was a timeout
+
+**Found by** an independent tester (a model) of the clients and connectors (`cut-response-dated-at-header`, `cut-response-is-timeout`), with a real nginx. `170a731` has both.
+
+**How it showed.** A backend closed within a 200 response. If that was in a later tile than the header, `abort.time` was the header's, and the proxy that passed the abort on was the certain cause.
+If it was in the same tile, and the proxy had forwarded the header, the call was a `timeout` with a `stall`.
+
+**Cause.** The abort replaces the reply, so it must lie in the header's tile, and it kept no second time. The solver assumes a timeout for a call that ends after its handler's reply.
+
+**Fix.** The event keeps the delay to its close, which gives `abort.time`, its evidence and the distance of two aborts. A cut response is `aborted` unless the model's timeout came first,
+since the packets show that its caller had not closed. The solver's input times are unchanged.
+
+**Test.** `TestCutResponseIsAbortedAtItsClose` failed before. Both cases and their controls hold.
+
+**Left.** If each tap missed the header or the close, the abort still has the header's time.
