@@ -9,3 +9,7 @@
 **Fix.** Each captured payload or FIN accounts for one RST, and only a further one proves that the absent segment arrived (`hasResetFor`). The stitcher relies on that result alone.
 
 **Test.** `TestResetOfAFINProvesNoDeliveryOfTheReply` failed before.
+
+**After an idle time.** An independent tester (a model) of the clients and connectors found the same result for a reply that came 600 ms after the close (`lost-late-reply-blames-tap`; `170a731` does not have it). The FIN revealed
+a hole across idle tiles, and such holes were never tested for their acknowledgement. One that only a single RST follows, and that the sender's tap fills, is now no tap loss (`isNetworkLoss`).
+`TestLateReplyThatTheNetworkLostIsNoTapLoss` failed before. The case and its control hold.

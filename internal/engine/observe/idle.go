@@ -76,11 +76,27 @@ func (s connectionScan) listHolesBefore(first, tile timeline.Tile) (holes []deco
 			continue
 		}
 		if next > previous+1 {
-			holes = append(holes, s.compareTiles(previous, next, s.readRepairedPackets)...)
+			holes = append(holes, slices.DeleteFunc(s.compareTiles(previous, next, s.readRepairedPackets), s.isNetworkLoss)...)
 		}
 		previous = next
 	}
 	return holes
+}
+
+// isNetworkLoss reports whether the host answers the packet that reveals an inbound TCP hole with an RST, without having acknowledged
+// those bytes, and the repair has not taken them from their sender's tap.
+func (s connectionScan) isNetworkLoss(hole decode.Hole) bool {
+	if s.flow.Transport != wire.TCP || hole.Outbound || !s.isCaptured(hole.Peer) {
+		return false
+	}
+	resetCount := 0
+	for _, sent := range s.readRepairedPackets(timeline.TileAt(hole.Span.End - 1)).FindConnection(s.flow).Segments[decode.Outbound] {
+		if sent.Acknowledges(hole.Start + 1) {
+			return false
+		}
+		resetCount += convertBool(sent.Flags&packet.RST != 0)
+	}
+	return resetCount == 1 && !s.isMissedBySender(hole) // a further RST can answer the bytes of the hole
 }
 
 func listSpans(holes []decode.Hole) (spans []timeline.Range) {

@@ -155,3 +155,33 @@ func TestReplyToARetransmittedDatagramAwaitsNoLaterCall(t *testing.T) {
 	site.RemoveRange(Timetable, 55*second, 100*second, timeline.NotFlushed)
 	checkAnswer(t, site.Explain(50*second, 51*second, trace.Query{}), "complete; GetTrain 5 (Ok); Ok")
 }
+
+// The callee's FIN reveals the hole after an idle time.
+func TestLateReplyThatTheNetworkLostIsNoTapLoss(t *testing.T) {
+	for _, test := range []struct {
+		replyTaps  Taps
+		resetCount int
+		expected   string
+	}{
+		{SenderTap, 1, "Ok not_delivered network_loss@app-1"},
+		{SenderTap, 2, "Ok capture_loss@app-1"},
+		{NoTap, 2, "?"},
+	} {
+		const replyTime = 51600 * millisecond
+		site, outer, inner := newJourneySite(t, HTTP, 2*millisecond)
+		outer.Send(50*second, Client, Message{Type: "PlanJourney", Train: 9}, BothTaps)
+		inner.Send(50*second+GatewayDelay, Client, Message{Type: "GetTrain", Train: 9}, BothTaps)
+		inner.SendControl(51*second, Client, packet.FIN|packet.ACK)
+		outer.Send(51001*millisecond, Server, Message{Type: "ServerError"}, BothTaps)
+		inner.SendControl(51040*millisecond, Server, packet.ACK)
+		site.Misses = func(_ Host, at time.Duration) bool { return at != replyTime }
+		inner.Send(replyTime, Server, Message{Type: "Ok"}, test.replyTaps) // without its acknowledgement
+		site.Misses = nil
+		inner.SendControl(replyTime+millisecond, Server, packet.FIN|packet.ACK)
+		for index := range test.resetCount {
+			inner.SendControl(replyTime+time.Duration(index+2)*millisecond, Client, packet.RST)
+		}
+		checkAnswer(t, explainWithDeltas(t, site, 50*second, 51*second, selectTrain(9)),
+			"complete; PlanJourney 9 (GetTrain 9 timeout ("+test.expected+"), ServerError)")
+	}
+}
