@@ -1,11 +1,13 @@
 # A failure of which each tap holds one part is not selected
 
-**Found by** an independent tester (a model) of the fixes to searches (`failure-split-between-taps-is-omitted`). `170a731` has it. It is open, as `split-failure`.
+**Found by** an independent tester (a model) of the fixes to searches (`failure-split-between-taps-is-omitted`). `170a731` has it.
 
-**How it shows.** A failure has two TCP segments, 300 ms apart, and each tap misses another one. Its trace has it, but a complete `search` and `--failures` omit it.
+**How it showed.** A failure had two TCP segments, 300 ms apart, and each tap missed another one. Its trace had it, but a complete `search` and `--failures` omitted it.
 
-**Cause.** Both hosts hold the message as recovered, and each leaves its selection to the other. `insertSegment` (`observe/merge.go`) learns that the peer lacks a segment only within 10 ms of the recovered one.
+**Cause.** Both hosts held the message as recovered, and each left its selection to the other.
 
-**Fix.** None was tried. The host that captured the first byte could select it, if searches then drop the finding that the peer also lists.
+**Fix.** A recovered message records whether the host's own tap holds one of its segments. Queries select it there, and its receiver lists it in a search unless the sender captured it whole.
 
-**Test.** `TestFailureOfWhichEachTapHoldsOnePartIsSelected` is expected to fail.
+**Tests.** `TestFailureOfWhichEachTapHoldsOnePartIsSelected` and `TestFailureOfWhichATapHoldsOnePartIsOneFinding` failed before.
+
+**Cost.** Eight bytes for each event in memory, and a new format of deltas.

@@ -185,7 +185,7 @@ func (b *entryBuilder) addEvent(event *wire.Event) error {
 			typed.Type = event.GetLostFailureType()
 			return b.addFailure(&typed)
 		}
-		if isRecoveredSend && event.Failure && !event.IsConnectionAttempt() {
+		if (isRecoveredSend || isPartlyReceived(event)) && event.Failure && !event.IsConnectionAttempt() {
 			return b.addFailure(event)
 		}
 		return nil
@@ -206,6 +206,11 @@ func (b *entryBuilder) addEvent(event *wire.Event) error {
 		return b.addFailure(event)
 	}
 	return nil
+}
+
+// isPartlyReceived reports whether event is a received message that its sender's tap may not hold whole either.
+func isPartlyReceived(event *wire.Event) bool {
+	return event.IsPartlyCaptured && !event.Outbound && event.ConnectionError == wire.NoConnectionError
 }
 
 // pairLaterReplies pairs the replies in the tile after the slot, which saves a search for most calls that are open
@@ -254,7 +259,7 @@ func (b *entryBuilder) addFailure(event *wire.Event) error {
 	var err error
 	failure.Origin, err = b.findOrigin(&failure, event)
 	b.addMissing(&failure, b.takeRunMissing())
-	if event.Origin == wire.Recovered {
+	if event.Origin == wire.Recovered && !isPartlyReceived(event) {
 		b.entry.Recovered = append(b.entry.Recovered, failure)
 	} else {
 		b.entry.Sightings = append(b.entry.Sightings, failure)
