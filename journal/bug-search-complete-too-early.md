@@ -26,3 +26,9 @@ is a finding only if its caller can have a timeout, so other UDP calls have no i
 At first that exemption included TCP. A model then reproduced a complete search that later gained a `timeout`: a stalled call had taken the hole of another reply, and its caller closed the socket before
 the late one came. TCP calls, and those for which the solver may assume a timeout, now keep their influence (`TestSearchAwaitsACallWhoseLostReplyIsUndecided`, which failed before). A search so waits for the
 [undecided lost replies](bug-lost-reply-is-awaited.md) of its window. The suspected case, a close by the callee, gave no finding: `abortCalls` skips a call that a hole follows.
+
+## An outdated entry hid a stop
+
+**Found by** an independent tester (a model) of the core (`core-live-search-complete-without-stopped`); `170a731` has it. After one search near the present, the next was complete without a stopped heartbeat.
+The stored entry of a later slot still named part of the silence as unflushed. That dropped the finding, while only the entries of the silence could make the result partial. Those entries now alone
+decide about its transient ranges (`isCovered`). `TestOutdatedEntryOfALaterSlotHidesNoStop` failed before, and the case holds.

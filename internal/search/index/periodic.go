@@ -164,7 +164,7 @@ func (r *rollup) confirmSilence(finding *Finding, copies []*Record, recurred boo
 				r.addHostInfluences(finding, host, past)
 			}
 		}
-		isSilent = isSilent || r.histories[sighting.Host].findCoverageEnd(sighting.Time) >= future.End
+		isSilent = isSilent || r.histories[sighting.Host].isCovered(future)
 	}
 	return recurred && isSilent && !slices.ContainsFunc(copies, func(last *Record) bool {
 		return r.becomesHidden(finding, last, silence) || r.isLostAtTap(finding, last)

@@ -143,13 +143,18 @@ func (h *hostHistory) listEntries(start, end int64) []*Entry {
 	return h.entries[timeline.SlotAt(span.Start)-first : timeline.SlotAt(span.End-1)-first+1]
 }
 
-// findCoverageEnd returns the first instant from start on that the history does not cover.
-func (h *hostHistory) findCoverageEnd(start int64) int64 {
-	end := h.span.End
-	for _, entry := range h.listEntries(start, end) {
-		end = findCoverageEnd(entry.Missing, h.name, timeline.Range{Start: start, End: end})
+// isCovered reports whether the history covers span. A later entry can show that span is not understood, but its transient
+// ranges can be older than the entries of span.
+func (h *hostHistory) isCovered(span timeline.Range) bool {
+	ownCount := len(h.listEntries(span.Start, span.End))
+	for position, entry := range h.listEntries(span.Start, h.span.End) {
+		if slices.ContainsFunc(entry.Missing, func(missing timeline.Missing) bool {
+			return missing.Host == h.name && missing.Overlaps(span) && (position < ownCount || !missing.IsTransient())
+		}) {
+			return false
+		}
 	}
-	return end
+	return span.End <= h.span.End
 }
 
 // addHostInfluences records that finding depends on what the tap of host lacks in span.

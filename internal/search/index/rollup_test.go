@@ -377,3 +377,22 @@ func TestUpdatedEntryEqualsARebuiltOne(t *testing.T) {
 		t.Errorf("%d calls are open with whole coverage, expected none", len(entry.OpenCalls))
 	}
 }
+
+func TestOutdatedEntryOfALaterSlotHidesNoStop(t *testing.T) {
+	s := &testTaps{model: newTestModel(t, 2)}
+	s.sendHeartbeats(0, 4800, 200, 0, 1)
+	rules := NewRules(s.model)
+	content, err := Rollup(rules, testBlock, RollupSource{ReadEntries: func(slot timeline.Slot, _ []deployment.HostIndex) (EntrySet, error) {
+		entries := EntrySet{0: s.buildEntry(t, rules, 0, slot), 1: s.buildEntry(t, rules, 1, slot)}
+		for host, entry := range entries {
+			if span := (timeline.Range{Start: convertTime(5500), End: convertTime(8000)}); slot.Range().End == span.End {
+				entry.Missing = []timeline.Missing{{Host: s.model.Deployment.Hosts[host].Name, Range: span, Reason: timeline.NotFlushed}}
+			}
+		}
+		return entries, nil
+	}})
+	testutil.NoError(t, err)
+	if len(content.Findings) != 1 {
+		t.Errorf("the findings are %+v, expected one stop", content.Findings)
+	}
+}
