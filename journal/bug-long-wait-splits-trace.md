@@ -6,7 +6,7 @@
 
 **Cause.** The backward search added every tile that it passed to the problem, and ended at 48 tiles, or 12 s. It also ended at the 16 latest possible causes, so a wait of 3 s was enough at 20 requests a second.
 
-**Fix.** For a cause with a typical delay of 1 s or more, `infer/long_wait.go` searches its whole reach. It ranks the candidates by the field values that they share with the message, then by their delay.
+**Fix.** For a cause with a profiled delay of about 250 ms or more, `infer/long_wait.go` searches its whole reach. It ranks the candidates by the field values that they share with the message, then by their delay.
 Only the tiles of the best 16 join the problem.
 
 | wait | requests a second | whole traces before | with the fix |
@@ -17,3 +17,11 @@ Only the tiles of the best 16 join the problem.
 | 35 s | 2 | 0 of 53 | 53 |
 
 **Test.** `TestCallAfterAProfiledLongWaitJoinsItsEvent` failed before. **Cost.** A new solver revision. Such a tile reads the observations of the whole wait: two queries of the second row took 1.5 s instead of 0.9 s.
+
+## The pause before a retry
+
+The same tester found that one retry after 800 ms split 50 of 50 traces (`operator-retry-backoff-splits-trace`). The attempts are one step, whose median delay is 176 µs, and a run that was suspended at
+the end of its tile was awaited for only four times that median. It is now also awaited for the longest profiled delay (`Delay.Profiled`), and the search above covers that delay too.
+The test's row of 800 ms failed before. The case holds with seven lists of pauses, from 50 ms to 4 s.
+
+With both fixes, on six scenarios at seeds 9834 to 9837 (8 hosts, 9,171 failures), `stated-cause` went from 90.32% to 90.46%, and the wrong confident causes stayed at 0.31%.

@@ -9,7 +9,7 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
-// After a profiled wait of seconds, the cause of a message is not among the latest events of its type, and can lie beyond
+// After a profiled wait beyond the visible range, the cause of a message is not among the latest events of its type, and can lie beyond
 // maxTiles. The whole reach of such a wait is searched, and only the tiles of the best candidates join the scope.
 
 // causeTile is a key of scope.causeMatches.
@@ -22,7 +22,7 @@ type causeTile struct {
 // field values with it, and of these the ones nearest to the typical delay.
 func (s *scope) findDistantCauses(event *wire.Event, cause program.Cause) ([]*wire.Event, error) {
 	end := event.Time - cause.Timeout.Nanoseconds()
-	span := timeline.Range{Start: max(end-cause.Reach.Nanoseconds(), s.core.Start-maxLookback), End: end}
+	span := timeline.Range{Start: max(end-max(cause.Reach, cause.Profiled).Nanoseconds(), s.core.Start-maxLookback), End: end}
 	var candidates []*wire.Event
 	for tile := timeline.TileAt(span.Start); tile.Range().Start < span.End; tile++ {
 		matches, err := s.listCauseMatches(cause, tile)

@@ -14,10 +14,14 @@ func TestCallAfterAProfiledLongWaitJoinsItsEvent(t *testing.T) {
 	for _, test := range []struct {
 		wait         time.Duration
 		requestCount int64
-	}{{15 * time.Second, 1}, {35 * time.Second, 1}, {3 * time.Second, 50}} {
+		promptCount  int // the profiled calls of the same step without a wait, as are first attempts
+	}{{15 * time.Second, 1, 0}, {35 * time.Second, 1, 0}, {3 * time.Second, 50, 0}, {800 * time.Millisecond, 1, 5000}} {
 		m := newTestModel(time.Second)
 		move := m.Rules[0].Steps[1]
 		move.Delay, move.Cases = programtest.NewHistogram(test.wait), nil
+		if test.promptCount > 0 {
+			move.Delay[model.HistogramBin(int64(200*time.Microsecond))] = test.promptCount
+		}
 		m.Types[request].Kind, m.Rules[0].Steps = wire.KindEvent, []model.Step{move}
 		solver, err := NewSolver(m)
 		testutil.NoError(t, err)

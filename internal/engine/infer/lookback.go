@@ -93,7 +93,7 @@ func (s *scope) findCauses(event *wire.Event, afterTimeout bool) ([]*wire.Event,
 			return nil, err
 		}
 		for _, cause := range causes[:count] {
-			if cause.Typical.Nanoseconds() >= minLongWait && s.scanBudget > 0 {
+			if max(cause.Typical, cause.Profiled).Nanoseconds() >= visibility && s.scanBudget > 0 {
 				distant, err := s.findDistantCauses(event, cause)
 				if err != nil {
 					return nil, err

@@ -14,6 +14,8 @@ type Chain struct {
 	Typical Ticks
 	// LongestStep is the largest of those medians.
 	LongestStep Ticks
+	// Profiled is the greatest Delay.Profiled of the delays.
+	Profiled Ticks
 	// Lead is how far before its start the chain can end.
 	Lead Ticks
 
@@ -37,6 +39,8 @@ type link struct {
 // Delay is the duration of one step.
 type Delay struct {
 	Median, Longest Ticks // Longest is exceeded with probability 0.002
+	// Profiled bounds the samples of a step's own delay, or is 0. The pause before a retry can be thousands of times Median.
+	Profiled Ticks
 	// Spread is the interquartile range, and Lead how far below 0 the delay can be.
 	Spread, Lead Ticks
 	distribution *Distribution
@@ -191,9 +195,11 @@ func (c *Chain) appendLink(next link) *Chain {
 		child.Lead += next.delay.Lead
 		child.Typical = min(c.Typical+max(next.delay.Median, 0), MaxTicks)
 		child.LongestStep = max(c.LongestStep, next.delay.Median)
+		child.Profiled = max(c.Profiled, next.delay.Profiled)
 	} else {
 		child.Typical = min(c.Typical+max(next.left.Typical, next.right.Typical), MaxTicks)
 		child.LongestStep = max(c.LongestStep, next.left.LongestStep, next.right.LongestStep)
+		child.Profiled = max(c.Profiled, next.left.Profiled, next.right.Profiled)
 	}
 	c.children.Store(c.children.Load().copyWithChild(child))
 	c.trie.size.Add(256)

@@ -72,7 +72,8 @@ func (b *Builder) suspendThread(f *frame, instruction *program.Instruction, s *s
 	label := f.newLabel(Suspend, instruction, deployment.UnknownComponent)
 	label.Earliest = s.clock[0].anchor
 	label.Latest, _ = s.clock.findLimits(new(s.clock.findCurves(f.conditions.At(s.clock[0].anchor))))
-	label.Latest = min(label.Latest, delay.Ticks(min(s.clock[0].estimateLate(4), int64(delay.MaxTicks))))
+	resumption := max(s.clock[0].estimateLate(4), s.clock[0].estimateLate(1)+int64(s.clock[0].chain.Profiled))
+	label.Latest = min(label.Latest, delay.Ticks(min(resumption, int64(delay.MaxTicks))))
 	s.status = suspended
 	s.addScore(logspace.Log(float64(probability)))
 	b.advanceState(s, assign.None, b.addLabel(&label))

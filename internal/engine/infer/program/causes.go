@@ -26,7 +26,9 @@ type Cause struct {
 	Timeout delay.Ticks
 	// Typical and Reach are the median and the longest remaining delay, on the slowest hidden path.
 	Typical, Reach delay.Ticks
-	isReply        bool
+	// Profiled is the greatest delay.Delay.Profiled in between.
+	Profiled delay.Ticks
+	isReply  bool
 }
 
 // Matches reports whether event can be such a cause.
@@ -69,6 +71,7 @@ func mergeCauses(causes, others []Cause) []Cause {
 			causes = append(causes, other)
 		} else {
 			causes[index].Typical, causes[index].Reach = max(causes[index].Typical, other.Typical), max(causes[index].Reach, other.Reach)
+			causes[index].Profiled = max(causes[index].Profiled, other.Profiled)
 		}
 	}
 	return causes
@@ -81,6 +84,7 @@ func delayCauses(causes []Cause, step Cause) []Cause {
 		cause := &causes[index]
 		cause.Typical = min(cause.Typical+step.Typical, delay.MaxTicks)
 		cause.Reach = min(cause.Reach+step.Reach+min(cause.Timeout, step.Timeout), delay.MaxTicks)
+		cause.Profiled = max(cause.Profiled, step.Profiled)
 		cause.Timeout = max(cause.Timeout, step.Timeout)
 	}
 	return causes
@@ -215,7 +219,7 @@ func (a *flowAnalysis) walkBlock(program *Program, result flow, block []Instruct
 			repeated := substituteEntry(a.analyzeIteration(program, instruction), causes)
 			causes = a.walkBlock(program, result, instruction.Branches[0], mergeCauses(causes, repeated))
 		default:
-			causes = delayCauses(causes, Cause{Typical: instruction.Delay.Median, Reach: instruction.Delay.Longest})
+			causes = delayCauses(causes, Cause{Typical: instruction.Delay.Median, Reach: instruction.Delay.Longest, Profiled: instruction.Delay.Profiled})
 			if instruction.Operation == Reply {
 				result.replies[instruction.Type] = mergeCauses(result.replies[instruction.Type], causes)
 			} else {

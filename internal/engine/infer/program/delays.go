@@ -39,7 +39,7 @@ func (l *Library) compileDelay(handler *Handler, step *model.Step) *delay.Delay 
 	own := delay.Smooth(step.Delay)
 	count := step.Delay.Total()
 	if count >= fewSamples {
-		return delay.NewDelay(own)
+		return newStepDelay(step, own)
 	}
 	prior := l.pooledDelay
 	if step.Operation == model.Reply && len(handler.typicalReplyDelay) > 0 {
@@ -47,7 +47,13 @@ func (l *Library) compileDelay(handler *Handler, step *model.Step) *delay.Delay 
 	} else if count == 0 {
 		return l.unprofiledDelay // one pointer, so that all such steps share their tables
 	}
-	return delay.NewDelay(own.Mix(prior, 1/float32(count+1)))
+	return newStepDelay(step, own.Mix(prior, 1/float32(count+1)))
+}
+
+func newStepDelay(step *model.Step, distribution *delay.Distribution) *delay.Delay {
+	result, longest := delay.NewDelay(distribution), step.Delay.Percentile(100)
+	result.Profiled = delay.FromNanoseconds(longest + longest/4) // allows for the width of its bin
+	return result
 }
 
 func findTypicalReplyDelay(rule *model.Rule) (typical model.Histogram) {
