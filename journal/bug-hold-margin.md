@@ -19,3 +19,11 @@ Three regressions of the extension were found by an independent tester (a model)
 | A repetition through a collector of `170a731` shrank the hold, and held data expired. | If the collector ignores the extension, `hold` adds a second hold and says so. | `TestHoldKeepsAnAcquisitionIfItsCollectorIgnoresTheExtension` |
 | The extension undid a release during the query. | Only an existing hold is extended. | `TestExtensionRestoresNoReleasedHold` |
 | Released data stayed on disk if the same id was held again with a later start. | Retention compares the start too. | `TestHoldWithTheSameIDAndALaterStartIsAChange` |
+
+## A trace that is longer than the margin
+
+**Found by** an independent tester (a model) of the operator's tools (`operator-hold-cuts-long-trace`); `170a731` has it. Expiry deleted the start of a held failure's trace, since the extension read only the
+times of lock acquisitions. It now includes every step that lies over 40 s outside the window. Later time gets a second hold, which is released with the first.
+`TestDefaultHoldIncludesTheWholeTraceOfAFailure` failed before, and the variants `activation` and `chain` hold.
+
+**Left** (`held-lock`). In the variant `no-holder` no step is lost, but the answer turns partial. Holding the searched time is the margin of 2 h that was rejected above, so `hold` only warns.

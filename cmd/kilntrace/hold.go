@@ -15,6 +15,7 @@ import (
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/frontend/cli"
 	"kilntrace/internal/frontend/render/statustext"
+	"kilntrace/internal/model/learn"
 )
 
 // holdMargin keeps what the traces of a range depend on: a call lies up to learn.DefaultMaxActivation before its reply, and its
@@ -73,60 +74,80 @@ still created, the missing ranges are listed, and the exit status is 3.`,
 	return command
 }
 
-// lockQueryTimeout bounds the query of findEarliestAcquisition.
+// lockQueryTimeout bounds the query of findFailureExtent.
 const lockQueryTimeout = 5 * time.Second
 
-// findEarliestAcquisition returns when the oldest lock that caused a failure in window was acquired. It returns the start of
-// window if that is earlier. An error says why an older lock may exist.
-func findEarliestAcquisition(ctx context.Context, client *api.Client, window timeline.Range) (trace.Time, error) {
+// findFailureExtent returns the hull of window, of the traces of its failures, and of the acquisitions of the locks that caused
+// them. An error says why those may depend on earlier time.
+func findFailureExtent(ctx context.Context, client *api.Client, window timeline.Range) (timeline.Range, error) {
 	ctx, cancel := context.WithTimeout(ctx, lockQueryTimeout)
 	defer cancel()
-	earliest := trace.Time(window.Start)
+	extent := window
+	addTime := func(instant trace.Time) {
+		if instant != 0 {
+			extent = extent.Hull(timeline.Range{Start: int64(instant), End: int64(instant) + 1})
+		}
+	}
 	if now := time.Now().UnixNano(); window.Contains(now) { // a query would wait for the later time
 		window.End = now
 	}
-	answer, err := client.Explain(ctx, trace.Query{Start: earliest, End: trace.Time(window.End), Failures: true}, "")
+	answer, err := client.Explain(ctx, trace.Query{Start: trace.Time(window.Start), End: trace.Time(window.End), Failures: true}, "")
 	if err != nil {
-		return earliest, err
+		return extent, err
 	} else if answer.Status == trace.Refused {
-		return earliest, fmt.Errorf("the query was refused: %s", answer.Reason)
+		return extent, fmt.Errorf("the query was refused: %s", answer.Reason)
 	}
 	for _, failed := range answer.Traces {
 		for _, step := range failed.Steps {
+			if !window.Widen(int64(learn.DefaultMaxActivation)).Contains(int64(step.SendTime)) { // holdMargin allows for nearer steps
+				addTime(step.SendTime)
+			}
 			for _, link := range step.Links {
-				if link.Relation == trace.HeldBy && link.Target.SendTime != 0 {
-					earliest = min(earliest, link.Target.SendTime)
+				if link.Relation != trace.HeldBy {
+					continue
+				}
+				addTime(link.Target.SendTime)
+				if link.Target.SendTime == 0 && int64(step.SendTime)-link.DurationNS < window.Start-int64(holdMargin) {
+					err = fmt.Errorf("a conflict has no holder in the preceding %s, so its answer becomes partial when that time expires",
+						time.Duration(link.DurationNS).Round(time.Second))
 				}
 			}
 		}
 	}
 	for _, absent := range answer.Missing { // reportHoldGaps lists those in window
 		if absent.Start < trace.Time(window.Start) {
-			return earliest, fmt.Errorf("earlier time of host %q is %s", absent.Host, absent.Reason)
+			return extent, fmt.Errorf("earlier time of host %q is %s", absent.Host, absent.Reason)
 		}
 	}
-	return earliest, nil
+	return extent, err
 }
 
-// extendHold makes hold also keep the requests whose locks caused the failures in window. hold has the requested range.
+// extendHold makes hold also keep the whole traces of the failures in window, and the requests whose locks caused them. hold has
+// the requested range.
 func extendHold(ctx context.Context, client *api.Client, hold api.Hold, window timeline.Range, warnings io.Writer) error {
-	earliest, err := findEarliestAcquisition(ctx, client, window)
+	extent, err := findFailureExtent(ctx, client, window)
 	if err != nil {
-		fmt.Fprintf(warnings, "warning: the hold may lack the acquisition of a lock that is older than --margin: %v\n", err)
+		fmt.Fprintf(warnings, "warning: the hold may lack the acquisition of a lock, or another step, that is older than --margin: %v\n", err)
 	}
-	start := time.Unix(0, int64(earliest)).Add(-holdMargin)
-	if !start.Before(hold.Start) {
+	start, end := time.Unix(0, extent.Start).Add(-holdMargin), time.Unix(0, extent.End).Add(holdMargin)
+	if !start.Before(hold.Start) && !end.After(hold.End) {
 		return nil
 	}
 	extended, err := client.ExtendHold(ctx, hold, start)
-	if err == nil && extended.Start.After(start) { // some collector is of an earlier release
-		earlier := api.Hold{Hosts: hold.Hosts, Start: start, End: hold.Start, Note: makeExtensionNote(extended.ID)}
-		if extended, err = client.AddHold(ctx, earlier); err == nil {
-			fmt.Fprintf(warnings, "warning: the cluster cannot extend a hold until every collector is upgraded, so hold %s keeps the acquisition of a lock\n", extended.ID)
-		}
-	}
 	if err != nil {
-		return fmt.Errorf("extend the hold to the acquisition of a lock: %w", err)
+		return fmt.Errorf("extend the hold to the traces of its failures: %w", err)
+	}
+	// A cluster extends only the start of a hold, and only once every collector is upgraded.
+	for _, rest := range []api.Hold{{Start: start, End: extended.Start}, {Start: hold.End, End: end}} {
+		if !rest.Start.Before(rest.End) {
+			continue
+		}
+		rest.Hosts, rest.Note = hold.Hosts, makeExtensionNote(extended.ID)
+		added, err := client.AddHold(ctx, rest)
+		if err != nil {
+			return fmt.Errorf("add a hold for the traces of the failures: %w", err)
+		}
+		fmt.Fprintf(warnings, "warning: the cluster cannot extend this hold, so hold %s keeps the rest of its failures' traces\n", added.ID)
 	}
 	return nil
 }

@@ -19,6 +19,8 @@ import (
 const lockConflictAnswer = `{"status": "complete", "traces": [{"steps": [{"send_time": "2027-01-08T03:00:10Z",
 	"links": [{"relation": "held_by", "target": {"send_time": "2027-01-08T02:40:00Z"}}]}]}]}`
 
+const longTraceAnswer = `{"status": "complete", "traces": [{"steps": [{"send_time": "2027-01-08T02:55:00Z"}, {"send_time": "2027-01-08T03:06:00Z"}]}]}`
+
 // runHoldCommand holds 03:00 to 03:01 through a proxy that responds to queries with answer.
 func runHoldCommand(t *testing.T, cluster *collectortest.Cluster, answer, flags string) string {
 	return runHoldCommandThrough(t, cluster, answer, flags, func(*http.Request) {})
@@ -38,7 +40,7 @@ func runHoldCommandThrough(t *testing.T, cluster *collectortest.Cluster, answer,
 	}))
 	defer server.Close()
 	output := runCommand(t, "hold --start 2027-01-08T03:00:00Z --end 2027-01-08T03:01:00Z --server "+server.URL+flags, 3, "not_captured")
-	expectsWarning := answer != lockConflictAnswer
+	expectsWarning := answer != lockConflictAnswer && answer != longTraceAnswer
 	if strings.Contains(output, "warning: the hold may lack the acquisition of a lock") != expectsWarning {
 		t.Errorf("output %q, expected the warning about a lock: %t", output, expectsWarning)
 	}
@@ -79,12 +81,15 @@ func TestDefaultHoldIncludesTheAcquisitionOfALock(t *testing.T) {
 	}
 	getHoldStart(`{"status": "partial", "missing": [{"host": "a", "start": "2027-01-08T02:50:00Z", "end": "2027-01-08T02:51:00Z",
 		"reason": "unavailable"}]}`, "")
-	start := getHoldStart(`{"status": "refused"}`, "")
-	testutil.ExpectFailure(t, "held-lock", func(t testing.TB) {
-		if start > "02:37:00" {
-			t.Errorf("after a refused query the hold starts at %s, expected 02:37:00 or earlier", start)
-		}
-	})
+	for _, answer := range []string{`{"status": "refused"}`, `{"status": "complete", "traces": [{"steps": [{"send_time": "2027-01-08T03:00:00Z",
+		"links": [{"relation": "held_by", "duration_ns": 1380000000000}]}]}]}`} {
+		start := getHoldStart(answer, "")
+		testutil.ExpectFailure(t, "held-lock", func(t testing.TB) {
+			if start > "02:37:00" {
+				t.Errorf("after the answer %s the hold starts at %s, expected 02:37:00 or earlier", answer, start)
+			}
+		})
+	}
 }
 
 func TestExtensionRestoresNoReleasedHold(t *testing.T) {
@@ -118,5 +123,19 @@ func TestReleaseIncludesTheHoldThatReplacesAnExtension(t *testing.T) {
 	runCommand(t, "hold release "+id+" --server "+cluster.Addresses[0], 0, "")
 	if holds, err := cluster.Client(0).ListHolds(t.Context()); err != nil || len(holds) != 1 || holds[0].ID != manual.ID {
 		t.Errorf("holds %v and error %v, expected only the operator's own hold %s", holds, err, manual.ID)
+	}
+}
+
+func TestDefaultHoldIncludesTheWholeTraceOfAFailure(t *testing.T) {
+	cluster := collectortest.Start(t, 2, collectortest.Options{})
+	runHoldCommand(t, cluster, longTraceAnswer, "")
+	holds, err := cluster.Client(0).ListHolds(t.Context())
+	testutil.NoError(t, err)
+	var ranges []string
+	for _, hold := range holds {
+		ranges = append(ranges, hold.Start.Format(time.TimeOnly)+" "+hold.End.Format(time.TimeOnly))
+	}
+	if expected := []string{"02:52:00 03:04:00", "03:04:00 03:09:00"}; !slices.Equal(ranges, expected) {
+		t.Errorf("the holds cover %q, expected %q", ranges, expected)
 	}
 }
