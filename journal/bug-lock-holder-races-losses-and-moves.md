@@ -18,7 +18,9 @@ A hole in the standby's capture was not listed; it now halves the confidence too
 **Cost.** A new format of the lock index. On `locks` and `refusals` (seeds 7001 and 7002), as many links are right as before, and the share of confident ones fell from 95% to 89%.
 An answer about an older lock is partial while a standby host's data is unflushed or unavailable.
 
-**Left** (`undeclared-lock-host`). Hosts that `standby_hosts` does not list are not searched, since that would read two hours of every host.
+**Left** (`undeclared-lock-host`). Hosts that `standby_hosts` does not list are not searched. The lock's own tap can be the same as for an idle component, so only other hosts show such a move.
+An attempt searched every captured host, and passed the test below. On 63 idle hosts, an ordinary conflict with a lock of 10 minutes then took 12.3 s instead of 0.3 s, which exceeds
+the limit of a query. One absent file of an unrelated host also lowered the right holder from 0.998 to 0.499. The attempt was undone.
 `TestHolderThatReleasedTheLockOnAnUndeclaredHostIsUncertain` is expected to fail.
 
 ## A hot standby supplied the holder

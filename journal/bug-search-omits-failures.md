@@ -56,3 +56,6 @@ was asked; now every host is (`TestPagesNameUnflushedAndUnavailableTime`, which 
 
 **A slow call that its handler does not await.** An independent tester (a model) of the clients found a timeout that only the trace stated (`clients-search-omits-timeout-of-unawaited-call`): the handler replied 4 ms after
 a call of 50 ms. The bound of 10 ms now applies to the call's duration, not to the handler's reply. `TestUnprofiledTimeoutBeforeAFallbackIsAFinding` failed before at 5 ms.
+
+**A close after a timeout.** An independent tester (a model) of the clients found that a call which had timed out got the cause `aborted` if its connection closed 18 s later (`clients-search-calls-timeout-aborted`).
+The index now asks the caller's run, as a trace does, which solves that tile. `TestCloseAfterATimeoutAddsNoCause` failed before.

@@ -9,6 +9,7 @@ import (
 	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/packets/packet"
 	"kilntrace/internal/search/index"
 	"kilntrace/internal/sim/journeytest"
 )
@@ -115,4 +116,24 @@ func TestUnprofiledTimeoutBeforeAFallbackIsAFinding(t *testing.T) {
 	testutil.ExpectFailure(t, "8.4", func(t testing.TB) { checkFinding(t, 5*time.Millisecond, 9*time.Millisecond) })     // only the trace states it
 	testutil.ExpectFailure(t, "8.4", func(t testing.TB) { checkFinding(t, 500*time.Millisecond, 700*time.Millisecond) }) // neither does
 	testutil.ExpectFailure(t, "8.4", func(t testing.TB) { checkFinding(t, 5*time.Second, 5200*time.Millisecond) })
+}
+
+func TestCloseAfterATimeoutAddsNoCause(t *testing.T) {
+	t.Parallel()
+	for closeTime, expected := range map[time.Duration]string{6 * time.Second: "aborted", 20 * time.Second: "timeout"} {
+		site := journeytest.NewSite(t, journeytest.BinaryTCP, time.Millisecond, time.Minute)
+		outer, inner := site.Connect(time.Second, journeytest.Gateway), site.Connect(time.Second, journeytest.Timetable)
+		outer.Send(5*time.Second, journeytest.Client, journeytest.Message{Type: "PlanJourney"}, journeytest.BothTaps)
+		inner.Send(5*time.Second+journeytest.GatewayDelay, journeytest.Client, journeytest.Message{Type: "GetTrain"}, journeytest.BothTaps)
+		outer.Send(6*time.Second+journeytest.GatewayDelay, journeytest.Server, journeytest.Message{Type: "ServerError"}, journeytest.BothTaps)
+		inner.SendControl(closeTime, journeytest.Server, packet.RST|packet.ACK)
+		extent := journeytest.NewRange(0, time.Minute)
+		node := &FileNode{site, site.NewEngine(), map[string]timeline.Range{"app-1": extent, "app-2": extent}}
+		service := NewService(t.Context(), node, Options{Directory: t.TempDir()})
+		causes := searchAllPages(t, service, Request{Filter: index.Filter{Kinds: "failure,unanswered"}}).Causes
+		service.Close()
+		if len(causes) != 1 || causes[0].Outcome != expected {
+			t.Errorf("a close at %s gives the causes %+v, expected only %s", closeTime, causes, expected)
+		}
+	}
 }
