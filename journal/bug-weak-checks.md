@@ -27,7 +27,7 @@ With 47 kinds instead of 37, a seed gives another schedule than before, unless `
 | `TestClusterLifecycle` | A query reached its 9 s timeout. | It repeats a query after a timeout, and after no other outcome. |
 
 Pauses of the test process also failed `TestBlockedCollectorRelaysTheAnswersOfAPeer`, which now repeats a query that the blocked collector refuses, and `TestLeaderStaysWhileEveryDiskIsSlow`, which
-repeats a failure only after a measured pause. `TestAccuracyOfRealApplication` records real timing, so it still depends on the load; CI runs it alone.
+repeats a failure only after a measured pause. On one core, `TestDerivedRecordsLiveBesideTheirSegments` failed because records avoid a slow collector; it now repeats its set-up with new tiles if it has seen one. `TestAccuracyOfRealApplication` records real timing, so it still depends on the load; CI runs it alone.
 
 **Open.** An answer before the final round may name acknowledged downtime as `not_flushed`. The truth of a fixture has only a sample of its traces, and
 bounds wrong inferences only for imports. No schedule has a faulty tap, a `--server` list or a lost rename (row 61). Power loss at full load (62), the

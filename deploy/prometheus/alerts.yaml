@@ -97,8 +97,9 @@ groups:
         annotations:
           summary: "Collector {{ $labels.instance }} is down."
 
+      # The added byte avoids 0 / 0 on a disk that another program has filled.
       - alert: KilntraceDiskNearlyFull
-        expr: kilntrace_free_bytes / (kilntrace_free_bytes + kilntrace_stored_bytes) < 0.1
+        expr: kilntrace_free_bytes / (kilntrace_free_bytes + kilntrace_stored_bytes + 1) < 0.1
         for: 10m
         labels: {severity: critical}
         annotations:

@@ -57,3 +57,11 @@ tests:
         eval_time: 50m
         exp_samples: [{labels: '{instance="1"}', value: 1}]
       - {expr: 'ALERTS{alertname="KilntraceAgentDrops"}', eval_time: 50m, exp_samples: []}
+
+  # Another program has filled the disk, and the collector's segments have expired.
+  - interval: 1m
+    input_series:
+      - {series: kilntrace_free_bytes, values: 0+0x20}
+      - {series: kilntrace_stored_bytes, values: 0+0x20}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="KilntraceDiskNearlyFull",alertstate="firing"})', eval_time: 15m, exp_samples: [{value: 1}]}

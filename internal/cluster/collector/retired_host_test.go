@@ -61,3 +61,24 @@ func TestHostOutsideTheModelIsUnknownAfterTheRemovalOfItsEpoch(t *testing.T) {
 		t.Error("a hold lacks time of the removed host")
 	}
 }
+
+func TestExpiredImportIsFinishedAfterEveryCollectorIsReplaced(t *testing.T) {
+	f := startFixture(t, 3, collectortest.Options{})
+	f.uploadTiles(makeImportEpoch(1, 0, 8), 0, 8)
+	collectortest.WaitUntil(t, "the import has expired", func() bool {
+		segmentCount := 0
+		for index, node := range f.Nodes {
+			f.expirePartitions(index)
+			segmentCount += int(node.GetReplica().GetUsage().SegmentCount)
+		}
+		return segmentCount == 0
+	})
+	for index := range f.Nodes {
+		f.wipeDisks(index)
+		f.Restart(index)
+		f.WaitUntilReady()
+	}
+	if state := f.getStatus(0).Hosts[0].State; state != api.AgentFinished {
+		t.Errorf("the host is %s, expected %s", state, api.AgentFinished)
+	}
+}

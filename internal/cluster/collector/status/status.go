@@ -116,6 +116,14 @@ func (h hostProgress) summarizeHost(now time.Time) api.HostStatus {
 	return status
 }
 
+// hasExpiredEnd reports whether the host's last epoch has ended, no collector remembers an upload of it, and all its time above the
+// watermark has expired. A new collector does not learn the watermark of deleted segments. The host must have a span.
+func (h hostProgress) hasExpiredEnd(state *catalog.State) bool {
+	span, progress := h.spans[len(h.spans)-1].Range, h.progress[len(h.spans)-1]
+	span.Start = max(span.Start, progress.End)
+	return span.End != api.OpenEnd && progress.Report == nil && len(state.Hosts[h.name].ListReadable(span)) == 0
+}
+
 // ServeStatus serves api.StatusPath.
 func (r *Reporter) ServeStatus(w http.ResponseWriter, request *http.Request) (err error) {
 	var window timeline.Range
@@ -152,7 +160,11 @@ func (r *Reporter) getStatus(ctx context.Context, window timeline.Range) api.Sta
 	}
 	hosts := r.gatherHostProgress(ctx, state, r.models.ListHosts(state))
 	for _, host := range hosts {
-		status.Hosts = append(status.Hosts, host.summarizeHost(now))
+		summary := host.summarizeHost(now)
+		if summary.State == api.AgentSilent && host.hasExpiredEnd(state) {
+			summary.State = api.AgentFinished
+		}
+		status.Hosts = append(status.Hosts, summary)
 	}
 	if window.IsEmpty() {
 		window = chooseStatusWindow(hosts, now)
