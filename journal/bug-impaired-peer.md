@@ -14,3 +14,13 @@ unbounded wait; it now checks the same budget with a latency below 1 s.
 **Cost.** A skipped owner's tasks are computed without its cache.
 
 **Left.** A stale catalog is noticed after up to 3 s.
+
+## A hung disk stalled searches
+
+Found by an independent tester (a model) of the core; also in `170a731`.
+
+- **How it showed.** While writes hung on one of three collectors, about a third of the new search blocks stayed `not_indexed` on the others.
+- **Cause.** A disk error ended a collector's ownership only once a catalog write had failed too, and the catalog was idle.
+- **Fix.** A collector with a working disk gives no work to one that reports a disk error.
+- **Test.** `TestCollectorWithADiskErrorGetsNoTasks` fails without the fix.
+- **Cost.** The others rebuild that collector's search blocks, as if it were down.

@@ -149,6 +149,7 @@ func (c *Cluster) LiveMembers() []api.Member {
 func (c *Cluster) isLive(member api.Member) bool {
 	peer := c.GetPeer(member.ID)
 	isImpaired := peer.IsIsolated && !c.GetPeer(c.Self().ID).IsIsolated // without a majority, the owners stay as they are
+	isImpaired = isImpaired || peer.HasDiskError() && !c.GetPeer(c.Self().ID).HasDiskError()
 	return c.IsSelf(member) || peer.Joined && !peer.IsDown() && !isImpaired
 }
 
