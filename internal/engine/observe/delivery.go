@@ -57,7 +57,7 @@ func (p *peerTap) isHeldElsewhere(absent absentSegment, tile, radius timeline.Ti
 
 // isDelivered reports whether a segment that the peer sent in tile, and that would have reached the
 // host at localTime, can have done so. TCP needs an acknowledgement, at either tap, before the next transmission, or an
-// RST in return at the host's own tap.
+// RST in return.
 func (p *peerTap) isDelivered(sent absentSegment, tile timeline.Tile, localTime int64) bool {
 	if sent.connection.Flow.Transport != wire.TCP {
 		return !isRejected(sent.connection, sent.Time)
@@ -70,7 +70,7 @@ func (p *peerTap) isDelivered(sent absentSegment, tile timeline.Tile, localTime 
 	}
 	isAnswered := false
 	connections := p.readLocalConnections(sent.connection.Flow.Reverse(), timeline.TileAt(localTime))
-	if hasResetFor(connections[:], sent.Segment, localTime) {
+	if hasResetFor(connections[:], sent.Segment, localTime) || p.hasResetAtSender(sent, tile, localTime) {
 		return true
 	}
 	for _, local := range connections {
@@ -92,16 +92,35 @@ func (p *peerTap) isDelivered(sent absentSegment, tile timeline.Tile, localTime 
 // hasResetFor reports whether connections hold the RST with which a host without the socket answers sent, which would have
 // reached it at localTime (RFC 9293, section 3.5.2). Each captured payload or FIN with that acknowledgement accounts for one RST.
 func hasResetFor(connections []*decode.Connection, sent *decode.Segment, localTime int64) bool {
-	span, spareCount := newRangeAround(localTime, burstRadius), 0
+	return countSpareResets(connections, decode.Inbound, sent, newRangeAround(localTime, burstRadius)) > 0
+}
+
+// hasResetAtSender is hasResetFor for the sender's tap, in whose tile sent itself accounts for one RST. The host must have closed
+// the connection, since a firewall may otherwise have answered in its name.
+func (p *peerTap) hasResetAtSender(sent absentSegment, tile timeline.Tile, localTime int64) bool {
+	if countSpareResets([]*decode.Connection{sent.connection}, decode.Outbound, sent.Segment, tile.Range()) < 0 {
+		return false
+	}
+	scan, first := connectionScan{reader: p.reader, flow: sent.connection.Flow.Reverse()}, timeline.TileAt(localTime-p.model.Parameters.MaxActivation)
+	for own, found := scan.findPreviousTile(first, timeline.TileAt(localTime)); found; own, found = scan.findPreviousTile(first, own-1) {
+		if segments := p.readPackets(own).FindConnection(scan.flow).Segments[decode.Outbound]; len(segments) > 0 {
+			return slices.ContainsFunc(segments, func(s decode.Segment) bool { return s.Flags&packet.FIN != 0 && s.GetEnd()+1 == sent.Acknowledgement })
+		}
+	}
+	return false
+}
+
+// countSpareResets returns the number of RSTs in span that can answer sent, less the payloads and FINs of direction that they can answer.
+func countSpareResets(connections []*decode.Connection, direction decode.Direction, sent *decode.Segment, span timeline.Range) (spareCount int) {
 	for _, connection := range connections {
-		for _, answer := range decode.SelectSegments(connection.Segments[decode.Outbound], span) {
+		for _, answer := range decode.SelectSegments(connection.Segments[direction.Reverse()], span) {
 			spareCount += convertBool(answer.Flags&(packet.RST|packet.ACK) == packet.RST && answer.Sequence == sent.Acknowledgement)
 		}
-		for _, other := range decode.SelectSegments(connection.Segments[decode.Inbound], span) {
+		for _, other := range decode.SelectSegments(connection.Segments[direction], span) {
 			spareCount -= convertBool((other.Length > 0 || other.Flags&packet.FIN != 0) && other.Acknowledgement == sent.Acknowledgement)
 		}
 	}
-	return spareCount > 0
+	return spareCount
 }
 
 // isRejected reports whether an ICMP error follows the datagram that connection sent at sendTime.

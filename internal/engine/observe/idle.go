@@ -165,6 +165,7 @@ type connectionActivity struct {
 	holes      []timeline.Range // those of the first idle time in which the callee's flow has any
 	lastTime   int64            // of the last packet
 	hasPayload bool             // the callee sent payload in the tile of the call or of the last packet
+	isClosed   bool             // the tap holds the callee's FIN, before which any loss has left a hole
 }
 
 // scanConnection returns the activity of the TCP connection of call in span, which starts at call.
@@ -187,6 +188,9 @@ func (r *reader) scanConnection(call *wire.Event, span timeline.Range) (activity
 		connection := r.readPackets(tile).FindConnection(scan.flow)
 		activity.lastTime = max(activity.lastTime, measureConnection(connection).End-1)
 		activity.hasPayload = activity.hasPayload || hasPayload(connection.Segments[scan.direction])
+		activity.isClosed = activity.isClosed || slices.ContainsFunc(connection.Segments[scan.direction], func(segment decode.Segment) bool {
+			return segment.Flags&packet.FIN != 0 && segment.Time > call.Time
+		})
 	}
 	return activity
 }

@@ -336,7 +336,7 @@ func (r *repair) discardDelayedDatagrams() {
 		if !segment.DeliveryUnknown || flow.Transport != wire.UDP {
 			return false
 		}
-		for tile := timeline.TileAt(segment.Time); tile <= timeline.TileAt(segment.Time+decode.MaxDatagramDelay); tile++ {
+		for tile := timeline.TileAt(segment.Time); tile <= timeline.TileAt(segment.Time+wire.MaxCopyDistance); tile++ {
 			own := r.readPackets(tile).FindConnection(flow)
 			if slices.ContainsFunc(own.Segments[decode.Inbound], func(other decode.Segment) bool {
 				return other.Time > segment.Time && other.Sequence == segment.Sequence && bytes.Equal(own.GetPayload(&other), segment.Payload)

@@ -385,6 +385,9 @@ func (s *replySearch) findReplyLoss(r *reader, searched timeline.Range) timeline
 		}
 		signless = timeline.Range{Start: max(call.Time, activity.lastTime), End: searched.End}
 		if activity.hasPayload || r.findProtocol(call.ID.Flow).Codec == protocol.HTTP1 { // otherwise the reply may use another connection
+			if activity.isClosed {
+				signless = timeline.Range{}
+			}
 			near = near.Intersect(signless)
 		}
 	}

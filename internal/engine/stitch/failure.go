@@ -46,6 +46,10 @@ func (n *node) getOutcome() string {
 		return connectionOutcomes[n.getConnectionError()]
 	case n.abort != nil && !view.TimedOut:
 		return connectionOutcomes[n.abort.getConnectionError()]
+	case n.abort != nil && n.reply == nil && (n.abort.receiver != nil || n.findResumeTime() < n.abort.times.Send):
+		return trace.Timeout
+	case n.abort != nil && n.reply == nil && n.findResumeTime() <= n.abort.times.Send+maxAbortRelayDelay:
+		return connectionOutcomes[n.abort.getConnectionError()] // the caller's run lacks the abort, and so had to assume a timeout
 	case view.Aborted && n.reply == nil:
 		return trace.Aborted
 	case n.reply == nil && (n.sender.isUnanswered() || n.receiver.isUnanswered()):
@@ -56,6 +60,17 @@ func (n *node) getOutcome() string {
 		return trace.Unanswered
 	}
 	return ""
+}
+
+// findResumeTime returns when the run that sent the call n next sends a packet, or noTime.
+func (n *node) findResumeTime() int64 {
+	resumeTime := int64(noTime)
+	for index := 0; n.sender != nil && index < len(n.sender.vertex.ends); index++ {
+		if other := &n.sender.vertex.ends[index]; other.Event != nil && other.Event.Outbound && other.node != nil && other.node.times.Send > n.times.Send {
+			resumeTime = min(resumeTime, other.node.times.Send)
+		}
+	}
+	return resumeTime
 }
 
 // isWhollyAcknowledged reports whether the receiver of n, whose tap lacks it, has acknowledged its last byte.

@@ -2,6 +2,7 @@ package stitch
 
 import (
 	"slices"
+	"time"
 
 	"kilntrace/internal/engine/infer"
 	"kilntrace/internal/model/wire"
@@ -21,6 +22,8 @@ const (
 func (t *tree) estimateSupport(chain []*node) float64 {
 	origin := chain[len(chain)-1]
 	switch sender := origin.sender; {
+	case mayPassLostDatagram(chain):
+		return stalledConfidence
 	case sender == nil:
 	case sender.Failure && sender.Stall > 0 && sender.SharedCause == nil && sender.vertex.hasCallBefore(sender.index):
 		return stalledConfidence
@@ -37,6 +40,20 @@ func (t *tree) estimateSupport(chain []*node) float64 {
 		}
 	}
 	return 1
+}
+
+// minLossTimeout is the least time for which a caller is assumed to await a reply that the network has lost.
+const minLossTimeout = int64(100 * time.Millisecond)
+
+// mayPassLostDatagram reports whether a failure of chain follows one of unknown delivery so late that a timeout can have caused it.
+func mayPassLostDatagram(chain []*node) bool {
+	for index := 1; index < len(chain); index++ {
+		if n := chain[index]; n.receiver != nil && n.receiver.Event != nil && n.receiver.Event.DeliveryUnknown && n.primary.Kind == wire.KindReply &&
+			chain[index-1].times.Send-n.times.Receive >= minLossTimeout {
+			return true
+		}
+	}
+	return false
 }
 
 // hasContinuation reports whether the rule that n triggers sends anything but a reply.
