@@ -131,8 +131,19 @@ func TestFailureWithoutItsOpaqueEndIsAFailure(t *testing.T) {
 	s.isHidden = false
 	s.closeConnection(toServer)
 	events := tap.decodeAll().Events
-	if !slices.ContainsFunc(events, func(event wire.Event) bool { return event.LostFailure != 0 && event.Origin == wire.Lost }) {
-		t.Errorf("events %+v have no lost failure", events)
+	intactTap := newServerTap(t, streamPort)
+	s = intactTap.newSession(0, 1, 2)
+	s.openConnection()
+	s.sendPayload(toServer, jammed[:1400])
+	s.sendPayload(toServer, jammed[1400:])
+	intact := intactTap.decodeAll().Events
+	if len(events) != 1 || len(intact) != 1 || !intact[0].Failure {
+		t.Fatalf("the events are %+v, and %+v without the loss, expected one failure each", events, intact)
+	}
+	lost, whole := &events[0], &intact[0]
+	if lost.Origin != wire.Lost || lost.GetLostFailureType() != whole.Type || lost.Ref() != whole.Ref() || lost.Kind != whole.Kind ||
+		lost.From != whole.From || lost.To != whole.To || lost.CallID != whole.CallID || lost.Size != whole.Size {
+		t.Errorf("the event is %+v, expected a lost failure with the type and identity of %+v", lost, whole)
 	}
 }
 

@@ -291,12 +291,20 @@ func (r *repair) discardInjectedResets() {
 }
 
 // discardUnconfirmedControls removes the recovered segments without a payload whose connection the host's tap lacks,
-// unless it was missing other packets then. A firewall can have answered in the host's name.
+// unless it was missing other packets then. A firewall can have answered in the host's name, but opens no connection in it.
 func (r *repair) discardUnconfirmedControls(bursts []timeline.Range) {
 	bursts = slices.Clip(bursts)
+	openingTimes := map[wire.Flow]int64{}
 	for i := range r.recovered {
-		if r.recovered[i].Length > 0 {
-			bursts = append(bursts, newRangeAround(r.recovered[i].Time, burstRadius))
+		segment := &r.recovered[i]
+		openingTime, isOpened := openingTimes[segment.source.connection.Flow]
+		switch isSent := segment.source.direction == decode.Outbound; {
+		case segment.Length > 0:
+			bursts = append(bursts, newRangeAround(segment.Time, burstRadius))
+		case isSent && segment.Flags&(packet.SYN|packet.ACK) == packet.SYN:
+			openingTimes[segment.source.connection.Flow] = segment.Time
+		case !isSent && isOpened && segment.Flags&packet.RST != 0 && !r.hasSentSYN(segment.Acknowledgement): // a refused attempt
+			bursts = append(bursts, newRangeAround(openingTime, 0), newRangeAround(segment.Time, 0))
 		}
 	}
 	r.recovered = slices.DeleteFunc(r.recovered, func(segment recoveredSegment) bool {
@@ -306,6 +314,21 @@ func (r *repair) discardUnconfirmedControls(bursts []timeline.Range) {
 		local := r.readLocalConnections(segment.source.connection.Flow.Reverse(), r.tile)
 		return !slices.ContainsFunc(local[:], func(c *decode.Connection) bool { return findFirstSegment(c) != nil })
 	})
+}
+
+// hasSentSYN reports whether the host's tap holds an outbound SYN with sequence in r.tile or an adjacent tile, on any flow,
+// since the peer can see a translated port.
+func (r *repair) hasSentSYN(sequence uint32) bool {
+	isMatch := func(segment decode.Segment) bool { return isOpening(segment) && segment.Sequence == sequence }
+	for tile := r.tile - 1; tile <= r.tile+1; tile++ {
+		connections := r.readPackets(tile).Connections
+		for i := range connections {
+			if slices.ContainsFunc(connections[i].Segments[decode.Outbound], isMatch) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // discardUndeliveredFastCopies removes the recovered RaSTA datagrams that the host received only later, on a slow channel.
@@ -336,7 +359,11 @@ func (r *repair) discardDelayedDatagrams() {
 		if !segment.DeliveryUnknown || flow.Transport != wire.UDP {
 			return false
 		}
-		for tile := timeline.TileAt(segment.Time); tile <= timeline.TileAt(segment.Time+wire.MaxCopyDistance); tile++ {
+		maxDelay := decode.MaxDatagramDelay
+		if header := r.findProtocol(flow).Header; header != nil && header.Sequence.Size > 1 { // an 8-bit number can have wrapped by then
+			maxDelay = wire.MaxCopyDistance
+		}
+		for tile := timeline.TileAt(segment.Time); tile <= timeline.TileAt(segment.Time+maxDelay); tile++ {
 			own := r.readPackets(tile).FindConnection(flow)
 			if slices.ContainsFunc(own.Segments[decode.Inbound], func(other decode.Segment) bool {
 				return other.Time > segment.Time && other.Sequence == segment.Sequence && bytes.Equal(own.GetPayload(&other), segment.Payload)

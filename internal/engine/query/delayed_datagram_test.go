@@ -24,3 +24,20 @@ func TestDelayedDatagramIsOneStepWithoutAGap(t *testing.T) {
 		checkAnswer(t, site.Explain(50*second, 56*second, selectTrain(999)), "complete; PlanJourney 999 (GetTrain 999 (Ok), Ok)")
 	}
 }
+
+func TestOvertakenDatagramWithAWideSequenceIsOneStep(t *testing.T) {
+	for _, delay := range []time.Duration{1200 * millisecond, 1900 * millisecond} {
+		site := NewSite(t, BinaryUDP, 2*millisecond, 100*second)
+		sequence := &site.Model.Protocol.Protocols[0].Header.Sequence
+		sequence.Offset, sequence.Size = 12, 4
+		inner := site.Connect(45*second, Timetable).WithSequence(5)
+		for train := range 100 {
+			latency := Transit
+			if train == 20 {
+				latency = delay
+			}
+			inner.SendWithLatency(50*second+time.Duration(train)*50*millisecond, latency, Client, Message{Type: "Alarm", Train: train})
+		}
+		checkAnswer(t, explainWithDeltas(t, site, 50*second, 56*second, selectTrain(20)), "complete; Alarm 20")
+	}
+}

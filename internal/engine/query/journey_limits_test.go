@@ -161,6 +161,40 @@ func TestEventToAnUnlistedUnicastAddressIsNotUnderstood(t *testing.T) {
 	testutil.ExpectFailure(t, "6.7", func(t testing.TB) { checkStatus(t, answer, "partial not_understood") })
 }
 
+func TestTunnelledEventToAnUnlistedUnicastAddressIsNotUnderstood(t *testing.T) {
+	const lastAddressByteOffset = 33
+	explainUnicast := func(lastByte byte) *trace.Answer {
+		site, outer, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
+		AddJourneys(outer, inner, listJourneys(30, 50*millisecond, 2*millisecond)...)
+		site.Alter = func(_ Host, _ time.Duration, frame []byte) { frame[lastAddressByteOffset] = lastByte }
+		site.Connect(45*second, Timetable).Send(50600*millisecond, Client, Message{Type: "Alarm"}, SenderTap)
+		return explainFailuresFromSource(t, site, tunnelSource{site})
+	}
+	checkStatus(t, explainUnicast(254), "partial not_understood")
+	answer := explainUnicast(255)
+	testutil.ExpectFailure(t, "6.7", func(t testing.TB) { checkStatus(t, answer, "partial not_understood") })
+}
+
+// tunnelSource serves the frames of a site within VXLAN.
+type tunnelSource struct{ *Site }
+
+func (s tunnelSource) ReadWindow(ctx context.Context, host string, span timeline.Range) (capture.Window, error) {
+	const ethernetSize, ipSize, udpAndVXLANSize = 14, 20, 16
+	window, windowErr := s.Site.ReadWindow(ctx, host, span)
+	frames, err := window.ReadFrames()
+	var tunnelled packet.Frames
+	for _, frame := range frames {
+		size := uint16(udpAndVXLANSize + len(frame.Data))
+		frame.Data = slices.Concat(frame.Data[:ethernetSize],
+			binary.BigEndian.AppendUint16([]byte{0x45, 0}, ipSize+size), []byte{0, 0, 0, 0, 64, 17, 0, 0, 203, 0, 113, 1, 203, 0, 113, 2},
+			binary.BigEndian.AppendUint16([]byte{0xc0, 0, 0x12, 0xb5}, size), []byte{0, 0}, []byte{8, 0, 0, 0, 0, 0, 1, 0}, frame.Data)
+		frame.Length = uint32(len(frame.Data))
+		tunnelled = append(tunnelled, frame)
+	}
+	window.Frames = tunnelled
+	return window, cmp.Or(windowErr, err)
+}
+
 // rawIPSource serves the frames of a site without their Ethernet headers.
 type rawIPSource struct{ *Site }
 

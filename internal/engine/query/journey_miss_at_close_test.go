@@ -63,3 +63,17 @@ func TestFailureOfUnknownDeliveryIsNoCertainCauseOfAMuchLaterOne(t *testing.T) {
 		}
 	}
 }
+
+func TestRefusalThatTheCallersTapMissedStaysInItsTrace(t *testing.T) {
+	site, outer, inner := newJourneySite(t, HTTP, 2*millisecond)
+	AddJourneys(outer, inner, listJourneys(20, 50*millisecond, 2*millisecond)...)
+	outer.Send(51100*millisecond, Client, Message{Type: "PlanJourney", Train: 99}, BothTaps)
+	site.Misses = func(host Host, _ time.Duration) bool { return host == Gateway }
+	site.RefuseConnection(51100*millisecond+GatewayDelay, Timetable)
+	site.Misses = nil
+	outer.Send(51100*millisecond+2*GatewayDelay, Server, Message{Type: "ServerError"}, BothTaps)
+	answer := explainWithDeltas(t, site, 51*second, 52*second, selectTrain(99))
+	if findStep(answer, "GetTrain").Outcome != trace.ConnectionRefused || len(answer.Traces[0].Gaps) != 1 {
+		t.Errorf("the answer is %q, expected a refused call with one gap", DescribeAnswer(answer))
+	}
+}
