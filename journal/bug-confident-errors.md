@@ -105,10 +105,16 @@ mean confidence exceeded the share of right causes by 15 points.
 An independent tester (a model) of other fixes saw confident errors in random `aborts` (16 hosts, 1,200 messages a second). At seed 8813, one RST ended equal calls of two activations, and each alarm
 got the other's call at 1.000. Such a cause is now halved if both calls are in one trace (`stitch/cause.go`): 0 of 36 confident causes are wrong, instead of 2 of 44. `TestCalibrationUnderAborts` failed before.
 
+## A refused event before a timeout
+
+In random `failover` 9837 (8 hosts), an alarm that followed a timeout had a refused event of the same handler as its cause, at 0.995, since that failed first. Nothing awaits an event, so the order of
+the two is now uncertain. The wrong confident causes fell from 9 of 139 to 1 of 121, and `stated-cause` is unchanged. `TestCalibrationBesideRefusedEvents` failed before.
+
 ## Left
 
 - **Storms.** At seed 9722, 0.84% of the confident steps are wrong, and none of the three attempts above removed one of them. confident-errors.md has the earlier attempts. `TestCalibrationInAStorm` is expected to fail there.
 - **A stale model without a sign.** A release that adds only a hidden call, within the usual delay, gives the same packets as no release. The manual says that a confidence assumes the model.
 - `known-07` holds because none of its traces is confident (23 are in its control, none wrong). The scorer's JSON now has a `*-wrong` metric as 0 of 0 in that case; it was absent.
 - **A hidden abort.** At seed 8811, 3 of 21 confident causes are a hidden failure reply instead of the abort of the same hidden call. Neither sends a packet. That seed is an expected failure.
+  An attempt capped every hidden cause in a tile that shows an abort. All 3 errors stayed, and seed 8813 lost 6 of its 36 right confident causes, so it was undone.
 - Row 8 of the list was not examined for calls of two traces, nor was row 54 (links).

@@ -57,6 +57,7 @@ A local query reads the packets of each tile, and a half-open connection costs o
 **Left.** The probes have a budget, since a query of all hosts for a long window exceeds the scan limit, and every idle component would then have a partial timeline. A stay on an
 unlisted host that no probe reaches is missed (`TestTimelineHasAMoveInTheMiddleOfALongSilence`, an expected failure). So is one whose caller has no tap, until the unlisted host's
 capture is imported: like `explain --component`, a probe depends only on the hosts of the component and its peers.
+An attempt without the budget passed that test. But the timeline of an idle component over 38 minutes on 63 hosts then became partial at the scan limit, so it was undone.
 
 ## Requests listed twice
 

@@ -111,6 +111,11 @@ func TestCalibrationBesideADeadCallee(t *testing.T) {
 	measureRandomApplication(t, "controller-death", "9712", "12").checkLimits(t, nil, 1)
 }
 
+func TestCalibrationBesideRefusedEvents(t *testing.T) {
+	t.Parallel()
+	measureRandomApplication(t, "failover", "9837", "8").checkLimits(t, nil, 1)
+}
+
 func TestCalibrationInAStorm(t *testing.T) {
 	t.Parallel()
 	measureRandomApplication(t, "storm", "7002", "12").checkLimits(t, nil, 1)

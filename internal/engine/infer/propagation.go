@@ -28,7 +28,7 @@ type receivedFailure struct {
 	sender int   // the step of the activation that led to it, or NoStep for a shared call
 	shared *move // the join, for a shared call
 	time   int64
-	// latestTime, unless 0, is the timeout of an aborted call, until which the activation may have waited.
+	// latestTime, unless 0, is the time until which the activation may not have noticed an abort.
 	latestTime int64
 	program.Dependence
 	weight float64
@@ -258,6 +258,8 @@ func (r *replayer) listReceivedFailures(index int) (receivedFailures []receivedF
 		if expiry := step.SendTime + more.instruction.Timeout.Nanoseconds(); step.Aborted && more.instruction.Timeout > 0 &&
 			more.instruction.FindOutcome(program.Aborted) == nil && expiry <= r.steps[index].SendTime {
 			next.latestTime = expiry + receiveJitter
+		} else if step.Aborted && more.instruction.Operation == program.Send { // nothing awaits an event
+			next.latestTime = r.steps[index].SendTime
 		}
 		receivedFailures = append(receivedFailures, next)
 	}
