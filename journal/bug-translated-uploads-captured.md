@@ -16,3 +16,6 @@ Found by an independent tester (a model) of the agent's fixes; also in `170a731`
 
 **Open** (`translated-upload`). The handshake of such a connection is still captured, since its SYN cannot be told from that of an application that connects at the same time. Nothing grows.
 `TestUploadWithATranslatedLocalPortIsExcluded` and `TestUploadWithARoutedSourceAddressIsExcluded` are expected to fail.
+
+**An overwritten SYN.** A model found by reading that one SYN of another connection, with the same port modulo 1,024, replaced that of an upload whose socket was not yet known. That upload was then captured.
+The agent now keeps the last 8,192 SYNs in order, in about 1 MB. `TestSYNOfAnUploadOutlastsThoseOfOtherConnections` failed before.

@@ -77,8 +77,10 @@ type uploadExcluder struct {
 	sockets []*uploadSocket
 	// isUploadPort has the local ports of sockets, also as translated. It spares most frames a search of them.
 	isUploadPort [1 << 16]bool
-	// latestSYNs is indexed by source port modulo its length. A SYN may be read before its socket is added.
-	latestSYNs [1024]capturedSYN
+	// latestSYNs is a ring buffer. A SYN may be read before its socket is added.
+	latestSYNs   [8192]capturedSYN
+	nextSYNIndex int
+	synIndexes   [1 << 16]uint16 // of the latest SYN of each source port
 }
 
 // traceConnections returns a context whose HTTP connections are excluded. Each endpoint is added before its first SYN,
@@ -128,7 +130,8 @@ func (e *uploadExcluder) addSocket(info httptrace.GotConnInfo) {
 }
 
 func (e *uploadExcluder) recordSYN(syn capturedSYN) {
-	e.latestSYNs[int(syn.local.Port())%len(e.latestSYNs)] = syn
+	e.latestSYNs[e.nextSYNIndex], e.synIndexes[syn.local.Port()] = syn, uint16(e.nextSYNIndex)
+	e.nextSYNIndex = (e.nextSYNIndex + 1) % len(e.latestSYNs)
 	if e.isUploadPort[syn.local.Port()] {
 		for _, socket := range e.sockets {
 			socket.recordSYN(syn)
@@ -138,7 +141,7 @@ func (e *uploadExcluder) recordSYN(syn capturedSYN) {
 
 // recordPrefix offers the SYN of parsed to the sockets again, if parsed has the first bytes of that connection.
 func (e *uploadExcluder) recordPrefix(parsed *packet.Packet) {
-	syn := &e.latestSYNs[int(parsed.Source.Port())%len(e.latestSYNs)]
+	syn := &e.latestSYNs[e.synIndexes[parsed.Source.Port()]]
 	if parsed.Sequence != syn.sequence+1 || parsed.Source != syn.local || parsed.Destination != syn.remote {
 		return
 	}

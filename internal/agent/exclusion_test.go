@@ -152,3 +152,17 @@ func TestUploadWithTranslatedEndpointsIsRecognizedByItsFirstBytes(t *testing.T) 
 		t.Errorf("%d frames of the upload are captured, expected 0", count)
 	}
 }
+
+func TestSYNOfAnUploadOutlastsThoseOfOtherConnections(t *testing.T) {
+	_, connection := connectUploader(t)
+	port, dial := connection.LocalAddr().(*net.TCPAddr).Port, connection.(*api.UploadConnection).DialRange
+	excluder := &uploadExcluder{tap: &fakeTap{}, logger: slog.Default()}
+	countKeptFrames(t, excluder, port, 2, dial.Start)
+	for bit := range 15 {
+		countKeptFrames(t, excluder, port^1<<bit, 3, dial.End)
+	}
+	excluder.addSocket(httptrace.GotConnInfo{Conn: connection})
+	if count := countKeptFrames(t, excluder, port, 2, dial.End); count != 0 {
+		t.Errorf("%d frames of the upload are captured, expected 0", count)
+	}
+}
