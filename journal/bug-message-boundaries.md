@@ -44,4 +44,4 @@ captured message, which contradicts the rule for gaps; it now expects a lost one
 `search` lists it too, and `--trace` accepts the id of that finding (`TestFailureWhoseEndEveryTapMissedIsAFinding`).
 
 An independent tester (a model) of the change found that `--failures --field` omitted such an event, since a lost message keeps no fields. That answer is now partial
-(`TestFieldFilterThatAnIncompleteFailureMayMatchMakesTheAnswerPartial`, which failed before). The tester called the new expectation of `TestFailureWithoutItsOpaqueEndIsAFailure` weaker than the old one.
+(`TestFieldFilterThatAnIncompleteFailureMayMatchMakesTheAnswerPartial`, which failed before). The tester called the new expectation of `TestFailureWithoutItsOpaqueEndIsAFailure` weaker than the old one. It now requires one event, with the type and identity of the intact message.

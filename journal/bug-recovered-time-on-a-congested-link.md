@@ -13,3 +13,5 @@ replaced by the middle of the time from that bound to the one that a latency of 
 
 **UDP** (`congested-udp`). A datagram acknowledges nothing, so the bound is the captured call or reply with the same components and call id (`findExchangeBound`). The same test shows it.
 A header without a call id, an id that recurs within three tiles, and the later messages of a datagram give no bound.
+
+`TestRoundTripSearchIsBoundedOnlyForDatagrams` fails if the search for the other half of a missed round trip is bounded for TCP, or unbounded for UDP.

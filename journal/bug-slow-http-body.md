@@ -50,3 +50,9 @@ An independent tester (a model) of these changes found that a chunk which ends w
 The tester of the trailers also found that the trace split if a retransmission followed the last chunk, or if the only tap missed the last segment. `findMessageEnd` took that retransmission for more of the body, and
 ignored the acknowledgement. A segment below the end now moves that end until it is acknowledged, and the ACK of a whole `Content-Length` request dates a missed end.
 `TestUploadWithALossNearItsEndKeepsItsCall` failed before. A missed last chunk, or a missed end whose ACK follows the handler's call, still leaves no time for the end.
+
+## Two attempts that were undone
+
+- `slow-upload`: the uncertain start spanned the whole body, and a window loaded every located upload that was in progress. `TestHandlerStartsWithinASlowBody` still failed.
+- `awaited-upload`: the end of a body was awaited for only 2 s. The other request was then complete, but bodies of 3 s split their traces again in complete answers (400 traces for 200 requests).
+  A wrong answer is worse than a late one. The solver weighs the upload against the other requests of its tile, so their answers depend on its end.

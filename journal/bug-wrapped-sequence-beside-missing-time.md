@@ -23,3 +23,9 @@ evidently repeats often enough. The answer names that time. The stitcher does no
 
 **Cost.** A datagram with a corrupt field, under a skew above 20 ms and within 2 s of missing time, is two steps of a partial answer.
 **Left.** Wholly equal datagrams that are under 250 ms apart at the two taps are still joined by time.
+
+## Equal datagrams under skew (known issue 5.5)
+
+`TestEqualDatagramsWithAWrappingSequenceAreJoinedUnderSkew` sends 1,000 equal datagrams whose number wraps after 1,024 ms, to a clock that is 900 ms ahead. In a second situation that clock is 124 ms behind,
+1,256 are sent, the network loses the first 256, and the sender's tap misses the last 256. A model generated both, and the captures of both hosts were identical. The first situation needs less loss and so is
+more probable, but only the ends of the flow show that. IP identifications, where a sender sets them, could tell the two apart; they are not decoded, and that was not tried.
