@@ -21,8 +21,8 @@ type CorruptionEvidence interface {
 
 // removeCorruptSegments returns the TCP connection of the tile at offset without the received segments that the host has
 // evidently dropped: before it acknowledges them, a retransmission has other bytes. That may lie in the next tile, unless
-// offset is positive, so that a tile depends on no further packets. The sender's tap, or else the checksum, decides
-// which copy is corrupt, and whether a later retransmission is awaited.
+// offset is positive, or 0 in a hole search, so that a tile depends on no further packets. The sender's tap, or else the
+// checksum, decides which copy is corrupt, and whether a later retransmission is awaited.
 func (h *history) removeCorruptSegments(connection *Connection, offset int) *Connection {
 	received, sent := connection.Segments[Inbound], connection.Segments[Outbound]
 	if len(received) == 0 ||
@@ -31,7 +31,7 @@ func (h *history) removeCorruptSegments(connection *Connection, offset int) *Con
 	}
 	search := corruptionSearch{connection: connection, evidence: h.evidence}
 	search.scanSegments(connection)
-	if len(search.unacknowledged) > 0 && offset <= 0 {
+	if len(search.unacknowledged) > 0 && (offset < 0 || offset == 0 && !h.isHoleSearch) {
 		search.scanSegments(h.readConnection(offset + 1))
 		if len(search.unacknowledged) > 0 && !h.lacksWholeTile(offset+1) {
 			_, isAltered := search.verifySegment(search.unacknowledged[0])

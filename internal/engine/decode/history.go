@@ -35,6 +35,8 @@ type history struct {
 	// nearTiles caches the results of read, by offset plus nearTileRadius.
 	nearTiles [2*nearTileRadius + 1]*Packets
 	isAlone   bool // read gives no packets for other tiles
+	// isHoleSearch is set by FindHoles, whose result must not await the retransmission of a corrupt segment.
+	isHoleSearch bool
 
 	// earlier and later hold the tiles that have been read, by their distance from the current one minus 1.
 	earlier, later []*Connection

@@ -75,6 +75,7 @@ func findSelectedHoles(tile timeline.Tile, read PacketReader, flows []wire.Flow)
 	defer holeHistories.Put(h)
 	defer h.resetHistory(0, nil)
 	h.resetHistory(tile, read)
+	h.isHoleSearch = true
 	addHoles := func() {
 		for direction := range directionCount {
 			holes = append(holes, h.findHoles(direction, 0)...)

@@ -151,3 +151,26 @@ func (s *editableWorkload) removeFinalPayloads(host deployment.HostIndex) {
 	slices.Reverse(kept)
 	s.frames[s.getName(host)] = kept
 }
+
+// Every tile of a busy host ends with a received segment that only the next tile acknowledges. The limit leaves room for
+// the observations beside tap loss, which read further.
+func TestObservationOfABusyHostUsuallyAwaitsOnlyTwoTiles(t *testing.T) {
+	w := workloadtest.Simulate(t, scenario.Options{HostCount: 6, HostRate: 1500, Duration: 4 * time.Second, Seed: 2, ProfileMessages: 5000})
+	s := newSite(t, w)
+	observer := observe.NewObserver(s.model)
+	first := timeline.TileAt(s.coverage.Start) + 2
+	observationCount, waitingCount := 0, 0
+	for tile := first; tile < first+8; tile++ {
+		source := s.maskTiles(func(_ string, other timeline.Tile) bool { return other > tile+2 })
+		store := observe.NewMemoryStore(t.Context(), observer, source)
+		for _, host := range s.listCapturedHosts() {
+			observationCount++
+			if timeline.HasTransient(requireValue(observer.ReadObservation(store, host, tile))(t).Missing) {
+				waitingCount++
+			}
+		}
+	}
+	if waitingCount > observationCount/4 {
+		t.Errorf("%d of %d observations await a third tile, expected at most a quarter", waitingCount, observationCount)
+	}
+}
