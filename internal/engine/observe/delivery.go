@@ -57,7 +57,7 @@ func (p *peerTap) isHeldElsewhere(absent absentSegment, tile, radius timeline.Ti
 
 // isDelivered reports whether a segment that the peer sent in tile, and that would have reached the
 // host at localTime, can have done so. TCP needs an acknowledgement, at either tap, before the next transmission, or an
-// RST in return.
+// RST in return. See isResetDuringTapLoss for a sender that waits for neither.
 func (p *peerTap) isDelivered(sent absentSegment, tile timeline.Tile, localTime int64) bool {
 	if sent.connection.Flow.Transport != wire.TCP {
 		return !isRejected(sent.connection, sent.Time)
@@ -86,7 +86,29 @@ func (p *peerTap) isDelivered(sent absentSegment, tile timeline.Tile, localTime 
 		}
 	}
 	isAcknowledged, isDecided := findOutcome(sent.Segment, p.readExchange(tile+1).FindConnection(sent.connection.Flow))
-	return isAcknowledged || !isDecided && isAnswered
+	return isAcknowledged || !isDecided && (isAnswered || !hasSentSince(connections[:], localTime) && p.isResetDuringTapLoss(sent, tile))
+}
+
+// isResetDuringTapLoss reports whether the peer ended the connection with an RST after sent, so that no acknowledgement is due, and
+// the host's tap missed one of the host's own packets near sent. A host that lacks sent would answer the RST, or close later.
+func (p *peerTap) isResetDuringTapLoss(sent absentSegment, tile timeline.Tile) bool {
+	next := p.readExchange(tile + 1).FindConnection(sent.connection.Flow)
+	transmitted := slices.Concat(sent.connection.Segments[decode.Outbound], next.Segments[decode.Outbound])
+	if !slices.ContainsFunc(transmitted, func(s decode.Segment) bool { return s.Flags&packet.RST != 0 && s.Time >= sent.Time }) {
+		return false
+	}
+	if received := slices.Concat(sent.connection.Segments[decode.Inbound], next.Segments[decode.Inbound]); countSegmentsBefore(received, sent.Time) < len(received) {
+		return false
+	}
+	span := newRangeAround(sent.Time, burstRadius)
+	for other := timeline.TileAt(span.Start); other <= timeline.TileAt(span.End-1); other++ {
+		if slices.ContainsFunc(p.compareTile(other).absent, func(absent absentSegment) bool {
+			return absent.direction == decode.Outbound && absent.Length > 0 && span.Contains(absent.Time)
+		}) {
+			return true
+		}
+	}
+	return false
 }
 
 // hasResetFor reports whether connections hold the RST with which a host without the socket answers sent, which would have
@@ -135,9 +157,7 @@ func isRejected(connection *decode.Connection, sendTime int64) bool {
 func (p *peerTap) isControlDelivered(sent absentSegment, localTime int64) bool {
 	if sent.Flags&packet.RST != 0 {
 		local := p.readLocalConnections(sent.connection.Flow.Reverse(), timeline.TileAt(localTime))
-		return !slices.ContainsFunc(local[:], func(c *decode.Connection) bool {
-			return countSegmentsBefore(c.Segments[decode.Outbound], localTime+burstRadius) < len(c.Segments[decode.Outbound])
-		}) && !p.isRetransmitting(sent.connection.Flow.Reverse(), localTime)
+		return !hasSentSince(local[:], localTime+burstRadius) && !p.isRetransmitting(sent.connection.Flow.Reverse(), localTime)
 	}
 	end := sent.GetEnd()
 	if sent.Flags&packet.FIN != 0 {
@@ -148,6 +168,13 @@ func (p *peerTap) isControlDelivered(sent absentSegment, localTime int64) bool {
 		End:   sent.Time + maxAcknowledgementDelay,
 	})
 	return slices.ContainsFunc(answers, func(answer decode.Segment) bool { return answer.Acknowledges(end) })
+}
+
+// hasSentSince reports whether connections hold an outbound segment from start on.
+func hasSentSince(connections []*decode.Connection, start int64) bool {
+	return slices.ContainsFunc(connections, func(c *decode.Connection) bool {
+		return countSegmentsBefore(c.Segments[decode.Outbound], start) < len(c.Segments[decode.Outbound])
+	})
 }
 
 // followsLostPayload reports whether sent is an RST after payload that has not reached the host. The host would not accept it.

@@ -107,12 +107,11 @@ func (s *Site) formatAlternative(host deployment.HostIndex, alternative infer.Al
 
 func (s *Site) formatEvidence(n *node) []trace.Evidence {
 	evidence := make([]trace.Evidence, 0, 2)
-	id := n.primary.Event.ID
 	if time, found := findCaptureTime(n.sender, n.receiver); found {
-		evidence = append(evidence, newEvidence(s.getHostName(n.from), "send", time, id))
+		evidence = append(evidence, newEvidence(s.getHostName(n.from), "send", time, n.primary.Event))
 	}
 	if time, found := findCaptureTime(n.receiver, n.sender); found {
-		evidence = append(evidence, newEvidence(s.getHostName(n.to), "receive", time, id))
+		evidence = append(evidence, newEvidence(s.getHostName(n.to), "receive", time, n.primary.Event))
 	}
 	return evidence
 }
@@ -132,7 +131,11 @@ func findCaptureTime(own, opposite *end) (time int64, found bool) {
 	return 0, false
 }
 
-func newEvidence(host, direction string, time int64, id wire.ID) trace.Evidence {
+func newEvidence(host, direction string, time int64, event *wire.Event) trace.Evidence {
+	id, portField := event.ID, ".srcport == "
+	if event.Kind == wire.KindReply && event.ConnectionError == wire.ConnectionUnreachable {
+		portField = ".dstport == " // an ICMP error quotes a packet of the reverse flow
+	}
 	filter := append(make([]byte, 0, 80), "frame.time_epoch == "...)
 	filter = strconv.AppendInt(filter, time/1e9, 10)
 	point := len(filter)
@@ -140,7 +143,7 @@ func newEvidence(host, direction string, time int64, id wire.ID) trace.Evidence 
 	filter[point] = '.'
 	filter = append(append(filter, " and "...), id.Flow.Transport.String()...)
 	if id.Flow.Transport != wire.RedundantUDP {
-		filter = strconv.AppendUint(append(filter, ".srcport == "...), uint64(id.Flow.Source.Port()), 10)
+		filter = strconv.AppendUint(append(filter, portField...), uint64(id.Flow.Source.Port()), 10)
 	}
 	return trace.Evidence{Host: host, Direction: direction, CaptureTime: trace.Time(time), Filter: string(filter)}
 }

@@ -169,13 +169,20 @@ func (c *Connection) SendBytes(at time.Duration, side Side, payload []byte, taps
 
 // Send sends message, and on TCP its acknowledgement, which both taps hold.
 func (c *Connection) Send(at time.Duration, side Side, message Message, taps Taps) {
+	c.SendUnacknowledged(at, side, message, taps)
+	if c.site.codec != BinaryUDP {
+		c.SendControl(at+Transit+10*time.Microsecond, 1-side, packet.ACK)
+	}
+}
+
+// SendUnacknowledged is Send without the acknowledgement.
+func (c *Connection) SendUnacknowledged(at time.Duration, side Side, message Message, taps Taps) {
 	c.Transmit(at, side, message, taps)
 	if c.site.codec == BinaryUDP {
 		c.sequences[side]++
 		return
 	}
 	c.sequences[side] += uint32(len(c.encodeMessage(side, message)))
-	c.SendControl(at+Transit+10*time.Microsecond, 1-side, packet.ACK)
 }
 
 // Reject gives the client's tap an ICMP error for a packet of the connection.

@@ -1,0 +1,77 @@
+package query_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/packets/packet"
+	. "kilntrace/internal/sim/journeytest"
+)
+
+// newJourneyWithReset returns a site with a successful GetTrain at callTime. The callee resets the connection resetDelay after
+// its reply, before the caller acknowledges that. taps hold the call, the reply and the RST.
+func newJourneyWithReset(t *testing.T, codec Codec, callTime, resetDelay time.Duration, taps [3]Taps) *Site {
+	site, outer, inner := newJourneySite(t, codec, 2*millisecond)
+	AddJourneys(site.Connect(45*second, Gateway), site.Connect(45*second, Timetable), listJourneys(100, 50*millisecond, 2*millisecond)...)
+	replyTime := callTime + 2*millisecond
+	outer.Send(callTime-GatewayDelay, Client, Message{Type: "PlanJourney", CallID: 999, Train: 999}, BothTaps)
+	inner.SendUnacknowledged(callTime, Client, Message{Type: "GetTrain", CallID: 999, Train: 999}, taps[0])
+	inner.SendUnacknowledged(replyTime, Server, Message{Type: "Ok", CallID: 999}, taps[1])
+	inner.TransmitControl(replyTime+resetDelay, Server, packet.RST|packet.ACK, taps[2])
+	outer.Send(replyTime+GatewayDelay, Server, Message{Type: "Ok", CallID: 999}, BothTaps)
+	return site
+}
+
+// The later call times put a tile boundary before the reply, and before the RST.
+func TestMissedExchangeBeforeAResetIsASuccess(t *testing.T) {
+	runWithCodecs(t, streamCodecs, func(t *testing.T, codec Codec) {
+		for _, callTime := range []time.Duration{52040 * millisecond, 51999 * millisecond, 51996 * millisecond} {
+			for _, resetDelay := range []time.Duration{Transit, 5 * millisecond, 30 * millisecond} {
+				for _, resetTaps := range []Taps{SenderTap, BothTaps} {
+					t.Run(fmt.Sprint(callTime, resetDelay, resetTaps), func(t *testing.T) {
+						site := newJourneyWithReset(t, codec, callTime, resetDelay, [3]Taps{ReceiverTap, SenderTap, resetTaps})
+						checkAnswer(t, site.Explain(51*second, 53*second, selectTrain(999)),
+							"complete; PlanJourney 999 (GetTrain 999 capture_loss@app-1 (Ok capture_loss@app-1), Ok)")
+						checkAnswer(t, explainWithDeltas(t, site, 51*second, 53*second, failures), "complete")
+					})
+				}
+			}
+		}
+	})
+}
+
+func TestMissedReplyAndResetWithoutAnotherMissIsASuccess(t *testing.T) {
+	site := newJourneyWithReset(t, HTTP, 52040*millisecond, 5*millisecond, [3]Taps{BothTaps, SenderTap, SenderTap})
+	answer := site.Explain(51*second, 53*second, selectTrain(999))
+	testutil.ExpectFailure(t, "missed-reset", func(t testing.TB) {
+		checkAnswer(t, answer, "complete; PlanJourney 999 (GetTrain 999 (Ok capture_loss@app-1), Ok)")
+	})
+}
+
+// The caller answers the RST with an acknowledgement that excludes the reply.
+func TestMissedCallDoesNotDeliverALostReply(t *testing.T) {
+	runWithCodecs(t, streamCodecs, func(t *testing.T, codec Codec) {
+		site, inner := newFailingJourney(t, codec, 50023*millisecond)
+		AddJourneys(site.Connect(45*second, Gateway), site.Connect(45*second, Timetable), Journey{Time: 49900 * millisecond, ServiceTime: 2 * millisecond})
+		inner.Send(50020*millisecond+GatewayDelay, Client, Message{Type: "GetTrain", CallID: 1, Train: 1}, ReceiverTap)
+		inner.ResetAfterLostReply(50022300*time.Microsecond, Message{Type: "Ok", CallID: 1})
+		checkAnswer(t, site.Explain(50*second, 60*second, selectTrain(1)),
+			"complete; PlanJourney 1 (GetTrain 1 aborted capture_loss@app-1 (Ok unknown capture_loss@app-1), ServerError)")
+	})
+}
+
+func TestFilterOfAnICMPErrorNamesTheQuotedDestinationPort(t *testing.T) {
+	site, _, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
+	inner.Send(50*second, Client, Message{Type: "GetTrain", CallID: 1, Train: 1}, BothTaps)
+	inner.Reject(50001 * millisecond)
+	step := findStep(site.Explain(50*second, 51*second, failures), "GetTrain")
+	if filter := step.Abort.Evidence[0].Filter; !strings.HasSuffix(filter, " and udp.dstport == 8082") {
+		t.Errorf("the filter of the error is %q, expected udp.dstport == 8082", filter)
+	}
+	if filter := step.Evidence[0].Filter; !strings.HasSuffix(filter, " and udp.srcport == 40002") {
+		t.Errorf("the filter of the call is %q, expected udp.srcport == 40002", filter)
+	}
+}
