@@ -29,6 +29,9 @@ With 47 kinds instead of 37, a seed gives another schedule than before, unless `
 Pauses of the test process also failed `TestBlockedCollectorRelaysTheAnswersOfAPeer`, which now repeats a query that the blocked collector refuses, and `TestLeaderStaysWhileEveryDiskIsSlow`, which
 repeats a failure only after a measured pause. On one core, `TestDerivedRecordsLiveBesideTheirSegments` failed because records avoid a slow collector; it now repeats its set-up with new tiles if it has seen one. `TestAccuracyOfRealApplication` records real timing, so it still depends on the load; CI runs it alone.
 
+`TestSustainedOverloadRefusesEarlyAndEnds` once had 4 answers in place of at least 5, since timers of one simulated instant run in a random order. It now runs both fixed orders. One gives 8 answers.
+The other gives 2, and that assertion is an expected failure of the open bug 10.5. With 230 to 270 ms between arrivals, the limiter answers 2 to 12 of 240 queries, where the core could answer about 60.
+
 **Open.** An answer before the final round may name acknowledged downtime as `not_flushed`. The truth of a fixture has only a sample of its traces, and
 bounds wrong inferences only for imports. No schedule has a faulty tap, a `--server` list or a lost rename (row 61). Power loss at full load (62), the
 surviving mutants (64) and the allowances of the accuracy gate (65) are unchanged. A live truth still holds only the traces answered then (66).

@@ -45,32 +45,46 @@ func newSharedCore(cost time.Duration) func(context.Context) error {
 	return func(ctx context.Context) error {
 		runningCount.Add(1)
 		defer runningCount.Add(-1)
-		for remaining := cost; remaining > 0 && wait.Sleep(ctx, step); {
+		for remaining := cost; remaining > 0 && wait.Sleep(ctx, step-time.Nanosecond); { // no step ends exactly at a timeout
 			remaining -= step / time.Duration(runningCount.Load())
 		}
 		return context.Cause(ctx)
 	}
 }
 
+// Timers of one instant run in a random order. These intervals between arrivals give each order of an admission and a timeout.
+const admissionFirstInterval, timeoutFirstInterval = 250*time.Millisecond - time.Microsecond, 250*time.Millisecond + time.Microsecond
+
 // runSustainedOverload sends 240 queries to a core that can answer 60 in that time.
-func runSustainedOverload(t *testing.T, limiter *congestionLimiter) map[error][]time.Duration {
-	return runLimitedQueries(t, limiter, 240, 250*time.Millisecond, newSharedCore(time.Second))
+func runSustainedOverload(t *testing.T, limiter *congestionLimiter, interval time.Duration) map[error][]time.Duration {
+	return runLimitedQueries(t, limiter, 240, interval, newSharedCore(time.Second))
 }
 
 func TestSustainedOverloadRefusesEarlyAndEnds(t *testing.T) {
+	checkAnswerCount := func(t testing.TB, count int) {
+		if count < 5 {
+			t.Errorf("%d answers during the overload, expected at least 5", count)
+		}
+	}
+	checkAnswerCount(t, checkSustainedOverload(t, admissionFirstInterval))
+	count := checkSustainedOverload(t, timeoutFirstInterval)
+	testutil.ExpectFailure(t, "10.5", func(t testing.TB) { checkAnswerCount(t, count) })
+}
+
+// checkSustainedOverload checks the refusals during an overload, and the answers after it.
+func checkSustainedOverload(t *testing.T, interval time.Duration) (answerCount int) {
 	synctest.Test(t, func(t *testing.T) {
 		var limiter congestionLimiter
-		durations := runSustainedOverload(t, &limiter)
+		durations := runSustainedOverload(t, &limiter, interval)
 		if refusals := durations[errCongested]; len(refusals) <= len(durations[errQueryTimeout]) || slices.Max(refusals) > time.Second {
 			t.Errorf("%d timeouts and the refusals %v, expected more refusals, all within 1 s", len(durations[errQueryTimeout]), refusals)
 		}
-		if len(durations[nil]) < 5 {
-			t.Errorf("%d answers during the overload, expected at least 5", len(durations[nil]))
-		}
+		answerCount = len(durations[nil])
 		if later := runLimitedQueries(t, &limiter, 10, 0, newSharedCore(200*time.Millisecond)); len(later[nil]) != 10 {
 			t.Errorf("durations after the overload: %v, expected 10 answers", later)
 		}
 	})
+	return answerCount
 }
 
 func TestQueriesThatAwaitOneStallAreAllAnswered(t *testing.T) {
@@ -105,7 +119,7 @@ func TestQueriesThatCanFinishAreAnsweredBesideTimeouts(t *testing.T) {
 func TestQueriesBeyondTheCapacityAreRefusedEarly(t *testing.T) {
 	var sustained, expensive map[error][]time.Duration
 	synctest.Test(t, func(t *testing.T) {
-		sustained = runSustainedOverload(t, new(congestionLimiter))
+		sustained = runSustainedOverload(t, new(congestionLimiter), admissionFirstInterval)
 		expensive = runLimitedQueries(t, new(congestionLimiter), 30, time.Second, newSharedCore(6*time.Second))
 	})
 	testutil.ExpectFailure(t, "10.5", func(t testing.TB) {
