@@ -31,3 +31,5 @@ withheld them until the link returned.
 That tester also noted that no project test fails if `recordReceipts` stops using `IsUnreachable`, and that "peer stops before" is weaker than it was, since it now waits for that state.
 The case without the wait is part of the open `served-backlog`, and runs as "just before the write" in its test. `TestBacklogWithOneCopyIsNotServedBesideDiskErrors` has disk errors in place of full disks, and
 `TestBacklogWithOneCopyIsNotServedIfAPeerIsSlow` fails unless a slow peer is asked again.
+
+`TestBacklogIsServedIfItsSenderReachesAPeerThatIsDownHere` now fails if `recordReceipts` ignores `IsUnreachable`.

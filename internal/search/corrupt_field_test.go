@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/sim/journeytest"
@@ -14,7 +13,7 @@ import (
 func TestFieldThatIsCorruptInOneTapIsInNoCompleteSearch(t *testing.T) {
 	t.Parallel()
 	const trainOffset = 42 + 19
-	checkSearch := func(reporter testing.TB, corruptHost journeytest.Host) {
+	checkSearch := func(corruptHost journeytest.Host) {
 		site := journeytest.NewSite(t, journeytest.BinaryUDP, time.Millisecond, time.Minute)
 		inner := site.Connect(time.Second, journeytest.Timetable)
 		site.Alter = func(host journeytest.Host, _ time.Duration, frame []byte) {
@@ -35,10 +34,10 @@ func TestFieldThatIsCorruptInOneTapIsInNoCompleteSearch(t *testing.T) {
 		}
 		for _, finding := range result.Findings {
 			if fmt.Sprint(finding.Fields["train"]) == "79" && result.Status == trace.Complete {
-				reporter.Errorf("a complete search has the fields %v, which were never sent", finding.Fields)
+				t.Errorf("a complete search has the fields %v, which were never sent", finding.Fields)
 			}
 		}
 	}
-	checkSearch(t, journeytest.Timetable)
-	testutil.ExpectFailure(t, "5.6", func(t testing.TB) { checkSearch(t, journeytest.Gateway) })
+	checkSearch(journeytest.Timetable)
+	checkSearch(journeytest.Gateway)
 }

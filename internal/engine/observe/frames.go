@@ -100,15 +100,49 @@ func (o *Observer) DiagnoseCorruptSender(
 			return sent.frame.MatchesUDPChecksum(&sent.parsed, other.parsed.Payload)
 		}
 		if !matchesChecksum(sent) && slices.ContainsFunc(receivedCopies, matchesChecksum) {
-			hosts := o.model.Deployment.Hosts
-			return []timeline.Missing{{
-				Host: hosts[received.Peer].Name, Range: newRangeAround(sendTime, 0), Reason: timeline.NotUnderstood,
-				Detail: fmt.Sprintf("a datagram has a corrupt field, and is intact in the tap of %s; check this host's tap for bit errors",
-					hosts[host].Name),
-			}}, nil
+			return []timeline.Missing{o.describeCorruptSender(received.Peer, host, sendTime)}, nil
 		}
 	}
 	return nil, nil
+}
+
+func (o *Observer) describeCorruptSender(sender, receiver deployment.HostIndex, sendTime int64) timeline.Missing {
+	hosts := o.model.Deployment.Hosts
+	return timeline.Missing{
+		Host: hosts[sender].Name, Range: newRangeAround(sendTime, 0), Reason: timeline.NotUnderstood,
+		Detail: fmt.Sprintf("a datagram has a corrupt field, and is intact in the tap of %s; check this host's tap for bit errors",
+			hosts[receiver].Name),
+	}
+}
+
+// recordCorruptFailures is DiagnoseCorruptSender for the UDP failures that the host sends among events, which lie in one tile. A search
+// lists those without reading the receiver's copy.
+func (r *reader) recordCorruptFailures(events []wire.Event) {
+	var failures []*wire.Event
+	for i := range events {
+		if event := &events[i]; event.Failure && event.Outbound && event.ID.Flow.Transport == wire.UDP && event.Origin == wire.Captured &&
+			len(event.Fields) > 0 && r.isCaptured(event.Peer) {
+			failures = append(failures, event)
+		}
+	}
+	if len(failures) == 0 {
+		return
+	}
+	span := timeline.Range{Start: failures[0].Time, End: failures[len(failures)-1].Time + 1}
+	r.visitFrames(r.host, span, func(frame *packet.Frame, parsed *packet.Packet) {
+		index, found := slices.BinarySearchFunc(failures, frame.Time, func(event *wire.Event, time int64) int { return cmp.Compare(event.Time, time) })
+		if !found || parsed.Protocol != packet.UDP || frame.VerifyUDPChecksum(parsed, parsed.Payload) != packet.ChecksumInvalid {
+			return
+		}
+		failure := failures[index]
+		for _, atPeer := range r.ReadSenderConnections(&decode.Connection{Flow: failure.ID.Flow, Peer: failure.Peer}, frame.Time) {
+			if slices.ContainsFunc(atPeer.Segments[decode.Inbound], func(received decode.Segment) bool {
+				return frame.MatchesUDPChecksum(parsed, atPeer.GetPayload(&received))
+			}) {
+				r.missing = append(r.missing, r.describeCorruptSender(r.host, failure.Peer, frame.Time))
+			}
+		}
+	})
 }
 
 // diagnoseUnicast returns the cause if sender sent its datagram of flow at instant, which the host's tap lacks, to one station and

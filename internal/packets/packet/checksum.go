@@ -8,11 +8,16 @@ import (
 // MatchesUDPChecksum reports whether the checksum of datagram, which was parsed from f, is valid for payload in place of its own. It is
 // false if the datagram has no checksum, is cut or fragmented, or has another length.
 func (f *Frame) MatchesUDPChecksum(datagram *Packet, payload []byte) bool {
+	return f.VerifyUDPChecksum(datagram, payload) == ChecksumValid
+}
+
+// VerifyUDPChecksum is MatchesUDPChecksum, but tells an invalid checksum from an unknown one.
+func (f *Frame) VerifyUDPChecksum(datagram *Packet, payload []byte) ChecksumState {
 	offset := bytes.LastIndex(f.Data, datagram.Payload)
-	if offset < UDPHeaderSize || datagram.CutLength > 0 || len(payload) != len(datagram.Payload) || f.Data[offset-2]|f.Data[offset-1] == 0 {
-		return false
+	if offset < UDPHeaderSize || datagram.CutLength > 0 || len(payload) != len(datagram.Payload) {
+		return ChecksumUnknown
 	}
-	return (datagram.sumPseudoHeader(UDPHeaderSize)+sumWords(f.Data[offset-UDPHeaderSize:offset])+sumWords(payload))%0xffff == 0
+	return datagram.verifyChecksum(binary.BigEndian.Uint16(f.Data[offset-2:]), f.Data[offset-UDPHeaderSize:offset], payload)
 }
 
 // ChecksumState is the result of verifying a transport checksum.
@@ -40,11 +45,16 @@ func (f *Frame) VerifyTCPChecksum(segment *Packet) ChecksumState {
 	if headerSize > len(data) || !bytes.HasPrefix(data[headerSize:], segment.Payload) {
 		return ChecksumUnknown
 	}
-	checksum, pseudoHeaderSum := int64(binary.BigEndian.Uint16(data[16:])), segment.sumPseudoHeader(headerSize)
+	return segment.verifyChecksum(binary.BigEndian.Uint16(data[16:]), data[:headerSize], segment.Payload)
+}
+
+// verifyChecksum returns the state of checksum, which is part of the transport header of p, for payload.
+func (p *Packet) verifyChecksum(checksum uint16, header, payload []byte) ChecksumState {
+	pseudoHeaderSum := p.sumPseudoHeader(len(header))
 	switch {
-	case checksum == 0 || (checksum-pseudoHeaderSum)%0xffff == 0:
+	case checksum == 0 || (int64(checksum)-pseudoHeaderSum)%0xffff == 0:
 		return ChecksumUnknown
-	case (pseudoHeaderSum+sumWords(data[:headerSize+len(segment.Payload)]))%0xffff == 0:
+	case (pseudoHeaderSum+sumWords(header)+sumWords(payload))%0xffff == 0:
 		return ChecksumValid
 	}
 	return ChecksumInvalid
