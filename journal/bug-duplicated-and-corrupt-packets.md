@@ -28,3 +28,8 @@ retransmission before its ACK, then give identical captures.
 That range is now named (`TestDatagramThatExpiresBeforeItsChecksumIsReadIsNamed`, which failed before).
 
 The tester also found the mirrored frames as `copies-and-one-miss-give-false-timeout`. That case and its control hold too.
+
+**A corrupt field in a search.** An independent tester (a model) of the changes found that `search` and `timeline` were complete with a datagram field that `explain` knew to be corrupt in its sender's tap. Only the
+join of two copies tested the checksum. The sender now tests it for each UDP failure with fields, and that instant is not understood if the checksum fits only the receiver's copy.
+`TestFieldThatIsCorruptInOneTapIsInNoCompleteSearch` failed before, and the case and its control hold. A tile with such a failure reads its frames again. Other datagrams are still tested only by `explain`, and so are
+all if the two clocks are over 250 ms apart (5.6).

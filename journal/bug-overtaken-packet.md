@@ -11,3 +11,6 @@
 **Test.** `TestOvertakenDatagramWithAWideSequenceIsOneStep` failed before. The case and its control hold.
 
 **Cost.** The tile of an isolated datagram that its receiver's tap lacks is final about 1 s later.
+
+**Left** (`overtaken-packet`, an expected failure in that test). A delay of over 2 s still gives two steps. One of the tester's ten simulated packets also still ends its query in an error: a TCP segment
+that the script moves 1.2 s later in the receiver's capture, while its acknowledgement stays. That was not traced, and has no test.

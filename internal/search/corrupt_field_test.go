@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/sim/journeytest"
@@ -13,8 +14,9 @@ import (
 func TestFieldThatIsCorruptInOneTapIsInNoCompleteSearch(t *testing.T) {
 	t.Parallel()
 	const trainOffset = 42 + 19
-	checkSearch := func(corruptHost journeytest.Host) {
+	checkSearch := func(reporter testing.TB, corruptHost journeytest.Host, skew time.Duration) {
 		site := journeytest.NewSite(t, journeytest.BinaryUDP, time.Millisecond, time.Minute)
+		site.Offsets[journeytest.Timetable] = skew
 		inner := site.Connect(time.Second, journeytest.Timetable)
 		site.Alter = func(host journeytest.Host, _ time.Duration, frame []byte) {
 			if journeytest.SetChecksum(frame); host == corruptHost && frame[trainOffset] == 15 {
@@ -34,10 +36,11 @@ func TestFieldThatIsCorruptInOneTapIsInNoCompleteSearch(t *testing.T) {
 		}
 		for _, finding := range result.Findings {
 			if fmt.Sprint(finding.Fields["train"]) == "79" && result.Status == trace.Complete {
-				t.Errorf("a complete search has the fields %v, which were never sent", finding.Fields)
+				reporter.Errorf("a complete search has the fields %v, which were never sent", finding.Fields)
 			}
 		}
 	}
-	checkSearch(journeytest.Timetable)
-	checkSearch(journeytest.Gateway)
+	checkSearch(t, journeytest.Timetable, 0)
+	checkSearch(t, journeytest.Gateway, 0)
+	testutil.ExpectFailure(t, "5.6", func(t testing.TB) { checkSearch(t, journeytest.Gateway, time.Second) })
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"kilntrace/internal/base/testutil"
 	. "kilntrace/internal/sim/journeytest"
 )
 
@@ -26,7 +27,7 @@ func TestDelayedDatagramIsOneStepWithoutAGap(t *testing.T) {
 }
 
 func TestOvertakenDatagramWithAWideSequenceIsOneStep(t *testing.T) {
-	for _, delay := range []time.Duration{1200 * millisecond, 1900 * millisecond} {
+	for _, delay := range []time.Duration{1200 * millisecond, 1900 * millisecond, 3 * second} {
 		site := NewSite(t, BinaryUDP, 2*millisecond, 100*second)
 		sequence := &site.Model.Protocol.Protocols[0].Header.Sequence
 		sequence.Offset, sequence.Size = 12, 4
@@ -38,6 +39,12 @@ func TestOvertakenDatagramWithAWideSequenceIsOneStep(t *testing.T) {
 			}
 			inner.SendWithLatency(50*second+time.Duration(train)*50*millisecond, latency, Client, Message{Type: "Alarm", Train: train})
 		}
-		checkAnswer(t, explainWithDeltas(t, site, 50*second, 56*second, selectTrain(20)), "complete; Alarm 20")
+		answer := explainWithDeltas(t, site, 50*second, 56*second, selectTrain(20))
+		checkStep := func(t testing.TB) { checkAnswer(t, answer, "complete; Alarm 20") }
+		if delay > 2*second {
+			testutil.ExpectFailure(t, "overtaken-packet", checkStep)
+		} else {
+			checkStep(t)
+		}
 	}
 }
