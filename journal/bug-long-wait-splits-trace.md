@@ -25,3 +25,6 @@ the end of its tile was awaited for only four times that median. It is now also 
 The test's row of 800 ms failed before. The case holds with seven lists of pauses, from 50 ms to 4 s.
 
 With both fixes, on six scenarios at seeds 9834 to 9837 (8 hosts, 9,171 failures), `stated-cause` went from 90.32% to 90.46%, and the wrong confident causes stayed at 0.31%.
+
+That first lowered `stated-cause` of the gate's random `real-program` from 69.80% to 68.98%, below its floor. If its typical delay is under 1 s, a distant candidate must therefore
+share more field values with the message than any near one. That restored 69.80%.

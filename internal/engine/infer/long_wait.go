@@ -19,8 +19,8 @@ type causeTile struct {
 }
 
 // findDistantCauses returns the events that most probably began the wait of cause before event: those that share the most
-// field values with it, and of these the ones nearest to the typical delay.
-func (s *scope) findDistantCauses(event *wire.Event, cause program.Cause) ([]*wire.Event, error) {
+// field values with it, and of these the ones nearest to the typical delay. If that is short, they must share more than any of near.
+func (s *scope) findDistantCauses(event *wire.Event, cause program.Cause, near []*wire.Event) ([]*wire.Event, error) {
 	end := event.Time - cause.Timeout.Nanoseconds()
 	span := timeline.Range{Start: max(end-max(cause.Reach, cause.Profiled).Nanoseconds(), s.core.Start-maxLookback), End: end}
 	var candidates []*wire.Event
@@ -31,8 +31,17 @@ func (s *scope) findDistantCauses(event *wire.Event, cause program.Cause) ([]*wi
 		}
 		candidates = append(candidates, matches...)
 	}
-	candidates = slices.DeleteFunc(candidates, func(candidate *wire.Event) bool { return !span.Contains(candidate.Time) })
 	s.scanBudget -= len(candidates)
+	minSharedCount := 0
+	if cause.Typical.Nanoseconds() < minLongWait {
+		minSharedCount = 1
+		for _, other := range near {
+			minSharedCount = max(minSharedCount, countSharedValues(event, other)+1)
+		}
+	}
+	candidates = slices.DeleteFunc(candidates, func(candidate *wire.Event) bool {
+		return !span.Contains(candidate.Time) || countSharedValues(event, candidate) < minSharedCount
+	})
 	measureDistance := func(candidate *wire.Event) int64 {
 		difference := end - candidate.Time - cause.Typical.Nanoseconds()
 		return max(difference, -difference)

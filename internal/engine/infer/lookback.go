@@ -94,7 +94,7 @@ func (s *scope) findCauses(event *wire.Event, afterTimeout bool) ([]*wire.Event,
 		}
 		for _, cause := range causes[:count] {
 			if max(cause.Typical, cause.Profiled).Nanoseconds() >= visibility && s.scanBudget > 0 {
-				distant, err := s.findDistantCauses(event, cause)
+				distant, err := s.findDistantCauses(event, cause, found)
 				if err != nil {
 					return nil, err
 				}
