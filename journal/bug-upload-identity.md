@@ -29,10 +29,11 @@ Where the original agent has not uploaded yet, the first stored segment stays, a
 - **How it showed.** The clone has the same process id. If its empty segment came first, that tile was complete and empty, and the original became a standby for good. If both segments shared
   a write, both were acknowledged.
 - **Cause.** A conflict was recorded nowhere, and only the order of arrival decided it. Writes of one key were not ordered.
-- **Fix.** A holder orders the writes of each key. If a process's own segment with packets conflicts, the catalog records that time as repeated, so it is `not_understood`. If the stored process is
-  idle, and the conflict is within 2 s of the watermark, that process is superseded too. It then waits 5 s, in which the other takes over.
-- **Tests.** `TestCloneOfARunningAgentReplacesNoPackets`, `TestSimultaneousSegmentsOfClonesAreNotBothAcknowledged` and `TestSupersededAgentYieldsToTheOneWithAConflict` fail without the fix.
+- **Fix.** A holder orders the writes of each key. If a process's own segment with packets conflicts, the catalog records that time as repeated, so it is `not_understood`.
+- **Attempt that failed.** The process with packets also displaced an idle one. An independent tester (a model) of that change showed that a clone then displaces a quiet original with one ARP frame,
+  and every later answer is complete and empty. Both situations give the same requests, so the displacement was undone (`TestLateCloneDoesNotDisplaceAnIdleAgent`).
+- **Tests.** `TestCloneOfARunningAgentReplacesNoPackets` and `TestSimultaneousSegmentsOfClonesAreNotBothAcknowledged` fail without the fix.
   `TestRejectedEmptySegmentOfACloneChangesNothing` and `TestCloneFromAnOldSnapshotDoesNotDisplaceAnIdleAgent` cover the converse.
 - **Cost.** A catalog command of protocol 3. The conflicting tile can turn from complete to partial, and its rejection needs a catalog majority.
 - **Left** (`cloned-agent`). Until the original's first conflicting upload, the cluster gets the same requests as from one agent on an idle host (`TestCloneOfADisconnectedAgentReplacesNoPackets`,
-  an expected failure). If both capture packets, nothing says which is the original, and the first stays, as between any two agents of one name.
+  an expected failure). After it, nothing says which is the original, and the first stays, as between any two agents of one name.

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/packets/segment"
@@ -23,14 +22,7 @@ type resumingUploader struct {
 	resuming   chan struct{} // a mutex of isResumed
 	isResumed  bool
 	superseded atomic.Pointer[uint64] // the id of the epoch that this process must not continue
-	// yieldDeadline is the time before which a later epoch is not uploaded, unless hasConflict.
-	yieldDeadline atomic.Pointer[time.Time]
-	hasConflict   atomic.Bool
 }
-
-// yieldDuration is how long a superseded process leaves the takeover to a clone whose packets it has displaced. It exceeds the 2 s
-// for which their epoch still counts as running.
-const yieldDuration = 5 * time.Second
 
 func newResumingUploader(uploader Uploader, recovered segment.Header) *resumingUploader {
 	return &resumingUploader{Uploader: uploader, processID: rand.Uint64() | 1, recovered: recovered, resuming: make(chan struct{}, 1)}
@@ -66,15 +58,8 @@ func (u *resumingUploader) Upload(ctx context.Context, epoch api.Epoch, segments
 		}
 		return append(outcomes, slices.Repeat([]api.Outcome{api.Superseded}, len(segments)-firstOwn)...), err
 	}
-	if deadline := u.yieldDeadline.Load(); deadline != nil && time.Now().Before(*deadline) && !u.hasConflict.Load() {
-		return make([]api.Outcome, len(segments)), api.Errorf(http.StatusConflict, "another agent process is uploading as host %q", epoch.Host)
-	}
 	outcomes, err := u.Uploader.Upload(ctx, epoch, segments, report)
-	if own := outcomes[firstOwn:]; slices.Contains(own, api.Conflict) {
-		u.hasConflict.Store(true)
-		u.superseded.Store(&epoch.ID)
-	} else if slices.Contains(own, api.Superseded) {
-		u.yieldDeadline.Store(new(time.Now().Add(yieldDuration)))
+	if own := outcomes[firstOwn:]; slices.Contains(own, api.Superseded) || slices.Contains(own, api.Conflict) {
 		u.superseded.Store(&epoch.ID)
 	}
 	return outcomes, err

@@ -3,7 +3,6 @@ package agent
 import (
 	"context"
 	"net/http"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -54,41 +53,4 @@ func TestAgentOnACopiedSpoolStartsANewEpoch(t *testing.T) {
 			t.Error("the second process has sent no segment of a new epoch")
 		}
 	})
-}
-
-// clonedEpochUploader is a cluster that answers each segment of the first epoch with outcome.
-type clonedEpochUploader struct {
-	continuedEpochUploader
-	outcome                     api.Outcome
-	firstEpochID                uint64
-	rejectionTime, takeoverTime time.Time
-}
-
-func (u *clonedEpochUploader) Upload(_ context.Context, epoch api.Epoch, segments [][]byte, _ api.AgentReport) ([]api.Outcome, error) {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	if u.rejectionTime.IsZero() {
-		u.firstEpochID, u.rejectionTime = epoch.ID, time.Now()
-	}
-	if epoch.ID == u.firstEpochID {
-		return slices.Repeat([]api.Outcome{u.outcome}, len(segments)), nil
-	}
-	if u.takeoverTime.IsZero() {
-		u.takeoverTime = time.Now()
-	}
-	return slices.Repeat([]api.Outcome{api.Stored}, len(segments)), nil
-}
-
-func TestSupersededAgentYieldsToTheOneWithAConflict(t *testing.T) {
-	for _, outcome := range []api.Outcome{api.Conflict, api.Superseded} {
-		runLiveTest(t, func(t *testing.T, f *liveFixture) {
-			uploader := &clonedEpochUploader{outcome: outcome}
-			f.replacement = uploader
-			requireNoError(t, f.runAgent(func() { time.Sleep(10 * time.Second) }))
-			delay := uploader.takeoverTime.Sub(uploader.rejectionTime)
-			if delay < 0 || (delay > 3*time.Second) != (outcome == api.Superseded) {
-				t.Errorf("the next epoch was first uploaded %s after the outcome %q", delay, outcome)
-			}
-		})
-	}
 }

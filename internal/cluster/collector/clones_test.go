@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"kilntrace/internal/base/testutil"
-	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/collector/collectortest"
 	"kilntrace/internal/packets/capture/capturetest"
@@ -59,15 +58,25 @@ func (f cloneFixture) checkPacketsAreNotHidden(t testing.TB, tile int) {
 }
 
 func TestCloneOfARunningAgentReplacesNoPackets(t *testing.T) {
-	f, successor := startCloneFixture(t), makeLiveEpoch(2, 6)
-	outcomes := []api.Outcome{f.uploadEmpty(4), f.uploadOriginal(4), f.uploadOriginal(4), f.uploadEmpty(5)}
-	if expected := []api.Outcome{api.Stored, api.Conflict, api.Conflict, api.Superseded}; !slices.Equal(outcomes, expected) {
+	f := startCloneFixture(t)
+	outcomes := []api.Outcome{f.uploadEmpty(4), f.uploadOriginal(4), f.uploadOriginal(4)}
+	if expected := []api.Outcome{api.Stored, api.Conflict, api.Conflict}; !slices.Equal(outcomes, expected) {
 		t.Errorf("the outcomes are %v, expected %v", outcomes, expected)
 	}
-	f.uploadTiles(successor, 6, 8)
 	f.checkWindow(makeRange(0, 4), makePackets(f.epoch, 0, 4))
 	f.checkPacketsAreNotHidden(t, 4)
-	f.checkWindow(makeRange(5, 8), makePackets(successor, 6, 8), makeMissing(5, 6, timeline.NotFlushed))
+	f.uploadEmpty(5)
+	testutil.ExpectFailure(t, "cloned-agent", func(t testing.TB) { f.checkPacketsAreNotHidden(t, 5) })
+}
+
+// The same requests come from an original that is idle for one tile, and a clone that captures a stray frame in it.
+func TestLateCloneDoesNotDisplaceAnIdleAgent(t *testing.T) {
+	f := startCloneFixture(t)
+	outcomes := []api.Outcome{f.uploadEmpty(4), f.uploadOriginal(4), f.uploadOriginal(5)}
+	if expected := []api.Outcome{api.Stored, api.Conflict, api.Stored}; !slices.Equal(outcomes, expected) {
+		t.Fatalf("the outcomes are %v, expected %v", outcomes, expected)
+	}
+	f.checkWindow(makeRange(5, 6), makePackets(f.epoch, 5, 6))
 }
 
 func TestRejectedEmptySegmentOfACloneChangesNothing(t *testing.T) {
