@@ -33,3 +33,8 @@ The case without the wait is part of the open `served-backlog`, and runs as "jus
 `TestBacklogWithOneCopyIsNotServedIfAPeerIsSlow` fails unless a slow peer is asked again.
 
 `TestBacklogIsServedIfItsSenderReachesAPeerThatIsDownHere` now fails if `recordReceipts` ignores `IsUnreachable`.
+
+## The segment that fills a disk
+
+Found by an independent tester (a model) of the core. A segment fitted on one collector and filled it, and the others took the smaller, later ones. It was served from that copy, since it stayed at its holder's
+watermark and so passed for an upload in progress. A later upload that the holder refuses now ends that exception too (`TestLastSegmentOfAFullDiskIsNotServedFromOneCopy`).

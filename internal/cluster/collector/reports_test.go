@@ -13,10 +13,12 @@ import (
 	"kilntrace/internal/cluster/collector/replica"
 )
 
-func TestBacklogIsNotFlushedIfAllCollectorsCrashAtItsFirstReport(t *testing.T) {
+// crashAfterFirstReport returns a cluster that has crashed after an upload that reported a backlog of tileCount tiles.
+func crashAfterFirstReport(t *testing.T, tileCount int) *fixture {
 	f := startFixture(t, 2, collectortest.Options{})
 	epoch, start := makeLiveEpoch(1, 0), time.Now()
-	_, err := f.uploader.Upload(t.Context(), epoch, makeSegments(t, epoch, 100, 101), api.AgentReport{PendingSegments: 100, PendingStart: epoch.Start})
+	_, err := f.uploader.Upload(t.Context(), epoch, makeSegments(t, epoch, tileCount, tileCount+1),
+		api.AgentReport{PendingSegments: int64(tileCount), PendingStart: epoch.Start})
 	requireSuccess(t, err)
 	mayHaveTimedOut := time.Since(start) >= time.Second // the upload does not wait longer for the save
 	contents := map[string][]byte{}
@@ -33,7 +35,23 @@ func TestBacklogIsNotFlushedIfAllCollectorsCrashAtItsFirstReport(t *testing.T) {
 	}
 	f.Restart(0, 1)
 	f.WaitUntilReady()
-	f.checkWindow(makeRange(0, 4), nil, makeMissing(0, 4, timeline.NotFlushed))
+	return f
+}
+
+func TestBacklogIsNotFlushedIfAllCollectorsCrashAtItsFirstReport(t *testing.T) {
+	crashAfterFirstReport(t, 100).checkWindow(makeRange(0, 4), nil, makeMissing(0, 4, timeline.NotFlushed))
+}
+
+func TestShortBacklogIsNotFlushedIfAllCollectorsCrashAtItsFirstReport(t *testing.T) {
+	window, err := crashAfterFirstReport(t, 8).Client(0).ReadWindow(t.Context(), "host", makeRange(0, 4))
+	if err != nil || len(window.Missing) != 1 {
+		t.Fatalf("missing %v and error %v", window.Missing, err)
+	}
+	testutil.AllowFailure(t, "unsaved-backlog", func(t testing.TB) { // a periodic save may precede the crash
+		if reason := window.Missing[0].Reason; reason != timeline.NotFlushed {
+			t.Errorf("the backlog is %q, expected %q", reason, timeline.NotFlushed)
+		}
+	})
 }
 
 // The collectors that respond have the same disks and have received the same writes as if the agent had sent only tile 0.

@@ -176,6 +176,31 @@ func TestBacklogWithOneCopyIsNotServed(t *testing.T) {
 	}
 }
 
+func TestLastSegmentOfAFullDiskIsNotServedFromOneCopy(t *testing.T) {
+	f := startBacklogFixture(t, 0, 1)
+	uploadLiveTile := func(tile int, expectsSuccess bool) {
+		_, err := f.uploader.Upload(t.Context(), f.epoch, makeSegments(t, f.epoch, tile, tile+1),
+			api.AgentReport{PendingSegments: 100, PendingStart: f.epoch.Start})
+		if (err == nil) != expectsSuccess {
+			t.Fatalf("the upload of tile %d returned %v, expected success: %t", tile, err, expectsSuccess)
+		}
+	}
+	uploadLiveTile(101, false)
+	f.waitForCopies(101, 102, 1)
+	f.Stop(2)
+	for index := range 2 { // their watermarks pass tile 101
+		f.restartCollector(index, false)
+		requireSuccess(t, f.Nodes[index].StoreCopies(makeSegments(t, f.epoch, 102, 103), time.Now()))
+		f.restartCollector(index, true)
+	}
+	f.isFull[2].Store(true)
+	f.Restart(2)
+	f.WaitUntilReady()
+	uploadLiveTile(103, false)
+	f.checkWindow(makeRange(101, 102), nil, makeMissing(101, 102, timeline.NotFlushed))
+	f.checkWindow(makeRange(100, 101), makePackets(f.epoch, 100, 101))
+}
+
 func TestReadCopiesABacklogSegmentWithOneCopy(t *testing.T) {
 	f := startBacklogFixture(t)
 	f.uploadBacklog(3)

@@ -112,7 +112,7 @@ func (s *Service) needsSecondCopy(entry store.Entry) bool {
 	if entry.Flags&store.Uncovered != 0 || !s.singles.containsKey(entry.Key) || !s.replica.HasBacklog(epoch) {
 		return false
 	}
-	return entry.End < s.replica.GetWatermark(epoch).End || s.replica.IsUploadingBacklog(epoch) ||
+	return entry.End < s.replica.GetWatermark(epoch).End || s.replica.HasUploadAfter(epoch, entry.End) ||
 		s.replica.GetSilence(epoch) > replica.ActivityTimeout
 }
 

@@ -92,10 +92,10 @@ func (r *Replica) HasBacklog(key store.EpochKey) bool {
 	return report.Backlog || report.PendingSegments > 0 || report.PendingStart > 0
 }
 
-// IsUploadingBacklog reports whether the epoch's latest upload was not live data.
-func (r *Replica) IsUploadingBacklog(key store.EpochKey) bool {
+// HasUploadAfter reports whether the live upload that ends at end was followed by a backlog or a later segment, stored or refused.
+func (r *Replica) HasUploadAfter(key store.EpochKey, end int64) bool {
 	report, _ := r.reports.getReport(key)
-	return report.Backlog
+	return report.Backlog || report.SentEnd > end
 }
 
 // ListUnacknowledged returns the time below the watermark of each epoch that its report does not show as acknowledged.
@@ -151,7 +151,7 @@ func (r *Replica) ensureBacklogsSaved(uploads []Upload) {
 
 func (r *Replica) hasUnsavedBacklog(upload Upload) bool {
 	start, first := upload.Report.PendingStart, &upload.Segments[0]
-	if start == 0 || start >= first.Start {
+	if start == 0 || start >= first.Start-reorderingLength { // on slow disks, most uploads overtake the previous one
 		return false
 	}
 	savedStart := r.reports.getSavedStart(first.GetEpochKey())
