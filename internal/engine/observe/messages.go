@@ -7,6 +7,7 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
 	"kilntrace/internal/model/wire"
+	"kilntrace/internal/packets/packet"
 )
 
 // messages holds the decoded, repaired traffic of one tile. A reply whose call is in the tile has Call set.
@@ -24,7 +25,17 @@ func (m *messages) Size() int { return m.Tap.Size() + m.unpairedEvents.Size() }
 
 func (r *reader) readMessages(tile timeline.Tile) *messages {
 	return readStage(r, messageStage, tile, func(r *reader, tile timeline.Tile) *messages {
-		tap := r.decodeTile(tile, func(other timeline.Tile) *decode.Packets {
+		hasUnacceptedSYN := r.hasUnacceptedSYN(tile)
+		mayHoldFirstSYN := func(other timeline.Tile) bool {
+			return hasUnacceptedSYN && other < tile && other >= tile-maxFirstSYNIntervalTiles
+		}
+		excludesPorts := func(other timeline.Tile, hash packet.PortHash) bool {
+			return !mayHoldFirstSYN(other) && r.excludesPorts(other, hash)
+		}
+		tap := r.decodeTile(tile, excludesPorts, func(other timeline.Tile) *decode.Packets {
+			if mayHoldFirstSYN(other) {
+				return r.readRepairedPackets(other)
+			}
 			if other.Range().Start >= tile.Range().End+Lookahead { // as for the end of a long HTTP body
 				r.awaitTile(other, tile.Range())
 			}

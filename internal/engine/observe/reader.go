@@ -172,13 +172,13 @@ func (r *reader) readExchanges(requests []ExchangeRequest) []*decode.Packets {
 // readTap returns the messages of the host's own tap.
 func (r *reader) readTap(tile timeline.Tile) *decode.Tap {
 	return readStage(r, tapStage, tile, func(r *reader, tile timeline.Tile) *decode.Tap {
-		return r.decodeTile(tile, r.readPackets)
+		return r.decodeTile(tile, r.excludesPorts, r.readPackets)
 	})
 }
 
 // decodeTile returns the messages of tile, and records what it does not understand of them.
-func (r *reader) decodeTile(tile timeline.Tile, read decode.PacketReader) *decode.Tap {
-	tap := r.decoder.DecodeFilteredTile(r.host, tile, read, r.excludesPorts, r)
+func (r *reader) decodeTile(tile timeline.Tile, filter decode.TileFilter, read decode.PacketReader) *decode.Tap {
+	tap := r.decoder.DecodeFilteredTile(r.host, tile, read, filter, r)
 	r.missing = append(r.missing, r.convertCauses(r.host, tile, tap.Causes...)...)
 	return tap
 }

@@ -303,6 +303,9 @@ func (r *repair) discardUnconfirmedControls(bursts []timeline.Range) {
 			bursts = append(bursts, newRangeAround(segment.Time, burstRadius))
 		case isSent && segment.Flags&(packet.SYN|packet.ACK) == packet.SYN:
 			openingTimes[segment.source.connection.Flow] = segment.Time
+			if !hasFlags(segment.source.connection, packet.RST|packet.FIN) && r.repeatsSYN(segment) {
+				bursts = append(bursts, newRangeAround(segment.Time, 0))
+			}
 		case !isSent && isOpened && segment.Flags&packet.RST != 0 && !r.hasSentSYN(segment.Acknowledgement): // a refused attempt
 			bursts = append(bursts, newRangeAround(openingTime, 0), newRangeAround(segment.Time, 0))
 		}

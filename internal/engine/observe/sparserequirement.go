@@ -28,7 +28,7 @@ func (e *requirementEvidence) Size() int { return 32*len(e.groups) + 12*len(e.se
 
 func (r *reader) readRequirementEvidence(tile timeline.Tile) *requirementEvidence {
 	return readStage(r, requirementStage, tile, func(r *reader, tile timeline.Tile) *requirementEvidence {
-		events := r.decodeTile(tile, r.readPackets).Events
+		events := r.decodeTile(tile, r.excludesPorts, r.readPackets).Events
 		r.missing = selectUnreadable(r.missing)
 		pairs := r.pairEvents(events)
 		defer pairs.returnToPool()

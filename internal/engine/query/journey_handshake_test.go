@@ -28,3 +28,41 @@ func TestEveryCallThatWaitedForAHandshakeStaysInItsTrace(t *testing.T) {
 	answer := explainWithDeltas(t, site, 49*second, 53*second, trace.Query{})
 	testutil.ExpectFailure(t, "queued-calls", func(t testing.TB) { checkAnswer(t, answer, expected) })
 }
+
+func TestAttemptWhoseFirstSYNTheCallersTapMissedStaysInItsTrace(t *testing.T) {
+	runWithCodecs(t, streamCodecs, func(t *testing.T, codec Codec) {
+		for _, synTime := range []time.Duration{50020 * millisecond, 50245 * millisecond, 50251 * millisecond} {
+			site, outer := newJourneyWithMissedSYN(t, codec, synTime)
+			site.IgnoreConnection(Timetable, synTime, synTime+1020*millisecond, synTime+3060*millisecond)
+			outer.Send(synTime+5*second, Server, Message{Type: "ServerError", CallID: 1}, BothTaps)
+			checkAnswer(t, explainWithDeltas(t, site, 50*second, 60*second, trace.Query{}),
+				"complete; PlanJourney 1 (GetTrain connection_timeout capture_loss@app-1, ServerError)")
+		}
+	})
+}
+
+// newJourneyWithMissedSYN returns a site in which gateway receives a call, and its tap misses the packet at synTime.
+func newJourneyWithMissedSYN(t *testing.T, codec Codec, synTime time.Duration) (site *Site, outer *Connection) {
+	site, outer, inner := newJourneySite(t, codec, 2*millisecond)
+	AddJourneys(outer, inner, Journey{Time: 49900 * millisecond, ServiceTime: 2 * millisecond})
+	site.Misses = func(host Host, at time.Duration) bool { return host == Gateway && at == synTime }
+	outer.Send(synTime-GatewayDelay, Client, Message{Type: "PlanJourney", CallID: 1, Train: 1}, BothTaps)
+	return site, outer
+}
+
+func TestCallAfterAMissedFirstSYNStaysInItsTrace(t *testing.T) {
+	runWithCodecs(t, streamCodecs, func(t *testing.T, codec Codec) {
+		const synTime = 50020 * millisecond
+		backoff := []time.Duration{synTime, synTime + 1020*millisecond, synTime + 3060*millisecond, synTime + 7100*millisecond}
+		for synCount := 2; synCount <= len(backoff); synCount++ {
+			site, outer := newJourneyWithMissedSYN(t, codec, synTime)
+			inner, writeTime := site.ConnectLate(Timetable, BothTaps, backoff[:synCount]...), backoff[synCount-1]+6*Transit
+			inner.Send(writeTime, Client, Message{Type: "GetTrain", CallID: 1, Train: 1}, BothTaps)
+			inner.Send(writeTime+2*millisecond, Server, Message{Type: "Ok", CallID: 1}, BothTaps)
+			outer.Send(writeTime+2*millisecond+GatewayDelay, Server, Message{Type: "Ok", CallID: 1}, BothTaps)
+			checkAnswer(t, site.Explain(50*second, 60*second, failures), "complete")
+			answer := explainWithDeltas(t, site, 50*second, 60*second, trace.Query{})
+			testutil.ExpectFailure(t, "missed-syn", func(t testing.TB) { checkAnswer(t, answer, "complete; PlanJourney 1 (GetTrain 1 (Ok), Ok)") })
+		}
+	})
+}

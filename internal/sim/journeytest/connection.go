@@ -44,6 +44,14 @@ func (s *Site) RefuseConnection(at time.Duration, server Host) {
 	c.SendControl(at+2*Transit, Server, packet.RST|packet.ACK)
 }
 
+// IgnoreConnection adds a SYN to server at each of times, which server never answers.
+func (s *Site) IgnoreConnection(server Host, times ...time.Duration) {
+	c := s.newConnection(server)
+	for _, at := range times {
+		c.TransmitControl(at, Client, packet.SYN, BothTaps)
+	}
+}
+
 // Connect opens a connection to server from the host of its caller.
 func (s *Site) Connect(at time.Duration, server Host) *Connection {
 	return s.newConnection(server).addHandshake(at)
