@@ -31,13 +31,13 @@ type preparation struct {
 	builtCount, requiredCount int
 }
 
-// prepareBlocks locates the blocks of p, and builds absent and stale ones until ctx ends. It leaves
+// prepareBlocks locates the blocks of p, and builds absent and stale ones until buildCtx ends. It leaves
 // the rest to the background. A stale block stays usable, since it names the coverage that it lacks.
-func (p modelPart) prepareBlocks(ctx context.Context, progress func(done, total int)) (map[index.Block]storedBlock, error) {
-	current := &preparation{modelPart: p, progress: progress, located: p.locateBlocks(context.WithoutCancel(ctx), p.blocks)}
-	live, history := current.listRequiredBlocks(context.WithoutCancel(ctx))
+func (p modelPart) prepareBlocks(ctx, buildCtx context.Context, progress func(done, total int)) (map[index.Block]storedBlock, error) {
+	current := &preparation{modelPart: p, progress: progress, located: p.locateBlocks(ctx, p.blocks)}
+	live, history := current.listRequiredBlocks(ctx)
 	current.requiredCount = len(live) + len(history)
-	classes, ctx := errgroup.WithContext(ctx)
+	classes, ctx := errgroup.WithContext(buildCtx)
 	classes.Go(func() error { return current.buildBlocks(ctx, liveSearch, live) })
 	classes.Go(func() error { return current.buildBlocks(ctx, historySearch, history) })
 	return current.located, classes.Wait()

@@ -61,7 +61,7 @@ func (s *Service) Search(ctx context.Context, request Request, progress func(don
 		}
 	}
 	for position, part := range parts {
-		located, err := part.prepareBlocks(buildCtx, progress)
+		located, err := part.prepareBlocks(ctx, buildCtx, progress)
 		if err != nil {
 			return nil, err
 		}
