@@ -20,6 +20,8 @@ import (
 const (
 	secondCopyTimeout = 2 * time.Second
 	secondCopyDelay   = 250 * time.Millisecond // after which a further collector is sent the copy
+	// adjacentKeyRadius is how far around the segments of a read their search for second copies extends.
+	adjacentKeyRadius = int64(8 * time.Second)
 )
 
 // recordReceipts adds the segments of a write to s.singles.
@@ -133,13 +135,28 @@ func (s *Service) ensureSecondCopies(ctx context.Context, keys []store.Key) copy
 	return count
 }
 
+// listAdjacentKeys returns the other segments near the first of keys that need a second copy, as far as they fit in one request
+// with keys.
+func (s *Service) listAdjacentKeys(keys []store.Key) (adjacent []store.Key) {
+	entries, _ := s.replica.Lookup(keys[0].Host, keys[0].Widen(adjacentKeyRadius)) // their own reads return the error
+	for _, entry := range entries {
+		if len(keys)+len(adjacent) < maxCheckedKeys && s.needsSecondCopy(entry) && !slices.Contains(keys, entry.Key) {
+			adjacent = append(adjacent, entry.Key)
+		}
+	}
+	return adjacent
+}
+
+// findSecondCopies counts the copies of keys. The adjacent segments that the same responses show on a peer leave s.singles, so that
+// their reads send no request.
 func (s *Service) findSecondCopies(ctx context.Context, peers []api.Member, keys []store.Key,
 	bindContext func(context.Context, api.Member, time.Duration) (context.Context, context.CancelFunc)) copyCount {
 	count, isFound := copyCount{single: slices.Clone(keys)}, map[store.Key]bool{}
+	adjacent := s.listAdjacentKeys(keys)
 	for result := range hedge.RunAll(ctx, peers, func(member api.Member) ([]CopyAge, error) {
 		ctx, cancel := bindContext(ctx, member, secondCopyTimeout/2)
 		defer cancel()
-		return s.findOnPeer(ctx, member, FindPath, keys)
+		return s.findOnPeer(ctx, member, FindPath, slices.Concat(keys, adjacent))
 	}) {
 		if result.Err != nil {
 			count.silentIDs = append(count.silentIDs, result.Target.ID)
@@ -150,6 +167,13 @@ func (s *Service) findSecondCopies(ctx context.Context, peers []api.Member, keys
 				count.replicated, isFound[key] = append(count.replicated, key), true
 			}
 		}
+		var adjacentCount copyCount
+		for i, key := range adjacent {
+			if result.Value[len(keys)+i] != NoCopy {
+				adjacentCount.replicated = append(adjacentCount.replicated, key)
+			}
+		}
+		s.singles.applyCount(adjacentCount, s.replica.HasBacklog)
 		if count.single = slices.DeleteFunc(count.single, func(key store.Key) bool { return isFound[key] }); len(count.single) == 0 {
 			break
 		}
