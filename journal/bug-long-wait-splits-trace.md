@@ -28,3 +28,12 @@ With both fixes, on six scenarios at seeds 9834 to 9837 (8 hosts, 9,171 failures
 
 That first lowered `stated-cause` of the gate's random `real-program` from 69.80% to 68.98%, below its floor. If its typical delay is under 1 s, a distant candidate must therefore
 share more field values with the message than any near one. That restored 69.80%.
+
+## A second wait
+
+The same tester found two more splits (`operator-second-wait-splits-event-trace`). Both halves of `TestRunOfAnEventContinuesAfterItsSecondWait` failed before.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A call and its retry time out, and the alarm is a trace of its own. | The backward search passed a timeout only from the unexplained message or a failure. | It also does from a call without a reply within 30 ms. |
+| A slow reply is followed by a pause, and the next call is a trace of its own. | Only the tile of that reply was asked for a continuation. | So are those of the longest profiled wait after it, or after a timeout. |

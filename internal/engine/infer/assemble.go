@@ -226,23 +226,31 @@ func (a *assembly) addPart(source *decisions, stored *storedRun, link *move) err
 			if member.reply, err = a.solutions.FindReply(member.event); err != nil {
 				return err
 			}
-			a.addTimeoutTiles(&member)
+			a.addTimeoutTiles(source.host, &member)
 			isWeighed = false
 		}
 		if member.reply != nil && !isWeighed && source.host.CanSendNear(member.reply) {
-			a.addTiles(member.reply.Time, member.reply.Time)
+			a.addTiles(member.reply.Time, member.reply.Time+findLongWait(source.host, member.reply))
 		}
 		a.members = append(a.members, member)
 	}
 	return nil
 }
 
-func (a *assembly) addTimeoutTiles(call *move) {
+// findLongWait is program.Host.FindLongestWait in nanoseconds, or 0 if the tile of event sees the end of that wait.
+func findLongWait(host *program.Host, event *wire.Event) int64 {
+	if wait := host.FindLongestWait(event).Nanoseconds(); wait > contestedMargin {
+		return wait
+	}
+	return 0
+}
+
+func (a *assembly) addTimeoutTiles(host *program.Host, call *move) {
 	if call.instruction == nil || call.instruction.Timeout == 0 {
 		return
 	}
 	if expiry := call.event.Time + call.instruction.Timeout.Nanoseconds(); call.reply == nil || call.reply.Time > expiry {
-		a.addTiles(expiry, expiry+contestedMargin)
+		a.addTiles(expiry, expiry+contestedMargin+findLongWait(host, call.event))
 	}
 }
 

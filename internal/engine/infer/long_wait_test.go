@@ -35,3 +35,32 @@ func TestCallAfterAProfiledLongWaitJoinsItsEvent(t *testing.T) {
 		t.Run(test.wait.String(), func(t *testing.T) { h.expectRun(t, "Request Move Moved", runs[0]...) })
 	}
 }
+
+func TestRunOfAnEventContinuesAfterItsSecondWait(t *testing.T) {
+	const wait = 600_000 // microseconds
+	for _, timesOut := range []bool{true, false} {
+		m := newTestModel(wait * time.Microsecond)
+		move := m.Rules[0].Steps[1]
+		move.Cases, move.Outcomes = nil, []model.Outcome{{Reply: "Moved", Count: 200}, {Reply: "timeout", Count: 200}}
+		steps := []model.Step{move, move, move}
+		if !timesOut {
+			steps = steps[:2]
+			steps[0].Timeout, steps[1].Delay = int64(5*time.Second), programtest.NewHistogram(wait*time.Microsecond)
+		}
+		m.Types[request].Kind, m.Rules[0].Steps = wire.KindEvent, steps
+		solver, err := NewSolver(m)
+		testutil.NoError(t, err)
+		h := &testHost{solver: solver}
+		trigger, first := h.addEvent(0, request, nil, 7), h.addEvent(200, movePoint, nil, 7)
+		expected := "Request Move Moved Move Moved"
+		if timesOut {
+			expected = "Request Move:timeout Move:timeout Move Moved"
+			h.addEvent(wait+400, movePoint, nil, 7)
+		} else {
+			h.addEvent(wait, moved, first)
+		}
+		last := h.addEvent(2*wait+600, movePoint, nil, 7)
+		h.addEvent(2*wait+1600, moved, last)
+		t.Run(expected, func(t *testing.T) { h.expectRun(t, expected, trigger, last) })
+	}
+}

@@ -52,7 +52,14 @@ func (s *scope) addCauses(queue []*wire.Event, afterTimeout bool) (added []*wire
 			}
 		}
 		if event.Outbound {
-			causes, err := s.findCauses(event, afterTimeout && (position < seedCount || event.Failure))
+			mayFollowTimeout := position < seedCount || event.Failure
+			if afterTimeout && !mayFollowTimeout && event.Kind == wire.KindCall { // a slow call can be the retry of another
+				isPrompt, err := s.isAnswered(event, contestedMargin)
+				if mayFollowTimeout = !isPrompt; err != nil {
+					return nil, err
+				}
+			}
+			causes, err := s.findCauses(event, afterTimeout && mayFollowTimeout)
 			if err != nil {
 				return nil, err
 			}

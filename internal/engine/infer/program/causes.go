@@ -57,6 +57,19 @@ func (h *Host) CanSendNear(reply *wire.Event) bool {
 	return reply.Origin == wire.Lost || reply.IsConnectionFailure() || h.activeReplies[findEndpoint(reply)]
 }
 
+// FindLongestWait returns the longest profiled delay between event, a received reply or a call that times out, and a message
+// that its run then sends.
+func (h *Host) FindLongestWait(event *wire.Event) (longest delay.Ticks) {
+	for sent, causes := range h.causes {
+		for index := range causes {
+			if cause := &causes[index]; cause.Profiled > longest && !h.activeReplies[sent] && cause.Matches(event) {
+				longest = cause.Profiled
+			}
+		}
+	}
+	return longest
+}
+
 // CanStartRun reports whether a call or an event can be a trigger, or the first message of a timer's run.
 func (h *Host) CanStartRun(event *wire.Event) bool {
 	return !event.Outbound || h.timerStarts[event.Type]
