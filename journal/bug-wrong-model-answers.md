@@ -26,3 +26,6 @@ that the third release printed for a model of the second, or for capture files, 
 `/site` and `/rules` take a round trip, and answer 503 without a catalog majority.
 
 **Left.** `explain` and `timeline` of a window across a publication use the model at its start, as documented. An id from there opens under the later model.
+
+**A publication while a timeline waits.** An independent tester (a model) of the core found that a timeline kept the model that it chose before it awaited the agents (`core-timeline-ignores-publication-during-wait`).
+For a window that starts near the present or later, it now confirms the model afterwards, and is built again under a new one. `TestTimelineUsesTheModelThatIsPublishedDuringItsWait` failed before.

@@ -61,7 +61,8 @@ func (s *Service) BuildTimeline(ctx context.Context, request Request, explain ap
 	if !request.IsSet() {
 		request.Since = defaultTimelineLength
 	}
-	span, _, err := request.Resolve(s.GetReferenceTime(ctx))
+	reference := s.GetReferenceTime(ctx)
+	span, _, err := request.Resolve(reference)
 	if err != nil {
 		return nil, err
 	}
@@ -73,6 +74,21 @@ func (s *Service) BuildTimeline(ctx context.Context, request Request, explain ap
 	if err != nil {
 		return nil, err
 	}
+	result, err := buildModelTimeline(ctx, m, request, span, explain)
+	if err != nil || request.ModelVersion != "" || span.Start < reference.UnixNano()-wire.MaxSkew {
+		return result, err
+	}
+	// A model that applies to span can have been published while the queries awaited the agents.
+	if current, err := s.FindModel(ctx, "", span.Start); err != nil {
+		return nil, err
+	} else if current.Version() != m.Version() {
+		return buildModelTimeline(ctx, current, request, span, explain)
+	}
+	return result, nil
+}
+
+// buildModelTimeline is BuildTimeline for span under m.
+func buildModelTimeline(ctx context.Context, m *model.Model, request Request, span timeline.Range, explain api.ExplainFunc) (_ *Timeline, err error) {
 	component, found := m.Deployment.FindComponent(request.Component)
 	if !found {
 		return nil, input.Errorf("component %q is not in the deployment", request.Component)

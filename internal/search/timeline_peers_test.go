@@ -3,6 +3,7 @@ package search
 import (
 	"context"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/model"
 	"kilntrace/internal/search/index"
 	"kilntrace/internal/sim/journeytest"
 )
@@ -126,5 +128,32 @@ func TestTimelineNamesTheAbsentPeerOfAStandbyWithoutATap(t *testing.T) {
 	site.RemoveRange(journeytest.Gateway, 14*time.Second, 16*time.Second, timeline.NotCaptured)
 	if result := buildTimetableTimeline(t, site, 16*time.Second, nil); result.Status != trace.Partial || result.Missing[0].Host != "app-1" {
 		t.Errorf("the timeline is %s and lacks %v, expected a partial one that lacks app-1", result.Status, result.Missing)
+	}
+}
+
+// publishingNode is a FileNode to which the model current applies.
+type publishingNode struct {
+	*FileNode
+	current atomic.Pointer[model.Model]
+}
+
+func (n *publishingNode) FindModel(string, int64) (*model.Model, error) { return n.current.Load(), nil }
+
+func TestTimelineUsesTheModelThatIsPublishedDuringItsWait(t *testing.T) {
+	t.Parallel()
+	old, published := newFailoverSite(t, "", 15*time.Second, 25*time.Second), newFailoverSite(t, ", standby_hosts: [app-1]", 15*time.Second, 25*time.Second)
+	node := &publishingNode{FileNode: &FileNode{old, old.NewEngine(), map[string]timeline.Range{"app-1": journeytest.NewRange(0, 4*time.Second)}}}
+	node.current.Store(old.Model)
+	service := NewService(t.Context(), node, Options{Directory: t.TempDir()})
+	defer service.Close()
+	span, engine := journeytest.NewRange(5*time.Second, 7*time.Second), published.NewEngine()
+	request := Request{Window: newWindow(span.Start, span.End), Filter: index.Filter{Component: "timetable"}}
+	result, err := service.BuildTimeline(t.Context(), request, func(ctx context.Context, query trace.Query, _ string) (*trace.Answer, error) {
+		node.current.Store(published.Model)
+		return engine.Explain(ctx, query)
+	})
+	testutil.NoError(t, err)
+	if result.ModelVersion != published.Model.Version() {
+		t.Errorf("the model version is %s, expected %s", result.ModelVersion, published.Model.Version())
 	}
 }
