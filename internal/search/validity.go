@@ -54,13 +54,30 @@ func (p coverageProbe) hasAnyChanged(missing []timeline.Missing) bool {
 	return slices.ContainsFunc(missing, p.hasChanged)
 }
 
-// hasChanged reports whether a range may no longer be missing for the same reason. It checks only the
-// first and the last instant, since an agent delivers a backlog from one of its ends.
+// hasChanged reports whether a range may no longer be missing for the same reason. It tests both ends first,
+// so a read of the whole range is nearly always empty.
 func (p coverageProbe) hasChanged(missing timeline.Missing) bool {
 	if missing.Reason != timeline.NotFlushed {
 		return missing.IsTransient()
 	}
-	return p.findReason(missing.Host, missing.Start) != missing.Reason || p.findReason(missing.Host, missing.End-1) != missing.Reason
+	return p.findReason(missing.Host, missing.Start) != missing.Reason || p.findReason(missing.Host, missing.End-1) != missing.Reason ||
+		slices.ContainsFunc(p.subtractPending(missing), func(part timeline.Range) bool {
+			window, err := p.node.ReadWindow(p.ctx, missing.Host, part)
+			captured := []timeline.Range{part}
+			for _, absent := range window.Missing {
+				captured = timeline.SubtractRanges(captured, []timeline.Range{absent.Range})
+			}
+			return err == nil && len(captured) > 0
+		})
+}
+
+// subtractPending returns the parts of missing that lie below the watermarks.
+func (p coverageProbe) subtractPending(missing timeline.Missing) []timeline.Range {
+	parts := []timeline.Range{missing.Range}
+	for _, pending := range p.listPending()[missing.Host] {
+		parts = timeline.SubtractRanges(parts, []timeline.Range{pending.Range})
+	}
+	return parts
 }
 
 // hasCapture reports whether host has a capture of the first or the last instant of span.
@@ -123,11 +140,7 @@ func (p coverageProbe) markDelivered(missing []timeline.Missing) (marked []timel
 			marked = append(marked, absent)
 			continue
 		}
-		delivered := []timeline.Range{absent.Range}
-		for _, pending := range p.listPending()[absent.Host] {
-			delivered = timeline.SubtractRanges(delivered, []timeline.Range{pending.Range})
-		}
-		delivered = slices.DeleteFunc(delivered, func(part timeline.Range) bool { return !p.hasCapture(absent.Host, part) })
+		delivered := slices.DeleteFunc(p.subtractPending(absent), func(part timeline.Range) bool { return !p.hasCapture(absent.Host, part) })
 		for _, part := range delivered {
 			marked = append(marked, timeline.Missing{Host: absent.Host, Range: part, Reason: NotIndexed})
 		}
