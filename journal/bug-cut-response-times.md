@@ -13,3 +13,6 @@ since the packets show that its caller had not closed. The solver's input times 
 **Test.** `TestCutResponseIsAbortedAtItsClose` failed before. Both cases and their controls hold.
 
 **Left.** If each tap missed the header or the close, the abort still has the header's time.
+
+**A regression**, found by an independent tester (a model) of this change. A caller that had timed out within the body, but kept its socket, got `aborted`. A failure reply of its run before the close now makes the call a
+`timeout` (`TestCallerThatFailsBeforeItsResponseIsCutHasTimedOut`, which failed before).

@@ -13,3 +13,6 @@
 **After an idle time.** An independent tester (a model) of the clients and connectors found the same result for a reply that came 600 ms after the close (`lost-late-reply-blames-tap`; `170a731` does not have it). The FIN revealed
 a hole across idle tiles, and such holes were never tested for their acknowledgement. One that only a single RST follows, and that the sender's tap fills, is now no tap loss (`isNetworkLoss`).
 `TestLateReplyThatTheNetworkLostIsNoTapLoss` failed before. The case and its control hold.
+
+An independent tester (a model) of that change found a regression: if the tap missed the reply and its RST but held the FIN and its RST, the reply was a network loss. The sender's two RSTs now count,
+since the search for the caller's FIN passes over its RSTs (`TestResetInTheSendersTapProvesTheDeliveryOfALateReply`, which failed before).

@@ -51,6 +51,9 @@ The tester of the trailers also found that the trace split if a retransmission f
 ignored the acknowledgement. A segment below the end now moves that end until it is acknowledged, and the ACK of a whole `Content-Length` request dates a missed end.
 `TestUploadWithALossNearItsEndKeepsItsCall` failed before. A missed last chunk, or a missed end whose ACK follows the handler's call, still leaves no time for the end.
 
+An independent tester (a model) of this change found two more splits. A tail loss probe moved the end, and a hole in the first 500 ms of a body ended it although it was filled later. Only earlier bytes now move the end,
+and an unacknowledged hole is awaited. Both are cases of that test, and failed before.
+
 ## Two attempts that were undone
 
 - `slow-upload`: the uncertain start spanned the whole body, and a window loaded every located upload that was in progress. `TestHandlerStartsWithinASlowBody` still failed.

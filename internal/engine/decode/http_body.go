@@ -24,7 +24,7 @@ func (c *httpConnection) awaitsRequestBody() bool {
 // measureBodyDelay returns the wire.Event.BodyDelay of a received message of s, whose header was readable at headTime.
 func (c *httpConnection) measureBodyDelay(s *stream, message *httpMessage, headTime int64) int64 {
 	end := headTime + wire.MaxBodyDelay
-	if !message.exceedsStream(s) {
+	if !message.exceedsStream(s) && !c.awaitsRetransmission(s, message) {
 		end = min(end, s.describeExtent(message.extent).readable)
 	}
 	if end-headTime < minBodyDelay {
@@ -45,17 +45,23 @@ func (c *httpConnection) measureBodyDelay(s *stream, message *httpMessage, headT
 	return end - headTime
 }
 
+// awaitsRetransmission reports whether message is a request with a hole in s, whose end the host has not acknowledged.
+func (c *httpConnection) awaitsRetransmission(s *stream, message *httpMessage) bool {
+	return s == c.requestStream && message.hasEnd && s.describeExtent(message.extent).origin == wire.Lost &&
+		!c.isAcknowledged(Inbound, s.getSequence(message.end))
+}
+
 // findMessageEnd returns when the host had received the whole of message. It returns 0 if its own payload, a close, the end of the
 // capture or Decoder.MaxReplyDelay comes first. The tiles after the stream are not reassembled.
 func (c *httpConnection) findMessageEnd(s *stream, message *httpMessage) (end int64) {
-	if !message.exceedsStream(s) {
+	if !message.exceedsStream(s) && !c.awaitsRetransmission(s, message) {
 		return s.describeExtent(message.extent).readable
 	}
 	if s == c.responseStream && (!message.hasEnd || message.isDelimitedByClose || message.end-message.start > maxAwaitedBodySize) {
 		return 0 // findBodyEnd decides how long such a response is awaited
 	}
 	lastTime := s.pieces[len(s.pieces)-1].segment.Time
-	var endSequence uint32 // follows the latest segment that can hold the last byte
+	var startSequence, endSequence uint32 // of the latest segment that can hold the last byte
 	isAcknowledged := false
 	for offset := 0; offset <= timeline.CountTiles(c.MaxReplyDelay) && !c.isAlone && !c.lacksWholeTile(offset); offset++ {
 		connection := c.getConnection(offset)
@@ -63,12 +69,12 @@ func (c *httpConnection) findMessageEnd(s *stream, message *httpMessage) (end in
 			switch {
 			case segment.Time < lastTime:
 			case direction == Inbound && segment.Length > 0 && end != 0 && Subtract(segment.GetEnd(), endSequence) <= 0:
-				if !isAcknowledged { // the retransmission can fill a hole
+				if !isAcknowledged && Subtract(segment.Sequence, startSequence) < 0 { // the retransmission can fill a hole
 					end = segment.Time
 				}
 			case direction == Inbound && segment.Length > 0:
 				if message.mayEndWith(connection, segment, s.base) {
-					end, endSequence, isAcknowledged = segment.Time, segment.GetEnd(), false
+					end, startSequence, endSequence, isAcknowledged = segment.Time, segment.Sequence, segment.GetEnd(), false
 				} else {
 					end = 0
 				}

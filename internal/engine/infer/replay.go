@@ -99,7 +99,7 @@ func (r *replayer) replayCauses(moves []move) {
 		case lattice.Start:
 			r.replayStart(next)
 		case lattice.Transmit:
-			r.replayTransmission(next)
+			r.replayTransmission(next, moves)
 		case lattice.Expire:
 			r.steps[r.stack[next.depth+1]].TimedOut = true
 		case lattice.Abort:
@@ -150,7 +150,7 @@ func (r *replayer) replayStart(m *move) {
 	r.addStep(step, m.program.Trigger, stepDetail{receiver: m.program})
 }
 
-func (r *replayer) replayTransmission(m *move) {
+func (r *replayer) replayTransmission(m *move, moves []move) {
 	parent := r.stack[m.depth]
 	r.details[parent].receiver = m.program
 	step := Step{Parent: parent, Rule: m.instruction.Name, Cause: NoStep}
@@ -181,7 +181,7 @@ func (r *replayer) replayTransmission(m *move) {
 	// A proxy that streams a response replies before that is cut, for which the solver has to assume a timeout.
 	isStreamed := m.reply != nil && m.reply.IsCutResponse && (m.instruction.Timeout == 0 ||
 		m.event != nil && m.reply.Time-m.event.Time < m.instruction.Timeout.Nanoseconds())
-	r.steps[index].TimedOut = m.outcome == program.Timeout && !isStreamed || m.reply != nil && m.reply.IsDiscarded
+	r.steps[index].TimedOut = m.outcome == program.Timeout && !isStreamed || m.reply != nil && (m.reply.IsDiscarded || failsBeforeCut(moves, m))
 	if m.reply != nil {
 		r.steps[index].Aborted = m.reply.IsConnectionFailure() && !r.steps[index].TimedOut
 		reply := newWireStep(m.reply, index, m.instruction.Name)
@@ -190,6 +190,15 @@ func (r *replayer) replayTransmission(m *move) {
 		replyIndex := r.addStep(reply, m.outcome, stepDetail{})
 		r.details[index].reply = replyIndex
 	}
+}
+
+// failsBeforeCut reports whether moves send a failure reply between call and the close that cuts its response.
+func failsBeforeCut(moves []move, call *move) bool {
+	return call.reply.IsCutResponse && call.event != nil && slices.ContainsFunc(moves, func(other move) bool {
+		sent := other.event
+		return sent != nil && sent.Outbound && sent.Kind == wire.KindReply && sent.Failure && !sent.IsConnectionFailure() &&
+			sent.Time > call.event.Time && sent.Time+sent.Uncertainty < call.reply.Time+call.reply.BodyDelay-call.reply.Uncertainty
+	})
 }
 
 // getRuleName returns the name of instruction, or else of handler, or else UnmodeledRule.

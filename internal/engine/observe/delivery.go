@@ -125,7 +125,8 @@ func (p *peerTap) hasResetAtSender(sent absentSegment, tile timeline.Tile, local
 	}
 	scan, first := connectionScan{reader: p.reader, flow: sent.connection.Flow.Reverse()}, timeline.TileAt(localTime-p.model.Parameters.MaxActivation)
 	for own, found := scan.findPreviousTile(first, timeline.TileAt(localTime)); found; own, found = scan.findPreviousTile(first, own-1) {
-		if segments := p.readPackets(own).FindConnection(scan.flow).Segments[decode.Outbound]; len(segments) > 0 {
+		segments := p.readPackets(own).FindConnection(scan.flow).Segments[decode.Outbound]
+		if slices.ContainsFunc(segments, func(s decode.Segment) bool { return s.Flags&packet.RST == 0 }) {
 			return slices.ContainsFunc(segments, func(s decode.Segment) bool { return s.Flags&packet.FIN != 0 && s.GetEnd()+1 == sent.Acknowledgement })
 		}
 	}

@@ -195,6 +195,25 @@ func TestUploadWithALossNearItsEndKeepsItsCall(t *testing.T) {
 			outer.SendBytes(end, Client, lastChunk, BothTaps)
 			retransmitter.SendBytes(end+2*millisecond, Client, chunk, BothTaps)
 		},
+		"tail loss probe": func(site *Site, outer *Connection) {
+			outer.SendBytes(start, Client, []byte(requestHead), BothTaps)
+			original := *outer
+			site.Misses = func(_ Host, at time.Duration) bool { return at > end+Transit } // the acknowledgement
+			original.SendBytes(end, Client, []byte("}"), BothTaps)
+			site.Misses = nil
+			outer.SendBytes(end+2*millisecond, Client, []byte("}"), BothTaps)
+		},
+		"late retransmission within the body": func(site *Site, outer *Connection) {
+			outer.SendBytes(start, Client, []byte(requestHead[:len(requestHead)-1]), BothTaps)
+			retransmitter := *outer
+			retransmitter.SendControl(start+201*millisecond+2*Transit, Server, packet.ACK)
+			site.Misses = func(_ Host, at time.Duration) bool { return at%millisecond > Transit } // the acknowledgements
+			outer.SendBytes(start+200*millisecond, Client, []byte("{"), SenderTap)
+			outer.SendBytes(start+201*millisecond, Client, []byte("}"), BothTaps)
+			retransmitter.SendBytes(end, Client, []byte("{"), BothTaps)
+			site.Misses = nil
+			outer.SendControl(end+2*Transit, Server, packet.ACK)
+		},
 		"missed last segment": func(_ *Site, outer *Connection) {
 			outer.SendBytes(start, Client, []byte(requestHead), BothTaps)
 			outer.SendBytes(end, Client, []byte("}"), NoTap)

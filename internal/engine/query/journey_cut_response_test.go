@@ -41,3 +41,17 @@ func TestCutResponseIsAbortedAtItsClose(t *testing.T) {
 		}
 	}
 }
+
+func TestCallerThatFailsBeforeItsResponseIsCutHasTimedOut(t *testing.T) {
+	for failureTime, closeTime := range map[time.Duration]time.Duration{50110 * millisecond: 50200 * millisecond, 51010 * millisecond: 51600 * millisecond} {
+		for closeTime, outcome := range map[time.Duration]string{closeTime: trace.Timeout, failureTime - GatewayDelay: trace.Aborted} {
+			site, outer, inner := newJourneySite(t, HTTP, 2*millisecond)
+			outer.Send(50010*millisecond, Client, Message{Type: "PlanJourney", Train: 1}, BothTaps)
+			inner.Send(50010*millisecond+GatewayDelay, Client, Message{Type: "GetTrain", Train: 1}, BothTaps)
+			inner.SendBytes(50013*millisecond, Server, []byte("HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\nab"), BothTaps)
+			outer.Send(failureTime, Server, Message{Type: "ServerError"}, BothTaps)
+			inner.SendControl(closeTime, Server, packet.FIN|packet.ACK)
+			checkAnswer(t, explainWithDeltas(t, site, 50*second, 52*second, failures), "complete; PlanJourney 1 (GetTrain 1 "+outcome+", ServerError)")
+		}
+	}
+}

@@ -10,12 +10,23 @@ import (
 )
 
 func TestResetInTheSendersTapProvesTheDeliveryOfALateReply(t *testing.T) {
+	checkMissedLateReply(t, false)
+	checkMissedLateReply(t, true)
+}
+
+func checkMissedLateReply(t *testing.T, hasFIN bool) {
 	site, outer, inner := newJourneySite(t, HTTP, 2*millisecond)
 	outer.Send(50*second, Client, Message{Type: "PlanJourney", Train: 9}, BothTaps)
 	inner.Send(50*second+GatewayDelay, Client, Message{Type: "GetTrain", Train: 9}, BothTaps)
 	inner.SendControl(51*second, Client, packet.FIN|packet.ACK)
 	outer.Send(51001*millisecond, Server, Message{Type: "ServerError"}, BothTaps)
-	inner.Transmit(51600*millisecond, Server, Message{Type: "Ok"}, SenderTap)
+	site.Misses = func(_ Host, at time.Duration) bool { return at != 51600*millisecond }
+	inner.Send(51600*millisecond, Server, Message{Type: "Ok"}, SenderTap) // without its acknowledgement
+	site.Misses = nil
+	if hasFIN {
+		inner.SendControl(51600*millisecond+Transit, Server, packet.FIN|packet.ACK)
+		inner.SendControl(51600*millisecond+3*Transit, Client, packet.RST)
+	}
 	inner.TransmitControl(51600*millisecond+2*Transit, Client, packet.RST, ReceiverTap)
 	checkAnswer(t, explainWithDeltas(t, site, 50*second, 51*second, selectTrain(9)),
 		"complete; PlanJourney 9 (GetTrain 9 timeout (Ok capture_loss@app-1), ServerError)")
