@@ -6,11 +6,13 @@
 
 **Cause.** A received TCP payload was recovered from its sender's tap only with an acknowledgement, and none is due after an RST.
 
-**Fix.** Such a payload is also recovered if it was not retransmitted, neither tap has a later segment of the receiver in that tile or the next, and the receiver's tap missed a payload that it sent to the same peer within 10 ms (`isResetDuringTapLoss`).
+**Fix.** Such a payload is also recovered if it was not retransmitted, the receiver's tap missed a payload that it sent on that connection within 10 ms (`isResetDuringTapLoss`), and the receiver sends nothing more on it for `--max-activation`.
 
-**Tests.** `TestMissedExchangeBeforeAResetIsASuccess`. `TestMissedCallDoesNotDeliverALostReply` is a control.
+The first version accepted a miss on any connection, and awaited only the next tile. An independent tester (a model) of the fixes showed that it hid a real timeout (`review2-lost-reply-before-reset-is-delivered`).
 
-**Cost.** If the network loses a reply and its RST within 10 ms of such a miss, and the caller stays silent through the next tile, the loss is attributed to the tap.
+**Tests.** `TestMissedExchangeBeforeAResetIsASuccess`, `TestCloseAfterATimeoutOverridesAMissNearALostReply`. `TestMissedCallDoesNotDeliverALostReply` is a control.
+
+**Cost.** If the network loses a reply and its RST within 10 ms of such a miss, and the caller stays silent for `--max-activation`, the loss is attributed to the tap. Live answers about the tile of such a reply are partial for that long.
 
 **Open** (`missed-reset`, `TestMissedReplyAndResetWithoutAnotherMissIsASuccess`). If the tap misses only the reply and the RST, the reply is `not_delivered`. A network that loses both gives the same packets on that connection
-until the caller closes it (`TestReplyAndResetThatTheNetworkLosesAreNotDelivered`), and for good if the caller keeps it open. Recovery does not wait for that close, and no such wait was tried.
+until the caller closes it (`TestReplyAndResetThatTheNetworkLosesAreNotDelivered`), and for good if the caller keeps it open. Without a miss, nothing favours the tap.

@@ -86,11 +86,12 @@ func (p *peerTap) isDelivered(sent absentSegment, tile timeline.Tile, localTime 
 		}
 	}
 	isAcknowledged, isDecided := findOutcome(sent.Segment, p.readExchange(tile+1).FindConnection(sent.connection.Flow))
-	return isAcknowledged || !isDecided && (isAnswered || !hasSentSince(connections[:], localTime) && p.isResetDuringTapLoss(sent, tile))
+	return isAcknowledged || !isDecided && (isAnswered ||
+		p.isResetDuringTapLoss(sent, tile) && !p.usesConnectionAfter(sent.connection.Flow.Reverse(), localTime))
 }
 
 // isResetDuringTapLoss reports whether the peer ended the connection with an RST after sent, so that no acknowledgement is due, and
-// the host's tap missed one of the host's own packets near sent. A host that lacks sent would answer the RST, or close later.
+// the host's tap missed a payload that the host sent on that connection near sent. A host that lacks sent would answer the RST.
 func (p *peerTap) isResetDuringTapLoss(sent absentSegment, tile timeline.Tile) bool {
 	next := p.readExchange(tile + 1).FindConnection(sent.connection.Flow)
 	transmitted := slices.Concat(sent.connection.Segments[decode.Outbound], next.Segments[decode.Outbound])
@@ -103,9 +104,28 @@ func (p *peerTap) isResetDuringTapLoss(sent absentSegment, tile timeline.Tile) b
 	span := newRangeAround(sent.Time, burstRadius)
 	for other := timeline.TileAt(span.Start); other <= timeline.TileAt(span.End-1); other++ {
 		if slices.ContainsFunc(p.compareTile(other).absent, func(absent absentSegment) bool {
-			return absent.direction == decode.Outbound && absent.Length > 0 && span.Contains(absent.Time)
+			return absent.direction == decode.Outbound && absent.Length > 0 && absent.connection.Flow == sent.connection.Flow && span.Contains(absent.Time)
 		}) {
 			return true
+		}
+	}
+	return false
+}
+
+// usesConnectionAfter reports whether the host sends on flow within MaxActivation after start, as a caller does at its timeout,
+// before it opens another connection on that flow.
+func (r *repair) usesConnectionAfter(flow wire.Flow, start int64) bool {
+	scan := connectionScan{reader: r.reader, flow: flow}
+	for tile := timeline.TileAt(start); tile <= timeline.TileAt(start+r.model.Parameters.MaxActivation); tile++ {
+		if !scan.mayHoldConnection(tile) {
+			continue
+		}
+		sent := r.readPackets(tile).FindConnection(flow).Segments[decode.Outbound]
+		if index := countSegmentsBefore(sent, start); index < len(sent) {
+			return !isOpening(sent[index])
+		}
+		if r.awaitTile(tile, r.tile.Range()) || r.isUncovered(tile) {
+			break
 		}
 	}
 	return false

@@ -63,6 +63,20 @@ func TestMissedCallDoesNotDeliverALostReply(t *testing.T) {
 	})
 }
 
+// The caller's tap misses the call, or one of another connection. Only the caller's FIN shows that it lacks the reply.
+func TestCloseAfterATimeoutOverridesAMissNearALostReply(t *testing.T) {
+	for callTaps, expected := range map[Taps]string{ReceiverTap: " capture_loss@app-1", BothTaps: ""} {
+		site, inner := newFailingJourney(t, HTTP, 51020*millisecond)
+		AddJourneys(site.Connect(45*second, Gateway), site.Connect(45*second, Timetable), Journey{Time: 49900 * millisecond, ServiceTime: 2 * millisecond},
+			Journey{Time: 50025 * millisecond, ServiceTime: 2 * millisecond, Train: 2, Taps: [4]Taps{1: ReceiverTap}})
+		inner.Send(50020*millisecond+GatewayDelay, Client, Message{Type: "GetTrain", CallID: 1, Train: 1}, callTaps)
+		inner.LoseReplyBeforeReset(50022300*time.Microsecond, Message{Type: "Ok", CallID: 1}, SenderTap)
+		inner.SendControl(51019*millisecond, Client, packet.FIN|packet.ACK)
+		checkAnswer(t, explainWithDeltas(t, site, 50*second, 60*second, selectTrain(1)),
+			"complete; PlanJourney 1 (GetTrain 1 timeout"+expected+" (Ok unknown capture_loss@app-1), ServerError)")
+	}
+}
+
 func TestFilterOfAnICMPErrorNamesTheQuotedDestinationPort(t *testing.T) {
 	site, _, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
 	inner.Send(50*second, Client, Message{Type: "GetTrain", CallID: 1, Train: 1}, BothTaps)
