@@ -8,3 +8,11 @@
 | An aborted or timed-out `binary` call was `unanswered` after a tap had missed another reply. | The decoder reads distant tiles without their repair, so that tap has no abort. | The other tap's abort counts. The caller's next packet tells a timeout from an abort. | `TestMissedReplyToAnotherCallChangesNoOutcomeOfAClose` |
 | An unanswered call got a lost reply, and `search` omitted it. | A burst of another connection after the callee's FIN could hold the reply. | No loss without a hole counts once that FIN is captured. | `TestBurstAfterTheCalleesFINHoldsNoReply` |
 | A refused attempt whose SYN and RST the caller's tap missed was a trace of its own. | Recovered segments without a payload needed another loss nearby, since a firewall may have sent them. | The host's own SYN and its RST confirm each other, unless the tap has that SYN under another port. | `TestRefusalThatTheCallersTapMissedStaysInItsTrace` |
+
+An independent tester (a model) of these fixes found three more cases, all also in `170a731`:
+
+| Case | How it showed, and its cause | State | Test |
+|---|---|---|---|
+| `review2-unrelated-miss-hides-unanswered-binary-call` | A miss on another peer's connection became the reply to the first call of a closed `binary` connection, since a reply may use another connection. | Fixed: after the callee's FIN, that needs a packet of another connection with the same address near the call. | `TestUnrelatedMissHoldsNoReplyOnTheOnlyConnectionOfACaller` |
+| `review2-missed-close-makes-cut-response-a-success` | One tap missed an RST after 600 ms of silence. It is not recovered, so the aborted call kept a success reply, or was not the cause. | Open (`missed-close`), with no fix tried. At the callee's tap, an RST that a firewall injects gives the same captures. At the caller's, so does a lost RST if the caller keeps its socket. | `TestLateResetThatOneTapMissedCutsItsResponse` |
+| `review2-busy-tap-miss-of-slow-call-splits-trace` | A busy host's tap missed a slow call on an idle connection, and its acknowledgement. Its hole shows only two tiles later, so the peer is not consulted and the trace is split. | Open (`silent-burst`), with no fix tried. | `TestSlowCallThatABusyTapMissedStaysInItsTrace` |

@@ -384,7 +384,8 @@ func (s *replySearch) findReplyLoss(r *reader, searched timeline.Range) timeline
 			span = idle[0]
 		}
 		signless = timeline.Range{Start: max(call.Time, activity.lastTime), End: searched.End}
-		if activity.hasPayload || r.findProtocol(call.ID.Flow).Codec == protocol.HTTP1 { // otherwise the reply may use another connection
+		if activity.hasPayload || r.findProtocol(call.ID.Flow).Codec == protocol.HTTP1 ||
+			activity.isClosed && !r.hasOtherConnection(call, near) { // otherwise the reply may use another connection
 			if activity.isClosed {
 				signless = timeline.Range{}
 			}
@@ -402,6 +403,20 @@ func (s *replySearch) findReplyLoss(r *reader, searched timeline.Range) timeline
 		return timeline.Range{}
 	}
 	return s.findBurstOfNestedReply(clipRanges(losses.bursts, timeline.Range{Start: max(near.End, call.Time, lastTime), End: searched.End}))
+}
+
+// hasOtherConnection reports whether the tiles of span hold another connection with the remote address of call.
+func (r *reader) hasOtherConnection(call *wire.Event, span timeline.Range) bool {
+	flow := getOutboundFlow(call.ID.Flow, call.Outbound)
+	for tile := timeline.TileAt(span.Start); tile <= timeline.TileAt(span.End-1); tile++ {
+		connections := r.readPackets(tile).Connections
+		for i := range connections {
+			if other := connections[i].Flow; other != flow && other.Destination.Addr() == flow.Destination.Addr() {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // findBurstOfNestedReply returns the rest of the first of bursts in which the host's tap missed the reply to a call that the

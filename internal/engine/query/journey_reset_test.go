@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/packets/packet"
 	. "kilntrace/internal/sim/journeytest"
 )
@@ -88,4 +89,55 @@ func TestFilterOfAnICMPErrorNamesTheQuotedDestinationPort(t *testing.T) {
 	if filter := step.Evidence[0].Filter; !strings.HasSuffix(filter, " and udp.srcport == 40002") {
 		t.Errorf("the filter of the call is %q, expected udp.srcport == 40002", filter)
 	}
+}
+
+func TestUnrelatedMissHoldsNoReplyOnTheOnlyConnectionOfACaller(t *testing.T) {
+	site, outer, inner := newJourneySite(t, BinaryTCP, 2*millisecond)
+	outer.Send(50010*millisecond, Client, Message{Type: "PlanJourney", CallID: 1, Train: 1}, BothTaps)
+	inner.Send(50010*millisecond+GatewayDelay, Client, Message{Type: "GetTrain", CallID: 1, Train: 1}, BothTaps)
+	inner.Send(50012*millisecond, Server, Message{Type: "Ok", CallID: 1}, SenderTap)
+	outer.SendControl(51010*millisecond, Client, packet.FIN|packet.ACK)
+	outer.SendControl(51011*millisecond, Server, packet.FIN|packet.ACK)
+	outer.SendControl(51012*millisecond, Client, packet.ACK)
+	checkAnswer(t, explainWithDeltas(t, site, 50*second, 51*second, failures), "complete; PlanJourney 1 unanswered (GetTrain 1 (Ok capture_loss@app-1))")
+}
+
+func TestLateResetThatOneTapMissedCutsItsResponse(t *testing.T) {
+	for host, taps := range map[Host]Taps{Gateway: SenderTap, Timetable: ReceiverTap} {
+		explainReset := func(taps Taps) *trace.Answer {
+			site, inner := newFailingJourney(t, HTTP, 50620*millisecond+GatewayDelay)
+			inner.Send(50020*millisecond+GatewayDelay, Client, Message{Type: "GetTrain", Train: 1}, BothTaps)
+			site.Misses = func(tap Host, at time.Duration) bool { return tap == host && at > 50022*millisecond+Transit }
+			inner.SendBytes(50022*millisecond, Server, []byte("HTTP/1.1 200 OK\r\nContent-Length: 2000\r\n\r\n{"), BothTaps)
+			site.Misses = nil
+			inner.TransmitControl(50620*millisecond, Server, packet.RST|packet.ACK, taps)
+			return site.Explain(50*second, 51*second, selectTrain(1))
+		}
+		checkAnswer(t, explainReset(BothTaps), "complete; PlanJourney 1 (GetTrain 1 aborted, ServerError)")
+		actual := DescribeAnswer(explainReset(taps))
+		testutil.ExpectFailure(t, "missed-close", func(t testing.TB) {
+			if strings.Contains(actual, "Ok") {
+				t.Errorf("the answer is %q, expected no Ok", actual)
+			}
+		})
+	}
+}
+
+func TestSlowCallThatABusyTapMissedStaysInItsTrace(t *testing.T) {
+	site, outer, inner := newJourneySite(t, HTTP, 600*millisecond)
+	busy := site.Connect(45*second, Gateway)
+	for at := 49 * second; at < 52*second; at += 500 * time.Microsecond {
+		busy.SendControl(at, Client, packet.ACK)
+	}
+	AddJourneys(site.Connect(45*second, Gateway), site.Connect(45*second, Timetable), listJourneys(20, 50*millisecond, 2*millisecond)...)
+	outer.Send(50260*millisecond, Client, Message{Type: "PlanJourney", Train: 999}, BothTaps)
+	site.Misses = func(host Host, _ time.Duration) bool { return host == Gateway }
+	inner.Send(50260*millisecond+GatewayDelay, Client, Message{Type: "GetTrain", Train: 999}, BothTaps)
+	site.Misses = nil
+	inner.Send(50860*millisecond, Server, Message{Type: "Ok"}, BothTaps)
+	outer.Send(50860*millisecond+GatewayDelay, Server, Message{Type: "Ok"}, BothTaps)
+	answer := site.Explain(50*second, 51*second, selectTrain(999))
+	testutil.ExpectFailure(t, "silent-burst", func(t testing.TB) {
+		checkAnswer(t, answer, "complete; PlanJourney 999 (GetTrain 999 capture_loss@app-1 (Ok), Ok)")
+	})
 }
