@@ -11,3 +11,7 @@
 **Tests.** `TestFailureOfWhichEachTapHoldsOnePartIsSelected` and `TestFailureOfWhichATapHoldsOnePartIsOneFinding` failed before.
 
 **Cost.** Eight bytes for each event in memory, and a new format of deltas.
+
+**A message over three tiles.** An independent tester (a model) of this change found that a `binary` message whose last segment one tap missed, two tiles after its start, stayed lost at that tap. Its call
+was `unanswered`, or `search` omitted it. `170a731` has that. The decoder read distant tiles without their repair. A tile whose message is incomplete after the next one is now decoded again with the repairs of the
+next second, and so is final later. The search test has that case, which failed before. A segment that one tap misses over 1 s after the start of its message is still not recovered.

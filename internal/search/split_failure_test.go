@@ -12,6 +12,12 @@ import (
 
 func TestFailureOfWhichATapHoldsOnePartIsOneFinding(t *testing.T) {
 	t.Parallel()
+	checkSplitFailure(t, 5402*time.Millisecond)
+	checkSplitFailure(t, 5602*time.Millisecond) // in a third tile
+}
+
+// checkSplitFailure sends the second segment of a failure at endTime.
+func checkSplitFailure(t *testing.T, endTime time.Duration) {
 	for _, failureType := range []string{"ServerError", "Alarm"} {
 		for combination := range journeytest.Taps(9) {
 			taps := [2]journeytest.Taps{combination / 3, combination % 3} // every value but NoTap
@@ -21,7 +27,7 @@ func TestFailureOfWhichATapHoldsOnePartIsOneFinding(t *testing.T) {
 				inner.Send(5100*time.Millisecond, journeytest.Client, journeytest.Message{Type: "GetTrain"}, journeytest.BothTaps)
 			}
 			inner.SendPart(5102*time.Millisecond, journeytest.Server, failure, 0, 17, taps[0])
-			inner.SendPart(5402*time.Millisecond, journeytest.Server, failure, 17, 20, taps[1])
+			inner.SendPart(endTime, journeytest.Server, failure, 17, 20, taps[1])
 			extent := journeytest.NewRange(0, time.Minute)
 			node := &FileNode{site, site.NewEngine(), map[string]timeline.Range{"app-1": extent, "app-2": extent}}
 			service := NewService(t.Context(), node, Options{Directory: t.TempDir()})

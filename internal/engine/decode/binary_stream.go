@@ -46,6 +46,10 @@ func (b *binaryCodec) decodeStream(c *connectionDecoder, direction Direction) {
 		if !b.needsLaterTile(c, direction, last) {
 			break
 		}
+		if last == 1 && !c.isAlone {
+			_, isClosed := c.findClose(direction, 0, last)
+			c.tap.LacksMessageEnd = c.tap.LacksMessageEnd || !isClosed
+		}
 	}
 	index := 0 // of the piece in which message starts
 	for _, message := range c.extents[direction] {

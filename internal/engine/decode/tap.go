@@ -21,6 +21,8 @@ type Tap struct {
 	// UnitCounts counts, by description, the units of the layers below the messages, such as RaSTA PDUs.
 	UnitCounts map[string]int
 	Counters
+	// LacksMessageEnd says that a binary TCP message is incomplete, and that its rest can follow the next tile.
+	LacksMessageEnd bool
 }
 
 func (t *Tap) countUnit(description string) {

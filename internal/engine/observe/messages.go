@@ -23,6 +23,9 @@ type messages struct {
 
 func (m *messages) Size() int { return m.Tap.Size() + m.unpairedEvents.Size() }
 
+// maxRepairedLookaheadTiles is how many tiles after its start the rest of a binary message is recovered.
+const maxRepairedLookaheadTiles = 4
+
 func (r *reader) readMessages(tile timeline.Tile) *messages {
 	return readStage(r, messageStage, tile, func(r *reader, tile timeline.Tile) *messages {
 		hasUnacceptedSYN := r.hasUnacceptedSYN(tile)
@@ -32,15 +35,24 @@ func (r *reader) readMessages(tile timeline.Tile) *messages {
 		excludesPorts := func(other timeline.Tile, hash packet.PortHash) bool {
 			return !mayHoldFirstSYN(other) && r.excludesPorts(other, hash)
 		}
-		tap := r.decodeTile(tile, excludesPorts, func(other timeline.Tile) *decode.Packets {
+		lastRepaired := tile
+		read := func(other timeline.Tile) *decode.Packets {
 			if mayHoldFirstSYN(other) {
 				return r.readRepairedPackets(other)
 			}
 			if other.Range().Start >= tile.Range().End+Lookahead { // as for the end of a long HTTP body
 				r.awaitTile(other, tile.Range())
 			}
+			if other > tile && other <= lastRepaired {
+				return r.readRepairedPackets(other)
+			}
 			return r.readContext(tile, other)
-		})
+		}
+		tap := r.decodeTile(tile, excludesPorts, read)
+		if tap.LacksMessageEnd { // a peer's tap may hold it
+			lastRepaired = tile + maxRepairedLookaheadTiles
+			tap = r.decodeTile(tile, excludesPorts, read)
+		}
 		r.delayBlockedEvents(tile, tap)
 		r.addRejectedCalls(tile, tap)
 		result := &messages{Tap: *tap}
