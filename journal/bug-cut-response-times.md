@@ -16,3 +16,6 @@ since the packets show that its caller had not closed. The solver's input times 
 
 **A regression**, found by an independent tester (a model) of this change. A caller that had timed out within the body, but kept its socket, got `aborted`. A failure reply of its run before the close now makes the call a
 `timeout` (`TestCallerThatFailsBeforeItsResponseIsCutHasTimedOut`, which failed before).
+
+**Open** (`late-body`). That tester's control shows that the call has no outcome if the body is completed after its caller's failure, since a reply counts from its header
+(`TestCallerThatFailsBeforeItsResponseEndsHasTimedOut`). No fix was tried.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/packets/packet"
 	. "kilntrace/internal/sim/journeytest"
@@ -54,4 +55,17 @@ func TestCallerThatFailsBeforeItsResponseIsCutHasTimedOut(t *testing.T) {
 			checkAnswer(t, explainWithDeltas(t, site, 50*second, 52*second, failures), "complete; PlanJourney 1 (GetTrain 1 "+outcome+", ServerError)")
 		}
 	}
+}
+
+func TestCallerThatFailsBeforeItsResponseEndsHasTimedOut(t *testing.T) {
+	site, outer, inner := newJourneySite(t, HTTP, 2*millisecond)
+	outer.Send(50010*millisecond, Client, Message{Type: "PlanJourney", Train: 1}, BothTaps)
+	inner.Send(50010*millisecond+GatewayDelay, Client, Message{Type: "GetTrain", Train: 1}, BothTaps)
+	inner.SendBytes(50013*millisecond, Server, []byte("HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{"), BothTaps)
+	outer.Send(51010*millisecond, Server, Message{Type: "ServerError"}, BothTaps)
+	inner.SendBytes(51600*millisecond, Server, []byte("}"), BothTaps)
+	answer := site.Explain(50*second, 52*second, failures)
+	testutil.ExpectFailure(t, "late-body", func(t testing.TB) {
+		checkAnswer(t, answer, "complete; PlanJourney 1 (GetTrain 1 timeout (Ok), ServerError)")
+	})
 }
