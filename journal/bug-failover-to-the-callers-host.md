@@ -12,5 +12,8 @@ appears on the other's host within the silence, and was not there before. So an 
 
 **Test.** The row "a failover" of `TestFailoverToTheCallersHostStopsNoPeriodicCall` failed before. **Cost.** A new format of search entries.
 
+**A regression**, found by an independent tester (a model) of the change (`slow-standby-hides-stop`): a hot standby that reported every 5 s passed for a move, and hid 9 of 20 true stops, since "before" meant
+one silence. It now means 65 s; the test's row of the hot standby failed without that. A standby that reports less often still hides a stop if its report falls into that silence.
+
 **Left** (`local-failover`, the expected failure of that test). If no packet shows the callee within the silence, two situations give identical captures: it has moved and is called locally,
 or the caller has stopped calling it. Omitting the finding wherever the callee lists the caller's host would hide those true stops.

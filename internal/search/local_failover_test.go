@@ -14,7 +14,7 @@ import (
 )
 
 // searchLocalFailover searches the stops of a periodic call that is on the wire until 10 s. From sightingStart on, the callee
-// sends events from the host of its caller.
+// sends an event every 5 s from the host of its caller.
 func searchLocalFailover(t *testing.T, sightingStart time.Duration) *Result {
 	const period = 100 * time.Millisecond
 	site := journeytest.NewEditedSite(t, journeytest.BinaryTCP, time.Millisecond, time.Minute,
@@ -28,7 +28,7 @@ func searchLocalFailover(t *testing.T, sightingStart time.Duration) *Result {
 	events := site.Connect(time.Second, journeytest.Gateway)
 	timetableAlarm := []byte{0xa5, 0x5a, 20, 5, 0, 3, 0, 1, 19: 0} // to desk
 	for at := 2 * time.Second; at < 30*time.Second; at += period {
-		if at >= sightingStart {
+		if at >= sightingStart && (at-sightingStart)%(5*time.Second) == 0 {
 			events.SendBytes(at+period/2, journeytest.Server, timetableAlarm, journeytest.BothTaps)
 		}
 		if at < 10*time.Second {
@@ -53,7 +53,7 @@ func TestFailoverToTheCallersHostStopsNoPeriodicCall(t *testing.T) {
 	}{
 		"a failover":                       {10300 * time.Millisecond, 0},
 		"a failover after a 5 s outage":    {15 * time.Second, 1},
-		"a true stop beside a hot standby": {0, 1},
+		"a true stop beside a hot standby": {5300 * time.Millisecond, 1},
 	} {
 		if result := searchLocalFailover(t, test.sightingStart); result.Status != trace.Complete || len(result.Findings) != test.expectedCount {
 			t.Errorf("%s: the search is %s with %d findings, expected complete with %d", name, result.Status, result.Total, test.expectedCount)

@@ -2,11 +2,15 @@ package index
 
 import (
 	"slices"
+	"time"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
+
+// standbyLookback is how long before the last periodic message a hot standby is sought. It may report far less often.
+const standbyLookback = int64(65 * time.Second)
 
 // Relocation states that Component, whose primary host is another one, ran on the host of an Entry in the tiles of Range.
 type Relocation struct {
@@ -50,7 +54,7 @@ func (r *rollup) becomesHidden(finding *Finding, last *Record, silence int64) bo
 		return false
 	}
 	// A hot standby was on that host before, while the messages still went over the wire.
-	past := timeline.Range{Start: last.Time - silence, End: timeline.TileAt(last.Time).Range().Start}
+	past := timeline.Range{Start: last.Time - standbyLookback, End: timeline.TileAt(last.Time).Range().Start}
 	r.requireHistory(last.Host, past.Start, past.End)
 	r.addUnreadableInfluences(finding, last.Host, past)
 	return !history.hasRelocation(remote, past)
