@@ -37,3 +37,14 @@ The same tester found two more splits (`operator-second-wait-splits-event-trace`
 |---|---|---|
 | A call and its retry time out, and the alarm is a trace of its own. | The backward search passed a timeout only from the unexplained message or a failure. | It also does from a call without a reply within 30 ms. |
 | A slow reply is followed by a pause, and the next call is a trace of its own. | Only the tile of that reply was asked for a continuation. | So are those of the longest profiled wait after it, or after a timeout. |
+
+## What these fixes had left
+
+An independent tester (a model) of the changes found both; neither is a regression.
+
+| How it showed | Cause | Fix | Test, which failed before |
+|---|---|---|---|
+| `overlapping-waits-get-confident-wrong-parent`: 33 of 300 calls had a request with another id as their parent. | Only unexplained messages started the search, and a visible trigger had taken the call. | So does one that follows a long wait and shares no value with its trigger. None is wrong now. | `TestVisibleTriggerWithAnotherValueTakesNoCallAfterALongWait` |
+| `uncaptured-trigger-of-wait-is-complete`: an answer was complete, although its trigger lay in a hole. | The reads of the search are optional. | An unexplained message requires the time of its profiled wait (`Run.CauseRange`). | `TestUncapturedStartOfALongWaitIsNamed` |
+
+With a fixed wait of 0.5 s, 1 of the first case's 300 calls still has no parent, at a low confidence. Its cause was not examined.

@@ -43,7 +43,7 @@ func (s *Solver) FindRun(host deployment.HostIndex, event *wire.Event, solutions
 	if run != nil && run.containsEvent(request) {
 		request = event // a second reply to one call
 	}
-	run = &Run{Confidence: unknownConfidence, IsSearchTruncated: source.isTruncated}
+	run = &Run{Confidence: unknownConfidence, IsSearchTruncated: source.isTruncated, CauseRange: findCauseRange(source.host, request)}
 	run.addUnmodeled(request, NoStep)
 	if request.Kind == wire.KindCall {
 		reply, err := solutions.FindReply(request)

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/infer/assign"
+	"kilntrace/internal/engine/infer/lattice"
 	"kilntrace/internal/engine/infer/program"
 	"kilntrace/internal/model/wire"
 )
@@ -96,4 +98,41 @@ func countSharedValues(event, other *wire.Event) (count int) {
 		}
 	}
 	return count
+}
+
+// listMismatchedSends returns the messages of the core that usually follow a long wait, and that share no field value with the
+// trigger of their run, although its rule copies one. That run may only have lacked a competitor in the visible range.
+func (p *problem) listMismatchedSends() (mismatched []*wire.Event) {
+	if !p.window.Host.HasSlowSend {
+		return nil
+	}
+	for run, root := range p.roots {
+		for _, edge := range p.assignment.Lattices[run].Path {
+			label := p.labels[run][edge]
+			if label == nil || label.Action != lattice.Transmit || label.Event == assign.None || !p.isInCore(label.Event) ||
+				label.Instruction.Operation == program.Reply || !slices.ContainsFunc(label.Instruction.Bindings, hasVariable) {
+				continue
+			}
+			event := p.window.Events[label.Event].Source
+			if event.Origin != wire.Lost && countSharedValues(event, p.window.Events[root.Event].Source) == 0 &&
+				slices.ContainsFunc(p.window.Host.ListCauses(event), isLongWait) {
+				mismatched = append(mismatched, event)
+			}
+		}
+	}
+	return mismatched
+}
+
+func isLongWait(cause program.Cause) bool {
+	return cause.Timeout == 0 && cause.Typical.Nanoseconds() >= visibility
+}
+
+// findCauseRange returns Run.CauseRange for a run that starts with event.
+func findCauseRange(host *program.Host, event *wire.Event) (span timeline.Range) {
+	for _, cause := range host.ListCauses(event) {
+		if isLongWait(cause) {
+			span = span.Hull(timeline.Range{Start: event.Time - max(cause.Typical, cause.Profiled).Nanoseconds(), End: event.Time})
+		}
+	}
+	return span
 }

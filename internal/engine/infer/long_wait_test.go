@@ -64,3 +64,16 @@ func TestRunOfAnEventContinuesAfterItsSecondWait(t *testing.T) {
 		t.Run(expected, func(t *testing.T) { h.expectRun(t, expected, trigger, last) })
 	}
 }
+
+func TestVisibleTriggerWithAnotherValueTakesNoCallAfterALongWait(t *testing.T) {
+	m := newTestModel(time.Second)
+	move := m.Rules[0].Steps[1]
+	move.Delay, move.Cases = programtest.NewHistogram(400*time.Millisecond), nil
+	m.Types[request].Kind, m.Rules[0].Steps = wire.KindEvent, []model.Step{move}
+	solver, err := NewSolver(m)
+	testutil.NoError(t, err)
+	h := &testHost{solver: solver}
+	trigger, call := h.addEvent(240_000, request, nil, 1), h.addEvent(660_000, movePoint, nil, 1)
+	h.addEvent(260_000, request, nil, 2)
+	h.expectRun(t, "Request Move Moved", trigger, call, h.addEvent(661_000, moved, call))
+}

@@ -88,7 +88,7 @@ func (p *problem) solveTile(host deployment.HostIndex, tile timeline.Tile, obser
 		return nil, err
 	}
 	p.solveAssignment(extent)
-	unexplained := p.listUnexplained()
+	unexplained := append(p.listUnexplained(), p.listMismatchedSends()...)
 	if len(unexplained) == 0 {
 		return extent, nil
 	}

@@ -197,10 +197,13 @@ func startsWithOrphan(run *infer.Run) bool {
 	return first != nil && first.Kind == wire.KindReply && first.Call == nil
 }
 
-// requireStart makes the host's uncaptured past count as missing, for a reply whose call may lie in it.
+// requireStart makes the host's uncaptured past count as missing, for a reply whose call, or a message whose cause, may lie in it.
 func (r *hostReader) requireStart(run *infer.Run) {
 	if startsWithOrphan(run) {
 		r.requireEarlier(r.optionalMissing, run.Steps[0].Event.Time)
+	} else if !run.CauseRange.IsEmpty() {
+		isEarlier := func(absent timeline.Missing) bool { return absent.End <= run.CauseRange.Start }
+		r.requireEarlier(slices.DeleteFunc(slices.Clone(r.optionalMissing), isEarlier), run.CauseRange.End)
 	}
 }
 
