@@ -16,3 +16,7 @@ to the survivor, so only one of the two voters can ever be allowed to continue i
 
 **Left.** A firewall that answers for a running voter with a refusal looks like a stopped process, so both voters continue
 (`TestOnlyOneOfTwoVotersBehindARejectingFirewallContinues`, an allowed failure).
+
+**Why no rule tells them apart.** Let voter B have the greater id. In one situation A's process has stopped for good, and a new collector asks B to join. In the other A runs behind a firewall that resets the connections
+of B and of that collector, and has a new collector of its own. B and its collector receive the same packets in both, and B must continue in the first. Only giving that up would be safe: B would then need
+`--recover-catalog` whenever A's replacement has another address, which is the plain case of bug 3.4.

@@ -74,8 +74,31 @@ The command of the first table, in three alternating runs.
 | 107 failure queries on files, CPU s | 3.55, 2.98, 3.07 | 3.24, 3.60, 3.56 |
 | Window query, ms | 185, 178, 151 | 161, 149, 149 |
 
-A collector now spends about 85% more processor time per imported packet. That includes the derivation and indexing that overlap the import; which fix added the most was not traced.
+A collector now spends about 85% more processor time per imported packet. That includes the derivation and indexing that overlap the import; the next section names the fixes.
 On `full` and `storm` (seeds 9811 to 9818), the share of confident links fell from 68% to 56%, and none is wrong.
 
 `TestAccuracyOfRealApplication` failed once, with a `stated-cause` of 92%, while other jobs loaded the machine. On six other recordings, the code before and after these fixes had the same scores, of 97.7% or more.
 Recordings that were starved of processor time had 56% to 84% with both.
+
+## Which fixes caused that
+
+These runs had four cores of a machine at a load average of 20 to 120, so the builds ran at the same time or alternately. There `329877f` cost 8% to 27% more than `edaa869` in most runs of the first command.
+The rise of 45% on 32 idle cores was not measured again. A bisection by processor time failed in the noise, so the causes come from profiles and from builds without one change.
+
+| cost | fix | evidence | verdict |
+|---|---|---|---|
+| Most of the rise for an import | `eac06e2`, [no backlog is served from one copy](bug-backlog-served-from-one-copy.md) | the table below | A mistake, [corrected](bug-import-searches-each-copy.md) |
+| About 5% for the derivation | none above 2% | `search` on the same files, mean user time of four runs: 1.14 s in `170a731`, 1.66 s in `edaa869`, 1.74 s in `329877f`, and eight commits between | Their price |
+| One more tile of delay | `6b3d919`, [corrupt segments](bug-duplicated-and-corrupt-packets.md) | 43 of 48 observations awaited a third tile, instead of 7 | A mistake, [corrected](bug-hole-search-reads-next-tile.md) |
+| Fewer confident links | `c18dcac`, [a holder before a lost request has at most 0.98](bug-lock-holder-races-losses-and-moves.md) | 70.2% in `edaa869` and in its parent, 61.7% from it on, and 70.2% again with `lostUseOdds` at 0 (signalling `full`, seeds 9811 and 9812, and `storm`, 9811) | Its price: it applies only if every tap missed a request that can have replaced the holder |
+
+An import of 30 hosts at `--host-rate 300` into three collectors with `--presolve none`, whose index is built before repair has counted the copies:
+
+| build | collectors' CPU s | TCP connections opened |
+|---|---|---|
+| `edaa869` | 2.50, 2.59, 2.74 | 181 to 183 |
+| before the correction | 3.22, 3.24, 3.85 | 1,342 to 1,421 |
+| the same without the check of `eac06e2` | 2.33, 2.44, 2.92 | 183 to 184 |
+| with the correction | 2.43, 2.92, 3.04 | 250 to 270 |
+
+The first command with `--on-demand` then gave 161, 202 and 197 thousand packets/s for `170a731`; 121, 153 and 176 for `edaa869`; 106, 127 and 136 before the correction; and 126, 128 and 155 with it.
