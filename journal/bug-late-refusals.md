@@ -43,6 +43,24 @@ On separate cores the noise is larger than the effect: the same build answered 4
 **Open.** Nothing predicts the cost of one query, so an overload still begins with timeouts, and has them for as long as some queries finish. `TestQueriesBeyondTheCapacityAreRefusedEarly` is an expected failure, with
 the limits that only b5e17b8 met, and `TestOverloadRefusesNoQueryAtItsTimeout` is an allowed one.
 
+## Later fixes lowered the capacity in a storm
+
+Refusals of 120 queries, on four cores that other jobs shared. The later build is `9e3133b`, less a few concurrent commits.
+
+| Run | `edaa869` | Later |
+|---|--:|--:|
+| `known-04`, alternately | 0, 0 | 30, 0 |
+| Its skipped tiles | 184, 1,104 | 5,240, 2,600 |
+| `known-06`, one run each | 3 | 12 |
+| A storm of 24 hosts, both builds at once, 87 CPU s each | 0 | 78 |
+
+With far fewer cores than they need, `edaa869` and `f3b2e3c` did not differ: 93 and 91 refusals in a storm, and 8 each under skew.
+
+**Cause.** The admission is unchanged. In the profile of the last row, the [proof that a reply was lost](bug-lost-reply-is-awaited.md) (`c7ee0d8` and `952911c`; `isReplySent`) takes 6.1 of 40 s, and `hasSurplusCall` (`bce02a3`) at least
+1.4 s more. For each call, and again at each later attempt, the proof lists and counts up to 40 s of the connection, which is long for a hot key. That is repeated work.
+
+**Open.** No correction was attempted, for lack of time. The calls of one connection could share a count for each tile. A shorter history would be simpler, but changes which losses are proved.
+
 ## Rows 5, 20 to 23 and 33 on one machine
 
 Other jobs shared the machine, except in the first two rows. None of this has the scale of 600 hosts at which the rows were seen.
