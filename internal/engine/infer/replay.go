@@ -2,6 +2,7 @@ package infer
 
 import (
 	"slices"
+	"time"
 
 	"kilntrace/internal/engine/infer/lattice"
 	"kilntrace/internal/engine/infer/program"
@@ -192,12 +193,16 @@ func (r *replayer) replayTransmission(m *move, moves []move) {
 	}
 }
 
-// failsBeforeCut reports whether moves send a failure reply between call and the close that cuts its response.
+// minCutTimeout is the least wait after which a failure shows a timeout of a call whose response is cut later.
+const minCutTimeout = int64(50 * time.Millisecond)
+
+// failsBeforeCut reports whether moves send a failure reply after call can have timed out, and before the close that cuts its response.
 func failsBeforeCut(moves []move, call *move) bool {
+	minWait := max(minCutTimeout, call.instruction.Timeout.Nanoseconds()/10*9) // a learned timeout is an estimate
 	return call.reply.IsCutResponse && call.event != nil && slices.ContainsFunc(moves, func(other move) bool {
 		sent := other.event
 		return sent != nil && sent.Outbound && sent.Kind == wire.KindReply && sent.Failure && !sent.IsConnectionFailure() &&
-			sent.Time > call.event.Time && sent.Time+sent.Uncertainty < call.reply.Time+call.reply.BodyDelay-call.reply.Uncertainty
+			sent.Time > call.event.Time+minWait && sent.Time+sent.Uncertainty < call.reply.Time+call.reply.BodyDelay-call.reply.Uncertainty
 	})
 }
 

@@ -69,3 +69,13 @@ func TestCallerThatFailsBeforeItsResponseEndsHasTimedOut(t *testing.T) {
 		checkAnswer(t, answer, "complete; PlanJourney 1 (GetTrain 1 timeout (Ok), ServerError)")
 	})
 }
+
+func TestCallerThatRejectsAHeaderAtOnceHasNotTimedOut(t *testing.T) {
+	site, outer, inner := newJourneySite(t, HTTP, 2*millisecond)
+	outer.Send(50010*millisecond, Client, Message{Type: "PlanJourney", Train: 1}, BothTaps)
+	inner.Send(50010*millisecond+GatewayDelay, Client, Message{Type: "GetTrain", Train: 1}, BothTaps)
+	inner.SendBytes(50013*millisecond, Server, []byte("HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\nab"), BothTaps)
+	outer.Send(50013*millisecond+GatewayDelay, Server, Message{Type: "ServerError"}, BothTaps)
+	inner.SendControl(50600*millisecond, Server, packet.FIN|packet.ACK)
+	checkAnswer(t, site.Explain(50*second, 52*second, failures), "complete; PlanJourney 1 (GetTrain 1 aborted, ServerError)")
+}
