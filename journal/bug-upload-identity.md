@@ -37,3 +37,13 @@ Where the original agent has not uploaded yet, the first stored segment stays, a
 - **Cost.** A catalog command of protocol 3. The conflicting tile can turn from complete to partial, and its rejection needs a catalog majority.
 - **Left** (`cloned-agent`). Until the original's first conflicting upload, the cluster gets the same requests as from one agent on an idle host (`TestCloneOfADisconnectedAgentReplacesNoPackets`,
   an expected failure). After it, nothing says which is the original, and the first stays, as between any two agents of one name.
+
+## A revert to a memory snapshot
+
+A regression of the fix above, found by a model that read it.
+
+- **How it showed.** In a test, an agent sealed the tile of its snapshot again, with the first of its two packets. That held, complete tile became `not_understood` for good.
+- **Cause.** Any rejected segment with packets counted as a loss.
+- **Fix.** No conflict is recorded if a read returns each of those packets with the same time and bytes. That costs a read for each conflicting segment, up to the first loss of a batch.
+- **Test.** `TestRevertedAgentChangesNoStoredPacket` failed before. No real machine was reverted.
+- **Left.** A new packet under the old clock is one that the cluster lacks, and a disconnected original sends the same request. Its tile is `not_understood`, as it is if the read fails. The stored packets are served.

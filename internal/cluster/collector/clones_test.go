@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/collector/collectortest"
 	"kilntrace/internal/packets/capture/capturetest"
@@ -112,4 +113,29 @@ func TestCloneOfADisconnectedAgentReplacesNoPackets(t *testing.T) {
 	f := startCloneFixture(t)
 	f.uploadEmpty(4)
 	testutil.ExpectFailure(t, "cloned-agent", func(t testing.TB) { f.checkPacketsAreNotHidden(t, 4) })
+}
+
+// A machine that reverts to a memory snapshot seals the tile of that snapshot again.
+func TestRevertedAgentChangesNoStoredPacket(t *testing.T) {
+	f := startCloneFixture(t)
+	packets := slices.Repeat(makePackets(f.epoch, 4, 5), 3)
+	for i := range packets {
+		packets[i].Time += int64(i)
+	}
+	header := segment.Header{Host: "host", Epoch: f.epoch.ID, Sequence: 4, Range: makeRange(4, 5)}
+	f.uploadAsProcess(encodeSegment(t, header, packets[:2]))
+	f.uploadOriginal(100)
+	f.addHold(0, 4, 5)
+	if outcome := f.uploadAsProcess(encodeSegment(t, header, packets[:1])); outcome != api.Conflict {
+		t.Errorf("the outcome is %q, expected %q", outcome, api.Conflict)
+	}
+	f.checkWindow(header.Range, packets[:2])
+
+	// A packet that the cluster lacks may also be that of an original which was disconnected.
+	f.uploadAsProcess(encodeSegment(t, header, packets[1:]))
+	window, err := f.Client(0).ReadWindow(t.Context(), "host", header.Range)
+	if err != nil || len(window.Missing) != 1 || window.Missing[0].Reason != timeline.NotUnderstood {
+		t.Fatalf("missing %v and error %v, expected %q", window.Missing, err, timeline.NotUnderstood)
+	}
+	f.checkWindow(header.Range, packets[:2], window.Missing...)
 }

@@ -138,6 +138,7 @@ func (n *Node) openServices() error {
 	n.ingest = ingest.New(n.cluster, n.replica, metrics)
 	n.reader = read.New(n.cluster, n.replica, metrics)
 	n.ingest.FindDowntime = n.reader.FindDowntime
+	n.ingest.ReadWindow = n.reader.ReadWindow
 	n.relay = read.NewRelay(n.reader)
 	n.repair = repair.New(n.cluster, n.replica, n.derived, n.config.Retention, n.scheduler, metrics)
 	n.reader.SelectServable = n.repair.SelectServable

@@ -22,6 +22,7 @@ import (
 	"kilntrace/internal/cluster/hedge"
 	"kilntrace/internal/cluster/rpc"
 	"kilntrace/internal/cluster/store"
+	"kilntrace/internal/packets/capture"
 )
 
 // ReplicationPath is the route of Service.Endpoint.
@@ -35,6 +36,8 @@ type Service struct {
 	Budget replica.Budget
 	// FindDowntime is read.Reader.FindDowntime. Set it before the first upload.
 	FindDowntime func(ctx context.Context, name string, host catalog.Host, spans []catalog.Span) ([]timeline.Range, error)
+	// ReadWindow is read.Reader.ReadWindow. Set it before the first upload.
+	ReadWindow func(ctx context.Context, host string, span timeline.Range) (capture.Window, error)
 
 	cluster          *membership.Cluster
 	replica          *replica.Replica
