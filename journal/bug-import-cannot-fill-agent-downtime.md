@@ -19,8 +19,9 @@ command a batch, and of the same round trip for each rejected batch. `TestSecond
 
 **Downtime in a backlog.** While the uncovered segment was itself in an agent's backlog, below the watermark, the import exited 2. It now gets status 409, and so retries, while a running agent has yet to
 deliver that time. `TestImportWaitsForDowntimeInTheBacklogOfARunningAgent` failed before. If the agent has stopped, a spool with packets and one with downtime leave the cluster in the same state. The import
-then exits 2, and its message says to repeat it (`backlog-import`, also on real processes; `TestImportFillsTheBacklogOfAStoppedAgent` is an expected failure). If the import took that time, the returning agent's packets
-would be rejected.
+then exits 2, and its message says to repeat it (`backlog-import`, also on real processes; `TestImportFillsTheBacklogOfAStoppedAgent` is an expected failure). An attempt gave the import the pending time of a silent agent.
+The expected failure then passed, but an agent that was only disconnected got `not_owned` for its spooled segment, and the import's packets were served in its place, as complete. An import may be filtered,
+so that loses packets, and it was undone (`TestImportDoesNotDisplaceTheBacklogOfADisconnectedAgent` fails with it).
 
 **An interrupted import** (`standby-takes-interrupted-downtime-import`, from an independent tester (a model) of this fix). A standby that had archived its segments of the downtime
 took over, and claimed all above the import's watermark. That time was `unavailable`, and the repeated import exited 2. A live epoch now leaves the part of a bounded span that precedes

@@ -189,3 +189,17 @@ func TestImportFillsTheBacklogOfAStoppedAgent(t *testing.T) {
 		}
 	})
 }
+
+// Until it returns, the cluster has the same requests from this agent as from one whose backlog is downtime.
+func TestImportDoesNotDisplaceTheBacklogOfADisconnectedAgent(t *testing.T) {
+	f := startFixture(t, 3, collectortest.Options{})
+	f.waitForUpgrade()
+	live := makeLiveEpoch(1, 0)
+	f.uploadWithReport(live, makeSegments(t, live, 100, 101), api.AgentReport{PendingSegments: 100, PendingStart: live.Start})
+	time.Sleep(replica.ActivityTimeout)
+	f.uploadTiles(makeImportEpoch(2, 10, 11), 10, 11)
+	if outcomes := f.uploadTiles(live, 10, 11); outcomes[0] != api.Stored {
+		t.Errorf("the spooled segment has the outcome %q, expected %q", outcomes[0], api.Stored)
+	}
+	f.checkWindow(makeRange(10, 11), makePackets(live, 10, 11))
+}
