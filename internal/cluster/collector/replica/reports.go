@@ -164,6 +164,21 @@ func (t *reportTable) getSavedStart(key store.EpochKey) int64 {
 	return t.savedStarts[key]
 }
 
+// beginSave updates reports, which are about to replace the file. Until markSaved, only a backlog in both versions counts as saved.
+func (t *reportTable) beginSave(reports []receivedReport) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	starts := map[store.EpochKey]int64{}
+	for i := range reports {
+		key := reports[i].Key
+		reports[i] = t.byEpoch[key]
+		if previous, next := t.savedStarts[key], reports[i].PendingStart; previous != 0 && next != 0 {
+			starts[key] = max(previous, next)
+		}
+	}
+	t.savedStarts = starts
+}
+
 func (t *reportTable) markSaved(reports []receivedReport) {
 	starts := make(map[store.EpochKey]int64, len(reports))
 	for _, report := range reports {
@@ -196,6 +211,7 @@ func (r *Replica) SaveReports(ctx context.Context, directory fileutil.Directory)
 			reports = append(reports, r.reports.listBacklogs()...)
 		}
 		if len(reports) > 0 { // there are none while the catalog is being restored
+			r.reports.beginSave(reports)
 			saved = r.writeReports(directory, reports, saved)
 			r.reports.markSaved(reports)
 		}

@@ -30,3 +30,21 @@ func TestOvertakingUploadWaitsForNoSave(t *testing.T) {
 		}
 	}
 }
+
+func TestBacklogDoesNotCountAsSavedWhileASaveRemovesIt(t *testing.T) {
+	for name, test := range map[string]struct{ startAtSave, expected int64 }{
+		"the next backlog follows the start of the save": {0, 0},
+		"the next backlog follows only the listing":      {200, 200},
+		"an earlier backlog is not written yet":          {50, 100},
+	} {
+		var table reportTable
+		table.markSaved([]receivedReport{{AgentReport: api.AgentReport{PendingStart: 100}}})
+		listed := []receivedReport{{}}
+		table.setReport(receivedReport{AgentReport: api.AgentReport{PendingStart: test.startAtSave}})
+		table.beginSave(listed)
+		if actual := table.getSavedStart(store.EpochKey{}); actual != test.expected || listed[0].PendingStart != test.startAtSave {
+			t.Errorf("%s: saved start %d and written start %d, expected %d and %d", name, actual, listed[0].PendingStart,
+				test.expected, test.startAtSave)
+		}
+	}
+}
