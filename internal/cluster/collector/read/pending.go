@@ -127,7 +127,8 @@ func (r *Reader) pollWatermarks(p *watermarkPoller, round *pollRound) {
 	round.pending = make([]api.PendingRange, 0, len(spans))
 	for i, span := range spans {
 		merged, confirmedEnd := mergeWatermarks(responses, i, current.Index)
-		if round.silentCount > 0 && merged.Silence >= replica.ActivityTimeout { // as in ExplainAbsence
+		// A poll does not show restarts, so it omits all time that ExplainAbsence may call unavailable. A read then decides.
+		if round.silentCount > 0 && merged.Silence >= replica.ActivityTimeout {
 			merged.End = max(merged.End, r.replica.BoundPeerWatermarks(epochs[i]), r.replica.GetSentEnd(epochs[i]))
 		}
 		round.watermarks[epochs[i]] = mergedWatermark{merged, confirmedEnd}

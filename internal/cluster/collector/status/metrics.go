@@ -31,7 +31,7 @@ func (r *Reporter) Collect(output chan<- prometheus.Metric) {
 	series.addFlag("disk_error", "1 while the disk of this collector's segments fails, hangs or is read-only.",
 		status.DiskError != "")
 	series.addGauge("collectors", "Members of the roster.", float64(len(state.Roster.Members)))
-	series.addGauge("live_collectors", "Members that this collector reaches, itself included.",
+	series.addGauge("live_collectors", "This collector, and the members that it reaches and gives query work. One with a disk error or no majority gets none.",
 		float64(len(r.cluster.LiveMembers())))
 	series.addGauge("catalog_index", "Index of the last applied catalog entry.", float64(state.Index))
 	series.addFlag("catalog_current", "1 if a majority of voters confirmed this collector's catalog at the last check.",
