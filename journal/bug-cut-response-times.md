@@ -16,7 +16,7 @@ since the packets show that its caller had not closed. The solver's input times 
 
 **A regression**, found by an independent tester (a model) of this change. A caller that had timed out within the body, but kept its socket, got `aborted`. A failure reply of its run before the close now makes the call a
 `timeout` (`TestCallerThatFailsBeforeItsResponseIsCutHasTimedOut`, which failed before). That failure must follow the call by 50 ms, and by 90% of a modeled timeout, since the tester
-then found that a prompt rejection of the header passed for one (`TestCallerThatRejectsAHeaderAtOnceHasNotTimedOut`).
+then found that a prompt rejection of the header passed for one (`TestCallerThatRejectsAHeaderAtOnceHasNotTimedOut`). `search` states the same cause (`TestTimeoutBeforeACutResponseIsOneCause`).
 
 **Open** (`late-body`). That tester's control shows that the call has no outcome if the body is completed after its caller's failure, since a reply counts from its header
 (`TestCallerThatFailsBeforeItsResponseEndsHasTimedOut`). No fix was tried.

@@ -33,3 +33,6 @@ The tester also found the mirrored frames as `copies-and-one-miss-give-false-tim
 join of two copies tested the checksum. The sender now tests it for each UDP failure with fields, and that instant is not understood if the checksum fits only the receiver's copy.
 `TestFieldThatIsCorruptInOneTapIsInNoCompleteSearch` failed before, and the case and its control hold. A tile with such a failure reads its frames again. Other datagrams are still tested only by `explain`, and so are
 all if the two clocks are over 250 ms apart (5.6).
+
+**A regression of the checksum test**, from an independent tester (a model) of that change. If every checksum of a capture was invalid, a late corrupt retransmission replaced the intact segment. A late copy with an
+invalid checksum now replaces nothing (`TestLateCorruptCopyReplacesNoSegmentIfEveryChecksumIsInvalid`, which failed before).

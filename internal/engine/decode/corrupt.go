@@ -92,13 +92,23 @@ func (s *corruptionSearch) compareRetransmission(later *Segment, payload []byte)
 		if _, isDifferent := compareOverlap(earlier, s.connection.GetPayload(earlier), later, payload); !isDifferent {
 			continue
 		}
-		if isDecided, isAltered := s.verifySegment(earlier); isAltered || !isDecided {
+		if isDecided, isAltered := s.verifySegment(earlier); !isDecided || isAltered && !s.isEquallyInvalid(earlier, later) {
 			if s.corrupt == nil {
 				s.corrupt = map[Segment]bool{}
 			}
 			s.corrupt[*earlier] = true
 		}
 	}
+}
+
+// isEquallyInvalid reports whether later was awaited only for the invalid checksum of earlier, and has one too. Offload or a rewritten
+// address can make every checksum invalid.
+func (s *corruptionSearch) isEquallyInvalid(earlier, later *Segment) bool {
+	if timeline.TileAt(later.Time) <= timeline.TileAt(earlier.Time)+1 {
+		return false
+	}
+	isCaptured, _ := s.compareWithSender(earlier)
+	return !isCaptured && s.evidence.VerifyChecksum(s.connection, later) == packet.ChecksumInvalid
 }
 
 // verifySegment reports whether the sender's tap or the checksum decides if received is corrupt, and whether it is.

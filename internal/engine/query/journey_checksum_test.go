@@ -31,3 +31,19 @@ func TestChecksumIdentifiesTheCorruptCopyWithoutTheSendersTap(t *testing.T) {
 		}
 	})
 }
+
+func TestLateCorruptCopyReplacesNoSegmentIfEveryChecksumIsInvalid(t *testing.T) {
+	const checksumOffset = 50
+	site := NewSite(t, HTTP, 2*millisecond, 100*second)
+	site.Model.Deployment.Hosts[Gateway].Captured = new(false)
+	site.Alter = func(host Host, at time.Duration, frame []byte) {
+		if frame[checksumOffset] = 1; at == 51*second+Transit {
+			corruptTrain(host, at, frame)
+		}
+	}
+	inner, call := site.Connect(45*second, Timetable), Message{Type: "GetTrain", Train: 110}
+	inner.Transmit(50*second, Client, call, BothTaps)
+	inner.Send(51*second, Client, call, BothTaps)
+	inner.Send(51002*millisecond, Server, Message{Type: "Ok"}, BothTaps)
+	checkAnswer(t, explainWithDeltas(t, site, 50*second, 52*second, selectTrain(110)), "complete; GetTrain 110 (Ok)")
+}

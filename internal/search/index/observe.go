@@ -346,7 +346,8 @@ func (b *entryBuilder) classifyCall(finding *Finding, call, reply *wire.Event, m
 		}
 	case reply.IsConnectionFailure():
 		finding.Duration, finding.ConnectionError = reply.Time-call.Time, reply.ConnectionError
-		if call.Outbound && !call.IsConnectionAttempt() && (expected.allowsTimeout(call, reply) || b.rules.mayAssumeTimeout[call.Type]) {
+		if call.Outbound && !call.IsConnectionAttempt() &&
+			(reply.IsCutResponse || expected.allowsTimeout(call, reply) || b.rules.mayAssumeTimeout[call.Type]) {
 			if run, index, err := b.findRun(call); err != nil {
 				return false, err
 			} else if run != nil && run.Steps[index].TimedOut { // before the connection ended
