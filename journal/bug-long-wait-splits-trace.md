@@ -48,3 +48,6 @@ An independent tester (a model) of the changes found both; neither is a regressi
 | `uncaptured-trigger-of-wait-is-complete`: an answer was complete, although its trigger lay in a hole. | The reads of the search are optional. | An unexplained message requires the time of its profiled wait (`Run.CauseRange`). | `TestUncapturedStartOfALongWaitIsNamed` |
 
 With a fixed wait of 0.5 s, 1 of the first case's 300 calls still has no parent, at a low confidence. Its cause was not examined.
+
+**A regression** of the fix for a second wait, found by the same tester (`finished-failure-stays-partial`): one profiled pause of 20 s kept live answers about finished failures partial for 26 s.
+The tiles of a wait are now read one at a time, until the run sends again. `TestRunThatHasContinuedAwaitsNoProfiledPause` failed before.

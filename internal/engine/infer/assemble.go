@@ -110,6 +110,8 @@ type assembly struct {
 	solutions Solutions
 	parts     []part
 	tiles     []timeline.Tile // that the run may reach, sorted
+	// longWaits holds the ranges in which it may continue after a reply or a timeout; see extendLongWaits.
+	longWaits []timeline.Range
 	// members holds the trigger and the outbound calls and events, each from the partial run of its own tile.
 	members   []move
 	moves     []move // of the whole run
@@ -121,6 +123,7 @@ type assembly struct {
 func (a *assembly) assembleRun(source *decisions, start *storedRun) (*Run, error) {
 	a.parts = a.parts[:0]
 	a.tiles = a.tiles[:0]
+	a.longWaits = a.longWaits[:0]
 	a.members = a.members[:0]
 	a.loaded = a.loaded[:0]
 	if err := a.addPart(source, start, nil); err != nil {
@@ -129,7 +132,9 @@ func (a *assembly) assembleRun(source *decisions, start *storedRun) (*Run, error
 	visited := []timeline.Tile{source.tile}
 	for len(visited) < maxRunTiles {
 		next := slices.IndexFunc(a.tiles, func(tile timeline.Tile) bool { return !slices.Contains(visited, tile) })
-		if next < 0 {
+		if next < 0 && a.extendLongWaits() {
+			continue
+		} else if next < 0 {
 			break
 		}
 		visited = append(visited, a.tiles[next])
@@ -230,19 +235,41 @@ func (a *assembly) addPart(source *decisions, stored *storedRun, link *move) err
 			isWeighed = false
 		}
 		if member.reply != nil && !isWeighed && source.host.CanSendNear(member.reply) {
-			a.addTiles(member.reply.Time, member.reply.Time+findLongWait(source.host, member.reply))
+			a.addTiles(member.reply.Time, member.reply.Time)
+			a.addLongWait(source.host, member.reply, member.reply.Time)
 		}
 		a.members = append(a.members, member)
 	}
 	return nil
 }
 
-// findLongWait is program.Host.FindLongestWait in nanoseconds, or 0 if the tile of event sees the end of that wait.
-func findLongWait(host *program.Host, event *wire.Event) int64 {
+// addLongWait records the program.Host.FindLongestWait of event, which begins at start, unless the tile of start sees its end.
+func (a *assembly) addLongWait(host *program.Host, event *wire.Event, start int64) {
 	if wait := host.FindLongestWait(event).Nanoseconds(); wait > contestedMargin {
-		return wait
+		a.longWaits = append(a.longWaits, timeline.Range{Start: start, End: start + wait})
 	}
-	return 0
+}
+
+// extendLongWaits adds the next tile of each long wait after whose start the run has sent nothing yet, and reports whether there
+// is one. So a run that has continued depends on no later time.
+func (a *assembly) extendLongWaits() bool {
+	tileCount := len(a.tiles)
+	for _, wait := range a.longWaits {
+		for _, member := range a.members {
+			for _, sent := range [...]*wire.Event{member.event, member.reply} {
+				if sent != nil && sent.Outbound && sent.Time >= wait.Start {
+					wait.End = min(wait.End, sent.Time)
+				}
+			}
+		}
+		for tile := timeline.TileAt(wait.Start); tile <= timeline.TileAt(wait.End); tile++ {
+			if _, found := slices.BinarySearch(a.tiles, tile); !found {
+				a.addTiles(tile.Range().Start, tile.Range().Start)
+				break
+			}
+		}
+	}
+	return len(a.tiles) > tileCount
 }
 
 func (a *assembly) addTimeoutTiles(host *program.Host, call *move) {
@@ -250,7 +277,8 @@ func (a *assembly) addTimeoutTiles(host *program.Host, call *move) {
 		return
 	}
 	if expiry := call.event.Time + call.instruction.Timeout.Nanoseconds(); call.reply == nil || call.reply.Time > expiry {
-		a.addTiles(expiry, expiry+contestedMargin+findLongWait(host, call.event))
+		a.addTiles(expiry, expiry+contestedMargin)
+		a.addLongWait(host, call.event, expiry)
 	}
 }
 

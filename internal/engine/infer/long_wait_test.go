@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer/program/programtest"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/wire"
@@ -76,4 +77,34 @@ func TestVisibleTriggerWithAnotherValueTakesNoCallAfterALongWait(t *testing.T) {
 	trigger, call := h.addEvent(240_000, request, nil, 1), h.addEvent(660_000, movePoint, nil, 1)
 	h.addEvent(260_000, request, nil, 2)
 	h.expectRun(t, "Request Move Moved", trigger, call, h.addEvent(661_000, moved, call))
+}
+
+// latestTileHost records the latest tile whose solution is read.
+type latestTileHost struct {
+	*testHost
+	latestTile timeline.Tile
+}
+
+func (h *latestTileHost) ReadSolution(tile timeline.Tile) (*Solution, error) {
+	h.latestTile = max(h.latestTile, tile)
+	return h.testHost.ReadSolution(tile)
+}
+
+func TestRunThatHasContinuedAwaitsNoProfiledPause(t *testing.T) {
+	m := newTestModel(5 * time.Second)
+	move := m.Rules[0].Steps[1]
+	move.Cases = nil
+	move.Delay[model.HistogramBin(int64(20*time.Second))] = 1
+	m.Types[request].Kind, m.Rules[0].Steps = wire.KindEvent, []model.Step{move, move}
+	solver, err := NewSolver(m)
+	testutil.NoError(t, err)
+	h := &latestTileHost{testHost: &testHost{solver: solver}}
+	trigger := h.addEvent(0, request, nil, 7)
+	h.addEvent(600_000, moved, h.addEvent(200, movePoint, nil, 7))
+	last := h.addEvent(601_000, moved, h.addEvent(600_200, movePoint, nil, 7))
+	run, err := solver.FindRun(0, trigger, h)
+	testutil.NoError(t, err)
+	if laterCount := h.latestTile - timeline.TileAt(last.Time); !run.containsEvent(last) || laterCount > 0 {
+		t.Errorf("the run %q read %d tiles after its end, expected both calls and no such tile", h.formatRun(run), laterCount)
+	}
 }
