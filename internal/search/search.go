@@ -74,7 +74,7 @@ func (s *Service) Search(ctx context.Context, request Request, progress func(don
 	if s.Cluster != nil {
 		builder.missing = probe.markDelivered(builder.missing)
 	}
-	uncaptured := s.listUncaptured(ctx, parts[len(parts)-1].store.Model, scan.Span, blocks, extents)
+	uncaptured := s.listUncaptured(ctx, probe, parts[len(parts)-1].store.Model, scan.Span, blocks, extents)
 	return builder.buildResult(append(uncaptured, listUnmodeled(scan.Span, blocks, parts)...)), nil
 }
 
@@ -90,7 +90,7 @@ func limitBuildTime(ctx context.Context, wait time.Duration) (context.Context, c
 
 // listUncaptured returns the parts of span outside blocks, in which no host has a capture.
 func (s *Service) listUncaptured(
-	ctx context.Context, m *model.Model, span timeline.Range, blocks []index.Block, extents map[string]timeline.Range,
+	ctx context.Context, probe coverageProbe, m *model.Model, span timeline.Range, blocks []index.Block, extents map[string]timeline.Range,
 ) []timeline.Missing {
 	var captured []timeline.Range
 	for _, block := range blocks {
@@ -101,7 +101,6 @@ func (s *Service) listUncaptured(
 		expired = append(expired, s.node.ListExpired(ctx, host.Name, span)...)
 	}
 	expired = timeline.SubtractRanges(timeline.MergeRanges(expired), captured)
-	probe := s.newCoverageProbe(ctx)
 	probe.uncovered = map[string][]timeline.Missing{}
 	for host := range extents {
 		probe.uncovered[host], _ = s.node.ListUncovered(ctx, host, span) // after an error, findReason reads
