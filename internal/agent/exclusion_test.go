@@ -166,3 +166,20 @@ func TestSYNOfAnUploadOutlastsThoseOfOtherConnections(t *testing.T) {
 		t.Errorf("%d frames of the upload are captured, expected 0", count)
 	}
 }
+
+func TestUploadThatIsFirstUsedAfterManyOtherSYNsIsExcluded(t *testing.T) {
+	_, connection := connectUploader(t)
+	port, dial := connection.LocalAddr().(*net.TCPAddr).Port, connection.(*api.UploadConnection).DialRange
+	excluder := &uploadExcluder{tap: &fakeTap{}, logger: slog.Default()}
+	countKeptFrames(t, excluder, port, 2, dial.Start)
+	for range len(excluder.latestSYNs) {
+		countKeptFrames(t, excluder, port^1, 3, dial.End)
+	}
+	excluder.addSocket(httptrace.GotConnInfo{Conn: connection})
+	count := countKeptFrames(t, excluder, port, 2, dial.End)
+	testutil.ExpectFailure(t, "translated-upload", func(t testing.TB) {
+		if count != 0 {
+			t.Errorf("%d frames of the upload are captured, expected 0", count)
+		}
+	})
+}
