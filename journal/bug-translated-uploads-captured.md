@@ -20,4 +20,5 @@ Found by an independent tester (a model) of the agent's fixes; also in `170a731`
 **An overwritten SYN.** A model found by reading that one SYN of another connection, with the same port modulo 1,024, replaced that of an upload whose socket was not yet known. That upload was then captured.
 The agent now keeps the last 8,192 SYNs in order, in about 1 MB. `TestSYNOfAnUploadOutlastsThoseOfOtherConnections` failed before.
 An independent tester (a model) of the agent's fixes showed it on real processes with TLS, in 3 of 4 runs. That script passed in 6 of 6 afterwards. A socket that is first used after 8,192 further SYNs is still not recognized
-(`TestUploadThatIsFirstUsedAfterManyOtherSYNsIsExcluded`, an expected failure). Adding the socket when its dial returns was not tried.
+(`TestUploadThatIsFirstUsedAfterManyOtherSYNsIsExcluded`, an expected failure). Adding the socket when its dial returns was not tried: by reading,
+failed handshakes with a paused collector would then evict the sockets in use from the table of 256.
