@@ -26,4 +26,7 @@ Three regressions of the extension were found by an independent tester (a model)
 times of lock acquisitions. It now includes every step that lies over 40 s outside the window. Later time gets a second hold, which is released with the first.
 `TestDefaultHoldIncludesTheWholeTraceOfAFailure` failed before, and the variants `activation` and `chain` hold.
 
+A tester of that change found that an `unanswered` call still expired if `--max-activation` exceeds the margin. `hold` now reads that limit from the answer's model, and keeps as much time after
+such a call. `TestDefaultHoldIncludesTheActivationOfAnUnansweredCall` failed before.
+
 **Left** (`held-lock`). In the variant `no-holder` no step is lost, but the answer turns partial. Holding the searched time is the margin of 2 h that was rejected above, so `hold` only warns.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,6 +16,7 @@ import (
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/frontend/cli"
 	"kilntrace/internal/frontend/render/statustext"
+	"kilntrace/internal/model"
 	"kilntrace/internal/model/learn"
 )
 
@@ -97,10 +99,24 @@ func findFailureExtent(ctx context.Context, client *api.Client, window timeline.
 	} else if answer.Status == trace.Refused {
 		return extent, fmt.Errorf("the query was refused: %s", answer.Reason)
 	}
+	getModel := sync.OnceValues(func() (*model.Model, error) {
+		data, err := client.FetchModel(ctx, answer.ModelVersion)
+		if err != nil {
+			return nil, err
+		}
+		return model.Parse(data)
+	})
 	for _, failed := range answer.Traces {
 		for _, step := range failed.Steps {
 			if !window.Widen(int64(learn.DefaultMaxActivation)).Contains(int64(step.SendTime)) { // holdMargin allows for nearer steps
 				addTime(step.SendTime)
+			}
+			if step.Outcome == trace.Unanswered { // which depends on the packets of a whole activation
+				if current, modelErr := getModel(); modelErr != nil {
+					err = fmt.Errorf("fetch the model of an unanswered call: %w", modelErr)
+				} else if length := current.Parameters.MaxActivation; length+int64(learn.DefaultMaxActivation) > int64(holdMargin) && step.SendTime != 0 {
+					addTime(step.SendTime + trace.Time(length))
+				}
 			}
 			for _, link := range step.Links {
 				if link.Relation != trace.HeldBy {

@@ -14,6 +14,8 @@ import (
 	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/collector/collectortest"
+	"kilntrace/internal/sim/scenario"
+	"kilntrace/internal/sim/workload/workloadtest"
 )
 
 const lockConflictAnswer = `{"status": "complete", "traces": [{"steps": [{"send_time": "2027-01-08T03:00:10Z",
@@ -40,7 +42,7 @@ func runHoldCommandThrough(t *testing.T, cluster *collectortest.Cluster, answer,
 	}))
 	defer server.Close()
 	output := runCommand(t, "hold --start 2027-01-08T03:00:00Z --end 2027-01-08T03:01:00Z --server "+server.URL+flags, 3, "not_captured")
-	expectsWarning := answer != lockConflictAnswer && answer != longTraceAnswer
+	expectsWarning := answer != lockConflictAnswer && answer != longTraceAnswer && !strings.Contains(answer, "unanswered")
 	if strings.Contains(output, "warning: the hold may lack the acquisition of a lock") != expectsWarning {
 		t.Errorf("output %q, expected the warning about a lock: %t", output, expectsWarning)
 	}
@@ -137,5 +139,21 @@ func TestDefaultHoldIncludesTheWholeTraceOfAFailure(t *testing.T) {
 	}
 	if expected := []string{"02:52:00 03:04:00", "03:04:00 03:09:00"}; !slices.Equal(ranges, expected) {
 		t.Errorf("the holds cover %q, expected %q", ranges, expected)
+	}
+}
+
+func TestDefaultHoldIncludesTheActivationOfAnUnansweredCall(t *testing.T) {
+	cluster := collectortest.Start(t, 2, collectortest.Options{})
+	w := workloadtest.Simulate(t, scenario.Options{HostCount: 6, HostRate: 200, Seed: 3, QueryCount: 3, ProfileMessages: 10_000})
+	w.Model.Parameters.MaxActivation = int64(5 * time.Minute)
+	encodedModel, err := w.Model.Marshal()
+	testutil.NoError(t, err)
+	published, err := cluster.Client(0).PublishModel(t.Context(), encodedModel, time.Time{})
+	testutil.NoError(t, err)
+	runHoldCommand(t, cluster, fmt.Sprintf(`{"status": "complete", "model_version": %q,
+		"traces": [{"steps": [{"send_time": "2027-01-08T03:00:10Z", "outcome": "unanswered"}]}]}`, published.Version), "")
+	holds, err := cluster.Client(0).ListHolds(t.Context())
+	if err != nil || !slices.ContainsFunc(holds, func(hold api.Hold) bool { return hold.End.Format(time.TimeOnly) > "03:05:10" }) {
+		t.Errorf("holds %v and error %v, expected one that ends after 03:05:10", holds, err)
 	}
 }

@@ -15,13 +15,30 @@ import (
 // upgradeInterval is the time between checks for the end of a rolling upgrade.
 const upgradeInterval = time.Second
 
+// retirementDelay lets a decommissioned collector of an earlier release learn that it has left, before CheckProtocol refuses it.
+const retirementDelay = 6 * time.Second
+
+// retirementTimer holds when the number of retired collectors last changed.
+type retirementTimer struct {
+	retiredCount int
+	changedAt    time.Time
+}
+
+func (r *retirementTimer) isRecent(retiredCount int, now time.Time) bool {
+	if retiredCount != r.retiredCount {
+		r.retiredCount, r.changedAt = retiredCount, now
+	}
+	return now.Sub(r.changedAt) < retirementDelay
+}
+
 // upgradeCatalog waits until every member runs this protocol version, and then enables its catalog commands.
 func (c *Cluster) upgradeCatalog(ctx context.Context) {
 	isOutdated := func(member api.Member) bool { return c.GetPeer(member.ID).Protocol < api.ProtocolVersion }
+	var retirements retirementTimer
 	for !c.GetState().HasCurrentProtocol() && wait.SleepUntilTick(ctx, upgradeInterval) {
 		state := c.GetState()
 		roster := state.Roster
-		if !c.IsLeader() || slices.ContainsFunc(roster.Members, isOutdated) {
+		if retirements.isRecent(len(state.Retired), time.Now()) || !c.IsLeader() || slices.ContainsFunc(roster.Members, isOutdated) {
 			continue
 		}
 		upgrade := catalog.Upgrade{Protocol: api.ProtocolVersion, RosterVersion: roster.Version, Removed: c.ListUpgradeRemovals(state)}
