@@ -17,7 +17,7 @@ import (
 // neighbourhood is how far on both sides of its tile an observation needs coverage to be complete.
 const neighbourhood = int64(350 * time.Millisecond)
 
-// indexedObservation is the result of the last stage.
+// indexedObservation is the result of observationStage.
 type indexedObservation struct {
 	wire.Observation
 	losses    lossOutline

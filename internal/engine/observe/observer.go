@@ -18,8 +18,9 @@
 //	pairing      for every other reply, its call or the loss that explains its absence
 //	losses       the lost calls and replies that each remaining hole holds
 //	observation  the messages and the lost messages together
+//	connection   for the search for a reply, the gaps and open calls of one connection in a range of observations
 //
-// A stored delta replaces every stage: with the packets of its own tile it gives the same observation. Traffic that a
+// A stored delta replaces every stage up to the observation, which it gives with the packets of its own tile. Traffic that a
 // stage cannot read, or that the tap evidently lacks, makes its tile timeline.NotUnderstood.
 package observe
 
@@ -60,6 +61,7 @@ const (
 	pairingStage
 	lossStage
 	observationStage
+	connectionStage
 )
 
 // Key identifies a result under one model.

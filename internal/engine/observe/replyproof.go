@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"unsafe"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
@@ -17,20 +18,19 @@ import (
 // isReplySent reports whether the messages of the call's connection up to the tile last prove that its reply was sent.
 func (s *replySearch) isReplySent(last timeline.Tile) bool {
 	first := timeline.TileAt(s.call.Time) - 1
-	later, isCovered := s.listConnectionMessages(first, last)
-	firstReply := slices.IndexFunc(later, func(message *wire.Event) bool { return message.Kind == wire.KindReply })
-	if !isCovered || firstReply < 0 {
+	later := s.readConnection(first, last, false)
+	if !later.isCovered || !later.hasReply {
 		return false
 	}
 	if s.observer.findProtocol(s.call.ID.Flow).Codec == protocol.HTTP1 { // it answers in order
-		return slices.ContainsFunc(later, func(reply *wire.Event) bool { return reply.Call != nil && reply.Call.Time > s.call.Time })
+		return later.latestAnsweredCallTime > s.call.Time
 	}
 	// Unless they hold the start of a gap, earlier messages only make the proof harder, so most slow calls do not read them.
-	if later[firstReply].Time <= s.call.Time && !newReplyAccount(s.call, later).requiresReply(last.Range().End, 0) {
+	if later.firstReplyTime <= s.call.Time && !newReplyAccount(s.call, &later.account).requiresReply(last.Range().End, 0) {
 		return false
 	}
-	earlier, _ := s.listConnectionMessages(timeline.TileAt(s.call.Time-s.observer.model.Parameters.MaxActivation), first-1)
-	return newReplyAccount(s.call, append(earlier, later...)).requiresReply(last.Range().End, minSampleCount)
+	history := s.readConnection(min(first, timeline.TileAt(s.call.Time-s.observer.model.Parameters.MaxActivation)), last, false)
+	return newReplyAccount(s.call, &history.account).requiresReply(last.Range().End, minSampleCount)
 }
 
 // hasSurplusCall reports whether, up to the tile last, more calls from before lost lack a reply than fit in the gaps of a binary TCP
@@ -39,12 +39,11 @@ func (s *replySearch) hasSurplusCall(lost *wire.Event, last timeline.Tile) bool 
 	if flow := s.call.ID.Flow; flow.Transport != wire.TCP || s.call.Origin == wire.Lost || s.observer.findProtocol(flow).Codec != protocol.Binary {
 		return false
 	}
-	messages, isCovered := s.listConnectionMessages(timeline.TileAt(s.call.Time-pairingHorizon), last)
-	firstReply := slices.IndexFunc(messages, func(message *wire.Event) bool { return message.Kind == wire.KindReply })
-	if !isCovered || firstReply < 0 || messages[firstReply].Time > s.call.Time {
+	summary := s.readConnection(timeline.TileAt(s.call.Time-pairingHorizon), last, true)
+	if !summary.isCovered || !summary.hasReply || summary.firstReplyTime > s.call.Time {
 		return false
 	}
-	account, surplusCount := newReplyAccount(s.call, messages[firstReply:]), 1
+	account, surplusCount := newReplyAccount(s.call, &summary.account), 1
 	for _, other := range account.otherCalls {
 		surplusCount += convertBool(other.time <= lost.Time && other.typeIndex != wire.UnknownType)
 	}
@@ -52,25 +51,6 @@ func (s *replySearch) hasSurplusCall(lost *wire.Event, last timeline.Tile) bool 
 		surplusCount -= account.callee.getCapacity(gap) * convertBool(gap.start <= lost.Time)
 	}
 	return account.isRegular && account.callee.lastTime > lost.Time && surplusCount > 0
-}
-
-// listConnectionMessages returns, in time order, the messages of the call's connection that a tap captured in the tiles
-// first to last. Unless isCovered, they start with the latest tile of which the host lacks a part.
-func (s *replySearch) listConnectionMessages(first, last timeline.Tile) (messages []*wire.Event, isCovered bool) {
-	callerFlow, calleeFlow := s.call.ID.Flow, s.call.ID.Flow.Reverse()
-	isCovered = true
-	for tile := last; tile >= first && isCovered; tile-- {
-		observation := s.readObservation(tile)
-		for i := len(observation.Events) - 1; i >= 0; i-- {
-			if event := &observation.Events[i]; event.Peer == s.call.Peer && (event.ID.Flow == callerFlow || event.ID.Flow == calleeFlow) &&
-				event.Origin != wire.Lost && event.ConnectionError == wire.NoConnectionError {
-				messages = append(messages, event)
-			}
-		}
-		isCovered = !s.readLosses(tile).isUncovered && len(observation.TapMissing) == 0
-	}
-	slices.Reverse(messages)
-	return messages, isCovered
 }
 
 // byteGap is the bytes between two consecutive captured messages of a flow, whose times are start and end.
@@ -116,38 +96,38 @@ type replySamples struct {
 	longestDelay       int64
 }
 
-// unansweredCall is a call without a captured reply. One that every tap missed has its earliest possible time, and no type.
+// unansweredCall is a call without a captured reply. One that every tap missed has its earliest possible time, and no type or id.
 type unansweredCall struct {
+	id        wire.ID
 	time      int64
 	typeIndex wire.TypeIndex
 }
 
-// replyAccount compares the bytes that the callee of a binary connection sent unseen with the calls that lack a reply.
-type replyAccount struct {
-	call           *wire.Event
-	caller, callee flowAccount
-	otherCalls     []unansweredCall                // in time order
-	samples        map[wire.TypeIndex]replySamples // by the type of the call; wire.UnknownType has all
+// connectionAccount holds the bytes of a binary connection that no tap captured, and the calls that lack a reply.
+type connectionAccount struct {
+	caller, callee  flowAccount
+	unansweredCalls []unansweredCall                // in time order
+	samples         map[wire.TypeIndex]replySamples // by the type of the call; wire.UnknownType has all
 	// isRegular is set if each flow is one stream, and the callee sends only replies to calls of the connection.
 	isRegular bool
 }
 
-func newReplyAccount(call *wire.Event, messages []*wire.Event) *replyAccount {
-	a := &replyAccount{call: call, samples: map[wire.TypeIndex]replySamples{}}
-	a.caller, a.callee = newFlowAccount(call.ID.Flow, messages), newFlowAccount(call.ID.Flow.Reverse(), messages)
+func newConnectionAccount(callerFlow wire.Flow, messages []*wire.Event) connectionAccount {
+	a := connectionAccount{samples: map[wire.TypeIndex]replySamples{}}
+	a.caller, a.callee = newFlowAccount(callerFlow, messages), newFlowAccount(callerFlow.Reverse(), messages)
 	if !a.caller.isOneStream || !a.callee.isOneStream {
 		return a
 	}
 	open, isCaptured := map[wire.ID]*wire.Event{}, map[wire.ID]bool{}
 	var orphans []*wire.Event // the replies to calls that were lost, wholly or in part, or that precede messages
 	for _, message := range messages {
-		if message.ID.Flow == call.ID.Flow {
+		if message.ID.Flow == callerFlow {
 			if message.Kind == wire.KindCall || isUndescribed(message) {
 				open[message.ID], isCaptured[message.ID] = message, true
 			}
 			continue
 		}
-		if message.Kind != wire.KindReply || message.Call != nil && message.Call.ID.Flow != call.ID.Flow {
+		if message.Kind != wire.KindReply || message.Call != nil && message.Call.ID.Flow != callerFlow {
 			return a
 		}
 		a.addSample(wire.UnknownType, message, 0)
@@ -161,25 +141,30 @@ func newReplyAccount(call *wire.Event, messages []*wire.Event) *replyAccount {
 		}
 	}
 	a.addLostCalls(orphans)
-	delete(open, call.ID)
 	for _, other := range open {
-		a.otherCalls = append(a.otherCalls, unansweredCall{other.Time, other.Type})
+		a.unansweredCalls = append(a.unansweredCalls, unansweredCall{other.ID, other.Time, other.Type})
 	}
-	slices.SortFunc(a.otherCalls, func(a, b unansweredCall) int {
+	slices.SortFunc(a.unansweredCalls, func(a, b unansweredCall) int {
 		return cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(a.typeIndex, b.typeIndex))
 	})
 	a.isRegular = true
 	return a
 }
 
-func (a *replyAccount) addSample(callType wire.TypeIndex, reply *wire.Event, delay int64) {
+// measureHeapSize returns the approximate size in bytes of the slices and the map of a.
+func (a *connectionAccount) measureHeapSize() int {
+	return (cap(a.caller.gaps)+cap(a.callee.gaps))*int(unsafe.Sizeof(byteGap{})) +
+		cap(a.unansweredCalls)*int(unsafe.Sizeof(unansweredCall{})) + 2*max(8, len(a.samples))*int(unsafe.Sizeof(replySamples{}))
+}
+
+func (a *connectionAccount) addSample(callType wire.TypeIndex, reply *wire.Event, delay int64) {
 	samples := a.samples[callType]
 	a.samples[callType] = replySamples{samples.count + 1, max(samples.largestSize, int(reply.Size)), max(samples.longestDelay, delay)}
 }
 
 // addLostCalls adds as many calls as fit in the gaps of the caller, less one for each of replies. That is the latest before the
 // estimated time of its call.
-func (a *replyAccount) addLostCalls(replies []*wire.Event) {
+func (a *connectionAccount) addLostCalls(replies []*wire.Event) {
 	var times []int64
 	for _, gap := range a.caller.gaps {
 		times = append(times, slices.Repeat([]int64{gap.start}, a.caller.getCapacity(gap))...)
@@ -191,8 +176,20 @@ func (a *replyAccount) addLostCalls(replies []*wire.Event) {
 		}
 	}
 	for _, time := range times {
-		a.otherCalls = append(a.otherCalls, unansweredCall{time, wire.UnknownType})
+		a.unansweredCalls = append(a.unansweredCalls, unansweredCall{time: time, typeIndex: wire.UnknownType})
 	}
+}
+
+// replyAccount compares the bytes that the callee sent unseen with the calls that compete with call for them.
+type replyAccount struct {
+	*connectionAccount // shared, and immutable
+	call               *wire.Event
+	otherCalls         []unansweredCall // in time order
+}
+
+func newReplyAccount(call *wire.Event, connection *connectionAccount) *replyAccount {
+	otherCalls := slices.DeleteFunc(slices.Clone(connection.unansweredCalls), func(other unansweredCall) bool { return other.id == call.ID })
+	return &replyAccount{connection, call, otherCalls}
 }
 
 // requiresReply reports whether the callee's gaps after a.call hold more replies than all other calls can have, and no
