@@ -315,7 +315,8 @@ func (r *repair) discardUnconfirmedControls(bursts []timeline.Range) {
 			return false
 		}
 		local := r.readLocalConnections(segment.source.connection.Flow.Reverse(), r.tile)
-		return !slices.ContainsFunc(local[:], func(c *decode.Connection) bool { return findFirstSegment(c) != nil })
+		return !slices.ContainsFunc(local[:], func(c *decode.Connection) bool { return findFirstSegment(c) != nil }) &&
+			!r.closesIdleConnection(&segment)
 	})
 }
 

@@ -114,13 +114,19 @@ func TestLateResetThatOneTapMissedCutsItsResponse(t *testing.T) {
 			return site.Explain(50*second, 51*second, selectTrain(1))
 		}
 		checkAnswer(t, explainReset(BothTaps), "complete; PlanJourney 1 (GetTrain 1 aborted, ServerError)")
-		actual := DescribeAnswer(explainReset(taps))
-		testutil.ExpectFailure(t, "missed-close", func(t testing.TB) {
-			if strings.Contains(actual, "Ok") {
-				t.Errorf("the answer is %q, expected no Ok", actual)
-			}
-		})
+		checkAnswer(t, explainReset(taps), "complete; PlanJourney 1 (GetTrain 1 aborted, ServerError)")
 	}
+}
+
+// The network loses the RST, so the caller closes the connection at its timeout.
+func TestLateResetBeforeTheCallersCloseIsNoTapLoss(t *testing.T) {
+	runWithCodecs(t, streamCodecs, func(t *testing.T, codec Codec) {
+		site, inner := newFailingJourney(t, codec, 52020*millisecond)
+		inner.Send(50020*millisecond+GatewayDelay, Client, Message{Type: "GetTrain", CallID: 1, Train: 1}, BothTaps)
+		inner.TransmitControl(50620*millisecond, Server, packet.RST|packet.ACK, SenderTap)
+		inner.SendControl(52019*millisecond, Client, packet.FIN|packet.ACK)
+		checkAnswer(t, explainWithDeltas(t, site, 50*second, 60*second, selectTrain(1)), "complete; PlanJourney 1 (GetTrain 1 timeout, ServerError)")
+	})
 }
 
 func TestSlowCallThatABusyTapMissedStaysInItsTrace(t *testing.T) {
