@@ -147,7 +147,7 @@ func (d *Decoder) DecodeTile(host deployment.HostIndex, tile timeline.Tile, read
 // DecodeFilteredTile is DecodeTile, but it skips the earlier tiles that filter excludes. Only if PairsByOrder holds
 // may read give recovered segments in a tile that is more than 1 s earlier. evidence may be nil.
 func (d *Decoder) DecodeFilteredTile(
-	host deployment.HostIndex, tile timeline.Tile, read PacketReader, filter TileFilter, evidence CorruptionEvidence,
+	host deployment.HostIndex, tile timeline.Tile, read PacketReader, filter TileFilter, evidence PeerEvidence,
 ) *Tap {
 	read = (&fragmentJoiner{Decoder: d, host: host, read: read}).readJoined
 	packets := read(tile)

@@ -11,7 +11,26 @@ import (
 
 // A caller starts to send a message when it connects. If the network loses the SYN or its answer, the message waits for a
 // retransmission. At the sender it then has the time of the first SYN, as any message has that of its first transmission.
-// Recovered segments are ignored, so that the tiles of the SYN and of the payload have the same result.
+// Recovered segments are ignored, so that the tiles of the SYN and of the payload have the same result. The exception
+// is the first SYN, which each tile takes from PeerEvidence.
+
+// MaxFirstSYNIntervalTiles is how many tiles after a SYN its first retransmission lies, with a timeout of 1 s (RFC 6298).
+const MaxFirstSYNIntervalTiles = 5
+
+// PeerEvidence supplies what the packets of the host's tap do not show.
+type PeerEvidence interface {
+	CorruptionEvidence
+	// FindMissedSYN returns the part of connection whose only segment is the recovered SYN that retransmission repeats, or nil.
+	FindMissedSYN(connection *Connection, retransmission *Segment) *Connection
+}
+
+// FindLoneRecoveredSYN returns the only segment of c if that is a recovered outbound SYN, or else nil.
+func (c *Connection) FindLoneRecoveredSYN() *Segment {
+	if sent := c.Segments[Outbound]; len(sent) == 1 && len(c.Segments[Inbound]) == 0 && sent[0].Recovered && sent[0].isOpening() {
+		return &sent[0]
+	}
+	return nil
+}
 
 // maxFirstWriteDelay is how soon after the handshake a caller writes a message that has waited for it.
 const maxFirstWriteDelay = int64(50 * time.Millisecond)
@@ -42,7 +61,7 @@ func (c *connectionDecoder) moveDelayedMessage() {
 	for _, event := range c.decodeLaterTile(payload.offset) {
 		if isMoved(&event, id) {
 			if event.Origin == wire.Captured {
-				event.PeerTime = event.Time
+				event.PeerTime, event.IsPartlyCaptured = event.Time, syn.Recovered
 			}
 			event.Time, event.EffectiveTime = syn.Time, syn.Time
 			*c.addEvent(Outbound, id.Sequence, int(event.Size), syn.getArrival()) = event
@@ -72,15 +91,26 @@ func (c *connectionDecoder) findFirstSYN() (syn locatedSegment, found bool) {
 		return syn, false
 	}
 	_, isAnswered := c.findSegment(Inbound, -1, 0, isCapturedSYNACK)
-	if _, isOpening := c.findSegment(Outbound, 0, 0, isCapturedSYN); !isAnswered && !isOpening {
+	last := 0
+	if c.current.FindLoneRecoveredSYN() != nil {
+		last = MaxFirstSYNIntervalTiles
+	}
+	opening, isOpening := c.findSegment(Outbound, 0, last, isCapturedSYN)
+	if !isAnswered && !isOpening {
 		return syn, false
 	}
 	c.isSearching = true
 	defer func() { c.isSearching = false }()
 	interval := timeline.CountTiles(c.GetMaxSYNInterval())
-	for offset, limit := 0, -interval; offset >= limit && !c.lacksWholeTile(offset); offset-- {
+	for offset, limit := opening.offset, opening.offset-interval; offset >= limit && !c.lacksWholeTile(offset); offset-- {
 		if earlier, hasSYN := c.findSegment(Outbound, offset, offset, isCapturedSYN); hasSYN {
 			syn, found, limit = earlier, true, offset-interval
+		}
+	}
+	if found && c.evidence != nil {
+		if missed := c.evidence.FindMissedSYN(syn.connection, syn.Segment); missed != nil {
+			first := missed.FindLoneRecoveredSYN()
+			syn = locatedSegment{first, missed, int(timeline.TileAt(first.Time) - c.tile)}
 		}
 	}
 	return syn, found

@@ -31,7 +31,7 @@ type history struct {
 	tile    timeline.Tile
 	read    PacketReader
 	sparseReader
-	evidence CorruptionEvidence // or nil
+	evidence PeerEvidence // or nil
 	// nearTiles caches the results of read, by offset plus nearTileRadius.
 	nearTiles [2*nearTileRadius + 1]*Packets
 	isAlone   bool // read gives no packets for other tiles

@@ -11,8 +11,29 @@ import (
 // If a caller's tap misses the first SYN of an attempt, its own copy of the connection starts with the retransmission. The
 // recovered SYN must be kept, and the tile of the retransmission must see it, or there would be two attempts.
 
-// maxFirstSYNIntervalTiles is how many tiles after a SYN its first retransmission lies, with a timeout of 1 s (RFC 6298).
-const maxFirstSYNIntervalTiles = 5
+// The first retransmission of a SYN lies this many tiles after it.
+const (
+	minFirstSYNIntervalTiles = 3
+	maxFirstSYNIntervalTiles = decode.MaxFirstSYNIntervalTiles
+)
+
+// FindMissedSYN implements decode.PeerEvidence.
+func (r *reader) FindMissedSYN(connection *decode.Connection, retransmission *decode.Segment) (missed *decode.Connection) {
+	if !r.isCaptured(connection.Peer) {
+		return nil
+	}
+	search := r.newReader(r.store, r.host) // the final ranges in distant tiles do not concern the caller
+	search.err = r.err
+	last := timeline.TileAt(retransmission.Time)
+	for tile := last - minFirstSYNIntervalTiles; tile >= last-maxFirstSYNIntervalTiles && missed == nil; tile-- {
+		earlier := search.readRepairedPackets(tile).FindConnection(connection.Flow)
+		if syn := earlier.FindLoneRecoveredSYN(); syn != nil && syn.Sequence == retransmission.Sequence {
+			missed = earlier
+		}
+	}
+	r.missing, r.err = append(r.missing, selectUnreadable(search.missing)...), search.err
+	return missed
+}
 
 // repeatsSYN reports whether the host's tap holds a retransmission of syn within maxFirstSYNIntervalTiles.
 func (r *repair) repeatsSYN(syn *recoveredSegment) bool {

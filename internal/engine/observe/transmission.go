@@ -1,6 +1,7 @@
 package observe
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -61,6 +62,14 @@ func (o *Observer) FindReceivedSYN(store Store, host deployment.HostIndex, id wi
 		}
 	}
 	return 0, r.err
+}
+
+// hasReceivedSYN reports whether the host's tap holds, near instant, the SYN after which id is the first message.
+func (r *reader) hasReceivedSYN(id wire.ID, instant int64) bool {
+	id.Sequence--
+	captureTime, err := r.FindReceivedSYN(r.store, r.host, id, instant)
+	r.err = cmp.Or(r.err, err)
+	return captureTime != 0
 }
 
 // visitResets visits the FINs and RSTs of the flow of id in the host's own tap. If the network loses the first, the callee
@@ -128,6 +137,9 @@ func (r *reader) visitEarlierTransmissions(id wire.ID, instant int64, visit func
 		if index := slices.IndexFunc(sent, isOpening); index >= 0 && !opensFor(sent[index], id) {
 			return
 		} else if index >= 0 {
+			if missed := r.FindMissedSYN(connection, &sent[index]); missed != nil && visit(missed.FindLoneRecoveredSYN().Time) {
+				return
+			}
 			first = timeline.TileAt(sent[index].Time - r.decoder.GetMaxSYNInterval())
 		} else if hasPayload(sent) { // while the message is outstanding, the sender may repeat only earlier bytes
 			first = tile - maxBackoffTiles
@@ -151,7 +163,8 @@ func (r *reader) visitLaterTransmissions(
 		}
 		connection := exchanges[0].FindConnection(id.Flow)
 		times, received := listTransmissions(connection, id), connection.Segments[decode.Inbound]
-		if tile == first && len(times) == 0 || slices.ContainsFunc(times, func(time int64) bool { return time > instant && visit(time) }) {
+		if tile == first && len(times) == 0 && !r.hasReceivedSYN(id, instant) ||
+			slices.ContainsFunc(times, func(time int64) bool { return time > instant && visit(time) }) {
 			return 0
 		}
 		if index := slices.IndexFunc(received, isFinal); index >= 0 {

@@ -50,19 +50,28 @@ func newJourneyWithMissedSYN(t *testing.T, codec Codec, synTime time.Duration) (
 	return site, outer
 }
 
+// The later SYN times put five tiles before the retransmission, and a tile boundary near the SYN.
 func TestCallAfterAMissedFirstSYNStaysInItsTrace(t *testing.T) {
 	runWithCodecs(t, streamCodecs, func(t *testing.T, codec Codec) {
-		const synTime = 50020 * millisecond
-		backoff := []time.Duration{synTime, synTime + 1020*millisecond, synTime + 3060*millisecond, synTime + 7100*millisecond}
-		for synCount := 2; synCount <= len(backoff); synCount++ {
-			site, outer := newJourneyWithMissedSYN(t, codec, synTime)
-			inner, writeTime := site.ConnectLate(Timetable, BothTaps, backoff[:synCount]...), backoff[synCount-1]+6*Transit
-			inner.Send(writeTime, Client, Message{Type: "GetTrain", CallID: 1, Train: 1}, BothTaps)
-			inner.Send(writeTime+2*millisecond, Server, Message{Type: "Ok", CallID: 1}, BothTaps)
-			outer.Send(writeTime+2*millisecond+GatewayDelay, Server, Message{Type: "Ok", CallID: 1}, BothTaps)
-			checkAnswer(t, site.Explain(50*second, 60*second, failures), "complete")
-			answer := explainWithDeltas(t, site, 50*second, 60*second, trace.Query{})
-			testutil.ExpectFailure(t, "missed-syn", func(t testing.TB) { checkAnswer(t, answer, "complete; PlanJourney 1 (GetTrain 1 (Ok), Ok)") })
+		for _, synTime := range []time.Duration{50020 * millisecond, 50245 * millisecond, 50251 * millisecond} {
+			backoff := []time.Duration{synTime, synTime + 1020*millisecond, synTime + 3060*millisecond, synTime + 7100*millisecond}
+			for synCount := 2; synCount <= len(backoff); synCount++ {
+				t.Run(fmt.Sprint(synTime, synCount), func(t *testing.T) {
+					site, outer := newJourneyWithMissedSYN(t, codec, synTime)
+					inner, writeTime := site.ConnectLate(Timetable, BothTaps, backoff[:synCount]...), backoff[synCount-1]+6*Transit
+					inner.Send(writeTime, Client, Message{Type: "GetTrain", CallID: 1, Train: 1}, BothTaps)
+					inner.Send(writeTime+2*millisecond, Server, Message{Type: "Ok", CallID: 1}, BothTaps)
+					outer.Send(writeTime+2*millisecond+GatewayDelay, Server, Message{Type: "Ok", CallID: 1}, BothTaps)
+					const expected = "complete; PlanJourney 1 (GetTrain 1 (Ok), Ok)"
+					checkAnswer(t, site.Explain(50*second, 60*second, failures), "complete")
+					checkAnswer(t, site.Explain(writeTime, writeTime+millisecond, trace.Query{}), expected)
+					answer := explainWithDeltas(t, site, 50*second, 60*second, trace.Query{})
+					checkAnswer(t, answer, expected)
+					if evidence := findStep(answer, "GetTrain").Evidence[0]; int64(evidence.CaptureTime) != NewRange(writeTime, writeTime).Start {
+						t.Errorf("the evidence at the caller is %+v, expected its write at %s", evidence, writeTime)
+					}
+				})
+			}
 		}
 	})
 }

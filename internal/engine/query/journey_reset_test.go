@@ -125,7 +125,7 @@ func TestLateResetBeforeTheCallersCloseIsNoTapLoss(t *testing.T) {
 		inner.Send(50020*millisecond+GatewayDelay, Client, Message{Type: "GetTrain", CallID: 1, Train: 1}, BothTaps)
 		inner.TransmitControl(50620*millisecond, Server, packet.RST|packet.ACK, SenderTap)
 		inner.SendControl(52019*millisecond, Client, packet.FIN|packet.ACK)
-		checkAnswer(t, explainWithDeltas(t, site, 50*second, 60*second, selectTrain(1)), "complete; PlanJourney 1 (GetTrain 1 timeout, ServerError)")
+		checkAnswer(t, explainWithDeltas(t, site, 50*second, 60*second, selectTrain(1)), "complete; PlanJourney 1 (GetTrain 1 unanswered, ServerError)")
 	})
 }
 

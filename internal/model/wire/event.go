@@ -57,6 +57,7 @@ type Event struct {
 	// IsDiscarded marks a TCP reply that arrived after its caller had closed the socket, so that it was reset and never read.
 	IsDiscarded bool
 	// IsPartlyCaptured marks a Recovered TCP message of which the host's own tap holds a segment. The peer's tap may lack that one.
+	// It also marks a Captured one whose Time is that of a SYN that only the peer's tap holds.
 	IsPartlyCaptured bool
 	// IsCutResponse marks a connection failure that ends a response whose header the caller had, while that was still reading.
 	IsCutResponse bool
@@ -85,7 +86,12 @@ func (e *Event) MarkLostFailure(messageType TypeIndex) { e.LostFailure = int32(m
 func (e *Event) GetLostFailureType() TypeIndex { return TypeIndex(e.LostFailure - 1) }
 
 // GetCaptureTime returns when the host's tap captured the first packet of e, whose Origin is Captured.
-func (e *Event) GetCaptureTime() int64 { return min(cmp.Or(e.PeerTime, e.Time), e.Time) }
+func (e *Event) GetCaptureTime() int64 {
+	if e.IsPartlyCaptured {
+		return e.PeerTime
+	}
+	return min(cmp.Or(e.PeerTime, e.Time), e.Time)
+}
 
 // GetConnectDuration returns how long after its Time e was written, because it waited for the handshake of its connection.
 func (e *Event) GetConnectDuration() int64 {
