@@ -9,12 +9,14 @@ import (
 	"kilntrace/internal/packets/packet"
 )
 
-// closesIdleConnection reports whether closing is a FIN or RST at the sequence number at which the host's tap last showed its
+// closesIdleConnection reports whether closing is a FIN or RST with the sequence numbers at which the host's tap last showed its
 // connection open, within MaxActivation. A host that sends on the connection after an RST has neither sent nor received that.
 func (r *repair) closesIdleConnection(closing *recoveredSegment) bool {
-	const closingFlags = packet.FIN | packet.RST
-	if closing.Flags&closingFlags == 0 || hasFlags(closing.source.connection, packet.SYN) {
+	if !isClosing(closing.Segment) || closing.Flags&packet.ACK == 0 {
 		return false
+	}
+	if atPeer := closing.source.connection; hasFlags(atPeer, packet.SYN) || slices.ContainsFunc(atPeer.Segments[:], hasPayload) {
+		return false // a firewall can have answered that segment
 	}
 	search := r.newReader(r.store, r.host) // the final ranges in distant tiles do not concern the caller
 	search.err = r.err
@@ -27,10 +29,16 @@ func (r *repair) closesIdleConnection(closing *recoveredSegment) bool {
 		return false
 	}
 	own, direction := search.readPackets(previous).FindConnection(scan.flow), closing.source.direction
-	isContinued := slices.ContainsFunc(own.Segments[direction], func(s decode.Segment) bool { return s.GetEnd() == closing.Sequence }) ||
-		slices.ContainsFunc(own.Segments[direction.Reverse()], func(s decode.Segment) bool {
-			return s.Flags&packet.ACK != 0 && s.Acknowledgement == closing.Sequence
+	isReset := closing.Flags&packet.RST != 0
+	isContinued := reachesSequence(own, direction, closing.Sequence) && (reachesSequence(own, direction.Reverse(), closing.Acknowledgement) ||
+		!isReset && reachesSequence(own, direction.Reverse(), closing.Acknowledgement-1)) // the second FIN acknowledges the first
+	return isContinued && !hasFlags(own, packet.FIN|packet.RST) && (!isReset || !r.usesConnectionAfter(scan.flow, closing.Time))
+}
+
+// reachesSequence reports whether a segment of direction ends at sequence, or one of the reverse direction acknowledges exactly that.
+func reachesSequence(connection *decode.Connection, direction decode.Direction, sequence uint32) bool {
+	return slices.ContainsFunc(connection.Segments[direction], func(s decode.Segment) bool { return s.GetEnd() == sequence }) ||
+		slices.ContainsFunc(connection.Segments[direction.Reverse()], func(s decode.Segment) bool {
+			return s.Flags&packet.ACK != 0 && s.Acknowledgement == sequence
 		})
-	return isContinued && hasFlags(own, packet.ACK) && !hasFlags(own, closingFlags) &&
-		(closing.Flags&packet.RST == 0 || !r.usesConnectionAfter(scan.flow, closing.Time))
 }
