@@ -13,5 +13,7 @@ tiles before it, so that the retransmission is no second attempt.
 
 **Cost.** The tile of a missed SYN is final up to 750 ms later. A tile with a failed attempt needs the repairs of five earlier tiles, also on a site without HTTP.
 
-**Open** (`missed-syn`, `TestCallAfterAMissedFirstSYNStaysInItsTrace`). If the handshake then succeeds, the call is still split from its request. Its date ignores recovered SYNs, since the tiles of the SYN and of
-the write must agree on it, and can be many seconds apart. No change of that was tried. A first retransmission after more than 1.25 s is not awaited.
+**A handshake that then succeeds** was split too, since the time of its call ignored recovered SYNs. The tiles of the SYN and of the write now both ask `FindMissedSYN`, and so does the join of
+the two ends. The evidence at the caller is the write. `TestCallAfterAMissedFirstSYNStaysInItsTrace` shows it. It costs three earlier repairs for a tile that opens a connection to a captured host.
+
+**Open** (`missed-syn`, `TestMissedFirstSYNWithALongTimeoutStaysInItsTrace`). A first retransmission after more than 1.25 s, as with the 3 s of older stacks, is not awaited. No fix was tried.

@@ -14,5 +14,5 @@ An independent tester (a model) of these fixes found three more cases, all also 
 | Case | How it showed, and its cause | State | Test |
 |---|---|---|---|
 | `review2-unrelated-miss-hides-unanswered-binary-call` | A miss on another peer's connection became the reply to the first call of a closed `binary` connection, since a reply may use another connection. | Fixed: after the callee's FIN, that needs a packet of another connection with the same address near the call. | `TestUnrelatedMissHoldsNoReplyOnTheOnlyConnectionOfACaller` |
-| `review2-missed-close-makes-cut-response-a-success` | One tap missed an RST after 600 ms of silence. It is not recovered, so the aborted call kept a success reply, or was not the cause. | Open (`missed-close`), with no fix tried. At the callee's tap, an RST that a firewall injects gives the same captures. At the caller's, so does a lost RST if the caller keeps its socket. | `TestLateResetThatOneTapMissedCutsItsResponse` |
+| `review2-missed-close-makes-cut-response-a-success` | One tap missed an RST after 600 ms of silence. It was not recovered, so the aborted call kept a success reply, or was not the cause. | Fixed: a close is kept if both its sequence numbers continue the host's tap within `--max-activation`, and the host sends nothing after an RST. Live answers about the tile of such an RST wait for that. An RST that a firewall injects or the network loses gives the same captures if the host then stays silent, and counts as missed. | `TestLateResetThatOneTapMissedCutsItsResponse` |
 | `review2-busy-tap-miss-of-slow-call-splits-trace` | A busy host's tap missed a slow call on an idle connection, and its acknowledgement. Its hole shows only two tiles later, so the peer is not consulted and the trace is split. | Open (`silent-burst`), with no fix tried. | `TestSlowCallThatABusyTapMissedStaysInItsTrace` |

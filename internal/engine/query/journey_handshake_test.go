@@ -75,3 +75,14 @@ func TestCallAfterAMissedFirstSYNStaysInItsTrace(t *testing.T) {
 		}
 	})
 }
+
+func TestMissedFirstSYNWithALongTimeoutStaysInItsTrace(t *testing.T) {
+	const synTime, writeTime = 50020 * millisecond, 53020*millisecond + 6*Transit
+	site, outer := newJourneyWithMissedSYN(t, HTTP, synTime)
+	inner := site.ConnectLate(Timetable, BothTaps, synTime, synTime+3*second)
+	inner.Send(writeTime, Client, Message{Type: "GetTrain", Train: 1}, BothTaps)
+	inner.Send(writeTime+2*millisecond, Server, Message{Type: "Ok"}, BothTaps)
+	outer.Send(writeTime+2*millisecond+GatewayDelay, Server, Message{Type: "Ok"}, BothTaps)
+	answer := site.Explain(50*second, 60*second, trace.Query{})
+	testutil.ExpectFailure(t, "missed-syn", func(t testing.TB) { checkAnswer(t, answer, "complete; PlanJourney 1 (GetTrain 1 (Ok), Ok)") })
+}
