@@ -15,8 +15,11 @@ one decision of all three hosts for each datagram.
 
 ## A receiver that sends nothing
 
-It was still shown on its primary host, although other packets showed the failover. A unicast message to it, or a message from another component of its primary host, now counts too, if the
-standby's tap has one and the primary's tap has none (`runsOnStandby`). Two rows of `TestMulticastToASilentComponentIsPartialIfOtherMessagesShowItsFailover` failed before; the third stays complete.
+It was still shown on its primary host, although other packets showed the failover. A unicast message to it now counts too, if the
+standby's tap has one and the primary's tap has none (`runsOnStandby`). The first row of `TestMulticastToASilentComponentIsPartialIfOtherMessagesShowItsFailover` failed before; the others stay complete.
+
+**An attempt that was undone** also counted a message from another component of its primary host. An independent tester (a model) of the change showed that the hot standby of such a
+component then made 12 of 20 healthy windows partial (`sibling-hot-standby-makes-multicast-partial`).
 
 **Left** (`silent-standby`). Without such a message, two situations give identical captures: both hosts are in the group, and the silent receiver runs on the primary, or on the standby. It is shown on the primary
 (`TestMulticastToASilentComponentOnItsStandbyIsNotGivenToThePrimary`, an expected failure).

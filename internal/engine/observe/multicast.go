@@ -48,14 +48,11 @@ func (r *reader) listGroupReceivers(tile timeline.Tile) (receivers []deployment.
 }
 
 // runsOnStandby reports whether component sends from standby near tile, or only the tap of standby, and not that of
-// its primary host, has a unicast message to it, or a message from any component of that primary host.
+// its primary host, has a unicast message to it.
 func (r *reader) runsOnStandby(component deployment.ComponentIndex, standby deployment.HostIndex, tile timeline.Tile) bool {
 	primary := r.primaryHosts[component]
 	showsActiveHost := func(event wire.Event) bool {
-		if event.Outbound {
-			return event.From != deployment.UnknownComponent && r.primaryHosts[event.From] == primary
-		}
-		return event.To == component && len(r.model.Deployment.ListAddressHosts(event.ID.Flow.Destination.Addr())) > 0
+		return !event.Outbound && event.To == component && len(r.model.Deployment.ListAddressHosts(event.ID.Flow.Destination.Addr())) > 0
 	}
 	return r.hasMessageNear(standby, tile, func(event wire.Event) bool { return event.Outbound && event.From == component }) ||
 		r.isCaptured(primary) && r.hasMessageNear(standby, tile, showsActiveHost) && !r.hasMessageNear(primary, tile, showsActiveHost)

@@ -267,7 +267,7 @@ func TestMulticastToASilentComponentIsPartialIfOtherMessagesShowItsFailover(t *t
 		expected string
 	}{
 		"a unicast event to it":                 {Client, 2, "partial not_understood"},
-		"an event of its primary host's clock":  {Server, 4, "partial not_understood"},
+		"an event of the clock's hot standby":   {Server, 4, "complete"},
 		"an event of the standby's own monitor": {Server, 5, "complete"},
 	} {
 		t.Run(name, func(t *testing.T) {
