@@ -7,3 +7,6 @@ Found by an independent tester (a model) of the operator's tools.
 - **Fix.** A draining collector, which no leader promotes, does not prevent the recovery if it responds and its log is not longer than the survivor's.
 - **Test.** `TestClusterOfThreeSurvivesALostDiskDuringADrain` failed before.
 - **Left.** If the draining collector is down too, or the lost leader's last entry reached only that one, the recovery still needs `--recover-catalog`.
+
+A tester of that fix decommissioned two of four collectors at once. A draining voter was demoted before the spare was promoted, and the loss of the third voter's disk in between ended the majority.
+The promotion now comes first if the spare has caught up. `TestSpareIsPromotedBeforeTwoDrainingVotersAreDemoted` failed before.

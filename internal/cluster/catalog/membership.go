@@ -293,7 +293,10 @@ func planVoterChange(state *State, voters, nonvoters []api.Member, getDowntime f
 		}
 		return serverChange{}, false
 	}
-	if len(voters) > targetCount {
+	canVote := func(candidate api.Member) bool {
+		return !state.IsDraining(candidate.ID) && getDowntime(candidate.ID) == 0 && hasCaughtUp(candidate)
+	}
+	if len(voters) > targetCount && (len(remaining) >= targetCount || !slices.ContainsFunc(nonvoters, canVote)) {
 		if index := slices.IndexFunc(voters, isLeaving); index >= 0 {
 			return demote(voters[index])
 		}
@@ -302,8 +305,7 @@ func planVoterChange(state *State, voters, nonvoters []api.Member, getDowntime f
 	slices.SortStableFunc(nonvoters, compareZoneSizes)
 	for _, candidate := range nonvoters {
 		improvesSpread := zoneSizes[candidate.Zone]+1 < zoneSizes[slices.MaxFunc(voters, compareZoneSizes).Zone]
-		if (len(remaining) < targetCount || improvesSpread) && !state.IsDraining(candidate.ID) &&
-			getDowntime(candidate.ID) == 0 && hasCaughtUp(candidate) {
+		if (len(remaining) < targetCount || improvesSpread) && canVote(candidate) {
 			return serverChange{promoteVoter, candidate}, true
 		}
 	}

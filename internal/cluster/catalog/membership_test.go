@@ -103,3 +103,14 @@ func TestMembersThatAreDownTogetherStayInTheRoster(t *testing.T) {
 		}
 	}
 }
+
+func TestSpareIsPromotedBeforeTwoDrainingVotersAreDemoted(t *testing.T) {
+	members := makeMembers("abcd")
+	state := &State{Roster: api.Roster{Members: members}, Draining: []string{"a", "b"}}
+	for hasCaughtUp, expected := range map[bool]serverChange{true: {promoteVoter, members[3]}, false: {demoteVoter, members[0]}} {
+		change, _ := planVoterChange(state, members[:3], members[3:], func(string) time.Duration { return 0 }, func(api.Member) bool { return hasCaughtUp })
+		if change != expected {
+			t.Errorf("with hasCaughtUp %t the change is %+v, expected %+v", hasCaughtUp, change, expected)
+		}
+	}
+}
