@@ -15,4 +15,11 @@ An independent tester (a model) of these fixes found three more cases, all also 
 |---|---|---|---|
 | `review2-unrelated-miss-hides-unanswered-binary-call` | A miss on another peer's connection became the reply to the first call of a closed `binary` connection, since a reply may use another connection. | Fixed: after the callee's FIN, that needs a packet of another connection with the same address near the call. | `TestUnrelatedMissHoldsNoReplyOnTheOnlyConnectionOfACaller` |
 | `review2-missed-close-makes-cut-response-a-success` | One tap missed an RST after 600 ms of silence. It was not recovered, so the aborted call kept a success reply, or was not the cause. | Fixed: a close is kept if both its sequence numbers continue the host's tap within `--max-activation`, and the host sends nothing after an RST. Live answers about the tile of such an RST wait for that. An RST that a firewall injects or the network loses gives the same captures if the host then stays silent, and counts as missed. | `TestLateResetThatOneTapMissedCutsItsResponse` |
-| `review2-busy-tap-miss-of-slow-call-splits-trace` | A busy host's tap missed a slow call on an idle connection, and its acknowledgement. Its hole shows only two tiles later, so the peer is not consulted and the trace is split. | Open (`silent-burst`), with no fix tried. | `TestSlowCallThatABusyTapMissedStaysInItsTrace` |
+| `review2-busy-tap-miss-of-slow-call-splits-trace` | A busy host's tap missed a slow call on an idle connection, and its acknowledgement. Its hole shows only two tiles later, so the peer is not consulted and the trace is split. | Open (`silent-burst`); see below. | `TestSlowCallThatABusyTapMissedStaysInItsTrace` |
+
+**The attempt at `silent-burst`, undone.** A busy host consulted its peers for the rest of a tile after each received request that it had not answered by the end of the next tile. The case and its test passed, but:
+
+- At 285 requests a second without loss, one call of 600 ms made the answer about an unrelated fast request await 250 ms more of the callee's capture.
+- Of 1,419 scripted exchanges with and without a loss burst on a busy host, 3 became right and 2 wrong. The start of a cut response was recovered without its later close, and counted as a success.
+
+A busy host also recovers no late close unless something else makes it consult that peer.
