@@ -51,3 +51,6 @@ With a fixed wait of 0.5 s, 1 of the first case's 300 calls still has no parent,
 
 **A regression** of the fix for a second wait, found by the same tester (`finished-failure-stays-partial`): one profiled pause of 20 s kept live answers about finished failures partial for 26 s.
 The tiles of a wait are now read one at a time, until the run sends again. `TestRunThatHasContinuedAwaitsNoProfiledPause` failed before.
+
+**A scheduling delay.** The same tester found that up to 2 ms more before a slow call split 45 of 50 traces (`jitter-before-slow-call-splits-trace`), since its trigger was sought only within the profiled delay.
+The search now reaches at least 30 ms back until it finds a cause. `TestSchedulingDelayBeforeASlowCallKeepsItsEvent` failed before.

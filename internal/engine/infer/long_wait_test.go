@@ -108,3 +108,17 @@ func TestRunThatHasContinuedAwaitsNoProfiledPause(t *testing.T) {
 		t.Errorf("the run %q read %d tiles after its end, expected both calls and no such tile", h.formatRun(run), laterCount)
 	}
 }
+
+func TestSchedulingDelayBeforeASlowCallKeepsItsEvent(t *testing.T) {
+	m := newTestModel(5 * time.Second)
+	move := m.Rules[0].Steps[1]
+	move.Cases = nil
+	m.Types[request].Kind, m.Rules[0].Steps = wire.KindEvent, []model.Step{move, move}
+	solver, err := NewSolver(m)
+	testutil.NoError(t, err)
+	h := &testHost{solver: solver}
+	trigger := h.addEvent(0, request, nil, 7)
+	h.addEvent(1_200_000, moved, h.addEvent(3000, movePoint, nil, 7))
+	last := h.addEvent(1_201_000, moved, h.addEvent(1_200_200, movePoint, nil, 7))
+	h.expectRun(t, "Request Move Moved Move Moved", trigger, last)
+}

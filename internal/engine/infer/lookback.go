@@ -127,6 +127,8 @@ func (s *scope) scanBackward(found []*wire.Event, event *wire.Event, causes []pr
 	if timeout > 0 {
 		reach = min(reach, 2*typicalReach+contestedMargin) + timeout/32
 	}
+	profiledReach := reach
+	reach = max(reach, contestedMargin) // allows for a scheduling delay, until a cause is found
 	count := 0
 	for tile := timeline.TileAt(end); tile >= timeline.TileAt(end-reach); tile-- {
 		events, err := s.readTile(tile)
@@ -152,7 +154,7 @@ func (s *scope) scanBackward(found []*wire.Event, event *wire.Event, causes []pr
 				return found, nil
 			}
 			// What is much earlier than a possible cause is improbable.
-			reach = min(reach, max(typicalReach, 4*distance+int64(2*time.Millisecond)))
+			reach = min(reach, profiledReach, max(typicalReach, 4*distance+int64(2*time.Millisecond)))
 		}
 	}
 	return found, nil
