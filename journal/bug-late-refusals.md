@@ -57,9 +57,28 @@ Refusals of 120 queries, on four cores that other jobs shared. The later build i
 With far fewer cores than they need, `edaa869` and `f3b2e3c` did not differ: 93 and 91 refusals in a storm, and 8 each under skew.
 
 **Cause.** The admission is unchanged. In the profile of the last row, the [proof that a reply was lost](bug-lost-reply-is-awaited.md) (`c7ee0d8` and `952911c`; `isReplySent`) takes 6.1 of 40 s, and `hasSurplusCall` (`bce02a3`) at least
-1.4 s more. For each call, and again at each later attempt, the proof lists and counts up to 40 s of the connection, which is long for a hot key. That is repeated work.
+1.4 s more. For each call, and again at each later attempt, the proof listed and counted up to 40 s of the connection, which is long for a hot key.
 
-**Open.** No correction was attempted, for lack of time. The calls of one connection could share a count for each tile. A shorter history would be simpler, but changes which losses are proved.
+**Fix, in part.** The count of a connection in a range of tiles is a cached stage (`observe/connectionsummary.go`), which all calls and attempts with that range share. It reads the same observations as before.
+Like every stage, it counts against the size of the cache and is invalid after a late upload.
+
+One run of 120 queries each, one after another, at load averages of 20 to 47:
+
+| Run | `052f723` | With the fix |
+|---|--:|--:|
+| Storm of 24 hosts: profile time in the two functions | 22.7 of 69.6 s | 10.5 of 62.9 s |
+| Its refusals and skipped tiles | 3 and 336 | 0 and 0 |
+| `known-04`: refusals and skipped tiles | 16 and 6,528 | 3 and 2,104 |
+| `known-06`: refusals | 15 | 10, so it still fails |
+
+Both controls pass. On files of `storm`, `loss`, `long-activations` and `full`, `explain` and `search` print the same bytes as before. For each of 173,732 calls of `storm` and `loss`, the reply, the missing
+ranges and the recorded inputs are the same too, as they are before a late upload of one tile of each host.
+
+**Tests.** `TestLostRepliesOfOneTileShareOneCountOfTheirConnection` counts 12 reads of the history without the fix, and 1 with it. `TestConnectionHashCollisionChangesNoReply` and
+`TestLateUploadInvalidatesTheCountOfAConnection` guard the cache.
+
+**Open.** Ranges that overlap but differ are still counted separately, and a third of the remaining time restores observations from their deltas. So a storm still costs more than at `edaa869`.
+A shorter history would be cheaper, but changes which losses are proved.
 
 ## Rows 5, 20 to 23 and 33 on one machine
 
