@@ -12,5 +12,10 @@
 
 **Cost.** The tile of an isolated datagram that its receiver's tap lacks is final about 1 s later.
 
-**Left** (`overtaken-packet`, an expected failure in that test). A delay of over 2 s still gives two steps. One of the tester's ten simulated packets also still ends its query in an error: a TCP segment
-that the script moves 1.2 s later in the receiver's capture, while its acknowledgement stays. That was not traced, and has no test.
+**TCP.** One of the tester's simulated packets still ended its query in an error. A tap that missed a `binary` segment recovered it from its peer, and then took a copy that came two or more tiles later
+for a new message, since it searched the first transmission in unrepaired packets. If an earlier tile acknowledges bytes that the tap first holds in this one, this tile is now decoded again, with the repaired
+packets of the second before that acknowledgement. The final check is unchanged. `TestSegmentCapturedLongAfterItsAcknowledgementIsOneStep` and `TestLateCopyOfARecoveredSegmentIsNoSecondMessage`
+failed before. Of 95 random packets of the tester's site, each delayed by 0.4 to 3 s, 33 gave the error before, and none does now.
+
+**Left** (`overtaken-packet`, two expected failures). A datagram that is delayed by over 2 s is still two steps. So is a TCP message that its sender's tap missed, that no tap shows acknowledged, and that is
+first retransmitted 3 s later (`TestLateCopyOfAnUnacknowledgedRecoveredSegmentIsNoSecondMessage`). Neither is an error.

@@ -1,6 +1,7 @@
 package decode
 
 import (
+	"slices"
 	"time"
 
 	"kilntrace/internal/base/timeline"
@@ -22,18 +23,39 @@ const (
 // findFirstTransmission returns the offset of the earliest tile that holds a TCP segment with bytes from
 // sequence on, or of the nearest tile before it that holds the segments from which framing starts.
 // It is at most -1. isRepeated is set in the first case.
-func (h *history) findFirstTransmission(direction Direction, sequence uint32) (first int, isRepeated bool) {
-	if h.isAlone || h.continuesPreviousTile(direction, sequence) {
+func (c *connectionDecoder) findFirstTransmission(direction Direction, sequence uint32) (first int, isRepeated bool) {
+	if c.isAlone || c.continuesPreviousTile(direction, sequence) {
 		return -1, false
 	}
-	h.isSearching = true
-	first, earliestCopy := h.searchTransmissions(direction, sequence)
+	c.isSearching = true
+	first, earliestCopy := c.searchTransmissions(direction, sequence)
+	if offset, found := c.findAcknowledgedMiss(direction, sequence); found {
+		c.tap.AcknowledgedMisses = append(c.tap.AcknowledgedMisses, c.tile+timeline.Tile(offset))
+	}
 	isRepeated = earliestCopy < 0
 	if !isRepeated && first < -timeline.CountTiles(maxLookback) {
 		first = -1
 	}
-	h.finishSearch(first, isRepeated)
+	c.finishSearch(first, isRepeated)
 	return first, isRepeated
+}
+
+// findAcknowledgedMiss finds the first byte from sequence on that the earlier tiles lack. If the current tile holds it, it
+// returns the offset of the earliest tile that had acknowledged it. It reads no further earlier tile.
+func (h *history) findAcknowledgedMiss(direction Direction, sequence uint32) (offset int, found bool) {
+	holdsByte := func(s Segment) bool { return sequence-s.Sequence < s.Length }
+	for _, connection := range slices.Backward(h.earlier) {
+		for _, segment := range connection.Segments[direction] {
+			if holdsByte(segment) {
+				sequence = segment.GetEnd()
+			}
+		}
+	}
+	if !slices.ContainsFunc(h.current.Segments[direction], holdsByte) {
+		return 0, false
+	}
+	acknowledgement, found := h.findSegment(direction.Reverse(), -len(h.earlier), -1, func(s *Segment) bool { return s.Acknowledges(sequence + 1) })
+	return acknowledgement.offset, found
 }
 
 // searchTransmissions is findFirstTransmission. earliestCopy is the offset of the earliest tile with bytes from sequence

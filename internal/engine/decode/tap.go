@@ -3,6 +3,7 @@ package decode
 import (
 	"unsafe"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -23,6 +24,8 @@ type Tap struct {
 	Counters
 	// LacksMessageEnd says that a binary TCP message is incomplete, and that its rest can follow the next tile.
 	LacksMessageEnd bool
+	// AcknowledgedMisses holds the earlier tiles that acknowledge TCP bytes whose first captured copy lies in this tile.
+	AcknowledgedMisses []timeline.Tile
 }
 
 func (t *Tap) countUnit(description string) {

@@ -26,18 +26,25 @@ func (m *messages) Size() int { return m.Tap.Size() + m.unpairedEvents.Size() }
 // maxRepairedLookaheadTiles is how many tiles after its start the rest of a binary message is recovered.
 const maxRepairedLookaheadTiles = 4
 
+// maxRepairedLookbackTiles is how many tiles before its acknowledgement the missed original of a late TCP copy is recovered.
+const maxRepairedLookbackTiles = 4
+
 func (r *reader) readMessages(tile timeline.Tile) *messages {
 	return readStage(r, messageStage, tile, func(r *reader, tile timeline.Tile) *messages {
 		hasUnacceptedSYN := r.hasUnacceptedSYN(tile)
 		mayHoldFirstSYN := func(other timeline.Tile) bool {
 			return hasUnacceptedSYN && other < tile && other >= tile-maxFirstSYNIntervalTiles
 		}
+		var acknowledgedMisses []timeline.Tile
+		mayHoldOriginal := func(other timeline.Tile) bool {
+			return slices.ContainsFunc(acknowledgedMisses, func(last timeline.Tile) bool { return other <= last && other >= last-maxRepairedLookbackTiles })
+		}
 		excludesPorts := func(other timeline.Tile, hash packet.PortHash) bool {
-			return !mayHoldFirstSYN(other) && r.excludesPorts(other, hash)
+			return !mayHoldFirstSYN(other) && !mayHoldOriginal(other) && r.excludesPorts(other, hash)
 		}
 		lastRepaired := tile
 		read := func(other timeline.Tile) *decode.Packets {
-			if mayHoldFirstSYN(other) {
+			if mayHoldFirstSYN(other) || mayHoldOriginal(other) {
 				return r.readRepairedPackets(other)
 			}
 			if other.Range().Start >= tile.Range().End+Lookahead { // as for the end of a long HTTP body
@@ -51,6 +58,8 @@ func (r *reader) readMessages(tile timeline.Tile) *messages {
 		tap := r.decodeTile(tile, excludesPorts, read)
 		if tap.LacksMessageEnd { // a peer's tap may hold it
 			lastRepaired = tile + maxRepairedLookaheadTiles
+		}
+		if acknowledgedMisses = tap.AcknowledgedMisses; tap.LacksMessageEnd || len(acknowledgedMisses) > 0 {
 			tap = r.decodeTile(tile, excludesPorts, read)
 		}
 		r.delayBlockedEvents(tile, tap)

@@ -1,0 +1,63 @@
+package query_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/packets/packet"
+	. "kilntrace/internal/sim/journeytest"
+)
+
+// explainLateCopy explains a call whose first transmission only taps hold, and whose copy both taps hold after delay.
+func explainLateCopy(t *testing.T, codec Codec, taps Taps, delay time.Duration, isAcknowledged bool) *trace.Answer {
+	const sendTime = 50120 * millisecond
+	site, outer, inner := newJourneySite(t, codec, 2*millisecond)
+	AddJourneys(outer, inner, listJourneys(100, 50*millisecond, 2*millisecond)...)
+	connection, call := site.Connect(45*second, Timetable), Message{Type: "GetTrain", CallID: 999, Train: 999}
+	connection.Transmit(sendTime, Client, call, taps)
+	connection.Send(sendTime+delay, Client, call, BothTaps)
+	if isAcknowledged {
+		connection.SendControl(sendTime+millisecond, Server, packet.ACK)
+	}
+	connection.Send(sendTime+delay+2*millisecond, Server, Message{Type: "Ok", CallID: 999, Train: 999}, BothTaps)
+	return explainWithDeltas(t, site, 50*second, 56*second, selectTrain(999))
+}
+
+func TestLateCopyOfARecoveredSegmentIsNoSecondMessage(t *testing.T) {
+	for _, codec := range []Codec{BinaryTCP, HTTP} {
+		for taps, lossyHost := range map[Taps]string{SenderTap: "app-2", ReceiverTap: "app-1"} {
+			for _, delay := range []time.Duration{700 * millisecond, 1200 * millisecond, 3 * second} {
+				t.Run(fmt.Sprint(codec, " ", lossyHost, " ", delay), func(t *testing.T) {
+					checkAnswer(t, explainLateCopy(t, codec, taps, delay, true), "complete; GetTrain 999 capture_loss@"+lossyHost+" (Ok)")
+				})
+			}
+		}
+	}
+}
+
+func TestLateCopyOfAnUnacknowledgedRecoveredSegmentIsNoSecondMessage(t *testing.T) {
+	checkAnswer(t, explainLateCopy(t, BinaryTCP, ReceiverTap, 1200*millisecond, false), "complete; GetTrain 999 (Ok)")
+	answer := explainLateCopy(t, BinaryTCP, ReceiverTap, 3*second, false)
+	testutil.ExpectFailure(t, "overtaken-packet", func(t testing.TB) {
+		checkAnswer(t, answer, "complete; GetTrain 999 capture_loss@app-1 (Ok)")
+	})
+}
+
+func TestSegmentCapturedLongAfterItsAcknowledgementIsOneStep(t *testing.T) {
+	for _, delay := range []time.Duration{1200 * millisecond, 3 * second} {
+		site := NewSite(t, BinaryTCP, 2*millisecond, 100*second)
+		inner := site.Connect(45*second, Timetable)
+		for train := range 100 {
+			sendTime, alarm, taps := 50*second+time.Duration(train)*50*millisecond, Message{Type: "Alarm", Train: train}, BothTaps
+			if train == 22 {
+				inner.Transmit(sendTime+delay, Client, alarm, ReceiverTap)
+				taps = SenderTap
+			}
+			inner.Send(sendTime, Client, alarm, taps)
+		}
+		checkAnswer(t, explainWithDeltas(t, site, 50*second, 56*second, selectTrain(22)), "complete; Alarm 22 capture_loss@app-2")
+	}
+}
