@@ -18,5 +18,7 @@ since the packets show that its caller had not closed. The solver's input times 
 `timeout` (`TestCallerThatFailsBeforeItsResponseIsCutHasTimedOut`, which failed before). That failure must follow the call by 50 ms, and by 90% of a modeled timeout, since the tester
 then found that a prompt rejection of the header passed for one (`TestCallerThatRejectsAHeaderAtOnceHasNotTimedOut`). `search` states the same cause (`TestTimeoutBeforeACutResponseIsOneCause`).
 
-**Open** (`late-body`). That tester's control shows that the call has no outcome if the body is completed after its caller's failure, since a reply counts from its header
-(`TestCallerThatFailsBeforeItsResponseEndsHasTimedOut`). No fix was tried.
+**A body that is completed late** (`late-body`). That tester also showed that the call had no outcome if its body ended after its caller's failure, since a reply counts from its header.
+The same rule now holds for a captured end of the body, unless the run sent something within 50 ms of the header or before the expiry, or another of its calls had not succeeded by then.
+`TestCallerThatFailsBeforeItsResponseEndsHasTimedOut` and `TestTimeoutBeforeTheEndOfAResponseIsOneCause` failed before. The cost is that `search` solves the run of a response whose body takes over 50 ms
+if its host sent a failure meanwhile.

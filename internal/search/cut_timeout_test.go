@@ -10,6 +10,18 @@ import (
 )
 
 func TestTimeoutBeforeACutResponseIsOneCause(t *testing.T) {
+	checkTimeoutWithinBody(t, func(inner *journeytest.Connection) {
+		inner.SendControl(6600*time.Millisecond, journeytest.Server, packet.FIN|packet.ACK)
+	})
+}
+
+func TestTimeoutBeforeTheEndOfAResponseIsOneCause(t *testing.T) {
+	checkTimeoutWithinBody(t, func(inner *journeytest.Connection) {
+		inner.SendBytes(6600*time.Millisecond, journeytest.Server, []byte("cdefghi"), journeytest.BothTaps)
+	})
+}
+
+func checkTimeoutWithinBody(t *testing.T, endResponse func(inner *journeytest.Connection)) {
 	t.Parallel()
 	site := newDeadlineSite(t, time.Second, time.Second)
 	outer, inner := site.Connect(time.Second, journeytest.Gateway), site.Connect(time.Second, journeytest.Timetable)
@@ -17,7 +29,7 @@ func TestTimeoutBeforeACutResponseIsOneCause(t *testing.T) {
 	inner.Send(5*time.Second+journeytest.GatewayDelay, journeytest.Client, journeytest.Message{Type: "GetTrain"}, journeytest.BothTaps)
 	inner.SendBytes(5003*time.Millisecond, journeytest.Server, []byte("HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\nab"), journeytest.BothTaps)
 	outer.Send(6*time.Second, journeytest.Server, journeytest.Message{Type: "ServerError"}, journeytest.BothTaps)
-	inner.SendControl(6600*time.Millisecond, journeytest.Server, packet.FIN|packet.ACK)
+	endResponse(inner)
 	extent := journeytest.NewRange(0, time.Minute)
 	node := &FileNode{site, site.NewEngine(), map[string]timeline.Range{"app-1": extent, "app-2": extent}}
 	service := NewService(t.Context(), node, Options{Directory: t.TempDir()})

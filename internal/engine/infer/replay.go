@@ -182,7 +182,8 @@ func (r *replayer) replayTransmission(m *move, moves []move) {
 	// A proxy that streams a response replies before that is cut, for which the solver has to assume a timeout.
 	isStreamed := m.reply != nil && m.reply.IsCutResponse && (m.instruction.Timeout == 0 ||
 		m.event != nil && m.reply.Time-m.event.Time < m.instruction.Timeout.Nanoseconds())
-	r.steps[index].TimedOut = m.outcome == program.Timeout && !isStreamed || m.reply != nil && (m.reply.IsDiscarded || failsBeforeCut(moves, m))
+	r.steps[index].TimedOut = m.outcome == program.Timeout && !isStreamed ||
+		m.reply != nil && (m.reply.IsDiscarded || failsBeforeCut(moves, m) || failsWithinBody(moves, m))
 	if m.reply != nil {
 		r.steps[index].Aborted = m.reply.IsConnectionFailure() && !r.steps[index].TimedOut
 		reply := newWireStep(m.reply, index, m.instruction.Name)
@@ -198,11 +199,42 @@ const minCutTimeout = int64(50 * time.Millisecond)
 
 // failsBeforeCut reports whether moves send a failure reply after call can have timed out, and before the close that cuts its response.
 func failsBeforeCut(moves []move, call *move) bool {
-	minWait := max(minCutTimeout, call.instruction.Timeout.Nanoseconds()/10*9) // a learned timeout is an estimate
-	return call.reply.IsCutResponse && call.event != nil && slices.ContainsFunc(moves, func(other move) bool {
+	return call.reply.IsCutResponse && call.event != nil && sendsFailureWithin(moves, getEarliestExpiry(call), call.reply)
+}
+
+// getEarliestExpiry returns the time from which call, which must have an event, can have timed out.
+func getEarliestExpiry(call *move) int64 {
+	return call.event.Time + max(minCutTimeout, call.instruction.Timeout.Nanoseconds()/10*9) // a learned timeout is an estimate
+}
+
+// sendsFailureWithin reports whether moves send a failure reply after start, and before the end of the body of response.
+func sendsFailureWithin(moves []move, start int64, response *wire.Event) bool {
+	return slices.ContainsFunc(moves, func(other move) bool {
 		sent := other.event
 		return sent != nil && sent.Outbound && sent.Kind == wire.KindReply && sent.Failure && !sent.IsConnectionFailure() &&
-			sent.Time > call.event.Time+minWait && sent.Time+sent.Uncertainty < call.reply.Time+call.reply.BodyDelay-call.reply.Uncertainty
+			sent.Time > start && sent.Time+sent.Uncertainty < response.Time+response.BodyDelay-response.Uncertainty
+	})
+}
+
+// HasLateBody reports whether reply is a successful response whose captured end is late enough for a timeout after its header.
+func HasLateBody(reply *wire.Event) bool {
+	return reply.BodyDelay > minCutTimeout && reply.BodyDelay != wire.MaxBodyDelay && !reply.Failure && !reply.IsConnectionFailure()
+}
+
+// failsWithinBody reports whether moves wait after the header of the response to call, and send a failure reply before its body ends.
+// A run that continues at the header, or in which another call has not succeeded by the expiry, shows no timeout of call.
+func failsWithinBody(moves []move, call *move) bool {
+	if call.event == nil || !HasLateBody(call.reply) {
+		return false
+	}
+	expiry := max(getEarliestExpiry(call), call.reply.Time+minCutTimeout)
+	return sendsFailureWithin(moves, expiry, call.reply) && !slices.ContainsFunc(moves, func(other move) bool {
+		sent := other.event
+		if sent == nil || sent == call.event || !sent.Outbound {
+			return false
+		}
+		return sent.Time > call.reply.Time && sent.Time <= expiry ||
+			sent.Kind == wire.KindCall && (other.reply == nil || other.reply.Failure || other.reply.EndsCallInFailure() || other.reply.Time > expiry)
 	})
 }
 

@@ -2,10 +2,10 @@ package query_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/packets/packet"
 	. "kilntrace/internal/sim/journeytest"
@@ -58,16 +58,55 @@ func TestCallerThatFailsBeforeItsResponseIsCutHasTimedOut(t *testing.T) {
 }
 
 func TestCallerThatFailsBeforeItsResponseEndsHasTimedOut(t *testing.T) {
+	const timedOut, failed = "GetTrain 1 timeout (Ok), ServerError", "GetTrain 1 (Ok), ServerError"
+	for name, test := range map[string]struct {
+		headerMS, replyMS, endMS time.Duration
+		replyType                string
+		endTaps                  Taps
+		expected                 string
+	}{
+		"long timeout":               {3, 1000, 1600, "ServerError", BothTaps, timedOut},
+		"short timeout":              {3, 100, 190, "ServerError", BothTaps, timedOut},
+		"rejected header":            {3, 4, 1600, "ServerError", BothTaps, failed},
+		"rejected slow header":       {200, 201, 1600, "ServerError", BothTaps, failed},
+		"rejected body":              {3, 1001, 1000, "ServerError", BothTaps, failed},
+		"timely end missed by a tap": {3, 100, 4, "ServerError", SenderTap, failed},
+		"timely end missed by both":  {3, 100, 4, "ServerError", 0, failed},
+		"success within the body":    {3, 100, 1600, "Ok", BothTaps, "GetTrain 1 (Ok), Ok"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const start = 50010 * millisecond
+			site, outer, inner := newJourneySite(t, HTTP, 2*millisecond)
+			outer.Send(start, Client, Message{Type: "PlanJourney", Train: 1}, BothTaps)
+			inner.Send(start+GatewayDelay, Client, Message{Type: "GetTrain", Train: 1}, BothTaps)
+			inner.SendBytes(start+test.headerMS*millisecond, Server, []byte("HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{"), BothTaps)
+			outer.Send(start+test.replyMS*millisecond, Server, Message{Type: test.replyType}, BothTaps)
+			inner.SendBytes(start+test.endMS*millisecond, Server, []byte("}"), test.endTaps)
+			answer := explainWithDeltas(t, site, 50*second, 52*second, selectTrain(1))
+			checkAnswer(t, answer, "complete; PlanJourney 1 ("+test.expected+")")
+			if test.expected != timedOut {
+				return
+			}
+			if call, cause := findStep(answer, "GetTrain"), answer.Traces[0].Cause; cause == nil || cause.Step != call.ID || len(call.Links) > 0 {
+				t.Errorf("the cause is %+v and the links are %+v, expected step %s without a stall", cause, call.Links, call.ID)
+			}
+		})
+	}
+}
+
+func TestCallerThatContinuesAtAHeaderHasNotTimedOut(t *testing.T) {
 	site, outer, inner := newJourneySite(t, HTTP, 2*millisecond)
+	other := site.Connect(45*second, Timetable)
 	outer.Send(50010*millisecond, Client, Message{Type: "PlanJourney", Train: 1}, BothTaps)
 	inner.Send(50010*millisecond+GatewayDelay, Client, Message{Type: "GetTrain", Train: 1}, BothTaps)
 	inner.SendBytes(50013*millisecond, Server, []byte("HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{"), BothTaps)
-	outer.Send(51010*millisecond, Server, Message{Type: "ServerError"}, BothTaps)
+	other.Send(50013*millisecond+GatewayDelay, Client, Message{Type: "GetTrain", Train: 1}, BothTaps)
+	other.Send(50110*millisecond, Server, Message{Type: "ServerError"}, BothTaps)
+	outer.Send(50110*millisecond+GatewayDelay, Server, Message{Type: "ServerError"}, BothTaps)
 	inner.SendBytes(51600*millisecond, Server, []byte("}"), BothTaps)
-	answer := site.Explain(50*second, 52*second, failures)
-	testutil.ExpectFailure(t, "late-body", func(t testing.TB) {
-		checkAnswer(t, answer, "complete; PlanJourney 1 (GetTrain 1 timeout (Ok), ServerError)")
-	})
+	if answer := site.Explain(50*second, 52*second, selectTrain(1)); strings.Contains(DescribeAnswer(answer), trace.Timeout) {
+		t.Errorf("the answer is %q, expected no timeout", DescribeAnswer(answer))
+	}
 }
 
 func TestCallerThatRejectsAHeaderAtOnceHasNotTimedOut(t *testing.T) {

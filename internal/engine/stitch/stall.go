@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"kilntrace/internal/engine/infer"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model/wire"
 )
@@ -30,6 +31,12 @@ func (w wait) mayAwaitBody(host participant) bool {
 	return bodyDelay == wire.MaxBodyDelay || bodyDelay > 0 && w.end != noTime && bodyDelay > (w.end-w.start)/2
 }
 
+// isDominatedByResponseBody reports whether the call n waited longer for the body of its reply than for the header.
+func (n *node) isDominatedByResponseBody() bool {
+	return n.reply != nil && n.reply.receiver.isCaptured() && infer.HasLateBody(n.reply.receiver.Event) &&
+		n.reply.receiver.Event.BodyDelay > n.reply.times.Receive-n.times.Send
+}
+
 // addStallLink says where the time went, if failure is a call without a timely reply, or follows a pause.
 func (t *tree) addStallLink(failure *node) {
 	step := failure.step
@@ -45,6 +52,7 @@ func (t *tree) addStallLink(failure *node) {
 			found = t.findCallerStall(failure)
 			host = failure.from
 		}
+	case step.Outcome == trace.Timeout && deadline == noTime && failure.isDominatedByResponseBody():
 	case failure.abort.getConnectionError() == wire.ConnectionUnreachable: // no handler received it
 	case step.Outcome == trace.Timeout || step.Outcome == trace.Unanswered:
 		found, host = t.findCalleeStall(failure, deadline)

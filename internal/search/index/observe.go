@@ -355,8 +355,10 @@ func (b *entryBuilder) classifyCall(finding *Finding, call, reply *wire.Event, m
 			}
 		}
 	case call.Outbound && !reply.IsDiscarded:
-		if mayTimeOut, err := b.mayTimeOut(call, reply); err != nil || !mayTimeOut {
+		if mayTimeOut, err := b.mayTimeOut(call, reply); err != nil {
 			return false, err
+		} else if !mayTimeOut {
+			return b.classifyLateBody(finding, call, reply)
 		}
 		fallthrough
 	case reply.IsDiscarded, reply.Origin != wire.Lost && reply.Time-call.Time > expected.shortestTimeout:
@@ -387,6 +389,27 @@ func (b *entryBuilder) classifyCall(finding *Finding, call, reply *wire.Event, m
 		return false, nil
 	}
 	return isLate, nil
+}
+
+// classifyLateBody is classifyCall for an outbound call whose reply has a timely header. The run decides only if the host
+// sent a failure during the body.
+func (b *entryBuilder) classifyLateBody(finding *Finding, call, reply *wire.Event) (isFinding bool, err error) {
+	end, hasFailure := reply.Time+reply.BodyDelay, false
+	for tile := timeline.TileAt(reply.Time); infer.HasLateBody(reply) && !hasFailure && tile <= timeline.TileAt(end); tile++ {
+		traffic, err := b.readTraffic(tile)
+		if err != nil {
+			return false, err
+		}
+		hasFailure = traffic.failed.hasTime(wholeHost, reply.Time, end)
+	}
+	if !hasFailure {
+		return false, nil
+	}
+	if run, index, err := b.findRun(call); run == nil || err != nil || !run.Steps[index].TimedOut {
+		return false, err
+	}
+	finding.Kind, finding.Duration = Timeout, end-call.Time
+	return true, b.completeRecord(&finding.Record, call)
 }
 
 // mayIgnoreReply reports whether run sent its own reply or an unmodeled message from call until reply. It then does not show
