@@ -19,3 +19,5 @@ failed before. Of 95 random packets of the tester's site, each delayed by 0.4 to
 
 **Left** (`overtaken-packet`, two expected failures). A datagram that is delayed by over 2 s is still two steps. So is a TCP message that its sender's tap missed, that no tap shows acknowledged, and that is
 first retransmitted 3 s later (`TestLateCopyOfAnUnacknowledgedRecoveredSegmentIsNoSecondMessage`). Neither is an error.
+
+**Failed attempts** at the datagram: doubling the receiver's search for its own copy, and raising `wire.MaxCopyDistance` to 4.1 s. With either, the tester's case at 3 s still gave two steps with false gaps, so both were undone.
