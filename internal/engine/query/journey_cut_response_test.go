@@ -60,10 +60,10 @@ func TestCallerThatFailsBeforeItsResponseIsCutHasTimedOut(t *testing.T) {
 func TestCallerThatFailsBeforeItsResponseEndsHasTimedOut(t *testing.T) {
 	const timedOut, failed = "GetTrain 1 timeout (Ok), ServerError", "GetTrain 1 (Ok), ServerError"
 	for name, test := range map[string]struct {
-		headerMS, replyMS, endMS time.Duration
-		replyType                string
-		endTaps                  Taps
-		expected                 string
+		headerOffset, replyOffset, endOffset time.Duration // in milliseconds
+		replyType                            string
+		endTaps                              Taps
+		expected                             string
 	}{
 		"long timeout":               {3, 1000, 1600, "ServerError", BothTaps, timedOut},
 		"short timeout":              {3, 100, 190, "ServerError", BothTaps, timedOut},
@@ -79,9 +79,9 @@ func TestCallerThatFailsBeforeItsResponseEndsHasTimedOut(t *testing.T) {
 			site, outer, inner := newJourneySite(t, HTTP, 2*millisecond)
 			outer.Send(start, Client, Message{Type: "PlanJourney", Train: 1}, BothTaps)
 			inner.Send(start+GatewayDelay, Client, Message{Type: "GetTrain", Train: 1}, BothTaps)
-			inner.SendBytes(start+test.headerMS*millisecond, Server, []byte("HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{"), BothTaps)
-			outer.Send(start+test.replyMS*millisecond, Server, Message{Type: test.replyType}, BothTaps)
-			inner.SendBytes(start+test.endMS*millisecond, Server, []byte("}"), test.endTaps)
+			inner.SendBytes(start+test.headerOffset*millisecond, Server, []byte("HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{"), BothTaps)
+			outer.Send(start+test.replyOffset*millisecond, Server, Message{Type: test.replyType}, BothTaps)
+			inner.SendBytes(start+test.endOffset*millisecond, Server, []byte("}"), test.endTaps)
 			answer := explainWithDeltas(t, site, 50*second, 52*second, selectTrain(1))
 			checkAnswer(t, answer, "complete; PlanJourney 1 ("+test.expected+")")
 			if test.expected != timedOut {
