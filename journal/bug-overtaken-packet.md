@@ -6,18 +6,19 @@
 
 **Cause.** The receiver recovered it from the sender's tap, since it sought its own copy for only 1 s. Copies are joined over 2.1 s.
 
-**Fix.** That search covers 2.1 s too, unless the sequence number has 8 bits and so can have wrapped.
+**Fix.** That search covers 1.5 s, unless the sequence number has 8 bits and so can have wrapped. A search of 2.1 s was tried first. An ordinary miss then made a record depend on the slot after the next,
+which the backfill does not expect, and `TestReconnectingAgentsCostNoRecordTwice` and `TestBackfillReadsEachTileOnceWithACacheOfAFewSeconds` failed.
 
 **Test.** `TestOvertakenDatagramWithAWideSequenceIsOneStep` failed before. The case and its control hold.
 
-**Cost.** The tile of an isolated datagram that its receiver's tap lacks is final about 1 s later.
+**Cost.** The tile of an isolated datagram that its receiver's tap lacks is final about 0.5 s later.
 
 **TCP.** One of the tester's simulated packets still ended its query in an error. A tap that missed a `binary` segment recovered it from its peer, and then took a copy that came two or more tiles later
 for a new message, since it searched the first transmission in unrepaired packets. If an earlier tile acknowledges bytes that the tap first holds in this one, this tile is now decoded again, with the repaired
 packets of the second before that acknowledgement. The final check is unchanged. `TestSegmentCapturedLongAfterItsAcknowledgementIsOneStep` and `TestLateCopyOfARecoveredSegmentIsNoSecondMessage`
 failed before. Of 95 random packets of the tester's site, each delayed by 0.4 to 3 s, 33 gave the error before, and none does now.
 
-**Left** (`overtaken-packet`, two expected failures). A datagram that is delayed by over 2 s is still two steps. So is a TCP message that its sender's tap missed, that no tap shows acknowledged, and that is
+**Left** (`overtaken-packet`, two expected failures). A datagram that is delayed by over 1.5 s is still two steps. So is a TCP message that its sender's tap missed, that no tap shows acknowledged, and that is
 first retransmitted 3 s later (`TestLateCopyOfAnUnacknowledgedRecoveredSegmentIsNoSecondMessage`). Neither is an error.
 
 **Failed attempts** at the datagram: doubling the receiver's search for its own copy, and raising `wire.MaxCopyDistance` to 4.1 s. With either, the tester's case at 3 s still gave two steps with false gaps, so both were undone.

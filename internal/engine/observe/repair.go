@@ -365,7 +365,7 @@ func (r *repair) discardDelayedDatagrams() {
 		}
 		maxDelay := decode.MaxDatagramDelay
 		if header := r.findProtocol(flow).Header; header != nil && header.Sequence.Size > 1 { // an 8-bit number can have wrapped by then
-			maxDelay = wire.MaxCopyDistance
+			maxDelay = timeline.SlotLength - Lookahead // the record of a slot then depends only on the next one
 		}
 		for tile := timeline.TileAt(segment.Time); tile <= timeline.TileAt(segment.Time+maxDelay); tile++ {
 			own := r.readPackets(tile).FindConnection(flow)

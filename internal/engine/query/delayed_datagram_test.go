@@ -27,7 +27,7 @@ func TestDelayedDatagramIsOneStepWithoutAGap(t *testing.T) {
 }
 
 func TestOvertakenDatagramWithAWideSequenceIsOneStep(t *testing.T) {
-	for _, delay := range []time.Duration{1200 * millisecond, 1900 * millisecond, 3 * second} {
+	for _, delay := range []time.Duration{1200 * millisecond, 1450 * millisecond, 1900 * millisecond, 3 * second} {
 		site := NewSite(t, BinaryUDP, 2*millisecond, 100*second)
 		sequence := &site.Model.Protocol.Protocols[0].Header.Sequence
 		sequence.Offset, sequence.Size = 12, 4
@@ -41,7 +41,7 @@ func TestOvertakenDatagramWithAWideSequenceIsOneStep(t *testing.T) {
 		}
 		answer := explainWithDeltas(t, site, 50*second, 56*second, selectTrain(20))
 		checkStep := func(t testing.TB) { checkAnswer(t, answer, "complete; Alarm 20") }
-		if delay > 2*second {
+		if delay > 1500*millisecond {
 			testutil.ExpectFailure(t, "overtaken-packet", checkStep)
 		} else {
 			checkStep(t)
