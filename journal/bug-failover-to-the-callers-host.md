@@ -14,6 +14,10 @@ appears on the other's host within the silence, and was not there before. So an 
 
 **A regression**, found by an independent tester (a model) of the change (`slow-standby-hides-stop`): a hot standby that reported every 5 s passed for a move, and hid 9 of 20 true stops, since "before" meant
 one silence. It now means 65 s; the test's row of the hot standby failed without that. A standby that reports less often still hides a stop if its report falls into that silence.
+Its captures are those of a failover (`TestFirstReportOfAHotStandbyHidesNoStop`, an expected failure).
+
+**A second regression**, a lead of the same tester: the move of one peer hid the stop of a timer that chooses among several. Now no other of its peers may stay remote.
+`TestFailoverOfOnePeerHidesNoStopOfATimerWithAnotherRemotePeer` failed before. A timer that has several remote peers but only ever calls the moved one is `stopped`, as before the first fix.
 
 **Left** (`local-failover`, the expected failure of that test). If no packet shows the callee within the silence, two situations give identical captures: it has moved and is called locally,
 or the caller has stopped calling it. Omitting the finding wherever the callee lists the caller's host would hide those true stops.

@@ -14,11 +14,11 @@ import (
 )
 
 // searchLocalFailover searches the stops of a periodic call that is on the wire until 10 s. From sightingStart on, the callee
-// sends an event every 5 s from the host of its caller.
-func searchLocalFailover(t *testing.T, sightingStart time.Duration) *Result {
+// sends an event every 5 s from the host of its caller. edits are further pairs of old and new text of the deployment.
+func searchLocalFailover(t *testing.T, sightingStart time.Duration, edits ...string) *Result {
 	const period = 100 * time.Millisecond
 	site := journeytest.NewEditedSite(t, journeytest.BinaryTCP, time.Millisecond, time.Minute,
-		strings.NewReplacer("host: app-2,", "host: app-2, standby_hosts: [app-1],"))
+		strings.NewReplacer(append(edits, "host: app-2,", "host: app-2, standby_hosts: [app-1],")...))
 	for position := range site.Model.Rules {
 		if rule := &site.Model.Rules[position]; rule.Trigger == "PlanJourney" {
 			rule.Period = model.Histogram{model.HistogramBin(int64(period)): 8}
@@ -63,6 +63,26 @@ func TestFailoverToTheCallersHostStopsNoPeriodicCall(t *testing.T) {
 	testutil.ExpectFailure(t, "local-failover", func(t testing.TB) {
 		if result.Status == trace.Complete && result.Total > 0 {
 			t.Errorf("the complete search has %d findings, expected none", result.Total)
+		}
+	})
+}
+
+func TestFailoverOfOnePeerHidesNoStopOfATimerWithAnotherRemotePeer(t *testing.T) {
+	t.Parallel()
+	result := searchLocalFailover(t, 10300*time.Millisecond, "peers: [timetable]", "peers: [timetable, timetable-2]",
+		"ports: [8082]}", "ports: [8082]}\n  - {id: 4, name: timetable-2, class: Timetable, host: app-2, peers: [], ports: [8083]}")
+	if result.Status != trace.Complete || result.Total != 1 {
+		t.Errorf("the search is %s with %d findings, expected complete with 1", result.Status, result.Total)
+	}
+}
+
+// The caller stops calling at 10 s, and a hot standby sends its first report of 65 s just after. A failover gives the same captures.
+func TestFirstReportOfAHotStandbyHidesNoStop(t *testing.T) {
+	t.Parallel()
+	result := searchLocalFailover(t, 10300*time.Millisecond)
+	testutil.ExpectFailure(t, "local-failover", func(t testing.TB) {
+		if result.Status == trace.Complete && result.Total != 1 {
+			t.Errorf("the complete search has %d findings, expected 1", result.Total)
 		}
 	})
 }

@@ -50,7 +50,11 @@ func (r *rollup) becomesHidden(finding *Finding, last *Record, silence int64) bo
 	if last.Outbound {
 		remote = finding.To
 	}
-	if !history.hasRelocation(remote, timeline.Range{Start: last.Time, End: last.Time + silence}) {
+	future := timeline.Range{Start: last.Time, End: last.Time + silence}
+	staysRemote := func(peer deployment.ComponentIndex) bool { // messages to it would still reach the tap
+		return peer != finding.To && r.rules.Model.Deployment.GetComponentHost(peer) != last.Host && !history.hasRelocation(peer, future)
+	}
+	if !history.hasRelocation(remote, future) || slices.ContainsFunc(r.rules.listPeriodicReceivers(&finding.Record), staysRemote) {
 		return false
 	}
 	// A hot standby was on that host before, while the messages still went over the wire.

@@ -100,16 +100,24 @@ func (r *Rules) getExpectation(sender deployment.ComponentIndex, typeIndex wire.
 	return r.expectations[sender][typeIndex]
 }
 
+// listPeriodicReceivers returns the peers among which the sender of record chooses for that periodic message.
+func (r *Rules) listPeriodicReceivers(record *Record) (peers []deployment.ComponentIndex) {
+	site, class := r.Model.Deployment, r.getExpectation(record.From, record.Type).receiverClass
+	for _, peer := range site.ListClassComponents(class) {
+		if peer != record.From && site.HasPeer(record.From, peer) {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
+}
+
 // countPeriodicReceivers returns among how many peers the sender of record chooses for that periodic message, and how many of
 // them are on its own host.
 func (r *Rules) countPeriodicReceivers(record *Record) (localCount, peerCount int) {
-	site, class := r.Model.Deployment, r.getExpectation(record.From, record.Type).receiverClass
 	host, _ := record.GetHosts()
-	for _, peer := range site.ListClassComponents(class) {
-		if peer != record.From && site.HasPeer(record.From, peer) {
-			if peerCount++; site.GetComponentHost(peer) == host {
-				localCount++
-			}
+	for _, peer := range r.listPeriodicReceivers(record) {
+		if peerCount++; r.Model.Deployment.GetComponentHost(peer) == host {
+			localCount++
 		}
 	}
 	return localCount, max(peerCount, localCount+1) // the receiver of record may have moved away
