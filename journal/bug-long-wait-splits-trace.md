@@ -47,10 +47,27 @@ An independent tester (a model) of the changes found both; neither is a regressi
 | `overlapping-waits-get-confident-wrong-parent`: 33 of 300 calls had a request with another id as their parent. | Only unexplained messages started the search, and a visible trigger had taken the call. | So does one that follows a long wait and shares no value with its trigger. None is wrong now. | `TestVisibleTriggerWithAnotherValueTakesNoCallAfterALongWait` |
 | `uncaptured-trigger-of-wait-is-complete`: an answer was complete, although its trigger lay in a hole. | The reads of the search are optional. | An unexplained message requires the time of its profiled wait (`Run.CauseRange`). | `TestUncapturedStartOfALongWaitIsNamed` |
 
-With a fixed wait of 0.5 s, 1 of the first case's 300 calls still has no parent, at a low confidence. Its cause was not examined.
+Two parts of the first case remained. Both now give 300 of 300 calls their parent.
+
+| How it showed | Cause | Fix | Test, which failed before |
+|---|---|---|---|
+| With waits of 0 to 450 ms, 12 of 300 calls had a wrong parent, 6 of them confidently, and 9 had none. | The median decided whether a wait is long. | The longest profiled delay decides. | `TestUniqueValuesPairEventsWhoseMedianWaitIsVisible` |
+| With a fixed wait of 0.5 s, 1 of 300 calls had no parent. | In the trigger's tile, its run took the call of another request from the next tile, so no later tile was asked. | If that call shares no value with the trigger, the tiles of the wait are asked. | `TestVisibleCallWithAnotherValueEndsNoLongWait` |
 
 **A regression** of the fix for a second wait, found by the same tester (`finished-failure-stays-partial`): one profiled pause of 20 s kept live answers about finished failures partial for 26 s.
 The tiles of a wait are now read one at a time, until the run sends again. `TestRunThatHasContinuedAwaitsNoProfiledPause` failed before.
 
 **A scheduling delay.** The same tester found that up to 2 ms more before a slow call split 45 of 50 traces (`jitter-before-slow-call-splits-trace`), since its trigger was sought only within the profiled delay.
 The search now reaches at least 30 ms back until it finds a cause. `TestSchedulingDelayBeforeASlowCallKeepsItsEvent` failed before.
+
+## Regressions of the search for distant causes
+
+An independent tester (a model) of the changes found them.
+
+**Waiting calls** (`distant-causes-break-waiting-calls`). With equal fields and 25 concurrent waits of up to 5 s, 53, 48 and 34 of about 400 traces were wrong at three seeds, against 4, 4 and 2 before.
+The search added calls whose replies were not visible, and their runs competed with the one whose reply was. A distant received call must now share more values with the message than any near one,
+which restores 4, 4 and 2. `TestRepliesPairEqualCallsWithConcurrentLongWaits` failed before.
+
+**One outlier in a profile**, a lead. One profiled delay of 20 s made a tile read the 25 s before a trigger, so a `not_understood` range in them makes its answers partial. If the typical delay is short and a near
+cause shares all values of the message, no distant one can qualify, and those tiles are no longer read. `TestProfiledOutlierExtendsNoSearchBeyondAMatchingTrigger` failed before.
+That attempt fails if the message also has a value of its own, since an earlier event may share it (`long-wait-reads`, the expected failure of that test).

@@ -218,6 +218,11 @@ func (a *assembly) addPart(source *decisions, stored *storedRun, link *move) err
 			if tile < next.tile && a.findMember(member.event) == nil {
 				maxConfidence = min(maxConfidence, approximateConfidence)
 			}
+			// A later message may only have lacked its own run as a competitor. Then this run still waits.
+			if start := next.moves[0].event; tile > next.tile && member.event.Outbound && start != nil &&
+				isMismatchedSend(member.instruction, member.event, start) {
+				a.addLongWait(source.host, start, start.Time)
+			}
 			continue
 		}
 		member.confidence = min(member.confidence, maxConfidence)

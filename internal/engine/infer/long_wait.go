@@ -21,8 +21,16 @@ type causeTile struct {
 }
 
 // findDistantCauses returns the events that most probably began the wait of cause before event: those that share the most
-// field values with it, and of these the ones nearest to the typical delay. If that is short, they must share more than any of near.
+// field values with it, and of these the ones nearest to the typical delay. If that is short, or they are received calls, they must
+// share more than any of near.
 func (s *scope) findDistantCauses(event *wire.Event, cause program.Cause, near []*wire.Event) ([]*wire.Event, error) {
+	minSharedCount, isShort := 1, cause.Typical.Nanoseconds() < minLongWait
+	for _, other := range near {
+		minSharedCount = max(minSharedCount, countSharedValues(event, other)+1)
+	}
+	if isShort && minSharedCount > countSharedValues(event, event) {
+		return nil, nil // no candidate can qualify, so the solution must not depend on the coverage of the wait
+	}
 	end := event.Time - cause.Timeout.Nanoseconds()
 	span := timeline.Range{Start: max(end-max(cause.Reach, cause.Profiled).Nanoseconds(), s.core.Start-maxLookback), End: end}
 	var candidates []*wire.Event
@@ -34,12 +42,10 @@ func (s *scope) findDistantCauses(event *wire.Event, cause program.Cause, near [
 		candidates = append(candidates, matches...)
 	}
 	s.scanBudget -= len(candidates)
-	minSharedCount := 0
-	if cause.Typical.Nanoseconds() < minLongWait {
-		minSharedCount = 1
-		for _, other := range near {
-			minSharedCount = max(minSharedCount, countSharedValues(event, other)+1)
-		}
+	// listLateReplies finds a received call by its reply. An equal call whose reply is not visible would only compete with it.
+	isReceivedCall := len(candidates) > 0 && candidates[0].Kind == wire.KindCall && !candidates[0].Outbound
+	if !isShort && !isReceivedCall {
+		minSharedCount = 0
 	}
 	candidates = slices.DeleteFunc(candidates, func(candidate *wire.Event) bool {
 		return !span.Contains(candidate.Time) || countSharedValues(event, candidate) < minSharedCount
@@ -100,7 +106,7 @@ func countSharedValues(event, other *wire.Event) (count int) {
 	return count
 }
 
-// listMismatchedSends returns the messages of the core that usually follow a long wait, and that share no field value with the
+// listMismatchedSends returns the messages of the core that can follow a long wait, and that share no field value with the
 // trigger of their run, although its rule copies one. That run may only have lacked a competitor in the visible range.
 func (p *problem) listMismatchedSends() (mismatched []*wire.Event) {
 	if !p.window.Host.HasSlowSend {
@@ -109,18 +115,28 @@ func (p *problem) listMismatchedSends() (mismatched []*wire.Event) {
 	for run, root := range p.roots {
 		for _, edge := range p.assignment.Lattices[run].Path {
 			label := p.labels[run][edge]
-			if label == nil || label.Action != lattice.Transmit || label.Event == assign.None || !p.isInCore(label.Event) ||
-				label.Instruction.Operation == program.Reply || !slices.ContainsFunc(label.Instruction.Bindings, hasVariable) {
+			if label == nil || label.Action != lattice.Transmit || label.Event == assign.None || !p.isInCore(label.Event) {
 				continue
 			}
 			event := p.window.Events[label.Event].Source
-			if event.Origin != wire.Lost && countSharedValues(event, p.window.Events[root.Event].Source) == 0 &&
-				slices.ContainsFunc(p.window.Host.ListCauses(event), isLongWait) {
+			if isMismatchedSend(label.Instruction, event, p.window.Events[root.Event].Source) &&
+				slices.ContainsFunc(p.window.Host.ListCauses(event), canExceedVisibility) {
 				mismatched = append(mismatched, event)
 			}
 		}
 	}
 	return mismatched
+}
+
+// isMismatchedSend reports whether event, the call or event of instruction, shares no field value with trigger, although
+// instruction copies one.
+func isMismatchedSend(instruction *program.Instruction, event, trigger *wire.Event) bool {
+	return instruction != nil && instruction.Operation != program.Reply && slices.ContainsFunc(instruction.Bindings, hasVariable) &&
+		event.Origin != wire.Lost && countSharedValues(event, trigger) == 0
+}
+
+func canExceedVisibility(cause program.Cause) bool {
+	return cause.Timeout == 0 && max(cause.Typical, cause.Profiled).Nanoseconds() >= visibility
 }
 
 func isLongWait(cause program.Cause) bool {

@@ -1,6 +1,7 @@
 package infer
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -121,4 +122,123 @@ func TestSchedulingDelayBeforeASlowCallKeepsItsEvent(t *testing.T) {
 	h.addEvent(1_200_000, moved, h.addEvent(3000, movePoint, nil, 7))
 	last := h.addEvent(1_201_000, moved, h.addEvent(1_200_200, movePoint, nil, 7))
 	h.expectRun(t, "Request Move Moved Move Moved", trigger, last)
+}
+
+// newWaitingHost returns a host whose handler of a request of triggerKind waits uniformly up to maxWait before its Move.
+func newWaitingHost(t *testing.T, triggerKind wire.Kind, maxWait time.Duration) *testHost {
+	m := newTestModel(time.Second)
+	steps := m.Rules[0].Steps[1:]
+	steps[0].Delay, steps[0].Cases = model.Histogram{}, nil
+	for index := range int64(400) {
+		steps[0].Delay[model.HistogramBin(int64(maxWait)*(index+1)/400)]++
+	}
+	if triggerKind == wire.KindEvent {
+		steps = steps[:1]
+	}
+	m.Types[request].Kind, m.Rules[0].Steps = triggerKind, steps
+	solver, err := NewSolver(m)
+	testutil.NoError(t, err)
+	return &testHost{solver: solver}
+}
+
+// cachingHost solves each tile once.
+type cachingHost struct {
+	*testHost
+	solutions map[timeline.Tile]*Solution
+}
+
+func (h *cachingHost) ReadSolution(tile timeline.Tile) (solution *Solution, err error) {
+	if h.solutions[tile] == nil {
+		h.solutions[tile], err = h.testHost.ReadSolution(tile)
+	}
+	return h.solutions[tile], err
+}
+
+func TestRepliesPairEqualCallsWithConcurrentLongWaits(t *testing.T) {
+	h, random := newWaitingHost(t, wire.KindCall, 5*time.Second), rand.New(rand.NewPCG(1, 1))
+	var runs [][]*wire.Event
+	for index := range int64(200) {
+		runs = append(runs, h.addGrant(index*100_000+random.Int64N(100_000), random.Int64N(5_000_000), 1000, 7))
+	}
+	wrongCount, cached := 0, &cachingHost{h, map[timeline.Tile]*Solution{}}
+	for _, events := range runs[70:130] {
+		run, err := h.solver.FindRun(0, events[0], cached)
+		testutil.NoError(t, err)
+		if !run.containsEvent(events[1]) {
+			wrongCount++
+		}
+	}
+	if wrongCount > 1 {
+		t.Errorf("%d of 60 runs lack their Move, expected at most 1", wrongCount)
+	}
+}
+
+func TestUniqueValuesPairEventsWhoseMedianWaitIsVisible(t *testing.T) {
+	h, random := newWaitingHost(t, wire.KindEvent, 450*time.Millisecond), rand.New(rand.NewPCG(1, 1))
+	var runs [][]*wire.Event
+	for route := range uint64(100) {
+		start := random.Int64N(20_000_000)
+		callTime := start + random.Int64N(450_000)
+		trigger, call := h.addEvent(start, request, nil, route), h.addEvent(callTime, movePoint, nil, route)
+		runs = append(runs, []*wire.Event{trigger, call, h.addEvent(callTime+1000, moved, call)})
+	}
+	for _, events := range runs {
+		h.expectRun(t, "Request Move Moved", events...)
+	}
+}
+
+func TestVisibleCallWithAnotherValueEndsNoLongWait(t *testing.T) {
+	m := newTestModel(time.Second)
+	move := m.Rules[0].Steps[1]
+	move.Cases, move.Fields = nil, []model.Binding{{Field: "route", Variable: -1, Matches: 20, Trials: 20}}
+	m.Types[request].Kind, m.Rules[0].Steps = wire.KindEvent, []model.Step{move, move}
+	m.Rules[0].Steps[0].Delay = model.Histogram{model.HistogramBin(int64(500 * time.Millisecond)): 1000}
+	solver, err := NewSolver(m)
+	testutil.NoError(t, err)
+	h := &testHost{solver: solver}
+	var events []*wire.Event
+	for route, start := range []int64{497_000, 500_500} { // each in its own tile, as are their calls
+		events = []*wire.Event{h.addEvent(start, request, nil, uint64(route+1))}
+		for _, callTime := range []int64{start + 500_000, start + 501_200} {
+			events = append(events, h.addEvent(callTime+1000, moved, h.addEvent(callTime, movePoint, nil, uint64(route+1))))
+		}
+	}
+	h.expectRun(t, "Request Move Moved Move Moved", events...)
+}
+
+// earliestTileHost records the earliest tile whose observation is read.
+type earliestTileHost struct {
+	*testHost
+	earliestTile timeline.Tile
+}
+
+func (h *earliestTileHost) ReadObservation(tile timeline.Tile, optional bool) (*wire.Observation, error) {
+	h.earliestTile = min(h.earliestTile, tile)
+	return h.testHost.ReadObservation(tile, optional)
+}
+
+func TestProfiledOutlierExtendsNoSearchBeyondAMatchingTrigger(t *testing.T) {
+	m := newTestModel(5 * time.Second)
+	move := m.Rules[0].Steps[1]
+	move.Cases = nil
+	m.Types[request].Kind, m.Rules[0].Steps = wire.KindEvent, []model.Step{move, move}
+	m.Types[movePoint].Fields = append(m.Types[movePoint].Fields, wire.Field{Name: "position"})
+	m.Rules[0].Steps[0].Delay = programtest.NewHistogram(200 * time.Microsecond)
+	m.Rules[0].Steps[0].Delay[model.HistogramBin(int64(20*time.Second))] = 1
+	solver, err := NewSolver(m)
+	testutil.NoError(t, err)
+	checkLookback := func(t testing.TB, fields ...uint64) {
+		h := &earliestTileHost{testHost: &testHost{solver: solver}}
+		trigger := h.addEvent(0, request, nil, 7)
+		h.addEvent(1_200_000, moved, h.addEvent(200, movePoint, nil, fields...))
+		last := h.addEvent(1_201_000, moved, h.addEvent(1_200_200, movePoint, nil, fields...))
+		h.earliestTile = timeline.TileAt(last.Time)
+		_, err := solver.SolveTile(0, h.earliestTile, h, 1)
+		testutil.NoError(t, err)
+		if lookback := time.Duration(trigger.Time - h.earliestTile.Range().Start); lookback > 14*time.Second {
+			t.Errorf("the solver read %v before the trigger, expected at most 14s", lookback)
+		}
+	}
+	checkLookback(t, 7)
+	testutil.ExpectFailure(t, "long-wait-reads", func(t testing.TB) { checkLookback(t, 7, 8) })
 }
