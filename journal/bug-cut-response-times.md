@@ -12,8 +12,6 @@ since the packets show that its caller had not closed. The solver's input times 
 
 **Test.** `TestCutResponseIsAbortedAtItsClose` failed before. Both cases and their controls hold.
 
-**Left.** If each tap missed the header or the close, the abort still has the header's time.
-
 **A regression**, found by an independent tester (a model) of this change. A caller that had timed out within the body, but kept its socket, got `aborted`. A failure reply of its run before the close now makes the call a
 `timeout` (`TestCallerThatFailsBeforeItsResponseIsCutHasTimedOut`, which failed before). That failure must follow the call by 50 ms, and by 90% of a modeled timeout, since the tester
 then found that a prompt rejection of the header passed for one (`TestCallerThatRejectsAHeaderAtOnceHasNotTimedOut`). `search` states the same cause (`TestTimeoutBeforeACutResponseIsOneCause`).
@@ -22,3 +20,9 @@ then found that a prompt rejection of the header passed for one (`TestCallerThat
 The same rule now holds for a captured end of the body, unless the run sent something within 50 ms of the header or before the expiry, or another of its calls had not succeeded by then.
 `TestCallerThatFailsBeforeItsResponseEndsHasTimedOut` and `TestTimeoutBeforeTheEndOfAResponseIsOneCause` failed before. The cost is that `search` solves the run of a response whose body takes over 50 ms
 if its host sent a failure meanwhile.
+
+**Two more regressions**, found by an independent tester (a model) of those repairs. Both made a timeout `aborted`. Their tests failed before, and the cases and controls hold.
+
+- `review5-missed-packet-makes-timeout-aborted`: the delay was kept only if the tap had captured both the header and the close. It is now always kept. A recovered close gives the event its uncertainty,
+  and is no evidence at that tap (`TestMissedHeaderOrCloseChangesNoOutcomeOfACutResponse`).
+- `review5-short-timeout-within-body-depends-on-tile`: the 50 ms overrode a shorter modeled timeout. They now apply only without one (`TestShortModeledTimeoutBeforeACutIsATimeoutInAnyTile`).

@@ -197,8 +197,8 @@ func (d *Decoder) ListReceivers(host deployment.HostIndex, tile timeline.Tile, p
 	return c.listReceivers()
 }
 
-// locateAlone collects the messages of DecodeAlone. The caller must return the result to its pool.
-func (d *Decoder) locateAlone(host deployment.HostIndex, tile timeline.Tile, packets *Packets) *connectionDecoder {
+// newSingleTileDecoder returns a decoder for which only tile exists. The caller must return it to its pool.
+func (d *Decoder) newSingleTileDecoder(host deployment.HostIndex, tile timeline.Tile, packets *Packets) *connectionDecoder {
 	c := d.newConnectionDecoder(host, tile, func(other timeline.Tile) *Packets {
 		if other == tile {
 			return packets
@@ -206,6 +206,12 @@ func (d *Decoder) locateAlone(host deployment.HostIndex, tile timeline.Tile, pac
 		return absentTile
 	})
 	c.isAlone = true
+	return c
+}
+
+// locateAlone collects the messages of DecodeAlone. The caller must return the result to its pool.
+func (d *Decoder) locateAlone(host deployment.HostIndex, tile timeline.Tile, packets *Packets) *connectionDecoder {
+	c := d.newSingleTileDecoder(host, tile, packets)
 	c.prefetched = packets.prefetchSegments()
 	for i := range packets.Connections {
 		c.visitIncarnations(&packets.Connections[i], c.decodeMessages)

@@ -172,8 +172,11 @@ func (c *httpConnection) addCutResponse(when arrival, window httpWindow) (isCut 
 	if c.abortRequest(request, when); len(c.events) > count {
 		abort := &c.events[count]
 		abort.IsCutResponse = true
-		if closing.offset > 0 && abort.Origin == wire.Captured && !closing.Recovered { // otherwise the sum is no capture time
+		if closing.offset > 0 {
 			abort.BodyDelay = max(closing.Time-abort.Time, 0)
+			if closing.Recovered {
+				abort.Uncertainty = max(abort.Uncertainty, int64(closing.getArrival().uncertainty), 1)
+			}
 		}
 	}
 	return true

@@ -1,6 +1,7 @@
 package infer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -194,7 +195,7 @@ func (r *replayer) replayTransmission(m *move, moves []move) {
 	}
 }
 
-// minCutTimeout is the least wait after which a failure shows a timeout of a call whose response is cut later.
+// minCutTimeout is the least wait after which a failure shows a timeout of a call whose response is cut later, if the model has none.
 const minCutTimeout = int64(50 * time.Millisecond)
 
 // failsBeforeCut reports whether moves send a failure reply after call can have timed out, and before the close that cuts its response.
@@ -204,7 +205,7 @@ func failsBeforeCut(moves []move, call *move) bool {
 
 // getEarliestExpiry returns the time from which call, which must have an event, can have timed out.
 func getEarliestExpiry(call *move) int64 {
-	return call.event.Time + max(minCutTimeout, call.instruction.Timeout.Nanoseconds()/10*9) // a learned timeout is an estimate
+	return call.event.Time + cmp.Or(call.instruction.Timeout.Nanoseconds()/10*9, minCutTimeout) // a learned timeout is an estimate
 }
 
 // sendsFailureWithin reports whether moves send a failure reply after start, and before the end of the body of response.

@@ -1,6 +1,7 @@
 package observe
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -135,13 +136,27 @@ func (r *reader) recordCorruptFailures(events []wire.Event) {
 			return
 		}
 		failure := failures[index]
-		for _, atPeer := range r.ReadSenderConnections(&decode.Connection{Flow: failure.ID.Flow, Peer: failure.Peer}, frame.Time) {
-			if slices.ContainsFunc(atPeer.Segments[decode.Inbound], func(received decode.Segment) bool {
-				return frame.MatchesUDPChecksum(parsed, atPeer.GetPayload(&received))
-			}) {
-				r.missing = append(r.missing, r.describeCorruptSender(r.host, failure.Peer, frame.Time))
-			}
+		atPeer := r.ReadSenderConnections(&decode.Connection{Flow: failure.ID.Flow, Peer: failure.Peer}, frame.Time)
+		if containsPayload(atPeer, decode.Inbound, func(received []byte) bool { return bytes.Equal(received, parsed.Payload) }) {
+			return
 		}
+		if containsPayload(atPeer, decode.Inbound, func(received []byte) bool {
+			if !frame.MatchesUDPChecksum(parsed, received) {
+				return false
+			}
+			// Another datagram of the host can match the 16 bits by chance.
+			local := r.readLocalConnections(failure.ID.Flow, timeline.TileAt(frame.Time))
+			return !containsPayload(local[:], decode.Outbound, func(sent []byte) bool { return bytes.Equal(sent, received) })
+		}) {
+			r.missing = append(r.missing, r.describeCorruptSender(r.host, failure.Peer, frame.Time))
+		}
+	})
+}
+
+// containsPayload reports whether isMatch accepts the payload of a segment of direction in connections.
+func containsPayload(connections []*decode.Connection, direction decode.Direction, isMatch func([]byte) bool) bool {
+	return slices.ContainsFunc(connections, func(c *decode.Connection) bool {
+		return slices.ContainsFunc(c.Segments[direction], func(segment decode.Segment) bool { return isMatch(c.GetPayload(&segment)) })
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 
 // closesIdleConnection reports whether closing is a FIN or RST with the sequence numbers at which the host's tap last showed its
 // connection open, within MaxActivation. A host that sends on the connection after an RST has neither sent nor received that.
+// Awaiting that delays every live answer about the host, so an RST is recovered only if it can end a call.
 func (r *repair) closesIdleConnection(closing *recoveredSegment) bool {
 	if !isClosing(closing.Segment) || closing.Flags&packet.ACK == 0 {
 		return false
@@ -24,7 +25,8 @@ func (r *repair) closesIdleConnection(closing *recoveredSegment) bool {
 		r.missing, r.err = append(r.missing, selectUnreadable(search.missing)...), cmp.Or(r.err, search.err)
 	}()
 	scan := connectionScan{reader: search, flow: closing.source.connection.Flow.Reverse()}
-	previous, found := scan.findPreviousTile(timeline.TileAt(closing.Time-r.model.Parameters.MaxActivation), r.tile-1)
+	first := timeline.TileAt(closing.Time - r.model.Parameters.MaxActivation)
+	previous, found := scan.findPreviousTile(first, r.tile-1)
 	if !found {
 		return false
 	}
@@ -32,7 +34,13 @@ func (r *repair) closesIdleConnection(closing *recoveredSegment) bool {
 	isReset := closing.Flags&packet.RST != 0
 	isContinued := reachesSequence(own, direction, closing.Sequence) && (reachesSequence(own, direction.Reverse(), closing.Acknowledgement) ||
 		!isReset && reachesSequence(own, direction.Reverse(), closing.Acknowledgement-1)) // the second FIN acknowledges the first
-	return isContinued && !hasFlags(own, packet.FIN|packet.RST) && (!isReset || !r.usesConnectionAfter(scan.flow, closing.Time))
+	iterateTiles := func(yield func(timeline.Tile, *decode.Packets) bool) {
+		for tile, found := previous, true; found && yield(tile, search.readPackets(tile)); {
+			tile, found = scan.findPreviousTile(first, tile-1)
+		}
+	}
+	return isContinued && !hasFlags(own, packet.FIN|packet.RST) &&
+		(!isReset || r.decoder.MayHaveOpenCall(r.host, scan.flow, iterateTiles) && !r.usesConnectionAfter(scan.flow, closing.Time))
 }
 
 // reachesSequence reports whether a segment of direction ends at sequence, or one of the reverse direction acknowledges exactly that.

@@ -1,6 +1,8 @@
 package query_test
 
 import (
+	"encoding/binary"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -46,4 +48,23 @@ func TestLateCorruptCopyReplacesNoSegmentIfEveryChecksumIsInvalid(t *testing.T) 
 	inner.Send(51*second, Client, call, BothTaps)
 	inner.Send(51002*millisecond, Server, Message{Type: "Ok"}, BothTaps)
 	checkAnswer(t, explainWithDeltas(t, site, 50*second, 52*second, selectTrain(110)), "complete; GetTrain 110 (Ok)")
+}
+
+func TestIntactFailuresWithUnsetChecksumsAreNotCorrupt(t *testing.T) {
+	const checksumOffset = 40
+	site := NewSite(t, BinaryUDP, 2*millisecond, 100*second)
+	random := rand.New(rand.NewPCG(1, 2))
+	site.Alter = func(host Host, _ time.Duration, frame []byte) {
+		if host == Gateway {
+			binary.BigEndian.PutUint16(frame[checksumOffset:], uint16(random.Uint32()))
+		}
+	}
+	inner := site.Connect(45*second, Timetable)
+	for index := range 4000 {
+		taps := [...]Taps{BothTaps, SenderTap}[index%2]
+		inner.Send(50*second+time.Duration(index)*millisecond, Client, Message{Type: "Alarm", Train: random.IntN(1 << 15)}, taps)
+	}
+	if answer := site.Explain(50*second, 54*second, failures); len(answer.Missing) > 0 {
+		t.Errorf("the missing ranges are %v, expected none", answer.Missing)
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/model"
 	"kilntrace/internal/packets/packet"
 	. "kilntrace/internal/sim/journeytest"
 )
@@ -117,4 +118,44 @@ func TestCallerThatRejectsAHeaderAtOnceHasNotTimedOut(t *testing.T) {
 	outer.Send(50013*millisecond+GatewayDelay, Server, Message{Type: "ServerError"}, BothTaps)
 	inner.SendControl(50600*millisecond, Server, packet.FIN|packet.ACK)
 	checkAnswer(t, site.Explain(50*second, 52*second, failures), "complete; PlanJourney 1 (GetTrain 1 aborted, ServerError)")
+}
+
+func TestMissedHeaderOrCloseChangesNoOutcomeOfACutResponse(t *testing.T) {
+	const closeTime = 51600 * millisecond
+	for _, taps := range [][2]Taps{{SenderTap, BothTaps}, {ReceiverTap, BothTaps}, {BothTaps, SenderTap}, {BothTaps, ReceiverTap}} {
+		for failureTime, outcome := range map[time.Duration]string{51020 * millisecond: trace.Timeout, closeTime + GatewayDelay: trace.Aborted} {
+			site, inner := newFailingJourney(t, HTTP, failureTime)
+			inner.Send(50020*millisecond+GatewayDelay, Client, Message{Type: "GetTrain", Train: 1}, BothTaps)
+			inner.SendBytes(50023*millisecond, Server, []byte("HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\nab"), taps[0])
+			inner.TransmitControl(closeTime, Server, packet.RST|packet.ACK, taps[1])
+			answer := explainWithDeltas(t, site, 50*second, 52*second, failures)
+			call := findStep(answer, "GetTrain")
+			if answer.Status != trace.Complete || call.Outcome != outcome {
+				t.Errorf("with the taps %v the answer is %q, expected %s", taps, DescribeAnswer(answer), outcome)
+			}
+			if call.Abort != nil && (time.Duration(int64(call.Abort.Time)-StartTime)-closeTime).Abs() > millisecond {
+				t.Errorf("with the taps %v the abort is %+v, expected it at %s", taps, call.Abort, closeTime)
+			}
+		}
+	}
+}
+
+func TestShortModeledTimeoutBeforeACutIsATimeoutInAnyTile(t *testing.T) {
+	for _, start := range []time.Duration{50010 * millisecond, 50160 * millisecond} {
+		site, outer, inner := newJourneySite(t, HTTP, 2*millisecond)
+		for _, rule := range site.Model.Rules {
+			for step := range model.WalkSteps(rule.Steps) {
+				if step.Message == "GetTrain" {
+					step.Outcomes = append(step.Outcomes, model.Outcome{Reply: model.TimeoutOutcome, Count: 10})
+					step.Timeout = int64(30 * millisecond)
+				}
+			}
+		}
+		outer.Send(start, Client, Message{Type: "PlanJourney", Train: 1}, BothTaps)
+		inner.Send(start+GatewayDelay, Client, Message{Type: "GetTrain", Train: 1}, BothTaps)
+		inner.SendBytes(start+3*millisecond, Server, []byte("HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\nab"), BothTaps)
+		outer.Send(start+31*millisecond, Server, Message{Type: "ServerError"}, BothTaps)
+		inner.SendControl(start+150*millisecond, Server, packet.FIN|packet.ACK)
+		checkAnswer(t, site.Explain(50*second, 52*second, failures), "complete; PlanJourney 1 (GetTrain 1 timeout, ServerError)")
+	}
 }

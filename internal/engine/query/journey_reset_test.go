@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/packets/packet"
 	. "kilntrace/internal/sim/journeytest"
@@ -145,5 +146,21 @@ func TestSlowCallThatABusyTapMissedStaysInItsTrace(t *testing.T) {
 	answer := site.Explain(50*second, 51*second, selectTrain(999))
 	testutil.ExpectFailure(t, "silent-burst", func(t testing.TB) {
 		checkAnswer(t, answer, "complete; PlanJourney 999 (GetTrain 999 capture_loss@app-1 (Ok), Ok)")
+	})
+}
+
+func TestLostResetWithoutAnOpenCallDelaysNoAnswer(t *testing.T) {
+	runWithCodecs(t, streamCodecs, func(t *testing.T, codec Codec) {
+		for _, serviceTime := range []time.Duration{2 * millisecond, 300 * millisecond} {
+			for _, side := range []Side{Client, Server} {
+				site, outer, inner := newJourneySite(t, codec, serviceTime)
+				AddJourneys(outer, inner, Journey{Time: 48 * second, ServiceTime: serviceTime, Train: 2})
+				inner.TransmitControl(50*second, side, packet.RST|packet.ACK, SenderTap)
+				AddJourneys(outer, site.Connect(45*second, Timetable), Journey{Time: 50100 * millisecond, ServiceTime: serviceTime, Train: 1})
+				site.RemoveRange(Gateway, 60*second, 100*second, timeline.NotFlushed)
+				site.RemoveRange(Timetable, 60*second, 100*second, timeline.NotFlushed)
+				checkAnswer(t, site.Explain(50*second, 51*second, selectTrain(1)), "complete; PlanJourney 1 (GetTrain 1 (Ok), Ok)")
+			}
+		}
 	})
 }

@@ -31,7 +31,7 @@ func (n *node) isAbort() bool { return n.parent != nil && n.parent.abort == n }
 func (n *node) getCloseTimes() (sendTime, receiveTime int64) {
 	var delays [2]int64
 	for index, view := range [...]*end{n.sender, n.receiver} {
-		if view.isCaptured() {
+		if view != nil && view.Event != nil {
 			delays[index] = view.Event.BodyDelay
 		}
 	}

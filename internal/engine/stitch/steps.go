@@ -120,7 +120,7 @@ func (s *Site) formatEvidence(n *node) []trace.Evidence {
 func findCaptureTime(own, opposite *end) (time int64, found bool) {
 	switch {
 	case own.isCaptured() && own.Event.IsCutResponse && own.Event.BodyDelay > 0:
-		return own.Event.Time + own.Event.BodyDelay, true
+		return own.Event.Time + own.Event.BodyDelay, own.Event.Uncertainty == 0
 	case own.isCaptured():
 		return own.Event.GetCaptureTime(), true
 	case opposite != nil && opposite.Event.Origin == wire.Recovered:

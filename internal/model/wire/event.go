@@ -43,7 +43,7 @@ type Event struct {
 	// EffectiveTime is when the application sent the message, or could first read it: for inbound TCP,
 	// when its last byte and every earlier byte of the flow had arrived.
 	EffectiveTime int64
-	Uncertainty   int64 // half-width of the range around EffectiveTime; 0 for Captured
+	Uncertainty   int64 // half-width of the range around EffectiveTime; 0 for Captured, unless IsCutResponse has a recovered close
 	// PeerTime is, for Recovered, the raw capture time at the peer's tap. For Captured it is 0, or the capture time of a reply
 	// that preceded its call, and whose Time follows that call, or that of a message whose Time is that of its SYN.
 	PeerTime int64

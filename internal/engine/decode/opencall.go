@@ -1,0 +1,50 @@
+package decode
+
+import (
+	"iter"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// MayHaveOpenCall reports whether a call on the TCP connection with the outbound flow can lack its whole reply at the end of tiles,
+// which yields packets of host from the latest tile backwards.
+func (d *Decoder) MayHaveOpenCall(host deployment.HostIndex, flow wire.Flow, tiles iter.Seq2[timeline.Tile, *Packets]) bool {
+	isAnswered := map[uint64]bool{}
+	for tile, packets := range tiles {
+		connection := packets.FindConnection(flow)
+		if !connection.hasPayload() {
+			continue
+		}
+		c := d.newSingleTileDecoder(host, tile, packets)
+		_, isHTTP := d.codecs[connection.Protocol].(httpCodec)
+		isOpen := false
+		c.visitIncarnations(connection, func() {
+			c.decodeMessages()
+			isOpen = isHTTP && c.current.hasPayload() && !c.exchanges.endsWithWholeResponse()
+		})
+		events := c.buildEvents(wire.ArenaSize{}).Events
+		c.returnToPool()
+		if isHTTP { // responses are in order, so earlier tiles do not matter
+			return isOpen
+		}
+		for i := len(events) - 1; i >= 0; i-- {
+			if event := &events[i]; event.Kind == wire.KindReply {
+				isAnswered[event.CallID] = true
+			} else if event.Kind == wire.KindCall && !isAnswered[event.CallID] {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// endsWithWholeResponse reports whether the last response is complete, and no request follows the one that it answers.
+func (x *httpExchanges) endsWithWholeResponse() bool {
+	if len(x.responses) == 0 || len(x.listOpenRequests()) > 0 {
+		return false
+	}
+	last := &x.responses[len(x.responses)-1]
+	return !last.isDelimitedByClose && !last.exceedsStream(x.responseStream)
+}
