@@ -224,14 +224,20 @@ func HasLateBody(reply *wire.Event) bool {
 
 // failsWithinBody reports whether moves wait after the header of the response to call, and send a failure reply before its body ends.
 // A run that continues at the header, or in which another call has not succeeded by the expiry, shows no timeout of call.
+// Nor does one with a hidden failure, or with a later hidden call, which can account for the wait.
 func failsWithinBody(moves []move, call *move) bool {
 	if call.event == nil || !HasLateBody(call.reply) {
 		return false
 	}
 	expiry := max(getEarliestExpiry(call), call.reply.Time+minCutTimeout)
+	isAfterCall := false
 	return sendsFailureWithin(moves, expiry, call.reply) && !slices.ContainsFunc(moves, func(other move) bool {
 		sent := other.event
-		if sent == nil || sent == call.event || !sent.Outbound {
+		if sent == nil {
+			return other.action == lattice.Transmit && (other.instruction.Failure ||
+				other.instruction.Operation == program.Call && (isAfterCall || other.outcome == program.Timeout))
+		}
+		if isAfterCall = isAfterCall || sent == call.event; sent == call.event || !sent.Outbound {
 			return false
 		}
 		return sent.Time > call.reply.Time && sent.Time <= expiry ||
