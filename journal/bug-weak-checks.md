@@ -24,7 +24,7 @@ With 47 kinds instead of 37, a seed gives another schedule than before, unless `
 | `TestHoldBeyondTheStatusWindowStillCountsCopies` | It deleted copies before the holder knew that the disks were full, so repair could restore them. | It waits for the heartbeats. |
 | `TestDecommissionIsRefusedIfAThirdCopyNeedsAFullDisk` | A slow write is hedged to the disks that only report that they are full. | It stores each copy itself. |
 | `TestOwnerIsAgreedAndHoldsEveryNewSegment` | Writes avoid an owner that is slow or counts as down. | Only if it has seen such a collector, it checks a host again with 64 new segments. |
-| `TestClusterLifecycle` | A query reached its 9 s timeout. | It repeats a query after a timeout, and after no other outcome. |
+| `TestClusterLifecycle` | A query reached its 9 s timeout. | It repeats a query after a timeout only if the process was paused for 0.5 s, or tiles were still solved or decoded after 4.5 s. A second reader (a model) found that repeating every timeout let a hung query pass. |
 
 Pauses of the test process also failed `TestBlockedCollectorRelaysTheAnswersOfAPeer`, which now repeats a query that the blocked collector refuses, and `TestLeaderStaysWhileEveryDiskIsSlow`, which
 repeats a failure only after a measured pause. On one core, `TestDerivedRecordsLiveBesideTheirSegments` failed because records avoid a slow collector; it now repeats its set-up with new tiles if it has seen one. `TestAccuracyOfRealApplication` records real timing, so it still depends on the load; CI runs it alone.

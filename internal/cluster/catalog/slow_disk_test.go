@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -25,25 +24,12 @@ func (f slowFile) Sync() error {
 	return f.File.Sync()
 }
 
-// watchPauses returns a function that reports whether this process has since been paused for over limit.
-func watchPauses(ctx context.Context, limit time.Duration) func() bool {
-	var lastTick atomic.Pointer[time.Time]
-	lastTick.Store(new(time.Now()))
-	hasPaused := func() bool { return time.Since(*lastTick.Load()) > limit }
-	go func() {
-		for wait.Sleep(ctx, retryInterval) && !hasPaused() {
-			lastTick.Store(new(time.Now()))
-		}
-	}()
-	return hasPaused
-}
-
 // A pause of the test process rightly ends the leader's lease, so only a failure after one is repeated.
 func TestLeaderStaysWhileEveryDiskIsSlow(t *testing.T) {
 	t.Parallel()
 	const maxAttempts = 5
 	for attempt := 1; ; attempt++ {
-		hasPaused := watchPauses(t.Context(), heartbeatTimeout/2)
+		hasPaused := testutil.WatchPauses(t.Context(), heartbeatTimeout/2)
 		if err := commitOnSlowDisks(t); err == nil {
 			return
 		} else if !hasPaused() || attempt == maxAttempts {

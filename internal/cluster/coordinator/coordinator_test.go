@@ -6,10 +6,13 @@ import (
 	"encoding/json"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/collector"
 	"kilntrace/internal/cluster/collector/collectortest"
@@ -30,12 +33,44 @@ func countTiles(coordinators []*Coordinator) (solvedCount, decodedCount uint64) 
 	return solvedCount, decodedCount
 }
 
-// explainUntilFinished repeats a query that reaches queryTimeout, as one can under the race detector on a loaded machine.
-func explainUntilFinished(t *testing.T, client *api.Client, request trace.Query, modelVersion string) (answer []byte, err error) {
+// watchSlowMachine returns a function that reports, until ctx ends, whether the machine explains the timeout of a query that starts
+// now: the process has been paused, or tiles were still solved or decoded after half of queryTimeout. A hung query shows neither.
+func watchSlowMachine(ctx context.Context, coordinators []*Coordinator) func() bool {
+	countProcessedTiles := func() (count uint64) {
+		for _, c := range coordinators {
+			count += c.resources.SolvedTileCount.Load() + c.resources.DecodedTileCount.Load()
+		}
+		return count
+	}
+	var midpointCount atomic.Pointer[uint64]
+	go func() {
+		if wait.Sleep(ctx, queryTimeout/2) {
+			midpointCount.Store(new(countProcessedTiles()))
+		}
+	}()
+	hasPaused := testutil.WatchPauses(ctx, 500*time.Millisecond)
+	return func() bool {
+		count := midpointCount.Load()
+		return hasPaused() || count != nil && countProcessedTiles() > *count
+	}
+}
+
+// explainUntilFinished repeats a query that reaches a timeout, but only with the evidence of watchSlowMachine.
+func explainUntilFinished(t *testing.T, coordinators []*Coordinator, client *api.Client, request trace.Query,
+	modelVersion string) (answer []byte, err error) {
 	t.Helper()
 	collectortest.WaitUntil(t, "the query finishes within its timeout", func() bool {
-		answer, _, err = client.ExplainJSON(t.Context(), request, modelVersion)
-		return !bytes.Contains(answer, []byte(errQueryTimeout.Error())) && (err == nil || !strings.Contains(err.Error(), "no response for"))
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		isMachineSlow := watchSlowMachine(ctx, coordinators)
+		answer, _, err = client.ExplainJSON(ctx, request, modelVersion)
+		hasTimedOut := bytes.Contains(answer, []byte(errQueryTimeout.Error())) ||
+			err != nil && strings.Contains(err.Error(), "no response for")
+		if hasTimedOut && isMachineSlow() {
+			t.Logf("repeating query %+v after a timeout on a slow machine", request)
+			return false
+		}
+		return true
 	})
 	return answer, err
 }
@@ -66,7 +101,7 @@ func TestClusterLifecycle(t *testing.T) {
 		for _, request := range queries {
 			expected := append(workloadtest.Explain(t, offline, request).AppendJSON(nil), '\n')
 			for _, index := range collectorIndexes {
-				if actual, err := explainUntilFinished(t, cluster.Client(index), request, ""); !bytes.Equal(actual, expected) {
+				if actual, err := explainUntilFinished(t, coordinators, cluster.Client(index), request, ""); !bytes.Equal(actual, expected) {
 					t.Fatalf("collector %d, query %+v: error %v, answer %.500s\nexpected %.500s", index, request, err,
 						actual, expected)
 				}
@@ -90,7 +125,7 @@ func TestClusterLifecycle(t *testing.T) {
 
 	w.ImportHosts(t, cluster.Addresses, hosts[1:])
 	var answer struct{ Missing []trace.Missing }
-	encodedAnswer, err := explainUntilFinished(t, client, window, w.Model.Version())
+	encodedAnswer, err := explainUntilFinished(t, coordinators, client, window, w.Model.Version())
 	if err == nil {
 		err = json.Unmarshal(encodedAnswer, &answer)
 	}
