@@ -2,6 +2,7 @@ package stitch
 
 import (
 	"cmp"
+	"slices"
 	"strconv"
 
 	"kilntrace/internal/base/timeline"
@@ -103,6 +104,12 @@ func (s *Site) appendTapGap(gaps []trace.Gap, n *node, tap participant, own, opp
 		return gaps
 	}
 	gap := s.newGap(formatGapID(len(gaps)+1), n, tap, cmp.Or(own, opposite).Event)
+	if own != nil && slices.ContainsFunc(own.vertex.match.Missing, func(absent timeline.Missing) bool {
+		return absent.Host == gap.Host && (absent.IsUnreadable() || absent.Reason == timeline.NotCaptured) &&
+			absent.Overlaps(timeline.Range{Start: int64(gap.Start), End: int64(gap.End)})
+	}) {
+		return gaps
+	}
 	gap.Step = n.copyID()
 	return append(gaps, gap)
 }
