@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/catalog"
 	"kilntrace/internal/cluster/collector"
@@ -219,6 +220,47 @@ func TestClusterOfTwoSurvivesTheLossOfEitherDisk(t *testing.T) {
 		f.checkWindow(makeRange(0, 8), makePackets(epoch, 0, 8))
 		f.waitForCopies(0, 8, 2)
 	}
+}
+
+// listHoldsAfterRecovery repeats ListHolds on collector 0 for over twice the delay of an automatic recovery.
+func (f *fixture) listHoldsAfterRecovery() ([]api.Hold, error) {
+	for deadline := time.Now().Add(12 * time.Second); ; time.Sleep(100 * time.Millisecond) {
+		if holds, err := f.Client(0).ListHolds(f.t.Context()); err == nil || time.Now().After(deadline) {
+			return holds, err
+		}
+	}
+}
+
+func TestRestartedSurvivorOfTwoContinuesWithAReplacementAtANewAddress(t *testing.T) {
+	f := startFixture(t, 2, collectortest.Options{})
+	f.wipeDisks(1)
+	f.Stop(0)
+	f.Restart(0)
+	f.Add()
+	testutil.ExpectFailure(t, "3.4", func(t testing.TB) {
+		if _, err := f.listHoldsAfterRecovery(); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// Collector 0 cannot distinguish this from TestRestartedSurvivorOfTwoContinuesWithAReplacementAtANewAddress.
+func TestOldDiskOfTwoDoesNotContinueWithANewCollector(t *testing.T) {
+	f := startFixture(t, 2, collectortest.Options{})
+	f.Stop(1, 0)
+	restore := f.backUpDisk(0)
+	f.Restart(0, 1)
+	f.WaitUntilReady()
+	f.addHold(0, 0, 1)
+	f.Stop(1, 0)
+	restore()
+	f.Restart(0)
+	f.Add()
+	if holds, err := f.listHoldsAfterRecovery(); err == nil {
+		t.Fatalf("the restored collector answered %v without the committed hold", holds)
+	}
+	f.Restart(1)
+	f.checkHoldCount(1)
 }
 
 func TestClusterOfThreeSurvivesALostDiskDuringADrain(t *testing.T) {
