@@ -71,3 +71,12 @@ which restores 4, 4 and 2. `TestRepliesPairEqualCallsWithConcurrentLongWaits` fa
 **One outlier in a profile**, a lead. One profiled delay of 20 s made a tile read the 25 s before a trigger, so a `not_understood` range in them makes its answers partial. If the typical delay is short and a near
 cause shares all values of the message, no distant one can qualify, and those tiles are no longer read. `TestProfiledOutlierExtendsNoSearchBeyondAMatchingTrigger` failed before.
 That attempt fails if the message also has a value of its own, since an earlier event may share it (`long-wait-reads`, the expected failure of that test).
+
+**Cost with 6,000 concurrent waits** (`long-wait-slows-search-of-other-requests`): 300 requests a second each wait 20 s, on three collectors with `GOMAXPROCS=4`. Each figure is one run on a shared machine.
+
+| first query about other requests of the host | before the search for distant causes | with it | selecting the best 16 candidates without sorting all |
+|---|--:|--:|--:|
+| `explain --failures` | 0.1 s | 3.1 s | 0.9 s |
+| `search`, 204 findings | 1.0 s | 90 after 6 s | 147 after 6 s |
+
+That search is still partial, as `not_indexed` (`long-wait-reads`). The cost is kept, since such traces split without the distant tiles.

@@ -47,18 +47,9 @@ func (s *scope) findDistantCauses(event *wire.Event, cause program.Cause, near [
 	if !isShort && !isReceivedCall {
 		minSharedCount = 0
 	}
-	candidates = slices.DeleteFunc(candidates, func(candidate *wire.Event) bool {
-		return !span.Contains(candidate.Time) || countSharedValues(event, candidate) < minSharedCount
-	})
-	measureDistance := func(candidate *wire.Event) int64 {
-		difference := end - candidate.Time - cause.Typical.Nanoseconds()
-		return max(difference, -difference)
-	}
-	slices.SortStableFunc(candidates, func(a, b *wire.Event) int {
-		return cmp.Or(cmp.Compare(countSharedValues(event, b), countSharedValues(event, a)), cmp.Compare(measureDistance(a), measureDistance(b)))
-	})
+	candidates = selectBestCauses(event, candidates, span, end-cause.Typical.Nanoseconds(), minSharedCount)
 	var found []*wire.Event
-	for _, candidate := range candidates[:min(len(candidates), maxCauses)] {
+	for _, candidate := range candidates {
 		if len(found) >= minCauses && countSharedValues(event, candidate) < countSharedValues(event, candidates[0]) {
 			break
 		}
@@ -75,6 +66,35 @@ func (s *scope) findDistantCauses(event *wire.Event, cause program.Cause, near [
 		}
 	}
 	return found, nil
+}
+
+// selectBestCauses returns up to maxCauses of the candidates in span that share at least minSharedCount values with event,
+// ordered by that count, then by their distance from typicalTime. It overwrites candidates.
+func selectBestCauses(event *wire.Event, candidates []*wire.Event, span timeline.Range, typicalTime int64,
+	minSharedCount int) []*wire.Event {
+	type rankedCause struct {
+		event       *wire.Event
+		sharedCount int
+		distance    int64
+	}
+	var best []rankedCause
+	for _, candidate := range candidates {
+		next := rankedCause{candidate, countSharedValues(event, candidate), max(candidate.Time-typicalTime, typicalTime-candidate.Time)}
+		if !span.Contains(candidate.Time) || next.sharedCount < minSharedCount {
+			continue
+		}
+		index := len(best)
+		for index > 0 && cmp.Or(cmp.Compare(best[index-1].sharedCount, next.sharedCount), cmp.Compare(next.distance, best[index-1].distance)) < 0 {
+			index--
+		}
+		if index < maxCauses {
+			best = slices.Insert(best[:min(len(best), maxCauses-1)], index, next)
+		}
+	}
+	for index, ranked := range best {
+		candidates[index] = ranked.event
+	}
+	return candidates[:len(best)]
 }
 
 // listCauseMatches returns the events of tile that match cause. It does not add tile to the scope.
