@@ -29,3 +29,6 @@ if its host sent a failure meanwhile.
 
 **A regression of that rule** (`review5-hidden-failure-makes-streamed-success-a-timeout`, by an independent tester, a model). A streamed success was a `timeout` if a same-host call failed during its body,
 since only captured messages counted as a continuation. A hidden failure, or a later hidden call, now counts too. `TestHiddenCallDuringABodyExcludesItsTimeout` failed before, and the case and its control hold.
+
+`search` also omitted such a timeout if the model had none (`review5-search-omits-timeout-within-body`), since it skipped a call with a prompt header before it looked at the body.
+`TestTimeoutBeforeTheEndOfAResponseIsOneCause` now has that model too, and failed before.

@@ -23,7 +23,11 @@ func TestTimeoutBeforeTheEndOfAResponseIsOneCause(t *testing.T) {
 
 func checkTimeoutWithinBody(t *testing.T, endResponse func(inner *journeytest.Connection)) {
 	t.Parallel()
-	site := newDeadlineSite(t, time.Second, time.Second)
+	checkSiteTimeoutWithinBody(t, newDeadlineSite(t, time.Second, time.Second), endResponse)
+	checkSiteTimeoutWithinBody(t, journeytest.NewSite(t, journeytest.HTTP, 2*time.Millisecond, time.Minute), endResponse) // no modeled timeout
+}
+
+func checkSiteTimeoutWithinBody(t *testing.T, site *journeytest.Site, endResponse func(inner *journeytest.Connection)) {
 	outer, inner := site.Connect(time.Second, journeytest.Gateway), site.Connect(time.Second, journeytest.Timetable)
 	outer.Send(5*time.Second, journeytest.Client, journeytest.Message{Type: "PlanJourney"}, journeytest.BothTaps)
 	inner.Send(5*time.Second+journeytest.GatewayDelay, journeytest.Client, journeytest.Message{Type: "GetTrain"}, journeytest.BothTaps)

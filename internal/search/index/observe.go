@@ -69,7 +69,7 @@ func BuildEntry(ctx context.Context, rules *Rules, observer Observer, host deplo
 		if reply := captured.reply; reply != nil && !reply.EndsCallInFailure() && !isSlowReply(captured.call, reply) {
 			if mayTimeOut, err := b.mayTimeOut(captured.call, reply); err != nil {
 				return nil, err
-			} else if !mayTimeOut {
+			} else if !mayTimeOut && !infer.HasLateBody(reply) {
 				continue
 			}
 		}
