@@ -21,10 +21,12 @@ type absentSegment struct {
 
 // comparison is the result of comparing one tile of a peer's tap with the host's tap.
 type comparison struct {
-	absent  []absentSegment
-	anchors []anchor
-	offsets offsetRange // of the first and the last anchor of each flow
-	clock   *clockMap   // see getClock
+	absent []absentSegment
+	// repeated holds the segments that the host's tap first has in a retransmission. Each is that, or the original.
+	repeated []repeatedSegment
+	anchors  []anchor
+	offsets  offsetRange // of the first and the last anchor of each flow
+	clock    *clockMap   // see getClock
 }
 
 func (c *comparison) hasAnchors() bool { return len(c.anchors) > 0 }
@@ -109,6 +111,10 @@ func (r *repair) compareFlow(result *comparison, connection *decode.Connection, 
 	r.localIndex.indexSegments(bounds, direction, local[:]...)
 	for i := range segments {
 		segment := &segments[i]
+		if copyTime, found := r.localIndex.findRetransmission(connection, segment); found && !r.hasOverlayNear(copyTime) {
+			result.repeated = append(result.repeated, repeatedSegment{absentSegment{segment, connection, direction}, copyTime})
+			continue
+		}
 		match, count := r.localIndex.findCopies(connection, segment)
 		if _, peerCount := r.peerIndex.findCopies(connection, segment); count == 1 && peerCount == 1 {
 			result.anchors = append(result.anchors, anchor{segment.Time, match.Time - segment.Time, direction})

@@ -211,11 +211,12 @@ func (p *peerTap) recoverTile(tile timeline.Tile) {
 		return
 	}
 	p.searched = append(p.searched, tile)
-	if _, isMatched := p.matchTile(tile); isMatched || len(p.readExchange(tile).Connections) == 0 || len(p.compareTile(tile).absent) == 0 {
+	if _, isMatched := p.matchTile(tile); isMatched || len(p.readExchange(tile).Connections) == 0 ||
+		len(p.compareTile(tile).absent)+len(p.compareTile(tile).repeated) == 0 {
 		return
 	}
 	clock := p.findClock(tile)
-	if clock == nil && p.findShift(tile) {
+	if clock == nil && (len(p.compareTile(tile).absent) == 0 || p.findShift(tile)) {
 		return
 	}
 	// Under a skew of one to two tiles, the unshifted comparison finds only some of the host's copies.
@@ -227,7 +228,9 @@ func (p *peerTap) recoverTile(tile timeline.Tile) {
 		clock = p.findLatestClock(tile-maxOffsetAge, tile)
 	}
 	earlierCount := len(p.recovered)
-	for _, absent := range p.compareTile(tile).absent {
+	compared := p.compareTile(tile)
+	for index, absent := range slices.Concat(compared.absent, compared.listMissedOriginals(nearClock)) {
+		isRepeated := index >= len(compared.absent)
 		segment := decode.RecoveredSegment{Segment: *absent.Segment, Payload: absent.connection.GetPayload(absent.Segment)}
 		uncertainty := assumedSkew
 		if clock != nil {
@@ -235,8 +238,9 @@ func (p *peerTap) recoverTile(tile timeline.Tile) {
 		}
 		segment.PeerTime, segment.Uncertainty = absent.Time, min(uncertainty, timeline.TileLength)
 		if p.span.Contains(segment.Time) && p.isCovered(segment.Time) && !p.hasAlteredCopy(absent, tile, &segment) &&
-			p.belongsToHost(absent, tile, segment.Time) && (absent.direction == decode.Outbound || p.isDelivered(absent, tile, segment.Time)) {
-			p.recovered = append(p.recovered, recoveredSegment{segment, absent, p.peer, tile, tile + p.shift})
+			p.belongsToHost(absent, tile, segment.Time) && (absent.direction == decode.Outbound ||
+			isRepeated && p.isPromptlyAcknowledged(absent, tile, segment.Time) || p.isDelivered(absent, tile, segment.Time)) {
+			p.recovered = append(p.recovered, recoveredSegment{segment, absent, p.peer, tile, tile + p.shift, isRepeated})
 		}
 	}
 	if len(p.recovered) == earlierCount {

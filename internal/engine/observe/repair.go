@@ -43,6 +43,7 @@ type recoveredSegment struct {
 	peer         deployment.HostIndex
 	peerTile     timeline.Tile
 	comparedTile timeline.Tile // the middle one of the host's three tiles that lack it
+	isRepeated   bool          // those tiles hold its retransmission
 }
 
 // repair finds the packets of one tile that the host's tap missed.
@@ -51,7 +52,8 @@ type repair struct {
 	tile      timeline.Tile
 	span      timeline.Range // of the tile, widened by burstRadius
 	peers     map[deployment.HostIndex]*peerTap
-	recovered []recoveredSegment // those in span
+	recovered []recoveredSegment     // those in span
+	overlays  map[timeline.Tile]bool // the results of hasOverlayNear
 	segmentIndexes
 }
 

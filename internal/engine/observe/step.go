@@ -43,7 +43,8 @@ func (r *repair) discardTimeShifted(bursts []timeline.Range) {
 			r.localIndex.indexSegments(bounds, flow.direction, own.FindConnection(flow.connection.Flow.Reverse()))
 			for _, segment := range segments {
 				_, count := r.localIndex.findCopies(flow.connection, segment.source.Segment)
-				if count > 0 && segment.Length > 0 && r.localIndex.containsPayload(flow.connection, segment.source.Segment) {
+				if count > 0 && segment.Length > 0 && (!segment.isRepeated || tile < segment.comparedTile-1) &&
+					r.localIndex.containsPayload(flow.connection, segment.source.Segment) {
 					isTimeShifted[segment.peer] = true
 				}
 			}

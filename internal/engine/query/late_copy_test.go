@@ -61,3 +61,39 @@ func TestSegmentCapturedLongAfterItsAcknowledgementIsOneStep(t *testing.T) {
 		checkAnswer(t, explainWithDeltas(t, site, 50*second, 56*second, selectTrain(22)), "complete; Alarm 22 capture_loss@app-2")
 	}
 }
+
+func TestMissedOriginalIsNotDatedAtItsCopyInAnAdjacentTile(t *testing.T) {
+	runWithCodecs(t, streamCodecs, func(t *testing.T, codec Codec) {
+		for taps, lossyHost := range map[Taps]string{SenderTap: "app-2", ReceiverTap: "app-1"} {
+			for _, delay := range []time.Duration{110 * millisecond, 210 * millisecond, 350 * millisecond} {
+				checkAnswer(t, explainLateCopy(t, codec, taps, delay, true), "complete; GetTrain 999 capture_loss@"+lossyHost+" (Ok)")
+				checkAnswer(t, explainLateCopy(t, codec, BothTaps, delay, true), "complete; GetTrain 999 (Ok)")
+			}
+			answer := explainLateCopy(t, codec, taps, 40*millisecond, true)
+			testutil.ExpectFailure(t, "missed-original", func(t testing.TB) {
+				checkAnswer(t, answer, "complete; GetTrain 999 capture_loss@"+lossyHost+" (Ok)")
+			})
+		}
+	})
+}
+
+func TestMissedOriginalOfACallStaysInItsTrace(t *testing.T) {
+	const callTime, copyTime = 50020*millisecond + GatewayDelay, 50230 * millisecond
+	const expected = "complete; PlanJourney 1 (GetTrain 1 capture_loss@app-1 (ServerError), ServerError)"
+	explainCall := func(replyTime time.Duration, isBusy bool) *trace.Answer {
+		site, inner := newFailingJourney(t, HTTP, replyTime+GatewayDelay)
+		busy := site.Connect(45*second, Gateway)
+		for at := 49 * second; isBusy && at < 52*second; at += 500 * time.Microsecond {
+			busy.SendControl(at, Client, packet.ACK)
+		}
+		call := Message{Type: "GetTrain", Train: 1}
+		inner.Transmit(callTime, Client, call, ReceiverTap)
+		inner.SendUnacknowledged(copyTime, Client, call, BothTaps)
+		inner.Send(replyTime, Server, Message{Type: "ServerError"}, BothTaps)
+		return explainWithDeltas(t, site, 50*second, 51*second, selectTrain(1))
+	}
+	checkAnswer(t, explainCall(callTime+2*millisecond, false), expected)
+	for _, answer := range []*trace.Answer{explainCall(callTime+2*millisecond, true), explainCall(copyTime+2*millisecond, false)} {
+		testutil.ExpectFailure(t, "missed-original", func(t testing.TB) { checkAnswer(t, answer, expected) })
+	}
+}
