@@ -10,4 +10,8 @@
 
 **Test.** `TestLostResetWithoutAnOpenCallDelaysNoAnswer` failed before. The case and its control hold.
 
-**Cost.** The wait remains if a call may be open, since it decides whether that call is `aborted`. An HTTP connection also counts as such if the header of its last response lies in an earlier tile than its end.
+The tester then showed that a whole response over two tiles counted as open (`review5-lost-reset-still-makes-live-answers-partial`). Its header is now read from the earlier tile
+(`TestLostResetAfterAResponseOfTwoTilesDelaysNoAnswer`, which failed before).
+
+**Open** (`awaited-reset`, an expected failure in that test). The wait remains if a call is open. A tap that misses the RST and a network that loses it give identical captures until the caller uses the connection again,
+and the call is `aborted` only in the first case. Without the recovery, a complete answer had a wrong cause or a false success for good, which is worse than a partial one for `--max-activation`.

@@ -8,7 +8,7 @@
 
 **Fix.** If the host's tap shows a segment acknowledged at least 100 ms before its first copy, the original is recovered from the peer's tap. Two of the case's three violations are gone.
 
-**Tests.** `TestMissedOriginalIsNotDatedAtItsCopyInAnAdjacentTile` and `TestMissedOriginalOfACallStaysInItsTrace` failed before.
+**Tests.** `TestMissedOriginalIsNotDatedAtItsCopyInAnAdjacentTile` and `TestMissedOriginalStaysInItsTrace` failed before.
 
 **Cost.** Two more searches for each TCP payload of a tile in which two taps differ.
 

@@ -23,3 +23,6 @@ An independent tester (a model) of these fixes found three more cases, all also 
 - Of 1,419 scripted exchanges with and without a loss burst on a busy host, 3 became right and 2 wrong. The start of a cut response was recovered without its later close, and counted as a success.
 
 A busy host also recovers no late close unless something else makes it consult that peer.
+
+**A missed part of a cut `binary` reply** (`review5-missed-part-of-cut-binary-reply-moves-cause`, by an independent tester, a model) made the caller its own cause. The tile of the close read the reply's tile unrepaired,
+and its hole could hold a whole reply. That tile is now decoded again with the repaired packets around the hole's acknowledgement. `TestMissedPartOfACutBinaryReplyKeepsItsCallTheCause` failed before.

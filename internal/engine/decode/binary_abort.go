@@ -48,7 +48,14 @@ func (b *binaryCodec) abortCalls(c *connectionDecoder, direction Direction) {
 		// The reply may be among the bytes that the tap lacks.
 		start := Subtract(call.acknowledgement, replyStream.base)
 		end := replyStream.getSequence(start + len(replyStream.getBytes(start)))
-		return !closing.follows(end) && !c.findAcceptedClose(direction.Reverse(), closing).follows(end)
+		if closing.follows(end) || c.findAcceptedClose(direction.Reverse(), closing).follows(end) {
+			return false
+		}
+		acknowledgement, found := c.findSegment(direction, first, -1, func(s *Segment) bool { return s.Acknowledges(end + 1) })
+		if tile := c.tile + timeline.Tile(acknowledgement.offset); found && !slices.Contains(c.tap.AcknowledgedMisses, tile) {
+			c.tap.AcknowledgedMisses = append(c.tap.AcknowledgedMisses, tile)
+		}
+		return true
 	})
 	if len(calls) > 0 && len(replies) == 0 {
 		calls = removeAnswered(calls, b.listOtherReplies(c, direction.Reverse(), timeline.TileAt(calls[0].Time)))

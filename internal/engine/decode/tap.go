@@ -24,7 +24,8 @@ type Tap struct {
 	Counters
 	// LacksMessageEnd says that a binary TCP message is incomplete, and that its rest can follow the next tile.
 	LacksMessageEnd bool
-	// AcknowledgedMisses holds the earlier tiles that acknowledge TCP bytes whose first captured copy lies in this tile.
+	// AcknowledgedMisses holds the earlier tiles that acknowledge TCP bytes whose first captured copy lies in this tile,
+	// or that the tap lacks and that can hold the reply to a call which a close in this tile would abort.
 	AcknowledgedMisses []timeline.Tile
 }
 

@@ -1,10 +1,14 @@
 package query_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/trace"
 	. "kilntrace/internal/sim/journeytest"
 )
 
@@ -45,6 +49,28 @@ func TestOvertakenDatagramWithAWideSequenceIsOneStep(t *testing.T) {
 			testutil.ExpectFailure(t, "overtaken-packet", checkStep)
 		} else {
 			checkStep(t)
+		}
+	}
+}
+
+// The absent range of the sender lies within the radius of the late copy's lookup.
+func TestLongDelayedDatagramNearAbsentCoverageIsNoError(t *testing.T) {
+	for _, delay := range []time.Duration{1800 * millisecond, 1950 * millisecond} {
+		site := NewSite(t, BinaryUDP, 2*millisecond, 100*second)
+		sequence := &site.Model.Protocol.Protocols[0].Header.Sequence
+		sequence.Offset, sequence.Size = 12, 4
+		inner := site.Connect(45*second, Timetable).WithSequence(5)
+		for train := range 100 {
+			latency := Transit
+			if train == 20 {
+				latency = delay
+			}
+			inner.SendWithLatency(50*second+time.Duration(train)*50*millisecond, latency, Client, Message{Type: "Alarm", Train: train})
+		}
+		site.RemoveRange(Gateway, 0, 50890*millisecond, timeline.NotCaptured)
+		answer := site.Explain(50890*millisecond, 56*second, selectTrain(20))
+		if !slices.ContainsFunc(answer.Missing, func(absent trace.Missing) bool { return strings.Contains(absent.Detail, "delayed") }) {
+			t.Errorf("after %s the missing ranges are %v, expected one for the delayed datagram", delay, answer.Missing)
 		}
 	}
 }

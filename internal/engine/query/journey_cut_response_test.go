@@ -143,19 +143,39 @@ func TestMissedHeaderOrCloseChangesNoOutcomeOfACutResponse(t *testing.T) {
 func TestShortModeledTimeoutBeforeACutIsATimeoutInAnyTile(t *testing.T) {
 	for _, start := range []time.Duration{50010 * millisecond, 50160 * millisecond} {
 		site, outer, inner := newJourneySite(t, HTTP, 2*millisecond)
-		for _, rule := range site.Model.Rules {
-			for step := range model.WalkSteps(rule.Steps) {
-				if step.Message == "GetTrain" {
-					step.Outcomes = append(step.Outcomes, model.Outcome{Reply: model.TimeoutOutcome, Count: 10})
-					step.Timeout = int64(30 * millisecond)
-				}
-			}
-		}
+		setCallTimeout(site, 30*millisecond)
 		outer.Send(start, Client, Message{Type: "PlanJourney", Train: 1}, BothTaps)
 		inner.Send(start+GatewayDelay, Client, Message{Type: "GetTrain", Train: 1}, BothTaps)
 		inner.SendBytes(start+3*millisecond, Server, []byte("HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\nab"), BothTaps)
 		outer.Send(start+31*millisecond, Server, Message{Type: "ServerError"}, BothTaps)
 		inner.SendControl(start+150*millisecond, Server, packet.FIN|packet.ACK)
 		checkAnswer(t, site.Explain(50*second, 52*second, failures), "complete; PlanJourney 1 (GetTrain 1 timeout, ServerError)")
+	}
+}
+
+func TestMissedPartOfACutBinaryReplyKeepsItsCallTheCause(t *testing.T) {
+	for _, closeTaps := range []Taps{BothTaps, SenderTap} {
+		site, inner := newFailingJourney(t, BinaryTCP, 50620*millisecond+GatewayDelay)
+		setCallTimeout(site, second)
+		inner.Send(50020*millisecond+GatewayDelay, Client, Message{Type: "GetTrain", CallID: 1, Train: 1}, BothTaps)
+		inner.SendPart(50022*millisecond, Server, Message{Type: "Ok", CallID: 1}, 0, 14, SenderTap)
+		inner.SendControl(50023*millisecond, Client, packet.ACK)
+		inner.TransmitControl(50620*millisecond, Server, packet.RST|packet.ACK, closeTaps)
+		answer := explainWithDeltas(t, site, 50*second, 51*second, selectTrain(1))
+		checkAnswer(t, answer, "complete; PlanJourney 1 (GetTrain 1 aborted, ServerError)")
+		if call, cause := findStep(answer, "GetTrain"), answer.Traces[0].Cause; cause == nil || cause.Step != call.ID {
+			t.Errorf("with the close in the taps %v the cause is %+v, expected step %s", closeTaps, cause, call.ID)
+		}
+	}
+}
+
+func setCallTimeout(site *Site, timeout time.Duration) {
+	for _, rule := range site.Model.Rules {
+		for step := range model.WalkSteps(rule.Steps) {
+			if step.Message == "GetTrain" {
+				step.Outcomes = append(step.Outcomes, model.Outcome{Reply: model.TimeoutOutcome, Count: 10})
+				step.Timeout = int64(timeout)
+			}
+		}
 	}
 }

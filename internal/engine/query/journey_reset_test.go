@@ -164,3 +164,19 @@ func TestLostResetWithoutAnOpenCallDelaysNoAnswer(t *testing.T) {
 		}
 	})
 }
+
+func TestLostResetAfterAResponseOfTwoTilesDelaysNoAnswer(t *testing.T) {
+	checkResponse := func(reporter testing.TB, head, tail string) {
+		site, outer, inner := newJourneySite(t, HTTP, 2*millisecond)
+		inner.Send(48*second, Client, Message{Type: "GetTrain", Train: 2}, BothTaps)
+		inner.SendBytes(48002*millisecond, Server, []byte("HTTP/1.1 200 OK\r\n"+head), BothTaps)
+		inner.SendBytes(48300*millisecond, Server, []byte(tail), BothTaps)
+		inner.TransmitControl(50*second, Server, packet.RST|packet.ACK, SenderTap)
+		AddJourneys(outer, site.Connect(45*second, Timetable), Journey{Time: 50100 * millisecond, ServiceTime: 2 * millisecond, Train: 1})
+		site.RemoveRange(Gateway, 60*second, 100*second, timeline.NotFlushed)
+		checkAnswer(reporter, site.Explain(50*second, 51*second, selectTrain(1)), "complete; PlanJourney 1 (GetTrain 1 (Ok), Ok)")
+	}
+	checkResponse(t, "Content-Length: 2\r\n\r\n{", "}")
+	checkResponse(t, "Transfer-Encoding: chunked\r\n\r\n1\r\n{\r\n", "1\r\n}\r\n0\r\n\r\n")
+	testutil.ExpectFailure(t, "awaited-reset", func(t testing.TB) { checkResponse(t, "Content-Length: 9\r\n\r\n{", "}") })
+}

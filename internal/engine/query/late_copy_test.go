@@ -77,23 +77,31 @@ func TestMissedOriginalIsNotDatedAtItsCopyInAnAdjacentTile(t *testing.T) {
 	})
 }
 
-func TestMissedOriginalOfACallStaysInItsTrace(t *testing.T) {
-	const callTime, copyTime = 50020*millisecond + GatewayDelay, 50230 * millisecond
-	const expected = "complete; PlanJourney 1 (GetTrain 1 capture_loss@app-1 (ServerError), ServerError)"
-	explainCall := func(replyTime time.Duration, isBusy bool) *trace.Answer {
+func TestMissedOriginalStaysInItsTrace(t *testing.T) {
+	const callTime, replyTime, copyTime = 50020*millisecond + GatewayDelay, 50023 * millisecond, 50233 * millisecond
+	call, reply := Message{Type: "GetTrain", Train: 1}, Message{Type: "ServerError"}
+	checkReply := func(reporter testing.TB, isBusy bool) {
 		site, inner := newFailingJourney(t, HTTP, replyTime+GatewayDelay)
 		busy := site.Connect(45*second, Gateway)
 		for at := 49 * second; isBusy && at < 52*second; at += 500 * time.Microsecond {
 			busy.SendControl(at, Client, packet.ACK)
 		}
-		call := Message{Type: "GetTrain", Train: 1}
-		inner.Transmit(callTime, Client, call, ReceiverTap)
-		inner.SendUnacknowledged(copyTime, Client, call, BothTaps)
-		inner.Send(replyTime, Server, Message{Type: "ServerError"}, BothTaps)
-		return explainWithDeltas(t, site, 50*second, 51*second, selectTrain(1))
+		inner.Send(callTime, Client, call, BothTaps)
+		inner.Transmit(replyTime, Server, reply, SenderTap)
+		inner.Send(copyTime, Server, reply, BothTaps)
+		inner.TransmitControl(replyTime+2*Transit, Client, packet.ACK, SenderTap)
+		checkAnswer(reporter, explainWithDeltas(t, site, 50*second, 51*second, selectTrain(1)),
+			"complete; PlanJourney 1 (GetTrain 1 (ServerError capture_loss@app-1), ServerError)")
 	}
-	checkAnswer(t, explainCall(callTime+2*millisecond, false), expected)
-	for _, answer := range []*trace.Answer{explainCall(callTime+2*millisecond, true), explainCall(copyTime+2*millisecond, false)} {
-		testutil.ExpectFailure(t, "missed-original", func(t testing.TB) { checkAnswer(t, answer, expected) })
-	}
+	checkReply(t, false)
+	testutil.ExpectFailure(t, "missed-original", func(t testing.TB) { checkReply(t, true) })
+
+	site, inner := newFailingJourney(t, HTTP, copyTime+2*millisecond+GatewayDelay)
+	inner.Transmit(callTime, Client, call, ReceiverTap) // no tap shows it acknowledged
+	inner.Send(copyTime, Client, call, BothTaps)
+	inner.Send(copyTime+2*millisecond, Server, reply, BothTaps)
+	answer := site.Explain(50*second, 51*second, selectTrain(1))
+	testutil.ExpectFailure(t, "missed-original", func(t testing.TB) {
+		checkAnswer(t, answer, "complete; PlanJourney 1 (GetTrain 1 capture_loss@app-1 (ServerError), ServerError)")
+	})
 }

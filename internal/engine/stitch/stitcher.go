@@ -73,6 +73,7 @@ func (s *Stitcher) Finish() ([]trace.Trace, []timeline.Missing, error) {
 	}
 	s.reconcileVersions()
 	s.joinSkewedCopies()
+	s.reportDelayedDatagrams()
 	if err := s.runInChunks(len(s.vertices), 4096, func(index int) { s.vertices[index].assignParent() }); err != nil {
 		return nil, nil, err
 	}
