@@ -1,6 +1,7 @@
 package infer
 
 import (
+	"slices"
 	"time"
 
 	"kilntrace/internal/base/timeline"
@@ -59,7 +60,7 @@ func (s *scope) addCauses(queue []*wire.Event, afterTimeout bool) (added []*wire
 					return nil, err
 				}
 			}
-			causes, err := s.findCauses(event, afterTimeout && mayFollowTimeout)
+			causes, err := s.findCauses(event, afterTimeout, mayFollowTimeout)
 			if err != nil {
 				return nil, err
 			}
@@ -86,11 +87,15 @@ func countMaxSends(host *program.Host) (maxCount int) {
 }
 
 // findCauses returns the events that probably precede a sent one in its run: a trigger, a reply, a sent event,
-// or with afterTimeout also one that a timeout has followed.
-func (s *scope) findCauses(event *wire.Event, afterTimeout bool) ([]*wire.Event, error) {
+// or with afterTimeout also one that a timeout has followed. Without mayFollowTimeout, a timeout is searched only
+// while every cause found belongs to a plausible run already.
+func (s *scope) findCauses(event *wire.Event, afterTimeout, mayFollowTimeout bool) ([]*wire.Event, error) {
 	var found []*wire.Event
 	causes := s.host.ListCauses(event)
 	for len(causes) > 0 && (afterTimeout || causes[0].Timeout == 0) {
+		if causes[0].Timeout > 0 && !mayFollowTimeout && slices.ContainsFunc(found, func(cause *wire.Event) bool { return !s.explained[cause] }) {
+			break
+		}
 		count := 1
 		for count < len(causes) && causes[count].Timeout == causes[0].Timeout {
 			count++
@@ -108,9 +113,9 @@ func (s *scope) findCauses(event *wire.Event, afterTimeout bool) ([]*wire.Event,
 				found = append(found, distant...)
 			}
 		}
-		// What follows a timeout is a failure or a retry.
+		// What follows a timeout is usually a failure or a retry.
 		causes = causes[count:]
-		afterTimeout = afterTimeout && (event.Failure || event.Kind == wire.KindCall)
+		mayFollowTimeout = mayFollowTimeout && (event.Failure || event.Kind == wire.KindCall)
 	}
 	return found, nil
 }
