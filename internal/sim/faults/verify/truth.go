@@ -21,12 +21,12 @@ const (
 // trueSelector selects messages by the simulator's ground truth. It uses no code of the engine.
 type trueSelector struct {
 	traces []truth.Trace
-	// replayTimes maps, for each live host, the time of a packet in the fixture to the time that its agent gave it.
-	replayTimes map[string]map[int64]int64
+	// replayTimes maps, for each live host, a time in the fixture to those that its agent gave the packets of that time.
+	replayTimes map[string]map[int64][]int64
 }
 
 func newTrueSelector(ctx context.Context, files *fixture.Fixture, source *agentSource, traces []truth.Trace) (*trueSelector, error) {
-	s := &trueSelector{traces, map[string]map[int64]int64{}}
+	s := &trueSelector{traces, map[string]map[int64][]int64{}}
 	for host, pieces := range source.pieces {
 		frames, err := capture.ReadFrames(ctx, files.Captures, host, files.Span)
 		if err != nil {
@@ -36,12 +36,12 @@ func newTrueSelector(ctx context.Context, files *fixture.Fixture, source *agentS
 		for _, frame := range frames {
 			fixtureTimes[string(frame.Data)] = append(fixtureTimes[string(frame.Data)], frame.Time)
 		}
-		s.replayTimes[host] = map[int64]int64{}
+		s.replayTimes[host] = map[int64][]int64{}
 		for _, next := range pieces {
 			for _, frame := range appendFrames(nil, next.segment, next.Range) {
 				// A drop may have removed a later packet of the message.
 				if times := fixtureTimes[string(frame.Data)]; len(times) == 1 && next.segment.DropCount == 0 {
-					s.replayTimes[host][times[0]] = frame.Time
+					s.replayTimes[host][times[0]] = append(s.replayTimes[host][times[0]], frame.Time)
 				}
 			}
 		}
@@ -53,11 +53,13 @@ func newTrueSelector(ctx context.Context, files *fixture.Fixture, source *agentS
 func (s *trueSelector) selectMessages(event history.Query) *truth.Query {
 	selection := &truth.Query{File: describeQuery(event)}
 	isInWindow := func(evidence truth.Evidence) bool {
-		captureTime := evidence.CaptureTime
+		captureTimes := []int64{evidence.CaptureTime}
 		if times, isLive := s.replayTimes[evidence.Host]; isLive {
-			captureTime = times[captureTime]
+			captureTimes = times[evidence.CaptureTime] // the message has any one of them
 		}
-		return event.Query.Range().Contains(captureTime) && (event.Query.Host == "" || event.Query.Host == evidence.Host)
+		window := event.Query.Range()
+		return len(captureTimes) > 0 && window.Contains(slices.Min(captureTimes)) && window.Contains(slices.Max(captureTimes)) &&
+			(event.Query.Host == "" || event.Query.Host == evidence.Host)
 	}
 	for _, next := range s.traces {
 		for index, step := range next.Steps {
