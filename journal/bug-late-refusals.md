@@ -80,6 +80,9 @@ ranges and the recorded inputs are the same too, as they are before a late uploa
 **Open.** Ranges that overlap but differ are still counted separately, and a third of the remaining time restores observations from their deltas. So a storm still costs more than at `edaa869`.
 A shorter history would be cheaper, but changes which losses are proved.
 
+At `33e633c`, `known-04` passes alone, with 1 refusal, and has 92 beside nine other cases. `known-06` fails, alone with 83 refusals. Run at the same time on separate cores, it has 16 in `170a731`, 23 in `f3b2e3c`
+and 27 in `33e633c`, so that case is no better than in the release.
+
 ## Rows 5, 20 to 23 and 33 on one machine
 
 Other jobs shared the machine, except in the first two rows. None of this has the scale of 600 hosts at which the rows were seen.

@@ -102,3 +102,26 @@ An import of 30 hosts at `--host-rate 300` into three collectors with `--presolv
 | with the correction | 2.43, 2.92, 3.04 | 250 to 270 |
 
 The first command with `--on-demand` then gave 161, 202 and 197 thousand packets/s for `170a731`; 121, 153 and 176 for `edaa869`; 106, 127 and 136 before the correction; and 126, 128 and 155 with it.
+
+## The final code
+
+The command of the first table, in three alternating runs. The last two columns are another such series, without `--query-rate`, which the baseline lacks.
+
+| measure | `170a731` | `33e633c` | `b682ab9` | `33e633c` |
+|---|---|---|---|---|
+| Ingest, thousands of packets/s per collector core | 162, 166, 159 | 115, 128, 124 | 341, 370, 364 | 89, 92, 135 |
+| Peak memory of a collector, MiB | 487, 509, 522 | 482, 481, 509 | 446, 424, 518 | 474, 497, 505 |
+| Failure query, median ms | 8.2, 6.0, 5.6 | 5.8, 5.8, 5.5 | 15.0, 11.4, 11.4 | 7.3, 8.3, 4.5 |
+| Failure query, p99 ms | 34.4, 13.3, 11.7 | 12.9, 13.7, 13.0 | 369, 345, 382 | 17.0, 21.2, 12.5 |
+| 107 failure queries on files, CPU s | 6.09, 3.14, 3.01 | 3.28, 3.66, 3.23 | 40.1, 22.4, 23.2 | 6.83, 6.45, 3.42 |
+| Window query, ms | 285, 183, 154 | 194, 159, 144 | 593, 458, 484 | 271, 235, 151 |
+
+An import costs about 30% more processor time per packet than in `170a731`. A series at `7a70eba` gave 52%: 134, 115 and 123 against 194, 184 and 187.
+
+| `full` and `storm`, unused seeds 9841 to 9848, % | `170a731` | `33e633c` |
+|---|--:|--:|
+| `stated-cause` | 92.14 | 92.60 |
+| `exact` | 46.05 | 46.09 |
+| Confident causes | 71.12 | 68.63 |
+| Of those, wrong | 0.14 | 0.11 |
+| Confident links, none of them wrong | 67.06 | 60.00 |
