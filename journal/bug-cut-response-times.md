@@ -23,12 +23,12 @@ if its host sent a failure meanwhile.
 
 **Two more regressions**, found by an independent tester (a model) of those repairs. Both made a timeout `aborted`. Their tests failed before, and the cases and controls hold.
 
-- `review5-missed-packet-makes-timeout-aborted`: the delay was kept only if the tap had captured both the header and the close. It is now always kept. A recovered close gives the event its uncertainty,
+- `missed-packet-makes-timeout-aborted`: the delay was kept only if the tap had captured both the header and the close. It is now always kept. A recovered close gives the event its uncertainty,
   and is no evidence at that tap (`TestMissedHeaderOrCloseChangesNoOutcomeOfACutResponse`).
-- `review5-short-timeout-within-body-depends-on-tile`: the 50 ms overrode a shorter modeled timeout. They now apply only without one (`TestShortModeledTimeoutBeforeACutIsATimeoutInAnyTile`).
+- `short-timeout-within-body-depends-on-tile`: the 50 ms overrode a shorter modeled timeout. They now apply only without one (`TestShortModeledTimeoutBeforeACutIsATimeoutInAnyTile`).
 
-**A regression of that rule** (`review5-hidden-failure-makes-streamed-success-a-timeout`, by an independent tester, a model). A streamed success was a `timeout` if a same-host call failed during its body,
+**A regression of that rule** (`hidden-failure-makes-streamed-success-a-timeout`, by an independent tester, a model). A streamed success was a `timeout` if a same-host call failed during its body,
 since only captured messages counted as a continuation. A hidden failure, or a later hidden call, now counts too. `TestHiddenCallDuringABodyExcludesItsTimeout` failed before, and the case and its control hold.
 
-`search` also omitted such a timeout if the model had none (`review5-search-omits-timeout-within-body`), since it skipped a call with a prompt header before it looked at the body.
+`search` also omitted such a timeout if the model had none (`search-omits-timeout-within-body`), since it skipped a call with a prompt header before it looked at the body.
 `TestTimeoutBeforeTheEndOfAResponseIsOneCause` now has that model too, and failed before.

@@ -1,6 +1,6 @@
 # Intact UDP failures with unset checksums were called corrupt
 
-**Found by** an independent tester (a model) of the fixes (`review5-invalid-checksums-make-intact-failures-corrupt`). It is a regression.
+**Found by** an independent tester (a model) of the fixes (`invalid-checksums-make-intact-failures-corrupt`). It is a regression.
 
 **How it showed.** The sender's tap of a busy flow had arbitrary UDP checksums. `explain` and `search` were `not_understood`.
 

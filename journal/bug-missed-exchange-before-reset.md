@@ -8,7 +8,7 @@
 
 **Fix.** Such a payload is also recovered if it was not retransmitted, the receiver's tap missed a payload that it sent on that connection within 10 ms (`isResetDuringTapLoss`), and the receiver sends nothing more on it for `--max-activation`.
 
-The first version accepted a miss on any connection, and awaited only the next tile. An independent tester (a model) of the fixes showed that it hid a real timeout (`review2-lost-reply-before-reset-is-delivered`).
+The first version accepted a miss on any connection, and awaited only the next tile. An independent tester (a model) of the fixes showed that it hid a real timeout (`lost-reply-before-reset-is-delivered`).
 
 **Tests.** `TestMissedExchangeBeforeAResetIsASuccess`, `TestCloseAfterATimeoutOverridesAMissNearALostReply`. `TestMissedCallDoesNotDeliverALostReply` is a control.
 

@@ -1,6 +1,6 @@
 # A message that one tap missed was dated at its retransmission
 
-**Found by** an independent tester (a model) of the fixes (`review5-missed-original-is-dated-at-its-copy`). It is no regression.
+**Found by** an independent tester (a model) of the fixes (`missed-original-is-dated-at-its-copy`). It is no regression.
 
 **How it showed.** One tap missed a delivered TCP message, and the network lost its acknowledgement, so it was repeated after 210 ms. The trace was split without a gap, or `search` listed the call as unanswered.
 

@@ -23,6 +23,6 @@ first retransmitted 3 s later (`TestLateCopyOfAnUnacknowledgedRecoveredSegmentIs
 
 **Failed attempts** at the datagram: doubling the receiver's search for its own copy, and raising `wire.MaxCopyDistance` to 4.1 s. With either, the tester's case at 3 s still gave two steps with false gaps, so both were undone.
 
-**The error returned** for a delay of 1.5 to 2.1 s (`review5-delayed-datagram-fails-query-again`, by an independent tester, a model), if absent coverage of the sender suppressed the second step's gap.
+**The error returned** for a delay of 1.5 to 2.1 s (`delayed-datagram-fails-query-again`, by an independent tester, a model), if absent coverage of the sender suppressed the second step's gap.
 A search up to the end of the next slot joined the case at 1.7 s, but not at 1.95 s, and failed `TestBackfillReadsEachTileOnceWithACacheOfAFewSeconds`, so it was undone. An answer with such a late receipt is now `not_understood`,
 and names the delay. `TestLongDelayedDatagramNearAbsentCoverageIsNoError` failed before.

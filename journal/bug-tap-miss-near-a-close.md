@@ -13,9 +13,9 @@ An independent tester (a model) of these fixes found three more cases, all also 
 
 | Case | How it showed, and its cause | State | Test |
 |---|---|---|---|
-| `review2-unrelated-miss-hides-unanswered-binary-call` | A miss on another peer's connection became the reply to the first call of a closed `binary` connection, since a reply may use another connection. | Fixed: after the callee's FIN, that needs a packet of another connection with the same address near the call. | `TestUnrelatedMissHoldsNoReplyOnTheOnlyConnectionOfACaller` |
-| `review2-missed-close-makes-cut-response-a-success` | One tap missed an RST after 600 ms of silence. It was not recovered, so the aborted call kept a success reply, or was not the cause. | Fixed: a close is kept if both its sequence numbers continue the host's tap within `--max-activation`, and the host sends nothing after an RST. Live answers about the tile of such an RST wait for that. An RST that a firewall injects or the network loses gives the same captures if the host then stays silent, and counts as missed. | `TestLateResetThatOneTapMissedCutsItsResponse` |
-| `review2-busy-tap-miss-of-slow-call-splits-trace` | A busy host's tap missed a slow call on an idle connection, and its acknowledgement. Its hole shows only two tiles later, so the peer is not consulted and the trace is split. | Open (`silent-burst`); see below. | `TestSlowCallThatABusyTapMissedStaysInItsTrace` |
+| `unrelated-miss-hides-unanswered-binary-call` | A miss on another peer's connection became the reply to the first call of a closed `binary` connection, since a reply may use another connection. | Fixed: after the callee's FIN, that needs a packet of another connection with the same address near the call. | `TestUnrelatedMissHoldsNoReplyOnTheOnlyConnectionOfACaller` |
+| `missed-close-makes-cut-response-a-success` | One tap missed an RST after 600 ms of silence. It was not recovered, so the aborted call kept a success reply, or was not the cause. | Fixed: a close is kept if both its sequence numbers continue the host's tap within `--max-activation`, and the host sends nothing after an RST. Live answers about the tile of such an RST wait for that. An RST that a firewall injects or the network loses gives the same captures if the host then stays silent, and counts as missed. | `TestLateResetThatOneTapMissedCutsItsResponse` |
+| `busy-tap-miss-of-slow-call-splits-trace` | A busy host's tap missed a slow call on an idle connection, and its acknowledgement. Its hole shows only two tiles later, so the peer is not consulted and the trace is split. | Open (`silent-burst`); see below. | `TestSlowCallThatABusyTapMissedStaysInItsTrace` |
 
 **The attempt at `silent-burst`, undone.** A busy host consulted its peers for the rest of a tile after each received request that it had not answered by the end of the next tile. The case and its test passed, but:
 
@@ -24,5 +24,5 @@ An independent tester (a model) of these fixes found three more cases, all also 
 
 A busy host also recovers no late close unless something else makes it consult that peer.
 
-**A missed part of a cut `binary` reply** (`review5-missed-part-of-cut-binary-reply-moves-cause`, by an independent tester, a model) made the caller its own cause. The tile of the close read the reply's tile unrepaired,
+**A missed part of a cut `binary` reply** (`missed-part-of-cut-binary-reply-moves-cause`, by an independent tester, a model) made the caller its own cause. The tile of the close read the reply's tile unrepaired,
 and its hole could hold a whole reply. That tile is now decoded again with the repaired packets around the hole's acknowledgement. `TestMissedPartOfACutBinaryReplyKeepsItsCallTheCause` failed before.
