@@ -1,6 +1,6 @@
 # After a profiled wait, an event joins a request that has already finished
 
-**Open** (`distant-cause`). **Found by** an independent tester (a model) of the fixes (`review7-distant-cause-with-equal-value-splits-trace`).
+**Open** (`distant-cause`). **Found by** an independent tester (a model) of the fixes (`distant-cause-with-equal-value-splits-trace`).
 It is a regression of `7dcc1764`. That fix is kept because [the earlier bug](bug-long-wait-splits-trace.md) was worse: it split up to 553 of 553 traces.
 
 **How it showed.** The handler of the event `Start` calls twice, waits 0 to 5 s as profiled, and sends the event `Done` with a value copied from the last reply, one of 3.
