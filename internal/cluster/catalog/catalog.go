@@ -22,7 +22,6 @@ import (
 	"github.com/hashicorp/go-hclog"
 	"github.com/hashicorp/raft"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/wait"
@@ -74,18 +73,14 @@ type Catalog struct {
 	machine     *stateMachine
 	transport   *transport
 
-	recoveryWarning rate.Sometimes
-
 	lifetime    context.Context // ends when Run stops
 	endLifetime context.CancelFunc
 
 	raft        atomic.Pointer[raft.Raft] // nil until the vote guard has a floor
 	floor       atomic.Pointer[voteFloor]
 	joined      atomic.Bool
-	hasDiverged atomic.Bool                // see checkHistory
-	adopterID   atomic.Pointer[string]     // see acceptAdoption
-	lastJoiner  atomic.Pointer[api.Member] // of the latest request to join that failed
-	isStale     atomic.Bool                // the last periodic Sync failed
+	hasDiverged atomic.Bool // see checkHistory
+	isStale     atomic.Bool // the last periodic Sync failed
 	// overtakenWrite is the logStore.writeDeadline of the latest write during which a majority without this replica has synced.
 	overtakenWrite atomic.Pointer[time.Time]
 }
@@ -129,7 +124,6 @@ func Open(config Config) (*Catalog, error) {
 			"file", logName, "offset", log.size, "bytes", log.erasedSize)
 	}
 	c.machine = newStateMachine(log)
-	c.recoveryWarning.Interval = time.Minute
 	c.transport = &transport{catalog: c, requests: make(chan raft.RPC)}
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	return c, nil
@@ -199,9 +193,6 @@ func (c *Catalog) runRaft(ctx context.Context) error {
 		_ = c.log.markCommitted(state.Index) // after an error, the next iteration tries again
 		c.log.requireProtocol(state.Protocol)
 		c.compactLog()
-		if c.isOnlyPeerReplaced(ctx) {
-			err = c.restartAsOnlyVoter()
-		}
 	}
 	return err
 }

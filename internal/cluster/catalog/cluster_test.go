@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -25,35 +24,16 @@ import (
 
 // startReplica runs a replica until the test ends. Without join addresses it creates a cluster.
 func startReplica(t *testing.T, join ...string) *Catalog {
-	return startIsolableReplica(t, new(atomic.Bool), join...)
-}
-
-// startIsolableReplica is startReplica for a replica that, while isIsolated, drops every request and has all others down.
-func startIsolableReplica(t *testing.T, isIsolated *atomic.Bool, join ...string) *Catalog {
-	return startReplicaOnServer(t, httptest.NewUnstartedServer(nil), isIsolated, join...)
-}
-
-func startReplicaOnServer(t *testing.T, server *httptest.Server, isIsolated *atomic.Bool, join ...string) *Catalog {
+	server := httptest.NewUnstartedServer(nil)
 	address := server.Listener.Addr().String()
 	client, err := api.NewClient(address, nil)
 	testutil.NoError(t, err)
 	c, err := Open(Config{
 		Directory: t.TempDir(), Address: address, Bootstrap: join == nil, Join: join, Client: client,
-		Logger: slog.New(slog.DiscardHandler), GetDowntime: func(string) time.Duration {
-			if isIsolated.Load() {
-				return time.Minute
-			}
-			return 0
-		},
+		Logger: slog.New(slog.DiscardHandler), GetDowntime: func(string) time.Duration { return 0 },
 	})
 	testutil.NoError(t, err)
-	handler := c.Handler()
-	server.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if isIsolated.Load() {
-			panic(http.ErrAbortHandler)
-		}
-		handler.ServeHTTP(w, r)
-	})
+	server.Config.Handler = c.Handler()
 	server.Start()
 	ctx, cancel := context.WithCancel(context.Background())
 	stopped := make(chan error)

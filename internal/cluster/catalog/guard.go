@@ -61,8 +61,7 @@ type probeResult struct {
 	Confirmed *voteFloor `json:"confirmed,omitempty"`
 	// HandedOver is the final floor of the previous process of the requester, if that stopped in order.
 	HandedOver     *voteFloor `json:"handed_over,omitempty"`
-	IsAdopted      bool       `json:"adopted,omitempty"` // on request; see acceptAdoption
-	Stamp          int64      `json:"stamp,omitempty"`   // of the last entry; see getStamp
+	Stamp          int64      `json:"stamp,omitempty"` // of the last entry; see getStamp
 	CommittedStamp int64      `json:"committed_stamp,omitempty"`
 	Incarnation    string     `json:"incarnation,omitempty"` // differs after every start
 }
@@ -92,7 +91,6 @@ func (c *Catalog) serveProbe(w http.ResponseWriter, r *http.Request) error {
 	if handedOver != nil && !c.hasMembershipChanged(handedOver.Position) {
 		result.HandedOver = handedOver
 	}
-	result.IsAdopted = parameters.Has("adopt") && c.acceptAdoption(r.Context(), parameters.Get("adopt"), parameters.Get("lost"))
 	if parameters.Has("confirm") && result.Floor != nil {
 		ctx, cancel := context.WithTimeout(r.Context(), probeTimeout/4)
 		defer cancel()

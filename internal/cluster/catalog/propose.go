@@ -106,8 +106,6 @@ func (c *Catalog) serveProposal(w http.ResponseWriter, r *http.Request) error {
 	index, err := c.submitCommand(r.Context(), command, !r.URL.Query().Has("forwarded"))
 	if err == nil {
 		api.WriteJSON(w, index)
-	} else if command.Join != nil {
-		c.lastJoiner.Store(command.Join)
 	}
 	return err
 }

@@ -67,7 +67,8 @@ func (c *Catalog) confirmState(ctx context.Context, query string) (*State, uint6
 		}
 		if ctx.Err() != nil || respondingCount < countMajority(voters) && round.hasWaitedForMajority() {
 			return nil, 0, api.Errorf(http.StatusServiceUnavailable,
-				"the catalog is not known to be current: %d of %d voters confirmed it, and a majority is required",
+				"the catalog is not known to be current: %d of %d voters confirmed it, and a majority is required; "+
+					"start the other voters, or use --recover-catalog if their disks are lost",
 				confirmedCount, len(voters))
 		}
 		select {

@@ -205,21 +205,18 @@ func TestOrderlyRestartWithOneVoterDown(t *testing.T) {
 	}
 }
 
-func TestClusterOfTwoTakesBackItsDiskOrANewAddress(t *testing.T) {
+func TestClusterOfTwoTakesBackItsDisk(t *testing.T) {
 	f := startFixture(t, 2, collectortest.Options{})
 	hold := f.addHold(0, 0, 1)
 	f.Stop(1)
 	restore := f.backUpDisk(1)
 	f.wipeDisks(1)
 	f.Restart(1)
-	f.WaitUntilReady()
+	f.checkCatalogIsRefused()
 	restore()
 	f.Restart(1)
 	f.waitForHolds(hold)
 	f.WaitUntilReady()
-	f.Stop(1)
-	f.Add()
-	f.waitForHolds(hold)
 }
 
 func TestCollectorWithTheAddressOrTheDiskOfARunningOneIsRefused(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"kilntrace/internal/base/input"
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/catalog"
 	"kilntrace/internal/cluster/collector"
@@ -211,40 +210,44 @@ func TestBadConfigurationsAreRefused(t *testing.T) {
 }
 
 func TestClusterOfTwoSurvivesTheLossOfEitherDisk(t *testing.T) {
-	f := startFixture(t, 2, collectortest.Options{})
+	f := startRecoveryFixture(t, 2)
 	epoch := makeImportEpoch(1, 0, 8)
 	f.uploadTiles(epoch, 0, 8)
 	for index := range 2 {
 		f.wipeDisks(index)
+		f.Stop(1 - index)
+		f.recoverCatalog(1 - index)
 		f.Restart(index)
 		f.checkWindow(makeRange(0, 8), makePackets(epoch, 0, 8))
 		f.waitForCopies(0, 8, 2)
 	}
 }
 
-// listHoldsAfterRecovery repeats ListHolds on collector 0 for over twice the delay of an automatic recovery.
-func (f *fixture) listHoldsAfterRecovery() ([]api.Hold, error) {
-	for deadline := time.Now().Add(12 * time.Second); ; time.Sleep(100 * time.Millisecond) {
-		if holds, err := f.Client(0).ListHolds(f.t.Context()); err == nil || time.Now().After(deadline) {
-			return holds, err
+// checkCatalogIsRefused fails if collector 0 lists its holds within 12 s, over twice the delay after which a voter is replaced.
+func (f *fixture) checkCatalogIsRefused() {
+	f.t.Helper()
+	for deadline := time.Now().Add(12 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		if holds, err := f.Client(0).ListHolds(f.t.Context()); err == nil {
+			f.t.Fatalf("collector 0 listed the holds %v without a majority", holds)
 		}
 	}
 }
 
-func TestRestartedSurvivorOfTwoContinuesWithAReplacementAtANewAddress(t *testing.T) {
-	f := startFixture(t, 2, collectortest.Options{})
-	f.wipeDisks(1)
-	f.Stop(0)
-	f.Restart(0)
+// Collector 0 receives the same packets if collector 1 runs behind a rejecting firewall, and has a new collector of its own.
+func TestOneOfTwoVotersContinuesOnlyAfterARecovery(t *testing.T) {
+	f := startRecoveryFixture(t, 2)
+	hold := f.addHold(0, 0, 1)
+	f.Stop(1)
 	f.Add()
-	testutil.ExpectFailure(t, "3.4", func(t testing.TB) {
-		if _, err := f.listHoldsAfterRecovery(); err != nil {
-			t.Error(err)
-		}
-	})
+	f.checkCatalogIsRefused()
+	if _, err := f.Client(0).ListHolds(t.Context()); err == nil || !strings.Contains(err.Error(), "--recover-catalog") {
+		t.Errorf("ListHolds returned %v, expected an error that names --recover-catalog", err)
+	}
+	f.Stop(0)
+	f.recoverCatalog(0)
+	f.waitForHolds(hold)
 }
 
-// Collector 0 cannot distinguish this from TestRestartedSurvivorOfTwoContinuesWithAReplacementAtANewAddress.
 func TestOldDiskOfTwoDoesNotContinueWithANewCollector(t *testing.T) {
 	f := startFixture(t, 2, collectortest.Options{})
 	f.Stop(1, 0)
@@ -256,15 +259,13 @@ func TestOldDiskOfTwoDoesNotContinueWithANewCollector(t *testing.T) {
 	restore()
 	f.Restart(0)
 	f.Add()
-	if holds, err := f.listHoldsAfterRecovery(); err == nil {
-		t.Fatalf("the restored collector answered %v without the committed hold", holds)
-	}
+	f.checkCatalogIsRefused()
 	f.Restart(1)
 	f.checkHoldCount(1)
 }
 
 func TestClusterOfThreeSurvivesALostDiskDuringADrain(t *testing.T) {
-	f := startFixture(t, 3, collectortest.Options{})
+	f := startRecoveryFixture(t, 3)
 	epoch := makeLiveEpoch(1, 0)
 	f.uploadTiles(epoch, 4, 8)
 	f.waitForCopies(4, 8, 3)
@@ -277,8 +278,9 @@ func TestClusterOfThreeSurvivesALostDiskDuringADrain(t *testing.T) {
 	collectortest.WaitUntil(t, "the draining collector has no vote", func() bool { return !survivor.IsVoter(leaving.ID) })
 	f.wipeDisks(1)
 	f.Restart(1)
-	f.WaitUntilReady()
-	f.Nodes[0].GetReplica().RequireFreeBytes(0)
+	f.Stop(0)
+	f.recoverCatalog(0)
+	survivor = f.Nodes[0].GetCluster()
 	collectortest.WaitUntil(t, "the drain has ended", func() bool { return slices.Contains(survivor.GetState().Retired, leaving.ID) })
 	f.Stop(2)
 	f.checkWindow(makeRange(0, 8), makePackets(epoch, 0, 8))
