@@ -32,6 +32,8 @@ type Host struct {
 	// ImportIndex is the highest Claim.StartIndex. Each run of an import thus changes Version, even if its epoch owns
 	// its range already, so that no earlier request removes it afterwards.
 	ImportIndex uint64 `json:",omitempty"`
+	// RepeatedImports are the epochs that were imported more than once. No command's effect depends on it.
+	RepeatedImports []uint64 `json:",omitempty"`
 	// UnconfirmedEnds are the latest ends of epochs that were committed while a silent collector could hold later segments.
 	UnconfirmedEnds []EpochEnd `json:",omitempty"`
 }

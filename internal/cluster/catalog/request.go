@@ -1,9 +1,12 @@
 package catalog
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
+
+	"kilntrace/internal/cluster/api"
 )
 
 // maxChangeCount bounds State.Changes. A request that is older than all of them has no effect.
@@ -73,6 +76,44 @@ func (s *State) admitRequest(command Command) bool {
 	if len(s.Changes) == maxChangeCount {
 		s.ForgottenIndex, s.Changes = s.Changes[0].Index, s.Changes[1:]
 	}
+	s.recordRepeatedHold(command)
 	s.Changes = append(slices.Clip(s.Changes), Change{command.NameObject(), s.Index, request.ID, request.Result})
 	return true
+}
+
+// recordRepeatedHold updates RepeatedHolds before command takes effect.
+func (s *State) recordRepeatedHold(command Command) {
+	s.RepeatedHolds = removeMatches(s.RepeatedHolds, func(id string) bool { return id == command.ReleaseHold })
+	if command.AddHold == nil || slices.Contains(s.RepeatedHolds, command.AddHold.ID) {
+		return
+	}
+	object := command.NameObject()
+	_, hasChanged := s.FindChange(func(change Change) bool { return change.Object == object })
+	if hasChanged || slices.ContainsFunc(s.Holds, func(hold api.Hold) bool { return hold.ID == command.AddHold.ID }) {
+		s.RepeatedHolds = append(s.RepeatedHolds, command.AddHold.ID)
+	}
+}
+
+// listRepeatedImports returns the RepeatedImports after claim, without the epochs that own no time any more.
+func (h Host) listRepeatedImports(claim Claim) []uint64 {
+	hasNoSpan := func(epoch uint64) bool { return len(h.listSpansOf(epoch)) == 0 }
+	epochs := removeMatches(h.RepeatedImports, hasNoSpan)
+	if id := claim.Epoch.ID; claim.StartIndex > h.ImportIndex && !hasNoSpan(id) && !slices.Contains(epochs, id) {
+		epochs = append(epochs, id)
+	}
+	return epochs
+}
+
+// RequiresBaseIndex reports whether the request for command may be a delayed one, which would undo a later change: its
+// hold or epoch was created more than once, or its model was replaced. Only the client's Request.BaseIndex can rule that out.
+func (s *State) RequiresBaseIndex(command Command) bool {
+	if removal := command.RemoveEpoch; removal != nil {
+		host := s.Hosts[removal.Host]
+		return slices.Contains(host.RepeatedImports, removal.Epoch) || len(host.FindRemoved(removal.Epoch).Ranges) > 0
+	}
+	if published := cmp.Or(command.Publish, command.Announce); published != nil {
+		hasVersion := func(model Model) bool { return model.Version == published.Version }
+		return slices.ContainsFunc(s.Models, hasVersion) && !hasVersion(s.Models[len(s.Models)-1])
+	}
+	return slices.Contains(s.RepeatedHolds, command.ReleaseHold)
 }

@@ -69,3 +69,15 @@ func TestUpgradeRecordsTheEarlierRemovals(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAReplacedModelRequiresABaseIndex(t *testing.T) {
+	makePublication := func(version string) Command {
+		return Command{Publish: &Model{ModelInfo: api.ModelInfo{Version: version}}}
+	}
+	state := applyCommands(&State{Protocol: api.ProtocolVersion}, makePublication("replaced"), makePublication("latest"))
+	for version, expected := range map[string]bool{"replaced": true, "latest": false, "new": false} {
+		if actual := state.RequiresBaseIndex(makePublication(version)); actual != expected {
+			t.Errorf("RequiresBaseIndex of the %s model is %t", version, actual)
+		}
+	}
+}

@@ -33,6 +33,8 @@ type State struct {
 	// Changes are the latest commands with a Request. ForgottenIndex is the index of the last one before them.
 	Changes        []Change `json:",omitempty"`
 	ForgottenIndex uint64   `json:",omitempty"`
+	// RepeatedHolds are the ids of the Holds that were created more than once. No command's effect depends on it.
+	RepeatedHolds []string `json:",omitempty"`
 	// DepartureIndex is the index at which a member last left the roster without handing over its segments.
 	DepartureIndex uint64 `json:",omitempty"`
 
@@ -206,6 +208,7 @@ func (s *State) applyClaim(claim Claim) {
 		host = host.applyRenewal(*claim.Renewal)
 	}
 	host.Fenced = false
+	host.RepeatedImports = host.listRepeatedImports(claim)
 	host.ImportIndex = max(host.ImportIndex, claim.StartIndex)
 	host.Spans = host.applyClaim(claim)
 	s.setHost(claim.Epoch.Host, host)

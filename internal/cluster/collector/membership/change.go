@@ -38,8 +38,14 @@ func CommitChange[Result any](c *Cluster, request *http.Request,
 			return result, state, err
 		}
 		if !state.HasCurrentProtocol() {
-			state, err = c.ProposeCommand(ctx, *command)
-			return result, state, err
+			return result, nil, api.Errorf(http.StatusServiceUnavailable, "the catalog takes no change until every collector is upgraded")
+		}
+		if clientIndex == 0 && state.RequiresBaseIndex(*command) {
+			return result, nil, &api.Error{
+				Status: http.StatusPreconditionRequired, CatalogIndex: state.Index,
+				Message: fmt.Sprintf("a delayed copy of this request could undo a later change of %s; repeat it with the header %s: %d",
+					command.NameObject(), api.CatalogIndexHeader, state.Index),
+			}
 		}
 		command.Request = &catalog.Request{ID: requestID, BaseIndex: min(cmp.Or(clientIndex, state.Index), state.Index)}
 		if state.IsOutdated(*command) { // only the client knows whether it is still waiting

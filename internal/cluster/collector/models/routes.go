@@ -114,9 +114,6 @@ func planPublication(state *catalog.State, published catalog.Model, from time.Ti
 		return catalog.Command{Publish: &latest} // changes nothing, but outdates the earlier requests
 	}
 	published.From = published.PublishedAt.Add(clockLead)
-	if !state.HasCurrentProtocol() {
-		return catalog.Command{Publish: &published}
-	}
 	return catalog.Command{Announce: &published}
 }
 
