@@ -15,7 +15,7 @@ func newEpochCommand() *cobra.Command {
 		Short: "List the captures that the cluster holds, or remove a wrong one",
 		Long:  "An epoch is one imported capture, or the uploads of one spool. Exactly one epoch owns each instant of a host.",
 	}
-	command.AddCommand(newEpochListCommand(), newEpochRemoveCommand())
+	command.AddCommand(newEpochListCommand(), newEpochRemoveCommand(), newEpochRestoreCommand())
 	return command
 }
 
@@ -39,12 +39,29 @@ func newEpochRemoveCommand() *cobra.Command {
 The running capture of a host, and an epoch that a hold overlaps, cannot be removed.`,
 		Args: cobra.ExactArgs(2),
 	}
+	setEpochAction(command, (*api.Client).RemoveEpoch)
+	return command
+}
+
+func newEpochRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore HOST EPOCH --server ADDRESS",
+		Short: "Serve an epoch again that an upgrade has assumed to be removed",
+		Long: `Restore an epoch and print its ranges. The third release kept no record of removals, so an epoch that a catalog
+recovery discarded under it counts as removed. The missing ranges of an answer name such an epoch.`,
+		Args: cobra.ExactArgs(2),
+	}
+	setEpochAction(command, (*api.Client).RestoreEpoch)
+	return command
+}
+
+// setEpochAction makes command call change with its two arguments, and print the result.
+func setEpochAction(command *cobra.Command, change func(*api.Client, context.Context, string, string) ([]api.EpochInfo, error)) {
 	setClientAction(command, func(client *api.Client, args []string) error {
-		removed, err := client.RemoveEpoch(command.Context(), args[0], args[1])
+		ranges, err := change(client, command.Context(), args[0], args[1])
 		if err != nil {
 			return err
 		}
-		return statustext.WriteEpochs(command.OutOrStdout(), removed)
+		return statustext.WriteEpochs(command.OutOrStdout(), ranges)
 	})
-	return command
 }

@@ -66,6 +66,12 @@ func (c *Client) RemoveEpoch(ctx context.Context, host, epoch string) (removed [
 	return removed, err
 }
 
+// RestoreEpoch undoes the removal that an upgrade has assumed for an epoch, and returns its readable ranges.
+func (c *Client) RestoreEpoch(ctx context.Context, host, epoch string) (restored []EpochInfo, err error) {
+	err = c.CallJSON(ctx, http.MethodPost, EpochsPath+"?"+url.Values{"host": {host}, "epoch": {epoch}}.Encode(), nil, &restored)
+	return restored, err
+}
+
 // PendingRange is the time that an epoch owns above its watermark. Its reason is timeline.NotFlushed.
 type PendingRange struct {
 	timeline.Missing

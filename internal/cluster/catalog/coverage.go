@@ -35,7 +35,7 @@ func (s *State) ListUnreadable(name string, r timeline.Range) (missing []timelin
 	host, position := s.Hosts[name], r.Start
 	for _, span := range append(host.ClipSpans(r), Span{Range: timeline.Range{Start: r.End}}) {
 		if unowned := (timeline.Range{Start: position, End: span.Start}); !unowned.IsEmpty() {
-			missing = append(missing, timeline.Missing{Host: name, Range: unowned, Reason: timeline.NotCaptured})
+			missing = append(missing, host.describeUnowned(name, unowned)...)
 		}
 		position = span.End
 	}

@@ -45,6 +45,8 @@ type RemovedEpoch struct {
 	Epoch  uint64
 	Index  uint64 // of the last removal
 	Ranges []timeline.Range
+	// IsAssumed marks a removal without a record; see ListUpgradeRemovals. No command's effect depends on it.
+	IsAssumed bool `json:",omitempty"`
 }
 
 // FindRemoved returns the record of epoch, which is the zero value if it was never removed.
@@ -172,7 +174,7 @@ func (s *State) applyRemoval(removal Removal) {
 	if !s.HasCurrentProtocol() {
 		host.Removed = s.earlierRemovals[removal.Host]
 	}
-	removed := RemovedEpoch{removal.Epoch, s.Index, slices.Clone(host.FindRemoved(removal.Epoch).Ranges)}
+	removed := RemovedEpoch{Epoch: removal.Epoch, Index: s.Index, Ranges: slices.Clone(host.FindRemoved(removal.Epoch).Ranges)}
 	for _, span := range host.listSpansOf(removal.Epoch) {
 		host = host.releaseRange(span.Range)
 		removed.Ranges = append(removed.Ranges, span.Range)

@@ -199,7 +199,7 @@ func (s *State) applyClaim(claim Claim) {
 		return
 	}
 	if len(claim.Removed) > 0 {
-		host.Removed = append(slices.Clip(host.Removed), RemovedEpoch{claim.Epoch.ID, s.Index, claim.Removed})
+		host.Removed = append(slices.Clip(host.Removed), RemovedEpoch{Epoch: claim.Epoch.ID, Index: s.Index, Ranges: claim.Removed, IsAssumed: true})
 		host.Fenced = false // the new version invalidates the takeover in progress
 		s.setHost(claim.Epoch.Host, host)
 		return

@@ -36,6 +36,5 @@ func TestUpgradeRecordsTheTimeOfCompactedRemovals(t *testing.T) {
 	if ranges := listRemovedRanges(0, recoveryTermStep+3); len(ranges) > 0 {
 		t.Errorf("a whole log has the unknown removals %v", ranges)
 	}
-	afterRecovery := listRemovedRanges(state.Index, 2*recoveryTermStep)
-	testutil.ExpectFailure(t, "2.5", func(t testing.TB) { checkRemoval(t, afterRecovery) }) // a discarded claim leaves the same state
+	checkRemoval(t, listRemovedRanges(state.Index, 2*recoveryTermStep)) // after a recovery
 }

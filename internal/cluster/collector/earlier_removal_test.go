@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/catalog"
@@ -29,17 +29,32 @@ func startWithUnownedSegments(t *testing.T, removed, successor api.Epoch) *fixtu
 	return f
 }
 
+// makeAssumedRemoval returns the missing range for the tiles [first, end) of epoch 1.
+func makeAssumedRemoval(first, end int) timeline.Missing {
+	missing := makeMissing(first, end, timeline.NotCaptured)
+	missing.Detail = "an earlier release removed epoch 0000000000000001, or a catalog recovery discarded it; " +
+		"`kilntrace epoch restore host 0000000000000001` serves it again"
+	return missing
+}
+
 // A restore of the voters that discards a claim leaves the same state after the upgrade as a compacted removal.
-func TestEpochWithADiscardedClaimReturnsAfterTheUpgrade(t *testing.T) {
+func TestEpochWithADiscardedClaimIsNamedAndRestored(t *testing.T) {
 	discarded := makeLiveEpoch(1, 4)
 	f := startWithUnownedSegments(t, discarded, makeLiveEpoch(2, 8))
-	outcomes, err := f.uploader.Upload(t.Context(), discarded, makeSegments(t, discarded, 4, 8), api.AgentReport{Backlog: true})
+	_, err := f.uploader.Upload(t.Context(), discarded, makeSegments(t, discarded, 7, 8), api.AgentReport{Backlog: true})
 	requireSuccess(t, err)
-	testutil.ExpectFailure(t, "2.5", func(t testing.TB) {
-		if slices.Contains(outcomes, api.NotOwned) {
-			t.Errorf("the resent segments have the outcomes %v", outcomes)
-		}
-	})
+	f.checkWindow(makeRange(4, 8), nil, makeAssumedRemoval(4, 8))
+	for range 2 {
+		_, err = f.Client(1).RestoreEpoch(t.Context(), "host", "1")
+		requireSuccess(t, err)
+	}
+	f.checkWindow(makeRange(4, 8), makePackets(discarded, 4, 8))
+	_, err = f.Client(1).RemoveEpoch(t.Context(), "host", "1")
+	requireSuccess(t, err)
+	if _, err = f.Client(1).RestoreEpoch(t.Context(), "host", "1"); !input.IsError(err) {
+		t.Errorf("RestoreEpoch after an operator's removal returned %v, expected an input error", err)
+	}
+	f.checkWindow(makeRange(4, 8), nil, makeMissing(4, 8, timeline.NotCaptured))
 }
 
 func TestRemovalWithoutARecordIsNotRevived(t *testing.T) {
@@ -52,5 +67,5 @@ func TestRemovalWithoutARecordIsNotRevived(t *testing.T) {
 	f.uploadTiles(removed, 7, 12)
 	f.checkWindow(makeRange(0, 12),
 		slices.Concat(makePackets(unregistered, 0, 6), makePackets(successor, 8, 10), makePackets(removed, 10, 12)),
-		makeMissing(6, 8, timeline.NotCaptured))
+		makeAssumedRemoval(6, 8))
 }

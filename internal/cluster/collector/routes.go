@@ -45,6 +45,7 @@ func (n *Node) registerRoutes() {
 			"POST " + api.HoldsPath:             api.NewJSONHandler(256<<10, operations.AddHold),
 			"DELETE " + api.HoldsPath + "/{id}": api.NewResultHandler(operations.ReleaseHold),
 			"DELETE " + api.EpochsPath:          api.NewResultHandler(operations.RemoveEpoch),
+			"POST " + api.EpochsPath:            api.NewResultHandler(operations.RestoreEpoch),
 			"POST " + api.DecommissionPath:      api.NewJSONHandler(4<<10, operations.Decommission),
 		},
 		credentials.Collector: {

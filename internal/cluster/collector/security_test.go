@@ -59,6 +59,7 @@ func TestRolesRestrictRoutes(t *testing.T) {
 			"GET /api/v1/host?host=host":   "agents/host reader admin",
 			"GET /api/v1/epochs":           "reader admin",
 			"DELETE /api/v1/epochs":        "admin",
+			"POST /api/v1/epochs":          "admin",
 			"POST /api/v1/models":          "admin",
 			"POST /api/v1/holds":           "admin",
 			"DELETE /api/v1/holds/1":       "admin",

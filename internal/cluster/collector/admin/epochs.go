@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"net/http"
 	"slices"
 	"strconv"
@@ -50,40 +49,61 @@ func listEpochs(state *catalog.State, hosts ...string) []api.EpochInfo {
 	return epochs
 }
 
-// RemoveEpoch answers a DELETE of api.EpochsPath. The epoch's segments stay on the disks until their retention ends.
-func (s Service) RemoveEpoch(r *http.Request) ([]api.EpochInfo, error) {
+func parseRemoval(r *http.Request) (catalog.Removal, error) {
 	parameters := r.URL.Query()
 	id, err := strconv.ParseUint(parameters.Get("epoch"), 16, 64)
 	if err != nil {
-		return nil, input.Errorf("epoch %q is not a hexadecimal id; see `kilntrace epoch list`",
-			parameters.Get("epoch"))
+		err = input.Errorf("epoch %q is not a hexadecimal id; see `kilntrace epoch list`", parameters.Get("epoch"))
 	}
-	removal := catalog.Removal{Host: parameters.Get("host"), Epoch: id}
-	listRanges := func(state *catalog.State) []api.EpochInfo {
-		return slices.DeleteFunc(listEpochs(state, removal.Host), func(info api.EpochInfo) bool {
-			return info.Epoch != api.FormatEpoch(id)
-		})
+	return catalog.Removal{Host: parameters.Get("host"), Epoch: id}, err
+}
+
+// listRanges returns the readable ranges of the epoch of removal.
+func listRanges(state *catalog.State, removal catalog.Removal) []api.EpochInfo {
+	return slices.DeleteFunc(listEpochs(state, removal.Host), func(info api.EpochInfo) bool {
+		return info.Epoch != api.FormatEpoch(removal.Epoch)
+	})
+}
+
+// RemoveEpoch answers a DELETE of api.EpochsPath. The epoch's segments stay on the disks until their retention ends.
+func (s Service) RemoveEpoch(r *http.Request) ([]api.EpochInfo, error) {
+	removal, err := parseRemoval(r)
+	if err != nil {
+		return nil, err
 	}
-	removed, after, err := membership.CommitChange(s.Cluster, r,
+	removed, _, err := membership.CommitChange(s.Cluster, r,
 		func(state *catalog.State) (*catalog.Command, []api.EpochInfo, error) {
 			command := catalog.Command{RemoveEpoch: &removal}
-			err := state.CheckRemoval(removal)
-			if removed, found := membership.FindDeletion[[]api.EpochInfo](state, r, command); found && err != nil &&
-				len(listRanges(state)) == 0 {
+			ranges, err := listRanges(state, removal), state.CheckRemoval(removal)
+			if removed, found := membership.FindDeletion[[]api.EpochInfo](state, r, command); found && err != nil && len(ranges) == 0 {
 				return nil, removed, nil
 			}
-			if err == nil && !state.IsUpgraded() {
-				err = api.Errorf(http.StatusConflict, "an epoch can be removed only once every collector runs this release")
-			}
-			return &command, listRanges(state), err
+			return &command, ranges, err
 		})
 	if err != nil {
 		return nil, err
 	}
-	if !after.HasCurrentProtocol() && len(listRanges(after)) > 0 { // protocol 2 records no outcome
-		return nil, cmp.Or(after.CheckRemoval(removal),
-			api.Errorf(http.StatusConflict, "an agent is still uploading epoch %s", api.FormatEpoch(id)))
-	}
-	s.Cluster.Logger.Info("removed epoch", "host", removal.Host, "epoch", api.FormatEpoch(id))
+	s.Cluster.Logger.Info("removed epoch", "host", removal.Host, "epoch", api.FormatEpoch(removal.Epoch))
 	return removed, nil
+}
+
+// RestoreEpoch answers a POST of api.EpochsPath. It undoes only an assumed removal, so a delayed copy undoes no operator's.
+func (s Service) RestoreEpoch(r *http.Request) ([]api.EpochInfo, error) {
+	removal, err := parseRemoval(r)
+	if err != nil {
+		return nil, err
+	}
+	state, err := s.Cluster.SyncState(r.Context())
+	for err == nil && state.PlanRestoration(removal) != nil {
+		state, err = s.Cluster.ProposeCommand(r.Context(), catalog.Command{Claim: state.PlanRestoration(removal)})
+	}
+	if err != nil {
+		return nil, err
+	}
+	if !state.Hosts[removal.Host].FindRemoved(removal.Epoch).IsAssumed {
+		return nil, input.Errorf("epoch %s of host %q has no assumed removal; to undo `epoch remove`, import the capture again",
+			api.FormatEpoch(removal.Epoch), removal.Host)
+	}
+	s.Cluster.Logger.Info("restored epoch", "host", removal.Host, "epoch", api.FormatEpoch(removal.Epoch))
+	return listRanges(state, removal), nil
 }
