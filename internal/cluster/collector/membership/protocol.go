@@ -35,13 +35,16 @@ func (r *retirementTimer) isRecent(retiredCount int, now time.Time) bool {
 func (c *Cluster) upgradeCatalog(ctx context.Context) {
 	isOutdated := func(member api.Member) bool { return c.GetPeer(member.ID).Protocol < api.ProtocolVersion }
 	var retirements retirementTimer
-	for !c.GetState().HasCurrentProtocol() && wait.SleepUntilTick(ctx, upgradeInterval) {
+	for c.GetState().Protocol < api.ProtocolVersion && wait.SleepUntilTick(ctx, upgradeInterval) {
 		state := c.GetState()
 		roster := state.Roster
 		if retirements.isRecent(len(state.Retired), time.Now()) || !c.IsLeader() || slices.ContainsFunc(roster.Members, isOutdated) {
 			continue
 		}
-		upgrade := catalog.Upgrade{Protocol: api.ProtocolVersion, RosterVersion: roster.Version, Removed: c.ListUpgradeRemovals(state)}
+		upgrade := catalog.Upgrade{Protocol: api.ProtocolVersion, RosterVersion: roster.Version}
+		if !state.HasCurrentProtocol() {
+			upgrade.Removed = c.ListUpgradeRemovals(state)
+		}
 		if _, err := c.ProposeCommand(ctx, catalog.Command{Upgrade: &upgrade}); err == nil {
 			c.Logger.Info("every collector is upgraded", "protocol", api.ProtocolVersion)
 		}
