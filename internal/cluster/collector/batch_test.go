@@ -36,7 +36,7 @@ func TestEachUploadOfABatchHasItsOwnResult(t *testing.T) {
 		parseUpload(t, altered, makeSegments(t, other, 3, 4)[0]),
 	}
 	local := f.Nodes[0].GetReplica()
-	results, err := local.StoreUploads(uploads, "")
+	results, err := local.StoreUploads(uploads)
 	requireSuccess(t, err)
 	if !slices.Equal(results[0].Outcomes, []api.Outcome{api.Stored, api.Stored}) ||
 		api.GetStatusCode(results[1].Err) != http.StatusServiceUnavailable ||

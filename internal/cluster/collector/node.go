@@ -135,6 +135,7 @@ func (n *Node) openServices() error {
 	}
 	n.replica = replica.New(n.cluster, segments, retention.GetMargin(n.config.Retention), metrics)
 	n.replica.RestoreReports(fileutil.Directory(n.config.DataDirectory))
+	n.replica.RestoreCommits(fileutil.Directory(n.config.DataDirectory))
 	n.ingest = ingest.New(n.cluster, n.replica, metrics)
 	n.reader = read.New(n.cluster, n.replica, metrics)
 	n.ingest.FindDowntime = n.reader.FindDowntime
@@ -196,6 +197,10 @@ func (n *Node) saveReports(ctx context.Context) {
 	n.replica.SaveReports(ctx, fileutil.Directory(n.config.DataDirectory))
 }
 
+func (n *Node) saveCommits(ctx context.Context) {
+	n.replica.KeepCommitsSaved(ctx, fileutil.Directory(n.config.DataDirectory))
+}
+
 func (n *Node) releaseResources() {
 	n.listener.Close()
 	n.lockFile.Close() // a nil *os.File only returns an error
@@ -211,7 +216,7 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error { return n.serveRequests(ctx) })
 	group.Go(func() error { return n.cluster.Run(ctx) })
 	for _, task := range []func(context.Context){n.ingest.Run, n.derived.Run, n.repair.Run, n.repair.RunScrubber,
-		n.repair.RunDiskChecks, n.retention.Run, n.saveReports} {
+		n.repair.RunDiskChecks, n.retention.Run, n.saveReports, n.saveCommits} {
 		group.Go(func() error {
 			task(ctx)
 			return nil
@@ -228,5 +233,6 @@ func (n *Node) Run(ctx context.Context) error {
 	if closeErr := n.derived.Records.Close(); closeErr != nil {
 		n.Logger().Warn("cannot close the derived records; the next start scans them", "error", closeErr)
 	}
+	defer n.replica.SaveCommits(fileutil.Directory(n.config.DataDirectory), true)
 	return errors.Join(err, n.replica.Close())
 }

@@ -3,13 +3,14 @@ package collector_test
 import (
 	"context"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/collector"
@@ -131,7 +132,7 @@ func (f *backlogFixture) stopUntilUnreachable(index int) {
 	member := f.Nodes[index].Self()
 	f.Stop(index)
 	f.WaitUntilReady()
-	collectortest.WaitUntil(f.t, "the other collectors report it as down", func() bool { return f.Nodes[2].GetCluster().IsUnreachable(member) })
+	collectortest.WaitUntil(f.t, "the holder reports it as down", func() bool { return f.Nodes[2].GetCluster().IsDown(member) })
 }
 
 // uploadBacklogOnce sends tiles 0 to 4 once.
@@ -157,10 +158,23 @@ func (f *backlogFixture) waitForRepairCheck() {
 
 func TestBacklogWithOneCopyIsNotServed(t *testing.T) {
 	for name, injectFault := range map[string]func(*backlogFixture){
-		"at once":                func(f *backlogFixture) { f.uploadBacklog(1) },
-		"holder restarts":        func(f *backlogFixture) { f.uploadBacklog(1); f.restartCollector(2, false) },
-		"peer stops before":      func(f *backlogFixture) { f.stopUntilUnreachable(0); f.uploadBacklog(1) },
-		"peer stops after check": func(f *backlogFixture) { f.uploadBacklog(1); f.waitForRepairCheck(); f.Stop(0) },
+		"at once":                          func(f *backlogFixture) { f.uploadBacklog(1) },
+		"holder restarts":                  func(f *backlogFixture) { f.uploadBacklog(1); f.restartCollector(2, false) },
+		"peer stops before":                func(f *backlogFixture) { f.stopUntilUnreachable(0); f.uploadBacklog(1) },
+		"peer stops after check":           func(f *backlogFixture) { f.uploadBacklog(1); f.waitForRepairCheck(); f.Stop(0) },
+		"peer stops just before the write": func(f *backlogFixture) { f.Stop(0); f.WaitUntilReady(); f.uploadBacklog(1) },
+		"peer stops just after the write":  func(f *backlogFixture) { f.uploadBacklog(1); f.Stop(0) },
+		"holder restarts and peer stops":   func(f *backlogFixture) { f.uploadBacklog(1); f.restartCollector(2, false); f.Stop(0) },
+		"holder crashes and peer stops": func(f *backlogFixture) {
+			path := filepath.Join(f.Directories[2], "commits.json")
+			record, err := os.ReadFile(path)
+			requireSuccess(f.t, err)
+			f.uploadBacklog(1)
+			f.Stop(2)
+			requireSuccess(f.t, os.WriteFile(path, record, 0o600)) // a crash omits the last saves
+			f.restartCollector(2, false)
+			f.Stop(0)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startBacklogFixture(t, 0, 1)
@@ -224,26 +238,6 @@ func TestAcknowledgedBacklogIsServedFromItsLastCopy(t *testing.T) {
 	}
 }
 
-// The running collectors have the same segments and reports as in TestAcknowledgedBacklogIsServedFromItsLastCopy.
-func TestBacklogWithOneCopyIsNotServedIfAPeerStopsBeforeTheCount(t *testing.T) {
-	for name, injectFault := range map[string]func(*backlogFixture){
-		"just before the write": func(f *backlogFixture) { f.Stop(0); f.WaitUntilReady(); f.uploadBacklog(1) },
-		"just after the write":  func(f *backlogFixture) { f.uploadBacklog(1); f.Stop(0) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := startBacklogFixture(t, 0, 1)
-			injectFault(f)
-			window, err := f.Nodes[2].ReadWindow(t.Context(), "host", makeRange(0, 4))
-			requireSuccess(t, err)
-			testutil.AllowFailure(t, "served-backlog", func(t testing.TB) { // repair counts the copies after 3 s
-				if len(window.Missing) == 0 {
-					t.Error("the window is complete, although only one collector has stored its segments")
-				}
-			})
-		})
-	}
-}
-
 func TestBacklogWithOneCopyIsNotServedBesideDiskErrors(t *testing.T) {
 	for name, brokenIndexes := range map[string][]int{"two disk errors": {0, 1}, "peer stops before": {1}} {
 		t.Run(name, func(t *testing.T) {
@@ -290,16 +284,9 @@ func TestBacklogWithOneCopyIsNotServedIfAPeerIsSlow(t *testing.T) {
 	key := store.EpochKey{Host: store.HashHost(epoch.Host), Epoch: epoch.ID}
 	collectortest.WaitUntil(t, "the backlog is known", func() bool { return f.Nodes[2].GetReplica().HasBacklog(key) })
 	f.setFullDisks(0, 1) // so that no collector takes a further copy
-	tile := 0
-	collectortest.WaitUntil(t, "the second request ends within its timeout", func() bool {
-		tile++
-		f.storeTiles(epoch, tile, tile+1, 2)
-		delaysRequest.Store(true)
-		startedAt := time.Now()
-		count, err := f.Nodes[2].CountServable(t.Context(), makeRange(tile, tile+1))
-		if err != nil || count > 0 && time.Since(startedAt) < 2*findTimeout && !f.Nodes[2].GetCluster().IsDown(f.Nodes[0].Self()) {
-			t.Fatalf("%d servable segments and error %v, expected none", count, err)
-		}
-		return count == 0
-	})
+	f.storeTiles(epoch, 1, 2, 2)
+	delaysRequest.Store(true)
+	if count, err := f.Nodes[2].CountServable(t.Context(), makeRange(1, 2)); err != nil || count > 0 {
+		t.Errorf("%d servable segments and error %v, expected none", count, err)
+	}
 }

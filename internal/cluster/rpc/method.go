@@ -40,24 +40,13 @@ type Method[Request, Response any] struct {
 func NewMethod[Request, Response any](e *Endpoint, name string, requests Codec[Request], responses Codec[Response],
 	handle func(context.Context, Request) (Response, error)) *Method[Request, Response] {
 	m := &Method[Request, Response]{
-		session:   e.NewSession(context.Background(), name, func() []byte { return []byte(e.SelfID) }),
+		session:   e.NewSession(context.Background(), name, nil),
 		requests:  requests,
 		responses: responses,
 		handle:    handle,
 	}
-	e.RegisterService(name, func(ctx context.Context, callerID []byte) (Handler, error) {
-		return NewService(m.serveCall)(context.WithValue(ctx, callerKey{}, string(callerID)), nil)
-	})
+	e.RegisterService(name, NewService(m.serveCall))
 	return m
-}
-
-type callerKey struct{}
-
-// GetCallerID returns the id of the collector that has called a Method, given the context of its handler. It is empty if the
-// caller runs an earlier release.
-func GetCallerID(ctx context.Context) string {
-	id, _ := ctx.Value(callerKey{}).(string)
-	return id
 }
 
 // NewJSONMethod is NewMethod for requests and responses in JSON.
@@ -83,7 +72,7 @@ func (m *Method[Request, Response]) Call(ctx context.Context, target api.Member,
 	request Request) (response Response, err error) {
 	if target.ID == m.session.endpoint.SelfID {
 		defer panics.Recover(&err) // as the server does for a peer
-		return m.handle(context.WithValue(ctx, callerKey{}, target.ID), request)
+		return m.handle(ctx, request)
 	}
 	data, err := m.requests.Encode(request)
 	if err == nil {

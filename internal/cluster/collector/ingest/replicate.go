@@ -14,7 +14,6 @@ import (
 	"kilntrace/internal/cluster/collector/replica"
 	"kilntrace/internal/cluster/hedge"
 	"kilntrace/internal/cluster/placement"
-	"kilntrace/internal/cluster/rpc"
 )
 
 const (
@@ -38,8 +37,10 @@ type copySet struct {
 	targets      []api.Member
 	initialCount int // of the targets that are written to without a delay
 	isBatched    bool
+	isCommitted  bool
 	startedAt    time.Time
 	copyCount    atomic.Int32
+	holders      []api.Member
 	outcomes     []api.Outcome
 	failures     []string
 }
@@ -95,6 +96,9 @@ func (c *copySet) writeCopies(ctx context.Context, acknowledged chan<- acknowled
 		}
 		switch c.addCopy(result.Target, result.Value) {
 		case placement.AcknowledgeCount:
+			if c.needsCommit() {
+				c.commitCopies(ctx)
+			}
 			acknowledged <- acknowledgement{outcomes: slices.Clone(c.outcomes)}
 		case placement.CopyCount:
 			return
@@ -104,6 +108,8 @@ func (c *copySet) writeCopies(ctx context.Context, acknowledged chan<- acknowled
 		acknowledged <- acknowledgement{err: api.Errorf(http.StatusServiceUnavailable,
 			"an acknowledgement requires %d collectors, but %d of %d stored the segments%s",
 			placement.AcknowledgeCount, copyCount, len(c.targets), strings.Join(c.failures, ""))}
+	} else { // the third write has failed
+		c.commitCopies(context.WithoutCancel(ctx))
 	}
 }
 
@@ -114,6 +120,7 @@ func (c *copySet) addCopy(target api.Member, outcomes []api.Outcome) int32 {
 			c.outcomes[i] = outcome
 		}
 	}
+	c.holders = append(c.holders, target)
 	copyCount := c.copyCount.Add(1)
 	if copyCount <= placement.AcknowledgeCount && !c.cluster.IsSelf(target) &&
 		slices.Index(c.targets, target) < c.initialCount {
@@ -175,5 +182,5 @@ func (s *Service) storeCopies(ctx context.Context, uploads []replica.Upload) ([]
 		}
 		defer release()
 	}
-	return s.replica.StoreUploads(uploads, rpc.GetCallerID(ctx))
+	return s.replica.StoreUploads(uploads)
 }

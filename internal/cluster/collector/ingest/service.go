@@ -43,6 +43,7 @@ type Service struct {
 	replica          *replica.Replica
 	replication      *rpc.Method[*copyRequest, []api.Outcome]
 	batchReplication *rpc.Method[*batchRequest, []replica.Result]
+	commit           *rpc.Method[replica.Commit, struct{}]
 	targets          sync.Map      // from api.Member to *copyTarget
 	latency          hedge.Latency // of the remote writes that acknowledgements waited for
 	decodeSlots      *semaphore.Weighted
@@ -80,6 +81,7 @@ func New(cluster *membership.Cluster, local *replica.Replica, metrics promauto.F
 	s.headers, _ = lru.New[string, api.Upload](maxCachedHeaders) // fails only for a size below 1
 	s.replication = rpc.NewMethod(s.Endpoint, "replicate", uploadCodec, outcomeCodec, s.storeCopy)
 	s.batchReplication = rpc.NewMethod(s.Endpoint, "replicate-batch", batchCodec, resultCodec, s.storeBatch)
+	s.commit = rpc.NewJSONMethod(s.Endpoint, "commit", s.applyCommit)
 	s.trafficMethod = rpc.NewJSONMethod(cluster.Endpoint, "traffic", s.traffic.takeReport)
 	s.witness = rpc.NewJSONMethod(cluster.Endpoint, "witness", s.answerWitnessRequest)
 	s.overlaps = rpc.NewJSONMethod(cluster.Endpoint, "overlaps", s.listOverlaps)

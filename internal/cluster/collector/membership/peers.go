@@ -82,21 +82,6 @@ func (c *Cluster) GetPeer(id string) Peer {
 // IsDown is Peer.IsDown.
 func (c *Cluster) IsDown(member api.Member) bool { return c.GetPeer(member.ID).IsDown() }
 
-// IsUnreachable reports whether member is down for this collector and for every other that is up, of which there is at least one.
-// A member that is down only for some of them still receives writes.
-func (c *Cluster) IsUnreachable(member api.Member) bool {
-	reportCount := 0
-	for _, value := range c.peers.byID.Range {
-		if peer := value.(Peer); !peer.IsDown() {
-			if !slices.Contains(peer.Unreachable, member.ID) {
-				return false
-			}
-			reportCount++
-		}
-	}
-	return reportCount > 1
-}
-
 // IsSuspect reports whether member is down, or its heartbeat is so late that other collectors should be asked first.
 func (c *Cluster) IsSuspect(member api.Member) bool {
 	return !c.IsSelf(member) && c.GetPeer(member.ID).isSuspect()

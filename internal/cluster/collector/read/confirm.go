@@ -140,9 +140,9 @@ func (r *Reader) applyConfirmations(state *catalog.State, request confirmRequest
 		slices.Sort(ends)
 		if index := len(ends) - placement.AcknowledgeCount; index >= 0 {
 			r.replica.Confirmations.RaiseConfirmedEnd(request.getKey(), ends[index])
-			if ends[index] >= request.End {
-				break
-			}
+		}
+		if r.replica.Confirmations.RaiseConfirmedEnd(request.getKey(), result.Value.ConfirmedEnd); r.isConfirmed(request) {
+			break
 		}
 	}
 	return 0

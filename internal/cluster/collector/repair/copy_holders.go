@@ -113,7 +113,7 @@ func (s *Service) restoreCopies(ctx context.Context, state *catalog.State, keys 
 			return struct{}{}, s.runTransfer(ctx, members[index], transfers[index])
 		})
 	if _, isMember := state.FindMember(s.cluster.Self().ID); err == nil && isMember && s.cluster.HasJoined() {
-		s.recordHolders(state, members, keys, holderSets)
+		s.commitCounted(members, keys, holderSets)
 	}
 	return remaining, err
 }

@@ -39,7 +39,6 @@ type Service struct {
 	retention     time.Duration
 	scheduler     *schedule.Scheduler
 	queue         queue
-	singles       singleCopies
 	scrubbedBytes prometheus.Counter
 	// Only Run uses these tables. A collector may answer a count, and yet fail to store.
 	findFailures, sendFailures failureTable
@@ -65,9 +64,6 @@ func New(cluster *membership.Cluster, local *replica.Replica, records *derived.S
 		Name: "under_replicated_partitions", Help: "Partitions with a missing copy that no collector can take.",
 	},
 		func() float64 { return float64(s.CountUnderReplicated()) })
-	s.restoreReceipts()
-	local.RecordResend = s.recordResend
-	local.OnStored(s.recordReceipts)
 	local.OnStored(s.queue.addRecent)
 	local.OnPublished(func(id store.PartitionID) { s.queue.addPending(id) })
 	return s

@@ -60,18 +60,19 @@ func (c *Confirmations) recordFencedEnd(key store.EpochKey, fenceIndex uint64, e
 
 // Confirmation says that no claim after HostVersion uses a watermark below End from the collector that gave it.
 type Confirmation struct {
-	End         int64
-	HostVersion uint64
+	End          int64
+	HostVersion  uint64
+	ConfirmedEnd int64 // the collector's own Confirmations.GetConfirmedEnd
 }
 
 // ConfirmWatermark returns this collector's Confirmation of an epoch.
 func (r *Replica) ConfirmWatermark(name string, epoch uint64) Confirmation {
 	key := store.EpochKey{Host: store.HashHost(name), Epoch: epoch}
 	// The watermark is read first, so that a fence which is applied meanwhile reports at least as much.
-	end := r.GetWatermark(key).End
+	end, confirmedEnd := r.GetWatermark(key).End, r.Confirmations.GetConfirmedEnd(key)
 	host := r.cluster.GetState().Hosts[name]
 	if entry := r.Confirmations.getConfirmation(key); host.Fenced && entry.fenceIndex == host.Version {
 		end = min(end, entry.fencedEnd) // repair raises watermarks during a fence too
 	}
-	return Confirmation{end, host.Version}
+	return Confirmation{end, host.Version, confirmedEnd}
 }

@@ -44,7 +44,9 @@ func (r *Replica) ServeCopies(w http.ResponseWriter, request *http.Request) erro
 		if err != nil {
 			return err
 		}
-		_, err = r.StoreSegments(segments, false)
+		if _, err = r.StoreSegments(segments, false); err == nil {
+			r.CommitKeys(ListKeys(segments))
+		}
 		return err
 	})
 }

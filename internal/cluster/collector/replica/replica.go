@@ -34,8 +34,6 @@ type Replica struct {
 	// BoundPeerWatermarks returns a bound on the time of an epoch that another collector may have acknowledged together with
 	// one that has left the roster without a drain, or 0. Set it before the first GetProgress.
 	BoundPeerWatermarks func(store.EpochKey) int64
-	// RecordResend is called, and must not block, before a write that includes a stored segment. Set it before the first write.
-	RecordResend func(segments []Segment, senderID string)
 
 	*store.Store
 	// Budget bounds the copies that other collectors are sending.
@@ -53,6 +51,7 @@ type Replica struct {
 	freeBytesAtRefusal atomic.Int64 // the free space when an append last found no free space
 	slowUntil          atomic.Pointer[time.Time]
 	reports            reportTable
+	commits            commitTable
 	saveRequests       chan chan struct{} // SaveReports closes each after its next attempt
 	startedAt          time.Time
 	incoming           keyLocks // of the writes in progress
@@ -65,8 +64,7 @@ type Replica struct {
 type Stored struct {
 	Segments  []Segment
 	Partition store.PartitionID
-	IsFirst   bool   // this collector took them from the agent
-	SenderID  string // of the collector that did, if it has sent them and named itself
+	IsFirst   bool // this collector took them from the agent
 }
 
 // New returns the Replica in segments. A segment that is sent again after renewalPeriod is stored again, so that it is
@@ -127,7 +125,7 @@ type Result struct {
 // StoreUploads makes the segments durable on this collector with one append, except those of an upload that a takeover
 // forbids. An epoch that the local catalog does not know yet is accepted: the first collector has checked it. All uploads
 // have the same IsFirst. An error applies to all of them.
-func (r *Replica) StoreUploads(uploads []Upload, senderID string) ([]Result, error) {
+func (r *Replica) StoreUploads(uploads []Upload) ([]Result, error) {
 	release := r.acquireHostLocks(uploads)
 	defer release()
 	state := r.cluster.GetState()
@@ -140,6 +138,7 @@ func (r *Replica) StoreUploads(uploads []Upload, senderID string) ([]Result, err
 				AgentReport: uploads[i].Report, Key: uploads[i].Segments[0].GetEpochKey(), ReceivedAt: time.Now(),
 				SentEnd: uploads[i].Segments[len(uploads[i].Segments)-1].End,
 			})
+			r.commitReported(&uploads[i])
 			segments = append(segments, uploads[i].Segments...)
 		}
 	}
@@ -147,7 +146,7 @@ func (r *Replica) StoreUploads(uploads []Upload, senderID string) ([]Result, err
 		return results, nil
 	}
 	r.ensureBacklogsSaved(uploads)
-	outcomes, err := r.storeFromSender(segments, uploads[0].IsFirst, senderID)
+	outcomes, err := r.StoreSegments(segments, uploads[0].IsFirst)
 	if err != nil {
 		return nil, err
 	}
@@ -199,19 +198,12 @@ func (r *Replica) getLockIndex(host store.HostKey) int {
 
 // StoreSegments appends those segments that this collector lacks, whichever epoch owns their time.
 func (r *Replica) StoreSegments(segments []Segment, isFirst bool) ([]api.Outcome, error) {
-	return r.storeFromSender(segments, isFirst, "")
-}
-
-func (r *Replica) storeFromSender(segments []Segment, isFirst bool, senderID string) ([]api.Outcome, error) {
 	if r.cluster.GetState().IsDraining(r.cluster.Self().ID) {
 		return nil, api.Errorf(http.StatusServiceUnavailable, "collector is being decommissioned")
 	}
 	release := r.incoming.acquireKeys(segments)
 	defer release()
 	outcomes, absent, err := r.CompareWithStored(segments)
-	if err == nil && len(absent) < len(segments) {
-		r.RecordResend(segments, senderID)
-	}
 	if err != nil || len(absent) == 0 {
 		return outcomes, err
 	}
@@ -219,6 +211,7 @@ func (r *Replica) storeFromSender(segments []Segment, isFirst bool, senderID str
 	for i := range absent {
 		records[i] = absent[i].Record
 	}
+	r.commits.beginWrite(absent)
 	partition, err := r.appendRecords(records)
 	if err != nil {
 		return nil, err
@@ -227,7 +220,7 @@ func (r *Replica) storeFromSender(segments []Segment, isFirst bool, senderID str
 		r.storedPackets.Add(float64(absent[i].Header.PacketCount))
 	}
 	for _, observe := range r.observers {
-		observe(Stored{absent, partition, isFirst, senderID})
+		observe(Stored{absent, partition, isFirst})
 	}
 	return outcomes, nil
 }

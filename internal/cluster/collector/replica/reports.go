@@ -2,7 +2,6 @@ package replica
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -96,20 +95,6 @@ func (r *Replica) HasBacklog(key store.EpochKey) bool {
 func (r *Replica) HasUploadAfter(key store.EpochKey, end int64) bool {
 	report, _ := r.reports.getReport(key)
 	return report.Backlog || report.SentEnd > end
-}
-
-// ListUnacknowledged returns the time below the watermark of each epoch that its report does not show as acknowledged.
-func (r *Replica) ListUnacknowledged() map[store.EpochKey]timeline.Range {
-	r.reports.mutex.Lock()
-	defer r.reports.mutex.Unlock()
-	spans := map[store.EpochKey]timeline.Range{}
-	for key, report := range r.reports.byEpoch {
-		span := timeline.Range{Start: cmp.Or(report.PendingStart, report.SentEnd, api.OpenEnd), End: r.GetWatermark(key).End}
-		if !span.IsEmpty() {
-			spans[key] = span
-		}
-	}
-	return spans
 }
 
 // RestoreReports reads what SaveReports has written to directory. Call it before the first write.
