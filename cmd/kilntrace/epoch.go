@@ -15,7 +15,7 @@ func newEpochCommand() *cobra.Command {
 		Short: "List the captures that the cluster holds, or remove a wrong one",
 		Long:  "An epoch is one imported capture, or the uploads of one spool. Exactly one epoch owns each instant of a host.",
 	}
-	command.AddCommand(newEpochListCommand(), newEpochRemoveCommand(), newEpochRestoreCommand())
+	command.AddCommand(newEpochListCommand(), newEpochRemoveCommand(), newEpochRestoreCommand(), newEpochPreferCommand())
 	return command
 }
 
@@ -52,6 +52,21 @@ recovery discarded under it counts as removed. The missing ranges of an answer n
 		Args: cobra.ExactArgs(2),
 	}
 	setEpochAction(command, (*api.Client).RestoreEpoch)
+	return command
+}
+
+func newEpochPreferCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "prefer HOST EPOCH --server ADDRESS",
+		Short: "Choose the real capture where an agent and its clone have both captured a host",
+		Long: `Serve an epoch for the time that a clone has captured too, and print the host's ranges. The missing ranges of an answer
+name both epochs. The other capture stays until its retention ends, so --force can revise the choice.`,
+		Args: cobra.ExactArgs(2),
+	}
+	force := command.Flags().Bool("force", false, "also revise the earlier choices between this epoch and another")
+	setEpochAction(command, func(client *api.Client, ctx context.Context, host, epoch string) ([]api.EpochInfo, error) {
+		return client.PreferEpoch(ctx, api.PreferenceRequest{Host: host, Epoch: epoch, Force: *force})
+	})
 	return command
 }
 

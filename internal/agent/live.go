@@ -73,7 +73,7 @@ func Capture(ctx context.Context, config CaptureConfig) error {
 	}
 	a := &liveAgent{CaptureConfig: config, metrics: newMetrics(config.Metrics), spooled: make(chan struct{}, 1)}
 	recovered, _, _ := a.Spool.GetRecovered()
-	a.resumption = newResumingUploader(config.Uploader, recovered)
+	a.resumption = newResumingUploader(config.Config, recovered)
 	config.Uploader = a.resumption
 	a.sender = newSender(config.Config, a.metrics)
 	a.excluder = &uploadExcluder{tap: a.Tap, filter: a.Filter, logger: a.Logger}

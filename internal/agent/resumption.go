@@ -1,68 +1,112 @@
 package agent
 
 import (
+	"cmp"
 	"context"
+	"log/slog"
 	"math/rand/v2"
 	"net/http"
 	"slices"
-	"sync/atomic"
+	"sync"
 
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/packets/segment"
 )
 
-// resumingUploader keeps two processes from capturing under one epoch, as they would after a spool was copied or restored.
-// Before it sends the first new segment of the spool's epoch, it asks the cluster whether that epoch has gone on elsewhere.
-// If so, its new segments of that epoch are rejected, and the spoolWriter starts another.
+// resumingUploader keeps two processes from capturing under one epoch, as they would after a machine was cloned, or a spool was
+// copied or restored. Before it sends the first new segment of the spool's epoch, it asks the cluster whether that epoch has gone
+// on elsewhere. If so, or once a segment conflicts, it sends the remaining segments of that epoch under a fork, which the
+// spoolWriter continues.
 type resumingUploader struct {
 	Uploader
+	logger    *slog.Logger
 	processID uint64
 	recovered segment.Header // the last segment in the spool at the start; zero if there was none
 
-	resuming   chan struct{} // a mutex of isResumed
-	isResumed  bool
-	superseded atomic.Pointer[uint64] // the id of the epoch that this process must not continue
+	resuming  chan struct{} // a mutex of isResumed
+	isResumed bool
+	forkIDs   sync.Map // by the id of each epoch that this process must not continue
 }
 
-func newResumingUploader(uploader Uploader, recovered segment.Header) *resumingUploader {
-	return &resumingUploader{Uploader: uploader, processID: rand.Uint64() | 1, recovered: recovered, resuming: make(chan struct{}, 1)}
+func newResumingUploader(config Config, recovered segment.Header) *resumingUploader {
+	return &resumingUploader{
+		Uploader: config.Uploader, logger: config.Logger, processID: rand.Uint64() | 1, recovered: recovered, resuming: make(chan struct{}, 1),
+	}
 }
 
-func (u *resumingUploader) isSuperseded(epochID uint64) bool {
-	superseded := u.superseded.Load()
-	return superseded != nil && *superseded == epochID
+// findFork returns the id of the epoch that replaces epochID for this process.
+func (u *resumingUploader) findFork(epochID uint64) (forkID uint64, found bool) {
+	value, _ := u.forkIDs.Load(epochID)
+	forkID, found = value.(uint64)
+	return forkID, found
+}
+
+// ensureFork is findFork, and chooses a fork if there is none.
+func (u *resumingUploader) ensureFork(epochID uint64) uint64 {
+	forkID := u.recovered.Epoch // an earlier process may have forked before it had sent its backlog
+	if _, isReplaced := u.findFork(forkID); isReplaced || !api.AreForks(epochID, forkID) {
+		forkID = api.ForkEpoch(epochID)
+	}
+	value, existed := u.forkIDs.LoadOrStore(epochID, forkID)
+	if !existed {
+		u.logger.Warn("continuing under a new epoch, since another process has continued this one; the machine or its spool was copied or restored",
+			"epoch", api.FormatEpoch(epochID), "new_epoch", api.FormatEpoch(forkID))
+	}
+	return value.(uint64)
 }
 
 // Upload requires segments in the order of their sequence numbers.
 func (u *resumingUploader) Upload(ctx context.Context, epoch api.Epoch, segments [][]byte,
-	report api.AgentReport) ([]api.Outcome, error) {
-	firstOwn := slices.IndexFunc(segments, func(encoded []byte) bool {
-		header, err := segment.ParseHeader(encoded)
-		return err == nil && (u.recovered.Host == "" || header.Sequence > u.recovered.Sequence)
-	})
-	if firstOwn < 0 {
-		return u.Uploader.Upload(ctx, epoch, segments, report)
-	}
-	report.Process.ID = u.processID
-	if u.recovered.Host != "" && epoch.ID == u.recovered.Epoch {
-		report.Process.Start = u.recovered.Range.End
-		if err := u.resumeEpoch(ctx, epoch, report); err != nil {
-			return make([]api.Outcome, len(segments)), err
+	report api.AgentReport) (outcomes []api.Outcome, err error) {
+	outcomes = make([]api.Outcome, len(segments))
+	forkIndex := len(segments) // of the first segment that belongs to a fork
+	if firstOwn := slices.IndexFunc(segments, u.isOwnSegment); firstOwn >= 0 {
+		report.Process = api.Process{ID: u.processID}
+		if u.recovered.Host != "" && epoch.ID == u.recovered.Epoch {
+			report.Process.Start = u.recovered.Range.End
+			if err := u.resumeEpoch(ctx, epoch, report); err != nil {
+				return outcomes, err
+			}
+		}
+		if _, isForked := u.findFork(epoch.ID); isForked {
+			forkIndex = firstOwn
 		}
 	}
-	if u.isSuperseded(epoch.ID) {
-		var outcomes []api.Outcome
-		var err error
-		if firstOwn > 0 {
-			outcomes, err = u.Uploader.Upload(ctx, epoch, segments[:firstOwn], report)
+	if forkIndex > 0 {
+		var results []api.Outcome
+		results, err = u.Uploader.Upload(ctx, epoch, segments[:forkIndex], report)
+		if index := slices.IndexFunc(results, isFromOtherProcess); index >= 0 {
+			forkIndex = index
 		}
-		return append(outcomes, slices.Repeat([]api.Outcome{api.Superseded}, len(segments)-firstOwn)...), err
+		copy(outcomes[:forkIndex], results)
 	}
-	outcomes, err := u.Uploader.Upload(ctx, epoch, segments, report)
-	if own := outcomes[firstOwn:]; slices.Contains(own, api.Superseded) || slices.Contains(own, api.Conflict) {
-		u.superseded.Store(&epoch.ID)
+	if forkIndex < len(segments) {
+		results, forkErr := u.uploadAsFork(ctx, epoch, segments[forkIndex:], report)
+		copy(outcomes[forkIndex:], results)
+		err = cmp.Or(err, forkErr)
 	}
 	return outcomes, err
+}
+
+func isFromOtherProcess(outcome api.Outcome) bool {
+	return outcome == api.Superseded || outcome == api.Conflict
+}
+
+func (u *resumingUploader) isOwnSegment(encoded []byte) bool {
+	header, err := segment.ParseHeader(encoded)
+	return err == nil && (u.recovered.Host == "" || header.Sequence > u.recovered.Sequence)
+}
+
+func (u *resumingUploader) uploadAsFork(ctx context.Context, epoch api.Epoch, segments [][]byte,
+	report api.AgentReport) (_ []api.Outcome, err error) {
+	epoch.ID = u.ensureFork(epoch.ID)
+	forked := make([][]byte, len(segments))
+	for i, encoded := range segments {
+		if forked[i], err = segment.ReplaceEpoch(encoded, epoch.ID); err != nil {
+			return nil, err
+		}
+	}
+	return u.Upload(ctx, epoch, forked, report)
 }
 
 // resumeEpoch returns nil once the cluster has decided whether this process may continue epoch.
@@ -78,7 +122,7 @@ func (u *resumingUploader) resumeEpoch(ctx context.Context, epoch api.Epoch, rep
 	}
 	_, err := u.Uploader.Upload(ctx, epoch, nil, report)
 	if api.GetStatusCode(err) == http.StatusGone {
-		u.superseded.Store(&epoch.ID)
+		u.ensureFork(epoch.ID)
 		err = nil
 	}
 	u.isResumed = err == nil

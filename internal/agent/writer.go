@@ -77,9 +77,8 @@ func (w *spoolWriter) writeBatch(batch []pendingSegment) {
 
 func (w *spoolWriter) appendBatch(batch []pendingSegment) error {
 	start := batch[0].Range.Start
-	if w.epoch.Host != "" && w.agent.resumption.isSuperseded(w.epoch.ID) {
-		w.agent.Logger.Warn("starting a new epoch, since another process has continued this one; the spool was copied or restored")
-		w.epoch = api.Epoch{}
+	if forkID, isForked := w.agent.resumption.findFork(w.epoch.ID); isForked {
+		w.epoch.ID = forkID
 	}
 	if w.hasJumped && w.epoch.Host != "" {
 		if err := w.endEpoch(start); err != nil {

@@ -45,14 +45,14 @@ func (s *State) ListUnreadable(name string, r timeline.Range) (missing []timelin
 	return missing
 }
 
-// ListRepeated returns the time in r of which the cluster lacks a second pass of the host's clock.
+// ListRepeated returns the time in r of which the cluster lacks a second pass of the host's clock, or has a Dispute.
 func (s *State) ListRepeated(name string, r timeline.Range) (missing []timeline.Missing) {
 	for _, repeated := range clipRanges(s.Hosts[name].Repeated, r) {
 		missing = append(missing, timeline.Missing{
 			Host: name, Range: repeated, Reason: timeline.NotUnderstood, Detail: repeatedDetail,
 		})
 	}
-	return missing
+	return append(missing, s.listDisputed(name, r)...)
 }
 
 // GetCoverageVersion returns a hash of what the catalog says about the given hosts in r, or about every host if none is
@@ -99,6 +99,11 @@ func (h *Host) hashCoverage(nameHash uint64, r timeline.Range) uint64 {
 		hash = placement.MixBits(hash + 1) // ends the previous list
 		for _, part := range clipRanges(ranges, r) {
 			hash = hashRange(hash, uint64(kind), part, r.Start)
+		}
+	}
+	for _, dispute := range h.listUnresolved(r) { // a sum, since their order can change
+		for _, part := range dispute.Ranges {
+			hash += hashRange(nameHash, dispute.Rival, part, r.Start)
 		}
 	}
 	return hash

@@ -14,7 +14,8 @@ import (
 // An instant changes owner only if at most one collector holds a segment of its owner that ends after
 // it. Readers require two, so none has seen data for it. A takeover establishes that in three steps:
 // Fence stops the host's uploads, the claimant collects the watermarks of the current owners, and
-// Claim takes what lies above them. The exception is Claim.Downtime, for which no reader has seen packets either.
+// Claim takes what lies above them. The exceptions are Claim.Downtime, for which no reader has seen packets either,
+// and a Preference.
 type Host struct {
 	Version uint64 // the index of the last change
 	Fenced  bool   // a takeover is in progress; any claim ends it
@@ -33,7 +34,8 @@ type Host struct {
 	// its range already, so that no earlier request removes it afterwards.
 	ImportIndex uint64 `json:",omitempty"`
 	// RepeatedImports are the epochs that were imported more than once. No command's effect depends on it.
-	RepeatedImports []uint64 `json:",omitempty"`
+	RepeatedImports []uint64  `json:",omitempty"`
+	Disputes        []Dispute `json:",omitempty"`
 	// UnconfirmedEnds are the latest ends of epochs that were committed while a silent collector could hold later segments.
 	UnconfirmedEnds []EpochEnd `json:",omitempty"`
 }
@@ -125,12 +127,18 @@ func (h Host) removeSpans(r timeline.Range) []Span {
 		h.ClipSpans(timeline.Range{Start: r.End, End: api.OpenEnd})...)
 }
 
+// assignRanges returns the spans in which epoch owns ranges.
+func (h Host) assignRanges(ranges []timeline.Range, epoch uint64) []Span {
+	for _, r := range ranges {
+		h.Spans = normalizeSpans(append(h.removeSpans(r), Span{Range: r, Epoch: epoch}))
+	}
+	return h.Spans
+}
+
 func (h Host) applyClaim(claim Claim) []Span {
 	claimed := claim.Epoch.Range()
 	claimant := claim.Epoch.ID
-	for _, downtime := range claim.Downtime {
-		h.Spans = normalizeSpans(append(h.removeSpans(downtime), Span{Range: downtime, Epoch: claimant}))
-	}
+	h.Spans = h.assignRanges(claim.Downtime, claimant)
 	spans := h.removeSpans(claimed)
 	position := claimed.Start
 	for _, span := range h.ClipSpans(claimed) {

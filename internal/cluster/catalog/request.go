@@ -36,6 +36,8 @@ func (c Command) NameObject() string {
 		return "hold " + c.ReleaseHold
 	case c.RemoveEpoch != nil:
 		return fmt.Sprintf("epoch %016x of host %q", c.RemoveEpoch.Epoch, c.RemoveEpoch.Host)
+	case c.Prefer != nil:
+		return fmt.Sprintf("the preferred epoch of host %q", c.Prefer.Host)
 	case c.Publish != nil, c.Announce != nil:
 		return "the list of models"
 	}
@@ -115,5 +117,5 @@ func (s *State) RequiresBaseIndex(command Command) bool {
 		hasVersion := func(model Model) bool { return model.Version == published.Version }
 		return slices.ContainsFunc(s.Models, hasVersion) && !hasVersion(s.Models[len(s.Models)-1])
 	}
-	return slices.Contains(s.RepeatedHolds, command.ReleaseHold)
+	return slices.Contains(s.RepeatedHolds, command.ReleaseHold) || command.Prefer != nil && command.Prefer.Revises
 }

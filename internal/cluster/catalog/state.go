@@ -89,6 +89,10 @@ type Command struct {
 	Conflict *Conflict   `json:"conflict,omitempty"`
 	// IsUnconfirmed, with EndEpoch, adds to Host.UnconfirmedEnds.
 	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
+
+	// Catalog.Propose refuses the commands below before protocol 4.
+	Dispute *DisputeUpdate `json:"dispute,omitempty"`
+	Prefer  *Preference    `json:"prefer,omitempty"`
 }
 
 // IsUpgraded reports whether every member has at least peer protocol 2.
@@ -164,6 +168,10 @@ func (s State) applyCommand(index uint64, command Command) *State {
 		s.applyResumption(*command.Resume)
 	case command.Conflict != nil:
 		s.applyConflict(*command.Conflict)
+	case command.Dispute != nil:
+		s.applyDisputeUpdate(*command.Dispute)
+	case command.Prefer != nil:
+		s.applyPreference(*command.Prefer)
 	case command.AddHold != nil:
 		s.Holds = append(removeMatches(s.Holds, func(hold api.Hold) bool { return hold.ID == command.AddHold.ID }),
 			*command.AddHold)

@@ -5,10 +5,10 @@ import (
 	"sync"
 	"testing"
 
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/collector/collectortest"
+	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/packets/capture/capturetest"
 	"kilntrace/internal/packets/segment"
 )
@@ -67,7 +67,7 @@ func TestCloneOfARunningAgentReplacesNoPackets(t *testing.T) {
 	f.checkWindow(makeRange(0, 4), makePackets(f.epoch, 0, 4))
 	f.checkPacketsAreNotHidden(t, 4)
 	f.uploadEmpty(5)
-	testutil.ExpectFailure(t, "cloned-agent", func(t testing.TB) { f.checkPacketsAreNotHidden(t, 5) })
+	f.checkPacketsAreNotHidden(t, 5)
 }
 
 // The same requests come from an original that is idle for one tile, and a clone that captures a stray frame in it.
@@ -77,6 +77,8 @@ func TestLateCloneDoesNotDisplaceAnIdleAgent(t *testing.T) {
 	if expected := []api.Outcome{api.Stored, api.Conflict, api.Stored}; !slices.Equal(outcomes, expected) {
 		t.Fatalf("the outcomes are %v, expected %v", outcomes, expected)
 	}
+	f.checkDisputed(5, 6, makePackets(f.epoch, 5, 6))
+	f.preferEpoch(f.epoch, false)
 	f.checkWindow(makeRange(5, 6), makePackets(f.epoch, 5, 6))
 }
 
@@ -108,11 +110,53 @@ func TestSimultaneousSegmentsOfClonesAreNotBothAcknowledged(t *testing.T) {
 	f.checkPacketsAreNotHidden(t, 4)
 }
 
-// The cluster receives the same requests from a single agent whose host becomes idle.
+// checkDisputed checks that the tiles have the given packets, and are not understood as a whole.
+func (f cloneFixture) checkDisputed(startTile, endTile int, packets []capture.Packet) {
+	f.t.Helper()
+	span := makeRange(startTile, endTile)
+	window, err := f.Client(0).ReadWindow(f.t.Context(), "host", span)
+	if err != nil || len(window.Missing) != 1 || window.Missing[0].Reason != timeline.NotUnderstood || window.Missing[0].Range != span {
+		f.t.Fatalf("missing %v and error %v, expected %q for %v", window.Missing, err, timeline.NotUnderstood, span)
+	}
+	f.checkWindow(span, packets, window.Missing...)
+}
+
+func (f cloneFixture) preferEpoch(epoch api.Epoch, force bool) {
+	f.t.Helper()
+	_, err := f.Client(0).PreferEpoch(f.t.Context(), api.PreferenceRequest{Host: epoch.Host, Epoch: api.FormatEpoch(epoch.ID), Force: force})
+	requireSuccess(f.t, err)
+}
+
+// Until the original reconnects, the cluster receives the same requests as from a single agent whose host becomes idle.
 func TestCloneOfADisconnectedAgentReplacesNoPackets(t *testing.T) {
-	f := startCloneFixture(t)
-	f.uploadEmpty(4)
-	testutil.ExpectFailure(t, "cloned-agent", func(t testing.TB) { f.checkPacketsAreNotHidden(t, 4) })
+	f, fork := startCloneFixture(t), makeLiveEpoch(api.ForkEpoch(1), 0)
+	for tile := 4; tile < 8; tile++ {
+		f.uploadEmpty(tile)
+	}
+	outcomes := f.uploadWithReport(fork, makeSegments(t, fork, 4, 8), api.AgentReport{Backlog: true})
+	if !slices.Equal(slices.Compact(outcomes), []api.Outcome{api.Stored}) {
+		t.Fatalf("the outcomes of the original's backlog are %v, expected %q", outcomes, api.Stored)
+	}
+	f.checkDisputed(4, 8, nil)
+	f.preferEpoch(f.epoch, false)
+	f.checkWindow(makeRange(4, 8), nil)
+	f.preferEpoch(fork, true)
+	f.checkWindow(makeRange(0, 8), append(makePackets(f.epoch, 0, 4), makePackets(fork, 4, 8)...))
+}
+
+func TestDisputeEndsWhenItsRivalStops(t *testing.T) {
+	f, fork := startCloneFixture(t), makeLiveEpoch(api.ForkEpoch(1), 0)
+	f.uploadTiles(f.epoch, 4, 6)
+	f.repeatUpload(f.epoch, makeSegments(t, f.epoch, 4, 6), api.AgentReport{})
+	f.uploadSegments(fork, encodeSegment(t, segment.Header{Host: "host", Epoch: fork.ID, Range: makeRange(4, 5)}, nil))
+	f.checkWindow(makeRange(0, 6), makePackets(f.epoch, 0, 6)) // a clone without packets hides none
+	f.uploadTiles(fork, 5, 6)
+	f.uploadTiles(f.epoch, 6, 8)
+	f.checkDisputed(5, 8, makePackets(f.epoch, 5, 8))
+	collectortest.WaitUntil(t, "the dispute has ended", func() bool {
+		return len(f.Nodes[0].GetCluster().GetState().ListRepeated("host", makeRange(6, 8))) == 0
+	})
+	f.checkDisputed(5, 6, makePackets(f.epoch, 5, 6))
 }
 
 // A machine that reverts to a memory snapshot seals the tile of that snapshot again.

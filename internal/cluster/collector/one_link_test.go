@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"kilntrace/internal/cluster/api"
@@ -16,7 +15,8 @@ import (
 
 // Collector 0 takes uploads and sends their copies, although it is down for the others. Collector 1 is full.
 func TestBacklogFromAnUnreachableSenderIsServed(t *testing.T) {
-	var isUnreachable atomic.Bool
+	reachable, cutLink := context.WithCancel(t.Context())
+	defer cutLink()
 	attachedCount := 0
 	f := startFixture(t, 3, collectortest.Options{
 		Configure: func(index int, config *collector.Config) {
@@ -28,10 +28,10 @@ func TestBacklogFromAnUnreachableSenderIsServed(t *testing.T) {
 			if attachedCount++; attachedCount == 1 { // a pattern with a host precedes the collector's own
 				node.Handle("GET "+strings.Split(node.Self().Address, ":")[0]+membership.HeartbeatPath, credentials.Collector,
 					api.HandlerFunc(func(w http.ResponseWriter, r *http.Request) error {
-						if isUnreachable.Load() {
+						if reachable.Err() != nil {
 							panic(http.ErrAbortHandler)
 						}
-						return node.GetCluster().ServeHeartbeat(w, r)
+						return node.GetCluster().ServeHeartbeat(w, r.WithContext(reachable))
 					}))
 			}
 			return nil
@@ -40,7 +40,7 @@ func TestBacklogFromAnUnreachableSenderIsServed(t *testing.T) {
 	epoch := makeLiveEpoch(1, 0)
 	f.uploadTiles(epoch, 100, 101)
 	requireSuccess(t, f.Nodes[0].SyncCatalog(t.Context()))
-	isUnreachable.Store(true)
+	cutLink()
 	collectortest.WaitUntil(t, "the sender is down for the holder", func() bool { return f.Nodes[2].GetCluster().IsDown(f.Nodes[0].Self()) })
 	upload := api.Upload{Epoch: epoch, Report: api.AgentReport{Backlog: true, PendingStart: getTileStart(1)}}
 	_, err := f.Client(0).PostSegments(t.Context(), api.SegmentsPath, upload, api.EncodeFrames(makeSegments(t, epoch, 0, 1)))

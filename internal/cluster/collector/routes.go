@@ -46,6 +46,7 @@ func (n *Node) registerRoutes() {
 			"DELETE " + api.HoldsPath + "/{id}": api.NewResultHandler(operations.ReleaseHold),
 			"DELETE " + api.EpochsPath:          api.NewResultHandler(operations.RemoveEpoch),
 			"POST " + api.EpochsPath:            api.NewResultHandler(operations.RestoreEpoch),
+			"POST " + api.PreferencePath:        api.NewJSONHandler(4<<10, operations.PreferEpoch),
 			"POST " + api.DecommissionPath:      api.NewJSONHandler(4<<10, operations.Decommission),
 		},
 		credentials.Collector: {

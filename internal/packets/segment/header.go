@@ -50,6 +50,23 @@ func ParseHeader(encoded []byte) (Header, error) {
 	return header, err
 }
 
+// ReplaceEpoch returns a copy of an encoded segment with another Header.Epoch.
+func ReplaceEpoch(encoded []byte, epoch uint64) ([]byte, error) {
+	header, body, err := splitSegment(encoded)
+	if err != nil {
+		return nil, err
+	}
+	header.Epoch = epoch
+	return setHash(append(appendHeader(make([]byte, 0, len(encoded)), &header), body...)), nil
+}
+
+// setHash fills in the hash of encoded, and returns encoded.
+func setHash(encoded []byte) []byte {
+	hash := computeHash(encoded)
+	copy(encoded[hashOffset:], hash[:])
+	return encoded
+}
+
 // appendHeader appends the header, with a hash of zeros.
 func appendHeader(encoded []byte, header *Header) []byte {
 	encoded = append(append(encoded, magic...), formatVersion)

@@ -42,9 +42,7 @@ func Encode(header Header, packets []packet.Frame) ([]byte, error) {
 	if len(packets) > 0 {
 		encoded = appendBody(encoded, header.Range.Start, packets)
 	}
-	hash := computeHash(encoded)
-	copy(encoded[hashOffset:], hash[:])
-	return encoded, nil
+	return setHash(encoded), nil
 }
 
 // Decode verifies a segment and returns its content, which does not alias encoded.

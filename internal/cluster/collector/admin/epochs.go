@@ -49,13 +49,17 @@ func listEpochs(state *catalog.State, hosts ...string) []api.EpochInfo {
 	return epochs
 }
 
-func parseRemoval(r *http.Request) (catalog.Removal, error) {
-	parameters := r.URL.Query()
-	id, err := strconv.ParseUint(parameters.Get("epoch"), 16, 64)
+func parseEpoch(text string) (uint64, error) {
+	id, err := strconv.ParseUint(text, 16, 64)
 	if err != nil {
-		err = input.Errorf("epoch %q is not a hexadecimal id; see `kilntrace epoch list`", parameters.Get("epoch"))
+		err = input.Errorf("epoch %q is not a hexadecimal id; see `kilntrace epoch list`", text)
 	}
-	return catalog.Removal{Host: parameters.Get("host"), Epoch: id}, err
+	return id, err
+}
+
+func parseRemoval(r *http.Request) (catalog.Removal, error) {
+	id, err := parseEpoch(r.URL.Query().Get("epoch"))
+	return catalog.Removal{Host: r.URL.Query().Get("host"), Epoch: id}, err
 }
 
 // listRanges returns the readable ranges of the epoch of removal.

@@ -89,12 +89,13 @@ func New(cluster *membership.Cluster, local *replica.Replica, metrics promauto.F
 	return s
 }
 
-// Run balances the owners, copies watermarks and checks the ended epochs until ctx ends, and then closes the replication connections.
+// Run balances the owners, copies watermarks and checks the ended epochs and the disputes until ctx ends, and then closes the replication connections.
 func (s *Service) Run(ctx context.Context) {
 	defer s.Endpoint.Close()
 	var loops sync.WaitGroup
 	defer loops.Wait()
 	loops.Go(func() { s.copyWatermarks(ctx) })
 	loops.Go(func() { s.restoreEndedEpochs(ctx) })
+	loops.Go(func() { s.closeDisputes(ctx) })
 	s.balanceOwners(ctx)
 }

@@ -122,11 +122,11 @@ func (s *Service) isFutureOfLiveEpoch(epoch api.Epoch, contestedStart int64) boo
 		len(spans) == 1 && spans[0].Start == contestedStart && spans[0].End == api.OpenEnd
 }
 
-// isPartlyForeign reports whether another epoch owns some time of segments.
+// isPartlyForeign reports whether an epoch that is no fork of theirs owns some time of segments.
 func isPartlyForeign(host catalog.Host, segments []replica.Segment) bool {
 	return slices.ContainsFunc(segments, func(next replica.Segment) bool {
 		return slices.ContainsFunc(host.ClipSpans(next.Range), func(span catalog.Span) bool {
-			return span.Epoch != next.Epoch
+			return span.Epoch != next.Epoch && !api.AreForks(span.Epoch, next.Epoch)
 		})
 	})
 }

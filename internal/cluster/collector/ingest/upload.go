@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"slices"
 	"strconv"
@@ -137,7 +138,7 @@ func (s *Service) checkContent(ctx context.Context, segments []replica.Segment) 
 	return nil
 }
 
-// ingestSegments registers the epoch if necessary and replicates the segments that it owns.
+// ingestSegments registers the epoch if necessary and replicates the segments that it or a fork of it owns.
 func (s *Service) ingestSegments(ctx context.Context, upload api.Upload,
 	segments []replica.Segment) ([]api.Outcome, error) {
 	process := upload.Report.Process
@@ -148,6 +149,11 @@ func (s *Service) ingestSegments(ctx context.Context, upload api.Upload,
 		return nil, nil
 	}
 	host, err := s.ensureOwnership(ctx, upload, segments)
+	if _, isContested := errors.AsType[activeEpochError](err); isContested {
+		if host = s.cluster.GetState().Hosts[upload.Epoch.Host]; isOwnedByForks(host, segments) {
+			err = nil
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -162,7 +168,7 @@ func (s *Service) ingestSegments(ctx context.Context, upload api.Upload,
 	for i, next := range segments {
 		if host.IsSuperseded(upload.Epoch.ID, process, next.End) {
 			outcomes[i] = api.Superseded
-		} else if !host.GetOwnership(upload.Epoch.ID, next.Range).Owned {
+		} else if !host.GetOwnership(upload.Epoch.ID, next.Range).Owned && len(listForkSpans(host, &next)) == 0 {
 			outcomes[i] = api.NotOwned
 		} else if conflicts[i] {
 			outcomes[i] = api.Conflict
@@ -186,6 +192,9 @@ func (s *Service) ingestSegments(ctx context.Context, upload api.Upload,
 		s.replica.Confirmations.RaiseConfirmedEnd(accepted[i].GetEpochKey(), accepted[i].End)
 	}
 	if err := s.recordConflicts(ctx, upload, segments, outcomes); err != nil {
+		return nil, err
+	}
+	if err := s.recordDisputes(ctx, upload, host, accepted); err != nil {
 		return nil, err
 	}
 	s.countOutcomes(upload, segments, outcomes)
