@@ -117,7 +117,9 @@ func (s *State) ListExpiring(candidate EpochRanges, cutoff int64) []timeline.Ran
 		exempt = append(exempt, renewal.Range)
 	}
 	for _, hold := range s.Holds {
-		exempt = append(exempt, hold.ListHeld(candidate.Host)...)
+		if hold.IncludesHost(candidate.Host) {
+			exempt = append(exempt, hold.Range())
+		}
 	}
 	return timeline.SubtractRanges(owned, exempt)
 }

@@ -91,9 +91,8 @@ type Command struct {
 	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
 
 	// Catalog.Propose refuses the commands below before protocol 4.
-	Dispute    *DisputeUpdate `json:"dispute,omitempty"`
-	Prefer     *Preference    `json:"prefer,omitempty"`
-	UpdateHold *HoldUpdate    `json:"update_hold,omitempty"`
+	Dispute *DisputeUpdate `json:"dispute,omitempty"`
+	Prefer  *Preference    `json:"prefer,omitempty"`
 }
 
 // IsUpgraded reports whether every member has at least peer protocol 2.
@@ -173,8 +172,6 @@ func (s State) applyCommand(index uint64, command Command) *State {
 		s.applyDisputeUpdate(*command.Dispute)
 	case command.Prefer != nil:
 		s.applyPreference(*command.Prefer)
-	case command.UpdateHold != nil:
-		s.applyHoldUpdate(*command.UpdateHold)
 	case command.AddHold != nil:
 		s.Holds = append(removeMatches(s.Holds, func(hold api.Hold) bool { return hold.ID == command.AddHold.ID }),
 			*command.AddHold)
