@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
@@ -33,7 +34,7 @@ func (d *Decoder) GetMaxSYNInterval() int64 {
 // attempt is the outcome of a SYN.
 type attempt struct {
 	syn       locatedSegment
-	direction Direction // of syn
+	direction flow.Direction // of syn
 	outcome   wire.ConnectionError
 	end       arrival // of the packet that shows outcome; unused for wire.ConnectionTimeout
 	// isUndecided says that the only SYN has no answer, and that the tap has dropped packets that may hold one.
@@ -68,7 +69,7 @@ func (c *connectionDecoder) addAttempt(a attempt) {
 }
 
 // addConnectionError adds an event with the kind, the components, the call id and the sequence of message.
-func (c *connectionDecoder) addConnectionError(message wire.Message, direction Direction, outcome wire.ConnectionError, when arrival) {
+func (c *connectionDecoder) addConnectionError(message wire.Message, direction flow.Direction, outcome wire.ConnectionError, when arrival) {
 	c.addContextFlow()
 	event := c.addEvent(direction, message.ID.Sequence, 0, when)
 	event.ID.Ordinal, event.ConnectionError = wire.ConnectionErrorOrdinal, outcome
@@ -80,7 +81,7 @@ func (c *connectionDecoder) addConnectionError(message wire.Message, direction D
 // addConnectionFailure adds the reply that ends call, which was sent in direction, if it lies in the tile.
 // The callee may have closed the connection before the call arrived; the reply then follows the call.
 func (c *connectionDecoder) addConnectionFailure(
-	call wire.Message, callTime int64, direction Direction, outcome wire.ConnectionError, when arrival,
+	call wire.Message, callTime int64, direction flow.Direction, outcome wire.ConnectionError, when arrival,
 ) {
 	when.delayPast(callTime)
 	when.readable = when.first
@@ -93,7 +94,7 @@ func (c *connectionDecoder) addConnectionFailure(
 // findFailedAttempt returns the attempt to which the segments of the current tile belong, if it failed before the
 // connection carried payload.
 func (c *connectionDecoder) findFailedAttempt() (a attempt, found bool) {
-	if c.site == nil || c.current.Flow.Transport != wire.TCP || c.current.hasEstablishedPayload() {
+	if c.site == nil || c.current.Flow.Transport != wire.TCP || c.current.HasEstablishedPayload() {
 		return a, false
 	}
 	// Only an ICMP error can be late: a router first waits for ARP.
@@ -126,9 +127,9 @@ func (c *connectionDecoder) findFailedAttempt() (a attempt, found bool) {
 // findSYN returns the first SYN of the latest tile at the offsets first to last that has one, unless a
 // payload follows it.
 func (h *history) findSYN(first, last int) (a attempt, found bool) {
-	for offset := last; offset >= first && !h.getConnection(offset).hasEstablishedPayload() && !h.lacksWholeTile(offset); offset-- {
-		for direction := range directionCount {
-			if syn, found := h.findSegment(direction, offset, offset, (*Segment).isOpening); found {
+	for offset := last; offset >= first && !h.getConnection(offset).HasEstablishedPayload() && !h.lacksWholeTile(offset); offset-- {
+		for direction := range flow.DirectionCount {
+			if syn, found := h.findSegment(direction, offset, offset, (*flow.Segment).IsOpening); found {
 				return attempt{syn: syn, direction: direction}, true
 			}
 		}
@@ -157,10 +158,10 @@ func (c *connectionDecoder) findLateWrite(a *attempt) (writeTime int64, found bo
 		for _, segment := range c.getSegments(offset, a.direction) {
 			switch interval := segment.Time - latestSYN; {
 			case segment.Time > deadline || segment.Recovered:
-			case segment.isClosing():
+			case segment.IsClosing():
 				return 0, false
-			case segment.isOpening():
-				if interval < maxSYNCopyDelay || segment.Time > limit {
+			case segment.IsOpening():
+				if interval < flow.MaxSYNCopyDelay || segment.Time > limit {
 					continue
 				}
 				// The next interval is at most twice as long.
@@ -169,7 +170,7 @@ func (c *connectionDecoder) findLateWrite(a *attempt) (writeTime int64, found bo
 					deadline = max(deadline, segment.Time+min(2*interval+interval/3, c.GetMaxSYNInterval()))
 				}
 			case segment.Length > 0:
-				return segment.Time, a.direction == Inbound || !c.isPooledWrite(a.syn.Time, cmp.Or(establishTime, segment.Time), segment.Time)
+				return segment.Time, a.direction == flow.Inbound || !c.isPooledWrite(a.syn.Time, cmp.Or(establishTime, segment.Time), segment.Time)
 			case establishTime == 0:
 				establishTime, deadline = segment.Time, segment.Time+maxFirstWriteDelay
 			}
@@ -188,19 +189,19 @@ func (c *connectionDecoder) findEarlyOutcome(a *attempt) {
 	isAnswerIgnored := false
 	for offset := a.syn.offset; c.getSpan(offset).Start <= deadline; offset++ {
 		connection := c.getConnection(offset)
-		for direction, segment := range connection.iterateSegments() {
+		for direction, segment := range connection.IterateSegments() {
 			switch {
 			case segment.Time > deadline:
-			case segment.isOpening(): // the caller has had no answer, or has not accepted it
-				isRepeated = isRepeated || segment.Time >= a.syn.Time+maxSYNCopyDelay
-				isAnswerIgnored = isAnswerIgnored || answer.Segment != nil && segment.Time >= answer.Time+maxSYNCopyDelay
+			case segment.IsOpening(): // the caller has had no answer, or has not accepted it
+				isRepeated = isRepeated || segment.Time >= a.syn.Time+flow.MaxSYNCopyDelay
+				isAnswerIgnored = isAnswerIgnored || answer.Segment != nil && segment.Time >= answer.Time+flow.MaxSYNCopyDelay
 				deadline, latestSYN = a.syn.Time+connectTimeout, segment.Time
 			case direction != a.direction && segment.Flags&packet.SYN != 0:
 				if answer.Segment == nil {
 					a.outcome, answer = wire.ConnectionTimeout, locatedSegment{segment, connection, offset}
 				}
 				// At the callee's tap, the caller's acknowledgement may be what the network has lost.
-				isAnswerIgnored = isAnswerIgnored || direction == Inbound && segment.Time >= answer.Time+maxRejectionDelay
+				isAnswerIgnored = isAnswerIgnored || direction == flow.Inbound && segment.Time >= answer.Time+maxRejectionDelay
 			case answer.Segment != nil:
 				// A caller that has given up resets the answer. A scanner does so at once.
 				if direction != a.direction || segment.Flags != packet.RST || segment.Time < a.syn.Time+maxRejectionDelay {
@@ -209,7 +210,7 @@ func (c *connectionDecoder) findEarlyOutcome(a *attempt) {
 				}
 				return
 			case direction != a.direction && segment.Flags&packet.RST != 0:
-				a.outcome, a.end = wire.ConnectionRefused, connection.describeSegment(segment)
+				a.outcome, a.end = wire.ConnectionRefused, describeSegment(connection, segment)
 				deadline = min(deadline, segment.Time+maxRefusalInterval)
 			case a.outcome == wire.ConnectionRefused && segment.Flags&packet.RST != 0:
 			default:
@@ -253,7 +254,7 @@ func (c *connectionDecoder) findRejection(a *attempt, offset int, establishTime 
 		return
 	}
 	for next := offset; next <= closing.offset+1; next++ {
-		if c.getConnection(next).hasPayload() {
+		if c.getConnection(next).HasPayload() {
 			return
 		}
 	}
@@ -306,7 +307,7 @@ type scanKey struct {
 	offset    int
 	peer      deployment.HostIndex
 	protocol  int32
-	direction Direction
+	direction flow.Direction
 }
 
 // countAttemptedPorts returns the number of server ports to which the client of a sent a SYN at about that
@@ -320,7 +321,7 @@ func (c *connectionDecoder) countAttemptedPorts(a attempt) int {
 	for offset := key.offset - 1; offset <= key.offset+1; offset++ {
 		for _, connection := range c.readTile(offset).Connections {
 			segments := connection.Segments[a.direction]
-			if connection.Peer == key.peer && connection.Protocol == key.protocol && len(segments) > 0 && segments[0].isOpening() {
+			if connection.Peer == key.peer && connection.Protocol == key.protocol && len(segments) > 0 && segments[0].IsOpening() {
 				ports[connection.GetFlow(a.direction).Destination.Port()] = true
 			}
 		}

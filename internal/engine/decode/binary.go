@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
@@ -53,7 +54,7 @@ func newBinaryCodec(p *protocol.Protocol, types []wire.Type) *binaryCodec {
 
 func (b *binaryCodec) decodeConnection(c *connectionDecoder) {
 	c.isSelfContained = true
-	for direction := range directionCount {
+	for direction := range flow.DirectionCount {
 		if b.Transport == wire.TCP {
 			b.decodeStream(c, direction)
 		} else {
@@ -103,21 +104,21 @@ func (b *binaryCodec) readHeader(c *connectionDecoder, data []byte) binaryHeader
 }
 
 // getHosts returns the hosts at the ends of one direction of the current connection.
-func (c *connectionDecoder) getHosts(direction Direction) (source, destination deployment.HostIndex) {
-	if direction == Outbound {
+func (c *connectionDecoder) getHosts(direction flow.Direction) (source, destination deployment.HostIndex) {
+	if direction == flow.Outbound {
 		return c.host, c.current.Peer
 	}
 	return c.current.Peer, c.host
 }
 
 // isOnItsHost reports whether the deployment places the sender or the receiver of header at its end of the flow.
-func (c *connectionDecoder) isOnItsHost(direction Direction, header binaryHeader) bool {
+func (c *connectionDecoder) isOnItsHost(direction flow.Direction, header binaryHeader) bool {
 	source, destination := c.getHosts(direction)
 	return c.site == nil || c.site.MayRunOn(header.from, source) || c.site.MayRunOn(header.to, destination)
 }
 
 // addMessage adds the message of size bytes at the start of data, which may lack its end.
-func (b *binaryCodec) addMessage(c *connectionDecoder, direction Direction, sequence uint64, data []byte, size int, when arrival) {
+func (b *binaryCodec) addMessage(c *connectionDecoder, direction flow.Direction, sequence uint64, data []byte, size int, when arrival) {
 	header := b.readHeader(c, data)
 	if !header.hasComponents {
 		c.tap.UnknownComponentCount++
@@ -128,7 +129,7 @@ func (b *binaryCodec) addMessage(c *connectionDecoder, direction Direction, sequ
 		peer, isOwn = c.routeGroupMessage(c.host, peer, direction, header.to)
 	}
 	if !isOwn {
-		if direction == Outbound && header.message != nil {
+		if direction == flow.Outbound && header.message != nil {
 			c.diagnoseLocalMulticast(header, data[:min(size, len(data))])
 		}
 		return
@@ -158,7 +159,7 @@ func (c *connectionDecoder) diagnoseLocalMulticast(header binaryHeader, data []b
 
 // locateMessages adds the whole messages of described types and known components that follow offset in segment, which
 // belongs to the latest source. It returns the offset after the last one.
-func (b *binaryCodec) locateMessages(c *connectionDecoder, segment *Segment, offset int) (end int) {
+func (b *binaryCodec) locateMessages(c *connectionDecoder, segment *flow.Segment, offset int) (end int) {
 	list := &c.eventList
 	for payload := c.current.GetPayload(segment); offset < len(payload); {
 		data := payload[offset:]
@@ -180,7 +181,7 @@ func (b *binaryCodec) locateMessages(c *connectionDecoder, segment *Segment, off
 			entry := &list.entries[len(list.entries)-1]
 			entry.layout, entry.valueCount = layout, int32(b.layouts[layout].valueCount)
 			entry.from, entry.to = from, to
-			entry.offset = segment.payloadStart + uint32(offset)
+			entry.offset = segment.GetPayloadStart() + uint32(offset)
 			entry.size = uint32(size)
 			entry.sequence = segment.Sequence + uint32(offset)
 		}
@@ -190,24 +191,24 @@ func (b *binaryCodec) locateMessages(c *connectionDecoder, segment *Segment, off
 }
 
 // addRecoveredMessage is locateMessages for one message of a recovered segment, whose arrival a locatedMessage cannot hold.
-func (b *binaryCodec) addRecoveredMessage(c *connectionDecoder, segment *Segment, offset, size int) {
+func (b *binaryCodec) addRecoveredMessage(c *connectionDecoder, segment *flow.Segment, offset, size int) {
 	data := c.current.GetPayload(segment)[offset:]
 	sequence := uint64(segment.Sequence + uint32(offset))
 	if b.Transport != wire.TCP {
 		sequence = b.sequenceField.readValue(data)
 	}
-	b.addMessage(c, c.sources[len(c.sources)-1].direction, sequence, data, size, c.current.describeSegment(segment))
+	b.addMessage(c, c.sources[len(c.sources)-1].direction, sequence, data, size, describeSegment(c.current, segment))
 }
 
-func (b *binaryCodec) getSequenceBits() int { return min(32, 8*b.Header.Sequence.Size) }
+func (b *binaryCodec) GetSequenceBits() int { return min(32, 8*b.Header.Sequence.Size) }
 
-// measureDatagram finds the next datagram by its header, if the protocol has no length field. With one, a
+// MeasureDatagram finds the next datagram by its header, if the protocol has no length field. With one, a
 // datagram may hold several messages anyway.
-func (b *binaryCodec) measureDatagram(payload []byte) int {
+func (b *binaryCodec) MeasureDatagram(payload []byte) int {
 	if b.Header.Length.Size > 0 || b.readSize(payload) == 0 {
 		return len(payload)
 	}
-	mask := uint64(1)<<b.getSequenceBits() - 1
+	mask := uint64(1)<<b.GetSequenceBits() - 1
 	sequence, source := b.sequenceField.readValue(payload), b.sourceField.readValue(payload)
 	for size := b.HeaderSize; size+b.HeaderSize <= len(payload); size++ {
 		next := payload[size:]
@@ -225,7 +226,7 @@ func (b *binaryCodec) measureDatagram(payload []byte) int {
 	return len(payload)
 }
 
-func (b *binaryCodec) numberDatagram(payload []byte) (first, count uint32) {
+func (b *binaryCodec) NumberDatagram(payload []byte) (first, count uint32) {
 	for size := b.readSize(payload); size > 0; size = b.readSize(payload) {
 		count++
 		if count == 1 {
@@ -236,7 +237,7 @@ func (b *binaryCodec) numberDatagram(payload []byte) (first, count uint32) {
 	return first, count
 }
 
-func (b *binaryCodec) decodeDatagrams(c *connectionDecoder, direction Direction) {
+func (b *binaryCodec) decodeDatagrams(c *connectionDecoder, direction flow.Direction) {
 	datagrams := c.current.Segments[direction]
 	if len(datagrams) == 0 {
 		return
@@ -249,7 +250,7 @@ func (b *binaryCodec) decodeDatagrams(c *connectionDecoder, direction Direction)
 			data = data[b.locateMessages(c, datagram, 0):]
 		}
 		for size := b.readSize(data); size > 0; size = b.readSize(data) {
-			b.addMessage(c, direction, b.sequenceField.readValue(data), data, size, c.current.describeSegment(datagram))
+			b.addMessage(c, direction, b.sequenceField.readValue(data), data, size, describeSegment(c.current, datagram))
 			data = data[min(size, len(data)):]
 		}
 		c.tap.UndecodedByteCount += len(data)

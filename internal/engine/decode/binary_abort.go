@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -17,7 +18,7 @@ type streamMessage struct {
 // addAborts adds a connection failure for each call that is open when its callee closes the connection.
 // It replaces c.streams and c.extents.
 func (b *binaryCodec) addAborts(c *connectionDecoder) {
-	for direction := range directionCount {
+	for direction := range flow.DirectionCount {
 		if c.isClosedFirst(direction.Reverse()) {
 			b.abortCalls(c, direction)
 		}
@@ -25,7 +26,7 @@ func (b *binaryCodec) addAborts(c *connectionDecoder) {
 }
 
 // abortCalls is addAborts for the calls of one direction.
-func (b *binaryCodec) abortCalls(c *connectionDecoder, direction Direction) {
+func (b *binaryCodec) abortCalls(c *connectionDecoder, direction flow.Direction) {
 	first := 0
 	for first > -timeline.CountTiles(c.getMaxCallAge()) && !c.isOpenedAt(first) && !c.lacksWholeTile(first) {
 		first--
@@ -46,12 +47,12 @@ func (b *binaryCodec) abortCalls(c *connectionDecoder, direction Direction) {
 	}
 	calls = slices.DeleteFunc(removeAnswered(calls, replies), func(call streamMessage) bool {
 		// The reply may be among the bytes that the tap lacks.
-		start := Subtract(call.acknowledgement, replyStream.base)
+		start := flow.Subtract(call.acknowledgement, replyStream.base)
 		end := replyStream.getSequence(start + len(replyStream.getBytes(start)))
-		if closing.follows(end) || c.findAcceptedClose(direction.Reverse(), closing).follows(end) {
+		if closing.Follows(end) || c.findAcceptedClose(direction.Reverse(), closing).Follows(end) {
 			return false
 		}
-		acknowledgement, found := c.findSegment(direction, first, -1, func(s *Segment) bool { return s.Acknowledges(end + 1) })
+		acknowledgement, found := c.findSegment(direction, first, -1, func(s *flow.Segment) bool { return s.Acknowledges(end + 1) })
 		if tile := c.tile + timeline.Tile(acknowledgement.offset); found && !slices.Contains(c.tap.AcknowledgedMisses, tile) {
 			c.tap.AcknowledgedMisses = append(c.tap.AcknowledgedMisses, tile)
 		}
@@ -66,7 +67,7 @@ func (b *binaryCodec) abortCalls(c *connectionDecoder, direction Direction) {
 }
 
 // listMessages returns the messages of s that have kind.
-func (b *binaryCodec) listMessages(c *connectionDecoder, direction Direction, kind wire.Kind, s *stream) (messages []streamMessage) {
+func (b *binaryCodec) listMessages(c *connectionDecoder, direction flow.Direction, kind wire.Kind, s *stream) (messages []streamMessage) {
 	b.frameStream(c, direction, s)
 	for _, framed := range c.extents[direction] {
 		data := s.getBytes(framed.start)
@@ -85,7 +86,7 @@ func (b *binaryCodec) listMessages(c *connectionDecoder, direction Direction, ki
 
 // listOtherReplies returns the replies on all connections with the current peer, from firstTile to the
 // next tile. Some applications reply on a connection of their own. The replies on a sibling belong to its own calls.
-func (b *binaryCodec) listOtherReplies(c *connectionDecoder, direction Direction, firstTile timeline.Tile) (replies []streamMessage) {
+func (b *binaryCodec) listOtherReplies(c *connectionDecoder, direction flow.Direction, firstTile timeline.Tile) (replies []streamMessage) {
 	s := &c.streams[direction]
 	for tile := firstTile; tile <= c.tile+1; tile++ {
 		connections := c.readTile(int(tile - c.tile)).Connections

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/packets/packet"
 )
 
@@ -38,7 +39,7 @@ type tileFraming struct {
 // findFramingStart returns the offset of the nearest tile with an anchor, or else of the earliest one that can hold the
 // header of a message which reaches into the current tile. isAtBoundary says that no message does. first and isRepeated
 // are the results of findFirstTransmission.
-func (b *binaryCodec) findFramingStart(c *connectionDecoder, direction Direction, first int, isRepeated bool) (start int, isAtBoundary bool) {
+func (b *binaryCodec) findFramingStart(c *connectionDecoder, direction flow.Direction, first int, isRepeated bool) (start int, isAtBoundary bool) {
 	if c.isAlone || c.isOpenedAt(0) {
 		return -1, true
 	}
@@ -79,7 +80,7 @@ func (b *binaryCodec) getMaxSize() int {
 
 // surveyTile follows the lengths of the messages of direction, from a segment that starts with a header. It copies nothing,
 // so a header in two segments makes it start again at a later one.
-func (b *binaryCodec) surveyTile(c *connectionDecoder, connection *Connection, direction Direction) (framing tileFraming) {
+func (b *binaryCodec) surveyTile(c *connectionDecoder, connection *flow.Connection, direction flow.Direction) (framing tileFraming) {
 	segments := connection.Segments[direction]
 	var next, longest uint32 // the sequence number after the previous segment, and the greatest length so far
 	remaining := 0           // of the open message
@@ -88,11 +89,11 @@ func (b *binaryCodec) surveyTile(c *connectionDecoder, connection *Connection, d
 	minWriteEnd, minUnaligned := uint32(math.MaxUint32), uint32(math.MaxUint32)
 	for i := range segments {
 		segment := &segments[i]
-		if segment.Length == 0 || framing.size > 0 && Subtract(segment.GetEnd(), next) <= 0 {
+		if segment.Length == 0 || framing.size > 0 && flow.Subtract(segment.GetEnd(), next) <= 0 {
 			continue
 		}
 		payload := connection.GetPayload(segment)
-		if skipped := Subtract(segment.Sequence, next); framing.size > 0 && skipped != 0 {
+		if skipped := flow.Subtract(segment.Sequence, next); framing.size > 0 && skipped != 0 {
 			isFramed, remaining = isFramed && 0 < skipped && skipped <= remaining, remaining-skipped
 		}
 		if !isFramed {

@@ -1,16 +1,14 @@
 package decode
 
-import (
-	"kilntrace/internal/packets/packet"
-)
+import "kilntrace/internal/engine/flow"
 
 // This file decodes the usual tile of a binary TCP stream without reassembly: its segments are new, in order and
 // whole, and they start and end with a message. Any other tile is left to decodeStream.
 
 // continuesStream reports whether no byte before lowest is outstanding, as far as the tile at offset shows.
-func (h *history) continuesStream(direction Direction, offset int, lowest uint32) bool {
+func (h *history) continuesStream(direction flow.Direction, offset int, lowest uint32) bool {
 	earlier, reverse := h.getSegments(offset, direction), h.getSegments(0, direction.Reverse())
-	if len(earlier) == 0 || h.getConnection(offset).endsAt(direction, lowest) {
+	if len(earlier) == 0 || h.getConnection(offset).EndsAt(direction, lowest) {
 		return true
 	}
 	if earlier[len(earlier)-1].GetEnd() != lowest {
@@ -19,13 +17,13 @@ func (h *history) continuesStream(direction Direction, offset int, lowest uint32
 	if len(reverse) > 0 && reverse[len(reverse)-1].Acknowledges(lowest) {
 		return true
 	}
-	_, isContiguous, hasPayload := h.getConnection(offset).findLowestSequence(direction)
+	_, isContiguous, hasPayload := h.getConnection(offset).FindLowestSequence(direction)
 	return isContiguous || !hasPayload
 }
 
 // locateSegments adds the messages of direction, if its segments ascend and hold only whole messages of
 // described types and known components. Otherwise it adds nothing, and returns false.
-func (b *binaryCodec) locateSegments(c *connectionDecoder, direction Direction) bool {
+func (b *binaryCodec) locateSegments(c *connectionDecoder, direction flow.Direction) bool {
 	c.addSource(b, direction)
 	start := c.getPosition()
 	segments := c.current.Segments[direction]
@@ -38,7 +36,7 @@ func (b *binaryCodec) locateSegments(c *connectionDecoder, direction Direction) 
 			i++
 			continue
 		}
-		isValid := segment.isWhole() && (isFirst || offset > 0 || Subtract(segment.Sequence, end) >= 0)
+		isValid := segment.IsWhole() && (isFirst || offset > 0 || flow.Subtract(segment.Sequence, end) >= 0)
 		isFirst = false
 		end = segment.GetEnd()
 		offset = b.locateMessages(c, segment, offset)
@@ -57,15 +55,12 @@ func (b *binaryCodec) locateSegments(c *connectionDecoder, direction Direction) 
 	return true
 }
 
-// isWhole reports whether the tap holds the whole payload of s, which belongs to the stream.
-func (s *Segment) isWhole() bool { return s.Length == s.getPayloadSize() && s.Flags&packet.RST == 0 }
-
 // maxJoinedSize is the size limit of a message for joinMessage, which copies it.
 const maxJoinedSize = 1 << 16
 
 // joinMessage adds the message that starts at offset in the segment at index and continues in the next ones. It
 // returns where the message ends. It fails for recovered segments, whose arrival needs describePieces.
-func (b *binaryCodec) joinMessage(c *connectionDecoder, direction Direction, index, offset int) (endIndex, endOffset int, isValid bool) {
+func (b *binaryCodec) joinMessage(c *connectionDecoder, direction flow.Direction, index, offset int) (endIndex, endOffset int, isValid bool) {
 	segments := c.current.Segments[direction]
 	first := &segments[index]
 	sequence := first.Sequence + uint32(offset)
@@ -77,7 +72,7 @@ func (b *binaryCodec) joinMessage(c *connectionDecoder, direction Direction, ind
 			continue
 		}
 		joinedSize := len(c.joined)
-		if !segment.isWhole() || segment.Recovered || segment.Sequence != sequence+uint32(joinedSize) {
+		if !segment.IsWhole() || segment.Recovered || segment.Sequence != sequence+uint32(joinedSize) {
 			break
 		}
 		c.joined = append(c.joined, c.current.GetPayload(segment)...)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
 )
@@ -19,8 +20,8 @@ const (
 )
 
 // decodeStream adds the messages of one direction of a TCP connection.
-func (b *binaryCodec) decodeStream(c *connectionDecoder, direction Direction) {
-	lowest, isContiguous, found := c.current.findLowestSequence(direction)
+func (b *binaryCodec) decodeStream(c *connectionDecoder, direction flow.Direction) {
+	lowest, isContiguous, found := c.current.FindLowestSequence(direction)
 	if !found {
 		return
 	}
@@ -69,14 +70,14 @@ func (b *binaryCodec) decodeStream(c *connectionDecoder, direction Direction) {
 
 // isSenderBlocked reports whether the rest of an incomplete message can still start in the tile at offset:
 // the stream that reaches to the tile before ends inside it, and nothing later is acknowledged.
-func (b *binaryCodec) isSenderBlocked(c *connectionDecoder, direction Direction, offset int) bool {
+func (b *binaryCodec) isSenderBlocked(c *connectionDecoder, direction flow.Direction, offset int) bool {
 	s := &c.streams[direction]
 	if offset > timeline.CountTiles(c.getMaxMessageDuration()) || s.hasGapBefore(len(s.pieces)-1) || len(c.readTile(offset-1).Missing) > 0 {
 		return false
 	}
 	end := s.getSequence(s.pieces[len(s.pieces)-1].end)
-	_, isClosed := c.findSegment(direction, 0, offset-1, (*Segment).isClosing)
-	_, isPassed := c.findSegment(direction.Reverse(), 0, offset-1, func(s *Segment) bool {
+	_, isClosed := c.findSegment(direction, 0, offset-1, (*flow.Segment).IsClosing)
+	_, isPassed := c.findSegment(direction.Reverse(), 0, offset-1, func(s *flow.Segment) bool {
 		return s.Flags&packet.RST != 0 || s.Acknowledges(end+1) // a FIN may be a half-close
 	})
 	framedEnd := s.pieces[0].start
@@ -90,7 +91,7 @@ func (b *binaryCodec) isSenderBlocked(c *connectionDecoder, direction Direction,
 }
 
 // isCutReply reports whether message, which is framed in s, is a reply for which isCut holds.
-func (b *binaryCodec) isCutReply(c *connectionDecoder, direction Direction, s *stream, message extent) bool {
+func (b *binaryCodec) isCutReply(c *connectionDecoder, direction flow.Direction, s *stream, message extent) bool {
 	if !c.isCut(direction, s, message) {
 		return false
 	}
@@ -100,12 +101,12 @@ func (b *binaryCodec) isCutReply(c *connectionDecoder, direction Direction, s *s
 
 // isCut reports whether the end of message, which is framed in s, was never sent: one side has closed the connection
 // within it, or its sender has hung there.
-func (c *connectionDecoder) isCut(direction Direction, s *stream, message extent) bool {
+func (c *connectionDecoder) isCut(direction flow.Direction, s *stream, message extent) bool {
 	if message.end <= s.pieces[len(s.pieces)-1].end || c.isAlone {
 		return false
 	}
 	if closing, isClosed := c.findClose(direction, 0, len(c.later)); isClosed {
-		return Subtract(closing.GetEnd(), s.base) < message.end
+		return flow.Subtract(closing.GetEnd(), s.base) < message.end
 	}
 	_, isClosed := c.findClose(direction.Reverse(), 0, len(c.later))
 	end := s.getSequence(s.pieces[len(s.pieces)-1].end)
@@ -117,7 +118,7 @@ func (c *connectionDecoder) isCut(direction Direction, s *stream, message extent
 
 // needsLaterTile reports whether the stream, which reaches to the tile at offset last, lacks bytes that a
 // message of the current tile waits for. Beyond the next tile, only unacknowledged bytes can follow.
-func (b *binaryCodec) needsLaterTile(c *connectionDecoder, direction Direction, last int) bool {
+func (b *binaryCodec) needsLaterTile(c *connectionDecoder, direction flow.Direction, last int) bool {
 	s, extents := &c.streams[direction], c.extents[direction]
 	final := s.findFinalPiece(c.span)
 	if final < 0 {
@@ -140,7 +141,7 @@ func (b *binaryCodec) needsLaterTile(c *connectionDecoder, direction Direction, 
 }
 
 // frameStream stores the extents of the messages whose headers s holds.
-func (b *binaryCodec) frameStream(c *connectionDecoder, direction Direction, s *stream) {
+func (b *binaryCodec) frameStream(c *connectionDecoder, direction flow.Direction, s *stream) {
 	extents := c.extents[direction][:0]
 	for position, found := s.findCaptured(math.MinInt32); found; position, found = s.findCaptured(position) {
 		for data := s.getBytes(position); len(data) > 0; {
@@ -171,7 +172,7 @@ func (b *binaryCodec) isPlausible(c *connectionDecoder, data []byte) bool {
 // components must be known; at the start of a segment with a magic, either suffices. One of the components
 // must be on its host, unless the message is whole and starts a segment. Its length must lead to further
 // valid headers, as far as data reaches.
-func (b *binaryCodec) isSynchronized(c *connectionDecoder, direction Direction, data []byte, startsSegment bool) bool {
+func (b *binaryCodec) isSynchronized(c *connectionDecoder, direction flow.Direction, data []byte, startsSegment bool) bool {
 	header := b.readHeader(c, data)
 	isDescribed := header.message != nil
 	isWhole := startsSegment && b.readSize(data) <= len(data)
@@ -193,7 +194,7 @@ func (b *binaryCodec) isSynchronized(c *connectionDecoder, direction Direction, 
 
 // overlapsKnownHeader reports whether data starts with messages of unknown components, one of which would
 // cover a header with a known type and known components. They are then opaque bytes that hold the magic.
-func (b *binaryCodec) overlapsKnownHeader(c *connectionDecoder, direction Direction, data []byte) bool {
+func (b *binaryCodec) overlapsKnownHeader(c *connectionDecoder, direction flow.Direction, data []byte) bool {
 	for size := b.readSize(data); size > 0 && !b.readHeader(c, data).hasComponents; size = b.readSize(data) {
 		size = min(size, len(data))
 		for offset := 1; offset < size; offset++ {
@@ -207,10 +208,10 @@ func (b *binaryCodec) overlapsKnownHeader(c *connectionDecoder, direction Direct
 }
 
 // staysAt reports whether the tiles up to offset last are covered, and show that direction has sent no byte from end on.
-func (h *history) staysAt(direction Direction, end uint32, last int) bool {
+func (h *history) staysAt(direction flow.Direction, end uint32, last int) bool {
 	for offset := 0; offset <= last; offset++ {
-		if slices.ContainsFunc(h.getSegments(offset, direction), func(s Segment) bool { return Subtract(s.GetEnd(), end) > 0 }) ||
-			slices.ContainsFunc(h.getSegments(offset, direction.Reverse()), func(s Segment) bool { return s.Acknowledges(end + 1) }) ||
+		if slices.ContainsFunc(h.getSegments(offset, direction), func(s flow.Segment) bool { return flow.Subtract(s.GetEnd(), end) > 0 }) ||
+			slices.ContainsFunc(h.getSegments(offset, direction.Reverse()), func(s flow.Segment) bool { return s.Acknowledges(end + 1) }) ||
 			len(h.readTile(offset).Missing) > 0 {
 			return false
 		}
@@ -220,9 +221,9 @@ func (h *history) staysAt(direction Direction, end uint32, last int) bool {
 
 // hangsAt is staysAt for an open connection. The bytes before end must be acknowledged or retransmitted. Otherwise the tap has
 // missed their acknowledgement, and so perhaps the bytes after them.
-func (h *history) hangsAt(direction Direction, end uint32, last int) bool {
-	_, isAcknowledged := h.findSegment(direction.Reverse(), 0, last, func(s *Segment) bool { return s.Acknowledges(end) })
-	final, hasFinal := h.findSegment(direction, 0, last, func(s *Segment) bool { return s.GetEnd() == end })
-	_, isRetransmitted := h.findSegment(direction, final.offset+1, last, func(s *Segment) bool { return hasFinal && s.Length > 0 })
+func (h *history) hangsAt(direction flow.Direction, end uint32, last int) bool {
+	_, isAcknowledged := h.findSegment(direction.Reverse(), 0, last, func(s *flow.Segment) bool { return s.Acknowledges(end) })
+	final, hasFinal := h.findSegment(direction, 0, last, func(s *flow.Segment) bool { return s.GetEnd() == end })
+	_, isRetransmitted := h.findSegment(direction, final.offset+1, last, func(s *flow.Segment) bool { return hasFinal && s.Length > 0 })
 	return (isAcknowledged || isRetransmitted) && h.staysAt(direction, end, last)
 }

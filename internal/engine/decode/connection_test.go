@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
@@ -263,7 +264,7 @@ func TestConnectionsOfOneFlowStaySeparate(t *testing.T) {
 					s.advanceTime([]time.Duration{0, 5, 300}[random.IntN(3)] * millisecond)
 					s.sendReply(callCount)
 				}
-				s.closeConnection(Direction(random.IntN(2)))
+				s.closeConnection(flow.Direction(random.IntN(2)))
 				now = s.now + []time.Duration{25, 100, 400}[random.IntN(3)]*millisecond
 			}
 		}
@@ -359,7 +360,7 @@ func TestHTTPFramingOfOrdinaryVariants(t *testing.T) {
 			s.openConnection()
 			for index, payload := range payloads {
 				if payload != "" {
-					s.sendPayload(Direction(index%2), payload)
+					s.sendPayload(flow.Direction(index%2), payload)
 				}
 				s.advanceTime(time.Duration(index%2) * 450 * millisecond)
 			}

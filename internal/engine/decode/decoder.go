@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
@@ -23,18 +24,6 @@ import (
 type codec interface {
 	// decodeConnection adds the messages of c that start in its tile to c's output.
 	decodeConnection(c *connectionDecoder)
-}
-
-// datagramCodec is a codec that supports UDP. Its datagrams are numbered within their flow.
-type datagramCodec interface {
-	// numberDatagram returns the sequence number of the first message of payload, and the number of
-	// messages, which is 0 if payload is not of the protocol.
-	numberDatagram(payload []byte) (first, count uint32)
-	// measureDatagram returns the size of the first datagram of payload, which holds several if the tap
-	// captured them before segmentation offload or after receive offload.
-	measureDatagram(payload []byte) int
-	// getSequenceBits returns the width at which those numbers wrap, at most 32.
-	getSequenceBits() int
 }
 
 // redundantCodec is a datagram codec that sends each datagram over several flows, and retransmits.
@@ -99,9 +88,6 @@ func (d *Decoder) PairsByOrder() bool {
 	return d.pairsByOrder
 }
 
-// PacketReader returns the packets of one host in tile. It never returns nil.
-type PacketReader func(tile timeline.Tile) *Packets
-
 // workspace holds the buffers that successive calls of DecodeTile reuse.
 type workspace struct {
 	eventList
@@ -140,14 +126,14 @@ const (
 )
 
 // DecodeTile returns the messages of host whose first byte was first captured in tile.
-func (d *Decoder) DecodeTile(host deployment.HostIndex, tile timeline.Tile, read PacketReader) *Tap {
+func (d *Decoder) DecodeTile(host deployment.HostIndex, tile timeline.Tile, read flow.PacketReader) *Tap {
 	return d.DecodeFilteredTile(host, tile, read, nil, nil)
 }
 
 // DecodeFilteredTile is DecodeTile, but it skips the earlier tiles that filter excludes. Only if PairsByOrder holds
 // may read give recovered segments in a tile that is more than 1 s earlier. evidence may be nil.
 func (d *Decoder) DecodeFilteredTile(
-	host deployment.HostIndex, tile timeline.Tile, read PacketReader, filter TileFilter, evidence PeerEvidence,
+	host deployment.HostIndex, tile timeline.Tile, read flow.PacketReader, filter flow.TileFilter, evidence PeerEvidence,
 ) *Tap {
 	read = (&fragmentJoiner{Decoder: d, host: host, read: read}).readJoined
 	packets := read(tile)
@@ -155,9 +141,9 @@ func (d *Decoder) DecodeFilteredTile(
 	defer c.returnToPool()
 	c.tap.Counters, c.evidence = packets.Counters, evidence
 	c.sparseReader = sparseReader{filter: filter, isFilterExact: !d.PairsByOrder()}
-	c.prefetched = packets.prefetchConnections() + packets.prefetchSegments()
+	c.prefetched = packets.PrefetchConnections() + packets.PrefetchSegments()
 	if len(packets.Connections) > 0 {
-		c.prefetched += c.readTile(-1).prefetchConnections()
+		c.prefetched += c.readTile(-1).PrefetchConnections()
 	}
 	for i := range packets.Connections {
 		c.visitIncarnations(&packets.Connections[i], c.decodeIncarnation)
@@ -174,32 +160,32 @@ func (d *Decoder) DecodeFilteredTile(
 }
 
 // absentTile stands for a tile that was not captured.
-var absentTile = &Packets{Missing: []timeline.Missing{{Range: timeline.Range{End: math.MaxInt64}, Reason: timeline.NotCaptured}}}
+var absentTile = &flow.Packets{Missing: []timeline.Missing{{Range: timeline.Range{End: math.MaxInt64}, Reason: timeline.NotCaptured}}}
 
 // DecodeAlone returns the messages of packets, which host captured in tile, as if no other tile existed. It
 // leaves out connection errors, so the messages of a connection do not depend on the other connections.
 // Outside Tap.ContextFlows, the result equals that of DecodeTile.
-func (d *Decoder) DecodeAlone(host deployment.HostIndex, tile timeline.Tile, packets *Packets) []wire.Event {
+func (d *Decoder) DecodeAlone(host deployment.HostIndex, tile timeline.Tile, packets *flow.Packets) []wire.Event {
 	return d.DecodeIntoArena(host, tile, packets, wire.ArenaSize{}).Events
 }
 
 // DecodeIntoArena is DecodeAlone, and returns the Arena of the events, which has the spare capacity spare.
-func (d *Decoder) DecodeIntoArena(host deployment.HostIndex, tile timeline.Tile, packets *Packets, spare wire.ArenaSize) wire.Arena {
+func (d *Decoder) DecodeIntoArena(host deployment.HostIndex, tile timeline.Tile, packets *flow.Packets, spare wire.ArenaSize) wire.Arena {
 	c := d.locateAlone(host, tile, packets)
 	defer c.returnToPool()
 	return c.buildEvents(spare)
 }
 
 // ListReceivers returns, sorted, the components to which the calls and events of DecodeAlone are addressed.
-func (d *Decoder) ListReceivers(host deployment.HostIndex, tile timeline.Tile, packets *Packets) []deployment.ComponentIndex {
+func (d *Decoder) ListReceivers(host deployment.HostIndex, tile timeline.Tile, packets *flow.Packets) []deployment.ComponentIndex {
 	c := d.locateAlone(host, tile, packets)
 	defer c.returnToPool()
 	return c.listReceivers()
 }
 
 // newSingleTileDecoder returns a decoder for which only tile exists. The caller must return it to its pool.
-func (d *Decoder) newSingleTileDecoder(host deployment.HostIndex, tile timeline.Tile, packets *Packets) *connectionDecoder {
-	c := d.newConnectionDecoder(host, tile, func(other timeline.Tile) *Packets {
+func (d *Decoder) newSingleTileDecoder(host deployment.HostIndex, tile timeline.Tile, packets *flow.Packets) *connectionDecoder {
+	c := d.newConnectionDecoder(host, tile, func(other timeline.Tile) *flow.Packets {
 		if other == tile {
 			return packets
 		}
@@ -210,16 +196,16 @@ func (d *Decoder) newSingleTileDecoder(host deployment.HostIndex, tile timeline.
 }
 
 // locateAlone collects the messages of DecodeAlone. The caller must return the result to its pool.
-func (d *Decoder) locateAlone(host deployment.HostIndex, tile timeline.Tile, packets *Packets) *connectionDecoder {
+func (d *Decoder) locateAlone(host deployment.HostIndex, tile timeline.Tile, packets *flow.Packets) *connectionDecoder {
 	c := d.newSingleTileDecoder(host, tile, packets)
-	c.prefetched = packets.prefetchSegments()
+	c.prefetched = packets.PrefetchSegments()
 	for i := range packets.Connections {
 		c.visitIncarnations(&packets.Connections[i], c.decodeMessages)
 	}
 	return c
 }
 
-func (d *Decoder) newConnectionDecoder(host deployment.HostIndex, tile timeline.Tile, read PacketReader) *connectionDecoder {
+func (d *Decoder) newConnectionDecoder(host deployment.HostIndex, tile timeline.Tile, read flow.PacketReader) *connectionDecoder {
 	c := d.connectionDecoders.Get().(*connectionDecoder)
 	c.host = host
 	c.span = tile.Range()
@@ -237,8 +223,8 @@ func (c *connectionDecoder) returnToPool() {
 
 // startIncarnation resets the state of the previous incarnation.
 func (c *connectionDecoder) startIncarnation() {
-	c.flows = [2]wire.Flow{c.current.GetFlow(Inbound), c.current.GetFlow(Outbound)}
-	c.extents = [2][]extent{c.extents[Inbound][:0], c.extents[Outbound][:0]}
+	c.flows = [2]wire.Flow{c.current.GetFlow(flow.Inbound), c.current.GetFlow(flow.Outbound)}
+	c.extents = [2][]extent{c.extents[flow.Inbound][:0], c.extents[flow.Outbound][:0]}
 	c.isIdle, c.isSelfContained = false, false
 }
 
@@ -269,7 +255,7 @@ func (c *connectionDecoder) decodeIncarnation() {
 		return
 	}
 	c.decodeMessages()
-	if !c.isSelfContained || c.hasRemovedCopies || c.current.hasJoinedFragments {
+	if !c.isSelfContained || c.hasRemovedCopies || c.current.HasJoinedFragments {
 		c.addContextFlow()
 	}
 	c.addDiscardedRanges()
@@ -297,9 +283,9 @@ func (c *connectionDecoder) getProtocol() *protocol.Protocol {
 	return &c.description.Protocols[c.current.Protocol]
 }
 
-func (c *connectionDecoder) addSignal(kind SignalKind, direction Direction, time int64) {
+func (c *connectionDecoder) addSignal(kind SignalKind, direction flow.Direction, time int64) {
 	c.tap.Signals = append(c.tap.Signals, Signal{
-		Kind: kind, Time: time, Flow: c.flows[direction], Peer: c.current.Peer, Outbound: direction == Outbound,
+		Kind: kind, Time: time, Flow: c.flows[direction], Peer: c.current.Peer, Outbound: direction == flow.Outbound,
 	})
 }
 
@@ -309,7 +295,7 @@ func (c *connectionDecoder) addSignals() {
 	if c.isIdle {
 		reset = IdleReset
 	}
-	for direction := Inbound; direction < directionCount && c.flags&(packet.FIN|packet.RST) != 0; direction++ {
+	for direction := flow.Inbound; direction < flow.DirectionCount && c.flags&(packet.FIN|packet.RST) != 0; direction++ {
 		for i := range c.current.Segments[direction] {
 			if segment := &c.current.Segments[direction][i]; c.isStaleReset(direction, 0, segment) {
 				continue
@@ -326,4 +312,11 @@ func (c *connectionDecoder) addSignals() {
 			c.tap.Signals[len(c.tap.Signals)-1].Sequence = rejection.Sequence
 		}
 	}
+}
+
+// IsSeparable reports whether the recovered segments of connection leave its other messages as DecodeAlone gives them
+// without those segments, provided that its flow is not in Tap.ContextFlows.
+func (d *Decoder) IsSeparable(connection *flow.Connection) bool {
+	_, isBinary := d.codecs[connection.Protocol].(*binaryCodec)
+	return isBinary && !connection.IsMulticast && connection.GetSummary().IsPlain
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
 )
@@ -17,7 +18,7 @@ type discardedRange struct {
 
 // addDiscardedRanges records the payload of the current incarnation that its receiver has answered only with an RST.
 func (c *connectionDecoder) addDiscardedRanges() {
-	for direction := Inbound; direction < directionCount && c.current.Flow.Transport == wire.TCP; direction++ {
+	for direction := flow.Inbound; direction < flow.DirectionCount && c.current.Flow.Transport == wire.TCP; direction++ {
 		_, isBinary := c.codecs[c.current.Protocol].(*binaryCodec)
 		if isBinary {
 			if end, last := c.findLateMessageEnd(direction); last > 0 {
@@ -39,7 +40,7 @@ func (c *connectionDecoder) addDiscardedRanges() {
 }
 
 // addDiscardedRange is addDiscardedRanges for the bytes before end, the last of which arrives in the tile at offset last.
-func (c *connectionDecoder) addDiscardedRange(direction Direction, end uint32, last int, isBinary bool) {
+func (c *connectionDecoder) addDiscardedRange(direction flow.Direction, end uint32, last int, isBinary bool) {
 	if start, found := c.findUnreadStart(direction, end, last); found {
 		c.discardedRanges = append(c.discardedRanges, discardedRange{c.flows[direction], start, end, isBinary})
 		c.addContextFlow()
@@ -48,7 +49,7 @@ func (c *connectionDecoder) addDiscardedRange(direction Direction, end uint32, l
 
 // findLateMessageEnd returns the sequence number after the last reassembled message that starts in the current tile, and the
 // offset of the tile with its last byte. That is 0 if the stream lacks the byte.
-func (c *connectionDecoder) findLateMessageEnd(direction Direction) (end uint32, offset int) {
+func (c *connectionDecoder) findLateMessageEnd(direction flow.Direction) (end uint32, offset int) {
 	s := &c.streams[direction]
 	message, found := c.findLastMessage(direction)
 	if !found || message.end > s.pieces[len(s.pieces)-1].end {
@@ -61,10 +62,10 @@ func (c *connectionDecoder) findLateMessageEnd(direction Direction) (end uint32,
 // has closed and reset the connection. A FIN alone may be a half-close, after which it still reads. An RST without an
 // acknowledgement proves nothing alone, since the tap may lack the packets before it. last is the offset of the tile with the
 // byte before end.
-func (c *connectionDecoder) findUnreadStart(direction Direction, end uint32, last int) (start uint32, found bool) {
+func (c *connectionDecoder) findUnreadStart(direction flow.Direction, end uint32, last int) (start uint32, found bool) {
 	reverse := direction.Reverse()
-	hasAcknowledgement := func(s Segment) bool { return s.Flags&packet.ACK != 0 }
-	if slices.ContainsFunc(c.getSegments(last, reverse), func(s Segment) bool { return s.Acknowledges(end) }) {
+	hasAcknowledgement := func(s flow.Segment) bool { return s.Flags&packet.ACK != 0 }
+	if slices.ContainsFunc(c.getSegments(last, reverse), func(s flow.Segment) bool { return s.Acknowledges(end) }) {
 		return 0, false
 	}
 	first := last
@@ -87,7 +88,7 @@ func (c *connectionDecoder) findUnreadStart(direction Direction, end uint32, las
 			}
 		}
 	}
-	return start, isReset && Subtract(start, end) < 0
+	return start, isReset && flow.Subtract(start, end) < 0
 }
 
 // markDiscardedReplies sets IsDiscarded on the replies among events that start, or if binary end, in one of c.discardedRanges.

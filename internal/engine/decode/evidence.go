@@ -15,7 +15,7 @@ func ContainsSequence(p *protocol.Protocol, datagram []byte, sequence uint64) bo
 		if b.sequenceField.readValue(datagram) == sequence {
 			return true
 		}
-		datagram = datagram[min(b.readSize(datagram), b.measureDatagram(datagram)):]
+		datagram = datagram[min(b.readSize(datagram), b.MeasureDatagram(datagram)):]
 	}
 	return false
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
 )
@@ -69,7 +70,7 @@ func chooseDuration(random *rand.Rand, milliseconds ...time.Duration) time.Durat
 }
 
 // sendInParts sends payload in segments that end at random bytes or lines, with pauses.
-func sendInParts(s *session, random *rand.Rand, direction Direction, payload string) {
+func sendInParts(s *session, random *rand.Rand, direction flow.Direction, payload string) {
 	for payload != "" {
 		size := []int{len(payload), 1 + random.IntN(len(payload)), strings.IndexByte(payload, '\n') + 1}[random.IntN(3)]
 		if size == 0 {
@@ -116,7 +117,7 @@ func TestHTTPBodiesDoNotDependOnTheTileGrid(t *testing.T) {
 			}
 			sendInParts(s, random, toClient, response)
 			if expected = append(expected, fmt.Sprint(number, " answered by ", number)); number == 15 {
-				s.closeConnection(Direction(random.IntN(2)))
+				s.closeConnection(flow.Direction(random.IntN(2)))
 				return expected
 			}
 		}
@@ -212,7 +213,7 @@ func TestMissedMessageBesideAPipelinedHEADHidesNoLaterResponse(t *testing.T) {
 			string(encodeResponse(1)), "HTTP/1.1 200 OK\r\nContent-Length: 9000\r\n\r\n", string(encodeResponse(3)),
 		} {
 			s.isHidden = index == missedIndex
-			s.sendPayload(Direction(index/3), payload)
+			s.sendPayload(flow.Direction(index/3), payload)
 		}
 		s.advanceTime(5 * time.Second)
 		s.sendCall(4)

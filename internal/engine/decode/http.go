@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
@@ -23,7 +24,7 @@ type httpConnection struct {
 	*connectionDecoder
 	*httpExchanges
 	protocol        *protocol.Protocol
-	toServer        Direction
+	toServer        flow.Direction
 	caller, callee  deployment.ComponentIndex
 	isServerClosing bool // in the current tile, and before the client
 	isOpened        bool // the streams start with the SYN in opening
@@ -35,8 +36,8 @@ type httpConnection struct {
 func (h httpCodec) decodeConnection(decoder *connectionDecoder) {
 	c := httpConnection{connectionDecoder: decoder, httpExchanges: &decoder.exchanges, protocol: h.Protocol}
 	first, hasPayload := -1, false
-	for direction := range directionCount {
-		if lowest, _, found := c.current.findLowestSequence(direction); found {
+	for direction := range flow.DirectionCount {
+		if lowest, _, found := c.current.FindLowestSequence(direction); found {
 			offset, _ := c.findFirstTransmission(direction, lowest)
 			first, hasPayload = min(first, offset), true
 		}
@@ -59,17 +60,17 @@ func (h httpCodec) decodeConnection(decoder *connectionDecoder) {
 
 // findRoles finds the server, the component that listens there, and the one that can have called it.
 func (c *httpConnection) findRoles() {
-	c.toServer = Inbound
+	c.toServer = flow.Inbound
 	c.caller = deployment.UnknownComponent
 	c.callee = deployment.UnknownComponent
 	local, remote := c.current.Flow.Source.Port(), c.current.Flow.Destination.Port()
 	ports := c.protocol.PortRanges
 	if ports.Contains(remote) && (!ports.Contains(local) || remote < local) {
-		c.toServer = Outbound
+		c.toServer = flow.Outbound
 	}
 	// The kernel may have given the client a port of the protocol, even one that a component of its host lists.
 	if ports.Contains(local) && ports.Contains(remote) {
-		if c.site == nil || c.hasListener(Inbound) == c.hasListener(Outbound) {
+		if c.site == nil || c.hasListener(flow.Inbound) == c.hasListener(flow.Outbound) {
 			c.findRolesInPackets()
 		} else if !c.hasListener(c.toServer) {
 			c.toServer = c.toServer.Reverse()
@@ -91,9 +92,9 @@ func (c *httpConnection) findRolesInPackets() {
 	defer func() { c.isSearching = false }()
 	for offset := 0; offset >= -c.getHistoryTileCount() && !c.lacksWholeTile(offset); offset-- {
 		connection := c.getConnection(offset)
-		for direction, segment := range connection.iterateSegments() {
+		for direction, segment := range connection.IterateSegments() {
 			switch payload := connection.GetPayload(segment); {
-			case segment.isOpening() || new(httpMessage).parseStartLine(payload, true) > 0:
+			case segment.IsOpening() || new(httpMessage).parseStartLine(payload, true) > 0:
 				c.toServer = direction
 			case segment.Flags&packet.SYN != 0 || new(httpMessage).parseStartLine(payload, false) > 0:
 				c.toServer = direction.Reverse()
@@ -109,7 +110,7 @@ func (c *httpConnection) findRolesInPackets() {
 }
 
 // hasListener reports whether the deployment has a component that listens at the destination of direction.
-func (c *httpConnection) hasListener(direction Direction) bool {
+func (c *httpConnection) hasListener(direction flow.Direction) bool {
 	_, host := c.getHosts(direction)
 	return c.site.MayRunOn(c.site.FindListener(host, c.flows[direction].Destination.Port()), host)
 }
@@ -119,14 +120,14 @@ func (c *httpConnection) assembleMessages(window httpWindow) {
 	toClient := c.toServer.Reverse()
 	requestStream := c.assembleStream(c.toServer, c.findBase(c.toServer), window.first, window.last)
 	responseStream := c.assembleStream(toClient, c.findBase(toClient), window.first, window.last)
-	c.opening, c.isOpened = c.findSegment(c.toServer, window.first, 0, (*Segment).isOpening)
+	c.opening, c.isOpened = c.findSegment(c.toServer, window.first, 0, (*flow.Segment).IsOpening)
 	options := framingOptions{mayStartInBody: window.isCutOff}
 	options.firstResponseTime = min(c.getSpan(window.first).Start+maxBodyDuration, c.span.Start)
 	c.frameStreams(requestStream, responseStream, options)
 	if c.isOpened {
-		c.pairEarlyResponse(Subtract(c.opening.Sequence, requestStream.base))
+		c.pairEarlyResponse(flow.Subtract(c.opening.Sequence, requestStream.base))
 	}
-	for direction := range directionCount {
+	for direction := range flow.DirectionCount {
 		c.extents[direction] = c.extents[direction][:0]
 		for _, message := range c.getMessages(direction) {
 			c.extents[direction] = append(c.extents[direction], message.extent)
@@ -134,7 +135,7 @@ func (c *httpConnection) assembleMessages(window httpWindow) {
 	}
 }
 
-func (c *httpConnection) getMessages(direction Direction) []httpMessage {
+func (c *httpConnection) getMessages(direction flow.Direction) []httpMessage {
 	if direction == c.toServer {
 		return c.requests
 	}
@@ -236,7 +237,7 @@ func (c *httpConnection) mayAnswerLostRequest(response *httpMessage) bool {
 	if !c.isOpened || len(c.requests) > 0 {
 		return true
 	}
-	start := Subtract(c.opening.Sequence, c.requestStream.base)
+	start := flow.Subtract(c.opening.Sequence, c.requestStream.base)
 	// The acknowledgement may include a FIN.
 	return c.responseStream.getAcknowledged(response.start, c.requestStream) > start+len(c.requestStream.getBytes(start))+1
 }
@@ -265,7 +266,7 @@ func (c *httpConnection) addMessage(message, request *httpMessage, described *pr
 	event.Kind = kind
 	event.From = from
 	event.To = to
-	if direction == Inbound {
+	if direction == flow.Inbound {
 		event.BodyDelay = c.measureBodyDelay(&c.streams[direction], message, when.readable)
 	}
 	event.CallID = UnpairedCallID

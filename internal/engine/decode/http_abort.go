@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
@@ -48,7 +49,7 @@ func (c *httpConnection) addAborts(window httpWindow) {
 			accounted += len(rest)
 		}
 		end := c.responseStream.getSequence(accounted)
-		if (closing.follows(end) || c.findAcceptedClose(c.toServer.Reverse(), closing).follows(end)) && !c.isOutdated(&open[i]) {
+		if (closing.Follows(end) || c.findAcceptedClose(c.toServer.Reverse(), closing).Follows(end)) && !c.isOutdated(&open[i]) {
 			c.abortRequest(&open[i], closing.getArrival())
 		}
 	}
@@ -82,9 +83,9 @@ func (c *httpConnection) findSuccessfulExchange() (request, response *httpMessag
 // findCallerEnd returns the segment up to the tile at offset last with which the caller has stopped reading response. A
 // FIN before the response is a half-close, or else an RST follows.
 func (c *httpConnection) findCallerEnd(response *httpMessage, last int) (end locatedSegment, found bool) {
-	isReading := func(s *Segment) bool { return s.Acknowledges(c.responseStream.getSequence(response.start + 1)) }
+	isReading := func(s *flow.Segment) bool { return s.Acknowledges(c.responseStream.getSequence(response.start + 1)) }
 	if end, found = c.findClose(c.toServer, 0, last); found && end.Flags&packet.RST == 0 && !isReading(end.Segment) {
-		return c.findSegment(c.toServer, 0, last, func(s *Segment) bool { return s.Flags&packet.RST != 0 })
+		return c.findSegment(c.toServer, 0, last, func(s *flow.Segment) bool { return s.Flags&packet.RST != 0 })
 	}
 	return end, found
 }
@@ -100,7 +101,9 @@ func (c *httpConnection) findBodyEnd(last int) (offset int, found bool) {
 	}
 	s := c.responseStream
 	hasLength := response.hasEnd && !response.isDelimitedByClose
-	isReceived := func(segment *Segment) bool { return hasLength && segment.Acknowledges(s.getSequence(response.end)) }
+	isReceived := func(segment *flow.Segment) bool {
+		return hasLength && segment.Acknowledges(s.getSequence(response.end))
+	}
 	_, isClosed := c.findClose(toClient, 0, last)
 	_, isAbandoned := c.findCallerEnd(response, last)
 	if _, hasArrived := c.findSegment(c.toServer, 0, last, isReceived); hasArrived || isClosed || isAbandoned {
@@ -110,8 +113,8 @@ func (c *httpConnection) findBodyEnd(last int) (offset int, found bool) {
 	if response.isEventStream() {
 		limit, hasLength = timeline.CountTiles(maxEventStreamDelay), false
 	}
-	isPastLimit := func(segment Segment) bool {
-		return Subtract(segment.GetEnd(), s.base)-response.start > maxAwaitedBodySize
+	isPastLimit := func(segment flow.Segment) bool {
+		return flow.Subtract(segment.GetEnd(), s.base)-response.start > maxAwaitedBodySize
 	}
 	progressOffset, chunkOffset := 0, 0
 	if hasLength {
@@ -122,8 +125,8 @@ func (c *httpConnection) findBodyEnd(last int) (offset int, found bool) {
 		if slices.ContainsFunc(connection.Segments[toClient], isPastLimit) {
 			return 0, false
 		}
-		for direction, segment := range connection.iterateSegments() {
-			if segment.isClosing() || direction == toClient && response.mayEndWith(connection, segment, s.base) ||
+		for direction, segment := range connection.IterateSegments() {
+			if segment.IsClosing() || direction == toClient && response.mayEndWith(connection, segment, s.base) ||
 				direction == c.toServer && (segment.Length > 0 || isReceived(segment)) {
 				return offset, true
 			}
@@ -138,13 +141,13 @@ func (c *httpConnection) findBodyEnd(last int) (offset int, found bool) {
 }
 
 // mayEndWith reports whether segment, of connection, can hold the last byte of m, whose stream starts at base.
-func (m *httpMessage) mayEndWith(connection *Connection, segment *Segment, base uint32) bool {
+func (m *httpMessage) mayEndWith(connection *flow.Connection, segment *flow.Segment, base uint32) bool {
 	const lastChunk = "0\r\n\r\n"
 	if m.hasEnd {
-		return !m.isDelimitedByClose && Subtract(segment.GetEnd(), base) >= m.end
+		return !m.isDelimitedByClose && flow.Subtract(segment.GetEnd(), base) >= m.end
 	}
 	payload := connection.GetPayload(segment)
-	return segment.Length > 0 && (!segment.isWhole() || len(payload) < len(lastChunk) || bytes.HasSuffix(payload, []byte(lastChunk)) ||
+	return segment.Length > 0 && (!segment.IsWhole() || len(payload) < len(lastChunk) || bytes.HasSuffix(payload, []byte(lastChunk)) ||
 		bytes.HasSuffix(payload, []byte("\r\n\r\n")) && trailerPattern.Match(payload))
 }
 
@@ -205,7 +208,7 @@ func (c *httpConnection) findCuttingClose(response *httpMessage, window httpWind
 	if response.isDelimitedByClose {
 		return closing, isReset
 	}
-	closeEnd := Subtract(closing.GetEnd(), s.base)
+	closeEnd := flow.Subtract(closing.GetEnd(), s.base)
 	return closing, response.exceedsStream(s) &&
 		(closeEnd <= end || closeEnd < response.end || response.isUnfinished && closeEnd == response.end)
 }
@@ -221,13 +224,13 @@ func (c *httpConnection) findResetBeforeDelivery(response *httpMessage) (reset l
 	limit := 1 // the last tile to read
 	for offset := 0; offset <= limit && !c.lacksWholeTile(offset); offset++ {
 		connection := c.getConnection(offset)
-		for direction, segment := range connection.iterateSegments() {
-			switch position := Subtract(segment.Acknowledgement, s.base); {
+		for direction, segment := range connection.IterateSegments() {
+			switch position := flow.Subtract(segment.Acknowledgement, s.base); {
 			case direction != c.toServer:
-				if !found && segment.Flags&packet.RST != 0 && Subtract(segment.Sequence, s.base) >= acknowledged {
+				if !found && segment.Flags&packet.RST != 0 && flow.Subtract(segment.Sequence, s.base) >= acknowledged {
 					reset, found, limit = locatedSegment{segment, connection, offset}, true, offset+1
 				}
-			case segment.isClosing() && !found, segment.Acknowledges(s.getSequence(response.end)):
+			case segment.IsClosing() && !found, segment.Acknowledges(s.getSequence(response.end)):
 				return reset, false
 			case segment.Flags != packet.ACK || segment.Length > 0:
 			case position > acknowledged:
@@ -277,20 +280,20 @@ func (c *httpConnection) hasServerHung(response *httpMessage) bool {
 		return false
 	}
 	final, hasProbed := s.pieces[len(s.pieces)-1].segment, false
-	isComplete := func(end uint32) bool { return response.hasEnd && Subtract(end, s.base) >= response.end }
+	isComplete := func(end uint32) bool { return response.hasEnd && flow.Subtract(end, s.base) >= response.end }
 	last := 0
 	for ; c.getSpan(last).Start <= final.Time+c.MaxReplyDelay; last++ {
-		for direction, segment := range c.getConnection(last).iterateSegments() {
+		for direction, segment := range c.getConnection(last).IterateSegments() {
 			switch {
-			case segment.isClosing() || direction == c.toServer && segment.Time > final.Time && segment.Length > 1:
+			case segment.IsClosing() || direction == c.toServer && segment.Time > final.Time && segment.Length > 1:
 				return false
 			case direction == c.toServer:
 				if segment.Flags&packet.ACK != 0 && isComplete(segment.Acknowledgement) {
 					return false
 				}
-			case segment.Length > 0 && Subtract(segment.GetEnd(), final.GetEnd()) > 0:
+			case segment.Length > 0 && flow.Subtract(segment.GetEnd(), final.GetEnd()) > 0:
 				final, hasProbed = segment, false
-				if !response.hasEnd || isComplete(final.GetEnd()) || Subtract(final.GetEnd(), s.base)-response.start > maxAwaitedBodySize {
+				if !response.hasEnd || isComplete(final.GetEnd()) || flow.Subtract(final.GetEnd(), s.base)-response.start > maxAwaitedBodySize {
 					return false
 				}
 			case segment.Time > final.Time && segment.Time < final.Time+maxAnyProbeDelay:
@@ -303,15 +306,15 @@ func (c *httpConnection) hasServerHung(response *httpMessage) bool {
 	}
 	isBlocked, isKnown := c.isWindowFull(final.GetEnd(), last-1, c.getSpan(last).Start-minStallDuration)
 	if !isKnown {
-		isBlocked = hasProbed && Subtract(final.GetEnd(), s.base)-response.start >= minReceiveBufferSize
+		isBlocked = hasProbed && flow.Subtract(final.GetEnd(), s.base)-response.start >= minReceiveBufferSize
 	}
 	return !isBlocked && c.hangsAt(toClient, final.GetEnd(), last-1)
 }
 
 // hasNothingToSend reports whether the server's send buffer was empty from its segment final until callerEnd. A sender that a
 // full window blocks probes it. BSD does so only after 5 s, but sets PSH only on the last byte of its buffer.
-func (c *httpConnection) hasNothingToSend(final *Segment, callerEnd locatedSegment) bool {
-	_, hasProbed := c.findSegment(c.toServer.Reverse(), 0, callerEnd.offset, func(s *Segment) bool {
+func (c *httpConnection) hasNothingToSend(final *flow.Segment, callerEnd locatedSegment) bool {
+	_, hasProbed := c.findSegment(c.toServer.Reverse(), 0, callerEnd.offset, func(s *flow.Segment) bool {
 		return final.Time < s.Time && s.Time < callerEnd.Time
 	})
 	return final.Flags&packet.PSH != 0 && !hasProbed && callerEnd.Time-final.Time >= maxFirstProbeDelay

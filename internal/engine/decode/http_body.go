@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
 )
@@ -13,7 +14,7 @@ const minBodyDelay = int64(time.Millisecond)
 
 // awaitsRequestBody reports whether the host has received only a part of a request that starts in the current tile.
 func (c *httpConnection) awaitsRequestBody() bool {
-	if c.toServer != Inbound || len(c.requests) == 0 {
+	if c.toServer != flow.Inbound || len(c.requests) == 0 {
 		return false
 	}
 	request := &c.requests[len(c.requests)-1]
@@ -48,7 +49,7 @@ func (c *httpConnection) measureBodyDelay(s *stream, message *httpMessage, headT
 // awaitsRetransmission reports whether message is a request with a hole in s, whose end the host has not acknowledged.
 func (c *httpConnection) awaitsRetransmission(s *stream, message *httpMessage) bool {
 	return s == c.requestStream && message.hasEnd && s.describeExtent(message.extent).origin == wire.Lost &&
-		!c.isAcknowledged(Inbound, s.getSequence(message.end))
+		!c.isAcknowledged(flow.Inbound, s.getSequence(message.end))
 }
 
 // findMessageEnd returns when the host had received the whole of message. It returns 0 if its own payload, a close, the end of the
@@ -65,24 +66,24 @@ func (c *httpConnection) findMessageEnd(s *stream, message *httpMessage) (end in
 	isAcknowledged := false
 	for offset := 0; offset <= timeline.CountTiles(c.MaxReplyDelay) && !c.isAlone && !c.lacksWholeTile(offset); offset++ {
 		connection := c.getConnection(offset)
-		for direction, segment := range connection.iterateSegments() {
+		for direction, segment := range connection.IterateSegments() {
 			switch {
 			case segment.Time < lastTime:
-			case direction == Inbound && segment.Length > 0 && end != 0 && Subtract(segment.GetEnd(), endSequence) <= 0:
-				if !isAcknowledged && Subtract(segment.Sequence, startSequence) < 0 { // the retransmission can fill a hole
+			case direction == flow.Inbound && segment.Length > 0 && end != 0 && flow.Subtract(segment.GetEnd(), endSequence) <= 0:
+				if !isAcknowledged && flow.Subtract(segment.Sequence, startSequence) < 0 { // the retransmission can fill a hole
 					end = segment.Time
 				}
-			case direction == Inbound && segment.Length > 0:
+			case direction == flow.Inbound && segment.Length > 0:
 				if message.mayEndWith(connection, segment, s.base) {
 					end, startSequence, endSequence, isAcknowledged = segment.Time, segment.Sequence, segment.GetEnd(), false
 				} else {
 					end = 0
 				}
-			case direction == Inbound:
+			case direction == flow.Inbound:
 				if segment.Flags&packet.RST != 0 {
 					return end
 				}
-			case segment.isClosing() || segment.Length > 0 && !isInterimResponse(connection.GetPayload(segment)):
+			case segment.IsClosing() || segment.Length > 0 && !isInterimResponse(connection.GetPayload(segment)):
 				return end
 			case message.hasEnd && segment.Acknowledges(s.getSequence(message.end)):
 				if end == 0 && s == c.requestStream { // the tap has missed the last segment

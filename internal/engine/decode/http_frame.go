@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"kilntrace/internal/engine/flow"
 )
 
 // MaxHTTPHeadSize is the size limit of an HTTP start line with its header fields, in bytes.
@@ -397,7 +399,7 @@ func (m *httpMessage) endAtNextTurn(s, reverse *stream) {
 		if next.start >= m.end {
 			return
 		}
-		if next.start < m.headEnd || Subtract(next.segment.Acknowledgement, reverse.base) <= acknowledged {
+		if next.start < m.headEnd || flow.Subtract(next.segment.Acknowledgement, reverse.base) <= acknowledged {
 			continue
 		}
 		var received httpMessage

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/flow"
 )
 
 // Nothing in a segment shows whether it lies within a body or a tunnel, or how many requests are open. This file decides
@@ -130,7 +131,7 @@ func (c *httpConnection) mayStartMessage(s *stream) bool {
 
 // hasUnframedStart reports whether some bytes of the current tile precede every framed message of their direction.
 func (c *httpConnection) hasUnframedStart() bool {
-	for direction := range directionCount {
+	for direction := range flow.DirectionCount {
 		s, extents := &c.streams[direction], c.extents[direction]
 		if current := c.findCurrentPiece(s); current >= 0 && (len(extents) == 0 || extents[0].start > s.pieces[current].start) {
 			return true
@@ -152,7 +153,7 @@ func (c *httpConnection) hasUnpairedResponse() bool {
 
 // lacksBytes reports whether the assembled streams have a hole, or lack a request that the current tile ends.
 func (c *httpConnection) lacksBytes() bool {
-	for direction := range directionCount {
+	for direction := range flow.DirectionCount {
 		s, reverse := &c.streams[direction], c.getSegments(0, direction.Reverse())
 		if len(s.pieces) == 0 {
 			continue
@@ -224,11 +225,11 @@ func (c *httpConnection) surveyTurns() (survey turnSurvey) {
 // findLaterOffset returns the next tile after offset last that can complete a header of the current tile.
 func (c *httpConnection) findLaterOffset(last int) (offset int, found bool) {
 	limit := 0
-	for direction := range directionCount {
+	for direction := range flow.DirectionCount {
 		limit = max(limit, c.getLookaheadLimit(direction, last))
 	}
 	for offset = last + 1; offset <= limit; offset++ {
-		if offset == 1 || c.getConnection(offset).countSegments() > 0 {
+		if offset == 1 || c.getConnection(offset).CountSegments() > 0 {
 			return offset, true
 		}
 	}
@@ -237,7 +238,7 @@ func (c *httpConnection) findLaterOffset(last int) (offset int, found bool) {
 
 // getLookaheadLimit returns the offset of the last tile that can complete a header of direction in the current tile. The
 // streams reach to the tile at offset last.
-func (c *httpConnection) getLookaheadLimit(direction Direction, last int) int {
+func (c *httpConnection) getLookaheadLimit(direction flow.Direction, last int) int {
 	s, messages := &c.streams[direction], c.getMessages(direction)
 	if len(s.pieces) == 0 {
 		return 0
@@ -268,7 +269,7 @@ func (c *httpConnection) getLookaheadLimit(direction Direction, last int) int {
 	if direction != c.toServer {
 		isStartLine = len(head) > 0 && bytes.HasPrefix(httpVersion, head[:min(len(head), len(httpVersion))])
 	}
-	if closing, isClosed := c.findClose(direction, 0, last); isClosed && closing.follows(s.getSequence(unframed+len(head))) {
+	if closing, isClosed := c.findClose(direction, 0, last); isClosed && closing.Follows(s.getSequence(unframed+len(head))) {
 		return limit
 	} else if isStartLine {
 		return timeline.CountTiles(c.getMaxMessageDuration())

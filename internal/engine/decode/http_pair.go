@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"sort"
+
+	"kilntrace/internal/engine/flow"
 )
 
 // requestSlot is a request, or a range of the stream that holds an unknown number of requests.
@@ -117,7 +119,7 @@ func (x *httpExchanges) listOpenRequests() []httpMessage {
 
 // getAcknowledged returns the position in other up to which the sender of position in s had received.
 func (s *stream) getAcknowledged(position int, other *stream) int {
-	return Subtract(s.getSegment(position).Acknowledgement, other.base)
+	return flow.Subtract(s.getSegment(position).Acknowledgement, other.base)
 }
 
 func (x *httpExchanges) listSlots() {

@@ -4,22 +4,23 @@ import (
 	"iter"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
 
 // MayHaveOpenCall reports whether a call on the TCP connection with the outbound flow can lack its whole reply at the end of tiles,
 // which yields packets of host from the latest tile backwards.
-func (d *Decoder) MayHaveOpenCall(host deployment.HostIndex, flow wire.Flow, tiles iter.Seq2[timeline.Tile, *Packets]) bool {
+func (d *Decoder) MayHaveOpenCall(host deployment.HostIndex, flow wire.Flow, tiles iter.Seq2[timeline.Tile, *flow.Packets]) bool {
 	isAnswered := map[uint64]bool{}
 	var tail locatedSegment // the last payload
 	for tile, packets := range tiles {
 		connection := packets.FindConnection(flow)
-		if !connection.hasPayload() {
+		if !connection.HasPayload() {
 			continue
 		}
 		if tail.Segment == nil {
-			for _, segment := range connection.iterateSegments() {
+			for _, segment := range connection.IterateSegments() {
 				if segment.Length > 0 && (tail.Segment == nil || segment.Time >= tail.Time) {
 					tail = locatedSegment{Segment: segment, connection: connection}
 				}
@@ -30,7 +31,7 @@ func (d *Decoder) MayHaveOpenCall(host deployment.HostIndex, flow wire.Flow, til
 		isOpen, hasHeader := false, false
 		c.visitIncarnations(connection, func() {
 			c.decodeMessages()
-			hasHeader = isHTTP && c.current.hasPayload() && len(c.exchanges.requests)+len(c.exchanges.responses) > 0
+			hasHeader = isHTTP && c.current.HasPayload() && len(c.exchanges.requests)+len(c.exchanges.responses) > 0
 			isOpen = hasHeader && !c.exchanges.endsWithWholeResponse(tail)
 		})
 		events := c.buildEvents(wire.ArenaSize{}).Events

@@ -3,6 +3,7 @@ package decode
 import (
 	"slices"
 
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -21,10 +22,10 @@ type eventList struct {
 
 // messageSource is one direction of a connection with a binary protocol.
 type messageSource struct {
-	connection *Connection
+	connection *flow.Connection
 	codec      *binaryCodec
 	flow       wire.Flow
-	direction  Direction
+	direction  flow.Direction
 	firstEntry int // its entries end where those of the next source start
 }
 
@@ -48,7 +49,7 @@ func (l *eventList) reset() {
 }
 
 // addSource makes a direction of the current connection the source of the next located messages.
-func (c *connectionDecoder) addSource(codec *binaryCodec, direction Direction) {
+func (c *connectionDecoder) addSource(codec *binaryCodec, direction flow.Direction) {
 	c.sources = append(c.sources, messageSource{
 		connection: c.current,
 		codec:      codec,
@@ -69,7 +70,7 @@ func (l *eventList) truncateTo(position listPosition) {
 }
 
 // addEvent appends a message of unknown type. The pointer is valid until the next call.
-func (c *connectionDecoder) addEvent(direction Direction, sequence uint64, size int, when arrival) *wire.Event {
+func (c *connectionDecoder) addEvent(direction flow.Direction, sequence uint64, size int, when arrival) *wire.Event {
 	c.keys = append(c.keys, newEventKey(when.first-c.span.Start, len(c.entries)))
 	c.entries = append(c.entries, locatedMessage{layout: notLocated})
 	c.events = append(c.events, wire.Event{})
@@ -81,7 +82,7 @@ func (c *connectionDecoder) addEvent(direction Direction, sequence uint64, size 
 	event.Time, event.EffectiveTime = when.first, when.readable
 	event.Origin, event.DeliveryUnknown, event.IsPartlyCaptured = when.origin, when.deliveryUnknown, when.isPartlyCaptured
 	event.PeerTime, event.Uncertainty = when.peerTime, int64(when.uncertainty)
-	event.Outbound = direction == Outbound
+	event.Outbound = direction == flow.Outbound
 	if event.Outbound {
 		event.EffectiveTime = when.first
 	}
@@ -135,7 +136,7 @@ func (c *connectionDecoder) buildEvents(size wire.ArenaSize) wire.Arena {
 // of one source resemble each other, so the processor predicts these branches far better than in time order.
 func (s *messageSource) buildEvents(arena *wire.Arena, entries []locatedMessage, keys []eventKey, ranks []uint32, tileStart int64) {
 	codec := s.codec
-	payloads := s.connection.payloads
+	payloads := s.connection.GetPayloads()
 	events := arena.Events
 	keys, ranks = keys[:len(entries)], ranks[:len(entries)]
 	for i := range entries {
@@ -157,7 +158,7 @@ func (s *messageSource) buildEvents(arena *wire.Arena, entries []locatedMessage,
 		event.From, event.To = entry.from, entry.to
 		event.Peer, event.Size = s.connection.Peer, entry.size
 		event.Kind = layout.kind
-		event.Outbound = s.direction == Outbound
+		event.Outbound = s.direction == flow.Outbound
 		event.Failure = layout.isFailure
 		if layout.valueCount > 0 {
 			layout.readFields(event, arena.AllocateValues(layout.valueCount), data)

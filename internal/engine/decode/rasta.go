@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
@@ -31,16 +32,16 @@ func newRaSTACodec(p *protocol.Protocol, types []wire.Type) rastaCodec {
 	return r
 }
 
-func (r rastaCodec) getSequenceBits() int { return 32 }
+func (r rastaCodec) GetSequenceBits() int { return 32 }
 
-func (r rastaCodec) measureDatagram(payload []byte) int {
+func (r rastaCodec) MeasureDatagram(payload []byte) int {
 	if size := int(readInteger(payload[:min(2, len(payload))], true)); size < len(payload) && r.checkCode.isIntact(payload[:size]) {
 		return size
 	}
 	return len(payload)
 }
 
-func (r rastaCodec) numberDatagram(payload []byte) (first, count uint32) {
+func (r rastaCodec) NumberDatagram(payload []byte) (first, count uint32) {
 	if !r.checkCode.isIntact(payload) {
 		return 0, 0
 	}
@@ -54,7 +55,7 @@ func (r rastaCodec) identifyEndpoints(payload []byte) (source, destination uint1
 }
 
 // appendPDUs appends the PDUs of the tile at offset to pdus.
-func (r rastaCodec) appendPDUs(pdus []capturedPDU, c *connectionDecoder, offset int, direction Direction) []capturedPDU {
+func (r rastaCodec) appendPDUs(pdus []capturedPDU, c *connectionDecoder, offset int, direction flow.Direction) []capturedPDU {
 	connection := c.getConnection(offset)
 	pdus = slices.Grow(pdus, len(connection.Segments[direction]))
 	for i := range connection.Segments[direction] {
@@ -63,7 +64,7 @@ func (r rastaCodec) appendPDUs(pdus []capturedPDU, c *connectionDecoder, offset 
 		payload := connection.GetPayload(segment)
 		if pdu, valid := parseRaSTAHeader(payload); valid {
 			pdu.body = payload[bodyStart:max(bodyStart, len(payload)-r.checkCode.size-*r.SafetyCodeSize)]
-			pdus = append(pdus, capturedPDU{rastaPDU: pdu, when: connection.describeSegment(segment)})
+			pdus = append(pdus, capturedPDU{rastaPDU: pdu, when: describeSegment(connection, segment)})
 		}
 	}
 	return pdus
@@ -76,20 +77,20 @@ func (r rastaCodec) readFlows(c *connectionDecoder, first, last int) (flows [2]r
 	isInOutage := false
 	var pdus [2][]capturedPDU
 	for offset, isOpen := first, true; offset <= last || offset <= horizon && isOpen || isInOutage; offset++ {
-		for direction := range directionCount {
+		for direction := range flow.DirectionCount {
 			pdus[direction] = r.appendPDUs(pdus[direction], c, offset, direction)
 		}
 		if offset < last {
 			continue
 		}
 		flows, isOpen = newRaSTAFlows(pdus), false
-		for direction := range directionCount {
+		for direction := range flow.DirectionCount {
 			isOpen = isOpen || flows[direction].hasUnconfirmedPDU(c.span) || flows[direction].lacksConfirmedPDU(c.span)
 		}
 		isInOutage = isOpen && horizon <= offset && offset < timeline.CountTiles(c.MaxReplyDelay) && !c.lacksWholeTile(offset) &&
-			(flows[Inbound].mayRetransmit(c.span) || flows[Outbound].mayRetransmit(c.span))
+			(flows[flow.Inbound].mayRetransmit(c.span) || flows[flow.Outbound].mayRetransmit(c.span))
 	}
-	for direction := range directionCount {
+	for direction := range flow.DirectionCount {
 		flows[direction].indexRequests()
 	}
 	return flows
@@ -97,8 +98,8 @@ func (r rastaCodec) readFlows(c *connectionDecoder, first, last int) (flows [2]r
 
 func (r rastaCodec) isAwaited(c *connectionDecoder, hole Hole) bool {
 	flows := r.readFlows(c, -timeline.CountTiles(rastaHorizon), 0)
-	next := flows[Inbound].findLastPDU(hole.Span)
-	return next != nil && flows[Inbound].isRejected(hole.Start+next.shift)
+	next := flows[flow.Inbound].findLastPDU(hole.Span)
+	return next != nil && flows[flow.Inbound].isRejected(hole.Start+next.shift)
 }
 
 // sciMessage is a telegram that an application sent or received.
@@ -106,7 +107,7 @@ type sciMessage struct {
 	telegram
 	when      arrival
 	sendBound int64 // when.first, or the time of a message that shows it to be earlier; set by sortCausally
-	direction Direction
+	direction flow.Direction
 	sequence  uint32
 	confirmed uint32
 	shift     uint32 // see capturedPDU
@@ -140,19 +141,19 @@ func (r rastaCodec) decodeConnection(c *connectionDecoder) {
 	pairing := statusPairing{types: c.types, span: c.span, maxDelay: max(c.MaxReplyDelay, rastaHorizon)}
 	for first, last := -1, 0; ; {
 		flows := r.readFlows(c, first, last)
-		if first > horizon && (flows[Inbound].hasRetransmission() || flows[Outbound].hasRetransmission() || c.hasRetransmission(horizon, first-1)) {
+		if first > horizon && (flows[flow.Inbound].hasRetransmission() || flows[flow.Outbound].hasRetransmission() || c.hasRetransmission(horizon, first-1)) {
 			first *= 2
 			continue
 		}
 		// If the tap has only the slow copy of a connection request, the connection is older.
-		mayPrecedeOpening := len(flows[Inbound].openings) > 0 && flows[Inbound].openings[0]-maxChannelDelay < c.getSpan(first).Start
-		if (mayPrecedeOpening || flows[Inbound].lacksRequestedPDU() || flows[Outbound].lacksRequestedPDU()) && first > limit && !c.lacksWholeTile(first) {
+		mayPrecedeOpening := len(flows[flow.Inbound].openings) > 0 && flows[flow.Inbound].openings[0]-maxChannelDelay < c.getSpan(first).Start
+		if (mayPrecedeOpening || flows[flow.Inbound].lacksRequestedPDU() || flows[flow.Outbound].lacksRequestedPDU()) && first > limit && !c.lacksWholeTile(first) {
 			first = max(2*first, limit)
 			continue
 		}
-		messages := make([]sciMessage, 0, len(flows[Inbound].sent)+len(flows[Outbound].sent))
-		messages = r.appendMessages(messages, flows[Inbound].listAccepted(), Inbound)
-		messages = r.appendMessages(messages, flows[Outbound].listTransmissions(), Outbound)
+		messages := make([]sciMessage, 0, len(flows[flow.Inbound].sent)+len(flows[flow.Outbound].sent))
+		messages = r.appendMessages(messages, flows[flow.Inbound].listAccepted(), flow.Inbound)
+		messages = r.appendMessages(messages, flows[flow.Outbound].listTransmissions(), flow.Outbound)
 		slices.SortStableFunc(messages, func(a, b sciMessage) int { return cmp.Compare(a.when.first, b.when.first) })
 		sortCausally(messages)
 		pairing.pairStatuses(messages, &flows)
@@ -190,7 +191,7 @@ func (h *history) hasRetransmission(first, last int) bool {
 
 // addSignals adds the heartbeats and disconnections of the tile, and counts its PDUs and telegrams.
 func (r rastaCodec) addSignals(c *connectionDecoder) (hasData bool) {
-	for direction := range directionCount {
+	for direction := range flow.DirectionCount {
 		for _, pdu := range r.appendPDUs(nil, c, 0, direction) {
 			if c.site == nil { // only an inspection reads the counts
 				c.tap.countUnit(fmt.Sprintf("RaSTA PDUs of type %d", pdu.kind))
@@ -212,7 +213,7 @@ func (r rastaCodec) addSignals(c *connectionDecoder) (hasData bool) {
 	return hasData
 }
 
-func (r rastaCodec) appendMessages(messages []sciMessage, pdus []capturedPDU, direction Direction) []sciMessage {
+func (r rastaCodec) appendMessages(messages []sciMessage, pdus []capturedPDU, direction flow.Direction) []sciMessage {
 	for _, pdu := range pdus {
 		telegrams, _ := pdu.splitTelegrams()
 		for ordinal, telegram := range telegrams {

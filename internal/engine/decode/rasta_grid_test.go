@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -76,7 +77,7 @@ func (l *rastaLink) advanceTime(duration time.Duration, isConnected bool) {
 			l.now, l.actions = action.at, l.actions[1:]
 			action.run()
 		}
-		for direction := range directionCount {
+		for direction := range flow.DirectionCount {
 			if isConnected && l.now-l.endpoints[direction].lastSendTime >= heartbeatInterval {
 				l.sendPDU(direction, heartbeatPDU)
 			}
@@ -84,7 +85,7 @@ func (l *rastaLink) advanceTime(duration time.Duration, isConnected bool) {
 	}
 }
 
-func (l *rastaLink) sendPDU(direction Direction, kind uint16, telegrams ...sciTelegram) {
+func (l *rastaLink) sendPDU(direction flow.Direction, kind uint16, telegrams ...sciTelegram) {
 	const transit, timestampOffset = 100 * time.Microsecond, redundancyHeaderSize + 20
 	sender := &l.endpoints[direction]
 	pdu := sentPDU{rastaPDU{kind: kind, sequence: sender.next, confirmed: sender.confirmed}, telegrams}
@@ -125,7 +126,7 @@ func (l *rastaLink) sendPDU(direction Direction, kind uint16, telegrams ...sciTe
 }
 
 // receivePDU handles pdu at the side that sends in direction.
-func (l *rastaLink) receivePDU(direction Direction, pdu sentPDU) {
+func (l *rastaLink) receivePDU(direction flow.Direction, pdu sentPDU) {
 	receiver := &l.endpoints[direction]
 	isInOrder := pdu.sequence == receiver.confirmed+1 && !receiver.isRequesting
 	if isInOrder || pdu.kind == retransmissionResponsePDU || pdu.isOpening() {
@@ -180,7 +181,7 @@ func (l *rastaLink) openConnection() {
 	for direction, kind := range [...]uint16{toServer: connectionRequestPDU, toClient: connectionResponsePDU} {
 		l.endpoints[direction].next += uint32(l.random.IntN(80) - 40)
 		l.endpoints[direction].unconfirmed = nil
-		l.sendPDU(Direction(direction), kind)
+		l.sendPDU(flow.Direction(direction), kind)
 		l.advanceTime(l.endpoints[direction].lastArrival-l.now+millisecond, false)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
 )
 
@@ -18,7 +19,7 @@ const MaxChannelDelay = maxChannelDelay
 // sortCausally moves each of messages, which are in time order, before those that its sequence number shows to be later.
 // A tap that has only the slow channel's copy of a PDU holds it late.
 func sortCausally(messages []sciMessage) {
-	isWithin := func(distance uint32) bool { return distance < maxDatagramHole }
+	isWithin := func(distance uint32) bool { return distance < flow.MaxDatagramHole }
 	for i := range messages {
 		late, position := messages[i], i
 		late.sendBound = late.when.first
@@ -30,7 +31,7 @@ func sortCausally(messages []sciMessage) {
 			if other.direction == late.direction || isWithin(other.confirmed-late.sequence) && !late.confirmsCommand(other) {
 				position, late.sendBound = j, min(late.sendBound, other.sendBound)
 			}
-			if position == j && other.direction == Outbound && late.direction == Inbound {
+			if position == j && other.direction == flow.Outbound && late.direction == flow.Inbound {
 				late.when.readable = min(late.when.readable, other.when.first-1)
 			}
 		}
@@ -42,7 +43,7 @@ func sortCausally(messages []sciMessage) {
 // exchangeKey identifies the commands from one name to another, and their statuses.
 type exchangeKey struct {
 	caller, callee [sciNameSize]byte
-	direction      Direction // of the commands
+	direction      flow.Direction // of the commands
 }
 
 // sciExchange holds the messages of one exchangeKey.
@@ -67,7 +68,7 @@ type statusPairing struct {
 func (p *statusPairing) pairStatuses(messages []sciMessage, flows *[2]rastaFlow) {
 	p.requiredStart, p.isAmbiguous = math.MaxInt64, false
 	exchanges := map[exchangeKey]*sciExchange{}
-	getExchange := func(caller, callee []byte, direction Direction) *sciExchange {
+	getExchange := func(caller, callee []byte, direction flow.Direction) *sciExchange {
 		key := exchangeKey{[sciNameSize]byte(caller), [sciNameSize]byte(callee), direction}
 		if exchanges[key] == nil {
 			exchanges[key] = &sciExchange{}
@@ -197,7 +198,7 @@ func (p *statusPairing) orderAnswers(answers []*sciMessage) {
 
 // follows reports whether m was sent after other, a message of the same direction and connection.
 func (m *sciMessage) follows(other *sciMessage) bool {
-	return m.sequence-other.sequence-1 < maxDatagramHole || m.sequence == other.sequence && m.ordinal > other.ordinal
+	return m.sequence-other.sequence-1 < flow.MaxDatagramHole || m.sequence == other.sequence && m.ordinal > other.ordinal
 }
 
 // compareFields returns 1 if the fields that command and status both have are equal, -1 if one differs, and 0 without any.
@@ -223,9 +224,9 @@ func (p *statusPairing) compareFields(command, status *sciMessage) (score int) {
 }
 
 // FindRaSTAConfirmation returns the time of the first outbound PDU of c that names sequence as the last one received.
-func (c *Connection) FindRaSTAConfirmation(sequence uint32) (time int64, found bool) {
-	for i := range c.Segments[Outbound] {
-		segment := &c.Segments[Outbound][i]
+func FindRaSTAConfirmation(c *flow.Connection, sequence uint32) (time int64, found bool) {
+	for i := range c.Segments[flow.Outbound] {
+		segment := &c.Segments[flow.Outbound][i]
 		if pdu, valid := parseRaSTAHeader(c.GetPayload(segment)); valid && pdu.confirmed == sequence {
 			return segment.Time, true
 		}

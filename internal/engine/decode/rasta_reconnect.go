@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"kilntrace/internal/engine/flow"
 )
 
 // A new RaSTA connection starts at any sequence number, which may lie among those of the one before it.
 
-// connectionShift separates the sequence numbers of two such connections by far more than maxDatagramHole.
+// connectionShift separates the sequence numbers of two such connections by far more than MaxDatagramHole.
 const connectionShift = 1 << 20
 
 // maxTimestampLead is maxChannelDelay in the unit of the timestamp of a PDU.
@@ -56,7 +58,7 @@ func newRaSTAFlows(pdus [2][]capturedPDU) (flows [2]rastaFlow) {
 	for _, start := range starts {
 		if !slices.ContainsFunc(pdus[:], func(sent []capturedPDU) bool {
 			index := findFirstPDU(sent, start)
-			return 0 < index && index < len(sent) && sent[index].sequence-sent[index-1].sequence+maxDatagramHole < 2*maxDatagramHole
+			return 0 < index && index < len(sent) && sent[index].sequence-sent[index-1].sequence+flow.MaxDatagramHole < 2*flow.MaxDatagramHole
 		}) {
 			continue
 		}
@@ -65,7 +67,7 @@ func newRaSTAFlows(pdus [2][]capturedPDU) (flows [2]rastaFlow) {
 			shiftConnection(pdus[direction][findFirstPDU(sent, start):])
 		}
 	}
-	for direction := range directionCount {
+	for direction := range flow.DirectionCount {
 		flows[direction] = rastaFlow{sent: pdus[direction], received: pdus[direction.Reverse()], openings: starts}
 	}
 	return flows
@@ -87,7 +89,7 @@ func shiftConnection(pdus []capturedPDU) {
 
 // skipToOpening returns the start of hole, which is of direction, or the number within it at which a RaSTA connection starts in
 // one of the tiles at the offsets first to last. It returns the end if the PDU there may be a late one of the connection before.
-func (h *history) skipToOpening(hole Hole, direction Direction, first, last int) (start uint32) {
+func (h *history) skipToOpening(hole Hole, direction flow.Direction, first, last int) (start uint32) {
 	start = hole.Start
 	hasPredecessor := false
 	for offset := first; offset <= last; offset++ {

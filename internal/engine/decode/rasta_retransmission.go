@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/flow"
 )
 
 // capturedPDU is a PDU with the datagram that holds it.
@@ -48,12 +49,12 @@ func (f *rastaFlow) findConnectionStart(time int64) (start int64, found bool) {
 	return f.openings[index-1], true
 }
 
-func isAfter(a, b uint32) bool { return Subtract(a, b) > 0 }
+func isAfter(a, b uint32) bool { return flow.Subtract(a, b) > 0 }
 
 // isConfirmed reports whether the receiver has confirmed sequence or a later PDU.
 func (f *rastaFlow) isConfirmed(sequence uint32) bool {
 	return slices.ContainsFunc(f.received, func(pdu capturedPDU) bool {
-		return pdu.confirmed-sequence < maxDatagramHole && pdu.kind != connectionRequestPDU
+		return pdu.confirmed-sequence < flow.MaxDatagramHole && pdu.kind != connectionRequestPDU
 	})
 }
 
@@ -63,21 +64,21 @@ func (f *rastaFlow) hasUnconfirmedPDU(span timeline.Range) bool {
 	if len(pdus) == 0 {
 		return false
 	}
-	highest := slices.MaxFunc(pdus, func(a, b capturedPDU) int { return Subtract(a.sequence, b.sequence) })
+	highest := slices.MaxFunc(pdus, func(a, b capturedPDU) int { return flow.Subtract(a.sequence, b.sequence) })
 	return !f.isConfirmed(highest.sequence) || !f.isConfirmed(pdus[len(pdus)-1].sequence)
 }
 
 // isRejected reports whether the receiver asked for the PDU with sequence again, and so did not accept it.
 func (f *rastaFlow) isRejected(sequence uint32) bool {
 	for _, request := range f.requests {
-		if sequence-request.confirmed-1 >= maxDatagramHole {
+		if sequence-request.confirmed-1 >= flow.MaxDatagramHole {
 			continue
 		}
 		// Any PDU that confirms the request follows the response, which the tap may have missed. A sender that lacks PDUs
 		// itself responds without confirming it.
 		isAfterResponse := slices.ContainsFunc(f.sent, func(pdu capturedPDU) bool {
 			return isAfter(pdu.sequence, request.confirmed) && !isAfter(pdu.sequence, sequence) &&
-				(pdu.confirmed-request.sequence < maxDatagramHole || pdu.kind == retransmissionResponsePDU && pdu.when.first >= request.when.first)
+				(pdu.confirmed-request.sequence < flow.MaxDatagramHole || pdu.kind == retransmissionResponsePDU && pdu.when.first >= request.when.first)
 		})
 		if !isAfterResponse {
 			return true
@@ -111,7 +112,7 @@ func (f *rastaFlow) matchRetransmissions() (repeatedBy map[int]int, isRepeat map
 		if _, isMatched := repeatedBy[i]; original.isData() && !isMatched {
 			matchOriginal(i, func(repeat *capturedPDU) bool {
 				return repeat.when.first-original.when.first <= rastaHorizon && !slices.ContainsFunc(f.received, func(pdu capturedPDU) bool {
-					return pdu.confirmed-original.sequence < maxDatagramHole && !isAfter(pdu.sequence, repeat.confirmed)
+					return pdu.confirmed-original.sequence < flow.MaxDatagramHole && !isAfter(pdu.sequence, repeat.confirmed)
 				})
 			})
 		}
@@ -192,7 +193,7 @@ func (f *rastaFlow) lacksConfirmedPDU(span timeline.Range) bool {
 	confirmed := f.received[last].confirmed
 	var presentCount, expectedCount uint32
 	for _, pdu := range f.sent {
-		if distance := confirmed - pdu.sequence; distance < maxDatagramHole {
+		if distance := confirmed - pdu.sequence; distance < flow.MaxDatagramHole {
 			presentCount, expectedCount = presentCount+1, max(expectedCount, distance+1)
 		}
 	}

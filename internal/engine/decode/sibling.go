@@ -19,6 +19,3 @@ func (d *Decoder) IsSibling(callFlow, replyFlow wire.Flow) bool {
 	listening := d.description.Protocols[index].PortRanges
 	return !listening.Contains(callFlow.Source.Port()) && !listening.Contains(replyFlow.Destination.Port())
 }
-
-// SharesNetwork reports whether s and other have the same VLAN or tunnel. Equal addresses on two of them are separate flows.
-func (s *Segment) SharesNetwork(other *Segment) bool { return s.getNetwork() == other.getNetwork() }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/packets/packet"
 )
@@ -16,15 +17,15 @@ func (s *serverTap) decodeLastTile(hiddenTile timeline.Tile) (tap *Tap, readCoun
 	for _, frame := range s.frames {
 		windows[timeline.TileAt(frame.Time)] = append(windows[timeline.TileAt(frame.Time)], frame)
 	}
-	read := func(tile timeline.Tile) *Packets {
+	read := func(tile timeline.Tile) *flow.Packets {
 		isRead[tile] = true
 		return s.parseFrames(windows[tile])
 	}
 	filter := func(tile timeline.Tile, hash packet.PortHash) bool {
 		if tile == hiddenTile {
-			return NewPortFilter(&Packets{}).Excludes(hash)
+			return flow.NewPortFilter(&flow.Packets{}).Excludes(hash)
 		}
-		return NewPortFilter(s.parseFrames(windows[tile])).Excludes(hash)
+		return flow.NewPortFilter(s.parseFrames(windows[tile])).Excludes(hash)
 	}
 	return s.decoder.DecodeFilteredTile(s.host, timeline.TileAt(s.frames[len(s.frames)-1].Time), read, filter, nil), len(isRead)
 }

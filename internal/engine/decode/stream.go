@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
 )
@@ -17,9 +18,9 @@ type extent struct{ start, end int }
 // piece is the part of a segment that no earlier segment holds.
 type piece struct {
 	extent
-	segment    *Segment
-	connection *Connection // that holds segment
-	offset     int         // of its first byte in stream.data
+	segment    *flow.Segment
+	connection *flow.Connection // that holds segment
+	offset     int              // of its first byte in stream.data
 	// runEnd is the position at which the contiguous captured bytes that include its first one end.
 	runEnd int
 	// readable is when it and every earlier piece had arrived.
@@ -42,13 +43,13 @@ func (s *stream) reset(base uint32) {
 func (s *stream) getSequence(position int) uint32 { return s.base + uint32(position) }
 
 // addSegments adds the bytes that s lacks. Segments must be added in time order, and before copyPieces.
-func (s *stream) addSegments(connection *Connection, segments []Segment) {
+func (s *stream) addSegments(connection *flow.Connection, segments []flow.Segment) {
 	for i := range segments {
 		segment := &segments[i]
 		if segment.Length == 0 || segment.Flags&packet.RST != 0 {
 			continue
 		}
-		start := Subtract(segment.Sequence, s.base)
+		start := flow.Subtract(segment.Sequence, s.base)
 		added := extent{start, start + int(segment.Length)}
 		if len(s.pieces) > 0 && s.pieces[len(s.pieces)-1].end > start {
 			s.insertPiece(piece{extent: added, segment: segment, connection: connection})
@@ -82,10 +83,10 @@ func (s *stream) copyPieces() {
 	var readable int64
 	for i := range s.pieces {
 		p := &s.pieces[i]
-		skipped := Subtract(s.getSequence(p.start), p.segment.Sequence)
+		skipped := flow.Subtract(s.getSequence(p.start), p.segment.Sequence)
 		payload := p.connection.GetPayload(p.segment)
 		captured := payload[min(skipped, len(payload)):min(skipped+p.end-p.start, len(payload))]
-		if i == 0 || p.start-s.pieces[i-1].end > maxStreamHole {
+		if i == 0 || p.start-s.pieces[i-1].end > flow.MaxStreamHole {
 			readable = p.segment.Time
 		}
 		readable = max(readable, p.segment.Time)
@@ -129,7 +130,9 @@ func (s *stream) getRun(p *piece, position int) []byte {
 }
 
 // getSegment returns the segment of the first piece that ends after position, which must exist.
-func (s *stream) getSegment(position int) *Segment { return s.pieces[s.findPiece(position)].segment }
+func (s *stream) getSegment(position int) *flow.Segment {
+	return s.pieces[s.findPiece(position)].segment
+}
 
 // followsOtherDirection reports whether the sender has received new bytes between the piece at index and the one before
 // it, or a hole lies between them.
@@ -179,7 +182,7 @@ func (s *stream) describeExtent(message extent) arrival {
 
 // describePieces is describeExtent, given the index of the piece in which message starts.
 func (s *stream) describePieces(index int, message extent) arrival {
-	when := s.pieces[index].connection.describeSegment(s.pieces[index].segment)
+	when := describeSegment(s.pieces[index].connection, s.pieces[index].segment)
 	position, missedByPeer, hasOwnSegment := message.start, false, false
 	for ; position < message.end && index < len(s.pieces) && s.pieces[index].start <= position; index++ {
 		p := &s.pieces[index]
@@ -188,7 +191,7 @@ func (s *stream) describePieces(index int, message extent) arrival {
 		missedByPeer = missedByPeer || p.segment.MissedByPeer
 		hasOwnSegment = hasOwnSegment || !p.segment.Recovered
 		if p.segment.Recovered {
-			part := p.connection.describeSegment(p.segment)
+			part := describeSegment(p.connection, p.segment)
 			when.origin, when.uncertainty = wire.Recovered, max(when.uncertainty, part.uncertainty)
 			when.peerTime = cmp.Or(when.peerTime, part.peerTime)
 		}
@@ -200,27 +203,8 @@ func (s *stream) describePieces(index int, message extent) arrival {
 	return when
 }
 
-// findLowestSequence returns the lowest sequence number of the payloads of segments, and whether they
-// follow each other without a hole or overlap.
-func findLowestSequence(segments []Segment) (lowest uint32, isContiguous, found bool) {
-	var next uint32
-	for i := range segments {
-		segment := &segments[i]
-		if segment.Length == 0 {
-			continue
-		}
-		isContiguous = !found || isContiguous && segment.Sequence == next
-		if !found || Subtract(segment.Sequence, lowest) < 0 {
-			lowest = segment.Sequence
-		}
-		next = segment.GetEnd()
-		found = true
-	}
-	return lowest, isContiguous, found
-}
-
 // assembleStream reassembles one direction from the tiles at the offsets first to last.
-func (c *connectionDecoder) assembleStream(direction Direction, base uint32, first, last int) *stream {
+func (c *connectionDecoder) assembleStream(direction flow.Direction, base uint32, first, last int) *stream {
 	s := &c.streams[direction]
 	s.reset(base)
 	for offset := first; offset <= last; offset++ {
@@ -232,7 +216,7 @@ func (c *connectionDecoder) assembleStream(direction Direction, base uint32, fir
 }
 
 // countUndecoded counts the captured bytes of the current tile that lie outside the framed messages.
-func (c *connectionDecoder) countUndecoded(direction Direction) {
+func (c *connectionDecoder) countUndecoded(direction flow.Direction) {
 	position := math.MinInt32
 	for _, message := range c.extents[direction] {
 		if message.start > position {

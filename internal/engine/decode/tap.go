@@ -4,6 +4,7 @@ import (
 	"unsafe"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -21,7 +22,7 @@ type Tap struct {
 	Causes []string
 	// UnitCounts counts, by description, the units of the layers below the messages, such as RaSTA PDUs.
 	UnitCounts map[string]int
-	Counters
+	flow.Counters
 	// LacksMessageEnd says that a binary TCP message is incomplete, and that its rest can follow the next tile.
 	LacksMessageEnd bool
 	// AcknowledgedMisses holds the earlier tiles that acknowledge TCP bytes whose first captured copy lies in this tile,
@@ -39,18 +40,6 @@ func (t *Tap) countUnit(description string) {
 // Size returns the approximate memory use of t in bytes.
 func (t *Tap) Size() int {
 	return t.Arena.Size() + len(t.Holes)*int(unsafe.Sizeof(Hole{})) + len(t.Signals)*int(unsafe.Sizeof(Signal{}))
-}
-
-// Counters counts the traffic that yields no described message.
-type Counters struct {
-	PacketCount           int // every frame of the tile
-	UnrelatedPacketCount  int // not TCP or UDP on a described port, or not between this host and another
-	UnknownPeerCount      int // packets on a described port whose other address is not in the deployment
-	CutPacketCount        int // packets on a described port that the snapshot length cut
-	DuplicateCount        int // datagrams that repeat an earlier one, on its flow or on a redundant channel
-	UndecodedByteCount    int // captured payload bytes outside every message
-	UnknownTypeCount      int // messages that the protocol description lacks; they are in Events
-	UnknownComponentCount int // messages whose sender or receiver is no component; they are not
 }
 
 // SignalKind classifies a Signal.

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
@@ -14,7 +15,7 @@ import (
 const minUndecodableCount = 2
 
 // diagnoseTap adds to tap.Causes why connections of packets, from which tap was decoded, yielded no messages.
-func (d *Decoder) diagnoseTap(tap *Tap, packets *Packets) {
+func (d *Decoder) diagnoseTap(tap *Tap, packets *flow.Packets) {
 	if d.site == nil || tap.UndecodedByteCount+tap.UnknownComponentCount+tap.UnknownTypeCount == 0 {
 		return
 	}
@@ -43,8 +44,8 @@ func (d *Decoder) diagnoseTap(tap *Tap, packets *Packets) {
 }
 
 // listPayloads returns, by Direction, the payloads of connection that are neither empty nor cut.
-func listPayloads(connection *Connection) (payloads [2][][]byte) {
-	for direction := range directionCount {
+func listPayloads(connection *flow.Connection) (payloads [2][][]byte) {
+	for direction := range flow.DirectionCount {
 		for i := range connection.Segments[direction] {
 			segment := &connection.Segments[direction][i]
 			payload := connection.GetPayload(segment)
@@ -58,9 +59,9 @@ func listPayloads(connection *Connection) (payloads [2][][]byte) {
 
 // describeUnknownComponent returns the cause if one of the payloads of connection starts with a described message
 // whose sender or receiver the deployment lacks, or else "".
-func (d *Decoder) describeUnknownComponent(connection *Connection, payloads [2][][]byte) string {
+func (d *Decoder) describeUnknownComponent(connection *flow.Connection, payloads [2][][]byte) string {
 	described := &d.description.Protocols[connection.Protocol]
-	for direction := range directionCount {
+	for direction := range flow.DirectionCount {
 		for _, payload := range payloads[direction] {
 			if missing := d.nameUnknownComponent(described, payload, connection.GetFlow(direction).Destination); missing != "" {
 				return fmt.Sprintf("it has application messages of %s, which no component has; add it to deployment.yaml", missing)
@@ -128,7 +129,7 @@ func (d *Decoder) describeUndecodable(described *protocol.Protocol, peer deploym
 	if len(d.site.ListHostComponents(peer))+len(d.site.ListStandbyComponents(peer)) == 0 {
 		return ""
 	}
-	isTwoWay := len(payloads[Inbound]) > 0 && len(payloads[Outbound]) > 0
+	isTwoWay := len(payloads[flow.Inbound]) > 0 && len(payloads[flow.Outbound]) > 0
 	if name := identifyOtherEncoding(all[0]); name != "" && isTwoWay {
 		return fmt.Sprintf("the traffic on the ports of protocol %q is %s, which cannot be decoded; capture it where it is %s",
 			described.Name, name, described.Codec)

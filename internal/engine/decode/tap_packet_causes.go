@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
@@ -17,10 +18,10 @@ const maxInspectedPayloads = 4
 
 const cutCause = "its packets are cut short; capture with a larger snapshot length (tcpdump -s 0)"
 
-// flowSurvey is what diagnoseTable knows of one flow.
+// flowSurvey is what DiagnoseTable knows of one flow.
 type flowSurvey struct {
 	kind           routeKind
-	direction      Direction
+	direction      flow.Direction
 	peer           deployment.HostIndex
 	protocolIndex  int // -1 if no protocol describes its ports
 	inspectedCount int
@@ -41,17 +42,17 @@ type tableSurvey struct {
 	isEncapsulated               bool
 }
 
-// diagnoseTable returns the causes for which application traffic among the frames of w.table cannot be decoded, sorted.
+// DiagnoseTable returns the causes for which application traffic among the frames of table cannot be decoded, sorted.
 // A cause needs a payload that reads as a described message, so other services, scanners and probes give none.
-func (w *windowParser) diagnoseTable() []string {
-	d, table := w.Decoder, &w.table
+func (d *Decoder) DiagnoseTable(
+	host deployment.HostIndex, table *packet.Table, counters flow.Counters, getKnown func(index int) flow.Classification,
+) []string {
 	if d.site == nil {
 		return nil
 	}
-	w.surveys = slices.Grow(w.surveys[:0], len(table.Flows))[:len(table.Flows)]
-	s := tableSurvey{Decoder: d, host: w.host, table: table, flows: w.surveys}
+	s := tableSurvey{Decoder: d, host: host, table: table, flows: make([]flowSurvey, len(table.Flows))}
 	for i := range table.Flows {
-		s.flows[i] = w.surveyFlow(i)
+		s.flows[i] = d.surveyFlow(host, table.Flows[i], getKnown(i))
 		s.hasOwnTraffic = s.hasOwnTraffic || s.flows[i].kind == peerRoute && s.flows[i].protocolIndex >= 0
 	}
 	for i := range table.Rows {
@@ -68,22 +69,10 @@ func (w *windowParser) diagnoseTable() []string {
 	}
 	causes := append(s.diagnoseSkippedFrames(), s.describeCut(), s.describeUndescribedPort(),
 		s.describeUnknownAddress(), s.describeForeignTraffic(), s.describeAmbiguousFlow())
-	if w.counters.UndecodedByteCount > 0 {
+	if counters.UndecodedByteCount > 0 {
 		causes = append(causes, s.diagnoseDatagrams()...)
 	}
 	return normalizeCauses(causes)
-}
-
-// surveyFlow returns the route of the flow at index in w.table.
-func (w *windowParser) surveyFlow(index int) flowSurvey {
-	if known := w.flowRoutes[index]; known.coversFlow && known.connection >= 0 && !w.connections[known.connection].IsMulticast {
-		connection := &w.connections[known.connection]
-		return flowSurvey{kind: peerRoute, direction: known.direction, peer: connection.Peer, protocolIndex: int(connection.Protocol)}
-	}
-	flow := w.table.Flows[index]
-	protocolIndex := w.description.FindProtocolByPorts(wire.Transport(flow.Protocol), flow.Source.Port(), flow.Destination.Port())
-	located := w.routeFlow(w.host, flow, protocolIndex, nil)
-	return flowSurvey{kind: located.kind, direction: located.direction, peer: located.peer, protocolIndex: protocolIndex}
 }
 
 // normalizeCauses sorts causes, and removes repeated and empty ones.
@@ -125,17 +114,17 @@ func (s *tableSurvey) diagnoseDatagrams() (causes []string) {
 	malformed, hasWellFormed := map[trafficKey][2][][]byte{}, map[trafficKey]bool{}
 	for i := range s.table.Rows {
 		row := &s.table.Rows[i]
-		flow := &s.flows[row.Flow]
-		if flow.kind != peerRoute || flow.protocolIndex < 0 || s.table.Flows[row.Flow].Protocol != packet.UDP ||
+		tuple := &s.flows[row.Flow]
+		if tuple.kind != peerRoute || tuple.protocolIndex < 0 || s.table.Flows[row.Flow].Protocol != packet.UDP ||
 			row.Unreachable || row.CutLength > 0 {
 			continue
 		}
-		key := trafficKey{flow.peer, flow.protocolIndex}
+		key := trafficKey{tuple.peer, tuple.protocolIndex}
 		payload := s.table.GetPayload(row)
-		if _, count := s.codecs[key.protocolIndex].(datagramCodec).numberDatagram(payload); count > 0 {
+		if _, count := s.codecs[key.protocolIndex].(flow.DatagramCodec).NumberDatagram(payload); count > 0 {
 			hasWellFormed[key] = true
 		} else if payloads := malformed[key]; len(payload) > 0 {
-			payloads[flow.direction] = append(payloads[flow.direction], payload)
+			payloads[tuple.direction] = append(payloads[tuple.direction], payload)
 			malformed[key] = payloads
 		}
 	}
@@ -187,10 +176,10 @@ func (s *tableSurvey) describeUnknownAddress() string {
 		return ""
 	}
 	addresses := make([]netip.Addr, len(flows))
-	for i, flow := range flows {
-		addresses[i] = flow.Source.Addr()
-		if surveys[i].direction == Outbound {
-			addresses[i] = flow.Destination.Addr()
+	for i, tuple := range flows {
+		addresses[i] = tuple.Source.Addr()
+		if surveys[i].direction == flow.Outbound {
+			addresses[i] = tuple.Destination.Addr()
 		}
 	}
 	return fmt.Sprintf("it exchanges application messages with the address %s, which no host lists; add it to deployment.yaml",
@@ -249,4 +238,14 @@ func (d *Decoder) describeAddress(address netip.Addr) string {
 		return fmt.Sprintf("%s (%s)", address, d.site.Hosts[host].Name)
 	}
 	return address.String()
+}
+
+// surveyFlow returns the route of tuple at host. known is its classification, or the zero value.
+func (d *Decoder) surveyFlow(host deployment.HostIndex, tuple packet.Flow, known flow.Classification) flowSurvey {
+	if known.IsRelated && !known.IsMulticast {
+		return flowSurvey{kind: peerRoute, direction: known.Direction, peer: known.Peer, protocolIndex: int(known.Protocol)}
+	}
+	protocolIndex := d.description.FindProtocolByPorts(wire.Transport(tuple.Protocol), tuple.Source.Port(), tuple.Destination.Port())
+	located := d.routeFlow(host, tuple, protocolIndex, nil)
+	return flowSurvey{kind: located.kind, direction: located.direction, peer: located.peer, protocolIndex: protocolIndex}
 }

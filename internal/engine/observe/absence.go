@@ -2,7 +2,7 @@ package observe
 
 import (
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -71,13 +71,13 @@ func (r *reader) isTranslated(peer deployment.HostIndex, flow wire.Flow, tile ti
 
 // diagnoseAbsentFlow returns the cause if the host's tap lacks, around tile, the whole kind of one direction of the
 // connection whose outbound flow is given, or else "". A busy host without a sign of loss has not consulted peer.
-func (r *reader) diagnoseAbsentFlow(peer deployment.HostIndex, flow wire.Flow, isOutbound bool, tile timeline.Tile) string {
-	connection := decode.Connection{Flow: flow, Protocol: int32(r.model.Protocol.FindProtocol(flow))}
-	direction := decode.Inbound
+func (r *reader) diagnoseAbsentFlow(peer deployment.HostIndex, tuple wire.Flow, isOutbound bool, tile timeline.Tile) string {
+	connection := flow.Connection{Flow: tuple, Protocol: int32(r.model.Protocol.FindProtocol(tuple))}
+	direction := flow.Inbound
 	if isOutbound {
-		direction = decode.Outbound
+		direction = flow.Outbound
 	}
-	if connection.Protocol < 0 && flow.Transport != wire.RedundantUDP {
+	if connection.Protocol < 0 && tuple.Transport != wire.RedundantUDP {
 		return ""
 	}
 	kind := r.getTrafficKind(peer, &connection, direction)

@@ -7,6 +7,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
@@ -24,8 +25,8 @@ const (
 
 // hasPassedHost reports whether a segment of the peer's connection, with direction at the host, certainly passed the
 // host's interface: the peer received it, or it was acknowledged.
-func hasPassedHost(connection *decode.Connection, segment *decode.Segment, direction decode.Direction) bool {
-	if segment.Length == 0 || direction == decode.Outbound {
+func hasPassedHost(connection *flow.Connection, segment *flow.Segment, direction flow.Direction) bool {
+	if segment.Length == 0 || direction == flow.Outbound {
 		return segment.Length > 0
 	}
 	isAcknowledged, _ := findOutcome(segment, connection)
@@ -98,7 +99,7 @@ func (r *repair) diagnoseOneWayTraffic() string {
 // isRepeatedlyAcknowledged reports whether, since the host's tap last captured a packet of kind, the opposite direction
 // has acknowledged new bytes of it in minSeparateLosses bursts.
 func (r *repair) isRepeatedlyAcknowledged(kind trafficKind) bool {
-	later := map[wire.Flow]*decode.Segment{}
+	later := map[wire.Flow]*flow.Segment{}
 	var times []int64
 	for tile := r.tile + 1; tile >= r.tile-timeline.Tile(timeline.CountTiles(absenceLookback)) && !r.hasTrafficKind(kind, tile); tile-- {
 		connections := r.readPackets(tile).Connections
@@ -112,7 +113,7 @@ func (r *repair) isRepeatedlyAcknowledged(kind trafficKind) bool {
 				if segment.Flags&(packet.ACK|packet.RST) != packet.ACK {
 					continue
 				}
-				if next := later[connection.Flow]; next != nil && decode.Subtract(next.Acknowledgement, segment.Acknowledgement) > 1 {
+				if next := later[connection.Flow]; next != nil && flow.Subtract(next.Acknowledgement, segment.Acknowledgement) > 1 {
 					times = append(times, next.Time)
 				}
 				later[connection.Flow] = segment
@@ -195,7 +196,7 @@ func (r *repair) isRepeatedlyMissed(kind trafficKind) bool {
 
 // appendPassedTimes appends the times, plus offset, of the segments of kind in a peer's exchange that passed the host
 // while its tap was capturing.
-func (r *reader) appendPassedTimes(times []int64, exchange *decode.Packets, kind trafficKind, offset int64) []int64 {
+func (r *reader) appendPassedTimes(times []int64, exchange *flow.Packets, kind trafficKind, offset int64) []int64 {
 	for i := range exchange.Connections {
 		connection := &exchange.Connections[i]
 		if r.getTrafficKind(kind.peer, connection, kind.direction) != kind || r.isServiceAddress(connection.Flow.Destination) {
@@ -218,7 +219,7 @@ func (r *reader) appendPassedTimes(times []int64, exchange *decode.Packets, kind
 // tap of a host that can stand in for it holds traffic that is not understood, or else "".
 func (r *repair) diagnoseMovedAddress(segment *recoveredSegment) string {
 	atPeer := segment.source.connection
-	if !slices.ContainsFunc(atPeer.Segments[decode.Inbound], isOpening) &&
+	if !slices.ContainsFunc(atPeer.Segments[flow.Inbound], isOpening) &&
 		findFirstSegment(r.peers[segment.peer].readExchange(segment.peerTile-1).FindConnection(atPeer.Flow)) == nil &&
 		atPeer.Flow.Transport == wire.TCP {
 		return ""

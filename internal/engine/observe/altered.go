@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
 )
@@ -14,7 +14,7 @@ import (
 // hasAlteredCopy reports whether the host's tap holds a datagram of the peer's tile with other bytes, as after a bit error
 // or a middlebox: one with its sequence number and length, at about the estimated time, that the peer's tap lacks. If
 // the two copies differ in their headers, nothing tells which is right, so that time is not understood.
-func (p *peerTap) hasAlteredCopy(absent absentSegment, tile timeline.Tile, estimated *decode.RecoveredSegment) bool {
+func (p *peerTap) hasAlteredCopy(absent absentSegment, tile timeline.Tile, estimated *flow.RecoveredSegment) bool {
 	if absent.connection.Flow.Transport != wire.UDP {
 		return false
 	}
@@ -23,15 +23,15 @@ func (p *peerTap) hasAlteredCopy(absent absentSegment, tile timeline.Tile, estim
 		return false
 	}
 	radius := estimated.Uncertainty + burstRadius
-	isAtPeer := func(local *decode.Connection, own *decode.Segment) bool {
+	isAtPeer := func(local *flow.Connection, own *flow.Segment) bool {
 		span := newRangeAround(absent.Time, 2*radius)
 		for next := timeline.TileAt(span.Start); next <= timeline.TileAt(span.End-1); next++ {
 			atPeer := absent.connection
 			if next != tile {
 				atPeer = p.readExchange(next).FindConnection(atPeer.Flow)
 			}
-			near := decode.SelectSegments(atPeer.Segments[absent.direction.Reverse()], span)
-			if slices.ContainsFunc(near, func(other decode.Segment) bool {
+			near := flow.SelectSegments(atPeer.Segments[absent.direction.Reverse()], span)
+			if slices.ContainsFunc(near, func(other flow.Segment) bool {
 				return other.Sequence == own.Sequence && haveEqualPrefix(local.GetPayload(own), atPeer.GetPayload(&other))
 			}) {
 				return true
@@ -40,7 +40,7 @@ func (p *peerTap) hasAlteredCopy(absent absentSegment, tile timeline.Tile, estim
 		return false
 	}
 	for _, local := range p.readLocalConnections(absent.connection.Flow.Reverse(), timeline.TileAt(estimated.Time)) {
-		near := decode.SelectSegments(local.Segments[absent.direction], newRangeAround(estimated.Time, radius))
+		near := flow.SelectSegments(local.Segments[absent.direction], newRangeAround(estimated.Time, radius))
 		for i := range near {
 			own, payload := &near[i], local.GetPayload(&near[i])
 			isRenumbered := measureDistance(own.Time, estimated.Time) <= estimated.Uncertainty+offsetMargin &&
@@ -91,7 +91,7 @@ func (p *peerTap) describeAlteredHeader(time int64) timeline.Missing {
 }
 
 // ReadSenderConnections implements decode.CorruptionEvidence. It records the peer's unreadable coverage.
-func (r *reader) ReadSenderConnections(connection *decode.Connection, time int64) (atSender []*decode.Connection) {
+func (r *reader) ReadSenderConnections(connection *flow.Connection, time int64) (atSender []*flow.Connection) {
 	if !r.isCaptured(connection.Peer) {
 		return nil
 	}

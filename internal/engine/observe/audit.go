@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
 )
@@ -44,7 +44,7 @@ func (r *reader) readAudit(tile timeline.Tile) *audit {
 		var unmatched []deployment.HostIndex
 		for i, exchange := range r.readExchanges(requests) {
 			r.missing = append(r.missing, exchange.Missing...)
-			if slices.ContainsFunc(exchange.Connections, func(connection decode.Connection) bool {
+			if slices.ContainsFunc(exchange.Connections, func(connection flow.Connection) bool {
 				return r.lacksKindOf(requests[i].Host, &connection, tile)
 			}) {
 				unmatched = append(unmatched, requests[i].Host)
@@ -107,13 +107,13 @@ func findExpectedLinks(m *model.Model) [][]expectedLink {
 }
 
 // lacksKindOf reports whether the host's tap lacks, near tile, the kind of a direction of the peer's connection that has a payload.
-func (r *reader) lacksKindOf(peer deployment.HostIndex, connection *decode.Connection, tile timeline.Tile) bool {
+func (r *reader) lacksKindOf(peer deployment.HostIndex, connection *flow.Connection, tile timeline.Tile) bool {
 	if connection.IsMulticast || r.isServiceAddress(connection.Flow.Destination) {
 		return false
 	}
 	own := r.readPackets(tile).FindConnection(connection.Flow.Reverse())
 	for _, direction := range directions {
-		hasPayload := func(segment decode.Segment) bool { return segment.Length > 0 }
+		hasPayload := func(segment flow.Segment) bool { return segment.Length > 0 }
 		if len(own.Segments[direction]) == 0 && slices.ContainsFunc(connection.Segments[direction.Reverse()], hasPayload) &&
 			!r.hasTrafficKindNear(r.getTrafficKind(peer, connection, direction), tile) {
 			return true

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 )
 
 const (
@@ -28,8 +28,8 @@ const (
 // anchor is a packet that both taps captured.
 type anchor struct {
 	peerTime  int64
-	offset    int64            // the host's time minus the peer's
-	direction decode.Direction // relative to the host
+	offset    int64          // the host's time minus the peer's
+	direction flow.Direction // relative to the host
 }
 
 // clockMap converts capture times at a peer's tap to capture times at the host's.
@@ -112,8 +112,8 @@ func mergeAnchors(merged, first, second []anchor) {
 
 // applySign returns latency as it adds to an offset: an inbound packet passes the host's tap later than
 // the peer's, and an outbound one earlier.
-func applySign(latency int64, direction decode.Direction) int64 {
-	if direction == decode.Outbound {
+func applySign(latency int64, direction flow.Direction) int64 {
+	if direction == flow.Outbound {
 		return -latency
 	}
 	return latency
@@ -130,7 +130,7 @@ func measureDistance(a, b int64) int64 { return max(a-b, b-a) }
 
 // convertTime returns when a packet that the peer captured at peerTime passed the host's tap, and the
 // half-width of the range around that. c must not be empty.
-func (c *clockMap) convertTime(peerTime int64, direction decode.Direction) (localTime, uncertainty int64) {
+func (c *clockMap) convertTime(peerTime int64, direction flow.Direction) (localTime, uncertainty int64) {
 	index := c.findAnchorIndex(peerTime)
 	nearest, other := c.anchors[max(index-1, 0)], c.anchors[min(index, len(c.anchors)-1)]
 	if measureDistance(other.peerTime, peerTime) < measureDistance(nearest.peerTime, peerTime) {

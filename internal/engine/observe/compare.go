@@ -5,18 +5,18 @@ import (
 	"slices"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
 )
 
-var directions = [...]decode.Direction{decode.Inbound, decode.Outbound}
+var directions = [...]flow.Direction{flow.Inbound, flow.Outbound}
 
 // absentSegment is a segment of the peer's tap whose payload, SYN, FIN or RST the host's tap lacks.
 type absentSegment struct {
-	*decode.Segment
-	connection *decode.Connection // the peer's
-	direction  decode.Direction   // relative to the host
+	*flow.Segment
+	connection *flow.Connection // the peer's
+	direction  flow.Direction   // relative to the host
 }
 
 // comparison is the result of comparing one tile of a peer's tap with the host's tap.
@@ -40,7 +40,7 @@ func (c *comparison) getClock() *clockMap {
 }
 
 // compareTaps compares the peer's packets of one tile with the host's packets of center and the adjacent tiles.
-func (r *repair) compareTaps(exchange *decode.Packets, center timeline.Tile) *comparison {
+func (r *repair) compareTaps(exchange *flow.Packets, center timeline.Tile) *comparison {
 	result := &comparison{anchors: make([]anchor, 0, countSegments(exchange)), offsets: noOffsets}
 	for i := range exchange.Connections {
 		connection, local := r.pairConnection(&exchange.Connections[i], center)
@@ -53,14 +53,14 @@ func (r *repair) compareTaps(exchange *decode.Packets, center timeline.Tile) *co
 }
 
 // compareWithTile is compareTaps for the host's packets own alone.
-func (r *repair) compareWithTile(exchange, own *decode.Packets) *comparison {
+func (r *repair) compareWithTile(exchange, own *flow.Packets) *comparison {
 	result := &comparison{offsets: noOffsets}
 	for i := range exchange.Connections {
 		connection := &exchange.Connections[i]
 		local := findOtherEnd(connection, own)
 		for _, direction := range directions {
 			if local != nil {
-				r.compareFlow(result, connection, [3]*decode.Connection{local, {}, {}}, direction)
+				r.compareFlow(result, connection, [3]*flow.Connection{local, {}, {}}, direction)
 			}
 		}
 	}
@@ -69,7 +69,7 @@ func (r *repair) compareWithTile(exchange, own *decode.Packets) *comparison {
 
 // pairConnection returns a connection of the peer under the flow that the host's tap gives it, and the host's packets of
 // that flow in the tiles before, at and after center.
-func (r *repair) pairConnection(connection *decode.Connection, center timeline.Tile) (*decode.Connection, [3]*decode.Connection) {
+func (r *repair) pairConnection(connection *flow.Connection, center timeline.Tile) (*flow.Connection, [3]*flow.Connection) {
 	local := r.readLocalConnections(connection.Flow.Reverse(), center)
 	if local[0].Flow == local[1].Flow && local[1].Flow == local[2].Flow && local[1].Flow != connection.Flow.Reverse() {
 		if flow, found := r.findTranslatedFlow(connection, center); found {
@@ -83,7 +83,7 @@ func (r *repair) pairConnection(connection *decode.Connection, center timeline.T
 
 // sharesSequences reports whether the host's tap holds, in center or an adjacent tile, a sequence number within the range
 // of a flow of exchange. Otherwise compareTaps would find no anchor.
-func (r *repair) sharesSequences(exchange *decode.Packets, center timeline.Tile) bool {
+func (r *repair) sharesSequences(exchange *flow.Packets, center timeline.Tile) bool {
 	for i := range exchange.Connections {
 		connection, local := r.pairConnection(&exchange.Connections[i], center)
 		for _, direction := range directions {
@@ -101,7 +101,7 @@ func (r *repair) sharesSequences(exchange *decode.Packets, center timeline.Tile)
 }
 
 // compareFlow adds the segments of the peer's connection that have direction at the host to result.
-func (r *repair) compareFlow(result *comparison, connection *decode.Connection, local [3]*decode.Connection, direction decode.Direction) {
+func (r *repair) compareFlow(result *comparison, connection *flow.Connection, local [3]*flow.Connection, direction flow.Direction) {
 	segments := connection.Segments[direction.Reverse()]
 	if len(segments) == 0 {
 		return
@@ -134,7 +134,7 @@ const controlFlags = packet.SYN | packet.FIN | packet.RST
 
 // containsControl reports whether direction of local has the SYN, FIN or RST of segment, which offload may have joined
 // to a payload.
-func containsControl(local [3]*decode.Connection, direction decode.Direction, segment *decode.Segment) bool {
+func containsControl(local [3]*flow.Connection, direction flow.Direction, segment *flow.Segment) bool {
 	for _, connection := range local {
 		for i := range connection.Segments[direction] {
 			if other := &connection.Segments[direction][i]; other.Flags&controlFlags == segment.Flags&controlFlags && other.GetEnd() == segment.GetEnd() {
@@ -145,15 +145,15 @@ func containsControl(local [3]*decode.Connection, direction decode.Direction, se
 	return false
 }
 
-func countSegments(packets *decode.Packets) (count int) {
+func countSegments(packets *flow.Packets) (count int) {
 	for i := range packets.Connections {
-		count += len(packets.Connections[i].Segments[decode.Inbound]) + len(packets.Connections[i].Segments[decode.Outbound])
+		count += len(packets.Connections[i].Segments[flow.Inbound]) + len(packets.Connections[i].Segments[flow.Outbound])
 	}
 	return count
 }
 
 // readLocalConnections returns the host's packets of flow in the tiles before, at and after center.
-func (r *reader) readLocalConnections(flow wire.Flow, center timeline.Tile) (connections [3]*decode.Connection) {
+func (r *reader) readLocalConnections(flow wire.Flow, center timeline.Tile) (connections [3]*flow.Connection) {
 	for i := range connections {
 		tile := center + timeline.Tile(i-1)
 		connections[i] = r.removeSlowCopies(r.readPackets(tile).FindConnection(flow), tile)

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
 )
@@ -15,7 +15,7 @@ func (p *peerTap) belongsToHost(absent absentSegment, tile timeline.Tile, localT
 	connection := absent.connection
 	if connection.IsMulticast {
 		receiver := p.decoder.FindReceiverHost(int(connection.Protocol), connection.GetPayload(absent.Segment))
-		if absent.direction == decode.Outbound { // the tap of any other member is no evidence of the message
+		if absent.direction == flow.Outbound { // the tap of any other member is no evidence of the message
 			return receiver == p.peer
 		}
 		return receiver == p.host
@@ -27,7 +27,7 @@ func (p *peerTap) belongsToHost(absent absentSegment, tile timeline.Tile, localT
 		return false
 	}
 	// Only the holder receives on the address. Otherwise the next holder's clock may be as far off as any.
-	return p.holdsAddress(connection.Flow.Destination, localTime, decode.Inbound) || !p.isHeldElsewhere(absent, tile, maxSkewTiles+1)
+	return p.holdsAddress(connection.Flow.Destination, localTime, flow.Inbound) || !p.isHeldElsewhere(absent, tile, maxSkewTiles+1)
 }
 
 // isHeldElsewhere reports whether the tap of another host that lists a service address holds a segment of the peer's
@@ -40,7 +40,7 @@ func (p *peerTap) isHeldElsewhere(absent absentSegment, tile, radius timeline.Ti
 		}
 	}
 	if p.otherHolders == nil {
-		p.otherHolders = map[ExchangeRequest]*decode.Packets{}
+		p.otherHolders = map[ExchangeRequest]*flow.Packets{}
 	}
 	unread := slices.DeleteFunc(slices.Clone(requests), func(request ExchangeRequest) bool { return p.otherHolders[request] != nil })
 	for i, exchange := range p.readExchanges(unread) {
@@ -49,7 +49,7 @@ func (p *peerTap) isHeldElsewhere(absent absentSegment, tile, radius timeline.Ti
 	key := getSegmentKey(absent.connection, absent.Segment)
 	return p.err == nil && slices.ContainsFunc(requests, func(request ExchangeRequest) bool {
 		other := p.otherHolders[request].FindConnection(absent.connection.Flow.Reverse())
-		return slices.ContainsFunc(other.Segments[absent.direction], func(segment decode.Segment) bool {
+		return slices.ContainsFunc(other.Segments[absent.direction], func(segment flow.Segment) bool {
 			return getSegmentKey(other, &segment) == key
 		})
 	})
@@ -74,8 +74,8 @@ func (p *peerTap) isDelivered(sent absentSegment, tile timeline.Tile, localTime 
 		return true
 	}
 	for _, local := range connections {
-		for i := range local.Segments[decode.Outbound] {
-			answer := &local.Segments[decode.Outbound][i]
+		for i := range local.Segments[flow.Outbound] {
+			answer := &local.Segments[flow.Outbound][i]
 			if !answer.Acknowledges(sent.GetEnd()) {
 				continue
 			}
@@ -94,17 +94,17 @@ func (p *peerTap) isDelivered(sent absentSegment, tile timeline.Tile, localTime 
 // the host's tap missed a payload that the host sent on that connection near sent. A host that lacks sent would answer the RST.
 func (p *peerTap) isResetDuringTapLoss(sent absentSegment, tile timeline.Tile) bool {
 	next := p.readExchange(tile + 1).FindConnection(sent.connection.Flow)
-	transmitted := slices.Concat(sent.connection.Segments[decode.Outbound], next.Segments[decode.Outbound])
-	if !slices.ContainsFunc(transmitted, func(s decode.Segment) bool { return s.Flags&packet.RST != 0 && s.Time >= sent.Time }) {
+	transmitted := slices.Concat(sent.connection.Segments[flow.Outbound], next.Segments[flow.Outbound])
+	if !slices.ContainsFunc(transmitted, func(s flow.Segment) bool { return s.Flags&packet.RST != 0 && s.Time >= sent.Time }) {
 		return false
 	}
-	if received := slices.Concat(sent.connection.Segments[decode.Inbound], next.Segments[decode.Inbound]); countSegmentsBefore(received, sent.Time) < len(received) {
+	if received := slices.Concat(sent.connection.Segments[flow.Inbound], next.Segments[flow.Inbound]); countSegmentsBefore(received, sent.Time) < len(received) {
 		return false
 	}
 	span := newRangeAround(sent.Time, burstRadius)
 	for other := timeline.TileAt(span.Start); other <= timeline.TileAt(span.End-1); other++ {
 		if slices.ContainsFunc(p.compareTile(other).absent, func(absent absentSegment) bool {
-			return absent.direction == decode.Outbound && absent.Length > 0 && absent.connection.Flow == sent.connection.Flow && span.Contains(absent.Time)
+			return absent.direction == flow.Outbound && absent.Length > 0 && absent.connection.Flow == sent.connection.Flow && span.Contains(absent.Time)
 		}) {
 			return true
 		}
@@ -114,13 +114,13 @@ func (p *peerTap) isResetDuringTapLoss(sent absentSegment, tile timeline.Tile) b
 
 // usesConnectionAfter reports whether the host sends on flow within MaxActivation after start, as a caller does at its timeout,
 // before it opens another connection on that flow.
-func (r *repair) usesConnectionAfter(flow wire.Flow, start int64) bool {
-	scan := connectionScan{reader: r.reader, flow: flow}
+func (r *repair) usesConnectionAfter(tuple wire.Flow, start int64) bool {
+	scan := connectionScan{reader: r.reader, flow: tuple}
 	for tile := timeline.TileAt(start); tile <= timeline.TileAt(start+r.model.Parameters.MaxActivation); tile++ {
 		if !scan.mayHoldConnection(tile) {
 			continue
 		}
-		sent := r.readPackets(tile).FindConnection(flow).Segments[decode.Outbound]
+		sent := r.readPackets(tile).FindConnection(tuple).Segments[flow.Outbound]
 		if index := countSegmentsBefore(sent, start); index < len(sent) {
 			return !isOpening(sent[index])
 		}
@@ -133,33 +133,33 @@ func (r *repair) usesConnectionAfter(flow wire.Flow, start int64) bool {
 
 // hasResetFor reports whether connections hold the RST with which a host without the socket answers sent, which would have
 // reached it at localTime (RFC 9293, section 3.5.2). Each captured payload or FIN with that acknowledgement accounts for one RST.
-func hasResetFor(connections []*decode.Connection, sent *decode.Segment, localTime int64) bool {
-	return countSpareResets(connections, decode.Inbound, sent, newRangeAround(localTime, burstRadius)) > 0
+func hasResetFor(connections []*flow.Connection, sent *flow.Segment, localTime int64) bool {
+	return countSpareResets(connections, flow.Inbound, sent, newRangeAround(localTime, burstRadius)) > 0
 }
 
 // hasResetAtSender is hasResetFor for the sender's tap, in whose tile sent itself accounts for one RST. The host must have closed
 // the connection, since a firewall may otherwise have answered in its name.
 func (p *peerTap) hasResetAtSender(sent absentSegment, tile timeline.Tile, localTime int64) bool {
-	if countSpareResets([]*decode.Connection{sent.connection}, decode.Outbound, sent.Segment, tile.Range()) < 0 {
+	if countSpareResets([]*flow.Connection{sent.connection}, flow.Outbound, sent.Segment, tile.Range()) < 0 {
 		return false
 	}
 	scan, first := connectionScan{reader: p.reader, flow: sent.connection.Flow.Reverse()}, timeline.TileAt(localTime-p.model.Parameters.MaxActivation)
 	for own, found := scan.findPreviousTile(first, timeline.TileAt(localTime)); found; own, found = scan.findPreviousTile(first, own-1) {
-		segments := p.readPackets(own).FindConnection(scan.flow).Segments[decode.Outbound]
-		if slices.ContainsFunc(segments, func(s decode.Segment) bool { return s.Flags&packet.RST == 0 }) {
-			return slices.ContainsFunc(segments, func(s decode.Segment) bool { return s.Flags&packet.FIN != 0 && s.GetEnd()+1 == sent.Acknowledgement })
+		segments := p.readPackets(own).FindConnection(scan.flow).Segments[flow.Outbound]
+		if slices.ContainsFunc(segments, func(s flow.Segment) bool { return s.Flags&packet.RST == 0 }) {
+			return slices.ContainsFunc(segments, func(s flow.Segment) bool { return s.Flags&packet.FIN != 0 && s.GetEnd()+1 == sent.Acknowledgement })
 		}
 	}
 	return false
 }
 
 // countSpareResets returns the number of RSTs in span that can answer sent, less the payloads and FINs of direction that they can answer.
-func countSpareResets(connections []*decode.Connection, direction decode.Direction, sent *decode.Segment, span timeline.Range) (spareCount int) {
+func countSpareResets(connections []*flow.Connection, direction flow.Direction, sent *flow.Segment, span timeline.Range) (spareCount int) {
 	for _, connection := range connections {
-		for _, answer := range decode.SelectSegments(connection.Segments[direction.Reverse()], span) {
+		for _, answer := range flow.SelectSegments(connection.Segments[direction.Reverse()], span) {
 			spareCount += convertBool(answer.Flags&(packet.RST|packet.ACK) == packet.RST && answer.Sequence == sent.Acknowledgement)
 		}
-		for _, other := range decode.SelectSegments(connection.Segments[direction], span) {
+		for _, other := range flow.SelectSegments(connection.Segments[direction], span) {
 			spareCount -= convertBool((other.Length > 0 || other.Flags&packet.FIN != 0) && other.Acknowledgement == sent.Acknowledgement)
 		}
 	}
@@ -167,9 +167,9 @@ func countSpareResets(connections []*decode.Connection, direction decode.Directi
 }
 
 // isRejected reports whether an ICMP error follows the datagram that connection sent at sendTime.
-func isRejected(connection *decode.Connection, sendTime int64) bool {
-	return slices.ContainsFunc(connection.Rejections, func(rejection decode.Rejection) bool {
-		return rejection.Direction == decode.Outbound && rejection.Time >= sendTime && rejection.Time < sendTime+burstRadius
+func isRejected(connection *flow.Connection, sendTime int64) bool {
+	return slices.ContainsFunc(connection.Rejections, func(rejection flow.Rejection) bool {
+		return rejection.Direction == flow.Outbound && rejection.Time >= sendTime && rejection.Time < sendTime+burstRadius
 	})
 }
 
@@ -184,30 +184,30 @@ func (p *peerTap) isControlDelivered(sent absentSegment, localTime int64) bool {
 	if sent.Flags&packet.FIN != 0 {
 		end++
 	}
-	answers := decode.SelectSegments(sent.connection.Segments[decode.Inbound], timeline.Range{
+	answers := flow.SelectSegments(sent.connection.Segments[flow.Inbound], timeline.Range{
 		Start: sent.Time,
 		End:   sent.Time + maxAcknowledgementDelay,
 	})
-	return slices.ContainsFunc(answers, func(answer decode.Segment) bool { return answer.Acknowledges(end) })
+	return slices.ContainsFunc(answers, func(answer flow.Segment) bool { return answer.Acknowledges(end) })
 }
 
 // hasSentSince reports whether connections hold an outbound segment from start on.
-func hasSentSince(connections []*decode.Connection, start int64) bool {
-	return slices.ContainsFunc(connections, func(c *decode.Connection) bool {
-		return countSegmentsBefore(c.Segments[decode.Outbound], start) < len(c.Segments[decode.Outbound])
+func hasSentSince(connections []*flow.Connection, start int64) bool {
+	return slices.ContainsFunc(connections, func(c *flow.Connection) bool {
+		return countSegmentsBefore(c.Segments[flow.Outbound], start) < len(c.Segments[flow.Outbound])
 	})
 }
 
 // followsLostPayload reports whether sent is an RST after payload that has not reached the host. The host would not accept it.
 func (p *peerTap) followsLostPayload(sent absentSegment, tile timeline.Tile, localTime int64) bool {
-	segments := sent.connection.Segments[decode.Outbound]
-	index := slices.IndexFunc(segments, func(s decode.Segment) bool { return s.Length > 0 && s.GetEnd() == sent.Sequence })
+	segments := sent.connection.Segments[flow.Outbound]
+	index := slices.IndexFunc(segments, func(s flow.Segment) bool { return s.Length > 0 && s.GetEnd() == sent.Sequence })
 	if sent.Flags&packet.RST == 0 || index < 0 {
 		return false
 	}
 	local := p.readLocalConnections(sent.connection.Flow.Reverse(), timeline.TileAt(localTime))
-	if slices.ContainsFunc(local[:], func(c *decode.Connection) bool {
-		return slices.ContainsFunc(c.Segments[decode.Inbound], func(s decode.Segment) bool { return s.GetEnd() == sent.Sequence })
+	if slices.ContainsFunc(local[:], func(c *flow.Connection) bool {
+		return slices.ContainsFunc(c.Segments[flow.Inbound], func(s flow.Segment) bool { return s.GetEnd() == sent.Sequence })
 	}) {
 		return false
 	}
@@ -218,14 +218,14 @@ func (p *peerTap) followsLostPayload(sent absentSegment, tile timeline.Tile, loc
 
 // isRetransmitting reports whether the host's latest payload on flow, just before localTime, repeats the one before it. The
 // network is then losing what the peer sends, and the next retransmission may come only after seconds.
-func (r *reader) isRetransmitting(flow wire.Flow, localTime int64) bool {
-	scan, last := connectionScan{reader: r, flow: flow}, timeline.TileAt(localTime+burstRadius)
-	var latest *decode.Segment
+func (r *reader) isRetransmitting(tuple wire.Flow, localTime int64) bool {
+	scan, last := connectionScan{reader: r, flow: tuple}, timeline.TileAt(localTime+burstRadius)
+	var latest *flow.Segment
 	for tile := last; tile >= last-1 || latest != nil && tile >= last-maxBackoffTiles; tile-- {
 		if !scan.mayHoldConnection(tile) {
 			continue
 		}
-		sent := r.readPackets(tile).FindConnection(flow).Segments[decode.Outbound]
+		sent := r.readPackets(tile).FindConnection(tuple).Segments[flow.Outbound]
 		for index := countSegmentsBefore(sent, localTime+burstRadius) - 1; index >= 0; index-- {
 			switch segment := &sent[index]; {
 			case latest == nil && segment.Length > 0:
@@ -243,10 +243,10 @@ func (r *reader) isRetransmitting(flow wire.Flow, localTime int64) bool {
 
 // findOutcome reports whether the sender's connection shows that sent was acknowledged or retransmitted,
 // and whether the acknowledgement came first.
-func findOutcome(sent *decode.Segment, connection *decode.Connection) (isAcknowledged, isDecided bool) {
-	received, transmitted := connection.Segments[decode.Inbound], connection.Segments[decode.Outbound]
-	acknowledgement := slices.IndexFunc(received, func(s decode.Segment) bool { return s.Acknowledges(sent.GetEnd()) })
-	retransmission := slices.IndexFunc(transmitted, func(s decode.Segment) bool {
+func findOutcome(sent *flow.Segment, connection *flow.Connection) (isAcknowledged, isDecided bool) {
+	received, transmitted := connection.Segments[flow.Inbound], connection.Segments[flow.Outbound]
+	acknowledgement := slices.IndexFunc(received, func(s flow.Segment) bool { return s.Acknowledges(sent.GetEnd()) })
+	retransmission := slices.IndexFunc(transmitted, func(s flow.Segment) bool {
 		return s.Time > sent.Time && sent.Sequence-s.Sequence < s.Length
 	})
 	isAcknowledged = acknowledgement >= 0 && (retransmission < 0 || received[acknowledgement].Time < transmitted[retransmission].Time)

@@ -8,7 +8,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/codec"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -108,7 +108,7 @@ func (o *Observer) EncodeDelta(store Store, host deployment.HostIndex, tile time
 		outline:    codec.Encode(&outlined, coder.codeOutline),
 		patch:      codec.Encode(&resolvedPatch{resolutions, changes}, coder.codeResolvedPatch),
 		links:      codec.Encode(&linkList{replies: unpaired, calls: outlined.linkedCalls}, coder.codeLinks),
-		portFilter: decode.NewPortFilter(r.readCapturedPackets(tile)),
+		portFilter: flow.NewPortFilter(r.readCapturedPackets(tile)),
 	}
 	encoded.checksum = encoded.computeChecksum(observation.Events, own.Missing)
 	return codec.Encode(&encoded, codeDelta), r.err
@@ -131,7 +131,7 @@ func listUnpairedReplies(events []wire.Event, orphans []*wire.Event) (replies []
 }
 
 // decodeBase returns the base events of packets, in an arena with the spare capacity spare.
-func (r *reader) decodeBase(packets *decode.Packets, tile timeline.Tile, resolutions []resolution, spare wire.ArenaSize) wire.Arena {
+func (r *reader) decodeBase(packets *flow.Packets, tile timeline.Tile, resolutions []resolution, spare wire.ArenaSize) wire.Arena {
 	base := r.decoder.DecodeIntoArena(r.host, tile, packets, spare)
 	applyHandovers(base.Events, resolutions)
 	return base
@@ -143,7 +143,7 @@ func (r *reader) compareWithBase(
 	events []wire.Event, tile timeline.Tile, contextFlows []wire.Flow,
 ) (deletions []eventKey, insertions []insertion) {
 	own := r.readPackets(tile)
-	var selected []decode.Connection
+	var selected []flow.Connection
 	var hasPorts [1 << portHashBits]bool
 	for i := 0; i < len(own.Connections) && len(contextFlows) > 0; i++ {
 		if connection := &own.Connections[i]; slices.Contains(contextFlows, connection.Flow) {
@@ -151,7 +151,7 @@ func (r *reader) compareWithBase(
 			hasPorts[hashPorts(connection.Flow)] = true
 		}
 	}
-	compared := decode.NewPackets(selected)
+	compared := flow.NewPackets(selected)
 	var base []wire.Event
 	if len(selected) > 0 {
 		base = r.decodeBase(compared, tile, r.listResolutions(tile), wire.ArenaSize{}).Events
@@ -185,7 +185,7 @@ func (r *reader) compareWithBase(
 	return deletions, insertions
 }
 
-func hasConnection(packets *decode.Packets, flow wire.Flow) bool {
+func hasConnection(packets *flow.Packets, flow wire.Flow) bool {
 	return packets.FindConnection(flow).Flow == flow
 }
 
@@ -224,7 +224,7 @@ func (r *reader) applyDelta(stored *delta, tile timeline.Tile) (observation *ind
 	if err != nil {
 		return nil
 	}
-	r.err = r.decoder.VisitWindow(r.host, window, func(captured *decode.Packets) {
+	r.err = r.decoder.VisitWindow(r.host, window, func(captured *flow.Packets) {
 		observation = r.patchBase(stored, &outlined, captured, tile)
 	})
 	if observation != nil {
@@ -234,7 +234,7 @@ func (r *reader) applyDelta(stored *delta, tile timeline.Tile) (observation *ind
 }
 
 // patchBase is applyDelta for the packets of tile. The result does not alias them.
-func (r *reader) patchBase(stored *delta, outlined *outline, captured *decode.Packets, tile timeline.Tile) *indexedObservation {
+func (r *reader) patchBase(stored *delta, outlined *outline, captured *flow.Packets, tile timeline.Tile) *indexedObservation {
 	coder := deltaCoder{Observer: r.Observer, start: tile.Range().Start, packets: captured, isDecoding: true}
 	changes, err := codec.Decode(stored.patch, coder.codeResolvedPatch)
 	if err != nil || coder.isInvalid {

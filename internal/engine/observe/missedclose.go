@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/packets/packet"
 )
 
@@ -34,7 +34,7 @@ func (r *repair) closesIdleConnection(closing *recoveredSegment) bool {
 	isReset := closing.Flags&packet.RST != 0
 	isContinued := reachesSequence(own, direction, closing.Sequence) && (reachesSequence(own, direction.Reverse(), closing.Acknowledgement) ||
 		!isReset && reachesSequence(own, direction.Reverse(), closing.Acknowledgement-1)) // the second FIN acknowledges the first
-	iterateTiles := func(yield func(timeline.Tile, *decode.Packets) bool) {
+	iterateTiles := func(yield func(timeline.Tile, *flow.Packets) bool) {
 		for tile, found := previous, true; found && yield(tile, search.readPackets(tile)); {
 			tile, found = scan.findPreviousTile(first, tile-1)
 		}
@@ -44,9 +44,9 @@ func (r *repair) closesIdleConnection(closing *recoveredSegment) bool {
 }
 
 // reachesSequence reports whether a segment of direction ends at sequence, or one of the reverse direction acknowledges exactly that.
-func reachesSequence(connection *decode.Connection, direction decode.Direction, sequence uint32) bool {
-	return slices.ContainsFunc(connection.Segments[direction], func(s decode.Segment) bool { return s.GetEnd() == sequence }) ||
-		slices.ContainsFunc(connection.Segments[direction.Reverse()], func(s decode.Segment) bool {
+func reachesSequence(connection *flow.Connection, direction flow.Direction, sequence uint32) bool {
+	return slices.ContainsFunc(connection.Segments[direction], func(s flow.Segment) bool { return s.GetEnd() == sequence }) ||
+		slices.ContainsFunc(connection.Segments[direction.Reverse()], func(s flow.Segment) bool {
 			return s.Flags&packet.ACK != 0 && s.Acknowledgement == sequence
 		})
 }

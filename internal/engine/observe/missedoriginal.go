@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
 )
 
@@ -24,11 +24,11 @@ type repeatedSegment struct {
 
 // findRetransmission returns the time of the first copy in x of a TCP segment of connection, if the same tap shows it
 // acknowledged at least minRetransmissionDelay before. A single byte can be a keep-alive probe, and is not found.
-func (x *segmentIndex) findRetransmission(connection *decode.Connection, segment *decode.Segment) (copyTime int64, found bool) {
+func (x *segmentIndex) findRetransmission(connection *flow.Connection, segment *flow.Segment) (copyTime int64, found bool) {
 	if connection.Flow.Transport != wire.TCP || segment.Length <= 1 {
 		return 0, false
 	}
-	start := decode.Subtract(segment.Sequence, x.base)
+	start := flow.Subtract(segment.Sequence, x.base)
 	first := x.findFirst(start)
 	if first > 0 && x.entries[first-1].covered > start {
 		return 0, false

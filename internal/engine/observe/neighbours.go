@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
 )
@@ -22,7 +22,7 @@ func (r *reader) listConsultedNeighbours() []deployment.HostIndex {
 }
 
 // exchangeList is parallel to the result of listConsultedNeighbours.
-type exchangeList []*decode.Packets
+type exchangeList []*flow.Packets
 
 func (l *exchangeList) Size() (size int) {
 	for _, exchange := range *l {

@@ -30,6 +30,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/protocol"
@@ -91,7 +92,7 @@ type Store interface {
 	ReadWindow(host deployment.HostIndex, tile timeline.Tile) (capture.Window, error)
 	// ReadExchanges returns the result of Observer.ReadExchange for each request. It may compute them in
 	// parallel, and on other nodes.
-	ReadExchanges(requests []ExchangeRequest) ([]*decode.Packets, error)
+	ReadExchanges(requests []ExchangeRequest) ([]*flow.Packets, error)
 	// ReadDelta returns a result of Observer.EncodeDelta that is valid for the present packets, or nil. The caller must
 	// not modify it. The Store must detect damage to it, since a search reads parts of it without the packets.
 	ReadDelta(host deployment.HostIndex, tile timeline.Tile) ([]byte, error)
@@ -152,13 +153,13 @@ func (o *Observer) ReadTap(store Store, host deployment.HostIndex, tile timeline
 }
 
 // ReadExchange returns the packets that request selects.
-func (o *Observer) ReadExchange(store Store, request ExchangeRequest) (*decode.Packets, error) {
+func (o *Observer) ReadExchange(store Store, request ExchangeRequest) (*flow.Packets, error) {
 	r := o.acquireReader(store, request.Host)
 	defer r.returnToPool()
 	own := r.readCapturedPackets(request.Tile)
 	exchange := own.SelectPeer(request.Peer)
 	if o.hasSecondaryAddresses {
-		exchange = decode.NewPackets(slices.Concat(exchange.Connections, r.selectServiceConnections(own, request.Peer)))
+		exchange = flow.NewPackets(slices.Concat(exchange.Connections, r.selectServiceConnections(own, request.Peer)))
 	}
 	r.removeAllSlowCopies(exchange, request.Tile)
 	exchange.Missing = slices.Concat(own.Missing, o.convertCauses(request.Host, request.Tile, own.Causes...))

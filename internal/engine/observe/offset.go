@@ -7,7 +7,7 @@ import (
 	"unsafe"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -95,14 +95,14 @@ func (r *reader) readTileClock(peer deployment.HostIndex, tile timeline.Tile, in
 
 // removeSentSegments returns packets without their outbound TCP segments. The network may have dropped those, and the peer's
 // copy of another transmission would then pass for a clock offset.
-func removeSentSegments(packets *decode.Packets) *decode.Packets {
+func removeSentSegments(packets *flow.Packets) *flow.Packets {
 	connections := slices.Clone(packets.Connections)
 	for i := range connections {
 		if connections[i].Flow.Transport == wire.TCP {
-			connections[i].Segments[decode.Outbound] = nil
+			connections[i].Segments[flow.Outbound] = nil
 		}
 	}
-	return decode.NewPackets(connections)
+	return flow.NewPackets(connections)
 }
 
 // iterateTrafficTiles yields the tiles from last back to first in which the host's tap has traffic with the peer.

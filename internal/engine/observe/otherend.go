@@ -4,14 +4,14 @@ import (
 	"slices"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
 )
 
 // findOtherEnd returns the connection of the other tap's packets that is the other end of connection, or nil. Under
 // address translation its flow is not the reverse one, but it holds the same segments.
-func findOtherEnd(connection *decode.Connection, packets *decode.Packets) *decode.Connection {
+func findOtherEnd(connection *flow.Connection, packets *flow.Packets) *flow.Connection {
 	if other := packets.FindConnection(connection.Flow.Reverse()); other.Flow == connection.Flow.Reverse() {
 		return other
 	}
@@ -33,7 +33,7 @@ type segmentKey struct {
 	prefix                    [16]byte // of the payload; offload segments the rest differently
 }
 
-func getSegmentKey(connection *decode.Connection, segment *decode.Segment) segmentKey {
+func getSegmentKey(connection *flow.Connection, segment *flow.Segment) segmentKey {
 	key := segmentKey{sequence: segment.Sequence, acknowledgement: segment.Acknowledgement, flags: segment.Flags &^ packet.PSH}
 	copy(key.prefix[:], connection.GetPayload(segment))
 	return key
@@ -41,14 +41,14 @@ func getSegmentKey(connection *decode.Connection, segment *decode.Segment) segme
 
 // hasCommonContent reports whether the other tap's connection holds one of the first segments of connection that have
 // a payload or open the connection, with the same bytes.
-func hasCommonContent(connection, other *decode.Connection) bool {
+func hasCommonContent(connection, other *flow.Connection) bool {
 	const maxTestedCount = 8
 	for _, direction := range directions {
 		segments := connection.Segments[direction]
 		for i := range segments[:min(len(segments), maxTestedCount)] {
 			segment := &segments[i]
 			key := getSegmentKey(connection, &segments[i])
-			isCopy := func(candidate decode.Segment) bool {
+			isCopy := func(candidate flow.Segment) bool {
 				return candidate.Sequence == key.sequence && getSegmentKey(other, &candidate) == key &&
 					haveEqualPrefix(connection.GetPayload(segment), other.GetPayload(&candidate))
 			}
@@ -61,11 +61,11 @@ func hasCommonContent(connection, other *decode.Connection) bool {
 }
 
 // measureConnection returns the range from the first segment of connection to its last.
-func measureConnection(connection *decode.Connection) timeline.Range {
-	return measureSegments(connection.Segments[decode.Inbound]).Hull(measureSegments(connection.Segments[decode.Outbound]))
+func measureConnection(connection *flow.Connection) timeline.Range {
+	return measureSegments(connection.Segments[flow.Inbound]).Hull(measureSegments(connection.Segments[flow.Outbound]))
 }
 
-func measureSegments(segments []decode.Segment) timeline.Range {
+func measureSegments(segments []flow.Segment) timeline.Range {
 	if len(segments) == 0 {
 		return timeline.Range{}
 	}
@@ -74,7 +74,7 @@ func measureSegments(segments []decode.Segment) timeline.Range {
 
 // measureCommonSegments returns the range of those segments of connection that its other end holds too. Of several
 // transmissions, the other end is taken to hold the last.
-func measureCommonSegments(connection, other *decode.Connection) (span timeline.Range) {
+func measureCommonSegments(connection, other *flow.Connection) (span timeline.Range) {
 	for _, direction := range directions {
 		copyCounts := make(map[segmentKey]int, len(other.Segments[direction.Reverse()]))
 		for i := range other.Segments[direction.Reverse()] {
@@ -93,7 +93,7 @@ func measureCommonSegments(connection, other *decode.Connection) (span timeline.
 
 // findTranslatedFlow returns the outbound flow under which the host's tap holds a connection of the peer's tap, in
 // center or an adjacent tile, although it lacks the reverse flow.
-func (r *reader) findTranslatedFlow(atPeer *decode.Connection, center timeline.Tile) (flow wire.Flow, found bool) {
+func (r *reader) findTranslatedFlow(atPeer *flow.Connection, center timeline.Tile) (flow wire.Flow, found bool) {
 	for tile := center - 1; tile <= center+1; tile++ {
 		if own := findOtherEnd(atPeer, r.readPackets(tile)); own != nil {
 			return own.Flow, own.Flow != atPeer.Flow.Reverse()
@@ -104,7 +104,7 @@ func (r *reader) findTranslatedFlow(atPeer *decode.Connection, center timeline.T
 
 // holdsAddress reports whether the host's tap shows it using the address of endpoint, in the given directions, both
 // before and after time.
-func (r *reader) holdsAddress(endpoint wire.Endpoint, time int64, directions ...decode.Direction) bool {
+func (r *reader) holdsAddress(endpoint wire.Endpoint, time int64, directions ...flow.Direction) bool {
 	var used timeline.Range
 	for tile := timeline.TileAt(time) - 1; tile <= timeline.TileAt(time)+1; tile++ {
 		connections := r.readPackets(tile).Connections

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -27,10 +27,10 @@ type peerTap struct {
 	peer deployment.HostIndex
 	// shift is the number of tiles by which the host's clock is ahead of the peer's, rounded toward zero.
 	shift       timeline.Tile
-	exchanges   map[timeline.Tile]*decode.Packets
+	exchanges   map[timeline.Tile]*flow.Packets
 	comparisons map[timeline.Tile]*comparison
 	// otherHolders holds the traffic of the peer with the other hosts that list a service address of the host.
-	otherHolders map[ExchangeRequest]*decode.Packets
+	otherHolders map[ExchangeRequest]*flow.Packets
 	matched      *offsetRange     // set if the host's tap holds all of the repaired tile
 	suspected    []timeline.Range // the ranges for which it was consulted
 	searched     []timeline.Tile  // whose absent segments have been recovered
@@ -68,7 +68,7 @@ func (r *repair) fetchExchanges(tiles []peerTile) {
 	}
 }
 
-func (p *peerTap) readExchange(tile timeline.Tile) *decode.Packets {
+func (p *peerTap) readExchange(tile timeline.Tile) *flow.Packets {
 	if p.exchanges[tile] == nil {
 		p.fetchExchanges([]peerTile{{p, tile}})
 	}
@@ -202,7 +202,7 @@ func (p *peerTap) findClock(tile timeline.Tile) *clockMap {
 }
 
 func (p *peerTap) hasLocalTraffic(tile timeline.Tile) bool {
-	return slices.ContainsFunc(p.readPackets(tile).Connections, func(c decode.Connection) bool { return c.Peer == p.peer })
+	return slices.ContainsFunc(p.readPackets(tile).Connections, func(c flow.Connection) bool { return c.Peer == p.peer })
 }
 
 // recoverTile adds the segments of the peer's tile that the host's tap missed to the repair.
@@ -231,14 +231,14 @@ func (p *peerTap) recoverTile(tile timeline.Tile) {
 	compared := p.compareTile(tile)
 	for index, absent := range slices.Concat(compared.absent, compared.listMissedOriginals(nearClock)) {
 		isRepeated := index >= len(compared.absent)
-		segment := decode.RecoveredSegment{Segment: *absent.Segment, Payload: absent.connection.GetPayload(absent.Segment)}
+		segment := flow.RecoveredSegment{Segment: *absent.Segment, Payload: absent.connection.GetPayload(absent.Segment)}
 		uncertainty := assumedSkew
 		if clock != nil {
 			segment.Time, uncertainty = p.estimateTime(absent, tile, clock)
 		}
 		segment.PeerTime, segment.Uncertainty = absent.Time, min(uncertainty, timeline.TileLength)
 		if p.span.Contains(segment.Time) && p.isCovered(segment.Time) && !p.hasAlteredCopy(absent, tile, &segment) &&
-			p.belongsToHost(absent, tile, segment.Time) && (absent.direction == decode.Outbound ||
+			p.belongsToHost(absent, tile, segment.Time) && (absent.direction == flow.Outbound ||
 			isRepeated && p.isPromptlyAcknowledged(absent, tile, segment.Time) || p.isDelivered(absent, tile, segment.Time)) {
 			p.recovered = append(p.recovered, recoveredSegment{segment, absent, p.peer, tile, tile + p.shift, isRepeated})
 		}

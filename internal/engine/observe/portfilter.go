@@ -3,13 +3,13 @@ package observe
 import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/codec"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/packets/packet"
 )
 
 // portFilter is the result of portFilterStage.
-type portFilter decode.PortFilter
+type portFilter flow.PortFilter
 
 func (f *portFilter) Size() int { return len(*f) }
 
@@ -25,11 +25,11 @@ func (r *reader) excludesPorts(tile timeline.Tile, hash packet.PortHash) bool {
 	if found {
 		return filter.Excludes(hash)
 	}
-	if index, hasIndex := r.store.(PortIndex); hasIndex && hash != decode.PlaceholderHash && index.ExcludesPorts(r.host, tile, hash) {
+	if index, hasIndex := r.store.(PortIndex); hasIndex && hash != flow.PlaceholderHash && index.ExcludesPorts(r.host, tile, hash) {
 		return true
 	}
 	if r.portFilters == nil {
-		r.portFilters = map[timeline.Tile]decode.PortFilter{}
+		r.portFilters = map[timeline.Tile]flow.PortFilter{}
 	}
 	r.portFilters[tile] = r.readPortFilter(tile)
 	return r.portFilters[tile].Excludes(hash)
@@ -37,14 +37,14 @@ func (r *reader) excludesPorts(tile timeline.Tile, hash packet.PortHash) bool {
 
 // readPortFilter returns the filter of the host's own packets of tile, from its delta if that is stored. It adds no
 // absent coverage, since the filter of a tile that lacks any makes the caller read its packets.
-func (r *reader) readPortFilter(tile timeline.Tile) decode.PortFilter {
+func (r *reader) readPortFilter(tile timeline.Tile) flow.PortFilter {
 	if data := r.store.PeekDelta(r.host, tile); data != nil {
 		if stored, err := codec.Decode(data, codeDelta); err == nil {
 			return stored.portFilter
 		}
 	}
-	return decode.PortFilter(*readStage(r, portFilterStage, tile, func(r *reader, tile timeline.Tile) *portFilter {
-		filter := decode.NewPortFilter(r.readCapturedPackets(tile))
+	return flow.PortFilter(*readStage(r, portFilterStage, tile, func(r *reader, tile timeline.Tile) *portFilter {
+		filter := flow.NewPortFilter(r.readCapturedPackets(tile))
 		r.missing = nil
 		return new(portFilter(filter))
 	}))

@@ -6,7 +6,7 @@ import (
 	"sort"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
 )
 
@@ -22,12 +22,12 @@ func (o *offsetRange) addOffset(offset int64) {
 // matchExchange reports whether the host's tap holds every segment of exchange, in center or an adjacent tile, in the same
 // order and at about one offset. That is the usual result of a consultation, and far cheaper to find than by compareTaps.
 // A false result proves nothing.
-func (r *reader) matchExchange(exchange *decode.Packets, center timeline.Tile) (offsets offsetRange, isMatched bool) {
+func (r *reader) matchExchange(exchange *flow.Packets, center timeline.Tile) (offsets offsetRange, isMatched bool) {
 	offsets = noOffsets
-	tiles := [...]*decode.Packets{r.readPackets(center - 1), r.readPackets(center), r.readPackets(center + 1)}
+	tiles := [...]*flow.Packets{r.readPackets(center - 1), r.readPackets(center), r.readPackets(center + 1)}
 	for i := range exchange.Connections {
 		connection := &exchange.Connections[i]
-		var local [len(tiles)]*decode.Connection
+		var local [len(tiles)]*flow.Connection
 		for j, packets := range tiles {
 			local[j] = r.removeSlowCopies(packets.FindConnection(connection.Flow.Reverse()), center+timeline.Tile(j-1))
 		}
@@ -42,21 +42,21 @@ func (r *reader) matchExchange(exchange *decode.Packets, center timeline.Tile) (
 
 // matchFlow reports whether the segments of the peer's connection that have direction at the host are a subsequence of
 // those of local, and adds the offsets of the first and the last to offsets.
-func matchFlow(connection *decode.Connection, local [3]*decode.Connection, direction decode.Direction, offsets *offsetRange) bool {
+func matchFlow(connection *flow.Connection, local [3]*flow.Connection, direction flow.Direction, offsets *offsetRange) bool {
 	expected := connection.Segments[direction.Reverse()]
 	isFirst := true
 	for _, own := range local {
 		segments := own.Segments[direction]
-		if len(expected) == 0 || len(segments) == 0 || decode.Subtract(segments[len(segments)-1].Sequence, expected[0].Sequence) < 0 {
+		if len(expected) == 0 || len(segments) == 0 || flow.Subtract(segments[len(segments)-1].Sequence, expected[0].Sequence) < 0 {
 			continue
 		}
 		start := 0
 		if isFirst {
-			start = sort.Search(len(segments), func(i int) bool { return decode.Subtract(segments[i].Sequence, expected[0].Sequence) >= 0 })
+			start = sort.Search(len(segments), func(i int) bool { return flow.Subtract(segments[i].Sequence, expected[0].Sequence) >= 0 })
 		}
 		for i := start; i < len(segments) && len(expected) > 0; i++ {
 			segment, next := &segments[i], &expected[0]
-			if decode.Subtract(segment.Sequence, next.Sequence) > 0 {
+			if flow.Subtract(segment.Sequence, next.Sequence) > 0 {
 				return false
 			}
 			if segment.Sequence != next.Sequence || segment.Length != next.Length || segment.Acknowledgement != next.Acknowledgement ||

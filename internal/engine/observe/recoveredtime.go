@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
 )
 
@@ -21,7 +21,7 @@ func (p *peerTap) estimateTime(absent absentSegment, tile timeline.Tile, clock *
 	}
 	spread := clock.measureSpread(absent.Time)
 	uncertainty = max(uncertainty, spread)
-	if absent.direction == decode.Inbound { // one queued packet widens the spread, but none arrives before it was sent
+	if absent.direction == flow.Inbound { // one queued packet widens the spread, but none arrives before it was sent
 		uncertainty = min(uncertainty, max(localTime-absent.Time-clock.measureOffsets(absent.Time).min, clock.latency))
 	}
 	findBound := p.findAcknowledgementBound
@@ -50,7 +50,7 @@ func (p *peerTap) findMissedRoundTrip(absent absentSegment, tile timeline.Tile) 
 				continue
 			}
 			if clock := p.findClock(min(tile, next)); clock != nil { // the same for both segments
-				arrival, _ := clock.convertTime(min(absent.Time, other.Time)+measureDistance(absent.Time, other.Time)/2, decode.Inbound)
+				arrival, _ := clock.convertTime(min(absent.Time, other.Time)+measureDistance(absent.Time, other.Time)/2, flow.Inbound)
 				return arrival - clock.latency, true
 			}
 		}
@@ -68,7 +68,7 @@ func selectAdjacent(segments []absentSegment, absent absentSegment) []absentSegm
 		return segments
 	}
 	index, _ := slices.BinarySearchFunc(segments, absent.Time, func(s absentSegment, time int64) int { return cmp.Compare(s.Time, time) })
-	if absent.direction == decode.Inbound {
+	if absent.direction == flow.Inbound {
 		return segments[index:min(index+maxRoundTripCandidates, len(segments))]
 	}
 	return segments[max(index-maxRoundTripCandidates, 0):index]
@@ -76,22 +76,22 @@ func selectAdjacent(segments []absentSegment, absent absentSegment) []absentSegm
 
 // isRoundTrip reports whether the outbound one of two opposite segments acknowledges or answers the inbound one.
 func (p *peerTap) isRoundTrip(absent, other absentSegment) bool {
-	flow := absent.connection.Flow
-	if flow.Transport == wire.TCP {
-		return other.connection.Flow == flow && absent.isBoundedBy(*other.Segment)
+	tuple := absent.connection.Flow
+	if tuple.Transport == wire.TCP {
+		return other.connection.Flow == tuple && absent.isBoundedBy(*other.Segment)
 	}
-	described := p.findProtocol(flow)
+	described := p.findProtocol(tuple)
 	if other.connection.Flow.Transport != wire.UDP || p.findProtocol(other.connection.Flow) != described {
 		return false
 	}
 	key, kind := p.decoder.ReadExchangeKey(described, absent.connection.GetPayload(absent.Segment))
 	otherKey, otherKind := p.decoder.ReadExchangeKey(described, other.connection.GetPayload(other.Segment))
-	return kind != wire.UnknownKind && key == otherKey && kind != otherKind && (kind == wire.KindCall) == (absent.direction == decode.Inbound)
+	return kind != wire.UnknownKind && key == otherKey && kind != otherKind && (kind == wire.KindCall) == (absent.direction == flow.Inbound)
 }
 
 // isBoundedBy reports whether other acknowledges the inbound TCP segment a, or is the last payload that the outbound a acknowledges.
-func (a absentSegment) isBoundedBy(other decode.Segment) bool {
-	if a.direction == decode.Inbound {
+func (a absentSegment) isBoundedBy(other flow.Segment) bool {
+	if a.direction == flow.Inbound {
 		return a.Length > 0 && other.Acknowledges(a.GetEnd())
 	}
 	return other.Length > 0 && a.Acknowledges(other.GetEnd()) && !a.Acknowledges(other.GetEnd()+1)
@@ -114,7 +114,7 @@ func (p *peerTap) findAcknowledgementBound(absent absentSegment, tile timeline.T
 func (p *peerTap) findExchangeBound(absent absentSegment, tile timeline.Tile) (bound int64, found bool) {
 	described, count := p.findProtocol(absent.connection.Flow), 0
 	expected, kind := p.decoder.ReadExchangeKey(described, absent.connection.GetPayload(absent.Segment))
-	if kind == wire.UnknownKind || (kind == wire.KindCall) != (absent.direction == decode.Inbound) {
+	if kind == wire.UnknownKind || (kind == wire.KindCall) != (absent.direction == flow.Inbound) {
 		return 0, false
 	}
 	for next := tile + p.shift - 1; next <= tile+p.shift+1; next++ {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
 )
 
@@ -12,11 +12,11 @@ import (
 func TestRoundTripSearchIsBoundedOnlyForDatagrams(t *testing.T) {
 	const count, middle = 10_000, 5000
 	for _, transport := range []wire.Transport{wire.TCP, wire.UDP} {
-		connection, segments := &decode.Connection{Flow: wire.Flow{Transport: transport}}, make([]absentSegment, count)
+		connection, segments := &flow.Connection{Flow: wire.Flow{Transport: transport}}, make([]absentSegment, count)
 		for index := range segments {
-			segments[index] = absentSegment{Segment: &decode.Segment{Time: int64(index)}, connection: connection}
+			segments[index] = absentSegment{Segment: &flow.Segment{Time: int64(index)}, connection: connection}
 		}
-		for direction, sign := range map[decode.Direction]int{decode.Inbound: 1, decode.Outbound: -1} {
+		for direction, sign := range map[flow.Direction]int{flow.Inbound: 1, flow.Outbound: -1} {
 			selected := selectAdjacent(segments, absentSegment{segments[middle].Segment, connection, direction})
 			distance, maxCount := 200, 500
 			if transport == wire.TCP {

@@ -8,6 +8,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
@@ -26,7 +27,7 @@ const (
 
 // repairedPackets holds the packets of the host's tap and those that only a peer's tap captured.
 type repairedPackets struct {
-	decode.Packets
+	flow.Packets
 	lossTimes    []int64     // sorted times of the packets in and near the tile that the tap is known to have missed
 	changedFlows []wire.Flow // the outbound flows of the connections with a recovered packet
 	// contextFlows holds those of them whose captured messages may differ from the ones that the own packets give.
@@ -38,7 +39,7 @@ func (p *repairedPackets) Size() int { return p.size }
 
 // recoveredSegment is a segment of a peer's tap, on the host's clock.
 type recoveredSegment struct {
-	decode.RecoveredSegment
+	flow.RecoveredSegment
 	source       absentSegment
 	peer         deployment.HostIndex
 	peerTile     timeline.Tile
@@ -87,7 +88,7 @@ func (r *reader) readRepaired(tile timeline.Tile) *repairedPackets {
 	return readStage(r, repairStage, tile, repairTile)
 }
 
-func (r *reader) readRepairedPackets(tile timeline.Tile) *decode.Packets {
+func (r *reader) readRepairedPackets(tile timeline.Tile) *flow.Packets {
 	return &r.readRepaired(tile).Packets
 }
 
@@ -97,7 +98,7 @@ func newRepair(source *reader, tile timeline.Tile) *repair {
 
 func (r *repair) getPeerTap(peer deployment.HostIndex) *peerTap {
 	if r.peers[peer] == nil {
-		r.peers[peer] = &peerTap{repair: r, peer: peer, exchanges: map[timeline.Tile]*decode.Packets{}}
+		r.peers[peer] = &peerTap{repair: r, peer: peer, exchanges: map[timeline.Tile]*flow.Packets{}}
 	}
 	return r.peers[peer]
 }
@@ -170,7 +171,7 @@ func (r *repair) findSuspectedLosses(holes []decode.Hole) suspectedLosses {
 }
 
 // findFirstSegment returns the earliest segment of either direction, or nil.
-func findFirstSegment(connection *decode.Connection) *decode.Segment {
+func findFirstSegment(connection *flow.Connection) *flow.Segment {
 	return connection.FindFirstSegment()
 }
 
@@ -255,9 +256,9 @@ func (r *repair) findUnfilled(holes []decode.Hole) (spans []timeline.Range) {
 		parts := []decode.Hole{hole}
 		var missing []timeline.Missing
 		if tap := r.peers[hole.Peer]; tap != nil {
-			peerFlow, peerDirection := hole.Flow, decode.Outbound
+			peerFlow, peerDirection := hole.Flow, flow.Outbound
 			if hole.Outbound {
-				peerFlow, peerDirection = hole.Flow.Reverse(), decode.Inbound
+				peerFlow, peerDirection = hole.Flow.Reverse(), flow.Inbound
 			}
 			for _, tile := range tap.searched {
 				parts = decode.SubtractSegments(parts, tap.exchanges[tile].FindConnection(peerFlow).Segments[peerDirection])
@@ -281,13 +282,13 @@ func (r *reader) isCovered(time int64) bool {
 // but a firewall sends one to each end in the name of the other.
 func (r *repair) discardInjectedResets() {
 	r.recovered = slices.DeleteFunc(r.recovered, func(segment recoveredSegment) bool {
-		if segment.Flags&packet.RST == 0 || segment.source.direction != decode.Outbound {
+		if segment.Flags&packet.RST == 0 || segment.source.direction != flow.Outbound {
 			return false
 		}
 		local := r.readLocalConnections(segment.source.connection.Flow.Reverse(), r.tile)
-		return slices.ContainsFunc(local[:], func(c *decode.Connection) bool {
-			received := decode.SelectSegments(c.Segments[decode.Inbound], newRangeAround(segment.Time, maxInjectionDistance))
-			return slices.ContainsFunc(received, func(other decode.Segment) bool { return other.Flags&packet.RST != 0 })
+		return slices.ContainsFunc(local[:], func(c *flow.Connection) bool {
+			received := flow.SelectSegments(c.Segments[flow.Inbound], newRangeAround(segment.Time, maxInjectionDistance))
+			return slices.ContainsFunc(received, func(other flow.Segment) bool { return other.Flags&packet.RST != 0 })
 		})
 	})
 }
@@ -300,7 +301,7 @@ func (r *repair) discardUnconfirmedControls(bursts []timeline.Range) {
 	for i := range r.recovered {
 		segment := &r.recovered[i]
 		openingTime, isOpened := openingTimes[segment.source.connection.Flow]
-		switch isSent := segment.source.direction == decode.Outbound; {
+		switch isSent := segment.source.direction == flow.Outbound; {
 		case segment.Length > 0:
 			bursts = append(bursts, newRangeAround(segment.Time, burstRadius))
 		case isSent && segment.Flags&(packet.SYN|packet.ACK) == packet.SYN:
@@ -317,7 +318,7 @@ func (r *repair) discardUnconfirmedControls(bursts []timeline.Range) {
 			return false
 		}
 		local := r.readLocalConnections(segment.source.connection.Flow.Reverse(), r.tile)
-		return !slices.ContainsFunc(local[:], func(c *decode.Connection) bool { return findFirstSegment(c) != nil }) &&
+		return !slices.ContainsFunc(local[:], func(c *flow.Connection) bool { return findFirstSegment(c) != nil }) &&
 			!r.closesIdleConnection(&segment)
 	})
 }
@@ -325,11 +326,11 @@ func (r *repair) discardUnconfirmedControls(bursts []timeline.Range) {
 // hasSentSYN reports whether the host's tap holds an outbound SYN with sequence in r.tile or an adjacent tile, on any flow,
 // since the peer can see a translated port.
 func (r *repair) hasSentSYN(sequence uint32) bool {
-	isMatch := func(segment decode.Segment) bool { return isOpening(segment) && segment.Sequence == sequence }
+	isMatch := func(segment flow.Segment) bool { return isOpening(segment) && segment.Sequence == sequence }
 	for tile := r.tile - 1; tile <= r.tile+1; tile++ {
 		connections := r.readPackets(tile).Connections
 		for i := range connections {
-			if slices.ContainsFunc(connections[i].Segments[decode.Outbound], isMatch) {
+			if slices.ContainsFunc(connections[i].Segments[flow.Outbound], isMatch) {
 				return true
 			}
 		}
@@ -341,15 +342,15 @@ func (r *repair) hasSentSYN(sequence uint32) bool {
 // If it confirmed one before that, its tap has missed the fast copy.
 func (r *repair) discardUndeliveredFastCopies() {
 	r.recovered = slices.DeleteFunc(r.recovered, func(segment recoveredSegment) bool {
-		flow := segment.source.connection.Flow.Reverse()
-		if flow.Transport != wire.RedundantUDP || segment.source.direction != decode.Inbound {
+		tuple := segment.source.connection.Flow.Reverse()
+		if tuple.Transport != wire.RedundantUDP || segment.source.direction != flow.Inbound {
 			return false
 		}
 		for tile := timeline.TileAt(segment.Time); tile <= timeline.TileAt(segment.Time+decode.MaxChannelDelay); tile++ {
-			own := r.readPackets(tile).FindConnection(flow)
-			confirmedAt, isConfirmed := own.FindRaSTAConfirmation(segment.Sequence)
-			if index := slices.IndexFunc(own.Segments[decode.Inbound], func(other decode.Segment) bool { return other.Sequence == segment.Sequence }); index >= 0 {
-				return !isConfirmed || confirmedAt >= own.Segments[decode.Inbound][index].Time
+			own := r.readPackets(tile).FindConnection(tuple)
+			confirmedAt, isConfirmed := decode.FindRaSTAConfirmation(own, segment.Sequence)
+			if index := slices.IndexFunc(own.Segments[flow.Inbound], func(other flow.Segment) bool { return other.Sequence == segment.Sequence }); index >= 0 {
+				return !isConfirmed || confirmedAt >= own.Segments[flow.Inbound][index].Time
 			} else if isConfirmed {
 				break
 			}
@@ -361,17 +362,17 @@ func (r *repair) discardUndeliveredFastCopies() {
 // discardDelayedDatagrams removes those recovered datagrams with an unknown delivery that the host's tap captured later.
 func (r *repair) discardDelayedDatagrams() {
 	r.recovered = slices.DeleteFunc(r.recovered, func(segment recoveredSegment) bool {
-		flow := segment.source.connection.Flow.Reverse()
-		if !segment.DeliveryUnknown || flow.Transport != wire.UDP {
+		tuple := segment.source.connection.Flow.Reverse()
+		if !segment.DeliveryUnknown || tuple.Transport != wire.UDP {
 			return false
 		}
 		maxDelay := decode.MaxDatagramDelay
-		if header := r.findProtocol(flow).Header; header != nil && header.Sequence.Size > 1 { // an 8-bit number can have wrapped by then
+		if header := r.findProtocol(tuple).Header; header != nil && header.Sequence.Size > 1 { // an 8-bit number can have wrapped by then
 			maxDelay = timeline.SlotLength - Lookahead // the record of a slot then depends only on the next one
 		}
 		for tile := timeline.TileAt(segment.Time); tile <= timeline.TileAt(segment.Time+maxDelay); tile++ {
-			own := r.readPackets(tile).FindConnection(flow)
-			if slices.ContainsFunc(own.Segments[decode.Inbound], func(other decode.Segment) bool {
+			own := r.readPackets(tile).FindConnection(tuple)
+			if slices.ContainsFunc(own.Segments[flow.Inbound], func(other flow.Segment) bool {
 				return other.Time > segment.Time && other.Sequence == segment.Sequence && bytes.Equal(own.GetPayload(&other), segment.Payload)
 			}) {
 				return true
@@ -389,6 +390,6 @@ func (r *repair) markUnknownDelivery(bursts []timeline.Range) {
 		isIsolated := (i == 0 || segment.Time-r.recovered[i-1].Time > burstRadius) &&
 			(i+1 == len(r.recovered) || r.recovered[i+1].Time-segment.Time > burstRadius) &&
 			!slices.ContainsFunc(bursts, func(burst timeline.Range) bool { return burst.Contains(segment.Time) })
-		segment.DeliveryUnknown = isIsolated && segment.source.direction == decode.Inbound && segment.source.connection.Flow.Transport != wire.TCP
+		segment.DeliveryUnknown = isIsolated && segment.source.direction == flow.Inbound && segment.source.connection.Flow.Transport != wire.TCP
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
 )
@@ -21,10 +21,10 @@ type sequenceRange struct {
 }
 
 // measureSequences returns the range of segments, which must not be empty.
-func measureSequences(segments []decode.Segment) sequenceRange {
+func measureSequences(segments []flow.Segment) sequenceRange {
 	bounds := sequenceRange{base: segments[0].Sequence}
 	for i := range segments {
-		start := decode.Subtract(segments[i].Sequence, bounds.base)
+		start := flow.Subtract(segments[i].Sequence, bounds.base)
 		bounds.low, bounds.high = min(bounds.low, start), max(bounds.high, start+int(segments[i].Length))
 	}
 	return bounds
@@ -34,8 +34,8 @@ func measureSequences(segments []decode.Segment) sequenceRange {
 // every segment take linear time if the segments are in sequence order, as they nearly always are.
 type segmentIndex struct {
 	base      uint32
-	direction decode.Direction
-	tiles     [3]*decode.Connection
+	direction flow.Direction
+	tiles     [3]*flow.Connection
 	entries   []indexEntry // sorted by start
 	cursor    int          // the last result of findFirst
 }
@@ -47,14 +47,14 @@ type indexEntry struct {
 }
 
 // indexSegments replaces the content of x with the segments of direction in at most three tiles that touch bounds.
-func (x *segmentIndex) indexSegments(bounds sequenceRange, direction decode.Direction, tiles ...*decode.Connection) {
+func (x *segmentIndex) indexSegments(bounds sequenceRange, direction flow.Direction, tiles ...*flow.Connection) {
 	entries := x.entries[:0]
 	isSorted := true
 	previousStart := math.MinInt
 	for tileIndex, connection := range tiles {
 		segments := connection.Segments[direction]
 		for i := range segments {
-			start := decode.Subtract(segments[i].Sequence, bounds.base)
+			start := flow.Subtract(segments[i].Sequence, bounds.base)
 			if end := start + int(segments[i].Length); end >= bounds.low && start <= bounds.high {
 				entries = append(entries, indexEntry{start: start, covered: end, tileIndex: int32(tileIndex), segmentIndex: int32(i)})
 				isSorted, previousStart = isSorted && start >= previousStart, start
@@ -93,8 +93,8 @@ const maxMirrorDelay = int64(100 * time.Microsecond)
 
 // findCopies returns the number of segments that are copies of a segment of connection, and one of them. Those within
 // maxMirrorDelay count as one.
-func (x *segmentIndex) findCopies(connection *decode.Connection, segment *decode.Segment) (match *decode.Segment, count int) {
-	start := decode.Subtract(segment.Sequence, x.base)
+func (x *segmentIndex) findCopies(connection *flow.Connection, segment *flow.Segment) (match *flow.Segment, count int) {
+	start := flow.Subtract(segment.Sequence, x.base)
 	first := x.findFirst(start)
 	for i := first; i < min(first+maxCopyCandidates, len(x.entries)) && x.entries[i].start == start; i++ {
 		owner := x.tiles[x.entries[i].tileIndex]
@@ -121,12 +121,12 @@ func haveEqualPrefix(a, b []byte) bool {
 }
 
 // containsPayload reports whether x has the whole payload of a segment of connection.
-func (x *segmentIndex) containsPayload(connection *decode.Connection, segment *decode.Segment) bool {
+func (x *segmentIndex) containsPayload(connection *flow.Connection, segment *flow.Segment) bool {
 	if connection.Flow.Transport != wire.TCP {
 		_, count := x.findCopies(connection, segment)
 		return count > 0
 	}
-	covered := decode.Subtract(segment.Sequence, x.base)
+	covered := flow.Subtract(segment.Sequence, x.base)
 	end := covered + int(segment.Length)
 	for i := max(x.findFirst(covered+1)-1, 0); covered < end && i < len(x.entries) && x.entries[i].start <= covered; i++ {
 		covered = max(covered, x.entries[i].covered)

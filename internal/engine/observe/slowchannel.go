@@ -6,6 +6,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
 )
 
@@ -13,7 +14,7 @@ import (
 // missed, so taps are compared without such copies.
 
 // removeSlowCopies returns connection, which is the host's in tile, without them. Absent coverage before tile only leaves a copy.
-func (r *reader) removeSlowCopies(connection *decode.Connection, tile timeline.Tile) *decode.Connection {
+func (r *reader) removeSlowCopies(connection *flow.Connection, tile timeline.Tile) *flow.Connection {
 	if connection.Flow.Transport != wire.RedundantUDP {
 		return connection
 	}
@@ -25,7 +26,7 @@ func (r *reader) removeSlowCopies(connection *decode.Connection, tile timeline.T
 }
 
 // removeAllSlowCopies applies removeSlowCopies to each connection of packets, which it modifies.
-func (r *reader) removeAllSlowCopies(packets *decode.Packets, tile timeline.Tile) *decode.Packets {
+func (r *reader) removeAllSlowCopies(packets *flow.Packets, tile timeline.Tile) *flow.Packets {
 	for i := range packets.Connections {
 		if connection := &packets.Connections[i]; connection.Flow.Transport == wire.RedundantUDP {
 			*connection = *r.removeSlowCopies(connection, tile)
@@ -38,13 +39,13 @@ func (r *reader) removeAllSlowCopies(packets *decode.Packets, tile timeline.Tile
 // earlier. The peer's tap has only their slow copies, which are no sign of a clock step.
 func (r *repair) discardSlowlyDelivered() {
 	r.recovered = slices.DeleteFunc(r.recovered, func(segment recoveredSegment) bool {
-		flow := segment.source.connection.Flow.Reverse()
-		if flow.Transport != wire.RedundantUDP || segment.source.direction != decode.Outbound {
+		tuple := segment.source.connection.Flow.Reverse()
+		if tuple.Transport != wire.RedundantUDP || segment.source.direction != flow.Outbound {
 			return false
 		}
 		for tile := timeline.TileAt(segment.Time); tile >= timeline.TileAt(segment.Time-decode.MaxChannelDelay); tile-- {
-			own := r.readPackets(tile).FindConnection(flow)
-			if slices.ContainsFunc(own.Segments[decode.Outbound], func(other decode.Segment) bool {
+			own := r.readPackets(tile).FindConnection(tuple)
+			if slices.ContainsFunc(own.Segments[flow.Outbound], func(other flow.Segment) bool {
 				return bytes.Equal(own.GetPayload(&other), segment.Payload)
 			}) {
 				return true

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
@@ -27,8 +27,8 @@ func (r *repair) discardTimeShifted(bursts []timeline.Range) {
 		return
 	}
 	type peerFlow struct {
-		connection *decode.Connection
-		direction  decode.Direction
+		connection *flow.Connection
+		direction  flow.Direction
 	}
 	segmentsByFlow := map[peerFlow][]*recoveredSegment{}
 	for i := range r.recovered {
@@ -107,11 +107,11 @@ func (r *repair) hasLaterAnchor(segment *recoveredSegment) bool {
 // one before it, as happens where a backward step of its clock has given two periods the same times.
 func (r *reader) isOverlaid(tile timeline.Tile) bool {
 	for _, connection := range r.readPackets(tile).Connections {
-		sent := connection.Segments[decode.Outbound]
+		sent := connection.Segments[flow.Outbound]
 		for i := 1; i < len(sent); i++ {
 			previous, next := &sent[i-1], &sent[i]
 			if previous.Flags&next.Flags&packet.ACK != 0 && !next.Acknowledges(previous.Acknowledgement) ||
-				connection.Flow.Transport != wire.TCP && decode.Subtract(next.Sequence, previous.Sequence) < 0 {
+				connection.Flow.Transport != wire.TCP && flow.Subtract(next.Sequence, previous.Sequence) < 0 {
 				return true
 			}
 		}
@@ -129,11 +129,11 @@ func (r *reader) diagnoseOverlay(tile timeline.Tile) string {
 		return ""
 	}
 	for _, connection := range r.readPackets(tile).Connections {
-		var sent []decode.Segment
+		var sent []flow.Segment
 		for _, part := range r.readLocalConnections(connection.Flow, tile) {
-			sent = append(sent, part.Segments[decode.Outbound]...)
+			sent = append(sent, part.Segments[flow.Outbound]...)
 		}
-		isOtherConnection := func(segment decode.Segment) bool { return isOpening(segment) || !segment.SharesNetwork(&sent[0]) }
+		isOtherConnection := func(segment flow.Segment) bool { return isOpening(segment) || !segment.SharesNetwork(&sent[0]) }
 		if slices.ContainsFunc(sent, isOtherConnection) || countLateSegments(sent, connection.Flow.Transport) < minSeparateLosses {
 			continue
 		}
@@ -151,11 +151,11 @@ const maxResendDelay = int64(16 * time.Second)
 // hasLateNewDatagrams reports whether the datagrams of flow around tile fall back minSeparateLosses times without those
 // that repeat one of an earlier tile, or that precede every datagram of the searched time. The period before a step
 // continues those, so only a repetition of an older datagram precedes them, unless the sequence numbers can have wrapped.
-func (r *reader) hasLateNewDatagrams(flow wire.Flow, tile timeline.Tile) bool {
-	var sent []decode.Segment
+func (r *reader) hasLateNewDatagrams(tuple wire.Flow, tile timeline.Tile) bool {
+	var sent []flow.Segment
 	var payloads []string // of sent
-	for _, part := range r.readLocalConnections(flow, tile) {
-		for _, datagram := range part.Segments[decode.Outbound] {
+	for _, part := range r.readLocalConnections(tuple, tile) {
+		for _, datagram := range part.Segments[flow.Outbound] {
 			sent, payloads = append(sent, datagram), append(payloads, string(part.GetPayload(&datagram)))
 		}
 	}
@@ -163,8 +163,8 @@ func (r *reader) hasLateNewDatagrams(flow wire.Flow, tile timeline.Tile) bool {
 	var earlierSequences []uint32
 	usedSpace, oldestTile := uint64(0), tile // of earlierSequences
 	for earlier := tile - 2; earlier >= first && !r.isUncovered(earlier); earlier-- {
-		part, isSentEarlier := r.readPackets(earlier).FindConnection(flow), map[string]bool{}
-		for _, datagram := range part.Segments[decode.Outbound] {
+		part, isSentEarlier := r.readPackets(earlier).FindConnection(tuple), map[string]bool{}
+		for _, datagram := range part.Segments[flow.Outbound] {
 			isSentEarlier[string(part.GetPayload(&datagram))] = true
 			earlierSequences = append(earlierSequences, datagram.Sequence)
 			usedSpace, oldestTile = usedSpace+uint64(part.SequenceUnit), earlier
@@ -177,23 +177,23 @@ func (r *reader) hasLateNewDatagrams(flow wire.Flow, tile timeline.Tile) bool {
 			}
 		}
 		sent, payloads = sent[:keptCount], payloads[:keptCount]
-		if countLateSegments(sent, flow.Transport) < minSeparateLosses {
+		if countLateSegments(sent, tuple.Transport) < minSeparateLosses {
 			return false
 		}
 	}
 	const maxUsedSpace = 1 << 30 // a quarter of the sequence numbers
 	if usedSpace < maxUsedSpace && oldestTile < first+(tile-first)/2 {
-		sent = slices.DeleteFunc(sent, func(datagram decode.Segment) bool {
-			return !slices.ContainsFunc(earlierSequences, func(earlier uint32) bool { return decode.Subtract(earlier, datagram.Sequence) <= 0 })
+		sent = slices.DeleteFunc(sent, func(datagram flow.Segment) bool {
+			return !slices.ContainsFunc(earlierSequences, func(earlier uint32) bool { return flow.Subtract(earlier, datagram.Sequence) <= 0 })
 		})
 	}
-	return countLateSegments(sent, flow.Transport) >= minSeparateLosses
+	return countLateSegments(sent, tuple.Transport) >= minSeparateLosses
 }
 
 // countLateSegments returns how often sent, one flow in time order, falls back behind a segment whose time is over
 // maxClockStep earlier. A restart does so once, and copies do not count.
-func countLateSegments(sent []decode.Segment, transport wire.Transport) (count int) {
-	getProgress := func(segment *decode.Segment) uint32 {
+func countLateSegments(sent []flow.Segment, transport wire.Transport) (count int) {
+	getProgress := func(segment *flow.Segment) uint32 {
 		if transport == wire.TCP {
 			return segment.Acknowledgement
 		}
@@ -207,8 +207,8 @@ func countLateSegments(sent []decode.Segment, transport wire.Transport) (count i
 		for sent[earlier].Time < sent[i].Time-maxClockStep {
 			earlier++
 		}
-		isAhead := func(other decode.Segment) bool {
-			return decode.Subtract(getProgress(&other), getProgress(&sent[i])) > 0
+		isAhead := func(other flow.Segment) bool {
+			return flow.Subtract(getProgress(&other), getProgress(&sent[i])) > 0
 		}
 		if i > 0 && !isCopy && sent[i].Flags&packet.RST == 0 && isAhead(sent[i-1]) &&
 			slices.ContainsFunc(sent[max(0, earlier-minOrderedCount):earlier], isAhead) {
@@ -228,7 +228,7 @@ type flowPosition struct {
 }
 
 func (r *repair) locateInFlow(recovered *recoveredSegment) (position flowPosition) {
-	var before, after *decode.Segment
+	var before, after *flow.Segment
 	span := newRangeAround(recovered.Time, burstRadius)
 	direction := recovered.source.direction
 	for _, connection := range r.readLocalConnections(recovered.source.connection.Flow.Reverse(), r.tile) {
@@ -241,8 +241,8 @@ func (r *repair) locateInFlow(recovered *recoveredSegment) (position flowPositio
 			continue
 		}
 		position.segmentCount += len(segments)
-		position.isPreceded = position.isPreceded || decode.Subtract(segments[0].Sequence, recovered.Sequence) <= 0
-		position.isFollowed = position.isFollowed || decode.Subtract(segments[len(segments)-1].Sequence, recovered.Sequence) > 0
+		position.isPreceded = position.isPreceded || flow.Subtract(segments[0].Sequence, recovered.Sequence) <= 0
+		position.isFollowed = position.isFollowed || flow.Subtract(segments[len(segments)-1].Sequence, recovered.Sequence) > 0
 		if index := countSegmentsBefore(segments, span.Start); index > 0 {
 			before = &segments[index-1]
 		}
@@ -250,11 +250,11 @@ func (r *repair) locateInFlow(recovered *recoveredSegment) (position flowPositio
 			after = &segments[index]
 		}
 	}
-	position.isOutOfOrder = before != nil && decode.Subtract(before.Sequence, recovered.Sequence) > 0 ||
-		after != nil && decode.Subtract(after.Sequence, recovered.Sequence) < 0
+	position.isOutOfOrder = before != nil && flow.Subtract(before.Sequence, recovered.Sequence) > 0 ||
+		after != nil && flow.Subtract(after.Sequence, recovered.Sequence) < 0
 	return position
 }
 
-func countSegmentsBefore(segments []decode.Segment, time int64) int {
+func countSegmentsBefore(segments []flow.Segment, time int64) int {
 	return sort.Search(len(segments), func(i int) bool { return segments[i].Time >= time })
 }

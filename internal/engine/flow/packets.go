@@ -1,4 +1,5 @@
-package decode
+// Package flow groups the packets of one tile of one tap by connection. It knows transports, but no application protocol.
+package flow
 
 import (
 	"cmp"
@@ -20,7 +21,7 @@ type Direction uint8
 const (
 	Inbound Direction = iota
 	Outbound
-	directionCount
+	DirectionCount
 )
 
 // Reverse returns the other direction.
@@ -38,7 +39,7 @@ type Segment struct {
 	Flags            packet.Flags
 	Recovered        bool // it comes from the peer's tap
 	MissedByPeer     bool // the peer's tap is known to lack it
-	DeliveryUnknown  bool // see wire.Event
+	HasZeroWindow    bool // it is no SYN or RST, and advertises a receive window of 0
 }
 
 // GetEnd returns the sequence number that follows the payload.
@@ -51,19 +52,19 @@ func (s *Segment) getPayloadSize() uint32 { return s.sizeAndNetwork >> 8 }
 
 func (s *Segment) getPayloadEnd() uint32 { return s.payloadStart + s.getPayloadSize() }
 
-func (s *Segment) getNetwork() packet.Network { return packet.Network(s.sizeAndNetwork) }
+func (s *Segment) GetNetwork() packet.Network { return packet.Network(s.sizeAndNetwork) }
 
-// getControlEnd is GetEnd, with the sequence number of a FIN.
-func (s *Segment) getControlEnd() uint32 { return s.GetEnd() + uint32(s.Flags&packet.FIN) }
+// GetControlEnd is GetEnd, with the sequence number of a FIN.
+func (s *Segment) GetControlEnd() uint32 { return s.GetEnd() + uint32(s.Flags&packet.FIN) }
 
-// isOpening reports whether s is the SYN of a client.
-func (s *Segment) isOpening() bool { return s.Flags&(packet.SYN|packet.ACK) == packet.SYN }
+// IsOpening reports whether s is the SYN of a client.
+func (s *Segment) IsOpening() bool { return s.Flags&(packet.SYN|packet.ACK) == packet.SYN }
 
-func (s *Segment) isClosing() bool { return s.Flags&(packet.FIN|packet.RST) != 0 }
+func (s *Segment) IsClosing() bool { return s.Flags&(packet.FIN|packet.RST) != 0 }
 
 // follows reports whether the sender of s, which closes its connection, sent no payload from sequence on.
 // An RST may come after a FIN.
-func (s *Segment) follows(sequence uint32) bool { return Subtract(s.GetEnd(), sequence) <= 1 }
+func (s *Segment) Follows(sequence uint32) bool { return Subtract(s.GetEnd(), sequence) <= 1 }
 
 // Acknowledges reports whether s acknowledges every sequence number before end.
 func (s *Segment) Acknowledges(end uint32) bool {
@@ -90,10 +91,10 @@ type Connection struct {
 	SequenceUnit uint32 // see Segment.Sequence
 	IsMulticast  bool   // one address of Flow is that of a group, so each message names its own peer
 
-	hasJoinedFragments bool             // a segment has fragments in the tile before
-	windows            [2]receiveWindow // by the Direction of the segments; only of the host's own tap
+	HasJoinedFragments bool             // a segment has fragments in the tile before
+	Windows            [2]receiveWindow // by the Direction of the segments; only of the host's own tap
 	payloads           []byte           // shared by the connections of a tile
-	summary            plainSummary     // only for TCP
+	Summary            plainSummary     // only for TCP
 	payloadSize        int              // of its own segments
 }
 
@@ -103,9 +104,9 @@ func (c *Connection) GetPayload(segment *Segment) []byte {
 	return c.payloads[segment.payloadStart:end:end]
 }
 
-func (c *Connection) hasPayload() bool {
-	if c.summary.isPlain && c.hasSummary() {
-		return c.summary.hasPayload
+func (c *Connection) HasPayload() bool {
+	if c.Summary.IsPlain && c.hasSummary() {
+		return c.Summary.hasPayload
 	}
 	for _, segments := range c.Segments {
 		for i := range segments {
@@ -117,17 +118,17 @@ func (c *Connection) hasPayload() bool {
 	return false
 }
 
-// hasEstablishedPayload is hasPayload without that of a client's SYN (RFC 7413), which a failed attempt never delivers.
-func (c *Connection) hasEstablishedPayload() bool {
-	if c.summary.isPlain && c.hasSummary() {
-		return c.summary.hasPayload
+// HasEstablishedPayload is HasPayload without that of a client's SYN (RFC 7413), which a failed attempt never delivers.
+func (c *Connection) HasEstablishedPayload() bool {
+	if c.Summary.IsPlain && c.hasSummary() {
+		return c.Summary.hasPayload
 	}
-	isEstablished := func(s Segment) bool { return s.Length > 0 && !s.isOpening() }
+	isEstablished := func(s Segment) bool { return s.Length > 0 && !s.IsOpening() }
 	return slices.ContainsFunc(c.Segments[Inbound], isEstablished) || slices.ContainsFunc(c.Segments[Outbound], isEstablished)
 }
 
-// iterateSegments yields the segments of both directions in time order.
-func (c *Connection) iterateSegments() iter.Seq2[Direction, *Segment] {
+// IterateSegments yields the segments of both directions in time order.
+func (c *Connection) IterateSegments() iter.Seq2[Direction, *Segment] {
 	return func(yield func(Direction, *Segment) bool) {
 		for rest := c.Segments; len(rest[Inbound])+len(rest[Outbound]) > 0; {
 			direction := Inbound
@@ -205,7 +206,7 @@ func NewPackets(connections []Connection) *Packets {
 	return &Packets{Connections: connections, index: flowIndex(nil).rebuildIndex(connections, 0)}
 }
 
-var emptyConnection Connection
+var EmptyConnection Connection
 
 // FindIndex returns the index of the connection whose outbound direction is flow, or -1.
 func (p *Packets) FindIndex(flow wire.Flow) int { return int(p.index.findIndex(p.Connections, flow)) }
@@ -215,7 +216,7 @@ func (p *Packets) FindConnection(flow wire.Flow) *Connection {
 	if index := p.FindIndex(flow); index >= 0 {
 		return &p.Connections[index]
 	}
-	return &emptyConnection
+	return &EmptyConnection
 }
 
 // IteratePeers yields the Peer of each connection.
@@ -302,3 +303,34 @@ func SelectSegments(segments []Segment, span timeline.Range) []Segment {
 	count, _ := slices.BinarySearchFunc(segments[first:], span.End, compareTime)
 	return segments[first : first+count]
 }
+
+// IsWhole reports whether the tap holds the whole payload of s, which belongs to the stream.
+func (s *Segment) IsWhole() bool { return s.Length == s.getPayloadSize() && s.Flags&packet.RST == 0 }
+
+// SharesNetwork reports whether s and other have the same VLAN or tunnel. Equal addresses on two of them are separate flows.
+func (s *Segment) SharesNetwork(other *Segment) bool { return s.GetNetwork() == other.GetNetwork() }
+
+// receiveWindow summarizes the windows that the captured segments of one direction advertise in one tile, other than a SYN or
+// an RST. Their scale is unknown, so only their ratio has a meaning.
+type receiveWindow struct{ Latest, Greatest uint16 }
+
+// Counters counts the traffic that yields no described message.
+type Counters struct {
+	PacketCount           int // every frame of the tile
+	UnrelatedPacketCount  int // not TCP or UDP on a described port, or not between this host and another
+	UnknownPeerCount      int // packets on a described port whose other address is not in the deployment
+	CutPacketCount        int // packets on a described port that the snapshot length cut
+	DuplicateCount        int // datagrams that repeat an earlier one, on its flow or on a redundant channel
+	UndecodedByteCount    int // captured payload bytes outside every message
+	UnknownTypeCount      int // messages that the protocol description lacks; they are in Events
+	UnknownComponentCount int // messages whose sender or receiver is no component; they are not
+}
+
+// PacketReader returns the packets of one host in tile. It never returns nil.
+type PacketReader func(tile timeline.Tile) *Packets
+
+// GetPayloads returns the storage that Segment.GetPayloadStart indexes. The connections of a tile may share it.
+func (c *Connection) GetPayloads() []byte { return c.payloads }
+
+// GetPayloadStart returns the offset of the captured bytes of s in Connection.GetPayloads.
+func (s *Segment) GetPayloadStart() uint32 { return s.payloadStart }

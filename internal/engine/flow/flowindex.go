@@ -1,4 +1,4 @@
-package decode
+package flow
 
 import (
 	"math/bits"

@@ -1,4 +1,4 @@
-package decode
+package flow
 
 import (
 	"cmp"
@@ -32,7 +32,7 @@ func NewPortFilter(packets *Packets) PortFilter {
 	hashes := make([]packet.PortHash, 0, len(packets.Connections)+1)
 	for i := range packets.Connections {
 		if connection := &packets.Connections[i]; connection.Flow.Transport == wire.TCP {
-			hashes = append(hashes, hashPorts(connection.Flow))
+			hashes = append(hashes, HashPorts(connection.Flow))
 		}
 	}
 	if len(hashes) == 0 {
@@ -46,7 +46,7 @@ func NewPortFilter(packets *Packets) PortFilter {
 	return filter
 }
 
-func hashPorts(flow wire.Flow) packet.PortHash {
+func HashPorts(flow wire.Flow) packet.PortHash {
 	return packet.HashPorts(flow.Source.Port(), flow.Destination.Port())
 }
 

@@ -1,20 +1,19 @@
-package decode
+package flow
 
 import (
-	"cmp"
+	"bytes"
 	"encoding/binary"
 	"slices"
 	"sort"
-
-	"kilntrace/internal/model/wire"
 )
 
 // RecoveredSegment is a segment of a peer's tap, with Time on the host's clock.
 type RecoveredSegment struct {
 	Segment
-	Payload     []byte
-	PeerTime    int64 // on the peer's clock
-	Uncertainty int64 // half-width of the range around Time; at most timeline.TileLength
+	Payload         []byte
+	PeerTime        int64 // on the peer's clock
+	Uncertainty     int64 // half-width of the range around Time; at most timeline.TileLength
+	DeliveryUnknown bool  // see wire.Event
 }
 
 // Few segments are recovered, so their PeerTime and Uncertainty are not fields of Segment. They follow
@@ -22,7 +21,8 @@ type RecoveredSegment struct {
 const (
 	peerTimeOffset    = 0
 	uncertaintyOffset = 8
-	recoverySize      = 12
+	deliveryOffset    = 12
+	recoverySize      = 13
 )
 
 // spareSegmentCount is the number of segments that a loss burst usually takes from one connection.
@@ -34,8 +34,8 @@ func (c *Connection) Clone() Connection {
 	for direction, segments := range c.Segments {
 		clone.Segments[direction] = append(make([]Segment, 0, len(segments)+spareSegmentCount), segments...)
 	}
-	clone.summary = plainSummary{}
-	clone.compactPayloads(spareSegmentCount * (recoverySize + c.payloadSize/max(1, c.countSegments())))
+	clone.Summary = plainSummary{}
+	clone.compactPayloads(spareSegmentCount * (recoverySize + c.payloadSize/max(1, c.CountSegments())))
 	return clone
 }
 
@@ -63,6 +63,7 @@ func (c *Connection) InsertRecovered(direction Direction, recovered RecoveredSeg
 	var recovery [recoverySize]byte
 	binary.LittleEndian.PutUint64(recovery[peerTimeOffset:], uint64(recovered.PeerTime))
 	binary.LittleEndian.PutUint32(recovery[uncertaintyOffset:], uint32(recovered.Uncertainty))
+	recovery[deliveryOffset] = byte(encodeBoolean(recovered.DeliveryUnknown))
 	segment := recovered.Segment
 	segment.setPayload(len(c.payloads), len(recovered.Payload), 0)
 	segment.Recovered = true
@@ -78,36 +79,30 @@ func (c *Connection) insertSegment(direction Direction, segment Segment) {
 	c.Segments[direction] = slices.Insert(segments, index, segment)
 }
 
-// arrival says when and from which tap the bytes of a message came. With four fields of one word each,
-// the compiler keeps it in registers.
-type arrival struct {
-	first, readable int64
-	peerTime        int64
-	provenance
+// GetRecovery returns the fields of RecoveredSegment for segment, a recovered segment of c.
+func (c *Connection) GetRecovery(segment *Segment) (peerTime, uncertainty int64, isDeliveryUnknown bool) {
+	recovery := c.payloads[segment.getPayloadEnd():]
+	return int64(binary.LittleEndian.Uint64(recovery[peerTimeOffset:])), int64(binary.LittleEndian.Uint32(recovery[uncertaintyOffset:])),
+		recovery[deliveryOffset] != 0
 }
 
-// delayPast moves a to just after callTime, unless it is later.
-func (a *arrival) delayPast(callTime int64) {
-	if a.first <= callTime {
-		a.peerTime = cmp.Or(a.peerTime, a.first)
-		a.first, a.readable = callTime+1, max(a.readable, callTime+1)
+// FindLoneRecoveredSYN returns the only segment of c if that is a recovered outbound SYN, or else nil.
+func (c *Connection) FindLoneRecoveredSYN() *Segment {
+	if sent := c.Segments[Outbound]; len(sent) == 1 && len(c.Segments[Inbound]) == 0 && sent[0].Recovered && sent[0].IsOpening() {
+		return &sent[0]
 	}
+	return nil
 }
 
-type provenance struct {
-	uncertainty      int32
-	origin           wire.Origin
-	deliveryUnknown  bool
-	isPartlyCaptured bool
-}
-
-func (c *Connection) describeSegment(segment *Segment) arrival {
-	when := arrival{first: segment.Time, readable: segment.Time}
-	if segment.Recovered {
-		recovery := c.payloads[segment.getPayloadEnd():]
-		when.peerTime = int64(binary.LittleEndian.Uint64(recovery[peerTimeOffset:]))
-		when.uncertainty = int32(binary.LittleEndian.Uint32(recovery[uncertaintyOffset:]))
-		when.origin, when.deliveryUnknown = wire.Recovered, segment.DeliveryUnknown
+// InsertJoined inserts segment, in place of its copy from the peer's tap. c must come from Clone.
+func (c *Connection) InsertJoined(direction Direction, segment Segment, payload []byte) {
+	isCopy := func(other Segment) bool {
+		return other.Sequence == segment.Sequence && bytes.Equal(c.GetPayload(&other), payload)
 	}
-	return when
+	c.Segments[direction] = slices.DeleteFunc(c.Segments[direction], func(other Segment) bool { return other.Recovered && isCopy(other) })
+	if !slices.ContainsFunc(c.Segments[direction], isCopy) {
+		segment.setPayload(len(c.payloads), len(payload), segment.GetNetwork())
+		c.payloads = append(c.payloads, payload...)
+		c.insertSegment(direction, segment)
+	}
 }

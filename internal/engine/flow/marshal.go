@@ -1,4 +1,4 @@
-package decode
+package flow
 
 import (
 	"encoding/binary"
@@ -100,7 +100,7 @@ func (p *Packets) UnmarshalBinary(data []byte) error {
 	})
 	connections := readList(r, r.readConnection)
 	if !r.IsConsumed() {
-		return fmt.Errorf("%d bytes are not an encoding of decode.Packets; decoding ended at offset %d, connection %d",
+		return fmt.Errorf("%d bytes are not an encoding of flow.Packets; decoding ended at offset %d, connection %d",
 			len(data), r.Offset(), len(connections))
 	}
 	*p = *NewPackets(connections)
@@ -135,7 +135,7 @@ func (r *packetsReader) readConnection() Connection {
 	connection.Rejections = readList(r, func() Rejection {
 		return Rejection{r.readInteger(), uint32(r.readInteger()), Direction(r.readInteger() & 1)}
 	})
-	for direction := range directionCount {
+	for direction := range DirectionCount {
 		connection.Segments[direction] = r.readSegments(&connection.payloadSize)
 	}
 	connection.payloads = slices.Clone(r.ReadBytes(connection.payloadSize))

@@ -1,4 +1,4 @@
-package decode
+package flow
 
 import (
 	"math"
@@ -16,7 +16,7 @@ const maxWindowPayloadSize = math.MaxInt32
 
 // windowParser holds the state of one ParseWindow or VisitWindow call. Later calls reuse its buffers.
 type windowParser struct {
-	*Decoder
+	classifier    Classifier
 	host          deployment.HostIndex
 	counters      Counters
 	hasTCPOptions bool
@@ -28,13 +28,12 @@ type windowParser struct {
 	index         flowIndex           // of connections
 	segments      []Segment           // the storage of VisitWindow
 	cursors       []streamCursor      // by route.getStream
-	surveys       []flowSurvey        // the buffer of diagnoseTable
 	datagramRows  []Segment           // the buffer of numberDatagrams
 }
 
 // connectionBuilder is what ParseWindow needs to fill a Connection.
 type connectionBuilder struct {
-	numberer datagramCodec // nil for TCP
+	numberer DatagramCodec // nil for TCP
 	// highestOffsets holds, by Direction, the largest distance of a datagram's Sequence from the first one's.
 	highestOffsets [2]uint32
 	mirrors        [][2]packet.Network // the pairs of networks that carried one datagram
@@ -52,13 +51,13 @@ var windowParsers = sync.Pool{New: func() any { return &windowParser{} }}
 
 // ParseWindow groups the packets that host captured by connection. The result does not alias window.
 // After an error it is empty.
-func (d *Decoder) ParseWindow(host deployment.HostIndex, window capture.Window) (*Packets, error) {
+func ParseWindow(classifier Classifier, host deployment.HostIndex, window capture.Window) (*Packets, error) {
 	w := windowParsers.Get().(*windowParser)
 	defer w.returnToPool()
 	reused := w.segments
 	defer func() { w.segments = reused }()
 	w.segments = nil // the result keeps an allocation of the exact size
-	if err := w.parseWindow(d, host, window); err != nil {
+	if err := w.parseWindow(classifier, host, window); err != nil {
 		return &Packets{}, err
 	}
 	packets := w.getPackets(window)
@@ -67,17 +66,17 @@ func (d *Decoder) ParseWindow(host deployment.HostIndex, window capture.Window) 
 	packets.Fragments = w.table.ListIncompleteFragments()
 	w.copyPayloads(packets.Connections)
 	if c := w.counters; c.UnrelatedPacketCount+c.UnknownPeerCount+c.CutPacketCount+c.UndecodedByteCount > 0 {
-		packets.Causes = w.diagnoseTable()
+		packets.Causes = classifier.DiagnoseTable(host, &w.table, w.counters, w.getKnownClassification)
 	}
 	return packets, nil
 }
 
 // VisitWindow calls visit with the result of ParseWindow, without Causes, unless there is an error. It allocates
 // nothing for a packet, so the packets are valid only during the call. Events that are decoded from them stay valid.
-func (d *Decoder) VisitWindow(host deployment.HostIndex, window capture.Window, visit func(*Packets)) error {
+func VisitWindow(classifier Classifier, host deployment.HostIndex, window capture.Window, visit func(*Packets)) error {
 	w := windowParsers.Get().(*windowParser)
 	defer w.returnToPool()
-	if err := w.parseWindow(d, host, window); err != nil {
+	if err := w.parseWindow(classifier, host, window); err != nil {
 		return err
 	}
 	visit(w.getPackets(window))
@@ -85,14 +84,14 @@ func (d *Decoder) VisitWindow(host deployment.HostIndex, window capture.Window, 
 }
 
 // parseWindow fills w.connections, whose payloads are those of w.table.
-func (w *windowParser) parseWindow(d *Decoder, host deployment.HostIndex, window capture.Window) error {
+func (w *windowParser) parseWindow(classifier Classifier, host deployment.HostIndex, window capture.Window) error {
 	if err := window.ParseInto(&w.table); err != nil {
 		return err
 	}
 	if size := len(w.table.Payloads); size > maxWindowPayloadSize {
 		return input.Errorf("one tile of a capture holds %d payload bytes, which exceeds the limit of %d", size, maxWindowPayloadSize)
 	}
-	w.Decoder = d
+	w.classifier = classifier
 	w.host = host
 	w.hasTCPOptions = false
 	w.counters = Counters{PacketCount: w.table.FrameCount, UnrelatedPacketCount: w.table.FrameCount - len(w.table.Rows)}
@@ -143,7 +142,7 @@ func (w *windowParser) copyPayloads(connections []Connection) {
 func (w *windowParser) returnToPool() {
 	w.table.Reset()
 	clear(w.connections)
-	w.Decoder = nil
+	w.classifier = nil
 	w.connections = w.connections[:0]
 	w.builders = w.builders[:0]
 	w.cursors = w.cursors[:0]
@@ -210,7 +209,8 @@ func (w *windowParser) distributeRows() {
 			continue
 		}
 		if row.Flags&packet.SYN == 0 { // a SYN has no window scale
-			cursor.window = receiveWindow{latest: row.Window, greatest: max(cursor.window.greatest, row.Window)}
+			segment.HasZeroWindow = row.Window == 0
+			cursor.window = receiveWindow{Latest: row.Window, Greatest: max(cursor.window.Greatest, row.Window)}
 		}
 		cursor.payloadSize += int(row.PayloadLength)
 		segment.Length = row.PayloadLength + row.CutLength
@@ -235,67 +235,16 @@ func (w *windowParser) addOtherRow(target route, row *packet.Row) {
 func (w *windowParser) finishConnection(index int) {
 	connection, builder := &w.connections[index], &w.builders[index]
 	connection.payloads = w.table.Payloads
-	for direction := range directionCount {
+	for direction := range DirectionCount {
 		cursor := &w.cursors[route{connection: int32(index), direction: direction}.getStream()]
 		connection.Segments[direction] = w.segments[cursor.next-cursor.rowCount : cursor.next : cursor.next]
 		if builder.numberer == nil {
 			connection.payloadSize += cursor.payloadSize
-			connection.windows[direction] = cursor.window
+			connection.Windows[direction] = cursor.window
 		} else {
 			w.numberDatagrams(connection, builder, direction)
 		}
 	}
 	connection.mergeNetworks(builder.mirrors)
 	connection.UpdateSummary()
-}
-
-// numberDatagrams replaces the segments of direction, one for each row, by their datagrams. It leaves out duplicates
-// and the datagrams that are not of the connection's protocol.
-func (w *windowParser) numberDatagrams(connection *Connection, builder *connectionBuilder, direction Direction) {
-	datagrams := &connection.Segments[direction]
-	w.datagramRows = append(w.datagramRows[:0], *datagrams...)
-	*datagrams = (*datagrams)[:0]
-	for i := range w.datagramRows {
-		row := &w.datagramRows[i]
-		for offset, end := int(row.payloadStart), int(row.getPayloadEnd()); offset < end; {
-			payload := w.table.Payloads[offset:end]
-			payload = payload[:builder.numberer.measureDatagram(payload)]
-			first, count := builder.numberer.numberDatagram(payload)
-			sequence := first * connection.SequenceUnit
-			switch {
-			case count == 0:
-				w.counters.UndecodedByteCount += len(payload)
-			case builder.isDuplicate(connection, direction, sequence, payload, row.getNetwork()):
-				w.counters.DuplicateCount++
-			default:
-				*datagrams = append(*datagrams, Segment{Time: row.Time, Sequence: sequence, Length: count * connection.SequenceUnit})
-				(*datagrams)[len(*datagrams)-1].setPayload(offset, len(payload), row.getNetwork())
-				connection.payloadSize += len(payload)
-			}
-			offset += len(payload)
-		}
-	}
-}
-
-// isDuplicate reports whether a datagram on network repeats a recent one of connection. It updates b.highestOffsets
-// and b.mirrors.
-func (b *connectionBuilder) isDuplicate(
-	connection *Connection, direction Direction, sequence uint32, payload []byte, network packet.Network,
-) bool {
-	earlier := connection.Segments[direction]
-	if len(earlier) == 0 {
-		return false
-	}
-	if offset := sequence - earlier[0].Sequence; offset > b.highestOffsets[direction] {
-		b.highestOffsets[direction] = offset
-		return false
-	}
-	original := connection.findRecentDatagram(direction, sequence, payload)
-	if original == nil {
-		return false
-	}
-	if pair := [2]packet.Network{original.getNetwork(), network}; pair[0] != pair[1] && !slices.Contains(b.mirrors, pair) {
-		b.mirrors = append(b.mirrors, pair)
-	}
-	return true
 }

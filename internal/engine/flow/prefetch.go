@@ -1,4 +1,4 @@
-package decode
+package flow
 
 // A tile is usually no longer in the processor's cache when it is decoded. Decoding jumps between connections, and would
 // wait for each cache line in turn. The functions of this file first load the lines in address order, so that the
@@ -6,17 +6,17 @@ package decode
 
 const cacheLineSize = 64
 
-// prefetchConnections loads the connections of p, without their segments.
-func (p *Packets) prefetchConnections() (sum int) {
+// PrefetchConnections loads the connections of p, without their segments.
+func (p *Packets) PrefetchConnections() (sum int) {
 	for i := range p.Connections {
 		c := &p.Connections[i]
-		sum += int(c.Flow.Transport) + len(c.Rejections) + int(c.summary.segmentCount) + c.payloadSize
+		sum += int(c.Flow.Transport) + len(c.Rejections) + int(c.Summary.segmentCount) + c.payloadSize
 	}
 	return sum
 }
 
-// prefetchSegments loads the segments of p and their payloads.
-func (p *Packets) prefetchSegments() (sum int) {
+// PrefetchSegments loads the segments of p and their payloads.
+func (p *Packets) PrefetchSegments() (sum int) {
 	const maxSize, segmentsPerLine = 256 << 10, 2
 	var loaded *byte
 	for i := range p.Connections {
