@@ -130,6 +130,8 @@ type Step struct {
 	Outcome   string `json:"outcome,omitempty"`   // of a failed call
 	Recovered bool   `json:"recovered,omitempty"` // a retry of the failed call, or of one above it, succeeded
 	Cause     string `json:"cause,omitempty"`     // of a failure: the id of its originating failure
+	// OutcomeCandidates is set if the captures allow several outcomes of a call. The first is the most probable, and is Outcome.
+	OutcomeCandidates []OutcomeCandidate `json:"outcome_candidates,omitempty"`
 	// CauseConfidence, of a failure, is the probability that Cause is its origin, by that path. It is never 0.
 	CauseConfidence float64 `json:"cause_confidence,omitempty"`
 	// CauseCandidates lists the most probable origins if CauseConfidence is below Confident.

@@ -110,6 +110,9 @@ func (e *encoder) addFailure(step *Step) {
 		e.addLiteral(`,"recovered":true`)
 	}
 	e.addOptionalString(`,"cause":`, step.Cause)
+	if len(step.OutcomeCandidates) > 0 {
+		e.addValue(`,"outcome_candidates":`, step.OutcomeCandidates)
+	}
 	if step.CauseConfidence != 0 {
 		e.addFloat(`,"cause_confidence":`, step.CauseConfidence)
 	}

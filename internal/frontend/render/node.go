@@ -122,6 +122,9 @@ func (t *tracePrinter) listNotes(node *trace.Node) []string {
 		}
 		return notes
 	}
+	if len(node.Step.OutcomeCandidates) > 0 {
+		notes = append(notes, t.applyStyle(styleWarning, "the captures allow: "+FormatOutcomeCandidates(node.Step.OutcomeCandidates)))
+	}
 	for _, alternative := range node.Step.Alternatives {
 		note := "alternative (" + formatConfidence(alternative.Confidence) + "): " + Escape(alternative.Rule)
 		if alternative.Type != "" {
@@ -134,4 +137,13 @@ func (t *tracePrinter) listNotes(node *trace.Node) []string {
 		notes = append(notes, t.applyStyle(styleWarning, note))
 	}
 	return notes
+}
+
+// FormatOutcomeCandidates returns each outcome with its confidence.
+func FormatOutcomeCandidates(candidates []trace.OutcomeCandidate) string {
+	texts := make([]string, len(candidates))
+	for index, candidate := range candidates {
+		texts[index] = Escape(candidate.Outcome) + " (" + formatConfidence(candidate.Confidence) + ")"
+	}
+	return strings.Join(texts, " or ")
 }
