@@ -155,7 +155,7 @@ func (r *replayer) replayStart(m *move) {
 func (r *replayer) replayTransmission(m *move, moves []move) {
 	parent := r.stack[m.depth]
 	r.details[parent].receiver = m.program
-	step := Step{Parent: parent, Rule: m.instruction.Name, Cause: NoStep}
+	step := Step{Parent: parent, Rule: m.instruction.Name, Cause: NoStep, IsUnsent: m.isUnsent()}
 	if m.event != nil {
 		step = newWireStep(m.event, parent, m.instruction.Name)
 	}

@@ -1,0 +1,197 @@
+package infer
+
+import (
+	"slices"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/infer/assign"
+	"kilntrace/internal/engine/infer/lattice"
+	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// This file adds the blocked flows of a host to the problem of a tile. A blocked flow has a packet ever more rarely, so the
+// visible tiles need not show it. The search for earlier packets is costly, and takes place only after a symptom.
+
+// maxUnsentAttempts bounds the earlier attempts of a queued call through which its trigger is searched.
+const maxUnsentAttempts = 2
+
+// BlockLocator is an Observations that follows blocked flows through the tiles in which they have no packet.
+type BlockLocator interface {
+	// ListRecentBlocks returns the latest versions, by the end of tile, of the blocks that last or have ended recently.
+	ListRecentBlocks(tile timeline.Tile) ([]wire.Block, error)
+	// FindFinalBlock returns the last version of block, which is that of tile. If the captures end first, the result is partial.
+	FindFinalBlock(block wire.Block, tile timeline.Tile) (wire.Block, error)
+	// LoadBacklog returns the result of Solver.MatchBacklog.
+	LoadBacklog(block wire.Block) (*Backlog, error)
+}
+
+// solveWithBlocks loads and solves the problem of a tile, and does so again if a symptom has led to a blocked flow.
+func (p *problem) solveWithBlocks(host deployment.HostIndex, tile timeline.Tile, observations Observations) (*scope, error) {
+	for mayBeBlocked := false; ; {
+		extent, err := p.loadScope(host, tile, observations, mayBeBlocked)
+		if err != nil {
+			return nil, err
+		}
+		p.solveAssignment(extent)
+		if extent.hasLoadedBlocks || !p.hasBlockSymptom() {
+			return extent, nil
+		}
+		if mayBeBlocked, err = extent.loadBlocks(); !mayBeBlocked || err != nil {
+			return extent, err
+		}
+	}
+}
+
+// loadBlocks sets s.blocks, unless it has done so before. It reports whether that has added any.
+func (s *scope) loadBlocks() (hasAdded bool, err error) {
+	locator, hasLocator := s.observations.(BlockLocator)
+	if !hasLocator || s.hasLoadedBlocks {
+		return false, nil
+	}
+	s.hasLoadedBlocks = true
+	s.blocks, err = locator.ListRecentBlocks(timeline.TileAt(s.visible.End - 1))
+	return len(s.selectBlocks()) > 0, err
+}
+
+func (s *scope) hasVisibleBlock() bool {
+	return slices.ContainsFunc(s.tiles, func(next tileEvents) bool { return len(next.Blocks) > 0 })
+}
+
+// selectBlocks returns those of s.blocks that queue messages in the tiles of s, or between them.
+func (s *scope) selectBlocks() []wire.Block {
+	return selectBlocks(s.blocks, timeline.Range{Start: s.tiles[0].tile.Range().Start, End: s.visible.End})
+}
+
+func selectBlocks(blocks []wire.Block, span timeline.Range) (selected []wire.Block) {
+	for _, block := range blocks {
+		if block.Queued.Overlaps(span) {
+			selected = append(selected, block)
+		}
+	}
+	return selected
+}
+
+// hasBlockSymptom reports whether the solved problem suggests a blocked flow that it lacks.
+func (p *problem) hasBlockSymptom() bool {
+	for run, root := range p.roots {
+		trigger := &p.window.Events[root.Event]
+		if (p.isInCore(root.Event) || p.isInCore(trigger.Partner)) && p.mayLackWrite(run) && p.window.HasSilentReceiver(root.Programs[0]) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(p.coreRequests, func(index int32) bool {
+		return p.isUnexplained(index) &&
+			slices.ContainsFunc(p.window.Host.ListCauses(p.window.Events[index].Source), func(cause program.Cause) bool { return cause.Timeout > 0 })
+	})
+}
+
+// mayLackWrite reports whether the chosen path of run lacks a message, or has a wait that no packet explains.
+func (p *problem) mayLackWrite(run int) bool {
+	latest := p.window.Events[p.roots[run].Event].Time
+	for _, edge := range p.assignment.Lattices[run].Path {
+		switch label := p.labels[run][edge]; {
+		case label == nil || label.Action == lattice.Start:
+		case label.Action == lattice.Deviate || label.Action == lattice.Omit || label.Action == lattice.Expire:
+			return true
+		case label.Action == lattice.Suspend:
+			return label.Latest <= p.window.Horizon
+		case label.Event != assign.None:
+			event := &p.window.Events[label.Event]
+			if (event.Time-latest).Nanoseconds() >= minStall && (event.IsFailure || label.TimingScore < extremeTimingScore) {
+				return true
+			}
+			if latest = max(latest, event.Time); label.Outcome == program.Timeout {
+				latest = max(latest, event.Time+label.Instruction.Timeout)
+			} else if event.Partner != assign.None {
+				latest = max(latest, p.window.Events[event.Partner].Time)
+			}
+		}
+	}
+	return false
+}
+
+// listQueuedCalls returns the calls of the contested range that lie in a backlog.
+func (s *scope) listQueuedCalls(window *lattice.Window) (calls []*wire.Event) {
+	if len(window.Blocks) == 0 {
+		return nil
+	}
+	start, end := window.FindRange(s.contested)
+	for _, index := range lattice.SelectIndexes(window.Requests, start, end) {
+		if event := window.Events[index].Source; event.MaxQueueDelay > 0 && event.Kind == wire.KindCall {
+			calls = append(calls, event)
+		}
+	}
+	return calls
+}
+
+// queuedStream identifies the calls of one type and sender in one tile of a backlog.
+type queuedStream struct {
+	from        deployment.ComponentIndex
+	messageType wire.TypeIndex
+	earliest    int64
+	tile        timeline.Tile
+}
+
+// findWriters returns the events after which a run can have written a call like event, which lies in a backlog, and still awaits
+// it. It returns them only for the first of such calls.
+func (s *scope) findWriters(event *wire.Event) (found []*wire.Event, err error) {
+	key := queuedStream{event.From, event.Type, event.GetEarliestWriteTime(), timeline.TileAt(event.Time)}
+	if event.MaxQueueDelay == 0 || event.Kind != wire.KindCall || slices.Contains(s.queuedStreams, key) {
+		return nil, nil
+	}
+	s.queuedStreams = append(s.queuedStreams, key)
+	causes := s.host.ListCauses(event)
+	start := event.Time - min(event.MaxQueueDelay, findLongestWait(s.host, event))
+	var reach int64
+	for _, cause := range causes {
+		reach = max(reach, maxUnsentAttempts*cause.Timeout.Nanoseconds()+2*cause.Typical.Nanoseconds()+contestedMargin)
+	}
+	for tile := key.tile; tile >= timeline.TileAt(start-reach); tile-- {
+		events, err := s.readTileWithin(tile, maxDistantTiles)
+		if err != nil {
+			return nil, err
+		}
+		for index := findFirstEvent(events, start-reach); index < len(events) && events[index].Time < event.Time; index++ {
+			if matchesAny(causes, &events[index]) {
+				found = append(found, &events[index])
+			}
+		}
+	}
+	return found, nil
+}
+
+// findLongestWait returns for how long a sender of call can await it.
+func findLongestWait(host *program.Host, call *wire.Event) (longest int64) {
+	for _, stream := range host.GetTraits(call.Type).Streams {
+		for _, sender := range host.Senders[stream] {
+			if sender.Timeout == 0 {
+				return maxLookback
+			}
+			longest = max(longest, sender.LongestWait.Nanoseconds())
+		}
+	}
+	return longest
+}
+
+// listUnsentCauses returns a placeholder for each call to a blocked flow whose timeout can be one of causes of event.
+func (s *scope) listUnsentCauses(event *wire.Event, causes []program.Cause) (placeholders []*wire.Event) {
+	for index := 0; len(s.blocks) > 0 && index < len(s.host.Streams); index++ {
+		stream := s.host.Streams[index]
+		for _, cause := range causes {
+			call := wire.Event{Message: wire.Message{
+				Time: event.Time - cause.Timeout.Nanoseconds(), Type: stream.Type, From: stream.From, Kind: wire.KindCall, Outbound: true,
+			}}
+			mayHoldCall := func(block wire.Block) bool {
+				return block.Queued.Contains(call.Time) && slices.ContainsFunc(s.host.Receivers[index], func(to deployment.ComponentIndex) bool {
+					return s.library.MayCarry(&block, stream.Type, to)
+				})
+			}
+			if cause.Timeout > 0 && cause.Matches(&call) && slices.ContainsFunc(s.blocks, mayHoldCall) {
+				placeholders = append(placeholders, &call)
+			}
+		}
+	}
+	return placeholders
+}
