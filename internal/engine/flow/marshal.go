@@ -61,7 +61,8 @@ func appendSegments(data []byte, segments []Segment) []byte {
 	for i := range segments {
 		s := &segments[i]
 		data = appendIntegers(data, s.Time-previous.Time, int64(s.Sequence-previous.GetEnd()), int64(s.Length),
-			int64(s.Acknowledgement-previous.Acknowledgement), int64(s.Flags), int64(bits.RotateLeft32(s.sizeAndNetwork, -8)))
+			int64(s.Acknowledgement-previous.Acknowledgement), int64(s.Flags)<<1|encodeBoolean(s.HasZeroWindow),
+			int64(bits.RotateLeft32(s.sizeAndNetwork, -8)))
 		previous = s
 	}
 	return data
@@ -153,7 +154,8 @@ func (r *packetsReader) readSegments(payloadSize *int) []Segment {
 		s.Sequence = previous.GetEnd() + uint32(r.readInteger())
 		s.Length = uint32(r.readInteger())
 		s.Acknowledgement = previous.Acknowledgement + uint32(r.readInteger())
-		s.Flags = packet.Flags(r.readInteger())
+		flags := r.readInteger()
+		s.Flags, s.HasZeroWindow = packet.Flags(flags>>1), flags&1 != 0
 		s.payloadStart = uint32(*payloadSize)
 		s.sizeAndNetwork = bits.RotateLeft32(uint32(r.readInteger()), 8)
 		*payloadSize += int(s.getPayloadSize())
