@@ -36,8 +36,10 @@ func newAccuracyCommand() *cobra.Command {
 	options.format.Register(command)
 	flags := command.Flags()
 	flags.StringSliceVar(&options.matrix.Scenarios, "scenarios", nil,
-		"scenario `NAMES`, or all (default: full,storm,few-fields if there is no WORKLOAD)")
+		"scenario `NAMES`; outages for full and those with faults; or all (default: full,storm,few-fields if there is no WORKLOAD)")
 	flags.StringSliceVar(&options.matrix.Applications, "applications", []string{"signalling", "random"}, "application `NAMES`")
+	flags.StringSliceVar(&options.matrix.Models, "models", []string{bench.StructureModel},
+		"model `KINDS`: structure, or spans for one without a structure or a profiled timeout")
 	flags.UintSliceVar(&options.matrix.Seeds, "seeds", []uint{1}, "`SEEDS`, whose counts are summed")
 	flags.IntVar(&options.matrix.Concurrency, "jobs", 2, "number of workloads to measure at once")
 	flags.StringVar(&options.plotPath, "plot", "", "write a calibration plot of all answers to this SVG `FILE`")
@@ -55,6 +57,8 @@ func (f *accuracyFlags) runMatrix(command *cobra.Command, workloads []string) er
 	}
 	if slices.Contains(matrix.Scenarios, "all") {
 		matrix.Scenarios = scenario.ListNames()
+	} else if index := slices.Index(matrix.Scenarios, "outages"); index >= 0 {
+		matrix.Scenarios = slices.Replace(matrix.Scenarios, index, index+1, append([]string{"full"}, scenario.ListOutageNames()...)...)
 	} else if len(matrix.Scenarios)+len(workloads) == 0 {
 		matrix.Scenarios = []string{"full", "storm", "few-fields"}
 	}

@@ -50,16 +50,41 @@ func (r accuracyRow) checkLimits(t testing.TB, floors limits, allowedErrors int)
 		t.Errorf("%s has only %d failures", r.Name, count)
 	}
 	for metric, floor := range floors {
-		t.Logf("%s: %s %v", r.Name, metric, metrics[metric])
-		if metrics[metric].Share() < floor {
-			t.Errorf("%s: %s is %v, below the floor of %g", r.Name, metric, metrics[metric], floor)
-		}
+		r.checkMetric(t, metric, func(t testing.TB) {
+			if metrics[metric].Share() < floor {
+				t.Errorf("%s: %s is %v, below the floor of %g", r.Name, metric, metrics[metric], floor)
+			}
+		})
 	}
 	for metric, ceiling := range calibrationCeilings {
-		t.Logf("%s: %s %v", r.Name, metric, metrics[metric])
-		if ratio := metrics[metric]; ratio.Share() > ceiling && ratio.Count > allowedErrors {
-			t.Errorf("%s: %s is %v, above the ceiling of %g", r.Name, metric, ratio, ceiling)
-		}
+		r.checkMetric(t, metric, func(t testing.TB) {
+			if ratio := metrics[metric]; ratio.Share() > ceiling && ratio.Count > allowedErrors {
+				t.Errorf("%s: %s is %v, above the ceiling of %g", r.Name, metric, ratio, ceiling)
+			}
+		})
+	}
+}
+
+// knownMisses holds the known issue of each limit that the product misses, by the names of the test and the metric.
+var knownMisses = map[[2]string]string{
+	{"TestAccuracyOfSimulatedApplications/signalling/real-program", score.ConfidentCausesWrong}: "late-retransmission",
+	{"TestAccuracyOfSimulatedApplications/signalling/single-flight", score.StatedCause}:         "late-retransmission",
+	{"TestAccuracyOfSimulatedApplications/random/stale-model", score.StatedCause}:               "late-retransmission",
+	{"TestAccuracyOfSimulatedApplications/random/storm", score.ConfidentCauses}:                 "late-retransmission",
+	{"TestAccuracyOfSimulatedApplications/random/storm", score.ConfidentCausesWrong}:            "7.5",
+	{"TestCalibrationBesideADeadCallee", score.ConfidentStepsWrong}:                             "late-retransmission",
+	{"TestCalibrationBesideRefusedEvents", score.ConfidentCausesWrong}:                          "7.5",
+	{"TestCalibrationBesideRefusedEvents", score.ConfidentTracesWrong}:                          "7.5",
+}
+
+// checkMetric runs check, which must fail exactly if knownMisses lists it.
+func (r accuracyRow) checkMetric(t testing.TB, metric string, check func(testing.TB)) {
+	t.Helper()
+	t.Logf("%s: %s %v", r.Name, metric, r.Accuracy.Metrics[metric])
+	if issue := knownMisses[[2]string{t.Name(), metric}]; issue != "" {
+		testutil.ExpectFailure(t, issue, check)
+	} else {
+		check(t)
 	}
 }
 

@@ -39,7 +39,7 @@ type Site struct {
 
 // NewSite returns the site of plan, or an input error if its conditions cannot be produced live.
 func NewSite(plan *scenario.Plan) (*Site, error) {
-	if c := plan.Conditions; c.Wrap || c.ClockStep > 0 || c.CrashCount > 0 || c.UDPLoss > 0 {
+	if c := plan.Conditions; c.Wrap || c.ClockStep > 0 || c.CrashCount > 0 || c.UDPLoss > 0 || len(plan.Production.Faults) > 0 {
 		return nil, input.Errorf("scenario %s can only be simulated", plan.Scenario)
 	}
 	return &Site{

@@ -17,11 +17,13 @@ var fullConditions = simulate.Conditions{
 
 // definition is a scenario, given by its differences from the full conditions.
 type definition struct {
-	name          string
-	eventHeavy    bool
-	heldLocks     bool
-	separatePeers bool
-	minDuration   time.Duration
+	name             string
+	eventHeavy       bool
+	heldLocks        bool
+	separatePeers    bool
+	setsServiceTimes bool // a modifier does, so they are not calibrated
+	minDuration      time.Duration
+	loadShare        float64 // if not 0, it scales the message rates of production and the test environment
 	// modifiers change production and the test environment, with equal random numbers.
 	modifiers []modifier
 	// raiseLoad and changePlan run once both are calibrated.
@@ -31,7 +33,7 @@ type definition struct {
 	isAffected func(*simulate.Step) bool
 }
 
-var definitions = append([]*definition{
+var definitions = slices.Concat([]*definition{
 	{name: "full"},
 	{name: "concurrent", raiseLoad: (*builder).raiseConcurrency},
 	{name: "hot10", raiseLoad: func(b *builder) error { return b.raiseHostRate(10) }},
@@ -48,10 +50,12 @@ var definitions = append([]*definition{
 	{name: "controller-death", changePlan: (*builder).addCrashes},
 	{name: "stale-model", changePlan: (*builder).outdateModel},
 	{name: "nothing-hidden", separatePeers: true},
-}, realProgramDefinitions...)
+}, realProgramDefinitions, outageDefinitions)
 
 // ListNames returns the names of the scenarios.
-func ListNames() []string {
+func ListNames() []string { return listNames(definitions) }
+
+func listNames(definitions []*definition) []string {
 	names := make([]string, len(definitions))
 	for i, listed := range definitions {
 		names[i] = listed.name

@@ -2,11 +2,12 @@ package simulate
 
 import (
 	"bufio"
-	"errors"
+	"cmp"
 	"fmt"
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/gopacket/gopacket"
@@ -15,6 +16,7 @@ import (
 
 	"kilntrace/internal/sim/app"
 	"kilntrace/internal/sim/loop"
+	"kilntrace/internal/sim/truth"
 )
 
 const (
@@ -25,19 +27,20 @@ const (
 
 var logServer = netip.MustParseAddrPort("10.20.255.254:514")
 
-// tap writes the capture file of one host.
+// tap writes the capture of one host.
 type tap struct {
-	file         *os.File
+	paths        []string // of the files that it has yet to open: one for each boot of the host
+	file         *os.File // nil before the first packet of a boot
 	buffer       *bufio.Writer
-	writer       *pcapgo.Writer // nil in a loop
-	loop         *loopCounters
+	writer       *pcapgo.Writer
+	loop         *loopCounters // nil unless it writes the format of package loop
 	encoder      *frameEncoder
 	ownBursts    *BurstProcess
 	sharedBursts *BurstProcess
 	err          error // the first one
 }
 
-func (s *simulator) openTaps() error {
+func (s *simulator) openTaps() {
 	s.taps = make([]*tap, len(s.system.Hosts))
 	encoder := newFrameEncoder()
 	sharedBursts := NewBurstProcess(s.SharedTapLoss, s.now, s.random)
@@ -45,35 +48,63 @@ func (s *simulator) openTaps() error {
 		if !host.Captured || s.CaptureDirectory == "" {
 			continue
 		}
-		path := filepath.Join(s.CaptureDirectory, host.Name+".pcap")
-		if s.Loop {
-			path = loop.LocateFile(s.CaptureDirectory, host.Name)
-		}
-		file, err := os.Create(path)
-		if err != nil {
-			return err
-		}
-		buffer := bufio.NewWriterSize(file, 1<<16)
-		opened := &tap{
-			file: file, buffer: buffer, loop: &s.loop, encoder: encoder,
+		s.taps[index] = &tap{
+			paths: s.listCapturePaths(index), encoder: encoder,
 			ownBursts: NewBurstProcess(s.TapLoss, s.now, s.random), sharedBursts: sharedBursts,
 		}
-		if !s.Loop {
-			opened.writer = pcapgo.NewWriterNanos(buffer)
-			opened.err = opened.writer.WriteFileHeader(snapshotLength, layers.LinkTypeEthernet)
+		if s.Loop {
+			s.taps[index].loop = &s.loop
 		}
-		s.taps[index] = opened
 		s.scheduleBackground(index, s.Span.Start)
 	}
-	return nil
+}
+
+// listCapturePaths returns HOST.pcap or, for a host that reboots, HOST/boot-N.pcap for each boot.
+func (s *simulator) listCapturePaths(host int) []string {
+	name := s.system.Hosts[host].Name
+	if s.Loop {
+		return []string{loop.LocateFile(s.CaptureDirectory, name)}
+	}
+	paths := []string{filepath.Join(s.CaptureDirectory, name, "boot-1.pcap")}
+	for _, fault := range s.system.Faults {
+		if fault.Kind == truth.HostUnreachable && fault.End != app.Forever && slices.Contains(fault.Hosts, host) {
+			paths = append(paths, filepath.Join(s.CaptureDirectory, name, fmt.Sprintf("boot-%d.pcap", len(paths)+1)))
+		}
+	}
+	if len(paths) == 1 {
+		return []string{filepath.Join(s.CaptureDirectory, name+".pcap")}
+	}
+	return paths
+}
+
+func (t *tap) openFile() (err error) {
+	path := t.paths[0]
+	t.paths = t.paths[1:]
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return err
+	}
+	if t.file, err = os.Create(path); err != nil {
+		return err
+	}
+	t.buffer = bufio.NewWriterSize(t.file, 1<<16)
+	if t.loop != nil {
+		return nil
+	}
+	t.writer = pcapgo.NewWriterNanos(t.buffer)
+	return t.writer.WriteFileHeader(snapshotLength, layers.LinkTypeEthernet)
+}
+
+func (t *tap) closeFile() {
+	if t.file != nil {
+		t.err, t.file = cmp.Or(t.err, t.buffer.Flush(), t.file.Close()), nil
+	}
 }
 
 func (s *simulator) closeTaps() (err error) {
 	for _, opened := range s.taps {
 		if opened != nil {
-			if closeErr := errors.Join(opened.err, opened.buffer.Flush(), opened.file.Close()); err == nil {
-				err = closeErr
-			}
+			opened.closeFile()
+			err = cmp.Or(err, opened.err)
 		}
 	}
 	return err
@@ -85,7 +116,9 @@ func (s *simulator) scheduleBackground(host int, deadline int64) {
 	s.Schedule(deadline, func() {
 		flow := Flow{Transport: app.UDP, Source: netip.AddrPortFrom(s.system.Hosts[host].Address, 30514), Destination: logServer}
 		payload := fmt.Appendf(nil, "<30>%s monitor: temperature %d", s.system.Hosts[host].Name, 30+s.random.IntN(20))
-		s.taps[host].writePacket(&packet{flow: &flow, payload: payload}, s.clocks[host].ReadAt(s.now))
+		if s.hasPower(host) {
+			s.taps[host].writePacket(&packet{flow: &flow, payload: payload}, s.clocks[host].ReadAt(s.now))
+		}
 		if s.now < s.Span.End {
 			s.scheduleBackground(host, min(s.Span.End, s.now+int64(s.random.ExpFloat64()*float64(backgroundInterval))))
 		}
@@ -93,6 +126,9 @@ func (s *simulator) scheduleBackground(host int, deadline int64) {
 }
 
 func (t *tap) writePacket(captured *packet, rawTime int64) {
+	if t.err == nil && t.file == nil {
+		t.err = t.openFile()
+	}
 	if t.err != nil {
 		return
 	}
@@ -100,7 +136,7 @@ func (t *tap) writePacket(captured *packet, rawTime int64) {
 	switch {
 	case err != nil:
 		t.err = err
-	case t.writer == nil:
+	case t.loop != nil:
 		_, t.err = t.buffer.Write(loop.AppendRecord(t.buffer.AvailableBuffer(), rawTime, frame, t.loop.listFields(captured)))
 	default:
 		info := gopacket.CaptureInfo{Timestamp: time.Unix(0, rawTime), CaptureLength: len(frame), Length: len(frame)}
