@@ -7,6 +7,7 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
+	"kilntrace/internal/packets/packet"
 )
 
 // maxUnblockedParts bounds the earlier parts without a sign of a block through which the start of a backlog is searched.
@@ -32,21 +33,17 @@ func AppendBlocks(blocks []wire.Block, tile timeline.Tile, current *flow.Connect
 		whole.addConnection(part)
 	}
 	for _, block := range whole.blocks {
-		if block.Queued.End >= tile.Range().Start {
+		if block.Queued.End >= tile.Range().Start && isLong(&block, min(block.End, tile.Range().End)) {
 			blocks = append(blocks, block)
 		}
 	}
 	return blocks
 }
 
-// MergeVersions adds newer, the blocks of a later tile, to blocks. Each replaces its earlier version.
-func MergeVersions(blocks, newer []wire.Block) []wire.Block {
-	for _, block := range newer {
-		if index := slices.IndexFunc(blocks, func(other wire.Block) bool { return other.IsVersionOf(&block) }); index >= 0 {
-			blocks[index] = block
-		} else {
-			blocks = append(blocks, block)
-		}
-	}
-	return blocks
+// MayStartUnreported reports whether part can end with a block that is too young for its tile. The next tile then has that block
+// even without a packet of the connection.
+func MayStartUnreported(part *flow.Connection) bool {
+	received := part.Segments[flow.Inbound]
+	return part.Flow.Transport == wire.TCP &&
+		(len(received) == 0 && part.GetControlFlags()&packet.SYN != 0 || len(received) > 0 && received[len(received)-1].HasZeroWindow)
 }

@@ -88,12 +88,17 @@ func (t *tracker) openBlock(reason wire.BlockReason, start int64) {
 	t.blocks, t.backlogDeadline = append(t.blocks, block), 0
 }
 
+// isLong reports whether block, or the backlog that it continues, has lasted for minStall by end.
+func isLong(block *wire.Block, end int64) bool {
+	return end-min(block.Start, block.Queued.Start) >= minStall
+}
+
 // closeBlock ends the open block, if there is one, whose backlog then follows within reaction.
 func (t *tracker) closeBlock(end, reaction int64) {
 	block := t.findOpenBlock()
 	switch {
 	case block == nil:
-	case end-block.Queued.Start < minStall && end-block.Start < minStall:
+	case !isLong(block, end):
 		t.blocks = t.blocks[:len(t.blocks)-1]
 	default:
 		block.End, block.Queued.End = end, end

@@ -90,6 +90,7 @@ func (o *Observer) EncodeDelta(store Store, host deployment.HostIndex, tile time
 		missing:         observation.Missing,
 		optionalMissing: observation.OptionalMissing,
 		awaited:         observation.Awaited,
+		blocks:          observation.Blocks,
 	}
 	unpaired := decoded.orphans
 	if len(observation.Events) == 0 || len(decoded.Events) == 0 || &observation.Events[0] != &decoded.Events[0] {
@@ -260,6 +261,7 @@ func (r *reader) patchBase(stored *delta, outlined *outline, captured *flow.Pack
 		stored.computeChecksum(events, captured.Missing) != stored.checksum {
 		return nil
 	}
+	wire.MarkBacklogs(events, outlined.blocks)
 	return &indexedObservation{eventSize: arena.Size(), losses: outlined.lossOutline, Observation: wire.Observation{
 		Events:          events,
 		PossibleLoss:    changes.possibleLoss,
@@ -268,6 +270,7 @@ func (r *reader) patchBase(stored *delta, outlined *outline, captured *flow.Pack
 		Missing:         outlined.missing,
 		OptionalMissing: outlined.optionalMissing,
 		Awaited:         outlined.awaited,
+		Blocks:          outlined.blocks,
 		TapMissing:      r.selectOwnMissing(outlined.missing, tile.Range()),
 	}}
 }

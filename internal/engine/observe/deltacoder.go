@@ -90,6 +90,7 @@ func (d *deltaCoder) codeOutline(c *codec.Coder, value *outline) {
 	codec.CodeSlice(c, &value.missing, d.codeMissing)
 	codec.CodeSlice(c, &value.optionalMissing, d.codeMissing)
 	codec.CodeSlice(c, &value.awaited, d.codeMissing)
+	codec.CodeSlice(c, &value.blocks, d.codeBlock)
 	c.CodeBool(&value.isUncovered)
 	codec.CodeSlice(c, &value.holes, func(c *codec.Coder, hole *outlineHole) {
 		codec.CodeDifference(c, &hole.flow, 0)

@@ -12,6 +12,7 @@
 //	requirement  which messages that the model requires the host's tap holds
 //	audit        for a busy host, the peers that have traffic with it of a kind that its tap lacks
 //	outage       whether a tile without frames lies in an interruption of the capture
+//	blocks       the intervals in which an outbound flow could not transmit
 //	repair       the own packets plus those that only a peer's tap holds, placed on the host's clock
 //	boundary     the holes in those that cross the start of the tile
 //	messages     decoded from the repaired packets, with the calls and replies of one tile paired
@@ -19,6 +20,7 @@
 //	losses       the lost calls and replies that each remaining hole holds
 //	observation  the messages and the lost messages together
 //	connection   for the search for a reply, the gaps and open calls of one connection in a range of observations
+//	recent blocks  those of the tiles in which a flow that is still blocked can have had its last packet
 //
 // A stored delta replaces every stage up to the observation, which it gives with the packets of its own tile. Traffic that a
 // stage cannot read, or that the tap evidently lacks, makes its tile timeline.NotUnderstood.
@@ -56,6 +58,7 @@ const (
 	requirementStage
 	auditStage
 	outageStage
+	blockStage
 	repairStage
 	boundaryStage
 	messageStage
@@ -63,6 +66,7 @@ const (
 	lossStage
 	observationStage
 	connectionStage
+	recentBlockStage
 )
 
 // Key identifies a result under one model.

@@ -190,11 +190,14 @@ type Gap struct {
 	// FailureType is set if the captured start of a message that no tap holds whole shows a failure of that type.
 	FailureType string `json:"failure_type,omitempty"`
 	// The remaining fields are set for NotSent. Host is then that of the sender, and Start and End are the estimated raw time of the write.
-	Type       string   `json:"type,omitempty"`
-	Rule       string   `json:"rule,omitempty"`
-	ToHost     string   `json:"to_host,omitempty"`
-	Confidence float64  `json:"confidence,omitempty"`
-	Blocked    *Blocked `json:"blocked,omitempty"`
+	Type       string            `json:"type,omitempty"`
+	Rule       string            `json:"rule,omitempty"`
+	Fields     map[string]any    `json:"fields,omitempty"`
+	ValueNames map[string]string `json:"value_names,omitempty"`
+	Outcome    string            `json:"outcome,omitempty"` // of a call
+	ToHost     string            `json:"to_host,omitempty"`
+	Confidence float64           `json:"confidence,omitempty"`
+	Blocked    *Blocked          `json:"blocked,omitempty"`
 }
 
 // PossibleLoss is a range near the trace in which a tap may have missed messages.

@@ -18,3 +18,14 @@ type Blocked struct {
 	Start     Time   `json:"start"`
 	End       Time   `json:"end,omitzero"` // absent while it lasts
 }
+
+// NewGapReference returns the reference to the message of gap, which has no step, from within its own trace.
+func NewGapReference(gap *Gap) Reference {
+	if gap.Reason != NotSent {
+		return Reference{Step: gap.ID, Label: Lost, From: gap.From, To: gap.To}
+	}
+	return Reference{
+		Step: gap.ID, Label: NotSent, Rule: gap.Rule, Type: gap.Type, From: gap.From, To: gap.To, FromHost: gap.Host, ToHost: gap.ToHost,
+		Fields: gap.Fields, ValueNames: gap.ValueNames, Outcome: gap.Outcome,
+	}
+}

@@ -191,6 +191,8 @@ func (e *encoder) addGap(gap *Gap) {
 	e.addOptionalString(`,"failure_type":`, gap.FailureType)
 	e.addOptionalString(`,"type":`, gap.Type)
 	e.addOptionalString(`,"rule":`, gap.Rule)
+	e.addFields(gap.Fields, gap.ValueNames)
+	e.addOptionalString(`,"outcome":`, gap.Outcome)
 	e.addOptionalString(`,"to_host":`, gap.ToHost)
 	if gap.Confidence != 0 {
 		e.addFloat(`,"confidence":`, gap.Confidence)

@@ -33,7 +33,10 @@ func (t *tracePrinter) formatLabel(node *trace.Node) string {
 }
 
 func (t *tracePrinter) printMessage(node *trace.Node) {
-	if gap := node.Gap; gap != nil {
+	if gap := node.Gap; gap != nil && gap.Reason == trace.NotSent {
+		t.printUnsent(node)
+		return
+	} else if gap != nil {
 		t.printStrings(formatName(gap.From), " → ", formatName(gap.To), " ")
 		t.printWord(styleWarning, "message missed by every tap ("+Escape(gap.Reason)+")")
 		if gap.FailureType != "" {

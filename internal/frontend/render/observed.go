@@ -17,8 +17,9 @@ func SelectObserved(answer *trace.Answer) *trace.Answer {
 			}
 		}
 		for _, gap := range current.Gaps {
-			gap.Parent = nil
-			gaps = append(gaps, gap)
+			if gap.Parent = nil; gap.Reason != trace.NotSent {
+				gaps = append(gaps, gap)
+			}
 		}
 		current.Steps = steps
 		current.Gaps = gaps

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"math"
+	"sort"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/model/deployment"
@@ -49,4 +50,16 @@ func (b *Block) IsVersionOf(other *Block) bool { return b.Start == other.Start &
 // IsInBacklog reports whether message was transmitted between End and the end of Queued.
 func (b *Block) IsInBacklog(message *Message) bool {
 	return message.Time >= b.End && message.Time < b.Queued.End && message.ID.Flow == b.Flow && message.ConnectionError == NoConnectionError
+}
+
+// MarkBacklogs sets Event.MaxQueueDelay of the events that lie in the backlog of one of blocks.
+func MarkBacklogs(events []Event, blocks []Block) {
+	for _, block := range blocks {
+		first := sort.Search(len(events), func(index int) bool { return events[index].Time >= block.End })
+		for index := first; index < len(events) && events[index].Time < block.Queued.End; index++ {
+			if event := &events[index]; event.Origin != Lost && block.IsInBacklog(&event.Message) {
+				event.MaxQueueDelay = event.Time - block.Queued.Start
+			}
+		}
+	}
 }
