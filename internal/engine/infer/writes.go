@@ -99,7 +99,7 @@ func (a *assembly) resolveWrites(run *Run) error {
 		if step := &run.Steps[index]; step.IsUnsent {
 			err = a.resolveWrite(locator, run, writeKey{start, index})
 		} else if step.Event != nil && step.Event.Outbound && (step.TimedOut || step.Aborted) {
-			step.Block, err = a.findBlockOfCall(step)
+			step.Block, err = a.findBlockOfCall(locator, step)
 		}
 		if err != nil {
 			return err
@@ -184,22 +184,22 @@ func (r *Run) boundWrite(index int, confidence float64) {
 }
 
 // findBlockOfCall returns the block that has kept call, which failed without a reply, from its callee for most of its wait, or nil.
-func (a *assembly) findBlockOfCall(call *Step) (*wire.Block, error) {
+func (a *assembly) findBlockOfCall(locator BlockLocator, call *Step) (*wire.Block, error) {
 	event := call.Event
 	if event.ID.Flow.Transport != wire.TCP {
 		return nil, nil
 	}
-	var found *wire.Block
-	for tile := timeline.TileAt(event.Time); tile <= timeline.TileAt(event.Time+MaxLookahead) && found == nil; tile++ {
+	for tile := timeline.TileAt(event.Time); tile <= timeline.TileAt(event.Time+MaxLookahead); tile++ {
 		observation, err := a.solutions.ReadObservation(tile, true)
 		if err != nil {
 			return nil, err
 		}
 		for _, block := range observation.Blocks {
 			if block.Flow == event.ID.Flow && block.Start <= event.Time && block.End-call.SendTime >= minStall {
-				found = &block
+				block, err = locator.FindFinalBlock(block, tile)
+				return &block, err
 			}
 		}
 	}
-	return found, nil
+	return nil, nil
 }
