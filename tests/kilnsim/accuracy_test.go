@@ -3,7 +3,6 @@ package kilnsim
 import (
 	"encoding/json"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -162,14 +161,11 @@ func TestCalibrationUnderAborts(t *testing.T) {
 // The application runs in real time, so its floors allow for a loaded machine.
 func TestAccuracyOfRealApplication(t *testing.T) {
 	if os.Geteuid() != 0 {
-		t.Skip("network namespaces with tcpdump need root")
+		t.Skip("network namespaces need root")
 	}
 	directory := t.TempDir()
-	script := filepath.Join("..", "..", "examples", "routes", "record.sh")
-	if output, err := exec.CommandContext(t.Context(), script, directory, "101", "20").CombinedOutput(); err != nil {
-		t.Fatalf("%s: %v\n%s", script, err, output)
-	}
-	runKilnsim(t, "truth", directory)
+	runKilnsim(t, "record", "--application", "routes", "--routes-source", filepath.Join("..", "..", "examples", "routes"),
+		"--seed", "101", "--duration", "20s", "--queries", "100000", "--output", directory)
 	rows := measureAccuracy(t, directory)
 	if len(rows) != 2 {
 		t.Fatalf("got %d rows, expected one for profile.jsonl and one for the spans", len(rows))

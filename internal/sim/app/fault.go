@@ -2,6 +2,7 @@ package app
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -14,6 +15,9 @@ const Forever = time.Duration(math.MaxInt64 / 4)
 
 // StartupTime is the last part of a reboot, in which the host's network is up and its ports refuse connections.
 const StartupTime = 300 * time.Millisecond
+
+// fieldLinkSigma is the jitter of a field link's delay.
+const fieldLinkSigma = 0.05
 
 // Fault is one outage. A node applies its effect on components, and the runtime its effect on packets.
 type Fault struct {
@@ -38,10 +42,40 @@ func (f *Fault) LiesBetween(hosts [2]int) bool {
 	return slices.Contains(f.Hosts, hosts[0]) != slices.Contains(f.Hosts, hosts[1])
 }
 
-// BlocksPackets reports whether f lets no packet pass at the time elapsed since the origin.
-func (f *Fault) BlocksPackets(elapsed time.Duration) bool {
+// blocksPackets reports whether f lets no packet pass at the time elapsed since the origin.
+func (f *Fault) blocksPackets(elapsed time.Duration) bool {
 	return elapsed >= f.Start &&
 		(f.Kind == truth.LinkInterrupted && elapsed < f.End || f.Kind == truth.HostUnreachable && elapsed < f.End-StartupTime)
+}
+
+// ListPowerLosses returns the faults in which host dies.
+func (s *System) ListPowerLosses(host int) (losses []Fault) {
+	for _, fault := range s.Faults {
+		if fault.Kind == truth.HostUnreachable && slices.Contains(fault.Hosts, host) {
+			losses = append(losses, fault)
+		}
+	}
+	return losses
+}
+
+// HasPower reports whether the network stack and the tap of host run at the time elapsed since the origin.
+func (s *System) HasPower(host int, elapsed time.Duration) bool {
+	return !slices.ContainsFunc(s.ListPowerLosses(host), func(fault Fault) bool { return fault.blocksPackets(elapsed) })
+}
+
+// SamplePath returns the nanoseconds by which faults delay a packet between hosts, and whether they lose it.
+func (s *System) SamplePath(hosts [2]int, elapsed time.Duration, random *rand.Rand) (delay int64, isLost bool) {
+	for index := range s.Faults {
+		switch fault := &s.Faults[index]; {
+		case !fault.LiesBetween(hosts):
+		case fault.blocksPackets(elapsed):
+			return 0, true
+		case fault.Kind == truth.FieldLink:
+			delay += SampleLogNormal(random, fault.Delay, fieldLinkSigma)
+			isLost = isLost || random.Float64() < fault.Loss
+		}
+	}
+	return delay, isLost
 }
 
 func (n *Node) scheduleFaults() {

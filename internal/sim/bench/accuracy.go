@@ -97,14 +97,15 @@ func (m *Matrix) listCells(parentDirectory string) (table Table, cells []cell) {
 		}
 	}
 	for _, directory := range m.Workloads {
-		addRow := func(name, profileName string) {
-			row := &Row{Name: name}
-			table = append(table, row)
-			cells = append(cells, cell{row: row, name: name, directory: directory, profileName: profileName, options: nil})
-		}
-		addRow(filepath.Base(directory), workload.ProfileFile)
-		if _, err := os.Stat(filepath.Join(directory, workload.SpanDirectory)); err == nil {
-			addRow(filepath.Base(directory)+" from spans", workload.SpanDirectory)
+		for _, profile := range []struct{ kind, suffix, name string }{
+			{StructureModel, "", workload.ProfileFile}, {StructureModel, " from spans", workload.SpanDirectory},
+			{SpansModel, ", " + SpansModel, workload.SpansOnlyDirectory},
+		} {
+			_, err := os.Stat(filepath.Join(directory, profile.name))
+			if slices.Contains(m.Models, profile.kind) && (err == nil || profile.name != workload.SpanDirectory) {
+				row := &Row{Name: filepath.Base(directory) + profile.suffix}
+				table, cells = append(table, row), append(cells, cell{row: row, name: row.Name, directory: directory, profileName: profile.name})
+			}
 		}
 	}
 	return table, cells

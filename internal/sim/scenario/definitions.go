@@ -29,6 +29,8 @@ type definition struct {
 	// raiseLoad and changePlan run once both are calibrated.
 	raiseLoad  func(*builder) error
 	changePlan func(*builder)
+	// faults add the outages of production, in order.
+	faults []func(*outage)
 	// isAffected, if not nil, limits failure queries to the traces with such a step.
 	isAffected func(*simulate.Step) bool
 }
@@ -50,6 +52,7 @@ var definitions = slices.Concat([]*definition{
 	{name: "controller-death", changePlan: (*builder).addCrashes},
 	{name: "stale-model", changePlan: (*builder).outdateModel},
 	{name: "nothing-hidden", separatePeers: true},
+	{name: NoFault, minDuration: outageDuration, modifiers: []modifier{design.HandleAborts}},
 }, realProgramDefinitions, outageDefinitions)
 
 // ListNames returns the names of the scenarios.

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -8,6 +9,12 @@ import (
 	"kilntrace/internal/sim/design"
 	"kilntrace/internal/sim/simulate"
 	"kilntrace/internal/sim/truth"
+)
+
+// The names of two scenarios.
+const (
+	NoFault    = "no-fault"    // the application and the duration of an outage, for comparison
+	FieldLinks = "field-links" // its application has timeouts and devices of seconds
 )
 
 const (
@@ -34,8 +41,8 @@ var outageDefinitions = []*definition{
 	defineOutage("hidden-hang", nil, (*outage).stallHiddenCaller, (*outage).stallHidden),
 	defineOutage("slow-dependency", []modifier{design.AddRetries}, (*outage).slowDependency, (*outage).slowDependency),
 	{
-		name: "field-links", minDuration: fieldDuration, modifiers: []modifier{design.HandleAborts, design.AdaptToField},
-		setsServiceTimes: true, loadShare: fieldLoadShare, changePlan: (*builder).addFieldLinks,
+		name: FieldLinks, minDuration: fieldDuration, modifiers: []modifier{design.HandleAborts, design.AdaptToField},
+		setsServiceTimes: true, loadShare: fieldLoadShare, faults: []func(*outage){(*outage).addFieldLinks},
 	},
 	defineOutage("outage-mix", []modifier{design.AddRetries},
 		(*outage).stallHiddenCaller, (*outage).slowDependency, (*outage).rebootHost, (*outage).flapLink, (*outage).stallVisible),
@@ -48,34 +55,46 @@ func defineOutage(name string, modifiers []modifier, faults ...func(*outage)) *d
 	return &definition{
 		name: name, minDuration: outageDuration, modifiers: append([]modifier{design.HandleAborts}, modifiers...),
 		isAffected: func(step *simulate.Step) bool { return step.Type.Failure && len(step.FindCause().Faults) > 0 },
-		changePlan: func(b *builder) {
-			b.Conditions.ReceiveWindow = controllerWindow
-			drawn := newOutage(b)
-			for _, addFault := range faults {
-				addFault(drawn)
-			}
-		},
+		faults:     faults, changePlan: func(b *builder) { b.Conditions.ReceiveWindow = controllerWindow },
 	}
+}
+
+// PlanOutage adds the faults of options.Scenario, one of ListOutageNames, to the system of a real application. traces are
+// from a healthy run of it. Its queries aim at the requests that start during a fault.
+func PlanOutage(options Options, system *app.System, traces []*simulate.Trace) *Plan {
+	plan := &Plan{Options: options, Production: system, Conditions: simulate.Conditions{Skew: fullConditions.Skew, Drift: fullConditions.Drift}}
+	plan.HostCount = system.CountCapturedHosts()
+	findDefinition(options.Scenario).addFaults(plan, traces, rand.New(rand.NewPCG(options.Seed, 1)))
+	plan.IsAffected = func(result *simulate.Result, trace *simulate.Trace) bool {
+		return slices.ContainsFunc(system.Faults, func(fault app.Fault) bool { return fault.GetInterval(result.Origin).Contains(trace.Steps[0].SendTime) })
+	}
+	return plan
 }
 
 // outage draws the faults of one run.
 type outage struct {
-	*builder
-	// calls holds those of the calibration run for which some caller waits with a timeout. A fault of their receiver causes failures.
+	*Plan
+	random *rand.Rand
+	// calls holds those of a healthy run for which a component waits with a timeout, so that a fault of their receiver causes failures.
 	calls []*simulate.Step
 }
 
-func newOutage(b *builder) *outage {
-	o := &outage{builder: b}
-	b.estimate.visitSteps(b.Production.Sources, func(step *simulate.Step, _ float64) {
-		for waiting := step; waiting != nil && waiting.Type.Kind == app.KindCall; waiting = waiting.FindParent() {
-			if waiting.Step.Timeout > 0 {
+func (d *definition) addFaults(plan *Plan, healthyTraces []*simulate.Trace, random *rand.Rand) {
+	o := &outage{Plan: plan, random: random}
+	for _, trace := range healthyTraces {
+		for _, step := range trace.Steps {
+			if trace.Steps[0].Type.Kind != app.KindTimer && isAwaitedWithTimeout(step) {
 				o.calls = append(o.calls, step)
-				return
 			}
 		}
-	})
-	return o
+	}
+	for _, addFault := range d.faults {
+		addFault(o)
+	}
+}
+
+func isAwaitedWithTimeout(step *simulate.Step) bool {
+	return step.Type.Kind == app.KindCall && step.Parent != nil && (hasTimeout(step) || isAwaitedWithTimeout(step.FindParent()))
 }
 
 func (o *outage) getCalleeHost(call *simulate.Step) int { return o.Production.Components[call.To].Host }
@@ -94,14 +113,15 @@ func (o *outage) sampleCall(preferences ...func(*simulate.Step) bool) *simulate.
 	return calls[o.random.IntN(len(calls))]
 }
 
-func isRemote(call *simulate.Step) bool   { return call.Flow != nil }
-func isLocal(call *simulate.Step) bool    { return call.Flow == nil }
+func (p *Plan) isRemote(call *simulate.Step) bool { return !p.isLocal(call) }
+func (p *Plan) isLocal(call *simulate.Step) bool  { return p.Production.IsLocal(call.Message) }
+
 func hasTimeout(call *simulate.Step) bool { return call.Step.Timeout > 0 }
 func isRetried(call *simulate.Step) bool  { return call.Step.Retried }
 
-func precedesRemoteCall(call *simulate.Step) bool {
+func (p *Plan) precedesRemoteCall(call *simulate.Step) bool {
 	return slices.ContainsFunc(call.Trace.Steps[call.Index:], func(step *simulate.Step) bool {
-		return step.FindParent() == call && step.Type.Kind == app.KindCall && isRemote(step)
+		return step.FindParent() == call && step.Type.Kind == app.KindCall && p.isRemote(step)
 	})
 }
 
@@ -126,7 +146,7 @@ func (o *outage) addComponentFault(kind truth.FaultKind, call *simulate.Step) *a
 	return fault
 }
 
-func (o *outage) sampleHost() int { return o.getCalleeHost(o.sampleCall(isRemote)) }
+func (o *outage) sampleHost() int { return o.getCalleeHost(o.sampleCall(o.isRemote)) }
 
 // sampleSwitch returns a sixth of the hosts, and at least two, with consecutive numbers.
 func (o *outage) sampleSwitch() (hosts []int) {
@@ -143,11 +163,11 @@ func (o *outage) interruptLink()   { o.addFault(truth.LinkInterrupted, o.sampleH
 func (o *outage) interruptSwitch() { o.addFault(truth.LinkInterrupted, o.sampleSwitch()...) }
 func (o *outage) flapLink()        { o.addFlaps(o.sampleHost()) }
 func (o *outage) flapSwitch()      { o.addFlaps(o.sampleSwitch()...) }
-func (o *outage) stallVisible()    { o.addComponentFault(truth.Stalled, o.sampleCall(isRemote)) }
-func (o *outage) stallHidden()     { o.addComponentFault(truth.Stalled, o.sampleCall(isLocal)) }
+func (o *outage) stallVisible()    { o.addComponentFault(truth.Stalled, o.sampleCall(o.isRemote)) }
+func (o *outage) stallHidden()     { o.addComponentFault(truth.Stalled, o.sampleCall(o.isLocal)) }
 
 func (o *outage) stallHiddenCaller() {
-	o.addComponentFault(truth.Stalled, o.sampleCall(isLocal, precedesRemoteCall))
+	o.addComponentFault(truth.Stalled, o.sampleCall(o.isLocal, o.precedesRemoteCall))
 }
 
 // slowDependency delays replies so that more than half of the attempts of a call time out.
@@ -169,22 +189,21 @@ func (o *outage) addFlaps(hosts ...int) {
 }
 
 // addFieldLinks puts a third of the hosts, those with devices first, behind field links. One of those is also interrupted.
-func (b *builder) addFieldLinks() {
-	o := newOutage(b)
-	hasDevice := make([]bool, len(b.Production.Hosts))
-	for _, component := range b.Production.Components {
-		hasDevice[component.Host] = hasDevice[component.Host] || design.HasDevice(b.Production, component.Class)
+func (o *outage) addFieldLinks() {
+	hasDevice := make([]bool, len(o.Production.Hosts))
+	for _, component := range o.Production.Components {
+		hasDevice[component.Host] = hasDevice[component.Host] || design.HasDevice(o.Production, component.Class)
 	}
-	for range b.HostCount / 3 {
-		call := o.sampleCall(isRemote, func(call *simulate.Step) bool { return hasDevice[o.getCalleeHost(call)] })
-		b.Production.Faults = append(b.Production.Faults, app.Fault{
+	for range o.HostCount / 3 {
+		call := o.sampleCall(o.isRemote, func(call *simulate.Step) bool { return hasDevice[o.getCalleeHost(call)] })
+		o.Production.Faults = append(o.Production.Faults, app.Fault{
 			Kind: truth.FieldLink, Hosts: []int{o.getCalleeHost(call)}, End: app.Forever, Loss: fieldLoss,
-			Delay: minFieldDelay + time.Duration(b.random.Int64N(int64(maxFieldDelay-minFieldDelay))),
+			Delay: minFieldDelay + time.Duration(o.random.Int64N(int64(maxFieldDelay-minFieldDelay))),
 		})
 	}
 	start := o.sampleShare(0.2, 0.4)
-	b.Production.Faults = append(b.Production.Faults, app.Fault{
-		Kind: truth.LinkInterrupted, Hosts: b.Production.Faults[0].Hosts, Start: start, End: start + o.sampleShare(0.025, 0.125),
+	o.Production.Faults = append(o.Production.Faults, app.Fault{
+		Kind: truth.LinkInterrupted, Hosts: o.Production.Faults[0].Hosts, Start: start, End: start + o.sampleShare(0.025, 0.125),
 	})
 }
 

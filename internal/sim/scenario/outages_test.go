@@ -38,11 +38,11 @@ var outageChecks = map[string]func(outcome){
 	"switch-interruption": expectLateCall,
 	"flapping":            expectLateCall,
 	"visible-hang": func(o outcome) {
-		o.expectCause(truth.Stalled, "a remote call of the backlog", func(call *simulate.Step) bool { return isRemote(call) && call.Answered })
+		o.expectCause(truth.Stalled, "a remote call of the backlog", func(call *simulate.Step) bool { return o.isRemote(call) && call.Answered })
 	},
 	"hidden-hang": func(o outcome) {
 		o.expectStep("a hidden call that waited a second, before a remote one", func(step *simulate.Step) bool {
-			return isLocal(step) && step.ReceiveTime-step.SendTime > int64(time.Second) && precedesRemoteCall(step)
+			return o.isLocal(step) && step.ReceiveTime-step.SendTime > int64(time.Second) && o.precedesRemoteCall(step)
 		})
 	},
 	"slow-dependency": func(o outcome) {
@@ -51,7 +51,7 @@ var outageChecks = map[string]func(outcome){
 	"field-links": func(o outcome) {
 		o.expectNoStep("faster than its field link", func(step *simulate.Step) bool {
 			link := o.Production.Faults[0]
-			return isRemote(step) && link.LiesBetween(step.Flow.Hosts) && step.ReceiveTime != 0 && step.ReceiveTime-step.SendTime < int64(link.Delay/2)
+			return o.isRemote(step) && link.LiesBetween(step.Flow.Hosts) && step.ReceiveTime != 0 && step.ReceiveTime-step.SendTime < int64(link.Delay/2)
 		})
 		o.expectStep("a reply in time after 2 s", func(step *simulate.Step) bool {
 			call := step.FindParent()

@@ -107,6 +107,13 @@ func Build(options Options) (*Plan, error) {
 	if selected.changePlan != nil {
 		selected.changePlan(b)
 	}
+	if len(selected.faults) > 0 {
+		var traces []*simulate.Trace
+		for _, source := range b.Production.Sources {
+			traces = append(traces, b.estimate.traces[source.Component]...)
+		}
+		selected.addFaults(b.Plan, traces, b.random)
+	}
 	if selected.isAffected != nil {
 		b.focusQueries(selected.isAffected)
 	}

@@ -168,6 +168,7 @@ var scenarioChecks = map[string]func(outcome){
 		expectRange(o, "steps absent from the model", countSteps(o.Production, sendsMessage)-countSteps(o.Profiled, sendsMessage), 2, 10)
 	},
 	"nothing-hidden": func(o outcome) { expectRange(o, "hidden share", o.Properties.HiddenShare, 0, 0) },
+	NoFault:          func(o outcome) { expectRange(o, "faults", len(o.Production.Faults), 0, 0) },
 
 	"worker-pools": func(o outcome) {
 		o.expectStep("a call that waited for a worker",

@@ -3,6 +3,7 @@ package score
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/sim/truth"
@@ -80,12 +81,18 @@ func (s answeredStep) agreesOnSending(cause trueStep) bool {
 	}
 }
 
+// captureEndTolerance covers the skew of a host's clock, and the time between its last packet and the end of its capture.
+const captureEndTolerance = int64(50 * time.Millisecond)
+
 // lacksOnlyDeadHosts reports whether the answer is complete, or each of its missing ranges overlaps a loss of power of its host.
+// While a host stays dead, the time after the captures may be missing too, since a call to it can still be transmitted then.
 func (c *comparison) lacksOnlyDeadHosts() bool {
 	for _, missing := range c.answer.Missing {
 		if !slices.ContainsFunc(c.oracle.faults, func(fault truth.Fault) bool {
-			return fault.Kind == truth.HostUnreachable && slices.Contains(fault.Hosts, missing.Host) &&
+			isDead := slices.Contains(fault.Hosts, missing.Host) &&
 				int64(missing.End) > fault.Start && (fault.End == nil || int64(missing.Start) < *fault.End)
+			isUndecided := fault.End == nil && int64(missing.Start) > c.oracle.captureEnd-captureEndTolerance
+			return fault.Kind == truth.HostUnreachable && (isDead || isUndecided)
 		}) {
 			return false
 		}

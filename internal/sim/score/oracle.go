@@ -12,6 +12,7 @@ type Oracle struct {
 	componentHosts map[string]string
 	moves          []truth.Move
 	faults         []truth.Fault
+	captureEnd     int64
 	traces         map[int]*trueTrace
 	observed       map[string]trueStep // by node key
 	links, trees   map[digest]bool
@@ -37,7 +38,7 @@ func (t *trueTrace) getStep(index int) trueStep { return trueStep{&t.Steps[index
 // NewOracle indexes file. It returns an input error if an index in file refers to nothing.
 func NewOracle(file *truth.File) (*Oracle, error) {
 	o := &Oracle{
-		componentHosts: file.Header.ComponentHosts, moves: file.Header.Moves, faults: file.Header.Faults,
+		componentHosts: file.Header.ComponentHosts, moves: file.Header.Moves, faults: file.Header.Faults, captureEnd: file.Header.CaptureEnd,
 		traces: map[int]*trueTrace{}, observed: map[string]trueStep{},
 		links: map[digest]bool{}, trees: map[digest]bool{}, flows: map[truth.Wire][]uint64{}, strides: map[truth.Wire]uint32{},
 		synWires: map[truth.Wire]bool{},

@@ -99,7 +99,7 @@ func (s *simulator) transmitPacket(sent *packet, loss float64, arrive func()) {
 	inFlight := *sent
 	inFlight.id = flow.packetID
 	s.tapPacket(&inFlight, Sender)
-	pathDelay, isLost := s.samplePath(flow.Hosts)
+	pathDelay, isLost := s.system.SamplePath(flow.Hosts, s.getElapsed(), s.random)
 	if isLost || s.sampleEvent(loss) {
 		return
 	}

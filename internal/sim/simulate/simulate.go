@@ -77,7 +77,7 @@ type simulator struct {
 	nodes    []*app.Node
 	runtimes []*hostRuntime
 	clocks   []Clock
-	taps     []*tap // by host; nil where there is none
+	taps     []*Tap // by host; nil where there is none
 	network  network
 	counters counters
 	loop     loopCounters
@@ -122,7 +122,7 @@ func Run(ctx context.Context, system *app.System, config Config) (*Result, error
 	if err == nil && config.Loop {
 		err = s.saveManifest()
 	}
-	if err := errors.Join(err, s.closeTaps()); err != nil {
+	if err := errors.Join(err, CloseTaps(s.taps)); err != nil {
 		return nil, err
 	}
 	s.keepUnanswered()

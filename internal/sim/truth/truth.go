@@ -16,6 +16,7 @@ type Header struct {
 	ComponentHosts map[string]string `json:"component_hosts"`
 	Moves          []Move            `json:"moves,omitempty"` // in order of time
 	Faults         []Fault           `json:"faults,omitempty"`
+	CaptureEnd     int64             `json:"capture_end_ns,omitempty"`
 	OpaqueFields   []OpaqueField     `json:"opaque_fields,omitempty"`
 }
 
