@@ -26,5 +26,6 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newReplayCommand())
 	root.AddCommand(newBenchCommand())
 	root.AddCommand(newAccuracyCommand())
+	root.AddCommand(newWireCommand())
 	return root
 }
