@@ -10,6 +10,9 @@ import (
 // maxAlignmentShift bounds by how many positions a message can differ from the one that its write's rank suggests.
 const maxAlignmentShift = 256
 
+// orderedMatchConfidence is the most for a message of a backlog that only its position distinguishes from another.
+const orderedMatchConfidence = 0.9
+
 // alignedPair holds the indexes of a write and of the message that it has become.
 type alignedPair struct {
 	write, message int
@@ -66,8 +69,12 @@ func alignBacklog(writes []write, messages []*wire.Event) []alignedPair {
 		for index := max(pair.write-maxAlignmentShift, 0); index < min(pair.write+maxAlignmentShift, len(writes)); index++ {
 			distance := writes[index].SendTime - writes[pair.write].SendTime
 			isRival := !isWritePaired[index] || max(distance, -distance) < minSilence
-			if index != pair.write && isRival && writes[index].mayBecome(messages[pair.message]) {
+			switch {
+			case index == pair.write || !writes[index].mayBecome(messages[pair.message]):
+			case isRival:
 				pair.confidence = unknownConfidence
+			default:
+				pair.confidence = min(pair.confidence, orderedMatchConfidence)
 			}
 		}
 	}

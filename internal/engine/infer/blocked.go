@@ -112,7 +112,8 @@ func (p *problem) mayLackWrite(run int) bool {
 	return false
 }
 
-// listQueuedCalls returns the calls of the contested range that lie in a backlog.
+// listQueuedCalls returns the calls of the contested range that lie in a backlog, and placeholders for those that the end of a
+// blocked connection aborts in that range.
 func (s *scope) listQueuedCalls(window *lattice.Window) (calls []*wire.Event) {
 	if len(window.Blocks) == 0 {
 		return nil
@@ -121,6 +122,25 @@ func (s *scope) listQueuedCalls(window *lattice.Window) (calls []*wire.Event) {
 	for _, index := range lattice.SelectIndexes(window.Requests, start, end) {
 		if event := window.Events[index].Source; event.MaxQueueDelay > 0 && event.Kind == wire.KindCall {
 			calls = append(calls, event)
+		}
+	}
+	for _, block := range window.Blocks {
+		if block.IsAborted && s.contested.Contains(block.End) {
+			for _, call := range s.listPlaceholders(&block, block.End) {
+				call.MaxQueueDelay = block.End - block.Queued.Start
+				calls = append(calls, call)
+			}
+		}
+	}
+	return calls
+}
+
+// listPlaceholders returns a call at sendTime for each stream of calls that block can hold.
+func (s *scope) listPlaceholders(block *wire.Block, sendTime int64) (calls []*wire.Event) {
+	for index, stream := range s.host.Streams {
+		if s.library.Model.Types[stream.Type].Kind == wire.KindCall &&
+			slices.ContainsFunc(s.host.Receivers[index], func(to deployment.ComponentIndex) bool { return s.library.MayCarry(block, stream.Type, to) }) {
+			calls = append(calls, &wire.Event{Message: wire.Message{Time: sendTime, Type: stream.Type, From: stream.From, Kind: wire.KindCall, Outbound: true}})
 		}
 	}
 	return calls
@@ -176,20 +196,17 @@ func findLongestWait(host *program.Host, call *wire.Event) (longest int64) {
 }
 
 // listUnsentCauses returns a placeholder for each call to a blocked flow whose timeout can be one of causes of event.
+// causes share their timeout.
 func (s *scope) listUnsentCauses(event *wire.Event, causes []program.Cause) (placeholders []*wire.Event) {
-	for index := 0; len(s.blocks) > 0 && index < len(s.host.Streams); index++ {
-		stream := s.host.Streams[index]
-		for _, cause := range causes {
-			call := wire.Event{Message: wire.Message{
-				Time: event.Time - cause.Timeout.Nanoseconds(), Type: stream.Type, From: stream.From, Kind: wire.KindCall, Outbound: true,
-			}}
-			mayHoldCall := func(block wire.Block) bool {
-				return block.Queued.Contains(call.Time) && slices.ContainsFunc(s.host.Receivers[index], func(to deployment.ComponentIndex) bool {
-					return s.library.MayCarry(&block, stream.Type, to)
-				})
-			}
-			if cause.Timeout > 0 && cause.Matches(&call) && slices.ContainsFunc(s.blocks, mayHoldCall) {
-				placeholders = append(placeholders, &call)
+	sendTime := event.Time - causes[0].Timeout.Nanoseconds()
+	for _, block := range s.blocks {
+		if causes[0].Timeout == 0 || !block.Queued.Contains(sendTime) {
+			continue
+		}
+		for _, call := range s.listPlaceholders(&block, sendTime) {
+			isListed := slices.ContainsFunc(placeholders, func(other *wire.Event) bool { return other.Type == call.Type && other.From == call.From })
+			if !isListed && matchesAny(causes, call) {
+				placeholders = append(placeholders, call)
 			}
 		}
 	}

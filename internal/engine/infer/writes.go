@@ -90,7 +90,9 @@ func (a *assembly) listMemberBlocks() ([]wire.Block, error) {
 // fail that block.
 func (a *assembly) resolveWrites(run *Run) error {
 	locator, hasLocator := a.solutions.(BlockLocator)
-	if !hasLocator || !slices.ContainsFunc(run.Steps, func(step Step) bool { return step.IsUnsent || step.Event != nil && step.HasFailed() && !step.Failure }) {
+	if !hasLocator || !slices.ContainsFunc(run.Steps, func(step Step) bool {
+		return step.IsUnsent || step.isQueued() || step.Event != nil && step.HasFailed() && !step.Failure
+	}) {
 		return nil
 	}
 	start := run.findFirstEvent().Ref()
@@ -98,8 +100,10 @@ func (a *assembly) resolveWrites(run *Run) error {
 		var err error
 		if step := &run.Steps[index]; step.IsUnsent {
 			err = a.resolveWrite(locator, run, writeKey{start, index})
+		} else if step.isQueued() {
+			err = a.resolveQueued(run, index)
 		} else if step.Event != nil && step.Event.Outbound && (step.TimedOut || step.Aborted) {
-			step.Block, err = a.findBlockOfCall(locator, step)
+			step.Block, err = a.findBlockOfMessage(locator, step)
 		}
 		if err != nil {
 			return err
@@ -183,22 +187,46 @@ func (r *Run) boundWrite(index int, confidence float64) {
 	}
 }
 
-// findBlockOfCall returns the block that has kept call, which failed without a reply, from its callee for most of its wait, or nil.
-func (a *assembly) findBlockOfCall(locator BlockLocator, call *Step) (*wire.Block, error) {
-	event := call.Event
-	if event.ID.Flow.Transport != wire.TCP {
-		return nil, nil
+// resolveQueued sets the block of the step at index, which lies in a backlog. Only its position there has distinguished a call from
+// equal ones, so those bound its confidence.
+func (a *assembly) resolveQueued(run *Run, index int) error {
+	step := &run.Steps[index]
+	event, tile := step.Event, timeline.TileAt(step.Event.Time)
+	blocks, err := a.listFinalBlocks(tile, func(block *wire.Block) bool { return block.IsInBacklog(&event.Message) })
+	if err != nil {
+		return err
 	}
+	if len(blocks) > 0 && event.Time-step.SendTime >= minStall {
+		step.Block = &blocks[0]
+	}
+	observation, err := a.solutions.ReadObservation(tile, true)
+	if err == nil && event.Kind != wire.KindReply && run.Steps[0].Event != nil && slices.ContainsFunc(observation.Events, func(other wire.Event) bool {
+		return other.MaxQueueDelay > 0 && other.Type == event.Type && other.ID.Flow == event.ID.Flow && other.ID != event.ID &&
+			countSharedValues(&other, run.Steps[0].Event) >= countSharedValues(event, run.Steps[0].Event)
+	}) {
+		run.boundWrite(index, orderedMatchConfidence)
+	}
+	return err
+}
+
+// findBlockOfMessage returns the block that has kept the transmitted message of step from its receiver, or nil. For a datagram
+// that is the block of any connection with its peer.
+func (a *assembly) findBlockOfMessage(locator BlockLocator, step *Step) (*wire.Block, error) {
+	event := step.Event
 	for tile := timeline.TileAt(event.Time); tile <= timeline.TileAt(event.Time+MaxLookahead); tile++ {
 		observation, err := a.solutions.ReadObservation(tile, true)
 		if err != nil {
 			return nil, err
 		}
 		for _, block := range observation.Blocks {
-			if block.Flow == event.ID.Flow && block.Start <= event.Time && block.End-call.SendTime >= minStall {
+			sharesPath := block.Flow == event.ID.Flow || event.ID.Flow.Transport != wire.TCP && block.Peer == event.Peer && block.Reason != wire.ZeroWindow
+			if sharesPath && block.Start < event.Time+contestedMargin && block.End-step.SendTime >= minStall {
 				block, err = locator.FindFinalBlock(block, tile)
 				return &block, err
 			}
+		}
+		if slices.ContainsFunc(observation.Events, func(reply wire.Event) bool { return reply.Call != nil && *reply.Call == event.Ref() }) {
+			break
 		}
 	}
 	return nil, nil

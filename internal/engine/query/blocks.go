@@ -17,6 +17,10 @@ func (r *hostReader) ListRecentBlocks(tile timeline.Tile) ([]wire.Block, error) 
 func (r *hostReader) FindFinalBlock(block wire.Block, tile timeline.Tile) (wire.Block, error) {
 	block, missing, err := r.engine.observer.FindFinalBlock(r.tileLoader, r.host, block, tile)
 	r.addMissing(missing, false)
+	if err == nil {
+		block.IsLocal, missing, err = r.engine.observer.IsLocalFault(r.tileLoader, r.host, &block)
+		r.addMissing(missing, true)
+	}
 	return block, err
 }
 

@@ -1,6 +1,7 @@
 package stitch
 
 import (
+	"cmp"
 	"slices"
 
 	"kilntrace/internal/engine/trace"
@@ -20,18 +21,75 @@ func (n *node) isUnsent() bool { return n.primary.IsUnsent }
 
 // formatBlocked returns the blocked interval of n if that is unsent or a failed call, or else nil.
 func (t *tree) formatBlocked(n *node) *trace.Blocked {
-	if n.sender == nil || n.sender.Block == nil || !n.isUnsent() && n.step.Outcome == "" {
+	switch {
+	case !n.isUnsent() && n.step.Outcome == "":
+		return nil
+	case n.step.Outcome != trace.Timeout && n.step.Outcome != trace.Unanswered:
+		return t.formatFlowBlock(n)
+	}
+	deadline := t.findDeadline(n)
+	for call := n; ; {
+		if blocked := cmp.Or(t.formatFlowBlock(call), t.formatFlowBlock(call.reply)); blocked != nil {
+			return blocked
+		}
+		nested := t.findAwaitedCall(call, deadline)
+		if nested == nil && call.to.host != n.to.host {
+			return t.formatUnresponsive(call)
+		} else if nested == nil {
+			return nil
+		}
+		call, deadline = nested, min(deadline, t.findDeadline(nested))
+	}
+}
+
+// findAwaitedCall returns the call to another host for which the callee of call has waited during most of the time until deadline, or nil.
+func (t *tree) findAwaitedCall(call *node, deadline int64) (awaited *node) {
+	if call.reply != nil && !call.reply.isHidden() {
+		deadline = min(deadline, call.reply.times.Send)
+	}
+	longestWait := (deadline - call.times.Send) / 2
+	for _, n := range t.nodes {
+		if n.primary.Kind != wire.KindCall || n.isHidden() && !n.isUnsent() || n.isLost() || !n.isSentWithin(call) {
+			continue
+		}
+		end := min(deadline, t.findDeadline(n))
+		if last := cmp.Or(n.reply, n.abort); last != nil && last.receiver != nil {
+			end = min(end, last.times.Receive)
+		}
+		if wait := end - n.times.Send; wait > longestWait {
+			awaited, longestWait = n, wait
+		}
+	}
+	return awaited
+}
+
+// formatFlowBlock returns the blocked interval of the flow of n, or nil. n may be nil.
+func (t *tree) formatFlowBlock(n *node) *trace.Blocked {
+	if n == nil || n.sender == nil || n.sender.Block == nil || n.sender.vertex.root != t.root {
 		return nil
 	}
 	block, offset := n.sender.Block, t.findOffset(n.sender.vertex.host)
 	blocked := &trace.Blocked{
 		Reason: blockReasons[block.Reason], Host: t.deployment.Hosts[block.Peer].Name, Start: trace.Time(block.Start + offset),
 	}
-	if block.Reason == wire.ZeroWindow {
+	if block.IsLocal {
+		blocked.Reason, blocked.Host = trace.Disconnected, t.getHostName(n.from)
+	} else if block.Reason == wire.ZeroWindow {
 		blocked.Component = t.getComponentName(n.to)
 	}
 	if !block.IsOpen() {
 		blocked.End = trace.Time(block.End + offset)
+	}
+	return blocked
+}
+
+// formatUnresponsive returns the time for which call had no reply.
+func (t *tree) formatUnresponsive(call *node) *trace.Blocked {
+	blocked := &trace.Blocked{
+		Reason: trace.Unresponsive, Host: t.getHostName(call.to), Component: t.getComponentName(call.to), Start: trace.Time(call.times.Send),
+	}
+	if call.reply != nil && call.reply.receiver != nil {
+		blocked.End = trace.Time(call.reply.times.Receive)
 	}
 	return blocked
 }

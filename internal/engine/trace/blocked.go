@@ -8,6 +8,10 @@ const (
 	ZeroWindow = "zero_window"
 	// PendingHandshake: nothing answered the sender's SYN.
 	PendingHandshake = "pending_handshake"
+	// Disconnected: the sender's own host lost most of its peers.
+	Disconnected = "disconnected"
+	// Unresponsive: the callee of a nested call did not reply while the failed call waited for it.
+	Unresponsive = "unresponsive"
 )
 
 // Blocked is an interval in which a resource made no progress for any request.

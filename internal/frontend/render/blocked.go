@@ -12,6 +12,8 @@ var blockDescriptions = map[string][2]string{
 	trace.Unacknowledged:   {"has acknowledged nothing", "acknowledged nothing"},
 	trace.ZeroWindow:       {"has had a full receive buffer", "had a full receive buffer"},
 	trace.PendingHandshake: {"has not answered a connection attempt", "did not answer a connection attempt"},
+	trace.Disconnected:     {"has been disconnected from its peers", "was disconnected from its peers"},
+	trace.Unresponsive:     {"has not answered a nested call", "did not answer a nested call"},
 }
 
 // getBlocked returns the blocked interval of node, or nil.

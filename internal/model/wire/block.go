@@ -39,6 +39,8 @@ type Block struct {
 	Reason BlockReason
 	// IsAborted says that the connection ended at End, and so discarded its backlog.
 	IsAborted bool
+	// IsLocal says that the host of the sender has lost its connectivity, and not Peer. Only the final version states that.
+	IsLocal bool
 }
 
 // IsOpen reports whether b still lasts.
