@@ -118,7 +118,7 @@ func (s *serverTap) decodeAll() (all Tap) {
 		return parsed[tile]
 	}
 	filter := func(tile timeline.Tile, hash packet.PortHash) bool {
-		return flow.NewPortFilter(read(tile)).Excludes(hash)
+		return flow.SummarizeTile(read(tile)).Excludes(hash)
 	}
 	for _, tile := range tiles {
 		tap := s.decoder.DecodeFilteredTile(s.host, tile, read, filter, nil)

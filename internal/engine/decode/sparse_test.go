@@ -23,9 +23,9 @@ func (s *serverTap) decodeLastTile(hiddenTile timeline.Tile) (tap *Tap, readCoun
 	}
 	filter := func(tile timeline.Tile, hash packet.PortHash) bool {
 		if tile == hiddenTile {
-			return flow.NewPortFilter(&flow.Packets{}).Excludes(hash)
+			return flow.SummarizeTile(&flow.Packets{}).Excludes(hash)
 		}
-		return flow.NewPortFilter(s.parseFrames(windows[tile])).Excludes(hash)
+		return flow.SummarizeTile(s.parseFrames(windows[tile])).Excludes(hash)
 	}
 	return s.decoder.DecodeFilteredTile(s.host, timeline.TileAt(s.frames[len(s.frames)-1].Time), read, filter, nil), len(isRead)
 }

@@ -334,3 +334,15 @@ func (c *Connection) GetPayloads() []byte { return c.payloads }
 
 // GetPayloadStart returns the offset of the captured bytes of s in Connection.GetPayloads.
 func (s *Segment) GetPayloadStart() uint32 { return s.payloadStart }
+
+// IterateConnections yields the connections whose Peer is peer.
+func (p *Packets) IterateConnections(peer deployment.HostIndex) iter.Seq[*Connection] {
+	return func(yield func(*Connection) bool) {
+		for i := range p.Connections {
+			mayMatch := p.peers == nil || p.peers[i] == peer || p.peers[i] == anyPeer
+			if mayMatch && p.Connections[i].Peer == peer && !yield(&p.Connections[i]) {
+				return
+			}
+		}
+	}
+}

@@ -1,194 +1,138 @@
 package flow
 
 import (
+	"encoding/binary"
+	"iter"
 	"slices"
-	"time"
+	"sort"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
 )
 
-// streamSummary describes the segments of one incarnation in one tile.
-type streamSummary struct {
-	Spaces     [2]SequenceSpace // by Direction
-	Flags      packet.Flags     // those of any segment
-	hasPayload bool
+// Summary lists the connections of one tile of one tap, so that a search can pass over the tile without its packets. It is
+// stored as it is, in big-endian order:
+//
+//	4 bytes   twice the number of frames, plus 1 if the whole tile is covered
+//	5 bytes   for each connection, sorted: its packet.PortHash, and then its peer above the bits of its ConnectionState
+//
+// The zero value describes a tile without coverage.
+type Summary []byte
+
+const (
+	summaryHeaderSize = 4
+	summaryEntrySize  = 5
+	stateBitCount     = 3
+)
+
+// ConnectionState holds the flags of a ConnectionSummary.
+type ConnectionState uint8
+
+// The flags of a ConnectionState.
+const (
+	// StateDatagram marks a connection that is not TCP.
+	StateDatagram ConnectionState = 1 << iota
+	// StateClosed marks one with a FIN or an RST.
+	StateClosed
+	// StateReceiving marks one with an inbound segment.
+	StateReceiving
+)
+
+// ConnectionSummary is one connection of a Summary.
+type ConnectionSummary struct {
+	Ports packet.PortHash // of its outbound direction
+	State ConnectionState
+	Peer  deployment.HostIndex
 }
 
-// plainSummary is the summary of a plain connection: one that has no SYN, FIN or RST, one VLAN in each
-// direction and sequence numbers near each other. That is the usual case, and it has one incarnation.
-// ParseWindow computes it while the segments are in the processor's cache, so that no later step loads them for it.
-type plainSummary struct {
-	// segmentCount is the number of segments that it describes. With any other number, it is absent or outdated.
-	segmentCount int32
-	IsPlain      bool
-	// IsInOrder is set, by Direction, if each segment starts where the one before it ends, and no later byte is
-	// acknowledged. IsSettled also requires that precedesFirstTransmission holds for a next tile that continues them.
-	isInOrder, IsSettled [2]bool
-	firstDirection       Direction
-	FirstSequences       [2]uint32 // of the first segment, by Direction
-	streamSummary
-	first Segment // the earliest
-}
-
-func (c *Connection) CountSegments() int { return len(c.Segments[Inbound]) + len(c.Segments[Outbound]) }
-
-func (c *Connection) hasSummary() bool { return int(c.Summary.segmentCount) == c.CountSegments() }
-
-// UpdateSummary must follow InsertRecovered, or else each use of c computes its summary again.
-func (c *Connection) UpdateSummary() { c.Summary.summarizeConnection(c) }
-
-// GetSummary returns the summary of c, which is computed if c lacks it.
-func (c *Connection) GetSummary() *plainSummary {
-	if c.hasSummary() {
-		return &c.Summary
+// Summarize returns the entry of c in the Summary of its tile.
+func (c *Connection) Summarize() ConnectionSummary {
+	summary := ConnectionSummary{Ports: HashPorts(c.Flow), Peer: c.Peer}
+	if c.Flow.Transport != wire.TCP {
+		summary.State |= StateDatagram
 	}
-	summary := &plainSummary{}
-	summary.summarizeConnection(c)
+	if c.GetControlFlags()&^packet.SYN != 0 {
+		summary.State |= StateClosed
+	}
+	if len(c.Segments[Inbound]) > 0 {
+		summary.State |= StateReceiving
+	}
 	return summary
 }
 
-func (s *plainSummary) summarizeConnection(c *Connection) {
-	*s = plainSummary{segmentCount: int32(c.CountSegments())}
-	isTCP := c.Flow.Transport == wire.TCP
-	s.IsPlain = s.addDirection(Inbound, c.Segments[Inbound], isTCP) && s.addDirection(Outbound, c.Segments[Outbound], isTCP)
-	for _, space := range s.Spaces {
-		s.IsPlain = s.IsPlain && (!isTCP || space.IsKnown && space.End-space.Start <= MaxStreamHole)
+// TileFilter returns the result of Summary.Excludes for the packets of one host in tile.
+type TileFilter func(tile timeline.Tile, hash packet.PortHash) bool
+
+// SummarizeTile returns the summary of packets.
+func SummarizeTile(packets *Packets) Summary {
+	entries := make([]uint64, len(packets.Connections))
+	for i := range entries {
+		entry := packets.Connections[i].Summarize()
+		entries[i] = uint64(entry.Ports)<<24 | uint64(entry.Peer+1)<<stateBitCount | uint64(entry.State)
 	}
-	for direction, segments := range c.Segments {
-		s.isInOrder[direction] = s.isInOrder[direction] && s.IsPlain && s.Spaces[direction].End == segments[len(segments)-1].GetEnd()
-		if s.isInOrder[direction] && isTCP {
-			first := &segments[0]
-			isEarly := first.Time < timeline.TileAt(first.Time).Range().End-RetransmissionBurst
-			s.IsSettled[direction] = isEarly &&
-				slices.ContainsFunc(c.Segments[1-direction], func(reverse Segment) bool { return reverse.Acknowledges(first.GetEnd()) })
-		}
+	slices.Sort(entries)
+	summary := make(Summary, 0, summaryHeaderSize+summaryEntrySize*len(entries))
+	summary = binary.BigEndian.AppendUint32(summary, uint32(packets.PacketCount)<<1|uint32(encodeBoolean(len(packets.Missing) == 0)))
+	for _, entry := range slices.Compact(entries) {
+		summary = binary.BigEndian.AppendUint32(append(summary, byte(entry>>32)), uint32(entry))
 	}
-	for direction, segment := range c.IterateSegments() {
-		s.first, s.firstDirection = *segment, direction
-		break
-	}
+	return summary
 }
 
-// GetControlFlags returns the SYN, FIN and RST flags of the segments of c.
-func (c *Connection) GetControlFlags() (flags packet.Flags) {
-	if c.Summary.IsPlain && c.hasSummary() {
+// HashPorts returns the packet.PortHash of tuple.
+func HashPorts(tuple wire.Flow) packet.PortHash {
+	return packet.HashPorts(tuple.Source.Port(), tuple.Destination.Port())
+}
+
+// IsCovered reports whether the whole tile has coverage.
+func (s Summary) IsCovered() bool {
+	return len(s) >= summaryHeaderSize && s[summaryHeaderSize-1]&1 != 0
+}
+
+// CountFrames returns Counters.PacketCount.
+func (s Summary) CountFrames() int {
+	if len(s) < summaryHeaderSize {
 		return 0
 	}
-	for _, segments := range c.Segments {
-		for i := range segments {
-			flags |= segments[i].Flags
+	return int(binary.BigEndian.Uint32(s) >> 1)
+}
+
+func (s Summary) countEntries() int { return max(len(s)-summaryHeaderSize, 0) / summaryEntrySize }
+
+func (s Summary) getEntry(index int) ConnectionSummary {
+	data := s[summaryHeaderSize+summaryEntrySize*index:]
+	rest := binary.BigEndian.Uint32(data[1:]) << 8 >> 8
+	return ConnectionSummary{
+		Ports: packet.PortHash(binary.BigEndian.Uint16(data)),
+		State: ConnectionState(rest % (1 << stateBitCount)),
+		Peer:  deployment.HostIndex(rest>>stateBitCount) - 1,
+	}
+}
+
+// IterateConnections yields the connections of the tile.
+func (s Summary) IterateConnections() iter.Seq[ConnectionSummary] {
+	return func(yield func(ConnectionSummary) bool) {
+		for index := 0; index < s.countEntries() && yield(s.getEntry(index)); index++ {
 		}
 	}
-	return flags & (packet.SYN | packet.FIN | packet.RST)
 }
 
-// FindFirstSegment returns the earliest segment of either direction or a copy of it, or nil.
-func (c *Connection) FindFirstSegment() (first *Segment) {
-	if c.Summary.IsPlain && c.Summary.segmentCount > 0 && c.hasSummary() {
-		return &c.Summary.first
-	}
-	for _, segments := range c.Segments {
-		if len(segments) > 0 && (first == nil || segments[0].Time < first.Time) {
-			first = &segments[0]
+// Excludes reports whether the tile is covered, and has no packet of a TCP connection whose outbound direction has hash.
+func (s Summary) Excludes(hash packet.PortHash) bool { return s.excludesEntry(hash, 0) }
+
+// ExcludesDatagrams is Excludes for the other transports.
+func (s Summary) ExcludesDatagrams(hash packet.PortHash) bool {
+	return s.excludesEntry(hash, StateDatagram)
+}
+
+func (s Summary) excludesEntry(hash packet.PortHash, transport ConnectionState) bool {
+	index := sort.Search(s.countEntries(), func(i int) bool { return s.getEntry(i).Ports >= hash })
+	for ; index < s.countEntries() && s.getEntry(index).Ports == hash; index++ {
+		if s.getEntry(index).State&StateDatagram == transport {
+			return false
 		}
 	}
-	return first
-}
-
-// addDirection is incarnation.addSegment for all of segments. It reports whether they are plain.
-func (s *plainSummary) addDirection(direction Direction, segments []Segment, isTCP bool) (isPlain bool) {
-	if len(segments) == 0 {
-		return true
-	}
-	first := &segments[0]
-	var lowest, highest, lowestAcknowledged, highestAcknowledged, next, jumps int32
-	var lengths, networks uint32
-	anyFlags, allFlags := first.Flags, first.Flags
-	for i := range segments {
-		segment := &segments[i]
-		start := int32(segment.Sequence - first.Sequence)
-		acknowledged := int32(segment.Acknowledgement - first.Acknowledgement)
-		jumps |= start - next
-		next = start + int32(segment.Length)
-		lowest, highest = min(lowest, start), max(highest, start, next)
-		lowestAcknowledged = min(lowestAcknowledged, acknowledged)
-		highestAcknowledged = max(highestAcknowledged, acknowledged)
-		anyFlags, allFlags = anyFlags|segment.Flags, allFlags&segment.Flags
-		lengths, networks = lengths|segment.Length, networks|(segment.sizeAndNetwork^first.sizeAndNetwork)
-	}
-	own := &s.Spaces[direction]
-	own.ExtendRange(first.Sequence+uint32(lowest), first.Sequence+uint32(highest))
-	own.network = first.GetNetwork()
-	own.hasNetwork = !first.Recovered
-	s.Flags, s.hasPayload = s.Flags|anyFlags, s.hasPayload || lengths != 0
-	s.isInOrder[direction], s.FirstSequences[direction] = jumps == 0, first.Sequence
-	if !isTCP {
-		return packet.Network(networks) == 0
-	}
-	s.Spaces[direction.Reverse()].ExtendRange(first.Acknowledgement+uint32(lowestAcknowledged),
-		first.Acknowledgement+uint32(highestAcknowledged))
-	isNear := int(highest)-int(lowest) <= MaxStreamHole && int(highestAcknowledged)-int(lowestAcknowledged) <= MaxStreamHole
-	return isNear && anyFlags&(packet.SYN|packet.FIN|packet.RST) == 0 && allFlags&packet.ACK != 0 && packet.Network(networks) == 0
-}
-
-// IsInOrder reports whether the stored summary of c shows that the segments of direction follow each other, and
-// that no later byte is acknowledged. False proves nothing.
-func (c *Connection) IsInOrder(direction Direction) bool {
-	return c.Summary.isInOrder[direction] && c.hasSummary()
-}
-
-// FindLowestSequence is the function with that name, for the segments of direction.
-func (c *Connection) FindLowestSequence(direction Direction) (lowest uint32, isContiguous, found bool) {
-	if c.IsInOrder(direction) {
-		lowest = c.Summary.FirstSequences[direction]
-		return lowest, true, lowest != c.Summary.Spaces[direction].End
-	}
-	return FindLowestSequence(c.Segments[direction])
-}
-
-// EndsAt reports whether the segments of direction are in order and end at sequence. False proves nothing.
-func (c *Connection) EndsAt(direction Direction, sequence uint32) bool {
-	return c.IsInOrder(direction) && c.Summary.Spaces[direction].End == sequence
-}
-
-// FindLowestSequence returns the lowest sequence number of the payloads of segments, and whether they
-// follow each other without a hole or overlap.
-func FindLowestSequence(segments []Segment) (lowest uint32, isContiguous, found bool) {
-	var next uint32
-	for i := range segments {
-		segment := &segments[i]
-		if segment.Length == 0 {
-			continue
-		}
-		isContiguous = !found || isContiguous && segment.Sequence == next
-		if !found || Subtract(segment.Sequence, lowest) < 0 {
-			lowest = segment.Sequence
-		}
-		next = segment.GetEnd()
-		found = true
-	}
-	return lowest, isContiguous, found
-}
-
-// RetransmissionBurst is how long a sender takes to retransmit its outstanding segments after an outage.
-const RetransmissionBurst = int64(10 * time.Millisecond)
-
-// IsPlain reports whether the stored plainSummary of c shows that it is plain. False proves nothing.
-func (c *Connection) IsPlain() bool { return c.Summary.IsPlain && c.hasSummary() }
-
-// ListIncarnations returns the incarnations of the TCP connection c, in the order of their first segments. If c is plain, it
-// allocates nothing beyond storage, which is empty.
-func (c *Connection) ListIncarnations(storage []Incarnation) []Incarnation {
-	if c.CountSegments()+len(c.Rejections) == 0 {
-		return nil
-	}
-	summary := c.GetSummary()
-	if !summary.IsPlain {
-		return splitIncarnations(storage, c)
-	}
-	return append(storage, Incarnation{
-		Connection: c, streamSummary: summary.streamSummary, First: summary.first, FirstDirection: summary.firstDirection,
-	})
+	return s.IsCovered()
 }

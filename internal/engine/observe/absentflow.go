@@ -8,6 +8,7 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
 	"kilntrace/internal/engine/flow"
+	"kilntrace/internal/engine/link"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
@@ -29,8 +30,7 @@ func hasPassedHost(connection *flow.Connection, segment *flow.Segment, direction
 	if segment.Length == 0 || direction == flow.Outbound {
 		return segment.Length > 0
 	}
-	isAcknowledged, _ := findOutcome(segment, connection)
-	return isAcknowledged
+	return link.IsAcknowledged(connection, segment)
 }
 
 // diagnoseAbsentTraffic returns the cause if the host's tap lacks a whole kind of the recovered segments, or "".
@@ -41,7 +41,7 @@ func (r *repair) diagnoseAbsentTraffic() string {
 	var lossTimes []int64 // of kinds that the tap does capture
 	for i := range r.recovered {
 		segment := &r.recovered[i]
-		kinds[i] = r.getTrafficKind(segment.peer, segment.source.connection, segment.source.direction)
+		kinds[i] = r.getTrafficKind(segment.peer, segment.Source, segment.Direction)
 		isCaptured, found := isCapturedKind[kinds[i]]
 		if !found {
 			isCaptured = r.hasTrafficKindNear(kinds[i], r.tile)
@@ -57,7 +57,7 @@ func (r *repair) diagnoseAbsentTraffic() string {
 		burst := newRangeAround(r.recovered[i].Time, burstRadius)
 		if isCapturedKind[kinds[i]] || slices.Contains(tested, kinds[i]) || !r.tile.Range().Contains(segment.Time) ||
 			slices.ContainsFunc(lossTimes, burst.Contains) || slices.ContainsFunc(drops, burst.Overlaps) ||
-			!hasPassedHost(segment.source.connection, segment.source.Segment, segment.source.direction) {
+			!hasPassedHost(segment.Source, segment.getOriginal(), segment.Direction) {
 			continue
 		}
 		tested = append(tested, kinds[i])
@@ -169,16 +169,17 @@ func (r *repair) isAbsentWithin(kind trafficKind, radius timeline.Tile) (isAbsen
 // tap last captured one.
 func (r *repair) isRepeatedlyMissed(kind trafficKind) bool {
 	tap := r.getPeerTap(kind.peer)
+	shift := tap.EstimateClock(r.tile).GetTileShift()
 	var missedTimes []int64
 	first, end := r.tile-1, r.tile+2
 	for length := 1; first < end; length *= 4 {
 		var tiles []peerTile
 		for tile := first; tile < end; tile++ {
-			tiles = append(tiles, peerTile{tap, tile - tap.shift})
+			tiles = append(tiles, peerTile{tap, tile - shift})
 		}
 		r.fetchExchanges(tiles)
 		for _, next := range tiles {
-			missedTimes = r.appendPassedTimes(missedTimes, tap.exchanges[next.tile], kind, int64(tap.shift)*timeline.TileLength)
+			missedTimes = r.appendPassedTimes(missedTimes, tap.exchanges[next.tile], kind, int64(shift)*timeline.TileLength)
 		}
 		if countSeparateLosses(missedTimes) >= minSeparateLosses {
 			return true
@@ -218,9 +219,9 @@ func (r *reader) appendPassedTimes(times []int64, exchange *flow.Packets, kind t
 // diagnoseMovedAddress returns the cause if the host's tap lacks the connection of segment from its SYN on, and the
 // tap of a host that can stand in for it holds traffic that is not understood, or else "".
 func (r *repair) diagnoseMovedAddress(segment *recoveredSegment) string {
-	atPeer := segment.source.connection
+	atPeer := segment.Source
 	if !slices.ContainsFunc(atPeer.Segments[flow.Inbound], isOpening) &&
-		findFirstSegment(r.peers[segment.peer].readExchange(segment.peerTile-1).FindConnection(atPeer.Flow)) == nil &&
+		!hasConnection(r.peers[segment.peer].ReadPackets(segment.GetPeerTile()-1), atPeer.Flow) &&
 		atPeer.Flow.Transport == wire.TCP {
 		return ""
 	}

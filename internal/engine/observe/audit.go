@@ -18,19 +18,6 @@ type audit struct {
 
 func (a *audit) Size() int { return 4 * len(a.unmatchedPeers) }
 
-// listUnmatchedPeers returns the neighbours whose taps hold a kind of traffic with the host that its own tap lacks. A
-// busy host otherwise consults a peer only after a sign of loss, and a wrong capture filter leaves none. It tests one
-// tile of each slot: the first that is covered. It depends only on unreadable coverage.
-func (r *reader) listUnmatchedPeers(tile timeline.Tile) []deployment.HostIndex {
-	first := timeline.TileAt(timeline.SlotAt(max(tile.Range().Start, 0)).Range().Start)
-	for audited := first; audited <= tile; audited++ {
-		if result := r.readAudit(audited); result.isCovered {
-			return result.unmatchedPeers
-		}
-	}
-	return nil
-}
-
 func (r *reader) readAudit(tile timeline.Tile) *audit {
 	return readStage(r, auditStage, tile, func(r *reader, tile timeline.Tile) *audit {
 		defer func() { r.missing = selectUnreadable(r.missing) }()

@@ -27,12 +27,12 @@ const Lookahead = 2 * timeline.TileLength
 
 // delta holds the parts of an encoded delta, each of which is decoded only where it is needed.
 type delta struct {
-	summary    []byte
-	outline    []byte
-	patch      []byte // coded against the packets
-	links      []byte // coded against the packets and the patched events
-	portFilter []byte
-	checksum   uint32
+	summary     []byte
+	outline     []byte
+	patch       []byte // coded against the packets
+	links       []byte // coded against the packets and the patched events
+	flowSummary []byte
+	checksum    uint32
 }
 
 // patch turns the base events into those of the observation, without their calls.
@@ -105,11 +105,11 @@ func (o *Observer) EncodeDelta(store Store, host deployment.HostIndex, tile time
 	}
 	coder := deltaCoder{Observer: o, start: tile.Range().Start, packets: own}
 	encoded := delta{
-		summary:    codec.Encode(&summarized, coder.codeSummary),
-		outline:    codec.Encode(&outlined, coder.codeOutline),
-		patch:      codec.Encode(&resolvedPatch{resolutions, changes}, coder.codeResolvedPatch),
-		links:      codec.Encode(&linkList{replies: unpaired, calls: outlined.linkedCalls}, coder.codeLinks),
-		portFilter: flow.NewPortFilter(r.readCapturedPackets(tile)),
+		summary:     codec.Encode(&summarized, coder.codeSummary),
+		outline:     codec.Encode(&outlined, coder.codeOutline),
+		patch:       codec.Encode(&resolvedPatch{resolutions, changes}, coder.codeResolvedPatch),
+		links:       codec.Encode(&linkList{replies: unpaired, calls: outlined.linkedCalls}, coder.codeLinks),
+		flowSummary: flow.SummarizeTile(r.readCapturedPackets(tile)),
 	}
 	encoded.checksum = encoded.computeChecksum(observation.Events, own.Missing)
 	return codec.Encode(&encoded, codeDelta), r.err

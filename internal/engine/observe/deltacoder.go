@@ -24,7 +24,7 @@ func codeDelta(c *codec.Coder, value *delta) {
 	codec.CodeBytes(c, &value.outline)
 	codec.CodeBytes(c, &value.patch)
 	codec.CodeBytes(c, &value.links)
-	codec.CodeBytes(c, &value.portFilter)
+	codec.CodeBytes(c, &value.flowSummary)
 	codec.CodeInteger(c, &value.checksum)
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/flow"
+	"kilntrace/internal/engine/link"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -97,8 +98,8 @@ func (s *endSearch) findEnds(
 		for tile := s.tile - radius; tile <= s.tile+radius && s.isCaptured(peer); tile++ {
 			exchange := s.exchanges[ExchangeRequest{Host: peer, Peer: s.host, Tile: tile}]
 			missing = append(missing, selectUnreadable(exchange.Missing)...)
-			if other := findOtherEnd(connection, exchange); other != nil {
-				if common := measureCommonSegments(connection, other); !common.IsEmpty() {
+			if other := link.FindOtherEnd(connection, exchange); other != nil {
+				if common := link.MeasureCommonSegments(connection, other); !common.IsEmpty() {
 					held = held.Hull(common)
 					flow = other.Flow.Reverse()
 				}

@@ -123,3 +123,5 @@ func (f *sentFlow) sortPackets() {
 		slices.SortStableFunc(f.packets, compareSequences)
 	}
 }
+
+const maxCopyCandidates = 64

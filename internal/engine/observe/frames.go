@@ -179,8 +179,8 @@ func (r *reader) diagnoseUnicast(sender deployment.HostIndex, flow wire.Flow, in
 func (r *repair) diagnoseRecoveredUnicast() (cause string) {
 	for i := 0; i < len(r.recovered) && cause == ""; i++ {
 		segment := &r.recovered[i]
-		connection := segment.source.connection
-		if connection.IsMulticast && segment.source.direction == flow.Inbound && r.tile.Range().Contains(segment.Time) &&
+		connection := segment.Source
+		if connection.IsMulticast && segment.Direction == flow.Inbound && r.tile.Range().Contains(segment.Time) &&
 			r.decoder.FindReceiverHost(int(connection.Protocol), segment.Payload) == r.host {
 			cause = r.diagnoseUnicast(segment.peer, connection.Flow, segment.PeerTime)
 		}

@@ -36,21 +36,6 @@ func (r *reader) FindMissedSYN(connection *flow.Connection, retransmission *flow
 	return missed
 }
 
-// repeatsSYN reports whether the host's tap holds a retransmission of syn within maxFirstSYNIntervalTiles.
-func (r *repair) repeatsSYN(syn *recoveredSegment) bool {
-	isCopy := func(segment flow.Segment) bool { return isOpening(segment) && segment.Sequence == syn.Sequence }
-	tuple, first := syn.source.connection.Flow.Reverse(), timeline.TileAt(syn.Time)
-	for tile := first; tile <= first+maxFirstSYNIntervalTiles; tile++ {
-		if own := r.readPackets(tile).FindConnection(tuple); own.FindFirstSegment() != nil {
-			return slices.ContainsFunc(own.Segments[flow.Outbound], isCopy)
-		}
-		if r.awaitTile(tile, r.tile.Range()) || r.isUncovered(tile) {
-			break
-		}
-	}
-	return false
-}
-
 // hasUnacceptedSYN reports whether the host has sent a SYN in tile for which its tap has no SYN-ACK up to the end of the next tile.
 func (r *reader) hasUnacceptedSYN(tile timeline.Tile) bool {
 	connections := r.readPackets(tile).Connections

@@ -3,11 +3,11 @@
 // Each stage is a pure function of the model, a host and a tile, and reads only earlier stages:
 //
 //	packets      the host's own packets, grouped by connection
-//	port filter  a summary of their TCP connections, by which the search for a retransmitted segment skips the tile
+//	flow summary a list of their connections, by which a search skips the tile
 //	resolution   the same, with the peers of service addresses and without address translation
 //	tap holes    the sequence numbers that those lack
-//	neighbours   for a quiet host, its packets as the taps of all its neighbours captured them
-//	peer tiles, tile clock  when the host last had traffic with a peer, and the offset of their clocks then
+//	neighbours   the host's packets as the taps of all its peers captured them
+//	slot traffic, tile clock  when the host last had traffic with a peer, and the offset of their clocks then
 //	offset, skew whether a peer's clock is too far from the host's to compare their taps
 //	requirement  which messages that the model requires the host's tap holds
 //	audit        for a busy host, the peers that have traffic with it of a kind that its tap lacks
@@ -45,12 +45,12 @@ type Stage uint8
 
 const (
 	packetStage Stage = iota
-	portFilterStage
+	flowSummaryStage
 	resolutionStage
 	tapStage
 	tapHoleStage
 	neighbourStage
-	peerTileStage
+	slotTrafficStage
 	tileClockStage
 	offsetStage
 	distantOffsetStage

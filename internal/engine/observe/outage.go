@@ -223,9 +223,9 @@ func measureSequenceJump(earlier, later *flow.Connection) (jump int, found bool)
 	if !canResume(*earlier) || len(resumed) == 0 || slices.ContainsFunc(resumed, isOpening) {
 		return 0, false
 	}
-	bounds, next := measureSequences(sent), measureSequences(resumed)
 	if earlier.Flow.Transport == wire.TCP {
-		return flow.Subtract(next.base+uint32(next.low), bounds.base+uint32(bounds.high)) - 1, true // one sequence number alone is a FIN
+		const finLength = 1
+		return flow.Subtract(later.MeasureSequences(flow.Outbound).Start, earlier.MeasureSequences(flow.Outbound).End+1) - finLength, true
 	}
 	// A narrow number can wrap in the silence, so only a short step back is a repetition.
 	const maxRepeatedCount = 32

@@ -17,12 +17,12 @@ import (
 // After an error, every read returns an empty result.
 type reader struct {
 	*Observer
-	store       Store
-	host        deployment.HostIndex
-	results     resultTable
-	aloneEvents map[peerTileKey][]wire.Event      // see decodePeerAlone
-	portFilters map[timeline.Tile]flow.PortFilter // the results of readPortFilter
-	missing     []timeline.Missing
+	store         Store
+	host          deployment.HostIndex
+	results       resultTable
+	aloneEvents   map[peerTileKey][]wire.Event   // see decodePeerAlone
+	flowSummaries map[timeline.Tile]flow.Summary // the results of readFlowSummary
+	missing       []timeline.Missing
 	// unrecovered holds the ranges of suspected loss for which a peer's tap has no coverage. Unlike missing, each can
 	// change only the messages at its own time.
 	unrecovered []timeline.Missing

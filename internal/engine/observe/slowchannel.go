@@ -1,7 +1,6 @@
 package observe
 
 import (
-	"bytes"
 	"slices"
 
 	"kilntrace/internal/base/timeline"
@@ -33,24 +32,4 @@ func (r *reader) removeAllSlowCopies(packets *flow.Packets, tile timeline.Tile) 
 		}
 	}
 	return packets
-}
-
-// discardSlowlyDelivered removes the recovered RaSTA datagrams that the host's tap holds as sent up to decode.MaxChannelDelay
-// earlier. The peer's tap has only their slow copies, which are no sign of a clock step.
-func (r *repair) discardSlowlyDelivered() {
-	r.recovered = slices.DeleteFunc(r.recovered, func(segment recoveredSegment) bool {
-		tuple := segment.source.connection.Flow.Reverse()
-		if tuple.Transport != wire.RedundantUDP || segment.source.direction != flow.Outbound {
-			return false
-		}
-		for tile := timeline.TileAt(segment.Time); tile >= timeline.TileAt(segment.Time-decode.MaxChannelDelay); tile-- {
-			own := r.readPackets(tile).FindConnection(tuple)
-			if slices.ContainsFunc(own.Segments[flow.Outbound], func(other flow.Segment) bool {
-				return bytes.Equal(own.GetPayload(&other), segment.Payload)
-			}) {
-				return true
-			}
-		}
-		return false
-	})
 }

@@ -1,4 +1,4 @@
-package observe
+package link
 
 import (
 	"slices"
@@ -9,9 +9,9 @@ import (
 	"kilntrace/internal/packets/packet"
 )
 
-// findOtherEnd returns the connection of the other tap's packets that is the other end of connection, or nil. Under
+// FindOtherEnd returns the connection of the other tap's packets that is the other end of connection, or nil. Under
 // address translation its flow is not the reverse one, but it holds the same segments.
-func findOtherEnd(connection *flow.Connection, packets *flow.Packets) *flow.Connection {
+func FindOtherEnd(connection *flow.Connection, packets *flow.Packets) *flow.Connection {
 	if other := packets.FindConnection(connection.Flow.Reverse()); other.Flow == connection.Flow.Reverse() {
 		return other
 	}
@@ -50,7 +50,7 @@ func hasCommonContent(connection, other *flow.Connection) bool {
 			key := getSegmentKey(connection, &segments[i])
 			isCopy := func(candidate flow.Segment) bool {
 				return candidate.Sequence == key.sequence && getSegmentKey(other, &candidate) == key &&
-					haveEqualPrefix(connection.GetPayload(segment), other.GetPayload(&candidate))
+					HaveEqualPrefix(connection.GetPayload(segment), other.GetPayload(&candidate))
 			}
 			if (segment.Length > 0 || segment.Flags&packet.SYN != 0) && slices.ContainsFunc(other.Segments[direction.Reverse()], isCopy) {
 				return true
@@ -60,21 +60,9 @@ func hasCommonContent(connection, other *flow.Connection) bool {
 	return false
 }
 
-// measureConnection returns the range from the first segment of connection to its last.
-func measureConnection(connection *flow.Connection) timeline.Range {
-	return measureSegments(connection.Segments[flow.Inbound]).Hull(measureSegments(connection.Segments[flow.Outbound]))
-}
-
-func measureSegments(segments []flow.Segment) timeline.Range {
-	if len(segments) == 0 {
-		return timeline.Range{}
-	}
-	return timeline.Range{Start: segments[0].Time, End: segments[len(segments)-1].Time + 1}
-}
-
-// measureCommonSegments returns the range of those segments of connection that its other end holds too. Of several
+// MeasureCommonSegments returns the range of those segments of connection that its other end holds too. Of several
 // transmissions, the other end is taken to hold the last.
-func measureCommonSegments(connection, other *flow.Connection) (span timeline.Range) {
+func MeasureCommonSegments(connection, other *flow.Connection) (span timeline.Range) {
 	for _, direction := range directions {
 		copyCounts := make(map[segmentKey]int, len(other.Segments[direction.Reverse()]))
 		for i := range other.Segments[direction.Reverse()] {
@@ -91,30 +79,23 @@ func measureCommonSegments(connection, other *flow.Connection) (span timeline.Ra
 	return span
 }
 
-// findTranslatedFlow returns the outbound flow under which the host's tap holds a connection of the peer's tap, in
-// center or an adjacent tile, although it lacks the reverse flow.
-func (r *reader) findTranslatedFlow(atPeer *flow.Connection, center timeline.Tile) (flow wire.Flow, found bool) {
-	for tile := center - 1; tile <= center+1; tile++ {
-		if own := findOtherEnd(atPeer, r.readPackets(tile)); own != nil {
-			return own.Flow, own.Flow != atPeer.Flow.Reverse()
+// FindOwnFlow returns the outbound flow under which read, the host's tap, holds the peer's connection in center or an adjacent
+// tile. That is the reverse flow, unless addresses are translated.
+func FindOwnFlow(atPeer *flow.Connection, read flow.PacketReader, center timeline.Tile) wire.Flow {
+	reverse, tiles := atPeer.Flow.Reverse(), [...]timeline.Tile{center, center - 1, center + 1}
+	if slices.ContainsFunc(tiles[:], func(tile timeline.Tile) bool { return read(tile).FindIndex(reverse) >= 0 }) {
+		return reverse
+	}
+	for _, tile := range tiles {
+		if own := FindOtherEnd(atPeer, read(tile)); own != nil {
+			return own.Flow
 		}
 	}
-	return flow, false
+	return reverse
 }
 
-// holdsAddress reports whether the host's tap shows it using the address of endpoint, in the given directions, both
-// before and after time.
-func (r *reader) holdsAddress(endpoint wire.Endpoint, time int64, directions ...flow.Direction) bool {
-	var used timeline.Range
-	for tile := timeline.TileAt(time) - 1; tile <= timeline.TileAt(time)+1; tile++ {
-		connections := r.readPackets(tile).Connections
-		for i := range connections {
-			for _, direction := range directions {
-				if connections[i].Flow.Source.Addr() == endpoint.Addr() {
-					used = used.Hull(measureSegments(connections[i].Segments[direction]))
-				}
-			}
-		}
-	}
-	return used.Contains(time)
+// IsHeldBy reports whether connection, of a third tap, holds a copy of s.
+func (s *Segment) IsHeldBy(connection *flow.Connection) bool {
+	isCopy := func(other *flow.Segment) bool { return isSameTransmission(connection, other, s.Source, &s.Segment) }
+	return findSegment(s.Direction, isCopy, connection) != nil
 }
