@@ -21,12 +21,25 @@ func (n *node) isUnsent() bool { return n.primary.IsUnsent }
 
 // formatBlocked returns the blocked interval of n if that is unsent or a failed call, or else nil.
 func (t *tree) formatBlocked(n *node) *trace.Blocked {
-	switch {
-	case !n.isUnsent() && n.step.Outcome == "":
+	if !n.isUnsent() && n.step.Outcome == "" {
 		return nil
-	case n.step.Outcome != trace.Timeout && n.step.Outcome != trace.Unanswered:
-		return t.formatFlowBlock(n)
 	}
+	return t.formatFlowBlock(n)
+}
+
+// addNestedBlocks gives each call that got no timely reply, although its own flow was not blocked, the interval that delayed that reply.
+// t may be nil.
+func (t *tree) addNestedBlocks() {
+	for index := 0; t != nil && index < len(t.nodes); index++ {
+		if step := t.nodes[index].step; step != nil && step.Blocked == nil && (step.Outcome == trace.Timeout || step.Outcome == trace.Unanswered) {
+			step.Blocked = t.findNestedBlock(t.nodes[index])
+		}
+	}
+}
+
+// findNestedBlock follows the calls for which n has waited to the first blocked flow, or else to the last callee. It returns nil if that
+// is on the host of the callee of n.
+func (t *tree) findNestedBlock(n *node) *trace.Blocked {
 	deadline := t.findDeadline(n)
 	for call := n; ; {
 		if blocked := cmp.Or(t.formatFlowBlock(call), t.formatFlowBlock(call.reply)); blocked != nil {
