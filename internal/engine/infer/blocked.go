@@ -34,12 +34,24 @@ func (p *problem) solveWithBlocks(host deployment.HostIndex, tile timeline.Tile,
 		if err != nil {
 			return nil, err
 		}
+		p.exemptQueuedMessages()
 		p.solveAssignment(extent)
 		if extent.hasLoadedBlocks || !p.hasBlockSymptom() {
 			return extent, nil
 		}
 		if mayBeBlocked, err = extent.loadBlocks(); !mayBeBlocked || err != nil {
 			return extent, err
+		}
+	}
+}
+
+// exemptQueuedMessages lets the messages of a backlog stay without a run at no cost, since MatchBacklog finds their writers. Otherwise
+// the runs that are active at their transmission would take them.
+func (p *problem) exemptQueuedMessages() {
+	for position := 0; len(p.window.Blocks) > 0 && position < len(p.contestedRequests); position++ {
+		index := p.contestedRequests[position]
+		if event := p.window.Events[index].Source; event.MaxQueueDelay > 0 && !p.window.Host.CanStartRun(event) {
+			p.assignment.Events[index].Unexplained, p.assignment.Events[index].Price = 0, 0
 		}
 	}
 }
