@@ -133,6 +133,7 @@ func (p *peerTap) measureClock(tile timeline.Tile, isWide bool) *link.Clock {
 	key := Key{Tile: tile, Host: p.host, Stage: tileClockStage, Part: int32(peer)<<1 | int32(convertBool(isWide))}
 	result := readPart(p.reader, key, func(r *reader, tile timeline.Tile) *tileClock {
 		tap := newRepair(r, tile).getPeerTap(peer)
+		tap.fetchExchanges([]peerTile{{tap, tile - 1}, {tap, tile}, {tap, tile + 1}})
 		clock := tap.pair.MeasureClock(tile, isWide)
 		r.missing = selectUnreadable(r.missing)
 		return &tileClock{clock, tap.listUnreadable()}
