@@ -24,6 +24,9 @@ var errNoLeader = api.Errorf(http.StatusServiceUnavailable,
 // Propose commits command through the leader, retrying until ctx ends, and returns a local state
 // that includes it.
 func (c *Catalog) Propose(ctx context.Context, command Command) (*State, error) {
+	if (command.Dispute != nil || command.Prefer != nil || command.UpdateHold != nil) && c.GetState().Protocol < api.ProtocolVersion {
+		return nil, api.Errorf(http.StatusServiceUnavailable, "the catalog takes this change only once every collector is upgraded")
+	}
 	command.ClusterID = c.GetState().ClusterID
 	for {
 		index, err := c.submitCommand(ctx, command, true)
@@ -106,8 +109,6 @@ func (c *Catalog) serveProposal(w http.ResponseWriter, r *http.Request) error {
 	index, err := c.submitCommand(r.Context(), command, !r.URL.Query().Has("forwarded"))
 	if err == nil {
 		api.WriteJSON(w, index)
-	} else if command.Join != nil {
-		c.lastJoiner.Store(command.Join)
 	}
 	return err
 }

@@ -33,6 +33,8 @@ type State struct {
 	// Changes are the latest commands with a Request. ForgottenIndex is the index of the last one before them.
 	Changes        []Change `json:",omitempty"`
 	ForgottenIndex uint64   `json:",omitempty"`
+	// RepeatedHolds are the ids of the Holds that were created more than once. No command's effect depends on it.
+	RepeatedHolds []string `json:",omitempty"`
 	// DepartureIndex is the index at which a member last left the roster without handing over its segments.
 	DepartureIndex uint64 `json:",omitempty"`
 
@@ -87,6 +89,11 @@ type Command struct {
 	Conflict *Conflict   `json:"conflict,omitempty"`
 	// IsUnconfirmed, with EndEpoch, adds to Host.UnconfirmedEnds.
 	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
+
+	// Catalog.Propose refuses the commands below before protocol 4.
+	Dispute    *DisputeUpdate `json:"dispute,omitempty"`
+	Prefer     *Preference    `json:"prefer,omitempty"`
+	UpdateHold *HoldUpdate    `json:"update_hold,omitempty"`
 }
 
 // IsUpgraded reports whether every member has at least peer protocol 2.
@@ -162,6 +169,12 @@ func (s State) applyCommand(index uint64, command Command) *State {
 		s.applyResumption(*command.Resume)
 	case command.Conflict != nil:
 		s.applyConflict(*command.Conflict)
+	case command.Dispute != nil:
+		s.applyDisputeUpdate(*command.Dispute)
+	case command.Prefer != nil:
+		s.applyPreference(*command.Prefer)
+	case command.UpdateHold != nil:
+		s.applyHoldUpdate(*command.UpdateHold)
 	case command.AddHold != nil:
 		s.Holds = append(removeMatches(s.Holds, func(hold api.Hold) bool { return hold.ID == command.AddHold.ID }),
 			*command.AddHold)
@@ -197,7 +210,7 @@ func (s *State) applyClaim(claim Claim) {
 		return
 	}
 	if len(claim.Removed) > 0 {
-		host.Removed = append(slices.Clip(host.Removed), RemovedEpoch{claim.Epoch.ID, s.Index, claim.Removed})
+		host.Removed = append(slices.Clip(host.Removed), RemovedEpoch{Epoch: claim.Epoch.ID, Index: s.Index, Ranges: claim.Removed, IsAssumed: true})
 		host.Fenced = false // the new version invalidates the takeover in progress
 		s.setHost(claim.Epoch.Host, host)
 		return
@@ -206,6 +219,7 @@ func (s *State) applyClaim(claim Claim) {
 		host = host.applyRenewal(*claim.Renewal)
 	}
 	host.Fenced = false
+	host.RepeatedImports = host.listRepeatedImports(claim)
 	host.ImportIndex = max(host.ImportIndex, claim.StartIndex)
 	host.Spans = host.applyClaim(claim)
 	s.setHost(claim.Epoch.Host, host)

@@ -7,6 +7,7 @@
 //	derived     records computed from segments
 //	repair      restoring three copies
 //	retention   expiry
+//	holds       the time on which the answers of a hold depend
 //	models      published models
 //	status      health, coverage and metrics
 //	admin       holds, removal of epochs and decommissioning
@@ -40,6 +41,7 @@ import (
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/catalog"
 	"kilntrace/internal/cluster/collector/derived"
+	"kilntrace/internal/cluster/collector/holds"
 	"kilntrace/internal/cluster/collector/ingest"
 	"kilntrace/internal/cluster/collector/membership"
 	"kilntrace/internal/cluster/collector/models"
@@ -78,6 +80,7 @@ type Node struct {
 	derived   *derived.Store
 	repair    *repair.Service
 	retention *retention.Service
+	holds     *holds.Service
 	models    *models.Registry
 	status    *status.Reporter
 }
@@ -135,6 +138,7 @@ func (n *Node) openServices() error {
 	}
 	n.replica = replica.New(n.cluster, segments, retention.GetMargin(n.config.Retention), metrics)
 	n.replica.RestoreReports(fileutil.Directory(n.config.DataDirectory))
+	n.replica.RestoreCommits(fileutil.Directory(n.config.DataDirectory))
 	n.ingest = ingest.New(n.cluster, n.replica, metrics)
 	n.reader = read.New(n.cluster, n.replica, metrics)
 	n.ingest.FindDowntime = n.reader.FindDowntime
@@ -149,6 +153,7 @@ func (n *Node) openServices() error {
 		Period: n.config.Retention, Segments: segments, Derived: n.derived.Records, OnDeleted: n.repair.CheckPartitions,
 		SurveyCopies: n.repair.SurveyCopies, ListDeleted: n.status.ListDeleted,
 	}, metrics)
+	n.holds = &holds.Service{Cluster: n.cluster, Node: n, Records: n.derived, Interval: retention.GetStepInterval(n.config.Retention)}
 	n.cluster.DescribeStorage = n.describeStorage
 	n.cluster.Endpoint.RegisterMetrics(metrics)
 	registerer.MustRegister(n.status)
@@ -196,6 +201,10 @@ func (n *Node) saveReports(ctx context.Context) {
 	n.replica.SaveReports(ctx, fileutil.Directory(n.config.DataDirectory))
 }
 
+func (n *Node) saveCommits(ctx context.Context) {
+	n.replica.KeepCommitsSaved(ctx, fileutil.Directory(n.config.DataDirectory))
+}
+
 func (n *Node) releaseResources() {
 	n.listener.Close()
 	n.lockFile.Close() // a nil *os.File only returns an error
@@ -211,7 +220,7 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error { return n.serveRequests(ctx) })
 	group.Go(func() error { return n.cluster.Run(ctx) })
 	for _, task := range []func(context.Context){n.ingest.Run, n.derived.Run, n.repair.Run, n.repair.RunScrubber,
-		n.repair.RunDiskChecks, n.retention.Run, n.saveReports} {
+		n.repair.RunDiskChecks, n.retention.Run, n.holds.Run, n.saveReports, n.saveCommits} {
 		group.Go(func() error {
 			task(ctx)
 			return nil
@@ -228,5 +237,6 @@ func (n *Node) Run(ctx context.Context) error {
 	if closeErr := n.derived.Records.Close(); closeErr != nil {
 		n.Logger().Warn("cannot close the derived records; the next start scans them", "error", closeErr)
 	}
+	defer n.replica.SaveCommits(fileutil.Directory(n.config.DataDirectory), true)
 	return errors.Join(err, n.replica.Close())
 }
