@@ -29,7 +29,7 @@ From f6915996 to c3a40a14, on a shared and loaded machine.
 | Failed variants of `kilnsim wire check --variants 300` | 42 | 43 |
 
 Reading the three tiles of an earlier clock together then cut the batches to 6.9. The target of no slower ingest is missed, and the join has not been profiled. The generated variants show no gain. They were first run after the change, and their
-failures have not been analysed. Seed 32 is new among those that blame a tap which holds the message. Only the seeds of existing tests were tuned on.
+failures have not been analysed. Seed 32 was a regression: a tap's own duplicate passed for a retransmission (`TestCopiesInASkewedTapAreNoRetransmissions`). Only it and the seeds of existing tests were tuned on.
 
 ## Not done
 

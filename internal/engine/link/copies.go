@@ -114,9 +114,12 @@ func (s *copySearch) isLaterTransmission(own *flow.Segment) bool {
 	if segment.Length > 0 && timeline.TileAt(own.Time) > segment.getHostTile()+1 { // the decoder would not find the original
 		return false
 	}
+	isNearerCopy := func(other *flow.Segment) bool {
+		return 2*(other.Time-segment.PeerTime) > own.Time-segment.Time && sharesContent(&segment.Segment, other)
+	}
 	last := timeline.TileAt(segment.PeerTime + own.Time - segment.Time + segment.Uncertainty + BurstRadius)
 	for _, atPeer := range flow.IterateHistory(s.Peer, segment.Source.Flow, segment.GetPeerTile(), last) {
-		if segment.findRetransmission(atPeer) != nil {
+		if findSegment(segment.Direction.Reverse(), isNearerCopy, atPeer) != nil {
 			return true
 		}
 	}
