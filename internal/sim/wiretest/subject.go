@@ -142,6 +142,9 @@ func (c Case) runTrials(ctx context.Context) (*trial, error) {
 		}
 		t.CheckInvariance(reference.Review)
 	}
+	if c.ComparesInterfaces {
+		return t, t.compareInterfaces(ctx)
+	}
 	return t, nil
 }
 
