@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/dissect"
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
-	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
 )
@@ -28,7 +28,7 @@ const (
 // GetMaxSYNInterval returns the longest time between two SYNs of a connection that is established later than connectTimeout.
 // The intervals double, so the last is about half of the longest handshake.
 func (d *Decoder) GetMaxSYNInterval() int64 {
-	return min(d.getMaxMessageDuration()/2+int64(time.Second), maxBackoff)
+	return min(d.getMaxPause()/2+int64(time.Second), maxBackoff)
 }
 
 // attempt is the outcome of a SYN.
@@ -36,7 +36,7 @@ type attempt struct {
 	syn       locatedSegment
 	direction flow.Direction // of syn
 	outcome   wire.ConnectionError
-	end       arrival // of the packet that shows outcome; unused for wire.ConnectionTimeout
+	end       dissect.Arrival // of the packet that shows outcome; unused for wire.ConnectionTimeout
 	// isUndecided says that the only SYN has no answer, and that the tap has dropped packets that may hold one.
 	isUndecided bool
 	// answerDeadline is the time by which the callee has answered, if the connection was established.
@@ -50,51 +50,29 @@ func (c *connectionDecoder) addAttempt(a attempt) {
 		return
 	}
 	if a.isUndecided {
-		if c.span.Contains(a.syn.Time) {
-			c.tap.Causes = normalizeCauses(append(c.tap.Causes, "a connection attempt has no answer, but the capture has dropped "+
-				"packets that may hold one; capture with a larger buffer"))
+		if c.session.Span.Contains(a.syn.Time) {
+			c.session.Causes = append(c.session.Causes, "a connection attempt has no answer, but the capture has dropped "+
+				"packets that may hold one; capture with a larger buffer")
 		}
 		return
 	}
+	c.addContextFlow()
 	initialSequence := a.syn.Sequence - 1
-	call := wire.Message{Kind: wire.KindCall, From: from, To: to}
+	call := wire.Message{Time: a.syn.Time, Kind: wire.KindCall, From: from, To: to}
 	call.ID.Sequence = uint64(initialSequence)
-	call.CallID = attemptCallID | uint64(c.flows[a.direction].Source.Port())<<32 | uint64(initialSequence)
-	if c.span.Contains(a.syn.Time) {
-		c.addConnectionError(call, a.direction, a.outcome, a.syn.getArrival())
+	call.CallID = attemptCallID | uint64(c.session.Flows[a.direction].Source.Port())<<32 | uint64(initialSequence)
+	if c.session.Span.Contains(a.syn.Time) {
+		c.session.AddConnectionError(call, a.direction, a.outcome, a.syn.getArrival())
 	}
 	if a.outcome != wire.ConnectionTimeout {
-		c.addConnectionFailure(call, a.syn.Time, a.direction, a.outcome, a.end)
-	}
-}
-
-// addConnectionError adds an event with the kind, the components, the call id and the sequence of message.
-func (c *connectionDecoder) addConnectionError(message wire.Message, direction flow.Direction, outcome wire.ConnectionError, when arrival) {
-	c.addContextFlow()
-	event := c.addEvent(direction, message.ID.Sequence, 0, when)
-	event.ID.Ordinal, event.ConnectionError = wire.ConnectionErrorOrdinal, outcome
-	event.Kind, event.Failure = message.Kind, message.Kind == wire.KindReply
-	event.From, event.To = message.From, message.To
-	event.CallID = message.CallID
-}
-
-// addConnectionFailure adds the reply that ends call, which was sent in direction, if it lies in the tile.
-// The callee may have closed the connection before the call arrived; the reply then follows the call.
-func (c *connectionDecoder) addConnectionFailure(
-	call wire.Message, callTime int64, direction flow.Direction, outcome wire.ConnectionError, when arrival,
-) {
-	when.delayPast(callTime)
-	when.readable = when.first
-	if c.span.Contains(when.first) {
-		reply := wire.Message{ID: call.ID, CallID: call.CallID, Kind: wire.KindReply, From: call.To, To: call.From}
-		c.addConnectionError(reply, direction.Reverse(), outcome, when)
+		c.session.AddConnectionFailure(call, a.direction, a.outcome, a.end)
 	}
 }
 
 // findFailedAttempt returns the attempt to which the segments of the current tile belong, if it failed before the
 // connection carried payload.
 func (c *connectionDecoder) findFailedAttempt() (a attempt, found bool) {
-	if c.site == nil || c.current.Flow.Transport != wire.TCP || c.current.HasEstablishedPayload() {
+	if c.Site == nil || c.current.Flow.Transport != wire.TCP || c.current.HasEstablishedPayload() {
 		return a, false
 	}
 	// Only an ICMP error can be late: a router first waits for ARP.
@@ -152,7 +130,7 @@ func (c *connectionDecoder) findOutcome(a *attempt) {
 // caller wrote at once. A caller that has given up may complete the handshake for its pool; see isPooledWrite.
 func (c *connectionDecoder) findLateWrite(a *attempt) (writeTime int64, found bool) {
 	latestSYN, deadline := a.syn.Time, a.syn.Time+connectTimeout
-	limit := a.syn.Time + c.getMaxMessageDuration()
+	limit := a.syn.Time + c.getMaxPause()
 	var establishTime int64
 	for offset := a.syn.offset; c.getSpan(offset).Start <= deadline; offset++ {
 		for _, segment := range c.getSegments(offset, a.direction) {
@@ -210,7 +188,7 @@ func (c *connectionDecoder) findEarlyOutcome(a *attempt) {
 				}
 				return
 			case direction != a.direction && segment.Flags&packet.RST != 0:
-				a.outcome, a.end = wire.ConnectionRefused, describeSegment(connection, segment)
+				a.outcome, a.end = wire.ConnectionRefused, dissect.DescribeSegment(connection, segment)
 				deadline = min(deadline, segment.Time+maxRefusalInterval)
 			case a.outcome == wire.ConnectionRefused && segment.Flags&packet.RST != 0:
 			default:
@@ -221,9 +199,9 @@ func (c *connectionDecoder) findEarlyOutcome(a *attempt) {
 		}
 		// The caller may take an ICMP error for transient, and repeat its SYN (RFC 1122, section 4.2.3.9).
 		for _, rejection := range connection.Rejections {
-			isDecisive := answer.Segment == nil && (a.outcome == wire.ConnectionTimeout || a.end.first < latestSYN && latestSYN <= rejection.Time)
+			isDecisive := answer.Segment == nil && (a.outcome == wire.ConnectionTimeout || a.end.First < latestSYN && latestSYN <= rejection.Time)
 			if isDecisive && rejection.Direction == a.direction && rejection.Sequence+1 == a.syn.Sequence {
-				a.outcome, a.end = wire.ConnectionUnreachable, arrival{first: rejection.Time}
+				a.outcome, a.end = wire.ConnectionUnreachable, dissect.Arrival{First: rejection.Time}
 			}
 		}
 		packets := c.readTile(offset)
@@ -245,12 +223,16 @@ func (c *connectionDecoder) findEarlyOutcome(a *attempt) {
 // findRejection sets the outcome of a, which was established at establishTime in the tile at offset, if the
 // server closed the connection at once and the client sent nothing.
 func (c *connectionDecoder) findRejection(a *attempt, offset int, establishTime int64) {
-	closing, found := c.findFirstClose(a.direction.Reverse(), offset, offset+1)
+	closing, found := c.findSegment(a.direction.Reverse(), offset, offset+1, (*flow.Segment).IsClosing)
 	if !found || closing.Time-establishTime > maxRejectionDelay || closing.Acknowledges(a.syn.Sequence+1) {
 		return
 	}
-	// A server of a binary protocol may close a redundant connection, which is no failure.
-	if closing.Flags&packet.RST == 0 && c.getProtocol().Codec != protocol.HTTP1 {
+	if other, found := c.findSegment(a.direction, offset, closing.offset, (*flow.Segment).IsClosing); found && other.Time <= closing.Time &&
+		(other.Flags|closing.Flags)&packet.RST != 0 {
+		return
+	}
+	// Where either side may connect, a server may close a redundant connection, which is no failure.
+	if closing.Flags&packet.RST == 0 && !c.Codecs[c.current.Protocol].GetTraits().HasRoles {
 		return
 	}
 	for next := offset; next <= closing.offset+1; next++ {
@@ -265,26 +247,26 @@ func (c *connectionDecoder) findRejection(a *attempt, offset int, establishTime 
 // findAttemptComponents returns the caller and the callee of a, each unknown if several are possible.
 // isExpected is false if the deployment has no such pair, so that a comes from a scanner or a probe.
 func (c *connectionDecoder) findAttemptComponents(a attempt) (from, to deployment.ComponentIndex, isExpected bool) {
-	clientHost, serverHost := c.getHosts(a.direction)
-	port := c.flows[a.direction].Destination.Port()
+	clientHost, serverHost := c.session.GetHosts(a.direction)
+	port := c.session.Flows[a.direction].Destination.Port()
 	if !c.getProtocol().PortRanges.Contains(port) {
 		return from, to, false
 	}
-	callees := []deployment.ComponentIndex{c.site.FindListener(serverHost, port)}
-	if !c.site.MayRunOn(callees[0], serverHost) {
-		// Only the components of an HTTP protocol must list their ports.
-		hasPorts := func(component deployment.ComponentIndex) bool { return len(c.site.Components[component].Ports) > 0 }
+	callees := []deployment.ComponentIndex{c.Site.FindListener(serverHost, port)}
+	if !c.Site.MayRunOn(callees[0], serverHost) {
+		// Only the components of a protocol with roles must list their ports.
+		hasPorts := func(component deployment.ComponentIndex) bool { return len(c.Site.Components[component].Ports) > 0 }
 		callees = slices.DeleteFunc(c.listPossibleComponents(serverHost), hasPorts)
-		if c.getProtocol().Codec == protocol.HTTP1 || c.countAttemptedPorts(a) > len(callees) {
+		if c.Codecs[c.current.Protocol].GetTraits().HasRoles || c.countAttemptedPorts(a) > len(callees) {
 			return from, to, false
 		}
 	}
 	callers := c.listPossibleComponents(clientHost)
 	for _, callee := range callees {
-		if !slices.ContainsFunc(callers, func(caller deployment.ComponentIndex) bool { return c.site.HasPeer(caller, callee) }) {
+		if !slices.ContainsFunc(callers, func(caller deployment.ComponentIndex) bool { return c.Site.HasPeer(caller, callee) }) {
 			continue
 		}
-		caller := c.site.FindSoleCaller(clientHost, callee)
+		caller := c.Site.FindSoleCaller(clientHost, callee)
 		if !isExpected {
 			from, to = caller, callee
 			isExpected = true
@@ -299,7 +281,7 @@ func (c *connectionDecoder) findAttemptComponents(a attempt) (from, to deploymen
 }
 
 func (d *Decoder) listPossibleComponents(host deployment.HostIndex) []deployment.ComponentIndex {
-	return slices.Concat(d.site.ListHostComponents(host), d.site.ListStandbyComponents(host))
+	return slices.Concat(d.Site.ListHostComponents(host), d.Site.ListStandbyComponents(host))
 }
 
 // scanKey identifies the SYNs between two hosts for one protocol, in and next to one tile.

@@ -233,7 +233,7 @@ func TestScansAreNoAttempts(t *testing.T) {
 	}
 	scanned, unlisted := newServerTap(t, streamPort), newServerTap(t, httpPort)
 	refusePorts(scanned, 7010, 7011, 7012)
-	unlisted.decoder.site.Components[1].Peers = []string{}
+	unlisted.decoder.Site.Components[1].Peers = []string{}
 	refusePorts(unlisted, httpPort)
 	for _, tap := range []*serverTap{scanned, unlisted} {
 		if actual := describeExchanges(tap.decodeAll()); actual != "" {
@@ -669,7 +669,7 @@ func TestMalformedStatusLineIsNotUnderstood(t *testing.T) {
 
 func TestListeningPortDecidesTheRoles(t *testing.T) {
 	tap := newServerTap(t, httpPort)
-	tap.decoder.description.Protocols[4].PortRanges[0].First = httpPort - 1
+	tap.decoder.Description.Protocols[4].PortRanges[0].First = httpPort - 1
 	s := tap.newSession(0, 1, 2)
 	s.ports[toServer] = httpPort - 1
 	newExchange(func(*session) {})(s)

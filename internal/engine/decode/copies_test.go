@@ -170,11 +170,9 @@ func TestResponseAfterTheLongestActivationHasItsCall(t *testing.T) {
 	s.advanceTime(45 * time.Second)
 	s.sendReply(1)
 	actual := describeExchanges(tap.decodeAll())
-	testutil.ExpectFailure(t, "6.4", func(t testing.TB) {
-		if actual != "call:reply" {
-			t.Errorf("result is %q, expected an answered call", actual)
-		}
-	})
+	if actual != "call:reply" {
+		t.Errorf("result is %q, expected an answered call", actual)
+	}
 	tap.decoder.MaxReplyDelay = int64(time.Minute)
 	if actual := describeExchanges(tap.decodeAll()); actual != "call:reply" {
 		t.Errorf("result is %q with a MaxReplyDelay of 1m, expected an answered call", actual)

@@ -7,13 +7,11 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/dissect/rasta"
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
 )
-
-// maxChannelDelay is how much later than the fastest redundant channel another may deliver its copy.
-const maxChannelDelay = int64(2 * time.Second)
 
 const (
 	// MaxDatagramDelay is how late the network may deliver a datagram with a wider number, or its copy.
@@ -141,7 +139,7 @@ func rejectsAnswer(fromClient, fromServer []flow.Segment) bool {
 // diagnoseNetworks adds a cause if two VLANs carry different bytes under one sequence number of the current incarnation.
 // They are then two connections that cannot be told apart at both taps.
 func (c *connectionDecoder) diagnoseNetworks() {
-	if c.site == nil || c.current.Flow.Transport != wire.TCP || c.current.IsPlain() {
+	if c.Site == nil || c.current.Flow.Transport != wire.TCP || c.current.IsPlain() {
 		return
 	}
 	for _, segments := range c.current.Segments {
@@ -161,8 +159,8 @@ func (c *connectionDecoder) diagnoseNetworks() {
 			}
 			first, second := c.current.GetPayload(other), c.current.GetPayload(segment)
 			if size := min(len(first), len(second)); !bytes.Equal(first[:size], second[:size]) {
-				c.tap.Causes = normalizeCauses(append(c.tap.Causes, "two VLANs carry different connections with equal addresses, "+
-					"ports and sequence numbers; capture only one of them"))
+				c.session.Causes = append(c.session.Causes, "two VLANs carry different connections with equal addresses, "+
+					"ports and sequence numbers; capture only one of them")
 				return
 			}
 		}
@@ -195,7 +193,7 @@ func (h *history) removeLateCopies(connection *flow.Connection, offset int) *flo
 		}
 		lowest, isContiguous, _ := flow.FindLowestSequence(datagrams)
 		payloads := map[uint32][][]byte{} // by sequence number, which a new connection can repeat
-		for earlier := offset - timeline.CountTiles(maxChannelDelay); earlier < offset; earlier++ {
+		for earlier := offset - timeline.CountTiles(rasta.MaxChannelDelay); earlier < offset; earlier++ {
 			source := h.readConnection(earlier)
 			for i := range source.Segments[direction] {
 				if datagram := &source.Segments[direction][i]; flow.Subtract(datagram.Sequence, lowest) >= 0 {

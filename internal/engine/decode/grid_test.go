@@ -266,11 +266,9 @@ func TestPipelineThatIsOlderThanTheHistoryKeepsItsPairs(t *testing.T) {
 		s.sendReply(number - 1)
 	}
 	actual := describeMessages(tap.decodeAll())
-	testutil.ExpectFailure(t, "6.2", func(t testing.TB) {
-		if !slices.Contains(actual, "90 answered by 90") {
-			t.Error("request 90 lacks its own response")
-		}
-	})
+	if !slices.Contains(actual, "90 answered by 90") {
+		t.Error("request 90 lacks its own response")
+	}
 }
 
 // listReplies returns the numbers of the ambiguous replies of tap, and of the others that have the wrong call.
@@ -296,8 +294,8 @@ func TestOldPipelineThatShowsInItsHistoryHasNoCertainWrongPair(t *testing.T) {
 		batchSize  int
 	}{{"item", 1}, {"other", 2}} {
 		tap := newServerTap(t, httpPort)
-		for index := range tap.decoder.types {
-			if described := &tap.decoder.types[index]; described.Name == "Ok" {
+		for index := range tap.decoder.Types {
+			if described := &tap.decoder.Types[index]; described.Name == "Ok" {
 				described.Fields[0].Name = test.replyField
 			}
 		}
@@ -413,11 +411,9 @@ func TestHTTPInATunnelThatIsOlderThanTheHistoryIsNotDecoded(t *testing.T) {
 		t.Errorf("messages %q in a tunnel of 3 s, expected %q", actual, expected)
 	}
 	actual := decodeTunnel(60)
-	testutil.ExpectFailure(t, "6.1", func(t testing.TB) {
-		if !slices.Equal(actual, expected) {
-			t.Errorf("messages %q in a tunnel of 60 s, expected %q", actual, expected)
-		}
-	})
+	if !slices.Equal(actual, expected) {
+		t.Errorf("messages %q in a tunnel of 60 s, expected %q", actual, expected)
+	}
 }
 
 func TestBodyAfterAContinueResponseIsNoRequest(t *testing.T) {

@@ -46,7 +46,7 @@ func (c *connectionDecoder) moveDelayedMessage() {
 		return
 	}
 	c.addContextFlow()
-	id := wire.ID{Flow: c.flows[flow.Outbound], Sequence: uint64(syn.Sequence)}
+	id := wire.ID{Flow: c.session.Flows[flow.Outbound], Sequence: uint64(syn.Sequence)}
 	if payload.offset == 0 {
 		c.movedIDs = append(c.movedIDs, id)
 		return
@@ -57,7 +57,7 @@ func (c *connectionDecoder) moveDelayedMessage() {
 				event.PeerTime, event.IsPartlyCaptured = event.Time, syn.Recovered
 			}
 			event.Time, event.EffectiveTime = syn.Time, syn.Time
-			*c.addEvent(flow.Outbound, id.Sequence, int(event.Size), syn.getArrival()) = event
+			*c.session.AddEvent(flow.Outbound, id.Sequence, int(event.Size), syn.getArrival()) = event
 		}
 	}
 }
@@ -77,7 +77,7 @@ func (c *connectionDecoder) removeMovedMessages(events []wire.Event) []wire.Even
 // findFirstSYN returns the first SYN that the host has sent for the current incarnation, if the handshake reaches into the
 // current tile or ends in the one before.
 func (c *connectionDecoder) findFirstSYN() (syn locatedSegment, found bool) {
-	if c.site == nil || c.current.Flow.Transport != wire.TCP {
+	if c.Site == nil || c.current.Flow.Transport != wire.TCP {
 		return syn, false
 	}
 	if previous := c.getConnection(-1); c.flags&packet.SYN == 0 && previous.IsPlain() {

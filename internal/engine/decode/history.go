@@ -5,23 +5,17 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/dissect"
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
 )
 
-const (
-	// maxLookback is the least of Decoder.getMaxMessageDuration.
-	maxLookback = int64(16 * time.Second)
-	// maxAbortDelay is the least of Decoder.getMaxCallAge.
-	maxAbortDelay = int64(5 * time.Second)
-)
+// maxLookback is the least of Decoder.getMaxPause.
+const maxLookback = int64(16 * time.Second)
 
-// getMaxMessageDuration returns how long a sender may be blocked within a binary message or an HTTP header.
-func (d *Decoder) getMaxMessageDuration() int64 { return max(d.MaxReplyDelay, maxLookback) }
-
-// getMaxCallAge returns how long before a close or an HTTP response the calls that it ends are searched.
-func (d *Decoder) getMaxCallAge() int64 { return max(d.MaxReplyDelay, maxAbortDelay) }
+// getMaxPause returns dissect.Session.MaxPause.
+func (d *Decoder) getMaxPause() int64 { return max(d.MaxReplyDelay, maxLookback) }
 
 const nearTileRadius = 8
 
@@ -176,12 +170,6 @@ func (h *history) followConnection(offset int) *flow.Connection {
 	return candidates[index].Connection
 }
 
-// hasReadOtherSegments reports whether getConnection has returned a segment of another tile.
-func (h *history) hasReadOtherSegments() bool {
-	hasSegments := func(c *flow.Connection) bool { return c.CountSegments() > 0 }
-	return slices.ContainsFunc(h.earlier, hasSegments) || slices.ContainsFunc(h.later, hasSegments)
-}
-
 func (h *history) getSpan(offset int) timeline.Range { return (h.tile + timeline.Tile(offset)).Range() }
 
 // locatedSegment is a segment with the tile offset and the connection that hold it.
@@ -191,7 +179,9 @@ type locatedSegment struct {
 	offset     int
 }
 
-func (s locatedSegment) getArrival() arrival { return describeSegment(s.connection, s.Segment) }
+func (s locatedSegment) getArrival() dissect.Arrival {
+	return dissect.DescribeSegment(s.connection, s.Segment)
+}
 
 // findSegment returns the first segment of direction at the offsets first to last that isMatch accepts.
 func (h *history) findSegment(direction flow.Direction, first, last int, isMatch func(*flow.Segment) bool) (_ locatedSegment, found bool) {
@@ -214,107 +204,6 @@ func (h *history) isOpenedAt(offset int) bool {
 		}
 	}
 	return false
-}
-
-// findClose returns the first FIN or RST of direction at the offsets first to last that its receiver accepts.
-func (h *history) findClose(direction flow.Direction, first, last int) (closing locatedSegment, found bool) {
-	for offset := first; offset <= last; offset++ {
-		closing, found = h.findSegment(direction, offset, offset, func(s *flow.Segment) bool {
-			return s.IsClosing() && !h.isStaleReset(direction, offset, s)
-		})
-		if found {
-			break
-		}
-	}
-	return closing, found
-}
-
-// isStaleReset reports whether segment, which is of direction in the tile at offset, is an RST whose sequence number its
-// receiver had already acknowledged, and so ignores (RFC 9293, section 3.5.3). It reads no further earlier tile.
-func (h *history) isStaleReset(direction flow.Direction, offset int, segment *flow.Segment) bool {
-	if segment.Flags&packet.RST == 0 {
-		return false
-	}
-	// An RST may repeat the number of a FIN. Refusing a SYN, it has the number 0.
-	const finLength = 1
-	for ; offset >= -len(h.earlier) && segment.Sequence != 0; offset-- {
-		for _, reverse := range slices.Backward(h.getSegments(offset, direction.Reverse())) {
-			if reverse.Time < segment.Time && reverse.Flags&packet.ACK != 0 {
-				return reverse.Acknowledges(segment.Sequence + finLength + 1)
-			}
-		}
-	}
-	return false
-}
-
-// findFirstClose returns the first FIN or RST of direction at the offsets first to last, unless it answers
-// one of the other direction. Of two FINs that cross, each is the first.
-func (h *history) findFirstClose(direction flow.Direction, first, last int) (closing locatedSegment, found bool) {
-	closing, found = h.findClose(direction, first, last)
-	if !found || h.acknowledgesFIN(direction, closing, first) {
-		return closing, false
-	}
-	other, isOtherClosed := h.findClose(direction.Reverse(), first, closing.offset)
-	if isOtherClosed && (other.Flags|closing.Flags)&packet.RST != 0 {
-		return closing, closing.Time < other.Time
-	}
-	return closing, !isOtherClosed || !closing.Acknowledges(other.GetControlEnd())
-}
-
-// findAcceptedClose returns closing, a segment of direction, or the RST that the host has accepted instead. If the network
-// has lost the bytes before an RST, the host repeats its acknowledgement (RFC 5961, section 3.2), and gets a second RST with
-// that number.
-func (h *history) findAcceptedClose(direction flow.Direction, closing locatedSegment) locatedSegment {
-	if closing.Flags&packet.RST == 0 || direction != flow.Inbound {
-		return closing
-	}
-	challenge, found := h.findSegment(flow.Outbound, closing.offset, closing.offset+1, func(s *flow.Segment) bool { return s.Time >= closing.Time })
-	if !found || challenge.Flags != packet.ACK || challenge.Acknowledges(closing.Sequence) {
-		return closing
-	}
-	second, found := h.findSegment(flow.Inbound, challenge.offset, closing.offset+1, func(s *flow.Segment) bool {
-		return s.Time >= challenge.Time && s.Flags&packet.RST != 0 && s.Sequence == challenge.Acknowledgement
-	})
-	if !found {
-		return closing
-	}
-	return second
-}
-
-// acknowledgesFIN reports whether segment, which is of direction, acknowledges one sequence number more than the payloads
-// of the other direction from the tile at offset first on. That shows a FIN even if the tap has missed it.
-func (h *history) acknowledgesFIN(direction flow.Direction, segment locatedSegment, first int) bool {
-	if segment.Flags&packet.ACK == 0 {
-		return false
-	}
-	finSequence := segment.Acknowledgement - 1
-	_, isReached := h.findSegment(direction.Reverse(), first, segment.offset, func(s *flow.Segment) bool {
-		return s.Length > 0 && s.GetEnd() == finSequence
-	})
-	_, isPassed := h.findSegment(direction.Reverse(), first, segment.offset, func(s *flow.Segment) bool {
-		return (s.Length > 0 || s.Flags&packet.FIN != 0) && flow.Subtract(s.GetEnd(), finSequence) > 0
-	})
-	return isReached && !isPassed
-}
-
-// isClosedFirst reports whether the current tile holds a FIN or RST of direction, whose sender closed first.
-func (h *history) isClosedFirst(direction flow.Direction) bool {
-	if h.flags&(packet.FIN|packet.RST) == 0 {
-		return false
-	}
-	if _, found := h.findSegment(direction, 0, 0, (*flow.Segment).IsClosing); !found {
-		return false
-	}
-	_, found := h.findFirstClose(direction, -1, 0)
-	return found
-}
-
-// findBase returns a sequence number of direction near the current tile, which must hold a segment.
-func (h *history) findBase(direction flow.Direction) uint32 {
-	if segments := h.getSegments(0, direction); len(segments) > 0 {
-		return segments[0].Sequence
-	}
-	return h.getSegments(0, direction.Reverse())[0].Acknowledgement
 }
 
 func (h *history) getSegments(offset int, direction flow.Direction) []flow.Segment {

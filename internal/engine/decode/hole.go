@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/dissect"
+	"kilntrace/internal/engine/dissect/rasta"
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -219,9 +221,9 @@ func (h *history) scanHoles(
 	}
 	firstOffset, reordering := -1, maxDatagramReordering
 	if connection.Flow.Transport == wire.RedundantUDP {
-		firstOffset = -timeline.CountTiles(maxChannelDelay) - 1 // a late copy in the tile before can start a hole
-		reordering = maxChannelDelay
-		lastOffset *= timeline.CountTiles(maxChannelDelay)
+		firstOffset = -timeline.CountTiles(rasta.MaxChannelDelay) - 1 // a late copy in the tile before can start a hole
+		reordering = rasta.MaxChannelDelay
+		lastOffset *= timeline.CountTiles(rasta.MaxChannelDelay)
 	} else if connection.Flow.Transport == wire.UDP && connection.GetDuplicateWindow() > flow.DuplicateWindow {
 		firstOffset, reordering = -timeline.CountTiles(MaxDatagramDelay), MaxDatagramDelay
 		if direction == flow.Inbound {
@@ -257,17 +259,38 @@ func (h *history) scanHoles(
 	return holes
 }
 
-// addHoles adds the holes of the current connection that hold messages of which nothing was decoded.
-func (c *connectionDecoder) addHoles() {
-	for direction := range flow.DirectionCount {
-		holes := c.findHoles(direction, 1)
-		if len(holes) > 0 && c.current.Flow.Transport == wire.TCP {
-			holes = slices.DeleteFunc(holes, func(hole Hole) bool { return direction == flow.Inbound && c.isAwaited(hole) })
-			holes = c.alignHoles(holes, direction)
-		} else if redundant, isRedundant := c.codecs[c.current.Protocol].(redundantCodec); isRedundant && direction == flow.Inbound {
-			holes = slices.DeleteFunc(holes, func(hole Hole) bool { return redundant.isAwaited(c, hole) })
+// addHoles adds those of holes, which are of the current connection, that hold messages of which nothing was decoded.
+func (c *connectionDecoder) addHoles(holes []Hole) {
+	for _, hole := range holes {
+		if c.current.Flow.Transport == wire.TCP {
+			if hole.Outbound || !c.isAwaited(hole) {
+				c.addAlignedHole(hole)
+			}
+		} else if machine, retransmits := c.getMachine().(dissect.Retransmitter); hole.Outbound || !retransmits ||
+			!machine.AwaitsRetransmission(hole.Start, hole.Span) {
+			c.tap.Holes = append(c.tap.Holes, hole)
 		}
-		c.tap.Holes = append(c.tap.Holes, holes...)
+	}
+}
+
+// addAlignedHole moves the ends of a TCP hole to the boundaries of the messages around it, and adds what remains.
+func (c *connectionDecoder) addAlignedHole(hole Hole) {
+	direction := flow.Inbound
+	if hole.Outbound {
+		direction = flow.Outbound
+	}
+	stream := &c.session.Streams[direction]
+	start, end := stream.GetPosition(hole.Start), stream.GetPosition(hole.End)
+	index := slices.IndexFunc(c.session.Skipped[direction], func(skipped dissect.Extent) bool { return skipped.Start < end && end <= skipped.End })
+	if index < 0 {
+		return
+	}
+	skipped := c.session.Skipped[direction][index]
+	hole.Start, hole.End = uint32(max(start, skipped.Start)), uint32(min(stream.FindHole(end), skipped.End))
+	if last := len(c.tap.Holes) - 1; last >= 0 && c.tap.Holes[last].Flow == hole.Flow && c.tap.Holes[last].End == hole.Start {
+		c.tap.Holes[last].End, c.tap.Holes[last].Span.End = hole.End, hole.Span.End
+	} else if hole.GetLength() > finLength || c.hasPayloadFrom(direction, hole.End) {
+		c.tap.Holes = append(c.tap.Holes, hole)
 	}
 }
 
@@ -281,33 +304,27 @@ func (h *history) isAwaited(hole Hole) bool {
 	return isAnswered && !h.isAcknowledged(flow.Inbound, hole.Start+1)
 }
 
-// alignHoles moves the ends of TCP holes to the boundaries of the framed messages around them.
-func (c *connectionDecoder) alignHoles(holes []Hole, direction flow.Direction) []Hole {
-	s, extents := &c.streams[direction], c.extents[direction]
-	var aligned []Hole
-	for _, hole := range holes {
-		if len(extents) > 0 {
-			start, end := flow.Subtract(hole.Start, s.base), flow.Subtract(hole.End, s.base)
-			next, _ := slices.BinarySearchFunc(extents, end, func(message extent, position int) int { return message.start - position })
-			end += len(s.getBytes(end))
-			if next < len(extents) {
-				end = min(end, extents[next].start)
-			}
-			if next > 0 {
-				start = max(start, extents[next-1].end)
-			}
-			hole.Start, hole.End = s.getSequence(start), s.getSequence(max(start, end))
-		}
-		if last := len(aligned) - 1; last >= 0 && aligned[last].End == hole.Start && hole.End != hole.Start {
-			aligned[last].End, aligned[last].Span.End = hole.End, hole.Span.End
-		} else if hole.GetLength() > 1 || hole.GetLength() == 1 && c.hasPayloadFrom(direction, hole.End) {
-			aligned = append(aligned, hole)
-		}
-	}
-	return aligned
-}
-
 // hasPayloadFrom reports whether the current tile has bytes of direction from sequence on, so that no FIN precedes them.
 func (h *history) hasPayloadFrom(direction flow.Direction, sequence uint32) bool {
 	return slices.ContainsFunc(h.getSegments(0, direction), func(s flow.Segment) bool { return s.Length > 0 && flow.Subtract(s.Sequence, sequence) >= 0 })
+}
+
+// skipToOpening returns the start of hole, which is of direction, or the number within it at which a RaSTA connection starts in
+// one of the tiles at the offsets first to last. It returns the end if the PDU there may be a late one of the connection before.
+func (h *history) skipToOpening(hole Hole, direction flow.Direction, first, last int) (start uint32) {
+	start = hole.Start
+	hasPredecessor := false
+	for offset := first; offset <= last; offset++ {
+		connection := h.getConnection(offset)
+		for _, pdu := range connection.Segments[direction] {
+			switch isOpening := rasta.IsOpening(connection.GetPayload(&pdu)); {
+			case isOpening && hasPredecessor:
+				return hole.End
+			case isOpening && pdu.Sequence-start <= hole.End-start:
+				start = pdu.Sequence
+			}
+			hasPredecessor = hasPredecessor || pdu.GetEnd() == hole.End
+		}
+	}
+	return start
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"kilntrace/internal/engine/dissect"
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
 )
@@ -47,7 +48,7 @@ func TestResponsesPairWithTheirRequests(t *testing.T) {
 				itemByID[event.CallID] = item
 			} else if itemByID[event.CallID] == item {
 				pairCount++
-			} else if event.CallID != UnpairedCallID {
+			} else if event.CallID != dissect.UnpairedCallID {
 				t.Errorf("seed %d: response %s is paired with request %s", seed, item, itemByID[event.CallID])
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/dissect"
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -96,7 +97,7 @@ func (c *connectionDecoder) hasReplyBefore(call *wire.Event, end int64) bool {
 	for tile := timeline.TileAt(span.Start); tile <= timeline.TileAt(end); tile++ {
 		if slices.ContainsFunc(c.decodeCapturedTile(tile), func(event wire.Event) bool {
 			return event.Kind == wire.KindReply && event.ID.Flow == flow && span.Contains(event.Time) &&
-				(event.CallID == call.CallID || event.CallID == UnpairedCallID)
+				(event.CallID == call.CallID || event.CallID == dissect.UnpairedCallID)
 		}) {
 			return true
 		}
@@ -115,7 +116,7 @@ func (c *connectionDecoder) countLaterValues(message *wire.Event, start int64) i
 		if mayCause(event, message) && event.From != message.To {
 			count = max(count, countSharedValues(message, event, func(index, otherIndex int) bool {
 				return message.Fields[index].Number > math.MaxUint8 ||
-					c.types[message.Type].Fields[index].Name == c.types[event.Type].Fields[otherIndex].Name
+					c.Types[message.Type].Fields[index].Name == c.Types[event.Type].Fields[otherIndex].Name
 			}))
 		}
 	}
@@ -178,6 +179,6 @@ func (c *connectionDecoder) decodeCapturedTile(tile timeline.Tile) []wire.Event 
 	if c.capturedEvents == nil {
 		c.capturedEvents = map[timeline.Tile][]wire.Event{}
 	}
-	c.capturedEvents[tile] = c.DecodeAlone(c.host, tile, flow.NewPackets(connections))
+	c.capturedEvents[tile] = c.DecodeAlone(c.session.Host, tile, flow.NewPackets(connections))
 	return c.capturedEvents[tile]
 }

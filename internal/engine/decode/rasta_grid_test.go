@@ -27,6 +27,18 @@ type sciTelegram struct{ messageType, number byte }
 
 const commandType, statusType = 1, 3
 
+// rastaPDU holds the header fields of a PDU that the simulated endpoints use.
+type rastaPDU struct {
+	kind                uint16
+	sequence, confirmed uint32
+}
+
+func (p *rastaPDU) isData() bool { return p.kind == dataPDU || p.kind == retransmittedDataPDU }
+
+func (p *rastaPDU) isOpening() bool {
+	return p.kind == connectionRequestPDU || p.kind == connectionResponsePDU
+}
+
 // sentPDU is a PDU with its telegrams.
 type sentPDU struct {
 	rastaPDU
@@ -132,7 +144,7 @@ func (l *rastaLink) receivePDU(direction flow.Direction, pdu sentPDU) {
 	if isInOrder || pdu.kind == retransmissionResponsePDU || pdu.isOpening() {
 		receiver.confirmed, receiver.isRequesting, isInOrder = pdu.sequence, false, true
 	}
-	receiver.unconfirmed = slices.DeleteFunc(receiver.unconfirmed, func(own sentPDU) bool { return !isAfter(own.sequence, pdu.confirmed) })
+	receiver.unconfirmed = slices.DeleteFunc(receiver.unconfirmed, func(own sentPDU) bool { return flow.Subtract(own.sequence, pdu.confirmed) <= 0 })
 	if pdu.kind == retransmissionRequestPDU {
 		repeated := receiver.unconfirmed
 		receiver.unconfirmed = nil

@@ -7,8 +7,19 @@ import (
 	"testing"
 	"time"
 
+	"kilntrace/internal/engine/dissect"
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
+)
+
+// The PDU types and header sizes of RaSTA and SCI, stated independently of the codec.
+const (
+	connectionRequestPDU, connectionResponsePDU         = 6200, 6201
+	retransmissionRequestPDU, retransmissionResponsePDU = 6212, 6213
+	disconnectionPDU, heartbeatPDU                      = 6216, 6220
+	dataPDU, retransmittedDataPDU                       = 6240, 6241
+
+	redundancyHeaderSize, safetyHeaderSize, sciNameSize, sciHeaderSize = 8, 28, 20, 43
 )
 
 // encodePDU returns a datagram with one telegram for each of types.
@@ -90,7 +101,7 @@ func describeStatuses(tap Tap) string {
 	var words []string
 	for _, event := range tap.Events {
 		word := fmt.Sprintf("%d:%d", event.ID.Sequence, event.CallID>>16)
-		if event.CallID == UnpairedCallID {
+		if event.CallID == dissect.UnpairedCallID {
 			word = fmt.Sprintf("%d:none", event.ID.Sequence)
 		} else if event.IsCallAmbiguous {
 			word += "?"

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/dissect"
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/packets/packet"
@@ -59,7 +60,7 @@ func TestLateResponsePairsWithARequestThatTheFilterLacks(t *testing.T) {
 			s.advanceTime(5 * time.Second)
 			s.sendReply(2)
 		})(tap.newSession(0, 100, 200))
-		if result, _ := tap.decodeLastTile(requestTile); len(result.Events) != 1 || result.Events[0].CallID == UnpairedCallID {
+		if result, _ := tap.decodeLastTile(requestTile); len(result.Events) != 1 || result.Events[0].CallID == dissect.UnpairedCallID {
 			t.Errorf("idle for %v: events are %+v, expected one paired response", idleTime, result.Events)
 		}
 	}

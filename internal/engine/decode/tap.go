@@ -4,8 +4,8 @@ import (
 	"unsafe"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/dissect"
 	"kilntrace/internal/engine/flow"
-	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
 
@@ -15,7 +15,7 @@ type Tap struct {
 	// whole is Lost. One whose type is not described has UnknownType.
 	wire.Arena
 	Holes   []Hole // those that a packet of the tile revealed
-	Signals []Signal
+	Signals []dissect.Signal
 	// ContextFlows lists, by Connection.Flow, the connections for which DecodeAlone may give other events.
 	ContextFlows []wire.Flow
 	// Causes says, sorted, why application traffic of the tile is not in Events.
@@ -39,32 +39,5 @@ func (t *Tap) countUnit(description string) {
 
 // Size returns the approximate memory use of t in bytes.
 func (t *Tap) Size() int {
-	return t.Arena.Size() + len(t.Holes)*int(unsafe.Sizeof(Hole{})) + len(t.Signals)*int(unsafe.Sizeof(Signal{}))
-}
-
-// SignalKind classifies a Signal.
-type SignalKind uint8
-
-// The kinds of signal.
-const (
-	Reset       SignalKind = iota // TCP RST
-	Close                         // TCP FIN
-	Unreachable                   // an ICMP error rejected a packet of Flow
-	Heartbeat                     // RaSTA heartbeat
-	Disconnect                    // RaSTA disconnection request
-	IdleReset                     // TCP RST of a connection without an open call
-)
-
-func (k SignalKind) String() string {
-	return [...]string{"reset", "close", "unreachable", "heartbeat", "disconnect", "idle reset"}[k]
-}
-
-// Signal is a packet that shows the state of a connection and is not a message.
-type Signal struct {
-	Flow     wire.Flow
-	Time     int64
-	Peer     deployment.HostIndex
-	Kind     SignalKind
-	Outbound bool   // the direction of Flow
-	Sequence uint32 // for Unreachable, Rejection.Sequence
+	return t.Arena.Size() + len(t.Holes)*int(unsafe.Sizeof(Hole{})) + len(t.Signals)*int(unsafe.Sizeof(dissect.Signal{}))
 }
