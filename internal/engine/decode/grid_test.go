@@ -259,7 +259,7 @@ func TestPipelineThatIsOlderThanTheHistoryKeepsItsPairs(t *testing.T) {
 	s := tap.newSession(0, 1, 2)
 	s.openConnection()
 	s.sendCall(1)
-	for number := 2; number <= 100; number++ { // one or two requests are open at all times
+	for number := 2; number <= 200; number++ { // one or two requests are open at all times
 		s.advanceTime(500 * millisecond)
 		s.sendCall(number)
 		s.advanceTime(500 * millisecond)
@@ -269,6 +269,11 @@ func TestPipelineThatIsOlderThanTheHistoryKeepsItsPairs(t *testing.T) {
 	if !slices.Contains(actual, "90 answered by 90") {
 		t.Error("request 90 lacks its own response")
 	}
+	testutil.ExpectFailure(t, "6.2", func(t testing.TB) {
+		if !slices.Contains(actual, "190 answered by 190") {
+			t.Error("request 190 lacks its own response")
+		}
+	})
 }
 
 // listReplies returns the numbers of the ambiguous replies of tap, and of the others that have the wrong call.
@@ -414,6 +419,12 @@ func TestHTTPInATunnelThatIsOlderThanTheHistoryIsNotDecoded(t *testing.T) {
 	if !slices.Equal(actual, expected) {
 		t.Errorf("messages %q in a tunnel of 60 s, expected %q", actual, expected)
 	}
+	actual = decodeTunnel(200)
+	testutil.ExpectFailure(t, "6.1", func(t testing.TB) {
+		if !slices.Equal(actual, expected) {
+			t.Errorf("messages %q in a tunnel of 200 s, expected %q", actual, expected)
+		}
+	})
 }
 
 func TestBodyAfterAContinueResponseIsNoRequest(t *testing.T) {

@@ -30,13 +30,6 @@ type Tap struct {
 	AcknowledgedMisses []timeline.Tile
 }
 
-func (t *Tap) countUnit(description string) {
-	if t.UnitCounts == nil {
-		t.UnitCounts = map[string]int{}
-	}
-	t.UnitCounts[description]++
-}
-
 // Size returns the approximate memory use of t in bytes.
 func (t *Tap) Size() int {
 	return t.Arena.Size() + len(t.Holes)*int(unsafe.Sizeof(Hole{})) + len(t.Signals)*int(unsafe.Sizeof(dissect.Signal{}))

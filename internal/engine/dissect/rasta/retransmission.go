@@ -154,10 +154,6 @@ func IsRetransmission(datagram []byte) bool {
 	return readPDUKind(datagram) == retransmittedDataPDU
 }
 
-func isOfRetransmission(kind uint16) bool {
-	return kind == retransmissionRequestPDU || kind == retransmittedDataPDU
-}
-
 // hasRetransmission reports whether the receiver asked for PDUs again, or the sender repeated one.
 func (f *pduFlow) hasRetransmission() bool {
 	return len(f.requests) > 0 || slices.ContainsFunc(f.sent, func(pdu capturedPDU) bool { return pdu.kind == retransmittedDataPDU })
