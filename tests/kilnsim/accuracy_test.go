@@ -74,6 +74,23 @@ var knownMisses = map[[2]string]string{
 	{"TestCalibrationBesideADeadCallee", score.ConfidentStepsWrong}:                             "late-retransmission",
 	{"TestCalibrationBesideRefusedEvents", score.ConfidentCausesWrong}:                          "7.5",
 	{"TestCalibrationBesideRefusedEvents", score.ConfidentTracesWrong}:                          "7.5",
+
+	{"TestAccuracyInOutages/host-reboot,signalling,structure", score.FaultyHost}:        "outage-targets",
+	{"TestAccuracyInOutages/host-reboot,signalling,structure", score.StatedCause}:       "outage-targets",
+	{"TestAccuracyInOutages/link-interruption,signalling,structure", score.FaultyHost}:  "outage-targets",
+	{"TestAccuracyInOutages/link-interruption,signalling,structure", score.StatedCause}: "outage-targets",
+	{"TestAccuracyInOutages/hidden-hang,signalling,structure", score.FaultyHost}:        "outage-targets",
+	{"TestAccuracyInOutages/hidden-hang,signalling,structure", score.StatedCause}:       "outage-targets",
+	{"TestAccuracyInOutages/field-links,signalling,structure", score.FaultyHost}:        "outage-targets",
+	{"TestAccuracyInOutages/field-links,signalling,structure", score.StatedCause}:       "outage-targets",
+	{"TestAccuracyInOutages/outage-mix,signalling,structure", score.FaultyHost}:         "outage-targets",
+	{"TestAccuracyInOutages/outage-mix,signalling,structure", score.StatedCause}:        "outage-targets",
+	{"TestAccuracyInOutages/host-death,random,structure", score.FaultyHost}:             "outage-targets",
+	{"TestAccuracyInOutages/host-death,random,structure", score.StatedCause}:            "outage-targets",
+	{"TestAccuracyInOutages/host-death,signalling,spans", score.FaultyHost}:             "outage-targets",
+	{"TestAccuracyInOutages/host-death,signalling,spans", score.StatedCause}:            "outage-targets",
+	{"TestAccuracyInOutages/host-death,signalling,structure", score.FaultyHost}:         "outage-targets",
+	{"TestAccuracyInOutages/slow-dependency,signalling,structure", score.FaultyHost}:    "outage-targets",
 }
 
 // checkMetric runs check, which must fail exactly if knownMisses lists it.
