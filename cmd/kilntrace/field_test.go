@@ -53,13 +53,6 @@ var openFieldBugs = map[string]string{
 	"proxy-retries-after-503":        "unprofiled-retries",
 	"refusal-after-refused-ipv6":     "unprofiled-retries",
 
-	"otlp-ingress-client-span":         "misread-spans",
-	"otlp-redacted-query":              "misread-spans",
-	"otlp-redirect-in-one-client-span": "misread-spans",
-	"otlp-rpc-response-status-code":    "misread-spans",
-	"otlp-sampled-timer":               "misread-spans",
-	"otlp-server-spans-with-skew":      "misread-spans",
-
 	"container-bridge-on-any-interface": "translated-addresses",
 	"nat-of-both-addresses":             "translated-addresses",
 
