@@ -47,11 +47,6 @@ func runFieldCommand(t testing.TB, arguments []string, statuses ...int) (output,
 
 // openFieldBugs holds the known issue of each input that does not give its expected result.
 var openFieldBugs = map[string]string{
-	"ipv6-fallback-after-200-ms":     "unprofiled-retries",
-	"proxy-queues-requests":          "unprofiled-retries",
-	"proxy-reconnects-after-refusal": "unprofiled-retries",
-	"proxy-retries-after-503":        "unprofiled-retries",
-	"refusal-after-refused-ipv6":     "unprofiled-retries",
 
 	"otlp-ingress-client-span":         "misread-spans",
 	"otlp-redacted-query":              "misread-spans",
