@@ -52,15 +52,17 @@ func TestAnswersChangeOnlyWithTheSolverRevision(t *testing.T) {
 	}
 }
 
-// Beside goldenWorkloads, the bundles hold inputs that this release decodes differently.
-func TestBundlesOfTheThirdReleaseAreIntact(t *testing.T) {
-	paths, err := filepath.Glob(filepath.Join("testdata", "solver-revision-3", "*.zip"))
-	if err != nil || len(paths) <= len(goldenWorkloads) {
-		t.Fatalf("found the bundles %v, with the error %v", paths, err)
-	}
-	for _, path := range paths {
-		if result, err := export.VerifyFile(t.Context(), path, ""); err != nil || result.SolverRevision != 3 {
-			t.Errorf("%s: error %v, expected an intact bundle of revision 3", path, err)
+// Beside goldenWorkloads, the bundles of revision 3 hold inputs that later releases decode differently.
+func TestBundlesOfEarlierReleasesAreIntact(t *testing.T) {
+	for revision, expectedCount := range map[int]int{3: 15, 4: 6} {
+		paths, err := filepath.Glob(filepath.Join("testdata", fmt.Sprint("solver-revision-", revision), "*.zip"))
+		if err != nil || len(paths) != expectedCount {
+			t.Fatalf("found the bundles %v, with the error %v; expected %d", paths, err, expectedCount)
+		}
+		for _, path := range paths {
+			if result, err := export.VerifyFile(t.Context(), path, ""); err != nil || result.SolverRevision != revision {
+				t.Errorf("%s: error %v, expected an intact bundle of revision %d", path, err, revision)
+			}
 		}
 	}
 }

@@ -14,11 +14,11 @@ import (
 )
 
 type accuracyFlags struct {
-	matrix      bench.Matrix
-	location    testbed.Workspace
-	format      cli.Format
-	plotPath    string
-	wrongCauses bool
+	matrix                    bench.Matrix
+	location                  testbed.Workspace
+	format                    cli.Format
+	plotPath                  string
+	wrongCauses, showsTargets bool
 }
 
 func newAccuracyCommand() *cobra.Command {
@@ -36,11 +36,14 @@ func newAccuracyCommand() *cobra.Command {
 	options.format.Register(command)
 	flags := command.Flags()
 	flags.StringSliceVar(&options.matrix.Scenarios, "scenarios", nil,
-		"scenario `NAMES`, or all (default: full,storm,few-fields if there is no WORKLOAD)")
+		"scenario `NAMES`; outages for no-fault and those with faults; or all (default: full,storm,few-fields if there is no WORKLOAD)")
 	flags.StringSliceVar(&options.matrix.Applications, "applications", []string{"signalling", "random"}, "application `NAMES`")
+	flags.StringSliceVar(&options.matrix.Models, "models", []string{bench.StructureModel},
+		"model `KINDS`: structure, or spans for one without a structure or a profiled timeout")
 	flags.UintSliceVar(&options.matrix.Seeds, "seeds", []uint{1}, "`SEEDS`, whose counts are summed")
 	flags.IntVar(&options.matrix.Concurrency, "jobs", 2, "number of workloads to measure at once")
 	flags.StringVar(&options.plotPath, "plot", "", "write a calibration plot of all answers to this SVG `FILE`")
+	flags.BoolVar(&options.showsTargets, "targets", false, "print only the metrics of the targets for outages, and which of those each row misses")
 	flags.BoolVar(&options.wrongCauses, "wrong-causes", false,
 		"print the true (-) and the stated (+) path of each wrong cause to standard error")
 	return command
@@ -55,6 +58,8 @@ func (f *accuracyFlags) runMatrix(command *cobra.Command, workloads []string) er
 	}
 	if slices.Contains(matrix.Scenarios, "all") {
 		matrix.Scenarios = scenario.ListNames()
+	} else if index := slices.Index(matrix.Scenarios, "outages"); index >= 0 {
+		matrix.Scenarios = slices.Replace(matrix.Scenarios, index, index+1, append([]string{scenario.NoFault}, scenario.ListOutageNames()...)...)
 	} else if len(matrix.Scenarios)+len(workloads) == 0 {
 		matrix.Scenarios = []string{"full", "storm", "few-fields"}
 	}
@@ -67,6 +72,9 @@ func (f *accuracyFlags) runMatrix(command *cobra.Command, workloads []string) er
 	total := table.SumRows().Accuracy
 	if f.plotPath != "" {
 		err = errors.Join(err, os.WriteFile(f.plotPath, bench.PlotCalibration(&total), 0o644))
+	}
+	if f.showsTargets {
+		return errors.Join(err, writeReport(command, f.format, bench.OutageTable(table), total.ViolationCount))
 	}
 	return errors.Join(err, writeReport(command, f.format, table, total.ViolationCount))
 }

@@ -23,6 +23,7 @@ func addScenarioFlags(command *cobra.Command, options *scenario.Options) {
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of every random choice")
 	flags.IntVar(&options.ProfileMessages, "profile-messages", 0, "approximate size of the profile (default 100000; 1000000 with --profile-production)")
 	flags.BoolVar(&options.ProfileProduction, "profile-production", false, "profile another run of production instead of the test environment")
+	flags.BoolVar(&options.SpansOnly, "spans-only", false, "write no structure, and a profile in which no call times out")
 	addSizeFlags(command, options)
 }
 
@@ -35,7 +36,7 @@ func addSizeFlags(command *cobra.Command, options *scenario.Options) {
 
 func addCaptureFlags(command *cobra.Command, options *scenario.Options) {
 	flags := command.Flags()
-	flags.DurationVar(&options.Duration, "duration", 0, "length of the captures (default 6s; 38s for long-activations, 10s for failover)")
+	flags.DurationVar(&options.Duration, "duration", 0, "length of the captures (default 6s, or the scenario's minimum)")
 	flags.IntVar(&options.QueryCount, "queries", scenario.DefaultQueryCount, "largest number of failure queries")
 }
 

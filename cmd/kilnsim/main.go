@@ -15,6 +15,7 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "kilnsim", Short: "Simulated application, scorer and benchmarks"}
 	root.AddCommand(newFaultsCommand())
 	root.AddCommand(newSimulateCommand())
+	root.AddCommand(newRecordCommand())
 	root.AddCommand(newTruthCommand())
 	root.AddCommand(newScoreCommand())
 	root.AddCommand(newAuditCommand())
@@ -25,5 +26,6 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newReplayCommand())
 	root.AddCommand(newBenchCommand())
 	root.AddCommand(newAccuracyCommand())
+	root.AddCommand(newWireCommand())
 	return root
 }

@@ -13,8 +13,7 @@ func newTruthCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "truth DIR",
 		Short: "Add profile.jsonl, queries and ground truth to a recorded run of a real application",
-		Example: `  examples/routes/record.sh run
-  kilnsim truth run
+		Example: `  kilnsim truth run
   kilnsim accuracy run`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {

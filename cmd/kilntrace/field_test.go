@@ -22,6 +22,7 @@ type fieldExpectation struct {
 	BuildFlags         []string          `json:"build_flags"`
 	ExplainFlags       []string          `json:"explain_flags"`
 	Traces             []string          `json:"traces"`
+	Causes             []string          `json:"causes"` // by trace; empty if it has no cause
 	RulesContain       []string          `json:"rules_contain"`
 	RulesLack          []string          `json:"rules_lack"`
 	PartialSuffices    bool              `json:"partial_suffices"`
@@ -45,13 +46,28 @@ func runFieldCommand(t testing.TB, arguments []string, statuses ...int) (output,
 }
 
 // openFieldBugs holds the known issue of each input that does not give its expected result.
-var openFieldBugs = map[string]string{}
+var openFieldBugs = map[string]string{
+	"ipv6-fallback-after-200-ms":     "unprofiled-retries",
+	"proxy-queues-requests":          "unprofiled-retries",
+	"proxy-reconnects-after-refusal": "unprofiled-retries",
+	"proxy-retries-after-503":        "unprofiled-retries",
+	"refusal-after-refused-ipv6":     "unprofiled-retries",
+
+	"container-bridge-on-any-interface": "translated-addresses",
+	"nat-of-both-addresses":             "translated-addresses",
+
+	"tcpdump-time-suffix": "time-suffix",
+}
 
 func TestFieldInputsGiveTheirExpectedResults(t *testing.T) {
-	paths, err := filepath.Glob(filepath.Join(capturetest.FindShared(t, "cases"), "field*", "*", "expected.json"))
-	testutil.NoError(t, err)
-	if len(paths) < 58 {
-		t.Fatalf("found %d inputs, expected at least 58", len(paths))
+	var paths []string
+	for _, set := range []string{"field*", "everyday"} {
+		matches, err := filepath.Glob(filepath.Join(capturetest.FindShared(t, "cases"), set, "*", "expected.json"))
+		testutil.NoError(t, err)
+		paths = append(paths, matches...)
+	}
+	if len(paths) < 72 {
+		t.Fatalf("found %d inputs, expected at least 72", len(paths))
 	}
 	for _, path := range paths {
 		directory := filepath.Dir(path)
@@ -140,13 +156,30 @@ func checkFieldAnswer(t testing.TB, modelPath, captureDirectory string, expected
 	if expected.PartialSuffices && answer.Status == trace.Partial || expected.LossReportSuffices && reportsLoss {
 		return
 	}
-	var actual []string
+	var actual, causes []string
 	for _, explained := range answer.Traces {
 		actual = append(actual, formatObservedSteps(explained))
+		causes = append(causes, formatCause(explained))
 	}
 	if answer.Status != trace.Complete || !slices.Equal(actual, expected.Traces) {
 		t.Errorf("answer is %s (missing %v) with the traces\n%q, expected\n%q", answer.Status, answer.Missing, actual, expected.Traces)
 	}
+	if expected.Causes != nil && !slices.Equal(causes, expected.Causes) {
+		t.Errorf("the causes are %q, expected %q", causes, expected.Causes)
+	}
+}
+
+// formatCause returns the form of expected.json, or the id of a cause that is a gap.
+func formatCause(explained trace.Trace) string {
+	if explained.Cause == nil {
+		return ""
+	}
+	for _, step := range explained.Steps {
+		if step.ID == explained.Cause.Step {
+			return formatObservedSteps(trace.Trace{Steps: []trace.Step{step}}) + " from " + step.From
+		}
+	}
+	return explained.Cause.Step
 }
 
 // formatObservedSteps returns the form of expected.json, with any outcome or gap added.

@@ -89,6 +89,7 @@ func (a *activation) callLocal(to, messageType string, values fields, handle fun
 	ctx, clientSpan := a.startSpan(a.ctx, a.component, trace.SpanKindClient, call)
 	defer clientSpan.End()
 	callee, serverSpan := a.receiveMessage(ctx, trace.SpanKindServer, call)
+	callee.applyFaults()
 	reply := handle(callee)
 	replyRecord := callee.newReplyRecord(reply)
 	serverSpan.SetAttributes(attribute.String("kilntrace.reply", reply.replyType))

@@ -23,10 +23,13 @@ type client struct {
 
 func (p *process) newClient(caller, callee, address string, timeout time.Duration) *client {
 	transport := &http.Transport{DialContext: p.dialServer, MaxIdleConnsPerHost: maxIdleConnections}
+	if p.hasNoTimeouts {
+		timeout = time.Hour
+	}
 	return &client{
 		callee:    callee,
 		address:   address,
-		timeout:   timeout,
+		timeout:   timeout * time.Duration(p.timeScale),
 		transport: otelhttp.NewTransport(transport, otelhttp.WithSpanOptions(withComponent(caller))),
 	}
 }
@@ -34,10 +37,15 @@ func (p *process) newClient(caller, callee, address string, timeout time.Duratio
 // callRemote waits for the reply, the timeout, or the loss of the connection.
 func (a *activation) callRemote(c *client, target endpoint, values fields) result {
 	call := a.newRecord("call", target.messageType, c.callee, values)
+	call.Timeout = c.timeout
 	ctx, cancel := context.WithTimeout(a.ctx, c.timeout)
 	defer cancel()
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		GotConn: func(info httptrace.GotConnInfo) { call.ID = info.Conn.(*connection).allocateRequestID() },
+		// The call is logged before it is written, since the process may end first, or the transport repeat it on another connection.
+		GotConn: func(info httptrace.GotConnInfo) {
+			call.ID = info.Conn.(*connection).allocateRequestID()
+			a.log.addRecord(call)
+		},
 	})
 	reply, err := c.sendRequest(ctx, target, values)
 	switch {
@@ -48,6 +56,9 @@ func (a *activation) callRemote(c *client, target endpoint, values fields) resul
 		call.TimedOut, reply = true, result{reason: reasonTimeout, messageID: call.ID}
 	default:
 		call.Aborted, reply = true, result{reason: reasonConnection, messageID: call.ID}
+	}
+	if err != nil {
+		call.FailureTime = getTime()
 	}
 	a.log.addRecord(call)
 	return reply

@@ -10,7 +10,7 @@ import (
 // Client ports are used in order, so that a pair of endpoints names one connection of a run.
 const (
 	firstClientPort = 20000
-	clientPortCount = 40000
+	clientPortCount = 20000 // for each of at most two boots
 )
 
 // connection counts its requests. Both ends derive the same id for a request from that count, so the ground
@@ -30,7 +30,7 @@ func (c *connection) allocateRequestID() string {
 }
 
 func (p *process) dialServer(ctx context.Context, network, address string) (net.Conn, error) {
-	dialer := net.Dialer{LocalAddr: &net.TCPAddr{Port: firstClientPort + int(p.dialCount.Add(1))%clientPortCount}}
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{Port: firstClientPort + p.boot*clientPortCount + int(p.dialCount.Add(1))%clientPortCount}}
 	socket, err := dialer.DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err

@@ -66,11 +66,11 @@ func (c *fieldController) driveMotor(a *activation, moveID string) result {
 		a.log.addRecord(record{ID: moveID, Link: &link{"wait", []string{selected.stalledID}}})
 	}
 	if a.sampleEvent(0.002) {
-		time.Sleep(stallTime)
+		time.Sleep(stallTime * time.Duration(a.timeScale))
 		selected.stalledID = a.triggerID
 		selected.stallEndTime = time.Now()
 	}
-	time.Sleep(a.sampleDelay(throwTime))
+	time.Sleep(a.sampleDelay(throwTime * time.Duration(a.timeScale)))
 	if a.sampleEvent(0.006) {
 		return result{replyType: "Obstructed", reason: reasonPointObstructed}
 	}

@@ -1,5 +1,5 @@
 // Command routes is a small railway application of several processes that talk HTTP. Each process holds one
-// or more components. README.md describes the application, and record.sh runs it.
+// or more components. README.md describes the application, and kilnsim record runs it.
 package main
 
 import (
@@ -44,6 +44,10 @@ func main() {
 	flag.StringVar(&config.spanPath, "spans", "", "file for OTLP spans; without it the process is not traced")
 	flag.Uint64Var(&config.seed, "seed", 1, "seed of the requests and the faults")
 	flag.Float64Var(&config.requestRate, "rate", 100, "SetRoute requests per second, for the desk")
+	flag.IntVar(&config.boot, "boot", 0, "number of earlier starts of this role; it keeps ports and message ids distinct")
+	flag.IntVar(&config.timeScale, "time-scale", 1, "factor on timeouts, on the times of point machines and on worker counts")
+	flag.BoolVar(&config.hasNoTimeouts, "no-timeouts", false, "let every call wait for its reply")
+	flag.Func("fault", "`COMPONENT START END DELAY`, in nanoseconds: slow the component down, or with DELAY 0 hang it", config.addFault)
 	flag.Parse()
 	if err := runRole(config); err != nil {
 		log.Fatalf("%s: %v", config.role, err)

@@ -28,9 +28,11 @@ type record struct {
 	Failure     bool   `json:"failure,omitempty"`
 	Cause       string `json:"cause,omitempty"` // the failure that this one propagates
 	Link        *link  `json:"link,omitempty"`
-	// A call without a reply timed out, or its connection was closed or refused.
-	TimedOut bool `json:"timed_out,omitempty"`
-	Aborted  bool `json:"aborted,omitempty"`
+	// A call without a reply timed out, or its connection was closed or refused, at FailureTime.
+	TimedOut    bool          `json:"timed_out,omitempty"`
+	Aborted     bool          `json:"aborted,omitempty"`
+	FailureTime int64         `json:"failure_ns,omitempty"`
+	Timeout     time.Duration `json:"timeout_ns,omitempty"`
 }
 
 // link names the messages of other requests that explain a failure.

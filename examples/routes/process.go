@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"math"
 	"math/rand/v2"
@@ -19,6 +20,9 @@ type processConfig struct {
 	logPath, spanPath string
 	seed              uint64
 	requestRate       float64
+	boot, timeScale   int
+	hasNoTimeouts     bool
+	faults            []fault
 }
 
 // process holds what the components of one process share.
@@ -32,7 +36,7 @@ type process struct {
 }
 
 func newProcess(config processConfig) (*process, error) {
-	log, err := createMessageLog(config.logPath, config.role)
+	log, err := createMessageLog(config.logPath, fmt.Sprint(config.role, "-", config.boot))
 	if err != nil {
 		return nil, err
 	}

@@ -24,7 +24,7 @@ type request struct {
 }
 
 func (p *process) newServer(component, address string, workerCount int) *server {
-	return &server{process: p, component: component, address: address, mux: http.NewServeMux(), workers: make(chan struct{}, workerCount)}
+	return &server{process: p, component: component, address: address, mux: http.NewServeMux(), workers: make(chan struct{}, workerCount*p.timeScale)}
 }
 
 type requestIDKey struct{}
@@ -33,7 +33,9 @@ type requestIDKey struct{}
 func (s *server) addHandler(target endpoint, handle func(request)) {
 	pattern := target.method + " " + target.path
 	traced := otelhttp.NewHandler(http.HandlerFunc(func(writer http.ResponseWriter, received *http.Request) {
-		handle(request{s.newActivation(received), writer})
+		current := s.newActivation(received)
+		current.applyFaults()
+		handle(request{current, writer})
 	}), pattern, otelhttp.WithSpanOptions(withComponent(s.component)))
 	s.mux.HandleFunc(pattern, func(writer http.ResponseWriter, received *http.Request) {
 		id := received.Context().Value(connectionKey{}).(*connection).allocateRequestID()

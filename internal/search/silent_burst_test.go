@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/packets/packet"
@@ -39,15 +38,8 @@ func TestBurstThatTakesTheEndOfAConnectionLeavesItsCallAnswered(t *testing.T) {
 		if !strings.HasPrefix(answer, "complete; GetTrain 0 (Ok") {
 			t.Errorf("after %s the answer is %q, expected an answered call", serviceTime, answer)
 		}
-		checkResults := func(t testing.TB) {
-			if result.Total > 0 {
-				t.Errorf("after %s the search has %d unanswered calls, expected none", serviceTime, result.Total)
-			}
-		}
-		if serviceTime == time.Second {
-			testutil.ExpectFailure(t, "silent-burst", checkResults)
-		} else {
-			checkResults(t)
+		if result.Total > 0 {
+			t.Errorf("after %s the search has %d unanswered calls, expected none", serviceTime, result.Total)
 		}
 	}
 }

@@ -80,7 +80,7 @@ func describeCalls(t *testing.T, site *journeytest.Site) []string {
 
 func TestLossAtOneTapChangesNoOutcomePairingOrFinding(t *testing.T) {
 	t.Parallel()
-	openCases := []string{"http,150ms,1ms,6", "tcp,150ms,1ms,6", "udp,150ms,1ms,5", "udp,50µs,150ms,6"}
+	openCases := []string{"udp,50µs,150ms,6"}
 	links := []struct{ minLatency, jitter time.Duration }{
 		{journeytest.Transit, 20 * time.Millisecond}, {journeytest.Transit, 150 * time.Millisecond}, {150 * time.Millisecond, time.Millisecond},
 	}

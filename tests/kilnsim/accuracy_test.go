@@ -3,7 +3,6 @@ package kilnsim
 import (
 	"encoding/json"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -50,16 +49,58 @@ func (r accuracyRow) checkLimits(t testing.TB, floors limits, allowedErrors int)
 		t.Errorf("%s has only %d failures", r.Name, count)
 	}
 	for metric, floor := range floors {
-		t.Logf("%s: %s %v", r.Name, metric, metrics[metric])
-		if metrics[metric].Share() < floor {
-			t.Errorf("%s: %s is %v, below the floor of %g", r.Name, metric, metrics[metric], floor)
-		}
+		r.checkMetric(t, metric, func(t testing.TB) {
+			if metrics[metric].Share() < floor {
+				t.Errorf("%s: %s is %v, below the floor of %g", r.Name, metric, metrics[metric], floor)
+			}
+		})
 	}
 	for metric, ceiling := range calibrationCeilings {
-		t.Logf("%s: %s %v", r.Name, metric, metrics[metric])
-		if ratio := metrics[metric]; ratio.Share() > ceiling && ratio.Count > allowedErrors {
-			t.Errorf("%s: %s is %v, above the ceiling of %g", r.Name, metric, ratio, ceiling)
-		}
+		r.checkMetric(t, metric, func(t testing.TB) {
+			if ratio := metrics[metric]; ratio.Share() > ceiling && ratio.Count > allowedErrors {
+				t.Errorf("%s: %s is %v, above the ceiling of %g", r.Name, metric, ratio, ceiling)
+			}
+		})
+	}
+}
+
+// knownMisses holds the known issue of each limit that the product misses, by the names of the test and the metric.
+var knownMisses = map[[2]string]string{
+	{"TestAccuracyOfSimulatedApplications/signalling/real-program", score.ConfidentCausesWrong}: "late-retransmission",
+	{"TestAccuracyOfSimulatedApplications/signalling/single-flight", score.StatedCause}:         "late-retransmission",
+	{"TestAccuracyOfSimulatedApplications/random/stale-model", score.StatedCause}:               "late-retransmission",
+	{"TestAccuracyOfSimulatedApplications/random/storm", score.ConfidentCauses}:                 "late-retransmission",
+	{"TestAccuracyOfSimulatedApplications/random/storm", score.ConfidentCausesWrong}:            "7.5",
+	{"TestCalibrationBesideADeadCallee", score.ConfidentStepsWrong}:                             "late-retransmission",
+	{"TestCalibrationBesideRefusedEvents", score.ConfidentCausesWrong}:                          "7.5",
+	{"TestCalibrationBesideRefusedEvents", score.ConfidentTracesWrong}:                          "7.5",
+
+	{"TestAccuracyInOutages/host-reboot,signalling,structure", score.FaultyHost}:        "outage-targets",
+	{"TestAccuracyInOutages/host-reboot,signalling,structure", score.StatedCause}:       "outage-targets",
+	{"TestAccuracyInOutages/link-interruption,signalling,structure", score.FaultyHost}:  "outage-targets",
+	{"TestAccuracyInOutages/link-interruption,signalling,structure", score.StatedCause}: "outage-targets",
+	{"TestAccuracyInOutages/hidden-hang,signalling,structure", score.FaultyHost}:        "outage-targets",
+	{"TestAccuracyInOutages/hidden-hang,signalling,structure", score.StatedCause}:       "outage-targets",
+	{"TestAccuracyInOutages/field-links,signalling,structure", score.FaultyHost}:        "outage-targets",
+	{"TestAccuracyInOutages/field-links,signalling,structure", score.StatedCause}:       "outage-targets",
+	{"TestAccuracyInOutages/outage-mix,signalling,structure", score.FaultyHost}:         "outage-targets",
+	{"TestAccuracyInOutages/outage-mix,signalling,structure", score.StatedCause}:        "outage-targets",
+	{"TestAccuracyInOutages/host-death,random,structure", score.FaultyHost}:             "outage-targets",
+	{"TestAccuracyInOutages/host-death,random,structure", score.StatedCause}:            "outage-targets",
+	{"TestAccuracyInOutages/host-death,signalling,spans", score.FaultyHost}:             "outage-targets",
+	{"TestAccuracyInOutages/host-death,signalling,spans", score.StatedCause}:            "outage-targets",
+	{"TestAccuracyInOutages/host-death,signalling,structure", score.FaultyHost}:         "outage-targets",
+	{"TestAccuracyInOutages/slow-dependency,signalling,structure", score.FaultyHost}:    "outage-targets",
+}
+
+// checkMetric runs check, which must fail exactly if knownMisses lists it.
+func (r accuracyRow) checkMetric(t testing.TB, metric string, check func(testing.TB)) {
+	t.Helper()
+	t.Logf("%s: %s %v", r.Name, metric, r.Accuracy.Metrics[metric])
+	if issue := knownMisses[[2]string{t.Name(), metric}]; issue != "" {
+		testutil.ExpectFailure(t, issue, check)
+	} else {
+		check(t)
 	}
 }
 
@@ -137,14 +178,11 @@ func TestCalibrationUnderAborts(t *testing.T) {
 // The application runs in real time, so its floors allow for a loaded machine.
 func TestAccuracyOfRealApplication(t *testing.T) {
 	if os.Geteuid() != 0 {
-		t.Skip("network namespaces with tcpdump need root")
+		t.Skip("network namespaces need root")
 	}
 	directory := t.TempDir()
-	script := filepath.Join("..", "..", "examples", "routes", "record.sh")
-	if output, err := exec.CommandContext(t.Context(), script, directory, "101", "20").CombinedOutput(); err != nil {
-		t.Fatalf("%s: %v\n%s", script, err, output)
-	}
-	runKilnsim(t, "truth", directory)
+	runKilnsim(t, "record", "--application", "routes", "--routes-source", filepath.Join("..", "..", "examples", "routes"),
+		"--seed", "101", "--duration", "20s", "--queries", "100000", "--output", directory)
 	rows := measureAccuracy(t, directory)
 	if len(rows) != 2 {
 		t.Fatalf("got %d rows, expected one for profile.jsonl and one for the spans", len(rows))

@@ -9,9 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/base/wait"
-	"kilntrace/internal/engine/trace"
 )
 
 // The routes that read and change the catalog.
@@ -65,58 +63,6 @@ func (c *Client) ListModels(ctx context.Context) (models []ModelInfo, err error)
 // FetchModel returns the model file of version.
 func (c *Client) FetchModel(ctx context.Context, version string) ([]byte, error) {
 	return c.Call(ctx, http.MethodGet, ModelsPath+"/"+url.PathEscape(version), nil)
-}
-
-// Hold exempts the segments that overlap [Start, End) from retention.
-type Hold struct {
-	ID    string    `json:"id,omitempty"`    // derived from the other fields before any extension
-	Hosts []string  `json:"hosts,omitempty"` // empty: every host
-	Start time.Time `json:"start"`
-	End   time.Time `json:"end"`
-	Note  string    `json:"note,omitempty"`
-}
-
-// Range returns the held interval.
-func (h Hold) Range() timeline.Range {
-	return timeline.Range{Start: h.Start.UnixNano(), End: h.End.UnixNano()}
-}
-
-// IncludesHost reports whether the hold applies to host.
-func (h Hold) IncludesHost(host string) bool {
-	return len(h.Hosts) == 0 || slices.Contains(h.Hosts, host)
-}
-
-// CreatedHold is a new hold, and the time in it of which the cluster has no packets to keep.
-type CreatedHold struct {
-	Hold
-	Missing []trace.Missing `json:"missing"`
-}
-
-// AddHold creates a hold and returns it with its ID.
-func (c *Client) AddHold(ctx context.Context, hold Hold) (created CreatedHold, err error) {
-	err = c.requestChange(ctx, http.MethodPost, HoldsPath, hold, &created)
-	return created, err
-}
-
-// ExtendedStartParameter is the query parameter of ExtendHold.
-const ExtendedStartParameter = "extended_start"
-
-// ExtendHold gives the result of AddHold an earlier start, under the same ID. A collector of an earlier release ignores start.
-func (c *Client) ExtendHold(ctx context.Context, hold Hold, start time.Time) (extended CreatedHold, err error) {
-	query := url.Values{ExtendedStartParameter: {start.UTC().Format(time.RFC3339Nano)}}
-	err = c.requestChange(ctx, http.MethodPost, HoldsPath+"?"+query.Encode(), hold, &extended)
-	return extended, err
-}
-
-// ListHolds returns the holds, oldest first.
-func (c *Client) ListHolds(ctx context.Context) (holds []Hold, err error) {
-	err = c.CallJSON(ctx, http.MethodGet, HoldsPath, nil, &holds)
-	return holds, err
-}
-
-// ReleaseHold deletes the hold with the given id.
-func (c *Client) ReleaseHold(ctx context.Context, id string) error {
-	return c.requestChange(ctx, http.MethodDelete, HoldsPath+"/"+url.PathEscape(id), nil, new(Hold))
 }
 
 // DecommissionRequest asks for a collector to leave the cluster.

@@ -117,9 +117,7 @@ func (s *State) ListExpiring(candidate EpochRanges, cutoff int64) []timeline.Ran
 		exempt = append(exempt, renewal.Range)
 	}
 	for _, hold := range s.Holds {
-		if hold.IncludesHost(candidate.Host) {
-			exempt = append(exempt, hold.Range())
-		}
+		exempt = append(exempt, hold.ListHeld(candidate.Host)...)
 	}
 	return timeline.SubtractRanges(owned, exempt)
 }

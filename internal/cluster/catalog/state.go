@@ -91,8 +91,9 @@ type Command struct {
 	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
 
 	// Catalog.Propose refuses the commands below before protocol 4.
-	Dispute *DisputeUpdate `json:"dispute,omitempty"`
-	Prefer  *Preference    `json:"prefer,omitempty"`
+	Dispute    *DisputeUpdate `json:"dispute,omitempty"`
+	Prefer     *Preference    `json:"prefer,omitempty"`
+	UpdateHold *HoldUpdate    `json:"update_hold,omitempty"`
 }
 
 // IsUpgraded reports whether every member has at least peer protocol 2.
@@ -172,6 +173,8 @@ func (s State) applyCommand(index uint64, command Command) *State {
 		s.applyDisputeUpdate(*command.Dispute)
 	case command.Prefer != nil:
 		s.applyPreference(*command.Prefer)
+	case command.UpdateHold != nil:
+		s.applyHoldUpdate(*command.UpdateHold)
 	case command.AddHold != nil:
 		s.Holds = append(removeMatches(s.Holds, func(hold api.Hold) bool { return hold.ID == command.AddHold.ID }),
 			*command.AddHold)

@@ -39,3 +39,6 @@ func (n *Node) RenewReceived(ctx context.Context, now time.Time) error {
 func (n *Node) PlanExpiryOfDeleted(ctx context.Context, cutoff time.Time) catalog.Command {
 	return catalog.Command{Expire: &catalog.Expiry{Cutoff: cutoff.Unix(), Ranges: n.status.ListDeleted(ctx, n.cluster.GetState(), cutoff)}}
 }
+
+// RecordHoldInputs is holds.Service.RunRound.
+func (n *Node) RecordHoldInputs(ctx context.Context) { n.holds.RunRound(ctx) }

@@ -7,6 +7,7 @@
 //	derived     records computed from segments
 //	repair      restoring three copies
 //	retention   expiry
+//	holds       the time on which the answers of a hold depend
 //	models      published models
 //	status      health, coverage and metrics
 //	admin       holds, removal of epochs and decommissioning
@@ -40,6 +41,7 @@ import (
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/catalog"
 	"kilntrace/internal/cluster/collector/derived"
+	"kilntrace/internal/cluster/collector/holds"
 	"kilntrace/internal/cluster/collector/ingest"
 	"kilntrace/internal/cluster/collector/membership"
 	"kilntrace/internal/cluster/collector/models"
@@ -78,6 +80,7 @@ type Node struct {
 	derived   *derived.Store
 	repair    *repair.Service
 	retention *retention.Service
+	holds     *holds.Service
 	models    *models.Registry
 	status    *status.Reporter
 }
@@ -150,6 +153,7 @@ func (n *Node) openServices() error {
 		Period: n.config.Retention, Segments: segments, Derived: n.derived.Records, OnDeleted: n.repair.CheckPartitions,
 		SurveyCopies: n.repair.SurveyCopies, ListDeleted: n.status.ListDeleted,
 	}, metrics)
+	n.holds = &holds.Service{Cluster: n.cluster, Node: n, Records: n.derived, Interval: retention.GetStepInterval(n.config.Retention)}
 	n.cluster.DescribeStorage = n.describeStorage
 	n.cluster.Endpoint.RegisterMetrics(metrics)
 	registerer.MustRegister(n.status)
@@ -216,7 +220,7 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error { return n.serveRequests(ctx) })
 	group.Go(func() error { return n.cluster.Run(ctx) })
 	for _, task := range []func(context.Context){n.ingest.Run, n.derived.Run, n.repair.Run, n.repair.RunScrubber,
-		n.repair.RunDiskChecks, n.retention.Run, n.saveReports, n.saveCommits} {
+		n.repair.RunDiskChecks, n.retention.Run, n.holds.Run, n.saveReports, n.saveCommits} {
 		group.Go(func() error {
 			task(ctx)
 			return nil

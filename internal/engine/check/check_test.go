@@ -18,6 +18,7 @@ func TestAnswerReportsEachViolation(t *testing.T) {
 	var site *deployment.Deployment
 	getStep := func(number int) *trace.Step { return &current.Steps[number-1] }
 	missing := []trace.Missing{{Host: "ctl-001", Start: 1, End: 2, Reason: "not_flushed"}}
+	lostOrLate := []trace.OutcomeCandidate{{Outcome: trace.Answered, Confidence: 0.9}, {Outcome: trace.Unanswered, Confidence: 0.1}}
 	// splitEnds moves the receiver's evidence of a step to a new trace, and adds delay to its capture time.
 	splitEnds := func(delay trace.Time) {
 		step := &current.Steps[slices.IndexFunc(current.Steps, func(step trace.Step) bool { return len(step.Evidence) == 2 })]
@@ -75,6 +76,11 @@ func TestAnswerReportsEachViolation(t *testing.T) {
 		{"NaN confidence", Malformed, func() { getStep(2).Confidence = math.NaN() }},
 		{"cause path skips a step", Malformed, func() { current.Cause.Path = []string{"s1", "s6"} }},
 		{"cause is no failure", Malformed, func() { getStep(6).Failure = false }},
+		{"lost or late reply", "", func() { getStep(3).OutcomeCandidates = lostOrLate }},
+		{"one outcome candidate", Malformed, func() { getStep(3).OutcomeCandidates = lostOrLate[:1] }},
+		{"outcome candidates of a reply", Malformed, func() { getStep(4).OutcomeCandidates = lostOrLate }},
+		{"outcome is not the first candidate", Malformed, func() { getStep(3).Outcome, getStep(3).OutcomeCandidates = trace.Unanswered, lostOrLate }},
+		{"confident cause with outcome candidates", Contradiction, func() { getStep(7).Cause, getStep(3).OutcomeCandidates = "s3", lostOrLate }},
 		{"tap loss without a gap", LossNotReported, func() { current.Gaps = current.Gaps[:1] }},
 		{"inferred across hosts", CrossHostInferred, func() { getStep(2).To = "point-17" }},
 		{"inferred beside a moved component", "", func() { moveLock("lock-01", "ctl-001") }},

@@ -103,6 +103,9 @@ func (c *traceChecker) checkReferences(node int, step *trace.Step) *Violation {
 	if violation := c.checkStepCause(step); violation != nil {
 		return violation
 	}
+	if violation := c.checkOutcomeCandidates(step); violation != nil {
+		return violation
+	}
 	for _, id := range step.After {
 		predecessor, found := c.nodes[id]
 		if !found {

@@ -6,8 +6,9 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/dissect"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
-	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
 )
@@ -27,15 +28,15 @@ const (
 // GetMaxSYNInterval returns the longest time between two SYNs of a connection that is established later than connectTimeout.
 // The intervals double, so the last is about half of the longest handshake.
 func (d *Decoder) GetMaxSYNInterval() int64 {
-	return min(d.getMaxMessageDuration()/2+int64(time.Second), maxBackoff)
+	return min(d.getMaxPause()/2+int64(time.Second), maxBackoff)
 }
 
 // attempt is the outcome of a SYN.
 type attempt struct {
 	syn       locatedSegment
-	direction Direction // of syn
+	direction flow.Direction // of syn
 	outcome   wire.ConnectionError
-	end       arrival // of the packet that shows outcome; unused for wire.ConnectionTimeout
+	end       dissect.Arrival // of the packet that shows outcome; unused for wire.ConnectionTimeout
 	// isUndecided says that the only SYN has no answer, and that the tap has dropped packets that may hold one.
 	isUndecided bool
 	// answerDeadline is the time by which the callee has answered, if the connection was established.
@@ -49,51 +50,29 @@ func (c *connectionDecoder) addAttempt(a attempt) {
 		return
 	}
 	if a.isUndecided {
-		if c.span.Contains(a.syn.Time) {
-			c.tap.Causes = normalizeCauses(append(c.tap.Causes, "a connection attempt has no answer, but the capture has dropped "+
-				"packets that may hold one; capture with a larger buffer"))
+		if c.session.Span.Contains(a.syn.Time) {
+			c.session.Causes = append(c.session.Causes, "a connection attempt has no answer, but the capture has dropped "+
+				"packets that may hold one; capture with a larger buffer")
 		}
 		return
 	}
+	c.addContextFlow()
 	initialSequence := a.syn.Sequence - 1
-	call := wire.Message{Kind: wire.KindCall, From: from, To: to}
+	call := wire.Message{Time: a.syn.Time, Kind: wire.KindCall, From: from, To: to}
 	call.ID.Sequence = uint64(initialSequence)
-	call.CallID = attemptCallID | uint64(c.flows[a.direction].Source.Port())<<32 | uint64(initialSequence)
-	if c.span.Contains(a.syn.Time) {
-		c.addConnectionError(call, a.direction, a.outcome, a.syn.getArrival())
+	call.CallID = attemptCallID | uint64(c.session.Flows[a.direction].Source.Port())<<32 | uint64(initialSequence)
+	if c.session.Span.Contains(a.syn.Time) {
+		c.session.AddConnectionError(call, a.direction, a.outcome, a.syn.getArrival())
 	}
 	if a.outcome != wire.ConnectionTimeout {
-		c.addConnectionFailure(call, a.syn.Time, a.direction, a.outcome, a.end)
-	}
-}
-
-// addConnectionError adds an event with the kind, the components, the call id and the sequence of message.
-func (c *connectionDecoder) addConnectionError(message wire.Message, direction Direction, outcome wire.ConnectionError, when arrival) {
-	c.addContextFlow()
-	event := c.addEvent(direction, message.ID.Sequence, 0, when)
-	event.ID.Ordinal, event.ConnectionError = wire.ConnectionErrorOrdinal, outcome
-	event.Kind, event.Failure = message.Kind, message.Kind == wire.KindReply
-	event.From, event.To = message.From, message.To
-	event.CallID = message.CallID
-}
-
-// addConnectionFailure adds the reply that ends call, which was sent in direction, if it lies in the tile.
-// The callee may have closed the connection before the call arrived; the reply then follows the call.
-func (c *connectionDecoder) addConnectionFailure(
-	call wire.Message, callTime int64, direction Direction, outcome wire.ConnectionError, when arrival,
-) {
-	when.delayPast(callTime)
-	when.readable = when.first
-	if c.span.Contains(when.first) {
-		reply := wire.Message{ID: call.ID, CallID: call.CallID, Kind: wire.KindReply, From: call.To, To: call.From}
-		c.addConnectionError(reply, direction.Reverse(), outcome, when)
+		c.session.AddConnectionFailure(call, a.direction, a.outcome, a.end)
 	}
 }
 
 // findFailedAttempt returns the attempt to which the segments of the current tile belong, if it failed before the
 // connection carried payload.
 func (c *connectionDecoder) findFailedAttempt() (a attempt, found bool) {
-	if c.site == nil || c.current.Flow.Transport != wire.TCP || c.current.hasEstablishedPayload() {
+	if c.Site == nil || c.current.Flow.Transport != wire.TCP || c.current.HasEstablishedPayload() {
 		return a, false
 	}
 	// Only an ICMP error can be late: a router first waits for ARP.
@@ -126,9 +105,9 @@ func (c *connectionDecoder) findFailedAttempt() (a attempt, found bool) {
 // findSYN returns the first SYN of the latest tile at the offsets first to last that has one, unless a
 // payload follows it.
 func (h *history) findSYN(first, last int) (a attempt, found bool) {
-	for offset := last; offset >= first && !h.getConnection(offset).hasEstablishedPayload() && !h.lacksWholeTile(offset); offset-- {
-		for direction := range directionCount {
-			if syn, found := h.findSegment(direction, offset, offset, (*Segment).isOpening); found {
+	for offset := last; offset >= first && !h.getConnection(offset).HasEstablishedPayload() && !h.lacksWholeTile(offset); offset-- {
+		for direction := range flow.DirectionCount {
+			if syn, found := h.findSegment(direction, offset, offset, (*flow.Segment).IsOpening); found {
 				return attempt{syn: syn, direction: direction}, true
 			}
 		}
@@ -151,16 +130,16 @@ func (c *connectionDecoder) findOutcome(a *attempt) {
 // caller wrote at once. A caller that has given up may complete the handshake for its pool; see isPooledWrite.
 func (c *connectionDecoder) findLateWrite(a *attempt) (writeTime int64, found bool) {
 	latestSYN, deadline := a.syn.Time, a.syn.Time+connectTimeout
-	limit := a.syn.Time + c.getMaxMessageDuration()
+	limit := a.syn.Time + c.getMaxPause()
 	var establishTime int64
 	for offset := a.syn.offset; c.getSpan(offset).Start <= deadline; offset++ {
 		for _, segment := range c.getSegments(offset, a.direction) {
 			switch interval := segment.Time - latestSYN; {
 			case segment.Time > deadline || segment.Recovered:
-			case segment.isClosing():
+			case segment.IsClosing():
 				return 0, false
-			case segment.isOpening():
-				if interval < maxSYNCopyDelay || segment.Time > limit {
+			case segment.IsOpening():
+				if interval < flow.MaxSYNCopyDelay || segment.Time > limit {
 					continue
 				}
 				// The next interval is at most twice as long.
@@ -169,7 +148,7 @@ func (c *connectionDecoder) findLateWrite(a *attempt) (writeTime int64, found bo
 					deadline = max(deadline, segment.Time+min(2*interval+interval/3, c.GetMaxSYNInterval()))
 				}
 			case segment.Length > 0:
-				return segment.Time, a.direction == Inbound || !c.isPooledWrite(a.syn.Time, cmp.Or(establishTime, segment.Time), segment.Time)
+				return segment.Time, a.direction == flow.Inbound || !c.isPooledWrite(a.syn.Time, cmp.Or(establishTime, segment.Time), segment.Time)
 			case establishTime == 0:
 				establishTime, deadline = segment.Time, segment.Time+maxFirstWriteDelay
 			}
@@ -188,19 +167,19 @@ func (c *connectionDecoder) findEarlyOutcome(a *attempt) {
 	isAnswerIgnored := false
 	for offset := a.syn.offset; c.getSpan(offset).Start <= deadline; offset++ {
 		connection := c.getConnection(offset)
-		for direction, segment := range connection.iterateSegments() {
+		for direction, segment := range connection.IterateSegments() {
 			switch {
 			case segment.Time > deadline:
-			case segment.isOpening(): // the caller has had no answer, or has not accepted it
-				isRepeated = isRepeated || segment.Time >= a.syn.Time+maxSYNCopyDelay
-				isAnswerIgnored = isAnswerIgnored || answer.Segment != nil && segment.Time >= answer.Time+maxSYNCopyDelay
+			case segment.IsOpening(): // the caller has had no answer, or has not accepted it
+				isRepeated = isRepeated || segment.Time >= a.syn.Time+flow.MaxSYNCopyDelay
+				isAnswerIgnored = isAnswerIgnored || answer.Segment != nil && segment.Time >= answer.Time+flow.MaxSYNCopyDelay
 				deadline, latestSYN = a.syn.Time+connectTimeout, segment.Time
 			case direction != a.direction && segment.Flags&packet.SYN != 0:
 				if answer.Segment == nil {
 					a.outcome, answer = wire.ConnectionTimeout, locatedSegment{segment, connection, offset}
 				}
 				// At the callee's tap, the caller's acknowledgement may be what the network has lost.
-				isAnswerIgnored = isAnswerIgnored || direction == Inbound && segment.Time >= answer.Time+maxRejectionDelay
+				isAnswerIgnored = isAnswerIgnored || direction == flow.Inbound && segment.Time >= answer.Time+maxRejectionDelay
 			case answer.Segment != nil:
 				// A caller that has given up resets the answer. A scanner does so at once.
 				if direction != a.direction || segment.Flags != packet.RST || segment.Time < a.syn.Time+maxRejectionDelay {
@@ -209,7 +188,7 @@ func (c *connectionDecoder) findEarlyOutcome(a *attempt) {
 				}
 				return
 			case direction != a.direction && segment.Flags&packet.RST != 0:
-				a.outcome, a.end = wire.ConnectionRefused, connection.describeSegment(segment)
+				a.outcome, a.end = wire.ConnectionRefused, dissect.DescribeSegment(connection, segment)
 				deadline = min(deadline, segment.Time+maxRefusalInterval)
 			case a.outcome == wire.ConnectionRefused && segment.Flags&packet.RST != 0:
 			default:
@@ -220,9 +199,9 @@ func (c *connectionDecoder) findEarlyOutcome(a *attempt) {
 		}
 		// The caller may take an ICMP error for transient, and repeat its SYN (RFC 1122, section 4.2.3.9).
 		for _, rejection := range connection.Rejections {
-			isDecisive := answer.Segment == nil && (a.outcome == wire.ConnectionTimeout || a.end.first < latestSYN && latestSYN <= rejection.Time)
+			isDecisive := answer.Segment == nil && (a.outcome == wire.ConnectionTimeout || a.end.First < latestSYN && latestSYN <= rejection.Time)
 			if isDecisive && rejection.Direction == a.direction && rejection.Sequence+1 == a.syn.Sequence {
-				a.outcome, a.end = wire.ConnectionUnreachable, arrival{first: rejection.Time}
+				a.outcome, a.end = wire.ConnectionUnreachable, dissect.Arrival{First: rejection.Time}
 			}
 		}
 		packets := c.readTile(offset)
@@ -244,16 +223,20 @@ func (c *connectionDecoder) findEarlyOutcome(a *attempt) {
 // findRejection sets the outcome of a, which was established at establishTime in the tile at offset, if the
 // server closed the connection at once and the client sent nothing.
 func (c *connectionDecoder) findRejection(a *attempt, offset int, establishTime int64) {
-	closing, found := c.findFirstClose(a.direction.Reverse(), offset, offset+1)
+	closing, found := c.findSegment(a.direction.Reverse(), offset, offset+1, (*flow.Segment).IsClosing)
 	if !found || closing.Time-establishTime > maxRejectionDelay || closing.Acknowledges(a.syn.Sequence+1) {
 		return
 	}
-	// A server of a binary protocol may close a redundant connection, which is no failure.
-	if closing.Flags&packet.RST == 0 && c.getProtocol().Codec != protocol.HTTP1 {
+	if other, found := c.findSegment(a.direction, offset, closing.offset, (*flow.Segment).IsClosing); found && other.Time <= closing.Time &&
+		(other.Flags|closing.Flags)&packet.RST != 0 {
+		return
+	}
+	// Where either side may connect, a server may close a redundant connection, which is no failure.
+	if closing.Flags&packet.RST == 0 && !c.Codecs[c.current.Protocol].GetTraits().HasRoles {
 		return
 	}
 	for next := offset; next <= closing.offset+1; next++ {
-		if c.getConnection(next).hasPayload() {
+		if c.getConnection(next).HasPayload() {
 			return
 		}
 	}
@@ -264,26 +247,26 @@ func (c *connectionDecoder) findRejection(a *attempt, offset int, establishTime 
 // findAttemptComponents returns the caller and the callee of a, each unknown if several are possible.
 // isExpected is false if the deployment has no such pair, so that a comes from a scanner or a probe.
 func (c *connectionDecoder) findAttemptComponents(a attempt) (from, to deployment.ComponentIndex, isExpected bool) {
-	clientHost, serverHost := c.getHosts(a.direction)
-	port := c.flows[a.direction].Destination.Port()
+	clientHost, serverHost := c.session.GetHosts(a.direction)
+	port := c.session.Flows[a.direction].Destination.Port()
 	if !c.getProtocol().PortRanges.Contains(port) {
 		return from, to, false
 	}
-	callees := []deployment.ComponentIndex{c.site.FindListener(serverHost, port)}
-	if !c.site.MayRunOn(callees[0], serverHost) {
-		// Only the components of an HTTP protocol must list their ports.
-		hasPorts := func(component deployment.ComponentIndex) bool { return len(c.site.Components[component].Ports) > 0 }
+	callees := []deployment.ComponentIndex{c.Site.FindListener(serverHost, port)}
+	if !c.Site.MayRunOn(callees[0], serverHost) {
+		// Only the components of a protocol with roles must list their ports.
+		hasPorts := func(component deployment.ComponentIndex) bool { return len(c.Site.Components[component].Ports) > 0 }
 		callees = slices.DeleteFunc(c.listPossibleComponents(serverHost), hasPorts)
-		if c.getProtocol().Codec == protocol.HTTP1 || c.countAttemptedPorts(a) > len(callees) {
+		if c.Codecs[c.current.Protocol].GetTraits().HasRoles || c.countAttemptedPorts(a) > len(callees) {
 			return from, to, false
 		}
 	}
 	callers := c.listPossibleComponents(clientHost)
 	for _, callee := range callees {
-		if !slices.ContainsFunc(callers, func(caller deployment.ComponentIndex) bool { return c.site.HasPeer(caller, callee) }) {
+		if !slices.ContainsFunc(callers, func(caller deployment.ComponentIndex) bool { return c.Site.HasPeer(caller, callee) }) {
 			continue
 		}
-		caller := c.site.FindSoleCaller(clientHost, callee)
+		caller := c.Site.FindSoleCaller(clientHost, callee)
 		if !isExpected {
 			from, to = caller, callee
 			isExpected = true
@@ -298,7 +281,7 @@ func (c *connectionDecoder) findAttemptComponents(a attempt) (from, to deploymen
 }
 
 func (d *Decoder) listPossibleComponents(host deployment.HostIndex) []deployment.ComponentIndex {
-	return slices.Concat(d.site.ListHostComponents(host), d.site.ListStandbyComponents(host))
+	return slices.Concat(d.Site.ListHostComponents(host), d.Site.ListStandbyComponents(host))
 }
 
 // scanKey identifies the SYNs between two hosts for one protocol, in and next to one tile.
@@ -306,7 +289,7 @@ type scanKey struct {
 	offset    int
 	peer      deployment.HostIndex
 	protocol  int32
-	direction Direction
+	direction flow.Direction
 }
 
 // countAttemptedPorts returns the number of server ports to which the client of a sent a SYN at about that
@@ -320,7 +303,7 @@ func (c *connectionDecoder) countAttemptedPorts(a attempt) int {
 	for offset := key.offset - 1; offset <= key.offset+1; offset++ {
 		for _, connection := range c.readTile(offset).Connections {
 			segments := connection.Segments[a.direction]
-			if connection.Peer == key.peer && connection.Protocol == key.protocol && len(segments) > 0 && segments[0].isOpening() {
+			if connection.Peer == key.peer && connection.Protocol == key.protocol && len(segments) > 0 && segments[0].IsOpening() {
 				ports[connection.GetFlow(a.direction).Destination.Port()] = true
 			}
 		}

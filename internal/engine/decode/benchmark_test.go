@@ -12,6 +12,7 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/capture"
@@ -32,19 +33,19 @@ type sampleTile struct {
 	name    string
 	tile    timeline.Tile
 	stored  api.EncodedWindow
-	read    decode.PacketReader
-	packets *decode.Packets
+	read    flow.PacketReader
+	packets *flow.Packets
 }
 
 func readSampleTiles(b testing.TB, w *workloadtest.Workload, decoder *decode.Decoder) (samples []sampleTile) {
 	hosts := w.Model.Deployment.Hosts
-	empty := &decode.Packets{Missing: []timeline.Missing{{Range: timeline.Range{End: api.OpenEnd}, Reason: timeline.NotCaptured}}}
+	empty := &flow.Packets{Missing: []timeline.Missing{{Range: timeline.Range{End: api.OpenEnd}, Reason: timeline.NotCaptured}}}
 	for index := 0; index < len(hosts); index += (len(hosts) + sampleHostCount - 1) / sampleHostCount {
 		recording, err := w.Captures.Recording(hosts[index].Name)
 		testutil.NoError(b, err)
-		parsed := map[timeline.Tile]*decode.Packets{}
+		parsed := map[timeline.Tile]*flow.Packets{}
 		sample := sampleTile{host: deployment.HostIndex(index), name: hosts[index].Name}
-		sample.read = func(tile timeline.Tile) *decode.Packets { return cmp.Or(parsed[tile], empty) }
+		sample.read = func(tile timeline.Tile) *flow.Packets { return cmp.Or(parsed[tile], empty) }
 		for span := range recording.SplitBusyRanges(timeline.Range{End: api.OpenEnd}) {
 			window, err := recording.ReadWindow(b.Context(), sample.name, span)
 			testutil.NoError(b, err)
@@ -113,15 +114,15 @@ func BenchmarkStages(b *testing.B) {
 		return wire.MeasureEvents(decoder.DecodeAlone(s.host, s.tile, s.packets)), nil
 	})
 	// The next two stages decode packets that are still in the processor's cache.
-	parseSegment := func(s *sampleTile) (*decode.Packets, error) {
+	parseSegment := func(s *sampleTile) (*flow.Packets, error) {
 		window, err := s.stored.Decode()
 		packets, parseErr := decoder.ParseWindow(s.host, window)
 		return packets, cmp.Or(err, parseErr)
 	}
-	var previous *decode.Packets
+	var previous *flow.Packets
 	measureStage("segment-to-events", func(s *sampleTile) (int, error) {
 		packets, err := parseSegment(s)
-		tap := decoder.DecodeTile(s.host, s.tile, func(tile timeline.Tile) *decode.Packets {
+		tap := decoder.DecodeTile(s.host, s.tile, func(tile timeline.Tile) *flow.Packets {
 			switch other := s.read(tile); {
 			case tile == s.tile:
 				return packets
@@ -137,7 +138,7 @@ func BenchmarkStages(b *testing.B) {
 	measureStage("segment-to-events-alone", func(s *sampleTile) (int, error) {
 		var events []wire.Event
 		window, err := s.stored.Decode()
-		visitErr := decoder.VisitWindow(s.host, window, func(packets *decode.Packets) {
+		visitErr := decoder.VisitWindow(s.host, window, func(packets *flow.Packets) {
 			events = decoder.DecodeAlone(s.host, s.tile, packets)
 		})
 		return len(events) * int(unsafe.Sizeof(wire.Event{})), cmp.Or(err, visitErr)
@@ -157,7 +158,7 @@ func transferExchanges(s *sampleTile) (size int, err error) {
 			encoded, _ := s.packets.SelectPeer(peer).MarshalBinary()
 			isTransferred[peer] = true
 			size += len(encoded)
-			err = new(decode.Packets).UnmarshalBinary(encoded)
+			err = new(flow.Packets).UnmarshalBinary(encoded)
 		}
 	}
 	return size, err
@@ -175,7 +176,7 @@ func reportLookback(b *testing.B, decoder *decode.Decoder, samples []sampleTile)
 		contextCount = 0
 		for _, s := range samples {
 			isRead := map[timeline.Tile]bool{}
-			tap := decoder.DecodeTile(s.host, s.tile, func(tile timeline.Tile) *decode.Packets {
+			tap := decoder.DecodeTile(s.host, s.tile, func(tile timeline.Tile) *flow.Packets {
 				if tile < s.tile-recentTileCount && !isRead[tile] {
 					isRead[tile] = true
 					oldPacketCount += s.read(tile).PacketCount
@@ -184,9 +185,9 @@ func reportLookback(b *testing.B, decoder *decode.Decoder, samples []sampleTile)
 			})
 			packetCount += s.packets.PacketCount
 			oldTileCount += len(isRead)
-			for _, flow := range tap.ContextFlows {
-				segments := s.packets.FindConnection(flow).Segments
-				contextCount += len(segments[decode.Inbound]) + len(segments[decode.Outbound])
+			for _, tuple := range tap.ContextFlows {
+				segments := s.packets.FindConnection(tuple).Segments
+				contextCount += len(segments[flow.Inbound]) + len(segments[flow.Outbound])
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/capture/capturetest"
 )
@@ -48,7 +49,7 @@ func TestStreamYieldsExactlyTheWholeMessages(t *testing.T) {
 				{0},
 			}[min(random.IntN(30), 5)]
 			for _, delay := range delays {
-				tap.addPacket(now+delay, Inbound, base+uint32(start), 1, data[start:end])
+				tap.addPacket(now+delay, flow.Inbound, base+uint32(start), 1, data[start:end])
 				copy(isCaptured[start:end], slices.Repeat([]bool{true}, end-start))
 			}
 		}
@@ -76,11 +77,11 @@ func TestRetransmissionBurstAcrossTilesRepeatsNoMessage(t *testing.T) {
 	boundary := time.Duration((timeline.TileAt(capturetest.StartTime) + 3).Range().Start - capturetest.StartTime)
 	for _, at := range []time.Duration{0, boundary - millisecond} {
 		for number := range 20 {
-			tap.addPacket(at+time.Duration(number)*millisecond/10, Inbound, uint32(10*number), 1, encodeReport(number, nil))
+			tap.addPacket(at+time.Duration(number)*millisecond/10, flow.Inbound, uint32(10*number), 1, encodeReport(number, nil))
 		}
 	}
-	tap.addPacket(boundary, Outbound, 1, 100, nil)
-	tap.addPacket(boundary+2*millisecond, Outbound, 1, 200, nil)
+	tap.addPacket(boundary, flow.Outbound, 1, 100, nil)
+	tap.addPacket(boundary+2*millisecond, flow.Outbound, 1, 200, nil)
 	if actual := listCallIDs(tap.decodeAll()); len(actual) != 20 {
 		t.Errorf("messages are %v, expected each of 20 once", actual)
 	}

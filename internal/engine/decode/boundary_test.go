@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
@@ -31,7 +32,7 @@ func TestCoalescedMessagesNeedNoLongHistory(t *testing.T) {
 			windows[last] = append(windows[last], frame)
 		}
 		earliest := last
-		result := tap.decoder.DecodeTile(tap.host, last, func(tile timeline.Tile) *Packets {
+		result := tap.decoder.DecodeTile(tap.host, last, func(tile timeline.Tile) *flow.Packets {
 			earliest = min(earliest, tile)
 			return tap.parseFrames(windows[tile])
 		})
@@ -71,7 +72,7 @@ func TestExcessiveContentLengthHidesNoLaterResponse(t *testing.T) {
 			s.advanceTime(chooseDuration(random, 0, 400))
 			s.sendReply(number)
 		}
-		s.closeConnection(Direction(random.IntN(2)))
+		s.closeConnection(flow.Direction(random.IntN(2)))
 		return []string{"1", "1 answered by 1", "2", "2 answered by 2", "3", "3 answered by 3"}
 	})
 }
@@ -257,7 +258,7 @@ func TestBinaryMessageThatItsReceiverAbandonsIsNotLost(t *testing.T) {
 }
 
 func TestBinaryEventThatACloseCutsIsNotLost(t *testing.T) {
-	for closer := range directionCount {
+	for closer := range flow.DirectionCount {
 		tap := newServerTap(t, streamPort)
 		s := tap.newSession(0, 1, 2)
 		s.openConnection()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/packets/capture/capturetest"
 )
@@ -50,8 +51,8 @@ func BenchmarkRaSTA(b *testing.B) {
 	for index := range uint32(commandCount) {
 		for channel := range time.Duration(2) {
 			at := time.Duration(index)*10*millisecond + channel*time.Microsecond
-			tap.addPacket(at, Outbound, 0, 0, encodePDU(Outbound, dataPDU, index, 499+index, command))
-			tap.addPacket(at+5*millisecond, Inbound, 0, 0, encodePDU(Inbound, dataPDU, 500+index, index, status))
+			tap.addPacket(at, flow.Outbound, 0, 0, encodePDU(flow.Outbound, dataPDU, index, 499+index, command))
+			tap.addPacket(at+5*millisecond, flow.Inbound, 0, 0, encodePDU(flow.Inbound, dataPDU, 500+index, index, status))
 		}
 	}
 	measureDecoding(b, tap, "commands", 2*commandCount)
@@ -60,19 +61,19 @@ func BenchmarkRaSTA(b *testing.B) {
 // measureDecoding times DecodeTile on the frames of tap, which hold messageCount messages.
 func measureDecoding(b *testing.B, tap *serverTap, name string, messageCount int) {
 	capture.SortPackets(tap.frames)
-	windows, tiles := map[timeline.Tile][]capture.Packet{}, map[timeline.Tile]*Packets{}
+	windows, tiles := map[timeline.Tile][]capture.Packet{}, map[timeline.Tile]*flow.Packets{}
 	for _, frame := range tap.frames {
 		windows[timeline.TileAt(frame.Time)] = append(windows[timeline.TileAt(frame.Time)], frame)
 	}
 	for tile, frames := range windows {
 		tiles[tile] = tap.parseFrames(frames)
 	}
-	empty := &Packets{}
+	empty := &flow.Packets{}
 	b.Run(name, func(b *testing.B) {
 		b.ReportAllocs()
 		for b.Loop() {
 			for tile := range tiles {
-				tap.decoder.DecodeTile(0, tile, func(tile timeline.Tile) *Packets { return cmp.Or(tiles[tile], empty) })
+				tap.decoder.DecodeTile(0, tile, func(tile timeline.Tile) *flow.Packets { return cmp.Or(tiles[tile], empty) })
 			}
 		}
 		capturetest.ReportPacketRate(b, len(tap.frames))

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
@@ -232,7 +233,7 @@ func TestScansAreNoAttempts(t *testing.T) {
 	}
 	scanned, unlisted := newServerTap(t, streamPort), newServerTap(t, httpPort)
 	refusePorts(scanned, 7010, 7011, 7012)
-	unlisted.decoder.site.Components[1].Peers = []string{}
+	unlisted.decoder.Site.Components[1].Peers = []string{}
 	refusePorts(unlisted, httpPort)
 	for _, tap := range []*serverTap{scanned, unlisted} {
 		if actual := describeExchanges(tap.decodeAll()); actual != "" {
@@ -263,7 +264,7 @@ func TestConnectionsOfOneFlowStaySeparate(t *testing.T) {
 					s.advanceTime([]time.Duration{0, 5, 300}[random.IntN(3)] * millisecond)
 					s.sendReply(callCount)
 				}
-				s.closeConnection(Direction(random.IntN(2)))
+				s.closeConnection(flow.Direction(random.IntN(2)))
 				now = s.now + []time.Duration{25, 100, 400}[random.IntN(3)]*millisecond
 			}
 		}
@@ -359,7 +360,7 @@ func TestHTTPFramingOfOrdinaryVariants(t *testing.T) {
 			s.openConnection()
 			for index, payload := range payloads {
 				if payload != "" {
-					s.sendPayload(Direction(index%2), payload)
+					s.sendPayload(flow.Direction(index%2), payload)
 				}
 				s.advanceTime(time.Duration(index%2) * 450 * millisecond)
 			}
@@ -668,7 +669,7 @@ func TestMalformedStatusLineIsNotUnderstood(t *testing.T) {
 
 func TestListeningPortDecidesTheRoles(t *testing.T) {
 	tap := newServerTap(t, httpPort)
-	tap.decoder.description.Protocols[4].PortRanges[0].First = httpPort - 1
+	tap.decoder.Description.Protocols[4].PortRanges[0].First = httpPort - 1
 	s := tap.newSession(0, 1, 2)
 	s.ports[toServer] = httpPort - 1
 	newExchange(func(*session) {})(s)

@@ -11,6 +11,7 @@ import (
 	"github.com/gopacket/gopacket/layers"
 
 	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/capture/capturetest"
@@ -26,8 +27,8 @@ func TestLateDatagramCopiesAreOneMessage(t *testing.T) {
 		const datagramCount = 300
 		for number := range datagramCount {
 			at := time.Duration(number/100)*200*millisecond + time.Duration(number)*10*time.Microsecond
-			tap.addPacket(at, Inbound, 0, 0, encodeReport(100+number, nil))
-			tap.addPacket(at+delay, Inbound, 0, 0, encodeReport(100+number, nil))
+			tap.addPacket(at, flow.Inbound, 0, 0, encodeReport(100+number, nil))
+			tap.addPacket(at+delay, flow.Inbound, 0, 0, encodeReport(100+number, nil))
 		}
 		if result := tap.decodeAll(); len(result.Events) != datagramCount || len(result.Holes) > 0 {
 			t.Errorf("delay %v: %d messages and %d holes, expected %d and 0", delay, len(result.Events), len(result.Holes), datagramCount)
@@ -37,7 +38,7 @@ func TestLateDatagramCopiesAreOneMessage(t *testing.T) {
 
 func TestLateSYNCopyOpensNoConnection(t *testing.T) {
 	for _, delay := range []time.Duration{5 * millisecond, 30 * millisecond} {
-		for _, direction := range []Direction{toServer, toClient} {
+		for _, direction := range []flow.Direction{toServer, toClient} {
 			// withCopies repeats each frame of direction after delay.
 			withCopies := func(script func(*session)) func(*session) {
 				return func(s *session) {
@@ -77,9 +78,9 @@ func TestEqualConnectionsOnTwoVLANsAreNotUnderstood(t *testing.T) {
 
 func TestFragmentsInTwoTilesAreOneDatagram(t *testing.T) {
 	tap := newServerTap(t, datagramPort)
-	tap.addPacket(200*millisecond, Inbound, 0, 0, encodeReport(1, nil))
-	tap.addPacket(260*millisecond, Inbound, 0, 0, encodeReport(3, nil))
-	tap.addPacket(0, Inbound, 0, 0, encodeReport(2, make([]byte, 2000)))
+	tap.addPacket(200*millisecond, flow.Inbound, 0, 0, encodeReport(1, nil))
+	tap.addPacket(260*millisecond, flow.Inbound, 0, 0, encodeReport(3, nil))
+	tap.addPacket(0, flow.Inbound, 0, 0, encodeReport(2, make([]byte, 2000)))
 	datagram := tap.frames[2].Data[ipStart+packet.IPv4HeaderSize:]
 	tap.frames = tap.frames[:2]
 	const fragmentSize = 1480
@@ -97,7 +98,7 @@ func TestFragmentsInTwoTilesAreOneDatagram(t *testing.T) {
 
 func TestSubnetBroadcastBelongsToItsReceiver(t *testing.T) {
 	tap := newServerTap(t, datagramPort)
-	tap.addPacket(0, Inbound, 0, 0, encodeReport(1, nil))
+	tap.addPacket(0, flow.Inbound, 0, 0, encodeReport(1, nil))
 	const lastOctetOffset = ipStart + 19
 	copy(tap.frames[0].Data, bytes.Repeat([]byte{0xff}, 6))
 	tap.frames[0].Data[lastOctetOffset] = 127
@@ -109,7 +110,7 @@ func TestSubnetBroadcastBelongsToItsReceiver(t *testing.T) {
 func TestSlicedFrameIsACutPacket(t *testing.T) {
 	for _, isCorrupt := range []bool{false, true} {
 		tap := newServerTap(t, streamPort)
-		tap.addPacket(0, Inbound, 0, 1, encodeReport(1, make([]byte, 300)))
+		tap.addPacket(0, flow.Inbound, 0, 1, encodeReport(1, make([]byte, 300)))
 		frame := &tap.frames[0]
 		frame.Data, frame.Length = frame.Data[:128], 128
 		if isCorrupt {
@@ -124,7 +125,7 @@ func TestSlicedFrameIsACutPacket(t *testing.T) {
 func TestTextsThatAreNotUTF8StayDifferent(t *testing.T) {
 	tap := newServerTap(t, streamPort)
 	for number, label := range []string{"M\xfc1\x00\x00\x00", "M\xf61\x00\x00\x00"} {
-		tap.addPacket(0, Inbound, uint32(19*number), 1, encodeReport(number, []byte("abc"+label)))
+		tap.addPacket(0, flow.Inbound, uint32(19*number), 1, encodeReport(number, []byte("abc"+label)))
 	}
 	events := tap.decodeAll().Events
 	expected := wire.NewTextValue(`M\xfc1`)
@@ -169,11 +170,9 @@ func TestResponseAfterTheLongestActivationHasItsCall(t *testing.T) {
 	s.advanceTime(45 * time.Second)
 	s.sendReply(1)
 	actual := describeExchanges(tap.decodeAll())
-	testutil.ExpectFailure(t, "6.4", func(t testing.TB) {
-		if actual != "call:reply" {
-			t.Errorf("result is %q, expected an answered call", actual)
-		}
-	})
+	if actual != "call:reply" {
+		t.Errorf("result is %q, expected an answered call", actual)
+	}
 	tap.decoder.MaxReplyDelay = int64(time.Minute)
 	if actual := describeExchanges(tap.decodeAll()); actual != "call:reply" {
 		t.Errorf("result is %q with a MaxReplyDelay of 1m, expected an answered call", actual)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/packets/packet"
 )
 
@@ -14,19 +15,19 @@ const maxUnacknowledgedCount = 256
 // CorruptionEvidence supplies what tells a corrupt copy of a TCP segment from an intact one.
 type CorruptionEvidence interface {
 	// ReadSenderConnections returns the peer's side of connection in the tiles around time, or nothing if the peer is not captured.
-	ReadSenderConnections(connection *Connection, time int64) []*Connection
+	ReadSenderConnections(connection *flow.Connection, time int64) []*flow.Connection
 	// VerifyChecksum returns the state of the checksum of received, an inbound segment of connection with a payload.
-	VerifyChecksum(connection *Connection, received *Segment) packet.ChecksumState
+	VerifyChecksum(connection *flow.Connection, received *flow.Segment) packet.ChecksumState
 }
 
 // removeCorruptSegments returns the TCP connection of the tile at offset without the received segments that the host has
 // evidently dropped: before it acknowledges them, a retransmission has other bytes. That may lie in the next tile, unless
 // offset is positive, or 0 in a hole search, so that a tile depends on no further packets. The sender's tap, or else the
 // checksum, decides which copy is corrupt, and whether a later retransmission is awaited.
-func (h *history) removeCorruptSegments(connection *Connection, offset int) *Connection {
-	received, sent := connection.Segments[Inbound], connection.Segments[Outbound]
+func (h *history) removeCorruptSegments(connection *flow.Connection, offset int) *flow.Connection {
+	received, sent := connection.Segments[flow.Inbound], connection.Segments[flow.Outbound]
 	if len(received) == 0 ||
-		len(sent) > 0 && connection.isInOrder(Inbound) && sent[len(sent)-1].Acknowledges(received[len(received)-1].GetEnd()) {
+		len(sent) > 0 && connection.IsInOrder(flow.Inbound) && sent[len(sent)-1].Acknowledges(received[len(received)-1].GetEnd()) {
 		return connection
 	}
 	search := corruptionSearch{connection: connection, evidence: h.evidence}
@@ -45,38 +46,38 @@ func (h *history) removeCorruptSegments(connection *Connection, offset int) *Con
 		return connection
 	}
 	result := *connection
-	result.Segments[Inbound] = slices.DeleteFunc(slices.Clone(received), func(s Segment) bool { return search.corrupt[s] })
+	result.Segments[flow.Inbound] = slices.DeleteFunc(slices.Clone(received), func(s flow.Segment) bool { return search.corrupt[s] })
 	return &result
 }
 
 // corruptionSearch compares the received segments of connection with their retransmissions.
 type corruptionSearch struct {
-	connection          *Connection
+	connection          *flow.Connection
 	evidence            CorruptionEvidence
-	unacknowledged      []*Segment
-	space               sequenceSpace // of the segments that have been in unacknowledged
-	acknowledgementTime int64         // of the host's latest acknowledgement
-	corrupt             map[Segment]bool
+	unacknowledged      []*flow.Segment
+	space               flow.SequenceSpace // of the segments that have been in unacknowledged
+	acknowledgementTime int64              // of the host's latest acknowledgement
+	corrupt             map[flow.Segment]bool
 }
 
 // scanSegments processes source, which is s.connection or its next tile.
-func (s *corruptionSearch) scanSegments(source *Connection) {
-	for direction, segment := range source.iterateSegments() {
+func (s *corruptionSearch) scanSegments(source *flow.Connection) {
+	for direction, segment := range source.IterateSegments() {
 		switch {
 		case source != s.connection && len(s.unacknowledged) == 0:
 			return
 		case segment.Flags&(packet.SYN|packet.RST) != 0: // another incarnation may reuse the sequence numbers
-			s.unacknowledged, s.space = s.unacknowledged[:0], sequenceSpace{}
-		case direction == Outbound:
+			s.unacknowledged, s.space = s.unacknowledged[:0], flow.SequenceSpace{}
+		case direction == flow.Outbound:
 			s.acknowledgementTime = segment.Time
-			s.unacknowledged = slices.DeleteFunc(s.unacknowledged, func(earlier *Segment) bool { return segment.Acknowledges(earlier.Sequence + 1) })
+			s.unacknowledged = slices.DeleteFunc(s.unacknowledged, func(earlier *flow.Segment) bool { return segment.Acknowledges(earlier.Sequence + 1) })
 		case segment.Length > 1: // a keep-alive probe has an arbitrary byte
-			if s.space.isKnown && Subtract(segment.Sequence, s.space.end) < 0 {
+			if s.space.IsKnown && flow.Subtract(segment.Sequence, s.space.End) < 0 {
 				s.compareRetransmission(segment, source.GetPayload(segment))
 			}
 			if source == s.connection && !segment.Recovered && len(s.unacknowledged) < maxUnacknowledgedCount {
 				s.unacknowledged = append(s.unacknowledged, segment)
-				s.space.extendRange(segment.Sequence, segment.GetEnd())
+				s.space.ExtendRange(segment.Sequence, segment.GetEnd())
 			}
 		}
 	}
@@ -84,9 +85,9 @@ func (s *corruptionSearch) scanSegments(source *Connection) {
 
 // compareRetransmission marks the unacknowledged segments that differ from later, which has payload. A copy that follows at
 // once, without an acknowledgement that asks for it, comes from the network and may itself be the corrupt one.
-func (s *corruptionSearch) compareRetransmission(later *Segment, payload []byte) {
+func (s *corruptionSearch) compareRetransmission(later *flow.Segment, payload []byte) {
 	for _, earlier := range s.unacknowledged {
-		if earlier.getNetwork() != later.getNetwork() || later.Time-earlier.Time < retransmissionBurst && s.acknowledgementTime <= earlier.Time {
+		if earlier.GetNetwork() != later.GetNetwork() || later.Time-earlier.Time < flow.RetransmissionBurst && s.acknowledgementTime <= earlier.Time {
 			continue
 		}
 		if _, isDifferent := compareOverlap(earlier, s.connection.GetPayload(earlier), later, payload); !isDifferent {
@@ -94,7 +95,7 @@ func (s *corruptionSearch) compareRetransmission(later *Segment, payload []byte)
 		}
 		if isDecided, isAltered := s.verifySegment(earlier); !isDecided || isAltered && !s.isEquallyInvalid(earlier, later) {
 			if s.corrupt == nil {
-				s.corrupt = map[Segment]bool{}
+				s.corrupt = map[flow.Segment]bool{}
 			}
 			s.corrupt[*earlier] = true
 		}
@@ -103,7 +104,7 @@ func (s *corruptionSearch) compareRetransmission(later *Segment, payload []byte)
 
 // isEquallyInvalid reports whether later was awaited only for the invalid checksum of earlier, and has one too. Offload or a rewritten
 // address can make every checksum invalid.
-func (s *corruptionSearch) isEquallyInvalid(earlier, later *Segment) bool {
+func (s *corruptionSearch) isEquallyInvalid(earlier, later *flow.Segment) bool {
 	if timeline.TileAt(later.Time) <= timeline.TileAt(earlier.Time)+1 {
 		return false
 	}
@@ -112,7 +113,7 @@ func (s *corruptionSearch) isEquallyInvalid(earlier, later *Segment) bool {
 }
 
 // verifySegment reports whether the sender's tap or the checksum decides if received is corrupt, and whether it is.
-func (s *corruptionSearch) verifySegment(received *Segment) (isDecided, isAltered bool) {
+func (s *corruptionSearch) verifySegment(received *flow.Segment) (isDecided, isAltered bool) {
 	if s.evidence == nil {
 		return false, false
 	}
@@ -124,10 +125,10 @@ func (s *corruptionSearch) verifySegment(received *Segment) (isDecided, isAltere
 }
 
 // compareWithSender reports whether the sender's tap has bytes of received, and whether any of those differ.
-func (s *corruptionSearch) compareWithSender(received *Segment) (isCaptured, isAltered bool) {
+func (s *corruptionSearch) compareWithSender(received *flow.Segment) (isCaptured, isAltered bool) {
 	for _, atSender := range s.evidence.ReadSenderConnections(s.connection, received.Time) {
-		for i := range atSender.Segments[Outbound] {
-			if sent := &atSender.Segments[Outbound][i]; sent.Length > 1 {
+		for i := range atSender.Segments[flow.Outbound] {
+			if sent := &atSender.Segments[flow.Outbound][i]; sent.Length > 1 {
 				overlaps, isDifferent := compareOverlap(received, s.connection.GetPayload(received), sent, atSender.GetPayload(sent))
 				isCaptured, isAltered = isCaptured || overlaps, isAltered || isDifferent
 			}
@@ -137,8 +138,8 @@ func (s *corruptionSearch) compareWithSender(received *Segment) (isCaptured, isA
 }
 
 // compareOverlap compares the bytes that the payloads of two segments have under the same sequence numbers.
-func compareOverlap(a *Segment, payloadA []byte, b *Segment, payloadB []byte) (overlaps, isDifferent bool) {
-	distance := Subtract(b.Sequence, a.Sequence)
+func compareOverlap(a *flow.Segment, payloadA []byte, b *flow.Segment, payloadB []byte) (overlaps, isDifferent bool) {
+	distance := flow.Subtract(b.Sequence, a.Sequence)
 	payloadA = payloadA[min(max(distance, 0), len(payloadA)):]
 	payloadB = payloadB[min(max(-distance, 0), len(payloadB)):]
 	size := min(len(payloadA), len(payloadB))

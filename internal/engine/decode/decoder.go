@@ -1,8 +1,8 @@
 // Package decode turns the packets of one tap into application messages and evidence of loss.
 //
-// It works in two steps. ParseWindow groups the packets of one tile by connection. DecodeTile reassembles
-// and decodes the messages that start in one tile, and reads other tiles only as far as a connection
-// needs them. Both are pure functions, so a result does not depend on what was decoded before.
+// It works in two steps. ParseWindow groups the packets of one tile by connection. DecodeTile replays each
+// connection through the dissect.Machine of its protocol, and reads other tiles only as far as that
+// demands. Both are pure functions, so a result does not depend on what was decoded before.
 package decode
 
 import (
@@ -13,122 +13,65 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/dissect"
+	"kilntrace/internal/engine/flow"
+	"kilntrace/internal/engine/route"
+	"kilntrace/internal/engine/tapcheck"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
+	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/packets/packet"
 )
-
-// codec decodes one protocol.
-type codec interface {
-	// decodeConnection adds the messages of c that start in its tile to c's output.
-	decodeConnection(c *connectionDecoder)
-}
-
-// datagramCodec is a codec that supports UDP. Its datagrams are numbered within their flow.
-type datagramCodec interface {
-	// numberDatagram returns the sequence number of the first message of payload, and the number of
-	// messages, which is 0 if payload is not of the protocol.
-	numberDatagram(payload []byte) (first, count uint32)
-	// measureDatagram returns the size of the first datagram of payload, which holds several if the tap
-	// captured them before segmentation offload or after receive offload.
-	measureDatagram(payload []byte) int
-	// getSequenceBits returns the width at which those numbers wrap, at most 32.
-	getSequenceBits() int
-}
-
-// redundantCodec is a datagram codec that sends each datagram over several flows, and retransmits.
-type redundantCodec interface {
-	// identifyEndpoints returns the numbers that stand for the ports of every one of those flows.
-	identifyEndpoints(payload []byte) (source, destination uint16, valid bool)
-	// isAwaited reports whether the host asked again for the datagrams of an inbound hole.
-	isAwaited(c *connectionDecoder, hole Hole) bool
-}
 
 const defaultMaxReplyDelay = int64(40 * time.Second)
 
 // Decoder decodes the protocols of one description. It is safe for concurrent use.
 type Decoder struct {
-	// MaxReplyDelay is how far back the call of a reply without a call id is searched, in nanoseconds. Set it
-	// to the model's MaxActivation before the first use.
+	tapcheck.Checker
+	// MaxReplyDelay is how long a reply or its next bytes are awaited, in nanoseconds. Set it to the model's
+	// MaxActivation before the first use.
 	MaxReplyDelay int64
 
-	description        *protocol.Description
-	site               *deployment.Deployment
-	types              []wire.Type
 	pairsByOrder       bool
-	codecs             []codec // parallel to description.Protocols
-	componentByID      idTable[deployment.ComponentIndex]
-	addresses          addressTable // valid only with site
 	connectionDecoders sync.Pool
 }
 
 // NewDecoder returns a decoder. If site is nil, it decodes the packets of any addresses and leaves every
 // host and component unknown.
 func NewDecoder(description *protocol.Description, site *deployment.Deployment) *Decoder {
-	d := &Decoder{MaxReplyDelay: defaultMaxReplyDelay, description: description, site: site, types: description.Types()}
-	d.connectionDecoders.New = func() any { return &connectionDecoder{Decoder: d} }
-	for i := range description.Protocols {
-		d.codecs = append(d.codecs, newCodec(&description.Protocols[i], d.types))
-		d.pairsByOrder = d.pairsByOrder || description.Protocols[i].Codec != protocol.Binary
+	d := &Decoder{MaxReplyDelay: defaultMaxReplyDelay}
+	environment := dissect.Environment{Site: site, Types: description.Types()}
+	codecs := make([]dissect.Codec, len(description.Protocols))
+	for i := range codecs {
+		codecs[i] = newCodec(&description.Protocols[i], environment)
+		d.pairsByOrder = d.pairsByOrder || codecs[i].GetTraits().CallIDBits == 0
 	}
-	d.componentByID.absent = deployment.UnknownComponent
-	if site != nil {
-		d.addresses = newAddressTable(site)
-		for _, component := range site.Components {
-			first, _ := site.FindComponentByID(component.ID)
-			d.componentByID.setValue(component.ID, first)
-		}
-	}
+	d.Router = route.NewRouter(description, environment, codecs)
+	d.connectionDecoders.New = func() any { return &connectionDecoder{Decoder: d, machines: make([]dissect.Machine, len(codecs))} }
 	return d
 }
 
-func newCodec(p *protocol.Protocol, types []wire.Type) codec {
-	switch p.Codec {
-	case protocol.HTTP1:
-		return httpCodec{p}
-	case protocol.RaSTA:
-		return newRaSTACodec(p, types)
-	}
-	return newBinaryCodec(p, types)
+// ParseWindow groups the packets that host captured by connection. The result does not alias window. After an error it is empty.
+func (d *Decoder) ParseWindow(host deployment.HostIndex, window capture.Window) (*flow.Packets, error) {
+	return flow.ParseWindow(d, host, window)
 }
 
-// PairsByOrder reports whether a protocol has no call ids, so that a message's CallID depends on the
-// packets of tiles that are not adjacent to its own.
-func (d *Decoder) PairsByOrder() bool {
-	return d.pairsByOrder
+// VisitWindow is ParseWindow for packets that are valid only during the call of visit.
+func (d *Decoder) VisitWindow(host deployment.HostIndex, window capture.Window, visit func(*flow.Packets)) error {
+	return flow.VisitWindow(d, host, window, visit)
 }
 
-// PacketReader returns the packets of one host in tile. It never returns nil.
-type PacketReader func(tile timeline.Tile) *Packets
-
-// workspace holds the buffers that successive calls of DecodeTile reuse.
-type workspace struct {
-	eventList
-	history
-	extents   [2][]extent // of the framed TCP messages of the current connection, by Direction
-	streams   [2]stream
-	exchanges httpExchanges
-	matcher   protocol.RequestMatcher
-	joined    []byte // see joinMessage
-}
-
-// connectionDecoder is the input and output of a codec for one connection in one tile.
+// connectionDecoder decodes the connections of one tile, one after another. Successive tiles reuse its buffers.
 type connectionDecoder struct {
 	*Decoder
-	workspace
-	host  deployment.HostIndex
-	span  timeline.Range // of the tile
-	flows [2]wire.Flow   // of the current connection, by Direction
-	tap   Tap
-	// isIdle is set if the codec has found that the current connection has no open call, so that its close
-	// ends none.
-	isIdle bool
-	// isSelfContained is set if the codec has found that other tiles do not affect the messages of the current
-	// connection.
-	isSelfContained     bool
+	history
+	session  dissect.Session
+	machines []dissect.Machine // parallel to Codecs; each is created on its first use
+	tap      Tap
+
 	attemptedPortCounts map[scanKey]int
-	discardedRanges     []discardedRange
+	unreadRanges        []unreadRange
 	movedIDs            []wire.ID                      // of the messages that belong to the earlier tile of their SYN
 	capturedEvents      map[timeline.Tile][]wire.Event // see decodeCapturedTile
 }
@@ -140,66 +83,66 @@ const (
 )
 
 // DecodeTile returns the messages of host whose first byte was first captured in tile.
-func (d *Decoder) DecodeTile(host deployment.HostIndex, tile timeline.Tile, read PacketReader) *Tap {
+func (d *Decoder) DecodeTile(host deployment.HostIndex, tile timeline.Tile, read flow.PacketReader) *Tap {
 	return d.DecodeFilteredTile(host, tile, read, nil, nil)
 }
 
 // DecodeFilteredTile is DecodeTile, but it skips the earlier tiles that filter excludes. Only if PairsByOrder holds
 // may read give recovered segments in a tile that is more than 1 s earlier. evidence may be nil.
 func (d *Decoder) DecodeFilteredTile(
-	host deployment.HostIndex, tile timeline.Tile, read PacketReader, filter TileFilter, evidence PeerEvidence,
+	host deployment.HostIndex, tile timeline.Tile, read flow.PacketReader, filter flow.TileFilter, evidence PeerEvidence,
 ) *Tap {
 	read = (&fragmentJoiner{Decoder: d, host: host, read: read}).readJoined
 	packets := read(tile)
 	c := d.newConnectionDecoder(host, tile, read)
 	defer c.returnToPool()
-	c.tap.Counters, c.evidence = packets.Counters, evidence
+	c.session.Counters, c.evidence = packets.Counters, evidence
 	c.sparseReader = sparseReader{filter: filter, isFilterExact: !d.PairsByOrder()}
-	c.prefetched = packets.prefetchConnections() + packets.prefetchSegments()
+	c.prefetched = packets.PrefetchConnections() + packets.PrefetchSegments()
 	if len(packets.Connections) > 0 {
-		c.prefetched += c.readTile(-1).prefetchConnections()
+		c.prefetched += c.readTile(-1).PrefetchConnections()
 	}
 	for i := range packets.Connections {
 		c.visitIncarnations(&packets.Connections[i], c.decodeIncarnation)
 	}
-	c.tap.Arena = c.buildEvents(wire.ArenaSize{
-		ReferenceCount: len(c.keys)/eventsPerSpareReference + min(len(c.keys), minSpareReferenceCount),
-	})
+	count := c.session.CountEvents()
+	c.tap.Arena = c.session.BuildEvents(wire.ArenaSize{ReferenceCount: count/eventsPerSpareReference + min(count, minSpareReferenceCount)})
+	c.tap.Counters, c.tap.Signals, c.tap.UnitCounts = c.session.Counters, c.session.Signals, c.session.UnitCounts
 	c.tap.Events = c.removeMovedMessages(c.tap.Events)
 	c.markDiscardedReplies(c.tap.Events)
 	slices.SortStableFunc(c.tap.Holes, func(a, b Hole) int { return cmp.Compare(a.Span.End, b.Span.End) })
-	slices.SortStableFunc(c.tap.Signals, func(a, b Signal) int { return cmp.Compare(a.Time, b.Time) })
-	d.diagnoseTap(&c.tap, packets)
+	slices.SortStableFunc(c.tap.Signals, func(a, b dissect.Signal) int { return cmp.Compare(a.Time, b.Time) })
+	c.tap.Causes = tapcheck.NormalizeCauses(append(c.session.Causes, d.DiagnoseMessages(packets, c.tap.Events, c.tap.Counters)...))
 	return new(c.tap)
 }
 
 // absentTile stands for a tile that was not captured.
-var absentTile = &Packets{Missing: []timeline.Missing{{Range: timeline.Range{End: math.MaxInt64}, Reason: timeline.NotCaptured}}}
+var absentTile = &flow.Packets{Missing: []timeline.Missing{{Range: timeline.Range{End: math.MaxInt64}, Reason: timeline.NotCaptured}}}
 
 // DecodeAlone returns the messages of packets, which host captured in tile, as if no other tile existed. It
-// leaves out connection errors, so the messages of a connection do not depend on the other connections.
+// leaves out attempts and the aborts of open calls, so the messages of a connection do not depend on the other connections.
 // Outside Tap.ContextFlows, the result equals that of DecodeTile.
-func (d *Decoder) DecodeAlone(host deployment.HostIndex, tile timeline.Tile, packets *Packets) []wire.Event {
+func (d *Decoder) DecodeAlone(host deployment.HostIndex, tile timeline.Tile, packets *flow.Packets) []wire.Event {
 	return d.DecodeIntoArena(host, tile, packets, wire.ArenaSize{}).Events
 }
 
 // DecodeIntoArena is DecodeAlone, and returns the Arena of the events, which has the spare capacity spare.
-func (d *Decoder) DecodeIntoArena(host deployment.HostIndex, tile timeline.Tile, packets *Packets, spare wire.ArenaSize) wire.Arena {
+func (d *Decoder) DecodeIntoArena(host deployment.HostIndex, tile timeline.Tile, packets *flow.Packets, spare wire.ArenaSize) wire.Arena {
 	c := d.locateAlone(host, tile, packets)
 	defer c.returnToPool()
-	return c.buildEvents(spare)
+	return c.session.BuildEvents(spare)
 }
 
 // ListReceivers returns, sorted, the components to which the calls and events of DecodeAlone are addressed.
-func (d *Decoder) ListReceivers(host deployment.HostIndex, tile timeline.Tile, packets *Packets) []deployment.ComponentIndex {
+func (d *Decoder) ListReceivers(host deployment.HostIndex, tile timeline.Tile, packets *flow.Packets) []deployment.ComponentIndex {
 	c := d.locateAlone(host, tile, packets)
 	defer c.returnToPool()
-	return c.listReceivers()
+	return c.session.ListReceivers()
 }
 
 // newSingleTileDecoder returns a decoder for which only tile exists. The caller must return it to its pool.
-func (d *Decoder) newSingleTileDecoder(host deployment.HostIndex, tile timeline.Tile, packets *Packets) *connectionDecoder {
-	c := d.newConnectionDecoder(host, tile, func(other timeline.Tile) *Packets {
+func (d *Decoder) newSingleTileDecoder(host deployment.HostIndex, tile timeline.Tile, packets *flow.Packets) *connectionDecoder {
+	c := d.newConnectionDecoder(host, tile, func(other timeline.Tile) *flow.Packets {
 		if other == tile {
 			return packets
 		}
@@ -210,80 +153,87 @@ func (d *Decoder) newSingleTileDecoder(host deployment.HostIndex, tile timeline.
 }
 
 // locateAlone collects the messages of DecodeAlone. The caller must return the result to its pool.
-func (d *Decoder) locateAlone(host deployment.HostIndex, tile timeline.Tile, packets *Packets) *connectionDecoder {
+func (d *Decoder) locateAlone(host deployment.HostIndex, tile timeline.Tile, packets *flow.Packets) *connectionDecoder {
 	c := d.newSingleTileDecoder(host, tile, packets)
-	c.prefetched = packets.prefetchSegments()
+	c.prefetched = packets.PrefetchSegments()
 	for i := range packets.Connections {
 		c.visitIncarnations(&packets.Connections[i], c.decodeMessages)
 	}
 	return c
 }
 
-func (d *Decoder) newConnectionDecoder(host deployment.HostIndex, tile timeline.Tile, read PacketReader) *connectionDecoder {
+func (d *Decoder) newConnectionDecoder(host deployment.HostIndex, tile timeline.Tile, read flow.PacketReader) *connectionDecoder {
 	c := d.connectionDecoders.Get().(*connectionDecoder)
-	c.host = host
-	c.span = tile.Range()
+	c.session.Host, c.session.Span = host, tile.Range()
+	c.session.MaxReplyDelay, c.session.MaxPause = d.MaxReplyDelay, d.getMaxPause()
 	c.resetHistory(tile, read)
 	return c
 }
 
 func (c *connectionDecoder) returnToPool() {
-	c.eventList.reset()
+	c.session.ReleasePackets()
 	c.resetHistory(0, nil)
-	c.evidence = nil
-	c.tap, c.attemptedPortCounts, c.discardedRanges, c.movedIDs, c.capturedEvents = Tap{}, nil, nil, nil, nil
+	c.tap, c.attemptedPortCounts, c.unreadRanges, c.movedIDs, c.capturedEvents = Tap{}, nil, nil, nil, nil
 	c.connectionDecoders.Put(c)
-}
-
-// startIncarnation resets the state of the previous incarnation.
-func (c *connectionDecoder) startIncarnation() {
-	c.flows = [2]wire.Flow{c.current.GetFlow(Inbound), c.current.GetFlow(Outbound)}
-	c.extents = [2][]extent{c.extents[Inbound][:0], c.extents[Outbound][:0]}
-	c.isIdle, c.isSelfContained = false, false
 }
 
 // decodeMessages adds the messages of the current incarnation.
 func (c *connectionDecoder) decodeMessages() {
-	c.startIncarnation()
-	c.codecs[c.current.Protocol].decodeConnection(c)
+	c.session.SelectConnection(c.current)
+	c.replayConnection()
 }
 
 // decodeLaterTile returns the messages of the current flow that start in the tile at offset.
 func (c *connectionDecoder) decodeLaterTile(offset int) []wire.Event {
-	later := c.newConnectionDecoder(c.host, c.tile+timeline.Tile(offset), c.read)
+	later := c.newConnectionDecoder(c.session.Host, c.tile+timeline.Tile(offset), c.read)
 	defer later.returnToPool()
 	later.sparseReader = sparseReader{filter: c.filter, isFilterExact: c.isFilterExact}
 	later.evidence = c.evidence
 	later.visitIncarnations(later.readTile(0).FindConnection(c.current.Flow), later.decodeMessages)
-	return later.buildEvents(wire.ArenaSize{}).Events
+	return later.session.BuildEvents(wire.ArenaSize{}).Events
 }
 
 // decodeIncarnation adds the messages, holes, signals and connection errors of the current incarnation.
 func (c *connectionDecoder) decodeIncarnation() {
+	session := &c.session
+	session.SelectConnection(c.current)
 	failed, hasFailed := c.findFailedAttempt()
-	if hasFailed && failed.syn.Length > 0 && failed.outcome != wire.ConnectionAborted { // the callee never had the payload
-		c.startIncarnation()
-		c.addContextFlow()
-		c.addSignals()
-		c.addAttempt(failed)
-		return
+	if hasFailed && failed.outcome != wire.ConnectionAborted { // the callee never had the payload of a SYN
+		c.addTile(0)
+	} else {
+		c.decodeEstablished()
 	}
-	c.decodeMessages()
-	if !c.isSelfContained || c.hasRemovedCopies || c.current.hasJoinedFragments {
-		c.addContextFlow()
-	}
-	c.addDiscardedRanges()
-	c.diagnoseNetworks()
-	c.addHoles()
 	if hasFailed {
 		c.addAttempt(failed)
 	}
-	if binary, isBinary := c.codecs[c.current.Protocol].(*binaryCodec); isBinary && c.site != nil && binary.Transport == wire.TCP {
-		binary.diagnoseEmbeddedMessages(c)
-		binary.addAborts(c)
-	}
 	c.addSignals()
 	c.moveDelayedMessage()
+}
+
+// decodeEstablished adds the messages and the holes of the current incarnation, and the effects of its close.
+func (c *connectionDecoder) decodeEstablished() {
+	session := &c.session
+	holes := append(c.findHoles(flow.Inbound, 1), c.findHoles(flow.Outbound, 1)...)
+	if c.hasRemovedCopies || c.current.HasJoinedFragments {
+		c.addContextFlow()
+	}
+	if session.HasHoles = len(holes) > 0; !session.HasHoles && !c.current.HasPayload() && c.flags&(packet.FIN|packet.RST) == 0 {
+		return
+	}
+	c.replayConnection()
+	if !session.IsSelfContained && (len(session.Parts) > 1 || session.Window.End > session.Span.End) {
+		c.addContextFlow()
+	}
+	if session.IsUndecodable {
+		session.Causes = append(session.Causes, c.DescribeUndecodable(c.current))
+	}
+	c.tap.LacksMessageEnd = c.tap.LacksMessageEnd || session.LacksMessageEnd
+	c.diagnoseNetworks()
+	c.addHoles(holes)
+	if len(session.ListClosings()) > 0 {
+		c.addUnreadRanges()
+		c.addAborts()
+	}
 }
 
 // addContextFlow records that DecodeAlone may give other events for the current connection.
@@ -294,36 +244,5 @@ func (c *connectionDecoder) addContextFlow() {
 }
 
 func (c *connectionDecoder) getProtocol() *protocol.Protocol {
-	return &c.description.Protocols[c.current.Protocol]
-}
-
-func (c *connectionDecoder) addSignal(kind SignalKind, direction Direction, time int64) {
-	c.tap.Signals = append(c.tap.Signals, Signal{
-		Kind: kind, Time: time, Flow: c.flows[direction], Peer: c.current.Peer, Outbound: direction == Outbound,
-	})
-}
-
-// addSignals adds the signals of the transport layer.
-func (c *connectionDecoder) addSignals() {
-	reset := Reset
-	if c.isIdle {
-		reset = IdleReset
-	}
-	for direction := Inbound; direction < directionCount && c.flags&(packet.FIN|packet.RST) != 0; direction++ {
-		for i := range c.current.Segments[direction] {
-			if segment := &c.current.Segments[direction][i]; c.isStaleReset(direction, 0, segment) {
-				continue
-			} else if segment.Flags&packet.RST != 0 {
-				c.addSignal(reset, direction, segment.Time)
-			} else if segment.Flags&packet.FIN != 0 && !c.isIdle {
-				c.addSignal(Close, direction, segment.Time)
-			}
-		}
-	}
-	for _, rejection := range c.current.Rejections {
-		if !c.isIdle {
-			c.addSignal(Unreachable, rejection.Direction, rejection.Time)
-			c.tap.Signals[len(c.tap.Signals)-1].Sequence = rejection.Sequence
-		}
-	}
+	return &c.Description.Protocols[c.current.Protocol]
 }

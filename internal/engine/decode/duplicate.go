@@ -7,54 +7,35 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/dissect/rasta"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
 )
 
-// maxChannelDelay is how much later than the fastest redundant channel another may deliver its copy.
-const maxChannelDelay = int64(2 * time.Second)
-
 const (
-	// duplicateWindow is the number of earlier datagrams among which a duplicate is recognized, if their numbers have 8 bits.
-	duplicateWindow = 32
 	// MaxDatagramDelay is how late the network may deliver a datagram with a wider number, or its copy.
 	MaxDatagramDelay = int64(time.Second)
 )
 
-// getDuplicateWindow returns the number of datagrams of c within which their numbers cannot wrap.
-func (c *Connection) getDuplicateWindow() int {
-	return max(duplicateWindow, 1<<29/int(max(1, c.SequenceUnit)))
-}
-
-// findRecentDatagram returns the one of the last datagrams of direction that has sequence and payload, or nil.
-func (c *Connection) findRecentDatagram(direction Direction, sequence uint32, payload []byte) *Segment {
-	datagrams := c.Segments[direction]
-	for i := len(datagrams) - 1; i >= max(0, len(datagrams)-min(c.getDuplicateWindow(), maxDatagramHole)); i-- {
-		if datagrams[i].Sequence == sequence && bytes.Equal(c.GetPayload(&datagrams[i]), payload) {
-			return &datagrams[i]
-		}
-	}
-	return nil
-}
-
 // removeLateDatagrams is removeLateCopies for plain UDP. ParseWindow has removed the duplicates within a tile.
-func (h *history) removeLateDatagrams(connection *Connection, offset int) *Connection {
+func (h *history) removeLateDatagrams(connection *flow.Connection, offset int) *flow.Connection {
 	result := connection
-	for direction := range directionCount {
+	for direction := range flow.DirectionCount {
 		if len(connection.Segments[direction]) == 0 {
 			continue
 		}
-		own, window := connection.measureSequences(direction), connection.getDuplicateWindow()
+		own, window := connection.MeasureSequences(direction), connection.GetDuplicateWindow()
 		var originals map[uint32][]byte // by sequence number
 		tileCount := timeline.CountTiles(MaxDatagramDelay)
-		if window == duplicateWindow { // a sender that restarts repeats so few numbers too often
+		if window == flow.DuplicateWindow { // a sender that restarts repeats so few numbers too often
 			tileCount = 1
 		}
 		for earlier, remaining := offset-1, window; earlier >= offset-tileCount && remaining > 0; earlier-- {
 			source := h.readConnection(earlier)
 			datagrams := source.Segments[direction]
 			datagrams, remaining = datagrams[max(0, len(datagrams)-remaining):], remaining-len(datagrams)
-			if len(datagrams) == 0 || window > duplicateWindow && !source.measureSequences(direction).overlaps(own) {
+			if len(datagrams) == 0 || window > flow.DuplicateWindow && !source.MeasureSequences(direction).Overlaps(own) {
 				continue
 			}
 			if originals == nil {
@@ -65,7 +46,7 @@ func (h *history) removeLateDatagrams(connection *Connection, offset int) *Conne
 			}
 		}
 		index := 0
-		isCopy := func(datagram Segment) bool {
+		isCopy := func(datagram flow.Segment) bool {
 			index++
 			return index <= window && bytes.Equal(originals[datagram.Sequence], connection.GetPayload(&datagram))
 		}
@@ -77,31 +58,14 @@ func (h *history) removeLateDatagrams(connection *Connection, offset int) *Conne
 	return result
 }
 
-// measureSequences returns the range of the numbers of the datagrams of direction, without its end.
-func (c *Connection) measureSequences(direction Direction) (space sequenceSpace) {
-	datagrams := c.Segments[direction]
-	if c.isInOrder(direction) {
-		space.extendRange(c.summary.firstSequences[direction], c.summary.spaces[direction].end-1)
-		return space
-	}
-	for i := range datagrams {
-		space.extendRange(datagrams[i].Sequence, datagrams[i].GetEnd()-1)
-	}
-	return space
-}
-
-func (s sequenceSpace) overlaps(other sequenceSpace) bool {
-	return s.contains(other.start) || other.contains(s.start)
-}
-
 // removeLateSYNs is removeLateCopies for TCP. Any other copy is harmless, but that of a SYN would open another connection.
-func (h *history) removeLateSYNs(connection *Connection, offset int) *Connection {
-	if connection.summary.isPlain && connection.hasSummary() {
+func (h *history) removeLateSYNs(connection *flow.Connection, offset int) *flow.Connection {
+	if connection.IsPlain() {
 		return connection
 	}
 	result := connection
-	for direction := range directionCount {
-		isCopy := func(s Segment) bool {
+	for direction := range flow.DirectionCount {
+		isCopy := func(s flow.Segment) bool {
 			return s.Flags&packet.SYN != 0 && h.isLateSYN(connection, offset, direction, &s)
 		}
 		if slices.ContainsFunc(connection.Segments[direction], isCopy) {
@@ -115,17 +79,17 @@ func (h *history) removeLateSYNs(connection *Connection, offset int) *Connection
 // isLateSYN reports whether syn, a segment of direction in the tile at offset, repeats the SYN of a connection that has
 // been established within the last tile length. After a close, a stack with constant initial sequence numbers sends an
 // equal SYN, but a new handshake then follows.
-func (h *history) isLateSYN(connection *Connection, offset int, direction Direction, syn *Segment) bool {
+func (h *history) isLateSYN(connection *flow.Connection, offset int, direction flow.Direction, syn *flow.Segment) bool {
 	recent := timeline.Range{Start: syn.Time - timeline.TileLength, End: syn.Time}
-	listSegments := func(direction Direction, span timeline.Range, otherOffset int) (segments []Segment) {
-		segments = SelectSegments(connection.Segments[direction], span)
-		if other := SelectSegments(h.readConnection(otherOffset).Segments[direction], span); len(other) > 0 {
+	listSegments := func(direction flow.Direction, span timeline.Range, otherOffset int) (segments []flow.Segment) {
+		segments = flow.SelectSegments(connection.Segments[direction], span)
+		if other := flow.SelectSegments(h.readConnection(otherOffset).Segments[direction], span); len(other) > 0 {
 			segments = slices.Concat(other, segments)
 		}
 		return segments
 	}
 	own := listSegments(direction, recent, offset-1)
-	var original *Segment
+	var original *flow.Segment
 	for i := range own {
 		if own[i].Flags&packet.SYN != 0 && own[i].Sequence == syn.Sequence && original == nil {
 			original = &own[i]
@@ -135,13 +99,13 @@ func (h *history) isLateSYN(connection *Connection, offset int, direction Direct
 		return false
 	}
 	recent.Start = original.Time
-	since := slices.Concat(SelectSegments(own, recent), listSegments(direction.Reverse(), recent, offset-1))
-	if !slices.ContainsFunc(since, func(s Segment) bool { return s.Flags&(packet.SYN|packet.RST) == 0 }) {
+	since := slices.Concat(flow.SelectSegments(own, recent), listSegments(direction.Reverse(), recent, offset-1))
+	if !slices.ContainsFunc(since, func(s flow.Segment) bool { return s.Flags&(packet.SYN|packet.RST) == 0 }) {
 		return false
 	}
 	closedAt := int64(math.MaxInt64)
 	for i := range since {
-		if since[i].isClosing() {
+		if since[i].IsClosing() {
 			closedAt = min(closedAt, since[i].Time)
 		}
 	}
@@ -149,25 +113,25 @@ func (h *history) isLateSYN(connection *Connection, offset int, direction Direct
 		return true
 	}
 	reverse := listSegments(direction.Reverse(), timeline.Range{Start: closedAt, End: syn.Time + 1}, offset-1)
-	if syn.isOpening() {
+	if syn.IsOpening() {
 		following := timeline.Range{Start: syn.Time, End: syn.Time + timeline.TileLength}
 		reverse = listSegments(direction.Reverse(), following, offset+1)
 		if rejectsAnswer(listSegments(direction, following, offset+1), reverse) {
 			return true
 		}
 	}
-	return !slices.ContainsFunc(reverse, func(s Segment) bool { return s.Flags&(packet.SYN|packet.RST) != 0 })
+	return !slices.ContainsFunc(reverse, func(s flow.Segment) bool { return s.Flags&(packet.SYN|packet.RST) != 0 })
 }
 
 // rejectsAnswer reports whether the client reacts to a SYN-ACK among fromServer, but neither acknowledges it nor sends payload.
-func rejectsAnswer(fromClient, fromServer []Segment) bool {
-	index := slices.IndexFunc(fromServer, func(s Segment) bool { return s.Flags&packet.SYN != 0 })
+func rejectsAnswer(fromClient, fromServer []flow.Segment) bool {
+	index := slices.IndexFunc(fromServer, func(s flow.Segment) bool { return s.Flags&packet.SYN != 0 })
 	if index < 0 {
 		return false
 	}
 	answer := &fromServer[index]
-	return slices.ContainsFunc(fromClient, func(s Segment) bool { return s.Time >= answer.Time && !s.isOpening() }) &&
-		!slices.ContainsFunc(fromClient, func(s Segment) bool {
+	return slices.ContainsFunc(fromClient, func(s flow.Segment) bool { return s.Time >= answer.Time && !s.IsOpening() }) &&
+		!slices.ContainsFunc(fromClient, func(s flow.Segment) bool {
 			return s.Length > 0 || s.Flags&packet.ACK != 0 && s.Acknowledgement == answer.Sequence
 		})
 }
@@ -175,14 +139,14 @@ func rejectsAnswer(fromClient, fromServer []Segment) bool {
 // diagnoseNetworks adds a cause if two VLANs carry different bytes under one sequence number of the current incarnation.
 // They are then two connections that cannot be told apart at both taps.
 func (c *connectionDecoder) diagnoseNetworks() {
-	if c.site == nil || c.current.Flow.Transport != wire.TCP || c.current.summary.isPlain && c.current.hasSummary() {
+	if c.Site == nil || c.current.Flow.Transport != wire.TCP || c.current.IsPlain() {
 		return
 	}
 	for _, segments := range c.current.Segments {
-		if !slices.ContainsFunc(segments, func(s Segment) bool { return s.getNetwork() != segments[0].getNetwork() }) {
+		if !slices.ContainsFunc(segments, func(s flow.Segment) bool { return s.GetNetwork() != segments[0].GetNetwork() }) {
 			continue
 		}
-		bySequence := map[uint32]*Segment{}
+		bySequence := map[uint32]*flow.Segment{}
 		for i := range segments {
 			segment := &segments[i]
 			if segment.Length <= 1 || segment.Recovered { // a keep-alive probe has an arbitrary byte
@@ -190,13 +154,13 @@ func (c *connectionDecoder) diagnoseNetworks() {
 			}
 			other := bySequence[segment.Sequence]
 			bySequence[segment.Sequence] = segment
-			if other == nil || other.getNetwork() == segment.getNetwork() {
+			if other == nil || other.GetNetwork() == segment.GetNetwork() {
 				continue
 			}
 			first, second := c.current.GetPayload(other), c.current.GetPayload(segment)
 			if size := min(len(first), len(second)); !bytes.Equal(first[:size], second[:size]) {
-				c.tap.Causes = normalizeCauses(append(c.tap.Causes, "two VLANs carry different connections with equal addresses, "+
-					"ports and sequence numbers; capture only one of them"))
+				c.session.Causes = append(c.session.Causes, "two VLANs carry different connections with equal addresses, "+
+					"ports and sequence numbers; capture only one of them")
 				return
 			}
 		}
@@ -204,7 +168,7 @@ func (c *connectionDecoder) diagnoseNetworks() {
 }
 
 // RemoveSlowCopies returns connection, a wire.RedundantUDP connection of tile, without the copies of earlier datagrams.
-func RemoveSlowCopies(connection *Connection, tile timeline.Tile, read PacketReader) Connection {
+func RemoveSlowCopies(connection *flow.Connection, tile timeline.Tile, read flow.PacketReader) flow.Connection {
 	h := history{current: connection, tile: tile, read: read}
 	result := h.removeLateCopies(connection, 0)
 	result.UpdateSummary()
@@ -213,9 +177,9 @@ func RemoveSlowCopies(connection *Connection, tile timeline.Tile, read PacketRea
 
 // removeLateCopies returns connection, which is that of the tile at offset, without the copies that a slower redundant
 // link or channel delivers.
-func (h *history) removeLateCopies(connection *Connection, offset int) *Connection {
+func (h *history) removeLateCopies(connection *flow.Connection, offset int) *flow.Connection {
 	switch {
-	case connection == &emptyConnection:
+	case connection == &flow.EmptyConnection:
 		return connection
 	case connection.Flow.Transport == wire.TCP:
 		return h.removeCorruptSegments(h.removeLateSYNs(connection, offset), offset)
@@ -227,12 +191,12 @@ func (h *history) removeLateCopies(connection *Connection, offset int) *Connecti
 		if len(datagrams) == 0 {
 			continue
 		}
-		lowest, isContiguous, _ := findLowestSequence(datagrams)
+		lowest, isContiguous, _ := flow.FindLowestSequence(datagrams)
 		payloads := map[uint32][][]byte{} // by sequence number, which a new connection can repeat
-		for earlier := offset - timeline.CountTiles(maxChannelDelay); earlier < offset; earlier++ {
+		for earlier := offset - timeline.CountTiles(rasta.MaxChannelDelay); earlier < offset; earlier++ {
 			source := h.readConnection(earlier)
 			for i := range source.Segments[direction] {
-				if datagram := &source.Segments[direction][i]; Subtract(datagram.Sequence, lowest) >= 0 {
+				if datagram := &source.Segments[direction][i]; flow.Subtract(datagram.Sequence, lowest) >= 0 {
 					payloads[datagram.Sequence] = append(payloads[datagram.Sequence], source.GetPayload(datagram))
 				}
 			}
@@ -240,7 +204,7 @@ func (h *history) removeLateCopies(connection *Connection, offset int) *Connecti
 		if isContiguous && len(payloads) == 0 {
 			continue
 		}
-		result.Segments[direction] = slices.DeleteFunc(slices.Clone(datagrams), func(datagram Segment) bool {
+		result.Segments[direction] = slices.DeleteFunc(slices.Clone(datagrams), func(datagram flow.Segment) bool {
 			payload := connection.GetPayload(&datagram)
 			isCopy := slices.ContainsFunc(payloads[datagram.Sequence], func(other []byte) bool { return bytes.Equal(other, payload) })
 			payloads[datagram.Sequence] = append(payloads[datagram.Sequence], payload)

@@ -12,6 +12,7 @@ import (
 
 	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/packets/capture"
@@ -58,7 +59,7 @@ func newServerTap(t testing.TB, port uint16) *serverTap {
 }
 
 // addPacket captures a packet. UDP ignores sequence and acknowledgement.
-func (s *serverTap) addPacket(at time.Duration, direction Direction, sequence, acknowledgement uint32, payload []byte) {
+func (s *serverTap) addPacket(at time.Duration, direction flow.Direction, sequence, acknowledgement uint32, payload []byte) {
 	hosts, ports := [2]byte{2, 1}, [2]uint16{clientPort, s.port}
 	source, destination := ports[direction], ports[direction.Reverse()]
 	var transport gopacket.SerializableLayer = &layers.TCP{
@@ -85,7 +86,7 @@ func (s *serverTap) addPacket(at time.Duration, direction Direction, sequence, a
 	s.frames = append(s.frames, frame)
 }
 
-func (s *serverTap) parseFrames(frames packet.Frames) *Packets {
+func (s *serverTap) parseFrames(frames packet.Frames) *flow.Packets {
 	packets, err := s.decoder.ParseWindow(s.host, capture.Window{Frames: frames})
 	testutil.NoError(s, err)
 	return packets
@@ -103,10 +104,10 @@ func (s *serverTap) decodeAll() (all Tap) {
 			tiles = append(tiles, tile)
 		}
 	}
-	parsed := map[timeline.Tile]*Packets{}
-	read := func(tile timeline.Tile) *Packets {
+	parsed := map[timeline.Tile]*flow.Packets{}
+	read := func(tile timeline.Tile) *flow.Packets {
 		if windows[tile] == nil {
-			return &Packets{}
+			return &flow.Packets{}
 		}
 		if parsed[tile] == nil {
 			parsed[tile] = s.parseFrames(windows[tile])
@@ -116,7 +117,9 @@ func (s *serverTap) decodeAll() (all Tap) {
 		}
 		return parsed[tile]
 	}
-	filter := func(tile timeline.Tile, hash packet.PortHash) bool { return NewPortFilter(read(tile)).Excludes(hash) }
+	filter := func(tile timeline.Tile, hash packet.PortHash) bool {
+		return flow.SummarizeTile(read(tile)).Excludes(hash)
+	}
 	for _, tile := range tiles {
 		tap := s.decoder.DecodeFilteredTile(s.host, tile, read, filter, nil)
 		s.checkDecodeAlone(tile, read(tile), tap)
@@ -136,7 +139,7 @@ func (s *serverTap) decodeAll() (all Tap) {
 }
 
 // checkDecodeAlone checks that DecodeAlone gives the events of tap, unless a connection needs context.
-func (s *serverTap) checkDecodeAlone(tile timeline.Tile, packets *Packets, tap *Tap) {
+func (s *serverTap) checkDecodeAlone(tile timeline.Tile, packets *flow.Packets, tap *Tap) {
 	if alone := s.decoder.DecodeAlone(s.host, tile, packets); len(tap.ContextFlows) == 0 && !reflect.DeepEqual(alone, tap.Events) {
 		s.Fatalf("tile %d alone gives %+v, expected %+v", tile, alone, tap.Events)
 	}

@@ -1,10 +1,10 @@
 package decode
 
 import (
-	"bytes"
 	"slices"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/packets/capture"
 )
@@ -13,18 +13,18 @@ import (
 type fragmentJoiner struct {
 	*Decoder
 	host   deployment.HostIndex
-	read   PacketReader
-	joined map[timeline.Tile]*Packets
+	read   flow.PacketReader
+	joined map[timeline.Tile]*flow.Packets
 }
 
-func (j *fragmentJoiner) readJoined(tile timeline.Tile) *Packets {
+func (j *fragmentJoiner) readJoined(tile timeline.Tile) *flow.Packets {
 	packets := j.read(tile)
 	if len(packets.Fragments) == 0 {
 		return packets
 	}
 	if j.joined[tile] == nil {
 		if j.joined == nil {
-			j.joined = map[timeline.Tile]*Packets{}
+			j.joined = map[timeline.Tile]*flow.Packets{}
 		}
 		j.joined[tile] = j.joinFragments(j.read(tile-1), packets)
 	}
@@ -32,37 +32,24 @@ func (j *fragmentJoiner) readJoined(tile timeline.Tile) *Packets {
 }
 
 // joinFragments returns packets with the segments that its fragments complete, given those of previous.
-func (j *fragmentJoiner) joinFragments(previous, packets *Packets) *Packets {
+func (j *fragmentJoiner) joinFragments(previous, packets *flow.Packets) *flow.Packets {
 	completed, err := j.ParseWindow(j.host, capture.Window{Frames: slices.Concat(previous.Fragments, packets.Fragments)})
 	if err != nil || len(completed.Connections) == 0 {
 		return packets
 	}
-	replacements := make([]Connection, len(completed.Connections))
+	replacements := make([]flow.Connection, len(completed.Connections))
 	for i := range completed.Connections {
 		source, target := &completed.Connections[i], &replacements[i]
 		if index := packets.FindIndex(source.Flow); index < 0 {
 			*target = *source
 		} else {
 			*target = packets.Connections[index].Clone()
-			for direction, segment := range source.iterateSegments() {
-				target.insertJoined(direction, *segment, source.GetPayload(segment))
+			for direction, segment := range source.IterateSegments() {
+				target.InsertJoined(direction, *segment, source.GetPayload(segment))
 			}
 			target.UpdateSummary()
 		}
-		target.hasJoinedFragments = true
+		target.HasJoinedFragments = true
 	}
 	return packets.ReplaceConnections(replacements)
-}
-
-// insertJoined inserts segment, in place of its copy from the peer's tap. c must come from Clone.
-func (c *Connection) insertJoined(direction Direction, segment Segment, payload []byte) {
-	isCopy := func(other Segment) bool {
-		return other.Sequence == segment.Sequence && bytes.Equal(c.GetPayload(&other), payload)
-	}
-	c.Segments[direction] = slices.DeleteFunc(c.Segments[direction], func(other Segment) bool { return other.Recovered && isCopy(other) })
-	if !slices.ContainsFunc(c.Segments[direction], isCopy) {
-		segment.setPayload(len(c.payloads), len(payload), segment.getNetwork())
-		c.payloads = append(c.payloads, payload...)
-		c.insertSegment(direction, segment)
-	}
 }

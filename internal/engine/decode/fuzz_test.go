@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
@@ -22,7 +23,7 @@ func fuzzConnection(f *testing.F, port uint16, inbound, outbound []byte) {
 		var now time.Duration
 		var positions [2]int
 		for schedule = schedule[:min(len(schedule), 90)]; len(schedule) >= 3; schedule = schedule[3:] {
-			direction := Direction(schedule[0] & 1)
+			direction := flow.Direction(schedule[0] & 1)
 			data := [2][]byte{inbound, outbound}[direction]
 			start := min(max(0, positions[direction]+int(int8(schedule[2]))), len(data))
 			now = now + time.Duration(schedule[0])*millisecond
@@ -56,16 +57,16 @@ func FuzzHTTP(f *testing.F) {
 }
 
 func FuzzRaSTA(f *testing.F) {
-	fuzzConnection(f, rastaPort, encodePDU(Inbound, dataPDU, 1, 0, 1, 1), encodePDU(Outbound, dataPDU, 1, 1, 2))
+	fuzzConnection(f, rastaPort, encodePDU(flow.Inbound, dataPDU, 1, 0, 1, 1), encodePDU(flow.Outbound, dataPDU, 1, 1, 2))
 }
 
 func FuzzUnmarshalPackets(f *testing.F) {
 	tap := newServerTap(f, streamPort)
-	tap.addPacket(0, Inbound, 1, 2, twoReports)
+	tap.addPacket(0, flow.Inbound, 1, 2, twoReports)
 	seed, _ := tap.parseFrames(tap.frames).MarshalBinary()
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var first, second Packets
+		var first, second flow.Packets
 		if first.UnmarshalBinary(data) != nil {
 			return
 		}
@@ -89,7 +90,7 @@ func FuzzTCPFlags(f *testing.F) {
 		tap := &serverTap{TB: t, decoder: template.decoder, port: template.port}
 		s := tap.newSession(0, 1000, 2000)
 		for step := range slices.Chunk(schedule[:min(len(schedule), 120)&^3], 4) {
-			direction := Direction(step[0] & 1)
+			direction := flow.Direction(step[0] & 1)
 			s.vlans[0] = uint16(step[0] & 2)
 			s.advanceTime(time.Duration(step[0]>>2) * 10 * millisecond)
 			s.next[direction] += uint32(int8(step[2])) << (step[3] / 16 * 2)

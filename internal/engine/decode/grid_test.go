@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
 )
@@ -69,7 +70,7 @@ func chooseDuration(random *rand.Rand, milliseconds ...time.Duration) time.Durat
 }
 
 // sendInParts sends payload in segments that end at random bytes or lines, with pauses.
-func sendInParts(s *session, random *rand.Rand, direction Direction, payload string) {
+func sendInParts(s *session, random *rand.Rand, direction flow.Direction, payload string) {
 	for payload != "" {
 		size := []int{len(payload), 1 + random.IntN(len(payload)), strings.IndexByte(payload, '\n') + 1}[random.IntN(3)]
 		if size == 0 {
@@ -116,7 +117,7 @@ func TestHTTPBodiesDoNotDependOnTheTileGrid(t *testing.T) {
 			}
 			sendInParts(s, random, toClient, response)
 			if expected = append(expected, fmt.Sprint(number, " answered by ", number)); number == 15 {
-				s.closeConnection(Direction(random.IntN(2)))
+				s.closeConnection(flow.Direction(random.IntN(2)))
 				return expected
 			}
 		}
@@ -212,7 +213,7 @@ func TestMissedMessageBesideAPipelinedHEADHidesNoLaterResponse(t *testing.T) {
 			string(encodeResponse(1)), "HTTP/1.1 200 OK\r\nContent-Length: 9000\r\n\r\n", string(encodeResponse(3)),
 		} {
 			s.isHidden = index == missedIndex
-			s.sendPayload(Direction(index/3), payload)
+			s.sendPayload(flow.Direction(index/3), payload)
 		}
 		s.advanceTime(5 * time.Second)
 		s.sendCall(4)
@@ -258,16 +259,19 @@ func TestPipelineThatIsOlderThanTheHistoryKeepsItsPairs(t *testing.T) {
 	s := tap.newSession(0, 1, 2)
 	s.openConnection()
 	s.sendCall(1)
-	for number := 2; number <= 100; number++ { // one or two requests are open at all times
+	for number := 2; number <= 200; number++ { // one or two requests are open at all times
 		s.advanceTime(500 * millisecond)
 		s.sendCall(number)
 		s.advanceTime(500 * millisecond)
 		s.sendReply(number - 1)
 	}
 	actual := describeMessages(tap.decodeAll())
+	if !slices.Contains(actual, "90 answered by 90") {
+		t.Error("request 90 lacks its own response")
+	}
 	testutil.ExpectFailure(t, "6.2", func(t testing.TB) {
-		if !slices.Contains(actual, "90 answered by 90") {
-			t.Error("request 90 lacks its own response")
+		if !slices.Contains(actual, "190 answered by 190") {
+			t.Error("request 190 lacks its own response")
 		}
 	})
 }
@@ -295,8 +299,8 @@ func TestOldPipelineThatShowsInItsHistoryHasNoCertainWrongPair(t *testing.T) {
 		batchSize  int
 	}{{"item", 1}, {"other", 2}} {
 		tap := newServerTap(t, httpPort)
-		for index := range tap.decoder.types {
-			if described := &tap.decoder.types[index]; described.Name == "Ok" {
+		for index := range tap.decoder.Types {
+			if described := &tap.decoder.Types[index]; described.Name == "Ok" {
 				described.Fields[0].Name = test.replyField
 			}
 		}
@@ -412,9 +416,13 @@ func TestHTTPInATunnelThatIsOlderThanTheHistoryIsNotDecoded(t *testing.T) {
 		t.Errorf("messages %q in a tunnel of 3 s, expected %q", actual, expected)
 	}
 	actual := decodeTunnel(60)
+	if !slices.Equal(actual, expected) {
+		t.Errorf("messages %q in a tunnel of 60 s, expected %q", actual, expected)
+	}
+	actual = decodeTunnel(200)
 	testutil.ExpectFailure(t, "6.1", func(t testing.TB) {
 		if !slices.Equal(actual, expected) {
-			t.Errorf("messages %q in a tunnel of 60 s, expected %q", actual, expected)
+			t.Errorf("messages %q in a tunnel of 200 s, expected %q", actual, expected)
 		}
 	})
 }

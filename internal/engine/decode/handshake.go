@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
 )
@@ -21,24 +22,16 @@ const MaxFirstSYNIntervalTiles = 5
 type PeerEvidence interface {
 	CorruptionEvidence
 	// FindMissedSYN returns the part of connection whose only segment is the recovered SYN that retransmission repeats, or nil.
-	FindMissedSYN(connection *Connection, retransmission *Segment) *Connection
-}
-
-// FindLoneRecoveredSYN returns the only segment of c if that is a recovered outbound SYN, or else nil.
-func (c *Connection) FindLoneRecoveredSYN() *Segment {
-	if sent := c.Segments[Outbound]; len(sent) == 1 && len(c.Segments[Inbound]) == 0 && sent[0].Recovered && sent[0].isOpening() {
-		return &sent[0]
-	}
-	return nil
+	FindMissedSYN(connection *flow.Connection, retransmission *flow.Segment) *flow.Connection
 }
 
 // maxFirstWriteDelay is how soon after the handshake a caller writes a message that has waited for it.
 const maxFirstWriteDelay = int64(50 * time.Millisecond)
 
-func isCapturedSYN(s *Segment) bool { return s.isOpening() && !s.Recovered && s.Length == 0 }
+func isCapturedSYN(s *flow.Segment) bool { return s.IsOpening() && !s.Recovered && s.Length == 0 }
 
-func isCapturedSYNACK(s *Segment) bool {
-	return s.Flags&packet.SYN != 0 && !s.isOpening() && !s.Recovered
+func isCapturedSYNACK(s *flow.Segment) bool {
+	return s.Flags&packet.SYN != 0 && !s.IsOpening() && !s.Recovered
 }
 
 // moveDelayedMessage adds the message that has waited for a SYN of the current tile, or lists it in c.movedIDs if the SYN
@@ -53,7 +46,7 @@ func (c *connectionDecoder) moveDelayedMessage() {
 		return
 	}
 	c.addContextFlow()
-	id := wire.ID{Flow: c.flows[Outbound], Sequence: uint64(syn.Sequence)}
+	id := wire.ID{Flow: c.session.Flows[flow.Outbound], Sequence: uint64(syn.Sequence)}
 	if payload.offset == 0 {
 		c.movedIDs = append(c.movedIDs, id)
 		return
@@ -64,7 +57,7 @@ func (c *connectionDecoder) moveDelayedMessage() {
 				event.PeerTime, event.IsPartlyCaptured = event.Time, syn.Recovered
 			}
 			event.Time, event.EffectiveTime = syn.Time, syn.Time
-			*c.addEvent(Outbound, id.Sequence, int(event.Size), syn.getArrival()) = event
+			*c.session.AddEvent(flow.Outbound, id.Sequence, int(event.Size), syn.getArrival()) = event
 		}
 	}
 }
@@ -84,18 +77,18 @@ func (c *connectionDecoder) removeMovedMessages(events []wire.Event) []wire.Even
 // findFirstSYN returns the first SYN that the host has sent for the current incarnation, if the handshake reaches into the
 // current tile or ends in the one before.
 func (c *connectionDecoder) findFirstSYN() (syn locatedSegment, found bool) {
-	if c.site == nil || c.current.Flow.Transport != wire.TCP {
+	if c.Site == nil || c.current.Flow.Transport != wire.TCP {
 		return syn, false
 	}
-	if previous := c.getConnection(-1); c.flags&packet.SYN == 0 && previous.summary.isPlain && previous.hasSummary() {
+	if previous := c.getConnection(-1); c.flags&packet.SYN == 0 && previous.IsPlain() {
 		return syn, false
 	}
-	_, isAnswered := c.findSegment(Inbound, -1, 0, isCapturedSYNACK)
+	_, isAnswered := c.findSegment(flow.Inbound, -1, 0, isCapturedSYNACK)
 	last := 0
 	if c.current.FindLoneRecoveredSYN() != nil {
 		last = MaxFirstSYNIntervalTiles
 	}
-	opening, isOpening := c.findSegment(Outbound, 0, last, isCapturedSYN)
+	opening, isOpening := c.findSegment(flow.Outbound, 0, last, isCapturedSYN)
 	if !isAnswered && !isOpening {
 		return syn, false
 	}
@@ -103,7 +96,7 @@ func (c *connectionDecoder) findFirstSYN() (syn locatedSegment, found bool) {
 	defer func() { c.isSearching = false }()
 	interval := timeline.CountTiles(c.GetMaxSYNInterval())
 	for offset, limit := opening.offset, opening.offset-interval; offset >= limit && !c.lacksWholeTile(offset); offset-- {
-		if earlier, hasSYN := c.findSegment(Outbound, offset, offset, isCapturedSYN); hasSYN {
+		if earlier, hasSYN := c.findSegment(flow.Outbound, offset, offset, isCapturedSYN); hasSYN {
 			syn, found, limit = earlier, true, offset-interval
 		}
 	}
@@ -119,27 +112,27 @@ func (c *connectionDecoder) findFirstSYN() (syn locatedSegment, found bool) {
 // findWaitingPayload returns the first payload after syn, if the handshake took at least a tile length, succeeded, and the
 // host wrote at once.
 func (c *connectionDecoder) findWaitingPayload(syn locatedSegment) (payload locatedSegment, found bool) {
-	isPrompt := func(s *Segment) bool { return s.Time < syn.Time+timeline.TileLength && isCapturedSYNACK(s) }
-	if _, found = c.findSegment(Inbound, syn.offset, 0, isPrompt); found {
+	isPrompt := func(s *flow.Segment) bool { return s.Time < syn.Time+timeline.TileLength && isCapturedSYNACK(s) }
+	if _, found = c.findSegment(flow.Inbound, syn.offset, 0, isPrompt); found {
 		return payload, false
 	}
-	a := attempt{syn: syn, direction: Outbound}
+	a := attempt{syn: syn, direction: flow.Outbound}
 	if c.findOutcome(&a); a.outcome != wire.NoConnectionError {
 		return payload, false
 	}
-	findFirst := func(direction Direction, deadline int64, isMatch func(*Segment) bool) (locatedSegment, bool) {
+	findFirst := func(direction flow.Direction, deadline int64, isMatch func(*flow.Segment) bool) (locatedSegment, bool) {
 		first, found := c.findSegment(direction, syn.offset, int(timeline.TileAt(deadline)-c.tile), isMatch)
 		return first, found && first.Time <= deadline
 	}
 	// Without a captured SYN-ACK, any other segment of the peer ends the search.
-	answer, found := findFirst(Inbound, a.answerDeadline, func(s *Segment) bool { return s.Flags&packet.RST == 0 && !s.Recovered })
+	answer, found := findFirst(flow.Inbound, a.answerDeadline, func(s *flow.Segment) bool { return s.Flags&packet.RST == 0 && !s.Recovered })
 	if !found || !isCapturedSYNACK(answer.Segment) || isPrompt(answer.Segment) {
 		return payload, false
 	}
-	payload, found = findFirst(Outbound, answer.Time+maxFirstWriteDelay, func(s *Segment) bool { return s.Length > 0 && !s.Recovered })
+	payload, found = findFirst(flow.Outbound, answer.Time+maxFirstWriteDelay, func(s *flow.Segment) bool { return s.Length > 0 && !s.Recovered })
 	// An earlier connection may have had the same initial sequence number.
 	for offset := syn.offset + 1; found && offset < payload.offset; offset++ {
-		found = !c.readConnection(offset).hasEstablishedPayload()
+		found = !c.readConnection(offset).HasEstablishedPayload()
 	}
 	return payload, found && payload.Time >= answer.Time && payload.Sequence == syn.Sequence &&
 		len(payload.connection.GetPayload(payload.Segment)) >= c.getProtocol().HeaderSize && !c.isPooledWrite(syn.Time, answer.Time, payload.Time)

@@ -6,15 +6,15 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/dissect"
+	"kilntrace/internal/engine/dissect/rasta"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
 )
 
 const (
-	// A jump of more than maxStreamHole bytes or maxDatagramHole messages is a new connection, not a hole.
-	maxStreamHole   = 1 << 22
-	maxDatagramHole = 1 << 12
 	// maxDatagramReordering is how far from a hole, in time, a datagram with an 8-bit number may fill it.
 	maxDatagramReordering = int64(100 * time.Millisecond)
 )
@@ -33,7 +33,7 @@ type Hole struct {
 func (h *Hole) GetLength() int { return int((h.End - h.Start) / h.Unit) }
 
 // SubtractSegments returns the parts of holes that segments do not fill. It reuses the storage of holes.
-func SubtractSegments(holes []Hole, segments []Segment) []Hole {
+func SubtractSegments(holes []Hole, segments []flow.Segment) []Hole {
 	for i := 0; i < len(segments) && len(holes) > 0; i++ {
 		holes = subtractRange(holes, segments[i].Sequence, segments[i].GetEnd())
 	}
@@ -42,12 +42,12 @@ func SubtractSegments(holes []Hole, segments []Segment) []Hole {
 
 func subtractRange(holes []Hole, start, end uint32) []Hole {
 	for i := len(holes) - 1; i >= 0 && start != end; i-- {
-		if Subtract(end, holes[i].Start) <= 0 || Subtract(start, holes[i].End) >= 0 {
+		if flow.Subtract(end, holes[i].Start) <= 0 || flow.Subtract(start, holes[i].End) >= 0 {
 			continue
 		}
 		before, after := holes[i], holes[i]
 		before.End, after.Start = start, end
-		remaining := slices.DeleteFunc([]Hole{before, after}, func(part Hole) bool { return Subtract(part.End, part.Start) <= 0 })
+		remaining := slices.DeleteFunc([]Hole{before, after}, func(part Hole) bool { return flow.Subtract(part.End, part.Start) <= 0 })
 		holes = slices.Replace(holes, i, i+1, remaining...)
 	}
 	return holes
@@ -55,12 +55,12 @@ func subtractRange(holes []Hole, start, end uint32) []Hole {
 
 // FindHoles returns the holes that the packets of tile reveal and do not fill. It reads tile and the one
 // before it, so a later packet may still fill a hole.
-func FindHoles(tile timeline.Tile, read PacketReader) []Hole {
+func FindHoles(tile timeline.Tile, read flow.PacketReader) []Hole {
 	return findSelectedHoles(tile, read, nil)
 }
 
 // FindFlowHoles is FindHoles for the connections whose outbound direction is among flows.
-func FindFlowHoles(tile timeline.Tile, read PacketReader, flows []wire.Flow) []Hole {
+func FindFlowHoles(tile timeline.Tile, read flow.PacketReader, flows []wire.Flow) []Hole {
 	if len(flows) == 0 {
 		return nil
 	}
@@ -70,20 +70,20 @@ func FindFlowHoles(tile timeline.Tile, read PacketReader, flows []wire.Flow) []H
 var holeHistories = sync.Pool{New: func() any { return &history{} }}
 
 // findSelectedHoles is FindFlowHoles, where nil stands for all flows.
-func findSelectedHoles(tile timeline.Tile, read PacketReader, flows []wire.Flow) (holes []Hole) {
+func findSelectedHoles(tile timeline.Tile, read flow.PacketReader, flows []wire.Flow) (holes []Hole) {
 	h := holeHistories.Get().(*history)
 	defer holeHistories.Put(h)
 	defer h.resetHistory(0, nil)
 	h.resetHistory(tile, read)
 	h.isHoleSearch = true
 	addHoles := func() {
-		for direction := range directionCount {
+		for direction := range flow.DirectionCount {
 			holes = append(holes, h.findHoles(direction, 0)...)
 		}
 	}
 	connections := read(tile).Connections
 	if len(connections) > 0 && flows == nil {
-		h.prefetched = h.readTile(-1).prefetchConnections()
+		h.prefetched = h.readTile(-1).PrefetchConnections()
 	}
 	for i := range connections {
 		if flows == nil || slices.Contains(flows, connections[i].Flow) {
@@ -99,7 +99,7 @@ type holeScanner struct {
 	frontier  uint32 // every earlier sequence number has been sent
 	time      int64  // the latest time at which frontier had not been sent
 	maxJump   int
-	// firstSequences is the number of sequence numbers, from 0 on, with which a restarted sender may begin.
+	// FirstSequences is the number of sequence numbers, from 0 on, with which a restarted sender may begin.
 	firstSequences uint32
 	from           int64 // holes revealed earlier are not recorded
 	holes          []Hole
@@ -107,7 +107,7 @@ type holeScanner struct {
 
 // advanceSequence records that every sequence number before sequence had been sent at time.
 func (s *holeScanner) advanceSequence(sequence uint32, time int64) {
-	distance := Subtract(sequence, s.frontier)
+	distance := flow.Subtract(sequence, s.frontier)
 	switch {
 	case !s.isStarted || distance > s.maxJump || distance < -s.maxJump || distance != 0 && sequence < s.firstSequences:
 		s.isStarted, s.time = true, time
@@ -124,7 +124,7 @@ func (s *holeScanner) advanceSequence(sequence uint32, time int64) {
 }
 
 // scanSegments processes the segments of the flow and those of its reverse direction in time order.
-func (s *holeScanner) scanSegments(segments, reverse []Segment) {
+func (s *holeScanner) scanSegments(segments, reverse []flow.Segment) {
 	for len(segments) > 0 || len(reverse) > 0 {
 		if len(segments) == 0 || len(reverse) > 0 && reverse[0].Time < segments[0].Time {
 			if reverse[0].Flags&packet.ACK != 0 {
@@ -139,7 +139,7 @@ func (s *holeScanner) scanSegments(segments, reverse []Segment) {
 			s.isStarted = false
 		}
 		s.advanceSequence(segment.Sequence, segment.Time)
-		if end := segment.getControlEnd(); Subtract(end, s.frontier) >= 0 {
+		if end := segment.GetControlEnd(); flow.Subtract(end, s.frontier) >= 0 {
 			s.frontier, s.time = end, segment.Time
 		}
 	}
@@ -147,14 +147,14 @@ func (s *holeScanner) scanSegments(segments, reverse []Segment) {
 
 // isGapless reports whether each segment of the current tile starts where the one before it ends, and
 // nothing later is acknowledged. That is the usual case, and far cheaper to test than scanning for holes.
-func (h *history) isGapless(direction Direction, maxJump int) bool {
+func (h *history) isGapless(direction flow.Direction, maxJump int) bool {
 	previous, current := h.getSegments(-1, direction), h.getSegments(0, direction)
 	if len(current) == 0 && h.current.Flow.Transport != wire.TCP {
 		return true
 	}
-	if earlier, summary := h.getConnection(-1), &h.current.summary; h.current.isInOrder(direction) {
-		start := summary.firstSequences[direction]
-		if earlier.endsAt(direction, start) || earlier.countSegments() == 0 && summary.spaces[direction].start == start {
+	if earlier, summary := h.getConnection(-1), &h.current.Summary; h.current.IsInOrder(direction) {
+		start := summary.FirstSequences[direction]
+		if earlier.EndsAt(direction, start) || earlier.CountSegments() == 0 && summary.Spaces[direction].Start == start {
 			return true
 		}
 	}
@@ -182,11 +182,11 @@ func (h *history) isGapless(direction Direction, maxJump int) bool {
 
 // findHoles returns the holes that the current tile reveals and that no tile up to lastOffset fills.
 // On redundant channels, each later tile stands for the delay of a slow channel.
-func (h *history) findHoles(direction Direction, lastOffset int) []Hole {
+func (h *history) findHoles(direction flow.Direction, lastOffset int) []Hole {
 	connection := h.current
-	scanner := holeScanner{maxJump: maxStreamHole, from: h.tile.Range().Start}
+	scanner := holeScanner{maxJump: flow.MaxStreamHole, from: h.tile.Range().Start}
 	if connection.Flow.Transport != wire.TCP {
-		scanner.maxJump = maxDatagramHole * int(connection.SequenceUnit)
+		scanner.maxJump = flow.MaxDatagramHole * int(connection.SequenceUnit)
 	}
 	// With fewer than 16 bits, too many real holes end at 0 or 1.
 	if connection.Flow.Transport == wire.UDP && connection.SequenceUnit <= 1<<16 {
@@ -200,11 +200,11 @@ func (h *history) findHoles(direction Direction, lastOffset int) []Hole {
 		networks = h.listNetworks(direction)
 	}
 	if len(networks) < 2 {
-		return h.scanHoles(scanner, direction, lastOffset, func(segments []Segment, _ bool) []Segment { return segments })
+		return h.scanHoles(scanner, direction, lastOffset, func(segments []flow.Segment, _ bool) []flow.Segment { return segments })
 	}
 	var holes []Hole
 	for _, network := range networks {
-		holes = append(holes, h.scanHoles(scanner, direction, lastOffset, func(datagrams []Segment, isFilling bool) []Segment {
+		holes = append(holes, h.scanHoles(scanner, direction, lastOffset, func(datagrams []flow.Segment, isFilling bool) []flow.Segment {
 			return selectNetwork(datagrams, network, isFilling)
 		})...)
 	}
@@ -213,7 +213,7 @@ func (h *history) findHoles(direction Direction, lastOffset int) []Hole {
 
 // scanHoles is findHoles for the segments that selectOwn returns, either for revealing holes or for filling them.
 func (h *history) scanHoles(
-	scanner holeScanner, direction Direction, lastOffset int, selectOwn func(segments []Segment, isFilling bool) []Segment,
+	scanner holeScanner, direction flow.Direction, lastOffset int, selectOwn func(segments []flow.Segment, isFilling bool) []flow.Segment,
 ) []Hole {
 	connection := h.current
 	for offset := -1; offset <= 0; offset++ {
@@ -221,12 +221,12 @@ func (h *history) scanHoles(
 	}
 	firstOffset, reordering := -1, maxDatagramReordering
 	if connection.Flow.Transport == wire.RedundantUDP {
-		firstOffset = -timeline.CountTiles(maxChannelDelay) - 1 // a late copy in the tile before can start a hole
-		reordering = maxChannelDelay
-		lastOffset *= timeline.CountTiles(maxChannelDelay)
-	} else if connection.Flow.Transport == wire.UDP && connection.getDuplicateWindow() > duplicateWindow {
+		firstOffset = -timeline.CountTiles(rasta.MaxChannelDelay) - 1 // a late copy in the tile before can start a hole
+		reordering = rasta.MaxChannelDelay
+		lastOffset *= timeline.CountTiles(rasta.MaxChannelDelay)
+	} else if connection.Flow.Transport == wire.UDP && connection.GetDuplicateWindow() > flow.DuplicateWindow {
 		firstOffset, reordering = -timeline.CountTiles(MaxDatagramDelay), MaxDatagramDelay
-		if direction == Inbound {
+		if direction == flow.Inbound {
 			lastOffset *= timeline.CountTiles(MaxDatagramDelay)
 		}
 	}
@@ -235,7 +235,7 @@ func (h *history) scanHoles(
 		hole.Flow = connection.GetFlow(direction)
 		hole.Unit = connection.SequenceUnit
 		hole.Peer = connection.Peer
-		hole.Outbound = direction == Outbound
+		hole.Outbound = direction == flow.Outbound
 		if connection.Flow.Transport == wire.RedundantUDP {
 			if hole.Start = h.skipToOpening(hole, direction, firstOffset, lastOffset); hole.Start == hole.End {
 				continue
@@ -243,14 +243,14 @@ func (h *history) scanHoles(
 		}
 		parts := []Hole{hole}
 		for offset := firstOffset; offset <= lastOffset && len(parts) > 0; offset++ {
-			var segments []Segment
+			var segments []flow.Segment
 			if connection.Flow.Transport == wire.UDP && offset < -1 { // removing their copies would read still earlier tiles
 				segments = h.readConnection(offset).Segments[direction]
 			} else {
 				segments = h.getSegments(offset, direction)
 			}
 			if connection.Flow.Transport != wire.TCP {
-				segments = SelectSegments(segments, hole.Span.Widen(reordering))
+				segments = flow.SelectSegments(segments, hole.Span.Widen(reordering))
 			}
 			parts = SubtractSegments(parts, selectOwn(segments, true))
 		}
@@ -259,17 +259,38 @@ func (h *history) scanHoles(
 	return holes
 }
 
-// addHoles adds the holes of the current connection that hold messages of which nothing was decoded.
-func (c *connectionDecoder) addHoles() {
-	for direction := range directionCount {
-		holes := c.findHoles(direction, 1)
-		if len(holes) > 0 && c.current.Flow.Transport == wire.TCP {
-			holes = slices.DeleteFunc(holes, func(hole Hole) bool { return direction == Inbound && c.isAwaited(hole) })
-			holes = c.alignHoles(holes, direction)
-		} else if redundant, isRedundant := c.codecs[c.current.Protocol].(redundantCodec); isRedundant && direction == Inbound {
-			holes = slices.DeleteFunc(holes, func(hole Hole) bool { return redundant.isAwaited(c, hole) })
+// addHoles adds those of holes, which are of the current connection, that hold messages of which nothing was decoded.
+func (c *connectionDecoder) addHoles(holes []Hole) {
+	for _, hole := range holes {
+		if c.current.Flow.Transport == wire.TCP {
+			if hole.Outbound || !c.isAwaited(hole) {
+				c.addAlignedHole(hole)
+			}
+		} else if machine, retransmits := c.getMachine().(dissect.Retransmitter); hole.Outbound || !retransmits ||
+			!machine.AwaitsRetransmission(hole.Start, hole.Span) {
+			c.tap.Holes = append(c.tap.Holes, hole)
 		}
-		c.tap.Holes = append(c.tap.Holes, holes...)
+	}
+}
+
+// addAlignedHole moves the ends of a TCP hole to the boundaries of the messages around it, and adds what remains.
+func (c *connectionDecoder) addAlignedHole(hole Hole) {
+	direction := flow.Inbound
+	if hole.Outbound {
+		direction = flow.Outbound
+	}
+	stream := &c.session.Streams[direction]
+	start, end := stream.GetPosition(hole.Start), stream.GetPosition(hole.End)
+	index := slices.IndexFunc(c.session.Skipped[direction], func(skipped dissect.Extent) bool { return skipped.Start < end && end <= skipped.End })
+	if index < 0 {
+		return
+	}
+	skipped := c.session.Skipped[direction][index]
+	hole.Start, hole.End = uint32(max(start, skipped.Start)), uint32(min(stream.FindHole(end), skipped.End))
+	if last := len(c.tap.Holes) - 1; last >= 0 && c.tap.Holes[last].Flow == hole.Flow && c.tap.Holes[last].End == hole.Start {
+		c.tap.Holes[last].End, c.tap.Holes[last].Span.End = hole.End, hole.Span.End
+	} else if hole.GetLength() > finLength || c.hasPayloadFrom(direction, hole.End) {
+		c.tap.Holes = append(c.tap.Holes, hole)
 	}
 }
 
@@ -277,39 +298,33 @@ func (c *connectionDecoder) addHoles() {
 func (h *history) isAwaited(hole Hole) bool {
 	isAnswered := false
 	for offset := range 2 {
-		sent := h.getSegments(offset, Outbound)
+		sent := h.getSegments(offset, flow.Outbound)
 		isAnswered = isAnswered || len(sent) > 0 && sent[len(sent)-1].Time >= hole.Span.End-1
 	}
-	return isAnswered && !h.isAcknowledged(Inbound, hole.Start+1)
-}
-
-// alignHoles moves the ends of TCP holes to the boundaries of the framed messages around them.
-func (c *connectionDecoder) alignHoles(holes []Hole, direction Direction) []Hole {
-	s, extents := &c.streams[direction], c.extents[direction]
-	var aligned []Hole
-	for _, hole := range holes {
-		if len(extents) > 0 {
-			start, end := Subtract(hole.Start, s.base), Subtract(hole.End, s.base)
-			next, _ := slices.BinarySearchFunc(extents, end, func(message extent, position int) int { return message.start - position })
-			end += len(s.getBytes(end))
-			if next < len(extents) {
-				end = min(end, extents[next].start)
-			}
-			if next > 0 {
-				start = max(start, extents[next-1].end)
-			}
-			hole.Start, hole.End = s.getSequence(start), s.getSequence(max(start, end))
-		}
-		if last := len(aligned) - 1; last >= 0 && aligned[last].End == hole.Start && hole.End != hole.Start {
-			aligned[last].End, aligned[last].Span.End = hole.End, hole.Span.End
-		} else if hole.GetLength() > 1 || hole.GetLength() == 1 && c.hasPayloadFrom(direction, hole.End) {
-			aligned = append(aligned, hole)
-		}
-	}
-	return aligned
+	return isAnswered && !h.isAcknowledged(flow.Inbound, hole.Start+1)
 }
 
 // hasPayloadFrom reports whether the current tile has bytes of direction from sequence on, so that no FIN precedes them.
-func (h *history) hasPayloadFrom(direction Direction, sequence uint32) bool {
-	return slices.ContainsFunc(h.getSegments(0, direction), func(s Segment) bool { return s.Length > 0 && Subtract(s.Sequence, sequence) >= 0 })
+func (h *history) hasPayloadFrom(direction flow.Direction, sequence uint32) bool {
+	return slices.ContainsFunc(h.getSegments(0, direction), func(s flow.Segment) bool { return s.Length > 0 && flow.Subtract(s.Sequence, sequence) >= 0 })
+}
+
+// skipToOpening returns the start of hole, which is of direction, or the number within it at which a RaSTA connection starts in
+// one of the tiles at the offsets first to last. It returns the end if the PDU there may be a late one of the connection before.
+func (h *history) skipToOpening(hole Hole, direction flow.Direction, first, last int) (start uint32) {
+	start = hole.Start
+	hasPredecessor := false
+	for offset := first; offset <= last; offset++ {
+		connection := h.getConnection(offset)
+		for _, pdu := range connection.Segments[direction] {
+			switch isOpening := rasta.IsOpening(connection.GetPayload(&pdu)); {
+			case isOpening && hasPredecessor:
+				return hole.End
+			case isOpening && pdu.Sequence-start <= hole.End-start:
+				start = pdu.Sequence
+			}
+			hasPredecessor = hasPredecessor || pdu.GetEnd() == hole.End
+		}
+	}
+	return start
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"kilntrace/internal/engine/dissect"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
 )
 
@@ -30,11 +32,11 @@ func TestResponsesPairWithTheirRequests(t *testing.T) {
 			hasRequest, hasResponse := count > 1 || random.IntN(4) > 0, count > 1 || random.IntN(4) > 0
 			for item := first; item < first+count && hasRequest; item++ {
 				now += millisecond
-				tap.addPacket(now, Inbound, uint32(item*requestSize), uint32(first*responseSize), encodeRequest(item))
+				tap.addPacket(now, flow.Inbound, uint32(item*requestSize), uint32(first*responseSize), encodeRequest(item))
 			}
 			for item := first; item < first+count && hasResponse; item++ {
 				now += []time.Duration{1, 20, 300, 5000}[random.IntN(4)] * millisecond
-				tap.addPacket(now, Outbound, uint32(item*responseSize), uint32((first+count)*requestSize), encodeResponse(item))
+				tap.addPacket(now, flow.Outbound, uint32(item*responseSize), uint32((first+count)*requestSize), encodeResponse(item))
 			}
 			if hasRequest && hasResponse {
 				expectedPairCount += count
@@ -46,7 +48,7 @@ func TestResponsesPairWithTheirRequests(t *testing.T) {
 				itemByID[event.CallID] = item
 			} else if itemByID[event.CallID] == item {
 				pairCount++
-			} else if event.CallID != UnpairedCallID {
+			} else if event.CallID != dissect.UnpairedCallID {
 				t.Errorf("seed %d: response %s is paired with request %s", seed, item, itemByID[event.CallID])
 			}
 		}

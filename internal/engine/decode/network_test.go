@@ -3,6 +3,8 @@ package decode
 import (
 	"testing"
 	"time"
+
+	"kilntrace/internal/engine/flow"
 )
 
 // TestDatagramFlowsOfTwoVLANsStaySeparate sends one flow on VLAN 10, and another with equal addresses and ports on
@@ -16,7 +18,7 @@ func TestDatagramFlowsOfTwoVLANsStaySeparate(t *testing.T) {
 			send := func(vlan uint16, number int, body string) {
 				now += 10 * time.Microsecond
 				tap.vlan = vlan
-				tap.addPacket(now, Inbound, 0, 0, encodeReport(number, []byte(body)))
+				tap.addPacket(now, flow.Inbound, 0, 0, encodeReport(number, []byte(body)))
 			}
 			if index != lostIndex {
 				send(10, 100+index, "a")

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/dissect"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -28,27 +30,27 @@ const (
 // since synTime: it follows a pause after establishTime and a possible cause, or its values have reached the host only after
 // synTime. Either the pause or the cause suffices if the host has meanwhile written to the server on another connection.
 func (c *connectionDecoder) isPooledWrite(synTime, establishTime, writeTime int64) bool {
-	hasSegmentSince := func(start int64, direction Direction, isMatch func(Segment) bool) bool {
+	hasSegmentSince := func(start int64, direction flow.Direction, isMatch func(flow.Segment) bool) bool {
 		span := timeline.Range{Start: start, End: writeTime}
 		for tile := timeline.TileAt(start); tile <= timeline.TileAt(writeTime); tile++ {
 			connections := c.readTile(int(tile - c.tile)).Connections
 			for i := range connections {
 				if other := &connections[i]; other.Flow != c.current.Flow &&
-					(direction == Inbound || other.Flow.Destination == c.current.Flow.Destination) &&
-					slices.ContainsFunc(SelectSegments(other.Segments[direction], span), isMatch) {
+					(direction == flow.Inbound || other.Flow.Destination == c.current.Flow.Destination) &&
+					slices.ContainsFunc(flow.SelectSegments(other.Segments[direction], span), isMatch) {
 					return true
 				}
 			}
 		}
 		return false
 	}
-	isPayload := func(s Segment) bool { return s.Length > 0 && !s.Recovered }
-	hasWritten, hasPaused := hasSegmentSince(synTime, Outbound, isPayload), writeTime-establishTime > maxPooledWriteDelay
-	if hasWritten && (hasPaused || hasSegmentSince(establishTime, Inbound, isPayload)) {
+	isPayload := func(s flow.Segment) bool { return s.Length > 0 && !s.Recovered }
+	hasWritten, hasPaused := hasSegmentSince(synTime, flow.Outbound, isPayload), writeTime-establishTime > maxPooledWriteDelay
+	if hasWritten && (hasPaused || hasSegmentSince(establishTime, flow.Inbound, isPayload)) {
 		return true
 	}
 	needsEvidence := writeTime-synTime > maxUsualConnectTime &&
-		(hasWritten || hasSegmentSince(synTime, Outbound, func(s Segment) bool { return isCapturedSYN(&s) }))
+		(hasWritten || hasSegmentSince(synTime, flow.Outbound, func(s flow.Segment) bool { return isCapturedSYN(&s) }))
 	events := c.decodeCapturedTile(timeline.TileAt(writeTime))
 	index := slices.IndexFunc(events, func(event wire.Event) bool { return event.ID.Flow == c.current.Flow && event.Time == writeTime })
 	if index < 0 {
@@ -95,7 +97,7 @@ func (c *connectionDecoder) hasReplyBefore(call *wire.Event, end int64) bool {
 	for tile := timeline.TileAt(span.Start); tile <= timeline.TileAt(end); tile++ {
 		if slices.ContainsFunc(c.decodeCapturedTile(tile), func(event wire.Event) bool {
 			return event.Kind == wire.KindReply && event.ID.Flow == flow && span.Contains(event.Time) &&
-				(event.CallID == call.CallID || event.CallID == UnpairedCallID)
+				(event.CallID == call.CallID || event.CallID == dissect.UnpairedCallID)
 		}) {
 			return true
 		}
@@ -114,7 +116,7 @@ func (c *connectionDecoder) countLaterValues(message *wire.Event, start int64) i
 		if mayCause(event, message) && event.From != message.To {
 			count = max(count, countSharedValues(message, event, func(index, otherIndex int) bool {
 				return message.Fields[index].Number > math.MaxUint8 ||
-					c.types[message.Type].Fields[index].Name == c.types[event.Type].Fields[otherIndex].Name
+					c.Types[message.Type].Fields[index].Name == c.Types[event.Type].Fields[otherIndex].Name
 			}))
 		}
 	}
@@ -163,20 +165,20 @@ func (c *connectionDecoder) decodeCapturedTile(tile timeline.Tile) []wire.Event 
 	if events, found := c.capturedEvents[tile]; found {
 		return events
 	}
-	isRecovered := func(s Segment) bool { return s.Recovered }
+	isRecovered := func(s flow.Segment) bool { return s.Recovered }
 	connections := slices.Clone(c.readTile(int(tile - c.tile)).Connections)
 	for i := range connections {
-		for direction := range directionCount {
+		for direction := range flow.DirectionCount {
 			if connection := &connections[i]; slices.ContainsFunc(connection.Segments[direction], isRecovered) {
 				*connection = connection.Clone()
 				connection.Segments[direction] = slices.DeleteFunc(connection.Segments[direction], isRecovered)
 			}
 		}
 	}
-	connections = slices.DeleteFunc(connections, func(connection Connection) bool { return connection.countSegments() == 0 })
+	connections = slices.DeleteFunc(connections, func(connection flow.Connection) bool { return connection.CountSegments() == 0 })
 	if c.capturedEvents == nil {
 		c.capturedEvents = map[timeline.Tile][]wire.Event{}
 	}
-	c.capturedEvents[tile] = c.DecodeAlone(c.host, tile, NewPackets(connections))
+	c.capturedEvents[tile] = c.DecodeAlone(c.session.Host, tile, flow.NewPackets(connections))
 	return c.capturedEvents[tile]
 }

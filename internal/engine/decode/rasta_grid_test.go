@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -25,6 +26,18 @@ type rastaFaults struct {
 type sciTelegram struct{ messageType, number byte }
 
 const commandType, statusType = 1, 3
+
+// rastaPDU holds the header fields of a PDU that the simulated endpoints use.
+type rastaPDU struct {
+	kind                uint16
+	sequence, confirmed uint32
+}
+
+func (p *rastaPDU) isData() bool { return p.kind == dataPDU || p.kind == retransmittedDataPDU }
+
+func (p *rastaPDU) isOpening() bool {
+	return p.kind == connectionRequestPDU || p.kind == connectionResponsePDU
+}
 
 // sentPDU is a PDU with its telegrams.
 type sentPDU struct {
@@ -76,7 +89,7 @@ func (l *rastaLink) advanceTime(duration time.Duration, isConnected bool) {
 			l.now, l.actions = action.at, l.actions[1:]
 			action.run()
 		}
-		for direction := range directionCount {
+		for direction := range flow.DirectionCount {
 			if isConnected && l.now-l.endpoints[direction].lastSendTime >= heartbeatInterval {
 				l.sendPDU(direction, heartbeatPDU)
 			}
@@ -84,7 +97,7 @@ func (l *rastaLink) advanceTime(duration time.Duration, isConnected bool) {
 	}
 }
 
-func (l *rastaLink) sendPDU(direction Direction, kind uint16, telegrams ...sciTelegram) {
+func (l *rastaLink) sendPDU(direction flow.Direction, kind uint16, telegrams ...sciTelegram) {
 	const transit, timestampOffset = 100 * time.Microsecond, redundancyHeaderSize + 20
 	sender := &l.endpoints[direction]
 	pdu := sentPDU{rastaPDU{kind: kind, sequence: sender.next, confirmed: sender.confirmed}, telegrams}
@@ -125,13 +138,13 @@ func (l *rastaLink) sendPDU(direction Direction, kind uint16, telegrams ...sciTe
 }
 
 // receivePDU handles pdu at the side that sends in direction.
-func (l *rastaLink) receivePDU(direction Direction, pdu sentPDU) {
+func (l *rastaLink) receivePDU(direction flow.Direction, pdu sentPDU) {
 	receiver := &l.endpoints[direction]
 	isInOrder := pdu.sequence == receiver.confirmed+1 && !receiver.isRequesting
 	if isInOrder || pdu.kind == retransmissionResponsePDU || pdu.isOpening() {
 		receiver.confirmed, receiver.isRequesting, isInOrder = pdu.sequence, false, true
 	}
-	receiver.unconfirmed = slices.DeleteFunc(receiver.unconfirmed, func(own sentPDU) bool { return !isAfter(own.sequence, pdu.confirmed) })
+	receiver.unconfirmed = slices.DeleteFunc(receiver.unconfirmed, func(own sentPDU) bool { return flow.Subtract(own.sequence, pdu.confirmed) <= 0 })
 	if pdu.kind == retransmissionRequestPDU {
 		repeated := receiver.unconfirmed
 		receiver.unconfirmed = nil
@@ -180,7 +193,7 @@ func (l *rastaLink) openConnection() {
 	for direction, kind := range [...]uint16{toServer: connectionRequestPDU, toClient: connectionResponsePDU} {
 		l.endpoints[direction].next += uint32(l.random.IntN(80) - 40)
 		l.endpoints[direction].unconfirmed = nil
-		l.sendPDU(Direction(direction), kind)
+		l.sendPDU(flow.Direction(direction), kind)
 		l.advanceTime(l.endpoints[direction].lastArrival-l.now+millisecond, false)
 	}
 }

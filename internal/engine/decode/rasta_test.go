@@ -7,11 +7,23 @@ import (
 	"testing"
 	"time"
 
+	"kilntrace/internal/engine/dissect"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
 )
 
+// The PDU types and header sizes of RaSTA and SCI, stated independently of the codec.
+const (
+	connectionRequestPDU, connectionResponsePDU         = 6200, 6201
+	retransmissionRequestPDU, retransmissionResponsePDU = 6212, 6213
+	disconnectionPDU, heartbeatPDU                      = 6216, 6220
+	dataPDU, retransmittedDataPDU                       = 6240, 6241
+
+	redundancyHeaderSize, safetyHeaderSize, sciNameSize, sciHeaderSize = 8, 28, 20, 43
+)
+
 // encodePDU returns a datagram with one telegram for each of types.
-func encodePDU(direction Direction, kind uint16, sequence, confirmed uint32, types ...byte) []byte {
+func encodePDU(direction flow.Direction, kind uint16, sequence, confirmed uint32, types ...byte) []byte {
 	names, order := [2]string{"client", "server"}, binary.LittleEndian
 	data := order.AppendUint16(make([]byte, redundancyHeaderSize+2), kind)
 	for _, value := range []uint32{uint32(direction.Reverse()), uint32(direction), sequence, confirmed, 0, 0} {
@@ -30,10 +42,10 @@ func encodePDU(direction Direction, kind uint16, sequence, confirmed uint32, typ
 func TestStatusAnswersOnlyAConfirmedCommand(t *testing.T) {
 	const command, status = 1, 2
 	tap := newServerTap(t, rastaPort)
-	tap.addPacket(0, Outbound, 0, 0, encodePDU(Outbound, dataPDU, 10, 49, command))
-	tap.addPacket(millisecond, Inbound, 0, 0, encodePDU(Inbound, dataPDU, 50, 9, status))
-	tap.addPacket(400*millisecond, Inbound, 0, 0, encodePDU(Inbound, dataPDU, 51, 10, status, status))
-	tap.addPacket(450*millisecond, Inbound, 0, 0, encodePDU(Inbound, heartbeatPDU, 53, 10))
+	tap.addPacket(0, flow.Outbound, 0, 0, encodePDU(flow.Outbound, dataPDU, 10, 49, command))
+	tap.addPacket(millisecond, flow.Inbound, 0, 0, encodePDU(flow.Inbound, dataPDU, 50, 9, status))
+	tap.addPacket(400*millisecond, flow.Inbound, 0, 0, encodePDU(flow.Inbound, dataPDU, 51, 10, status, status))
+	tap.addPacket(450*millisecond, flow.Inbound, 0, 0, encodePDU(flow.Inbound, heartbeatPDU, 53, 10))
 	result := tap.decodeAll()
 	if actual, expected := describeStatuses(result), "50:none 51:10 51:none"; actual != expected || len(result.Events) != 4 {
 		t.Fatalf("%d events have the statuses %q, expected 4 with %q", len(result.Events), actual, expected)
@@ -52,9 +64,9 @@ func TestSlowChannelAndSlowStatusChangeNoMessage(t *testing.T) {
 			statuses := map[uint32][]byte{90: {status}, 151: {status}}[index]
 			for _, delay := range []time.Duration{0, channelDelay} {
 				at := time.Duration(index)*100*millisecond + delay
-				tap.addPacket(at, Outbound, 0, 0, encodePDU(Outbound, dataPDU, index, 499+index, commands...))
+				tap.addPacket(at, flow.Outbound, 0, 0, encodePDU(flow.Outbound, dataPDU, index, 499+index, commands...))
 				if delay > 0 || index != 90 || channelDelay == 0 { // the tap misses one copy
-					tap.addPacket(at+millisecond, Inbound, 0, 0, encodePDU(Inbound, dataPDU, 500+index, index, statuses...))
+					tap.addPacket(at+millisecond, flow.Inbound, 0, 0, encodePDU(flow.Inbound, dataPDU, 500+index, index, statuses...))
 				}
 			}
 		}
@@ -74,11 +86,11 @@ func TestSlowChannelAndSlowStatusChangeNoMessage(t *testing.T) {
 
 func TestRejectedPDUsAreNeitherMessagesNorHoles(t *testing.T) {
 	tap := newServerTap(t, rastaPort)
-	tap.addPacket(0, Inbound, 0, 0, encodePDU(Inbound, heartbeatPDU, 1, 9))
-	tap.addPacket(200*millisecond, Inbound, 0, 0, encodePDU(Inbound, dataPDU, 3, 9, 1))
-	tap.addPacket(260*millisecond, Outbound, 0, 0, encodePDU(Outbound, retransmissionRequestPDU, 10, 1))
-	tap.addPacket(261*millisecond, Inbound, 0, 0, encodePDU(Inbound, retransmissionResponsePDU, 4, 10))
-	tap.addPacket(262*millisecond, Inbound, 0, 0, encodePDU(Inbound, retransmittedDataPDU, 5, 10, 1))
+	tap.addPacket(0, flow.Inbound, 0, 0, encodePDU(flow.Inbound, heartbeatPDU, 1, 9))
+	tap.addPacket(200*millisecond, flow.Inbound, 0, 0, encodePDU(flow.Inbound, dataPDU, 3, 9, 1))
+	tap.addPacket(260*millisecond, flow.Outbound, 0, 0, encodePDU(flow.Outbound, retransmissionRequestPDU, 10, 1))
+	tap.addPacket(261*millisecond, flow.Inbound, 0, 0, encodePDU(flow.Inbound, retransmissionResponsePDU, 4, 10))
+	tap.addPacket(262*millisecond, flow.Inbound, 0, 0, encodePDU(flow.Inbound, retransmittedDataPDU, 5, 10, 1))
 	if result := tap.decodeAll(); len(result.Events) != 1 || result.Events[0].ID.Sequence != 5 || len(result.Holes) > 0 {
 		t.Errorf("result is %+v, expected only the retransmission", result)
 	}
@@ -89,7 +101,7 @@ func describeStatuses(tap Tap) string {
 	var words []string
 	for _, event := range tap.Events {
 		word := fmt.Sprintf("%d:%d", event.ID.Sequence, event.CallID>>16)
-		if event.CallID == UnpairedCallID {
+		if event.CallID == dissect.UnpairedCallID {
 			word = fmt.Sprintf("%d:none", event.ID.Sequence)
 		} else if event.IsCallAmbiguous {
 			word += "?"
@@ -123,11 +135,11 @@ func TestStatusesOfOpenCommands(t *testing.T) {
 		"superseded":             {[]sent{{0, command, 1}, {5000, command, 1}, {5005, positionStatus, 1}, {5500, positionStatus, 1}}, "50:11 51:none"},
 	} {
 		for _, start := range []time.Duration{0, 244} { // the second puts the end of a tile between two statuses
-			tap, sequences := newServerTap(t, rastaPort), [2]uint32{Inbound: 50, Outbound: 10}
+			tap, sequences := newServerTap(t, rastaPort), [2]uint32{flow.Inbound: 50, flow.Outbound: 10}
 			for _, next := range test.telegrams {
-				direction := Inbound
+				direction := flow.Inbound
 				if next.messageType == command {
-					direction = Outbound
+					direction = flow.Outbound
 				}
 				pdu := encodePDU(direction, dataPDU, sequences[direction], sequences[direction.Reverse()]-1, next.messageType)
 				pdu[len(pdu)-1] = next.position
@@ -144,9 +156,9 @@ func TestStatusesOfOpenCommands(t *testing.T) {
 func TestStatusAnswersACommandOfWhichTheTapHasOnlyTheSlowCopy(t *testing.T) {
 	for _, channelDelay := range []time.Duration{3 * millisecond, 400 * millisecond, 1900 * millisecond} {
 		tap := newServerTap(t, rastaPort)
-		tap.addPacket(0, Inbound, 0, 0, encodePDU(Inbound, heartbeatPDU, 9, 49))
-		tap.addPacket(101*millisecond, Outbound, 0, 0, encodePDU(Outbound, dataPDU, 50, 10, 2))
-		tap.addPacket(100*millisecond+channelDelay, Inbound, 0, 0, encodePDU(Inbound, dataPDU, 10, 49, 1))
+		tap.addPacket(0, flow.Inbound, 0, 0, encodePDU(flow.Inbound, heartbeatPDU, 9, 49))
+		tap.addPacket(101*millisecond, flow.Outbound, 0, 0, encodePDU(flow.Outbound, dataPDU, 50, 10, 2))
+		tap.addPacket(100*millisecond+channelDelay, flow.Inbound, 0, 0, encodePDU(flow.Inbound, dataPDU, 10, 49, 1))
 		if actual := describeStatuses(tap.decodeAll()); actual != "50:10" {
 			t.Errorf("channel delay %v: the statuses are %q, expected %q", channelDelay, actual, "50:10")
 		}
@@ -156,20 +168,20 @@ func TestStatusAnswersACommandOfWhichTheTapHasOnlyTheSlowCopy(t *testing.T) {
 func TestRetransmissionNeedsNeitherOfItsControlPDUs(t *testing.T) {
 	for _, missed := range []uint16{0, retransmissionRequestPDU, retransmissionResponsePDU} {
 		tap, at := newServerTap(t, rastaPort), time.Duration(0)
-		addPDU := func(direction Direction, kind uint16, sequence, confirmed uint32, types ...byte) {
+		addPDU := func(direction flow.Direction, kind uint16, sequence, confirmed uint32, types ...byte) {
 			if at += 60 * millisecond; kind != missed {
 				tap.addPacket(at, direction, 0, 0, encodePDU(direction, kind, sequence, confirmed, types...))
 			}
 		}
-		addPDU(Inbound, heartbeatPDU, 49, 9)
-		addPDU(Outbound, dataPDU, 10, 49, 1)
-		addPDU(Outbound, heartbeatPDU, 11, 49)
-		addPDU(Inbound, retransmissionRequestPDU, 50, 9)
-		addPDU(Outbound, retransmissionResponsePDU, 12, 50)
-		addPDU(Outbound, retransmittedDataPDU, 13, 50, 1)
-		addPDU(Inbound, dataPDU, 51, 13, 2)
-		addPDU(Outbound, dataPDU, 14, 51, 1)
-		addPDU(Inbound, dataPDU, 52, 14, 2)
+		addPDU(flow.Inbound, heartbeatPDU, 49, 9)
+		addPDU(flow.Outbound, dataPDU, 10, 49, 1)
+		addPDU(flow.Outbound, heartbeatPDU, 11, 49)
+		addPDU(flow.Inbound, retransmissionRequestPDU, 50, 9)
+		addPDU(flow.Outbound, retransmissionResponsePDU, 12, 50)
+		addPDU(flow.Outbound, retransmittedDataPDU, 13, 50, 1)
+		addPDU(flow.Inbound, dataPDU, 51, 13, 2)
+		addPDU(flow.Outbound, dataPDU, 14, 51, 1)
+		addPDU(flow.Inbound, dataPDU, 52, 14, 2)
 		if result := tap.decodeAll(); describeStatuses(result) != "51:13 52:14" || len(result.Events) != 4 {
 			t.Errorf("without a PDU of type %d, %d events have the statuses %q", missed, len(result.Events), describeStatuses(result))
 		}
@@ -180,16 +192,16 @@ func TestRetransmissionAfterALongOutageIsOneMessage(t *testing.T) {
 	const command = 1
 	tap := newServerTap(t, rastaPort)
 	const period, outageEnd = 300 * millisecond, 15
-	tap.addPacket(0, Outbound, 0, 0, encodePDU(Outbound, heartbeatPDU, 0, 99))
-	tap.addPacket(period, Outbound, 0, 0, encodePDU(Outbound, dataPDU, 1, 99, command))
+	tap.addPacket(0, flow.Outbound, 0, 0, encodePDU(flow.Outbound, heartbeatPDU, 0, 99))
+	tap.addPacket(period, flow.Outbound, 0, 0, encodePDU(flow.Outbound, dataPDU, 1, 99, command))
 	for sequence := uint32(2); sequence <= outageEnd; sequence++ {
-		tap.addPacket(time.Duration(sequence)*period, Outbound, 0, 0, encodePDU(Outbound, heartbeatPDU, sequence, 99))
+		tap.addPacket(time.Duration(sequence)*period, flow.Outbound, 0, 0, encodePDU(flow.Outbound, heartbeatPDU, sequence, 99))
 	}
 	end := outageEnd * period
-	tap.addPacket(end+millisecond, Inbound, 0, 0, encodePDU(Inbound, retransmissionRequestPDU, 100, 0))
-	tap.addPacket(end+2*millisecond, Outbound, 0, 0, encodePDU(Outbound, retransmissionResponsePDU, outageEnd+1, 100))
-	tap.addPacket(end+3*millisecond, Outbound, 0, 0, encodePDU(Outbound, retransmittedDataPDU, outageEnd+2, 100, command))
-	tap.addPacket(end+period, Inbound, 0, 0, encodePDU(Inbound, heartbeatPDU, 101, outageEnd+2))
+	tap.addPacket(end+millisecond, flow.Inbound, 0, 0, encodePDU(flow.Inbound, retransmissionRequestPDU, 100, 0))
+	tap.addPacket(end+2*millisecond, flow.Outbound, 0, 0, encodePDU(flow.Outbound, retransmissionResponsePDU, outageEnd+1, 100))
+	tap.addPacket(end+3*millisecond, flow.Outbound, 0, 0, encodePDU(flow.Outbound, retransmittedDataPDU, outageEnd+2, 100, command))
+	tap.addPacket(end+period, flow.Inbound, 0, 0, encodePDU(flow.Inbound, heartbeatPDU, 101, outageEnd+2))
 	if events := tap.decodeAll().Events; len(events) != 1 || events[0].ID.Sequence != outageEnd+2 {
 		t.Errorf("events are %+v, expected one with the number of the retransmission", events)
 	}

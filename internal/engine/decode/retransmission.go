@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/flow"
 )
 
 const (
@@ -16,14 +17,12 @@ const (
 	MaxBackoff, MaxOutage = maxBackoff, maxOutage
 	// contextLookback is how long the search continues among other segments that are not acknowledged.
 	contextLookback = int64(time.Second)
-	// retransmissionBurst is how long a sender takes to retransmit its outstanding segments after an outage.
-	retransmissionBurst = int64(10 * time.Millisecond)
 )
 
 // findFirstTransmission returns the offset of the earliest tile that holds a TCP segment with bytes from
 // sequence on, or of the nearest tile before it that holds the segments from which framing starts.
 // It is at most -1. isRepeated is set in the first case.
-func (c *connectionDecoder) findFirstTransmission(direction Direction, sequence uint32) (first int, isRepeated bool) {
+func (c *connectionDecoder) findFirstTransmission(direction flow.Direction, sequence uint32) (first int, isRepeated bool) {
 	if c.isAlone || c.continuesPreviousTile(direction, sequence) {
 		return -1, false
 	}
@@ -42,8 +41,8 @@ func (c *connectionDecoder) findFirstTransmission(direction Direction, sequence 
 
 // findAcknowledgedMiss finds the first byte from sequence on that the earlier tiles lack. If the current tile holds it, it
 // returns the offset of the earliest tile that had acknowledged it. It reads no further earlier tile.
-func (h *history) findAcknowledgedMiss(direction Direction, sequence uint32) (offset int, found bool) {
-	holdsByte := func(s Segment) bool { return sequence-s.Sequence < s.Length }
+func (h *history) findAcknowledgedMiss(direction flow.Direction, sequence uint32) (offset int, found bool) {
+	holdsByte := func(s flow.Segment) bool { return sequence-s.Sequence < s.Length }
 	for _, connection := range slices.Backward(h.earlier) {
 		for _, segment := range connection.Segments[direction] {
 			if holdsByte(segment) {
@@ -54,13 +53,13 @@ func (h *history) findAcknowledgedMiss(direction Direction, sequence uint32) (of
 	if !slices.ContainsFunc(h.current.Segments[direction], holdsByte) {
 		return 0, false
 	}
-	acknowledgement, found := h.findSegment(direction.Reverse(), -len(h.earlier), -1, func(s *Segment) bool { return s.Acknowledges(sequence + 1) })
+	acknowledgement, found := h.findSegment(direction.Reverse(), -len(h.earlier), -1, func(s *flow.Segment) bool { return s.Acknowledges(sequence + 1) })
 	return acknowledgement.offset, found
 }
 
 // searchTransmissions is findFirstTransmission. earliestCopy is the offset of the earliest tile with bytes from sequence
 // on, or 0. Nothing in a segment marks it as a retransmission, so the search reaches the previous activity of the flow.
-func (h *history) searchTransmissions(direction Direction, sequence uint32) (first, earliestCopy int) {
+func (h *history) searchTransmissions(direction flow.Direction, sequence uint32) (first, earliestCopy int) {
 	first = -1
 	hasContext := false
 	earliestActivity := 0
@@ -72,9 +71,9 @@ func (h *history) searchTransmissions(direction Direction, sequence uint32) (fir
 			earliestActivity = offset
 		}
 		switch {
-		case len(segments) > 0 && !h.getConnection(offset).endsAt(direction, sequence) && hasBytesFrom(segments, sequence):
+		case len(segments) > 0 && !h.getConnection(offset).EndsAt(direction, sequence) && hasBytesFrom(segments, sequence):
 			first, earliestCopy = offset, offset
-			hasContext = Subtract(segments[0].GetEnd(), sequence) <= 0
+			hasContext = flow.Subtract(segments[0].GetEnd(), sequence) <= 0
 		case len(segments) > 0:
 			if !hasContext {
 				first, hasContext = offset, true
@@ -106,9 +105,9 @@ func (h *history) searchTransmissions(direction Direction, sequence uint32) (fir
 }
 
 // hasBytesFrom reports whether one of segments ends after sequence.
-func hasBytesFrom(segments []Segment, sequence uint32) bool {
+func hasBytesFrom(segments []flow.Segment, sequence uint32) bool {
 	for i := range segments {
-		if distance := Subtract(segments[i].GetEnd(), sequence); distance > 0 && distance <= maxStreamHole {
+		if distance := flow.Subtract(segments[i].GetEnd(), sequence); distance > 0 && distance <= flow.MaxStreamHole {
 			return true
 		}
 	}
@@ -118,11 +117,11 @@ func hasBytesFrom(segments []Segment, sequence uint32) bool {
 // precedesFirstTransmission reports whether the segments of the tile at offset, which all end at or before
 // sequence, show that the byte at sequence had not been sent. They may be retransmissions themselves
 // if they are not acknowledged, if later bytes are, or if they are one burst with the current tile.
-func (h *history) precedesFirstTransmission(offset int, direction Direction, sequence uint32) bool {
+func (h *history) precedesFirstTransmission(offset int, direction flow.Direction, sequence uint32) bool {
 	earliest := &h.getSegments(offset, direction)[0]
 	reverse := h.getSegments(offset, direction.Reverse())
 	isAcknowledged := false
-	mayAcknowledgeLater := !h.getConnection(offset).endsAt(direction, sequence)
+	mayAcknowledgeLater := !h.getConnection(offset).EndsAt(direction, sequence)
 	for i := 0; i < len(reverse) && (mayAcknowledgeLater || !isAcknowledged); i++ {
 		if reverse[i].Acknowledges(sequence + 1) {
 			return false
@@ -130,9 +129,16 @@ func (h *history) precedesFirstTransmission(offset int, direction Direction, seq
 		isAcknowledged = isAcknowledged || reverse[i].Acknowledges(earliest.GetEnd())
 	}
 	if !isAcknowledged {
-		_, isAcknowledged = h.findSegment(direction.Reverse(), offset+1, offset+1, func(s *Segment) bool {
+		_, isAcknowledged = h.findSegment(direction.Reverse(), offset+1, offset+1, func(s *flow.Segment) bool {
 			return s.Acknowledges(earliest.GetEnd())
 		})
 	}
-	return isAcknowledged && earliest.Time < h.tile.Range().Start-retransmissionBurst
+	return isAcknowledged && earliest.Time < h.tile.Range().Start-flow.RetransmissionBurst
+}
+
+// continuesPreviousTile reports whether the summary of the previous tile shows that the bytes from sequence on are new,
+// and that none before them is outstanding. False proves nothing.
+func (h *history) continuesPreviousTile(direction flow.Direction, sequence uint32) bool {
+	previous := h.getConnection(-1)
+	return previous.EndsAt(direction, sequence) && previous.Summary.IsSettled[direction]
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/gopacket/gopacket"
 	"github.com/gopacket/gopacket/layers"
 
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/capture/capturetest"
 	"kilntrace/internal/packets/packet"
@@ -16,8 +17,8 @@ import (
 
 // The directions of a session, which are those at the server's tap.
 const (
-	toServer = Inbound
-	toClient = Outbound
+	toServer = flow.Inbound
+	toClient = flow.Outbound
 )
 
 // session writes the segments of one TCP connection to a serverTap.
@@ -38,7 +39,7 @@ func (s *serverTap) newSession(start time.Duration, clientISN, serverISN uint32)
 func (s *session) advanceTime(duration time.Duration) { s.now += duration }
 
 // buildSegment returns the layers from the IP header on.
-func (s *session) buildSegment(direction Direction, flags packet.Flags, payload string) []gopacket.SerializableLayer {
+func (s *session) buildSegment(direction flow.Direction, flags packet.Flags, payload string) []gopacket.SerializableLayer {
 	hosts := [2]byte{2, 1}
 	header := &layers.TCP{
 		SrcPort: layers.TCPPort(s.ports[direction]), DstPort: layers.TCPPort(s.ports[direction.Reverse()]), Seq: s.next[direction],
@@ -71,11 +72,11 @@ func (s *session) addFrame(ipLayers []gopacket.SerializableLayer) {
 }
 
 // sendAgain sends a segment without advancing the sequence number.
-func (s *session) sendAgain(direction Direction, flags packet.Flags, payload string) {
+func (s *session) sendAgain(direction flow.Direction, flags packet.Flags, payload string) {
 	s.addFrame(s.buildSegment(direction, flags, payload))
 }
 
-func (s *session) sendSegment(direction Direction, flags packet.Flags, payload string) {
+func (s *session) sendSegment(direction flow.Direction, flags packet.Flags, payload string) {
 	s.sendAgain(direction, flags, payload)
 	s.next[direction] += uint32(len(payload))
 	if flags&(packet.SYN|packet.FIN) != 0 {
@@ -84,7 +85,7 @@ func (s *session) sendSegment(direction Direction, flags packet.Flags, payload s
 }
 
 // sendPayload sends payload and its acknowledgement.
-func (s *session) sendPayload(direction Direction, payload string) {
+func (s *session) sendPayload(direction flow.Direction, payload string) {
 	s.sendSegment(direction, packet.ACK, payload)
 	s.sendSegment(direction.Reverse(), packet.ACK, "")
 }
@@ -95,7 +96,7 @@ func (s *session) openConnection() {
 	s.sendSegment(toServer, packet.ACK, "")
 }
 
-func (s *session) closeConnection(first Direction) {
+func (s *session) closeConnection(first flow.Direction) {
 	s.sendSegment(first, packet.FIN|packet.ACK, "")
 	s.sendSegment(first.Reverse(), packet.FIN|packet.ACK, "")
 	s.sendSegment(first, packet.ACK, "")

@@ -12,13 +12,10 @@ func (d *Decoder) IsSibling(callFlow, replyFlow wire.Flow) bool {
 	if callFlow.Transport == wire.TCP && (callFlow.Source == replyFlow.Destination || callFlow.Destination == replyFlow.Source) {
 		return true
 	}
-	index := d.description.FindProtocol(replyFlow)
+	index := d.Description.FindProtocol(replyFlow)
 	if index < 0 {
 		return false
 	}
-	listening := d.description.Protocols[index].PortRanges
+	listening := d.Description.Protocols[index].PortRanges
 	return !listening.Contains(callFlow.Source.Port()) && !listening.Contains(replyFlow.Destination.Port())
 }
-
-// SharesNetwork reports whether s and other have the same VLAN or tunnel. Equal addresses on two of them are separate flows.
-func (s *Segment) SharesNetwork(other *Segment) bool { return s.getNetwork() == other.getNetwork() }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
 )
 
@@ -14,7 +15,7 @@ const unfilteredTileCount = 4
 // sparseReader is the part of a history that skips the earlier tiles without the current TCP connection. A search
 // passes over all tiles in which a connection was idle, and most of those are no longer cached.
 type sparseReader struct {
-	filter TileFilter // nil if every tile must be read
+	filter flow.TileFilter // nil if every tile must be read
 	// isFilterExact says that an excluded tile has no segment of the connection. Otherwise it may have recovered ones,
 	// so a tile is skipped only while isSearching is set.
 	isFilterExact, isSearching bool
@@ -27,7 +28,7 @@ func (h *history) isExcluded(offset int) bool {
 	if offset >= -unfilteredTileCount || h.filter == nil || h.current.Flow.Transport != wire.TCP {
 		return false
 	}
-	return h.filter(h.tile+timeline.Tile(offset), hashPorts(h.current.Flow))
+	return h.filter(h.tile+timeline.Tile(offset), flow.HashPorts(h.current.Flow))
 }
 
 // listMissing returns the parts of the tile at offset without coverage.
@@ -51,7 +52,7 @@ func (h *history) finishSearch(first int, isRepeated bool) {
 	if h.isFilterExact || len(h.earlier) <= unfilteredTileCount {
 		return
 	}
-	previous := slices.IndexFunc(h.earlier, func(c *Connection) bool { return c.countSegments() > 0 })
+	previous := slices.IndexFunc(h.earlier, func(c *flow.Connection) bool { return c.CountSegments() > 0 })
 	if isRepeated {
 		h.sparseCount = max(h.sparseCount, -first)
 	} else if previous >= 0 && h.adjoinsEarliestPart(previous) {
@@ -65,7 +66,7 @@ func (h *history) forgetEarlierTiles(count int) {
 	if count < len(h.earlier) {
 		h.earliest = h.earliestParts[count]
 		h.earlier, h.earliestParts = h.earlier[:count], h.earliestParts[:count]
-		maps.DeleteFunc(h.incarnations, func(offset int, _ []incarnation) bool { return offset < -count })
+		maps.DeleteFunc(h.incarnations, func(offset int, _ []flow.Incarnation) bool { return offset < -count })
 	}
 }
 
@@ -76,9 +77,9 @@ func (h *history) adjoinsEarliestPart(index int) bool {
 	if index+1 < len(h.earliestParts) {
 		earlier = h.earliestParts[index+1]
 	}
-	for direction := range directionCount {
-		before, after := &earlier.spaces[direction], &later.spaces[direction]
-		if !before.isKnown || !after.isKnown || before.end != after.start {
+	for direction := range flow.DirectionCount {
+		before, after := &earlier.Spaces[direction], &later.Spaces[direction]
+		if !before.IsKnown || !after.IsKnown || before.End != after.Start {
 			return false
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/dissect"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/packets/packet"
 )
@@ -16,15 +18,15 @@ func (s *serverTap) decodeLastTile(hiddenTile timeline.Tile) (tap *Tap, readCoun
 	for _, frame := range s.frames {
 		windows[timeline.TileAt(frame.Time)] = append(windows[timeline.TileAt(frame.Time)], frame)
 	}
-	read := func(tile timeline.Tile) *Packets {
+	read := func(tile timeline.Tile) *flow.Packets {
 		isRead[tile] = true
 		return s.parseFrames(windows[tile])
 	}
 	filter := func(tile timeline.Tile, hash packet.PortHash) bool {
 		if tile == hiddenTile {
-			return NewPortFilter(&Packets{}).Excludes(hash)
+			return flow.SummarizeTile(&flow.Packets{}).Excludes(hash)
 		}
-		return NewPortFilter(s.parseFrames(windows[tile])).Excludes(hash)
+		return flow.SummarizeTile(s.parseFrames(windows[tile])).Excludes(hash)
 	}
 	return s.decoder.DecodeFilteredTile(s.host, timeline.TileAt(s.frames[len(s.frames)-1].Time), read, filter, nil), len(isRead)
 }
@@ -58,7 +60,7 @@ func TestLateResponsePairsWithARequestThatTheFilterLacks(t *testing.T) {
 			s.advanceTime(5 * time.Second)
 			s.sendReply(2)
 		})(tap.newSession(0, 100, 200))
-		if result, _ := tap.decodeLastTile(requestTile); len(result.Events) != 1 || result.Events[0].CallID == UnpairedCallID {
+		if result, _ := tap.decodeLastTile(requestTile); len(result.Events) != 1 || result.Events[0].CallID == dissect.UnpairedCallID {
 			t.Errorf("idle for %v: events are %+v, expected one paired response", idleTime, result.Events)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
@@ -16,7 +17,7 @@ import (
 // sentMessage is the ground truth of one message of a TCP stream.
 type sentMessage struct {
 	number    int
-	direction Direction
+	direction flow.Direction
 	sequence  uint32
 	text      string
 	headSize  int // the number of bytes that a tap needs to observe it
@@ -104,7 +105,7 @@ func (l *lossyTransport) findDifference(tap Tap) error {
 }
 
 // encodeMessage returns a call or a reply with a body that holds no message.
-func (l *lossyTransport) encodeMessage(direction Direction, number int) sentMessage {
+func (l *lossyTransport) encodeMessage(direction flow.Direction, number int) sentMessage {
 	body := []string{"", "", `{"name": "OUTPUT 4"}`, "ROUTE 7 LOCKED", "ABC", "text\r\n", strings.Repeat("x", 300)}[l.random.IntN(7)]
 	head := fmt.Sprintf("HTTP/1.1 200 OK\r\nItem: %d\r\nContent-Length: %d\r\n\r\n", number, len(body))
 	switch {
@@ -124,7 +125,7 @@ func (l *lossyTransport) sendExchanges(maxBatchSize int) {
 	l.openConnection()
 	for first, count := 1, 0; first <= 12; first += count {
 		count = 1 + l.random.IntN(maxBatchSize)
-		for _, direction := range []Direction{toServer, toClient} {
+		for _, direction := range []flow.Direction{toServer, toClient} {
 			l.advanceTime(chooseDuration(l.random, 0, 2, 30, 400, 3000))
 			var batch []sentMessage
 			for index := range count {
@@ -133,7 +134,7 @@ func (l *lossyTransport) sendExchanges(maxBatchSize int) {
 			l.sendBatch(batch)
 		}
 	}
-	l.closeConnection(Direction(l.random.IntN(2)))
+	l.closeConnection(flow.Direction(l.random.IntN(2)))
 }
 
 func TestSegmentationRetransmissionAndTapLossChangeNoCapturedMessage(t *testing.T) {

@@ -25,10 +25,14 @@ func (s *Solver) FindRun(host deployment.HostIndex, event *wire.Event, solutions
 	if err != nil {
 		return nil, err
 	}
-	var run *Run
-	if start != nil {
-		run, err = whole.assembleRun(source, start)
-	} else {
+	run, err := whole.findWriterRun(event, request)
+	switch {
+	case run != nil || err != nil:
+	case start != nil:
+		if run, err = whole.assembleRun(source, start); err == nil {
+			err = whole.resolveWrites(run)
+		}
+	default:
 		run, err = whole.findQuietRun(source.host, request)
 	}
 	if err != nil {
@@ -201,6 +205,9 @@ func (a *assembly) addPart(source *decisions, stored *storedRun, link *move) err
 		return err
 	}
 	a.parts = append(a.parts, next)
+	if err := a.addBacklogTiles(&next); err != nil {
+		return err
+	}
 	for _, later := range source.resumptions[stored.resumptions.start:stored.resumptions.end] {
 		a.addTiles((source.tile + timeline.Tile(later.first)).Range().Start, (source.tile + timeline.Tile(later.last)).Range().Start)
 	}
@@ -300,7 +307,7 @@ func (a *assembly) buildRun() (*Run, error) {
 	moves := a.moves
 	if trigger := a.members[0]; !trigger.event.Outbound && trigger.event.Kind == wire.KindCall && trigger.reply == nil {
 		// The component may have died, so nothing supports the hidden steps after its last message.
-		for len(moves) > 1 && moves[len(moves)-1].event == nil {
+		for len(moves) > 1 && moves[len(moves)-1].event == nil && !moves[len(moves)-1].isUnsent() {
 			moves = moves[:len(moves)-1]
 		}
 		confidence = min(confidence, unknownConfidence)

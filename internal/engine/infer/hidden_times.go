@@ -27,8 +27,8 @@ func (r *replayer) estimateTimes() {
 	for index := len(r.steps) - 1; index > 0; index-- {
 		next := bounds[index]
 		next.remaining += transit
-		if r.steps[index].Event != nil {
-			next = bound{time: r.steps[index].SendTime, tight: true}
+		if step := &r.steps[index]; step.Event != nil && (!step.isQueued() || step.SendTime < next.time) {
+			next = bound{time: step.SendTime, tight: !step.isQueued()}
 		}
 		for _, wait := range r.details[index].waits {
 			if next.time != math.MaxInt64 && next.time-wait.offset < bounds[wait.step].time {
@@ -46,7 +46,7 @@ func (r *replayer) estimateTimes() {
 	}
 	for index := 1; index < len(r.steps); index++ {
 		step, next := &r.steps[index], bounds[index]
-		if step.Event != nil {
+		if step.Event != nil && !step.isQueued() {
 			continue
 		}
 		ready := int64(math.MinInt64)
@@ -59,8 +59,15 @@ func (r *replayer) estimateTimes() {
 		}
 		step.SendTime = ready + int64(scale*float64(findDelay(index)))
 		step.ReceiveTime = step.SendTime + max(int64(min(scale, 1)*float64(transit)), 1)
+		if step.isQueued() {
+			step.SendTime = min(max(step.SendTime, step.Event.GetEarliestWriteTime()), step.Event.Time)
+			step.ReceiveTime = step.SendTime
+		}
 	}
 }
+
+// isQueued reports whether the step was written at an unknown time before its transmission.
+func (s *Step) isQueued() bool { return s.Event != nil && s.Event.MaxQueueDelay > 0 }
 
 // measureStalls sets Step.Stall.
 func (r *replayer) measureStalls() {

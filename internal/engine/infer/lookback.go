@@ -90,7 +90,10 @@ func countMaxSends(host *program.Host) (maxCount int) {
 // or with afterTimeout also one that a timeout has followed. Without mayFollowTimeout, a timeout is searched only
 // while every cause found belongs to a plausible run already.
 func (s *scope) findCauses(event *wire.Event, afterTimeout, mayFollowTimeout bool) ([]*wire.Event, error) {
-	var found []*wire.Event
+	found, err := s.findWriters(event)
+	if err != nil {
+		return nil, err
+	}
 	causes := s.host.ListCauses(event)
 	for len(causes) > 0 && (afterTimeout || causes[0].Timeout == 0) {
 		if causes[0].Timeout > 0 && !mayFollowTimeout && slices.ContainsFunc(found, func(cause *wire.Event) bool { return !s.explained[cause] }) {
@@ -100,10 +103,10 @@ func (s *scope) findCauses(event *wire.Event, afterTimeout, mayFollowTimeout boo
 		for count < len(causes) && causes[count].Timeout == causes[0].Timeout {
 			count++
 		}
-		var err error
 		if found, err = s.scanBackward(found, event, causes[:count]); err != nil {
 			return nil, err
 		}
+		found = append(found, s.listUnsentCauses(event, causes[:count])...)
 		for _, cause := range causes[:count] {
 			if max(cause.Typical, cause.Profiled).Nanoseconds() >= visibility && s.scanBudget > 0 {
 				distant, err := s.findDistantCauses(event, cause, found)

@@ -82,6 +82,7 @@ func (p *problem) fillWindow(extent *scope) {
 		p.window.Append(p.indexTile(extent.host, next), next.Events)
 	}
 	p.window.PairAcrossTiles()
+	p.window.Blocks = extent.selectBlocks()
 }
 
 // listRoots resets the problem for its window, and lists the runs that have a trigger.
@@ -96,7 +97,7 @@ func (p *problem) addTimerRoots(extent *scope) {
 	var streams program.StreamSet
 	for _, timer := range p.window.Host.Timers {
 		for stream, startDelay := range timer.Summary.StartDelay {
-			if startDelay != 0 {
+			if startDelay != 0 || timer.Summary.Sends[stream] > 0 && p.window.MayBeBlocked(timer) {
 				streams |= 1 << (stream & 63)
 			}
 		}
@@ -173,7 +174,7 @@ func (p *problem) addRoots(index int32, isActive func(*program.Program) bool) {
 	case event.Kind == wire.KindReply:
 	case event.IsOutbound:
 		for _, timer := range host.Timers {
-			if event.Stream >= 0 && timer.Summary.StartDelay[event.Stream] != 0 {
+			if p.window.CanStartTimer(event, timer) {
 				addRoot(timer)
 			}
 		}

@@ -73,7 +73,7 @@ func (a *assembly) findQuietRun(host *program.Host, trigger *wire.Event) (*Run, 
 		}
 	}
 	a.members = append(a.members[:0], start)
-	parsed := a.solver.parseAgain(host, a.members, nil, handler, narrowBeams, delay.Condition{})
+	parsed := a.solver.parseAgain(host, a.members, hostContext{}, handler, narrowBeams, delay.Condition{})
 	if len(parsed.moves) == 0 || parsed.moves[len(parsed.moves)-1].action == lattice.Deviate {
 		return nil, nil
 	}

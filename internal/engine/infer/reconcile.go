@@ -20,7 +20,11 @@ func (a *assembly) reconcileParts() (partialRun, error) {
 	if err != nil {
 		return partialRun{}, err
 	}
-	parsed := a.solver.parseAgain(a.parts[0].host, a.members, hostTiles, a.parts[0].moves[0].program, wideBeams, delay.Congested)
+	blocks, err := a.listMemberBlocks()
+	if err != nil {
+		return partialRun{}, err
+	}
+	parsed := a.solver.parseAgain(a.parts[0].host, a.members, hostContext{hostTiles, blocks}, a.parts[0].moves[0].program, wideBeams, delay.Congested)
 	if a.countMembers(&parsed) == len(a.members) && parsed.moves[len(parsed.moves)-1].action != lattice.Deviate {
 		return parsed, nil
 	}
@@ -134,14 +138,20 @@ func mayHaveTimedOut(call *move, reply *wire.Event) bool {
 		return false
 	}
 	timeout := call.instruction.Timeout.Nanoseconds()
-	return reply == nil || reply.Origin != wire.Captured || reply.IsDiscarded ||
+	return reply == nil || reply.Origin != wire.Captured || reply.IsDiscarded || call.event.MaxQueueDelay > 0 ||
 		reply.EffectiveTime-call.event.EffectiveTime >= timeout-timeout/16
 }
 
+// hostContext is what a run that is parsed alone shares with the others of its host.
+type hostContext struct {
+	tiles  [][]wire.Event // as lattice.Window.HostTiles
+	blocks []wire.Block
+}
+
 // parseAgain finds the best path of root through exactly the given messages, for a run that is quiet, that no
-// single tile saw whole, or about which tiles disagree. hostTiles shows whether its process can have been paused.
+// single tile saw whole, or about which tiles disagree.
 func (s *Solver) parseAgain(
-	host *program.Host, members []move, hostTiles [][]wire.Event, root *program.Program, beams beamPair, condition delay.Condition,
+	host *program.Host, members []move, context hostContext, root *program.Program, beams beamPair, condition delay.Condition,
 ) partialRun {
 	var events []*wire.Event
 	lowestConfidence := float32(1)
@@ -157,11 +167,11 @@ func (s *Solver) parseAgain(
 	p := s.acquireProblem(1)
 	defer s.problems.Put(p)
 	p.fillWindowWithEvents(host, span, events)
-	p.window.HostTiles = hostTiles
+	p.window.HostTiles, p.window.Blocks = context.tiles, context.blocks
 	p.resetForWindow(span, span, visibility)
 	for index, event := range p.window.Events {
 		isTrigger := !event.Source.Outbound && event.Source.Kind != wire.KindReply
-		if isTrigger || root.Kind == wire.KindTimer && event.Stream >= 0 && root.Summary.StartDelay[event.Stream] > 0 {
+		if isTrigger || root.Kind == wire.KindTimer && p.window.CanStartTimer(&event, root) {
 			p.roots = append(p.roots, lattice.Root{Event: int32(index), Programs: []*program.Program{root}})
 		}
 	}

@@ -155,7 +155,7 @@ func (r *replayer) replayStart(m *move) {
 func (r *replayer) replayTransmission(m *move, moves []move) {
 	parent := r.stack[m.depth]
 	r.details[parent].receiver = m.program
-	step := Step{Parent: parent, Rule: m.instruction.Name, Cause: NoStep}
+	step := Step{Parent: parent, Rule: m.instruction.Name, Cause: NoStep, IsUnsent: m.isUnsent()}
 	if m.event != nil {
 		step = newWireStep(m.event, parent, m.instruction.Name)
 	}
@@ -185,6 +185,7 @@ func (r *replayer) replayTransmission(m *move, moves []move) {
 		m.event != nil && m.reply.Time-m.event.Time < m.instruction.Timeout.Nanoseconds())
 	r.steps[index].TimedOut = m.outcome == program.Timeout && !isStreamed ||
 		m.reply != nil && (m.reply.IsDiscarded || failsBeforeCut(moves, m) || failsWithinBody(moves, m))
+	r.steps[index].Aborted = step.IsUnsent && m.outcome == program.Aborted
 	if m.reply != nil {
 		r.steps[index].Aborted = m.reply.IsConnectionFailure() && !r.steps[index].TimedOut
 		reply := newWireStep(m.reply, index, m.instruction.Name)

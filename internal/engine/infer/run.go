@@ -40,13 +40,17 @@ type Step struct {
 	From, To deployment.ComponentIndex // inferred where Event does not identify them
 	Fields   []wire.Value              // hidden messages: the values that data flow determines
 	Rule     string
-	// SendTime and ReceiveTime are estimates on the host's clock; both are Event.EffectiveTime for an event.
+	// SendTime and ReceiveTime are estimates on the host's clock; both are Event.EffectiveTime for an event that was not queued.
 	SendTime, ReceiveTime int64
 	Confidence            float64 // probability that the step happened and has this parent
 	Failure               bool    // a failure message
 	TimedOut              bool    // a call whose caller stopped waiting
 	Aborted               bool    // a call that its callee refused, or ended without a reply
 	Recovered             bool    // a failed call, or its failure reply, whose retry succeeded
+	// IsUnsent marks a message to another host that was written to the flow of Block, and that no packet shows. It has no Event.
+	IsUnsent bool
+	// Block is the blocked interval that has queued the message, or that has kept a failed call from its callee. It may be nil.
+	Block *wire.Block
 	// Stall, on a sent message, is by how many nanoseconds the wait before it exceeded every plausible delay.
 	// A call of a stalled caller can be TimedOut although its reply reached the tap in time.
 	Stall int64

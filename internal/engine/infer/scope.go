@@ -30,6 +30,11 @@ type scope struct {
 	// replyTimes holds the received replies of indexedTiles.
 	replyTimes   map[callKey]int64
 	indexedTiles map[timeline.Tile]bool
+	library      *program.Library
+	// blocks is set by loadBlocks, and queuedStreams by findWriters.
+	blocks          []wire.Block
+	hasLoadedBlocks bool
+	queuedStreams   []queuedStream
 }
 
 type tileEvents struct {
@@ -52,12 +57,18 @@ func ListVisibleTiles(tile timeline.Tile) []timeline.Tile {
 	return tiles
 }
 
-// loadScope reads the tiles that the problem of a tile needs, fills the window and lists the runs.
-func (p *problem) loadScope(host deployment.HostIndex, tile timeline.Tile, observations Observations) (*scope, error) {
+// loadScope reads the tiles that the problem of a tile needs, fills the window and lists the runs. Without mayBeBlocked, it
+// searches for blocked flows only if a visible tile shows one.
+func (p *problem) loadScope(host deployment.HostIndex, tile timeline.Tile, observations Observations, mayBeBlocked bool) (*scope, error) {
 	library := p.solver.library
 	s, err := readVisibleTiles(library, host, tile, observations)
 	if err != nil {
 		return nil, err
+	}
+	if mayBeBlocked || s.hasVisibleBlock() {
+		if _, err := s.loadBlocks(); err != nil {
+			return nil, err
+		}
 	}
 	p.beginTiles(tile)
 	p.fillWindow(s)
@@ -78,7 +89,7 @@ func (p *problem) loadScope(host deployment.HostIndex, tile timeline.Tile, obser
 			return nil, err
 		}
 	}
-	if _, err := s.addCauses(append(lateReplies, delayed...), false); err != nil {
+	if _, err := s.addCauses(slices.Concat(lateReplies, delayed, s.listQueuedCalls(&p.window)), false); err != nil {
 		return nil, err
 	}
 	if len(s.tiles) > tileCount {
@@ -91,7 +102,7 @@ func (p *problem) loadScope(host deployment.HostIndex, tile timeline.Tile, obser
 func readVisibleTiles(library *program.Library, host deployment.HostIndex, tile timeline.Tile, observations Observations) (*scope, error) {
 	core := tile.Range()
 	s := &scope{
-		observations: observations, core: core,
+		library: library, observations: observations, core: core,
 		visible: timeline.Range{Start: core.Start - visibility, End: core.End + visibility},
 	}
 	var visible []*wire.Observation

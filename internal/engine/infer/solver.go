@@ -83,11 +83,10 @@ func (p *problem) findSolution(host deployment.HostIndex, tile timeline.Tile, ob
 
 // solveTile solves a tile, and adds earlier runs if messages stay unexplained that they may have sent.
 func (p *problem) solveTile(host deployment.HostIndex, tile timeline.Tile, observations Observations) (*scope, error) {
-	extent, err := p.loadScope(host, tile, observations)
+	extent, err := p.solveWithBlocks(host, tile, observations)
 	if err != nil {
 		return nil, err
 	}
-	p.solveAssignment(extent)
 	unexplained := append(p.listUnexplained(), p.listMismatchedSends()...)
 	if len(unexplained) == 0 {
 		return extent, nil

@@ -17,7 +17,7 @@ func (r *replayer) boundByLackedCalls(run *Run, isTruncated bool) {
 			continue
 		}
 		origin := r.findOrigin(index)
-		if step := &r.steps[origin]; isTruncated && step.TimedOut && step.Event == nil || r.mayLackTimedOutCall(origin) {
+		if step := &r.steps[origin]; isTruncated && step.TimedOut && step.Event == nil && !step.IsUnsent || r.mayLackTimedOutCall(origin) {
 			run.Confidence = min(run.Confidence, lackedCallConfidence)
 			run.Steps[index].CauseConfidence = min(run.Steps[index].CauseConfidence, lackedCallConfidence)
 		}

@@ -2,7 +2,8 @@ package observe
 
 import (
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
+	"kilntrace/internal/engine/link"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -44,7 +45,7 @@ func (o *Observer) ExplainAbsence(
 func (r *reader) isRejectedAt(sender deployment.HostIndex, flow wire.Flow, instant int64) bool {
 	for tile := timeline.TileAt(instant); tile <= timeline.TileAt(instant+burstRadius) && flow.Transport != wire.TCP; tile++ {
 		for _, exchange := range r.readExchanges([]ExchangeRequest{{Host: sender, Peer: r.host, Tile: tile}}) {
-			if isRejected(exchange.FindConnection(flow), instant) {
+			if link.IsRejected(exchange.FindConnection(flow), instant) {
 				return true
 			}
 		}
@@ -62,27 +63,26 @@ const translationCause = "its capture shows a peer's connection with other ports
 func (r *reader) isTranslated(peer deployment.HostIndex, flow wire.Flow, tile timeline.Tile) bool {
 	for _, exchange := range r.readExchanges([]ExchangeRequest{{Host: peer, Peer: r.host, Tile: tile}}) {
 		if atPeer := exchange.FindConnection(flow.Reverse()); atPeer.Flow == flow.Reverse() {
-			_, found := r.findTranslatedFlow(atPeer, tile)
-			return found
+			return link.FindOwnFlow(atPeer, r.readPackets, tile) != flow
 		}
 	}
 	return false
 }
 
 // diagnoseAbsentFlow returns the cause if the host's tap lacks, around tile, the whole kind of one direction of the
-// connection whose outbound flow is given, or else "". A busy host without a sign of loss has not consulted peer.
-func (r *reader) diagnoseAbsentFlow(peer deployment.HostIndex, flow wire.Flow, isOutbound bool, tile timeline.Tile) string {
-	connection := decode.Connection{Flow: flow, Protocol: int32(r.model.Protocol.FindProtocol(flow))}
-	direction := decode.Inbound
+// connection whose outbound flow is given, or else "".
+func (r *reader) diagnoseAbsentFlow(peer deployment.HostIndex, tuple wire.Flow, isOutbound bool, tile timeline.Tile) string {
+	connection := flow.Connection{Flow: tuple, Protocol: int32(r.model.Protocol.FindProtocol(tuple))}
+	direction := flow.Inbound
 	if isOutbound {
-		direction = decode.Outbound
+		direction = flow.Outbound
 	}
-	if connection.Protocol < 0 && flow.Transport != wire.RedundantUDP {
+	if connection.Protocol < 0 && tuple.Transport != wire.RedundantUDP {
 		return ""
 	}
 	kind := r.getTrafficKind(peer, &connection, direction)
 	search := newRepair(r, tile)
-	defer search.getPeerTap(peer).recordMissing()
+	defer func() { r.missing = append(r.missing, search.getPeerTap(peer).listUnreadable()...) }()
 	if r.hasTrafficKindNear(kind, tile) || !search.isAlwaysAbsent(kind, search.isRepeatedlyMissed) {
 		return ""
 	}

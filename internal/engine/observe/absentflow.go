@@ -7,6 +7,8 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
+	"kilntrace/internal/engine/link"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
@@ -24,12 +26,11 @@ const (
 
 // hasPassedHost reports whether a segment of the peer's connection, with direction at the host, certainly passed the
 // host's interface: the peer received it, or it was acknowledged.
-func hasPassedHost(connection *decode.Connection, segment *decode.Segment, direction decode.Direction) bool {
-	if segment.Length == 0 || direction == decode.Outbound {
+func hasPassedHost(connection *flow.Connection, segment *flow.Segment, direction flow.Direction) bool {
+	if segment.Length == 0 || direction == flow.Outbound {
 		return segment.Length > 0
 	}
-	isAcknowledged, _ := findOutcome(segment, connection)
-	return isAcknowledged
+	return link.IsAcknowledged(connection, segment)
 }
 
 // diagnoseAbsentTraffic returns the cause if the host's tap lacks a whole kind of the recovered segments, or "".
@@ -40,7 +41,7 @@ func (r *repair) diagnoseAbsentTraffic() string {
 	var lossTimes []int64 // of kinds that the tap does capture
 	for i := range r.recovered {
 		segment := &r.recovered[i]
-		kinds[i] = r.getTrafficKind(segment.peer, segment.source.connection, segment.source.direction)
+		kinds[i] = r.getTrafficKind(segment.peer, segment.Source, segment.Direction)
 		isCaptured, found := isCapturedKind[kinds[i]]
 		if !found {
 			isCaptured = r.hasTrafficKindNear(kinds[i], r.tile)
@@ -56,7 +57,7 @@ func (r *repair) diagnoseAbsentTraffic() string {
 		burst := newRangeAround(r.recovered[i].Time, burstRadius)
 		if isCapturedKind[kinds[i]] || slices.Contains(tested, kinds[i]) || !r.tile.Range().Contains(segment.Time) ||
 			slices.ContainsFunc(lossTimes, burst.Contains) || slices.ContainsFunc(drops, burst.Overlaps) ||
-			!hasPassedHost(segment.source.connection, segment.source.Segment, segment.source.direction) {
+			!hasPassedHost(segment.Source, segment.getOriginal(), segment.Direction) {
 			continue
 		}
 		tested = append(tested, kinds[i])
@@ -98,7 +99,7 @@ func (r *repair) diagnoseOneWayTraffic() string {
 // isRepeatedlyAcknowledged reports whether, since the host's tap last captured a packet of kind, the opposite direction
 // has acknowledged new bytes of it in minSeparateLosses bursts.
 func (r *repair) isRepeatedlyAcknowledged(kind trafficKind) bool {
-	later := map[wire.Flow]*decode.Segment{}
+	later := map[wire.Flow]*flow.Segment{}
 	var times []int64
 	for tile := r.tile + 1; tile >= r.tile-timeline.Tile(timeline.CountTiles(absenceLookback)) && !r.hasTrafficKind(kind, tile); tile-- {
 		connections := r.readPackets(tile).Connections
@@ -112,7 +113,7 @@ func (r *repair) isRepeatedlyAcknowledged(kind trafficKind) bool {
 				if segment.Flags&(packet.ACK|packet.RST) != packet.ACK {
 					continue
 				}
-				if next := later[connection.Flow]; next != nil && decode.Subtract(next.Acknowledgement, segment.Acknowledgement) > 1 {
+				if next := later[connection.Flow]; next != nil && flow.Subtract(next.Acknowledgement, segment.Acknowledgement) > 1 {
 					times = append(times, next.Time)
 				}
 				later[connection.Flow] = segment
@@ -168,16 +169,17 @@ func (r *repair) isAbsentWithin(kind trafficKind, radius timeline.Tile) (isAbsen
 // tap last captured one.
 func (r *repair) isRepeatedlyMissed(kind trafficKind) bool {
 	tap := r.getPeerTap(kind.peer)
+	shift := tap.EstimateClock(r.tile).GetTileShift()
 	var missedTimes []int64
 	first, end := r.tile-1, r.tile+2
 	for length := 1; first < end; length *= 4 {
 		var tiles []peerTile
 		for tile := first; tile < end; tile++ {
-			tiles = append(tiles, peerTile{tap, tile - tap.shift})
+			tiles = append(tiles, peerTile{tap, tile - shift})
 		}
 		r.fetchExchanges(tiles)
 		for _, next := range tiles {
-			missedTimes = r.appendPassedTimes(missedTimes, tap.exchanges[next.tile], kind, int64(tap.shift)*timeline.TileLength)
+			missedTimes = r.appendPassedTimes(missedTimes, tap.exchanges[next.tile], kind, int64(shift)*timeline.TileLength)
 		}
 		if countSeparateLosses(missedTimes) >= minSeparateLosses {
 			return true
@@ -195,7 +197,7 @@ func (r *repair) isRepeatedlyMissed(kind trafficKind) bool {
 
 // appendPassedTimes appends the times, plus offset, of the segments of kind in a peer's exchange that passed the host
 // while its tap was capturing.
-func (r *reader) appendPassedTimes(times []int64, exchange *decode.Packets, kind trafficKind, offset int64) []int64 {
+func (r *reader) appendPassedTimes(times []int64, exchange *flow.Packets, kind trafficKind, offset int64) []int64 {
 	for i := range exchange.Connections {
 		connection := &exchange.Connections[i]
 		if r.getTrafficKind(kind.peer, connection, kind.direction) != kind || r.isServiceAddress(connection.Flow.Destination) {
@@ -217,9 +219,9 @@ func (r *reader) appendPassedTimes(times []int64, exchange *decode.Packets, kind
 // diagnoseMovedAddress returns the cause if the host's tap lacks the connection of segment from its SYN on, and the
 // tap of a host that can stand in for it holds traffic that is not understood, or else "".
 func (r *repair) diagnoseMovedAddress(segment *recoveredSegment) string {
-	atPeer := segment.source.connection
-	if !slices.ContainsFunc(atPeer.Segments[decode.Inbound], isOpening) &&
-		findFirstSegment(r.peers[segment.peer].readExchange(segment.peerTile-1).FindConnection(atPeer.Flow)) == nil &&
+	atPeer := segment.Source
+	if !slices.ContainsFunc(atPeer.Segments[flow.Inbound], isOpening) &&
+		!hasConnection(r.peers[segment.peer].ReadPackets(segment.GetPeerTile()-1), atPeer.Flow) &&
 		atPeer.Flow.Transport == wire.TCP {
 		return ""
 	}

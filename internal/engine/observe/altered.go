@@ -4,51 +4,56 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"time"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
+	"kilntrace/internal/engine/link"
 	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
 )
 
+// offsetMargin covers the jitter of the offsets that the packets in common give.
+const offsetMargin = int64(500 * time.Microsecond)
+
 // hasAlteredCopy reports whether the host's tap holds a datagram of the peer's tile with other bytes, as after a bit error
 // or a middlebox: one with its sequence number and length, at about the estimated time, that the peer's tap lacks. If
 // the two copies differ in their headers, nothing tells which is right, so that time is not understood.
-func (p *peerTap) hasAlteredCopy(absent absentSegment, tile timeline.Tile, estimated *decode.RecoveredSegment) bool {
-	if absent.connection.Flow.Transport != wire.UDP {
+func (p *peerTap) hasAlteredCopy(absent *link.Segment) bool {
+	if absent.Source.Flow.Transport != wire.UDP {
 		return false
 	}
-	header := p.findProtocol(absent.connection.Flow).Header
+	header := p.findProtocol(absent.Source.Flow).Header
 	if header == nil {
 		return false
 	}
-	radius := estimated.Uncertainty + burstRadius
-	isAtPeer := func(local *decode.Connection, own *decode.Segment) bool {
-		span := newRangeAround(absent.Time, 2*radius)
+	radius := absent.Uncertainty + burstRadius
+	isAtPeer := func(local *flow.Connection, own *flow.Segment) bool {
+		span := newRangeAround(absent.PeerTime, 2*radius)
 		for next := timeline.TileAt(span.Start); next <= timeline.TileAt(span.End-1); next++ {
-			atPeer := absent.connection
-			if next != tile {
-				atPeer = p.readExchange(next).FindConnection(atPeer.Flow)
+			atPeer := absent.Source
+			if next != absent.GetPeerTile() {
+				atPeer = p.ReadPackets(next).FindConnection(atPeer.Flow)
 			}
-			near := decode.SelectSegments(atPeer.Segments[absent.direction.Reverse()], span)
-			if slices.ContainsFunc(near, func(other decode.Segment) bool {
-				return other.Sequence == own.Sequence && haveEqualPrefix(local.GetPayload(own), atPeer.GetPayload(&other))
+			near := flow.SelectSegments(atPeer.Segments[absent.Direction.Reverse()], span)
+			if slices.ContainsFunc(near, func(other flow.Segment) bool {
+				return other.Sequence == own.Sequence && link.HaveEqualPrefix(local.GetPayload(own), atPeer.GetPayload(&other))
 			}) {
 				return true
 			}
 		}
 		return false
 	}
-	for _, local := range p.readLocalConnections(absent.connection.Flow.Reverse(), timeline.TileAt(estimated.Time)) {
-		near := decode.SelectSegments(local.Segments[absent.direction], newRangeAround(estimated.Time, radius))
+	for _, local := range p.readLocalConnections(absent.Flow, timeline.TileAt(absent.Time)) {
+		near := flow.SelectSegments(local.Segments[absent.Direction], newRangeAround(absent.Time, radius))
 		for i := range near {
 			own, payload := &near[i], local.GetPayload(&near[i])
-			isRenumbered := measureDistance(own.Time, estimated.Time) <= estimated.Uncertainty+offsetMargin &&
-				differsOnlyIn(header.Sequence, payload, estimated.Payload)
+			isRenumbered := measureDistance(own.Time, absent.Time) <= absent.Uncertainty+offsetMargin &&
+				differsOnlyIn(header.Sequence, payload, absent.Payload)
 			if own.Length != absent.Length || own.Sequence != absent.Sequence && !isRenumbered || isAtPeer(local, own) {
 				continue
 			}
-			if p.tile.Range().Contains(own.Time) && !haveEqualIdentity(header, payload, estimated.Payload) {
+			if p.tile.Range().Contains(own.Time) && !haveEqualIdentity(header, payload, absent.Payload) {
 				p.missing = append(p.missing, p.describeAlteredHeader(own.Time))
 			}
 			return own.Sequence == absent.Sequence
@@ -66,7 +71,7 @@ func splitAtField(data []byte, field protocol.HeaderField) (before, within, afte
 func differsOnlyIn(field protocol.HeaderField, a, b []byte) bool {
 	beforeA, _, afterA := splitAtField(a, field)
 	beforeB, _, afterB := splitAtField(b, field)
-	return bytes.Equal(beforeA, beforeB) && haveEqualPrefix(afterA, afterB)
+	return bytes.Equal(beforeA, beforeB) && link.HaveEqualPrefix(afterA, afterB)
 }
 
 // haveEqualIdentity reports whether two datagrams start with the same type, components, call id and sequence number.
@@ -74,7 +79,7 @@ func haveEqualIdentity(header *protocol.Header, a, b []byte) bool {
 	for _, field := range [...]protocol.HeaderField{header.Type, header.Source, header.Destination, header.CallID, header.Sequence} {
 		_, first, _ := splitAtField(a, field)
 		_, second, _ := splitAtField(b, field)
-		if !haveEqualPrefix(first, second) {
+		if !link.HaveEqualPrefix(first, second) {
 			return false
 		}
 	}
@@ -91,7 +96,7 @@ func (p *peerTap) describeAlteredHeader(time int64) timeline.Missing {
 }
 
 // ReadSenderConnections implements decode.CorruptionEvidence. It records the peer's unreadable coverage.
-func (r *reader) ReadSenderConnections(connection *decode.Connection, time int64) (atSender []*decode.Connection) {
+func (r *reader) ReadSenderConnections(connection *flow.Connection, time int64) (atSender []*flow.Connection) {
 	if !r.isCaptured(connection.Peer) {
 		return nil
 	}

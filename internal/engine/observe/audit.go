@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
 )
@@ -17,19 +17,6 @@ type audit struct {
 }
 
 func (a *audit) Size() int { return 4 * len(a.unmatchedPeers) }
-
-// listUnmatchedPeers returns the neighbours whose taps hold a kind of traffic with the host that its own tap lacks. A
-// busy host otherwise consults a peer only after a sign of loss, and a wrong capture filter leaves none. It tests one
-// tile of each slot: the first that is covered. It depends only on unreadable coverage.
-func (r *reader) listUnmatchedPeers(tile timeline.Tile) []deployment.HostIndex {
-	first := timeline.TileAt(timeline.SlotAt(max(tile.Range().Start, 0)).Range().Start)
-	for audited := first; audited <= tile; audited++ {
-		if result := r.readAudit(audited); result.isCovered {
-			return result.unmatchedPeers
-		}
-	}
-	return nil
-}
 
 func (r *reader) readAudit(tile timeline.Tile) *audit {
 	return readStage(r, auditStage, tile, func(r *reader, tile timeline.Tile) *audit {
@@ -44,7 +31,7 @@ func (r *reader) readAudit(tile timeline.Tile) *audit {
 		var unmatched []deployment.HostIndex
 		for i, exchange := range r.readExchanges(requests) {
 			r.missing = append(r.missing, exchange.Missing...)
-			if slices.ContainsFunc(exchange.Connections, func(connection decode.Connection) bool {
+			if slices.ContainsFunc(exchange.Connections, func(connection flow.Connection) bool {
 				return r.lacksKindOf(requests[i].Host, &connection, tile)
 			}) {
 				unmatched = append(unmatched, requests[i].Host)
@@ -107,13 +94,13 @@ func findExpectedLinks(m *model.Model) [][]expectedLink {
 }
 
 // lacksKindOf reports whether the host's tap lacks, near tile, the kind of a direction of the peer's connection that has a payload.
-func (r *reader) lacksKindOf(peer deployment.HostIndex, connection *decode.Connection, tile timeline.Tile) bool {
+func (r *reader) lacksKindOf(peer deployment.HostIndex, connection *flow.Connection, tile timeline.Tile) bool {
 	if connection.IsMulticast || r.isServiceAddress(connection.Flow.Destination) {
 		return false
 	}
 	own := r.readPackets(tile).FindConnection(connection.Flow.Reverse())
 	for _, direction := range directions {
-		hasPayload := func(segment decode.Segment) bool { return segment.Length > 0 }
+		hasPayload := func(segment flow.Segment) bool { return segment.Length > 0 }
 		if len(own.Segments[direction]) == 0 && slices.ContainsFunc(connection.Segments[direction.Reverse()], hasPayload) &&
 			!r.hasTrafficKindNear(r.getTrafficKind(peer, connection, direction), tile) {
 			return true

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -113,14 +113,14 @@ func (r *reader) hasPeerDrop(peer deployment.HostIndex, span timeline.Range) boo
 // isOppositeFlowActive reports whether the flow opposite to that of event has packets shortly before and
 // after span, so that a loss in span would have left a hole.
 func (r *reader) isOppositeFlowActive(event *wire.Event, span timeline.Range) bool {
-	flow, direction := event.ID.Flow, decode.Inbound
+	tuple, direction := event.ID.Flow, flow.Inbound
 	if !event.Outbound {
-		flow = flow.Reverse()
-		direction = decode.Outbound
+		tuple = tuple.Reverse()
+		direction = flow.Outbound
 	}
 	hasBefore, hasAfter := false, false
-	for _, connection := range r.readLocalConnections(flow, timeline.TileAt(span.Start)) {
-		for _, segment := range decode.SelectSegments(connection.Segments[direction], span.Widen(timeline.TileLength/2-burstRadius)) {
+	for _, connection := range r.readLocalConnections(tuple, timeline.TileAt(span.Start)) {
+		for _, segment := range flow.SelectSegments(connection.Segments[direction], span.Widen(timeline.TileLength/2-burstRadius)) {
 			hasBefore, hasAfter = hasBefore || segment.Time < span.Start, hasAfter || segment.Time >= span.End
 		}
 	}

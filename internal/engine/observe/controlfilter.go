@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
 )
@@ -61,7 +61,7 @@ func (r *reader) diagnoseControlFilter(tile timeline.Tile) string {
 			}
 			// Without an inbound segment the peer may be unreachable, and then no acknowledgement is due.
 			span := measureConnection(connection)
-			if len(connection.Segments[decode.Inbound]) > 0 && idleEnd-span.End > delayedAckTimeout {
+			if len(connection.Segments[flow.Inbound]) > 0 && idleEnd-span.End > delayedAckTimeout {
 				idleStarts = append(idleStarts, span.End)
 			}
 			idleEnds[connection.Flow] = span.Start
@@ -91,7 +91,7 @@ func (r *reader) diagnoseAbsentHandshakes(tile timeline.Tile) string {
 		return ""
 	}
 	type candidate struct {
-		connection *decode.Connection
+		connection *flow.Connection
 		tile       timeline.Tile
 	}
 	var closed []candidate
@@ -109,7 +109,7 @@ func (r *reader) diagnoseAbsentHandshakes(tile timeline.Tile) string {
 				closed = append(closed, candidate{connection, earlier})
 			}
 			if connection.Flow.Transport == wire.TCP {
-				segmentCount += len(connection.Segments[decode.Inbound])
+				segmentCount += len(connection.Segments[flow.Inbound])
 			}
 		}
 	}
@@ -130,28 +130,28 @@ func (r *reader) diagnoseAbsentHandshakes(tile timeline.Tile) string {
 	return ""
 }
 
-func hasFlags(connection *decode.Connection, flags packet.Flags) bool {
-	hasAny := func(segment decode.Segment) bool { return segment.Flags&flags != 0 }
-	return slices.ContainsFunc(connection.Segments[decode.Inbound], hasAny) || slices.ContainsFunc(connection.Segments[decode.Outbound], hasAny)
+func hasFlags(connection *flow.Connection, flags packet.Flags) bool {
+	hasAny := func(segment flow.Segment) bool { return segment.Flags&flags != 0 }
+	return slices.ContainsFunc(connection.Segments[flow.Inbound], hasAny) || slices.ContainsFunc(connection.Segments[flow.Outbound], hasAny)
 }
 
-func hasFIN(connection decode.Connection) bool { return hasFlags(&connection, packet.FIN) }
+func hasFIN(connection flow.Connection) bool { return hasFlags(&connection, packet.FIN) }
 
 // mayFollowHandshake reports whether connection can start right after a SYN-ACK that a filter has dropped. A filter that keeps
 // its other empty acknowledgements also keeps the last one of the handshake, whereas an idle connection resumes with payload.
-func mayFollowHandshake(connection *decode.Connection) bool {
-	isEmptyAcknowledgement := func(segment decode.Segment) bool {
+func mayFollowHandshake(connection *flow.Connection) bool {
+	isEmptyAcknowledgement := func(segment flow.Segment) bool {
 		return segment.Length == 0 && segment.Flags&(packet.FIN|packet.RST) == 0
 	}
 	return isEmptyAcknowledgement(*connection.FindFirstSegment()) ||
-		!slices.ContainsFunc(connection.Segments[decode.Inbound], isEmptyAcknowledgement) &&
-			!slices.ContainsFunc(connection.Segments[decode.Outbound], isEmptyAcknowledgement)
+		!slices.ContainsFunc(connection.Segments[flow.Inbound], isEmptyAcknowledgement) &&
+			!slices.ContainsFunc(connection.Segments[flow.Outbound], isEmptyAcknowledgement)
 }
 
 // isNewConnection reports whether connection, which is of tile, has payload in both directions, and no packet in the covered
 // time before tile, which must last newConnectionLookback and is searched up to maxPoolIdleTime.
-func (r *reader) isNewConnection(connection *decode.Connection, tile timeline.Tile) bool {
-	if connection.Flow.Transport != wire.TCP || !hasPayload(connection.Segments[decode.Inbound]) || !hasPayload(connection.Segments[decode.Outbound]) {
+func (r *reader) isNewConnection(connection *flow.Connection, tile timeline.Tile) bool {
+	if connection.Flow.Transport != wire.TCP || !hasPayload(connection.Segments[flow.Inbound]) || !hasPayload(connection.Segments[flow.Outbound]) {
 		return false
 	}
 	scan := connectionScan{reader: r, flow: connection.Flow}
@@ -169,13 +169,13 @@ func (r *reader) isNewConnection(connection *decode.Connection, tile timeline.Ti
 }
 
 // hasControlSegment reports whether packets has a TCP segment without payload.
-func hasControlSegment(packets *decode.Packets) bool {
-	isEmpty := func(segment decode.Segment) bool { return segment.Length == 0 }
+func hasControlSegment(packets *flow.Packets) bool {
+	isEmpty := func(segment flow.Segment) bool { return segment.Length == 0 }
 	for i := range packets.Connections {
 		connection := &packets.Connections[i]
 		if connection.Flow.Transport == wire.TCP &&
-			(slices.ContainsFunc(connection.Segments[decode.Inbound], isEmpty) ||
-				slices.ContainsFunc(connection.Segments[decode.Outbound], isEmpty)) {
+			(slices.ContainsFunc(connection.Segments[flow.Inbound], isEmpty) ||
+				slices.ContainsFunc(connection.Segments[flow.Outbound], isEmpty)) {
 			return true
 		}
 	}

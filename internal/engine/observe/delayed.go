@@ -7,6 +7,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
@@ -37,9 +38,9 @@ func (o *Observer) ListDelayedTiles(store Store, host deployment.HostIndex, span
 
 // completesEarlierBytes reports whether the first payload that connection receives in tile starts no message, or whether the
 // host acknowledges more than it has received in tile so far.
-func (r *reader) completesEarlierBytes(connection *decode.Connection, tile timeline.Tile) bool {
-	received, sent := connection.Segments[decode.Inbound], connection.Segments[decode.Outbound]
-	index := slices.IndexFunc(received, func(segment decode.Segment) bool { return segment.Length > 0 })
+func (r *reader) completesEarlierBytes(connection *flow.Connection, tile timeline.Tile) bool {
+	received, sent := connection.Segments[flow.Inbound], connection.Segments[flow.Outbound]
+	index := slices.IndexFunc(received, func(segment flow.Segment) bool { return segment.Length > 0 })
 	if connection.Flow.Transport != wire.TCP || index < 0 || slices.ContainsFunc(received, isOpening) {
 		return false
 	}
@@ -52,7 +53,7 @@ func (r *reader) completesEarlierBytes(connection *decode.Connection, tile timel
 	end := first.GetEnd()
 	for i := countSegmentsBefore(sent, first.Time); i < len(sent) && isStart; i++ {
 		for ; index < len(received) && received[index].Time <= sent[i].Time; index++ {
-			end += uint32(max(decode.Subtract(received[index].GetEnd(), end), 0))
+			end += uint32(max(flow.Subtract(received[index].GetEnd(), end), 0))
 		}
 		if sent[i].Acknowledges(end + 2) { // one sequence number alone is a FIN
 			return true
@@ -63,15 +64,15 @@ func (r *reader) completesEarlierBytes(connection *decode.Connection, tile timel
 
 // listUnreadTiles goes backward from the tile before end through the messages that the host received on the connection of the
 // outbound flow. It returns their tiles until one was readable before end.
-func (r *reader) listUnreadTiles(flow wire.Flow, end timeline.Tile) (tiles []timeline.Tile) {
-	scan := connectionScan{reader: r, flow: flow}
+func (r *reader) listUnreadTiles(tuple wire.Flow, end timeline.Tile) (tiles []timeline.Tile) {
+	scan := connectionScan{reader: r, flow: tuple}
 	first := end - r.countReadDelayTiles()
 	for tile, found := scan.findPreviousTile(first, end-1); found; tile, found = scan.findPreviousTile(first, tile-1) {
-		received := r.readPackets(tile).FindConnection(flow).Segments[decode.Inbound]
+		received := r.readPackets(tile).FindConnection(tuple).Segments[flow.Inbound]
 		isRead := slices.ContainsFunc(received, isOpening)
 		if hasPayload(received) {
 			for _, event := range r.readObservation(tile).Events {
-				if event.ID.Flow != flow.Reverse() || event.Origin == wire.Lost {
+				if event.ID.Flow != tuple.Reverse() || event.Origin == wire.Lost {
 					continue
 				}
 				if event.GetLatestReadTime() < end.Range().Start {
@@ -110,8 +111,8 @@ func (r *reader) delayBlockedEvents(tile timeline.Tile, tap *decode.Tap) {
 }
 
 // endsBlocked reports whether the host answers the last segment that it receives on connection by asking for earlier bytes.
-func endsBlocked(connection *decode.Connection) bool {
-	received, sent := connection.Segments[decode.Inbound], connection.Segments[decode.Outbound]
+func endsBlocked(connection *flow.Connection) bool {
+	received, sent := connection.Segments[flow.Inbound], connection.Segments[flow.Outbound]
 	if connection.Flow.Transport != wire.TCP || len(received) == 0 || len(sent) == 0 {
 		return false
 	}
@@ -121,20 +122,20 @@ func endsBlocked(connection *decode.Connection) bool {
 
 // findFillTime returns when the last earlier bytes arrived before the host acknowledged the first byte of event. It returns 0
 // without such bytes, and if the connection of the outbound flow or the coverage ends first.
-func (r *reader) findFillTime(flow wire.Flow, event *wire.Event) (fillTime int64) {
-	scan, first, start := connectionScan{reader: r, flow: flow}, timeline.TileAt(event.Time), uint32(event.ID.Sequence)
+func (r *reader) findFillTime(tuple wire.Flow, event *wire.Event) (fillTime int64) {
+	scan, first, start := connectionScan{reader: r, flow: tuple}, timeline.TileAt(event.Time), uint32(event.ID.Sequence)
 	for tile := first; tile <= first+r.countReadDelayTiles(); tile++ {
 		if !scan.mayHoldConnection(tile) {
 			continue
 		}
-		connection, span := r.readPackets(tile).FindConnection(flow), timeline.Range{Start: event.Time, End: tile.Range().End}
-		sent := decode.SelectSegments(connection.Segments[decode.Outbound], span)
-		index := slices.IndexFunc(sent, func(segment decode.Segment) bool { return segment.Acknowledges(start + 1) })
+		connection, span := r.readPackets(tile).FindConnection(tuple), timeline.Range{Start: event.Time, End: tile.Range().End}
+		sent := flow.SelectSegments(connection.Segments[flow.Outbound], span)
+		index := slices.IndexFunc(sent, func(segment flow.Segment) bool { return segment.Acknowledges(start + 1) })
 		if index >= 0 {
 			span.End = sent[index].Time + 1
 		}
-		for _, segment := range decode.SelectSegments(connection.Segments[decode.Inbound], span) {
-			if segment.Length > 0 && decode.Subtract(segment.Sequence, start) < 0 {
+		for _, segment := range flow.SelectSegments(connection.Segments[flow.Inbound], span) {
+			if segment.Length > 0 && flow.Subtract(segment.Sequence, start) < 0 {
 				fillTime = segment.Time
 			}
 		}

@@ -8,7 +8,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/codec"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -20,19 +20,19 @@ import (
 // that belongs to other packets or to another decoder.
 
 // deltaRevision increases with every change to the encoding of a delta.
-const deltaRevision = 12
+const deltaRevision = 13
 
 // Lookahead is how far past the end of its tile an observation usually reads the packets of the host and its peers.
 const Lookahead = 2 * timeline.TileLength
 
 // delta holds the parts of an encoded delta, each of which is decoded only where it is needed.
 type delta struct {
-	summary    []byte
-	outline    []byte
-	patch      []byte // coded against the packets
-	links      []byte // coded against the packets and the patched events
-	portFilter []byte
-	checksum   uint32
+	summary     []byte
+	outline     []byte
+	patch       []byte // coded against the packets
+	links       []byte // coded against the packets and the patched events
+	flowSummary []byte
+	checksum    uint32
 }
 
 // patch turns the base events into those of the observation, without their calls.
@@ -90,6 +90,7 @@ func (o *Observer) EncodeDelta(store Store, host deployment.HostIndex, tile time
 		missing:         observation.Missing,
 		optionalMissing: observation.OptionalMissing,
 		awaited:         observation.Awaited,
+		blocks:          observation.Blocks,
 	}
 	unpaired := decoded.orphans
 	if len(observation.Events) == 0 || len(decoded.Events) == 0 || &observation.Events[0] != &decoded.Events[0] {
@@ -104,11 +105,11 @@ func (o *Observer) EncodeDelta(store Store, host deployment.HostIndex, tile time
 	}
 	coder := deltaCoder{Observer: o, start: tile.Range().Start, packets: own}
 	encoded := delta{
-		summary:    codec.Encode(&summarized, coder.codeSummary),
-		outline:    codec.Encode(&outlined, coder.codeOutline),
-		patch:      codec.Encode(&resolvedPatch{resolutions, changes}, coder.codeResolvedPatch),
-		links:      codec.Encode(&linkList{replies: unpaired, calls: outlined.linkedCalls}, coder.codeLinks),
-		portFilter: decode.NewPortFilter(r.readCapturedPackets(tile)),
+		summary:     codec.Encode(&summarized, coder.codeSummary),
+		outline:     codec.Encode(&outlined, coder.codeOutline),
+		patch:       codec.Encode(&resolvedPatch{resolutions, changes}, coder.codeResolvedPatch),
+		links:       codec.Encode(&linkList{replies: unpaired, calls: outlined.linkedCalls}, coder.codeLinks),
+		flowSummary: flow.SummarizeTile(r.readCapturedPackets(tile)),
 	}
 	encoded.checksum = encoded.computeChecksum(observation.Events, own.Missing)
 	return codec.Encode(&encoded, codeDelta), r.err
@@ -131,7 +132,7 @@ func listUnpairedReplies(events []wire.Event, orphans []*wire.Event) (replies []
 }
 
 // decodeBase returns the base events of packets, in an arena with the spare capacity spare.
-func (r *reader) decodeBase(packets *decode.Packets, tile timeline.Tile, resolutions []resolution, spare wire.ArenaSize) wire.Arena {
+func (r *reader) decodeBase(packets *flow.Packets, tile timeline.Tile, resolutions []resolution, spare wire.ArenaSize) wire.Arena {
 	base := r.decoder.DecodeIntoArena(r.host, tile, packets, spare)
 	applyHandovers(base.Events, resolutions)
 	return base
@@ -143,7 +144,7 @@ func (r *reader) compareWithBase(
 	events []wire.Event, tile timeline.Tile, contextFlows []wire.Flow,
 ) (deletions []eventKey, insertions []insertion) {
 	own := r.readPackets(tile)
-	var selected []decode.Connection
+	var selected []flow.Connection
 	var hasPorts [1 << portHashBits]bool
 	for i := 0; i < len(own.Connections) && len(contextFlows) > 0; i++ {
 		if connection := &own.Connections[i]; slices.Contains(contextFlows, connection.Flow) {
@@ -151,7 +152,7 @@ func (r *reader) compareWithBase(
 			hasPorts[hashPorts(connection.Flow)] = true
 		}
 	}
-	compared := decode.NewPackets(selected)
+	compared := flow.NewPackets(selected)
 	var base []wire.Event
 	if len(selected) > 0 {
 		base = r.decodeBase(compared, tile, r.listResolutions(tile), wire.ArenaSize{}).Events
@@ -185,7 +186,7 @@ func (r *reader) compareWithBase(
 	return deletions, insertions
 }
 
-func hasConnection(packets *decode.Packets, flow wire.Flow) bool {
+func hasConnection(packets *flow.Packets, flow wire.Flow) bool {
 	return packets.FindConnection(flow).Flow == flow
 }
 
@@ -224,7 +225,7 @@ func (r *reader) applyDelta(stored *delta, tile timeline.Tile) (observation *ind
 	if err != nil {
 		return nil
 	}
-	r.err = r.decoder.VisitWindow(r.host, window, func(captured *decode.Packets) {
+	r.err = r.decoder.VisitWindow(r.host, window, func(captured *flow.Packets) {
 		observation = r.patchBase(stored, &outlined, captured, tile)
 	})
 	if observation != nil {
@@ -234,7 +235,7 @@ func (r *reader) applyDelta(stored *delta, tile timeline.Tile) (observation *ind
 }
 
 // patchBase is applyDelta for the packets of tile. The result does not alias them.
-func (r *reader) patchBase(stored *delta, outlined *outline, captured *decode.Packets, tile timeline.Tile) *indexedObservation {
+func (r *reader) patchBase(stored *delta, outlined *outline, captured *flow.Packets, tile timeline.Tile) *indexedObservation {
 	coder := deltaCoder{Observer: r.Observer, start: tile.Range().Start, packets: captured, isDecoding: true}
 	changes, err := codec.Decode(stored.patch, coder.codeResolvedPatch)
 	if err != nil || coder.isInvalid {
@@ -260,6 +261,7 @@ func (r *reader) patchBase(stored *delta, outlined *outline, captured *decode.Pa
 		stored.computeChecksum(events, captured.Missing) != stored.checksum {
 		return nil
 	}
+	wire.MarkBacklogs(events, outlined.blocks)
 	return &indexedObservation{eventSize: arena.Size(), losses: outlined.lossOutline, Observation: wire.Observation{
 		Events:          events,
 		PossibleLoss:    changes.possibleLoss,
@@ -268,6 +270,7 @@ func (r *reader) patchBase(stored *delta, outlined *outline, captured *decode.Pa
 		Missing:         outlined.missing,
 		OptionalMissing: outlined.optionalMissing,
 		Awaited:         outlined.awaited,
+		Blocks:          outlined.blocks,
 		TapMissing:      r.selectOwnMissing(outlined.missing, tile.Range()),
 	}}
 }

@@ -9,7 +9,7 @@ import (
 
 	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/engine/observe"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
@@ -36,7 +36,7 @@ func (s deltaStore) ReadWindow(host deployment.HostIndex, tile timeline.Tile) (c
 	return s.MemoryStore.ReadWindow(host, tile)
 }
 
-func (s deltaStore) ReadExchanges(requests []observe.ExchangeRequest) ([]*decode.Packets, error) {
+func (s deltaStore) ReadExchanges(requests []observe.ExchangeRequest) ([]*flow.Packets, error) {
 	*s.windows = append(*s.windows, -1)
 	return s.MemoryStore.ReadExchanges(requests)
 }

@@ -4,6 +4,7 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/codec"
 	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -13,7 +14,7 @@ import (
 type deltaCoder struct {
 	*Observer
 	start      int64
-	packets    *decode.Packets
+	packets    *flow.Packets
 	isDecoding bool // encoding must not write to the values, which others may be reading
 	isInvalid  bool // a decoded value is out of range
 }
@@ -23,7 +24,7 @@ func codeDelta(c *codec.Coder, value *delta) {
 	codec.CodeBytes(c, &value.outline)
 	codec.CodeBytes(c, &value.patch)
 	codec.CodeBytes(c, &value.links)
-	codec.CodeBytes(c, &value.portFilter)
+	codec.CodeBytes(c, &value.flowSummary)
 	codec.CodeInteger(c, &value.checksum)
 }
 
@@ -89,6 +90,7 @@ func (d *deltaCoder) codeOutline(c *codec.Coder, value *outline) {
 	codec.CodeSlice(c, &value.missing, d.codeMissing)
 	codec.CodeSlice(c, &value.optionalMissing, d.codeMissing)
 	codec.CodeSlice(c, &value.awaited, d.codeMissing)
+	codec.CodeSlice(c, &value.blocks, d.codeBlock)
 	c.CodeBool(&value.isUncovered)
 	codec.CodeSlice(c, &value.holes, func(c *codec.Coder, hole *outlineHole) {
 		codec.CodeDifference(c, &hole.flow, 0)
@@ -174,7 +176,7 @@ func (d *deltaCoder) codeFlowLiteral(c *codec.Coder, flow *wire.Flow) {
 }
 
 // codeFlow codes a flow as the index of its connection, if the tile has that. It returns the connection, or nil.
-func (d *deltaCoder) codeFlow(c *codec.Coder, flow *wire.Flow, isOutbound bool) *decode.Connection {
+func (d *deltaCoder) codeFlow(c *codec.Coder, flow *wire.Flow, isOutbound bool) *flow.Connection {
 	outbound := getOutboundFlow(*flow, isOutbound)
 	index := d.packets.FindIndex(outbound)
 	codec.CodeInteger(c, &index)
@@ -189,11 +191,11 @@ func (d *deltaCoder) codeFlow(c *codec.Coder, flow *wire.Flow, isOutbound bool) 
 }
 
 // predictSequence returns the first sequence number of one direction of connection, which may be nil.
-func predictSequence(connection *decode.Connection, isOutbound bool) uint64 {
+func predictSequence(connection *flow.Connection, isOutbound bool) uint64 {
 	if connection == nil || connection.SequenceUnit == 0 {
 		return 0
 	}
-	direction := decode.Direction(convertBool(isOutbound))
+	direction := flow.Direction(convertBool(isOutbound))
 	if segments := connection.Segments[direction]; len(segments) > 0 {
 		return uint64(segments[0].Sequence / connection.SequenceUnit)
 	}

@@ -5,7 +5,8 @@ import (
 	"slices"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
+	"kilntrace/internal/engine/link"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -14,7 +15,7 @@ import (
 type endSearch struct {
 	*reader
 	tile      timeline.Tile
-	exchanges map[ExchangeRequest]*decode.Packets
+	exchanges map[ExchangeRequest]*flow.Packets
 }
 
 // fetchTiles reads the tiles of peers within radius of s.tile that it has not read, in one batch.
@@ -42,7 +43,7 @@ type otherEnd struct {
 
 // resolveConnection widens the search until the candidates hold the first and the last segment of connection. Only
 // if they do not can the absent coverage of a candidate change the result.
-func (s *endSearch) resolveConnection(connection *decode.Connection) resolution {
+func (s *endSearch) resolveConnection(connection *flow.Connection) resolution {
 	resolved := resolution{flow: connection.Flow, peer: connection.Peer}
 	candidates := s.listCandidatePeers(connection.Flow)
 	span := measureConnection(connection)
@@ -76,7 +77,7 @@ func (s *endSearch) resolveConnection(connection *decode.Connection) resolution 
 
 // isEnclosed reports whether ends hold the first and the last segment of connection, or else its segments in the
 // adjacent tile. No other candidate, whose clock may be further off, can then have held the address.
-func (s *endSearch) isEnclosed(connection *decode.Connection, ends []otherEnd) bool {
+func (s *endSearch) isEnclosed(connection *flow.Connection, ends []otherEnd) bool {
 	continuesIn := func(tile timeline.Tile, end otherEnd) bool {
 		held, _ := s.findEnds(s.readCapturedPackets(tile).FindConnection(connection.Flow), []deployment.HostIndex{end.peer}, 1)
 		return len(held) > 0
@@ -89,7 +90,7 @@ func (s *endSearch) isEnclosed(connection *decode.Connection, ends []otherEnd) b
 // findEnds returns what the candidates hold of connection within radius of s.tile, earliest first, and the unreadable
 // coverage there.
 func (s *endSearch) findEnds(
-	connection *decode.Connection, candidates []deployment.HostIndex, radius timeline.Tile,
+	connection *flow.Connection, candidates []deployment.HostIndex, radius timeline.Tile,
 ) (ends []otherEnd, missing []timeline.Missing) {
 	for _, peer := range candidates {
 		var held timeline.Range
@@ -97,8 +98,8 @@ func (s *endSearch) findEnds(
 		for tile := s.tile - radius; tile <= s.tile+radius && s.isCaptured(peer); tile++ {
 			exchange := s.exchanges[ExchangeRequest{Host: peer, Peer: s.host, Tile: tile}]
 			missing = append(missing, selectUnreadable(exchange.Missing)...)
-			if other := findOtherEnd(connection, exchange); other != nil {
-				if common := measureCommonSegments(connection, other); !common.IsEmpty() {
+			if other := link.FindOtherEnd(connection, exchange); other != nil {
+				if common := link.MeasureCommonSegments(connection, other); !common.IsEmpty() {
 					held = held.Hull(common)
 					flow = other.Flow.Reverse()
 				}
@@ -134,6 +135,6 @@ func (s *endSearch) choosePeer(flow wire.Flow, candidates []deployment.HostIndex
 }
 
 // usesAddress reports whether the host of packets has a connection on the address of endpoint.
-func usesAddress(packets *decode.Packets, endpoint wire.Endpoint) bool {
-	return slices.ContainsFunc(packets.Connections, func(c decode.Connection) bool { return c.Flow.Source.Addr() == endpoint.Addr() })
+func usesAddress(packets *flow.Packets, endpoint wire.Endpoint) bool {
+	return slices.ContainsFunc(packets.Connections, func(c flow.Connection) bool { return c.Flow.Source.Addr() == endpoint.Addr() })
 }

@@ -6,7 +6,7 @@ import (
 	"sort"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
 )
 
@@ -23,7 +23,7 @@ func getFlowKey(flow wire.Flow) flowKey {
 // flowSegments is the segments of one flow in one tile. They belong to an exchange, and must not be modified.
 type flowSegments struct {
 	flow     flowKey
-	segments []decode.Segment
+	segments []flow.Segment
 }
 
 // sentPacket is a segment with a payload.
@@ -34,7 +34,7 @@ type sentPacket struct {
 
 // sentFlow is what a tap holds of one outbound flow.
 type sentFlow struct {
-	tiles   [][]decode.Segment
+	tiles   [][]flow.Segment
 	packets []sentPacket // those of tiles, sorted by sequence; nil until a search needs them
 }
 
@@ -53,15 +53,15 @@ func newExchangeLogs() [2]*exchangeLog {
 	return [2]*exchangeLog{{sent: map[flowKey]*sentFlow{}}, {sent: map[flowKey]*sentFlow{}}}
 }
 
-func hasPayload(segments []decode.Segment) bool {
-	return slices.ContainsFunc(segments, func(segment decode.Segment) bool { return segment.Length > 0 })
+func hasPayload(segments []flow.Segment) bool {
+	return slices.ContainsFunc(segments, func(segment flow.Segment) bool { return segment.Length > 0 })
 }
 
-func (l *exchangeLog) addPackets(packets *decode.Packets) {
+func (l *exchangeLog) addPackets(packets *flow.Packets) {
 	l.missing = append(l.missing, packets.Missing...)
 	for i := range packets.Connections {
 		connection := &packets.Connections[i]
-		inbound, outbound := connection.Segments[decode.Inbound], connection.Segments[decode.Outbound]
+		inbound, outbound := connection.Segments[flow.Inbound], connection.Segments[flow.Outbound]
 		l.hasDelivery = l.hasDelivery || len(inbound) > 0 || connection.Flow.Transport != wire.TCP
 		if hasPayload(inbound) {
 			l.received, l.hasPayload = append(l.received, flowSegments{getFlowKey(connection.Flow.Reverse()), inbound}), true
@@ -72,7 +72,7 @@ func (l *exchangeLog) addPackets(packets *decode.Packets) {
 	}
 }
 
-func (l *exchangeLog) addSent(key flowKey, segments []decode.Segment) {
+func (l *exchangeLog) addSent(key flowKey, segments []flow.Segment) {
 	flow := l.sent[key]
 	if flow == nil {
 		flow = &sentFlow{}
@@ -84,7 +84,7 @@ func (l *exchangeLog) addSent(key flowKey, segments []decode.Segment) {
 
 // findCopies reports whether f holds a packet with the sequence number of received, and whether one of those lies within
 // maxAgreedDistance of it. f may be nil.
-func (f *sentFlow) findCopies(received *decode.Segment) (hasCopy, isAgreed bool) {
+func (f *sentFlow) findCopies(received *flow.Segment) (hasCopy, isAgreed bool) {
 	if f == nil {
 		return false, false
 	}
@@ -123,3 +123,5 @@ func (f *sentFlow) sortPackets() {
 		slices.SortStableFunc(f.packets, compareSequences)
 	}
 }
+
+const maxCopyCandidates = 64

@@ -8,7 +8,7 @@ import (
 	"unsafe"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
@@ -33,7 +33,7 @@ func (t *checksumTable) Size() int { return 2 * len(*t) * int(unsafe.Sizeof(chec
 const checksumPart = 1
 
 // VerifyChecksum implements decode.CorruptionEvidence.
-func (r *reader) VerifyChecksum(connection *decode.Connection, received *decode.Segment) packet.ChecksumState {
+func (r *reader) VerifyChecksum(connection *flow.Connection, received *flow.Segment) packet.ChecksumState {
 	table := readPart(r, Key{Tile: timeline.TileAt(received.Time), Host: r.host, Stage: packetStage, Part: checksumPart}, buildChecksumTable)
 	return (*table)[checksumKey{received.Time, received.Sequence, connection.Flow.Destination.Port(), connection.Flow.Source.Port()}]
 }
@@ -136,17 +136,17 @@ func (r *reader) recordCorruptFailures(events []wire.Event) {
 			return
 		}
 		failure := failures[index]
-		atPeer := r.ReadSenderConnections(&decode.Connection{Flow: failure.ID.Flow, Peer: failure.Peer}, frame.Time)
-		if containsPayload(atPeer, decode.Inbound, func(received []byte) bool { return bytes.Equal(received, parsed.Payload) }) {
+		atPeer := r.ReadSenderConnections(&flow.Connection{Flow: failure.ID.Flow, Peer: failure.Peer}, frame.Time)
+		if containsPayload(atPeer, flow.Inbound, func(received []byte) bool { return bytes.Equal(received, parsed.Payload) }) {
 			return
 		}
-		if containsPayload(atPeer, decode.Inbound, func(received []byte) bool {
+		if containsPayload(atPeer, flow.Inbound, func(received []byte) bool {
 			if !frame.MatchesUDPChecksum(parsed, received) {
 				return false
 			}
 			// Another datagram of the host can match the 16 bits by chance.
 			local := r.readLocalConnections(failure.ID.Flow, timeline.TileAt(frame.Time))
-			return !containsPayload(local[:], decode.Outbound, func(sent []byte) bool { return bytes.Equal(sent, received) })
+			return !containsPayload(local[:], flow.Outbound, func(sent []byte) bool { return bytes.Equal(sent, received) })
 		}) {
 			r.missing = append(r.missing, r.describeCorruptSender(r.host, failure.Peer, frame.Time))
 		}
@@ -154,9 +154,9 @@ func (r *reader) recordCorruptFailures(events []wire.Event) {
 }
 
 // containsPayload reports whether isMatch accepts the payload of a segment of direction in connections.
-func containsPayload(connections []*decode.Connection, direction decode.Direction, isMatch func([]byte) bool) bool {
-	return slices.ContainsFunc(connections, func(c *decode.Connection) bool {
-		return slices.ContainsFunc(c.Segments[direction], func(segment decode.Segment) bool { return isMatch(c.GetPayload(&segment)) })
+func containsPayload(connections []*flow.Connection, direction flow.Direction, isMatch func([]byte) bool) bool {
+	return slices.ContainsFunc(connections, func(c *flow.Connection) bool {
+		return slices.ContainsFunc(c.Segments[direction], func(segment flow.Segment) bool { return isMatch(c.GetPayload(&segment)) })
 	})
 }
 
@@ -179,8 +179,8 @@ func (r *reader) diagnoseUnicast(sender deployment.HostIndex, flow wire.Flow, in
 func (r *repair) diagnoseRecoveredUnicast() (cause string) {
 	for i := 0; i < len(r.recovered) && cause == ""; i++ {
 		segment := &r.recovered[i]
-		connection := segment.source.connection
-		if connection.IsMulticast && segment.source.direction == decode.Inbound && r.tile.Range().Contains(segment.Time) &&
+		connection := segment.Source
+		if connection.IsMulticast && segment.Direction == flow.Inbound && r.tile.Range().Contains(segment.Time) &&
 			r.decoder.FindReceiverHost(int(connection.Protocol), segment.Payload) == r.host {
 			cause = r.diagnoseUnicast(segment.peer, connection.Flow, segment.PeerTime)
 		}

@@ -6,6 +6,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 )
 
 // holeList holds holes in packets, before decoding has aligned them with messages or dismissed them.
@@ -33,7 +34,7 @@ func (r *reader) readBoundaryHoles(tile timeline.Tile) []decode.Hole {
 	holes = slices.DeleteFunc(holes, func(hole decode.Hole) bool {
 		return slices.Contains(changedFlows, getOutboundFlow(hole.Flow, hole.Outbound))
 	})
-	changedHoles := decode.FindFlowHoles(tile, func(other timeline.Tile) *decode.Packets { return r.readContext(tile, other) }, changedFlows)
+	changedHoles := decode.FindFlowHoles(tile, func(other timeline.Tile) *flow.Packets { return r.readContext(tile, other) }, changedFlows)
 	holes = append(holes, selectHoles(changedHoles, (tile-1).Range())...)
 	r.results.addValue(key, holes)
 	return holes

@@ -5,6 +5,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
@@ -18,13 +19,13 @@ import (
 type connectionScan struct {
 	*reader
 	flow      wire.Flow // outbound
-	direction decode.Direction
+	direction flow.Direction
 }
 
 func (r *reader) newConnectionScan(event *wire.Event) connectionScan {
-	scan := connectionScan{reader: r, flow: getOutboundFlow(event.ID.Flow, event.Outbound), direction: decode.Outbound}
+	scan := connectionScan{reader: r, flow: getOutboundFlow(event.ID.Flow, event.Outbound), direction: flow.Outbound}
 	if event.Outbound {
-		scan.direction = decode.Inbound
+		scan.direction = flow.Inbound
 	}
 	return scan
 }
@@ -35,7 +36,7 @@ func (s connectionScan) mayHoldConnection(tile timeline.Tile) bool {
 }
 
 // measureActivity returns the range of the packets that show the sequence numbers of s.direction. On TCP, acknowledgements do.
-func (s connectionScan) measureActivity(packets *decode.Packets) timeline.Range {
+func (s connectionScan) measureActivity(packets *flow.Packets) timeline.Range {
 	connection := packets.FindConnection(s.flow)
 	if s.flow.Transport == wire.TCP {
 		return measureConnection(connection)
@@ -43,7 +44,7 @@ func (s connectionScan) measureActivity(packets *decode.Packets) timeline.Range 
 	return measureSegments(connection.Segments[s.direction])
 }
 
-func (s connectionScan) isActive(packets *decode.Packets) bool {
+func (s connectionScan) isActive(packets *flow.Packets) bool {
 	return !s.measureActivity(packets).IsEmpty()
 }
 
@@ -90,7 +91,7 @@ func (s connectionScan) isNetworkLoss(hole decode.Hole) bool {
 		return false
 	}
 	resetCount := 0
-	for _, sent := range s.readRepairedPackets(timeline.TileAt(hole.Span.End - 1)).FindConnection(s.flow).Segments[decode.Outbound] {
+	for _, sent := range s.readRepairedPackets(timeline.TileAt(hole.Span.End - 1)).FindConnection(s.flow).Segments[flow.Outbound] {
 		if sent.Acknowledges(hole.Start + 1) {
 			return false
 		}
@@ -107,11 +108,11 @@ func listSpans(holes []decode.Hole) (spans []timeline.Range) {
 }
 
 // compareTiles returns the holes that later reveals after earlier, without packets in between.
-func (s connectionScan) compareTiles(earlier, later timeline.Tile, read decode.PacketReader) (holes []decode.Hole) {
+func (s connectionScan) compareTiles(earlier, later timeline.Tile, read flow.PacketReader) (holes []decode.Hole) {
 	if len(read(earlier).Missing)+len(read(later).Missing) > 0 {
 		return nil
 	}
-	readAdjacent := func(tile timeline.Tile) *decode.Packets {
+	readAdjacent := func(tile timeline.Tile) *flow.Packets {
 		if tile == later-1 {
 			tile = earlier
 		}
@@ -121,7 +122,7 @@ func (s connectionScan) compareTiles(earlier, later timeline.Tile, read decode.P
 	for _, hole := range decode.FindFlowHoles(later, readAdjacent, []wire.Flow{s.flow}) {
 		isFIN := s.flow.Transport == wire.TCP && hole.GetLength() <= 1
 		isRestart := s.flow.Transport != wire.TCP && isFirstDatagram(hole.End, hole.Unit)
-		if hole.Outbound != (s.direction == decode.Outbound) || hole.Span.Start >= later.Range().Start || isFIN || isRestart {
+		if hole.Outbound != (s.direction == flow.Outbound) || hole.Span.Start >= later.Range().Start || isFIN || isRestart {
 			continue
 		}
 		hole.Span.Start = max(hole.Span.Start, s.measureActivity(read(earlier)).End)
@@ -188,7 +189,7 @@ func (r *reader) scanConnection(call *wire.Event, span timeline.Range) (activity
 		connection := r.readPackets(tile).FindConnection(scan.flow)
 		activity.lastTime = max(activity.lastTime, measureConnection(connection).End-1)
 		activity.hasPayload = activity.hasPayload || hasPayload(connection.Segments[scan.direction])
-		activity.isClosed = activity.isClosed || slices.ContainsFunc(connection.Segments[scan.direction], func(segment decode.Segment) bool {
+		activity.isClosed = activity.isClosed || slices.ContainsFunc(connection.Segments[scan.direction], func(segment flow.Segment) bool {
 			return segment.Flags&packet.FIN != 0 && segment.Time > call.Time
 		})
 	}
@@ -311,7 +312,7 @@ func (r *reader) isMissedBySender(hole decode.Hole) bool {
 	}
 	parts, isCovered := []decode.Hole{hole}, true
 	for _, exchange := range r.readExchanges(requests) {
-		parts = decode.SubtractSegments(parts, exchange.FindConnection(hole.Flow).Segments[decode.Outbound])
+		parts = decode.SubtractSegments(parts, exchange.FindConnection(hole.Flow).Segments[flow.Outbound])
 		r.missing, isCovered = append(r.missing, exchange.Missing...), isCovered && len(exchange.Missing) == 0
 	}
 	return isCovered && len(parts) > 0

@@ -7,6 +7,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
 )
 
@@ -147,7 +148,7 @@ func (r *reader) countEarlierLostReplies(replies, calls decode.Hole, traffic *fl
 	last := timeline.TileAt(replies.Span.End - 1)
 	for tile := last - 1; tile <= last; tile++ {
 		for _, earlier := range r.readMessages(tile).Holes {
-			if earlier.Flow == replies.Flow && decode.Subtract(earlier.Start, replies.Start) < 0 && earlier.Span.Overlaps(calls.Span) {
+			if earlier.Flow == replies.Flow && flow.Subtract(earlier.Start, replies.Start) < 0 && earlier.Span.Overlaps(calls.Span) {
 				count += traffic.estimateRemainder(earlier, 0)
 			}
 		}

@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/packets/capture"
 )
@@ -30,8 +30,8 @@ func (s *MemoryStore) ReadWindow(host deployment.HostIndex, tile timeline.Tile) 
 }
 
 // ReadExchanges implements Store.
-func (s *MemoryStore) ReadExchanges(requests []ExchangeRequest) ([]*decode.Packets, error) {
-	exchanges := make([]*decode.Packets, len(requests))
+func (s *MemoryStore) ReadExchanges(requests []ExchangeRequest) ([]*flow.Packets, error) {
+	exchanges := make([]*flow.Packets, len(requests))
 	for i, request := range requests {
 		var err error
 		if exchanges[i], err = s.observer.ReadExchange(s, request); err != nil {

@@ -6,6 +6,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
 )
@@ -43,7 +44,7 @@ func (r *reader) readMessages(tile timeline.Tile) *messages {
 			return !mayHoldFirstSYN(other) && !mayHoldOriginal(other) && r.excludesPorts(other, hash)
 		}
 		lastRepaired := tile
-		read := func(other timeline.Tile) *decode.Packets {
+		read := func(other timeline.Tile) *flow.Packets {
 			if mayHoldFirstSYN(other) || mayHoldOriginal(other) {
 				return r.readRepairedPackets(other)
 			}
@@ -78,7 +79,7 @@ func (r *reader) readMessages(tile timeline.Tile) *messages {
 }
 
 // readContext returns the packets of other with which tile is decoded.
-func (r *reader) readContext(tile, other timeline.Tile) *decode.Packets {
+func (r *reader) readContext(tile, other timeline.Tile) *flow.Packets {
 	if (other < tile-1 || other > tile+1) && !r.decoder.PairsByOrder() {
 		return r.readPackets(other) // searched only for retransmissions, which is not worth a repair
 	}

@@ -5,6 +5,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/packets/packet"
 )
 
@@ -18,7 +19,7 @@ const (
 )
 
 // FindMissedSYN implements decode.PeerEvidence.
-func (r *reader) FindMissedSYN(connection *decode.Connection, retransmission *decode.Segment) (missed *decode.Connection) {
+func (r *reader) FindMissedSYN(connection *flow.Connection, retransmission *flow.Segment) (missed *flow.Connection) {
 	if !r.isCaptured(connection.Peer) {
 		return nil
 	}
@@ -35,29 +36,14 @@ func (r *reader) FindMissedSYN(connection *decode.Connection, retransmission *de
 	return missed
 }
 
-// repeatsSYN reports whether the host's tap holds a retransmission of syn within maxFirstSYNIntervalTiles.
-func (r *repair) repeatsSYN(syn *recoveredSegment) bool {
-	isCopy := func(segment decode.Segment) bool { return isOpening(segment) && segment.Sequence == syn.Sequence }
-	flow, first := syn.source.connection.Flow.Reverse(), timeline.TileAt(syn.Time)
-	for tile := first; tile <= first+maxFirstSYNIntervalTiles; tile++ {
-		if own := r.readPackets(tile).FindConnection(flow); own.FindFirstSegment() != nil {
-			return slices.ContainsFunc(own.Segments[decode.Outbound], isCopy)
-		}
-		if r.awaitTile(tile, r.tile.Range()) || r.isUncovered(tile) {
-			break
-		}
-	}
-	return false
-}
-
 // hasUnacceptedSYN reports whether the host has sent a SYN in tile for which its tap has no SYN-ACK up to the end of the next tile.
 func (r *reader) hasUnacceptedSYN(tile timeline.Tile) bool {
 	connections := r.readPackets(tile).Connections
 	for i := range connections {
 		connection := &connections[i]
-		if sent := connection.Segments[decode.Outbound]; len(sent) > 0 && sent[0].Flags&(packet.SYN|packet.ACK) == packet.SYN &&
-			!slices.ContainsFunc(connection.Segments[decode.Inbound], isOpening) &&
-			!slices.ContainsFunc(r.readPackets(tile + 1).FindConnection(connection.Flow).Segments[decode.Inbound], isOpening) {
+		if sent := connection.Segments[flow.Outbound]; len(sent) > 0 && sent[0].Flags&(packet.SYN|packet.ACK) == packet.SYN &&
+			!slices.ContainsFunc(connection.Segments[flow.Inbound], isOpening) &&
+			!slices.ContainsFunc(r.readPackets(tile + 1).FindConnection(connection.Flow).Segments[flow.Inbound], isOpening) {
 			return true
 		}
 	}

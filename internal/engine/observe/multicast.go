@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -38,7 +38,7 @@ func (r *reader) listGroupReceivers(tile timeline.Tile) (receivers []deployment.
 			for i := 0; connection.IsMulticast && i < len(connection.Segments[direction]); i++ {
 				receiver := r.decoder.FindReceiver(int(connection.Protocol), connection.GetPayload(&connection.Segments[direction][i]))
 				if receiver != deployment.UnknownComponent && !slices.Contains(receivers, receiver) &&
-					(direction == decode.Outbound || r.model.Deployment.MayRunOn(receiver, r.host)) {
+					(direction == flow.Outbound || r.model.Deployment.MayRunOn(receiver, r.host)) {
 					receivers = append(receivers, receiver)
 				}
 			}

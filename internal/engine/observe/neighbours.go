@@ -3,14 +3,12 @@ package observe
 import (
 	"slices"
 
-	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
 )
 
-// maxNeighbourCount is the largest number of neighbours that are all consulted after a burst. A host with more
-// consults those with which it has traffic.
+// maxNeighbourCount is the largest number of neighbours that are all joined with a host. One with more
+// is joined with those with which it has traffic.
 const maxNeighbourCount = 128
 
 // listConsultedNeighbours returns, sorted, the hosts that are consulted even if the tap shows no traffic with them.
@@ -19,27 +17,6 @@ func (r *reader) listConsultedNeighbours() []deployment.HostIndex {
 		return neighbours
 	}
 	return nil
-}
-
-// exchangeList is parallel to the result of listConsultedNeighbours.
-type exchangeList []*decode.Packets
-
-func (l *exchangeList) Size() (size int) {
-	for _, exchange := range *l {
-		size += exchange.Size()
-	}
-	return size
-}
-
-// readNeighbourExchanges returns tile of every consulted neighbour. Three successive repairs of a quiet host need it.
-func (r *reader) readNeighbourExchanges(tile timeline.Tile) exchangeList {
-	return *readStage(r, neighbourStage, tile, func(r *reader, tile timeline.Tile) *exchangeList {
-		var requests []ExchangeRequest
-		for _, neighbour := range r.listConsultedNeighbours() {
-			requests = append(requests, ExchangeRequest{Host: neighbour, Peer: r.host, Tile: tile})
-		}
-		return new(exchangeList(r.readExchanges(requests)))
-	})
 }
 
 // findNeighbours returns, by host and sorted, the other captured hosts to which a rule of one of its

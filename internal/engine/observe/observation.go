@@ -58,10 +58,12 @@ func observeTile(r *reader, tile timeline.Tile) *indexedObservation {
 	observation := &indexedObservation{losses: r.outlineLosses(tile)}
 	events := slices.Clip(decoded.Events)
 	hasMoves := decoded.hasMoves
-	if !decoded.linkOrphans(calls) || len(lost) > 0 || decoded.hasUnknownDelivery {
+	observation.Blocks = r.deriveBlocks(tile)
+	if !decoded.linkOrphans(calls) || len(lost) > 0 || decoded.hasUnknownDelivery || len(observation.Blocks) > 0 {
 		arena := mergeLostEvents(r.resolveDelivery(decoded.listLinkedEvents(calls)), lost)
 		events, observation.eventSize = arena.Events, arena.Size()
 		hasMoves = r.hasMoves(events)
+		wire.MarkBacklogs(events, observation.Blocks)
 	}
 	observation.Events, observation.HasMoves = events, hasMoves
 	observation.PossibleLoss = r.listPossibleLoss(tile)

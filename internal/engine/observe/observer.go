@@ -3,15 +3,16 @@
 // Each stage is a pure function of the model, a host and a tile, and reads only earlier stages:
 //
 //	packets      the host's own packets, grouped by connection
-//	port filter  a summary of their TCP connections, by which the search for a retransmitted segment skips the tile
+//	flow summary a list of their connections, by which a search skips the tile
 //	resolution   the same, with the peers of service addresses and without address translation
 //	tap holes    the sequence numbers that those lack
-//	neighbours   for a quiet host, its packets as the taps of all its neighbours captured them
-//	peer tiles, tile clock  when the host last had traffic with a peer, and the offset of their clocks then
+//	neighbours   the host's packets as the taps of all its peers captured them
+//	slot traffic, tile clock  when the host last had traffic with a peer, and the offset of their clocks then
 //	offset, skew whether a peer's clock is too far from the host's to compare their taps
 //	requirement  which messages that the model requires the host's tap holds
 //	audit        for a busy host, the peers that have traffic with it of a kind that its tap lacks
 //	outage       whether a tile without frames lies in an interruption of the capture
+//	blocks       the intervals in which an outbound flow could not transmit
 //	repair       the own packets plus those that only a peer's tap holds, placed on the host's clock
 //	boundary     the holes in those that cross the start of the tile
 //	messages     decoded from the repaired packets, with the calls and replies of one tile paired
@@ -19,6 +20,7 @@
 //	losses       the lost calls and replies that each remaining hole holds
 //	observation  the messages and the lost messages together
 //	connection   for the search for a reply, the gaps and open calls of one connection in a range of observations
+//	recent blocks  those of the tiles in which a flow that is still blocked can have had its last packet
 //
 // A stored delta replaces every stage up to the observation, which it gives with the packets of its own tile. Traffic that a
 // stage cannot read, or that the tap evidently lacks, makes its tile timeline.NotUnderstood.
@@ -30,6 +32,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/protocol"
@@ -42,12 +45,12 @@ type Stage uint8
 
 const (
 	packetStage Stage = iota
-	portFilterStage
+	flowSummaryStage
 	resolutionStage
 	tapStage
 	tapHoleStage
 	neighbourStage
-	peerTileStage
+	slotTrafficStage
 	tileClockStage
 	offsetStage
 	distantOffsetStage
@@ -55,6 +58,7 @@ const (
 	requirementStage
 	auditStage
 	outageStage
+	blockStage
 	repairStage
 	boundaryStage
 	messageStage
@@ -62,6 +66,7 @@ const (
 	lossStage
 	observationStage
 	connectionStage
+	recentBlockStage
 )
 
 // Key identifies a result under one model.
@@ -91,7 +96,7 @@ type Store interface {
 	ReadWindow(host deployment.HostIndex, tile timeline.Tile) (capture.Window, error)
 	// ReadExchanges returns the result of Observer.ReadExchange for each request. It may compute them in
 	// parallel, and on other nodes.
-	ReadExchanges(requests []ExchangeRequest) ([]*decode.Packets, error)
+	ReadExchanges(requests []ExchangeRequest) ([]*flow.Packets, error)
 	// ReadDelta returns a result of Observer.EncodeDelta that is valid for the present packets, or nil. The caller must
 	// not modify it. The Store must detect damage to it, since a search reads parts of it without the packets.
 	ReadDelta(host deployment.HostIndex, tile timeline.Tile) ([]byte, error)
@@ -152,13 +157,13 @@ func (o *Observer) ReadTap(store Store, host deployment.HostIndex, tile timeline
 }
 
 // ReadExchange returns the packets that request selects.
-func (o *Observer) ReadExchange(store Store, request ExchangeRequest) (*decode.Packets, error) {
+func (o *Observer) ReadExchange(store Store, request ExchangeRequest) (*flow.Packets, error) {
 	r := o.acquireReader(store, request.Host)
 	defer r.returnToPool()
 	own := r.readCapturedPackets(request.Tile)
 	exchange := own.SelectPeer(request.Peer)
 	if o.hasSecondaryAddresses {
-		exchange = decode.NewPackets(slices.Concat(exchange.Connections, r.selectServiceConnections(own, request.Peer)))
+		exchange = flow.NewPackets(slices.Concat(exchange.Connections, r.selectServiceConnections(own, request.Peer)))
 	}
 	r.removeAllSlowCopies(exchange, request.Tile)
 	exchange.Missing = slices.Concat(own.Missing, o.convertCauses(request.Host, request.Tile, own.Causes...))

@@ -1,15 +1,16 @@
 package observe
 
 import (
+	"cmp"
 	"iter"
 	"slices"
+	"sort"
 	"time"
 	"unsafe"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
-	"kilntrace/internal/model/deployment"
-	"kilntrace/internal/model/wire"
+	"kilntrace/internal/engine/flow"
+	"kilntrace/internal/engine/link"
 )
 
 // If two taps have no packet in common in one tile, their clocks may still differ by up to wire.MaxSkew. The offset then
@@ -17,147 +18,126 @@ import (
 
 const (
 	// maxOffsetAge is how far back that traffic is searched.
-	maxOffsetAge = timeline.Tile(int64(32*time.Second) / timeline.TileLength)
-	// routineOffsetAge is that distance for a quiet host without a sign of loss, which consults its neighbours in every tile.
-	routineOffsetAge = timeline.Tile(int64(8*time.Second) / timeline.TileLength)
+	maxOffsetAge     = timeline.Tile(int64(32*time.Second) / timeline.TileLength)
+	routineOffsetAge = maxOffsetAge / 4
+	// maxSearchedFrameCount ends that search sooner on a busy host, since a query on files has to parse those frames.
+	maxSearchedFrameCount = 32_000
 	// maxOffsetAttempts is the number of tiles with such traffic that are compared with the peer's tap.
 	maxOffsetAttempts = 3
 )
 
-// peerTiles describes one slot of the host's tap.
-type peerTiles struct {
-	tiles       map[deployment.HostIndex][]timeline.Tile // by peer, those that have traffic with it, the latest first
-	isUncovered bool                                     // one of its tiles is, and ends the search
+// tileConnection is a connection of the host's tap in tile.
+type tileConnection struct {
+	tile timeline.Tile
+	flow.ConnectionSummary
 }
 
-func (p *peerTiles) Size() int { return 128 * len(p.tiles) }
+// slotTraffic indexes the summaries of the host's tap from the start of a slot up to one of its tiles.
+type slotTraffic struct {
+	connections []tileConnection   // by peer, and then the latest first
+	missing     []timeline.Missing // unreadable; it counts only as far back as a search goes
+	frameCount  int
+	isUncovered bool // one of its tiles is, and ends the search
+}
 
-func (r *reader) readPeerTiles(slot timeline.Slot) *peerTiles {
-	return readStage(r, peerTileStage, timeline.TileAt(slot.Range().Start), func(r *reader, first timeline.Tile) *peerTiles {
-		tiles, isUncovered := map[deployment.HostIndex][]timeline.Tile{}, false
-		for tile := timeline.TileAt(slot.Range().End - 1); tile >= first && !isUncovered; tile-- {
-			isUncovered = r.isUncovered(tile)
-			for peer := range r.readPackets(tile).IteratePeers() {
-				if !slices.Contains(tiles[peer], tile) {
-					tiles[peer] = append(tiles[peer], tile)
-				}
+func (t *slotTraffic) Size() int { return cap(t.connections) * int(unsafe.Sizeof(tileConnection{})) }
+
+func getSlotStart(tile timeline.Tile) timeline.Tile {
+	return timeline.TileAt(timeline.SlotAt(max(tile.Range().Start, 0)).Range().Start)
+}
+
+func (r *reader) readSlotTraffic(last timeline.Tile) *slotTraffic {
+	return readStage(r, slotTrafficStage, last, func(r *reader, last timeline.Tile) *slotTraffic {
+		traffic := &slotTraffic{}
+		for tile := last; tile >= getSlotStart(last) && !traffic.isUncovered; tile-- {
+			summary := r.readFlowSummary(tile)
+			traffic.frameCount += summary.CountFrames()
+			traffic.isUncovered = !summary.IsCovered() && r.isUncovered(tile)
+			for connection := range summary.IterateConnections() {
+				traffic.connections = append(traffic.connections, tileConnection{tile, connection})
 			}
 		}
-		r.missing = selectUnreadable(r.missing)
-		return &peerTiles{tiles, isUncovered}
+		slices.SortStableFunc(traffic.connections, func(a, b tileConnection) int { return cmp.Compare(a.Peer, b.Peer) })
+		traffic.missing, r.missing = selectUnreadable(r.missing), nil
+		return traffic
 	})
 }
 
-// tileClock is the clock map that the host's packets of one tile give, or nil.
-type tileClock struct{ *clockMap }
-
-func (c *tileClock) Size() int {
-	if c.clockMap == nil {
-		return 0
-	}
-	return cap(c.anchors) * int(unsafe.Sizeof(anchor{}))
-}
-
-// tileRanges holds ranges of tiles, relative to the host's, in the order in which a peer's tap is searched. The later
-// tiles come last, since the search may have to wait for them.
-type tileRanges [][2]timeline.Tile
-
-// clockSearches holds the search for clocks that agree, and then that for any skew.
-var clockSearches = [...]tileRanges{{{0, 0}}, {{-1, -1}, {1, 1}, {-maxSkewTiles - 1, -2}, {2, maxSkewTiles + 1}}}
-
-// readTileClock searches the tap of peer for the host's packets of tile, by clockSearches[index].
-func (r *reader) readTileClock(peer deployment.HostIndex, tile timeline.Tile, index int) *clockMap {
-	key := Key{Tile: tile, Host: r.host, Stage: tileClockStage, Part: int32(int(peer)*len(clockSearches) + index)}
-	return readPart(r, key, func(r *reader, tile timeline.Tile) *tileClock {
-		search, own := newRepair(r, tile), r.removeAllSlowCopies(r.readPackets(tile).SelectPeer(peer), tile)
-		r.missing = selectUnreadable(r.missing)
-		for _, bounds := range clockSearches[index] {
-			var requests []ExchangeRequest
-			for other := tile + bounds[0]; other <= tile+bounds[1]; other++ {
-				requests = append(requests, ExchangeRequest{Host: peer, Peer: r.host, Tile: other})
-			}
-			var missing []timeline.Missing
-			for _, exchange := range r.readExchanges(requests) {
-				missing = append(missing, selectUnreadable(exchange.Missing)...)
-				if index > 0 && !search.compareWithTile(exchange, removeSentSegments(own)).hasAnchors() {
-					continue
-				}
-				if compared := search.compareWithTile(exchange, own); compared.hasAnchors() {
-					r.missing = append(r.missing, missing...)
-					return &tileClock{compared.getClock()}
-				}
-			}
-			r.missing = append(r.missing, missing...)
-		}
-		return &tileClock{}
-	}).clockMap
-}
-
-// removeSentSegments returns packets without their outbound TCP segments. The network may have dropped those, and the peer's
-// copy of another transmission would then pass for a clock offset.
-func removeSentSegments(packets *decode.Packets) *decode.Packets {
-	connections := slices.Clone(packets.Connections)
-	for i := range connections {
-		if connections[i].Flow.Transport == wire.TCP {
-			connections[i].Segments[decode.Outbound] = nil
-		}
-	}
-	return decode.NewPackets(connections)
-}
-
-// iterateTrafficTiles yields the tiles from last back to first in which the host's tap has traffic with the peer.
-func (p *peerTap) iterateTrafficTiles(first, last timeline.Tile) iter.Seq[timeline.Tile] {
-	return func(yield func(timeline.Tile) bool) {
-		slot := timeline.SlotAt(max(last.Range().Start, 0))
-		for tile := last; tile >= first && tile.Range().Start >= slot.Range().Start; tile-- { // the rest of the slot may not be flushed
-			if p.hasLocalTraffic(tile) && !yield(tile) || tile < last && p.isUncovered(tile) {
+// iterateTraffic yields the connections of the host's tap with the peer, from the tile last back to maxOffsetAge before it.
+func (p *peerTap) iterateTraffic(last timeline.Tile) iter.Seq2[timeline.Tile, flow.ConnectionSummary] {
+	return func(yield func(timeline.Tile, flow.ConnectionSummary) bool) {
+		for connection := range p.own.ReadPackets(last).IterateConnections(p.peer) {
+			if !yield(last, connection.Summarize()) {
 				return
 			}
 		}
-		for slot--; slot >= 0 && slot.Range().End > first.Range().Start; slot-- {
-			traffic := p.readPeerTiles(slot)
-			for _, tile := range traffic.tiles[p.peer] {
-				if !yield(tile) {
+		for end, frameCount := last-1, 0; end >= max(last-maxOffsetAge, 0) && frameCount < maxSearchedFrameCount; end = getSlotStart(end) - 1 {
+			traffic := p.readSlotTraffic(end)
+			index := sort.Search(len(traffic.connections), func(i int) bool { return traffic.connections[i].Peer >= p.peer })
+			for ; index < len(traffic.connections) && traffic.connections[index].Peer == p.peer; index++ {
+				if next := traffic.connections[index]; !yield(next.tile, next.ConnectionSummary) {
+					p.missing = appendClipped(p.missing, traffic.missing, next.tile.Range().Hull(end.Range()))
 					return
 				}
 			}
-			if traffic.isUncovered {
+			p.missing = append(p.missing, traffic.missing...)
+			if frameCount += traffic.frameCount; traffic.isUncovered {
 				return
 			}
 		}
 	}
 }
 
-// findLatestClock returns the clock map from the host's latest traffic with the peer in the tiles from first to last, or nil.
-func (p *peerTap) findLatestClock(first, last timeline.Tile) *clockMap {
-	for index := range clockSearches {
-		attemptCount := 0
-		for tile := range p.iterateTrafficTiles(first, last) {
-			if clock := p.readTileClock(p.peer, tile, index); clock != nil {
-				return clock
-			}
-			if attemptCount++; attemptCount == maxOffsetAttempts {
-				break
-			}
+// EstimateClock implements link.Context. It first assumes that the clocks agree, since a wider search waits for later tiles.
+func (p *peerTap) EstimateClock(last timeline.Tile) *link.Clock {
+	clock, found := p.clocks[last]
+	if !found {
+		if clock = p.findLatestClock(last, false); clock == nil {
+			clock = p.findLatestClock(last, true)
 		}
+		p.clocks[last] = clock
 	}
-	return nil
+	return clock
 }
 
-// coverByEarlierOffset is listTiles for a tile in which the taps have no packet in common. A busy host does not search
-// its past for each of the peers that a burst may concern, but only for one whose connection shows the loss.
-func (p *peerTap) coverByEarlierOffset(spans []timeline.Range, isDetected bool) []peerTile {
-	first, last := p.tile-1, p.tile
-	if isDetected {
-		first = p.tile - maxOffsetAge
-	} else if p.isQuiet() {
-		first = p.tile - routineOffsetAge
+// findLatestClock merges the results of measureClock for the latest maxOffsetAttempts tiles that can have one, until the latency is known.
+func (p *peerTap) findLatestClock(last timeline.Tile, isWide bool) (clock *link.Clock) {
+	attemptCount, attempted := 0, last+1
+	for tile, connection := range p.iterateTraffic(last) {
+		if tile == attempted || connection.State&(flow.StateReceiving|flow.StateDatagram) == 0 {
+			continue
+		}
+		attemptCount, attempted = attemptCount+1, tile
+		if clock = link.MergeClocks(clock, p.measureClock(tile, isWide)); clock.HasLatency() || attemptCount == maxOffsetAttempts {
+			break
+		}
 	}
-	clock := p.findLatestClock(first, last)
-	if clock == nil {
-		return p.coverSpans(spans, -assumedSkew, assumedSkew)
+	return clock
+}
+
+// tileClock is the result of tileClockStage.
+type tileClock struct {
+	*link.Clock
+	missing []timeline.Missing // of the peer
+}
+
+// measureClock is link.Pair.MeasureClock. The repairs of an idle time share the result for the tile before that.
+func (p *peerTap) measureClock(tile timeline.Tile, isWide bool) *link.Clock {
+	if isWide {
+		p.prefetchAroundSkew()
 	}
-	p.updateShift(clock)
-	offset := clock.anchors[len(clock.anchors)-1].offset
-	return p.coverSpans(spans, offset-assumedSkew, offset+assumedSkew)
+	if tile == p.tile {
+		return p.pair.MeasureClock(tile, isWide)
+	}
+	peer := p.peer
+	key := Key{Tile: tile, Host: p.host, Stage: tileClockStage, Part: int32(peer)<<1 | int32(convertBool(isWide))}
+	result := readPart(p.reader, key, func(r *reader, tile timeline.Tile) *tileClock {
+		tap := newRepair(r, tile).getPeerTap(peer)
+		tap.fetchExchanges([]peerTile{{tap, tile - 1}, {tap, tile}, {tap, tile + 1}})
+		clock := tap.pair.MeasureClock(tile, isWide)
+		r.missing = selectUnreadable(r.missing)
+		return &tileClock{clock, tap.listUnreadable()}
+	})
+	p.clockMissing = append(p.clockMissing, result.missing...)
+	return result.Clock
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
@@ -114,7 +114,7 @@ func findSilenceStart(r *reader, tile timeline.Tile) *silenceStart {
 }
 
 // isUnacknowledged reports whether one direction of a TCP connection ends with a payload that the other has not acknowledged.
-func isUnacknowledged(connection decode.Connection) bool {
+func isUnacknowledged(connection flow.Connection) bool {
 	for _, direction := range directions {
 		segments, answers := connection.Segments[direction], connection.Segments[direction.Reverse()]
 		if connection.Flow.Transport != wire.TCP || len(segments) == 0 {
@@ -129,20 +129,20 @@ func isUnacknowledged(connection decode.Connection) bool {
 }
 
 // endsUnacknowledged reports whether isUnacknowledged holds for a connection at the end of two successive tiles.
-func endsUnacknowledged(previous, last *decode.Packets) bool {
+func endsUnacknowledged(previous, last *flow.Packets) bool {
 	return slices.ContainsFunc(last.Connections, isUnacknowledged) ||
-		slices.ContainsFunc(previous.Connections, func(connection decode.Connection) bool {
+		slices.ContainsFunc(previous.Connections, func(connection flow.Connection) bool {
 			return isUnacknowledged(connection) && !hasConnection(last, connection.Flow)
 		})
 }
 
 // canResume reports whether the host has sent on a UDP flow, or on a TCP connection that it has not closed.
-func canResume(connection decode.Connection) bool {
-	sent := connection.Segments[decode.Outbound]
+func canResume(connection flow.Connection) bool {
+	sent := connection.Segments[flow.Outbound]
 	return connection.Flow.Transport != wire.RedundantUDP && len(sent) > 0 && !slices.ContainsFunc(sent, isClosing)
 }
 
-func isOpenStream(connection decode.Connection) bool {
+func isOpenStream(connection flow.Connection) bool {
 	return connection.Flow.Transport == wire.TCP && canResume(connection)
 }
 
@@ -206,26 +206,26 @@ func (r *reader) measureOutage(before, after timeline.Tile) timeline.Range {
 	return span
 }
 
-func countSentBytes(connection *decode.Connection) (size int) {
-	for _, segment := range connection.Segments[decode.Outbound] {
+func countSentBytes(connection *flow.Connection) (size int) {
+	for _, segment := range connection.Segments[flow.Outbound] {
 		size += int(segment.Length / max(connection.SequenceUnit, 1))
 	}
 	return size
 }
 
-func isOpening(segment decode.Segment) bool { return segment.Flags&packet.SYN != 0 }
-func isClosing(segment decode.Segment) bool { return segment.Flags&(packet.FIN|packet.RST) != 0 }
+func isOpening(segment flow.Segment) bool { return segment.Flags&packet.SYN != 0 }
+func isClosing(segment flow.Segment) bool { return segment.Flags&(packet.FIN|packet.RST) != 0 }
 
 // measureSequenceJump returns the number of TCP bytes or of datagrams that the host sent between two parts of a connection and
 // that neither holds. After a network outage a TCP connection resumes with a retransmission, so it is not positive.
-func measureSequenceJump(earlier, later *decode.Connection) (jump int, found bool) {
-	sent, resumed := earlier.Segments[decode.Outbound], later.Segments[decode.Outbound]
+func measureSequenceJump(earlier, later *flow.Connection) (jump int, found bool) {
+	sent, resumed := earlier.Segments[flow.Outbound], later.Segments[flow.Outbound]
 	if !canResume(*earlier) || len(resumed) == 0 || slices.ContainsFunc(resumed, isOpening) {
 		return 0, false
 	}
-	bounds, next := measureSequences(sent), measureSequences(resumed)
 	if earlier.Flow.Transport == wire.TCP {
-		return decode.Subtract(next.base+uint32(next.low), bounds.base+uint32(bounds.high)) - 1, true // one sequence number alone is a FIN
+		const finLength = 1
+		return flow.Subtract(later.MeasureSequences(flow.Outbound).Start, earlier.MeasureSequences(flow.Outbound).End+1) - finLength, true
 	}
 	// A narrow number can wrap in the silence, so only a short step back is a repetition.
 	const maxRepeatedCount = 32

@@ -15,6 +15,7 @@ import (
 // outline is the part of a delta that is read without the packets: what the search for a reply needs to pass over a tile.
 type outline struct {
 	lossOutline
+	blocks                   []wire.Block
 	missing, optionalMissing []timeline.Missing // as in wire.Observation
 	awaited                  []timeline.Missing // as in wire.Observation
 	linkedCalls              []linkedCall       // of the replies that the tile alone does not pair

@@ -8,6 +8,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
 )
@@ -379,7 +380,7 @@ func (s *callSearch) isIDReusedBefore(end int64) bool {
 func (s *callSearch) isOpenedAfter(time int64) bool {
 	for tile := timeline.TileAt(time); tile <= s.tile; tile++ {
 		connection := s.readPackets(tile).FindConnection(getOutboundFlow(s.reply.ID.Flow, s.reply.Outbound))
-		if slices.ContainsFunc(connection.Segments[decode.Outbound], isOpening) {
+		if slices.ContainsFunc(connection.Segments[flow.Outbound], isOpening) {
 			return true
 		}
 	}

@@ -21,12 +21,12 @@ type Prefetcher interface {
 const (
 	// prefetchRadius is the number of tiles on each side in which the copy of a packet can lie.
 	prefetchRadius = maxSkewTiles + 2
-	// maxPrefetchedPeerCount is the greatest number of peers of a quiet host that are prefetched with a skewed one.
+	// maxPrefetchedPeerCount is the greatest number of peers of a host that are prefetched with a skewed one.
 	maxPrefetchedPeerCount = 16
 )
 
 // prefetchAroundSkew prefetches, once for each repair, the exchanges in both directions with a peer whose clock seems to
-// differ. A quiet host reads all its peers in each tile, so theirs are included. The range consists of whole slots, so
+// differ. A host reads all its peers in each tile, so theirs are included. The range consists of whole slots, so
 // that adjacent repairs find it cached.
 func (p *peerTap) prefetchAroundSkew() {
 	prefetcher, canPrefetch := p.store.(Prefetcher)
@@ -34,7 +34,7 @@ func (p *peerTap) prefetchAroundSkew() {
 		return
 	}
 	peers := []deployment.HostIndex{p.peer}
-	if p.isQuiet() && len(p.peers) <= maxPrefetchedPeerCount {
+	if len(p.peers) <= maxPrefetchedPeerCount {
 		peers = slices.Sorted(maps.Keys(p.peers))
 	}
 	first := timeline.TileAt(timeline.SlotAt(max((p.tile - prefetchRadius).Range().Start, 0)).Range().Start)

@@ -7,6 +7,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
@@ -16,12 +17,12 @@ import (
 // After an error, every read returns an empty result.
 type reader struct {
 	*Observer
-	store       Store
-	host        deployment.HostIndex
-	results     resultTable
-	aloneEvents map[peerTileKey][]wire.Event        // see decodePeerAlone
-	portFilters map[timeline.Tile]decode.PortFilter // the results of readPortFilter
-	missing     []timeline.Missing
+	store         Store
+	host          deployment.HostIndex
+	results       resultTable
+	aloneEvents   map[peerTileKey][]wire.Event   // see decodePeerAlone
+	flowSummaries map[timeline.Tile]flow.Summary // the results of readFlowSummary
+	missing       []timeline.Missing
 	// unrecovered holds the ranges of suspected loss for which a peer's tap has no coverage. Unlike missing, each can
 	// change only the messages at its own time.
 	unrecovered []timeline.Missing
@@ -142,8 +143,8 @@ func readPart[T any, P sizedPointer[T]](r *reader, key Key, compute func(*reader
 }
 
 // readCapturedPackets returns the packets of the host's own tap.
-func (r *reader) readCapturedPackets(tile timeline.Tile) *decode.Packets {
-	return readStage(r, packetStage, tile, func(r *reader, tile timeline.Tile) *decode.Packets {
+func (r *reader) readCapturedPackets(tile timeline.Tile) *flow.Packets {
+	return readStage(r, packetStage, tile, func(r *reader, tile timeline.Tile) *flow.Packets {
 		window, readErr := r.store.ReadWindow(r.host, tile)
 		packets, parseErr := r.decoder.ParseWindow(r.host, window)
 		r.err = cmp.Or(readErr, parseErr)
@@ -153,11 +154,11 @@ func (r *reader) readCapturedPackets(tile timeline.Tile) *decode.Packets {
 }
 
 // noPackets is the immutable content of a tile that has not been read.
-var noPackets = &decode.Packets{}
+var noPackets = &flow.Packets{}
 
 // readExchanges returns the result of each request, from one batch, or nil after an error. The caller adds the
 // absent coverage on which it depends.
-func (r *reader) readExchanges(requests []ExchangeRequest) []*decode.Packets {
+func (r *reader) readExchanges(requests []ExchangeRequest) []*flow.Packets {
 	if len(requests) == 0 || r.err != nil {
 		return nil
 	}
@@ -177,7 +178,7 @@ func (r *reader) readTap(tile timeline.Tile) *decode.Tap {
 }
 
 // decodeTile returns the messages of tile, and records what it does not understand of them.
-func (r *reader) decodeTile(tile timeline.Tile, filter decode.TileFilter, read decode.PacketReader) *decode.Tap {
+func (r *reader) decodeTile(tile timeline.Tile, filter flow.TileFilter, read flow.PacketReader) *decode.Tap {
 	tap := r.decoder.DecodeFilteredTile(r.host, tile, read, filter, r)
 	r.missing = append(r.missing, r.convertCauses(r.host, tile, tap.Causes...)...)
 	return tap

@@ -5,6 +5,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
 )
@@ -46,11 +47,11 @@ func (r *reader) addRejectedCalls(tile timeline.Tile, tap *decode.Tap) {
 
 // selectQuoted returns those of sent whose datagram the error of signal quotes.
 func (r *reader) selectQuoted(sent []*wire.Event, signal decode.Signal) (quoted []*wire.Event) {
-	direction := decode.Direction(convertBool(signal.Outbound))
+	direction := flow.Direction(convertBool(signal.Outbound))
 	for _, event := range sent {
 		connection := r.readRepairedPackets(timeline.TileAt(event.Time)).FindConnection(getOutboundFlow(signal.Flow, signal.Outbound))
-		segments := decode.SelectSegments(connection.Segments[direction], timeline.Range{Start: event.Time, End: event.Time + 1})
-		if slices.ContainsFunc(segments, func(s decode.Segment) bool { return packet.HashDatagram(connection.GetPayload(&s)) == signal.Sequence }) {
+		segments := flow.SelectSegments(connection.Segments[direction], timeline.Range{Start: event.Time, End: event.Time + 1})
+		if slices.ContainsFunc(segments, func(s flow.Segment) bool { return packet.HashDatagram(connection.GetPayload(&s)) == signal.Sequence }) {
 			quoted = append(quoted, event)
 		}
 	}
@@ -67,7 +68,7 @@ func (r *reader) listDatagramErrors(tile timeline.Tile, signals []decode.Signal)
 		if start := signal.Time - burstRadius; start < tile.Range().Start &&
 			!slices.ContainsFunc(selected, func(other decode.Signal) bool { return other.Flow == signal.Flow }) {
 			for _, rejection := range r.readPackets(tile - 1).FindConnection(getOutboundFlow(signal.Flow, signal.Outbound)).Rejections {
-				if rejection.Time >= start && (rejection.Direction == decode.Outbound) == signal.Outbound {
+				if rejection.Time >= start && (rejection.Direction == flow.Outbound) == signal.Outbound {
 					earlier := signal
 					earlier.Time, earlier.Sequence = rejection.Time, rejection.Sequence
 					selected = append(selected, earlier)
@@ -93,14 +94,14 @@ func listFlowEvents(flow wire.Flow, span timeline.Range, tiles ...[]wire.Event) 
 
 // hasDatagramAfterError reports whether the receiver of signal.Flow sends on it within one tile length after signal.
 func (r *reader) hasDatagramAfterError(signal decode.Signal) bool {
-	tile, direction := timeline.TileAt(signal.Time), decode.Outbound
+	tile, direction := timeline.TileAt(signal.Time), flow.Outbound
 	if signal.Outbound {
-		direction = decode.Inbound
+		direction = flow.Inbound
 	}
 	span := timeline.Range{Start: signal.Time, End: signal.Time + timeline.TileLength}
 	return slices.ContainsFunc([]timeline.Tile{tile, tile + 1}, func(other timeline.Tile) bool {
 		connection := r.readPackets(other).FindConnection(getOutboundFlow(signal.Flow, signal.Outbound))
-		return len(decode.SelectSegments(connection.Segments[direction], span)) > 0
+		return len(flow.SelectSegments(connection.Segments[direction], span)) > 0
 	})
 }
 

@@ -7,7 +7,7 @@ import (
 	"unsafe"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
 )
@@ -67,9 +67,9 @@ type flowAccount struct {
 	isOneStream  bool // no messages overlap, and no gap is as long as that between two connections on the same ports
 }
 
-func newFlowAccount(flow wire.Flow, messages []*wire.Event) flowAccount {
-	messages = slices.DeleteFunc(slices.Clone(messages), func(message *wire.Event) bool { return message.ID.Flow != flow })
-	subtractSequences := func(a, b *wire.Event) int { return int(decode.Subtract(uint32(a.ID.Sequence), uint32(b.ID.Sequence))) }
+func newFlowAccount(tuple wire.Flow, messages []*wire.Event) flowAccount {
+	messages = slices.DeleteFunc(slices.Clone(messages), func(message *wire.Event) bool { return message.ID.Flow != tuple })
+	subtractSequences := func(a, b *wire.Event) int { return int(flow.Subtract(uint32(a.ID.Sequence), uint32(b.ID.Sequence))) }
 	slices.SortStableFunc(messages, subtractSequences)
 	account := flowAccount{smallestSize: math.MaxInt, isOneStream: true}
 	for i, message := range messages {

@@ -5,7 +5,7 @@ import (
 	"unsafe"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -27,7 +27,7 @@ type resolution struct {
 
 // resolvedPackets holds the packets of the host's tap, with the Peer and Flow that the peers' taps show.
 type resolvedPackets struct {
-	*decode.Packets
+	*flow.Packets
 	resolutions []resolution // only those that change something
 }
 
@@ -35,11 +35,11 @@ func (p *resolvedPackets) Size() int {
 	if len(p.resolutions) == 0 {
 		return 0
 	}
-	return len(p.Connections) * int(unsafe.Sizeof(decode.Connection{}))
+	return len(p.Connections) * int(unsafe.Sizeof(flow.Connection{}))
 }
 
 // readPackets returns the packets of the host's own tap, with resolved peers.
-func (r *reader) readPackets(tile timeline.Tile) *decode.Packets {
+func (r *reader) readPackets(tile timeline.Tile) *flow.Packets {
 	if !r.hasSecondaryAddresses {
 		return r.readCapturedPackets(tile)
 	}
@@ -52,7 +52,7 @@ func (r *reader) readPackets(tile timeline.Tile) *decode.Packets {
 func (r *reader) readResolved(tile timeline.Tile) *resolvedPackets {
 	return readStage(r, resolutionStage, tile, func(r *reader, tile timeline.Tile) *resolvedPackets {
 		captured := r.readCapturedPackets(tile)
-		search := &endSearch{reader: r, tile: tile, exchanges: map[ExchangeRequest]*decode.Packets{}}
+		search := &endSearch{reader: r, tile: tile, exchanges: map[ExchangeRequest]*flow.Packets{}}
 		var unresolved []int
 		var candidates []deployment.HostIndex
 		for i := range captured.Connections {
@@ -87,7 +87,7 @@ func (r *reader) listResolutions(tile timeline.Tile) []resolution {
 }
 
 // applyResolutions returns captured, or a copy with the Flow and Peer of resolutions.
-func applyResolutions(captured *decode.Packets, resolutions []resolution) *decode.Packets {
+func applyResolutions(captured *flow.Packets, resolutions []resolution) *flow.Packets {
 	if len(resolutions) == 0 {
 		return captured
 	}
@@ -100,8 +100,8 @@ func applyResolutions(captured *decode.Packets, resolutions []resolution) *decod
 }
 
 // copyPackets returns a copy of packets that has connections instead of its own.
-func copyPackets(packets *decode.Packets, connections []decode.Connection) *decode.Packets {
-	result := decode.NewPackets(connections)
+func copyPackets(packets *flow.Packets, connections []flow.Connection) *flow.Packets {
+	result := flow.NewPackets(connections)
 	result.Drops = packets.Drops
 	result.Missing = packets.Missing
 	result.Counters = packets.Counters
@@ -147,7 +147,7 @@ func (r *reader) rankFlow(flow wire.Flow, peer deployment.HostIndex) int {
 	return site.FindAddressIndex(r.host, flow.Source.Addr()) + site.FindAddressIndex(peer, flow.Destination.Addr())
 }
 
-func (r *reader) needsResolution(connection *decode.Connection) bool {
+func (r *reader) needsResolution(connection *flow.Connection) bool {
 	return !connection.IsMulticast &&
 		(r.isServiceAddress(connection.Flow.Destination) ||
 			r.isCaptured(connection.Peer) && r.rankFlow(connection.Flow, connection.Peer) > 0)
@@ -161,7 +161,7 @@ func (r *reader) listCandidatePeers(flow wire.Flow) []deployment.HostIndex {
 
 // selectServiceConnections returns the connections of captured whose provisional Peer is not peer, although peer lists
 // their remote address.
-func (r *reader) selectServiceConnections(captured *decode.Packets, peer deployment.HostIndex) (connections []decode.Connection) {
+func (r *reader) selectServiceConnections(captured *flow.Packets, peer deployment.HostIndex) (connections []flow.Connection) {
 	for _, connection := range captured.Connections {
 		if connection.Peer != peer && slices.Contains(r.model.Deployment.ListAddressHosts(connection.Flow.Destination.Addr()), peer) {
 			connections = append(connections, connection)

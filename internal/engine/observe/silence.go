@@ -6,6 +6,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
 )
 
@@ -24,33 +25,33 @@ const silenceCause = "RaSTA sequence numbers show PDUs that no capture holds; ca
 // that is too long for a hole. Heartbeats keep such a connection from being idle, so the search is usually short.
 func (r *reader) diagnoseSilence(tile timeline.Tile) string {
 	radius := timeline.Tile(timeline.CountTiles(maxSilence))
-	latest := map[wire.Flow]decode.Segment{} // the PDU before the silence that may reach into tile
+	latest := map[wire.Flow]flow.Segment{} // the PDU before the silence that may reach into tile
 	for next := tile - radius; next <= tile+radius && (next <= tile || len(latest) > 0); next++ {
 		if next > tile && r.awaitTile(next, tile.Range()) || r.isUncovered(next) {
 			clear(latest)
 		}
 		for _, connection := range r.readRepairedPackets(next).Connections {
-			sent := connection.Segments[decode.Outbound]
+			sent := connection.Segments[flow.Outbound]
 			if connection.Flow.Transport != wire.RedundantUDP || len(sent) == 0 {
 				continue
 			}
 			// A new connection starts at any number.
-			isOpening := func(pdu decode.Segment) bool { return decode.IsRaSTAOpening(connection.GetPayload(&pdu)) }
+			isOpening := func(pdu flow.Segment) bool { return decode.IsRaSTAOpening(connection.GetPayload(&pdu)) }
 			continued := sent
 			if index := slices.IndexFunc(sent, isOpening); index >= 0 {
 				continued, sent = sent[:index], sent[index:]
 			}
 			if previous, found := latest[connection.Flow]; found && len(continued) > 0 && next >= tile && next > timeline.TileAt(previous.Time)+1 {
-				lowest := slices.MinFunc(continued, func(a, b decode.Segment) int { return decode.Subtract(a.Sequence, b.Sequence) })
-				if count := decode.Subtract(lowest.Sequence, previous.GetEnd()); count >= minSilentPDUCount && count < maxSilentPDUCount {
+				lowest := slices.MinFunc(continued, func(a, b flow.Segment) int { return flow.Subtract(a.Sequence, b.Sequence) })
+				if count := flow.Subtract(lowest.Sequence, previous.GetEnd()); count >= minSilentPDUCount && count < maxSilentPDUCount {
 					return silenceCause
 				}
 			}
 			if next > tile {
 				delete(latest, connection.Flow)
 			} else {
-				latest[connection.Flow] = slices.MaxFunc(sent, func(a, b decode.Segment) int {
-					return decode.Subtract(a.Sequence, b.Sequence)
+				latest[connection.Flow] = slices.MaxFunc(sent, func(a, b flow.Segment) int {
+					return flow.Subtract(a.Sequence, b.Sequence)
 				})
 			}
 		}

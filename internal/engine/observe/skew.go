@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -197,7 +197,7 @@ func (t *skewTest) listPeers(host deployment.HostIndex, tile timeline.Tile) []de
 	r.err = t.err
 	packetCounts := map[deployment.HostIndex]int{}
 	for _, connection := range r.readPackets(tile).Connections {
-		if count := len(connection.Segments[decode.Inbound]); count > 0 && t.isCaptured(connection.Peer) {
+		if count := len(connection.Segments[flow.Inbound]); count > 0 && t.isCaptured(connection.Peer) {
 			packetCounts[connection.Peer] += count
 		}
 	}

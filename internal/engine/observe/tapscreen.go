@@ -6,7 +6,7 @@ import (
 	"sort"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
@@ -57,7 +57,7 @@ func (o *Observer) ExcludeByTap(store Store, host deployment.HostIndex, span tim
 }
 
 // uncapturedPackets stands for the tiles around an ordinary one.
-var uncapturedPackets = &decode.Packets{Missing: []timeline.Missing{{
+var uncapturedPackets = &flow.Packets{Missing: []timeline.Missing{{
 	Range:  timeline.Range{End: math.MaxInt64},
 	Reason: timeline.NotCaptured,
 }}}
@@ -68,7 +68,7 @@ func readOrdinaryTile(r *reader, tile timeline.Tile) *ordinaryTile {
 	if len(own.Missing)+len(own.Causes)+len(own.Drops)+own.CutPacketCount > 0 || tested.isQuiet() {
 		return &ordinaryTile{}
 	}
-	tap := r.decoder.DecodeTile(r.host, tile, func(other timeline.Tile) *decode.Packets {
+	tap := r.decoder.DecodeTile(r.host, tile, func(other timeline.Tile) *flow.Packets {
 		if other == tile {
 			return own
 		}
@@ -99,8 +99,8 @@ func readOrdinaryTile(r *reader, tile timeline.Tile) *ordinaryTile {
 	return ordinary
 }
 
-func isOpenedOrClosed(connection *decode.Connection) bool {
-	isControl := func(segment decode.Segment) bool { return segment.Flags&(packet.SYN|packet.FIN|packet.RST) != 0 }
-	return slices.ContainsFunc(connection.Segments[decode.Inbound], isControl) ||
-		slices.ContainsFunc(connection.Segments[decode.Outbound], isControl)
+func isOpenedOrClosed(connection *flow.Connection) bool {
+	isControl := func(segment flow.Segment) bool { return segment.Flags&(packet.SYN|packet.FIN|packet.RST) != 0 }
+	return slices.ContainsFunc(connection.Segments[flow.Inbound], isControl) ||
+		slices.ContainsFunc(connection.Segments[flow.Outbound], isControl)
 }

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -12,12 +12,12 @@ import (
 // trafficKind is what a capture filter or the choice of an interface can distinguish.
 type trafficKind struct {
 	peer      deployment.HostIndex
-	direction decode.Direction // relative to the host
+	direction flow.Direction // relative to the host
 	transport wire.Transport
 	port      uint16 // the one that the protocol lists
 }
 
-func (r *reader) getTrafficKind(peer deployment.HostIndex, connection *decode.Connection, direction decode.Direction) trafficKind {
+func (r *reader) getTrafficKind(peer deployment.HostIndex, connection *flow.Connection, direction flow.Direction) trafficKind {
 	flow := connection.Flow
 	kind := trafficKind{peer: peer, direction: direction, transport: flow.Transport, port: min(flow.Source.Port(), flow.Destination.Port())}
 	if flow.Transport == wire.RedundantUDP {
@@ -33,7 +33,7 @@ func (r *reader) hasTrafficKind(kind trafficKind, tile timeline.Tile) bool {
 	connections := r.readPackets(tile).Connections
 	for i := range connections {
 		c := &connections[i]
-		isWithPeer := c.Peer == kind.peer || c.IsMulticast && kind.direction == decode.Outbound
+		isWithPeer := c.Peer == kind.peer || c.IsMulticast && kind.direction == flow.Outbound
 		if isWithPeer && len(c.Segments[kind.direction]) > 0 && r.getTrafficKind(kind.peer, c, kind.direction) == kind {
 			return true
 		}

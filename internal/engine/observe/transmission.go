@@ -7,6 +7,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
@@ -56,8 +57,8 @@ func (o *Observer) FindReceivedSYN(store Store, host deployment.HostIndex, id wi
 	near := newRangeAround(instant, wire.MaxCopyDistance)
 	id.Sequence++ // that of the first byte
 	for tile := timeline.TileAt(near.Start); tile <= timeline.TileAt(near.End-1) && r.err == nil; tile++ {
-		received := r.readPackets(tile).FindConnection(id.Flow.Reverse()).Segments[decode.Inbound]
-		if index := slices.IndexFunc(received, func(segment decode.Segment) bool { return opensFor(segment, id) }); index >= 0 {
+		received := r.readPackets(tile).FindConnection(id.Flow.Reverse()).Segments[flow.Inbound]
+		if index := slices.IndexFunc(received, func(segment flow.Segment) bool { return opensFor(segment, id) }); index >= 0 {
 			return received[index].Time, nil
 		}
 	}
@@ -78,10 +79,10 @@ func (r *reader) hasReceivedSYN(id wire.ID, instant int64) bool {
 func (r *reader) visitResets(id wire.ID, outbound bool, instant int64, visit func(int64) bool) {
 	scan := connectionScan{reader: r, flow: getOutboundFlow(id.Flow, outbound)}
 	first, limit := timeline.TileAt(instant), timeline.Tile(timeline.CountTiles(r.model.Parameters.MaxActivation))
-	isFound := func(segment decode.Segment) bool { return isClosing(segment) && visit(segment.Time) }
+	isFound := func(segment flow.Segment) bool { return isClosing(segment) && visit(segment.Time) }
 	for tile := first; outbound && tile >= first-limit && r.err == nil; tile-- {
 		if scan.mayHoldConnection(tile) {
-			sent := r.readPackets(tile).FindConnection(scan.flow).Segments[decode.Outbound]
+			sent := r.readPackets(tile).FindConnection(scan.flow).Segments[flow.Outbound]
 			if slices.ContainsFunc(sent, isFound) || slices.ContainsFunc(sent, isOpening) || r.isUncovered(tile) {
 				return
 			}
@@ -90,11 +91,11 @@ func (r *reader) visitResets(id wire.ID, outbound bool, instant int64, visit fun
 	deadline := instant + maxFirstTimeout
 	for tile := first; !outbound && tile <= min(timeline.TileAt(deadline), first+limit) && r.err == nil; tile++ {
 		connection := r.readPackets(tile).FindConnection(scan.flow)
-		if received := connection.Segments[decode.Inbound]; slices.ContainsFunc(received, isFound) ||
+		if received := connection.Segments[flow.Inbound]; slices.ContainsFunc(received, isFound) ||
 			slices.ContainsFunc(received, isClosing) || r.isUncovered(tile) {
 			return
 		}
-		for _, segment := range connection.Segments[decode.Outbound] {
+		for _, segment := range connection.Segments[flow.Outbound] {
 			deadline = max(deadline, segment.Time+maxFirstTimeout+2*(segment.Time-instant))
 		}
 	}
@@ -102,8 +103,8 @@ func (r *reader) visitResets(id wire.ID, outbound bool, instant int64, visit fun
 
 // listTransmissions returns the times of the outbound segments of connection that hold the first byte of id, and of the
 // SYNs for which that byte has waited.
-func listTransmissions(connection *decode.Connection, id wire.ID) (times []int64) {
-	for _, segment := range connection.Segments[decode.Outbound] {
+func listTransmissions(connection *flow.Connection, id wire.ID) (times []int64) {
+	for _, segment := range connection.Segments[flow.Outbound] {
 		if uint32(id.Sequence)-segment.Sequence < segment.Length || opensFor(segment, id) {
 			times = append(times, segment.Time)
 		}
@@ -112,7 +113,7 @@ func listTransmissions(connection *decode.Connection, id wire.ID) (times []int64
 }
 
 // opensFor reports whether segment is a SYN after which id is the first message.
-func opensFor(segment decode.Segment, id wire.ID) bool {
+func opensFor(segment flow.Segment, id wire.ID) bool {
 	return segment.Flags&(packet.SYN|packet.ACK) == packet.SYN && segment.Sequence == uint32(id.Sequence)
 }
 
@@ -126,7 +127,7 @@ func (r *reader) visitEarlierTransmissions(id wire.ID, instant int64, visit func
 			continue
 		}
 		connection := r.readPackets(tile).FindConnection(id.Flow)
-		sent, times := connection.Segments[decode.Outbound], listTransmissions(connection, id)
+		sent, times := connection.Segments[flow.Outbound], listTransmissions(connection, id)
 		isRepeated = isRepeated || slices.ContainsFunc(times, near.Contains)
 		if !isRepeated {
 			continue
@@ -152,7 +153,7 @@ func (r *reader) visitEarlierTransmissions(id wire.ID, instant int64, visit func
 func (r *reader) visitLaterTransmissions(
 	sender deployment.HostIndex, id wire.ID, instant int64, visit func(int64) bool,
 ) (acknowledgedSize int) {
-	isFinal := func(segment decode.Segment) bool {
+	isFinal := func(segment flow.Segment) bool {
 		return segment.Time >= instant && (segment.Flags&packet.RST != 0 || segment.Acknowledges(uint32(id.Sequence)+1))
 	}
 	first, deadline := timeline.TileAt(instant), instant+maxFirstTimeout
@@ -162,7 +163,7 @@ func (r *reader) visitLaterTransmissions(
 			return 0
 		}
 		connection := exchanges[0].FindConnection(id.Flow)
-		times, received := listTransmissions(connection, id), connection.Segments[decode.Inbound]
+		times, received := listTransmissions(connection, id), connection.Segments[flow.Inbound]
 		if tile == first && len(times) == 0 && !r.hasReceivedSYN(id, instant) ||
 			slices.ContainsFunc(times, func(time int64) bool { return time > instant && visit(time) }) {
 			return 0
@@ -174,11 +175,11 @@ func (r *reader) visitLaterTransmissions(
 			r.missing = append(r.missing, absent...)
 			return 0
 		}
-		for _, segment := range decode.SelectSegments(connection.Segments[decode.Outbound], timeline.Range{Start: instant + 1, End: tile.Range().End}) {
+		for _, segment := range flow.SelectSegments(connection.Segments[flow.Outbound], timeline.Range{Start: instant + 1, End: tile.Range().End}) {
 			if segment.Flags&(packet.RST|packet.SYN) != 0 && !opensFor(segment, id) {
 				return 0
 			}
-			if (segment.Length > 0 || isOpening(segment)) && decode.Subtract(segment.Sequence, uint32(id.Sequence)) <= 0 {
+			if (segment.Length > 0 || isOpening(segment)) && flow.Subtract(segment.Sequence, uint32(id.Sequence)) <= 0 {
 				deadline = segment.Time + min(decode.MaxBackoff, maxFirstTimeout+3*(segment.Time-instant))
 			}
 		}
@@ -187,13 +188,13 @@ func (r *reader) visitLaterTransmissions(
 }
 
 // measureAcknowledged returns the number of bytes from start that received acknowledges before its first RST or later SYN.
-func measureAcknowledged(received []decode.Segment, start uint32) (size int) {
+func measureAcknowledged(received []flow.Segment, start uint32) (size int) {
 	for index, segment := range received {
 		if segment.Flags&packet.RST != 0 || index > 0 && segment.Flags&packet.SYN != 0 {
 			break
 		}
 		if segment.Acknowledges(start) {
-			size = max(size, decode.Subtract(segment.Acknowledgement, start))
+			size = max(size, flow.Subtract(segment.Acknowledgement, start))
 		}
 	}
 	return size
@@ -202,9 +203,9 @@ func measureAcknowledged(received []decode.Segment, start uint32) (size int) {
 // A RaSTA message has the time of its first transmission at the sender, and the sequence number of its last one.
 
 // findPDU returns the first outbound datagram of connection with the sequence number of id, or nil.
-func findPDU(connection *decode.Connection, id wire.ID) *decode.Segment {
-	sent := connection.Segments[decode.Outbound]
-	if index := slices.IndexFunc(sent, func(pdu decode.Segment) bool { return pdu.Sequence == uint32(id.Sequence) }); index >= 0 {
+func findPDU(connection *flow.Connection, id wire.ID) *flow.Segment {
+	sent := connection.Segments[flow.Outbound]
+	if index := slices.IndexFunc(sent, func(pdu flow.Segment) bool { return pdu.Sequence == uint32(id.Sequence) }); index >= 0 {
 		return &sent[index]
 	}
 	return nil
@@ -223,7 +224,7 @@ func (r *reader) visitOriginalPDUs(id wire.ID, instant int64, visit func(int64) 
 		if repeat == nil {
 			continue
 		}
-		for _, pdu := range connection.Segments[decode.Outbound] {
+		for _, pdu := range connection.Segments[flow.Outbound] {
 			if pdu.Time < near.Start && len(connection.GetPayload(&pdu)) == len(repeat) && visit(pdu.Time) {
 				return
 			}
@@ -236,7 +237,7 @@ func (r *reader) visitOriginalPDUs(id wire.ID, instant int64, visit func(int64) 
 
 // visitRetransmittedPDU goes forward through the tap of sender, from instant to the PDU with the sequence number of id.
 func (r *reader) visitRetransmittedPDU(sender deployment.HostIndex, id wire.ID, instant int64, visit func(int64) bool) {
-	hasPassed := func(pdu decode.Segment) bool { return decode.Subtract(pdu.Sequence, uint32(id.Sequence)) >= 0 }
+	hasPassed := func(pdu flow.Segment) bool { return flow.Subtract(pdu.Sequence, uint32(id.Sequence)) >= 0 }
 	for tile := timeline.TileAt(instant); tile <= timeline.TileAt(instant+r.model.Parameters.MaxActivation); tile++ {
 		exchanges := r.readExchanges([]ExchangeRequest{{Host: sender, Peer: r.host, Tile: tile}})
 		if r.err != nil {
@@ -246,7 +247,7 @@ func (r *reader) visitRetransmittedPDU(sender deployment.HostIndex, id wire.ID, 
 		if pdu := findPDU(connection, id); pdu != nil && pdu.Time > instant {
 			visit(pdu.Time)
 		}
-		sent := connection.Segments[decode.Outbound]
+		sent := connection.Segments[flow.Outbound]
 		if slices.ContainsFunc(sent, hasPassed) || tile == timeline.TileAt(instant) && len(sent) == 0 {
 			return
 		}

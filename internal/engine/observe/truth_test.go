@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/engine/observe"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
@@ -30,13 +30,13 @@ type countingStore struct {
 	isRemote bool
 }
 
-func (s countingStore) ReadExchanges(requests []observe.ExchangeRequest) ([]*decode.Packets, error) {
+func (s countingStore) ReadExchanges(requests []observe.ExchangeRequest) ([]*flow.Packets, error) {
 	s.counts.requestCount += len(requests)
 	s.counts.batchCount++
 	exchanges, err := s.MemoryStore.ReadExchanges(requests)
 	for i := 0; i < len(exchanges) && err == nil && s.isRemote; i++ {
 		data, _ := exchanges[i].MarshalBinary()
-		exchanges[i] = &decode.Packets{}
+		exchanges[i] = &flow.Packets{}
 		err = exchanges[i].UnmarshalBinary(data)
 	}
 	return exchanges, err

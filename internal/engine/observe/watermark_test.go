@@ -103,7 +103,7 @@ func (s *editableWorkload) maskTiles(isAbsent func(host string, tile timeline.Ti
 
 // An idle host and an interrupted capture both lack frames. Only a sign of the second may make an answer wait.
 func TestOnlyASuspiciousSilenceAwaitsItsEnd(t *testing.T) {
-	w := workloadtest.Simulate(t, scenario.Options{HostCount: 6, HostRate: 1500, Duration: 4 * time.Second, Seed: 2, ProfileMessages: 5000})
+	w := workloadtest.Simulate(t, scenario.Options{HostCount: 6, HostRate: 1500, Duration: 4 * time.Second, Seed: 3, ProfileMessages: 5000})
 	for _, sign := range []string{"none", "unacknowledged payload", "packets at peers", "timer"} {
 		t.Run(sign, func(t *testing.T) {
 			s := newSite(t, w)

@@ -7,7 +7,7 @@ import (
 	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/codec"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/engine/observe"
 )
 
@@ -37,18 +37,18 @@ func (s *Session) EncodeExchange(ctx context.Context, request observe.ExchangeRe
 	} else if computed.isUnversioned {
 		return nil, errHistoryChanged
 	}
-	packets, err := computed.value.(*decode.Packets).MarshalBinary()
+	packets, err := computed.value.(*flow.Packets).MarshalBinary()
 	encoded := encodedExchange{s.engine.tagInputs(computed.inputs, Deltas), packets}
 	return codec.Encode(&encoded, newExchangeCoder(request.Tile)), err
 }
 
-func (l tileLoader) ReadExchanges(requests []observe.ExchangeRequest) ([]*decode.Packets, error) {
+func (l tileLoader) ReadExchanges(requests []observe.ExchangeRequest) ([]*flow.Packets, error) {
 	for _, request := range requests {
 		if err := l.view.checkArrival(request.Host, request.Tile.Range()); err != nil {
 			return nil, l.recorder.recordError(err)
 		}
 	}
-	exchanges := make([]*decode.Packets, len(requests))
+	exchanges := make([]*flow.Packets, len(requests))
 	if l.peers != nil {
 		l.fetchExchanges(requests, exchanges)
 	}
@@ -73,10 +73,10 @@ func (e *Engine) getExchangeKey(request observe.ExchangeRequest) resultKey {
 }
 
 // fetchExchanges sets the elements of exchanges that other collectors supply, or have supplied recently.
-func (l tileLoader) fetchExchanges(requests []observe.ExchangeRequest, exchanges []*decode.Packets) {
+func (l tileLoader) fetchExchanges(requests []observe.ExchangeRequest, exchanges []*flow.Packets) {
 	useExchange := func(index int, found *result) {
 		l.recorder.addSpans(found.spans...)
-		exchanges[index] = found.value.(*decode.Packets)
+		exchanges[index] = found.value.(*flow.Packets)
 	}
 	absent, indexes := make([]observe.ExchangeRequest, 0, len(requests)), make([]int, 0, len(requests))
 	for index, request := range requests {
@@ -104,7 +104,7 @@ func (l tileLoader) acceptExchange(request observe.ExchangeRequest, data []byte)
 		return nil
 	}
 	generation := l.engine.getGeneration()
-	packets := &decode.Packets{}
+	packets := &flow.Packets{}
 	encoded, err := codec.Decode(data, newExchangeCoder(request.Tile))
 	if err != nil || !l.acceptsTagged(&encoded.inputs, Deltas) || packets.UnmarshalBinary(encoded.packets) != nil {
 		return nil

@@ -140,3 +140,13 @@ func TestOtherReplyWithAReusedCallIDProvesALostCall(t *testing.T) {
 	inner.Send(50122*millisecond, Server, Message{Type: "ServerError", CallID: 2}, BothTaps)
 	checkAnswer(t, explainWithDeltas(t, site, 50100*millisecond, 51*second, trace.Query{}), "complete; ? (ServerError)")
 }
+
+// The copies leave no anchor, so the skew is unknown, and makes each segment of the other tap seem late.
+func TestCopiesInASkewedTapAreNoRetransmissions(t *testing.T) {
+	t.Parallel()
+	site := NewSite(t, BinaryTCP, 2*millisecond, 100*second)
+	site.Offsets[Gateway] = -50 * millisecond
+	AddJourneys(site.Connect(45*second, Gateway), site.Connect(45*second, Timetable), Journey{Time: 50100 * millisecond, ServiceTime: 2 * millisecond, Train: 1})
+	site.DuplicateFrames(200 * time.Microsecond)
+	checkAnswer(t, site.Explain(50*second, 51*second, trace.Query{}), "complete; PlanJourney 1 (GetTrain 1 (Ok), Ok)")
+}

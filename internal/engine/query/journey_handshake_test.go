@@ -26,7 +26,7 @@ func TestEveryCallThatWaitedForAHandshakeStaysInItsTrace(t *testing.T) {
 		expected += fmt.Sprintf("; PlanJourney %d (GetTrain %d (Ok), Ok)", train, train)
 	}
 	answer := explainWithDeltas(t, site, 49*second, 53*second, trace.Query{})
-	testutil.ExpectFailure(t, "queued-calls", func(t testing.TB) { checkAnswer(t, answer, expected) })
+	checkAnswer(t, answer, expected)
 }
 
 func TestAttemptWhoseFirstSYNTheCallersTapMissedStaysInItsTrace(t *testing.T) {

@@ -33,7 +33,7 @@ func TestExchangeThatItsCallerMissedOnAnIdleFlowKeepsItsTraceUnderSkew(t *testin
 	}
 	checkTrace(t, 6*second, 900*millisecond)
 	checkTrace(t, 12*second, 5*millisecond)
-	testutil.ExpectFailure(t, "5.5", func(t testing.TB) { checkTrace(t, 12*second, 900*millisecond) })
+	checkTrace(t, 12*second, 900*millisecond)
 }
 
 func TestEqualDatagramsWithAWrappingSequenceAreJoinedUnderSkew(t *testing.T) {

@@ -144,9 +144,7 @@ func TestSlowCallThatABusyTapMissedStaysInItsTrace(t *testing.T) {
 	inner.Send(50860*millisecond, Server, Message{Type: "Ok"}, BothTaps)
 	outer.Send(50860*millisecond+GatewayDelay, Server, Message{Type: "Ok"}, BothTaps)
 	answer := site.Explain(50*second, 51*second, selectTrain(999))
-	testutil.ExpectFailure(t, "silent-burst", func(t testing.TB) {
-		checkAnswer(t, answer, "complete; PlanJourney 999 (GetTrain 999 capture_loss@app-1 (Ok), Ok)")
-	})
+	checkAnswer(t, answer, "complete; PlanJourney 999 (GetTrain 999 capture_loss@app-1 (Ok), Ok)")
 }
 
 func TestLostResetWithoutAnOpenCallDelaysNoAnswer(t *testing.T) {

@@ -70,9 +70,7 @@ func TestMissedOriginalIsNotDatedAtItsCopyInAnAdjacentTile(t *testing.T) {
 				checkAnswer(t, explainLateCopy(t, codec, BothTaps, delay, true), "complete; GetTrain 999 (Ok)")
 			}
 			answer := explainLateCopy(t, codec, taps, 40*millisecond, true)
-			testutil.ExpectFailure(t, "missed-original", func(t testing.TB) {
-				checkAnswer(t, answer, "complete; GetTrain 999 capture_loss@"+lossyHost+" (Ok)")
-			})
+			checkAnswer(t, answer, "complete; GetTrain 999 capture_loss@"+lossyHost+" (Ok)")
 		}
 	})
 }
@@ -94,14 +92,12 @@ func TestMissedOriginalStaysInItsTrace(t *testing.T) {
 			"complete; PlanJourney 1 (GetTrain 1 (ServerError capture_loss@app-1), ServerError)")
 	}
 	checkReply(t, false)
-	testutil.ExpectFailure(t, "missed-original", func(t testing.TB) { checkReply(t, true) })
+	checkReply(t, true)
 
 	site, inner := newFailingJourney(t, HTTP, copyTime+2*millisecond+GatewayDelay)
 	inner.Transmit(callTime, Client, call, ReceiverTap) // no tap shows it acknowledged
 	inner.Send(copyTime, Client, call, BothTaps)
 	inner.Send(copyTime+2*millisecond, Server, reply, BothTaps)
 	answer := site.Explain(50*second, 51*second, selectTrain(1))
-	testutil.ExpectFailure(t, "missed-original", func(t testing.TB) {
-		checkAnswer(t, answer, "complete; PlanJourney 1 (GetTrain 1 capture_loss@app-1 (ServerError), ServerError)")
-	})
+	checkAnswer(t, answer, "complete; PlanJourney 1 (GetTrain 1 capture_loss@app-1 (ServerError), ServerError)")
 }

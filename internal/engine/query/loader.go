@@ -26,6 +26,7 @@ const (
 	exchangeResult                     // a *decode.Packets from another collector
 	tileRecordResult                   // a *record of one tile
 	slotRecordResult                   // a *record of a whole slot
+	backlogResult                      // a *matchedBacklog
 )
 
 // resultKey identifies a derived result. It has no padding, so a map hashes it in one step.

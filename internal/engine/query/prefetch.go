@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"kilntrace/internal/base/schedule"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/engine/observe"
 )
 
@@ -70,6 +70,6 @@ func (l tileLoader) fetchUnclaimed(requests []observe.ExchangeRequest) (others [
 	claimed, others, release := l.engine.prefetches.claimRequests(requests, l.Priority().IsQuery())
 	defer release()
 	l.recorder = nil // they are no inputs of the computation in progress
-	l.fetchExchanges(claimed, make([]*decode.Packets, len(claimed)))
+	l.fetchExchanges(claimed, make([]*flow.Packets, len(claimed)))
 	return others
 }

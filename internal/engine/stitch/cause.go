@@ -35,6 +35,7 @@ func (t *tree) assignCauses() *trace.Cause {
 	if outermost == nil {
 		return nil
 	}
+	outermost = t.findStatedEffect(outermost)
 	cause := &trace.Cause{Step: outermost.step.Cause, Confidence: outermost.step.CauseConfidence, Effect: outermost.id}
 	for n := outermost.origin; n != nil; n = n.parent {
 		cause.Path = append(cause.Path, n.id)

@@ -56,6 +56,8 @@ func (n *node) getOutcome() string {
 		return trace.Unanswered
 	case view.TimedOut || n.reply.isDiscarded():
 		return trace.Timeout
+	case view.IsUnsent && view.Kind == wire.KindCall:
+		return trace.Unanswered
 	case n.sender.isUnanswered() && !n.reply.isWhollyAcknowledged(): // the reply did not arrive
 		return trace.Unanswered
 	}

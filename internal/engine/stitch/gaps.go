@@ -68,7 +68,9 @@ func (t *tree) isLostReply(n *node) bool {
 func (t *tree) formatGaps() []trace.Gap {
 	gaps := []trace.Gap{}
 	for _, n := range t.nodes {
-		if n.isLost() {
+		if n.isUnsent() {
+			gaps = append(gaps, t.newUnsentGap(n))
+		} else if n.isLost() {
 			evidence := n.primary
 			if n.receiver != nil && n.receiver.Event.Uncertainty < evidence.Event.Uncertainty {
 				evidence = n.receiver

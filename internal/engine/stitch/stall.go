@@ -40,6 +40,9 @@ func (n *node) isDominatedByResponseBody() bool {
 // addStallLink says where the time went, if failure is a call without a timely reply, or follows a pause.
 func (t *tree) addStallLink(failure *node) {
 	step := failure.step
+	if step.Blocked != nil {
+		return
+	}
 	if failure.isHidden() && step.Outcome == trace.Timeout {
 		t.addHiddenBlockerSearch(failure)
 	}

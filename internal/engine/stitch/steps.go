@@ -15,7 +15,7 @@ func (t *tree) assignIDs() {
 	stepCount, gapCount := 0, 0
 	for position, n := range t.nodes {
 		n.position = position
-		if n.isLost() {
+		if n.isLost() || n.isUnsent() {
 			gapCount++
 			n.id = formatGapID(gapCount)
 		} else {
@@ -36,7 +36,11 @@ func (n *node) copyID() *string {
 func (t *tree) formatSteps() []trace.Step {
 	steps := make([]trace.Step, 0, len(t.nodes))
 	for _, n := range t.nodes {
-		if !n.isLost() {
+		if n.isUnsent() {
+			n.step = new(trace.Step)
+			t.formatStep(n)
+			n.step.Label = trace.NotSent
+		} else if !n.isLost() {
 			steps = steps[:len(steps)+1]
 			n.step = &steps[len(steps)-1]
 			t.formatStep(n)
@@ -56,6 +60,7 @@ func (t *tree) formatStep(n *node) {
 		SendTime: trace.Time(n.times.Send), ReceiveTime: trace.Time(n.times.Receive), EstimatedTime: trace.BothEstimated,
 		Confidence: roundDown(n.confidence), Failure: n.isFailure(), Outcome: n.getOutcome(),
 	}
+	step.Blocked = t.formatBlocked(n)
 	for index, predecessor := range n.after {
 		step.After[index] = predecessor.id
 	}

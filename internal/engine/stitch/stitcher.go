@@ -79,7 +79,10 @@ func (s *Stitcher) Finish() ([]trace.Trace, []timeline.Missing, error) {
 	}
 	roots := s.listRoots()
 	traces, missing := make([]trace.Trace, len(roots)), make([][]timeline.Missing, len(roots))
-	buildRoot := func(index int) { traces[index], missing[index] = buildTrace(s.site, roots[index]) }
+	buildRoot := func(index int) {
+		traces[index], missing[index] = buildTrace(s.site, roots[index])
+		roots[index].tree.addNestedBlocks()
+	}
 	if err := s.runInChunks(len(roots), 8, buildRoot); err != nil {
 		return nil, nil, err
 	}

@@ -24,7 +24,7 @@ func (t *tree) estimateSupport(chain []*node) float64 {
 	switch sender := origin.sender; {
 	case mayPassLostDatagram(chain):
 		return stalledConfidence
-	case sender == nil:
+	case sender == nil || sender.IsUnsent:
 	case sender.Failure && sender.Stall > 0 && sender.SharedCause == nil && sender.vertex.hasCallBefore(sender.index):
 		return stalledConfidence
 	case sender.TimedOut && waitsForFailureReply(chain):

@@ -177,6 +177,9 @@ func (t *tree) assignParticipants(n *node) {
 	n.from = participant{component: primary.From, host: primary.vertex.host}
 	n.to = participant{component: primary.To, host: primary.vertex.host}
 	event := primary.Event
+	if primary.IsUnsent {
+		n.to.host = t.findUnsentPeer(primary)
+	}
 	if event == nil {
 		return
 	}

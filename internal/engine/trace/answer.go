@@ -61,6 +61,8 @@ const (
 const (
 	CaptureLoss = "capture_loss"
 	NetworkLoss = "network_loss"
+	// NotSent: the message was written while its flow was blocked, and no packet shows it.
+	NotSent = "not_sent"
 )
 
 // Answer is the result of one query.
@@ -128,12 +130,15 @@ type Step struct {
 	Outcome   string `json:"outcome,omitempty"`   // of a failed call
 	Recovered bool   `json:"recovered,omitempty"` // a retry of the failed call, or of one above it, succeeded
 	Cause     string `json:"cause,omitempty"`     // of a failure: the id of its originating failure
+	// OutcomeCandidates is set if the captures allow several outcomes of a call. The first is the most probable, and is Outcome.
+	OutcomeCandidates []OutcomeCandidate `json:"outcome_candidates,omitempty"`
 	// CauseConfidence, of a failure, is the probability that Cause is its origin, by that path. It is never 0.
 	CauseConfidence float64 `json:"cause_confidence,omitempty"`
 	// CauseCandidates lists the most probable origins if CauseConfidence is below Confident.
 	CauseCandidates []Candidate `json:"cause_candidates,omitempty"`
 	Links           []Link      `json:"links,omitempty"`
 	Abort           *Abort      `json:"abort,omitempty"`
+	Blocked         *Blocked    `json:"blocked,omitempty"` // of a failed call: what kept it from its callee
 
 	Delivery     string        `json:"delivery,omitempty"`
 	Wire         *Wire         `json:"wire,omitempty"`
@@ -171,7 +176,7 @@ type Alternative struct {
 	Confidence float64           `json:"confidence"`
 }
 
-// Gap is a message that one tap (Step is set) or every tap (Step is nil) missed.
+// Gap is a message that one tap (Step is set) or every tap (Step is nil) missed, or that was never transmitted.
 type Gap struct {
 	ID     string  `json:"id"`
 	Parent *string `json:"parent"`
@@ -184,6 +189,15 @@ type Gap struct {
 	End    Time    `json:"end"`
 	// FailureType is set if the captured start of a message that no tap holds whole shows a failure of that type.
 	FailureType string `json:"failure_type,omitempty"`
+	// The remaining fields are set for NotSent. Host is then that of the sender, and Start and End are the estimated raw time of the write.
+	Type       string            `json:"type,omitempty"`
+	Rule       string            `json:"rule,omitempty"`
+	Fields     map[string]any    `json:"fields,omitempty"`
+	ValueNames map[string]string `json:"value_names,omitempty"`
+	Outcome    string            `json:"outcome,omitempty"` // of a call
+	ToHost     string            `json:"to_host,omitempty"`
+	Confidence float64           `json:"confidence,omitempty"`
+	Blocked    *Blocked          `json:"blocked,omitempty"`
 }
 
 // PossibleLoss is a range near the trace in which a tap may have missed messages.

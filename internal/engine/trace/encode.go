@@ -110,6 +110,9 @@ func (e *encoder) addFailure(step *Step) {
 		e.addLiteral(`,"recovered":true`)
 	}
 	e.addOptionalString(`,"cause":`, step.Cause)
+	if len(step.OutcomeCandidates) > 0 {
+		e.addValue(`,"outcome_candidates":`, step.OutcomeCandidates)
+	}
 	if step.CauseConfidence != 0 {
 		e.addFloat(`,"cause_confidence":`, step.CauseConfidence)
 	}
@@ -122,6 +125,19 @@ func (e *encoder) addFailure(step *Step) {
 	if step.Abort != nil {
 		e.addValue(`,"abort":`, step.Abort)
 	}
+	e.addOptionalBlocked(step.Blocked)
+}
+
+func (e *encoder) addOptionalBlocked(blocked *Blocked) {
+	if blocked == nil {
+		return
+	}
+	e.addString(`,"blocked":{"reason":`, blocked.Reason)
+	e.addString(`,"host":`, blocked.Host)
+	e.addOptionalString(`,"component":`, blocked.Component)
+	e.addTime(`,"start":`, blocked.Start)
+	e.addOptionalTime(`,"end":`, blocked.End)
+	e.addLiteral("}")
 }
 
 func (e *encoder) addSelection(selection *Selection) {
@@ -173,6 +189,15 @@ func (e *encoder) addGap(gap *Gap) {
 	e.addString(`,"host":`, gap.Host)
 	e.addRange(gap.Start, gap.End)
 	e.addOptionalString(`,"failure_type":`, gap.FailureType)
+	e.addOptionalString(`,"type":`, gap.Type)
+	e.addOptionalString(`,"rule":`, gap.Rule)
+	e.addFields(gap.Fields, gap.ValueNames)
+	e.addOptionalString(`,"outcome":`, gap.Outcome)
+	e.addOptionalString(`,"to_host":`, gap.ToHost)
+	if gap.Confidence != 0 {
+		e.addFloat(`,"confidence":`, gap.Confidence)
+	}
+	e.addOptionalBlocked(gap.Blocked)
 	e.addLiteral("}")
 }
 

@@ -36,8 +36,8 @@ type accumulator struct {
 	model         *model.Model
 	hosts         map[deployment.HostIndex]*hostTotals
 	faults        map[string]map[string]bool // the hosts of each description
-	flows         map[flow]*FlowReport
-	modelledFlows map[flow]bool
+	flows         map[flowKey]*FlowReport
+	modelledFlows map[flowKey]bool
 	delays        map[string]model.Histogram // by step name
 	sendCounts    map[string]int             // by step name
 	copies        map[string][]fieldCopy     // by step name
@@ -59,7 +59,7 @@ func Check(ctx context.Context, engine *query.Engine, source capture.Source, sam
 	checked := engine.Model()
 	c := checker{session: engine.NewSession(query.SessionOptions{}), observer: observe.NewObserver(checked), totals: accumulator{
 		model: checked, hosts: map[deployment.HostIndex]*hostTotals{}, faults: map[string]map[string]bool{},
-		flows: map[flow]*FlowReport{}, modelledFlows: listModelledFlows(checked),
+		flows: map[flowKey]*FlowReport{}, modelledFlows: listModelledFlows(checked),
 		delays: map[string]model.Histogram{}, sendCounts: map[string]int{}, copies: listFieldCopies(checked),
 	}}
 	var err error

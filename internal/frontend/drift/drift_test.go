@@ -1,6 +1,7 @@
 package drift_test
 
 import (
+	"cmp"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -67,7 +68,8 @@ func TestCheck(t *testing.T) {
 	if len(report.Proposals) != 1 || report.Proposals[0].Name != "route" {
 		t.Errorf("the proposals are %+v, expected the opaque copies of route", report.Proposals)
 	}
-	shiftedStep := report.Delays[0].Rule
+	// The shift of a short delay can stay below the least difference that is a finding.
+	shiftedStep := slices.MaxFunc(report.Delays, func(a, b drift.DelayReport) int { return cmp.Compare(a.ProfiledMedian, b.ProfiledMedian) }).Rule
 	report = checkEditedModel(t, directory, func(m *model.Model) {
 		m.FindRule("RouteManager", "RoutePending").Steps = nil
 		for _, rule := range m.Rules {

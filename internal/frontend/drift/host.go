@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model/deployment"
@@ -31,7 +31,7 @@ type hostTotals struct {
 }
 
 // addTile counts what needs no reconstruction.
-func (a *accumulator) addTile(host deployment.HostIndex, counters decode.Counters, observation *wire.Observation) {
+func (a *accumulator) addTile(host deployment.HostIndex, counters flow.Counters, observation *wire.Observation) {
 	if a.hosts[host] == nil {
 		a.hosts[host] = &hostTotals{
 			HostReport:     HostReport{Host: a.model.Deployment.Hosts[host].Name},

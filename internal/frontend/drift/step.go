@@ -17,16 +17,16 @@ const unknownName = "(unknown)"
 // minConfidence is that from which the position of a step in its run counts as known.
 const minConfidence = 0.8
 
-// flow identifies the messages of one type between two classes.
-type flow struct{ from, messageType, to string }
+// flowKey identifies the messages of one type between two classes.
+type flowKey struct{ from, messageType, to string }
 
 // listModelledFlows returns the flows of all steps and triggers. The class that a rule does not name is empty.
-func listModelledFlows(m *model.Model) map[flow]bool {
-	flows := map[flow]bool{}
+func listModelledFlows(m *model.Model) map[flowKey]bool {
+	flows := map[flowKey]bool{}
 	for _, rule := range m.Rules {
-		flows[flow{"", rule.Trigger, rule.Class}] = true
+		flows[flowKey{"", rule.Trigger, rule.Class}] = true
 		for step := range model.WalkSteps(rule.Steps) {
-			flows[flow{rule.Class, step.Message, step.To}] = true
+			flows[flowKey{rule.Class, step.Message, step.To}] = true
 		}
 	}
 	return flows
@@ -40,7 +40,7 @@ func (a *accumulator) getClass(component deployment.ComponentIndex) string {
 }
 
 // isModelled reports whether a rule has a step or a trigger for the message of step.
-func (a *accumulator) isModelled(key flow, step *infer.Step) bool {
+func (a *accumulator) isModelled(key flowKey, step *infer.Step) bool {
 	if !step.Event.Outbound {
 		key.from = ""
 	} else if step.Kind == wire.KindReply {
@@ -51,7 +51,7 @@ func (a *accumulator) isModelled(key flow, step *infer.Step) bool {
 
 // addStep counts a captured step of host.
 func (a *accumulator) addStep(host deployment.HostIndex, run *infer.Run, step *infer.Step) {
-	key := flow{a.getClass(step.From), unknownName, a.getClass(step.To)}
+	key := flowKey{a.getClass(step.From), unknownName, a.getClass(step.To)}
 	if step.Type != wire.UnknownType {
 		key.messageType = a.model.Types[step.Type].Name
 	}

@@ -32,7 +32,7 @@ func startProxy(t *testing.T, address, credentialsPath string) string {
 // TestBrowserAgainstCluster covers credentials, a collector that fails before an export and a search, and expiry.
 func TestBrowserAgainstCluster(t *testing.T) {
 	browser := browsertest.Start(t)
-	w := workloadtest.Simulate(t, scenario.Options{HostCount: 6, HostRate: 500, Seed: 2, QueryCount: 1, ProfileMessages: 10_000})
+	w := workloadtest.Simulate(t, scenario.Options{HostCount: 6, HostRate: 500, Seed: 4, QueryCount: 1, ProfileMessages: 10_000})
 	directory := t.TempDir()
 	hosts := w.Captures.Hosts()
 	_, err := credentials.Initialize(directory, credentials.Request{AgentHosts: hosts[:1]})

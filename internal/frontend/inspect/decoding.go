@@ -10,6 +10,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -60,7 +61,7 @@ type streamDecoder struct {
 	listMessages bool
 	report       *DecodingReport
 	pending      map[timeline.Tile]packet.Frames
-	parsed       map[timeline.Tile]*decode.Packets
+	parsed       map[timeline.Tile]*flow.Packets
 	err          error // the first of parsing
 }
 
@@ -68,7 +69,7 @@ func newStreamDecoder(options Options) *streamDecoder {
 	return &streamDecoder{
 		decoder: decode.NewDecoder(options.Description, nil), types: options.Description.Types(), listMessages: options.ListMessages,
 		report:  &DecodingReport{UnitCounts: map[string]int{}, SignalCounts: map[string]int{}, TypeCounts: map[string]int{}},
-		pending: map[timeline.Tile]packet.Frames{}, parsed: map[timeline.Tile]*decode.Packets{},
+		pending: map[timeline.Tile]packet.Frames{}, parsed: map[timeline.Tile]*flow.Packets{},
 	}
 }
 
@@ -77,16 +78,16 @@ func (d *streamDecoder) addFrame(frame capture.Packet) {
 	if d.pending[tile] == nil {
 		d.decodeBefore(timeline.TileAt(frame.Time - decodingDelay))
 		oldest := timeline.TileAt(frame.Time - retention)
-		maps.DeleteFunc(d.parsed, func(tile timeline.Tile, _ *decode.Packets) bool { return tile < oldest })
+		maps.DeleteFunc(d.parsed, func(tile timeline.Tile, _ *flow.Packets) bool { return tile < oldest })
 	}
 	frame.Data = bytes.Clone(frame.Data)
 	d.pending[tile] = append(d.pending[tile], frame)
 	delete(d.parsed, tile)
 }
 
-var noPackets decode.Packets
+var noPackets flow.Packets
 
-func (d *streamDecoder) readPackets(tile timeline.Tile) *decode.Packets {
+func (d *streamDecoder) readPackets(tile timeline.Tile) *flow.Packets {
 	if d.parsed[tile] == nil && d.pending[tile] == nil {
 		return &noPackets
 	} else if d.parsed[tile] == nil {

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
 )
@@ -40,7 +40,7 @@ type byteSet struct {
 }
 
 func (s *byteSet) addRange(sequence uint32, length int) {
-	s.last += int64(decode.Subtract(sequence, uint32(s.last)))
+	s.last += int64(flow.Subtract(sequence, uint32(s.last)))
 	s.ranges = append(s.ranges, timeline.Range{Start: s.last, End: s.last + int64(length)})
 	if len(s.ranges) > 2*s.mergedCount+16 {
 		s.ranges = timeline.MergeRanges(s.ranges)

@@ -33,6 +33,8 @@ func ListExplained(current *trace.Trace, tree *trace.Tree, selectedIDs []string)
 		if node := tree.ByID[id]; node != nil && node.Step != nil && !origins[cmp.Or(node.Step.Cause, id)] {
 			explained = append(explained, node.Step)
 			origins[cmp.Or(node.Step.Cause, id)] = true
+		} else if node != nil && node.Step == nil && node.Gap.Outcome != "" { // an unsent call that caused no step
+			explained = append(explained, &trace.Step{ID: id, Failure: true, Cause: id, CauseConfidence: node.Gap.Confidence})
 		}
 	}
 	return explained
@@ -49,7 +51,9 @@ func describeMessage(message trace.Reference) string {
 }
 
 func describeOrigin(node *trace.Node) string {
-	if node.Step == nil {
+	if node.Step == nil && node.Gap.Reason == trace.NotSent {
+		return describeMessage(trace.NewGapReference(node.Gap)) + "; it never left " + formatName(node.Gap.Host)
+	} else if node.Step == nil {
 		return fmt.Sprintf("a message from %s to %s that every tap missed", formatName(node.Gap.From), formatName(node.Gap.To))
 	}
 	description := describeMessage(trace.NewReference(node.Step))
@@ -84,6 +88,9 @@ func (t *tracePrinter) printCause(failure *trace.Step) {
 		t.printLine("%s %s", title, t.applyStyle(styleHeading, describeOrigin(origin)))
 		t.printLine("%s%s, %s, at %s", causeIndent, getLabel(origin), t.formatCertainty(failure.CauseConfidence), t.formatSendTime(origin))
 	}
+	if blocked := getBlocked(origin); blocked != nil {
+		t.printLine("%s %s", t.applyStyle(styleHeading, "Why:  "), t.describeBlocked(blocked))
+	}
 	if origin.Step != nil {
 		for _, link := range origin.Step.Links {
 			t.printLink(link)
@@ -108,8 +115,7 @@ func FindStatedCause(tree *trace.Tree, failure *trace.Step) *trace.Candidate {
 	} else if origin.Step != nil {
 		return &trace.Candidate{Reference: trace.NewReference(origin.Step), Probability: failure.CauseConfidence}
 	}
-	lost := trace.Reference{Step: origin.ID(), Label: trace.Lost, From: origin.Gap.From, To: origin.Gap.To}
-	return &trace.Candidate{Reference: lost, Probability: failure.CauseConfidence}
+	return &trace.Candidate{Reference: trace.NewGapReference(origin.Gap), Probability: failure.CauseConfidence}
 }
 
 // ListSelectedSteps returns the ids of the steps that the query of answer asked about, by trace id.

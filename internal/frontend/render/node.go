@@ -33,7 +33,10 @@ func (t *tracePrinter) formatLabel(node *trace.Node) string {
 }
 
 func (t *tracePrinter) printMessage(node *trace.Node) {
-	if gap := node.Gap; gap != nil {
+	if gap := node.Gap; gap != nil && gap.Reason == trace.NotSent {
+		t.printUnsent(node)
+		return
+	} else if gap != nil {
 		t.printStrings(formatName(gap.From), " → ", formatName(gap.To), " ")
 		t.printWord(styleWarning, "message missed by every tap ("+Escape(gap.Reason)+")")
 		if gap.FailureType != "" {
@@ -122,6 +125,9 @@ func (t *tracePrinter) listNotes(node *trace.Node) []string {
 		}
 		return notes
 	}
+	if len(node.Step.OutcomeCandidates) > 0 {
+		notes = append(notes, t.applyStyle(styleWarning, "the captures allow: "+FormatOutcomeCandidates(node.Step.OutcomeCandidates)))
+	}
 	for _, alternative := range node.Step.Alternatives {
 		note := "alternative (" + formatConfidence(alternative.Confidence) + "): " + Escape(alternative.Rule)
 		if alternative.Type != "" {
@@ -134,4 +140,13 @@ func (t *tracePrinter) listNotes(node *trace.Node) []string {
 		notes = append(notes, t.applyStyle(styleWarning, note))
 	}
 	return notes
+}
+
+// FormatOutcomeCandidates returns each outcome with its confidence.
+func FormatOutcomeCandidates(candidates []trace.OutcomeCandidate) string {
+	texts := make([]string, len(candidates))
+	for index, candidate := range candidates {
+		texts[index] = Escape(candidate.Outcome) + " (" + formatConfidence(candidate.Confidence) + ")"
+	}
+	return strings.Join(texts, " or ")
 }

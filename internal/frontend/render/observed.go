@@ -17,8 +17,9 @@ func SelectObserved(answer *trace.Answer) *trace.Answer {
 			}
 		}
 		for _, gap := range current.Gaps {
-			gap.Parent = nil
-			gaps = append(gaps, gap)
+			if gap.Parent = nil; gap.Reason != trace.NotSent {
+				gaps = append(gaps, gap)
+			}
 		}
 		current.Steps = steps
 		current.Gaps = gaps
@@ -41,13 +42,13 @@ func removeInference(step trace.Step) trace.Step {
 		step.Parent = nil
 	}
 	if hasInferredOutcome(&step) {
-		step.Failure, step.Outcome = false, ""
+		step.Failure, step.Outcome, step.OutcomeCandidates = false, "", nil
 	}
 	return step
 }
 
 // hasInferredOutcome reports whether step is a failure that no packet proves.
 func hasInferredOutcome(step *trace.Step) bool {
-	return step.Outcome == trace.Timeout || step.Outcome == trace.Aborted && step.Abort == nil ||
+	return len(step.OutcomeCandidates) > 0 || step.Outcome == trace.Timeout || step.Outcome == trace.Aborted && step.Abort == nil ||
 		step.Type == trace.UnknownType && step.Outcome == ""
 }

@@ -30,7 +30,7 @@ func (b *builder) countRule(rule *model.Rule) []align.Path {
 		lastFirings := map[*profile.Endpoint]int64{}
 		for _, timer := range triggers { // timers are roots, so they are in time order
 			if last, found := lastFirings[timer.To]; found {
-				rule.Period.Add(timer.SendTime - last)
+				rule.Period.Add((timer.SendTime - last) / (1 + timer.UnsampledCount))
 			}
 			lastFirings[timer.To] = timer.SendTime
 		}

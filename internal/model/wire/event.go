@@ -66,7 +66,12 @@ type Event struct {
 	// BodyDelay is how many nanoseconds after EffectiveTime the body of a received HTTP message ended. Its receiver can have
 	// acted before that. If IsCutResponse has the Time of its header, since its close lies in a later tile, that is the end at either host.
 	BodyDelay int64
+	// MaxQueueDelay is how many nanoseconds before Time a message in the backlog of a Block can have been written. Otherwise it is 0.
+	MaxQueueDelay int64
 }
+
+// GetEarliestWriteTime returns the time before which e, which is outbound, was not written. Its Time is the latest one.
+func (e *Event) GetEarliestWriteTime() int64 { return e.Time - e.MaxQueueDelay }
 
 // MaxBodyDelay is the Event.BodyDelay of a body that ends at least that late, or never. Only one whose end was captured has more.
 const MaxBodyDelay = timeline.TileLength
@@ -124,6 +129,9 @@ type Observation struct {
 	Awaited []timeline.Missing
 	// Resets holds the TCP resets and RaSTA disconnections, sorted by Time, with only ID.Flow, Time, Peer and Outbound known.
 	Resets []Message
+	// Blocks holds the blocked intervals of the connections that have a packet in the tile. An open one continues through
+	// the tiles in which its connection has none.
+	Blocks []Block
 	// HasMoves is set if an event shows a component on a host other than its primary one.
 	HasMoves bool
 }

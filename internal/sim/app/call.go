@@ -43,7 +43,6 @@ func (n *Node) makeCallKey(callee int, id uint64) callKey {
 }
 
 func (a *activation) startCalls(step *Step, shared *sharedStep, next func()) {
-	runtime := a.node.runtime
 	group := a.newCallGroup(step, next)
 	group.shared = shared
 	for _, receiver := range a.selectReceivers(step) {
@@ -56,7 +55,7 @@ func (a *activation) startCalls(step *Step, shared *sharedStep, next func()) {
 	if len(group.unanswered) == 0 {
 		group.resumeActivation()
 	} else if step.Timeout > 0 {
-		runtime.Schedule(runtime.Now()+int64(step.Timeout), group.expireCalls)
+		a.scheduleTask(a.node.runtime.Now()+int64(step.Timeout), group.expireCalls)
 		a.node.pauseIfPending(step.Timeout)
 	}
 }
@@ -168,6 +167,7 @@ func (g *callGroup) expireCalls() {
 }
 
 func (g *callGroup) failCall(call *Message, reason uint64) {
+	call.FailureTime = g.activation.node.runtime.Now()
 	g.activation.failures = append(g.activation.failures, failure{message: call, reason: reason, step: g.step})
 	g.noteLastFailure()
 }

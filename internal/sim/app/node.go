@@ -59,6 +59,10 @@ type instance struct {
 	workers    []int64          // the time at which each worker becomes free
 	lastCallID map[int]uint64   // by callee
 	listenTime int64            // it refuses connections before this time
+	// The effects of a Fault: tasks wait in backlog while isStalled is set, and each reply waits about replyDelay.
+	isStalled  bool
+	backlog    []func()
+	replyDelay time.Duration
 	resources
 }
 
@@ -122,6 +126,7 @@ func (n *Node) Start() {
 		n.startPoissonProcess(n.system.PauseRate, n.startPause)
 	}
 	n.scheduleFailovers()
+	n.scheduleFaults()
 }
 
 // startPause pauses the process now or, as often, just after a call whose timeout expires in the pause.
@@ -216,7 +221,7 @@ func (n *Node) startTimer(component int, handler *Handler) {
 	jitter := int64(float64(period) * timerJitter)
 	sampleInterval := func() int64 { return period - jitter + n.random.Int64N(2*jitter+1) }
 	n.repeatTask(n.random.Int64N(period), sampleInterval, func() {
-		if n.findActiveInstance(n.system.GetPrimary(component)) == component {
+		if n.findActiveInstance(n.system.GetPrimary(component)) == component && !n.findInstance(component).isStalled {
 			n.runtime.Send(&Message{Type: handler.timerType, From: component, To: component})
 		}
 	})

@@ -34,6 +34,9 @@ func (a *activation) sampleService(step *Step) (duration int64) {
 	if step.Service > 0 {
 		duration = a.node.sampleDuration(step.Service, serviceSigma)
 	}
+	if step.Operation == Reply && a.instance.replyDelay > 0 {
+		duration += SampleLogNormal(a.node.random, a.instance.replyDelay, serviceSigma)
+	}
 	if a.sampleFault(step.StallProbability) {
 		duration += int64(step.Stall) - a.node.random.Int64N(int64(step.Stall)/10)
 	}

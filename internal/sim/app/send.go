@@ -2,16 +2,15 @@ package app
 
 // runAfterDelays runs task after the service time, the queueing and the gap of step, unless the node crashes.
 func (a *activation) runAfterDelays(step *Step, task func()) {
-	runtime := a.node.runtime
 	runIfAlive := func() {
 		if a.isAlive() {
 			task()
 		}
 	}
 	if service := a.sampleService(step); service > 0 {
-		runtime.Schedule(runtime.Now()+service, func() { runtime.Schedule(a.reserveWorker(step), runIfAlive) })
+		a.scheduleTask(a.node.runtime.Now()+service, func() { a.scheduleTask(a.reserveWorker(step), runIfAlive) })
 	} else {
-		runtime.Schedule(a.reserveWorker(step), runIfAlive)
+		a.scheduleTask(a.reserveWorker(step), runIfAlive)
 	}
 }
 
@@ -69,7 +68,7 @@ func (a *activation) selectReceivers(step *Step) []int {
 }
 
 func (a *activation) newMessage(step *Step, receiver int) *Message {
-	message := &Message{Type: step.messageType, From: a.instance.index, To: receiver, Parent: a.trigger, Unmodeled: step.Unmodeled}
+	message := &Message{Type: step.messageType, From: a.instance.index, To: receiver, Parent: a.trigger, Step: step, Unmodeled: step.Unmodeled}
 	if message.Type.Failure {
 		a.attributeFailure(message, step)
 	}

@@ -30,6 +30,7 @@ type System struct {
 	PauseRate   float64
 	PauseLength time.Duration
 	Failovers   []Failover
+	Faults      []Fault `json:",omitempty"`
 
 	handlers map[handlerKey]*Handler
 }
@@ -158,6 +159,10 @@ type Message struct {
 	TimedOut bool
 	// Aborted is set on a call when its caller finds the connection closed or refused.
 	Aborted bool
+	// FailureTime is the time at which TimedOut or Aborted was set.
+	FailureTime int64
+	// Step is the step that sent the message. It is nil for a timer and for a decoded message.
+	Step *Step
 	// Refused is set on a hidden message whose receiver does not listen. It is not delivered.
 	Refused bool
 	// Recovered is set on a failure message (as delivered) or a call, once its retry has succeeded.

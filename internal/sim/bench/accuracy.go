@@ -8,21 +8,30 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"kilntrace/internal/base/input"
 	"kilntrace/internal/sim/scenario"
 	"kilntrace/internal/sim/score"
 	"kilntrace/internal/sim/testbed"
 	"kilntrace/internal/sim/workload"
 )
 
-// Matrix selects the workloads of an accuracy measurement: every combination of a scenario, an application
+// The kinds of model for a simulated workload.
+const (
+	StructureModel = "structure" // from the scenario's structure and profile
+	SpansModel     = "spans"     // see scenario.Options.SpansOnly
+)
+
+// Matrix selects the workloads of an accuracy measurement: every combination of a scenario, an application, a kind of model
 // and a seed, and the given directories.
 type Matrix struct {
 	Options                 scenario.Options // the size of the simulated workloads
 	Scenarios, Applications []string
+	Models                  []string // StructureModel or SpansModel
 	Seeds                   []uint
 	Workloads               []string
 	Concurrency             int
@@ -42,6 +51,11 @@ type cell struct {
 // MeasureAccuracy answers the failure queries of every workload from its capture files. Simulated
 // workloads stay in the workspace only if that is not temporary. With an error, the table holds the other workloads.
 func MeasureAccuracy(ctx context.Context, workspace *testbed.Workspace, matrix Matrix) (Table, error) {
+	for _, kind := range matrix.Models {
+		if kind != StructureModel && kind != SpansModel {
+			return nil, input.Errorf("unknown kind of model %q; expected %s or %s", kind, StructureModel, SpansModel)
+		}
+	}
 	table, cells := matrix.listCells(workspace.Directory)
 	var mutex sync.Mutex
 	var group errgroup.Group
@@ -72,36 +86,38 @@ func MeasureAccuracy(ctx context.Context, workspace *testbed.Workspace, matrix M
 func (m *Matrix) listCells(parentDirectory string) (table Table, cells []cell) {
 	for _, scenarioName := range m.Scenarios {
 		for _, application := range m.Applications {
-			row := &Row{Name: scenarioName + ", " + application}
-			table = append(table, row)
-			for _, seed := range m.Seeds {
-				options := m.Options
-				name := fmt.Sprintf("%s-%s-%d", scenarioName, application, seed)
-				options.Scenario = scenarioName
-				options.Application = application
-				options.Seed = uint64(seed)
-				cells = append(cells, cell{
-					row:         row,
-					name:        name,
-					directory:   filepath.Join(parentDirectory, filepath.Base(name)),
-					profileName: workload.ProfileFile,
-					options:     &options,
-				})
+			for _, kind := range m.Models {
+				row, options := &Row{Name: scenarioName + ", " + application}, m.Options
+				options.Scenario, options.Application, options.SpansOnly = scenarioName, application, kind == SpansModel
+				if options.SpansOnly {
+					row.Name += ", " + SpansModel
+				}
+				table, cells = append(table, row), append(cells, m.listSeedCells(row, options, parentDirectory)...)
 			}
 		}
 	}
 	for _, directory := range m.Workloads {
-		addRow := func(name, profileName string) {
-			row := &Row{Name: name}
-			table = append(table, row)
-			cells = append(cells, cell{row: row, name: name, directory: directory, profileName: profileName, options: nil})
-		}
-		addRow(filepath.Base(directory), workload.ProfileFile)
-		if _, err := os.Stat(filepath.Join(directory, workload.SpanDirectory)); err == nil {
-			addRow(filepath.Base(directory)+" from spans", workload.SpanDirectory)
+		for _, profile := range []struct{ kind, suffix, name string }{
+			{StructureModel, "", workload.ProfileFile}, {StructureModel, " from spans", workload.SpanDirectory},
+			{SpansModel, ", " + SpansModel, workload.SpansOnlyDirectory},
+		} {
+			_, err := os.Stat(filepath.Join(directory, profile.name))
+			if slices.Contains(m.Models, profile.kind) && (err == nil || profile.name != workload.SpanDirectory) {
+				row := &Row{Name: filepath.Base(directory) + profile.suffix}
+				table, cells = append(table, row), append(cells, cell{row: row, name: row.Name, directory: directory, profileName: profile.name})
+			}
 		}
 	}
 	return table, cells
+}
+
+func (m *Matrix) listSeedCells(row *Row, options scenario.Options, parentDirectory string) (cells []cell) {
+	for _, seed := range m.Seeds {
+		options.Seed = uint64(seed)
+		name := fmt.Sprintf("%s-%d", strings.ReplaceAll(row.Name, ", ", "-"), seed)
+		cells = append(cells, cell{row, name, filepath.Join(parentDirectory, filepath.Base(name)), workload.ProfileFile, new(options)})
+	}
+	return cells
 }
 
 func (c cell) measureAccuracy(

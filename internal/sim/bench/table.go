@@ -58,19 +58,29 @@ func (t Table) SumRows() *Row {
 var (
 	// rangeMetrics are printed with their range over the seeds.
 	rangeMetrics = []string{
-		score.StatedCause, score.ConfidentCauses, score.ConfidentCausesWrong, score.Exact, score.ConfidentTracesWrong,
-		score.ConfidentStepsWrong,
+		score.StatedCause, score.FaultyHost, score.ConfidentCauses, score.ConfidentCausesWrong, score.Complete, score.CompleteExceptDead,
+		score.Exact, score.ConfidentTracesWrong, score.ConfidentStepsWrong,
 	}
 	tableMetrics = append(slices.Clip(rangeMetrics),
 		score.StatedOrigin, score.CandidateOrigin, score.RootCause, score.RequestLink, score.HiddenPrecision, score.HiddenRecall,
-		score.Confident, score.ConfidentSteps, score.Complete)
+		score.Confident, score.ConfidentSteps)
 )
+
+// listColumns returns tableMetrics and then the other optional metrics, without the optional ones that have no trial in total.
+func listColumns(total *score.Report) (metrics []string) {
+	for _, metric := range slices.Concat(tableMetrics, score.OptionalMetricNames) {
+		if !slices.Contains(metrics, metric) && (total.Metrics[metric].Total > 0 || !slices.Contains(score.OptionalMetricNames, metric)) {
+			metrics = append(metrics, metric)
+		}
+	}
+	return metrics
+}
 
 // String returns the table in Markdown.
 func (t Table) String() string {
 	var text strings.Builder
 	total := t.SumRows()
-	metrics := slices.Concat(tableMetrics, total.Accuracy.ListOptionalMetrics())
+	metrics := listColumns(&total.Accuracy)
 	fmt.Fprintf(&text, "| workload | failures | traces | %s | violations | CPU s |\n|%s\n",
 		strings.Join(metrics, " | "), strings.Repeat("---|", len(metrics)+5))
 	for _, row := range append(t, total) {

@@ -156,7 +156,7 @@ func (b *Application) addTrackElements(p Parameters) {
 		newReply("PointDetected"))
 	throw := withService(p.scaleService(80))
 	b.addHandler(pointMachine, "DriveMachine",
-		newFault(0.0018, newReply("MachineStalled", throw, withReason(pointObstructed))),
+		newFault(0.003, newReply("MachineStalled", throw, withReason(pointObstructed))),
 		newReply("EndPositionReached", throw, withStall(0.0004, p.scaleTimeout(420))))
 	lower := withService(p.scaleService(100))
 	b.addHandler(levelCrossing, "CloseBarrier",
@@ -173,7 +173,7 @@ func (b *Application) addSignals(p Parameters) {
 	).Period = 200 * time.Millisecond
 	prove := withService(p.scaleService(10))
 	b.addHandler(lampDriver, "DriveLamp",
-		newFault(0.002, newReply("LampFailed", prove, withReason(filamentBroken))),
+		newFault(0.0035, newReply("LampFailed", prove, withReason(filamentBroken))),
 		newReply("LampProved", prove))
 }
 

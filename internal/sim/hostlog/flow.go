@@ -15,6 +15,7 @@ type flowLog struct {
 	messages      []Index
 	packets       []tappedPacket
 	maxPacketSize uint32
+	offeredEnd    uint32 // follows the last position that was offered to the tap
 }
 
 type tappedPacket struct {
@@ -47,6 +48,9 @@ func (l *Log) AddPacket(offered *packet.Packet, rawTime int64, dropped bool) {
 	} else if offered.Flags&packet.SYN != 0 {
 		flow.firstSequence = offered.Sequence + 1
 	}
+	if size > 0 {
+		flow.offeredEnd = max(flow.offeredEnd, offered.Sequence-flow.firstSequence+size)
+	}
 	l.counters.TapPackets++
 	if dropped {
 		l.counters.TapDrops++
@@ -63,6 +67,23 @@ func (l *Log) CountKernelDrops(count int64) {
 	defer l.mutex.Unlock()
 	l.counters.TapPackets += count
 	l.counters.TapDrops += count
+}
+
+// FindSighting returns what the tap holds of the message at key.
+func (l *Log) FindSighting(key SizedKey) simulate.Sighting {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	flowIndex := l.internFlow(key.Flow)
+	return l.flows[flowIndex-1].findSighting(&entry{position: key.Position, size: uint16(key.Size)}).convertSighting()
+}
+
+// FindTransmission returns the sequence number of the host's own message at key, and whether any of its bytes was offered to the tap.
+func (l *Log) FindTransmission(key Key) (sequence uint32, hasLeft bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	flowIndex := l.internFlow(key.Flow)
+	flow := l.flows[flowIndex-1]
+	return flow.firstSequence + key.Position, key.Position < flow.offeredEnd
 }
 
 func (f *flowLog) findSighting(message *entry) Sighting {

@@ -45,6 +45,7 @@ type host struct {
 	datagramSockets   map[netip.AddrPort]int
 	datagramSequences map[packet.Flow]uint32
 	buffer            []byte
+	history           *history // nil unless the run is recorded
 }
 
 // tag is the app.Message.Tag of every message.
@@ -77,12 +78,12 @@ func Run(ctx context.Context, site *Site, indexes []int, options Options) error 
 	return group.Wait()
 }
 
-func runHost(ctx context.Context, group *errgroup.Group, site *Site, index int, options Options) error {
+// newHost returns a host without sockets. The caller must call closeAll.
+func newHost(site *Site, index int) (*host, error) {
 	loop, err := newEventLoop()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer loop.closeAll()
 	h := &host{
 		eventLoop: loop, system: site.System, index: index, log: hostlog.NewLog(site.System, index),
 		random: site.newRandom(payloadStream, index), connections: map[netip.AddrPort]*connection{},
@@ -91,6 +92,15 @@ func runHost(ctx context.Context, group *errgroup.Group, site *Site, index int, 
 	}
 	h.node = app.NewNode(site.System, index, h, site.Options.Seed)
 	h.node.Origin = site.Origin
+	return h, nil
+}
+
+func runHost(ctx context.Context, group *errgroup.Group, site *Site, index int, options Options) error {
+	h, err := newHost(site, index)
+	if err != nil {
+		return err
+	}
+	defer h.closeAll()
 	if err := h.attachNetwork(ctx, group, site, options.Bridge); err != nil {
 		return err
 	}
@@ -167,7 +177,7 @@ func (h *host) Send(message *app.Message) {
 		if message.Type.Kind != app.KindTimer {
 			deadline += simulate.SampleLocalTransit(h.random)
 		}
-		h.Schedule(deadline, func() { h.node.Deliver(message) })
+		h.Schedule(deadline, func() { h.deliverMessage(message) })
 	case message.Type.Transport == app.TCP:
 		h.findConnection(message).writeMessage(message)
 	default:
@@ -175,10 +185,24 @@ func (h *host) Send(message *app.Message) {
 	}
 }
 
+// deliverMessage passes message to its receiver, once that is not stalled.
+func (h *host) deliverMessage(message *app.Message) {
+	h.node.RunOrQueue(message.To, func() {
+		if h.history != nil && !h.node.IsDown() {
+			h.history.deliveries = append(h.history.deliveries, hostlog.Event{Message: message, Time: h.Now()})
+		}
+		h.node.Deliver(message)
+	})
+}
+
 func (h *host) logMessage(message *app.Message, key hostlog.Key, size int, source *connection) {
-	message.Tag = tag{connection: source, index: h.log.AddEvent(hostlog.Event{
+	event := hostlog.Event{
 		Message: message, Time: h.Now(), Parent: getTag(message.Parent).index, Cause: getTag(message.Cause).index, Key: key, Size: size,
-	})}
+	}
+	message.Tag = tag{connection: source, index: h.log.AddEvent(event)}
+	if h.history != nil {
+		h.history.events = append(h.history.events, event)
+	}
 	h.logLink(message)
 }
 

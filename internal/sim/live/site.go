@@ -37,10 +37,17 @@ type Site struct {
 	LogPort    uint16
 }
 
+func canRunLive(c simulate.Conditions) bool {
+	return !c.Wrap && c.ClockStep == 0 && c.CrashCount == 0 && c.UDPLoss == 0
+}
+
 // NewSite returns the site of plan, or an input error if its conditions cannot be produced live.
 func NewSite(plan *scenario.Plan) (*Site, error) {
-	if c := plan.Conditions; c.Wrap || c.ClockStep > 0 || c.CrashCount > 0 || c.UDPLoss > 0 {
+	if !canRunLive(plan.Conditions) {
 		return nil, input.Errorf("scenario %s can only be simulated", plan.Scenario)
+	}
+	if len(plan.Production.Faults) > 0 {
+		return nil, input.Errorf("scenario %s needs the network of kilnsim record or kilnsim simulate", plan.Scenario)
 	}
 	return &Site{
 		Options:    plan.Options,

@@ -106,7 +106,7 @@ func (h *host) receiveMessage(message *app.Message, key hostlog.Key, size int, s
 	h.node.ResolveInstances(message)
 	if h.system.Components[message.To].Host == h.index {
 		h.logMessage(message, key, size, source)
-		h.node.Deliver(message)
+		h.deliverMessage(message)
 	}
 }
 

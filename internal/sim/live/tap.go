@@ -110,16 +110,22 @@ func (t *tap) copyPackets(ctx context.Context) error {
 	return nil
 }
 
-func (t *tap) copyPacket(frame *packet.Frame) error {
-	var parsed packet.Packet
-	if !t.parser.Parse(frame, &parsed) || parsed.Unreachable ||
-		!slices.Contains(t.addresses, parsed.Source.Addr()) && !slices.Contains(t.addresses, parsed.Destination.Addr()) {
-		return nil
+// parseFrame returns a TCP or UDP packet in the form that hostlog.Log.AddPacket takes.
+func parseFrame(parser *packet.Parser, system *app.System, frame *packet.Frame) (parsed packet.Packet, isValid bool) {
+	if !parser.Parse(frame, &parsed) || parsed.Unreachable {
+		return parsed, false
 	}
 	if parsed.Protocol == packet.UDP {
-		protocol := t.system.FindProtocol(app.UDP)
-		_, sequence, _, _ := t.system.DecodeMessage(protocol, parsed.Payload) // no message has the sequence 0 of an error
+		_, sequence, _, _ := system.DecodeMessage(system.FindProtocol(app.UDP), parsed.Payload) // no message has the sequence 0 of an error
 		parsed.Sequence = uint32(sequence)
+	}
+	return parsed, true
+}
+
+func (t *tap) copyPacket(frame *packet.Frame) error {
+	parsed, isValid := parseFrame(&t.parser, t.system, frame)
+	if !isValid || !slices.Contains(t.addresses, parsed.Source.Addr()) && !slices.Contains(t.addresses, parsed.Destination.Addr()) {
+		return nil
 	}
 	rawTime := t.clock.convertTime(frame.Time)
 	dropped := t.ownBursts.SampleDrop(frame.Time, t.random) || t.sharedBursts.SampleDrop(frame.Time, t.random)

@@ -6,7 +6,6 @@ import (
 	"io"
 	"math"
 	"net/netip"
-	"path/filepath"
 	"regexp"
 	"slices"
 
@@ -34,7 +33,8 @@ type matcher struct {
 }
 
 // matchCaptures sets the flow, the sequence number and the sightings of each message between hosts. It
-// returns the flows, and the time that all captures cover. It refuses a capture with loss, since that shifts the N of every later id.
+// returns the flows, and the time that the captures of all hosts that keep their power cover. It
+// refuses a capture with loss, since that shifts the N of every later id.
 func (r *run) matchCaptures(directory string) ([]*simulate.Flow, timeline.Range, error) {
 	m := &matcher{run: r, flowsByID: map[[2]netip.AddrPort]*simulate.Flow{}}
 	span := timeline.Range{End: math.MaxInt64}
@@ -42,12 +42,15 @@ func (r *run) matchCaptures(directory string) ([]*simulate.Flow, timeline.Range,
 		if !host.Captured {
 			continue
 		}
-		path := filepath.Join(directory, host.Name+".pcap")
-		covered, err := m.matchFile(path, index)
-		if err != nil {
-			return nil, span, input.Errorf("%s: %w", path, err)
+		for _, path := range simulate.ListCapturePaths(r.system, index, directory) {
+			covered, err := m.matchFile(path, index)
+			if err != nil {
+				return nil, span, input.Errorf("%s: %w", path, err)
+			}
+			if len(r.system.ListPowerLosses(index)) == 0 {
+				span = span.Intersect(covered)
+			}
 		}
-		span = span.Intersect(covered)
 	}
 	for id, step := range r.steps {
 		switch {
@@ -56,6 +59,7 @@ func (r *run) matchCaptures(directory string) ([]*simulate.Flow, timeline.Range,
 			delete(r.steps, id)
 		default: // it had no connection
 			step.Flow = &simulate.Flow{Transport: app.TCP, Hosts: r.listHosts(step)}
+			step.NotSent = true
 		}
 	}
 	return m.flows, span, nil

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/sim/app"
@@ -26,6 +27,8 @@ type record struct {
 	ReceiveTime       int64 `json:"receive_ns"`
 	TimedOut          bool  `json:"timed_out"`
 	Aborted           bool
+	FailureTime       int64         `json:"failure_ns"`
+	Timeout           time.Duration `json:"timeout_ns"`
 	Link              *struct {
 		Kind     string
 		Messages []string
@@ -128,6 +131,7 @@ func (r *run) fillStep(logged *record) (err error) {
 	step.Parent, step.Cause = findMessage(logged.Parent), findMessage(logged.Cause)
 	step.SendTime, step.ReceiveTime = logged.SendTime, logged.ReceiveTime
 	step.TimedOut, step.Aborted = logged.TimedOut, logged.Aborted
+	step.FailureTime, step.Step = logged.FailureTime, &app.Step{Timeout: logged.Timeout}
 	if logged.Link != nil {
 		step.Link = &app.Link{Kind: logged.Link.Kind}
 		for _, id := range logged.Link.Messages {

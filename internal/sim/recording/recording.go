@@ -13,9 +13,10 @@ import (
 	"kilntrace/internal/sim/workload"
 )
 
-// The directories with the message logs of the traced run and of the captured run.
+// The directories with the message logs of the traced runs and of the captured run.
 const (
 	testLogDirectory       = "logs/test"
+	spansOnlyLogDirectory  = "logs/spans-only"
 	productionLogDirectory = "logs/production"
 )
 
@@ -26,6 +27,14 @@ func WriteWorkload(directory string, seed uint64) (queryCount int, err error) {
 	if err != nil {
 		return 0, err
 	}
+	return writeWorkload(directory, &scenario.Plan{Production: system, Options: scenario.Options{
+		Application: "recorded", Scenario: "http", Seed: seed, QueryCount: scenario.MaxQueryCount,
+	}}, 0)
+}
+
+// writeWorkload is WriteWorkload for the system of plan, whose faults count from origin.
+func writeWorkload(directory string, plan *scenario.Plan, origin int64) (queryCount int, err error) {
+	system := plan.Production
 	testRun, err := readRun(system, filepath.Join(directory, testLogDirectory))
 	if err != nil {
 		return 0, err
@@ -42,10 +51,8 @@ func WriteWorkload(directory string, seed uint64) (queryCount int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	plan := &scenario.Plan{Production: system, Options: scenario.Options{
-		Application: "recorded", Scenario: "http", Seed: seed, QueryCount: scenario.MaxQueryCount,
-	}}
-	result := &simulate.Result{Traces: production.buildTraces(), Flows: flows}
+	result := &simulate.Result{Traces: production.buildTraces(), Flows: flows, Origin: origin}
+	simulate.AttributeFaults(system, result)
 	middle := (span.Start + span.End) / 2
 	summary, err := workload.GenerateQueries(directory, plan, result, span, []timeline.Range{{Start: middle, End: (middle + span.End) / 2}})
 	return summary.QueryCount, err

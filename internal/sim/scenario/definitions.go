@@ -17,21 +17,25 @@ var fullConditions = simulate.Conditions{
 
 // definition is a scenario, given by its differences from the full conditions.
 type definition struct {
-	name          string
-	eventHeavy    bool
-	heldLocks     bool
-	separatePeers bool
-	minDuration   time.Duration
+	name             string
+	eventHeavy       bool
+	heldLocks        bool
+	separatePeers    bool
+	setsServiceTimes bool // a modifier does, so they are not calibrated
+	minDuration      time.Duration
+	loadShare        float64 // if not 0, it scales the message rates of production and the test environment
 	// modifiers change production and the test environment, with equal random numbers.
 	modifiers []modifier
 	// raiseLoad and changePlan run once both are calibrated.
 	raiseLoad  func(*builder) error
 	changePlan func(*builder)
+	// faults add the outages of production, in order.
+	faults []func(*outage)
 	// isAffected, if not nil, limits failure queries to the traces with such a step.
 	isAffected func(*simulate.Step) bool
 }
 
-var definitions = append([]*definition{
+var definitions = slices.Concat([]*definition{
 	{name: "full"},
 	{name: "concurrent", raiseLoad: (*builder).raiseConcurrency},
 	{name: "hot10", raiseLoad: func(b *builder) error { return b.raiseHostRate(10) }},
@@ -48,10 +52,13 @@ var definitions = append([]*definition{
 	{name: "controller-death", changePlan: (*builder).addCrashes},
 	{name: "stale-model", changePlan: (*builder).outdateModel},
 	{name: "nothing-hidden", separatePeers: true},
-}, realProgramDefinitions...)
+	{name: NoFault, minDuration: outageDuration, modifiers: []modifier{design.HandleAborts}},
+}, realProgramDefinitions, outageDefinitions)
 
 // ListNames returns the names of the scenarios.
-func ListNames() []string {
+func ListNames() []string { return listNames(definitions) }
+
+func listNames(definitions []*definition) []string {
 	names := make([]string, len(definitions))
 	for i, listed := range definitions {
 		names[i] = listed.name

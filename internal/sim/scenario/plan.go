@@ -52,6 +52,8 @@ type Options struct {
 	ProfileMessages int
 	// ProfileProduction takes the profile from another run of production, not from the test environment.
 	ProfileProduction bool
+	// SpansOnly leaves out the structure, and keeps every timeout out of the profile.
+	SpansOnly bool
 	// Provoke adds the system's provocation, and makes its refusal the first query.
 	Provoke bool
 	// Loop writes packets that a replay can repeat. The load is raised, so that HostRate is the mean of a
@@ -105,8 +107,21 @@ func Build(options Options) (*Plan, error) {
 	if selected.changePlan != nil {
 		selected.changePlan(b)
 	}
+	if len(selected.faults) > 0 {
+		var traces []*simulate.Trace
+		for _, source := range b.Production.Sources {
+			traces = append(traces, b.estimate.traces[source.Component]...)
+		}
+		selected.addFaults(b.Plan, traces, b.random)
+	}
 	if selected.isAffected != nil {
 		b.focusQueries(selected.isAffected)
+	}
+	if options.SpansOnly {
+		if options.ProfileProduction {
+			return nil, input.Errorf("a profile of production has timeouts, so it cannot be combined with a model from spans alone")
+		}
+		b.reduceToSpans()
 	}
 	b.estimate.sizeWorkerPools()
 	if options.ProfileProduction {
@@ -125,7 +140,8 @@ func Build(options Options) (*Plan, error) {
 func (p *Plan) canLoop() bool {
 	aborts := false
 	p.Production.WalkSteps(func(_ *app.Handler, step *app.Step) { aborts = aborts || step.Operation == app.Abort })
-	return !aborts && len(p.Production.Failovers) == 0 && !p.Conditions.Wrap && p.Conditions.ClockStep == 0 && p.Conditions.CrashCount == 0
+	return !aborts && len(p.Production.Failovers)+len(p.Production.Faults) == 0 &&
+		!p.Conditions.Wrap && p.Conditions.ClockStep == 0 && p.Conditions.CrashCount == 0
 }
 
 // resolveScenario fills in the defaults, checks the limits and returns the scenario.
@@ -181,19 +197,21 @@ func (b *builder) deploySystem(hostCount int, hostRate float64) (*loadEstimate, 
 	}
 	measured, err := estimateLoad(system, b.Seed)
 	if err == nil {
-		measured.calibrateRates(hostRate * float64(hostCount))
+		measured.calibrateRates(hostRate * float64(hostCount) * cmp.Or(b.definition.loadShare, 1))
 	}
 	return measured, err
 }
 
 // buildProduction scales service times on a reference deployment, so that the application is the same at
 // every size and rate, and then deploys it.
-func (b *builder) buildProduction() error {
-	reference, err := b.deploySystem(DefaultHostCount, DefaultHostRate)
-	if err != nil {
-		return err
+func (b *builder) buildProduction() (err error) {
+	if !b.definition.setsServiceTimes {
+		reference, err := b.deploySystem(DefaultHostCount, DefaultHostRate)
+		if err != nil {
+			return err
+		}
+		b.parameters.ServiceScale = reference.findServiceScale()
 	}
-	b.parameters.ServiceScale = reference.findServiceScale()
 	hostRate := b.HostRate
 	if b.Loop {
 		hostRate *= 1 + loopDrainTime.Seconds()/b.Duration.Seconds()

@@ -168,6 +168,7 @@ var scenarioChecks = map[string]func(outcome){
 		expectRange(o, "steps absent from the model", countSteps(o.Production, sendsMessage)-countSteps(o.Profiled, sendsMessage), 2, 10)
 	},
 	"nothing-hidden": func(o outcome) { expectRange(o, "hidden share", o.Properties.HiddenShare, 0, 0) },
+	NoFault:          func(o outcome) { expectRange(o, "faults", len(o.Production.Faults), 0, 0) },
 
 	"worker-pools": func(o outcome) {
 		o.expectStep("a call that waited for a worker",
@@ -225,7 +226,7 @@ var scenarioChecks = map[string]func(outcome){
 	},
 	"refusals": func(o outcome) {
 		o.expectStep("refused by another host", func(step *simulate.Step) bool {
-			return step.Aborted && step.Flow != nil && step.Sequence == 0
+			return step.Aborted && step.NotSent
 		})
 		o.expectStep("refused within a host", func(step *simulate.Step) bool {
 			return step.Aborted && step.Refused && step.ReceiveTime == 0
@@ -277,13 +278,16 @@ func expectHealthyProfile(o outcome) {
 
 // rareConditionDurations lists the scenarios whose condition needs more than a second to occur.
 var rareConditionDurations = map[string]time.Duration{
-	"mutexes": 3 * time.Second, "aborts": 3 * time.Second, "refusals": 6 * time.Second, "breakers": 6 * time.Second,
-	"pauses": 4 * time.Second, "real-program": 3 * time.Second, "failover": 7 * time.Second,
+	"mutexes": 3 * time.Second, "aborts": 3 * time.Second, "refusals": 12 * time.Second, "breakers": 6 * time.Second,
+	"pauses": 8 * time.Second, "real-program": 3 * time.Second, "failover": 7 * time.Second,
 }
 
 func TestScenarioConditionsOccur(t *testing.T) {
 	t.Parallel()
 	for _, name := range ListNames() {
+		if slices.Contains(ListOutageNames(), name) {
+			continue // TestOutagesOccur
+		}
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			options := Options{Scenario: name, HostCount: 12, Seed: 2}

@@ -3,14 +3,19 @@ package score
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/sim/truth"
 )
 
-// countCauses scores the selected failure messages, and returns the ratio of StatedCause among them.
+// countCauses scores the query's target or else its selected failure messages, and returns the ratio of StatedCause among them.
 func (c *comparison) countCauses() (statedCause Ratio) {
-	for _, failure := range c.selected {
+	failures := c.selected
+	if c.query.Target != nil {
+		failures = c.oracle.resolveSteps([]truth.StepRef{*c.query.Target})
+	}
+	for _, failure := range failures {
 		if failure.Cause != nil {
 			statedCause.AddTrial(c.countCause(failure))
 		}
@@ -27,8 +32,9 @@ func (c *comparison) countCause(failure trueStep) bool {
 	stated, confidence := step.findStatedCause()
 	rightPath := found && step.node.path == failure.node.path
 	leadsToOrigin := c.countCauseLinks(failure.trace.getStep(*failure.Cause), step.listCauseLinks(cause))
-	right := rightPath && isCause(stated) && leadsToOrigin
+	right := rightPath && isCause(stated) && leadsToOrigin && step.agreesOnSending(failure.trace.getStep(*failure.Cause))
 
+	c.countFaultyHost(failure, step)
 	c.Report.countTrial(RootCause, rightPath && slices.ContainsFunc(step.trace.nodes, isCause))
 	c.Report.countTrial(StatedOrigin, stated != nil && stated.hasSameEnds(cause))
 	c.Report.countTrial(CandidateOrigin, stated != nil && (stated.hasSameEnds(cause) || step.hasCandidate(cause)))
@@ -100,7 +106,7 @@ func (c *comparison) writeWrongCause(failure trueStep, step answeredStep, rightP
 		errorKind = "wrong-cause-path"
 	}
 	fmt.Fprintf(c.WrongCauses, "%s at confidence %.4f, true origin %s %s: query %d of %s, true trace %d, failure %v\n",
-		errorKind, confidence, cause.Type, cause.describeOutcome(), c.query.Index, c.query.File, failure.trace.ID, failure.node)
+		errorKind, confidence, cause.Type, c.describeOutcome(cause), c.query.Index, c.query.File, failure.trace.ID, failure.node)
 	fmt.Fprintf(c.WrongCauses, "  - cause %s\n", cause.node.formatPath())
 	if stated != nil {
 		fmt.Fprintf(c.WrongCauses, "  + cause %s\n", stated.formatPath())
@@ -110,12 +116,15 @@ func (c *comparison) writeWrongCause(failure trueStep, step answeredStep, rightP
 	}
 }
 
-func (s trueStep) describeOutcome() string {
-	switch {
-	case s.TimedOut:
-		return "(" + s.Label + ", timeout)"
-	case s.Aborted:
-		return "(" + s.Label + ", aborted)"
+func (c *comparison) describeOutcome(cause trueStep) string {
+	terms := []string{cause.Label}
+	if cause.NotSent {
+		terms[0] = trace.NotSent
 	}
-	return "(" + s.Label + ")"
+	if cause.TimedOut {
+		terms = append(terms, "timeout")
+	} else if cause.Aborted {
+		terms = append(terms, "aborted")
+	}
+	return "(" + strings.Join(append(terms, c.oracle.describeFaults(cause)...), ", ") + ")"
 }

@@ -30,6 +30,8 @@ const (
 // The names of the metrics that only some workloads have.
 const (
 	StatedCauseOutsideSwitch = "stated-cause-outside-switch"
+	FaultyHost               = "faulty-host"
+	CompleteExceptDead       = "complete-except-dead"
 	LockHolder               = "lock-holder"
 	BreakerOpener            = "breaker-opener"
 	SharedCall               = "shared-call"
@@ -40,7 +42,8 @@ const (
 
 // OptionalMetricNames lists the metrics that are printed only if they have trials.
 var OptionalMetricNames = []string{
-	StatedCauseOutsideSwitch, LockHolder, BreakerOpener, SharedCall, QueuedBehind, ConfidentLinks, ConfidentLinksWrong,
+	FaultyHost, CompleteExceptDead, StatedCauseOutsideSwitch,
+	LockHolder, BreakerOpener, SharedCall, QueuedBehind, ConfidentLinks, ConfidentLinksWrong,
 }
 
 // MetricNames lists the metrics in the order in which they are printed.
@@ -52,6 +55,9 @@ var MetricNames = []string{
 
 func (c *comparison) countMetrics() Outcome {
 	c.Report.countTrial(Complete, c.isComplete())
+	if len(c.oracle.faults) > 0 {
+		c.Report.countTrial(CompleteExceptDead, c.lacksOnlyDeadHosts())
+	}
 	c.countLinks()
 	for _, answered := range c.answered {
 		c.countConfidence(answered)

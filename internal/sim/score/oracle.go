@@ -11,6 +11,8 @@ import (
 type Oracle struct {
 	componentHosts map[string]string
 	moves          []truth.Move
+	faults         []truth.Fault
+	captureEnd     int64
 	traces         map[int]*trueTrace
 	observed       map[string]trueStep // by node key
 	links, trees   map[digest]bool
@@ -36,7 +38,7 @@ func (t *trueTrace) getStep(index int) trueStep { return trueStep{&t.Steps[index
 // NewOracle indexes file. It returns an input error if an index in file refers to nothing.
 func NewOracle(file *truth.File) (*Oracle, error) {
 	o := &Oracle{
-		componentHosts: file.Header.ComponentHosts, moves: file.Header.Moves,
+		componentHosts: file.Header.ComponentHosts, moves: file.Header.Moves, faults: file.Header.Faults, captureEnd: file.Header.CaptureEnd,
 		traces: map[int]*trueTrace{}, observed: map[string]trueStep{},
 		links: map[digest]bool{}, trees: map[digest]bool{}, flows: map[truth.Wire][]uint64{}, strides: map[truth.Wire]uint32{},
 		synWires: map[truth.Wire]bool{},
@@ -57,6 +59,9 @@ func NewOracle(file *truth.File) (*Oracle, error) {
 		}
 	}
 	for _, query := range file.Queries {
+		if query.Target != nil && !slices.Contains(query.Selected, *query.Target) {
+			return nil, input.Errorf("query %d of %s does not select its target", query.Index, query.File)
+		}
 		for _, reference := range slices.Concat(query.Selected, query.Optional) {
 			if found := o.traces[reference.Trace]; found == nil || !isValidIndex(&reference.Step, len(found.Steps)) {
 				return nil, input.Errorf("query %d of %s refers to absent step %d of trace %d",
@@ -77,6 +82,9 @@ func (o *Oracle) addTrace(source *truth.Trace) error {
 	for index, step := range source.Steps {
 		if !isValidIndex(step.Parent, len(source.Steps)) || !isValidIndex(step.Cause, len(source.Steps)) {
 			return input.Errorf("true trace %d: the parent or cause of step %d is out of range", source.ID, index)
+		}
+		if slices.ContainsFunc(step.Faults, func(fault int) bool { return !isValidIndex(&fault, len(o.faults)) }) {
+			return input.Errorf("true trace %d: step %d names a fault that the header lacks", source.ID, index)
 		}
 		if step.Parent != nil {
 			added.nodes[index].setParent(added.nodes[*step.Parent])

@@ -5,6 +5,7 @@ import (
 	"github.com/gopacket/gopacket/layers"
 
 	"kilntrace/internal/sim/app"
+	"kilntrace/internal/sim/tcp"
 )
 
 // frameEncoder builds padded Ethernet frames with valid checksums.
@@ -28,7 +29,6 @@ func newFrameEncoder() *frameEncoder {
 	return &frameEncoder{
 		ethernet: layers.Ethernet{SrcMAC: source, DstMAC: destination, EthernetType: layers.EthernetTypeIPv4},
 		ip:       layers.IPv4{Version: 4, TTL: 64, Flags: layers.IPv4DontFragment, SrcIP: source[2:], DstIP: destination[2:]},
-		tcp:      layers.TCP{Window: 64240},
 		buffer:   gopacket.NewSerializeBuffer(),
 	}
 }
@@ -57,10 +57,10 @@ func (e *frameEncoder) fillTransport(p *packet) transportLayer {
 	}
 	e.ip.Protocol = layers.IPProtocolTCP
 	e.tcp.SrcPort, e.tcp.DstPort = layers.TCPPort(source), layers.TCPPort(destination)
-	e.tcp.Seq, e.tcp.Ack = p.sequence, p.acknowledgment
-	e.tcp.SYN = p.flags&flagSYN != 0
-	e.tcp.ACK = p.flags&flagACK != 0
-	e.tcp.RST = p.flags&flagRST != 0
-	e.tcp.FIN, e.tcp.PSH = p.flags&flagFIN != 0, len(p.payload) > 0
+	e.tcp.Seq, e.tcp.Ack, e.tcp.Window = p.sequence, p.acknowledgment, p.window
+	e.tcp.SYN = p.flags&tcp.SYN != 0
+	e.tcp.ACK = p.flags&tcp.ACK != 0
+	e.tcp.RST = p.flags&tcp.RST != 0
+	e.tcp.FIN, e.tcp.PSH = p.flags&tcp.FIN != 0, len(p.payload) > 0
 	return &e.tcp
 }

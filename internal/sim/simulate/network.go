@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kilntrace/internal/sim/app"
+	"kilntrace/internal/sim/tcp"
 )
 
 const (
@@ -34,7 +35,7 @@ type Flow struct {
 	firstSequence, nextSequence uint32
 	counter, reverseCounter     uint32 // indexes into loopCounters.strides
 	packetID                    uint16
-	openPacket                  *packet // has not left yet, and accepts further messages
+	openPacket                  *packet // a datagram that has not left yet, and accepts further messages
 	// A flow keeps its order at each stage.
 	lastDeparture, lastArrival, lastDelivery int64
 }
@@ -44,8 +45,8 @@ type packet struct {
 	payload                  []byte
 	contents                 []content
 	sequence, acknowledgment uint32
-	id                       uint16
-	flags                    tcpFlags
+	id, window               uint16
+	flags                    tcp.Flags
 }
 
 // content names the parts of one message that a packet holds.
@@ -58,13 +59,13 @@ type content struct {
 type network struct {
 	flows         []*Flow
 	datagramFlows map[[2]int]*Flow   // by sending and receiving component
-	connections   map[[2]int]*stream // the client's stream, by client host and server component
-	clientStreams []*stream          // the same, in order of creation
+	connections   map[[2]int]*socket // the client's socket, by client host and server component
+	sockets       []*socket          // in order of creation
 	portCounts    map[int]int        // ephemeral ports used, by host
 }
 
 func newNetwork() network {
-	return network{datagramFlows: map[[2]int]*Flow{}, connections: map[[2]int]*stream{}, portCounts: map[int]int{}}
+	return network{datagramFlows: map[[2]int]*Flow{}, connections: map[[2]int]*socket{}, portCounts: map[int]int{}}
 }
 
 func (s *simulator) addFlow(transport app.Transport, source, destination netip.AddrPort, hosts [2]int) *Flow {
@@ -79,55 +80,56 @@ func (s *simulator) advanceStage(last *int64, median time.Duration, sigma float6
 	return *last
 }
 
-// appendMessage encodes step into the flow's open packet. It returns that packet, and the time at which
-// it leaves if it is new, or else 0.
-func (s *simulator) appendMessage(flow *Flow, step *Step) (current *packet, departure int64) {
-	current = flow.openPacket
-	if current == nil || len(current.payload) >= coalesceLimit || s.now >= flow.lastDeparture {
-		current = &packet{flow: flow, sequence: flow.nextSequence, payload: make([]byte, 0, 64)}
-		flow.openPacket = current
-		s.advanceStage(&flow.lastDeparture, stackDelay, stackSigma)
-		if s.sampleEvent(CorkProbability) {
-			flow.lastDeparture = max(flow.lastDeparture, s.now+s.random.Int64N(int64(cmp.Or(s.SendDelay, defaultSendDelay))))
-		}
-		departure = flow.lastDeparture
+// sampleDeparture returns the time at which a write of the application reaches the network stack.
+func (s *simulator) sampleDeparture(flow *Flow) int64 {
+	s.advanceStage(&flow.lastDeparture, stackDelay, stackSigma)
+	if s.sampleEvent(CorkProbability) {
+		flow.lastDeparture = max(flow.lastDeparture, s.now+s.random.Int64N(int64(cmp.Or(s.SendDelay, defaultSendDelay))))
 	}
-	step.Flow, step.Sequence = flow, flow.nextSequence
-	current.contents = append(current.contents, content{step, allParts, len(current.payload)})
-	current.payload = s.system.AppendMessage(current.payload, step.Message, uint64(step.Sequence), s.random)
-	return current, departure
+	return flow.lastDeparture
 }
 
-// transmitPacket passes a copy of sent through both taps, and then calls arrive if that is not nil.
-// It reports false if the network lost the packet.
-func (s *simulator) transmitPacket(sent *packet, loss float64, arrive func()) bool {
+// transmitPacket passes a copy of sent through both taps and then calls arrive, unless the network loses it.
+func (s *simulator) transmitPacket(sent *packet, loss float64, arrive func()) {
 	flow := sent.flow
-	if flow.openPacket == sent {
-		flow.openPacket = nil
+	if !s.hasPower(flow.Hosts[Sender]) {
+		return
 	}
 	flow.packetID++
 	inFlight := *sent
 	inFlight.id = flow.packetID
 	s.tapPacket(&inFlight, Sender)
-	if s.sampleEvent(loss) {
-		return false
+	pathDelay, isLost := s.system.SamplePath(flow.Hosts, s.getElapsed(), s.random)
+	if isLost || s.sampleEvent(loss) {
+		return
 	}
+	flow.lastArrival = max(flow.lastArrival, s.now+pathDelay)
 	s.Schedule(s.advanceStage(&flow.lastArrival, wireDelay, wireSigma), func() {
-		s.tapPacket(&inFlight, Receiver)
-		if arrive != nil {
+		if s.hasPower(flow.Hosts[Receiver]) {
+			s.tapPacket(&inFlight, Receiver)
 			arrive()
 		}
 	})
-	return true
 }
 
-// deliverPacket passes the messages that end in received to the application.
-func (s *simulator) deliverPacket(received *packet) {
-	for _, held := range received.contents {
-		if held.parts&tailPart != 0 {
-			s.scheduleDelivery(held.step, s.advanceStage(&received.flow.lastDelivery, stackDelay, stackSigma))
-		}
+// openDatagram returns the datagram of flow that takes the next message.
+func (s *simulator) openDatagram(flow *Flow) *packet {
+	if flow.openPacket != nil && len(flow.openPacket.payload) < coalesceLimit && s.now < flow.lastDeparture {
+		return flow.openPacket
 	}
+	datagram := &packet{flow: flow, payload: make([]byte, 0, 64)}
+	flow.openPacket = datagram
+	s.Schedule(s.sampleDeparture(flow), func() {
+		if flow.openPacket == datagram {
+			flow.openPacket = nil
+		}
+		s.transmitPacket(datagram, s.UDPLoss, func() {
+			for _, held := range datagram.contents {
+				s.scheduleDelivery(held.step, s.advanceStage(&flow.lastDelivery, stackDelay, stackSigma))
+			}
+		})
+	})
+	return datagram
 }
 
 func (s *simulator) writeDatagram(step *Step) {
@@ -146,11 +148,11 @@ func (s *simulator) writeDatagram(step *Step) {
 		s.network.datagramFlows[key] = flow
 	}
 	flow.nextSequence = uint32(protocol.WrapSequence(uint64(flow.nextSequence)))
-	datagram, departure := s.appendMessage(flow, step)
+	step.Flow, step.Sequence = flow, flow.nextSequence
 	flow.nextSequence++
-	if departure != 0 {
-		s.Schedule(departure, func() { s.transmitPacket(datagram, s.UDPLoss, func() { s.deliverPacket(datagram) }) })
-	}
+	datagram := s.openDatagram(flow)
+	datagram.contents = append(datagram.contents, content{step, allParts, len(datagram.payload)})
+	datagram.payload = s.system.AppendMessage(datagram.payload, step.Message, uint64(step.Sequence), s.random)
 }
 
 // sampleInitialSequence starts a flow in which a message takes about messageSize sequence numbers.

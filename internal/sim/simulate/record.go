@@ -28,21 +28,28 @@ type Step struct {
 	Flow        *Flow       // nil for a hidden message or a timer
 	Sightings   [2]Sighting // by Side
 	Sequence    uint32
-	Answered    bool // for a call: a reply reached the caller, in time or not
+	Answered    bool  // for a call: a reply reached the caller, in time or not
+	NotSent     bool  // it was written to a TCP socket, and none of its bytes left the host
+	Faults      []int // see AttributeFaults; indexes into app.System.Faults
 
 	hiddenDepth uint8 // the number of hidden messages since the nearest ancestor on the wire
 	openIndex   int32 // for an unanswered call: its index in recorder.openCalls
-	stream      *stream
+	socket      *socket
 }
 
-// parts is a set of the parts of a message. A message spans at most two packets.
-type parts uint8
+// parts is a set of 64 evenly spaced bytes of a message, from its first to its last. Few messages have more bytes.
+type parts uint64
 
 const (
-	headPart parts = 1 << iota
-	tailPart
-	allParts = headPart | tailPart
+	headPart parts = 1
+	allParts       = ^parts(0)
 )
+
+// selectParts returns the parts that lie in the bytes [start, end) of a message of size bytes. The range may exceed the message.
+func selectParts(start, end, size int64) parts {
+	selectFrom := func(offset int64) parts { return allParts << ((max(offset, 0)*63 + size - 2) / (size - 1)) }
+	return selectFrom(start) &^ selectFrom(end)
+}
 
 // Sighting says what one tap holds of a message.
 type Sighting struct {

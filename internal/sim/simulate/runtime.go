@@ -33,8 +33,8 @@ func (r *hostRuntime) runOrDefer(backlog *[]func(), task func()) {
 	}
 }
 
-// scheduleReceipt runs task at deadline, or after the process has resumed.
-func (r *hostRuntime) scheduleReceipt(deadline int64, task func()) {
+// scheduleInput runs task at deadline, or after the process has resumed.
+func (r *hostRuntime) scheduleInput(deadline int64, task func()) {
 	if r.system.PauseRate == 0 {
 		r.simulator.Schedule(deadline, task)
 	} else {
@@ -61,11 +61,11 @@ func (r *hostRuntime) Pause(duration time.Duration) {
 
 // CloseConnection implements app.Runtime. Half of the connections end with a reset, as with unread data.
 func (r *hostRuntime) CloseConnection(call *app.Message) {
-	flag := flagFIN
-	if r.sampleEvent(0.5) {
-		flag = flagRST
+	if server := call.Tag.(*Step).socket.peer; r.sampleEvent(0.5) {
+		server.closeWith(server.endpoint.Reset)
+	} else {
+		server.closeWith(server.endpoint.Close)
 	}
-	r.closeStream(call.Tag.(*Step).stream.reverse, flag, true)
 }
 
 // EndProcess implements app.Runtime.

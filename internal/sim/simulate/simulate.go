@@ -19,6 +19,7 @@ type Conditions struct {
 	TCPLoss       float64       // by the network; the sender retransmits
 	UDPLoss       float64       // by the network
 	SendDelay     time.Duration // the longest time for which a packet waits to leave; 0 is 500 µs
+	ReceiveWindow int           // of each TCP socket, in bytes; 0 is 64,240
 	Skew          time.Duration // the width of the range of clock offsets
 	Drift         float64       // the largest relative rate error of a clock
 	ClockStep     time.Duration // if not 0, a third of the clocks step once by up to this much, either way
@@ -41,7 +42,7 @@ type Config struct {
 	Loop bool
 	// ProvokeTime, if not 0, is the time at which the system's provocation starts.
 	ProvokeTime int64
-	// Result.Traces holds every trace if KeepAll is set. Otherwise it holds those with a failure message,
+	// Result.Traces holds every trace if KeepAll is set or the system has faults. Otherwise it holds those with a failure message,
 	// an unanswered call, or a packet whose raw capture time lies in one of KeepWindows.
 	KeepAll     bool
 	KeepWindows []timeline.Range
@@ -60,6 +61,8 @@ const (
 	localTransit = 16 * time.Microsecond
 	transitSigma = 0.3
 	downtime     = 200 * time.Millisecond
+	// faultDrainTime ends a run with faults after its span, since TCP retransmits to a dead host for 15 minutes.
+	faultDrainTime = int64(30 * time.Second)
 	// cancellationInterval is the simulated time between checks of the context.
 	cancellationInterval = int64(50 * time.Millisecond)
 )
@@ -74,7 +77,7 @@ type simulator struct {
 	nodes    []*app.Node
 	runtimes []*hostRuntime
 	clocks   []Clock
-	taps     []*tap // by host; nil where there is none
+	taps     []*Tap // by host; nil where there is none
 	network  network
 	counters counters
 	loop     loopCounters
@@ -87,6 +90,8 @@ func Run(ctx context.Context, system *app.System, config Config) (*Result, error
 		random: rand.New(rand.NewPCG(config.Seed, 1<<32)), network: newNetwork(), counters: newCounters(system),
 		loop: loopCounters{callCounters: map[[2]int]uint32{}},
 	}
+	hasFaults := len(system.Faults) > 0
+	s.KeepAll = s.KeepAll || hasFaults
 	for host := range system.Hosts {
 		s.runtimes = append(s.runtimes, &hostRuntime{simulator: s, host: host})
 		node := app.NewNode(system, host, s.runtimes[host], config.Seed)
@@ -105,24 +110,33 @@ func Run(ctx context.Context, system *app.System, config Config) (*Result, error
 			s.resetConnections(host, false)
 		})
 	}
-	err := s.openTaps()
+	s.schedulePowerLosses()
+	s.openTaps()
+	var err error
 	for limit := s.now; err == nil && s.runUntil(limit); limit += cancellationInterval {
+		if hasFaults && limit > config.Span.End+faultDrainTime {
+			break
+		}
 		err = ctx.Err()
 	}
 	if err == nil && config.Loop {
 		err = s.saveManifest()
 	}
-	if err := errors.Join(err, s.closeTaps()); err != nil {
+	if err := errors.Join(err, CloseTaps(s.taps)); err != nil {
 		return nil, err
 	}
 	s.keepUnanswered()
-	return &Result{
+	result := &Result{
 		Traces:     s.keptTraces,
 		Flows:      s.network.flows,
 		Clocks:     s.clocks,
 		Properties: s.measureProperties(),
 		Origin:     config.Span.Start,
-	}, nil
+	}
+	if hasFaults {
+		AttributeFaults(system, result)
+	}
+	return result, nil
 }
 
 // sampleMiddleTime returns a time in the middle half of the capture, where queries lie.
@@ -136,10 +150,10 @@ func (s *simulator) sampleEvent(probability float64) bool { return s.random.Floa
 // Send implements app.Runtime.
 func (s *simulator) Send(message *app.Message) {
 	local := s.system.IsLocal(message)
-	var stream *stream
+	var sender *socket
 	if !local && message.Type.Transport == app.TCP {
-		stream = s.findStream(message)
-		if stream.closed && message.Type.Kind == app.KindReply {
+		sender = s.findSocket(message)
+		if sender.isClosed && message.Type.Kind == app.KindReply {
 			return // the write of a reply to a closed connection fails
 		}
 	}
@@ -148,17 +162,15 @@ func (s *simulator) Send(message *app.Message) {
 	if s.Loop && !local && message.Type.Kind == app.KindCall {
 		s.loop.countCall(message)
 	}
-	step.stream = stream
+	step.socket = sender
 	switch {
 	case message.Refused:
-	case stream != nil && stream.closed: // refused
-		step.Flow = stream.Flow
 	case message.Type.Kind == app.KindTimer:
 		s.scheduleDelivery(step, s.now)
 	case local:
 		s.scheduleDelivery(step, s.now+SampleLocalTransit(s.random))
-	case stream != nil:
-		s.writeStream(stream, step)
+	case sender != nil:
+		sender.writeMessage(step)
 	default:
 		s.writeDatagram(step)
 	}
@@ -170,11 +182,18 @@ func SampleLocalTransit(random *rand.Rand) int64 {
 }
 
 func (s *simulator) scheduleDelivery(step *Step, deadline int64) {
+	s.scheduleReceipt(step, deadline, func() { s.deliverStep(step) })
+}
+
+// scheduleReceipt runs receive at deadline, or once the receiver of step is neither paused nor stalled.
+func (s *simulator) scheduleReceipt(step *Step, deadline int64, receive func()) {
 	host := s.system.Components[step.To].Host
-	s.runtimes[host].scheduleReceipt(deadline, func() {
-		if node := s.nodes[host]; !node.IsDown() && (step.stream == nil || !step.stream.receiverClosed) {
-			s.recordDelivery(step, s.now)
-			node.Deliver(step.Message)
-		}
-	})
+	s.runtimes[host].scheduleInput(deadline, func() { s.nodes[host].RunOrQueue(step.To, receive) })
+}
+
+func (s *simulator) deliverStep(step *Step) {
+	if node := s.nodes[s.system.Components[step.To].Host]; !node.IsDown() {
+		s.recordDelivery(step, s.now)
+		node.Deliver(step.Message)
+	}
 }

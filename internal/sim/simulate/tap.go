@@ -2,8 +2,9 @@ package simulate
 
 import (
 	"bufio"
-	"errors"
+	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -19,61 +20,100 @@ import (
 
 const (
 	snapshotLength = 65535
-	// backgroundInterval is the mean time between packets that do not belong to the application.
-	backgroundInterval = 40 * time.Millisecond
+	// BackgroundInterval is the mean time between packets that do not belong to the application.
+	BackgroundInterval = 40 * time.Millisecond
 )
 
 var logServer = netip.MustParseAddrPort("10.20.255.254:514")
 
-// tap writes the capture file of one host.
-type tap struct {
-	file         *os.File
+// Tap writes the capture of one host.
+type Tap struct {
+	host         app.Host
+	paths        []string // of the files that it has yet to open: one for each boot of the host
+	file         *os.File // nil before the first packet of a boot
 	buffer       *bufio.Writer
-	writer       *pcapgo.Writer // nil in a loop
-	loop         *loopCounters
+	writer       *pcapgo.Writer
+	loop         *loopCounters // nil unless it writes the format of package loop
 	encoder      *frameEncoder
 	ownBursts    *BurstProcess
 	sharedBursts *BurstProcess
 	err          error // the first one
 }
 
-func (s *simulator) openTaps() error {
-	s.taps = make([]*tap, len(s.system.Hosts))
-	encoder := newFrameEncoder()
-	sharedBursts := NewBurstProcess(s.SharedTapLoss, s.now, s.random)
-	for index, host := range s.system.Hosts {
-		if !host.Captured || s.CaptureDirectory == "" {
-			continue
+// NewTaps returns the tap of each captured host, and nil for any other, or for all if directory is empty. Their bursts of
+// loss begin at start.
+func NewTaps(system *app.System, conditions Conditions, directory string, start int64, random *rand.Rand) []*Tap {
+	taps, encoder := make([]*Tap, len(system.Hosts)), newFrameEncoder()
+	sharedBursts := NewBurstProcess(conditions.SharedTapLoss, start, random)
+	for index, host := range system.Hosts {
+		if host.Captured && directory != "" {
+			taps[index] = &Tap{
+				host: host, paths: ListCapturePaths(system, index, directory), encoder: encoder,
+				ownBursts: NewBurstProcess(conditions.TapLoss, start, random), sharedBursts: sharedBursts,
+			}
 		}
-		path := filepath.Join(s.CaptureDirectory, host.Name+".pcap")
-		if s.Loop {
-			path = loop.LocateFile(s.CaptureDirectory, host.Name)
-		}
-		file, err := os.Create(path)
-		if err != nil {
-			return err
-		}
-		buffer := bufio.NewWriterSize(file, 1<<16)
-		opened := &tap{
-			file: file, buffer: buffer, loop: &s.loop, encoder: encoder,
-			ownBursts: NewBurstProcess(s.TapLoss, s.now, s.random), sharedBursts: sharedBursts,
-		}
-		if !s.Loop {
-			opened.writer = pcapgo.NewWriterNanos(buffer)
-			opened.err = opened.writer.WriteFileHeader(snapshotLength, layers.LinkTypeEthernet)
-		}
-		s.taps[index] = opened
-		s.scheduleBackground(index, s.Span.Start)
 	}
-	return nil
+	return taps
 }
 
-func (s *simulator) closeTaps() (err error) {
-	for _, opened := range s.taps {
+func (s *simulator) openTaps() {
+	s.taps = NewTaps(s.system, s.Conditions, s.CaptureDirectory, s.now, s.random)
+	for index, opened := range s.taps {
+		if opened == nil {
+			continue
+		}
+		if s.Loop {
+			opened.loop, opened.paths = &s.loop, []string{loop.LocateFile(s.CaptureDirectory, opened.host.Name)}
+		}
+		s.scheduleBackground(index, s.Span.Start)
+	}
+}
+
+// ListCapturePaths returns HOST.pcap or, for a host that reboots, HOST/boot-N.pcap for each boot.
+func ListCapturePaths(system *app.System, host int, directory string) []string {
+	prefix := filepath.Join(directory, system.Hosts[host].Name)
+	paths := []string{filepath.Join(prefix, "boot-1.pcap")}
+	for _, fault := range system.ListPowerLosses(host) {
+		if fault.End != app.Forever {
+			paths = append(paths, filepath.Join(prefix, fmt.Sprintf("boot-%d.pcap", len(paths)+1)))
+		}
+	}
+	if len(paths) == 1 {
+		return []string{prefix + ".pcap"}
+	}
+	return paths
+}
+
+func (t *Tap) openFile() (err error) {
+	path := t.paths[0]
+	t.paths = t.paths[1:]
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return err
+	}
+	if t.file, err = os.Create(path); err != nil {
+		return err
+	}
+	t.buffer = bufio.NewWriterSize(t.file, 1<<16)
+	if t.loop != nil {
+		return nil
+	}
+	t.writer = pcapgo.NewWriterNanos(t.buffer)
+	return t.writer.WriteFileHeader(snapshotLength, layers.LinkTypeEthernet)
+}
+
+// CloseFile ends the file of the present boot, if it is open.
+func (t *Tap) CloseFile() {
+	if t.file != nil {
+		t.err, t.file = cmp.Or(t.err, t.buffer.Flush(), t.file.Close()), nil
+	}
+}
+
+// CloseTaps ends the files of taps, and returns the first error of any.
+func CloseTaps(taps []*Tap) (err error) {
+	for _, opened := range taps {
 		if opened != nil {
-			if closeErr := errors.Join(opened.err, opened.buffer.Flush(), opened.file.Close()); err == nil {
-				err = closeErr
-			}
+			opened.CloseFile()
+			err = cmp.Or(err, opened.err)
 		}
 	}
 	return err
@@ -83,29 +123,51 @@ func (s *simulator) closeTaps() (err error) {
 // its file covers the whole span even if its components are idle.
 func (s *simulator) scheduleBackground(host int, deadline int64) {
 	s.Schedule(deadline, func() {
-		flow := Flow{Transport: app.UDP, Source: netip.AddrPortFrom(s.system.Hosts[host].Address, 30514), Destination: logServer}
-		payload := fmt.Appendf(nil, "<30>%s monitor: temperature %d", s.system.Hosts[host].Name, 30+s.random.IntN(20))
-		s.taps[host].writePacket(&packet{flow: &flow, payload: payload}, s.clocks[host].ReadAt(s.now))
+		if s.hasPower(host) {
+			s.taps[host].WriteBackground(s.clocks[host].ReadAt(s.now), s.random)
+		}
 		if s.now < s.Span.End {
-			s.scheduleBackground(host, min(s.Span.End, s.now+int64(s.random.ExpFloat64()*float64(backgroundInterval))))
+			s.scheduleBackground(host, min(s.Span.End, s.now+int64(s.random.ExpFloat64()*float64(BackgroundInterval))))
 		}
 	})
 }
 
-func (t *tap) writePacket(captured *packet, rawTime int64) {
-	if t.err != nil {
-		return
+// WriteBackground writes a syslog packet.
+func (t *Tap) WriteBackground(rawTime int64, random *rand.Rand) {
+	flow := Flow{Transport: app.UDP, Source: netip.AddrPortFrom(t.host.Address, 30514), Destination: logServer}
+	payload := fmt.Appendf(nil, "<30>%s monitor: temperature %d", t.host.Name, 30+random.IntN(20))
+	t.writePacket(&packet{flow: &flow, payload: payload}, rawTime)
+}
+
+// prepareFile opens the file of the present boot if necessary, and reports whether t can write.
+func (t *Tap) prepareFile() bool {
+	if t.err == nil && t.file == nil {
+		t.err = t.openFile()
 	}
-	frame, err := t.encoder.encodeFrame(captured)
-	switch {
+	return t.err == nil
+}
+
+func (t *Tap) writePacket(captured *packet, rawTime int64) {
+	switch frame, err := t.encoder.encodeFrame(captured); {
 	case err != nil:
-		t.err = err
-	case t.writer == nil:
+		t.err = cmp.Or(t.err, err)
+	case t.loop == nil:
+		t.WriteFrame(frame, rawTime)
+	case t.prepareFile():
 		_, t.err = t.buffer.Write(loop.AppendRecord(t.buffer.AvailableBuffer(), rawTime, frame, t.loop.listFields(captured)))
-	default:
-		info := gopacket.CaptureInfo{Timestamp: time.Unix(0, rawTime), CaptureLength: len(frame), Length: len(frame)}
-		t.err = t.writer.WritePacket(info, frame)
 	}
+}
+
+// WriteFrame writes an Ethernet frame. CloseTaps returns any error.
+func (t *Tap) WriteFrame(frame []byte, rawTime int64) {
+	if t.prepareFile() {
+		t.err = t.writer.WritePacket(gopacket.CaptureInfo{Timestamp: time.Unix(0, rawTime), CaptureLength: len(frame), Length: len(frame)}, frame)
+	}
+}
+
+// SampleDrop reports whether t loses the packet at the true time now.
+func (t *Tap) SampleDrop(now int64, random *rand.Rand) bool {
+	return t.ownBursts.SampleDrop(now, random) || t.sharedBursts.SampleDrop(now, random)
 }
 
 // tapPacket offers a packet to the tap at one side of its flow.
@@ -117,7 +179,7 @@ func (s *simulator) tapPacket(offered *packet, side Side) {
 	}
 	s.loop.lastPacketTime = s.now
 	s.counters.packets++
-	if hostTap.ownBursts.SampleDrop(s.now, s.random) || hostTap.sharedBursts.SampleDrop(s.now, s.random) {
+	if hostTap.SampleDrop(s.now, s.random) {
 		s.counters.droppedPackets++
 		return
 	}

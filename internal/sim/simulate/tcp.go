@@ -1,252 +1,231 @@
 package simulate
 
 import (
+	"cmp"
 	"net/netip"
-	"slices"
+	"sort"
 	"time"
 
 	"kilntrace/internal/sim/app"
+	"kilntrace/internal/sim/tcp"
 )
 
 const (
+	// splitProbability is the share of writes that the application makes in two parts.
 	splitProbability = 0.01
-	// duplicateProbability is the share of delivered segments that the sender retransmits spuriously.
-	duplicateProbability  = 0.0005
-	retransmissionTimeout = 5 * time.Millisecond
-	acknowledgmentDelay   = 40 * time.Millisecond
-	// handshakeTime is the delay of the first segment of a connection. It exceeds a round trip.
-	handshakeTime      = 400 * time.Microsecond
-	typicalMessageSize = 32
-	firstEphemeralPort = 32768
-	ephemeralPortCount = 28232
+	// duplicateProbability is the share of segments with a payload that are transmitted again without need, after duplicateDelay.
+	duplicateProbability = 0.0005
+	duplicateDelay       = 5 * time.Millisecond
+	defaultReceiveWindow = 64240
+	typicalMessageSize   = 32
+	firstEphemeralPort   = 32768
+	ephemeralPortCount   = 28232
 )
 
-type tcpFlags uint8
+// socket is one end of a TCP connection, with the flow that it sends. It is the tcp.Environment of its endpoint.
+type socket struct {
+	*simulator
+	flow     *Flow
+	endpoint *tcp.Endpoint
+	peer     *socket
+	// listener is the component that has yet to accept or refuse the connection, or noListener.
+	listener int
+	isClosed bool // its application neither writes nor reads
+	// ignoresReset: the application lets its open calls run into their timeouts when the connection is lost.
+	ignoresReset bool
 
-const (
-	flagSYN tcpFlags = 1 << iota
-	flagACK
-	flagRST
-	flagFIN
-)
-
-// stream is one direction of a TCP connection.
-type stream struct {
-	*Flow
-	reverse        *stream
-	closed         bool // no further message is written
-	receiverClosed bool // no further message is delivered
-	// The sender's state.
-	sentSequence uint32 // follows the last byte that has left
-	// The receiver's state.
-	expectedSequence    uint32
-	reordered           []*packet
-	unacknowledgedCount int
-	acknowledgmentTime  int64 // when a delayed acknowledgment is due
-	timerRunning        bool
+	// buffer holds the stream from bufferStart on, and messages those that end in it. The first deliveredCount have arrived.
+	buffer         []byte
+	bufferStart    int64
+	messages       []streamMessage
+	deliveredCount int
+	openWrite      *int // the size of the write that has not reached the endpoint, and accepts further messages
 }
 
-// findStream returns the stream that carries message, and connects if necessary. The components of a
+const noListener = -1
+
+// streamMessage is a message with its range of stream offsets.
+type streamMessage struct {
+	step       *Step
+	start, end int64
+}
+
+// findSocket returns the socket to which message is written, and connects if necessary. The components of a
 // host share one connection to each server, and a reply uses the connection of its call.
-func (s *simulator) findStream(message *app.Message) *stream {
+func (s *simulator) findSocket(message *app.Message) *socket {
 	if message.Type.Kind == app.KindReply {
-		return message.Parent.Tag.(*Step).stream.reverse
+		return message.Parent.Tag.(*Step).socket.peer
 	}
 	key := [2]int{s.system.Components[message.From].Host, message.To}
 	client := s.network.connections[key]
-	if client == nil || client.closed {
+	if client == nil || client.isClosed {
 		client = s.openConnection(key[0], message)
 		s.network.connections[key] = client
-		s.network.clientStreams = append(s.network.clientStreams, client)
 	}
 	return client
 }
 
-func (s *simulator) openConnection(clientHost int, message *app.Message) *stream {
+func (s *simulator) openConnection(clientHost int, message *app.Message) *socket {
 	s.network.portCounts[clientHost] += 1 + s.random.IntN(4)
 	port := firstEphemeralPort + (clientHost*997+s.network.portCounts[clientHost])%ephemeralPortCount
 	source := netip.AddrPortFrom(s.system.Hosts[clientHost].Address, uint16(port))
 	destination := s.system.Endpoint(message.To, message.Type.Protocol)
 	serverHost := s.system.Components[message.To].Host
-	client := &stream{Flow: s.addFlow(app.TCP, source, destination, [2]int{clientHost, serverHost})}
-	server := &stream{Flow: s.addFlow(app.TCP, destination, source, [2]int{serverHost, clientHost}), reverse: client}
-	client.reverse, client.lastDeparture = server, s.now+int64(handshakeTime)
-	for _, direction := range []*stream{client, server} {
-		first := s.sampleInitialSequence(typicalMessageSize)
-		direction.nextSequence = first
-		direction.sentSequence = first
-		direction.expectedSequence = first
-		direction.firstSequence, direction.reverseCounter = first, direction.reverse.counter
+	client := s.addSocket(s.addFlow(app.TCP, source, destination, [2]int{clientHost, serverHost}))
+	server := s.addSocket(s.addFlow(app.TCP, destination, source, [2]int{serverHost, clientHost}))
+	client.peer, server.peer = server, client
+	client.flow.reverseCounter, server.flow.reverseCounter = server.flow.counter, client.flow.counter
+	if s.Loop { // it stays open from one iteration to the next
+		client.endpoint.SkipHandshake(2 * wireDelay)
+		server.endpoint.SkipHandshake(2 * wireDelay)
+	} else {
+		server.listener = message.To
+		client.endpoint.Connect()
 	}
-	if s.Loop {
-		return client // it stays open from one iteration to the next
-	}
-	if !s.nodes[serverHost].IsListening(message.To) {
-		client.closed, server.closed = true, true
-		s.sendControl(client, flagSYN, func() { s.sendControl(server, flagRST|flagACK, func() { s.abortCalls(server) }) })
-		return client
-	}
-	s.sendControl(client, flagSYN, func() {
-		s.sendControl(server, flagSYN|flagACK, func() { s.sendControl(client, flagACK, nil) })
-	})
 	return client
 }
 
-// sendControl sends a segment without payload. The network never loses one.
-func (s *simulator) sendControl(direction *stream, flags tcpFlags, arrive func()) {
-	control := &packet{flow: direction.Flow, sequence: direction.sentSequence, flags: flags}
-	if flags&flagSYN != 0 {
-		control.sequence--
-	}
-	if flags == flagSYN {
-		direction.SYNSequences = append(direction.SYNSequences, uint64(control.sequence))
-	}
-	if flags&flagACK != 0 {
-		control.acknowledgment = direction.reverse.takeAcknowledgment()
-	}
-	s.transmitPacket(control, 0, arrive)
+func (s *simulator) addSocket(flow *Flow) *socket {
+	flow.firstSequence = s.sampleInitialSequence(typicalMessageSize)
+	flow.nextSequence = flow.firstSequence
+	added := &socket{simulator: s, flow: flow, listener: noListener}
+	added.endpoint = tcp.NewEndpoint(added, cmp.Or(s.ReceiveWindow, defaultReceiveWindow))
+	s.network.sockets = append(s.network.sockets, added)
+	return added
 }
 
-func (d *stream) takeAcknowledgment() uint32 {
-	d.unacknowledgedCount = 0
-	return d.expectedSequence
-}
-
-func (s *simulator) writeStream(direction *stream, step *Step) {
-	segment, departure := s.appendMessage(direction.Flow, step)
-	direction.nextSequence = segment.sequence + uint32(len(segment.payload))
-	if departure == 0 {
-		return
-	}
-	s.Schedule(departure, func() {
-		direction.sentSequence = segment.sequence + uint32(len(segment.payload))
-		if !s.sampleEvent(splitProbability) {
-			s.sendSegment(direction, segment)
-			return
+// listSockets returns the sockets that exist on host.
+func (s *simulator) listSockets(host int) (sockets []*socket) {
+	for _, listed := range s.network.sockets {
+		if listed.getHost() == host && listed.listener == noListener {
+			sockets = append(sockets, listed)
 		}
-		remainder := segment.splitAt(1 + s.random.IntN(len(segment.payload)-1))
-		s.sendSegment(direction, segment)
-		s.sendSegment(direction, remainder)
-	})
-}
-
-// splitAt shortens p to size bytes and returns a segment with the rest.
-func (p *packet) splitAt(size int) *packet {
-	remainder := &packet{flow: p.flow, sequence: p.sequence + uint32(size), payload: p.payload[size:]}
-	count := slices.IndexFunc(p.contents, func(held content) bool { return held.offset >= size })
-	if count < 0 {
-		count = len(p.contents)
 	}
-	if count == len(p.contents) || p.contents[count].offset != size {
-		p.contents[count-1].parts = headPart
-		remainder.contents = []content{{p.contents[count-1].step, tailPart, p.contents[count-1].offset}}
-	}
-	remainder.contents = append(remainder.contents, p.contents[count:]...)
-	for index := range remainder.contents {
-		remainder.contents[index].offset -= size
-	}
-	p.payload, p.contents = p.payload[:size], p.contents[:count]
-	return remainder
-}
-
-func (s *simulator) sendSegment(direction *stream, segment *packet) {
-	segment.flags = flagACK
-	segment.acknowledgment = direction.reverse.takeAcknowledgment()
-	delivered := s.transmitPacket(segment, s.TCPLoss, func() { s.receiveSegment(direction, segment) })
-	if !delivered || s.sampleEvent(duplicateProbability) {
-		s.Schedule(s.now+app.SampleLogNormal(s.random, retransmissionTimeout, stackSigma), func() {
-			if !direction.closed {
-				s.sendSegment(direction, segment)
-			}
-		})
-	}
-}
-
-func (s *simulator) receiveSegment(direction *stream, segment *packet) {
-	distance := int32(segment.sequence - direction.expectedSequence)
-	if distance >= 0 && !slices.Contains(direction.reordered, segment) {
-		direction.reordered = append(direction.reordered, segment)
-	}
-	for {
-		index := slices.IndexFunc(direction.reordered, func(p *packet) bool { return p.sequence == direction.expectedSequence })
-		if index < 0 {
-			break
-		}
-		direction.expectedSequence += uint32(len(direction.reordered[index].payload))
-		s.deliverPacket(direction.reordered[index])
-		direction.reordered = slices.Delete(direction.reordered, index, index+1)
-	}
-	direction.acknowledgmentTime = s.now
-	direction.unacknowledgedCount++
-	if direction.unacknowledgedCount == 1 && distance == 0 {
-		direction.acknowledgmentTime += int64(acknowledgmentDelay)
-	}
-	s.acknowledgeWhenDue(direction)
-}
-
-func (s *simulator) acknowledgeWhenDue(direction *stream) {
-	switch {
-	case direction.closed || direction.unacknowledgedCount == 0:
-	case direction.acknowledgmentTime <= s.now:
-		s.sendControl(direction.reverse, flagACK, nil)
-	case !direction.timerRunning:
-		direction.timerRunning = true
-		s.Schedule(direction.acknowledgmentTime, func() {
-			direction.timerRunning = false
-			s.acknowledgeWhenDue(direction)
-		})
-	}
+	return sockets
 }
 
 // resetConnections resets every connection of a host whose process died. Without abortsCalls, its callers
 // wait for their timeouts.
 func (s *simulator) resetConnections(host int, abortsCalls bool) {
-	for _, client := range s.network.clientStreams {
-		for _, direction := range []*stream{client, client.reverse} {
-			if direction.Hosts[Sender] == host {
-				s.closeStream(direction, flagRST, abortsCalls)
-			}
+	for _, open := range s.listSockets(host) {
+		if !open.isClosed {
+			open.peer.ignoresReset = !abortsCalls
+			open.closeWith(open.endpoint.Reset)
 		}
 	}
 }
 
-// closeStream sends flagFIN or flagRST after the data already written.
-func (s *simulator) closeStream(direction *stream, flag tcpFlags, abortsCalls bool) {
-	if direction.closed {
-		return
+func (s *socket) getHost() int { return s.flow.Hosts[Sender] }
+
+// closeWith calls closeEndpoint after the writes that the application has made.
+func (s *socket) closeWith(closeEndpoint func()) {
+	if !s.isClosed {
+		s.isClosed = true
+		s.Schedule(s.advanceStage(&s.flow.lastDeparture, stackDelay, stackSigma), closeEndpoint)
 	}
-	direction.closed = true
-	direction.reverse.closed = true
-	direction.reverse.receiverClosed = abortsCalls
-	s.Schedule(s.advanceStage(&direction.lastDeparture, stackDelay, stackSigma), func() {
-		s.sendControl(direction, flag|flagACK, func() {
-			if abortsCalls {
-				s.abortCalls(direction)
-			}
-			if flag == flagFIN {
-				s.answerClose(direction)
-			}
-		})
-	})
 }
 
-// answerClose lets the receiver of a FIN close its own direction.
-func (s *simulator) answerClose(direction *stream) {
-	direction.sentSequence++
-	direction.expectedSequence = direction.sentSequence
-	reverse := direction.reverse
-	s.Schedule(s.advanceStage(&reverse.lastDeparture, wireDelay, stackSigma), func() {
-		s.sendControl(reverse, flagFIN|flagACK, func() {
-			reverse.expectedSequence = reverse.sentSequence + 1
-			s.sendControl(direction, flagACK, nil)
+func (s *socket) writeMessage(step *Step) {
+	start := s.bufferStart + int64(len(s.buffer))
+	step.Flow, step.Sequence, step.NotSent = s.flow, s.flow.nextSequence, true
+	s.buffer = s.system.AppendMessage(s.buffer, step.Message, uint64(step.Sequence), s.random)
+	end := s.bufferStart + int64(len(s.buffer))
+	s.messages = append(s.messages, streamMessage{step, start, end})
+	s.flow.nextSequence += uint32(end - start)
+	if s.openWrite == nil || *s.openWrite >= coalesceLimit || s.now >= s.flow.lastDeparture {
+		size := new(0)
+		s.openWrite = size
+		s.Schedule(s.sampleDeparture(s.flow), func() {
+			firstSize := 0
+			if s.sampleEvent(splitProbability) {
+				firstSize = 1 + s.random.IntN(*size-1)
+				s.endpoint.WriteBytes(firstSize)
+			}
+			s.endpoint.WriteBytes(*size - firstSize)
 		})
-	})
+	}
+	*s.openWrite += int(end - start)
 }
 
-// abortCalls tells the application at the receiving end of direction that the connection is lost.
-func (s *simulator) abortCalls(direction *stream) {
-	host := direction.Hosts[Receiver]
-	s.runtimes[host].scheduleReceipt(s.advanceStage(&direction.lastDelivery, stackDelay, stackSigma), func() {
-		s.nodes[host].AbortCalls(func(call *app.Message) bool { return call.Tag.(*Step).stream == direction.reverse })
+// TransmitSegment implements tcp.Environment.
+func (s *socket) TransmitSegment(segment tcp.Segment) {
+	sent := &packet{flow: s.flow, sequence: s.flow.firstSequence + uint32(segment.Offset), flags: segment.Flags, window: uint16(segment.Window)}
+	if segment.Flags&tcp.ACK != 0 {
+		sent.acknowledgment = s.peer.flow.firstSequence + uint32(segment.Acknowledgment)
+	}
+	if segment.Flags == tcp.SYN {
+		s.flow.SYNSequences = []uint64{uint64(sent.sequence)}
+	}
+	arrive := func() { s.peer.receiveSegment(segment) }
+	if segment.Size > 0 {
+		s.fillPayload(sent, segment.Offset, segment.Offset+int64(segment.Size))
+		if s.sampleEvent(duplicateProbability) {
+			s.Schedule(s.now+app.SampleLogNormal(s.random, duplicateDelay, stackSigma), func() {
+				if !s.isClosed {
+					s.transmitPacket(sent, s.TCPLoss, arrive)
+				}
+			})
+		}
+	}
+	s.transmitPacket(sent, s.TCPLoss, arrive)
+}
+
+// fillPayload gives sent the bytes [start, end) of the stream.
+func (s *socket) fillPayload(sent *packet, start, end int64) {
+	sent.payload = s.buffer[start-s.bufferStart : end-s.bufferStart]
+	for _, message := range s.messages[sort.Search(len(s.messages), func(i int) bool { return s.messages[i].end > start }):] {
+		if message.start >= end {
+			break
+		}
+		message.step.NotSent = false
+		held := selectParts(start-message.start, end-message.start, message.end-message.start)
+		sent.contents = append(sent.contents, content{message.step, held, int(message.start - start)})
+	}
+}
+
+func (s *socket) receiveSegment(segment tcp.Segment) {
+	if s.listener != noListener && !s.nodes[s.getHost()].IsListening(s.listener) {
+		s.discardConnection()
+	}
+	s.listener = noListener
+	s.endpoint.ReceiveSegment(segment)
+	acknowledgedEnd := s.endpoint.GetAcknowledgedEnd()
+	s.buffer, s.bufferStart = s.buffer[acknowledgedEnd-s.bufferStart:], acknowledgedEnd
+	for len(s.messages) > 0 && s.messages[0].end <= acknowledgedEnd {
+		s.messages[0].step = nil // its trace may become garbage
+		s.messages = s.messages[1:]
+		s.deliveredCount--
+	}
+}
+
+func (s *socket) discardConnection() {
+	s.isClosed = true
+	s.endpoint.Discard()
+}
+
+// NotifyReadable implements tcp.Environment. A component that hangs does not read its requests. Replies are read in any
+// case, since its host's components share their connection.
+func (s *socket) NotifyReadable(end int64) {
+	for sender := s.peer; sender.deliveredCount < len(sender.messages) && sender.messages[sender.deliveredCount].end <= end; sender.deliveredCount++ {
+		message := sender.messages[sender.deliveredCount]
+		if message.step.Type.Kind == app.KindReply {
+			s.endpoint.ReadBytes(message.end)
+		}
+		s.scheduleReceipt(message.step, s.advanceStage(&sender.flow.lastDelivery, stackDelay, stackSigma), func() {
+			if !s.isClosed {
+				s.endpoint.ReadBytes(message.end)
+				s.deliverStep(message.step)
+			}
+		})
+	}
+}
+
+// NotifyDisconnected implements tcp.Environment. The application closes the socket, and connects again for its next message.
+func (s *socket) NotifyDisconnected() {
+	s.runtimes[s.getHost()].scheduleInput(s.advanceStage(&s.peer.flow.lastDelivery, stackDelay, stackSigma), func() {
+		s.closeWith(s.endpoint.Close)
+		if !s.ignoresReset {
+			s.nodes[s.getHost()].AbortCalls(func(call *app.Message) bool { return call.Tag.(*Step).socket == s })
+		}
 	})
 }

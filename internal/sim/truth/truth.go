@@ -15,6 +15,8 @@ type Header struct {
 	Seed           uint64            `json:"seed"`
 	ComponentHosts map[string]string `json:"component_hosts"`
 	Moves          []Move            `json:"moves,omitempty"` // in order of time
+	Faults         []Fault           `json:"faults,omitempty"`
+	CaptureEnd     int64             `json:"capture_end_ns,omitempty"`
 	OpaqueFields   []OpaqueField     `json:"opaque_fields,omitempty"`
 }
 
@@ -41,6 +43,9 @@ type Query struct {
 	Index    int       `json:"index"`
 	Selected []StepRef `json:"selected"`
 	Optional []StepRef `json:"optional,omitempty"` // these may count as selected or not
+	// Target, if set, is the only selected failure whose cause is scored. An outage releases failures in bursts, of which each
+	// query would otherwise count all.
+	Target *StepRef `json:"target,omitempty"`
 }
 
 // StepRef names a step by trace id and step index.
@@ -60,7 +65,7 @@ type Trace struct {
 const (
 	Observed = "observed" // at least one tap holds the whole message
 	Inferred = "inferred" // a hidden message or a timer
-	Lost     = "lost"     // it crossed the wire, and every tap missed it
+	Lost     = "lost"     // it is between hosts, and no tap holds all of it
 )
 
 // The values of Evidence.Direction.
@@ -89,6 +94,10 @@ type Step struct {
 	// Aborted marks a call whose connection was closed or refused. A refused call between hosts is Lost.
 	Aborted   bool `json:"aborted,omitempty"`
 	Recovered bool `json:"recovered,omitempty"` // on a failure whose retry succeeded
+	// NotSent marks a Lost message of which no byte left its host.
+	NotSent bool `json:"not_sent,omitempty"`
+	// Faults, on a call that timed out or was aborted, holds the indexes in Header.Faults of those that held it up.
+	Faults []int `json:"faults,omitempty"`
 	// Link is set on an originating failure whose reason lies in other traces.
 	Link *Link `json:"link,omitempty"`
 }

@@ -40,13 +40,14 @@ type profileLine struct {
 // simulateProfile simulates the profiled system, with a seed and clocks of its own.
 func simulateProfile(plan *scenario.Plan) (*simulate.Result, error) {
 	start := captureStart - int64(profileAge)
+	conditions := simulate.Conditions{Skew: plan.Conditions.Skew, Drift: plan.Conditions.Drift, SendDelay: plan.Conditions.SendDelay}
+	if !plan.SpansOnly { // a retransmission outlasts most timeouts
+		conditions.TCPLoss = plan.Conditions.TCPLoss
+	}
 	return simulate.Run(context.Background(), plan.Profiled, simulate.Config{
-		Conditions: simulate.Conditions{
-			Skew: plan.Conditions.Skew, Drift: plan.Conditions.Drift, TCPLoss: plan.Conditions.TCPLoss,
-			SendDelay: plan.Conditions.SendDelay,
-		},
-		Span: timeline.Range{Start: start, End: start + int64(float64(plan.ProfileMessages)/plan.ProfiledRate*1e9)},
-		Seed: ^plan.Seed, KeepAll: true,
+		Conditions: conditions,
+		Span:       timeline.Range{Start: start, End: start + int64(float64(plan.ProfileMessages)/plan.ProfiledRate*1e9)},
+		Seed:       ^plan.Seed, KeepAll: true,
 	})
 }
 

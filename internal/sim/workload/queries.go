@@ -9,6 +9,7 @@ import (
 	"kilntrace/internal/sim/app"
 	"kilntrace/internal/sim/scenario"
 	"kilntrace/internal/sim/simulate"
+	"kilntrace/internal/sim/truth"
 )
 
 const (
@@ -146,7 +147,10 @@ func (g *queryGenerator) generateWindowQueries(candidates []timeline.Range) (que
 func (g *queryGenerator) generateFailureQueries() (queries []*Query) {
 	addQuery := func(q *Query) {
 		g.selectFailures(q)
-		if g.isAnswerable(q) {
+		isTarget := func(step *simulate.Step) bool {
+			return *q.target == truth.StepRef{Trace: step.Trace.ID, Step: step.Index}
+		}
+		if g.isAnswerable(q) && (q.target == nil || slices.ContainsFunc(q.selected, isTarget)) {
 			queries = append(queries, q)
 		}
 	}
@@ -188,6 +192,9 @@ func sampleWindow(step *simulate.Step, random *rand.Rand) (*Query, int) {
 // SampleFailureQuery returns one of four forms in which an engineer could ask for a failure message.
 func SampleFailureQuery(system *app.System, step *simulate.Step, random *rand.Rand) *Query {
 	q, host := sampleWindow(step, random)
+	if len(system.Faults) > 0 {
+		q.target = &truth.StepRef{Trace: step.Trace.ID, Step: step.Index}
+	}
 	var field app.Field
 	if len(step.Type.Fields) > 0 {
 		field = step.Type.Fields[0]

@@ -6,6 +6,7 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/sim/app"
 	"kilntrace/internal/sim/simulate"
+	"kilntrace/internal/sim/truth"
 )
 
 // Query is one line of a query file, with the messages that it truly selects. Selection is implemented
@@ -21,6 +22,7 @@ type Query struct {
 
 	Window             timeline.Range `json:"-"`
 	selected, optional []*simulate.Step
+	target             *truth.StepRef
 }
 
 type selection int

@@ -15,7 +15,7 @@ func BuildTruth(plan *scenario.Plan, result *simulate.Result, failureQueries, wi
 	system := plan.Production
 	file := &truth.File{Header: truth.Header{
 		Workload: plan.Application + "-" + plan.Scenario, Seed: plan.Seed, ComponentHosts: map[string]string{},
-		OpaqueFields: system.ListOpaqueFields(),
+		OpaqueFields: system.ListOpaqueFields(), Faults: listFaults(system, result),
 	}}
 	for index, component := range system.Components {
 		host := system.GetComponentHost(index).Name
@@ -36,8 +36,9 @@ func BuildTruth(plan *scenario.Plan, result *simulate.Result, failureQueries, wi
 	}
 	addQueries := func(name string, queries []*Query) {
 		for index, q := range queries {
-			file.Queries = append(file.Queries,
-				truth.Query{File: name, Index: index, Selected: referenceSteps(q.selected), Optional: referenceSteps(q.optional)})
+			file.Queries = append(file.Queries, truth.Query{
+				File: name, Index: index, Selected: referenceSteps(q.selected), Optional: referenceSteps(q.optional), Target: q.target,
+			})
 		}
 	}
 	addQueries(QueriesFile, failureQueries)
@@ -65,12 +66,42 @@ func BuildTruth(plan *scenario.Plan, result *simulate.Result, failureQueries, wi
 	return file
 }
 
+func listFaults(system *app.System, result *simulate.Result) (faults []truth.Fault) {
+	for _, fault := range system.Faults {
+		interval := fault.GetInterval(result.Origin)
+		listed := truth.Fault{Kind: fault.Kind, Start: interval.Start}
+		if fault.End != app.Forever {
+			listed.End = &interval.End
+		}
+		for _, host := range fault.Hosts {
+			listed.Hosts = append(listed.Hosts, system.Hosts[host].Name)
+		}
+		for index, component := range system.Components {
+			if slices.Contains(fault.Components, index) || len(fault.Components) == 0 && slices.Contains(fault.Hosts, component.Host) {
+				listed.Components = append(listed.Components, component.Name)
+			}
+		}
+		faults = append(faults, listed)
+	}
+	for index := range faults {
+		isCaused := func(step *simulate.Step) bool {
+			return step.Type.Failure && slices.Contains(step.FindCause().Faults, index)
+		}
+		for _, trace := range result.Traces {
+			if slices.ContainsFunc(trace.Steps, isCaused) {
+				faults[index].FailedRequests++
+			}
+		}
+	}
+	return faults
+}
+
 func convertStep(system *app.System, step *simulate.Step) truth.Step {
 	converted := truth.Step{
 		Label: truth.Inferred, Kind: string(step.Type.Kind), Type: step.Type.Name,
 		From: system.Components[step.From].Name, To: system.Components[step.To].Name,
 		Fields: step.DescribeFields(), SendTime: step.SendTime, TimedOut: step.TimedOut, Unmodeled: step.Unmodeled,
-		Aborted: step.Aborted, Recovered: step.Recovered,
+		Aborted: step.Aborted, Recovered: step.Recovered, NotSent: step.NotSent, Faults: step.Faults,
 	}
 	if parent := step.FindParent(); parent != nil {
 		converted.Parent = &parent.Index

@@ -19,16 +19,17 @@ import (
 
 // The entries of a workload directory.
 const (
-	ProtocolFile      = "protocol.yaml"
-	DeploymentFile    = "deployment.yaml"
-	StructureFile     = "structure.yaml"
-	ProfileFile       = "profile.jsonl"
-	SpanDirectory     = "spans" // of a recorded workload: the run of ProfileFile as OTLP
-	CaptureDirectory  = "captures"
-	LoopDirectory     = "loop" // replaces CaptureDirectory in a looped workload
-	QueriesFile       = "queries.jsonl"
-	WindowQueriesFile = "window-queries.jsonl"
-	TruthFile         = "truth.jsonl"
+	ProtocolFile       = "protocol.yaml"
+	DeploymentFile     = "deployment.yaml"
+	StructureFile      = "structure.yaml"
+	ProfileFile        = "profile.jsonl"
+	SpanDirectory      = "spans"      // of a recorded workload: the run of ProfileFile as OTLP
+	SpansOnlyDirectory = "spans-only" // of a recorded workload: the profile for scenario.Options.SpansOnly
+	CaptureDirectory   = "captures"
+	LoopDirectory      = "loop" // replaces CaptureDirectory in a looped workload
+	QueriesFile        = "queries.jsonl"
+	WindowQueriesFile  = "window-queries.jsonl"
+	TruthFile          = "truth.jsonl"
 )
 
 // warmup lets connections open and requests accumulate before the captures start.
@@ -80,7 +81,9 @@ func GenerateQueries(
 	failures := generator.generateFailureQueries()
 	windows := generator.generateWindowQueries(candidateWindows)
 	summary := &Summary{result.Properties, len(failures), len(windows)}
-	return summary, WriteQueries(directory, BuildTruth(plan, result, failures, windows), failures, windows)
+	file := BuildTruth(plan, result, failures, windows)
+	file.Header.CaptureEnd = span.End
+	return summary, WriteQueries(directory, file, failures, windows)
 }
 
 // WriteQueries writes both query files and their truth.
@@ -112,13 +115,28 @@ func WriteModelInputs(plan *scenario.Plan, directory string) error {
 	return WriteProfile(directory, plan.Profiled, profiled)
 }
 
+// WriteSpansOnlyProfile writes the SpansOnlyDirectory of the workload that options select.
+func WriteSpansOnlyProfile(options scenario.Options, directory string) error {
+	options.SpansOnly, options.ProfileProduction = true, false
+	plan, err := scenario.Build(options)
+	if err != nil {
+		return err
+	}
+	directory = filepath.Join(directory, SpansOnlyDirectory)
+	profiled, err := simulateProfile(plan)
+	if err := errors.Join(err, CreateEmptyDirectory(directory)); err != nil {
+		return err
+	}
+	return WriteProfile(directory, plan.Profiled, profiled)
+}
+
 // ListModelFlags returns the input flags of kilntrace model build for directory, with its entry profileName as the profile.
 func ListModelFlags(directory, profileName string) []string {
 	flags := []string{
 		"--protocol", filepath.Join(directory, ProtocolFile), "--deployment", filepath.Join(directory, DeploymentFile),
 		"--profile", filepath.Join(directory, profileName),
 	}
-	if _, err := os.Stat(filepath.Join(directory, StructureFile)); err == nil {
+	if _, err := os.Stat(filepath.Join(directory, StructureFile)); err == nil && profileName != SpansOnlyDirectory {
 		flags = append(flags, "--structure", filepath.Join(directory, StructureFile))
 	}
 	return flags

@@ -2,17 +2,20 @@
 package admin
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/catalog"
+	"kilntrace/internal/cluster/collector/holds"
 	"kilntrace/internal/cluster/collector/membership"
 	"kilntrace/internal/cluster/collector/models"
 	"kilntrace/internal/cluster/collector/status"
@@ -35,8 +38,13 @@ func (s Service) AddHold(r *http.Request, hold api.Hold) (created api.CreatedHol
 	slices.Sort(hold.Hosts)
 	hash := sha256.Sum256(fmt.Appendf(nil, "%q %v %q", hold.Hosts, span, hold.Note))
 	hold.ID = hex.EncodeToString(hash[:6])
-	if span, err = applyExtendedStart(r, span); err != nil {
-		return created, err
+	parameters := r.URL.Query()
+	hold.Margin, err = time.ParseDuration(cmp.Or(parameters.Get("margin"), "0"))
+	if err != nil || hold.Margin < 0 || int64(hold.Margin) > (span.End-span.Start-1)/2 {
+		return created, input.Errorf("parameter margin is %q, expected a duration of less than half of the range", parameters.Get("margin"))
+	}
+	if hold.IsExact, err = strconv.ParseBool(cmp.Or(parameters.Get("exact"), "false")); err != nil {
+		return created, input.Errorf("parameter exact is %q, expected true or false", parameters.Get("exact"))
 	}
 	hold.Start, hold.End = hold.Start.UTC(), hold.End.UTC()
 	requested := hold
@@ -47,17 +55,12 @@ func (s Service) AddHold(r *http.Request, hold api.Hold) (created api.CreatedHol
 				return nil, "", input.Errorf("unknown host %q: it has no agent and is not in the latest model", host)
 			}
 		}
-		exists := slices.ContainsFunc(state.Holds, func(existing api.Hold) bool { return existing.ID == hold.ID })
-		if !exists && r.URL.Query().Has(api.ExtendedStartParameter) {
-			return nil, "", input.Errorf("hold %s cannot be extended, since it does not exist", hold.ID)
-		}
-		hold.Start = chooseHoldStart(state, requested, time.Unix(0, span.Start).UTC())
+		hold = holds.AddReach(state, requested)
 		return &catalog.Command{AddHold: &hold}, hold.ID, nil
 	})
 	if err != nil {
 		return created, err
 	}
-	span = hold.Range()
 	hosts := slices.DeleteFunc(s.Models.ListHosts(state), func(host string) bool { return !hold.IncludesHost(host) })
 	missing := s.Status.ListMissing(r.Context(), state, hosts, span)
 	if len(hold.Hosts) == 0 {
@@ -67,35 +70,6 @@ func (s Service) AddHold(r *http.Request, hold api.Hold) (created api.CreatedHol
 		missing = []timeline.Missing{{Range: span, Reason: timeline.NotCaptured}}
 	}
 	return api.CreatedHold{Hold: hold, Missing: trace.ConvertMissing(missing)}, nil
-}
-
-// chooseHoldStart keeps an earlier extension of requested. It ignores extendedStart while the cluster may have a collector of
-// an earlier release, since a repetition through that one would undo the extension.
-func chooseHoldStart(state *catalog.State, requested api.Hold, extendedStart time.Time) time.Time {
-	start := requested.Start
-	if state.HasCurrentProtocol() {
-		start = extendedStart
-	}
-	for _, existing := range state.Holds {
-		if existing.ID == requested.ID && existing.Start.Before(start) {
-			start = existing.Start
-		}
-	}
-	return start
-}
-
-// applyExtendedStart returns the hull of span and the api.ExtendedStartParameter of r, if it has one.
-func applyExtendedStart(r *http.Request, span timeline.Range) (timeline.Range, error) {
-	text := r.URL.Query().Get(api.ExtendedStartParameter)
-	if text == "" {
-		return span, nil
-	}
-	start, err := time.Parse(time.RFC3339Nano, text)
-	if err != nil {
-		return span, input.Errorf("parameter %s: %w", api.ExtendedStartParameter, err)
-	}
-	extended, err := api.MakeRange(start, time.Unix(0, span.End))
-	return span.Hull(extended), err
 }
 
 // ListHolds answers a GET of api.HoldsPath.

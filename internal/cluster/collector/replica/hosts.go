@@ -19,30 +19,34 @@ func IndexHostNames(state *catalog.State) map[store.HostKey]string {
 }
 
 // HoldSet is the catalog's holds in the terms of the store.
-type HoldSet []compiledHold
-
-type compiledHold struct {
-	span  timeline.Range
-	hosts map[store.HostKey]bool // empty: every host
+type HoldSet struct {
+	allHosts []timeline.Range
+	byHost   map[store.HostKey][]timeline.Range
 }
 
 // CompileHolds returns the HoldSet of holds.
-func CompileHolds(holds []api.Hold) (set HoldSet) {
+func CompileHolds(holds []api.Hold) HoldSet {
+	set := HoldSet{byHost: map[store.HostKey][]timeline.Range{}}
 	for _, hold := range holds {
-		hosts := map[store.HostKey]bool{}
-		for _, host := range hold.Hosts {
-			hosts[store.HashHost(host)] = true
+		for _, held := range hold.ListRanges() {
+			hosts := hold.Hosts
+			if held.Host != "" {
+				hosts = []string{held.Host}
+			} else if len(hosts) == 0 {
+				set.allHosts = append(set.allHosts, held.Range())
+			}
+			for _, host := range hosts {
+				key := store.HashHost(host)
+				set.byHost[key] = append(set.byHost[key], held.Range())
+			}
 		}
-		set = append(set, compiledHold{hold.Range(), hosts})
 	}
 	return set
 }
 
 // CoversKey reports whether a hold overlaps the record with the given key.
 func (s HoldSet) CoversKey(key store.Key) bool {
-	return slices.ContainsFunc(s, func(hold compiledHold) bool {
-		return hold.span.Overlaps(key.Range) && (len(hold.hosts) == 0 || hold.hosts[key.Host])
-	})
+	return slices.ContainsFunc(s.allHosts, key.Overlaps) || slices.ContainsFunc(s.byHost[key.Host], key.Overlaps)
 }
 
 // IsServed reports whether a read of host can return a part of the segment with the given key.

@@ -38,6 +38,9 @@ const (
 // retention period, which covers resends that were not written again.
 func GetMargin(period time.Duration) time.Duration { return min(period/4, 10*time.Minute) }
 
+// GetStepInterval returns the time between two checks for expired partitions.
+func GetStepInterval(period time.Duration) time.Duration { return GetMargin(period) / stepsPerMargin }
+
 // Config configures a Service.
 type Config struct {
 	Period            time.Duration
@@ -87,7 +90,7 @@ func New(cluster *membership.Cluster, config Config, metrics promauto.Factory) *
 
 // Run seals, expires and checkpoints both stores until ctx ends.
 func (s *Service) Run(ctx context.Context) {
-	for step := 1; wait.Sleep(ctx, GetMargin(s.Period)/stepsPerMargin); step++ {
+	for step := 1; wait.Sleep(ctx, GetStepInterval(s.Period)); step++ {
 		var err error
 		s.Derived.CheckDisk()
 		if step%stepsPerMargin == 0 {
@@ -134,7 +137,7 @@ func (s *Service) getCutoff(clocks []time.Time) time.Time {
 
 // trackHolds forgets heldPartitions unless holds are those under which they were found.
 func (s *Service) trackHolds(holds []api.Hold) {
-	if !slices.EqualFunc(holds, s.heldUnder, func(a, b api.Hold) bool { return a.ID == b.ID && a.Start.Equal(b.Start) }) {
+	if !slices.EqualFunc(holds, s.heldUnder, func(a, b api.Hold) bool { return a.ID == b.ID && slices.Equal(a.ListRanges(), b.ListRanges()) }) {
 		s.heldUnder = holds
 		clear(s.heldPartitions)
 	}

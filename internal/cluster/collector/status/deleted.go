@@ -76,9 +76,11 @@ func (r *Reporter) collectStored(ctx context.Context, state *catalog.State,
 func (r *Reporter) listHeldEdges(ctx context.Context, state *catalog.State, windows []timeline.Range) map[store.EpochKey][]timeline.Range {
 	var edges []timeline.Range
 	for _, hold := range state.Holds {
-		span := hold.Range()
-		if slices.ContainsFunc(windows, timeline.Range{Start: span.Start - 1, End: span.End + 1}.Overlaps) {
-			edges = append(edges, timeline.Range{Start: span.Start, End: span.Start + 1}, timeline.Range{Start: span.End - 1, End: span.End})
+		for _, held := range hold.ListRanges() {
+			span := held.Range()
+			if slices.ContainsFunc(windows, timeline.Range{Start: span.Start - 1, End: span.End + 1}.Overlaps) {
+				edges = append(edges, timeline.Range{Start: span.Start, End: span.Start + 1}, timeline.Range{Start: span.End - 1, End: span.End})
+			}
 		}
 	}
 	held, _ := r.collectStored(ctx, state, timeline.MergeRanges(edges)) // without them, less time expires

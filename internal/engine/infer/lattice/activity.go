@@ -163,7 +163,8 @@ func (w *Window) boundMessage(key activityKey, bound *activity, instruction *pro
 		target := &w.streams[targets.Stream]
 		duration = target.longestCall
 		if w.hasEventInFocus(target) {
-			bound.lastSend, bound.tail = max(bound.lastSend, at.sinceTrigger), max(bound.tail, at.sinceReply)
+			sent := at.addDelay(target.boundQueueDelay(instruction))
+			bound.lastSend, bound.tail = max(bound.lastSend, sent.sinceTrigger), max(bound.tail, sent.sinceReply)
 		}
 	}
 	for _, receiver := range targets.Hidden {
@@ -193,4 +194,15 @@ func (w *Window) boundMessage(key activityKey, bound *activity, instruction *pro
 func (w *Window) hasEventInFocus(target *stream) bool {
 	first := findFirstCandidate(target.candidates, w.FocusStart)
 	return w.hasLossInFocus || first < len(target.candidates) && target.candidates[first].time <= w.FocusEnd
+}
+
+// boundQueueDelay returns for how long a run can await the transmission of a message that instruction has written.
+func (s *stream) boundQueueDelay(instruction *program.Instruction) delay.Ticks {
+	switch {
+	case len(s.queuedCalls) == 0:
+		return 0
+	case instruction.Timeout > 0:
+		return min(s.longestCall, instruction.LongestWait+findTimeoutSlack(instruction))
+	}
+	return s.longestCall
 }

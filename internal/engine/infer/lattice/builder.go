@@ -168,7 +168,7 @@ func (b *Builder) Build(root Root, workLimit int) (assign.Lattice, []*Label) {
 	}
 	event := &b.Window.Events[root.Event]
 	b.trigger, b.reply = root.Event, event.Partner
-	b.mayFail = root.MayFail || b.Window.hasFailureAfter(event.Time, root.Programs...)
+	b.mayFail = root.MayFail || b.Window.hasFailureAfter(event.Time, root.Programs...) || b.Window.MayBeBlocked(root.Programs[0])
 	if event.IsOutbound {
 		b.trigger, b.reply = assign.None, assign.None
 	}

@@ -22,6 +22,7 @@ type match struct {
 	state, event  int32
 	to            deployment.ComponentIndex
 	score, timing logspace.Score
+	isQueued      bool // the event was written before its transmission
 }
 
 // findMatches fills b.matches and b.ranking with the events that each state can send at a sendInstruction.
@@ -61,6 +62,7 @@ func (b *Builder) matchState(at *sendInstruction, s *state, index int32, normali
 		start := len(b.scanned)
 		b.scanStream(at, s, normalizer)
 		b.scanLosses(at, s)
+		b.scanBacklog(at, s)
 		b.scans = append(b.scans, scan{state: s, anchor: s.clock[0].anchor, start: int32(start), end: int32(len(b.scanned))})
 		matches = &b.scans[len(b.scans)-1]
 	}
@@ -77,7 +79,11 @@ func (b *Builder) matchState(at *sendInstruction, s *state, index int32, normali
 func (b *Builder) matchAwaited(at *sendInstruction, s *state, index int32, normalizer logspace.Score) {
 	event := &b.Window.Events[s.awaited-1]
 	if int(event.Stream) == at.targets.Stream && (at.to == deployment.UnknownComponent || at.to == event.To) {
-		b.addMatch(at, s, match{state: index, event: s.awaited - 1, to: event.To, score: normalizer + b.timerRate, timing: 0})
+		score := normalizer + b.timerRate
+		if event.Source.MaxQueueDelay > 0 {
+			score = max(score, -logspace.Bit) // a backlog inflates the rate of its stream
+		}
+		b.addMatch(at, s, match{state: index, event: s.awaited - 1, to: event.To, score: score})
 	}
 }
 

@@ -24,8 +24,7 @@ func (b *Builder) replyOnWire(f *frame, instruction *program.Instruction, states
 	result, unreplied := b.allocateStates(), b.allocateStates()
 	for index := range states {
 		if s := &states[index]; reply.Time+2*reply.Uncertainty >= s.clock.findEarliest(b.reorder) {
-			timing := s.clock.measureTiming(reply)
-			found := match{state: int32(index), timing: timing.Score(f.conditions.At(s.clock[0].anchor))}
+			found := match{state: int32(index), timing: b.scoreReplyTime(f, s, reply)}
 			found.score = replyBonus + found.timing + b.scoreFields(&s.registers, instruction.Bindings, reply)
 			b.ranking = append(b.ranking, ranked{score: s.score + found.score, index: int32(len(b.matches))})
 			b.matches = append(b.matches, found)
@@ -37,7 +36,9 @@ func (b *Builder) replyOnWire(f *frame, instruction *program.Instruction, states
 	for _, entry := range b.applyBeam(2 * b.Beam.Width) {
 		found := &b.matches[entry.index]
 		s := &states[found.state]
-		label.Timing = s.clock.measureTiming(reply)
+		if reply.Source.MaxQueueDelay == 0 {
+			label.Timing = s.clock.measureTiming(reply)
+		}
 		label.TimingScore = found.timing
 		label.IsFault = instruction.Failure && !s.failed
 		s.addScore(found.score)

@@ -28,6 +28,7 @@ func (b *Builder) sendOnWire(f *frame, instruction *program.Instruction, to depl
 		s.addBias(b.scorePreference(found.event) - excess)
 		result = b.consumeMatch(at, &s, found, forkMark, result)
 	}
+	result = b.writeToBlockedFlows(at, states, result)
 	if b.Beam.Exhaustive {
 		for index := range result {
 			b.addDeviation(&result[index])
@@ -82,6 +83,9 @@ func (b *Builder) suspendThread(f *frame, instruction *program.Instruction, s *s
 
 // consumeMatch appends to result the successors of a state that sends a matched event.
 func (b *Builder) consumeMatch(at *sendInstruction, s *state, found *match, forkMark int, result []state) []state {
+	if found.isQueued {
+		return b.consumeQueuedCall(at, s, found, result)
+	}
 	event, instruction := &b.Window.Events[found.event], at.instruction
 	label := at.newLabel(Transmit, instruction, found.to)
 	label.Event, label.TimingScore = found.event, found.timing

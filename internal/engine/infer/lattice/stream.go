@@ -67,6 +67,8 @@ type stream struct {
 	longestCall   delay.Ticks
 	hasFailedCall bool
 	rate          logspace.Score // events per tick
+	blockedRoutes []blockedRoute
+	queuedCalls   []queuedCall
 }
 
 func (s *stream) sortEvents() {

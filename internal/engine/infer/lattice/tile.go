@@ -40,7 +40,7 @@ type Message struct {
 	IsCrossed bool
 	// IsSuccess: the message is no failure, and is known to have arrived.
 	IsSuccess bool
-	// isAmbiguous: several streams hold the event, so it is in no burst.
+	// isAmbiguous: several streams hold the event, or it was queued, so it is in no burst.
 	isAmbiguous bool
 	// MayBeUndelivered: the network, rather than the host's tap, may have lost a received message. Only its sender's
 	// tap holds it then, and no acknowledgement shows its arrival.
@@ -296,7 +296,7 @@ func (x *Indexer) addToStreams(source *wire.Event, message *Message, index int32
 			values: makeValueFilter(x.tokens[message.firstToken:]),
 		})
 		target.maxUncertainty = max(target.maxUncertainty, message.Uncertainty)
-		message.Stream, message.isAmbiguous = streamIndex, message.Stream >= 0
+		message.Stream, message.isAmbiguous = streamIndex, message.Stream >= 0 || source.MaxQueueDelay > 0
 		if message.IsFailure {
 			target.lastFailure = message.Time
 		}

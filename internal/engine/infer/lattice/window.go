@@ -46,9 +46,12 @@ type Window struct {
 	Unmatched []*wire.Event
 	// HostTiles holds whole tiles of the host if Events is only one run, whose silences are then not those of a process.
 	HostTiles [][]wire.Event
+	// Blocks holds the blocked flows of the host. It must be set before Finish.
+	Blocks []wire.Block
 
 	streams                           []stream
 	usedStreams                       program.StreamSet // those with an event from the focus on
+	blockedStreams                    program.StreamSet // those with a blockedRoute
 	failureStreams                    []int             // that hold a failure message
 	activities                        []activity        // by activityKey.getIndex
 	iterations                        map[iterationKey]delay.Ticks
@@ -70,7 +73,7 @@ func (w *Window) Reset(library *program.Library, host *program.Host, core timeli
 	w.Host = host
 	w.Origin = alignOrigin(core.Start)
 	w.pauses, w.hasConfirmedPause = w.pauses[:0], false
-	w.HostTiles = nil
+	w.HostTiles, w.Blocks = nil, nil
 	w.Interrupt()
 	w.Horizon = w.ToTicks(horizon)
 	w.Events = slices.Grow(w.Events[:0], eventCount)
@@ -223,7 +226,7 @@ func (w *Window) getTokens(message *Message) []token {
 // Finish completes the index. duration is the total time that the events cover.
 func (w *Window) Finish(focus timeline.Range, duration delay.Ticks) {
 	w.FocusStart, w.FocusEnd = w.ToTicks(focus.Start), w.ToTicks(focus.End)
-	w.usedStreams = 0
+	w.usedStreams, w.blockedStreams = 0, 0
 	w.hasLossInFocus = slices.ContainsFunc(w.parts, func(next part) bool {
 		return slices.ContainsFunc(next.lost, func(index int32) bool {
 			lost := &w.Events[next.first+index]
@@ -262,6 +265,8 @@ func (w *Window) Finish(focus timeline.Range, duration delay.Ticks) {
 			target.hasFailedCall = target.hasFailedCall ||
 				sender.Timeout > 0 && target.longestCall >= sender.Timeout-findTimeoutSlack(sender.Instruction)
 		}
+		w.indexBlocks(index)
+		w.indexBacklog(target)
 		w.groupBursts(target, w.Host.Senders[index])
 	}
 }

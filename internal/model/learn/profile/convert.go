@@ -57,6 +57,11 @@ type batchContext struct {
 
 func (l *loader) convertSpans() (*spanConverter, error) {
 	c := &spanConverter{loader: l, endpoints: newEndpointResolver(l), types: newTypeResolver(l), senders: map[*span]*senderContext{}}
+	for _, s := range l.spans {
+		if s.isIngress() {
+			s.kind = serverSpan
+		}
+	}
 	for _, root := range linkSpans(l.spans, &l.warnings) {
 		if err := c.convertTree(root, spanContext{}); err != nil {
 			return nil, err
@@ -65,6 +70,7 @@ func (l *loader) convertSpans() (*spanConverter, error) {
 	if err := c.convertBatches(); err != nil {
 		return nil, err
 	}
+	countUnsampledTimers(c.messages, &l.warnings)
 	return c, c.convertUnreceived()
 }
 
@@ -107,7 +113,7 @@ func (c *spanConverter) enterSpan(s *span, outer spanContext) (inner spanContext
 	case isRoot && !s.isReceiver():
 		inner.activation = &Message{
 			Kind: wire.KindTimer, Type: model.TimerPrefix + strings.TrimPrefix(s.name, model.TimerPrefix),
-			From: inner.endpoint, To: inner.endpoint, SendTime: s.start, ReceiveTime: s.start, Received: true,
+			From: inner.endpoint, To: inner.endpoint, SendTime: s.start, ReceiveTime: s.start, Received: true, isSampled: s.isSampled,
 		}
 		return inner, c.addMessage(inner.activation, exchange{receiver: s}, nil, nil)
 	case inner.endpoint == outer.endpoint && (!s.isReceiver() || outer.sender == nil):
@@ -182,7 +188,7 @@ func (c *spanConverter) addExchange(context spanContext, sides exchange, to *End
 	messageType, fields := c.types.findType(sides)
 	message := &Message{
 		Kind: messageType.Kind, Type: messageType.Name, From: cmp.Or(context.endpoint, &externalSender), To: to,
-		SendTime: sender.start, ReceiveTime: receiver.start, Received: true,
+		SendTime: sender.start + sender.senderShift, ReceiveTime: receiver.start, Received: true,
 		IsUntraced: sides.receiver == nil && c.endpoints.traced[to.Class] != nil,
 	}
 	isCall := message.Kind == wire.KindCall
@@ -192,7 +198,7 @@ func (c *spanConverter) addExchange(context spanContext, sides exchange, to *End
 		message.AbandonReason = sender.findAbandonReason()
 		message.Received = sides.receiver != nil
 	} else if isCall && sides.isAbortedByServer() {
-		message.AbandonTime, message.AbandonReason = sender.end, Aborted
+		message.AbandonTime, message.AbandonReason = sender.end+sender.senderShift, Aborted
 	}
 	if sides.sender != nil && sides.receiver != nil {
 		c.exchanges = append(c.exchanges, tracedMessage{message, sides})
@@ -206,7 +212,7 @@ func (c *spanConverter) addExchange(context spanContext, sides exchange, to *End
 	replyType, fields := c.types.findReplyType(sides, messageType.Name)
 	reply := &Message{
 		Kind: wire.KindReply, Type: replyType.Name, Failure: replyType.Failure, From: to, To: message.From,
-		SendTime: receiver.end, ReceiveTime: sender.end, Received: !isAbandoned, IsSendTimeBound: true,
+		SendTime: receiver.end, ReceiveTime: sender.end + sender.senderShift, Received: !isAbandoned, IsSendTimeBound: true,
 	}
 	return message, c.addMessage(reply, sides, message, fields)
 }

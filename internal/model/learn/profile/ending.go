@@ -20,13 +20,6 @@ var connectTimeoutText = regexp.MustCompile(
 // addressText matches the URL, path or host name of the call, which many libraries repeat in an error text.
 var addressText = regexp.MustCompile(`(://|(^|[\s"'(=])/)[^\s"']*|host='[^']*'|[\w.-]+/[\d.]+:\d+`)
 
-// The status codes that a gRPC client reports by itself.
-const (
-	grpcCancelled        = "1"
-	grpcDeadlineExceeded = "4"
-	grpcUnavailable      = "14"
-)
-
 var (
 	httpMethodKeys = []string{"http.request.method", "http.method"}
 	httpStatusKeys = []string{"http.response.status_code", "http.status_code"}
@@ -49,7 +42,7 @@ func (s *span) namesReply() bool {
 
 // findAbandonReason returns the reason that the error of a client span states.
 func (s *span) findAbandonReason() AbandonReason {
-	text, code := addressText.ReplaceAllString(s.errorText, " ")+" "+s.attributes["error.type"], s.attributes["rpc.grpc.status_code"]
+	text, code := addressText.ReplaceAllString(s.errorText, " ")+" "+s.attributes["error.type"], s.findGRPCStatus()
 	switch {
 	case code != grpcDeadlineExceeded && connectTimeoutText.MatchString(text):
 		return Aborted
@@ -73,7 +66,7 @@ func (e exchange) isAbandoned() bool {
 	case client.findAttribute(httpMethodKeys...) != "":
 		return true
 	case server == nil:
-		return client.findAbandonReason() != UnknownReason || client.attributes["rpc.grpc.status_code"] == grpcCancelled
+		return client.findAbandonReason() != UnknownReason || client.findGRPCStatus() == grpcCancelled
 	case !server.failed && client.findAbandonReason() != UnknownReason:
 		return true
 	case server.failed && client.errorText == server.errorText && client.findAbandonReason() == UnknownReason:
@@ -89,7 +82,7 @@ func (e exchange) isBodyIncomplete() bool {
 	client, server := e.sender, e.receiver
 	status, err := strconv.Atoi(client.findAttribute(httpStatusKeys...))
 	return err == nil && status < http.StatusBadRequest && client.findAbandonReason() != UnknownReason &&
-		client.findAttribute(replyKey, "rpc.system", "rpc.grpc.status_code", "grpc.status_code") == "" &&
+		client.findAttribute(replyKey, "rpc.system", "rpc.system.name") == "" && client.findGRPCStatus() == "" &&
 		(server == nil || server.errorText != client.errorText || client.errorText == "")
 }
 

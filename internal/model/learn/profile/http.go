@@ -16,19 +16,42 @@ import (
 // values of its path and query fields. The name is empty if there is none.
 func (r *typeResolver) matchHTTPRequest(e exchange) (name string, fields map[string]string) {
 	method := strings.ToUpper(e.findAttribute(httpMethodKeys...))
-	target, err := url.Parse(e.findAttribute("url.full", "http.url", "http.target", "url.path", "http.path"))
-	if err != nil || method == "" || target.Path == "" {
-		return "", nil
+	targets := []url.URL{e.findTarget()}
+	// After a redirect or a rewrite, the client span has the URL of another request.
+	if received := (exchange{receiver: e.receiver}).findTarget(); received.Path != targets[0].Path {
+		targets = slices.Insert(targets, 0, received)
 	}
-	if query := e.findAttribute("url.query"); query != "" {
-		target.RawQuery = query
-	}
-	for _, described := range r.selectProtocols(e) {
-		if message, fields := described.MatchRequest(method, target.RequestURI()); message != nil {
-			return message.Name, fields
+	for _, target := range targets {
+		if method == "" || target.Path == "" {
+			continue
+		}
+		for _, described := range r.selectProtocols(e) {
+			if message, fields := described.MatchRequest(method, target.RequestURI()); message != nil {
+				return message.Name, fields
+			}
 		}
 	}
 	return "", nil
+}
+
+// findTarget returns the URL of an HTTP request, or the zero value.
+func (e exchange) findTarget() url.URL {
+	target, err := url.Parse(e.findAttribute("url.full", "http.url", "http.target", "url.path", "http.path"))
+	if err != nil {
+		return url.URL{}
+	}
+	target.RawQuery = cmp.Or(e.findAttribute("url.query"), target.RawQuery)
+	return *target
+}
+
+// isIngress reports whether s is a root client span that stands for a request which a proxy has received.
+// An Envoy gateway writes only that span.
+func (s *span) isIngress() bool {
+	if s.kind != clientSpan || s.parentID.span != "" {
+		return false
+	}
+	target := exchange{sender: s}.findTarget()
+	return target.Path != "" && s.attributes["component"] == "proxy"
 }
 
 // selectProtocols returns the http1 protocols that the decoder would use: those on the port that the spans name, or

@@ -3,6 +3,7 @@ package profile
 import (
 	"cmp"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -110,10 +111,16 @@ func (r *typeResolver) findFields(e exchange, messageType *wire.Type) map[string
 	return fields
 }
 
+// redactedValue matches the placeholders that SDKs and collectors write instead of a sensitive value.
+var redactedValue = regexp.MustCompile(`(?i)^(\W?(redacted|filtered|masked)\W?|\*+|\?)$`)
+
 func (r *typeResolver) removeInvalidFields(messageType *wire.Type, fields map[string]string) map[string]string {
 	for _, field := range messageType.Fields {
 		if value, found := fields[field.Name]; found {
-			if _, err := field.ParseValue(value); err != nil {
+			if redactedValue.MatchString(value) {
+				r.warnings.addName("fields whose values the spans redact, so that they cannot link steps", messageType.Name+"."+field.Name)
+				delete(fields, field.Name)
+			} else if _, err := field.ParseValue(value); err != nil {
 				r.warnings.addName("fields with span attributes that are ignored because they are no value of the field",
 					messageType.Name+"."+field.Name)
 				delete(fields, field.Name)
@@ -128,7 +135,8 @@ func (r *typeResolver) removeInvalidFields(messageType *wire.Type, fields map[st
 func (r *typeResolver) findHiddenFields(s *span) map[string]string {
 	fields := map[string]string{}
 	for key, value := range s.attributes {
-		if _, isInteger := wire.ParseInteger(value); r.fieldNames[key] || isInteger && !strings.Contains(key, ".") {
+		if _, isInteger := wire.ParseInteger(value); r.fieldNames[key] && !redactedValue.MatchString(value) ||
+			isInteger && !strings.Contains(key, ".") {
 			fields[key] = value
 		}
 	}
@@ -187,7 +195,7 @@ func (r *typeResolver) findReplyType(e exchange, call string) (*wire.Type, map[s
 	if described == nil && name == "" && hasStatus {
 		r.warnings.addName("HTTP statuses that match no reply of the protocol", call+" "+e.findAttribute(httpStatusKeys...))
 	} else if described == nil && name == "" {
-		described = r.guessReplyType(call, isFailed)
+		described = r.guessReplyType(call, parseGRPCStatus(e.findAttribute(grpcStatusKeys...)), isFailed)
 	}
 	if described != nil {
 		return described, r.removeInvalidFields(described, r.findFields(e, described))
@@ -207,8 +215,8 @@ func (r *typeResolver) findReplyType(e exchange, call string) (*wire.Type, map[s
 var replySuffixes = []string{"reply", "response", "result", "ok", "error", "failed", "failure"}
 
 // guessReplyType returns a reply whose name extends the call's or that follows the call, or nil. It prefers
-// one whose Failure is isFailed.
-func (r *typeResolver) guessReplyType(call string, isFailed bool) *wire.Type {
+// one whose name ends with the gRPC status, if there is one, and then one whose Failure agrees with status or isFailed.
+func (r *typeResolver) guessReplyType(call, status string, isFailed bool) *wire.Type {
 	var candidates []string
 	for _, candidate := range r.types {
 		suffix, found := strings.CutPrefix(candidate.Name, call)
@@ -220,6 +228,18 @@ func (r *typeResolver) guessReplyType(call string, isFailed bool) *wire.Type {
 	if len(candidates) == 0 {
 		return nil
 	}
-	index := slices.IndexFunc(candidates, func(name string) bool { return r.described[name].Failure == isFailed })
-	return r.described[candidates[max(index, 0)]]
+	if index := slices.IndexFunc(candidates, func(name string) bool {
+		return status != "" && strings.HasSuffix(NormalizeName(name), status) && (status != grpcOK || !r.described[name].Failure)
+	}); index >= 0 {
+		return r.described[candidates[index]]
+	}
+	hasErrorStatus := status != "" && status != grpcOK
+	agreeing := slices.DeleteFunc(slices.Clone(candidates), func(name string) bool {
+		return r.described[name].Failure != (isFailed || hasErrorStatus)
+	})
+	if hasErrorStatus && slices.ContainsFunc(agreeing, func(name string) bool { return name != agreeing[0] }) {
+		r.warnings.addName("gRPC statuses that end the name of none of several failure replies, so that the first is taken; "+
+			"set "+replyKey, call+" "+status)
+	}
+	return r.described[append(agreeing, candidates...)[0]]
 }

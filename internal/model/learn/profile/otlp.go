@@ -138,7 +138,7 @@ func convertOTLPSpan(source ptrace.Span) *span {
 		name: source.Name(), kind: parseSpanKind(source.Kind().String()),
 		start: int64(source.StartTimestamp()), end: int64(source.EndTimestamp()),
 		failed: source.Status().Code() == ptrace.StatusCodeError, errorText: source.Status().Message(),
-		attributes: convertAttributes(source.Attributes()),
+		attributes: convertAttributes(source.Attributes()), isSampled: samplingThreshold.MatchString(source.TraceState().AsRaw()),
 	}
 	for _, link := range source.Links().All() {
 		result.links = append(result.links, newSpanID(link.TraceID().String(), link.SpanID().String()))

@@ -60,8 +60,11 @@ type Message struct {
 	// Shared is set on a call that was not sent: from SendTime on, the activation waited for that call of
 	// another activation. No profile holds such calls; package share adds them.
 	Shared *Message
+	// UnsampledCount is the number of expirations of a timer since its previous Message, whose traces a sampler has dropped.
+	UnsampledCount int64
 
 	id, parentID string
+	isSampled    bool // see span.isSampled
 }
 
 // AbandonReason is why a caller stopped waiting.

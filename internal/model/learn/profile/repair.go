@@ -101,7 +101,7 @@ func (s *span) splitAttempts(samples offsetSamples, warnings *warningSet) {
 		if index < last { // the outcome that s states is that of the last attempt
 			client.end, client.failed, client.errorText = attempt.end+offset+margin, false, ""
 			client.attributes = maps.Clone(s.attributes)
-			for _, key := range append([]string{replyKey}, httpStatusKeys...) {
+			for _, key := range slices.Concat([]string{replyKey}, httpStatusKeys, grpcStatusKeys) {
 				delete(client.attributes, key)
 			}
 		}

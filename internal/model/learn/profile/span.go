@@ -38,6 +38,7 @@ type span struct {
 	kind                spanKind
 	start, end          int64
 	failed              bool
+	isSampled           bool   // a sampler has dropped other traces of its kind
 	errorText           string // the status description and the exceptions
 	process, attributes map[string]string
 
@@ -45,6 +46,8 @@ type span struct {
 	children []*span
 	// linkedSenders are the other senders of the messages that a consumer span handles as a batch.
 	linkedSenders []*span
+	// senderShift converts the times of a server span without a client span to the clock of its caller.
+	senderShift int64
 }
 
 func (s *span) isSender() bool   { return s.kind == clientSpan || s.kind == producerSpan }
@@ -69,26 +72,10 @@ func convertMicroseconds(microseconds int64) int64 {
 	return min(max(microseconds, 0), maxTime/1000+1) * 1000
 }
 
-// compareVersions orders the reports of one span, the final one first. An exporter can also report a span when it starts.
-func compareVersions(a, b *span) int {
-	getEnd := func(s *span) int64 {
-		if s.end > maxTime {
-			return 0
-		}
-		return s.end
-	}
-	return cmp.Or(cmp.Compare(getEnd(b), getEnd(a)), cmp.Compare(len(b.attributes), len(a.attributes)))
-}
-
-// linkSpans drops repeated spans, builds the trees and returns their roots, all in an order that does not
+// linkSpans merges repeated spans, builds the trees and returns their roots, all in an order that does not
 // depend on the files.
 func linkSpans(spans []*span, warnings *warningSet) (roots []*span) {
-	slices.SortStableFunc(spans, func(a, b *span) int {
-		return cmp.Or(cmp.Compare(a.id.trace, b.id.trace), cmp.Compare(a.id.span, b.id.span), cmp.Compare(a.kind, b.kind),
-			compareVersions(a, b))
-	})
-	spans = slices.CompactFunc(spans, func(a, b *span) bool { return a.id == b.id && a.kind == b.kind })
-	spans = slices.DeleteFunc(spans, func(s *span) bool {
+	spans = slices.DeleteFunc(mergeReports(spans), func(s *span) bool {
 		isInvalid := s.start <= 0 || s.start > maxTime
 		if isInvalid {
 			warnings.addName("spans that are ignored because they have no valid start time", s.formatLocation())
@@ -128,6 +115,7 @@ func linkSpans(spans []*span, warnings *warningSet) (roots []*span) {
 	}
 	warnOfCycles(spans, roots, warnings)
 	refineStarts(spans, warnings)
+	estimateSenderShifts(spans, warnings)
 	samples := collectOffsetSamples(spans)
 	for _, s := range spans {
 		s.splitAttempts(samples, warnings)

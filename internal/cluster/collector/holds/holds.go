@@ -1,0 +1,155 @@
+// Package holds finds the time outside a hold on which its answers depend.
+//
+// A new hold keeps all that an answer can reach, so it loses nothing however long the rest takes. The leader then computes
+// every trace of the hold's window, records what the engine reads, and narrows the hold to that. It does so again whenever the
+// models or the captures change.
+package holds
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"time"
+
+	"kilntrace/internal/base/wait"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/catalog"
+	"kilntrace/internal/cluster/collector/membership"
+	"kilntrace/internal/engine/query"
+	"kilntrace/internal/engine/stitch/resource"
+	"kilntrace/internal/model"
+	"kilntrace/internal/packets/capture"
+)
+
+// reach is the age of the oldest lock, and a quarter as much again for the trace of its holder.
+const reach = resource.MaxLockAge * 5 / 4
+
+// AddReach returns the hold to commit for a request.
+func AddReach(state *catalog.State, hold api.Hold) api.Hold {
+	hold.Inputs = nil
+	for _, existing := range state.Holds {
+		if existing.ID != hold.ID {
+			continue
+		} else if hold.IsExact || existing.Inputs != nil && existing.Margin <= hold.Margin { // a repetition never keeps less
+			return existing
+		}
+		hold.Inputs = existing.Inputs
+	}
+	needsReach := !hold.IsExact && len(state.Models) > 0
+	switch {
+	case state.Protocol < api.ProtocolVersion: // an earlier release knows only the range
+		if widened := getReach(hold); needsReach {
+			hold.Start, hold.End = time.Unix(0, int64(widened.Start)).UTC(), time.Unix(0, int64(widened.End)).UTC()
+		}
+		hold.Margin, hold.IsExact = 0, false
+	case needsReach:
+		hold.Inputs = new(makeUnrecorded(hold))
+	case !hold.IsExact:
+		hold.Inputs = &api.HoldInputs{Version: "no model"}
+	}
+	return hold
+}
+
+func getReach(hold api.Hold) api.HeldRange { return api.NewHeldRange("", hold.Range().Widen(reach)) }
+
+// makeUnrecorded returns the inputs of hold while its reads are being recorded.
+func makeUnrecorded(hold api.Hold) api.HoldInputs {
+	return api.HoldInputs{Ranges: append(listRecorded(hold), getReach(hold))}
+}
+
+func listRecorded(hold api.Hold) []api.HeldRange {
+	return slices.DeleteFunc(hold.ListRanges(), func(held api.HeldRange) bool { return held.Host == "" })
+}
+
+// Node is what a Service needs from its collector.
+type Node interface {
+	capture.Source
+	query.CoverageLister
+	query.History
+	FindModelVersion(at int64) string
+	FindModel(version string, at int64) (*model.Model, error)
+	Retention() time.Duration
+}
+
+// Service is used by one goroutine.
+type Service struct {
+	Cluster *membership.Cluster
+	Node    Node
+	Records query.RecordStore
+	// Interval is the pause between two rounds, and the time after which a round leaves a hold for the next.
+	Interval time.Duration
+
+	recordings map[string]*recording // by the version of their result
+}
+
+// Run calls RunRound periodically until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	for wait.Sleep(ctx, s.Interval) {
+		s.RunRound(ctx)
+	}
+}
+
+// RunRound advances each hold whose inputs are outdated, if this collector is the leader.
+func (s *Service) RunRound(ctx context.Context) {
+	previous := s.recordings
+	s.recordings = map[string]*recording{}
+	state := s.Cluster.GetState()
+	for _, hold := range state.Holds {
+		if hold.Inputs == nil || len(state.Models) == 0 || !s.Cluster.IsLeader() {
+			continue
+		}
+		modelVersions := s.listModelVersions(state, hold)
+		version := computeVersion(state, hold, modelVersions)
+		if version == hold.Inputs.Version {
+			continue
+		}
+		if s.recordings[version] = previous[version]; previous[version] == nil {
+			s.recordings[version] = newRecording(s.Node, hold, modelVersions)
+		}
+		if err := s.advanceHold(ctx, hold, version); err != nil && ctx.Err() == nil {
+			s.Cluster.Logger.Warn("cannot narrow a hold to the inputs of its answers yet", "hold", hold.ID, "error", err)
+		}
+	}
+}
+
+// listModelVersions returns the models of the queries that start in the window of hold.
+func (s *Service) listModelVersions(state *catalog.State, hold api.Hold) []string {
+	versions := []string{s.Node.FindModelVersion(hold.Window().Start)}
+	for _, published := range state.Models {
+		if !published.From.IsZero() && hold.Window().Contains(published.From.UnixNano()) {
+			versions = append(versions, s.Node.FindModelVersion(published.From.UnixNano()))
+		}
+	}
+	slices.Sort(versions)
+	return slices.DeleteFunc(slices.Compact(versions), func(version string) bool { return version == "" })
+}
+
+// computeVersion returns an api.HoldInputs.Version, which the expiry of time that is not held leaves unchanged.
+func computeVersion(state *catalog.State, hold api.Hold, modelVersions []string) string {
+	hash := sha256.New()
+	fmt.Fprintln(hash, hold.ID, hold.Margin, modelVersions, state.GetCoverageVersion(hold.Range(), hold.Hosts...))
+	for _, name := range state.ListHostNames() {
+		if spans := state.Hosts[name].ClipSpans(getReach(hold).Range()); len(spans) > 0 {
+			fmt.Fprintln(hash, name, spans)
+		}
+	}
+	return hex.EncodeToString(hash.Sum(nil)[:8])
+}
+
+func (s *Service) advanceHold(ctx context.Context, hold api.Hold, version string) error {
+	if hold.Inputs.Version != "" {
+		update := catalog.HoldUpdate{ID: hold.ID, PreviousVersion: hold.Inputs.Version, Inputs: makeUnrecorded(hold)}
+		if _, err := s.Cluster.ProposeCommand(ctx, catalog.Command{UpdateHold: &update}); err != nil {
+			return err
+		}
+	}
+	current := s.recordings[version]
+	if err := current.runQueries(ctx, s.Records, time.Now().Add(s.Interval)); err != nil || len(current.remaining) > 0 {
+		return err
+	}
+	update := catalog.HoldUpdate{ID: hold.ID, Inputs: api.HoldInputs{Version: version, Ranges: current.listInputs()}}
+	_, err := s.Cluster.ProposeCommand(ctx, catalog.Command{UpdateHold: &update})
+	return err
+}

@@ -1,0 +1,68 @@
+package blocked
+
+import (
+	"slices"
+	"time"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/model/wire"
+)
+
+const (
+	// maxBackoff is the longest time between two retransmissions or window probes: the largest timeout of Linux.
+	maxBackoff = int64(125 * time.Second)
+	// maxFirstSYNTimeout is the longest time before the first retransmission of a SYN. Each later one doubles the age of the handshake.
+	maxFirstSYNTimeout = int64(3 * time.Second)
+	// maxRoundTrip bounds the time between two parts of a backlog.
+	maxRoundTrip = int64(500 * time.Millisecond)
+)
+
+// FindLastTile returns the last tile that can hold the next version of block, which is that of tile. A socket that its process
+// closes during a block sends nothing, so only the lack of a retransmission shows that end.
+func FindLastTile(block *wire.Block, tile timeline.Tile) timeline.Tile {
+	switch end := tile.Range().End; {
+	case block.IsAborted:
+		return tile
+	case !block.IsOpen():
+		return timeline.TileAt(block.Queued.End + maxRoundTrip)
+	case block.Reason == wire.PendingHandshake:
+		return timeline.TileAt(end + min(end-block.Start+maxFirstSYNTimeout, maxBackoff))
+	default:
+		return timeline.TileAt(end + maxBackoff)
+	}
+}
+
+// History collects the latest version of each block, from tiles in descending order.
+type History struct {
+	blocks   []wire.Block
+	isListed map[blockKey]bool
+}
+
+type blockKey struct {
+	flow  wire.Flow
+	start int64
+}
+
+// AddEarlierTile adds the blocks of tile. An open one whose next packet would have preceded the tile last has ended.
+func (h *History) AddEarlierTile(blocks []wire.Block, tile, last timeline.Tile) {
+	for _, block := range slices.Backward(blocks) {
+		key := blockKey{block.Flow, block.Start}
+		if h.isListed[key] {
+			continue
+		}
+		if expiry := FindLastTile(&block, tile); block.IsOpen() && expiry < last {
+			block.End, block.Queued.End, block.IsAborted = expiry.Range().End, expiry.Range().End, true
+		}
+		if h.isListed == nil {
+			h.isListed = map[blockKey]bool{}
+		}
+		h.blocks, h.isListed[key] = append(h.blocks, block), true
+	}
+}
+
+// ListBlocks returns the blocks in the order of their latest packets.
+func (h *History) ListBlocks() []wire.Block {
+	blocks := slices.Clone(h.blocks)
+	slices.Reverse(blocks)
+	return blocks
+}

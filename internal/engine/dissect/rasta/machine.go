@@ -1,0 +1,159 @@
+package rasta
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/dissect"
+	"kilntrace/internal/engine/flow"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// horizon is how far from a telegram its retransmission is searched, unless confirmations show a longer outage. After that time, a
+// command is also superseded by the next one.
+const horizon = MaxChannelDelay
+
+// machine implements dissect.Machine and dissect.Retransmitter. A later PDU can revoke an earlier one, so its state is the
+// PDUs of the session's Window, from which each Advance derives the messages.
+type machine struct {
+	*Codec
+	session   *dissect.Session
+	partCount int              // of the session's parts in pdus
+	pdus      [2][]capturedPDU // by flow.Direction
+	hasData   bool             // in the session's Span
+	flows     [2]pduFlow
+	messages  []sciMessage
+}
+
+func (m *machine) Reset(session *dissect.Session) { *m = machine{Codec: m.Codec, session: session} }
+
+func (m *machine) Advance() (demand dissect.Demand) {
+	session := m.session
+	for ; m.partCount < len(session.Parts); m.partCount++ {
+		m.consumePart(session.Parts[m.partCount])
+	}
+	if !m.hasData && !session.HasHoles {
+		return demand
+	}
+	m.flows = newFlows(m.pdus)
+	maxDelay := max(session.MaxReplyDelay, horizon)
+	for direction := range m.flows {
+		f := &m.flows[direction]
+		f.indexRequests()
+		if f.hasRetransmission() || f.mayFollowRequest(session.Span) || session.HasHoles {
+			demand.History = max(demand.History, horizon)
+		}
+		// If the tap has only the slow copy of a connection request, the connection is older.
+		if f.lacksRequestedPDU() || len(f.openings) > 0 && f.openings[0]-MaxChannelDelay < session.Window.Start {
+			demand.History = maxDelay
+		}
+		if f.hasUnconfirmedPDU(session.Span) || f.lacksConfirmedPDU(session.Span) {
+			demand.Deadline = max(demand.Deadline, session.Span.Start+horizon)
+		}
+		if f.mayRetransmit(session.Span) {
+			demand.Deadline = session.Span.Start + maxDelay
+		}
+	}
+	pairing := statusPairing{types: m.Types, span: session.Span, maxDelay: maxDelay}
+	m.listMessages()
+	pairing.pairStatuses(m.messages, &m.flows)
+	if pairing.requiredStart < session.Window.Start {
+		demand.History = max(demand.History, min(session.Span.Start-pairing.requiredStart, maxDelay))
+	}
+	if pairing.isAmbiguous {
+		demand.Deadline = max(demand.Deadline, session.Span.Start+horizon)
+	}
+	return demand
+}
+
+func (m *machine) consumePart(part *flow.Connection) {
+	const bodyStart = redundancyHeaderSize + safetyHeaderSize
+	for direction, datagrams := range part.Segments {
+		m.pdus[direction] = slices.Grow(m.pdus[direction], len(datagrams))
+		for i := range datagrams {
+			payload := part.GetPayload(&datagrams[i])
+			if pdu, valid := parseHeader(payload); valid {
+				pdu.body = payload[bodyStart:max(bodyStart, len(payload)-m.checkCode.size-*m.described.SafetyCodeSize)]
+				m.pdus[direction] = append(m.pdus[direction], capturedPDU{safetyPDU: pdu, when: dissect.DescribeSegment(part, &datagrams[i])})
+				m.hasData = m.hasData || pdu.isData() && part == m.session.Current
+			}
+		}
+	}
+}
+
+// listMessages sets m.messages, in causal order.
+func (m *machine) listMessages() {
+	m.messages = make([]sciMessage, 0, len(m.pdus[flow.Inbound])+len(m.pdus[flow.Outbound]))
+	m.messages = m.appendMessages(m.messages, m.flows[flow.Inbound].listAccepted(), flow.Inbound)
+	m.messages = m.appendMessages(m.messages, m.flows[flow.Outbound].listTransmissions(), flow.Outbound)
+	slices.SortStableFunc(m.messages, func(a, b sciMessage) int { return cmp.Compare(a.when.First, b.when.First) })
+	sortCausally(m.messages)
+}
+
+func (m *machine) Finish() {
+	for direction, pdus := range m.pdus {
+		for _, pdu := range pdus[findFirstPDU(pdus, m.session.Span.Start):findFirstPDU(pdus, m.session.Span.End)] {
+			m.reportPDU(flow.Direction(direction), &pdu)
+		}
+	}
+	for i := range m.messages {
+		if m.session.Span.Contains(m.messages[i].when.First) {
+			m.addMessage(&m.messages[i])
+		}
+	}
+}
+
+func (m *machine) AwaitsRetransmission(sequence uint32, span timeline.Range) bool {
+	next := m.flows[flow.Inbound].findLastPDU(span)
+	return next != nil && m.flows[flow.Inbound].isRejected(sequence+next.shift)
+}
+
+// reportPDU adds the signal of a heartbeat or a disconnection, and counts pdu and its telegrams.
+func (m *machine) reportPDU(direction flow.Direction, pdu *capturedPDU) {
+	isCounted := m.Site == nil // only an inspection reads the counts
+	if isCounted {
+		m.session.CountUnit(fmt.Sprintf("RaSTA PDUs of type %d", pdu.kind))
+	}
+	switch {
+	case pdu.kind == heartbeatPDU:
+		m.session.AddSignal(dissect.Heartbeat, direction, pdu.when.First)
+	case pdu.kind == disconnectionPDU && len(pdu.body) >= 4:
+		m.session.AddSignal(dissect.Disconnect, direction, pdu.when.First)
+	case pdu.isData():
+		telegrams, undecodedCount := pdu.splitTelegrams()
+		for i := 0; i < len(telegrams) && isCounted; i++ {
+			m.session.CountUnit(fmt.Sprintf("SCI telegrams of protocol 0x%02x", telegrams[i][0]))
+		}
+		m.session.UndecodedByteCount += undecodedCount
+	}
+}
+
+func (m *machine) addMessage(message *sciMessage) {
+	from, to := deployment.UnknownComponent, deployment.UnknownComponent
+	if m.Site != nil {
+		from, _ = m.Site.FindComponent(message.getSender())
+		to, _ = m.Site.FindComponent(message.getReceiver())
+		if from == deployment.UnknownComponent || to == deployment.UnknownComponent {
+			m.session.UnknownComponentCount++
+			return
+		}
+	}
+	event := m.session.AddEvent(message.direction, uint64(message.sequence-message.shift), len(message.telegram), message.when)
+	event.ID.Ordinal, event.CallID = message.ordinal, message.getCallID()
+	event.Kind, event.From, event.To = wire.KindEvent, from, to
+	described := message.asRequest
+	if message.command != nil {
+		described = message.asReply
+		event.CallID, event.IsCallAmbiguous = message.command.getCallID(), message.isAmbiguous
+	} else if described == nil && message.asReply != nil {
+		described, event.CallID = message.asReply, dissect.UnpairedCallID
+	}
+	if described == nil {
+		m.session.UnknownTypeCount++
+		return
+	}
+	m.session.ReadMessage(event, described, message.telegram)
+}

@@ -1,0 +1,40 @@
+package dissect
+
+import (
+	"kilntrace/internal/engine/flow"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// SignalKind classifies a Signal.
+type SignalKind uint8
+
+// The kinds of signal.
+const (
+	Reset       SignalKind = iota // TCP RST
+	Close                         // TCP FIN
+	Unreachable                   // an ICMP error rejected a packet of Flow
+	Heartbeat                     // RaSTA heartbeat
+	Disconnect                    // RaSTA disconnection request
+	IdleReset                     // TCP RST of a connection without an open call
+)
+
+func (k SignalKind) String() string {
+	return [...]string{"reset", "close", "unreachable", "heartbeat", "disconnect", "idle reset"}[k]
+}
+
+// Signal is a packet that shows the state of a connection and is not a message.
+type Signal struct {
+	Flow     wire.Flow
+	Time     int64
+	Peer     deployment.HostIndex
+	Kind     SignalKind
+	Outbound bool   // the direction of Flow
+	Sequence uint32 // for Unreachable, Rejection.Sequence
+}
+
+// AddSignal adds a signal of the current connection. The pointer is valid until the next call.
+func (s *Session) AddSignal(kind SignalKind, direction flow.Direction, time int64) *Signal {
+	s.Signals = append(s.Signals, Signal{Kind: kind, Time: time, Flow: s.Flows[direction], Peer: s.Current.Peer, Outbound: direction == flow.Outbound})
+	return &s.Signals[len(s.Signals)-1]
+}

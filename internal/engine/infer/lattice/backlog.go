@@ -1,0 +1,146 @@
+package lattice
+
+import (
+	"slices"
+
+	"kilntrace/internal/engine/infer/assign"
+	"kilntrace/internal/engine/infer/delay"
+	"kilntrace/internal/engine/infer/logspace"
+	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// A call in the backlog of a blocked flow was written at an unknown time before its transmission. Its position in the backlog
+// is the only evidence of that time.
+
+// queuedCall is a call of a backlog.
+type queuedCall struct {
+	candidate
+	// earliest bounds the time of the write. expected and spread describe it if the writes of the backlog were uniform.
+	earliest, expected, spread delay.Ticks
+	// peak is the log density of that time at expected, relative to the rate of those writes.
+	peak logspace.Score
+}
+
+// backlogKey identifies a backlog within a stream.
+type backlogKey struct {
+	flow     wire.Flow
+	earliest int64
+}
+
+// indexBacklog fills target.queuedCalls.
+func (w *Window) indexBacklog(target *stream) {
+	if len(w.Blocks) == 0 {
+		return
+	}
+	getKey := func(entry candidate) backlogKey {
+		source := w.Events[entry.event].Source
+		return backlogKey{source.ID.Flow, source.GetEarliestWriteTime()}
+	}
+	counts, ranks := map[backlogKey]int64{}, map[backlogKey]int64{}
+	for _, entry := range target.candidates {
+		if source := w.Events[entry.event].Source; source.MaxQueueDelay > 0 && source.Kind == wire.KindCall {
+			target.queuedCalls = append(target.queuedCalls, queuedCall{candidate: entry, earliest: w.ToTicks(source.GetEarliestWriteTime())})
+			counts[getKey(entry)]++
+		}
+	}
+	for index := range target.queuedCalls {
+		call := &target.queuedCalls[index]
+		key := getKey(call.candidate)
+		ranks[key]++
+		rank, intervalCount, length := ranks[key], counts[key]+1, int64(call.time-call.earliest)
+		// These are the mean and the deviation of an order statistic, the latter in intervals between two writes.
+		deviation := logspace.Log(float64(rank*(intervalCount-rank))/float64(intervalCount)) / 2
+		call.expected = call.earliest + delay.Ticks(length*rank/intervalCount)
+		call.spread = max(delay.Ticks(float64(length/intervalCount)*deviation.Exp()), 1)
+		call.peak = -deviation - logspace.Bit
+	}
+}
+
+// scoreWriteTime returns the log density of a write at time. It is that of Student's distribution, since requests come in bursts.
+func (c *queuedCall) scoreWriteTime(time delay.Ticks) logspace.Score {
+	distance := float64(time-c.expected) / float64(c.spread)
+	return c.peak - 4*logspace.Log(1+float64(distance*distance)/7)
+}
+
+// scanBacklog is scanStream for the queued calls that s can have written, and whose transmission it would await.
+func (b *Builder) scanBacklog(at *sendInstruction, s *state) {
+	calls := b.Window.streams[at.targets.Stream].queuedCalls
+	b.scanCount += len(calls) / 4
+	for index := range calls {
+		call := &calls[index]
+		if at.to != deployment.UnknownComponent && at.to != call.to || !slices.Contains(at.targets.Remote, call.to) ||
+			s.bounded && call.time > b.deadline || !b.scorePreference(call.event).IsPossible() {
+			continue
+		}
+		start := call.earliest
+		if at.instruction.Timeout > 0 {
+			start = max(start, call.time-at.instruction.LongestWait-findTimeoutSlack(at.instruction))
+		}
+		share := s.clock.computeShareWithin(at.conditions, start, call.time)
+		if share < minWriteShare {
+			continue
+		}
+		found := match{event: call.event, to: call.to, isQueued: true}
+		found.score = logspace.Log(share) + call.scoreWriteTime(s.clock.estimateTime()) +
+			s.scoreDestination(&at.instruction.Destination, call.to, len(at.targets.Remote)+len(at.targets.Hidden)) +
+			b.scoreFields(&s.registers, at.instruction.Bindings, &b.Window.Events[call.event])
+		b.scanned = append(b.scanned, found)
+	}
+}
+
+// consumeQueuedCall is consumeMatch for a result of scanBacklog. The timeout of the call runs from its write.
+func (b *Builder) consumeQueuedCall(at *sendInstruction, s *state, found *match, result []state) []state {
+	call, instruction := &b.Window.Events[found.event], at.instruction
+	label := at.newLabel(Transmit, instruction, found.to)
+	label.Event = found.event
+	s.addScore(found.score)
+	s.assignFields(instruction.Bindings, b.Window.getTokens(&call.Message))
+	s.assignDestination(&instruction.Destination, found.to)
+	s.previous = instruction.Type
+	b.recordUse(at, s, found.event)
+	reply := &noReply
+	if call.Partner != assign.None {
+		reply = &b.Window.Events[call.Partner]
+	}
+	switch timeout := instruction.FindOutcome(program.Timeout); {
+	case timeout != nil && instruction.Timeout > 0:
+		lateness := min(reply.Time, b.Window.Horizon) - s.clock.estimateTime() - instruction.Timeout
+		probability := b.estimateTimeoutProbability(instruction, lateness, s.clock[0].uncertainty+s.clock[0].chain.Typical)
+		if probability > 0 {
+			expired, expiredLabel := *s, label
+			expired.addScore(logspace.Log(probability))
+			expired.expireCall(instruction, timeout)
+			expiredLabel.Outcome = program.Timeout
+			result = b.addSuccessor(result, &expired, label.Event, &expiredLabel)
+		}
+		if probability == 1 {
+			return result
+		}
+		s.addScore(logspace.Log(1 - probability))
+	case s.bounded && instruction.AssumedTimeout != nil && reply.Time > b.deadline:
+		b.assumeTimeoutOfWrite(s, instruction)
+		label.Outcome = program.Timeout
+		return b.addSuccessor(result, s, label.Event, &label)
+	}
+	switch {
+	case reply.Source != nil:
+		s.clock = clock{{b.Trie.AfterInbound, reply.Time, reply.Uncertainty}}
+		return b.consumeReply(instruction, s, reply, &label, result)
+	case s.bounded:
+		return result
+	}
+	s.status = suspended
+	return b.addSuccessor(result, s, label.Event, &label)
+}
+
+// scoreReplyTime returns the log density of the time of a run's own reply. That of a queued one is uniform.
+func (b *Builder) scoreReplyTime(f *frame, s *state, reply *Event) logspace.Score {
+	if reply.Source.MaxQueueDelay == 0 {
+		timing := s.clock.measureTiming(reply)
+		return timing.Score(f.conditions.At(s.clock[0].anchor))
+	}
+	share := s.clock.computeShareWithin(f.conditions, b.Window.ToTicks(reply.Source.GetEarliestWriteTime()), reply.Time+reorderLimit)
+	return logspace.Log(max(share, 0)/float64(delay.Millisecond) + delay.MinDensity)
+}

@@ -1,0 +1,187 @@
+package lattice
+
+import (
+	"slices"
+
+	"kilntrace/internal/engine/infer/assign"
+	"kilntrace/internal/engine/infer/delay"
+	"kilntrace/internal/engine/infer/logspace"
+	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// While a flow is blocked, a write to it leaves no packet. Such a write is an edge without an event: a Transmit to a remote
+// receiver. If the caller still waits when the backlog is transmitted, the edge consumes a message of that instead (backlog.go).
+
+const (
+	// blockedRouteScore is the log probability that a message uses a blocked flow that can carry it. bypassedRouteScore replaces
+	// it if such messages also use another flow.
+	blockedRouteScore  = -logspace.Bit / 2
+	bypassedRouteScore = -10 * logspace.Bit
+	// blockedTimeoutScore is the least log probability that a call to a blocked flow ends by a timeout that the model lacks.
+	blockedTimeoutScore = -3 * logspace.Bit
+	// minWriteShare is the probability below which a write is taken to lie outside a range.
+	minWriteShare = 1e-3
+)
+
+// blockedRoute is a time in which the messages of a stream to one receiver may have been queued.
+type blockedRoute struct {
+	to         deployment.ComponentIndex
+	start, end delay.Ticks
+	// score is the log probability that those messages use the blocked flow.
+	score     logspace.Score
+	isAborted bool
+}
+
+// indexBlocks fills the blockedRoutes of the stream at index.
+func (w *Window) indexBlocks(index int) {
+	target := &w.streams[index]
+	for position := range w.Blocks {
+		block := &w.Blocks[position]
+		for _, to := range w.Host.Receivers[index] {
+			if !w.Library.MayCarry(block, w.Host.Streams[index].Type, to) {
+				continue
+			}
+			route := blockedRoute{to, w.ToTicks(block.Queued.Start), w.ToTicks(block.Queued.End), blockedRouteScore, block.IsAborted}
+			if w.usesOtherFlow(target, &route, block.Flow) {
+				route.score = bypassedRouteScore
+			}
+			target.blockedRoutes = append(target.blockedRoutes, route)
+			target.longestCall, target.hasFailedCall = max(target.longestCall, min(route.end, w.Horizon)-route.start), true
+			w.blockedStreams |= 1 << (index & 63)
+		}
+	}
+}
+
+// usesOtherFlow reports whether another flow than blocked has transmitted a message of route during its time.
+func (w *Window) usesOtherFlow(target *stream, route *blockedRoute, blocked wire.Flow) bool {
+	return slices.ContainsFunc(target.candidates[findFirstCandidate(target.candidates, route.start):], func(entry candidate) bool {
+		event := &w.Events[entry.event]
+		return entry.to == route.to && entry.time < route.end && !event.HasConnectionError && event.Source.MaxQueueDelay == 0 &&
+			event.Source.ID.Flow != blocked && !slices.ContainsFunc(w.Blocks, func(other wire.Block) bool { return other.Flow == event.Source.ID.Flow })
+	})
+}
+
+// MayBeBlocked reports whether a run of handler can write to a blocked flow.
+func (w *Window) MayBeBlocked(handler *program.Program) bool {
+	return handler.Summary.Streams&w.blockedStreams != 0
+}
+
+// CanStartTimer reports whether event can be the first wire message of a run of timer.
+func (w *Window) CanStartTimer(event *Event, timer *program.Program) bool {
+	return event.Stream >= 0 && (timer.Summary.StartDelay[event.Stream] != 0 || timer.Summary.Sends[event.Stream] > 0 && w.MayBeBlocked(timer))
+}
+
+// HasSilentReceiver reports whether a run of handler can send to a remote component to which the focus has no such message.
+func (w *Window) HasSilentReceiver(handler *program.Program) bool {
+	for index, count := range handler.Summary.Sends {
+		candidates := w.streams[index].candidates
+		candidates = candidates[findFirstCandidate(candidates, w.FocusStart):]
+		if count > 0 && slices.ContainsFunc(w.Host.Receivers[index], func(to deployment.ComponentIndex) bool {
+			return !slices.ContainsFunc(candidates, func(entry candidate) bool { return entry.to == to })
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
+// computeShareWithin returns the probability that c lies from start to before end.
+func (c *clock) computeShareWithin(conditions *ComponentConditions, start, end delay.Ticks) float64 {
+	if end <= start {
+		return 0
+	}
+	condition := conditions.At(c[0].anchor)
+	return float64(c.computeSurvival(condition, start-c[0].uncertainty) - c.computeSurvival(condition, end+c[0].uncertainty))
+}
+
+// writeToBlockedFlows appends to result, which must come from addSuccessor, the successors of states that no packet shows.
+func (b *Builder) writeToBlockedFlows(at *sendInstruction, states, result []state) []state {
+	routes := b.Window.streams[at.targets.Stream].blockedRoutes
+	if len(routes) == 0 {
+		return result
+	}
+	for _, to := range at.targets.Remote {
+		if at.to != deployment.UnknownComponent && at.to != to || !at.targets.IsRemote(to) {
+			continue
+		}
+		for index := range states {
+			if route := selectRoute(routes, to, at.conditions, &states[index].clock); route != nil {
+				b.work++
+				result = b.writeToRoute(at, states[index], route, result)
+			}
+		}
+	}
+	return result
+}
+
+// selectRoute returns the one of routes to a receiver that most probably holds a write at time, or nil.
+func selectRoute(routes []blockedRoute, to deployment.ComponentIndex, conditions *ComponentConditions, time *clock) (best *blockedRoute) {
+	bestScore := logspace.Impossible
+	for index := range routes {
+		route := &routes[index]
+		if route.to != to {
+			continue
+		}
+		if share := time.computeShareWithin(conditions, route.start, route.end); share >= minWriteShare && route.score+logspace.Log(share) >= bestScore {
+			best, bestScore = route, route.score+logspace.Log(share)
+		}
+	}
+	return best
+}
+
+func (b *Builder) writeToRoute(at *sendInstruction, s state, route *blockedRoute, result []state) []state {
+	instruction := at.instruction
+	label := at.newLabel(Transmit, instruction, route.to)
+	s.addScore(route.score + s.scoreDestination(&instruction.Destination, route.to, len(at.targets.Remote)+len(at.targets.Hidden)))
+	if at.to == deployment.UnknownComponent {
+		s.addScore(-logspace.Log(float64(len(at.targets.Remote))))
+	}
+	s.assignDestination(&instruction.Destination, route.to)
+	passFields(&s.registers, instruction.Bindings, nil, nil)
+	s.previous = instruction.Type
+	// addVariant adds the successor in which the write precedes end, and finish ends the call.
+	addVariant := func(end delay.Ticks, outcome wire.TypeIndex, finish func(*state)) {
+		if share := s.clock.computeShareWithin(at.conditions, route.start, end); share >= minWriteShare {
+			variant := s
+			variant.addScore(logspace.Log(share))
+			finish(&variant)
+			label.Outcome = outcome
+			result = b.addSuccessor(result, &variant, assign.None, &label)
+		}
+	}
+	if instruction.Operation == program.Send {
+		addVariant(route.end, program.NoMessage, func(*state) {})
+		return result
+	}
+	isOpen := route.end >= b.Window.Horizon
+	switch timeout := instruction.FindOutcome(program.Timeout); {
+	case timeout != nil && instruction.Timeout > 0:
+		end := route.end
+		if !isOpen && !route.isAborted {
+			end -= instruction.Timeout
+		}
+		addVariant(end, program.Timeout, func(s *state) { s.expireCall(instruction, timeout) })
+	case s.bounded && instruction.AssumedTimeout != nil && b.deadline-b.reorder < route.end:
+		addVariant(route.end, program.Timeout, func(s *state) { b.assumeTimeoutOfWrite(s, instruction) })
+	case !s.bounded && isOpen:
+		addVariant(route.end, program.NoMessage, func(s *state) { s.status = suspended })
+	}
+	for index := 0; route.isAborted && !isOpen && index < len(instruction.Aborts); index++ {
+		if instruction.Timeout == 0 || s.clock.estimateTime()+instruction.LongestWait > route.end {
+			addVariant(route.end, program.Aborted, func(s *state) {
+				s.clock = clock{{b.Trie.AfterInbound, route.end, timerUncertainty}}
+				s.addScore(instruction.Aborts[index].Score)
+				s.applyOutcome(&instruction.Aborts[index], true, route.end)
+			})
+		}
+	}
+	return result
+}
+
+// assumeTimeoutOfWrite is assumeTimeout for a call that s writes to a blocked flow. No reply could arrive, so that is no rare outcome.
+func (b *Builder) assumeTimeoutOfWrite(s *state, instruction *program.Instruction) {
+	b.assumeTimeout(s, instruction, &Event{&undetectedReply, Message{Time: min(s.clock.estimateTime(), b.deadline), Partner: assign.None}})
+	s.addScore(max(blockedTimeoutScore-instruction.AssumedTimeout.Score, 0))
+}

@@ -1,0 +1,160 @@
+package link
+
+import (
+	"cmp"
+	"slices"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/flow"
+	"kilntrace/internal/model/wire"
+)
+
+// comparison relates one tile of the peer's tap to the host's tap.
+type comparison struct {
+	anchors []anchor
+	// unmatched holds, in time order, the segments with content that are no anchors. Their Time is still the peer's.
+	unmatched []Segment
+	clock     *Clock // of anchors, or nil
+}
+
+// clockSampleCount is the number of segments of each flow and tile from which MeasureClock takes anchors.
+const clockSampleCount = 4
+
+// MeasureClock returns the clock that the host's packets of tile give, or nil if the peer's tap lacks them in that and the adjacent
+// tiles. With isWide, it searches the other tiles within SearchRadius instead, the later ones last, since it may have to wait for them.
+func (p *Pair) MeasureClock(tile timeline.Tile, isWide bool) *Clock {
+	if !isWide {
+		return p.measureAround(tile, tile)
+	}
+	if _, isCovered := p.Peer.ReadConnection(tile, wire.Flow{}); isCovered {
+		for shift := range iterateShifts {
+			if clock := p.measureAround(tile, tile+shift); clock != nil {
+				return clock
+			}
+		}
+	}
+	return nil
+}
+
+// iterateShifts yields the centers of the groups of three tiles that cover SearchRadius, other than 0.
+func iterateShifts(yield func(timeline.Tile) bool) {
+	for _, step := range [...]timeline.Tile{-3, 3} {
+		for shift := step; max(shift, -shift) <= SearchRadius; shift += step {
+			if !yield(shift) {
+				return
+			}
+		}
+	}
+}
+
+// measureAround takes about clockSampleCount anchors from each flow of the host's tile, and the peer's tiles around center.
+func (p *Pair) measureAround(tile, center timeline.Tile) *Clock {
+	var anchors []anchor
+	hasDatagrams := false
+	for captured := range p.Host.ReadPackets(tile).IterateConnections(p.PeerIndex) {
+		own, _ := p.Host.ReadConnection(tile, captured.Flow)
+		atPeer := readNearby(p.Peer, FindOwnFlow(own, p.Peer.ReadPackets, center), center)
+		for _, direction := range directions {
+			segments, peerIndexes := own.Segments[direction], indexNearby(atPeer, direction.Reverse())
+			ownIndexes := [...]transmissionIndex{newTransmissionIndex(own, direction)}
+			for i := len(segments) - 1; i >= 0; i-- {
+				if match := findSoleCopy(peerIndexes[:], own, &segments[i]); match != nil && findSoleCopy(ownIndexes[:], own, &segments[i]) != nil {
+					anchors = append(anchors, newAnchor(match, &segments[i], direction))
+					hasDatagrams = hasDatagrams || own.Flow.Transport != wire.TCP
+					i -= len(segments) / clockSampleCount
+				}
+			}
+		}
+	}
+	if !slices.ContainsFunc(anchors, func(a anchor) bool { return !a.mayBeRepeated }) {
+		return nil
+	}
+	if clock := newClock(anchors); center == tile || hasDatagrams || clock.HasLatency() && clock.latency >= 0 {
+		return clock
+	}
+	return nil // the two taps can hold different transmissions
+}
+
+// indexNearby returns the indexes of a result of readNearby.
+func indexNearby(connections []*flow.Connection, direction flow.Direction) (indexes [3]transmissionIndex) {
+	for i := range indexes {
+		indexes[i] = newTransmissionIndex(connections[i], direction)
+	}
+	return indexes
+}
+
+// compareTile returns the comparison of the peer's tile with the three tiles of the host that hold its packets.
+func (p *Pair) compareTile(tile timeline.Tile) *comparison {
+	if known := p.comparisons[tile]; known != nil {
+		return known
+	}
+	compared := &comparison{}
+	if len(p.Peer.ReadPackets(tile).Connections) > 0 {
+		compared = p.compareAround(tile, tile+p.Context.EstimateClock(tile).GetTileShift())
+	}
+	if compared.clock == nil && compared.exceedsBurst() { // a clock may have stepped
+		for _, shift := range slices.AppendSeq([]timeline.Tile{0}, iterateShifts) {
+			if shifted := p.compareAround(tile, tile+shift); shifted.clock != nil {
+				compared = shifted
+				break
+			}
+		}
+	}
+	if p.comparisons == nil {
+		p.comparisons = map[timeline.Tile]*comparison{}
+	}
+	p.comparisons[tile] = compared
+	return compared
+}
+
+// exceedsBurst reports whether c has more unmatched segments than a loss burst usually takes from one pair of hosts.
+func (c *comparison) exceedsBurst() bool {
+	const minSegmentCount = 8
+	return len(c.unmatched) >= minSegmentCount
+}
+
+// compareAround compares the peer's tile with center and the adjacent tiles of the host.
+func (p *Pair) compareAround(tile, center timeline.Tile) *comparison {
+	result := &comparison{}
+	connections := p.Peer.ReadPackets(tile).Connections
+	for i := range connections {
+		source := &connections[i]
+		tuple := FindOwnFlow(source, p.Host.ReadPackets, center)
+		own, atPeer := readNearby(p.Host, tuple, center), readNearby(p.Peer, source.Flow, tile)
+		for _, direction := range directions {
+			result.addFlow(Segment{Source: source, Flow: tuple, Direction: direction}, own, atPeer)
+		}
+	}
+	slices.SortStableFunc(result.unmatched, func(a, b Segment) int { return cmp.Compare(a.PeerTime, b.PeerTime) })
+	if len(result.anchors) > 0 {
+		result.clock = newClock(result.anchors)
+	}
+	return result
+}
+
+// addFlow adds the segments that share Source and Direction with template. One is an anchor if each tap holds it once.
+func (c *comparison) addFlow(template Segment, own, atPeer []*flow.Connection) {
+	source, direction := template.Source, template.Direction
+	ownIndexes, peerIndexes := indexNearby(own, direction), indexNearby(atPeer, direction.Reverse())
+	for i := range source.Segments[direction.Reverse()] {
+		segment := &source.Segments[direction.Reverse()][i]
+		match := findSoleCopy(ownIndexes[:], source, segment)
+		if match != nil && findSoleCopy(peerIndexes[:], source, segment) != nil && !isAcknowledgedEarlier(own, direction, match) {
+			c.anchors = append(c.anchors, newAnchor(segment, match, direction))
+		} else if hasContent(segment) {
+			template.RecoveredSegment = flow.RecoveredSegment{Segment: *segment, Payload: source.GetPayload(segment), PeerTime: segment.Time}
+			c.unmatched = append(c.unmatched, template)
+		}
+	}
+}
+
+// findClock returns the clock that dates the segments of the peer's tile, or nil. It adds the anchors of other tiles until both
+// directions have one.
+func (p *Pair) findClock(tile timeline.Tile) (clock *Clock) {
+	for _, next := range [...]timeline.Tile{tile, tile - 1, tile + 1} {
+		if clock = MergeClocks(clock, p.compareTile(next).clock); clock.HasLatency() {
+			return clock
+		}
+	}
+	return MergeClocks(clock, p.Context.EstimateClock(tile))
+}

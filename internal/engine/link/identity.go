@@ -1,0 +1,140 @@
+package link
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/flow"
+	"kilntrace/internal/model/wire"
+	"kilntrace/internal/packets/packet"
+)
+
+const (
+	controlFlags = packet.SYN | packet.FIN | packet.RST
+	// maxMirrorDelay is the time within which one tap captures a frame twice, as on a bridge and on its port.
+	maxMirrorDelay = int64(100 * time.Microsecond)
+	// maxCopyCandidates bounds the segments with equal headers that are compared.
+	maxCopyCandidates = 64
+)
+
+// hasContent reports whether segment is more than an acknowledgement.
+func hasContent(segment *flow.Segment) bool {
+	return segment.Length > 0 || segment.Flags&controlFlags != 0
+}
+
+// HaveEqualPrefix reports whether one of two payloads starts with the other. Offload segments the same bytes
+// differently at two taps, and snapshot lengths may differ.
+func HaveEqualPrefix(a, b []byte) bool {
+	size := min(len(a), len(b))
+	return bytes.Equal(a[:size], b[:size])
+}
+
+// isSameTransmission reports whether a, a segment of first, and b, one of second, can be one packet.
+func isSameTransmission(first *flow.Connection, a *flow.Segment, second *flow.Connection, b *flow.Segment) bool {
+	return a.Sequence == b.Sequence && a.Acknowledgement == b.Acknowledgement && (a.Length == 0) == (b.Length == 0) &&
+		(a.Flags^b.Flags)&^packet.PSH == 0 && (first.Flow.Transport == wire.TCP || HaveEqualPrefix(first.GetPayload(a), second.GetPayload(b)))
+}
+
+// sharesContent reports whether the TCP segment other repeats a byte of segment or, if that has none, its SYN, FIN or RST.
+func sharesContent(segment, other *flow.Segment) bool {
+	if segment.Length == 0 {
+		return other.Flags&controlFlags == segment.Flags&controlFlags && other.GetEnd() == segment.GetEnd()
+	}
+	return other.Length > 0 && (other.Sequence-segment.Sequence < segment.Length || segment.Sequence-other.Sequence < other.Length)
+}
+
+// acknowledgesSegment reports whether answer acknowledges all of segment, and so belongs to its incarnation.
+func acknowledgesSegment(answer, segment *flow.Segment) bool {
+	return answer.Flags&packet.ACK != 0 && answer.Acknowledgement-segment.GetControlEnd() <= flow.MaxStreamHole
+}
+
+// transmissionIndex finds the segments of one direction of a connection by their sequence and acknowledgement numbers.
+type transmissionIndex struct {
+	connection *flow.Connection
+	base       *flow.Segment  // from whose numbers the keys count
+	segments   []flow.Segment // sorted by key, and then by time
+}
+
+// newTransmissionIndex allocates nothing if the segments are in order, as they nearly always are.
+func newTransmissionIndex(connection *flow.Connection, direction flow.Direction) transmissionIndex {
+	x := transmissionIndex{connection: connection, segments: connection.Segments[direction]}
+	if len(x.segments) > 0 {
+		x.base = &x.segments[0]
+	}
+	for i := 1; i < len(x.segments); i++ {
+		if x.getKey(&x.segments[i]) < x.getKey(&x.segments[i-1]) {
+			x.segments = slices.Clone(x.segments)
+			slices.SortStableFunc(x.segments, func(a, b flow.Segment) int { return cmp.Compare(x.getKey(&a), x.getKey(&b)) })
+			break
+		}
+	}
+	return x
+}
+
+func (x *transmissionIndex) getKey(segment *flow.Segment) int64 {
+	return int64(int32(segment.Sequence-x.base.Sequence))<<32 | int64(segment.Acknowledgement-x.base.Acknowledgement)
+}
+
+// findSoleCopy returns the only transmission among indexes, which are in time order, that can be segment of connection, or else nil.
+func findSoleCopy(indexes []transmissionIndex, connection *flow.Connection, segment *flow.Segment) (match *flow.Segment) {
+	for i := range indexes {
+		x := &indexes[i]
+		if len(x.segments) == 0 {
+			continue
+		}
+		key := x.getKey(segment)
+		first := sort.Search(len(x.segments), func(j int) bool { return x.getKey(&x.segments[j]) >= key })
+		for j := first; j < min(first+maxCopyCandidates, len(x.segments)) && x.getKey(&x.segments[j]) == key; j++ {
+			switch other := &x.segments[j]; {
+			case !isSameTransmission(connection, segment, x.connection, other):
+			case match == nil:
+				match = other
+			case other.Length != match.Length || other.Time-match.Time >= maxMirrorDelay:
+				return nil
+			}
+		}
+	}
+	return match
+}
+
+// isAcknowledgedEarlier reports whether connections, which are in time order, acknowledge their segment of direction clearly before
+// it. It is then not the first transmission. A single byte can be a keep-alive probe.
+func isAcknowledgedEarlier(connections []*flow.Connection, direction flow.Direction, segment *flow.Segment) bool {
+	if segment.Length <= 1 || segment.Flags&packet.ACK == 0 {
+		return false
+	}
+	for _, connection := range slices.Backward(connections) {
+		answers := flow.SelectSegments(connection.Segments[direction.Reverse()], timeline.Range{End: segment.Time - BurstRadius})
+		if len(answers) > 0 {
+			return acknowledgesSegment(&answers[len(answers)-1], segment) && !slices.ContainsFunc(connections, fallsBack)
+		}
+	}
+	return false
+}
+
+// fallsBack reports whether an acknowledgement or datagram number that connection sends is lower than the one before it.
+func fallsBack(connection *flow.Connection) bool {
+	sent := connection.Segments[flow.Outbound]
+	for i := 1; i < len(sent); i++ {
+		previous, next := &sent[i-1], &sent[i]
+		if previous.Flags&next.Flags&packet.ACK != 0 && !next.Acknowledges(previous.Acknowledgement) ||
+			connection.Flow.Transport != wire.TCP && flow.Subtract(next.Sequence, previous.Sequence) < 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// IsOverlaid reports whether a connection of packets falls back, as where a backward step of the clock has given two periods the same times.
+func IsOverlaid(packets *flow.Packets) bool {
+	for i := range packets.Connections {
+		if fallsBack(&packets.Connections[i]) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,138 @@
+package link
+
+import (
+	"slices"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/flow"
+	"kilntrace/internal/model/wire"
+)
+
+// ListPeerTiles returns the first and the last tile of the peer that JoinTile always reads. clock is the estimate for tile.
+func ListPeerTiles(tile timeline.Tile, clock *Clock) (first, last timeline.Tile) {
+	window := clock.ConvertRange(tile.Range())
+	return timeline.TileAt(window.Start), timeline.TileAt(window.End - 1)
+}
+
+// JoinTile returns the segments that passed the host's tap within BurstRadius of tile, and that only the peer's tap holds.
+func (p *Pair) JoinTile(tile timeline.Tile) (missed []Segment) {
+	estimate := p.Context.EstimateClock(tile)
+	window := estimate.ConvertRange(tile.Range())
+	for peerTile, last := ListPeerTiles(tile, estimate); peerTile <= last; peerTile++ {
+		if !p.holdsWindow(tile, p.Peer.ReadPackets(peerTile), window, estimate) {
+			missed = append(missed, p.listMissed(peerTile, tile.Range().Widen(BurstRadius))...)
+		}
+	}
+	return missed
+}
+
+// holdsWindow reports whether the host's tap holds, in or next to tile, each of the peer's packets in window at the time that
+// estimate gives it. That is the usual case, and needs no comparison. False proves nothing.
+func (p *Pair) holdsWindow(tile timeline.Tile, packets *flow.Packets, window timeline.Range, estimate *Clock) bool {
+	for i := range packets.Connections {
+		source := &packets.Connections[i]
+		var own [3]*flow.Connection
+		for _, direction := range directions {
+			segments := flow.SelectSegments(source.Segments[direction.Reverse()], window)
+			if len(segments) == 0 {
+				continue
+			}
+			if own[0] == nil {
+				tuple := FindOwnFlow(source, p.Host.ReadPackets, tile)
+				for j := range own {
+					own[j], _ = p.Host.ReadConnection(tile+timeline.Tile(j-1), tuple)
+				}
+			}
+			if !holdsInOrder(own[:], direction, source, segments, estimate.getOffsets(direction)) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// holdsInOrder reports whether those of expected that have content, which are segments of source, are a subsequence of
+// direction of own, each with a time difference within offsets.
+func holdsInOrder(own []*flow.Connection, direction flow.Direction, source *flow.Connection, expected []flow.Segment, offsets timeline.Range) bool {
+	connection, rest := own[0], own[0].Segments[direction]
+	for i := range expected {
+		segment := &expected[i]
+		for isHeld := !hasContent(segment); !isHeld; rest = rest[1:] {
+			for len(rest) == 0 || rest[len(rest)-1].Time-segment.Time < offsets.Start {
+				if own = own[1:]; len(own) == 0 {
+					return false
+				}
+				connection, rest = own[0], own[0].Segments[direction]
+			}
+			offset := rest[0].Time - segment.Time
+			if offset >= offsets.End {
+				return false
+			}
+			isHeld = offset >= offsets.Start && rest[0].Length == segment.Length && isSameTransmission(source, segment, connection, &rest[0])
+		}
+	}
+	return true
+}
+
+// listMissed returns the segments of the peer's tile that the host's tap has missed in span.
+func (p *Pair) listMissed(tile timeline.Tile, span timeline.Range) (missed []Segment) {
+	compared := p.compareTile(tile)
+	if len(compared.unmatched) == 0 {
+		return nil
+	}
+	clock, hasStep := p.findClock(tile), false
+	for _, segment := range compared.unmatched {
+		if p.dateSegment(&segment, clock); !span.Contains(segment.Time) {
+			continue
+		}
+		search := p.newCopySearch(&segment)
+		if search.isHeld() || !p.Context.IsRecoverable(&segment) || !p.hasPassedHost(&segment) {
+			continue
+		}
+		if search.searchFurther(); search.isHeld() {
+			hasStep = hasStep || search.showsStep
+			continue
+		}
+		isInDoubt := compared.clock == nil && (compared.exceedsBurst() || !clock.isRecent(segment.PeerTime))
+		if len(missed) == 0 && isInDoubt && !p.Context.VerifyClocks(compared.unmatched[0].PeerTime) {
+			return nil
+		}
+		missed = append(missed, segment)
+	}
+	if hasStep { // clock does not hold for the whole tile
+		missed = slices.DeleteFunc(missed, func(segment Segment) bool { return !clock.getSpan().Contains(segment.PeerTime) })
+	}
+	return missed
+}
+
+// InsertSegment adds segment to connection, which is the host's and comes from Connection.Clone. It marks the TCP segments around it
+// that the peer's tap lacks in turn.
+func InsertSegment(connection *flow.Connection, segment *Segment) {
+	if segment.Flow.Transport == wire.TCP {
+		near := flow.SelectSegments(connection.Segments[segment.Direction], newRangeAround(segment.Time, BurstRadius))
+		atPeer := flow.SelectSegments(segment.Source.Segments[segment.Direction.Reverse()], newRangeAround(segment.PeerTime, 2*BurstRadius))
+		comparedSpan := segment.GetPeerTile().Range().Widen(-segment.Uncertainty)
+		for i := range near {
+			if !near[i].Recovered && comparedSpan.Contains(near[i].Time-segment.Time+segment.PeerTime) && !coversPayload(atPeer, &near[i]) {
+				near[i].MissedByPeer = true
+			}
+		}
+	}
+	connection.InsertRecovered(segment.Direction, segment.RecoveredSegment)
+}
+
+// coversPayload reports whether parts together hold every byte of the TCP segment.
+func coversPayload(parts []flow.Segment, segment *flow.Segment) bool {
+	for next, hasAdvanced := segment.Sequence, true; flow.Subtract(next, segment.GetEnd()) < 0; {
+		if !hasAdvanced {
+			return false
+		}
+		hasAdvanced = false
+		for i := range parts {
+			if next-parts[i].Sequence < parts[i].Length {
+				next, hasAdvanced = parts[i].GetEnd(), true
+			}
+		}
+	}
+	return true
+}

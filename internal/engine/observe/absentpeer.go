@@ -1,0 +1,70 @@
+package observe
+
+import (
+	"slices"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/flow"
+	"kilntrace/internal/packets/packet"
+)
+
+// listUnreadable returns the unreadable coverage among the tiles of the peer that have been read.
+func (p *peerTap) listUnreadable() []timeline.Missing {
+	missing := slices.Clone(p.clockMissing)
+	for _, exchange := range p.exchanges { // the reader normalizes the result
+		missing = append(missing, selectUnreadable(exchange.Missing)...)
+	}
+	return missing
+}
+
+// recordMissing records the unreadable coverage of the peer on which the repair depends. While the agent of the peer can still deliver
+// and the host's tap confirms all their flows, that is only the coverage around losses, the ranges in which the tap missed anything.
+func (p *peerTap) recordMissing(losses []timeline.Range) {
+	missing := p.listUnreadable()
+	if len(missing) == 0 {
+		return
+	}
+	hasPackets := false
+	for _, exchange := range p.exchanges {
+		hasPackets = hasPackets || len(exchange.Connections) > 0
+	}
+	if hasPackets || p.EstimateClock(p.tile).GetTileShift() != 0 {
+		p.missing = append(p.missing, missing...)
+		return
+	}
+	if slices.ContainsFunc(missing, func(m timeline.Missing) bool { return !m.IsTransient() }) || !p.confirmsFlows() {
+		losses = []timeline.Range{p.tile.Range()}
+		if !slices.ContainsFunc(missing, func(m timeline.Missing) bool { return m.Overlaps(p.tile.Range()) }) {
+			p.missing = append(p.missing, p.clockMissing...)
+		}
+	}
+	for _, span := range losses {
+		p.unrecovered = appendClipped(p.unrecovered, missing, span.Widen(assumedSkew))
+	}
+}
+
+// confirmsFlows reports whether the host has flows with the peer, and each one that was open in its recent past has packets of both
+// directions in the tiles before and after the repaired one. A packet that the tap misses on one of them then leaves a hole.
+func (p *peerTap) confirmsFlows() bool {
+	isConfirmed := map[packet.PortHash]bool{}
+	for tile := p.tile - 1; tile <= p.tile+1; tile++ {
+		for _, connection := range p.readPackets(tile).SelectPeer(p.peer).Connections {
+			parts := p.readLocalConnections(connection.Flow, p.tile)
+			for _, direction := range directions {
+				if len(parts[0].Segments[direction]) == 0 || len(parts[2].Segments[direction]) == 0 {
+					return false
+				}
+			}
+			isConfirmed[flow.HashPorts(connection.Flow)] = true
+		}
+	}
+	if len(isConfirmed) == 0 {
+		return false
+	}
+	for _, connection := range p.iterateTraffic(p.tile - 1) {
+		if isConfirmed[connection.Ports] = isConfirmed[connection.Ports] || connection.State&flow.StateClosed != 0; !isConfirmed[connection.Ports] {
+			return false
+		}
+	}
+	return true
+}

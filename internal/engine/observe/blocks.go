@@ -1,0 +1,120 @@
+package observe
+
+import (
+	"iter"
+	"slices"
+	"unsafe"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/blocked"
+	"kilntrace/internal/engine/codec"
+	"kilntrace/internal/engine/flow"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// blockList is the result of blockStage and recentBlockStage.
+type blockList []wire.Block
+
+func (l *blockList) Size() int { return len(*l) * int(unsafe.Sizeof(wire.Block{})) }
+
+// deriveBlocks returns wire.Observation.Blocks from the host's own packets.
+func (r *reader) deriveBlocks(tile timeline.Tile) []wire.Block {
+	return *readStage(r, blockStage, tile, func(r *reader, tile timeline.Tile) *blockList {
+		var blocks blockList
+		current, previous := r.readPackets(tile), r.readPackets(tile-1)
+		for i := range current.Connections {
+			if connection := &current.Connections[i]; connection.Flow.Transport == wire.TCP {
+				blocks = blocked.AppendBlocks(blocks, tile, connection, r.iterateEarlierParts(connection.Flow, tile))
+			}
+		}
+		for i := 0; i < len(previous.Connections) && len(current.Missing) == 0; i++ {
+			if connection := &previous.Connections[i]; blocked.MayStartUnreported(connection) && current.FindIndex(connection.Flow) < 0 {
+				silent := &flow.Connection{Flow: connection.Flow, Peer: connection.Peer}
+				blocks = blocked.AppendBlocks(blocks, tile, silent, r.iterateEarlierParts(connection.Flow, tile))
+			}
+		}
+		r.missing = selectUnreadable(r.missing)
+		return &blocks
+	})
+}
+
+// iterateEarlierParts yields the parts of the connection of the outbound flow before tile, the latest first.
+func (r *reader) iterateEarlierParts(outbound wire.Flow, tile timeline.Tile) iter.Seq2[timeline.Tile, *flow.Connection] {
+	return func(yield func(timeline.Tile, *flow.Connection) bool) {
+		scan, first := connectionScan{reader: r, flow: outbound}, tile-maxRetransmissionTiles
+		for earlier, found := tile, true; ; {
+			earlier, found = scan.findPreviousTile(max(earlier-maxBackoffTiles, first), earlier-1)
+			if !found || !yield(earlier, r.readPackets(earlier).FindConnection(outbound)) {
+				return
+			}
+		}
+	}
+}
+
+// readBlocks returns wire.Observation.Blocks, and the parts of tile that the host's tap lacks. It records no absent coverage.
+func (r *reader) readBlocks(tile timeline.Tile) (blocks []wire.Block, missing []timeline.Missing, isUncovered bool) {
+	recordedCount := len(r.missing)
+	if stored := r.readCachedOutline(tile); stored != nil {
+		blocks, missing, isUncovered = stored.blocks, r.selectOwnMissing(stored.missing, tile.Range()), stored.isUncovered
+	} else {
+		blocks, missing, isUncovered = r.deriveBlocks(tile), slices.Clone(r.readPackets(tile).Missing), r.isUncovered(tile)
+	}
+	r.missing = r.missing[:recordedCount]
+	return blocks, slices.DeleteFunc(missing, func(absent timeline.Missing) bool {
+		return !absent.IsUnreadable() && absent.Reason != timeline.NotCaptured
+	}), isUncovered
+}
+
+// maxUncoveredTiles bounds the consecutive tiles without coverage that ListRecentBlocks passes over.
+const maxUncoveredTiles = 8
+
+// ListRecentBlocks returns the latest versions, by the end of tile, of the blocks whose connections have had a packet within the
+// longest time between two retransmissions. missing is the unreadable coverage that may hold more.
+func (o *Observer) ListRecentBlocks(store Store, host deployment.HostIndex, tile timeline.Tile) (
+	blocks []wire.Block, missing []timeline.Missing, err error,
+) {
+	r := o.acquireReader(store, host)
+	defer r.returnToPool()
+	blocks = *readStage(r, recentBlockStage, tile, func(r *reader, last timeline.Tile) *blockList {
+		var history blocked.History
+		for tile, uncoveredCount := last, 0; tile >= last-maxBackoffTiles && uncoveredCount < maxUncoveredTiles; tile-- {
+			blocks, missing, isUncovered := r.readBlocks(tile)
+			history.AddEarlierTile(blocks, tile, last)
+			r.missing = append(r.missing, selectUnreadable(missing)...)
+			uncoveredCount = (uncoveredCount + 1) * convertBool(isUncovered)
+		}
+		return new(blockList(history.ListBlocks()))
+	})
+	return blocks, r.missing, r.err
+}
+
+// FindFinalBlock returns the last version of block, which is that of tile. If the coverage ends before block does, missing says where.
+func (o *Observer) FindFinalBlock(store Store, host deployment.HostIndex, block wire.Block, tile timeline.Tile) (
+	final wire.Block, missing []timeline.Missing, err error,
+) {
+	r := o.acquireReader(store, host)
+	defer r.returnToPool()
+	for last := blocked.FindLastTile(&block, tile); tile < last && r.err == nil; {
+		tile++
+		blocks, missing, isUncovered := r.readBlocks(tile)
+		if index := slices.IndexFunc(blocks, func(other wire.Block) bool { return other.IsVersionOf(&block) }); index >= 0 {
+			block, last = blocks[index], blocked.FindLastTile(&blocks[index], tile)
+		} else if isUncovered && block.IsOpen() || hasUnreadable(missing) {
+			return block, missing, r.err
+		}
+	}
+	return block, nil, r.err
+}
+
+func (d *deltaCoder) codeBlock(c *codec.Coder, block *wire.Block) {
+	d.codeFlowLiteral(c, &block.Flow)
+	d.codeHost(c, &block.Peer)
+	codec.CodeDifference(c, &block.Start, d.start)
+	codec.CodeDifference(c, &block.End, d.start)
+	codec.CodeDifference(c, &block.Queued.Start, block.Start)
+	codec.CodeDifference(c, &block.Queued.End, block.End)
+	codec.CodeInteger(c, &block.Reason)
+	c.CodeBool(&block.IsAborted)
+	d.isInvalid = d.isInvalid || block.Reason >= wire.BlockReasonCount
+}

@@ -1,0 +1,136 @@
+package stitch
+
+import (
+	"cmp"
+	"slices"
+
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+var blockReasons = [wire.BlockReasonCount]string{
+	wire.Unacknowledged:   trace.Unacknowledged,
+	wire.ZeroWindow:       trace.ZeroWindow,
+	wire.PendingHandshake: trace.PendingHandshake,
+}
+
+// isUnsent reports whether n was written to a blocked flow and never transmitted. While the tree is built it has a step, like
+// a hidden message. The trace holds it as a gap.
+func (n *node) isUnsent() bool { return n.primary.IsUnsent }
+
+// formatBlocked returns the blocked interval of n if that is unsent or a failed call, or else nil.
+func (t *tree) formatBlocked(n *node) *trace.Blocked {
+	if !n.isUnsent() && n.step.Outcome == "" {
+		return nil
+	}
+	return t.formatFlowBlock(n)
+}
+
+// addNestedBlocks gives each call that got no timely reply, although its own flow was not blocked, the interval that delayed that reply.
+// t may be nil.
+func (t *tree) addNestedBlocks() {
+	for index := 0; t != nil && index < len(t.nodes); index++ {
+		if step := t.nodes[index].step; step != nil && step.Blocked == nil && (step.Outcome == trace.Timeout || step.Outcome == trace.Unanswered) {
+			step.Blocked = t.findNestedBlock(t.nodes[index])
+		}
+	}
+}
+
+// findNestedBlock follows the calls for which n has waited to the first blocked flow, or else to the last callee. It returns nil if that
+// is on the host of the callee of n.
+func (t *tree) findNestedBlock(n *node) *trace.Blocked {
+	deadline := t.findDeadline(n)
+	for call := n; ; {
+		if blocked := cmp.Or(t.formatFlowBlock(call), t.formatFlowBlock(call.reply)); blocked != nil {
+			return blocked
+		}
+		nested := t.findAwaitedCall(call, deadline)
+		if nested == nil && call.to.host != n.to.host {
+			return t.formatUnresponsive(call)
+		} else if nested == nil {
+			return nil
+		}
+		call, deadline = nested, min(deadline, t.findDeadline(nested))
+	}
+}
+
+// findAwaitedCall returns the call to another host for which the callee of call has waited during most of the time until deadline, or nil.
+func (t *tree) findAwaitedCall(call *node, deadline int64) (awaited *node) {
+	if call.reply != nil && !call.reply.isHidden() {
+		deadline = min(deadline, call.reply.times.Send)
+	}
+	longestWait := (deadline - call.times.Send) / 2
+	for _, n := range t.nodes {
+		if n.primary.Kind != wire.KindCall || n.isHidden() && !n.isUnsent() || n.isLost() || !n.isSentWithin(call) {
+			continue
+		}
+		end := min(deadline, t.findDeadline(n))
+		if last := cmp.Or(n.reply, n.abort); last != nil && last.receiver != nil {
+			end = min(end, last.times.Receive)
+		}
+		if wait := end - n.times.Send; wait > longestWait {
+			awaited, longestWait = n, wait
+		}
+	}
+	return awaited
+}
+
+// formatFlowBlock returns the blocked interval of the flow of n, or nil. n may be nil.
+func (t *tree) formatFlowBlock(n *node) *trace.Blocked {
+	if n == nil || n.sender == nil || n.sender.Block == nil || n.sender.vertex.root != t.root {
+		return nil
+	}
+	block, offset := n.sender.Block, t.findOffset(n.sender.vertex.host)
+	blocked := &trace.Blocked{
+		Reason: blockReasons[block.Reason], Host: t.deployment.Hosts[block.Peer].Name, Start: trace.Time(block.Start + offset),
+	}
+	if block.IsLocal {
+		blocked.Reason, blocked.Host = trace.Disconnected, t.getHostName(n.from)
+	} else if block.Reason == wire.ZeroWindow {
+		blocked.Component = t.getComponentName(n.to)
+	}
+	if !block.IsOpen() {
+		blocked.End = trace.Time(block.End + offset)
+	}
+	return blocked
+}
+
+// formatUnresponsive returns the time for which call had no reply.
+func (t *tree) formatUnresponsive(call *node) *trace.Blocked {
+	blocked := &trace.Blocked{
+		Reason: trace.Unresponsive, Host: t.getHostName(call.to), Component: t.getComponentName(call.to), Start: trace.Time(call.times.Send),
+	}
+	if call.reply != nil && call.reply.receiver != nil {
+		blocked.End = trace.Time(call.reply.times.Receive)
+	}
+	return blocked
+}
+
+// newUnsentGap returns the gap of n, which is unsent.
+func (t *tree) newUnsentGap(n *node) trace.Gap {
+	step := n.step
+	return trace.Gap{
+		ID: n.id, Parent: step.Parent, Reason: trace.NotSent, From: step.From, To: step.To, Host: step.FromHost,
+		Start: trace.Time(n.primary.SendTime), End: trace.Time(n.primary.SendTime + 1),
+		Type: step.Type, Rule: step.Rule, ToHost: step.ToHost, Confidence: max(step.Confidence, minProbability),
+		Fields: step.Fields, ValueNames: step.ValueNames, Outcome: step.Outcome, Blocked: step.Blocked,
+	}
+}
+
+// findStatedEffect returns failure, or the first step that it has caused if it is unsent.
+func (t *tree) findStatedEffect(failure *node) *node {
+	index := slices.IndexFunc(t.nodes, func(n *node) bool { return n.origin == failure && !n.isUnsent() })
+	if !failure.isUnsent() || index < 0 {
+		return failure
+	}
+	return t.nodes[index]
+}
+
+// findUnsentPeer returns the host to which the unsent message of e was written.
+func (s *Site) findUnsentPeer(e *end) deployment.HostIndex {
+	if e.Block != nil {
+		return e.Block.Peer
+	}
+	return s.deployment.GetComponentHost(e.To)
+}

@@ -1,0 +1,97 @@
+// Package oracle checks answers against the logs of an execution. It reads only the external form of an answer.
+package oracle
+
+import (
+	"fmt"
+	"slices"
+
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/sim/wiretest/execution"
+	"kilntrace/internal/sim/wiretest/variant"
+)
+
+// Violation is a property that does not hold.
+type Violation struct {
+	Class  string // the property and the kind of error, without values of the execution
+	Detail string
+}
+
+// Review is an answer whose steps are matched with the truth.
+type Review struct {
+	Violations []Violation
+	// VerdictCount counts the calls in the answer, and AmbiguousCount those of them with several possible outcomes.
+	VerdictCount, AmbiguousCount int
+
+	truth    *Truth
+	captures *variant.Captures
+	answer   *trace.Answer
+	steps    []*matchedStep
+	// isRecoverable says that the timeline is intact, and that one tap holds each packet that the other has missed.
+	isRecoverable bool
+}
+
+// matchedStep is an observed step, and the message or connection attempt that it shows.
+type matchedStep struct {
+	*trace.Node
+	call    *call
+	message *message // nil for a connection attempt
+}
+
+func (s *matchedStep) String() string {
+	if s.message == nil {
+		return fmt.Sprintf("connection attempt %d from port %d", execution.FirstKey+s.call.Request, s.call.LocalPort)
+	}
+	return s.message.String()
+}
+
+// ReviewAnswer checks the answer to a query for all the messages in captures.
+func (t *Truth) ReviewAnswer(captures *variant.Captures, answer *trace.Answer) *Review {
+	r := &Review{truth: t, captures: captures, answer: answer, isRecoverable: captures.IsTimelineIntact()}
+	for packet, held := range captures.Held {
+		r.isRecoverable = r.isRecoverable && (r.isCaptured(packet) || !held[variant.AtSender].IsMissed && !held[variant.AtReceiver].IsMissed)
+	}
+	r.matchSteps()
+	r.checkStatus()
+	r.checkPresence()
+	for _, step := range r.steps {
+		if step.message != nil {
+			r.checkContent(step)
+			r.checkDelivery(step)
+			r.checkEvidence(step)
+		}
+		r.checkParent(step)
+		if step.Step.Kind == trace.KindCall {
+			r.checkOutcome(step)
+		}
+	}
+	return r
+}
+
+// AddViolation appends to r.Violations.
+func (r *Review) AddViolation(class, detailFormat string, arguments ...any) {
+	r.Violations = append(r.Violations, Violation{class, fmt.Sprintf(detailFormat, arguments...)})
+}
+
+func (r *Review) isComplete() bool { return r.answer.Status == trace.Complete }
+
+func (r *Review) isCaptured(packet int) bool {
+	held := r.captures.Held[packet]
+	return len(held[variant.AtSender].Times)+len(held[variant.AtReceiver].Times) > 0
+}
+
+// findStep returns the step of m, or nil. m may be nil.
+func (r *Review) findStep(m *message) *matchedStep {
+	if index := slices.IndexFunc(r.steps, func(step *matchedStep) bool { return step.message == m }); m != nil && index >= 0 {
+		return r.steps[index]
+	}
+	return nil
+}
+
+func (r *Review) checkStatus() {
+	switch {
+	case r.answer.Status == trace.Refused:
+		r.AddViolation("status: refused", "%s", r.answer.Reason)
+	case r.isRecoverable && !r.isComplete():
+		r.AddViolation("status: partial for "+r.answer.Missing[0].Reason+" although the taps hold every packet", "%+v", r.answer.Missing[0])
+	}
+}

@@ -1,0 +1,86 @@
+package wiretest
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/sim/wiretest/oracle"
+)
+
+func readQuickCorpus(t *testing.T) []*Subject {
+	subjects, err := ReadSubjects(t.Context(), "testdata/quick.corpus")
+	testutil.NoError(t, err)
+	return subjects
+}
+
+// maxFailedCounts is the number of variants that the known issue generated-variants fails. A fix lowers it.
+var maxFailedCounts = map[Mode]int{Lossless: 1, Random: 12, Uniform: 2}
+
+func TestGeneratedVariantsKeepTheProperties(t *testing.T) {
+	t.Parallel()
+	subjects := readQuickCorpus(t)
+	for mode, count := range map[Mode]int{Lossless: 24, Random: 72, Uniform: 24} {
+		report := RunCampaign(t.Context(), func(yield func(Case) bool) {
+			for c := range GenerateCases(subjects, mode, 0) {
+				if c.ComparesInterfaces = c.Seed%7 == 0; !yield(c) {
+					return
+				}
+			}
+		}, count)
+		if report.FailedCount > maxFailedCounts[mode] {
+			t.Errorf("mode %s: %d variants fail, expected at most %d\n%v", mode, report.FailedCount, maxFailedCounts[mode], report)
+		}
+		if mode == Uniform && report.AmbiguousShare() >= MaxAmbiguousShare {
+			t.Errorf("the share of ambiguous verdicts is %v, expected under %v", report.AmbiguousShare(), MaxAmbiguousShare)
+		}
+		if mode == Random {
+			testutil.ExpectFailure(t, "generated-variants", func(t testing.TB) {
+				if report.FailedCount > 0 {
+					t.Error(report)
+				}
+			})
+		}
+	}
+}
+
+func TestOracleRejectsAlteredAnswers(t *testing.T) {
+	t.Parallel()
+	mutations := map[string]func(answer *trace.Answer, call *trace.Step){
+		"message: doubled":     func(answer *trace.Answer, _ *trace.Step) { answer.Traces = append(answer.Traces, answer.Traces[0]) },
+		"message: captured":    func(answer *trace.Answer, _ *trace.Step) { answer.Traces = answer.Traces[1:] },
+		"message: invented":    func(_ *trace.Answer, call *trace.Step) { call.Wire.Sequence += 1 << 20 },
+		"message: wrong field": func(_ *trace.Answer, call *trace.Step) { call.Fields["key"] = "1" },
+		"outcome":              func(_ *trace.Answer, call *trace.Step) { call.Outcome = trace.Unanswered },
+		"delivery":             func(_ *trace.Answer, call *trace.Step) { call.Delivery = trace.NotDelivered },
+		"evidence":             func(_ *trace.Answer, call *trace.Step) { call.Evidence[0].CaptureTime++ },
+	}
+	checkedCount := 0
+	for _, subject := range readQuickCorpus(t)[:8] {
+		lossless, err := subject.baselines[false]()
+		testutil.NoError(t, err)
+		if len(lossless.Violations) > 0 || lossless.answer.Traces[0].Cause != nil {
+			continue
+		}
+		for class, mutate := range mutations {
+			answer, err := trace.ParseAnswer(lossless.answer.AppendJSON(nil))
+			testutil.NoError(t, err)
+			steps := answer.Traces[0].Steps
+			index := slices.IndexFunc(steps, func(step trace.Step) bool { return step.Kind == trace.KindCall })
+			if index < 0 {
+				continue
+			}
+			checkedCount++
+			mutate(answer, &steps[index])
+			violations := subject.ReviewAnswer(lossless.captures, answer).Violations
+			if !slices.ContainsFunc(violations, func(violation oracle.Violation) bool { return strings.HasPrefix(violation.Class, class) }) {
+				t.Errorf("execution %d: expected a violation of the class %q, got %v", subject.Plan.Seed, class, violations)
+			}
+		}
+	}
+	if checkedCount < 2*len(mutations) {
+		t.Errorf("only %d altered answers were checked", checkedCount)
+	}
+}

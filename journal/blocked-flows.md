@@ -1,0 +1,40 @@
+# Blocked flows
+
+**Problem.** After a retransmission timeout, TCP keeps later writes in the socket buffer. The engine took a capture time for the time of the write. On kernel TCP it blamed the
+healthy caller for 101 of 106 failures behind a dead host, and for 51 of 56 behind an interrupted link. Both are now 0 (`TestOutagesOnKernelTCPNameTheBlockedCall`).
+
+**Choice.** Package `blocked` derives the intervals from the sender's own packets, without looking ahead. A write during one is a lattice edge without an event, so a tile needs no
+later data to state the cause. A caller that still waits when the block ends takes its message from the backlog in the lattice. All other writes are aligned with the backlog at assembly.
+
+| option | result |
+|---|---|
+| Give a late message a wide uncertainty | Failed before (`bug-queued-calls.md`): the tile of the request stores no run. |
+| Solve all tiles of a block as one problem at its end | Not built. It gives nothing for a block that never ends, and the assignment has no stream order. |
+| Align first, and solve with the corrected times | Not built. Each solution would depend on earlier solutions, without a bound on a lossy link. |
+| List the open blocks in every observation | Not built. Each cold tile would parse the 125 s before it. The solver searches that time only after a symptom. |
+
+## Each change by itself
+
+`kilnsim accuracy --hosts 12 --host-rate 1000 --queries 100`, with the structure, on seed 1 of both applications. No other seed was tuned on. Each figure is a percentage of about 100 failures.
+
+| change | workload | before | after |
+|---|---|--:|--:|
+| A reset aborts the unsent calls, and the tile of the reset searches their triggers (measured together) | `host-reboot`, signalling and random, `stated-cause` | 97, 70 | 100, 78 |
+| Compare the lost peers of both hosts, and follow nested calls and queued replies (measured together) | `switch-interruption` and `link-interruption`, random, `faulty-host` | 74, 90 | 97, 97 |
+| At most 0.9 for a message that only its order identifies | `link-interruption`, random, `confident-causes-wrong` | 9.4 | 0 |
+| The same | `link-interruption`, signalling and random, `confident-causes` | 44, 53 | 13, 26 |
+| A queued message may stay without a run at no cost | `link-interruption`, signalling and random, `stated-cause` | 96, 66 | 99, 79 |
+
+A cost of 2 bits for such a message gave the same there, and 73 instead of 76 in `flapping` of the signalling application.
+
+## Wrong guesses
+
+- That stream order pairs equal messages for certain. One write that a run lacks or invents shifts all later pairs.
+- That a wide bound on the duration of a call keeps its run active until the backlog. The bound of its last send has to include the queueing too.
+
+## Open
+
+- The exemption of queued messages is lost when a tile is solved again with more tiles. It belongs in `resetForWindow`.
+- An optional event leaves no write in its run, so its queued message has no parent.
+- The decoder still dates the first message of a slow handshake at its SYN. A query for the time of its transmission does not select it.
+- Hangs of hidden components, their downtime and failovers have no shared interval.
