@@ -135,6 +135,9 @@ func (s *Session) EndInput() {
 	s.Streams[flow.Inbound].Limit, s.Streams[flow.Outbound].Limit = MaxPosition, MaxPosition
 }
 
+// HasInputEnded reports whether EndInput has been called.
+func (s *Session) HasInputEnded() bool { return s.Streams[flow.Inbound].Limit == MaxPosition }
+
 // IsRegular reports whether each segment with a payload has continued the one before it.
 func (s *Session) IsRegular() bool {
 	return !s.Streams[flow.Inbound].isIrregular && !s.Streams[flow.Outbound].isIrregular

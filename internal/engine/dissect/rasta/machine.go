@@ -57,6 +57,9 @@ func (m *machine) Advance() (demand dissect.Demand) {
 			demand.Deadline = session.Span.Start + maxDelay
 		}
 	}
+	if demand.Deadline >= session.Window.End && !session.HasInputEnded() {
+		return demand // an outage would otherwise pair the whole window again for each of its tiles
+	}
 	pairing := statusPairing{types: m.Types, span: session.Span, maxDelay: maxDelay}
 	m.listMessages()
 	pairing.pairStatuses(m.messages, &m.flows)
