@@ -66,7 +66,7 @@ func (s *endSearch) resolveConnection(connection *flow.Connection) resolution {
 		return resolved
 	}
 	resolved.peer = ends[0].peer
-	if s.rankFlow(ends[0].flow, resolved.peer) < s.rankFlow(connection.Flow, resolved.peer) {
+	if cmp.Or(s.rankFlow(ends[0].flow, resolved.peer)-s.rankFlow(connection.Flow, resolved.peer), int(resolved.peer-s.host)) < 0 {
 		resolved.flow = ends[0].flow
 	}
 	if latest := ends[len(ends)-1]; latest.last > ends[0].last {

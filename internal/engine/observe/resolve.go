@@ -66,9 +66,6 @@ func (r *reader) readResolved(tile timeline.Tile) *resolvedPackets {
 		for _, index := range unresolved {
 			connection := &captured.Connections[index]
 			resolved := search.resolveConnection(connection)
-			if hasConnection(captured, resolved.flow) { // flows must stay distinct
-				resolved.flow = connection.Flow
-			}
 			resolved.connection, resolved.isTranslated = index, resolved.flow != connection.Flow
 			if resolved.isTranslated || resolved.peer != connection.Peer || resolved.handoverTime != 0 {
 				resolutions = append(resolutions, resolved)
@@ -86,13 +83,18 @@ func (r *reader) listResolutions(tile timeline.Tile) []resolution {
 	return r.readResolved(tile).resolutions
 }
 
-// applyResolutions returns captured, or a copy with the Flow and Peer of resolutions.
+// applyResolutions returns captured, or a copy with the Flow and Peer of resolutions. A tap on both sides of a translation holds
+// a connection twice, and the translated one then loses its packets.
 func applyResolutions(captured *flow.Packets, resolutions []resolution) *flow.Packets {
 	if len(resolutions) == 0 {
 		return captured
 	}
 	connections := slices.Clone(captured.Connections)
 	for _, resolved := range resolutions {
+		if duplicate := &connections[resolved.connection]; resolved.isTranslated && hasConnection(captured, resolved.flow) {
+			*duplicate = flow.Connection{Flow: duplicate.Flow, Peer: resolved.peer, Protocol: duplicate.Protocol, SequenceUnit: duplicate.SequenceUnit}
+			continue
+		}
 		connections[resolved.connection].Flow = resolved.flow
 		connections[resolved.connection].Peer = resolved.peer
 	}
@@ -141,7 +143,8 @@ func (r *reader) isServiceAddress(endpoint wire.Endpoint) bool {
 }
 
 // rankFlow returns 0 if both addresses of an outbound flow are the first of their hosts, and more for later ones.
-// Of two taps that name a connection differently, the one with the higher rank adopts the other's flow.
+// Of two taps that name a connection differently, the one with the higher rank adopts the other's flow. With equal ranks,
+// the later host does.
 func (r *reader) rankFlow(flow wire.Flow, peer deployment.HostIndex) int {
 	site := r.model.Deployment
 	return site.FindAddressIndex(r.host, flow.Source.Addr()) + site.FindAddressIndex(peer, flow.Destination.Addr())
