@@ -59,7 +59,7 @@ func TestPackagesImportNoLaterLayer(t *testing.T) {
 
 // The same captures and model must give the same trace on any node.
 func TestReconstructionImportsNoIO(t *testing.T) {
-	pure := regexp.MustCompile("^" + internalPrefix + "engine/(flow|link|decode|observe|infer|stitch|check)(/|$)")
+	pure := regexp.MustCompile("^" + internalPrefix + "engine/(flow|link|decode|ledger|verdict|observe|infer|stitch|check)(/|$)")
 	for importPath, imports := range listImports(t) {
 		for _, forbidden := range []string{"os", "net", "net/http", "crypto/rand"} {
 			if pure.MatchString(importPath) && slices.Contains(imports, forbidden) {

@@ -90,7 +90,9 @@ func findStep(answer *trace.Answer, finding Finding) (*trace.Tree, *trace.Step) 
 func checkCause(t *testing.T, finding Finding, tree *trace.Tree, step *trace.Step) {
 	t.Helper()
 	origin := tree.ByID[step.Cause]
-	if origin == nil {
+	if origin == nil && finding.Possible && len(step.OutcomeCandidates) > 0 {
+		return
+	} else if origin == nil {
 		t.Errorf("the %s finding %s is no failure in its trace", finding.Kind, finding.Trace)
 		return
 	} else if origin.Step == nil || finding.Cause.Unresolved ||

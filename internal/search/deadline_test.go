@@ -113,7 +113,7 @@ func TestUnprofiledTimeoutBeforeAFallbackIsAFinding(t *testing.T) {
 	for _, timeout := range []time.Duration{5 * time.Millisecond, 20 * time.Millisecond, 100 * time.Millisecond} {
 		checkFinding(t, timeout, timeout+200*time.Millisecond)
 	}
-	testutil.ExpectFailure(t, "8.4", func(t testing.TB) { checkFinding(t, 5*time.Millisecond, 9*time.Millisecond) })     // only the trace states it
+	checkFinding(t, 5*time.Millisecond, 9*time.Millisecond)
 	testutil.ExpectFailure(t, "8.4", func(t testing.TB) { checkFinding(t, 500*time.Millisecond, 700*time.Millisecond) }) // neither does
 	testutil.ExpectFailure(t, "8.4", func(t testing.TB) { checkFinding(t, 5*time.Second, 5200*time.Millisecond) })
 }

@@ -16,7 +16,7 @@ func describeFinding(m *model.Model, finding *index.Finding) Finding {
 	fromHost, toHost := finding.GetHosts()
 	described := Finding{
 		Time: trace.Time(finding.Time), Host: m.Deployment.Hosts[finding.Host].Name,
-		Kind: finding.Kind.String(), Type: getType(m, finding.Type).Name,
+		Kind: finding.Kind.String(), Possible: finding.IsPossible, Type: getType(m, finding.Type).Name,
 		From: getEndpointName(m.Deployment, finding.From, fromHost), To: getEndpointName(m.Deployment, finding.To, toHost),
 		Fields: step.Fields, ValueNames: step.ValueNames, DurationNS: finding.Duration, position: finding.Position(),
 	}

@@ -49,6 +49,7 @@ type Finding struct {
 	Time            trace.Time        `json:"time"`            // raw, on the clock of Host
 	Host            string            `json:"host"`            // whose tap saw it
 	Kind            string            `json:"kind"`
+	Possible        bool              `json:"possible,omitempty"` // a situation without the finding gives the same captures
 	Type            string            `json:"type"`
 	From            string            `json:"from"` // a host, if the wire names no component
 	To              string            `json:"to"`

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model"
@@ -35,9 +34,7 @@ func TestTraceOfAnUnmodeledCallStatesTheTimeoutOfItsFinding(t *testing.T) {
 	if result.Total != 1 || len(answer.Traces) != 1 {
 		t.Fatalf("there are %d findings and %d traces, expected 1 of each", result.Total, len(answer.Traces))
 	}
-	testutil.ExpectFailure(t, "unstated-timeout", func(t testing.TB) {
-		if !slices.ContainsFunc(answer.Traces[0].Steps, func(step trace.Step) bool { return step.Outcome == trace.Timeout }) {
-			t.Errorf("no step of the trace has the outcome %q", trace.Timeout)
-		}
-	})
+	if !slices.ContainsFunc(answer.Traces[0].Steps, func(step trace.Step) bool { return step.Outcome == trace.Timeout }) {
+		t.Errorf("no step of the trace has the outcome %q", trace.Timeout)
+	}
 }

@@ -95,9 +95,9 @@ func BenchmarkFindReply(b *testing.B) {
 	tile := timeline.TileAt(getCoverage(b, w).Start) + 8
 	calls := slices.DeleteFunc(slices.Clone(requireValue(observer.ReadObservation(store, 0, tile))(b).Events),
 		func(event wire.Event) bool { return event.Kind != wire.KindCall })
-	finder := observer.NewReplyFinder(store, 0)
+	finder := observer.NewLedger(store, 0)
 	for i := 0; b.Loop(); i++ {
-		if _, _, err := finder.FindReply(&calls[i%len(calls)]); err != nil {
+		if _, err := finder.FindReply(&calls[i%len(calls)]); err != nil {
 			b.Fatal(err)
 		}
 	}

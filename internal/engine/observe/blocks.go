@@ -56,7 +56,7 @@ func (r *reader) iterateEarlierParts(outbound wire.Flow, tile timeline.Tile) ite
 func (r *reader) readBlocks(tile timeline.Tile) (blocks []wire.Block, missing []timeline.Missing, isUncovered bool) {
 	recordedCount := len(r.missing)
 	if stored := r.readCachedOutline(tile); stored != nil {
-		blocks, missing, isUncovered = stored.blocks, r.selectOwnMissing(stored.missing, tile.Range()), stored.isUncovered
+		blocks, missing, isUncovered = stored.blocks, r.selectOwnMissing(stored.missing, tile.Range()), stored.IsUncovered
 	} else {
 		blocks, missing, isUncovered = r.deriveBlocks(tile), slices.Clone(r.readPackets(tile).Missing), r.isUncovered(tile)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/flow"
+	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -33,18 +34,7 @@ func (r *reader) listBursts(span timeline.Range) []timeline.Range {
 // The result is never empty.
 func (r *reader) narrowSpan(span timeline.Range) timeline.Range {
 	span.Start = min(span.Start, span.End-1)
-	return narrowToLosses(span, r.listBursts(span), r.listDrops(span))
-}
-
-// narrowToLosses is narrowSpan for given bursts and drops.
-func narrowToLosses(span timeline.Range, bursts, drops []timeline.Range) timeline.Range {
-	span.Start = min(span.Start, span.End-1)
-	for _, ranges := range [...][]timeline.Range{bursts, drops} {
-		if clipped := clipRanges(ranges, span); len(clipped) > 0 {
-			return clipped[0].Hull(clipped[len(clipped)-1])
-		}
-	}
-	return span
+	return ledger.NarrowToLosses(span, r.listBursts(span), r.listDrops(span))
 }
 
 // clipRanges returns the parts of ranges in span, merged.
@@ -59,7 +49,7 @@ func clipRanges(ranges []timeline.Range, span timeline.Range) []timeline.Range {
 // listMaskingBursts returns the bursts, or else the drops, in span in which every tap can have missed the call or the reply
 // of event without a hole on its flow.
 func (r *reader) listMaskingBursts(event *wire.Event, span timeline.Range) []timeline.Range {
-	bursts := r.selectMaskingBursts(event, r.listBursts(span), r.outlineHoles(span))
+	bursts := r.selectMaskingBursts(event, r.listBursts(span), r.convertHoles(r.listHoles(span)))
 	if len(bursts) == 0 {
 		return r.selectMaskingDrops(event, r.listDrops(span), span)
 	}
@@ -67,9 +57,9 @@ func (r *reader) listMaskingBursts(event *wire.Event, span timeline.Range) []tim
 }
 
 // selectMaskingBursts is listMaskingBursts for given bursts, whose storage it reuses, and holes.
-func (r *reader) selectMaskingBursts(event *wire.Event, bursts []timeline.Range, holes []outlineHole) []timeline.Range {
+func (r *reader) selectMaskingBursts(event *wire.Event, bursts []timeline.Range, holes []ledger.Hole) []timeline.Range {
 	return slices.DeleteFunc(bursts, func(burst timeline.Range) bool {
-		isShared := slices.ContainsFunc(holes, func(hole outlineHole) bool { return hole.hasCapturedPeer && hole.span.Overlaps(burst) })
+		isShared := slices.ContainsFunc(holes, func(hole ledger.Hole) bool { return hole.HasCapturedPeer && hole.Span.Overlaps(burst) })
 		return !isShared && r.isCaptured(event.Peer) || r.isOppositeFlowActive(event, burst)
 	})
 }

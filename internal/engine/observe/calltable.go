@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -69,7 +70,7 @@ func (o *Observer) pairEvents(events []wire.Event) *callTable {
 	var counters commonCounters
 	for i := range events {
 		switch event := &events[i]; {
-		case event.Kind == wire.KindCall && !isDerived(event.ID):
+		case event.Kind == wire.KindCall && !ledger.IsDerived(event.ID):
 			head := &heads[newCallKey(event, event.From, event.To).getSlot(len(heads))]
 			next[i], *head = *head, int32(i+1)
 			calls = append(calls, int32(i))
@@ -97,7 +98,7 @@ func (o *Observer) pairEvents(events []wire.Event) *callTable {
 					sibling = other
 				}
 			}
-			if link == nil || isDerived(event.ID) {
+			if link == nil || ledger.IsDerived(event.ID) {
 				t.unpaired = append(t.unpaired, int32(i))
 				continue
 			}
@@ -115,7 +116,7 @@ func (o *Observer) pairEvents(events []wire.Event) *callTable {
 // isLastUnpairedBetween reports whether the latest unpaired reply with key lies between the indexes first and last of events.
 func (t *callTable) isLastUnpairedBetween(events []wire.Event, key callKey, first, last int32) bool {
 	for i := len(t.unpaired) - 1; i >= 0 && t.unpaired[i] > first; i-- {
-		if reply := &events[t.unpaired[i]]; getCallKey(reply) == key && !isDerived(reply.ID) {
+		if reply := &events[t.unpaired[i]]; getCallKey(reply) == key && !ledger.IsDerived(reply.ID) {
 			return t.unpaired[i] < last
 		}
 	}
@@ -131,7 +132,7 @@ func (c *commonCounters) isCommon(o *Observer, events []wire.Event, call *wire.E
 	if !found {
 		var calls []*wire.Event
 		for i := range events {
-			if other := &events[i]; other.Kind == wire.KindCall && !isDerived(other.ID) && getCallKey(other).getSeriesKey() == key {
+			if other := &events[i]; other.Kind == wire.KindCall && !ledger.IsDerived(other.ID) && getCallKey(other).getSeriesKey() == key {
 				calls = append(calls, other)
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/codec"
 	"kilntrace/internal/engine/flow"
+	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -86,7 +87,7 @@ func (o *Observer) EncodeDelta(store Store, host deployment.HostIndex, tile time
 	changes.deletions, changes.insertions = r.compareWithBase(observation.Events, tile, contextFlows)
 	summarized := o.summarizeObservation(&observation.Observation, decoded.openCalls)
 	outlined := outline{
-		lossOutline:     observation.losses,
+		Losses:          observation.losses,
 		missing:         observation.Missing,
 		optionalMissing: observation.OptionalMissing,
 		awaited:         observation.Awaited,
@@ -99,7 +100,7 @@ func (o *Observer) EncodeDelta(store Store, host deployment.HostIndex, tile time
 	outlined.linkedCalls = make([]linkedCall, 0, len(unpaired))
 	for _, reply := range unpaired {
 		if reply.Call != nil {
-			isObserved := reply.Origin != wire.Lost && !isDerived(reply.Call.ID) && !reply.EndsCallInFailure()
+			isObserved := reply.Origin != wire.Lost && !ledger.IsDerived(reply.Call.ID) && !reply.MayEndCallInFailure()
 			outlined.linkedCalls = append(outlined.linkedCalls, linkedCall{reply.Call.Time, isObserved})
 		}
 	}
@@ -124,7 +125,7 @@ func listUnpairedReplies(events []wire.Event, orphans []*wire.Event) (replies []
 		if isOrphan {
 			orphans = orphans[1:]
 		}
-		if isOrphan || event.Kind == wire.KindReply && isDerived(event.ID) {
+		if isOrphan || event.Kind == wire.KindReply && ledger.IsDerived(event.ID) {
 			replies = append(replies, event)
 		}
 	}
@@ -262,7 +263,7 @@ func (r *reader) patchBase(stored *delta, outlined *outline, captured *flow.Pack
 		return nil
 	}
 	wire.MarkBacklogs(events, outlined.blocks)
-	return &indexedObservation{eventSize: arena.Size(), losses: outlined.lossOutline, Observation: wire.Observation{
+	return &indexedObservation{eventSize: arena.Size(), losses: outlined.Losses, replies: ledger.Events{List: events}, Observation: wire.Observation{
 		Events:          events,
 		PossibleLoss:    changes.possibleLoss,
 		Resets:          changes.resets,

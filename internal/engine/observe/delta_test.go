@@ -10,6 +10,7 @@ import (
 	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/flow"
+	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/engine/observe"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
@@ -96,16 +97,17 @@ func checkScreens(
 	tile timeline.Tile,
 	observation *wire.Observation,
 ) {
-	finder := observer.NewReplyFinder(computed, host)
+	finder := observer.NewLedger(computed, host)
 	hasFailure := false
 	for i := range observation.Events {
 		event := &observation.Events[i]
 		screen := observe.Screen{Type: event.Type, Component: event.To, Failures: event.Failure}
 		if event.Kind == wire.KindCall {
-			reply, missing, err := finder.FindReply(event)
+			lookup, err := finder.FindReply(event)
 			testutil.NoError(t, err)
-			screen.Failures = reply == nil || len(missing) > 0
-			hasFailure = hasFailure || reply == nil || reply.Origin == wire.Lost || reply.Time > event.Time+timeline.TileLength
+			reply := lookup.Reply
+			screen.Failures = lookup.Status != ledger.Found || reply.MayEndCallInFailure()
+			hasFailure = hasFailure || screen.Failures || reply.Time > event.Time+timeline.TileLength
 		}
 		hasFailure = hasFailure || event.Failure || event.Origin == wire.Lost
 		isPossible, _, err := observer.ScreenTile(stored, host, timeline.Range{Start: event.Time, End: event.Time + 1}, screen)
@@ -133,21 +135,19 @@ func checkReplies(
 	tile timeline.Tile,
 	observation *wire.Observation,
 ) {
-	computedFinder := observer.NewReplyFinder(computed, host)
+	computedFinder := observer.NewLedger(computed, host)
 	for i := range observation.Events {
 		call := &observation.Events[i]
 		if call.Kind != wire.KindCall {
 			continue
 		}
-		expected, expectedMissing, err := computedFinder.FindReply(call)
+		expected, err := computedFinder.FindReply(call)
 		testutil.NoError(t, err)
-		if expected != nil && expected.Origin == wire.Captured && timeline.TileAt(expected.Time) == tile {
+		if reply := expected.Reply; reply != nil && reply.Origin == wire.Captured && timeline.TileAt(reply.Time) == tile {
 			continue
 		}
-		reply, missing, err := observer.NewReplyFinder(stored, host).FindReply(call)
-		if err != nil || !reflect.DeepEqual(reply, expected) || !slices.Equal(missing, expectedMissing) {
-			t.Fatalf("with deltas the reply is %+v, lacking %v, with error %v; expected %+v, lacking %v",
-				reply, missing, err, expected, expectedMissing)
+		if actual, err := observer.NewLedger(stored, host).FindReply(call); err != nil || !reflect.DeepEqual(actual, expected) {
+			t.Fatalf("with deltas the lookup is %+v, with error %v; expected %+v", actual, err, expected)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"kilntrace/internal/engine/codec"
 	"kilntrace/internal/engine/decode"
 	"kilntrace/internal/engine/flow"
+	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -91,20 +92,20 @@ func (d *deltaCoder) codeOutline(c *codec.Coder, value *outline) {
 	codec.CodeSlice(c, &value.optionalMissing, d.codeMissing)
 	codec.CodeSlice(c, &value.awaited, d.codeMissing)
 	codec.CodeSlice(c, &value.blocks, d.codeBlock)
-	c.CodeBool(&value.isUncovered)
-	codec.CodeSlice(c, &value.holes, func(c *codec.Coder, hole *outlineHole) {
-		codec.CodeDifference(c, &hole.flow, 0)
-		d.codeRange(c, &hole.span)
-		c.CodeBool(&hole.hasCapturedPeer)
-		c.CodeBool(&hole.hasSpareReply)
-		codec.CodeInteger(c, &hole.occupancy)
+	c.CodeBool(&value.IsUncovered)
+	codec.CodeSlice(c, &value.Holes, func(c *codec.Coder, hole *ledger.Hole) {
+		codec.CodeDifference(c, &hole.Flow, 0)
+		d.codeRange(c, &hole.Span)
+		c.CodeBool(&hole.HasCapturedPeer)
+		c.CodeBool(&hole.IsExplained)
+		codec.CodeInteger(c, &hole.Length)
 	})
-	codec.CodeSlice(c, &value.bursts, d.codeRange)
-	codec.CodeSlice(c, &value.drops, d.codeRange)
-	codec.CodeSlice(c, &value.signals, func(c *codec.Coder, signal *outlineSignal) {
-		codec.CodeDifference(c, &signal.flow, 0)
-		codec.CodeDifference(c, &signal.time, d.start)
-		codec.CodeInteger(c, &signal.kind)
+	codec.CodeSlice(c, &value.Bursts, d.codeRange)
+	codec.CodeSlice(c, &value.Drops, d.codeRange)
+	codec.CodeSlice(c, &value.Signals, func(c *codec.Coder, signal *ledger.Signal) {
+		codec.CodeDifference(c, &signal.Flow, 0)
+		codec.CodeDifference(c, &signal.Time, d.start)
+		codec.CodeInteger(c, &signal.Kind)
 	})
 	codec.CodeSlice(c, &value.linkedCalls, func(c *codec.Coder, call *linkedCall) {
 		word := (call.time-d.start)<<1 | int64(convertBool(call.isObserved))

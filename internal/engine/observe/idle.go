@@ -161,57 +161,6 @@ func (r *reader) listIdleLosses(tile timeline.Tile) (spans []timeline.Range) {
 	return spans
 }
 
-// connectionActivity is what the host's tap shows of the connection of a call, after that call.
-type connectionActivity struct {
-	holes      []timeline.Range // those of the first idle time in which the callee's flow has any
-	lastTime   int64            // of the last packet
-	hasPayload bool             // the callee sent payload in the tile of the call or of the last packet
-	isClosed   bool             // the tap holds the callee's FIN, before which any loss has left a hole
-}
-
-// scanConnection returns the activity of the TCP connection of call in span, which starts at call.
-func (r *reader) scanConnection(call *wire.Event, span timeline.Range) (activity connectionActivity) {
-	scan := r.newConnectionScan(call)
-	first, last := timeline.TileAt(span.Start), timeline.TileAt(span.End-1)
-	wasIdle := false
-	for tile := first + 1; tile <= last && len(activity.holes) == 0; tile++ {
-		isIdle := !scan.mayHoldConnection(tile)
-		if wasIdle && !isIdle {
-			activity.holes = clipRanges(listSpans(scan.removeLostExchanges(scan.listHolesBefore(first, tile), call)), span)
-			isIdle = !hasConnection(r.readPackets(tile), scan.flow)
-		}
-		wasIdle = isIdle
-	}
-	for last > first && (!scan.mayHoldConnection(last) || !hasConnection(r.readPackets(last), scan.flow)) {
-		last--
-	}
-	for _, tile := range [...]timeline.Tile{first, last} {
-		connection := r.readPackets(tile).FindConnection(scan.flow)
-		activity.lastTime = max(activity.lastTime, measureConnection(connection).End-1)
-		activity.hasPayload = activity.hasPayload || hasPayload(connection.Segments[scan.direction])
-		activity.isClosed = activity.isClosed || slices.ContainsFunc(connection.Segments[scan.direction], func(segment flow.Segment) bool {
-			return segment.Flags&packet.FIN != 0 && segment.Time > call.Time
-		})
-	}
-	return activity
-}
-
-// scanDatagrams is scanConnection for a UDP call. Its holes are those of the callee's own tap, since the network can have
-// dropped a datagram that only the caller's tap lacks.
-func (r *reader) scanDatagrams(call *wire.Event, span timeline.Range) (activity connectionActivity) {
-	if call.Outbound && !r.isCaptured(call.Peer) || call.DeliveryUnknown {
-		return connectionActivity{lastTime: span.End}
-	}
-	scan, first := r.newConnectionScan(call), timeline.TileAt(span.Start-r.model.Parameters.MaxActivation)
-	for tile := timeline.TileAt(span.Start); tile <= timeline.TileAt(span.End-1) && len(activity.holes) == 0 && r.err == nil; tile++ {
-		if active := scan.measureActivity(r.readPackets(tile)); active.End > call.Time {
-			holes := scan.removeLostExchanges(scan.listTapHolesBefore(first, tile), call)
-			activity.holes, activity.lastTime = clipRanges(listSpans(holes), span), active.End-1
-		}
-	}
-	return activity
-}
-
 // listTapHolesBefore is listHolesBefore without the datagrams that the tap of a captured sender may hold.
 func (s connectionScan) listTapHolesBefore(first, tile timeline.Tile) []decode.Hole {
 	return slices.DeleteFunc(s.listHolesBefore(first, tile), func(hole decode.Hole) bool {

@@ -8,61 +8,19 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
 	"kilntrace/internal/engine/flow"
+	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/model/wire"
 )
 
 // pairingHorizon is how far from a hole the other halves of its lost calls and replies are searched.
 const pairingHorizon = int64(500 * time.Millisecond)
 
-// Flags of wire.ID.Ordinal. The sequence number of a lost message is unknown, so its ID derives from that
-// of the message that proves it, or from the start of its hole. Both hosts know those.
-const (
-	provedOrdinal   = 1 << 30
-	unprovedOrdinal = 1 << 29
-)
-
-// isDerived reports whether id is that of a lost message of which no byte was captured.
-func isDerived(id wire.ID) bool { return id.Ordinal&(provedOrdinal|unprovedOrdinal) != 0 }
-
-// newCounterpart returns the lost call of a reply or the lost reply to a call, which lies in span.
-func newCounterpart(proof *wire.Event, span timeline.Range) wire.Event {
-	lost := wire.Event{Message: wire.Message{
-		ID:   wire.ID{Flow: proof.ID.Flow.Reverse(), Sequence: proof.ID.Sequence, Ordinal: proof.ID.Ordinal | provedOrdinal},
-		Kind: wire.KindCall, CallID: proof.CallID, From: proof.To, To: proof.From, Peer: proof.Peer, Outbound: !proof.Outbound,
-	}}
-	if proof.Kind == wire.KindCall {
-		lost.Kind = wire.KindReply
-		lost.Call = new(proof.Ref())
-	}
-	markLost(&lost, span)
-	return lost
-}
-
-// markLost makes event a lost message that lies in span.
-func markLost(event *wire.Event, span timeline.Range) {
-	event.Origin = wire.Lost
-	event.Type = wire.UnknownType
-	event.Uncertainty = (span.End - span.Start) / 2
-	event.Time = span.Start + event.Uncertainty
-	event.EffectiveTime = event.Time
-}
-
 // losses holds the content of the holes that one tile revealed. It lies in that tile or the one before.
 type losses struct {
-	proved     []wire.Event // lost calls whose reply was captured, and lost replies whose call was
-	remainders []remainder
-	occupancy  map[decode.Hole]occupancy
+	proved      []wire.Event // lost calls whose reply was captured, and lost replies whose call was
+	remainders  []remainder
+	isExplained map[decode.Hole]bool // see ledger.Hole
 }
-
-// occupancy compares the length of a hole with the replies that it would have to hold.
-type occupancy uint8
-
-const (
-	hasRoom          occupancy = iota // for the reply to every open call near it
-	probablyTooShort                  // by the usual size of a message
-	tooShort                          // so some of those calls are merely slow, or have no reply
-	fullyExplained                    // it is exactly the replies to calls that were lost too
-)
 
 // remainder is a hole that holds count messages besides the proved ones.
 type remainder struct {
@@ -80,7 +38,7 @@ func (r *reader) readLosses(tile timeline.Tile) *losses {
 }
 
 func explainHoles(r *reader, tile timeline.Tile) *losses {
-	result := &losses{occupancy: map[decode.Hole]occupancy{}}
+	result := &losses{isExplained: map[decode.Hole]bool{}}
 	claimed := map[*wire.Event]bool{}
 	holes := r.readMessages(tile).Holes
 	for i, traffic := range r.summarizeFlows(holes, tile) {
@@ -89,14 +47,8 @@ func explainHoles(r *reader, tile timeline.Tile) *losses {
 		open := r.listUnansweredCalls(hole, &traffic, tile)
 		if len(open) > 0 || traffic.hasOnlyReplies {
 			pairCount, isExact := r.countUnprovedCalls(hole, &traffic, tile)
-			switch spareCount := traffic.estimateRemainder(hole, len(proved)+pairCount); {
-			case isExact && spareCount == 0:
-				result.occupancy[hole], open = fullyExplained, nil
-			case spareCount >= len(open):
-			case traffic.isCountExact(hole) && (isExact || pairCount == 0):
-				result.occupancy[hole] = tooShort
-			default:
-				result.occupancy[hole] = probablyTooShort
+			if isExact && traffic.estimateRemainder(hole, len(proved)+pairCount) == 0 {
+				result.isExplained[hole], open = true, nil
 			}
 		}
 		// The latest calls come first: an older one without a reply is more probably still running.
@@ -104,7 +56,7 @@ func explainHoles(r *reader, tile timeline.Tile) *losses {
 			if !claimed[call] && len(proved) < traffic.getCapacity(hole) {
 				claimed[call] = true
 				span := timeline.Range{Start: max(hole.Span.Start, call.EffectiveTime+1), End: hole.Span.End}
-				proved = append(proved, newCounterpart(call, r.narrowSpan(span)))
+				proved = append(proved, ledger.NewCounterpart(call, r.narrowSpan(span)))
 			}
 		}
 		result.proved = append(result.proved, proved...)
@@ -171,7 +123,7 @@ func (r *reader) findLostCalls(hole decode.Hole, tile timeline.Tile) (calls []wi
 		paired := r.readPairing(next)
 		for i, link := range paired.links {
 			if reply := paired.decoded.orphans[i]; link.hole == hole && isCandidate(reply) {
-				calls = append(calls, newCounterpart(reply, r.narrowSpan(link.lossSpan)))
+				calls = append(calls, ledger.NewCounterpart(reply, r.narrowSpan(link.lossSpan)))
 			}
 		}
 	}
@@ -204,7 +156,7 @@ func (r *reader) isAnswered(call *wire.Event, deadline int64, lastDecoded timeli
 	key := getCallKey(call)
 	reference := call.Ref()
 	hasKey := func(event wire.Event) bool { return event.Kind == wire.KindReply && getCallKey(&event) == key }
-	for tile := timeline.TileAt(call.Time - getMaxReplyLead(call)); tile <= timeline.TileAt(deadline); tile++ {
+	for tile := timeline.TileAt(call.Time - ledger.GetMaxReplyLead(call)); tile <= timeline.TileAt(deadline); tile++ {
 		if tile > lastDecoded && r.isSelfSufficient(call.Peer, tile) && !slices.ContainsFunc(r.decodePeerAlone(call.Peer, tile), hasKey) {
 			continue
 		}
@@ -249,18 +201,6 @@ func (r *reader) countLostPairs(own *remainder, tile timeline.Tile) (other *rema
 	return other, min(own.count, other.count)
 }
 
-// hasSpareReply reports whether hole lies on a flow of replies, and holds more of them than the calls near it explain.
-func (r *reader) hasSpareReply(hole decode.Hole) bool {
-	tile := timeline.TileAt(hole.Span.End - 1)
-	remainders := r.readLosses(tile).remainders
-	index := slices.IndexFunc(remainders, func(other remainder) bool { return other.Hole == hole })
-	if index < 0 || !remainders[index].traffic.hasOnlyReplies {
-		return false
-	}
-	_, pairCount := r.countLostPairs(&remainders[index], tile)
-	return remainders[index].count > pairCount
-}
-
 // findOpposite returns the first remainder that can hold the replies to the calls of own or the calls of
 // its replies, and the tile that revealed it.
 func (r *reader) findOpposite(own *remainder, tile timeline.Tile) (*remainder, timeline.Tile) {
@@ -283,14 +223,14 @@ func (r *reader) newLostPair(calls, replies *remainder, index int) (call, reply 
 	call = calls.newEvent(index, r.narrowSpan(timeline.Range{Start: calls.Span.Start, End: min(calls.Span.End, replies.Span.End)}))
 	call.Kind = wire.KindCall
 	span := r.narrowSpan(timeline.Range{Start: max(replies.Span.Start, call.Time-call.Uncertainty), End: replies.Span.End})
-	return call, newCounterpart(&call, span)
+	return call, ledger.NewCounterpart(&call, span)
 }
 
 func (h *remainder) newEvent(index int, span timeline.Range) wire.Event {
 	event := wire.Event{Message: wire.Message{
-		ID:   wire.ID{Flow: h.Flow, Sequence: uint64(h.Start / h.Unit), Ordinal: unprovedOrdinal | uint32(index)},
+		ID:   wire.ID{Flow: h.Flow, Sequence: uint64(h.Start / h.Unit), Ordinal: ledger.UnprovedOrdinal | uint32(index)},
 		From: h.traffic.from, To: h.traffic.to, Peer: h.Peer, Outbound: h.Outbound,
 	}}
-	markLost(&event, span)
+	ledger.MarkLost(&event, span)
 	return event
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -63,7 +64,7 @@ func splitMissing(all []timeline.Missing, neighbourhood timeline.Range) (require
 // without a captured call. The call may lie in that time.
 func (r *reader) requireCallSearch(observation *wire.Observation, tile timeline.Tile) {
 	if len(observation.OptionalMissing) == 0 || !slices.ContainsFunc(observation.Events, func(event wire.Event) bool {
-		return event.Kind == wire.KindReply && event.Origin != wire.Lost && (event.Call == nil || isDerived(event.Call.ID))
+		return event.Kind == wire.KindReply && event.Origin != wire.Lost && (event.Call == nil || ledger.IsDerived(event.Call.ID))
 	}) {
 		return
 	}
@@ -112,7 +113,7 @@ func (r *reader) selectRelevant(tile timeline.Tile, events []wire.Event) []timel
 	hosts := r.model.Deployment.Hosts
 	for i := range events {
 		event := &events[i]
-		if event.Origin == wire.Lost || event.Kind == wire.KindReply && (event.Call == nil || isDerived(event.Call.ID)) {
+		if event.Origin == wire.Lost || event.Kind == wire.KindReply && (event.Call == nil || ledger.IsDerived(event.Call.ID)) {
 			isAffected[hosts[event.Peer].Name] = true
 		}
 	}

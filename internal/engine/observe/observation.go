@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"slices"
 	"sort"
-	"sync"
 	"time"
 	"unsafe"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -20,20 +20,13 @@ const neighbourhood = int64(350 * time.Millisecond)
 // indexedObservation is the result of observationStage.
 type indexedObservation struct {
 	wire.Observation
-	losses    lossOutline
+	losses    ledger.Losses
 	eventSize int // in bytes; 0 if the message stage holds the events
-	// replies is built on its first use. Many observations are never searched for a reply.
-	replies      replyIndex
-	indexReplies sync.Once
+	replies   ledger.Events
 }
 
 func (o *indexedObservation) Size() int {
-	return int(unsafe.Sizeof(*o)) + o.eventSize + measureReplyIndex(o.Events)
-}
-
-func (o *indexedObservation) findReply(call *wire.Event) *wire.Event {
-	o.indexReplies.Do(func() { o.replies = newReplyIndex(o.Events) })
-	return o.replies.findReply(o.Events, call)
+	return int(unsafe.Sizeof(*o)) + o.eventSize + o.replies.MeasureIndex()
 }
 
 func (r *reader) readObservation(tile timeline.Tile) *indexedObservation {
@@ -65,7 +58,7 @@ func observeTile(r *reader, tile timeline.Tile) *indexedObservation {
 		hasMoves = r.hasMoves(events)
 		wire.MarkBacklogs(events, observation.Blocks)
 	}
-	observation.Events, observation.HasMoves = events, hasMoves
+	observation.Events, observation.replies.List, observation.HasMoves = events, events, hasMoves
 	observation.PossibleLoss = r.listPossibleLoss(tile)
 	if r.hasRaSTA {
 		cause := r.diagnoseSilence(tile)
@@ -162,7 +155,7 @@ func (r *reader) findOrphanCalls(tile timeline.Tile) (decoded *messages, calls [
 		calls[i] = cmp.Or(link.call, r.findProvedCall(reply, link))
 		if calls[i] == nil && !link.lossSpan.IsEmpty() {
 			// No other tile knows of this call, so its Time must lie in this one.
-			call := newCounterpart(reply, r.narrowSpan(link.lossSpan))
+			call := ledger.NewCounterpart(reply, r.narrowSpan(link.lossSpan))
 			call.Time = min(max(call.Time, tile.Range().Start), reply.Time)
 			calls[i] = new(call.Ref())
 			lostCalls = append(lostCalls, call)
@@ -189,7 +182,7 @@ func (r *reader) findProvedCall(reply *wire.Event, link *callLink) *wire.Ref {
 	if link.hole.Span.IsEmpty() {
 		return nil
 	}
-	id := newCounterpart(reply, link.lossSpan).ID
+	id := ledger.NewCounterpart(reply, link.lossSpan).ID
 	for _, proved := range r.readLosses(timeline.TileAt(link.hole.Span.End - 1)).proved {
 		if proved.ID == id {
 			return new(proved.Ref())

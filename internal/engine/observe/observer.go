@@ -19,7 +19,6 @@
 //	pairing      for every other reply, its call or the loss that explains its absence
 //	losses       the lost calls and replies that each remaining hole holds
 //	observation  the messages and the lost messages together
-//	connection   for the search for a reply, the gaps and open calls of one connection in a range of observations
 //	recent blocks  those of the tiles in which a flow that is still blocked can have had its last packet
 //
 // A stored delta replaces every stage up to the observation, which it gives with the packets of its own tile. Traffic that a
@@ -33,6 +32,7 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
 	"kilntrace/internal/engine/flow"
+	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/protocol"
@@ -65,7 +65,6 @@ const (
 	pairingStage
 	lossStage
 	observationStage
-	connectionStage
 	recentBlockStage
 )
 
@@ -117,6 +116,7 @@ type Observer struct {
 	protocolsOfType                 map[wire.TypeIndex][]int32
 	// getRequirements returns, by component, the messages without which it does not succeed.
 	getRequirements  func() [][]requirement
+	getLimits        func() *ledger.Limits
 	getExpectedLinks func() [][]expectedLink // by host
 	// getNeighbours returns, by host, the captured hosts with which the model lets it exchange messages.
 	getNeighbours func() [][]deployment.HostIndex
@@ -138,6 +138,7 @@ func NewObserver(m *model.Model) *Observer {
 		hasRaSTA:              slices.ContainsFunc(m.Protocol.Protocols, func(p protocol.Protocol) bool { return p.Codec == protocol.RaSTA }),
 		protocolsOfType:       listProtocolsOfTypes(m.Protocol),
 		getRequirements:       sync.OnceValue(func() [][]requirement { return findRequirements(m) }),
+		getLimits:             sync.OnceValue(func() *ledger.Limits { return ledger.NewLimits(m) }),
 		getExpectedLinks:      sync.OnceValue(func() [][]expectedLink { return findExpectedLinks(m) }),
 		getNeighbours:         sync.OnceValue(func() [][]deployment.HostIndex { return findNeighbours(m) }),
 	}

@@ -1,46 +1,21 @@
 package observe
 
 import (
-	"math"
 	"unsafe"
-
-	"github.com/cespare/xxhash/v2"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
-	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/model/wire"
 )
 
 // outline is the part of a delta that is read without the packets: what the search for a reply needs to pass over a tile.
 type outline struct {
-	lossOutline
+	ledger.Losses
 	blocks                   []wire.Block
 	missing, optionalMissing []timeline.Missing // as in wire.Observation
 	awaited                  []timeline.Missing // as in wire.Observation
 	linkedCalls              []linkedCall       // of the replies that the tile alone does not pair
-}
-
-// lossOutline holds what can end the search for a reply in a tile, or explain its failure.
-type lossOutline struct {
-	isUncovered   bool
-	holes         []outlineHole // those that overlap the tile
-	bursts, drops []timeline.Range
-	signals       []outlineSignal // other than heartbeats
-}
-
-type outlineHole struct {
-	flow            flowHash
-	span            timeline.Range
-	hasCapturedPeer bool
-	hasSpareReply   bool // it holds a reply that no nearby call accounts for
-	occupancy       occupancy
-}
-
-type outlineSignal struct {
-	flow flowHash
-	time int64
-	kind decode.SignalKind
 }
 
 type linkedCall struct {
@@ -48,53 +23,34 @@ type linkedCall struct {
 	isObserved bool // neither the call nor its reply is lost, and the reply is no connection failure
 }
 
-// flowHash stands for a flow. It is the same in every process.
-type flowHash uint32
-
-func hashFlow(flow wire.Flow) flowHash {
-	data := make([]byte, 0, 64)
-	data, _ = flow.Source.AppendBinary(data) // never fails
-	data, _ = flow.Destination.AppendBinary(data)
-	return flowHash(xxhash.Sum64(append(data, byte(flow.Transport))) >> 36) // 28 bits take four bytes of a varint
-}
-
-func (r *reader) outlineLosses(tile timeline.Tile) lossOutline {
-	losses := lossOutline{isUncovered: r.isUncovered(tile), bursts: r.listBursts(tile.Range()), drops: r.readPackets(tile).Drops}
-	losses.holes = r.outlineHoles(tile.Range())
+func (r *reader) outlineLosses(tile timeline.Tile) ledger.Losses {
+	losses := ledger.Losses{IsUncovered: r.isUncovered(tile), Bursts: r.listBursts(tile.Range()), Drops: r.readPackets(tile).Drops}
+	losses.Holes = r.convertHoles(r.listHoles(tile.Range()))
 	for i, hole := range r.listHoles(tile.Range()) {
-		losses.holes[i].hasSpareReply = r.hasSpareReply(hole)
-		losses.holes[i].occupancy = r.readLosses(timeline.TileAt(hole.Span.End - 1)).occupancy[hole]
+		losses.Holes[i].IsExplained = r.readLosses(timeline.TileAt(hole.Span.End - 1)).isExplained[hole]
 	}
 	for _, signal := range r.readMessages(tile).Signals {
 		if signal.Kind != decode.Heartbeat && signal.Kind != decode.IdleReset {
-			losses.signals = append(losses.signals, outlineSignal{hashFlow(signal.Flow), signal.Time, signal.Kind})
+			losses.Signals = append(losses.Signals, ledger.Signal{Flow: ledger.HashFlow(signal.Flow), Time: signal.Time, Kind: signal.Kind})
 		}
 	}
 	events := r.readMessages(tile).Events
-	isListed := map[flowHash]bool{}
+	isListed := map[ledger.Hash]bool{}
 	for i := len(events) - 1; i >= 0; i-- {
 		if event := &events[i]; isUndescribed(event) {
-			if hash := hashCall(event.CallID, event.To, event.From); !isListed[hash] && event.ID.Flow.Transport != wire.RedundantUDP {
-				losses.signals, isListed[hash] = append(losses.signals, outlineSignal{hash, event.Time, undescribedMessage}), true
+			if hash := ledger.HashCall(event.CallID, event.To, event.From); !isListed[hash] && event.ID.Flow.Transport != wire.RedundantUDP {
+				losses.Signals, isListed[hash] = append(losses.Signals, ledger.Signal{Flow: hash, Time: event.Time, Kind: ledger.UndescribedMessage}), true
 			}
 		}
 	}
 	return losses
 }
 
-// undescribedMessage is the kind of an outlineSignal for the last message of an unknown type that has one call id in its
-// tile. Its flow is the hashCall of the call that it would answer.
-const undescribedMessage = decode.SignalKind(math.MaxUint8)
-
-func hashCall(id uint64, caller, callee deployment.ComponentIndex) flowHash {
-	return flowHash(mixWords(id, uint64(caller)<<32|uint64(uint32(callee))) >> 36)
-}
-
-func (r *reader) outlineHoles(span timeline.Range) (holes []outlineHole) {
-	for _, hole := range r.listHoles(span) {
-		holes = append(holes, outlineHole{flow: hashFlow(hole.Flow), span: hole.Span, hasCapturedPeer: r.isCaptured(hole.Peer)})
+func (r *reader) convertHoles(holes []decode.Hole) (converted []ledger.Hole) {
+	for _, hole := range holes {
+		converted = append(converted, ledger.Hole{Flow: ledger.HashFlow(hole.Flow), Span: hole.Span, Length: hole.GetLength(), HasCapturedPeer: r.isCaptured(hole.Peer)})
 	}
-	return holes
+	return converted
 }
 
 // outlinePart is the Key.Part of observationStage that holds a storedOutline.
@@ -107,8 +63,8 @@ func (s *storedOutline) Size() int {
 	if s.outline == nil {
 		return 0
 	}
-	return len(s.linkedCalls)*int(unsafe.Sizeof(linkedCall{})) + len(s.holes)*int(unsafe.Sizeof(outlineHole{})) +
-		len(s.signals)*int(unsafe.Sizeof(outlineSignal{})) + (len(s.bursts)+len(s.drops))*int(unsafe.Sizeof(timeline.Range{}))
+	return len(s.linkedCalls)*int(unsafe.Sizeof(linkedCall{})) + len(s.Holes)*int(unsafe.Sizeof(ledger.Hole{})) +
+		len(s.Signals)*int(unsafe.Sizeof(ledger.Signal{})) + (len(s.Bursts)+len(s.Drops))*int(unsafe.Sizeof(timeline.Range{}))
 }
 
 // readCachedOutline is readStoredOutline for the search for a reply, which reads an outline once for each call that is

@@ -9,28 +9,19 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
 	"kilntrace/internal/engine/flow"
+	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
 )
 
 const (
-	// maxClockStep is how far a backward step of the clock can move a reply before its call.
-	maxClockStep = int64(100 * time.Millisecond)
+	maxClockStep = ledger.MaxClockStep
 	// lostCallLookback is how far back the call of a reply that is usually fast is searched, once a
 	// loss can explain its absence.
 	lostCallLookback = int64(time.Second)
 	// maxIDDistance is the largest difference between the ids of two successive calls that are in order.
 	maxIDDistance = 1024
 )
-
-// getMaxReplyLead returns how far before its call a reply on the connection of event can have been captured. On redundant
-// channels, the tap may hold only the slow copy of the call.
-func getMaxReplyLead(event *wire.Event) int64 {
-	if event.ID.Flow.Transport == wire.RedundantUDP {
-		return decode.MaxChannelDelay
-	}
-	return maxClockStep
-}
 
 // callLink is the result of the search for the call of a reply. If the search failed, it is the zero value.
 type callLink struct {
@@ -244,7 +235,7 @@ func (s *callSearch) findPreviousReply(span timeline.Range) *wire.Event {
 // sibling and a call on the reply's own connection to other tiles, or else nil.
 func (s *callSearch) findSameTileCall() *wire.Event {
 	for _, call := range slices.Backward(s.listOpenCalls(s.readMessages(s.tile))) {
-		if call.Time >= s.reply.Time || call.ID.Flow != s.reply.ID.Flow.Reverse() || isDerived(s.reply.ID) {
+		if call.Time >= s.reply.Time || call.ID.Flow != s.reply.ID.Flow.Reverse() || ledger.IsDerived(s.reply.ID) {
 			continue
 		}
 		if s.sibling != nil && s.sibling.Time > call.Time && s.isSiblingOpen() {
@@ -405,7 +396,7 @@ func (s *callSearch) findRecentCall(skipCount int) *wire.Event {
 
 // findLaterCall returns a call that an estimated time or a clock step has placed after the reply, or nil.
 func (s *callSearch) findLaterCall() *wire.Event {
-	tolerance := getMaxReplyLead(s.reply)
+	tolerance := ledger.GetMaxReplyLead(s.reply)
 	if s.idBits <= 8 { // the id may be in use again by then
 		tolerance = assumedSkew
 	}

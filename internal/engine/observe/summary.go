@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -49,9 +50,9 @@ func (o *Observer) summarizeObservation(observation *wire.Observation, openCalls
 	result := summary{tapMissing: observation.TapMissing, isAwaiting: len(observation.Awaited) > 0}
 	// The sets are offset by one, for the unknown type and component.
 	hasType, hasComponent := make([]byte, len(o.model.Types)+1), make([]byte, len(o.primaryHosts)+1)
-	var failedCalls []wire.Ref // those that a connection failure or a discarded reply ends
+	var failedCalls []wire.Ref
 	for i := range observation.Events {
-		if event := &observation.Events[i]; event.EndsCallInFailure() && event.Call != nil {
+		if event := &observation.Events[i]; event.MayEndCallInFailure() && event.Call != nil {
 			failedCalls = append(failedCalls, *event.Call)
 		}
 	}
@@ -150,7 +151,7 @@ func (o *Observer) ScreenTile(
 }
 
 // maxFastReplyTiles is the number of later tiles whose deltas areAnswered reads.
-const maxFastReplyTiles = timeline.Tile((pairingHorizon + lostReplyLookahead) / timeline.TileLength)
+const maxFastReplyTiles = timeline.Tile((ledger.PromptDelay + ledger.SettleDelay) / timeline.TileLength)
 
 // areAnswered reports whether stored deltas show that FindReply finds a captured reply to each open call of tile.
 func (r *reader) areAnswered(open callDigest, tile timeline.Tile) bool {
@@ -174,8 +175,7 @@ func (r *reader) areAnswered(open callDigest, tile timeline.Tile) bool {
 		if answered == open {
 			return true
 		}
-		canEndSearch = canEndSearch || stored.isUncovered || len(stored.signals) > 0 ||
-			slices.ContainsFunc(stored.holes, func(hole outlineHole) bool { return hole.hasSpareReply })
+		canEndSearch = canEndSearch || stored.IsUncovered || len(stored.Signals) > 0
 	}
 	return false
 }

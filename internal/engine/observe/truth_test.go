@@ -231,8 +231,8 @@ func (a *audit) checkStep(steps []truth.Step, step *truth.Step, componentName st
 func (a *audit) checkLostStep(steps []truth.Step, step *truth.Step, host deployment.HostIndex) {
 	if step.Kind == wire.KindReply.String() {
 		if call := a.events[eventKey{host, *steps[*step.Parent].Wire}]; call != nil {
-			reply, _, err := a.observer.NewReplyFinder(a.store, host).FindReply(call)
-			a.checkCondition(err == nil && reply != nil && reply.Origin == wire.Lost, "lost reply not found", call, step)
+			lookup, err := a.observer.NewLedger(a.store, host).FindReply(call)
+			a.checkCondition(err == nil && lookup.Reply != nil && lookup.Reply.Origin == wire.Lost, "lost reply not found", call, step)
 			return
 		}
 	}

@@ -11,6 +11,16 @@ import (
 	"kilntrace/internal/sim/journeytest"
 )
 
+// keyMappingStore passes each key through mapKey.
+type keyMappingStore struct {
+	*observe.MemoryStore
+	mapKey func(observe.Key) observe.Key
+}
+
+func (s keyMappingStore) Memoize(key observe.Key, compute func(observe.Store) (observe.Result, error)) (observe.Result, error) {
+	return s.MemoryStore.Memoize(s.mapKey(key), func(observe.Store) (observe.Result, error) { return compute(s) })
+}
+
 // A scan per unanswered call makes a window with hundreds of them exceed the time limit of a query.
 func TestUnansweredDatagramsOfOneTileShareOneScan(t *testing.T) {
 	t.Parallel()
@@ -31,13 +41,13 @@ func TestUnansweredDatagramsOfOneTileShareOneScan(t *testing.T) {
 		}
 		return key
 	}}
-	finder := observer.NewReplyFinder(store, host)
+	finder := observer.NewLedger(store, host)
 	searchCount, scanCount := 0, 0
 	for _, call := range requireValue(observer.ReadObservation(store, host, callTile))(t).Events {
 		readCount = 0
-		reply, _, err := finder.FindReply(&call)
+		lookup, err := finder.FindReply(&call)
 		testutil.NoError(t, err)
-		if reply == nil {
+		if lookup.Reply == nil {
 			searchCount++
 			scanCount += min(readCount, 1)
 		}
@@ -45,9 +55,7 @@ func TestUnansweredDatagramsOfOneTileShareOneScan(t *testing.T) {
 	if searchCount != callCount {
 		t.Fatalf("%d calls are unanswered, expected %d", searchCount, callCount)
 	}
-	testutil.ExpectFailure(t, "hung-udp-callee", func(t testing.TB) {
-		if scanCount > 1 {
-			t.Errorf("%d of %d searches read the 15th tile after their call, expected at most 1", scanCount, callCount)
-		}
-	})
+	if scanCount > 1 {
+		t.Errorf("%d of %d searches read the 15th tile after their call, expected at most 1", scanCount, callCount)
+	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/codec"
+	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -24,9 +25,13 @@ func (d Derivation) ReadObservation(_ context.Context, _ deployment.HostIndex,
 }
 
 // FindReply is Session.FindReply.
-func (d Derivation) FindReply(_ context.Context, _ deployment.HostIndex,
-	call *wire.Event) (*wire.Event, []timeline.Missing, error) {
-	return d.reader.getReplyFinder().FindReply(call)
+func (d Derivation) FindReply(_ context.Context, _ deployment.HostIndex, call *wire.Event) (ledger.Lookup, error) {
+	return d.reader.getLedger().FindReply(call)
+}
+
+// ListIrregularCalls is Session.ListIrregularCalls.
+func (d Derivation) ListIrregularCalls(_ context.Context, _ deployment.HostIndex, tile timeline.Tile) ([]wire.Ref, []timeline.Missing, error) {
+	return d.reader.listIrregularCalls(tile)
 }
 
 // FindRun is Session.FindRun.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/packets/packet"
 	. "kilntrace/internal/sim/journeytest"
@@ -204,6 +203,12 @@ func TestReplyAfterAHalfCloseWithAMissedAcknowledgementIsASuccess(t *testing.T) 
 	}
 	const expected = "complete; GetTrain 1 (Ok)"
 	checkAnswer(t, explainReset(packet.RST|packet.ACK), expected)
-	answer := explainReset(packet.RST)
-	testutil.ExpectFailure(t, "half-close", func(t testing.TB) { checkAnswer(t, answer, expected) })
+	// A caller that has closed its socket sends no acknowledgement either.
+	checkCandidates(t, explainReset(packet.RST), "GetTrain", trace.Timeout, trace.Answered)
+	site, _, inner := newJourneySite(t, HTTP, 2*millisecond)
+	inner.Send(50020*millisecond, Client, Message{Type: "GetTrain", Train: 1}, BothTaps)
+	inner.SendControl(50021*millisecond, Client, packet.FIN|packet.ACK)
+	inner.SendUnacknowledged(51100*millisecond, Server, Message{Type: "Ok"}, BothTaps)
+	inner.SendControl(51101*millisecond, Client, packet.RST)
+	checkCandidates(t, site.Explain(50*second, 52*second, trace.Query{}), "GetTrain", trace.Timeout, trace.Answered)
 }

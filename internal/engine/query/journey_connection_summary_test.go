@@ -11,7 +11,7 @@ import (
 )
 
 func TestLateUploadInvalidatesTheCountOfAConnection(t *testing.T) {
-	for _, offset := range []time.Duration{-4 * second, 1500 * millisecond} {
+	for _, offset := range []time.Duration{-500 * millisecond, 1500 * millisecond} {
 		site, outer, inner := newJourneySite(t, BinaryTCP, 2*millisecond)
 		journeys := listJourneys(300, 50*millisecond, 2*millisecond)
 		journeys[100].ServiceTime, journeys[100].Taps[2] = 1010*millisecond, NoTap

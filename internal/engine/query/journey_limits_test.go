@@ -86,15 +86,15 @@ func TestFieldThatIsCorruptInTheSendersTapGivesNoCompleteAnswerWithThatValue(t *
 	})
 }
 
-func TestCallThatItsHangingLeafHandlersTapMissedIsDelivered(t *testing.T) {
+func TestCallThatItsHangingLeafHandlersTapMissedMayBeDelivered(t *testing.T) {
 	site, outer, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
 	journeys := listJourneys(30, 50*millisecond, 2*millisecond)
 	journeys[15].ServiceTime, journeys[15].Taps[1] = time.Hour, SenderTap
 	AddJourneys(outer, inner, journeys...)
 	answer := site.Explain(50*second, 52*second, selectTrain(15))
-	testutil.ExpectFailure(t, "5.6", func(t testing.TB) {
-		checkAnswer(t, answer, "complete; PlanJourney 15 unanswered (GetTrain 15 unanswered capture_loss@app-2)")
-	})
+	if step := findStep(answer, "GetTrain"); step.DeliveryConfidence == 0 || step.DeliveryConfidence >= trace.Confident { // a network loss gives the same captures
+		t.Errorf("the delivery is %q with confidence %v, expected an uncertain one", step.Delivery, step.DeliveryConfidence)
+	}
 }
 
 func TestHoleWithMessagesOfSeveralSizesHoldsNoReplyThatComesLater(t *testing.T) {

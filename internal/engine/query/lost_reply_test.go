@@ -1,10 +1,10 @@
 package query_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
 	. "kilntrace/internal/sim/journeytest"
@@ -15,8 +15,8 @@ const (
 	capturedReplyAnswer = "complete; PlanJourney 100 (GetTrain 100 (Ok), Ok)"
 )
 
-// checkLiveAnswer checks the trace of journeys[100] with all captures, and with those up to 6 s after its start.
-func checkLiveAnswer(t testing.TB, codec Codec, journeys []Journey, expected, expectedLive string) {
+// checkLiveAnswer checks the trace of journeys[100] with all captures, and with those up to 6 s after its start. It returns the latter.
+func checkLiveAnswer(t testing.TB, codec Codec, journeys []Journey, expected, expectedLive string) *trace.Answer {
 	t.Helper()
 	site, outer, inner := newJourneySite(t, codec, 2*millisecond)
 	AddJourneys(outer, inner, journeys...)
@@ -24,8 +24,18 @@ func checkLiveAnswer(t testing.TB, codec Codec, journeys []Journey, expected, ex
 	checkAnswer(t, site.Explain(start, start+10*millisecond, selectTrain(100)), expected)
 	site.RemoveRange(Gateway, start+6*second, 100*second, timeline.NotFlushed)
 	site.RemoveRange(Timetable, start+6*second, 100*second, timeline.NotFlushed)
-	if answer := site.Explain(start, start+10*millisecond, selectTrain(100)); expectedLive != string(answer.Status) {
+	answer := site.Explain(start, start+10*millisecond, selectTrain(100))
+	if expectedLive != string(answer.Status) {
 		checkAnswer(t, answer, expectedLive)
+	}
+	return answer
+}
+
+func checkCandidates(t testing.TB, answer *trace.Answer, messageType string, expected ...string) {
+	t.Helper()
+	candidates := findStep(answer, messageType).OutcomeCandidates
+	if !slices.EqualFunc(candidates, expected, func(candidate trace.OutcomeCandidate, outcome string) bool { return candidate.Outcome == outcome }) {
+		t.Errorf("%s has the outcome candidates %v, expected %v", messageType, candidates, expected)
 	}
 }
 
@@ -52,19 +62,21 @@ func TestLostReplyToAnotherCallProvesNoLoss(t *testing.T) {
 			journeys[100].ServiceTime = 10010 * millisecond
 			journeys[other].ServiceTime = time.Duration(120-other)*50*millisecond + 10*millisecond
 			journeys[other].Taps[1], journeys[other].Taps[2] = callTaps, NoTap
-			checkLiveAnswer(t, BinaryTCP, journeys, capturedReplyAnswer, "partial")
+			if other > 100 {
+				checkLiveAnswer(t, BinaryTCP, journeys, capturedReplyAnswer, "partial")
+			} else { // until the late reply, these are the captures of a stall of the other call
+				checkCandidates(t, checkLiveAnswer(t, BinaryTCP, journeys, lostReplyAnswer, "partial"), "GetTrain", trace.Answered, trace.Unanswered)
+			}
 		}
 	}
 }
 
-// Two calls are open at a hole of one reply. Until the other reply comes, the captures are the same whichever it holds.
+// Two calls are open at a hole of one reply. Only the next message of the caller's run shows which it holds.
 func TestLostReplyBesideAStalledCallIsNotAwaited(t *testing.T) {
 	journeys := listJourneys(400, 50*millisecond, 2*millisecond)
 	journeys[99].ServiceTime = 10060 * millisecond
 	journeys[100].ServiceTime, journeys[100].Taps[2] = 1010*millisecond, NoTap
-	testutil.ExpectFailure(t, "awaited-reply", func(t testing.TB) {
-		checkLiveAnswer(t, BinaryTCP, journeys, lostReplyAnswer, lostReplyAnswer)
-	})
+	checkCandidates(t, checkLiveAnswer(t, BinaryTCP, journeys, lostReplyAnswer, lostReplyAnswer), "GetTrain")
 }
 
 func TestAnsweredCallWhoseEndWasMissedDoesNotCompeteForAHole(t *testing.T) {
@@ -111,5 +123,6 @@ func TestLargerLostReplyProvesNoSecondOne(t *testing.T) {
 func TestLostEventProvesNoReply(t *testing.T) {
 	checkAnswer(t, explainSlowCallBesideALoss(t, 28, false), capturedReplyAnswer)
 	answer := explainSlowCallBesideALoss(t, 20, false)
-	testutil.ExpectFailure(t, "slow-reply-gap", func(t testing.TB) { checkAnswer(t, answer, capturedReplyAnswer) })
+	checkAnswer(t, answer, lostReplyAnswer)
+	checkCandidates(t, answer, "GetTrain", trace.Answered, trace.Unanswered)
 }

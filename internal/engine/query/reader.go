@@ -5,7 +5,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer"
-	"kilntrace/internal/engine/observe"
+	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -17,7 +17,7 @@ type hostReader struct {
 	host         deployment.HostIndex
 	observations map[timeline.Tile]*wire.Observation
 	solutions    map[timeline.Tile]*solvedTile
-	replyFinder  *observe.ReplyFinder
+	ledger       *ledger.Ledger
 	holeCount    int // of the session, when the reader was created
 	// ignoresDecisions is set once stored decisions have turned out to be invalid. The reader then solves each tile.
 	ignoresDecisions bool
@@ -27,14 +27,8 @@ type hostReader struct {
 type dependencies struct {
 	// missing makes an answer partial. optionalMissing is uncaptured time that a search has merely reached.
 	missing, optionalMissing []timeline.Missing
-	openCalls                []openCall
+	openCalls                []wire.Ref       // those for which FindReply found no reply
 	incomplete               []incompleteTile // the solutions that requireSolutions has yet to classify
-}
-
-// openCall is a call for which FindReply found no reply. If missing is empty, there provably is none.
-type openCall struct {
-	wire.Ref
-	missing []timeline.Missing
 }
 
 // incompleteTile is a solved tile that lacks coverage of its neighbourhood.
@@ -99,20 +93,26 @@ func (r *hostReader) ListDelayedTiles(span timeline.Range) ([]timeline.Tile, err
 	return tiles, err
 }
 
-func (r *hostReader) getReplyFinder() *observe.ReplyFinder {
-	if r.replyFinder == nil {
-		r.replyFinder = r.engine.observer.NewReplyFinder(r.tileLoader, r.host)
+func (r *hostReader) getLedger() *ledger.Ledger {
+	if r.ledger == nil {
+		r.ledger = r.engine.observer.NewLedger(r.tileLoader, r.host)
 	}
-	return r.replyFinder
+	return r.ledger
 }
 
 func (r *hostReader) FindReply(call *wire.Event) (*wire.Event, error) {
-	reply, missing, err := r.getReplyFinder().FindReply(call)
-	r.addMissing(missing, true)
-	if reply == nil {
-		r.openCalls = append(r.openCalls, openCall{call.Ref(), missing})
+	lookup, err := r.getLedger().FindReply(call)
+	r.addMissing(lookup.Missing, true)
+	if lookup.Reply == nil {
+		r.openCalls = append(r.openCalls, call.Ref())
 	}
-	return reply, err
+	return lookup.Reply, err
+}
+
+// ignoreDecisions makes r solve each tile from now on.
+func (r *hostReader) ignoreDecisions() {
+	r.ignoresDecisions = true
+	clear(r.solutions)
 }
 
 func (r *hostReader) ReadSolution(tile timeline.Tile) (*infer.Solution, error) {

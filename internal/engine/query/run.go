@@ -44,8 +44,7 @@ func (r *hostReader) FindRun(_ context.Context, probe stitch.Probe) (stitch.Matc
 	for {
 		match, err := r.matchProbe(probe)
 		if errors.Is(err, infer.ErrInvalidDecisions) && !r.ignoresDecisions {
-			r.ignoresDecisions = true
-			clear(r.solutions)
+			r.ignoreDecisions()
 			continue
 		}
 		if r.CountHoles() == r.holeCount {
@@ -141,15 +140,9 @@ func (r *hostReader) matchEvent(event *wire.Event) (stitch.Match, error) {
 		if member.Time == event.Time && member.ID == event.ID {
 			match.Step = index
 		}
-		switch open := slices.IndexFunc(r.openCalls, func(call openCall) bool { return call.Ref == member.Ref() }); {
-		case open < 0:
-		case len(r.openCalls[open].missing) == 0:
-			match.Unanswered = append(match.Unanswered, index)
-		case member.Origin == wire.Recovered && !member.Outbound && member.ID.Flow.Transport == wire.UDP:
-			// It may never have arrived.
-		case !run.Steps[index].TimedOut: // otherwise the run continued, and the callee's run shows whether it is cut off
-			r.missing = append(r.missing, r.openCalls[open].missing...)
-		}
+	}
+	if err := r.addEndings(&match); err != nil {
+		return stitch.Match{}, err
 	}
 	r.requireStart(run)
 	r.requireSolutions(run, timeline.TileAt(slices.Max(times)))

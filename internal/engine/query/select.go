@@ -191,7 +191,7 @@ func (r *hostReader) isSelected(plan *Plan, event *wire.Event) (bool, error) {
 		if event.Kind != wire.KindCall || !filter.MatchContent(message, nil) {
 			return false, nil
 		}
-		return r.hasFailed(event)
+		return r.mayLackReply(event)
 	case filter.MatchContent(message, nil):
 		return true, nil
 	case event.Call == nil:
@@ -208,12 +208,4 @@ func (r *hostReader) requireCall(reply *wire.Event) error {
 		r.requireEarlier(slices.Concat(observation.Missing, observation.OptionalMissing), reply.Time)
 	}
 	return err
-}
-
-// hasFailed reports whether the captures prove that call was aborted, or that its caller got no reply. It names the absent coverage that
-// leaves this open.
-func (r *hostReader) hasFailed(call *wire.Event) (bool, error) {
-	reply, missing, err := r.getReplyFinder().FindReply(call)
-	r.addMissing(missing, false)
-	return reply == nil && len(missing) == 0 || reply != nil && reply.EndsCallInFailure(), err
 }

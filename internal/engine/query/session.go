@@ -8,6 +8,7 @@ import (
 	"kilntrace/internal/base/panics"
 	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/engine/observe"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -118,14 +119,23 @@ func (s *Session) ReadObservation(ctx context.Context, host deployment.HostIndex
 	return observation, err
 }
 
-// FindReply is observe.ReplyFinder.FindReply for a call of host.
-func (s *Session) FindReply(ctx context.Context, host deployment.HostIndex,
-	call *wire.Event) (reply *wire.Event, missing []timeline.Missing, err error) {
+// FindReply is ledger.Ledger.FindReply for a call of host.
+func (s *Session) FindReply(ctx context.Context, host deployment.HostIndex, call *wire.Event) (lookup ledger.Lookup, err error) {
 	err = s.runTask(ctx, func(ctx context.Context) (err error) {
-		reply, missing, err = s.newReader(ctx, host).getReplyFinder().FindReply(call)
+		lookup, err = s.newReader(ctx, host).getLedger().FindReply(call)
 		return err
 	})
-	return reply, missing, err
+	return lookup, err
+}
+
+// ListIrregularCalls is infer.Solution.ListIrregularCalls for a tile of host. missing is the absent coverage on which that depends.
+func (s *Session) ListIrregularCalls(ctx context.Context, host deployment.HostIndex,
+	tile timeline.Tile) (calls []wire.Ref, missing []timeline.Missing, err error) {
+	err = s.runTask(ctx, func(ctx context.Context) (err error) {
+		calls, missing, err = s.newReader(ctx, host).listIrregularCalls(tile)
+		return err
+	})
+	return calls, missing, err
 }
 
 // NewStore returns the session's cached tiles, for the functions of package observe. It starts no task.

@@ -3,10 +3,10 @@ package stitch
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"kilntrace/internal/engine/infer"
 	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/engine/verdict"
 	"kilntrace/internal/model/deployment"
 )
 
@@ -16,8 +16,6 @@ const (
 	presumedConfidence = 0.8
 	// minProbability is the least that roundDown does not turn into 0.
 	minProbability = 1e-4
-	// maxAbortRelayDelay is how soon a handler that passes on an abort closes its own connection.
-	maxAbortRelayDelay = int64(100 * time.Millisecond)
 )
 
 // assignCauses explains every failure step, and returns the cause of the trace, or nil.
@@ -107,6 +105,11 @@ func (t *tree) estimateChainConfidence(chain []*node, includesPaths bool) float6
 	if origin.isPresumedFailure {
 		confidence *= presumedConfidence
 	}
+	for _, n := range chain {
+		if confidence = min(confidence, n.verdict.GetConfidence()); n.parent != nil && n.parent.reply == n && n != chain[0] {
+			confidence = min(confidence, n.parent.verdict.GetConfidence())
+		}
+	}
 	return confidence
 }
 
@@ -125,7 +128,7 @@ func (t *tree) mayHideCause(origin *node) bool {
 // call of its type that the run may have taken from another one can stand in place of such an attempt.
 func (t *tree) estimateFirstAttempt(call *node) float64 {
 	probability := 1.0
-	if call.isHidden() || call.getOutcome() != trace.Timeout {
+	if call.isHidden() || call.verdict.Outcome != trace.Timeout {
 		return probability
 	}
 	for _, n := range t.nodes {
@@ -148,7 +151,7 @@ func (t *tree) hasEqualAbort(call *node) bool {
 // findRelayedAbort returns the innermost call whose abort the callee of call may have passed on, as a proxy does once it
 // has forwarded a header. It returns call if there is none.
 func (t *tree) findRelayedAbort(call *node) *node {
-	isClosed := func(n *node) bool { return n.abort != nil && n.getOutcome() == trace.Aborted }
+	isClosed := func(n *node) bool { return n.abort != nil && n.verdict.Outcome == trace.Aborted }
 	if !isClosed(call) {
 		return call
 	}
@@ -156,7 +159,7 @@ func (t *tree) findRelayedAbort(call *node) *node {
 	for _, n := range t.nodes {
 		if isClosed(n) && n.isSentWithin(call) {
 			_, receiveTime := n.abort.getCloseTimes()
-			if delay := sendTime - receiveTime; delay >= 0 && delay <= maxAbortRelayDelay {
+			if delay := sendTime - receiveTime; delay >= 0 && delay <= verdict.MaxAbortRelayDelay {
 				return t.findRelayedAbort(n)
 			}
 		}
@@ -222,7 +225,7 @@ func (t *tree) newReference(n *node) trace.Reference {
 		return trace.NewReference(n.step)
 	}
 	return trace.Reference{
-		Step: n.id, Label: trace.Lost, Type: t.getTypeName(n.primary.Type), Outcome: n.getOutcome(),
+		Step: n.id, Label: trace.Lost, Type: t.getTypeName(n.primary.Type), Outcome: n.verdict.Outcome,
 		From: t.getComponentName(n.from), To: t.getComponentName(n.to), FromHost: t.getHostName(n.from), ToHost: t.getHostName(n.to),
 	}
 }

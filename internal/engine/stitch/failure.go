@@ -2,19 +2,10 @@ package stitch
 
 import (
 	"cmp"
-	"slices"
 
 	"kilntrace/internal/engine/infer"
-	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model/wire"
 )
-
-var connectionOutcomes = [...]string{
-	wire.ConnectionRefused:     trace.ConnectionRefused,
-	wire.ConnectionUnreachable: trace.HostUnreachable,
-	wire.ConnectionTimeout:     trace.ConnectionTimeout,
-	wire.ConnectionAborted:     trace.Aborted,
-}
 
 // getConnectionError returns the error of a connection attempt or of a connection failure. n may be nil.
 func (n *node) getConnectionError() wire.ConnectionError {
@@ -38,59 +29,8 @@ func (n *node) getCloseTimes() (sendTime, receiveTime int64) {
 	return n.times.Send + cmp.Or(delays[0], delays[1]), n.times.Receive + cmp.Or(delays[1], delays[0])
 }
 
-// getOutcome says how a call failed. It is empty for any other node.
-func (n *node) getOutcome() string {
-	view := n.getView()
-	switch {
-	case !n.isHidden() && n.primary.Event.IsConnectionAttempt():
-		return connectionOutcomes[n.getConnectionError()]
-	case n.abort != nil && !view.TimedOut:
-		return connectionOutcomes[n.abort.getConnectionError()]
-	case n.abort != nil && n.reply == nil && (n.abort.receiver != nil || n.findResumeTime() < n.abort.times.Send):
-		return trace.Timeout
-	case n.abort != nil && n.reply == nil && n.findResumeTime() <= n.abort.times.Send+maxAbortRelayDelay:
-		return connectionOutcomes[n.abort.getConnectionError()] // the caller's run lacks the abort, and so had to assume a timeout
-	case view.Aborted && n.reply == nil:
-		return trace.Aborted
-	case n.reply == nil && (n.sender.isUnanswered() || n.receiver.isUnanswered()):
-		return trace.Unanswered
-	case view.TimedOut || n.reply.isDiscarded():
-		return trace.Timeout
-	case view.IsUnsent && view.Kind == wire.KindCall:
-		return trace.Unanswered
-	case n.sender.isUnanswered() && !n.reply.isWhollyAcknowledged(): // the reply did not arrive
-		return trace.Unanswered
-	}
-	return ""
-}
-
-// findResumeTime returns when the run that sent the call n next sends a packet, or noTime.
-func (n *node) findResumeTime() int64 {
-	resumeTime := int64(noTime)
-	for index := 0; n.sender != nil && index < len(n.sender.vertex.ends); index++ {
-		if other := &n.sender.vertex.ends[index]; other.Event != nil && other.Event.Outbound && other.node != nil && other.node.times.Send > n.times.Send {
-			resumeTime = min(resumeTime, other.node.times.Send)
-		}
-	}
-	return resumeTime
-}
-
-// isWhollyAcknowledged reports whether the receiver of n, whose tap lacks it, has acknowledged its last byte.
-func (n *node) isWhollyAcknowledged() bool {
-	return n.sender != nil && n.sender.acknowledgedSize > 0 && n.sender.acknowledgedSize >= int(n.sender.Event.Size)
-}
-
-// isDiscarded reports whether a tap shows that n is a reply which its closed caller has reset. n may be nil.
-func (n *node) isDiscarded() bool {
-	return n != nil && !n.isHidden() && (n.getView().Event.IsDiscarded || n.receiver != nil && n.receiver.Event.IsDiscarded)
-}
-
-func (e *end) isUnanswered() bool {
-	return e != nil && slices.Contains(e.vertex.match.Unanswered, e.index)
-}
-
 func (n *node) isFailure() bool {
-	return n.primary.Failure || n.isPresumedFailure || n.getOutcome() != ""
+	return n.primary.Failure || n.isPresumedFailure || n.verdict.Outcome != ""
 }
 
 // isRecovered reports whether n lies in or under a failed call whose retry succeeded.

@@ -12,58 +12,6 @@ import (
 
 func formatGapID(number int) string { return "g" + strconv.Itoa(number) }
 
-// getDelivery says whether an observed message reached its receiver. It is empty if it did. A message that
-// the receiver's tap lacks may have been lost by that tap or by the network; only a call that then failed
-// distinguishes the two.
-func (t *tree) getDelivery(n *node) string {
-	if t.isLostReply(n) {
-		return trace.NotDelivered
-	}
-	if t.isUnconfirmedAbort(n) {
-		return trace.UnknownDelivery
-	}
-	if n.hasObservedEffect || !t.hasTap(n.to.host) || n.receiver != nil && !n.receiver.Event.DeliveryUnknown {
-		return ""
-	}
-	if _, captured := findCaptureTime(n.receiver, n.sender); captured || n.sender != nil && n.sender.acknowledgedSize > 0 {
-		return ""
-	} else if n.sender == nil { // the trace is restricted to the receiver's tap
-		return trace.UnknownDelivery
-	}
-	call := n
-	if n.parent != nil && n.parent.reply == n {
-		call = n.parent
-	}
-	isAbsent := n.receiver == nil || n.receiver.Event.Kind == wire.KindCall // it then has DeliveryUnknown
-	if isAbsent && !n.hasEffect && len(n.sender.missing) == 0 && !n.sender.peerHasLoss && call.getOutcome() != "" {
-		return trace.NotDelivered
-	}
-	return trace.UnknownDelivery
-}
-
-// isUnconfirmedAbort reports whether n is a call that an RST ended, while the callee's tap holds neither of them and shows no
-// loss. A firewall may have answered in the callee's name, so neither that tap nor the network is known to have lost n.
-func (t *tree) isUnconfirmedAbort(n *node) bool {
-	if n.abort == nil || n.abort.getConnectionError() == wire.ConnectionUnreachable || n.abort.sender.isCaptured() ||
-		n.sender == nil || n.receiver != nil || n.reply != nil || !t.hasTap(n.to.host) {
-		return false
-	}
-	_, isCaptured := findCaptureTime(n.receiver, n.sender)
-	return !isCaptured && n.sender.acknowledgedSize == 0 && !n.sender.peerHasLoss && len(n.sender.missing) == 0
-}
-
-// isLostReply reports whether n is a datagram that only its sender's tap holds, and whose call timed out although n
-// was sent in time.
-func (t *tree) isLostReply(n *node) bool {
-	call := n.parent
-	if call == nil || call.reply != n || n.receiver == nil || n.hasEffect || n.receiver.Event.Origin != wire.Recovered ||
-		n.receiver.Event.ID.Flow.Transport == wire.TCP {
-		return false
-	}
-	deadline := t.findDeadline(call)
-	return call.getView().TimedOut && deadline != noTime && n.times.Receive < deadline
-}
-
 // formatGaps returns a gap for each lost message, then one for each message that one tap missed.
 func (t *tree) formatGaps() []trace.Gap {
 	gaps := []trace.Gap{}
@@ -88,10 +36,10 @@ func (t *tree) formatGaps() []trace.Gap {
 		if n.isObserved() {
 			gaps = t.appendTapGap(gaps, n, n.from, n.sender, n.receiver)
 			count := len(gaps)
-			if !t.isUnconfirmedAbort(n) {
+			if !n.delivery.MayBeIntercepted {
 				gaps = t.appendTapGap(gaps, n, n.to, n.receiver, n.sender)
 			}
-			if len(gaps) > count && t.getDelivery(n) == trace.NotDelivered {
+			if len(gaps) > count && n.delivery.Value == trace.NotDelivered {
 				gaps[count].Reason = trace.NetworkLoss
 			}
 		}

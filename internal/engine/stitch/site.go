@@ -8,6 +8,7 @@ import (
 	"kilntrace/internal/engine/stitch/clock"
 	"kilntrace/internal/engine/stitch/resource"
 	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/engine/verdict"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -21,6 +22,7 @@ const ConnectionType = "connection"
 
 // Site holds what stitching needs from a model. It is immutable.
 type Site struct {
+	*verdict.Timeouts
 	deployment *deployment.Deployment
 	types      []wire.Type
 	onlyTap    deployment.HostIndex // see RestrictToTap; deployment.UnknownHost for every tap
@@ -47,6 +49,7 @@ func NewSite(source *model.Model) *Site {
 		Uncertainty: cmp.Or(source.RemoteTransit.Percentile(99), defaultTransit),
 	}
 	site := &Site{
+		Timeouts:      verdict.NewTimeouts(source),
 		deployment:    source.Deployment,
 		types:         source.Types,
 		onlyTap:       deployment.UnknownHost,

@@ -11,9 +11,12 @@ package stitch
 
 import (
 	"context"
+	"slices"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer"
+	"kilntrace/internal/engine/ledger"
+	"kilntrace/internal/engine/verdict"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -77,9 +80,9 @@ func (p *Probe) getDistance(event *wire.Event) int64 {
 
 // Match is the result of a Probe.
 type Match struct {
-	Run          *infer.Run // nil if the host has no such event
-	Step         int        // index of the event in Run.Steps
-	Unanswered   []int      // the steps that are calls and provably have no reply
+	Run          *infer.Run   // nil if the host has no such event
+	Step         int          // index of the event in Run.Steps
+	Endings      []CallEnding // of the calls of Run, except those with a plain captured reply
 	PossibleLoss []timeline.Range
 	// AcknowledgedSize is, without Run, a number of bytes from the start of a TCP message that its sender's tap shows as acknowledged.
 	AcknowledgedSize int
@@ -90,6 +93,20 @@ type Match struct {
 	// SearchMissing is the absent coverage that may hold an event nearer to the probe than the one that was found. Without
 	// Run, it is set only if the event that was found has been rejected for that reason.
 	SearchMissing []timeline.Missing
+}
+
+// CallEnding is the ending of the call at index Step of a run.
+type CallEnding struct {
+	Step int
+	ledger.Ending
+}
+
+func (m *Match) newView(step int, reply *wire.Event) verdict.View {
+	view := verdict.View{Step: &m.Run.Steps[step], Reply: reply, Run: m.Run}
+	if index := slices.IndexFunc(m.Endings, func(ending CallEnding) bool { return ending.Step == step }); index >= 0 {
+		view.Ending = m.Endings[index].Ending
+	}
+	return view
 }
 
 // Source finds runs. It is called concurrently.

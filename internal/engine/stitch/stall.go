@@ -179,7 +179,7 @@ func (t *tree) findCallEnd(n *node) (end int64, last *node) {
 	switch {
 	case n.primary.Kind != wire.KindCall:
 		return n.times.Send, n
-	case n.reply != nil && n.reply.times.Receive <= deadline && (!n.reply.isObserved() || t.getDelivery(n.reply) == ""):
+	case n.reply != nil && n.reply.times.Receive <= deadline && (!n.reply.isObserved() || n.reply.delivery.Value == ""):
 		return n.reply.times.Receive, n.reply
 	case n.abort != nil:
 		return min(n.abort.times.Receive, deadline), n

@@ -3,6 +3,7 @@ package stitch
 import (
 	"testing"
 
+	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/engine/trace"
 )
 
@@ -10,7 +11,7 @@ func TestReplyThatNoTapSawArriveEndsNoWait(t *testing.T) {
 	for isDelivered, expected := range map[bool]trace.Relation{true: trace.Stall, false: trace.WaitingFor} {
 		f := newFixture()
 		caller := f.startRun(alpha, f.newMessage(desk, alpha, requestType))
-		caller.Unanswered = []int{0}
+		caller.Endings = []CallEnding{{0, ledger.Ending{Status: ledger.Absent}}}
 		call, reply := f.newMessage(alpha, beta, requestType), f.newMessage(beta, alpha, doneType)
 		f.startRun(beta, call).addStep(0, reply)
 		if !isDelivered {

@@ -58,7 +58,7 @@ func (t *tree) formatStep(n *node) {
 		Kind: cmp.Or(n.primary.Kind, wire.KindEvent).String(), Type: t.getTypeName(n.primary.Type),
 		From: t.getComponentName(n.from), To: t.getComponentName(n.to), FromHost: t.getHostName(n.from), ToHost: t.getHostName(n.to),
 		SendTime: trace.Time(n.times.Send), ReceiveTime: trace.Time(n.times.Receive), EstimatedTime: trace.BothEstimated,
-		Confidence: roundDown(n.confidence), Failure: n.isFailure(), Outcome: n.getOutcome(),
+		Confidence: roundDown(n.confidence), Failure: n.isFailure(), Outcome: n.verdict.Outcome, OutcomeCandidates: n.verdict.Candidates,
 	}
 	step.Blocked = t.formatBlocked(n)
 	for index, predecessor := range n.after {
@@ -75,7 +75,8 @@ func (t *tree) formatStep(n *node) {
 	step.Label = trace.Observed
 	step.Wire = trace.NewWire(n.primary.Event.ID)
 	step.Evidence = t.formatEvidence(n)
-	step.Delivery = t.getDelivery(n)
+	n.delivery = t.decideDelivery(n)
+	step.Delivery, step.DeliveryConfidence = n.delivery.Value, n.delivery.Confidence
 	if step.Delivery == trace.NotDelivered {
 		step.ReceiveTime = 0
 	}

@@ -11,6 +11,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer"
+	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -126,7 +127,7 @@ func TestCallWithoutReply(t *testing.T) {
 	f.expectTraces(t, "timer:tick>alpha(Request>beta[timeout unknown])")
 
 	clear(f.missing)
-	caller.Unanswered = []int{1}
+	caller.Endings = []CallEnding{{1, ledger.Ending{Status: ledger.Absent}}}
 	undelivered := f.expectTraces(t, "timer:tick>alpha(Request>beta[unanswered not_delivered missed by beta])")[0]
 	if reason := undelivered.Gaps[0].Reason; reason != trace.NetworkLoss {
 		t.Errorf("gap reason %q, expected %q", reason, trace.NetworkLoss)

@@ -7,6 +7,7 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/stitch/clock"
 	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/engine/verdict"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -28,6 +29,8 @@ type node struct {
 	from, to          participant
 	times             clock.Interval
 	confidence        float64
+	verdict           verdict.Verdict  // of a call
+	delivery          verdict.Delivery // of an observed message; set with step
 	id                string
 	depth             int
 	isPresumedFailure bool // an undescribed reply that a failure follows
@@ -70,6 +73,7 @@ func buildTrace(site *Site, root *vertex) (trace.Trace, []timeline.Missing) {
 	t.markPresumedFailures()
 	t.assignConfidences()
 	t.clocks = t.alignClocks()
+	t.assignVerdicts()
 	result := trace.Trace{ID: t.id, Confidence: roundDown(t.confidence), Clocks: t.clocks}
 	t.removeAborts()
 	slices.SortStableFunc(t.nodes, func(a, b *node) int { return cmp.Compare(a.times.Send, b.times.Send) })

@@ -140,10 +140,12 @@ type Step struct {
 	Abort           *Abort      `json:"abort,omitempty"`
 	Blocked         *Blocked    `json:"blocked,omitempty"` // of a failed call: what kept it from its callee
 
-	Delivery     string        `json:"delivery,omitempty"`
-	Wire         *Wire         `json:"wire,omitempty"`
-	Evidence     []Evidence    `json:"evidence,omitempty"`
-	Alternatives []Alternative `json:"alternatives,omitempty"`
+	Delivery string `json:"delivery,omitempty"`
+	// DeliveryConfidence is set if the receiver's tap can have missed a NotDelivered message instead.
+	DeliveryConfidence float64       `json:"delivery_confidence,omitempty"`
+	Wire               *Wire         `json:"wire,omitempty"`
+	Evidence           []Evidence    `json:"evidence,omitempty"`
+	Alternatives       []Alternative `json:"alternatives,omitempty"`
 }
 
 // Wire identifies an observed message.

@@ -89,6 +89,9 @@ func (e *encoder) addStep(step *Step) {
 	e.addFloat(`,"confidence":`, step.Confidence)
 	e.addFailure(step)
 	e.addOptionalString(`,"delivery":`, step.Delivery)
+	if step.DeliveryConfidence != 0 {
+		e.addFloat(`,"delivery_confidence":`, step.DeliveryConfidence)
+	}
 	e.addOptionalWire(step.Wire)
 	addOptionalArray(e, `,"evidence":`, step.Evidence, (*encoder).addEvidence)
 	addOptionalArray(e, `,"alternatives":`, step.Alternatives, (*encoder).addAlternative)

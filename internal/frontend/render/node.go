@@ -128,6 +128,9 @@ func (t *tracePrinter) listNotes(node *trace.Node) []string {
 	if len(node.Step.OutcomeCandidates) > 0 {
 		notes = append(notes, t.applyStyle(styleWarning, "the captures allow: "+FormatOutcomeCandidates(node.Step.OutcomeCandidates)))
 	}
+	if confidence := node.Step.DeliveryConfidence; confidence != 0 {
+		notes = append(notes, t.applyStyle(styleWarning, "the network lost it ("+formatConfidence(confidence)+"), or the receiver's tap missed it"))
+	}
 	for _, alternative := range node.Step.Alternatives {
 		note := "alternative (" + formatConfidence(alternative.Confidence) + "): " + Escape(alternative.Rule)
 		if alternative.Type != "" {

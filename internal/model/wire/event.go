@@ -109,6 +109,11 @@ func (e *Event) GetConnectDuration() int64 {
 // EndsCallInFailure reports whether e is a reply that shows that the caller got none.
 func (e *Event) EndsCallInFailure() bool { return e.IsConnectionFailure() || e.IsDiscarded }
 
+// MayEndCallInFailure is EndsCallInFailure, and also true for a reply that may not have arrived.
+func (e *Event) MayEndCallInFailure() bool {
+	return e.EndsCallInFailure() || e.DeliveryUnknown && e.Kind == KindReply
+}
+
 // Ref returns the reference to e.
 func (e *Event) Ref() Ref { return Ref{e.ID, e.Time} }
 

@@ -254,13 +254,13 @@ func TestReplyThatTheCallerStillAcceptedIsNoTimeout(t *testing.T) {
 	}
 }
 
-func TestLostReplyIsAwaitedOnlyIfALateOneWouldBeAFinding(t *testing.T) {
+func TestLostReplyIsAwaitedWhileItsLookupLacksCoverage(t *testing.T) {
 	for _, timeout := range []int64{0, 50 * millisecond} {
 		taps := &testTaps{model: newTestModel(t, 2), coverageEnds: [2]int64{8000, 8000}}
 		taps.model.Rules[0].Steps[0].Timeout = timeout
 		taps.recordMessage(moveType, 100, 0, 1)
 		taps.recordMessage(movedType, 110)
-		if pending := taps.scanWindow(t, 0, 1000, Filter{}).Pending; (len(pending) > 0) != (timeout > 0) {
+		if pending := taps.scanWindow(t, 0, 1000, Filter{}).Pending; len(pending) == 0 {
 			t.Errorf("with a timeout of %d ns the pending ranges are %v", timeout, pending)
 		}
 	}

@@ -58,7 +58,7 @@ func (f *Finding) getOwnOrigin() Origin {
 		return Origin{Cause: Cause{Type: f.Type, CallType: f.CallType, Component: f.From, Outcome: FailureMessage}}
 	case f.Kind == Reset || f.Kind == Stopped:
 		return Origin{Cause: noCause}
-	case f.ConnectionError != wire.NoConnectionError && f.Origin.Outcome != NoTimelyReply: // see classifyCall
+	case f.ConnectionError != wire.NoConnectionError && f.Origin.Outcome != NoTimelyReply: // see describeCall
 		return Origin{Cause: Cause{Type: f.Type, CallType: wire.UnknownType, Component: f.To, Outcome: AbortedCall}}
 	}
 	return Origin{Cause: Cause{Type: f.Type, CallType: wire.UnknownType, Component: f.To, Outcome: NoTimelyReply}}

@@ -30,6 +30,8 @@ type Record struct {
 	CallType   wire.TypeIndex // of a reply whose call is known; else wire.UnknownType
 	CallFields []wire.Value
 	Outbound   bool
+	// IsPossible marks a finding whose captures are also those of a situation without it.
+	IsPossible bool
 	// ConnectionError says why an Unanswered call has no reply, if a packet shows it.
 	ConnectionError wire.ConnectionError
 	Origin          Origin
@@ -78,8 +80,7 @@ type Entry struct {
 	Sightings []Finding
 	// Recovered holds the sent failures that only the peer's tap captured. They are no findings, but continue chains of causes.
 	// A failure that both taps missed has the time of its call, and the key of getLostReplyKey.
-	// It also holds what overrules findings: as Timeout, the late calls whose reply the caller still accepted, and as Unanswered, the
-	// slow calls that have a reply after Duration.
+	// It also holds, as Unanswered, the slow calls that have a reply after Duration.
 	Recovered      []Finding
 	RecoveredCalls []RecoveredCall
 	Activities     []Activity

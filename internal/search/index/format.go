@@ -19,7 +19,7 @@ import (
 //	              influence count, {host, reason, detail, start, end, general, group, affected start, affected end}...
 //	summary:      host count, {message count, hole count, last message}..., {group, row count, byte count, first time, last time}...
 //	group:        kind, type, component, and the type, call type, component, outcome and unresolved flag of the cause
-//	rows:         {time, other component, host, peer, outbound, connection error, key, duration, fields, call type,
+//	rows:         {time, other component, host, peer, outbound, possible, connection error, key, duration, fields, call type,
 //	              call fields, hidden origin, lost origin, next key, [next host, next time]}..., in the order of the groups
 const (
 	dependencySection = iota
@@ -218,7 +218,7 @@ func (d *decoder) readGroup(limits *dimensions) Group {
 func appendRow(rows []byte, finding *Finding, start int64) []byte {
 	_, other := finding.getRoles()
 	rows = appendIntegers(rows, finding.Time-start, int64(*other), int64(finding.Host), int64(finding.Peer), convertFlag(finding.Outbound),
-		int64(finding.ConnectionError), int64(finding.Key), finding.Duration)
+		convertFlag(finding.IsPossible), int64(finding.ConnectionError), int64(finding.Key), finding.Duration)
 	rows = appendIntegers(appendValues(rows, finding.Fields), int64(finding.CallType))
 	rows = appendIntegers(appendValues(rows, finding.CallFields), convertFlag(finding.Origin.IsHidden), convertFlag(finding.Origin.IsLost),
 		int64(finding.Origin.NextKey))
@@ -246,6 +246,7 @@ func (d *decoder) readRow(finding *Finding, group Group, start int64, limits *di
 	finding.Host = deployment.HostIndex(max(0, d.readIndex(limits.hostCount)))
 	finding.Peer = deployment.HostIndex(d.readIndex(limits.hostCount))
 	finding.Outbound = d.ReadSigned() == 1
+	finding.IsPossible = d.ReadSigned() == 1
 	finding.ConnectionError = wire.ConnectionError(max(0, d.readIndex(int(wire.ConnectionAborted)+1)))
 	finding.Key = uint64(d.ReadSigned())
 	finding.Duration = d.ReadSigned()

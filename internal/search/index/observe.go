@@ -9,6 +9,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer"
+	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -24,7 +25,8 @@ const replyTimeTolerance = int64(100 * time.Millisecond)
 type Observer interface {
 	stitch.Source
 	ReadObservation(ctx context.Context, host deployment.HostIndex, tile timeline.Tile) (*wire.Observation, error)
-	FindReply(ctx context.Context, host deployment.HostIndex, call *wire.Event) (*wire.Event, []timeline.Missing, error)
+	FindReply(ctx context.Context, host deployment.HostIndex, call *wire.Event) (ledger.Lookup, error)
+	ListIrregularCalls(ctx context.Context, host deployment.HostIndex, tile timeline.Tile) ([]wire.Ref, []timeline.Missing, error)
 }
 
 type streamKey struct {
@@ -45,9 +47,9 @@ type entryBuilder struct {
 	observer    Observer
 	host        deployment.HostIndex
 	entry       Entry
-	calls       []capturedCall    // in time order
-	activities  map[streamKey]int // index of the stream's latest element of entry.Activities
-	traffic     map[timeline.Tile]tileTraffic
+	calls       []capturedCall     // in time order
+	activities  map[streamKey]int  // index of the stream's latest element of entry.Activities
+	isIrregular map[wire.Ref]bool  // see infer.Solution.ListIrregularCalls
 	openMissing []timeline.Missing // of entry.OpenCalls
 	runMissing  []timeline.Missing // of the runs that were found for the current finding
 }
@@ -55,7 +57,7 @@ type entryBuilder struct {
 // BuildEntry returns the findings that the tap of host captured in span, which is whole tiles of one slot. The caller
 // sets Provenance.
 func BuildEntry(ctx context.Context, rules *Rules, observer Observer, host deployment.HostIndex, span timeline.Range) (*Entry, error) {
-	b := &entryBuilder{ctx: ctx, rules: rules, observer: observer, host: host, activities: map[streamKey]int{}, traffic: map[timeline.Tile]tileTraffic{}}
+	b := &entryBuilder{ctx: ctx, rules: rules, observer: observer, host: host, activities: map[streamKey]int{}, isIrregular: map[wire.Ref]bool{}}
 	nextTile := timeline.TileAt(span.End)
 	for tile := timeline.TileAt(span.Start); tile < nextTile; tile++ {
 		if err := b.addTile(tile); err != nil {
@@ -66,14 +68,11 @@ func BuildEntry(ctx context.Context, rules *Rules, observer Observer, host deplo
 		return nil, err
 	}
 	for _, captured := range b.calls {
-		if reply := captured.reply; reply != nil && !reply.EndsCallInFailure() && !isSlowReply(captured.call, reply) {
-			if mayTimeOut, err := b.mayTimeOut(captured.call, reply); err != nil {
-				return nil, err
-			} else if !mayTimeOut && !infer.HasLateBody(reply) {
-				continue
-			}
+		call, reply := captured.call, captured.reply
+		if reply != nil && !reply.MayEndCallInFailure() && !isSlowReply(call, reply) && !rules.timeouts.MayBeLate(call, reply) && !b.needsRun(call, reply) {
+			continue
 		}
-		if err := b.addCall(captured.call, captured.reply); err != nil {
+		if err := b.addCall(call); err != nil {
 			return nil, err
 		}
 	}
@@ -86,7 +85,7 @@ func BuildEntry(ctx context.Context, rules *Rules, observer Observer, host deplo
 // UpdateEntry returns the present result of BuildEntry, given an earlier one whose BaseMissing is still missing. It repeats
 // only the searches for the replies to previous.OpenCalls, and so reads few tiles. The caller sets UpdateProvenance.
 func UpdateEntry(ctx context.Context, rules *Rules, observer Observer, host deployment.HostIndex, previous *Entry) (*Entry, error) {
-	b := &entryBuilder{ctx: ctx, rules: rules, observer: observer, host: host, entry: *previous, traffic: map[timeline.Tile]tileTraffic{}}
+	b := &entryBuilder{ctx: ctx, rules: rules, observer: observer, host: host, entry: *previous, isIrregular: map[wire.Ref]bool{}}
 	b.entry.Missing = slices.Clone(previous.BaseMissing)
 	b.entry.OpenCalls, b.entry.OpenInfluences = nil, nil
 	b.entry.Influences = slices.Clone(previous.Influences)
@@ -105,8 +104,11 @@ func UpdateEntry(ctx context.Context, rules *Rules, observer Observer, host depl
 	})
 	for _, open := range previous.OpenCalls {
 		call, err := b.findCall(open)
+		if err == nil && call.Outbound {
+			_, err = b.markIrregularCalls(timeline.TileAt(call.Time)) // BaseMissing has what they depend on
+		}
 		if err == nil {
-			err = b.addCall(call, nil)
+			err = b.addCall(call)
 		}
 		if err != nil {
 			return nil, err
@@ -145,8 +147,16 @@ func (b *entryBuilder) addTile(tile timeline.Tile) error {
 	if err != nil {
 		return err
 	}
-	b.entry.Missing = append(b.entry.Missing, observation.Missing...)
-	for _, missing := range observation.Missing {
+	tileMissing := observation.Missing
+	if slices.ContainsFunc(observation.Events, func(event wire.Event) bool { return event.Outbound && event.Kind == wire.KindCall }) {
+		solverMissing, err := b.markIrregularCalls(tile)
+		if err != nil {
+			return err
+		}
+		tileMissing = append(slices.DeleteFunc(slices.Clone(solverMissing), func(absent timeline.Missing) bool { return !MattersInMargin(absent) }), tileMissing...)
+	}
+	b.entry.Missing = append(b.entry.Missing, tileMissing...)
+	for _, missing := range tileMissing {
 		if influence := (Influence{missing, anySubject, tile.Range()}); MattersInMargin(missing) && !influence.isImplied() {
 			b.entry.Influences = append(b.entry.Influences, influence)
 		}
@@ -277,168 +287,6 @@ func (b *entryBuilder) addSighting(finding Finding) {
 func (b *entryBuilder) addMissing(finding *Finding, missing []timeline.Missing) {
 	b.entry.Missing = append(b.entry.Missing, missing...)
 	b.entry.Influences = appendInfluences(b.entry.Influences, missing, finding.getSubject(), getInstant(finding.Time))
-}
-
-// addCall adds a call that timed out or was not answered. reply is nil unless the slot holds it.
-func (b *entryBuilder) addCall(call, reply *wire.Event) (err error) {
-	var missing []timeline.Missing
-	if reply == nil {
-		if reply, missing, err = b.observer.FindReply(b.ctx, b.host, call); err != nil {
-			return err
-		}
-	}
-	finding := Finding{b.newRecord(call), Unanswered}
-	isFinding, err := b.classifyCall(&finding, call, reply, missing)
-	if err != nil {
-		return err
-	}
-	finding.Origin = finding.getOwnOrigin()
-	if isFinding && call.Origin == wire.Recovered && call.IsConnectionAttempt() {
-		b.entry.Recovered = append(b.entry.Recovered, finding) // gives the callee's sighting its type
-	} else if isFinding && call.Origin == wire.Recovered {
-		b.entry.RecoveredCalls = append(b.entry.RecoveredCalls, RecoveredCall{finding, call.PeerTime})
-	} else if isFinding {
-		b.entry.Sightings = append(b.entry.Sightings, finding)
-	} else if reply != nil && isSlowReply(call, reply) {
-		answered := finding
-		answered.Kind, answered.Duration = Unanswered, reply.Time-call.Time
-		b.entry.Recovered = append(b.entry.Recovered, answered)
-	}
-	missing = append(b.takeRunMissing(), missing...)
-	var influences []Influence
-	// A late reply can replace a lost one. It is a finding if the call has a timeout, or if the caller has closed its TCP socket.
-	if reply == nil || reply.Origin != wire.Lost || call.ID.Flow.Transport == wire.TCP ||
-		b.rules.expectMessage(b.host, call).shortestTimeout != noTimeout || b.rules.mayAssumeTimeout[call.Type] {
-		influences = appendInfluences(nil, missing, finding.getSubject(), getInstant(call.Time))
-	}
-	if reply != nil && reply.Origin == wire.Lost && !call.Outbound && call.Peer >= 0 && b.rules.Model.Deployment.Hosts[call.Peer].IsCaptured() {
-		lostInfluences, err := b.addLostFailure(call)
-		if err != nil {
-			return err
-		}
-		for _, influence := range lostInfluences {
-			missing, influences = append(missing, influence.Missing), append(influences, influence)
-		}
-	}
-	if !timeline.HasTransient(missing) {
-		b.entry.Missing, b.entry.Influences = append(b.entry.Missing, missing...), append(b.entry.Influences, influences...)
-		return nil
-	}
-	b.entry.OpenCalls = append(b.entry.OpenCalls, OpenCall{call.Time, finding.Key})
-	b.openMissing, b.entry.OpenInfluences = append(b.openMissing, missing...), append(b.entry.OpenInfluences, influences...)
-	return nil
-}
-
-// isSlowReply reports whether the other tap can find call unanswered if its capture ends before reply.
-func isSlowReply(call, reply *wire.Event) bool {
-	return reply.Origin != wire.Lost && reply.Time-call.Time >= minSilence-replyTimeTolerance
-}
-
-// classifyCall reports whether call is a finding, and if so completes finding. missing is that of the search for reply.
-func (b *entryBuilder) classifyCall(finding *Finding, call, reply *wire.Event, missing []timeline.Missing) (isFinding bool, err error) {
-	expected := b.rules.expectMessage(b.host, call)
-	finding.ConnectionError = call.ConnectionError
-	switch {
-	case reply == nil:
-		finding.Duration = b.measureSilence(call, missing)
-		if finding.Duration < min(minSilence, b.rules.Model.Parameters.MaxActivation) {
-			return false, nil
-		}
-	case reply.IsConnectionFailure():
-		finding.Duration, finding.ConnectionError = reply.Time-call.Time, reply.ConnectionError
-		if call.Outbound && !call.IsConnectionAttempt() &&
-			(reply.IsCutResponse || expected.allowsTimeout(call, reply) || b.rules.mayAssumeTimeout[call.Type]) {
-			if run, index, err := b.findRun(call); err != nil {
-				return false, err
-			} else if run != nil && run.Steps[index].TimedOut { // before the connection ended
-				finding.Origin.Outcome = NoTimelyReply
-			}
-		}
-	case call.Outbound && !reply.IsDiscarded:
-		if mayTimeOut, err := b.mayTimeOut(call, reply); err != nil {
-			return false, err
-		} else if !mayTimeOut {
-			return b.classifyLateBody(finding, call, reply)
-		}
-		fallthrough
-	case reply.IsDiscarded, reply.Origin != wire.Lost && reply.Time-call.Time > expected.shortestTimeout:
-		finding.Kind, finding.Duration = Timeout, reply.Time-call.Time
-	default:
-		return false, nil
-	}
-	err = b.completeRecord(&finding.Record, call)
-	if finding.From != deployment.UnknownComponent {
-		expected.timeout = b.rules.getExpectation(finding.From, finding.Type).timeout
-	}
-	if finding.Kind != Timeout || err != nil || reply.IsDiscarded {
-		return true, err
-	}
-	isLate := reply.Origin != wire.Lost && expected.timeout > 0 && finding.Duration-call.GetConnectDuration() > expected.timeout
-	if !call.Outbound {
-		return isLate, nil
-	}
-	longestWait := max(expected.timeout, b.rules.getExpectation(finding.From, finding.Type).longestWait)
-	// The caller's run decides, as in a trace.
-	switch run, index, err := b.findRun(call); {
-	case run == nil || err != nil:
-		return isLate, err
-	case run.Steps[index].TimedOut:
-		return true, nil
-	case isLate && finding.Duration/timeoutMarginFactor <= longestWait && !mayIgnoreReply(run, call, reply):
-		b.entry.Recovered = append(b.entry.Recovered, *finding) // overrules the callee's sighting
-		return false, nil
-	}
-	return isLate, nil
-}
-
-// classifyLateBody is classifyCall for an outbound call whose reply has a timely header. The run decides only if the host
-// sent a failure during the body.
-func (b *entryBuilder) classifyLateBody(finding *Finding, call, reply *wire.Event) (isFinding bool, err error) {
-	end, hasFailure := reply.Time+reply.BodyDelay, false
-	for tile := timeline.TileAt(reply.Time); infer.HasLateBody(reply) && !hasFailure && tile <= timeline.TileAt(end); tile++ {
-		traffic, err := b.readTraffic(tile)
-		if err != nil {
-			return false, err
-		}
-		hasFailure = traffic.failed.hasTime(wholeHost, reply.Time, end)
-	}
-	if !hasFailure {
-		return false, nil
-	}
-	if run, index, err := b.findRun(call); run == nil || err != nil || !run.Steps[index].TimedOut {
-		return false, err
-	}
-	finding.Kind, finding.Duration = Timeout, end-call.Time
-	return true, b.completeRecord(&finding.Record, call)
-}
-
-// mayIgnoreReply reports whether run sent its own reply or an unmodeled message from call until reply. It then does not show
-// that the caller accepted reply.
-func mayIgnoreReply(run *infer.Run, call, reply *wire.Event) bool {
-	return slices.ContainsFunc(run.Steps, func(step infer.Step) bool {
-		event := step.Event
-		return event != nil && event.Outbound && event.Time >= call.Time && event.Time < reply.Time &&
-			(step.Rule == infer.UnmodeledRule || step.Kind == wire.KindReply && step.Parent == 0)
-	})
-}
-
-// measureSilence returns for how long after call the tap would have seen a reply.
-func (b *entryBuilder) measureSilence(call *wire.Event, missing []timeline.Missing) int64 {
-	end := findCoverageEnd(missing, b.rules.Model.Deployment.Hosts[b.host].Name, timeline.Range{
-		Start: call.Time,
-		End:   call.Time + b.rules.Model.Parameters.MaxActivation,
-	})
-	return end - call.Time
-}
-
-// findCoverageEnd returns the first instant of span that host lacks, or span.End.
-func findCoverageEnd(missing []timeline.Missing, host string, span timeline.Range) int64 {
-	for _, absent := range missing {
-		if absent.Host == host && absent.Overlaps(span) {
-			span.End = max(span.Start, absent.Start)
-		}
-	}
-	return span.End
 }
 
 // extendActivity adds event to the activity of its sender, if that sends it periodically. Where the packets leave several

@@ -220,12 +220,10 @@ func (x sightingIndex) findNearest(key sightingKey, time int64, outbound bool) (
 	return nearest
 }
 
-// isCopy reports whether the finding of a receiver's sighting is listed at its sender or at another receiver, or is
-// a timeout whose caller accepted the reply.
+// isCopy reports whether the finding of a receiver's sighting is listed at its sender or at another receiver.
 func (x sightingIndex) isCopy(received *Finding) bool {
 	key := received.getSightingKey()
-	if sent := x.findNearest(key, received.Time, true); sent != nil && !sent.isRecoveredCall &&
-		(!sent.isRecovered || sent.Kind == Timeout && received.Kind == Timeout) {
+	if sent := x.findNearest(key, received.Time, true); sent != nil && !sent.isRecovered {
 		return true
 	}
 	return slices.ContainsFunc(x[key], func(other tapSighting) bool {
@@ -286,7 +284,8 @@ func (r *rollup) listRecoveredCalls(known sightingIndex) (sightings []*Finding) 
 		for _, entry := range history.entries {
 			for index := range entry.RecoveredCalls {
 				sighting := entry.RecoveredCalls[index].getCalleeSighting()
-				if r.block.Range().Contains(sighting.Time) && known.findNearest(sighting.getSightingKey(), sighting.Time, false) == nil {
+				own := known.findNearest(sighting.getSightingKey(), sighting.Time, false)
+				if r.block.Range().Contains(sighting.Time) && (own == nil || own.isRecovered) {
 					sightings = append(sightings, sighting)
 				}
 			}
@@ -306,7 +305,7 @@ func (r *rollup) mergeSightings() (findings []Finding) {
 		if answered := r.findAnsweredSighting(sighting, known); answered != nil && answered.isRecovered && !answered.isRecoveredCall {
 			continue
 		} else if answered != nil {
-			finding.Kind, finding.Duration = Timeout, answered.Duration
+			finding.Kind, finding.Duration, finding.IsPossible = Timeout, answered.Duration, answered.IsPossible
 		}
 		if (min(finding.From, finding.To) == deployment.UnknownComponent || finding.Type == wire.UnknownType) && finding.Kind != Reset {
 			r.completeFromOtherTap(&finding, known)

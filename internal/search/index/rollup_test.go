@@ -13,6 +13,7 @@ import (
 
 	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
@@ -159,16 +160,24 @@ func (s *testTaps) ReadObservation(_ context.Context, host deployment.HostIndex,
 	return observation, nil
 }
 
-func (s *testTaps) FindReply(_ context.Context, host deployment.HostIndex, call *wire.Event) (*wire.Event, []timeline.Missing, error) {
-	var lost *wire.Event
+func (s *testTaps) FindReply(_ context.Context, host deployment.HostIndex, call *wire.Event) (ledger.Lookup, error) {
+	lookup := ledger.Lookup{Ending: ledger.Ending{Status: ledger.Absent}}
+	lookup.Missing = s.listMissing(host, timeline.Range{Start: call.Time, End: call.Time + s.model.Parameters.MaxActivation})
+	if len(lookup.Missing) > 0 {
+		lookup.Status = ledger.Uncovered
+	}
 	for _, event := range s.events[host] {
 		if isReply := event.Call != nil && *event.Call == call.Ref(); isReply && event.Origin == wire.Lost {
-			lost = &event
+			lookup.Status, lookup.Reply = ledger.Missed, &event
 		} else if isReply {
-			return &event, nil, nil
+			return ledger.Lookup{Reply: &event}, nil
 		}
 	}
-	return lost, s.listMissing(host, timeline.Range{Start: call.Time, End: call.Time + s.model.Parameters.MaxActivation}), nil
+	return lookup, nil
+}
+
+func (*testTaps) ListIrregularCalls(context.Context, deployment.HostIndex, timeline.Tile) ([]wire.Ref, []timeline.Missing, error) {
+	return nil, nil, nil
 }
 
 // buildEntry returns the entry as it is after storage.

@@ -1,11 +1,9 @@
 package index
 
 import (
-	"cmp"
-	"math"
 	"time"
 
-	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/engine/verdict"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -14,20 +12,11 @@ import (
 // maxPeriod is the longest period of a message whose absence the index detects.
 const maxPeriod = int64(5 * time.Second)
 
-// noTimeout is the timeout of a call that some handler of the class awaits without limit.
-const noTimeout = math.MaxInt64
-
-// timeoutMarginFactor bounds, on either side of a timeout, the reply times for which the solver weighs both outcomes.
-const timeoutMarginFactor = 2
-
 // expectation is what the model expects of one message type from one class.
 type expectation struct {
-	timeout       int64 // the longest with which the class makes the call; 0 if it never does
 	period        int64 // of a regular timer that always sends the message; else 0
 	isSent        bool
 	receiverClass string // of a periodic message that goes to one instance at a time
-	leastTimeout  int64  // the shortest with which the class makes the call; 0 if it has none
-	longestWait   int64  // the greatest model.Step.LongestWait
 }
 
 // Rules holds the timeouts and periods of a model. It is immutable.
@@ -36,14 +25,12 @@ type Rules struct {
 	// LongestPeriod is that of the periodic messages, or 0.
 	LongestPeriod int64
 	expectations  [][]expectation // by sending component, then by type
-	// mayAssumeTimeout holds the types of the calls for which the solver can assume a timeout that their rule lacks.
-	mayAssumeTimeout map[wire.TypeIndex]bool
-	calleeDurations  map[wire.TypeIndex]int64 // the typical time that the callees of those types take
+	timeouts      *verdict.Timeouts
 }
 
 // NewRules derives the rules of m.
 func NewRules(m *model.Model) *Rules {
-	rules := &Rules{Model: m, mayAssumeTimeout: map[wire.TypeIndex]bool{}}
+	rules := &Rules{Model: m, timeouts: verdict.NewTimeouts(m)}
 	byClass := map[string][]expectation{}
 	for index := range m.Rules {
 		rule := &m.Rules[index]
@@ -53,9 +40,6 @@ func NewRules(m *model.Model) *Rules {
 		for step := range model.WalkSteps(rule.Steps) {
 			if typeIndex, found := m.FindType(step.Message); found {
 				byClass[rule.Class][typeIndex].addStep(rule, step)
-				if step.Operation == model.Call && step.Timeout == 0 && rule.Mined {
-					rules.mayAssumeTimeout[typeIndex] = true
-				}
 				rules.LongestPeriod = max(rules.LongestPeriod, byClass[rule.Class][typeIndex].period)
 			}
 		}
@@ -63,25 +47,11 @@ func NewRules(m *model.Model) *Rules {
 	for _, component := range m.Deployment.Components {
 		rules.expectations = append(rules.expectations, byClass[component.Class])
 	}
-	if len(rules.mayAssumeTimeout) > 0 {
-		if library, err := program.Compile(m); err == nil { // the engine reports an error
-			rules.calleeDurations = library.ListCalleeDurations()
-		}
-	}
 	return rules
 }
 
 func (e *expectation) addStep(rule *model.Rule, step *model.Step) {
 	e.isSent = true
-	if step.Operation == model.Call {
-		e.timeout = max(e.timeout, step.Timeout)
-		e.longestWait = max(e.longestWait, step.LongestWait)
-		if step.Timeout == 0 {
-			e.timeout = noTimeout
-		} else {
-			e.leastTimeout = min(cmp.Or(e.leastTimeout, noTimeout), step.Timeout)
-		}
-	}
 	if rule.Period.Total() == 0 || step.Count*100 < rule.Count*99 {
 		return
 	}
@@ -125,18 +95,16 @@ func (r *Rules) countPeriodicReceivers(record *Record) (localCount, peerCount in
 
 // messageExpectation is what the model expects of one message, over all components that can have sent it.
 type messageExpectation struct {
-	shortestTimeout, timeout int64                     // of expectation.leastTimeout and of expectation.timeout; shortestTimeout is never 0
-	period                   int64                     // the greatest expectation.period
-	soleSender               deployment.ComponentIndex // or deployment.UnknownComponent
+	period     int64                     // the greatest expectation.period
+	soleSender deployment.ComponentIndex // or deployment.UnknownComponent
 }
 
 // expectMessage returns the expectation of an event of host. Packets can leave its sender open, as HTTP does.
 func (r *Rules) expectMessage(host deployment.HostIndex, event *wire.Event) messageExpectation {
 	if event.From != deployment.UnknownComponent {
-		expected := r.getExpectation(event.From, event.Type)
-		return messageExpectation{cmp.Or(expected.leastTimeout, noTimeout), expected.timeout, expected.period, event.From}
+		return messageExpectation{r.getExpectation(event.From, event.Type).period, event.From}
 	}
-	merged := messageExpectation{shortestTimeout: noTimeout, soleSender: deployment.UnknownComponent}
+	merged := messageExpectation{soleSender: deployment.UnknownComponent}
 	if !event.Outbound {
 		host = event.Peer
 	}
@@ -150,10 +118,7 @@ func (r *Rules) expectMessage(host deployment.HostIndex, event *wire.Event) mess
 			if !expected.isSent || event.To != deployment.UnknownComponent && !site.HasPeer(sender, event.To) {
 				continue
 			}
-			merged = messageExpectation{
-				min(merged.shortestTimeout, cmp.Or(expected.leastTimeout, noTimeout)), max(merged.timeout, expected.timeout),
-				max(merged.period, expected.period), sender,
-			}
+			merged = messageExpectation{max(merged.period, expected.period), sender}
 			senderCount++
 		}
 	}
@@ -161,10 +126,4 @@ func (r *Rules) expectMessage(host deployment.HostIndex, event *wire.Event) mess
 		merged.soleSender = deployment.UnknownComponent
 	}
 	return merged
-}
-
-// allowsTimeout reports whether the run of call can state a timeout in spite of reply. A stalled caller times out
-// although the reply reached its tap somewhat earlier, and a reply that its tap lacks may not have been delivered.
-func (e messageExpectation) allowsTimeout(call, reply *wire.Event) bool {
-	return e.shortestTimeout != noTimeout && (reply.Origin != wire.Captured || reply.Time-call.Time > e.shortestTimeout/timeoutMarginFactor)
 }

@@ -103,6 +103,9 @@ func formatFinding(finding search.Finding, location *time.Location) string {
 		details = strings.TrimSpace(fmt.Sprintf("%s (%s %s)", details, durationLabels[finding.Kind],
 			time.Duration(finding.DurationNS).Round(100*time.Microsecond)))
 	}
+	if finding.Possible {
+		details = strings.TrimSpace(details + " (possible: the captures do not decide it)")
+	}
 	cause := finding.Cause
 	if cause != nil && (cause.Unresolved ||
 		(cause.Type != finding.Type || cause.Outcome == "failure" && cause.Component != finding.From) && cause.Type != "") {

@@ -1,0 +1,140 @@
+// Package ledger finds how the calls of one host ended. A call is an interval, whose opening and closing are separate facts, each in
+// its own tile. A Ledger indexes the facts of the tiles that it has read, so all calls that are open in a tile share one read of it.
+//
+// A lookup reads tiles in time order and stops at the first that decides it. Its result therefore does not change with later captures.
+package ledger
+
+import (
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// Status says what the captures show of the reply to a call: it is found, proved absent, or unknown for one of several reasons.
+type Status uint8
+
+const (
+	// Found: a tap captured the reply, or the packet that ended the call without one.
+	Found Status = iota
+	// Absent: the connection ended, or the longest activation passed, and no loss can hold a reply.
+	Absent
+	// Uncovered: the reply may lie in Lookup.Missing.
+	Uncovered
+	// Missed: the reply was sent, and every tap missed it.
+	Missed
+	// ProbablyMissed: a loss has room for the reply, but other messages can fill it too.
+	ProbablyMissed
+	// MissedOrLate: a loss can hold the reply, and a later reply or none is about as probable.
+	MissedOrLate
+)
+
+// Ending is how the captures of one host show a call to end.
+type Ending struct {
+	Status Status
+	// MayBeHalfClosed marks a discarded reply whose caller sent its FIN before that was due.
+	MayBeHalfClosed bool
+}
+
+// Lookup is the result of the search for a reply.
+type Lookup struct {
+	Ending
+	// Reply is nil if Status is Absent or Uncovered. A Lost one may be in no wire.Observation.
+	Reply *wire.Event
+	// Missing lists the absent coverage that may hold the reply or explain its lack. It is empty if Status is Found or Absent.
+	Missing []timeline.Missing
+}
+
+func newLookup(status Status, reply *wire.Event) Lookup {
+	return Lookup{Ending: Ending{Status: status}, Reply: reply}
+}
+
+// Source reads the tiles of one host.
+type Source interface {
+	// ReadEvents returns the events of tile.
+	ReadEvents(tile timeline.Tile) (*Events, error)
+	// ReadPage returns the facts of tile. It reads no packets if they are stored.
+	ReadPage(tile timeline.Tile) (*Page, error)
+	// ListIdleHoles returns the holes on the flow of the reply to call in an idle time that tile ends. No Page has those.
+	ListIdleHoles(call *wire.Event, tile timeline.Tile) ([]Hole, []timeline.Missing, error)
+	// FindUnprovedLoss returns a range within searched in which every tap can have missed the reply to call without a hole, or
+	// an empty one. losses are those of the tiles of searched.
+	FindUnprovedLoss(call *wire.Event, searched timeline.Range, losses *Losses) (timeline.Range, []timeline.Missing, error)
+	// DiagnoseUndescribedReply names tile as not understood if one of its messages of an unknown type may be the reply to call.
+	DiagnoseUndescribedReply(call *wire.Event, tile timeline.Tile) ([]timeline.Missing, error)
+}
+
+// Ledger is the index of the calls of one host. It is not safe for concurrent use.
+type Ledger struct {
+	*Limits
+	source Source
+	host   deployment.HostIndex
+	pages  map[timeline.Tile]*Page
+	recent [4]struct { // by tile, modulo the length
+		tile   timeline.Tile
+		events *Events
+	}
+	traffic map[flowTile]*tileTraffic
+	lookups map[wire.Ref]Lookup // those that are not Found
+}
+
+// New returns an empty ledger of host.
+func New(limits *Limits, source Source, host deployment.HostIndex) *Ledger {
+	return &Ledger{Limits: limits, source: source, host: host}
+}
+
+// FindReply returns what the captures show of the reply to a call that the host sent or received.
+func (l *Ledger) FindReply(call *wire.Event) (Lookup, error) {
+	if lookup, isKnown := l.lookups[call.Ref()]; isKnown {
+		return lookup, nil
+	}
+	search := replySearch{Ledger: l, call: call}
+	lookup := search.findReply()
+	if search.err != nil {
+		return Lookup{}, search.err
+	}
+	if lookup.Status != Found {
+		if l.lookups == nil {
+			l.lookups = map[wire.Ref]Lookup{}
+		}
+		l.lookups[call.Ref()] = lookup
+	}
+	return lookup, nil
+}
+
+// After an error, every tile is empty and uncovered.
+var (
+	noEvents      = &Events{}
+	uncoveredPage = &Page{Losses: Losses{IsUncovered: true}}
+)
+
+func (s *replySearch) readEvents(tile timeline.Tile) *Events {
+	entry := &s.recent[uint64(tile)%uint64(len(s.recent))]
+	if s.err == nil && !s.holdsEvents(tile) {
+		entry.tile = tile
+		entry.events, s.err = s.source.ReadEvents(tile)
+	}
+	if s.err != nil {
+		return noEvents
+	}
+	return entry.events
+}
+
+func (l *Ledger) holdsEvents(tile timeline.Tile) bool {
+	entry := &l.recent[uint64(tile)%uint64(len(l.recent))]
+	return entry.events != nil && entry.tile == tile
+}
+
+func (s *replySearch) readPage(tile timeline.Tile) *Page {
+	page := s.pages[tile]
+	if page == nil && s.err == nil {
+		if s.pages == nil {
+			s.pages = map[timeline.Tile]*Page{}
+		}
+		page, s.err = s.source.ReadPage(tile)
+		s.pages[tile] = page
+	}
+	if s.err != nil {
+		return uncoveredPage
+	}
+	return page
+}

@@ -1,0 +1,83 @@
+package ledger
+
+import (
+	"cmp"
+	"time"
+
+	"kilntrace/internal/model"
+	"kilntrace/internal/model/wire"
+)
+
+const (
+	// PromptDelay is how long after any call a loss is a more probable reason for the lack of its reply than a stall.
+	PromptDelay = int64(500 * time.Millisecond)
+	// SettleDelay is how long after a loss, and after the duration of its type, the captured reply to a call is still searched.
+	SettleDelay = 3 * PromptDelay
+)
+
+// Limits holds how long the calls of a model take. It is immutable.
+type Limits struct {
+	model     *model.Model
+	durations []int64 // by type
+}
+
+// NewLimits derives the limits of m.
+func NewLimits(m *model.Model) *Limits {
+	meter := durationMeter{m.Parameters.MaxActivation, map[string][]*model.Rule{}, map[*model.Rule]int64{}}
+	for index := range m.Rules {
+		rule := &m.Rules[index]
+		meter.handlers[rule.Trigger] = append(meter.handlers[rule.Trigger], rule)
+	}
+	limits := &Limits{model: m}
+	for index := range m.Types {
+		limits.durations = append(limits.durations, meter.measureCall(m.Types[index].Name, ""))
+	}
+	return limits
+}
+
+// getDuration returns the longest time that the profile gives a call of its type, or 0 if it has no handler for that.
+func (l *Limits) getDuration(call *wire.Event) int64 {
+	if call.Type == wire.UnknownType {
+		return 0
+	}
+	return l.durations[call.Type]
+}
+
+// durationMeter adds up the longest profiled delays on the longest path through each rule.
+type durationMeter struct {
+	maxDuration int64
+	handlers    map[string][]*model.Rule // by trigger
+	durations   map[*model.Rule]int64
+}
+
+// measureCall returns the duration of the handlers of message in class, or in any class if that is empty.
+func (m *durationMeter) measureCall(message, class string) (longest int64) {
+	for _, rule := range m.handlers[message] {
+		if class != "" && rule.Class != class {
+			continue
+		}
+		if _, isKnown := m.durations[rule]; !isKnown {
+			m.durations[rule] = 0 // for a recursive call
+			m.durations[rule] = m.measureSteps(rule.Steps)
+		}
+		longest = max(longest, m.durations[rule])
+	}
+	return longest
+}
+
+func (m *durationMeter) measureSteps(steps []model.Step) (total int64) {
+	for index := range steps {
+		step := &steps[index]
+		total += step.Delay.Percentile(100) + step.Spread.Percentile(100)
+		if step.Operation == model.Call {
+			total += min(m.measureCall(step.Message, step.To), cmp.Or(max(step.Timeout, step.LongestWait), m.maxDuration))
+		}
+		var longestBranch int64
+		for _, branch := range step.ListSequences() {
+			longestBranch = max(longestBranch, m.measureSteps(*branch))
+		}
+		iterationCount := min(int64(max(step.MaxIterations, 1)), m.maxDuration/max(longestBranch, 1)+1)
+		total = min(total+longestBranch*iterationCount, m.maxDuration)
+	}
+	return total
+}

@@ -1,0 +1,198 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/model/protocol"
+	"kilntrace/internal/model/wire"
+)
+
+const (
+	// MaxClockStep is how far a backward step of the clock can move a reply before its call.
+	MaxClockStep = int64(100 * time.Millisecond)
+	// closeGracePeriod is how long after replySearch.closeTime the captures must continue without a reply.
+	closeGracePeriod = int64(time.Second)
+)
+
+// GetMaxReplyLead returns how far before its call a reply on the connection of event can have been captured. On redundant
+// channels, the tap may hold only the slow copy of the call.
+func GetMaxReplyLead(event *wire.Event) int64 {
+	if event.ID.Flow.Transport == wire.RedundantUDP {
+		return decode.MaxChannelDelay
+	}
+	return MaxClockStep
+}
+
+// replySearch is the state of one lookup.
+type replySearch struct {
+	*Ledger
+	call                   *wire.Event
+	callerFlow, calleeFlow Hash
+	searched               timeline.Range
+	holes                  []Hole      // those that can hold the reply, in the order of their detection
+	lost                   *wire.Event // the Lost reply that an observation has for the call, or nil
+	missing                []timeline.Missing
+	// closeTime is 0, or the time of a signal after which a reply is improbable but possible. See readSignals.
+	closeTime       int64
+	callerCloseTime int64 // of the caller's FIN, or 0
+	err             error
+}
+
+func (s *replySearch) findReply() Lookup {
+	// Nearly every reply was captured in the tile of its call or in the next.
+	call, first := s.call, timeline.TileAt(s.call.Time)
+	for tile := first; tile <= first+1; tile++ {
+		if reply := s.findInTile(tile); reply != nil && reply.Origin != wire.Lost && !reply.IsDiscarded {
+			return newLookup(Found, reply)
+		}
+	}
+	s.callerFlow, s.calleeFlow = HashFlow(call.ID.Flow), HashFlow(call.ID.Flow.Reverse())
+	s.searched = timeline.Range{Start: call.Time, End: call.Time + s.model.Parameters.MaxActivation}
+	lookup := s.readTiles()
+	if lookup.Status == Found {
+		lookup.MayBeHalfClosed = lookup.Reply.IsDiscarded && s.callerCloseTime != 0 && s.callerCloseTime <= s.getDueTime()
+		return lookup
+	}
+	lookup.Missing = s.listMissing(lookup.Reply != nil)
+	if lookup.Status == Absent && len(lookup.Missing) > 0 {
+		lookup.Status = Uncovered
+	}
+	return lookup
+}
+
+// getDueTime returns when the profile has the reply at the latest.
+func (s *replySearch) getDueTime() int64 { return s.call.GetLatestReadTime() + s.getDuration(s.call) }
+
+// getPromptEnd returns until when a loss is a more probable reason for the lack of the reply than a stall.
+func (s *replySearch) getPromptEnd() int64 { return max(s.getDueTime(), s.call.Time+PromptDelay) }
+
+// readTiles reads up to the captured reply, to a loss that probably holds it, or to the end of s.searched. Once the reply is overdue, it weighs
+// the losses whenever the age of the call has grown by half, since the replies to other calls can leave a hole to this one.
+func (s *replySearch) readTiles() Lookup {
+	call, first := s.call, timeline.TileAt(s.call.Time)
+	nextCheck, nextIdleTile := timeline.TileAt(s.getPromptEnd()+SettleDelay), first
+	for tile := first; ; tile++ {
+		if reply := s.readTile(tile); reply != nil {
+			return newLookup(Found, reply)
+		}
+		isLast := tile >= timeline.TileAt(s.searched.End-1)
+		if call.IsConnectionAttempt() && s.lost == nil || tile < nextCheck && !isLast {
+			if isLast {
+				return newLookup(Absent, nil)
+			}
+			continue
+		}
+		for ; nextIdleTile <= tile && s.err == nil; nextIdleTile++ {
+			holes, missing, err := s.source.ListIdleHoles(call, nextIdleTile)
+			s.addHoles(holes)
+			s.addDependency(missing, err)
+		}
+		if lookup := s.weighLosses(tile, isLast); isLast || lookup.Reply != nil {
+			s.searched.End = min(s.searched.End, tile.Range().End)
+			return lookup
+		}
+		nextCheck += (tile - first) / 2
+	}
+}
+
+// readTile returns the captured reply if tile closes the call, and otherwise adds the facts of tile to s.
+func (s *replySearch) readTile(tile timeline.Tile) *wire.Event {
+	call, reply := s.call, s.findInTile(tile)
+	if first := timeline.TileAt(call.Time); tile == first+1 {
+		for earlier := first - 1; reply == nil && earlier >= timeline.TileAt(call.Time-GetMaxReplyLead(call)); earlier-- {
+			reply = s.findInTile(earlier)
+		}
+	}
+	if reply != nil && reply.Origin == wire.Lost {
+		s.lost, reply = cmp.Or(s.lost, reply), nil
+	}
+	if reply != nil && !reply.IsDiscarded {
+		return reply
+	}
+	page := s.readPage(tile)
+	s.missing = append(s.missing, page.Missing...)
+	s.addHoles(page.Holes)
+	s.readSignals(page.Signals)
+	if page.IsUncovered {
+		s.searched.End = min(s.searched.End, tile.Range().End)
+	}
+	return reply
+}
+
+// findInTile returns the reply in the events of tile, or nil.
+func (s *replySearch) findInTile(tile timeline.Tile) *wire.Event {
+	if tile != timeline.TileAt(s.call.Time) && !s.holdsEvents(tile) && !s.readPage(tile).mayClose(s.call) {
+		return nil
+	}
+	return s.readEvents(tile).findReply(s.call)
+}
+
+func (s *replySearch) addHoles(holes []Hole) {
+	for _, hole := range holes {
+		if hole.Flow == s.calleeFlow && hole.Span.End-1 > s.call.Time && !slices.Contains(s.holes, hole) {
+			s.holes = append(s.holes, hole)
+		}
+	}
+}
+
+func (s *replySearch) addDependency(missing []timeline.Missing, err error) {
+	s.missing, s.err = append(s.missing, missing...), cmp.Or(s.err, err)
+}
+
+// readSignals ends s.searched at the first of signals after which no reply can follow. It sets s.closeTime at one that
+// proves less: a close by both ends in which the caller was first, since the reply may come on another connection, and an
+// ICMP error that ended no call. A TCP connection survives an ICMP error.
+func (s *replySearch) readSignals(signals []Signal) {
+	call := s.call
+	for _, signal := range signals {
+		isFromCaller, isFromCallee := signal.Flow == s.callerFlow, signal.Flow == s.calleeFlow
+		isRejected := signal.Kind == decode.Unreachable && isFromCaller && call.ID.Flow.Transport != wire.TCP
+		switch {
+		case signal.Kind == UndescribedMessage:
+			if signal.Time >= call.Time && signal.Flow == HashCall(call.CallID, call.From, call.To) {
+				s.addDependency(s.source.DiagnoseUndescribedReply(call, timeline.TileAt(signal.Time)))
+			}
+		case signal.Time < call.Time-maxSignalLead || !isFromCaller && !isFromCallee:
+		case signal.Kind == decode.Close && isFromCaller:
+			s.callerCloseTime = cmp.Or(s.callerCloseTime, signal.Time)
+		case signal.Kind == decode.Reset, signal.Kind == decode.Disconnect, signal.Kind == decode.Close && (s.callerCloseTime == 0 || s.isOrdered()):
+			s.searched.End = min(s.searched.End, max(signal.Time, call.Time)+MaxClockStep)
+		case signal.Kind == decode.Close || isRejected:
+			s.closeTime = cmp.Or(s.closeTime, signal.Time)
+		}
+	}
+}
+
+// maxSignalLead is how long before a call a signal can have been captured that its caller had yet to receive.
+const maxSignalLead = int64(10 * time.Millisecond)
+
+// isOrdered reports whether the replies on the connection of the call are in the order of their calls.
+func (s *replySearch) isOrdered() bool {
+	index := s.model.Protocol.FindProtocol(s.call.ID.Flow)
+	return index >= 0 && s.model.Protocol.Protocols[index].Codec == protocol.HTTP1
+}
+
+// listMissing returns Lookup.Missing. Readable ranges count only within s.searched, and time that was never captured does not
+// if a loss or a close explains the lack of the reply.
+func (s *replySearch) listMissing(isLost bool) []timeline.Missing {
+	hosts, prompt := s.model.Deployment.Hosts, timeline.Range{Start: s.call.Time, End: s.call.Time + PromptDelay}
+	var missing []timeline.Missing
+	for _, absent := range timeline.NormalizeMissing(s.missing) {
+		if !absent.IsUnreadable() {
+			absent.Range = absent.Intersect(s.searched)
+		}
+		// Skew hides no packet of the host's own tap. A third host's packets can only reveal a burst that masks the reply.
+		isDistant := absent.Reason == timeline.ClockSkew && absent.Start > prompt.End
+		isOwn, isPeer := absent.Host == hosts[s.host].Name, absent.Host == hosts[s.call.Peer].Name
+		isAfterClose := s.closeTime != 0 && absent.Start > s.closeTime+closeGracePeriod
+		isExplained := (isLost || isAfterClose) && (absent.Reason == timeline.NotCaptured || absent.Reason == timeline.ClockSkew)
+		if !absent.IsEmpty() && !isDistant && !isExplained && (isOwn || absent.IsUnreadable() && (isPeer || absent.Overlaps(prompt))) {
+			missing = append(missing, absent)
+		}
+	}
+	return missing
+}

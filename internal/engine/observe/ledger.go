@@ -1,0 +1,215 @@
+package observe
+
+import (
+	"slices"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
+	"kilntrace/internal/engine/ledger"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/protocol"
+	"kilntrace/internal/model/wire"
+	"kilntrace/internal/packets/packet"
+)
+
+// NewLedger returns the ledger of the calls of host. It passes over a tile with a stored delta without reading its packets.
+func (o *Observer) NewLedger(store Store, host deployment.HostIndex) *ledger.Ledger {
+	return ledger.New(o.getLimits(), &ledgerSource{Observer: o, store: store, host: host}, host)
+}
+
+// ledgerSource implements ledger.Source.
+type ledgerSource struct {
+	*Observer
+	store Store
+	host  deployment.HostIndex
+	flows map[replyFlowKey]*replyFlow
+}
+
+type replyFlowKey struct {
+	callerFlow wire.Flow
+	tile       timeline.Tile
+}
+
+// replyFlow is what the packets of one tile show of the flow of some replies. All calls on the reverse flow share it.
+type replyFlow struct {
+	mayBeActive bool
+	idleHoles   []decode.Hole // in the idle time that the tile ends
+	missing     []timeline.Missing
+	hasHoles    bool // idleHoles and missing are set
+}
+
+// ReadEvents implements ledger.Source.
+func (s *ledgerSource) ReadEvents(tile timeline.Tile) (*ledger.Events, error) {
+	r := s.acquireReader(s.store, s.host)
+	defer r.returnToPool()
+	return checkResult(r, &r.readObservation(tile).replies)
+}
+
+// ReadPage implements ledger.Source.
+func (s *ledgerSource) ReadPage(tile timeline.Tile) (*ledger.Page, error) {
+	r := s.acquireReader(s.store, s.host)
+	defer r.returnToPool()
+	page := &ledger.Page{}
+	if stored := r.readCachedOutline(tile); stored != nil {
+		page.Losses, page.Missing = stored.Losses, slices.Concat(stored.missing, stored.optionalMissing)
+		for _, call := range stored.linkedCalls {
+			page.ClosedCalls = append(page.ClosedCalls, call.time)
+		}
+	} else {
+		observation := r.readObservation(tile)
+		page.Losses, page.Missing = observation.losses, slices.Concat(observation.Missing, observation.OptionalMissing)
+		for i := range observation.Events {
+			if call := observation.Events[i].Call; call != nil && !tile.Range().Contains(call.Time) {
+				page.ClosedCalls = append(page.ClosedCalls, call.Time)
+			}
+		}
+	}
+	slices.Sort(page.ClosedCalls)
+	return checkResult(r, page)
+}
+
+func (s *ledgerSource) readReplyFlow(call *wire.Event, tile timeline.Tile) (*replyFlow, error) {
+	key := replyFlowKey{call.ID.Flow, tile}
+	if known := s.flows[key]; known != nil {
+		return known, nil
+	}
+	r := s.acquireReader(s.store, s.host)
+	defer r.returnToPool()
+	scan := r.newConnectionScan(call)
+	found := &replyFlow{mayBeActive: scan.mayHoldConnection(tile)}
+	if found.mayBeActive && (scan.flow.Transport != wire.TCP || !scan.mayHoldConnection(tile-1)) { // a busy TCP connection costs no packets
+		found.mayBeActive = scan.isActive(r.readPackets(tile))
+	}
+	if s.flows == nil {
+		s.flows = map[replyFlowKey]*replyFlow{}
+	}
+	if r.err == nil {
+		s.flows[key] = found
+	}
+	return found, r.err
+}
+
+// canShowHoles reports whether a hole on the flow of the reply to call is a loss of the taps. The network can have dropped a datagram
+// that only its receiver's tap lacks.
+func (s *ledgerSource) canShowHoles(call *wire.Event) bool {
+	transport := call.ID.Flow.Transport
+	return transport == wire.TCP || transport == wire.UDP && !call.DeliveryUnknown && (!call.Outbound || s.isCaptured(call.Peer))
+}
+
+// ListIdleHoles implements ledger.Source.
+func (s *ledgerSource) ListIdleHoles(call *wire.Event, tile timeline.Tile) ([]ledger.Hole, []timeline.Missing, error) {
+	if !s.canShowHoles(call) || call.ID.Flow.Transport == wire.TCP && tile <= timeline.TileAt(call.Time)+1 {
+		return nil, nil, nil
+	}
+	current, err := s.readReplyFlow(call, tile)
+	if err != nil || !current.mayBeActive || current.hasHoles && len(current.idleHoles) == 0 {
+		return nil, current.missing, err
+	}
+	if previous, err := s.readReplyFlow(call, tile-1); err != nil || previous.mayBeActive {
+		return nil, nil, err
+	}
+	r := s.newReader(s.store, s.host)
+	scan := r.newConnectionScan(call)
+	if !current.hasHoles {
+		current.idleHoles = scan.listTapHolesBefore(tile-timeline.Tile(timeline.CountTiles(s.model.Parameters.MaxActivation)), tile)
+		current.missing, current.hasHoles = omitUndecided(selectUnreadable(r.missing)), r.err == nil
+	}
+	holes := r.convertHoles(scan.removeLostExchanges(slices.Clone(current.idleHoles), call))
+	return holes, append(omitUndecided(selectUnreadable(r.missing)), current.missing...), r.err
+}
+
+// FindUnprovedLoss implements ledger.Source.
+func (s *ledgerSource) FindUnprovedLoss(call *wire.Event, searched timeline.Range, losses *ledger.Losses) (timeline.Range, []timeline.Missing, error) {
+	if len(losses.Bursts)+len(losses.Drops) == 0 {
+		return timeline.Range{}, nil, nil
+	}
+	r := s.newReader(s.store, s.host)
+	near := timeline.Range{Start: call.Time, End: min(searched.End, call.Time+pairingHorizon)}
+	signless := near // the range in which a loss can have left no hole
+	activity := s.measureActivity(r, call, searched)
+	if call.ID.Flow.Transport == wire.TCP {
+		signless = timeline.Range{Start: max(call.Time, activity.lastTime), End: searched.End}
+		if activity.hasPayload || r.findProtocol(call.ID.Flow).Codec == protocol.HTTP1 ||
+			activity.isClosed && !r.hasOtherConnection(call, near) { // otherwise the reply may use another connection
+			if activity.isClosed {
+				signless = timeline.Range{}
+			}
+			near = near.Intersect(signless)
+		}
+	}
+	masks := r.selectMaskingBursts(call, clipRanges(losses.Bursts, near), losses.Holes)
+	masks = append(masks, r.selectMaskingDrops(call, losses.Drops, signless)...)
+	var span timeline.Range
+	if len(masks) > 0 {
+		span = masks[0]
+	} else if !call.Outbound && !r.isCaptured(call.Peer) {
+		span = r.findBurstOfNestedReply(call, clipRanges(losses.Bursts, timeline.Range{Start: max(near.End, call.Time, activity.lastTime), End: searched.End}))
+	}
+	return span, omitUndecided(selectUnreadable(r.missing)), r.err
+}
+
+// connectionActivity is what the host's tap shows of the connection of a call, after that call.
+type connectionActivity struct {
+	lastTime   int64 // of the last packet that would show a hole
+	hasPayload bool  // the callee sent payload in the tile of the call or of the last packet
+	isClosed   bool  // the tap holds the callee's FIN, before which any loss has left a hole
+}
+
+// measureActivity returns the activity of the connection of call in span, which starts at call.
+func (s *ledgerSource) measureActivity(r *reader, call *wire.Event, span timeline.Range) (activity connectionActivity) {
+	if !s.canShowHoles(call) {
+		return connectionActivity{lastTime: span.End}
+	}
+	scan, first, last := r.newConnectionScan(call), timeline.TileAt(span.Start), timeline.TileAt(span.End-1)
+	for ; last > first && r.err == nil; last-- {
+		var current *replyFlow
+		if current, r.err = s.readReplyFlow(call, last); current.mayBeActive && scan.isActive(r.readPackets(last)) {
+			break
+		}
+	}
+	for _, tile := range [...]timeline.Tile{first, last} {
+		segments := r.readPackets(tile).FindConnection(scan.flow).Segments[scan.direction]
+		activity.lastTime = max(activity.lastTime, scan.measureActivity(r.readPackets(tile)).End-1)
+		activity.hasPayload = activity.hasPayload || hasPayload(segments)
+		activity.isClosed = activity.isClosed || slices.ContainsFunc(segments, func(segment flow.Segment) bool {
+			return segment.Flags&packet.FIN != 0 && segment.Time > call.Time
+		})
+	}
+	return activity
+}
+
+// hasOtherConnection reports whether the tiles of span hold another connection with the remote address of call.
+func (r *reader) hasOtherConnection(call *wire.Event, span timeline.Range) bool {
+	flow := getOutboundFlow(call.ID.Flow, call.Outbound)
+	for tile := timeline.TileAt(span.Start); tile <= timeline.TileAt(span.End-1); tile++ {
+		connections := r.readPackets(tile).Connections
+		for i := range connections {
+			if other := connections[i].Flow; other != flow && other.Destination.Addr() == flow.Destination.Addr() {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// findBurstOfNestedReply returns the rest of the first of bursts in which the host's tap missed the reply to a call that the
+// callee made right after it received call, or an empty range. Its own reply is then likely to follow within that burst.
+func (r *reader) findBurstOfNestedReply(call *wire.Event, bursts []timeline.Range) timeline.Range {
+	nested := timeline.Range{Start: call.Time, End: call.Time + maxPromptDelay}
+	for _, burst := range bursts {
+		for tile := timeline.TileAt(burst.Start); tile <= timeline.TileAt(burst.End-1); tile++ {
+			stored := r.readCachedOutline(tile)
+			if stored != nil && !slices.ContainsFunc(stored.linkedCalls, func(call linkedCall) bool { return nested.Contains(call.time) }) {
+				continue
+			}
+			for _, reply := range r.readObservation(tile).Events {
+				if reply.Origin == wire.Recovered && !reply.Outbound && reply.Call != nil && nested.Contains(reply.Call.Time) &&
+					burst.Contains(reply.Time) && (reply.To == call.To || reply.To == deployment.UnknownComponent) {
+					return timeline.Range{Start: reply.Time, End: burst.End}
+				}
+			}
+		}
+	}
+	return timeline.Range{}
+}

@@ -1,0 +1,86 @@
+package verdict
+
+import (
+	"cmp"
+	"math"
+
+	"kilntrace/internal/model"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// noTimeout is the timeout of a call that some handler awaits without limit.
+const noTimeout = math.MaxInt64
+
+// lateReplyFactor bounds the multiple of its timeout after which a loaded process can still read a reply before its timer fires.
+const lateReplyFactor = 2
+
+// timeout summarizes some calls. usual is their greatest model.Step.Timeout and shortest their least, and longest includes
+// model.Step.LongestWait. All are 0 for no calls.
+type timeout struct{ shortest, usual, longest int64 }
+
+// Timeouts holds how long the callers of a model wait. It is immutable.
+type Timeouts struct {
+	deployment  *deployment.Deployment
+	byComponent [][]timeout // by caller, then by type; nil for a class without rules
+	byType      []timeout   // over all classes
+}
+
+// NewTimeouts derives the timeouts of m.
+func NewTimeouts(m *model.Model) *Timeouts {
+	t := &Timeouts{deployment: m.Deployment, byType: make([]timeout, len(m.Types))}
+	byClass := map[string][]timeout{}
+	for index := range m.Rules {
+		rule := &m.Rules[index]
+		if byClass[rule.Class] == nil {
+			byClass[rule.Class] = make([]timeout, len(m.Types))
+		}
+		for step := range model.WalkSteps(rule.Steps) {
+			if typeIndex, found := m.FindType(step.Message); found && step.Operation == model.Call {
+				byClass[rule.Class][typeIndex].addCall(step)
+				t.byType[typeIndex].addCall(step)
+			}
+		}
+	}
+	for _, component := range m.Deployment.Components {
+		t.byComponent = append(t.byComponent, byClass[component.Class])
+	}
+	return t
+}
+
+func (t *timeout) addCall(step *model.Step) {
+	limit := cmp.Or(step.Timeout, noTimeout)
+	t.shortest, t.usual = min(cmp.Or(t.shortest, limit), limit), max(t.usual, limit)
+	t.longest = max(t.longest, t.usual, step.LongestWait)
+}
+
+func (t *Timeouts) isCaptured(host deployment.HostIndex) bool {
+	return host >= 0 && t.deployment.Hosts[host].IsCaptured()
+}
+
+func (t *Timeouts) getTimeout(caller deployment.ComponentIndex, typeIndex wire.TypeIndex) timeout {
+	timeouts := t.byType
+	if caller != deployment.UnknownComponent {
+		timeouts = t.byComponent[caller]
+	}
+	if typeIndex < 0 || int(typeIndex) >= len(timeouts) {
+		return timeout{}
+	}
+	return timeouts[typeIndex]
+}
+
+// MayBeLate reports whether reply is near or after the timeout of any component that can have sent call.
+func (t *Timeouts) MayBeLate(call, reply *wire.Event) bool {
+	limit := t.getTimeout(call.From, call.Type).shortest
+	return limit > 0 && reply.Time-call.Time > limit/lateReplyFactor
+}
+
+// getLatenessFacts compares the least time that view.Reply can have taken with the timeout of its call.
+func (t *Timeouts) getLatenessFacts(view *View) facts {
+	call, reply, limit := view.Step.Event, view.Reply, t.getTimeout(view.Step.From, view.Step.Type)
+	if limit.usual == 0 || call.Origin == wire.Lost || reply.Origin == wire.Lost {
+		return 0
+	}
+	delay := reply.Time - call.Time - call.GetConnectDuration() - reply.Uncertainty - call.Uncertainty
+	return selectFact(replyTooLate, delay > limit.usual) | selectFact(replyFarTooLate, delay/lateReplyFactor > limit.longest)
+}
