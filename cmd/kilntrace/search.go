@@ -51,11 +51,12 @@ Exit status: 0 complete, 3 partial, 4 refused, 2 bad usage or input, 1 other err
 		"only the findings that originate in a message of type `NAME`, or in the reply to one; it may be hidden")
 	flags.StringVar(&options.request.CauseComponent, "cause-component", "",
 		"only the findings that originate in component `NAME`; it may be hidden")
+	flags.StringVar(&options.request.CauseOutcome, "cause-outcome", "", "only the findings whose origin has this `OUTCOME`, or is unresolved")
 	flags.IntVar(&options.request.Limit, "limit", search.DefaultLimit, "`COUNT` of findings on a page")
 	flags.StringVar(&options.request.Cursor, "cursor", "", "continue from the `CURSOR` that the previous page printed")
 	flags.DurationVar(&options.request.Wait, "wait", 0,
 		"wait at most `DURATION` for the index, and name the rest as not_indexed (default: 6s on a cluster, no limit for files)")
-	cli.RejectEmpty(flags, "kind", "host", "responsible", "cause", "cause-component")
+	cli.RejectEmpty(flags, "kind", "host", "responsible", "cause", "cause-component", "cause-outcome")
 	return command
 }
 

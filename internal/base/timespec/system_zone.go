@@ -13,7 +13,7 @@ const unparsedZone = "???"
 // "CET-1CEST,M3.5.0,M10.5.0/3", but package time applies such a rule in the footer of a zone file.
 func loadSystemLocation() *time.Location {
 	rule := os.Getenv("TZ")
-	if _, err := time.LoadLocation(rule); err == nil {
+	if _, err := time.LoadLocation(rule); err == nil || strings.HasPrefix(rule, "/") || strings.HasPrefix(rule, ":") { // time.Local has read that file
 		return time.Local
 	}
 	// RFC 8536, version 2: no transition, one type with offset 0, and four bytes of abbreviations.

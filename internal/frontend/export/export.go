@@ -70,7 +70,7 @@ func FindFormat(name, path string) (Format, error) {
 
 func newOTLPWriter(marshaler ptrace.Marshaler, terminator string) func(context.Context, io.Writer, *Subject) error {
 	return func(_ context.Context, output io.Writer, subject *Subject) error {
-		data, err := marshaler.MarshalTraces(buildOTLP(MergeAnswers(subject.Answers)))
+		data, err := marshaler.MarshalTraces(buildOTLP(MergeAnswers(subject.Answers), subject.Queries))
 		if err == nil {
 			_, err = output.Write(append(data, terminator...))
 		}

@@ -13,6 +13,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
+	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/frontend/render"
 )
@@ -26,28 +27,31 @@ type otlpBuilder struct {
 	spans  map[[2]string]ptrace.SpanSlice // by component and host
 }
 
-func buildOTLP(answer *trace.Answer) ptrace.Traces {
+func buildOTLP(answer *trace.Answer, queries []trace.Query) ptrace.Traces {
 	builder := otlpBuilder{answer, ptrace.NewTraces(), map[[2]string]ptrace.SpanSlice{}}
 	selected := render.ListSelectedSteps(answer)
 	for index := range answer.Traces {
 		builder.addTrace(&answer.Traces[index], selected[answer.Traces[index].ID])
 	}
 	if len(answer.Traces) == 0 {
-		builder.addEmptyAnswer()
+		builder.addEmptyAnswer(queries)
 	}
 	return builder.traces
 }
 
 // addEmptyAnswer adds one span that carries the status and the missing ranges of an answer without a trace.
-func (b *otlpBuilder) addEmptyAnswer() {
+func (b *otlpBuilder) addEmptyAnswer(queries []trace.Query) {
 	span := b.addSpan("kilntrace", "")
 	span.SetName("answer without a trace")
 	span.SetTraceID(convertTraceID(string(b.answer.AppendJSON(nil))))
 	span.SetSpanID(pcommon.SpanID{7: 1})
 	if len(b.answer.Missing) > 0 {
 		span.SetStartTimestamp(pcommon.Timestamp(b.answer.Missing[0].Start))
-		span.SetEndTimestamp(span.StartTimestamp())
+	} else if len(queries) > 0 {
+		locator, _ := stitch.ParseLocator(queries[0].Trace) // a query has a window or a trace id
+		span.SetStartTimestamp(pcommon.Timestamp(cmp.Or(int64(queries[0].Start), locator.Time)))
 	}
+	span.SetEndTimestamp(span.StartTimestamp())
 	b.describeAnswer(span)
 }
 
@@ -161,6 +165,21 @@ func describeStep(attributes pcommon.Map, step *trace.Step) {
 	}
 	putStrings(attributes, "kilntrace.", values)
 	attributes.PutDouble("kilntrace.confidence", step.Confidence)
+	for _, candidate := range step.OutcomeCandidates {
+		attributes.PutDouble("kilntrace.outcome_candidate."+candidate.Outcome, candidate.Confidence)
+	}
+	describeBlocked(attributes, step.Blocked)
+}
+
+func describeBlocked(attributes pcommon.Map, blocked *trace.Blocked) {
+	if blocked == nil {
+		return
+	}
+	values := map[string]string{"reason": string(blocked.Reason), "host": blocked.Host, "component": blocked.Component, "start": blocked.Start.String()}
+	if blocked.End != 0 {
+		values["end"] = blocked.End.String()
+	}
+	putStrings(attributes, "kilntrace.blocked.", values)
 }
 
 // describeCause records the stated cause of step, if it has one.
@@ -184,6 +203,14 @@ func (b *otlpBuilder) addLostMessage(node *trace.Node) ptrace.Span {
 	span.SetEndTimestamp(pcommon.Timestamp(node.Time + node.Gap.End - node.Gap.Start))
 	span.Attributes().PutStr("kilntrace.label", "gap")
 	describeGap(span.Attributes(), node.Gap)
+	if gap := node.Gap; gap.Reason == trace.NotSent {
+		span.SetName(gap.Type)
+		span.Status().SetCode(ptrace.StatusCodeError)
+		span.Status().SetMessage(gap.Reason)
+		putStrings(span.Attributes(), "kilntrace.", map[string]string{"rule": gap.Rule, "to_host": gap.ToHost})
+		span.Attributes().PutDouble("kilntrace.confidence", gap.Confidence)
+		describeBlocked(span.Attributes(), gap.Blocked)
+	}
 	return span
 }
 

@@ -58,7 +58,7 @@ func writePcapng(ctx context.Context, output io.Writer, answer *trace.Answer, so
 		packets = append(packets, selected...)
 	}
 	slices.SortStableFunc(packets, func(a, b exportedPacket) int { return cmp.Compare(a.Time, b.Time) })
-	writer := capture.NewWriter(output, describeAnswer(answer)...)
+	writer := capture.NewWriter(output, limitComments(describeAnswer(answer))...)
 	for _, current := range packets {
 		if err := writer.WritePacket(current.host, current.Packet, current.comments...); err != nil {
 			return err
@@ -107,6 +107,21 @@ func describeAnswer(answer *trace.Answer) []string {
 	return comments
 }
 
+// maxSectionCommentSize leaves room for the rest of a section header, which libpcap limits to 1 MiB.
+const maxSectionCommentSize = 1<<20 - 4096
+
+// limitComments returns as many comments as fit in a section header, and the number of the others.
+func limitComments(comments []string) []string {
+	const optionOverhead = 7 // code, length and padding
+	size := 0
+	for index, comment := range comments {
+		if size += len(comment) + optionOverhead; size > maxSectionCommentSize {
+			return append(comments[:index:index], fmt.Sprintf("%d more comments do not fit here; the JSON export has all missing ranges and causes", len(comments)-index))
+		}
+	}
+	return comments
+}
+
 func formatFailure(tree *trace.Tree, failure *trace.Step) string {
 	cause := render.FindStatedCause(tree, failure)
 	if cause == nil {
@@ -114,10 +129,22 @@ func formatFailure(tree *trace.Tree, failure *trace.Step) string {
 	}
 	text := fmt.Sprintf("%s, cause %s (%s %s from %s to %s), cause confidence %v", cmp.Or(failure.Outcome, "failure"),
 		cmp.Or(cause.Step, "in trace "+cause.Trace), cause.Label, cmp.Or(cause.Type, "message"), cause.From, cause.To, cause.Probability)
+	if origin := tree.ByID[cause.Step]; origin != nil && origin.Step != nil {
+		text += formatBlocked(origin.Step.Blocked)
+	} else if origin != nil && origin.Gap.Reason == trace.NotSent {
+		text += ", " + origin.Gap.Type + " was not sent" + formatBlocked(origin.Gap.Blocked)
+	}
 	if failure.Recovered {
 		text += ", recovered by a retry"
 	}
 	return text
+}
+
+func formatBlocked(blocked *trace.Blocked) string {
+	if blocked == nil {
+		return ""
+	}
+	return fmt.Sprintf(", blocked by %s (%s) since %s", blocked.Host, blocked.Reason, blocked.Start)
 }
 
 func formatComment(status trace.Status, current *trace.Trace, tree *trace.Tree, step *trace.Step) string {
@@ -128,6 +155,9 @@ func formatComment(status trace.Status, current *trace.Trace, tree *trace.Tree, 
 	}
 	if step.Failure {
 		comment += "; " + formatFailure(tree, step)
+	}
+	for _, candidate := range step.OutcomeCandidates {
+		comment += fmt.Sprintf("; possible outcome %s (%v)", candidate.Outcome, candidate.Confidence)
 	}
 	if step.Delivery != "" {
 		comment += "; delivery " + step.Delivery

@@ -88,6 +88,12 @@ func TestPagesClaimOnlyWhatTheResultHolds(t *testing.T) {
 	browser.Open(baseURL + "/#/search?around=25:00")
 	browser.WaitUntil(`document.querySelector("[name=timezone]")?.disabled`)
 
+	browser.Open(baseURL + "/#/search?cause_outcome=timeout&" + early)
+	browser.WaitUntil(`document.querySelector("[name=cause_outcome]")?.value === "timeout" && location.hash.includes("timezone=")`)
+	browser.Open(baseURL + "/#/coverage")
+	browser.WaitForText("h1", "from 2027-01-0")
+	browser.WaitForText(".short-captures", "Shortest: ctl-")
+
 	browser.Open(baseURL + "/#/search?kind=failure,timeout&" + early)
 	browser.WaitUntil(`document.querySelector(".findings") && document.querySelector("[name=kind]").value === "failure,timeout"`)
 	browser.WaitUntil(`document.querySelector("nav a[href*=timeline]").href.includes("start=")`)

@@ -179,3 +179,36 @@ func TestReportControls(t *testing.T) {
 	browser.Do(chromedp.KeyEvent(kb.Tab), chromedp.Focus("[name=scope]"), chromedp.KeyEvent(kb.ArrowRight))
 	browser.WaitForText(".row-count", "8 of 8 shown")
 }
+
+func TestReportStatesWhatExplainStates(t *testing.T) {
+	answer, _ := tracetest.NewRefusal()
+	current := &answer.Traces[0]
+	call := &current.Steps[2]
+	call.Failure, call.Outcome = true, trace.Timeout
+	call.OutcomeCandidates = []trace.OutcomeCandidate{{Outcome: trace.Timeout, Confidence: 0.6}, {Outcome: "answered", Confidence: 0.4}}
+	call.Blocked = &trace.Blocked{Reason: "zero_window", Host: "ctl-009", Start: call.SendTime}
+	unsent := trace.Gap{ID: "g9", Parent: call.Parent, From: call.From, To: call.To, Host: call.FromHost, Start: call.SendTime, End: call.SendTime}
+	unsent.Reason, unsent.Type = trace.NotSent, "Unsent"
+	unanswered := *call
+	unanswered.ID, unanswered.Alternatives = "s9", nil
+	current.Gaps, current.Steps = append(current.Gaps, unsent), append(current.Steps, unanswered)
+	for index := range current.Steps {
+		current.Steps[index].Recovered = current.Steps[index].Failure
+	}
+	browser := openReport(t, answer)
+	browser.WaitForText("h1", "Recovered by a retry")
+	browser.Click("label:has([value=all])")
+	browser.WaitUntil(`!document.querySelector(".row .badge.cause")`)
+	browser.WaitForText("#node-g9", "Unsent✕ not sent")
+	browser.Click("#node-s9 .summary")
+	for _, expected := range []string{"timeout 60%, answered 40%", "Blocked by ctl-009 (zero window)", "No single alternative"} {
+		browser.WaitForText(".details", expected)
+	}
+	browser.Click("label:has([value=waterfall])")
+	browser.WaitForText("#node-s9 svg text", "~")
+	browser.Click("[name=observed]")
+	browser.WaitForText("h1", "Observed steps and gaps only")
+	browser.WaitUntil(`!document.querySelector("#node-s9 .badge, #node-g9")`)
+	browser.Click("[name=observed]")
+	browser.WaitForText("#node-s9", "timeout")
+}

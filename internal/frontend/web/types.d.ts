@@ -106,6 +106,8 @@ export interface Step extends Message {
   confidence: number;
   failure?: boolean;
   outcome?: string;
+  outcome_candidates?: { outcome: string; confidence: number }[];
+  blocked?: Blocked;
   recovered?: boolean;
   cause?: string;
   cause_confidence?: number;
@@ -125,7 +127,21 @@ export interface Wire {
   sequence: number | string;
 }
 
+export interface Blocked {
+  reason: string;
+  host: string;
+  component?: string;
+  start: string;
+  end?: string;
+}
+
+/** The optional properties are those of a message that was not sent. */
 export interface Gap {
+  type?: string;
+  rule?: string;
+  to_host?: string;
+  confidence?: number;
+  blocked?: Blocked;
   id: string;
   parent: string | null;
   step: string | null;

@@ -36,10 +36,28 @@ func measureCounterStep(pattern *regexp.Regexp, earlierName, laterName string) i
 	return max(later-earlier, 0)
 }
 
+// hasTimeSuffixes reports whether the number after each extension is the time of that file's first packet in some time zone, as
+// tcpdump -G writes it. The first file is named before its first packet.
+func hasTimeSuffixes(files []*fileIndex) bool {
+	const zoneUnit = 15 * 60 // in seconds
+	for layout, maxDelay := range map[string]int64{"150405": 1, "0405": 1, "1504": 60} {
+		if !slices.ContainsFunc(files[1:], func(file *fileIndex) bool {
+			named, err := time.Parse(layout, toolCounter.ReplaceAllString(file.name, "$4"))
+			return err != nil || (file.covered.Start/int64(time.Second)-named.Unix()+1)%zoneUnit > maxDelay+1
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
 // listCounterSteps returns measureCounterStep for each rotation of files. A number that no tool is known to write is a counter
 // only if it rises by 1 at some rotation.
 func listCounterSteps(files []*fileIndex) []int {
 	steps, guesses := make([]int, len(files)-1), make([]int, len(files)-1)
+	if hasTimeSuffixes(files) {
+		return steps
+	}
 	for index := range steps {
 		steps[index] = measureCounterStep(toolCounter, files[index].name, files[index+1].name)
 		if !timeOfDay.MatchString(files[index].name) {

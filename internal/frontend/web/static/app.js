@@ -20,6 +20,10 @@ const main = /** @type {HTMLElement} */ (document.querySelector("main"));
 const progress = createBlock("progress notice");
 let pendingLoad = new AbortController();
 
+function hasTypedTime() {
+  return ["start", "around"].some((name) => getRoute().parameters.has(name));
+}
+
 /** @param {Page} page */
 function renderHeader(page) {
   const current = getRoute().page;
@@ -36,10 +40,9 @@ function renderHeader(page) {
     getTimeZone(),
   );
   // A typed time would mean another instant in the new zone, and only a result says which instant it is.
-  const hasTypedTime = ["start", "around"].some((name) => getRoute().parameters.has(name));
-  zone.disabled = hasTypedTime && !page.pinnedParameters;
+  zone.disabled = hasTypedTime() && !page.pinnedParameters;
   zone.addEventListener("change", () => {
-    location.assign(buildLink(current, { ...(hasTypedTime && page.pinnedParameters), timezone: zone.value }));
+    location.assign(buildLink(current, { ...(hasTypedTime() && page.pinnedParameters), timezone: zone.value }));
   });
   const buildSharedLink = () =>
     new URL(buildLink(current, { ...page.pinnedParameters, timezone: getTimeZone() }), location.href).href;
@@ -97,6 +100,8 @@ async function showPage() {
   const { signal } = (pendingLoad = new AbortController());
   const hideProgress = showProgress(pendingLoad);
   main.ariaBusy = "true";
+  if (hasTypedTime() && !getRoute().parameters.has("timezone"))
+    history.replaceState(history.state, "", buildLink(getRoute().page, { timezone: getTimeZone() }));
   const loadPage = pageLoaders.get(getRoute().page) ?? loadSearchPage;
   const page = await loadPage(signal).catch((error) => ({ title: "Error", content: [createErrorNotice(error)] }));
   if (signal.aborted) return;

@@ -2,10 +2,10 @@
 
 /** @import { Missing, SearchResult, Site } from "../types.js" */
 import { fetchJSON } from "./api.js";
-import { createBlock, createElement, createShape, createSpan, createTable } from "./dom.js";
+import { createBlock, createElement, createErrorNotice, createShape, createSpan, createTable } from "./dom.js";
 import { formatCount, formatDuration, formatNumber, formatTime, measureDuration } from "./format.js";
 import { allHosts, describeReason, searchReasonLabels } from "./missing.js";
-import { buildLink, getTimeZone } from "./route.js";
+import { buildLink, getRoute, getTimeZone, windowParameters } from "./route.js";
 import { createTimeAxis, locateRange } from "./time-axis.js";
 import { createWindowForm, loadWindowPage, setKnownSite } from "./window-form.js";
 
@@ -18,7 +18,28 @@ export async function loadCoveragePage(signal) {
   setKnownSite(site);
   return loadWindowPage({ title: "Coverage", form: createWindowForm([]), path: "search", signal }, (result) => [
     createCoverageMap(site, result),
+    createShortCaptureNote(site, result, signal),
   ]);
+}
+
+/**
+ * Names the captures with which the default window ends, if others continue.
+ * @param {Site} site
+ * @param {SearchResult} result
+ * @param {AbortSignal} signal
+ */
+function createShortCaptureNote({ latest_end = "" }, { end }, signal) {
+  if (latest_end <= end || windowParameters.some((name) => getRoute().parameters.has(name))) return false;
+  const lead = formatDuration(measureDuration(end, latest_end));
+  const note = createBlock("notice short-captures", `The window ends ${lead} before the last capture does.`);
+  const nameHosts = (/** @type {SearchResult} */ { missing }) => {
+    const uncaptured = missing.filter((range) => range.reason === "not_captured" && range.end >= latest_end);
+    const hosts = new Set(uncaptured.filter((range) => range.start <= end).map((range) => range.host));
+    if (hosts.size > 0) note.append(` Shortest: ${[...hosts].join(", ")}.`);
+  };
+  const showError = (/** @type {unknown} */ error) => note.append(createErrorNotice(error));
+  fetchJSON("search", new URLSearchParams({ start: end, end: latest_end }), signal).then(nameHosts, showError);
+  return note;
 }
 
 /**
@@ -64,6 +85,7 @@ function createCoverageMap(site, result) {
     "h1",
     {},
     `${formatNumber(coveredCount)} of ${formatCount(hosts.length, "captured host")} fully covered`,
+    createSpan("muted", ` from ${formatTime(result.start, getTimeZone())} to ${formatTime(result.end, getTimeZone())}`),
   );
   const note = createBlock(
     "muted",

@@ -9,19 +9,20 @@ import { formatConfidence, formatDuration, formatFields, formatTime, formatValue
 import { createRuleText, describeRuleStep } from "./rules.js";
 import {
   findSharedOrigin,
+  findUnsent,
   formatType,
   getCauseMarker,
   hasCaptureGap,
   isEstimated,
   isUncertain,
   labelSymbols,
-  listPath,
 } from "./trace-tree.js";
 
 /** @type {Record<string, string>} */
 const labelDescriptions = {
   observed: "A tap captured this message.",
   inferred: "No tap can see this step, since it stays inside one host. It and its times come from the model.",
+  not_sent: "The model implies this message, and it never left its host.",
   gap: "This message crossed the wire, and every tap missed it. Its content is unknown.",
 };
 
@@ -38,6 +39,7 @@ export function createDetails(tree, node, options, references) {
     const target = tree.nodesByID.get(id ?? "");
     return target && references.createLink({ step: id }, `${formatType(target)} (${id})`);
   };
+  const unsent = findUnsent(node);
   const after = step?.after.filter((id) => id !== step.parent) ?? [];
   const parentConfidence = step && createSpan("muted", ` ${formatConfidence(step.confidence)} likely`);
   const timelineLink = step && options.buildTimelineLink?.(step);
@@ -48,12 +50,13 @@ export function createDetails(tree, node, options, references) {
       createSpan(`badge ${label}`, `${labelSymbols[label]} ${label}`),
       ...createBadges(node, getCauseMarker(tree, node)),
     ),
-    createElement("p", { class: "muted" }, labelDescriptions[label]),
+    createElement("p", { class: "muted" }, labelDescriptions[unsent ? "not_sent" : label]),
     createList({
       From: createSpan("", from.component, from.host && createSpan("muted", ` on ${from.host}`)),
       To: createSpan("", to.component, to.host && createSpan("muted", ` on ${to.host}`)),
       Parent: node.parent && createSpan("", createNodeLink(node.parent.id), isUncertain(node) && parentConfidence),
-      Confidence: step?.label === "inferred" && formatConfidence(step.confidence),
+      Confidence: (unsent || label === "inferred") && formatConfidence((unsent ?? step)?.confidence ?? 0),
+      Rule: unsent?.rule,
       After: after.length > 0 && createBlock("scroll after", ...after.map(createNodeLink)),
       Timeline:
         timelineLink && createElement("a", { href: timelineLink, class: "related" }, "other requests at this time"),
@@ -62,6 +65,7 @@ export function createDetails(tree, node, options, references) {
       "Cause",
       createCause(tree, node === tree.cause ? tree.failure?.step : step, createNodeLink, references),
     ),
+    createSection("Outcome", references.createOutcomeNotes(node)),
     createSection("What else may have happened", createAlternatives(node, options, references)),
     ...(step ? createStepSections(tree, step, options) : []),
     createSection(
@@ -121,8 +125,7 @@ function createAlternatives(node, { rules }, references) {
   if (alternatives.length > 0 || !isUncertain(node)) return alternatives;
   /** @type {Child[]} */
   let reason = ["No single alternative is likely. The search was limited, or a capture range nearby is missing."];
-  const related = [...listPath(node.parent).reverse(), ...(node.parent?.children ?? [])];
-  const source = related.find((other) => other.step?.alternatives && other.from.host === node.from.host);
+  const source = node.parent?.step?.alternatives && node.parent;
   if (step?.rule === "unmodeled") {
     reason = ["No rule explains this message, so it may belong to another request of its sender."];
   } else if (source) {

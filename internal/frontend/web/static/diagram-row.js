@@ -5,6 +5,8 @@
 import { createBlock, createElement, createShape, createSpan, setPixels } from "./dom.js";
 import { formatConfidence, formatCount, formatDuration, formatFields } from "./format.js";
 import {
+  findEndOfWait,
+  findUnsent,
   formatEndpoints,
   formatType,
   hasCaptureGap,
@@ -47,7 +49,7 @@ export function createRow(row, layout, geometry, onExpand) {
   const classes = [
     "row",
     node.label,
-    isFailure(node) && "failure",
+    (isFailure(node) || node.step?.delivery === "not_delivered") && "failure",
     isUncertain(node) && "uncertain",
     row.isCausal && "causal",
   ];
@@ -95,12 +97,13 @@ function createSummary({ node, depth, collapsedCount, causeMarker }, onExpand) {
 export function createBadges(node, causeMarker) {
   const { step } = node;
   const causeBadge = causeMarker && createSpan("badge cause", causeMarker);
-  if (!step) return [causeBadge];
+  if (!step) return [causeBadge, findUnsent(node) && createSpan("badge failure", "✕ not sent")];
   return [
     causeBadge,
     step.failure &&
       (!causeMarker || step.outcome !== undefined) &&
       createSpan("badge failure", `✕ ${step.outcome?.replaceAll("_", " ") ?? "failure"}`),
+    step.outcome_candidates && createSpan("badge warning", "outcome uncertain"),
     step.recovered && createSpan("badge", "recovered"),
     step.delivery &&
       createSpan("badge warning", step.delivery === "not_delivered" ? "not delivered" : "delivery unknown"),
@@ -140,7 +143,7 @@ function createArrow(node, { centers, laneWidth, availableWidth }, rowHeight) {
   const endX = head === "cross" ? receiverX - (direction * laneWidth) / 3 : receiverX;
   const isLoop = node.from === node.to;
   const [left, right] = [Math.min(startX, endX), isLoop ? startX + 14 : Math.max(startX, endX)];
-  const text = node.step ? formatFields(node.step) : "missed by every tap";
+  const text = node.step ? formatFields(node.step) : findUnsent(node) ? "not sent" : "missed by every tap";
   const isAbove = text !== "" && rowHeight >= rowHeights[""] && right - left > text.length * characterWidth + 20;
   const y = isAbove || isLoop ? rowHeight / 2 + 5 : rowHeight / 2;
   const line = isLoop ? `M${startX},${y - 10}h8a5,5 0 0 1 0,10h-8` : `M${startX},${y}H${endX}`;
@@ -159,19 +162,21 @@ function createArrow(node, { centers, laneWidth, availableWidth }, rowHeight) {
 }
 
 /**
- * A bar runs from the send of a call to the receipt of its reply, and for any other message to its own receipt.
+ * A bar runs from the send of a call to the receipt of its reply or the end of its wait, and for any other message to
+ * its own receipt.
  * @param {TraceNode} node
  * @param {number} width
  * @param {Geometry} geometry
  */
 function createBar(node, width, { rowHeight, waterfallDuration }) {
   const reply = node.children.find((child) => child.step?.kind === "reply");
-  const end = (reply ?? node).receiveTime;
+  const endOfWait = reply ? undefined : findEndOfWait(node);
+  const end = endOfWait ?? (reply ?? node).receiveTime;
   const [left, right] = [node.time, end].map((time) => 4 + Math.min(time / waterfallDuration, 1) * (width - 10));
-  const estimate = isEstimated(node.step, "send") || isEstimated((reply ?? node).step, "receive") ? "~" : "";
+  const estimate = endOfWait || isEstimated(node.step, "send") || isEstimated((reply ?? node).step, "receive") ? "~" : "";
   const latency =
     reply?.step?.delivery === "not_delivered" ? "reply not delivered" : estimate + formatDuration(end - node.time);
-  const text = [reply && latency, node.step && formatFields(node.step)];
+  const text = [(reply || endOfWait) && latency, node.step && formatFields(node.step)];
   const size = { width: Math.max(2, right - left), height: rowHeight / 2 };
   return [
     createShape("rect", { class: "line span", x: left, y: rowHeight / 4, ...size }),

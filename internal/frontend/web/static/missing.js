@@ -41,6 +41,7 @@ export function describeReason({ reason, detail }) {
 export function isBeyondCaptures(range, site) {
   if (!site?.earliest_start || !site.latest_end || !["not_captured", "not_flushed"].includes(range.reason))
     return false;
+  if (range.detail) return false;
   return (
     Math.min(measureDuration(site.earliest_start, range.end), measureDuration(range.start, site.latest_end)) <=
     edgeTolerance

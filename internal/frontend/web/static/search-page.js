@@ -41,6 +41,7 @@ export async function loadSearchPage(signal) {
     createInput("responsible", "Responsible", { suggestions: site.components }),
     createInput("cause", "Cause", { suggestions: site.types }),
     createInput("cause_component", "Cause in", { suggestions: site.components }),
+    createInput("cause_outcome", "Cause outcome", { placeholder: "timeout" }),
     createInput("host", "Host", { suggestions: site.captured_hosts }),
     createInput("field", "Fields", { placeholder: "name=value" }),
   ]);
@@ -159,11 +160,15 @@ function createCauses(result) {
   const createCauseTable = (/** @type {CauseCount[]} */ entries) =>
     createTable(["By root cause", "Origin", "Component", "First", "Last", "Example"], entries.map(createCells));
   const card = createBlock("card causes");
-  const showAll = () => setChildren(card, [createCauseTable(causes)]);
+  const unlistedCount = causes.reduce((rest, { count }) => rest - count, result.total);
+  const remainder =
+    unlistedCount > 0 && createBlock("muted", `${formatCount(unlistedCount, "finding")} with another cause, or none`);
+  const showAll = () => setChildren(card, [createCauseTable(causes), remainder]);
   setChildren(card, [
     createCauseTable(causes.slice(0, maxListedCauses)),
     causes.length > maxListedCauses &&
       createElement("button", { class: "link", click: showAll }, `${causes.length - maxListedCauses} more`),
+    remainder,
   ]);
   return causes.length > 0 && card;
 }

@@ -39,7 +39,7 @@ export async function loadTracePage(signal) {
   const menu = createBlock(
     "card menu",
     ...downloads,
-    createSpan("muted", "Trace ", createElement("code", {}, trace.id)),
+    createSpan("muted", "Trace ", createElement("code", {}, parameters.get("id") ?? trace.id)),
     createSpan("muted", "Model ", createElement("code", {}, model_version)),
   );
   const view = new TraceView(trace, {

@@ -14,7 +14,7 @@ import {
   formatValue,
   measureDuration,
 } from "./format.js";
-import { findSharedOrigin, formatType, labelSymbols, uncertainBelow } from "./trace-tree.js";
+import { findSharedOrigin, findUnsent, formatType, labelSymbols, uncertainBelow } from "./trace-tree.js";
 
 /** @type {Record<string, string>} */
 const outcomeDescriptions = {
@@ -41,13 +41,15 @@ function describeEndpoints({ from, from_host, to, to_host }) {
  * @param {TraceNode} node
  * @returns {Reference}
  */
-function getReference({ id, step, label, from, to }) {
+function getReference(node) {
+  const { id, step, label, from, to } = node;
   const hosts = { from_host: from.host || "?", to_host: to.host || "?" };
-  return { type: "lost message", from: from.component, to: to.component, ...hosts, ...step, step: id, label };
+  return { type: formatType(node), from: from.component, to: to.component, ...hosts, ...step, step: id, label };
 }
 
 /** @param {TraceNode | undefined} node */
 function describeDelivery(node) {
+  if (findUnsent(node)) return " was not sent";
   if (node?.step?.delivery === "not_delivered") return "; the network did not deliver it";
   const lacksReply = node?.children.some(({ step }) => step?.kind === "reply" && step.delivery === "not_delivered");
   return lacksReply ? "; the network did not deliver its reply" : "";
@@ -98,6 +100,26 @@ export class References {
       this.createLink(candidate, describeMessage(candidate)),
       createSpan("muted", `${describeEndpoints(candidate)} (${candidate.label}${location})`),
     );
+  }
+
+  /**
+   * Returns the possible outcomes of node, and what blocked it.
+   * @param {TraceNode | undefined} node
+   */
+  createOutcomeNotes(node) {
+    const outcomes = node?.step?.outcome_candidates?.map(
+      ({ outcome, confidence }) => `${outcome.replaceAll("_", " ")} ${formatConfidence(confidence)}`,
+    );
+    const notes = outcomes ? [`Possible outcomes: ${outcomes.join(", ")}`] : [];
+    const blocked = (node?.step ?? findUnsent(node))?.blocked;
+    if (blocked) {
+      const { timeZone } = this.#options;
+      const subject = [blocked.component, blocked.host].filter(Boolean).join(" on ");
+      const end = blocked.end ? ` to ${formatTime(blocked.end, timeZone)}` : "";
+      const reason = blocked.reason.replaceAll("_", " ");
+      notes.push(`Blocked by ${subject} (${reason}) from ${formatTime(blocked.start, timeZone)}${end}`);
+    }
+    return notes.map((note) => createBlock("reason", note));
   }
 
   /** @param {Link} link */
@@ -239,6 +261,7 @@ export function createTraceSummary(tree, references, { timeZone, actions, isPart
   const text = createBlock(
     "summary-text",
     headline,
+    ...references.createOutcomeNotes(tree.cause ?? tree.failure),
     ...(tree.cause?.step?.links ?? []).map((link) => references.createReason(link)),
     ...(candidates.length > 1 ? candidates.map((candidate) => references.createCandidate(candidate)) : []),
     ...createPlacements(tree.trace.placements ?? [], timeZone),

@@ -79,7 +79,7 @@ function createNodes(trace) {
         label: "gap",
         gaps: [gap],
         from: findLane(gap.from),
-        to: findLane(gap.to),
+        to: findLane(gap.to, gap.to_host),
         time,
         receiveTime: time,
       });
@@ -106,7 +106,7 @@ export function findSharedOrigin({ nodesByID }, failure) {
  * @param {TraceNode} node
  */
 export function getCauseMarker(tree, node) {
-  if (node !== tree.cause) return "";
+  if (node !== tree.cause || tree.failure?.step?.recovered) return "";
   return findSharedOrigin(tree, tree.failure?.step) ? "from the shared call" : "cause";
 }
 
@@ -140,11 +140,44 @@ export function isEstimated(step, time) {
 }
 
 /**
- * A message that the network lost is a finding about the application, and no gap in the captures.
+ * A message that the network lost, or that was not sent, is a finding about the application, and no gap in the captures.
  * @param {TraceNode} node
  */
 export function hasCaptureGap({ gaps }) {
-  return gaps.some((gap) => gap.reason !== "network_loss");
+  return gaps.some((gap) => !["network_loss", "not_sent"].includes(gap.reason));
+}
+
+/**
+ * Returns the gap of a node that stands for a message which never left its host.
+ * @param {TraceNode | undefined} node
+ */
+export function findUnsent(node) {
+  return node?.gaps.find((gap) => gap.reason === "not_sent");
+}
+
+/**
+ * Returns step without what inference has concluded, as in explain --observed-only.
+ * @param {Step} step
+ * @returns {Step}
+ */
+export function removeInference(step) {
+  const { outcome, abort, type } = step;
+  const isInferred = outcome === "timeout" || (outcome === "aborted" && !abort) || (type === "unknown" && !outcome);
+  const causeNames = ["cause", "cause_confidence", "cause_candidates", "links", "blocked", "recovered"];
+  const names = [...causeNames, "alternatives", ...(isInferred ? ["failure", "outcome", "outcome_candidates"] : [])];
+  return { ...step, ...Object.fromEntries(names.map((name) => [name, undefined])), after: [], confidence: 1 };
+}
+
+/**
+ * Returns when the caller of a failed call stopped waiting, if the trace shows that.
+ * @param {TraceNode} node
+ */
+export function findEndOfWait(node) {
+  const { id, step, time, parent } = node;
+  if (step?.abort) return time + measureDuration(step.send_time, step.abort.time);
+  if (!step?.outcome && !findUnsent(node)) return undefined;
+  const later = parent?.children.filter((other) => other.time > time) ?? [];
+  return later.find((other) => other.step?.after.includes(id) || other.step?.kind === "reply")?.time;
 }
 
 /** @param {TraceNode} node */
@@ -154,12 +187,12 @@ export function isUncertain({ step }) {
 
 /** @param {TraceNode} node */
 export function isFailure({ step }) {
-  return step?.failure === true || step?.delivery === "not_delivered";
+  return step?.failure === true;
 }
 
 /** @param {TraceNode} node */
 export function formatType(node) {
-  return node.step?.type ?? "lost message";
+  return node.step?.type ?? findUnsent(node)?.type ?? "lost message";
 }
 
 /** @param {TraceNode} node */

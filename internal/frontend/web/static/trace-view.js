@@ -8,7 +8,7 @@ import { createBlock, createElement, setChildren } from "./dom.js";
 import { createLegend } from "./legend.js";
 import { Toolbar } from "./toolbar.js";
 import { createTraceSummary, References } from "./trace-summary.js";
-import { buildTree, findCausalNodes, getCauseMarker, listPath } from "./trace-tree.js";
+import { buildTree, findCausalNodes, findUnsent, getCauseMarker, listPath, removeInference } from "./trace-tree.js";
 
 export class TraceView {
   #tree;
@@ -20,6 +20,9 @@ export class TraceView {
   #visibleNodes = new Set();
   #references;
   #toolbar;
+  #summary = createBlock("");
+  /** The steps by id, and the failure and its cause, whether or not they are shown. */
+  #conclusions;
   #details = createElement("aside", { class: "details", "aria-label": "Step details" });
   #diagram = new Diagram({
     onSelect: (node) => this.#selectNode(node),
@@ -75,14 +78,14 @@ export class TraceView {
       createBlock("diagram-pane", this.#diagram.element, createLegend()),
       this.#details,
     );
-    const summary = createTraceSummary(tree, this.#references, options);
+    this.#conclusions = { ...tree, stepsByID: new Map(trace.steps.map((step) => [step.id, step])) };
     const notice =
       hasChanged &&
       createBlock(
         "notice warning changed",
         "The trace has other steps than when this link was made, so its selection is not restored.",
       );
-    this.element = createBlock("trace-view", notice, summary, this.#toolbar.element, panes);
+    this.element = createBlock("trace-view", notice, this.#summary, this.#toolbar.element, panes);
     this.#diagram.restoreScroll(parameters.get("top"));
     this.#showNodes(decodeNodes(tree.nodes, parameters.get("rows")) ?? this.#listScope());
   }
@@ -141,7 +144,7 @@ export class TraceView {
 
   /** @param {TraceNode} node */
   #passesFilter(node) {
-    return !this.#state.observed || node.label !== "inferred";
+    return !this.#state.observed || (node.label !== "inferred" && !findUnsent(node));
   }
 
   /**
@@ -171,7 +174,27 @@ export class TraceView {
     return counts;
   }
 
+  /** Shows or hides all that inference has concluded, if the filter has changed. */
+  #applyObservedFilter() {
+    const [tree, { observed }] = [this.#tree, this.#state];
+    if (this.#summary.dataset.observed === observed) return;
+    const { stepsByID, failure, cause } = this.#conclusions;
+    [tree.failure, tree.cause] = observed ? [] : [failure, cause];
+    for (const node of tree.nodes) {
+      const step = stepsByID.get(node.id);
+      node.step = observed && step ? removeInference(step) : step;
+    }
+    const heading = "Observed steps and gaps only; their grouping into a trace is inferred";
+    const summary = observed
+      ? createBlock("trace-summary", createElement("h1", {}, heading), this.#options.actions)
+      : createTraceSummary(tree, this.#references, this.#options);
+    summary.dataset.observed = observed;
+    this.#summary.replaceWith(summary);
+    this.#summary = summary;
+  }
+
   #renderView() {
+    this.#applyObservedFilter();
     const [tree, state] = [this.#tree, this.#state];
     const selected = tree.nodesByID.get(state.step) ?? tree.nodes[0];
     const [nodes, collapsedCounts] = [this.#listNodes(), this.#countCollapsed()];

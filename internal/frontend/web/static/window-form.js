@@ -128,9 +128,11 @@ export async function loadWindowPage({ title, form, path, signal }, createConten
     if (path === "search") parameters.set("wait", wait);
     const result = await fetchJSON(path, parameters, signal);
     const isIndexing = result.missing.some((/** @type {Missing} */ range) => range.reason === "not_indexed");
+    const { earliest_start = "", latest_end = "" } = knownSite;
+    const reachesBeyond = result.start < earliest_start || result.end > latest_end;
     setChildren(results, [
       isIndexing && indexingNotice,
-      createMissingNotice(result.missing, getTimeZone(), knownSite),
+      createMissingNotice(result.missing, getTimeZone(), reachesBeyond ? knownSite : undefined),
       ...createContent(result),
     ]);
     if (isIndexing) setTimeout(() => showResult(laterWait).catch(showError), refreshDelayMilliseconds);
