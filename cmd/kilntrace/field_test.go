@@ -46,18 +46,7 @@ func runFieldCommand(t testing.TB, arguments []string, statuses ...int) (output,
 }
 
 // openFieldBugs holds the known issue of each input that does not give its expected result.
-var openFieldBugs = map[string]string{
-	"ipv6-fallback-after-200-ms":     "unprofiled-retries",
-	"proxy-queues-requests":          "unprofiled-retries",
-	"proxy-reconnects-after-refusal": "unprofiled-retries",
-	"proxy-retries-after-503":        "unprofiled-retries",
-	"refusal-after-refused-ipv6":     "unprofiled-retries",
-
-	"container-bridge-on-any-interface": "translated-addresses",
-	"nat-of-both-addresses":             "translated-addresses",
-
-	"tcpdump-time-suffix": "time-suffix",
-}
+var openFieldBugs = map[string]string{}
 
 func TestFieldInputsGiveTheirExpectedResults(t *testing.T) {
 	var paths []string

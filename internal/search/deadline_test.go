@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/packets/packet"
@@ -74,17 +73,11 @@ func TestCallThatExpiresBeforeTheLearnedTimeoutIsAFinding(t *testing.T) {
 		addExpiredCall(site, "ServerError", 40*time.Millisecond, latency)
 		return countSiteTimeouts(t, site)
 	}
-	for _, latency := range []time.Duration{150 * time.Millisecond, 700 * time.Millisecond} {
-		if _, findingCount := countTimeouts(latency); findingCount != 1 {
-			t.Errorf("a reply after %s gives %d findings, expected 1", latency, findingCount)
+	for _, latency := range []time.Duration{70 * time.Millisecond, 150 * time.Millisecond, 700 * time.Millisecond} {
+		if stepCount, findingCount := countTimeouts(latency); stepCount != 1 || findingCount != 1 {
+			t.Errorf("a reply after %s gives %d timeout steps and %d findings, expected 1", latency, stepCount, findingCount)
 		}
 	}
-	stepCount, findingCount := countTimeouts(70 * time.Millisecond)
-	testutil.ExpectFailure(t, "span-deadlines", func(t testing.TB) {
-		if stepCount != 1 || findingCount != 1 {
-			t.Errorf("a reply before the learned timeout gives %d timeout steps and %d findings, expected 1", stepCount, findingCount)
-		}
-	})
 }
 
 func TestConnectTimeoutOfASpanDoesNotBoundTheWaitForAReply(t *testing.T) {
@@ -110,12 +103,10 @@ func TestUnprofiledTimeoutBeforeAFallbackIsAFinding(t *testing.T) {
 			checked.Errorf("after %s the traces state %d timeouts and the search lists %d, expected 1", timeout, stepCount, findingCount)
 		}
 	}
-	for _, timeout := range []time.Duration{5 * time.Millisecond, 20 * time.Millisecond, 100 * time.Millisecond} {
+	for _, timeout := range []time.Duration{5 * time.Millisecond, 20 * time.Millisecond, 100 * time.Millisecond, 500 * time.Millisecond, 5 * time.Second} {
 		checkFinding(t, timeout, timeout+200*time.Millisecond)
 	}
 	checkFinding(t, 5*time.Millisecond, 9*time.Millisecond)
-	testutil.ExpectFailure(t, "8.4", func(t testing.TB) { checkFinding(t, 500*time.Millisecond, 700*time.Millisecond) }) // neither does
-	testutil.ExpectFailure(t, "8.4", func(t testing.TB) { checkFinding(t, 5*time.Second, 5200*time.Millisecond) })
 }
 
 func TestCloseAfterATimeoutAddsNoCause(t *testing.T) {

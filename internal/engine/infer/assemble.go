@@ -114,6 +114,7 @@ type assembly struct {
 	solutions Solutions
 	parts     []part
 	tiles     []timeline.Tile // that the run may reach, sorted
+	visited   []timeline.Tile
 	// longWaits holds the ranges in which it may continue after a reply or a timeout; see extendLongWaits.
 	longWaits []timeline.Range
 	// members holds the trigger and the outbound calls and events, each from the partial run of its own tile.
@@ -133,20 +134,37 @@ func (a *assembly) assembleRun(source *decisions, start *storedRun) (*Run, error
 	if err := a.addPart(source, start, nil); err != nil {
 		return nil, err
 	}
-	visited := []timeline.Tile{source.tile}
-	for len(visited) < maxRunTiles {
-		next := slices.IndexFunc(a.tiles, func(tile timeline.Tile) bool { return !slices.Contains(visited, tile) })
+	a.visited = append(a.visited[:0], source.tile)
+	if err := a.visitTiles(); err != nil {
+		return nil, err
+	}
+	for {
+		run, err := a.buildRun()
+		if err != nil {
+			return nil, err
+		}
+		memberCount := len(a.members)
+		if err := a.followWait(a.findUnexplainedWait(run)); err != nil || len(a.members) == memberCount {
+			return run, err
+		}
+	}
+}
+
+// visitTiles adds the continuations in each of a.tiles that it has not visited yet.
+func (a *assembly) visitTiles() error {
+	for len(a.visited) < maxRunTiles {
+		next := slices.IndexFunc(a.tiles, func(tile timeline.Tile) bool { return !slices.Contains(a.visited, tile) })
 		if next < 0 && a.extendLongWaits() {
 			continue
 		} else if next < 0 {
 			break
 		}
-		visited = append(visited, a.tiles[next])
+		a.visited = append(a.visited, a.tiles[next])
 		if err := a.addContinuations(a.tiles[next]); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return a.buildRun()
+	return nil
 }
 
 // addContinuations adds the partial runs of a tile whose link is a member.

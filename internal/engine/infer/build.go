@@ -86,7 +86,7 @@ func (p *problem) buildNext(builder *lattice.Builder, source *batch, beams beamP
 	// Half of the share is available at once, and the rest in proportion to the progress.
 	available := share * (len(p.jobs) + source.nextJob) / (2 * len(p.jobs))
 	builder.Beam = beams.full
-	builder.Preference = next.preference
+	builder.Preference, builder.Run = next.preference, int32(next.run)
 	next.maxConfidence = 1
 	if source.work > available {
 		builder.Beam, next.maxConfidence = beams.reduced, approximateConfidence
@@ -117,6 +117,7 @@ func (p *problem) resetBuilders() {
 	for index := range p.builders {
 		p.builders[index].Reset()
 		p.builders[index].Window = &p.window
+		p.builders[index].Assigned = p.assignment.Events
 		p.builders[index].Trie = p.trie
 		p.builders[index].Conditions = p.conditions
 	}

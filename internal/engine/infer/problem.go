@@ -122,7 +122,7 @@ func (p *problem) addActiveRoots(extent *scope, starts []int32) {
 		event := &p.window.Events[index]
 		if isCause := index < firstContested && len(extent.causes) > 0 && extent.causes[event.Source]; isCause || index >= firstVisible {
 			p.addRoots(index, func(handler *program.Program) bool {
-				return (p.isInCore(index) || p.window.CanSendInFocus(event, handler, isCause)) &&
+				return (p.isInCore(index) || isCause && extent.waiting[event.Source] || p.window.CanSendInFocus(event, handler, isCause)) &&
 					!p.isLeaf(event, handler) && !p.isQuiet(event, handler)
 			})
 		}

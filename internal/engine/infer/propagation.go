@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"kilntrace/internal/engine/infer/lattice"
 	"kilntrace/internal/engine/infer/program"
 	"kilntrace/internal/model/wire"
 )
@@ -73,7 +74,7 @@ func (r *replayer) markRecovered() {
 			continue
 		}
 		for retry := call + 1; retry < len(r.steps) && !r.steps[call].Recovered; retry++ {
-			hasSucceeded := r.details[retry].reply != NoStep && r.findFailure(retry) == NoStep
+			hasSucceeded := r.details[retry].reply != NoStep && r.findFailure(retry) == NoStep || r.isSuperseded(call, retry)
 			r.setRecovered(call, (hasSucceeded || r.steps[retry].Recovered) && r.isRetry(call, retry))
 		}
 	}
@@ -86,6 +87,17 @@ func (r *replayer) markRecovered() {
 	for _, call := range revoked {
 		r.setRecovered(call, false)
 	}
+}
+
+// isSuperseded reports whether the later of two attempts overcame the failure of call, whatever its own reply: it reached the callee
+// after a failed connection, or it is a retry that the rule lacks and got another kind of reply.
+func (r *replayer) isSuperseded(call, later int) bool {
+	reply, event := r.details[later].reply, r.steps[call].Event
+	if reply == NoStep || r.findFailure(later) != reply {
+		return false
+	}
+	return event != nil && event.IsConnectionAttempt() || r.details[later].instruction == r.details[call].instruction &&
+		lattice.IsRetry(r.details[later].iteration) && r.steps[reply].Type != r.steps[r.findFailure(call)].Type
 }
 
 func (r *replayer) setRecovered(call int, isRecovered bool) {
@@ -153,7 +165,7 @@ func (r *replayer) isRetry(call, later int) bool {
 	}
 	areCaptured := first.Event != nil && second.Event != nil
 	earlier := r.describeFailure(later, &receivedFailure{step: r.findFailure(call), sender: call})
-	isSilentRetry := first.Aborted && instruction == r.details[call].instruction // by a client library, which no rule shows
+	isSilentRetry := instruction == r.details[call].instruction && (first.Aborted || lattice.IsRetry(r.details[later].iteration)) // no rule shows it
 	if !isSilentRetry && r.library.SendsRegardless(r.details[first.Parent].receiver.Handler, instruction, &earlier) {
 		return areCaptured && slices.Equal(first.Event.Fields, second.Event.Fields) && (first.To == second.To || hasArbitraryField(instruction, second.Event))
 	}

@@ -25,6 +25,8 @@ type scope struct {
 	causeMatches map[causeTile][]*wire.Event
 	traced       map[*wire.Event]bool
 	scanBudget   int
+	// waiting holds those of causes whose run may be in a wait that the model lacks.
+	waiting map[*wire.Event]bool
 	// explained holds the events of the runs that a first solution has found.
 	explained map[*wire.Event]bool
 	// replyTimes holds the received replies of indexedTiles.

@@ -42,15 +42,16 @@ func (p *problem) solveAssignment(extent *scope) {
 }
 
 // addRuns adds to a solved problem the runs that events of its window can start, unless it has them.
-func (p *problem) addRuns(starts []*wire.Event) {
+func (p *problem) addRuns(extent *scope, starts []*wire.Event) {
 	oldCount, isRoot := len(p.roots), map[int32]bool{}
 	for _, root := range p.roots {
 		isRoot[root.Event] = true
 	}
 	for _, start := range starts {
 		if index := p.window.FindEvent(start.Ref()); index != assign.None && !isRoot[index] {
+			isRoot[index] = true
 			p.addRoots(index, func(handler *program.Program) bool {
-				return p.window.CanSendInFocus(&p.window.Events[index], handler, true)
+				return extent.waiting[start] || p.window.CanSendInFocus(&p.window.Events[index], handler, true)
 			})
 		}
 	}
@@ -63,6 +64,9 @@ func (p *problem) addRuns(starts []*wire.Event) {
 		return
 	}
 	p.assignment.DecodeAdded(oldCount)
+	for index := 0; index < len(p.coreRequests) && len(extent.waiting) > 0; index++ {
+		delete(p.widened, p.coreRequests[index]) // the new runs are candidates too
+	}
 	p.improveAssignment()
 	p.widenSearch()
 }

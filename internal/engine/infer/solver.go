@@ -104,8 +104,12 @@ func (p *problem) solveTile(host deployment.HostIndex, tile timeline.Tile, obser
 		return nil, err
 	}
 	starts, err := extent.addCauses(append(unexplained, delayed...), true)
-	if len(extent.tiles) == tileCount {
-		p.addRuns(starts)
+	if err != nil {
+		return nil, err
+	}
+	waiting, err := extent.addWaitingRuns(&p.window, unexplained)
+	if starts = append(starts, waiting...); len(extent.tiles) == tileCount {
+		p.addRuns(extent, starts)
 	} else if len(starts) > 0 {
 		p.fillWindow(extent)
 		p.listRoots(extent)

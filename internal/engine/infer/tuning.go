@@ -46,6 +46,8 @@ const (
 	// maxTiles bounds the tiles that this search reads, and maxScans the events that it examines.
 	maxTiles = 48
 	maxScans = 500_000
+	// maxWaitScans bounds the events that are searched for the other end of a wait whose length nothing bounds.
+	maxWaitScans = 10_000
 	// minLongWait is the typical delay from which its time alone makes an event a distant cause.
 	minLongWait = int64(time.Second)
 	// maxDistantTiles replaces maxTiles in findDistantCauses.

@@ -8,6 +8,7 @@ import (
 	"kilntrace/internal/engine/infer/delay"
 	"kilntrace/internal/engine/infer/lattice"
 	"kilntrace/internal/engine/infer/logspace"
+	"kilntrace/internal/model/wire"
 )
 
 // rebuildImplausible widens the lattices of the runs without a plausible path. It reports whether it replaced any.
@@ -21,13 +22,17 @@ func (p *problem) rebuildCandidateRuns() bool {
 	p.isSuspect = append(p.isSuspect[:0], make([]bool, len(p.roots))...)
 	isSuspect := p.isSuspect
 	p.eventRuns = p.eventRuns[:0]
+	var unexplained []*wire.Event
 	for _, index := range p.coreRequests {
 		if p.isUnexplained(index) && !p.widened[index] {
-			p.widened[index] = true
+			p.widened[index], unexplained = true, append(unexplained, p.window.Events[index].Source)
 			for _, run := range p.listCandidateRuns(&p.window.Events[index]) {
 				isSuspect[run] = true
 			}
 		}
+	}
+	for _, run := range p.listWaitingRuns(unexplained) {
+		isSuspect[run] = true
 	}
 	return p.rebuildLattices(isSuspect)
 }
@@ -161,7 +166,7 @@ func (p *problem) repairDeviations() (isRepaired bool) {
 			return logspace.Impossible
 		}
 		root := p.roots[run]
-		root.MayFail = true
+		root.MayFail, builder.Run = true, int32(run)
 		built, labels := builder.Build(root, maxLatticeWork/4)
 		spent, _, _ := builder.GetWork()
 		work += spent

@@ -186,11 +186,21 @@ func (p *Problem) scoreOwnEdges(lattice *Lattice, owner int32) []logspace.Score 
 }
 
 // Replace substitutes a lattice by a new one for the same run, unless that explains the run's present
-// events worse. It reports whether it did.
+// events worse, even with those that have no owner. It reports whether it did.
 func (p *Problem) Replace(index int, replacement Lattice) bool {
 	old := &p.Lattices[index]
 	replacement.Path = p.findBestPath(&replacement, p.scoreOwnEdges(&replacement, int32(index)))
-	if p.scorePath(&replacement, replacement.Path) < p.scorePath(old, old.Path)-logspace.Bit {
+	minScore := p.scorePath(old, old.Path) - logspace.Bit
+	if p.scorePath(&replacement, replacement.Path) < minScore {
+		// A far better path through unexplained events may have displaced the present one.
+		replacement.Path = p.findBestPath(&replacement, p.scoreEdges(&replacement, func(event *Event) logspace.Score {
+			if event.Owner != int32(index) && event.Owner != None {
+				return logspace.Impossible
+			}
+			return -event.Unexplained
+		}))
+	}
+	if p.scorePath(&replacement, replacement.Path) < minScore {
 		return false
 	}
 	p.setOwner(old, old.Path, None)

@@ -119,7 +119,7 @@ func (b *Builder) consumeQueuedCall(at *sendInstruction, s *state, found *match,
 			return result
 		}
 		s.addScore(logspace.Log(1 - probability))
-	case s.bounded && instruction.AssumedTimeout != nil && reply.Time > b.deadline:
+	case s.bounded && reply.Time > b.deadline:
 		b.assumeTimeoutOfWrite(s, instruction)
 		label.Outcome = program.Timeout
 		return b.addSuccessor(result, s, label.Event, &label)

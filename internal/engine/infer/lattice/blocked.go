@@ -19,8 +19,6 @@ const (
 	// it if such messages also use another flow.
 	blockedRouteScore  = -logspace.Bit / 2
 	bypassedRouteScore = -10 * logspace.Bit
-	// blockedTimeoutScore is the least log probability that a call to a blocked flow ends by a timeout that the model lacks.
-	blockedTimeoutScore = -3 * logspace.Bit
 	// minWriteShare is the probability below which a write is taken to lie outside a range.
 	minWriteShare = 1e-3
 )
@@ -163,7 +161,7 @@ func (b *Builder) writeToRoute(at *sendInstruction, s state, route *blockedRoute
 			end -= instruction.Timeout
 		}
 		addVariant(end, program.Timeout, func(s *state) { s.expireCall(instruction, timeout) })
-	case s.bounded && instruction.AssumedTimeout != nil && b.deadline-b.reorder < route.end:
+	case s.bounded && b.deadline-b.reorder < route.end:
 		addVariant(route.end, program.Timeout, func(s *state) { b.assumeTimeoutOfWrite(s, instruction) })
 	case !s.bounded && isOpen:
 		addVariant(route.end, program.NoMessage, func(s *state) { s.status = suspended })
@@ -180,8 +178,7 @@ func (b *Builder) writeToRoute(at *sendInstruction, s state, route *blockedRoute
 	return result
 }
 
-// assumeTimeoutOfWrite is assumeTimeout for a call that s writes to a blocked flow. No reply could arrive, so that is no rare outcome.
+// assumeTimeoutOfWrite is assumeTimeout for a call that s writes to a blocked flow.
 func (b *Builder) assumeTimeoutOfWrite(s *state, instruction *program.Instruction) {
 	b.assumeTimeout(s, instruction, &Event{&undetectedReply, Message{Time: min(s.clock.estimateTime(), b.deadline), Partner: assign.None}})
-	s.addScore(max(blockedTimeoutScore-instruction.AssumedTimeout.Score, 0))
 }

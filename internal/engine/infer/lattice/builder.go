@@ -81,6 +81,9 @@ type Builder struct {
 	// Preference, if not nil, guides the beam toward or away from an event, or excludes it.
 	// It is not part of the scores.
 	Preference func(event int32) logspace.Score
+	// Assigned, if not nil, holds the present owner of each event, and Run is the number of the run that is built.
+	Assigned   []assign.Event
+	Run        int32
 	Conditions Conditions
 	Beam       Beam
 
@@ -109,7 +112,10 @@ type Builder struct {
 	matches   []match
 	// droppedBits has a bit for each event that some state has dropped from its used set for its time.
 	droppedBits []uint64
-	isAncestor  []bool // scratch memory of followsEvent, by node
+	// tracedEvents holds the events on the paths to tracedNode, for followsEvent. isAncestor is its scratch memory, by node.
+	tracedEvents []int32
+	tracedNode   int32
+	isAncestor   []bool
 	// order, scans and scanned are the scratch memory of findMatches.
 	order   []int64
 	scans   []scan
@@ -159,7 +165,7 @@ func (b *Builder) Build(root Root, workLimit int) (assign.Lattice, []*Label) {
 		hashes.add(0)
 	}
 	b.floors, b.loopExits = noScores, noScores
-	b.nodeCount = 2
+	b.nodeCount, b.tracedNode = 2, assign.None
 	b.work = 0
 	b.isCut = false
 	b.reorder = reorderLimit

@@ -339,9 +339,11 @@ func (b *Builder) mayDropReplies(label *Label) bool {
 }
 
 // consumeBurst takes a state, whose clock is the time of the leader, to the end of all calls of the burst.
-// It reports whether that is possible. With dropsReplies, each call whose reply may be undelivered times out.
+// It reports whether that is possible. With dropsReplies, each call whose reply may be undelivered times out, or each
+// overdue one if the model has no timeout.
 func (b *Builder) consumeBurst(s *state, label *Label, dropsReplies bool) bool {
 	end, call := s.clock, label.Instruction
+	assumesTimeouts := dropsReplies && call.Timeout == 0
 	first, limit := label.Event, assign.None
 	if last := b.Window.Events[first].lastAnswered; last != assign.None {
 		first, limit = last, b.Window.Events[last].Next
@@ -349,12 +351,14 @@ func (b *Builder) consumeBurst(s *state, label *Label, dropsReplies bool) bool {
 	for member := first; member != limit; member = b.Window.Events[member].Next {
 		event := &b.Window.Events[member]
 		outcome := b.Window.FindOutcome(event, call, label.Latest)
-		if dropsReplies && b.Window.MayLackReply(event) {
+		if dropsReplies && !assumesTimeouts && b.Window.MayLackReply(event) {
 			outcome = call.FindOutcome(program.Timeout)
 			label.Outcome = program.Timeout
 		}
 		switch {
-		case s.bounded && b.canAssumeTimeout(call, event) && (outcome == nil || b.Window.Events[event.Partner].Time > b.deadline):
+		case s.bounded && b.canAssumeTimeout(call, event) && (outcome == nil || outcome.Type != program.Timeout) &&
+			(event.Partner == assign.None || b.Window.Events[event.Partner].Time > b.deadline),
+			assumesTimeouts && b.mayHaveExpired(s, call, event):
 			b.assumeTimeout(s, call, event)
 			end, label.Outcome = s.clock, program.Timeout
 		case event.Partner == assign.None && s.bounded && (outcome == nil || event.Time+call.Timeout-findTimeoutSlack(call) > b.deadline):

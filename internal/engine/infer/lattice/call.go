@@ -6,7 +6,6 @@ import (
 	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/delay"
 	"kilntrace/internal/engine/infer/program"
-	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
 
@@ -37,6 +36,18 @@ func (b *Builder) awaitReply(at *sendInstruction, s *state, label *Label, result
 func (b *Builder) endCall(at *sendInstruction, s *state, reply *Event, label *Label, result []state) []state {
 	call := &b.Window.Events[label.FindCall()]
 	instruction := at.instruction
+	isDiscarded := reply.Source != nil && reply.Source.IsDiscarded && instruction.Timeout == 0
+	// The time of a recovered reply is an estimate, so it may have arrived before the deadline.
+	isOutlasted := s.bounded && (isDiscarded || reply.Source != nil && reply.Time-2*reply.Uncertainty > b.deadline)
+	if s.bounded && (isDiscarded || reply.Time > b.deadline && b.canAssumeTimeout(instruction, call)) || b.mayHaveExpired(s, instruction, call) {
+		expired := *s
+		if !isDiscarded && reply.IsSuccess && b.hasSuccessfulCompetitor(label.Event, reply) {
+			expired.addScore(contestedTimeoutScore)
+		}
+		result = b.addAssumedTimeouts(&expired, *label, result)
+	} else {
+		isOutlasted = false
+	}
 	if timeout := instruction.FindOutcome(program.Timeout); timeout != nil && instruction.Timeout > 0 {
 		timeoutScore, replyScore := b.scoreTimeout(at, call, reply)
 		if timeoutScore.IsPossible() {
@@ -51,27 +62,15 @@ func (b *Builder) endCall(at *sendInstruction, s *state, reply *Event, label *La
 		}
 		s.addScore(replyScore)
 	}
-	isDiscarded := reply.Source != nil && reply.Source.IsDiscarded && instruction.AssumedTimeout != nil
-	if s.bounded && (isDiscarded || reply.Time > b.deadline && b.canAssumeTimeout(instruction, call)) {
-		expired := *s
-		b.assumeTimeout(&expired, instruction, call)
-		if !b.Beam.Exhaustive && !isDiscarded && reply.IsSuccess && reply.Time-2*reply.Uncertainty > b.deadline &&
-			b.hasSuccessfulCompetitor(label.Event, reply) {
-			expired.addScore(contestedTimeoutScore)
-		}
-		label.Outcome = program.Timeout
-		result = b.addSuccessor(result, &expired, label.Event, label)
-		// The time of a recovered reply is an estimate, so it may have arrived before the deadline.
-		if isDiscarded || reply.Origin != wire.Recovered || reply.Time-2*reply.Uncertainty > b.deadline {
-			return result
-		}
+	if isOutlasted {
+		return result
 	}
 	if reply.Source == nil && !s.bounded && label.Outcome != program.Timeout {
 		s.status = suspended
 		return b.addSuccessor(result, s, label.Event, label)
 	}
 	if reply.Source == nil {
-		if !s.bounded || !b.Beam.Exhaustive {
+		if !s.bounded || !b.Beam.Exhaustive || call.IsConnectionAttempt() {
 			return result
 		}
 		// The run continued, so the reply arrived and no tap shows it.
@@ -84,14 +83,6 @@ func (b *Builder) endCall(at *sendInstruction, s *state, reply *Event, label *La
 	return b.consumeReply(instruction, s, reply, label, result)
 }
 
-// canAssumeTimeout reports whether a timeout that the model lacks can have ended call before the run's reply.
-func (b *Builder) canAssumeTimeout(instruction *program.Instruction, call *Event) bool {
-	if instruction.AssumedTimeout == nil {
-		return false
-	}
-	return call.IsConnectionAttempt() || instruction.MayTimeOut && b.deadline-b.reorder-call.Time > instruction.CalleeDuration
-}
-
 // hasSuccessfulCompetitor reports whether a request that equals the run's trigger shortly precedes the event call, and succeeds
 // after reply. That request can have awaited the call.
 func (b *Builder) hasSuccessfulCompetitor(call int32, reply *Event) bool {
@@ -102,17 +93,9 @@ func (b *Builder) hasSuccessfulCompetitor(call int32, reply *Event) bool {
 	trigger, earlier := &events[events[b.reply].Partner], SelectIndexes(b.Window.Triggers, 0, call)
 	return slices.ContainsFunc(earlier[max(len(earlier)-maxCompetitorCount, 0):], func(index int32) bool {
 		other := &events[index]
-		return other.Partner != assign.None && events[other.Partner].IsSuccess && events[other.Partner].Time >= reply.Time &&
+		return other != trigger && other.Partner != assign.None && events[other.Partner].IsSuccess && events[other.Partner].Time >= reply.Time &&
 			other.Type == trigger.Type && other.To == trigger.To && slices.Equal(other.Source.Fields, trigger.Source.Fields)
 	})
-}
-
-// assumeTimeout ends a call that outlasts the run's reply by a timeout that the profile never showed.
-func (b *Builder) assumeTimeout(s *state, instruction *program.Instruction, call *Event) {
-	outcome := instruction.AssumedTimeout
-	s.clock = clock{{b.Trie.AfterOutbound, (call.Time + b.deadline) / 2, max(b.deadline-call.Time, 0) / 2}}
-	s.addScore(outcome.Score)
-	s.applyOutcome(outcome, true, b.deadline)
 }
 
 var noReply = Event{Message: Message{Time: delay.MaxTicks}}
@@ -130,12 +113,6 @@ func (b *Builder) consumeReply(call *program.Instruction, s *state, reply *Event
 	isAborted := reply.IsConnectionFailure()
 	if isAborted {
 		outcomes = call.Aborts
-		if b.mayRetry {
-			retrying := *s
-			retrying.isRetrying, label.Outcome = true, program.Aborted
-			retrying.addScore(silentRetryScore)
-			result = b.addSuccessor(result, &retrying, label.Event, label)
-		}
 	}
 	for index := range outcomes {
 		if outcome := &outcomes[index]; outcome.Type >= 0 || isAborted {
@@ -145,7 +122,7 @@ func (b *Builder) consumeReply(call *program.Instruction, s *state, reply *Event
 			} else {
 				guessed.addScore(max(outcome.Score, unknownReplyScore)) // the profile says little about a type that it lacks
 			}
-			if guessed.applyOutcome(outcome, outcome.Failure, reply.Time) {
+			if guessed.applyOutcome(outcome, outcome.Failure || reply.IsFailure, reply.Time) {
 				guessed.assignUnknownFields(outcome.Bindings)
 			}
 			label.Outcome = outcome.Type
@@ -161,35 +138,3 @@ func (b *Builder) consumeKnownReply(s *state, outcome *program.Outcome, call, re
 		s.assignFields(outcome.Bindings, b.Window.getTokens(&reply.Message))
 	}
 }
-
-// sendToOneRemote sends a message to any remote receiver. HTTP clients and proxies repeat a call whose connection
-// failed without telling the handler, so no rule has that step. An HTTP proxy tries each of its receivers once.
-func (b *Builder) sendToOneRemote(f *frame, instruction *program.Instruction, states []state) []state {
-	b.mayRetry = b.Window.faults.hasConnectionFailure
-	states = b.sendOnWire(f, instruction, deployment.UnknownComponent, states)
-	iteration, attemptCount := f.iteration, 2
-	if instruction.IsHTTP {
-		attemptCount = min(len(f.program.Targets[instruction.Index].Remote), maxSilentAttempts)
-	}
-	for attempt := 2; b.mayRetry; attempt++ {
-		b.mayRetry = attempt < attemptCount
-		var retrying []state
-		if states, retrying = b.extractStates(states, nil, func(s *state) bool { return s.isRetrying }); retrying == nil {
-			break
-		}
-		for index := range retrying {
-			retrying[index].isRetrying = false
-		}
-		waitAll(retrying, instruction.Delay)
-		f.iteration = retryIteration - iteration - uint8(attempt-2)*(retryIteration/maxSilentAttempts)
-		states = b.concatenateStates(states, b.sendOnWire(f, instruction, deployment.UnknownComponent, retrying))
-	}
-	b.mayRetry, f.iteration = false, iteration
-	return states
-}
-
-// maxSilentAttempts bounds the attempts of one such call.
-const maxSilentAttempts = 8
-
-// retryIteration gives a repeated call another Label.Iteration than the first.
-const retryIteration = 255

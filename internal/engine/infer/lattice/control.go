@@ -178,7 +178,7 @@ func (b *Builder) executeLoop(f *frame, instruction *program.Instruction, states
 	var result []state
 	outerIteration, outerExits := f.iteration, b.loopExits
 	for iteration := 1; len(states) > 0; iteration++ {
-		f.iteration = outerIteration*7 + uint8(iteration-1)
+		f.iteration = uint8((int(outerIteration)*7 + iteration - 1) % retryIteration)
 		firstLabel := int32(len(b.labels))
 		states, result = b.extractStates(b.executeBlock(f, instruction.Branches[0], states), result, isStopped)
 		if iteration >= instruction.MaxIterations {

@@ -26,6 +26,7 @@ func (b *Builder) sendHidden(f *frame, instruction *program.Instruction, receive
 	callee.detached = f.detached || instruction.Operation == program.Send
 	mark := len(b.callers)
 	labelIndex := b.addLabel(&label)
+	states = b.addAbandoningStates(f, instruction, states)
 	for index := range states {
 		s := &states[index]
 		callee.detached = callee.detached || s.fork != 0 || s.replied
@@ -34,8 +35,8 @@ func (b *Builder) sendHidden(f *frame, instruction *program.Instruction, receive
 		b.advanceState(s, assign.None, labelIndex)
 		b.enterActivation(s, callee, mark)
 	}
-	refused := b.refuseCall(instruction, states)
-	states = b.concatenateStates(refused, b.executeBlock(callee, receiver.Body, states))
+	refused, silent := b.refuseCall(instruction, states), b.suspendAbandoned(receiver, states)
+	states = b.concatenateStates(refused, b.concatenateStates(silent, b.executeBlock(callee, receiver.Body, states)))
 	for index := range states {
 		s := &states[index]
 		label.Action = b.leaveActivation(s, callee)
@@ -73,7 +74,9 @@ func (b *Builder) enterActivation(s *state, callee *frame, mark int) {
 	copy(entered.slots[program.LocalSlots:], s.slots[program.LocalSlots:])
 	passFields(&s.registers, call.Bindings, &entered, callee.program.Bindings)
 	s.previous = call.Type
-	if call.Operation == program.Call && call.Timeout == 0 && call.FindOutcome(program.Aborted) == nil {
+	if s.abandonsCall {
+		b.abandonCall(s, call, &entered)
+	} else if call.Operation == program.Call && call.Timeout == 0 && call.FindOutcome(program.Aborted) == nil {
 		s.clock = clock{} // the reply replaces it, so states that differ only here can merge
 	}
 	entered.caller = b.saveCaller(mark, &s.registers)
@@ -84,7 +87,7 @@ func (b *Builder) enterActivation(s *state, callee *frame, mark int) {
 func (b *Builder) leaveActivation(s *state, callee *frame) Action {
 	call, resumed := callee.call, b.callers[s.caller]
 	returnFields(&resumed, call.Bindings, &s.registers, callee.program.Bindings)
-	if call.Operation == program.Call && !s.replied {
+	if call.Operation == program.Call && !s.replied && !s.isAbandoned {
 		b.endUnansweredCall(s, call, &resumed)
 	}
 	s.registers = resumed
@@ -166,6 +169,9 @@ func (b *Builder) replyHidden(f *frame, instruction *program.Instruction, states
 			b.advanceState(s, assign.None, labelIndex)
 		} else {
 			b.advanceState(s, assign.None, faultIndex)
+		}
+		if s.isAbandoned {
+			continue
 		}
 		resumed := b.callers[s.caller]
 		if timeout != nil && f.call.Timeout > 0 && (b.mayFail || s.clock.canReach(resumed.clock.estimateTime()+f.call.Timeout)) {

@@ -248,10 +248,10 @@ func TestBestPath(t *testing.T) {
 		"no unknown timeout within the callee's duration": {
 			body: plain[1:], mined: true, events: "Request@1000 Move@1200 Refused@4500^0 Moved@7000^1", expected: "Move#1 deviate",
 		},
-		"no unknown timeout in a static handler": {
+		"an unknown timeout in a static handler": {
 			body:     plain[1:],
 			events:   "Request@1000 Move@1200 Refused@80000^0 Moved@90000^1",
-			expected: "deviate",
+			expected: "Move#1:timeout Refused#2",
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -133,11 +133,9 @@ func (b *Builder) endsBeforeDeadline(call *Event, instruction *program.Instructi
 	if instruction.Timeout > 0 && call.Time-call.Uncertainty+instruction.Timeout-findTimeoutSlack(instruction) <= b.deadline {
 		return true
 	}
-	if call.Partner == assign.None || b.Beam.Exhaustive && b.canAssumeTimeout(instruction, call) {
-		return b.Beam.Exhaustive
+	if call.Partner == assign.None {
+		return b.Beam.Exhaustive || b.canAssumeTimeout(instruction, call)
 	}
 	reply := &b.Window.Events[call.Partner]
-	// Too many runs can fail at once for each to get an exhaustive search.
-	return reply.Time-2*reply.Uncertainty <= b.deadline ||
-		b.reply != assign.None && b.Window.Events[b.reply].IsFailure && b.canAssumeTimeout(instruction, call)
+	return reply.Time-2*reply.Uncertainty <= b.deadline || b.canAssumeTimeout(instruction, call)
 }

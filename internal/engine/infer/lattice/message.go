@@ -4,6 +4,7 @@ import (
 	"kilntrace/internal/engine/infer/delay"
 	"kilntrace/internal/engine/infer/logspace"
 	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/deployment"
 )
 
 func waitAll(states []state, duration *delay.Delay) {
@@ -74,17 +75,7 @@ func (b *Builder) executeMessage(f *frame, instruction *program.Instruction, sta
 	} else if b.mayFail && instruction.Operation == program.Call && !instruction.FanoutAll && targets.Stream >= 0 {
 		joined = b.joinFailedCall(f, instruction, states)
 	}
-	states = b.beginMessage(f, instruction, states)
-	switch {
-	case instruction.FanoutAll && peerCount > 1:
-		states = b.sendToAll(f, instruction, states)
-	case len(targets.Hidden) == 0:
-		states = b.sendToOneRemote(f, instruction, states)
-	case peerCount == 1:
-		states = b.sendHidden(f, instruction, targets.Hidden[0], states)
-	default:
-		states = b.sendToOne(f, instruction, states)
-	}
+	states = b.sendWithRetries(f, instruction, b.beginMessage(f, instruction, states))
 	states = b.concatenateStates(joined, states)
 	if len(instruction.Branches) > 0 {
 		states = b.executeCases(f, instruction, states)
@@ -92,12 +83,26 @@ func (b *Builder) executeMessage(f *frame, instruction *program.Instruction, sta
 	return b.concatenateStates(skipped, states)
 }
 
+// sendAttempt sends the message of instruction once, after its delay.
+func (b *Builder) sendAttempt(f *frame, instruction *program.Instruction, states []state) []state {
+	targets := &f.program.Targets[instruction.Index]
+	switch peerCount := len(targets.Remote) + len(targets.Hidden); {
+	case instruction.FanoutAll && peerCount > 1:
+		return b.sendToAll(f, instruction, states)
+	case len(targets.Hidden) == 0:
+		return b.sendOnWire(f, instruction, deployment.UnknownComponent, states)
+	case peerCount == 1:
+		return b.sendHidden(f, instruction, targets.Hidden[0], states)
+	}
+	return b.sendToOne(f, instruction, states)
+}
+
 func (b *Builder) sendToOne(f *frame, instruction *program.Instruction, states []state) []state {
 	targets := &f.program.Targets[instruction.Index]
 	share := -logspace.Log(float64(len(targets.Remote) + len(targets.Hidden)))
 	var result []state
 	if len(targets.Remote) > 0 {
-		result = b.sendToOneRemote(f, instruction, b.copyStates(states, share+logspace.Log(float64(len(targets.Remote)))))
+		result = b.sendOnWire(f, instruction, deployment.UnknownComponent, b.copyStates(states, share+logspace.Log(float64(len(targets.Remote)))))
 	}
 	for _, receiver := range targets.Hidden {
 		result = b.concatenateStates(result, b.sendHidden(f, instruction, receiver, b.copyStates(states, share)))

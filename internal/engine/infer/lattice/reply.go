@@ -1,6 +1,8 @@
 package lattice
 
 import (
+	"slices"
+
 	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/program"
 	"kilntrace/internal/model/wire"
@@ -16,7 +18,12 @@ func (b *Builder) replyOnWire(f *frame, instruction *program.Instruction, states
 	}
 	reply := &b.Window.Events[b.reply]
 	if reply.Type != instruction.Type && reply.Origin != wire.Lost {
-		return states[:0]
+		// A failure that the profile lacks can have a reply of its own, such as status 504.
+		isSubstitute := reply.IsFailure && reply.Type >= 0 && instruction.Failure && f.program.Mined &&
+			!slices.ContainsFunc(f.program.Messages, func(other *program.Instruction) bool { return other.Type == reply.Type })
+		if states = keepStates(states, func(s *state) bool { return isSubstitute && s.failed }); len(states) == 0 {
+			return states
+		}
 	}
 	label := f.newLabel(Transmit, instruction, reply.To)
 	label.Event = b.reply

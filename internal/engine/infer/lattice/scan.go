@@ -23,7 +23,8 @@ func (b *Builder) findScan(s *state, stratum int) *scan {
 	for index := range b.scans {
 		if next := &b.scans[index]; next.anchor == s.clock[0].anchor {
 			other := next.state
-			if other.clock == s.clock && other.slots == s.slots && other.bounded == s.bounded && b.findStratum(other) == stratum {
+			if other.clock == s.clock && other.slots == s.slots && other.bounded == s.bounded && other.isDeferred == s.isDeferred && other.isRetrying == s.isRetrying &&
+				b.findStratum(other) == stratum {
 				return next
 			}
 		}
@@ -60,6 +61,12 @@ func (b *Builder) scanStream(at *sendInstruction, s *state, normalizer logspace.
 	content := b.boundContentScore(at, s)
 	// Only an uncertain event before earliest can match, so those do not count toward maxScan.
 	end := findFirstCandidate(stream.candidates, earliest) + maxScan*len(at.targets.Remote)
+	if s.clock.isWaiting() && (s.hasAssumedTimeout || s.isDeferred || s.isRetrying) {
+		end = len(stream.candidates)
+	}
+	if s.isDeferred {
+		content.mismatch = logspace.Impossible
+	}
 	candidates := stream.candidates[first:min(end, len(stream.candidates))]
 	limit := latest + stream.maxUncertainty
 	for position := 0; position < len(candidates) && normalizer+peak+content.highest >= threshold; position++ {
@@ -82,7 +89,7 @@ func (b *Builder) scanStream(at *sendInstruction, s *state, normalizer logspace.
 			continue
 		}
 		preference := b.scorePreference(entry.event)
-		if !preference.IsPossible() {
+		if !preference.IsPossible() || (s.isDeferred || s.isRetrying) && b.isTaken(entry.event) {
 			continue
 		}
 		timing := s.clock.measureTiming(event)
@@ -95,7 +102,7 @@ func (b *Builder) scanStream(at *sendInstruction, s *state, normalizer logspace.
 		}
 		found.score += b.scoreContent(at, s, &found)
 		total := found.score + found.timing
-		if total+preference < threshold || !total.IsPossible() {
+		if total+preference < threshold || s.isDeferred && found.score <= normalizer || !total.IsPossible() {
 			continue
 		}
 		b.scanned = append(b.scanned, found)
@@ -122,7 +129,7 @@ func countMismatches(candidates []candidate, expected valueFilter, limit delay.T
 // that host within the range of the loss.
 func (b *Builder) scanLosses(at *sendInstruction, s *state) {
 	losses := b.Window.streams[at.targets.Stream].losses
-	if len(losses) == 0 {
+	if len(losses) == 0 || s.isDeferred {
 		return
 	}
 	under := s.clock.findCurves(at.conditions.At(s.clock[0].anchor))

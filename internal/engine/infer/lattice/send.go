@@ -13,6 +13,8 @@ import (
 // sendOnWire sends a call or event to a receiver on another host.
 func (b *Builder) sendOnWire(f *frame, instruction *program.Instruction, to deployment.ComponentIndex, states []state) []state {
 	at := &sendInstruction{frame: f, instruction: instruction, targets: &f.program.Targets[instruction.Index], to: to}
+	readyCount := len(states)
+	states = b.addDeferredStates(at, states)
 	b.findMatches(at, states)
 	b.work, b.scanCount = b.work+b.scanCount/4, 0
 	result := b.allocateStates()
@@ -25,9 +27,11 @@ func (b *Builder) sendOnWire(f *frame, instruction *program.Instruction, to depl
 	for _, entry := range b.applyBeam(width) {
 		found := &b.matches[entry.index]
 		s := states[found.state]
+		s.isDeferred, s.isRetrying = false, false
 		s.addBias(b.scorePreference(found.event) - excess)
 		result = b.consumeMatch(at, &s, found, forkMark, result)
 	}
+	states = states[:readyCount]
 	result = b.writeToBlockedFlows(at, states, result)
 	if b.Beam.Exhaustive {
 		for index := range result {
@@ -36,7 +40,7 @@ func (b *Builder) sendOnWire(f *frame, instruction *program.Instruction, to depl
 	}
 	for index := range states {
 		s := &states[index]
-		if s.awaited != 0 {
+		if s.awaited != 0 || s.isRetrying {
 			continue
 		}
 		if b.Beam.Exhaustive && instruction.Operation == program.Send {

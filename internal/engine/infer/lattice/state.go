@@ -40,9 +40,10 @@ type variables struct {
 	bounded bool
 	// sentBurst: one edge has sent the current fanout to all its remote peers.
 	sentBurst bool
-	// isRetrying: the connection of the current call failed, and the client library sends it again.
-	isRetrying  bool
-	matchedCase int32 // 1 + the first case that the outcomes of the current call match; 0 is none
+	// isDeferred: the thread waits in a queue before its next message. abandonsCall: it will stop waiting for its next hidden call,
+	// whose callee then isAbandoned.
+	isDeferred, abandonsCall, isAbandoned bool
+	matchedCase                           int32 // 1 + the first case that the outcomes of the current call match; 0 is none
 }
 
 // configuration is everything that the future of a run depends on. Equal configurations merge.
@@ -64,6 +65,12 @@ type state struct {
 	lastLabel int32
 	// hasHiddenFailure: the best path to the state has a hidden failure or timeout.
 	hasHiddenFailure bool
+	// hasAssumedTimeout: that path has a timeout that the model lacks.
+	hasAssumedTimeout bool
+	// isRetrying: its next message on the wire repeats a call. sentEnd is 1 + the highest event that a path to the state has sent, and
+	// retriedEnd was its value at the latest retry.
+	isRetrying          bool
+	sentEnd, retriedEnd int32
 	// pending and bias accumulate since node, for the next edge.
 	pending, bias logspace.Score
 	// score is that of the best path to the state, with biases.
@@ -99,8 +106,9 @@ func (b *Builder) findExcess(states []state) logspace.Score {
 func (s *state) mergePath(other *state) {
 	s.lastLabel = max(s.lastLabel, other.lastLabel)
 	s.droppedEnd = max(s.droppedEnd, other.droppedEnd)
+	s.sentEnd, s.retriedEnd = max(s.sentEnd, other.sentEnd), max(s.retriedEnd, other.retriedEnd)
 	if other.score > s.score {
-		s.score, s.hasHiddenFailure = other.score, other.hasHiddenFailure
+		s.score, s.hasHiddenFailure, s.hasAssumedTimeout = other.score, other.hasHiddenFailure, other.hasAssumedTimeout
 	}
 }
 

@@ -34,9 +34,9 @@ const (
 	deviationScore = -20 * logspace.Bit
 	// failureDeviationScore is added if that leaves a failure reply unexplained, which is rare on any path.
 	failureDeviationScore = -10 * logspace.Bit
-	// contestedTimeoutScore is added outside an exhaustive search to an assumed timeout, if one of the maxCompetitorCount
+	// contestedTimeoutScore is added to an assumed timeout, if one of the maxCompetitorCount
 	// requests before the call can have awaited it. The timeout then gains too little to make that run deviate.
-	contestedTimeoutScore = -16 * logspace.Bit
+	contestedTimeoutScore = -24 * logspace.Bit
 	maxCompetitorCount    = 16
 	// minCoreSize is the number of simultaneous messages to distinct peers that separate sends hardly produce.
 	minCoreSize = 3
@@ -86,8 +86,15 @@ const (
 	maxHandlerSilence = 500 * delay.Millisecond
 	// unknownJoinScore is the log probability of joining an open call with the same key, if the model shows no sharing.
 	unknownJoinScore = -9 * logspace.Bit
-	// silentRetryScore is the log probability that a client library repeats a call whose connection failed.
-	silentRetryScore = -3 * logspace.Bit
+	// retryScore is the log probability that a failed call is repeated although its rule has no such step.
+	retryScore = -3 * logspace.Bit
+	// queueScore is that of a wait in a queue before a message, and hiddenStallScore that of a hidden callee that does not reply.
+	queueScore       = -8 * logspace.Bit
+	hiddenStallScore = -8 * logspace.Bit
+	// unstatedTimeoutScore is added to the latter if the structure states no timeout. toleratedTimeoutScore is added to a timeout that
+	// the model lacks if its run succeeds.
+	unstatedTimeoutScore  = -12 * logspace.Bit
+	toleratedTimeoutScore = -8 * logspace.Bit
 	// repeatedAbortScore is the log probability that a hidden call is aborted in an activation that has failed before:
 	// a component that has gone down refuses the retry too.
 	repeatedAbortScore = -3 * logspace.Bit

@@ -24,24 +24,26 @@ func (b *Builder) hasUsed(s *state, event int32) bool {
 		return true
 	}
 	// Each send can precede the previous one, and a caller resumes at its timeout, so a clock can go back without a limit.
-	return event < s.droppedEnd && b.isDropped(event) && b.followsEvent(s.node, event)
+	return (event < s.retriedEnd || event < s.droppedEnd && b.isDropped(event)) && b.followsEvent(s.node, event)
 }
 
 func (b *Builder) isDropped(event int32) bool { return b.droppedBits[event/64]>>(event%64)&1 != 0 }
 
 // followsEvent reports whether an edge that consumes event lies on a path to node.
 func (b *Builder) followsEvent(node, event int32) bool {
-	b.isAncestor = resizeFilled(b.isAncestor, b.nodeCount, false)
-	b.isAncestor[node] = true
-	for index := len(b.edges) - 1; index >= 0; index-- {
-		if edge := &b.edges[index]; b.isAncestor[edge.To] {
-			if edge.Event == event {
-				return true
+	if b.tracedNode != node {
+		b.isAncestor = resizeFilled(b.isAncestor, b.nodeCount, false)
+		b.isAncestor[node], b.tracedNode, b.tracedEvents = true, node, b.tracedEvents[:0]
+		for index := len(b.edges) - 1; index >= 0; index-- {
+			if edge := &b.edges[index]; b.isAncestor[edge.To] {
+				if b.isAncestor[edge.From] = true; edge.Event != assign.None {
+					b.tracedEvents = append(b.tracedEvents, edge.Event)
+				}
 			}
-			b.isAncestor[edge.From] = true
 		}
+		b.scanCount += len(b.edges) / 16
 	}
-	return false
+	return slices.Contains(b.tracedEvents, event)
 }
 
 // findFutureStreams returns the streams on which a later send can match the event that at has just sent, and those
@@ -53,10 +55,9 @@ func (b *Builder) findFutureStreams(at *sendInstruction, sent *Event) (forSent, 
 	}
 	peers := b.Window.listFanoutPeers(at.targets)
 	hasNextPeer := at.to != deployment.UnknownComponent && at.to != peers[len(peers)-1] && sent.Next == assign.None
-	mayRepeat := b.mayRetry && sent.Partner != assign.None && b.Window.Events[sent.Partner].IsConnectionFailure()
 	own := program.StreamSet(1) << (at.targets.Stream & 63)
 	switch {
-	case mayRepeat, hasNextPeer && (sent.Origin == wire.Lost || sent.isAmbiguous):
+	case hasNextPeer && (sent.Origin == wire.Lost || sent.isAmbiguous):
 		return forSent | own, forSent | own
 	case hasNextPeer:
 		return forSent, forSent | own
@@ -67,6 +68,7 @@ func (b *Builder) findFutureStreams(at *sendInstruction, sent *Event) (forSent, 
 // recordUse adds an event, which the state has just sent, to its used set. So that states can merge, it drops the
 // events that no later instruction can match, and those that are too early for the next one.
 func (b *Builder) recordUse(at *sendInstruction, s *state, consumed int32) {
+	s.sentEnd = max(s.sentEnd, consumed+1)
 	forSent, forEarlier := b.findFutureStreams(at, &b.Window.Events[consumed])
 	if forEarlier == 0 {
 		s.used, s.usedHash = usedSet{}, 0

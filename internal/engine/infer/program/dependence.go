@@ -83,7 +83,7 @@ func (l *Library) countRecoveries(steps []model.Step) (count int) {
 		}
 		earlierCount := failureCounts[step.Message]
 		for _, outcome := range step.Outcomes {
-			if l.isFailureOutcome(l.findType(outcome.Reply)) {
+			if l.IsFailureOutcome(l.findType(outcome.Reply)) {
 				failureCounts[step.Message] += outcome.Count
 			} else {
 				recoveredCount := min(outcome.Count, earlierCount)
@@ -95,7 +95,8 @@ func (l *Library) countRecoveries(steps []model.Step) (count int) {
 	return count
 }
 
-func (l *Library) isFailureOutcome(outcome wire.TypeIndex) bool {
+// IsFailureOutcome reports whether outcome is a failure type, Timeout or Aborted.
+func (l *Library) IsFailureOutcome(outcome wire.TypeIndex) bool {
 	return l.findFailureState(true, outcome) == hasJustFailed
 }
 
@@ -129,7 +130,7 @@ func (l *Library) countBaseline(handler *Handler, guards []guard) (result tally)
 	isTriggerFailure := l.Model.Types[handler.Trigger].Failure
 	for index := range guards {
 		result.appendGuard(guards[index].count(func(context *model.Decision) bool {
-			return context.Failed == isTriggerFailure && !l.isFailureOutcome(l.findType(context.Previous))
+			return context.Failed == isTriggerFailure && !l.IsFailureOutcome(l.findType(context.Previous))
 		}))
 	}
 	return result

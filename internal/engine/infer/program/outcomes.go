@@ -53,13 +53,13 @@ func (l *Library) compileOutcomes(handler *Handler, step *model.Step, call *Inst
 	call.IsHTTP = l.isHTTPType(call.Type)
 	call.InstanceFields = l.listInstanceFields(call.Type, step.Fields)
 	call.hasOnlyFailed = total > 1 && !slices.ContainsFunc(step.Outcomes, func(outcome model.Outcome) bool {
-		return outcome.Count > 0 && !l.isFailureOutcome(l.findType(outcome.Reply))
+		return outcome.Count > 0 && !l.IsFailureOutcome(l.findType(outcome.Reply))
 	})
 	call.Aborts = listAborts(call)
-	if step.Timeout == 0 {
-		score := assumedTimeoutScore - logspace.Log(float64(min(total+1, 256)))
-		call.AssumedTimeout = &Outcome{Type: Timeout, Score: score, Failure: true, Case: call.Aborts[0].Case}
-		call.MayTimeOut = handler.Mined
+	call.MayTimeOut = handler.Mined || step.Timeout == 0
+	for _, abort := range call.Aborts {
+		abort.Type = Timeout
+		call.AssumedTimeouts = append(call.AssumedTimeouts, abort)
 	}
 }
 

@@ -93,13 +93,13 @@ type Instruction struct {
 	Share float64
 	// Aborts lists how the handler can continue after the connection of a call failed.
 	Aborts []Outcome
-	// AssumedTimeout is set on a call without a known timeout. MayTimeOut: the rule is mined, so it may have one.
+	// AssumedTimeouts is Aborts for a timeout that the model lacks. MayTimeOut: the structure states none, so it may well have one.
 	// That would exceed CalleeDuration, the typical time of the callee's slowest profiled path.
-	AssumedTimeout *Outcome
-	MayTimeOut     bool
-	CalleeDuration delay.Ticks
-	Sharing        *Sharing     // nil unless activations can share the call
-	Retry          *Instruction // the call of the same type with which a case of a call begins, or nil
+	AssumedTimeouts []Outcome
+	MayTimeOut      bool
+	CalleeDuration  delay.Ticks
+	Sharing         *Sharing     // nil unless activations can share the call
+	Retry           *Instruction // the call of the same type with which a case of a call begins, or nil
 	// Branches holds the branches of a Choice or Parallel, the body of a Loop, or the cases of a Call.
 	Branches      [][]Instruction
 	MaxIterations int

@@ -107,12 +107,12 @@ func TestAbortContinuesWithTheLikeliestCase(t *testing.T) {
 	}
 }
 
-func TestOnlyAMinedCallMayHaveAnUnknownTimeout(t *testing.T) {
+func TestEveryCallMayHaveAnUnknownTimeout(t *testing.T) {
 	for _, mined := range []bool{false, true} {
 		source := fixture.NewModel(fixture.NewMove(), granted)
 		source.Rules[0].Mined = mined
 		call := &findFront(compileModel(t, source).Host(0)).Body[0]
-		if call.MayTimeOut != mined || call.CalleeDuration < 4*delay.Millisecond || call.CalleeDuration > 6*delay.Millisecond {
+		if !call.MayTimeOut || call.CalleeDuration < 4*delay.Millisecond || call.CalleeDuration > 6*delay.Millisecond {
 			t.Errorf("mined %t: MayTimeOut %t, CalleeDuration %d ticks; expected the point's 5 ms",
 				mined, call.MayTimeOut, call.CalleeDuration)
 		}

@@ -39,8 +39,13 @@ const (
 
 // Priors. Source: judgement. They weigh events that no profile counts, and only their order of magnitude matters.
 const (
-	// assumedTimeoutScore spreads an unknown timeout over three decades instead of the one range that the run allows.
+	// assumedTimeoutScore is the log probability that an overdue call times out, if the model has no timeout for it. earlyTimeoutScore is
+	// that of any other call, as under an inherited deadline.
 	assumedTimeoutScore = -3 * logspace.Bit
+	earlyTimeoutScore   = -11 * logspace.Bit
+	// A call is overdue after overdueFactor times its usual duration, plus minTimeout.
+	overdueFactor = 3
+	minTimeout    = 10 * delay.Millisecond
 	// keyedJoinScore is the log probability of joining an open call with the same key.
 	keyedJoinScore = -1 * logspace.Bit
 	// toleratedFailureOdds are the odds that a failed call causes a failure which its handler sends whatever its outcome.

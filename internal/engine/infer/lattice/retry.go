@@ -1,0 +1,86 @@
+package lattice
+
+import (
+	"kilntrace/internal/engine/infer/logspace"
+	"kilntrace/internal/engine/infer/program"
+)
+
+// Client libraries, proxies and handlers repeat a call that has failed, at once or after a backoff, and to any of its receivers. A
+// profile without that failure shows no such step, so every call has it.
+
+const (
+	// maxAttempts bounds the attempts of one call to another host. A fanout or a hidden call has two.
+	maxAttempts = 8
+	// retryIteration is the least Label.Iteration of a repeated call.
+	retryIteration = 192
+)
+
+// IsRetry reports whether iteration, a Label.Iteration, is that of a retry which its rule lacks.
+func IsRetry(iteration uint8) bool { return iteration >= retryIteration }
+
+// sendWithRetries is sendAttempt, repeated for the states in which the call has failed.
+func (b *Builder) sendWithRetries(f *frame, instruction *program.Instruction, states []state) []state {
+	if instruction.Operation != program.Call || !b.Beam.Exhaustive && !b.Window.faults.hasConnectionFailure {
+		return b.sendAttempt(f, instruction, states)
+	}
+	iteration, hadFailed := f.iteration, false
+	for index := range states {
+		hadFailed = hadFailed || states[index].failed
+	}
+	var result []state
+	for attempt := 0; len(states) > 0; attempt++ {
+		ended := b.sendAttempt(f, instruction, states)
+		states = nil
+		if attempt+1 < b.countAttempts(f, instruction) {
+			states = b.listRetryingStates(f, instruction, ended, hadFailed)
+		}
+		result = b.concatenateStates(result, ended)
+		f.iteration = retryIteration | (iteration*maxAttempts + uint8(attempt))
+	}
+	f.iteration = iteration
+	return result
+}
+
+// countAttempts returns how often the search lets an activation send call.
+func (b *Builder) countAttempts(f *frame, call *program.Instruction) int {
+	switch targets := &f.program.Targets[call.Index]; {
+	case len(targets.Hidden) == 0 && (!call.FanoutAll || len(targets.Remote) == 1):
+		return maxAttempts
+	case b.Beam.Exhaustive && (targets.Stream >= 0 || program.ListStreams(targets.Hidden) != 0):
+		return 2
+	}
+	return 1
+}
+
+// listRetryingStates returns the states that are about to repeat call, given those in which an attempt has ended. hadFailed: some
+// had failed before the first attempt. Outside an exhaustive search, only a failed connection is retried, and at once.
+func (b *Builder) listRetryingStates(f *frame, call *program.Instruction, ended []state, hadFailed bool) []state {
+	retrying, score := b.allocateStates(), retryScore
+	if len(f.program.Targets[call.Index].Hidden) > 0 {
+		score += retryScore // a retry by the callee gives the same packets
+	}
+	for index := range ended {
+		s := ended[index]
+		if s.status != running || s.hasHiddenFailure || !s.failed || hadFailed && !b.Window.Library.IsFailureOutcome(s.previous) ||
+			!b.Beam.Exhaustive && s.previous != program.Aborted {
+			continue
+		}
+		s.failed, s.matchedCase, s.isRetrying, s.retriedEnd = hadFailed, 0, true, s.sentEnd
+		if slot := call.Destination.Slot; slot != program.NoSlot {
+			s.slots[slot] = 0
+		}
+		s.addScore(score)
+		retrying = append(retrying, s)
+		if start, end := s.clock.estimateTime(), b.findWaitLimit(&s.registers); b.Beam.Exhaustive && end > start && !s.clock.isWaiting() {
+			b.waitWithin(&s.registers, start, end)
+			s.addScore(-logspace.Bit)
+			retrying = append(retrying, s)
+		}
+	}
+	if len(retrying) == 0 {
+		b.releaseStates(retrying)
+		return nil
+	}
+	waitAll(retrying, call.Delay)
+	return b.mergeStates(retrying)
+}

@@ -1,0 +1,52 @@
+package program
+
+import (
+	"slices"
+
+	"kilntrace/internal/engine/infer/delay"
+	"kilntrace/internal/engine/infer/logspace"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// IsOverdue reports whether wait is far longer than the call i usually takes.
+func (i *Instruction) IsOverdue(wait delay.Ticks) bool {
+	return (wait-minTimeout)/overdueFactor > i.CalleeDuration
+}
+
+// ScoreAssumedTimeout returns the log probability that the call i has a timeout of at most wait that the model lacks. The profile would
+// have shown one that usual calls reach.
+func (i *Instruction) ScoreAssumedTimeout(wait delay.Ticks) logspace.Score {
+	if i.Timeout == 0 && i.IsOverdue(wait) {
+		return assumedTimeoutScore
+	}
+	return earlyTimeoutScore
+}
+
+// hasStream reports whether isSelected holds for a stream that can hold the sent message.
+func (h *Host) hasStream(message *wire.Event, isSelected func(stream int32) bool) bool {
+	return slices.ContainsFunc(h.GetTraits(message.Type).Streams, func(stream int32) bool {
+		return (message.From == deployment.UnknownComponent || message.From == h.Streams[stream].From) && isSelected(stream)
+	})
+}
+
+// CanSend reports whether a run of handler can send message.
+func (h *Host) CanSend(handler *Program, message *wire.Event) bool {
+	return h.hasStream(message, func(stream int32) bool { return handler.Summary.Sends[stream] > 0 })
+}
+
+// MayHaveFailed reports whether a sent call has got a failure by the time now, or is still open and may have timed out. reply may be nil.
+func (h *Host) MayHaveFailed(call, reply *wire.Event, now int64) bool {
+	if reply != nil && reply.Time <= now {
+		return reply.Failure
+	}
+	wait := delay.FromNanoseconds(now - call.Time)
+	return h.hasStream(call, func(stream int32) bool {
+		return slices.ContainsFunc(h.Senders[stream], func(sender Sender) bool {
+			if sender.Timeout > 0 && !call.IsConnectionAttempt() {
+				return wait >= sender.Timeout
+			}
+			return sender.IsOverdue(wait)
+		})
+	})
+}

@@ -1,0 +1,61 @@
+package infer
+
+import (
+	"slices"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/model/wire"
+)
+
+// No tile can predict where a run continues after a wait that the model lacks. Such a run looks incomplete without that message, so the
+// tiles of its wait are then searched for one that it can have sent.
+
+// findUnexplainedWait returns the range in which the members of run leave room for such a message. It is empty if the model explains run.
+func (a *assembly) findUnexplainedWait(run *Run) (wait timeline.Range) {
+	start := &a.members[0]
+	if !start.event.Outbound && start.reply != nil {
+		if slices.ContainsFunc(run.Steps, func(step Step) bool { return step.Stall > 0 || step.TimedOut || step.Rule == UnmodeledRule }) {
+			wait = timeline.Range{Start: start.event.Time, End: start.reply.Time + staleStepDelay.Nanoseconds()}
+		}
+		return wait
+	}
+	for _, call := range a.members {
+		if call.event.Kind != wire.KindCall || call.instruction == nil || call.instruction.Timeout > 0 {
+			continue
+		}
+		end := call.event.Time + a.solver.library.Model.Parameters.MaxActivation
+		if call.reply != nil {
+			end = call.reply.Time
+		}
+		if a.parts[0].host.MayHaveFailed(call.event, nil, end) {
+			wait = wait.Hull(timeline.Range{Start: call.event.Time, End: end})
+		}
+	}
+	return wait
+}
+
+// followWait adds the parts of the run in those tiles of wait that hold a message which it can have sent.
+func (a *assembly) followWait(wait timeline.Range) error {
+	host, handler := a.parts[0].host, a.parts[0].moves[0].program
+	mayContinue := func(message wire.Event) bool {
+		return message.Outbound && message.Kind != wire.KindReply && wait.Contains(message.Time) && host.CanSend(handler, &message) &&
+			slices.ContainsFunc(a.members, func(member move) bool { return mayShareRun(member.event, &message) })
+	}
+	isBounded, budget := !a.members[0].event.Outbound && a.members[0].reply != nil, maxWaitScans
+	for tile := timeline.TileAt(wait.Start); tile.Range().Start < wait.End && (isBounded || budget > 0); tile++ {
+		if slices.Contains(a.tiles, tile) {
+			continue
+		}
+		observation, err := a.solutions.ReadObservation(tile, true)
+		if err != nil {
+			return err
+		}
+		if budget -= len(observation.Events); slices.ContainsFunc(observation.Events, mayContinue) {
+			a.addTiles(tile.Range().Start, tile.Range().Start)
+			if err := a.visitTiles(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
