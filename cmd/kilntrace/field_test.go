@@ -45,9 +45,6 @@ func runFieldCommand(t testing.TB, arguments []string, statuses ...int) (output,
 	return stdout.String(), stderr.String()
 }
 
-// openFieldBugs holds the known issue of each input that does not give its expected result.
-var openFieldBugs = map[string]string{}
-
 func TestFieldInputsGiveTheirExpectedResults(t *testing.T) {
 	var paths []string
 	for _, set := range []string{"field*", "everyday"} {
@@ -67,8 +64,6 @@ func TestFieldInputsGiveTheirExpectedResults(t *testing.T) {
 			testutil.NoError(t, json.Unmarshal(text, &expected))
 			if !hasEnvironment(expected.Environment) {
 				rerunWithEnvironment(t, expected.Environment)
-			} else if bug, isOpen := openFieldBugs[filepath.Base(directory)]; isOpen {
-				testutil.ExpectFailure(t, bug, func(t testing.TB) { checkFieldInput(t, directory, &expected) })
 			} else {
 				checkFieldInput(t, directory, &expected)
 			}
