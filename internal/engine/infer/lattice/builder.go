@@ -90,7 +90,6 @@ type Builder struct {
 	trigger, reply             int32
 	deadline, reorder          delay.Ticks
 	mayFail, isCut             bool
-	mayRetry                   bool           // the current call can be repeated
 	timerRate                  logspace.Score // firings per tick
 	usedEvents                 []int32
 	work, workLimit, scanCount int
