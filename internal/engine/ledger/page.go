@@ -7,7 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/dissect"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -46,12 +46,12 @@ type Hole struct {
 type Signal struct {
 	Flow Hash
 	Time int64
-	Kind decode.SignalKind
+	Kind dissect.SignalKind
 }
 
 // UndescribedMessage is the Kind of the Signal for the last message of an unknown type that has one call id in its tile. Its
 // Flow is the HashCall of the call that it would answer.
-const UndescribedMessage = decode.SignalKind(math.MaxUint8)
+const UndescribedMessage = dissect.SignalKind(math.MaxUint8)
 
 // Hash stands for a flow or a call. It is the same in every process, and has 28 bits, which take four bytes of a varint.
 type Hash uint32

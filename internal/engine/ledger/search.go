@@ -6,7 +6,8 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/dissect"
+	"kilntrace/internal/engine/dissect/rasta"
 	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
 )
@@ -22,7 +23,7 @@ const (
 // channels, the tap may hold only the slow copy of the call.
 func GetMaxReplyLead(event *wire.Event) int64 {
 	if event.ID.Flow.Transport == wire.RedundantUDP {
-		return decode.MaxChannelDelay
+		return rasta.MaxChannelDelay
 	}
 	return MaxClockStep
 }
@@ -150,18 +151,18 @@ func (s *replySearch) readSignals(signals []Signal) {
 	call := s.call
 	for _, signal := range signals {
 		isFromCaller, isFromCallee := signal.Flow == s.callerFlow, signal.Flow == s.calleeFlow
-		isRejected := signal.Kind == decode.Unreachable && isFromCaller && call.ID.Flow.Transport != wire.TCP
+		isRejected := signal.Kind == dissect.Unreachable && isFromCaller && call.ID.Flow.Transport != wire.TCP
 		switch {
 		case signal.Kind == UndescribedMessage:
 			if signal.Time >= call.Time && signal.Flow == HashCall(call.CallID, call.From, call.To) {
 				s.addDependency(s.source.DiagnoseUndescribedReply(call, timeline.TileAt(signal.Time)))
 			}
 		case signal.Time < call.Time-maxSignalLead || !isFromCaller && !isFromCallee:
-		case signal.Kind == decode.Close && isFromCaller:
+		case signal.Kind == dissect.Close && isFromCaller:
 			s.callerCloseTime = cmp.Or(s.callerCloseTime, signal.Time)
-		case signal.Kind == decode.Reset, signal.Kind == decode.Disconnect, signal.Kind == decode.Close && (s.callerCloseTime == 0 || s.isOrdered()):
+		case signal.Kind == dissect.Reset, signal.Kind == dissect.Disconnect, signal.Kind == dissect.Close && (s.callerCloseTime == 0 || s.isOrdered()):
 			s.searched.End = min(s.searched.End, max(signal.Time, call.Time)+MaxClockStep)
-		case signal.Kind == decode.Close || isRejected:
+		case signal.Kind == dissect.Close || isRejected:
 			s.closeTime = cmp.Or(s.closeTime, signal.Time)
 		}
 	}

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/engine/link"
+	"kilntrace/internal/engine/tapcheck"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
@@ -232,7 +232,7 @@ func (r *repair) diagnoseMovedAddress(segment *recoveredSegment) string {
 	for i, exchange := range r.readExchanges(requests) {
 		r.missing = append(r.missing, selectUnreadable(exchange.Missing)...)
 		if slices.ContainsFunc(exchange.Missing, func(m timeline.Missing) bool {
-			return decode.NamesAddress(m.Detail, atPeer.Flow.Destination.Addr())
+			return tapcheck.NamesAddress(m.Detail, atPeer.Flow.Destination.Addr())
 		}) {
 			return fmt.Sprintf(
 				"the traffic of its address %s is in the capture of %s; list that address under both hosts in deployment.yaml",

@@ -3,7 +3,7 @@ package observe
 import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/codec"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/dissect"
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/model/deployment"
@@ -277,7 +277,7 @@ func (d *deltaCoder) codeValue(c *codec.Coder, value *wire.Value) {
 
 func (d *deltaCoder) codeReset(c *codec.Coder, reset *wire.Message) {
 	if d.isDecoding {
-		*reset = newReset(decode.Signal{})
+		*reset = newReset(dissect.Signal{})
 	}
 	c.CodeBool(&reset.Outbound)
 	d.codeFlow(c, &reset.ID.Flow, reset.Outbound)

@@ -8,7 +8,7 @@ import (
 	"unsafe"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/dissect"
 	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -99,16 +99,16 @@ func mergeLostEvents(sources []*wire.Event, lost []wire.Event) wire.Arena {
 	return arena
 }
 
-func listResets(signals []decode.Signal) (resets []wire.Message) {
+func listResets(signals []dissect.Signal) (resets []wire.Message) {
 	for _, signal := range signals {
-		if signal.Kind == decode.Reset || signal.Kind == decode.IdleReset || signal.Kind == decode.Disconnect {
+		if signal.Kind == dissect.Reset || signal.Kind == dissect.IdleReset || signal.Kind == dissect.Disconnect {
 			resets = append(resets, newReset(signal))
 		}
 	}
 	return resets
 }
 
-func newReset(signal decode.Signal) wire.Message {
+func newReset(signal dissect.Signal) wire.Message {
 	return wire.Message{
 		ID: wire.ID{Flow: signal.Flow}, Time: signal.Time, Peer: signal.Peer, Outbound: signal.Outbound,
 		Type: wire.UnknownType, From: deployment.UnknownComponent, To: deployment.UnknownComponent,

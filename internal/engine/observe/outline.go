@@ -5,6 +5,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/dissect"
 	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/model/wire"
 )
@@ -30,7 +31,7 @@ func (r *reader) outlineLosses(tile timeline.Tile) ledger.Losses {
 		losses.Holes[i].IsExplained = r.readLosses(timeline.TileAt(hole.Span.End - 1)).isExplained[hole]
 	}
 	for _, signal := range r.readMessages(tile).Signals {
-		if signal.Kind != decode.Heartbeat && signal.Kind != decode.IdleReset {
+		if signal.Kind != dissect.Heartbeat && signal.Kind != dissect.IdleReset {
 			losses.Signals = append(losses.Signals, ledger.Signal{Flow: ledger.HashFlow(signal.Flow), Time: signal.Time, Kind: signal.Kind})
 		}
 	}

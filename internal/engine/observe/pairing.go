@@ -8,6 +8,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/dissect"
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/model/protocol"
@@ -88,7 +89,7 @@ type callSearch struct {
 
 // findCall skips the latest skipCount open calls with the key, which belong to earlier replies.
 func (s *callSearch) findCall(skipCount int) callLink {
-	isUnpaired := s.reply.CallID == decode.UnpairedCallID && s.findProtocol(s.reply.ID.Flow).Codec != protocol.Binary
+	isUnpaired := s.reply.CallID == dissect.UnpairedCallID && s.findProtocol(s.reply.ID.Flow).Codec != protocol.Binary
 	s.upper = s.reply.Time
 	if call := s.findSameTileCall(); call != nil {
 		return callLink{call: call.ShareRef()}

@@ -7,6 +7,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/dissect/rasta"
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/engine/link"
 	"kilntrace/internal/model/deployment"
@@ -169,7 +170,7 @@ func (p *peerTap) IsReply(protocolIndex int32, call, reply []byte) bool {
 
 // FindConfirmation implements link.Context.
 func (p *peerTap) FindConfirmation(connection *flow.Connection, sequence uint32) (int64, bool) {
-	return decode.FindRaSTAConfirmation(connection, sequence)
+	return rasta.FindConfirmation(connection, sequence)
 }
 
 // MayHaveOpenCall implements link.Context.

@@ -5,6 +5,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/dissect"
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
@@ -46,7 +47,7 @@ func (r *reader) addRejectedCalls(tile timeline.Tile, tap *decode.Tap) {
 }
 
 // selectQuoted returns those of sent whose datagram the error of signal quotes.
-func (r *reader) selectQuoted(sent []*wire.Event, signal decode.Signal) (quoted []*wire.Event) {
+func (r *reader) selectQuoted(sent []*wire.Event, signal dissect.Signal) (quoted []*wire.Event) {
 	direction := flow.Direction(convertBool(signal.Outbound))
 	for _, event := range sent {
 		connection := r.readRepairedPackets(timeline.TileAt(event.Time)).FindConnection(getOutboundFlow(signal.Flow, signal.Outbound))
@@ -60,13 +61,13 @@ func (r *reader) selectQuoted(sent []*wire.Event, signal decode.Signal) (quoted 
 
 // listDatagramErrors returns the ICMP errors for datagrams among the signals of tile. The first of a flow is preceded by the
 // errors in the previous tile that can concern the same datagrams.
-func (r *reader) listDatagramErrors(tile timeline.Tile, signals []decode.Signal) (selected []decode.Signal) {
+func (r *reader) listDatagramErrors(tile timeline.Tile, signals []dissect.Signal) (selected []dissect.Signal) {
 	for _, signal := range signals {
-		if signal.Kind != decode.Unreachable || signal.Flow.Transport != wire.UDP {
+		if signal.Kind != dissect.Unreachable || signal.Flow.Transport != wire.UDP {
 			continue
 		}
 		if start := signal.Time - burstRadius; start < tile.Range().Start &&
-			!slices.ContainsFunc(selected, func(other decode.Signal) bool { return other.Flow == signal.Flow }) {
+			!slices.ContainsFunc(selected, func(other dissect.Signal) bool { return other.Flow == signal.Flow }) {
 			for _, rejection := range r.readPackets(tile - 1).FindConnection(getOutboundFlow(signal.Flow, signal.Outbound)).Rejections {
 				if rejection.Time >= start && (rejection.Direction == flow.Outbound) == signal.Outbound {
 					earlier := signal
@@ -93,7 +94,7 @@ func listFlowEvents(flow wire.Flow, span timeline.Range, tiles ...[]wire.Event) 
 }
 
 // hasDatagramAfterError reports whether the receiver of signal.Flow sends on it within one tile length after signal.
-func (r *reader) hasDatagramAfterError(signal decode.Signal) bool {
+func (r *reader) hasDatagramAfterError(signal dissect.Signal) bool {
 	tile, direction := timeline.TileAt(signal.Time), flow.Outbound
 	if signal.Outbound {
 		direction = flow.Inbound

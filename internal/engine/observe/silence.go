@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/dissect/rasta"
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
 )
@@ -36,7 +36,7 @@ func (r *reader) diagnoseSilence(tile timeline.Tile) string {
 				continue
 			}
 			// A new connection starts at any number.
-			isOpening := func(pdu flow.Segment) bool { return decode.IsRaSTAOpening(connection.GetPayload(&pdu)) }
+			isOpening := func(pdu flow.Segment) bool { return rasta.IsOpening(connection.GetPayload(&pdu)) }
 			continued := sent
 			if index := slices.IndexFunc(sent, isOpening); index >= 0 {
 				continued, sent = sent[:index], sent[index:]

@@ -7,6 +7,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/dissect/rasta"
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -218,7 +219,7 @@ func (r *reader) visitOriginalPDUs(id wire.ID, instant int64, visit func(int64) 
 	first := timeline.TileAt(near.Start)
 	for tile := timeline.TileAt(near.End - 1); tile >= first && r.err == nil; tile-- {
 		connection := r.readPackets(tile).FindConnection(id.Flow)
-		if pdu := findPDU(connection, id); pdu != nil && decode.IsRaSTARetransmission(connection.GetPayload(pdu)) {
+		if pdu := findPDU(connection, id); pdu != nil && rasta.IsRetransmission(connection.GetPayload(pdu)) {
 			repeat, first = connection.GetPayload(pdu), timeline.TileAt(pdu.Time-r.model.Parameters.MaxActivation)
 		}
 		if repeat == nil {
