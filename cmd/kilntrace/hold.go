@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/base/timespec"
 	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/collector/holds"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/frontend/cli"
 	"kilntrace/internal/frontend/render/statustext"
@@ -44,8 +46,10 @@ still created, the missing ranges are listed, and the exit status is 3.`,
 		}
 		hold.Start = time.Unix(0, span.Start).Add(-margin.Abs())
 		hold.End = time.Unix(0, span.End).Add(margin.Abs())
-		hold.Margin, hold.IsExact = margin.Abs(), command.Flags().Changed("margin")
-		created, err := client.AddHold(command.Context(), hold)
+		if !command.Flags().Changed("margin") {
+			hold.Margin, hold.Inputs = margin, &api.HoldInputs{}
+		}
+		created, err := addHold(command.Context(), client, hold)
 		if err != nil {
 			return err
 		}
@@ -66,6 +70,16 @@ still created, the missing ranges are listed, and the exit status is 3.`,
 	})
 	command.AddCommand(list, release)
 	return command
+}
+
+// addHold creates hold. A cluster with a collector of an earlier release refuses inputs, and gets a hold of their whole reach.
+func addHold(ctx context.Context, client *api.Client, hold api.Hold) (api.CreatedHold, error) {
+	created, err := client.AddHold(ctx, hold)
+	if hold.Inputs == nil || !api.IsPermanent(err) {
+		return created, err
+	}
+	reach := holds.GetReach(hold).Range()
+	return client.AddHold(ctx, api.Hold{Hosts: hold.Hosts, Note: hold.Note, Start: time.Unix(0, reach.Start), End: time.Unix(0, reach.End)})
 }
 
 // reportHoldGaps lists the parts of missing that lie in window, and returns cli.ExitPartial if there are any.

@@ -1,12 +1,15 @@
 package main
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
 
 	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/collector/collectortest"
 	"kilntrace/internal/sim/journeytest"
 )
@@ -34,4 +37,24 @@ func TestDefaultHoldIncludesTheAcquisitionOfAnyLock(t *testing.T) {
 	id := checkHeldTime(" --margin 3m", "00:27-05:34") // a repetition keeps the id, and never holds less
 	runCommand(t, "hold release "+id+" --server "+cluster.Addresses[0], 0, "")
 	checkHeldTime(" --margin 1m", "02:59-03:02")
+}
+
+func TestDefaultHoldOfAnEarlierReleaseHasTheWholeReach(t *testing.T) {
+	held := make(chan string, 2)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var hold struct{ Start, End time.Time }
+		if r.URL.Path == api.HoldsPath {
+			if err := api.ReadJSON(w, r, 1<<10, &hold); err != nil {
+				api.WriteError(w, err)
+				return
+			}
+			held <- hold.Start.UTC().Format("15:04-") + hold.End.UTC().Format("15:04")
+		}
+		api.WriteJSON(w, struct{}{})
+	}))
+	defer server.Close()
+	runCommand(t, "hold --start 2027-01-08T03:00:00Z --end 2027-01-08T03:01:00Z --server "+server.Listener.Addr().String(), 0, "")
+	if actual := <-held; actual != "00:27-05:34" {
+		t.Errorf("the hold keeps %s, expected 00:27-05:34", actual)
+	}
 }

@@ -5,24 +5,22 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
-	"strconv"
 	"time"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
 )
 
-// Hold exempts the segments that overlap [Start, End) from retention, and those on which its answers depend.
+// Hold exempts the segments that overlap [Start, End) from retention.
 type Hold struct {
-	ID    string    `json:"id,omitempty"`    // derived from Hosts, Start, End and Note
+	ID    string    `json:"id,omitempty"`    // derived from Hosts, Start, End and Note before any extension
 	Hosts []string  `json:"hosts,omitempty"` // empty: every host
 	Start time.Time `json:"start"`
 	End   time.Time `json:"end"`
 	Note  string    `json:"note,omitempty"`
 	// Margin is the time at each end of the range whose own answers need not stay complete.
-	Margin  time.Duration `json:"margin_ns,omitempty"`
-	IsExact bool          `json:"exact,omitempty"` // nothing outside the range is held
-	// Inputs is set by the cluster, unless IsExact or an earlier release has created the hold.
+	Margin time.Duration `json:"margin_ns,omitempty"`
+	// Inputs is nil if only the range is held. In a request, an empty value asks for all that the answers of Window depend on.
 	Inputs *HoldInputs `json:"inputs,omitempty"`
 }
 
@@ -91,11 +89,12 @@ type CreatedHold struct {
 
 // AddHold creates a hold and returns it with its ID.
 func (c *Client) AddHold(ctx context.Context, hold Hold) (created CreatedHold, err error) {
-	parameters := url.Values{"margin": {hold.Margin.String()}, "exact": {strconv.FormatBool(hold.IsExact)}}
-	hold.Margin, hold.IsExact, hold.Inputs = 0, false, nil
-	err = c.requestChange(ctx, http.MethodPost, HoldsPath+"?"+parameters.Encode(), hold, &created)
+	err = c.requestChange(ctx, http.MethodPost, HoldsPath, hold, &created)
 	return created, err
 }
+
+// ExtendedStartParameter is the query parameter that gives an existing hold an earlier start, under the same ID.
+const ExtendedStartParameter = "extended_start"
 
 // ListHolds returns the holds, oldest first.
 func (c *Client) ListHolds(ctx context.Context) (holds []Hold, err error) {

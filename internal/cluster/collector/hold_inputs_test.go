@@ -1,6 +1,7 @@
 package collector_test
 
 import (
+	"net/http"
 	"reflect"
 	"slices"
 	"testing"
@@ -61,7 +62,7 @@ func TestHoldKeepsTheInputsOfItsAnswers(t *testing.T) {
 	if expected.Status != trace.Complete || len(expected.Traces) == 0 {
 		t.Fatalf("the answer is %+v, expected a complete one with a trace", expected)
 	}
-	_, err := f.Client(0).AddHold(t.Context(), api.Hold{Start: time.Unix(0, window.Start), End: time.Unix(0, window.End)})
+	_, err := f.Client(0).AddHold(t.Context(), api.Hold{Start: time.Unix(0, window.Start), End: time.Unix(0, window.End), Inputs: &api.HoldInputs{}})
 	requireSuccess(t, err)
 	for _, isRecorded := range []bool{false, true} {
 		if answer := explainAfterExpiry(true); !reflect.DeepEqual(answer, expected) {
@@ -73,6 +74,29 @@ func TestHoldKeepsTheInputsOfItsAnswers(t *testing.T) {
 		}
 		for _, node := range f.Nodes {
 			node.RecordHoldInputs(t.Context())
+		}
+	}
+}
+
+func TestHoldWithoutInputsKeepsItsRangeAndItsExtension(t *testing.T) {
+	f := startFixture(t, 2, collectortest.Options{})
+	f.waitForUpgrade()
+	f.publishModel(0, time.Time{})
+	hold := api.Hold{Start: time.Unix(2000, 0), End: time.Unix(3000, 0)}
+	const extension = "?" + api.ExtendedStartParameter + "=1970-01-01T00:16:40Z"
+	if err := f.Client(0).CallJSON(t.Context(), http.MethodPost, api.HoldsPath+extension, hold, new(api.Hold)); !api.IsPermanent(err) {
+		t.Errorf("the extension of an absent hold gives the error %v, expected a refusal", err)
+	}
+	for _, request := range []struct {
+		query         string
+		expectedStart int64
+	}{{"", 2000}, {extension, 1000}, {"", 1000}} {
+		requireSuccess(t, f.Client(0).CallJSON(t.Context(), http.MethodPost, api.HoldsPath+request.query, hold, new(api.CreatedHold)))
+		holds, err := f.Client(1).ListHolds(t.Context())
+		requireSuccess(t, err)
+		expected := []timeline.Range{{Start: request.expectedStart * int64(time.Second), End: hold.End.UnixNano()}}
+		if len(holds) != 1 || !slices.Equal(holds[0].ListHeld("host"), expected) {
+			t.Errorf("after the query %q the holds are %+v, expected one of %v", request.query, holds, expected)
 		}
 	}
 }

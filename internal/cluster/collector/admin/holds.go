@@ -2,13 +2,11 @@
 package admin
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
 	"net/http"
 	"slices"
-	"strconv"
 	"time"
 
 	"kilntrace/internal/base/input"
@@ -38,13 +36,11 @@ func (s Service) AddHold(r *http.Request, hold api.Hold) (created api.CreatedHol
 	slices.Sort(hold.Hosts)
 	hash := sha256.Sum256(fmt.Appendf(nil, "%q %v %q", hold.Hosts, span, hold.Note))
 	hold.ID = hex.EncodeToString(hash[:6])
-	parameters := r.URL.Query()
-	hold.Margin, err = time.ParseDuration(cmp.Or(parameters.Get("margin"), "0"))
-	if err != nil || hold.Margin < 0 || int64(hold.Margin) > (span.End-span.Start-1)/2 {
-		return created, input.Errorf("parameter margin is %q, expected a duration of less than half of the range", parameters.Get("margin"))
+	if hold.Margin < 0 || int64(hold.Margin) > (span.End-span.Start-1)/2 || hold.Margin > 0 && hold.Inputs == nil {
+		return created, input.Errorf("margin_ns is %d, expected less than half of the range, and 0 without inputs", hold.Margin)
 	}
-	if hold.IsExact, err = strconv.ParseBool(cmp.Or(parameters.Get("exact"), "false")); err != nil {
-		return created, input.Errorf("parameter exact is %q, expected true or false", parameters.Get("exact"))
+	if span, err = applyExtendedStart(r, span); err != nil {
+		return created, err
 	}
 	hold.Start, hold.End = hold.Start.UTC(), hold.End.UTC()
 	requested := hold
@@ -55,21 +51,46 @@ func (s Service) AddHold(r *http.Request, hold api.Hold) (created api.CreatedHol
 				return nil, "", input.Errorf("unknown host %q: it has no agent and is not in the latest model", host)
 			}
 		}
-		hold = holds.AddReach(state, requested)
+		exists := slices.ContainsFunc(state.Holds, func(existing api.Hold) bool { return existing.ID == hold.ID })
+		if !exists && r.URL.Query().Has(api.ExtendedStartParameter) {
+			return nil, "", input.Errorf("hold %s cannot be extended, since it does not exist", hold.ID)
+		}
+		if requested.Inputs != nil && state.Protocol < api.ProtocolVersion {
+			return nil, "", input.Errorf("a hold can have inputs only once every collector is upgraded")
+		}
+		hold = requested
+		if state.HasCurrentProtocol() { // otherwise a repetition through an earlier release would undo the extension
+			hold.Start = time.Unix(0, span.Start).UTC()
+		}
+		hold = holds.MergeRequest(state.Holds, hold)
 		return &catalog.Command{AddHold: &hold}, hold.ID, nil
 	})
 	if err != nil {
 		return created, err
 	}
 	hosts := slices.DeleteFunc(s.Models.ListHosts(state), func(host string) bool { return !hold.IncludesHost(host) })
-	missing := s.Status.ListMissing(r.Context(), state, hosts, span)
+	missing := s.Status.ListMissing(r.Context(), state, hosts, hold.Range())
 	if len(hold.Hosts) == 0 {
 		missing = s.Status.RemoveRetired(r.Context(), state, missing)
 	}
 	if len(hosts) == 0 { // the cluster knows no host at all
-		missing = []timeline.Missing{{Range: span, Reason: timeline.NotCaptured}}
+		missing = []timeline.Missing{{Range: hold.Range(), Reason: timeline.NotCaptured}}
 	}
 	return api.CreatedHold{Hold: hold, Missing: trace.ConvertMissing(missing)}, nil
+}
+
+// applyExtendedStart returns the hull of span and the api.ExtendedStartParameter of r, if it has one.
+func applyExtendedStart(r *http.Request, span timeline.Range) (timeline.Range, error) {
+	text := r.URL.Query().Get(api.ExtendedStartParameter)
+	if text == "" {
+		return span, nil
+	}
+	start, err := time.Parse(time.RFC3339Nano, text)
+	if err != nil {
+		return span, input.Errorf("parameter %s: %w", api.ExtendedStartParameter, err)
+	}
+	extended, err := api.MakeRange(start, time.Unix(0, span.End))
+	return span.Hull(extended), err
 }
 
 // ListHolds answers a GET of api.HoldsPath.

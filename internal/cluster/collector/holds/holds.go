@@ -1,8 +1,8 @@
 // Package holds finds the time outside a hold on which its answers depend.
 //
-// A new hold keeps all that an answer can reach, so it loses nothing however long the rest takes. The leader then computes
+// A new hold with inputs keeps all that an answer can reach, so it loses nothing however long the rest takes. The leader then computes
 // every trace of the hold's window, records what the engine reads, and narrows the hold to that. It does so again whenever the
-// models or the captures change.
+// models, the solver or the captures change.
 package holds
 
 import (
@@ -26,37 +26,37 @@ import (
 // reach is the age of the oldest lock, and a quarter as much again for the trace of its holder.
 const reach = resource.MaxLockAge * 5 / 4
 
-// AddReach returns the hold to commit for a request.
-func AddReach(state *catalog.State, hold api.Hold) api.Hold {
-	hold.Inputs = nil
-	for _, existing := range state.Holds {
-		if existing.ID != hold.ID {
-			continue
-		} else if hold.IsExact || existing.Inputs != nil && existing.Margin <= hold.Margin { // a repetition never keeps less
-			return existing
-		}
-		hold.Inputs = existing.Inputs
+// MergeRequest returns the hold to commit for a request. A repetition never keeps less than the existing hold.
+func MergeRequest(existingHolds []api.Hold, hold api.Hold) api.Hold {
+	if hold.Inputs != nil {
+		hold.Inputs = &api.HoldInputs{}
 	}
-	needsReach := !hold.IsExact && len(state.Models) > 0
-	switch {
-	case state.Protocol < api.ProtocolVersion: // an earlier release knows only the range
-		if widened := getReach(hold); needsReach {
-			hold.Start, hold.End = time.Unix(0, int64(widened.Start)).UTC(), time.Unix(0, int64(widened.End)).UTC()
+	if index := slices.IndexFunc(existingHolds, func(existing api.Hold) bool { return existing.ID == hold.ID }); index >= 0 {
+		existing := existingHolds[index]
+		if existing.Start.Before(hold.Start) {
+			hold.Start = existing.Start
 		}
-		hold.Margin, hold.IsExact = 0, false
-	case needsReach:
+		if existing.Inputs != nil {
+			if hold.Inputs == nil || existing.Margin < hold.Margin {
+				hold.Margin = existing.Margin
+			}
+			if hold.Inputs = existing.Inputs; hold.Window() == existing.Window() {
+				return existing
+			}
+		}
+	}
+	if hold.Inputs != nil {
 		hold.Inputs = new(makeUnrecorded(hold))
-	case !hold.IsExact:
-		hold.Inputs = &api.HoldInputs{Version: "no model"}
 	}
 	return hold
 }
 
-func getReach(hold api.Hold) api.HeldRange { return api.NewHeldRange("", hold.Range().Widen(reach)) }
+// GetReach returns all the time that the answers of hold can depend on.
+func GetReach(hold api.Hold) api.HeldRange { return api.NewHeldRange("", hold.Range().Widen(reach)) }
 
 // makeUnrecorded returns the inputs of hold while its reads are being recorded.
 func makeUnrecorded(hold api.Hold) api.HoldInputs {
-	return api.HoldInputs{Ranges: append(listRecorded(hold), getReach(hold))}
+	return api.HoldInputs{Ranges: append(listRecorded(hold), GetReach(hold))}
 }
 
 func listRecorded(hold api.Hold) []api.HeldRange {
@@ -97,7 +97,7 @@ func (s *Service) RunRound(ctx context.Context) {
 	s.recordings = map[string]*recording{}
 	state := s.Cluster.GetState()
 	for _, hold := range state.Holds {
-		if hold.Inputs == nil || len(state.Models) == 0 || !s.Cluster.IsLeader() {
+		if hold.Inputs == nil || !s.Cluster.IsLeader() {
 			continue
 		}
 		modelVersions := s.listModelVersions(state, hold)
@@ -129,9 +129,9 @@ func (s *Service) listModelVersions(state *catalog.State, hold api.Hold) []strin
 // computeVersion returns an api.HoldInputs.Version, which the expiry of time that is not held leaves unchanged.
 func computeVersion(state *catalog.State, hold api.Hold, modelVersions []string) string {
 	hash := sha256.New()
-	fmt.Fprintln(hash, hold.ID, hold.Margin, modelVersions, state.GetCoverageVersion(hold.Range(), hold.Hosts...))
+	fmt.Fprintln(hash, hold.ID, hold.Window(), model.SolverRevision, modelVersions, state.GetCoverageVersion(hold.Range(), hold.Hosts...))
 	for _, name := range state.ListHostNames() {
-		if spans := state.Hosts[name].ClipSpans(getReach(hold).Range()); len(spans) > 0 {
+		if spans := state.Hosts[name].ClipSpans(GetReach(hold).Range()); len(spans) > 0 {
 			fmt.Fprintln(hash, name, spans)
 		}
 	}
