@@ -24,8 +24,8 @@ var errNoLeader = api.Errorf(http.StatusServiceUnavailable,
 // Propose commits command through the leader, retrying until ctx ends, and returns a local state
 // that includes it.
 func (c *Catalog) Propose(ctx context.Context, command Command) (*State, error) {
-	if (command.Dispute != nil || command.Prefer != nil || command.UpdateHold != nil) && c.GetState().Protocol < api.ProtocolVersion {
-		return nil, api.Errorf(http.StatusServiceUnavailable, "the catalog takes this change only once every collector is upgraded")
+	if err := c.GetState().checkProtocol(command); err != nil {
+		return nil, err
 	}
 	command.ClusterID = c.GetState().ClusterID
 	for {

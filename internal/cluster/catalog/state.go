@@ -90,7 +90,7 @@ type Command struct {
 	// IsUnconfirmed, with EndEpoch, adds to Host.UnconfirmedEnds.
 	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
 
-	// Catalog.Propose refuses the commands below before protocol 4.
+	// Catalog.Propose refuses the commands below before protocol 4; see needsProtocol4.
 	Dispute    *DisputeUpdate `json:"dispute,omitempty"`
 	Prefer     *Preference    `json:"prefer,omitempty"`
 	UpdateHold *HoldUpdate    `json:"update_hold,omitempty"`

@@ -1,0 +1,21 @@
+package catalog
+
+import (
+	"net/http"
+
+	"kilntrace/internal/cluster/api"
+)
+
+// needsProtocol4 reports whether a replica of protocol 3 would skip c, or apply it differently.
+func (c Command) needsProtocol4() bool {
+	return c.Dispute != nil || c.Prefer != nil || c.UpdateHold != nil ||
+		c.AddHold != nil && (c.AddHold.Inputs != nil || c.AddHold.Margin != 0)
+}
+
+// checkProtocol refuses a command that a member may be too old for. A state that lags refuses more, never less.
+func (s *State) checkProtocol(command Command) error {
+	if command.needsProtocol4() && s.Protocol < 4 {
+		return api.Errorf(http.StatusServiceUnavailable, "the catalog takes this change only once every collector is upgraded")
+	}
+	return nil
+}
