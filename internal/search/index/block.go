@@ -108,6 +108,7 @@ type Content struct {
 	Dependencies
 	Traffic  []Traffic // by host
 	Findings []Finding
+	Symptoms []Symptom
 	// Influences lists what parts of Missing can change, unless the margins of a window imply it.
 	Influences []Influence
 }

@@ -39,6 +39,11 @@ func (b *entryBuilder) addCall(call *wire.Event) error {
 		}
 	}
 	finding.Origin = finding.getOwnOrigin()
+	if isFinding || !call.Outbound && reply != nil && isSlowReply(call, reply) {
+		if err := b.attributeCall(&finding, call); err != nil {
+			return err
+		}
+	}
 	switch {
 	case isFinding && call.Origin == wire.Recovered && call.IsConnectionAttempt():
 		b.entry.Recovered = append(b.entry.Recovered, finding) // gives the callee's sighting its type

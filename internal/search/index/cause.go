@@ -49,6 +49,8 @@ type Origin struct {
 	NextKey  uint64
 	NextTime int64
 	NextHost deployment.HostIndex // the sender's
+	// Attribution is set in an Entry. A block summarizes it in its symptoms.
+	Attribution Attribution
 }
 
 // getOwnOrigin returns the origin of a finding that is its own cause.
@@ -142,7 +144,9 @@ func (b *entryBuilder) followCauses(run *infer.Run, index int) (Origin, error) {
 			index = stitch.FindLocalOrigin(other, findCallFailure(other, call))
 		}
 	}
-	return describeOrigin(run, index), nil
+	origin := describeOrigin(run, index)
+	origin.Attribution = attributeStep(b.host, run, index)
+	return origin, nil
 }
 
 // addLostFailure records the origin of the reply to a received call, if both taps missed it and it was a failure. It returns

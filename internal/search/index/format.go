@@ -12,18 +12,20 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
-// A block file has three sections, so that a reader stops after those that it needs. Integers are signed
+// A block file has four sections, so that a reader stops after those that it needs. Integers are signed
 // varints, times count from the start of the block, and a string is its length followed by its bytes.
 //
 //	dependencies: coverage version, reach start, reach end, range count, {host, reason, detail, start, end}...,
 //	              influence count, {host, reason, detail, start, end, general, group, affected start, affected end}...
 //	summary:      host count, {message count, hole count, last message}..., {group, row count, byte count, first time, last time}...
 //	group:        kind, type, component, and the type, call type, component, outcome and unresolved flag of the cause
+//	symptoms:     {suspect, the other members of a Symptom}...
 //	rows:         {time, other component, host, peer, outbound, possible, connection error, key, duration, fields, call type,
-//	              call fields, hidden origin, lost origin, next key, [next host, next time]}..., in the order of the groups
+//	              call fields, hidden origin, lost origin, next key, [next host, next time], attribution}..., in the order of the groups
 const (
 	dependencySection = iota
 	summarySection
+	symptomSection
 	rowSection
 )
 
@@ -92,7 +94,9 @@ func encodeContent(content *Content) [][]byte {
 		sorted = sorted[rowCount:]
 	}
 	dependencies := encodeInfluences(appendDependencies(nil, content.Dependencies, start), content.Influences, start)
-	return [][]byte{dependencySection: dependencies, summarySection: summary, rowSection: rows}
+	return [][]byte{
+		dependencySection: dependencies, summarySection: summary, symptomSection: encodeSymptoms(content.Symptoms, start), rowSection: rows,
+	}
 }
 
 // keyedFinding repeats the group of a finding, so that sorting moves and reads few bytes.
@@ -225,7 +229,7 @@ func appendRow(rows []byte, finding *Finding, start int64) []byte {
 	if finding.Origin.NextKey != 0 {
 		rows = appendIntegers(rows, int64(finding.Origin.NextHost), finding.Origin.NextTime-start)
 	}
-	return rows
+	return appendAttribution(rows, &finding.Origin.Attribution, start)
 }
 
 func convertFlag(flag bool) int64 {
@@ -258,6 +262,7 @@ func (d *decoder) readRow(finding *Finding, group Group, start int64, limits *di
 		finding.Origin.NextHost = deployment.HostIndex(d.readIndex(limits.hostCount))
 		finding.Origin.NextTime = start + d.ReadSigned()
 	}
+	finding.Origin.Attribution = d.readAttribution(start, limits)
 }
 
 func appendValues(buffer []byte, values []wire.Value) []byte {

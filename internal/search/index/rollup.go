@@ -65,16 +65,21 @@ func Rollup(rules *Rules, block Block, source RollupSource) (*Content, error) {
 		}
 	}
 	var findings []Finding
+	var known sightingIndex
 	for len(r.requiredSpans) > 0 {
 		if err := r.extendHistories(source); err != nil {
 			return nil, err
 		}
 		r.influences = nil
 		if findings = r.listStopped(); len(r.requiredSpans) == 0 {
-			findings = append(r.mergeSightings(), findings...)
+			var inBlock []*Finding
+			known, inBlock = r.indexSightings()
+			findings = append(r.mergeSightings(known, inBlock), findings...)
 		}
 	}
-	return r.buildContent(findings), nil
+	content := r.buildContent(findings)
+	content.Symptoms = summarizeSymptoms(rules.Model, findings, known, span.Start)
+	return content, nil
 }
 
 // requireHistory requests another pass, unless the history of host includes [start, end).
@@ -295,8 +300,7 @@ func (r *rollup) listRecoveredCalls(known sightingIndex) (sightings []*Finding) 
 }
 
 // mergeSightings keeps the sender's sighting of each finding, or else a receiver's, if it lies in the block.
-func (r *rollup) mergeSightings() (findings []Finding) {
-	known, inBlock := r.indexSightings()
+func (r *rollup) mergeSightings(known sightingIndex, inBlock []*Finding) (findings []Finding) {
 	for _, sighting := range inBlock {
 		if known.isRepeatedReset(sighting) || !sighting.Outbound && (known.isCopy(sighting) || r.isRetransmitted(sighting, known)) {
 			continue
@@ -378,7 +382,7 @@ func (r *rollup) completeFromOtherTap(finding *Finding, known sightingIndex) {
 		finding.Type = other.Type
 	}
 	if finding.Kind != Failure {
-		finding.Origin = finding.getOwnOrigin()
+		finding.Origin.Cause = finding.getOwnOrigin().Cause
 	}
 }
 

@@ -26,6 +26,8 @@ type Scan struct {
 	Limit int
 	// FirstTrafficBlock is the earliest block that counts in Tally.Traffic.
 	FirstTrafficBlock Block
+	// ListsSymptoms asks for Tally.Symptoms, to which Filter does not apply.
+	ListsSymptoms bool
 }
 
 // BucketAt returns the index of the histogram bucket that contains t.
@@ -46,6 +48,7 @@ type Tally struct {
 	Causes       map[Cause]*CauseCount // without noCause
 	Traffic      []Traffic             // by host, of the whole blocks
 	Findings     []Finding             // the first Scan.Limit after Scan.After, sorted
+	Symptoms     []Symptom             // in no order
 	AbsentBlocks []Block               // could not be read, or were not accepted
 	// Pending is the absent coverage of each Influence that affects Scan.Span and does not lie within it.
 	Pending []timeline.Missing
@@ -74,6 +77,7 @@ func (t *Tally) Add(other *Tally, limit int) {
 	slices.SortFunc(t.Findings, func(a, b Finding) int { return a.Position().Compare(b.Position()) })
 	t.Findings = t.Findings[:min(limit, len(t.Findings))]
 	t.Pending = timeline.NormalizeMissing(append(t.Pending, other.Pending...))
+	t.Symptoms = append(t.Symptoms, other.Symptoms...)
 	t.AbsentBlocks = append(t.AbsentBlocks, other.AbsentBlocks...)
 }
 
@@ -189,6 +193,13 @@ func (s *scanner) scanFile(file *sectionReader) (err error) {
 		return err
 	}
 	span := s.block.Range()
+	var symptoms []Symptom
+	if s.section, err = file.readSection(s.section); err == nil && s.ListsSymptoms {
+		symptoms, err = decodeSymptoms(s.section, span.Start, s.Span, &s.limits)
+	}
+	if err != nil {
+		return err
+	}
 	isListed := span.End > s.After.Time && s.acceptsPosition(Position{Time: span.Start})
 	if slices.ContainsFunc(s.groups, func(group groupRows) bool { return isListed || !group.countsWhole }) {
 		if s.section, err = file.readSection(s.section); err != nil {
@@ -196,6 +207,7 @@ func (s *scanner) scanFile(file *sectionReader) (err error) {
 		}
 	}
 	s.addInfluences(influences)
+	s.tally.Symptoms = append(s.tally.Symptoms, symptoms...)
 	for host, traffic := range s.traffic {
 		if s.block >= s.FirstTrafficBlock {
 			s.tally.Traffic[host].Add(traffic)
