@@ -17,7 +17,7 @@ func readQuickCorpus(t *testing.T) []*Subject {
 }
 
 // maxFailedCounts is the number of variants that the known issue generated-variants fails. A fix lowers it.
-var maxFailedCounts = map[Mode]int{Lossless: 1, Random: 12, Uniform: 2}
+var maxFailedCounts = map[Mode]int{Lossless: 1, Random: 9, Uniform: 2}
 
 func TestGeneratedVariantsKeepTheProperties(t *testing.T) {
 	t.Parallel()
@@ -37,7 +37,7 @@ func TestGeneratedVariantsKeepTheProperties(t *testing.T) {
 			t.Errorf("the share of ambiguous verdicts is %v, expected under %v", report.AmbiguousShare(), MaxAmbiguousShare)
 		}
 		if mode == Random {
-			testutil.ExpectFailure(t, "generated-variants", func(t testing.TB) {
+			testutil.AllowFailure(t, "generated-variants", func(t testing.TB) {
 				if report.FailedCount > 0 {
 					t.Error(report)
 				}

@@ -15,9 +15,12 @@ import (
 func (r *Review) matchSteps() {
 	for index := range r.answer.Traces {
 		for _, node := range trace.NewTree(&r.answer.Traces[index]).Nodes {
-			if node.Step == nil {
+			switch {
+			case node.Step == nil && node.Gap.Reason == trace.NotSent:
+				r.checkUnsentMessage(node.Gap)
+			case node.Step == nil:
 				r.checkLostMessage(node.Gap)
-			} else if node.Step.Label == trace.Observed {
+			case node.Step.Label == trace.Observed:
 				r.matchStep(node)
 			}
 		}
@@ -110,7 +113,11 @@ func (r *Review) checkPresence() {
 }
 
 func (r *Review) checkDelivery(step *matchedStep) {
+	isUncertain := step.Step.DeliveryConfidence != 0 && step.Step.DeliveryConfidence < trace.Confident
 	switch m := step.message; {
+	case isUncertain && m.hasCarrier(func(packet int) bool { return len(r.captures.Held[packet][variant.AtReceiver].Times) > 0 }) && r.isComplete():
+		r.AddViolation("delivery: "+string(m.Kind)+" that its receiver's tap holds is not_delivered", "%v", m)
+	case isUncertain || r.namesMissingRange(step.call):
 	case step.Step.Delivery == trace.NotDelivered && m.ReadTime != 0:
 		r.AddViolation("delivery: "+string(m.Kind)+" that was read is not_delivered", "%v", m)
 	case step.Step.Delivery == "" && r.isComplete() && r.captures.HasTap(m.To) && !m.hasCarrier(r.truth.isDelivered):

@@ -60,6 +60,7 @@ func (t *Truth) ReviewAnswer(captures *variant.Captures, answer *trace.Answer) *
 			r.checkEvidence(step)
 		}
 		r.checkParent(step)
+		r.checkBlocked(step.Step.Blocked)
 		if step.Step.Kind == trace.KindCall {
 			r.checkOutcome(step)
 		}
@@ -73,6 +74,16 @@ func (r *Review) AddViolation(class, detailFormat string, arguments ...any) {
 }
 
 func (r *Review) isComplete() bool { return r.answer.Status == trace.Complete }
+
+// namesMissingRange reports whether the answer says that it lacks a capture of the caller or the callee during c.
+func (r *Review) namesMissingRange(c *call) bool {
+	hop := r.truth.Plan.Hops[c.Hop]
+	return slices.ContainsFunc(r.answer.Missing, func(missing trace.Missing) bool {
+		host := execution.FindHost(missing.Host)
+		return (host == hop.Caller || host == hop.Callee) &&
+			int64(missing.Start) <= r.captures.GetRawTime(host, c.End) && r.captures.GetRawTime(host, c.Start) < int64(missing.End)
+	})
+}
 
 func (r *Review) isCaptured(packet int) bool {
 	held := r.captures.Held[packet]

@@ -3,20 +3,19 @@ package oracle
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
 
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/sim/wiretest/execution"
+	"kilntrace/internal/sim/wiretest/variant"
 )
-
-// answered is the outcome candidate of a successful call.
-const answered = "answered"
 
 // listStatedOutcomes returns the sorted outcomes that step allows.
 func listStatedOutcomes(step *trace.Step) []string {
-	outcomes := []string{cmp.Or(step.Outcome, answered)}
+	outcomes := []string{cmp.Or(step.Outcome, trace.Answered)}
 	for _, candidate := range step.OutcomeCandidates {
 		outcomes = append(outcomes, candidate.Outcome)
 	}
@@ -35,7 +34,7 @@ func (t *Truth) endsNearDeadline(c *call, tolerance time.Duration) bool {
 	for index, packet := range t.Packets {
 		h := t.headers[index]
 		endsCall := h.tcp != nil && (h.tcp.FIN || h.tcp.RST) && h.destination.Port() == c.LocalPort ||
-			c.reply != nil && c.reply.hasCarrier(func(carrier int) bool { return carrier == index })
+			c.reply != nil && c.reply.isCarriedBy(index)
 		if endsCall && slices.ContainsFunc(packet.ReceiveTimes, execution.Period{Start: deadline - tolerance, End: max(deadline, c.End) + tolerance}.Contains) {
 			return c.End > deadline-tolerance
 		}
@@ -43,15 +42,75 @@ func (t *Truth) endsNearDeadline(c *call, tolerance time.Duration) bool {
 	return false
 }
 
+// isHealthyAtCallee reports whether the packets at the callee of c equal those of a call that was answered in time. They
+// show neither a delay before its first arrival, nor whether a UDP reply arrived.
+func (t *Truth) isHealthyAtCallee(c *call) bool {
+	if c.reply == nil || !c.reply.isCoveredBy(func(packet int) bool { return t.Plan.Codec == execution.BinaryUDP || t.isDelivered(packet) }) {
+		return false
+	}
+	replyTime := t.Packets[c.reply.carriers[len(c.reply.carriers)-1].packet].SendTime
+	deadline := time.Duration(math.MaxInt64)
+	for index, packet := range t.Packets {
+		h := t.headers[index]
+		if h.flow != (flow{c.request.Source, c.request.Destination}) || !t.isDelivered(index) {
+			continue
+		}
+		if h.tcp != nil && h.tcp.SYN && c.HasDialed || c.request.isCarriedBy(index) {
+			deadline = min(deadline, packet.ReceiveTimes[0]+t.Plan.Hops[c.Hop].Timeout)
+		} else if h.tcp != nil && (h.tcp.RST || h.tcp.FIN && !t.Plan.Hops[c.Hop].HalfCloses) && packet.SendTime < c.End+raceTolerance+t.MaxLag {
+			return false
+		}
+	}
+	return replyTime < deadline
+}
+
+// isAbortedByCallee reports whether the callee of c, without a whole reply, closed its connection before the caller did.
+func (t *Truth) isAbortedByCallee(c *call) bool {
+	if c.request == nil || c.reply != nil && c.reply.isCoveredBy(func(int) bool { return true }) {
+		return false
+	}
+	for index, h := range t.headers {
+		if h.flow == (flow{c.request.Destination, c.request.Source}) && h.tcp != nil && (h.tcp.FIN || h.tcp.RST) && c.Contains(t.Packets[index].SendTime) {
+			return true
+		}
+	}
+	return false
+}
+
+// isEndUnproved reports whether the lossless captures of c, which timed out, equal those of an answered call with tap loss:
+// the network lost its datagram reply, or no packet after its end shows how much the callee had sent.
+func (t *Truth) isEndUnproved(c *call) bool {
+	if c.Result != execution.TimedOut || c.request == nil || !c.request.isCoveredBy(t.isDelivered) {
+		return false
+	}
+	if c.reply != nil && len(c.reply.carriers) > 0 {
+		return !t.Plan.Codec.IsStream() && !c.reply.hasCarrier(t.isDelivered)
+	}
+	for index, packet := range t.Packets {
+		h := t.headers[index]
+		isFromCaller := h.flow == flow{c.request.Source, c.request.Destination}
+		if packet.SendTime >= c.End-raceTolerance && (h.flow == flow{c.request.Destination, c.request.Source} || isFromCaller && h.tcp != nil) {
+			return false
+		}
+	}
+	return true
+}
+
 // listTrueOutcomes returns the outcomes that describe what the caller of c logged.
 func (r *Review) listTrueOutcomes(c *call) (outcomes []string) {
 	switch c.Result {
 	case execution.Answered:
-		outcomes = []string{answered}
+		outcomes = []string{trace.Answered}
 	case execution.TimedOut:
 		outcomes = []string{trace.Timeout, trace.Unanswered}
 		if c.request != nil && r.truth.isRejected(c.request) {
 			outcomes = append(outcomes, trace.HostUnreachable)
+		}
+		if r.truth.isAbortedByCallee(c) { // the network lost or delayed the close
+			outcomes = append(outcomes, trace.Aborted)
+		}
+		if !r.captures.HasTap(r.truth.Plan.Hops[c.Hop].Caller) && r.truth.isHealthyAtCallee(c) {
+			outcomes = append(outcomes, trace.Answered)
 		}
 	case execution.Disconnected, execution.Sent: // an event has an outcome only as an attempt whose connection ended
 		outcomes = []string{trace.Aborted}
@@ -64,7 +123,7 @@ func (r *Review) listTrueOutcomes(c *call) (outcomes []string) {
 		outcomes = []string{trace.ConnectionTimeout}
 	}
 	if r.truth.endsNearDeadline(c, raceTolerance) {
-		outcomes = append(outcomes, answered, trace.Timeout, trace.Aborted, trace.ConnectionRefused, trace.ConnectionTimeout)
+		outcomes = append(outcomes, trace.Answered, trace.Timeout, trace.Aborted, trace.ConnectionRefused, trace.ConnectionTimeout)
 	}
 	return outcomes
 }
@@ -75,19 +134,34 @@ func (r *Review) checkOutcome(step *matchedStep) {
 		r.AmbiguousCount++
 		r.checkAmbiguity(step, stated)
 	}
-	if !r.isComplete() && step.Step.Outcome == "" && len(stated) == 1 {
+	if !r.isComplete() && step.Step.Outcome == "" && len(stated) == 1 || r.namesMissingRange(step.call) {
 		return // a partial answer may leave the outcome open
 	}
 	if !slices.ContainsFunc(r.listTrueOutcomes(step.call), func(outcome string) bool { return slices.Contains(stated, outcome) }) {
-		r.AddViolation(fmt.Sprintf("outcome: %s call is stated as %s", step.call.Result, strings.Join(stated, " or ")), "%v", step)
+		r.AddViolation(fmt.Sprintf("outcome: %s call is stated as %s (%s)", step.call.Result, strings.Join(stated, " or "), r.describeReply(step.call)), "%v", step)
 	}
 }
 
+// describeReply says which taps hold the reply of c.
+func (r *Review) describeReply(c *call) string {
+	switch m := c.reply; {
+	case m == nil || len(m.carriers) == 0:
+		return "no reply was sent"
+	case m.isCoveredBy(func(packet int) bool { return len(r.captures.Held[packet][variant.AtReceiver].Times) > 0 }):
+		return "the caller's tap has the reply"
+	case m.isCoveredBy(r.isCaptured):
+		return "only the callee's tap has the reply"
+	case m.hasCarrier(r.isCaptured):
+		return "the taps have a part of the reply"
+	}
+	return "no tap has the reply"
+}
+
 // checkAmbiguity requires one outcome if both ends have lossless taps, unless the call lasted about as long as its
-// timeout, whose start no packet shows exactly.
+// timeout, whose start no packet shows exactly, or tap loss could give the same captures.
 func (r *Review) checkAmbiguity(step *matchedStep, stated []string) {
 	hop := r.truth.Plan.Hops[step.call.Hop]
-	if r.isLossless() && r.captures.HasTap(hop.Caller) && !r.truth.endsNearDeadline(step.call, hop.Timeout/10) {
+	if r.isLossless() && r.captures.HasTap(hop.Caller) && !r.truth.endsNearDeadline(step.call, hop.Timeout/10) && !r.truth.isEndUnproved(step.call) {
 		r.AddViolation(fmt.Sprintf("ambiguity: lossless %s call is stated as %s", step.call.Result, strings.Join(stated, " or ")), "%v", step)
 	}
 }

@@ -51,7 +51,7 @@ func (r *Review) describePacket(index int) string {
 	}
 	addWord(len(h.payload) > 0, fmt.Sprint("size=", len(h.payload)))
 	for _, m := range r.truth.messages {
-		addWord(m.hasCarrier(func(carrier int) bool { return carrier == index }), fmt.Sprintf("[%v %v]", m, m.sequences))
+		addWord(m.isCarriedBy(index), fmt.Sprintf("[%v %v]", m, m.sequences))
 	}
 	for _, at := range packet.ReceiveTimes {
 		addWord(true, fmt.Sprint("+", (at-packet.SendTime).Round(time.Microsecond)))
@@ -82,11 +82,14 @@ func describeNode(node *trace.Node) string {
 	for _, value := range step.Fields {
 		words = append(words, fmt.Sprint(value))
 	}
-	if outcomes := strings.Join(listStatedOutcomes(step), "|"); outcomes != answered {
+	if outcomes := strings.Join(listStatedOutcomes(step), "|"); outcomes != trace.Answered {
 		words = append(words, outcomes)
 	}
 	for _, gap := range node.TapGaps {
 		words = append(words, gap.Reason+"@"+gap.Host)
+	}
+	if step.Blocked != nil {
+		words = append(words, step.Blocked.Reason+"@"+step.Blocked.Host)
 	}
 	if step.Rule == trace.UnmodeledRule {
 		words = append(words, step.Rule)

@@ -51,8 +51,11 @@ func (r *Review) checkCallFinding(step *trace.Step, findings []search.Finding) {
 		return finding.Type == step.Type && fmt.Sprint(finding.Fields) == fmt.Sprint(step.Fields)
 	})
 	switch {
-	case index < 0 && step.Outcome != "":
-		r.AddViolation("search: no finding for the outcome "+step.Outcome, "%s %v", step.Type, step.Fields)
+	case index < 0 && (step.Outcome != "" || len(step.OutcomeCandidates) > 0):
+		r.AddViolation(fmt.Sprint("search: no finding for the outcomes ", listStatedOutcomes(step)), "%s %v", step.Type, step.Fields)
+	case index >= 0 && findings[index].Possible != slices.Contains(listStatedOutcomes(step), trace.Answered) && len(step.OutcomeCandidates) > 0,
+		index >= 0 && findings[index].Possible && len(step.OutcomeCandidates) == 0:
+		r.AddViolation(fmt.Sprintf("search: finding with possible=%t for the outcomes %v", findings[index].Possible, listStatedOutcomes(step)), "%s %v", step.Type, step.Fields)
 	case index >= 0 && step.Outcome == "" && len(step.OutcomeCandidates) == 0:
 		r.AddViolation("search: "+findings[index].Kind+" finding for an answered call", "%s %v", step.Type, step.Fields)
 	}

@@ -126,6 +126,10 @@ func (m *message) hasCarrier(accept func(packet int) bool) bool {
 	return slices.ContainsFunc(m.carriers, func(c carrier) bool { return accept(c.packet) })
 }
 
+func (m *message) isCarriedBy(packet int) bool {
+	return m.hasCarrier(func(carrier int) bool { return carrier == packet })
+}
+
 func (t *Truth) isDelivered(packet int) bool { return len(t.Packets[packet].ReceiveTimes) > 0 }
 
 // isRejected reports whether an ICMP error quotes m.

@@ -1,0 +1,51 @@
+package oracle
+
+import (
+	"fmt"
+	"slices"
+
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/sim/wiretest/execution"
+)
+
+// checkUnsentMessage requires that the sender of a trace.NotSent gap has logged such a message, and that no packet holds it.
+func (r *Review) checkUnsentMessage(gap *trace.Gap) {
+	r.checkBlocked(gap.Blocked)
+	key, hasKey := gap.Fields["key"]
+	isStatedCall := func(entry execution.Call) bool {
+		request := r.truth.calls[entry.Exchange].request
+		return r.truth.Plan.Hops[entry.Hop].Caller.Component() == gap.From && (!hasKey || fmt.Sprint(key) == fmt.Sprint(execution.FirstKey+entry.Request)) &&
+			(request == nil || len(request.carriers) == 0)
+	}
+	if r.isComplete() && gap.Confidence >= trace.Confident && !slices.ContainsFunc(r.truth.Calls, isStatedCall) {
+		r.AddViolation("blocked: not_sent gap for a message that was transmitted or never written", "%s %v from %s", gap.Type, gap.Fields, gap.From)
+	}
+}
+
+// checkBlocked requires that the execution has the fault that blocked states, which may be nil.
+func (r *Review) checkBlocked(blocked *trace.Blocked) {
+	if blocked == nil || !r.isComplete() {
+		return
+	}
+	host, hasFault := execution.FindHost(blocked.Host), false
+	for index, packet := range r.truth.Packets {
+		tcp, isLost := r.truth.headers[index].tcp, !r.truth.isDelivered(index) && (packet.From == host || packet.To == host)
+		switch blocked.Reason {
+		case trace.ZeroWindow:
+			hasFault = hasFault || tcp != nil && !tcp.RST && tcp.Window == 0 && packet.From == host
+		case trace.PendingHandshake:
+			hasFault = hasFault || isLost && (tcp == nil || tcp.SYN || tcp.RST)
+		case trace.Unacknowledged, trace.Disconnected:
+			hasFault = hasFault || isLost
+		}
+	}
+	if blocked.Reason == trace.Unresponsive {
+		hasFault = slices.ContainsFunc(r.truth.Calls, func(entry execution.Call) bool {
+			outer := r.truth.calls[execution.Exchange{Request: entry.Request}]
+			return r.truth.Plan.Hops[entry.Hop].Callee == host && entry.Result != execution.Sent && (entry.Result != execution.Answered || entry.End > outer.End)
+		})
+	}
+	if !hasFault {
+		r.AddViolation("blocked: "+blocked.Reason+" host without that fault", "%+v", *blocked)
+	}
+}
