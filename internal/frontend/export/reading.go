@@ -1,7 +1,9 @@
 package export
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"regexp"
 	"slices"
 
@@ -25,7 +27,7 @@ func (c stepChecker) isStatedByPackets(ctx context.Context, step *trace.Step, ev
 	}
 	span := timeline.Range{Start: start, End: start + 1}.Widen(c.model.Parameters.MaxActivation)
 	frames := sliceByTime(captured.frames, span, func(frame packet.Frame) int64 { return frame.Time })
-	var withoutHistory, withoutClose packet.Frames
+	var withoutHistory, withoutClose, withoutPrefix packet.Frames
 	var parser packet.Parser
 	var parsed packet.Packet
 	for _, frame := range frames {
@@ -38,6 +40,10 @@ func (c stepChecker) isStatedByPackets(ctx context.Context, step *trace.Step, ev
 			if isForward && frame.Time == start && matchesAttempt(&parsed, step) {
 				return true, nil
 			}
+			if offset := uint32(step.Wire.Sequence) - parsed.Sequence; isForward && frame.Time == start && parsed.Protocol == packet.TCP &&
+				offset > 0 && offset < uint32(len(parsed.Payload)) {
+				withoutPrefix = append(withoutPrefix, advanceSegment(frame, &parsed, offset))
+			}
 		}
 		if isForward && !isClose && frame.Time >= start {
 			withoutHistory = append(withoutHistory, frame)
@@ -48,7 +54,7 @@ func (c stepChecker) isStatedByPackets(ctx context.Context, step *trace.Step, ev
 	}
 	// A later RaSTA retransmission gives its sequence number to the first transmission.
 	withoutLater := sliceByTime(withoutHistory, timeline.Range{Start: start, End: start + 1}, func(frame packet.Frame) int64 { return frame.Time })
-	for _, selected := range []packet.Frames{withoutHistory, withoutClose, withoutLater} {
+	for _, selected := range []packet.Frames{withoutHistory, withoutClose, withoutLater, withoutPrefix} {
 		checker, err := newStepChecker(ctx, c.model, snapshot{evidence.Host: {ranges: captured.ranges, frames: selected}})
 		if err != nil {
 			return false, err
@@ -64,4 +70,16 @@ func (c stepChecker) isStatedByPackets(ctx context.Context, step *trace.Step, ev
 func matchesAttempt(parsed *packet.Packet, step *trace.Step) bool {
 	return parsed.Flags&(packet.SYN|packet.ACK) == packet.SYN && uint64(parsed.Sequence) == step.Wire.Sequence && len(step.Fields) == 0 &&
 		slices.Contains([]string{trace.ConnectionRefused, trace.ConnectionTimeout, trace.HostUnreachable, trace.Timeout}, step.Outcome)
+}
+
+// advanceSegment returns a copy of frame whose TCP segment, parsed, starts offset bytes later. Zeros follow its payload.
+func advanceSegment(frame packet.Frame, parsed *packet.Packet, offset uint32) packet.Frame {
+	frame.Data = bytes.Clone(frame.Data)
+	portAndSequence := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(nil, parsed.Destination.Port()), parsed.Sequence)
+	if header, payload := bytes.Index(frame.Data, portAndSequence), bytes.LastIndex(frame.Data, parsed.Payload); header >= 0 && payload >= 0 {
+		binary.BigEndian.PutUint32(frame.Data[header+2:], parsed.Sequence+offset)
+		clear(frame.Data[payload : payload+len(parsed.Payload)])
+		copy(frame.Data[payload:], parsed.Payload[offset:])
+	}
+	return frame
 }

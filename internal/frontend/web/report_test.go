@@ -204,7 +204,7 @@ func TestReportStatesWhatExplainStates(t *testing.T) {
 	for _, expected := range []string{"timeout 60%, answered 40%", "Blocked by ctl-009 (zero window)", "No single alternative"} {
 		browser.WaitForText(".details", expected)
 	}
-	browser.Click("label:has([value=waterfall])")
+	browser.Do(chromedp.Focus("[name=layout]"), chromedp.KeyEvent(kb.ArrowDown))
 	browser.WaitForText("#node-s9 svg text", "~")
 	browser.Click("[name=observed]")
 	browser.WaitForText("h1", "Observed steps and gaps only")
