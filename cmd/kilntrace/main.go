@@ -32,7 +32,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newModelCommand())
 	root.AddCommand(newAgentCommand(), newCaptureCommand())
 	root.AddCommand(newExplainCommand())
-	root.AddCommand(newSearchCommand(), newTimelineCommand(), newExportCommand(), newVerifyCommand(), newServeCommand())
+	root.AddCommand(newIncidentsCommand(), newSearchCommand(), newTimelineCommand(), newExportCommand(), newVerifyCommand(), newServeCommand())
 	registerCompletions(root)
 	return root
 }

@@ -20,7 +20,7 @@ import (
 	"kilntrace/internal/search"
 )
 
-// searchFlags are the flags that search and timeline share.
+// searchFlags are the flags that incidents, search and timeline share.
 type searchFlags struct {
 	source   sourceFlags
 	request  search.Request
@@ -28,11 +28,16 @@ type searchFlags struct {
 	location *time.Location // set by fetchResult
 }
 
-func (f *searchFlags) registerFlags(command *cobra.Command, defaultRadius string) {
+func (f *searchFlags) registerWindowFlags(command *cobra.Command, defaultRadius string) {
 	f.source.registerFlags(command)
 	f.format.Register(command)
+	f.request.AddFlags(command.Flags(), defaultRadius)
+}
+
+// registerFlags registers the window and the filters.
+func (f *searchFlags) registerFlags(command *cobra.Command, defaultRadius string) {
+	f.registerWindowFlags(command, defaultRadius)
 	flags := command.Flags()
-	f.request.AddFlags(flags, defaultRadius)
 	flags.StringVar(&f.request.Component, "component", "", "only what component `NAME` sent or received")
 	flags.StringVar(&f.request.Type, "type", "", "only messages of type `NAME`")
 	flags.StringArrayVar(&f.request.Fields, "field", nil,

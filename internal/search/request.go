@@ -43,6 +43,8 @@ type Request struct {
 	// Wait, if not 0, is how long the search waits for absent blocks of the index, whose building then continues.
 	Wait  time.Duration
 	Limit int // 0 is DefaultLimit
+
+	listsSymptoms bool
 }
 
 func (r *Request) mapParameters() map[string]*string {
@@ -99,7 +101,7 @@ func (r *Request) buildScan(defaultSpan timeline.Range, reference time.Time) (sc
 	if r.Limit < 0 || r.Limit > MaxLimit {
 		return nil, input.Errorf("limit %d is outside 1 to %d", r.Limit, MaxLimit)
 	}
-	scan = &index.Scan{Filter: r.Filter, Limit: cmp.Or(r.Limit, DefaultLimit) + 1, Span: defaultSpan}
+	scan = &index.Scan{Filter: r.Filter, Limit: cmp.Or(r.Limit, DefaultLimit) + 1, Span: defaultSpan, ListsSymptoms: r.listsSymptoms}
 	// The newest captures of live agents are not indexed yet.
 	if end := reference.UnixNano(); isRecent(scan.Span.End, maxLiveAge) && scan.Span.Start < end {
 		scan.Span.End = min(scan.Span.End, end)

@@ -8,6 +8,8 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/search/incident"
 	"kilntrace/internal/search/index"
 )
 
@@ -125,6 +127,8 @@ type resultBuilder struct {
 	missing    []timeline.Missing
 	scanned    []timeline.Range
 	extents    map[string]timeline.Range
+	symptoms   []incident.Symptom
+	deployment *deployment.Deployment // of the last part
 }
 
 func newResultBuilder(scan *index.Scan, extents map[string]timeline.Range) *resultBuilder {
@@ -165,6 +169,7 @@ func (b *resultBuilder) addPart(part modelPart, tally *index.Tally, scanned map[
 		}
 	}
 	addCauses(b.causes, m, tally)
+	b.addSymptoms(m.Deployment, tally.Symptoms)
 	for host, traffic := range tally.Traffic {
 		name := m.Deployment.Hosts[host].Name
 		traffic.Add(b.traffic[name])

@@ -26,27 +26,33 @@ const AllHosts = "*"
 // Search runs request. If ctx has a deadline, it builds absent blocks for at most two thirds of the
 // remaining time. progress, which may be nil, receives the number of blocks built.
 func (s *Service) Search(ctx context.Context, request Request, progress func(done, total int)) (*Result, error) {
+	_, result, err := s.scanWindow(ctx, request, progress)
+	return result, err
+}
+
+// scanWindow is Search, and also returns the builder of the result.
+func (s *Service) scanWindow(ctx context.Context, request Request, progress func(done, total int)) (*resultBuilder, *Result, error) {
 	if err := s.searches.Acquire(ctx, 1); err != nil {
-		return nil, api.Errorf(http.StatusServiceUnavailable, "%d other searches are running: %v", maxConcurrentSearches, err)
+		return nil, nil, api.Errorf(http.StatusServiceUnavailable, "%d other searches are running: %v", maxConcurrentSearches, err)
 	}
 	defer s.searches.Release(1)
 	if err := s.confirmCatalog(ctx); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	extents := s.node.GetExtents(ctx)
 	reference := s.GetReferenceTime(ctx)
 	scan, err := request.buildScan(s.getDefaultWindow(ctx, extents, reference), reference)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	blocks := s.listCapturedBlocks(ctx, extents, scan.Span)
 	parts, err := s.splitByModel(request.ModelVersion, scan.Span, blocks)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	scans, err := splitScan(scan, parts)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	buildCtx, cancel := limitBuildTime(ctx, request.Wait)
 	defer cancel()
@@ -57,25 +63,25 @@ func (s *Service) Search(ctx context.Context, request Request, progress func(don
 	}
 	if request.Wait > 0 && s.Cluster == nil && len(blocks) > 0 {
 		if err := parts[0].buildPreview(ctx, max(scan.Span.Start, scan.After.Time, getHull(extents).Start)); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	for position, part := range parts {
 		located, err := part.prepareBlocks(ctx, buildCtx, progress)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		tally, scanned := part.gatherTally(ctx, scans[position], located)
 		builder.addPart(part, tally, scanned)
 	}
 	if ctx.Err() == context.Canceled {
-		return nil, ctx.Err()
+		return nil, nil, ctx.Err()
 	}
 	if s.Cluster != nil {
 		builder.missing = probe.markDelivered(builder.missing)
 	}
 	uncaptured := s.listUncaptured(ctx, probe, parts[len(parts)-1].store.Model, scan.Span, blocks, extents)
-	return builder.buildResult(append(uncaptured, listUnmodeled(scan.Span, blocks, parts)...)), nil
+	return builder, builder.buildResult(append(uncaptured, listUnmodeled(scan.Span, blocks, parts)...)), nil
 }
 
 // limitBuildTime returns a context that ends after wait, unless that is 0, or after two thirds of the time of ctx.

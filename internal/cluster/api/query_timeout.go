@@ -13,8 +13,9 @@ import (
 
 // The routes besides ExplainPath that a collector answers or refuses within 9 s.
 const (
-	SearchPath   = "/api/v1/search"
-	TimelinePath = "/api/v1/timeline"
+	IncidentsPath = "/api/v1/incidents"
+	SearchPath    = "/api/v1/search"
+	TimelinePath  = "/api/v1/timeline"
 )
 
 // querySilenceTimeout is how long a client waits for the next bytes of a query's response. The kernel keeps
@@ -22,7 +23,7 @@ const (
 const querySilenceTimeout = 9800 * time.Millisecond
 
 func isQueryPath(path string) bool {
-	return path == ExplainPath || path == SearchPath || path == TimelinePath
+	return path == ExplainPath || path == IncidentsPath || path == SearchPath || path == TimelinePath
 }
 
 // probeTimeout is the last part of querySilenceTimeout, in which a collector that is busy with another route than a

@@ -61,6 +61,7 @@ func RegisterRoutes(handle func(pattern string, handler http.Handler), node sear
 	web.RegisterRoutes(handle)
 	handle("GET "+SitePath, api.HandlerFunc(s.serveSite))
 	handle("GET "+RulesPath, api.HandlerFunc(s.serveRules))
+	handle("GET "+api.IncidentsPath, api.HandlerFunc(s.serveIncidents))
 	handle("GET "+api.SearchPath, api.HandlerFunc(s.serveSearch))
 	handle("GET "+api.TimelinePath, api.HoldAnswers(s.serveTimeline))
 	handle("GET "+TracePath, api.HoldAnswers(s.serveTrace))
@@ -132,6 +133,12 @@ func (s *server) serveRules(w http.ResponseWriter, r *http.Request) error {
 		api.WriteJSON(w, describe.FormatRules(m))
 	}
 	return err
+}
+
+func (s *server) serveIncidents(w http.ResponseWriter, r *http.Request) error {
+	ctx, cancel := context.WithTimeout(r.Context(), searchTimeout)
+	defer cancel()
+	return serveRequest(w, r, func(request search.Request) (any, error) { return s.search.ListIncidents(ctx, request, nil) })
 }
 
 func (s *server) serveSearch(w http.ResponseWriter, r *http.Request) error {

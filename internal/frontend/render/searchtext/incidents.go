@@ -1,0 +1,64 @@
+package searchtext
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"kilntrace/internal/frontend/render"
+	"kilntrace/internal/search"
+	"kilntrace/internal/search/incident"
+)
+
+// maxListedNames limits the hosts or components on one line.
+const maxListedNames = 8
+
+// WriteIncidents writes one paragraph for each incident.
+func WriteIncidents(output io.Writer, result *search.Incidents, options render.Options) error {
+	if err := render.WriteMissing(output, result.Missing, options); err != nil {
+		return err
+	}
+	var text strings.Builder
+	for _, current := range result.Incidents {
+		writeIncident(&text, &current, options.Location)
+	}
+	fmt.Fprintf(&text, "%s from %s to %s\n", render.FormatCount(len(result.Incidents), "incident"),
+		render.FormatTime(result.Start, options.Location), render.FormatTime(result.End, options.Location))
+	if len(result.Incidents) > 0 {
+		text.WriteString("To see a trace, run kilntrace explain with the same source and --trace TRACE.\n")
+	}
+	_, err := io.WriteString(output, text.String())
+	return err
+}
+
+func writeIncident(text *strings.Builder, current *incident.Incident, location *time.Location) {
+	writeLine := func(label, value string) {
+		if value != "" {
+			fmt.Fprintf(text, "  %-11s %s\n", label, render.Escape(value))
+		}
+	}
+	fmt.Fprintf(text, "%s: %s, %s (confidence %.3f, id %s)\n", render.Escape(formatNames(current.ListHosts())),
+		render.Escape(strings.ReplaceAll(string(current.Kind), "_", " ")), render.FormatCount(int(current.FailedRequests), "failed request"),
+		current.Confidence, render.Escape(current.ID))
+	end := "still open"
+	if current.End != nil {
+		end = "for " + time.Duration(*current.End-current.Start).Round(100*time.Millisecond).String()
+	}
+	writeLine("Since", render.FormatTime(current.Start, location)+", "+end)
+	writeLine("Components", formatNames(current.Components))
+	writeLine("Evidence", strings.Join(current.Evidence, "; "))
+	for _, shared := range current.Shared {
+		writeLine("Shared", fmt.Sprintf("at least %d of %d have %s=%s", shared.Count, current.FailedRequests, shared.Field, shared.Value))
+	}
+	writeLine("Affects", formatNames(current.AffectedHosts))
+	writeLine("Traces", strings.Join(current.Examples, " "))
+	text.WriteString("\n")
+}
+
+func formatNames(names []string) string {
+	if len(names) <= maxListedNames {
+		return strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:maxListedNames], ", "), len(names)-maxListedNames)
+}

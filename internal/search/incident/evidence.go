@@ -1,0 +1,73 @@
+package incident
+
+import (
+	"fmt"
+	"slices"
+
+	"kilntrace/internal/search/index"
+)
+
+// evidenceTexts describes each sign, for one and for several hosts that show it.
+var evidenceTexts = map[index.Sign][2]string{
+	index.Abort:            {"the connections of 1 host are refused or aborted", "the connections of %d hosts are refused or aborted"},
+	index.NoReply:          {"the calls of 1 host get no timely reply", "the calls of %d hosts get no timely reply"},
+	index.ZeroWindow:       {"1 peer is offered no receive window", "%d peers are offered no receive window"},
+	index.Unacknowledged:   {"1 peer retransmits without an acknowledgement", "%d peers retransmit without an acknowledgement"},
+	index.PendingHandshake: {"1 peer gets no answer to its SYNs", "%d peers get no answer to their SYNs"},
+	index.Disconnected:     {"its own flows to 1 peer are blocked", "its own flows to %d peers are blocked"},
+}
+
+func (f *fault) listEvidence() (evidence []string) {
+	if f.category == refusalCategory {
+		return []string{fmt.Sprintf("its own failure messages are at least %d times as frequent as usual", unusualFactor)}
+	}
+	hosts := f.listHosts()
+	for sign := index.Abort; sign <= index.Disconnected; sign++ {
+		shown := slices.DeleteFunc(slices.Concat(f.symptoms, f.consequences), func(symptom Symptom) bool {
+			return symptom.Sign != sign || getCategory(sign) != f.category || !slices.Contains(hosts, symptom.HostName)
+		})
+		if witnessCount := len(listNames(shown, getWitness)); witnessCount > 1 {
+			evidence = append(evidence, fmt.Sprintf(evidenceTexts[sign][1], witnessCount))
+		} else if len(shown) > 0 {
+			evidence = append(evidence, evidenceTexts[sign][0])
+		}
+	}
+	return evidence
+}
+
+func (f *fault) classify(site Site) Kind {
+	switch span := f.getSpan(); {
+	case f.category == abortCategory:
+		return Refusing
+	case f.category == refusalCategory:
+		return Failing
+	case f.category == pathCategory && site.IsUncaptured(f.symptoms[0].HostName, span):
+		return HostUnreachable
+	case f.category == pathCategory:
+		return LinkInterrupted
+	case f.hasRepliesMeanwhile():
+		return Slow
+	}
+	return Stalled
+}
+
+// hasRepliesMeanwhile reports whether the late replies of f arrive throughout it. Those of a stall arrive only at its end.
+func (f *fault) hasRepliesMeanwhile() bool {
+	span := f.getSpan()
+	return slices.ContainsFunc(f.symptoms, func(symptom Symptom) bool {
+		return symptom.OpenCount == 0 && symptom.RequestCount > 1 && symptom.End < (span.Start+span.End)/2
+	})
+}
+
+// listComponents returns the faulty components, which are all of a host that cannot be reached.
+func (f *fault) listComponents(site Site) []string {
+	if f.category != pathCategory {
+		return listNames(f.symptoms, getComponent)
+	}
+	components := []string{}
+	for _, host := range f.listHosts() {
+		components = append(components, site.ListComponents(host)...)
+	}
+	slices.Sort(components)
+	return components
+}

@@ -1,0 +1,179 @@
+// Package incident groups the symptoms of the search index into the faults behind them.
+package incident
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/search/index"
+)
+
+// maxExamples limits Incident.Examples.
+const maxExamples = 3
+
+// Kind classifies an incident.
+type Kind string
+
+// The kinds.
+const (
+	// HostUnreachable: the host answers no packet, and its own capture is absent.
+	HostUnreachable Kind = "host_unreachable"
+	// LinkInterrupted: the host answers no packet, but its capture continues.
+	LinkInterrupted Kind = "link_interrupted"
+	// Refusing: the component refuses or aborts connections.
+	Refusing Kind = "refusing"
+	// Stalled: the component answers no call.
+	Stalled Kind = "stalled"
+	// Slow: the component answers after its callers' timeouts.
+	Slow Kind = "slow"
+	// Failing: the component sends far more failure messages than usual.
+	Failing Kind = "failing"
+)
+
+// Incident is one fault and the requests that failed through it.
+type Incident struct {
+	ID             string      `json:"id"`
+	Kind           Kind        `json:"kind"`
+	Host           string      `json:"host,omitempty"`  // the faulty one
+	Hosts          []string    `json:"hosts,omitempty"` // instead of Host, if there are several
+	Components     []string    `json:"components"`
+	Start          trace.Time  `json:"start"`
+	End            *trace.Time `json:"end"` // nil while it lasts
+	FailedRequests int64       `json:"failed_requests"`
+	// Confidence is the share of the failed requests whose own evidence names the faulty host, with one more that does not.
+	Confidence float64       `json:"confidence"`
+	Evidence   []string      `json:"evidence"`
+	Shared     []SharedValue `json:"shared,omitempty"`
+	Examples   []string      `json:"examples"` // trace ids
+	// AffectedHosts lists the other hosts whose calls met the fault, or could not be reached from it.
+	AffectedHosts []string `json:"affected_hosts,omitempty"`
+}
+
+// SharedValue is a field value of most of an incident's requests.
+type SharedValue struct {
+	Field string `json:"field"`
+	Value string `json:"value"`
+	Count int64  `json:"count"` // a lower bound
+}
+
+// ListHosts returns the faulty hosts.
+func (i *Incident) ListHosts() []string {
+	if i.Host != "" {
+		return []string{i.Host}
+	}
+	return i.Hosts
+}
+
+// Symptom is an index.Symptom with the names that it has under its model. An unknown name is empty.
+type Symptom struct {
+	*index.Symptom
+	HostName, WitnessName, ComponentName, ClassName string
+}
+
+// Site is what Group needs besides the symptoms.
+type Site struct {
+	// Window is the time whose findings the symptoms summarize, up to the end of the captures.
+	Window timeline.Range
+	// IsUncaptured reports whether the capture of host lacks most of span.
+	IsUncaptured func(host string, span timeline.Range) bool
+	// ListComponents returns the components of host.
+	ListComponents func(host string) []string
+	// CountInstances returns the number of components of class.
+	CountInstances func(class string) int
+}
+
+// Group returns the incidents of symptoms, in descending order of their failed requests. It reorders symptoms.
+func Group(symptoms []Symptom, site Site) []Incident {
+	slices.SortFunc(symptoms, compareSymptoms)
+	incidents := []Incident{}
+	for _, found := range findFaults(dropUsualRefusals(symptoms, site)) {
+		incidents = append(incidents, describeFault(found, site))
+	}
+	slices.SortStableFunc(incidents, func(a, b Incident) int { return cmp.Compare(b.FailedRequests, a.FailedRequests) })
+	return incidents
+}
+
+func compareSymptoms(a, b Symptom) int {
+	if a.Start != b.Start {
+		return cmp.Compare(a.Start, b.Start)
+	}
+	return cmp.Or(cmp.Compare(a.Example.Time, b.Example.Time), cmp.Compare(a.Example.Hash, b.Example.Hash),
+		cmp.Compare(a.HostName, b.HostName), cmp.Compare(a.Sign, b.Sign))
+}
+
+func describeFault(found *fault, site Site) Incident {
+	all := slices.Concat(found.symptoms, found.consequences)
+	hosts, span := found.listHosts(), found.getSpan()
+	described := Incident{
+		Kind: found.classify(site), Start: trace.Time(span.Start), FailedRequests: countRequests(all),
+		Components: found.listComponents(site), Evidence: found.listEvidence(), Examples: chooseExamples(found.symptoms),
+	}
+	if described.Hosts = hosts; len(hosts) == 1 {
+		described.Host, described.Hosts = hosts[0], nil
+	}
+	if !found.isOpen(site.Window.End) {
+		described.End = new(trace.Time(span.End))
+	}
+	naming := slices.DeleteFunc(slices.Clone(all), func(symptom Symptom) bool { return !slices.Contains(hosts, symptom.HostName) })
+	described.Confidence = float64(1000*countRequests(naming)/(described.FailedRequests+1)) / 1000
+	described.Shared = listSharedValues(all, described.FailedRequests)
+	described.AffectedHosts = slices.DeleteFunc(
+		slices.Compact(slices.Sorted(slices.Values(slices.Concat(listNames(all, getHost), listNames(all, getWitness))))),
+		func(host string) bool { return slices.Contains(hosts, host) })
+	// The id stays the same while an incident grows.
+	described.ID = fmt.Sprintf("%08x", xxhash.Sum64String(fmt.Sprint(strings.Join(hosts, " "), found.category, span.Start/index.SymptomLength))>>32)
+	return described
+}
+
+// chooseExamples returns a trace from the start, the middle and the end of symptoms.
+func chooseExamples(symptoms []Symptom) (examples []string) {
+	for position := range maxExamples {
+		examples = append(examples, symptoms[position*(len(symptoms)-1)/(maxExamples-1)].Example.String())
+	}
+	return slices.Compact(examples)
+}
+
+func listSharedValues(symptoms []Symptom, requestCount int64) (shared []SharedValue) {
+	counts := map[index.FieldValue]int64{}
+	for _, symptom := range symptoms {
+		for _, value := range symptom.Values {
+			counts[value.FieldValue] += value.Count
+		}
+	}
+	for _, value := range slices.SortedFunc(maps.Keys(counts), index.FieldValue.Compare) {
+		if 2*counts[value] > requestCount {
+			shared = append(shared, SharedValue{value.Name, value.Value, counts[value]})
+		}
+	}
+	return shared
+}
+
+func countRequests(symptoms []Symptom) (count int64) {
+	for _, symptom := range symptoms {
+		count += symptom.RequestCount
+	}
+	return count
+}
+
+func getHost(symptom Symptom) string      { return symptom.HostName }
+func getWitness(symptom Symptom) string   { return symptom.WitnessName }
+func getComponent(symptom Symptom) string { return symptom.ComponentName }
+
+// listNames returns the distinct known names that getName gives for symptoms, sorted.
+func listNames(symptoms []Symptom, getName func(Symptom) string) []string {
+	names := []string{}
+	for _, symptom := range symptoms {
+		if name := getName(symptom); name != "" {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
