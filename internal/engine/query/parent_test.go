@@ -10,16 +10,16 @@ import (
 	"kilntrace/internal/sim/workload/workloadtest"
 )
 
-// In this window, two tiles disagree about a run with hidden activations, so some of its messages are unmodeled.
+// Where two tiles disagree about a run with hidden activations, some of its messages are unmodeled.
 func TestSenderOfAnUnmodeledStepHasReceivedItsParent(t *testing.T) {
 	w := workloadtest.Simulate(t, scenario.Options{
 		Application: "random", Scenario: "aborts", HostCount: 6, HostRate: 1000, Seed: 42087, QueryCount: 40, ProfileMessages: 20_000,
 	})
 	engine, err := query.NewEngine(w.Model, w.Captures, query.Options{})
 	testutil.NoError(t, err)
-	const start = trace.Time(1799366404_700e6)
+	const start = trace.Time(1799366400_700e6)
 	unmodeledCount := 0
-	for _, found := range workloadtest.Explain(t, engine, trace.Query{Start: start, End: start + 50e6}).Traces {
+	for _, found := range workloadtest.Explain(t, engine, trace.Query{Start: start, End: start + 5e9}).Traces {
 		receivers := map[string]string{}
 		for _, step := range found.Steps {
 			receivers[step.ID] = step.To

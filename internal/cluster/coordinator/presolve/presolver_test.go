@@ -378,12 +378,10 @@ func TestReconnectingAgentsCostNoRecordTwice(t *testing.T) {
 			c.mutex.Unlock()
 		}
 		c.sleepUntil(2 * time.Minute)
-		// The records of the slot after the outage read the end of the backlog.
-		testutil.AllowFailure(t, "late-retransmission", func(t testing.TB) {
-			if maxCount := len(c.records) + 2*len(c.Hosts()); c.putCount > maxCount {
-				t.Errorf("%d writes for %d records, expected at most %d", c.putCount, len(c.records), maxCount)
-			}
-		})
+		// The records of the slot before the outage read the start of the backlog.
+		if maxCount := len(c.records) + 2*len(c.Hosts()); c.putCount > maxCount {
+			t.Errorf("%d writes for %d records, expected at most %d", c.putCount, len(c.records), maxCount)
+		}
 		c.expectStoredAnswers(t, w)
 	})
 }
@@ -394,15 +392,13 @@ func TestBackfillReadsEachTileOnceWithACacheOfAFewSeconds(t *testing.T) {
 		c.engine = w.NewEngine(t, c, query.Options{Resources: query.NewResources(8<<20, query.DefaultMaxSteps), Records: c})
 		startPresolver(t, c)
 		c.sleepUntil(time.Hour + time.Minute)
-		readCount := 0
-		for _, count := range c.readCounts {
-			readCount += count
-		}
-		testutil.AllowFailure(t, "late-retransmission", func(t testing.TB) {
-			if readCount > len(c.readCounts)*11/10 {
-				t.Errorf("%d reads of %d tiles", readCount, len(c.readCounts))
+		// A fast clock starts the captures in the preceding block, whose visit reads the tiles around its last slot again.
+		sharedEnd := c.captured.Start + timeline.SlotLength
+		for key, count := range c.readCounts {
+			if key.span.Start >= sharedEnd && count > 1 || count > 3 {
+				t.Errorf("%d reads of %s at %s", count, key.host, time.Duration(key.span.Start-c.captured.Start))
 			}
-		})
+		}
 		c.expectStoredAnswers(t, w)
 	})
 }
