@@ -58,15 +58,8 @@ func TestCompleteSearchDoesNotDependOnAbsentTime(t *testing.T) {
 				t.Errorf("%s after a range that is %s, a complete search has other findings", time.Duration(offset-masked.End), reason)
 			}
 		}
-		checkCount := func(t testing.TB) {
-			if completeCount < 20 {
-				t.Errorf("only %d of 80 searches after a range that is %s are complete", completeCount, reason)
-			}
-		}
-		if reason == timeline.NotCaptured {
-			checkCount(t)
-		} else {
-			testutil.ExpectFailure(t, "late-retransmission", checkCount)
+		if completeCount < 20 {
+			t.Errorf("only %d of 80 searches after a range that is %s are complete", completeCount, reason)
 		}
 	}
 }

@@ -26,10 +26,22 @@ func FindLastTile(block *wire.Block, tile timeline.Tile) timeline.Tile {
 	case !block.IsOpen():
 		return timeline.TileAt(block.Queued.End + maxRoundTrip)
 	case block.Reason == wire.PendingHandshake:
-		return timeline.TileAt(end + min(end-block.Start+maxFirstSYNTimeout, maxBackoff))
+		return findLastRetryTile(timeline.Range{Start: block.Start, End: end})
 	default:
 		return timeline.TileAt(end + maxBackoff)
 	}
+}
+
+// findLastRetryTile returns the last tile that can hold the next retransmission of a series that has doubled its timeout during span.
+func findLastRetryTile(span timeline.Range) timeline.Tile {
+	return timeline.TileAt(span.End + min(span.End-span.Start+maxFirstSYNTimeout, maxBackoff))
+}
+
+// MayHideBlock reports whether absent, a range without coverage, can hold a version of one of blocks, or all packets so far of
+// another block that lasts until the tile last.
+func MayHideBlock(absent timeline.Range, blocks []wire.Block, last timeline.Tile) bool {
+	return findLastRetryTile(absent) >= last ||
+		slices.ContainsFunc(blocks, func(block wire.Block) bool { return block.Start < absent.End && block.End > absent.Start })
 }
 
 // History collects the latest version of each block, from tiles in descending order.

@@ -28,11 +28,14 @@ func (s *scope) findDistantCauses(event *wire.Event, cause program.Cause, near [
 	for _, other := range near {
 		minSharedCount = max(minSharedCount, countSharedValues(event, other)+1)
 	}
-	if isShort && minSharedCount > countSharedValues(event, event) {
+	if isShort && minSharedCount > s.countSharableValues(event, cause.GetType()) {
 		return nil, nil // no candidate can qualify, so the solution must not depend on the coverage of the wait
 	}
-	end := event.Time - cause.Timeout.Nanoseconds()
-	span := timeline.Range{Start: max(end-max(cause.Reach, cause.Profiled).Nanoseconds(), s.core.Start-maxLookback), End: end}
+	end, reach := event.Time-cause.Timeout.Nanoseconds(), cause.Profiled
+	if !isShort { // Reach extrapolates a distribution, which one outlier of a short delay does not justify
+		reach = max(reach, cause.Reach)
+	}
+	span := timeline.Range{Start: max(end-reach.Nanoseconds(), s.core.Start-maxLookback), End: end}
 	var candidates []*wire.Event
 	for tile := timeline.TileAt(span.Start); tile.Range().Start < span.End; tile++ {
 		matches, err := s.listCauseMatches(cause, tile)
@@ -124,6 +127,20 @@ func countSharedValues(event, other *wire.Event) (count int) {
 		}
 	}
 	return count
+}
+
+// countSharableValues returns the greatest countSharedValues of event and any message of the type at typeIndex.
+func (s *scope) countSharableValues(event *wire.Event, typeIndex wire.TypeIndex) int {
+	presentCount, repeatedCount := countSharedValues(event, event), 0
+	for index, value := range event.Fields {
+		if value.Present && slices.Contains(event.Fields[:index], value) {
+			repeatedCount++
+		}
+	}
+	if typeIndex < 0 {
+		return presentCount
+	}
+	return min(presentCount, len(s.library.Model.Types[typeIndex].Fields)+repeatedCount)
 }
 
 // listMismatchedSends returns the messages of the core that can follow a long wait, and that share no field value with the

@@ -240,5 +240,5 @@ func TestProfiledOutlierExtendsNoSearchBeyondAMatchingTrigger(t *testing.T) {
 		}
 	}
 	checkLookback(t, 7)
-	testutil.ExpectFailure(t, "long-wait-reads", func(t testing.TB) { checkLookback(t, 7, 8) })
+	checkLookback(t, 7, 8)
 }

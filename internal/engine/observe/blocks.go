@@ -78,13 +78,18 @@ func (o *Observer) ListRecentBlocks(store Store, host deployment.HostIndex, tile
 	defer r.returnToPool()
 	blocks = *readStage(r, recentBlockStage, tile, func(r *reader, last timeline.Tile) *blockList {
 		var history blocked.History
-		for tile, uncoveredCount := last, 0; tile >= last-maxBackoffTiles && uncoveredCount < maxUncoveredTiles; tile-- {
+		tile := last
+		for uncoveredCount := 0; tile >= last-maxBackoffTiles && uncoveredCount < maxUncoveredTiles; tile-- {
 			blocks, missing, isUncovered := r.readBlocks(tile)
 			history.AddEarlierTile(blocks, tile, last)
 			r.missing = append(r.missing, selectUnreadable(missing)...)
 			uncoveredCount = (uncoveredCount + 1) * convertBool(isUncovered)
 		}
-		return new(blockList(history.ListBlocks()))
+		listed := history.ListBlocks()
+		r.missing = slices.DeleteFunc(timeline.NormalizeMissing(r.missing), func(absent timeline.Missing) bool {
+			return absent.Start > tile.Range().End && !blocked.MayHideBlock(absent.Range, listed, last) // its start is known
+		})
+		return new(blockList(listed))
 	})
 	return blocks, r.missing, r.err
 }

@@ -31,6 +31,9 @@ type Cause struct {
 	isReply  bool
 }
 
+// GetType returns the type of the events that match c, unless they are lost.
+func (c *Cause) GetType() wire.TypeIndex { return c.messageType }
+
 // Matches reports whether event can be such a cause.
 func (c *Cause) Matches(event *wire.Event) bool {
 	if c.outbound != event.Outbound ||
