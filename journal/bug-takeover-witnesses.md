@@ -31,3 +31,6 @@ while one collector is silent and another has not copied its watermarks since th
 
 **A regression**, found by an independent tester (a model) of the fix. After any past departure, one restarted collector beside a silent one made all unsent and future time `unavailable`, since the
 weakest bound counted. Each collector's copied watermarks are a bound by themselves, so the least now counts (`TestUnsentTimeIsNotFlushedIfOneCollectorHasCopiedTheWatermarks`, which failed before).
+
+**Both causes are stated** (`old-disk`, `unsaved-backlog`). Neither state can be resolved by the collectors that respond, so the reason stays and its detail names the other cause: `not_flushed` of a stopped
+agent while a collector is down, and `unavailable` within 5 s below a watermark whose report a crash has lost. Changing the first reason was rejected, since that is the regression above.

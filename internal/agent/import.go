@@ -100,7 +100,7 @@ func Import(ctx context.Context, recording *capture.Recording, config ImportConf
 		return err
 	}
 	if rejected := timeline.MergeRanges(i.rejected); len(rejected) > 0 {
-		return input.Errorf("%d of %d segments were not stored: the cluster holds another capture of host %q between %s and %s; "+
+		return input.Errorf("%d of %d segments were not stored: another capture of host %q has the time between %s and %s, in the cluster or in its agent's spool; "+
 			"if that one is wrong, find it with 'kilntrace epoch list' and remove it with 'kilntrace epoch remove'; "+
 			"if 'kilntrace status' shows that time as not_flushed, repeat the import once its agent runs",
 			len(i.rejected), i.segmentCount, config.Host, formatTime(rejected[0].Start), formatTime(rejected[len(rejected)-1].End))

@@ -43,8 +43,8 @@ func (i *importer) checkHost(ctx context.Context, description api.HostDescriptio
 	// The capture of a peer holds packets of the host too, but only those that the two exchanged.
 	for _, peer := range counts.peers {
 		if count := counts.foreign[peer]; 2*count > counts.total {
-			return input.Errorf("this is a capture of %v: %d of %d packets are between that address and hosts other than %q; %s",
-				peer, count, counts.total, i.Host, forceAdvice)
+			return input.Errorf("%[2]d of %[3]d packets are between %[1]v and hosts other than %[4]q, so this is a capture of %[1]v, "+
+				"or of a standby that has used that address; %[5]s", peer, count, counts.total, i.Host, forceAdvice)
 		}
 	}
 	return nil

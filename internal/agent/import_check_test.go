@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/netip"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/gopacket/gopacket/layers"
@@ -48,9 +49,13 @@ func TestImportRecognizesAnIPv4MappedAddress(t *testing.T) {
 	requireNoError(t, importDatagrams(t, "::ffff:198.51.100.4", [2]byte{3, 4}))
 }
 
-func TestImportAcceptsAStandbyWithAnUnlistedServiceAddress(t *testing.T) {
-	err := importDatagrams(t, "198.51.100.4", [2]byte{2, 50}, [2]byte{50, 2})
-	testutil.ExpectFailure(t, "standby-import", func(t testing.TB) { testutil.NoError(t, err) })
+// The file of the primary, under the name of its standby, has the same frames.
+func TestRefusalOfAnUnlistedAddressStatesThatItMayBeAStandby(t *testing.T) {
+	for _, pairs := range [][][2]byte{{{2, 50}, {50, 2}}, {{2, 50}, {50, 2}, {4, 50}}} {
+		if err := importDatagrams(t, "198.51.100.4", pairs...); err == nil || !strings.Contains(err.Error(), "a standby") {
+			t.Errorf("the datagrams %v give the error %v, expected a refusal that names a standby", pairs, err)
+		}
+	}
 }
 
 func TestImportRefusesTheBroadcastsOfAnotherHostsCapture(t *testing.T) {

@@ -72,7 +72,8 @@ func (c *Client) RestoreEpoch(ctx context.Context, host, epoch string) (restored
 	return restored, err
 }
 
-// PendingRange is the time that an epoch owns above its watermark. Its reason is timeline.NotFlushed.
+// PendingRange is the time that an epoch owns above its watermark. Its reason is timeline.NotFlushed, and its
+// detail, if any, is another possible cause.
 type PendingRange struct {
 	timeline.Missing
 	// Silence is the time since the epoch's last upload, or UnknownSilence.

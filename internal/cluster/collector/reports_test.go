@@ -3,15 +3,17 @@ package collector_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/collector/collectortest"
 	"kilntrace/internal/cluster/collector/replica"
 )
+
+const oldDiskDetail = "a collector that did not respond may hold the only copy, if another has restarted with an old disk"
 
 // crashAfterFirstReport returns a cluster that has crashed after an upload that reported a backlog of tileCount tiles.
 func crashAfterFirstReport(t *testing.T, tileCount int) *fixture {
@@ -42,20 +44,19 @@ func TestBacklogIsNotFlushedIfAllCollectorsCrashAtItsFirstReport(t *testing.T) {
 	crashAfterFirstReport(t, 100).checkWindow(makeRange(0, 4), nil, makeMissing(0, 4, timeline.NotFlushed))
 }
 
-func TestShortBacklogIsNotFlushedIfAllCollectorsCrashAtItsFirstReport(t *testing.T) {
+func TestShortBacklogIsNotCalledLostIfAllCollectorsCrashAtItsFirstReport(t *testing.T) {
 	window, err := crashAfterFirstReport(t, 8).Client(0).ReadWindow(t.Context(), "host", makeRange(0, 4))
 	if err != nil || len(window.Missing) != 1 {
 		t.Fatalf("missing %v and error %v", window.Missing, err)
 	}
-	testutil.AllowFailure(t, "unsaved-backlog", func(t testing.TB) { // a periodic save may precede the crash
-		if reason := window.Missing[0].Reason; reason != timeline.NotFlushed {
-			t.Errorf("the backlog is %q, expected %q", reason, timeline.NotFlushed)
-		}
-	})
+	// A periodic save may precede the crash. Otherwise the collectors have the same state as after the loss of those segments.
+	if missing := window.Missing[0]; missing.Reason != timeline.NotFlushed && !strings.Contains(missing.Detail, "yet to resend it, or") {
+		t.Errorf("the backlog is %+v, expected %q or a detail that states both causes", missing, timeline.NotFlushed)
+	}
 }
 
 // The collectors that respond have the same disks and have received the same writes as if the agent had sent only tile 0.
-func TestTimeThatOnlyAnOldDiskAndASilentCollectorReceivedIsUnavailable(t *testing.T) {
+func TestTimeThatOnlyAnOldDiskAndASilentCollectorReceivedHasBothCauses(t *testing.T) {
 	f, epoch := startFixture(t, 5, collectortest.Options{Configure: configureTwoHolders}), makeLiveEpoch(1, 0)
 	f.waitForUpgrade()
 	f.uploadTiles(epoch, 0, 1)
@@ -75,9 +76,11 @@ func TestTimeThatOnlyAnOldDiskAndASilentCollectorReceivedIsUnavailable(t *testin
 	if err != nil || len(window.Missing) != 1 {
 		t.Fatalf("missing %v and error %v", window.Missing, err)
 	}
-	testutil.ExpectFailure(t, "old-disk", func(t testing.TB) {
-		if reason := window.Missing[0].Reason; reason != timeline.Unavailable {
-			t.Errorf("time that was on two disks has the reason %q", reason)
+	pending, err := f.Nodes[0].ListPending(t.Context(), 0)
+	requireSuccess(t, err)
+	for _, missing := range []timeline.Missing{window.Missing[0], pending[0].Missing} {
+		if missing.Detail != oldDiskDetail {
+			t.Errorf("time that was on two disks is %+v, expected a detail that names the silent collector", missing)
 		}
-	})
+	}
 }

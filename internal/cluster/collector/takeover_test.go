@@ -281,9 +281,11 @@ func TestUnsentTimeIsNotFlushedIfOneCollectorHasCopiedTheWatermarks(t *testing.T
 	f.Restart(4)
 	f.WaitUntilReady()
 	time.Sleep(replica.ActivityTimeout)
+	expected := makeMissing(4, 8, timeline.NotFlushed)
+	expected.Detail = oldDiskDetail
 	for _, index := range []int{0, 4} {
 		window, err := f.Client(index).ReadWindow(t.Context(), "host", makeRange(4, 8))
-		if err != nil || !slices.Equal(window.Missing, []timeline.Missing{makeMissing(4, 8, timeline.NotFlushed)}) {
+		if err != nil || !slices.Equal(window.Missing, []timeline.Missing{expected}) {
 			t.Errorf("collector %d: missing %v and error %v, expected not_flushed", index, window.Missing, err)
 		}
 	}

@@ -90,8 +90,11 @@ func describeAgents(missing []trace.Missing, pending []api.PendingRange) {
 	if len(missing) == 0 || len(pending) == 0 {
 		return
 	}
-	isRunning := map[string]bool{}
+	isRunning, alternatives := map[string]bool{}, map[string]string{}
 	for _, next := range pending {
+		if next.Detail != "" {
+			alternatives[next.Host] = "; or " + next.Detail
+		}
 		isRunning[next.Host] = isRunning[next.Host] || !next.IsSilent()
 	}
 	for index := range missing {
@@ -100,7 +103,7 @@ func describeAgents(missing []trace.Missing, pending []api.PendingRange) {
 		case isRunning[absent.Host]:
 			absent.Detail = lateAgentDetail
 		default:
-			absent.Detail = silentAgentDetail
+			absent.Detail = silentAgentDetail + alternatives[absent.Host]
 		}
 	}
 }

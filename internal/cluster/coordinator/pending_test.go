@@ -47,14 +47,16 @@ func TestQueryWaitsOnlyForAnImminentUpload(t *testing.T) {
 func TestAnswerSaysWhetherAnAgentIsLateOrSilent(t *testing.T) {
 	notFlushed := string(timeline.NotFlushed)
 	missing := []trace.Missing{{Host: "late", Reason: notFlushed}, {Host: "silent", Reason: notFlushed},
-		{Host: "late", Reason: string(timeline.Unavailable)}}
+		{Host: "late", Reason: string(timeline.Unavailable)}, {Host: "ambiguous", Reason: notFlushed}}
 	const end = trace.Time(time.Minute)
 	for index := range missing {
 		missing[index].End = end
 	}
+	ambiguous := newPendingRange("ambiguous", 0, time.Minute)
+	ambiguous.Detail = "alternative"
 	describeAgents(missing,
-		[]api.PendingRange{newPendingRange("late", 0, time.Second), newPendingRange("silent", 0, time.Minute)})
-	for index, expected := range []string{lateAgentDetail, silentAgentDetail, ""} {
+		[]api.PendingRange{newPendingRange("late", 0, time.Second), newPendingRange("silent", 0, time.Minute), ambiguous})
+	for index, expected := range []string{lateAgentDetail, silentAgentDetail, "", silentAgentDetail + "; or alternative"} {
 		if missing[index].Detail != expected || missing[index].End != end {
 			t.Errorf("range %+v, expected the detail %q and the end %s", missing[index], expected, end)
 		}

@@ -125,6 +125,7 @@ func (r *Reader) pollWatermarks(p *watermarkPoller, round *pollRound) {
 	round.watermarks = make(map[store.EpochKey]mergedWatermark, len(epochs))
 	round.catalogIndex = current.Index
 	round.pending = make([]api.PendingRange, 0, len(spans))
+	hasDownMember := slices.ContainsFunc(state.Roster.Members, r.cluster.IsDown)
 	for i, span := range spans {
 		merged, confirmedEnd := mergeWatermarks(responses, i, current.Index)
 		// A poll does not show restarts, so it omits all time that ExplainAbsence may call unavailable. A read then decides.
@@ -145,6 +146,9 @@ func (r *Reader) pollWatermarks(p *watermarkPoller, round *pollRound) {
 		span.Start = max(span.Start, merged.End)
 		if !span.IsEmpty() && round.silentCount < placement.AcknowledgeCount {
 			missing := timeline.Missing{Host: span.host, Range: span.Range, Reason: timeline.NotFlushed}
+			if hasDownMember && merged.Silence >= replica.ActivityTimeout {
+				missing.Detail = oldDiskDetail
+			}
 			round.pending = append(round.pending, api.PendingRange{Missing: missing, Silence: merged.Silence})
 		}
 	}

@@ -194,7 +194,11 @@ const (
 	silentDetail     = "two or more collectors did not respond; see kilntrace status"
 	absentDetail     = "no collector that responded holds it: its copies are lost, or its import was interrupted and must be repeated"
 	lastHolderDetail = "a collector did not respond, and may hold the only copy, since another has left or restarted; see kilntrace status"
+	overtakenDetail  = "no collector that responded holds it: the agent has yet to resend it, or its copies are lost"
 )
+
+// oldDiskDetail is the alternative to timeline.NotFlushed that no collector can rule out while another is down.
+const oldDiskDetail = "a collector that did not respond may hold the only copy, if another has restarted with an old disk"
 
 // ExplainAbsence splits an owned range that no responding collector holds by reason. An acknowledged segment is on two
 // collectors, so with at most one silent, a range above the watermark was not flushed, unless its other holder has lost it.
@@ -206,11 +210,22 @@ func ExplainAbsence(host string, absent timeline.Range, progress replica.Progres
 		pending = timeline.SubtractRanges(pending, []timeline.Range{{Start: progress.End, End: silentEnd}})
 		detail = lastHolderDetail
 	}
-	for _, part := range timeline.SubtractRanges([]timeline.Range{absent}, pending) {
-		missing = append(missing, timeline.Missing{Host: host, Range: part, Reason: timeline.Unavailable, Detail: detail})
+	addMissing := func(parts []timeline.Range, reason timeline.Reason, detail string) {
+		for _, part := range parts {
+			missing = append(missing, timeline.Missing{Host: host, Range: part, Reason: reason, Detail: detail})
+		}
 	}
-	for _, part := range pending {
-		missing = append(missing, timeline.Missing{Host: host, Range: part, Reason: timeline.NotFlushed})
+	unavailable := timeline.SubtractRanges([]timeline.Range{absent}, pending)
+	if detail == absentDetail {
+		certain := timeline.SubtractRanges(unavailable, []timeline.Range{progress.GetUnreportedRange()})
+		addMissing(timeline.SubtractRanges(unavailable, certain), timeline.Unavailable, overtakenDetail)
+		unavailable = certain
+	}
+	addMissing(unavailable, timeline.Unavailable, detail)
+	if silentCount > 0 && progress.Uptime != 0 && !progress.IsActive() {
+		addMissing(pending, timeline.NotFlushed, oldDiskDetail)
+	} else {
+		addMissing(pending, timeline.NotFlushed, "")
 	}
 	slices.SortFunc(missing, func(a, b timeline.Missing) int { return cmp.Compare(a.Start, b.Start) })
 	return missing

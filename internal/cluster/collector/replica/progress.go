@@ -82,6 +82,15 @@ func (p Progress) GetPendingStart() int64 {
 	return start
 }
 
+// GetUnreportedRange returns the time that may be in the agent's spool although Report does not say so: a crash loses the report
+// of a backlog of up to reorderingLength.
+func (p Progress) GetUnreportedRange() timeline.Range {
+	if p.HasCurrentReport() {
+		return timeline.Range{}
+	}
+	return timeline.Range{Start: p.End - reorderingLength - timeline.TileLength, End: p.End}
+}
+
 // ListPending returns the parts of span that the agent may still deliver.
 func (p Progress) ListPending(span timeline.Range) []timeline.Range {
 	span.Start = max(span.Start, p.GetPendingStart())
