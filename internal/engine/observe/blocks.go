@@ -76,7 +76,12 @@ func (o *Observer) ListRecentBlocks(store Store, host deployment.HostIndex, tile
 ) {
 	r := o.acquireReader(store, host)
 	defer r.returnToPool()
-	blocks = *readStage(r, recentBlockStage, tile, func(r *reader, last timeline.Tile) *blockList {
+	blocks = r.readRecentBlocks(tile)
+	return blocks, r.missing, r.err
+}
+
+func (r *reader) readRecentBlocks(tile timeline.Tile) []wire.Block {
+	return *readStage(r, recentBlockStage, tile, func(r *reader, last timeline.Tile) *blockList {
 		var history blocked.History
 		tile := last
 		for uncoveredCount := 0; tile >= last-maxBackoffTiles && uncoveredCount < maxUncoveredTiles; tile-- {
@@ -91,25 +96,58 @@ func (o *Observer) ListRecentBlocks(store Store, host deployment.HostIndex, tile
 		})
 		return new(blockList(listed))
 	})
-	return blocks, r.missing, r.err
 }
 
-// FindFinalBlock returns the last version of block, which is that of tile. If the coverage ends before block does, missing says where.
-func (o *Observer) FindFinalBlock(store Store, host deployment.HostIndex, block wire.Block, tile timeline.Tile) (
-	final wire.Block, missing []timeline.Missing, err error,
-) {
+// FinalBlock is the last version of a block, with the absent coverage on which it depends. It is immutable.
+type FinalBlock struct {
+	wire.Block
+	// EndMissing is where the coverage ends before the block does. FaultMissing is unreadable, and can change IsLocal.
+	EndMissing, FaultMissing []timeline.Missing
+}
+
+// Size implements Result.
+func (b *FinalBlock) Size() int {
+	return int(unsafe.Sizeof(*b)) + (len(b.EndMissing)+len(b.FaultMissing))*int(unsafe.Sizeof(timeline.Missing{}))
+}
+
+// FindFinalBlock returns the last version of block, which is one of ListRecentBlocks for tile.
+func (o *Observer) FindFinalBlock(store Store, host deployment.HostIndex, block wire.Block, tile timeline.Tile) (*FinalBlock, error) {
 	r := o.acquireReader(store, host)
 	defer r.returnToPool()
+	index := slices.IndexFunc(r.readRecentBlocks(tile), func(other wire.Block) bool { return other.IsVersionOf(&block) })
+	key := Key{Tile: tile, Host: host, Stage: recentBlockStage, Part: int32(index + 1)}
+	if index >= 0 {
+		final := readPart(r, key, func(r *reader, tile timeline.Tile) *FinalBlock {
+			if recent := r.readRecentBlocks(tile); index < len(recent) {
+				return r.followBlock(recent[index], tile)
+			}
+			return &FinalBlock{}
+		})
+		if final.IsVersionOf(&block) || r.err != nil {
+			return final, r.err
+		}
+	}
+	final := r.followBlock(block, tile) // the packets of tile have been replaced meanwhile
+	return final, r.err
+}
+
+// followBlock follows block, which is the version of tile, through the later tiles.
+func (r *reader) followBlock(block wire.Block, tile timeline.Tile) *FinalBlock {
+	final := &FinalBlock{Block: block}
 	for last := blocked.FindLastTile(&block, tile); tile < last && r.err == nil; {
 		tile++
 		blocks, missing, isUncovered := r.readBlocks(tile)
 		if index := slices.IndexFunc(blocks, func(other wire.Block) bool { return other.IsVersionOf(&block) }); index >= 0 {
-			block, last = blocks[index], blocked.FindLastTile(&blocks[index], tile)
-		} else if isUncovered && block.IsOpen() || hasUnreadable(missing) {
-			return block, missing, r.err
+			final.Block, last = blocks[index], blocked.FindLastTile(&blocks[index], tile)
+		} else if isUncovered && final.IsOpen() || hasUnreadable(missing) {
+			final.EndMissing = missing
+			break
 		}
 	}
-	return block, nil, r.err
+	if r.err == nil {
+		final.IsLocal, final.FaultMissing, r.err = r.isLocalFault(r.store, r.host, &final.Block)
+	}
+	return final
 }
 
 func (d *deltaCoder) codeBlock(c *codec.Coder, block *wire.Block) {

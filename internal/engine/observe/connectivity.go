@@ -7,9 +7,9 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
-// IsLocalFault reports whether host, and not the peer of block, has lost its connectivity. missing is the unreadable coverage that
+// isLocalFault reports whether host, and not the peer of block, has lost its connectivity. missing is the unreadable coverage that
 // can change the result.
-func (o *Observer) IsLocalFault(store Store, host deployment.HostIndex, block *wire.Block) (isLocal bool, missing []timeline.Missing, err error) {
+func (o *Observer) isLocalFault(store Store, host deployment.HostIndex, block *wire.Block) (isLocal bool, missing []timeline.Missing, err error) {
 	if block.Reason == wire.ZeroWindow {
 		return false, nil, nil
 	}

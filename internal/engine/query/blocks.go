@@ -15,13 +15,13 @@ func (r *hostReader) ListRecentBlocks(tile timeline.Tile) ([]wire.Block, error) 
 
 // FindFinalBlock implements infer.BlockLocator.
 func (r *hostReader) FindFinalBlock(block wire.Block, tile timeline.Tile) (wire.Block, error) {
-	block, missing, err := r.engine.observer.FindFinalBlock(r.tileLoader, r.host, block, tile)
-	r.addMissing(missing, false)
-	if err == nil {
-		block.IsLocal, missing, err = r.engine.observer.IsLocalFault(r.tileLoader, r.host, &block)
-		r.addMissing(missing, true)
+	final, err := r.engine.observer.FindFinalBlock(r.tileLoader, r.host, block, tile)
+	if err != nil {
+		return block, err
 	}
-	return block, err
+	r.addMissing(final.EndMissing, false)
+	r.addMissing(final.FaultMissing, true)
+	return final.Block, nil
 }
 
 // matchedBacklog is a backlog with the unreadable coverage on which it depends.
