@@ -86,6 +86,9 @@ func (b *resultBuilder) addSymptoms(site *deployment.Deployment, symptoms []inde
 		if named.Component != deployment.UnknownComponent {
 			named.ComponentName, named.ClassName = site.Components[named.Component].Name, site.Components[named.Component].Class
 		}
+		for caller, component := range named.Callers {
+			named.CallerNames[caller] = getEndpointName(site, component, deployment.UnknownHost)
+		}
 		b.symptoms = append(b.symptoms, named)
 	}
 }

@@ -10,13 +10,16 @@ import (
 )
 
 const (
-	// maxPause is the longest time without a symptom within one fault.
-	maxPause = int64(3 * time.Second)
-	// maxOnsetDifference is the time within which hosts count as going silent together.
-	maxOnsetDifference = int64(500 * time.Millisecond)
+	// maxPause is the longest time without a symptom within one fault. Faults that recur within maxRecurrence are one incident.
+	maxPause      = int64(time.Second)
+	maxRecurrence = int64(5 * time.Second)
+	// spanTolerance bounds the error of the start and the end of a fault.
+	spanTolerance = int64(500 * time.Millisecond)
+	// minOnsetError is the least time within which hosts count as going silent together.
+	minOnsetError = int64(30 * time.Millisecond)
 	// A fault is an incident if it fails at least minRequestCount requests, over at least minDuration. Fewer or
 	// shorter ones are those of a healthy site: a lost packet, or one slow reply with the calls queued behind it.
-	minRequestCount = 5
+	minRequestCount = 10
 	minDuration     = int64(time.Second)
 )
 
@@ -69,7 +72,9 @@ func (f *fault) getSpan() (span timeline.Range) {
 func (f *fault) listHosts() []string { return listNames(f.symptoms, getHost) }
 
 // isOpen reports whether a further symptom after windowEnd would continue f.
-func (f *fault) isOpen(windowEnd int64) bool { return f.getSpan().End+maxPause > windowEnd }
+func (f *fault) isOpen(windowEnd int64) bool {
+	return f.getSpan().End+maxPause+spanTolerance > windowEnd
+}
 
 // findFaults returns the faults of symptoms that are incidents. It accepts the strongest first, and each takes the symptoms that it explains.
 func findFaults(symptoms []Symptom) (accepted []*fault) {
@@ -95,11 +100,11 @@ func findFaults(symptoms []Symptom) (accepted []*fault) {
 		for _, part := range splitIntoFaults(remaining) {
 			if part.isIncident() {
 				host := part.symptoms[0].HostName
-				accepted, claims[host] = append(accepted, part), append(claims[host], claim{part, part.getSpan().Widen(maxOnsetDifference)})
+				accepted, claims[host] = append(accepted, part), append(claims[host], claim{part, part.getSpan().Widen(spanTolerance)})
 			}
 		}
 	}
-	return mergeSimultaneousHosts(accepted)
+	return mergeFaults(mergeFaults(absorbWaitingCallers(accepted), (*fault).recursAs), (*fault).startsWith)
 }
 
 // splitIntoFaults groups symptoms, which are in the order of their starts, by their suspect and at each pause.
@@ -131,17 +136,79 @@ func (f *fault) explains(symptom Symptom) bool {
 }
 
 func (f *fault) isIncident() bool {
-	span := f.getSpan()
-	return countRequests(f.symptoms) >= minRequestCount && span.End-span.Start >= minDuration
+	var extents []timeline.Range
+	for _, symptom := range f.symptoms {
+		extents = append(extents, getExtent(symptom))
+	}
+	var duration int64
+	for _, extent := range timeline.MergeRanges(extents) {
+		duration += extent.End - extent.Start
+	}
+	// A lost packet blocks one flow, so the flows to several hosts are evidence enough.
+	isShared := f.category == pathCategory && len(listNames(f.symptoms, getWitness)) > 1 && f.startsOnSeveralFlows()
+	return countRequests(f.symptoms) >= minRequestCount && (duration >= minDuration || isShared)
 }
 
-// mergeSimultaneousHosts joins the faults of hosts that go silent together, such as those behind one switch.
-func mergeSimultaneousHosts(faults []*fault) (merged []*fault) {
+// startsOnSeveralFlows reports whether the first symptoms of two witnesses overlap.
+func (f *fault) startsOnSeveralFlows() bool {
+	first := f.symptoms[0]
+	return slices.ContainsFunc(f.symptoms, func(other Symptom) bool {
+		return other.WitnessName != first.WitnessName && getExtent(other).Overlaps(getExtent(first))
+	})
+}
+
+// absorbWaitingCallers removes each fault of a component that is silent only while its own calls meet another fault. Its
+// workers are then all waiting, so the requests in its queue fail without a call that would show why.
+func absorbWaitingCallers(faults []*fault) []*fault {
+	faults = slices.Clone(faults)
+	for position := len(faults) - 1; position >= 0; position-- {
+		waiting := faults[position]
+		if waiting.category != silenceCategory {
+			continue
+		}
+		if cause := slices.IndexFunc(faults, func(other *fault) bool { return other != waiting && other.delays(waiting) }); cause >= 0 {
+			faults[cause].consequences = slices.Concat(faults[cause].consequences, waiting.symptoms, waiting.consequences)
+			faults = slices.Delete(faults, position, position+1)
+			position = len(faults) // its callers are now those of the cause
+		}
+	}
+	return faults
+}
+
+// delays reports whether f lasts throughout waiting, and the component of that has called into f meanwhile.
+func (f *fault) delays(waiting *fault) bool {
+	span, bounds, component := waiting.getSpan(), f.getSpan(), waiting.symptoms[0].ComponentName
+	isCaller := func(symptom Symptom) bool {
+		return slices.Contains(symptom.CallerNames[:], component) && getExtent(symptom).Overlaps(span)
+	}
+	return component != "" && span.Start >= bounds.Start-maxPause && span.End <= bounds.End+2*maxPause &&
+		(slices.ContainsFunc(f.symptoms, isCaller) || slices.ContainsFunc(f.consequences, isCaller))
+}
+
+// recursAs reports whether other is the same fault as f, soon before or after it.
+func (f *fault) recursAs(other *fault) bool {
+	a, b := f.symptoms[0], other.symptoms[0]
+	return a.HostName == b.HostName && a.ComponentName == b.ComponentName && f.getSpan().Widen(maxRecurrence).Overlaps(other.getSpan())
+}
+
+// startsWith reports whether the hosts of f and of other go silent together, such as those behind one switch.
+func (f *fault) startsWith(other *fault) bool {
+	difference := f.symptoms[0].Start - other.symptoms[0].Start
+	return f.category == pathCategory && max(difference, -difference) <= max(f.estimateOnsetError(), other.estimateOnsetError())
+}
+
+// estimateOnsetError returns how long after the true start of f its first request can have come.
+func (f *fault) estimateOnsetError() int64 {
+	const meanIntervalCount = 4 // a longer wait for a request has a probability of 2%
+	span := f.getSpan()
+	return min(minOnsetError+meanIntervalCount*(span.End-span.Start)/countRequests(f.symptoms), maxPause)
+}
+
+// mergeFaults joins each fault with the first earlier one of its category for which areSame holds.
+func mergeFaults(faults []*fault, areSame func(a, b *fault) bool) (merged []*fault) {
+	slices.SortStableFunc(faults, func(a, b *fault) int { return compareSymptoms(a.symptoms[0], b.symptoms[0]) })
 	for _, next := range faults {
-		position := slices.IndexFunc(merged, func(other *fault) bool {
-			return next.category == pathCategory && other.category == pathCategory &&
-				timeline.Range{Start: other.symptoms[0].Start, End: other.symptoms[0].Start}.Widen(maxOnsetDifference).Contains(next.symptoms[0].Start)
-		})
+		position := slices.IndexFunc(merged, func(other *fault) bool { return other.category == next.category && areSame(other, next) })
 		if position < 0 {
 			merged = append(merged, next)
 			continue

@@ -75,6 +75,7 @@ func (i *Incident) ListHosts() []string {
 type Symptom struct {
 	*index.Symptom
 	HostName, WitnessName, ComponentName, ClassName string
+	CallerNames                                     [2]string
 }
 
 // Site is what Group needs besides the symptoms.

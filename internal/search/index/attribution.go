@@ -44,6 +44,17 @@ type Suspect struct {
 	Component deployment.ComponentIndex // unknown if Sign.IsOfPath
 	// Host is the faulty host. Witness is the host at the other end of the call; it is unknown for a Refusal.
 	Host, Witness deployment.HostIndex
+	// Callers are the components that waited: the sender of the call, and the one that received the trigger of its run.
+	Callers [2]deployment.ComponentIndex
+}
+
+var noCallers = [2]deployment.ComponentIndex{deployment.UnknownComponent, deployment.UnknownComponent}
+
+// Wait is a received call that failed or was slow, and what it was waiting for.
+type Wait struct {
+	Key  uint64
+	Time int64
+	Attribution
 }
 
 // Attribution is the fault that a failed request met. A call that timed out is the Cause of a failure even if its callee was
@@ -66,7 +77,7 @@ func attributeStep(host deployment.HostIndex, run *infer.Run, index int) Attribu
 	step := &run.Steps[index]
 	attribution := Attribution{Start: step.SendTime, End: step.SendTime, Request: identifyRun(run)}
 	if step.Kind != wire.KindCall && !step.IsUnsent {
-		attribution.Suspect = Suspect{Refusal, step.From, host, deployment.UnknownHost}
+		attribution.Suspect = Suspect{Refusal, step.From, host, deployment.UnknownHost, noCallers}
 		if step.Event != nil && !step.Event.Outbound {
 			attribution.Host = step.Event.Peer
 		}
@@ -74,7 +85,10 @@ func attributeStep(host deployment.HostIndex, run *infer.Run, index int) Attribu
 	}
 	index = findAwaitedCall(run, index)
 	step = &run.Steps[index]
-	attribution.Suspect = Suspect{NoReply, step.To, host, host}
+	attribution.Suspect = Suspect{NoReply, step.To, host, host, noCallers}
+	if index > 0 {
+		attribution.Callers = [2]deployment.ComponentIndex{step.From, run.Steps[0].To}
+	}
 	attribution.Start, attribution.End = step.SendTime, findReplyTime(run, index)
 	connectionError := wire.NoConnectionError
 	if event := step.Event; event != nil && event.Outbound {
@@ -84,7 +98,7 @@ func attributeStep(host deployment.HostIndex, run *infer.Run, index int) Attribu
 	}
 	switch block := step.Block; {
 	case block != nil && block.IsLocal:
-		attribution.Suspect = Suspect{Disconnected, deployment.UnknownComponent, host, block.Peer}
+		attribution.Sign, attribution.Host, attribution.Witness = Disconnected, host, block.Peer
 		attribution.Start, attribution.End = block.Start, block.End
 	case block != nil:
 		attribution.Sign, attribution.Host = blockSigns[block.Reason], block.Peer
@@ -136,30 +150,53 @@ func findAwaitedCall(run *infer.Run, index int) int {
 	}
 }
 
-// attributeCall sets the attribution of the failed or slow call of finding.
-func (b *entryBuilder) attributeCall(finding *Finding, call *wire.Event) error {
-	run, index, err := b.findRun(call)
-	if run != nil && err == nil {
-		finding.Origin.Attribution = attributeStep(b.host, run, index)
+// attributeCall sets the attribution of the finding of a failed call. For a received one, which its caller may have found
+// late whatever the verdict here, it also records a wait for another component.
+func (b *entryBuilder) attributeCall(finding *Finding, call *wire.Event, isFinding bool) error {
+	if !isFinding && call.Outbound {
+		return nil
 	}
-	return err
+	run, index, err := b.findRun(call)
+	if run == nil || err != nil {
+		return err
+	}
+	attribution := attributeStep(b.host, run, index)
+	if isFinding {
+		finding.Origin.Attribution = attribution
+	}
+	if !call.Outbound && attribution.Callers != noCallers {
+		b.entry.Waits = append(b.entry.Waits, Wait{finding.Key, call.Time, attribution})
+	}
+	return nil
+}
+
+// waitIndex holds the waits of all hosts by their keys.
+type waitIndex map[uint64][]*Wait
+
+func (r *rollup) indexWaits() waitIndex {
+	waits := waitIndex{}
+	for _, history := range r.histories {
+		if history == nil {
+			continue
+		}
+		for _, entry := range history.entries {
+			for index := range entry.Waits {
+				waits[entry.Waits[index].Key] = append(waits[entry.Waits[index].Key], &entry.Waits[index])
+			}
+		}
+	}
+	return waits
 }
 
 // resolveAttribution follows a call without a timely reply to what its callee was waiting for, across hosts.
-func resolveAttribution(attribution Attribution, known sightingIndex) Attribution {
+func (x waitIndex) resolveAttribution(attribution Attribution) Attribution {
 	for range maxChainLength {
-		if attribution.Sign != NoReply || attribution.CallKey == 0 {
+		candidates := x[attribution.CallKey]
+		position := slices.IndexFunc(candidates, func(wait *Wait) bool { return isNear(wait.Time, attribution.Start) })
+		if attribution.Sign != NoReply || position < 0 {
 			break
 		}
-		received := known.findNearest(sightingKey{attribution.CallKey, Unanswered}, attribution.Start, false)
-		if received == nil || received.Origin.Attribution.Sign == NoSign {
-			break
-		}
-		request := attribution.Request
-		attribution = received.Origin.Attribution
-		if attribution.CallKey == 0 && attribution.Sign == NoReply && attribution.Witness != attribution.Host {
-			attribution.Request = request // the callee itself took the time, perhaps for several attempts of one request
-		}
+		attribution = candidates[position].Attribution
 	}
 	return attribution
 }
@@ -184,7 +221,8 @@ func appendSuspect(buffer []byte, suspect Suspect) []byte {
 	if buffer = appendIntegers(buffer, int64(suspect.Sign)); suspect.Sign == NoSign {
 		return buffer
 	}
-	return appendIntegers(buffer, int64(suspect.Component), int64(suspect.Host), int64(suspect.Witness))
+	return appendIntegers(buffer, int64(suspect.Component), int64(suspect.Host), int64(suspect.Witness),
+		int64(suspect.Callers[0]), int64(suspect.Callers[1]))
 }
 
 func (d *decoder) readSuspect(limits *dimensions) Suspect {
@@ -195,5 +233,8 @@ func (d *decoder) readSuspect(limits *dimensions) Suspect {
 	return Suspect{
 		sign, deployment.ComponentIndex(d.readIndex(limits.componentCount)),
 		deployment.HostIndex(d.readIndex(limits.hostCount)), deployment.HostIndex(d.readIndex(limits.hostCount)),
+		[2]deployment.ComponentIndex{
+			deployment.ComponentIndex(d.readIndex(limits.componentCount)), deployment.ComponentIndex(d.readIndex(limits.componentCount)),
+		},
 	}
 }

@@ -39,10 +39,8 @@ func (b *entryBuilder) addCall(call *wire.Event) error {
 		}
 	}
 	finding.Origin = finding.getOwnOrigin()
-	if isFinding || !call.Outbound && reply != nil && isSlowReply(call, reply) {
-		if err := b.attributeCall(&finding, call); err != nil {
-			return err
-		}
+	if err := b.attributeCall(&finding, call, isFinding); err != nil {
+		return err
 	}
 	switch {
 	case isFinding && call.Origin == wire.Recovered && call.IsConnectionAttempt():

@@ -83,6 +83,7 @@ type Entry struct {
 	// It also holds, as Unanswered, the slow calls that have a reply after Duration.
 	Recovered      []Finding
 	RecoveredCalls []RecoveredCall
+	Waits          []Wait
 	Activities     []Activity
 	Relocations    []Relocation
 	// Influences lists what parts of Missing can change, except for the OpenInfluences of OpenCalls.

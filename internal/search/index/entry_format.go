@@ -10,7 +10,7 @@ import (
 //
 //	provenance, update provenance, missing ranges, reach, traffic, open call count, {time, key}..., base missing ranges,
 //	influences, open influences, sighting count, {group, row}..., recovered count, {group, row}...,
-//	recovered call count, {peer time, group, row}..., relocation count, {component, range}...,
+//	recovered call count, {peer time, group, row}..., wait count, {key, time, attribution}..., relocation count, {component, range}...,
 //	{start, loss start, group, row of the last message}...
 
 // EncodeEntry returns the stored form of an entry of slot.
@@ -28,6 +28,10 @@ func EncodeEntry(entry *Entry, slot timeline.Slot) []byte {
 	data = appendIntegers(data, int64(len(entry.RecoveredCalls)))
 	for _, call := range entry.RecoveredCalls {
 		data = appendRow(appendGroup(appendIntegers(data, call.PeerTime-start), call.getGroup()), &call.Finding, start)
+	}
+	data = appendIntegers(data, int64(len(entry.Waits)))
+	for _, wait := range entry.Waits {
+		data = appendAttribution(appendIntegers(data, int64(wait.Key), wait.Time-start), &wait.Attribution, start)
 	}
 	data = appendIntegers(data, int64(len(entry.Relocations)))
 	for _, relocation := range entry.Relocations {
@@ -73,6 +77,9 @@ func (r *Rules) DecodeEntry(data []byte, slot timeline.Slot) (*Entry, error) {
 		call := RecoveredCall{PeerTime: start + d.ReadSigned()}
 		d.readRow(&call.Finding, d.readGroup(&limits), start, &limits)
 		entry.RecoveredCalls = append(entry.RecoveredCalls, call)
+	}
+	for range d.readLength() {
+		entry.Waits = append(entry.Waits, Wait{uint64(d.ReadSigned()), start + d.ReadSigned(), d.readAttribution(start, &limits)})
 	}
 	for range d.readLength() {
 		entry.Relocations = append(entry.Relocations, Relocation{deployment.ComponentIndex(d.readIndex(limits.componentCount)), d.readRange(start)})

@@ -102,6 +102,7 @@ func UpdateEntry(ctx context.Context, rules *Rules, observer Observer, host depl
 	b.entry.RecoveredCalls = slices.DeleteFunc(slices.Clone(previous.RecoveredCalls), func(call RecoveredCall) bool {
 		return isOpen[OpenCall{call.Time, call.Key}]
 	})
+	b.entry.Waits = slices.DeleteFunc(slices.Clone(previous.Waits), func(wait Wait) bool { return isOpen[OpenCall{wait.Time, wait.Key}] })
 	for _, open := range previous.OpenCalls {
 		call, err := b.findCall(open)
 		if err == nil && call.Outbound {

@@ -78,7 +78,7 @@ func Rollup(rules *Rules, block Block, source RollupSource) (*Content, error) {
 		}
 	}
 	content := r.buildContent(findings)
-	content.Symptoms = summarizeSymptoms(rules.Model, findings, known, span.Start)
+	content.Symptoms = r.summarizeSymptoms(findings, known)
 	return content, nil
 }
 

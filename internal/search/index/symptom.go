@@ -45,13 +45,13 @@ type FieldCount struct {
 }
 
 // summarizeSymptoms returns the symptoms of the findings of a block, and clears their attributions. A request that one of known
-// shows before blockStart counts in that earlier block.
-func summarizeSymptoms(m *model.Model, findings []Finding, known sightingIndex, blockStart int64) []Symptom {
-	isCounted := map[uint64]bool{}
+// shows before the block counts in that earlier block.
+func (r *rollup) summarizeSymptoms(findings []Finding, known sightingIndex) []Symptom {
+	waits, isCounted := r.indexWaits(), map[uint64]bool{}
 	for _, sightings := range known {
 		for _, sighting := range sightings {
-			if sighting.Outbound && sighting.Time < blockStart && !sighting.isRecovered {
-				isCounted[sighting.Origin.Attribution.Request] = true
+			if sighting.Outbound && sighting.Time < r.block.Range().Start && !sighting.isRecovered {
+				isCounted[waits.resolveAttribution(sighting.Origin.Attribution).Request] = true
 			}
 		}
 	}
@@ -59,7 +59,7 @@ func summarizeSymptoms(m *model.Model, findings []Finding, known sightingIndex, 
 	refusalCounts := map[deployment.ComponentIndex]int{}
 	for _, finding := range sortByPosition(findings) {
 		attribution := &finding.Origin.Attribution
-		if *attribution = resolveAttribution(*attribution, known); attribution.Sign == NoSign || finding.IsPossible || isCounted[attribution.Request] {
+		if *attribution = waits.resolveAttribution(*attribution); attribution.Sign == NoSign || finding.IsPossible || isCounted[attribution.Request] {
 			continue
 		}
 		requests, isCounted[attribution.Request] = append(requests, finding), true
@@ -85,7 +85,7 @@ func summarizeSymptoms(m *model.Model, findings []Finding, known sightingIndex, 
 	}
 	var symptoms []Symptom
 	for _, key := range keys {
-		symptoms = append(symptoms, newSymptom(m, members[key]))
+		symptoms = append(symptoms, newSymptom(r.rules.Model, members[key]))
 	}
 	for index := range findings {
 		findings[index].Origin.Attribution = Attribution{}
