@@ -5,6 +5,7 @@ type Rule struct {
 	Class         string    `json:"class"`
 	Trigger       string    `json:"trigger"`          // a message type, or "timer:NAME"
 	Mined         bool      `json:"mined,omitempty"`  // the control flow comes from the profile
+	IsProxy       bool      `json:"proxy,omitempty"`  // it is assumed; its counts are those of the rules to which it forwards
 	Count         int       `json:"count"`            // profiled activations
 	Period        Histogram `json:"period,omitempty"` // timers: interval between firings of one component
 	TriggerFields []Binding `json:"trigger_fields,omitempty"`

@@ -120,7 +120,8 @@ func labelMessages(frames []capture.Packet) (messages []labelledMessage) {
 	return messages
 }
 
-func writeServiceProfile(w *profileWriter, messages []labelledMessage) {
+// writeServiceProfile writes messages. Without tracesProxy, the client seems to call the planner.
+func writeServiceProfile(w *profileWriter, messages []labelledMessage, tracesProxy bool) {
 	hops := map[uint16]struct{ name, caller, callee string }{
 		8080: {"GetTrain", "client", "nginx"}, 8081: {"PlanJourney", "nginx", "planner"},
 		8082: {"FindTimetable", "planner", "timetable"}, 8083: {"ReserveVehicle", "planner", "fleet"},
@@ -128,6 +129,11 @@ func writeServiceProfile(w *profileWriter, messages []labelledMessage) {
 	calls := map[string]any{} // by request id and callee
 	for _, message := range messages {
 		hop, id := hops[message.port], message.requestID
+		if !tracesProxy && hop.callee == "nginx" {
+			continue
+		} else if !tracesProxy && hop.caller == "nginx" {
+			hop.caller = "client"
+		}
 		if message.isResponse {
 			name := map[bool]string{false: "Ok", true: "ServerError"}[message.isFailure]
 			w.writeMessage(profileMessage{
@@ -203,12 +209,17 @@ func findNginx(t *testing.T) (path string) {
 
 // runWithServices starts the services in a namespace, and runs body with a profile of their normal work.
 func runWithServices(t *testing.T, injectFault func(service, id string), body func(profile *profileWriter)) {
+	runWithProfile(t, true, injectFault, body)
+}
+
+// runWithProfile is runWithServices with the argument tracesProxy of writeServiceProfile.
+func runWithProfile(t *testing.T, tracesProxy bool, injectFault func(service, id string), body func(profile *profileWriter)) {
 	nginxPath := findNginx(t)
 	capturetest.RunInNamespace(t, func() {
 		capturetest.RunIP(t, "link set lo up")
 		startServices(t, nginxPath, injectFault)
 		profile := newProfileWriter(t, "testdata/nginx/deployment.yaml")
-		writeServiceProfile(profile, labelMessages(recordClients(t, 1)))
+		writeServiceProfile(profile, labelMessages(recordClients(t, 1)), tracesProxy)
 		body(profile)
 	})
 }
@@ -221,7 +232,13 @@ func explainRequests(t *testing.T, profile *profileWriter, frames []capture.Pack
 }
 
 func TestRequestsThroughNginxAreReconstructedWithTheirHiddenHop(t *testing.T) {
-	runWithServices(t, func(string, string) {}, func(profile *profileWriter) {
+	checkRequestsThroughNginx(t, true)
+}
+
+func TestNginxThatTheProfileLacksNeedsNoRule(t *testing.T) { checkRequestsThroughNginx(t, false) }
+
+func checkRequestsThroughNginx(t *testing.T, tracesProxy bool) {
+	runWithProfile(t, tracesProxy, func(string, string) {}, func(profile *profileWriter) {
 		frames := recordClients(t, 2)
 		labels := map[trace.Wire]labelledMessage{}
 		for _, message := range labelMessages(frames) {

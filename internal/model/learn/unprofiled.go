@@ -9,8 +9,8 @@ import (
 )
 
 // addUnprofiledPaths makes possible what production can do although the profile lacks it, and lists the
-// outcomes of every call.
-func (b *builder) addUnprofiledPaths() {
+// outcomes of every call. It returns the result of addProxyRules.
+func (b *builder) addUnprofiledPaths() (proxies []handler) {
 	if b.Structure.Graph != nil {
 		b.addGraphEdges()
 	}
@@ -32,8 +32,11 @@ func (b *builder) addUnprofiledPaths() {
 		}
 	}
 	b.addAbsentHandlers() // for the events of listFaultReports
-	for _, name := range guessed {
-		b.addWarning("%q is in neither the structure nor the profile; its rule sends nothing but a reply", name)
+	proxies = b.addProxyRules()
+	for _, key := range guessed {
+		if !slices.Contains(proxies, key) {
+			b.addWarning("%q is in neither the structure nor the profile; its rule sends nothing but a reply", key.class+"/"+key.trigger)
+		}
 	}
 	for _, rule := range b.model.Rules {
 		for step := range model.WalkSteps(rule.Steps) {
@@ -42,6 +45,7 @@ func (b *builder) addUnprofiledPaths() {
 			}
 		}
 	}
+	return proxies
 }
 
 // addGraphEdges gives each edge of the call graph that the profile never took an optional step, as late
@@ -65,15 +69,15 @@ func (b *builder) addGraphEdges() {
 }
 
 // addAbsentHandlers adds an empty rule for each message that some step sends and no rule receives.
-func (b *builder) addAbsentHandlers() (names []string) {
+func (b *builder) addAbsentHandlers() (added []handler) {
 	for _, sender := range slices.Clone(b.model.Rules) {
 		for step := range model.WalkSteps(sender.Steps) {
 			if rule := (model.Rule{Class: step.To, Trigger: step.Message, Mined: true}); step.To != "" && b.addRule(rule) {
-				names = append(names, rule.Name())
+				added = append(added, getHandler(&rule))
 			}
 		}
 	}
-	return names
+	return added
 }
 
 func containsStep(steps []model.Step, predicate func(*model.Step) bool) bool {

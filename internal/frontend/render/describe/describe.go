@@ -72,7 +72,9 @@ func FormatRules(m *model.Model) map[string]string {
 func Summarize(m *model.Model) string {
 	minedCount, activationCount := 0, 0
 	for _, rule := range m.Rules {
-		activationCount += rule.Count
+		if !rule.IsProxy {
+			activationCount += rule.Count
+		}
 		if rule.Mined {
 			minedCount++
 		}
@@ -115,6 +117,8 @@ func (p *printer) printRule(rule *model.Rule) {
 	details := "static, "
 	if rule.Mined {
 		details = "mined, "
+	} else if rule.IsProxy {
+		details = "proxy, "
 	}
 	details += render.FormatCount(rule.Count, "activation")
 	if len(rule.Period) > 0 {

@@ -189,7 +189,7 @@ func (c *spanConverter) addExchange(context spanContext, sides exchange, to *End
 	message := &Message{
 		Kind: messageType.Kind, Type: messageType.Name, From: cmp.Or(context.endpoint, &externalSender), To: to,
 		SendTime: sender.start + sender.senderShift, ReceiveTime: receiver.start, Received: true,
-		IsUntraced: sides.receiver == nil && c.endpoints.traced[to.Class] != nil,
+		IsUntraced: sides.receiver == nil && c.endpoints.traced[to.Class] != nil, LacksReceiverSpan: sides.receiver == nil,
 	}
 	isCall := message.Kind == wire.KindCall
 	isAbandoned := isCall && sides.isAbandoned()

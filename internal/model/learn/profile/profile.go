@@ -57,6 +57,8 @@ type Message struct {
 	IsSendTimeBound bool
 	// IsUntraced: what the activation sent is unknown, as for a client span whose server span was lost.
 	IsUntraced bool
+	// LacksReceiverSpan: the message comes from spans, and only its sender wrote one.
+	LacksReceiverSpan bool
 	// Shared is set on a call that was not sent: from SendTime on, the activation waited for that call of
 	// another activation. No profile holds such calls; package share adds them.
 	Shared *Message
