@@ -10,6 +10,14 @@ type Rule struct {
 	Period        Histogram `json:"period,omitempty"` // timers: interval between firings of one component
 	TriggerFields []Binding `json:"trigger_fields,omitempty"`
 	Steps         []Step    `json:"steps"`
+	// Omitted lists what the handler also sends to other hosts, where no protocol describes it.
+	Omitted []OmittedStep `json:"omitted,omitempty"`
+}
+
+// OmittedStep is a call or an event that cannot be observed.
+type OmittedStep struct {
+	Message string `json:"message"`
+	To      string `json:"to"` // class
 }
 
 // Operation is the kind of a Step. The meanings are those of structure.yaml.

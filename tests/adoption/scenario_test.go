@@ -173,8 +173,6 @@ func (r result) hasConfidentCause() bool {
 
 func (r result) hasConfidentWrongCause() bool { return r.hasConfidentCause() && !r.hasRightCause() }
 
-func (r result) hasConfidentWrongCalls() bool { return r.isConfident() && !r.hasRightCalls() }
-
 // requirePercent fails the test unless predicate holds for minPercent to maxPercent of results.
 func requirePercent(t *testing.T, results []result, description string, predicate func(result) bool, minPercent, maxPercent int) {
 	t.Helper()

@@ -14,6 +14,7 @@ import (
 	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/engine/check"
 	"kilntrace/internal/engine/infer"
+	"kilntrace/internal/engine/mismatch"
 	"kilntrace/internal/engine/observe"
 	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/engine/trace"
@@ -33,18 +34,19 @@ type Options struct {
 
 // Engine answers queries under one model. It is safe for concurrent use.
 type Engine struct {
-	id        uint64 // unique among the engines of resources
-	model     *model.Model
-	version   string
-	hostNames []string
-	source    capture.Source
-	history   History
-	records   RecordStore
-	resources *Resources
-	observer  *observe.Observer
-	solver    *infer.Solver
-	site      *stitch.Site
-	checker   *check.Checker
+	id         uint64 // unique among the engines of resources
+	model      *model.Model
+	version    string
+	hostNames  []string
+	source     capture.Source
+	history    History
+	records    RecordStore
+	resources  *Resources
+	observer   *observe.Observer
+	mismatches *mismatch.Finder
+	solver     *infer.Solver
+	site       *stitch.Site
+	checker    *check.Checker
 
 	hostHistories     []atomic.Pointer[hostHistory] // by host
 	getVariants       func() [LockIndex + 1]uint64
@@ -65,7 +67,8 @@ func NewEngine(interactionModel *model.Model, source capture.Source, options Opt
 		model: interactionModel, version: interactionModel.Version(), source: source,
 		history: options.History, records: options.Records, resources: options.Resources,
 		observer: observe.NewObserver(interactionModel), solver: solver, reproducibleReads: options.ReproducibleReads,
-		site: stitch.NewSite(interactionModel), checker: check.NewChecker(interactionModel.Deployment),
+		mismatches: mismatch.NewFinder(interactionModel),
+		site:       stitch.NewSite(interactionModel), checker: check.NewChecker(interactionModel.Deployment),
 	}
 	e.id = e.resources.registerEngine(e)
 	e.hostHistories = make([]atomic.Pointer[hostHistory], len(interactionModel.Deployment.Hosts))

@@ -21,12 +21,13 @@ const resultOverhead = 512
 type resultKind int32
 
 const (
-	stageResult      resultKind = iota // a stage of package observe
-	solutionResult                     // a *solvedTile
-	exchangeResult                     // a *decode.Packets from another collector
-	tileRecordResult                   // a *record of one tile
-	slotRecordResult                   // a *record of a whole slot
-	backlogResult                      // a *matchedBacklog
+	stageResult       resultKind = iota // a stage of package observe
+	solutionResult                      // a *solvedTile
+	exchangeResult                      // a *decode.Packets from another collector
+	tileRecordResult                    // a *record of one tile
+	slotRecordResult                    // a *record of a whole slot
+	backlogResult                       // a *matchedBacklog
+	undescribedResult                   // a mismatch.Packets
 )
 
 // resultKey identifies a derived result. It has no padding, so a map hashes it in one step.

@@ -144,6 +144,9 @@ func (r *hostReader) matchEvent(event *wire.Event) (stitch.Match, error) {
 	if err := r.addEndings(&match); err != nil {
 		return stitch.Match{}, err
 	}
+	if match.Mismatches, err = r.listMismatches(run); err != nil {
+		return stitch.Match{}, err
+	}
 	r.requireStart(run)
 	r.requireSolutions(run, timeline.TileAt(slices.Max(times)))
 	match.PossibleLoss, err = r.listPossibleLoss(times)

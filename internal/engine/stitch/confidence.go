@@ -21,8 +21,8 @@ func (t *tree) assignConfidences() {
 	for _, v := range t.vertices {
 		t.confidence *= v.match.Run.Confidence * t.estimateCoverageConfidence(v)
 	}
-	if slices.ContainsFunc(t.vertices, func(v *vertex) bool { return v.match.Run.IsModelStale }) {
-		t.confidence *= conflictConfidence // a release that added one step may have added hidden ones to any run
+	if slices.ContainsFunc(t.vertices, (*vertex).hasMismatch) {
+		t.confidence *= conflictConfidence
 	}
 	for _, n := range t.nodes {
 		if n.parent == nil && t.root.ends[0].isInbound() && t.hasTap(n.from.host) {
@@ -46,6 +46,9 @@ func (t *tree) assignConfidences() {
 			n.confidence *= t.estimateCoverageConfidence(n.sender.vertex)
 		} else if t.hasUnreadTraffic(n.sender) || t.hasUnreadTraffic(n.receiver) {
 			n.confidence *= conflictConfidence // an unread message may be the call of this reply, or the parent of this root
+		}
+		if n.isHidden() && n.sender.vertex.hasTimingMismatch() {
+			n.confidence = min(n.confidence, conflictConfidence)
 		}
 		if n.parent != nil && !n.parent.isObserved() {
 			n.confidence = min(n.confidence, n.parent.confidence)

@@ -16,6 +16,7 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer"
 	"kilntrace/internal/engine/ledger"
+	"kilntrace/internal/engine/mismatch"
 	"kilntrace/internal/engine/verdict"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -84,6 +85,7 @@ type Match struct {
 	Step         int          // index of the event in Run.Steps
 	Endings      []CallEnding // of the calls of Run, except those with a plain captured reply
 	PossibleLoss []timeline.Range
+	Mismatches   []mismatch.Mismatch // between the model and the traffic around Run
 	// AcknowledgedSize is, without Run, a number of bytes from the start of a TCP message that its sender's tap shows as acknowledged.
 	AcknowledgedSize int
 	// SYNTime is, without Run, when the host's tap captured the SYN of a connection attempt that the host has answered, or 0.

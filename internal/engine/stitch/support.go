@@ -25,6 +25,8 @@ func (t *tree) estimateSupport(chain []*node) float64 {
 	case mayPassLostDatagram(chain):
 		return stalledConfidence
 	case sender == nil || sender.IsUnsent:
+	case mayHaveUnmodeledOrigin(origin):
+		return conflictConfidence
 	case sender.Failure && sender.Stall > 0 && sender.SharedCause == nil && sender.vertex.hasCallBefore(sender.index):
 		return stalledConfidence
 	case sender.TimedOut && waitsForFailureReply(chain):

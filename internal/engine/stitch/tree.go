@@ -81,6 +81,7 @@ func buildTrace(site *Site, root *vertex) (trace.Trace, []timeline.Missing) {
 	result.Steps = t.formatSteps()
 	result.Gaps = t.formatGaps()
 	result.PossibleLoss = t.formatPossibleLoss()
+	result.Mismatches = t.formatMismatches()
 	result.Cause = t.assignCauses()
 	result.Placements = t.formatPlacements()
 	return result, t.missing

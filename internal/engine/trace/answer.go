@@ -101,6 +101,7 @@ type Trace struct {
 	Steps        []Step         `json:"steps"`
 	Gaps         []Gap          `json:"gaps"`
 	PossibleLoss []PossibleLoss `json:"possible_loss,omitempty"`
+	Mismatches   []Mismatch     `json:"model_mismatches,omitempty"`
 	Placements   []Placement    `json:"placements,omitempty"`
 	Clocks       []Clock        `json:"clocks"`
 }

@@ -63,6 +63,9 @@ func (e *encoder) addTrace(t *Trace) {
 	addArray(e, `,"steps":`, t.Steps, (*encoder).addStep)
 	addArray(e, `,"gaps":`, t.Gaps, (*encoder).addGap)
 	addOptionalArray(e, `,"possible_loss":`, t.PossibleLoss, (*encoder).addPossibleLoss)
+	if len(t.Mismatches) > 0 {
+		e.addValue(`,"model_mismatches":`, t.Mismatches)
+	}
 	if len(t.Placements) > 0 {
 		e.addValue(`,"placements":`, t.Placements)
 	}

@@ -139,6 +139,9 @@ func (c *checker) checkSample(ctx context.Context, sample Sample, isProbed bool)
 	c.links = append(c.links, links...)
 	c.totals.addTile(sample.Host, tap.Counters, observation)
 	c.totals.addMissing(missing)
+	for _, match := range matches {
+		c.totals.addMismatches(match.Mismatches)
+	}
 	for _, run := range runs {
 		c.totals.addRun(sampled, run)
 	}

@@ -59,6 +59,7 @@ func (t *tracePrinter) printTrace() {
 	}
 	t.printHeading()
 	t.printPlacements()
+	t.printMismatches()
 	for _, root := range t.tree.Roots {
 		t.printSubtree(root, "", 0)
 	}

@@ -31,7 +31,7 @@ func (b *builder) addRule(rule model.Rule) (isAdded bool) {
 	return !found
 }
 
-// collectActivations groups the profile by handler, without the messages that a call graph forbids.
+// collectActivations groups the profile by handler, without the messages that a call graph forbids or that cannot be observed.
 func (b *builder) collectActivations() {
 	b.activations = map[handler][]*profile.Message{}
 	var forbidden []*profile.Message
@@ -40,15 +40,19 @@ func (b *builder) collectActivations() {
 			continue
 		}
 		key := handler{trigger.To.Class, trigger.Type}
-		if graph := b.Structure.Graph; graph != nil {
-			trigger = new(*trigger)
-			trigger.Children = slices.DeleteFunc(slices.Clone(trigger.Children), func(message *profile.Message) bool {
-				if message.Kind == wire.KindReply || graph.Allows(key.class, key.trigger, message.To.Class, message.Type) {
-					return false
-				}
+		isExcluded := func(message *profile.Message) bool {
+			if message.Kind == wire.KindReply {
+				return false
+			}
+			if !b.Structure.Graph.Allows(key.class, key.trigger, message.To.Class, message.Type) {
 				forbidden = append(forbidden, message)
 				return true
-			})
+			}
+			return b.omitIfUnobservable(key, message.Type, message.To.Class)
+		}
+		if children := slices.DeleteFunc(slices.Clone(trigger.Children), isExcluded); len(children) < len(trigger.Children) {
+			trigger = new(*trigger)
+			trigger.Children = children
 		}
 		b.activations[key] = append(b.activations[key], trigger)
 	}
@@ -62,7 +66,7 @@ func (b *builder) collectActivations() {
 // listRules adds a rule for each static or profiled handler.
 func (b *builder) listRules() {
 	for _, rule := range b.Structure.Rules {
-		rule.Steps = model.CloneSteps(rule.Steps)
+		rule.Steps = b.removeUnobservableSteps(getHandler(&rule), model.CloneSteps(rule.Steps))
 		b.addRule(rule)
 	}
 	for key := range b.activations {

@@ -109,6 +109,9 @@ type builder struct {
 	environment *align.Environment
 	activations map[handler][]*profile.Message
 	warnings    []string
+	// unobservable caches isUnobservable, and omitted holds model.Rule.Omitted.
+	unobservable map[unobservableFlow]bool
+	omitted      map[handler][]model.OmittedStep
 }
 
 // Build returns a validated model, and warnings about inputs that disagree. It does not modify inputs.
@@ -121,6 +124,7 @@ func Build(inputs Inputs, parameters model.Parameters) (result *model.Model, war
 	b := builder{
 		Inputs: inputs, model: result, types: map[string]*wire.Type{},
 		environment: align.NewEnvironment(inputs.Profile.Messages), warnings: slices.Clone(inputs.Profile.Warnings),
+		unobservable: map[unobservableFlow]bool{}, omitted: map[handler][]model.OmittedStep{},
 	}
 	for index := range result.Types {
 		b.types[result.Types[index].Name] = &result.Types[index]
@@ -147,6 +151,7 @@ func Build(inputs Inputs, parameters model.Parameters) (result *model.Model, war
 		b.widenUndecidedFanouts(&result.Rules[index])
 		nameSteps(&result.Rules[index])
 	}
+	b.recordOmittedSteps()
 	b.warnAboutDeployment()
 	b.warnAboutResources()
 	if err := result.Validate(); err != nil {

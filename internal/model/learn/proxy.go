@@ -67,6 +67,9 @@ func (b *builder) listUpstreams(class string, silent map[string]bool) map[string
 			continue
 		}
 		isHandled[rule.Trigger] = isHandled[rule.Trigger] || !rule.IsProxy
+		if b.isUnobservable(class, rule.Trigger, rule.Class) {
+			continue
+		}
 		isListed, isUnrestricted := b.findPeerClass(class, rule.Class)
 		isListening, isEntry := b.findListeningProtocol(class, rule.Trigger) != nil, b.isEntry(&rule)
 		if isListed && (isListening || b.hasCaller(class, rule.Trigger, silent)) || isUnrestricted && isListening && isEntry {

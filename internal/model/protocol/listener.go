@@ -16,3 +16,16 @@ func (d *Description) FindProtocolOfType(messageType string, ports []uint16) *Pr
 func (p *Protocol) HasType(messageType string) bool {
 	return slices.ContainsFunc(p.Messages, func(message Message) bool { return message.Name == messageType })
 }
+
+// CanDecode reports whether a protocol describes messageType for a receiver that listens on ports, which may be unknown.
+// Only http1 identifies a receiver by its port.
+func (d *Description) CanDecode(messageType string, ports []uint16) bool {
+	return d.FindProtocolOfType(messageType, ports) != nil || slices.ContainsFunc(d.Protocols, func(p Protocol) bool {
+		return p.HasType(messageType) && (len(ports) == 0 || p.Codec != HTTP1)
+	})
+}
+
+// HasPort reports whether a protocol of any transport lists port.
+func (d *Description) HasPort(port uint16) bool {
+	return slices.ContainsFunc(d.Protocols, func(p Protocol) bool { return p.PortRanges.Contains(port) })
+}

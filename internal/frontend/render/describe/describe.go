@@ -129,6 +129,9 @@ func (p *printer) printRule(rule *model.Rule) {
 	if rule.Count == 0 {
 		p.unexercised = append(p.unexercised, rule.Name()+": the whole rule")
 	}
+	for _, step := range rule.Omitted {
+		p.printLine(1, "omits %s to %s, which no protocol describes", step.Message, step.To)
+	}
 	p.printSteps(rule.Steps, 1)
 }
 
