@@ -151,7 +151,7 @@ func (c *connectionDecoder) addSignals() {
 	for _, closing := range session.ListClosings() {
 		switch {
 		case !session.Span.Contains(closing.First):
-		case closing.IsReset && session.IsIdle:
+		case closing.IsReset && session.IsIdle, closing.IsRefusal:
 			session.AddSignal(dissect.IdleReset, closing.Direction, closing.First)
 		case closing.IsReset:
 			session.AddSignal(dissect.Reset, closing.Direction, closing.First)

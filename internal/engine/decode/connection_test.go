@@ -1,14 +1,12 @@
 package decode
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -553,64 +551,6 @@ func TestHTTPFramingOfOrdinaryVariants(t *testing.T) {
 			s.closeConnection(toClient)
 		}},
 		{"close on accept", "attempt:aborted", newDialogue()},
-	})
-}
-
-// The packets equal those of a healthy watch that has one event.
-func TestHangAfterAWholeLineOfJSONIsNoSuccess(t *testing.T) {
-	tap := newServerTap(t, httpPort)
-	s := tap.newSession(0, 1, 2)
-	s.openConnection()
-	s.sendCall(1)
-	s.sendPayload(toClient, "HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nTransfer-Encoding: chunked\r\n\r\n3\r\n{}\n\r\n")
-	actual := describeExchanges(tap.decodeAll())
-	testutil.ExpectFailure(t, "6.4", func(t testing.TB) {
-		if actual != "call" {
-			t.Errorf("result is %q, expected a call without a reply", actual)
-		}
-	})
-}
-
-// The packets equal those of a healthy feed whose output buffer was flushed within a record.
-func TestHangWithinATextRecordIsNoSuccess(t *testing.T) {
-	for mediaType, chunks := range map[string][]string{
-		"text/xml":   {"<stops><stop>1</stop>", "<stop>2</stop><stop na"},
-		"text/plain": {"[INFO] started\n[INFO] loading ro"},
-	} {
-		t.Run(mediaType, func(t *testing.T) {
-			tap := newServerTap(t, httpPort)
-			s := tap.newSession(0, 1, 2)
-			s.openConnection()
-			s.sendCall(1)
-			s.sendPayload(toClient, "HTTP/1.1 200 OK\r\nContent-Type: "+mediaType+"\r\nTransfer-Encoding: chunked\r\n\r\n")
-			for _, chunk := range chunks {
-				s.sendPayload(toClient, fmt.Sprintf("%x\r\n%s\r\n", len(chunk), chunk))
-				s.advanceTime(1200 * millisecond)
-			}
-			actual := describeExchanges(tap.decodeAll())
-			testutil.ExpectFailure(t, "6.4", func(t testing.TB) {
-				if actual != "call" {
-					t.Errorf("result is %q, expected a call without a reply", actual)
-				}
-			})
-		})
-	}
-}
-
-// Until the feed resumes, the packets equal those of a callee that hangs within an array.
-func TestJSONArrayFeedThatIsIdleAfterABurstIsASuccess(t *testing.T) {
-	tap := newServerTap(t, httpPort)
-	s := tap.newSession(0, 1, 2)
-	s.openConnection()
-	s.sendCall(1)
-	s.sendPayload(toClient, "HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nTransfer-Encoding: chunked\r\n\r\n4\r\n[{}\n\r\n")
-	s.advanceTime(time.Minute)
-	s.sendPayload(toClient, "4\r\n,{}]\r\n0\r\n\r\n")
-	actual := describeExchanges(tap.decodeAll())
-	testutil.ExpectFailure(t, "6.4", func(t testing.TB) {
-		if actual == "call" {
-			t.Error("the call has no reply, expected one")
-		}
 	})
 }
 

@@ -254,7 +254,7 @@ func TestMissedMessagesShiftNoResponse(t *testing.T) {
 	}
 }
 
-func TestPipelineThatIsOlderThanTheHistoryKeepsItsPairs(t *testing.T) {
+func TestPipelineThatIsOlderThanTheHistoryHasNoCertainWrongPair(t *testing.T) {
 	tap := newServerTap(t, httpPort)
 	s := tap.newSession(0, 1, 2)
 	s.openConnection()
@@ -265,15 +265,16 @@ func TestPipelineThatIsOlderThanTheHistoryKeepsItsPairs(t *testing.T) {
 		s.advanceTime(500 * millisecond)
 		s.sendReply(number - 1)
 	}
-	actual := describeMessages(tap.decodeAll())
-	if !slices.Contains(actual, "90 answered by 90") {
+	result := tap.decodeAll()
+	if !slices.Contains(describeMessages(result), "90 answered by 90") {
 		t.Error("request 90 lacks its own response")
 	}
-	testutil.ExpectFailure(t, "6.2", func(t testing.TB) {
-		if !slices.Contains(actual, "190 answered by 190") {
-			t.Error("request 190 lacks its own response")
+	result.Events = slices.DeleteFunc(result.Events, func(event wire.Event) bool { return event.IsCallAssumed })
+	for _, description := range describeMessages(result) {
+		if request, response, isPair := strings.Cut(description, " answered by "); isPair && request != response {
+			t.Errorf("%s without IsCallAssumed", description)
 		}
-	})
+	}
 }
 
 // listReplies returns the numbers of the ambiguous replies of tap, and of the others that have the wrong call.

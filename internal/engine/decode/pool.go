@@ -18,8 +18,6 @@ import (
 // of a connection is the one that opened it.
 
 const (
-	// maxPooledWriteDelay replaces maxFirstWriteDelay while the caller uses other connections to the same server.
-	maxPooledWriteDelay = int64(5 * time.Millisecond)
 	// maxConnectDelay is how long before a SYN the message that has caused it is searched.
 	maxConnectDelay = int64(time.Second)
 	// maxUsualConnectTime is the duration of a handshake after which its call has probably timed out.
@@ -45,7 +43,7 @@ func (c *connectionDecoder) isPooledWrite(synTime, establishTime, writeTime int6
 		return false
 	}
 	isPayload := func(s flow.Segment) bool { return s.Length > 0 && !s.Recovered }
-	hasWritten, hasPaused := hasSegmentSince(synTime, flow.Outbound, isPayload), writeTime-establishTime > maxPooledWriteDelay
+	hasWritten, hasPaused := hasSegmentSince(synTime, flow.Outbound, isPayload), writeTime-establishTime > dissect.MaxWriteGap
 	if hasWritten && (hasPaused || hasSegmentSince(establishTime, flow.Inbound, isPayload)) {
 		return true
 	}

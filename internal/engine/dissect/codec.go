@@ -57,6 +57,9 @@ const Horizon = int64(144 * time.Second)
 // MaxFragmentDelay is how long the rest of a header is awaited for bytes that may as well belong to no message.
 const MaxFragmentDelay = int64(time.Second)
 
+// MaxWriteGap is the longest time between two socket operations of a program that waits for nothing in between.
+const MaxWriteGap = int64(5 * time.Millisecond)
+
 // Demand is the input that a Machine still needs for the messages of Session.Span. The zero value is none.
 type Demand struct {
 	// History is how far before Session.Span an earlier start can change those messages, or 0 once the machine is synchronized.

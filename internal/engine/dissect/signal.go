@@ -11,16 +11,17 @@ type SignalKind uint8
 
 // The kinds of signal.
 const (
-	Reset       SignalKind = iota // TCP RST
-	Close                         // TCP FIN
-	Unreachable                   // an ICMP error rejected a packet of Flow
-	Heartbeat                     // RaSTA heartbeat
-	Disconnect                    // RaSTA disconnection request
-	IdleReset                     // TCP RST of a connection without an open call
+	Reset          SignalKind = iota // TCP RST
+	Close                            // TCP FIN
+	Unreachable                      // an ICMP error rejected a packet of Flow
+	Heartbeat                        // RaSTA heartbeat
+	Disconnect                       // RaSTA disconnection request
+	IdleReset                        // TCP RST of a connection without an open call
+	UnfinishedBody                   // the header of a reply that is no message, since its sender more probably hangs than feeds its body slowly
 )
 
 func (k SignalKind) String() string {
-	return [...]string{"reset", "close", "unreachable", "heartbeat", "disconnect", "idle reset"}[k]
+	return [...]string{"reset", "close", "unreachable", "heartbeat", "disconnect", "idle reset", "unfinished body"}[k]
 }
 
 // Signal is a packet that shows the state of a connection and is not a message.

@@ -41,6 +41,10 @@ type Closing struct {
 	// acknowledgement (RFC 5961, section 3.2), and accepts a second RST with that number.
 	AcceptedPosition int
 	IsReset          bool
+	// IsRefusal marks an RST that answers a SYN. The caller may repeat that SYN, and then has an open connection.
+	IsRefusal bool
+	// isHalfClose marks a FIN that follows the last bytes at once. Its sender has not waited for a reply, and so has not timed out.
+	isHalfClose bool
 }
 
 // transport is the state of the TCP connection. Most connections never need it, so it is computed on demand.
@@ -81,6 +85,9 @@ func (s *Session) trackSegment(part *flow.Connection, direction flow.Direction, 
 	}
 	if segment.Flags&packet.SYN != 0 {
 		own.Start, own.IsClient = end-int(segment.Length), segment.IsOpening()
+		if own.Close != nil && own.Close.IsRefusal {
+			own.Close, own.Reset, own.ownEnd = nil, nil, MinPosition
+		}
 	}
 	if segment.Length > 0 && end > own.payloadEnd {
 		own.ProgressTime, own.ProbeTime, own.hasRetransmitted = segment.Time, 0, false
@@ -97,7 +104,11 @@ func (s *Session) trackSegment(part *flow.Connection, direction flow.Direction, 
 		other.trackAcknowledgement(s.Streams[direction.Reverse()].GetPosition(segment.Acknowledgement), segment)
 	}
 	if segment.IsClosing() {
-		closing := &Closing{DescribeSegment(part, segment), segment, direction, end, end, isReset}
+		closing := &Closing{
+			Arrival: DescribeSegment(part, segment), Segment: segment, Direction: direction, Position: end, AcceptedPosition: end, IsReset: isReset,
+			IsRefusal:   isReset && other.IsClient && other.payloadEnd == MinPosition && own.Start == MinPosition,
+			isHalfClose: !isReset && segment.Time-own.ProgressTime <= MaxWriteGap,
+		}
 		own.trackClosing(closing)
 		s.transport.closings = append(s.transport.closings, closing)
 	}
@@ -140,7 +151,7 @@ func (s *Session) ListClosings() []*Closing {
 }
 
 // FindFirstClose returns the close of direction, or nil if there is none or if it answers one of the other side. Of two FINs
-// that cross, each is the first.
+// that cross, each is the first. A half-close ends no call of its sender, so the close that follows it is a first one too.
 func (s *Session) FindFirstClose(direction flow.Direction) *Closing {
 	if len(s.ListClosings()) == 0 {
 		return nil
@@ -148,6 +159,8 @@ func (s *Session) FindFirstClose(direction flow.Direction) *Closing {
 	closing, other := s.GetSender(direction).Close, s.GetSender(direction.Reverse())
 	switch {
 	case closing == nil:
+	case other.Close != nil && other.Close.isHalfClose:
+		return closing
 	case other.payloadEnd != MinPosition && closing.Segment.Flags&packet.ACK != 0 && len(s.Streams[direction.Reverse()].Ranges) > 0 &&
 		closing.Segment.Acknowledgement == uint32(other.payloadEnd+finLength): // even if the tap has missed that FIN
 	case other.Close == nil:

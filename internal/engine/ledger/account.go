@@ -217,7 +217,9 @@ func (s *replySearch) readTraffic(tile timeline.Tile) *tileTraffic {
 			traffic.hasOnlyReplies = traffic.hasOnlyReplies && event.Kind == wire.KindReply
 		}
 		if call := event.Call; call != nil && call.ID.Flow == key.callerFlow {
-			traffic.lastAnsweredTime = max(traffic.lastAnsweredTime, call.Time)
+			if !event.IsCallAmbiguous {
+				traffic.lastAnsweredTime = max(traffic.lastAnsweredTime, call.Time)
+			}
 			if index := slices.Index(traffic.openCalls, *call); index >= 0 {
 				traffic.openCalls = slices.Delete(traffic.openCalls, index, index+1)
 			} else {

@@ -33,6 +33,8 @@ type Ending struct {
 	Status Status
 	// MayBeHalfClosed marks a discarded reply whose caller sent its FIN before that was due.
 	MayBeHalfClosed bool
+	// MayBeIdleFeed marks a call without a reply whose callee has sent the start of one that need not end.
+	MayBeIdleFeed bool
 }
 
 // Lookup is the result of the search for a reply.

@@ -38,9 +38,10 @@ type replySearch struct {
 	lost                   *wire.Event // the Lost reply that an observation has for the call, or nil
 	missing                []timeline.Missing
 	// closeTime is 0, or the time of a signal after which a reply is improbable but possible. See readSignals.
-	closeTime       int64
-	callerCloseTime int64 // of the caller's FIN, or 0
-	err             error
+	closeTime         int64
+	callerCloseTime   int64 // of the caller's FIN, or 0
+	hasUnfinishedBody bool  // see dissect.UnfinishedBody
+	err               error
 }
 
 func (s *replySearch) findReply() Lookup {
@@ -58,7 +59,7 @@ func (s *replySearch) findReply() Lookup {
 		lookup.MayBeHalfClosed = lookup.Reply.IsDiscarded && s.callerCloseTime != 0 && s.callerCloseTime <= s.getDueTime()
 		return lookup
 	}
-	lookup.Missing = s.listMissing(lookup.Reply != nil)
+	lookup.Missing, lookup.MayBeIdleFeed = s.listMissing(lookup.Reply != nil), s.hasUnfinishedBody
 	if lookup.Status == Absent && len(lookup.Missing) > 0 {
 		lookup.Status = Uncovered
 	}
@@ -158,6 +159,8 @@ func (s *replySearch) readSignals(signals []Signal) {
 				s.addDependency(s.source.DiagnoseUndescribedReply(call, timeline.TileAt(signal.Time)))
 			}
 		case signal.Time < call.Time-maxSignalLead || !isFromCaller && !isFromCallee:
+		case signal.Kind == dissect.UnfinishedBody:
+			s.hasUnfinishedBody = true
 		case signal.Kind == dissect.Close && isFromCaller:
 			s.callerCloseTime = cmp.Or(s.callerCloseTime, signal.Time)
 		case signal.Kind == dissect.Reset, signal.Kind == dissect.Disconnect, signal.Kind == dissect.Close && (s.callerCloseTime == 0 || s.isOrdered()):

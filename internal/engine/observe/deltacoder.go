@@ -211,7 +211,7 @@ func getEventFlags(event *wire.Event) int {
 	return convertBool(event.Outbound) | int(event.Origin)<<1 | int(event.Kind)<<3 | convertBool(event.Failure)<<6 |
 		convertBool(event.DeliveryUnknown)<<7 | convertBool(event.IsCallAmbiguous)<<8 | int(event.ConnectionError)<<9 |
 		convertBool(event.IsDiscarded)<<12 | convertBool(event.IsPartlyCaptured)<<14 | convertBool(event.IsCutResponse)<<15 |
-		int(event.LostFailure)<<16
+		convertBool(event.IsCallAssumed)<<16 | convertBool(event.IsBodyUnfinished)<<17 | int(event.LostFailure)<<18
 }
 
 func setEventFlags(event *wire.Event, flags int) {
@@ -225,7 +225,9 @@ func setEventFlags(event *wire.Event, flags int) {
 	event.IsDiscarded = flags>>12&1 != 0
 	event.IsPartlyCaptured = flags>>14&1 != 0
 	event.IsCutResponse = flags>>15&1 != 0
-	event.LostFailure = int32(flags >> 16)
+	event.IsCallAssumed = flags>>16&1 != 0
+	event.IsBodyUnfinished = flags>>17&1 != 0
+	event.LostFailure = int32(flags >> 18)
 }
 
 // codeEvent codes everything but Call.

@@ -67,6 +67,8 @@ const (
 	replyProbablyMissed // ledger.ProbablyMissed
 	replyMissedOrLate   // ledger.MissedOrLate
 	replyDiscarded      // the caller's host has reset it
+	replyUnfinished     // wire.Event.IsBodyUnfinished, or ledger.Ending.MayBeIdleFeed
+	replyMayBeShifted   // it may answer an earlier call of its pipeline
 	closedEarly         // ledger.Ending.MayBeHalfClosed
 	replyTooLate        // it follows the longest timeout that the model has for the call
 	replyFarTooLate     // by lateReplyFactor
@@ -123,12 +125,15 @@ func (v *View) getWireFacts() facts {
 	if v.Step == nil || v.Step.Event == nil {
 		return 0
 	}
-	known := selectFact(connectionAttempt, v.Step.Event.IsConnectionAttempt()) | selectFact(uncovered, v.Status == ledger.Uncovered)
+	known := selectFact(connectionAttempt, v.Step.Event.IsConnectionAttempt()) | selectFact(uncovered, v.Status == ledger.Uncovered) |
+		selectFact(replyUnfinished, v.MayBeIdleFeed)
 	switch {
 	case v.hasAbort():
 		known |= abortSent
 	case v.Reply != nil:
-		known |= replySent | selectFact(replyDiscarded, v.Reply.IsDiscarded) | selectFact(closedEarly, v.MayBeHalfClosed)
+		known |= replySent | selectFact(replyDiscarded, v.Reply.IsDiscarded) | selectFact(closedEarly, v.MayBeHalfClosed) |
+			selectFact(replyUnfinished, v.Reply.IsBodyUnfinished) |
+			selectFact(replyMayBeShifted, v.Reply.IsCallAmbiguous && v.Reply.ID.Flow.Transport == wire.TCP)
 	}
 	return known
 }
@@ -142,7 +147,7 @@ func (t *Timeouts) getReplyFacts(view *View) facts {
 	} else {
 		known |= selectFact(replyUnconfirmed, reply.DeliveryUnknown) | t.getLatenessFacts(view)
 	}
-	if known == 0 && !view.MayBeHalfClosed {
+	if known == 0 && !view.MayBeHalfClosed && !reply.IsBodyUnfinished {
 		return 0
 	} else if !call.Outbound || view.Run == nil {
 		return known | runUnknown

@@ -72,6 +72,7 @@ var rules = [...]rule{
 	{required: abortSent | resumedAtAbort, excluded: replySent, outcome: connectionOutcome}, // the run lacks the abort, and so assumed a timeout
 
 	// No tap has a reply.
+	{required: replyUnfinished, excluded: replySent | uncovered, outcome: trace.Unanswered, alternative: trace.Answered, percent: 10},
 	{required: runAborted, excluded: replySent, outcome: trace.Aborted},
 	{required: absentAtCaller, excluded: replySent, outcome: trace.Unanswered},
 	{required: absentAtCallee, excluded: replySent, outcome: trace.Unanswered},
@@ -90,6 +91,10 @@ var rules = [...]rule{
 	{required: replyMissedOrLate, excluded: runResumed, outcome: trace.Answered, alternative: trace.Unanswered, percent: 50},
 	{required: replyUnconfirmed, excluded: runResumed | runIgnoredReply, outcome: trace.Answered, alternative: trace.Unanswered, percent: 50},
 	{required: replyProbablyMissed, excluded: runResumed, outcome: trace.Answered, alternative: trace.Unanswered, percent: 1},
+
+	// The caller has the reply, but perhaps not its end, or for another call.
+	{required: replyUnfinished | replySent, excluded: runResumed, outcome: trace.Answered, alternative: trace.Unanswered, percent: 10},
+	{required: replyMayBeShifted, outcome: trace.Answered, alternative: trace.Unanswered, percent: 1},
 }
 
 // DecideCall returns the verdict on call.

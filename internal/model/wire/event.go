@@ -54,6 +54,11 @@ type Event struct {
 	DeliveryUnknown bool
 	// IsCallAmbiguous marks a reply without a call id that had several open calls, and was paired by their order.
 	IsCallAmbiguous bool
+	// IsCallAssumed marks a reply without a call id whose connection is not known to have been without an open call at any time. In
+	// a pipeline that never drains, it answers an earlier call.
+	IsCallAssumed bool
+	// IsBodyUnfinished marks a reply whose sender has been silent within its body. It is more probably an idle feed than a hang.
+	IsBodyUnfinished bool
 	// IsDiscarded marks a TCP reply that arrived after its caller had closed the socket, so that it was reset and never read.
 	IsDiscarded bool
 	// IsPartlyCaptured marks a Recovered TCP message of which the host's own tap holds a segment. The peer's tap may lack that one.
@@ -109,9 +114,9 @@ func (e *Event) GetConnectDuration() int64 {
 // EndsCallInFailure reports whether e is a reply that shows that the caller got none.
 func (e *Event) EndsCallInFailure() bool { return e.IsConnectionFailure() || e.IsDiscarded }
 
-// MayEndCallInFailure is EndsCallInFailure, and also true for a reply that may not have arrived.
+// MayEndCallInFailure is EndsCallInFailure, and also true for a reply that may not have arrived whole.
 func (e *Event) MayEndCallInFailure() bool {
-	return e.EndsCallInFailure() || e.DeliveryUnknown && e.Kind == KindReply
+	return e.EndsCallInFailure() || e.IsBodyUnfinished || e.DeliveryUnknown && e.Kind == KindReply
 }
 
 // Ref returns the reference to e.

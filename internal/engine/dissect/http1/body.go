@@ -75,7 +75,7 @@ func (m *machine) dependsOnBody(response *message) bool {
 	return request != nil && string(request.method) != "HEAD"
 }
 
-// getResponseDeadline returns until when later packets can change the result of findCut, hasStalled or measureBodyDelay, or 0.
+// getResponseDeadline returns until when later packets can change the result of findCut, classifyPause or measureBodyDelay, or 0.
 func (m *machine) getResponseDeadline() int64 {
 	response, session, s := m.responses.getLast(), m.session, m.responses.stream
 	// The wait for any received body of known length is no stall of its caller.
@@ -125,15 +125,40 @@ func (m *machine) findCallerEnd(response *message) *dissect.Closing {
 	return client.Reset
 }
 
-// hasStalled reports whether the server has sent no more of response until the caller closed, or until the wait has ended.
-func (m *machine) hasStalled(response *message) bool {
+// bodyPause is the meaning of a silence within the body of a response.
+type bodyPause uint8
+
+const (
+	noPause      bodyPause = iota // or one within a declared feed
+	probableFeed                  // a callee that hangs gives the same packets
+	probableHang                  // an idle feed gives the same packets
+	certainHang
+)
+
+// classifyPause judges the end of response, if the server has sent no more of it until the caller closed, or until the wait has ended.
+func (m *machine) classifyPause(response *message) bodyPause {
 	if !m.responses.isIncomplete(response) || response.isChunked && response.declaresFeed() {
-		return false
+		return noPause
 	}
+	s := m.responses.stream
 	if callerEnd := m.findCallerEnd(response); callerEnd != nil {
-		return m.isAbandoned(response, callerEnd)
+		switch silence := m.measureAbandonment(response, callerEnd); {
+		case silence == 0:
+			return noPause
+		case response.isEndedFeed(s, silence):
+			return probableFeed
+		}
+		return certainHang
 	}
-	return m.hasServerHung(response) && !response.mayBeIdleFeed(m.responses.stream)
+	switch {
+	case !m.hasServerHung(response):
+		return noPause
+	case response.mayBeIdleFeed(s):
+		return probableFeed
+	case response.isChunked && response.scanChunks(s).isBetweenElements():
+		return probableHang
+	}
+	return certainHang
 }
 
 // findCut returns the server's close, if the caller was still reading and got only a part of response. Otherwise it returns nil.
@@ -161,21 +186,23 @@ func (m *machine) findCut(response *message) *dissect.Closing {
 	return nil
 }
 
-// isAbandoned reports whether the server had stalled within response before callerEnd.
-func (m *machine) isAbandoned(response *message, callerEnd *dissect.Closing) bool {
+// measureAbandonment returns for how long the server had stalled within response before callerEnd, or 0.
+func (m *machine) measureAbandonment(response *message, callerEnd *dissect.Closing) (silence int64) {
 	s := m.responses.stream
 	received := s.Ranges[s.FindRange(response.Start):]
 	if count := slices.IndexFunc(received, func(r dissect.Range) bool { return r.Segment.Time > callerEnd.First }); count >= 0 {
 		received = received[:count]
 	}
 	if len(received) == 0 || callerEnd.Segment.Acknowledges(uint32(s.GetEnd()+1)) {
-		return false
+		return 0
 	}
 	last := &received[len(received)-1]
-	silence := callerEnd.First - last.Segment.Time
+	silence = callerEnd.First - last.Segment.Time
 	// A close with unread bytes sends an RST. A caller that waits for the server has read all of them, and sends a FIN.
-	return silence >= minStallDuration && !response.isEndedFeed(s, silence) &&
-		!(callerEnd.IsReset && m.isBlockedByCaller(response, last, callerEnd.First))
+	if silence < minStallDuration || callerEnd.IsReset && m.isBlockedByCaller(response, last, callerEnd.First) {
+		return 0
+	}
+	return silence
 }
 
 // hasServerHung reports whether the server sends no byte of response for MaxReplyDelay, although the connection stays open.

@@ -8,7 +8,7 @@ import (
 )
 
 // A feed is a response whose body has no planned end, so that a pause in it is no failure. The packets of an idle feed can equal
-// those of a callee that hangs. This file chooses the more probable of the two from the content.
+// those of a callee that hangs. This file ranks the two by the content, and the verdict states both.
 
 // minFeedPause is the shortest pause within a body that indicates a feed.
 const minFeedPause = int64(time.Second)
@@ -95,6 +95,9 @@ type bodySyntax struct {
 }
 
 func (b bodySyntax) isWithinJSON() bool { return b.isJSON && b.depth > 0 }
+
+// isBetweenElements reports whether b is within the outermost array, and within none of its strings, objects or arrays.
+func (b bodySyntax) isBetweenElements() bool { return b.isArray && b.depth == 1 && !b.isInString }
 
 func (b *bodySyntax) scanByte(character byte) {
 	switch {

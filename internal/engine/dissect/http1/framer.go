@@ -38,6 +38,8 @@ type message struct {
 	slot          int  // index into pairing.slots
 	isUnsolicited bool // it answers no request, as when the server closes an idle connection
 	isEarly       bool // the server sent it before its request had arrived
+	// mayAnswerEarlierSlot says that a hole before it may hold fewer of the responses of a pipeline than its slot implies.
+	mayAnswerEarlierSlot bool
 }
 
 func (m *message) getHeadEnd() int { return m.Start + m.size }

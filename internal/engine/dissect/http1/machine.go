@@ -109,28 +109,36 @@ func (m *machine) addResponses() {
 			if turns == nil {
 				turns = new(m.surveyTurns())
 			}
-			event.IsCallAmbiguous = m.mayBeShifted(response, turns)
+			event.IsCallAmbiguous = event.IsCallAmbiguous || m.mayBeShifted(response, turns)
+			event.IsCallAssumed = !turns.hasQuietState && !m.hasDrained(i) && !m.echoesOwnRequest(response)
 		}
 	}
 }
 
 // addResponse returns the reply that it adds, or nil if the caller got none. request may be nil.
 func (m *machine) addResponse(request, response *message, when dissect.Arrival) *wire.Event {
+	pause := noPause
 	if m.dependsOnBody(response) {
 		if cut := m.findCut(response); cut != nil {
 			m.addCutResponse(request, when, cut)
 			return nil
-		} else if m.hasStalled(response) {
-			return nil
 		}
+		pause = m.classifyPause(response)
+	}
+	if pause == probableHang {
+		m.session.AddSignal(dissect.UnfinishedBody, m.toClient, when.First)
+	}
+	if pause >= probableHang {
+		return nil
 	}
 	event := m.addEvent(m.toClient, response, when)
 	if event == nil {
 		return nil
 	}
 	event.Kind, event.From, event.To, event.CallID = wire.KindReply, m.callee, m.caller, dissect.UnpairedCallID
+	event.IsBodyUnfinished = pause == probableFeed
 	if request != nil {
-		event.CallID = m.getCallID(request)
+		event.CallID, event.IsCallAmbiguous = m.getCallID(request), response.mayAnswerEarlierSlot
 	}
 	m.readContent(event, response)
 	return event

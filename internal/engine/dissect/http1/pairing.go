@@ -141,9 +141,26 @@ func (p *pairing) pairResponses() {
 	for i := range responses {
 		p.boundResponse(&bounds, &responses[i], responses[i].slot)
 	}
+	p.markUncountedResponses()
 	if last := p.responses.getLast(); earlyRequest != noRequest {
 		last.isUnsolicited, last.isEarly = false, true
 		last.slot = slices.IndexFunc(p.slots, func(slot requestSlot) bool { return slot.request == earlyRequest })
+	}
+}
+
+// markUncountedResponses sets mayAnswerEarlierSlot. No bound limits the responses in a hole from below, other than to one. The
+// doubt ends at the first request that was sent after all earlier responses.
+func (p *pairing) markUncountedResponses() {
+	var previous *message
+	for i := range p.responses.messages {
+		response := &p.responses.messages[i]
+		if response.isInterim() {
+			continue
+		}
+		request := p.getRequest(response)
+		response.mayAnswerEarlierSlot = previous != nil && request != nil && request.received < response.Start &&
+			(previous.mayAnswerEarlierSlot || !response.followsPrevious && response.slot > previous.slot+2)
+		previous = response
 	}
 }
 

@@ -151,6 +151,32 @@ func (m *machine) mayBeShifted(response *message, turns *turnSurvey) bool {
 	return !turns.hasQuietState && (turns.isPipelined && !turns.hasIdleTurn || m.echoesEarlierRequest(response))
 }
 
+// hasDrained reports whether the request of a response up to index follows a silence in which an open one would have been answered.
+func (m *machine) hasDrained(index int) bool {
+	for ; index >= 0; index-- {
+		response, silenceStart := &m.responses.messages[index], m.session.Window.Start
+		if index > 0 {
+			silenceStart = m.responses.messages[index-1].time
+		}
+		if request := m.getRequest(response); request != nil && !response.isInterim() &&
+			request.time-silenceStart > promptFactor*(response.time-request.time) {
+			return true
+		}
+	}
+	return false
+}
+
+// echoesOwnRequest reports whether a field of response equals the one with its name in its request.
+func (m *machine) echoesOwnRequest(response *message) bool {
+	described, values := m.readValues(response)
+	for field, value := range values {
+		if value.Present && m.readField(m.getRequest(response), m.Types[described.Type].Fields[field].Name) == value {
+			return true
+		}
+	}
+	return false
+}
+
 // echoesEarlierRequest reports whether a field of response differs from the one with its name in its request, and equals that of
 // an earlier request.
 func (m *machine) echoesEarlierRequest(response *message) bool {
