@@ -131,6 +131,7 @@ func (f *framer) addCurrentMessage(header dissect.FixedHeader, extent dissect.Ex
 func (f *framer) trackCall(header dissect.FixedHeader, start int, isCut bool) {
 	callID, time := f.format.CallID.ReadValue(f.stream.Peek(start, f.described.HeaderSize)), f.stream.GetSegment(start).Time
 	switch kind := f.getKind(header); {
+	case isCut && f.session.FindFirstClose(f.direction) != nil: // its sender has given up, and not half-closed
 	case kind == wire.KindCall:
 		f.calls = append(f.calls, dissect.OpenCall{
 			Message:    wire.Message{ID: wire.ID{Sequence: uint64(uint32(start))}, Time: time, From: header.From, To: header.To, CallID: callID},

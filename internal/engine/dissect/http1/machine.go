@@ -245,6 +245,9 @@ func (m *machine) reportSkipped(direction flow.Direction) {
 }
 
 func (m *machine) reportOpenRequest(request *message) {
+	if closing := m.session.FindFirstClose(m.toServer); closing != nil && closing.Position < request.End {
+		return // the client has given up, and not half-closed
+	}
 	call := dissect.OpenCall{Message: m.describeCall(request), Direction: m.toServer, ReplyStart: request.received}
 	if last := m.responses.getLast(); last != nil {
 		call.ReplyStart = max(call.ReplyStart, last.End)
