@@ -38,6 +38,15 @@ func (s *System) GetPrimary(component int) int {
 	return component
 }
 
+// FindInstance returns the primary instance of component if that is on host, and otherwise its standby instance, if it has one.
+func (s *System) FindInstance(component, host int) int {
+	primary := s.GetPrimary(component)
+	if s.Components[primary].Host == host || s.Components[primary].failover == nil {
+		return primary
+	}
+	return s.Components[primary].standby
+}
+
 // GetFailover returns the failover that moves component or starts it, or nil. The system must be compiled.
 func (s *System) GetFailover(component int) *Failover { return s.Components[component].failover }
 

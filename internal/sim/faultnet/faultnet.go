@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -58,7 +59,20 @@ func Open(system *app.System, config Config) (*Network, error) {
 			return nil, errors.Join(err, n.Close())
 		}
 	}
+	for _, failover := range system.Failovers {
+		if !failover.ServiceAddress.IsValid() {
+			continue
+		}
+		if err := n.MoveAddress(failover.ServiceAddress, n.GetNamespace(failover.Host)); err != nil {
+			return nil, errors.Join(err, n.Close())
+		}
+	}
 	return n, nil
+}
+
+// MoveAddress moves a service address to namespace, or to no host if that is nil.
+func (n *Network) MoveAddress(address netip.Addr, namespace *netem.Host) error {
+	return n.network.MoveAddress(address, namespace)
 }
 
 // BootHost gives host a new namespace. The sockets of its earlier one reach nobody.

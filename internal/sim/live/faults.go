@@ -37,17 +37,26 @@ func (h *host) EndProcess() {
 	}
 	clear(h.listeners)
 	for _, address := range h.system.ListAddresses(h.index)[1:] {
-		h.Schedule(h.Now()+int64(app.FailoverGap/2), func() { h.checkError("remove the service address", removeServiceAddress(address)) })
+		h.Schedule(h.Now()+int64(app.FailoverGap/2), func() { h.checkError("remove the service address", h.moveAddress(address, false)) })
 	}
 }
 
 // TakeAddress implements app.Runtime.
 func (h *host) TakeAddress(address netip.Addr) {
-	h.checkError("take the service address", errors.Join(enableLink(hostInterface, address), announceAddress(address)))
+	h.checkError("take the service address", h.moveAddress(address, true))
+}
+
+// moveBridgeAddress is the host.moveAddress of a namespace on a bridge.
+func moveBridgeAddress(address netip.Addr, isTaken bool) error {
+	if isTaken {
+		return errors.Join(enableLink(hostInterface, address), announceAddress(address))
+	}
+	return removeServiceAddress(address)
 }
 
 // addServiceAddresses gives the host the service addresses that it has until its failover.
 func (h *host) addServiceAddresses(bridge string) error {
+	h.moveAddress = moveBridgeAddress
 	for _, failover := range h.system.Failovers {
 		switch {
 		case !failover.ServiceAddress.IsValid():

@@ -20,23 +20,29 @@ type history struct {
 func joinHistories(hosts []*host) *simulate.Result {
 	result, system := &simulate.Result{}, hosts[0].system
 	var steps []*simulate.Step
-	wireSteps, flows := map[hostlog.Key]*simulate.Step{}, map[packet.Flow]*simulate.Flow{}
+	type path struct {
+		packet.Flow
+		hosts [2]int
+	}
+	wireSteps, flows := map[hostlog.Key]*simulate.Step{}, map[path]*simulate.Flow{}
+	readers := listReaders(hosts)
 	for _, h := range hosts {
 		for _, event := range h.history.events {
-			if system.Components[event.Message.From].Host != h.index {
+			if h.isReceipt(event) {
 				continue
+			}
+			if reader, isRead := readers[getReaderKey(event.Key)]; isRead { // a service address can have moved since the write
+				event.Message.To = system.FindInstance(event.Message.To, reader)
 			}
 			step := &simulate.Step{Message: event.Message, SendTime: event.Time}
 			step.Tag, steps = step, append(steps, step)
 			if key := event.Key; event.Size > 0 {
-				if flows[key.Flow] == nil {
-					flows[key.Flow] = &simulate.Flow{
-						Transport: step.Type.Transport, Source: key.Flow.Source, Destination: key.Flow.Destination,
-						Hosts: [2]int{h.index, system.Components[step.To].Host},
-					}
-					result.Flows = append(result.Flows, flows[key.Flow])
+				id := path{key.Flow, [2]int{h.index, system.Components[step.To].Host}}
+				if flows[id] == nil {
+					flows[id] = &simulate.Flow{Transport: step.Type.Transport, Source: id.Source, Destination: id.Destination, Hosts: id.hosts}
+					result.Flows = append(result.Flows, flows[id])
 				}
-				wireSteps[key], step.Flow = step, flows[key.Flow]
+				wireSteps[key], step.Flow = step, flows[id]
 				addSightings(step, hosts, hostlog.SizedKey{Key: key, Size: uint32(event.Size)})
 			}
 		}
@@ -50,6 +56,31 @@ func joinHistories(hosts []*host) *simulate.Result {
 	slices.SortStableFunc(steps, func(a, b *simulate.Step) int { return cmp.Compare(a.SendTime, b.SendTime) })
 	result.Traces = simulate.BuildTraces(steps)
 	return result
+}
+
+func (h *host) isReceipt(event hostlog.Event) bool {
+	return h.system.Components[event.Message.From].Host != h.index
+}
+
+// getReaderKey returns one key for all the messages of a TCP flow.
+func getReaderKey(key hostlog.Key) hostlog.Key {
+	if key.Flow.Protocol == packet.TCP {
+		return hostlog.Key{Flow: key.Flow}
+	}
+	return key
+}
+
+// listReaders returns the host that read each message, by getReaderKey.
+func listReaders(hosts []*host) map[hostlog.Key]int {
+	readers := map[hostlog.Key]int{}
+	for _, h := range hosts {
+		for _, event := range h.history.events {
+			if h.isReceipt(event) {
+				readers[getReaderKey(event.Key)] = h.index
+			}
+		}
+	}
+	return readers
 }
 
 func addSightings(step *simulate.Step, hosts []*host, key hostlog.SizedKey) {

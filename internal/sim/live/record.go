@@ -3,6 +3,7 @@ package live
 import (
 	"context"
 	"errors"
+	"net/netip"
 	"path/filepath"
 	"runtime"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/packets/packet"
 	"kilntrace/internal/sim/faultnet"
+	"kilntrace/internal/sim/netem"
 	"kilntrace/internal/sim/scenario"
 	"kilntrace/internal/sim/simulate"
 	"kilntrace/internal/sim/workload"
@@ -27,7 +29,7 @@ const (
 // Record runs plan in real time on a kernel network with its faults, and writes the workload that workload.Write would simulate.
 // It returns the number of failure queries.
 func Record(ctx context.Context, plan *scenario.Plan, directory string) (queryCount int, err error) {
-	if !canRunLive(plan.Conditions) || len(plan.Production.Failovers) > 0 {
+	if !canRunLive(plan.Conditions) {
 		return 0, input.Errorf("scenario %s cannot be recorded", plan.Scenario)
 	}
 	config := faultnet.Config{Conditions: plan.Conditions, Seed: plan.Seed, CaptureDirectory: filepath.Join(directory, workload.CaptureDirectory)}
@@ -79,6 +81,13 @@ func runRecordedHosts(ctx context.Context, site *Site, config faultnet.Config) (
 		return network.WaitUntilCaptured(ctx)
 	})
 	for index, h := range hosts {
+		h.moveAddress = func(address netip.Addr, isTaken bool) error {
+			var namespace *netem.Host
+			if isTaken {
+				namespace = network.GetNamespace(index)
+			}
+			return network.MoveAddress(address, namespace)
+		}
 		group.Go(func() error {
 			return network.GetNamespace(index).Run(func() error { return h.runRecorded(ctx, config.Span) })
 		})

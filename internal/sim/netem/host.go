@@ -58,6 +58,16 @@ func (h *Host) getHardwareAddress() net.HardwareAddr {
 	return net.HardwareAddr{2, 0, 0, 0, byte((h.Index + 1) >> 8), byte(h.Index + 1)}
 }
 
+func (h *Host) changeAddress(change func(netlink.Link, *netlink.Addr) error, address netip.Addr) error {
+	return h.Run(func() error {
+		link, err := netlink.LinkByName(InterfaceName)
+		if err != nil {
+			return err
+		}
+		return change(link, &netlink.Addr{IPNet: netlink.NewIPNet(address.AsSlice())})
+	})
+}
+
 func createHost(index int, addresses []netip.Addr) (*Host, error) {
 	h := &Host{Index: index, namespace: netns.None()}
 	err := runInNamespace(func() (err error) {

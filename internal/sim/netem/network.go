@@ -10,6 +10,8 @@ import (
 	"sort"
 	"sync"
 	"time"
+
+	"github.com/vishvananda/netlink"
 )
 
 // Packet is an Ethernet frame with an IPv4 packet. Frame may be retained, and must not be modified.
@@ -76,6 +78,19 @@ func (n *Network) AddHost(addresses ...netip.Addr) (*Host, error) {
 	}
 	n.readers.Go(func() { n.forwardFrames(host) })
 	return host, nil
+}
+
+// MoveAddress removes address from the host that has it, and adds it to host, unless that is nil.
+func (n *Network) MoveAddress(address netip.Addr, host *Host) (err error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if previous := n.owners[address]; previous != nil {
+		err = previous.changeAddress(netlink.AddrDel, address)
+	}
+	if n.owners[address] = host; host != nil {
+		err = errors.Join(err, host.changeAddress(netlink.AddrAdd, address))
+	}
+	return err
 }
 
 // Close removes the interfaces and discards the packets in flight. No function of Options is called afterwards.
