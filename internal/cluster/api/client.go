@@ -46,6 +46,7 @@ type Client struct {
 	nodeID  string
 	scheme  string
 	http    *http.Client
+	network Network
 }
 
 // ParseAddress returns address as HOST:PORT. It accepts an http:// or https:// prefix.
@@ -80,7 +81,6 @@ func NewClient(address string, identity *credentials.Identity) (*Client, error) 
 		return nil, err
 	}
 	transport := &http.Transport{
-		DialContext:           userDialer.DialContext,
 		TLSHandshakeTimeout:   5 * time.Second,
 		MaxIdleConnsPerHost:   1024, // agents flush together, and a closed connection costs a TLS handshake
 		ResponseHeaderTimeout: time.Minute,
@@ -88,10 +88,11 @@ func NewClient(address string, identity *credentials.Identity) (*Client, error) 
 		WriteBufferSize:       64 << 10, // holds a request with a typical segment
 		DisableCompression:    true,
 	}
-	client := &Client{address: address, scheme: "http", http: &http.Client{
+	client := &Client{address: address, scheme: "http", network: SystemNetwork{}, http: &http.Client{
 		Transport:     transport,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}
+	transport.DialContext = client.bindDialer(userDialer)
 	if identity != nil {
 		client.scheme = "https"
 		transport.TLSClientConfig = identity.ClientConfig()
@@ -121,13 +122,13 @@ func (c *Client) cloneTransport(dialer *net.Dialer) (*Client, *http.Transport) {
 	transport := c.http.Transport.(*http.Transport).Clone()
 	pool.http = &httpClient
 	httpClient.Transport = transport
-	transport.DialContext = dialer.DialContext
+	transport.DialContext = c.bindDialer(dialer)
 	return &pool, transport
 }
 
 // ForMember returns a client of member that shares c's credentials and connection pool.
 func (c *Client) ForMember(member Member) *Client {
-	return &Client{address: member.Address, nodeID: member.ID, scheme: c.scheme, http: c.http}
+	return &Client{address: member.Address, nodeID: member.ID, scheme: c.scheme, http: c.http, network: c.network}
 }
 
 // Close closes the idle connections of the pool.

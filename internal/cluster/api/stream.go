@@ -20,8 +20,8 @@ func (c *Client) NewStreamPool() *Client {
 	pool, transport := c.cloneTransport(streamDialer)
 	transport.Protocols = new(http.Protocols)
 	transport.Protocols.SetHTTP1(true)
-	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		connection, err := streamDialer.DialContext(ctx, network, address)
+	transport.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) {
+		connection, err := c.network.Dial(ctx, streamDialer, address)
 		if err != nil {
 			return nil, err
 		}

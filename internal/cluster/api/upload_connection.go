@@ -34,9 +34,9 @@ func (c *UploadConnection) HasPrefix(prefix StreamPrefix) bool {
 	return sent != nil && *sent == prefix
 }
 
-func dialUpload(ctx context.Context, network, address string) (net.Conn, error) {
+func (c *Client) dialUpload(ctx context.Context, _, address string) (net.Conn, error) {
 	start := time.Now().UnixNano()
-	socket, err := uploadDialer.DialContext(ctx, network, address)
+	socket, err := c.network.Dial(ctx, uploadDialer, address)
 	if err != nil {
 		return nil, err
 	}

@@ -69,7 +69,7 @@ func NewUploader(addresses []string, identity *credentials.Identity) (*Uploader,
 	if err != nil {
 		return nil, err
 	}
-	client.http.Transport.(*http.Transport).DialContext = dialUpload
+	client.http.Transport.(*http.Transport).DialContext = client.dialUpload
 	return &Uploader{client: client, seeds: seeds, suspectUntil: map[string]time.Time{}}, nil
 }
 

@@ -142,82 +142,90 @@ func TestRepeatedDeletionSucceeds(t *testing.T) {
 }
 
 func TestSlowPublicationAppliesToNoTimeUnderTheEarlierModel(t *testing.T) {
-	f := startFixture(t, 3, collectortest.Options{})
-	f.publishModel(0, time.Time{})
-	f.checkHoldCount(0) // every catalog is current
-	data, leader := encodeModelVariant(t, 1), f.findLeader()
-	f.Stop(leader) // the proposal waits for an election, and queries do not
-	var publication sync.WaitGroup
-	defer publication.Wait()
-	publication.Go(func() {
-		for t.Context().Err() == nil {
-			if _, err := f.Client((leader+1)%3).PublishModel(t.Context(), data, time.Time{}); err == nil {
-				return
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f := startFixture(t, 3, collectortest.Options{})
+		f.publishModel(0, time.Time{})
+		f.checkHoldCount(0) // every catalog is current
+		data, leader := encodeModelVariant(t, 1), f.findLeader()
+		f.Stop(leader) // the proposal waits for an election, and queries do not
+		var publication sync.WaitGroup
+		defer publication.Wait()
+		publication.Go(func() {
+			for t.Context().Err() == nil {
+				if _, err := f.Client((leader+1)%3).PublishModel(t.Context(), data, time.Time{}); err == nil {
+					return
+				}
 			}
-		}
-	})
-	var lastQuery time.Time
-	collectortest.WaitUntil(t, "the model is published", func() bool {
-		now := time.Now()
-		models, _ := f.Client((leader + 2) % 3).ListModels(t.Context())
-		if len(models) == 1 {
-			lastQuery = now
-		} else if len(models) == 2 && models[1].From.Before(lastQuery) {
-			t.Errorf("the model applies from %v, but a query of %v did not see it", models[1].From, lastQuery)
-		}
-		return len(models) == 2
+		})
+		var lastQuery time.Time
+		collectortest.WaitUntil(t, "the model is published", func() bool {
+			now := time.Now()
+			models, _ := f.Client((leader + 2) % 3).ListModels(t.Context())
+			if len(models) == 1 {
+				lastQuery = now
+			} else if len(models) == 2 && models[1].From.Before(lastQuery) {
+				t.Errorf("the model applies from %v, but a query of %v did not see it", models[1].From, lastQuery)
+			}
+			return len(models) == 2
+		})
 	})
 }
 
 func TestImportRightAfterItsRemovalIsServed(t *testing.T) {
-	f := startFixture(t, 3, collectortest.Options{})
-	epoch := makeImportEpoch(1, 0, 4)
-	f.uploadTiles(epoch, 0, 4)
-	for range 5 {
-		f.checkWindow(makeRange(0, 4), makePackets(epoch, 0, 4))
-		leader := f.findLeader()
-		_, err := f.Client(leader).RemoveEpoch(t.Context(), "host", "1")
-		requireSuccess(t, err)
-		result, err := f.Client((leader+1)%3).PostSegments(t.Context(), api.SegmentsPath, api.Upload{Epoch: epoch},
-			api.EncodeFrames(makeSegments(t, epoch, 0, 4)))
-		if err != nil || result.Outcomes[0] != api.Stored {
-			t.Fatalf("result %+v and error %v", result, err)
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f := startFixture(t, 3, collectortest.Options{})
+		epoch := makeImportEpoch(1, 0, 4)
+		f.uploadTiles(epoch, 0, 4)
+		for range 5 {
+			f.checkWindow(makeRange(0, 4), makePackets(epoch, 0, 4))
+			leader := f.findLeader()
+			_, err := f.Client(leader).RemoveEpoch(t.Context(), "host", "1")
+			requireSuccess(t, err)
+			result, err := f.Client((leader+1)%3).PostSegments(t.Context(), api.SegmentsPath, api.Upload{Epoch: epoch},
+				api.EncodeFrames(makeSegments(t, epoch, 0, 4)))
+			if err != nil || result.Outcomes[0] != api.Stored {
+				t.Fatalf("result %+v and error %v", result, err)
+			}
 		}
-	}
-	f.checkWindow(makeRange(0, 4), makePackets(epoch, 0, 4))
+		f.checkWindow(makeRange(0, 4), makePackets(epoch, 0, 4))
+	})
 }
 
 func TestImportThatBeganBeforeTheRemovalRevivesNothing(t *testing.T) {
-	f := startFixture(t, 3, collectortest.Options{})
-	epoch := makeImportEpoch(1, 0, 8)
-	description, err := f.uploader.DescribeHost(t.Context(), "host", baseTime)
-	requireSuccess(t, err)
-	report := api.AgentReport{StartIndex: description.CatalogIndex}
-	_, err = f.uploader.Upload(t.Context(), epoch, makeSegments(t, epoch, 0, 4), report)
-	requireSuccess(t, err)
-	_, err = f.Client(0).RemoveEpoch(t.Context(), "host", "1")
-	requireSuccess(t, err)
-	if _, err := f.uploader.Upload(t.Context(), epoch, makeSegments(t, epoch, 4, 8), report); !input.IsError(err) {
-		t.Errorf("the rest of the import returned %v, expected an input error", err)
-	}
-	f.checkWindow(makeRange(0, 8), nil, makeMissing(0, 8, timeline.NotCaptured))
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f := startFixture(t, 3, collectortest.Options{})
+		epoch := makeImportEpoch(1, 0, 8)
+		description, err := f.uploader.DescribeHost(t.Context(), "host", baseTime)
+		requireSuccess(t, err)
+		report := api.AgentReport{StartIndex: description.CatalogIndex}
+		_, err = f.uploader.Upload(t.Context(), epoch, makeSegments(t, epoch, 0, 4), report)
+		requireSuccess(t, err)
+		_, err = f.Client(0).RemoveEpoch(t.Context(), "host", "1")
+		requireSuccess(t, err)
+		if _, err := f.uploader.Upload(t.Context(), epoch, makeSegments(t, epoch, 4, 8), report); !input.IsError(err) {
+			t.Errorf("the rest of the import returned %v, expected an input error", err)
+		}
+		f.checkWindow(makeRange(0, 8), nil, makeMissing(0, 8, timeline.NotCaptured))
+	})
 }
 
 func TestLiveEpochsTakeRemovedTimeOnlyWithNewSegments(t *testing.T) {
-	f := startFixture(t, 3, collectortest.Options{})
-	wrong, right := makeLiveEpoch(1, 0), makeLiveEpoch(2, 0)
-	f.uploadTiles(wrong, 0, 8)
-	f.uploadTiles(right, 8, 10)
-	f.uploadTiles(right, 0, 2) // rejected
-	_, err := f.Client(0).RemoveEpoch(t.Context(), "host", "1")
-	requireSuccess(t, err)
-	f.WaitUntilReady()
-	_, err = f.uploader.Upload(t.Context(), right, makeSegments(t, right, 2, 4), api.AgentReport{Backlog: true})
-	requireSuccess(t, err)
-	if outcomes := f.uploadTiles(wrong, 7, 12); outcomes[0] != api.NotOwned || outcomes[4] != api.Stored {
-		t.Errorf("the removed epoch's agent has returned with the outcomes %v", outcomes)
-	}
-	f.checkWindow(makeRange(0, 12),
-		slices.Concat(makePackets(right, 2, 4), makePackets(right, 8, 10), makePackets(wrong, 10, 12)),
-		makeMissing(0, 2, timeline.NotCaptured), makeMissing(4, 8, timeline.NotCaptured))
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f := startFixture(t, 3, collectortest.Options{})
+		wrong, right := makeLiveEpoch(1, 0), makeLiveEpoch(2, 0)
+		f.uploadTiles(wrong, 0, 8)
+		f.uploadTiles(right, 8, 10)
+		f.uploadTiles(right, 0, 2) // rejected
+		_, err := f.Client(0).RemoveEpoch(t.Context(), "host", "1")
+		requireSuccess(t, err)
+		f.WaitUntilReady()
+		_, err = f.uploader.Upload(t.Context(), right, makeSegments(t, right, 2, 4), api.AgentReport{Backlog: true})
+		requireSuccess(t, err)
+		if outcomes := f.uploadTiles(wrong, 7, 12); outcomes[0] != api.NotOwned || outcomes[4] != api.Stored {
+			t.Errorf("the removed epoch's agent has returned with the outcomes %v", outcomes)
+		}
+		f.checkWindow(makeRange(0, 12),
+			slices.Concat(makePackets(right, 2, 4), makePackets(right, 8, 10), makePackets(wrong, 10, 12)),
+			makeMissing(0, 2, timeline.NotCaptured), makeMissing(4, 8, timeline.NotCaptured))
+	})
 }

@@ -59,55 +59,65 @@ func (f cloneFixture) checkPacketsAreNotHidden(t testing.TB, tile int) {
 }
 
 func TestCloneOfARunningAgentReplacesNoPackets(t *testing.T) {
-	f := startCloneFixture(t)
-	outcomes := []api.Outcome{f.uploadEmpty(4), f.uploadOriginal(4), f.uploadOriginal(4)}
-	if expected := []api.Outcome{api.Stored, api.Conflict, api.Conflict}; !slices.Equal(outcomes, expected) {
-		t.Errorf("the outcomes are %v, expected %v", outcomes, expected)
-	}
-	f.checkWindow(makeRange(0, 4), makePackets(f.epoch, 0, 4))
-	f.checkPacketsAreNotHidden(t, 4)
-	f.uploadEmpty(5)
-	f.checkPacketsAreNotHidden(t, 5)
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f := startCloneFixture(t)
+		outcomes := []api.Outcome{f.uploadEmpty(4), f.uploadOriginal(4), f.uploadOriginal(4)}
+		if expected := []api.Outcome{api.Stored, api.Conflict, api.Conflict}; !slices.Equal(outcomes, expected) {
+			t.Errorf("the outcomes are %v, expected %v", outcomes, expected)
+		}
+		f.checkWindow(makeRange(0, 4), makePackets(f.epoch, 0, 4))
+		f.checkPacketsAreNotHidden(t, 4)
+		f.uploadEmpty(5)
+		f.checkPacketsAreNotHidden(t, 5)
+	})
 }
 
 // The same requests come from an original that is idle for one tile, and a clone that captures a stray frame in it.
 func TestLateCloneDoesNotDisplaceAnIdleAgent(t *testing.T) {
-	f := startCloneFixture(t)
-	outcomes := []api.Outcome{f.uploadEmpty(4), f.uploadOriginal(4), f.uploadOriginal(5)}
-	if expected := []api.Outcome{api.Stored, api.Conflict, api.Stored}; !slices.Equal(outcomes, expected) {
-		t.Fatalf("the outcomes are %v, expected %v", outcomes, expected)
-	}
-	f.checkDisputed(5, 6, makePackets(f.epoch, 5, 6))
-	f.preferEpoch(f.epoch, false)
-	f.checkWindow(makeRange(5, 6), makePackets(f.epoch, 5, 6))
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f := startCloneFixture(t)
+		outcomes := []api.Outcome{f.uploadEmpty(4), f.uploadOriginal(4), f.uploadOriginal(5)}
+		if expected := []api.Outcome{api.Stored, api.Conflict, api.Stored}; !slices.Equal(outcomes, expected) {
+			t.Fatalf("the outcomes are %v, expected %v", outcomes, expected)
+		}
+		f.checkDisputed(5, 6, makePackets(f.epoch, 5, 6))
+		f.preferEpoch(f.epoch, false)
+		f.checkWindow(makeRange(5, 6), makePackets(f.epoch, 5, 6))
+	})
 }
 
 func TestRejectedEmptySegmentOfACloneChangesNothing(t *testing.T) {
-	f := startCloneFixture(t)
-	f.uploadEmpty(3)
-	f.uploadOriginal(4)
-	f.checkWindow(makeRange(0, 5), makePackets(f.epoch, 0, 5))
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f := startCloneFixture(t)
+		f.uploadEmpty(3)
+		f.uploadOriginal(4)
+		f.checkWindow(makeRange(0, 5), makePackets(f.epoch, 0, 5))
+	})
 }
 
 func TestCloneFromAnOldSnapshotDoesNotDisplaceAnIdleAgent(t *testing.T) {
-	f := startCloneFixture(t)
-	outcomes := []api.Outcome{f.uploadEmpty(4), f.uploadEmpty(100), f.uploadOriginal(4), f.uploadEmpty(101)}
-	if expected := []api.Outcome{api.Stored, api.Stored, api.Conflict, api.Stored}; !slices.Equal(outcomes, expected) {
-		t.Errorf("the outcomes are %v, expected %v", outcomes, expected)
-	}
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f := startCloneFixture(t)
+		outcomes := []api.Outcome{f.uploadEmpty(4), f.uploadEmpty(100), f.uploadOriginal(4), f.uploadEmpty(101)}
+		if expected := []api.Outcome{api.Stored, api.Stored, api.Conflict, api.Stored}; !slices.Equal(outcomes, expected) {
+			t.Errorf("the outcomes are %v, expected %v", outcomes, expected)
+		}
+	})
 }
 
 func TestSimultaneousSegmentsOfClonesAreNotBothAcknowledged(t *testing.T) {
-	f := startCloneFixture(t)
-	var original, clone api.Outcome
-	var uploads sync.WaitGroup
-	uploads.Go(func() { original = f.uploadOriginal(4) })
-	uploads.Go(func() { clone = f.uploadEmpty(4) })
-	uploads.Wait()
-	if original == api.Stored && clone == api.Stored {
-		t.Error("two different segments of tile 4 are acknowledged")
-	}
-	f.checkPacketsAreNotHidden(t, 4)
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f := startCloneFixture(t)
+		var original, clone api.Outcome
+		var uploads sync.WaitGroup
+		uploads.Go(func() { original = f.uploadOriginal(4) })
+		uploads.Go(func() { clone = f.uploadEmpty(4) })
+		uploads.Wait()
+		if original == api.Stored && clone == api.Stored {
+			t.Error("two different segments of tile 4 are acknowledged")
+		}
+		f.checkPacketsAreNotHidden(t, 4)
+	})
 }
 
 // checkDisputed checks that the tiles have the given packets, and are not understood as a whole.
@@ -129,57 +139,63 @@ func (f cloneFixture) preferEpoch(epoch api.Epoch, force bool) {
 
 // Until the original reconnects, the cluster receives the same requests as from a single agent whose host becomes idle.
 func TestCloneOfADisconnectedAgentReplacesNoPackets(t *testing.T) {
-	f, fork := startCloneFixture(t), makeLiveEpoch(api.ForkEpoch(1), 0)
-	for tile := 4; tile < 8; tile++ {
-		f.uploadEmpty(tile)
-	}
-	outcomes := f.uploadWithReport(fork, makeSegments(t, fork, 4, 8), api.AgentReport{Backlog: true})
-	if !slices.Equal(slices.Compact(outcomes), []api.Outcome{api.Stored}) {
-		t.Fatalf("the outcomes of the original's backlog are %v, expected %q", outcomes, api.Stored)
-	}
-	f.checkDisputed(4, 8, nil)
-	f.preferEpoch(f.epoch, false)
-	f.checkWindow(makeRange(4, 8), nil)
-	f.preferEpoch(fork, true)
-	f.checkWindow(makeRange(0, 8), append(makePackets(f.epoch, 0, 4), makePackets(fork, 4, 8)...))
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f, fork := startCloneFixture(t), makeLiveEpoch(api.ForkEpoch(1), 0)
+		for tile := 4; tile < 8; tile++ {
+			f.uploadEmpty(tile)
+		}
+		outcomes := f.uploadWithReport(fork, makeSegments(t, fork, 4, 8), api.AgentReport{Backlog: true})
+		if !slices.Equal(slices.Compact(outcomes), []api.Outcome{api.Stored}) {
+			t.Fatalf("the outcomes of the original's backlog are %v, expected %q", outcomes, api.Stored)
+		}
+		f.checkDisputed(4, 8, nil)
+		f.preferEpoch(f.epoch, false)
+		f.checkWindow(makeRange(4, 8), nil)
+		f.preferEpoch(fork, true)
+		f.checkWindow(makeRange(0, 8), append(makePackets(f.epoch, 0, 4), makePackets(fork, 4, 8)...))
+	})
 }
 
 func TestDisputeEndsWhenItsRivalStops(t *testing.T) {
-	f, fork := startCloneFixture(t), makeLiveEpoch(api.ForkEpoch(1), 0)
-	f.uploadTiles(f.epoch, 4, 6)
-	f.repeatUpload(f.epoch, makeSegments(t, f.epoch, 4, 6), api.AgentReport{})
-	f.uploadSegments(fork, encodeSegment(t, segment.Header{Host: "host", Epoch: fork.ID, Range: makeRange(4, 5)}, nil))
-	f.checkWindow(makeRange(0, 6), makePackets(f.epoch, 0, 6)) // a clone without packets hides none
-	f.uploadTiles(fork, 5, 6)
-	f.uploadTiles(f.epoch, 6, 8)
-	f.checkDisputed(5, 8, makePackets(f.epoch, 5, 8))
-	collectortest.WaitUntil(t, "the dispute has ended", func() bool {
-		return len(f.Nodes[0].GetCluster().GetState().ListRepeated("host", makeRange(6, 8))) == 0
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f, fork := startCloneFixture(t), makeLiveEpoch(api.ForkEpoch(1), 0)
+		f.uploadTiles(f.epoch, 4, 6)
+		f.repeatUpload(f.epoch, makeSegments(t, f.epoch, 4, 6), api.AgentReport{})
+		f.uploadSegments(fork, encodeSegment(t, segment.Header{Host: "host", Epoch: fork.ID, Range: makeRange(4, 5)}, nil))
+		f.checkWindow(makeRange(0, 6), makePackets(f.epoch, 0, 6)) // a clone without packets hides none
+		f.uploadTiles(fork, 5, 6)
+		f.uploadTiles(f.epoch, 6, 8)
+		f.checkDisputed(5, 8, makePackets(f.epoch, 5, 8))
+		collectortest.WaitUntil(t, "the dispute has ended", func() bool {
+			return len(f.Nodes[0].GetCluster().GetState().ListRepeated("host", makeRange(6, 8))) == 0
+		})
+		f.checkDisputed(5, 6, makePackets(f.epoch, 5, 6))
 	})
-	f.checkDisputed(5, 6, makePackets(f.epoch, 5, 6))
 }
 
 // A machine that reverts to a memory snapshot seals the tile of that snapshot again.
 func TestRevertedAgentChangesNoStoredPacket(t *testing.T) {
-	f := startCloneFixture(t)
-	packets := slices.Repeat(makePackets(f.epoch, 4, 5), 3)
-	for i := range packets {
-		packets[i].Time += int64(i)
-	}
-	header := segment.Header{Host: "host", Epoch: f.epoch.ID, Sequence: 4, Range: makeRange(4, 5)}
-	f.uploadAsProcess(encodeSegment(t, header, packets[:2]))
-	f.uploadOriginal(100)
-	f.addHold(0, 4, 5)
-	if outcome := f.uploadAsProcess(encodeSegment(t, header, packets[:1])); outcome != api.Conflict {
-		t.Errorf("the outcome is %q, expected %q", outcome, api.Conflict)
-	}
-	f.checkWindow(header.Range, packets[:2])
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f := startCloneFixture(t)
+		packets := slices.Repeat(makePackets(f.epoch, 4, 5), 3)
+		for i := range packets {
+			packets[i].Time += int64(i)
+		}
+		header := segment.Header{Host: "host", Epoch: f.epoch.ID, Sequence: 4, Range: makeRange(4, 5)}
+		f.uploadAsProcess(encodeSegment(t, header, packets[:2]))
+		f.uploadOriginal(100)
+		f.addHold(0, 4, 5)
+		if outcome := f.uploadAsProcess(encodeSegment(t, header, packets[:1])); outcome != api.Conflict {
+			t.Errorf("the outcome is %q, expected %q", outcome, api.Conflict)
+		}
+		f.checkWindow(header.Range, packets[:2])
 
-	// A packet that the cluster lacks may also be that of an original which was disconnected.
-	f.uploadAsProcess(encodeSegment(t, header, packets[1:]))
-	window, err := f.Client(0).ReadWindow(t.Context(), "host", header.Range)
-	if err != nil || len(window.Missing) != 1 || window.Missing[0].Reason != timeline.NotUnderstood {
-		t.Fatalf("missing %v and error %v, expected %q", window.Missing, err, timeline.NotUnderstood)
-	}
-	f.checkWindow(header.Range, packets[:2], window.Missing...)
+		// A packet that the cluster lacks may also be that of an original which was disconnected.
+		f.uploadAsProcess(encodeSegment(t, header, packets[1:]))
+		window, err := f.Client(0).ReadWindow(t.Context(), "host", header.Range)
+		if err != nil || len(window.Missing) != 1 || window.Missing[0].Reason != timeline.NotUnderstood {
+			t.Fatalf("missing %v and error %v, expected %q", window.Missing, err, timeline.NotUnderstood)
+		}
+		f.checkWindow(header.Range, packets[:2], window.Missing...)
+	})
 }

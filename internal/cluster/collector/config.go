@@ -25,11 +25,13 @@ type Config struct {
 	Identity       *credentials.Identity // nil: cleartext, on loopback only
 	Retention      time.Duration         // default DefaultRetention
 	MaxStoredBytes int64                 // default: the size of the disk
+	Network        api.Network           // default api.SystemNetwork
 	Logger         *slog.Logger          // default: discard
 }
 
 func normalizeConfig(config Config) (_ Config, err error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.Network = cmp.Or[api.Network](config.Network, api.SystemNetwork{})
 	config.Retention = cmp.Or(config.Retention, DefaultRetention)
 	if config.Retention < time.Second {
 		return config, input.Errorf("--retention %s is below the minimum of 1s", config.Retention)

@@ -64,56 +64,60 @@ func (f *fixture) storeSegmentsAndRecords(startTile, endTile int) bool {
 }
 
 func TestDerivedRecordsLiveBesideTheirSegments(t *testing.T) {
-	const tileCount, maxRoundCount = 80, 100
-	f := startFixture(t, 5, collectortest.Options{})
-	startTile := 0
-	for !f.storeSegmentsAndRecords(startTile, startTile+tileCount) {
-		if startTile += tileCount; startTile == maxRoundCount*tileCount {
-			t.Fatalf("a collector was slow in each of %d rounds", maxRoundCount)
-		}
-	}
-	f.Stop(0, 1, 2, 3, 4)
-	f.Restart(0, 1, 2, 3, 4)
-	f.WaitUntilReady()
-	for index, node := range f.Nodes {
-		listed := node.Derived().List("host", makeRange(startTile, startTile+tileCount), testVariant)
-		for tile := startTile; tile < startTile+tileCount; tile++ {
-			span := makeRange(tile, tile+1)
-			if slices.Contains(listed, span) && len(f.readLocalSegments(index, span)) == 0 {
-				t.Errorf("collector %d has the record of tile %d without its segment", index, tile)
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		const tileCount, maxRoundCount = 80, 100
+		f := startFixture(t, 5, collectortest.Options{})
+		startTile := 0
+		for !f.storeSegmentsAndRecords(startTile, startTile+tileCount) {
+			if startTile += tileCount; startTile == maxRoundCount*tileCount {
+				t.Fatalf("a collector was slow in each of %d rounds", maxRoundCount)
 			}
-			collectortest.WaitUntil(t, "the record is fetched", func() bool { // a fetch has a short timeout
-				data, _ := node.Derived().Fetch(t.Context(), "host", span, testVariant)
-				return bytes.Equal(data, makeRecordData(tile))
-			})
 		}
-		if _, found := node.Derived().Fetch(t.Context(), "host", makeRange(startTile, startTile+1), testVariant+1); found {
-			t.Errorf("collector %d found a record of another variant", index)
+		f.Stop(0, 1, 2, 3, 4)
+		f.Restart(0, 1, 2, 3, 4)
+		f.WaitUntilReady()
+		for index, node := range f.Nodes {
+			listed := node.Derived().List("host", makeRange(startTile, startTile+tileCount), testVariant)
+			for tile := startTile; tile < startTile+tileCount; tile++ {
+				span := makeRange(tile, tile+1)
+				if slices.Contains(listed, span) && len(f.readLocalSegments(index, span)) == 0 {
+					t.Errorf("collector %d has the record of tile %d without its segment", index, tile)
+				}
+				collectortest.WaitUntil(t, "the record is fetched", func() bool { // a fetch has a short timeout
+					data, _ := node.Derived().Fetch(t.Context(), "host", span, testVariant)
+					return bytes.Equal(data, makeRecordData(tile))
+				})
+			}
+			if _, found := node.Derived().Fetch(t.Context(), "host", makeRange(startTile, startTile+1), testVariant+1); found {
+				t.Errorf("collector %d found a record of another variant", index)
+			}
 		}
-	}
+	})
 }
 
 func TestDamagedDerivedRecordsAreAbsentAndComeBack(t *testing.T) {
-	const tileCount = 40
-	f := startFixture(t, 3, collectortest.Options{})
-	f.uploadTiles(makeImportEpoch(1, 0, tileCount), 0, tileCount)
-	f.putRecords(0, 0, tileCount)
-	f.waitForRecordCount(0, tileCount, 3*tileCount)
-	path := filepath.Join(f.Directories[1], "derived/records/0000000000.data")
-	data, err := os.ReadFile(path)
-	requireSuccess(t, err)
-	requireSuccess(t, os.WriteFile(path, bytes.Replace(data, makeRecordData(7), makeRecordData(8), 1), 0o600))
-	requireSuccess(t, os.RemoveAll(filepath.Join(f.Directories[2], "derived")))
-	for tile := range tileCount {
-		_, isIntact := f.Nodes[1].Derived().Get("host", makeRange(tile, tile+1), testVariant)
-		_, isUndeleted := f.Nodes[2].Derived().Get("host", makeRange(tile, tile+1), testVariant)
-		if isIntact != (tile != 7) || isUndeleted {
-			t.Errorf("tile %d is found on the damaged disk: %t; on the emptied one: %t", tile, isIntact, isUndeleted)
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		const tileCount = 40
+		f := startFixture(t, 3, collectortest.Options{})
+		f.uploadTiles(makeImportEpoch(1, 0, tileCount), 0, tileCount)
+		f.putRecords(0, 0, tileCount)
+		f.waitForRecordCount(0, tileCount, 3*tileCount)
+		path := filepath.Join(f.Directories[1], "derived/records/0000000000.data")
+		data, err := os.ReadFile(path)
+		requireSuccess(t, err)
+		requireSuccess(t, os.WriteFile(path, bytes.Replace(data, makeRecordData(7), makeRecordData(8), 1), 0o600))
+		requireSuccess(t, os.RemoveAll(filepath.Join(f.Directories[2], "derived")))
+		for tile := range tileCount {
+			_, isIntact := f.Nodes[1].Derived().Get("host", makeRange(tile, tile+1), testVariant)
+			_, isUndeleted := f.Nodes[2].Derived().Get("host", makeRange(tile, tile+1), testVariant)
+			if isIntact != (tile != 7) || isUndeleted {
+				t.Errorf("tile %d is found on the damaged disk: %t; on the emptied one: %t", tile, isIntact, isUndeleted)
+			}
 		}
-	}
-	f.putRecords(0, 7, 8)
-	f.waitForRecordCount(0, tileCount, 2*tileCount+1)
-	f.wipeDisks(2)
-	f.Restart(2)
-	f.waitForRecordCount(0, tileCount, 3*tileCount) // repair copies them with the segments
+		f.putRecords(0, 7, 8)
+		f.waitForRecordCount(0, tileCount, 2*tileCount+1)
+		f.wipeDisks(2)
+		f.Restart(2)
+		f.waitForRecordCount(0, tileCount, 3*tileCount) // repair copies them with the segments
+	})
 }

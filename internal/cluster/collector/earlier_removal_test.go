@@ -39,33 +39,37 @@ func makeAssumedRemoval(first, end int) timeline.Missing {
 
 // A restore of the voters that discards a claim leaves the same state after the upgrade as a compacted removal.
 func TestEpochWithADiscardedClaimIsNamedAndRestored(t *testing.T) {
-	discarded := makeLiveEpoch(1, 4)
-	f := startWithUnownedSegments(t, discarded, makeLiveEpoch(2, 8))
-	_, err := f.uploader.Upload(t.Context(), discarded, makeSegments(t, discarded, 7, 8), api.AgentReport{Backlog: true})
-	requireSuccess(t, err)
-	f.checkWindow(makeRange(4, 8), nil, makeAssumedRemoval(4, 8))
-	for range 2 {
-		_, err = f.Client(1).RestoreEpoch(t.Context(), "host", "1")
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		discarded := makeLiveEpoch(1, 4)
+		f := startWithUnownedSegments(t, discarded, makeLiveEpoch(2, 8))
+		_, err := f.uploader.Upload(t.Context(), discarded, makeSegments(t, discarded, 7, 8), api.AgentReport{Backlog: true})
 		requireSuccess(t, err)
-	}
-	f.checkWindow(makeRange(4, 8), makePackets(discarded, 4, 8))
-	_, err = f.Client(1).RemoveEpoch(t.Context(), "host", "1")
-	requireSuccess(t, err)
-	if _, err = f.Client(1).RestoreEpoch(t.Context(), "host", "1"); !input.IsError(err) {
-		t.Errorf("RestoreEpoch after an operator's removal returned %v, expected an input error", err)
-	}
-	f.checkWindow(makeRange(4, 8), nil, makeMissing(4, 8, timeline.NotCaptured))
+		f.checkWindow(makeRange(4, 8), nil, makeAssumedRemoval(4, 8))
+		for range 2 {
+			_, err = f.Client(1).RestoreEpoch(t.Context(), "host", "1")
+			requireSuccess(t, err)
+		}
+		f.checkWindow(makeRange(4, 8), makePackets(discarded, 4, 8))
+		_, err = f.Client(1).RemoveEpoch(t.Context(), "host", "1")
+		requireSuccess(t, err)
+		if _, err = f.Client(1).RestoreEpoch(t.Context(), "host", "1"); !input.IsError(err) {
+			t.Errorf("RestoreEpoch after an operator's removal returned %v, expected an input error", err)
+		}
+		f.checkWindow(makeRange(4, 8), nil, makeMissing(4, 8, timeline.NotCaptured))
+	})
 }
 
 func TestRemovalWithoutARecordIsNotRevived(t *testing.T) {
-	removed, successor, unregistered := makeLiveEpoch(1, 4), makeLiveEpoch(2, 8), makeLiveEpoch(3, 0)
-	f := startWithUnownedSegments(t, removed, successor)
-	_, err := f.uploader.Upload(t.Context(), removed, makeSegments(t, removed, 4, 8), api.AgentReport{Backlog: true})
-	requireSuccess(t, err)
-	_, err = f.uploader.Upload(t.Context(), unregistered, makeSegments(t, unregistered, 0, 6), api.AgentReport{Backlog: true})
-	requireSuccess(t, err)
-	f.uploadTiles(removed, 7, 12)
-	f.checkWindow(makeRange(0, 12),
-		slices.Concat(makePackets(unregistered, 0, 6), makePackets(successor, 8, 10), makePackets(removed, 10, 12)),
-		makeAssumedRemoval(6, 8))
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		removed, successor, unregistered := makeLiveEpoch(1, 4), makeLiveEpoch(2, 8), makeLiveEpoch(3, 0)
+		f := startWithUnownedSegments(t, removed, successor)
+		_, err := f.uploader.Upload(t.Context(), removed, makeSegments(t, removed, 4, 8), api.AgentReport{Backlog: true})
+		requireSuccess(t, err)
+		_, err = f.uploader.Upload(t.Context(), unregistered, makeSegments(t, unregistered, 0, 6), api.AgentReport{Backlog: true})
+		requireSuccess(t, err)
+		f.uploadTiles(removed, 7, 12)
+		f.checkWindow(makeRange(0, 12),
+			slices.Concat(makePackets(unregistered, 0, 6), makePackets(successor, 8, 10), makePackets(removed, 10, 12)),
+			makeAssumedRemoval(6, 8))
+	})
 }

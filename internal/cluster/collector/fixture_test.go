@@ -81,10 +81,13 @@ type fixture struct {
 }
 
 func startFixture(t *testing.T, count int, options collectortest.Options) *fixture {
-	t.Parallel()
+	if !collectortest.IsVirtual() {
+		t.Parallel()
+	}
 	cluster := collectortest.Start(t, count, options)
 	uploader, err := api.NewUploader(cluster.Addresses, nil)
 	requireSuccess(t, err)
+	uploader.SetNetwork(cluster.User)
 	t.Cleanup(uploader.Close)
 	return &fixture{cluster, t, uploader}
 }

@@ -81,28 +81,32 @@ func runExtraCollector(t *testing.T, config collector.Config) error {
 }
 
 func TestCollectorsThatAreAheadAdoptTheRecoveredCatalog(t *testing.T) {
-	f := startRecoveryFixture(t, 3)
-	f.Stop(0)
-	for tile := range 10 {
-		f.addHold(1, tile, tile+1)
-	}
-	f.Stop(1, 2)
-	f.recoverCatalog(0)
-	hold := f.addHold(0, 100, 101)
-	f.Restart(1, 2)
-	f.waitForHolds(hold)
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f := startRecoveryFixture(t, 3)
+		f.Stop(0)
+		for tile := range 10 {
+			f.addHold(1, tile, tile+1)
+		}
+		f.Stop(1, 2)
+		f.recoverCatalog(0)
+		hold := f.addHold(0, 100, 101)
+		f.Restart(1, 2)
+		f.waitForHolds(hold)
+	})
 }
 
 func TestSurvivorOfAnEarlierRecoveryAdoptsTheLaterOne(t *testing.T) {
-	f := startRecoveryFixture(t, 3)
-	f.Stop(0, 1, 2)
-	f.recoverCatalog(0)
-	f.addHold(0, 0, 1)
-	f.Stop(0)
-	f.recoverCatalog(1)
-	hold := f.addHold(1, 100, 101)
-	f.Restart(2, 0)
-	f.waitForHolds(hold)
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f := startRecoveryFixture(t, 3)
+		f.Stop(0, 1, 2)
+		f.recoverCatalog(0)
+		f.addHold(0, 0, 1)
+		f.Stop(0)
+		f.recoverCatalog(1)
+		hold := f.addHold(1, 100, 101)
+		f.Restart(2, 0)
+		f.waitForHolds(hold)
+	})
 }
 
 func TestRecoveryIsRefusedBesideAMajority(t *testing.T) {
@@ -117,19 +121,21 @@ func TestRecoveryIsRefusedBesideAMajority(t *testing.T) {
 }
 
 func TestRecoveredSurvivorRestartsWithoutTheLostCollectors(t *testing.T) {
-	isRecovering, isAlone := false, false
-	f := startFixture(t, 3, collectortest.Options{Configure: func(_ int, config *collector.Config) {
-		if config.RecoverCatalog = isRecovering; isAlone {
-			config.Join = config.Join[:1]
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		isRecovering, isAlone := false, false
+		f := startFixture(t, 3, collectortest.Options{Configure: func(_ int, config *collector.Config) {
+			if config.RecoverCatalog = isRecovering; isAlone {
+				config.Join = config.Join[:1]
+			}
+		}})
+		f.Stop(0, 1, 2)
+		for _, isRecovering = range []bool{true, false} {
+			isAlone = true
+			f.Restart(0)
+			f.WaitUntilReady()
+			f.Stop(0)
 		}
-	}})
-	f.Stop(0, 1, 2)
-	for _, isRecovering = range []bool{true, false} {
-		isAlone = true
-		f.Restart(0)
-		f.WaitUntilReady()
-		f.Stop(0)
-	}
+	})
 }
 
 func TestLeaderThatNobodyCanConnectToIsReplaced(t *testing.T) {
@@ -183,40 +189,46 @@ func relayConnections(listener net.Listener, address string, isBlocked *atomic.B
 }
 
 func TestAllCollectorsRestartAtOtherAddresses(t *testing.T) {
-	f := startFixture(t, 3, collectortest.Options{})
-	hold := f.addHold(0, 0, 1)
-	f.Stop(0, 1, 2)
-	f.Directories[0], f.Directories[1] = f.Directories[1], f.Directories[0]
-	f.Restart(0, 1, 2)
-	f.waitForHolds(hold)
-	f.WaitUntilReady()
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f := startFixture(t, 3, collectortest.Options{})
+		hold := f.addHold(0, 0, 1)
+		f.Stop(0, 1, 2)
+		f.Directories[0], f.Directories[1] = f.Directories[1], f.Directories[0]
+		f.Restart(0, 1, 2)
+		f.waitForHolds(hold)
+		f.WaitUntilReady()
+	})
 }
 
 func TestOrderlyRestartWithOneVoterDown(t *testing.T) {
-	f := startFixture(t, 3, collectortest.Options{})
-	hold := f.addHold(0, 0, 1)
-	f.waitForHolds(hold)
-	f.Stop(2)
-	for index := range 2 {
-		f.Stop(index)
-		f.Restart(index)
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f := startFixture(t, 3, collectortest.Options{})
+		hold := f.addHold(0, 0, 1)
 		f.waitForHolds(hold)
-		f.WaitUntilReady()
-	}
+		f.Stop(2)
+		for index := range 2 {
+			f.Stop(index)
+			f.Restart(index)
+			f.waitForHolds(hold)
+			f.WaitUntilReady()
+		}
+	})
 }
 
 func TestClusterOfTwoTakesBackItsDisk(t *testing.T) {
-	f := startFixture(t, 2, collectortest.Options{})
-	hold := f.addHold(0, 0, 1)
-	f.Stop(1)
-	restore := f.backUpDisk(1)
-	f.wipeDisks(1)
-	f.Restart(1)
-	f.checkCatalogIsRefused()
-	restore()
-	f.Restart(1)
-	f.waitForHolds(hold)
-	f.WaitUntilReady()
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f := startFixture(t, 2, collectortest.Options{})
+		hold := f.addHold(0, 0, 1)
+		f.Stop(1)
+		restore := f.backUpDisk(1)
+		f.wipeDisks(1)
+		f.Restart(1)
+		f.checkCatalogIsRefused()
+		restore()
+		f.Restart(1)
+		f.waitForHolds(hold)
+		f.WaitUntilReady()
+	})
 }
 
 func TestCollectorWithTheAddressOrTheDiskOfARunningOneIsRefused(t *testing.T) {
@@ -245,46 +257,56 @@ func (f *fixture) startDecommission(index int) error {
 }
 
 func TestConcurrentDecommissionsLeaveTwoCollectors(t *testing.T) {
-	f := startFixture(t, 3, collectortest.Options{})
-	var requests sync.WaitGroup
-	var acceptedCount atomic.Int32
-	for index := 1; index < 3; index++ {
-		requests.Go(func() {
-			if f.startDecommission(index) == nil {
-				acceptedCount.Add(1)
-			}
-		})
-	}
-	if requests.Wait(); acceptedCount.Load() > 1 {
-		t.Error("both decommissions were accepted")
-	}
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f := startFixture(t, 3, collectortest.Options{})
+		var requests sync.WaitGroup
+		var acceptedCount atomic.Int32
+		for index := 1; index < 3; index++ {
+			requests.Go(func() {
+				if f.startDecommission(index) == nil {
+					acceptedCount.Add(1)
+				}
+			})
+		}
+		if requests.Wait(); acceptedCount.Load() > 1 {
+			t.Error("both decommissions were accepted")
+		}
+	})
 }
 
 func TestDecommissionCountsNoFullCollector(t *testing.T) {
-	f := startFixture(t, 3, collectortest.Options{})
-	f.Nodes[2].GetReplica().RequireFreeBytes(1 << 60)
-	collectortest.WaitUntil(t, "the full disk is known", func() bool {
-		return f.Nodes[0].GetCluster().GetPeer(f.Nodes[2].Self().ID).RefusesWrites()
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f := startFixture(t, 3, collectortest.Options{})
+		f.Nodes[2].GetReplica().RequireFreeBytes(1 << 60)
+		collectortest.WaitUntil(t, "the full disk is known", func() bool {
+			return f.Nodes[0].GetCluster().GetPeer(f.Nodes[2].Self().ID).RefusesWrites()
+		})
+		if err := f.startDecommission(0); !input.IsError(err) {
+			t.Errorf("the decommission returned %v, expected an input error", err)
+		}
 	})
-	if err := f.startDecommission(0); !input.IsError(err) {
-		t.Errorf("the decommission returned %v, expected an input error", err)
-	}
 }
 
 func TestDecommissionIsRefusedIfACollectorThatNeedsCopiesIsDown(t *testing.T) {
-	f := startFixture(t, 4, collectortest.Options{})
-	f.uploadTiles(makeLiveEpoch(1, 0), 0, 160)
-	stopped := f.Nodes[3].Self()
-	f.Stop(3)
-	collectortest.WaitUntil(t, "the stop is known", func() bool { return f.Nodes[0].GetCluster().IsDown(stopped) })
-	if err := f.startDecommission(0); !input.IsError(err) {
-		t.Errorf("the decommission returned %v, expected an input error", err)
-	}
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f := startFixture(t, 4, collectortest.Options{})
+		f.uploadTiles(makeLiveEpoch(1, 0), 0, 160)
+		stopped := f.Nodes[3].Self()
+		f.Stop(3)
+		collectortest.WaitUntil(t, "the stop is known", func() bool { return f.Nodes[0].GetCluster().IsDown(stopped) })
+		if err := f.startDecommission(0); !input.IsError(err) {
+			t.Errorf("the decommission returned %v, expected an input error", err)
+		}
+	})
 }
 
 func TestDecommissionIsRefusedIfTheOtherDisksCannotHoldItsSegments(t *testing.T) {
-	t.Run("two remain", func(t *testing.T) { checkDrainToASmallDisk(t, 2) })
-	t.Run("three remain", func(t *testing.T) { checkDrainToASmallDisk(t, 3) })
+	t.Run("two remain", func(t *testing.T) {
+		collectortest.RunVirtual(t, func(t *testing.T) { checkDrainToASmallDisk(t, 2) })
+	})
+	t.Run("three remain", func(t *testing.T) {
+		collectortest.RunVirtual(t, func(t *testing.T) { checkDrainToASmallDisk(t, 3) })
+	})
 }
 
 // checkDrainToASmallDisk starts smallIndex+1 collectors, of which the last cannot hold the segments of the others.
@@ -355,68 +377,76 @@ func TestDecommissionFailsIfTheCollectorLeavesWithoutItsDrain(t *testing.T) {
 }
 
 func TestRestartWithoutAHandoverAndWithOneVoterDown(t *testing.T) {
-	f := startFixture(t, 3, collectortest.Options{})
-	f.Stop(2, 1, 0) // the first collector forgets the handover of the second, which is then as after a crash
-	f.Restart(0, 1)
-	testutil.ExpectFailure(t, "3.4", func(t testing.TB) {
-		if _, err := f.Client(0).ListHolds(t.Context()); err != nil {
-			t.Error(err)
-		}
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f := startFixture(t, 3, collectortest.Options{})
+		f.Stop(2, 1, 0) // the first collector forgets the handover of the second, which is then as after a crash
+		f.Restart(0, 1)
+		testutil.ExpectFailure(t, "3.4", func(t testing.TB) {
+			if _, err := f.Client(0).ListHolds(t.Context()); err != nil {
+				t.Error(err)
+			}
+		})
 	})
 }
 
 func TestDecommissionCountsTheCopiesOfFullCollectors(t *testing.T) {
-	f := startFixture(t, 5, collectortest.Options{})
-	f.Stop(3, 4)
-	f.uploadTiles(makeLiveEpoch(1, 0), 0, 16)
-	f.waitForCopies(0, 16, 3)
-	for _, node := range f.Nodes[:3] {
-		node.GetReplica().RequireFreeBytes(1 << 60)
-	}
-	f.Restart(3, 4)
-	f.WaitUntilReady()
-	for index, node := range f.Nodes {
-		collectortest.WaitUntil(t, "only the full disks refuse writes", func() bool {
-			return f.Nodes[0].GetCluster().GetPeer(node.Self().ID).RefusesWrites() == (index < 3)
-		})
-	}
-	requireSuccess(t, f.startDecommission(0))
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f := startFixture(t, 5, collectortest.Options{})
+		f.Stop(3, 4)
+		f.uploadTiles(makeLiveEpoch(1, 0), 0, 16)
+		f.waitForCopies(0, 16, 3)
+		for _, node := range f.Nodes[:3] {
+			node.GetReplica().RequireFreeBytes(1 << 60)
+		}
+		f.Restart(3, 4)
+		f.WaitUntilReady()
+		for index, node := range f.Nodes {
+			collectortest.WaitUntil(t, "only the full disks refuse writes", func() bool {
+				return f.Nodes[0].GetCluster().GetPeer(node.Self().ID).RefusesWrites() == (index < 3)
+			})
+		}
+		requireSuccess(t, f.startDecommission(0))
+	})
 }
 
 func TestDecommissionIsRefusedIfAThirdCopyNeedsAFullDisk(t *testing.T) {
-	f := startFixture(t, 5, collectortest.Options{})
-	// Collectors 0, 1 and 2 store the first 16 segments. The disks that become full store most of the data.
-	epoch := makeLiveEpoch(1, 0)
-	f.uploadTiles(epoch, 160, 161)
-	f.setFullDisks(0, 1, 2, 3, 4) // so that repair has no target
-	f.storeTiles(epoch, 0, 16, 0, 1, 2)
-	f.storeTiles(epoch, 16, 160, 2, 3, 4)
-	f.storeTiles(epoch, 160, 161, 0, 1, 2, 3, 4)
-	f.setFullDisks(3, 4)
-	if err := f.startDecommission(0); !input.IsError(err) || !strings.Contains(err.Error(), "may need a copy on a full disk") {
-		t.Fatalf("the decommission returned %v, expected an input error about the full disks", err)
-	}
-	f.setFullDisks(0, 3, 4)
-	if err := f.startDecommission(0); !input.IsError(err) || !strings.Contains(err.Error(), "may need a copy on a full disk") {
-		t.Fatalf("the decommission of a full collector returned %v, expected an input error about the full disks", err)
-	}
-	// Collector 4 has each segment of collector 3.
-	_, err := f.Client(1).Decommission(t.Context(), api.DecommissionRequest{Collector: f.Addresses[3]}, func(api.CollectorStatus) {})
-	requireSuccess(t, err)
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f := startFixture(t, 5, collectortest.Options{})
+		// Collectors 0, 1 and 2 store the first 16 segments. The disks that become full store most of the data.
+		epoch := makeLiveEpoch(1, 0)
+		f.uploadTiles(epoch, 160, 161)
+		f.setFullDisks(0, 1, 2, 3, 4) // so that repair has no target
+		f.storeTiles(epoch, 0, 16, 0, 1, 2)
+		f.storeTiles(epoch, 16, 160, 2, 3, 4)
+		f.storeTiles(epoch, 160, 161, 0, 1, 2, 3, 4)
+		f.setFullDisks(3, 4)
+		if err := f.startDecommission(0); !input.IsError(err) || !strings.Contains(err.Error(), "may need a copy on a full disk") {
+			t.Fatalf("the decommission returned %v, expected an input error about the full disks", err)
+		}
+		f.setFullDisks(0, 3, 4)
+		if err := f.startDecommission(0); !input.IsError(err) || !strings.Contains(err.Error(), "may need a copy on a full disk") {
+			t.Fatalf("the decommission of a full collector returned %v, expected an input error about the full disks", err)
+		}
+		// Collector 4 has each segment of collector 3.
+		_, err := f.Client(1).Decommission(t.Context(), api.DecommissionRequest{Collector: f.Addresses[3]}, func(api.CollectorStatus) {})
+		requireSuccess(t, err)
+	})
 }
 
 func TestDecommissionOfACollectorWithADiskErrorIsRefused(t *testing.T) {
-	f := startFixture(t, 4, collectortest.Options{})
-	f.uploadTiles(makeLiveEpoch(1, 0), 0, 64)
-	f.breakDisk(3)
-	collectortest.WaitUntil(t, "the disk has an error", func() bool { return f.Nodes[3].GetReplica().GetDiskError() != nil })
-	for _, isForced := range []bool{false, true} {
-		err := f.Client(0).CallJSON(t.Context(), http.MethodPost, api.DecommissionPath,
-			api.DecommissionRequest{Collector: f.Addresses[3], Force: isForced}, nil)
-		if !input.IsError(err) || !strings.Contains(err.Error(), "stop it") {
-			t.Errorf("the decommission with Force %t returned %v, expected an input error with the remedy", isForced, err)
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f := startFixture(t, 4, collectortest.Options{})
+		f.uploadTiles(makeLiveEpoch(1, 0), 0, 64)
+		f.breakDisk(3)
+		collectortest.WaitUntil(t, "the disk has an error", func() bool { return f.Nodes[3].GetReplica().GetDiskError() != nil })
+		for _, isForced := range []bool{false, true} {
+			err := f.Client(0).CallJSON(t.Context(), http.MethodPost, api.DecommissionPath,
+				api.DecommissionRequest{Collector: f.Addresses[3], Force: isForced}, nil)
+			if !input.IsError(err) || !strings.Contains(err.Error(), "stop it") {
+				t.Errorf("the decommission with Force %t returned %v, expected an input error with the remedy", isForced, err)
+			}
 		}
-	}
+	})
 }
 
 func TestDecommissionComparesTheWholeIndexes(t *testing.T) {
@@ -429,42 +459,46 @@ func TestDecommissionComparesTheWholeIndexes(t *testing.T) {
 		"failed scan": {errors.New("input/output error"), "cannot check"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := startFixture(t, 5, collectortest.Options{Attach: func(_ context.Context, node *collector.Node) error {
-				// To its peers, each collector lists only the first 160 tiles.
-				rpc.NewJSONMethod(node.Endpoint(), "coverage", func(ctx context.Context, window timeline.Range) ([]map[string]any, error) {
-					if test.scanErr != nil || !window.Overlaps(makeRange(0, 160)) {
-						return nil, test.scanErr
-					}
-					wait.Sleep(ctx, 3100*time.Millisecond)
-					return []map[string]any{{
-						"Class": store.EpochKey{Host: store.HashHost("host"), Epoch: 1}, "Ranges": []timeline.Range{makeRange(0, 160)},
-					}}, nil
-				})
-				return nil
-			}})
-			epoch := makeLiveEpoch(1, 0)
-			f.uploadTiles(epoch, 2*tilesPerDay+1, 2*tilesPerDay+2)
-			f.setFullDisks(0, 1, 2, 3, 4)
-			f.storeTiles(epoch, 0, 16, 0, 1, 2, 3, 4)
-			f.storeTiles(epoch, 16, 160, 2, 3, 4, 4)
-			f.storeTiles(epoch, 2*tilesPerDay, 2*tilesPerDay+1, 0, 1, 2)
-			f.storeTiles(epoch, 2*tilesPerDay+1, 2*tilesPerDay+2, 0, 1, 2, 3, 4)
-			f.setFullDisks(0, 3, 4)
-			if err := f.startDecommission(0); !input.IsError(err) || !strings.Contains(err.Error(), test.expectedMessage) {
-				t.Errorf("the decommission returned %v, expected an input error with %q", err, test.expectedMessage)
-			}
+			collectortest.RunVirtual(t, func(t *testing.T) {
+				f := startFixture(t, 5, collectortest.Options{Attach: func(_ context.Context, node *collector.Node) error {
+					// To its peers, each collector lists only the first 160 tiles.
+					rpc.NewJSONMethod(node.Endpoint(), "coverage", func(ctx context.Context, window timeline.Range) ([]map[string]any, error) {
+						if test.scanErr != nil || !window.Overlaps(makeRange(0, 160)) {
+							return nil, test.scanErr
+						}
+						wait.Sleep(ctx, 3100*time.Millisecond)
+						return []map[string]any{{
+							"Class": store.EpochKey{Host: store.HashHost("host"), Epoch: 1}, "Ranges": []timeline.Range{makeRange(0, 160)},
+						}}, nil
+					})
+					return nil
+				}})
+				epoch := makeLiveEpoch(1, 0)
+				f.uploadTiles(epoch, 2*tilesPerDay+1, 2*tilesPerDay+2)
+				f.setFullDisks(0, 1, 2, 3, 4)
+				f.storeTiles(epoch, 0, 16, 0, 1, 2, 3, 4)
+				f.storeTiles(epoch, 16, 160, 2, 3, 4, 4)
+				f.storeTiles(epoch, 2*tilesPerDay, 2*tilesPerDay+1, 0, 1, 2)
+				f.storeTiles(epoch, 2*tilesPerDay+1, 2*tilesPerDay+2, 0, 1, 2, 3, 4)
+				f.setFullDisks(0, 3, 4)
+				if err := f.startDecommission(0); !input.IsError(err) || !strings.Contains(err.Error(), test.expectedMessage) {
+					t.Errorf("the decommission returned %v, expected an input error with %q", err, test.expectedMessage)
+				}
+			})
 		})
 	}
 }
 
 func TestRemovalOfADeadCollectorEndsTheWaitForItsCopy(t *testing.T) {
-	f := startFixture(t, 3, collectortest.Options{})
-	f.uploadTiles(makeLiveEpoch(1, 0), 0, 4)
-	f.waitForCopies(0, 4, 3)
-	dead := f.Nodes[2].Self()
-	f.Stop(2)
-	collectortest.WaitUntil(t, "the missing copy is reported", func() bool { return f.Nodes[0].CountUnderReplicated() > 0 })
-	_, err := f.Client(0).Decommission(t.Context(), api.DecommissionRequest{Collector: dead.ID, Force: true}, func(api.CollectorStatus) {})
-	requireSuccess(t, err)
-	collectortest.WaitUntil(t, "two copies suffice", func() bool { return f.Nodes[0].CountUnderReplicated() == 0 })
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f := startFixture(t, 3, collectortest.Options{})
+		f.uploadTiles(makeLiveEpoch(1, 0), 0, 4)
+		f.waitForCopies(0, 4, 3)
+		dead := f.Nodes[2].Self()
+		f.Stop(2)
+		collectortest.WaitUntil(t, "the missing copy is reported", func() bool { return f.Nodes[0].CountUnderReplicated() > 0 })
+		_, err := f.Client(0).Decommission(t.Context(), api.DecommissionRequest{Collector: dead.ID, Force: true}, func(api.CollectorStatus) {})
+		requireSuccess(t, err)
+		collectortest.WaitUntil(t, "two copies suffice", func() bool { return f.Nodes[0].CountUnderReplicated() == 0 })
+	})
 }

@@ -96,7 +96,7 @@ func Open(config Config) (_ *Node, err error) {
 		scheduler: schedule.NewForServer(runtime.GOMAXPROCS(0)),
 	}
 	n.lifetime, n.endLifetime = context.WithCancel(context.Background())
-	if n.listener, err = net.Listen("tcp", config.Listen); err != nil {
+	if n.listener, err = config.Network.Listen(config.Listen); err != nil {
 		return nil, input.ClassifySystemError("--listen", err)
 	}
 	if err := n.openServices(); err != nil {
@@ -117,6 +117,7 @@ func (n *Node) openServices() error {
 	if err != nil {
 		return err
 	}
+	client.SetNetwork(n.config.Network)
 	segments, err := n.openSegments()
 	if err != nil {
 		return err

@@ -41,46 +41,52 @@ func crashAfterFirstReport(t *testing.T, tileCount int) *fixture {
 }
 
 func TestBacklogIsNotFlushedIfAllCollectorsCrashAtItsFirstReport(t *testing.T) {
-	crashAfterFirstReport(t, 100).checkWindow(makeRange(0, 4), nil, makeMissing(0, 4, timeline.NotFlushed))
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		crashAfterFirstReport(t, 100).checkWindow(makeRange(0, 4), nil, makeMissing(0, 4, timeline.NotFlushed))
+	})
 }
 
 func TestShortBacklogIsNotCalledLostIfAllCollectorsCrashAtItsFirstReport(t *testing.T) {
-	window, err := crashAfterFirstReport(t, 8).Client(0).ReadWindow(t.Context(), "host", makeRange(0, 4))
-	if err != nil || len(window.Missing) != 1 {
-		t.Fatalf("missing %v and error %v", window.Missing, err)
-	}
-	// A periodic save may precede the crash. Otherwise the collectors have the same state as after the loss of those segments.
-	if missing := window.Missing[0]; missing.Reason != timeline.NotFlushed && !strings.Contains(missing.Detail, "yet to resend it, or") {
-		t.Errorf("the backlog is %+v, expected %q or a detail that states both causes", missing, timeline.NotFlushed)
-	}
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		window, err := crashAfterFirstReport(t, 8).Client(0).ReadWindow(t.Context(), "host", makeRange(0, 4))
+		if err != nil || len(window.Missing) != 1 {
+			t.Fatalf("missing %v and error %v", window.Missing, err)
+		}
+		// A periodic save may precede the crash. Otherwise the collectors have the same state as after the loss of those segments.
+		if missing := window.Missing[0]; missing.Reason != timeline.NotFlushed && !strings.Contains(missing.Detail, "yet to resend it, or") {
+			t.Errorf("the backlog is %+v, expected %q or a detail that states both causes", missing, timeline.NotFlushed)
+		}
+	})
 }
 
 // The collectors that respond have the same disks and have received the same writes as if the agent had sent only tile 0.
 func TestTimeThatOnlyAnOldDiskAndASilentCollectorReceivedHasBothCauses(t *testing.T) {
-	f, epoch := startFixture(t, 5, collectortest.Options{Configure: configureTwoHolders}), makeLiveEpoch(1, 0)
-	f.waitForUpgrade()
-	f.uploadTiles(epoch, 0, 1)
-	f.Stop(4)
-	restore := f.backUpDisk(4)
-	f.Restart(4)
-	f.WaitUntilReady()
-	for _, node := range f.Nodes[3:] {
-		requireSuccess(t, node.StoreCopies(makeSegments(t, epoch, 1, 4), time.Now()))
-	}
-	f.Stop(3, 4)
-	restore()
-	f.Restart(4)
-	f.WaitUntilReady()
-	time.Sleep(replica.ActivityTimeout)
-	window, err := f.Client(0).ReadWindow(t.Context(), "host", makeRange(1, 4))
-	if err != nil || len(window.Missing) != 1 {
-		t.Fatalf("missing %v and error %v", window.Missing, err)
-	}
-	pending, err := f.Nodes[0].ListPending(t.Context(), 0)
-	requireSuccess(t, err)
-	for _, missing := range []timeline.Missing{window.Missing[0], pending[0].Missing} {
-		if missing.Detail != oldDiskDetail {
-			t.Errorf("time that was on two disks is %+v, expected a detail that names the silent collector", missing)
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f, epoch := startFixture(t, 5, collectortest.Options{Configure: configureTwoHolders}), makeLiveEpoch(1, 0)
+		f.waitForUpgrade()
+		f.uploadTiles(epoch, 0, 1)
+		f.Stop(4)
+		restore := f.backUpDisk(4)
+		f.Restart(4)
+		f.WaitUntilReady()
+		for _, node := range f.Nodes[3:] {
+			requireSuccess(t, node.StoreCopies(makeSegments(t, epoch, 1, 4), time.Now()))
 		}
-	}
+		f.Stop(3, 4)
+		restore()
+		f.Restart(4)
+		f.WaitUntilReady()
+		time.Sleep(replica.ActivityTimeout)
+		window, err := f.Client(0).ReadWindow(t.Context(), "host", makeRange(1, 4))
+		if err != nil || len(window.Missing) != 1 {
+			t.Fatalf("missing %v and error %v", window.Missing, err)
+		}
+		pending, err := f.Nodes[0].ListPending(t.Context(), 0)
+		requireSuccess(t, err)
+		for _, missing := range []timeline.Missing{window.Missing[0], pending[0].Missing} {
+			if missing.Detail != oldDiskDetail {
+				t.Errorf("time that was on two disks is %+v, expected a detail that names the silent collector", missing)
+			}
+		}
+	})
 }

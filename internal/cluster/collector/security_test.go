@@ -129,16 +129,18 @@ func TestCertificateThatExpiredInUseIsNamed(t *testing.T) {
 }
 
 func TestLoopbackListenerRefusesRequestsFromOtherSites(t *testing.T) {
-	f := startFixture(t, 1, collectortest.Options{})
-	for _, modify := range []func(*http.Request){
-		func(r *http.Request) { r.Host = "site.example" },
-		func(r *http.Request) { r.Header.Set("Sec-Fetch-Site", "cross-site") },
-	} {
-		request, err := f.Client(0).NewRequest(t.Context(), http.MethodPost, api.HoldsPath, nil)
-		requireSuccess(t, err)
-		modify(request)
-		if _, err := f.Client(0).Do(request); api.GetStatusCode(err) != http.StatusForbidden {
-			t.Errorf("error = %v, expected status 403", err)
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f := startFixture(t, 1, collectortest.Options{})
+		for _, modify := range []func(*http.Request){
+			func(r *http.Request) { r.Host = "site.example" },
+			func(r *http.Request) { r.Header.Set("Sec-Fetch-Site", "cross-site") },
+		} {
+			request, err := f.Client(0).NewRequest(t.Context(), http.MethodPost, api.HoldsPath, nil)
+			requireSuccess(t, err)
+			modify(request)
+			if _, err := f.Client(0).Do(request); api.GetStatusCode(err) != http.StatusForbidden {
+				t.Errorf("error = %v, expected status 403", err)
+			}
 		}
-	}
+	})
 }

@@ -3,11 +3,11 @@ package coordinator
 import (
 	"context"
 	"runtime"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"kilntrace/internal/base/schedule"
+	"kilntrace/internal/base/wait"
 	"kilntrace/internal/engine/query"
 )
 
@@ -67,7 +67,7 @@ type ticket struct {
 	*admission
 	maxTileCount int64
 
-	mutex     sync.Mutex
+	mutex     wait.RWMutex
 	class     costClass
 	leaveGate func()
 	// The number of selected messages of a large query, and the time at which it began to follow them.

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"kilntrace/internal/base/wait"
 )
 
 // maxGroupSize is the size at which a group takes no more appends, and is committed without waiting for the interval.
@@ -35,7 +37,7 @@ type groupQueue struct {
 	freeBytes    int64
 	spareBuffers [][]byte // of committed groups
 
-	commitMutex sync.Mutex // held by the append that commits; guards committedAt
+	commitMutex wait.RWMutex // held by the append that commits; guards committedAt
 	committedAt time.Time
 }
 

@@ -1,15 +1,18 @@
-// Package collectortest runs a cluster of collectors inside a test process, on loopback.
+// Package collectortest runs a cluster of collectors inside a test process, on loopback or in virtual time.
 package collectortest
 
 import (
 	"context"
 	"log/slog"
+	"net"
+	"net/http"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/collector"
+	"kilntrace/internal/cluster/memnet"
 )
 
 // waitTimeout is long, since tests share their machine and assert nothing about speed.
@@ -27,6 +30,10 @@ type Cluster struct {
 	Nodes       []*collector.Node
 	Addresses   []string
 	Directories []string
+	// Network, and Machines by collector, are nil outside RunVirtual. User is the machine of Client, which no fault affects.
+	Network  *memnet.Network
+	Machines []*memnet.Machine
+	User     api.Network
 
 	t       testing.TB
 	options Options
@@ -37,7 +44,10 @@ type Cluster struct {
 // Start starts a cluster of count collectors and waits until all are ready.
 func Start(t testing.TB, count int, options Options) *Cluster {
 	t.Helper()
-	c := &Cluster{t: t, options: options}
+	c := &Cluster{t: t, options: options, Network: virtualNetwork, User: api.SystemNetwork{}}
+	if IsVirtual() {
+		c.User = c.Network.AddMachine()
+	}
 	for range count {
 		c.Add()
 	}
@@ -52,7 +62,12 @@ func (c *Cluster) Add() {
 	c.Nodes = append(c.Nodes, nil)
 	c.stops = append(c.stops, nil)
 	c.clients = append(c.clients, nil)
-	c.Addresses = append(c.Addresses, reserveAddress(c.t))
+	if IsVirtual() {
+		c.Machines = append(c.Machines, c.Network.AddMachine())
+		c.Addresses = append(c.Addresses, c.Machines[index].Address)
+	} else {
+		c.Addresses = append(c.Addresses, reserveAddress(c.t))
+	}
 	c.Directories = append(c.Directories, filepath.Join(c.t.TempDir(), "data"))
 	c.t.Cleanup(func() { c.Stop(index) })
 	c.start(index, index == 0)
@@ -70,6 +85,9 @@ func (c *Cluster) start(index int, bootstrap bool) {
 	c.t.Helper()
 	config := collector.Config{
 		Listen: c.Addresses[index], DataDirectory: c.Directories[index], Bootstrap: bootstrap, Join: c.Addresses,
+	}
+	if IsVirtual() {
+		config.Network = c.Machines[index]
 	}
 	if testing.Verbose() {
 		config.Logger = slog.Default().With("test", c.t.Name(), "collector", index)
@@ -89,6 +107,7 @@ func (c *Cluster) start(index int, bootstrap bool) {
 		cancel()
 		c.t.Fatalf("start collector %d: %v", index, err)
 	}
+	c.clients[index].SetNetwork(c.User)
 	result := make(chan error, 1)
 	go func() { result <- node.Run(ctx) }()
 	c.Nodes[index] = node
@@ -115,6 +134,14 @@ func (c *Cluster) Stop(indexes ...int) {
 
 // Client returns a client of a collector, with that collector's credentials.
 func (c *Cluster) Client(index int) *api.Client { return c.clients[index] }
+
+// NewHTTPClient returns a client on User without credentials, which keeps no connection.
+func (c *Cluster) NewHTTPClient() *http.Client {
+	dial := func(ctx context.Context, _, address string) (net.Conn, error) {
+		return c.User.Dial(ctx, &net.Dialer{Timeout: waitTimeout}, address)
+	}
+	return &http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}}
+}
 
 // WaitUntilReady waits until each running collector is ready and sees exactly the running ones as live.
 func (c *Cluster) WaitUntilReady() {

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"github.com/klauspost/compress/zstd"
 
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/catalog"
 	"kilntrace/internal/cluster/collector/membership"
@@ -38,7 +38,7 @@ type Registry struct {
 	// model.Model.ListVersions.
 	statedVersions sync.Map
 	downloads      api.SendBudget
-	publishMutex   sync.Mutex   // lets one publication at a time be parsed
+	publishMutex   wait.RWMutex // lets one publication at a time be parsed
 	publishCount   atomic.Int32 // of the publications in progress, each of which holds its body
 }
 
@@ -126,7 +126,7 @@ func (r *Registry) loadPublished(published catalog.Model) (*Loaded, error) {
 }
 
 func (r *Registry) parseModel(published catalog.Model) (*Loaded, error) {
-	data, err := zstd.DecodeTo(nil, published.Compressed)
+	data, err := decompressModel(published)
 	if err != nil {
 		return nil, fmt.Errorf("model %s: %w", published.Version, err)
 	}

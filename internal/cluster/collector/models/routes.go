@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
-
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
@@ -51,7 +49,7 @@ func (r *Registry) publishModel(request *http.Request, data []byte, from time.Ti
 		return api.ModelInfo{}, input.Errorf("invalid model: %w", err)
 	}
 	published := catalog.Model{
-		ModelInfo: api.ModelInfo{Version: parsed.Version(), Size: len(data)}, Compressed: zstd.EncodeTo(nil, data),
+		ModelInfo: api.ModelInfo{Version: parsed.Version(), Size: len(data)}, Compressed: compressModel(data),
 	}
 	var clockLead time.Duration
 	var leadErr error
@@ -141,7 +139,7 @@ func (r *Registry) ServeModel(w http.ResponseWriter, request *http.Request) erro
 		return err
 	}
 	defer release()
-	data, err := zstd.DecodeTo(nil, published.Compressed)
+	data, err := decompressModel(published)
 	if err == nil {
 		api.WriteBytes(w, data)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/catalog"
 	"kilntrace/internal/cluster/collector/replica"
@@ -35,7 +36,7 @@ type watermarkPoller struct {
 	mutex        sync.Mutex
 	latest, next *pollRound // next has not started
 
-	runMutex sync.Mutex // held by the round in progress
+	runMutex wait.RWMutex // held by the round in progress
 	// finishedEnds holds the watermarks of the epochs that have reached their end, and so need no more polling.
 	finishedEnds map[store.EpochKey]int64
 }

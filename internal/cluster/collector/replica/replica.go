@@ -6,13 +6,13 @@ import (
 	"errors"
 	"net/http"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/catalog"
 	"kilntrace/internal/cluster/collector/membership"
@@ -47,7 +47,7 @@ type Replica struct {
 	observers     []func(Stored)
 	// hostLocks are held shared from the ownership check of a write to its fsync. A takeover
 	// acquires the host's lock exclusively before it reads a watermark.
-	hostLocks          [256]sync.RWMutex
+	hostLocks          [256]wait.RWMutex
 	freeBytesAtRefusal atomic.Int64 // the free space when an append last found no free space
 	slowUntil          atomic.Pointer[time.Time]
 	reports            reportTable

@@ -1,0 +1,78 @@
+package simulation_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/cluster/collector/collectortest"
+	"kilntrace/internal/cluster/memnet"
+	"kilntrace/internal/engine/trace"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 1, "the first seed of TestPromisesHoldUnderSeededFaults")
+	seedCount = flag.Uint64("seeds", 3, "the number of its seeds")
+)
+
+// injectFault injects one random fault, and undoes it after duration. At most one fault of a schedule may lose a disk.
+func (s *site) injectFault(random *rand.Rand, duration time.Duration, mayLoseDisk bool) {
+	index, all := random.IntN(s.collectorCount), slices.Concat(s.Machines, s.agents)
+	one := s.Machines[index : index+1]
+	faults := []func(){
+		func() { s.Partition(one, all) },
+		func() { s.Network.SetCondition(one, all, memnet.Condition{LossShare: 1}) },
+		func() { s.Impair(one, all, memnet.Condition{LossShare: 0.2}) },
+		func() { s.Impair(one, all, memnet.Condition{MaxPacketSize: 1400}) },
+		func() { s.Impair(all, all, memnet.Condition{Delay: 75 * time.Millisecond, LossShare: 0.01}) },
+		func() { s.Partition(s.agents[:1+random.IntN(hostCount)], all) },
+		func() {
+			random.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+			s.Partition(all[:len(all)/2], all[len(all)/2:])
+		},
+		func() { s.Stop(index) },
+		func() {
+			if s.Stop(index); mayLoseDisk {
+				testutil.NoError(s.t, os.RemoveAll(s.Directories[index]))
+			}
+		},
+	}
+	kind := random.IntN(len(faults))
+	s.t.Logf("fault %d of collector %d at %v for %v", kind, index, time.Since(captureStart), duration)
+	faults[kind]()
+	time.Sleep(duration)
+	if s.Heal(); s.Nodes[index] == nil {
+		s.Restart(index)
+	}
+}
+
+func TestPromisesHoldUnderSeededFaults(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			collectortest.RunVirtual(t, func(t *testing.T) {
+				const duration = 30 * time.Second
+				random := rand.New(rand.NewPCG(seed, 0))
+				s := startSite(t, siteOptions{collectorCount: 3 + random.IntN(4), zoneCount: random.IntN(4), duration: duration, seed: seed})
+				waitForResponses := s.sendQueries([]int{0, 1, 2}, 3*time.Second, duration)
+				for count := 0; time.Since(captureStart) < duration; count++ {
+					time.Sleep(time.Duration(random.IntN(3000)) * time.Millisecond)
+					s.injectFault(random, time.Duration(500+random.IntN(8000))*time.Millisecond, count == 0)
+				}
+				waitForResponses()
+				time.Sleep(20 * time.Second)
+				s.checkResponses(0, duration, 10*time.Second, trace.Complete, trace.Partial, trace.Refused, "error")
+				s.checkPackets(random.IntN(s.collectorCount))
+				s.checkAnswers(0)
+				if counts := s.countCopies(); counts[1]+counts[2] > 0 {
+					t.Errorf("the segments by number of copies are %v, expected none with fewer than 3", counts)
+				}
+			})
+		})
+	}
+}
