@@ -66,6 +66,26 @@ func (d *Deployment) FindPlacement(host HostIndex, sightings []Sighting) (placem
 	return placement, true
 }
 
+// ListWitnessHosts returns the captured hosts whose taps together show each request to the components of the primary host of
+// component, wherever those run. They are the hosts of their callers, or all hosts if a caller has no tap.
+func (d *Deployment) ListWitnessHosts(component ComponentIndex) (witnesses []HostIndex) {
+	callees, isWitness := d.ListHostComponents(d.GetComponentHost(component)), make([]bool, len(d.Hosts))
+	lacksTap := false
+	for caller := range ComponentIndex(len(d.Components)) {
+		if slices.ContainsFunc(callees, func(callee ComponentIndex) bool { return d.HasPeer(caller, callee) }) {
+			for _, host := range d.ListComponentHosts(caller) {
+				isWitness[host], lacksTap = true, lacksTap || !d.Hosts[host].IsCaptured()
+			}
+		}
+	}
+	for host := range HostIndex(len(d.Hosts)) {
+		if d.Hosts[host].IsCaptured() && (lacksTap || isWitness[host]) {
+			witnesses = append(witnesses, host)
+		}
+	}
+	return witnesses
+}
+
 // listAssumedHosts returns the hosts of a component without a sighting: those of the first one of moves that it follows.
 func (d *Deployment) listAssumedHosts(
 	component ComponentIndex, moves []Sighting, hostsByComponent map[ComponentIndex][]HostIndex,

@@ -85,7 +85,7 @@ type Entry struct {
 	RecoveredCalls []RecoveredCall
 	Waits          []Wait
 	Activities     []Activity
-	Relocations    []Relocation
+	Stays          []Stay
 	// Influences lists what parts of Missing can change, except for the OpenInfluences of OpenCalls.
 	Influences, OpenInfluences []Influence
 	// OpenCalls holds the calls whose search for a reply ended at transient missing coverage.

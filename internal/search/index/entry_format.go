@@ -10,7 +10,7 @@ import (
 //
 //	provenance, update provenance, missing ranges, reach, traffic, open call count, {time, key}..., base missing ranges,
 //	influences, open influences, sighting count, {group, row}..., recovered count, {group, row}...,
-//	recovered call count, {peer time, group, row}..., wait count, {key, time, attribution}..., relocation count, {component, range}...,
+//	recovered call count, {peer time, group, row}..., wait count, {key, time, attribution}..., stay count, {component, range}...,
 //	{start, loss start, group, row of the last message}...
 
 // EncodeEntry returns the stored form of an entry of slot.
@@ -33,9 +33,9 @@ func EncodeEntry(entry *Entry, slot timeline.Slot) []byte {
 	for _, wait := range entry.Waits {
 		data = appendAttribution(appendIntegers(data, int64(wait.Key), wait.Time-start), &wait.Attribution, start)
 	}
-	data = appendIntegers(data, int64(len(entry.Relocations)))
-	for _, relocation := range entry.Relocations {
-		data = appendRange(appendIntegers(data, int64(relocation.Component)), relocation.Range, start)
+	data = appendIntegers(data, int64(len(entry.Stays)))
+	for _, stay := range entry.Stays {
+		data = appendRange(appendIntegers(data, int64(stay.Component)), stay.Range, start)
 	}
 	for _, activity := range entry.Activities {
 		last := &Finding{activity.Last, Stopped}
@@ -82,7 +82,7 @@ func (r *Rules) DecodeEntry(data []byte, slot timeline.Slot) (*Entry, error) {
 		entry.Waits = append(entry.Waits, Wait{uint64(d.ReadSigned()), start + d.ReadSigned(), d.readAttribution(start, &limits)})
 	}
 	for range d.readLength() {
-		entry.Relocations = append(entry.Relocations, Relocation{deployment.ComponentIndex(d.readIndex(limits.componentCount)), d.readRange(start)})
+		entry.Stays = append(entry.Stays, Stay{deployment.ComponentIndex(d.readIndex(limits.componentCount)), d.readRange(start)})
 	}
 	for d.Len() > 0 {
 		activityStart, lossStart := start+d.ReadSigned(), d.ReadSigned()

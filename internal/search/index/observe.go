@@ -162,7 +162,7 @@ func (b *entryBuilder) addTile(tile timeline.Tile) error {
 			b.entry.Influences = append(b.entry.Influences, influence)
 		}
 	}
-	b.addRelocations(tile, observation)
+	b.addStays(tile, observation)
 	if b.calls == nil { // about every second event is a call
 		b.calls = make([]capturedCall, 0, len(observation.Events)*int(timeline.SlotLength/timeline.TileLength)/2)
 	}

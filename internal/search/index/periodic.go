@@ -150,7 +150,7 @@ func (r *rollup) hasStopped(finding *Finding, copies []*Record, recurred bool) b
 }
 
 // confirmSilence reports whether recurred holds and a tap covers the given silence after its copy. It records the absent coverage
-// of that silence, or of lookback unless recurred.
+// of that silence, or of lookback unless recurred, and sets finding.IsPossible.
 func (r *rollup) confirmSilence(finding *Finding, copies []*Record, recurred bool, lookback, silence int64) bool {
 	isSilent := false
 	for _, sighting := range copies {
@@ -166,9 +166,8 @@ func (r *rollup) confirmSilence(finding *Finding, copies []*Record, recurred boo
 		}
 		isSilent = isSilent || r.histories[sighting.Host].isCovered(future)
 	}
-	return recurred && isSilent && !slices.ContainsFunc(copies, func(last *Record) bool {
-		return r.becomesHidden(finding, last, silence) || r.isLostAtTap(finding, last)
-	})
+	finding.IsPossible = r.mayBecomeHidden(finding, copies, silence)
+	return recurred && isSilent && !slices.ContainsFunc(copies, func(last *Record) bool { return r.isLostAtTap(finding, last) })
 }
 
 // isRegularAtTap reports whether the tap of last captured its stream in each of the regularPeriodCount periods before it.
