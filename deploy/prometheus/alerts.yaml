@@ -134,12 +134,9 @@ groups:
         annotations:
           summary: "Collector {{ $labels.instance }} cannot write its catalog."
 
-      - alert: KilntraceFailureBurst
-        expr: >-
-          sum by (cause, component, outcome) (rate(kilntrace_findings_total[5m]))
-          > 0.1 + 10 * (sum by (cause, component, outcome) (rate(kilntrace_findings_total[1h] offset 10m))
-          or 0 * sum by (cause, component, outcome) (rate(kilntrace_findings_total[5m])))
-        for: 5m
-        labels: {severity: warning}
+      - alert: KilntraceIncident
+        expr: kilntrace_incident_failed_requests > 0
+        labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.cause }} of {{ $labels.component }} causes ten times as many findings as in the last hour."
+          summary: "{{ $labels.hosts }}{{ with $labels.component }} ({{ . }}){{ end }}: {{ $labels.kind }}, {{ $value }} failed requests."
+          link: "https://{{ $labels.instance }}/#/incidents?since=15m"

@@ -16,8 +16,8 @@ tests:
       - {series: 'kilntrace_agent_pending_bytes{host="b",instance="2"}', values: 1e9+0x41}
       - {series: 'kilntrace_agent_pending_bytes{host="b",instance="3"}', values: 0+0x41}
       - {series: 'kilntrace_agent_dropped_packets_total{host="a"}', values: 500+0x20 500+50x20}
-      - {series: 'kilntrace_findings_total{cause="Jam",component="a",outcome="failure"}', values: 0+60x29 1800+6000x11}
-      - {series: 'kilntrace_findings_total{cause="Jam",component="b",outcome="failure"}', values: 0+60x41}
+      - {series: kilntrace_incident_failed_requests, values: 0+0x41}
+      - {series: 'kilntrace_incident_failed_requests{kind="stalled",hosts="h",component="a"}', values: _x21 40+500x20}
       - {series: kilntrace_corrupt_records, values: 2+0x20 3+0x20}
       - {series: kilntrace_disk_error, values: 0+0x20 1+0x20}
       - {series: kilntrace_catalog_current, values: 1+0x20 0+0x20}

@@ -1,4 +1,5 @@
 # A Prometheus configuration that scrapes collectors with reader credentials.
+global: {scrape_interval: 5s, evaluation_interval: 5s} # the defaults would delay an incident's alert by up to 2 min
 rule_files: [alerts.yaml]
 scrape_configs:
   - job_name: kilntrace

@@ -3,6 +3,8 @@ package search
 import (
 	"context"
 	"reflect"
+	"slices"
+	"time"
 
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/timeline"
@@ -11,6 +13,9 @@ import (
 	"kilntrace/internal/search/incident"
 	"kilntrace/internal/search/index"
 )
+
+// openIncidentWindow is the time in which ListOpenIncidents finds onsets and usual rates.
+const openIncidentWindow = int64(15 * time.Minute)
 
 // Incidents is the faults behind the failed requests of a window.
 type Incidents struct {
@@ -33,8 +38,33 @@ func (s *Service) ListIncidents(ctx context.Context, request Request, progress f
 	if err != nil {
 		return nil, err
 	}
-	site := builder.deployment
-	incidents := incident.Group(builder.symptoms, incident.Site{
+	return &Incidents{result.ModelVersion, result.Status, result.Start, result.End, result.Missing, builder.groupIncidents(result)}, nil
+}
+
+// ListOpenIncidents returns the incidents that last at the end of the stored index, without building any block. Only one
+// member of a cluster reports them.
+func (s *Service) ListOpenIncidents(ctx context.Context) []incident.Incident {
+	if s.findBlockOwner(0).ID != s.getSelf().ID {
+		return nil
+	}
+	end := GetLiveEnd(time.Now()).UnixNano()
+	scan := &index.Scan{Span: timeline.Range{Start: end - openIncidentWindow, End: end}, BucketLength: openIncidentWindow, Limit: 2, ListsSymptoms: true}
+	extents := s.node.GetExtents(ctx)
+	parts, _ := s.splitByModel("", scan.Span, s.listCapturedBlocks(ctx, extents, scan.Span)) // without a model there is no index
+	builder := newResultBuilder(scan, extents)
+	for _, part := range parts {
+		partScan := new(*scan)
+		partScan.Span = part.span
+		tally, scanned := part.gatherTally(ctx, partScan, part.locateBlocks(ctx, part.blocks))
+		builder.addPart(part, tally, scanned)
+	}
+	return slices.DeleteFunc(builder.groupIncidents(builder.buildResult(nil)), func(found incident.Incident) bool { return found.End != nil })
+}
+
+// groupIncidents returns the incidents of the symptoms of b, which has built result.
+func (b *resultBuilder) groupIncidents(result *Result) []incident.Incident {
+	site := b.deployment
+	return incident.Group(b.symptoms, incident.Site{
 		Window: findIndexedWindow(result),
 		IsUncaptured: func(host string, span timeline.Range) bool {
 			hostIndex, _ := site.FindHost(host)
@@ -50,7 +80,6 @@ func (s *Service) ListIncidents(ctx context.Context, request Request, progress f
 		},
 		CountInstances: func(class string) int { return len(site.ListClassComponents(class)) },
 	})
-	return &Incidents{result.ModelVersion, result.Status, result.Start, result.End, result.Missing, incidents}, nil
 }
 
 // findIndexedWindow returns the part of the window of result up to the last message, without the time at its start that no host has.
@@ -87,7 +116,9 @@ func (b *resultBuilder) addSymptoms(site *deployment.Deployment, symptoms []inde
 			named.ComponentName, named.ClassName = site.Components[named.Component].Name, site.Components[named.Component].Class
 		}
 		for caller, component := range named.Callers {
-			named.CallerNames[caller] = getEndpointName(site, component, deployment.UnknownHost)
+			if component != deployment.UnknownComponent {
+				named.CallerNames[caller], named.CallerClasses[caller] = site.Components[component].Name, site.Components[component].Class
+			}
 		}
 		b.symptoms = append(b.symptoms, named)
 	}

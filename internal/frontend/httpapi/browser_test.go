@@ -64,7 +64,7 @@ func TestBrowserInvestigation(t *testing.T) {
 	route := w.ReadQueries(t, workload.QueriesFile)[0].Fields["route"]
 	url := serveFiles(t, w)
 
-	browser.Open(url)
+	browser.Open(url + "/#/search")
 	browser.WaitUntil(`document.querySelectorAll(".bar").length > 5`)
 	browser.SaveScreenshot("search")
 	browser.Click(".plot")
@@ -117,7 +117,7 @@ func TestBrowserFollowsALargeTraceAndPages(t *testing.T) {
 	browser := browsertest.Start(t)
 	w := workloadtest.Simulate(t, scenario.Options{HostCount: 24, HostRate: 1000, Seed: 3, QueryCount: 1, ProfileMessages: 20_000})
 	url := serveFiles(t, w)
-	browser.Open(url)
+	browser.Open(url + "/#/search")
 	browser.WaitForText(".pager", "1 to 50 of")
 	browser.Click(".pager a:last-child")
 	browser.WaitForText(".pager", "51 to ")
@@ -166,7 +166,7 @@ func TestBrowserFollowsALargeTraceAndPages(t *testing.T) {
 		document.querySelector(".diagram").getBoundingClientRect().bottom + 1`)
 
 	browser.Do(chromedp.EmulateViewport(1024, 720))
-	browser.Open(url)
+	browser.Open(url + "/#/search")
 	browser.WaitUntil(`document.querySelector(".findings td .wrap").offsetWidth >= 200`)
 	browser.SaveScreenshot("narrow")
 }

@@ -47,6 +47,7 @@ func Attach(ctx context.Context, node *collector.Node, queries *coordinator.Coor
 	node.Metrics().MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "kilntrace_search_index_lag_seconds", Help: "Age of the earliest block of the last hour that is not wholly indexed.",
 	}, func() float64 { return service.MeasureLag().Seconds() }))
+	startIncidentMetric(ctx, service, node.Metrics())
 	queries.OnSlot(service.IndexSlot)
 	node.OnStored(service.NotifyStored)
 	go service.RunIndexer(node.Retention())

@@ -200,6 +200,31 @@ export interface HostTraffic {
   last_message?: string;
 }
 
+export interface Incident {
+  id: string;
+  kind: string;
+  host?: string;
+  hosts?: string[];
+  components: string[];
+  start: string;
+  end: string | null;
+  failed_requests: number;
+  confidence: number;
+  evidence: string[];
+  shared?: { field: string; value: string; count: number }[];
+  examples: string[];
+  affected_hosts?: string[];
+  spread?: { class: string; start: string; end: string; failed_requests: number }[];
+}
+
+export interface IncidentList {
+  model_version: string;
+  start: string;
+  end: string;
+  missing: Missing[];
+  incidents: Incident[];
+}
+
 export interface SearchResult {
   model_version: string;
   models?: { version: string; start: string; end: string }[];

@@ -71,9 +71,11 @@ func (f *fault) getSpan() (span timeline.Range) {
 
 func (f *fault) listHosts() []string { return listNames(f.symptoms, getHost) }
 
-// isOpen reports whether a further symptom after windowEnd would continue f.
+// isOpen reports whether a flow of f is still blocked, or a further symptom after windowEnd would continue it.
 func (f *fault) isOpen(windowEnd int64) bool {
-	return f.getSpan().End+maxPause+spanTolerance > windowEnd
+	last := f.symptoms[len(f.symptoms)-1]
+	isBlocked := last.OpenCount == last.RequestCount && last.Sign >= index.ZeroWindow && last.Sign != index.PendingHandshake
+	return isBlocked || f.getSpan().End+maxPause+spanTolerance > windowEnd
 }
 
 // findFaults returns the faults of symptoms that are incidents. It accepts the strongest first, and each takes the symptoms that it explains.
@@ -175,14 +177,18 @@ func absorbWaitingCallers(faults []*fault) []*fault {
 	return faults
 }
 
-// delays reports whether f lasts throughout waiting, and the component of that has called into f meanwhile.
+// delays reports whether f lasts throughout waiting, and the component of that keeps calling into f meanwhile. One that has
+// hung itself makes no calls.
 func (f *fault) delays(waiting *fault) bool {
+	const minCallShare = 4 // the inverse of the least number of such calls for each request that has failed in the queue
 	span, bounds, component := waiting.getSpan(), f.getSpan(), waiting.symptoms[0].ComponentName
-	isCaller := func(symptom Symptom) bool {
-		return slices.Contains(symptom.CallerNames[:], component) && getExtent(symptom).Overlaps(span)
+	if component == "" || span.Start < bounds.Start-spanTolerance || span.End > bounds.End+2*maxPause {
+		return false
 	}
-	return component != "" && span.Start >= bounds.Start-maxPause && span.End <= bounds.End+2*maxPause &&
-		(slices.ContainsFunc(f.symptoms, isCaller) || slices.ContainsFunc(f.consequences, isCaller))
+	calls := slices.DeleteFunc(slices.Concat(f.symptoms, f.consequences), func(symptom Symptom) bool {
+		return !slices.Contains(symptom.CallerNames[:], component) || symptom.LastTime < span.Start || symptom.Example.Time > span.End
+	})
+	return minCallShare*countRequests(calls) >= countRequests(waiting.symptoms)
 }
 
 // recursAs reports whether other is the same fault as f, soon before or after it.
@@ -191,10 +197,18 @@ func (f *fault) recursAs(other *fault) bool {
 	return a.HostName == b.HostName && a.ComponentName == b.ComponentName && f.getSpan().Widen(maxRecurrence).Overlaps(other.getSpan())
 }
 
-// startsWith reports whether the hosts of f and of other go silent together, such as those behind one switch.
+// startsWith reports whether the hosts of f and of other go silent together. Those behind one switch still reach each other.
 func (f *fault) startsWith(other *fault) bool {
 	difference := f.symptoms[0].Start - other.symptoms[0].Start
-	return f.category == pathCategory && max(difference, -difference) <= max(f.estimateOnsetError(), other.estimateOnsetError())
+	return f.category == pathCategory && max(difference, -difference) <= max(f.estimateOnsetError(), other.estimateOnsetError()) &&
+		!f.separatesFrom(other.listHosts()) && !other.separatesFrom(f.listHosts())
+}
+
+// separatesFrom reports whether a flow to one of hosts is blocked in f.
+func (f *fault) separatesFrom(hosts []string) bool {
+	return slices.ContainsFunc(slices.Concat(f.symptoms, f.consequences), func(symptom Symptom) bool {
+		return symptom.Sign.IsOfPath() && (slices.Contains(hosts, symptom.WitnessName) || slices.Contains(hosts, symptom.HostName))
+	})
 }
 
 // estimateOnsetError returns how long after the true start of f its first request can have come.

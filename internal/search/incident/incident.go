@@ -47,13 +47,22 @@ type Incident struct {
 	Start          trace.Time  `json:"start"`
 	End            *trace.Time `json:"end"` // nil while it lasts
 	FailedRequests int64       `json:"failed_requests"`
-	// Confidence is the share of the failed requests whose own evidence names the faulty host, with one more that does not.
+	// Confidence is the share of the requests with evidence of this kind that names the faulty host, counting one more that does not.
 	Confidence float64       `json:"confidence"`
 	Evidence   []string      `json:"evidence"`
 	Shared     []SharedValue `json:"shared,omitempty"`
 	Examples   []string      `json:"examples"` // trace ids
 	// AffectedHosts lists the other hosts whose calls met the fault, or could not be reached from it.
 	AffectedHosts []string `json:"affected_hosts,omitempty"`
+	Spread        []Spread `json:"spread,omitempty"` // earliest first
+}
+
+// Spread is the failed requests in which the components of one class waited for a fault.
+type Spread struct {
+	Class          string     `json:"class"`
+	Start          trace.Time `json:"start"`
+	End            trace.Time `json:"end"`
+	FailedRequests int64      `json:"failed_requests"`
 }
 
 // SharedValue is a field value of most of an incident's requests.
@@ -75,7 +84,7 @@ func (i *Incident) ListHosts() []string {
 type Symptom struct {
 	*index.Symptom
 	HostName, WitnessName, ComponentName, ClassName string
-	CallerNames                                     [2]string
+	CallerNames, CallerClasses                      [2]string
 }
 
 // Site is what Group needs besides the symptoms.
@@ -122,8 +131,11 @@ func describeFault(found *fault, site Site) Incident {
 	if !found.isOpen(site.Window.End) {
 		described.End = new(trace.Time(span.End))
 	}
-	naming := slices.DeleteFunc(slices.Clone(all), func(symptom Symptom) bool { return !slices.Contains(hosts, symptom.HostName) })
-	described.Confidence = float64(1000*countRequests(naming)/(described.FailedRequests+1)) / 1000
+	witnessing := slices.DeleteFunc(slices.Clone(all), func(symptom Symptom) bool { return getCategory(symptom.Sign) != found.category })
+	total := countRequests(witnessing)
+	naming := slices.DeleteFunc(witnessing, func(symptom Symptom) bool { return !slices.Contains(hosts, symptom.HostName) })
+	described.Confidence = float64(1000*countRequests(naming)/(total+1)) / 1000
+	described.Spread = listSpread(all)
 	described.Shared = listSharedValues(all, described.FailedRequests)
 	described.AffectedHosts = slices.DeleteFunc(
 		slices.Compact(slices.Sorted(slices.Values(slices.Concat(listNames(all, getHost), listNames(all, getWitness))))),
@@ -133,10 +145,26 @@ func describeFault(found *fault, site Site) Incident {
 	return described
 }
 
-// chooseExamples returns a trace from the start, the middle and the end of symptoms.
+func listSpread(symptoms []Symptom) []Spread {
+	byClass := map[string]Spread{}
+	for _, symptom := range symptoms {
+		for _, class := range slices.Compact(symptom.CallerClasses[:]) {
+			if class == "" {
+				continue
+			}
+			part, start := byClass[class], trace.Time(symptom.Example.Time)
+			byClass[class] = Spread{
+				class, min(cmp.Or(part.Start, start), start), max(part.End, trace.Time(symptom.LastTime)), part.FailedRequests + symptom.RequestCount,
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Values(byClass), func(a, b Spread) int { return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.Class, b.Class)) })
+}
+
+// chooseExamples returns traces from within symptoms. The first and the last requests of a fault are the least typical.
 func chooseExamples(symptoms []Symptom) (examples []string) {
 	for position := range maxExamples {
-		examples = append(examples, symptoms[position*(len(symptoms)-1)/(maxExamples-1)].Example.String())
+		examples = append(examples, symptoms[(position+1)*len(symptoms)/(maxExamples+1)].Example.String())
 	}
 	return slices.Compact(examples)
 }

@@ -20,6 +20,7 @@ import (
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/credentials"
+	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/sim/loop"
 	"kilntrace/internal/sim/workload"
 )
@@ -136,7 +137,7 @@ func (c *Config) newUploader(host string) (*api.Uploader, error) {
 	return api.NewUploader(c.Collectors, identity)
 }
 
-func (c *Config) runAgent(ctx context.Context, host string, tap *loopTap, duration time.Duration, spoolDirectory string) error {
+func (c *Config) runAgent(ctx context.Context, host string, tap capture.Tap, duration time.Duration, spoolDirectory string) error {
 	uploader, err := c.newUploader(host)
 	if err != nil {
 		return err

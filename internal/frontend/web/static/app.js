@@ -3,6 +3,7 @@
 /** @import { Page } from "../types.js" */
 import { loadCoveragePage } from "./coverage-page.js";
 import { createBlock, createCopyButton, createElement, createErrorNotice, createSelect, setChildren } from "./dom.js";
+import { loadIncidentsPage } from "./incidents-page.js";
 import { buildLink, getRoute, getTimeZone, windowParameters } from "./route.js";
 import { loadSearchPage } from "./search-page.js";
 import { loadTimelinePage } from "./timeline-page.js";
@@ -10,6 +11,7 @@ import { loadTracePage } from "./trace-page.js";
 
 /** @type {Map<string, (signal: AbortSignal) => Promise<Page>>} */
 const pageLoaders = new Map([
+  ["incidents", loadIncidentsPage],
   ["search", loadSearchPage],
   ["timeline", loadTimelinePage],
   ["coverage", loadCoveragePage],
@@ -27,12 +29,15 @@ function hasTypedTime() {
 /** @param {Page} page */
 function renderHeader(page) {
   const current = getRoute().page;
-  const links = Object.entries({ search: "Failures", timeline: "Timeline", coverage: "Coverage" }).map(
-    ([name, label]) => {
-      const href = buildLink(name, {}, windowParameters);
-      return createElement("a", { href, "aria-current": name === current && "page" }, label);
-    },
-  );
+  const links = Object.entries({
+    incidents: "Incidents",
+    search: "Failures",
+    timeline: "Timeline",
+    coverage: "Coverage",
+  }).map(([name, label]) => {
+    const href = buildLink(name, {}, windowParameters);
+    return createElement("a", { href, "aria-current": name === current && "page" }, label);
+  });
   const zones = [getTimeZone(), "UTC", ...Intl.supportedValuesOf("timeZone")];
   const zone = createSelect(
     { name: "timezone", "aria-label": "Time zone" },
@@ -102,7 +107,7 @@ async function showPage() {
   main.ariaBusy = "true";
   if (hasTypedTime() && !getRoute().parameters.has("timezone"))
     history.replaceState(history.state, "", buildLink(getRoute().page, { timezone: getTimeZone() }));
-  const loadPage = pageLoaders.get(getRoute().page) ?? loadSearchPage;
+  const loadPage = pageLoaders.get(getRoute().page) ?? loadIncidentsPage;
   const page = await loadPage(signal).catch((error) => ({ title: "Error", content: [createErrorNotice(error)] }));
   if (signal.aborted) return;
   hideProgress();

@@ -173,7 +173,8 @@ function createBar(node, width, { rowHeight, waterfallDuration }) {
   const endOfWait = reply ? undefined : findEndOfWait(node);
   const end = endOfWait ?? (reply ?? node).receiveTime;
   const [left, right] = [node.time, end].map((time) => 4 + Math.min(time / waterfallDuration, 1) * (width - 10));
-  const estimate = endOfWait || isEstimated(node.step, "send") || isEstimated((reply ?? node).step, "receive") ? "~" : "";
+  const estimate =
+    endOfWait || isEstimated(node.step, "send") || isEstimated((reply ?? node).step, "receive") ? "~" : "";
   const latency =
     reply?.step?.delivery === "not_delivered" ? "reply not delivered" : estimate + formatDuration(end - node.time);
   const text = [(reply || endOfWait) && latency, node.step && formatFields(node.step)];

@@ -6,7 +6,7 @@ export function getRoute() {
   const url = new URL(location.hash.slice(1), "route://page/");
   const fields = url.searchParams.getAll("field"); // the API repeats the parameter, and the form has one input
   if (fields.length > 1) url.searchParams.set("field", fields.join(" "));
-  return { page: url.pathname.slice(1) || "search", parameters: url.searchParams };
+  return { page: url.pathname.slice(1) || "incidents", parameters: url.searchParams };
 }
 
 /** Returns the zone of typed and displayed times. */

@@ -65,7 +65,7 @@ export async function loadTracePage(signal) {
  * @param {string} href
  * @param {HTMLElement} failureNotice
  */
-function createDownloadLink(label, href, failureNotice) {
+export function createDownloadLink(label, href, failureNotice) {
   const link = createElement("a", { class: "button", download: "", href }, label);
   link.addEventListener("click", async (event) => {
     event.preventDefault();

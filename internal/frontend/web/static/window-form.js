@@ -1,4 +1,4 @@
-// The form that the search, timeline and coverage pages share: a time window and filters.
+// The form that the pages of a window share: a time window and filters.
 
 /** @import { Missing, Page, Site } from "../types.js" */
 import { fetchJSON } from "./api.js";
@@ -125,7 +125,7 @@ export async function loadWindowPage({ title, form, path, signal }, createConten
   const results = createBlock("window-results");
   const indexingNotice = createBlock("notice", "The index is being built. This page updates itself.");
   const showResult = async (/** @type {string} */ wait) => {
-    if (path === "search") parameters.set("wait", wait);
+    if (path !== "timeline") parameters.set("wait", wait);
     const result = await fetchJSON(path, parameters, signal);
     const isIndexing = result.missing.some((/** @type {Missing} */ range) => range.reason === "not_indexed");
     const { earliest_start = "", latest_end = "" } = knownSite;

@@ -1,0 +1,100 @@
+package incident
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/stitch"
+	"kilntrace/internal/search/index"
+)
+
+const (
+	second    = int64(time.Second)
+	origin    = 1_800_000_000 * second
+	classSize = 8
+)
+
+// makeSeries returns requestCount requests in each second of [first, end), which name component, or else host.
+func makeSeries(sign index.Sign, host, witness, component string, first, end, requestCount int64) (symptoms []Symptom) {
+	for start := origin + first*second; start < origin+end*second; start += second {
+		last := start + second - 1
+		symptoms = append(symptoms, Symptom{
+			Symptom: &index.Symptom{
+				Suspect: index.Suspect{Sign: sign}, RequestCount: requestCount, Start: start, End: last, LastStart: last, LastTime: last,
+				Example: stitch.Locator{Time: start}, Values: []index.FieldCount{{FieldValue: index.FieldValue{Name: "route", Value: "7"}, Count: requestCount - 1}},
+			},
+			HostName: host, WitnessName: witness, ComponentName: component, ClassName: "class",
+		})
+	}
+	return symptoms
+}
+
+func groupMinute(symptoms []Symptom) []Incident {
+	return Group(symptoms, Site{
+		Window:         timeline.Range{Start: origin, End: origin + 60*second},
+		IsUncaptured:   func(host string, _ timeline.Range) bool { return host == "dead" },
+		ListComponents: func(host string) []string { return []string{host + "-1"} },
+		CountInstances: func(string) int { return classSize },
+	})
+}
+
+func TestGroup(t *testing.T) {
+	var usual []Symptom
+	for instance := range int64(classSize) {
+		usual = append(usual, makeSeries(index.Refusal, "h", "", fmt.Sprint("c", instance), 0, 60, 5+4*instance)...)
+	}
+	waiting := makeSeries(index.Unacknowledged, "dead", "a", "", 10, 20, 30)
+	for position := range waiting {
+		waiting[position].CallerNames[0] = "caller"
+	}
+	for name, c := range map[string]struct {
+		symptoms []Symptom
+		expected []string
+	}{
+		"usual refusals":       {usual, nil},
+		"one slow reply":       {makeSeries(index.NoReply, "h", "a", "c", 5, 7, 3), nil},
+		"a rise of refusals":   {slices.Concat(usual, makeSeries(index.Refusal, "g", "", "x", 20, 30, 50)), []string{"failing [g] [x] 20 500"}},
+		"refusals from before": {slices.Concat(usual, makeSeries(index.Refusal, "g", "", "x", 0, 60, 400)), []string{"failing [g] [x] 0 24000 open"}},
+		"a dead host, blamed on a peer by some": {
+			slices.Concat(waiting, makeSeries(index.Disconnected, "b", "dead", "", 10, 20, 5), makeSeries(index.NoReply, "dead", "b", "dead-1", 10, 12, 5)),
+			[]string{"host_unreachable [dead] [dead-1] 10 360"},
+		},
+		"a queue behind a dead host": {
+			slices.Concat(waiting, makeSeries(index.NoReply, "a", "b", "caller", 11, 20, 50)), []string{"host_unreachable [dead] [dead-1] 10 750"},
+		},
+		"a switch, and a later link": {
+			slices.Concat(makeSeries(index.Unacknowledged, "x", "a", "", 10, 20, 30), makeSeries(index.Unacknowledged, "y", "a", "", 10, 20, 30),
+				makeSeries(index.Unacknowledged, "z", "a", "", 12, 20, 30)),
+			[]string{"link_interrupted [x y] [x-1 y-1] 10 600", "link_interrupted [z] [z-1] 12 240"},
+		},
+		"a flapping link": {
+			slices.Concat(makeSeries(index.Unacknowledged, "x", "a", "", 10, 12, 30), makeSeries(index.Unacknowledged, "x", "a", "", 15, 17, 30)),
+			[]string{"link_interrupted [x] [x-1] 10 120"},
+		},
+	} {
+		incidents := groupMinute(slices.Clone(c.symptoms))
+		var actual []string
+		for _, found := range incidents {
+			line := fmt.Sprint(found.Kind, " ", found.ListHosts(), " ", found.Components, " ", (int64(found.Start)-origin)/second, " ", found.FailedRequests)
+			if found.End == nil {
+				line += " open"
+			}
+			if actual = append(actual, line); len(found.Shared) != 1 || found.Shared[0].Count >= found.FailedRequests {
+				t.Errorf("%s: shared values are %v, expected the route of most of %d requests", name, found.Shared, found.FailedRequests)
+			}
+		}
+		if !slices.Equal(actual, c.expected) {
+			t.Errorf("%s: incidents are %q, expected %q", name, actual, c.expected)
+		}
+		shuffled := slices.Clone(c.symptoms)
+		rand.New(rand.NewPCG(1, 2)).Shuffle(len(shuffled), reflect.Swapper(shuffled))
+		if again := groupMinute(shuffled); !reflect.DeepEqual(again, incidents) {
+			t.Errorf("%s: another order of the symptoms gives %+v, expected %+v", name, again, incidents)
+		}
+	}
+}
