@@ -60,6 +60,12 @@ func findLastBlocks(segments []directedSegment) []wire.Block {
 
 func TestBlocksFollowFromTheSendersSegments(t *testing.T) {
 	stalled := []directedSegment{newPayload(1000, 0), newPayload(1050, 10), newPayload(1210, 0), newPayload(1630, 0)}
+	var exchanges []directedSegment
+	for milliseconds := int64(2000); milliseconds < 4000; milliseconds += 250 {
+		acknowledgement := newPayload(milliseconds+1, 20)
+		acknowledgement.Length = 0
+		exchanges = append(exchanges, newAnswer(milliseconds, 0, 0), acknowledgement)
+	}
 	zeroWindow := newAnswer(1001, 10, 0)
 	zeroWindow.HasZeroWindow = true
 	aborted := newBlock(wire.Unacknowledged, 1000*millisecond, 3000*millisecond, 1050*millisecond, 3000*millisecond)
@@ -77,6 +83,18 @@ func TestBlocksFollowFromTheSendersSegments(t *testing.T) {
 		"backlog": {
 			slices.Concat(stalled, []directedSegment{newAnswer(3000, 20, 0), newPayload(3001, 20), newPayload(3100, 30)}),
 			[]wire.Block{newBlock(wire.Unacknowledged, 1000*millisecond, 3000*millisecond, 1050*millisecond, 3001*millisecond+1)},
+		},
+		"partial acknowledgement": {
+			slices.Concat(stalled, []directedSegment{newAnswer(3000, 10, 0)}),
+			[]wire.Block{newBlock(wire.Unacknowledged, 1000*millisecond, wire.OpenEnd, 1050*millisecond, wire.OpenEnd)},
+		},
+		"backlog after a partial acknowledgement": {
+			slices.Concat(stalled, []directedSegment{newAnswer(3000, 10, 0), newPayload(3001, 20)}),
+			[]wire.Block{newBlock(wire.Unacknowledged, 1000*millisecond, 3001*millisecond, 1050*millisecond, 3001*millisecond+1)},
+		},
+		"peer sends without progress": {
+			slices.Concat(stalled, exchanges, []directedSegment{newPayload(4000, 0), newAnswer(4001, 20, 0), newPayload(4002, 20)}),
+			[]wire.Block{newBlock(wire.Unacknowledged, 1000*millisecond, 4001*millisecond, 1050*millisecond, 4002*millisecond+1)},
 		},
 		"zero window": {
 			[]directedSegment{newPayload(1000, 0), zeroWindow, newAnswer(3000, 10, 0), newPayload(3001, 10)},

@@ -37,6 +37,8 @@ type stream struct {
 	sentEnd, acknowledgedEnd       uint32
 	hasSentEnd, hasAcknowledgedEnd bool
 	isConnecting                   bool
+	// hasAcknowledgement says that acknowledgedEnd comes from the peer, and not from the first sent segment.
+	hasAcknowledgement bool
 	// hasProgress says that the peer has acknowledged outstanding bytes.
 	hasProgress bool
 	// stallStart is the time since which the outstanding bytes, or the SYN, have had no acknowledgement.
@@ -151,8 +153,10 @@ func (t *tracker) addSent(segment *flow.Segment) {
 		if !t.hasOutstandingBytes() {
 			t.stallStart = segment.Time
 		}
-		if segment.Length > 0 {
+		if segment.Length > 0 || !t.hasSentEnd {
 			t.sentEnd, t.hasSentEnd = segment.GetEnd(), true
+		}
+		if segment.Length > 0 {
 			t.addNewPayload(segment.Time)
 		}
 	case segment.Length > 0 && t.hasOutstandingBytes() && segment.Time-t.stallStart >= minStall &&
@@ -162,6 +166,9 @@ func (t *tracker) addSent(segment *flow.Segment) {
 }
 
 func (t *tracker) addNewPayload(sendTime int64) {
+	if block := t.findOpenBlock(); block != nil && block.Reason == wire.Unacknowledged && t.stallStart > block.Start {
+		t.closeBlock(sendTime, maxKernelReaction) // a partial acknowledgement has opened the congestion window
+	}
 	if sendTime <= t.backlogDeadline {
 		t.blocks[len(t.blocks)-1].Queued.End = sendTime + 1
 		t.backlogDeadline = max(t.backlogDeadline, sendTime+maxKernelReaction)
@@ -185,8 +192,8 @@ func (t *tracker) addReceived(segment *flow.Segment) {
 	t.finishHandshake(segment.Time)
 	isAdvance := flow.Subtract(segment.Acknowledgement, t.acknowledgedEnd) > 0
 	isProgress := isAdvance && t.hasOutstandingBytes()
-	if isAdvance || !t.hasAcknowledgedEnd {
-		t.acknowledgedEnd, t.hasAcknowledgedEnd = segment.Acknowledgement, true
+	if isAdvance || !t.hasAcknowledgement {
+		t.acknowledgedEnd, t.hasAcknowledgedEnd, t.hasAcknowledgement = segment.Acknowledgement, true, true
 	}
 	if isProgress {
 		t.stallStart, t.hasProgress = segment.Time, true
@@ -199,7 +206,7 @@ func (t *tracker) addReceived(segment *flow.Segment) {
 	case block.Reason == wire.ZeroWindow && !segment.HasZeroWindow:
 		t.stallStart = segment.Time
 		t.closeBlock(segment.Time, maxKernelReaction)
-	case block.Reason == wire.Unacknowledged && isProgress:
+	case block.Reason == wire.Unacknowledged && isProgress && (!t.hasOutstandingBytes() || segment.HasZeroWindow):
 		t.closeBlock(segment.Time, maxKernelReaction)
 	}
 	if segment.HasZeroWindow {

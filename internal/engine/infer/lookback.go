@@ -189,7 +189,7 @@ func (s *scope) isAnswered(call *wire.Event, timeout int64) (bool, error) {
 		}
 		s.indexedTiles[tile] = true
 		for index := range events {
-			if reply := &events[index]; reply.Call != nil && !reply.Outbound {
+			if reply := &events[index]; reply.Call != nil && !reply.Outbound && !reply.MayBeUndelivered() {
 				s.replyTimes[callKey{reply.Call.Time, reply.Call.ID.Sequence}] = reply.Time
 			}
 		}

@@ -113,7 +113,7 @@ func (r *replayer) replayCauses(moves []move) {
 			r.details[step].move = index
 		}
 	}
-	if r.hasHiddenStep() {
+	if slices.ContainsFunc(r.steps, func(step Step) bool { return step.Event == nil || step.isQueued() }) {
 		r.estimateTimes()
 	}
 	r.measureStalls()

@@ -78,6 +78,11 @@ type Event struct {
 // GetEarliestWriteTime returns the time before which e, which is outbound, was not written. Its Time is the latest one.
 func (e *Event) GetEarliestWriteTime() int64 { return e.Time - e.MaxQueueDelay }
 
+// MayBeUndelivered reports whether e is a received datagram that only its sender's tap holds.
+func (e *Event) MayBeUndelivered() bool {
+	return e.Origin == Recovered && !e.Outbound && e.ID.Flow.Transport != TCP
+}
+
 // MaxBodyDelay is the Event.BodyDelay of a body that ends at least that late, or never. Only one whose end was captured has more.
 const MaxBodyDelay = timeline.TileLength
 

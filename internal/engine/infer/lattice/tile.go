@@ -179,7 +179,7 @@ func (x *Indexer) addMessage(source *wire.Event, m *Message, index int32) {
 	m.MayBeUndelivered = false
 	if source.Origin != wire.Captured || source.Uncertainty != 0 {
 		m.Uncertainty = delay.FromNanoseconds(source.Uncertainty)
-		m.MayBeUndelivered = source.Origin == wire.Recovered && !source.Outbound && source.ID.Flow.Transport != wire.TCP
+		m.MayBeUndelivered = source.MayBeUndelivered()
 		m.IsSuccess = !source.Failure && source.Origin != wire.Lost && !m.MayBeUndelivered
 	}
 	m.firstToken, m.tokenCount = int32(len(x.tokens)), 0
