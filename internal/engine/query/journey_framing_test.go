@@ -101,3 +101,20 @@ func TestCallOnAConnectionThatWasFirstRefusedHasItsReply(t *testing.T) {
 		}
 	})
 }
+
+// The connection is older than the history. If the caller never pauses, any number of its requests can be open.
+func TestPairsOfAConnectionThatIsNeverIdleAreNotConfident(t *testing.T) {
+	t.Parallel()
+	for serviceTime, isConfident := range map[time.Duration]bool{2 * millisecond: true, 9 * millisecond: false} {
+		site, _, inner := newJourneySite(t, HTTP, serviceTime)
+		for train := range 400 {
+			at := 50*second + time.Duration(train)*11*millisecond
+			inner.Send(at, Client, Message{Type: "GetTrain", Train: train}, BothTaps)
+			inner.Send(at+serviceTime, Server, Message{Type: "Ok"}, BothTaps)
+		}
+		answer := explainWithDeltas(t, site, 54*second, 55*second, selectTrain(390))
+		if confidence := findStep(answer, "Ok").Confidence; (confidence >= trace.Confident) != isConfident {
+			t.Errorf("service time %s: the reply has the confidence %v, expected a confident one: %t", serviceTime, confidence, isConfident)
+		}
+	}
+}

@@ -15,6 +15,9 @@ const conflictConfidence = 0.5
 // orderedReplyConfidence is the factor for a reply that only its order assigns to one of several open calls.
 const orderedReplyConfidence = 0.8
 
+// assumedReplyConfidence is the factor for a reply whose connection may carry a pipeline that never drains. Few do.
+const assumedReplyConfidence = 0.98
+
 // assignConfidences sets the confidence of each node and of the tree. The runs of a trace are solved
 // independently, so their confidences multiply.
 func (t *tree) assignConfidences() {
@@ -36,6 +39,8 @@ func (t *tree) assignConfidences() {
 		}
 		if !n.isHidden() && n.primary.Event.IsCallAmbiguous {
 			n.confidence *= orderedReplyConfidence
+		} else if !n.isHidden() && n.primary.Event.IsCallAssumed {
+			n.confidence *= assumedReplyConfidence
 		}
 		t.confidence *= n.confidence
 		if n.sender != nil && n.sender.lacksOpposite() && t.canContinue(n) {
