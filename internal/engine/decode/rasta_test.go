@@ -115,6 +115,7 @@ func describeStatuses(tap Tap) string {
 
 func TestStatusesOfOpenCommands(t *testing.T) {
 	const command, status, positionStatus, failure = 1, 2, 3, 4
+	const routeCommand, routeStatus, routeFailure, missedCommand = 5, 6, 7, 0
 	type sent struct {
 		at                    time.Duration // in milliseconds
 		messageType, position byte
@@ -123,27 +124,33 @@ func TestStatusesOfOpenCommands(t *testing.T) {
 		telegrams []sent // the commands are numbered from 10, and the statuses from 50
 		expected  string
 	}{
-		"in order":               {[]sent{{0, command, 1}, {1, command, 2}, {2, command, 3}, {5, status, 0}, {6, status, 0}, {7, status, 0}}, "50:10? 51:11? 52:12?"},
-		"in order, slow":         {[]sent{{0, command, 1}, {900, command, 2}, {3000, status, 0}, {3900, status, 0}}, "50:10? 51:11?"},
-		"one unanswered":         {[]sent{{0, command, 1}, {500, command, 2}, {505, status, 0}, {9000, command, 3}, {9005, status, 0}}, "50:11? 51:12"},
-		"equal fields":           {[]sent{{0, command, 1}, {1, command, 2}, {5, positionStatus, 1}, {6, positionStatus, 2}}, "50:10 51:11"},
-		"equal fields, reversed": {[]sent{{0, command, 1}, {1, command, 2}, {5, positionStatus, 2}, {6, positionStatus, 1}}, "50:11 51:10"},
-		"equal fields, slow":     {[]sent{{0, command, 1}, {2500, command, 2}, {3000, positionStatus, 1}, {5500, positionStatus, 2}}, "50:10? 51:11"},
-		"failure, old value":     {[]sent{{0, command, 1}, {7000, command, 2}, {7005, failure, 1}}, "50:11?"},
-		"failure, overlap":       {[]sent{{0, command, 1}, {500, command, 2}, {505, failure, 1}}, "50:10?"},
-		"failure, slow":          {[]sent{{0, command, 1}, {7000, command, 2}, {7005, failure, 1}, {8500, positionStatus, 2}}, "50:10? 51:11"},
-		"superseded":             {[]sent{{0, command, 1}, {5000, command, 1}, {5005, positionStatus, 1}, {5500, positionStatus, 1}}, "50:11 51:none"},
+		"in order":                   {[]sent{{0, command, 1}, {1, command, 2}, {2, command, 3}, {5, status, 0}, {6, status, 0}, {7, status, 0}}, "50:10? 51:11? 52:12?"},
+		"in order, slow":             {[]sent{{0, command, 1}, {900, command, 2}, {3000, status, 0}, {3900, status, 0}}, "50:10? 51:11?"},
+		"one unanswered":             {[]sent{{0, command, 1}, {500, command, 2}, {505, status, 0}, {9000, command, 3}, {9005, status, 0}}, "50:11? 51:12"},
+		"equal fields":               {[]sent{{0, command, 1}, {1, command, 2}, {5, positionStatus, 1}, {6, positionStatus, 2}}, "50:10 51:11"},
+		"equal fields, reversed":     {[]sent{{0, command, 1}, {1, command, 2}, {5, positionStatus, 2}, {6, positionStatus, 1}}, "50:11 51:10"},
+		"equal fields, slow":         {[]sent{{0, command, 1}, {2500, command, 2}, {3000, positionStatus, 1}, {5500, positionStatus, 2}}, "50:10? 51:11"},
+		"failure, old value":         {[]sent{{0, command, 1}, {7000, command, 2}, {7005, failure, 1}}, "50:11?"},
+		"failure, overlap":           {[]sent{{0, command, 1}, {500, command, 2}, {505, failure, 1}}, "50:10?"},
+		"failure, slow":              {[]sent{{0, command, 1}, {7000, command, 2}, {7005, failure, 1}, {8500, positionStatus, 2}}, "50:10? 51:11"},
+		"superseded":                 {[]sent{{0, command, 1}, {5000, command, 1}, {5005, positionStatus, 1}, {5500, positionStatus, 1}}, "50:11 51:none"},
+		"identifier, failure":        {[]sent{{0, routeCommand, 1}, {3000, routeCommand, 2}, {3005, routeFailure, 1}}, "50:10"},
+		"identifier, slow":           {[]sent{{0, routeCommand, 1}, {3000, routeCommand, 2}, {3005, routeStatus, 2}, {9000, routeStatus, 1}}, "50:11 51:10"},
+		"identifier, missed command": {[]sent{{0, routeCommand, 1}, {10, missedCommand, 2}, {15, routeStatus, 2}, {20, routeStatus, 1}}, "50:none 51:10"},
+		"identifier, unknown":        {[]sent{{0, routeCommand, 1}, {5, routeStatus, 2}}, "50:10?"},
 	} {
 		for _, start := range []time.Duration{0, 244} { // the second puts the end of a tile between two statuses
 			tap, sequences := newServerTap(t, rastaPort), [2]uint32{flow.Inbound: 50, flow.Outbound: 10}
 			for _, next := range test.telegrams {
 				direction := flow.Inbound
-				if next.messageType == command {
+				if next.messageType == command || next.messageType == routeCommand || next.messageType == missedCommand {
 					direction = flow.Outbound
 				}
 				pdu := encodePDU(direction, dataPDU, sequences[direction], sequences[direction.Reverse()]-1, next.messageType)
 				pdu[len(pdu)-1] = next.position
-				tap.addPacket((start+next.at)*millisecond+millisecond/2, direction, 0, 0, pdu)
+				if next.messageType != missedCommand {
+					tap.addPacket((start+next.at)*millisecond+millisecond/2, direction, 0, 0, pdu)
+				}
 				sequences[direction]++
 			}
 			if actual := describeStatuses(tap.decodeAll()); actual != test.expected {

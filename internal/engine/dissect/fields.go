@@ -3,7 +3,9 @@ package dissect
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"math/bits"
+	"slices"
 
 	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
@@ -108,6 +110,13 @@ func newFixedField(field *protocol.Field, isLittleEndian bool) fixedField {
 		compiled.signBit = compiled.integer.mask>>1 + 1
 	}
 	return compiled
+}
+
+// IsWideField reports whether the field at index of the type has more than 256 values.
+func (layout *Layout) IsWideField(index int) bool {
+	return slices.ContainsFunc(layout.fields, func(field fixedField) bool {
+		return field.index == index && field.end-field.start > 1 && (field.isText || field.integer.mask > math.MaxUint8)
+	})
 }
 
 // ReadMessage gives event the type of layout, and the values of the fields that lie within data.

@@ -52,3 +52,7 @@ protocols:
       - {id: 2, name: Status, kind: reply}
       - {id: 3, name: PositionStatus, kind: reply, fields: [{name: position, offset: 43, size: 1}]}
       - {id: 4, name: PositionFailure, kind: reply, failure: true, fields: [{name: position, offset: 43, size: 1}]}
+      # The low byte of route is the padding of the receiver's name.
+      - {id: 5, name: RouteCommand, kind: call, fields: [{name: route, offset: 42, size: 2}]}
+      - {id: 6, name: RouteStatus, kind: reply, fields: [{name: route, offset: 42, size: 2}]}
+      - {id: 7, name: RouteFailure, kind: reply, failure: true, fields: [{name: route, offset: 42, size: 2}]}

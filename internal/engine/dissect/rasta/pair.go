@@ -15,6 +15,16 @@ import (
 // choice depends only on the recent past: one unanswered command shifts no later status. Equal fields overrule it. Then
 // the commands that were open together and were all answered get their statuses in order.
 
+// The results of compareFields. SCI encodes a state, such as the position of a point, in one byte, and a status may report
+// the actual state instead of the commanded one. A wider field is an identifier, which no two commands share by chance.
+const (
+	otherIdentifier = iota - 2
+	otherState
+	noCommonField
+	sameState
+	sameIdentifier
+)
+
 // MaxChannelDelay is how much later than the fastest redundant channel another may deliver its copy.
 const MaxChannelDelay = int64(2 * time.Second)
 
@@ -81,7 +91,8 @@ func (p *statusPairing) pairStatuses(messages []sciMessage, flows *[2]pduFlow) {
 		message := &messages[i]
 		if message.asReply != nil {
 			start, _ := flows[message.direction].findConnectionStart(message.when.First)
-			p.pairStatus(message, getExchange(message.getReceiverBytes(), message.getSenderBytes(), message.direction.Reverse()), start)
+			p.pairStatus(message, getExchange(message.getReceiverBytes(), message.getSenderBytes(), message.direction.Reverse()), start,
+				flows[message.direction.Reverse()].lacksPDU)
 		}
 		if message.command == nil && message.asRequest != nil && message.asRequest.Kind == wire.KindCall {
 			exchange := getExchange(message.getSenderBytes(), message.getReceiverBytes(), message.direction)
@@ -98,8 +109,8 @@ func (p *statusPairing) pairStatuses(messages []sciMessage, flows *[2]pduFlow) {
 	}
 }
 
-// pairStatus gives status its command. connectionStart is 0 if it is not known.
-func (p *statusPairing) pairStatus(status *sciMessage, exchange *sciExchange, connectionStart int64) {
+// pairStatus gives status its command. connectionStart is 0 if it is not known. mayLackCommand is pduFlow.lacksPDU.
+func (p *statusPairing) pairStatus(status *sciMessage, exchange *sciExchange, connectionStart int64, mayLackCommand func(last uint32) bool) {
 	start := max(connectionStart, status.when.First-p.maxDelay)
 	exchange.open = slices.DeleteFunc(exchange.open, func(command *sciMessage) bool { return command.when.First < start })
 	var best *sciMessage
@@ -108,13 +119,15 @@ func (p *statusPairing) pairStatus(status *sciMessage, exchange *sciExchange, co
 	isFailure := p.types[status.asReply.Type].Failure
 	isRevisionPossible := p.reviseFailure(status, exchange)
 	for _, command := range slices.Backward(exchange.open) {
-		isSuperseded := command.isSupersededFor(status)
-		// A superseded command needs equal fields, and a later command that cannot be meant.
-		if !status.confirmsCommand(command) || isSuperseded && (best == nil || bestScore >= 0) {
+		if !status.confirmsCommand(command) {
 			continue
 		}
-		score := p.compareFields(command, status)
-		if isFailure && isSuperseded {
+		score, isSuperseded := p.compareFields(command, status), command.isSupersededFor(status)
+		if score == sameIdentifier && bestScore < sameIdentifier {
+			best, bestScore, rivalCount = command, score, 0
+		} else if isSuperseded && (best == nil || bestScore >= noCommonField) {
+			continue // a superseded command needs equal fields, and a later command that cannot be meant
+		} else if isFailure && isSuperseded {
 			if score > 0 && status.alternative == nil {
 				status.alternative = command
 				rivalCount++
@@ -129,8 +142,11 @@ func (p *statusPairing) pairStatus(status *sciMessage, exchange *sciExchange, co
 			rivalCount++
 		}
 	}
+	if bestScore == otherIdentifier && mayLackCommand(status.confirmed) {
+		best = nil
+	}
 	if best != nil {
-		status.command, status.isAmbiguous = best, rivalCount > 0
+		status.command, status.isAmbiguous = best, rivalCount > 0 || bestScore == otherIdentifier
 		exchange.open = slices.DeleteFunc(exchange.open, func(command *sciMessage) bool { return command == best })
 		exchange.answers = append(exchange.answers, status)
 	}
@@ -143,7 +159,7 @@ func (p *statusPairing) pairStatus(status *sciMessage, exchange *sciExchange, co
 		required = best.sendBound - horizon
 	} else if best == nil {
 		for _, command := range slices.Backward(exchange.commands) {
-			if status.confirmsCommand(command) {
+			if status.confirmsCommand(command) && p.compareFields(command, status) != otherIdentifier {
 				required = command.sendBound - horizon // it has superseded the earlier ones
 				break
 			}
@@ -203,7 +219,18 @@ func (m *sciMessage) follows(other *sciMessage) bool {
 	return m.sequence-other.sequence-1 < flow.MaxDatagramHole || m.sequence == other.sequence && m.ordinal > other.ordinal
 }
 
-// compareFields returns 1 if the fields that command and status both have are equal, -1 if one differs, and 0 without any.
+// lacksPDU reports whether the tap has missed a PDU of f between its first one and that with the number last.
+func (f *pduFlow) lacksPDU(last uint32) bool {
+	var presentCount, expectedCount uint32
+	for _, pdu := range f.sent {
+		if distance := last - pdu.sequence; distance < flow.MaxDatagramHole {
+			presentCount, expectedCount = presentCount+1, max(expectedCount, distance+1)
+		}
+	}
+	return presentCount < expectedCount
+}
+
+// compareFields rates the fields that command and status both have. Their identifiers decide, or else their states.
 func (p *statusPairing) compareFields(command, status *sciMessage) (score int) {
 	readValues := func(layout *dissect.Layout, data []byte) []wire.Value {
 		var event wire.Event
@@ -216,10 +243,16 @@ func (p *statusPairing) compareFields(command, status *sciMessage) (score int) {
 			continue
 		}
 		sent, returned := readValues(command.asRequest, command.telegram)[index], readValues(status.asReply, status.telegram)[other]
-		if sent.Present && returned.Present && sent.Number != returned.Number {
-			return -1
-		} else if sent.Present && returned.Present {
-			score = 1
+		switch isEqual := sent.Number == returned.Number; {
+		case !sent.Present || !returned.Present:
+		case command.asRequest.IsWideField(index) && !isEqual:
+			return otherIdentifier
+		case command.asRequest.IsWideField(index):
+			score = sameIdentifier
+		case score != sameIdentifier && !isEqual:
+			score = otherState
+		case score == noCommonField:
+			score = sameState
 		}
 	}
 	return score
