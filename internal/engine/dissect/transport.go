@@ -43,7 +43,7 @@ type Closing struct {
 	IsReset          bool
 	// IsRefusal marks an RST that answers a SYN. The caller may repeat that SYN, and then has an open connection.
 	IsRefusal bool
-	// isHalfClose marks a FIN that follows the last bytes at once. Its sender has not waited for a reply, and so has not timed out.
+	// isHalfClose marks a FIN that follows the last bytes at once. Its sender has not timed out, but may have cancelled its call.
 	isHalfClose bool
 }
 
@@ -151,7 +151,7 @@ func (s *Session) ListClosings() []*Closing {
 }
 
 // FindFirstClose returns the close of direction, or nil if there is none or if it answers one of the other side. Of two FINs
-// that cross, each is the first. A half-close ends no call of its sender, so the close that follows it is a first one too.
+// that cross, each is the first. A half-close ends no call of its sender, so a close that is no immediate answer to it is a first one too.
 func (s *Session) FindFirstClose(direction flow.Direction) *Closing {
 	if len(s.ListClosings()) == 0 {
 		return nil
@@ -159,7 +159,8 @@ func (s *Session) FindFirstClose(direction flow.Direction) *Closing {
 	closing, other := s.GetSender(direction).Close, s.GetSender(direction.Reverse())
 	switch {
 	case closing == nil:
-	case other.Close != nil && other.Close.isHalfClose:
+	case other.Close != nil && other.Close.isHalfClose &&
+		closing.First-s.FindAcknowledgementTime(direction.Reverse(), other.Close.Position+finLength) > MaxWriteGap:
 		return closing
 	case other.payloadEnd != MinPosition && closing.Segment.Flags&packet.ACK != 0 && len(s.Streams[direction.Reverse()].Ranges) > 0 &&
 		closing.Segment.Acknowledgement == uint32(other.payloadEnd+finLength): // even if the tap has missed that FIN
