@@ -189,7 +189,9 @@ func (c *connectionDecoder) findEarlyOutcome(a *attempt) {
 				return
 			case direction != a.direction && segment.Flags&packet.RST != 0:
 				a.outcome, a.end = wire.ConnectionRefused, dissect.DescribeSegment(connection, segment)
-				deadline = min(deadline, segment.Time+maxRefusalInterval)
+				if a.direction == flow.Outbound || c.hasReachedCaller(connection, segment) {
+					deadline = min(deadline, segment.Time+maxRefusalInterval)
+				}
 			case a.outcome == wire.ConnectionRefused && segment.Flags&packet.RST != 0:
 			default:
 				a.outcome = wire.NoConnectionError
@@ -218,6 +220,17 @@ func (c *connectionDecoder) findEarlyOutcome(a *attempt) {
 			a.outcome = wire.NoConnectionError
 		}
 	}
+}
+
+// hasReachedCaller reports whether the caller's tap holds refusal, an RST that the host has sent on connection. If the network has
+// lost that, the caller repeats its SYN after a timeout.
+func (c *connectionDecoder) hasReachedCaller(connection *flow.Connection, refusal *flow.Segment) bool {
+	isCopy := func(s flow.Segment) bool {
+		return s.Flags&packet.RST != 0 && s.Acknowledgement == refusal.Acknowledgement
+	}
+	return c.evidence != nil && slices.ContainsFunc(c.evidence.ReadSenderConnections(connection, refusal.Time), func(atCaller *flow.Connection) bool {
+		return slices.ContainsFunc(atCaller.Segments[flow.Inbound], isCopy)
+	})
 }
 
 // findRejection sets the outcome of a, which was established at establishTime in the tile at offset, if the

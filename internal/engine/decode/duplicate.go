@@ -91,7 +91,7 @@ func (h *history) isLateSYN(connection *flow.Connection, offset int, direction f
 	own := listSegments(direction, recent, offset-1)
 	var original *flow.Segment
 	for i := range own {
-		if own[i].Flags&packet.SYN != 0 && own[i].Sequence == syn.Sequence && original == nil {
+		if own[i].Flags&packet.RST == 0 && own[i].Sequence == syn.Sequence && original == nil { // the tap may have missed the SYN
 			original = &own[i]
 		}
 	}
@@ -109,7 +109,7 @@ func (h *history) isLateSYN(connection *flow.Connection, offset int, direction f
 			closedAt = min(closedAt, since[i].Time)
 		}
 	}
-	if closedAt == math.MaxInt64 {
+	if closedAt == math.MaxInt64 || syn.Time-original.Time < flow.MaxSYNCopyDelay {
 		return true
 	}
 	reverse := listSegments(direction.Reverse(), timeline.Range{Start: closedAt, End: syn.Time + 1}, offset-1)

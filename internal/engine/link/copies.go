@@ -114,11 +114,12 @@ func (s *copySearch) isLaterTransmission(own *flow.Segment) bool {
 	if segment.Length > 0 && timeline.TileAt(own.Time) > segment.getHostTile()+1 { // the decoder would not find the original
 		return false
 	}
+	delay := own.Time - segment.Time
+	nearer := timeline.Range{Start: segment.PeerTime + delay/2 + 1, End: segment.PeerTime + delay + min(segment.Uncertainty+BurstRadius, delay)}
 	isNearerCopy := func(other *flow.Segment) bool {
-		return 2*(other.Time-segment.PeerTime) > own.Time-segment.Time && sharesContent(&segment.Segment, other)
+		return nearer.Contains(other.Time) && sharesContent(&segment.Segment, other)
 	}
-	last := timeline.TileAt(segment.PeerTime + own.Time - segment.Time + segment.Uncertainty + BurstRadius)
-	for _, atPeer := range flow.IterateHistory(s.Peer, segment.Source.Flow, segment.GetPeerTile(), last) {
+	for _, atPeer := range flow.IterateHistory(s.Peer, segment.Source.Flow, segment.GetPeerTile(), timeline.TileAt(nearer.End)) {
 		if findSegment(segment.Direction.Reverse(), isNearerCopy, atPeer) != nil {
 			return true
 		}

@@ -47,6 +47,9 @@ const never = int64(math.MaxInt64)
 func (p *Pair) isDelivered(segment *Segment) bool {
 	isAnswer := func(other *flow.Segment) bool { return acknowledgesSegment(other, &segment.Segment) }
 	isAbort := func(other *flow.Segment) bool { return other.Flags&packet.RST != 0 && other.Time >= segment.PeerTime }
+	isCopy := func(other *flow.Segment) bool {
+		return other.Time > segment.Time && sharesContent(&segment.Segment, other)
+	}
 	answerTime, repeatTime := never, never // at the host's tap
 	for distance, last := timeline.Tile(0), SearchRadius; distance <= last; distance++ {
 		hostTile, peerTile := segment.getHostTile()+distance, segment.GetPeerTile()+distance
@@ -54,6 +57,9 @@ func (p *Pair) isDelivered(segment *Segment) bool {
 		atPeer, isPeerCovered := p.Peer.ReadConnection(peerTile, segment.Source.Flow)
 		if repeated := segment.findRetransmission(atPeer); repeated != nil {
 			repeatTime = min(repeatTime, segment.convertTime(repeated.Time))
+		}
+		if received := findSegment(flow.Inbound, isCopy, own); received != nil {
+			repeatTime = min(repeatTime, received.Time)
 		}
 		if answer := findSegment(flow.Outbound, isAnswer, own); answer != nil {
 			answerTime = min(answerTime, answer.Time+segment.Uncertainty)

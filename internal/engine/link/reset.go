@@ -18,7 +18,24 @@ func (p *Pair) hasResetPassed(reset *Segment) bool {
 		return findSegment(flow.Inbound, func(received *flow.Segment) bool { return received.Flags&packet.RST != 0 }, own...) == nil
 	}
 	isLater := func(sent *flow.Segment) bool { return sent.Time >= reset.Time+reset.Uncertainty+BurstRadius }
-	return findSegment(flow.Outbound, isLater, own...) == nil && !p.isRetransmitting(reset) && !p.followsLostPayload(reset, own)
+	return findSegment(flow.Outbound, isLater, own...) == nil && !p.isRetransmitting(reset) && !p.followsLostPayload(reset, own) &&
+		!p.isSYNRepeated(reset)
+}
+
+// isSYNRepeated reports whether reset refuses a SYN that the host sends again within SearchRadius.
+func (p *Pair) isSYNRepeated(reset *Segment) bool {
+	isRefused := func(s *flow.Segment) bool { return s.IsOpening() && s.Sequence == reset.Acknowledgement }
+	previous, _ := p.Peer.ReadConnection(reset.GetPeerTile()-1, reset.Source.Flow)
+	if findSegment(flow.Inbound, isRefused, previous, reset.Source) == nil {
+		return false
+	}
+	isRepetition := func(s *flow.Segment) bool { return isRefused(s) && s.Time >= reset.Time+reset.Uncertainty+BurstRadius }
+	for _, own := range flow.IterateHistory(p.Host, reset.Flow, reset.getHostTile(), reset.getHostTile()+SearchRadius) {
+		if findSegment(flow.Outbound, isRepetition, own) != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // followsLostPayload reports whether the payload before the inbound reset has not reached the host, which would then not accept it.

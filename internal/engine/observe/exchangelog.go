@@ -44,6 +44,7 @@ type exchangeLog struct {
 	received   []flowSegments
 	missing    []timeline.Missing
 	hasPayload bool
+	hasReceipt bool
 	// hasDelivery is set if a packet was received, or if a datagram was sent, whose delivery leaves no sign.
 	hasDelivery bool
 }
@@ -62,6 +63,7 @@ func (l *exchangeLog) addPackets(packets *flow.Packets) {
 	for i := range packets.Connections {
 		connection := &packets.Connections[i]
 		inbound, outbound := connection.Segments[flow.Inbound], connection.Segments[flow.Outbound]
+		l.hasReceipt = l.hasReceipt || len(inbound) > 0
 		l.hasDelivery = l.hasDelivery || len(inbound) > 0 || connection.Flow.Transport != wire.TCP
 		if hasPayload(inbound) {
 			l.received, l.hasPayload = append(l.received, flowSegments{getFlowKey(connection.Flow.Reverse()), inbound}), true

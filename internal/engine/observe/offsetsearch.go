@@ -29,12 +29,19 @@ func (t *skewTest) searchOffset(a, b deployment.HostIndex) skewVerdict {
 	return t.runOffsetSearches(offsetStage, offsetSearches, a, b)
 }
 
-// searchDistantOffset is the last resort after searchOffset. Without a packet in both taps, an absent one is no sign of loss.
+// searchDistantOffset is the last resort after searchOffset. Without a packet in both taps, one that a tap has received is no sign
+// of loss at the other. If neither has received anything, the network explains the taps without any skew.
 func (t *skewTest) searchDistantOffset(a, b deployment.HostIndex) skewVerdict {
 	if timeline.HasTransient(t.missing) {
 		return skewUntested
 	}
-	return cmp.Or(t.runOffsetSearches(distantOffsetStage, distantSearches, a, b), skewUntested)
+	t.searchOffset(a, b)
+	hasNearReceipt := t.hasReceipt
+	verdict := t.runOffsetSearches(distantOffsetStage, distantSearches, a, b)
+	if hasNearReceipt || t.hasReceipt {
+		return cmp.Or(verdict, skewUntested)
+	}
+	return skewWithinLimit
 }
 
 func (t *skewTest) runOffsetSearches(stage Stage, searches []offsetSearch, a, b deployment.HostIndex) skewVerdict {
@@ -45,9 +52,9 @@ func (t *skewTest) runOffsetSearches(stage Stage, searches []offsetSearch, a, b 
 		search := &skewTest{Observer: r.Observer, store: r.store, instant: start}
 		verdict := search.findNearestCopy(searches, min(a, b), max(a, b))
 		r.err = search.err
-		return &skewResult{verdict, timeline.NormalizeMissing(search.missing)}
+		return &skewResult{verdict, timeline.NormalizeMissing(search.missing), search.hasReceipt}
 	})
-	t.missing, t.err = append(t.missing, result.missing...), r.err
+	t.missing, t.hasReceipt, t.err = append(t.missing, result.missing...), result.hasReceipt, r.err
 	return result.verdict
 }
 
@@ -62,6 +69,7 @@ func (t *skewTest) findNearestCopy(searches []offsetSearch, a, b deployment.Host
 		t.addTaps(taps, appendPairRequests(appendPairRequests(nil, a, b, nextFirst, first-1), a, b, last+1, nextLast))
 		first, last = nextFirst, nextLast
 		verdict := t.judgeNearestCopy(taps)
+		t.hasReceipt = taps[0].hasReceipt || taps[1].hasReceipt
 		if verdict != skewUnknown || search.after > 0 && timeline.HasTransient(t.missing[earlierCount:]) {
 			return verdict
 		}

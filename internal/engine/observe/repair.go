@@ -133,15 +133,23 @@ func (r *repair) findUnfilled(holes []decode.Hole) (spans []timeline.Range) {
 	return spans
 }
 
-// markUnknownDelivery marks the inbound datagrams that lie neither in one of bursts nor near another
-// missed packet.
+// markUnknownDelivery marks the inbound datagrams that lie neither in one of bursts nor near a missed packet that has certainly
+// passed the tap. Other inbound datagrams prove nothing, since the network loses packets in bursts too.
 func (r *repair) markUnknownDelivery(bursts []timeline.Range) {
+	isUnconfirmed := func(segment *recoveredSegment) bool {
+		return segment.Direction == flow.Inbound && segment.Flow.Transport != wire.TCP
+	}
+	bursts = slices.Clone(bursts)
+	for i := range r.recovered {
+		if !isUnconfirmed(&r.recovered[i]) {
+			bursts = append(bursts, newRangeAround(r.recovered[i].Time, burstRadius))
+		}
+	}
+	bursts = timeline.MergeRanges(bursts)
 	for i := range r.recovered {
 		segment := &r.recovered[i]
-		isIsolated := (i == 0 || segment.Time-r.recovered[i-1].Time > burstRadius) &&
-			(i+1 == len(r.recovered) || r.recovered[i+1].Time-segment.Time > burstRadius) &&
+		segment.DeliveryUnknown = isUnconfirmed(segment) &&
 			!slices.ContainsFunc(bursts, func(burst timeline.Range) bool { return burst.Contains(segment.Time) })
-		segment.DeliveryUnknown = isIsolated && segment.Direction == flow.Inbound && segment.Flow.Transport != wire.TCP
 	}
 }
 

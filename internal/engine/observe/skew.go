@@ -57,8 +57,9 @@ func (r *reader) testSkew(peer deployment.HostIndex, instant int64) (verdict ske
 }
 
 type skewResult struct {
-	verdict skewVerdict
-	missing []timeline.Missing
+	verdict    skewVerdict
+	missing    []timeline.Missing
+	hasReceipt bool // see skewTest
 }
 
 func (*skewResult) Size() int { return 0 }
@@ -92,7 +93,7 @@ func (r *reader) computeSkew(peer deployment.HostIndex, instant int64) *skewResu
 		required = newRangeAround(instant, 2*wire.MaxSkew)
 	}
 	missing, _ := splitMissing(test.missing, required)
-	return &skewResult{verdict, missing}
+	return &skewResult{verdict: verdict, missing: missing}
 }
 
 // skewTest compares taps in the tiles from first to last. After an error, every read returns nothing.
@@ -102,6 +103,7 @@ type skewTest struct {
 	instant     int64
 	first, last timeline.Tile
 	missing     []timeline.Missing
+	hasReceipt  bool // in the range of the latest offset search, one of the two taps has received a packet from the other host
 	err         error
 }
 

@@ -165,14 +165,13 @@ func TestResentDatagramsAreNoClockStep(t *testing.T) {
 	}
 }
 
-// A receiver whose clock is off by more than the length of its capture gives the same packets.
 func TestUDPPeerThatNoDatagramHasReachedIsNoSkew(t *testing.T) {
 	site, _, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
 	for train := range 10 {
 		inner.Send(time.Duration(50+train)*second, Client, Message{Type: "Alarm", Train: train}, SenderTap)
 	}
 	answer := site.Explain(55*second, 56*second, trace.Query{})
-	testutil.ExpectFailure(t, "5.5", func(t testing.TB) { checkStatus(t, answer, "complete") })
+	checkStatus(t, answer, "complete")
 }
 
 func TestDatagramWithAnICMPErrorIsNoSkew(t *testing.T) {

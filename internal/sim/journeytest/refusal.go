@@ -17,3 +17,13 @@ func (s *Site) ConnectAfterRefusals(server Host, times ...time.Duration) *Connec
 	}
 	return s.Connect(times[len(times)-1], server)
 }
+
+// ConnectAfterLostRefusal is Connect at acceptTime, after an equal SYN at refuseTime whose RST the network loses.
+func (s *Site) ConnectAfterLostRefusal(refuseTime, acceptTime time.Duration, server Host) *Connection {
+	c := s.newConnection(server)
+	s.connectionCount--
+	c.SendControl(refuseTime, Client, packet.SYN)
+	c.sequences[Server] = 0
+	c.TransmitControl(refuseTime+2*Transit, Server, packet.RST|packet.ACK, SenderTap)
+	return s.Connect(acceptTime, server)
+}

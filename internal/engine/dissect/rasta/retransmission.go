@@ -21,16 +21,32 @@ type capturedPDU struct {
 type pduFlow struct {
 	sent, received []capturedPDU
 	requests       []capturedPDU // the retransmission requests among received
+	rejectedCounts []uint32      // by request, the sequence numbers between its confirmed one and the sender's response
 	openings       []int64       // the times at which a connection starts
 }
 
-// indexRequests sets f.requests.
+// indexRequests sets f.requests and f.rejectedCounts.
 func (f *pduFlow) indexRequests() {
 	for _, pdu := range f.received {
 		if pdu.kind == retransmissionRequestPDU {
-			f.requests = append(f.requests, pdu)
+			f.requests, f.rejectedCounts = append(f.requests, pdu), append(f.rejectedCounts, f.countRejected(&pdu))
 		}
 	}
+}
+
+// countRejected returns the number of PDUs that request asks for again. Any PDU that confirms the request follows the response, which the
+// tap may have missed. A sender that lacks PDUs itself responds without confirming it.
+func (f *pduFlow) countRejected(request *capturedPDU) uint32 {
+	const maxReorderedCount = 64
+	count := uint32(flow.MaxDatagramHole)
+	for i, end := max(findFirstPDU(f.sent, request.when.First)-maxReorderedCount, 0), len(f.sent); i < end; i++ {
+		pdu := &f.sent[i]
+		if distance := pdu.sequence - request.confirmed - 1; distance < count &&
+			(pdu.confirmed-request.sequence < flow.MaxDatagramHole || pdu.kind == retransmissionResponsePDU && pdu.when.First >= request.when.First) {
+			count, end = distance, min(end, i+maxReorderedCount)
+		}
+	}
+	return count
 }
 
 // findLastPDU returns the last of f.sent in span, or nil.
@@ -71,17 +87,8 @@ func (f *pduFlow) hasUnconfirmedPDU(span timeline.Range) bool {
 
 // isRejected reports whether the receiver asked for the PDU with sequence again, and so did not accept it.
 func (f *pduFlow) isRejected(sequence uint32) bool {
-	for _, request := range f.requests {
-		if sequence-request.confirmed-1 >= flow.MaxDatagramHole {
-			continue
-		}
-		// Any PDU that confirms the request follows the response, which the tap may have missed. A sender that lacks PDUs
-		// itself responds without confirming it.
-		isAfterResponse := slices.ContainsFunc(f.sent, func(pdu capturedPDU) bool {
-			return isAfter(pdu.sequence, request.confirmed) && !isAfter(pdu.sequence, sequence) &&
-				(pdu.confirmed-request.sequence < flow.MaxDatagramHole || pdu.kind == retransmissionResponsePDU && pdu.when.First >= request.when.First)
-		})
-		if !isAfterResponse {
+	for i, count := range f.rejectedCounts {
+		if sequence-f.requests[i].confirmed-1 < count {
 			return true
 		}
 	}
@@ -159,17 +166,26 @@ func (f *pduFlow) hasRetransmission() bool {
 	return len(f.requests) > 0 || slices.ContainsFunc(f.sent, func(pdu capturedPDU) bool { return pdu.kind == retransmittedDataPDU })
 }
 
-// mayRetransmit reports whether the last data PDU of span is unconfirmed, on a connection that has not ended since.
+// mayRetransmit reports whether the latest transmission of the last data PDU of span is rejected or unconfirmed, on a connection that
+// has not ended since. A receiver that accepts a retransmission response also confirms the numbers of the PDUs that it has rejected.
 func (f *pduFlow) mayRetransmit(span timeline.Range) bool {
-	for _, pdu := range slices.Backward(f.sent) {
-		if pdu.isData() && span.Contains(pdu.when.First) {
-			endsConnection := func(other capturedPDU) bool {
-				return other.when.First > pdu.when.First && (other.kind == disconnectionPDU || other.kind == connectionRequestPDU)
+	var latest *capturedPDU
+	for i := findFirstPDU(f.sent, span.Start); i < len(f.sent); i++ {
+		switch pdu := &f.sent[i]; {
+		case !pdu.isData():
+		case span.Contains(pdu.when.First):
+			if latest == nil || isAfter(pdu.sequence, latest.sequence) || latest.sequence-pdu.sequence >= flow.MaxDatagramHole {
+				latest = pdu
 			}
-			return !f.isConfirmed(pdu.sequence) && !slices.ContainsFunc(f.sent, endsConnection) && !slices.ContainsFunc(f.received, endsConnection)
+		case latest != nil && pdu.kind == retransmittedDataPDU && bytes.Equal(pdu.body, latest.body) && f.isRejected(latest.sequence):
+			latest = pdu
 		}
 	}
-	return false
+	endsConnection := func(other capturedPDU) bool {
+		return other.when.First > latest.when.First && (other.kind == disconnectionPDU || other.kind == connectionRequestPDU)
+	}
+	return latest != nil && (!f.isConfirmed(latest.sequence) || f.isRejected(latest.sequence)) &&
+		!slices.ContainsFunc(f.sent, endsConnection) && !slices.ContainsFunc(f.received, endsConnection)
 }
 
 // lacksRequestedPDU reports whether the receiver has asked for a PDU that precedes f.sent.
