@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -48,8 +49,8 @@ func startServer(t *testing.T, program, storageFlag, config string, flags ...str
 	return address
 }
 
-// startAlerting returns the alerts that Alertmanager sends for the shipped rules on the collectors at addresses.
-func startAlerting(t *testing.T, addresses []string) <-chan alert {
+// startAlerting returns the alerts that Alertmanager sends for the shipped rules on the collectors at addresses, and the address of Prometheus.
+func startAlerting(t *testing.T, addresses []string) (<-chan alert, string) {
 	alerts := make(chan alert, 100)
 	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		var notification struct{ Alerts []alert }
@@ -66,12 +67,29 @@ route: {receiver: test, group_by: ["..."], group_wait: 0s}
 receivers: [{name: test, webhook_configs: [{url: %q, send_resolved: false}]}]`, receiver.URL), "--cluster.listen-address=")
 	rules, err := filepath.Abs("../../deploy/prometheus/alerts.yaml")
 	testutil.NoError(t, err)
-	startServer(t, "prometheus", "--storage.tsdb.path", fmt.Sprintf(`
+	return alerts, startServer(t, "prometheus", "--storage.tsdb.path", fmt.Sprintf(`
 global: {scrape_interval: 5s, evaluation_interval: 5s}
 rule_files: [%q]
 alerting: {alertmanagers: [{static_configs: [{targets: [%q]}]}]}
 scrape_configs: [{job_name: kilntrace, static_configs: [{targets: ["%s"]}]}]`, rules, manager, strings.Join(addresses, `", "`)))
-	return alerts
+}
+
+// checkDashboard fails t unless each query of the shipped dashboard has a result in the Prometheus at address.
+func checkDashboard(t *testing.T, address string) {
+	data, err := os.ReadFile("../../deploy/grafana/kilntrace.json")
+	testutil.NoError(t, err)
+	var dashboard struct {
+		Panels []struct{ Targets []struct{ Expr string } }
+	}
+	testutil.NoError(t, json.Unmarshal(data, &dashboard))
+	for _, panel := range dashboard.Panels {
+		response, err := http.PostForm("http://"+address+"/api/v1/query", url.Values{"query": {panel.Targets[0].Expr}})
+		testutil.NoError(t, err)
+		var answer struct{ Data struct{ Result []any } }
+		if err := errors.Join(json.NewDecoder(response.Body).Decode(&answer), response.Body.Close()); err != nil || len(answer.Data.Result) == 0 {
+			t.Errorf("%s has no result; error: %v", panel.Targets[0].Expr, err)
+		}
+	}
 }
 
 func TestLiveIncidentReachesAlertmanager(t *testing.T) {
@@ -91,7 +109,7 @@ func TestLiveIncidentReachesAlertmanager(t *testing.T) {
 	testutil.NoError(t, err)
 	_, err = cluster.Client(0).PublishModel(t.Context(), modelData, time.Time{})
 	testutil.NoError(t, err)
-	alerts := startAlerting(t, cluster.Addresses)
+	alerts, prometheus := startAlerting(t, cluster.Addresses)
 
 	origin := time.Unix(0, faults[0].Start).Truncate(time.Minute)
 	config := replay.Config{Start: time.Now().Add(2 * time.Second), Collectors: cluster.Addresses, Logger: slog.New(slog.DiscardHandler)}
@@ -120,6 +138,7 @@ func TestLiveIncidentReachesAlertmanager(t *testing.T) {
 			}
 			if host == faults[0].Hosts[0] {
 				t.Logf("%s after the fault: %v", time.Since(onset), received.Annotations)
+				checkDashboard(t, prometheus)
 				return
 			}
 		}

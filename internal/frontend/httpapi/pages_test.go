@@ -10,6 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+
 	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
@@ -85,6 +88,14 @@ func TestPagesClaimOnlyWhatTheResultHolds(t *testing.T) {
 		performance.getEntriesByType("resource").some(entry => entry.name.includes("field=route%3D1&field=reason%3D2"))`)
 	browser.Open(baseURL + "/#/trace?step=s2&steps=0&id=" + id)
 	browser.WaitForText(".notice.changed", "other steps")
+	browser.Open(baseURL + "/#/trace?model_version=0123456789abcdef&id=" + id)
+	browser.Click("main > a")
+	browser.Click(".downloads summary")
+	browser.Do(chromedp.KeyEvent(kb.Escape))
+	browser.WaitUntil(`!document.querySelector(".downloads").open`)
+	browser.Open(baseURL + "/#/timeline?component=lock-table-01&field=route+%3D+1&around=2027-01-08T00:00:03Z")
+	browser.WaitForText("h1", "related request")
+	browser.WaitUntil(`/component=lock-table-01.*start=2027-01-08T00:00:01/.test(document.querySelector("nav a[href*=search]").href)`)
 	browser.Open(baseURL + "/#/search?around=25:00")
 	browser.WaitUntil(`document.querySelector("[name=timezone]")?.disabled`)
 

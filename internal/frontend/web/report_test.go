@@ -212,3 +212,14 @@ func TestReportStatesWhatExplainStates(t *testing.T) {
 	browser.Click("[name=observed]")
 	browser.WaitForText("#node-s9", "timeout")
 }
+
+func TestReportFindsWordsOfSeveralColumnsInBothDirections(t *testing.T) {
+	answer, _ := tracetest.NewRefusal()
+	answer.Traces[0].Steps[2].Failure, answer.Traces[0].Steps[2].Outcome = true, trace.Timeout
+	browser := openReport(t, answer)
+	browser.Type("[type=search]", "timeout lock-01\r")
+	browser.WaitForText(".match-rank", "1 of 1")
+	browser.Evaluate(`document.querySelector("[type=search]").value = "lock-01"`)
+	browser.Evaluate(`document.querySelector("[type=search]").dispatchEvent(new KeyboardEvent("keydown", {key: "Enter", shiftKey: true}))`)
+	browser.WaitUntil(`document.querySelector(".row[aria-selected=true]").id === "node-s2"`)
+}

@@ -134,7 +134,7 @@ func splitIntoFaults(symptoms []Symptom) (faults []*fault) {
 func (f *fault) explains(symptom Symptom) bool {
 	own := f.symptoms[0]
 	return f.category == pathCategory || symptom.HostName == own.HostName && (symptom.ComponentName == own.ComponentName ||
-		f.category == silenceCategory && getCategory(symptom.Sign) == silenceCategory)
+		f.category == silenceCategory)
 }
 
 func (f *fault) isIncident() bool {

@@ -35,7 +35,10 @@ function renderHeader(page) {
     timeline: "Timeline",
     coverage: "Coverage",
   }).map(([name, label]) => {
-    const href = buildLink(name, {}, windowParameters);
+    const filters = ["search", "timeline"].includes(name) ? ["component", "type", "field"] : [];
+    // The pages differ in their default radius.
+    const window = getRoute().parameters.has("around") && !getRoute().parameters.has("radius") && page.pinnedParameters;
+    const href = buildLink(name, window || {}, [...windowParameters, ...filters]);
     return createElement("a", { href, "aria-current": name === current && "page" }, label);
   });
   const zones = [getTimeZone(), "UTC", ...Intl.supportedValuesOf("timeZone")];
@@ -100,7 +103,21 @@ function saveFocus() {
   return () => /** @type {HTMLElement | null} */ (document.querySelector(selector))?.focus({ preventScroll: true });
 }
 
+/** Returns a function that copies what has been typed since this call into the successors of those inputs. */
+function saveTyping() {
+  const listInputs = () =>
+    [...main.querySelectorAll("form input")].filter((input) => input instanceof HTMLInputElement);
+  const values = new Map(listInputs().map((input) => [input, input.value]));
+  return () => {
+    for (const [earlier, value] of values) {
+      const successor = listInputs().find((input) => input.name === earlier.name);
+      if (successor && earlier.value !== value) successor.value = earlier.value;
+    }
+  };
+}
+
 async function showPage() {
+  const restoreTyping = saveTyping();
   pendingLoad.abort();
   const { signal } = (pendingLoad = new AbortController());
   const hideProgress = showProgress(pendingLoad);
@@ -108,7 +125,18 @@ async function showPage() {
   if (hasTypedTime() && !getRoute().parameters.has("timezone"))
     history.replaceState(history.state, "", buildLink(getRoute().page, { timezone: getTimeZone() }));
   const loadPage = pageLoaders.get(getRoute().page) ?? loadIncidentsPage;
-  const page = await loadPage(signal).catch((error) => ({ title: "Error", content: [createErrorNotice(error)] }));
+  const page = await loadPage(signal).catch((error) => ({
+    title: "Error",
+    content: [
+      createErrorNotice(error),
+      getRoute().parameters.has("model_version") &&
+        createElement(
+          "a",
+          { href: buildLink(getRoute().page, { model_version: "" }) },
+          "Open it under the present model",
+        ),
+    ],
+  }));
   if (signal.aborted) return;
   hideProgress();
   const restoreFocus = saveFocus();
@@ -117,6 +145,7 @@ async function showPage() {
   setChildren(main, page.content);
   main.scrollTop = history.state?.scrollTop ?? 0;
   main.ariaBusy = "false";
+  restoreTyping();
   restoreFocus();
 }
 

@@ -89,7 +89,12 @@ export class Diagram {
     this.#layout = computeLayout(this.#rows, width - summaryWidth);
     const corner = createBlock("summary", createSpan("offset", "ms"), createSpan("muted", "Step"));
     const columns = waterfallDuration
-      ? createBlock("waterfall-heading muted", createSpan("", "0"), createSpan("", formatDuration(waterfallDuration)))
+      ? createBlock(
+          "waterfall-heading muted",
+          ...[0, 1, 2, 3, 4].map((quarter) =>
+            createSpan("", quarter ? formatDuration((quarter * waterfallDuration) / 4) : "0"),
+          ),
+        )
       : createLaneHeadings(this.#layout, this.#selected);
     setChildren(this.#heading, [corner, columns]);
     setChildren(this.#bands, waterfallDuration ? [] : createHostBands(this.#layout));

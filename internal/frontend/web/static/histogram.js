@@ -91,8 +91,11 @@ function attachSelection(plot, result, onSelect) {
       Math.max(0, Math.min(0.9999, (event.clientX - left) / width)) * measureDuration(result.start, result.end);
     return Math.floor((offset + measureDuration(result.histogram.start, result.start)) / result.histogram.bucket_ns);
   };
-  const getSelection = (/** @type {PointerEvent} */ event) =>
-    getBucketRange(result, Math.min(anchorIndex, findBucket(event)), Math.max(anchorIndex, findBucket(event)));
+  const getSelection = (/** @type {PointerEvent} */ event) => {
+    const index = findBucket(event);
+    const { start, end } = getBucketRange(result, Math.min(anchorIndex, index), Math.max(anchorIndex, index));
+    return { start: start > result.start ? start : result.start, end: end < result.end ? end : result.end };
+  };
   plot.addEventListener("pointerdown", (event) => {
     if (event.button !== 0) return;
     anchorIndex = findBucket(event);

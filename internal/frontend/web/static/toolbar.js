@@ -9,7 +9,7 @@ import { formatType, hasCaptureGap, isFailure, isUncertain } from "./trace-tree.
 /**
  * @typedef {object} ToolbarHandlers
  * @property {(changes: Partial<ViewState>) => void} onChange
- * @property {(predicate: (node: TraceNode) => boolean) => boolean} onJump reports whether a node was found
+ * @property {(predicate: (node: TraceNode) => boolean, isBackward?: boolean) => string} onJump returns the rank of the node, such as "2 of 5", or ""
  */
 
 /** @type {[className: string, noun: string, predicate: (node: TraceNode) => boolean][]} */
@@ -47,7 +47,7 @@ export class Toolbar {
       this.#createSelect("zoom", "Zoom", zoomLabels, state.zoom),
       createElement("label", {}, this.#observed, "Observed only"),
       createElement("label", {}, details, "Details"),
-      this.#createFindInput(),
+      ...this.#createFindControls(),
       ...this.#jumpButtons,
       this.#rowCount,
     );
@@ -105,19 +105,21 @@ export class Toolbar {
     return input;
   }
 
-  #createFindInput() {
-    const input = createElement("input", { type: "search", placeholder: "Find", "aria-label": "Find a step" });
+  #createFindControls() {
+    const title = "Enter selects the next match, and Shift+Enter the previous one";
+    const input = createElement("input", { type: "search", placeholder: "Find", "aria-label": "Find a step", title });
+    const rank = createSpan("muted match-rank");
     const matchesInput = (/** @type {TraceNode} */ node) => {
       const { id, from, to, step } = node;
       const text = input.value.trim().toLowerCase();
-      const words = [formatType(node), from.component, from.host, to.component, to.host, step?.rule];
-      return /^[sg]\d+$/.test(text)
-        ? id === text
-        : [...words, step && formatFields(step)].join(" ").toLowerCase().includes(text);
+      const columns = [formatType(node), from.component, from.host, to.component, to.host, step?.rule, step?.outcome];
+      const row = [...columns, step && formatFields(step)].join(" ").toLowerCase();
+      return /^[sg]\d+$/.test(text) ? id === text : text.split(/[\s→]+/).every((word) => row.includes(word));
     };
     input.addEventListener("keydown", (event) => {
-      input.ariaInvalid = String(event.key === "Enter" && !this.#handlers.onJump(matchesInput));
+      rank.textContent = event.key === "Enter" ? this.#handlers.onJump(matchesInput, event.shiftKey) : "";
+      input.ariaInvalid = String(event.key === "Enter" && !rank.textContent);
     });
-    return input;
+    return [input, rank];
   }
 }

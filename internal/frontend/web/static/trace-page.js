@@ -42,13 +42,15 @@ export async function loadTracePage(signal) {
     createSpan("muted", "Trace ", createElement("code", {}, parameters.get("id") ?? trace.id)),
     createSpan("muted", "Model ", createElement("code", {}, model_version)),
   );
+  const actions = createElement("details", { class: "downloads" }, createElement("summary", {}, "Download"), menu);
+  addEventListener("keydown", (event) => (actions.open &&= event.key !== "Escape"), { signal });
   const view = new TraceView(trace, {
     timeZone,
     parameters,
     isPartial: answer.missing.length > 0,
     failureID: answer.selected?.[0].steps[0],
     rules: await fetchJSON("rules", modelParameters, signal),
-    actions: createElement("details", { class: "downloads" }, createElement("summary", {}, "Download"), menu),
+    actions,
     buildTimelineLink,
     buildTraceLink: (id) => buildLink("trace", { id, model_version }, []),
     onStateChange: (state) => {

@@ -71,7 +71,7 @@ export class TraceView {
     });
     this.#toolbar = new Toolbar(tree, this.#state, {
       onChange: (changes) => this.#applyChanges(changes),
-      onJump: (predicate) => this.#selectNext(predicate),
+      onJump: (predicate, isBackward) => this.#selectNext(predicate, isBackward),
     });
     const panes = createBlock(
       "panes",
@@ -110,20 +110,23 @@ export class TraceView {
   }
 
   /**
-   * Selects the next node that satisfies predicate, wrapping around, and reports whether there is one.
+   * Selects the next node that satisfies predicate, wrapping around, and returns its rank among those, or "".
    * @param {(node: TraceNode) => boolean} predicate
    */
-  #selectNext(predicate) {
-    const nodes = this.#listNodes();
+  #selectNext(predicate, isBackward = false) {
+    const nodes = isBackward ? this.#listNodes().reverse() : this.#listNodes();
     const selectedIndex = nodes.findIndex((node) => node.id === this.#state.step);
     const next = nodes.slice(selectedIndex + 1).find(predicate) ?? nodes.find(predicate);
-    if (next) this.#selectNode(next);
-    return next !== undefined;
+    if (!next) return "";
+    this.#selectNode(next);
+    const matches = this.#listNodes().filter(predicate);
+    return `${matches.indexOf(next) + 1} of ${matches.length}`;
   }
 
   /** @param {TraceNode} node */
   #selectNode(node) {
     this.#state.step = node.id;
+    this.#details.scrollTop = 0;
     if (!this.#passesFilter(node)) this.#state.observed = "";
     this.#showNodes([...this.#visibleNodes, ...listPath(node)]);
   }

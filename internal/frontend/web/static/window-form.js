@@ -120,7 +120,8 @@ export async function loadWindowPage({ title, form, path, signal }, createConten
   const parameters = mergeParameters({ timezone: getTimeZone(), field: "", earlier_cursors: "" });
   for (const field of getRoute()
     .parameters.get("field")
-    ?.split(/[\s,]+(?=[\w.-]+=)/) ?? [])
+    ?.replaceAll(/\s*=\s*/g, "=")
+    .split(/[\s,]+(?=[\w.-]+=)/) ?? [])
     parameters.append("field", field);
   const results = createBlock("window-results");
   const indexingNotice = createBlock("notice", "The index is being built. This page updates itself.");
@@ -130,11 +131,14 @@ export async function loadWindowPage({ title, form, path, signal }, createConten
     const isIndexing = result.missing.some((/** @type {Missing} */ range) => range.reason === "not_indexed");
     const { earliest_start = "", latest_end = "" } = knownSite;
     const reachesBeyond = result.start < earliest_start || result.end > latest_end;
+    const wasOpen = [...results.querySelectorAll("details")].map((details) => details.open);
     setChildren(results, [
       isIndexing && indexingNotice,
       createMissingNotice(result.missing, getTimeZone(), reachesBeyond ? knownSite : undefined),
       ...createContent(result),
     ]);
+    for (const [index, details] of results.querySelectorAll("details").entries())
+      details.open = wasOpen[index] ?? false;
     if (isIndexing) setTimeout(() => showResult(laterWait).catch(showError), refreshDelayMilliseconds);
     return result;
   };
