@@ -30,3 +30,5 @@ Seeds 1 and 2 of every outage scenario and both applications, 12 hosts at 1,000 
 - Behind a switch, a host that still hears its neighbour often blames its peers, and is then missing from the incident.
 - A component that is overloaded by the backlog after an interruption can be listed as `slow`.
 - A fault that blocks only UDP has no path evidence.
+- Grouping 600,000 symptoms (240 dead hosts for five minutes, `BenchmarkGroupOfAStorm`) takes 2.0 s on a busy machine. It took 12.7 s before each fault kept its span and an index of its callers.
+  Merging the symptoms of one blocked interval at their holder would remove most of them.

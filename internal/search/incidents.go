@@ -109,7 +109,7 @@ func isMissingAt(ranges []trace.Missing, host string, instant int64) bool {
 func (b *resultBuilder) addSymptoms(site *deployment.Deployment, symptoms []index.Symptom) {
 	b.deployment = site
 	for position := range symptoms {
-		named := incident.Symptom{Symptom: &symptoms[position]}
+		named := &incident.Symptom{Symptom: &symptoms[position]}
 		named.HostName = getEndpointName(site, deployment.UnknownComponent, named.Host)
 		named.WitnessName = getEndpointName(site, deployment.UnknownComponent, named.Witness)
 		if named.Component != deployment.UnknownComponent {

@@ -127,7 +127,7 @@ type resultBuilder struct {
 	missing    []timeline.Missing
 	scanned    []timeline.Range
 	extents    map[string]timeline.Range
-	symptoms   []incident.Symptom
+	symptoms   []*incident.Symptom
 	deployment *deployment.Deployment // of the last part
 }
 

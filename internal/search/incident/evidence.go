@@ -21,9 +21,9 @@ func (f *fault) listEvidence() (evidence []string) {
 	if f.category == refusalCategory {
 		return []string{fmt.Sprintf("its own failure messages are at least %d times as frequent as usual", unusualFactor)}
 	}
-	hosts := f.listHosts()
+	hosts := f.hosts
 	for sign := index.Abort; sign <= index.Disconnected; sign++ {
-		shown := slices.DeleteFunc(slices.Concat(f.symptoms, f.consequences), func(symptom Symptom) bool {
+		shown := slices.DeleteFunc(slices.Concat(f.symptoms, f.consequences), func(symptom *Symptom) bool {
 			return symptom.Sign != sign || getCategory(sign) != f.category || !slices.Contains(hosts, symptom.HostName)
 		})
 		if witnessCount := len(listNames(shown, getWitness)); witnessCount > 1 {
@@ -36,7 +36,7 @@ func (f *fault) listEvidence() (evidence []string) {
 }
 
 func (f *fault) classify(site Site) Kind {
-	switch span := f.getSpan(); {
+	switch span := f.span; {
 	case f.category == abortCategory:
 		return Refusing
 	case f.category == refusalCategory:
@@ -53,8 +53,8 @@ func (f *fault) classify(site Site) Kind {
 
 // hasRepliesMeanwhile reports whether the late replies of f arrive throughout it. Those of a stall arrive only at its end.
 func (f *fault) hasRepliesMeanwhile() bool {
-	span := f.getSpan()
-	return slices.ContainsFunc(f.symptoms, func(symptom Symptom) bool {
+	span := f.span
+	return slices.ContainsFunc(f.symptoms, func(symptom *Symptom) bool {
 		return symptom.OpenCount == 0 && symptom.RequestCount > 1 && symptom.End < (span.Start+span.End)/2
 	})
 }
@@ -65,7 +65,7 @@ func (f *fault) listComponents(site Site) []string {
 		return listNames(f.symptoms, getComponent)
 	}
 	components := []string{}
-	for _, host := range f.listHosts() {
+	for _, host := range f.hosts {
 		components = append(components, site.ListComponents(host)...)
 	}
 	slices.Sort(components)

@@ -45,16 +45,53 @@ func getCategory(sign index.Sign) category {
 	return silenceCategory
 }
 
-// fault is an uninterrupted series of symptoms of one category, in the order of their starts.
+// fault is an uninterrupted series of symptoms of one category.
 type fault struct {
 	category category
-	symptoms []Symptom
+	symptoms []*Symptom // in the order of their starts
 	// consequences are the other symptoms that it explains.
-	consequences []Symptom
+	consequences []*Symptom
+
+	// span, requestCount and hosts summarize symptoms. The maps cover consequences too.
+	span           timeline.Range
+	requestCount   int64
+	hosts          []string
+	byCaller       map[string][]*Symptom
+	hasBlockedFlow map[string]bool // by host
+}
+
+func newFault(category category) *fault {
+	return &fault{category: category, byCaller: map[string][]*Symptom{}, hasBlockedFlow: map[string]bool{}}
+}
+
+func (f *fault) addSymptom(symptom *Symptom) {
+	f.symptoms, f.span, f.requestCount = append(f.symptoms, symptom), f.span.Hull(getExtent(symptom)), f.requestCount+symptom.RequestCount
+	if position, found := slices.BinarySearch(f.hosts, symptom.HostName); !found && symptom.HostName != "" {
+		f.hosts = slices.Insert(f.hosts, position, symptom.HostName)
+	}
+	f.indexSymptom(symptom)
+}
+
+func (f *fault) addConsequences(symptoms ...*Symptom) {
+	f.consequences = append(f.consequences, symptoms...)
+	for _, symptom := range symptoms {
+		f.indexSymptom(symptom)
+	}
+}
+
+func (f *fault) indexSymptom(symptom *Symptom) {
+	for position, caller := range symptom.CallerNames {
+		if caller != "" && (position == 0 || caller != symptom.CallerNames[0]) {
+			f.byCaller[caller] = append(f.byCaller[caller], symptom)
+		}
+	}
+	if symptom.Sign.IsOfPath() {
+		f.hasBlockedFlow[symptom.HostName], f.hasBlockedFlow[symptom.WitnessName] = true, true
+	}
 }
 
 // getExtent returns the time from the start of symptom to the last instant at which it shows its fault.
-func getExtent(symptom Symptom) timeline.Range {
+func getExtent(symptom *Symptom) timeline.Range {
 	end := max(symptom.End, symptom.LastStart)
 	if symptom.OpenCount > 0 {
 		end = max(end, symptom.LastTime)
@@ -62,38 +99,25 @@ func getExtent(symptom Symptom) timeline.Range {
 	return timeline.Range{Start: symptom.Start, End: end + 1}
 }
 
-func (f *fault) getSpan() (span timeline.Range) {
-	for _, symptom := range f.symptoms {
-		span = span.Hull(getExtent(symptom))
-	}
-	return span
-}
-
-func (f *fault) listHosts() []string { return listNames(f.symptoms, getHost) }
-
 // isOpen reports whether a flow of f is still blocked, or a further symptom after windowEnd would continue it.
 func (f *fault) isOpen(windowEnd int64) bool {
 	last := f.symptoms[len(f.symptoms)-1]
 	isBlocked := last.OpenCount == last.RequestCount && last.Sign >= index.ZeroWindow && last.Sign != index.PendingHandshake
-	return isBlocked || f.getSpan().End+maxPause+spanTolerance > windowEnd
+	return isBlocked || f.span.End+maxPause+spanTolerance > windowEnd
 }
 
 // findFaults returns the faults of symptoms that are incidents. It accepts the strongest first, and each takes the symptoms that it explains.
-func findFaults(symptoms []Symptom) (accepted []*fault) {
+func findFaults(symptoms []*Symptom) (accepted []*fault) {
 	candidates := splitIntoFaults(symptoms)
 	slices.SortStableFunc(candidates, func(a, b *fault) int {
-		return cmp.Or(cmp.Compare(a.category, b.category), cmp.Compare(countRequests(b.symptoms), countRequests(a.symptoms)))
+		return cmp.Or(cmp.Compare(a.category, b.category), cmp.Compare(b.requestCount, a.requestCount))
 	})
-	type claim struct {
-		*fault
-		span timeline.Range
-	}
-	claims := map[string][]claim{} // by host
+	claims := map[string][]*fault{} // by host
 	for _, candidate := range candidates {
-		remaining := slices.DeleteFunc(candidate.symptoms, func(symptom Symptom) bool {
+		remaining := slices.DeleteFunc(candidate.symptoms, func(symptom *Symptom) bool {
 			for _, other := range slices.Concat(claims[symptom.HostName], claims[symptom.WitnessName]) {
-				if other.span.Overlaps(getExtent(symptom)) && other.explains(symptom) {
-					other.consequences = append(other.consequences, symptom)
+				if other.span.Widen(spanTolerance).Overlaps(getExtent(symptom)) && other.explains(symptom) {
+					other.addConsequences(symptom)
 					return true
 				}
 			}
@@ -102,7 +126,7 @@ func findFaults(symptoms []Symptom) (accepted []*fault) {
 		for _, part := range splitIntoFaults(remaining) {
 			if part.isIncident() {
 				host := part.symptoms[0].HostName
-				accepted, claims[host] = append(accepted, part), append(claims[host], claim{part, part.getSpan().Widen(spanTolerance)})
+				accepted, claims[host] = append(accepted, part), append(claims[host], part)
 			}
 		}
 	}
@@ -110,28 +134,28 @@ func findFaults(symptoms []Symptom) (accepted []*fault) {
 }
 
 // splitIntoFaults groups symptoms, which are in the order of their starts, by their suspect and at each pause.
-func splitIntoFaults(symptoms []Symptom) (faults []*fault) {
+func splitIntoFaults(symptoms []*Symptom) (faults []*fault) {
 	type faultKey struct {
 		category        category
 		host, component string
 	}
-	latest, ends := map[faultKey]*fault{}, map[faultKey]int64{}
+	latest := map[faultKey]*fault{}
 	for _, symptom := range symptoms {
 		key := faultKey{getCategory(symptom.Sign), symptom.HostName, symptom.ComponentName}
 		if key.host == "" && key.component == "" {
 			continue
 		}
-		if latest[key] == nil || symptom.Start > ends[key]+maxPause {
-			latest[key] = &fault{category: key.category}
+		if latest[key] == nil || symptom.Start > latest[key].span.End+maxPause {
+			latest[key] = newFault(key.category)
 			faults = append(faults, latest[key])
 		}
-		latest[key].symptoms, ends[key] = append(latest[key].symptoms, symptom), max(ends[key], getExtent(symptom).End)
+		latest[key].addSymptom(symptom)
 	}
 	return faults
 }
 
 // explains reports whether f accounts for a simultaneous symptom that involves its host.
-func (f *fault) explains(symptom Symptom) bool {
+func (f *fault) explains(symptom *Symptom) bool {
 	own := f.symptoms[0]
 	return f.category == pathCategory || symptom.HostName == own.HostName && (symptom.ComponentName == own.ComponentName ||
 		f.category == silenceCategory)
@@ -148,13 +172,13 @@ func (f *fault) isIncident() bool {
 	}
 	// A lost packet blocks one flow, so the flows to several hosts are evidence enough.
 	isShared := f.category == pathCategory && len(listNames(f.symptoms, getWitness)) > 1 && f.startsOnSeveralFlows()
-	return countRequests(f.symptoms) >= minRequestCount && (duration >= minDuration || isShared)
+	return f.requestCount >= minRequestCount && (duration >= minDuration || isShared)
 }
 
 // startsOnSeveralFlows reports whether the first symptoms of two witnesses overlap.
 func (f *fault) startsOnSeveralFlows() bool {
 	first := f.symptoms[0]
-	return slices.ContainsFunc(f.symptoms, func(other Symptom) bool {
+	return slices.ContainsFunc(f.symptoms, func(other *Symptom) bool {
 		return other.WitnessName != first.WitnessName && getExtent(other).Overlaps(getExtent(first))
 	})
 }
@@ -169,7 +193,7 @@ func absorbWaitingCallers(faults []*fault) []*fault {
 			continue
 		}
 		if cause := slices.IndexFunc(faults, func(other *fault) bool { return other != waiting && other.delays(waiting) }); cause >= 0 {
-			faults[cause].consequences = slices.Concat(faults[cause].consequences, waiting.symptoms, waiting.consequences)
+			faults[cause].addConsequences(slices.Concat(waiting.symptoms, waiting.consequences)...)
 			faults = slices.Delete(faults, position, position+1)
 			position = len(faults) // its callers are now those of the cause
 		}
@@ -181,41 +205,42 @@ func absorbWaitingCallers(faults []*fault) []*fault {
 // hung itself makes no calls.
 func (f *fault) delays(waiting *fault) bool {
 	const minCallShare = 4 // the inverse of the least number of such calls for each request that has failed in the queue
-	span, bounds, component := waiting.getSpan(), f.getSpan(), waiting.symptoms[0].ComponentName
+	span, bounds, component := waiting.span, f.span, waiting.symptoms[0].ComponentName
 	if component == "" || span.Start < bounds.Start-spanTolerance || span.End > bounds.End+2*maxPause {
 		return false
 	}
-	calls := slices.DeleteFunc(slices.Concat(f.symptoms, f.consequences), func(symptom Symptom) bool {
-		return !slices.Contains(symptom.CallerNames[:], component) || symptom.LastTime < span.Start || symptom.Example.Time > span.End
-	})
-	return minCallShare*countRequests(calls) >= countRequests(waiting.symptoms)
+	var callCount int64
+	for _, symptom := range f.byCaller[component] {
+		if symptom.LastTime >= span.Start && symptom.Example.Time <= span.End {
+			callCount += symptom.RequestCount
+		}
+	}
+	return minCallShare*callCount >= waiting.requestCount
 }
 
 // recursAs reports whether other is the same fault as f, soon before or after it.
 func (f *fault) recursAs(other *fault) bool {
 	a, b := f.symptoms[0], other.symptoms[0]
-	return a.HostName == b.HostName && a.ComponentName == b.ComponentName && f.getSpan().Widen(maxRecurrence).Overlaps(other.getSpan())
+	return a.HostName == b.HostName && a.ComponentName == b.ComponentName && f.span.Widen(maxRecurrence).Overlaps(other.span)
 }
 
 // startsWith reports whether the hosts of f and of other go silent together. Those behind one switch still reach each other.
 func (f *fault) startsWith(other *fault) bool {
 	difference := f.symptoms[0].Start - other.symptoms[0].Start
 	return f.category == pathCategory && max(difference, -difference) <= max(f.estimateOnsetError(), other.estimateOnsetError()) &&
-		!f.separatesFrom(other.listHosts()) && !other.separatesFrom(f.listHosts())
+		!f.separatesFrom(other.hosts) && !other.separatesFrom(f.hosts)
 }
 
 // separatesFrom reports whether a flow to one of hosts is blocked in f.
 func (f *fault) separatesFrom(hosts []string) bool {
-	return slices.ContainsFunc(slices.Concat(f.symptoms, f.consequences), func(symptom Symptom) bool {
-		return symptom.Sign.IsOfPath() && (slices.Contains(hosts, symptom.WitnessName) || slices.Contains(hosts, symptom.HostName))
-	})
+	return slices.ContainsFunc(hosts, func(host string) bool { return f.hasBlockedFlow[host] })
 }
 
 // estimateOnsetError returns how long after the true start of f its first request can have come.
 func (f *fault) estimateOnsetError() int64 {
 	const meanIntervalCount = 4 // a longer wait for a request has a probability of 2%
-	span := f.getSpan()
-	return min(minOnsetError+meanIntervalCount*(span.End-span.Start)/countRequests(f.symptoms), maxPause)
+	span := f.span
+	return min(minOnsetError+meanIntervalCount*(span.End-span.Start)/f.requestCount, maxPause)
 }
 
 // mergeFaults joins each fault with the first earlier one of its category for which areSame holds.
@@ -227,8 +252,12 @@ func mergeFaults(faults []*fault, areSame func(a, b *fault) bool) (merged []*fau
 			merged = append(merged, next)
 			continue
 		}
-		joined := merged[position]
-		joined.symptoms, joined.consequences = append(joined.symptoms, next.symptoms...), append(joined.consequences, next.consequences...)
+		for _, symptom := range next.symptoms {
+			merged[position].addSymptom(symptom)
+		}
+		merged[position].addConsequences(next.consequences...)
+	}
+	for _, joined := range merged {
 		slices.SortFunc(joined.symptoms, compareSymptoms)
 	}
 	return merged

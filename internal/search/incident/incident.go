@@ -100,7 +100,7 @@ type Site struct {
 }
 
 // Group returns the incidents of symptoms, in descending order of their failed requests. It reorders symptoms.
-func Group(symptoms []Symptom, site Site) []Incident {
+func Group(symptoms []*Symptom, site Site) []Incident {
 	slices.SortFunc(symptoms, compareSymptoms)
 	incidents := []Incident{}
 	for _, found := range findFaults(dropUsualRefusals(symptoms, site)) {
@@ -110,7 +110,7 @@ func Group(symptoms []Symptom, site Site) []Incident {
 	return incidents
 }
 
-func compareSymptoms(a, b Symptom) int {
+func compareSymptoms(a, b *Symptom) int {
 	if a.Start != b.Start {
 		return cmp.Compare(a.Start, b.Start)
 	}
@@ -120,7 +120,7 @@ func compareSymptoms(a, b Symptom) int {
 
 func describeFault(found *fault, site Site) Incident {
 	all := slices.Concat(found.symptoms, found.consequences)
-	hosts, span := found.listHosts(), found.getSpan()
+	hosts, span := found.hosts, found.span
 	described := Incident{
 		Kind: found.classify(site), Start: trace.Time(span.Start), FailedRequests: countRequests(all),
 		Components: found.listComponents(site), Evidence: found.listEvidence(), Examples: chooseExamples(found.symptoms),
@@ -131,9 +131,9 @@ func describeFault(found *fault, site Site) Incident {
 	if !found.isOpen(site.Window.End) {
 		described.End = new(trace.Time(span.End))
 	}
-	witnessing := slices.DeleteFunc(slices.Clone(all), func(symptom Symptom) bool { return getCategory(symptom.Sign) != found.category })
+	witnessing := slices.DeleteFunc(slices.Clone(all), func(symptom *Symptom) bool { return getCategory(symptom.Sign) != found.category })
 	total := countRequests(witnessing)
-	naming := slices.DeleteFunc(witnessing, func(symptom Symptom) bool { return !slices.Contains(hosts, symptom.HostName) })
+	naming := slices.DeleteFunc(witnessing, func(symptom *Symptom) bool { return !slices.Contains(hosts, symptom.HostName) })
 	described.Confidence = float64(1000*countRequests(naming)/(total+1)) / 1000
 	described.Spread = listSpread(all)
 	described.Shared = listSharedValues(all, described.FailedRequests)
@@ -145,10 +145,10 @@ func describeFault(found *fault, site Site) Incident {
 	return described
 }
 
-func listSpread(symptoms []Symptom) []Spread {
+func listSpread(symptoms []*Symptom) []Spread {
 	byClass := map[string]Spread{}
 	for _, symptom := range symptoms {
-		for _, class := range slices.Compact(symptom.CallerClasses[:]) {
+		for _, class := range slices.Compact(new(symptom.CallerClasses)[:]) {
 			if class == "" {
 				continue
 			}
@@ -162,14 +162,14 @@ func listSpread(symptoms []Symptom) []Spread {
 }
 
 // chooseExamples returns traces from within symptoms. The first and the last requests of a fault are the least typical.
-func chooseExamples(symptoms []Symptom) (examples []string) {
+func chooseExamples(symptoms []*Symptom) (examples []string) {
 	for position := range maxExamples {
 		examples = append(examples, symptoms[(position+1)*len(symptoms)/(maxExamples+1)].Example.String())
 	}
 	return slices.Compact(examples)
 }
 
-func listSharedValues(symptoms []Symptom, requestCount int64) (shared []SharedValue) {
+func listSharedValues(symptoms []*Symptom, requestCount int64) (shared []SharedValue) {
 	counts := map[index.FieldValue]int64{}
 	for _, symptom := range symptoms {
 		for _, value := range symptom.Values {
@@ -184,25 +184,23 @@ func listSharedValues(symptoms []Symptom, requestCount int64) (shared []SharedVa
 	return shared
 }
 
-func countRequests(symptoms []Symptom) (count int64) {
+func countRequests(symptoms []*Symptom) (count int64) {
 	for _, symptom := range symptoms {
 		count += symptom.RequestCount
 	}
 	return count
 }
 
-func getHost(symptom Symptom) string      { return symptom.HostName }
-func getWitness(symptom Symptom) string   { return symptom.WitnessName }
-func getComponent(symptom Symptom) string { return symptom.ComponentName }
+func getHost(symptom *Symptom) string      { return symptom.HostName }
+func getWitness(symptom *Symptom) string   { return symptom.WitnessName }
+func getComponent(symptom *Symptom) string { return symptom.ComponentName }
 
 // listNames returns the distinct known names that getName gives for symptoms, sorted.
-func listNames(symptoms []Symptom, getName func(Symptom) string) []string {
-	names := []string{}
+func listNames(symptoms []*Symptom, getName func(*Symptom) string) []string {
+	isListed := map[string]bool{}
 	for _, symptom := range symptoms {
-		if name := getName(symptom); name != "" {
-			names = append(names, name)
-		}
+		isListed[getName(symptom)] = true
 	}
-	slices.Sort(names)
-	return slices.Compact(names)
+	delete(isListed, "")
+	return append([]string{}, slices.Sorted(maps.Keys(isListed))...)
 }

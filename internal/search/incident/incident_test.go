@@ -20,10 +20,10 @@ const (
 )
 
 // makeSeries returns requestCount requests in each second of [first, end), which name component, or else host.
-func makeSeries(sign index.Sign, host, witness, component string, first, end, requestCount int64) (symptoms []Symptom) {
+func makeSeries(sign index.Sign, host, witness, component string, first, end, requestCount int64) (symptoms []*Symptom) {
 	for start := origin + first*second; start < origin+end*second; start += second {
 		last := start + second - 1
-		symptoms = append(symptoms, Symptom{
+		symptoms = append(symptoms, &Symptom{
 			Symptom: &index.Symptom{
 				Suspect: index.Suspect{Sign: sign}, RequestCount: requestCount, Start: start, End: last, LastStart: last, LastTime: last,
 				Example: stitch.Locator{Time: start}, Values: []index.FieldCount{{FieldValue: index.FieldValue{Name: "route", Value: "7"}, Count: requestCount - 1}},
@@ -34,7 +34,7 @@ func makeSeries(sign index.Sign, host, witness, component string, first, end, re
 	return symptoms
 }
 
-func groupMinute(symptoms []Symptom) []Incident {
+func groupMinute(symptoms []*Symptom) []Incident {
 	return Group(symptoms, Site{
 		Window:         timeline.Range{Start: origin, End: origin + 60*second},
 		IsUncaptured:   func(host string, _ timeline.Range) bool { return host == "dead" },
@@ -44,7 +44,7 @@ func groupMinute(symptoms []Symptom) []Incident {
 }
 
 func TestGroup(t *testing.T) {
-	var usual []Symptom
+	var usual []*Symptom
 	for instance := range int64(classSize) {
 		usual = append(usual, makeSeries(index.Refusal, "h", "", fmt.Sprint("c", instance), 0, 60, 5+4*instance)...)
 	}
@@ -53,7 +53,7 @@ func TestGroup(t *testing.T) {
 		waiting[position].CallerNames[0] = "caller"
 	}
 	for name, c := range map[string]struct {
-		symptoms []Symptom
+		symptoms []*Symptom
 		expected []string
 	}{
 		"usual refusals":       {usual, nil},
@@ -96,5 +96,24 @@ func TestGroup(t *testing.T) {
 		if again := groupMinute(shuffled); !reflect.DeepEqual(again, incidents) {
 			t.Errorf("%s: another order of the symptoms gives %+v, expected %+v", name, again, incidents)
 		}
+	}
+}
+
+// BenchmarkGroupOfAStorm has 240 dead hosts for five minutes, each with eight callers whose queues overflow.
+func BenchmarkGroupOfAStorm(b *testing.B) {
+	var symptoms []*Symptom
+	for host := range 240 {
+		for peer := range 8 {
+			witness := fmt.Sprint("w", (host+peer)%360)
+			blocked := makeSeries(index.Unacknowledged, fmt.Sprint("h", host), witness, "", int64(host%30), 300, 30)
+			for position := range blocked {
+				blocked[position].CallerNames[0] = witness + "-1"
+			}
+			symptoms = append(symptoms, blocked...)
+		}
+		symptoms = append(symptoms, makeSeries(index.NoReply, fmt.Sprint("w", host), "desk", fmt.Sprint("w", host, "-1"), 30, 300, 20)...)
+	}
+	for b.Loop() {
+		groupMinute(slices.Clone(symptoms))
 	}
 }

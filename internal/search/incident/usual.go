@@ -17,9 +17,9 @@ const (
 //
 // The usual number is the component's own in the quieter part of the window. If the window has no such part, it is the greatest
 // that any other component of the class has, so that a fault also shows in a cluster's first minute.
-func dropUsualRefusals(symptoms []Symptom, site Site) []Symptom {
+func dropUsualRefusals(symptoms []*Symptom, site Site) []*Symptom {
 	type component struct{ name, host, class string }
-	getKey := func(symptom Symptom) component {
+	getKey := func(symptom *Symptom) component {
 		return component{symptom.ComponentName, symptom.HostName, symptom.ClassName}
 	}
 	counts := map[component][]int64{}
@@ -44,7 +44,7 @@ func dropUsualRefusals(symptoms []Symptom, site Site) []Symptom {
 		}
 	}
 	const unlistedCount = index.MinRefusalCount * index.SymptomLength / index.BlockLength // the most that the index can omit
-	return slices.DeleteFunc(symptoms, func(symptom Symptom) bool {
+	return slices.DeleteFunc(symptoms, func(symptom *Symptom) bool {
 		return symptom.Sign == index.Refusal && symptom.RequestCount < unusualFactor*max(ownUsual[getKey(symptom)], unlistedCount)
 	})
 }
