@@ -74,7 +74,7 @@ func (s *replySearch) selectHole(searched timeline.Range, isFinal bool) (span ti
 	}
 	slices.SortStableFunc(holes, func(a, b Hole) int { return cmp.Compare(a.Span.End, b.Span.End) })
 	account := s.readAccount(timeline.TileAt(searched.End - 1))
-	account.hasMostlyStalls = account.countSurplusCalls(holes, s.call.ID.Flow.Transport) > 0
+	account.hasStall = account.countSurplusCalls(holes, s.call.ID.Flow.Transport) > 0
 	var rivals []wire.Ref // the other calls that are open at the current hole, in time order
 	for _, hole := range holes {
 		for len(account.openCalls) > 0 && account.openCalls[0].Time < hole.Span.End {
@@ -84,7 +84,7 @@ func (s *replySearch) selectHole(searched timeline.Range, isFinal bool) (span ti
 		if isCandidate(hole) {
 			if status := s.classifyHole(hole, &account, rivals, minCount, maxCount); status != Absent {
 				return span.Hull(hole.Span.Intersect(searched)), status
-			} else if span.IsEmpty() && s.call.ID.Flow.Transport == wire.TCP {
+			} else if span.IsEmpty() && (s.call.ID.Flow.Transport == wire.TCP || s.isBoundByRun) {
 				span = hole.Span.Intersect(searched)
 			}
 		}
@@ -100,9 +100,8 @@ func (s *replySearch) selectHole(searched timeline.Range, isFinal bool) (span ti
 // more probable.
 func (s *replySearch) classifyHole(hole Hole, account *account, rivals []wire.Ref, minCount, maxCount int) Status {
 	isPrompt := hole.Span.Start <= s.getPromptEnd()
-	earlierCount := countEarlierCalls(rivals, s.call.Time)
 	if s.isOrdered() {
-		if account.lastAnsweredTime > s.call.Time || isPrompt && earlierCount == 0 {
+		if account.lastAnsweredTime > s.call.Time {
 			return Missed
 		}
 		return ProbablyMissed
@@ -114,11 +113,9 @@ func (s *replySearch) classifyHole(hole Hole, account *account, rivals []wire.Re
 	switch {
 	case !isPrompt && s.call.ID.Flow.Transport == wire.TCP && minCount > min(maxCount, len(rivals)+1): // no replies to the open calls fill it
 		return Absent
-	case isPrompt && minCount > len(rivals) && minCount <= maxCount && account.hasOnlyReplies:
-		return Missed
 	case count > len(rivals) && (isPrompt || account.hasOnlyReplies):
 		return ProbablyMissed
-	case count > len(rivals)-earlierCount && !account.hasMostlyStalls:
+	case count > len(rivals)-countEarlierCalls(rivals, s.call.Time) && !account.hasStall:
 		return MissedOrLate
 	}
 	return Absent
@@ -129,7 +126,7 @@ type account struct {
 	openCalls                 []wire.Ref // those without a captured reply, in time order
 	smallestSize, largestSize int        // of the callee's messages; 0 without any
 	hasOnlyReplies            bool       // the callee sends nothing else
-	hasMostlyStalls           bool       // the holes have room for the replies to under half of the open calls
+	hasStall                  bool       // the holes lack room for the reply to some open call
 	lastAnsweredTime          int64      // of the latest call with a captured reply
 }
 
@@ -145,12 +142,17 @@ func (a *account) countMessages(hole Hole, transport wire.Transport) (minCount, 
 	return (hole.Length + a.largestSize - 1) / a.largestSize, max(1, hole.Length/a.smallestSize)
 }
 
-// countSurplusCalls returns by how many the calls that are open at holes, the sought one included, exceed twice their room.
+// countSurplusCalls returns by how many the captured calls that are open at holes, the sought one included, exceed their room.
 func (a *account) countSurplusCalls(holes []Hole, transport wire.Transport) int {
-	count := 1 + countEarlierCalls(a.openCalls, holes[len(holes)-1].Span.End)
+	count := 1
+	for _, call := range a.openCalls[:countEarlierCalls(a.openCalls, holes[len(holes)-1].Span.End)] {
+		if !IsDerived(call.ID) {
+			count++
+		}
+	}
 	for _, hole := range holes {
 		_, maxCount := a.countMessages(hole, transport)
-		count -= 2 * maxCount
+		count -= maxCount
 	}
 	return count
 }

@@ -20,7 +20,7 @@ const (
 	Absent
 	// Uncovered: the reply may lie in Lookup.Missing.
 	Uncovered
-	// Missed: the reply was sent, and every tap missed it.
+	// Missed: every tap missed the reply, and a captured byte or the order of the replies proves that it was sent.
 	Missed
 	// ProbablyMissed: a loss has room for the reply, but other messages can fill it too.
 	ProbablyMissed
@@ -68,10 +68,12 @@ type Source interface {
 // Ledger is the index of the calls of one host. It is not safe for concurrent use.
 type Ledger struct {
 	*Limits
-	source Source
-	host   deployment.HostIndex
-	pages  map[timeline.Tile]*Page
-	recent [4]struct { // by tile, modulo the length
+	// Witness may be nil. The connection of a call then decides alone.
+	Witness Witness
+	source  Source
+	host    deployment.HostIndex
+	pages   map[timeline.Tile]*Page
+	recent  [4]struct { // by tile, modulo the length
 		tile   timeline.Tile
 		events *Events
 	}

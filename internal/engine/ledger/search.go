@@ -38,10 +38,12 @@ type replySearch struct {
 	lost                   *wire.Event // the Lost reply that an observation has for the call, or nil
 	missing                []timeline.Missing
 	// closeTime is 0, or the time of a signal after which a reply is improbable but possible. See readSignals.
-	closeTime         int64
-	callerCloseTime   int64 // of the caller's FIN, or 0
-	hasUnfinishedBody bool  // see dissect.UnfinishedBody
-	err               error
+	closeTime                int64
+	callerCloseTime          int64 // of the caller's FIN, or 0
+	hasUnfinishedBody        bool  // see dissect.UnfinishedBody
+	hasReadRun, isBoundByRun bool  // see boundByRun
+	witnessMissing           []timeline.Missing
+	err                      error
 }
 
 func (s *replySearch) findReply() Lookup {
@@ -59,7 +61,7 @@ func (s *replySearch) findReply() Lookup {
 		lookup.MayBeHalfClosed = lookup.Reply.IsDiscarded && s.callerCloseTime != 0 && s.callerCloseTime <= s.getDueTime()
 		return lookup
 	}
-	lookup.Missing, lookup.MayBeIdleFeed = s.listMissing(lookup.Reply != nil), s.hasUnfinishedBody
+	lookup.Missing, lookup.MayBeIdleFeed = append(s.listMissing(lookup.Reply != nil), s.witnessMissing...), s.hasUnfinishedBody
 	if lookup.Status == Absent && len(lookup.Missing) > 0 {
 		lookup.Status = Uncovered
 	}
@@ -76,14 +78,14 @@ func (s *replySearch) getPromptEnd() int64 { return max(s.getDueTime(), s.call.T
 // the losses whenever the age of the call has grown by half, since the replies to other calls can leave a hole to this one.
 func (s *replySearch) readTiles() Lookup {
 	call, first := s.call, timeline.TileAt(s.call.Time)
-	nextCheck, nextIdleTile := timeline.TileAt(s.getPromptEnd()+SettleDelay), first
+	firstCheck := timeline.TileAt(s.getPromptEnd() + SettleDelay)
+	nextCheck, nextIdleTile := firstCheck, first
 	for tile := first; ; tile++ {
 		if reply := s.readTile(tile); reply != nil {
 			return newLookup(Found, reply)
 		}
-		isLast := tile >= timeline.TileAt(s.searched.End-1)
-		if call.IsConnectionAttempt() && s.lost == nil || tile < nextCheck && !isLast {
-			if isLast {
+		if call.IsConnectionAttempt() && s.lost == nil || tile < nextCheck && !s.isLastTile(tile) {
+			if s.isLastTile(tile) {
 				return newLookup(Absent, nil)
 			}
 			continue
@@ -93,12 +95,35 @@ func (s *replySearch) readTiles() Lookup {
 			s.addHoles(holes)
 			s.addDependency(missing, err)
 		}
-		if lookup := s.weighLosses(tile, isLast); isLast || lookup.Reply != nil {
-			s.searched.End = min(s.searched.End, tile.Range().End)
+		if lookup, isDecided := s.checkLosses(tile, tile == firstCheck); isDecided {
+			s.endSearchBy(tile.Range().End)
 			return lookup
 		}
 		nextCheck += (tile - first) / 2
 	}
+}
+
+func (s *replySearch) isLastTile(tile timeline.Tile) bool {
+	return tile >= timeline.TileAt(s.searched.End-1)
+}
+
+// checkLosses returns the result of the search if the tiles up to last decide it.
+func (s *replySearch) checkLosses(last timeline.Tile, isFirstCheck bool) (lookup Lookup, isDecided bool) {
+	if s.lost != nil && IsDerived(s.call.ID) { // no captured reply can name such a call
+		return newLookup(ProbablyMissed, s.lost), true
+	}
+	if !s.isLastTile(last) {
+		if lookup = s.weighLosses(last, false); lookup.Status == Missed {
+			return lookup, true
+		}
+		if s.boundByRun(last, isFirstCheck); isFirstCheck {
+			s.boundByDelivery(last)
+		}
+	}
+	if s.isLastTile(last) {
+		return s.weighLosses(last, true), true
+	}
+	return lookup, lookup.Reply != nil && !s.isBoundByRun
 }
 
 // readTile returns the captured reply if tile closes the call, and otherwise adds the facts of tile to s.
@@ -120,7 +145,7 @@ func (s *replySearch) readTile(tile timeline.Tile) *wire.Event {
 	s.addHoles(page.Holes)
 	s.readSignals(page.Signals)
 	if page.IsUncovered {
-		s.searched.End = min(s.searched.End, tile.Range().End)
+		s.endSearchBy(tile.Range().End)
 	}
 	return reply
 }
@@ -164,7 +189,7 @@ func (s *replySearch) readSignals(signals []Signal) {
 		case signal.Kind == dissect.Close && isFromCaller:
 			s.callerCloseTime = cmp.Or(s.callerCloseTime, signal.Time)
 		case signal.Kind == dissect.Reset, signal.Kind == dissect.Disconnect, signal.Kind == dissect.Close && (s.callerCloseTime == 0 || s.isOrdered()):
-			s.searched.End = min(s.searched.End, max(signal.Time, call.Time)+MaxClockStep)
+			s.endSearchBy(max(signal.Time, call.Time) + MaxClockStep)
 		case signal.Kind == dissect.Close || isRejected:
 			s.closeTime = cmp.Or(s.closeTime, signal.Time)
 		}

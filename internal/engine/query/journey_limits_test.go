@@ -111,7 +111,7 @@ func TestHoleWithMessagesOfSeveralSizesHoldsNoReplyThatComesLater(t *testing.T) 
 	inner.Send(end, Server, Message{Type: "Ok", CallID: 100}, BothTaps)
 	outer.Send(end+GatewayDelay, Server, Message{Type: "Ok", CallID: 100}, BothTaps)
 	answer := site.Explain(50*second, 59*second, selectTrain(100))
-	testutil.ExpectFailure(t, "5.2", func(t testing.TB) { checkAnswer(t, answer, "complete; PlanJourney 100 (GetTrain 100 (Ok), Ok)") })
+	checkAnswer(t, answer, "complete; PlanJourney 100 (GetTrain 100 (Ok), Ok)")
 }
 
 func TestInterruptionOfOverAMinuteIsNamedThroughout(t *testing.T) {

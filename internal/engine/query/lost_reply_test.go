@@ -7,6 +7,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/model"
 	. "kilntrace/internal/sim/journeytest"
 )
 
@@ -62,11 +63,7 @@ func TestLostReplyToAnotherCallProvesNoLoss(t *testing.T) {
 			journeys[100].ServiceTime = 10010 * millisecond
 			journeys[other].ServiceTime = time.Duration(120-other)*50*millisecond + 10*millisecond
 			journeys[other].Taps[1], journeys[other].Taps[2] = callTaps, NoTap
-			if other > 100 {
-				checkLiveAnswer(t, BinaryTCP, journeys, capturedReplyAnswer, "partial")
-			} else { // until the late reply, these are the captures of a stall of the other call
-				checkCandidates(t, checkLiveAnswer(t, BinaryTCP, journeys, lostReplyAnswer, "partial"), "GetTrain", trace.Answered, trace.Unanswered)
-			}
+			checkLiveAnswer(t, BinaryTCP, journeys, capturedReplyAnswer, "partial")
 		}
 	}
 }
@@ -121,8 +118,55 @@ func TestLargerLostReplyProvesNoSecondOne(t *testing.T) {
 }
 
 func TestLostEventProvesNoReply(t *testing.T) {
-	checkAnswer(t, explainSlowCallBesideALoss(t, 28, false), capturedReplyAnswer)
-	answer := explainSlowCallBesideALoss(t, 20, false)
-	checkAnswer(t, answer, lostReplyAnswer)
-	checkCandidates(t, answer, "GetTrain", trace.Answered, trace.Unanswered)
+	for _, length := range []int{20, 28} {
+		checkAnswer(t, explainSlowCallBesideALoss(t, length, false), capturedReplyAnswer)
+	}
+}
+
+// The client has no tap, so no run shows that it still waits beside the loss of a message that is as long as a reply.
+func TestReplyAfterTheEndOfItsSearchNamesItsCall(t *testing.T) {
+	site, outer, inner := newJourneySite(t, BinaryTCP, 2*millisecond)
+	journeys := listJourneys(300, 50*millisecond, 2*millisecond)
+	start := journeys[100].Time
+	AddJourneys(outer, inner, journeys[:100]...)
+	outer.Send(start, Client, Message{Type: "PlanJourney", CallID: 100, Train: 100}, BothTaps)
+	AddJourneys(outer, inner, journeys[101:120]...)
+	outer.Send(journeys[120].Time, Server, Message{Type: "Alarm"}, NoTap)
+	AddJourneys(outer, inner, journeys[121:]...)
+	outer.Send(start+16*second, Server, Message{Type: "Ok", CallID: 100}, BothTaps)
+	call := site.Explain(start, start+10*millisecond, selectTrain(100))
+	checkCandidates(t, call, "PlanJourney", trace.Answered, trace.Unanswered)
+	links := findStep(site.Explain(start+16*second, start+17*second, trace.Query{}), "Ok").Links
+	if len(links) != 1 || links[0].Relation != trace.RepliesTo || links[0].Target.Trace != call.Traces[0].ID || links[0].Target.Type != "PlanJourney" {
+		t.Errorf("the late reply has the links %+v, expected one to PlanJourney in trace %s", links, call.Traces[0].ID)
+	}
+}
+
+func setCallTimeouts(site *Site, timeout time.Duration) {
+	for _, rule := range site.Model.Rules {
+		for step := range model.WalkSteps(rule.Steps) {
+			if step.Operation == model.Call {
+				step.Timeout = int64(timeout)
+			}
+		}
+	}
+}
+
+func TestDatagramThatTheNetworkLostIsNotAwaitedBeyondItsTimeout(t *testing.T) {
+	site, outer, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
+	journeys := listJourneys(300, 50*millisecond, 2*millisecond)
+	start := journeys[100].Time
+	setCallTimeouts(site, 20*millisecond)
+	AddJourneys(outer, inner, journeys[:100]...)
+	outer.Send(start, Client, Message{Type: "PlanJourney", CallID: 100, Train: 100}, BothTaps)
+	inner.Send(start+GatewayDelay, Client, Message{Type: "GetTrain", CallID: 100, Train: 100}, SenderTap)
+	outer.Send(start+20*millisecond+2*GatewayDelay, Server, Message{Type: "ServerError", CallID: 100}, BothTaps)
+	AddJourneys(outer, inner, journeys[101:]...)
+	expected := DescribeAnswer(site.Explain(start, start+10*millisecond, selectTrain(100)))
+	site.RemoveRange(Gateway, start+6*second, 100*second, timeline.NotFlushed)
+	site.RemoveRange(Timetable, start+6*second, 100*second, timeline.NotFlushed)
+	answer := site.Explain(start, start+10*millisecond, selectTrain(100))
+	if checkAnswer(t, answer, expected); answer.Status != trace.Complete || findStep(answer, "GetTrain").Delivery != trace.NotDelivered {
+		t.Errorf("the answer is %q, expected a complete one with a call that was not delivered", expected)
+	}
 }

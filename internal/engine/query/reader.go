@@ -18,7 +18,8 @@ type hostReader struct {
 	observations map[timeline.Tile]*wire.Observation
 	solutions    map[timeline.Tile]*solvedTile
 	ledger       *ledger.Ledger
-	holeCount    int // of the session, when the reader was created
+	witness      ledger.Witness // nil for a callWitness
+	holeCount    int            // of the session, when the reader was created
 	// ignoresDecisions is set once stored decisions have turned out to be invalid. The reader then solves each tile.
 	ignoresDecisions bool
 	dependencies
@@ -96,6 +97,9 @@ func (r *hostReader) ListDelayedTiles(span timeline.Range) ([]timeline.Tile, err
 func (r *hostReader) getLedger() *ledger.Ledger {
 	if r.ledger == nil {
 		r.ledger = r.engine.observer.NewLedger(r.tileLoader, r.host)
+		if r.ledger.Witness = r.witness; r.witness == nil {
+			r.ledger.Witness = callWitness{r.tileLoader, r.host}
+		}
 	}
 	return r.ledger
 }

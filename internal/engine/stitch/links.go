@@ -86,6 +86,10 @@ func (s *Stitcher) ResolveLinks(ctx context.Context) ([]timeline.Missing, error)
 	if err != nil {
 		return nil, err
 	}
+	lateMissing, err := s.linkLateReplies(ctx)
+	if err != nil {
+		return nil, err
+	}
 	missing := make([][]timeline.Missing, len(searches))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentSearches)
@@ -97,7 +101,7 @@ func (s *Stitcher) ResolveLinks(ctx context.Context) ([]timeline.Missing, error)
 		})
 	}
 	err = group.Wait()
-	return slices.Concat(append(missing, sharedMissing)...), err
+	return slices.Concat(append(missing, sharedMissing, lateMissing)...), err
 }
 
 // addLinks runs the search, and returns the absent coverage on which it depends. No other search has the same failure.

@@ -69,6 +69,14 @@ func (t *Timeouts) getTimeout(caller deployment.ComponentIndex, typeIndex wire.T
 	return timeouts[typeIndex]
 }
 
+// GetLongestTimeout returns how long any component that can have sent call waits for its reply, or 0 if that has no known limit.
+func (t *Timeouts) GetLongestTimeout(call *wire.Event) int64 {
+	if limit := t.getTimeout(call.From, call.Type).longest; limit != noTimeout {
+		return limit
+	}
+	return 0
+}
+
 // MayBeLate reports whether reply is near or after the timeout of any component that can have sent call.
 func (t *Timeouts) MayBeLate(call, reply *wire.Event) bool {
 	limit := t.getTimeout(call.From, call.Type).shortest

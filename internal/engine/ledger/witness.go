@@ -1,0 +1,46 @@
+package ledger
+
+import (
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/model/wire"
+)
+
+// Witness shows what the connection of a call cannot: how long its reply is worth searching. It reads either host of the call, and
+// gives the ledgers of both the same result.
+type Witness interface {
+	// MeasureWait assumes that a loss holds the reply to call. It returns for how long the caller's run has then waited at most, which is
+	// the longest activation if it still waits. It returns 0 if the run does not show that.
+	MeasureWait(call *wire.Event) (int64, []timeline.Missing, error)
+	// FindUndeliveredTimeout returns the timeout of a datagram call that the tap of its callee lacks, or else 0.
+	FindUndeliveredTimeout(call *wire.Event) (int64, []timeline.Missing, error)
+}
+
+// boundByRun ends s.searched when the caller has stopped waiting, once a loss in the tiles up to last can hold the reply. The connection
+// alone cannot tell a lost reply from a stall beside the loss of another message.
+func (s *replySearch) boundByRun(last timeline.Tile, isFirstCheck bool) {
+	if s.Witness == nil || s.hasReadRun || s.lost == nil && len(s.holes) == 0 && (!isFirstCheck || s.weighLosses(last, true).Reply == nil) {
+		return
+	}
+	wait, missing, err := s.Witness.MeasureWait(s.call)
+	s.hasReadRun, s.isBoundByRun = true, wait > 0
+	s.witnessMissing = append(s.witnessMissing, missing...)
+	s.addDependency(nil, err)
+	if s.isBoundByRun {
+		s.endSearchBy(max(last.Range().End, s.call.Time+wait+MaxClockStep))
+	}
+}
+
+// boundByDelivery ends s.searched after the timeout of a datagram that the network has probably lost. last is the current tile.
+func (s *replySearch) boundByDelivery(last timeline.Tile) {
+	if s.Witness == nil || s.call.ID.Flow.Transport != wire.UDP || s.hasReadRun {
+		return
+	}
+	timeout, missing, err := s.Witness.FindUndeliveredTimeout(s.call)
+	s.witnessMissing = append(s.witnessMissing, missing...)
+	s.addDependency(nil, err)
+	if timeout > 0 {
+		s.endSearchBy(max(last.Range().End, s.call.Time+timeout+SettleDelay))
+	}
+}
+
+func (s *replySearch) endSearchBy(end int64) { s.searched.End = min(s.searched.End, end) }

@@ -1,0 +1,89 @@
+package query
+
+import (
+	"slices"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/ledger"
+	"kilntrace/internal/engine/stitch"
+	"kilntrace/internal/engine/verdict"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// callWitness implements ledger.Witness for the calls of host.
+type callWitness struct {
+	tileLoader
+	host deployment.HostIndex
+}
+
+// findEnd returns the caller's or the callee's event of call, and a new reader of that host. reader is nil if the host has no tap, and end
+// if its view lacks the call.
+func (w callWitness) findEnd(call *wire.Event, isCaller bool) (reader *hostReader, end *wire.Event, err error) {
+	if call.Outbound == isCaller {
+		return w.newHostReader(w.host), call, nil
+	} else if call.Peer < 0 || !w.engine.model.Deployment.Hosts[call.Peer].IsCaptured() {
+		return nil, nil, nil
+	}
+	probe, reader := stitch.NewProbe(call.Peer, call), w.newHostReader(call.Peer)
+	probe.Outbound, probe.Radius = isCaller, stitch.MaxSkew
+	if end, err = reader.findEvent(probe, false); end == nil && err == nil {
+		end, _, err = reader.findRetransmittedEvent(probe)
+	}
+	return reader, end, err
+}
+
+// MeasureWait implements ledger.Witness.
+func (w callWitness) MeasureWait(call *wire.Event) (int64, []timeline.Missing, error) {
+	reader, sent, err := w.findEnd(call, true)
+	if sent == nil || err != nil {
+		return 0, reader.listUnreadable(), err
+	}
+	missing := reader.listUnreadable()
+	reader.witness = assumedLoss{sent.Ref()}
+	match, err := reader.FindRun(w.ctx, stitch.NewProbe(reader.host, sent))
+	if match.Run == nil || err != nil {
+		return 0, missing, err
+	}
+	reader.missing = append(missing, match.Missing...)
+	return verdict.MeasureWait(match.Run, match.Step, w.engine.model.Parameters.MaxActivation), reader.listUnreadable(), nil
+}
+
+// FindUndeliveredTimeout implements ledger.Witness.
+func (w callWitness) FindUndeliveredTimeout(call *wire.Event) (int64, []timeline.Missing, error) {
+	timeout := w.engine.site.GetLongestTimeout(call)
+	if timeout == 0 {
+		return 0, nil, nil
+	}
+	reader, received, err := w.findEnd(call, false)
+	if reader == nil || received != nil && !received.DeliveryUnknown || received == nil && len(reader.missing) > 0 {
+		timeout = 0
+	}
+	return timeout, reader.listUnreadable(), err
+}
+
+// listUnreadable returns the ranges of r.missing that were captured. r may be nil.
+func (r *hostReader) listUnreadable() []timeline.Missing {
+	if r == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(r.missing), func(absent timeline.Missing) bool { return !absent.IsUnreadable() })
+}
+
+// assumedLoss is the ledger.Witness by which the first loss that can hold the reply to call does so. It knows nothing of other calls.
+type assumedLoss struct{ call wire.Ref }
+
+var _ ledger.Witness = assumedLoss{}
+
+// MeasureWait implements ledger.Witness.
+func (a assumedLoss) MeasureWait(call *wire.Event) (int64, []timeline.Missing, error) {
+	if call.Ref() == a.call {
+		return 1, nil, nil
+	}
+	return 0, nil, nil
+}
+
+// FindUndeliveredTimeout implements ledger.Witness.
+func (assumedLoss) FindUndeliveredTimeout(*wire.Event) (int64, []timeline.Missing, error) {
+	return 0, nil, nil
+}

@@ -1,0 +1,43 @@
+package verdict
+
+import (
+	"kilntrace/internal/engine/infer"
+	"kilntrace/internal/model/wire"
+)
+
+// MeasureWait returns for how long run has waited at most for the reply to its call at index: until its next message that depends on
+// that reply, or else until its own reply, or for maxActivation if it has sent none. It returns 0 if the run does not show that, or has
+// continued without the reply.
+func MeasureWait(run *infer.Run, index int, maxActivation int64) int64 {
+	call, reply := run.Steps[index].Event, findReply(run, index)
+	if run.Steps[index].TimedOut || reply == nil {
+		return 0
+	} else if reply.Origin != wire.Lost {
+		return max(reply.Time-call.Time, 1)
+	}
+	for _, step := range run.Steps {
+		if step.Event != nil && step.Event.Outbound && step.Rule != infer.UnmodeledRule && followsEvent(run, &step, reply) {
+			return max(step.Event.Time+step.Event.Uncertainty-call.Time, 1)
+		}
+	}
+	if trigger := run.Steps[0].Event; trigger == nil || trigger.Outbound || trigger.Kind != wire.KindCall {
+		return 0
+	}
+	switch own := findReply(run, 0); {
+	case own == nil:
+		return maxActivation
+	case own.Origin != wire.Lost && own.Time > reply.Time-reply.Uncertainty:
+		return max(own.Time-call.Time, 1)
+	}
+	return 0
+}
+
+// findReply returns the reply that run has for its call at index, or nil.
+func findReply(run *infer.Run, index int) *wire.Event {
+	for position := index + 1; position < len(run.Steps); position++ {
+		if step := &run.Steps[position]; step.Parent == index && step.Kind == wire.KindReply && step.Event != nil {
+			return step.Event
+		}
+	}
+	return nil
+}
