@@ -84,7 +84,7 @@ func (s *replySearch) selectHole(searched timeline.Range, isFinal bool) (span ti
 		if isCandidate(hole) {
 			if status := s.classifyHole(hole, &account, rivals, minCount, maxCount); status != Absent {
 				return span.Hull(hole.Span.Intersect(searched)), status
-			} else if span.IsEmpty() && (s.call.ID.Flow.Transport == wire.TCP || s.isBoundByRun) {
+			} else if span.IsEmpty() && (s.call.ID.Flow.Transport == wire.TCP || s.waitEnd != 0) {
 				span = hole.Span.Intersect(searched)
 			}
 		}

@@ -38,12 +38,13 @@ type replySearch struct {
 	lost                   *wire.Event // the Lost reply that an observation has for the call, or nil
 	missing                []timeline.Missing
 	// closeTime is 0, or the time of a signal after which a reply is improbable but possible. See readSignals.
-	closeTime                int64
-	callerCloseTime          int64 // of the caller's FIN, or 0
-	hasUnfinishedBody        bool  // see dissect.UnfinishedBody
-	hasReadRun, isBoundByRun bool  // see boundByRun
-	witnessMissing           []timeline.Missing
-	err                      error
+	closeTime         int64
+	callerCloseTime   int64 // of the caller's FIN, or 0
+	hasUnfinishedBody bool  // see dissect.UnfinishedBody
+	hasReadRun        bool
+	waitEnd           int64 // when the caller has stopped waiting at the latest, or 0; see boundByRun
+	witnessMissing    []timeline.Missing
+	err               error
 }
 
 func (s *replySearch) findReply() Lookup {
@@ -61,7 +62,7 @@ func (s *replySearch) findReply() Lookup {
 		lookup.MayBeHalfClosed = lookup.Reply.IsDiscarded && s.callerCloseTime != 0 && s.callerCloseTime <= s.getDueTime()
 		return lookup
 	}
-	lookup.Missing, lookup.MayBeIdleFeed = append(s.listMissing(lookup.Reply != nil), s.witnessMissing...), s.hasUnfinishedBody
+	lookup.Missing, lookup.MayBeIdleFeed = append(s.listMissing(s.isSettled(lookup)), s.witnessMissing...), s.hasUnfinishedBody
 	if lookup.Status == Absent && len(lookup.Missing) > 0 {
 		lookup.Status = Uncovered
 	}
@@ -112,18 +113,24 @@ func (s *replySearch) checkLosses(last timeline.Tile, isFirstCheck bool) (lookup
 	if s.lost != nil && IsDerived(s.call.ID) { // no captured reply can name such a call
 		return newLookup(ProbablyMissed, s.lost), true
 	}
-	if !s.isLastTile(last) {
-		if lookup = s.weighLosses(last, false); lookup.Status == Missed {
-			return lookup, true
-		}
-		if s.boundByRun(last, isFirstCheck); isFirstCheck {
-			s.boundByDelivery(last)
-		}
+	if lookup = s.weighLosses(last, s.isLastTile(last)); lookup.Status == Missed {
+		return lookup, true
+	}
+	if s.boundByRun(last, isFirstCheck); isFirstCheck {
+		s.boundByDelivery(last)
 	}
 	if s.isLastTile(last) {
 		return s.weighLosses(last, true), true
 	}
-	return lookup, lookup.Reply != nil && !s.isBoundByRun
+	return lookup, lookup.Reply != nil && s.waitEnd == 0
+}
+
+// isSettled reports whether lookup has a lost reply that later captures would not have changed.
+func (s *replySearch) isSettled(lookup Lookup) bool {
+	if lookup.Reply == nil || s.waitEnd == 0 {
+		return lookup.Status == Missed || lookup.Status == ProbablyMissed
+	}
+	return lookup.Status == Missed || s.waitEnd <= s.searched.End
 }
 
 // readTile returns the captured reply if tile closes the call, and otherwise adds the facts of tile to s.

@@ -22,11 +22,12 @@ func (s *replySearch) boundByRun(last timeline.Tile, isFirstCheck bool) {
 		return
 	}
 	wait, missing, err := s.Witness.MeasureWait(s.call)
-	s.hasReadRun, s.isBoundByRun = true, wait > 0
+	s.hasReadRun = true
 	s.witnessMissing = append(s.witnessMissing, missing...)
 	s.addDependency(nil, err)
-	if s.isBoundByRun {
-		s.endSearchBy(max(last.Range().End, s.call.Time+wait+MaxClockStep))
+	if wait > 0 {
+		s.waitEnd = s.call.Time + wait
+		s.endSearchBy(max(last.Range().End, s.waitEnd+MaxClockStep))
 	}
 }
 

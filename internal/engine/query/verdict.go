@@ -36,7 +36,7 @@ func (r *hostReader) addEndings(match *stitch.Match) error {
 		match.Endings = append(match.Endings, stitch.CallEnding{Step: index, Ending: lookup.Ending})
 		// After a timeout the run has continued, and the callee's run shows whether it is cut off.
 		mayNeverHaveArrived := call.Origin == wire.Recovered && !call.Outbound && call.ID.Flow.Transport == wire.UDP
-		if lookup.Status == ledger.Uncovered && !mayNeverHaveArrived && !step.TimedOut {
+		if !mayNeverHaveArrived && !step.TimedOut {
 			r.missing = append(r.missing, lookup.Missing...)
 		}
 	}
