@@ -21,7 +21,7 @@ func TestAccuracyTableAndPlot(t *testing.T) {
 	output := runKilnsim(t, append([]string{
 		"accuracy", "--scenarios", "full", "--applications", "signalling", "--plot", plotPath,
 	}, smallWorkload...)...)
-	requirePatterns(t, output, `\| full, signalling \| [1-9]\d* \| .* 100.00% \| 0 \|`)
+	requirePatterns(t, output, `\| complete \|`, `\| full, signalling \| [1-9]\d* \|( [^|]+ \|){4} 100.00% \|.* 0 \| [\d.]+ \|\n`)
 	var plot struct {
 		Points []struct{} `xml:"circle"`
 	}

@@ -27,24 +27,6 @@ type BlockLocator interface {
 	LoadBacklog(block wire.Block) (*Backlog, error)
 }
 
-// solveWithBlocks loads and solves the problem of a tile, and does so again if a symptom has led to a blocked flow.
-func (p *problem) solveWithBlocks(host deployment.HostIndex, tile timeline.Tile, observations Observations) (*scope, error) {
-	for mayBeBlocked := false; ; {
-		extent, err := p.loadScope(host, tile, observations, mayBeBlocked)
-		if err != nil {
-			return nil, err
-		}
-		p.exemptQueuedMessages()
-		p.solveAssignment(extent)
-		if extent.hasLoadedBlocks || !p.hasBlockSymptom() {
-			return extent, nil
-		}
-		if mayBeBlocked, err = extent.loadBlocks(); !mayBeBlocked || err != nil {
-			return extent, err
-		}
-	}
-}
-
 // exemptQueuedMessages lets the messages of a backlog stay without a run at no cost, since MatchBacklog finds their writers. Otherwise
 // the runs that are active at their transmission would take them.
 func (p *problem) exemptQueuedMessages() {

@@ -23,6 +23,14 @@ var (
 		lattice.Beam{Width: 64, OuterWidth: 16, Margin: 22 * logspace.Bit, Exhaustive: true},
 		lattice.Beam{Width: 10, OuterWidth: 4, Margin: 18 * logspace.Bit, Exhaustive: true},
 	}
+	probeBeams = beamPair{
+		lattice.Beam{Width: 16, OuterWidth: 8, Margin: 16 * logspace.Bit, AssumesWaits: true},
+		lattice.Beam{Width: 6, OuterWidth: 4, Margin: 13 * logspace.Bit, AssumesWaits: true},
+	}
+	waitBeams = beamPair{
+		lattice.Beam{Width: 32, OuterWidth: 16, Margin: 22 * logspace.Bit, Exhaustive: true, AssumesWaits: true},
+		lattice.Beam{Width: 10, OuterWidth: 4, Margin: 18 * logspace.Bit, Exhaustive: true, AssumesWaits: true},
+	}
 )
 
 // job is the building of one lattice.

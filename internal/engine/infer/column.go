@@ -3,9 +3,11 @@ package infer
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
+	"kilntrace/internal/engine/infer/delay"
 	"kilntrace/internal/engine/infer/entropy"
 	"kilntrace/internal/engine/infer/lattice"
 	"kilntrace/internal/engine/infer/program"
@@ -187,6 +189,16 @@ func (c *columnCoder) codeHeader(host deployment.HostIndex) {
 		for ends = c.codeComponents(ends); len(ends) >= 2; ends = ends[2:] {
 			variant.ExtraPeers = append(variant.ExtraPeers, program.Peer{From: ends[0], To: ends[1]})
 		}
+		variant.Stalls = codeList(c, variant.Stalls, func(stall *program.Stall) {
+			stall.Component = c.codeComponent(stall.Component)
+			stall.Bits = c.requireRange("stall score", c.CodeNumber(&c.models.header, stall.Bits), 0, math.MaxInt8)
+		})
+		codeWait := func(timeout *program.Wait) {
+			timeout.Caller = c.codeComponent(timeout.Caller)
+			timeout.Type = wire.TypeIndex(c.requireRange("type", c.CodeNumber(&c.models.header, int32(timeout.Type)), 0, len(c.library.Model.Types)))
+			timeout.Duration = delay.Ticks(c.requireRange("timeout", c.CodeNumber(&c.models.header, int32(timeout.Duration)), 1, int(delay.MaxTicks)+1))
+		}
+		variant.Timeouts, variant.MinTimeouts = codeList(c, variant.Timeouts, codeWait), codeList(c, variant.MinTimeouts, codeWait)
 		if c.IsDecoding() && c.err == nil {
 			c.host = c.library.LinkVariant(host, variant)
 		}
@@ -205,20 +217,26 @@ func (c *columnCoder) startRuns() {
 	c.triggers, c.handlers = c.triggers[:0], c.handlers[:0]
 }
 
-func (c *columnCoder) codeComponents(source []deployment.ComponentIndex) (result []deployment.ComponentIndex) {
+// codeList codes the length of source, and each element with codeElement.
+func codeList[T any](c *columnCoder, source []T, codeElement func(*T)) (result []T) {
 	count := c.CodeNumber(&c.models.header, int32(len(source)))
 	for index := 0; index < int(count) && c.err == nil; index++ {
-		var component int32
+		var element T
 		if !c.IsDecoding() {
-			component = int32(source[index])
+			element = source[index]
 		}
-		component = c.requireRange("component", c.CodeNumber(&c.models.header, component), 0, len(c.library.Model.Deployment.Components))
-		result = append(result, deployment.ComponentIndex(component))
-		if c.IsExhausted() {
-			c.err = errTruncated
-		}
+		codeElement(&element)
+		result = append(result, element)
 	}
 	return result
+}
+
+func (c *columnCoder) codeComponent(component deployment.ComponentIndex) deployment.ComponentIndex {
+	return deployment.ComponentIndex(c.requireRange("component", c.CodeNumber(&c.models.header, int32(component)), 0, len(c.library.Model.Deployment.Components)))
+}
+
+func (c *columnCoder) codeComponents(source []deployment.ComponentIndex) []deployment.ComponentIndex {
+	return codeList(c, source, func(component *deployment.ComponentIndex) { *component = c.codeComponent(*component) })
 }
 
 // indexEvents gives a decoder what an encoder has from the window.

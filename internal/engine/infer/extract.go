@@ -142,7 +142,7 @@ func (p *problem) appendMoves(moves []move, run int, path []int32) []move {
 	labels := p.labels[run]
 	for _, edge := range path {
 		label := labels[edge]
-		if label == nil {
+		if label == nil || label.Action == lattice.Stall {
 			continue
 		}
 		for index := label.Event; ; {
@@ -187,7 +187,7 @@ func (p *problem) findBurstOutcome(run int, label *lattice.Label, event *lattice
 	}
 	hasReply, runReply := event.Partner != assign.None, p.window.Events[p.roots[run].Event].Partner
 	if label.Outcome == program.Timeout &&
-		(!hasReply || p.window.MayLackReply(event) || runReply != assign.None && event.Partner > runReply) {
+		(!hasReply || p.window.MayLackReply(event) || p.window.Events[event.Partner].Time > label.Latest || runReply != assign.None && event.Partner > runReply) {
 		return program.Timeout // the reply was not delivered, or the call outlasts the run's reply
 	}
 	outcome := p.window.FindOutcome(event, label.Instruction, label.Latest)

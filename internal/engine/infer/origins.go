@@ -34,6 +34,8 @@ type originVote struct {
 	description     alternativeOrigin
 	// isGuess: only a path that the profile never took supports the origin, and no packet shows it.
 	isGuess bool
+	// maxConfidence is the most that is stated for it.
+	maxConfidence float32
 }
 
 // hashFailure returns a key that is not 0 for the edges on which the origin of a failure can depend.
@@ -132,9 +134,7 @@ func (e *estimate) countVotes(votes []originVote, failure, origin uint64) *origi
 	if e.isCut[e.run] && chosen.description.event == nil {
 		result.confidence = min(result.confidence, cutOriginConfidence)
 	}
-	if chosen.isGuess {
-		result.confidence = min(result.confidence, chosen.description.getGuessConfidence())
-	}
+	result.confidence = min(result.confidence, chosen.maxConfidence)
 	for index := range result.alternativeOrigins {
 		result.alternativeOrigins[index].confidence *= share
 	}
@@ -170,7 +170,12 @@ func (e *estimate) addVotes(votes []originVote, moves []move, probability float6
 		index := slices.IndexFunc(votes, func(vote originVote) bool { return vote.failure == next.failure && vote.origin == next.origin })
 		if index < 0 {
 			next.description = r.describeOrigin(origin, moves)
-			next.isGuess = r.isGuess(origin)
+			next.isGuess, next.maxConfidence = r.isGuess(origin), 1
+			if next.isGuess {
+				next.maxConfidence = next.description.getGuessConfidence()
+			} else if r.mayBeEnclosed(origin) {
+				next.maxConfidence = enclosedTimeoutConfidence
+			}
 			index = len(votes)
 			votes = append(votes, next)
 		}
@@ -230,6 +235,12 @@ func (r *replayer) isGuess(origin int) bool {
 		return instruction.Timeout == 0 && r.details[origin].reply != NoStep
 	}
 	return step.Failure && !instruction.IsProfiled
+}
+
+// mayBeEnclosed reports whether origin is a timeout that the model lacks, within a hidden call that may have expired in its place.
+func (r *replayer) mayBeEnclosed(origin int) bool {
+	step, call := &r.steps[origin], r.details[origin].instruction
+	return step.TimedOut && call != nil && (call.Timeout == 0 || call.IsTimeoutRevealed) && step.Parent > 0 && r.steps[step.Parent].Kind == wire.KindCall
 }
 
 func (r *replayer) describeOrigin(origin int, moves []move) alternativeOrigin {

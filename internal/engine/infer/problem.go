@@ -142,7 +142,7 @@ func (p *problem) resetForWindow(core, contested timeline.Range, duration int64)
 	start, end := p.window.FindRange(contested)
 	p.budget = baseBudget + budgetPerEvent*int(end-start)
 	p.wideningWork = 0
-	p.hasUnmodeled = !p.window.Host.Variant.IsZero()
+	p.hasUnmodeled = p.window.Host.Variant.IsRedeployed()
 	p.contestedRequests = p.contestedRequests[:0]
 	for _, index := range lattice.SelectIndexes(p.window.Requests, start, end) {
 		event, entry := &p.window.Events[index], &p.assignment.Events[index]

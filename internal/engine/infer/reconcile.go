@@ -24,11 +24,21 @@ func (a *assembly) reconcileParts() (partialRun, error) {
 	if err != nil {
 		return partialRun{}, err
 	}
-	parsed := a.solver.parseAgain(a.parts[0].host, a.members, hostContext{hostTiles, blocks}, a.parts[0].moves[0].program, wideBeams, delay.Congested)
+	host := a.mergeDisturbances()
+	parsed := a.solver.parseAgain(host, a.members, hostContext{hostTiles, blocks}, host.Programs[a.parts[0].moves[0].program.Index], waitBeams, delay.Congested)
 	if a.countMembers(&parsed) == len(a.members) && parsed.moves[len(parsed.moves)-1].action != lattice.Deviate {
 		return parsed, nil
 	}
 	return a.spliceParts(), nil
+}
+
+// mergeDisturbances returns the host of the first part, with the stalls and timeouts that any part has found.
+func (a *assembly) mergeDisturbances() *program.Host {
+	variant := a.parts[0].host.Variant
+	for _, next := range a.parts[1:] {
+		variant.Disturbance = variant.Merge(&next.host.Variant.Disturbance)
+	}
+	return a.solver.library.LinkVariant(a.host, variant)
 }
 
 // readTilesAfterReplies returns the events that follow each timely reply of a call whose timeout the run outlasts.
@@ -89,7 +99,9 @@ func (a *assembly) spliceParts() partialRun {
 		isSibling := func(m move) bool {
 			return m.action == lattice.Transmit && m.program.IsSameAs(member.program) && m.depth == member.depth
 		}
-		index := slices.IndexFunc(moves, func(m move) bool { return isSibling(m) && m.instruction == member.instruction && isForeign(m) })
+		index := slices.IndexFunc(moves, func(m move) bool {
+			return isSibling(m) && m.instruction.Index == member.instruction.Index && isForeign(m)
+		})
 		if index >= 0 {
 			moves[index] = member
 		} else if index := slices.IndexFunc(moves, isSibling); index >= 0 {

@@ -59,18 +59,23 @@ func ListVisibleTiles(tile timeline.Tile) []timeline.Tile {
 	return tiles
 }
 
-// loadScope reads the tiles that the problem of a tile needs, fills the window and lists the runs. Without mayBeBlocked, it
+// loadScope reads the tiles that the problem of a tile needs, fills the window and lists the runs. Without known.mayBeBlocked, it
 // searches for blocked flows only if a visible tile shows one.
-func (p *problem) loadScope(host deployment.HostIndex, tile timeline.Tile, observations Observations, mayBeBlocked bool) (*scope, error) {
+func (p *problem) loadScope(host deployment.HostIndex, tile timeline.Tile, observations Observations, known *outage) (*scope, error) {
 	library := p.solver.library
 	s, err := readVisibleTiles(library, host, tile, observations)
 	if err != nil {
 		return nil, err
 	}
-	if mayBeBlocked || s.hasVisibleBlock() {
+	if known.mayBeBlocked || s.hasVisibleBlock() {
 		if _, err := s.loadBlocks(); err != nil {
 			return nil, err
 		}
+	}
+	if !known.disturbance.IsZero() {
+		variant := s.host.Variant
+		variant.Disturbance = known.disturbance
+		s.host = library.LinkVariant(host, variant)
 	}
 	p.beginTiles(tile)
 	p.fillWindow(s)

@@ -9,8 +9,7 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
-// solveAssignment assigns the events with narrow lattices, adapts the delays to what it finds, and then searches
-// more widely for the runs that are left without a good explanation.
+// solveAssignment assigns the events with narrow lattices, and adapts the delays to what it finds.
 func (p *problem) solveAssignment(extent *scope) {
 	p.buildAll(narrowBeams)
 	p.addTimerRoots(extent)
@@ -38,7 +37,6 @@ func (p *problem) solveAssignment(extent *scope) {
 	p.addOrderEvidence()
 	p.assignEvents()
 	clear(p.widened)
-	p.widenSearch()
 }
 
 // addRuns adds to a solved problem the runs that events of its window can start, unless it has them.
@@ -76,7 +74,11 @@ func (p *problem) improveAssignment() {
 	p.assignment.Improve()
 }
 
+// widenSearch searches more widely for the runs that are left without a good explanation.
 func (p *problem) widenSearch() {
+	if p.solver.greedy {
+		return
+	}
 	if p.rebuildImplausible() {
 		p.improveAssignment()
 	}
@@ -84,6 +86,9 @@ func (p *problem) widenSearch() {
 		p.improveAssignment()
 	}
 	if p.repairDeviations() {
+		p.improveAssignment()
+	}
+	if p.rebuildWaitingRuns() {
 		p.improveAssignment()
 	}
 	p.eventRuns = p.eventRuns[:0]

@@ -83,7 +83,7 @@ func (p *problem) findSolution(host deployment.HostIndex, tile timeline.Tile, ob
 
 // solveTile solves a tile, and adds earlier runs if messages stay unexplained that they may have sent.
 func (p *problem) solveTile(host deployment.HostIndex, tile timeline.Tile, observations Observations) (*scope, error) {
-	extent, err := p.solveWithBlocks(host, tile, observations)
+	extent, err := p.solveWithOutage(host, tile, observations)
 	if err != nil {
 		return nil, err
 	}
@@ -114,6 +114,7 @@ func (p *problem) solveTile(host deployment.HostIndex, tile timeline.Tile, obser
 		p.fillWindow(extent)
 		p.listRoots(extent)
 		p.solveAssignment(extent)
+		p.widenSearch()
 	}
 	p.addQuietRuns(p.listUnexplained())
 	return extent, err

@@ -61,7 +61,7 @@ func TestRepliesPairAcrossTiles(t *testing.T) {
 	equalMessage := h.addEvent(240_600, movePoint, nil, 2)
 	equalReply := h.addEvent(260_000, moved, equalMessage)
 	p := h.solver.acquireProblem(1)
-	_, err := p.loadScope(0, timeline.TileAt(equalMessage.Time), h, false)
+	_, err := p.loadScope(0, timeline.TileAt(equalMessage.Time), h, &outage{})
 	testutil.NoError(t, err)
 	for _, pair := range [][2]*wire.Event{{events[0], events[3]}, {events[1], events[2]}, {equalMessage, equalReply}} {
 		call, reply := p.window.FindEvent(pair[0].Ref()), p.window.FindEvent(pair[1].Ref())

@@ -22,6 +22,18 @@ const (
 	// highFaultRateWideningFactor multiplies the budget of widening at a high fault rate, since those tiles are queried
 	// most.
 	highFaultRateWideningFactor = 4
+	// waitBudgetDivisor gives the share of one budget that the search for waits which the model lacks may add.
+	waitBudgetDivisor = 4
+	// maxStallProbes bounds the runs that are searched for a stalled component, and probeBudgetDivisor gives their share of one budget.
+	maxStallProbes     = 24
+	probeBudgetDivisor = 8
+	// stallIterations bounds the rounds in which the rates of stalls are fitted.
+	stallIterations = 12
+	// maxTimeoutSamples bounds the calls of a stream that are searched for a common wait, and maxTimeoutLookback their age.
+	maxTimeoutSamples  = 64
+	maxTimeoutLookback = int64(8 * time.Second)
+	// timeoutResolution is the number of steps in which a revealed timeout is stated, at least.
+	timeoutResolution = 1024
 	// failureBeamWidth replaces the width of a full beam for a run that fails or lies in a window with a high fault rate.
 	failureBeamWidth = 160
 	// maxLatticeWork bounds the work of one lattice.
@@ -122,6 +134,15 @@ const (
 
 // Priors. Source: judgement. They weigh events that no profile counts, and only their order of magnitude matters.
 const (
+	// A component is stalled if minStallCount of its activations, and minStallRate of all, need a stall. The fit starts from initialStallRate.
+	minStallCount    = 1.9
+	minStallRate     = 0.2
+	initialStallRate = 0.25
+	// minTimeoutSamples equal waits reveal a timeout, if chance gives them with less than maxChanceProbability.
+	minTimeoutSamples    = 3
+	maxChanceProbability = 1e-5
+	// maxSilentAttempts is the most attempts of one call that a caller is expected to make.
+	maxSilentAttempts = 4
 	// unmodeledRadius is the number of events after a trigger, and before its reply, among which a message without a
 	// rule lowers the confidence of a leaf run.
 	unmodeledRadius = 16
@@ -175,6 +196,10 @@ const (
 	minOvertakeDistance = 20 * delay.Microsecond
 	// maxAtomicSpread is the median time between the calls of a fanout up to which the tap does not show their order.
 	maxAtomicSpread = 30 * delay.Microsecond
+	// timeoutTolerance is the spread of the times from a call to the first message after its timeout, and reactionDelay the part of such
+	// a time that follows the timeout.
+	timeoutTolerance = int64(1500 * time.Microsecond)
+	reactionDelay    = int64(200 * time.Microsecond)
 	// receiveJitter is the error of the time at which an activation takes in a captured message.
 	receiveJitter = int64(10 * time.Microsecond)
 )
@@ -203,6 +228,8 @@ const (
 	// nor the profile shows, in a mined rule and in one from the static structure.
 	minedGuessConfidence  = 0.5
 	staticGuessConfidence = 0.995
+	// enclosedTimeoutConfidence is the most for a timeout that the model lacks, if a hidden call around it can have expired instead.
+	enclosedTimeoutConfidence = 0.8
 	// minAlternativeOriginProbability selects the alternative origins that a failure lists, if its confidence is below
 	// maxConfidenceWithAlternatives.
 	minAlternativeOriginProbability = 0.003

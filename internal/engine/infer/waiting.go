@@ -17,6 +17,8 @@ import (
 type waitSearch struct {
 	*scope
 	messages []*wire.Event
+	// hasRareKey holds, by message, the result of lattice.Window.HasRareKey.
+	hasRareKey []bool
 	// found holds, by message, the events of those runs.
 	found [][]*wire.Event
 	// replies holds those of the tiles that the search has passed.
@@ -25,7 +27,10 @@ type waitSearch struct {
 
 // addWaitingRuns adds to the scope the runs that can have waited until one of unexplained, and returns the events that start them.
 func (s *scope) addWaitingRuns(window *lattice.Window, unexplained []*wire.Event) (starts []*wire.Event, err error) {
-	search := waitSearch{s, unexplained, make([][]*wire.Event, len(unexplained)), map[wire.Ref]*wire.Event{}}
+	search := waitSearch{scope: s, messages: unexplained, found: make([][]*wire.Event, len(unexplained)), replies: map[wire.Ref]*wire.Event{}}
+	for _, message := range unexplained {
+		search.hasRareKey = append(search.hasRareKey, isSentRequest(message) && window.HasRareKey(window.FindEvent(message.Ref())))
+	}
 	if err := search.scanTiles(window); err != nil {
 		return nil, err
 	}
@@ -75,7 +80,7 @@ func (w *waitSearch) scanTiles(window *lattice.Window) error {
 	}
 	budget, limit := maxWaitScans, w.core.Start-min(w.library.Model.Parameters.MaxActivation, maxLookback)
 	for tile := timeline.TileAt(w.visible.End - 1); tile >= timeline.TileAt(limit); tile-- {
-		isContiguous := tile >= timeline.TileAt(first) || budget > 0 && w.lacksCandidate(window)
+		isContiguous := tile >= timeline.TileAt(first) || budget > 0 && w.lacksCandidate()
 		if !isContiguous {
 			if budget = 0; !slices.Contains(answered, tile) {
 				continue
@@ -93,9 +98,9 @@ func (w *waitSearch) scanTiles(window *lattice.Window) error {
 }
 
 // lacksCandidate reports whether a message for which a distant run is plausible has none yet. It must be a failure or have a rare key.
-func (w *waitSearch) lacksCandidate(window *lattice.Window) bool {
+func (w *waitSearch) lacksCandidate() bool {
 	for index, message := range w.messages {
-		if len(w.found[index]) == 0 && isSentRequest(message) && (message.Failure || window.HasRareKey(window.FindEvent(message.Ref()))) {
+		if len(w.found[index]) == 0 && isSentRequest(message) && (message.Failure || w.hasRareKey[index]) {
 			return true
 		}
 	}
@@ -118,8 +123,8 @@ func (w *waitSearch) scanEvents(events []wire.Event, isContiguous bool) (hasOpen
 			continue
 		}
 		hasOpenCall = hasOpenCall || event.Outbound && event.Kind == wire.KindCall && reply == nil
-		for position, message := range w.messages {
-			if len(w.found[position]) < maxCandidateRuns && w.canWaitUntil(event, reply, message) {
+		for position := range w.messages {
+			if len(w.found[position]) < maxCandidateRuns && w.canWaitUntil(event, reply, position) {
 				w.found[position] = append(w.found[position], event)
 			}
 		}
@@ -127,8 +132,9 @@ func (w *waitSearch) scanEvents(events []wire.Event, isContiguous bool) (hasOpen
 	return hasOpenCall
 }
 
-// canWaitUntil reports whether the run of event, a call or a trigger whose reply may be nil, can send message after a wait.
-func (w *waitSearch) canWaitUntil(event, reply, message *wire.Event) bool {
+// canWaitUntil reports whether the run of event, a call or a trigger whose reply may be nil, can send the message at index after a wait.
+func (w *waitSearch) canWaitUntil(event, reply *wire.Event, index int) bool {
+	message := w.messages[index]
 	switch {
 	case message.Kind == wire.KindReply:
 		return reply != nil && isSameEvent(reply, message)
@@ -138,7 +144,10 @@ func (w *waitSearch) canWaitUntil(event, reply, message *wire.Event) bool {
 		return event.Kind == wire.KindCall && w.host.MayHaveFailed(event, reply, message.Time) && mayShareRun(event, message)
 	}
 	handler := w.host.FindProgram(event.To, event.Type)
-	return handler != nil && (reply == nil || reply.Time >= message.Time) && !w.explained[event] && w.host.CanSend(handler, message) &&
+	if handler == nil || event.Kind == wire.KindEvent && !message.Failure && !w.hasRareKey[index] {
+		return false
+	}
+	return (reply == nil || reply.Time >= message.Time) && !w.explained[event] && w.host.CanSend(handler, message) &&
 		countSharedValues(message, event) > 0
 }
 

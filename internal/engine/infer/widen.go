@@ -14,37 +14,61 @@ import (
 // rebuildImplausible widens the lattices of the runs without a plausible path. It reports whether it replaced any.
 func (p *problem) rebuildImplausible() bool {
 	p.isSuspect = append(p.isSuspect[:0], make([]bool, len(p.roots))...)
-	return p.rebuildLattices(p.isSuspect)
+	return p.rebuildLattices(wideBeams, p.findWideningBudget())
 }
 
 // rebuildCandidateRuns is rebuildImplausible, and also widens the runs that were active shortly before an unexplained message.
 func (p *problem) rebuildCandidateRuns() bool {
+	p.markCandidateRuns(func(int32) bool { return true })
+	return p.rebuildLattices(wideBeams, p.findWideningBudget())
+}
+
+// rebuildWaitingRuns is rebuildCandidateRuns with the waits that the model lacks, for what the model has left unexplained.
+func (p *problem) rebuildWaitingRuns() bool {
+	clear(p.widened)
+	mayFollowWait := func(index int32) bool { return p.window.Events[index].IsFailure || p.window.HasRareKey(index) }
+	for _, run := range p.listWaitingRuns(p.markCandidateRuns(mayFollowWait)) {
+		p.isSuspect[run] = true
+	}
+	return p.rebuildLattices(waitBeams, p.budget/waitBudgetDivisor)
+}
+
+// markCandidateRuns returns the unexplained messages that have not been searched for yet, and sets p.isSuspect for the selected ones.
+func (p *problem) markCandidateRuns(isSelected func(event int32) bool) (unexplained []*wire.Event) {
 	p.isSuspect = append(p.isSuspect[:0], make([]bool, len(p.roots))...)
-	isSuspect := p.isSuspect
 	p.eventRuns = p.eventRuns[:0]
-	var unexplained []*wire.Event
 	for _, index := range p.coreRequests {
 		if p.isUnexplained(index) && !p.widened[index] {
 			p.widened[index], unexplained = true, append(unexplained, p.window.Events[index].Source)
+			if !isSelected(index) {
+				continue
+			}
 			for _, run := range p.listCandidateRuns(&p.window.Events[index]) {
-				isSuspect[run] = true
+				p.isSuspect[run] = true
 			}
 		}
 	}
-	for _, run := range p.listWaitingRuns(unexplained) {
-		isSuspect[run] = true
-	}
-	return p.rebuildLattices(isSuspect)
+	return unexplained
 }
 
-func (p *problem) rebuildLattices(isSuspect []bool) bool {
+// findWideningBudget returns the work that the next round of widening may use.
+func (p *problem) findWideningBudget() int {
+	budget := p.budget
+	if p.window.HasHighFaultRate() {
+		budget *= highFaultRateWideningFactor
+	}
+	return (budget - p.wideningWork) / maxOverrun
+}
+
+// rebuildLattices builds again the lattices of p.isSuspect, and of the implausible runs that have not been widened yet.
+func (p *problem) rebuildLattices(beams beamPair, budget int) bool {
 	p.jobs = p.jobs[:0]
 	for run, root := range p.roots {
-		isImplausible := p.isImplausible(run) && !p.widened[root.Event]
+		isImplausible := p.isImplausible(run) && !p.widened[root.Event] && (!beams.full.AssumesWaits || p.mayHaveWaited(run))
 		if isImplausible {
 			p.widened[root.Event] = true
 		}
-		if isImplausible || isSuspect[run] {
+		if isImplausible || p.isSuspect[run] {
 			p.roots[run].MayFail = isImplausible
 			p.jobs = append(p.jobs, job{run: run, preference: p.makePreference(run, isImplausible)})
 		}
@@ -52,23 +76,35 @@ func (p *problem) rebuildLattices(isSuspect []bool) bool {
 	if len(p.jobs) == 0 {
 		return false
 	}
-	budget := p.budget
-	if p.window.HasHighFaultRate() {
-		budget *= highFaultRateWideningFactor
-	}
-	p.wideningWork += p.buildLattices(wideBeams, (budget-p.wideningWork)/maxOverrun)
+	p.wideningWork += p.buildLattices(beams, budget)
 	rebuilt := false
 	for _, done := range p.jobs {
+		if beams.full.AssumesWaits && !p.isImprovement(&done) {
+			continue
+		}
 		if done.maxConfidence == unknownConfidence {
 			p.maxConfidences[done.run] = min(p.maxConfidences[done.run], approximateConfidence)
 		} else if p.assignment.Replace(done.run, done.lattice) {
 			p.labels[done.run] = done.labels
-			p.maxConfidences[done.run] = done.maxConfidence
+			if p.maxConfidences[done.run] = done.maxConfidence; beams.full.AssumesWaits {
+				p.maxConfidences[done.run] = min(done.maxConfidence, approximateConfidence) // a run that deviates from a stale rule may have its messages
+			}
 			rebuilt = true
 			p.isCut[done.run] = done.isCut
 		}
 	}
 	return rebuilt
+}
+
+// mayHaveWaited reports whether the reply of run leaves the time for a wait that the model lacks, or is a failure.
+func (p *problem) mayHaveWaited(run int) bool {
+	start, reply := p.window.Events[p.roots[run].Event].Source, p.findReply(p.roots[run].Event)
+	return reply == nil || start.Outbound || reply.Failure || reply.Time-start.Time >= minStall
+}
+
+// isImprovement reports whether the lattice of done has a better path than the present one of its run, through events that no other run has.
+func (p *problem) isImprovement(done *job) bool {
+	return done.maxConfidence != unknownConfidence && p.assignment.Improves(done.run, &done.lattice)
 }
 
 // makePreference guides a run toward its own events and unexplained ones. Unless mayTakeAny is set, it
@@ -96,7 +132,7 @@ func (p *problem) makePreference(run int, mayTakeAny bool) func(int32) logspace.
 func (p *problem) isImplausible(run int) bool {
 	return p.deviatesFromRule(run) || slices.ContainsFunc(p.assignment.Lattices[run].Path, func(edge int32) bool {
 		label := p.labels[run][edge]
-		return label != nil && label.TimingScore < extremeTimingScore && p.window.Events[label.Event].Time >= p.window.FocusStart
+		return label != nil && label.TimingScore < extremeTimingScore && label.Event != assign.None && p.window.Events[label.Event].Time >= p.window.FocusStart
 	})
 }
 

@@ -129,7 +129,7 @@ func TestBuildingLatticesStopsAtItsBudget(t *testing.T) {
 	const budget = 100_000
 	h := newFloodedHost(t, 400)
 	p := h.solver.acquireProblem(1)
-	if _, err := p.loadScope(0, timeline.TileAt(h.events[0].Time), h, false); err != nil {
+	if _, err := p.loadScope(0, timeline.TileAt(h.events[0].Time), h, &outage{}); err != nil {
 		t.Fatal(err)
 	}
 	p.resetBuilders()

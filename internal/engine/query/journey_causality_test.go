@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/packets/packet"
 	. "kilntrace/internal/sim/journeytest"
@@ -182,15 +181,9 @@ func countFalseTimeouts(t *testing.T, seed uint64) int {
 }
 
 func TestOwnFailureTakesNoSuccessfulCallOfAnEqualRequest(t *testing.T) {
-	for seed := range uint64(5) {
-		if timeoutCount := countFalseTimeouts(t, seed+1); timeoutCount > 0 {
-			t.Errorf("seed %d: %d timeouts, expected none", seed+1, timeoutCount)
+	for _, seed := range []uint64{1, 2, 3, 4, 5, 31} {
+		if timeoutCount := countFalseTimeouts(t, seed); timeoutCount > 0 {
+			t.Errorf("seed %d: %d timeouts, expected none", seed, timeoutCount)
 		}
 	}
-	timeoutCount := countFalseTimeouts(t, 31)
-	testutil.ExpectFailure(t, "assumed-timeout", func(t testing.TB) {
-		if timeoutCount > 0 {
-			t.Errorf("%d timeouts, expected none", timeoutCount)
-		}
-	})
 }

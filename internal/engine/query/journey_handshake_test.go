@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/engine/trace"
 	. "kilntrace/internal/sim/journeytest"
 )
@@ -84,5 +83,5 @@ func TestMissedFirstSYNWithALongTimeoutStaysInItsTrace(t *testing.T) {
 	inner.Send(writeTime+2*millisecond, Server, Message{Type: "Ok"}, BothTaps)
 	outer.Send(writeTime+2*millisecond+GatewayDelay, Server, Message{Type: "Ok"}, BothTaps)
 	answer := site.Explain(50*second, 60*second, trace.Query{})
-	testutil.ExpectFailure(t, "missed-syn", func(t testing.TB) { checkAnswer(t, answer, "complete; PlanJourney 1 (GetTrain 1 (Ok), Ok)") })
+	checkAnswer(t, answer, "complete; PlanJourney 1 (GetTrain 1 (Ok), Ok)")
 }

@@ -185,6 +185,35 @@ func (p *Problem) scoreOwnEdges(lattice *Lattice, owner int32) []logspace.Score 
 	})
 }
 
+// scoreFreeEdges is scoreEdges for paths that may use only the events of the run at index and those without an owner.
+func (p *Problem) scoreFreeEdges(index int, lattice *Lattice) []logspace.Score {
+	return p.scoreEdges(lattice, func(event *Event) logspace.Score {
+		if event.Owner != int32(index) && event.Owner != None {
+			return logspace.Impossible
+		}
+		return -event.Unexplained
+	})
+}
+
+func (p *Problem) findFreePath(index int, lattice *Lattice) []int32 {
+	return p.findBestPath(lattice, p.scoreFreeEdges(index, lattice))
+}
+
+// ComputeFreeMarginals returns the probability of each edge of a new lattice for the run at index, without the events of other runs.
+// The result is valid until the next call.
+func (p *Problem) ComputeFreeMarginals(index int, lattice *Lattice) []float64 {
+	scores := p.scoreFreeEdges(index, lattice)
+	p.runViterbi(lattice, scores)
+	marginals, _ := p.computeMarginals(lattice, scores)
+	return marginals
+}
+
+// Improves reports whether a new lattice for the run at index has a better path than the present one, without the events of other runs.
+func (p *Problem) Improves(index int, replacement *Lattice) bool {
+	old := &p.Lattices[index]
+	return p.scorePath(replacement, p.findFreePath(index, replacement)) > p.scorePath(old, old.Path)+logspace.Bit
+}
+
 // Replace substitutes a lattice by a new one for the same run, unless that explains the run's present
 // events worse, even with those that have no owner. It reports whether it did.
 func (p *Problem) Replace(index int, replacement Lattice) bool {
@@ -193,12 +222,7 @@ func (p *Problem) Replace(index int, replacement Lattice) bool {
 	minScore := p.scorePath(old, old.Path) - logspace.Bit
 	if p.scorePath(&replacement, replacement.Path) < minScore {
 		// A far better path through unexplained events may have displaced the present one.
-		replacement.Path = p.findBestPath(&replacement, p.scoreEdges(&replacement, func(event *Event) logspace.Score {
-			if event.Owner != int32(index) && event.Owner != None {
-				return logspace.Impossible
-			}
-			return -event.Unexplained
-		}))
+		replacement.Path = p.findFreePath(index, &replacement)
 	}
 	if p.scorePath(&replacement, replacement.Path) < minScore {
 		return false

@@ -12,6 +12,8 @@ import (
 // still collect events, and failed ones, which the run's reply may yet confirm, from the rest.
 func (b *Builder) findStratum(s *state) int {
 	switch {
+	case s.hasWaited:
+		return 9 + int(s.status)
 	case !b.mayFail:
 	case s.hasHiddenFailure:
 		return 6 + int(s.status)

@@ -30,6 +30,8 @@ const (
 	Omit
 	// Deviate ends a run that stops following its rule.
 	Deviate
+	// Stall delays Label.Instruction without a bound, at the price Label.TimingScore. It is no step of the run.
+	Stall
 )
 
 // Label describes an edge.
@@ -48,6 +50,8 @@ type Label struct {
 	Depth, Iteration uint8
 	// IsFault: the message is a failure reply of an activation that took in no failure.
 	IsFault bool
+	// HasUnusualCode: it is a failure on the wire with a field value that this path hardly gives.
+	HasUnusualCode bool
 	// TimingScore is the part of the edge's score that Timing contributes.
 	TimingScore logspace.Score
 	Timing      Timing
@@ -62,6 +66,8 @@ type Beam struct {
 	Margin     logspace.Score
 	// Exhaustive also tries delays in the far tail, and messages that were lost without evidence.
 	Exhaustive bool
+	// AssumesWaits also tries the timeouts, retries, queues and stalls that the model lacks and nothing else suggests.
+	AssumesWaits bool
 }
 
 // Root describes how a run starts.

@@ -339,28 +339,30 @@ func (b *Builder) mayDropReplies(label *Label) bool {
 }
 
 // consumeBurst takes a state, whose clock is the time of the leader, to the end of all calls of the burst.
-// It reports whether that is possible. With dropsReplies, each call whose reply may be undelivered times out, or each
-// overdue one if the model has no timeout.
+// It reports whether that is possible. With dropsReplies, each call whose reply may be undelivered times out.
 func (b *Builder) consumeBurst(s *state, label *Label, dropsReplies bool) bool {
 	end, call := s.clock, label.Instruction
-	assumesTimeouts := dropsReplies && call.Timeout == 0
-	first, limit := label.Event, assign.None
-	if last := b.Window.Events[first].lastAnswered; last != assign.None {
+	assumesTimeouts := call.Timeout == 0 && label.Latest != delay.MaxTicks
+	first, limit, hasExpired := label.Event, assign.None, false
+	if last := b.Window.Events[first].lastAnswered; last != assign.None && !assumesTimeouts {
 		first, limit = last, b.Window.Events[last].Next
 	}
 	for member := first; member != limit; member = b.Window.Events[member].Next {
 		event := &b.Window.Events[member]
 		outcome := b.Window.FindOutcome(event, call, label.Latest)
-		if dropsReplies && !assumesTimeouts && b.Window.MayLackReply(event) {
+		if dropsReplies && b.Window.MayLackReply(event) {
 			outcome = call.FindOutcome(program.Timeout)
 			label.Outcome = program.Timeout
 		}
 		switch {
+		case assumesTimeouts && (event.Partner == assign.None || b.Window.Events[event.Partner].Time > label.Latest):
+			b.expireWithin(s, call, &call.AssumedTimeouts[0], event.Time, label.Latest)
+			end = s.clock
+			hasExpired = true
 		case s.bounded && b.canAssumeTimeout(call, event) && (outcome == nil || outcome.Type != program.Timeout) &&
-			(event.Partner == assign.None || b.Window.Events[event.Partner].Time > b.deadline),
-			assumesTimeouts && b.mayHaveExpired(s, call, event):
+			(event.Partner == assign.None || b.Window.Events[event.Partner].Time > b.deadline):
 			b.assumeTimeout(s, call, event)
-			end, label.Outcome = s.clock, program.Timeout
+			end, label.Outcome, hasExpired = s.clock, program.Timeout, true
 		case event.Partner == assign.None && s.bounded && (outcome == nil || event.Time+call.Timeout-findTimeoutSlack(call) > b.deadline):
 			// The run continued, so the reply arrived and no tap shows it.
 			s.addScore(undetectedLossScore)
@@ -377,7 +379,7 @@ func (b *Builder) consumeBurst(s *state, label *Label, dropsReplies bool) bool {
 			s.clock = clock{{b.Trie.AfterInbound, reply.Time, reply.Uncertainty}}
 			b.consumeKnownReply(s, outcome, event, reply)
 		}
-		if s.clock[0].anchor > end[0].anchor {
+		if s.clock[0].anchor > end[0].anchor && !hasExpired {
 			end = s.clock
 		}
 	}

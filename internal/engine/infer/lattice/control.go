@@ -39,10 +39,8 @@ func (b *Builder) executeBlock(f *frame, block []program.Instruction, states []s
 
 func (b *Builder) executeInstruction(f *frame, instruction *program.Instruction, states []state) []state {
 	switch instruction.Operation {
-	case program.Call, program.Send:
-		return b.executeMessage(f, instruction, states)
-	case program.Reply:
-		return b.executeReply(f, instruction, states)
+	case program.Call, program.Send, program.Reply:
+		return b.executeWithStalls(f, instruction, states)
 	case program.Choice:
 		return b.executeChoice(f, instruction, states)
 	case program.Parallel:

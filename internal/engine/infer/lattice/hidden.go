@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"kilntrace/internal/engine/infer/assign"
+	"kilntrace/internal/engine/infer/delay"
 	"kilntrace/internal/engine/infer/logspace"
 	"kilntrace/internal/engine/infer/program"
 	"kilntrace/internal/model/deployment"
@@ -26,7 +27,6 @@ func (b *Builder) sendHidden(f *frame, instruction *program.Instruction, receive
 	callee.detached = f.detached || instruction.Operation == program.Send
 	mark := len(b.callers)
 	labelIndex := b.addLabel(&label)
-	states = b.addAbandoningStates(f, instruction, states)
 	for index := range states {
 		s := &states[index]
 		callee.detached = callee.detached || s.fork != 0 || s.replied
@@ -35,8 +35,16 @@ func (b *Builder) sendHidden(f *frame, instruction *program.Instruction, receive
 		b.advanceState(s, assign.None, labelIndex)
 		b.enterActivation(s, callee, mark)
 	}
-	refused, silent := b.refuseCall(instruction, states), b.suspendAbandoned(receiver, states)
-	states = b.concatenateStates(refused, b.concatenateStates(silent, b.executeBlock(callee, receiver.Body, states)))
+	refused := b.refuseCall(instruction, states)
+	states = b.concatenateStates(refused, b.executeBlock(callee, receiver.Body, states))
+	if b.mayAbandon(instruction) {
+		mark = len(b.callers)
+		for index := range len(states) {
+			if s := &states[index]; s.status == suspended && !s.replied {
+				states = b.appendAbandoningStates(states, *s, instruction, delay.MaxTicks, mark)
+			}
+		}
+	}
 	for index := range states {
 		s := &states[index]
 		label.Action = b.leaveActivation(s, callee)
@@ -69,14 +77,13 @@ func (b *Builder) refuseCall(call *program.Instruction, states []state) []state 
 func (b *Builder) enterActivation(s *state, callee *frame, mark int) {
 	call := callee.call
 	entered := registers{s.clock, variables{previous: program.NoMessage, forkFailure: program.NoMessage, failed: call.Failure}}
-	entered.bounded = s.bounded && call.Operation == program.Call && (call.Timeout == 0 || s.clock[0].anchor+call.Timeout > b.deadline)
+	entered.bounded = s.bounded && call.Operation == program.Call && (call.Timeout == 0 || s.clock[0].anchor+call.Timeout > b.deadline) &&
+		!(b.mayAbandon(call) && b.hasFailureReply())
 	entered.clock.addDelay(b.Window.Library.Transit)
 	copy(entered.slots[program.LocalSlots:], s.slots[program.LocalSlots:])
 	passFields(&s.registers, call.Bindings, &entered, callee.program.Bindings)
 	s.previous = call.Type
-	if s.abandonsCall {
-		b.abandonCall(s, call, &entered)
-	} else if call.Operation == program.Call && call.Timeout == 0 && call.FindOutcome(program.Aborted) == nil {
+	if call.Operation == program.Call && call.Timeout == 0 && call.FindOutcome(program.Aborted) == nil && !b.mayAbandon(call) {
 		s.clock = clock{} // the reply replaces it, so states that differ only here can merge
 	}
 	entered.caller = b.saveCaller(mark, &s.registers)
@@ -87,7 +94,7 @@ func (b *Builder) enterActivation(s *state, callee *frame, mark int) {
 func (b *Builder) leaveActivation(s *state, callee *frame) Action {
 	call, resumed := callee.call, b.callers[s.caller]
 	returnFields(&resumed, call.Bindings, &s.registers, callee.program.Bindings)
-	if call.Operation == program.Call && !s.replied && !s.isAbandoned {
+	if call.Operation == program.Call && !s.replied {
 		b.endUnansweredCall(s, call, &resumed)
 	}
 	s.registers = resumed
@@ -116,6 +123,9 @@ func (b *Builder) endUnansweredCall(s *state, call *program.Instruction, caller 
 	case timeout != nil && call.Timeout > 0:
 		caller.expireCall(call, timeout)
 	default:
+		if b.mayAbandon(call) && call.IsMined {
+			s.addScore(scoreEndurance(call, b.findWaitLimit(caller)-caller.clock.estimateTime()))
+		}
 		caller.clock, caller.status = s.clock, suspended
 	}
 }
@@ -170,10 +180,17 @@ func (b *Builder) replyHidden(f *frame, instruction *program.Instruction, states
 		} else {
 			b.advanceState(s, assign.None, faultIndex)
 		}
-		if s.isAbandoned {
-			continue
-		}
 		resumed := b.callers[s.caller]
+		if s.clock.isWaiting() && s.hasWaited {
+			// The suspended state stands for a reply after the timeout.
+			if start := s.clock[0].anchor - s.clock[0].uncertainty; f.call.Timeout > 0 && start < resumed.clock.estimateTime()+f.call.Timeout {
+				b.waitWithin(&s.registers, start, min(s.clock[0].anchor+s.clock[0].uncertainty, resumed.clock.estimateTime()+f.call.Timeout+resumed.clock[0].uncertainty))
+			}
+		}
+		if b.mayAbandon(f.call) && !s.clock.isWaiting() {
+			states = b.appendAbandoningStates(states, *s, f.call, s.clock.estimateTime(), mark)
+			s = &states[index]
+		}
 		if timeout != nil && f.call.Timeout > 0 && (b.mayFail || s.clock.canReach(resumed.clock.estimateTime()+f.call.Timeout)) {
 			lateProbability := float64(s.clock.computeSurvivalSince(&resumed.clock, f.conditions.At(s.clock[0].anchor), f.call.Timeout))
 			if logspace.Log(lateProbability) > -timeoutMargin {

@@ -184,5 +184,7 @@ func (r *registers) expireCall(call *program.Instruction, outcome *program.Outco
 			r.clock[index].uncertainty += timerUncertainty + call.Timeout/128
 		}
 	}
-	r.applyOutcome(outcome, true, r.clock.estimateTime())
+	if r.applyOutcome(outcome, true, r.clock.estimateTime()) {
+		r.assignUnknownFields(outcome.Bindings)
+	}
 }

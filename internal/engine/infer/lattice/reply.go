@@ -48,6 +48,7 @@ func (b *Builder) replyOnWire(f *frame, instruction *program.Instruction, states
 		}
 		label.TimingScore = found.timing
 		label.IsFault = instruction.Failure && !s.failed
+		label.HasUnusualCode = b.hasUnusualCode(s, instruction, reply)
 		s.addScore(found.score)
 		s.addBias(-excess)
 		s.assignFields(instruction.Bindings, b.Window.getTokens(&reply.Message))

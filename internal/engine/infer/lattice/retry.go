@@ -20,7 +20,7 @@ func IsRetry(iteration uint8) bool { return iteration >= retryIteration }
 
 // sendWithRetries is sendAttempt, repeated for the states in which the call has failed.
 func (b *Builder) sendWithRetries(f *frame, instruction *program.Instruction, states []state) []state {
-	if instruction.Operation != program.Call || !b.Beam.Exhaustive && !b.Window.faults.hasConnectionFailure {
+	if instruction.Operation != program.Call || !b.Beam.AssumesWaits && !b.Window.faults.hasConnectionFailure && !instruction.IsMined && !instruction.IsTimeoutRevealed {
 		return b.sendAttempt(f, instruction, states)
 	}
 	iteration, hadFailed := f.iteration, false
@@ -46,7 +46,7 @@ func (b *Builder) countAttempts(f *frame, call *program.Instruction) int {
 	switch targets := &f.program.Targets[call.Index]; {
 	case len(targets.Hidden) == 0 && (!call.FanoutAll || len(targets.Remote) == 1):
 		return maxAttempts
-	case b.Beam.Exhaustive && (targets.Stream >= 0 || program.ListStreams(targets.Hidden) != 0):
+	case (b.Beam.AssumesWaits || call.IsMined && b.mayStall()) && (targets.Stream >= 0 || program.ListStreams(targets.Hidden) != 0):
 		return 2
 	}
 	return 1
@@ -62,7 +62,7 @@ func (b *Builder) listRetryingStates(f *frame, call *program.Instruction, ended 
 	for index := range ended {
 		s := ended[index]
 		if s.status != running || s.hasHiddenFailure || !s.failed || hadFailed && !b.Window.Library.IsFailureOutcome(s.previous) ||
-			!b.Beam.Exhaustive && s.previous != program.Aborted {
+			!b.Beam.AssumesWaits && s.previous != program.Aborted && (s.previous != program.Timeout || !call.IsMined && !call.IsTimeoutRevealed) {
 			continue
 		}
 		s.failed, s.matchedCase, s.isRetrying, s.retriedEnd = hadFailed, 0, true, s.sentEnd
@@ -71,7 +71,7 @@ func (b *Builder) listRetryingStates(f *frame, call *program.Instruction, ended 
 		}
 		s.addScore(score)
 		retrying = append(retrying, s)
-		if start, end := s.clock.estimateTime(), b.findWaitLimit(&s.registers); b.Beam.Exhaustive && end > start && !s.clock.isWaiting() {
+		if start, end := s.clock.estimateTime(), b.findWaitLimit(&s.registers); b.Beam.AssumesWaits && end > start && !s.clock.isWaiting() {
 			b.waitWithin(&s.registers, start, end)
 			s.addScore(-logspace.Bit)
 			retrying = append(retrying, s)

@@ -61,7 +61,7 @@ func (b *Builder) scanStream(at *sendInstruction, s *state, normalizer logspace.
 	content := b.boundContentScore(at, s)
 	// Only an uncertain event before earliest can match, so those do not count toward maxScan.
 	end := findFirstCandidate(stream.candidates, earliest) + maxScan*len(at.targets.Remote)
-	if s.clock.isWaiting() && (s.hasAssumedTimeout || s.isDeferred || s.isRetrying) {
+	if s.clock.isWaiting() && (s.hasWaited || s.isDeferred || s.isRetrying) {
 		end = len(stream.candidates)
 	}
 	if s.isDeferred {

@@ -96,6 +96,7 @@ func (b *Builder) consumeMatch(at *sendInstruction, s *state, found *match, fork
 	if s.awaited == 0 {
 		label.Timing = s.clock.measureTiming(event)
 	}
+	label.HasUnusualCode = b.hasUnusualCode(s, instruction, event)
 	fields := b.Window.getTokens(&event.Message)
 	label.Association = s.findAssociation(at, event.To, fields)
 	if instruction.LeadsBranch && s.lead == 0 && event.Uncertainty == 0 && !b.Window.HasHighFaultRate() {

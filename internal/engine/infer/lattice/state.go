@@ -40,10 +40,9 @@ type variables struct {
 	bounded bool
 	// sentBurst: one edge has sent the current fanout to all its remote peers.
 	sentBurst bool
-	// isDeferred: the thread waits in a queue before its next message. abandonsCall: it will stop waiting for its next hidden call,
-	// whose callee then isAbandoned.
-	isDeferred, abandonsCall, isAbandoned bool
-	matchedCase                           int32 // 1 + the first case that the outcomes of the current call match; 0 is none
+	// isDeferred: the thread waits in a queue before its next message.
+	isDeferred  bool
+	matchedCase int32 // 1 + the first case that the outcomes of the current call match; 0 is none
 }
 
 // configuration is everything that the future of a run depends on. Equal configurations merge.
@@ -65,8 +64,10 @@ type state struct {
 	lastLabel int32
 	// hasHiddenFailure: the best path to the state has a hidden failure or timeout.
 	hasHiddenFailure bool
-	// hasAssumedTimeout: that path has a timeout that the model lacks.
-	hasAssumedTimeout bool
+	// hasAssumedTimeout: that path has a timeout that the model lacks. hasWaited: it has that or a stall.
+	hasAssumedTimeout, hasWaited bool
+	// stalledComponent is 1 + the Program.ComponentPosition of its latest stall; 0 is none.
+	stalledComponent int32
 	// isRetrying: its next message on the wire repeats a call. sentEnd is 1 + the highest event that a path to the state has sent, and
 	// retriedEnd was its value at the latest retry.
 	isRetrying          bool
@@ -109,6 +110,7 @@ func (s *state) mergePath(other *state) {
 	s.sentEnd, s.retriedEnd = max(s.sentEnd, other.sentEnd), max(s.retriedEnd, other.retriedEnd)
 	if other.score > s.score {
 		s.score, s.hasHiddenFailure, s.hasAssumedTimeout = other.score, other.hasHiddenFailure, other.hasAssumedTimeout
+		s.hasWaited, s.stalledComponent = other.hasWaited, other.stalledComponent
 	}
 }
 
@@ -129,7 +131,7 @@ func (r *registers) isSimilarTo(other *registers) bool {
 }
 
 // stratumCount is the number of groups of states that the beam prunes separately.
-const stratumCount = 9
+const stratumCount = 12
 
 var noScores = [stratumCount]logspace.Score(slices.Repeat([]logspace.Score{logspace.Impossible}, stratumCount))
 

@@ -87,11 +87,8 @@ func (b *Builder) scoreTimeout(at *sendInstruction, call, reply *Event) (timeout
 func (b *Builder) awaitBurst(f *frame, s *state, label *Label, result []state) []state {
 	leader, call := &b.Window.Events[label.Event], label.Instruction
 	label.Latest = delay.MaxTicks
-	for member := label.Event; member != assign.None && call.Timeout == 0 && !s.bounded; member = b.Window.Events[member].Next {
-		if event := &b.Window.Events[member]; event.Partner == assign.None && b.mayHaveExpired(s, call, event) {
-			result = b.addBurstSuccessor(result, new(*s), new(*label), true)
-			break
-		}
+	if call.Timeout == 0 {
+		result = b.addAssumedBurstTimeouts(s, label, result)
 	}
 	if leader.HasUniformOutcome() || call.Timeout == 0 || call.FindOutcome(program.Timeout) == nil {
 		return b.addBurstSuccessor(result, s, label, false)

@@ -88,12 +88,19 @@ const (
 	unknownJoinScore = -9 * logspace.Bit
 	// retryScore is the log probability that a failed call is repeated although its rule has no such step.
 	retryScore = -3 * logspace.Bit
-	// queueScore is that of a wait in a queue before a message, and hiddenStallScore that of a hidden callee that does not reply.
-	queueScore       = -8 * logspace.Bit
-	hiddenStallScore = -8 * logspace.Bit
-	// unstatedTimeoutScore is added to the latter if the structure states no timeout. toleratedTimeoutScore is added to a timeout that
+	// queueScore is that of a wait in a queue before a message.
+	queueScore = -8 * logspace.Bit
+	// UnconfirmedStallScore is that of a stall in a component that no other run shows stalled, and repeatedStallScore that of one more
+	// stall in the same run and component.
+	UnconfirmedStallScore = -10 * logspace.Bit
+	repeatedStallScore    = -1 * logspace.Bit
+	// unusualCodeScore is the log likelihood ratio of the fields of a failure below which they suggest another origin.
+	unusualCodeScore = -4 * logspace.Bit
+	// hiddenTimeoutScore is added to a timeout that the model lacks if its call is hidden.
+	hiddenTimeoutScore = -1 * logspace.Bit
+	// unstatedTimeoutScore is added to the former if the structure states none. toleratedTimeoutScore is added to a timeout that
 	// the model lacks if its run succeeds.
-	unstatedTimeoutScore  = -12 * logspace.Bit
+	unstatedTimeoutScore  = -10 * logspace.Bit
 	toleratedTimeoutScore = -8 * logspace.Bit
 	// repeatedAbortScore is the log probability that a hidden call is aborted in an activation that has failed before:
 	// a component that has gone down refuses the retry too.

@@ -5,6 +5,7 @@ import (
 
 	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/delay"
+	"kilntrace/internal/engine/infer/logspace"
 	"kilntrace/internal/engine/infer/program"
 	"kilntrace/internal/model/wire"
 )
@@ -37,7 +38,7 @@ func (b *Builder) hasFailureReply() bool {
 // canAssumeTimeout reports whether a timeout that the model lacks can have ended call before the run's reply.
 func (b *Builder) canAssumeTimeout(instruction *program.Instruction, call *Event) bool {
 	// Too many runs can fail at once for each to get an exhaustive search.
-	isSearched := b.Beam.Exhaustive || instruction.MayTimeOut && b.hasFailureReply()
+	isSearched := b.Beam.AssumesWaits || instruction.Timeout == 0 && (b.Beam.Exhaustive || b.hasFailureReply()) || instruction.IsMined && b.hasFailureReply()
 	if call.Partner != assign.None && b.Window.Events[call.Partner].Origin == wire.Recovered && !b.hasFailureReply() {
 		return false // only an estimated time suggests it
 	}
@@ -64,21 +65,28 @@ func (b *Builder) findLatestExpiry(s *state, call *Event) delay.Ticks {
 func (b *Builder) expireWithin(s *state, call *program.Instruction, outcome *program.Outcome, start, end delay.Ticks) {
 	b.waitWithin(&s.registers, start, end)
 	if !s.hasAssumedTimeout { // concurrent calls and retries usually have one timeout
-		s.addScore(call.ScoreAssumedTimeout(end - start))
+		s.addScore(logspace.Log(call.EstimateExpiry(end - start)))
 		if s.bounded && !b.hasFailureReply() {
 			s.addScore(toleratedTimeoutScore)
 		}
 	}
 	s.addScore(outcome.Score)
-	s.applyOutcome(outcome, true, end)
-	s.hasAssumedTimeout = true
+	if s.applyOutcome(outcome, true, s.clock[0].anchor) {
+		s.assignUnknownFields(outcome.Bindings)
+	}
+	s.hasAssumedTimeout, s.hasWaited = true, true
 }
 
 // mayHaveExpired reports whether a state can have stopped waiting for call, although the run's reply does not show that.
 func (b *Builder) mayHaveExpired(s *state, instruction *program.Instruction, call *Event) bool {
-	return (b.Beam.Exhaustive || b.mayFail && !s.bounded) && (instruction.Timeout == 0 || call.IsConnectionAttempt()) &&
+	return (b.Beam.AssumesWaits || b.mayFail && (instruction.IsMined || !s.bounded)) && (instruction.Timeout == 0 || call.IsConnectionAttempt()) &&
 		(call.Partner == assign.None || b.Window.Events[call.Partner].Origin == wire.Captured) &&
 		instruction.IsOverdue(b.findLatestExpiry(s, call)-call.Time)
+}
+
+// scoreEndurance returns the log probability that call has no timeout of at most wait that the model lacks.
+func scoreEndurance(call *program.Instruction, wait delay.Ticks) logspace.Score {
+	return logspace.Log(1 - call.EstimateExpiry(wait))
 }
 
 // addAssumedTimeouts appends the states in which the call of label has ended by a timeout that the model lacks.
@@ -93,50 +101,59 @@ func (b *Builder) addAssumedTimeouts(s *state, label Label, result []state) []st
 	return result
 }
 
-// addAbandoningStates appends to states, which are about to make a hidden call, those that will stop waiting for it after a timeout
-// that the model lacks. Only a failure on the wire can show that.
-func (b *Builder) addAbandoningStates(f *frame, call *program.Instruction, states []state) []state {
-	if !b.mayFail || call.Operation != program.Call || call.Timeout > 0 || !f.program.Mined && call.FindOutcome(program.Aborted) != nil {
+// addAssumedBurstTimeouts is addAssumedTimeouts for the burst of label. Each overdue call yields the state in which it is the first too late.
+// s becomes the state without a timeout.
+func (b *Builder) addAssumedBurstTimeouts(s *state, label *Label, result []state) []state {
+	hasUnanswered, longestWait := false, delay.Ticks(0)
+	for member := label.Event; member != assign.None; member = b.Window.Events[member].Next {
+		call := &b.Window.Events[member]
+		end := b.findLatestExpiry(s, call)
+		isOutlasting := end == b.findWaitLimit(&s.registers)
+		if !b.mayHaveExpired(s, label.Instruction, call) || isOutlasting && (hasUnanswered || s.bounded) {
+			continue // consumeBurst ends a call that outlasts the run's reply
+		}
+		hasUnanswered, longestWait = hasUnanswered || isOutlasting, max(longestWait, end-call.Time)
+		expired, expiredLabel := *s, *label
+		expiredLabel.Latest, expiredLabel.Outcome = end-1, program.Timeout
+		result = b.addBurstSuccessor(result, &expired, &expiredLabel, false)
+	}
+	if longestWait > 0 {
+		s.addScore(scoreEndurance(label.Instruction, longestWait))
+	}
+	return result
+}
+
+// mayAbandon reports whether a timeout that the model lacks can end call, a hidden one. Only a failure on the wire can show that.
+func (b *Builder) mayAbandon(call *program.Instruction) bool {
+	return call.Operation == program.Call && call.Timeout == 0 && b.mayFail && b.mayStall() && (call.IsMined || b.Beam.AssumesWaits)
+}
+
+// appendAbandoningStates appends to states those in which caller has stopped waiting for its hidden call before the time end.
+// callee is the state of the activation that serves it.
+func (b *Builder) appendAbandoningStates(states []state, callee state, call *program.Instruction, end delay.Ticks, mark int) []state {
+	caller := b.callers[callee.caller]
+	start, end := caller.clock.estimateTime(), min(end, b.findWaitLimit(&caller))
+	if !b.mayAbandon(call) || !call.IsOverdue(end-start) && callee.awaited == 0 {
 		return states
 	}
-	for index := range len(states) {
-		s := &states[index]
-		if s.awaited == 0 && (!s.bounded || b.hasFailureReply()) && call.IsOverdue(b.findWaitLimit(&s.registers)-s.clock.estimateTime()) {
-			states = appendState(states, s)
-			s = &states[len(states)-1]
-			s.abandonsCall = true
-			if s.addScore(hiddenStallScore); !f.program.Mined {
-				s.addScore(unstatedTimeoutScore)
-			}
+	for index := range call.AssumedTimeouts {
+		expired := callee
+		expired.registers = caller
+		b.expireWithin(&expired, call, &call.AssumedTimeouts[index], start, end)
+		if expired.addScore(hiddenTimeoutScore); !call.IsMined {
+			expired.addScore(unstatedTimeoutScore)
 		}
+		resumed := b.saveCaller(mark, &expired.registers)
+		expired.registers, expired.hasHiddenFailure = callee.registers, true
+		expired.caller, expired.replied = resumed, true
+		states = appendState(states, &expired)
 	}
 	return states
 }
 
-// abandonCall ends the hidden call of a state with abandonsCall. Nothing waits for callee any more.
-func (b *Builder) abandonCall(s *state, call *program.Instruction, callee *registers) {
-	b.expireWithin(s, call, &call.AssumedTimeouts[0], s.clock.estimateTime(), b.findWaitLimit(&s.registers))
-	s.abandonsCall, s.hasHiddenFailure = false, true
-	callee.isAbandoned, callee.bounded = true, false
-}
-
-// suspendAbandoned returns copies of the states, just entered into callee, in which that stays silent beyond the horizon.
-func (b *Builder) suspendAbandoned(callee *program.Program, states []state) (silent []state) {
-	for index := range states {
-		if states[index].isAbandoned && callee.Summary.Streams != 0 {
-			if silent == nil {
-				silent = b.allocateStates()
-			}
-			silent = appendState(silent, &states[index])
-			silent[len(silent)-1].status = suspended
-		}
-	}
-	return silent
-}
-
 // addDeferredStates appends to states those that wait in a queue before they send at. Only an equal key can join such a message.
 func (b *Builder) addDeferredStates(at *sendInstruction, states []state) []state {
-	if !b.Beam.Exhaustive {
+	if !b.Beam.AssumesWaits || !b.Beam.Exhaustive {
 		return states
 	}
 	for index := range len(states) {

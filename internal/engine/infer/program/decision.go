@@ -21,6 +21,8 @@ type decision struct {
 type decisionTable struct {
 	contexts []decision
 	fallback []logspace.Score
+	// afterTimeout, unless nil, replaces fallback after a timeout.
+	afterTimeout []logspace.Score
 }
 
 // listContexts returns the contexts from the first one of iteration on.
@@ -42,6 +44,9 @@ func (i *Instruction) ScoreBranches(failed bool, previous wire.TypeIndex, iterat
 		if context.previous == previous && context.iteration == iteration {
 			return context.scores
 		}
+	}
+	if previous == Timeout && table.afterTimeout != nil {
+		return table.afterTimeout
 	}
 	return table.fallback
 }
@@ -125,6 +130,14 @@ func (l *Library) compileDecisions(handler *Handler, step *model.Step, instructi
 		}
 		table := &instruction.decisions[state]
 		table.fallback = convertToScores(shared, floors)
+		if handler.Mined && state == hasJustFailed {
+			// A handler need not treat a timeout like the failure replies of its profile.
+			mixed := make([]float64, len(prior))
+			for branch := range mixed {
+				mixed[branch] = (shared[branch] + prior[branch]) / 2
+			}
+			table.afterTimeout = convertToScores(mixed, floors)
+		}
 		if l.Disabled[BranchContext] {
 			continue
 		}

@@ -66,7 +66,8 @@ func (l *Library) linkHost(hostIndex deployment.HostIndex, variant Variant) *Hos
 	}
 	for position, component := range host.Components {
 		for _, handler := range l.handlers[site.Components[component].Class] {
-			program := &Program{Handler: handler, Component: component, Index: len(host.Programs), ComponentPosition: position}
+			program := &Program{Handler: variant.applyTimeouts(handler, component), Component: component, Index: len(host.Programs), ComponentPosition: position}
+			program.StallScore = variant.findStallScore(component)
 			traits := host.GetTraits(handler.Trigger)
 			host.Programs, traits.Programs = append(host.Programs, program), append(traits.Programs, program)
 		}

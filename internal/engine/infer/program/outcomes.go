@@ -50,15 +50,21 @@ func (l *Library) compileOutcomes(handler *Handler, step *model.Step, call *Inst
 		call.Outcomes = append(call.Outcomes, compiled)
 		handler.hasUnhandledFailure = handler.hasUnhandledFailure || compiled.Failure && compiled.Case < 0
 	}
-	call.IsHTTP = l.isHTTPType(call.Type)
+	call.IsMined = handler.Mined
 	call.InstanceFields = l.listInstanceFields(call.Type, step.Fields)
 	call.hasOnlyFailed = total > 1 && !slices.ContainsFunc(step.Outcomes, func(outcome model.Outcome) bool {
 		return outcome.Count > 0 && !l.IsFailureOutcome(l.findType(outcome.Reply))
 	})
 	call.Aborts = listAborts(call)
 	call.MayTimeOut = handler.Mined || step.Timeout == 0
+	var failureBindings []Binding // a timeout gives their variables a value that the profile lacks
+	for _, outcome := range call.Outcomes {
+		if outcome.Failure {
+			failureBindings = append(failureBindings, outcome.Bindings...)
+		}
+	}
 	for _, abort := range call.Aborts {
-		abort.Type = Timeout
+		abort.Type, abort.Bindings = Timeout, failureBindings
 		call.AssumedTimeouts = append(call.AssumedTimeouts, abort)
 	}
 }

@@ -65,12 +65,14 @@ type Instruction struct {
 	// IsReaction: the message is a failure in a branch that seems to be taken only after another failure.
 	IsReaction bool
 	IsProfiled bool // the profile has the message
-	IsHTTP     bool // it is a call of the http1 codec
-	Index      int  // into Handler.Messages
-	Name       string
-	Type       wire.TypeIndex
-	Class      string
-	Delay      *delay.Delay
+	IsMined    bool // as Handler.Mined
+	// IsTimeoutRevealed: Timeout is one of Disturbance.Timeouts.
+	IsTimeoutRevealed bool
+	Index             int // into Handler.Messages
+	Name              string
+	Type              wire.TypeIndex
+	Class             string
+	Delay             *delay.Delay
 	// StartGap, on the first message of a parallel branch, runs from the first message of the branch before, which has
 	// LeadsBranch set.
 	StartGap    *delay.Delay
@@ -108,6 +110,7 @@ type Instruction struct {
 	LikelyIterations, UsualIterations int
 	decisions                         [failureStates]decisionTable
 	library                           *Library
+	minTimeout                        delay.Ticks // of Disturbance.MinTimeouts
 	// endIndex is the Index of the first message after a call and its cases.
 	endIndex int
 	// threads lists the branches of Parallel instructions that enclose a message, outermost first.
@@ -205,6 +208,8 @@ type Program struct {
 	Summary Summary
 	// Silences holds the typical time from the trigger to the first wire message of the component, and of the host.
 	Silences [2]delay.Ticks
+	// StallScore is the Stall.Score of the component, or logspace.Impossible.
+	StallScore logspace.Score
 }
 
 // Targets lists the components to which an instruction can send.

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"kilntrace/internal/model"
-	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
 )
 
@@ -72,11 +71,4 @@ func (l *Library) listInstanceFields(messageType wire.TypeIndex, bindings []mode
 		}
 	}
 	return fields
-}
-
-func (l *Library) isHTTPType(messageType wire.TypeIndex) bool {
-	return l.Model.Protocol != nil && slices.ContainsFunc(l.Model.Protocol.Protocols, func(described protocol.Protocol) bool {
-		return described.Codec == protocol.HTTP1 &&
-			slices.ContainsFunc(described.Messages, func(message protocol.Message) bool { return message.Type == messageType })
-	})
 }

@@ -55,7 +55,7 @@ func (h *Host) indexTraits() {
 			sent.IsActive = sent.IsActive || isActive && message.Operation == Reply
 			sent.HasBindings = sent.HasBindings || len(message.Bindings) > 0
 			for _, outcome := range message.Outcomes {
-				if len(outcome.Bindings) > 0 {
+				if outcome.Type >= 0 && len(outcome.Bindings) > 0 {
 					h.GetTraits(outcome.Type).HasBindings = true
 				}
 			}

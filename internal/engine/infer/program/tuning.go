@@ -39,10 +39,12 @@ const (
 
 // Priors. Source: judgement. They weigh events that no profile counts, and only their order of magnitude matters.
 const (
-	// assumedTimeoutScore is the log probability that an overdue call times out, if the model has no timeout for it. earlyTimeoutScore is
-	// that of any other call, as under an inherited deadline.
-	assumedTimeoutScore = -3 * logspace.Bit
-	earlyTimeoutScore   = -11 * logspace.Bit
+	// minedTimeoutProbability is the probability that a call of a mined rule has a timeout which the profile lacks, and
+	// unstatedTimeoutProbability that of one which the structure omits. earlyTimeoutProbability is that of a call that ends before it is
+	// overdue or before its known timeout, as under an inherited deadline.
+	minedTimeoutProbability    = 0.8
+	unstatedTimeoutProbability = 0.2
+	earlyTimeoutProbability    = 1.0 / 2048
 	// A call is overdue after overdueFactor times its usual duration, plus minTimeout.
 	overdueFactor = 3
 	minTimeout    = 10 * delay.Millisecond

@@ -15,13 +15,17 @@ type Variant struct {
 	deployment.Placement
 	// ExtraPeers lists the receivers that the packets show and the senders' peers lists lack.
 	ExtraPeers []Peer
+	Disturbance
 }
 
 // Peer is a sender with one of its receivers.
 type Peer struct{ From, To deployment.ComponentIndex }
 
 // IsZero reports whether v is the deployment as it stands.
-func (v *Variant) IsZero() bool { return !v.IsMoved && len(v.ExtraPeers) == 0 }
+func (v *Variant) IsZero() bool { return !v.IsRedeployed() && v.Disturbance.IsZero() }
+
+// IsRedeployed reports whether the components or their peers differ from the deployment.
+func (v *Variant) IsRedeployed() bool { return v.IsMoved || len(v.ExtraPeers) > 0 }
 
 // LinkVariant returns the programs of a variant of a host.
 func (l *Library) LinkVariant(index deployment.HostIndex, variant Variant) *Host {
@@ -59,5 +63,5 @@ func (l *Library) ListExtraPeers(host *Host, messages []*wire.Event) (peers []Pe
 
 // IsSameAs reports whether two programs, perhaps of different variants, are one handler at one component.
 func (p *Program) IsSameAs(other *Program) bool {
-	return p == other || p != nil && other != nil && p.Handler == other.Handler && p.Component == other.Component
+	return p == other || p != nil && other != nil && p.Name == other.Name && p.Component == other.Component
 }

@@ -4,23 +4,40 @@ import (
 	"slices"
 
 	"kilntrace/internal/engine/infer/delay"
-	"kilntrace/internal/engine/infer/logspace"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
 
 // IsOverdue reports whether wait is far longer than the call i usually takes.
 func (i *Instruction) IsOverdue(wait delay.Ticks) bool {
-	return (wait-minTimeout)/overdueFactor > i.CalleeDuration
+	return isOverdue(wait, i.CalleeDuration) && wait > i.minTimeout
 }
 
-// ScoreAssumedTimeout returns the log probability that the call i has a timeout of at most wait that the model lacks. The profile would
-// have shown one that usual calls reach.
-func (i *Instruction) ScoreAssumedTimeout(wait delay.Ticks) logspace.Score {
-	if i.Timeout == 0 && i.IsOverdue(wait) {
-		return assumedTimeoutScore
+// IsOverdue reports whether wait is far longer than h usually takes to reply.
+func (h *Handler) IsOverdue(wait delay.Ticks) bool { return isOverdue(wait, h.Duration) }
+
+func isOverdue(wait, usual delay.Ticks) bool { return (wait-minTimeout)/overdueFactor > usual }
+
+// EstimateExpiry returns the probability that the call i has a timeout of at most wait that the model lacks. The profile would have shown
+// one that usual calls reach, and few are hardly longer than the waits that are known to be endured.
+func (i *Instruction) EstimateExpiry(wait delay.Ticks) float64 {
+	if i.Timeout > 0 || !i.IsOverdue(wait) {
+		return earlyTimeoutProbability
 	}
-	return earlyTimeoutScore
+	endured, probability := float64(max(minTimeout, i.minTimeout)), unstatedTimeoutProbability
+	if i.IsMined {
+		probability = minedTimeoutProbability
+	}
+	return max(float64(probability*(float64(wait)-endured))/(float64(wait)+endured+float64(2*minTimeout)), earlyTimeoutProbability)
+}
+
+// AwaitsOnly reports whether h has a call of callType, and waits for no other call at the same time.
+func (h *Handler) AwaitsOnly(callType wire.TypeIndex) bool {
+	return slices.ContainsFunc(h.Messages, func(call *Instruction) bool {
+		return call.Type == callType && !slices.ContainsFunc(h.Messages, func(other *Instruction) bool {
+			return other.Operation == Call && other.Type != callType && other.IsConcurrentWith(call)
+		})
+	})
 }
 
 // hasStream reports whether isSelected holds for a stream that can hold the sent message.

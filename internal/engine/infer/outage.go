@@ -1,0 +1,67 @@
+package infer
+
+import (
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/deployment"
+)
+
+// A blocked flow, a stalled component and a timeout that the model lacks each concern many runs. Finding them is costly, so a tile is first
+// solved without them, and again if a symptom has led to one.
+
+// outage is what the earlier solutions of a tile have found.
+type outage struct {
+	mayBeBlocked bool
+	// isDiagnosed: disturbance is that of a solution with the present blocks.
+	isDiagnosed bool
+	disturbance program.Disturbance
+}
+
+// solveWithOutage loads and solves the problem of a tile.
+func (p *problem) solveWithOutage(host deployment.HostIndex, tile timeline.Tile, observations Observations) (*scope, error) {
+	for known := (outage{}); ; {
+		extent, err := p.loadScope(host, tile, observations, &known)
+		if err != nil {
+			return nil, err
+		}
+		p.exemptQueuedMessages()
+		p.solveAssignment(extent)
+		hasChanged, err := p.diagnoseOutage(extent, &known)
+		if !hasChanged && err == nil {
+			if p.widenSearch(); !extent.hasLoadedBlocks && p.hasBlockSymptom() {
+				hasChanged, err = known.addBlocks(extent)
+			}
+		}
+		if !hasChanged || err != nil {
+			return extent, err
+		}
+	}
+}
+
+// addBlocks loads the blocks of extent, and reports whether that has added any.
+func (o *outage) addBlocks(extent *scope) (bool, error) {
+	hasAdded, err := extent.loadBlocks()
+	if hasAdded {
+		*o = outage{mayBeBlocked: true}
+	}
+	return hasAdded, err
+}
+
+// diagnoseOutage adds to known what the assigned problem shows, and reports whether that is anything. A blocked flow explains a wait
+// better than a stall does, so it is searched first.
+func (p *problem) diagnoseOutage(extent *scope, known *outage) (hasChanged bool, err error) {
+	if known.isDiagnosed || p.solver.greedy {
+		return false, nil
+	}
+	stalls, hasTimeoutSymptom := p.findStalls(), p.hasTimeoutSymptom()
+	if len(stalls) > 0 {
+		if hasAdded, err := known.addBlocks(extent); hasAdded || err != nil {
+			return hasAdded, err
+		}
+	}
+	known.isDiagnosed, known.mayBeBlocked, known.disturbance.Stalls = true, extent.hasLoadedBlocks, stalls
+	if hasTimeoutSymptom {
+		known.disturbance.Timeouts, known.disturbance.MinTimeouts, err = extent.findTimeouts(p.listEnduredWaits())
+	}
+	return !known.disturbance.IsZero(), err
+}

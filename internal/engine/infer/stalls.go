@@ -1,0 +1,142 @@
+package infer
+
+import (
+	"slices"
+
+	"kilntrace/internal/engine/infer/assign"
+	"kilntrace/internal/engine/infer/lattice"
+	"kilntrace/internal/engine/infer/logspace"
+	"kilntrace/internal/engine/infer/program"
+)
+
+// One run seldom shows which of its components has stalled, but all runs share that component. Some of the runs that the model does not
+// explain are therefore searched with a stall at every component. The rates that fit those, and the activations without a stall, become
+// the priors of all runs.
+
+// stallEvidence holds, for one run, the likelihood of a stall at each component, relative to that of none.
+type stallEvidence struct {
+	likelihoods []float64
+	unstalled   float64
+}
+
+// findStalls returns the components of the solved problem that delay many of their steps.
+func (p *problem) findStalls() (stalls []program.Stall) {
+	suspects := p.listStallSuspects()
+	if len(suspects) == 0 && !p.window.HasFailure() {
+		return nil
+	}
+	stalledCounts, timelyCounts := p.countLeafStalls()
+	evidence := p.probeStalls(suspects)
+	if len(evidence) == 0 && slices.Max(append(stalledCounts, 0)) < minStallCount {
+		return nil
+	}
+	p.countTimelyActivations(timelyCounts, suspects)
+	weight := float64(len(suspects)) / float64(max(min(len(suspects), maxStallProbes), 1))
+	counts, rates := make([]float64, len(stalledCounts)), slices.Repeat([]float64{initialStallRate}, len(stalledCounts))
+	for range stallIterations {
+		copy(counts, stalledCounts)
+		for _, run := range evidence {
+			total := run.unstalled
+			for component, likelihood := range run.likelihoods {
+				total += float64(likelihood * rates[component])
+			}
+			for component, likelihood := range run.likelihoods {
+				counts[component] += float64(weight*likelihood) * rates[component] / total
+			}
+		}
+		for component, count := range counts {
+			rates[component] = max(count/(count+timelyCounts[component]+1), lattice.UnconfirmedStallScore.Exp())
+		}
+	}
+	for component, rate := range rates {
+		if counts[component] >= minStallCount && rate >= minStallRate {
+			bits := int32((logspace.Bit/2 - logspace.Log(rate)) / logspace.Bit)
+			stalls = append(stalls, program.Stall{Component: p.window.Host.Components[component], Bits: max(bits, 1)})
+		}
+	}
+	return stalls
+}
+
+// listStallSuspects returns the runs that are implausible, or whose failure has a code that its supposed origin does not send.
+func (p *problem) listStallSuspects() (suspects []int) {
+	for run := range p.roots {
+		if p.isImplausible(run) || slices.ContainsFunc(p.assignment.Lattices[run].Path, func(edge int32) bool {
+			return p.labels[run][edge] != nil && p.labels[run][edge].HasUnusualCode
+		}) {
+			suspects = append(suspects, run)
+		}
+	}
+	return suspects
+}
+
+// countLeafStalls returns, by component, how many received calls of leaf handlers are overdue, and how many of any handler are not.
+func (p *problem) countLeafStalls() (stalledCounts, timelyCounts []float64) {
+	host := p.window.Host
+	stalledCounts, timelyCounts = make([]float64, len(host.Components)), make([]float64, len(host.Components))
+	for index := range p.window.Events {
+		call := &p.window.Events[index]
+		if call.Handler < 0 || call.Source.Time < p.core.Start-visibility {
+			continue
+		}
+		switch handler := host.Programs[call.Handler]; {
+		case !p.window.IsOverdue(call, handler):
+			if call.Partner != assign.None {
+				timelyCounts[handler.ComponentPosition]++
+			}
+		case handler.IsLeaf && call.IsChecked() && (call.Partner == assign.None || p.window.Events[call.Partner].Source.MaxQueueDelay == 0):
+			stalledCounts[handler.ComponentPosition]++
+		}
+	}
+	return stalledCounts, timelyCounts
+}
+
+// countTimelyActivations adds to counts, by component, the hidden replies of the visible runs other than suspects, which ascend.
+func (p *problem) countTimelyActivations(counts []float64, suspects []int) {
+	for run, labels := range p.labels {
+		if _, isSuspect := slices.BinarySearch(suspects, run); isSuspect || p.window.Events[p.roots[run].Event].Source.Time < p.core.Start-visibility {
+			continue
+		}
+		path := p.assignment.Lattices[run].Path
+		if slices.ContainsFunc(path, func(edge int32) bool { return p.hashFailure(labels[edge]) != 0 }) {
+			continue // a timeout may explain it as well
+		}
+		for _, edge := range path {
+			if label := labels[edge]; label != nil && label.Action == lattice.Transmit && label.Depth > 0 && label.Instruction.Operation == program.Reply {
+				counts[label.Program.ComponentPosition]++
+			}
+		}
+	}
+}
+
+// probeStalls returns the evidence of at most maxStallProbes of suspects. It changes no lattice of the problem.
+func (p *problem) probeStalls(suspects []int) (evidence []stallEvidence) {
+	if len(suspects) < 2 {
+		return nil
+	}
+	p.jobs = p.jobs[:0]
+	for _, run := range selectEvenly(suspects, maxStallProbes) {
+		p.jobs = append(p.jobs, job{run: run, preference: p.makePreference(run, false)})
+	}
+	p.buildLattices(probeBeams, p.budget/probeBudgetDivisor)
+	for index := range p.jobs {
+		done := &p.jobs[index]
+		next := stallEvidence{likelihoods: make([]float64, len(p.window.Host.Components)), unstalled: 1}
+		expiryCount := 0.0
+		for edge, probability := range p.assignment.ComputeFreeMarginals(done.run, &done.lattice) {
+			switch label := done.labels[edge]; {
+			case label == nil:
+			case label.Action == lattice.Expire:
+				expiryCount += probability
+			case label.Action == lattice.Stall && label.TimingScore == lattice.UnconfirmedStallScore:
+				next.likelihoods[label.Program.ComponentPosition] += probability / lattice.UnconfirmedStallScore.Exp()
+				next.unstalled -= probability
+			}
+		}
+		// A message that is merely absent may as well show a stale model.
+		if root := &p.roots[done.run]; expiryCount > 0 || p.window.IsOverdue(&p.window.Events[root.Event], root.Programs[0]) {
+			next.unstalled = max(next.unstalled, 0)
+			evidence = append(evidence, next)
+		}
+	}
+	return evidence
+}
