@@ -25,9 +25,10 @@ func (s *Solver) FindRun(host deployment.HostIndex, event *wire.Event, solutions
 	if err != nil {
 		return nil, err
 	}
-	run, err := whole.findWriterRun(event, request)
+	run, writerSource, err := whole.findWriterRun(event, request)
 	switch {
 	case run != nil || err != nil:
+		source = writerSource
 	case start != nil:
 		if run, err = whole.assembleRun(source, start); err == nil {
 			err = whole.resolveWrites(run)
@@ -223,8 +224,10 @@ func (a *assembly) addPart(source *decisions, stored *storedRun, link *move) err
 		return err
 	}
 	a.parts = append(a.parts, next)
-	if err := a.addBacklogTiles(&next); err != nil {
-		return err
+	if stored.mayHaveUnsentCall {
+		if err := a.addBacklogTiles(&next); err != nil {
+			return err
+		}
 	}
 	for _, later := range source.resumptions[stored.resumptions.start:stored.resumptions.end] {
 		a.addTiles((source.tile + timeline.Tile(later.first)).Range().Start, (source.tile + timeline.Tile(later.last)).Range().Start)

@@ -11,158 +11,224 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
-// Backlog says which unsent step each message has become that a flow transmitted at the end of a block. It is immutable.
+// Backlog says which write each call and event has probably been that a flow transmitted at the end of a block. It is immutable.
 type Backlog struct {
-	byWrite   map[writeKey]backlogMatch
-	byMessage map[wire.Ref]writeKey
+	messages []queuedMessage // in stream order
+	indexes  map[wire.Ref]int
+	byWrite  map[writeKey]int
 }
 
-// writeKey identifies an unsent step by the first event of its run, and by its index.
-type writeKey struct {
-	start wire.Ref
-	step  int
-}
-
-type backlogMatch struct {
-	message    *wire.Event
-	confidence float64
-}
-
-// write is an unsent step.
-type write struct {
-	writeKey
-	*Step
+// queuedMessage is a call or an event of a backlog.
+type queuedMessage struct {
+	event *wire.Event
+	lattice.WriteEstimate
+	// write, unless it is nil, is paired with event. probability is what the alignment gives that pair, and confidence what can be stated.
+	write                   *write
+	probability, confidence float64
 }
 
 // Size returns the approximate memory use of b in bytes.
 func (b *Backlog) Size() int {
-	return len(b.byWrite) * int(unsafe.Sizeof(wire.Event{})+4*unsafe.Sizeof(writeKey{}))
+	return len(b.messages) * int(unsafe.Sizeof(wire.Event{})+unsafe.Sizeof(queuedMessage{})+3*unsafe.Sizeof(write{}))
 }
 
-// MatchBacklog pairs the writes during block, which has ended, with the messages of its backlog that no run awaits.
-func (s *Solver) MatchBacklog(host deployment.HostIndex, block wire.Block, solutions Solutions) (*Backlog, error) {
-	a := &assembly{solver: s, host: host, solutions: solutions, replayer: replayer{library: s.library}}
-	backlog := &Backlog{byWrite: map[writeKey]backlogMatch{}, byMessage: map[wire.Ref]writeKey{}}
-	messages, err := a.listFreeMessages(&block)
-	if err != nil || len(messages) == 0 {
-		return backlog, err
-	}
-	writes, err := a.listWrites(&block)
+// MatchBacklog aligns the writes during block, which has ended, with the messages of its backlog. It reads drafts, but no
+// solution that depends on a Backlog.
+func (s *Solver) MatchBacklog(block wire.Block, observations Observations, locator BlockLocator) (*Backlog, error) {
+	backlog := &Backlog{indexes: map[wire.Ref]int{}, byWrite: map[writeKey]int{}}
+	blocks, err := listBlocksOfBacklog(block, locator)
 	if err != nil {
 		return nil, err
 	}
-	for _, pair := range alignBacklog(writes, messages) {
-		key, message := writes[pair.write].writeKey, messages[pair.message]
-		backlog.byWrite[key], backlog.byMessage[message.Ref()] = backlogMatch{message, pair.confidence}, key
+	for index := range blocks {
+		if backlog.messages, err = appendQueuedMessages(backlog.messages, &blocks[index], observations); err != nil {
+			return nil, err
+		}
+	}
+	if len(backlog.messages) == 0 {
+		return backlog, nil
+	}
+	// The writes that follow the last message are in no backlog if the flow has stayed blocked.
+	last := blocks[len(blocks)-1]
+	span := timeline.Range{Start: block.Queued.Start, End: backlog.messages[len(backlog.messages)-1].event.Time + 1}
+	writes, err := listWritesWithin(span, locator)
+	if err != nil {
+		return nil, err
+	}
+	alignBacklog(writes, backlog.messages, span, last.IsOpen() || last.IsAborted, func(next *write, to deployment.ComponentIndex) bool {
+		return s.library.MayCarry(&block, next.messageType, to)
+	})
+	for index, message := range backlog.messages {
+		backlog.indexes[message.event.Ref()] = index
+		if message.write != nil {
+			backlog.byWrite[message.write.writeKey] = index
+		}
 	}
 	return backlog, nil
 }
 
-// listFreeMessages returns, in stream order, copies of the calls and events of the backlog of block for which isFree holds.
-func (a *assembly) listFreeMessages(block *wire.Block) (messages []*wire.Event, err error) {
-	for tile := timeline.TileAt(block.End); block.Queued.End > block.End && tile <= timeline.TileAt(block.Queued.End-1); tile++ {
-		source, err := readDecisions(a.solutions, tile)
+// listBlocksOfBacklog returns block, and those before and after it between which its flow has not drained its backlog, in time order.
+func listBlocksOfBacklog(block wire.Block, locator BlockLocator) (blocks []wire.Block, err error) {
+	for last := block; ; last = blocks[len(blocks)-1] {
+		tile := timeline.TileAt(last.Queued.End) + 1
+		recent, err := locator.ListRecentBlocks(tile)
 		if err != nil {
 			return nil, err
 		}
-		for index := range source.events {
-			if event := source.events[index]; event.MaxQueueDelay > 0 && isSentRequest(&event) && block.IsInBacklog(&event.Message) && source.isFree(index) {
+		for _, other := range recent {
+			isListed := slices.ContainsFunc(blocks, func(listed wire.Block) bool { return listed.IsVersionOf(&other) })
+			if other.Flow == block.Flow && other.Queued.Start == block.Queued.Start && !isListed {
+				if other, err = locator.FindFinalBlock(other, tile); err != nil {
+					return nil, err
+				}
+				blocks = append(blocks, other)
+			}
+		}
+		if len(blocks) == 0 {
+			return []wire.Block{block}, nil
+		}
+		slices.SortStableFunc(blocks, func(a, b wire.Block) int { return cmp.Compare(a.Start, b.Start) })
+		if latest := &blocks[len(blocks)-1]; latest.IsOpen() || latest.IsAborted || latest.IsVersionOf(&last) {
+			return blocks, nil
+		}
+	}
+}
+
+// appendQueuedMessages appends copies of the calls and events of the backlog of block, in stream order.
+func appendQueuedMessages(messages []queuedMessage, block *wire.Block, observations Observations) ([]queuedMessage, error) {
+	for tile := timeline.TileAt(block.End); block.Queued.End > block.End && tile <= timeline.TileAt(block.Queued.End-1); tile++ {
+		observation, err := observations.ReadObservation(tile, true)
+		if err != nil {
+			return nil, err
+		}
+		for _, event := range observation.Events {
+			if isQueuedRequest(&event) && block.IsInBacklog(&event.Message) {
 				event.Fields = slices.Clone(event.Fields)
-				messages = append(messages, &event)
+				messages = append(messages, queuedMessage{event: &event})
 			}
 		}
 	}
 	return messages, nil
 }
 
-// isFree reports whether the sent message at index is in no run, or is the only one of a timer's run.
-func (d *decisions) isFree(index int) bool {
-	if d.owners[index] == 0 {
-		return true
+func isQueuedRequest(event *wire.Event) bool { return event.MaxQueueDelay > 0 && isSentRequest(event) }
+
+// listWritesWithin returns the writes that can lie in span, in time order. Of several views of a run, the latest counts.
+func listWritesWithin(span timeline.Range, locator BlockLocator) (writes []write, err error) {
+	span = span.Widen(maxWriteTimeError)
+	isListed, first := map[wire.Ref]bool{}, timeline.TileAt(span.Start-contestedMargin)
+	for tile := min(timeline.TileAt(span.End), first+maxRunTiles); tile >= first; tile-- {
+		draft, err := locator.LoadWrites(tile)
+		if err != nil {
+			return nil, err
+		}
+		for _, run := range draft.runs {
+			for _, next := range run.writes {
+				if !isListed[run.start] && span.Contains(next.time) {
+					writes = append(writes, next)
+				}
+			}
+			isListed[run.start] = true
+		}
+	}
+	slices.SortStableFunc(writes, func(a, b write) int { return cmp.Compare(a.time, b.time) })
+	return writes, nil
+}
+
+// tileBlock is the version of a block in a tile.
+type tileBlock struct {
+	wire.Block
+	tile timeline.Tile
+}
+
+// listVisibleBacklogs returns the blocks of which a tile of ListVisibleTiles holds a queued call or event.
+func (s *scope) listVisibleBacklogs() (blocks []tileBlock) {
+	visible := ListVisibleTiles(timeline.TileAt(s.core.Start))
+	for _, next := range s.tiles {
+		for index := 0; index < len(next.Blocks) && slices.Contains(visible, next.tile); index++ {
+			block := &next.Blocks[index]
+			events := next.Events[findFirstEvent(next.Events, block.End):findFirstEvent(next.Events, block.Queued.End)]
+			if slices.ContainsFunc(events, func(event wire.Event) bool { return isQueuedRequest(&event) && block.IsInBacklog(&event.Message) }) {
+				blocks = append(blocks, tileBlock{*block, next.tile})
+			}
+		}
+	}
+	return blocks
+}
+
+// loadWriteEstimates sets s.writeEstimates, unless s is a draft.
+func (s *scope) loadWriteEstimates(locator BlockLocator) error {
+	if s.isDraft {
+		return nil
+	}
+	for _, visible := range s.listVisibleBacklogs() {
+		block, err := locator.FindFinalBlock(visible.Block, visible.tile)
+		if err != nil {
+			return err
+		}
+		backlog, err := locator.LoadBacklog(block)
+		if err != nil {
+			return err
+		}
+		if s.writeEstimates == nil {
+			s.writeEstimates = map[wire.Ref]*lattice.WriteEstimate{}
+		}
+		for index := range backlog.messages {
+			s.writeEstimates[backlog.messages[index].event.Ref()] = &backlog.messages[index].WriteEstimate
+		}
+	}
+	return nil
+}
+
+// isFree reports whether the sent message is in no run, or is the only one of a timer's run.
+func (a *assembly) isFree(message *wire.Event) (bool, error) {
+	d, err := readDecisions(a.solutions, timeline.TileAt(message.Time))
+	if err != nil {
+		return false, err
+	}
+	index := FindEventIndex(d.events, message.Ref())
+	if index < 0 || d.owners[index] == 0 {
+		return index >= 0, nil
 	}
 	run := &d.runs[d.owners[index]-1]
 	return !slices.ContainsFunc(d.moves[run.moves.start:run.moves.end], func(other storedMove) bool {
 		return other.hasEvent && other.event != eventPosition{0, int32(index)} || other.action == lattice.Suspend
-	})
+	}), nil
 }
 
-// mayHaveWrite reports whether the whole run of which stored is a part can have an unsent step.
-func (d *decisions) mayHaveWrite(stored *storedRun) bool {
-	return slices.ContainsFunc(d.moves[stored.moves.start:stored.moves.end], func(next storedMove) bool {
-		resolved := move{action: next.action, to: deployment.ComponentIndex(next.to)}
-		resolved.program, resolved.instruction = next.resolveRule(d.host)
-		return !next.hasEvent && resolved.mayBeBlocked()
-	})
-}
-
-// listWrites returns the unsent steps that block can hold, in the order of their times.
-func (a *assembly) listWrites(block *wire.Block) (writes []write, err error) {
-	isListed := map[wire.Ref]bool{}
-	first := timeline.TileAt(block.Queued.Start - contestedMargin)
-	for tile := first; tile <= min(timeline.TileAt(block.Queued.End), first+maxRunTiles); tile++ {
-		current, err := readDecisions(a.solutions, tile)
-		if err != nil {
-			return nil, err
-		}
-		isVisited := make([]bool, len(current.runs))
-		for index, owner := range current.owners {
-			if owner == 0 || isVisited[owner-1] || !current.mayHaveWrite(&current.runs[owner-1]) {
-				continue
-			}
-			isVisited[owner-1] = true
-			run, err := a.findUnresolvedRun(&current.events[index])
-			if err != nil {
-				return nil, err
-			}
-			if run == nil || isListed[run.findFirstEvent().Ref()] || run.findFirstEvent().MaxQueueDelay > 0 {
-				continue
-			}
-			start := run.findFirstEvent().Ref()
-			isListed[start] = true
-			for position := range run.Steps {
-				if step := &run.Steps[position]; step.IsUnsent && a.solver.mayQueue(block, step) {
-					writes = append(writes, write{writeKey{start, position}, step})
-				}
-			}
-		}
-	}
-	slices.SortStableFunc(writes, func(a, b write) int { return cmp.Compare(a.SendTime, b.SendTime) })
-	return writes, nil
-}
-
-// findUnresolvedRun returns the run that the tiles give event, before resolveWrites, or nil.
-func (a *assembly) findUnresolvedRun(event *wire.Event) (*Run, error) {
-	_, source, start, err := findStart(event, a.solutions)
-	if start == nil || err != nil {
-		return nil, err
-	}
-	return a.assembleRun(source, start)
-}
-
-// findWriterRun returns the run that has written event, or its call, during a block. It returns nil unless a Backlog names one.
-func (a *assembly) findWriterRun(event, request *wire.Event) (*Run, error) {
+// findWriterRun returns the run that has written event, or its call, during a block, and the decisions in which that starts. It
+// returns nil unless a Backlog names one.
+func (a *assembly) findWriterRun(event, request *wire.Event) (*Run, *decisions, error) {
 	locator, hasLocator := a.solutions.(BlockLocator)
-	if !hasLocator || request.MaxQueueDelay == 0 || !isSentRequest(request) {
-		return nil, nil
+	if !hasLocator || !isQueuedRequest(request) {
+		return nil, nil, nil
 	}
 	blocks, err := a.listFinalBlocks(timeline.TileAt(request.Time), func(block *wire.Block) bool { return block.IsInBacklog(&request.Message) })
 	if len(blocks) == 0 || err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	backlog, err := locator.LoadBacklog(blocks[0])
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	key, found := backlog.byMessage[request.Ref()]
-	if !found {
-		return nil, nil
+	index, found := backlog.indexes[request.Ref()]
+	if !found || backlog.messages[index].write == nil {
+		return nil, nil, nil
 	}
-	run, err := a.findUnresolvedRun(&wire.Event{Message: wire.Message{ID: key.start.ID, Time: key.start.Time}})
-	if run == nil || err != nil {
-		return nil, err
+	if isFree, err := a.isFree(request); !isFree || err != nil {
+		return nil, nil, err
+	}
+	first := backlog.messages[index].write.start
+	_, source, start, err := findStart(&wire.Event{Message: wire.Message{ID: first.ID, Time: first.Time}}, a.solutions)
+	if start == nil || err != nil {
+		return nil, nil, err
+	}
+	run, err := a.assembleRun(source, start)
+	if err != nil {
+		return nil, nil, err
 	}
 	if err := a.resolveWrites(run); err != nil || !run.containsEvent(event) {
-		return nil, err
+		return nil, nil, err
 	}
-	return run, nil
+	return run, source, nil
 }

@@ -25,6 +25,8 @@ type BlockLocator interface {
 	FindFinalBlock(block wire.Block, tile timeline.Tile) (wire.Block, error)
 	// LoadBacklog returns the result of Solver.MatchBacklog.
 	LoadBacklog(block wire.Block) (*Backlog, error)
+	// LoadWrites returns the result of Solver.ListWrites.
+	LoadWrites(tile timeline.Tile) (*TileWrites, error)
 }
 
 // exemptQueuedMessages lets the messages of a backlog stay without a run at no cost, since MatchBacklog finds their writers. Otherwise
@@ -32,7 +34,13 @@ type BlockLocator interface {
 func (p *problem) exemptQueuedMessages() {
 	for position := 0; len(p.window.Blocks) > 0 && position < len(p.contestedRequests); position++ {
 		index := p.contestedRequests[position]
-		if event := p.window.Events[index].Source; event.MaxQueueDelay > 0 && !p.window.Host.CanStartRun(event) {
+		event := &p.window.Events[index]
+		if event.Source.MaxQueueDelay == 0 {
+			continue
+		}
+		estimate := p.window.WriteEstimates[event.Source.Ref()]
+		if estimate != nil && estimate.KnownShare > unknownConfidence ||
+			!slices.ContainsFunc(p.window.Host.Timers, func(timer *program.Program) bool { return p.window.CanStartTimer(event, timer) }) {
 			p.assignment.Events[index].Unexplained, p.assignment.Events[index].Price = 0, 0
 		}
 	}
@@ -45,7 +53,9 @@ func (s *scope) loadBlocks() (hasAdded bool, err error) {
 		return false, nil
 	}
 	s.hasLoadedBlocks = true
-	s.blocks, err = locator.ListRecentBlocks(timeline.TileAt(s.visible.End - 1))
+	if s.blocks, err = locator.ListRecentBlocks(timeline.TileAt(s.visible.End - 1)); err == nil {
+		err = s.loadWriteEstimates(locator)
+	}
 	return len(s.selectBlocks()) > 0, err
 }
 
@@ -152,7 +162,7 @@ type queuedStream struct {
 // it. It returns them only for the first of such calls.
 func (s *scope) findWriters(event *wire.Event) (found []*wire.Event, err error) {
 	key := queuedStream{event.From, event.Type, event.GetEarliestWriteTime(), timeline.TileAt(event.Time)}
-	if event.MaxQueueDelay == 0 || event.Kind != wire.KindCall || slices.Contains(s.queuedStreams, key) {
+	if s.isDraft || event.MaxQueueDelay == 0 || event.Kind != wire.KindCall || slices.Contains(s.queuedStreams, key) {
 		return nil, nil
 	}
 	s.queuedStreams = append(s.queuedStreams, key)
@@ -179,12 +189,7 @@ func (s *scope) findWriters(event *wire.Event) (found []*wire.Event, err error) 
 // findLongestWait returns for how long a sender of call can await it.
 func findLongestWait(host *program.Host, call *wire.Event) (longest int64) {
 	for _, stream := range host.GetTraits(call.Type).Streams {
-		for _, sender := range host.Senders[stream] {
-			if sender.Timeout == 0 {
-				return maxLookback
-			}
-			longest = max(longest, sender.LongestWait.Nanoseconds())
-		}
+		longest = max(longest, findLongestStreamWait(host, int(stream)))
 	}
 	return longest
 }

@@ -234,12 +234,19 @@ func (p *problem) isOrGetsFailure(event *lattice.Event) bool {
 // appendResumptions appends the later ranges in which a run may continue.
 func (p *problem) appendResumptions(ranges []tileRange, run int) []tileRange {
 	tile := timeline.TileAt(p.core.Start)
-	chosen := &p.assignment.Lattices[run]
+	chosen, first := &p.assignment.Lattices[run], len(ranges)
 	addRange := func(start, end int64) {
 		next := tileRange{int32(timeline.TileAt(start) - tile), int32(timeline.TileAt(end) - tile)}
-		ranges = append(ranges, tileRange{max(next.first, -maxTileOffset), min(next.last, maxTileOffset)})
+		if next = (tileRange{max(next.first, -maxTileOffset), min(next.last, maxTileOffset)}); !slices.Contains(ranges[first:], next) {
+			ranges = append(ranges, next)
+		}
 	}
-	for _, edge := range chosen.Path {
+	// Only a later tile can show an optional call to a blocked flow, so each probable path counts then.
+	edges := chosen.Path
+	if p.mayHaveUnsentCall(run) {
+		edges = p.listProbableEdges(run)
+	}
+	for _, edge := range edges {
 		label := p.labels[run][edge]
 		if label != nil && label.Action == lattice.Suspend && label.Latest > p.window.Horizon &&
 			label.Instruction.Operation != program.Reply {
@@ -277,6 +284,7 @@ func (p *problem) storeRun(run int, source *partialRun) {
 	stored := storedRun{
 		moves: span{start: int32(len(d.moves))}, resumptions: span{start: int32(len(d.resumptions))}, link: p.locateEvent(p.findLink(run)),
 		pathConfidence: roundConfidence(source.pathConfidence), eventConfidence: roundConfidence(source.eventConfidence),
+		mayHaveUnsentCall: p.mayHaveUnsentCall(run),
 	}
 	d.moves = append(d.moves, make([]storedMove, len(source.moves))...)
 	for index := range source.moves {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 	"slices"
+
+	"kilntrace/internal/model/wire"
 )
 
 // bound is the earliest wire event that waits for a step.
@@ -29,6 +31,8 @@ func (r *replayer) estimateTimes() {
 		next.remaining += transit
 		if step := &r.steps[index]; step.Event != nil && (!step.isQueued() || step.SendTime < next.time) {
 			next = bound{time: step.SendTime, tight: !step.isQueued()}
+		} else if (step.IsUnsent || step.isQueued()) && step.Kind == wire.KindCall && !step.TimedOut {
+			next.tight, bounds[index].tight = false, false // the block explains the time until the next event
 		}
 		for _, wait := range r.details[index].waits {
 			if next.time != math.MaxInt64 && next.time-wait.offset < bounds[wait.step].time {

@@ -24,7 +24,6 @@ func (p *problem) solveWithOutage(host deployment.HostIndex, tile timeline.Tile,
 		if err != nil {
 			return nil, err
 		}
-		p.exemptQueuedMessages()
 		p.solveAssignment(extent)
 		hasChanged, err := p.diagnoseOutage(extent, &known)
 		if !hasChanged && err == nil {

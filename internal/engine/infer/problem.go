@@ -17,6 +17,7 @@ import (
 type problem struct {
 	solver      *Solver
 	parallelism int
+	isDraft     bool
 	core        timeline.Range
 	window      lattice.Window
 	tiles       *tileCache // of the host that is being solved
@@ -82,12 +83,13 @@ func (p *problem) fillWindow(extent *scope) {
 		p.window.Append(p.indexTile(extent.host, next), next.Events)
 	}
 	p.window.PairAcrossTiles()
-	p.window.Blocks = extent.selectBlocks()
+	p.window.Blocks, p.window.WriteEstimates = extent.selectBlocks(), extent.writeEstimates
 }
 
 // listRoots resets the problem for its window, and lists the runs that have a trigger.
 func (p *problem) listRoots(extent *scope) {
 	p.resetForWindow(extent.core, extent.contested, int64(len(extent.tiles))*timeline.TileLength)
+	p.exemptQueuedMessages()
 	p.addActiveRoots(extent, p.window.Triggers)
 }
 

@@ -263,6 +263,8 @@ func (r *replayer) listReceivedFailures(index int) (receivedFailures []receivedF
 			continue
 		case step.TimedOut:
 			next.time = r.estimateSendTime(earlier) + more.instruction.Timeout.Nanoseconds()
+		case step.IsUnsent: // the end of its block has aborted it
+			next.time = r.steps[index].SendTime
 		case more.reply != NoStep:
 			next.time = r.steps[more.reply].ReceiveTime
 		}

@@ -37,6 +37,9 @@ type scope struct {
 	blocks          []wire.Block
 	hasLoadedBlocks bool
 	queuedStreams   []queuedStream
+	// writeEstimates is set with blocks, unless the scope is that of a draft.
+	writeEstimates map[wire.Ref]*lattice.WriteEstimate
+	isDraft        bool
 }
 
 type tileEvents struct {
@@ -67,6 +70,7 @@ func (p *problem) loadScope(host deployment.HostIndex, tile timeline.Tile, obser
 	if err != nil {
 		return nil, err
 	}
+	s.isDraft = p.isDraft
 	if known.mayBeBlocked || s.hasVisibleBlock() {
 		if _, err := s.loadBlocks(); err != nil {
 			return nil, err

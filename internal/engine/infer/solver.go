@@ -55,7 +55,13 @@ func NewSolverWithOptions(source *model.Model, options Options) (*Solver, error)
 // near the tile jointly; neighbouring tiles solve some of the same runs, and FindRun combines the results.
 // parallelism bounds the goroutines that work on a busy tile, the caller's included. It does not affect the result.
 func (s *Solver) SolveTile(host deployment.HostIndex, tile timeline.Tile, observations Observations, parallelism int) (*Solution, error) {
+	return s.solveTile(host, tile, observations, parallelism, false)
+}
+
+// solveTile is SolveTile, or with isDraft its draft (drafts.go).
+func (s *Solver) solveTile(host deployment.HostIndex, tile timeline.Tile, observations Observations, parallelism int, isDraft bool) (*Solution, error) {
 	p := s.acquireProblem(parallelism)
+	p.isDraft = isDraft
 	p.tiles = s.tileCaches[host].Swap(nil)
 	solution, err := p.findSolution(host, tile, observations)
 	// Not deferred: a panic leaves the problem and the cache in an unknown state.

@@ -4,8 +4,10 @@ import (
 	"slices"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/lattice"
 	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
 
@@ -43,29 +45,62 @@ func (a *assembly) listFinalBlocks(tile timeline.Tile, isSelected func(*wire.Blo
 	return blocks, err
 }
 
-// addBacklogTiles adds the tiles in which the end of a block can resume an unsent call of source.
-func (a *assembly) addBacklogTiles(source *part) error {
-	wait := timeline.Range{Start: source.tile.Range().Start, End: source.tile.Range().End + MaxLookahead}
-	for _, call := range source.moves {
-		if !call.isUnsent() || call.instruction.Operation != program.Call {
-			continue
-		}
-		if wait.End += call.instruction.LongestWait.Nanoseconds(); call.instruction.Timeout == 0 {
-			wait.End += a.solver.library.Model.Parameters.MaxActivation
-		}
-		blocks, err := a.listFinalBlocks(source.tile+1, func(block *wire.Block) bool {
-			return block.Queued.Overlaps(wait) && a.solver.library.MayCarry(block, call.instruction.Type, call.to)
-		})
-		if err != nil {
-			return err
-		}
-		for _, block := range blocks {
-			if block.End < wait.End {
-				a.addTiles(max(block.End, wait.Start), min(block.Queued.End, wait.End))
-			}
+// listProbableEdges returns the edges of the lattice of run that have at least minResumptionPosterior, or are on its path.
+func (p *problem) listProbableEdges(run int) (edges []int32) {
+	chosen := &p.assignment.Lattices[run]
+	for edge := range int32(len(chosen.Edges)) {
+		if chosen.Posterior == nil || chosen.Posterior[edge] >= minResumptionPosterior || slices.Contains(chosen.Path, edge) {
+			edges = append(edges, edge)
 		}
 	}
-	return nil
+	return edges
+}
+
+// mayHaveUnsentCall returns storedRun.mayHaveUnsentCall.
+func (p *problem) mayHaveUnsentCall(run int) bool {
+	return len(p.window.Blocks) > 0 && slices.ContainsFunc(p.listProbableEdges(run), func(edge int32) bool {
+		label := p.labels[run][edge]
+		return label != nil && label.Action == lattice.Transmit && label.Event == assign.None && label.Instruction.Operation == program.Call &&
+			label.Program.Targets[label.Instruction.Index].IsRemote(label.To)
+	})
+}
+
+// addBacklogTiles adds the tiles in which the end of a block can resume the run of source.
+func (a *assembly) addBacklogTiles(source *part) error {
+	library, host, sendCounts := a.solver.library, source.host, source.moves[0].program.Summary.Sends
+	wait := timeline.Range{Start: source.tile.Range().Start, End: source.tile.Range().End + MaxLookahead}
+	var streams []int
+	for stream, count := range sendCounts {
+		if count > 0 && library.Model.Types[host.Streams[stream].Type].Kind == wire.KindCall {
+			streams = append(streams, stream)
+			wait.End += int64(count) * findLongestStreamWait(host, stream)
+		}
+	}
+	wait.End = min(wait.End, source.tile.Range().End+MaxLookahead+library.Model.Parameters.MaxActivation)
+	blocks, err := a.listFinalBlocks(source.tile+1, func(block *wire.Block) bool {
+		return block.Queued.Overlaps(wait) && slices.ContainsFunc(streams, func(stream int) bool {
+			return slices.ContainsFunc(host.Receivers[stream], func(to deployment.ComponentIndex) bool {
+				return library.MayCarry(block, host.Streams[stream].Type, to)
+			})
+		})
+	})
+	for _, block := range blocks {
+		if block.End < wait.End {
+			a.addTiles(max(block.End, wait.Start), min(block.Queued.End, wait.End))
+		}
+	}
+	return err
+}
+
+// findLongestStreamWait returns for how long a sender can await a call of stream.
+func findLongestStreamWait(host *program.Host, stream int) (longest int64) {
+	for _, sender := range host.Senders[stream] {
+		if sender.Timeout == 0 {
+			return maxLookback
+		}
+		longest = max(longest, sender.LongestWait.Nanoseconds())
+	}
+	return longest
 }
 
 // listMemberBlocks returns the blocks during the members, if any can have shaped their run.
@@ -96,10 +131,17 @@ func (a *assembly) resolveWrites(run *Run) error {
 		return nil
 	}
 	start := run.findFirstEvent().Ref()
+	// The keys and the receivers are those of the steps before any is resolved.
+	unsent := map[int]write{}
+	for index := range a.replayer.steps {
+		if run.Steps[index].IsUnsent {
+			unsent[index] = write{writeKey: a.replayer.getWriteKey(start, index), receivers: a.replayer.listReceivers(index)}
+		}
+	}
 	for index := range len(run.Steps) {
 		var err error
 		if step := &run.Steps[index]; step.IsUnsent {
-			err = a.resolveWrite(locator, run, writeKey{start, index})
+			err = a.resolveWrite(locator, run, index, unsent[index])
 		} else if step.isQueued() {
 			err = a.resolveQueued(run, index)
 		} else if step.Event != nil && step.Event.Outbound && (step.TimedOut || step.Aborted) {
@@ -117,50 +159,78 @@ func (r *Run) findFirstEvent() *wire.Event {
 	return r.Steps[slices.IndexFunc(r.Steps, func(step Step) bool { return step.Event != nil })].Event
 }
 
-// mayQueue reports whether block can hold step, which is unsent.
-func (s *Solver) mayQueue(block *wire.Block, step *Step) bool {
-	return block.Queued.Overlaps(timeline.Range{Start: step.SendTime, End: step.SendTime + 1}.Widen(contestedMargin)) &&
-		s.library.MayCarry(block, step.Type, step.To)
-}
-
-func (a *assembly) resolveWrite(locator BlockLocator, run *Run, key writeKey) error {
-	step := &run.Steps[key.step]
-	blocks, err := a.listFinalBlocks(timeline.TileAt(step.SendTime+MaxLookahead), func(block *wire.Block) bool { return a.solver.mayQueue(block, step) })
+// resolveWrite resolves the unsent step at index, of which source holds the key and the receivers.
+func (a *assembly) resolveWrite(locator BlockLocator, run *Run, index int, source write) error {
+	step := &run.Steps[index]
+	blocks, err := a.listFinalBlocks(timeline.TileAt(step.SendTime+MaxLookahead), func(block *wire.Block) bool {
+		return block.Queued.Overlaps(timeline.Range{Start: step.SendTime, End: step.SendTime + 1}.Widen(contestedMargin)) &&
+			slices.ContainsFunc(source.receivers, func(to deployment.ComponentIndex) bool { return a.solver.library.MayCarry(block, step.Type, to) })
+	})
 	if err != nil {
 		return err
 	}
+	var best *queuedMessage
+	var bestBlock *wire.Block
 	confidence := unmatchedWriteConfidence
-	for index := range blocks {
-		block := &blocks[index]
-		if block.IsOpen() || block.IsAborted {
-			if confidence < 1 || block.Start < step.Block.Start {
-				step.Block, confidence = block, 1
-			}
-			continue
-		}
-		if step.Block == nil {
+	for position := range blocks {
+		block := &blocks[position]
+		isUndrained, isOwnReceiver := block.IsOpen() || block.IsAborted, a.solver.library.MayCarry(block, step.Type, step.To)
+		switch {
+		case !isOwnReceiver:
+		case isUndrained && (confidence < 1 || block.Start < step.Block.Start):
+			step.Block, confidence = block, 1
+		case step.Block == nil:
 			step.Block = block
+		}
+		if isUndrained {
+			continue
 		}
 		backlog, err := locator.LoadBacklog(*block)
 		if err != nil {
 			return err
 		}
-		if match, found := backlog.byWrite[key]; found {
-			step.Block = block
-			return a.attachMessage(run, key.step, match)
+		if found, isPaired := backlog.byWrite[source.writeKey]; isPaired && (best == nil || backlog.messages[found].probability > best.probability) {
+			message := &backlog.messages[found]
+			if isFree, err := a.isFree(message.event); err != nil {
+				return err
+			} else if isFree && !run.containsEvent(message.event) {
+				best, bestBlock = message, block
+			}
 		}
 	}
-	run.boundWrite(key.step, confidence)
-	return nil
+	if best == nil {
+		run.boundWrite(index, confidence)
+		return nil
+	}
+	step.Block = bestBlock
+	if !a.solver.library.MayCarry(bestBlock, step.Type, step.To) {
+		run.replaceReceiver(index, source.receivers[slices.IndexFunc(source.receivers, func(to deployment.ComponentIndex) bool {
+			return a.solver.library.MayCarry(bestBlock, step.Type, to)
+		})])
+	}
+	return a.attachMessage(run, index, best)
 }
 
-// attachMessage makes the message of match that of the unsent step at index.
-func (a *assembly) attachMessage(run *Run, index int, match backlogMatch) error {
+// replaceReceiver gives the step at index the receiver to, and its former one to the alternative origins that had that.
+func (r *Run) replaceReceiver(index int, to deployment.ComponentIndex) {
+	step := &r.Steps[index]
+	for _, effect := range r.Steps {
+		for position, origin := range effect.AlternativeOrigins {
+			if origin.Step == NoStep && origin.Rule == step.Rule && origin.To == to {
+				effect.AlternativeOrigins[position].To = step.To
+			}
+		}
+	}
+	step.To = to
+}
+
+// attachMessage makes message that of the unsent step at index.
+func (a *assembly) attachMessage(run *Run, index int, message *queuedMessage) error {
 	step := &run.Steps[index]
-	step.Event, step.Fields, step.IsUnsent = match.message, nil, false
-	step.SendTime = min(step.SendTime, match.message.Time)
+	step.Event, step.Fields, step.IsUnsent = message.event, nil, false
+	step.SendTime = min(step.SendTime, message.event.Time)
 	step.ReceiveTime = step.SendTime
-	run.boundWrite(index, match.confidence)
+	run.boundWrite(index, message.confidence)
 	if step.Kind != wire.KindCall {
 		return nil
 	}

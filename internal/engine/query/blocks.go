@@ -1,6 +1,8 @@
 package query
 
 import (
+	"slices"
+
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer"
 	"kilntrace/internal/model/wire"
@@ -24,36 +26,46 @@ func (r *hostReader) FindFinalBlock(block wire.Block, tile timeline.Tile) (wire.
 	return final.Block, nil
 }
 
-// matchedBacklog is a backlog with the unreadable coverage on which it depends.
-type matchedBacklog struct {
-	*infer.Backlog
+// blockResult is a result of the solver with the unreadable coverage on which it depends.
+type blockResult[T sized] struct {
+	value   T
 	missing []timeline.Missing
+}
+
+func (b *blockResult[T]) Size() int { return b.value.Size() }
+
+// loadBlockResult returns the cached result of compute, which reads through its own reader.
+func loadBlockResult[T sized](r *hostReader, key resultKey, compute func(*hostReader) (T, error)) (value T, err error) {
+	loaded, err := r.loadResult(key, func(inner tileLoader) (sized, error) {
+		reader := inner.newHostReader(r.host)
+		reader.ignoresDecisions = r.ignoresDecisions
+		value, err := compute(reader)
+		missing := slices.DeleteFunc(timeline.NormalizeMissing(reader.missing), func(absent timeline.Missing) bool { return !absent.IsUnreadable() })
+		return &blockResult[T]{value, missing}, err
+	})
+	if err != nil {
+		return value, err
+	}
+	r.addMissing(loaded.(*blockResult[T]).missing, true)
+	return loaded.(*blockResult[T]).value, nil
 }
 
 // LoadBacklog implements infer.BlockLocator.
 func (r *hostReader) LoadBacklog(block wire.Block) (*infer.Backlog, error) {
 	// One packet ends a block, so the ports and its time within the tile identify that.
-	tile := timeline.TileAt(block.End)
-	key := resultKey{
-		engineID: r.engine.id, tile: tile, host: r.host, kind: backlogResult,
-		variant: int32(block.End-tile.Range().Start)<<1 | r.getSolutionKey(tile).variant,
-		part:    int32(block.Flow.Source.Port())<<16 | int32(block.Flow.Destination.Port()),
-	}
-	value, err := r.loadResult(key, func(inner tileLoader) (sized, error) {
-		reader := inner.newHostReader(r.host)
-		reader.ignoresDecisions = r.ignoresDecisions
-		backlog, err := r.engine.solver.MatchBacklog(r.host, block, reader)
-		matched := &matchedBacklog{Backlog: backlog}
-		for _, absent := range timeline.NormalizeMissing(reader.missing) {
-			if absent.IsUnreadable() {
-				matched.missing = append(matched.missing, absent)
-			}
-		}
-		return matched, err
+	key := r.getSolutionKey(timeline.TileAt(block.End))
+	key.kind, key.variant = backlogResult, int32(block.End-key.tile.Range().Start)<<1|key.variant
+	key.part = int32(block.Flow.Source.Port())<<16 | int32(block.Flow.Destination.Port())
+	return loadBlockResult(r, key, func(reader *hostReader) (*infer.Backlog, error) {
+		return r.engine.solver.MatchBacklog(block, reader, reader)
 	})
-	if err != nil {
-		return nil, err
-	}
-	r.addMissing(value.(*matchedBacklog).missing, true)
-	return value.(*matchedBacklog).Backlog, nil
+}
+
+// LoadWrites implements infer.BlockLocator.
+func (r *hostReader) LoadWrites(tile timeline.Tile) (*infer.TileWrites, error) {
+	key := r.getSolutionKey(tile)
+	key.kind = backlogResult // without ports
+	return loadBlockResult(r, key, func(reader *hostReader) (*infer.TileWrites, error) {
+		return r.engine.solver.ListWrites(r.host, tile, reader)
+	})
 }

@@ -14,10 +14,50 @@ import (
 // A call in the backlog of a blocked flow was written at an unknown time before its transmission. Its position in the backlog
 // is the only evidence of that time.
 
+// WriteEstimate is what the order of a backlog says about the write of one of its messages.
+type WriteEstimate struct {
+	// Time and Deviation describe the time of the write. Interval is the mean time between two writes of the backlog.
+	Time, Deviation, Interval int64
+	writers                   []writer
+	// KnownShare is the probability that one of the added writers has written the message.
+	KnownShare float64
+}
+
+// writer is a run that can have written a message, by its first event.
+type writer struct {
+	start       wire.Ref
+	probability float64
+}
+
+// AddWriter adds the probability that the run whose first event is start has written the message.
+func (e *WriteEstimate) AddWriter(start wire.Ref, probability float64) {
+	probability = min(probability, maxKnownShare-e.KnownShare)
+	e.writers, e.KnownShare = append(e.writers, writer{start, probability}), e.KnownShare+probability
+}
+
+// maxKnownShare allows for an alignment that is wrong although it seems certain.
+const maxKnownShare = 0.99
+
+// scoreWriter returns the log probability that the run has written the message of estimate, which may be nil. unknownScore
+// is that for a message without a known writer.
+func (b *Builder) scoreWriter(estimate *WriteEstimate, unknownScore logspace.Score) logspace.Score {
+	if estimate == nil {
+		return unknownScore
+	}
+	probability := float64((1 - estimate.KnownShare) * unknownScore.Exp())
+	for _, next := range estimate.writers {
+		if b.trigger != assign.None && next.start == b.Window.Events[b.trigger].Source.Ref() {
+			probability += next.probability
+		}
+	}
+	return logspace.Log(probability)
+}
+
 // queuedCall is a call of a backlog.
 type queuedCall struct {
 	candidate
-	// earliest bounds the time of the write. expected and spread describe it if the writes of the backlog were uniform.
+	estimate *WriteEstimate // may be nil
+	// earliest bounds the time of the write. expected and spread describe it, without an estimate as if the writes were uniform.
 	earliest, expected, spread delay.Ticks
 	// peak is the log density of that time at expected, relative to the rate of those writes.
 	peak logspace.Score
@@ -55,6 +95,10 @@ func (w *Window) indexBacklog(target *stream) {
 		call.expected = call.earliest + delay.Ticks(length*rank/intervalCount)
 		call.spread = max(delay.Ticks(float64(length/intervalCount)*deviation.Exp()), 1)
 		call.peak = -deviation - logspace.Bit
+		if call.estimate = w.WriteEstimates[w.Events[call.event].Source.Ref()]; call.estimate != nil {
+			call.expected, call.spread = w.ToTicks(call.estimate.Time), max(delay.FromNanoseconds(call.estimate.Deviation), 1)
+			call.peak = logspace.Log(float64(call.estimate.Interval+1)/float64(call.estimate.Deviation+1)) - logspace.Bit
+		}
 	}
 }
 
@@ -83,7 +127,7 @@ func (b *Builder) scanBacklog(at *sendInstruction, s *state) {
 			continue
 		}
 		found := match{event: call.event, to: call.to, isQueued: true}
-		found.score = logspace.Log(share) + call.scoreWriteTime(s.clock.estimateTime()) +
+		found.score = logspace.Log(share) + b.scoreWriter(call.estimate, call.scoreWriteTime(s.clock.estimateTime())) +
 			s.scoreDestination(&at.instruction.Destination, call.to, len(at.targets.Remote)+len(at.targets.Hidden)) +
 			b.scoreFields(&s.registers, at.instruction.Bindings, &b.Window.Events[call.event])
 		b.scanned = append(b.scanned, found)

@@ -109,6 +109,9 @@ func (b *Builder) scoreContent(at *sendInstruction, s *state, found *match) logs
 		return logspace.Impossible
 	}
 	score := s.scoreDestination(&instruction.Destination, found.to, len(at.targets.Remote)+len(at.targets.Hidden))
+	if event.Source.MaxQueueDelay > 0 {
+		score += b.scoreWriter(b.Window.WriteEstimates[event.Source.Ref()], 0)
+	}
 	if len(instruction.Bindings) > 0 {
 		score += b.scoreFields(&s.registers, instruction.Bindings, event)
 	}

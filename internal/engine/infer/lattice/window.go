@@ -48,6 +48,8 @@ type Window struct {
 	HostTiles [][]wire.Event
 	// Blocks holds the blocked flows of the host. It must be set before Finish.
 	Blocks []wire.Block
+	// WriteEstimates holds those of the queued calls and events whose backlogs are aligned. It must be set before Finish.
+	WriteEstimates map[wire.Ref]*WriteEstimate
 
 	streams                           []stream
 	usedStreams                       program.StreamSet // those with an event from the focus on
@@ -73,7 +75,7 @@ func (w *Window) Reset(library *program.Library, host *program.Host, core timeli
 	w.Host = host
 	w.Origin = alignOrigin(core.Start)
 	w.pauses, w.hasConfirmedPause = w.pauses[:0], false
-	w.HostTiles, w.Blocks = nil, nil
+	w.HostTiles, w.Blocks, w.WriteEstimates = nil, nil, nil
 	w.Interrupt()
 	w.Horizon = w.ToTicks(horizon)
 	w.Events = slices.Grow(w.Events[:0], eventCount)

@@ -1,0 +1,162 @@
+package infer
+
+import (
+	"slices"
+	"unsafe"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/infer/lattice"
+	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// The solution of a tile with a backlog depends on the writes of the earlier tiles, which can have backlogs of their own. To end that
+// recursion, the writes come from drafts: solutions that ignore the order of each backlog, and so depend on observations alone.
+// Most tiles have no backlog, and their solution is their draft.
+
+// TileWrites holds what the runs of one tile have written to blocked flows. It is immutable.
+type TileWrites struct{ runs []runWrites }
+
+// runWrites is one tile's view of the writes of the run whose first event is start. It can be empty.
+type runWrites struct {
+	start  wire.Ref
+	writes []write
+}
+
+// writeKey identifies a call or an event of a run in each view of that run.
+type writeKey struct {
+	start wire.Ref
+	rule  string
+	// to is set for a fanout. index counts the earlier steps of the run with the same key.
+	to    deployment.ComponentIndex
+	index int
+}
+
+// write is a call or an event that a run has written to a blocked flow.
+type write struct {
+	writeKey
+	// time is an estimate. latestTime is that of the message which the draft has given the write, or wire.OpenEnd.
+	time, latestTime int64
+	messageType      wire.TypeIndex
+	from             deployment.ComponentIndex
+	// receivers holds the most probable receiver, and then the other possible ones. confidence is the probability of the first.
+	receivers  []deployment.ComponentIndex
+	confidence float64
+	fields     []wire.Value
+}
+
+// Size returns the approximate memory use of t in bytes.
+func (t *TileWrites) Size() (size int) {
+	for _, run := range t.runs {
+		size += int(unsafe.Sizeof(run)) + 2*len(run.writes)*int(unsafe.Sizeof(write{}))
+	}
+	return size
+}
+
+// ListWrites returns the writes of the draft of tile.
+func (s *Solver) ListWrites(host deployment.HostIndex, tile timeline.Tile, solutions Solutions) (*TileWrites, error) {
+	source, err := s.readDraft(host, tile, solutions)
+	if err != nil {
+		return nil, err
+	}
+	a, result := &assembly{solver: s, host: host, solutions: solutions, replayer: replayer{library: s.library}}, &TileWrites{}
+	for index := range source.runs {
+		stored := &source.runs[index]
+		moves := source.moves[stored.moves.start:stored.moves.end]
+		if moves[len(moves)-1].action == lattice.Deviate && stored.link != noEvent || !source.mayHaveWrite(moves) && stored.link == noEvent {
+			continue
+		}
+		a.loaded = a.loaded[:0]
+		view, err := a.loadPart(source, stored)
+		if err != nil {
+			return nil, err
+		}
+		// The first message of a timer's run dates it, unless that was queued.
+		run := &Run{Steps: a.replayer.replayMoves(view.moves)}
+		if first := run.findFirstEvent(); !first.Outbound || first.MaxQueueDelay == 0 {
+			result.runs = append(result.runs, runWrites{first.Ref(), a.replayer.listWrites(first)})
+		}
+	}
+	return result, nil
+}
+
+func (s *Solver) readDraft(host deployment.HostIndex, tile timeline.Tile, solutions Solutions) (*decisions, error) {
+	extent, err := readVisibleTiles(s.library, host, tile, solutions)
+	if err != nil {
+		return nil, err
+	}
+	if len(extent.listVisibleBacklogs()) == 0 {
+		return readDecisions(solutions, tile)
+	}
+	draft, err := s.solveTile(host, tile, solutions, 1, true)
+	if err != nil {
+		return nil, err
+	}
+	return draft.getDecisions()
+}
+
+// mayHaveWrite reports whether one of moves, which are those of d, is unsent or may be queued.
+func (d *decisions) mayHaveWrite(moves []storedMove) bool {
+	return slices.ContainsFunc(moves, func(next storedMove) bool {
+		if next.hasEvent {
+			return next.action == lattice.Transmit && next.event != noEvent && (next.event.offset != 0 || d.events[next.event.index].MaxQueueDelay > 0)
+		}
+		resolved := move{action: next.action, to: deployment.ComponentIndex(next.to)}
+		resolved.program, resolved.instruction = next.resolveRule(d.host)
+		return resolved.isUnsent()
+	})
+}
+
+// listWrites returns the unsent and the queued calls and events of the replayed run, whose first event is first.
+func (r *replayer) listWrites(first *wire.Event) (writes []write) {
+	for index := range r.steps {
+		step := &r.steps[index]
+		if !step.IsUnsent && (!step.isQueued() || step.Kind == wire.KindReply) || r.details[index].instruction == nil {
+			continue
+		}
+		next := write{r.getWriteKey(first.Ref(), index), step.SendTime, wire.OpenEnd, step.Type, step.From, r.listReceivers(index), step.Confidence, step.Fields}
+		if !step.IsUnsent {
+			// The draft has only guessed the message, so only the values that the run has received are its own.
+			next.confidence, next.fields = orderedMatchConfidence, slices.Clone(step.Event.Fields)
+			next.latestTime = step.Event.Time
+			for field, value := range next.fields {
+				if !slices.Contains(first.Fields, value) {
+					next.fields[field] = wire.Value{}
+				}
+			}
+		}
+		writes = append(writes, next)
+	}
+	return writes
+}
+
+// getWriteKey returns the key of the step at index, which the replayed run has sent.
+func (r *replayer) getWriteKey(start wire.Ref, index int) writeKey {
+	instruction := r.details[index].instruction
+	key := writeKey{start: start, rule: instruction.Name, to: deployment.UnknownComponent}
+	if instruction.FanoutAll {
+		key.to = r.steps[index].To
+	}
+	for earlier := range index {
+		if other := r.details[earlier].instruction; other != nil && other.Name == key.rule && (!other.FanoutAll || r.steps[earlier].To == key.to) {
+			key.index++
+		}
+	}
+	return key
+}
+
+// listReceivers returns write.receivers for the step at index.
+func (r *replayer) listReceivers(index int) []deployment.ComponentIndex {
+	step, instruction := &r.steps[index], r.details[index].instruction
+	receivers := []deployment.ComponentIndex{step.To}
+	if instruction.FanoutAll || instruction.Operation == program.Reply || step.IsUnsent && step.Confidence >= 1-minWriteProbability {
+		return receivers
+	}
+	for _, to := range r.details[step.Parent].receiver.Targets[instruction.Index].Remote {
+		if to != step.To {
+			receivers = append(receivers, to)
+		}
+	}
+	return receivers
+}
