@@ -60,7 +60,8 @@ func (s *Solver) ListWrites(host deployment.HostIndex, tile timeline.Tile, solut
 	if err != nil {
 		return nil, err
 	}
-	a, result := &assembly{solver: s, host: host, solutions: solutions, replayer: replayer{library: s.library}}, &TileWrites{}
+	replies := &visibleReplies{Solutions: solutions, last: timeline.TileAt(tile.Range().End + MaxLookahead - 1)}
+	a, result := &assembly{solver: s, host: host, solutions: replies, replayer: replayer{library: s.library}}, &TileWrites{}
 	for index := range source.runs {
 		stored := &source.runs[index]
 		moves := source.moves[stored.moves.start:stored.moves.end]
@@ -79,6 +80,38 @@ func (s *Solver) ListWrites(host deployment.HostIndex, tile timeline.Tile, solut
 		}
 	}
 	return result, nil
+}
+
+// visibleReplies finds the replies that a draft has seen in the observations. Solutions.FindReply can consult the run of the call,
+// which depends on drafts.
+type visibleReplies struct {
+	Solutions
+	last   timeline.Tile
+	byTile map[timeline.Tile]map[wire.Ref]*wire.Event
+}
+
+func (v *visibleReplies) FindReply(call *wire.Event) (*wire.Event, error) {
+	if v.byTile == nil {
+		v.byTile = map[timeline.Tile]map[wire.Ref]*wire.Event{}
+	}
+	for tile := timeline.TileAt(call.Time); tile <= v.last; tile++ {
+		if v.byTile[tile] == nil {
+			observation, err := v.ReadObservation(tile, true)
+			if err != nil {
+				return nil, err
+			}
+			v.byTile[tile] = map[wire.Ref]*wire.Event{}
+			for index := len(observation.Events) - 1; index >= 0; index-- {
+				if reply := &observation.Events[index]; reply.Call != nil {
+					v.byTile[tile][*reply.Call] = reply
+				}
+			}
+		}
+		if reply := v.byTile[tile][call.Ref()]; reply != nil {
+			return reply, nil
+		}
+	}
+	return nil, nil
 }
 
 func (s *Solver) readDraft(host deployment.HostIndex, tile timeline.Tile, solutions Solutions) (*decisions, error) {
