@@ -36,6 +36,25 @@ func (s *liveSource) ReadWindow(ctx context.Context, host string, span timeline.
 	return s.Source.ReadWindow(ctx, host, span)
 }
 
+// verdictCounts counts the observed calls of some answers, those with several outcomes, and the messages that every tap missed.
+type verdictCounts struct{ callCount, ambiguousCount, lostCount int }
+
+func (c *verdictCounts) addAnswer(answer *trace.Answer) {
+	for _, found := range answer.Traces {
+		for _, step := range found.Steps {
+			if step.Kind == trace.KindCall && step.Label == trace.Observed {
+				c.callCount++
+				c.ambiguousCount += min(len(step.OutcomeCandidates), 1)
+			}
+		}
+		for _, gap := range found.Gaps {
+			if gap.Step == nil {
+				c.lostCount++
+			}
+		}
+	}
+}
+
 // Each slot ends a search of 10 s, a query for the failures of 2 s, and one for all messages of 20 ms.
 func TestLiveAnswersAreCompleteAndFinalWithinSeconds(t *testing.T) {
 	t.Parallel()
@@ -52,6 +71,7 @@ func TestLiveAnswersAreCompleteAndFinalWithinSeconds(t *testing.T) {
 
 	hull, answerCount, partialCount := getHull(files.Extents), 0, 0
 	first := timeline.SlotAt(hull.Start).Range().End + timeline.SlotLength
+	var verdicts verdictCounts
 	checkAnswer := func(name string, end int64, missing []trace.Missing, isFinal func() bool) {
 		if answerCount++; len(missing) > 0 {
 			partialCount++
@@ -67,6 +87,7 @@ func TestLiveAnswersAreCompleteAndFinalWithinSeconds(t *testing.T) {
 			"window":   {Start: trace.Time(end - int64(20*time.Millisecond)), End: trace.Time(end)},
 		} {
 			answer := workloadtest.Explain(t, live.Engine, request)
+			verdicts.addAnswer(answer)
 			checkAnswer(name, end, answer.Missing, func() bool {
 				return bytes.Equal(answer.AppendJSON(nil), workloadtest.Explain(t, files.Engine, request).AppendJSON(nil))
 			})
@@ -77,7 +98,10 @@ func TestLiveAnswersAreCompleteAndFinalWithinSeconds(t *testing.T) {
 			return reflect.DeepEqual(result.Findings, searchAllPages(t, fileService, request).Findings)
 		})
 	}
-	t.Logf("%d of %d answers are partial", partialCount, answerCount)
+	t.Logf("%d of %d answers are partial; verdicts: %+v", partialCount, answerCount, verdicts)
+	if verdicts.lostCount == 0 || verdicts.ambiguousCount*100 >= verdicts.callCount {
+		t.Errorf("the verdicts are %+v, expected lost messages, and under 1%% of the calls with several outcomes", verdicts)
+	}
 	if answerCount < 20 || partialCount*100 > answerCount {
 		t.Errorf("%d of %d answers are partial, expected at most 1%% of at least 20", partialCount, answerCount)
 	}

@@ -150,7 +150,7 @@ func (c *connectionDecoder) addSignals() {
 	session := &c.session
 	for _, closing := range session.ListClosings() {
 		switch {
-		case !session.Span.Contains(closing.First):
+		case !session.Span.Contains(closing.First), c.isAbortiveClose(closing) && (session.IsIdle || c.isLastCallAnswered(closing.Direction)):
 		case closing.IsReset && session.IsIdle, closing.IsRefusal:
 			session.AddSignal(dissect.IdleReset, closing.Direction, closing.First)
 		case closing.IsReset:
@@ -164,6 +164,35 @@ func (c *connectionDecoder) addSignals() {
 			session.AddSignal(dissect.Unreachable, rejection.Direction, rejection.Time).Sequence = rejection.Sequence
 		}
 	}
+}
+
+// isAbortiveClose reports whether closing is an RST with which a client closes its own socket, as a proxy does to avoid TIME-WAIT. An
+// RST without an acknowledgement answers a segment instead.
+func (c *connectionDecoder) isAbortiveClose(closing *dissect.Closing) bool {
+	tuple, ports := c.session.Flows[closing.Direction], c.Description.Protocols[c.current.Protocol].PortRanges
+	isFromClient := c.session.GetSender(closing.Direction).IsClient || !ports.Contains(tuple.Source.Port())
+	return closing.IsReset && !closing.IsRefusal && hasAcknowledgement(*closing.Segment) && isFromClient
+}
+
+// isLastCallAnswered reports whether the codec pairs by order, and the last call in direction has its whole reply. That call can precede
+// the window of the session.
+func (c *connectionDecoder) isLastCallAnswered(direction flow.Direction) bool {
+	if c.isAlone || !c.Codecs[c.current.Protocol].GetTraits().HasRoles {
+		return false
+	}
+	hasCall := func(offset int) bool {
+		return slices.ContainsFunc(c.getSegments(offset, direction), func(segment flow.Segment) bool { return segment.Length > 0 })
+	}
+	first := 0
+	c.isSearching = true
+	defer func() { c.isSearching = false }()
+	for !hasCall(first) && first > -timeline.CountTiles(c.MaxReplyDelay) && !c.isOpenedAt(first) && !c.lacksWholeTile(first) {
+		first--
+	}
+	return hasCall(first) && !c.MayHaveOpenCall(c.session.Host, c.current.Flow, func(yield func(timeline.Tile, *flow.Packets) bool) {
+		for offset := 0; offset >= first && yield(c.tile+timeline.Tile(offset), c.readTile(offset)); offset-- {
+		}
+	})
 }
 
 // MayHaveOpenCall reports whether a call on the TCP connection with the outbound flow can lack its whole reply at the end of tiles,
