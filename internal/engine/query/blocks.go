@@ -38,6 +38,7 @@ func (b *blockResult[T]) Size() int { return b.value.Size() }
 func loadBlockResult[T sized](r *hostReader, key resultKey, compute func(*hostReader) (T, error)) (value T, err error) {
 	loaded, err := r.loadResult(key, func(inner tileLoader) (sized, error) {
 		reader := inner.newHostReader(r.host)
+		reader.witness = assumedLoss{} // a callWitness reads runs, which can need this result
 		reader.ignoresDecisions = r.ignoresDecisions
 		value, err := compute(reader)
 		missing := slices.DeleteFunc(timeline.NormalizeMissing(reader.missing), func(absent timeline.Missing) bool { return !absent.IsUnreadable() })

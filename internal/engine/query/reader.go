@@ -49,6 +49,13 @@ func (l tileLoader) newHostReader(host deployment.HostIndex) *hostReader {
 	}
 }
 
+// newHostReader returns an empty reader with the witness of r.
+func (r *hostReader) newHostReader(host deployment.HostIndex) *hostReader {
+	reader := r.tileLoader.newHostReader(host)
+	reader.witness = r.witness
+	return reader
+}
+
 func (d *dependencies) addMissing(missing []timeline.Missing, optional bool) {
 	for _, absent := range missing {
 		if optional && absent.Reason == timeline.NotCaptured {
