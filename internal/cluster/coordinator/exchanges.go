@@ -18,7 +18,7 @@ import (
 )
 
 // exchangeService changes with its encoding, so that collectors of two releases never misread each other.
-const exchangeService = "exchanges-v4"
+const exchangeService = "exchanges-v5"
 
 const (
 	// maxExchangeBatch bounds the exchanges of one call, which one task serves.
@@ -165,6 +165,7 @@ func codeExchangeCall(c *codec.Coder, call *exchangeCall) {
 		codec.CodeInteger(c, &request.Host)
 		codec.CodeInteger(c, &request.Peer)
 		codec.CodeInteger(c, &request.Tile)
+		c.CodeBool(&request.SelectsRuns)
 	})
 }
 

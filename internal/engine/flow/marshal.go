@@ -14,7 +14,7 @@ import (
 	"kilntrace/internal/packets/packet"
 )
 
-// MarshalBinary encodes the captured connections and the coverage of p, for transfer between collectors.
+// MarshalBinary encodes the captured connections, the runs and the coverage of p, for transfer between collectors.
 // Integers are unsigned varints, and byte strings and lists start with their length.
 func (p *Packets) MarshalBinary() ([]byte, error) {
 	data := appendIntegers(make([]byte, 0, p.estimateEncodedSize()), int64(len(p.Missing)))
@@ -26,10 +26,7 @@ func (p *Packets) MarshalBinary() ([]byte, error) {
 	data = appendIntegers(data, int64(len(p.Connections)))
 	for i := range p.Connections {
 		connection := &p.Connections[i]
-		for _, endpoint := range []wire.Endpoint{connection.Flow.Source, connection.Flow.Destination} {
-			data = appendIntegers(appendByteString(data, endpoint.Addr().AsSlice()), int64(endpoint.Port()))
-		}
-		data = appendIntegers(data, int64(connection.Flow.Transport), int64(connection.Peer), int64(connection.Protocol),
+		data = appendIntegers(appendFlow(data, connection.Flow), int64(connection.Peer), int64(connection.Protocol),
 			int64(connection.SequenceUnit), encodeBoolean(connection.IsMulticast), int64(len(connection.Rejections)))
 		for _, rejection := range connection.Rejections {
 			data = appendIntegers(data, rejection.Time, int64(rejection.Sequence), int64(rejection.Direction))
@@ -41,17 +38,36 @@ func (p *Packets) MarshalBinary() ([]byte, error) {
 			}
 		}
 	}
+	data = appendIntegers(data, int64(len(p.Runs)))
+	previous := &Run{}
+	for i := range p.Runs {
+		run := &p.Runs[i]
+		isNewFlow := run.Flow != previous.Flow
+		if data = appendIntegers(data, int64(run.Direction)<<1|encodeBoolean(isNewFlow)); isNewFlow {
+			data = appendFlow(data, run.Flow)
+		}
+		data = appendIntegers(data, run.FirstTime^previous.LastTime, run.LastTime-run.FirstTime, int64(run.Start-previous.End),
+			int64(run.End-run.Start), int64(run.Digest))
+		previous = run
+	}
 	return data, nil
+}
+
+func appendFlow(data []byte, tuple wire.Flow) []byte {
+	for _, endpoint := range [...]wire.Endpoint{tuple.Source, tuple.Destination} {
+		data = appendIntegers(appendByteString(data, endpoint.Addr().AsSlice()), int64(endpoint.Port()))
+	}
+	return appendIntegers(data, int64(tuple.Transport))
 }
 
 // estimateEncodedSize returns a little more than the usual length of the result of MarshalBinary.
 func (p *Packets) estimateEncodedSize() (size int) {
-	const connectionSize, segmentSize = 48, 12
+	const connectionSize, segmentSize, runSize = 48, 12, 32
 	for i := range p.Connections {
 		connection := &p.Connections[i]
 		size += connectionSize + connection.payloadSize + segmentSize*(len(connection.Segments[Inbound])+len(connection.Segments[Outbound]))
 	}
-	return size
+	return size + runSize*len(p.Runs)
 }
 
 // appendSegments encodes the fields of each segment as their differences from those of the one before.
@@ -100,12 +116,13 @@ func (p *Packets) UnmarshalBinary(data []byte) error {
 		}
 	})
 	connections := readList(r, r.readConnection)
+	runs := r.readRuns()
 	if !r.IsConsumed() {
 		return fmt.Errorf("%d bytes are not an encoding of flow.Packets; decoding ended at offset %d, connection %d",
 			len(data), r.Offset(), len(connections))
 	}
 	*p = *NewPackets(connections)
-	p.Missing = missing
+	p.Runs, p.Missing = runs, missing
 	return nil
 }
 
@@ -127,9 +144,28 @@ func (r *packetsReader) readEndpoint() wire.Endpoint {
 	return wire.NewEndpoint(netip.AddrPortFrom(address, uint16(r.readInteger())))
 }
 
+func (r *packetsReader) readFlow() wire.Flow {
+	return wire.Flow{Source: r.readEndpoint(), Destination: r.readEndpoint(), Transport: wire.Transport(r.readInteger())}
+}
+
+func (r *packetsReader) readRuns() []Run {
+	var run Run // each field is relative to the previous run
+	return readList(r, func() Run {
+		flags := r.readInteger()
+		if run.Direction = Direction(flags >> 1 & 1); flags&1 != 0 {
+			run.Flow = r.readFlow()
+		}
+		run.FirstTime = run.LastTime ^ r.readInteger()
+		run.LastTime = run.FirstTime + r.readInteger()
+		run.Start = run.End + uint32(r.readInteger())
+		run.End, run.Digest = run.Start+uint32(r.readInteger()), uint32(r.readInteger())
+		return run
+	})
+}
+
 func (r *packetsReader) readConnection() Connection {
 	connection := Connection{
-		Flow: wire.Flow{Source: r.readEndpoint(), Destination: r.readEndpoint(), Transport: wire.Transport(r.readInteger())},
+		Flow: r.readFlow(),
 		Peer: deployment.HostIndex(r.readInteger()), Protocol: int32(r.readInteger()), SequenceUnit: uint32(r.readInteger()),
 		IsMulticast: r.readInteger() != 0,
 	}

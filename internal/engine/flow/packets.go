@@ -167,6 +167,7 @@ func (c *Connection) GetFlow(direction Direction) wire.Flow {
 // It is immutable.
 type Packets struct {
 	Connections []Connection
+	Runs        []Run              // stands for Connections where a peer needs no more
 	Drops       []timeline.Range   // where the tap's drop counter rose
 	Missing     []timeline.Missing // the parts of the tile without coverage
 	Causes      []string           // why traffic of the tile is not understood
@@ -237,24 +238,26 @@ func (p *Packets) IteratePeers() iter.Seq[deployment.HostIndex] {
 	}
 }
 
-// SelectPeer returns the connections with peer, and the coverage of p.
+// IterateExchange yields the connections with peer, and those that send to a multicast group.
+func (p *Packets) IterateExchange(peer deployment.HostIndex) iter.Seq[*Connection] {
+	return func(yield func(*Connection) bool) {
+		peers := p.peers
+		if peers == nil {
+			peers = listPeers(p.Connections)
+		}
+		for i, other := range peers {
+			if (other == peer || other == anyPeer) && !yield(&p.Connections[i]) {
+				return
+			}
+		}
+	}
+}
+
+// SelectPeer returns the connections that IterateExchange yields, and the coverage of p.
 func (p *Packets) SelectPeer(peer deployment.HostIndex) *Packets {
-	peers := p.peers
-	if peers == nil {
-		peers = listPeers(p.Connections)
-	}
-	isSelected := func(other deployment.HostIndex) bool { return other == peer || other == anyPeer }
-	count := 0
-	for _, other := range peers {
-		if isSelected(other) {
-			count++
-		}
-	}
-	connections := slices.Grow([]Connection(nil), count)
-	for i, other := range peers {
-		if isSelected(other) {
-			connections = append(connections, p.Connections[i])
-		}
+	var connections []Connection
+	for connection := range p.IterateExchange(peer) {
+		connections = append(connections, *connection)
 	}
 	selected := NewPackets(connections)
 	selected.Missing = p.Missing
@@ -284,7 +287,8 @@ func (p *Packets) ReplaceConnections(replacements []Connection) *Packets {
 
 // Size returns the approximate memory use of p in bytes.
 func (p *Packets) Size() int {
-	size := int(unsafe.Sizeof(*p)) + len(p.Connections)*int(unsafe.Sizeof(Connection{})+4*unsafe.Sizeof(p.index[0]))
+	size := int(unsafe.Sizeof(*p)) + len(p.Connections)*int(unsafe.Sizeof(Connection{})+4*unsafe.Sizeof(p.index[0])) +
+		cap(p.Runs)*int(unsafe.Sizeof(Run{}))
 	for i := range p.Connections {
 		connection := &p.Connections[i]
 		size += (len(connection.Segments[Inbound])+len(connection.Segments[Outbound]))*int(unsafe.Sizeof(Segment{})) +

@@ -26,6 +26,8 @@ const (
 	driftDivisor = 10_000
 	// minClockStep is the least change of offset that counts as a step of one of the clocks.
 	minClockStep = int64(time.Millisecond)
+	// unmeasuredMargin allows for the latency of a direction that has no anchor.
+	unmeasuredMargin = timeline.TileLength * 3 / 4
 	// anchorRadius is the number of anchors on each side from which an offset is estimated.
 	anchorRadius = 4
 )
@@ -40,7 +42,7 @@ type anchor struct {
 }
 
 func newAnchor(atPeer, own *flow.Segment, direction flow.Direction) anchor {
-	return anchor{atPeer.Time, own.Time - atPeer.Time, direction, direction == flow.Outbound && own.Flags != 0 && hasContent(own)}
+	return anchor{atPeer.Time, own.Time - atPeer.Time, direction, direction == flow.Outbound && own.Flags != 0 && own.HasContent()}
 }
 
 // Clock converts capture times at a peer's tap to capture times at the host's.
@@ -56,7 +58,10 @@ type Clock struct {
 // newClock takes ownership of anchors, whose offsets include the latency.
 func newClock(anchors []anchor) *Clock {
 	slices.SortFunc(anchors, func(a, b anchor) int {
-		return cmp.Or(cmp.Compare(a.peerTime, b.peerTime), cmp.Compare(a.offset, b.offset), cmp.Compare(a.direction, b.direction))
+		if a.peerTime != b.peerTime {
+			return cmp.Compare(a.peerTime, b.peerTime)
+		}
+		return cmp.Or(cmp.Compare(a.offset, b.offset), cmp.Compare(a.direction, b.direction))
 	})
 	anchors = slices.Compact(anchors)
 	const maxSampleCount = 64
@@ -196,7 +201,7 @@ func (c *Clock) ConvertRange(span timeline.Range) timeline.Range {
 	offsets := c.getOffsets(flow.Inbound).Hull(c.getOffsets(flow.Outbound))
 	window := timeline.Range{Start: span.Start - offsets.End, End: span.End - offsets.Start}
 	if !c.HasLatency() || len(c.anchors) < anchorRadius || c.getSpan().End < window.Start {
-		return window.Widen(timeline.TileLength * 3 / 4)
+		return window.Widen(unmeasuredMargin)
 	}
 	return window.Widen(BurstRadius + c.latency/2)
 }

@@ -85,26 +85,30 @@ func indexNearby(connections []*flow.Connection, direction flow.Direction) (inde
 
 // compareTile returns the comparison of the peer's tile with the three tiles of the host that hold its packets.
 func (p *Pair) compareTile(tile timeline.Tile) *comparison {
-	if known := p.comparisons[tile]; known != nil {
-		return known
-	}
-	compared := &comparison{}
-	if len(p.Peer.ReadPackets(tile).Connections) > 0 {
+	compared := p.compareAround(tile, tile)
+	if !compared.showsAgreedClocks() && len(p.Peer.ReadPackets(tile).Connections) > 0 {
 		compared = p.compareAround(tile, tile+p.Context.EstimateClock(tile).GetTileShift())
 	}
 	if compared.clock == nil && compared.exceedsBurst() { // a clock may have stepped
 		for _, shift := range slices.AppendSeq([]timeline.Tile{0}, iterateShifts) {
 			if shifted := p.compareAround(tile, tile+shift); shifted.clock != nil {
-				compared = shifted
-				break
+				return shifted
 			}
 		}
 	}
-	if p.comparisons == nil {
-		p.comparisons = map[timeline.Tile]*comparison{}
-	}
-	p.comparisons[tile] = compared
 	return compared
+}
+
+func (c *comparison) showsAgreedClocks() bool {
+	return c.clock.HasLatency() && c.clock.GetTileShift() == 0
+}
+
+// estimateClock is Context.EstimateClock, unless the packets of tile suffice.
+func (p *Pair) estimateClock(tile timeline.Tile) *Clock {
+	if compared := p.compareAround(tile, tile); compared.showsAgreedClocks() {
+		return compared.clock
+	}
+	return p.Context.EstimateClock(tile)
 }
 
 // exceedsBurst reports whether c has more unmatched segments than a loss burst usually takes from one pair of hosts.
@@ -115,8 +119,20 @@ func (c *comparison) exceedsBurst() bool {
 
 // compareAround compares the peer's tile with center and the adjacent tiles of the host.
 func (p *Pair) compareAround(tile, center timeline.Tile) *comparison {
+	key := [2]timeline.Tile{tile, center}
+	if known := p.comparisons[key]; known != nil {
+		return known
+	}
+	if p.comparisons == nil {
+		p.comparisons = map[[2]timeline.Tile]*comparison{}
+	}
 	result := &comparison{}
-	connections := p.Peer.ReadPackets(tile).Connections
+	p.comparisons[key] = result
+	connections, segmentCount := p.Peer.ReadPackets(tile).Connections, 0
+	for i := range connections {
+		segmentCount += connections[i].CountSegments()
+	}
+	result.anchors = make([]anchor, 0, segmentCount)
 	for i := range connections {
 		source := &connections[i]
 		tuple := FindOwnFlow(source, p.Host.ReadPackets, center)
@@ -136,12 +152,14 @@ func (p *Pair) compareAround(tile, center timeline.Tile) *comparison {
 func (c *comparison) addFlow(template Segment, own, atPeer []*flow.Connection) {
 	source, direction := template.Source, template.Direction
 	ownIndexes, peerIndexes := indexNearby(own, direction), indexNearby(atPeer, direction.Reverse())
+	var usual timeline.Range // around the offset of the previous anchor
 	for i := range source.Segments[direction.Reverse()] {
 		segment := &source.Segments[direction.Reverse()][i]
 		match := findSoleCopy(ownIndexes[:], source, segment)
-		if match != nil && findSoleCopy(peerIndexes[:], source, segment) != nil && !isAcknowledgedEarlier(own, direction, match) {
-			c.anchors = append(c.anchors, newAnchor(segment, match, direction))
-		} else if hasContent(segment) {
+		if match != nil && findSoleCopy(peerIndexes[:], source, segment) != nil &&
+			(usual.Contains(match.Time-segment.Time) || !isAcknowledgedEarlier(own, direction, match)) {
+			c.anchors, usual = append(c.anchors, newAnchor(segment, match, direction)), newRangeAround(match.Time-segment.Time, minClockStep)
+		} else if segment.HasContent() {
 			template.RecoveredSegment = flow.RecoveredSegment{Segment: *segment, Payload: source.GetPayload(segment), PeerTime: segment.Time}
 			c.unmatched = append(c.unmatched, template)
 		}

@@ -21,11 +21,6 @@ const (
 	maxCopyCandidates = 64
 )
 
-// hasContent reports whether segment is more than an acknowledgement.
-func hasContent(segment *flow.Segment) bool {
-	return segment.Length > 0 || segment.Flags&controlFlags != 0
-}
-
 // HaveEqualPrefix reports whether one of two payloads starts with the other. Offload segments the same bytes
 // differently at two taps, and snapshot lengths may differ.
 func HaveEqualPrefix(a, b []byte) bool {
@@ -57,6 +52,7 @@ type transmissionIndex struct {
 	connection *flow.Connection
 	base       *flow.Segment  // from whose numbers the keys count
 	segments   []flow.Segment // sorted by key, and then by time
+	cursor     int            // the latest result of findFirst
 }
 
 // newTransmissionIndex allocates nothing if the segments are in order, as they nearly always are.
@@ -79,6 +75,21 @@ func (x *transmissionIndex) getKey(segment *flow.Segment) int64 {
 	return int64(int32(segment.Sequence-x.base.Sequence))<<32 | int64(segment.Acknowledgement-x.base.Acknowledgement)
 }
 
+// findFirst returns the index of the first segment whose key is at least key. Successive keys are usually near each other.
+func (x *transmissionIndex) findFirst(key int64) int {
+	const maxStepCount = 4
+	isReached := func(i int) bool { return i == len(x.segments) || x.getKey(&x.segments[i]) >= key }
+	if x.cursor == 0 || !isReached(x.cursor-1) {
+		for end := x.cursor + maxStepCount; x.cursor < end; x.cursor++ {
+			if isReached(x.cursor) {
+				return x.cursor
+			}
+		}
+	}
+	x.cursor = sort.Search(len(x.segments), isReached)
+	return x.cursor
+}
+
 // findSoleCopy returns the only transmission among indexes, which are in time order, that can be segment of connection, or else nil.
 func findSoleCopy(indexes []transmissionIndex, connection *flow.Connection, segment *flow.Segment) (match *flow.Segment) {
 	for i := range indexes {
@@ -87,7 +98,7 @@ func findSoleCopy(indexes []transmissionIndex, connection *flow.Connection, segm
 			continue
 		}
 		key := x.getKey(segment)
-		first := sort.Search(len(x.segments), func(j int) bool { return x.getKey(&x.segments[j]) >= key })
+		first := x.findFirst(key)
 		for j := first; j < min(first+maxCopyCandidates, len(x.segments)) && x.getKey(&x.segments[j]) == key; j++ {
 			switch other := &x.segments[j]; {
 			case !isSameTransmission(connection, segment, x.connection, other):

@@ -57,7 +57,7 @@ func (p *Pair) isRoundTrip(segment *Segment, tuple wire.Flow, connection *flow.C
 	case isReceived:
 		return tuple == segment.Flow && segment.Flags&packet.RST == 0 && acknowledgesSegment(other, &segment.Segment)
 	}
-	return tuple == segment.Flow && hasContent(other) && segment.Flags&packet.ACK != 0 && segment.Acknowledgement == other.GetControlEnd()
+	return tuple == segment.Flow && other.HasContent() && segment.Flags&packet.ACK != 0 && segment.Acknowledgement == other.GetControlEnd()
 }
 
 // findCapturedBound returns when the host's tap captured the other half of the round trip of segment. A call id that the adjacent tiles

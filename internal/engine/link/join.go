@@ -8,17 +8,17 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
-// ListPeerTiles returns the first and the last tile of the peer that JoinTile always reads. clock is the estimate for tile.
-func ListPeerTiles(tile timeline.Tile, clock *Clock) (first, last timeline.Tile) {
-	window := clock.ConvertRange(tile.Range())
+// ListPeerTiles returns the first and the last tile of the peer that JoinTile always reads.
+func (p *Pair) ListPeerTiles(tile timeline.Tile) (first, last timeline.Tile) {
+	window := p.estimateClock(tile).ConvertRange(tile.Range())
 	return timeline.TileAt(window.Start), timeline.TileAt(window.End - 1)
 }
 
 // JoinTile returns the segments that passed the host's tap within BurstRadius of tile, and that only the peer's tap holds.
 func (p *Pair) JoinTile(tile timeline.Tile) (missed []Segment) {
-	estimate := p.Context.EstimateClock(tile)
+	estimate := p.estimateClock(tile)
 	window := estimate.ConvertRange(tile.Range())
-	for peerTile, last := ListPeerTiles(tile, estimate); peerTile <= last; peerTile++ {
+	for peerTile, last := p.ListPeerTiles(tile); peerTile <= last; peerTile++ {
 		if !p.holdsWindow(tile, p.Peer.ReadPackets(peerTile), window, estimate) {
 			missed = append(missed, p.listMissed(peerTile, tile.Range().Widen(BurstRadius))...)
 		}
@@ -57,7 +57,7 @@ func holdsInOrder(own []*flow.Connection, direction flow.Direction, source *flow
 	connection, rest := own[0], own[0].Segments[direction]
 	for i := range expected {
 		segment := &expected[i]
-		for isHeld := !hasContent(segment); !isHeld; rest = rest[1:] {
+		for isHeld := !segment.HasContent(); !isHeld; rest = rest[1:] {
 			for len(rest) == 0 || rest[len(rest)-1].Time-segment.Time < offsets.Start {
 				if own = own[1:]; len(own) == 0 {
 					return false

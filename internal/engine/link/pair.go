@@ -61,7 +61,7 @@ type Pair struct {
 	// Horizon is the number of tiles for which a connection can be idle with an open call.
 	Horizon timeline.Tile
 
-	comparisons map[timeline.Tile]*comparison // by the peer's tile
+	comparisons map[[2]timeline.Tile]*comparison // by the arguments of compareAround
 }
 
 // Segment is a segment of the peer's tap. It has passed the host's tap within Uncertainty of Time.

@@ -61,7 +61,7 @@ func (p *peerTap) confirmsFlows() bool {
 	if len(isConfirmed) == 0 {
 		return false
 	}
-	for _, connection := range p.iterateTraffic(p.tile - 1) {
+	for _, connection := range p.iterateTraffic(p.peer, p.tile-1) {
 		if isConfirmed[connection.Ports] = isConfirmed[connection.Ports] || connection.State&flow.StateClosed != 0; !isConfirmed[connection.Ports] {
 			return false
 		}

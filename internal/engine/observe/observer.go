@@ -6,7 +6,8 @@
 //	flow summary a list of their connections, by which a search skips the tile
 //	resolution   the same, with the peers of service addresses and without address translation
 //	tap holes    the sequence numbers that those lack
-//	neighbours   the host's packets as the taps of all its peers captured them
+//	neighbours   the runs of sequence numbers that the taps of all its peers captured with it
+//	agreement    whether those of one peer show that the host's tap has missed nothing
 //	slot traffic, tile clock  when the host last had traffic with a peer, and the offset of their clocks then
 //	offset, skew whether a peer's clock is too far from the host's to compare their taps
 //	requirement  which messages that the model requires the host's tap holds
@@ -51,6 +52,7 @@ const (
 	tapHoleStage
 	neighbourStage
 	slotTrafficStage
+	agreementStage
 	tileClockStage
 	offsetStage
 	distantOffsetStage
@@ -87,6 +89,8 @@ type Result interface {
 type ExchangeRequest struct {
 	Host, Peer deployment.HostIndex
 	Tile       timeline.Tile
+	// SelectsRuns asks for flow.Packets.Runs instead of the connections.
+	SelectsRuns bool
 }
 
 // Store supplies packets and caches results.
@@ -162,11 +166,27 @@ func (o *Observer) ReadExchange(store Store, request ExchangeRequest) (*flow.Pac
 	r := o.acquireReader(store, request.Host)
 	defer r.returnToPool()
 	own := r.readCapturedPackets(request.Tile)
-	exchange := own.SelectPeer(request.Peer)
-	if o.hasSecondaryAddresses {
-		exchange = flow.NewPackets(slices.Concat(exchange.Connections, r.selectServiceConnections(own, request.Peer)))
+	const usualConnectionCount, usualRunCount = 8, 64
+	connections, runs := make([]flow.Connection, 0, usualConnectionCount), make([]flow.Run, 0, usualRunCount) // on the stack
+	addConnection := func(connection *flow.Connection) {
+		if connection = r.removeSlowCopies(connection, request.Tile); request.SelectsRuns {
+			runs = connection.AppendRuns(runs, request.Tile)
+		} else {
+			connections = append(connections, *connection)
+		}
 	}
-	r.removeAllSlowCopies(exchange, request.Tile)
-	exchange.Missing = slices.Concat(own.Missing, o.convertCauses(request.Host, request.Tile, own.Causes...))
+	for connection := range own.IterateExchange(request.Peer) {
+		addConnection(connection)
+	}
+	for i := 0; i < len(own.Connections) && o.hasSecondaryAddresses; i++ {
+		if o.mayServeConnection(request.Peer, &own.Connections[i]) {
+			addConnection(&own.Connections[i])
+		}
+	}
+	exchange := noPackets
+	if missing := slices.Concat(own.Missing, o.convertCauses(request.Host, request.Tile, own.Causes...)); len(connections)+len(runs)+len(missing) > 0 {
+		exchange = flow.NewPackets(append([]flow.Connection(nil), connections...))
+		exchange.Runs, exchange.Missing = append([]flow.Run(nil), runs...), missing
+	}
 	return checkResult(r, exchange)
 }

@@ -11,6 +11,7 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/engine/link"
+	"kilntrace/internal/model/deployment"
 )
 
 // If two taps have no packet in common in one tile, their clocks may still differ by up to wire.MaxSkew. The offset then
@@ -63,24 +64,24 @@ func (r *reader) readSlotTraffic(last timeline.Tile) *slotTraffic {
 	})
 }
 
-// iterateTraffic yields the connections of the host's tap with the peer, from the tile last back to maxOffsetAge before it.
-func (p *peerTap) iterateTraffic(last timeline.Tile) iter.Seq2[timeline.Tile, flow.ConnectionSummary] {
+// iterateTraffic yields the connections of the host's tap with peer, from the tile last back to maxOffsetAge before it.
+func (r *repair) iterateTraffic(peer deployment.HostIndex, last timeline.Tile) iter.Seq2[timeline.Tile, flow.ConnectionSummary] {
 	return func(yield func(timeline.Tile, flow.ConnectionSummary) bool) {
-		for connection := range p.own.ReadPackets(last).IterateConnections(p.peer) {
+		for connection := range r.own.ReadPackets(last).IterateConnections(peer) {
 			if !yield(last, connection.Summarize()) {
 				return
 			}
 		}
 		for end, frameCount := last-1, 0; end >= max(last-maxOffsetAge, 0) && frameCount < maxSearchedFrameCount; end = getSlotStart(end) - 1 {
-			traffic := p.readSlotTraffic(end)
-			index := sort.Search(len(traffic.connections), func(i int) bool { return traffic.connections[i].Peer >= p.peer })
-			for ; index < len(traffic.connections) && traffic.connections[index].Peer == p.peer; index++ {
+			traffic := r.readSlotTraffic(end)
+			index := sort.Search(len(traffic.connections), func(i int) bool { return traffic.connections[i].Peer >= peer })
+			for ; index < len(traffic.connections) && traffic.connections[index].Peer == peer; index++ {
 				if next := traffic.connections[index]; !yield(next.tile, next.ConnectionSummary) {
-					p.missing = appendClipped(p.missing, traffic.missing, next.tile.Range().Hull(end.Range()))
+					r.missing = appendClipped(r.missing, traffic.missing, next.tile.Range().Hull(end.Range()))
 					return
 				}
 			}
-			p.missing = append(p.missing, traffic.missing...)
+			r.missing = append(r.missing, traffic.missing...)
 			if frameCount += traffic.frameCount; traffic.isUncovered {
 				return
 			}
@@ -95,7 +96,9 @@ func (p *peerTap) EstimateClock(last timeline.Tile) *link.Clock {
 		if clock = p.findLatestClock(last, false); clock == nil {
 			clock = p.findLatestClock(last, true)
 		}
-		p.clocks[last] = clock
+		if p.clocks[last] = clock; clock.GetTileShift() != 0 {
+			p.prefetchAroundSkew()
+		}
 	}
 	return clock
 }
@@ -103,7 +106,7 @@ func (p *peerTap) EstimateClock(last timeline.Tile) *link.Clock {
 // findLatestClock merges the results of measureClock for the latest maxOffsetAttempts tiles that can have one, until the latency is known.
 func (p *peerTap) findLatestClock(last timeline.Tile, isWide bool) (clock *link.Clock) {
 	attemptCount, attempted := 0, last+1
-	for tile, connection := range p.iterateTraffic(last) {
+	for tile, connection := range p.iterateTraffic(p.peer, last) {
 		if tile == attempted || connection.State&(flow.StateReceiving|flow.StateDatagram) == 0 {
 			continue
 		}

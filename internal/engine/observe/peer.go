@@ -1,8 +1,6 @@
 package observe
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 
 	"kilntrace/internal/base/timeline"
@@ -38,51 +36,6 @@ func (r *repair) getPeerTap(peer deployment.HostIndex) *peerTap {
 		r.peers[peer] = tap
 	}
 	return r.peers[peer]
-}
-
-// exchangeList holds one tile of each captured neighbour of the host, and of each other peer that its tap shows in that tile.
-type exchangeList struct {
-	requests  []ExchangeRequest
-	exchanges []*flow.Packets // parallel to requests
-}
-
-func (l *exchangeList) Size() (size int) {
-	for _, exchange := range l.exchanges {
-		size += exchange.Size()
-	}
-	return size
-}
-
-// readExchangeList reads its result in one batch. Three successive repairs need it.
-func (r *reader) readExchangeList(tile timeline.Tile) *exchangeList {
-	return readStage(r, neighbourStage, tile, func(r *reader, tile timeline.Tile) *exchangeList {
-		peers := slices.AppendSeq(slices.Clone(r.listConsultedNeighbours()), r.readPackets(tile).IteratePeers())
-		slices.Sort(peers)
-		var requests []ExchangeRequest
-		for _, peer := range slices.Compact(peers) {
-			if r.isCaptured(peer) {
-				requests = append(requests, ExchangeRequest{Host: peer, Peer: r.host, Tile: tile})
-			}
-		}
-		return &exchangeList{requests, r.readExchanges(requests)}
-	})
-}
-
-// openPeerTaps returns, sorted, the taps that can hold packets of the tile, with that and the adjacent tiles read.
-func (r *repair) openPeerTaps() []*peerTap {
-	for tile := r.tile - 1; tile <= r.tile+1; tile++ {
-		list := r.readExchangeList(tile)
-		for i, exchange := range list.exchanges {
-			r.getPeerTap(list.requests[i].Host).exchanges[tile] = exchange
-		}
-	}
-	taps := slices.SortedFunc(maps.Values(r.peers), func(a, b *peerTap) int { return cmp.Compare(a.peer, b.peer) })
-	tiles := make([]peerTile, 0, 3*len(taps))
-	for _, tap := range taps {
-		tiles = append(tiles, peerTile{tap, r.tile - 1}, peerTile{tap, r.tile}, peerTile{tap, r.tile + 1})
-	}
-	r.fetchExchanges(tiles)
-	return taps
 }
 
 // peerTile names a tile of a peer.
@@ -122,9 +75,6 @@ func (p *peerTap) ReadConnection(tile timeline.Tile, tuple wire.Flow) (*flow.Con
 
 // joinTile adds the segments that only the peer's tap holds to the repair.
 func (p *peerTap) joinTile() {
-	if p.EstimateClock(p.tile).GetTileShift() != 0 {
-		p.prefetchAroundSkew()
-	}
 	for _, segment := range p.pair.JoinTile(p.tile) {
 		if measureDistance(segment.Time, segment.PeerTime) <= maxAgreedDistance {
 			p.recovered = append(p.recovered, recoveredSegment{segment, p.peer})

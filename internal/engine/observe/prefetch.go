@@ -1,7 +1,6 @@
 package observe
 
 import (
-	"maps"
 	"slices"
 
 	"kilntrace/internal/base/timeline"
@@ -34,16 +33,17 @@ func (p *peerTap) prefetchAroundSkew() {
 		return
 	}
 	peers := []deployment.HostIndex{p.peer}
-	if len(p.peers) <= maxPrefetchedPeerCount {
-		peers = slices.Sorted(maps.Keys(p.peers))
+	if neighbours := p.listConsultedNeighbours(); len(neighbours) <= maxPrefetchedPeerCount && slices.Contains(neighbours, p.peer) {
+		peers = neighbours
 	}
 	first := timeline.TileAt(timeline.SlotAt(max((p.tile - prefetchRadius).Range().Start, 0)).Range().Start)
 	end := timeline.TileAt(timeline.SlotAt(max((p.tile + prefetchRadius).Range().Start, 0)).Range().End)
 	var requests []ExchangeRequest
 	for tile := first; tile < end; tile++ {
-		requests = append(requests, ExchangeRequest{Host: p.host, Peer: p.peer, Tile: tile})
+		requests = append(requests, ExchangeRequest{Host: p.host, Peer: p.peer, Tile: tile},
+			ExchangeRequest{Host: p.host, Peer: p.peer, Tile: tile, SelectsRuns: true})
 		for _, peer := range peers {
-			requests = append(requests, ExchangeRequest{Host: peer, Peer: p.host, Tile: tile})
+			requests = append(requests, ExchangeRequest{Host: peer, Peer: p.host, Tile: tile}, p.newRunRequest(peer, tile))
 		}
 	}
 	p.isPrefetched = true

@@ -115,12 +115,13 @@ func (r *repair) findUnfilled(holes []decode.Hole) (spans []timeline.Range) {
 	for _, hole := range holes {
 		parts := []decode.Hole{hole}
 		var missing []timeline.Missing
-		if tap := r.peers[hole.Peer]; tap != nil {
+		if r.isCaptured(hole.Peer) {
+			tap := r.getPeerTap(hole.Peer)
 			peerFlow, peerDirection := hole.Flow, flow.Outbound
 			if hole.Outbound {
 				peerFlow, peerDirection = hole.Flow.Reverse(), flow.Inbound
 			}
-			for tile, last := link.ListPeerTiles(r.tile, tap.EstimateClock(r.tile)); tile <= last; tile++ {
+			for tile, last := tap.pair.ListPeerTiles(r.tile); tile <= last; tile++ {
 				parts = decode.SubtractSegments(parts, tap.ReadPackets(tile).FindConnection(peerFlow).Segments[peerDirection])
 				missing = append(missing, tap.ReadPackets(tile).Missing...)
 			}

@@ -162,13 +162,7 @@ func (r *reader) listCandidatePeers(flow wire.Flow) []deployment.HostIndex {
 	return slices.DeleteFunc(hosts, func(host deployment.HostIndex) bool { return host == r.host })
 }
 
-// selectServiceConnections returns the connections of captured whose provisional Peer is not peer, although peer lists
-// their remote address.
-func (r *reader) selectServiceConnections(captured *flow.Packets, peer deployment.HostIndex) (connections []flow.Connection) {
-	for _, connection := range captured.Connections {
-		if connection.Peer != peer && slices.Contains(r.model.Deployment.ListAddressHosts(connection.Flow.Destination.Addr()), peer) {
-			connections = append(connections, connection)
-		}
-	}
-	return connections
+// mayServeConnection reports whether peer lists the remote address of connection, although it is not its provisional Peer.
+func (o *Observer) mayServeConnection(peer deployment.HostIndex, connection *flow.Connection) bool {
+	return connection.Peer != peer && slices.Contains(o.model.Deployment.ListAddressHosts(connection.Flow.Destination.Addr()), peer)
 }

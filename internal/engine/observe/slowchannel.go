@@ -23,13 +23,3 @@ func (r *reader) removeSlowCopies(connection *flow.Connection, tile timeline.Til
 	r.missing = slices.Concat(missing, selectUnreadable(r.missing))
 	return &result
 }
-
-// removeAllSlowCopies applies removeSlowCopies to each connection of packets, which it modifies.
-func (r *reader) removeAllSlowCopies(packets *flow.Packets, tile timeline.Tile) *flow.Packets {
-	for i := range packets.Connections {
-		if connection := &packets.Connections[i]; connection.Flow.Transport == wire.RedundantUDP {
-			*connection = *r.removeSlowCopies(connection, tile)
-		}
-	}
-	return packets
-}

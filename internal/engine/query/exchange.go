@@ -67,9 +67,11 @@ func (l tileLoader) ReadExchanges(requests []observe.ExchangeRequest) ([]*flow.P
 }
 
 func (e *Engine) getExchangeKey(request observe.ExchangeRequest) resultKey {
-	return resultKey{
-		engineID: e.id, tile: request.Tile, host: request.Host, kind: exchangeResult, variant: int32(request.Peer),
+	key := resultKey{engineID: e.id, tile: request.Tile, host: request.Host, kind: exchangeResult, variant: int32(request.Peer)}
+	if request.SelectsRuns {
+		key.part = 1
 	}
+	return key
 }
 
 // fetchExchanges sets the elements of exchanges that other collectors supply, or have supplied recently.
