@@ -20,6 +20,8 @@ func (r *Review) matchSteps() {
 				r.checkUnsentMessage(node.Gap)
 			case node.Step == nil:
 				r.checkLostMessage(node.Gap)
+			case node.Step.Kind == trace.KindReply && node.Step.Type == "connection" && node.Parent != nil && node.Parent.Step == nil:
+				r.checkAbortOfLostCall(node.Step)
 			case node.Step.Label == trace.Observed:
 				r.matchStep(node)
 			}
@@ -43,6 +45,15 @@ func (r *Review) matchStep(node *trace.Node) {
 		r.AddViolation("message: "+node.Step.Outcome+" attempt for a connection that carried its call", "%v", step)
 	default:
 		r.steps = append(r.steps, step)
+	}
+}
+
+// checkAbortOfLostCall requires that the sender of step, which stands for the end of a call that is a gap, closed that connection.
+func (r *Review) checkAbortOfLostCall(step *trace.Step) {
+	if !slices.ContainsFunc(r.truth.headers, func(h header) bool {
+		return h.tcp != nil && (h.tcp.FIN || h.tcp.RST) && h.source.String() == step.Wire.Source && h.destination.String() == step.Wire.Destination
+	}) {
+		r.AddViolation("message: invented abort", "at %+v", *step.Wire)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/sim/wiretest/execution"
 	"kilntrace/internal/sim/wiretest/variant"
@@ -99,10 +100,38 @@ func (r *Review) findStep(m *message) *matchedStep {
 }
 
 func (r *Review) checkStatus() {
-	switch {
-	case r.answer.Status == trace.Refused:
+	if r.answer.Status == trace.Refused {
 		r.AddViolation("status: refused", "%s", r.answer.Reason)
-	case r.isRecoverable && !r.isComplete():
-		r.AddViolation("status: partial for "+r.answer.Missing[0].Reason+" although the taps hold every packet", "%+v", r.answer.Missing[0])
 	}
+	r.checkMissing("status", r.answer.Missing)
+}
+
+// checkMissing requires that nothing is missing if the taps hold every packet, unless they cannot show that.
+func (r *Review) checkMissing(property string, ranges []trace.Missing) {
+	for _, missing := range ranges {
+		if r.isRecoverable && !r.isUnverifiable(missing) {
+			r.AddViolation(property+": partial for "+missing.Reason+" although the taps hold every packet", "%+v", missing)
+			return
+		}
+	}
+}
+
+// isUnverifiable reports whether tap loss leaves the host of missing without a packet in common with a peer, as any skew
+// would, or whether its tap was out for a whole tile, in which it can have missed traffic with any other host.
+func (r *Review) isUnverifiable(missing trace.Missing) bool {
+	host := execution.FindHost(missing.Host)
+	if timeline.Reason(missing.Reason) == timeline.NotUnderstood {
+		burst := r.captures.Taps[host].Burst
+		return int64(burst.End-burst.Start) >= timeline.TileLength
+	}
+	return timeline.Reason(missing.Reason) == timeline.ClockSkew && slices.ContainsFunc(r.truth.Plan.Hops, func(hop execution.Hop) bool {
+		var hasLoss, hasCommonPacket bool
+		for index, held := range r.captures.Held {
+			if packet := r.truth.Packets[index]; min(packet.From, packet.To) == hop.Caller && max(packet.From, packet.To) == hop.Callee {
+				hasLoss = hasLoss || held[variant.AtSender].IsMissed || held[variant.AtReceiver].IsMissed
+				hasCommonPacket = hasCommonPacket || len(held[variant.AtSender].Times) > 0 && len(held[variant.AtReceiver].Times) > 0
+			}
+		}
+		return (host == hop.Caller || host == hop.Callee) && hasLoss && !hasCommonPacket
+	})
 }

@@ -16,9 +16,7 @@ func (r *Review) CheckSearch(result *search.Result) {
 		return
 	}
 	if result.Status != trace.Complete {
-		if r.isRecoverable {
-			r.AddViolation("search: partial although the taps hold every packet", "%+v", result.Missing)
-		}
+		r.checkMissing("search", result.Missing)
 		return
 	}
 	statedCounts, foundCounts := map[string]int{}, map[string]int{} // of failure messages, by sender
