@@ -13,7 +13,7 @@ import (
 
 func newWireCommand() *cobra.Command {
 	command := &cobra.Command{Use: "wire", Short: "Check answers against the logs of random programs on the kernel's TCP and UDP"}
-	command.AddCommand(newWireRecordCommand(), newWireCheckCommand(), newWireShowCommand())
+	command.AddCommand(newWireRecordCommand(), newWireCheckCommand(), newWireShowCommand(), newWireMutantsCommand())
 	return command
 }
 

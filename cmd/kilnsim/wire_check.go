@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"iter"
@@ -58,6 +59,7 @@ func (s *wireSelection) readCases(ctx context.Context, corpusPath string) (iter.
 func newWireCheckCommand() *cobra.Command {
 	var selection wireSelection
 	var count int
+	var printsSeeds bool
 	command := &cobra.Command{
 		Use:   "check CORPUS",
 		Short: "Check variants of the recorded executions, and count the failures by class",
@@ -69,6 +71,9 @@ func newWireCheckCommand() *cobra.Command {
 				return err
 			}
 			report := wiretest.RunCampaign(command.Context(), cases, count)
+			if printsSeeds {
+				return errors.Join(json.NewEncoder(command.OutOrStdout()).Encode(report.ListFailedSeeds()), command.Context().Err())
+			}
 			fmt.Fprint(command.OutOrStdout(), report)
 			if report.FailedCount > 0 {
 				return errors.New("a property does not hold; `kilnsim wire show` explains one seed")
@@ -82,6 +87,7 @@ func newWireCheckCommand() *cobra.Command {
 	selection.addFlags(command)
 	command.Flags().StringSliceVar(&selection.codecs, "codecs", nil, fmt.Sprint("check only some of ", execution.Codecs))
 	command.Flags().IntVar(&count, "variants", 1000, "number of variants")
+	command.Flags().BoolVar(&printsSeeds, "failed-seeds", false, "print all failed seeds by class as JSON, and exit with 0")
 	return command
 }
 

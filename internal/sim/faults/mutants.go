@@ -1,29 +1,18 @@
 package faults
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
-	"errors"
-	"fmt"
 	"maps"
-	"os"
-	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
-	"strings"
 
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/sim/testbed"
 )
 
-// mutation replaces each match of pattern in the source files of a package.
-type mutation struct{ packagePath, pattern, replacement string }
-
 // mutations are deliberate defects, which show that the checks can fail. They exist only in the overlay
 // of a build.
-var mutations = map[string]mutation{
+var mutations = map[string]testbed.Mutation{
 	"one-copy":   {"kilntrace/internal/cluster/placement", `AcknowledgeCount\s*= 2`, `AcknowledgeCount = 1`},
 	"skip-fsync": {"kilntrace/internal/cluster/store", `\bw\.file\.Sync\(\)`, `error(nil)`},
 	"drop-missing": {
@@ -67,37 +56,5 @@ func BuildMutant(ctx context.Context, name, directory string) (testbed.Program, 
 	if !found {
 		return "", input.Errorf("unknown mutant %q; expected one of %v", name, ListMutants())
 	}
-	directory = filepath.Join(directory, name)
-	overlayPath, err := defect.writeOverlay(ctx, directory)
-	if err != nil {
-		return "", fmt.Errorf("mutant %s: %w", name, err)
-	}
-	return testbed.BuildProgram(ctx, "kilntrace", directory, "-overlay", overlayPath)
-}
-
-// writeOverlay writes the changed files and the overlay that lists them, and returns the overlay's path.
-func (m mutation) writeOverlay(ctx context.Context, directory string) (string, error) {
-	listing, err := exec.CommandContext(ctx, "go", "list", "-f", `{{range .GoFiles}}{{$.Dir}}/{{println .}}{{end}}`,
-		m.packagePath).Output()
-	if err := errors.Join(err, os.MkdirAll(directory, 0o755)); err != nil {
-		return "", fmt.Errorf("list the files of %s: %w", m.packagePath, err)
-	}
-	pattern := regexp.MustCompile(m.pattern)
-	replacements := map[string]string{}
-	for path := range strings.SplitSeq(string(bytes.TrimSpace(listing)), "\n") {
-		source, err := os.ReadFile(path)
-		if pattern.Match(source) {
-			replacements[path] = filepath.Join(directory, filepath.Base(path))
-			err = os.WriteFile(replacements[path], pattern.ReplaceAll(source, []byte(m.replacement)), 0o644)
-		}
-		if err != nil {
-			return "", err
-		}
-	}
-	if len(replacements) == 0 {
-		return "", fmt.Errorf("no file of %s matches %s any more; update the mutation", m.packagePath, m.pattern)
-	}
-	overlay, _ := json.Marshal(map[string]any{"Replace": replacements}) // has only strings
-	overlayPath := filepath.Join(directory, "overlay.json")
-	return overlayPath, os.WriteFile(overlayPath, overlay, 0o644)
+	return defect.BuildProgram(ctx, "kilntrace", filepath.Join(directory, name))
 }

@@ -67,6 +67,17 @@ func (r *Report) addResult(c Case, result Result) {
 	}
 }
 
+// ListFailedSeeds returns the seeds of the failed cases, by class.
+func (r *Report) ListFailedSeeds() map[string][]uint64 {
+	seeds := map[string][]uint64{}
+	for class, failed := range r.Failures {
+		for _, c := range failed {
+			seeds[class] = append(seeds[class], c.Seed)
+		}
+	}
+	return seeds
+}
+
 // AmbiguousShare returns the share of the verdicts that state several outcomes.
 func (r *Report) AmbiguousShare() float64 {
 	return float64(r.AmbiguousCount) / float64(max(r.VerdictCount, 1))
