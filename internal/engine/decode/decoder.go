@@ -165,7 +165,7 @@ func (d *Decoder) locateAlone(host deployment.HostIndex, tile timeline.Tile, pac
 func (d *Decoder) newConnectionDecoder(host deployment.HostIndex, tile timeline.Tile, read flow.PacketReader) *connectionDecoder {
 	c := d.connectionDecoders.Get().(*connectionDecoder)
 	c.session.Host, c.session.Span = host, tile.Range()
-	c.session.MaxReplyDelay, c.session.MaxPause = d.MaxReplyDelay, d.getMaxPause()
+	c.session.MaxReplyDelay, c.session.MaxPause, c.session.MaxDatagramDelay = d.MaxReplyDelay, d.getMaxPause(), MaxDatagramDelay
 	c.resetHistory(tile, read)
 	return c
 }
@@ -217,7 +217,8 @@ func (c *connectionDecoder) decodeEstablished() {
 	if c.hasRemovedCopies || c.current.HasJoinedFragments {
 		c.addContextFlow()
 	}
-	if session.HasHoles = len(holes) > 0; !session.HasHoles && !c.current.HasPayload() && c.flags&(packet.FIN|packet.RST) == 0 {
+	mayEndCall := c.flags&(packet.FIN|packet.RST) != 0 || c.current.Flow.Transport == wire.UDP && len(c.current.Rejections) > 0
+	if session.HasHoles = len(holes) > 0; !session.HasHoles && !c.current.HasPayload() && !mayEndCall {
 		return
 	}
 	c.replayConnection()

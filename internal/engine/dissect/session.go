@@ -15,6 +15,7 @@ type Session struct {
 	// MaxReplyDelay is how long a reply or its next bytes are awaited. MaxPause, which is not less, is how long a sender may be
 	// blocked within a header or a message of known size, and how long a call stays open for a close.
 	MaxReplyDelay, MaxPause int64
+	MaxDatagramDelay int64 // within which an equal datagram is a copy
 
 	Current *flow.Connection // the packets of Span
 	Flows   [2]wire.Flow     // by flow.Direction
@@ -86,7 +87,7 @@ func (s *Session) ResetInput(start int64) {
 // AddPart adds the packets of the tile that follows Window, or of a later one.
 func (s *Session) AddPart(tile timeline.Tile, part *flow.Connection) {
 	s.Window.End = tile.Range().End
-	if part.CountSegments() == 0 {
+	if part.CountSegments() == 0 && (part.Flow.Transport != wire.UDP || len(part.Rejections) == 0) {
 		return
 	}
 	s.Parts = append(s.Parts, part)

@@ -28,11 +28,20 @@ func (r *reader) excludesPorts(tile timeline.Tile, hash packet.PortHash) bool {
 	if index, hasIndex := r.store.(PortIndex); hasIndex && index.ExcludesPorts(r.host, tile, hash) {
 		return true
 	}
-	if r.flowSummaries == nil {
-		r.flowSummaries = map[timeline.Tile]flow.Summary{}
+	return r.readCachedSummary(tile).Excludes(hash)
+}
+
+// readCachedSummary is readFlowSummary for a search, which tests each tile for many connections.
+func (r *reader) readCachedSummary(tile timeline.Tile) flow.Summary {
+	summary, found := r.flowSummaries[tile]
+	if !found {
+		if r.flowSummaries == nil {
+			r.flowSummaries = map[timeline.Tile]flow.Summary{}
+		}
+		summary = r.readFlowSummary(tile)
+		r.flowSummaries[tile] = summary
 	}
-	r.flowSummaries[tile] = r.readFlowSummary(tile)
-	return r.flowSummaries[tile].Excludes(hash)
+	return summary
 }
 
 // readFlowSummary returns the summary of the host's own packets of tile, from its delta if that is stored. It adds no

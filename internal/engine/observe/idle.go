@@ -32,7 +32,10 @@ func (r *reader) newConnectionScan(event *wire.Event) connectionScan {
 
 // mayHoldConnection reports whether tile lacks coverage, or has a connection with the same hash of its ports.
 func (s connectionScan) mayHoldConnection(tile timeline.Tile) bool {
-	return s.flow.Transport != wire.TCP || !s.excludesPorts(tile, packet.HashPorts(s.flow.Source.Port(), s.flow.Destination.Port()))
+	if s.flow.Transport == wire.TCP {
+		return !s.excludesPorts(tile, flow.HashPorts(s.flow))
+	}
+	return !s.readCachedSummary(tile).ExcludesDatagrams(flow.HashPorts(s.flow))
 }
 
 // measureActivity returns the range of the packets that show the sequence numbers of s.direction. On TCP, acknowledgements do.
@@ -238,19 +241,19 @@ func (r *reader) hasOnlyCallsSince(call *wire.Event, tile timeline.Tile) bool {
 }
 
 // findIdleDatagramHole returns the part of span that lies in the last idle time with a hole of the caller's UDP flow, or an empty
-// range. The datagram of that flow that follows reply is searched up to the tile last.
-func (r *reader) findIdleDatagramHole(reply *wire.Event, span timeline.Range, last timeline.Tile) (hole timeline.Range) {
+// range. The datagram of that flow that follows reply is searched up to the tile last, and isDecided says that it was found.
+func (r *reader) findIdleDatagramHole(reply *wire.Event, span timeline.Range, last timeline.Tile) (hole timeline.Range, isDecided bool) {
 	search := r.newReader(r.store, r.host) // the final ranges in distant tiles do not concern the caller
 	search.err = r.err
 	scan, first := search.newConnectionScan(reply), timeline.TileAt(span.Start-1)
-	for tile, isDecided := first, false; tile <= last && !isDecided && search.err == nil; tile++ {
+	for tile := first; tile <= last && !isDecided && search.err == nil; tile++ {
 		for _, part := range clipRanges(listSpans(scan.listTapHolesBefore(first, tile)), span) {
 			hole = part
 		}
 		isDecided = scan.measureActivity(search.readPackets(tile)).End > reply.Time
 	}
 	r.missing, r.err = append(r.missing, selectUnreadable(search.missing)...), search.err
-	return hole
+	return hole, isDecided
 }
 
 // isMissedBySender reports whether the tap of the peer is covered around an inbound hole, and lacks a part of that too.

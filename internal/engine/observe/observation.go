@@ -207,5 +207,11 @@ func (r *reader) listPossibleLoss(tile timeline.Tile) []timeline.Range {
 	if own.CutPacketCount > 0 {
 		ranges = append(ranges, tile.Range())
 	}
-	return timeline.MergeRanges(append(clipRanges(ranges, tile.Range()), r.listIdleLosses(tile)...))
+	ranges = append(clipRanges(ranges, tile.Range()), r.listIdleLosses(tile)...)
+	for _, link := range r.readPairing(tile).links {
+		if !link.possibleLoss.IsEmpty() {
+			ranges = append(ranges, link.possibleLoss)
+		}
+	}
+	return timeline.MergeRanges(ranges)
 }

@@ -30,6 +30,8 @@ type callLink struct {
 	// If every tap missed the call, it lies in lossSpan, and in hole unless that is the zero value.
 	lossSpan timeline.Range
 	hole     decode.Hole
+	// possibleLoss is the range in which every tap can have missed a retry of call, without a sign so far.
+	possibleLoss timeline.Range
 }
 
 // pairing holds a link for each of decoded.orphans. If the coverage changes during a computation, another read of the
@@ -152,10 +154,12 @@ func (s *callSearch) findCall(skipCount int) callLink {
 		s.answered, s.sameIDCount = s.latestUse, 1
 	}
 	if s.sameIDCount == 1 { // the callee may repeat its reply; an id that successive calls share would not show that
-		if span := s.findLostRetry(); !span.IsEmpty() {
-			return callLink{lossSpan: span}
+		return s.linkSecondReply()
+	}
+	if !isUnpaired && !isCut && s.idBits >= 32 && s.lower == 0 {
+		if call := s.findDistantCall(firstTile - 1); call != nil {
+			return callLink{call: call.ShareRef()}
 		}
-		return callLink{call: s.answered.ShareRef()}
 	}
 	possible := s.fallback
 	if s.fallback.IsEmpty() && !isUnpaired && s.isCovered(s.reply.Time-lostCallLookback) && s.hasRecentSameTileReply() {
@@ -198,11 +202,27 @@ func (s *callSearch) listOwnMissing(span timeline.Range) (missing []timeline.Mis
 	return missing
 }
 
-// findLostRetry returns the range in which every tap missed a datagram with the id of s.answered, or an empty one. The caller's
-// next datagram decides. It is awaited unless two taps show the repetition of a reply of the same type.
-func (s *callSearch) findLostRetry() timeline.Range {
+// findDistantCall continues the search beyond the longest activation, from the tile last on, so that a late reply can name its call.
+func (s *callSearch) findDistantCall(last timeline.Tile) *wire.Event {
+	scan, first := s.newConnectionScan(s.reply), s.tile-timeline.Tile(timeline.CountTiles(dissect.Horizon))
+	for tile, found := scan.findPreviousTile(first, last); found; tile, found = scan.findPreviousTile(first, tile-1) {
+		earlier := s.readMessages(tile)
+		if open := s.listOpenCalls(earlier); len(open) > 0 {
+			return open[len(open)-1]
+		}
+		if s.scanCalls(tile); s.lower != 0 {
+			break
+		}
+	}
+	return nil
+}
+
+// linkSecondReply returns s.answered, unless every tap missed a datagram with its id. The caller's next datagram decides that. It is
+// awaited unless two taps show the repetition of a reply of the same type.
+func (s *callSearch) linkSecondReply() callLink {
+	link := callLink{call: s.answered.ShareRef()}
 	if s.reply.ID.Flow.Transport != wire.UDP {
-		return timeline.Range{}
+		return link
 	}
 	between, last := timeline.Range{Start: s.answered.Time + 1, End: s.reply.Time}, s.tile+1
 	previous := s.findPreviousReply(between)
@@ -210,7 +230,12 @@ func (s *callSearch) findLostRetry() timeline.Range {
 	if isChanged || !s.isCaptured(s.reply.Peer) {
 		last = s.tile + idleLookback
 	}
-	return s.findIdleDatagramHole(s.reply, between, last)
+	if hole, isDecided := s.findIdleDatagramHole(s.reply, between, last); !hole.IsEmpty() {
+		return callLink{lossSpan: hole}
+	} else if !isDecided {
+		link.possibleLoss = between
+	}
+	return link
 }
 
 // repeatsReplyTo reports whether no earlier reply to call differs from s.reply in its type or fields.

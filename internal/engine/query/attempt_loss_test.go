@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/engine/trace"
 	. "kilntrace/internal/sim/journeytest"
 )
@@ -42,7 +41,7 @@ func TestRefusedCallKeepsItsTypeIfTheCallersTapMissesTheSYN(t *testing.T) {
 
 // The model has no retry. gateway ignores the ICMP error, and sends the same datagram again.
 func TestDatagramResentAfterAnICMPErrorStaysInItsTrace(t *testing.T) {
-	checkResend := func(t testing.TB, delay time.Duration, sequenceSize int) {
+	explainResend := func(delay time.Duration, sequenceSize int) *trace.Answer {
 		site, outer, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
 		header := site.Model.Protocol.Protocols[0].Header
 		header.Sequence.Offset, header.Sequence.Size = 16-sequenceSize, sequenceSize
@@ -54,11 +53,15 @@ func TestDatagramResentAfterAnICMPErrorStaysInItsTrace(t *testing.T) {
 		inner.Send(at+delay, Client, call, BothTaps)
 		inner.Send(at+delay+2*millisecond, Server, Message{Type: "Ok", CallID: 99}, BothTaps)
 		outer.Send(at+delay+2*millisecond+GatewayDelay, Server, Message{Type: "Ok", CallID: 99}, BothTaps)
-		checkAnswer(t, site.Explain(52*second, 55*second, trace.Query{}), "complete; PlanJourney 99 (GetTrain 99 (Ok), Ok)")
+		return explainWithDeltas(t, site, 52*second, 55*second, trace.Query{})
 	}
-	checkResend(t, 100*millisecond, 1)
-	checkResend(t, 200*millisecond, 1)
-	checkResend(t, 500*millisecond, 4)
-	checkResend(t, second, 2)
-	testutil.ExpectFailure(t, "udp-resend", func(t testing.TB) { checkResend(t, 500*millisecond, 1) })
+	for delay, sequenceSize := range map[time.Duration]int{100 * millisecond: 1, 200 * millisecond: 1, 500 * millisecond: 4, second: 2} {
+		checkAnswer(t, explainResend(delay, sequenceSize), "complete; PlanJourney 99 (GetTrain 99 (Ok), Ok)")
+	}
+	// An 8-bit number identifies no copy after 500 ms, so the resend is a retry of its own.
+	answer := explainResend(500*millisecond, 1)
+	checkAnswer(t, answer, "complete; PlanJourney 99 (GetTrain 99 host_unreachable, GetTrain 99 (Ok), Ok)")
+	if !findStep(answer, "GetTrain").Recovered {
+		t.Error("the rejected call is not recovered")
+	}
 }

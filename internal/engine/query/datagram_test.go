@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/engine/trace"
 	. "kilntrace/internal/sim/journeytest"
 )
@@ -172,9 +171,7 @@ func TestICMPErrorEndsOneCallOfAFlowThatContinues(t *testing.T) {
 	outer.Send(at+GatewayDelay, Server, Message{Type: "ServerError", CallID: 15}, BothTaps)
 	AddJourneys(outer, inner, journeys[16:]...)
 	answer := site.Explain(50*second, 51*second, selectTrain(15))
-	testutil.ExpectFailure(t, "udp-resend", func(t testing.TB) {
-		checkAnswer(t, answer, "complete; PlanJourney 15 (GetTrain 15 host_unreachable, ServerError)")
-	})
+	checkAnswer(t, answer, "complete; PlanJourney 15 (GetTrain 15 host_unreachable, ServerError)")
 }
 
 func TestICMPErrorEndsTheCallThatItQuotes(t *testing.T) {

@@ -1,10 +1,10 @@
 package query_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/packets/packet"
@@ -81,16 +81,21 @@ func TestLostRetryWithTheSameCallIDIsAGap(t *testing.T) {
 		inner.Send(at+GatewayDelay+2*millisecond, Server, Message{Type: test.replyType, CallID: 6}, BothTaps)
 		outer.Send(at+3*millisecond, Server, Message{Type: test.replyType, CallID: 5}, BothTaps)
 		AddJourneys(outer, inner, journeys[7:]...)
-		actual := DescribeAnswer(explainWithDeltas(t, site, at, at+second/2, trace.Query{}))
-		checkGap := func(t testing.TB) {
-			if expected := "complete; ? (GetTrain 5 (" + test.replyType + "), " + test.replyType + ")"; actual != expected {
-				t.Errorf("%+v: the answer is %q, expected %q", test, actual, expected)
-			}
-		}
+		answer := explainWithDeltas(t, site, at, at+second/2, trace.Query{})
 		if len(journeys[7:]) > 0 {
-			checkGap(t)
-		} else {
-			t.Run("no later datagram", func(t *testing.T) { testutil.ExpectFailure(t, "idle-udp-retry", checkGap) })
+			checkAnswer(t, answer, "complete; ? (GetTrain 5 ("+test.replyType+"), "+test.replyType+")")
+			continue
+		}
+		// Without a later datagram of desk, a repeated reply gives the same captures.
+		checkAnswer(t, answer, "complete; GetTrain 5 (Ok); Ok")
+		for _, found := range answer.Traces {
+			isLossNamed := slices.ContainsFunc(found.PossibleLoss, func(loss trace.PossibleLoss) bool {
+				return int64(loss.Start) < NewRange(at, at).Start && NewRange(at, at).Start < int64(loss.End)
+			})
+			if found.Confidence > 0.5 || !isLossNamed {
+				t.Errorf("%s has the confidence %v and the possible loss %v, expected at most 0.5 and the time of the retry",
+					DescribeTrace(&found), found.Confidence, found.PossibleLoss)
+			}
 		}
 	}
 }

@@ -129,6 +129,9 @@ func (r *hostReader) matchEvent(event *wire.Event) (stitch.Match, error) {
 	if err != nil {
 		return stitch.Match{}, err
 	}
+	if err := r.nameCall(run); err != nil {
+		return stitch.Match{}, err
+	}
 	detachRun(run)
 	match, times := stitch.Match{Run: run}, make([]int64, 0, len(run.Steps))
 	for index := range run.Steps {

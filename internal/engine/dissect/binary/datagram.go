@@ -52,18 +52,24 @@ func (c *Codec) FindReceiver(payload []byte) deployment.ComponentIndex {
 	return deployment.UnknownComponent
 }
 
-// datagramMachine has no state, since each datagram holds whole messages.
+// datagramMachine decodes a pair of UDP flows. Each datagram holds whole messages, so only an ICMP error needs other tiles.
 type datagramMachine struct {
 	*Codec
-	session *dissect.Session
+	session       *dissect.Session
+	rejectedCalls []rejectedCall
 }
 
-func (m *datagramMachine) Reset(session *dissect.Session) { m.session = session }
+func (m *datagramMachine) Reset(session *dissect.Session) { m.session, m.rejectedCalls = session, nil }
 
-func (m *datagramMachine) Advance() dissect.Demand { return dissect.Demand{} }
+func (m *datagramMachine) Advance() dissect.Demand {
+	if len(m.session.Current.Rejections) == 0 {
+		return dissect.Demand{}
+	}
+	return m.matchRejections()
+}
 
 func (m *datagramMachine) Finish() {
-	m.session.IsSelfContained = true
+	m.session.IsSelfContained = len(m.session.Current.Rejections) == 0
 	for direction := range flow.DirectionCount {
 		datagrams := m.session.Current.Segments[direction]
 		if len(datagrams) > 0 {
@@ -72,6 +78,9 @@ func (m *datagramMachine) Finish() {
 		for i := range datagrams {
 			m.addDatagram(direction, &datagrams[i])
 		}
+	}
+	for _, call := range m.rejectedCalls {
+		m.session.AddConnectionFailure(call.Message, call.direction, wire.ConnectionUnreachable, dissect.Arrival{First: call.time})
 	}
 }
 
