@@ -15,7 +15,7 @@ type Session struct {
 	// MaxReplyDelay is how long a reply or its next bytes are awaited. MaxPause, which is not less, is how long a sender may be
 	// blocked within a header or a message of known size, and how long a call stays open for a close.
 	MaxReplyDelay, MaxPause int64
-	MaxDatagramDelay int64 // within which an equal datagram is a copy
+	MaxDatagramDelay        int64 // within which an equal datagram is a copy
 
 	Current *flow.Connection // the packets of Span
 	Flows   [2]wire.Flow     // by flow.Direction

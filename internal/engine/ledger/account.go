@@ -113,12 +113,18 @@ func (s *replySearch) classifyHole(hole Hole, account *account, rivals []wire.Re
 	switch {
 	case !isPrompt && s.call.ID.Flow.Transport == wire.TCP && minCount > min(maxCount, len(rivals)+1): // no replies to the open calls fill it
 		return Absent
+	case s.call.ID.Flow.Transport == wire.UDP && account.hasOnlyReplies && minCount > len(rivals)+1 && s.isIdleHole(hole):
+		return MissedOrLate // more replies than calls: the callee may have restarted at a higher number
 	case count > len(rivals) && (isPrompt || account.hasOnlyReplies):
 		return ProbablyMissed
 	case count > len(rivals)-countEarlierCalls(rivals, s.call.Time) && !account.hasStall:
 		return MissedOrLate
 	}
 	return Absent
+}
+
+func (s *replySearch) isIdleHole(hole Hole) bool {
+	return slices.Contains(s.readPage(timeline.TileAt(hole.Span.End-1)).IdleHoles, hole)
 }
 
 // account summarizes the messages of one connection.

@@ -56,8 +56,6 @@ type Source interface {
 	ReadEvents(tile timeline.Tile) (*Events, error)
 	// ReadPage returns the facts of tile. It reads no packets if they are stored.
 	ReadPage(tile timeline.Tile) (*Page, error)
-	// ListIdleHoles returns the holes on the flow of the reply to call in an idle time that tile ends. No Page has those.
-	ListIdleHoles(call *wire.Event, tile timeline.Tile) ([]Hole, []timeline.Missing, error)
 	// FindUnprovedLoss returns a range within searched in which every tap can have missed the reply to call without a hole, or
 	// an empty one. losses are those of the tiles of searched.
 	FindUnprovedLoss(call *wire.Event, searched timeline.Range, losses *Losses) (timeline.Range, []timeline.Missing, error)

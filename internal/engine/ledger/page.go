@@ -29,6 +29,7 @@ func (p *Page) mayClose(call *wire.Event) bool {
 type Losses struct {
 	IsUncovered   bool
 	Holes         []Hole // those that overlap the tile
+	IdleHoles     []Hole // those in an idle time that the tile ends; on UDP, Length omits the replies to lost calls
 	Bursts, Drops []timeline.Range
 	Signals       []Signal // other than heartbeats
 }
@@ -40,6 +41,7 @@ type Hole struct {
 	Length          int // in bytes on TCP, and else in messages
 	HasCapturedPeer bool
 	IsExplained     bool // it is exactly the replies to calls that were lost too
+	MayBeExplained  bool // the same, unless the lost messages of the caller are events
 }
 
 // Signal is a packet that shows the state of a connection.

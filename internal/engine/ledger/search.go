@@ -80,7 +80,7 @@ func (s *replySearch) getPromptEnd() int64 { return max(s.getDueTime(), s.call.T
 func (s *replySearch) readTiles() Lookup {
 	call, first := s.call, timeline.TileAt(s.call.Time)
 	firstCheck := timeline.TileAt(s.getPromptEnd() + SettleDelay)
-	nextCheck, nextIdleTile := firstCheck, first
+	nextCheck := firstCheck
 	for tile := first; ; tile++ {
 		if reply := s.readTile(tile); reply != nil {
 			return newLookup(Found, reply)
@@ -90,11 +90,6 @@ func (s *replySearch) readTiles() Lookup {
 				return newLookup(Absent, nil)
 			}
 			continue
-		}
-		for ; nextIdleTile <= tile && s.err == nil; nextIdleTile++ {
-			holes, missing, err := s.source.ListIdleHoles(call, nextIdleTile)
-			s.addHoles(holes)
-			s.addDependency(missing, err)
 		}
 		if lookup, isDecided := s.checkLosses(tile, tile == firstCheck); isDecided {
 			s.endSearchBy(tile.Range().End)
@@ -150,6 +145,10 @@ func (s *replySearch) readTile(tile timeline.Tile) *wire.Event {
 	page := s.readPage(tile)
 	s.missing = append(s.missing, page.Missing...)
 	s.addHoles(page.Holes)
+	// Close to the call, its own reply is more probable than that to a message which may be no call.
+	s.addHoles(slices.DeleteFunc(slices.Clone(page.IdleHoles), func(hole Hole) bool {
+		return hole.IsExplained || hole.MayBeExplained && hole.Span.Start > call.Time+PromptDelay
+	}))
 	s.readSignals(page.Signals)
 	if page.IsUncovered {
 		s.endSearchBy(tile.Range().End)

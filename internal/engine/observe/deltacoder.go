@@ -93,13 +93,8 @@ func (d *deltaCoder) codeOutline(c *codec.Coder, value *outline) {
 	codec.CodeSlice(c, &value.awaited, d.codeMissing)
 	codec.CodeSlice(c, &value.blocks, d.codeBlock)
 	c.CodeBool(&value.IsUncovered)
-	codec.CodeSlice(c, &value.Holes, func(c *codec.Coder, hole *ledger.Hole) {
-		codec.CodeDifference(c, &hole.Flow, 0)
-		d.codeRange(c, &hole.Span)
-		c.CodeBool(&hole.HasCapturedPeer)
-		c.CodeBool(&hole.IsExplained)
-		codec.CodeInteger(c, &hole.Length)
-	})
+	codec.CodeSlice(c, &value.Holes, d.codeHole)
+	codec.CodeSlice(c, &value.IdleHoles, d.codeHole)
 	codec.CodeSlice(c, &value.Bursts, d.codeRange)
 	codec.CodeSlice(c, &value.Drops, d.codeRange)
 	codec.CodeSlice(c, &value.Signals, func(c *codec.Coder, signal *ledger.Signal) {
@@ -114,6 +109,15 @@ func (d *deltaCoder) codeOutline(c *codec.Coder, value *outline) {
 			*call = linkedCall{d.start + word>>1, word&1 != 0}
 		}
 	})
+}
+
+func (d *deltaCoder) codeHole(c *codec.Coder, hole *ledger.Hole) {
+	codec.CodeDifference(c, &hole.Flow, 0)
+	d.codeRange(c, &hole.Span)
+	c.CodeBool(&hole.HasCapturedPeer)
+	c.CodeBool(&hole.IsExplained)
+	c.CodeBool(&hole.MayBeExplained)
+	codec.CodeInteger(c, &hole.Length)
 }
 
 // resolvedPatch is a patch with the resolutions that apply to the packets before they are decoded.

@@ -6,73 +6,56 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
 	"kilntrace/internal/engine/flow"
-	"kilntrace/internal/model/protocol"
+	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
 )
 
-// The stages see a hole only if its connection has a packet in the same or the preceding tile. Once the search for a call
-// on TCP, or for a reply, has failed, the sequence numbers before and after each longer idle time are compared too. The port
-// filters locate those times, so a busy TCP connection costs no packets.
+// The decoder sees a hole only if its flow has a packet in the same or the preceding tile. This stage compares the sequence numbers
+// before and after each longer idle time. Flow summaries locate those times, so the tiles in between cost no packets. No lost
+// message is derived from such a hole, since it would lie in a tile that does not depend on this one.
 
-// connectionScan follows the connection of a call or a reply, for the payload of the opposite direction.
-type connectionScan struct {
-	*reader
-	flow      wire.Flow // outbound
-	direction flow.Direction
-}
+// idleHolePart is the Key.Part of boundaryStage that holds the result of readIdleHoles.
+const idleHolePart = 1
 
-func (r *reader) newConnectionScan(event *wire.Event) connectionScan {
-	scan := connectionScan{reader: r, flow: getOutboundFlow(event.ID.Flow, event.Outbound), direction: flow.Outbound}
-	if event.Outbound {
-		scan.direction = flow.Inbound
-	}
-	return scan
-}
-
-// mayHoldConnection reports whether tile lacks coverage, or has a connection with the same hash of its ports.
-func (s connectionScan) mayHoldConnection(tile timeline.Tile) bool {
-	if s.flow.Transport == wire.TCP {
-		return !s.excludesPorts(tile, flow.HashPorts(s.flow))
-	}
-	return !s.readCachedSummary(tile).ExcludesDatagrams(flow.HashPorts(s.flow))
-}
-
-// measureActivity returns the range of the packets that show the sequence numbers of s.direction. On TCP, acknowledgements do.
-func (s connectionScan) measureActivity(packets *flow.Packets) timeline.Range {
-	connection := packets.FindConnection(s.flow)
-	if s.flow.Transport == wire.TCP {
-		return measureConnection(connection)
-	}
-	return measureSegments(connection.Segments[s.direction])
-}
-
-func (s connectionScan) isActive(packets *flow.Packets) bool {
-	return !s.measureActivity(packets).IsEmpty()
-}
-
-// findPreviousTile returns the latest tile from first to last in which the host's tap holds the connection. It finds none
-// before absent coverage.
-func (s connectionScan) findPreviousTile(first, last timeline.Tile) (tile timeline.Tile, found bool) {
-	for tile = last; tile >= first && s.err == nil; tile-- {
-		if !s.mayHoldConnection(tile) {
-			continue
+// readIdleHoles returns the holes that every tap has in the idle times that tile ends, and that are at most as long as an activation.
+func (r *reader) readIdleHoles(tile timeline.Tile) []decode.Hole {
+	return *readPart(r, Key{Tile: tile, Host: r.host, Stage: boundaryStage, Part: idleHolePart}, func(r *reader, tile timeline.Tile) *holeList {
+		var holes holeList
+		connections, previous := r.readPackets(tile).Connections, r.readPackets(tile-1)
+		for i := range connections {
+			connection := &connections[i]
+			earlier := previous.FindConnection(connection.Flow)
+			for _, direction := range directions {
+				scan := connectionScan{reader: r, flow: connection.Flow, direction: direction}
+				if scan.mayResume(connection) && !scan.showsSequence(earlier) {
+					holes = append(holes, scan.listHolesBefore(tile)...)
+				}
+			}
 		}
-		if own := s.readPackets(tile); s.isActive(own) || len(own.Missing) > 0 {
-			return tile, s.isActive(own)
-		}
-	}
-	return tile, false
+		r.missing, r.unrecovered = omitUndecided(selectUnreadable(r.missing)), nil // the final ranges in distant tiles concern no caller
+		return &holes
+	})
 }
 
-// listHolesBefore returns the holes of the repaired packets in the idle time that tile ends. It returns none
-// if that time starts before first.
-func (s connectionScan) listHolesBefore(first, tile timeline.Tile) (holes []decode.Hole) {
-	if !s.isActive(s.readPackets(tile)) {
-		return nil
+// mayResume reports whether connection shows a sequence number of s.direction that is not the first one.
+func (s connectionScan) mayResume(connection *flow.Connection) bool {
+	if s.flow.Transport == wire.TCP {
+		return s.showsSequence(connection) && !hasFlags(connection, packet.SYN)
 	}
-	previous, found := s.findPreviousTile(first, tile-1)
-	if !found || previous == tile-1 || len(s.compareTiles(previous, tile, s.readPackets)) == 0 {
+	return s.showsSequence(connection) && !isFirstDatagram(connection.Segments[s.direction][0].Sequence, connection.SequenceUnit)
+}
+
+// listHolesBefore returns the holes of the repaired packets in the idle time that tile ends.
+func (s connectionScan) listHolesBefore(tile timeline.Tile) (holes []decode.Hole) {
+	previous, found := s.findPreviousTile(tile-timeline.Tile(timeline.CountTiles(s.model.Parameters.MaxActivation)), tile-2)
+	readEnds := func(other timeline.Tile) *flow.Packets { // earlier tiles can only fill a hole, and are rarely cached
+		if other < previous {
+			return noPackets
+		}
+		return s.readPackets(other)
+	}
+	if !found || len(s.readPackets(tile-1).Missing) > 0 || len(s.compareTiles(previous, tile, readEnds)) == 0 {
 		return nil
 	}
 	for next := previous + 1; next <= tile; next++ {
@@ -80,18 +63,20 @@ func (s connectionScan) listHolesBefore(first, tile timeline.Tile) (holes []deco
 			continue
 		}
 		if next > previous+1 {
-			holes = append(holes, slices.DeleteFunc(s.compareTiles(previous, next, s.readRepairedPackets), s.isNetworkLoss)...)
+			holes = append(holes, slices.DeleteFunc(s.compareTiles(previous, next, s.readRepairedPackets), s.mayBeNetworkLoss)...)
 		}
 		previous = next
 	}
 	return holes
 }
 
-// isNetworkLoss reports whether the host answers the packet that reveals an inbound TCP hole with an RST, without having acknowledged
-// those bytes, and the repair has not taken them from their sender's tap.
-func (s connectionScan) isNetworkLoss(hole decode.Hole) bool {
-	if s.flow.Transport != wire.TCP || hole.Outbound || !s.isCaptured(hole.Peer) {
+// mayBeNetworkLoss reports whether hole is inbound, and the tap of its sender may hold what the repair has not taken from it. On TCP,
+// the host must also answer the packet that reveals hole with an RST, without having acknowledged those bytes.
+func (s connectionScan) mayBeNetworkLoss(hole decode.Hole) bool {
+	if hole.Outbound || !s.isCaptured(hole.Peer) {
 		return false
+	} else if s.flow.Transport != wire.TCP {
+		return !s.isMissedBySender(hole)
 	}
 	resetCount := 0
 	for _, sent := range s.readRepairedPackets(timeline.TileAt(hole.Span.End - 1)).FindConnection(s.flow).Segments[flow.Outbound] {
@@ -103,21 +88,14 @@ func (s connectionScan) isNetworkLoss(hole decode.Hole) bool {
 	return resetCount == 1 && !s.isMissedBySender(hole) // a further RST can answer the bytes of the hole
 }
 
-func listSpans(holes []decode.Hole) (spans []timeline.Range) {
-	for _, hole := range holes {
-		spans = append(spans, hole.Span)
-	}
-	return spans
-}
-
 // compareTiles returns the holes that later reveals after earlier, without packets in between.
 func (s connectionScan) compareTiles(earlier, later timeline.Tile, read flow.PacketReader) (holes []decode.Hole) {
 	if len(read(earlier).Missing)+len(read(later).Missing) > 0 {
 		return nil
 	}
 	readAdjacent := func(tile timeline.Tile) *flow.Packets {
-		if tile == later-1 {
-			tile = earlier
+		if tile < later {
+			tile -= later - 1 - earlier
 		}
 		return read(tile)
 	}
@@ -140,47 +118,48 @@ func (s connectionScan) compareTiles(earlier, later timeline.Tile, read flow.Pac
 // isFirstDatagram reports whether sequence is one with which a restarted sender begins. unit is Connection.SequenceUnit.
 func isFirstDatagram(sequence, unit uint32) bool { return sequence/unit <= 1 }
 
-// idleLookback is the longest idle time of a flow whose loss is reported with the packet that ends it.
-const idleLookback = routineOffsetAge
-
-// listIdleLosses returns the idle times that tile ends and in which every tap missed messages. Only a quiet host reads that
-// much of its past anyway.
-func (r *reader) listIdleLosses(tile timeline.Tile) (spans []timeline.Range) {
-	if !newRepair(r, tile).isQuiet() {
-		return nil
+// isMissedBySender reports whether the tap of the peer is covered around an inbound hole, and lacks a part of that too.
+func (r *reader) isMissedBySender(hole decode.Hole) bool {
+	var requests []ExchangeRequest
+	for tile := timeline.TileAt(hole.Span.Start - wire.MaxCopyDistance); tile <= timeline.TileAt(hole.Span.End+wire.MaxCopyDistance); tile++ {
+		requests = append(requests, ExchangeRequest{Host: hole.Peer, Peer: r.host, Tile: tile})
 	}
-	search := r.newReader(r.store, r.host) // the final ranges in distant tiles do not concern the caller
-	search.err = r.err
-	for _, connection := range r.readPackets(tile).Connections {
-		if connection.Flow.Transport == wire.RedundantUDP || hasFlags(&connection, packet.SYN) {
+	parts, isCovered := []decode.Hole{hole}, true
+	for _, exchange := range r.readExchanges(requests) {
+		parts = decode.SubtractSegments(parts, exchange.FindConnection(hole.Flow).Segments[flow.Outbound])
+		r.missing, isCovered = append(r.missing, exchange.Missing...), isCovered && len(exchange.Missing) == 0
+	}
+	return isCovered && len(parts) > 0
+}
+
+// listIdleSpans returns the parts of span that lie in the idle holes of tile on the flow of s, merged.
+func (s connectionScan) listIdleSpans(tile timeline.Tile, span timeline.Range) (spans []timeline.Range) {
+	for _, hole := range s.readIdleHoles(tile) {
+		if hole.Flow == getOutboundFlow(s.flow, s.direction == flow.Outbound) {
+			spans = append(spans, hole.Span)
+		}
+	}
+	return clipRanges(spans, span)
+}
+
+// outlineIdleHoles returns ledger.Losses.IdleHoles. The network can have dropped a datagram whose sender has no tap.
+func (r *reader) outlineIdleHoles(tile timeline.Tile) (outlined []ledger.Hole) {
+	for _, hole := range r.readIdleHoles(tile) {
+		if hole.Flow.Transport != wire.TCP && !hole.Outbound && !r.isCaptured(hole.Peer) {
 			continue
 		}
-		for _, direction := range directions {
-			scan := connectionScan{reader: search, flow: connection.Flow, direction: direction}
-			spans = append(spans, listSpans(scan.listHolesBefore(tile-idleLookback, tile))...)
+		converted := r.convertHoles([]decode.Hole{hole})[0]
+		if count := r.countHoleMessages(hole); count > 0 && r.decoder.GetTraits(hole.Flow).CallIDBits > 0 {
+			callCount, areCalls := r.countLostCalls(hole)
+			converted.MayBeExplained = count <= callCount
+			converted.IsExplained = converted.MayBeExplained && areCalls
+			if hole.Flow.Transport == wire.UDP && count > callCount {
+				converted.Length -= max(callCount, 0)
+			}
 		}
+		outlined = append(outlined, converted)
 	}
-	r.missing, r.err = append(r.missing, selectUnreadable(search.missing)...), search.err
-	return spans
-}
-
-// listTapHolesBefore is listHolesBefore without the datagrams that the tap of a captured sender may hold.
-func (s connectionScan) listTapHolesBefore(first, tile timeline.Tile) []decode.Hole {
-	return slices.DeleteFunc(s.listHolesBefore(first, tile), func(hole decode.Hole) bool {
-		return s.flow.Transport != wire.TCP && !hole.Outbound && s.isCaptured(hole.Peer) && !s.isMissedBySender(hole)
-	})
-}
-
-// removeLostExchanges removes those of holes, which lie on the flow of the reply to call, that are exactly the replies to later
-// calls which were lost too. HTTP answers in order, so it has no such hole.
-func (s connectionScan) removeLostExchanges(holes []decode.Hole, call *wire.Event) []decode.Hole {
-	if len(holes) == 0 || s.findProtocol(s.flow).Codec == protocol.HTTP1 {
-		return holes
-	}
-	return slices.DeleteFunc(holes, func(hole decode.Hole) bool {
-		count := s.countHoleMessages(hole)
-		return count > 0 && count <= s.countLaterLostCalls(hole, call)
-	})
+	return outlined
 }
 
 // countHoleMessages returns the number of messages in hole, or 0 if its length is no multiple of their size.
@@ -195,28 +174,27 @@ func (r *reader) countHoleMessages(hole decode.Hole) int {
 	return hole.GetLength() / size
 }
 
-// countLaterLostCalls returns the number of calls after call that its flow lost in the idle times that overlap replies, less the
-// captured replies that lack their call. The next call must have its reply by then, since theirs may still follow otherwise. Close
-// to call, where its own reply is expected, the ids must also show that no event was lost instead.
-func (s connectionScan) countLaterLostCalls(replies decode.Hole, call *wire.Event) (count int) {
-	s.direction = s.direction.Reverse()
-	isDistant := replies.Span.Start > call.Time+pairingHorizon
-	first, last := timeline.TileAt(max(replies.Span.Start, call.Time)), timeline.TileAt(replies.Span.End-1)
-	for tile := first; tile <= last; tile++ {
-		for _, hole := range s.listTapHolesBefore(timeline.TileAt(call.Time), tile) {
-			if hole.Span.Overlaps(replies.Span) && (isDistant || s.hasOnlyCallsSince(call, tile)) &&
-				s.answersCallSince(replies.Flow, last, tile.Range().Start) {
-				count += s.countHoleMessages(hole)
+// countLostCalls returns the number of messages that the opposite flow lost in the idle times that overlap replies, less the
+// captured replies that lack their call. The next call must have its reply by then, since theirs may still follow otherwise.
+// areCalls says that the ids show that no event was lost instead.
+func (r *reader) countLostCalls(replies decode.Hole) (count int, areCalls bool) {
+	scan := connectionScan{reader: r, flow: getOutboundFlow(replies.Flow, replies.Outbound)}
+	last, areCalls := timeline.TileAt(replies.Span.End-1), true
+	for tile := timeline.TileAt(replies.Span.Start); tile <= last; tile++ {
+		if !scan.mayHoldConnection(tile) {
+			continue
+		}
+		for _, hole := range r.readIdleHoles(tile) {
+			if hole.Flow == replies.Flow.Reverse() && hole.Span.Overlaps(replies.Span) && r.answersCallSince(replies.Flow, last, tile.Range().Start) {
+				count, areCalls = count+r.countHoleMessages(hole), areCalls && r.countSkippedIDs(hole) == r.countHoleMessages(hole)
 			}
 		}
-	}
-	for tile := first; tile <= last && count > 0; tile++ {
-		paired := s.readPairing(tile)
+		paired := r.readPairing(tile)
 		for i, link := range paired.links {
-			count -= convertBool(link.call == nil && paired.decoded.orphans[i].ID.Flow == replies.Flow)
+			count -= convertBool(link.call == nil && paired.decoded.orphans[i].ID.Flow == replies.Flow && paired.decoded.orphans[i].Time >= replies.Span.Start)
 		}
 	}
-	return count
+	return count, areCalls
 }
 
 // answersCallSince reports whether tile has a reply on flow whose call is in tile, or not before start.
@@ -233,55 +211,21 @@ func (r *reader) answersCallSince(flow wire.Flow, tile timeline.Tile, start int6
 	return false
 }
 
-// hasOnlyCallsSince reports whether tile has a later call on the flow of call whose id has advanced as far as its sequence number.
-func (r *reader) hasOnlyCallsSince(call *wire.Event, tile timeline.Tile) bool {
-	return slices.ContainsFunc(r.readMessages(tile).Events, func(later wire.Event) bool {
-		return later.Kind == wire.KindCall && later.ID.Flow == call.ID.Flow && later.CallID-call.CallID == later.ID.Sequence-call.ID.Sequence
-	})
-}
-
-// findIdleDatagramHole returns the part of span that lies in the last idle time with a hole of the caller's UDP flow, or an empty
-// range. The datagram of that flow that follows reply is searched up to the tile last, and isDecided says that it was found.
-func (r *reader) findIdleDatagramHole(reply *wire.Event, span timeline.Range, last timeline.Tile) (hole timeline.Range, isDecided bool) {
-	search := r.newReader(r.store, r.host) // the final ranges in distant tiles do not concern the caller
-	search.err = r.err
-	scan, first := search.newConnectionScan(reply), timeline.TileAt(span.Start-1)
-	for tile := first; tile <= last && !isDecided && search.err == nil; tile++ {
-		for _, part := range clipRanges(listSpans(scan.listTapHolesBefore(first, tile)), span) {
-			hole = part
+// countSkippedIDs returns the number of ids between those of the calls around hole, or -1 if the tiles of its ends lack one.
+func (r *reader) countSkippedIDs(hole decode.Hole) int {
+	var before, after *wire.Event
+	for _, tile := range [...]timeline.Tile{timeline.TileAt(hole.Span.Start - 1), timeline.TileAt(hole.Span.End - 1)} {
+		events := r.readMessages(tile).Events
+		for i := range events {
+			if call := &events[i]; call.Kind == wire.KindCall && call.ID.Flow == hole.Flow && call.Time < hole.Span.Start {
+				before = call
+			} else if call.Kind == wire.KindCall && call.ID.Flow == hole.Flow && after == nil {
+				after = call
+			}
 		}
-		isDecided = scan.measureActivity(search.readPackets(tile)).End > reply.Time
 	}
-	r.missing, r.err = append(r.missing, selectUnreadable(search.missing)...), search.err
-	return hole, isDecided
-}
-
-// isMissedBySender reports whether the tap of the peer is covered around an inbound hole, and lacks a part of that too.
-func (r *reader) isMissedBySender(hole decode.Hole) bool {
-	var requests []ExchangeRequest
-	for tile := timeline.TileAt(hole.Span.Start - wire.MaxCopyDistance); tile <= timeline.TileAt(hole.Span.End+wire.MaxCopyDistance); tile++ {
-		requests = append(requests, ExchangeRequest{Host: hole.Peer, Peer: r.host, Tile: tile})
+	if before == nil || after == nil {
+		return -1
 	}
-	parts, isCovered := []decode.Hole{hole}, true
-	for _, exchange := range r.readExchanges(requests) {
-		parts = decode.SubtractSegments(parts, exchange.FindConnection(hole.Flow).Segments[flow.Outbound])
-		r.missing, isCovered = append(r.missing, exchange.Missing...), isCovered && len(exchange.Missing) == 0
-	}
-	return isCovered && len(parts) > 0
-}
-
-// findLastIdleHole returns the part of span that lies in a hole of the caller's flow, in one of the two idle times
-// before reply: the callee may have acknowledged the lost call long before. Without one, it returns an empty range.
-func (r *reader) findLastIdleHole(reply *wire.Event, span timeline.Range) timeline.Range {
-	scan := r.newConnectionScan(reply)
-	first, tile := timeline.TileAt(span.Start), timeline.TileAt(reply.Time)
-	holes := scan.listHolesBefore(first, tile)
-	if previous, found := scan.findPreviousTile(first, tile-1); found && len(holes) == 0 &&
-		!slices.ContainsFunc(r.readPackets(previous).FindConnection(scan.flow).Segments[:], hasPayload) {
-		holes = scan.listHolesBefore(first, previous)
-	}
-	if spans := clipRanges(listSpans(holes), span); len(spans) > 0 {
-		return spans[len(spans)-1]
-	}
-	return timeline.Range{}
+	return int(subtractIDs(after.CallID, before.CallID, r.getCallIDBits(hole.Flow))) - 1
 }

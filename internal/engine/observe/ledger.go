@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/model/deployment"
@@ -23,20 +22,6 @@ type ledgerSource struct {
 	*Observer
 	store Store
 	host  deployment.HostIndex
-	flows map[replyFlowKey]*replyFlow
-}
-
-type replyFlowKey struct {
-	callerFlow wire.Flow
-	tile       timeline.Tile
-}
-
-// replyFlow is what the packets of one tile show of the flow of some replies. All calls on the reverse flow share it.
-type replyFlow struct {
-	mayBeActive bool
-	idleHoles   []decode.Hole // in the idle time that the tile ends
-	missing     []timeline.Missing
-	hasHoles    bool // idleHoles and missing are set
 }
 
 // ReadEvents implements ledger.Source.
@@ -69,54 +54,11 @@ func (s *ledgerSource) ReadPage(tile timeline.Tile) (*ledger.Page, error) {
 	return checkResult(r, page)
 }
 
-func (s *ledgerSource) readReplyFlow(call *wire.Event, tile timeline.Tile) (*replyFlow, error) {
-	key := replyFlowKey{call.ID.Flow, tile}
-	if known := s.flows[key]; known != nil {
-		return known, nil
-	}
-	r := s.acquireReader(s.store, s.host)
-	defer r.returnToPool()
-	scan := r.newConnectionScan(call)
-	found := &replyFlow{mayBeActive: scan.mayHoldConnection(tile)}
-	if found.mayBeActive && (scan.flow.Transport != wire.TCP || !scan.mayHoldConnection(tile-1)) { // a busy TCP connection costs no packets
-		found.mayBeActive = scan.isActive(r.readPackets(tile))
-	}
-	if s.flows == nil {
-		s.flows = map[replyFlowKey]*replyFlow{}
-	}
-	if r.err == nil {
-		s.flows[key] = found
-	}
-	return found, r.err
-}
-
 // canShowHoles reports whether a hole on the flow of the reply to call is a loss of the taps. The network can have dropped a datagram
 // that only its receiver's tap lacks.
 func (s *ledgerSource) canShowHoles(call *wire.Event) bool {
 	transport := call.ID.Flow.Transport
 	return transport == wire.TCP || transport == wire.UDP && !call.DeliveryUnknown && (!call.Outbound || s.isCaptured(call.Peer))
-}
-
-// ListIdleHoles implements ledger.Source.
-func (s *ledgerSource) ListIdleHoles(call *wire.Event, tile timeline.Tile) ([]ledger.Hole, []timeline.Missing, error) {
-	if !s.canShowHoles(call) || call.ID.Flow.Transport == wire.TCP && tile <= timeline.TileAt(call.Time)+1 {
-		return nil, nil, nil
-	}
-	current, err := s.readReplyFlow(call, tile)
-	if err != nil || !current.mayBeActive || current.hasHoles && len(current.idleHoles) == 0 {
-		return nil, current.missing, err
-	}
-	if previous, err := s.readReplyFlow(call, tile-1); err != nil || previous.mayBeActive {
-		return nil, nil, err
-	}
-	r := s.newReader(s.store, s.host)
-	scan := r.newConnectionScan(call)
-	if !current.hasHoles {
-		current.idleHoles = scan.listTapHolesBefore(tile-timeline.Tile(timeline.CountTiles(s.model.Parameters.MaxActivation)), tile)
-		current.missing, current.hasHoles = omitUndecided(selectUnreadable(r.missing)), r.err == nil
-	}
-	holes := r.convertHoles(scan.removeLostExchanges(slices.Clone(current.idleHoles), call))
-	return holes, append(omitUndecided(selectUnreadable(r.missing)), current.missing...), r.err
 }
 
 // FindUnprovedLoss implements ledger.Source.
@@ -162,11 +104,8 @@ func (s *ledgerSource) measureActivity(r *reader, call *wire.Event, span timelin
 		return connectionActivity{lastTime: span.End}
 	}
 	scan, first, last := r.newConnectionScan(call), timeline.TileAt(span.Start), timeline.TileAt(span.End-1)
-	for ; last > first && r.err == nil; last-- {
-		var current *replyFlow
-		if current, r.err = s.readReplyFlow(call, last); current.mayBeActive && scan.isActive(r.readPackets(last)) {
-			break
-		}
+	for last > first && r.err == nil && !(scan.mayHoldConnection(last) && scan.isActive(r.readPackets(last))) {
+		last--
 	}
 	for _, tile := range [...]timeline.Tile{first, last} {
 		segments := r.readPackets(tile).FindConnection(scan.flow).Segments[scan.direction]

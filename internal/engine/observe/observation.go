@@ -207,7 +207,10 @@ func (r *reader) listPossibleLoss(tile timeline.Tile) []timeline.Range {
 	if own.CutPacketCount > 0 {
 		ranges = append(ranges, tile.Range())
 	}
-	ranges = append(clipRanges(ranges, tile.Range()), r.listIdleLosses(tile)...)
+	ranges = clipRanges(ranges, tile.Range())
+	for _, hole := range r.readIdleHoles(tile) {
+		ranges = append(ranges, hole.Span)
+	}
 	for _, link := range r.readPairing(tile).links {
 		if !link.possibleLoss.IsEmpty() {
 			ranges = append(ranges, link.possibleLoss)

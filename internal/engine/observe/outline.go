@@ -27,6 +27,7 @@ type linkedCall struct {
 func (r *reader) outlineLosses(tile timeline.Tile) ledger.Losses {
 	losses := ledger.Losses{IsUncovered: r.isUncovered(tile), Bursts: r.listBursts(tile.Range()), Drops: r.readPackets(tile).Drops}
 	losses.Holes = r.convertHoles(r.listHoles(tile.Range()))
+	losses.IdleHoles = r.outlineIdleHoles(tile)
 	for i, hole := range r.listHoles(tile.Range()) {
 		losses.Holes[i].IsExplained = r.readLosses(timeline.TileAt(hole.Span.End - 1)).isExplained[hole]
 	}
@@ -64,7 +65,7 @@ func (s *storedOutline) Size() int {
 	if s.outline == nil {
 		return 0
 	}
-	return len(s.linkedCalls)*int(unsafe.Sizeof(linkedCall{})) + len(s.Holes)*int(unsafe.Sizeof(ledger.Hole{})) +
+	return len(s.linkedCalls)*int(unsafe.Sizeof(linkedCall{})) + (len(s.Holes)+len(s.IdleHoles))*int(unsafe.Sizeof(ledger.Hole{})) +
 		len(s.Signals)*int(unsafe.Sizeof(ledger.Signal{})) + (len(s.Bursts)+len(s.Drops))*int(unsafe.Sizeof(timeline.Range{}))
 }
 

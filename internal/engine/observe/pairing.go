@@ -20,6 +20,8 @@ const (
 	// lostCallLookback is how far back the call of a reply that is usually fast is searched, once a
 	// loss can explain its absence.
 	lostCallLookback = int64(time.Second)
+	// maxNextCallTiles is how long after a second reply the caller's next datagram is awaited.
+	maxNextCallTiles = routineOffsetAge
 	// maxIDDistance is the largest difference between the ids of two successive calls that are in order.
 	maxIDDistance = 1024
 )
@@ -142,7 +144,7 @@ func (s *callSearch) findCall(skipCount int) callLink {
 	}
 	if s.reply.ID.Flow.Transport == wire.TCP {
 		searched := timeline.Range{Start: s.reply.Time - s.model.Parameters.MaxActivation, End: s.reply.Time + 1}
-		if span := s.findLastIdleHole(s.reply, searched); !span.IsEmpty() {
+		if span := s.findLastIdleHole(searched); !span.IsEmpty() {
 			return callLink{lossSpan: span}
 		}
 	}
@@ -228,14 +230,36 @@ func (s *callSearch) linkSecondReply() callLink {
 	previous := s.findPreviousReply(between)
 	isChanged := previous != nil && previous.Type != s.reply.Type
 	if isChanged || !s.isCaptured(s.reply.Peer) {
-		last = s.tile + idleLookback
+		last = s.tile + maxNextCallTiles
 	}
-	if hole, isDecided := s.findIdleDatagramHole(s.reply, between, last); !hole.IsEmpty() {
-		return callLink{lossSpan: hole}
-	} else if !isDecided {
-		link.possibleLoss = between
+	search := s.newReader(s.store, s.host) // the final ranges in distant tiles do not concern the caller
+	search.err, link.possibleLoss = s.err, between
+	scan := search.newConnectionScan(s.reply)
+	for tile := timeline.TileAt(between.Start); tile <= last && !link.possibleLoss.IsEmpty() && search.err == nil; tile++ {
+		for _, span := range scan.listIdleSpans(tile, between) {
+			link.call, link.lossSpan = nil, span
+		}
+		if scan.measureActivity(search.readPackets(tile)).End > s.reply.Time {
+			link.possibleLoss = timeline.Range{}
+		}
 	}
+	s.missing, s.err = append(s.missing, selectUnreadable(search.missing)...), search.err
 	return link
+}
+
+// findLastIdleHole returns the part of span that lies in a hole of the caller's flow, in one of the two idle times
+// before the reply: the callee may have acknowledged the lost call long before. Without one, it returns an empty range.
+func (s *callSearch) findLastIdleHole(span timeline.Range) timeline.Range {
+	scan := s.newConnectionScan(s.reply)
+	spans := scan.listIdleSpans(s.tile, span)
+	if previous, found := scan.findPreviousTile(timeline.TileAt(span.Start), s.tile-1); found && len(spans) == 0 &&
+		!slices.ContainsFunc(s.readPackets(previous).FindConnection(scan.flow).Segments[:], hasPayload) {
+		spans = scan.listIdleSpans(previous, span)
+	}
+	if len(spans) == 0 {
+		return timeline.Range{}
+	}
+	return spans[len(spans)-1]
 }
 
 // repeatsReplyTo reports whether no earlier reply to call differs from s.reply in its type or fields.

@@ -247,7 +247,7 @@ func TestWrappedDatagramsBeyondTheSkewLimitAreJoinedOnlyWithTheirCopies(t *testi
 }
 
 // timetable crashes within call 10. After its restart it skips skipCount sequence numbers.
-func TestCalleeThatRestartsAtAHigherSequenceNumberLeavesItsCallUnanswered(t *testing.T) {
+func TestCalleeThatRestartsAtAHigherSequenceNumberMayLeaveItsCallUnanswered(t *testing.T) {
 	explainRestart := func(skipCount int) *trace.Answer {
 		site, _, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
 		for train := range 20 {
@@ -265,6 +265,7 @@ func TestCalleeThatRestartsAtAHigherSequenceNumberLeavesItsCallUnanswered(t *tes
 	}
 	const expected = "complete; GetTrain 10 unanswered"
 	checkAnswer(t, explainRestart(0), expected)
-	answer := explainRestart(100)
-	testutil.ExpectFailure(t, "udp-skip", func(t testing.TB) { checkAnswer(t, answer, expected) })
+	answer := explainRestart(100) // the same captures as if every tap had missed the reply and 99 events
+	checkAnswer(t, answer, "complete; GetTrain 10 (?)")
+	checkOutcomes(t, findStep(answer, "GetTrain"), trace.Answered, trace.Unanswered)
 }

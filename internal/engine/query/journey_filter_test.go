@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/packets/capture"
@@ -147,11 +146,12 @@ func TestEventThatEveryTapMissedOnAnIdleFlowIsReported(t *testing.T) {
 	}
 	for _, codec := range []Codec{BinaryUDP, BinaryTCP} {
 		for _, taps := range []Taps{NoTap, BothTaps, ReceiverTap} {
+			checkLoss(t, codec, 300*millisecond, taps)
 			checkLoss(t, codec, second, taps)
 			checkLoss(t, codec, 3*second, taps)
+			checkLoss(t, codec, 15*second, taps)
 		}
 	}
-	testutil.ExpectFailure(t, "5.7", func(t testing.TB) { checkLoss(t, BinaryUDP, 10*second, NoTap) })
 }
 
 func TestDropCountOfAWholeFileHidesNoFilter(t *testing.T) {
