@@ -32,6 +32,13 @@ type Hole struct {
 // GetLength returns the number of bytes of a TCP hole, or of messages of a UDP hole.
 func (h *Hole) GetLength() int { return int((h.End - h.Start) / h.Unit) }
 
+func (h *Hole) getDirection() flow.Direction {
+	if h.Outbound {
+		return flow.Outbound
+	}
+	return flow.Inbound
+}
+
 // SubtractSegments returns the parts of holes that segments do not fill. It reuses the storage of holes.
 func SubtractSegments(holes []Hole, segments []flow.Segment) []Hole {
 	for i := 0; i < len(segments) && len(holes) > 0; i++ {
@@ -266,8 +273,8 @@ func (c *connectionDecoder) addHoles(holes []Hole) {
 			if hole.Outbound || !c.isAwaited(hole) {
 				c.addAlignedHole(hole)
 			}
-		} else if machine, retransmits := c.getMachine().(dissect.Retransmitter); hole.Outbound || !retransmits ||
-			!machine.AwaitsRetransmission(hole.Start, hole.Span) {
+		} else if machine, retransmits := c.getMachine().(dissect.Retransmitter); !retransmits ||
+			!machine.AwaitsRetransmission(hole.getDirection(), hole.Start, hole.Span) {
 			c.tap.Holes = append(c.tap.Holes, hole)
 		}
 	}
@@ -275,10 +282,7 @@ func (c *connectionDecoder) addHoles(holes []Hole) {
 
 // addAlignedHole moves the ends of a TCP hole to the boundaries of the messages around it, and adds what remains.
 func (c *connectionDecoder) addAlignedHole(hole Hole) {
-	direction := flow.Inbound
-	if hole.Outbound {
-		direction = flow.Outbound
-	}
+	direction := hole.getDirection()
 	stream := &c.session.Streams[direction]
 	start, end := stream.GetPosition(hole.Start), stream.GetPosition(hole.End)
 	index := slices.IndexFunc(c.session.Skipped[direction], func(skipped dissect.Extent) bool { return skipped.Start < end && end <= skipped.End })

@@ -3,6 +3,7 @@ package decode
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -211,5 +212,64 @@ func TestRetransmissionAfterALongOutageIsOneMessage(t *testing.T) {
 	tap.addPacket(end+period, flow.Inbound, 0, 0, encodePDU(flow.Inbound, heartbeatPDU, 101, outageEnd+2))
 	if events := tap.decodeAll().Events; len(events) != 1 || events[0].ID.Sequence != outageEnd+2 {
 		t.Errorf("events are %+v, expected one with the number of the retransmission", events)
+	}
+}
+
+// addRetransmissionRounds adds a command of direction and its retransmissions, each of which but the last is rejected. The tap
+// misses the PDUs for which isMissed holds. The result is the sequence number of the last transmission.
+func addRetransmissionRounds(tap *serverTap, direction flow.Direction, roundCount uint32, isMissed func(round uint32, kind uint16) bool) uint32 {
+	const command = 1
+	for round := range roundCount {
+		at, response := time.Duration(round)*90*millisecond, 10+3*round
+		addPDU := func(direction flow.Direction, kind uint16, sequence, confirmed uint32, types ...byte) {
+			if at += millisecond; !isMissed(round, kind) {
+				tap.addPacket(at, direction, 0, 0, encodePDU(direction, kind, sequence, confirmed, types...))
+			}
+		}
+		if round == 0 {
+			addPDU(direction, heartbeatPDU, response, 49)
+			addPDU(direction, dataPDU, response+1, 49, command)
+		} else {
+			addPDU(direction.Reverse(), retransmissionRequestPDU, 49+round, response-3)
+			addPDU(direction, retransmissionResponsePDU, response, 49+round)
+			addPDU(direction, retransmittedDataPDU, response+1, 49+round, command)
+		}
+		addPDU(direction, heartbeatPDU, response+2, 49+round)
+	}
+	return 8 + 3*roundCount
+}
+
+func TestRetransmissionRoundsAreOneMessageWhateverTheTapMisses(t *testing.T) {
+	t.Parallel()
+	const roundCount = 12
+	for missedRound := range uint32(roundCount - 1) {
+		for _, missedKinds := range [][]uint16{{retransmissionRequestPDU}, {dataPDU, retransmittedDataPDU}, {retransmissionRequestPDU, retransmissionResponsePDU}} {
+			tap := newServerTap(t, rastaPort)
+			last := addRetransmissionRounds(tap, flow.Outbound, roundCount, func(round uint32, kind uint16) bool {
+				return round == missedRound && slices.Contains(missedKinds, kind)
+			})
+			tap.addPacket(2*time.Second, flow.Inbound, 0, 0, encodePDU(flow.Inbound, heartbeatPDU, 49+roundCount, last+1))
+			result := tap.decodeAll()
+			if len(result.Events) != 1 || result.Events[0].ID.Sequence != uint64(last) || result.Events[0].IsDiscarded {
+				t.Errorf("without %v of round %d, the events are %+v, expected one with the number %d", missedKinds, missedRound, result.Events, last)
+			}
+			if missedKinds[0] == dataPDU && len(result.Holes) > 0 {
+				t.Errorf("the rejected transmission of round %d leaves the holes %+v", missedRound, result.Holes)
+			}
+		}
+	}
+}
+
+func TestTelegramThatIsRejectedUntilItsConnectionEndsIsDiscarded(t *testing.T) {
+	t.Parallel()
+	for direction := range flow.DirectionCount {
+		tap := newServerTap(t, rastaPort)
+		tap.decoder.Site.Hosts[1].Captured = new(false)
+		last := addRetransmissionRounds(tap, direction, 6, func(uint32, uint16) bool { return false })
+		tap.addPacket(time.Second, direction.Reverse(), 0, 0, encodePDU(direction.Reverse(), retransmissionRequestPDU, 55, last-1))
+		tap.addPacket(3*time.Second, direction, 0, 0, encodePDU(direction, disconnectionPDU, last+2, 54))
+		if events := tap.decodeAll().Events; len(events) != 1 || !events[0].IsDiscarded {
+			t.Errorf("direction %d: the events are %+v, expected a discarded one", direction, events)
+		}
 	}
 }

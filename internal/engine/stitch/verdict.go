@@ -64,6 +64,7 @@ func (t *tree) decideDelivery(n *node) verdict.Delivery {
 	isTapIntact := n.sender != nil && len(n.sender.missing) == 0 && !n.sender.peerHasLoss
 	isUnseen := t.hasTap(n.to.host) && !isCaptured && !isAcknowledged
 	return verdict.DecideDelivery(verdict.Transit{
+		IsRejected:     n.primary.Event.IsDiscarded && n.primary.Event.ID.Flow.Transport == wire.RedundantUDP && !n.hasObservedEffect,
 		IsConfirmed:    !isUnseen || n.hasObservedEffect || n.receiver != nil && !n.receiver.Event.DeliveryUnknown,
 		IsReplyIgnored: call != n && t.isIgnoredReply(n),
 		MayBeIntercepted: isUnseen && isTapIntact && n.receiver == nil && n.reply == nil && n.abort != nil &&

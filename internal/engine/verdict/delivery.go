@@ -6,6 +6,8 @@ import "kilntrace/internal/engine/trace"
 type Transit struct {
 	// IsConfirmed: the receiver's tap, its acknowledgement or an observed effect shows the arrival, or the receiver has no tap.
 	IsConfirmed bool
+	// IsRejected: the transport of its receiver shows that it never accepted it.
+	IsRejected bool
 	// IsReplyIgnored: it is a datagram reply that only its sender captured, and whose call timed out although it was sent in time.
 	IsReplyIgnored bool
 	// MayBeIntercepted: it is a call that an RST ended, and the callee's tap holds neither. A firewall may have answered.
@@ -32,6 +34,8 @@ const datagramLossConfidence = 0.9
 // DecideDelivery returns the delivery of a message.
 func DecideDelivery(transit Transit) Delivery {
 	switch isLost := transit.IsAbsent && transit.HasFailedCall; {
+	case transit.IsRejected:
+		return Delivery{Value: trace.NotDelivered}
 	case transit.IsReplyIgnored:
 		return Delivery{Value: trace.NotDelivered, Confidence: datagramLossConfidence}
 	case transit.MayBeIntercepted:

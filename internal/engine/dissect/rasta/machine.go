@@ -42,8 +42,8 @@ func (m *machine) Advance() (demand dissect.Demand) {
 	maxDelay := max(session.MaxReplyDelay, horizon)
 	for direction := range m.flows {
 		f := &m.flows[direction]
-		f.indexRequests()
-		if f.hasRetransmission() || f.mayFollowRequest(session.Span) || session.HasHoles {
+		f.linkRetransmissions()
+		if f.hasRetransmission || f.mayFollowRequest(session.Span) || session.HasHoles {
 			demand.History = max(demand.History, horizon)
 		}
 		// If the tap has only the slow copy of a connection request, the connection is older.
@@ -53,8 +53,8 @@ func (m *machine) Advance() (demand dissect.Demand) {
 		if f.hasUnconfirmedPDU(session.Span) || f.lacksConfirmedPDU(session.Span) {
 			demand.Deadline = max(demand.Deadline, session.Span.Start+horizon)
 		}
-		if f.mayRetransmit(session.Span) {
-			demand.Deadline = session.Span.Start + maxDelay
+		if wait := f.measureRetransmissionWait(session.Span, maxDelay); wait > 0 {
+			demand.Deadline = max(demand.Deadline, session.Span.Start+wait)
 		}
 	}
 	if demand.Deadline >= session.Window.End && !session.HasInputEnded() {
@@ -90,8 +90,9 @@ func (m *machine) consumePart(part *flow.Connection) {
 // listMessages sets m.messages, in causal order.
 func (m *machine) listMessages() {
 	m.messages = make([]sciMessage, 0, len(m.pdus[flow.Inbound])+len(m.pdus[flow.Outbound]))
-	m.messages = m.appendMessages(m.messages, m.flows[flow.Inbound].listAccepted(), flow.Inbound)
-	m.messages = m.appendMessages(m.messages, m.flows[flow.Outbound].listTransmissions(), flow.Outbound)
+	hasPeerTap := m.Site == nil || m.Site.Hosts[m.session.Current.Peer].IsCaptured()
+	m.messages = m.appendMessages(m.messages, m.flows[flow.Inbound].listAccepted(m.session.Span, hasPeerTap), flow.Inbound)
+	m.messages = m.appendMessages(m.messages, m.flows[flow.Outbound].listTransmissions(m.session.Span), flow.Outbound)
 	slices.SortStableFunc(m.messages, func(a, b sciMessage) int { return cmp.Compare(a.when.First, b.when.First) })
 	sortCausally(m.messages)
 }
@@ -109,9 +110,9 @@ func (m *machine) Finish() {
 	}
 }
 
-func (m *machine) AwaitsRetransmission(sequence uint32, span timeline.Range) bool {
-	next := m.flows[flow.Inbound].findLastPDU(span)
-	return next != nil && m.flows[flow.Inbound].isRejected(sequence+next.shift)
+func (m *machine) AwaitsRetransmission(direction flow.Direction, sequence uint32, span timeline.Range) bool {
+	next := m.flows[direction].findLastPDU(span)
+	return next != nil && m.flows[direction].isRejected(sequence+next.shift)
 }
 
 // reportPDU adds the signal of a heartbeat or a disconnection, and counts pdu and its telegrams.
@@ -147,6 +148,9 @@ func (m *machine) addMessage(message *sciMessage) {
 	event := m.session.AddEvent(message.direction, uint64(message.sequence-message.shift), len(message.telegram), message.when)
 	event.ID.Ordinal, event.CallID = message.ordinal, message.getCallID()
 	event.Kind, event.From, event.To = wire.KindEvent, from, to
+	if event.IsDiscarded = message.isAbandoned; event.IsDiscarded && !event.Outbound {
+		event.DeliveryUnknown = true // so it starts no run
+	}
 	described := message.asRequest
 	if message.command != nil {
 		described = message.asReply

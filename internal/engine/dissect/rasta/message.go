@@ -10,13 +10,14 @@ import (
 // sciMessage is a telegram that an application sent or received.
 type sciMessage struct {
 	telegram
-	when      dissect.Arrival
-	sendBound int64 // when.First, or the time of a message that shows it to be earlier; set by sortCausally
-	direction flow.Direction
-	sequence  uint32
-	confirmed uint32
-	shift     uint32 // see capturedPDU
-	ordinal   uint32
+	when        dissect.Arrival
+	sendBound   int64 // when.First, or the time of a message that shows it to be earlier; set by sortCausally
+	direction   flow.Direction
+	sequence    uint32
+	confirmed   uint32
+	shift       uint32 // see capturedPDU
+	ordinal     uint32
+	isAbandoned bool // see pduFlow.isAbandoned
 	// asReply and asRequest are its descriptions as a reply and as a call or an event. Each may be nil.
 	asReply, asRequest *dissect.Layout
 	command            *sciMessage // the call that it answers, or nil
@@ -37,18 +38,19 @@ func (m *sciMessage) isSupersededFor(status *sciMessage) bool {
 	return m.successor != nil && status.confirmsCommand(m.successor)
 }
 
-func (c *Codec) appendMessages(messages []sciMessage, pdus []capturedPDU, direction flow.Direction) []sciMessage {
+func (c *Codec) appendMessages(messages []sciMessage, pdus []applicationPDU, direction flow.Direction) []sciMessage {
 	for _, pdu := range pdus {
 		telegrams, _ := pdu.splitTelegrams()
 		for ordinal, telegram := range telegrams {
 			message := sciMessage{
-				telegram:  telegram,
-				when:      pdu.when,
-				direction: direction,
-				sequence:  pdu.sequence,
-				confirmed: pdu.confirmed,
-				shift:     pdu.shift,
-				ordinal:   uint32(ordinal),
+				telegram:    telegram,
+				when:        pdu.when,
+				direction:   direction,
+				sequence:    pdu.lastSequence,
+				isAbandoned: pdu.isAbandoned,
+				confirmed:   pdu.confirmed,
+				shift:       pdu.shift,
+				ordinal:     uint32(ordinal),
 			}
 			message.asReply, message.asRequest = c.describeTelegram(telegram)
 			messages = append(messages, message)

@@ -89,6 +89,9 @@ func (p *statusPairing) pairStatuses(messages []sciMessage, flows *[2]pduFlow) {
 	}
 	for i := range messages {
 		message := &messages[i]
+		if message.isAbandoned && message.direction == flow.Inbound && message.asReply == nil {
+			continue
+		}
 		if message.asReply != nil {
 			start, _ := flows[message.direction].findConnectionStart(message.when.First)
 			p.pairStatus(message, getExchange(message.getReceiverBytes(), message.getSenderBytes(), message.direction.Reverse()), start,
@@ -221,12 +224,7 @@ func (m *sciMessage) follows(other *sciMessage) bool {
 
 // lacksPDU reports whether the tap has missed a PDU of f between its first one and that with the number last.
 func (f *pduFlow) lacksPDU(last uint32) bool {
-	var presentCount, expectedCount uint32
-	for _, pdu := range f.sent {
-		if distance := last - pdu.sequence; distance < flow.MaxDatagramHole {
-			presentCount, expectedCount = presentCount+1, max(expectedCount, distance+1)
-		}
-	}
+	presentCount, expectedCount := f.countPDUsUpTo(last)
 	return presentCount < expectedCount
 }
 

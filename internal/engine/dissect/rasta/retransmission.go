@@ -1,8 +1,9 @@
 package rasta
 
 import (
-	"bytes"
+	"cmp"
 	"slices"
+	"sort"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/dissect"
@@ -15,38 +16,42 @@ type capturedPDU struct {
 	when dissect.Arrival
 	// shift has been added to sequence and confirmed; see newFlows.
 	shift uint32
+
+	// The remaining fields are set by pduFlow.linkRetransmissions, for a data PDU.
+	isRejected bool         // the receiver asked for it again, and so did not accept it
+	isRepeat   bool         // it is the retransmission of a captured PDU
+	repeat     *capturedPDU // its retransmission, or nil
 }
+
+// getLastTransmission returns the end of the chain of retransmissions that starts at p.
+func (p *capturedPDU) getLastTransmission() *capturedPDU {
+	for p.repeat != nil {
+		p = p.repeat
+	}
+	return p
+}
+
+// applicationPDU is a data PDU as the application of one side sent or received it.
+type applicationPDU struct {
+	*capturedPDU
+	lastSequence uint32 // of its last transmission
+	isAbandoned  bool
+}
+
+// sequenceRange holds the numbers after start and before start+length.
+type sequenceRange struct{ start, length uint32 }
+
+func (r sequenceRange) contains(sequence uint32) bool { return sequence-r.start-1 < r.length-1 }
 
 // pduFlow is one direction of a RaSTA connection around a tile. Its lists are in time order.
 type pduFlow struct {
 	sent, received []capturedPDU
-	requests       []capturedPDU // the retransmission requests among received
-	rejectedCounts []uint32      // by request, the sequence numbers between its confirmed one and the sender's response
-	openings       []int64       // the times at which a connection starts
-}
+	openings       []int64 // the times at which a connection starts
 
-// indexRequests sets f.requests and f.rejectedCounts.
-func (f *pduFlow) indexRequests() {
-	for _, pdu := range f.received {
-		if pdu.kind == retransmissionRequestPDU {
-			f.requests, f.rejectedCounts = append(f.requests, pdu), append(f.rejectedCounts, f.countRejected(&pdu))
-		}
-	}
-}
-
-// countRejected returns the number of PDUs that request asks for again. Any PDU that confirms the request follows the response, which the
-// tap may have missed. A sender that lacks PDUs itself responds without confirming it.
-func (f *pduFlow) countRejected(request *capturedPDU) uint32 {
-	const maxReorderedCount = 64
-	count := uint32(flow.MaxDatagramHole)
-	for i, end := max(findFirstPDU(f.sent, request.when.First)-maxReorderedCount, 0), len(f.sent); i < end; i++ {
-		pdu := &f.sent[i]
-		if distance := pdu.sequence - request.confirmed - 1; distance < count &&
-			(pdu.confirmed-request.sequence < flow.MaxDatagramHole || pdu.kind == retransmissionResponsePDU && pdu.when.First >= request.when.First) {
-			count, end = distance, min(end, i+maxReorderedCount)
-		}
-	}
-	return count
+	// The remaining fields are set by linkRetransmissions.
+	hasRetransmission bool            // the receiver asked for PDUs again, or the sender repeated one
+	rejections        []sequenceRange // one for each retransmission request, in time order
+	bySequence        []*capturedPDU  // sent, in the order of the sequence numbers; only if hasRetransmission
 }
 
 // findLastPDU returns the last of f.sent in span, or nil.
@@ -85,72 +90,149 @@ func (f *pduFlow) hasUnconfirmedPDU(span timeline.Range) bool {
 	return !f.isConfirmed(highest.sequence) || !f.isConfirmed(pdus[len(pdus)-1].sequence)
 }
 
-// isRejected reports whether the receiver asked for the PDU with sequence again, and so did not accept it.
+// isRejected reports whether the receiver asked for the PDU with sequence again.
 func (f *pduFlow) isRejected(sequence uint32) bool {
-	for i, count := range f.rejectedCounts {
-		if sequence-f.requests[i].confirmed-1 < count {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(f.rejections, func(rejected sequenceRange) bool { return rejected.contains(sequence) })
 }
 
-// matchRetransmissions returns, by index into f.sent, the index of the PDU that repeats a rejected data
-// PDU. A retransmission has a new sequence number and does not name the old one, but keeps the order.
-func (f *pduFlow) matchRetransmissions() (repeatedBy map[int]int, isRepeat map[int]bool) {
-	repeatedBy, isRepeat = map[int]int{}, map[int]bool{}
-	matchOriginal := func(i int, canRepeat func(repeat *capturedPDU) bool) {
-		for j := i + 1; j < len(f.sent); j++ {
-			if repeat := &f.sent[j]; repeat.kind == retransmittedDataPDU && !isRepeat[j] && bytes.Equal(repeat.body, f.sent[i].body) && canRepeat(repeat) {
-				repeatedBy[i], isRepeat[j] = j, true
-				break
+// listFrom returns the PDUs of f.bySequence from sequence on, up to the next connection.
+func (f *pduFlow) listFrom(sequence uint32) []*capturedPDU {
+	findIndex := func(sequence uint32) int {
+		return sort.Search(len(f.bySequence), func(i int) bool { return f.getOrder(f.bySequence[i].sequence) >= f.getOrder(sequence) })
+	}
+	first := findIndex(sequence)
+	return f.bySequence[first:max(first, findIndex(sequence+flow.MaxDatagramHole))]
+}
+
+func (f *pduFlow) getOrder(sequence uint32) int { return flow.Subtract(sequence, f.sent[0].sequence) }
+
+// linkRetransmissions gives each data PDU its repeat. A retransmission has a new sequence number and does not name the old one,
+// but keeps the order.
+func (f *pduFlow) linkRetransmissions() {
+	f.hasRetransmission = slices.ContainsFunc(f.sent, func(pdu capturedPDU) bool { return pdu.kind == retransmittedDataPDU }) ||
+		slices.ContainsFunc(f.received, func(pdu capturedPDU) bool { return pdu.kind == retransmissionRequestPDU })
+	if !f.hasRetransmission {
+		return
+	}
+	for i := range f.sent {
+		pdu := &f.sent[i]
+		pdu.isRejected, pdu.isRepeat, pdu.repeat = false, false, nil
+		f.bySequence = append(f.bySequence, pdu)
+	}
+	slices.SortStableFunc(f.bySequence, func(a, b *capturedPDU) int { return cmp.Compare(f.getOrder(a.sequence), f.getOrder(b.sequence)) })
+	for i := range f.received {
+		if f.received[i].kind == retransmissionRequestPDU {
+			f.applyRequest(&f.received[i])
+		}
+	}
+	unrepeated := map[string][]*capturedPDU{} // by body
+	for _, pdu := range f.bySequence {
+		if !pdu.isData() {
+			continue
+		}
+		equal := unrepeated[string(pdu.body)]
+		if index := f.findOriginal(pdu, equal); index >= 0 {
+			equal[index].repeat, pdu.isRepeat = pdu, true
+			equal = slices.Delete(equal, index, index+1)
+		}
+		unrepeated[string(pdu.body)] = append(equal, pdu)
+	}
+}
+
+// applyRequest rejects the PDUs between the last one that request confirms and the response. Any PDU that confirms the request
+// follows the response, which the tap may have missed. A sender that lacks PDUs itself responds without confirming it.
+func (f *pduFlow) applyRequest(request *capturedPDU) {
+	rejected := sequenceRange{request.confirmed, flow.MaxDatagramHole + 1}
+	for _, pdu := range f.listFrom(request.confirmed + 1) {
+		if pdu.confirmed-request.sequence < flow.MaxDatagramHole || pdu.kind == retransmissionResponsePDU && pdu.when.First >= request.when.First {
+			rejected.length = pdu.sequence - rejected.start
+			break
+		}
+		pdu.isRejected = true
+	}
+	f.rejections = append(f.rejections, rejected)
+}
+
+// findOriginal returns the index of the one of equal that pdu repeats, or -1. If the tap missed the request, the type of pdu still
+// proves that it repeats one that was not accepted.
+func (f *pduFlow) findOriginal(pdu *capturedPDU, equal []*capturedPDU) int {
+	if pdu.kind != retransmittedDataPDU {
+		return -1
+	}
+	isNear := func(other *capturedPDU) bool { return pdu.sequence-other.sequence < flow.MaxDatagramHole }
+	if index := slices.IndexFunc(equal, func(other *capturedPDU) bool { return other.isRejected && isNear(other) }); index >= 0 {
+		return index
+	}
+	return slices.IndexFunc(equal, func(other *capturedPDU) bool {
+		return isNear(other) && pdu.when.First-other.when.First <= horizon && !f.isAccepted(other)
+	})
+}
+
+// isAccepted reports whether a confirmation proves that the receiver accepted pdu. One that accepts a retransmission response
+// also confirms the numbers of the PDUs that it has rejected, so no response and no absent PDU may lie in between.
+func (f *pduFlow) isAccepted(pdu *capturedPDU) bool {
+	var length uint32
+	for _, next := range f.listFrom(pdu.sequence) {
+		if next.sequence-pdu.sequence > length || next.kind == retransmissionResponsePDU {
+			break
+		}
+		length = next.sequence - pdu.sequence + 1
+	}
+	return slices.ContainsFunc(f.received, func(other capturedPDU) bool { return other.confirmed-pdu.sequence < length })
+}
+
+// findConnectionEnd returns the first PDU of either side after pdu that ends its connection, or nil. It prefers one of the receiver.
+func (f *pduFlow) findConnectionEnd(pdu *capturedPDU) (end *capturedPDU, isFromReceiver bool) {
+	for index, pdus := range [...][]capturedPDU{f.received, f.sent} {
+		for i := findFirstPDU(pdus, pdu.when.First+1); i < len(pdus); i++ {
+			if pdus[i].kind == disconnectionPDU || pdus[i].kind == connectionRequestPDU {
+				return &pdus[i], index == 0
 			}
 		}
 	}
-	if !f.hasRetransmission() {
-		return repeatedBy, isRepeat
+	return nil, false
+}
+
+// isAbandoned reports whether the connection ended although its receiver had not accepted pdu, the last transmission of its data.
+func (f *pduFlow) isAbandoned(pdu *capturedPDU) bool {
+	if !pdu.isRejected && f.isConfirmed(pdu.sequence) {
+		return false
 	}
-	for i, original := range f.sent {
-		if original.isData() && f.isRejected(original.sequence) {
-			matchOriginal(i, func(*capturedPDU) bool { return true })
+	end, isFromReceiver := f.findConnectionEnd(pdu)
+	if end == nil || !pdu.isRejected {
+		return isFromReceiver && end.kind == disconnectionPDU && pdu.sequence-end.confirmed-1 < flow.MaxDatagramHole
+	}
+	next := pdu.sequence // the tap must not have missed a PDU that the receiver accepted
+	for _, later := range f.listFrom(pdu.sequence) {
+		if isAfter(later.sequence, next) && !f.isRejected(next) && f.isConfirmed(next) {
+			return false
 		}
+		next = later.sequence + 1
 	}
-	// If the tap missed the request, the type of a PDU still proves that it repeats one that had not been confirmed.
-	for i, original := range f.sent {
-		if _, isMatched := repeatedBy[i]; original.isData() && !isMatched {
-			matchOriginal(i, func(repeat *capturedPDU) bool {
-				return repeat.when.First-original.when.First <= horizon && !slices.ContainsFunc(f.received, func(pdu capturedPDU) bool {
-					return pdu.confirmed-original.sequence < flow.MaxDatagramHole && !isAfter(pdu.sequence, repeat.confirmed)
-				})
-			})
-		}
-	}
-	return repeatedBy, isRepeat
+	return f.isRejected(next) || !f.isConfirmed(next)
 }
 
 // listTransmissions returns the first transmission of each data PDU, with the sequence number of its
 // last one, under which the receiver knows it.
-func (f *pduFlow) listTransmissions() []capturedPDU {
-	pdus := make([]capturedPDU, 0, len(f.sent))
-	repeatedBy, isRepeat := f.matchRetransmissions()
-	for i, pdu := range f.sent {
-		if pdu.isData() && !isRepeat[i] {
-			for last, found := repeatedBy[i]; found; last, found = repeatedBy[last] {
-				pdu.sequence = f.sent[last].sequence
-			}
-			pdus = append(pdus, pdu)
+func (f *pduFlow) listTransmissions(span timeline.Range) []applicationPDU {
+	pdus := make([]applicationPDU, 0, len(f.sent))
+	for i := range f.sent {
+		if pdu := &f.sent[i]; pdu.isData() && !pdu.isRepeat {
+			last := pdu.getLastTransmission()
+			pdus = append(pdus, applicationPDU{pdu, last.sequence, span.Contains(pdu.when.First) && f.isAbandoned(last)})
 		}
 	}
 	return pdus
 }
 
-// listAccepted returns the data PDUs that the receiver passed to its application.
-func (f *pduFlow) listAccepted() []capturedPDU {
-	pdus := make([]capturedPDU, 0, len(f.sent))
-	repeatedBy, _ := f.matchRetransmissions()
-	for i, pdu := range f.sent {
-		if _, isRepeated := repeatedBy[i]; pdu.isData() && !isRepeated && !f.isRejected(pdu.sequence) {
-			pdus = append(pdus, pdu)
+// listAccepted returns the data PDUs that the receiver passed to its application. Unless the sender has a tap that shows them, it adds
+// the abandoned ones of span.
+func (f *pduFlow) listAccepted(span timeline.Range, hasSenderTap bool) []applicationPDU {
+	pdus := make([]applicationPDU, 0, len(f.sent))
+	for i := range f.sent {
+		if pdu := &f.sent[i]; pdu.isData() && pdu.repeat == nil &&
+			(!pdu.isRejected || !hasSenderTap && span.Contains(pdu.when.First) && f.isAbandoned(pdu)) {
+			pdus = append(pdus, applicationPDU{pdu, pdu.sequence, pdu.isRejected})
 		}
 	}
 	return pdus
@@ -161,36 +243,32 @@ func IsRetransmission(datagram []byte) bool {
 	return readPDUKind(datagram) == retransmittedDataPDU
 }
 
-// hasRetransmission reports whether the receiver asked for PDUs again, or the sender repeated one.
-func (f *pduFlow) hasRetransmission() bool {
-	return len(f.requests) > 0 || slices.ContainsFunc(f.sent, func(pdu capturedPDU) bool { return pdu.kind == retransmittedDataPDU })
-}
-
-// mayRetransmit reports whether the latest transmission of the last data PDU of span is rejected or unconfirmed, on a connection that
-// has not ended since. A receiver that accepts a retransmission response also confirms the numbers of the PDUs that it has rejected.
-func (f *pduFlow) mayRetransmit(span timeline.Range) bool {
-	var latest *capturedPDU
-	for i := findFirstPDU(f.sent, span.Start); i < len(f.sent); i++ {
-		switch pdu := &f.sent[i]; {
-		case !pdu.isData():
-		case span.Contains(pdu.when.First):
-			if latest == nil || isAfter(pdu.sequence, latest.sequence) || latest.sequence-pdu.sequence >= flow.MaxDatagramHole {
-				latest = pdu
+// measureRetransmissionWait returns for how long a data PDU of span may still be repeated on its connection: maxDelay if its last
+// transmission is rejected or unconfirmed, horizon if the tap can have missed a request for it, and else 0.
+func (f *pduFlow) measureRetransmissionWait(span timeline.Range, maxDelay int64) (wait int64) {
+	for i := findFirstPDU(f.sent, span.End) - 1; i >= 0 && f.sent[i].when.First >= span.Start; i-- {
+		last := f.sent[i].getLastTransmission()
+		if !last.isData() {
+			continue
+		}
+		isOutstanding := last.isRejected || !f.isConfirmed(last.sequence)
+		if isOutstanding || f.hasRetransmission && !f.isAccepted(last) {
+			if end, _ := f.findConnectionEnd(last); end == nil && isOutstanding {
+				return maxDelay
+			} else if end == nil {
+				wait = min(last.when.First-span.Start+horizon, maxDelay)
 			}
-		case latest != nil && pdu.kind == retransmittedDataPDU && bytes.Equal(pdu.body, latest.body) && f.isRejected(latest.sequence):
-			latest = pdu
+		}
+		if !f.hasRetransmission { // the earlier ones are confirmed with it
+			break
 		}
 	}
-	endsConnection := func(other capturedPDU) bool {
-		return other.when.First > latest.when.First && (other.kind == disconnectionPDU || other.kind == connectionRequestPDU)
-	}
-	return latest != nil && (!f.isConfirmed(latest.sequence) || f.isRejected(latest.sequence)) &&
-		!slices.ContainsFunc(f.sent, endsConnection) && !slices.ContainsFunc(f.received, endsConnection)
+	return wait
 }
 
 // lacksRequestedPDU reports whether the receiver has asked for a PDU that precedes f.sent.
 func (f *pduFlow) lacksRequestedPDU() bool {
-	return len(f.requests) > 0 && len(f.sent) > 0 && isAfter(f.sent[0].sequence, f.requests[0].confirmed+1)
+	return len(f.rejections) > 0 && len(f.sent) > 0 && isAfter(f.sent[0].sequence, f.rejections[0].start+1)
 }
 
 // lacksConfirmedPDU reports whether f.sent lacks a PDU that the receiver confirmed in span, between two that it has or after
@@ -203,15 +281,19 @@ func (f *pduFlow) lacksConfirmedPDU(span timeline.Range) bool {
 	if last < 0 {
 		return false
 	}
-	confirmed := f.received[last].confirmed
-	var presentCount, expectedCount uint32
-	for _, pdu := range f.sent {
-		if distance := confirmed - pdu.sequence; distance < flow.MaxDatagramHole {
+	presentCount, expectedCount := f.countPDUsUpTo(f.received[last].confirmed)
+	// With none present, the PDU may be older than f.sent, or yet to come.
+	return presentCount < expectedCount || presentCount == 0 && f.received[last].isData()
+}
+
+// countPDUsUpTo returns the number of PDUs of f.sent up to the one with the number last, and the number that were sent since the first.
+func (f *pduFlow) countPDUsUpTo(last uint32) (presentCount, expectedCount uint32) {
+	for i := range f.sent {
+		if distance := last - f.sent[i].sequence; distance < flow.MaxDatagramHole {
 			presentCount, expectedCount = presentCount+1, max(expectedCount, distance+1)
 		}
 	}
-	// With none present, the PDU may be older than f.sent, or yet to come.
-	return presentCount < expectedCount || presentCount == 0 && f.received[last].isData()
+	return presentCount, expectedCount
 }
 
 // mayFollowRequest reports whether a retransmission request before f.received can have rejected a data PDU of span: that PDU does not
