@@ -38,6 +38,20 @@ func CompareRules(a, b Rule) int {
 // Name returns "Class/Trigger".
 func (r *Rule) Name() string { return r.Class + "/" + r.Trigger }
 
+// ListConcurrentSteps returns the steps that are in a parallel branch, or that send to all peers.
+func (r *Rule) ListConcurrentSteps() map[*Step]bool {
+	isConcurrent := map[*Step]bool{}
+	for step := range WalkSteps(r.Steps) {
+		isConcurrent[step] = isConcurrent[step] || step.FanoutAll
+		for _, branch := range step.Branches {
+			for member := range WalkSteps(branch) {
+				isConcurrent[member] = isConcurrent[member] || step.Operation == Parallel
+			}
+		}
+	}
+	return isConcurrent
+}
+
 // IsMessage reports whether the step sends a message.
 func (s *Step) IsMessage() bool {
 	return s.Operation == Call || s.Operation == Send || s.Operation == Reply

@@ -38,7 +38,7 @@ func (s *staleScan) hasUnmodeledRequest(library *program.Library, events []wire.
 // boundByStaleModel sets Run.IsModelStale from events, those of the tile in which run starts.
 func (a *assembly) boundByStaleModel(run *Run, events []wire.Event) {
 	run.IsModelStale = a.staleScan.hasUnmodeledRequest(a.solver.library, events)
-	if !run.IsModelStale {
+	if run.HasUnknownSend = run.IsModelStale; !run.IsModelStale {
 		return
 	}
 	a.boundUnprofiledOrigins(run)

@@ -26,6 +26,8 @@ type Run struct {
 	// IsModelStale marks a run whose tile holds a message that no rule sends, or recurring ones that no run explains.
 	// The model may then lack hidden steps of any run.
 	IsModelStale bool
+	// HasUnknownSend marks the first of those reasons. An outage can give the second too.
+	HasUnknownSend bool
 	// CauseRange is where the cause of Steps[0] would lie, if that is unexplained and usually follows a long wait. Otherwise it is empty.
 	CauseRange timeline.Range
 }

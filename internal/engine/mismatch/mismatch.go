@@ -18,14 +18,15 @@ type Mismatch struct {
 
 // Finder holds what the search for mismatches needs from a model. It is immutable.
 type Finder struct {
-	model *model.Model
-	site  *deployment.Deployment
+	model  *model.Model
+	site   *deployment.Deployment
+	delays profiledDelays
 	listeners
 }
 
 // NewFinder returns the Finder of a model.
 func NewFinder(source *model.Model) *Finder {
-	return &Finder{model: source, site: source.Deployment, listeners: findListeners(source)}
+	return &Finder{model: source, site: source.Deployment, delays: findProfiledDelays(source), listeners: findListeners(source)}
 }
 
 func (f *Finder) newMismatch(reason string, host deployment.HostIndex, component deployment.ComponentIndex, detail string) Mismatch {

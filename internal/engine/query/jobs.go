@@ -146,7 +146,7 @@ func (l tileLoader) runLookupJob(probes []stitch.Probe) (*jobOutput, error) {
 		reader := l.withContext(ctx).newHostReader(hosts[position])
 		for index := 0; index < len(probes) && err == nil; index++ {
 			if probes[index].Host == reader.host {
-				output.Matches[index], err = reader.FindRun(ctx, probes[index])
+				output.Matches[index], err = answerSource{reader}.FindRun(ctx, probes[index])
 			}
 		}
 		return err

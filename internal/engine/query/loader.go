@@ -28,6 +28,7 @@ const (
 	slotRecordResult                    // a *record of a whole slot
 	backlogResult                       // a *matchedBacklog
 	undescribedResult                   // a mismatch.Packets
+	timingTestResult                    // a *timingResult
 )
 
 // resultKey identifies a derived result. It has no padding, so a map hashes it in one step.

@@ -28,7 +28,7 @@ func (s *Session) FindRun(ctx context.Context, probe stitch.Probe) (match stitch
 
 // RunLookups implements stitch.Executor. It calls work, in one task, with a source for the probes of host.
 func (s *Session) RunLookups(ctx context.Context, host deployment.HostIndex, work func(stitch.Source) error) error {
-	return s.runTask(ctx, func(ctx context.Context) error { return work(s.newReader(ctx, host)) })
+	return s.runTask(ctx, func(ctx context.Context) error { return work(answerSource{s.newReader(ctx, host)}) })
 }
 
 // RunAll implements stitch.Executor.
@@ -145,9 +145,6 @@ func (r *hostReader) matchEvent(event *wire.Event) (stitch.Match, error) {
 		}
 	}
 	if err := r.addEndings(&match); err != nil {
-		return stitch.Match{}, err
-	}
-	if match.Mismatches, err = r.listMismatches(run); err != nil {
 		return stitch.Match{}, err
 	}
 	r.requireStart(run)

@@ -37,10 +37,10 @@ func (t *tree) formatMismatches() (formatted []trace.Mismatch) {
 				t.missing = append(t.missing, timeline.Missing{Host: found.Host, Range: found.Undecoded, Reason: timeline.NotUnderstood, Detail: found.Detail})
 			}
 		}
-		if v.match.Run.IsModelStale {
+		if v.match.Run.HasUnknownSend {
 			addMismatch(trace.Mismatch{
 				Reason: trace.UnmodeledMessages, Host: t.deployment.Hosts[v.host].Name,
-				Detail: "the host sent messages that no rule explains, so the rules may lack hidden steps too",
+				Detail: "the host sent a message that no rule sends, so the rules may lack hidden steps too",
 			})
 		}
 	}

@@ -70,7 +70,7 @@ func (t *tree) addStallLink(failure *node) {
 	risks.addPath(found.message)
 	link := trace.Link{
 		Relation: trace.Stall, Label: trace.Inferred, Rule: step.Rule, Host: t.getHostName(host),
-		Confidence: roundDown(t.combineRisks(risks)), Target: t.newReference(found.message),
+		Confidence: roundDown(min(t.combineRisks(risks), t.estimateStallLocation(found.message, failure))), Target: t.newReference(found.message),
 	}
 	if found.isNested {
 		link.Relation = trace.WaitingFor

@@ -82,6 +82,7 @@ func buildTrace(site *Site, root *vertex) (trace.Trace, []timeline.Missing) {
 	result.Gaps = t.formatGaps()
 	result.PossibleLoss = t.formatPossibleLoss()
 	result.Mismatches = t.formatMismatches()
+	result.UnexplainedDelays = t.formatUnexplainedDelays()
 	result.Cause = t.assignCauses()
 	result.Placements = t.formatPlacements()
 	return result, t.missing

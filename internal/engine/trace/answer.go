@@ -95,15 +95,16 @@ type Missing struct {
 
 // Trace is the tree of steps under one root.
 type Trace struct {
-	ID           string         `json:"id"`
-	Confidence   float64        `json:"confidence"`
-	Cause        *Cause         `json:"cause,omitempty"`
-	Steps        []Step         `json:"steps"`
-	Gaps         []Gap          `json:"gaps"`
-	PossibleLoss []PossibleLoss `json:"possible_loss,omitempty"`
-	Mismatches   []Mismatch     `json:"model_mismatches,omitempty"`
-	Placements   []Placement    `json:"placements,omitempty"`
-	Clocks       []Clock        `json:"clocks"`
+	ID                string             `json:"id"`
+	Confidence        float64            `json:"confidence"`
+	Cause             *Cause             `json:"cause,omitempty"`
+	Steps             []Step             `json:"steps"`
+	Gaps              []Gap              `json:"gaps"`
+	PossibleLoss      []PossibleLoss     `json:"possible_loss,omitempty"`
+	Mismatches        []Mismatch         `json:"model_mismatches,omitempty"`
+	UnexplainedDelays []UnexplainedDelay `json:"unexplained_delays,omitempty"`
+	Placements        []Placement        `json:"placements,omitempty"`
+	Clocks            []Clock            `json:"clocks"`
 }
 
 // Step is a message or a timer.
@@ -217,6 +218,8 @@ type Placement struct {
 	PrimaryHost string  `json:"primary_host"`
 	Declared    bool    `json:"declared"` // the deployment lets the component run on Host
 	Switch      *Switch `json:"switch,omitempty"`
+	// Possible says that the steps show the component on PrimaryHost, but that Host gives the same captures.
+	Possible bool `json:"possible,omitempty"`
 }
 
 // Switch is a change of host within a trace. It lies between the component's last step on FromHost and its first

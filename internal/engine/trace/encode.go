@@ -66,6 +66,9 @@ func (e *encoder) addTrace(t *Trace) {
 	if len(t.Mismatches) > 0 {
 		e.addValue(`,"model_mismatches":`, t.Mismatches)
 	}
+	if len(t.UnexplainedDelays) > 0 {
+		e.addValue(`,"unexplained_delays":`, t.UnexplainedDelays)
+	}
 	if len(t.Placements) > 0 {
 		e.addValue(`,"placements":`, t.Placements)
 	}

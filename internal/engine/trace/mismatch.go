@@ -6,7 +6,7 @@ const (
 	UndescribedTraffic = "undescribed_traffic"
 	// TimingMismatch: the requests of one handler persistently take another time than its rules allow.
 	TimingMismatch = "timing"
-	// UnmodeledMessages: the host sends messages that no rule explains.
+	// UnmodeledMessages: the host sends a message that no rule sends.
 	UnmodeledMessages = "unmodeled_messages"
 )
 
@@ -16,5 +16,15 @@ type Mismatch struct {
 	Host      string `json:"host"`
 	Component string `json:"component,omitempty"`
 	Peer      string `json:"peer,omitempty"` // of UndescribedTraffic: a component, or a class if no packet shows which
+	Rule      string `json:"rule,omitempty"` // of TimingMismatch: that of the message after which the time differs
 	Detail    string `json:"detail"`
+}
+
+// UnexplainedDelay is the time by which the wait before a captured Step exceeded every plausible delay. Any of Components can
+// have spent it.
+type UnexplainedDelay struct {
+	Step       string   `json:"step"`
+	Host       string   `json:"host"`
+	DurationNS int64    `json:"duration_ns"`
+	Components []string `json:"components"`
 }

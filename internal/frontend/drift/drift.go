@@ -36,6 +36,7 @@ type accumulator struct {
 	model         *model.Model
 	hosts         map[deployment.HostIndex]*hostTotals
 	faults        map[string]map[string]bool // the hosts of each description
+	timings       map[handlerKey]*timingTotals
 	flows         map[flowKey]*FlowReport
 	modelledFlows map[flowKey]bool
 	delays        map[string]model.Histogram // by step name
@@ -59,7 +60,7 @@ func Check(ctx context.Context, engine *query.Engine, source capture.Source, sam
 	checked := engine.Model()
 	c := checker{session: engine.NewSession(query.SessionOptions{}), observer: observe.NewObserver(checked), totals: accumulator{
 		model: checked, hosts: map[deployment.HostIndex]*hostTotals{}, faults: map[string]map[string]bool{},
-		flows: map[flowKey]*FlowReport{}, modelledFlows: listModelledFlows(checked),
+		timings: map[handlerKey]*timingTotals{}, flows: map[flowKey]*FlowReport{}, modelledFlows: listModelledFlows(checked),
 		delays: map[string]model.Histogram{}, sendCounts: map[string]int{}, copies: listFieldCopies(checked),
 	}}
 	var err error
@@ -140,7 +141,7 @@ func (c *checker) checkSample(ctx context.Context, sample Sample, isProbed bool)
 	c.totals.addTile(sample.Host, tap.Counters, observation)
 	c.totals.addMissing(missing)
 	for _, match := range matches {
-		c.totals.addMismatches(match.Mismatches)
+		c.totals.addMismatches(sample.Host, &match)
 	}
 	for _, run := range runs {
 		c.totals.addRun(sampled, run)

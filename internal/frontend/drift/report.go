@@ -128,10 +128,11 @@ func (a *accumulator) buildReport() *Report {
 		return cmp.Or(b.UnexplainedCount-a.UnexplainedCount, cmp.Compare(a.From, b.From), cmp.Compare(a.Type, b.Type),
 			cmp.Compare(a.To, b.To))
 	})
+	a.addTimingFaults()
 	a.reportHosts(r)
 	for _, rule := range a.model.Rules {
 		isShared := false
-		isConcurrent := listConcurrentSteps(&rule)
+		isConcurrent := rule.ListConcurrentSteps()
 		for step := range model.WalkSteps(rule.Steps) {
 			// The wait for a shared call would be mistaken for the delay of the next step.
 			isShared = isShared || step.Sharing != nil
@@ -142,20 +143,6 @@ func (a *accumulator) buildReport() *Report {
 		}
 	}
 	return r
-}
-
-// listConcurrentSteps returns the steps of rule that are in a parallel branch, or that send to all peers.
-func listConcurrentSteps(rule *model.Rule) map[*model.Step]bool {
-	isConcurrent := map[*model.Step]bool{}
-	for step := range model.WalkSteps(rule.Steps) {
-		isConcurrent[step] = isConcurrent[step] || step.FanoutAll
-		for _, branch := range step.Branches {
-			for member := range model.WalkSteps(branch) {
-				isConcurrent[member] = isConcurrent[member] || step.Operation == model.Parallel
-			}
-		}
-	}
-	return isConcurrent
 }
 
 // reportDelay compares the delays of step. If it isConcurrent with others, a shorter delay is no finding, since a test

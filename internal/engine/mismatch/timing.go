@@ -1,0 +1,310 @@
+package mismatch
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/infer"
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// A release that adds or removes a hidden call changes no message, only the interval between two of them. One run cannot show
+// that, so other runs of its handler vote in a sequential test. The change must persist, which congestion does not; it must
+// exceed that of the host's other intervals, which a slower machine's does not; and no run may show an outage.
+// journal/model-mismatches.md has the error rates.
+const (
+	// shiftPercent is the least ratio between a deviating interval and its profiled median, in either direction.
+	shiftPercent = 140
+	// An interval gains a vote if it deviates, loses requiredVotes beyond the profiled median, and else loses one. It needs
+	// requiredVotes, and gains at most maxTileVotes in a tile.
+	requiredVotes = 8
+	maxTileVotes  = 3
+	// rejectingVotes ends the vote on an interval.
+	rejectingVotes = -2
+	// minVoterCount is the number of runs before which the test does not end, and maxVoterCount that at which it does.
+	minVoterCount = 2
+	maxVoterCount = 32
+	// The search for voters reads at most maxVoterTiles tiles and maxVoterEvents events in each direction.
+	maxVoterTiles  = 32
+	maxVoterEvents = 8000
+	// The slowdown of a host is measured on up to maxReferenceRuns runs, referenceRunsPerHandler of each handler.
+	maxReferenceRuns        = 24
+	referenceRunsPerHandler = 3
+	// maxSlowdownPercent is the most that a single other interval can excuse.
+	maxSlowdownPercent = 300
+)
+
+// Runs serves the events and runs of one host.
+type Runs interface {
+	infer.Observations
+	// AssembleRun returns the result of infer.Solver.FindRun for event.
+	AssembleRun(event *wire.Event) (*infer.Run, error)
+}
+
+// TimingKey identifies a test. Its result depends on nothing else of a run.
+type TimingKey struct {
+	Tile      timeline.Tile
+	Component deployment.ComponentIndex
+	Trigger   wire.TypeIndex
+	// IsOrigin: a failure originates in the run, so its own intervals need not be typical, and other tiles are read in any case.
+	IsOrigin bool
+}
+
+// SelectTimingTest returns the test that run needs. It needs none if it succeeded in about its profiled times.
+func (f *Finder) SelectTimingTest(run *infer.Run) (key TimingKey, isNeeded bool) {
+	first := &run.Steps[0]
+	if first.Event == nil || first.Event.Outbound || first.Kind == wire.KindReply || first.Rule == infer.UnmodeledRule || showsOutage(run) {
+		return key, false
+	}
+	key = TimingKey{timeline.TileAt(first.Event.Time), first.To, first.Type, slices.ContainsFunc(run.Steps[1:], func(step infer.Step) bool {
+		return step.Failure && step.Cause == infer.NoStep && (step.Event == nil || step.Event.Outbound)
+	})}
+	return key, key.IsOrigin || slices.ContainsFunc(f.delays.listIntervals(run), func(next interval) bool {
+		return next.duration > next.profiled.median+f.delays.stackDelay || next.canBeShort && next.duration < next.profiled.median-f.delays.stackDelay
+	})
+}
+
+// showsOutage reports whether run has a call that got no reply in time, or a blocked message.
+func showsOutage(run *infer.Run) bool {
+	return slices.ContainsFunc(run.Steps, func(step infer.Step) bool { return step.TimedOut || step.Block != nil })
+}
+
+// ballot is the vote on one direction of the intervals of one rule.
+type ballot struct {
+	rule    string
+	isShort bool
+}
+
+// intervalSource identifies the intervals of one rule in the runs that start at one component.
+type intervalSource struct {
+	component deployment.ComponentIndex
+	rule      string
+}
+
+// timingTest is the state of one sequential test.
+type timingTest struct {
+	*Finder
+	TimingKey
+	runs       Runs
+	slowdowns  map[intervalSource]int64 // in percent; nil until measured
+	isAnswered map[wire.Ref]bool
+	votes      map[ballot]int
+	deviations map[ballot][]interval
+	voterCount int
+	hasOutage  bool
+}
+
+// TestTiming returns the mismatch of the handler of key on host, if it has one.
+func (f *Finder) TestTiming(host deployment.HostIndex, key TimingKey, runs Runs) ([]Mismatch, error) {
+	t := timingTest{Finder: f, TimingKey: key, runs: runs, isAnswered: map[wire.Ref]bool{}}
+	if err := t.restartVote(key.Tile); err != nil || !t.isWorthContinuing() {
+		return nil, err
+	}
+	if err := t.measureSlowdowns(); err != nil {
+		return nil, err
+	}
+	if err := t.restartVote(key.Tile); err != nil {
+		return nil, err
+	}
+	for _, direction := range [...]timeline.Tile{-1, 1} { // later tiles may have to be awaited, so they come last
+		for distance, eventCount := timeline.Tile(1), 0; distance <= maxVoterTiles && eventCount < maxVoterEvents && t.isWorthContinuing(); distance++ {
+			count, err := t.addTile(key.Tile + direction*distance)
+			if err != nil {
+				return nil, err
+			}
+			eventCount += count
+		}
+		if _, votes := t.findLeader(); votes <= rejectingVotes {
+			break
+		}
+	}
+	leader, votes := t.findLeader()
+	if votes < requiredVotes || t.hasOutage {
+		return nil, nil
+	}
+	found := []Mismatch{t.describeBallot(host, leader)}
+	for distance := timeline.Tile(4); distance <= maxVoterTiles; distance *= 2 { // a change that began just now is a fault
+		if err := t.restartVote(key.Tile - distance); err != nil || t.hasOutage || t.votes[leader] <= rejectingVotes {
+			return nil, err
+		}
+	}
+	return found, nil
+}
+
+// restartVote discards all votes, and collects those of tile.
+func (t *timingTest) restartVote(tile timeline.Tile) error {
+	t.votes, t.deviations, t.voterCount = map[ballot]int{}, map[ballot][]interval{}, 0
+	_, err := t.addTile(tile)
+	return err
+}
+
+// findLeader returns the ballot with the most votes. Without any, votes is rejectingVotes.
+func (t *timingTest) findLeader() (leader ballot, votes int) {
+	votes = rejectingVotes
+	for next, count := range t.votes {
+		if count > votes || count == votes && (next.rule < leader.rule || next.rule == leader.rule && leader.isShort) {
+			leader, votes = next, count
+		}
+	}
+	return leader, votes
+}
+
+// isWorthContinuing reports whether the test should read another tile.
+func (t *timingTest) isWorthContinuing() bool {
+	_, votes := t.findLeader()
+	return !t.hasOutage && t.voterCount < maxVoterCount && votes < requiredVotes && (votes > rejectingVotes || t.IsOrigin && t.voterCount < minVoterCount)
+}
+
+// listTriggers returns the received events of tile, and the received calls whose reply lies in it or in the next. The search for any
+// other reply could read far ahead.
+func (t *timingTest) listTriggers(tile timeline.Tile, isSelected func(*wire.Event) bool) (triggers []*wire.Event, eventCount int, err error) {
+	for _, next := range [...]timeline.Tile{tile + 1, tile} {
+		observation, err := t.runs.ReadObservation(next, true)
+		if err != nil {
+			return nil, 0, err
+		}
+		for index := len(observation.Events) - 1; index >= 0; index-- {
+			switch event := &observation.Events[index]; {
+			case event.Outbound && event.Call != nil && event.Call.Time < (tile+1).Range().Start:
+				if event.From == t.Component || t.slowdowns != nil {
+					t.isAnswered[*event.Call] = true
+				}
+			case next == tile && !event.Outbound && isExact(event) && isSelected(event) &&
+				(event.Kind == wire.KindEvent || event.Kind == wire.KindCall && t.isAnswered[event.Ref()]):
+				triggers = append(triggers, event)
+			}
+		}
+		eventCount = len(observation.Events)
+	}
+	slices.Reverse(triggers)
+	return triggers, eventCount, nil
+}
+
+// addTile lets runs of tile vote until they have decided its part.
+func (t *timingTest) addTile(tile timeline.Tile) (eventCount int, err error) {
+	triggers, eventCount, err := t.listTriggers(tile, func(event *wire.Event) bool { return event.To == t.Component && event.Type == t.Trigger })
+	_, initialVotes := t.findLeader()
+	for _, trigger := range triggers {
+		if _, votes := t.findLeader(); t.hasOutage || t.voterCount == maxVoterCount || votes <= rejectingVotes && t.voterCount >= minVoterCount ||
+			votes >= min(max(initialVotes, 0)+maxTileVotes, requiredVotes) {
+			break
+		}
+		run, err := t.runs.AssembleRun(trigger)
+		if err != nil {
+			return 0, err
+		}
+		t.addVoter(run)
+	}
+	return eventCount, err
+}
+
+// addVoter counts the first interval of each rule of run.
+func (t *timingTest) addVoter(run *infer.Run) {
+	t.hasOutage = showsOutage(run)
+	intervals := t.delays.listIntervals(run)
+	if len(intervals) > 0 || !slices.ContainsFunc(run.Steps, func(step infer.Step) bool { return step.Failure }) {
+		t.voterCount++
+	}
+	for index, next := range intervals {
+		if slices.ContainsFunc(intervals[:index], func(earlier interval) bool { return earlier.rule == next.rule }) {
+			continue
+		}
+		least, greatest := t.boundSlowdown(next.rule)
+		profiled := next.profiled
+		long := (next.duration - t.delays.stackDelay) * 100 / greatest
+		t.castVote(ballot{next.rule, false}, next, long > max(profiled.upper, profiled.median*shiftPercent/100), long <= profiled.median)
+		short := next.duration * 100 / least
+		canBeShort := next.canBeShort && profiled.upper < timeline.TileLength/2 // listTriggers selects the faster ones of long runs
+		t.castVote(ballot{next.rule, true}, next,
+			canBeShort && short < min(profiled.lower, profiled.median*100/shiftPercent, profiled.median-t.delays.stackDelay), short >= profiled.median)
+	}
+}
+
+func (t *timingTest) castVote(subject ballot, measured interval, deviates, isUsual bool) {
+	switch {
+	case deviates:
+		t.votes[subject]++
+		t.deviations[subject] = append(t.deviations[subject], measured)
+	case isUsual:
+		t.votes[subject] -= requiredVotes
+	default:
+		t.votes[subject]--
+	}
+}
+
+// measureSlowdowns sets t.slowdowns from runs of all handlers in the test's own tile.
+func (t *timingTest) measureSlowdowns() error {
+	t.slowdowns = map[intervalSource]int64{}
+	triggers, _, err := t.listTriggers(t.Tile, func(*wire.Event) bool { return true })
+	counts, ratios, total := map[[2]int32]int{}, map[intervalSource][]int64{}, 0
+	for _, trigger := range triggers {
+		handler := [2]int32{int32(trigger.To), int32(trigger.Type)}
+		if counts[handler]++; counts[handler] > referenceRunsPerHandler || total == maxReferenceRuns {
+			continue
+		}
+		total++
+		run, err := t.runs.AssembleRun(trigger)
+		if err != nil {
+			return err
+		}
+		for _, next := range t.delays.listIntervals(run) {
+			source := intervalSource{trigger.To, next.rule}
+			ratios[source] = append(ratios[source], t.measureSlowdown(next))
+		}
+	}
+	for source, values := range ratios {
+		t.slowdowns[source] = findMedian(values)
+	}
+	return err
+}
+
+// measureSlowdown returns the ratio of measured to its profile in percent, as far as the stack does not explain it.
+func (t *timingTest) measureSlowdown(measured interval) int64 {
+	usual := max(measured.profiled.median, 1)
+	return max(measured.duration-t.delays.stackDelay/2, min(measured.duration, usual)) * 100 / usual
+}
+
+// boundSlowdown returns the range of slowdowns, in percent, that the intervals of other rules make plausible for those of rule.
+// Intervals that mostly wait show none, so any other component counts. The component's own may have changed with its release.
+func (t *timingTest) boundSlowdown(rule string) (least, greatest int64) {
+	least, greatest = 100, 100
+	var ratios []int64
+	for source, ratio := range t.slowdowns {
+		if source.rule != rule {
+			ratios = append(ratios, ratio)
+		}
+		if source.rule != rule && source.component != t.Component {
+			greatest = max(greatest, min(ratio, maxSlowdownPercent))
+		}
+	}
+	if len(ratios) > 0 {
+		median := findMedian(ratios)
+		if greatest = max(greatest, median); median*shiftPercent < 100*100 { // a lesser gain makes no interval deviate
+			least = max(median, 1)
+		}
+	}
+	return least, greatest
+}
+
+// findMedian returns the lower median of values, which it sorts.
+func findMedian(values []int64) int64 {
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}
+
+func (t *timingTest) describeBallot(host deployment.HostIndex, leader ballot) Mismatch {
+	deviations := t.deviations[leader]
+	slices.SortStableFunc(deviations, func(a, b interval) int { return cmp.Compare(a.duration, b.duration) })
+	typical := deviations[len(deviations)/2]
+	format := func(duration int64) time.Duration { return time.Duration(duration).Round(10 * time.Microsecond) }
+	found := t.newMismatch(trace.TimingMismatch, host, t.Component, fmt.Sprintf(
+		"after a message of %s, the next captured one persistently follows in %v, and in the profile in %v; this release may have other hidden steps",
+		leader.rule, format(typical.duration), format(typical.profiled.median)))
+	found.Rule = leader.rule
+	return found
+}

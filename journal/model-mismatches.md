@@ -1,0 +1,58 @@
+# What the model cannot know
+
+A trial on a new application gave confident wrong answers wherever the model lacked a part of it. The solver's probabilities weigh only
+the explanations that the rules allow. `tests/adoption` reproduces each case with handlers in simulated time, OTLP spans and generated packets.
+
+## A proxy without spans
+
+| option | result |
+|---|---|
+| No rule (before) | 0 of 53 causes right in the test, since the proxy's reply is unmodeled. |
+| Insert invented activations into the profile, and mine | Not built. It would invent delays, and mining takes two upstreams for a fanout. |
+| **Derive its rule from those of its peers, with their counts and without delays** | 53 of 53 causes, and all calls right, in eight topologies. 900 of 900 traces through a real nginx. |
+
+I first assumed that a proxy forwards the type that it receives. The project's own nginx test rewrites the path, so a call that nothing else handles
+may now be forwarded as an entry call with the same fields. Those branches get no counts, since the type may instead be an endpoint that the profile lacks.
+If the whole chain behind the proxy is hidden, its causes are right but not confident: the proxy may have replied by itself.
+
+## Undescribed traffic
+
+| option | result |
+|---|---|
+| Mark the host's tile `not_understood` | Not built. Every trace of the host would be partial, and every cause at most 0.5. |
+| Cap every run of a component that has such a peer | Not built. It needs no packets, but doubts requests that make no such call. |
+| Link the remote component as a hidden one | Not built. A message between hosts must never be inferred. |
+| **Match the undescribed packets to the runs that are active at that time** | Traces with the call: 67 of 79 confident before, 0 after. Traces without it: 70 of 78 stay confident. Causes that pass captured failures: 28 of 28 stay confident. |
+
+The packets are selected in a second pass over the tile, only on sites that have such a listener. So no stored record changes.
+Rules omit the calls that cannot be observed, since the solver otherwise has to explain their absence.
+
+## A release with other hidden calls
+
+Only timing can show one. A single run cannot: 2% of healthy delays are 5 to 100 times the median. The test lets other runs of the handler vote.
+It runs at query time, since the tile does not solve leaf runs and quiet runs, which are the typical victims. Traces with a `timing` mismatch, on seed 101
+(12 hosts, 1,000 messages/s), none of which has a stale model:
+
+| step | no-fault, random (100) | storm, signalling (126) | concurrent, signalling (100) | slow-dependency, signalling (117) | real-program, signalling (151) |
+|---|--:|--:|--:|--:|--:|
+| +1 or -1 votes, 8 needed, at most 3 a tile; the host's median slowdown excused | 7 | 109 | 20 | 55 | 35 |
+| A usual interval ends the vote; tiles 1 to 8 s earlier must agree; only confident and sequential paths | 0 | 45 | 0 | 0 | 0 |
+| The slowdown of any other component excuses up to a factor of 3 | 0 | 7 | 0 | 0 | 0 |
+
+The changes of the second row were measured only together. The 7 are intervals that take 2 to 2.5 times as long in a scenario whose machines are twice as slow, on a host
+where nothing else shows that. No other outage scenario of either application has one, nor has a recording of `examples/routes` (seed 3, 225 traces, with either model).
+In `tests/adoption` the test marks 95% or more of the requests of a host that has added or removed a call of 1 ms, from 8 requests a second on.
+
+Wrong guesses:
+
+- Intervals that end in a failure must not vote. A failure of the added call takes as long as one of the known call, so it ended the vote: 0 of 311 were marked.
+- Intervals were first identified by their last message. The success and the failure of one handler then excused each other as a slow machine.
+- I allowed one profiled transit for the way between tap and application. Kernel recordings of an idle Python service take 150 to 275 µs more than their profile, whose transit
+  is 20 µs, and were marked. The allowance is now at least 250 µs.
+- A stall first counted as an outage. That hid every added call of over 20 ms, and the earlier tiles exclude outages without it.
+- Voters need a reply within the next tile, so that the test reads no further. That selects fast runs, and a device of 172 ms seemed to take 69 ms.
+
+## A single delay of a hidden step
+
+Estimated times spread an 80 ms stall over all hidden steps, and the `stall` link named the outermost callee with confidence 1. The trace now lists the
+components that can have spent it, and the link has at most the confidence of its cause.
