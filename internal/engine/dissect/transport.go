@@ -24,9 +24,10 @@ type Sender struct {
 	// ProgressTime is when it last sent new bytes. ProbeTime is when it first sent any other segment after that, or 0.
 	ProgressTime, ProbeTime int64
 
-	hasRetransmitted    bool // since ProgressTime
-	ownEnd              int  // the highest end of its segments, with those after a FIN
-	payloadEnd          int  // the same for those with a payload or a FIN
+	synTime             int64 // of its latest SYN, or 0
+	hasRetransmitted    bool  // since ProgressTime
+	ownEnd              int   // the highest end of its segments, with those after a FIN
+	payloadEnd          int   // the same for those with a payload or a FIN
 	latestAcknowledged  int
 	acknowledgementTime int64 // of latestAcknowledged
 }
@@ -84,7 +85,7 @@ func (s *Session) trackSegment(part *flow.Connection, direction flow.Direction, 
 		return
 	}
 	if segment.Flags&packet.SYN != 0 {
-		own.Start, own.IsClient = end-int(segment.Length), segment.IsOpening()
+		own.Start, own.IsClient, own.synTime = end-int(segment.Length), segment.IsOpening(), segment.Time
 		if own.Close != nil && own.Close.IsRefusal {
 			own.Close, own.Reset, own.ownEnd = nil, nil, MinPosition
 		}
@@ -159,8 +160,7 @@ func (s *Session) FindFirstClose(direction flow.Direction) *Closing {
 	closing, other := s.GetSender(direction).Close, s.GetSender(direction.Reverse())
 	switch {
 	case closing == nil:
-	case other.Close != nil && other.Close.isHalfClose &&
-		closing.First-s.FindAcknowledgementTime(direction.Reverse(), other.Close.Position+finLength) > MaxWriteGap:
+	case other.Close != nil && other.Close.isHalfClose && closing.First-s.findEarliestAnswer(other.Close) > MaxWriteGap:
 		return closing
 	case other.payloadEnd != MinPosition && closing.Segment.Flags&packet.ACK != 0 && len(s.Streams[direction.Reverse()].Ranges) > 0 &&
 		closing.Segment.Acknowledgement == uint32(other.payloadEnd+finLength): // even if the tap has missed that FIN
@@ -174,6 +174,16 @@ func (s *Session) FindFirstClose(direction flow.Direction) *Closing {
 		return closing
 	}
 	return nil
+}
+
+// findEarliestAnswer returns when the tap would hold an immediate answer to fin: at its acknowledgement or, since that may be
+// delayed, after the round trip of the handshake.
+func (s *Session) findEarliestAnswer(fin *Closing) int64 {
+	earliest, own, other := s.FindAcknowledgementTime(fin.Direction, fin.Position+finLength), s.GetSender(fin.Direction), s.GetSender(fin.Direction.Reverse())
+	if own.IsClient && own.synTime <= other.synTime {
+		return min(earliest, fin.First+other.synTime-own.synTime)
+	}
+	return earliest
 }
 
 // EndsCalls reports whether the sender of direction has closed the connection first, so that its open calls get no reply.

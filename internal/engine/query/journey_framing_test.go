@@ -66,7 +66,9 @@ func TestCloseWithoutAReplyAbortsAHalfClosedCall(t *testing.T) {
 				site, _, inner := newJourneySite(t, codec, 2*millisecond)
 				inner.Send(50*second, Client, Message{Type: "GetTrain", Train: 1}, BothTaps)
 				inner.SendControl(50*second+finDelay, Client, packet.FIN|packet.ACK)
-				inner.SendControl(50*second+finDelay+millisecond, Server, packet.ACK)
+				if closeDelay > second { // otherwise the acknowledgement of the FIN is delayed until the close
+					inner.SendControl(50*second+finDelay+millisecond, Server, packet.ACK)
+				}
 				inner.SendControl(50*second+closeDelay, Server, packet.FIN|packet.ACK)
 				checkAnswer(t, explainWithDeltas(t, site, 50*second, 51*second, failures), "complete; GetTrain 1 "+outcome)
 			}
