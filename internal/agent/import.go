@@ -233,13 +233,13 @@ func (i *importer) storeBatch(ctx context.Context, epoch api.Epoch, batch []pend
 		packetCount += len(next.packets)
 	}
 	clear(batch) // frees the packets during the upload
-	for {
+	for backoff := (wait.Backoff{}); ; {
 		if segments, err = i.attemptUpload(ctx, epoch, segments); err != nil {
 			return err
 		} else if len(segments) == 0 {
 			break
 		}
-		if !wait.Sleep(ctx, retryDelay) {
+		if !wait.Sleep(ctx, backoff.DrawDelay(retryDelay, maxRetryDelay)) {
 			return ctx.Err()
 		}
 	}

@@ -29,7 +29,7 @@ const (
 	// collector allows a request. A lower rate limit reduces that, down to minLiveSegmentSize.
 	maxLiveSegmentSize = 512 << 10
 	minLiveSegmentSize = 16 << 10
-	// backlogInterval is the pause of the backlog upload after a failure, or while it has nothing to send.
+	// backlogInterval is the pause of the backlog upload after its first failure, or while it has nothing to send.
 	backlogInterval = 500 * time.Millisecond
 	// drainTimeout bounds the wait at shutdown for the watermark to pass the time of the signal.
 	drainTimeout = int64(time.Second)
@@ -168,6 +168,7 @@ func (a *liveAgent) waitForUploads(ctx context.Context) {
 func isFatal(err error) bool { return api.IsPermanent(err) && !api.IsCertificateError(err) }
 
 func (a *liveAgent) uploadRecent(ctx context.Context) error {
+	var backoff wait.Backoff
 	for ctx.Err() == nil {
 		lease := a.Spool.LeaseRecent(maxBatchSegments, a.sender.limitToBurst(liveBatchSize))
 		if lease == nil {
@@ -178,14 +179,16 @@ func (a *liveAgent) uploadRecent(ctx context.Context) error {
 		} else if err := a.uploadLease(ctx, lease, false); isFatal(err) {
 			return err
 		} else if err != nil {
-			wait.Sleep(ctx, retryDelay)
+			wait.Sleep(ctx, backoff.DrawDelay(retryDelay, maxRetryDelay))
+		} else {
+			backoff = wait.Backoff{}
 		}
 	}
 	return nil
 }
 
 func (a *liveAgent) uploadBacklog(ctx context.Context) error {
-	segmentCount := maxBatchSegments
+	segmentCount, backoff := maxBatchSegments, wait.Backoff{}
 	for ctx.Err() == nil {
 		a.Spool.RetryPostponed()
 		if a.Spool.GetBacklog().SegmentCount == 0 {
@@ -198,9 +201,9 @@ func (a *liveAgent) uploadBacklog(ctx context.Context) error {
 			return err
 		} else if err != nil {
 			segmentCount = 1 // enough to detect the end of an outage
-			wait.Sleep(ctx, backlogInterval)
+			wait.Sleep(ctx, backoff.DrawDelay(backlogInterval, spool.RecentDuration))
 		} else {
-			segmentCount = maxBatchSegments
+			segmentCount, backoff = maxBatchSegments, wait.Backoff{}
 		}
 	}
 	return nil

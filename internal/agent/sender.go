@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	retryDelay      = 100 * time.Millisecond
-	warningInterval = 10 * time.Second
+	// The delay after a failed upload starts at retryDelay. Its limit is below the silence after which an agent counts as stopped.
+	retryDelay, maxRetryDelay = 100 * time.Millisecond, time.Second
+	warningInterval           = 10 * time.Second
 	// maxBatchSegments bounds an upload of small segments.
 	maxBatchSegments = 64
 )

@@ -92,8 +92,10 @@ func (p coverageProbe) isUploading(host string) bool {
 
 // findReason returns why host has no capture of instant, or the empty reason if it has one.
 func (p coverageProbe) findReason(host string, instant int64) timeline.Reason {
-	if slices.ContainsFunc(p.listPending()[host], func(pending api.PendingRange) bool { return pending.Contains(instant) }) {
-		return timeline.NotFlushed
+	for _, pending := range p.listPending()[host] {
+		if pending.Contains(instant) {
+			return pending.Reason
+		}
 	}
 	for _, missing := range p.uncovered[host] {
 		if missing.Contains(instant) {

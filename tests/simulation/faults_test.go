@@ -52,7 +52,6 @@ func (s *site) injectFault(random *rand.Rand, duration time.Duration, mayLoseDis
 }
 
 func TestPromisesHoldUnderSeededFaults(t *testing.T) {
-	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			collectortest.RunVirtual(t, func(t *testing.T) {

@@ -7,9 +7,12 @@ import (
 	"context"
 	"fmt"
 	"reflect"
+	"slices"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"kilntrace/internal/agent"
 	"kilntrace/internal/agent/spool"
@@ -164,4 +167,20 @@ func (s *site) countCopies() map[int]int {
 		segmentCounts[count]++
 	}
 	return segmentCounts
+}
+
+// sumMetric returns the sum of a counter or a gauge over the running collectors.
+func (s *site) sumMetric(name string) (sum float64) {
+	for _, node := range slices.DeleteFunc(slices.Clone(s.Nodes), func(node *collector.Node) bool { return node == nil }) {
+		families, err := node.Metrics().(prometheus.Gatherer).Gather()
+		testutil.NoError(s.t, err)
+		for _, family := range families {
+			for _, metric := range family.Metric {
+				if family.GetName() == "kilntrace_"+name {
+					sum += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+				}
+			}
+		}
+	}
+	return sum
 }

@@ -70,12 +70,15 @@ func (s *site) checkResponses(start, end, maxLatency time.Duration, statuses ...
 		if next.sentAt >= start && next.sentAt < end {
 			result.counts[next.getStatus()]++
 			result.latencies, result.maxLatency = append(result.latencies, next.latency), max(result.maxLatency, next.latency)
+			if next.latency > maxLatency {
+				s.t.Errorf("the query at %v took %v, expected at most %v", next.sentAt, next.latency, maxLatency)
+			}
 			isExpected = isExpected && slices.Contains(statuses, next.getStatus())
 		}
 	}
 	slices.Sort(result.latencies)
-	if s.t.Logf("from %v to %v: %v", start, end, result); !isExpected || result.maxLatency > maxLatency {
-		s.t.Errorf("expected only %v within %v", statuses, maxLatency)
+	if s.t.Logf("from %v to %v: %v", start, end, result); !isExpected {
+		s.t.Errorf("expected only %v", statuses)
 	}
 }
 

@@ -20,6 +20,9 @@ const (
 	Expired Reason = "expired"
 )
 
+// SilentCollectorsDetail is the Missing.Detail of time that is Unavailable since it may be on collectors that did not respond.
+const SilentCollectorsDetail = "two or more collectors did not respond; see kilntrace status"
+
 // Missing is a range of one host without coverage.
 type Missing struct {
 	Host string

@@ -55,6 +55,7 @@ func (u *Uploader) adoptRoster(roster Roster) {
 	binding.Addresses = slices.Compact(binding.Addresses)
 	u.mutex.Lock()
 	u.roster, u.binding = roster, binding
+	maps.DeleteFunc(u.suspects, func(address string, _ suspicion) bool { return !slices.Contains(binding.Addresses, address) })
 	u.mutex.Unlock()
 	if u.bindingFiles != nil && (binding.ClusterID != previous.ClusterID || !slices.Equal(binding.Addresses, previous.Addresses)) {
 		data, _ := json.Marshal(binding)                              // cannot fail

@@ -72,19 +72,25 @@ func (c *Client) RestoreEpoch(ctx context.Context, host, epoch string) (restored
 	return restored, err
 }
 
-// PendingRange is the time that an epoch owns above its watermark. Its reason is timeline.NotFlushed, and its
-// detail, if any, is another possible cause.
+// PendingRange is the time that an epoch owns above its watermark. Its reason is timeline.Unavailable while two
+// collectors do not respond. Otherwise it is timeline.NotFlushed, and its detail, if any, is another possible cause.
 type PendingRange struct {
 	timeline.Missing
 	// Silence is the time since the epoch's last upload, or UnknownSilence.
 	Silence time.Duration
 }
 
-// maxAgentSilence is how long after its last upload an agent counts as running.
-const maxAgentSilence = 2 * time.Second
+const (
+	// maxAgentSilence is how long after its last upload an agent counts as running.
+	maxAgentSilence = 2 * time.Second
+	// maxUploadInterval is that limit while the agent may be uploading to collectors that do not respond.
+	maxUploadInterval = 2 * time.Duration(timeline.TileLength)
+)
 
-// IsSilent reports whether the epoch's agent has stopped uploading, so that p is not worth waiting for.
-func (p PendingRange) IsSilent() bool { return p.Silence > maxAgentSilence }
+// IsSilent reports whether the epoch's uploads have stopped arriving, so that p is not worth waiting for.
+func (p PendingRange) IsSilent() bool {
+	return p.Silence > maxAgentSilence || p.Reason == timeline.Unavailable && p.Silence > maxUploadInterval
+}
 
 // UnknownSilence is the Silence of an epoch of which no running collector has received an upload.
 const UnknownSilence = time.Duration(math.MaxInt64)

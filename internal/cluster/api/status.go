@@ -38,7 +38,8 @@ const (
 	CollectorNotReady CollectorState = "not_ready" // its catalog is not known to be current
 	// It cannot write its catalog; see CollectorStatus.CatalogError.
 	CollectorCatalogError CollectorState = "catalog_error"
-	CollectorSlow         CollectorState = "slow" // writes are diverted to other collectors
+	CollectorSlow         CollectorState = "slow"        // writes are diverted to other collectors
+	CollectorPacketLoss   CollectorState = "packet_loss" // the other collectors avoid it
 	CollectorFull         CollectorState = "disk_full"
 	CollectorDiskError    CollectorState = "disk_error" // see CollectorStatus.DiskError
 	CollectorDraining     CollectorState = "draining"

@@ -18,6 +18,7 @@ import (
 	"kilntrace/internal/base/fileutil"
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/credentials"
 	"kilntrace/internal/cluster/hedge"
 	"kilntrace/internal/cluster/placement"
@@ -35,8 +36,8 @@ const (
 	minHedgeDelay = 400 * time.Millisecond
 	// maxHedgedRequests bounds the collectors that work on one batch at a time.
 	maxHedgedRequests = 3
-	// suspectDuration is how long a collector that failed or was slow ranks last.
-	suspectDuration = 2 * time.Second
+	// A collector that failed or was slow ranks last for minSuspectDuration, which doubles with each further failure.
+	minSuspectDuration, maxSuspectDuration = 2 * time.Second, 30 * time.Second
 )
 
 // Uploader sends segments to the collectors that placement selects, and fails over to the others.
@@ -55,9 +56,19 @@ type Uploader struct {
 	roster        Roster
 	binding       clusterBinding
 	refreshedAt   time.Time
-	suspectUntil  map[string]time.Time // by address
+	suspects      map[string]suspicion // by address
 	inFlightBytes int
 }
+
+// suspicion is the latest failure of a collector that has taken no upload since.
+type suspicion struct {
+	backoff wait.Backoff
+	end     time.Time
+	// needsProbe keeps the collector last beyond end, until it has responded to a request that delays no upload.
+	needsProbe bool
+}
+
+func (s suspicion) isActive(now time.Time) bool { return s.needsProbe || now.Before(s.end) }
 
 // NewUploader returns an Uploader that learns the roster from the collectors at addresses.
 func NewUploader(addresses []string, identity *credentials.Identity) (*Uploader, error) {
@@ -70,7 +81,7 @@ func NewUploader(addresses []string, identity *credentials.Identity) (*Uploader,
 		return nil, err
 	}
 	client.http.Transport.(*http.Transport).DialContext = client.dialUpload
-	return &Uploader{client: client, seeds: seeds, suspectUntil: map[string]time.Time{}}, nil
+	return &Uploader{client: client, seeds: seeds, suspects: map[string]suspicion{}}, nil
 }
 
 // Close closes idle connections.
@@ -177,7 +188,7 @@ func (u *Uploader) sendBatch(ctx context.Context, upload Upload, slot timeline.S
 			return nil, fmt.Errorf("collector %s returned %d outcomes for %d segments", result.Target.Address,
 				len(result.Value.Outcomes), len(segments))
 		case result.Err == nil:
-			u.recordResponse(ctx, targets[:slices.Index(targets, result.Target)], result.Value.RosterVersion)
+			u.recordResponse(ctx, targets[:slices.Index(targets, result.Target)], result.Target, result.Value.RosterVersion)
 			if upload.Report.Backlog {
 				u.backlog.recordSuccess(result.Value.BacklogDelay)
 			}
@@ -191,7 +202,7 @@ func (u *Uploader) sendBatch(ctx context.Context, upload Upload, slot timeline.S
 		}
 		failure = selectError(failure, result.Err)
 	}
-	u.recordResponse(ctx, targets, 0)
+	u.recordResponse(ctx, targets, Member{}, 0)
 	u.backlog.reset()
 	if permanent, found := errors.AsType[*input.Error](failure); found {
 		failure = permanent.Err // one collector with wrong credentials must not stop the agent
@@ -255,20 +266,45 @@ func (u *Uploader) rankTargets(host string, slot timeline.Slot) []Member {
 		}
 	}
 	now := time.Now()
-	return placement.Defer(targets, func(target Member) bool { return now.Before(u.suspectUntil[target.Address]) })
+	return placement.Defer(targets, func(target Member) bool { return u.suspects[target.Address].isActive(now) })
 }
 
-// recordResponse ranks the targets that failed last for suspectDuration, and refreshes a roster that may be stale.
-func (u *Uploader) recordResponse(ctx context.Context, failed []Member, rosterVersion uint64) {
+// recordResponse ranks the targets that failed last, and refreshes a roster that may be stale. responder is the zero value if all
+// have failed. That says nothing about their differences, so it lengthens no suspicion.
+func (u *Uploader) recordResponse(ctx context.Context, failed []Member, responder Member, rosterVersion uint64) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	now := time.Now()
 	for _, target := range failed {
-		u.suspectUntil[target.Address] = now.Add(suspectDuration)
+		if suspect := u.suspects[target.Address]; responder == (Member{}) {
+			u.suspects[target.Address] = suspicion{end: now.Add(minSuspectDuration)}
+		} else if !suspect.isActive(now) {
+			suspect.end, suspect.needsProbe = now.Add(suspect.backoff.DrawDelay(minSuspectDuration, maxSuspectDuration)), true
+			u.suspects[target.Address] = suspect
+		}
+	}
+	delete(u.suspects, responder.Address)
+	for address, suspect := range u.suspects {
+		if suspect.needsProbe && !now.Before(suspect.end) {
+			suspect.end = now.Add(suspect.backoff.DrawDelay(minSuspectDuration, maxSuspectDuration))
+			u.suspects[address] = suspect
+			go u.probeSuspect(context.WithoutCancel(ctx), address)
+		}
 	}
 	if rosterVersion != u.roster.Version && now.Sub(u.refreshedAt) >= rosterInterval {
 		u.refreshedAt = now
 		go u.refreshRoster(context.WithoutCancel(ctx)) // after an error, the next response triggers another attempt
+	}
+}
+
+// probeSuspect ends the suspicion of the collector at address if it responds. Another failure continues the backoff.
+func (u *Uploader) probeSuspect(ctx context.Context, address string) {
+	ctx, cancel := context.WithTimeout(ctx, rosterTimeout)
+	defer cancel()
+	if _, err := u.client.ForMember(Member{Address: address}).GetRoster(ctx); err == nil {
+		u.mutex.Lock()
+		defer u.mutex.Unlock()
+		u.suspects[address] = suspicion{backoff: u.suspects[address].backoff}
 	}
 }
 

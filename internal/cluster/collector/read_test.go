@@ -41,12 +41,12 @@ func TestPendingRangesStartAtTheWatermarks(t *testing.T) {
 			}
 			f.Stop(stoppedIndex)
 		}
-		if pending, err := f.Nodes[0].ListPending(t.Context(), 0); err != nil || len(pending) > 0 {
+		if pending, err := f.Nodes[0].ListPending(t.Context(), 0); err != nil || len(pending) != 1 || pending[0].Reason != timeline.Unavailable {
 			t.Errorf("with two collectors down: pending ranges %v and error %v", pending, err)
 		}
-		collectortest.WaitUntil(t, "no range is relayed as pending", func() bool {
+		collectortest.WaitUntil(t, "no range is relayed as not flushed", func() bool {
 			relayed, err := f.Nodes[1].ListRecentPending(t.Context(), 0)
-			return err == nil && len(relayed) == 0
+			return err == nil && len(relayed) == 1 && relayed[0].Reason == timeline.Unavailable
 		})
 	})
 }

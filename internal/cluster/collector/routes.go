@@ -99,7 +99,10 @@ func (n *Node) checkReadiness(r *http.Request) (map[string]string, error) {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), readinessTimeout)
 	defer cancel()
-	return map[string]string{"status": "ready"}, n.SyncCatalog(ctx)
+	if err := n.SyncCatalog(ctx); err != nil {
+		return nil, err
+	}
+	return map[string]string{"status": "ready"}, n.cluster.CheckLink()
 }
 
 func (n *Node) getRoster(*http.Request) (api.Roster, error) {

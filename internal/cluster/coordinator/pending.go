@@ -20,7 +20,7 @@ const (
 	silentAgentDetail = "the agent has stopped uploading; it delivers what it has spooled once it runs and reaches a collector"
 )
 
-// listPending returns the result of Node.ListPending. If too many collectors are silent for that, it returns none, and
+// listPending returns the result of Node.ListPending. If that takes too long, it returns none, and
 // each read finds its gaps itself.
 func (c *Coordinator) listPending(ctx context.Context, maxAge time.Duration) []api.PendingRange {
 	ctx, cancel := context.WithTimeout(ctx, watermarkTimeout)
@@ -42,11 +42,11 @@ func (c *Coordinator) keepPending(pending []api.PendingRange) {
 	c.latestPending.Store(&pendingList{pending, time.Now()})
 }
 
-// haveEqualWatermarks reports whether a and b agree on every host of which missing names unflushed time.
+// haveEqualWatermarks reports whether a and b agree on every host of which missing names time that may be pending.
 func haveEqualWatermarks(missing []trace.Missing, a, b []api.PendingRange) bool {
 	isNamed := map[string]bool{}
 	for _, absent := range missing {
-		isNamed[absent.Host] = isNamed[absent.Host] || absent.Reason == string(timeline.NotFlushed)
+		isNamed[absent.Host] = isNamed[absent.Host] || !timeline.Reason(absent.Reason).IsFinal()
 	}
 	listNamed := func(pending []api.PendingRange) (named []timeline.Missing) {
 		for _, next := range pending {
@@ -76,7 +76,7 @@ func convertPending(engine *query.Engine, pending []api.PendingRange, limits awa
 		if !found {
 			continue
 		}
-		current := query.PendingRange{Host: host, Range: next.Range, IsSilent: next.IsSilent()}
+		current := query.PendingRange{Host: host, Range: next.Range, IsSilent: next.IsSilent(), IsUnavailable: next.Reason == timeline.Unavailable}
 		if !current.IsSilent && limits.timeout > 0 {
 			current.AwaitEnd = min(limits.horizon, next.Start+int64(limits.timeout))
 		}
@@ -92,7 +92,7 @@ func describeAgents(missing []trace.Missing, pending []api.PendingRange) {
 	}
 	isRunning, alternatives := map[string]bool{}, map[string]string{}
 	for _, next := range pending {
-		if next.Detail != "" {
+		if next.Reason == timeline.NotFlushed && next.Detail != "" {
 			alternatives[next.Host] = "; or " + next.Detail
 		}
 		isRunning[next.Host] = isRunning[next.Host] || !next.IsSilent()

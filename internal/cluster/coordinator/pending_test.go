@@ -53,7 +53,7 @@ func TestAnswerSaysWhetherAnAgentIsLateOrSilent(t *testing.T) {
 		missing[index].End = end
 	}
 	ambiguous := newPendingRange("ambiguous", 0, time.Minute)
-	ambiguous.Detail = "alternative"
+	ambiguous.Reason, ambiguous.Detail = timeline.NotFlushed, "alternative"
 	describeAgents(missing,
 		[]api.PendingRange{newPendingRange("late", 0, time.Second), newPendingRange("silent", 0, time.Minute), ambiguous})
 	for index, expected := range []string{lateAgentDetail, silentAgentDetail, "", silentAgentDetail + "; or alternative"} {

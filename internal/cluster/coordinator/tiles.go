@@ -15,7 +15,7 @@ import (
 )
 
 // tileService changes with its encoding, so that collectors of two releases never misread each other.
-const tileService = "tiles-v3"
+const tileService = "tiles-v4"
 
 // A tile of up to liveTileAge probably has no record yet, and only its owner has the inputs in memory. Asking another
 // collector within liveTileTime would repeat that work.
@@ -127,6 +127,7 @@ func codeTileHeader(c *codec.Coder, header *tileHeader) {
 		codec.CodeDifference(c, &pending.End, math.MaxInt64)
 		codec.CodeDifference(c, &pending.AwaitEnd, pending.Start)
 		c.CodeBool(&pending.IsSilent)
+		c.CodeBool(&pending.IsUnavailable)
 		previousStart = pending.Start
 	})
 }

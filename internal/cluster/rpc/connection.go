@@ -5,11 +5,15 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 
 	"kilntrace/internal/cluster/api"
 )
 
-var errQueueFull = errors.New("the queue of unsent calls is full")
+var (
+	errQueueFull          = errors.New("the queue of unsent calls is full")
+	errOutdatedConnection = errors.New("the connection predates an outage")
+)
 
 // call is a request that awaits its response.
 type call struct {
@@ -39,6 +43,7 @@ type clientConnection struct {
 	peer   *peer
 	writer *frameWriter
 	close  context.CancelCauseFunc
+	isOpen atomic.Bool
 
 	// peer.mutex guards these fields.
 	calls    map[uint32]*call
@@ -60,14 +65,14 @@ func startConnection(p *peer) *clientConnection {
 func (c *clientConnection) runConnection(ctx context.Context) {
 	endpoint := c.peer.endpoint
 	stream, err := endpoint.client.ForMember(c.peer.member).OpenStream(ctx, endpoint.path)
-	wasOpen := err == nil
-	if wasOpen {
+	if err == nil {
+		c.isOpen.Store(true)
 		context.AfterFunc(ctx, func() { stream.Close() })
 		go func() { c.close(c.writer.writeFrames(ctx, stream, &endpoint.WriteCount)) }()
 		err = c.readResponses(stream)
 	}
 	c.close(err)
-	c.detachCalls(wasOpen, context.Cause(ctx))
+	c.detachCalls(c.isOpen.Load(), context.Cause(ctx))
 }
 
 // detachCalls makes later calls use a new connection. If this one was open, the peer may have restarted since its last

@@ -51,6 +51,16 @@ func NewEndpoint(client *api.Client, path string) *Endpoint {
 // Close closes every connection. Pending and later calls fail.
 func (e *Endpoint) Close() { e.endLifetime() }
 
+// Reconnect replaces the connection to member, whose responses an outage may have left in TCP's backoff. Pending calls are sent again.
+func (e *Endpoint) Reconnect(member api.Member) {
+	p := e.findPeer(member)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.connection != nil && p.connection.isOpen.Load() {
+		p.connection.close(errOutdatedConnection)
+	}
+}
+
 // NewHedgePolicy returns a policy for calls to peers that are not worth duplicating before minDelay.
 func (e *Endpoint) NewHedgePolicy(minDelay time.Duration) *hedge.Policy[api.Member] {
 	return hedge.NewPolicy(minDelay, e.IsSuspect, &e.HedgeCount)

@@ -101,8 +101,7 @@ func (s *Session) listUncoveredTiles(ctx context.Context, host deployment.HostIn
 	})
 	for _, pending := range s.view.listPending(host) {
 		span := timeline.Range{Start: max(pending.Start, pending.AwaitEnd), End: pending.End}
-		absent = append(absent, timeline.Missing{Host: name, Range: span.Intersect(window.Widen(timeline.TileLength)),
-			Reason: timeline.NotFlushed})
+		absent = append(absent, pending.describePart(name, span.Intersect(window.Widen(timeline.TileLength))))
 	}
 	for _, missing := range absent {
 		tiles := timeline.Range{

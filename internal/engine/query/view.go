@@ -27,10 +27,20 @@ type PendingRange struct {
 	Host deployment.HostIndex
 	timeline.Range
 	// AwaitEnd is the end of the part that is worth waiting for. A read of a tile that ends in it fails with a
-	// *PendingError, and a read of a later one yields timeline.NotFlushed.
+	// *PendingError, and a read of a later one lacks the range.
 	AwaitEnd int64
 	// IsSilent says that the agent has stopped uploading.
 	IsSilent bool
+	// IsUnavailable says that collectors which do not respond may have received the range.
+	IsUnavailable bool
+}
+
+// describePart returns the part of p in span, for the host with the given name.
+func (p PendingRange) describePart(name string, span timeline.Range) timeline.Missing {
+	if p.IsUnavailable {
+		return timeline.Missing{Host: name, Range: p.Intersect(span), Reason: timeline.Unavailable, Detail: timeline.SilentCollectorsDetail}
+	}
+	return timeline.Missing{Host: name, Range: p.Intersect(span), Reason: timeline.NotFlushed}
 }
 
 // PendingError ends a computation that should start again once the watermark of Host has reached End.
@@ -138,8 +148,7 @@ func (v *view) readWindow(ctx context.Context, host deployment.HostIndex, tile t
 	for _, pending := range v.listPending(host) {
 		// A range that ends within the tile is followed by another agent's data, and is left to the source.
 		if pending.Overlaps(span) && pending.End >= span.End {
-			masked = append(masked,
-				timeline.Missing{Host: name, Range: pending.Intersect(span), Reason: timeline.NotFlushed})
+			masked = append(masked, pending.describePart(name, span))
 			span.End = max(span.Start, pending.Start)
 		}
 	}
@@ -233,7 +242,7 @@ func (v *view) listGaps(spans []tileSpan) (gaps []gap) {
 			continue
 		}
 		for _, pending := range v.pending[span.host] {
-			addGap(gap{span.host, pending.Range, timeline.NotFlushed}, span)
+			addGap(gap{span.host, pending.Range, pending.describePart("", pending.Range).Reason}, span)
 		}
 	}
 	if v.holeCount.Load() > 0 {

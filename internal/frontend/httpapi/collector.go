@@ -78,7 +78,7 @@ func (n exportNode) ListUncovered(ctx context.Context, host string, span timelin
 	}
 	pending, _ := n.ListPending(ctx, 0) // without watermarks, the export reads each tile
 	for _, next := range pending {
-		if next.Host == host && next.Overlaps(span) {
+		if next.Host == host && next.Reason == timeline.NotFlushed && next.Overlaps(span) {
 			uncovered = append(uncovered, timeline.Missing{Host: host, Range: next.Intersect(span), Reason: timeline.NotFlushed})
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
+	"time"
 )
 
 const anyPort = 0
@@ -57,6 +58,40 @@ func (i *injection) splitCluster() error {
 	members := i.shuffleMembers()
 	side := i.impairCollectors(members[:1+i.random.IntN(len(members)/2)]...)
 	return i.partitionNetwork(listBothDirections(side, i.collectors), anyPort, side...)
+}
+
+// splitInHalves lasts until reads no longer wait for the other half.
+func (i *injection) splitInHalves() error {
+	i.duration += 2 * partialFailureExtension
+	members := i.shuffleMembers()
+	side := i.impairCollectors(members[:len(members)/2]...)
+	return i.partitionNetwork(listBothDirections(side, i.collectors), anyPort, side...)
+}
+
+// losePackets cuts the links of one collector in a random fifth of the intervals of lossInterval.
+func (i *injection) losePackets() (err error) {
+	const lossInterval = 10 * time.Millisecond
+	c := i.impairAny()
+	waitForInterval := func() { i.waitFor(lossInterval) }
+	for end := time.Now().Add(i.duration + partialFailureExtension); err == nil && i.ctx.Err() == nil && time.Now().Before(end); {
+		if i.random.IntN(5) == 0 {
+			err = i.cutLinks(listBothDirections([]*collector{c}, i.collectors), anyPort, waitForInterval)
+		} else {
+			waitForInterval()
+		}
+	}
+	return errors.Join(err, i.waitForRecovery(c))
+}
+
+// dropLargePackets lets no full-sized packet reach one collector.
+func (i *injection) dropLargePackets() error {
+	c := i.impairAny()
+	restore, err := i.router.DropLargePackets(c.address.Addr(), 1400)
+	if err != nil {
+		return err
+	}
+	i.waitFor(i.duration + partialFailureExtension)
+	return errors.Join(restore(), i.waitForRecovery(c))
 }
 
 func (i *injection) isolateLeader() error {

@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"testing/cryptotest"
 	"testing/synctest"
 	"time"
 
@@ -52,6 +53,7 @@ func RunVirtual(t *testing.T, test func(*testing.T)) {
 func runInBubble(t *testing.T, test func(*testing.T)) {
 	seed := fnv.New64()
 	seed.Write([]byte(t.Name()))
+	cryptotest.SetGlobalRandom(t, seed.Sum64()) // the ids of the collectors decide the placement
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(VirtualStart))
 		virtualNetwork = memnet.New(seed.Sum64())

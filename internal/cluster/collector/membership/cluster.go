@@ -43,6 +43,7 @@ type Cluster struct {
 	// These clients have separate connections, so that large bodies delay neither the catalog nor heartbeats.
 	controlClient, heartbeatClient, bulkClient *api.Client
 	peers                                      peerTable
+	endpoints                                  []*rpc.Endpoint
 	sharedSyncs                                *coalescer
 }
 
@@ -71,11 +72,12 @@ func Open(config catalog.Config) (_ *Cluster, err error) {
 	return c, nil
 }
 
-// NewEndpoint returns an rpc.Endpoint with connections of its own. The caller serves it at path, and closes it.
+// NewEndpoint returns an rpc.Endpoint with connections of its own. The caller serves it at path, and closes it. Call it before Run.
 func (c *Cluster) NewEndpoint(path string) *rpc.Endpoint {
 	endpoint := rpc.NewEndpoint(c.heartbeatClient, path)
 	endpoint.SelfID = c.Self().ID
 	endpoint.IsSuspect = c.IsSuspect
+	c.endpoints = append(c.endpoints, endpoint)
 	return endpoint
 }
 

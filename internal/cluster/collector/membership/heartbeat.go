@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -28,7 +29,12 @@ const (
 	suspectSilence = heartbeatInterval * 7 / 4
 	// unreachableDelay is the downtime after which a collector tells a member that it cannot connect to it.
 	unreachableDelay = 2 * time.Second
+	// Every paddingPeriod-th heartbeat follows paddingSize bytes of white space, which exceed a jumbo frame. A link that loses only
+	// large packets then stops the heartbeats too.
+	paddingPeriod, paddingSize = 5, 9216
 )
+
+var padding = bytes.Repeat([]byte{' '}, paddingSize)
 
 // Heartbeat is a collector's report on itself.
 type Heartbeat struct {
@@ -42,7 +48,8 @@ type Heartbeat struct {
 	// IsIsolated says that its catalog is not current, or that it cannot connect to most members, so its tasks would fail.
 	IsIsolated bool `json:"isolated,omitempty"`
 	// Unreachable lists the ids of the members that have been down for unreachableDelay.
-	Unreachable []string `json:"unreachable,omitempty"`
+	Unreachable []string   `json:"unreachable,omitempty"`
+	Loss        LossReport `json:"loss,omitzero"`
 }
 
 // monitorPeers is the collector's only failure detector. It runs monitorPeer for each member of the roster.
@@ -55,6 +62,7 @@ func (c *Cluster) monitorPeers(ctx context.Context) {
 				loops.Go(func() { c.monitorPeer(ctx, member.ID) })
 			}
 		}
+		c.updateLossyMember()
 	}
 }
 
@@ -106,6 +114,11 @@ func (c *Cluster) receiveHeartbeats(ctx context.Context, member api.Member) erro
 func (c *Cluster) recordHeartbeat(member api.Member, report Heartbeat) {
 	previous := c.GetPeer(member.ID)
 	state := Peer{Heartbeat: report, receivedAt: time.Now()}
+	if !previous.IsDown() {
+		state.link = previous.link.addHeartbeat(state.receivedAt.Sub(report.Time), state.receivedAt.Sub(previous.receivedAt))
+	} else {
+		state.link = previous.link
+	}
 	if report.Status.CatalogError != "" {
 		state.catalogErrorSince = cmp.Or(previous.catalogErrorSince, state.receivedAt)
 	}
@@ -114,6 +127,9 @@ func (c *Cluster) recordHeartbeat(member api.Member, report Heartbeat) {
 	}
 	if previous.IsDown() {
 		c.Logger.Info("collector is up", "id", member.ID, "address", member.Address)
+		for _, endpoint := range c.endpoints {
+			endpoint.Reconnect(member)
+		}
 	} else if previous.isSuspect() && !c.IsSelf(member) {
 		c.peers.suspicionCount.Add(1)
 	}
@@ -147,17 +163,19 @@ func (c *Cluster) FetchHeartbeat(ctx context.Context, member api.Member) (report
 
 // ServeHeartbeat responds with a heartbeat, and with the parameter follow, with another in each interval.
 func (c *Cluster) ServeHeartbeat(w http.ResponseWriter, r *http.Request) error {
-	api.WriteJSON(w, c.DescribeSelf())
-	controller := http.NewResponseController(w)
-	encoder := json.NewEncoder(w)
-	if !r.URL.Query().Has("follow") ||
-		errors.Join(controller.SetReadDeadline(time.Time{}), controller.SetWriteDeadline(time.Time{})) != nil {
+	if !r.URL.Query().Has("follow") {
+		api.WriteJSON(w, c.DescribeSelf())
 		return nil
 	}
-	for controller.Flush() == nil && wait.SleepUntilTick(r.Context(), heartbeatInterval) &&
-		encoder.Encode(c.DescribeSelf()) == nil {
+	controller, encoder := http.NewResponseController(w), json.NewEncoder(w)
+	err := errors.Join(controller.SetReadDeadline(time.Time{}), controller.SetWriteDeadline(time.Time{}))
+	for count := 0; err == nil && (count == 0 || wait.SleepUntilTick(r.Context(), heartbeatInterval)); count++ {
+		if count%paddingPeriod == 0 {
+			_, _ = w.Write(padding) // the next write fails too
+		}
+		err = errors.Join(encoder.Encode(c.DescribeSelf()), controller.Flush())
 	}
-	return nil
+	return nil // the response has begun
 }
 
 // DescribeSelf returns this collector's current heartbeat.
@@ -176,6 +194,8 @@ func (c *Cluster) DescribeSelf() Heartbeat {
 		status.State = api.CollectorCatalogError
 	case !c.IsCurrent():
 		status.State = api.CollectorNotReady
+	case c.isLossy(status.ID):
+		status.State = api.CollectorPacketLoss
 	}
 	var unreachable []string
 	members, downCount := c.GetState().Roster.Members, 0
@@ -190,6 +210,7 @@ func (c *Cluster) DescribeSelf() Heartbeat {
 	}
 	return Heartbeat{
 		Unreachable:    unreachable,
+		Loss:           c.findLossyLink(members),
 		DepartureIndex: c.GetState().DepartureIndex,
 		IsIsolated:     !c.IsCurrent() || status.CatalogError != "" || 2*downCount > len(members),
 		Status:         status,

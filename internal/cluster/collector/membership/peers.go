@@ -22,6 +22,7 @@ type Peer struct {
 	// HasTimedOut says that the last probe got no response, as opposed to a refusal.
 	HasTimedOut bool
 
+	link              linkQuality
 	receivedAt        time.Time
 	downSince         time.Time // zero while the member responds
 	catalogErrorSince time.Time // zero while its catalog can be written
@@ -69,6 +70,7 @@ func (p Peer) RefusesWrites() bool {
 type peerTable struct {
 	byID                          sync.Map // of Peer; each key has one writer
 	recoveryCount, suspicionCount atomic.Uint64
+	lossyID                       atomic.Pointer[string]    // the result of electLossyMember
 	resumedAt                     atomic.Pointer[time.Time] // the end of this process's last pause of over longPause
 }
 
@@ -82,9 +84,10 @@ func (c *Cluster) GetPeer(id string) Peer {
 // IsDown is Peer.IsDown.
 func (c *Cluster) IsDown(member api.Member) bool { return c.GetPeer(member.ID).IsDown() }
 
-// IsSuspect reports whether member is down, or its heartbeat is so late that other collectors should be asked first.
+// IsSuspect reports whether member is down, or its link is so slow that other collectors should be asked first.
 func (c *Cluster) IsSuspect(member api.Member) bool {
-	return !c.IsSelf(member) && c.GetPeer(member.ID).isSuspect()
+	peer := c.GetPeer(member.ID)
+	return !c.IsSelf(member) && (peer.isSuspect() || c.isLossy(member.ID) || c.cannotReceive(peer))
 }
 
 // MayHaveLeft reports whether a peer knows of a departure from the roster that the local catalog lacks. A takeover would not
@@ -135,7 +138,7 @@ func (c *Cluster) isLive(member api.Member) bool {
 	peer := c.GetPeer(member.ID)
 	isImpaired := peer.IsIsolated && !c.GetPeer(c.Self().ID).IsIsolated // without a majority, the owners stay as they are
 	isImpaired = isImpaired || peer.HasDiskError() && !c.GetPeer(c.Self().ID).HasDiskError()
-	return c.IsSelf(member) || peer.Joined && !peer.IsDown() && !isImpaired
+	return c.IsSelf(member) || peer.Joined && !peer.IsDown() && !isImpaired && !c.isLossy(member.ID)
 }
 
 // BindToPeer returns a context for a request to member. It ends after timeout, or earlier if member

@@ -24,7 +24,7 @@ func (c *Cluster) RankWriteTargets(host string, at int64) []api.Member {
 	ranked := rankMembers(state, state.ListStorageMembers(), host, at)
 	ranked = placement.DeferWithinZones(ranked, func(member api.Member) bool {
 		peer := c.GetPeer(member.ID)
-		return peer.isShedding() || peer.IsDown()
+		return peer.isShedding() || peer.IsDown() || c.isLossy(member.ID)
 	})
 	ranked = placement.Defer(ranked, func(member api.Member) bool { return c.GetPeer(member.ID).HasDiskError() })
 	return placement.Defer(ranked, c.IsDown)

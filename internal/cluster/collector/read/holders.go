@@ -15,7 +15,8 @@ const (
 	// hedgeDelay is the least time that a read waits for one holder before it also asks the next.
 	hedgeDelay  = 30 * time.Millisecond
 	readTimeout = 4 * time.Second
-	// unresponsiveDelay is the downtime after which reads no longer try a collector that times out.
+	// unresponsiveDelay is the downtime after which reads no longer try a collector that times out. If several are down, a
+	// query may meet hundreds of holes, so reads stop at once.
 	unresponsiveDelay = 3 * time.Second
 )
 
@@ -44,9 +45,10 @@ func (r *Reader) collectSegments(ctx context.Context, state *catalog.State, buil
 	if err != nil || !builder.hasUnavailableRange() {
 		return err
 	}
+	_, mayHaveHoles := r.getHoleVersion(state)
 	return r.readFromAll(ctx, slices.DeleteFunc(peers, func(member api.Member) bool {
 		peer := r.cluster.GetPeer(member.ID)
-		return builder.hasResponded(member) || peer.HasTimedOut && peer.GetDowntime() >= unresponsiveDelay
+		return builder.hasResponded(member) || peer.HasTimedOut && (mayHaveHoles || peer.GetDowntime() >= unresponsiveDelay)
 	}), builder, r.cluster.BindToPeer)
 }
 

@@ -58,7 +58,7 @@ type mergedWatermark struct {
 }
 
 // ListPending returns, sorted by host and time, what each epoch owns above its watermark, by a poll that started at
-// most maxAge ago. The list is empty if two collectors did not respond, since those could hold an acknowledged segment.
+// most maxAge ago. If two collectors did not respond, the ranges are timeline.Unavailable, since those could hold acknowledged segments.
 // Callers must not modify it.
 func (r *Reader) ListPending(ctx context.Context, maxAge time.Duration) ([]api.PendingRange, error) {
 	round, err := r.waitForRound(ctx, &r.poller, maxAge)
@@ -130,7 +130,7 @@ func (r *Reader) pollWatermarks(p *watermarkPoller, round *pollRound) {
 	for i, span := range spans {
 		merged, confirmedEnd := mergeWatermarks(responses, i, current.Index)
 		// A poll does not show restarts, so it omits all time that ExplainAbsence may call unavailable. A read then decides.
-		if round.silentCount > 0 && merged.Silence >= replica.ActivityTimeout {
+		if round.silentCount == 1 && merged.Silence >= replica.ActivityTimeout {
 			merged.End = max(merged.End, r.replica.BoundPeerWatermarks(epochs[i]), r.replica.GetSentEnd(epochs[i]))
 		}
 		round.watermarks[epochs[i]] = mergedWatermark{merged, confirmedEnd}
@@ -145,9 +145,11 @@ func (r *Reader) pollWatermarks(p *watermarkPoller, round *pollRound) {
 			merged.End = confirmedEnd
 		}
 		span.Start = max(span.Start, merged.End)
-		if !span.IsEmpty() && round.silentCount < placement.AcknowledgeCount {
+		if !span.IsEmpty() {
 			missing := timeline.Missing{Host: span.host, Range: span.Range, Reason: timeline.NotFlushed}
-			if hasDownMember && merged.Silence >= replica.ActivityTimeout {
+			if round.silentCount >= placement.AcknowledgeCount {
+				missing.Reason, missing.Detail = timeline.Unavailable, timeline.SilentCollectorsDetail
+			} else if hasDownMember && merged.Silence >= replica.ActivityTimeout {
 				missing.Detail = oldDiskDetail
 			}
 			round.pending = append(round.pending, api.PendingRange{Missing: missing, Silence: merged.Silence})

@@ -5,6 +5,7 @@ package read
 import (
 	"context"
 	"net/http"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -36,6 +37,7 @@ type Reader struct {
 	poller        watermarkPoller
 	peerReads     prometheus.Counter
 	downtime      downtimeLister
+	holes         holeCache
 }
 
 // New returns a Reader whose own segments are in local.
@@ -76,6 +78,14 @@ func (r *Reader) readEncodedWindow(ctx context.Context, host string, span timeli
 	}
 	for {
 		state := r.cluster.GetState()
+		var window api.EncodedWindow
+		version, mayHaveHoles := r.getHoleVersion(state)
+		if mayHaveHoles {
+			r.holes.accessWindows(version, func(windows map[hostRange]api.EncodedWindow) { window = windows[hostRange{host, span}] })
+		}
+		if len(window.Missing) > 0 {
+			return api.EncodedWindow{Missing: slices.Clone(window.Missing)}, nil
+		}
 		builder := newWindowBuilder(state, host, span)
 		if err := r.collectSegments(ctx, state, builder); err != nil {
 			return api.EncodedWindow{}, err
@@ -86,6 +96,9 @@ func (r *Reader) readEncodedWindow(ctx context.Context, host string, span timeli
 		// Otherwise the confirmations may be of a later owner, or retention may have deleted segments meanwhile.
 		latest := r.cluster.GetState()
 		if latest == state || isCoverageEqual(state, latest, host, span) || ctx.Err() != nil {
+			if mayHaveHoles && builder.isHole(r.cluster.IsDown, state.Roster.Members) {
+				r.holes.accessWindows(version, func(windows map[hostRange]api.EncodedWindow) { windows[hostRange{host, span}] = builder.buildWindow() })
+			}
 			return builder.buildWindow(), ctx.Err()
 		}
 	}

@@ -191,7 +191,6 @@ func addRepeated(missing, repeated []timeline.Missing) []timeline.Missing {
 
 // The details of timeline.Unavailable.
 const (
-	silentDetail     = "two or more collectors did not respond; see kilntrace status"
 	absentDetail     = "no collector that responded holds it: its copies are lost, or its import was interrupted and must be repeated"
 	lastHolderDetail = "a collector did not respond, and may hold the only copy, since another has left or restarted; see kilntrace status"
 	overtakenDetail  = "no collector that responded holds it: the agent has yet to resend it, or its copies are lost"
@@ -205,7 +204,7 @@ const oldDiskDetail = "a collector that did not respond may hold the only copy, 
 func ExplainAbsence(host string, absent timeline.Range, progress replica.Progress, silentCount int) (missing []timeline.Missing) {
 	pending, detail := progress.ListPending(absent), absentDetail
 	if silentCount >= placement.AcknowledgeCount {
-		pending, detail = nil, silentDetail
+		pending, detail = nil, timeline.SilentCollectorsDetail
 	} else if silentEnd := progress.BoundSilentWatermark(); silentCount > 0 && silentEnd > progress.End && !progress.IsActive() {
 		pending = timeline.SubtractRanges(pending, []timeline.Range{{Start: progress.End, End: silentEnd}})
 		detail = lastHolderDetail

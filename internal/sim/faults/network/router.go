@@ -73,3 +73,18 @@ func (r *Router) DropPackets(source netip.Addr, destination netip.AddrPort) (res
 	}
 	return func() error { return netlink.RuleDel(rule) }, netlink.RuleAdd(rule)
 }
+
+// DropLargePackets silently drops the packets of over maxSize bytes to destination, until the returned function is called.
+func (r *Router) DropLargePackets(destination netip.Addr, maxSize uint32) (restore func() error, err error) {
+	routes, err := netlink.RouteGet(destination.AsSlice())
+	if err != nil {
+		return nil, err
+	}
+	// A token bucket passes no packet that exceeds its capacity.
+	const rate = 100 << 20
+	bucket := &netlink.Tbf{
+		QdiscAttrs: netlink.QdiscAttrs{LinkIndex: routes[0].LinkIndex, Parent: netlink.HANDLE_ROOT},
+		Rate:       rate, Limit: 1 << 20, Buffer: netlink.Xmittime(rate, maxSize),
+	}
+	return func() error { return netlink.QdiscDel(bucket) }, netlink.QdiscAdd(bucket)
+}

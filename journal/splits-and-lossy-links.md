@@ -1,0 +1,42 @@
+# Splits, lossy links and the back-off of agents
+
+All figures are from `tests/simulation` and the collector's tests, in virtual time: six collectors, six hosts, 2.5 queries a second. Their seeds are the names of the tests.
+
+## A split in two halves
+
+With two collectors silent, the poll of the watermarks returned no ranges, so each query found every missing tile by a read, and began again for each.
+The poll now returns the time above the watermarks of the responders as `unavailable`, and a session masks it like unflushed time.
+
+| 20 s split, majority side | refused, of 50 | median latency | peer reads |
+|---|--:|--:|--:|
+| Before | 38 | 4 s | 10,344 |
+| Ranges fixed by the poll | 0 | 3 ms | 138 to 2,469 |
+
+One run still had a query of 1.4 s, which waited for an agent that tried the other side again every 2 s. Doubling that interval only made it rarer; an agent now probes a suspect in the background first.
+
+If only the collectors are split, each agent alternates between the sides, and half of the time below each watermark is a hole. Over 15 s that still took 42,450 peer reads, a median of 1.0 s and up to 5 s.
+Three changes, measured together, gave 10,263 reads, 15 ms and up to 0.6 s: a collector keeps a hole for a second; reads do not wait for collectors that have timed out while several are down; and a query
+awaits an unavailable range only while uploads arrive every 0.5 s.
+
+## A link that loses packets
+
+| Change | large packets lost | 20% lost |
+|---|---|---|
+| Before: median and maximum latency from 3 s on | 1.0 s, 8.2 s | 0.38 s, 4.7 s |
+| One heartbeat in five has 9 KB | 1 ms, 5.4 s | - |
+| Peers report retransmitted heartbeats | - | 6 ms, 47 ms |
+| Connections are replaced when a peer returns | 1 ms, 8 ms | - |
+
+The 5.4 s came after the fault: the responses of the collector's old connections were in TCP's backoff, and only the sender of a call has a user timeout.
+
+| Rule for 20% loss, 40 trials | avoided within 3 s, of 3 collectors | of 6 | seconds of 3,000 with one avoided at 1% loss on all links |
+|---|--:|--:|--:|
+| A majority of the peers each see two retransmissions | 25 | 35 | 11 |
+| The sum of their scores exceeds a limit (chosen) | 25 | 37 | 8 |
+
+The medians are 2.4 s and 1.8 s, and the maxima 5.8 s and 4.2 s. Five heartbeats a second on two links carry too little evidence for 3 s. Only one collector is ever avoided, and a collector that sees several
+lossy links reports none, so overload cannot make all suspect. Reading the kernel's retransmission counters was not tried: it would be faster under load, but is specific to Linux.
+
+## Back-off
+
+An agent made 10 attempts a second during an outage, and its backlog 2 more. Both delays now double, with jitter, to 1 s and 2 s: under 2.5 attempts a second. A longer limit would make a running agent count as stopped.
