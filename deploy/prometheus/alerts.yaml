@@ -90,6 +90,12 @@ groups:
         annotations:
           summary: Some segments lack a copy, and no collector can take it.
 
+      - alert: KilntraceDataLost
+        expr: max(kilntrace_lost_seconds) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} s of uploaded captures are on no collector; kilntrace status names the hosts and times."
+
       - alert: KilntraceCollectorDown
         expr: up{job="kilntrace"} == 0
         for: 2m

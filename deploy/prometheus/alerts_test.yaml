@@ -65,3 +65,10 @@ tests:
       - {series: kilntrace_stored_bytes, values: 0+0x20}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="KilntraceDiskNearlyFull",alertstate="firing"})', eval_time: 15m, exp_samples: [{value: 1}]}
+
+  - interval: 1m
+    input_series:
+      - {series: kilntrace_lost_seconds, values: 0 0 2 2 0}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="KilntraceDataLost",alertstate="firing"})', eval_time: 2m, exp_samples: [{value: 1}]}
+      - {expr: 'ALERTS{alertname="KilntraceDataLost"}', eval_time: 4m, exp_samples: []}

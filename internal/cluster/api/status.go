@@ -5,6 +5,9 @@ import (
 	"net/http"
 	"net/url"
 	"time"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/trace"
 )
 
 // The routes that report health.
@@ -86,8 +89,19 @@ type HostStatus struct {
 	PendingSegments int64         `json:"pending_segments"`
 	PendingBytes    int64         `json:"pending_bytes"`
 	ClockLead       time.Duration `json:"clock_lead_ns,omitempty"` // see AgentReport
+	Loss            Loss          `json:"loss,omitzero"`           // in all retained time
 	Coverage        []Coverage    `json:"coverage"`                // contiguous, from Status.Start to Status.End
 }
+
+// Loss summarizes the time of one host that was uploaded, and is neither on a collector nor in a spool.
+type Loss struct {
+	Start    trace.Time    `json:"start"` // of the first lost range
+	End      trace.Time    `json:"end"`   // of the last
+	Duration time.Duration `json:"duration_ns"`
+}
+
+// Range returns the hull of the lost ranges.
+func (l Loss) Range() timeline.Range { return timeline.Range{Start: int64(l.Start), End: int64(l.End)} }
 
 // Covered is the Coverage.State of a range whose packets are stored.
 const Covered = "covered"

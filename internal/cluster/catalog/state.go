@@ -38,6 +38,9 @@ type State struct {
 	// DepartureIndex is the index at which a member last left the roster without handing over its segments.
 	DepartureIndex uint64 `json:",omitempty"`
 
+	// Losses is the latest LossList. It stays nil before protocol 4, and no command's effect depends on it.
+	Losses map[string]api.Loss `json:",omitempty"`
+
 	// earlierRemovals takes the place of each Host.Removed until HasCurrentProtocol. No snapshot has it, so it differs between
 	// replicas, and no command reads it.
 	earlierRemovals map[string][]RemovedEpoch
@@ -47,6 +50,11 @@ type State struct {
 type Model struct {
 	api.ModelInfo
 	Compressed []byte `json:"compressed"` // the model file, compressed with zstd
+}
+
+// LossList is the result of a comparison of all indexes with the watermarks.
+type LossList struct {
+	ByHost map[string]api.Loss `json:"by_host"`
 }
 
 // Upgrade records the protocol version of the members, if the roster's version is still RosterVersion.
@@ -94,6 +102,7 @@ type Command struct {
 	Dispute    *DisputeUpdate `json:"dispute,omitempty"`
 	Prefer     *Preference    `json:"prefer,omitempty"`
 	UpdateHold *HoldUpdate    `json:"update_hold,omitempty"`
+	SetLosses  *LossList      `json:"set_losses,omitempty"`
 }
 
 // IsUpgraded reports whether every member has at least peer protocol 2.
@@ -175,6 +184,8 @@ func (s State) applyCommand(index uint64, command Command) *State {
 		s.applyPreference(*command.Prefer)
 	case command.UpdateHold != nil:
 		s.applyHoldUpdate(*command.UpdateHold)
+	case command.SetLosses != nil:
+		s.Losses = command.SetLosses.ByHost
 	case command.AddHold != nil:
 		s.Holds = append(removeMatches(s.Holds, func(hold api.Hold) bool { return hold.ID == command.AddHold.ID }),
 			*command.AddHold)

@@ -221,7 +221,7 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error { return n.serveRequests(ctx) })
 	group.Go(func() error { return n.cluster.Run(ctx) })
 	for _, task := range []func(context.Context){n.ingest.Run, n.derived.Run, n.repair.Run, n.repair.RunScrubber,
-		n.repair.RunDiskChecks, n.retention.Run, n.holds.Run, n.saveReports, n.saveCommits} {
+		n.repair.RunDiskChecks, n.retention.Run, n.holds.Run, n.status.AuditLosses, n.saveReports, n.saveCommits} {
 		group.Go(func() error {
 			task(ctx)
 			return nil

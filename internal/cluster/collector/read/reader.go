@@ -80,7 +80,7 @@ func (r *Reader) readEncodedWindow(ctx context.Context, host string, span timeli
 		state := r.cluster.GetState()
 		var window api.EncodedWindow
 		version, mayHaveHoles := r.getHoleVersion(state)
-		if mayHaveHoles {
+		if mayHaveHoles = mayHaveHoles || state.Losses[host].Range().Overlaps(span); mayHaveHoles {
 			r.holes.accessWindows(version, func(windows map[hostRange]api.EncodedWindow) { window = windows[hostRange{host, span}] })
 		}
 		if len(window.Missing) > 0 {

@@ -30,6 +30,7 @@ type windowBuilder struct {
 	silentCount  int // collectors that have not responded
 	size         int
 	repeated     []timeline.Missing
+	loss         timeline.Range // includes the recorded losses of host
 	window       api.EncodedWindow
 }
 
@@ -38,7 +39,7 @@ func newWindowBuilder(state *catalog.State, host string, span timeline.Range) *w
 	b := &windowBuilder{
 		host: host, owners: owners, progress: make([]replica.Progress, len(owners)),
 		lastPieces:  make([]api.Piece, len(owners)),
-		silentCount: len(state.Roster.Members), repeated: state.ListRepeated(host, span),
+		silentCount: len(state.Roster.Members), repeated: state.ListRepeated(host, span), loss: state.Losses[host].Range(),
 		window: api.EncodedWindow{Missing: state.ListUnreadable(host, span)},
 	}
 	for _, owner := range owners {
@@ -155,6 +156,11 @@ func (b *windowBuilder) listMissing() []timeline.Missing {
 	if len(missing) == 0 {
 		return nil
 	}
+	for i, absent := range missing {
+		if b.silentCount == 0 && absent.Detail == absentDetail && absent.Overlaps(b.loss) {
+			missing[i].Detail = lostDetail
+		}
+	}
 	return timeline.NormalizeMissing(missing)
 }
 
@@ -193,6 +199,7 @@ func addRepeated(missing, repeated []timeline.Missing) []timeline.Missing {
 const (
 	absentDetail     = "no collector that responded holds it: its copies are lost, or its import was interrupted and must be repeated"
 	lastHolderDetail = "a collector did not respond, and may hold the only copy, since another has left or restarted; see kilntrace status"
+	lostDetail       = "it is lost: no collector holds it, and no agent reports it in its spool; if it was imported, repeat the import"
 	overtakenDetail  = "no collector that responded holds it: the agent has yet to resend it, or its copies are lost"
 )
 

@@ -40,6 +40,11 @@ func (r *Reporter) Collect(output chan<- prometheus.Metric) {
 		r.cluster.GetDiskError() != nil)
 	series.addSample("peer_suspicions_total", "Times that another collector's heartbeats were late or failed.",
 		prometheus.CounterValue, float64(r.cluster.CountSuspicions()))
+	var lostDuration time.Duration
+	for _, loss := range state.Losses {
+		lostDuration += loss.Duration
+	}
+	series.addGauge("lost_seconds", "Uploaded time of all hosts that is on no collector and has not expired.", lostDuration.Seconds())
 	ownedCount, modelHosts := 0, r.models.ListHosts(&catalog.State{})
 	for _, name := range r.models.ListHosts(state) {
 		r.collectHost(seriesWriter{output, prometheus.Labels{"host": escapeLabel(name)}}, state, name, modelHosts)

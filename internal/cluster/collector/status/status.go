@@ -161,6 +161,7 @@ func (r *Reporter) getStatus(ctx context.Context, window timeline.Range) api.Sta
 	hosts := r.gatherHostProgress(ctx, state, r.models.ListHosts(state))
 	for _, host := range hosts {
 		summary := host.summarizeHost(now)
+		summary.Loss = state.Losses[host.name]
 		if summary.State == api.AgentSilent && host.hasExpiredEnd(state) {
 			summary.State = api.AgentFinished
 		}

@@ -56,6 +56,12 @@ func WriteStatusIn(output io.Writer, status api.Status, location *time.Location)
 				collector.CatalogError))
 		}
 	}
+	for _, host := range status.Hosts {
+		if lost := host.Loss.Range(); !lost.IsEmpty() {
+			table.addRow(fmt.Sprintf("DATA LOST: %s of host %s between %s and %s", host.Loss.Duration, host.Host,
+				formatTime(time.Unix(0, lost.Start)), formatTime(time.Unix(0, lost.End))))
+		}
+	}
 	if len(status.Hosts) == 0 {
 		table.addRow("no agent has registered")
 		return table.Flush()
