@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
 
@@ -21,9 +22,28 @@ func (m *Model) FindType(name string) (wire.TypeIndex, bool) {
 	return wire.UnknownType, false
 }
 
-// FindRule returns the handler of trigger in class, or nil.
+// ListRules returns the handlers of trigger in the releases of class. They alias m.Rules.
+func (m *Model) ListRules(class, trigger string) []Rule {
+	start, _ := slices.BinarySearchFunc(m.Rules, Rule{Class: class, Trigger: trigger}, CompareRules)
+	end := start
+	for end < len(m.Rules) && m.Rules[end].Class == class && m.Rules[end].Trigger == trigger {
+		end++
+	}
+	return m.Rules[start:end]
+}
+
+// FindRule returns the first of ListRules, or nil.
 func (m *Model) FindRule(class, trigger string) *Rule {
-	index, found := slices.BinarySearchFunc(m.Rules, Rule{Class: class, Trigger: trigger}, CompareRules)
+	if rules := m.ListRules(class, trigger); len(rules) > 0 {
+		return &rules[0]
+	}
+	return nil
+}
+
+// FindComponentRule returns the handler of trigger in the release of component, or nil.
+func (m *Model) FindComponentRule(component deployment.ComponentIndex, trigger string) *Rule {
+	source := &m.Deployment.Components[component]
+	index, found := slices.BinarySearchFunc(m.Rules, Rule{Class: source.Class, Release: source.Release, Trigger: trigger}, CompareRules)
 	if !found {
 		return nil
 	}
@@ -32,11 +52,14 @@ func (m *Model) FindRule(class, trigger string) *Rule {
 
 // CompareRules is the order of Model.Rules.
 func CompareRules(a, b Rule) int {
-	return cmp.Or(cmp.Compare(a.Class, b.Class), cmp.Compare(a.Trigger, b.Trigger))
+	return cmp.Or(cmp.Compare(a.Class, b.Class), cmp.Compare(a.Trigger, b.Trigger), cmp.Compare(a.Release, b.Release))
 }
 
-// Name returns "Class/Trigger".
-func (r *Rule) Name() string { return r.Class + "/" + r.Trigger }
+// GetProgram returns the deployment.Component.GetProgram of the components to which r applies.
+func (r *Rule) GetProgram() string { return deployment.FormatProgram(r.Class, r.Release) }
+
+// Name returns "Class/Trigger" or "Class@Release/Trigger".
+func (r *Rule) Name() string { return r.GetProgram() + "/" + r.Trigger }
 
 // ListConcurrentSteps returns the steps that are in a parallel branch, or that send to all peers.
 func (r *Rule) ListConcurrentSteps() map[*Step]bool {

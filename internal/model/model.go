@@ -15,7 +15,7 @@ type Model struct {
 	Protocol   *protocol.Description  `json:"protocol"`
 	Deployment *deployment.Deployment `json:"deployment"`
 	Types      []wire.Type            `json:"types"` // by wire.TypeIndex; includes "timer:NAME"
-	Rules      []Rule                 `json:"rules"` // sorted by class, then trigger
+	Rules      []Rule                 `json:"rules"` // sorted by class, trigger and release
 	Resources  []Resource             `json:"resources,omitempty"`
 	// LocalTransit is the time from send to receive within a host. RemoteTransit is the same between
 	// hosts, taken as half of a round trip so that skew cancels.

@@ -21,17 +21,17 @@ func (p AbsentPeer) Describe(site *deployment.Deployment) string {
 // ListAbsentPeers returns one entry for each component and class. It ignores fanouts, which may have no
 // receiver, and the calls that mining only guessed.
 func (m *Model) ListAbsentPeers() (absent []AbsentPeer) {
-	calls := map[string][]*Step{} // by the class that sends them
+	calls := map[string][]*Step{} // by the program that sends them
 	for _, rule := range m.Rules {
 		for step := range WalkSteps(rule.Steps) {
-			isListed := slices.ContainsFunc(calls[rule.Class], func(other *Step) bool { return other.To == step.To })
+			isListed := slices.ContainsFunc(calls[rule.GetProgram()], func(other *Step) bool { return other.To == step.To })
 			if step.Operation == Call && !step.FanoutAll && (step.Count > 0 || !rule.Mined) && !isListed {
-				calls[rule.Class] = append(calls[rule.Class], step)
+				calls[rule.GetProgram()] = append(calls[rule.GetProgram()], step)
 			}
 		}
 	}
 	for index, component := range m.Deployment.Components {
-		for _, call := range calls[component.Class] {
+		for _, call := range calls[component.GetProgram()] {
 			hasPeer := slices.ContainsFunc(component.Peers, func(name string) bool {
 				peer, _ := m.Deployment.FindComponent(name)
 				return m.Deployment.Components[peer].Class == call.To

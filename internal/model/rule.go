@@ -1,13 +1,14 @@
 package model
 
-// Rule is the handler of one trigger in one class. Its name is "Class/Trigger".
+// Rule is the handler of one trigger in one class. Its name is "Class/Trigger", or "Class@Release/Trigger".
 type Rule struct {
 	Class         string    `json:"class"`
-	Trigger       string    `json:"trigger"`          // a message type, or "timer:NAME"
-	Mined         bool      `json:"mined,omitempty"`  // the control flow comes from the profile
-	IsProxy       bool      `json:"proxy,omitempty"`  // it is assumed; its counts are those of the rules to which it forwards
-	Count         int       `json:"count"`            // profiled activations
-	Period        Histogram `json:"period,omitempty"` // timers: interval between firings of one component
+	Release       string    `json:"release,omitempty"` // that of the components to which it applies
+	Trigger       string    `json:"trigger"`           // a message type, or "timer:NAME"
+	Mined         bool      `json:"mined,omitempty"`   // the control flow comes from the profile
+	IsProxy       bool      `json:"proxy,omitempty"`   // it is assumed; its counts are those of the rules to which it forwards
+	Count         int       `json:"count"`             // profiled activations
+	Period        Histogram `json:"period,omitempty"`  // timers: interval between firings of one component
 	TriggerFields []Binding `json:"trigger_fields,omitempty"`
 	Steps         []Step    `json:"steps"`
 	// Omitted lists what the handler also sends to other hosts, where no protocol describes it.

@@ -59,7 +59,9 @@ func (e *execution) encodeSpans(t *testing.T, untraced ...string) []byte {
 			}
 			parent = span["spanId"].(string)
 			resources = append(resources, object{
-				"resource":   object{"attributes": encodeAttributes("service.name", component.Name, "host.name", component.Host)},
+				"resource": object{"attributes": encodeAttributes(
+					"service.name", component.Name, "host.name", component.Host, "service.version", component.Release,
+				)},
 				"scopeSpans": []object{{"spans": []object{span}}},
 			})
 		}

@@ -1,7 +1,9 @@
 package adoption
 
 import (
+	"cmp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -123,6 +125,47 @@ func TestSlowMachineOrPeriodIsNoMismatch(t *testing.T) {
 			requirePercent(t, o.listResults(t, isAnyRequest), "mismatches", result.hasTimingMismatch, 0, 0)
 			if faults := o.checkModel(t).Faults; len(faults) > 0 {
 				t.Errorf("the check finds %+v, expected nothing", faults)
+			}
+		})
+	}
+}
+
+const rolloutStructure = `
+handlers:
+  - class: Planner
+    trigger: SetRoute
+    steps:
+      - &reserve {call: {to: Locks, message: Reserve, cases: &refusal [{when: Conflict, steps: [{reply: Conflict}, {return: true}]}]}}
+      - &check {call: {to: Store, message: Check}}
+      - reply: Ok
+  - class: Planner
+    release: 1.10
+    trigger: SetRoute
+    steps: [{call: {to: Auditor, message: Audit, cases: *refusal}}, *reserve, *check, {reply: Ok}]
+`
+
+func TestModelHoldsBothReleasesOfARollout(t *testing.T) {
+	t.Parallel()
+	components := strings.NewReplacer("Planner a", "Planner@1.10 a", "Planner b", "Planner@1.9 b").Replace(rolloutComponents)
+	for name, s := range map[string]scenario{
+		"spans":                {},
+		"structure":            {structure: rolloutStructure},
+		"old release unstated": {edits: strings.NewReplacer(`"1.9"`, `""`)},
+		"behind a proxy":       {components: "nginx Proxy c 8080 planner-new planner-old", entries: "nginx", untraced: []string{"Proxy"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s.components, s.entries = s.components+components, cmp.Or(s.entries, "planner-new, planner-old")
+			s.profiled = newRolloutHandlers(func(a *activation) bool { return a.component.Release == "1.10" }, true)
+			s.profiled["Proxy"] = forwardCall
+			o := s.explainRequests(t)
+			succeeded := o.listResults(t, func(a *activation) bool { return !hasFailed(a) })
+			requirePercent(t, succeeded, "right calls", result.hasRightCalls, 100, 100)
+			requirePercent(t, succeeded, "confident traces", result.isConfident, 90, 100)
+			requirePercent(t, o.listResults(t, hasFailed), "right causes", result.hasRightCause, 90, 100)
+			requirePercent(t, o.listResults(t, hasFailed), "confident wrong causes", result.hasConfidentWrongCause, 0, 0)
+			if report := o.checkModel(t); report.FindingCount > 0 || o.answer.Status != trace.Complete {
+				t.Errorf("the answer is %s, and the check finds %+v", o.answer.Status, report)
 			}
 		})
 	}

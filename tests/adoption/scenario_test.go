@@ -51,7 +51,7 @@ const trafficLength = 3 * time.Second
 
 // scenario is an application with its descriptions.
 type scenario struct {
-	// components has a line "NAME CLASS HOST PORT PEER..." for each component but the client, which calls entries.
+	// components has a line "NAME CLASS[@RELEASE] HOST PORT PEER..." for each component but the client, which calls entries.
 	components, entries string
 	// profiled holds the handlers of the test environment, and production those that differ from them.
 	profiled, production map[string]handler
@@ -76,8 +76,9 @@ func (s scenario) formatDeployment() string {
 	text := hostsText + "  - {id: 1, name: client, class: Client, host: office, peers: [" + s.entries + "]}\n"
 	for index, line := range strings.Split(strings.TrimSpace(s.components), "\n") {
 		words := strings.Fields(line)
-		text += fmt.Sprintf("  - {id: %d, name: %s, class: %s, host: %s, ports: [%s], peers: [%s]}\n",
-			index+2, words[0], words[1], words[2], words[3], strings.Join(words[4:], ", "))
+		class, release, _ := strings.Cut(words[1], "@")
+		text += fmt.Sprintf("  - {id: %d, name: %s, class: %s, release: %q, host: %s, ports: [%s], peers: [%s]}\n",
+			index+2, words[0], class, release, words[2], words[3], strings.Join(words[4:], ", "))
 	}
 	return text
 }

@@ -56,7 +56,7 @@ func (f *Finder) listActivations(run *infer.Run) (activations []activation) {
 		case step.Type == wire.UnknownType:
 			activations = append(activations, activation{component: step.To})
 		default:
-			activations = append(activations, activation{step.To, f.model.FindRule(f.site.Components[step.To].Class, f.model.Types[step.Type].Name)})
+			activations = append(activations, activation{step.To, f.model.FindComponentRule(step.To, f.model.Types[step.Type].Name)})
 		}
 	}
 	return activations

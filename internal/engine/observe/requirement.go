@@ -33,17 +33,15 @@ type requiredMessage struct {
 // requirementFinder derives requirements from a model.
 type requirementFinder struct {
 	*model.Model
-	rules      map[[2]string]*model.Rule // by class and trigger
-	stepCounts map[[2]string]int         // by class and message
+	stepCounts map[[2]string]int // by program and message
 }
 
 // findRequirements returns, by component, the requirements of its triggers that have any.
 func findRequirements(m *model.Model) [][]requirement {
-	finder := requirementFinder{m, map[[2]string]*model.Rule{}, map[[2]string]int{}}
+	finder := requirementFinder{m, map[[2]string]int{}}
 	for i := range m.Rules {
-		finder.rules[[2]string{m.Rules[i].Class, m.Rules[i].Trigger}] = &m.Rules[i]
 		for step := range model.WalkSteps(m.Rules[i].Steps) {
-			finder.stepCounts[[2]string{m.Rules[i].Class, step.Message}]++
+			finder.stepCounts[[2]string{m.Rules[i].GetProgram(), step.Message}]++
 		}
 	}
 	requirements := make([][]requirement, len(m.Deployment.Components))
@@ -53,7 +51,7 @@ func findRequirements(m *model.Model) [][]requirement {
 		period := rule.Period.Percentile(99)
 		isFrequent := period > 0 && minActivationCount*period <= timerSilenceTiles*timeline.TileLength
 		for _, component := range m.Deployment.ListClassComponents(rule.Class) {
-			if messages := finder.listMessages(component, rule, 0); len(messages) > 0 {
+			if messages := finder.listMessages(component, rule, 0); len(messages) > 0 && m.Deployment.Components[component].Release == rule.Release {
 				requirements[component] = append(requirements[component], requirement{
 					Component: component, Trigger: trigger, IsFrequent: isFrequent, Messages: messages,
 					Effects: finder.listEffects(component, rule), FirstCalls: finder.selectFirstCalls(component, rule, messages),
@@ -73,7 +71,7 @@ func (f requirementFinder) listMessages(component deployment.ComponentIndex, rul
 		local, remote := splitReceivers(f.Deployment, component, step.To)
 		switch {
 		case len(local) == 1 && len(remote) == 0 && step.Operation == model.Call:
-			messages = append(messages, f.listMessages(local[0], f.rules[[2]string{step.To, step.Message}], depth+1)...)
+			messages = append(messages, f.listMessages(local[0], f.FindComponentRule(local[0], step.Message), depth+1)...)
 		case step.FanoutAll && f.Deployment.Components[component].Peers != nil:
 			for _, receiver := range remote {
 				messages = append(messages, requiredMessage{component, messageType, receiver})
@@ -106,7 +104,7 @@ func (f requirementFinder) listEffects(component deployment.ComponentIndex, rule
 	}
 	for _, step := range listFirstCalls(rule.Steps) {
 		isPrompt := step.Count > 0 && step.Sharing == nil && step.Delay.Percentile(99) < minActivationSpread/4
-		if isPrompt && f.countSendingSteps(rule.Class, step.Message) == 1 {
+		if isPrompt && f.countSendingSteps(rule.GetProgram(), step.Message) == 1 {
 			messageType, _ := f.FindType(step.Message)
 			effects = append(effects, messageType)
 		}
@@ -137,14 +135,14 @@ func (f requirementFinder) hasLocalSender(receiver deployment.ComponentIndex, me
 	return slices.ContainsFunc(site.ListComponentHosts(receiver), func(host deployment.HostIndex) bool {
 		return slices.ContainsFunc(slices.Concat(site.ListHostComponents(host), site.ListStandbyComponents(host)),
 			func(sender deployment.ComponentIndex) bool {
-				return f.countSendingSteps(site.Components[sender].Class, message) > 0
+				return f.countSendingSteps(site.Components[sender].GetProgram(), message) > 0
 			})
 	})
 }
 
-// countSendingSteps returns the number of steps in the rules of class that send message.
-func (f requirementFinder) countSendingSteps(class, message string) int {
-	return f.stepCounts[[2]string{class, message}]
+// countSendingSteps returns the number of steps in the rules of program that send message.
+func (f requirementFinder) countSendingSteps(program, message string) int {
+	return f.stepCounts[[2]string{program, message}]
 }
 
 // splitReceivers returns the peers of sender that have class, by whether they may run on its primary host.

@@ -79,7 +79,8 @@ func (s *Site) addRule(source *model.Model, rule *model.Rule) {
 			s.joinShares[step.Name] = float64(step.Sharing.Count) / float64(max(step.Count, 1))
 		}
 	}
-	s.continuations[classMessage{rule.Class, rule.Trigger}] = continues
+	handled := classMessage{rule.Class, rule.Trigger}
+	s.continuations[handled] = s.continuations[handled] || continues // in any release
 	for step := range model.WalkSteps(rule.Steps) {
 		if key := (classMessage{rule.Class, step.Message}); step.IsMessage() {
 			s.propagators[key] = s.propagators[key] || takesFailure

@@ -43,10 +43,23 @@ type Component struct {
 	ID    uint64 `json:"id" input:"required"`
 	Name  string `json:"name"`
 	Class string `json:"class"`
+	// Release selects the rules of the class, if the model has those of several.
+	Release string `json:"release,omitempty"`
 	// Host is the primary host. The packets overrule it, and may show the component on any other.
 	Host string `json:"host"`
 	// StandbyHosts lists the other hosts on which the component is expected after a failover.
 	StandbyHosts []string `json:"standby_hosts,omitempty"`
 	Peers        []string `json:"peers,omitzero"` // nil: any instance; empty: none
 	Ports        []uint16 `json:"ports,omitempty"`
+}
+
+// GetProgram returns the result of FormatProgram for c. Components with one program have the same rules.
+func (c *Component) GetProgram() string { return FormatProgram(c.Class, c.Release) }
+
+// FormatProgram returns "Class@Release", or class if release is empty.
+func FormatProgram(class, release string) string {
+	if release == "" {
+		return class
+	}
+	return class + "@" + release
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+	"strings"
 
 	"kilntrace/internal/base/input"
 )
@@ -85,6 +86,7 @@ func (d *Deployment) validateComponent(v *input.Validator, index ComponentIndex,
 	v.Require(firstWithID == index, path, "id %d of component %q also belongs to component %q", component.ID, name,
 		d.Components[firstWithID].Name)
 	v.Require(component.Class != "", path, "component %q has no class", name)
+	v.Require(!strings.Contains(component.Release, "/"), path+".release", "release %q of component %q contains a slash", component.Release, name)
 	v.Require(d.GetComponentHost(index) != UnknownHost, path, "component %q has unknown host %q", name, component.Host)
 	hosts := d.ListComponentHosts(index)
 	for i, standby := range component.StandbyHosts {

@@ -13,7 +13,7 @@ import (
 
 // countRule fills the counts and histograms of a rule whose control flow is final.
 func (b *builder) countRule(rule *model.Rule) []align.Path {
-	triggers := b.activations[getHandler(rule)]
+	triggers := b.activations[getRuleKey(rule)]
 	paths := b.environment.Align(rule, triggers).Paths
 	rule.Count = len(paths)
 	branches := indexBranches(rule.Steps)

@@ -22,7 +22,7 @@ func forEachRule(rules []model.Rule, visit func(index int, rule *model.Rule)) {
 	group.Wait()
 }
 
-// addRule inserts rule in order, unless the model has one for its class and trigger.
+// addRule inserts rule in order, unless the model has one for its class, trigger and release.
 func (b *builder) addRule(rule model.Rule) (isAdded bool) {
 	index, found := slices.BinarySearchFunc(b.model.Rules, rule, model.CompareRules)
 	if !found {
@@ -31,15 +31,20 @@ func (b *builder) addRule(rule model.Rule) (isAdded bool) {
 	return !found
 }
 
+// addGuessedRule adds an empty rule for key, unless a release has one.
+func (b *builder) addGuessedRule(key handler) (isAdded bool) {
+	return b.model.FindRule(key.class, key.trigger) == nil && b.addRule(model.Rule{Class: key.class, Trigger: key.trigger, Mined: true})
+}
+
 // collectActivations groups the profile by handler, without the messages that a call graph forbids or that cannot be observed.
 func (b *builder) collectActivations() {
-	b.activations = map[handler][]*profile.Message{}
+	b.activations = map[ruleKey][]*profile.Message{}
 	var forbidden []*profile.Message
 	for _, trigger := range b.Profile.Messages {
 		if !trigger.Received || trigger.IsUntraced || trigger.Kind == wire.KindReply {
 			continue
 		}
-		key := handler{trigger.To.Class, trigger.Type}
+		key := b.findRuleKey(trigger)
 		isExcluded := func(message *profile.Message) bool {
 			if message.Kind == wire.KindReply {
 				return false
@@ -48,7 +53,7 @@ func (b *builder) collectActivations() {
 				forbidden = append(forbidden, message)
 				return true
 			}
-			return b.omitIfUnobservable(key, message.Type, message.To.Class)
+			return b.omitIfUnobservable(key.handler, message.Type, message.To.Class)
 		}
 		if children := slices.DeleteFunc(slices.Clone(trigger.Children), isExcluded); len(children) < len(trigger.Children) {
 			trigger = new(*trigger)
@@ -65,12 +70,12 @@ func (b *builder) collectActivations() {
 
 // listRules adds a rule for each static or profiled handler.
 func (b *builder) listRules() {
-	for _, rule := range b.Structure.Rules {
+	for _, rule := range b.listStaticRules() {
 		rule.Steps = b.removeUnobservableSteps(getHandler(&rule), model.CloneSteps(rule.Steps))
 		b.addRule(rule)
 	}
 	for key := range b.activations {
-		b.addRule(model.Rule{Class: key.class, Trigger: key.trigger, Mined: true})
+		b.addRule(model.Rule{Class: key.class, Release: key.release, Trigger: key.trigger, Mined: true})
 	}
 }
 
@@ -84,7 +89,7 @@ func (b *builder) fitRules() {
 // fitRule tries three repairs in order for activations that do not parse: single edits, mining anew if
 // a static handler misses most activations, and an alternative branch mined from the rest.
 func (b *builder) fitRule(rule *model.Rule) (warnings []string) {
-	triggers := b.activations[getHandler(rule)]
+	triggers := b.activations[getRuleKey(rule)]
 	if !rule.Mined {
 		warnings = b.extendTimeouts(rule, triggers)
 	}

@@ -60,7 +60,7 @@ func LoadInputs(files Files) (inputs Inputs, err error) {
 			return inputs, err
 		}
 	}
-	if err := checkClassNames(inputs); err != nil {
+	if err := cmp.Or(checkClassNames(inputs), checkReleases(inputs)); err != nil {
 		return inputs, fmt.Errorf("%s: %w", files.Deployment, err)
 	}
 	return inputs, nil
@@ -97,7 +97,7 @@ func BuildFromFiles(files Files, parameters model.Parameters) (result *model.Mod
 	return Build(inputs, parameters)
 }
 
-// handler identifies a rule.
+// handler identifies the rules of one trigger in the releases of a class.
 type handler struct{ class, trigger string }
 
 func getHandler(rule *model.Rule) handler { return handler{rule.Class, rule.Trigger} }
@@ -107,7 +107,8 @@ type builder struct {
 	model       *model.Model
 	types       map[string]*wire.Type
 	environment *align.Environment
-	activations map[handler][]*profile.Message
+	releases    map[string][]string // see listReleases
+	activations map[ruleKey][]*profile.Message
 	warnings    []string
 	// unobservable caches isUnobservable, and omitted holds model.Rule.Omitted.
 	unobservable map[unobservableFlow]bool
@@ -124,7 +125,7 @@ func Build(inputs Inputs, parameters model.Parameters) (result *model.Model, war
 	b := builder{
 		Inputs: inputs, model: result, types: map[string]*wire.Type{},
 		environment: align.NewEnvironment(inputs.Profile.Messages), warnings: slices.Clone(inputs.Profile.Warnings),
-		unobservable: map[unobservableFlow]bool{}, omitted: map[handler][]model.OmittedStep{},
+		releases: listReleases(inputs.Deployment), unobservable: map[unobservableFlow]bool{}, omitted: map[handler][]model.OmittedStep{},
 	}
 	for index := range result.Types {
 		b.types[result.Types[index].Name] = &result.Types[index]
@@ -149,10 +150,14 @@ func Build(inputs Inputs, parameters model.Parameters) (result *model.Model, war
 	}
 	for index := range result.Rules {
 		b.widenUndecidedFanouts(&result.Rules[index])
+	}
+	b.completeReleases()
+	for index := range result.Rules {
 		nameSteps(&result.Rules[index])
 	}
 	b.recordOmittedSteps()
 	b.warnAboutDeployment()
+	b.warnAboutReleases()
 	b.warnAboutResources()
 	if err := result.Validate(); err != nil {
 		return nil, nil, input.Errorf("invalid model: %w", err)

@@ -82,7 +82,7 @@ func (b *builder) widenUndecidedFanouts(rule *model.Rule) {
 		return
 	}
 	peerCounts := b.countProductionPeers(rule.Class)
-	for _, trigger := range b.activations[getHandler(rule)] {
+	for _, trigger := range b.activations[getRuleKey(rule)] {
 		maps.DeleteFunc(peerCounts, func(class string, count int) bool {
 			return count < 2 || b.environment.CountPeers(trigger.To, class) > 1
 		})

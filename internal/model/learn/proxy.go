@@ -46,7 +46,7 @@ func (b *builder) addProxyRules() (added []handler) {
 			for _, trigger := range slices.Sorted(maps.Keys(upstreams)) {
 				if key := (handler{class, trigger}); !slices.Contains(added, key) {
 					b.model.Rules = slices.DeleteFunc(b.model.Rules, func(rule model.Rule) bool { return getHandler(&rule) == key })
-					delete(b.activations, key)
+					delete(b.activations, ruleKey{handler: key})
 					b.addRule(b.makeProxyRule(key, upstreams[trigger]))
 					added = append(added, key)
 				}
@@ -72,6 +72,9 @@ func (b *builder) listUpstreams(class string, silent map[string]bool) map[string
 		}
 		isListed, isUnrestricted := b.findPeerClass(class, rule.Class)
 		isListening, isEntry := b.findListeningProtocol(class, rule.Trigger) != nil, b.isEntry(&rule)
+		if slices.Contains(upstreams[rule.Trigger], key) || slices.Contains(entries, key) { // by another release
+			continue
+		}
 		if isListed && (isListening || b.hasCaller(class, rule.Trigger, silent)) || isUnrestricted && isListening && isEntry {
 			upstreams[rule.Trigger] = append(upstreams[rule.Trigger], key)
 		}
@@ -137,7 +140,7 @@ func (b *builder) sendsType(class, messageType string) bool {
 		if rule.Class == class && containsStep(rule.Steps, func(step *model.Step) bool { return step.Message == messageType }) {
 			return true
 		}
-		for _, trigger := range b.activations[getHandler(&rule)] {
+		for _, trigger := range b.activations[getRuleKey(&rule)] {
 			if rule.Trigger == messageType && trigger.From.Class == class {
 				return true
 			}
@@ -148,7 +151,7 @@ func (b *builder) sendsType(class, messageType string) bool {
 
 // isEntry reports whether the profile has an activation of rule that starts a trace.
 func (b *builder) isEntry(rule *model.Rule) bool {
-	for _, trigger := range b.activations[getHandler(rule)] {
+	for _, trigger := range b.activations[getRuleKey(rule)] {
 		if trigger.Parent == nil {
 			return true
 		}
@@ -183,9 +186,11 @@ func (b *builder) makeProxyRule(key handler, upstreams []handler) model.Rule {
 // countReplies returns the profiled count of each reply type that a handler can send.
 func (b *builder) countReplies(key handler) map[string]int {
 	counts := map[string]int{}
-	for step := range model.WalkSteps(b.model.FindRule(key.class, key.trigger).Steps) {
-		if step.Operation == model.Reply {
-			counts[step.Message] += step.Count
+	for _, rule := range b.model.ListRules(key.class, key.trigger) {
+		for step := range model.WalkSteps(rule.Steps) {
+			if step.Operation == model.Reply {
+				counts[step.Message] += step.Count
+			}
 		}
 	}
 	return counts
@@ -216,7 +221,9 @@ func (b *builder) countProxyRule(rule *model.Rule) {
 		if forward.To == "" {
 			continue
 		}
-		forward.Count = b.model.FindRule(forward.To, forward.Message).Count
+		for _, upstream := range b.model.ListRules(forward.To, forward.Message) {
+			forward.Count += upstream.Count
+		}
 		for reply, count := range b.countReplies(handler{forward.To, forward.Message}) {
 			forward.FindOutcome(reply).Count, forward.FindCase(reply).Steps[0].Count = count, count
 		}

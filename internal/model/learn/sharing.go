@@ -13,10 +13,10 @@ func (b *builder) addSharedCalls() {
 	index := share.NewIndex(b.Profile.Messages)
 	activations := make([][]*profile.Message, len(b.model.Rules))
 	forEachRule(b.model.Rules, func(position int, rule *model.Rule) {
-		activations[position] = index.AddJoins(b.environment, rule, b.activations[getHandler(rule)])
+		activations[position] = index.AddJoins(b.environment, rule, b.activations[getRuleKey(rule)])
 	})
 	for position := range b.model.Rules {
-		b.activations[getHandler(&b.model.Rules[position])] = activations[position]
+		b.activations[getRuleKey(&b.model.Rules[position])] = activations[position]
 	}
 }
 

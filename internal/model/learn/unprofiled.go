@@ -1,6 +1,7 @@
 package learn
 
 import (
+	"maps"
 	"slices"
 
 	"kilntrace/internal/model"
@@ -25,7 +26,7 @@ func (b *builder) addUnprofiledPaths() (proxies []handler) {
 		}
 		if rule.Mined && b.types[rule.Trigger].Kind == wire.KindCall {
 			key := handler{rule.Class, rule.Trigger}
-			if len(b.activations[key]) == 0 {
+			if len(b.activations[getRuleKey(rule)]) == 0 {
 				rule.Steps = append(rule.Steps, makeReplyChoice(replies.listPlausible(key, false))...)
 			}
 			b.addFailureExits(rule, replies.listPlausible(key, true), reports[rule.Class])
@@ -55,16 +56,17 @@ func (b *builder) addGraphEdges() {
 		if edge.From.Trigger == "" || edge.To.Trigger == "" || b.types[edge.To.Trigger].Kind == wire.KindTimer {
 			continue
 		}
-		b.addRule(model.Rule{Class: edge.From.Class, Trigger: edge.From.Trigger, Mined: true})
-		rule := b.model.FindRule(edge.From.Class, edge.From.Trigger)
-		if containsStep(rule.Steps, func(step *model.Step) bool { return step.To == edge.To.Class && step.Message == edge.To.Trigger }) {
-			continue
-		}
+		b.addGuessedRule(handler{edge.From.Class, edge.From.Trigger})
 		step := model.Step{Operation: model.Send, To: edge.To.Class, Message: edge.To.Trigger}
 		if b.types[step.Message].Kind == wire.KindCall {
 			step.Operation = model.Call
 		}
-		rule.Steps = slices.Insert(rule.Steps, findFinalReply(rule.Steps), mine.MakeOptional(step))
+		rules := b.model.ListRules(edge.From.Class, edge.From.Trigger)
+		for index := range rules {
+			if rule := &rules[index]; !containsStep(rule.Steps, func(other *model.Step) bool { return other.To == step.To && other.Message == step.Message }) {
+				rule.Steps = slices.Insert(rule.Steps, findFinalReply(rule.Steps), mine.MakeOptional(step))
+			}
+		}
 	}
 }
 
@@ -72,8 +74,8 @@ func (b *builder) addGraphEdges() {
 func (b *builder) addAbsentHandlers() (added []handler) {
 	for _, sender := range slices.Clone(b.model.Rules) {
 		for step := range model.WalkSteps(sender.Steps) {
-			if rule := (model.Rule{Class: step.To, Trigger: step.Message, Mined: true}); step.To != "" && b.addRule(rule) {
-				added = append(added, getHandler(&rule))
+			if key := (handler{step.To, step.Message}); step.To != "" && b.addGuessedRule(key) {
+				added = append(added, key)
 			}
 		}
 	}
@@ -139,7 +141,7 @@ func (b *builder) addFailureExits(rule *model.Rule, failures []string, reports [
 // listFailedCalls returns the handlers whose failure reply some activation of rule received.
 func (b *builder) listFailedCalls(rule *model.Rule) map[handler]bool {
 	failed := map[handler]bool{}
-	for _, trigger := range b.activations[getHandler(rule)] {
+	for _, trigger := range b.activations[getRuleKey(rule)] {
 		for _, call := range trigger.Children {
 			if call.Reply != nil && call.Reply.Failure {
 				failed[handler{call.To.Class, call.Type}] = true
@@ -170,12 +172,8 @@ func canStartWith(step model.Step, message string) bool {
 }
 
 func (b *builder) listOutcomes(call *model.Step, replies *replyIndex) {
-	names := slices.Clone(replies.byHandler[handler{call.To, call.Message}])
-	for step := range model.WalkSteps(b.model.FindRule(call.To, call.Message).Steps) {
-		if step.Operation == model.Reply {
-			names = append(names, step.Message)
-		}
-	}
+	callee := handler{call.To, call.Message}
+	names := slices.AppendSeq(slices.Clone(replies.byHandler[callee]), maps.Keys(b.countReplies(callee)))
 	slices.Sort(names)
 	if call.Timeout > 0 || len(names) == 0 {
 		names = append(names, model.TimeoutOutcome)

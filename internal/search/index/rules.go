@@ -31,21 +31,21 @@ type Rules struct {
 // NewRules derives the rules of m.
 func NewRules(m *model.Model) *Rules {
 	rules := &Rules{Model: m, timeouts: verdict.NewTimeouts(m)}
-	byClass := map[string][]expectation{}
+	byProgram := map[string][]expectation{}
 	for index := range m.Rules {
 		rule := &m.Rules[index]
-		if byClass[rule.Class] == nil {
-			byClass[rule.Class] = make([]expectation, len(m.Types))
+		if byProgram[rule.GetProgram()] == nil {
+			byProgram[rule.GetProgram()] = make([]expectation, len(m.Types))
 		}
 		for step := range model.WalkSteps(rule.Steps) {
 			if typeIndex, found := m.FindType(step.Message); found {
-				byClass[rule.Class][typeIndex].addStep(rule, step)
-				rules.LongestPeriod = max(rules.LongestPeriod, byClass[rule.Class][typeIndex].period)
+				byProgram[rule.GetProgram()][typeIndex].addStep(rule, step)
+				rules.LongestPeriod = max(rules.LongestPeriod, byProgram[rule.GetProgram()][typeIndex].period)
 			}
 		}
 	}
 	for _, component := range m.Deployment.Components {
-		rules.expectations = append(rules.expectations, byClass[component.Class])
+		rules.expectations = append(rules.expectations, byProgram[component.GetProgram()])
 	}
 	return rules
 }

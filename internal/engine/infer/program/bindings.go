@@ -56,8 +56,8 @@ func (l *Library) addValueDistribution(distribution ValueDistribution) int32 {
 func (l *Library) linkDependents() {
 	var dependents [SlotCount]*Binding
 	var failures []*Binding
-	for _, rule := range l.Model.Rules {
-		for _, message := range l.findHandler(rule.Class, l.findType(rule.Trigger)).Messages {
+	for _, handler := range l.ruleHandlers {
+		for _, message := range handler.Messages {
 			for index := range message.Bindings {
 				binding := &message.Bindings[index]
 				if message.Failure && binding.Slot >= LocalSlots {

@@ -27,7 +27,8 @@ type Library struct {
 	HasSharing bool
 
 	types           map[string]wire.TypeIndex
-	handlers        map[string][]*Handler // by class
+	handlers        map[string][]*Handler // by model.Rule.GetProgram
+	ruleHandlers    []*Handler            // parallel to Model.Rules
 	sentTypes       [][]bool              // by component and type; nil for a class without rules
 	codes           map[string]*codeUsage // by field name
 	pooledDelay     *delay.Distribution   // for steps that the profile rarely exercised
@@ -66,7 +67,8 @@ func Compile(source *model.Model, disabledEvidence ...string) (*Library, error) 
 	library.poolCodes()
 	for index := range source.Rules {
 		rule := &source.Rules[index]
-		library.handlers[rule.Class] = append(library.handlers[rule.Class], library.compileRule(rule))
+		library.ruleHandlers = append(library.ruleHandlers, library.compileRule(rule))
+		library.handlers[rule.GetProgram()] = append(library.handlers[rule.GetProgram()], library.ruleHandlers[index])
 	}
 	library.indexSentTypes()
 	library.linkDependents()
@@ -93,7 +95,7 @@ func (l *Library) findType(name string) wire.TypeIndex {
 func (l *Library) compileRule(rule *model.Rule) *Handler {
 	trigger := l.findType(rule.Trigger)
 	handler := &Handler{
-		Name:     rule.Class + "/" + rule.Trigger,
+		Name:     rule.Name(),
 		Trigger:  trigger,
 		Kind:     l.Model.Types[trigger].Kind,
 		Count:    rule.Count,

@@ -65,7 +65,7 @@ func (l *Library) linkHost(hostIndex deployment.HostIndex, variant Variant) *Hos
 		host.Components = variant.Local
 	}
 	for position, component := range host.Components {
-		for _, handler := range l.handlers[site.Components[component].Class] {
+		for _, handler := range l.handlers[site.Components[component].GetProgram()] {
 			program := &Program{Handler: variant.applyTimeouts(handler, component), Component: component, Index: len(host.Programs), ComponentPosition: position}
 			program.StallScore = variant.findStallScore(component)
 			traits := host.GetTraits(handler.Trigger)

@@ -143,8 +143,8 @@ func compileSharing(step *model.Step) *Sharing {
 // boundAssumedTimeouts sets Instruction.CalleeDuration.
 func (l *Library) boundAssumedTimeouts() {
 	durations := map[*Handler]delay.Ticks{}
-	for _, rule := range l.Model.Rules {
-		l.estimateDuration(l.findHandler(rule.Class, l.findType(rule.Trigger)), durations)
+	for _, handler := range l.ruleHandlers {
+		l.estimateDuration(handler, durations)
 	}
 }
 
@@ -163,8 +163,13 @@ func (l *Library) ListCalleeDurations() map[wire.TypeIndex]int64 {
 	return durations
 }
 
+// findHandler returns the handler of trigger in the first release of class that has one, or nil.
 func (l *Library) findHandler(class string, trigger wire.TypeIndex) *Handler {
-	for _, handler := range l.handlers[class] {
+	rule := l.Model.FindRule(class, l.Model.Types[trigger].Name)
+	if rule == nil {
+		return nil
+	}
+	for _, handler := range l.handlers[rule.GetProgram()] {
 		if handler.Trigger == trigger {
 			return handler
 		}

@@ -7,19 +7,19 @@ import (
 
 // indexSentTypes fills l.sentTypes from the compiled rules.
 func (l *Library) indexSentTypes() {
-	byClass := map[string][]bool{}
-	for class, handlers := range l.handlers {
-		byClass[class] = make([]bool, len(l.Model.Types))
+	byProgram := map[string][]bool{}
+	for program, handlers := range l.handlers {
+		byProgram[program] = make([]bool, len(l.Model.Types))
 		for _, handler := range handlers {
 			for _, message := range handler.Messages {
 				if message.Type >= 0 {
-					byClass[class][message.Type] = true
+					byProgram[program][message.Type] = true
 				}
 			}
 		}
 	}
 	for _, component := range l.Model.Deployment.Components {
-		l.sentTypes = append(l.sentTypes, byClass[component.Class])
+		l.sentTypes = append(l.sentTypes, byProgram[component.GetProgram()])
 	}
 }
 

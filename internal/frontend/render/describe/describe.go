@@ -91,6 +91,7 @@ func selectRules(m *model.Model, patterns []string) (rules []*model.Rule, err er
 		for _, pattern := range patterns {
 			// The name of a step, as answers print it, selects its rule.
 			if strings.EqualFold(pattern, rule.Class) || strings.EqualFold(pattern, rule.Trigger) ||
+				strings.EqualFold(pattern, rule.GetProgram()) || strings.EqualFold(pattern, rule.Class+"/"+rule.Trigger) ||
 				strings.HasPrefix(strings.ToLower(pattern)+"/", strings.ToLower(rule.Name())+"/") {
 				isSelected, isUsed[pattern] = true, true
 			}

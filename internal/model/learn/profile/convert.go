@@ -222,6 +222,9 @@ func (c *spanConverter) addMessage(message *Message, sides exchange, parent *Mes
 	message.id = fmt.Sprintf("%s/%s/%d/%s/%s/%d", receiver.id.trace, receiver.id.span, receiver.kind, sender.id.trace,
 		sender.id.span, message.Kind)
 	message.Location = Location{Path: receiver.path}
+	if sides.receiver != nil && message.Kind != wire.KindReply {
+		message.Release = sides.receiver.findRelease()
+	}
 	if parent != nil {
 		message.parentID = parent.id
 	}

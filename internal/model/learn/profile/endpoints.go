@@ -17,6 +17,8 @@ const (
 	serviceNameKey = "service.name"
 	classKey       = "kilntrace.class"
 	componentKey   = "kilntrace.component"
+	releaseKey     = "kilntrace.release"
+	versionKey     = "service.version"
 	hostKey        = "kilntrace.host"
 )
 
@@ -63,6 +65,11 @@ func (r *endpointResolver) isExternal(endpoint *Endpoint) bool {
 
 func findHost(process map[string]string) string {
 	return cmp.Or(process[hostKey], process["host.name"], process["hostname"], process["ip"], process["service.instance.id"])
+}
+
+// findRelease returns the release of the component of s, or "".
+func (s *span) findRelease() string {
+	return cmp.Or(s.attributes[releaseKey], s.process[releaseKey], s.process[versionKey], s.attributes[versionKey])
 }
 
 func findInstance(process map[string]string) string {

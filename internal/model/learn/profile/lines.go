@@ -35,6 +35,7 @@ type record struct {
 	To        string                     `json:"to"`
 	ToClass   string                     `json:"to_class"`
 	ToHost    string                     `json:"to_host"`
+	ToRelease json.RawMessage            `json:"to_release"`
 	Send      json.RawMessage            `json:"send_ns"`
 	Receive   json.RawMessage            `json:"receive_ns"`
 	Fields    map[string]json.RawMessage `json:"fields"`
@@ -170,7 +171,7 @@ func parseLine(line []byte) (message *Message, fields map[string]string, err err
 func (r *record) convertToMessage() (message *Message, err error) {
 	message = &Message{
 		id: formatScalar(r.ID), parentID: formatScalar(r.Parent),
-		Kind: kindsByName[strings.ToLower(r.Kind)], Type: r.Type, Failure: r.Failure,
+		Kind: kindsByName[strings.ToLower(r.Kind)], Type: r.Type, Failure: r.Failure, Release: formatScalar(r.ToRelease),
 		From: &Endpoint{r.From, r.FromClass, r.FromHost}, To: &Endpoint{r.To, r.ToClass, r.ToHost},
 	}
 	if message.Kind == wire.UnknownKind {

@@ -43,6 +43,7 @@ type Message struct {
 	Reply       *Message   // the first reply among Children
 	Trace       int        // index of the message's trace
 	Location    Location
+	Release     string // of the receiver; may be empty
 	Kind        wire.Kind
 	Received    bool
 	Failure     bool

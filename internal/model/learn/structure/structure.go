@@ -32,6 +32,7 @@ type Names struct {
 type document struct {
 	Handlers []struct {
 		Class   string `json:"class"`
+		Release string `json:"release"`
 		Trigger string `json:"trigger"`
 		Steps   []step `json:"steps"`
 	} `json:"handlers"`
@@ -90,7 +91,7 @@ func Load(path string, names Names) (*Structure, error) {
 	result, defined := &Structure{}, map[string]bool{}
 	for index, handler := range source.Handlers {
 		node := fmt.Sprintf("$.handlers[%d]", index)
-		rule := model.Rule{Class: handler.Class, Trigger: handler.Trigger}
+		rule := model.Rule{Class: handler.Class, Release: handler.Release, Trigger: handler.Trigger}
 		c.Require(rule.Trigger != "", node, "handler needs the key trigger")
 		c.requireClass(node+".class", rule.Class)
 		c.Require(!defined[rule.Name()], node+".trigger", "handler %q is defined twice", rule.Name())
