@@ -1,6 +1,7 @@
 package infer
 
 import (
+	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/logspace"
 	"kilntrace/internal/engine/infer/program"
 )
@@ -33,7 +34,8 @@ func (p *problem) calibrateFaults() {
 	}
 	for run, labels := range p.labels {
 		for edge, label := range labels {
-			if label == nil || !label.IsFault {
+			// A hidden fault that the learner only assumes stands for any run that lacks a path, so its count would confirm itself.
+			if label == nil || !label.IsFault || label.Event == assign.None && isGuessedStep(label) {
 				continue
 			}
 			count := faultCounts[faultSite{label.Program, label.Instruction}]

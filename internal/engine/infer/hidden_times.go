@@ -39,7 +39,7 @@ func (r *replayer) estimateTimes() {
 				bounds[wait.step] = bound{
 					next.time - wait.offset,
 					next.remaining + findDelay(index),
-					next.tight && len(r.details[index].waits) == 1,
+					next.tight && len(r.details[index].waits) == 1 && !r.hasAssumedTimeout(wait.step),
 				}
 			}
 		}
@@ -53,12 +53,16 @@ func (r *replayer) estimateTimes() {
 		if step.Event != nil && !step.isQueued() {
 			continue
 		}
-		ready := int64(math.MinInt64)
+		ready, typical := int64(math.MinInt64), findDelay(index)+transit+next.remaining
 		for _, wait := range r.details[index].waits {
-			ready = max(ready, r.findTime(wait))
+			if ready = max(ready, r.findTime(wait)); r.hasAssumedTimeout(wait.step) && next.tight {
+				ready = max(ready, next.time-typical)
+			} else if r.hasAssumedTimeout(wait.step) {
+				ready = max(ready, min(r.estimateExpiry(wait.step), next.time-typical))
+			}
 		}
 		scale := 1.0
-		if available, typical := next.time-ready, findDelay(index)+transit+next.remaining; next.tight || available < typical {
+		if available := next.time - ready; next.tight || available < typical {
 			scale = float64(max(available, 0)) / float64(typical)
 		}
 		step.SendTime = ready + int64(scale*float64(findDelay(index)))
@@ -68,6 +72,20 @@ func (r *replayer) estimateTimes() {
 			step.ReceiveTime = step.SendTime
 		}
 	}
+}
+
+// hasAssumedTimeout reports whether the step at index is a call that ended by a timeout of unknown length.
+func (r *replayer) hasAssumedTimeout(index int) bool {
+	return r.steps[index].TimedOut && r.details[index].instruction != nil && r.details[index].instruction.Timeout == 0
+}
+
+// estimateExpiry returns when the timeout of call fired. One of unknown length precedes a captured reply.
+func (r *replayer) estimateExpiry(call int) int64 {
+	expiry := r.estimateSendTime(call) + r.details[call].instruction.EstimateTimeout().Nanoseconds()
+	if reply := r.details[call].reply; r.hasAssumedTimeout(call) && reply != NoStep && r.steps[reply].Event != nil && !r.leaveTogether(call, call) {
+		return min(expiry, r.steps[reply].ReceiveTime)
+	}
+	return expiry
 }
 
 // isQueued reports whether the step was written at an unknown time before its transmission.

@@ -60,7 +60,7 @@ func (p *problem) diagnoseOutage(extent *scope, known *outage) (hasChanged bool,
 	}
 	known.isDiagnosed, known.mayBeBlocked, known.disturbance.Stalls = true, extent.hasLoadedBlocks, stalls
 	if hasTimeoutSymptom {
-		known.disturbance.Timeouts, known.disturbance.MinTimeouts, err = extent.findTimeouts(p.listEnduredWaits())
+		err = extent.findTimeouts(&known.disturbance)
 	}
 	return !known.disturbance.IsZero(), err
 }

@@ -262,7 +262,7 @@ func (r *replayer) listReceivedFailures(index int) (receivedFailures []receivedF
 		case next.step == NoStep:
 			continue
 		case step.TimedOut:
-			next.time = r.estimateSendTime(earlier) + more.instruction.Timeout.Nanoseconds()
+			next.time = r.estimateExpiry(earlier)
 		case step.IsUnsent: // the end of its block has aborted it
 			next.time = r.steps[index].SendTime
 		case more.reply != NoStep:
@@ -471,6 +471,12 @@ func (r *replayer) estimateOvertakeOdds(first, later *receivedFailure) float64 {
 
 // estimateTimeError returns the typical error of the time at which an activation took in a failure.
 func (r *replayer) estimateTimeError(next *receivedFailure) int64 {
+	if step := &r.steps[next.step]; step.TimedOut {
+		// A timeout that only failures have revealed can be the sum of several attempts.
+		if call := r.details[next.step].instruction; call.Timeout == 0 || call.IsTimeoutRevealed && step.Event == nil {
+			return next.time - step.SendTime + receiveJitter
+		}
+	}
 	if event := r.steps[next.step].Event; event != nil {
 		return event.Uncertainty + receiveJitter
 	}

@@ -88,7 +88,7 @@ func (p *problem) widenSearch() {
 	if p.repairDeviations() {
 		p.improveAssignment()
 	}
-	if p.rebuildWaitingRuns() {
+	if !p.isDraft && p.rebuildWaitingRuns() {
 		p.improveAssignment()
 	}
 	p.eventRuns = p.eventRuns[:0]

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/infer/lattice"
+	"kilntrace/internal/engine/infer/program"
 	"kilntrace/internal/model/wire"
 )
 
@@ -34,8 +36,11 @@ func (a *assembly) findUnexplainedWait(run *Run) (wait timeline.Range) {
 	return wait
 }
 
-// followWait adds the parts of the run in those tiles of wait that hold a message which it can have sent.
+// followWait adds the parts of the run in those tiles of wait that hold a message which it can have sent, and after its stalls.
 func (a *assembly) followWait(wait timeline.Range) error {
+	if err := a.followStalls(); err != nil {
+		return err
+	}
 	host, handler := a.parts[0].host, a.parts[0].moves[0].program
 	mayContinue := func(message wire.Event) bool {
 		return message.Outbound && message.Kind != wire.KindReply && wait.Contains(message.Time) && host.CanSend(handler, &message) &&
@@ -58,4 +63,40 @@ func (a *assembly) followWait(wait timeline.Range) error {
 		}
 	}
 	return nil
+}
+
+// followStalls adds, for each hidden callee of the run that has stalled, the part in the first tile in which that sends a key of the run,
+// if the key is rare there.
+func (a *assembly) followStalls() error {
+	host, start := a.parts[0].host, a.members[0].event
+	for _, stalled := range a.moves {
+		if stalled.action != lattice.Suspend || stalled.depth == 0 || stalled.instruction.Operation == program.Reply ||
+			!stalled.program.StallScore.IsPossible() || stalled.program.Summary.Streams == 0 {
+			continue
+		}
+		mayContinue := func(message wire.Event) bool {
+			return isSentRequest(&message) && message.From == stalled.program.Component && message.Time > start.Time+minStall &&
+				host.CanSend(a.parts[0].moves[0].program, &message) && countSharedValues(&message, start) > 0
+		}
+		last := timeline.TileAt(start.Time + a.solver.library.Model.Parameters.MaxActivation)
+		for tile, budget := timeline.TileAt(start.Time), maxWaitScans; tile <= last && budget > 0; tile++ {
+			observation, err := a.solutions.ReadObservation(tile, true)
+			if err != nil {
+				return err
+			}
+			count := 0
+			for _, message := range observation.Events {
+				if mayContinue(message) {
+					count++
+				}
+			}
+			if budget -= len(observation.Events); count > 0 {
+				budget = 0
+			}
+			if count > 0 && count <= maxCandidateRuns {
+				a.addTiles(tile.Range().Start, tile.Range().Start)
+			}
+		}
+	}
+	return a.visitTiles()
 }

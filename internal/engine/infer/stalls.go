@@ -34,14 +34,10 @@ func (p *problem) findStalls() (stalls []program.Stall) {
 	weight := float64(len(suspects)) / float64(max(min(len(suspects), maxStallProbes), 1))
 	counts, rates := make([]float64, len(stalledCounts)), slices.Repeat([]float64{initialStallRate}, len(stalledCounts))
 	for range stallIterations {
-		copy(counts, stalledCounts)
-		for _, run := range evidence {
-			total := run.unstalled
-			for component, likelihood := range run.likelihoods {
-				total += float64(likelihood * rates[component])
-			}
-			for component, likelihood := range run.likelihoods {
-				counts[component] += float64(weight*likelihood) * rates[component] / total
+		for component := range counts {
+			counts[component] = stalledCounts[component]
+			for _, run := range evidence {
+				counts[component] += float64(weight * run.computePosterior(component, rates))
 			}
 		}
 		for component, count := range counts {
@@ -49,12 +45,37 @@ func (p *problem) findStalls() (stalls []program.Stall) {
 		}
 	}
 	for component, rate := range rates {
-		if counts[component] >= minStallCount && rate >= minStallRate {
+		ownCount := stalledCounts[component]
+		for _, run := range evidence {
+			if !run.hasBetterCandidate(component, counts) {
+				ownCount += float64(weight * run.computePosterior(component, rates))
+			}
+		}
+		if ownCount >= minStallCount && rate >= minStallRate {
 			bits := int32((logspace.Bit/2 - logspace.Log(rate)) / logspace.Bit)
 			stalls = append(stalls, program.Stall{Component: p.window.Host.Components[component], Bits: max(bits, 1)})
 		}
 	}
 	return stalls
+}
+
+// computePosterior returns the probability that the run has a stall at component, given the rate of each.
+func (e *stallEvidence) computePosterior(component int, rates []float64) float64 {
+	total := e.unstalled
+	for other, likelihood := range e.likelihoods {
+		total += float64(likelihood * rates[other])
+	}
+	return float64(e.likelihoods[component]*rates[component]) / total
+}
+
+// hasBetterCandidate reports whether a component with clearly more stalls, by counts, explains the run about as well as component.
+func (e *stallEvidence) hasBetterCandidate(component int, counts []float64) bool {
+	for other, likelihood := range e.likelihoods {
+		if 4*likelihood >= e.likelihoods[component] && 4*counts[other] > 5*counts[component] {
+			return true
+		}
+	}
+	return false
 }
 
 // listStallSuspects returns the runs that are implausible, or whose failure has a code that its supposed origin does not send.

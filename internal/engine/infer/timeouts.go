@@ -7,300 +7,323 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/delay"
-	"kilntrace/internal/engine/infer/lattice"
 	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
 
 // A timeout that the model lacks shows in production: many calls that get no reply are followed, after one and the same wait, by a failure or
-// by their repetition. No run needs to be known for that.
+// by their repetition. A call that no packet shows is dated by the message that precedes it in its rule. No run needs to be known for that.
 
-// openCall is a sent call that was overdue until end.
+// openCall is a call that was open from start to end. Event is the call or, if no packet shows that, the message before it.
 type openCall struct {
 	*wire.Event
-	end int64
+	start, end int64
 }
 
-// timeoutSearch holds the calls and reactions near one tile.
+// callSite is the calls of one type and caller for which the model has no timeout.
+type callSite struct {
+	handler *program.Program
+	call    *program.Instruction
+	// sent holds the captured calls, and overdue those of them that may have timed out. unseen holds the calls that may have gone
+	// to a blocked flow or to a stalled component of the host. All descend in time.
+	sent            []*wire.Event
+	overdue, unseen []openCall
+	// stuckRanges holds the times of such unseen calls, and causes the messages that can precede one.
+	stuckRanges []timeline.Range
+	causes      []program.Cause
+}
+
+// timeoutSearch holds the calls and failures near one tile. Its lists descend in time.
 type timeoutSearch struct {
 	*scope
-	calls [][]openCall // by stream, the latest first
-	// repetitions holds the sent calls of each stream, and failures the sent failures. Both descend in time.
-	repetitions [][]*wire.Event
-	failures    []*wire.Event
-	// triggers holds the received calls that are open for at least minStall, the latest first.
-	triggers   []openCall
-	replyTimes map[wire.Ref]int64
+	sites []*callSite
+	// failures holds the sent failures, except propagatedCount that directly follow a received one.
+	failures        []*wire.Event
+	propagatedCount int
+	// triggers holds the received calls that are open for at least minStall.
+	triggers []openCall
+	replies  map[wire.Ref]*wire.Event
 }
 
-// wait is the time from one of the open calls of a stream to a message that can be the reaction to its timeout.
-type wait struct {
-	duration int64
-	call     int
-}
-
-// hasTimeoutSymptom reports whether several runs or messages of the solved problem suggest a timeout that the model lacks.
+// hasTimeoutSymptom reports whether several messages of the solved problem suggest a timeout that the model lacks.
 func (p *problem) hasTimeoutSymptom() bool {
-	if !slices.ContainsFunc(p.window.Host.Senders, lacksTimeout) {
-		return false
-	}
 	count := 0
 	for _, index := range p.window.Requests {
-		call := &p.window.Events[index]
-		if p.isUnexplained(index) || call.Kind == wire.KindCall && !call.IsConnectionAttempt() && p.isOverdueCall(call) {
+		call, end := &p.window.Events[index], p.window.Horizon
+		if call.Partner != assign.None {
+			end = p.window.Events[call.Partner].Time
+		}
+		isOverdue := func(sender program.Sender) bool { return sender.Timeout == 0 && sender.IsOverdue(end-call.Time) }
+		if call.IsFailure && (p.isUnexplained(index) || len(p.window.Blocks) > 0) ||
+			call.Kind == wire.KindCall && call.Stream >= 0 && slices.ContainsFunc(p.window.Host.Senders[call.Stream], isOverdue) {
 			count++
 		}
 	}
 	for _, slow := range p.window.SlowReplies {
-		if reply := &p.window.Events[slow.Event]; reply.Partner == assign.None && reply.IsOutbound && reply.IsFailure {
+		if reply := &p.window.Events[slow.Event]; reply.IsOutbound && reply.IsFailure && (reply.Partner == assign.None || len(p.window.Blocks) > 0) {
 			count++
 		}
 	}
 	return count >= minTimeoutSamples
 }
 
-func (p *problem) isOverdueCall(call *lattice.Event) bool {
-	end := p.window.Horizon
-	if call.Partner != assign.None {
-		end = p.window.Events[call.Partner].Time
+// findTimeouts sets the Timeouts and MinTimeouts of found, given its Stalls, from the visible tiles and those before them.
+func (s *scope) findTimeouts(found *program.Disturbance) error {
+	search := timeoutSearch{scope: s, replies: map[wire.Ref]*wire.Event{}}
+	if search.listSites(found.Stalls); len(search.sites) == 0 {
+		return nil
 	}
-	return call.Stream >= 0 && mayHaveExpired(p.window.Host.Senders[call.Stream], (end-call.Time).Nanoseconds())
-}
-
-func lacksTimeout(senders []program.Sender) bool {
-	return slices.ContainsFunc(senders, func(sender program.Sender) bool { return sender.Operation == program.Call && sender.Timeout == 0 })
-}
-
-// mayHaveExpired reports whether a timeout that the model lacks can have ended a call of senders within duration.
-func mayHaveExpired(senders []program.Sender, duration int64) bool {
-	return slices.ContainsFunc(senders, func(sender program.Sender) bool {
-		return sender.Operation == program.Call && sender.Timeout == 0 && sender.IsOverdue(delay.FromNanoseconds(duration))
-	})
-}
-
-// listEnduredWaits returns, by stream, how long the runs with a successful reply have waited for their overdue calls.
-func (p *problem) listEnduredWaits() [][]int64 {
-	waits := make([][]int64, len(p.window.Host.Streams))
-	for run, root := range p.roots {
-		path, reply := p.assignment.Lattices[run].Path, p.window.Events[root.Event].Partner
-		if p.window.Events[root.Event].IsOutbound || reply == assign.None || !p.window.Events[reply].IsSuccess || p.isImplausible(run) ||
-			p.hashFailures(run, path) != 0 {
-			continue
+	first, budget := s.core.Start-maxReadDelay, minTimeoutScans
+	for tile := timeline.TileAt(s.visible.End - 1); tile >= timeline.TileAt(s.core.Start-maxTimeoutLookback); tile-- {
+		if tile < timeline.TileAt(first) && budget <= 0 {
+			break
 		}
-		for index := range p.iterateEvents(run) {
-			if call := &p.window.Events[index]; call.IsOutbound && call.Kind == wire.KindCall && call.Partner != assign.None && call.Partner < reply {
-				for _, stream := range p.window.Host.GetTraits(call.Type).Streams {
-					wait := (p.window.Events[call.Partner].Time - call.Time).Nanoseconds()
-					if p.window.Host.Streams[stream].From == call.From && mayHaveExpired(p.window.Host.Senders[stream], wait) {
-						waits[stream] = append(waits[stream], wait)
-					}
+		observation, err := s.observations.ReadObservation(tile, true)
+		if err != nil {
+			return err
+		}
+		if first, budget = min(first, search.addEvents(observation.Events)), budget-len(observation.Events); len(observation.Events) == 0 {
+			budget = 0
+		}
+	}
+	for _, site := range search.sites {
+		result := program.Wait{Caller: site.handler.Component, Type: site.call.Type}
+		timeout, openBound := cmp.Or(search.findTimeoutOfSentCalls(site), search.findTimeoutOfUnseenCalls(site)), search.boundByOpenTriggers(site)
+		// Callers that wait for longer than any series of retries show that the common wait is that of an enclosing call.
+		if timeout > 0 && openBound/maxSilentAttempts < timeout && !s.host.HasEnclosingTimeout(site.handler) {
+			result.Duration = timeout
+			found.Timeouts = append(found.Timeouts, result)
+		} else if result.Duration = max(openBound, search.boundByAnsweredCalls(site)); result.Duration > 0 && site.call.IsMined {
+			found.MinTimeouts = append(found.MinTimeouts, result)
+		}
+	}
+	return nil
+}
+
+// listSites fills t.sites.
+func (t *timeoutSearch) listSites(stalls []program.Stall) {
+	for _, handler := range t.host.Programs {
+		for _, call := range handler.Messages {
+			if call.Operation != program.Call || call.Timeout > 0 {
+				continue
+			}
+			targets := &handler.Targets[call.Index]
+			site := t.findSite(handler.Component, call.Type)
+			if site == nil {
+				site = &callSite{handler: handler, call: call, causes: t.host.ListCallCauses(handler.Component, call.Type)}
+				t.sites = append(t.sites, site)
+			}
+			for _, block := range t.blocks {
+				if slices.ContainsFunc(targets.Remote, func(to deployment.ComponentIndex) bool { return t.library.MayCarry(&block, call.Type, to) }) {
+					site.stuckRanges = append(site.stuckRanges, timeline.Range{Start: block.Queued.Start, End: min(block.Queued.End, t.visible.End)})
+				}
+			}
+			for _, stall := range stalls {
+				if slices.ContainsFunc(targets.Hidden, func(callee *program.Program) bool { return callee.Component == stall.Component }) {
+					site.stuckRanges = append(site.stuckRanges, timeline.Range{Start: t.core.Start - maxTimeoutLookback, End: t.visible.End})
 				}
 			}
 		}
 	}
-	return waits
 }
 
-// findTimeouts returns the Timeouts and MinTimeouts that the visible tiles and those before them reveal. It reads back for maxReadDelay,
-// and on from each tile with an overdue call that lasts into the visible range. enduredWaits is the result of listEnduredWaits.
-func (s *scope) findTimeouts(enduredWaits [][]int64) (timeouts, minTimeouts []program.Wait, err error) {
-	search := timeoutSearch{scope: s, replyTimes: map[wire.Ref]int64{}}
-	search.calls, search.repetitions = make([][]openCall, len(s.host.Streams)), make([][]*wire.Event, len(s.host.Streams))
-	first := s.core.Start - maxReadDelay
-	for tile := timeline.TileAt(s.visible.End - 1); tile >= timeline.TileAt(max(first, s.core.Start-maxTimeoutLookback)); tile-- {
-		observation, err := s.observations.ReadObservation(tile, true)
-		if err != nil {
-			return nil, nil, err
-		}
-		first = min(first, search.addEvents(observation.Events))
+func (t *timeoutSearch) findSite(caller deployment.ComponentIndex, callType wire.TypeIndex) *callSite {
+	if index := slices.IndexFunc(t.sites, func(site *callSite) bool { return site.handler.Component == caller && site.call.Type == callType }); index >= 0 {
+		return t.sites[index]
 	}
-	for index, stream := range s.host.Streams {
-		timeout, openBound := search.findCommonWait(index), findMinTimeout(search.listOpenWaits(index))
-		// Callers that wait for longer than any series of retries show that the common wait is that of an enclosing call.
-		if timeout > 0 && openBound/maxSilentAttempts < timeout && !hasEnclosingTimeout(s.host, index) {
-			timeouts = append(timeouts, program.Wait{Caller: stream.From, Type: stream.Type, Duration: timeout})
-		} else if bound := max(openBound, findMinTimeout(enduredWaits[index])); bound > 0 && s.host.Senders[index][0].IsMined {
-			minTimeouts = append(minTimeouts, program.Wait{Caller: stream.From, Type: stream.Type, Duration: bound})
-		}
-	}
-	return timeouts, minTimeouts, nil
+	return nil
 }
 
-// findMinTimeout returns the duration that minTimeoutSamples of waits reach, or 0. It sorts waits.
-func findMinTimeout(waits []int64) delay.Ticks {
-	if len(waits) < minTimeoutSamples {
-		return 0
-	}
-	slices.Sort(waits)
-	return roundTimeout(waits[len(waits)-minTimeoutSamples])
-}
+func (c *callSite) isOverdue(wait int64) bool { return c.call.IsOverdue(delay.FromNanoseconds(wait)) }
 
-// listOpenWaits returns how long each overdue call of stream has kept a received call of its sender open, which directly precedes it.
-func (t *timeoutSearch) listOpenWaits(stream int) (waits []int64) {
-	for _, call := range t.calls[stream] {
-		index, _ := slices.BinarySearchFunc(t.triggers, call.Time, func(trigger openCall, time int64) int { return cmp.Compare(time, trigger.Time) })
-		for ; index < len(t.triggers) && call.Time-t.triggers[index].Time < competingCallDistance; index++ {
-			trigger := t.triggers[index]
-			handler := t.host.FindProgram(trigger.To, trigger.Type)
-			isAwaited := trigger.end >= call.end && trigger.end-call.end < competingCallDistance
-			if trigger.To == call.From && handler != nil && isAwaited && handler.AwaitsOnly(call.Type) && mayShareRun(trigger.Event, call.Event) {
-				waits = append(waits, call.end-call.Time)
-				break
-			}
-		}
-	}
-	return waits
-}
-
-// hasEnclosingTimeout reports whether the calls of stream can lie within a hidden call for which the model has a timeout.
-func hasEnclosingTimeout(host *program.Host, stream int) bool {
-	return slices.ContainsFunc(host.Programs, func(handler *program.Program) bool {
-		return slices.ContainsFunc(handler.Messages, func(call *program.Instruction) bool {
-			return call.Timeout > 0 && slices.ContainsFunc(handler.Targets[call.Index].Hidden, func(callee *program.Program) bool {
-				return callee.Summary.Sends[stream] > 0
-			})
-		})
-	})
-}
-
-// addEvents adds a tile that precedes the added ones. It returns the time from which earlier tiles can hold more evidence.
+// addEvents adds a tile that precedes the added ones. It returns the time from which earlier tiles can hold a call that lasts into the
+// visible range.
 func (t *timeoutSearch) addEvents(events []wire.Event) (first int64) {
 	first = t.core.Start
 	for index := len(events) - 1; index >= 0; index-- {
 		event := &events[index]
-		end := cmp.Or(t.replyTimes[event.Ref()], t.visible.End)
+		call := openCall{event, event.Time, t.visible.End}
 		if event.Call != nil {
-			t.replyTimes[*event.Call] = event.Time
-		} else if !event.Outbound && event.Kind == wire.KindCall && end-event.Time >= minStall {
-			t.triggers = append(t.triggers, openCall{event, end})
+			t.replies[*event.Call] = event
+		} else if reply := t.replies[event.Ref()]; reply != nil {
+			call.end = reply.Time
 		}
-		if !event.Outbound || event.Origin != wire.Captured || event.MaxQueueDelay > 0 || event.ConnectionError != wire.NoConnectionError {
+		if !event.Outbound && event.Failure {
+			t.dropPropagatedFailures(event)
+		}
+		if event.Origin != wire.Captured || event.MaxQueueDelay > 0 || event.ConnectionError != wire.NoConnectionError {
 			continue
 		}
-		if event.Failure {
-			t.failures = append(t.failures, event)
-			if event.Call != nil && event.Time >= t.visible.Start {
-				first = min(first, event.Call.Time)
-			}
-		}
-		if event.Kind != wire.KindCall {
-			continue
-		}
-		for _, stream := range t.host.GetTraits(event.Type).Streams {
-			if t.host.Streams[stream].From != event.From {
-				continue
-			}
-			t.repetitions[stream] = append(t.repetitions[stream], event)
-			if mayHaveExpired(t.host.Senders[stream], end-event.Time) {
-				if t.calls[stream] = append(t.calls[stream], openCall{event, end}); end >= t.visible.Start {
+		for _, site := range t.sites {
+			if unseen, isStuck := site.findUnseenCall(event); isStuck {
+				if site.unseen = append(site.unseen, unseen); unseen.end >= t.visible.Start {
 					first = min(first, event.Time-timeline.TileLength)
 				}
+			}
+		}
+		switch site := t.findSite(event.From, event.Type); {
+		case event.Outbound && event.Failure:
+			if t.failures = append(t.failures, event); event.Call != nil && event.Time >= t.visible.Start {
+				first = min(first, event.Call.Time)
+			}
+		case event.Kind != wire.KindCall:
+		case !event.Outbound && call.end-call.start >= minStall:
+			t.triggers = append(t.triggers, call)
+		case event.Outbound && site != nil:
+			if site.sent = append(site.sent, event); !site.isOverdue(call.end - call.start) {
+				continue
+			}
+			if site.overdue = append(site.overdue, call); call.end >= t.visible.Start {
+				first = min(first, event.Time-timeline.TileLength)
 			}
 		}
 	}
 	return first
 }
 
-// listWaits returns the waits of calls, which are of stream, in ascending order.
-func (t *timeoutSearch) listWaits(stream int, calls []openCall) (waits []wait) {
-	for position, call := range calls {
-		addWaits := func(reactions []*wire.Event, isReaction func(*wire.Event) bool) {
-			end, _ := slices.BinarySearchFunc(reactions, call.end, func(event *wire.Event, time int64) int { return cmp.Compare(time, event.Time) })
-			for _, reaction := range reactions[end:] {
-				if !mayHaveExpired(t.host.Senders[stream], reaction.Time-call.Time) {
-					break
-				}
-				// Messages that leave together are one reaction.
-				if last := len(waits) - 1; isReaction(reaction) && last >= 0 && waits[last].call == position &&
-					max(waits[last].duration-(reaction.Time-call.Time), reaction.Time-call.Time-waits[last].duration) < timeoutTolerance/4 {
-					waits[last].duration = min(waits[last].duration, reaction.Time-call.Time)
-				} else if isReaction(reaction) {
-					waits = append(waits, wait{reaction.Time - call.Time, position})
-				}
-			}
-		}
-		addWaits(t.repetitions[stream], func(other *wire.Event) bool {
-			return countSharedValues(other, call.Event) > 0 || countSharedValues(other, other) == 0
-		})
-		addWaits(t.failures, func(failure *wire.Event) bool { return failure.Call == nil || failure.Call.Time <= call.Time })
+// dropPropagatedFailures removes the sent failures that directly follow received, a failure. Their time is that of another host's timeout.
+func (t *timeoutSearch) dropPropagatedFailures(received *wire.Event) {
+	for len(t.failures) > 0 && t.failures[len(t.failures)-1].Time-received.Time < timeoutTolerance {
+		t.failures, t.propagatedCount = t.failures[:len(t.failures)-1], t.propagatedCount+1
 	}
-	slices.SortStableFunc(waits, func(a, b wait) int { return cmp.Compare(a.duration, b.duration) })
-	return waits
 }
 
-// findCommonWait returns the shortest wait that a third of the open calls of stream share, and that chance does not explain, or 0.
-func (t *timeoutSearch) findCommonWait(stream int) delay.Ticks {
-	// The calls of a fanout are one sample.
-	calls := slices.CompactFunc(slices.Clone(t.calls[stream]), func(a, b openCall) bool { return a.To != b.To && a.Time-b.Time < timeoutTolerance })
-	if len(calls) < minTimeoutSamples {
-		return 0
+// isMasked reports whether a usually slower call that starts together with call, which is of site, is overdue at failureTime too. A
+// failure then awaits both.
+func (t *timeoutSearch) isMasked(site *callSite, call openCall, failureTime int64) bool {
+	isConcurrent := func(other openCall) bool {
+		return max(other.start-call.start, call.start-other.start) < competingCallDistance && other.end >= failureTime
 	}
-	calls = selectEvenly(calls, maxTimeoutSamples)
-	waits := t.listWaits(stream, calls)
-	findFirst := func(duration int64) int {
-		index, _ := slices.BinarySearchFunc(waits, duration, func(w wait, duration int64) int { return cmp.Compare(w.duration, duration) })
-		return index
-	}
-	for index, shortest := range waits {
-		start := shortest.duration
-		matchCount, openCount := countCalls(waits[index:findFirst(start+timeoutTolerance)]), 0
-		if matchCount < minTimeoutSamples {
-			continue
-		}
-		for _, call := range calls {
-			if call.Time+start <= call.end {
-				openCount++
+	return slices.ContainsFunc(t.sites, func(other *callSite) bool {
+		return other.call.CalleeDuration > site.call.CalleeDuration && other.isOverdue(failureTime-call.start) &&
+			(slices.ContainsFunc(other.overdue, isConcurrent) || slices.ContainsFunc(other.unseen, isConcurrent))
+	})
+}
+
+// findUnseenCall returns the call of c that can follow event without a packet, and reports whether there is one.
+func (c *callSite) findUnseenCall(event *wire.Event) (openCall, bool) {
+	for _, stuck := range c.stuckRanges {
+		for index := 0; index < len(c.causes) && stuck.Contains(event.Time); index++ {
+			if cause := &c.causes[index]; cause.Timeout == 0 && cause.Matches(event) {
+				return openCall{event, event.Time + cause.Typical.Nanoseconds(), stuck.End}, true
 			}
 		}
-		// The waits on both sides of the candidate give the share of the calls that match by chance.
-		end, radius := start+2*timeoutTolerance, start/2
-		neighborCount := 1 + max(index-findFirst(start-radius), findFirst(end+radius)-findFirst(end))
-		chance := float64(neighborCount) / float64(openCount) * float64(timeoutTolerance) / float64(radius)
-		if 3*matchCount >= openCount && isSignificant(matchCount, openCount, chance) {
-			return roundTimeout(waits[index+(findFirst(end)-index)/3].duration - reactionDelay)
+	}
+	return openCall{}, false
+}
+
+// selectUntil returns those of events, which descend in time, that are not after end.
+func selectUntil(events []*wire.Event, end int64) []*wire.Event {
+	index, _ := slices.BinarySearchFunc(events, end, func(event *wire.Event, time int64) int { return cmp.Compare(time, event.Time) })
+	return events[index:]
+}
+
+// listOverdueSamples returns the overdue calls of c. Those of a fanout are one.
+func (c *callSite) listOverdueSamples() []openCall {
+	return slices.CompactFunc(slices.Clone(c.overdue), func(a, b openCall) bool {
+		return a.To != b.To && max(a.start-b.start, b.start-a.start) < timeoutTolerance
+	})
+}
+
+// findTimeoutOfSentCalls returns the common wait from the overdue calls of site to their repetition or to a failure, or 0.
+func (t *timeoutSearch) findTimeoutOfSentCalls(site *callSite) delay.Ticks {
+	calls := selectEvenly(site.listOverdueSamples(), maxTimeoutSamples)
+	var waits []wait
+	for sample, call := range calls {
+		for _, reactions := range [...][]*wire.Event{site.sent, t.failures} {
+			for _, reaction := range selectUntil(reactions, call.end) {
+				if !site.isOverdue(reaction.Time - call.start) {
+					break
+				}
+				if mayShareRun(call.Event, reaction) && (reaction.Call == nil || reaction.Call.Time <= call.start) &&
+					!(reaction.Failure && t.isMasked(site, call, reaction.Time)) {
+					waits = appendWait(waits, wait{reaction.Time - call.start, sample})
+				}
+			}
+		}
+	}
+	return findCommonWait(waits, func(duration int64) (count int) {
+		for _, call := range calls {
+			if call.start+duration <= call.end {
+				count++
+			}
+		}
+		return count
+	})
+}
+
+// findTimeoutOfUnseenCalls returns the common wait from the unseen calls of site to the failure events of one stream, or 0. A failure
+// reply needs none, since it names its run.
+func (t *timeoutSearch) findTimeoutOfUnseenCalls(site *callSite) delay.Ticks {
+	if len(site.unseen) == 0 {
+		return 0
+	}
+	for index, stream := range t.host.Streams {
+		failures := slices.DeleteFunc(slices.Clone(t.failures), func(failure *wire.Event) bool {
+			return failure.Type != stream.Type || failure.From != stream.From || failure.Time < site.unseen[len(site.unseen)-1].start
+		})
+		failures = slices.CompactFunc(failures, func(a, b *wire.Event) bool {
+			return a.To != b.To && max(a.Time-b.Time, b.Time-a.Time) < timeoutTolerance
+		})
+		if len(failures) < minTimeoutSamples || !t.host.CanSendAfter(site.handler, index) {
+			continue
+		}
+		failures = selectEvenly(failures, maxTimeoutSamples/2)
+		var waits []wait
+		for sample, failure := range failures {
+			for _, call := range site.unseen {
+				if site.isOverdue(failure.Time-call.start) && failure.Time <= call.end+maxReadDelay {
+					waits = appendWait(waits, wait{failure.Time - call.start, sample})
+				}
+			}
+		}
+		timeout := findCommonWait(waits, func(int64) int { return len(failures) })
+		if timeout > 0 && !slices.ContainsFunc(failures, func(failure *wire.Event) bool {
+			return t.isMasked(site, openCall{start: failure.Time - timeout.Nanoseconds()}, failure.Time)
+		}) {
+			return timeout
 		}
 	}
 	return 0
 }
 
-// countCalls returns the number of distinct calls of waits.
-func countCalls(waits []wait) (count int) {
-	var isCounted [maxTimeoutSamples]bool
-	for _, next := range waits {
-		if !isCounted[next.call] {
-			isCounted[next.call], count = true, count+1
+// boundByOpenTriggers returns how long the calls of site have kept received calls of their component open, or 0 if those also fail.
+func (t *timeoutSearch) boundByOpenTriggers(site *callSite) delay.Ticks {
+	var waits []int64
+	failureCount := 0
+	for _, trigger := range t.triggers {
+		if handler := t.host.FindProgram(trigger.To, trigger.Type); trigger.To != site.handler.Component || handler == nil || !handler.AwaitsOnly(site.call.Type) {
+			continue
+		}
+		isDirect := func(call openCall) bool {
+			return call.start >= trigger.start && call.start-trigger.start < competingCallDistance && mayShareRun(trigger.Event, call.Event)
+		}
+		reply := t.replies[trigger.Ref()]
+		for _, calls := range [...][]openCall{site.overdue, site.unseen} {
+			switch index := slices.IndexFunc(calls, isDirect); {
+			case index < 0:
+			case reply != nil && reply.Failure && site.isOverdue(trigger.end-trigger.start):
+				failureCount++
+			case trigger.end >= calls[index].end && (reply == nil || !calls[index].Outbound || trigger.end-calls[index].end < competingCallDistance):
+				waits = append(waits, calls[index].end-calls[index].start)
+			}
 		}
 	}
-	return count
+	if failureCount >= minTimeoutSamples {
+		return 0
+	}
+	return findReachedWait(waits, minTimeoutSamples+failureCount)
 }
 
-// isSignificant reports whether count of total trials, each with the probability chance, are far too many for chance.
-func isSignificant(count, total int, chance float64) bool {
-	probability := 1.0
-	for index := range count {
-		probability = float64(probability*chance) * float64(total-index) / float64(index+1)
+// boundByAnsweredCalls returns how long more calls of site have taken than the host has sent failures, as on a slow link. It counts
+// only those that ended before the visible range, since the failure of a later one may be still to come.
+func (t *timeoutSearch) boundByAnsweredCalls(site *callSite) delay.Ticks {
+	var waits []int64
+	for _, call := range site.listOverdueSamples() {
+		if call.end < t.visible.Start {
+			waits = append(waits, call.end-call.start)
+		}
 	}
-	return probability < maxChanceProbability
-}
-
-// roundTimeout drops the digits of duration that differ between tiles, so that those share a variant.
-func roundTimeout(duration int64) delay.Ticks {
-	unit := delay.Ticks(1)
-	ticks := delay.FromNanoseconds(duration)
-	for unit*timeoutResolution < ticks {
-		unit *= 2
-	}
-	return (ticks + unit/2) / unit * unit
-}
-
-// selectEvenly returns at most limit elements of list, at equal distances.
-func selectEvenly[T any](list []T, limit int) []T {
-	if len(list) <= limit {
-		return list
-	}
-	selected := make([]T, limit)
-	for index := range selected {
-		selected[index] = list[index*len(list)/limit]
-	}
-	return selected
+	return findReachedWait(waits, minTimeoutSamples+len(t.failures)+t.propagatedCount)
 }

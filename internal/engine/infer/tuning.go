@@ -32,6 +32,10 @@ const (
 	// maxTimeoutSamples bounds the calls of a stream that are searched for a common wait, and maxTimeoutLookback their age.
 	maxTimeoutSamples  = 64
 	maxTimeoutLookback = int64(8 * time.Second)
+	// minTimeoutScans is the number of events that this search reads in any case, so that a quiet host yields samples too.
+	minTimeoutScans = 2000
+	// maxNeighborRadius bounds the distance of the waits that show how often a common wait occurs by chance.
+	maxNeighborRadius = int64(100 * time.Millisecond)
 	// timeoutResolution is the number of steps in which a revealed timeout is stated, at least.
 	timeoutResolution = 1024
 	// failureBeamWidth replaces the width of a full beam for a run that fails or lies in a window with a high fault rate.
@@ -140,7 +144,7 @@ const (
 	initialStallRate = 0.25
 	// minTimeoutSamples equal waits reveal a timeout, if chance gives them with less than maxChanceProbability.
 	minTimeoutSamples    = 3
-	maxChanceProbability = 1e-5
+	maxChanceProbability = 5e-4
 	// maxSilentAttempts is the most attempts of one call that a caller is expected to make.
 	maxSilentAttempts = 4
 	// unmodeledRadius is the number of events after a trigger, and before its reply, among which a message without a

@@ -119,7 +119,7 @@ func (w *waitSearch) scanEvents(events []wire.Event, isContiguous bool) (hasOpen
 			continue
 		}
 		reply := w.replies[event.Ref()]
-		if reply == nil && !isContiguous || reply != nil && reply.Time < w.core.Start && (reply.Outbound || !reply.Failure) {
+		if reply == nil && !isContiguous || reply != nil && reply.Time < w.core.Start && !reply.Failure {
 			continue
 		}
 		hasOpenCall = hasOpenCall || event.Outbound && event.Kind == wire.KindCall && reply == nil
@@ -147,6 +147,9 @@ func (w *waitSearch) canWaitUntil(event, reply *wire.Event, index int) bool {
 	if handler == nil || event.Kind == wire.KindEvent && !message.Failure && !w.hasRareKey[index] {
 		return false
 	}
+	if reply != nil && reply.Failure && reply.Time-event.Time >= minStall && w.hasRareKey[index] { // a hidden callee outlasts its timeout
+		return w.host.CanSend(handler, message) && countSharedValues(message, event) > 0
+	}
 	return (reply == nil || reply.Time >= message.Time) && !w.explained[event] && w.host.CanSend(handler, message) &&
 		countSharedValues(message, event) > 0
 }
@@ -173,7 +176,13 @@ func (p *problem) listWaitingRuns(unexplained []*wire.Event) (runs []int) {
 					p.window.Host.CanSend(root.Programs[0], message) && mayShareRun(call, message)
 			})
 		}
-		if slices.ContainsFunc(p.assignment.Lattices[run].Path, isWaiting) {
+		isAbandoned := func(edge int32) bool {
+			label, start := p.labels[run][edge], p.window.Events[root.Event].Source
+			return label != nil && label.Action == lattice.Expire && slices.ContainsFunc(unexplained, func(message *wire.Event) bool {
+				return message.Time > start.Time && p.window.Host.CanSend(root.Programs[0], message) && countSharedValues(message, start) > 0
+			})
+		}
+		if path := p.assignment.Lattices[run].Path; slices.ContainsFunc(path, isWaiting) || slices.ContainsFunc(path, isAbandoned) {
 			runs = append(runs, run)
 		}
 	}

@@ -9,9 +9,11 @@ import (
 )
 
 // findStratum separates states whose scores are not comparable: those that have ended from those that
-// still collect events, and failed ones, which the run's reply may yet confirm, from the rest.
+// still collect events, and failed ones, which the run's reply may yet confirm, from the rest. So does a wait that the model lacks.
 func (b *Builder) findStratum(s *state) int {
 	switch {
+	case s.hasWaited && s.status == running && s.previous == program.Timeout:
+		return 12
 	case s.hasWaited:
 		return 9 + int(s.status)
 	case !b.mayFail:

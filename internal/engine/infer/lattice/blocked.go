@@ -105,6 +105,9 @@ func (b *Builder) writeToBlockedFlows(at *sendInstruction, states, result []stat
 			continue
 		}
 		for index := range states {
+			if states[index].isRetrying && states[index].hasAssumedTimeout {
+				continue // one timeout of unknown length stands for all unsent attempts
+			}
 			if route := selectRoute(routes, to, at.conditions, &states[index].clock); route != nil {
 				b.work++
 				result = b.writeToRoute(at, states[index], route, result)
@@ -163,8 +166,15 @@ func (b *Builder) writeToRoute(at *sendInstruction, s state, route *blockedRoute
 		addVariant(end, program.Timeout, func(s *state) { s.expireCall(instruction, timeout) })
 	case s.bounded && b.deadline-b.reorder < route.end:
 		addVariant(route.end, program.Timeout, func(s *state) { b.assumeTimeoutOfWrite(s, instruction) })
-	case !s.bounded && isOpen:
-		addVariant(route.end, program.NoMessage, func(s *state) { s.status = suspended })
+	default:
+		start, end := s.clock.estimateTime(), min(route.end, b.findWaitLimit(&s.registers))
+		if b.mayExpire(&s, instruction, end-start) {
+			addVariant(route.end, program.Timeout, func(s *state) { b.expireWithin(s, instruction, &instruction.AssumedTimeouts[0], start, end) })
+			s.addScore(scoreNoTimeout(instruction, end-start))
+		}
+		if !s.bounded && isOpen {
+			addVariant(route.end, program.NoMessage, func(s *state) { s.status = suspended })
+		}
 	}
 	for index := 0; route.isAborted && !isOpen && index < len(instruction.Aborts); index++ {
 		if instruction.Timeout == 0 || s.clock.estimateTime()+instruction.LongestWait > route.end {

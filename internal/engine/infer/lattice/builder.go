@@ -96,6 +96,7 @@ type Builder struct {
 	trigger, reply             int32
 	deadline, reorder          delay.Ticks
 	mayFail, isCut             bool
+	showsFailure               bool           // mayFail, for another reason than a blocked flow
 	timerRate                  logspace.Score // firings per tick
 	usedEvents                 []int32
 	work, workLimit, scanCount int
@@ -179,15 +180,16 @@ func (b *Builder) Build(root Root, workLimit int) (assign.Lattice, []*Label) {
 	}
 	event := &b.Window.Events[root.Event]
 	b.trigger, b.reply = root.Event, event.Partner
-	b.mayFail = root.MayFail || b.Window.hasFailureAfter(event.Time, root.Programs...) || b.Window.MayBeBlocked(root.Programs[0])
+	b.showsFailure = root.MayFail || b.Window.hasFailureAfter(event.Time, root.Programs...)
 	if event.IsOutbound {
 		b.trigger, b.reply = assign.None, assign.None
 	}
 	if b.reply != assign.None {
 		reply := &b.Window.Events[b.reply]
 		b.deadline = reply.Time + 2*reply.Uncertainty + b.reorder
-		b.mayFail = b.mayFail || reply.IsFailure || reply.Origin == wire.Lost
+		b.showsFailure = b.showsFailure || reply.IsFailure || reply.Origin == wire.Lost
 	}
+	b.mayFail = b.showsFailure || b.Window.MayBeBlocked(root.Programs[0])
 	if event.IsOutbound || event.Kind == wire.UnknownKind || event.DeliveryUnknown {
 		b.addStateEdge(&state{}, assign.EndNode, assign.None, noLabel)
 	} else {

@@ -45,7 +45,7 @@ func (b *Builder) endCall(at *sendInstruction, s *state, reply *Event, label *La
 			expired.addScore(contestedTimeoutScore)
 		}
 		result = b.addAssumedTimeouts(&expired, *label, result)
-		s.addScore(scoreEndurance(instruction, b.findLatestExpiry(s, call)-call.Time))
+		s.addScore(scoreNoTimeout(instruction, b.findLatestExpiry(s, call)-call.Time))
 	} else {
 		isOutlasted = false
 	}

@@ -124,7 +124,7 @@ func (b *Builder) endUnansweredCall(s *state, call *program.Instruction, caller 
 		caller.expireCall(call, timeout)
 	default:
 		if b.mayAbandon(call) && call.IsMined {
-			s.addScore(scoreEndurance(call, b.findWaitLimit(caller)-caller.clock.estimateTime()))
+			s.addScore(scoreNoTimeout(call, b.findWaitLimit(caller)-caller.clock.estimateTime()))
 		}
 		caller.clock, caller.status = s.clock, suspended
 	}

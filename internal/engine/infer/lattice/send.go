@@ -70,7 +70,11 @@ func (b *Builder) isInFocus(found match) bool {
 
 // suspendThread stops a thread whose next message may lie beyond the horizon, and reports whether it may.
 func (b *Builder) suspendThread(f *frame, instruction *program.Instruction, s *state, minProbability float32) bool {
-	probability := max(s.clock.computeSurvival(f.conditions.At(s.clock[0].anchor), b.Window.Horizon-s.clock[0].uncertainty), minProbability)
+	probability := s.clock.computeSurvival(f.conditions.At(s.clock[0].anchor), b.Window.Horizon-s.clock[0].uncertainty)
+	if s.hasWaited && s.clock.isWaiting() { // only a wait that ends just before the horizon hides the message
+		probability = min(float32(probability*float32(s.clock[0].chain.Typical))/float32(2*s.clock[0].uncertainty), probability)
+	}
+	probability = max(probability, minProbability)
 	if probability < 1e-3 && minProbability == 0 {
 		return false
 	}

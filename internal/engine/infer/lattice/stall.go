@@ -44,7 +44,9 @@ func (b *Builder) scoreStall(f *frame, instruction *program.Instruction, s *stat
 		return max(repeatedStallScore, f.program.StallScore)
 	case f.program.StallScore.IsPossible():
 		return f.program.StallScore
-	case b.Beam.AssumesWaits && !instruction.Failure && (instruction.Operation == program.Reply || s.previous == program.NoMessage && f.program.Summary.Streams != 0):
+	case !b.Beam.AssumesWaits:
+	case instruction.Operation == program.Reply && !instruction.Failure,
+		s.previous == program.NoMessage && f.program.Summary.Streams != 0 && (f.call == nil || !instruction.Failure):
 		return UnconfirmedStallScore
 	}
 	return logspace.Impossible

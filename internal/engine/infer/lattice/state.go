@@ -131,7 +131,7 @@ func (r *registers) isSimilarTo(other *registers) bool {
 }
 
 // stratumCount is the number of groups of states that the beam prunes separately.
-const stratumCount = 12
+const stratumCount = 13
 
 var noScores = [stratumCount]logspace.Score(slices.Repeat([]logspace.Score{logspace.Impossible}, stratumCount))
 

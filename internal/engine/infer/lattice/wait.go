@@ -77,15 +77,28 @@ func (b *Builder) expireWithin(s *state, call *program.Instruction, outcome *pro
 	s.hasAssumedTimeout, s.hasWaited = true, true
 }
 
-// mayHaveExpired reports whether a state can have stopped waiting for call, although the run's reply does not show that.
-func (b *Builder) mayHaveExpired(s *state, instruction *program.Instruction, call *Event) bool {
-	return (b.Beam.AssumesWaits || b.mayFail && (instruction.IsMined || !s.bounded)) && (instruction.Timeout == 0 || call.IsConnectionAttempt()) &&
-		(call.Partner == assign.None || b.Window.Events[call.Partner].Origin == wire.Captured) &&
-		instruction.IsOverdue(b.findLatestExpiry(s, call)-call.Time)
+// mayExpire reports whether the search lets s stop waiting for a call of instruction within wait, although the run's reply does not show that.
+func (b *Builder) mayExpire(s *state, instruction *program.Instruction, wait delay.Ticks) bool {
+	return (b.Beam.AssumesWaits || b.showsFailure && (instruction.IsMined || !s.bounded)) && instruction.IsOverdue(wait)
 }
 
-// scoreEndurance returns the log probability that call has no timeout of at most wait that the model lacks.
-func scoreEndurance(call *program.Instruction, wait delay.Ticks) logspace.Score {
+// mayHaveExpired is mayExpire for a call on the wire.
+func (b *Builder) mayHaveExpired(s *state, instruction *program.Instruction, call *Event) bool {
+	return (instruction.Timeout == 0 || call.IsConnectionAttempt()) && (call.Partner == assign.None || b.Window.Events[call.Partner].Origin == wire.Captured) &&
+		b.mayExpire(s, instruction, b.findLatestExpiry(s, call)-call.Time) && !b.isAwaitedByReply(call)
+}
+
+// isAwaitedByReply reports whether the run's reply directly follows that of call, which a timeout would leave to chance.
+func (b *Builder) isAwaitedByReply(call *Event) bool {
+	if b.reply == assign.None || call.Partner == assign.None || call.IsConnectionAttempt() {
+		return false
+	}
+	distance := b.Window.Events[b.reply].Time - b.Window.Events[call.Partner].Time
+	return distance > 0 && distance < maxReorder
+}
+
+// scoreNoTimeout returns the log probability that call has no timeout of at most wait that the model lacks.
+func scoreNoTimeout(call *program.Instruction, wait delay.Ticks) logspace.Score {
 	return logspace.Log(1 - call.EstimateExpiry(wait))
 }
 
@@ -118,14 +131,14 @@ func (b *Builder) addAssumedBurstTimeouts(s *state, label *Label, result []state
 		result = b.addBurstSuccessor(result, &expired, &expiredLabel, false)
 	}
 	if longestWait > 0 {
-		s.addScore(scoreEndurance(label.Instruction, longestWait))
+		s.addScore(scoreNoTimeout(label.Instruction, longestWait))
 	}
 	return result
 }
 
 // mayAbandon reports whether a timeout that the model lacks can end call, a hidden one. Only a failure on the wire can show that.
 func (b *Builder) mayAbandon(call *program.Instruction) bool {
-	return call.Operation == program.Call && call.Timeout == 0 && b.mayFail && b.mayStall() && (call.IsMined || b.Beam.AssumesWaits)
+	return call.Operation == program.Call && call.Timeout == 0 && b.showsFailure && b.mayStall() && (call.IsMined || b.Beam.AssumesWaits)
 }
 
 // appendAbandoningStates appends to states those in which caller has stopped waiting for its hidden call before the time end.

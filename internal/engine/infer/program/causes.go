@@ -54,6 +54,11 @@ func findEndpoint(event *wire.Event) endpoint {
 // ListCauses returns what can directly precede a sent message, sorted by timeout.
 func (h *Host) ListCauses(sent *wire.Event) []Cause { return h.causes[findEndpoint(sent)] }
 
+// ListCallCauses returns what can directly precede a call of callType by caller, hidden or not.
+func (h *Host) ListCallCauses(caller deployment.ComponentIndex, callType wire.TypeIndex) []Cause {
+	return h.callCauses[endpoint{caller, callType, true}]
+}
+
 // CanSendNear reports whether the run of a sent or received reply can send a call or an event at about that
 // time, if it started long before.
 func (h *Host) CanSendNear(reply *wire.Event) bool {
@@ -121,10 +126,13 @@ func substituteEntry(inner, outer []Cause) (causes []Cause) {
 // flow holds the causes within a program and the hidden activations under it.
 type flow struct {
 	sends   map[endpoint][]Cause // of the calls and events on the wire
+	calls   map[endpoint][]Cause // of the calls, hidden ones included
 	replies map[wire.TypeIndex][]Cause
 }
 
-func newFlow() flow { return flow{map[endpoint][]Cause{}, map[wire.TypeIndex][]Cause{}} }
+func newFlow() flow {
+	return flow{map[endpoint][]Cause{}, map[endpoint][]Cause{}, map[wire.TypeIndex][]Cause{}}
+}
 
 type programLoop struct {
 	program *Program
@@ -147,13 +155,16 @@ func (h *Host) indexCauses(transit *delay.Delay) {
 			analysis.analyzeProgram(root)
 		}
 	}
-	h.causes = map[endpoint][]Cause{}
+	h.causes, h.callCauses = map[endpoint][]Cause{}, map[endpoint][]Cause{}
 	h.activeReplies = map[endpoint]bool{}
 	h.timerStarts = map[wire.TypeIndex]bool{}
 	for _, root := range h.Programs {
 		trigger := []Cause{{endpoint: endpoint{root.Component, root.Trigger, false}}}
 		if root.Kind == wire.KindTimer {
 			trigger = nil
+		}
+		for call, causes := range analysis.flows[root].calls {
+			h.callCauses[call] = mergeCauses(h.callCauses[call], substituteEntry(causes, trigger))
 		}
 		for index, stream := range h.Streams {
 			if root.Kind == wire.KindTimer && root.Summary.StartDelay[index] > 0 {
@@ -250,7 +261,11 @@ func (a *flowAnalysis) walkBlock(program *Program, result flow, block []Instruct
 func (a *flowAnalysis) walkRequest(program *Program, result flow, instruction *Instruction, causes []Cause) []Cause {
 	targets := &program.Targets[instruction.Index]
 	ends := make([][]Cause, 1+len(instruction.Branches)) // by 1 + Outcome.Case
-	if sent := (endpoint{program.Component, instruction.Type, true}); targets.Stream >= 0 {
+	sent := endpoint{program.Component, instruction.Type, true}
+	if instruction.Operation == Call {
+		result.calls[sent] = mergeCauses(result.calls[sent], causes)
+	}
+	if targets.Stream >= 0 {
 		result.sends[sent] = mergeCauses(result.sends[sent], causes)
 		if instruction.Operation == Send {
 			ends[0] = []Cause{{endpoint: sent}}
@@ -271,6 +286,9 @@ func (a *flowAnalysis) walkRequest(program *Program, result flow, instruction *I
 		hidden := a.analyzeProgram(receiver)
 		for sent, inner := range hidden.sends {
 			result.sends[sent] = mergeCauses(result.sends[sent], substituteEntry(inner, received))
+		}
+		for call, inner := range hidden.calls {
+			result.calls[call] = mergeCauses(result.calls[call], substituteEntry(inner, received))
 		}
 		if instruction.Operation == Send {
 			ends[0] = mergeCauses(ends[0], causes)

@@ -12,7 +12,7 @@ import (
 // Disturbance is what many runs of a host show alike during an outage, and no profile holds.
 type Disturbance struct {
 	Stalls []Stall
-	// Timeouts holds waits after which callers have given up, and MinTimeouts waits that they have endured.
+	// Timeouts holds waits after which callers have given up, and MinTimeouts waits that they have completed.
 	Timeouts, MinTimeouts []Wait
 }
 
@@ -32,9 +32,9 @@ type Wait struct {
 // IsZero reports whether the host behaves as in the profile.
 func (d *Disturbance) IsZero() bool { return len(d.Stalls)+len(d.Timeouts)+len(d.MinTimeouts) == 0 }
 
-// Merge returns d with the stalls and timeouts of other for which it has no value, and the longer of their MinTimeouts.
+// Merge returns d with those stalls and timeouts of other, which is later, for which it has no value, and with its MinTimeouts.
 func (d *Disturbance) Merge(other *Disturbance) Disturbance {
-	merged := Disturbance{slices.Clone(d.Stalls), slices.Clone(d.Timeouts), slices.Clone(d.MinTimeouts)}
+	merged := Disturbance{slices.Clone(d.Stalls), slices.Clone(d.Timeouts), other.MinTimeouts}
 	for _, stall := range other.Stalls {
 		if !merged.findStallScore(stall.Component).IsPossible() {
 			merged.Stalls = append(merged.Stalls, stall)
@@ -43,11 +43,6 @@ func (d *Disturbance) Merge(other *Disturbance) Disturbance {
 	for _, timeout := range other.Timeouts {
 		if findLongestWait(merged.Timeouts, timeout.Caller, timeout.Type) == 0 {
 			merged.Timeouts = append(merged.Timeouts, timeout)
-		}
-	}
-	for _, bound := range other.MinTimeouts {
-		if findLongestWait(merged.MinTimeouts, bound.Caller, bound.Type) < bound.Duration {
-			merged.MinTimeouts = append(merged.MinTimeouts, bound)
 		}
 	}
 	return merged

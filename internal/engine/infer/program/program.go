@@ -256,7 +256,8 @@ type Host struct {
 	Receivers [][]deployment.ComponentIndex
 	// Senders holds the instructions that send on each stream.
 	Senders [][]Sender
-	causes  map[endpoint][]Cause
+	// causes is by sent message, and callCauses by call, hidden or not.
+	causes, callCauses map[endpoint][]Cause
 	// activeReplies holds the replies for which CanSendNear is true.
 	activeReplies map[endpoint]bool
 	// timerStarts holds the types with which the run of a timer can appear on the wire.

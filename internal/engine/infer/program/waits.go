@@ -18,17 +18,25 @@ func (h *Handler) IsOverdue(wait delay.Ticks) bool { return isOverdue(wait, h.Du
 
 func isOverdue(wait, usual delay.Ticks) bool { return (wait-minTimeout)/overdueFactor > usual }
 
+// EstimateTimeout returns the timeout of the call i, or else a guess: twice the wait at which it is overdue.
+func (i *Instruction) EstimateTimeout() delay.Ticks {
+	if i.Timeout > 0 {
+		return i.Timeout
+	}
+	return delay.Ticks(min(2*max(overdueFactor*int64(i.CalleeDuration)+int64(minTimeout), int64(i.minTimeout)), int64(delay.MaxTicks)))
+}
+
 // EstimateExpiry returns the probability that the call i has a timeout of at most wait that the model lacks. The profile would have shown
-// one that usual calls reach, and few are hardly longer than the waits that are known to be endured.
+// one that usual calls reach, and few are hardly longer than the waits that are known to be completed.
 func (i *Instruction) EstimateExpiry(wait delay.Ticks) float64 {
 	if i.Timeout > 0 || !i.IsOverdue(wait) {
 		return earlyTimeoutProbability
 	}
-	endured, probability := float64(max(minTimeout, i.minTimeout)), unstatedTimeoutProbability
+	completed, probability := float64(max(minTimeout, i.minTimeout)), unstatedTimeoutProbability
 	if i.IsMined {
 		probability = minedTimeoutProbability
 	}
-	return max(float64(probability*(float64(wait)-endured))/(float64(wait)+endured+float64(2*minTimeout)), earlyTimeoutProbability)
+	return max(float64(probability*(float64(wait)-completed))/(float64(wait)+completed+float64(2*minTimeout)), earlyTimeoutProbability)
 }
 
 // AwaitsOnly reports whether h has a call of callType, and waits for no other call at the same time.
@@ -36,6 +44,35 @@ func (h *Handler) AwaitsOnly(callType wire.TypeIndex) bool {
 	return slices.ContainsFunc(h.Messages, func(call *Instruction) bool {
 		return call.Type == callType && !slices.ContainsFunc(h.Messages, func(other *Instruction) bool {
 			return other.Operation == Call && other.Type != callType && other.IsConcurrentWith(call)
+		})
+	})
+}
+
+// canReach reports whether an activation of p can be one of target, or start one by hidden messages.
+func (p *Program) canReach(target *Program, visited map[*Program]bool) bool {
+	if p == target || visited[p] {
+		return p == target
+	}
+	visited[p] = true
+	return slices.ContainsFunc(p.Targets, func(targets Targets) bool { return targets.canReach(target, visited) })
+}
+
+func (t *Targets) canReach(target *Program, visited map[*Program]bool) bool {
+	return slices.ContainsFunc(t.Hidden, func(receiver *Program) bool { return receiver.canReach(target, visited) })
+}
+
+// CanSendAfter reports whether a run with an activation of handler can send on stream.
+func (h *Host) CanSendAfter(handler *Program, stream int) bool {
+	return slices.ContainsFunc(h.Programs, func(root *Program) bool {
+		return root.Summary.Sends[stream] > 0 && root.canReach(handler, map[*Program]bool{})
+	})
+}
+
+// HasEnclosingTimeout reports whether handler can run within a hidden call for which the model has a timeout.
+func (h *Host) HasEnclosingTimeout(handler *Program) bool {
+	return slices.ContainsFunc(h.Programs, func(caller *Program) bool {
+		return slices.ContainsFunc(caller.Messages, func(call *Instruction) bool {
+			return call.Timeout > 0 && caller.Targets[call.Index].canReach(handler, map[*Program]bool{})
 		})
 	})
 }
