@@ -42,6 +42,14 @@ type Timeline struct {
 	Component    string           `json:"component"`
 	Relation     string           `json:"relation"` // always "related"
 	Requests     []RelatedRequest `json:"requests"` // earliest first
+	// PossibleMoves is the time in which the component is assumed not to have run on a host that the deployment does not list for it.
+	PossibleMoves []TimeRange `json:"possible_moves,omitempty"`
+}
+
+// TimeRange is a range of raw time.
+type TimeRange struct {
+	Start trace.Time `json:"start"`
+	End   trace.Time `json:"end"`
 }
 
 // RelatedRequest is the steps that the component sent or received during one visit of a trace to its host. Their ids,
@@ -97,7 +105,7 @@ func buildModelTimeline(ctx context.Context, m *model.Model, request Request, sp
 	if selection.Fields, err = trace.ParseFields(request.Fields); err != nil {
 		return nil, err
 	}
-	answers, err := selectVisits(ctx, m, component, selection, explain)
+	answers, unread, err := selectVisits(ctx, m, component, selection, explain)
 	if err != nil {
 		return nil, err
 	}
@@ -115,25 +123,29 @@ func buildModelTimeline(ctx context.Context, m *model.Model, request Request, sp
 			}
 		}
 	}
+	var possibleMoves []TimeRange
+	for _, span := range joinSilences(unread) {
+		possibleMoves = append(possibleMoves, TimeRange{trace.Time(span.Start), trace.Time(span.End)})
+	}
 	return &Timeline{
 		ModelVersion: m.Version(), Status: merged.Status, Start: selection.Start, End: selection.End, Missing: merged.Missing,
-		Component: request.Component, Relation: "related", Requests: listRelatedRequests(merged, request.Component),
+		Component: request.Component, Relation: "related", Requests: listRelatedRequests(merged, request.Component), PossibleMoves: possibleMoves,
 	}, nil
 }
 
 // selectVisits returns the visits that pass the filters of selection on each host that may run component. It adds
-// those that only the taps of other hosts show; see peerSearch.
+// those that only the taps of other hosts show; see peerSearch. unread is the time in which it was silent, and those were not read.
 func selectVisits(
 	ctx context.Context, m *model.Model, component deployment.ComponentIndex, selection trace.Query, explain api.ExplainFunc,
-) ([]*trace.Answer, error) {
+) (_ []*trace.Answer, unread []timeline.Range, _ error) {
 	filter, err := query.NewFilter(m, selection)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	local, length := selection, time.Duration(selection.End-selection.Start)
 	isHidden := hasHiddenName(m, selection)
 	if isHidden && length > maxUnfilteredTimeline {
-		return nil, input.Errorf("the type or a field of the filter is never on the wire, so the timeline is limited to %s", maxUnfilteredTimeline)
+		return nil, nil, input.Errorf("the type or a field of the filter is never on the wire, so the timeline is limited to %s", maxUnfilteredTimeline)
 	} else if isHidden || length <= maxShortTimeline {
 		local.Type, local.Fields = "", nil
 	}
@@ -167,7 +179,7 @@ func selectVisits(
 	}
 	answers, err := explainHosts(hosts)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	peers := peerSearch{site, name, local, explainVisits}
 	peers.removePeerVisits(answers, hosts)
@@ -180,9 +192,9 @@ func selectVisits(
 	var wholes []*trace.Answer // of all taps
 	var fallback *trace.Answer // stands in for local answers without a visit
 	if lacksTap || !hasVisit && length <= maxShortTimeline {
-		whole, err := peers.explainComponent(ctx, selection.Range())
+		whole, err := peers.explainComponent(ctx, "", selection.Range())
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if !hasVisit && (lacksTap || len(whole.Traces) > 0) {
 			fallback = whole
@@ -193,24 +205,25 @@ func selectVisits(
 	if fallback != nil {
 		answers = append(answers, fallback)
 	} else if len(wholes) == 0 {
-		if wholes, err = peers.probeSilences(ctx, answers, site.Hosts[hosts[0]].Name); err != nil {
-			return nil, err
+		witnesses := slices.DeleteFunc(site.ListWitnessHosts(component), func(host deployment.HostIndex) bool { return slices.Contains(hosts, host) })
+		if wholes, unread, err = peers.probeSilences(ctx, answers, site.Hosts[hosts[0]].Name, witnesses); err != nil {
+			return nil, nil, err
 		}
 	}
 	otherHosts := peers.listOtherHosts(wholes, hosts)
 	moved, err := explainHosts(otherHosts)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	peers.removePeerVisits(slices.Concat(answers[:len(hosts)], moved), slices.Concat(hosts, otherHosts))
 	answers, hosts = append(answers, moved...), append(hosts, otherHosts...)
 	if err := completeAttempts(ctx, m, answers, explain); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	removeRepeatedTraces(answers)
 	attempts, err := peers.selectHalfOpenAttempts(ctx, answers)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, answer := range slices.Concat(answers, attempts, wholes) {
 		answer.Traces = slices.DeleteFunc(answer.Traces, func(visit trace.Trace) bool { return !hasMatchingStep(m, filter, &visit) })
@@ -221,7 +234,7 @@ func selectVisits(
 			answers = append(answers, whole)
 		}
 	}
-	return append(answers, attempts...), nil
+	return append(answers, attempts...), unread, nil
 }
 
 // removeRepeatedTraces keeps the first trace with each id.

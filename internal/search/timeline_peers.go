@@ -21,6 +21,8 @@ const (
 	// A timeline has at most maxProbeCount probes, which are together as long as probeBudget whole ones.
 	maxProbeCount = 16
 	probeBudget   = 4
+	// maxWitnessCount is the number of hosts up to which the taps of a component's callers are read for all its silences.
+	maxWitnessCount = 8
 	// minInnerSilence is the shortest silence that is probed for a move and a return.
 	minInnerSilence = int64(time.Second)
 )
@@ -33,10 +35,10 @@ type peerSearch struct {
 	explain   func(context.Context, trace.Query) (*trace.Answer, error)
 }
 
-// explainComponent queries all hosts for the messages of the component in span.
-func (p peerSearch) explainComponent(ctx context.Context, span timeline.Range) (*trace.Answer, error) {
+// explainComponent queries host, or all hosts if that is "", for the messages of the component in span.
+func (p peerSearch) explainComponent(ctx context.Context, host string, span timeline.Range) (*trace.Answer, error) {
 	probe := p.selection
-	probe.Component, probe.Start, probe.End = p.component, trace.Time(span.Start), trace.Time(span.End)
+	probe.Host, probe.Component, probe.Start, probe.End = host, p.component, trace.Time(span.Start), trace.Time(span.End)
 	return p.explain(ctx, probe)
 }
 
@@ -82,32 +84,62 @@ func (p peerSearch) listProbes(silences []timeline.Range) (probes []timeline.Ran
 	return probes
 }
 
-// probeSilences returns the answers of the probes. That of a refused one names its time as not searched, under homeHost.
-// If they show the component on a host without a tap, which no local query can read, further answers name the unprobed time too.
-func (p peerSearch) probeSilences(ctx context.Context, local []*trace.Answer, homeHost string) (answers []*trace.Answer, err error) {
+// joinSilences returns at most maxProbeCount ranges that contain silences, and as little other time as possible.
+func joinSilences(silences []timeline.Range) []timeline.Range {
+	silences = timeline.MergeRanges(silences)
+	if len(silences) <= maxProbeCount {
+		return silences
+	}
+	hull := []timeline.Range{silences[0].Hull(silences[len(silences)-1])}
+	gaps := timeline.SubtractRanges(hull, silences)
+	slices.SortStableFunc(gaps, func(a, b timeline.Range) int { return cmp.Compare(b.End-b.Start, a.End-a.Start) })
+	return timeline.SubtractRanges(hull, timeline.MergeRanges(gaps[:maxProbeCount-1]))
+}
+
+// probeSilences returns the answers of the probes, and of the witnesses for the remaining silences. That of a refused query names its
+// time as not searched, under homeHost. With too many witnesses, that time is returned as unread instead. If a probe shows the
+// component on a host without a tap, which no local query can read, it is not searched too.
+func (p peerSearch) probeSilences(
+	ctx context.Context, local []*trace.Answer, homeHost string, witnesses []deployment.HostIndex,
+) (answers []*trace.Answer, unread []timeline.Range, err error) {
 	newUnsearchedAnswer := func(span timeline.Range, detail string) *trace.Answer {
 		missing := []timeline.Missing{{Host: homeHost, Range: span, Reason: stitch.NotSearched, Detail: detail}}
 		return &trace.Answer{Status: trace.Partial, Missing: trace.ConvertMissing(missing)}
 	}
 	silences := p.listSilences(local)
 	probes := p.listProbes(silences)
-	for _, span := range probes {
-		answer, err := p.explainComponent(ctx, span)
-		if err != nil {
-			return nil, err
+	addAnswers := func(host string, spans []timeline.Range) error {
+		for _, span := range spans {
+			answer, err := p.explainComponent(ctx, host, span)
+			if err != nil {
+				return err
+			}
+			if answer.Status == trace.Refused {
+				answer = newUnsearchedAnswer(span, "the component may have moved, and the query of the other hosts was refused: "+answer.Reason)
+			}
+			answers = append(answers, answer)
 		}
-		if answer.Status == trace.Refused {
-			answer = newUnsearchedAnswer(span, "the component may have moved, and the query of the other hosts was refused: "+answer.Reason)
+		return nil
+	}
+	if err := addAnswers("", probes); err != nil {
+		return nil, nil, err
+	}
+	unread = timeline.SubtractRanges(timeline.MergeRanges(silences), timeline.MergeRanges(probes))
+	if len(witnesses) <= maxWitnessCount {
+		for _, witness := range witnesses {
+			if err := addAnswers(p.site.Hosts[witness].Name, joinSilences(unread)); err != nil {
+				return nil, nil, err
+			}
 		}
-		answers = append(answers, answer)
+		unread = nil
 	}
 	removeRepeatedTraces(answers)
 	if slices.ContainsFunc(answers, p.hasUncapturedVisit) {
-		for _, span := range timeline.SubtractRanges(silences, probes) {
+		for _, span := range unread {
 			answers = append(answers, newUnsearchedAnswer(span, "the component ran on a host without a tap; ask for a shorter window"))
 		}
 	}
-	return answers, nil
+	return answers, unread, nil
 }
 
 // hasUncapturedVisit reports whether answer shows the component on a host without a tap.

@@ -2,6 +2,7 @@ package search
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -35,9 +36,9 @@ func buildTimetableTimeline(t testing.TB, site *journeytest.Site, end time.Durat
 }
 
 // newFailoverSite returns a site in which timetable serves a request on app-2 at 6 s, one on office at moveTime, and one on app-2 at returnTime.
-func newFailoverSite(t testing.TB, timetableOptions string, moveTime, returnTime time.Duration) *journeytest.Site {
+func newFailoverSite(t testing.TB, timetableOptions string, moveTime, returnTime time.Duration, edits ...string) *journeytest.Site {
 	site := journeytest.NewEditedSite(t, journeytest.BinaryTCP, time.Millisecond, returnTime+time.Minute,
-		strings.NewReplacer("host: app-2", "host: app-2"+timetableOptions))
+		strings.NewReplacer(append(edits, "host: app-2", "host: app-2"+timetableOptions)...))
 	outer, inner := site.Connect(5*time.Second, journeytest.Gateway), site.Connect(5*time.Second, journeytest.Timetable)
 	connections := []*journeytest.Connection{inner, site.ConnectToMovedTimetable(moveTime - 100*time.Millisecond), inner}
 	for train, at := range []time.Duration{6 * time.Second, moveTime, returnTime} {
@@ -67,7 +68,28 @@ func TestTimelineHasTheVisitsOnAHostWithoutATap(t *testing.T) {
 func TestTimelineHasAMoveInTheMiddleOfALongSilence(t *testing.T) {
 	t.Parallel()
 	result := buildTimetableTimeline(t, newFailoverSite(t, "", 350*time.Second, 700*time.Second), 701*time.Second, nil)
-	testutil.ExpectFailure(t, "8.6", func(t testing.TB) { checkVisitCount(t, result, 3) })
+	checkVisitCount(t, result, 3)
+	if len(result.PossibleMoves) > 0 {
+		t.Errorf("the possible moves are %v, expected none", result.PossibleMoves)
+	}
+}
+
+// listWitnessEdits returns the edits of a deployment that give timetable more than maxWitnessCount witnesses.
+func listWitnessEdits() []string {
+	hosts := ""
+	for index := range maxWitnessCount {
+		hosts += fmt.Sprintf("  - {name: spare-%d, addresses: [\"203.0.113.%d\"]}\n", index, index+1)
+	}
+	return []string{"components:", hosts + "components:", "peers: [gateway]", "peers: [gateway, timetable]"}
+}
+
+func TestTimelineStatesTheSilenceThatHasTooManyWitnesses(t *testing.T) {
+	t.Parallel()
+	site := journeytest.NewEditedSite(t, journeytest.BinaryTCP, time.Millisecond, 500*time.Second, strings.NewReplacer(listWitnessEdits()...))
+	result := buildTimetableTimeline(t, site, 400*time.Second, nil)
+	if checkVisitCount(t, result, 0); len(result.PossibleMoves) != 1 {
+		t.Errorf("the possible moves are %v, expected the middle of the window", result.PossibleMoves)
+	}
 }
 
 func TestTimelineNamesTheTimeThatMayHideAMove(t *testing.T) {
@@ -105,7 +127,7 @@ func TestTimelineHasTheAttemptWhoseSYNACKWasLost(t *testing.T) {
 func TestTimelineNamesTheUnprobedTimeOnAHostWithoutATap(t *testing.T) {
 	t.Parallel()
 	for _, options := range []string{", standby_hosts: [office]", ""} {
-		site := newFailoverSite(t, options, 15*time.Second, 700*time.Second)
+		site := newFailoverSite(t, options, 15*time.Second, 700*time.Second, listWitnessEdits()...)
 		result := buildTimetableTimeline(t, site, 701*time.Second, func(query trace.Query) bool {
 			return query.Host == "" && time.Duration(query.End-query.Start) > 10*time.Minute
 		})

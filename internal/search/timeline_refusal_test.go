@@ -19,7 +19,7 @@ func TestShortTimelineOfABusyHostAppliesItsFilterFirst(t *testing.T) {
 		}
 		return &trace.Answer{Status: trace.Complete}, nil
 	}
-	answers, err := selectVisits(t.Context(), site, 0, trace.Query{Start: 1e9, End: 2e9, Type: site.Protocol.Types()[0].Name}, explain)
+	answers, _, err := selectVisits(t.Context(), site, 0, trace.Query{Start: 1e9, End: 2e9, Type: site.Protocol.Types()[0].Name}, explain)
 	testutil.NoError(t, err)
 	if len(answers) != 1 || answers[0].Status != trace.Complete {
 		t.Errorf("%d answers start with %+v, expected one that is complete", len(answers), *answers[0])
@@ -39,7 +39,7 @@ func TestTimelineThatCannotMatchHiddenStepsAfterARefusalIsPartial(t *testing.T) 
 		}
 		return &trace.Answer{Status: trace.Complete}, nil
 	}
-	answers, err := selectVisits(t.Context(), site, 0, trace.Query{Start: 1e9, End: 2e9, Type: name}, explain)
+	answers, _, err := selectVisits(t.Context(), site, 0, trace.Query{Start: 1e9, End: 2e9, Type: name}, explain)
 	testutil.NoError(t, err)
 	if missing := answers[0].Missing; len(missing) != 1 || missing[0].Reason != "not_searched" || missing[0].Start != 1e9 || missing[0].End != 2e9 {
 		t.Errorf("the first answer is %+v, expected the window as not_searched", *answers[0])

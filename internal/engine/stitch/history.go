@@ -98,7 +98,7 @@ func (h *history) ScanBackward(start *int64, end int64, filter resource.Filter) 
 			return filter.TracksLoss && h.stitcher.site.resources.MayBeLostLockUse(event)
 		}
 		s.accept = func(event *wire.Event) bool { return isLoss(event) || filter.Accept(event) }
-		if len(filter.Locks) > 0 {
+		if len(filter.Locks) > 0 && h.stitcher.site.resources.HasLocks(h.host) { // the indexes of other hosts list no locks
 			s.slots = &slotFilter{history: h, locks: filter.Locks, endSlot: timeline.SlotAt(end - 1)}
 		}
 		for s.tile.Range().End > *start && s.uncapturedCount < maxUncapturedTiles {

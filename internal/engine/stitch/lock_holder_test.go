@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -83,8 +82,9 @@ func TestLostRequestAfterTheAcquisitionMakesTheHolderUncertain(t *testing.T) {
 // addUseOnGamma adds a use of key 7 while the component beta runs on the host gamma.
 func (f *fixture) addUseOnGamma(messageType wire.TypeIndex, owner uint64) {
 	f.count += 10e3
-	run := f.startRun(gamma, f.newKeyedMessage(desk, gamma, messageType, 7, owner))
-	run.Run.Steps[0].To = deployment.ComponentIndex(beta)
+	request := f.newKeyedMessage(desk, gamma, messageType, 7, owner)
+	request.To = deployment.ComponentIndex(beta)
+	run := f.startRun(gamma, request)
 	if messageType == requestType {
 		run.addStep(0, f.newMessage(gamma, desk, doneType)).From = deployment.ComponentIndex(beta)
 	}
@@ -122,20 +122,26 @@ func TestHoleInTheCaptureOfAStandbyHalvesTheConfidence(t *testing.T) {
 	f.addUseOnGamma(requestType, 2)
 	f.count += 10e3
 	f.holes = newMissing("gamma", 15e3, oneHour)
-	expectHolder(t, "a crashed standby", f.describeLinks(t, f.addRelayedCall(7, 9, refusedType)), "1", "0.50")
+	expectHolder(t, "a crashed standby", f.describeLinks(t, f.addRelayedCall(7, 9, refusedType)), "1", "0.49")
 }
 
-func TestHolderThatReleasedTheLockOnAnUndeclaredHostIsUncertain(t *testing.T) {
+func TestHolderThatAcquiredTheLockOnAnUndeclaredHost(t *testing.T) {
 	f := newLockFixture()
 	f.addRelayedCall(7, 1, doneType)
 	f.addUseOnGamma(noticeType, 1)
 	f.addUseOnGamma(requestType, 2)
-	links := f.describeLinks(t, f.addRelayedCall(7, 9, refusedType))
-	testutil.ExpectFailure(t, "undeclared-lock-host", func(t testing.TB) {
-		if strings.HasPrefix(links, "held_by owner 1") && strings.Contains(links, " 1.00, ") {
-			t.Errorf("links %q, expected owner 2 or a low confidence", links)
-		}
-	})
+	refused := f.addRelayedCall(7, 9, refusedType)
+	expectHolder(t, "without indexes", f.describeLinks(t, refused), "2", "0.90")
+	traces := f.stitchFrom(t, &indexedFixture{fixture: f, site: NewSite(f.model)}, NewProbe(alpha, refused.Run.Steps[0].Event))
+	expectHolder(t, "with indexes", describeRequestLinks(traces[0]), "2", "0.90")
+}
+
+func TestHoleThatCanHideAnUndeclaredHostMakesTheHolderUncertain(t *testing.T) {
+	f := newLockFixture()
+	f.addRelayedCall(7, 1, doneType)
+	f.count += 40e3
+	f.holes = newMissing("gamma", 15e3, 25e3)
+	expectHolder(t, "a hole at gamma", f.describeLinks(t, f.addRelayedCall(7, 9, refusedType)), "1", "0.98")
 }
 
 func TestAcquisitionThatAHotStandbyMirrorsIsStatedOnThePrimary(t *testing.T) {

@@ -16,7 +16,8 @@ import (
 )
 
 // The lock index of a slot lists each resource.LockID that is acquired or released by a run with an event in that slot,
-// as four little-endian bytes. The search for the holder of a lock skips the slots whose index lacks it. A slot with
+// and the resource.NewSenderID and resource.NewMoveID of its messages, as four little-endian bytes.
+// The search for the holder of a lock skips the slots whose index lacks it. A slot with
 // absent coverage has no index, so that the search has the same result with and without indexes.
 
 const (
@@ -34,15 +35,17 @@ type LockIndexes interface {
 	ReadLockIndex(slot timeline.Slot) (index []byte, found bool)
 }
 
-// HasLocks reports whether the slots of host have lock indexes.
-func (s *Site) HasLocks(host deployment.HostIndex) bool { return s.resources.HasLocks(host) }
+// HasLocks reports whether the slots of host have lock indexes. On a site that FindOtherHosts can read whole, each host has them.
+func (s *Site) HasLocks(host deployment.HostIndex) bool {
+	return s.resources.HasLocks(host) || len(s.deployment.Hosts) <= maxWitnessSlots && s.resources.HasIndexedLock()
+}
 
 // BuildLockIndex returns the lock index of a slot of host, and whether it has one. source must implement
 // infer.Observations.
 func (s *Site) BuildLockIndex(
 	ctx context.Context, source Source, host deployment.HostIndex, slot timeline.Slot,
 ) (index []byte, exists bool, err error) {
-	locks, visited := map[resource.LockID]bool{}, map[wire.Ref]bool{}
+	locks, visited, hasLocks := map[resource.LockID]bool{}, map[wire.Ref]bool{}, s.resources.HasLocks(host)
 	for tile := timeline.TileAt(slot.Range().Start); tile.Range().Start < slot.Range().End; tile++ {
 		observation, err := source.(infer.Observations).ReadObservation(tile, true)
 		if err != nil || len(observation.TapMissing) > 0 || slices.ContainsFunc(observation.Missing, makesPartial) {
@@ -53,7 +56,13 @@ func (s *Site) BuildLockIndex(
 			if s.resources.MayBeLostLockUse(event) {
 				locks[resource.LostUseID] = true
 			}
-			if visited[event.Ref()] || !s.resources.MayCarryLockKey(event) {
+			if event.IsSentBy(event.From) {
+				locks[resource.NewSenderID(event.From)] = true
+			}
+			for move := range s.iterateMoves(host, event) {
+				locks[resource.NewMoveID(move.Component)] = true
+			}
+			if !hasLocks || visited[event.Ref()] || !s.resources.MayCarryLockKey(event) {
 				continue
 			}
 			match, err := source.FindRun(ctx, NewProbe(host, event))
@@ -86,22 +95,30 @@ type slotFilter struct {
 	history *history
 	locks   []resource.LockID
 	endSlot timeline.Slot // in which the scan begins
-	// isSkipped and hasLoss hold the slots from latest backward.
-	isSkipped, hasLoss []bool
-	latest             timeline.Slot
-	hasIndex           bool // some slot of the scan has one
+	// isFound, isSkipped and hasLoss hold the slots from latest backward.
+	isFound, isSkipped, hasLoss []bool
+	latest                      timeline.Slot
+	hasIndex                    bool // some slot of the scan has one
+}
+
+// findSlot reports whether slot has an index, and whether that lacks all of f.locks. The scan ends at firstSlot.
+func (f *slotFilter) findSlot(slot, firstSlot timeline.Slot) (isFound, lacksLocks bool, err error) {
+	if len(f.isSkipped) == 0 || int(f.latest-slot) >= len(f.isSkipped) {
+		slotCount := min(max(minIndexBatch, indexBatchFactor*len(f.isSkipped)), maxIndexBatch, int(slot-firstSlot)+1)
+		if err := f.readIndexes(slot, slotCount); err != nil {
+			return false, false, err
+		}
+	}
+	return f.isFound[f.latest-slot], f.isSkipped[f.latest-slot], nil
 }
 
 // skipsSlot reports whether the index of slot shows that it has no use of the locks. The scan ends at firstSlot.
 func (f *slotFilter) skipsSlot(slot, firstSlot timeline.Slot) (bool, error) {
-	if len(f.isSkipped) == 0 || int(f.latest-slot) >= len(f.isSkipped) {
-		slotCount := min(max(minIndexBatch, indexBatchFactor*len(f.isSkipped)), maxIndexBatch, int(slot-firstSlot)+1)
-		if err := f.readIndexes(slot, slotCount); err != nil {
-			return false, err
-		}
+	if _, lacksLocks, err := f.findSlot(slot, firstSlot); !lacksLocks {
+		return false, err
 	}
 	hasLoss := f.hasLoss[f.latest-slot]
-	if !f.isSkipped[f.latest-slot] || hasLoss && slot == f.endSlot { // that loss can follow the end of the scan
+	if hasLoss && slot == f.endSlot { // that loss can follow the end of the scan
 		return false, nil
 	}
 	f.history.hasPassedLoss = f.history.hasPassedLoss || hasLoss
@@ -110,7 +127,7 @@ func (f *slotFilter) skipsSlot(slot, firstSlot timeline.Slot) (bool, error) {
 
 func (f *slotFilter) readIndexes(latest timeline.Slot, slotCount int) error {
 	f.latest, f.isSkipped, f.hasLoss = latest, make([]bool, slotCount), make([]bool, slotCount)
-	isFound := make([]bool, slotCount)
+	f.isFound = make([]bool, slotCount)
 	var readers errgroup.Group
 	for first := 0; first < slotCount; first += indexesPerTask {
 		readers.Go(func() error {
@@ -118,7 +135,7 @@ func (f *slotFilter) readIndexes(latest timeline.Slot, slotCount int) error {
 				indexes, canRead := source.(LockIndexes)
 				for offset := first; canRead && offset < min(first+indexesPerTask, slotCount); offset++ {
 					index, found := indexes.ReadLockIndex(latest - timeline.Slot(offset))
-					isFound[offset] = found
+					f.isFound[offset] = found
 					f.isSkipped[offset] = found && !containsAnyLock(index, f.locks)
 					f.hasLoss[offset] = containsAnyLock(index, []resource.LockID{resource.LostUseID})
 				}
@@ -127,6 +144,6 @@ func (f *slotFilter) readIndexes(latest timeline.Slot, slotCount int) error {
 		})
 	}
 	err := readers.Wait()
-	f.hasIndex = f.hasIndex || slices.Contains(isFound, true)
+	f.hasIndex = f.hasIndex || slices.Contains(f.isFound, true)
 	return err
 }

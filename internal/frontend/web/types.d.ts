@@ -36,6 +36,7 @@ export interface Placement {
   host: string;
   primary_host: string;
   declared: boolean;
+  possible?: boolean;
   switch?: { from_host: string; start: string; end: string };
 }
 
@@ -248,6 +249,7 @@ export interface Timeline {
   start: string;
   end: string;
   requests: { trace: string; steps: Step[] }[];
+  possible_moves?: { start: string; end: string }[];
 }
 
 // The interface's own types.

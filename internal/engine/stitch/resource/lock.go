@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer"
+	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
 
@@ -20,7 +22,7 @@ const (
 	unknownKeyConfidence = 0.5
 	// maxUnknownKeyCount bounds such acquisitions in one search.
 	maxUnknownKeyCount = 16
-	// lostUseOdds are added to missedUseOdds if every tap missed a request that can have replaced the holder.
+	// lostUseOdds are added to missedUseOdds if the captures lack a request that can have replaced the holder.
 	lostUseOdds = 0.02
 	// replicationProbability is the probability that a lock stays held when its component moves to another host.
 	replicationProbability = 0.9
@@ -62,12 +64,13 @@ func (c *Conflict) findHolder(history History) ([]Reason, error) {
 	if now.earliest-start < minFailbackTime && len(local) > 0 {
 		return local, nil
 	}
-	site := c.catalog.model.Deployment
-	for _, host := range site.ListComponentHosts(c.component) {
-		if host != c.host && site.Hosts[host].IsCaptured() {
-			if err := c.scanUses(history.OpenHost(host), new(start), wire.MaxSkew, &uses); err != nil {
-				return nil, err
-			}
+	hosts, placementFactor, err := c.listOtherHosts(history, local, now)
+	if err != nil {
+		return nil, err
+	}
+	for _, host := range hosts {
+		if err := c.scanUses(history.OpenHost(host), new(start), wire.MaxSkew, &uses); err != nil {
+			return nil, err
 		}
 	}
 	if len(local) > 0 {
@@ -80,8 +83,34 @@ func (c *Conflict) findHolder(history History) ([]Reason, error) {
 		return local, nil
 	case len(reasons) > 0 && reasons[0].History != history:
 		reasons[0].Confidence *= replicationProbability
+	case len(reasons) > 0:
+		reasons[0].Confidence *= placementFactor
 	}
 	return reasons, nil
+}
+
+// listOtherHosts returns the other captured hosts on which the lock can have been used since the acquisition of local, which is
+// the holder on the conflict's host, if any. placementFactor is the probability that no host beside them has replaced that holder.
+func (c *Conflict) listOtherHosts(history History, local []Reason, now instant) (hosts []deployment.HostIndex, placementFactor float64, err error) {
+	site := c.catalog.model.Deployment
+	lacksTap := func(host deployment.HostIndex) bool { return !site.Hosts[host].IsCaptured() }
+	hosts, placementFactor = slices.Clone(site.ListComponentHosts(c.component)), 1
+	if len(local) > 0 {
+		// The component of the lock may have only hidden messages, and then moves with the one that receives the request.
+		hold := timeline.Range{Start: local[0].Run.Steps[local[0].Step].SendTime, End: now.earliest}
+		found, hasHole, err := history.FindOtherHosts(c.run.Steps[0].To, hold)
+		switch {
+		case err != nil:
+			return nil, 0, err
+		case slices.ContainsFunc(found, lacksTap):
+			placementFactor = releasedElsewhereFactor
+		case hasHole:
+			placementFactor = 1 - lostUseOdds
+		}
+		hosts = append(hosts, found...)
+	}
+	slices.Sort(hosts)
+	return slices.DeleteFunc(slices.Compact(hosts), func(host deployment.HostIndex) bool { return host == c.host || lacksTap(host) }), placementFactor, nil
 }
 
 // removeMirroredAcquisitions removes the copies of the acquisition of holder that a hot standby has received: equal requests

@@ -25,6 +25,14 @@ func newLockID(component deployment.ComponentIndex, key wire.Value) LockID {
 	return LockID(xxhash.Sum64(data))
 }
 
+// NewSenderID returns the id that is listed for the messages that component sends.
+func NewSenderID(component deployment.ComponentIndex) LockID {
+	return newLockID(deployment.UnknownComponent, wire.Value{Number: uint64(component), Present: true})
+}
+
+// NewMoveID returns the id that is listed for the messages that show component on another host than its primary one.
+func NewMoveID(component deployment.ComponentIndex) LockID { return ^NewSenderID(component) }
+
 // LostUseID is listed for the events for which MayBeLostLockUse holds.
 var LostUseID = newLockID(deployment.UnknownComponent, wire.Value{})
 
@@ -44,6 +52,11 @@ func (c *Catalog) HasLocks(host deployment.HostIndex) bool {
 	return slices.ContainsFunc(c.model.Resources, func(lock model.Resource) bool {
 		return isIndexed(&lock) && c.hasClass(host, lock.Class)
 	})
+}
+
+// HasIndexedLock reports whether HasLocks can hold for any host.
+func (c *Catalog) HasIndexedLock() bool {
+	return slices.ContainsFunc(c.model.Resources, func(lock model.Resource) bool { return isIndexed(&lock) })
 }
 
 // MayCarryLockKey reports whether the search for the holder of some lock can examine the run of event.

@@ -41,6 +41,10 @@ func WriteTimeline(output io.Writer, result *search.Timeline, options render.Opt
 	}
 	fmt.Fprintf(table, "\n%s through %s (● observed, ○ inferred).\nRelated, not causal: no message links one to another.\n",
 		render.FormatCount(len(result.Requests), "request"), render.Escape(result.Component))
+	if moves := result.PossibleMoves; len(moves) > 0 {
+		fmt.Fprintf(table, "Requests on a host that the deployment does not list for it may be absent from %s to %s; a shorter window shows them.\n",
+			render.FormatTime(moves[0].Start, options.Location), render.FormatTime(moves[len(moves)-1].End, options.Location))
+	}
 	return table.Flush()
 }
 

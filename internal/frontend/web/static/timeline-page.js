@@ -24,7 +24,7 @@ export async function loadTimelinePage(signal) {
 }
 
 /** @param {Timeline} timeline */
-function createTimeline({ requests, model_version, start, end }) {
+function createTimeline({ requests, model_version, start, end, possible_moves }) {
   const cards = requests.map(({ trace, steps }) => {
     const href = buildLink("trace", { id: trace, model_version }, []);
     const failure = steps.findLast((step) => step.failure);
@@ -54,8 +54,10 @@ function createTimeline({ requests, model_version, start, end }) {
   const range = createSpan("muted", ` from ${formatTime(start, getTimeZone())} to ${formatTime(end, getTimeZone())}`);
   const caveat =
     "Related, not causal: these requests passed through the same component, and no message links one to another.";
+  const moveCaveat =
+    "Requests on a host that the deployment does not list for it may be absent; a shorter window shows them.";
   return [
-    createBlock("notice", caveat),
+    createBlock("notice", caveat, possible_moves && ` ${moveCaveat}`),
     createBlock("card", createElement("h1", {}, formatCount(requests.length, "related request"), range), ...cards),
   ];
 }

@@ -229,15 +229,16 @@ function createFacts({ trace, nodes, nodesByID, failure, cause, duration }, time
  */
 function createPlacements(placements, timeZone) {
   const groups = Map.groupBy(placements, (placement) =>
-    placement.switch ? placement : JSON.stringify([placement.primary_host, placement.host, placement.declared]),
+    placement.switch ? placement : JSON.stringify({ ...placement, component: "" }),
   );
   return [...groups.values()].map((group) => {
-    const { host, primary_host, declared, switch: change } = group[0];
+    const { host, primary_host, declared, possible, switch: change } = group[0];
     const components = group.map((placement) => placement.component).join(", ");
     const [start, end] = change ? [change.start, change.end].map((time) => formatTime(time, timeZone).slice(11)) : [];
+    const verb = possible ? "may have run" : "ran";
     const text = change
       ? `${components} moved from ${change.from_host} to ${host} between ${start} and ${end}`
-      : `${components} ran on ${host}; ${group.length > 1 ? "their" : "its"} primary host is ${primary_host}`;
+      : `${components} ${verb} on ${host}; ${group.length > 1 ? "their" : "its"} primary host is ${primary_host}`;
     const badge = createSpan("badge warning", declared ? "failover" : "moved");
     return createBlock("reason", badge, text, !declared && `; the deployment does not list ${host} as a standby`);
   });
