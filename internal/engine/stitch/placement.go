@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"slices"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
 )
 
 // presence is the time from the first to the last step of one component on one host.
@@ -41,6 +43,41 @@ func (t *tree) formatPlacements() []trace.Placement {
 		}
 	}
 	return placements
+}
+
+// addPossiblePlacements adds to result, the trace of t, the standby hosts of each receiver of a multicast datagram that is not found
+// on its primary host. Every member of the group captures the datagram, so it shows no host. t may be nil.
+func (s *Stitcher) addPossiblePlacements(t *tree, result *trace.Trace) error {
+	if t == nil {
+		return nil
+	}
+	for _, n := range t.nodes {
+		if !n.isObserved() || !n.to.isIdentified() || n.hasObservedEffect {
+			continue
+		}
+		standbys := t.deployment.ListComponentHosts(n.to.component)[1:]
+		if flow := n.primary.Event.ID.Flow; len(standbys) == 0 || flow.Transport != wire.UDP || len(t.deployment.ListAddressHosts(flow.Destination.Addr())) > 0 {
+			continue
+		}
+		if n.receiver != nil {
+			primary, slot := &history{ctx: s.ctx, stitcher: s, host: n.to.host}, timeline.SlotAt(n.receiver.Event.Time)
+			silent, err := primary.listSilentSlots(n.to.component, slot-1, slot+1, 1)
+			if err != nil {
+				return err
+			}
+			if s.missing = append(s.missing, primary.missing...); len(silent) == 0 {
+				continue
+			}
+		}
+		component := &t.deployment.Components[n.to.component]
+		for _, standby := range standbys {
+			placement := trace.Placement{Component: component.Name, Host: t.deployment.Hosts[standby].Name, PrimaryHost: component.Host, Declared: true, Possible: true}
+			if !slices.Contains(result.Placements, placement) {
+				result.Placements = append(result.Placements, placement)
+			}
+		}
+	}
+	return nil
 }
 
 func (p participant) isIdentified() bool {

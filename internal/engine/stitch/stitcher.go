@@ -86,6 +86,11 @@ func (s *Stitcher) Finish() ([]trace.Trace, []timeline.Missing, error) {
 	if err := s.runInChunks(len(roots), 8, buildRoot); err != nil {
 		return nil, nil, err
 	}
+	for index, root := range roots {
+		if err := s.addPossiblePlacements(root.tree, &traces[index]); err != nil {
+			return nil, nil, err
+		}
+	}
 	s.reportUntracedFailures()
 	if s.Component != deployment.UnknownComponent || s.Type != wire.UnknownType {
 		s.discardOtherComponents(roots, traces)

@@ -142,6 +142,10 @@ func (t *tracePrinter) printPlacements() {
 			text = fmt.Sprintf("%s moved from %s to %s between +%s and +%s",
 				component, Escape(change.FromHost), host, formatMilliseconds(change.Start-t.start), formatMilliseconds(change.End-t.start))
 		}
+		if placement.Possible {
+			title, text = "Possible failover:", fmt.Sprintf("%s may have run on %s instead of %s; no packet shows which received the multicast",
+				component, host, Escape(placement.PrimaryHost))
+		}
 		if !placement.Declared {
 			title, text = "Moved:", text+"; the deployment does not list "+host+" as a standby"
 		}
