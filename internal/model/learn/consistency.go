@@ -9,6 +9,7 @@ import (
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/learn/profile"
+	"kilntrace/internal/model/learn/structure"
 	"kilntrace/internal/model/wire"
 )
 
@@ -96,18 +97,30 @@ func (b *builder) warnAboutDeployment() {
 		slices.Sorted(maps.Keys(ruleless)))
 }
 
-// warnAboutCallGraph reports a call graph that forbids no message between the profiled classes.
-func (b *builder) warnAboutCallGraph() {
+// checkCallGraph discards a call graph that does not show how the components communicate: it lacks an edge that the profile
+// takes, or has all. The edges that it has are then as likely to be artefacts of the analysis.
+func (b *builder) checkCallGraph() {
 	graph := b.Structure.Graph
 	if graph == nil {
 		return
 	}
-	classes := map[string]bool{}
+	classes, lacked := map[string]bool{}, map[string]bool{}
 	for key := range b.activations {
 		classes[key.class] = true
 	}
-	if reason := graph.ExplainNoConstraint(slices.Sorted(maps.Keys(classes))); reason != "" {
+	for _, message := range b.Profile.Messages {
+		if message.Parent != nil && message.Kind != wire.KindReply && !graph.Allows(message.From.Class, message.Parent.Type, message.To.Class, message.Type) {
+			lacked[fmt.Sprintf("%s/%s to %s/%s", message.From.Class, message.Parent.Type, message.To.Class, message.Type)] = true
+		}
+	}
+	b.addListWarning("the call graph is ignored, since it lacks edges that the profile takes, as a compiler's does for remote calls",
+		slices.Sorted(maps.Keys(lacked)))
+	reason, allowsAll := graph.ExplainNoConstraint(slices.Sorted(maps.Keys(classes)))
+	if reason != "" {
 		b.addWarning("the call graph constrains nothing: %s", reason)
+	}
+	if len(lacked) > 0 || allowsAll {
+		b.Structure = new(structure.Structure)
 	}
 }
 

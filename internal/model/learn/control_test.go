@@ -196,22 +196,28 @@ func TestUnprofiledPaths(t *testing.T) {
 	}
 }
 
-func TestCallGraphConstrainsMining(t *testing.T) {
+func TestCallGraphAddsEdgesUnlessItLacksAProfiledOne(t *testing.T) {
 	f := &fixture{}
 	f.startActivation(1)
 	f.addCall("a1", 100, 500, "Ok")
 	f.addEvent("c1", 550)
 	f.addReply("Done", 600)
-	files := f.writeInputs(t, "")
-	files.Structure = files.Protocol + ".dot"
-	writeFile(t, files.Structure, `digraph { "M.Start" -> {"A.Ask" "B.Note"}; C }`)
-	result, warnings := buildModel(t, files)
-	receivers := ""
-	for step := range model.WalkSteps(result.FindRule("M", "Start").Steps) {
-		receivers += step.To
-	}
-	if receivers != "AB" || !strings.Contains(strings.Join(warnings, "\n"), "follow no edge") {
-		t.Errorf("M/Start sends to %q with warnings %q, expected A and B and a warning about C", receivers, warnings)
+	for graph, expected := range map[string]string{
+		`digraph { "M.Start" -> {"A.Ask" "B.Note" "C.Note"} }`: "ACB",
+		`digraph { "M.Start" -> {"A.Ask" "B.Note"}; C }`:       "AC",
+		`digraph { "M.Start" -> "http.Post"; A; C }`:           "AC",
+	} {
+		files := f.writeInputs(t, "")
+		files.Structure = files.Protocol + ".dot"
+		writeFile(t, files.Structure, graph)
+		result, warnings := buildModel(t, files)
+		receivers := ""
+		for step := range model.WalkSteps(result.FindRule("M", "Start").Steps) {
+			receivers += step.To
+		}
+		if isIgnored := strings.Contains(strings.Join(warnings, "\n"), "graph is ignored"); receivers != expected || isIgnored != (expected == "AC") {
+			t.Errorf("%s: M/Start sends to %q with warnings %q, expected %q", graph, receivers, warnings, expected)
+		}
 	}
 }
 

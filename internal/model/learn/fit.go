@@ -36,35 +36,22 @@ func (b *builder) addGuessedRule(key handler) (isAdded bool) {
 	return b.model.FindRule(key.class, key.trigger) == nil && b.addRule(model.Rule{Class: key.class, Trigger: key.trigger, Mined: true})
 }
 
-// collectActivations groups the profile by handler, without the messages that a call graph forbids or that cannot be observed.
+// collectActivations groups the profile by handler, without the messages that cannot be observed.
 func (b *builder) collectActivations() {
 	b.activations = map[ruleKey][]*profile.Message{}
-	var forbidden []*profile.Message
 	for _, trigger := range b.Profile.Messages {
 		if !trigger.Received || trigger.IsUntraced || trigger.Kind == wire.KindReply {
 			continue
 		}
 		key := b.findRuleKey(trigger)
 		isExcluded := func(message *profile.Message) bool {
-			if message.Kind == wire.KindReply {
-				return false
-			}
-			if !b.Structure.Graph.Allows(key.class, key.trigger, message.To.Class, message.Type) {
-				forbidden = append(forbidden, message)
-				return true
-			}
-			return b.omitIfUnobservable(key.handler, message.Type, message.To.Class)
+			return message.Kind != wire.KindReply && b.omitIfUnobservable(key.handler, message.Type, message.To.Class)
 		}
 		if children := slices.DeleteFunc(slices.Clone(trigger.Children), isExcluded); len(children) < len(trigger.Children) {
 			trigger = new(*trigger)
 			trigger.Children = children
 		}
 		b.activations[key] = append(b.activations[key], trigger)
-	}
-	if len(forbidden) > 0 {
-		first := forbidden[0]
-		b.addWarning("%d profiled messages follow no edge of the call graph and are not modelled, such as %q from %q to %q at %v",
-			len(forbidden), first.Type, first.From.Class, first.To.Class, first.Location)
 	}
 }
 

@@ -131,7 +131,7 @@ func Build(inputs Inputs, parameters model.Parameters) (result *model.Model, war
 		b.types[result.Types[index].Name] = &result.Types[index]
 	}
 	b.collectActivations()
-	b.warnAboutCallGraph()
+	b.checkCallGraph()
 	b.warnAboutAddedReplies()
 	b.listRules()
 	b.addSharedCalls()

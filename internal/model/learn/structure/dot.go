@@ -13,7 +13,7 @@ import (
 
 // The limits of a DOT file. An edge between subgraphs counts once for each pair of their nodes.
 const (
-	MaxDOTSize  = 16 << 20 // bytes
+	MaxDOTSize  = 128 << 20 // bytes
 	MaxDOTEdges = 2_000_000
 	MaxDOTDepth = 100 // of subgraphs
 )

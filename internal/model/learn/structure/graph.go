@@ -13,7 +13,7 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
-// CallGraph says which classes can send to which. It constrains mining.
+// CallGraph says which classes can send to which. It adds the steps that the profile lacks, and constrains those that are guessed.
 type CallGraph struct {
 	Edges    []Edge // sorted
 	classes  map[string]bool
@@ -109,20 +109,21 @@ func contractGraph(nodes map[string]Node, successors map[string][]string) *CallG
 }
 
 // ExplainNoConstraint returns why the graph forbids no message between two of classes, or "" if it forbids one.
-func (g *CallGraph) ExplainNoConstraint(classes []string) string {
+// allowsAll says that it has every edge between them.
+func (g *CallGraph) ExplainNoConstraint(classes []string) (reason string, allowsAll bool) {
 	named := slices.DeleteFunc(slices.Clone(classes), func(class string) bool { return !g.classes[class] })
 	if len(named) < 2 {
 		return fmt.Sprintf("its nodes name %d of the %d profiled classes; a node's id or label must contain a class name",
-			len(named), len(classes))
+			len(named), len(classes)), false
 	}
 	for _, from := range named {
 		for _, to := range named {
 			if from != to && !g.allowsAllHandlers(from, to) {
-				return ""
+				return "", false
 			}
 		}
 	}
-	return fmt.Sprintf("each of its %d classes reaches every other, as when all calls pass through one dispatch function", len(named))
+	return fmt.Sprintf("each of its %d classes reaches every other, as when all calls pass through one dispatch function", len(named)), true
 }
 
 // allowsAllHandlers reports whether each node of the class from has an edge to each node of the class to.
