@@ -19,7 +19,7 @@ func (r *Review) matchSteps() {
 			case node.Step == nil && node.Gap.Reason == trace.NotSent:
 				r.checkUnsentMessage(node.Gap)
 			case node.Step == nil:
-				r.checkLostMessage(node.Gap)
+				r.checkLostMessage(node)
 			case node.Step.Kind == trace.KindReply && node.Step.Type == "connection" && node.Parent != nil && node.Parent.Step == nil:
 				r.checkAbortOfLostCall(node.Step)
 			case node.Step.Label == trace.Observed:
@@ -167,9 +167,12 @@ func (r *Review) holdsPacketAt(m *message, side int, rawTime int64) bool {
 	return m.hasCarrier(hasTime)
 }
 
-// checkLostMessage requires that the taps lack a message in the direction of gap.
-func (r *Review) checkLostMessage(gap *trace.Gap) {
-	if gap.Reason == trace.CaptureLoss && r.isComplete() && !slices.ContainsFunc(r.truth.messages, func(m *message) bool {
+// checkLostMessage requires that the taps lack a message in the direction of the gap of node, unless that is the reply of a call
+// that may also be unanswered.
+func (r *Review) checkLostMessage(node *trace.Node) {
+	gap, parent := node.Gap, node.Parent
+	isPossibleReply := parent != nil && parent.Step != nil && parent.Step.From == gap.To && len(parent.Step.OutcomeCandidates) > 0
+	if gap.Reason == trace.CaptureLoss && r.isComplete() && !isPossibleReply && !slices.ContainsFunc(r.truth.messages, func(m *message) bool {
 		isSender, isReceiver := gap.From == m.From.Component() || gap.From == m.From.String(), gap.To == m.To.Component() || gap.To == m.To.String()
 		return isSender && isReceiver && len(m.carriers) > 0 && !m.isCoveredBy(r.isCaptured)
 	}) {

@@ -77,6 +77,22 @@ func (t *Truth) isAbortedByCallee(c *call) bool {
 	return false
 }
 
+// isClosedAtHalfClose reports whether the callee of c closed right after the caller's FIN, as one that takes it for a cancellation does.
+func (t *Truth) isClosedAtHalfClose(c *call) bool {
+	const maxReactionTime = 10 * time.Millisecond
+	var reaction execution.Period
+	for index, packet := range t.Packets {
+		switch h := t.headers[index]; {
+		case h.tcp == nil || !h.tcp.FIN && !h.tcp.RST:
+		case h.source.Port() == c.LocalPort && t.isDelivered(index) && reaction.End == 0:
+			reaction = execution.Period{Start: packet.ReceiveTimes[0], End: packet.ReceiveTimes[0] + maxReactionTime}
+		case h.destination.Port() == c.LocalPort:
+			return c.Result == execution.Disconnected && reaction.Contains(packet.SendTime)
+		}
+	}
+	return false
+}
+
 // isEndUnproved reports whether the lossless captures of c, which timed out, equal those of an answered call with tap loss:
 // the network lost its datagram reply, or no packet after its end shows how much the callee had sent.
 func (t *Truth) isEndUnproved(c *call) bool {
@@ -158,10 +174,11 @@ func (r *Review) describeReply(c *call) string {
 }
 
 // checkAmbiguity requires one outcome if both ends have lossless taps, unless the call lasted about as long as its
-// timeout, whose start no packet shows exactly, or tap loss could give the same captures.
+// timeout, whose start no packet shows exactly, or tap loss or a cancellation could give the same captures.
 func (r *Review) checkAmbiguity(step *matchedStep, stated []string) {
 	hop := r.truth.Plan.Hops[step.call.Hop]
-	if r.isLossless() && r.captures.HasTap(hop.Caller) && !r.truth.endsNearDeadline(step.call, hop.Timeout/10) && !r.truth.isEndUnproved(step.call) {
+	if r.isLossless() && r.captures.HasTap(hop.Caller) && !r.truth.endsNearDeadline(step.call, hop.Timeout/10) &&
+		!r.truth.isEndUnproved(step.call) && !r.truth.isClosedAtHalfClose(step.call) {
 		r.AddViolation(fmt.Sprintf("ambiguity: lossless %s call is stated as %s", step.call.Result, strings.Join(stated, " or ")), "%v", step)
 	}
 }
