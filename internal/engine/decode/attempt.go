@@ -1,7 +1,6 @@
 package decode
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -21,6 +20,8 @@ const (
 	// maxRejectionDelay is how soon after accepting a connection a server must close it to reject it. A later
 	// close is an idle timeout.
 	maxRejectionDelay = int64(250 * time.Millisecond)
+	// maxFirstWriteDelay is how soon after the handshake a caller writes a message that has waited for it.
+	maxFirstWriteDelay = int64(50 * time.Millisecond)
 	// attemptCallID is a flag that separates the call ids of attempts from those of messages.
 	attemptCallID = 1 << 62
 )
@@ -127,7 +128,7 @@ func (c *connectionDecoder) findOutcome(a *attempt) {
 }
 
 // findLateWrite returns the time of the caller's first payload, if a repeated SYN of a has established the connection, and the
-// caller wrote at once. A caller that has given up may complete the handshake for its pool; see isPooledWrite.
+// caller wrote at once.
 func (c *connectionDecoder) findLateWrite(a *attempt) (writeTime int64, found bool) {
 	latestSYN, deadline := a.syn.Time, a.syn.Time+connectTimeout
 	limit := a.syn.Time + c.getMaxPause()
@@ -148,7 +149,7 @@ func (c *connectionDecoder) findLateWrite(a *attempt) (writeTime int64, found bo
 					deadline = max(deadline, segment.Time+min(2*interval+interval/3, c.GetMaxSYNInterval()))
 				}
 			case segment.Length > 0:
-				return segment.Time, a.direction == flow.Inbound || !c.isPooledWrite(a.syn.Time, cmp.Or(establishTime, segment.Time), segment.Time)
+				return segment.Time, true
 			case establishTime == 0:
 				establishTime, deadline = segment.Time, segment.Time+maxFirstWriteDelay
 			}

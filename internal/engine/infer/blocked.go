@@ -167,7 +167,10 @@ func (s *scope) findWriters(event *wire.Event) (found []*wire.Event, err error) 
 	}
 	s.queuedStreams = append(s.queuedStreams, key)
 	causes := s.host.ListCauses(event)
-	start := event.Time - min(event.MaxQueueDelay, findLongestWait(s.host, event))
+	start := event.GetEarliestWriteTime()
+	if !wire.HasAwaitedConnection(event, s.blocks) {
+		start = max(start, event.Time-findLongestWait(s.host, event))
+	}
 	var reach int64
 	for _, cause := range causes {
 		reach = max(reach, maxUnsentAttempts*cause.Timeout.Nanoseconds()+2*cause.Typical.Nanoseconds()+contestedMargin)

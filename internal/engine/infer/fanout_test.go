@@ -1,7 +1,6 @@
 package infer
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -99,18 +98,5 @@ func TestFanoutsInAnotherOrderAtEachPeerAreUncertain(t *testing.T) {
 		if confidence := run.Steps[run.findStep(call)].Confidence; confidence > 0.9 {
 			t.Errorf("call %d has the confidence %v, expected at most 0.9", call.ID.Sequence, confidence)
 		}
-	}
-}
-
-func TestFanoutAcceptsAPromptReplyAfterASlowHandshake(t *testing.T) {
-	h := newFanoutHost(t, 50*time.Millisecond)
-	trigger, first, second := h.addFanout(0, 600, 620)
-	h.events[second.ID.Sequence].PeerTime = second.Time + int64(time.Second) // the write after a lost SYN
-	h.addEvent(5000, moved, first)
-	h.addEvent(1_005_000, moved, second)
-	run := h.findRun(t, h.addEvent(1_005_200, granted, trigger))
-	hasTimeout := slices.ContainsFunc(run.Steps, func(step Step) bool { return step.TimedOut })
-	if actual := h.formatRun(run); hasTimeout || actual != "Request (Check) (Free) Move Moved Move Moved Granted" {
-		t.Errorf("the run is %q, and has a timeout: %t", actual, hasTimeout)
 	}
 }

@@ -85,7 +85,9 @@ func (a *assembly) addBacklogTiles(source *part) error {
 		})
 	})
 	for _, block := range blocks {
-		if block.End < wait.End {
+		if block.Reason == wire.PendingHandshake && !block.IsOpen() && !block.IsAborted { // the timer can start after it
+			a.addTiles(max(block.End, wait.Start), block.Queued.End)
+		} else if block.End < wait.End {
 			a.addTiles(max(block.End, wait.Start), min(block.Queued.End, wait.End))
 		}
 	}

@@ -34,9 +34,25 @@ func (r *reader) deriveBlocks(tile timeline.Tile) []wire.Block {
 				blocks = blocked.AppendBlocks(blocks, tile, silent, r.iterateEarlierParts(connection.Flow, tile))
 			}
 		}
+		for i := range blocks {
+			r.extendToMissedSYN(&blocks[i])
+		}
 		r.missing = selectUnreadable(r.missing)
 		return &blocks
 	})
+}
+
+// extendToMissedSYN starts the queue of a pending handshake at its first SYN, if only the peer's tap holds that.
+func (r *reader) extendToMissedSYN(block *wire.Block) {
+	if block.Reason != wire.PendingHandshake {
+		return
+	}
+	connection := r.readPackets(timeline.TileAt(block.Start)).FindConnection(block.Flow)
+	if sent := flow.SelectSegments(connection.Segments[flow.Outbound], timeline.Range{Start: block.Start, End: block.Start + 1}); len(sent) > 0 {
+		if missed := r.FindMissedSYN(connection, &sent[0]); missed != nil {
+			block.Queued.Start = missed.FindLoneRecoveredSYN().Time
+		}
+	}
 }
 
 // iterateEarlierParts yields the parts of the connection of the outbound flow before tile, the latest first.

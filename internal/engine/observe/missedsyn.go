@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/packets/packet"
 )
@@ -15,10 +14,10 @@ import (
 // The first retransmission of a SYN lies this many tiles after it.
 const (
 	minFirstSYNIntervalTiles = 3
-	maxFirstSYNIntervalTiles = decode.MaxFirstSYNIntervalTiles
+	maxFirstSYNIntervalTiles = 5
 )
 
-// FindMissedSYN implements decode.PeerEvidence.
+// FindMissedSYN returns the part of connection whose only segment is the recovered SYN that retransmission repeats, or nil.
 func (r *reader) FindMissedSYN(connection *flow.Connection, retransmission *flow.Segment) (missed *flow.Connection) {
 	if !r.isCaptured(connection.Peer) {
 		return nil

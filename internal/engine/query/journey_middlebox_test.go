@@ -120,32 +120,28 @@ func TestConnectionThatSucceedsAfter15SecondsIsNoFailure(t *testing.T) {
 	checkAnswer(t, site.Explain(50*second, 51*second, failures), "complete")
 }
 
-// explainAbandonedConnect returns the outcome of the call of a request for train 1, which times out after timeout while its
-// pool goes on connecting, with a SYN after each of delays. A later request, for laterTrain, gets that connection.
-func explainAbandonedConnect(t *testing.T, codec Codec, laterTrain int, timeout time.Duration, delays ...time.Duration) string {
-	site, outer, _ := newJourneySite(t, codec, 2*millisecond)
-	outer.Send(50*second, Client, Message{Type: "PlanJourney", CallID: 1, Train: 1}, BothTaps)
-	outer.Send(50*second+timeout, Server, Message{Type: "ServerError", CallID: 1}, BothTaps)
-	var times []time.Duration
-	for _, delay := range delays {
-		times = append(times, 50*second+GatewayDelay+delay)
-	}
-	inner, at := site.ConnectLate(Timetable, SenderTap, times...), times[len(times)-1]+6*Transit
-	outer.Send(at-600*millisecond, Client, Message{Type: "PlanJourney", CallID: 2, Train: laterTrain}, BothTaps)
-	site.ConnectLate(Timetable, SenderTap, at-600*millisecond+GatewayDelay, at+400*millisecond)
-	inner.Send(at, Client, Message{Type: "GetTrain", CallID: 2, Train: laterTrain}, BothTaps)
-	inner.Send(at+2*millisecond, Server, Message{Type: "Ok", CallID: 2}, BothTaps)
-	outer.Send(at+2*millisecond+GatewayDelay, Server, Message{Type: "Ok", CallID: 2}, BothTaps)
-	return findStep(site.Explain(50*second, 51*second, selectTrain(1)), "GetTrain").Outcome
-}
-
-func TestConnectionThatALaterRequestGetsRemainsATimeout(t *testing.T) {
+// The request for train 1 times out while its pool goes on connecting. A later request gets that connection.
+func TestCallWhoseConnectionALaterRequestGetsIsNotSent(t *testing.T) {
 	runWithCodecs(t, streamCodecs, func(t *testing.T, codec Codec) {
-		delays := []time.Duration{0, second, 3 * second, 7 * second, 15 * second}
-		for _, count := range []int{4, 5} {
-			if outcome := explainAbandonedConnect(t, codec, 2, 5*second, delays[:count]...); outcome != trace.ConnectionTimeout {
-				t.Errorf("%d SYNs: the outcome is %q, expected %s", count, outcome, trace.ConnectionTimeout)
+		const start = 50*second + GatewayDelay
+		backoff := []time.Duration{start, start + second, start + 3*second, start + 7*second, start + 15*second}
+		for _, times := range [][]time.Duration{backoff[:4], backoff} {
+			site, outer, _ := newJourneySite(t, codec, 2*millisecond)
+			outer.Send(50*second, Client, Message{Type: "PlanJourney", CallID: 1, Train: 1}, BothTaps)
+			outer.Send(55*second, Server, Message{Type: "ServerError", CallID: 1}, BothTaps)
+			inner, at := site.ConnectLate(Timetable, SenderTap, times...), times[len(times)-1]+6*Transit
+			outer.Send(at-600*millisecond, Client, Message{Type: "PlanJourney", CallID: 2, Train: 2}, BothTaps)
+			site.ConnectLate(Timetable, SenderTap, at-600*millisecond+GatewayDelay, at+400*millisecond)
+			inner.Send(at, Client, Message{Type: "GetTrain", CallID: 2, Train: 2}, BothTaps)
+			inner.Send(at+2*millisecond, Server, Message{Type: "Ok", CallID: 2}, BothTaps)
+			outer.Send(at+2*millisecond+GatewayDelay, Server, Message{Type: "Ok", CallID: 2}, BothTaps)
+			answer := site.Explain(50*second, 51*second, selectTrain(1))
+			checkAnswer(t, answer, "complete; PlanJourney 1 (ServerError, ?)")
+			if explained, gap := &answer.Traces[0], answer.Traces[0].Gaps[0]; explained.Cause.Step != gap.ID || gap.Reason != trace.NotSent ||
+				gap.Outcome != trace.Timeout || gap.Blocked == nil || gap.Blocked.Reason != trace.PendingHandshake {
+				t.Errorf("%d SYNs: the cause is %s and the gap %+v, expected an unsent call that timed out in its handshake", len(times), explained.Cause.Step, gap)
 			}
+			checkAnswer(t, site.Explain(at, at+millisecond, selectTrain(2)), "complete; PlanJourney 2 (GetTrain 2 (Ok), Ok)")
 		}
 	})
 }
@@ -168,12 +164,7 @@ func TestEqualCallJustBeforeAPooledHandshakeEndsKeepsItsTime(t *testing.T) {
 	pooled := site.ConnectLate(Timetable, SenderTap, start+GatewayDelay/2, end)
 	AddJourneys(outer, inner, Journey{Time: start, ServiceTime: 2 * millisecond, Train: 1})
 	AddJourneys(outer, pooled, Journey{Time: end - 2*Transit, ServiceTime: 2 * millisecond, Train: 1})
-	actual := DescribeAnswer(site.Explain(end-millisecond, end+second, selectTrain(1)))
-	testutil.ExpectFailure(t, "pooled-handshake", func(t testing.TB) {
-		if expected := "complete; PlanJourney 1 (GetTrain 1 (Ok), Ok)"; actual != expected {
-			t.Errorf("the answer is %q, expected %q", actual, expected)
-		}
-	})
+	checkAnswer(t, site.Explain(end-millisecond, end+second, selectTrain(1)), "complete; PlanJourney 1 (GetTrain 1 (Ok), Ok)")
 }
 
 // A second request for the same train arrives between the handshake and the write, while the first is still open.
@@ -210,46 +201,17 @@ func TestAnsweredRequestDoesNotGetAnEqualCallAfterItsHandshake(t *testing.T) {
 	})
 }
 
-// The call shares no value with the event before the SYN, nor with the request after the handshake.
-func TestEventWithoutSharedValuesIsNoOpenCause(t *testing.T) {
-	site, outer, _ := newJourneySite(t, BinaryTCP, 2*millisecond)
-	const requestTime = 57020 * millisecond
-	outer.Send(49800*millisecond, Client, Message{Type: "Alarm", Train: 3}, BothTaps)
-	inner := site.ConnectLate(Timetable, SenderTap, 50*second, 51*second, 53*second, 57*second)
-	outer.Send(requestTime, Client, Message{Type: "PlanJourney", CallID: 1, Train: 2}, BothTaps)
-	inner.Send(requestTime+GatewayDelay, Client, Message{Type: "GetTrain", CallID: 1, Train: 1}, BothTaps)
-	inner.Send(requestTime+2*millisecond, Server, Message{Type: "Ok", CallID: 1}, BothTaps)
-	outer.Send(requestTime+2*millisecond+GatewayDelay, Server, Message{Type: "Ok", CallID: 1}, BothTaps)
-	for start, isExpected := range map[time.Duration]bool{49 * second: false, 56 * second: true} {
-		if actual := DescribeAnswer(site.Explain(start, start+2*second, selectTrain(1))); strings.Contains(actual, "GetTrain 1") != isExpected {
-			t.Errorf("the answer from %v is %q, expected the presence of GetTrain 1 to be %t", start, actual, isExpected)
-		}
-	}
-}
-
-// The call shares no value with either event, and the first has caused it.
-func TestEventAfterAHandshakeDoesNotTakeTheWaitingCall(t *testing.T) {
-	site, outer, _ := newJourneySite(t, BinaryTCP, 2*millisecond)
-	outer.Send(50*second-GatewayDelay, Client, Message{Type: "Alarm", Train: 3}, BothTaps)
-	inner := site.ConnectLate(Timetable, SenderTap, 50*second, 51*second, 53*second)
-	outer.Send(53002*millisecond, Client, Message{Type: "Alarm", Train: 2}, BothTaps)
-	inner.Send(53020*millisecond, Client, Message{Type: "GetTrain", CallID: 1, Train: 1}, BothTaps)
-	inner.Send(53022*millisecond, Server, Message{Type: "Ok", CallID: 1}, BothTaps)
-	actual := DescribeAnswer(site.Explain(49*second, 51*second, selectTrain(1)))
-	testutil.ExpectFailure(t, "pooled-handshake", func(t testing.TB) {
-		if !strings.Contains(actual, "GetTrain 1") {
-			t.Errorf("the answer around the first SYN is %q, expected GetTrain 1", actual)
-		}
+func TestMessageThatWaitedForItsHandshakeIsSelectedAtItsTransmission(t *testing.T) {
+	runWithCodecs(t, streamCodecs, func(t *testing.T, codec Codec) {
+		const start, writeTime = 50*second + GatewayDelay, 53020 * millisecond
+		site, outer, _ := newJourneySite(t, codec, 2*millisecond)
+		outer.Send(50*second, Client, Message{Type: "PlanJourney", CallID: 1, Train: 1}, BothTaps)
+		inner := site.ConnectLate(Timetable, SenderTap, start, start+second, start+3*second)
+		inner.Send(writeTime, Client, Message{Type: "GetTrain", CallID: 1, Train: 1}, BothTaps)
+		inner.Send(writeTime+2*millisecond, Server, Message{Type: "Ok", CallID: 1}, BothTaps)
+		outer.Send(writeTime+2*millisecond+GatewayDelay, Server, Message{Type: "Ok", CallID: 1}, BothTaps)
+		atSender := trace.Query{Host: "app-1", Type: "GetTrain"}
+		checkAnswer(t, site.Explain(writeTime, writeTime+millisecond, atSender), "complete; PlanJourney 1 (GetTrain 1 (Ok), Ok)")
+		checkAnswer(t, site.Explain(49*second, 51*second, atSender), "complete")
 	})
-}
-
-// The reconnect is in the background, the first event is a heartbeat, and the second has caused the call.
-func TestEventAfterABackgroundConnectKeepsItsCall(t *testing.T) {
-	site, outer, _ := newJourneySite(t, BinaryTCP, 2*millisecond)
-	outer.Send(49800*millisecond, Client, Message{Type: "Alarm", Train: 3}, BothTaps)
-	inner := site.ConnectLate(Timetable, SenderTap, 50*second, 51*second, 53*second)
-	outer.Send(53020*millisecond-GatewayDelay, Client, Message{Type: "Alarm", Train: 2}, BothTaps)
-	inner.Send(53020*millisecond, Client, Message{Type: "GetTrain", CallID: 1, Train: 1}, BothTaps)
-	inner.Send(53022*millisecond, Server, Message{Type: "Ok", CallID: 1}, BothTaps)
-	checkAnswer(t, site.Explain(49*second, 51*second, selectTrain(1)), "complete")
 }

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"math"
+	"slices"
 	"sort"
 
 	"kilntrace/internal/base/timeline"
@@ -52,6 +53,11 @@ func (b *Block) IsVersionOf(other *Block) bool { return b.Start == other.Start &
 // IsInBacklog reports whether message was transmitted between End and the end of Queued.
 func (b *Block) IsInBacklog(message *Message) bool {
 	return message.Time >= b.End && message.Time < b.Queued.End && message.ID.Flow == b.Flow && message.ConnectionError == NoConnectionError
+}
+
+// HasAwaitedConnection reports whether event lies in the backlog of a pending handshake among blocks.
+func HasAwaitedConnection(event *Event, blocks []Block) bool {
+	return slices.ContainsFunc(blocks, func(block Block) bool { return block.Reason == PendingHandshake && block.IsInBacklog(&event.Message) })
 }
 
 // MarkBacklogs sets Event.MaxQueueDelay of the events that lie in the backlog of one of blocks.

@@ -45,7 +45,7 @@ type Event struct {
 	EffectiveTime int64
 	Uncertainty   int64 // half-width of the range around EffectiveTime; 0 for Captured, unless IsCutResponse has a recovered close
 	// PeerTime is, for Recovered, the raw capture time at the peer's tap. For Captured it is 0, or the capture time of a reply
-	// that preceded its call, and whose Time follows that call, or that of a message whose Time is that of its SYN.
+	// that preceded its call, and whose Time follows that call.
 	PeerTime int64
 	Call     *Ref // for a reply, its call (which may be Lost); nil if the call was not found
 	Origin   Origin
@@ -62,7 +62,6 @@ type Event struct {
 	// IsDiscarded marks a TCP reply that arrived after its caller had closed the socket, so that it was reset and never read.
 	IsDiscarded bool
 	// IsPartlyCaptured marks a Recovered TCP message of which the host's own tap holds a segment. The peer's tap may lack that one.
-	// It also marks a Captured one whose Time is that of a SYN that only the peer's tap holds.
 	IsPartlyCaptured bool
 	// IsCutResponse marks a connection failure that ends a response whose header the caller had, while that was still reading.
 	IsCutResponse bool
@@ -102,9 +101,6 @@ func (e *Event) GetLostFailureType() TypeIndex { return TypeIndex(e.LostFailure 
 
 // GetCaptureTime returns when the host's tap captured the first packet of e, whose Origin is Captured.
 func (e *Event) GetCaptureTime() int64 {
-	if e.IsPartlyCaptured {
-		return e.PeerTime
-	}
 	return min(cmp.Or(e.PeerTime, e.Time), e.Time)
 }
 

@@ -57,6 +57,8 @@ func (b *Builder) scoreWriter(estimate *WriteEstimate, unknownScore logspace.Sco
 type queuedCall struct {
 	candidate
 	estimate *WriteEstimate // may be nil
+	// hasAwaitedConnection: its caller can have started its timer only at its transmission.
+	hasAwaitedConnection bool
 	// earliest bounds the time of the write. expected and spread describe it, without an estimate as if the writes were uniform.
 	earliest, expected, spread delay.Ticks
 	// peak is the log density of that time at expected, relative to the rate of those writes.
@@ -95,6 +97,7 @@ func (w *Window) indexBacklog(target *stream) {
 		call.expected = call.earliest + delay.Ticks(length*rank/intervalCount)
 		call.spread = max(delay.Ticks(float64(length/intervalCount)*deviation.Exp()), 1)
 		call.peak = -deviation - logspace.Bit
+		call.hasAwaitedConnection = wire.HasAwaitedConnection(w.Events[call.event].Source, w.Blocks)
 		if call.estimate = w.WriteEstimates[w.Events[call.event].Source.Ref()]; call.estimate != nil {
 			call.expected, call.spread = w.ToTicks(call.estimate.Time), max(delay.FromNanoseconds(call.estimate.Deviation), 1)
 			call.peak = logspace.Log(float64(call.estimate.Interval+1)/float64(call.estimate.Deviation+1)) - logspace.Bit
@@ -119,7 +122,7 @@ func (b *Builder) scanBacklog(at *sendInstruction, s *state) {
 			continue
 		}
 		start := call.earliest
-		if at.instruction.Timeout > 0 {
+		if at.instruction.Timeout > 0 && !call.hasAwaitedConnection {
 			start = max(start, call.time-at.instruction.LongestWait-findTimeoutSlack(at.instruction))
 		}
 		share := s.clock.computeShareWithin(at.conditions, start, call.time)
@@ -133,6 +136,10 @@ func (b *Builder) scanBacklog(at *sendInstruction, s *state) {
 		b.scanned = append(b.scanned, found)
 	}
 }
+
+// expiredWriteProbability is the prior probability that a call which has waited for its connection timed out, although its reply
+// followed its transmission within the timeout. Most callers start their timer then, or else do not write after it has fired.
+const expiredWriteProbability = 0.1
 
 // consumeQueuedCall is consumeMatch for a result of scanBacklog. The timeout of the call runs from its write.
 func (b *Builder) consumeQueuedCall(at *sendInstruction, s *state, found *match, result []state) []state {
@@ -152,6 +159,10 @@ func (b *Builder) consumeQueuedCall(at *sendInstruction, s *state, found *match,
 	case timeout != nil && instruction.Timeout > 0:
 		lateness := min(reply.Time, b.Window.Horizon) - s.clock.estimateTime() - instruction.Timeout
 		probability := b.estimateTimeoutProbability(instruction, lateness, s.clock[0].uncertainty+s.clock[0].chain.Typical)
+		isPrompt := reply.Source != nil && !reply.Source.IsDiscarded && reply.Time-call.Time <= instruction.Timeout
+		if isPrompt && wire.HasAwaitedConnection(call.Source, b.Window.Blocks) {
+			probability = min(probability, expiredWriteProbability)
+		}
 		if probability > 0 {
 			expired, expiredLabel := *s, label
 			expired.addScore(logspace.Log(probability))

@@ -42,15 +42,6 @@ func (b *Builder) estimateTimeoutProbability(call *program.Instruction, lateness
 	return call.ExpiryProbability * float64(width) / float64(width-lateness)
 }
 
-// expiredWriteProbability is the prior probability that a call which has waited for its connection timed out, although its reply
-// followed the write within the timeout. Most callers start their timer at the write, or else do not write after it has fired.
-const expiredWriteProbability = 0.1
-
-// isTimelyAfterConnect reports whether reply precedes expiry, if the time for which call waited for its connection does not count.
-func isTimelyAfterConnect(call, reply *Event, expiry delay.Ticks) bool {
-	return !reply.Source.IsDiscarded && reply.Time-delay.FromNanoseconds(call.Source.GetConnectDuration()) <= expiry
-}
-
 // scoreTimeout returns the scores with which a call ended by its timeout, and by reply. That has no Source if it is absent.
 func (b *Builder) scoreTimeout(at *sendInstruction, call, reply *Event) (timeoutScore, replyScore logspace.Score) {
 	instruction := at.instruction
@@ -68,8 +59,6 @@ func (b *Builder) scoreTimeout(at *sendInstruction, call, reply *Event) (timeout
 			return 0, logspace.Impossible
 		}
 		return 0, 0
-	case reply.Time > expiry && isTimelyAfterConnect(call, reply, expiry):
-		return logspace.Log(expiredWriteProbability), logspace.Log(1 - expiredWriteProbability)
 	}
 	probability := max(b.estimateTimeoutProbability(instruction, reply.Time-expiry, uncertainty),
 		b.estimateMissInPause(at.frame, reply.Time, expiry))
@@ -95,24 +84,13 @@ func (b *Builder) awaitBurst(f *frame, s *state, label *Label, result []state) [
 	}
 	expiry := leader.Time + call.Timeout
 	replyTimes := make([]delay.Ticks, 0, 16)
-	hasLateReply, areTimely := false, true
 	for member := label.Event; member != assign.None; member = b.Window.Events[member].Next {
 		if reply := b.Window.Events[member].Partner; reply != assign.None {
 			replyTimes = append(replyTimes, b.Window.Events[reply].Time)
-			if b.Window.Events[reply].Time > expiry {
-				hasLateReply, areTimely = true, areTimely && isTimelyAfterConnect(&b.Window.Events[member], &b.Window.Events[reply], expiry)
-			}
 		}
 	}
 	slices.Sort(replyTimes)
 	mayDropReplies := b.mayDropReplies(label)
-	if hasLateReply && areTimely {
-		variant, variantLabel := *s, *label
-		variant.addScore(logspace.Log(1 - expiredWriteProbability))
-		result = b.addBurstSuccessor(result, &variant, &variantLabel, false)
-		s = new(*s)
-		s.addScore(logspace.Log(expiredWriteProbability))
-	}
 	earlierProbability := 0.0
 	for _, time := range append(replyTimes, delay.MaxTicks) {
 		probability := b.estimateTimeoutProbability(call, min(time, expiry+2*call.LongestWait+delay.Millisecond)-expiry, leader.Uncertainty)
