@@ -96,6 +96,12 @@ func TestBlocksFollowFromTheSendersSegments(t *testing.T) {
 			slices.Concat(stalled, exchanges, []directedSegment{newPayload(4000, 0), newAnswer(4001, 20, 0), newPayload(4002, 20)}),
 			[]wire.Block{newBlock(wire.Unacknowledged, 1000*millisecond, 4001*millisecond, 1050*millisecond, 4002*millisecond+1)},
 		},
+		"congestion window": {
+			[]directedSegment{newPayload(1000, 0), newPayload(1050, 10), newAnswer(1200, 10, 0), newPayload(1200, 20)},
+			[]wire.Block{newBlock(wire.CongestionWindow, 1200*millisecond, 1200*millisecond, 1050*millisecond, 1200*millisecond+1)},
+		},
+		"reaction to a reply":   {segments: []directedSegment{newPayload(1000, 0), newPayload(1050, 10), newAnswer(1200, 10, 0), newPayload(1201, 20)}},
+		"one segment in flight": {segments: []directedSegment{newPayload(1000, 0), newAnswer(1200, 10, 0), newPayload(1200, 10)}},
 		"zero window": {
 			[]directedSegment{newPayload(1000, 0), zeroWindow, newAnswer(3000, 10, 0), newPayload(3001, 10)},
 			[]wire.Block{newBlock(wire.ZeroWindow, 1001*millisecond, 3000*millisecond, 1000*millisecond, 3001*millisecond+1)},

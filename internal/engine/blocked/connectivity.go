@@ -36,7 +36,7 @@ func GetConnectivityRange(instant int64) timeline.Range {
 // AddBlocks adds the blocks of one tile.
 func (c *Connectivity) AddBlocks(blocks []wire.Block) {
 	for _, block := range blocks {
-		if block.Reason != wire.ZeroWindow {
+		if block.IsOfPath() {
 			c.blocked.addPeer(block.Peer)
 		}
 	}

@@ -19,7 +19,10 @@ const (
 	minStall = int64(100 * time.Millisecond)
 	// maxKernelReaction is how soon after an acknowledgement a kernel transmits the backlog that this permits.
 	maxKernelReaction = int64(2 * time.Millisecond)
-	// maxProcessReaction is the same for a process that has waited for its connection.
+	// minWindowWait is the least time for which a write counts as queued for the congestion window, and maxWindowReaction how soon
+	// after the acknowledgement it must leave. A process rarely reacts to a reply that fast.
+	minWindowWait, maxWindowReaction = int64(20 * time.Millisecond), int64(100 * time.Microsecond)
+	// maxProcessReaction is maxKernelReaction for a process that has waited for its connection.
 	maxProcessReaction = int64(50 * time.Millisecond)
 )
 
@@ -47,6 +50,10 @@ type stream struct {
 	emptyQueueTime int64
 	// backlogDeadline is the time until which a payload belongs to the backlog of the last block. It is 0 once that has drained.
 	backlogDeadline int64
+	// lastSegmentStart is the first sequence number of the latest new segment.
+	lastSegmentStart uint32
+	// windowDeadline is the time until which a new payload shows that it has waited for the congestion window.
+	windowDeadline int64
 }
 
 func (s *stream) hasOutstandingBytes() bool {
@@ -92,7 +99,7 @@ func (t *tracker) openBlock(reason wire.BlockReason, start int64) {
 
 // isLong reports whether block, or the backlog that it continues, has lasted for minStall by end.
 func isLong(block *wire.Block, end int64) bool {
-	return end-min(block.Start, block.Queued.Start) >= minStall
+	return block.Reason == wire.CongestionWindow || end-min(block.Start, block.Queued.Start) >= minStall
 }
 
 // closeBlock ends the open block, if there is one, whose backlog then follows within reaction.
@@ -157,6 +164,7 @@ func (t *tracker) addSent(segment *flow.Segment) {
 			t.sentEnd, t.hasSentEnd = segment.GetEnd(), true
 		}
 		if segment.Length > 0 {
+			t.lastSegmentStart = segment.Sequence
 			t.addNewPayload(segment.Time)
 		}
 	case segment.Length > 0 && t.hasOutstandingBytes() && segment.Time-t.stallStart >= minStall &&
@@ -168,6 +176,11 @@ func (t *tracker) addSent(segment *flow.Segment) {
 func (t *tracker) addNewPayload(sendTime int64) {
 	if block := t.findOpenBlock(); block != nil && block.Reason == wire.Unacknowledged && t.stallStart > block.Start {
 		t.closeBlock(sendTime, maxKernelReaction) // a partial acknowledgement has opened the congestion window
+	}
+	if sendTime > t.backlogDeadline && sendTime <= t.windowDeadline && t.findOpenBlock() == nil {
+		block := t.template
+		block.Reason, block.Start, block.End, block.Queued.Start = wire.CongestionWindow, sendTime, sendTime, t.emptyQueueTime
+		t.blocks, t.backlogDeadline = append(t.blocks, block), sendTime
 	}
 	if sendTime <= t.backlogDeadline {
 		t.blocks[len(t.blocks)-1].Queued.End = sendTime + 1
@@ -192,6 +205,10 @@ func (t *tracker) addReceived(segment *flow.Segment) {
 	t.finishHandshake(segment.Time)
 	isAdvance := flow.Subtract(segment.Acknowledgement, t.acknowledgedEnd) > 0
 	isProgress := isAdvance && t.hasOutstandingBytes()
+	if t.hasOutstandingBytes() && flow.Subtract(t.lastSegmentStart, t.acknowledgedEnd) > 0 && t.emptyQueueTime != 0 &&
+		segment.Time-t.emptyQueueTime >= minWindowWait {
+		t.windowDeadline = segment.Time + maxWindowReaction
+	}
 	if isAdvance || !t.hasAcknowledgement {
 		t.acknowledgedEnd, t.hasAcknowledgedEnd, t.hasAcknowledgement = segment.Acknowledgement, true, true
 	}

@@ -224,13 +224,13 @@ func (a *assembly) addPart(source *decisions, stored *storedRun, link *move) err
 		return err
 	}
 	a.parts = append(a.parts, next)
-	if stored.mayHaveUnsentCall {
-		if err := a.addBacklogTiles(&next); err != nil {
-			return err
-		}
-	}
+	last := source.tile
 	for _, later := range source.resumptions[stored.resumptions.start:stored.resumptions.end] {
 		a.addTiles((source.tile + timeline.Tile(later.first)).Range().Start, (source.tile + timeline.Tile(later.last)).Range().Start)
+		last = max(last, source.tile+timeline.Tile(later.last))
+	}
+	if err := a.addBacklogTiles(&next, last, stored.mayHaveUnsent); err != nil {
+		return err
 	}
 	// The partial run's confidences assume that the run has its link, and the earlier events that it chose.
 	maxConfidence := float32(1)

@@ -77,7 +77,7 @@ func listBlocksOfBacklog(block wire.Block, locator BlockLocator) (blocks []wire.
 		}
 		for _, other := range recent {
 			isListed := slices.ContainsFunc(blocks, func(listed wire.Block) bool { return listed.IsVersionOf(&other) })
-			if other.Flow == block.Flow && other.Queued.Start == block.Queued.Start && !isListed {
+			if other.Flow == block.Flow && other.Reason != wire.CongestionWindow && other.Queued.Start == block.Queued.Start && !isListed {
 				if other, err = locator.FindFinalBlock(other, tile); err != nil {
 					return nil, err
 				}
@@ -148,7 +148,7 @@ func (s *scope) listVisibleBacklogs() (blocks []tileBlock) {
 		for index := 0; index < len(next.Blocks) && slices.Contains(visible, next.tile); index++ {
 			block := &next.Blocks[index]
 			events := next.Events[findFirstEvent(next.Events, block.End):findFirstEvent(next.Events, block.Queued.End)]
-			if slices.ContainsFunc(events, func(event wire.Event) bool { return isQueuedRequest(&event) && block.IsInBacklog(&event.Message) }) {
+			if block.Reason != wire.CongestionWindow && slices.ContainsFunc(events, func(event wire.Event) bool { return isQueuedRequest(&event) && block.IsInBacklog(&event.Message) }) {
 				blocks = append(blocks, tileBlock{*block, next.tile})
 			}
 		}
@@ -204,7 +204,7 @@ func (a *assembly) findWriterRun(event, request *wire.Event) (*Run, *decisions, 
 		return nil, nil, nil
 	}
 	blocks, err := a.listFinalBlocks(timeline.TileAt(request.Time), func(block *wire.Block) bool { return block.IsInBacklog(&request.Message) })
-	if len(blocks) == 0 || err != nil {
+	if len(blocks) == 0 || blocks[0].Reason == wire.CongestionWindow || err != nil {
 		return nil, nil, err
 	}
 	backlog, err := locator.LoadBacklog(blocks[0])

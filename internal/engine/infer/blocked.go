@@ -6,6 +6,7 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/lattice"
+	"kilntrace/internal/engine/infer/logspace"
 	"kilntrace/internal/engine/infer/program"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -29,21 +30,36 @@ type BlockLocator interface {
 	LoadWrites(tile timeline.Tile) (*TileWrites, error)
 }
 
-// exemptQueuedMessages lets the messages of a backlog stay without a run at no cost, since MatchBacklog finds their writers. Otherwise
-// the runs that are active at their transmission would take them.
+// unknownWriterScore is the log probability that no run of the problem has written a queued message whose writer no draft shows.
+const unknownWriterScore = -6 * logspace.Bit
+
+// exemptQueuedMessages lets the messages of a backlog stay without a run, at no cost if a draft shows their writers.
 func (p *problem) exemptQueuedMessages() {
 	for position := 0; len(p.window.Blocks) > 0 && position < len(p.contestedRequests); position++ {
 		index := p.contestedRequests[position]
-		event := &p.window.Events[index]
-		if event.Source.MaxQueueDelay == 0 {
-			continue
-		}
-		estimate := p.window.WriteEstimates[event.Source.Ref()]
-		if estimate != nil && estimate.KnownShare > unknownConfidence ||
-			!slices.ContainsFunc(p.window.Host.Timers, func(timer *program.Program) bool { return p.window.CanStartTimer(event, timer) }) {
-			p.assignment.Events[index].Unexplained, p.assignment.Events[index].Price = 0, 0
+		event, entry := &p.window.Events[index], &p.assignment.Events[index]
+		switch {
+		case !p.isExempt(event.Source):
+		case hasKnownWriter(event.Source, p.window.WriteEstimates):
+			entry.Unexplained, entry.Price = 0, 0
+		case !slices.ContainsFunc(p.window.Host.Timers, func(timer *program.Program) bool { return p.window.CanStartTimer(event, timer) }):
+			score := unknownWriterScore
+			if p.isDraft {
+				score = 0
+			}
+			entry.Unexplained, entry.Price = score, -score
 		}
 	}
+}
+
+// isExempt reports whether the sent event lies in a backlog whose writers the problem may lack.
+func (p *problem) isExempt(event *wire.Event) bool {
+	return event.MaxQueueDelay > 0 && !wire.IsQueuedFor(event, wire.CongestionWindow, p.window.Blocks)
+}
+
+func hasKnownWriter(event *wire.Event, estimates map[wire.Ref]*lattice.WriteEstimate) bool {
+	estimate := estimates[event.Ref()]
+	return estimate != nil && estimate.KnownShare > unknownConfidence
 }
 
 // loadBlocks sets s.blocks, unless it has done so before. It reports whether that has added any.
@@ -116,7 +132,13 @@ func (p *problem) mayLackWrite(run int) bool {
 	return false
 }
 
-// listQueuedCalls returns the calls of the contested range that lie in a backlog, and placeholders for those that the end of a
+// mayTakeQueued reports whether event is queued, and needs its writer in the problem: a caller may still wait, and a draft lacks
+// an optional event.
+func (s *scope) mayTakeQueued(event *wire.Event) bool {
+	return event.MaxQueueDelay > 0 && (event.Kind == wire.KindCall || event.Kind != wire.KindReply && !hasKnownWriter(event, s.writeEstimates))
+}
+
+// listQueuedCalls returns the messages of the contested range for which mayTakeQueued holds, and placeholders for the calls that the end of a
 // blocked connection aborts in that range.
 func (s *scope) listQueuedCalls(window *lattice.Window) (calls []*wire.Event) {
 	if len(window.Blocks) == 0 {
@@ -124,7 +146,7 @@ func (s *scope) listQueuedCalls(window *lattice.Window) (calls []*wire.Event) {
 	}
 	start, end := window.FindRange(s.contested)
 	for _, index := range lattice.SelectIndexes(window.Requests, start, end) {
-		if event := window.Events[index].Source; event.MaxQueueDelay > 0 && event.Kind == wire.KindCall {
+		if event := window.Events[index].Source; s.mayTakeQueued(event) {
 			calls = append(calls, event)
 		}
 	}
@@ -158,17 +180,17 @@ type queuedStream struct {
 	tile        timeline.Tile
 }
 
-// findWriters returns the events after which a run can have written a call like event, which lies in a backlog, and still awaits
-// it. It returns them only for the first of such calls.
+// findWriters returns the events after which a run can have written a message like event, which lies in a backlog, and still
+// awaits it if it is a call. It returns them only for the first of such messages.
 func (s *scope) findWriters(event *wire.Event) (found []*wire.Event, err error) {
 	key := queuedStream{event.From, event.Type, event.GetEarliestWriteTime(), timeline.TileAt(event.Time)}
-	if s.isDraft || event.MaxQueueDelay == 0 || event.Kind != wire.KindCall || slices.Contains(s.queuedStreams, key) {
+	if s.isDraft || !s.mayTakeQueued(event) || slices.Contains(s.queuedStreams, key) {
 		return nil, nil
 	}
 	s.queuedStreams = append(s.queuedStreams, key)
 	causes := s.host.ListCauses(event)
 	start := event.GetEarliestWriteTime()
-	if !wire.HasAwaitedConnection(event, s.blocks) {
+	if event.Kind == wire.KindCall && !wire.IsQueuedFor(event, wire.PendingHandshake, s.blocks) {
 		start = max(start, event.Time-findLongestWait(s.host, event))
 	}
 	var reach int64

@@ -44,7 +44,7 @@ type columnCoder struct {
 // columnModels holds the adaptive models.
 type columnModels struct {
 	hasRun, isSameNote, isOtherAnchor, isLinkTrigger entropy.Bit
-	hasQuietRun, mayHaveUnsentCall                   entropy.Bit
+	hasQuietRun, mayHaveUnsent                       entropy.Bit
 	isPlain                                          [64]entropy.Bit // by the program of the trigger
 	isIrregular                                      [3]entropy.Bit
 	header, triggerKind                              entropy.Number
@@ -292,7 +292,7 @@ func (c *columnCoder) codeRun(run *storedRun, index int32) {
 	run.pathConfidence = c.codeLevel(&c.models.runConfidence[0][isCertain], run.pathConfidence, 0)
 	run.eventConfidence = c.codeLevel(&c.models.runConfidence[1][isCertain], run.eventConfidence, c.cursor.lowestConfidence)
 	c.codeResumptions(run)
-	run.mayHaveUnsentCall = c.CodeBit(&c.models.mayHaveUnsentCall, run.mayHaveUnsentCall)
+	run.mayHaveUnsent = c.CodeBit(&c.models.mayHaveUnsent, run.mayHaveUnsent)
 }
 
 // isPlain reports whether a run is certain in all respects, and has no resumption.
@@ -302,7 +302,7 @@ func (c *columnCoder) isPlain(run *storedRun) bool {
 			return false
 		}
 	}
-	return run.pathConfidence == 0 && run.eventConfidence == 0 && run.resumptions.start == run.resumptions.end && !run.mayHaveUnsentCall
+	return run.pathConfidence == 0 && run.eventConfidence == 0 && run.resumptions.start == run.resumptions.end && !run.mayHaveUnsent
 }
 
 func (c *columnCoder) codeLevel(model *entropy.Number, level, predicted confidenceLevel) confidenceLevel {

@@ -241,9 +241,9 @@ func (p *problem) appendResumptions(ranges []tileRange, run int) []tileRange {
 			ranges = append(ranges, next)
 		}
 	}
-	// Only a later tile can show an optional call to a blocked flow, so each probable path counts then.
+	// Only a later tile can show an optional write to a blocked flow, so each probable path counts then.
 	edges := chosen.Path
-	if p.mayHaveUnsentCall(run) {
+	if p.mayHaveUnsent(run) {
 		edges = p.listProbableEdges(run)
 	}
 	for _, edge := range edges {
@@ -284,7 +284,7 @@ func (p *problem) storeRun(run int, source *partialRun) {
 	stored := storedRun{
 		moves: span{start: int32(len(d.moves))}, resumptions: span{start: int32(len(d.resumptions))}, link: p.locateEvent(p.findLink(run)),
 		pathConfidence: roundConfidence(source.pathConfidence), eventConfidence: roundConfidence(source.eventConfidence),
-		mayHaveUnsentCall: p.mayHaveUnsentCall(run),
+		mayHaveUnsent: p.mayHaveUnsent(run),
 	}
 	d.moves = append(d.moves, make([]storedMove, len(source.moves))...)
 	for index := range source.moves {

@@ -223,7 +223,7 @@ func (p *problem) listUnexplained() []*wire.Event {
 
 func (p *problem) isUnexplained(event int32) bool {
 	entry := &p.assignment.Events[event]
-	return entry.Owner == assign.None && entry.Unexplained < 0 && p.window.Events[event].Stream >= 0
+	return entry.Owner == assign.None && entry.Unexplained < 0 && p.window.Events[event].Stream >= 0 && !p.isExempt(p.window.Events[event].Source)
 }
 
 // countUnexplained is Solution.CountUnexplained.

@@ -176,8 +176,8 @@ type storedRun struct {
 	// link is an event of the run in an earlier tile, or noEvent if the run starts in this one.
 	link                            eventPosition
 	pathConfidence, eventConfidence confidenceLevel
-	// mayHaveUnsentCall: a probable path of the run has one, so the end of a block can resume it.
-	mayHaveUnsentCall bool
+	// mayHaveUnsent: a probable path of the run has an unsent message, so the end of a block can add to it.
+	mayHaveUnsent bool
 }
 
 // storedMove is the stored form of a move. Pairing identifies replies, so they have no position.

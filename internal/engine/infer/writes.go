@@ -48,50 +48,70 @@ func (a *assembly) listFinalBlocks(tile timeline.Tile, isSelected func(*wire.Blo
 // listProbableEdges returns the edges of the lattice of run that have at least minResumptionPosterior, or are on its path.
 func (p *problem) listProbableEdges(run int) (edges []int32) {
 	chosen := &p.assignment.Lattices[run]
-	for edge := range int32(len(chosen.Edges)) {
-		if chosen.Posterior == nil || chosen.Posterior[edge] >= minResumptionPosterior || slices.Contains(chosen.Path, edge) {
-			edges = append(edges, edge)
+	for edge, probability := range p.assignment.ComputeFreeMarginals(run, chosen) {
+		if probability >= minResumptionPosterior || slices.Contains(chosen.Path, int32(edge)) {
+			edges = append(edges, int32(edge))
 		}
 	}
 	return edges
 }
 
-// mayHaveUnsentCall returns storedRun.mayHaveUnsentCall.
-func (p *problem) mayHaveUnsentCall(run int) bool {
-	return len(p.window.Blocks) > 0 && slices.ContainsFunc(p.listProbableEdges(run), func(edge int32) bool {
-		label := p.labels[run][edge]
-		return label != nil && label.Action == lattice.Transmit && label.Event == assign.None && label.Instruction.Operation == program.Call &&
+// mayHaveUnsent returns storedRun.mayHaveUnsent.
+func (p *problem) mayHaveUnsent(run int) bool {
+	isUnsent := func(label *lattice.Label) bool {
+		return label != nil && label.Action == lattice.Transmit && label.Event == assign.None && label.Instruction.Operation != program.Reply &&
 			label.Program.Targets[label.Instruction.Index].IsRemote(label.To)
-	})
+	}
+	return len(p.window.Blocks) > 0 && slices.ContainsFunc(p.labels[run], isUnsent) &&
+		slices.ContainsFunc(p.listProbableEdges(run), func(edge int32) bool { return isUnsent(p.labels[run][edge]) })
 }
 
-// addBacklogTiles adds the tiles in which the end of a block can resume the run of source.
-func (a *assembly) addBacklogTiles(source *part) error {
-	library, host, sendCounts := a.solver.library, source.host, source.moves[0].program.Summary.Sends
-	wait := timeline.Range{Start: source.tile.Range().Start, End: source.tile.Range().End + MaxLookahead}
-	var streams []int
-	for stream, count := range sendCounts {
-		if count > 0 && library.Model.Types[host.Streams[stream].Type].Kind == wire.KindCall {
-			streams = append(streams, stream)
-			wait.End += int64(count) * findLongestStreamWait(host, stream)
+// addBacklogTiles adds the tiles in which a block can add to the run of source, which may continue until the tile last. Unless the
+// run may have an unsent message, only a block that is visible there counts.
+func (a *assembly) addBacklogTiles(source *part, last timeline.Tile, mayHaveUnsent bool) error {
+	for tile, isVisible := last, mayHaveUnsent; !isVisible; tile++ {
+		if last == source.tile || tile > last+1 {
+			return nil
 		}
+		observation, err := a.solutions.ReadObservation(tile, true)
+		if err != nil {
+			return err
+		}
+		isVisible = len(observation.Blocks) > 0
 	}
-	wait.End = min(wait.End, source.tile.Range().End+MaxLookahead+library.Model.Parameters.MaxActivation)
-	blocks, err := a.listFinalBlocks(source.tile+1, func(block *wire.Block) bool {
-		return block.Queued.Overlaps(wait) && slices.ContainsFunc(streams, func(stream int) bool {
-			return slices.ContainsFunc(host.Receivers[stream], func(to deployment.ComponentIndex) bool {
-				return library.MayCarry(block, host.Streams[stream].Type, to)
+	library, host := a.solver.library, source.host
+	span := timeline.Range{Start: source.tile.Range().Start, End: max(last.Range().End, source.tile.Range().End+MaxLookahead)}
+	for stream, count := range source.moves[0].program.Summary.Sends {
+		if count == 0 {
+			continue
+		}
+		messageType := host.Streams[stream].Type
+		blocks, err := a.listFinalBlocks(last+1, func(block *wire.Block) bool {
+			return block.Queued.Overlaps(span) && slices.ContainsFunc(host.Receivers[stream], func(to deployment.ComponentIndex) bool {
+				return library.MayCarry(block, messageType, to) || block.Reason == wire.CongestionWindow && library.Model.Deployment.MayRunOn(to, block.Peer)
 			})
 		})
-	})
-	for _, block := range blocks {
-		if block.Reason == wire.PendingHandshake && !block.IsOpen() && !block.IsAborted { // the timer can start after it
-			a.addTiles(max(block.End, wait.Start), block.Queued.End)
-		} else if block.End < wait.End {
-			a.addTiles(max(block.End, wait.Start), min(block.Queued.End, wait.End))
+		if err != nil {
+			return err
+		}
+		wait := maxLookback
+		if library.Model.Types[messageType].Kind == wire.KindCall {
+			wait = findLongestStreamWait(host, stream)
+		}
+		for _, block := range blocks {
+			// A timer can start after a handshake.
+			if block.End-span.End < min(int64(count)*wait, maxLookback) || block.Reason == wire.PendingHandshake && !block.IsOpen() && !block.IsAborted {
+				a.addTiles(max(block.End, span.Start), min(block.Queued.End, max(block.End, span.End)+maxLookback))
+			}
+			// The lattice of source lacks the paths with many timeouts, which only a later failure makes probable.
+			for attempt := 2; mayHaveUnsent && wait < maxLookback && attempt <= count; attempt++ {
+				if start := span.Start + int64(attempt)*wait; start-wait < block.Queued.End {
+					a.addTiles(start, start+timeline.TileLength)
+				}
+			}
 		}
 	}
-	return err
+	return nil
 }
 
 // findLongestStreamWait returns for how long a sender can await a call of stream.
@@ -268,7 +288,7 @@ func (a *assembly) resolveQueued(run *Run, index int) error {
 	if err != nil {
 		return err
 	}
-	if len(blocks) > 0 && event.Time-step.SendTime >= minStall {
+	if len(blocks) > 0 && blocks[0].Reason != wire.CongestionWindow && event.Time-step.SendTime >= minStall {
 		step.Block = &blocks[0]
 	}
 	observation, err := a.solutions.ReadObservation(tile, true)
@@ -291,7 +311,8 @@ func (a *assembly) findBlockOfMessage(locator BlockLocator, step *Step) (*wire.B
 			return nil, err
 		}
 		for _, block := range observation.Blocks {
-			sharesPath := block.Flow == event.ID.Flow || event.ID.Flow.Transport != wire.TCP && block.Peer == event.Peer && block.Reason != wire.ZeroWindow
+			sharesPath := block.Flow == event.ID.Flow && block.Reason != wire.CongestionWindow ||
+				event.ID.Flow.Transport != wire.TCP && block.Peer == event.Peer && block.IsOfPath()
 			if sharesPath && block.Start < event.Time+contestedMargin && block.End-step.SendTime >= minStall {
 				block, err = locator.FindFinalBlock(block, tile)
 				return &block, err

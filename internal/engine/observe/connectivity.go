@@ -10,7 +10,7 @@ import (
 // isLocalFault reports whether host, and not the peer of block, has lost its connectivity. missing is the unreadable coverage that
 // can change the result.
 func (o *Observer) isLocalFault(store Store, host deployment.HostIndex, block *wire.Block) (isLocal bool, missing []timeline.Missing, err error) {
-	if block.Reason == wire.ZeroWindow {
+	if !block.IsOfPath() {
 		return false, nil, nil
 	}
 	own, missing, err := o.measureConnectivity(store, host, block.Start)

@@ -20,6 +20,9 @@ const (
 	ZeroWindow
 	// PendingHandshake: the peer has not answered the SYN.
 	PendingHandshake
+	// CongestionWindow: a write was transmitted only in reaction to an acknowledgement of several outstanding segments. That shows
+	// only afterwards, so such a block is never open, holds no unsent message, and is no fault.
+	CongestionWindow
 	// BlockReasonCount is the number of reasons.
 	BlockReasonCount
 )
@@ -55,10 +58,13 @@ func (b *Block) IsInBacklog(message *Message) bool {
 	return message.Time >= b.End && message.Time < b.Queued.End && message.ID.Flow == b.Flow && message.ConnectionError == NoConnectionError
 }
 
-// HasAwaitedConnection reports whether event lies in the backlog of a pending handshake among blocks.
-func HasAwaitedConnection(event *Event, blocks []Block) bool {
-	return slices.ContainsFunc(blocks, func(block Block) bool { return block.Reason == PendingHandshake && block.IsInBacklog(&event.Message) })
+// IsQueuedFor reports whether event lies in the backlog of one of blocks that has the given reason.
+func IsQueuedFor(event *Event, reason BlockReason, blocks []Block) bool {
+	return slices.ContainsFunc(blocks, func(block Block) bool { return block.Reason == reason && block.IsInBacklog(&event.Message) })
 }
+
+// IsOfPath reports whether b shows that the path to its peer is interrupted.
+func (b *Block) IsOfPath() bool { return b.Reason == Unacknowledged || b.Reason == PendingHandshake }
 
 // MarkBacklogs sets Event.MaxQueueDelay of the events that lie in the backlog of one of blocks.
 func MarkBacklogs(events []Event, blocks []Block) {

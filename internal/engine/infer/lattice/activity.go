@@ -64,6 +64,9 @@ func (w *Window) CanSendInFocus(start *Event, handler *program.Program, withStal
 			latest = min(latest, reply.Time+reply.Uncertainty+bound.tail)
 		}
 	}
+	if handler.Summary.Streams&w.queuedStreams != 0 {
+		latest = addTicks(latest, w.maxQueueDelay)
+	}
 	return latest >= w.FocusStart
 }
 
@@ -199,7 +202,7 @@ func (w *Window) hasEventInFocus(target *stream) bool {
 // boundQueueDelay returns for how long a run can await the transmission of a message that instruction has written.
 func (s *stream) boundQueueDelay(instruction *program.Instruction) delay.Ticks {
 	switch {
-	case len(s.queuedCalls) == 0:
+	case len(s.queuedMessages) == 0:
 		return 0
 	case instruction.Timeout > 0:
 		return min(s.longestCall, instruction.LongestWait+findTimeoutSlack(instruction))

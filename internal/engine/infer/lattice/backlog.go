@@ -1,6 +1,7 @@
 package lattice
 
 import (
+	"cmp"
 	"slices"
 
 	"kilntrace/internal/engine/infer/assign"
@@ -11,7 +12,7 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
-// A call in the backlog of a blocked flow was written at an unknown time before its transmission. Its position in the backlog
+// A message in the backlog of a blocked flow was written at an unknown time before its transmission. Its position in the backlog
 // is the only evidence of that time.
 
 // WriteEstimate is what the order of a backlog says about the write of one of its messages.
@@ -53,8 +54,8 @@ func (b *Builder) scoreWriter(estimate *WriteEstimate, unknownScore logspace.Sco
 	return logspace.Log(probability)
 }
 
-// queuedCall is a call of a backlog.
-type queuedCall struct {
+// queuedMessage is a call or an event of a backlog.
+type queuedMessage struct {
 	candidate
 	estimate *WriteEstimate // may be nil
 	// hasAwaitedConnection: its caller can have started its timer only at its transmission.
@@ -71,8 +72,9 @@ type backlogKey struct {
 	earliest int64
 }
 
-// indexBacklog fills target.queuedCalls.
-func (w *Window) indexBacklog(target *stream) {
+// indexBacklog fills the queuedMessages of the stream at index.
+func (w *Window) indexBacklog(index int) {
+	target := &w.streams[index]
 	if len(w.Blocks) == 0 {
 		return
 	}
@@ -82,13 +84,16 @@ func (w *Window) indexBacklog(target *stream) {
 	}
 	counts, ranks := map[backlogKey]int64{}, map[backlogKey]int64{}
 	for _, entry := range target.candidates {
-		if source := w.Events[entry.event].Source; source.MaxQueueDelay > 0 && source.Kind == wire.KindCall {
-			target.queuedCalls = append(target.queuedCalls, queuedCall{candidate: entry, earliest: w.ToTicks(source.GetEarliestWriteTime())})
+		if source := w.Events[entry.event].Source; source.MaxQueueDelay > 0 {
+			target.queuedMessages = append(target.queuedMessages, queuedMessage{candidate: entry, earliest: w.ToTicks(source.GetEarliestWriteTime())})
 			counts[getKey(entry)]++
+			if entry.time >= w.FocusStart {
+				w.queuedStreams, w.maxQueueDelay = w.queuedStreams|1<<(index&63), max(w.maxQueueDelay, delay.FromNanoseconds(source.MaxQueueDelay))
+			}
 		}
 	}
-	for index := range target.queuedCalls {
-		call := &target.queuedCalls[index]
+	for position := range target.queuedMessages {
+		call := &target.queuedMessages[position]
 		key := getKey(call.candidate)
 		ranks[key]++
 		rank, intervalCount, length := ranks[key], counts[key]+1, int64(call.time-call.earliest)
@@ -97,7 +102,7 @@ func (w *Window) indexBacklog(target *stream) {
 		call.expected = call.earliest + delay.Ticks(length*rank/intervalCount)
 		call.spread = max(delay.Ticks(float64(length/intervalCount)*deviation.Exp()), 1)
 		call.peak = -deviation - logspace.Bit
-		call.hasAwaitedConnection = wire.HasAwaitedConnection(w.Events[call.event].Source, w.Blocks)
+		call.hasAwaitedConnection = wire.IsQueuedFor(w.Events[call.event].Source, wire.PendingHandshake, w.Blocks)
 		if call.estimate = w.WriteEstimates[w.Events[call.event].Source.Ref()]; call.estimate != nil {
 			call.expected, call.spread = w.ToTicks(call.estimate.Time), max(delay.FromNanoseconds(call.estimate.Deviation), 1)
 			call.peak = logspace.Log(float64(call.estimate.Interval+1)/float64(call.estimate.Deviation+1)) - logspace.Bit
@@ -106,19 +111,31 @@ func (w *Window) indexBacklog(target *stream) {
 }
 
 // scoreWriteTime returns the log density of a write at time. It is that of Student's distribution, since requests come in bursts.
-func (c *queuedCall) scoreWriteTime(time delay.Ticks) logspace.Score {
+func (c *queuedMessage) scoreWriteTime(time delay.Ticks) logspace.Score {
 	distance := float64(time-c.expected) / float64(c.spread)
 	return c.peak - 4*logspace.Log(1+float64(distance*distance)/7)
 }
 
-// scanBacklog is scanStream for the queued calls that s can have written, and whose transmission it would await.
+// scorePromptWrite returns the log probability that the run has written event, which is queued, just before its transmission.
+func (b *Builder) scorePromptWrite(event *Event) logspace.Score {
+	messages := b.Window.streams[event.Stream].queuedMessages
+	index, _ := slices.BinarySearchFunc(messages, event.Time, func(next queuedMessage, time delay.Ticks) int { return cmp.Compare(next.time, time) })
+	for ; index < len(messages) && messages[index].time == event.Time; index++ {
+		if next := &messages[index]; b.Window.Events[next.event].Source == event.Source && next.estimate != nil {
+			return b.scoreWriter(next.estimate, next.scoreWriteTime(event.Time))
+		}
+	}
+	return 0
+}
+
+// scanBacklog is scanStream for the queued events that s can have written, and for such calls if it would await their transmission.
 func (b *Builder) scanBacklog(at *sendInstruction, s *state) {
-	calls := b.Window.streams[at.targets.Stream].queuedCalls
+	calls := b.Window.streams[at.targets.Stream].queuedMessages
 	b.scanCount += len(calls) / 4
 	for index := range calls {
 		call := &calls[index]
 		if at.to != deployment.UnknownComponent && at.to != call.to || !slices.Contains(at.targets.Remote, call.to) ||
-			s.bounded && call.time > b.deadline || !b.scorePreference(call.event).IsPossible() {
+			at.instruction.Operation == program.Call && s.bounded && call.time > b.deadline || !b.scorePreference(call.event).IsPossible() {
 			continue
 		}
 		start := call.earliest
@@ -151,6 +168,9 @@ func (b *Builder) consumeQueuedCall(at *sendInstruction, s *state, found *match,
 	s.assignDestination(&instruction.Destination, found.to)
 	s.previous = instruction.Type
 	b.recordUse(at, s, found.event)
+	if instruction.Operation == program.Send {
+		return b.addSuccessor(result, s, label.Event, &label)
+	}
 	reply := &noReply
 	if call.Partner != assign.None {
 		reply = &b.Window.Events[call.Partner]
@@ -160,7 +180,7 @@ func (b *Builder) consumeQueuedCall(at *sendInstruction, s *state, found *match,
 		lateness := min(reply.Time, b.Window.Horizon) - s.clock.estimateTime() - instruction.Timeout
 		probability := b.estimateTimeoutProbability(instruction, lateness, s.clock[0].uncertainty+s.clock[0].chain.Typical)
 		isPrompt := reply.Source != nil && !reply.Source.IsDiscarded && reply.Time-call.Time <= instruction.Timeout
-		if isPrompt && wire.HasAwaitedConnection(call.Source, b.Window.Blocks) {
+		if isPrompt && wire.IsQueuedFor(call.Source, wire.PendingHandshake, b.Window.Blocks) {
 			probability = min(probability, expiredWriteProbability)
 		}
 		if probability > 0 {

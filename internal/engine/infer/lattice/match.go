@@ -109,8 +109,8 @@ func (b *Builder) scoreContent(at *sendInstruction, s *state, found *match) logs
 		return logspace.Impossible
 	}
 	score := s.scoreDestination(&instruction.Destination, found.to, len(at.targets.Remote)+len(at.targets.Hidden))
-	if event.Source.MaxQueueDelay > 0 {
-		score += b.scoreWriter(b.Window.WriteEstimates[event.Source.Ref()], 0)
+	if event.Source.MaxQueueDelay > 0 && event.Stream >= 0 {
+		score += b.scorePromptWrite(event)
 	}
 	if len(instruction.Bindings) > 0 {
 		score += b.scoreFields(&s.registers, instruction.Bindings, event)

@@ -64,11 +64,11 @@ type stream struct {
 	streamEvents
 	receivers []deployment.ComponentIndex // set only if they are assumed
 	// longestCall and hasFailedCall concern the calls that were sent before the origin.
-	longestCall   delay.Ticks
-	hasFailedCall bool
-	rate          logspace.Score // events per tick
-	blockedRoutes []blockedRoute
-	queuedCalls   []queuedCall
+	longestCall    delay.Ticks
+	hasFailedCall  bool
+	rate           logspace.Score // events per tick
+	blockedRoutes  []blockedRoute
+	queuedMessages []queuedMessage
 }
 
 func (s *stream) sortEvents() {

@@ -8,10 +8,10 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
-// MayCarry reports whether the flow of block can carry a call or an event of messageType to the component to.
+// MayCarry reports whether the flow of block can hold an unsent call or event of messageType to the component to.
 func (l *Library) MayCarry(block *wire.Block, messageType wire.TypeIndex, to deployment.ComponentIndex) bool {
 	site := l.Model.Deployment
-	if to == deployment.UnknownComponent || !site.MayRunOn(to, block.Peer) {
+	if block.Reason == wire.CongestionWindow || to == deployment.UnknownComponent || !site.MayRunOn(to, block.Peer) {
 		return false
 	}
 	listener := site.FindListener(block.Peer, block.Flow.Destination.Port())
