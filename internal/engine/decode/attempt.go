@@ -40,8 +40,6 @@ type attempt struct {
 	end       dissect.Arrival // of the packet that shows outcome; unused for wire.ConnectionTimeout
 	// isUndecided says that the only SYN has no answer, and that the tap has dropped packets that may hold one.
 	isUndecided bool
-	// answerDeadline is the time by which the callee has answered, if the connection was established.
-	answerDeadline int64
 }
 
 // addAttempt adds the events of a, the failed attempt of the current incarnation, that lie in the tile.
@@ -118,18 +116,14 @@ func (h *history) findSYN(first, last int) (a attempt, found bool) {
 
 // findOutcome sets a.outcome, a.end and a.isUndecided. It reads later tiles only while the SYN can still be repeated.
 func (c *connectionDecoder) findOutcome(a *attempt) {
-	a.answerDeadline = a.syn.Time + connectTimeout
-	if c.findEarlyOutcome(a); a.outcome != wire.ConnectionTimeout {
-		return
-	}
-	if writeTime, found := c.findLateWrite(a); found {
-		a.outcome, a.answerDeadline = wire.NoConnectionError, writeTime
+	if c.findEarlyOutcome(a); a.outcome == wire.ConnectionTimeout && c.hasLateWrite(a) {
+		a.outcome = wire.NoConnectionError
 	}
 }
 
-// findLateWrite returns the time of the caller's first payload, if a repeated SYN of a has established the connection, and the
+// hasLateWrite reports whether a repeated SYN of a has established the connection, and the
 // caller wrote at once.
-func (c *connectionDecoder) findLateWrite(a *attempt) (writeTime int64, found bool) {
+func (c *connectionDecoder) hasLateWrite(a *attempt) bool {
 	latestSYN, deadline := a.syn.Time, a.syn.Time+connectTimeout
 	limit := a.syn.Time + c.getMaxPause()
 	var establishTime int64
@@ -138,7 +132,7 @@ func (c *connectionDecoder) findLateWrite(a *attempt) (writeTime int64, found bo
 			switch interval := segment.Time - latestSYN; {
 			case segment.Time > deadline || segment.Recovered:
 			case segment.IsClosing():
-				return 0, false
+				return false
 			case segment.IsOpening():
 				if interval < flow.MaxSYNCopyDelay || segment.Time > limit {
 					continue
@@ -149,13 +143,13 @@ func (c *connectionDecoder) findLateWrite(a *attempt) (writeTime int64, found bo
 					deadline = max(deadline, segment.Time+min(2*interval+interval/3, c.GetMaxSYNInterval()))
 				}
 			case segment.Length > 0:
-				return segment.Time, true
+				return true
 			case establishTime == 0:
 				establishTime, deadline = segment.Time, segment.Time+maxFirstWriteDelay
 			}
 		}
 	}
-	return 0, false
+	return false
 }
 
 // findEarlyOutcome is findOutcome for the packets within connectTimeout.

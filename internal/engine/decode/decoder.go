@@ -72,8 +72,6 @@ type connectionDecoder struct {
 
 	attemptedPortCounts map[scanKey]int
 	unreadRanges        []unreadRange
-	movedIDs            []wire.ID                      // of the messages that belong to the earlier tile of their SYN
-	capturedEvents      map[timeline.Tile][]wire.Event // see decodeCapturedTile
 }
 
 // The Arena of a Tap has references for the replies whose calls lie in other tiles, unless those are unusually many.
@@ -90,7 +88,7 @@ func (d *Decoder) DecodeTile(host deployment.HostIndex, tile timeline.Tile, read
 // DecodeFilteredTile is DecodeTile, but it skips the earlier tiles that filter excludes. Only if PairsByOrder holds
 // may read give recovered segments in a tile that is more than 1 s earlier. evidence may be nil.
 func (d *Decoder) DecodeFilteredTile(
-	host deployment.HostIndex, tile timeline.Tile, read flow.PacketReader, filter flow.TileFilter, evidence PeerEvidence,
+	host deployment.HostIndex, tile timeline.Tile, read flow.PacketReader, filter flow.TileFilter, evidence CorruptionEvidence,
 ) *Tap {
 	read = (&fragmentJoiner{Decoder: d, host: host, read: read}).readJoined
 	packets := read(tile)
@@ -108,7 +106,6 @@ func (d *Decoder) DecodeFilteredTile(
 	count := c.session.CountEvents()
 	c.tap.Arena = c.session.BuildEvents(wire.ArenaSize{ReferenceCount: count/eventsPerSpareReference + min(count, minSpareReferenceCount)})
 	c.tap.Counters, c.tap.Signals, c.tap.UnitCounts = c.session.Counters, c.session.Signals, c.session.UnitCounts
-	c.tap.Events = c.removeMovedMessages(c.tap.Events)
 	c.markDiscardedReplies(c.tap.Events)
 	slices.SortStableFunc(c.tap.Holes, func(a, b Hole) int { return cmp.Compare(a.Span.End, b.Span.End) })
 	slices.SortStableFunc(c.tap.Signals, func(a, b dissect.Signal) int { return cmp.Compare(a.Time, b.Time) })
@@ -173,7 +170,7 @@ func (d *Decoder) newConnectionDecoder(host deployment.HostIndex, tile timeline.
 func (c *connectionDecoder) returnToPool() {
 	c.session.ReleasePackets()
 	c.resetHistory(0, nil)
-	c.tap, c.attemptedPortCounts, c.unreadRanges, c.movedIDs, c.capturedEvents = Tap{}, nil, nil, nil, nil
+	c.tap, c.attemptedPortCounts, c.unreadRanges = Tap{}, nil, nil
 	c.connectionDecoders.Put(c)
 }
 
@@ -181,16 +178,6 @@ func (c *connectionDecoder) returnToPool() {
 func (c *connectionDecoder) decodeMessages() {
 	c.session.SelectConnection(c.current)
 	c.replayConnection()
-}
-
-// decodeLaterTile returns the messages of the current flow that start in the tile at offset.
-func (c *connectionDecoder) decodeLaterTile(offset int) []wire.Event {
-	later := c.newConnectionDecoder(c.session.Host, c.tile+timeline.Tile(offset), c.read)
-	defer later.returnToPool()
-	later.sparseReader = sparseReader{filter: c.filter, isFilterExact: c.isFilterExact}
-	later.evidence = c.evidence
-	later.visitIncarnations(later.readTile(0).FindConnection(c.current.Flow), later.decodeMessages)
-	return later.session.BuildEvents(wire.ArenaSize{}).Events
 }
 
 // decodeIncarnation adds the messages, holes, signals and connection errors of the current incarnation.
@@ -207,7 +194,6 @@ func (c *connectionDecoder) decodeIncarnation() {
 		c.addAttempt(failed)
 	}
 	c.addSignals()
-	c.moveDelayedMessage()
 }
 
 // decodeEstablished adds the messages and the holes of the current incarnation, and the effects of its close.

@@ -26,7 +26,7 @@ type history struct {
 	tile    timeline.Tile
 	read    flow.PacketReader
 	sparseReader
-	evidence PeerEvidence // or nil
+	evidence CorruptionEvidence // or nil
 	// nearTiles caches the results of read, by offset plus nearTileRadius.
 	nearTiles [2*nearTileRadius + 1]*flow.Packets
 	isAlone   bool // read gives no packets for other tiles

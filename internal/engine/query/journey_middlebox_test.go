@@ -2,11 +2,9 @@ package query_test
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/packets/packet"
 	. "kilntrace/internal/sim/journeytest"

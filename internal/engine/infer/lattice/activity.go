@@ -64,9 +64,6 @@ func (w *Window) CanSendInFocus(start *Event, handler *program.Program, withStal
 			latest = min(latest, reply.Time+reply.Uncertainty+bound.tail)
 		}
 	}
-	if handler.Summary.Streams&w.queuedStreams != 0 {
-		latest = addTicks(latest, w.maxQueueDelay)
-	}
 	return latest >= w.FocusStart
 }
 
@@ -199,13 +196,11 @@ func (w *Window) hasEventInFocus(target *stream) bool {
 	return w.hasLossInFocus || first < len(target.candidates) && target.candidates[first].time <= w.FocusEnd
 }
 
-// boundQueueDelay returns for how long a run can await the transmission of a message that instruction has written.
-func (s *stream) boundQueueDelay(instruction *program.Instruction) delay.Ticks {
-	switch {
-	case len(s.queuedMessages) == 0:
-		return 0
-	case instruction.Timeout > 0:
-		return min(s.longestCall, instruction.LongestWait+findTimeoutSlack(instruction))
+// boundQueueDelay returns how long before its transmission instruction can have written a message that its lattice takes.
+func (s *stream) boundQueueDelay(instruction *program.Instruction) (longest delay.Ticks) {
+	for index := range s.queuedMessages {
+		message := &s.queuedMessages[index]
+		longest = max(longest, message.time-message.findEarliestWrite(instruction))
 	}
-	return s.longestCall
+	return longest
 }

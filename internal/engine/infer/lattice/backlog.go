@@ -72,9 +72,8 @@ type backlogKey struct {
 	earliest int64
 }
 
-// indexBacklog fills the queuedMessages of the stream at index.
-func (w *Window) indexBacklog(index int) {
-	target := &w.streams[index]
+// indexBacklog fills target.queuedMessages.
+func (w *Window) indexBacklog(target *stream) {
 	if len(w.Blocks) == 0 {
 		return
 	}
@@ -87,9 +86,6 @@ func (w *Window) indexBacklog(index int) {
 		if source := w.Events[entry.event].Source; source.MaxQueueDelay > 0 {
 			target.queuedMessages = append(target.queuedMessages, queuedMessage{candidate: entry, earliest: w.ToTicks(source.GetEarliestWriteTime())})
 			counts[getKey(entry)]++
-			if entry.time >= w.FocusStart {
-				w.queuedStreams, w.maxQueueDelay = w.queuedStreams|1<<(index&63), max(w.maxQueueDelay, delay.FromNanoseconds(source.MaxQueueDelay))
-			}
 		}
 	}
 	for position := range target.queuedMessages {
@@ -108,6 +104,14 @@ func (w *Window) indexBacklog(index int) {
 			call.peak = logspace.Log(float64(call.estimate.Interval+1)/float64(call.estimate.Deviation+1)) - logspace.Bit
 		}
 	}
+}
+
+// findEarliestWrite returns the time from which instruction can have written c without having timed out before its transmission.
+func (c *queuedMessage) findEarliestWrite(instruction *program.Instruction) delay.Ticks {
+	if instruction.Timeout == 0 || c.hasAwaitedConnection {
+		return c.earliest
+	}
+	return max(c.earliest, c.time-instruction.LongestWait-findTimeoutSlack(instruction))
 }
 
 // scoreWriteTime returns the log density of a write at time. It is that of Student's distribution, since requests come in bursts.
@@ -138,11 +142,7 @@ func (b *Builder) scanBacklog(at *sendInstruction, s *state) {
 			at.instruction.Operation == program.Call && s.bounded && call.time > b.deadline || !b.scorePreference(call.event).IsPossible() {
 			continue
 		}
-		start := call.earliest
-		if at.instruction.Timeout > 0 && !call.hasAwaitedConnection {
-			start = max(start, call.time-at.instruction.LongestWait-findTimeoutSlack(at.instruction))
-		}
-		share := s.clock.computeShareWithin(at.conditions, start, call.time)
+		share := s.clock.computeShareWithin(at.conditions, call.findEarliestWrite(at.instruction), call.time)
 		if share < minWriteShare {
 			continue
 		}

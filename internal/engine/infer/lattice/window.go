@@ -54,8 +54,6 @@ type Window struct {
 	streams                           []stream
 	usedStreams                       program.StreamSet // those with an event from the focus on
 	blockedStreams                    program.StreamSet // those with a blockedRoute
-	queuedStreams                     program.StreamSet // those with a queued message from the focus on
-	maxQueueDelay                     delay.Ticks       // of those messages
 	failureStreams                    []int             // that hold a failure message
 	activities                        []activity        // by activityKey.getIndex
 	iterations                        map[iterationKey]delay.Ticks
@@ -230,7 +228,7 @@ func (w *Window) getTokens(message *Message) []token {
 // Finish completes the index. duration is the total time that the events cover.
 func (w *Window) Finish(focus timeline.Range, duration delay.Ticks) {
 	w.FocusStart, w.FocusEnd = w.ToTicks(focus.Start), w.ToTicks(focus.End)
-	w.usedStreams, w.blockedStreams, w.queuedStreams, w.maxQueueDelay = 0, 0, 0, 0
+	w.usedStreams, w.blockedStreams = 0, 0
 	w.hasLossInFocus = slices.ContainsFunc(w.parts, func(next part) bool {
 		return slices.ContainsFunc(next.lost, func(index int32) bool {
 			lost := &w.Events[next.first+index]
@@ -270,7 +268,7 @@ func (w *Window) Finish(focus timeline.Range, duration delay.Ticks) {
 				sender.Timeout > 0 && target.longestCall >= sender.Timeout-findTimeoutSlack(sender.Instruction)
 		}
 		w.indexBlocks(index)
-		w.indexBacklog(index)
+		w.indexBacklog(target)
 		w.groupBursts(target, w.Host.Senders[index])
 	}
 }
