@@ -42,9 +42,11 @@ func (a *assembly) boundByStaleModel(run *Run, events []wire.Event) {
 		return
 	}
 	a.boundUnprofiledOrigins(run)
-	if run.Steps[0].Kind == wire.KindTimer {
-		// A timer can explain any message of its type, also that of a step which the model lacks.
-		run.boundStep(slices.IndexFunc(run.Steps, func(step Step) bool { return step.Event != nil }), unknownConfidence)
+	for index := range run.Steps {
+		// A timer can explain any message of its types, also those of steps which the model lacks.
+		if event := run.Steps[index].Event; run.Steps[0].Kind == wire.KindTimer && event != nil && event.Outbound {
+			run.boundStep(index, unknownConfidence)
+		}
 	}
 }
 
