@@ -274,7 +274,7 @@ func (c *connectionDecoder) addHoles(holes []Hole) {
 				c.addAlignedHole(hole)
 			}
 		} else if machine, retransmits := c.getMachine().(dissect.Retransmitter); !retransmits ||
-			!machine.AwaitsRetransmission(hole.getDirection(), hole.Start, hole.Span) {
+			!machine.AwaitsRetransmission(hole.getDirection(), hole.Start, hole.End-1, hole.Span) {
 			c.tap.Holes = append(c.tap.Holes, hole)
 		}
 	}

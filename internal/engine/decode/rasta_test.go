@@ -1,6 +1,7 @@
 package decode
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"kilntrace/internal/engine/dissect"
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
+	"kilntrace/internal/packets/capture"
 )
 
 // The PDU types and header sizes of RaSTA and SCI, stated independently of the codec.
@@ -262,14 +264,27 @@ func TestRetransmissionRoundsAreOneMessageWhateverTheTapMisses(t *testing.T) {
 
 func TestTelegramThatIsRejectedUntilItsConnectionEndsIsDiscarded(t *testing.T) {
 	t.Parallel()
-	for direction := range flow.DirectionCount {
-		tap := newServerTap(t, rastaPort)
+	for direction, disconnectionTime := range [...]time.Duration{flow.Inbound: 3 * time.Second, flow.Outbound: 600 * millisecond} {
+		tap, direction := newServerTap(t, rastaPort), flow.Direction(direction)
 		tap.decoder.Site.Hosts[1].Captured = new(false)
 		last := addRetransmissionRounds(tap, direction, 6, func(uint32, uint16) bool { return false })
-		tap.addPacket(time.Second, direction.Reverse(), 0, 0, encodePDU(direction.Reverse(), retransmissionRequestPDU, 55, last-1))
-		tap.addPacket(3*time.Second, direction, 0, 0, encodePDU(direction, disconnectionPDU, last+2, 54))
+		tap.addPacket(2300*millisecond, direction.Reverse(), 0, 0, encodePDU(direction.Reverse(), retransmissionRequestPDU, 55, last-1))
+		tap.addPacket(disconnectionTime, direction, 0, 0, encodePDU(direction, disconnectionPDU, last+2, 54))
+		slices.SortFunc(tap.frames, func(a, b capture.Packet) int { return cmp.Compare(a.Time, b.Time) })
 		if events := tap.decodeAll().Events; len(events) != 1 || !events[0].IsDiscarded {
 			t.Errorf("direction %d: the events are %+v, expected a discarded one", direction, events)
 		}
+	}
+}
+
+func TestAcceptedRetransmissionThatTheTapMissedIsAHole(t *testing.T) {
+	t.Parallel()
+	tap := newServerTap(t, rastaPort)
+	last := addRetransmissionRounds(tap, flow.Outbound, 3, func(round uint32, kind uint16) bool {
+		return round == 2 && (kind == retransmissionResponsePDU || kind == retransmittedDataPDU)
+	})
+	tap.addPacket(time.Second, flow.Inbound, 0, 0, encodePDU(flow.Inbound, disconnectionPDU, 52, last+1))
+	if result := tap.decodeAll(); len(result.Events) != 1 || result.Events[0].IsDiscarded || len(result.Holes) != 1 {
+		t.Errorf("the events are %+v and the holes %+v, expected a delivered command and a hole", result.Events, result.Holes)
 	}
 }

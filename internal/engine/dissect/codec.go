@@ -84,9 +84,9 @@ type Recognizer interface {
 
 // Retransmitter is a Machine whose protocol repeats lost datagrams.
 type Retransmitter interface {
-	// AwaitsRetransmission reports, after Finish, whether the receiver of direction has asked again for the datagram with
-	// sequence, which the tap lacks in span.
-	AwaitsRetransmission(direction flow.Direction, sequence uint32, span timeline.Range) bool
+	// AwaitsRetransmission reports, after Finish, whether the receiver of direction has asked again for the datagrams from
+	// first to last, which the tap lacks in span.
+	AwaitsRetransmission(direction flow.Direction, first, last uint32, span timeline.Range) bool
 }
 
 // NumberedCodec is a Codec that supports UDP.

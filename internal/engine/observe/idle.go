@@ -70,22 +70,25 @@ func (s connectionScan) listHolesBefore(tile timeline.Tile) (holes []decode.Hole
 	return holes
 }
 
-// mayBeNetworkLoss reports whether hole is inbound, and the tap of its sender may hold what the repair has not taken from it. On TCP,
-// the host must also answer the packet that reveals hole with an RST, without having acknowledged those bytes.
+// mayBeNetworkLoss reports whether the host itself can lack an inbound hole. On TCP it must show that, by segments that do not
+// acknowledge those bytes. An RST proves less, as does any hole of datagrams: the tap of the sender must then hold the bytes.
 func (s connectionScan) mayBeNetworkLoss(hole decode.Hole) bool {
-	if hole.Outbound || !s.isCaptured(hole.Peer) {
+	if hole.Outbound || s.flow.Transport != wire.TCP {
+		return !hole.Outbound && s.isCaptured(hole.Peer) && !s.isMissedBySender(hole)
+	}
+	tile := timeline.TileAt(hole.Span.End - 1)
+	sent, resetCount := s.readRepairedPackets(tile).FindConnection(s.flow).Segments[flow.Outbound], 0
+	acknowledgesHole := func(segment flow.Segment) bool { return segment.Acknowledges(hole.Start + 1) }
+	if len(sent) == 0 || slices.ContainsFunc(sent, acknowledgesHole) {
 		return false
-	} else if s.flow.Transport != wire.TCP {
-		return !s.isMissedBySender(hole)
 	}
-	resetCount := 0
-	for _, sent := range s.readRepairedPackets(timeline.TileAt(hole.Span.End - 1)).FindConnection(s.flow).Segments[flow.Outbound] {
-		if sent.Acknowledges(hole.Start + 1) {
-			return false
-		}
-		resetCount += convertBool(sent.Flags&packet.RST != 0)
+	for _, segment := range sent {
+		resetCount += convertBool(segment.Flags&packet.RST != 0)
 	}
-	return resetCount == 1 && !s.isMissedBySender(hole) // a further RST can answer the bytes of the hole
+	if resetCount > 0 { // a further RST can answer the bytes of the hole
+		return resetCount == 1 && s.isCaptured(hole.Peer) && !s.isMissedBySender(hole)
+	}
+	return !slices.ContainsFunc(s.readPackets(tile + 1).FindConnection(s.flow).Segments[flow.Outbound], acknowledgesHole)
 }
 
 // compareTiles returns the holes that later reveals after earlier, without packets in between.

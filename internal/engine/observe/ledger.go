@@ -7,7 +7,6 @@ import (
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/model/deployment"
-	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
 )
@@ -72,7 +71,7 @@ func (s *ledgerSource) FindUnprovedLoss(call *wire.Event, searched timeline.Rang
 	activity := s.measureActivity(r, call, searched)
 	if call.ID.Flow.Transport == wire.TCP {
 		signless = timeline.Range{Start: max(call.Time, activity.lastTime), End: searched.End}
-		if activity.hasPayload || r.findProtocol(call.ID.Flow).Codec == protocol.HTTP1 ||
+		if activity.hasPayload || r.decoder.GetTraits(call.ID.Flow).HasRoles ||
 			activity.isClosed && !r.hasOtherConnection(call, near) { // otherwise the reply may use another connection
 			if activity.isClosed {
 				signless = timeline.Range{}

@@ -13,7 +13,7 @@ import (
 )
 
 // pairingHorizon is how far from a hole the other halves of its lost calls and replies are searched.
-const pairingHorizon = int64(500 * time.Millisecond)
+const pairingHorizon = ledger.PromptDelay
 
 // losses holds the content of the holes that one tile revealed. It lies in that tile or the one before.
 type losses struct {
@@ -160,7 +160,7 @@ func (r *reader) isAnswered(call *wire.Event, deadline int64, lastDecoded timeli
 		if tile > lastDecoded && r.isSelfSufficient(call.Peer, tile) && !slices.ContainsFunc(r.decodePeerAlone(call.Peer, tile), hasKey) {
 			continue
 		}
-		if r.readMessages(tile).hasOrphan(key) &&
+		if len(r.readMessages(tile).listOrphans(key)) > 0 &&
 			slices.ContainsFunc(r.readPairing(tile).links, func(link callLink) bool {
 				return link.call != nil && *link.call == reference
 			}) {

@@ -11,7 +11,6 @@ import (
 	"kilntrace/internal/engine/dissect"
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/engine/ledger"
-	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
 )
 
@@ -53,8 +52,8 @@ func (r *reader) readPairing(tile timeline.Tile) *pairing {
 		orphans := decoded.orphans
 		result := &pairing{decoded: decoded, links: make([]callLink, len(orphans))}
 		for i, reply := range orphans {
-			search := callSearch{reader: r, reply: reply, key: getCallKey(reply), tile: tile}
-			result.links[i] = search.findCall(decoded.countOrphans(decoded.previousOrphans[i], search.competesForCall))
+			search := callSearch{reader: r, decoded: decoded, reply: reply, key: getCallKey(reply), tile: tile}
+			result.links[i] = search.findCall()
 		}
 		return result
 	})
@@ -66,11 +65,12 @@ func (r *reader) readPairing(tile timeline.Tile) *pairing {
 // lies between the calls with the ids next to its own. If those enclose a loss, the search ends.
 type callSearch struct {
 	*reader
-	reply  *wire.Event
-	key    callKey
-	tile   timeline.Tile
-	idBits int         // the width of key.id; set once the call is not in the preceding tile
-	flows  []wire.Flow // on which the call can have been sent, besides the reverse of the reply's
+	decoded *messages // of tile
+	reply   *wire.Event
+	key     callKey
+	tile    timeline.Tile
+	idBits  int         // the width of key.id; set once the call is not in the preceding tile
+	flows   []wire.Flow // on which the call can have been sent, besides the reverse of the reply's
 	// upper is the time of the call with the next higher id, and at first that of the reply. isPassed is
 	// set once a call with a lower id has been found before upper.
 	upper    int64
@@ -91,9 +91,11 @@ type callSearch struct {
 	latestUse  *wire.Event
 }
 
-// findCall skips the latest skipCount open calls with the key, which belong to earlier replies.
-func (s *callSearch) findCall(skipCount int) callLink {
-	isUnpaired := s.reply.CallID == dissect.UnpairedCallID && s.findProtocol(s.reply.ID.Flow).Codec != protocol.Binary
+// findCall skips the latest open calls with the key that belong to earlier replies.
+func (s *callSearch) findCall() callLink {
+	rivals := s.decoded.listOrphans(s.key)
+	skipCount := s.countCompetitors(rivals[:slices.Index(rivals, s.reply)])
+	isUnpaired := s.reply.CallID == dissect.UnpairedCallID && s.decoder.GetTraits(s.reply.ID.Flow).CallIDBits == 0
 	s.upper = s.reply.Time
 	if call := s.findSameTileCall(); call != nil {
 		return callLink{call: call.ShareRef()}
@@ -110,7 +112,7 @@ func (s *callSearch) findCall(skipCount int) callLink {
 		if skipCount < len(open) {
 			return callLink{call: open[len(open)-1-skipCount].ShareRef()} // loading the call would miss the processor's cache
 		}
-		skipCount += s.countCompetitors(earlier) - len(open)
+		skipCount += s.countCompetitors(earlier.listOrphans(s.key)) - len(open)
 		if distance == 1 {
 			s.idBits = s.getIDBits()
 			if call := s.findRecentCall(skipCount); call != nil {
@@ -143,12 +145,12 @@ func (s *callSearch) findCall(skipCount int) callLink {
 		return link
 	}
 	if s.reply.ID.Flow.Transport == wire.TCP {
-		searched := timeline.Range{Start: s.reply.Time - s.model.Parameters.MaxActivation, End: s.reply.Time + 1}
-		if span := s.findLastIdleHole(searched); !span.IsEmpty() {
+		if span := s.findLastIdleHole(timeline.Range{Start: s.reply.Time - s.model.Parameters.MaxActivation, End: s.reply.Time + 1}); !span.IsEmpty() {
 			return callLink{lossSpan: span}
 		}
 	}
-	if s.acceptsSibling() && (!isCut || s.hasCommonCounter() || s.isOpenedAfter(firstTile.Range().Start)) {
+	searched := timeline.Range{Start: firstTile.Range().Start, End: s.reply.Time}
+	if s.acceptsSibling() && (len(s.listOwnMissing(searched)) == 0 || s.hasCommonCounter() || s.isOpenedAfter(firstTile.Range().Start)) {
 		return callLink{call: s.sibling.ShareRef()}
 	}
 	// Ids need not count up. One that only one call has used identifies that call, unless a counter can have wrapped to it.
@@ -167,7 +169,7 @@ func (s *callSearch) findCall(skipCount int) callLink {
 	if s.fallback.IsEmpty() && !isUnpaired && s.isCovered(s.reply.Time-lostCallLookback) && s.hasRecentSameTileReply() {
 		// A loss without a sign is more probable than a call from before the capture, or from beyond MaxActivation.
 		s.fallback = timeline.Range{Start: s.reply.Time - burstRadius, End: s.reply.Time}
-		possible = timeline.Range{Start: firstTile.Range().Start, End: s.reply.Time}
+		possible = searched
 		if s.mayLieInDowntime(firstTile) {
 			return callLink{}
 		}
@@ -284,7 +286,7 @@ func (s *callSearch) findPreviousReply(span timeline.Range) *wire.Event {
 // findSameTileCall sets s.sibling from the reply's tile. It returns the call if pairEvents has left the choice between that
 // sibling and a call on the reply's own connection to other tiles, or else nil.
 func (s *callSearch) findSameTileCall() *wire.Event {
-	for _, call := range slices.Backward(s.listOpenCalls(s.readMessages(s.tile))) {
+	for _, call := range slices.Backward(s.listOpenCalls(s.decoded)) {
 		if call.Time >= s.reply.Time || call.ID.Flow != s.reply.ID.Flow.Reverse() || ledger.IsDerived(s.reply.ID) {
 			continue
 		}
@@ -300,13 +302,12 @@ func (s *callSearch) isSibling(callFlow wire.Flow) bool {
 	return s.decoder.IsSibling(callFlow, s.reply.ID.Flow)
 }
 
-// competesForCall reports whether another reply with the key can have the same call.
-func (s *callSearch) competesForCall(other *wire.Event) bool {
-	return !s.isSibling(other.ID.Flow.Reverse())
-}
-
-func (s *callSearch) countCompetitors(decoded *messages) int {
-	return decoded.countOrphans(decoded.findGroup(s.key).lastOrphan, s.competesForCall)
+// countCompetitors returns the number of orphans, which have the key, that can have the same call.
+func (s *callSearch) countCompetitors(orphans []*wire.Event) (count int) {
+	for _, other := range orphans {
+		count += convertBool(!s.isSibling(other.ID.Flow.Reverse()))
+	}
+	return count
 }
 
 // listOpenCalls returns the open calls of decoded with the key, other than those on a sibling, from which it sets s.sibling.
@@ -335,7 +336,7 @@ func (s *callSearch) acceptsSibling() bool {
 	}
 	for tile := timeline.TileAt(s.sibling.Time) - 1; tile <= s.tile+1; tile++ {
 		decoded := s.readMessages(tile)
-		if s.err != nil || decoded.countOrphans(decoded.findGroup(s.key).lastOrphan, isOwnReply) > 0 {
+		if s.err != nil || slices.ContainsFunc(decoded.listOrphans(s.key), isOwnReply) {
 			return false
 		}
 		if series := decoded.getCallSeries()[s.key.getSeriesKey()]; series != nil && len(series.flows) > 1 && series.hasSharedID() {
@@ -381,7 +382,7 @@ func (s *callSearch) hasCommonCounter() bool {
 func (s *callSearch) hasOrphanIn(span timeline.Range) bool {
 	isInSpan := func(reply *wire.Event) bool { return span.Contains(reply.Time) }
 	for tile := timeline.TileAt(span.Start); tile <= timeline.TileAt(span.End-1); tile++ {
-		if decoded := s.readMessages(tile); decoded.countOrphans(decoded.findGroup(s.key).lastOrphan, isInSpan) > 0 {
+		if slices.ContainsFunc(s.readMessages(tile).listOrphans(s.key), isInSpan) {
 			return true
 		}
 	}
@@ -439,7 +440,7 @@ func (s *callSearch) findRecentCall(skipCount int) *wire.Event {
 		} else if len(open) > 0 {
 			return open[len(open)-1]
 		}
-		skipCount = s.countCompetitors(earlier)
+		skipCount = s.countCompetitors(earlier.listOrphans(s.key))
 	}
 	return nil
 }
@@ -452,7 +453,7 @@ func (s *callSearch) findLaterCall() *wire.Event {
 	}
 	for tile := s.tile; tile <= timeline.TileAt(s.reply.Time+tolerance); tile++ {
 		for _, call := range s.listOpenCalls(s.readMessages(tile)) {
-			if call.Time >= s.reply.Time && call.Time <= s.reply.Time+tolerance && s.countCompetitors(s.readMessages(tile+1)) == 0 {
+			if call.Time >= s.reply.Time && call.Time <= s.reply.Time+tolerance && s.countCompetitors(s.readMessages(tile+1).listOrphans(s.key)) == 0 {
 				return call
 			}
 		}
@@ -465,10 +466,7 @@ func (s *callSearch) getIDBits() int { return s.getCallIDBits(s.reply.ID.Flow) }
 
 // getCallIDBits returns the width of the call ids on flow.
 func (o *Observer) getCallIDBits(flow wire.Flow) int {
-	if header := o.findProtocol(flow).Header; header != nil {
-		return max(8, 8*header.CallID.Size)
-	}
-	return 64
+	return cmp.Or(o.decoder.GetTraits(flow).CallIDBits, 64)
 }
 
 // scanCalls goes backward through the calls of tile between the reply's two components.

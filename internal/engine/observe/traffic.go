@@ -6,7 +6,6 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
 	"kilntrace/internal/model/deployment"
-	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
 )
 
@@ -91,8 +90,8 @@ func (r *reader) summarizeFlow(hole decode.Hole, events []*wire.Event) (traffic 
 	}
 	traffic.meanSize = sizes.total / max(sizes.count, 1)
 	traffic.hasOnlyReplies = traffic.callCount+traffic.eventCount == 0 && traffic.replyCount >= 2
-	if described := r.findProtocol(hole.Flow); described.Codec == protocol.HTTP1 {
-		traffic.hasOnlyReplies = described.PortRanges.Contains(hole.Flow.Source.Port())
+	if r.decoder.GetTraits(hole.Flow).HasRoles {
+		traffic.hasOnlyReplies = r.findProtocol(hole.Flow).PortRanges.Contains(hole.Flow.Source.Port())
 	}
 	traffic.from = r.findSoleComponent(senders, hole.Flow, hole.Flow.Source)
 	traffic.to = r.findSoleComponent(receivers, hole.Flow, hole.Flow.Destination)

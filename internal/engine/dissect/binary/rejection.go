@@ -90,7 +90,7 @@ func findRejected(rejection flow.Rejection, sent, received []sentMessage) *sentM
 			}
 		}
 	}
-	if len(quoted) > 0 {
+	if rejection.Sequence != 0 {
 		recent = quoted
 	}
 	if len(recent) > 1 {

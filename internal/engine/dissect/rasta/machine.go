@@ -110,9 +110,9 @@ func (m *machine) Finish() {
 	}
 }
 
-func (m *machine) AwaitsRetransmission(direction flow.Direction, sequence uint32, span timeline.Range) bool {
+func (m *machine) AwaitsRetransmission(direction flow.Direction, first, last uint32, span timeline.Range) bool {
 	next := m.flows[direction].findLastPDU(span)
-	return next != nil && m.flows[direction].isRejected(sequence+next.shift)
+	return next != nil && m.flows[direction].isRejected(first+next.shift, last+next.shift)
 }
 
 // reportPDU adds the signal of a heartbeat or a disconnection, and counts pdu and its telegrams.

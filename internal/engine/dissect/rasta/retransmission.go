@@ -38,10 +38,13 @@ type applicationPDU struct {
 	isAbandoned  bool
 }
 
-// sequenceRange holds the numbers after start and before start+length.
-type sequenceRange struct{ start, length uint32 }
+// rejection holds the numbers after start and before start+length, which a retransmission request rejects.
+type rejection struct {
+	start, length uint32
+	lacksResponse bool // the PDU that ends it is not the response
+}
 
-func (r sequenceRange) contains(sequence uint32) bool { return sequence-r.start-1 < r.length-1 }
+func (r rejection) contains(sequence uint32) bool { return sequence-r.start-1 < r.length-1 }
 
 // pduFlow is one direction of a RaSTA connection around a tile. Its lists are in time order.
 type pduFlow struct {
@@ -49,9 +52,9 @@ type pduFlow struct {
 	openings       []int64 // the times at which a connection starts
 
 	// The remaining fields are set by linkRetransmissions.
-	hasRetransmission bool            // the receiver asked for PDUs again, or the sender repeated one
-	rejections        []sequenceRange // one for each retransmission request, in time order
-	bySequence        []*capturedPDU  // sent, in the order of the sequence numbers; only if hasRetransmission
+	hasRetransmission bool           // the receiver asked for PDUs again, or the sender repeated one
+	rejections        []rejection    // one for each retransmission request, in time order
+	bySequence        []*capturedPDU // sent, in the order of the sequence numbers; only if hasRetransmission
 }
 
 // findLastPDU returns the last of f.sent in span, or nil.
@@ -90,9 +93,12 @@ func (f *pduFlow) hasUnconfirmedPDU(span timeline.Range) bool {
 	return !f.isConfirmed(highest.sequence) || !f.isConfirmed(pdus[len(pdus)-1].sequence)
 }
 
-// isRejected reports whether the receiver asked for the PDU with sequence again.
-func (f *pduFlow) isRejected(sequence uint32) bool {
-	return slices.ContainsFunc(f.rejections, func(rejected sequenceRange) bool { return rejected.contains(sequence) })
+// isRejected reports whether the receiver asked for all PDUs from first to last again. If the tap lacks the response, it may also
+// lack accepted PDUs before the next captured one.
+func (f *pduFlow) isRejected(first, last uint32) bool {
+	return slices.ContainsFunc(f.rejections, func(rejected rejection) bool {
+		return rejected.contains(first) && rejected.contains(last) && (!rejected.lacksResponse || rejected.contains(last+1))
+	})
 }
 
 // listFrom returns the PDUs of f.bySequence from sequence on, up to the next connection.
@@ -142,10 +148,10 @@ func (f *pduFlow) linkRetransmissions() {
 // applyRequest rejects the PDUs between the last one that request confirms and the response. Any PDU that confirms the request
 // follows the response, which the tap may have missed. A sender that lacks PDUs itself responds without confirming it.
 func (f *pduFlow) applyRequest(request *capturedPDU) {
-	rejected := sequenceRange{request.confirmed, flow.MaxDatagramHole + 1}
+	rejected := rejection{start: request.confirmed, length: flow.MaxDatagramHole + 1}
 	for _, pdu := range f.listFrom(request.confirmed + 1) {
 		if pdu.confirmed-request.sequence < flow.MaxDatagramHole || pdu.kind == retransmissionResponsePDU && pdu.when.First >= request.when.First {
-			rejected.length = pdu.sequence - rejected.start
+			rejected.length, rejected.lacksResponse = pdu.sequence-rejected.start, pdu.kind != retransmissionResponsePDU
 			break
 		}
 		pdu.isRejected = true
@@ -202,14 +208,12 @@ func (f *pduFlow) isAbandoned(pdu *capturedPDU) bool {
 	if end == nil || !pdu.isRejected {
 		return isFromReceiver && end.kind == disconnectionPDU && pdu.sequence-end.confirmed-1 < flow.MaxDatagramHole
 	}
-	next := pdu.sequence // the tap must not have missed a PDU that the receiver accepted
-	for _, later := range f.listFrom(pdu.sequence) {
-		if isAfter(later.sequence, next) && !f.isRejected(next) && f.isConfirmed(next) {
-			return false
-		}
-		next = later.sequence + 1
-	}
-	return f.isRejected(next) || !f.isConfirmed(next)
+	// A retransmission follows each response, so the receiver has accepted one if it confirms anything later but a response.
+	return !slices.ContainsFunc(f.received, func(other capturedPDU) bool {
+		confirmed := f.listFrom(other.confirmed)
+		return other.confirmed-pdu.sequence < flow.MaxDatagramHole &&
+			(len(confirmed) == 0 || confirmed[0].sequence != other.confirmed || confirmed[0].kind != retransmissionResponsePDU)
+	})
 }
 
 // listTransmissions returns the first transmission of each data PDU, with the sequence number of its
@@ -253,10 +257,11 @@ func (f *pduFlow) measureRetransmissionWait(span timeline.Range, maxDelay int64)
 		}
 		isOutstanding := last.isRejected || !f.isConfirmed(last.sequence)
 		if isOutstanding || f.hasRetransmission && !f.isAccepted(last) {
-			if end, _ := f.findConnectionEnd(last); end == nil && isOutstanding {
+			switch end, isFromReceiver := f.findConnectionEnd(last); {
+			case end == nil && isOutstanding:
 				return maxDelay
-			} else if end == nil {
-				wait = min(last.when.First-span.Start+horizon, maxDelay)
+			case end == nil || !isFromReceiver && !last.isRejected: // a request can cross the sender's disconnection
+				wait = max(wait, min(last.when.First-span.Start+horizon, maxDelay))
 			}
 		}
 		if !f.hasRetransmission { // the earlier ones are confirmed with it
