@@ -8,9 +8,12 @@ import (
 	"io"
 	"os"
 	"reflect"
+	"slices"
 	"strings"
 	"sync"
+	"time"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model"
@@ -142,10 +145,38 @@ func (c Case) runTrials(ctx context.Context) (*trial, error) {
 		}
 		t.CheckInvariance(reference.Review)
 	}
+	if window, found := c.selectExcerpt(t.captures); found && len(t.Violations) == 0 {
+		excerpt := *t
+		excerpt.query = trace.Query{Start: trace.Time(window.Start), End: trace.Time(window.End)}
+		answer, err := excerpt.explainQuery(ctx, t.captures, query.Options{})
+		if err != nil {
+			return nil, err
+		}
+		t.CheckExcerpt(answer)
+	}
 	if c.ComparesInterfaces {
 		return t, t.compareInterfaces(ctx)
 	}
 	return t, nil
+}
+
+// selectExcerpt returns the window of the first millisecond of one call. That is a call that is open when a missing range
+// starts or, for some seeds, any call.
+func (c Case) selectExcerpt(captures *variant.Captures) (window timeline.Range, found bool) {
+	const seedPeriod = 5 // shares no factor with the cycle of the codecs
+	index := slices.IndexFunc(c.Calls, func(call execution.Call) bool {
+		return slices.ContainsFunc(c.Variant.Taps[:], func(tap variant.Tap) bool {
+			return tap.Missing != execution.Period{} && call.Contains(tap.Missing.Start)
+		})
+	})
+	if index < 0 && c.Seed%seedPeriod == 0 {
+		index = int(c.Seed / seedPeriod % uint64(len(c.Calls)))
+	}
+	if index < 0 {
+		return window, false
+	}
+	start := captures.GetRawTime(c.Plan.Hops[c.Calls[index].Hop].Caller, c.Calls[index].Start)
+	return timeline.Range{Start: start, End: start + int64(time.Millisecond)}, true
 }
 
 // WriteDetails runs c, and writes all that is needed to understand a violation.

@@ -71,6 +71,8 @@ type Plan struct {
 	Downtimes []Period
 	// ClosesAtEnd says that the callers close their connections within the recording.
 	ClosesAtEnd bool
+	// WrapsSequences says that one TCP stream is renumbered after the recording, so that it passes 2^32.
+	WrapsSequences bool
 }
 
 // Period is the time from Start to just before End.

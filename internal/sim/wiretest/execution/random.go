@@ -47,6 +47,7 @@ func GeneratePlan(seed uint64, maxDuration time.Duration) Plan {
 	if p.drawChance(0.15) {
 		plan.Downtimes = []Period{p.drawOutage(&plan)}
 	}
+	plan.WrapsSequences = p.drawChance(0.5)
 	return plan
 }
 

@@ -2,6 +2,7 @@ package oracle
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -42,6 +43,20 @@ var wireFacts = []struct {
 		}
 		return fmt.Sprint(step.Parent.Step.Fields)
 	}},
+}
+
+// CheckExcerpt checks answer, that of a shorter window. It can be complete although r is partial. Otherwise each of its traces must
+// equal one of r.
+func (r *Review) CheckExcerpt(answer *trace.Answer) {
+	for _, violation := range r.truth.reviewSteps(r.captures, answer).Violations {
+		r.AddViolation("excerpt: "+violation.Class, "%s", violation.Detail)
+	}
+	for _, stated := range answer.Traces {
+		isEqual := func(other trace.Trace) bool { return reflect.DeepEqual(stated, other) }
+		if r.isComplete() && answer.Status == trace.Complete && !slices.ContainsFunc(r.answer.Traces, isEqual) {
+			r.AddViolation("excerpt: a trace depends on the window", "trace %s", stated.ID)
+		}
+	}
 }
 
 // CheckMonotonicity requires that a call which is ambiguous in lossless, the review of all the packets, stays so in r.

@@ -129,11 +129,23 @@ func (r *Review) checkDelivery(step *matchedStep) {
 	case isUncertain && m.hasCarrier(func(packet int) bool { return len(r.captures.Held[packet][variant.AtReceiver].Times) > 0 }) && r.isComplete():
 		r.AddViolation("delivery: "+string(m.Kind)+" that its receiver's tap holds is not_delivered", "%v", m)
 	case isUncertain || r.namesMissingRange(step.call):
+	case step.Step.Delivery == trace.UnknownDelivery && r.isComplete() && r.showsArrival(m):
+		r.AddViolation("delivery: "+string(m.Kind)+" whose arrival a tap shows is unknown", "%v", m)
 	case step.Step.Delivery == trace.NotDelivered && m.ReadTime != 0:
 		r.AddViolation("delivery: "+string(m.Kind)+" that was read is not_delivered", "%v", m)
 	case step.Step.Delivery == "" && r.isComplete() && r.captures.HasTap(m.To) && !m.hasCarrier(r.truth.isDelivered):
 		r.AddViolation("delivery: "+string(m.Kind)+" that the network lost is delivered", "%v", m)
 	}
+}
+
+// showsArrival reports whether m was read, and either its receiver's tap holds it or some tap holds an acknowledgement of it.
+func (r *Review) showsArrival(m *message) bool {
+	for packet, h := range r.truth.headers {
+		if h.tcp != nil && h.tcp.ACK && h.flow == (flow{m.Destination, m.Source}) && int(int32(h.tcp.Ack-m.sequences[0])) >= m.size && r.isCaptured(packet) {
+			return m.ReadTime != 0
+		}
+	}
+	return m.ReadTime != 0 && m.isCoveredBy(func(packet int) bool { return len(r.captures.Held[packet][variant.AtReceiver].Times) > 0 })
 }
 
 // checkEvidence compares the evidence and the tap gaps of step with what each tap holds.

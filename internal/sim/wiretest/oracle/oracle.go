@@ -47,13 +47,19 @@ func (s *matchedStep) String() string {
 
 // ReviewAnswer checks the answer to a query for all the messages in captures.
 func (t *Truth) ReviewAnswer(captures *variant.Captures, answer *trace.Answer) *Review {
+	r := t.reviewSteps(captures, answer)
+	r.checkPresence()
+	return r
+}
+
+// reviewSteps checks the status of answer, and the steps that it has.
+func (t *Truth) reviewSteps(captures *variant.Captures, answer *trace.Answer) *Review {
 	r := &Review{truth: t, captures: captures, answer: answer, isRecoverable: captures.IsTimelineIntact()}
 	for packet, held := range captures.Held {
 		r.isRecoverable = r.isRecoverable && (r.isCaptured(packet) || !held[variant.AtSender].IsMissed && !held[variant.AtReceiver].IsMissed)
 	}
 	r.matchSteps()
 	r.checkStatus()
-	r.checkPresence()
 	for _, step := range r.steps {
 		if step.message != nil {
 			r.checkContent(step)

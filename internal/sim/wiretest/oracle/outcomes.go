@@ -2,6 +2,7 @@ package oracle
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
@@ -93,6 +94,23 @@ func (t *Truth) isClosedAtHalfClose(c *call) bool {
 	return false
 }
 
+// racesWithDisconnection reports whether m, which may be nil, arrives just before a RaSTA disconnection request. A program reads each
+// channel by itself, and so can take the request first.
+func (t *Truth) racesWithDisconnection(m *message) bool {
+	const typeOffset, disconnectionRequest = 10, 6216
+	for index, packet := range t.Packets {
+		if m == nil || t.Plan.Codec != execution.RaSTA || t.headers[index].isICMP || packet.To != m.To || !t.isDelivered(index) ||
+			binary.LittleEndian.Uint16(t.headers[index].payload[typeOffset:]) != disconnectionRequest {
+			continue
+		}
+		race := execution.Period{Start: packet.ReceiveTimes[0] - raceTolerance, End: packet.ReceiveTimes[0]}
+		if m.hasCarrier(func(carrier int) bool { return slices.ContainsFunc(t.Packets[carrier].ReceiveTimes, race.Contains) }) {
+			return true
+		}
+	}
+	return false
+}
+
 // isEndUnproved reports whether the lossless captures of c, which timed out, equal those of an answered call with tap loss:
 // the network lost its datagram reply, or no packet after its end shows how much the callee had sent.
 func (t *Truth) isEndUnproved(c *call) bool {
@@ -121,6 +139,9 @@ func (r *Review) listTrueOutcomes(c *call) (outcomes []string) {
 		outcomes = []string{trace.Timeout, trace.Unanswered}
 		if c.request != nil && r.truth.isRejected(c.request) {
 			outcomes = append(outcomes, trace.HostUnreachable)
+		}
+		if r.truth.racesWithDisconnection(c.reply) {
+			outcomes = append(outcomes, trace.Answered)
 		}
 		if r.truth.isAbortedByCallee(c) { // the network lost or delayed the close
 			outcomes = append(outcomes, trace.Aborted)

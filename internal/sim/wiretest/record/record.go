@@ -50,6 +50,9 @@ func RecordExecution(ctx context.Context, plan execution.Plan) (*execution.Execu
 	r.start = time.Now().Add(setupTime)
 	err := r.runPrograms()
 	r.updateLog(func() { r.log, err = nil, errors.Join(err, r.err, ctx.Err()) })
+	if err == nil && plan.WrapsSequences {
+		err = wrapSequences(log.Packets, rand.New(rand.NewPCG(plan.Seed, 4)))
+	}
 	if err != nil {
 		return nil, fmt.Errorf("record the execution with seed %d: %w", plan.Seed, err)
 	}
