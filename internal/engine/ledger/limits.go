@@ -13,12 +13,14 @@ const (
 	PromptDelay = int64(500 * time.Millisecond)
 	// SettleDelay is how long after a loss, and after the duration of its type, the captured reply to a call is still searched.
 	SettleDelay = 3 * PromptDelay
+	// EarlyTimerDivisor gives the share of a timeout that can have passed before its call reaches the wire.
+	EarlyTimerDivisor = 10
 )
 
 // Limits holds how long the calls of a model take. It is immutable.
 type Limits struct {
-	model     *model.Model
-	durations []int64 // by type
+	model               *model.Model
+	durations, timeouts []int64 // by type
 }
 
 // NewLimits derives the limits of m.
@@ -28,7 +30,14 @@ func NewLimits(m *model.Model) *Limits {
 		rule := &m.Rules[index]
 		meter.handlers[rule.Trigger] = append(meter.handlers[rule.Trigger], rule)
 	}
-	limits := &Limits{model: m}
+	limits := &Limits{model: m, timeouts: make([]int64, len(m.Types))}
+	for index := range m.Rules {
+		for step := range model.WalkSteps(m.Rules[index].Steps) {
+			if typeIndex, found := m.FindType(step.Message); found && step.Operation == model.Call {
+				limits.timeouts[typeIndex] = max(limits.timeouts[typeIndex], step.Timeout)
+			}
+		}
+	}
 	for index := range m.Types {
 		limits.durations = append(limits.durations, meter.measureCall(m.Types[index].Name, ""))
 	}
@@ -41,6 +50,14 @@ func (l *Limits) getDuration(call *wire.Event) int64 {
 		return 0
 	}
 	return l.durations[call.Type]
+}
+
+// getTimeout returns the longest timeout that the model has for a call of its type, or 0.
+func (l *Limits) getTimeout(call *wire.Event) int64 {
+	if call.Type == wire.UnknownType {
+		return 0
+	}
+	return l.timeouts[call.Type]
 }
 
 // durationMeter adds up the longest profiled delays on the longest path through each rule.

@@ -41,6 +41,8 @@ type replySearch struct {
 	closeTime         int64
 	callerCloseTime   int64 // of the caller's FIN, or 0
 	hasUnfinishedBody bool  // see dissect.UnfinishedBody
+	isClosed          bool  // a signal has ended the search
+	isUndelivered     bool  // see boundByDelivery
 	hasReadRun        bool
 	waitEnd           int64 // when the caller has stopped waiting at the latest, or 0; see boundByRun
 	witnessMissing    []timeline.Missing
@@ -66,7 +68,25 @@ func (s *replySearch) findReply() Lookup {
 	if lookup.Status == Absent && len(lookup.Missing) > 0 {
 		lookup.Status = Uncovered
 	}
+	lookup.IsUnproved = lookup.Status == Absent && s.isUnproved()
 	return lookup
+}
+
+// isUnproved returns Ending.IsUnproved.
+func (s *replySearch) isUnproved() bool {
+	call := s.call
+	if s.isUndelivered || s.isClosed || s.closeTime != 0 || s.callerCloseTime > call.GetLatestReadTime()+maxSignalLead {
+		return false
+	}
+	span := timeline.Range{Start: s.getDueTime(), End: s.searched.End}
+	if timeout := s.getTimeout(call); call.IsConnectionAttempt() {
+		span.Start = call.Time + 1
+	} else if timeout > 0 {
+		span.Start = call.Time + timeout - timeout/EarlyTimerDivisor
+	}
+	isSilent, err := s.source.IsSilent(call, span)
+	s.addDependency(nil, err)
+	return isSilent
 }
 
 // getDueTime returns when the profile has the reply at the latest.
@@ -195,6 +215,7 @@ func (s *replySearch) readSignals(signals []Signal) {
 		case signal.Kind == dissect.Close && isFromCaller:
 			s.callerCloseTime = cmp.Or(s.callerCloseTime, signal.Time)
 		case signal.Kind == dissect.Reset, signal.Kind == dissect.Disconnect, signal.Kind == dissect.Close && (s.callerCloseTime == 0 || s.isOrdered()):
+			s.isClosed = true
 			s.endSearchBy(max(signal.Time, call.Time) + MaxClockStep)
 		case signal.Kind == dissect.Close || isRejected:
 			s.closeTime = cmp.Or(s.closeTime, signal.Time)

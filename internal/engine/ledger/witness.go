@@ -11,8 +11,8 @@ type Witness interface {
 	// MeasureWait assumes that a loss holds the reply to call. It returns for how long the caller's run has then waited at most, which is
 	// the longest activation if it still waits. It returns 0 if the run does not show that.
 	MeasureWait(call *wire.Event) (int64, []timeline.Missing, error)
-	// FindUndeliveredTimeout returns the timeout of a datagram call that the tap of its callee lacks, or else 0.
-	FindUndeliveredTimeout(call *wire.Event) (int64, []timeline.Missing, error)
+	// IsUndelivered reports whether the tap of the callee lacks call, a datagram, although it shows no other loss.
+	IsUndelivered(call *wire.Event) (bool, []timeline.Missing, error)
 }
 
 // boundByRun ends s.searched when the caller has stopped waiting, once a loss in the tiles up to last can hold the reply. The connection
@@ -33,13 +33,13 @@ func (s *replySearch) boundByRun(last timeline.Tile, isFirstCheck bool) {
 
 // boundByDelivery ends s.searched after the timeout of a datagram that the network has probably lost. last is the current tile.
 func (s *replySearch) boundByDelivery(last timeline.Tile) {
-	if s.Witness == nil || s.call.ID.Flow.Transport != wire.UDP || s.hasReadRun {
+	if s.Witness == nil || s.call.ID.Flow.Transport == wire.TCP || s.waitEnd != 0 {
 		return
 	}
-	timeout, missing, err := s.Witness.FindUndeliveredTimeout(s.call)
-	s.witnessMissing = append(s.witnessMissing, missing...)
+	isUndelivered, missing, err := s.Witness.IsUndelivered(s.call)
+	s.isUndelivered, s.witnessMissing = isUndelivered, append(s.witnessMissing, missing...)
 	s.addDependency(nil, err)
-	if timeout > 0 {
+	if timeout := s.getTimeout(s.call); isUndelivered && timeout > 0 && s.call.ID.Flow.Transport == wire.UDP { // RaSTA retransmits
 		s.endSearchBy(max(last.Range().End, s.call.Time+timeout+SettleDelay))
 	}
 }

@@ -49,17 +49,13 @@ func (w callWitness) MeasureWait(call *wire.Event) (int64, []timeline.Missing, e
 	return verdict.MeasureWait(match.Run, match.Step, w.engine.model.Parameters.MaxActivation), reader.listUnreadable(), nil
 }
 
-// FindUndeliveredTimeout implements ledger.Witness.
-func (w callWitness) FindUndeliveredTimeout(call *wire.Event) (int64, []timeline.Missing, error) {
-	timeout := w.engine.site.GetLongestTimeout(call)
-	if timeout == 0 {
-		return 0, nil, nil
-	}
+// IsUndelivered implements ledger.Witness.
+func (w callWitness) IsUndelivered(call *wire.Event) (bool, []timeline.Missing, error) {
 	reader, received, err := w.findEnd(call, false)
-	if reader == nil || received != nil && !received.DeliveryUnknown || received == nil && len(reader.missing) > 0 {
-		timeout = 0
+	if received != nil {
+		return received.DeliveryUnknown, reader.listUnreadable(), err
 	}
-	return timeout, reader.listUnreadable(), err
+	return reader != nil && len(reader.missing) == 0, reader.listUnreadable(), err
 }
 
 // listUnreadable returns the ranges of r.missing that were captured. r may be nil.
@@ -83,7 +79,7 @@ func (a assumedLoss) MeasureWait(call *wire.Event) (int64, []timeline.Missing, e
 	return 0, nil, nil
 }
 
-// FindUndeliveredTimeout implements ledger.Witness.
-func (assumedLoss) FindUndeliveredTimeout(*wire.Event) (int64, []timeline.Missing, error) {
-	return 0, nil, nil
+// IsUndelivered implements ledger.Witness.
+func (assumedLoss) IsUndelivered(*wire.Event) (bool, []timeline.Missing, error) {
+	return false, nil, nil
 }

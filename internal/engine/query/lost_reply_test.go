@@ -136,9 +136,9 @@ func TestReplyAfterTheEndOfItsSearchNamesItsCall(t *testing.T) {
 	outer.Send(start+16*second, Server, Message{Type: "Ok", CallID: 100}, BothTaps)
 	call := site.Explain(start, start+10*millisecond, selectTrain(100))
 	checkCandidates(t, call, "PlanJourney", trace.Answered, trace.Unanswered)
-	links := findStep(site.Explain(start+16*second, start+17*second, trace.Query{}), "Ok").Links
-	if len(links) != 1 || links[0].Relation != trace.RepliesTo || links[0].Target.Trace != call.Traces[0].ID || links[0].Target.Type != "PlanJourney" {
-		t.Errorf("the late reply has the links %+v, expected one to PlanJourney in trace %s", links, call.Traces[0].ID)
+	named := findStep(site.Explain(start+16*second, start+17*second, trace.Query{}), "Ok").Alternatives
+	if len(named) != 1 || named[0].Trace != call.Traces[0].ID || named[0].Type != "PlanJourney" {
+		t.Errorf("the late reply has the alternatives %+v, expected PlanJourney in trace %s", named, call.Traces[0].ID)
 	}
 }
 

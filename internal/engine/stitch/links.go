@@ -86,10 +86,6 @@ func (s *Stitcher) ResolveLinks(ctx context.Context) ([]timeline.Missing, error)
 	if err != nil {
 		return nil, err
 	}
-	lateMissing, err := s.linkLateReplies(ctx)
-	if err != nil {
-		return nil, err
-	}
 	missing := make([][]timeline.Missing, len(searches))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentSearches)
@@ -101,7 +97,7 @@ func (s *Stitcher) ResolveLinks(ctx context.Context) ([]timeline.Missing, error)
 		})
 	}
 	err = group.Wait()
-	return slices.Concat(append(missing, sharedMissing, lateMissing)...), err
+	return slices.Concat(append(missing, sharedMissing)...), err
 }
 
 // addLinks runs the search, and returns the absent coverage on which it depends. No other search has the same failure.

@@ -69,11 +69,9 @@ const (
 	OpenedBy Relation = "opened_by"
 	// QueuedBehind: the stalled callee was still handling Target, an earlier call with the same fields.
 	QueuedBehind Relation = "queued_behind"
-	// RepliesTo: the step answers Target, Link.DurationNS later. The trace of Target has a loss, or an earlier reply, in its place.
-	RepliesTo Relation = "replies_to"
 )
 
-// Link continues the explanation of a failure that originates in its own step, or names the call of a reply without a parent.
+// Link continues the explanation of a failure that originates in its own step.
 type Link struct {
 	Relation   Relation `json:"relation"`
 	Label      string   `json:"label"` // always Inferred

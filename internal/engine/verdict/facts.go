@@ -54,6 +54,8 @@ const (
 	uncovered                           // its reply may lie in absent coverage
 	absentAtCaller                      // ledger.Absent
 	absentAtCallee
+	unproved       // ledger.Ending.IsUnproved, at the caller if that has a view
+	attemptIgnored // the callee's tap has its only SYN, and no answer
 
 	abortSent          // either view has a connection failure in place of a reply
 	abortReceived      // the caller's view has
@@ -70,10 +72,12 @@ const (
 	replyUnfinished     // wire.Event.IsBodyUnfinished, or ledger.Ending.MayBeIdleFeed
 	replyMayBeShifted   // it may answer an earlier call of its pipeline
 	closedEarly         // ledger.Ending.MayBeHalfClosed
+	replyTimely         // a view that can hold what the caller read has it within the timeout
 	replyTooLate        // it follows the longest timeout that the model has for the call
 	replyFarTooLate     // by lateReplyFactor
 
 	runTimedOut // the caller's run continues by a timeout
+	runGaveUp   // a captured message shows that timeout
 	runAborted
 	runUnsent       // infer.Step.IsUnsent
 	runResumed      // it sends a captured message promptly after the reply
@@ -100,6 +104,11 @@ func (t *Timeouts) collectFacts(call *Call) facts {
 	}
 	step := cmp.Or(caller.Step, callee.Step)
 	known |= selectFact(runTimedOut, step.TimedOut) | selectFact(runAborted, step.Aborted) | selectFact(runUnsent, step.IsUnsent)
+	known |= selectFact(unproved, caller.IsUnproved || caller.Step == nil && callee.IsUnproved)
+	known |= selectFact(attemptIgnored, known&connectionAttempt != 0 && callee.IsUnproved && callee.Step.Event.Origin == wire.Captured)
+	if step.TimedOut || caller.Status == ledger.Absent {
+		known |= t.getTimeoutFacts(call)
+	}
 	switch {
 	case caller.Reply != nil:
 		known |= t.getReplyFacts(caller)

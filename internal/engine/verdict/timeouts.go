@@ -3,7 +3,10 @@ package verdict
 import (
 	"cmp"
 	"math"
+	"slices"
 
+	"kilntrace/internal/engine/infer"
+	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -12,7 +15,8 @@ import (
 // noTimeout is the timeout of a call that some handler awaits without limit.
 const noTimeout = math.MaxInt64
 
-// lateReplyFactor bounds the multiple of its timeout after which a loaded process can still read a reply before its timer fires.
+// lateReplyFactor bounds the multiple of its timeout after which a loaded process can still read a reply before its timer fires. It
+// does so at most MaxAbortRelayDelay late.
 const lateReplyFactor = 2
 
 // timeout summarizes some calls. usual is their greatest model.Step.Timeout and shortest their least, and longest includes
@@ -69,18 +73,33 @@ func (t *Timeouts) getTimeout(caller deployment.ComponentIndex, typeIndex wire.T
 	return timeouts[typeIndex]
 }
 
-// GetLongestTimeout returns how long any component that can have sent call waits for its reply, or 0 if that has no known limit.
-func (t *Timeouts) GetLongestTimeout(call *wire.Event) int64 {
-	if limit := t.getTimeout(call.From, call.Type).longest; limit != noTimeout {
-		return limit
-	}
-	return 0
-}
-
 // MayBeLate reports whether reply is near or after the timeout of any component that can have sent call.
 func (t *Timeouts) MayBeLate(call, reply *wire.Event) bool {
 	limit := t.getTimeout(call.From, call.Type).shortest
 	return limit > 0 && reply.Time-call.Time > limit/lateReplyFactor
+}
+
+// getTimeoutFacts returns what supports and what contradicts that the caller of call has timed out.
+func (t *Timeouts) getTimeoutFacts(call *Call) (known facts) {
+	caller, view := &call.Caller, &call.Caller
+	if caller.Step == nil || caller.Step.Event == nil {
+		return 0
+	}
+	sent, limit := caller.Step.Event, t.getTimeout(caller.Step.From, caller.Step.Type)
+	if caller.Reply == nil && sent.ID.Flow.Transport != wire.TCP { // nothing acknowledges a datagram
+		view = &call.Callee
+	}
+	if reply := view.Reply; reply != nil && !view.hasAbort() {
+		delay := reply.GetLatestReadTime() + reply.BodyDelay - reply.Uncertainty - view.Step.Event.Time
+		known |= selectFact(replyTimely, limit.usual == 0 || delay < limit.usual)
+	}
+	showsTimeout := func(step infer.Step) bool {
+		next := step.Event
+		return next != nil && next.Outbound && next.Origin != wire.Lost && next.Time > sent.Time &&
+			(limit.shortest == noTimeout || next.Time-sent.Time >= limit.shortest-limit.shortest/ledger.EarlyTimerDivisor ||
+				caller.Reply != nil && next.Time < caller.Reply.Time-caller.Reply.Uncertainty)
+	}
+	return known | selectFact(runGaveUp, caller.Step.TimedOut && caller.Run != nil && slices.ContainsFunc(caller.Run.Steps, showsTimeout))
 }
 
 // getLatenessFacts compares the least time that view.Reply can have taken with the timeout of its call.
@@ -90,5 +109,5 @@ func (t *Timeouts) getLatenessFacts(view *View) facts {
 		return 0
 	}
 	delay := reply.Time - call.Time - call.GetConnectDuration() - reply.Uncertainty - call.Uncertainty
-	return selectFact(replyTooLate, delay > limit.usual) | selectFact(replyFarTooLate, delay/lateReplyFactor > limit.longest)
+	return selectFact(replyTooLate, delay > limit.usual) | selectFact(replyFarTooLate, delay-min(delay/lateReplyFactor, MaxAbortRelayDelay) > limit.longest)
 }

@@ -62,6 +62,7 @@ var connectionOutcomes = [...]string{
 
 // rules is in the order of precedence. A call to which none applies was answered.
 var rules = [...]rule{
+	{required: attemptIgnored, outcome: connectionOutcome, alternative: trace.ConnectionRefused, percent: 10},
 	{required: connectionAttempt, outcome: connectionOutcome},
 
 	// A packet ended the call.
@@ -74,14 +75,17 @@ var rules = [...]rule{
 	// No tap has a reply.
 	{required: replyUnfinished, excluded: replySent | uncovered, outcome: trace.Unanswered, alternative: trace.Answered, percent: 10},
 	{required: runAborted, excluded: replySent, outcome: trace.Aborted},
+	{required: unproved, excluded: replySent | runGaveUp, outcome: trace.Unanswered, alternative: trace.Answered, percent: 1},
 	{required: absentAtCaller, excluded: replySent, outcome: trace.Unanswered},
 	{required: absentAtCallee, excluded: replySent, outcome: trace.Unanswered},
 
 	// The caller did not take the reply. After a half-close it did, if every tap missed its acknowledgement.
 	{required: replyDiscarded | closedEarly, excluded: runIgnoredReply, outcome: trace.Timeout, alternative: trace.Answered, percent: 10},
 	{required: replyDiscarded, outcome: trace.Timeout},
+	{required: runTimedOut | replyTimely, excluded: runGaveUp, outcome: trace.Timeout, alternative: trace.Answered, percent: 10},
 	{required: runTimedOut, outcome: trace.Timeout},
 	{required: runUnsent, outcome: trace.Unanswered},
+	{required: absentAtCaller | replyTimely, excluded: replyAcknowledged, outcome: trace.Unanswered, alternative: trace.Answered, percent: 10},
 	{required: absentAtCaller, excluded: replyAcknowledged, outcome: trace.Unanswered},
 	{required: replyFarTooLate, outcome: trace.Timeout},
 	{required: replyTooLate | runIgnoredReply, outcome: trace.Timeout},

@@ -207,8 +207,6 @@ func (t *tracePrinter) describeLink(link trace.Link) string {
 		return fmt.Sprintf("the breaker opened after %s, sent at %s for %s", describeMessage(target), since, describeRequest(link.Request))
 	case trace.QueuedBehind:
 		return fmt.Sprintf("%s was still handling %s since %s for %s", formatName(target.To), message, since, describeRequest(link.Request))
-	case trace.RepliesTo:
-		return fmt.Sprintf("it answers %s, sent at %s in trace %s", message, since, Escape(target.Trace))
 	case trace.SharedCall:
 		return "this request waited for a call of " + describeRequest(link.Request)
 	case trace.WaitingFor:

@@ -131,11 +131,6 @@ func (t *tracePrinter) listNotes(node *trace.Node) []string {
 	if confidence := node.Step.DeliveryConfidence; confidence != 0 {
 		notes = append(notes, t.applyStyle(styleWarning, "the network lost it ("+formatConfidence(confidence)+"), or the receiver's tap missed it"))
 	}
-	for _, link := range node.Step.Links {
-		if link.Relation == trace.RepliesTo {
-			notes = append(notes, t.applyStyle(styleWarning, t.describeLink(link)))
-		}
-	}
 	for _, alternative := range node.Step.Alternatives {
 		note := "alternative (" + formatConfidence(alternative.Confidence) + "): " + Escape(alternative.Rule)
 		if alternative.Type != "" {
