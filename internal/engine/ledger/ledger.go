@@ -35,6 +35,8 @@ type Ending struct {
 	MayBeHalfClosed bool
 	// IsUnproved marks an Absent reply after whose deadline no packet shows how much the callee has sent. Every tap can have missed it.
 	IsUnproved bool
+	// IsUndelivered marks a call that the network has probably lost. See Witness.IsUndelivered.
+	IsUndelivered bool
 	// MayBeIdleFeed marks a call without a reply whose callee has sent the start of one that need not end.
 	MayBeIdleFeed bool
 }
@@ -61,8 +63,9 @@ type Source interface {
 	// FindUnprovedLoss returns a range within searched in which every tap can have missed the reply to call without a hole, or
 	// an empty one. losses are those of the tiles of searched.
 	FindUnprovedLoss(call *wire.Event, searched timeline.Range, losses *Losses) (timeline.Range, []timeline.Missing, error)
-	// IsSilent reports whether no packet in span shows how much the callee has sent on the connection of call.
-	IsSilent(call *wire.Event, span timeline.Range) (bool, error)
+	// IsSilent reports whether no packet in span shows how much the callee has sent on the connection of call. With isOpen, the
+	// start of a reply before span shows that too.
+	IsSilent(call *wire.Event, span timeline.Range, isOpen bool) (bool, error)
 	// DiagnoseUndescribedReply names tile as not understood if one of its messages of an unknown type may be the reply to call.
 	DiagnoseUndescribedReply(call *wire.Event, tile timeline.Tile) ([]timeline.Missing, error)
 }

@@ -60,6 +60,17 @@ func (l *Limits) getTimeout(call *wire.Event) int64 {
 	return l.timeouts[call.Type]
 }
 
+// getDeadline returns from when a packet of the callee shows that it has sent no reply to call in time.
+func (l *Limits) getDeadline(call *wire.Event) int64 {
+	switch timeout := l.getTimeout(call); {
+	case call.IsConnectionAttempt():
+		return call.Time + 1
+	case timeout > 0:
+		return call.Time + timeout - timeout/EarlyTimerDivisor
+	}
+	return call.GetLatestReadTime() + l.getDuration(call)
+}
+
 // durationMeter adds up the longest profiled delays on the longest path through each rule.
 type durationMeter struct {
 	maxDuration int64

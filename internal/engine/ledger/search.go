@@ -64,27 +64,26 @@ func (s *replySearch) findReply() Lookup {
 		lookup.MayBeHalfClosed = lookup.Reply.IsDiscarded && s.callerCloseTime != 0 && s.callerCloseTime <= s.getDueTime()
 		return lookup
 	}
-	lookup.Missing, lookup.MayBeIdleFeed = append(s.listMissing(s.isSettled(lookup)), s.witnessMissing...), s.hasUnfinishedBody
+	lookup.Missing, lookup.MayBeIdleFeed = s.listMissing(s.isSettled(lookup)), s.hasUnfinishedBody
+	lookup.IsUnproved = lookup.Status == Absent && len(lookup.Missing) == 0 && s.isUnproved()
+	lookup.Missing, lookup.IsUndelivered = append(lookup.Missing, s.witnessMissing...), s.isUndelivered
 	if lookup.Status == Absent && len(lookup.Missing) > 0 {
 		lookup.Status = Uncovered
 	}
-	lookup.IsUnproved = lookup.Status == Absent && s.isUnproved()
 	return lookup
 }
 
 // isUnproved returns Ending.IsUnproved.
 func (s *replySearch) isUnproved() bool {
-	call := s.call
-	if s.isUndelivered || s.isClosed || s.closeTime != 0 || s.callerCloseTime > call.GetLatestReadTime()+maxSignalLead {
+	if s.isClosed || s.closeTime != 0 || s.callerCloseTime > s.call.GetLatestReadTime()+maxSignalLead {
 		return false
 	}
-	span := timeline.Range{Start: s.getDueTime(), End: s.searched.End}
-	if timeout := s.getTimeout(call); call.IsConnectionAttempt() {
-		span.Start = call.Time + 1
-	} else if timeout > 0 {
-		span.Start = call.Time + timeout - timeout/EarlyTimerDivisor
+	isSilent, err := s.source.IsSilent(s.call, timeline.Range{Start: s.getDeadline(s.call), End: s.searched.End}, true)
+	if isSilent && err == nil && s.Witness != nil && !s.call.IsConnectionAttempt() {
+		var missing []timeline.Missing
+		isSilent, missing, err = s.Witness.IsSilentAtPeer(s.call)
+		s.witnessMissing = append(s.witnessMissing, missing...)
 	}
-	isSilent, err := s.source.IsSilent(call, span)
 	s.addDependency(nil, err)
 	return isSilent
 }

@@ -58,6 +58,17 @@ func (w callWitness) IsUndelivered(call *wire.Event) (bool, []timeline.Missing, 
 	return reader != nil && len(reader.missing) == 0, reader.listUnreadable(), err
 }
 
+// IsSilentAtPeer implements ledger.Witness.
+func (w callWitness) IsSilentAtPeer(call *wire.Event) (bool, []timeline.Missing, error) {
+	reader, end, err := w.findEnd(call, !call.Outbound)
+	if end == nil || err != nil {
+		return true, reader.listUnreadable(), err
+	}
+	isSilent, missing, err := reader.getLedger().IsSilent(end)
+	reader.addMissing(missing, true)
+	return isSilent, reader.listUnreadable(), err
+}
+
 // listUnreadable returns the ranges of r.missing that were captured. r may be nil.
 func (r *hostReader) listUnreadable() []timeline.Missing {
 	if r == nil {
@@ -82,4 +93,9 @@ func (a assumedLoss) MeasureWait(call *wire.Event) (int64, []timeline.Missing, e
 // IsUndelivered implements ledger.Witness.
 func (assumedLoss) IsUndelivered(*wire.Event) (bool, []timeline.Missing, error) {
 	return false, nil, nil
+}
+
+// IsSilentAtPeer implements ledger.Witness.
+func (assumedLoss) IsSilentAtPeer(*wire.Event) (bool, []timeline.Missing, error) {
+	return true, nil, nil
 }

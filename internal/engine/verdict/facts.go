@@ -55,6 +55,7 @@ const (
 	absentAtCaller                      // ledger.Absent
 	absentAtCallee
 	unproved       // ledger.Ending.IsUnproved, at the caller if that has a view
+	undelivered    // ledger.Ending.IsUndelivered, unless the caller's run has replied before the timeout
 	attemptIgnored // the callee's tap has its only SYN, and no answer
 
 	abortSent          // either view has a connection failure in place of a reply
@@ -62,6 +63,7 @@ const (
 	abortUnconfirmed   // only the callee's tap captured it, and nothing shows that it arrived
 	resumedBeforeAbort // see Call.ResumeDelay
 	resumedAtAbort
+	resumed // at any time
 
 	replySent           // either view has a reply, which may be lost
 	replyAcknowledged   // Call.IsReplyAcknowledged
@@ -100,11 +102,13 @@ func (t *Timeouts) collectFacts(call *Call) facts {
 	if caller.hasAbort() {
 		known |= abortReceived
 	} else if callee.hasAbort() && caller.Step != nil {
-		known |= selectFact(resumedBeforeAbort, call.ResumeDelay < 0) | selectFact(resumedAtAbort, call.ResumeDelay <= MaxAbortRelayDelay)
+		known |= selectFact(resumedBeforeAbort, call.ResumeDelay < 0) | selectFact(resumedAtAbort, call.ResumeDelay <= MaxAbortRelayDelay) |
+			selectFact(resumed, call.ResumeDelay < t.maxActivation)
 	}
 	step := cmp.Or(caller.Step, callee.Step)
 	known |= selectFact(runTimedOut, step.TimedOut) | selectFact(runAborted, step.Aborted) | selectFact(runUnsent, step.IsUnsent)
 	known |= selectFact(unproved, caller.IsUnproved || caller.Step == nil && callee.IsUnproved)
+	known |= selectFact(undelivered, (caller.IsUndelivered || callee.IsUndelivered) && !t.hasRepliedInTime(caller))
 	known |= selectFact(attemptIgnored, known&connectionAttempt != 0 && callee.IsUnproved && callee.Step.Event.Origin == wire.Captured)
 	if step.TimedOut || caller.Status == ledger.Absent {
 		known |= t.getTimeoutFacts(call)

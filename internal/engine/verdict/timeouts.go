@@ -25,14 +25,15 @@ type timeout struct{ shortest, usual, longest int64 }
 
 // Timeouts holds how long the callers of a model wait. It is immutable.
 type Timeouts struct {
-	deployment  *deployment.Deployment
-	byComponent [][]timeout // by caller, then by type; nil for a class without rules
-	byType      []timeout   // over all classes
+	deployment    *deployment.Deployment
+	maxActivation int64
+	byComponent   [][]timeout // by caller, then by type; nil for a class without rules
+	byType        []timeout   // over all classes
 }
 
 // NewTimeouts derives the timeouts of m.
 func NewTimeouts(m *model.Model) *Timeouts {
-	t := &Timeouts{deployment: m.Deployment, byType: make([]timeout, len(m.Types))}
+	t := &Timeouts{deployment: m.Deployment, maxActivation: m.Parameters.MaxActivation, byType: make([]timeout, len(m.Types))}
 	byClass := map[string][]timeout{}
 	for index := range m.Rules {
 		rule := &m.Rules[index]
@@ -86,20 +87,37 @@ func (t *Timeouts) getTimeoutFacts(call *Call) (known facts) {
 		return 0
 	}
 	sent, limit := caller.Step.Event, t.getTimeout(caller.Step.From, caller.Step.Type)
-	if caller.Reply == nil && sent.ID.Flow.Transport != wire.TCP { // nothing acknowledges a datagram
+	if caller.Reply == nil && (sent.ID.Flow.Transport != wire.TCP || caller.IsUnproved) { // no packet shows whether it arrived
 		view = &call.Callee
 	}
 	if reply := view.Reply; reply != nil && !view.hasAbort() {
-		delay := reply.GetLatestReadTime() + reply.BodyDelay - reply.Uncertainty - view.Step.Event.Time
+		delay := reply.GetLatestReadTime() + reply.BodyDelay - reply.Uncertainty - view.getStartTime()
 		known |= selectFact(replyTimely, limit.usual == 0 || delay < limit.usual)
 	}
 	showsTimeout := func(step infer.Step) bool {
 		next := step.Event
-		return next != nil && next.Outbound && next.Origin != wire.Lost && next.Time > sent.Time &&
-			(limit.shortest == noTimeout || next.Time-sent.Time >= limit.shortest-limit.shortest/ledger.EarlyTimerDivisor ||
+		return next != nil && next.Outbound && next.Origin != wire.Lost && next.Time > caller.getStartTime() &&
+			(limit.shortest == noTimeout || next.Time-caller.getStartTime() >= limit.shortest-limit.shortest/ledger.EarlyTimerDivisor ||
 				caller.Reply != nil && next.Time < caller.Reply.Time-caller.Reply.Uncertainty)
 	}
 	return known | selectFact(runGaveUp, caller.Step.TimedOut && caller.Run != nil && slices.ContainsFunc(caller.Run.Steps, showsTimeout))
+}
+
+// getStartTime returns when the call of v was written, which precedes its packet if its flow was blocked.
+func (v *View) getStartTime() int64 {
+	if v.Step.Block != nil && v.Step.Event.Outbound {
+		return min(v.Step.SendTime, v.Step.Event.Time)
+	}
+	return v.Step.Event.Time
+}
+
+// hasRepliedInTime reports whether the run of caller has sent its own reply after the call, and before that can have timed out.
+func (t *Timeouts) hasRepliedInTime(caller *View) bool {
+	if caller.Run == nil || caller.Step.TimedOut {
+		return false
+	}
+	own, limit := findReply(caller.Run, 0), t.getTimeout(caller.Step.From, caller.Step.Type).shortest
+	return own != nil && own.Outbound && own.Time > caller.Step.Event.Time && own.Time-caller.Step.Event.Time < limit-limit/ledger.EarlyTimerDivisor
 }
 
 // getLatenessFacts compares the least time that view.Reply can have taken with the timeout of its call.

@@ -67,6 +67,7 @@ var rules = [...]rule{
 
 	// A packet ended the call.
 	{required: abortUnconfirmed, excluded: runTimedOut | runResumed, outcome: connectionOutcome, alternative: trace.Unanswered, percent: 50},
+	{required: abortSent | resumed, excluded: resumedAtAbort | replySent, outcome: trace.Timeout}, // the network lost the abort
 	{required: abortSent, excluded: runTimedOut, outcome: connectionOutcome},
 	{required: abortReceived, excluded: replySent, outcome: trace.Timeout},
 	{required: abortSent | resumedBeforeAbort, excluded: replySent, outcome: trace.Timeout},
@@ -75,13 +76,15 @@ var rules = [...]rule{
 	// No tap has a reply.
 	{required: replyUnfinished, excluded: replySent | uncovered, outcome: trace.Unanswered, alternative: trace.Answered, percent: 10},
 	{required: runAborted, excluded: replySent, outcome: trace.Aborted},
-	{required: unproved, excluded: replySent | runGaveUp, outcome: trace.Unanswered, alternative: trace.Answered, percent: 1},
+	{required: unproved, excluded: replySent | runGaveUp | undelivered, outcome: trace.Unanswered, alternative: trace.Answered, percent: 1},
 	{required: absentAtCaller, excluded: replySent, outcome: trace.Unanswered},
 	{required: absentAtCallee, excluded: replySent, outcome: trace.Unanswered},
 
 	// The caller did not take the reply. After a half-close it did, if every tap missed its acknowledgement.
 	{required: replyDiscarded | closedEarly, excluded: runIgnoredReply, outcome: trace.Timeout, alternative: trace.Answered, percent: 10},
 	{required: replyDiscarded, outcome: trace.Timeout},
+	{required: replyUnconfirmed | replyTimely, excluded: runGaveUp | runResumed | runIgnoredReply, outcome: trace.Answered, alternative: trace.Unanswered, percent: 50},
+	{required: unproved | replyTimely, excluded: runGaveUp | replyAcknowledged, outcome: trace.Answered, alternative: trace.Unanswered, percent: 50},
 	{required: runTimedOut | replyTimely, excluded: runGaveUp, outcome: trace.Timeout, alternative: trace.Answered, percent: 10},
 	{required: runTimedOut, outcome: trace.Timeout},
 	{required: runUnsent, outcome: trace.Unanswered},
