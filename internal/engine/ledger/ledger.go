@@ -63,9 +63,8 @@ type Source interface {
 	// FindUnprovedLoss returns a range within searched in which every tap can have missed the reply to call without a hole, or
 	// an empty one. losses are those of the tiles of searched.
 	FindUnprovedLoss(call *wire.Event, searched timeline.Range, losses *Losses) (timeline.Range, []timeline.Missing, error)
-	// IsSilent reports whether no packet in span shows how much the callee has sent on the connection of call. With isOpen, the
-	// start of a reply before span shows that too.
-	IsSilent(call *wire.Event, span timeline.Range, isOpen bool) (bool, error)
+	// ReadLastTimes returns those of the connection of call in tile.
+	ReadLastTimes(call *wire.Event, tile timeline.Tile) (LastTimes, error)
 	// DiagnoseUndescribedReply names tile as not understood if one of its messages of an unknown type may be the reply to call.
 	DiagnoseUndescribedReply(call *wire.Event, tile timeline.Tile) ([]timeline.Missing, error)
 }
@@ -82,13 +81,14 @@ type Ledger struct {
 		tile   timeline.Tile
 		events *Events
 	}
-	traffic map[flowTile]*tileTraffic
-	lookups map[wire.Ref]Lookup // those that are not Found
+	traffic   map[flowTile]*tileTraffic
+	lastTimes map[flowTile]LastTimes
+	lookups   map[wire.Ref]Lookup // those that are not Found
 }
 
 // New returns an empty ledger of host.
 func New(limits *Limits, source Source, host deployment.HostIndex) *Ledger {
-	return &Ledger{Limits: limits, source: source, host: host}
+	return &Ledger{Limits: limits, source: source, host: host, lastTimes: map[flowTile]LastTimes{}}
 }
 
 // FindReply returns what the captures show of the reply to a call that the host sent or received.

@@ -73,21 +73,6 @@ func (s *replySearch) findReply() Lookup {
 	return lookup
 }
 
-// isUnproved returns Ending.IsUnproved.
-func (s *replySearch) isUnproved() bool {
-	if s.isClosed || s.closeTime != 0 || s.callerCloseTime > s.call.GetLatestReadTime()+maxSignalLead {
-		return false
-	}
-	isSilent, err := s.source.IsSilent(s.call, timeline.Range{Start: s.getDeadline(s.call), End: s.searched.End}, true)
-	if isSilent && err == nil && s.Witness != nil && !s.call.IsConnectionAttempt() {
-		var missing []timeline.Missing
-		isSilent, missing, err = s.Witness.IsSilentAtPeer(s.call)
-		s.witnessMissing = append(s.witnessMissing, missing...)
-	}
-	s.addDependency(nil, err)
-	return isSilent
-}
-
 // getDueTime returns when the profile has the reply at the latest.
 func (s *replySearch) getDueTime() int64 { return s.call.GetLatestReadTime() + s.getDuration(s.call) }
 

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"cmp"
-
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/model/wire"
 )
@@ -17,19 +15,6 @@ type Witness interface {
 	IsUndelivered(call *wire.Event) (bool, []timeline.Missing, error)
 	// IsSilentAtPeer returns Ledger.IsSilent for the other end of call, or true if there is none.
 	IsSilentAtPeer(call *wire.Event) (bool, []timeline.Missing, error)
-}
-
-// IsSilent reports whether no packet shows how much the callee has sent soon after the deadline of call. A callee retransmits an undelivered
-// TCP reply before its age has doubled.
-func (l *Ledger) IsSilent(call *wire.Event) (bool, []timeline.Missing, error) {
-	search := replySearch{Ledger: l, call: call}
-	span := timeline.Range{Start: l.getDeadline(call), End: 2*l.getDeadline(call) - call.Time + SettleDelay}
-	var missing []timeline.Missing
-	for tile := timeline.TileAt(span.Start); tile.Range().Start < span.End; tile++ {
-		missing = append(missing, search.readPage(tile).Missing...)
-	}
-	isSilent, err := l.source.IsSilent(call, span, false)
-	return isSilent, missing, cmp.Or(search.err, err)
 }
 
 // boundByRun ends s.searched when the caller has stopped waiting, once a loss in the tiles up to last can hold the reply. The connection

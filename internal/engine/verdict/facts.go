@@ -63,7 +63,7 @@ const (
 	abortUnconfirmed   // only the callee's tap captured it, and nothing shows that it arrived
 	resumedBeforeAbort // see Call.ResumeDelay
 	resumedAtAbort
-	resumed // at any time
+	resumedAfterAbort // so late that the network has lost it
 
 	replySent           // either view has a reply, which may be lost
 	replyAcknowledged   // Call.IsReplyAcknowledged
@@ -103,7 +103,7 @@ func (t *Timeouts) collectFacts(call *Call) facts {
 		known |= abortReceived
 	} else if callee.hasAbort() && caller.Step != nil {
 		known |= selectFact(resumedBeforeAbort, call.ResumeDelay < 0) | selectFact(resumedAtAbort, call.ResumeDelay <= MaxAbortRelayDelay) |
-			selectFact(resumed, call.ResumeDelay < t.maxActivation)
+			selectFact(resumedAfterAbort, MaxAbortRelayDelay < call.ResumeDelay && call.ResumeDelay < t.maxActivation)
 	}
 	step := cmp.Or(caller.Step, callee.Step)
 	known |= selectFact(runTimedOut, step.TimedOut) | selectFact(runAborted, step.Aborted) | selectFact(runUnsent, step.IsUnsent)

@@ -27,28 +27,28 @@ type timeout struct{ shortest, usual, longest int64 }
 type Timeouts struct {
 	deployment    *deployment.Deployment
 	maxActivation int64
-	byComponent   [][]timeout // by caller, then by type; nil for a class without rules
+	byComponent   [][]timeout // by caller, then by type; nil for a program without rules
 	byType        []timeout   // over all classes
 }
 
 // NewTimeouts derives the timeouts of m.
 func NewTimeouts(m *model.Model) *Timeouts {
 	t := &Timeouts{deployment: m.Deployment, maxActivation: m.Parameters.MaxActivation, byType: make([]timeout, len(m.Types))}
-	byClass := map[string][]timeout{}
+	byProgram := map[string][]timeout{}
 	for index := range m.Rules {
 		rule := &m.Rules[index]
-		if byClass[rule.Class] == nil {
-			byClass[rule.Class] = make([]timeout, len(m.Types))
+		if byProgram[rule.GetProgram()] == nil {
+			byProgram[rule.GetProgram()] = make([]timeout, len(m.Types))
 		}
 		for step := range model.WalkSteps(rule.Steps) {
 			if typeIndex, found := m.FindType(step.Message); found && step.Operation == model.Call {
-				byClass[rule.Class][typeIndex].addCall(step)
+				byProgram[rule.GetProgram()][typeIndex].addCall(step)
 				t.byType[typeIndex].addCall(step)
 			}
 		}
 	}
 	for _, component := range m.Deployment.Components {
-		t.byComponent = append(t.byComponent, byClass[component.Class])
+		t.byComponent = append(t.byComponent, byProgram[component.GetProgram()])
 	}
 	return t
 }
@@ -126,6 +126,6 @@ func (t *Timeouts) getLatenessFacts(view *View) facts {
 	if limit.usual == 0 || call.Origin == wire.Lost || reply.Origin == wire.Lost {
 		return 0
 	}
-	delay := reply.Time - call.Time - call.GetConnectDuration() - reply.Uncertainty - call.Uncertainty
+	delay := reply.Time - call.Time - reply.Uncertainty - call.Uncertainty
 	return selectFact(replyTooLate, delay > limit.usual) | selectFact(replyFarTooLate, delay-min(delay/lateReplyFactor, MaxAbortRelayDelay) > limit.longest)
 }

@@ -67,8 +67,7 @@ var rules = [...]rule{
 
 	// A packet ended the call.
 	{required: abortUnconfirmed, excluded: runTimedOut | runResumed, outcome: connectionOutcome, alternative: trace.Unanswered, percent: 50},
-	{required: abortSent | resumed, excluded: resumedAtAbort | replySent, outcome: trace.Timeout}, // the network lost the abort
-	{required: abortSent, excluded: runTimedOut, outcome: connectionOutcome},
+	{required: abortSent, excluded: runTimedOut | resumedAfterAbort, outcome: connectionOutcome},
 	{required: abortReceived, excluded: replySent, outcome: trace.Timeout},
 	{required: abortSent | resumedBeforeAbort, excluded: replySent, outcome: trace.Timeout},
 	{required: abortSent | resumedAtAbort, excluded: replySent, outcome: connectionOutcome}, // the run lacks the abort, and so assumed a timeout

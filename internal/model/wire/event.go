@@ -104,14 +104,6 @@ func (e *Event) GetCaptureTime() int64 {
 	return min(cmp.Or(e.PeerTime, e.Time), e.Time)
 }
 
-// GetConnectDuration returns how long after its Time e was written, because it waited for the handshake of its connection.
-func (e *Event) GetConnectDuration() int64 {
-	if e.Origin != Captured || e.PeerTime == 0 {
-		return 0
-	}
-	return max(e.PeerTime-e.Time, 0)
-}
-
 // EndsCallInFailure reports whether e is a reply that shows that the caller got none.
 func (e *Event) EndsCallInFailure() bool { return e.IsConnectionFailure() || e.IsDiscarded }
 

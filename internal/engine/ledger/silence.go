@@ -1,0 +1,83 @@
+package ledger
+
+import (
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/model/wire"
+)
+
+// A reply that every tap missed leaves a hole only once a later packet shows how much the callee has sent.
+
+// LastTimes holds the times of the last packets of one connection in one tile, or 0.
+type LastTimes struct {
+	Packet   int64 // of either side
+	Sequence int64 // that shows how much the callee has sent
+	Payload  int64 // of the callee
+}
+
+// maxIgnoredTileCount is the most tiles whose calls can all have had replies that every tap missed.
+const maxIgnoredTileCount = 2
+
+// isUnproved returns Ending.IsUnproved.
+func (s *replySearch) isUnproved() bool {
+	call := s.call
+	if s.isClosed || s.closeTime != 0 || s.callerCloseTime > call.GetLatestReadTime()+maxSignalLead {
+		return false
+	}
+	span := timeline.Range{Start: s.getDeadline(call), End: s.searched.End}
+	if s.isOrdered() && s.hasStartedReply(span.Start) || !s.isSilent(span) {
+		return false
+	} else if s.Witness == nil || call.IsConnectionAttempt() {
+		return true
+	}
+	isSilent, missing, err := s.Witness.IsSilentAtPeer(call)
+	s.witnessMissing = append(s.witnessMissing, missing...)
+	s.addDependency(nil, err)
+	return isSilent
+}
+
+// IsSilent reports whether no packet shows how much the callee has sent soon after the deadline of call. A callee retransmits an
+// undelivered TCP reply before its age has doubled.
+func (l *Ledger) IsSilent(call *wire.Event) (isSilent bool, missing []timeline.Missing, err error) {
+	search, deadline := replySearch{Ledger: l, call: call}, l.getDeadline(call)
+	span := timeline.Range{Start: deadline, End: 2*deadline - call.Time + SettleDelay}
+	for tile := timeline.TileAt(span.Start); tile.Range().Start < span.End; tile++ {
+		missing = append(missing, search.readPage(tile).Missing...)
+	}
+	isSilent = search.isSilent(span)
+	return isSilent, missing, search.err
+}
+
+func (s *replySearch) isSilent(span timeline.Range) bool {
+	ignoredTileCount := 0
+	for tile := timeline.TileAt(span.Start); tile.Range().Start < span.End; tile++ {
+		last := s.readLastTimes(tile)
+		if last.Packet > span.Start {
+			ignoredTileCount++
+		}
+		if last.Sequence > span.Start || ignoredTileCount > maxIgnoredTileCount {
+			return false
+		}
+	}
+	return true
+}
+
+// hasStartedReply reports whether the callee has sent a payload between the call and end.
+func (s *replySearch) hasStartedReply(end int64) bool {
+	for tile := timeline.TileAt(s.call.Time); tile.Range().Start < end; tile++ {
+		if s.readLastTimes(tile).Payload > s.call.Time {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *replySearch) readLastTimes(tile timeline.Tile) LastTimes {
+	key := flowTile{s.call.ID.Flow, tile}
+	last, isKnown := s.lastTimes[key]
+	if !isKnown && s.err == nil {
+		if last, s.err = s.source.ReadLastTimes(s.call, tile); s.err == nil {
+			s.lastTimes[key] = last
+		}
+	}
+	return last
+}
