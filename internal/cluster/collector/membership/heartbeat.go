@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -146,7 +147,8 @@ func (c *Cluster) recordFailure(member api.Member, err error) {
 		state.downSince = time.Now()
 		c.peers.suspicionCount.Add(1)
 	}
-	state.HasTimedOut = errors.Is(err, context.DeadlineExceeded)
+	failure, isNetworkError := errors.AsType[net.Error](err) // a dial has three kinds of timeout
+	state.HasTimedOut = isNetworkError && failure.Timeout()
 	c.peers.byID.Store(member.ID, state)
 }
 
