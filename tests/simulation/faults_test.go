@@ -64,7 +64,7 @@ func TestPromisesHoldUnderSeededFaults(t *testing.T) {
 					s.injectFault(random, time.Duration(500+random.IntN(8000))*time.Millisecond, count == 0)
 				}
 				waitForResponses()
-				time.Sleep(20 * time.Second)
+				sleepUntil(70 * time.Second)
 				s.checkResponses(0, duration, 10*time.Second, trace.Complete, trace.Partial, trace.Refused, "error")
 				s.checkPackets(random.IntN(s.collectorCount))
 				s.checkAnswers(0)

@@ -46,7 +46,6 @@ type siteOptions struct {
 	collectorCount, zoneCount int
 	duration                  time.Duration // of the traffic
 	seed                      uint64
-	maxStoredBytes            int64
 }
 
 // site is a cluster, and a live agent for each host of a workload.
@@ -68,7 +67,8 @@ func startSite(t *testing.T, options siteOptions) *site {
 	})}
 	sleepUntil(-10 * time.Second)
 	s.Cluster = collectortest.Start(t, options.collectorCount, collectortest.Options{Attach: attachServices, Configure: func(index int, config *collector.Config) {
-		if config.MaxStoredBytes = options.maxStoredBytes; options.zoneCount > 0 {
+		// With this retention, surplus copies are deleted about a minute after the start.
+		if config.Retention = 4 * time.Minute; options.zoneCount > 0 {
 			config.Zone = fmt.Sprint("zone-", index%options.zoneCount)
 		}
 	}})

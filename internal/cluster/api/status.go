@@ -67,6 +67,9 @@ type CollectorStatus struct {
 	PassSeconds float64 `json:"pass_seconds,omitempty"`
 }
 
+// HasSpareSpace reports whether more is free than the tenth of the disk that repair leaves to ingest.
+func (c CollectorStatus) HasSpareSpace() bool { return c.FreeBytes > (c.StoredBytes+c.FreeBytes)/10 }
+
 // AgentState summarizes the uploads of a host.
 type AgentState string
 

@@ -13,6 +13,7 @@ const (
 	onlyFirst                                // too costly to be added to other faults
 	deletesData                              // on purpose, so it follows the final queries
 	needsImports                             // the agents must import files
+	needsZones                               // three, of two collectors each
 )
 
 type faultKind struct {
@@ -67,7 +68,9 @@ var faultKinds = []*faultKind{
 	{"follower-inbound-cut", 0, (*injection).cutFollowerInbound},
 	{"follower-outbound-cut", 0, (*injection).cutFollowerOutbound},
 	{"half-partition", 0, (*injection).splitInHalves},
-	{"packet-loss", 0, (*injection).losePackets},
+	{"zone-partition", needsZones, (*injection).isolateZone},
+	{"packet-loss", 0, (*injection).loseAnyPackets},
+	{"leader-packet-loss", 0, (*injection).loseLeaderPackets},
 	{"small-mtu", 0, (*injection).dropLargePackets},
 	{"delayed-command", 0, (*injection).delayCommand},
 	{"later-model", 0, (*injection).publishLaterModel},

@@ -68,10 +68,21 @@ func (i *injection) splitInHalves() error {
 	return i.partitionNetwork(listBothDirections(side, i.collectors), anyPort, side...)
 }
 
-// losePackets cuts the links of one collector in a random fifth of the intervals of lossInterval.
-func (i *injection) losePackets() (err error) {
+// isolateZone lasts until repair would have begun.
+func (i *injection) isolateZone() error {
+	i.duration += 2 * partialFailureExtension
+	zone := i.random.IntN(i.schedule.ZoneCount)
+	side := i.impairCollectors(slices.DeleteFunc(i.listMembers(), func(c *collector) bool { return c.index%i.schedule.ZoneCount != zone })...)
+	return i.partitionNetwork(listBothDirections(side, i.collectors), anyPort, side...)
+}
+
+func (i *injection) loseAnyPackets() error { return i.losePackets(i.impairAny()) }
+
+func (i *injection) loseLeaderPackets() error { return i.losePackets(i.impairLeader()) }
+
+// losePackets cuts the links of c in a random fifth of the intervals of lossInterval.
+func (i *injection) losePackets(c *collector) (err error) {
 	const lossInterval = 10 * time.Millisecond
-	c := i.impairAny()
 	waitForInterval := func() { i.waitFor(lossInterval) }
 	for end := time.Now().Add(i.duration + partialFailureExtension); err == nil && i.ctx.Err() == nil && time.Now().Before(end); {
 		if i.random.IntN(5) == 0 {

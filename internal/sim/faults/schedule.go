@@ -95,6 +95,9 @@ func NewSchedule(seed uint64, options ScheduleOptions) (*Schedule, error) {
 			return nil, newImportConflict(s.deletion, options)
 		}
 	}
+	if s.hasTrait(needsZones) {
+		s.CollectorCount, s.ZoneCount = 6, 3
+	}
 	s.CollectorCount = cmp.Or(options.CollectorCount, s.CollectorCount)
 	err = errors.Join(err, s.addLateSteps(options))
 	if random := newRandom(seed, variationStream); len(options.Kinds) == 0 {

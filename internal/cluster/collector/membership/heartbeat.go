@@ -51,6 +51,8 @@ type Heartbeat struct {
 	// Unreachable lists the ids of the members that have been down for unreachableDelay.
 	Unreachable []string   `json:"unreachable,omitempty"`
 	Loss        LossReport `json:"loss,omitzero"`
+	// RecountRequests counts the calls of Cluster.RequestRecount.
+	RecountRequests uint64 `json:"recount_requests,omitempty"`
 }
 
 // monitorPeers is the collector's only failure detector. It runs monitorPeer for each member of the roster.
@@ -211,14 +213,15 @@ func (c *Cluster) DescribeSelf() Heartbeat {
 		}
 	}
 	return Heartbeat{
-		Unreachable:    unreachable,
-		Loss:           c.findLossyLink(members),
-		DepartureIndex: c.GetState().DepartureIndex,
-		IsIsolated:     !c.IsCurrent() || status.CatalogError != "" || 2*downCount > len(members),
-		Status:         status,
-		Joined:         c.HasJoined(),
-		Incarnation:    c.incarnation,
-		Time:           time.Now().Round(0),
-		Protocol:       api.ProtocolVersion,
+		Unreachable:     unreachable,
+		Loss:            c.findLossyLink(members),
+		RecountRequests: c.peers.recountRequests.Load(),
+		DepartureIndex:  c.GetState().DepartureIndex,
+		IsIsolated:      !c.IsCurrent() || status.CatalogError != "" || 2*downCount > len(members),
+		Status:          status,
+		Joined:          c.HasJoined(),
+		Incarnation:     c.incarnation,
+		Time:            time.Now().Round(0),
+		Protocol:        api.ProtocolVersion,
 	}
 }

@@ -2,8 +2,10 @@ package membership
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -68,10 +70,10 @@ func (p Peer) RefusesWrites() bool {
 }
 
 type peerTable struct {
-	byID                          sync.Map // of Peer; each key has one writer
-	recoveryCount, suspicionCount atomic.Uint64
-	lossyID                       atomic.Pointer[string]    // the result of electLossyMember
-	resumedAt                     atomic.Pointer[time.Time] // the end of this process's last pause of over longPause
+	byID                                           sync.Map // of Peer; each key has one writer
+	recoveryCount, suspicionCount, recountRequests atomic.Uint64
+	lossyID                                        atomic.Pointer[string]    // the result of electLossyMember
+	resumedAt                                      atomic.Pointer[time.Time] // the end of this process's last pause of over longPause
 }
 
 // GetPeer returns the state of the member with the given id.
@@ -121,6 +123,22 @@ func (c *Cluster) CountSuspicions() uint64 { return c.peers.suspicionCount.Load(
 
 // CountRecoveries returns how often a member has accepted writes again, however short its outage.
 func (c *Cluster) CountRecoveries() uint64 { return c.peers.recoveryCount.Load() }
+
+// DescribeDisks returns a text that changes whenever a copy may have been destroyed, and whether every member is up and upgraded.
+func (c *Cluster) DescribeDisks(state *catalog.State) (description string, isComplete bool) {
+	var text strings.Builder
+	for _, member := range state.Roster.Members {
+		peer := c.GetPeer(member.ID)
+		if peer.IsDown() {
+			return "", false
+		}
+		fmt.Fprintln(&text, member.ID, peer.Incarnation, peer.Status.CorruptRecords)
+	}
+	return text.String(), state.Protocol >= api.ProtocolVersion
+}
+
+// RequestRecount makes every collector count the copies of its segments again.
+func (c *Cluster) RequestRecount() { c.peers.recountRequests.Add(1) }
 
 // LiveMembers returns this collector and the others that are up and may answer queries.
 func (c *Cluster) LiveMembers() []api.Member {

@@ -27,7 +27,7 @@ type shortage int
 
 const (
 	lacksNothing shortage = iota
-	lacksZone             // they have enough copies, in fewer zones than the cluster has
+	lacksZone             // they are in fewer zones than the cluster has, and have enough copies until those return
 	lacksCopy
 )
 
@@ -35,6 +35,9 @@ const (
 type copyGoal struct {
 	members              []api.Member
 	copyCount, zoneCount int
+	// awaitsZone says that a whole zone of several collectors is down. Its copies would take half as much space again on two others,
+	// and are probably intact, so two copies are enough.
+	awaitsZone bool
 }
 
 func (s *Service) newCopyGoal(state *catalog.State) copyGoal {
@@ -42,6 +45,15 @@ func (s *Service) newCopyGoal(state *catalog.State) copyGoal {
 	goal := copyGoal{
 		copyCount: min(placement.CopyCount, max(len(members), placement.AcknowledgeCount)),
 		zoneCount: min(placement.CopyCount, placement.CountZones(members)),
+	}
+	zoneSizes, upCounts := map[string]int{}, map[string]int{}
+	for _, member := range members {
+		if zoneSizes[member.Zone]++; !s.cluster.IsDown(member) {
+			upCounts[member.Zone]++
+		}
+	}
+	for zone, size := range zoneSizes {
+		goal.awaitsZone = goal.awaitsZone || zone != "" && size > 1 && upCounts[zone] == 0 && len(state.Draining) == 0
 	}
 	goal.members = slices.DeleteFunc(members, func(member api.Member) bool {
 		return s.hasLostCopies(member) || s.findFailures.isExcluded(member.ID)
@@ -61,7 +73,9 @@ func (g copyGoal) addsZone(holders []int, index int) bool {
 }
 
 func (g copyGoal) measureShortage(holders []int) shortage {
-	if len(holders) < g.copyCount {
+	if g.awaitsZone && len(holders) == placement.AcknowledgeCount {
+		return lacksZone
+	} else if len(holders) < g.copyCount {
 		return lacksCopy
 	}
 	zoneCount := 0
@@ -134,9 +148,12 @@ func callMembers[Value any](ctx context.Context, failures failureTable, members 
 func (s *Service) planTransfers(goal copyGoal, holderSets []*copyHolders) (map[int]transfer, shortage) {
 	transfers, remaining := map[int]transfer{}, lacksNothing
 	ownIndex := slices.IndexFunc(goal.members, s.cluster.IsSelf)
-	takesWrites := make([]bool, len(goal.members))
+	isDraining := s.cluster.GetState().IsDraining(s.cluster.Self().ID)
+	takesWrites, hasSpareSpace := make([]bool, len(goal.members)), make([]bool, len(goal.members))
 	for index, member := range goal.members {
-		takesWrites[index] = !s.cluster.GetPeer(member.ID).RefusesWrites() && !s.sendFailures.isExcluded(member.ID)
+		peer := s.cluster.GetPeer(member.ID)
+		takesWrites[index] = !peer.RefusesWrites() && !s.sendFailures.isExcluded(member.ID)
+		hasSpareSpace[index] = takesWrites[index] && peer.Status.HasSpareSpace()
 	}
 	for _, holderSet := range holderSets {
 		// The holders agree on one of them, by the slot so that each reads neighbouring records.
@@ -144,12 +161,16 @@ func (s *Service) planTransfers(goal copyGoal, holderSets []*copyHolders) (map[i
 		slot := uint64(holderSet.key.Host) + uint64(timeline.SlotAt(holderSet.key.Start))
 		isSender := len(holderSet.holders) == 0 || holderSet.holders[slot%uint64(len(holderSet.holders))] == ownIndex
 		for {
-			index, found := goal.chooseTarget(holderSet, takesWrites)
+			index, found := goal.chooseTarget(holderSet, hasSpareSpace)
+			if !found && (len(holderSet.holders) < placement.AcknowledgeCount || isDraining) { // a second copy, or a drain
+				index, found = goal.chooseTarget(holderSet, takesWrites)
+			}
 			if !found {
 				break
 			}
 			holderSet.holders = append(holderSet.holders, index)
 			planned := transfers[index]
+			planned.usesReserve = !hasSpareSpace[index]
 			if isSender {
 				planned.own = append(planned.own, holderSet.key)
 			} else {

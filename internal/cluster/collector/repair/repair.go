@@ -42,6 +42,7 @@ type Service struct {
 	scrubbedBytes prometheus.Counter
 	// Only Run uses these tables. A collector may answer a count, and yet fail to store.
 	findFailures, sendFailures failureTable
+	surplusPass                surplusPass
 }
 
 // New returns the Service of the segments in local, which are kept for retention. It copies their derived records with
@@ -73,6 +74,7 @@ func New(cluster *membership.Cluster, local *replica.Replica, records *derived.S
 func (s *Service) Run(ctx context.Context) {
 	var lastLosses string
 	var lastRecoveryCount uint64
+	var lastSpareCount int
 	for isBusy := false; isBusy && ctx.Err() == nil || wait.SleepUntilTick(ctx, repairInterval); {
 		state := s.cluster.GetState()
 		isBusy = false
@@ -84,10 +86,11 @@ func (s *Service) Run(ctx context.Context) {
 			s.queue.addPending(s.replica.ListPartitions()...)
 		}
 		findsAgain, sendsAgain := s.findFailures.endExclusions(time.Now()), s.sendFailures.endExclusions(time.Now())
-		if recoveryCount := s.cluster.CountRecoveries(); recoveryCount != lastRecoveryCount || findsAgain || sendsAgain {
-			lastRecoveryCount = recoveryCount
+		recoveryCount, spareCount := s.cluster.CountRecoveries(), s.countSpareDisks(state)
+		if recoveryCount != lastRecoveryCount || spareCount > lastSpareCount || findsAgain || sendsAgain {
 			s.queue.retryShortages()
 		}
+		lastRecoveryCount, lastSpareCount = recoveryCount, spareCount
 		isBusy = s.repairNext(ctx, state)
 		if !isBusy && state.IsDraining(s.cluster.Self().ID) {
 			s.retireIfDrained(ctx, lastLosses)
@@ -109,13 +112,22 @@ func (s *Service) CountUnderReplicated() int { return s.queue.countUnderReplicat
 func (s *Service) describeLosses(state *catalog.State) string {
 	var text strings.Builder
 	goal := s.newCopyGoal(state) // the removal of a dead collector changes nothing else
-	fmt.Fprintln(&text, s.cluster.HasJoined(), state.IsDraining(s.cluster.Self().ID), goal.copyCount, goal.zoneCount)
+	fmt.Fprintln(&text, s.cluster.HasJoined(), state.IsDraining(s.cluster.Self().ID), goal.copyCount, goal.zoneCount, goal.awaitsZone)
 	for _, member := range state.ListStorageMembers() {
 		if peer := s.cluster.GetPeer(member.ID); peer.GetDowntime() < repairGracePeriod && !peer.HasDiskError() {
-			fmt.Fprintln(&text, member.ID, member.Zone, peer.Incarnation, peer.Status.CorruptRecords)
+			fmt.Fprintln(&text, member.ID, member.Zone, peer.Incarnation, peer.Status.CorruptRecords, peer.RecountRequests)
 		}
 	}
 	return text.String()
+}
+
+func (s *Service) countSpareDisks(state *catalog.State) (count int) {
+	for _, member := range state.Roster.Members {
+		if s.cluster.GetPeer(member.ID).Status.HasSpareSpace() {
+			count++
+		}
+	}
+	return count
 }
 
 func (s *Service) isInGracePeriod(member api.Member) bool {

@@ -25,13 +25,17 @@ const (
 	YoungCopy // the cluster received it at or after the cutoff
 )
 
+func makeSurveyPath(cutoff int64) string {
+	return FindPath + "?" + cutoffParameter + "=" + strconv.FormatInt(cutoff, 10)
+}
+
 // SurveyCopies returns the age of the youngest copy of each key on the other collectors, and how many of them did not
 // respond. UnknownAge takes precedence over OldCopy.
 func (s *Service) SurveyCopies(ctx context.Context, state *catalog.State, keys []store.Key,
 	cutoff int64) (ages []CopyAge, silentCount int) {
 	peers := slices.DeleteFunc(slices.Clone(state.Roster.Members), s.cluster.IsSelf)
 	ages, silentCount = make([]CopyAge, len(keys)), len(peers)
-	path := FindPath + "?" + cutoffParameter + "=" + strconv.FormatInt(cutoff, 10)
+	path := makeSurveyPath(cutoff)
 	peers = slices.DeleteFunc(peers, s.hasLostCopies)
 	for result := range hedge.RunAll(ctx, peers, func(member api.Member) (found []CopyAge, err error) {
 		for batch := range slices.Chunk(keys, maxCheckedKeys) {

@@ -36,11 +36,14 @@ const recheckedKeyCount = 512
 
 // transfer is the copies that one collector lacks. Every holder notices that at about the same time, so they split the
 // work: own is this collector's part, and shared that of the others.
-type transfer struct{ own, shared []store.Key }
+type transfer struct {
+	own, shared []store.Key
+	usesReserve bool // of the space for ingest
+}
 
 // runTransfer sends its own part, and then whatever the other holders have not sent meanwhile.
 func (s *Service) runTransfer(ctx context.Context, member api.Member, planned transfer) error {
-	if err := s.sendCopies(ctx, member, planned.own); err != nil {
+	if err := s.sendCopies(ctx, member, planned.own, planned.usesReserve); err != nil {
 		return err
 	}
 	// The last keys come first, so that this collector and the one that owns them send the same ones only briefly.
@@ -56,7 +59,7 @@ func (s *Service) runTransfer(ctx context.Context, member api.Member, planned tr
 				absent = append(absent, key)
 			}
 		}
-		if err := s.sendCopies(ctx, member, absent); err != nil {
+		if err := s.sendCopies(ctx, member, absent, planned.usesReserve); err != nil {
 			return err
 		}
 	}
@@ -120,7 +123,7 @@ func (s *Service) findEntries(keys []store.Key) (entries []store.Entry, err erro
 }
 
 // sendCopies stores the segments of keys, and their derived records, on member.
-func (s *Service) sendCopies(ctx context.Context, member api.Member, keys []store.Key) error {
+func (s *Service) sendCopies(ctx context.Context, member api.Member, keys []store.Key, usesReserve bool) error {
 	entries, err := s.findEntries(keys)
 	if err != nil {
 		return err
@@ -129,19 +132,23 @@ func (s *Service) sendCopies(ctx context.Context, member api.Member, keys []stor
 	group.SetLimit(maxBatchesInFlight)
 	readErr := s.replica.ReadBatches(entries, func(records []store.Record) error {
 		if s.scheduler.GetTimeSinceQuery() > queryPresence {
-			group.Go(func() error { return s.sendBatch(ctx, member, records) })
+			group.Go(func() error { return s.sendBatch(ctx, member, records, usesReserve) })
 			return ctx.Err()
 		}
 		start := time.Now()
-		err := s.sendBatch(ctx, member, records)
+		err := s.sendBatch(ctx, member, records, usesReserve)
 		wait.Sleep(ctx, min(pauseFactor*time.Since(start), maxPause))
 		return cmp.Or(err, ctx.Err())
 	})
 	return cmp.Or(group.Wait(), readErr)
 }
 
-func (s *Service) sendBatch(ctx context.Context, member api.Member, records []store.Record) error {
-	err := s.replica.SendCopies(ctx, member, records)
+func (s *Service) sendBatch(ctx context.Context, member api.Member, records []store.Record, usesReserve bool) error {
+	send := s.replica.SendSpareCopies
+	if usesReserve {
+		send = s.replica.SendCopies
+	}
+	err := send(ctx, member, records)
 	if err == nil {
 		s.derived.CopyRecords(ctx, member, records)
 	}

@@ -19,18 +19,28 @@ const (
 	// TransferTimeout limits a request of repair.
 	TransferTimeout = 30 * time.Second
 	// receiptSize is the size of the time of receipt that precedes the segment in each frame of a request.
-	receiptSize = 4
+	receiptSize    = 4
+	spareParameter = "spare"
 )
 
-// SendCopies stores the Data of records on member, with their times of receipt.
+// SendCopies stores the Data of records on member, with their times of receipt. It may use the space for ingest.
 func (r *Replica) SendCopies(ctx context.Context, member api.Member, records []store.Record) error {
+	return r.postCopies(ctx, member, CopiesPath, records)
+}
+
+// SendSpareCopies is SendCopies, but member refuses the records unless it api.CollectorStatus.HasSpareSpace.
+func (r *Replica) SendSpareCopies(ctx context.Context, member api.Member, records []store.Record) error {
+	return r.postCopies(ctx, member, CopiesPath+"?"+spareParameter, records)
+}
+
+func (r *Replica) postCopies(ctx context.Context, member api.Member, path string, records []store.Record) error {
 	frames := make([][]byte, len(records))
 	for i, record := range records {
 		frames[i] = append(binary.LittleEndian.AppendUint32(nil, record.ReceivedAt), record.Data...)
 	}
 	ctx, cancel := r.cluster.BindToDisk(ctx, member, TransferTimeout)
 	defer cancel()
-	_, err := r.cluster.GetBulkClient(member).Call(ctx, http.MethodPost, CopiesPath, api.EncodeFrames(frames))
+	_, err := r.cluster.GetBulkClient(member).Call(ctx, http.MethodPost, path, api.EncodeFrames(frames))
 	if err == nil {
 		r.copiesSent.Add(float64(len(records)))
 	}
@@ -40,6 +50,9 @@ func (r *Replica) SendCopies(ctx context.Context, member api.Member, records []s
 // ServeCopies stores the segments of another collector's SendCopies.
 func (r *Replica) ServeCopies(w http.ResponseWriter, request *http.Request) error {
 	return r.Budget.AdmitFrames(w, request, true, func(frames [][]byte) error {
+		if request.URL.Query().Has(spareParameter) && !r.DescribeStorage().HasSpareSpace() {
+			return api.Errorf(http.StatusInsufficientStorage, "the rest of the disk is reserved for ingest")
+		}
 		segments, err := parseCopies(frames)
 		if err != nil {
 			return err

@@ -2,10 +2,8 @@ package status
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"kilntrace/internal/base/timeline"
@@ -33,7 +31,7 @@ func (r *Reporter) AuditLosses(ctx context.Context) {
 	var backlogged []string // the hosts whose backlog can have hidden a loss from each audit of auditedDisks
 	for wait.Sleep(ctx, auditDelay) {
 		state := r.cluster.GetState()
-		disks, isComplete := r.describeDisks(state)
+		disks, isComplete := r.cluster.DescribeDisks(state)
 		isStable := isComplete && disks == previousDisks
 		if previousDisks = disks; !isStable || !r.cluster.IsLeader() {
 			continue
@@ -61,19 +59,6 @@ func (r *Reporter) selectBacklogged(ctx context.Context, state *catalog.State, n
 		}
 	}
 	return backlogged
-}
-
-// describeDisks returns a text that changes whenever a copy may have been destroyed, and whether every member is up and upgraded.
-func (r *Reporter) describeDisks(state *catalog.State) (description string, isComplete bool) {
-	var text strings.Builder
-	for _, member := range state.Roster.Members {
-		peer := r.cluster.GetPeer(member.ID)
-		if peer.IsDown() {
-			return "", false
-		}
-		fmt.Fprintln(&text, member.ID, peer.Incarnation, peer.Status.CorruptRecords)
-	}
-	return text.String(), state.Protocol >= api.ProtocolVersion
 }
 
 // updateLosses reports whether the catalog has the result of a complete audit. A new loss takes two scans, since one can miss a
