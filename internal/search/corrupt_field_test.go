@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/sim/journeytest"
@@ -42,5 +41,5 @@ func TestFieldThatIsCorruptInOneTapIsInNoCompleteSearch(t *testing.T) {
 	}
 	checkSearch(t, journeytest.Timetable, 0)
 	checkSearch(t, journeytest.Gateway, 0)
-	testutil.ExpectFailure(t, "5.6", func(t testing.TB) { checkSearch(t, journeytest.Gateway, time.Second) })
+	checkSearch(t, journeytest.Gateway, time.Second)
 }

@@ -12,13 +12,13 @@ import (
 
 func TestFailureOfWhichATapHoldsOnePartIsOneFinding(t *testing.T) {
 	t.Parallel()
-	checkSplitFailure(t, t, 5402*time.Millisecond)
-	checkSplitFailure(t, t, 5602*time.Millisecond) // in a third tile
-	testutil.ExpectFailure(t, "split-failure", func(reporter testing.TB) { checkSplitFailure(t, reporter, 7102*time.Millisecond) })
+	checkSplitFailure(t, 5402*time.Millisecond)
+	checkSplitFailure(t, 5602*time.Millisecond) // in a third tile
+	checkSplitFailure(t, 7102*time.Millisecond)
 }
 
 // checkSplitFailure sends the second segment of a failure at endTime.
-func checkSplitFailure(t *testing.T, reporter testing.TB, endTime time.Duration) {
+func checkSplitFailure(t *testing.T, endTime time.Duration) {
 	for _, failureType := range []string{"ServerError", "Alarm"} {
 		for combination := range journeytest.Taps(9) {
 			taps := [2]journeytest.Taps{combination / 3, combination % 3} // every value but NoTap
@@ -35,13 +35,13 @@ func checkSplitFailure(t *testing.T, reporter testing.TB, endTime time.Duration)
 			findings := searchAllPages(t, service, Request{Limit: MaxLimit}).Findings
 			service.Close()
 			if len(findings) != 1 || findings[0].Type != failureType || findings[0].Cause.Type != failureType {
-				reporter.Errorf("taps %v: the findings are %+v, expected one %s that is its own cause", taps, findings, failureType)
+				t.Errorf("taps %v: the findings are %+v, expected one %s that is its own cause", taps, findings, failureType)
 				continue
 			}
 			answer, err := site.NewEngine().Explain(t.Context(), trace.Query{Trace: findings[0].Trace})
 			testutil.NoError(t, err)
 			if len(answer.Traces) != 1 {
-				reporter.Errorf("taps %v: the answer for the finding is %q, expected one trace", taps, journeytest.DescribeAnswer(answer))
+				t.Errorf("taps %v: the answer for the finding is %q, expected one trace", taps, journeytest.DescribeAnswer(answer))
 			}
 		}
 	}

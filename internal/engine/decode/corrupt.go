@@ -35,9 +35,13 @@ func (h *history) removeCorruptSegments(connection *flow.Connection, offset int)
 	if len(search.unacknowledged) > 0 && (offset < 0 || offset == 0 && !h.isHoleSearch) {
 		search.scanSegments(h.readConnection(offset + 1))
 		if len(search.unacknowledged) > 0 && !h.lacksWholeTile(offset+1) {
-			_, isAltered := search.verifySegment(search.unacknowledged[0])
-			last := offset + timeline.CountTiles(maxLookback)
-			for next := offset + 2; isAltered && next <= last && len(search.unacknowledged) > 0 && !h.lacksWholeTile(next); next++ {
+			last := offset
+			if isDecided, isAltered := search.verifySegment(search.unacknowledged[0]); isAltered {
+				last += timeline.CountTiles(maxLookback)
+			} else if !isDecided && search.evidence != nil { // only the acknowledgement or the first retransmission can tell
+				last += timeline.CountTiles(connectTimeout)
+			}
+			for next := offset + 2; next <= last && len(search.unacknowledged) > 0 && !h.lacksWholeTile(next); next++ {
 				search.scanSegments(h.readConnection(next))
 			}
 		}

@@ -82,7 +82,7 @@ func newClock(anchors []anchor) *Clock {
 			differences = append(differences, measureDistance(anchors[i].offset, anchors[i-1].offset))
 		}
 	}
-	if len(anchors) >= minJitterSamples {
+	if c.hasJitter() {
 		c.jitter = minJitter + jitterFactor*findMedian(differences)
 	}
 	return c
@@ -205,6 +205,9 @@ func (c *Clock) ConvertRange(span timeline.Range) timeline.Range {
 	}
 	return window.Widen(BurstRadius + c.latency/2)
 }
+
+// hasJitter reports whether c has enough anchors to have measured its jitter.
+func (c *Clock) hasJitter() bool { return c != nil && len(c.anchors) >= minJitterSamples }
 
 // HasLatency reports whether c has anchors of both directions.
 func (c *Clock) HasLatency() bool { return c != nil && !c.isOneSided }

@@ -2,6 +2,7 @@ package link
 
 import (
 	"math"
+	"slices"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/flow"
@@ -60,6 +61,15 @@ func (s *copySearch) searchFurther() {
 	}
 }
 
+// mayArriveUncovered reports whether the segment is inbound, and the host's coverage ends soon after it, before any packet that follows it.
+func (s *copySearch) mayArriveUncovered() bool {
+	arrival := timeline.Range{Start: s.segment.Time, End: s.segment.Time + s.segment.Uncertainty + BurstRadius}
+	lacksCoverage := func(time int64) bool {
+		return slices.ContainsFunc(s.Host.ReadPackets(timeline.TileAt(time)).Missing, func(absent timeline.Missing) bool { return absent.Overlaps(arrival) })
+	}
+	return s.segment.Direction == flow.Inbound && !s.isFollowed && (lacksCoverage(arrival.Start) || lacksCoverage(arrival.End-1))
+}
+
 // searchTile adds one tile of the host's tap, and reports whether that has the flow of the segment.
 func (s *copySearch) searchTile(tile timeline.Tile) (hasFlow bool) {
 	segment := s.segment
@@ -115,6 +125,9 @@ func (s *copySearch) isLaterTransmission(own *flow.Segment) bool {
 		return false
 	}
 	delay := own.Time - segment.Time
+	if delay < BurstRadius && !s.findClock(segment.GetPeerTile()).hasJitter() { // its few anchors may be a mirror's late copies
+		return false
+	}
 	nearer := timeline.Range{Start: segment.PeerTime + delay/2 + 1, End: segment.PeerTime + delay + min(segment.Uncertainty+BurstRadius, delay)}
 	isNearerCopy := func(other *flow.Segment) bool {
 		return nearer.Contains(other.Time) && sharesContent(&segment.Segment, other)

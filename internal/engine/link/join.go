@@ -93,6 +93,9 @@ func (p *Pair) listMissed(tile timeline.Tile, span timeline.Range) (missed []Seg
 			hasStep = hasStep || search.showsStep
 			continue
 		}
+		if search.mayArriveUncovered() {
+			continue
+		}
 		isInDoubt := compared.clock == nil && (compared.exceedsBurst() || !clock.isRecent(segment.PeerTime))
 		if len(missed) == 0 && isInDoubt && !p.Context.VerifyClocks(compared.unmatched[0].PeerTime) {
 			return nil

@@ -18,7 +18,7 @@ const offsetMargin = int64(500 * time.Microsecond)
 
 // hasAlteredCopy reports whether the host's tap holds a datagram of the peer's tile with other bytes, as after a bit error
 // or a middlebox: one with its sequence number and length, at about the estimated time, that the peer's tap lacks. If
-// the two copies differ in their headers, nothing tells which is right, so that time is not understood.
+// they differ in their headers, or in a field whose sent value no checksum confirms, that time is not understood.
 func (p *peerTap) hasAlteredCopy(absent *link.Segment) bool {
 	if absent.Source.Flow.Transport != wire.UDP {
 		return false
@@ -53,13 +53,39 @@ func (p *peerTap) hasAlteredCopy(absent *link.Segment) bool {
 			if own.Length != absent.Length || own.Sequence != absent.Sequence && !isRenumbered || isAtPeer(local, own) {
 				continue
 			}
-			if p.tile.Range().Contains(own.Time) && !haveEqualIdentity(header, payload, absent.Payload) {
-				p.missing = append(p.missing, p.describeAlteredHeader(own.Time))
+			switch {
+			case !p.tile.Range().Contains(own.Time):
+			case !haveEqualIdentity(header, payload, absent.Payload):
+				p.missing = append(p.missing, p.describeAlteration(own.Time, "header"))
+			case absent.Direction == flow.Outbound && !slices.Equal(p.decodeFields(absent, payload), p.decodeFields(absent, absent.Payload)) &&
+				!p.isSentIntact(absent, own.Time, payload):
+				p.missing = append(p.missing, p.describeAlteration(own.Time, "field value"))
 			}
 			return own.Sequence == absent.Sequence
 		}
 	}
 	return false
+}
+
+// decodeFields returns the field values of the messages that datagram has with payload.
+func (p *peerTap) decodeFields(datagram *link.Segment, payload []byte) (values []wire.Value) {
+	source, segment := datagram.Source, datagram.RecoveredSegment
+	connection := flow.Connection{Flow: datagram.Flow, Peer: p.peer, Protocol: source.Protocol, SequenceUnit: source.SequenceUnit, IsMulticast: source.IsMulticast}
+	segment.Payload = payload
+	connection.InsertRecovered(datagram.Direction, segment)
+	for _, event := range p.decoder.DecodeAlone(p.host, timeline.TileAt(segment.Time), flow.NewPackets([]flow.Connection{connection})) {
+		values = append(values, event.Fields...)
+	}
+	return values
+}
+
+// isSentIntact reports whether a checksum in either tap is valid for payload, which the host's tap holds at sendTime in place of received.
+func (p *peerTap) isSentIntact(received *link.Segment, sendTime int64, payload []byte) bool {
+	isValid := func(datagram capturedDatagram) bool {
+		return datagram.frame.MatchesUDPChecksum(&datagram.parsed, payload)
+	}
+	return slices.ContainsFunc(p.readDatagrams(p.host, received.Flow, sendTime), isValid) ||
+		slices.ContainsFunc(p.readDatagrams(p.peer, received.Source.Flow.Reverse(), received.PeerTime), isValid)
 }
 
 // splitAtField returns the bytes of data before, in and after field.
@@ -86,12 +112,12 @@ func haveEqualIdentity(header *protocol.Header, a, b []byte) bool {
 	return true
 }
 
-func (p *peerTap) describeAlteredHeader(time int64) timeline.Missing {
+func (p *peerTap) describeAlteration(time int64, part string) timeline.Missing {
 	hosts := p.model.Deployment.Hosts
 	return timeline.Missing{
 		Host: hosts[p.host].Name, Range: newRangeAround(time, 0), Reason: timeline.NotUnderstood,
-		Detail: fmt.Sprintf("a datagram has another header in the tap of %s; check the taps and the network for bit errors",
-			hosts[p.peer].Name),
+		Detail: fmt.Sprintf("a datagram has another %s in the tap of %s; check the taps and the network for bit errors",
+			part, hosts[p.peer].Name),
 	}
 }
 

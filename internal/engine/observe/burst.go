@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/decode"
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/model/deployment"
@@ -23,11 +24,17 @@ func (r *reader) listBursts(span timeline.Range) []timeline.Range {
 		}
 	}
 	for _, hole := range r.listHoles(span) {
-		if length := hole.Span.End - hole.Span.Start; length <= 2*burstMargin {
+		if length := hole.Span.End - hole.Span.Start; length <= 2*burstMargin && !r.mayBeNetworkLoss(hole) {
 			bursts = append(bursts, hole.Span.Widen(burstMargin-length/4).Intersect(span))
 		}
 	}
 	return timeline.MergeRanges(bursts)
+}
+
+// mayBeNetworkLoss reports whether the inbound hole adjoins a datagram that the network may have lost. It then shows no loss at this tap.
+func (r *reader) mayBeNetworkLoss(hole decode.Hole) bool {
+	return !hole.Outbound && hole.Flow.Transport != wire.TCP &&
+		slices.ContainsFunc(r.readRepaired(timeline.TileAt(hole.Span.End-1)).doubtTimes, hole.Span.Widen(1).Contains)
 }
 
 // narrowSpan returns the least part of span that holds all its bursts, or else all its drops, or else span.

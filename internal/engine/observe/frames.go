@@ -1,10 +1,8 @@
 package observe
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
-	"slices"
 	"unsafe"
 
 	"kilntrace/internal/base/timeline"
@@ -85,94 +83,31 @@ func (r *reader) readDatagrams(host deployment.HostIndex, flow wire.Flow, instan
 	return datagrams
 }
 
-// DiagnoseCorruptSender returns sendTime as not understood if the sender's copy of received, an event of host, is corrupt: its
-// checksum is valid only for the payload in the tap of host. If a copy is no longer readable, it returns that range.
-func (o *Observer) DiagnoseCorruptSender(
-	store Store, host deployment.HostIndex, received *wire.Event, sendTime int64,
-) ([]timeline.Missing, error) {
-	r := o.newReader(store, host)
-	sentCopies := r.readDatagrams(received.Peer, received.ID.Flow, sendTime)
-	receivedCopies := r.readDatagrams(host, received.ID.Flow, received.Time)
-	if r.err != nil || len(r.missing) > 0 {
-		return r.missing, r.err
-	}
-	for _, sent := range sentCopies {
-		matchesChecksum := func(other capturedDatagram) bool {
-			return sent.frame.MatchesUDPChecksum(&sent.parsed, other.parsed.Payload)
-		}
-		if !matchesChecksum(sent) && slices.ContainsFunc(receivedCopies, matchesChecksum) {
-			return []timeline.Missing{o.describeCorruptSender(received.Peer, host, sendTime)}, nil
-		}
-	}
-	return nil, nil
-}
-
-func (o *Observer) describeCorruptSender(sender, receiver deployment.HostIndex, sendTime int64) timeline.Missing {
-	hosts := o.model.Deployment.Hosts
-	return timeline.Missing{
-		Host: hosts[sender].Name, Range: newRangeAround(sendTime, 0), Reason: timeline.NotUnderstood,
-		Detail: fmt.Sprintf("a datagram has a corrupt field, and is intact in the tap of %s; check this host's tap for bit errors",
-			hosts[receiver].Name),
-	}
-}
-
-// recordCorruptFailures is DiagnoseCorruptSender for the UDP failures that the host sends among events, which lie in one tile. A search
-// lists those without reading the receiver's copy.
-func (r *reader) recordCorruptFailures(events []wire.Event) {
-	var failures []*wire.Event
-	for i := range events {
-		if event := &events[i]; event.Failure && event.Outbound && event.ID.Flow.Transport == wire.UDP && event.Origin == wire.Captured &&
-			len(event.Fields) > 0 && r.isCaptured(event.Peer) {
-			failures = append(failures, event)
-		}
-	}
-	if len(failures) == 0 {
-		return
-	}
-	span := timeline.Range{Start: failures[0].Time, End: failures[len(failures)-1].Time + 1}
-	r.visitFrames(r.host, span, func(frame *packet.Frame, parsed *packet.Packet) {
-		index, found := slices.BinarySearchFunc(failures, frame.Time, func(event *wire.Event, time int64) int { return cmp.Compare(event.Time, time) })
-		if !found || parsed.Protocol != packet.UDP || frame.VerifyUDPChecksum(parsed, parsed.Payload) != packet.ChecksumInvalid {
-			return
-		}
-		failure := failures[index]
-		atPeer := r.ReadSenderConnections(&flow.Connection{Flow: failure.ID.Flow, Peer: failure.Peer}, frame.Time)
-		if containsPayload(atPeer, flow.Inbound, func(received []byte) bool { return bytes.Equal(received, parsed.Payload) }) {
-			return
-		}
-		if containsPayload(atPeer, flow.Inbound, func(received []byte) bool {
-			if !frame.MatchesUDPChecksum(parsed, received) {
-				return false
-			}
-			// Another datagram of the host can match the 16 bits by chance.
-			local := r.readLocalConnections(failure.ID.Flow, timeline.TileAt(frame.Time))
-			return !containsPayload(local[:], flow.Outbound, func(sent []byte) bool { return bytes.Equal(sent, received) })
-		}) {
-			r.missing = append(r.missing, r.describeCorruptSender(r.host, failure.Peer, frame.Time))
-		}
-	})
-}
-
-// containsPayload reports whether isMatch accepts the payload of a segment of direction in connections.
-func containsPayload(connections []*flow.Connection, direction flow.Direction, isMatch func([]byte) bool) bool {
-	return slices.ContainsFunc(connections, func(c *flow.Connection) bool {
-		return slices.ContainsFunc(c.Segments[direction], func(segment flow.Segment) bool { return isMatch(c.GetPayload(&segment)) })
-	})
-}
-
-// diagnoseUnicast returns the cause if sender sent its datagram of flow at instant, which the host's tap lacks, to one station and
-// an unlisted address. The decoder has taken that address for a broadcast by its last byte.
+// diagnoseUnicast returns the cause if sender sent its datagram of flow at instant, which the host's tap lacks, to an unlisted
+// address that may be one station's. The decoder has taken that address for a broadcast by its last byte.
 func (r *reader) diagnoseUnicast(sender deployment.HostIndex, flow wire.Flow, instant int64) string {
 	address := flow.Destination.Addr()
 	if flow.Transport != wire.UDP || !address.IsGlobalUnicast() || len(r.model.Deployment.ListAddressHosts(address)) > 0 || r.err != nil {
 		return ""
 	}
 	sent := r.readDatagrams(sender, flow, instant)
-	if !slices.ContainsFunc(sent, func(datagram capturedDatagram) bool { return datagram.frame.IsEthernetUnicast(address) }) {
-		return ""
+	const advice = "add it to deployment.yaml, unless it is the broadcast address of "
+	switch name := r.model.Deployment.Hosts[sender].Name; {
+	case len(sent) == 0:
+	case sent[0].frame.IsEthernetUnicast(address):
+		return fmt.Sprintf("it lacks a datagram that %s sent in a unicast frame to the address %s, which no host lists; "+advice+"another subnet", name, address)
+	case !sent[0].frame.HasEthernetDestination(address) && !r.hasReceivedFlow(flow, timeline.TileAt(instant)):
+		return fmt.Sprintf("it lacks the datagrams that %s sent to the address %s, which no host lists; "+advice+"a subnet that lost them", name, address)
 	}
-	return fmt.Sprintf("it lacks a datagram that %s sent in a unicast frame to the address %s, which no host lists; "+
-		"add it to deployment.yaml, unless it is the broadcast address of another subnet", r.model.Deployment.Hosts[sender].Name, address)
+	return ""
+}
+
+// hasReceivedFlow reports whether the host's tap holds a packet of the inbound tuple next to tile, or within absenceLookback before it.
+func (r *reader) hasReceivedFlow(tuple wire.Flow, tile timeline.Tile) bool {
+	for range flow.IterateHistory(&hostTap{reader: r, center: tile}, tuple.Reverse(), tile+1, timeline.TileAt(tile.Range().Start-absenceLookback)) {
+		return true
+	}
+	return false
 }
 
 // diagnoseRecoveredUnicast returns the first result of diagnoseUnicast for the recovered datagrams of the tile, or "".

@@ -24,9 +24,6 @@ type messages struct {
 
 func (m *messages) Size() int { return m.Tap.Size() + m.unpairedEvents.Size() }
 
-// maxRepairedLookaheadTiles is how many tiles after its start the rest of a binary message is recovered.
-const maxRepairedLookaheadTiles = 4
-
 // maxRepairedLookbackTiles is how many tiles before its acknowledgement the missed original of a late TCP copy is recovered.
 const maxRepairedLookbackTiles = 4
 
@@ -43,7 +40,7 @@ func (r *reader) readMessages(tile timeline.Tile) *messages {
 		excludesPorts := func(other timeline.Tile, hash packet.PortHash) bool {
 			return !mayHoldFirstSYN(other) && !mayHoldOriginal(other) && r.excludesPorts(other, hash)
 		}
-		lastRepaired := tile
+		lacksMessageEnd := false // a peer's tap may hold it
 		read := func(other timeline.Tile) *flow.Packets {
 			if mayHoldFirstSYN(other) || mayHoldOriginal(other) {
 				return r.readRepairedPackets(other)
@@ -51,16 +48,13 @@ func (r *reader) readMessages(tile timeline.Tile) *messages {
 			if other.Range().Start >= tile.Range().End+Lookahead { // as for the end of a long HTTP body
 				r.awaitTile(other, tile.Range())
 			}
-			if other > tile && other <= lastRepaired {
+			if other > tile && lacksMessageEnd {
 				return r.readRepairedPackets(other)
 			}
 			return r.readContext(tile, other)
 		}
 		tap := r.decodeTile(tile, excludesPorts, read)
-		if tap.LacksMessageEnd { // a peer's tap may hold it
-			lastRepaired = tile + maxRepairedLookaheadTiles
-		}
-		if acknowledgedMisses = tap.AcknowledgedMisses; tap.LacksMessageEnd || len(acknowledgedMisses) > 0 {
+		if acknowledgedMisses, lacksMessageEnd = tap.AcknowledgedMisses, tap.LacksMessageEnd; lacksMessageEnd || len(acknowledgedMisses) > 0 {
 			tap = r.decodeTile(tile, excludesPorts, read)
 		}
 		r.delayBlockedEvents(tile, tap)

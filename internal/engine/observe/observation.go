@@ -64,7 +64,6 @@ func observeTile(r *reader, tile timeline.Tile) *indexedObservation {
 		cause := r.diagnoseSilence(tile)
 		r.missing = append(r.missing, r.convertCauses(r.host, tile, cause)...)
 	}
-	r.recordCorruptFailures(events)
 	filterCause := r.diagnoseControlFilter(tile)
 	r.missing = append(r.missing, r.convertCauses(r.host, tile, filterCause, r.diagnoseOverlay(tile), r.diagnoseMovedReceiver(tile))...)
 	r.missing = append(r.missing, r.listOutages(tile)...)

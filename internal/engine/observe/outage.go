@@ -62,7 +62,7 @@ func (r *reader) listOutages(tile timeline.Tile) (missing []timeline.Missing) {
 		} else if start.isAbrupt || start.isSteady && start.hasStream || r.hasFrequentTimer() || len(r.readRepaired(tile).changedFlows) > 0 {
 			last = silent + maxOutageTiles
 		}
-		span, pending := r.searchOutage(start.before, silent, last)
+		span, pending := r.searchOutage(start.before, silent, last, true)
 		r.awaitCoverage(pending, tile.Range())
 		if !span.IsEmpty() {
 			missing = append(missing, timeline.Missing{
@@ -154,8 +154,8 @@ func (r *reader) hasFrequentTimer() bool {
 }
 
 // searchOutage returns the interruption that follows before and contains silent, if the frames resume by last. Without
-// one, pending is the unreadable coverage that may yet show it.
-func (r *reader) searchOutage(before, silent, last timeline.Tile) (span timeline.Range, pending []timeline.Missing) {
+// one, pending is the unreadable coverage that may yet show it. A repair must not set consultsPeers, which reads repairs.
+func (r *reader) searchOutage(before, silent, last timeline.Tile, consultsPeers bool) (span timeline.Range, pending []timeline.Missing) {
 	search := r.newReader(r.store, r.host) // the final ranges in distant tiles do not concern the caller
 	search.err = r.err
 	for after := silent + 1; after <= last && search.err == nil; after++ {
@@ -164,7 +164,10 @@ func (r *reader) searchOutage(before, silent, last timeline.Tile) (span timeline
 			break
 		}
 		if own.PacketCount > 0 {
-			span = search.measureOutage(before, after)
+			if span = search.measureOutage(before, after, search.readPackets); !span.IsEmpty() && consultsPeers &&
+				search.measureOutage(before, after, search.readRepairedPackets).IsEmpty() {
+				span = timeline.Range{} // the tap has missed the skipped bytes in tiles in which it was capturing
+			}
 			break
 		}
 	}
@@ -176,14 +179,14 @@ func (r *reader) searchOutage(before, silent, last timeline.Tile) (span timeline
 }
 
 // measureOutage returns the range without frames between two tiles if the host was sending in it, or else an empty one.
-func (r *reader) measureOutage(before, after timeline.Tile) timeline.Range {
+func (r *reader) measureOutage(before, after timeline.Tile, read flow.PacketReader) timeline.Range {
 	span := timeline.Range{Start: before.Range().Start, End: after.Range().End}
 	var skippedSize, sentSize int // by the connections that resume: in the silence, and in the two tiles before it
 	for _, connection := range r.readPackets(before).Connections {
 		span.Start = max(span.Start, measureConnection(&connection).End)
 	}
 	for next := after + 1; next >= after; next-- {
-		for _, resumed := range r.readPackets(next).Connections {
+		for _, resumed := range read(next).Connections {
 			if first := findFirstSegment(&resumed); first != nil {
 				span.End = min(span.End, first.Time)
 			}
@@ -191,10 +194,10 @@ func (r *reader) measureOutage(before, after timeline.Tile) timeline.Range {
 			for latest > before-steadyTileCount && !hasConnection(r.readPackets(latest), resumed.Flow) && len(r.readPackets(latest).Missing) == 0 {
 				latest--
 			}
-			earlier := r.readPackets(latest).FindConnection(resumed.Flow)
-			isFirst := next == after || !hasConnection(r.readPackets(after), resumed.Flow)
+			earlier := read(latest).FindConnection(resumed.Flow)
+			isFirst := next == after || !hasConnection(read(after), resumed.Flow)
 			if jump, found := measureSequenceJump(earlier, &resumed); found && isFirst && jump < maxOutageJump {
-				skippedSize += max(jump, 0)
+				skippedSize += max(jump-r.countOutstanding(earlier, latest), 0)
 				sentSize += countSentBytes(earlier) + countSentBytes(r.readPackets(latest-1).FindConnection(resumed.Flow))
 			}
 		}
@@ -204,6 +207,22 @@ func (r *reader) measureOutage(before, after timeline.Tile) timeline.Range {
 		return timeline.Range{}
 	}
 	return span
+}
+
+// countOutstanding returns by how many bytes the host had sent beyond connection, its part in tile, if that holds only retransmissions.
+func (r *reader) countOutstanding(connection *flow.Connection, tile timeline.Tile) (count int) {
+	if !isUnacknowledged(*connection) {
+		return 0
+	}
+	end := connection.MeasureSequences(flow.Outbound).End
+	for _, part := range flow.IterateHistory(&hostTap{reader: r, center: tile}, connection.Flow, tile-1, tile-maxSteadyOutageTiles) {
+		if sent := part.MeasureSequences(flow.Outbound); sent.IsKnown {
+			if count = max(count, flow.Subtract(sent.End, end)); !isUnacknowledged(*part) {
+				break
+			}
+		}
+	}
+	return count
 }
 
 func countSentBytes(connection *flow.Connection) (size int) {

@@ -26,7 +26,9 @@ const (
 // repairedPackets holds the packets of the host's tap and those that only a peer's tap captured.
 type repairedPackets struct {
 	flow.Packets
-	lossTimes    []int64     // sorted times of the packets in and near the tile that the tap is known to have missed
+	lossTimes []int64 // sorted times of the packets in and near the tile that the tap is known to have missed
+	// doubtTimes holds those of the datagrams that either the tap or the network has lost.
+	doubtTimes   []int64
 	changedFlows []wire.Flow // the outbound flows of the connections with a recovered packet
 	// contextFlows holds those of them whose captured messages may differ from the ones that the own packets give.
 	contextFlows []wire.Flow
@@ -178,7 +180,9 @@ func (r *repair) mergeRecovered(own *flow.Packets) *repairedPackets {
 	indexByFlow := map[wire.Flow]int{}
 	for i := range r.recovered {
 		segment := &r.recovered[i]
-		if !segment.DeliveryUnknown {
+		if segment.DeliveryUnknown {
+			result.doubtTimes = append(result.doubtTimes, segment.Time)
+		} else {
 			result.lossTimes = append(result.lossTimes, segment.Time)
 		}
 		if !r.tile.Range().Contains(segment.Time) {

@@ -161,7 +161,7 @@ func (t *skewTest) hasOutage(host, peer deployment.HostIndex) bool {
 			continue
 		}
 		if start := findSilenceStart(r, tile); start.isOpen {
-			span, pending := r.searchOutage(start.before, tile, tile+maxOutageTiles)
+			span, pending := r.searchOutage(start.before, tile, tile+maxOutageTiles, false)
 			r.missing = append(r.missing, pending...)
 			if !span.IsEmpty() {
 				return true

@@ -25,8 +25,8 @@ const (
 	maxRetransmissionTiles = timeline.Tile(decode.MaxOutage / timeline.TileLength)
 )
 
-// VisitTransmissions calls visit with the times at which the tap of host can hold the TCP or RaSTA message id, if that was
-// retransmitted, until it returns true. The other end of the message has the time instant at the other host. outbound is
+// VisitTransmissions calls visit with the times at which the tap of host can hold the message id, if that was
+// retransmitted or delayed, until it returns true. The other end of the message has the time instant at the other host. outbound is
 // its direction at host. missing is the unreadable coverage that may hold further transmissions. acknowledgedSize is, for an inbound
 // message, the number of bytes from its start whose acknowledgement its sender has received, by the end of the tile of the first one.
 func (o *Observer) VisitTransmissions(store Store, host deployment.HostIndex, id wire.ID, outbound bool, instant int64,
@@ -35,11 +35,15 @@ func (o *Observer) VisitTransmissions(store Store, host deployment.HostIndex, id
 	isRaSTA := id.Flow.Transport == wire.RedundantUDP
 	if id.Ordinal&wire.ConnectionErrorOrdinal != 0 {
 		r.visitResets(id, outbound, instant, visit)
+	} else if id.Flow.Transport == wire.UDP {
+		if outbound && r.isOvertaken(id, instant) {
+			r.visitEarlierCopies(id, flow.Outbound, instant, visit)
+		}
 	} else if outbound && isRaSTA {
 		r.visitOriginalPDUs(id, instant, visit)
 	} else if outbound {
 		r.visitEarlierTransmissions(id, instant, visit)
-	} else {
+	} else if isRaSTA || !r.visitEarlierCopies(id, flow.Inbound, instant, visit) {
 		for _, sender := range r.listCandidatePeers(id.Flow.Reverse()) {
 			if o.isCaptured(sender) && isRaSTA {
 				r.visitRetransmittedPDU(sender, id, instant, visit)
@@ -128,6 +132,9 @@ func (r *reader) visitEarlierTransmissions(id wire.ID, instant int64, visit func
 			continue
 		}
 		connection := r.readPackets(tile).FindConnection(id.Flow)
+		if connection.CountSegments() > 0 && tile.Range().Overlaps(near) { // the tap may have missed the transmission that arrived
+			connection = r.readRepairedPackets(tile).FindConnection(id.Flow)
+		}
 		sent, times := connection.Segments[flow.Outbound], listTransmissions(connection, id)
 		isRepeated = isRepeated || slices.ContainsFunc(times, near.Contains)
 		if !isRepeated {
@@ -170,6 +177,9 @@ func (r *reader) visitLaterTransmissions(
 			return 0
 		}
 		if index := slices.IndexFunc(received, isFinal); index >= 0 {
+			if received[index].Time > instant+wire.MaxSkew && visit(received[index].Time) { // the tap may have missed the last transmission
+				return 0
+			}
 			return measureAcknowledged(received[index:], uint32(id.Sequence))
 		}
 		if absent := selectUnreadable(exchanges[0].Missing); len(absent) > 0 {
@@ -199,6 +209,46 @@ func measureAcknowledged(received []flow.Segment, start uint32) (size int) {
 		}
 	}
 	return size
+}
+
+// isOvertaken reports whether the receiver of the host's datagram id captured a later one within wire.MaxSkew before instant. No skew explains that.
+func (r *reader) isOvertaken(id wire.ID, instant int64) bool {
+	var requests []ExchangeRequest
+	for _, peer := range r.listCandidatePeers(id.Flow) {
+		for tile := timeline.TileAt(instant - wire.MaxSkew); tile <= timeline.TileAt(instant) && r.isCaptured(peer); tile++ {
+			requests = append(requests, ExchangeRequest{Host: peer, Peer: r.host, Tile: tile})
+		}
+	}
+	return slices.ContainsFunc(r.readExchanges(requests), func(exchange *flow.Packets) bool {
+		r.missing = append(r.missing, exchange.Missing...)
+		connection := exchange.FindConnection(id.Flow.Reverse())
+		return slices.ContainsFunc(connection.Segments[flow.Inbound], func(other flow.Segment) bool {
+			return other.Time < instant && flow.Subtract(other.Sequence, uint32(id.Sequence)*connection.SequenceUnit) > 0
+		})
+	})
+}
+
+// visitEarlierCopies goes backward through the segments of direction in the host's tap that hold the start of id, and reports whether visit
+// has accepted one. It finds a datagram that the network delayed until instant, unless its number wraps soon, and the first arrival of a
+// TCP segment that the tap holds again near instant.
+func (r *reader) visitEarlierCopies(id wire.ID, direction flow.Direction, instant int64, visit func(int64) bool) (isFound bool) {
+	near, tuple := newRangeAround(instant, wire.MaxCopyDistance), getOutboundFlow(id.Flow, direction == flow.Outbound)
+	tap := &hostTap{reader: r, center: timeline.TileAt(instant)}
+	visitTiles := func(first, last int64, visit func(int64) bool) bool {
+		for _, connection := range flow.IterateHistory(tap, tuple, timeline.TileAt(last), timeline.TileAt(min(first, last))) {
+			segments, sequence := connection.Segments[direction], uint32(id.Sequence)*connection.SequenceUnit
+			isUnique := id.Flow.Transport == wire.TCP || connection.GetDuplicateWindow() > flow.DuplicateWindow
+			if isUnique && slices.ContainsFunc(segments, func(s flow.Segment) bool { return sequence-s.Sequence < s.Length && visit(s.Time) }) {
+				return true
+			}
+			if len(segments) > 0 && flow.Subtract(segments[0].Sequence, sequence) < 0 {
+				break
+			}
+		}
+		return false
+	}
+	return (id.Flow.Transport != wire.TCP || visitTiles(near.Start, near.End-1, near.Contains)) &&
+		visitTiles(instant-r.model.Parameters.MaxActivation, near.Start, visit)
 }
 
 // A RaSTA message has the time of its first transmission at the sender, and the sequence number of its last one.

@@ -20,7 +20,7 @@ func TestDatagramThatDiffersBetweenTheTapsIsOneMessage(t *testing.T) {
 		isInAll  bool // as for a hop count that a middlebox changes
 		expected string
 	}{
-		"a bit of a field":       {19, false, whole},
+		"a bit of a field":       {19, false, "partial not_understood"}, // no checksum tells which tap is right
 		"a byte of every packet": {12, true, whole},
 		"a bit of the call id":   {11, false, "partial not_understood"},
 		"a bit of the sequence":  {15, false, "partial not_understood"},
@@ -40,8 +40,12 @@ func TestDatagramThatDiffersBetweenTheTapsIsOneMessage(t *testing.T) {
 			}
 			AddJourneys(outer, inner, journeys...)
 			actual := DescribeAnswer(site.Explain(arrival-10*millisecond, arrival+10*millisecond, trace.Query{}))
-			if actual != test.expected && (test.expected == whole || !strings.HasPrefix(actual, test.expected)) {
-				t.Errorf("%s at %s: the answer is %q, expected %q", name, receiver, actual, test.expected)
+			expected := test.expected
+			if isReply && test.offset == 19 { // a reply has no field there
+				expected = whole
+			}
+			if actual != expected && (expected == whole || !strings.HasPrefix(actual, expected)) {
+				t.Errorf("%s at %s: the answer is %q, expected %q", name, receiver, actual, expected)
 			}
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
 	. "kilntrace/internal/sim/journeytest"
@@ -30,7 +29,7 @@ func TestDelayedDatagramIsOneStepWithoutAGap(t *testing.T) {
 	}
 }
 
-func TestOvertakenDatagramWithAWideSequenceIsOneStep(t *testing.T) {
+func TestOvertakenDatagramWithAWideSequenceIsOneStepOrNamed(t *testing.T) {
 	for _, delay := range []time.Duration{1200 * millisecond, 1450 * millisecond, 1900 * millisecond, 3 * second} {
 		site := NewSite(t, BinaryUDP, 2*millisecond, 100*second)
 		sequence := &site.Model.Protocol.Protocols[0].Header.Sequence
@@ -44,11 +43,10 @@ func TestOvertakenDatagramWithAWideSequenceIsOneStep(t *testing.T) {
 			inner.SendWithLatency(50*second+time.Duration(train)*50*millisecond, latency, Client, Message{Type: "Alarm", Train: train})
 		}
 		answer := explainWithDeltas(t, site, 50*second, 56*second, selectTrain(20))
-		checkStep := func(t testing.TB) { checkAnswer(t, answer, "complete; Alarm 20") }
-		if delay > 1500*millisecond {
-			testutil.ExpectFailure(t, "overtaken-packet", checkStep)
-		} else {
-			checkStep(t)
+		if delay <= 1500*millisecond {
+			checkAnswer(t, answer, "complete; Alarm 20")
+		} else if answer.Status != trace.Partial || !strings.Contains(answer.Missing[0].Detail, "delayed") {
+			t.Errorf("after %s the answer is %q, expected a partial one that names the delay", delay, DescribeAnswer(answer))
 		}
 	}
 }

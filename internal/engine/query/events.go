@@ -34,10 +34,10 @@ func (r *hostReader) findEvent(probe stitch.Probe, optional bool) (*wire.Event, 
 	}
 }
 
-// findRetransmittedEvent returns the other end of a TCP or RaSTA message that arrived more than probe.Radius after its first
+// findRetransmittedEvent returns the other end of a message that arrived more than probe.Radius after its first
 // transmission, or nil. acknowledgedSize is that of stitch.Match.
 func (r *hostReader) findRetransmittedEvent(probe stitch.Probe) (event *wire.Event, acknowledgedSize int, err error) {
-	if probe.ID.Flow.Transport == wire.UDP || probe.Lost || probe.Radius < stitch.MaxSkew {
+	if probe.Lost || probe.Radius < stitch.MaxSkew {
 		return nil, 0, nil
 	}
 	acknowledgedSize, missing, readErr := r.engine.observer.VisitTransmissions(r.tileLoader, r.host, probe.ID, probe.Outbound, probe.Time,

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/packets/packet"
 	. "kilntrace/internal/sim/journeytest"
@@ -82,7 +81,7 @@ func TestCorruptSegmentYieldsToItsIntactCopy(t *testing.T) {
 	site := newCorruptSite(t, HTTP, 50*second, 51*second)
 	site.Model.Deployment.Hosts[Gateway].Captured = new(false)
 	answer := site.Explain(50*second, 52*second, filters)
-	testutil.ExpectFailure(t, "corrupt-segment", func(t testing.TB) { checkAnswer(t, answer, expected) })
+	checkAnswer(t, answer, expected)
 }
 
 func TestCorruptRetransmissionBeforeADelayedACKIsIgnored(t *testing.T) {

@@ -79,11 +79,9 @@ func TestFieldThatIsCorruptInTheSendersTapGivesNoCompleteAnswerWithThatValue(t *
 	checkAnswer(t, explainCorruption(Timetable, true), whole)
 	checkStatus(t, explainCorruption(Gateway, true), "partial not_understood")
 	answer := explainCorruption(Gateway, false)
-	testutil.ExpectFailure(t, "5.6", func(t testing.TB) {
-		if answer.Status == trace.Complete {
-			checkAnswer(t, answer, whole)
-		}
-	})
+	if answer.Status == trace.Complete {
+		checkAnswer(t, answer, whole)
+	}
 }
 
 func TestCallThatItsHangingLeafHandlersTapMissedMayBeDelivered(t *testing.T) {
@@ -158,7 +156,7 @@ func TestEventToAnUnlistedUnicastAddressIsNotUnderstood(t *testing.T) {
 	site.Alter = func(_ Host, _ time.Duration, frame []byte) { frame[lastAddressByteOffset] = 255 }
 	site.Connect(45*second, Timetable).Send(50600*millisecond, Client, Message{Type: "Alarm"}, SenderTap)
 	answer := explainFailuresFromSource(t, site, rawIPSource{site})
-	testutil.ExpectFailure(t, "6.7", func(t testing.TB) { checkStatus(t, answer, "partial not_understood") })
+	checkStatus(t, answer, "partial not_understood")
 }
 
 func TestTunnelledEventToAnUnlistedUnicastAddressIsNotUnderstood(t *testing.T) {
@@ -172,7 +170,7 @@ func TestTunnelledEventToAnUnlistedUnicastAddressIsNotUnderstood(t *testing.T) {
 	}
 	checkStatus(t, explainUnicast(254), "partial not_understood")
 	answer := explainUnicast(255)
-	testutil.ExpectFailure(t, "6.7", func(t testing.TB) { checkStatus(t, answer, "partial not_understood") })
+	checkStatus(t, answer, "partial not_understood")
 }
 
 // tunnelSource serves the frames of a site within VXLAN.

@@ -85,6 +85,7 @@ func TestMirrorCopyOfAShortConnectionIsNoSecondConnection(t *testing.T) {
 func TestPacketMissedBeforeAnIdleTimeIsNoCaptureInterruption(t *testing.T) {
 	t.Parallel()
 	site := NewSite(t, BinaryTCP, 2*millisecond, 100*second)
+	site.Filter = isTCPFrame
 	connection := site.Connect(45*second, Timetable)
 	for train := range 8 {
 		connection.Send(50*second+time.Duration(train)*millisecond, Client, Message{Type: "GetTrain", CallID: train, Train: train}, BothTaps)
@@ -99,4 +100,49 @@ func TestPacketMissedBeforeAnIdleTimeIsNoCaptureInterruption(t *testing.T) {
 	connection.Send(50600*millisecond, Client, getTrain999, BothTaps)
 	connection.Send(50602*millisecond, Server, ok999, BothTaps)
 	checkStatus(t, explainWithDeltas(t, site, 50*second, 52*second, trace.Query{}), "complete")
+}
+
+func TestLastRetransmissionThatTheSendersTapMissedIsNoSecondMessage(t *testing.T) {
+	t.Parallel()
+	site := newBusyJourneySite(t, BinaryTCP)
+	connection := site.Connect(45*second, Timetable)
+	for _, delay := range []time.Duration{0, 208, 420, 848, 1680, 3344} {
+		connection.Transmit(51010*millisecond+delay*millisecond, Client, Message{Type: "Alarm", Train: 999}, SenderTap)
+	}
+	connection.Send(57710*millisecond, Client, Message{Type: "Alarm", Train: 999}, ReceiverTap)
+	checkAnswer(t, explainWithDeltas(t, site, 50*second, 60*second, selectTrain(999)), "complete; Alarm 999")
+}
+
+// The caller's tap has no frame between two retransmissions of its first segment, and then the acknowledgement of them all.
+func TestNetworkInterruptionIsNoCaptureInterruption(t *testing.T) {
+	t.Parallel()
+	site := NewSite(t, BinaryTCP, 2*millisecond, 100*second)
+	site.Filter = isTCPFrame
+	connection := site.Connect(45*second, Timetable)
+	retransmitting := *connection
+	for train := range 30 {
+		connection.SendUnacknowledged(50*second+time.Duration(train)*millisecond, Client, Message{Type: "Alarm", Train: train}, BothTaps)
+	}
+	for index := range 25 {
+		retransmitting.Transmit(50300*millisecond+time.Duration(index)*millisecond, Client, Message{Type: "Alarm"}, SenderTap)
+	}
+	connection.Send(51200*millisecond, Server, Message{Type: "Alarm", Train: 999}, BothTaps)
+	checkStatus(t, explainWithDeltas(t, site, 50*second, 52*second, trace.Query{}), "complete")
+}
+
+// isTCPFrame is a Site.Filter that removes the traffic of other services.
+func isTCPFrame(_ Host, frame packet.Frame) bool {
+	const protocolOffset = 23
+	return len(frame.Data) > protocolOffset && frame.Data[protocolOffset] == byte(packet.TCP)
+}
+
+func TestUnansweredDatagramInALossBurstHasAnUnknownDelivery(t *testing.T) {
+	t.Parallel()
+	site := newBusyJourneySite(t, BinaryUDP)
+	connection := site.Connect(45*second, Timetable)
+	connection.Send(51020*millisecond, Client, getTrain999, SenderTap)
+	connection.Send(51021*millisecond, Server, Message{Type: "Alarm"}, ReceiverTap)
+	if step := findStep(site.Explain(50*second, 52*second, selectTrain(999)), "GetTrain"); step.Delivery != trace.UnknownDelivery {
+		t.Errorf("the delivery is %q, expected %q", step.Delivery, trace.UnknownDelivery)
+	}
 }

@@ -2,10 +2,10 @@ package query_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/packets/packet"
 	. "kilntrace/internal/sim/journeytest"
@@ -38,12 +38,12 @@ func TestLateCopyOfARecoveredSegmentIsNoSecondMessage(t *testing.T) {
 	}
 }
 
-func TestLateCopyOfAnUnacknowledgedRecoveredSegmentIsNoSecondMessage(t *testing.T) {
+func TestLateCopyOfAnUnacknowledgedRecoveredSegmentIsOneMessageOrNamed(t *testing.T) {
 	checkAnswer(t, explainLateCopy(t, BinaryTCP, ReceiverTap, 1200*millisecond, false), "complete; GetTrain 999 (Ok)")
 	answer := explainLateCopy(t, BinaryTCP, ReceiverTap, 3*second, false)
-	testutil.ExpectFailure(t, "overtaken-packet", func(t testing.TB) {
-		checkAnswer(t, answer, "complete; GetTrain 999 capture_loss@app-1 (Ok)")
-	})
+	if answer.Status != trace.Partial || !strings.Contains(answer.Missing[0].Detail, "delayed") {
+		t.Errorf("the answer is %q, expected a partial one that names the delay", DescribeAnswer(answer))
+	}
 }
 
 func TestSegmentCapturedLongAfterItsAcknowledgementIsOneStep(t *testing.T) {

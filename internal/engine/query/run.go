@@ -91,13 +91,6 @@ func (r *hostReader) matchProbe(probe stitch.Probe) (stitch.Match, error) {
 	searchMissing := slices.DeleteFunc(r.missing, func(absent timeline.Missing) bool {
 		return !absent.IsUnreadable() || probe.AcceptsOnly(event)
 	})
-	if !probe.Outbound && probe.FieldDigest != 0 && !probe.Accepts(event) {
-		corrupt, err := r.engine.observer.DiagnoseCorruptSender(r.tileLoader, r.host, event, probe.Time)
-		if err != nil {
-			return stitch.Match{}, err
-		}
-		searchMissing = append(searchMissing, corrupt...)
-	}
 	r.dependencies = dependencies{}
 	match, err := r.matchEvent(event)
 	match.Missing = timeline.NormalizeMissing(r.missing)

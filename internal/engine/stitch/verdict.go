@@ -63,9 +63,11 @@ func (t *tree) decideDelivery(n *node) verdict.Delivery {
 	isAcknowledged := n.sender != nil && n.sender.acknowledgedSize > 0
 	isTapIntact := n.sender != nil && len(n.sender.missing) == 0 && !n.sender.peerHasLoss
 	isUnseen := t.hasTap(n.to.host) && !isCaptured && !isAcknowledged
+	// A loss burst of the tap makes the arrival of a datagram probable, unless that is a call which then failed.
+	mayBeLost := call == n && n.verdict.Outcome != "" && n.primary.Event.ID.Flow.Transport != wire.TCP
 	return verdict.DecideDelivery(verdict.Transit{
 		IsRejected:     n.primary.Event.IsDiscarded && n.primary.Event.ID.Flow.Transport == wire.RedundantUDP && !n.hasObservedEffect,
-		IsConfirmed:    !isUnseen || n.hasObservedEffect || n.receiver != nil && !n.receiver.Event.DeliveryUnknown,
+		IsConfirmed:    !isUnseen || n.hasObservedEffect || n.receiver != nil && !n.receiver.Event.DeliveryUnknown && !mayBeLost,
 		IsReplyIgnored: call != n && t.isIgnoredReply(n),
 		MayBeIntercepted: isUnseen && isTapIntact && n.receiver == nil && n.reply == nil && n.abort != nil &&
 			n.abort.getConnectionError() != wire.ConnectionUnreachable && !n.abort.sender.isCaptured(),

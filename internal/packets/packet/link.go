@@ -99,9 +99,13 @@ func (f *Frame) isBroadcast() bool {
 	return false
 }
 
-// IsEthernetUnicast reports whether f has an Ethernet header whose destination is one station, and then no tunnel before
-// the IPv4 destination address.
-func (f *Frame) IsEthernetUnicast(address netip.Addr) bool {
+// HasEthernetDestination reports whether f has an Ethernet header, and then no tunnel before the IPv4 destination address.
+func (f *Frame) HasEthernetDestination(address netip.Addr) bool {
 	const maxAddressEnd = 42 // after two VLAN tags
-	return f.LinkType == LinkEthernet && bytes.Contains(f.Data[:min(len(f.Data), maxAddressEnd)], address.AsSlice()) && f.Data[0]&1 == 0
+	return f.LinkType == LinkEthernet && bytes.Contains(f.Data[:min(len(f.Data), maxAddressEnd)], address.AsSlice())
+}
+
+// IsEthernetUnicast reports whether HasEthernetDestination holds, and that destination is one station.
+func (f *Frame) IsEthernetUnicast(address netip.Addr) bool {
+	return f.HasEthernetDestination(address) && f.Data[0]&1 == 0
 }

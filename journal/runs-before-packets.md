@@ -1,0 +1,33 @@
+# Comparing two taps by runs
+
+## Problem
+
+[Joining two taps always](joining-taps.md) read the packets of every peer and measured a clock for each, in every tile. A profile showed that the cost
+was for each pair of hosts, not for each packet: a pair has about 25 packets a tile. In a cluster, every packet also crossed the network once more.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A peer sends runs: the bounds and times of its contiguous segments, cut at 31 ms from both ends of a tile | Chosen. The ends of the runs give the offsets, so no `Clock` is needed. A digest of the datagrams keeps altered copies visible. |
+| One range for each direction and tile, clipped to the host's own neighbouring segments | Not built. The digest of a clipped range cannot be compared, and a loss would send three tiles to the slow path. |
+| Ranges in the stored summary | Not built; see the earlier entry. Runs are computed on request, and not stored. |
+| Take an idle peer's agreement from the run lists of the earlier tile | Not built. A cold query would parse all neighbours of that tile. One pair is compared instead. |
+
+## What each change gives
+
+`BenchmarkReadTiles/encode` on one core, 40 hosts, seed 1, 6 s, on a shared machine; single runs, in ns a packet. 0770c182 took 1,001 to 1,090.
+
+| Step | ns | Batches a tile |
+|---|--:|--:|
+| Before | 1,781 | 6.9 |
+| Runs | 1,645 | 4.5 |
+| A cursor instead of a binary search for each anchor; no copy of the connections for runs; no clock of the adjacent tiles | 1,350 | 4.3 |
+| The clock of the compared tile instead of a separate estimate | 1,297 to 1,322 | 4.3 |
+
+## Wrong guesses
+
+- Runs alone were expected to remove the cost. But 0.5% tap loss leaves about 2.3 pairs a tile undecided, and those are the busy pairs.
+- Under skew the lists of runs doubled the round trips, until they were prefetched with the packets.
+
+Tuned on seeds 1 and 9701 of `signalling`.
