@@ -92,6 +92,10 @@ func TestBlocksFollowFromTheSendersSegments(t *testing.T) {
 			slices.Concat(stalled, []directedSegment{newAnswer(3000, 10, 0), newPayload(3001, 20)}),
 			[]wire.Block{newBlock(wire.Unacknowledged, 1000*millisecond, 3001*millisecond, 1050*millisecond, 3001*millisecond+1)},
 		},
+		"recovery after a partial acknowledgement": {
+			slices.Concat(stalled, []directedSegment{newAnswer(3000, 10, 0), newPayload(3001, 10), newAnswer(3200, 20, 0), newPayload(3200, 20)}),
+			[]wire.Block{newBlock(wire.Unacknowledged, 1000*millisecond, 3001*millisecond, 1050*millisecond, 3200*millisecond+1)},
+		},
 		"peer sends without progress": {
 			slices.Concat(stalled, exchanges, []directedSegment{newPayload(4000, 0), newAnswer(4001, 20, 0), newPayload(4002, 20)}),
 			[]wire.Block{newBlock(wire.Unacknowledged, 1000*millisecond, 4001*millisecond, 1050*millisecond, 4002*millisecond+1)},

@@ -55,14 +55,23 @@ type blockKey struct {
 	start int64
 }
 
-// AddEarlierTile adds the blocks of tile. An open one whose next packet would have preceded the tile last has ended.
-func (h *History) AddEarlierTile(blocks []wire.Block, tile, last timeline.Tile) {
+// Close ends block, which is open in tile, although a later tile with a packet of its connection has no version of it. Tiles read
+// a limited history, so they can disagree after the tap has missed packets.
+func Close(block *wire.Block, tile timeline.Tile) {
+	block.End, block.Queued.End = tile.Range().End, tile.Range().End
+}
+
+// AddEarlierTile adds the blocks of tile. An open one has ended if its next packet would have preceded the tile last, or if
+// hasLaterPacket holds for its flow.
+func (h *History) AddEarlierTile(blocks []wire.Block, tile, last timeline.Tile, hasLaterPacket func(wire.Flow) bool) {
 	for _, block := range slices.Backward(blocks) {
 		key := blockKey{block.Flow, block.Start}
 		if h.isListed[key] {
 			continue
 		}
-		if expiry := FindLastTile(&block, tile); block.IsOpen() && expiry < last {
+		if block.IsOpen() && hasLaterPacket(block.Flow) {
+			Close(&block, tile)
+		} else if expiry := FindLastTile(&block, tile); block.IsOpen() && expiry < last {
 			block.End, block.Queued.End, block.IsAborted = expiry.Range().End, expiry.Range().End, true
 		}
 		if h.isListed == nil {

@@ -155,7 +155,12 @@ func (t *tracker) addSent(segment *flow.Segment) {
 	if !t.hasAcknowledgedEnd {
 		t.acknowledgedEnd, t.hasAcknowledgedEnd = segment.Sequence, true
 	}
-	switch isNew := !t.hasSentEnd || flow.Subtract(segment.GetEnd(), t.sentEnd) > 0; {
+	isNew := !t.hasSentEnd || flow.Subtract(segment.GetEnd(), t.sentEnd) > 0
+	if block := t.findOpenBlock(); block != nil && block.Reason == wire.Unacknowledged && t.stallStart > block.Start && segment.Length > 0 &&
+		(isNew || segment.Time <= t.stallStart+maxKernelReaction) {
+		t.closeBlock(segment.Time, maxKernelReaction) // a partial acknowledgement has opened the congestion window
+	}
+	switch {
 	case isNew:
 		if !t.hasOutstandingBytes() {
 			t.stallStart = segment.Time
@@ -174,9 +179,6 @@ func (t *tracker) addSent(segment *flow.Segment) {
 }
 
 func (t *tracker) addNewPayload(sendTime int64) {
-	if block := t.findOpenBlock(); block != nil && block.Reason == wire.Unacknowledged && t.stallStart > block.Start {
-		t.closeBlock(sendTime, maxKernelReaction) // a partial acknowledgement has opened the congestion window
-	}
 	if sendTime > t.backlogDeadline && sendTime <= t.windowDeadline && t.findOpenBlock() == nil {
 		block := t.template
 		block.Reason, block.Start, block.End, block.Queued.Start = wire.CongestionWindow, sendTime, sendTime, t.emptyQueueTime

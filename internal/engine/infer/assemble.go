@@ -266,6 +266,8 @@ func (a *assembly) addPart(source *decisions, stored *storedRun, link *move) err
 			}
 			a.addTimeoutTiles(source.host, &member)
 			isWeighed = false
+		} else if member.reply != nil && member.reply.MayBeUndelivered() {
+			a.addTimeoutTiles(source.host, &member)
 		}
 		if member.reply != nil && !isWeighed && source.host.CanSendNear(member.reply) {
 			a.addTiles(member.reply.Time, member.reply.Time)
@@ -309,7 +311,7 @@ func (a *assembly) addTimeoutTiles(host *program.Host, call *move) {
 	if call.instruction == nil || call.instruction.Timeout == 0 {
 		return
 	}
-	if expiry := call.event.Time + call.instruction.Timeout.Nanoseconds(); call.reply == nil || call.reply.Time > expiry {
+	if expiry := call.event.Time + call.instruction.Timeout.Nanoseconds(); call.reply == nil || call.reply.Time > expiry || call.reply.MayBeUndelivered() {
 		a.addTiles(expiry, expiry+contestedMargin)
 		a.addLongWait(host, call.event, expiry)
 	}

@@ -31,7 +31,7 @@ type BlockLocator interface {
 }
 
 // unknownWriterScore is the log probability that no run of the problem has written a queued message whose writer no draft shows.
-const unknownWriterScore = -6 * logspace.Bit
+const unknownWriterScore = -12 * logspace.Bit
 
 // exemptQueuedMessages lets the messages of a backlog stay without a run, at no cost if a draft shows their writers.
 func (p *problem) exemptQueuedMessages() {

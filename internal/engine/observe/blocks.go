@@ -102,7 +102,7 @@ func (r *reader) readRecentBlocks(tile timeline.Tile) []wire.Block {
 		tile := last
 		for uncoveredCount := 0; tile >= last-maxBackoffTiles && uncoveredCount < maxUncoveredTiles; tile-- {
 			blocks, missing, isUncovered := r.readBlocks(tile)
-			history.AddEarlierTile(blocks, tile, last)
+			history.AddEarlierTile(blocks, tile, last, func(outbound wire.Flow) bool { return r.hasConnection(outbound, tile+1, last) })
 			r.missing = append(r.missing, selectUnreadable(missing)...)
 			uncoveredCount = (uncoveredCount + 1) * convertBool(isUncovered)
 		}
@@ -112,6 +112,14 @@ func (r *reader) readRecentBlocks(tile timeline.Tile) []wire.Block {
 		})
 		return new(blockList(listed))
 	})
+}
+
+// hasConnection reports whether a tile from first to last has a packet of the connection of the outbound flow. It records no absent coverage.
+func (r *reader) hasConnection(outbound wire.Flow, first, last timeline.Tile) bool {
+	recordedCount, scan := len(r.missing), connectionScan{reader: r, flow: outbound}
+	_, found := scan.findPreviousTile(first, last)
+	r.missing = r.missing[:recordedCount]
+	return found
 }
 
 // FinalBlock is the last version of a block, with the absent coverage on which it depends. It is immutable.
@@ -150,11 +158,14 @@ func (o *Observer) FindFinalBlock(store Store, host deployment.HostIndex, block 
 // followBlock follows block, which is the version of tile, through the later tiles.
 func (r *reader) followBlock(block wire.Block, tile timeline.Tile) *FinalBlock {
 	final := &FinalBlock{Block: block}
-	for last := blocked.FindLastTile(&block, tile); tile < last && r.err == nil; {
+	for latest, last := tile, blocked.FindLastTile(&block, tile); tile < last && r.err == nil; {
 		tile++
 		blocks, missing, isUncovered := r.readBlocks(tile)
 		if index := slices.IndexFunc(blocks, func(other wire.Block) bool { return other.IsVersionOf(&block) }); index >= 0 {
-			final.Block, last = blocks[index], blocked.FindLastTile(&blocks[index], tile)
+			final.Block, latest, last = blocks[index], tile, blocked.FindLastTile(&blocks[index], tile)
+		} else if final.IsOpen() && r.hasConnection(block.Flow, tile, tile) {
+			blocked.Close(&final.Block, latest)
+			break
 		} else if isUncovered && final.IsOpen() || hasUnreadable(missing) {
 			final.EndMissing = missing
 			break
