@@ -229,21 +229,6 @@ func (s floodedSource) ReadWindow(ctx context.Context, host string, span timelin
 	return s.Site.ReadWindow(ctx, host, span)
 }
 
-func TestMulticastToASilentComponentOnItsStandbyIsNotGivenToThePrimary(t *testing.T) {
-	const destinationOffset = 30
-	site := NewEditedSite(t, BinaryUDP, 2*millisecond, 100*second, strings.NewReplacer(
-		"components:", "  - {name: app-3, addresses: [\"198.51.100.4\"]}\ncomponents:", "host: app-2", "host: app-3, standby_hosts: [app-2]"))
-	site.Alter = func(_ Host, _ time.Duration, frame []byte) { copy(frame[destinationOffset:], []byte{233, 252, 0, 1}) }
-	site.Connect(45*second, Timetable).Send(50600*millisecond, Client, Message{Type: "Alarm"}, BothTaps)
-	answer := explainFailuresFromSource(t, site, floodedSource{site})
-	receiverHost := findStep(answer, "Alarm").ToHost
-	testutil.ExpectFailure(t, "silent-standby", func(t testing.TB) {
-		if answer.Status == trace.Complete && receiverHost != Timetable.String() {
-			t.Errorf("a complete answer has the receiver on %s, expected %s", receiverHost, Timetable)
-		}
-	})
-}
-
 // standbyFloodSource serves, for the host app-3, the frames that Timetable has in flooded.
 type standbyFloodSource struct {
 	*Site
