@@ -87,6 +87,13 @@ func (a *assembly) findLeafRun(event *wire.Event) (*Run, error) {
 		}
 	}
 	run := &Run{Steps: a.replayer.replayMoves(a.moves), Confidence: 1}
+	if last := run.Steps[len(run.Steps)-1].Event; last != trigger && isOverdueReply(handler, last) {
+		replies, err := a.solutions.ReadObservation(timeline.TileAt(last.Time), true)
+		if err != nil {
+			return nil, err
+		}
+		run.Steps[0].IsReceiverStalled = isLeafStalled(handler, last.Type, replies.Events)
+	}
 	if reply := &run.Steps[len(run.Steps)-1]; len(run.Steps) > 1 && reply.Failure {
 		reply.CauseConfidence = a.replayer.details[len(run.Steps)-1].probability
 		if handler.Mined && !a.moves[1].instruction.IsProfiled {

@@ -75,7 +75,7 @@ func TestOtherRequestsShowWhichHiddenComponentHasStalled(t *testing.T) {
 			h.events[h.addEvent(start+5200, healthyTypes[1], call).ID.Sequence].Outbound = true
 		}
 		for index, failure := range failures[20:80] {
-			if _, origin := h.findOrigin(t, failure); origin.Type != stalledType || !origin.TimedOut {
+			if _, origin := h.findOrigin(t, failure); origin.Type != stalledType || !origin.TimedOut || !origin.IsReceiverStalled {
 				t.Fatalf("with a stalled %s, request %d has the origin %+v", stalledClass, index, origin)
 			}
 		}

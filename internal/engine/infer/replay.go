@@ -97,6 +97,9 @@ func (r *replayer) replayCauses(moves []move) {
 	r.joins = r.joins[:0]
 	for index := range moves {
 		firstStep := len(r.steps)
+		if next := &moves[index]; index > 0 && next.program != nil && next.program.StallScore.IsPossible() {
+			r.steps[r.stack[next.depth]].IsReceiverStalled = true
+		}
 		switch next := &moves[index]; next.action {
 		case lattice.Start:
 			r.replayStart(next)

@@ -49,6 +49,8 @@ type Step struct {
 	TimedOut              bool    // a call whose caller stopped waiting
 	Aborted               bool    // a call that its callee refused, or ended without a reply
 	Recovered             bool    // a failed call, or its failure reply, whose retry succeeded
+	// IsReceiverStalled marks a message to a component of this host that many runs show to hang or to be slow at that time.
+	IsReceiverStalled bool
 	// IsUnsent marks a message to another host that was written to the flow of Block, and that no packet shows. It has no Event.
 	IsUnsent bool
 	// Block is the blocked interval that has queued the message, or that has kept a failed call from its callee. It may be nil.

@@ -4,9 +4,11 @@ import (
 	"slices"
 
 	"kilntrace/internal/engine/infer/assign"
+	"kilntrace/internal/engine/infer/delay"
 	"kilntrace/internal/engine/infer/lattice"
 	"kilntrace/internal/engine/infer/logspace"
 	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/wire"
 )
 
 // One run seldom shows which of its components has stalled, but all runs share that component. Some of the runs that the model does not
@@ -160,4 +162,22 @@ func (p *problem) probeStalls(suspects []int) (evidence []stallEvidence) {
 		}
 	}
 	return evidence
+}
+
+// isOverdueReply reports whether reply, which handler has sent, follows its call far later than usual.
+func isOverdueReply(handler *program.Program, reply *wire.Event) bool {
+	return reply.Call != nil && reply.MaxQueueDelay == 0 && handler.IsOverdue(delay.FromNanoseconds(reply.Time-reply.Call.Time))
+}
+
+// isLeafStalled is findStalls for a leaf handler, from its replies of replyType among events. It needs no solution.
+func isLeafStalled(handler *program.Program, replyType wire.TypeIndex, events []wire.Event) bool {
+	var stalledCount, totalCount float64
+	for index := range events {
+		if reply := &events[index]; reply.Outbound && reply.From == handler.Component && reply.Type == replyType {
+			if totalCount++; isOverdueReply(handler, reply) {
+				stalledCount++
+			}
+		}
+	}
+	return stalledCount >= minStallCount && stalledCount/(totalCount+1) >= minStallRate
 }

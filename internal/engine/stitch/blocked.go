@@ -38,7 +38,7 @@ func (t *tree) addNestedBlocks() {
 }
 
 // findNestedBlock follows the calls for which n has waited to the first blocked flow, or else to the last callee. It returns nil if that
-// is on the host of the callee of n.
+// is on the host of the callee of n, and not stalled.
 func (t *tree) findNestedBlock(n *node) *trace.Blocked {
 	deadline := t.findDeadline(n)
 	for call := n; ; {
@@ -46,13 +46,39 @@ func (t *tree) findNestedBlock(n *node) *trace.Blocked {
 			return blocked
 		}
 		nested := t.findAwaitedCall(call, deadline)
-		if nested == nil && call.to.host != n.to.host {
-			return t.formatUnresponsive(call)
-		} else if nested == nil {
+		if nested != nil {
+			call, deadline = nested, min(deadline, t.findDeadline(nested))
+		} else if stall := t.findStall(call, deadline); stall != nil {
+			return stall
+		} else if call.to.host != n.to.host {
+			return t.formatWait(call, trace.Unresponsive)
+		} else {
 			return nil
 		}
-		call, deadline = nested, min(deadline, t.findDeadline(nested))
 	}
+}
+
+// findStall returns the wait of call, or of a hidden call under it, whose receiver is stalled and took most of the time until deadline.
+// It names no component if several fit, and returns nil if none does.
+func (t *tree) findStall(call *node, deadline int64) (stall *trace.Blocked) {
+	if call.reply != nil {
+		deadline = min(deadline, call.reply.times.Send)
+	}
+	for _, n := range t.nodes {
+		if n.primary.Kind != wire.KindCall || n != call && !(n.isHidden() && n.isSentWithin(call)) {
+			continue
+		}
+		isStalled := n.getView().IsReceiverStalled || n.receiver != nil && n.receiver.IsReceiverStalled
+		isSlow := n.reply == nil || n.reply.times.Send-n.times.Send > (deadline-call.times.Send)/2
+		switch {
+		case !isStalled || !isSlow:
+		case stall == nil:
+			stall = t.formatWait(n, trace.Stalled)
+		case stall.Component != t.getComponentName(n.to):
+			stall.Component = ""
+		}
+	}
+	return stall
 }
 
 // findAwaitedCall returns the call to another host for which the callee of call has waited during most of the time until deadline, or nil.
@@ -96,10 +122,10 @@ func (t *tree) formatFlowBlock(n *node) *trace.Blocked {
 	return blocked
 }
 
-// formatUnresponsive returns the time for which call had no reply.
-func (t *tree) formatUnresponsive(call *node) *trace.Blocked {
+// formatWait returns the time for which call had no reply.
+func (t *tree) formatWait(call *node, reason string) *trace.Blocked {
 	blocked := &trace.Blocked{
-		Reason: trace.Unresponsive, Host: t.getHostName(call.to), Component: t.getComponentName(call.to), Start: trace.Time(call.times.Send),
+		Reason: reason, Host: t.getHostName(call.to), Component: t.getComponentName(call.to), Start: trace.Time(call.times.Send),
 	}
 	if call.reply != nil && call.reply.receiver != nil {
 		blocked.End = trace.Time(call.reply.times.Receive)

@@ -12,6 +12,8 @@ const (
 	Disconnected = "disconnected"
 	// Unresponsive: the callee of a nested call did not reply while the failed call waited for it.
 	Unresponsive = "unresponsive"
+	// Stalled: a component has delayed many requests far beyond its profile, this one from Start to End.
+	Stalled = "stalled"
 )
 
 // Blocked is an interval in which a resource made no progress for any request.
