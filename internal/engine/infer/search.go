@@ -88,10 +88,16 @@ func (p *problem) widenSearch() {
 	if p.repairDeviations() {
 		p.improveAssignment()
 	}
-	if !p.isDraft && p.rebuildWaitingRuns() {
+	if p.maySearchWaits() && p.rebuildWaitingRuns() {
 		p.improveAssignment()
 	}
 	p.eventRuns = p.eventRuns[:0]
+}
+
+// maySearchWaits reports whether what is still unexplained suggests a wait that the model lacks. After a search that was cut short, as in a
+// failure storm, it does so only beside a disturbance.
+func (p *problem) maySearchWaits() bool {
+	return !p.isDraft && (p.wideningWork < p.budget || !p.window.Host.Variant.Disturbance.IsZero())
 }
 
 func (p *problem) assignEvents() {

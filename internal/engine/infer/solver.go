@@ -113,7 +113,10 @@ func (p *problem) solveTile(host deployment.HostIndex, tile timeline.Tile, obser
 	if err != nil {
 		return nil, err
 	}
-	waiting, err := extent.addWaitingRuns(&p.window, unexplained)
+	var waiting []*wire.Event
+	if p.maySearchWaits() {
+		waiting, err = extent.addWaitingRuns(&p.window, unexplained)
+	}
 	if starts = append(starts, waiting...); len(extent.tiles) == tileCount {
 		p.addRuns(extent, starts)
 	} else if len(starts) > 0 {

@@ -141,10 +141,13 @@ func (w *waitSearch) canWaitUntil(event, reply *wire.Event, index int) bool {
 	case event.Time+minStall > message.Time || event.Origin == wire.Lost:
 		return false
 	case event.Outbound:
+		if reply != nil && reply.Time <= message.Time && message.Type != event.Type && !message.Failure && !w.hasRareKey[index] {
+			return false // only a retry waits for long after a failure
+		}
 		return event.Kind == wire.KindCall && w.host.MayHaveFailed(event, reply, message.Time) && mayShareRun(event, message)
 	}
 	handler := w.host.FindProgram(event.To, event.Type)
-	if handler == nil || event.Kind == wire.KindEvent && !message.Failure && !w.hasRareKey[index] {
+	if handler == nil || !message.Failure && !w.hasRareKey[index] {
 		return false
 	}
 	if reply != nil && reply.Failure && reply.Time-event.Time >= minStall && w.hasRareKey[index] { // a hidden callee outlasts its timeout

@@ -168,7 +168,7 @@ func (b *Builder) writeToRoute(at *sendInstruction, s state, route *blockedRoute
 		addVariant(route.end, program.Timeout, func(s *state) { b.assumeTimeoutOfWrite(s, instruction) })
 	default:
 		start, end := s.clock.estimateTime(), min(route.end, b.findWaitLimit(&s.registers))
-		if b.mayExpire(&s, instruction, end-start) {
+		if b.mayExpire(instruction, end-start) {
 			addVariant(route.end, program.Timeout, func(s *state) { b.expireWithin(s, instruction, &instruction.AssumedTimeouts[0], start, end) })
 			s.addScore(scoreNoTimeout(instruction, end-start))
 		}

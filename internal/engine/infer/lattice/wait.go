@@ -38,7 +38,7 @@ func (b *Builder) hasFailureReply() bool {
 // canAssumeTimeout reports whether a timeout that the model lacks can have ended call before the run's reply.
 func (b *Builder) canAssumeTimeout(instruction *program.Instruction, call *Event) bool {
 	// Too many runs can fail at once for each to get an exhaustive search.
-	isSearched := b.Beam.AssumesWaits || instruction.Timeout == 0 && (b.Beam.Exhaustive || b.hasFailureReply()) || instruction.IsMined && b.hasFailureReply()
+	isSearched := b.Beam.AssumesWaits || (instruction.IsMined || call.IsConnectionAttempt()) && (b.Beam.Exhaustive || b.hasFailureReply())
 	if call.Partner != assign.None && b.Window.Events[call.Partner].Origin == wire.Recovered && !b.hasFailureReply() {
 		return false // only an estimated time suggests it
 	}
@@ -77,15 +77,15 @@ func (b *Builder) expireWithin(s *state, call *program.Instruction, outcome *pro
 	s.hasAssumedTimeout, s.hasWaited = true, true
 }
 
-// mayExpire reports whether the search lets s stop waiting for a call of instruction within wait, although the run's reply does not show that.
-func (b *Builder) mayExpire(s *state, instruction *program.Instruction, wait delay.Ticks) bool {
-	return (b.Beam.AssumesWaits || b.showsFailure && (instruction.IsMined || !s.bounded)) && instruction.IsOverdue(wait)
+// mayExpire reports whether the search lets a thread stop waiting for a call of instruction within wait, although the run's reply does not show that.
+func (b *Builder) mayExpire(instruction *program.Instruction, wait delay.Ticks) bool {
+	return (b.Beam.AssumesWaits || b.showsFailure && instruction.IsMined) && instruction.IsOverdue(wait)
 }
 
 // mayHaveExpired is mayExpire for a call on the wire.
 func (b *Builder) mayHaveExpired(s *state, instruction *program.Instruction, call *Event) bool {
 	return (instruction.Timeout == 0 || call.IsConnectionAttempt()) && (call.Partner == assign.None || b.Window.Events[call.Partner].Origin == wire.Captured) &&
-		b.mayExpire(s, instruction, b.findLatestExpiry(s, call)-call.Time) && !b.isAwaitedByReply(call)
+		b.mayExpire(instruction, b.findLatestExpiry(s, call)-call.Time) && !b.isAwaitedByReply(call)
 }
 
 // isAwaitedByReply reports whether the run's reply directly follows that of call, which a timeout would leave to chance.
