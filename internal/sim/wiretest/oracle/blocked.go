@@ -39,7 +39,7 @@ func (r *Review) checkBlocked(blocked *trace.Blocked) {
 			hasFault = hasFault || isLost
 		}
 	}
-	if blocked.Reason == trace.Unresponsive {
+	if blocked.Reason == trace.Unresponsive || blocked.Reason == trace.Stalled {
 		hasFault = slices.ContainsFunc(r.truth.Calls, func(entry execution.Call) bool {
 			outer := r.truth.calls[execution.Exchange{Request: entry.Request}]
 			return r.truth.Plan.Hops[entry.Hop].Callee == host && entry.Result != execution.Sent && (entry.Result != execution.Answered || entry.End > outer.End)
