@@ -27,7 +27,7 @@ func TestOutagesOnKernelTCPNameTheBlockedCall(t *testing.T) {
 		why         string
 	}{
 		{"healthy", trace.Complete, 137, map[string]int{"observed Refused from locks": 7}, ""},
-		{"process-paused", trace.Complete, 136, map[string]int{"observed Refused from locks": 4, "observed CheckLock from gateway": 53},
+		{"process-paused", trace.Complete, 136, map[string]int{"observed Refused from locks": 4, "observed CheckLock from gateway, back stalled": 53},
 			"locks on back received CheckLock"},
 		{"host-dies", trace.Partial, 137, map[string]int{
 			"observed Refused from locks":                          1,

@@ -47,13 +47,9 @@ func TestEventAfterALongWaitJoinsNoFinishedRun(t *testing.T) {
 		}
 		return wrongCount
 	}
-	if wrongCount := countWrongRuns(1_000_000); wrongCount > 0 {
-		t.Errorf("with 1,000,000 values, %d of 50 runs lack their Gossip, expected 0", wrongCount)
-	}
-	wrongCount := countWrongRuns(3)
-	testutil.ExpectFailure(t, "distant-cause", func(t testing.TB) {
-		if wrongCount > 0 {
-			t.Errorf("with 3 values, %d of 50 runs lack their Gossip, expected 0", wrongCount)
+	for _, valueCount := range []uint64{1_000_000, 3} {
+		if wrongCount := countWrongRuns(valueCount); wrongCount > 0 {
+			t.Errorf("with %d values, %d of 50 runs lack their Gossip, expected 0", valueCount, wrongCount)
 		}
-	})
+	}
 }

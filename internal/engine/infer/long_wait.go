@@ -68,6 +68,11 @@ func (s *scope) findDistantCauses(event *wire.Event, cause program.Cause, near [
 			found = append(found, &events[index])
 		}
 	}
+	for _, cause := range found {
+		if err := s.readTilesSince(cause.Time, maxDistantTiles); err != nil {
+			return nil, err
+		}
+	}
 	return found, nil
 }
 

@@ -180,6 +180,17 @@ func (s *scope) readTileWithin(tile timeline.Tile, tileLimit int) ([]wire.Event,
 	return s.tiles[position].Events, nil
 }
 
+// readTilesSince adds the tiles from start to the visible range, within tileLimit. Without them, a run that has long continued would
+// look as if it still waited.
+func (s *scope) readTilesSince(start int64, tileLimit int) error {
+	for tile := timeline.TileAt(start); tile.Range().Start < s.visible.Start; tile++ {
+		if _, err := s.readTileWithin(tile, tileLimit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // getCoreEvents returns the events of the tile that is being solved.
 func (s *scope) getCoreEvents() []wire.Event {
 	return s.tiles[slices.IndexFunc(s.tiles, func(next tileEvents) bool { return next.tile.Range() == s.core })].Events

@@ -17,7 +17,7 @@ import (
 type waitSearch struct {
 	*scope
 	messages []*wire.Event
-	// hasRareKey holds, by message, the result of lattice.Window.HasRareKey.
+	// hasRareKey holds, by message, whether its key can identify its run.
 	hasRareKey []bool
 	// found holds, by message, the events of those runs.
 	found [][]*wire.Event
@@ -29,22 +29,22 @@ type waitSearch struct {
 func (s *scope) addWaitingRuns(window *lattice.Window, unexplained []*wire.Event) (starts []*wire.Event, err error) {
 	search := waitSearch{scope: s, messages: unexplained, found: make([][]*wire.Event, len(unexplained)), replies: map[wire.Ref]*wire.Event{}}
 	for _, message := range unexplained {
-		search.hasRareKey = append(search.hasRareKey, isSentRequest(message) && window.HasRareKey(window.FindEvent(message.Ref())))
+		// After a profiled wait, findDistantCauses has ranked the candidates by their keys and times.
+		isSearched := isSentRequest(message) && !slices.ContainsFunc(s.host.ListCauses(message), isLongWait)
+		search.hasRareKey = append(search.hasRareKey, isSearched && window.HasRareKey(window.FindEvent(message.Ref())))
 	}
 	if err := search.scanTiles(window); err != nil {
 		return nil, err
 	}
 	var waiting []*wire.Event
 	for _, event := range slices.Concat(search.found...) {
-		// Without the tiles in between, a run that has long continued would look as if it still waited.
-		for tile := timeline.TileAt(event.Time); tile.Range().Start < s.visible.Start; tile++ {
-			limit := maxTiles
-			if tile <= timeline.TileAt(event.Time)+1 {
-				limit = maxDistantTiles
-			}
-			if _, err := s.readTileWithin(tile, limit); err != nil {
+		for _, tile := range [...]timeline.Tile{timeline.TileAt(event.Time), timeline.TileAt(event.Time) + 1} {
+			if _, err := s.readTileWithin(tile, maxDistantTiles); err != nil {
 				return nil, err
 			}
+		}
+		if err := s.readTilesSince(event.Time, maxTiles); err != nil {
+			return nil, err
 		}
 		events, err := s.readTile(timeline.TileAt(event.Time))
 		if err != nil {
