@@ -1,6 +1,6 @@
 # After a profiled wait, an event joins a request that has already finished
 
-**Open** (`distant-cause`). **Found by** an independent tester (a model) of the fixes (`distant-cause-with-equal-value-splits-trace`).
+**Fixed**; the last section has the fix. **Found by** an independent tester (a model) of the fixes (`distant-cause-with-equal-value-splits-trace`).
 It is a regression of `7dcc1764`. That fix is kept because [the earlier bug](bug-long-wait-splits-trace.md) was worse: it split up to 553 of 553 traces.
 
 **How it showed.** The handler of the event `Start` calls twice, waits 0 to 5 s as profiled, and sends the event `Done` with a value copied from the last reply, one of 3.
@@ -23,3 +23,10 @@ Presumably an earlier request whose `Done` lies in an omitted tile looks unfinis
 Its cost is not measured, nor its effect on the cases of the earlier bug, whose longest waits exceed 96 tiles.
 
 **Test.** `TestEventAfterALongWaitJoinsNoFinishedRun`, an expected failure: 1 of 50 runs is wrong with 3 values. Its control with 1,000,000 values passes.
+
+## The fix
+
+The candidate above alone still left 1 of 50 wrong, since the search for waits that the model lacks had been added meanwhile. In a sparse window every value counts as a rare key,
+so that search added a request from 38 s before, without the tiles in between. It now leaves a message after a profiled wait to `findDistantCauses`, which reads those tiles. The test passes for 3 values.
+
+**Wrong guess.** That `findDistantCauses` itself added that request beyond its 96 tiles. Skipping such candidates changed nothing, and was removed. The tester's script with requests 3 s apart was not run again.

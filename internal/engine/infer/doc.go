@@ -15,12 +15,14 @@
 //     fault rates, key functions and service order, which rescore the lattices.
 //  4. Assignment (search.go, package assign). Prices on events couple the lattices. Each takes its best path, and
 //     exchanges between runs improve the result.
-//  5. Widening (widen.go). Runs without a plausible path, and runs near an unexplained message, are searched again.
-//     What is left is unmodeled.
-//  6. Confidence (confidence.go, origins.go, followers.go, omissions.go, truncation.go). The other paths of a run and
+//  5. Outages (outage.go). If the assignment shows a blocked flow (blocked.go), a stalled component (stalls.go) or a timeout
+//     that the model lacks (timeouts.go), the tile is solved again with that.
+//  6. Widening (widen.go, waiting.go). Runs without a plausible path, and runs near an unexplained message, are searched again,
+//     and last with waits of any length. What is left is unmodeled.
+//  7. Confidence (confidence.go, origins.go, followers.go, omissions.go, truncation.go). The other paths of a run and
 //     the rejected exchanges give each step's probability. It is capped where alternatives may exist that nothing
 //     weighed.
-//  7. Decisions (extract.go, column.go). The chosen paths are encoded against the tile's events.
+//  8. Decisions (extract.go, column.go). The chosen paths are encoded against the tile's events.
 //
 // Leaf runs (leaf.go) and quiet runs (quiet.go) compete for no event, so the tile skips them and FindRun solves them alone.
 //

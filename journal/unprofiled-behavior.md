@@ -1,0 +1,77 @@
+# Timeouts, retries and stalls that no profile shows
+
+**Problem.** A profile of a healthy test run has no timeout, retry or hang. In an outage the solver therefore split runs, or blamed the component that reported the failure.
+With a model from spans alone, `stated-cause` was 2 to 39% in the outage scenarios, and with the structure 62% for a hidden hang in random applications.
+
+All figures are percentages of about 100 failures from single runs of `kilnsim simulate --hosts 12 --host-rate 1000 --queries 100`; storms and stale models have 80 queries at the
+default rate. `s` is the signalling and `r` a random application. CPU times come from a loaded machine, and vary by about 30%.
+**Tuning seeds:** 101 and 102 of both applications, and 103 for `storm` and `stale-model`.
+
+## First design: each run guesses alone
+
+Commit `79ef4b84` let any call expire at a uniform time, be repeated, or wait in a queue, in every exhaustive search. It lifted the spans-only hangs, but each run paid for the guess.
+
+| workload | before it | with it |
+|---|--:|--:|
+| `storm` s 101: confident causes, CPU | 70, 8.8 s | 55, 17.7 s |
+| `storm` r 103: `stated-cause`, CPU | 74, 18.6 s | 71, 39.0 s |
+| `no-structure` s 101: confident causes | 90 | 76 |
+
+Switching off one part at a time showed that the abandoned hidden call alone cost the 14 points of `no-structure`, and the retries 13 of the 15 points of the storm. No single part explained the CPU time:
+they share one budget, which any of them used up.
+
+## Choice: find it once for the host
+
+A tile is assigned first under the model. If that shows a symptom, the tile derives a `program.Disturbance` and is solved again with it. The disturbance is part of the host's variant, so it is stored
+with the decisions, and the bounds on a run's activity, the search for earlier runs and the second parse at assembly all use a revealed timeout like a stated one.
+
+- **Stalls.** Up to 24 implausible runs are searched with a stall at each component. EM fits one rate a component to their likelihoods and to its timely activations.
+- **Timeouts.** The shortest wait from an overdue call to a failure or a repetition that a third of the calls share. This needs no solved run.
+- **Single waits** are searched last, with a quarter of a budget, and only for what is still unexplained.
+
+| option | result |
+|---|---|
+| A stall in the narrow search of every overdue run | `slow-dependency` r 101 rose from 53 to 89, but `storm` s 101 fell to 15 confident at 34.7 s. Replaced by the probes. |
+| A sharper clock in the lattice instead of a variant | Not built. The search for earlier runs and the order of failures would not know the timeout. |
+| Reveal timeouts from solved paths | Not built. A run that lies a timeout before the window is not in the first solution. |
+| Bound timeouts from below by solved successful runs | `field-links` s: 22 and 28, since such runs outlast the window. Counting answered calls against failures gives 59 and 71, together with the guessed order of timeouts. |
+| No diagnosis in the drafts of a backlog | Slower, 64 s against 36 s in `link-interruption` s 102: unknown timeouts leave wide clocks. Reverted. |
+
+## Each change
+
+Changes that share a row were measured together.
+
+| change | workload | before | after |
+|---|---|--:|--:|
+| Stalls and timeouts of sent calls, found once | `slow-dependency` spans: s 102, r 102; `hidden-hang` r 102 spans | 74, 50, 34 | 99, 93, 84 |
+| The same | `slow-dependency` r 101, with the structure | 53 | 95 |
+| A mined decision after a timeout is mixed with its prior; a waiting thread may stall again | `slow-dependency` r 101 spans | 27 | 64 |
+| Messages that leave together are one reaction; an overdue call that did not expire pays for that | `slow-dependency` s 101 spans | 82 | 95 |
+| At most 0.8 for an unknown timeout inside a hidden call | `hidden-hang` r 101 spans, wrong confident causes | 6 | 0 |
+| A failure that follows a received one, or a slower call, reveals no timeout | `visible-hang` s 101 spans | 87 | 96 |
+| An unsent call may expire; unseen calls reveal timeouts | `host-death` spans: s 101, s 102, r 101, r 102 | 65, 74, 38, 67 | 72, 95, 52, 52 |
+| Correct for the number of waits tried; a guessed fault does not raise its own rate | `host-death` s 101 spans | 72 | 84 |
+| A structure without a timeout gets one only in the last search | `storm` r 103 | 72 | 78 |
+| A rare key joins a message of a hidden backlog | `hidden-hang` r 101 spans, `request-link` | 91.9 | 92.2 |
+
+The last gains almost nothing in the stand-in, whose backlogs delay every step again and mostly lack rare keys. It is kept for plain hangs (`TestMessageOfAHiddenBacklogStaysInItsFailedRequest`).
+The loss in `host-death` r 102 is not explained.
+
+## Wrong guesses
+
+- That the waits before a candidate show its chance. At the lower edge of a wide distribution they do not, and 20.9 ms became a timeout. Both sides count now.
+- That a failure at a constant time after an open call is its timeout. It was that of a concurrent call, or of another host.
+- That a missing message shows a stall. A stale model has those too, so a run counts only if it is overdue or has a timeout.
+
+## What remains
+
+Without any known timeout, these give the same captures as their alternative, and are the largest classes of wrong causes. All have a confidence below 0.99.
+
+| class | share of the failures |
+|---|---|
+| An outer hidden call expires while an inner one has no timeout | up to 29 in `host-death` r 101, 15 in `hidden-hang` |
+| Two attempts of 400 ms against one concurrent call of 500 ms | 14 in `host-death` s 101 |
+| Which of two dead peers an unsent call went to | 7 in `host-death` r 101 |
+| A failure event that the profile never had, so no rule sends it | 18 in `host-death` r 102; the solver could attach it |
+
+The spread of the wait from each nested call could tell the first class apart, given some tens of samples. That was not built.
