@@ -68,7 +68,7 @@ func (l *Limits) getDeadline(call *wire.Event) int64 {
 	case timeout > 0:
 		return call.Time + timeout - timeout/EarlyTimerDivisor
 	}
-	return call.GetLatestReadTime() + l.getDuration(call)
+	return call.GetLatestReadTime() + max(l.getDuration(call), PromptDelay)
 }
 
 // durationMeter adds up the longest profiled delays on the longest path through each rule.

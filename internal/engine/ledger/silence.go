@@ -1,6 +1,9 @@
 package ledger
 
 import (
+	"math"
+	"slices"
+
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/model/wire"
 )
@@ -9,9 +12,10 @@ import (
 
 // LastTimes holds the times of the last packets of one connection in one tile, or 0.
 type LastTimes struct {
-	Packet   int64 // of either side
-	Sequence int64 // that shows how much the callee has sent
-	Payload  int64 // of the callee
+	Packet        int64 // of either side
+	Sequence      int64 // that shows how much the callee has sent
+	Payload       int64 // of the callee
+	FirstSequence int64 // as Sequence, but of the first such packet
 }
 
 // maxIgnoredTileCount is the most tiles whose calls can all have had replies that every tap missed.
@@ -24,7 +28,9 @@ func (s *replySearch) isUnproved() bool {
 		return false
 	}
 	span := timeline.Range{Start: s.getDeadline(call), End: s.searched.End}
-	if s.isOrdered() && s.hasStartedReply(span.Start) || !s.isSilent(span) {
+	if call.ID.Flow.Transport == wire.UDP && !s.isSilent(timeline.Range{Start: call.Time, End: span.End}, math.MaxInt) && s.precedesFirstDatagram() {
+		return true
+	} else if s.isOrdered() && s.hasStartedReply(span.Start) || !s.isSilent(span, maxIgnoredTileCount) {
 		return false
 	} else if s.Witness == nil || call.IsConnectionAttempt() {
 		return true
@@ -43,18 +49,34 @@ func (l *Ledger) IsSilent(call *wire.Event) (isSilent bool, missing []timeline.M
 	for tile := timeline.TileAt(span.Start); tile.Range().Start < span.End; tile++ {
 		missing = append(missing, search.readPage(tile).Missing...)
 	}
-	isSilent = search.isSilent(span)
+	isSilent = search.isSilent(span, maxIgnoredTileCount)
 	return isSilent, missing, search.err
 }
 
-func (s *replySearch) isSilent(span timeline.Range) bool {
+// precedesFirstDatagram reports whether the callee has sent nothing on the flow within the longest activation before the call. Its first
+// sequence number is arbitrary, so later ones show no loss before it.
+func (s *replySearch) precedesFirstDatagram() bool {
+	last := timeline.TileAt(s.call.Time)
+	for tile := last; tile >= timeline.TileAt(s.call.Time-s.model.Parameters.MaxActivation); tile-- {
+		if first := s.readLastTimes(tile).FirstSequence; first != 0 && first <= s.call.Time {
+			return false
+		} else if page := s.readPage(tile); page.IsUncovered {
+			s.witnessMissing = append(s.witnessMissing, slices.DeleteFunc(slices.Clone(page.Missing), func(absent timeline.Missing) bool { return !absent.IsUnreadable() })...)
+			break
+		}
+	}
+	return true
+}
+
+// isSilent reports whether no packet in span shows how much the callee has sent, and at most maxTileCount tiles have any packet.
+func (s *replySearch) isSilent(span timeline.Range, maxTileCount int) bool {
 	ignoredTileCount := 0
 	for tile := timeline.TileAt(span.Start); tile.Range().Start < span.End; tile++ {
 		last := s.readLastTimes(tile)
 		if last.Packet > span.Start {
 			ignoredTileCount++
 		}
-		if last.Sequence > span.Start || ignoredTileCount > maxIgnoredTileCount {
+		if last.Sequence > span.Start || ignoredTileCount > maxTileCount {
 			return false
 		}
 	}

@@ -16,7 +16,8 @@ func (s *ledgerSource) ReadLastTimes(call *wire.Event, tile timeline.Tile) (last
 	}
 	packets := r.readPackets(tile)
 	connection := packets.FindConnection(scan.flow)
-	last.Packet, last.Sequence = measureConnection(connection).End, scan.measureActivity(packets).End
+	activity := scan.measureActivity(packets)
+	last.Packet, last.FirstSequence, last.Sequence = measureConnection(connection).End, activity.Start, activity.End
 	for _, segment := range connection.Segments[scan.direction] {
 		if segment.Length > 0 {
 			last.Payload = segment.Time

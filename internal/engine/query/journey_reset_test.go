@@ -48,9 +48,8 @@ func TestMissedExchangeBeforeAResetIsASuccess(t *testing.T) {
 func TestMissedReplyAndResetWithoutAnotherMissIsASuccess(t *testing.T) {
 	site := newJourneyWithReset(t, HTTP, 52040*millisecond, 5*millisecond, [3]Taps{BothTaps, SenderTap, SenderTap})
 	answer := site.Explain(51*second, 53*second, selectTrain(999))
-	testutil.ExpectFailure(t, "missed-reset", func(t testing.TB) {
-		checkAnswer(t, answer, "complete; PlanJourney 999 (GetTrain 999 (Ok capture_loss@app-1), Ok)")
-	})
+	checkAnswer(t, answer, "complete; PlanJourney 999 (GetTrain 999 (Ok unknown capture_loss@app-1), Ok)")
+	checkCandidates(t, answer, "GetTrain", trace.Answered, trace.Unanswered) // the network can have lost both
 }
 
 // The caller answers the RST with an acknowledgement that excludes the reply.

@@ -33,3 +33,12 @@ func TestCallWithoutALaterPacketMayBeAnswered(t *testing.T) {
 		checkMayBeAnswered(t, explainLastCall(t, codec, [4]Taps{2: NoTap, 3: NoTap}))
 	})
 }
+
+func TestCallBeforeTheFirstDatagramOfItsCalleeMayBeAnswered(t *testing.T) {
+	t.Parallel()
+	site, outer, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
+	journeys := listJourneys(30, 50*millisecond, 2*millisecond)
+	journeys[0].Taps[2] = NoTap
+	AddJourneys(outer, inner, journeys...)
+	checkMayBeAnswered(t, findStep(site.Explain(50*second, 52*second, selectTrain(0)), "GetTrain"))
+}

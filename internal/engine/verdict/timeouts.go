@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer"
 	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/model"
@@ -90,15 +91,20 @@ func (t *Timeouts) getTimeoutFacts(call *Call) (known facts) {
 	if caller.Reply == nil && (sent.ID.Flow.Transport != wire.TCP || caller.IsUnproved) { // no packet shows whether it arrived
 		view = &call.Callee
 	}
+	// A caller that has taken the reply sends its next message at a delay in expected.
+	expected := timeline.Range{End: math.MaxInt64}
+	if limit.usual != 0 && limit.shortest != noTimeout {
+		expected.End = limit.shortest - limit.shortest/ledger.EarlyTimerDivisor
+	}
 	if reply := view.Reply; reply != nil && !view.hasAbort() {
-		delay := reply.GetLatestReadTime() + reply.BodyDelay - reply.Uncertainty - view.getStartTime()
-		known |= selectFact(replyTimely, limit.usual == 0 || delay < limit.usual)
+		delay := reply.GetLatestReadTime() + reply.BodyDelay - view.getStartTime()
+		known |= selectFact(replyTimely, limit.usual == 0 || delay-reply.Uncertainty < limit.usual)
+		expected.Start = reply.Time - reply.Uncertainty - view.getStartTime()
+		expected.End = min(expected.End, delay+reply.Uncertainty+MaxAbortRelayDelay)
 	}
 	showsTimeout := func(step infer.Step) bool {
-		next := step.Event
-		return next != nil && next.Outbound && next.Origin != wire.Lost && next.Time > caller.getStartTime() &&
-			(limit.shortest == noTimeout || next.Time-caller.getStartTime() >= limit.shortest-limit.shortest/ledger.EarlyTimerDivisor ||
-				caller.Reply != nil && next.Time < caller.Reply.Time-caller.Reply.Uncertainty)
+		next, start := step.Event, caller.getStartTime()
+		return next != nil && next.Outbound && next.Origin != wire.Lost && next != sent && next.Time > start && !expected.Contains(next.Time-start)
 	}
 	return known | selectFact(runGaveUp, caller.Step.TimedOut && caller.Run != nil && slices.ContainsFunc(caller.Run.Steps, showsTimeout))
 }

@@ -165,8 +165,6 @@ export class References {
         ];
       case "queued_behind":
         return [`${target.to} was still handling `, message, ` since ${since} for `, other];
-      case "replies_to":
-        return ["It answers ", message, `, sent at ${since}`];
       case "shared_call":
         return ["This request waited for a call of ", other];
       case "waiting_for":
