@@ -63,7 +63,7 @@ func (r *Review) CheckExcerpt(answer *trace.Answer) {
 func (r *Review) CheckMonotonicity(lossless *Review) {
 	for _, step := range r.steps {
 		other := lossless.findStep(step.message)
-		if other == nil || !r.isComplete() {
+		if other == nil || !r.isComplete() || mayBeDelivered(step.Step) {
 			continue
 		}
 		if stated, possible := listStatedOutcomes(step.Step), listStatedOutcomes(other.Step); len(stated) == 1 && len(possible) > 1 && slices.Contains(possible, stated[0]) {

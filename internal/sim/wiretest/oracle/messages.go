@@ -124,7 +124,7 @@ func (r *Review) checkPresence() {
 }
 
 func (r *Review) checkDelivery(step *matchedStep) {
-	isUncertain := step.Step.DeliveryConfidence != 0 && step.Step.DeliveryConfidence < trace.Confident
+	isUncertain := mayBeDelivered(step.Step)
 	switch m := step.message; {
 	case isUncertain && m.hasCarrier(func(packet int) bool { return len(r.captures.Held[packet][variant.AtReceiver].Times) > 0 }) && r.isComplete():
 		r.AddViolation("delivery: "+string(m.Kind)+" that its receiver's tap holds is not_delivered", "%v", m)

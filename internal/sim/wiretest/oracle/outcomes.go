@@ -24,6 +24,11 @@ func listStatedOutcomes(step *trace.Step) []string {
 	return slices.Compact(outcomes)
 }
 
+// mayBeDelivered reports whether step is trace.NotDelivered only at a confidence that states the opposite too.
+func mayBeDelivered(step *trace.Step) bool {
+	return step.DeliveryConfidence != 0 && step.DeliveryConfidence < trace.Confident
+}
+
 // raceTolerance is the distance from a deadline within which the programs' timers decide a result.
 const raceTolerance = 3 * time.Millisecond
 
@@ -112,7 +117,7 @@ func (t *Truth) racesWithDisconnection(m *message) bool {
 }
 
 // isEndUnproved reports whether the lossless captures of c, which timed out, equal those of an answered call with tap loss:
-// the network lost its datagram reply, or no packet after its end shows how much the callee had sent.
+// the network lost its datagram reply, or the sequence numbers of the callee are not known both before and after it.
 func (t *Truth) isEndUnproved(c *call) bool {
 	if c.Result != execution.TimedOut || c.request == nil || !c.request.isCoveredBy(t.isDelivered) {
 		return false
@@ -120,14 +125,14 @@ func (t *Truth) isEndUnproved(c *call) bool {
 	if c.reply != nil && len(c.reply.carriers) > 0 {
 		return !t.Plan.Codec.IsStream() && !c.reply.hasCarrier(t.isDelivered)
 	}
+	var isPreceded, isFollowed bool
 	for index, packet := range t.Packets {
 		h := t.headers[index]
-		isFromCaller := h.flow == flow{c.request.Source, c.request.Destination}
-		if packet.SendTime >= c.End-raceTolerance && (h.flow == flow{c.request.Destination, c.request.Source} || isFromCaller && h.tcp != nil) {
-			return false
+		if h.flow == (flow{c.request.Destination, c.request.Source}) || h.flow == (flow{c.request.Source, c.request.Destination}) && h.tcp != nil {
+			isPreceded, isFollowed = isPreceded || h.tcp != nil || packet.SendTime < c.Start, isFollowed || packet.SendTime >= c.End-raceTolerance
 		}
 	}
-	return true
+	return !isPreceded || !isFollowed
 }
 
 // listTrueOutcomes returns the outcomes that describe what the caller of c logged.
@@ -173,6 +178,9 @@ func (r *Review) checkOutcome(step *matchedStep) {
 	}
 	if !r.isComplete() && step.Step.Outcome == "" && len(stated) == 1 || r.namesMissingRange(step.call) {
 		return // a partial answer may leave the outcome open
+	}
+	if mayBeDelivered(step.Step) && step.call.reply != nil && !step.call.reply.hasCarrier(r.isCaptured) {
+		return // the outcome rests on the delivery, which is stated as uncertain
 	}
 	if !slices.ContainsFunc(r.listTrueOutcomes(step.call), func(outcome string) bool { return slices.Contains(stated, outcome) }) {
 		r.AddViolation(fmt.Sprintf("outcome: %s call is stated as %s (%s)", step.call.Result, strings.Join(stated, " or "), r.describeReply(step.call)), "%v", step)
