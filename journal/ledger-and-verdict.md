@@ -24,3 +24,60 @@ The target of 1% is missed.
 **Price.** A stalled call beside the lost reply to an older one has both outcomes, and its late reply is a trace of its own. Before, it waited and was right.
 
 Tuned on `full` 101 and 102, `storm` 7 and `long-activations` 9.
+
+## The caller's run as a witness
+
+**Problem.** The price above was a wrong gap for a captured reply, and the target was still missed. A connection alone cannot tell "A was lost and B stalls" from the reverse.
+
+| Option | Result |
+|---|---|
+| Let a complete answer change when the late reply arrives | Rejected unbuilt: holds, bundles and the fault checks rely on final answers. |
+| Wait whenever the holes lack room for all open calls | Kept only for callers without a run. Alone it awaits the lost reply beside a stall, as the release did. |
+| Drop the dependency in the stitcher once the caller has resumed | Rejected unbuilt: the callee's view could still change. |
+| End every timed-out call at its timeout | Rejected unbuilt: the late work of a hung callee would leave its trace, and no tap loss causes that wait. |
+| Both ledgers ask the caller's run (`ledger.Witness`) | Chosen. The run is assembled as if the first loss held the reply, and its next message bounds the search. |
+
+| Partial answers, on the simulator with Linux-like TCP | `full`, 60 hosts, seed 102 | `storm` (2.1% loss), 12 hosts, seed 7 |
+|---|--:|--:|
+| Before | 8 of 51 | 25 of 105 |
+| With the witness | 8 of 51 | 19 of 105 |
+| With lost messages of the run as evidence, and the decoder's holes across idle UDP tiles | 0 of 51 | 12 of 105 |
+
+The two last changes were not measured apart. In `storm`, two calls of a client without a tap remain: a lost message of unknown kind is their rival for a hole. Letting them take it
+would cut each stalled request beside such a burst, so they wait.
+
+**Wrong guesses.**
+
+- The unanswered probes of `full` were taken for network losses. Their replies lay in a hole across one idle tile, which nothing reported.
+- A prompt hole with room for every open call was taken as proof (`Missed`). In `long-activations` it once held the reply to a call of 28 s before. It now gives both outcomes unless the run resumes.
+- The witness deadlocked with the cached match of a backlog, which assembles runs itself. Such a computation now has no witness.
+- A link `replies_to` named the call of a late reply. The alternative that `query.nameCall` adds also works beyond the longest activation, and replaced it (6723b66e has the link).
+
+## Silence is no proof
+
+Of 2,000 generated variants (seeds from 0, fresh programs), most failures were answered calls stated as `unanswered` or `timeout`, since no later packet showed the loss.
+
+| Change | Failing variants |
+|---|--:|
+| With a timely reply that the run only assumes to be late stated both ways | 152 |
+| `IsUnproved`: no packet after the deadline shows how much the callee has sent; and a lone SYN that the callee's tap holds | 74 |
+| Silence at both taps; one rule for an unconfirmed reply, whatever the solver chose | 53 |
+| No hole can precede a callee's first datagram; a timeout that the model lacks is no evidence | 51 |
+
+Other changes of the engine landed between these runs. Ambiguous verdicts at 0.5% loss rose from 0.4% to 0.8% of these short executions, and are 0.05% in `full`.
+
+## Dependencies on absent time
+
+Three tests had been marked as effects of late retransmissions.
+
+- `TestCompleteSearchDoesNotDependOnAbsentTime`: one profiled outlier of 0.5 s made the search for a distant cause read the extrapolated 10 s of its delay, and any retransmission made
+  a tile depend on all unreadable time of two minutes. With only the first fixed, still 0 of 80 searches were complete.
+- `TestBackfillReadsEachTileOnce...`: every repeated read lay around the boundary of two blocks, each of which needs those tiles. The product was right.
+- `TestReconnectingAgentsCostNoRecordTwice`: the extra write did not recur in 48 runs, so its cause is unknown.
+
+## Cost on files
+
+Solving is 23% of the processor time of a first search of 60 hosts, and the release solves the tiles with failures too. Skipping tiles by a prediction of the solver's verdict was
+therefore not restored.
+
+Tuned on `full` 102, 104 and 105, `random` 103 and 106, `storm` 7, `long-activations` 9, and generated variants 0 to 1999.
