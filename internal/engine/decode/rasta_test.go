@@ -288,3 +288,18 @@ func TestAcceptedRetransmissionThatTheTapMissedIsAHole(t *testing.T) {
 		t.Errorf("the events are %+v and the holes %+v, expected a delivered command and a hole", result.Events, result.Holes)
 	}
 }
+
+func TestOnlyAnIdentifierPairsAStatusWithACommandOfAnEarlierConnection(t *testing.T) {
+	t.Parallel()
+	const positionCommand, positionStatus, routeCommand, routeStatus = 1, 3, 5, 6
+	for types, expected := range map[[2]byte]string{{positionCommand, positionStatus}: "90001:none", {routeCommand, routeStatus}: "90001:10"} {
+		tap := newServerTap(t, rastaPort)
+		tap.addPacket(0, flow.Outbound, 0, 0, encodePDU(flow.Outbound, dataPDU, 10, 49, types[0]))
+		tap.addPacket(3*time.Second, flow.Outbound, 0, 0, encodePDU(flow.Outbound, connectionRequestPDU, 1<<30, 0))
+		tap.addPacket(3001*millisecond, flow.Inbound, 0, 0, encodePDU(flow.Inbound, connectionResponsePDU, 90000, 1<<30))
+		tap.addPacket(4*time.Second, flow.Inbound, 0, 0, encodePDU(flow.Inbound, dataPDU, 90001, 1<<30, types[1]))
+		if actual := describeStatuses(tap.decodeAll()); actual != expected {
+			t.Errorf("types %v: the statuses are %q, expected %q", types, actual, expected)
+		}
+	}
+}

@@ -112,11 +112,19 @@ func newFixedField(field *protocol.Field, isLittleEndian bool) fixedField {
 	return compiled
 }
 
+// isWide reports whether f has more than 256 values.
+func (f fixedField) isWide() bool {
+	return f.end-f.start > 1 && (f.isText || f.integer.mask > math.MaxUint8)
+}
+
 // IsWideField reports whether the field at index of the type has more than 256 values.
 func (layout *Layout) IsWideField(index int) bool {
-	return slices.ContainsFunc(layout.fields, func(field fixedField) bool {
-		return field.index == index && field.end-field.start > 1 && (field.isText || field.integer.mask > math.MaxUint8)
-	})
+	return slices.ContainsFunc(layout.fields, func(field fixedField) bool { return field.index == index && field.isWide() })
+}
+
+// HasWideField reports whether IsWideField holds for any field.
+func (layout *Layout) HasWideField() bool {
+	return slices.ContainsFunc(layout.fields, fixedField.isWide)
 }
 
 // ReadMessage gives event the type of layout, and the values of the fields that lie within data.

@@ -57,7 +57,7 @@ func (s *ledgerSource) ReadPage(tile timeline.Tile) (*ledger.Page, error) {
 // that only its receiver's tap lacks.
 func (s *ledgerSource) canShowHoles(call *wire.Event) bool {
 	transport := call.ID.Flow.Transport
-	return transport == wire.TCP || transport == wire.UDP && !call.DeliveryUnknown && (!call.Outbound || s.isCaptured(call.Peer))
+	return transport == wire.TCP || !call.DeliveryUnknown && (!call.Outbound || s.isCaptured(call.Peer))
 }
 
 // FindUnprovedLoss implements ledger.Source.
@@ -78,6 +78,8 @@ func (s *ledgerSource) FindUnprovedLoss(call *wire.Event, searched timeline.Rang
 			}
 			near = near.Intersect(signless)
 		}
+	} else if s.canShowHoles(call) && r.isGaplessUntil(call, activity.lastTime, losses.Holes) {
+		near.Start = max(near.Start, activity.lastTime)
 	}
 	masks := r.selectMaskingBursts(call, clipRanges(losses.Bursts, near), losses.Holes)
 	masks = append(masks, r.selectMaskingDrops(call, losses.Drops, signless)...)
@@ -88,6 +90,24 @@ func (s *ledgerSource) FindUnprovedLoss(call *wire.Event, searched timeline.Rang
 		span = r.findBurstOfNestedReply(call, clipRanges(losses.Bursts, timeline.Range{Start: max(near.End, call.Time, activity.lastTime), End: searched.End}))
 	}
 	return span, omitUndecided(selectUnreadable(r.missing)), r.err
+}
+
+// isGaplessUntil reports whether the datagrams on the flow of the reply to call have consecutive numbers from before call until end.
+// holes are those of the tiles in between.
+func (r *reader) isGaplessUntil(call *wire.Event, end int64, holes []ledger.Hole) bool {
+	scan, first := r.newConnectionScan(call), timeline.TileAt(call.Time)
+	replyFlow := ledger.HashFlow(call.ID.Flow.Reverse())
+	if end <= call.Time || slices.ContainsFunc(holes, func(hole ledger.Hole) bool { return hole.Flow == replyFlow }) {
+		return false
+	}
+	for tile := first; tile <= timeline.TileAt(end); tile++ {
+		if scan.mayHoldConnection(tile) && (len(r.readPackets(tile).Missing) > 0 || len(scan.listIdleSpans(tile, timeline.Range{Start: call.Time, End: end})) > 0) {
+			return false
+		}
+	}
+	_, found := scan.findPreviousTile(timeline.TileAt(end-r.model.Parameters.MaxActivation)+1, first-1)
+	own := scan.measureActivity(r.readPackets(first))
+	return found || !own.IsEmpty() && own.Start <= call.Time
 }
 
 // connectionActivity is what the host's tap shows of the connection of a call, after that call.

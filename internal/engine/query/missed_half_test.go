@@ -2,6 +2,7 @@ package query_test
 
 import (
 	"testing"
+	"time"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
@@ -31,6 +32,23 @@ func TestICMPErrorThatQuotesAMissedCallEndsNoOther(t *testing.T) {
 	inner.Send(50*second, Client, Message{Type: "GetTrain", CallID: 1, Train: 1}, BothTaps)
 	inner.RejectNext(50002*millisecond, missed)
 	inner.Send(50001*millisecond, Client, missed, NoTap)
+	checkAnswer(t, explainWithDeltas(t, site, 50*second, 51*second, selectTrain(1)), "complete; GetTrain 1 unanswered")
+}
+
+// Both taps of the hung call lose packets of other flows right after it, but the numbers of the replies continue.
+func TestBurstThatLeavesNoHoleAmongTheRepliesHoldsNone(t *testing.T) {
+	t.Parallel()
+	site, _, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
+	for index, at := range []time.Duration{49 * second, 50 * second, 51 * second} {
+		inner.Send(at, Client, Message{Type: "GetTrain", CallID: index, Train: index}, BothTaps)
+		if index != 1 {
+			inner.Send(at+2*millisecond, Server, Message{Type: "Ok", CallID: index}, BothTaps)
+		}
+	}
+	other := site.Connect(45*second, Timetable)
+	for index, taps := range []Taps{BothTaps, NoTap, BothTaps} {
+		other.Send(50*second+time.Duration(index+1)*millisecond, Server, Message{Type: "Alarm", Train: 10 + index}, taps)
+	}
 	checkAnswer(t, explainWithDeltas(t, site, 50*second, 51*second, selectTrain(1)), "complete; GetTrain 1 unanswered")
 }
 

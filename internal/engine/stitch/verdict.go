@@ -66,7 +66,7 @@ func (t *tree) decideDelivery(n *node) verdict.Delivery {
 	// A loss burst of the tap makes the arrival of a datagram probable, unless that is a call which then failed.
 	mayBeLost := call == n && n.verdict.Outcome != "" && n.primary.Event.ID.Flow.Transport != wire.TCP
 	return verdict.DecideDelivery(verdict.Transit{
-		IsRejected:     n.primary.Event.IsDiscarded && n.primary.Event.ID.Flow.Transport == wire.RedundantUDP && !n.hasObservedEffect,
+		IsRejected:     n.primary.Event.IsDiscarded && n.primary.Event.ID.Flow.Transport == wire.RedundantUDP && !n.hasEffect,
 		IsConfirmed:    !isUnseen || n.hasObservedEffect || n.receiver != nil && !n.receiver.Event.DeliveryUnknown && !mayBeLost,
 		IsReplyIgnored: call != n && t.isIgnoredReply(n),
 		MayBeIntercepted: isUnseen && isTapIntact && n.receiver == nil && n.reply == nil && n.abort != nil &&

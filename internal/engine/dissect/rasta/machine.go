@@ -1,7 +1,6 @@
 package rasta
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -26,12 +25,19 @@ type machine struct {
 	hasData   bool             // in the session's Span
 	flows     [2]pduFlow
 	messages  []sciMessage
+	isPaired  bool // messages reflects pdus
 }
 
-func (m *machine) Reset(session *dissect.Session) { *m = machine{Codec: m.Codec, session: session} }
+func (m *machine) Reset(session *dissect.Session) {
+	*m = machine{Codec: m.Codec, session: session, pdus: [2][]capturedPDU{m.pdus[0][:0], m.pdus[1][:0]}, messages: m.messages[:0]}
+}
 
 func (m *machine) Advance() (demand dissect.Demand) {
 	session := m.session
+	if session.HasInputEnded() && m.isPaired && m.partCount == len(session.Parts) {
+		return demand
+	}
+	m.isPaired = false
 	for ; m.partCount < len(session.Parts); m.partCount++ {
 		m.consumePart(session.Parts[m.partCount])
 	}
@@ -62,6 +68,7 @@ func (m *machine) Advance() (demand dissect.Demand) {
 	}
 	pairing := statusPairing{types: m.Types, span: session.Span, maxDelay: maxDelay}
 	m.listMessages()
+	m.isPaired = true
 	pairing.pairStatuses(m.messages, &m.flows)
 	if pairing.requiredStart < session.Window.Start {
 		demand.History = max(demand.History, min(session.Span.Start-pairing.requiredStart, maxDelay))
@@ -89,11 +96,15 @@ func (m *machine) consumePart(part *flow.Connection) {
 
 // listMessages sets m.messages, in causal order.
 func (m *machine) listMessages() {
-	m.messages = make([]sciMessage, 0, len(m.pdus[flow.Inbound])+len(m.pdus[flow.Outbound]))
 	hasPeerTap := m.Site == nil || m.Site.Hosts[m.session.Current.Peer].IsCaptured()
-	m.messages = m.appendMessages(m.messages, m.flows[flow.Inbound].listAccepted(m.session.Span, hasPeerTap), flow.Inbound)
-	m.messages = m.appendMessages(m.messages, m.flows[flow.Outbound].listTransmissions(m.session.Span), flow.Outbound)
-	slices.SortStableFunc(m.messages, func(a, b sciMessage) int { return cmp.Compare(a.when.First, b.when.First) })
+	received, sent := m.flows[flow.Inbound].listAccepted(m.session.Span, hasPeerTap), m.flows[flow.Outbound].listTransmissions(m.session.Span)
+	for m.messages = m.messages[:0]; len(received)+len(sent) > 0; {
+		if len(sent) == 0 || len(received) > 0 && received[0].when.First <= sent[0].when.First {
+			m.messages, received = m.appendMessages(m.messages, received[0], flow.Inbound), received[1:]
+		} else {
+			m.messages, sent = m.appendMessages(m.messages, sent[0], flow.Outbound), sent[1:]
+		}
+	}
 	sortCausally(m.messages)
 }
 

@@ -38,23 +38,21 @@ func (m *sciMessage) isSupersededFor(status *sciMessage) bool {
 	return m.successor != nil && status.confirmsCommand(m.successor)
 }
 
-func (c *Codec) appendMessages(messages []sciMessage, pdus []applicationPDU, direction flow.Direction) []sciMessage {
-	for _, pdu := range pdus {
-		telegrams, _ := pdu.splitTelegrams()
-		for ordinal, telegram := range telegrams {
-			message := sciMessage{
-				telegram:    telegram,
-				when:        pdu.when,
-				direction:   direction,
-				sequence:    pdu.lastSequence,
-				isAbandoned: pdu.isAbandoned,
-				confirmed:   pdu.confirmed,
-				shift:       pdu.shift,
-				ordinal:     uint32(ordinal),
-			}
-			message.asReply, message.asRequest = c.describeTelegram(telegram)
-			messages = append(messages, message)
+func (c *Codec) appendMessages(messages []sciMessage, pdu applicationPDU, direction flow.Direction) []sciMessage {
+	telegrams, _ := pdu.splitTelegrams()
+	for ordinal, telegram := range telegrams {
+		message := sciMessage{
+			telegram:    telegram,
+			when:        pdu.when,
+			direction:   direction,
+			sequence:    pdu.lastSequence,
+			confirmed:   pdu.confirmed,
+			shift:       pdu.shift,
+			ordinal:     uint32(ordinal),
+			isAbandoned: pdu.isAbandoned,
 		}
+		message.asReply, message.asRequest = c.describeTelegram(telegram)
+		messages = append(messages, message)
 	}
 	return messages
 }

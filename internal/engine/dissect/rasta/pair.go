@@ -114,21 +114,25 @@ func (p *statusPairing) pairStatuses(messages []sciMessage, flows *[2]pduFlow) {
 
 // pairStatus gives status its command. connectionStart is 0 if it is not known. mayLackCommand is pduFlow.lacksPDU.
 func (p *statusPairing) pairStatus(status *sciMessage, exchange *sciExchange, connectionStart int64, mayLackCommand func(last uint32) bool) {
-	start := max(connectionStart, status.when.First-p.maxDelay)
-	exchange.open = slices.DeleteFunc(exchange.open, func(command *sciMessage) bool { return command.when.First < start })
+	start := status.when.First - p.maxDelay
+	if !status.asReply.HasWideField() { // only an identifier outlasts a connection
+		start = max(start, connectionStart)
+	}
+	exchange.open = slices.DeleteFunc(exchange.open, func(command *sciMessage) bool { return command.when.First < status.when.First-p.maxDelay })
 	var best *sciMessage
 	bestScore, rivalCount := math.MinInt, 0
 	// A failure may report the actual value instead of the commanded one.
 	isFailure := p.types[status.asReply.Type].Failure
 	isRevisionPossible := p.reviseFailure(status, exchange)
 	for _, command := range slices.Backward(exchange.open) {
-		if !status.confirmsCommand(command) {
+		isEarlierConnection := command.when.First < connectionStart
+		if !isEarlierConnection && !status.confirmsCommand(command) {
 			continue
 		}
 		score, isSuperseded := p.compareFields(command, status), command.isSupersededFor(status)
 		if score == sameIdentifier && bestScore < sameIdentifier {
 			best, bestScore, rivalCount = command, score, 0
-		} else if isSuperseded && (best == nil || bestScore >= noCommonField) {
+		} else if isEarlierConnection || isSuperseded && (best == nil || bestScore >= noCommonField) {
 			continue // a superseded command needs equal fields, and a later command that cannot be meant
 		} else if isFailure && isSuperseded {
 			if score > 0 && status.alternative == nil {

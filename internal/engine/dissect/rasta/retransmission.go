@@ -236,6 +236,7 @@ func (f *pduFlow) listAccepted(span timeline.Range, hasSenderTap bool) []applica
 	for i := range f.sent {
 		if pdu := &f.sent[i]; pdu.isData() && pdu.repeat == nil &&
 			(!pdu.isRejected || !hasSenderTap && span.Contains(pdu.when.First) && f.isAbandoned(pdu)) {
+			pdu.when.DeliveryUnknown = pdu.when.DeliveryUnknown && !f.isConfirmed(pdu.sequence)
 			pdus = append(pdus, applicationPDU{pdu, pdu.sequence, pdu.isRejected})
 		}
 	}
