@@ -256,7 +256,7 @@ func (a *assembly) addPart(source *decisions, stored *storedRun, link *move) err
 		member.confidence = min(member.confidence, maxConfidence)
 		if member.event.BodyDelay > wire.MaxBodyDelay {
 			bodyEnd := member.event.GetLatestReadTime()
-			a.addTiles(bodyEnd, bodyEnd+contestedMargin)
+			a.addTiles(member.event.Time, bodyEnd+contestedMargin)
 		}
 		// The partial run has weighed what can follow a reply that it knows.
 		isWeighed := member.reply != nil && !member.reply.Failure && next.moves[len(next.moves)-1].action != lattice.Deviate

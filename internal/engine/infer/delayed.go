@@ -17,7 +17,7 @@ type DelayLocator interface {
 	ListDelayedTiles(span timeline.Range) ([]timeline.Tile, error)
 }
 
-// listDelayedEvents returns the events before the visible range that become readable in it, and adds their tiles to
+// listDelayedEvents returns the events before the visible range that become readable in it, wholly or in part, and adds their tiles to
 // the scope. It searches maxReadDelay back, the tiles of the calls that the window answers, and those of a DelayLocator.
 func (s *scope) listDelayedEvents(window *lattice.Window) (delayed []*wire.Event, err error) {
 	var tiles []timeline.Tile
@@ -44,7 +44,7 @@ func (s *scope) listDelayedEvents(window *lattice.Window) (delayed []*wire.Event
 	}
 	isDelayed := func(event wire.Event) bool {
 		span := timeline.Range{Start: max(s.visible.Start, event.Time+visibility/2), End: s.contested.End}
-		return span.Contains(event.EffectiveTime) || span.Contains(event.GetLatestReadTime())
+		return event.EffectiveTime < span.End && event.GetLatestReadTime() >= span.Start
 	}
 	for _, tile := range tiles {
 		observation, err := s.observations.ReadObservation(tile, true)

@@ -148,11 +148,29 @@ func TestStallAfterASlowBodyKeepsItsLink(t *testing.T) {
 	}
 }
 
+// The body arrives in parts, and the handler makes its call after one of them.
 func TestHandlerStartsWithinASlowBody(t *testing.T) {
-	answer := newUploadSite(t, 50010*millisecond, 2*second, second).Explain(50*second, 53*second, failures)
-	testutil.ExpectFailure(t, "slow-upload", func(t testing.TB) {
-		checkAnswer(t, answer, "complete; PlanJourney 1 (GetTrain 1 (ServerError), ServerError)")
-	})
+	t.Parallel()
+	const expected, partCount = "complete; PlanJourney 1 (GetTrain 1 (ServerError), ServerError)", 6
+	checkAnswer(t, newUploadSite(t, 50010*millisecond, 2*second, second).Explain(50*second, 53*second, failures), expected)
+	for _, interval := range []time.Duration{70 * millisecond, 330 * millisecond, 1100 * millisecond} {
+		for startPart := 1; startPart < partCount; startPart++ {
+			site, outer, inner := newJourneySite(t, HTTP, 2*millisecond)
+			at := 50010 * millisecond
+			outer.SendBytes(at, Client, fmt.Appendf(nil, "GET /journeys/1 HTTP/1.1\r\nContent-Length: %d\r\n\r\n", partCount), BothTaps)
+			for part := 1; part <= partCount; part++ {
+				at += interval
+				if outer.SendBytes(at, Client, []byte("a"), BothTaps); part == startPart {
+					inner.Send(at+GatewayDelay, Client, Message{Type: "GetTrain", Train: 1}, BothTaps)
+				}
+			}
+			inner.Send(at+2500*time.Microsecond, Server, Message{Type: "ServerError"}, BothTaps)
+			outer.Send(at+3*millisecond, Server, Message{Type: "ServerError"}, BothTaps)
+			if actual := DescribeAnswer(explainWithDeltas(t, site, 50*second, at+second, failures)); actual != expected {
+				t.Errorf("with parts %s apart and a call after part %d, the answer is %q, expected %q", interval, startPart, actual, expected)
+			}
+		}
+	}
 }
 
 func TestUploadInProgressLeavesOtherRequestsComplete(t *testing.T) {

@@ -271,20 +271,32 @@ func (b *Builder) startRun(activation *frame, root Root) []state {
 	if b.trigger == assign.None {
 		return append(states, s)
 	}
-	if bodyDelay := event.Source.BodyDelay; bodyDelay > 0 {
-		// The handler starts at the header, after a first part of the body, or at its end.
-		s.addScore(-logspace.Log(3))
-		within, atEnd := s, s
-		radius := delay.FromNanoseconds(min(bodyDelay, wire.MaxBodyDelay) / 2)
-		within.clock[0].anchor += radius
-		within.clock[0].uncertainty += radius
-		atEnd.clock[0].anchor = b.Window.ToTicks(event.Source.GetLatestReadTime())
-		states = appendStartTimes(states, within)
-		if bodyDelay != wire.MaxBodyDelay {
-			states = appendStartTimes(states, atEnd)
-		}
+	if event.Source.BodyDelay > 0 {
+		states = b.appendBodyStarts(states, &s, event)
 	}
 	return appendStartTimes(states, s)
+}
+
+// appendBodyStarts appends the starts of a handler within the body of trigger and at its end, and lowers the score of s, its start at
+// the header. Of a long body, each window offers only the part in its focus, which keeps the start times dense.
+func (b *Builder) appendBodyStarts(states []state, s *state, trigger *Event) []state {
+	s.addScore(-logspace.Log(3))
+	within, atEnd := *s, *s
+	header, bodyEnd := s.clock[0].anchor, b.Window.ToTicks(trigger.Source.GetLatestReadTime())
+	firstPartEnd := header + delay.FromNanoseconds(min(trigger.Source.BodyDelay, wire.MaxBodyDelay))
+	start, end := max(header, b.Window.FocusStart), min(bodyEnd, b.Window.FocusEnd)
+	if start >= end || end <= firstPartEnd {
+		start, end = header, firstPartEnd
+	} else if start > firstPartEnd {
+		within.addScore(-logspace.Log(float64(bodyEnd-header) / float64(firstPartEnd-header)))
+	}
+	within.clock[0].anchor = start + (end-start)/2
+	within.clock[0].uncertainty += (end - start) / 2
+	states = appendStartTimes(states, within)
+	if atEnd.clock[0].anchor = bodyEnd; trigger.Source.BodyDelay != wire.MaxBodyDelay {
+		states = appendStartTimes(states, atEnd)
+	}
+	return states
 }
 
 // appendStartTimes appends s to states. All threads of a run share its start time, so an uncertain one is split into alternatives.
