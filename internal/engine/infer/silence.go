@@ -6,6 +6,7 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer/lattice"
 	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
 
@@ -65,38 +66,44 @@ func (a *assembly) followWait(wait timeline.Range) error {
 	return nil
 }
 
-// followStalls adds, for each hidden callee of the run that has stalled, the part in the first tile in which that sends a key of the run,
-// if the key is rare there.
+// followStalls adds the tile in which each stalled hidden callee of the run sends a rare key of it.
 func (a *assembly) followStalls() error {
-	host, start := a.parts[0].host, a.members[0].event
 	for _, stalled := range a.moves {
-		if stalled.action != lattice.Suspend || stalled.depth == 0 || stalled.instruction.Operation == program.Reply ||
-			!stalled.program.StallScore.IsPossible() || stalled.program.Summary.Streams == 0 {
-			continue
-		}
-		mayContinue := func(message wire.Event) bool {
-			return isSentRequest(&message) && message.From == stalled.program.Component && message.Time > start.Time+minStall &&
-				host.CanSend(a.parts[0].moves[0].program, &message) && countSharedValues(&message, start) > 0
-		}
-		last := timeline.TileAt(start.Time + a.solver.library.Model.Parameters.MaxActivation)
-		for tile, budget := timeline.TileAt(start.Time), maxWaitScans; tile <= last && budget > 0; tile++ {
-			observation, err := a.solutions.ReadObservation(tile, true)
-			if err != nil {
+		if stalled.action == lattice.Suspend && stalled.depth > 0 && stalled.instruction.Operation != program.Reply &&
+			stalled.program.StallScore.IsPossible() && !stalled.program.IsQuiet() {
+			if err := a.searchBacklog(stalled.program.Component); err != nil {
 				return err
-			}
-			count := 0
-			for _, message := range observation.Events {
-				if mayContinue(message) {
-					count++
-				}
-			}
-			if budget -= len(observation.Events); count > 0 {
-				budget = 0
-			}
-			if count > 0 && count <= maxCandidateRuns {
-				a.addTiles(tile.Range().Start, tile.Range().Start)
 			}
 		}
 	}
 	return a.visitTiles()
+}
+
+// searchBacklog is followStalls for one component. It ends once that has sent in backlogTileCount tiles, since it has then resumed.
+func (a *assembly) searchBacklog(stalled deployment.ComponentIndex) error {
+	const backlogTileCount = 3
+	host, start := a.parts[0].host, a.members[0].event
+	last, activeCount := timeline.TileAt(start.Time+a.solver.library.Model.Parameters.MaxActivation), 0
+	for tile, budget := timeline.TileAt(start.Time), maxWaitScans; tile <= last && budget > 0 && activeCount < backlogTileCount; tile++ {
+		observation, err := a.solutions.ReadObservation(tile, true)
+		if err != nil {
+			return err
+		}
+		sentCount, keyCount := 0, 0
+		for index := range observation.Events {
+			if message := &observation.Events[index]; message.Outbound && message.From == stalled && message.Time > start.Time+minStall {
+				if sentCount++; isSentRequest(message) && host.CanSend(a.parts[0].moves[0].program, message) && countSharedValues(message, start) > 0 {
+					keyCount++
+				}
+			}
+		}
+		if keyCount > 0 {
+			if keyCount <= maxCandidateRuns {
+				a.addTiles(tile.Range().Start, tile.Range().Start)
+			}
+			break
+		}
+		budget, activeCount = budget-len(observation.Events), activeCount+min(sentCount, 1)
+	}
+	return nil
 }
