@@ -8,6 +8,7 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
+	"kilntrace/internal/packets/packet"
 )
 
 // flowKey identifies a flow at both taps. It has no addresses, since they may be translated.
@@ -26,16 +27,16 @@ type flowSegments struct {
 	segments []flow.Segment
 }
 
-// sentPacket is a segment with a payload.
+// sentPacket is a segment for which isIdentifiable holds.
 type sentPacket struct {
-	sequence uint32
-	time     int64
+	key  uint64 // see getPacketKey
+	time int64
 }
 
 // sentFlow is what a tap holds of one outbound flow.
 type sentFlow struct {
 	tiles   [][]flow.Segment
-	packets []sentPacket // those of tiles, sorted by sequence; nil until a search needs them
+	packets []sentPacket // those of tiles, sorted by key; nil until a search needs them
 }
 
 // exchangeLog is what one tap holds of the packets between two hosts.
@@ -58,6 +59,19 @@ func hasPayload(segments []flow.Segment) bool {
 	return slices.ContainsFunc(segments, func(segment flow.Segment) bool { return segment.Length > 0 })
 }
 
+// isIdentifiable reports whether segment has content, and a sequence number that another connection is unlikely to have.
+func isIdentifiable(segment flow.Segment) bool {
+	return segment.HasContent() && (segment.Flags&packet.RST == 0 || segment.Sequence != 0)
+}
+
+// getPacketKey returns what the transmissions of segment share at both taps.
+func getPacketKey(segment *flow.Segment) uint64 {
+	if segment.Length > 0 {
+		return uint64(segment.Sequence) << 8
+	}
+	return uint64(segment.Sequence)<<8 | uint64(segment.Flags&(packet.SYN|packet.FIN|packet.RST))
+}
+
 func (l *exchangeLog) addPackets(packets *flow.Packets) {
 	l.missing = append(l.missing, packets.Missing...)
 	for i := range packets.Connections {
@@ -65,10 +79,11 @@ func (l *exchangeLog) addPackets(packets *flow.Packets) {
 		inbound, outbound := connection.Segments[flow.Inbound], connection.Segments[flow.Outbound]
 		l.hasReceipt = l.hasReceipt || len(inbound) > 0
 		l.hasDelivery = l.hasDelivery || len(inbound) > 0 || connection.Flow.Transport != wire.TCP
-		if hasPayload(inbound) {
-			l.received, l.hasPayload = append(l.received, flowSegments{getFlowKey(connection.Flow.Reverse()), inbound}), true
+		l.hasPayload = l.hasPayload || connection.HasPayload()
+		if slices.ContainsFunc(inbound, isIdentifiable) {
+			l.received = append(l.received, flowSegments{getFlowKey(connection.Flow.Reverse()), inbound})
 		}
-		if hasPayload(outbound) {
+		if slices.ContainsFunc(outbound, isIdentifiable) {
 			l.addSent(getFlowKey(connection.Flow), outbound)
 		}
 	}
@@ -81,10 +96,9 @@ func (l *exchangeLog) addSent(key flowKey, segments []flow.Segment) {
 		l.sent[key] = flow
 	}
 	flow.tiles, flow.packets = append(flow.tiles, segments), nil
-	l.hasPayload = true
 }
 
-// findCopies reports whether f holds a packet with the sequence number of received, and whether one of those lies within
+// findCopies reports whether f holds a packet with the key of received, and whether one of those lies within
 // maxAgreedDistance of it. f may be nil.
 func (f *sentFlow) findCopies(received *flow.Segment) (hasCopy, isAgreed bool) {
 	if f == nil {
@@ -93,9 +107,10 @@ func (f *sentFlow) findCopies(received *flow.Segment) (hasCopy, isAgreed bool) {
 	if f.packets == nil {
 		f.sortPackets()
 	}
-	first := sort.Search(len(f.packets), func(i int) bool { return f.packets[i].sequence >= received.Sequence })
+	key := getPacketKey(received)
+	first := sort.Search(len(f.packets), func(i int) bool { return f.packets[i].key >= key })
 	for _, sent := range f.packets[first:min(first+maxCopyCandidates, len(f.packets))] {
-		if sent.sequence != received.Sequence {
+		if sent.key != key {
 			break
 		}
 		if measureDistance(sent.time, received.Time) <= maxAgreedDistance {
@@ -115,12 +130,12 @@ func (f *sentFlow) sortPackets() {
 	f.packets = make([]sentPacket, 0, segmentCount)
 	for _, segments := range f.tiles {
 		for i := range segments {
-			if segments[i].Length > 0 {
-				f.packets = append(f.packets, sentPacket{segments[i].Sequence, segments[i].Time})
+			if isIdentifiable(segments[i]) {
+				f.packets = append(f.packets, sentPacket{getPacketKey(&segments[i]), segments[i].Time})
 			}
 		}
 	}
-	compareSequences := func(a, b sentPacket) int { return cmp.Compare(a.sequence, b.sequence) }
+	compareSequences := func(a, b sentPacket) int { return cmp.Compare(a.key, b.key) }
 	if !slices.IsSortedFunc(f.packets, compareSequences) {
 		slices.SortStableFunc(f.packets, compareSequences)
 	}

@@ -85,7 +85,7 @@ func (t *skewTest) judgeNearestCopy(taps [2]*exchangeLog) (verdict skewVerdict) 
 			for i := range flow.segments {
 				received := &flow.segments[i]
 				distance := measureDistance(received.Time, t.instant)
-				if received.Length == 0 || verdict != skewUnknown && distance >= nearest {
+				if !isIdentifiable(*received) || verdict != skewUnknown && distance >= nearest {
 					continue
 				}
 				if hasCopy, isAgreed := sent.findCopies(received); isAgreed {

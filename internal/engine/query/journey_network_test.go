@@ -146,3 +146,13 @@ func TestUnansweredDatagramInALossBurstHasAnUnknownDelivery(t *testing.T) {
 		t.Errorf("the delivery is %q, expected %q", step.Delivery, trace.UnknownDelivery)
 	}
 }
+
+// The network loses every packet of the callee, so the taps share only SYNs.
+func TestOneWayOutageIsNoClockSkew(t *testing.T) {
+	t.Parallel()
+	site := NewSite(t, BinaryTCP, 2*millisecond, 100*second)
+	for index := range time.Duration(3) {
+		site.LoseSYNACK(50*second+index*700*millisecond, Timetable)
+	}
+	checkStatus(t, site.Explain(49*second, 54*second, trace.Query{}), "complete")
+}
