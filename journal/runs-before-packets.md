@@ -25,6 +25,9 @@ was for each pair of hosts, not for each packet: a pair has about 25 packets a t
 | A cursor instead of a binary search for each anchor; no copy of the connections for runs; no clock of the adjacent tiles | 1,350 | 4.3 |
 | The clock of the compared tile instead of a separate estimate | 1,297 to 1,322 | 4.3 |
 
+Two later changes are below the noise of that machine, and were seen only in profiles of 30 hosts, seed 9701, 20 s: sampling the anchors of busy flows cut `compareAround` from about 14% to 8%
+of the time, and the search for corrupt segments, 5% before, now skips the acknowledged ones.
+
 ## Wrong guesses
 
 - Runs alone were expected to remove the cost. But 0.5% tap loss leaves about 2.3 pairs a tile undecided, and those are the busy pairs.

@@ -2,7 +2,9 @@ package decode
 
 import (
 	"bytes"
+	"math"
 	"slices"
+	"sort"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/flow"
@@ -26,12 +28,17 @@ type CorruptionEvidence interface {
 // checksum, decides which copy is corrupt, and whether a later retransmission is awaited.
 func (h *history) removeCorruptSegments(connection *flow.Connection, offset int) *flow.Connection {
 	received, sent := connection.Segments[flow.Inbound], connection.Segments[flow.Outbound]
-	if len(received) == 0 ||
-		len(sent) > 0 && connection.IsInOrder(flow.Inbound) && sent[len(sent)-1].Acknowledges(received[len(received)-1].GetEnd()) {
+	suspect := received
+	if len(sent) > 0 && connection.IsInOrder(flow.Inbound) { // no retransmission in the tile can contradict the acknowledged ones
+		suspect = received[sort.Search(len(received), func(i int) bool { return !sent[len(sent)-1].Acknowledges(received[i].GetEnd()) }):]
+	}
+	if len(suspect) == 0 {
 		return connection
 	}
-	search := corruptionSearch{connection: connection, evidence: h.evidence}
-	search.scanSegments(connection)
+	tail := *connection
+	tail.Segments[flow.Inbound], tail.Segments[flow.Outbound] = suspect, flow.SelectSegments(sent, timeline.Range{Start: suspect[0].Time, End: math.MaxInt64})
+	search := corruptionSearch{connection: &tail, evidence: h.evidence}
+	search.scanSegments(&tail)
 	if len(search.unacknowledged) > 0 && (offset < 0 || offset == 0 && !h.isHoleSearch) {
 		search.scanSegments(h.readConnection(offset + 1))
 		if len(search.unacknowledged) > 0 && !h.lacksWholeTile(offset+1) {

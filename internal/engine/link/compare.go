@@ -128,11 +128,8 @@ func (p *Pair) compareAround(tile, center timeline.Tile) *comparison {
 	}
 	result := &comparison{}
 	p.comparisons[key] = result
-	connections, segmentCount := p.Peer.ReadPackets(tile).Connections, 0
-	for i := range connections {
-		segmentCount += connections[i].CountSegments()
-	}
-	result.anchors = make([]anchor, 0, segmentCount)
+	connections := p.Peer.ReadPackets(tile).Connections
+	result.anchors = make([]anchor, 0, 4*minJitterSamples*len(connections))
 	for i := range connections {
 		source := &connections[i]
 		tuple := FindOwnFlow(source, p.Host.ReadPackets, center)
@@ -148,17 +145,29 @@ func (p *Pair) compareAround(tile, center timeline.Tile) *comparison {
 	return result
 }
 
-// addFlow adds the segments that share Source and Direction with template. One is an anchor if each tap holds it once.
+// addFlow adds the segments that share Source and Direction with template. One is an anchor if each tap holds it once. Of a busy
+// flow, a sample of those with the usual offset suffices.
 func (c *comparison) addFlow(template Segment, own, atPeer []*flow.Connection) {
 	source, direction := template.Source, template.Direction
 	ownIndexes, peerIndexes := indexNearby(own, direction), indexNearby(atPeer, direction.Reverse())
 	var usual timeline.Range // around the offset of the previous anchor
+	var nextSample, sampleInterval int64
+	if len(source.Segments[direction.Reverse()]) > 2*minJitterSamples {
+		sampleInterval = timeline.TileLength / (2 * minJitterSamples)
+	}
 	for i := range source.Segments[direction.Reverse()] {
 		segment := &source.Segments[direction.Reverse()][i]
+		isSampled := segment.Time >= nextSample
+		if !isSampled && !segment.HasContent() {
+			continue
+		}
 		match := findSoleCopy(ownIndexes[:], source, segment)
 		if match != nil && findSoleCopy(peerIndexes[:], source, segment) != nil &&
 			(usual.Contains(match.Time-segment.Time) || !isAcknowledgedEarlier(own, direction, match)) {
-			c.anchors, usual = append(c.anchors, newAnchor(segment, match, direction)), newRangeAround(match.Time-segment.Time, minClockStep)
+			if isSampled || !usual.Contains(match.Time-segment.Time) {
+				c.anchors, usual = append(c.anchors, newAnchor(segment, match, direction)), newRangeAround(match.Time-segment.Time, minClockStep)
+				nextSample = segment.Time + sampleInterval
+			}
 		} else if segment.HasContent() {
 			template.RecoveredSegment = flow.RecoveredSegment{Segment: *segment, Payload: source.GetPayload(segment), PeerTime: segment.Time}
 			c.unmatched = append(c.unmatched, template)
