@@ -97,7 +97,14 @@ func (p *problem) widenSearch() {
 // maySearchWaits reports whether what is still unexplained suggests a wait that the model lacks. After a search that was cut short, as in a
 // failure storm, it does so only beside a disturbance.
 func (p *problem) maySearchWaits() bool {
-	return !p.isDraft && (p.wideningWork < p.budget || !p.window.Host.Variant.Disturbance.IsZero())
+	cutCount := 0
+	for _, isCut := range p.isCut {
+		if isCut {
+			cutCount++
+		}
+	}
+	isCutShort := p.wideningWork >= p.budget || cutCount > maxCutRuns
+	return !p.isDraft && (!isCutShort || !p.window.Host.Variant.Disturbance.IsZero())
 }
 
 func (p *problem) assignEvents() {

@@ -24,6 +24,8 @@ const (
 	highFaultRateWideningFactor = 4
 	// waitBudgetDivisor gives the share of one budget that the search for waits which the model lacks may add.
 	waitBudgetDivisor = 4
+	// maxCutRuns is the number of cut lattices above which that search is skipped, since the cuts explain what is left.
+	maxCutRuns = 16
 	// maxStallProbes bounds the runs that are searched for a stalled component, and probeBudgetDivisor gives their share of one budget.
 	maxStallProbes     = 24
 	probeBudgetDivisor = 8
