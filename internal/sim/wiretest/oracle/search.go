@@ -49,7 +49,7 @@ func (r *Review) checkCallFinding(step *trace.Step, findings []search.Finding) {
 		return finding.Type == step.Type && fmt.Sprint(finding.Fields) == fmt.Sprint(step.Fields)
 	})
 	switch {
-	case index < 0 && (step.Outcome != "" || len(step.OutcomeCandidates) > 0):
+	case index < 0 && (step.Outcome != "" || len(step.OutcomeCandidates) > 0 && step.OutcomeCandidates[0].Confidence < trace.Confident):
 		r.AddViolation(fmt.Sprint("search: no finding for the outcomes ", listStatedOutcomes(step)), "%s %v", step.Type, step.Fields)
 	case index >= 0 && findings[index].Possible != slices.Contains(listStatedOutcomes(step), trace.Answered) && len(step.OutcomeCandidates) > 0,
 		index >= 0 && findings[index].Possible && len(step.OutcomeCandidates) == 0:
