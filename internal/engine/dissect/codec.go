@@ -105,6 +105,8 @@ type RedundantCodec interface {
 // GroupCodec is a Codec whose datagrams name their receiver, and so may go to a multicast or broadcast address.
 type GroupCodec interface {
 	FindReceiver(payload []byte) deployment.ComponentIndex
+	// ListMessages returns the described messages of payload, with only their components, type and fields.
+	ListMessages(payload []byte) []wire.Message
 }
 
 // KeyedCodec is a Codec whose calls and replies can be paired without the state of their connection.

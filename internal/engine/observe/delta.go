@@ -268,6 +268,7 @@ func (r *reader) patchBase(stored *delta, outlined *outline, captured *flow.Pack
 		PossibleLoss:    changes.possibleLoss,
 		Resets:          changes.resets,
 		HasMoves:        changes.hasMoves,
+		SendsMulticast:  sendsMulticast(captured),
 		Missing:         outlined.missing,
 		OptionalMissing: outlined.optionalMissing,
 		Awaited:         outlined.awaited,

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/dissect"
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -45,6 +46,39 @@ func (r *reader) listGroupReceivers(tile timeline.Tile) (receivers []deployment.
 		}
 	}
 	return receivers
+}
+
+func sendsMulticast(packets *flow.Packets) bool {
+	for i := range packets.Connections {
+		if connection := &packets.Connections[i]; connection.IsMulticast && len(connection.Segments[flow.Outbound]) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// ListLocalMulticasts returns the messages that host sends in tile to a group, for a component of its own. They are no events,
+// since the solver infers each message within a host.
+func (o *Observer) ListLocalMulticasts(store Store, host deployment.HostIndex, tile timeline.Tile) (messages []wire.Message, err error) {
+	r := o.acquireReader(store, host)
+	defer r.returnToPool()
+	connections := r.readPackets(tile).Connections
+	for i := range connections {
+		connection := &connections[i]
+		for j := 0; connection.IsMulticast && j < len(connection.Segments[flow.Outbound]); j++ {
+			codec, isGroupCodec := o.decoder.Codecs[connection.Protocol].(dissect.GroupCodec)
+			if !isGroupCodec {
+				break
+			}
+			datagram := &connection.Segments[flow.Outbound][j]
+			for _, message := range codec.ListMessages(connection.GetPayload(datagram)) {
+				if message.Time = datagram.Time; o.primaryHosts[message.To] == host {
+					messages = append(messages, message)
+				}
+			}
+		}
+	}
+	return messages, r.err
 }
 
 // runsOnStandby reports whether component sends from standby near tile, or only the tap of standby, and not that of

@@ -59,7 +59,7 @@ func observeTile(r *reader, tile timeline.Tile) *indexedObservation {
 		wire.MarkBacklogs(events, observation.Blocks)
 	}
 	observation.Events, observation.replies.List, observation.HasMoves = events, events, hasMoves
-	observation.PossibleLoss = r.listPossibleLoss(tile)
+	observation.PossibleLoss, observation.SendsMulticast = r.listPossibleLoss(tile), sendsMulticast(r.readPackets(tile))
 	if r.hasRaSTA {
 		cause := r.diagnoseSilence(tile)
 		r.missing = append(r.missing, r.convertCauses(r.host, tile, cause)...)

@@ -43,6 +43,15 @@ func (r *hostReader) listMismatches(run *infer.Run) ([]mismatch.Mismatch, error)
 	if err != nil || len(found) > 0 {
 		return found, err
 	}
+	found, err = r.engine.mismatches.ListContradictedEvents(r.host, run, func(tile timeline.Tile) ([]wire.Message, error) {
+		if observation, err := r.loadObservation(tile); err != nil || !observation.SendsMulticast {
+			return nil, err
+		}
+		return r.engine.observer.ListLocalMulticasts(r.tileLoader, r.host, tile)
+	})
+	if err != nil || len(found) > 0 {
+		return found, err
+	}
 	if key, isNeeded := r.engine.mismatches.SelectTimingTest(run); isNeeded {
 		return r.testTiming(key)
 	}

@@ -8,6 +8,8 @@ const (
 	TimingMismatch = "timing"
 	// UnmodeledMessages: the host sends a message that no rule sends.
 	UnmodeledMessages = "unmodeled_messages"
+	// LocalMulticast: a captured datagram between two components of one host differs from the inferred steps.
+	LocalMulticast = "local_multicast"
 )
 
 // Mismatch is a sign that the model lacks a part of what a host did for a trace. It caps the trace's confidence.

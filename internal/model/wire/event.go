@@ -137,6 +137,8 @@ type Observation struct {
 	Blocks []Block
 	// HasMoves is set if an event shows a component on a host other than its primary one.
 	HasMoves bool
+	// SendsMulticast is set if the tap has an outbound datagram to a group, which need not be an event.
+	SendsMulticast bool
 }
 
 // GetSightings returns the sender and the receiver of an event of host, each with the host on which it ran.

@@ -44,6 +44,20 @@ func (c *Codec) NumberDatagram(payload []byte) (first, count uint32) {
 	return first, count
 }
 
+// ListMessages implements dissect.GroupCodec.
+func (c *Codec) ListMessages(payload []byte) (messages []wire.Message) {
+	for header := c.readHeader(payload); header.Size > 0 && int(header.Size) <= len(payload); header = c.readHeader(payload) {
+		if c.isDescribed(header) {
+			layout := &c.format.Layouts[header.Layout]
+			event := wire.Event{Message: wire.Message{Type: layout.Type, From: header.From, To: header.To}}
+			layout.ReadFields(&event, make([]wire.Value, layout.ValueCount), payload[:header.Size])
+			messages = append(messages, event.Message)
+		}
+		payload = payload[header.Size:]
+	}
+	return messages
+}
+
 // FindReceiver implements dissect.GroupCodec.
 func (c *Codec) FindReceiver(payload []byte) deployment.ComponentIndex {
 	if header := c.readHeader(payload); header.Size > 0 {
