@@ -243,6 +243,10 @@ func (b *otlpBuilder) describeTrace(root ptrace.Span, current *trace.Trace) {
 	for _, loss := range current.PossibleLoss {
 		describeRange(addEvent(root, "possible_loss"), trace.Missing{Host: loss.Host, Start: loss.Start, End: loss.End})
 	}
+	for _, found := range current.Mismatches {
+		putStrings(addEvent(root, "model_mismatch"), "kilntrace.",
+			map[string]string{"reason": found.Reason, "host": found.Host, "component": found.Component, "detail": found.Detail})
+	}
 }
 
 // addEvent appends an event at the end of span, and returns its attributes.

@@ -195,7 +195,11 @@ func TestReportStatesWhatExplainStates(t *testing.T) {
 	for index := range current.Steps {
 		current.Steps[index].Recovered = current.Steps[index].Failure
 	}
+	current.Mismatches = []trace.Mismatch{{Host: "ctl-001", Component: "lock-01", Detail: "slower than profiled"}}
+	current.UnexplainedDelays = []trace.UnexplainedDelay{{Host: "ctl-001", DurationNS: 80e6, Components: []string{"a", "b"}}}
 	browser := openReport(t, answer)
+	browser.WaitForText(".summary-text", "lock-01 on ctl-001: slower than profiled")
+	browser.WaitForText(".summary-text", "on ctl-001, in any of a, b")
 	browser.WaitForText("h1", "Recovered by a retry")
 	browser.Click("label:has([value=all])")
 	browser.WaitUntil(`!document.querySelector(".row .badge.cause")`)

@@ -28,6 +28,8 @@ export interface Trace {
   gaps: Gap[];
   possible_loss?: { host: string; start: string; end: string }[];
   placements?: Placement[];
+  model_mismatches?: { host: string; component?: string; detail: string }[];
+  unexplained_delays?: { host: string; duration_ns: number; components: string[] }[];
   clocks: { host: string; offset_ns: number; uncertainty_ns: number }[];
 }
 

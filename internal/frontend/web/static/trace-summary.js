@@ -221,6 +221,24 @@ function createFacts({ trace, nodes, nodesByID, failure, cause, duration }, time
 }
 
 /**
+ * Returns one line for each observation that the model does not explain.
+ * @param {TraceTree["trace"]} trace
+ */
+function createMismatches({ model_mismatches = [], unexplained_delays = [] }) {
+  const lines = [
+    ...model_mismatches.map(({ host, component, detail }) => [
+      "model mismatch",
+      `${component ? `${component} on ` : ""}${host}: ${detail}`,
+    ]),
+    ...unexplained_delays.map(({ host, duration_ns, components }) => [
+      "unexplained delay",
+      `at least ${formatDuration(duration_ns)} on ${host}, in any of ${components.join(", ")}`,
+    ]),
+  ];
+  return lines.map(([label, text]) => createBlock("reason", createSpan("badge warning", label), text));
+}
+
+/**
  * Returns one line for each switch, and one for the other components that share a primary and a present host.
  * @param {Placement[]} placements
  * @param {string} timeZone
@@ -266,6 +284,7 @@ export function createTraceSummary(tree, references, { timeZone, actions, isPart
     ...(tree.cause?.step?.links ?? []).map((link) => references.createReason(link)),
     ...(candidates.length > 1 ? candidates.map((candidate) => references.createCandidate(candidate)) : []),
     ...createPlacements(tree.trace.placements ?? [], timeZone),
+    ...createMismatches(tree.trace),
     createFacts(tree, timeZone),
   );
   return createBlock(tree.failure ? "trace-summary has-cause" : "trace-summary", text, actions);
