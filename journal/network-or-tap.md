@@ -9,6 +9,8 @@ The generated variants failed most often, among the causes in the join, where th
 | A refusal before an accepted SYN | The callee waited 600 ms for a repeated SYN | It waits for the connect timeout, unless the caller's tap holds the RST. |
 | `clock_skew` for an unreached UDP peer | No packet in common | If neither tap has received anything, no skew is needed to explain them. A forward search of 512 s was rejected, since live answers would wait for it. |
 | A capture interruption that did not occur | The jump of the sequence numbers was measured from a retransmission, or over a missed packet | Outstanding and recovered bytes do not count. |
+| One missed packet split a trace on the first connection of two skewed hosts | The clock of a peer's tile was sought only in the host's earlier tiles | Without any estimate, the tiles within the skew limit are compared. |
+| `clock_skew` in a one-way outage | Only payloads counted as packets in common | SYNs, FINs and RSTs count. |
 | A doubled RaSTA telegram | The receiver confirms a retransmission response, and with it the numbers of the rejected PDUs | The window follows the last telegram of the tile until it is accepted. |
 
 ## What failed

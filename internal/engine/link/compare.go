@@ -89,9 +89,11 @@ func (p *Pair) compareTile(tile timeline.Tile) *comparison {
 	if !compared.showsAgreedClocks() && len(p.Peer.ReadPackets(tile).Connections) > 0 {
 		compared = p.compareAround(tile, tile+p.Context.EstimateClock(tile).GetTileShift())
 	}
-	if compared.clock == nil && compared.exceedsBurst() { // a clock may have stepped
+	// A clock may have stepped, or the first traffic of the two hosts may lie in a later tile of the host.
+	if compared.clock == nil && (compared.exceedsBurst() || len(compared.unmatched) > 0 && p.Context.EstimateClock(tile) == nil) {
 		for _, shift := range slices.AppendSeq([]timeline.Tile{0}, iterateShifts) {
-			if shifted := p.compareAround(tile, tile+shift); shifted.clock != nil {
+			// A repeated handshake gives fewer than anchorRadius anchors.
+			if shifted := p.compareAround(tile, tile+shift); shifted.clock != nil && (compared.exceedsBurst() || len(shifted.anchors) >= anchorRadius) {
 				return shifted
 			}
 		}

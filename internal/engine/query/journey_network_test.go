@@ -156,3 +156,19 @@ func TestOneWayOutageIsNoClockSkew(t *testing.T) {
 	}
 	checkStatus(t, site.Explain(49*second, 54*second, trace.Query{}), "complete")
 }
+
+func TestCallMissedOnTheFirstConnectionKeepsItsTraceUnderSkew(t *testing.T) {
+	t.Parallel()
+	for _, skew := range []time.Duration{-677 * millisecond, 677 * millisecond} {
+		site := NewSite(t, BinaryTCP, 2*millisecond, 100*second)
+		site.Offsets[Timetable] = skew
+		const sendTime = 50200 * millisecond
+		outer, inner := site.Connect(45*second, Gateway), site.Connect(sendTime-6*Transit, Timetable)
+		outer.Send(sendTime-GatewayDelay, Client, Message{Type: "PlanJourney", CallID: 999, Train: 999}, BothTaps)
+		inner.Send(sendTime, Client, getTrain999, ReceiverTap)
+		inner.SendControl(sendTime+2*millisecond, Server, packet.RST|packet.ACK)
+		outer.Send(sendTime+2*millisecond+GatewayDelay, Server, Message{Type: "ServerError", CallID: 999}, BothTaps)
+		checkAnswer(t, explainWithDeltas(t, site, 49*second, 52*second, trace.Query{}),
+			"complete; PlanJourney 999 (GetTrain 999 aborted capture_loss@app-1, ServerError)")
+	}
+}

@@ -63,8 +63,8 @@ func (t *tree) decideDelivery(n *node) verdict.Delivery {
 	isAcknowledged := n.sender != nil && n.sender.acknowledgedSize > 0
 	isTapIntact := n.sender != nil && len(n.sender.missing) == 0 && !n.sender.peerHasLoss
 	isUnseen := t.hasTap(n.to.host) && !isCaptured && !isAcknowledged
-	// A loss burst of the tap makes the arrival of a datagram probable, unless that is a call which then failed.
-	mayBeLost := call == n && n.verdict.Outcome != "" && n.primary.Event.ID.Flow.Transport != wire.TCP
+	// A loss burst of the tap makes the arrival of a datagram probable, unless that is a call which may then have failed.
+	mayBeLost := call == n && (n.verdict.Outcome != "" || len(n.verdict.Candidates) > 0) && n.primary.Event.ID.Flow.Transport != wire.TCP
 	return verdict.DecideDelivery(verdict.Transit{
 		IsRejected:     n.primary.Event.IsDiscarded && n.primary.Event.ID.Flow.Transport == wire.RedundantUDP && !n.hasEffect,
 		IsConfirmed:    !isUnseen || n.hasObservedEffect || n.receiver != nil && !n.receiver.Event.DeliveryUnknown && !mayBeLost,
