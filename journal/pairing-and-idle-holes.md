@@ -9,7 +9,7 @@ and three searches, each with its own limit, looked for the holes of idle flows.
 
 | Change | Result |
 |---|---|
-| An SCI field of over 8 bits is an identifier, which decides at any age and across connections | 7 of 24 failing RaSTA variants of 200 pass. Narrow fields keep the old rules, since a failure may report the actual state. |
+| An SCI field of over 8 bits is an identifier, which decides at any age and across connections | 24 to 15 failures of 200 RaSTA variants. Narrow fields keep the old rules, since a failure may report the actual state. |
 | RaSTA retransmissions are linked once, in sequence order; only a confirmation without a response in between proves acceptance; a telegram that is rejected to the end is `not_delivered` | 23 to 15 failures of 500 RaSTA variants. |
 | The RaSTA machine merges its directions, reuses its buffers and pairs its final window once | `BenchmarkRaSTA`: 27 to 31 µs a message before, and 9 in one run after. The last release takes 18 to 25. |
 | The datagram machine matches ICMP errors | Replaces `observe/rejection.go`. Ruling out answered calls finds the rejected one without a quote. |
@@ -29,7 +29,7 @@ and three searches, each with its own limit, looked for the holes of idle flows.
 | A telegram that a disconnection overtakes is discarded | Built and removed: in the one failing variant, the recorder had reordered the two. |
 | Estimate the responses in a hole by their size | An underestimate shifts every later pair. The latest possible request corrects itself when the pipeline drains. |
 
-The wire layer did not shrink: it has about 22,000 lines and 56 durations, against targets of 14,000 and 20. These changes added two durations, the write gap and the delay of an ICMP error.
+The wire layer did not shrink: it has about 22,000 lines and 54 durations, against targets of 14,000 and 20. These changes added two durations, the write gap and the delay of an ICMP error.
 
 ## Wrong guesses
 
