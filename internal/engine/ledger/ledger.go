@@ -31,7 +31,8 @@ const (
 // Ending is how the captures of one host show a call to end.
 type Ending struct {
 	Status Status
-	// MayBeHalfClosed marks a discarded reply whose caller sent its FIN before that was due.
+	// MayBeHalfClosed marks a discarded reply whose caller sent its FIN before that was due. Without a reply, it marks a call that
+	// its FIN followed at once, and whose callee then closed: after a half-close, that close has aborted it.
 	MayBeHalfClosed bool
 	// IsUnproved marks an Absent reply after whose deadline no packet shows how much the callee has sent. Every tap can have missed it.
 	IsUnproved bool

@@ -40,9 +40,10 @@ type replySearch struct {
 	// closeTime is 0, or the time of a signal after which a reply is improbable but possible. See readSignals.
 	closeTime         int64
 	callerCloseTime   int64 // of the caller's FIN, or 0
-	hasUnfinishedBody bool  // see dissect.UnfinishedBody
-	isClosed          bool  // a signal has ended the search
-	isUndelivered     bool  // see boundByDelivery
+	hasCalleeClosed   bool
+	hasUnfinishedBody bool // see dissect.UnfinishedBody
+	isClosed          bool // a signal has ended the search
+	isUndelivered     bool // see boundByDelivery
 	hasReadRun        bool
 	waitEnd           int64 // when the caller has stopped waiting at the latest, or 0; see boundByRun
 	witnessMissing    []timeline.Missing
@@ -67,6 +68,7 @@ func (s *replySearch) findReply() Lookup {
 	lookup.Missing, lookup.MayBeIdleFeed = s.listMissing(s.isSettled(lookup)), s.hasUnfinishedBody
 	lookup.IsUnproved = lookup.Status == Absent && len(lookup.Missing) == 0 && s.isUnproved()
 	lookup.Missing, lookup.IsUndelivered = append(lookup.Missing, s.witnessMissing...), s.isUndelivered
+	lookup.MayBeHalfClosed = lookup.Reply == nil && s.hasCalleeClosed && s.callerCloseTime != 0 && s.callerCloseTime <= s.call.GetLatestReadTime()+dissect.MaxWriteGap
 	if lookup.Status == Absent && len(lookup.Missing) > 0 {
 		lookup.Status = Uncovered
 	}
@@ -187,6 +189,7 @@ func (s *replySearch) readSignals(signals []Signal) {
 	call := s.call
 	for _, signal := range signals {
 		isFromCaller, isFromCallee := signal.Flow == s.callerFlow, signal.Flow == s.calleeFlow
+		s.hasCalleeClosed = s.hasCalleeClosed || isFromCallee && (signal.Kind == dissect.Close || signal.Kind == dissect.Reset)
 		isRejected := signal.Kind == dissect.Unreachable && isFromCaller && call.ID.Flow.Transport != wire.TCP
 		switch {
 		case signal.Kind == UndescribedMessage:

@@ -77,13 +77,15 @@ func TestCloseWithoutAReplyAbortsAHalfClosedCall(t *testing.T) {
 }
 
 // A proxy closes the connection of a caller that has cancelled its request.
-func TestImmediateAnswerToAnEarlyFINAbortsNothing(t *testing.T) {
+func TestImmediateAnswerToAnEarlyFINMayBeNoAbort(t *testing.T) {
 	t.Parallel()
 	site, _, inner := newJourneySite(t, HTTP, 2*millisecond)
 	inner.Send(50*second, Client, Message{Type: "GetTrain", Train: 1}, BothTaps)
 	inner.SendControl(50001*millisecond, Client, packet.FIN|packet.ACK)
 	inner.SendControl(50002*millisecond, Server, packet.FIN|packet.ACK)
-	checkAnswer(t, explainWithDeltas(t, site, 50*second, 51*second, failures), "complete; GetTrain 1 unanswered")
+	answer := explainWithDeltas(t, site, 50*second, 51*second, failures)
+	checkAnswer(t, answer, "complete; GetTrain 1 unanswered")
+	checkOutcomes(t, findStep(answer, "GetTrain"), trace.Unanswered, trace.Aborted)
 }
 
 // Of three responses that the hole could hold, it holds one.

@@ -139,12 +139,12 @@ func (v *View) getWireFacts() facts {
 		return 0
 	}
 	known := selectFact(connectionAttempt, v.Step.Event.IsConnectionAttempt()) | selectFact(uncovered, v.Status == ledger.Uncovered) |
-		selectFact(replyUnfinished, v.MayBeIdleFeed)
+		selectFact(replyUnfinished, v.MayBeIdleFeed) | selectFact(closedEarly, v.MayBeHalfClosed)
 	switch {
 	case v.hasAbort():
 		known |= abortSent
 	case v.Reply != nil:
-		known |= replySent | selectFact(replyDiscarded, v.Reply.IsDiscarded) | selectFact(closedEarly, v.MayBeHalfClosed) |
+		known |= replySent | selectFact(replyDiscarded, v.Reply.IsDiscarded) |
 			selectFact(replyUnfinished, v.Reply.IsBodyUnfinished) |
 			selectFact(replyMayBeShifted, v.Reply.IsCallAmbiguous && v.Reply.ID.Flow.Transport == wire.TCP)
 	}

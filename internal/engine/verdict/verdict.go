@@ -75,6 +75,7 @@ var rules = [...]rule{
 	// No tap has a reply.
 	{required: replyUnfinished, excluded: replySent | uncovered, outcome: trace.Unanswered, alternative: trace.Answered, percent: 10},
 	{required: runAborted, excluded: replySent, outcome: trace.Aborted},
+	{required: closedEarly, excluded: replySent | uncovered, outcome: trace.Unanswered, alternative: trace.Aborted, percent: 30}, // it cancelled, or half-closed
 	{required: unproved, excluded: replySent | runGaveUp | undelivered, outcome: trace.Unanswered, alternative: trace.Answered, percent: 1},
 	{required: absentAtCaller, excluded: replySent, outcome: trace.Unanswered},
 	{required: absentAtCallee, excluded: replySent, outcome: trace.Unanswered},
