@@ -208,7 +208,7 @@ func (c *connectionDecoder) decodeEstablished() {
 		return
 	}
 	c.replayConnection()
-	if !session.IsSelfContained && (len(session.Parts) > 1 || session.Window.End > session.Span.End) {
+	if session.UsesHistoryStart || !session.IsSelfContained && (len(session.Parts) > 1 || session.Window.End > session.Span.End) {
 		c.addContextFlow()
 	}
 	if session.IsUndecodable {

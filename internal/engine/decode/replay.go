@@ -31,6 +31,7 @@ func (c *connectionDecoder) replayConnection() {
 			hasAwaitedClose = true
 		}
 	}
+	session.HistoryStart = min(session.Window.Start, c.getSpan(first).End) // the search may have ended at a tile without coverage
 	session.EndInput()
 	machine.Advance()
 	machine.Finish()

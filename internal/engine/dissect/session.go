@@ -20,9 +20,11 @@ type Session struct {
 	Current *flow.Connection // the packets of Span
 	Flows   [2]wire.Flow     // by flow.Direction
 	// Parts holds the packets of each tile of Window that has any, in time order.
-	Parts   []*flow.Connection
-	Window  timeline.Range
-	Streams [2]Stream // by flow.Direction; only for TCP
+	Parts  []*flow.Connection
+	Window timeline.Range
+	// HistoryStart is set before Machine.Finish. From then to the start of Window, the tap holds no packet of the connection.
+	HistoryStart int64
+	Streams      [2]Stream // by flow.Direction; only for TCP
 	// LacksCoverage is set if the tap did not capture all of the time from Span to the end of Window.
 	LacksCoverage bool
 	HasHoles      bool         // the packets of Span show that the tap lacks others
@@ -49,6 +51,8 @@ type Findings struct {
 	IsUndecodable bool
 	// IsSelfContained says that Current alone gives the same messages, although Parts has more.
 	IsSelfContained bool
+	// UsesHistoryStart says that the messages depend on Session.HistoryStart, and so on other tiles even if those are empty.
+	UsesHistoryStart bool
 }
 
 // OpenCall is a call whose reply the connection lacks.

@@ -133,3 +133,17 @@ func TestPairsOfAConnectionThatIsNeverIdleAreNotConfident(t *testing.T) {
 		}
 	}
 }
+
+// The capture lacks the SYN, and the request is the first packet of its tile.
+func TestFirstExchangeAfterALongSilenceIsConfident(t *testing.T) {
+	t.Parallel()
+	for _, serviceTime := range []time.Duration{20 * millisecond, 200 * millisecond} {
+		site, _, inner := newJourneySite(t, HTTP, serviceTime)
+		site.Filter = func(_ Host, frame packet.Frame) bool { return !NewRange(0, 49*second).Contains(frame.Time) }
+		inner.Send(50001*millisecond, Client, Message{Type: "GetTrain", Train: 1}, BothTaps)
+		inner.Send(50001*millisecond+serviceTime, Server, Message{Type: "Ok"}, BothTaps)
+		if confidence := findStep(explainWithDeltas(t, site, 50*second, 51*second, trace.Query{}), "Ok").Confidence; confidence < trace.Confident {
+			t.Errorf("service time %s: the reply has the confidence %v", serviceTime, confidence)
+		}
+	}
+}

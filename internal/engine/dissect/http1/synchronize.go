@@ -154,9 +154,11 @@ func (m *machine) mayBeShifted(response *message, turns *turnSurvey) bool {
 // hasDrained reports whether the request of a response up to index follows a silence in which an open one would have been answered.
 func (m *machine) hasDrained(index int) bool {
 	for ; index >= 0; index-- {
-		response, silenceStart := &m.responses.messages[index], m.session.Window.Start
+		response, silenceStart := &m.responses.messages[index], m.session.HistoryStart
 		if index > 0 {
 			silenceStart = m.responses.messages[index-1].time
+		} else {
+			m.session.UsesHistoryStart = true
 		}
 		if request := m.getRequest(response); request != nil && !response.isInterim() &&
 			request.time-silenceStart > promptFactor*(response.time-request.time) {
