@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/infer"
 	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/engine/verdict"
@@ -39,23 +40,33 @@ func (w callWitness) MeasureWait(call *wire.Event) (int64, []timeline.Missing, e
 	if sent == nil || err != nil {
 		return 0, reader.listUnreadable(), err
 	}
-	missing := reader.listUnreadable()
-	reader.witness = assumedLoss{sent.Ref()}
-	match, err := reader.FindRun(w.ctx, stitch.NewProbe(reader.host, sent))
+	match, missing, err := reader.findRunAssumingLoss(sent)
 	if match.Run == nil || err != nil {
 		return 0, missing, err
 	}
-	reader.missing = append(missing, match.Missing...)
-	return verdict.MeasureWait(match.Run, match.Step, w.engine.model.Parameters.MaxActivation), reader.listUnreadable(), nil
+	return verdict.MeasureWait(match.Run, match.Step, w.engine.model.Parameters.MaxActivation), missing, nil
 }
 
 // IsUndelivered implements ledger.Witness.
 func (w callWitness) IsUndelivered(call *wire.Event) (bool, []timeline.Missing, error) {
 	reader, received, err := w.findEnd(call, false)
-	if received != nil {
-		return received.DeliveryUnknown, reader.listUnreadable(), err
+	if received == nil || !received.DeliveryUnknown || err != nil {
+		return received == nil && reader != nil && len(reader.missing) == 0, reader.listUnreadable(), err
 	}
-	return reader != nil && len(reader.missing) == 0, reader.listUnreadable(), err
+	match, missing, err := reader.findRunAssumingLoss(received)
+	showsDelivery := func(step infer.Step) bool {
+		return step.Event != nil && step.Event.Outbound && step.Event.Origin != wire.Lost
+	}
+	return len(match.PossibleLoss) == 0 && (match.Run == nil || !slices.ContainsFunc(match.Run.Steps, showsDelivery)), missing, err
+}
+
+// findRunAssumingLoss returns the run of call under assumedLoss, and the unreadable coverage on which that and the earlier reads of r depend.
+func (r *hostReader) findRunAssumingLoss(call *wire.Event) (stitch.Match, []timeline.Missing, error) {
+	missing := r.listUnreadable()
+	r.witness = assumedLoss{call.Ref()}
+	match, err := r.FindRun(r.ctx, stitch.NewProbe(r.host, call))
+	r.missing = append(missing, match.Missing...)
+	return match, r.listUnreadable(), err
 }
 
 // IsSilentAtPeer implements ledger.Witness.
@@ -77,7 +88,8 @@ func (r *hostReader) listUnreadable() []timeline.Missing {
 	return slices.DeleteFunc(slices.Clone(r.missing), func(absent timeline.Missing) bool { return !absent.IsUnreadable() })
 }
 
-// assumedLoss is the ledger.Witness by which the first loss that can hold the reply to call does so. It knows nothing of other calls.
+// assumedLoss is the ledger.Witness by which the first loss that can hold the reply to call does so, or by which a received call
+// never arrived. It knows nothing of other calls.
 type assumedLoss struct{ call wire.Ref }
 
 var _ ledger.Witness = assumedLoss{}
@@ -91,8 +103,8 @@ func (a assumedLoss) MeasureWait(call *wire.Event) (int64, []timeline.Missing, e
 }
 
 // IsUndelivered implements ledger.Witness.
-func (assumedLoss) IsUndelivered(*wire.Event) (bool, []timeline.Missing, error) {
-	return false, nil, nil
+func (a assumedLoss) IsUndelivered(call *wire.Event) (bool, []timeline.Missing, error) {
+	return call.Ref() == a.call && !call.Outbound, nil, nil
 }
 
 // IsSilentAtPeer implements ledger.Witness.

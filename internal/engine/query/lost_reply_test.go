@@ -2,6 +2,7 @@ package query_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -168,5 +169,20 @@ func TestDatagramThatTheNetworkLostIsNotAwaitedBeyondItsTimeout(t *testing.T) {
 	answer := site.Explain(start, start+10*millisecond, selectTrain(100))
 	if checkAnswer(t, answer, expected); answer.Status != trace.Complete || findStep(answer, "GetTrain").Delivery != trace.NotDelivered {
 		t.Errorf("the answer is %q, expected a complete one with a call that was not delivered", expected)
+	}
+}
+
+func TestDatagramThatItsCalleeForwardsIsAwaitedBeyondItsTimeout(t *testing.T) {
+	site, outer, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
+	site.CaptureOffice()
+	journeys := listJourneys(300, 50*millisecond, 2*millisecond)
+	site.Model.Rules = append(site.Model.Rules, model.Rule{
+		Class: "Desk", Trigger: "Alarm", Steps: []model.Step{{Operation: model.Call, To: "Gateway", Message: "PlanJourney", Timeout: int64(second)}},
+	})
+	journeys[100].ServiceTime, journeys[100].Taps[0] = 10010*millisecond, SenderTap
+	AddJourneys(outer, inner, journeys...)
+	answer := site.Explain(journeys[100].Time, journeys[100].Time+10*millisecond, selectTrain(100))
+	if description := DescribeAnswer(answer); len(answer.Traces) != 1 || !strings.HasSuffix(description, "(GetTrain 100 (Ok), Ok)") {
+		t.Errorf("the answer is %q, expected one trace with both late replies", description)
 	}
 }

@@ -100,6 +100,9 @@ func (t *Timeouts) getTimeoutFacts(call *Call) (known facts) {
 		delay := reply.GetLatestReadTime() + reply.BodyDelay - view.getStartTime()
 		known |= selectFact(replyTimely, limit.usual == 0 || delay-reply.Uncertainty < limit.usual)
 		expected.Start = reply.Time - reply.Uncertainty - view.getStartTime()
+		if reply.Origin == wire.Recovered || reply.ID.Flow.Transport == wire.RedundantUDP { // its time is an estimate, or that of a slow copy
+			expected.Start -= ledger.GetMaxReplyLead(reply)
+		}
 		expected.End = min(expected.End, delay+reply.Uncertainty+MaxAbortRelayDelay)
 	}
 	showsTimeout := func(step infer.Step) bool {

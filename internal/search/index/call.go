@@ -11,7 +11,7 @@ import (
 
 // needsRun reports whether the run of call can change the verdict that the packets give it, for a reply that is not nil.
 func (b *entryBuilder) needsRun(call, reply *wire.Event) bool {
-	return call.Outbound && !call.IsConnectionAttempt() && (len(b.isIrregular) > 0 && b.isIrregular[call.Ref()] ||
+	return call.Outbound && !call.IsConnectionAttempt() && (len(b.isIrregular) > 0 && b.isIrregular[call.Ref()] || call.MaxQueueDelay > 0 ||
 		reply.Origin != wire.Captured || reply.Time-call.Time > timeline.TileLength || // no single tile has weighed such a reply
 		reply.IsCutResponse || infer.HasLateBody(reply) || b.rules.timeouts.MayBeLate(call, reply))
 }
