@@ -24,4 +24,10 @@ The rule is shared, but the reading is not: searches use their entries, traces t
 **Wrong guess.** That a witness's index could serve the search for uses too. It lists no locks, so that search skipped the new holder.
 
 **Left.** A stay before the latest 256 silent slots of a hold, counted over all witnesses, is not found. The cost of the further indexes for ingest was not measured.
-A multicast to the sender's own host is still inferred; that needs optional evidence in the solver, and was not tried.
+
+## A multicast to the sender's own host
+
+Making it an event split healthy traces ([bug-multicast-members.md](bug-multicast-members.md)), and optional evidence in the solver was not tried. It stays inferred, but an answer compares
+the steps with the captured datagrams, and a difference is a `local_multicast` mismatch. A heartbeat does not count, since the run's handlers cannot send it.
+
+Reading the packets of each run's tiles for this kept 2.9 MB in the cache, where `TestRestoredTilesLeaveTheCacheAfterTheirQueries` allows 1.3 MB. An observation now says whether its tile sends any multicast.

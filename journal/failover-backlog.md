@@ -19,4 +19,7 @@ under 1 ms, and calls without any field then time out. Only the order of service
 **Wrong guess.** That the search was cut short. Neither work nor wider delays help, probably since the triggers lie outside the window of the tile that sends the calls, and at most 16 causes
 of a message are followed back. None of the attempts was kept.
 
+The detection of stalled components, built for hangs, and the other changes of that time took the same recordings to 36.8% and `stated-origin` to 63.1%. Of the wrong causes, 97% then had a confidence
+below 0.6. In one recording, one trace that six queries selected had the wrong one of two equal requests at 0.997.
+
 **Not built.** A call without fields leaves within 0.3 ms of a parallel sibling that has the key. Anchoring one branch on the other would identify it.

@@ -25,3 +25,4 @@ it costs 90 to 290 ms on a loaded machine, mostly in the engine, so 100,000 take
 **Not done.** Only four failures were read packet by packet: a split at a relay whose request arrived reordered, a UDP reply that the network lost and whose call is stated as answered,
 `clock_skew` for an unreached peer, and `unanswered` for a close after a half-close. Other classes may include errors of the oracle or of the RaSTA programs.
 The oracle is tested on altered answers, but not on mutants of the engine.
+[wire-mutants.md](wire-mutants.md) has the later work on both.

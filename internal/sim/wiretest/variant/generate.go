@@ -22,7 +22,7 @@ var changes = []change{
 	addBoundaryShift, addNoise, addNoise, addNoise, removeClientTap, addRareChange, addRareChange,
 }
 
-var rareChanges = []change{addCopies, addClockStep, addMissingRange, addMissingRange, addSharedBurst}
+var rareChanges = []change{addCopies, addClockStep, addMissingRange, addSharedMissingRange, addSharedBurst}
 
 // NewGenerator returns a generator of the variants of recorded, which shrinks by removing changes. rapid prefers small
 // numbers, so each of its draws is hashed with salt to give uniform parameters.
@@ -132,6 +132,14 @@ func addCopies(v *Variant, d drawer) {
 func addMissingRange(v *Variant, d drawer) {
 	host, period := d.drawPeriod(300 * time.Second)
 	v.Taps[host].Missing = period
+}
+
+func addSharedMissingRange(v *Variant, d drawer) {
+	_, period := d.drawPeriod(time.Second)
+	period.End += d.drawDuration(time.Millisecond, 300*time.Second)
+	for host := range v.Taps {
+		v.Taps[host].Missing = period
+	}
 }
 
 // GenerateUniformLoss returns a variant with the design load's 5 ms of skew, in which each tap misses each packet with
