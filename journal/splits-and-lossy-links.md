@@ -40,3 +40,11 @@ lossy links reports none, so overload cannot make all suspect. Reading the kerne
 ## Back-off
 
 An agent made 10 attempts a second during an outage, and its backlog 2 more. Both delays now double, with jitter, to 1 s and 2 s: under 2.5 attempts a second. A longer limit would make a running agent count as stopped.
+
+## Real processes
+
+`half-partition` still had refusals after 9 s when the simulation passed. A dial reports its timeout as one of three errors, and only one marked the peer as timed out, so each hole waited 0.4 s for it.
+The in-memory network had returned another at first, and I had changed it to fit the product. With all three counted, the slowest answer of the majority took 2.3 s (seeds 401 and 402), within the wait for agents.
+
+The checker reported `wrong-missing` four times (`zone-partition` 401; 1006, 1032 and 1045 of seeds 1000 to 1051). It knew only `not_flushed` as the mark of a watermark, and varied the watermark of only one host.
+The last three answers equal the oracle's byte for byte with the segments that had been sent at one instant of the query. The mutants `short-missing` and `drop-missing` are still caught.

@@ -46,10 +46,13 @@ func (c *checker) checkDependenciesNamed(ctx context.Context, o *oracle, answer 
 	var isExplained bool
 	var err error
 	if len(c.listImpaired(answer.event.Interval)) > 0 { // otherwise no range can be unavailable
-		isExplained, err = o.reproduceWithUnavailable(ctx, answer, fromFirst)
+		isExplained, err = o.reproduceAnswer(ctx, answer, fromFirst)
 	}
 	if err == nil && !isExplained {
 		isExplained, err = c.findEarlierWatermark(ctx, o, answer, fromFirst)
+	}
+	if err == nil && !isExplained {
+		isExplained, err = c.findEarlierPoll(ctx, o, answer)
 	}
 	if err == nil && !isExplained {
 		host := slices.Min(slices.Collect(maps.Keys(omitted)))
@@ -86,10 +89,10 @@ func (c *checker) listWatermarkTails(answer partialAnswer) (fromFirst, fromLast 
 
 func makeTail(start int64) []timeline.Range { return []timeline.Range{{Start: start, End: noTime}} }
 
-// reproduceWithUnavailable reports whether the oracle gives exactly the bytes of answer if the ranges that answer names
+// reproduceAnswer reports whether the oracle gives exactly the bytes of answer without tails, if the ranges that answer names
 // as unavailable have that reason. The engine evaluates the relevance of each missing range by itself, so it can drop an
 // irrelevant one that would have been merged with its neighbour if both were not flushed.
-func (o *oracle) reproduceWithUnavailable(ctx context.Context, answer partialAnswer, tails hostRanges) (bool, error) {
+func (o *oracle) reproduceAnswer(ctx context.Context, answer partialAnswer, tails hostRanges) (bool, error) {
 	source := unavailableSource{source: o.maskSource(answer.unsent, answer.named, tails)}
 	for _, missing := range answer.missing {
 		if missing.Reason == string(timeline.Unavailable) {
@@ -98,9 +101,6 @@ func (o *oracle) reproduceWithUnavailable(ctx context.Context, answer partialAns
 				Detail: missing.Detail,
 			})
 		}
-	}
-	if len(source.unavailable) == 0 {
-		return false, nil
 	}
 	recomputed, err := o.explainFrom(ctx, answer.event.Query, source)
 	return err == nil && bytes.Equal(answer.encoded, recomputed.AppendJSON(nil)), err
@@ -120,6 +120,28 @@ func (c *checker) findEarlierWatermark(ctx context.Context, o *oracle, answer pa
 			if err != nil || bytes.Equal(answer.encoded, recomputed.AppendJSON(nil)) {
 				return err == nil, err
 			}
+		}
+	}
+	return false, nil
+}
+
+// findEarlierPoll reports whether the oracle gives exactly the bytes of answer with only the segments that had been sent at some
+// instant of the query. The watermarks of all hosts are then earlier than at its end.
+func (c *checker) findEarlierPoll(ctx context.Context, o *oracle, answer partialAnswer) (bool, error) {
+	var instants []int64
+	for _, e := range c.byID {
+		if answer.event.Interval.Contains(e.seenAt) {
+			instants = append(instants, e.seenAt)
+		}
+	}
+	slices.Sort(instants)
+	for _, instant := range slices.Backward(instants) {
+		unsent := hostRanges{}
+		for host := range c.byHost {
+			unsent[host] = subtractFrom(timeline.Range{End: noTime}, c.listRanges(host, func(e *entry) bool { return e.seenAt < instant }))
+		}
+		if isEqual, err := o.reproduceAnswer(ctx, answer, unsent); err != nil || isEqual {
+			return isEqual, err
 		}
 	}
 	return false, nil
