@@ -62,7 +62,7 @@ func (s *replySearch) findReply() Lookup {
 	s.searched = timeline.Range{Start: call.Time, End: call.Time + s.model.Parameters.MaxActivation}
 	lookup := s.readTiles()
 	if lookup.Status == Found {
-		lookup.MayBeHalfClosed = lookup.Reply.IsDiscarded && s.callerCloseTime != 0 && s.callerCloseTime <= s.getDueTime()
+		lookup.MayBeHalfClosed = lookup.Reply.IsDiscarded && s.callerCloseTime != 0 && s.callerCloseTime <= min(s.getDueTime(), s.getDeadline(call))
 		return lookup
 	}
 	lookup.Missing, lookup.MayBeIdleFeed = s.listMissing(s.isSettled(lookup)), s.hasUnfinishedBody

@@ -1,6 +1,7 @@
 package stitch
 
 import (
+	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/engine/verdict"
 	"kilntrace/internal/model/wire"
 )
@@ -83,5 +84,5 @@ func (t *tree) isIgnoredReply(n *node) bool {
 		return false
 	}
 	deadline := t.findDeadline(n.parent)
-	return n.parent.getView().TimedOut && deadline != noTime && n.times.Receive < deadline
+	return n.parent.verdict.Outcome == trace.Timeout && deadline != noTime && n.times.Receive < deadline
 }
