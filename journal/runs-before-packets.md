@@ -34,3 +34,16 @@ of the time, and the search for corrupt segments, 5% before, now skips the ackno
 - Under skew the lists of runs doubled the round trips, until they were prefetched with the packets.
 
 Tuned on seeds 1 and 9701 of `signalling`.
+
+## Result
+
+The same benchmark with 30 hosts and seed 9702, three alternating runs under a load of about 90 on 32 cores, in ns a packet. The whole observation is measured, so the figures
+include the search for blocked flows (about 6%), which 0770c182 lacks.
+
+| Workload | 0770c182 | Now |
+|---|--:|--:|
+| Default rate, 20 s | 935 to 1,035 | 1,181 to 1,367 |
+| `--host-rate 100`, 60 s, before the last change | 5,605 to 6,867 | 5,241 to 6,827 |
+
+The target is missed on busy hosts. The last change, a flag in the summary of a connection that replaces two passes over its segments, cut the repair by 6% (three of three runs).
+What remains is spread over cache misses: the runs of each peer, their comparison, and the slow path, which has about half. Computing the runs while a tile is parsed was not tried.

@@ -26,6 +26,7 @@ type plainSummary struct {
 	// IsInOrder is set, by Direction, if each segment starts where the one before it ends, and no later byte is
 	// acknowledged. IsSettled also requires that precedesFirstTransmission holds for a next tile that continues them.
 	isInOrder, IsSettled [2]bool
+	isMonotonic          [2]bool // see Connection.IsMonotonic
 	firstDirection       Direction
 	FirstSequences       [2]uint32 // of the first segment, by Direction
 	streamSummary
@@ -103,7 +104,7 @@ func (s *plainSummary) addDirection(direction Direction, segments []Segment, isT
 		return true
 	}
 	first := &segments[0]
-	var lowest, highest, lowestAcknowledged, highestAcknowledged, next, jumps int32
+	var lowest, highest, lowestAcknowledged, highestAcknowledged, next, jumps, previousStart, steps int32
 	var lengths, networks uint32
 	anyFlags, allFlags := first.Flags, first.Flags
 	for i := range segments {
@@ -111,6 +112,8 @@ func (s *plainSummary) addDirection(direction Direction, segments []Segment, isT
 		start := int32(segment.Sequence - first.Sequence)
 		acknowledged := int32(segment.Acknowledgement - first.Acknowledgement)
 		jumps |= start - next
+		steps |= (start - previousStart) | (acknowledged - highestAcknowledged) // negative after a step back
+		previousStart = start
 		next = start + int32(segment.Length)
 		lowest, highest = min(lowest, start), max(highest, start, next)
 		lowestAcknowledged = min(lowestAcknowledged, acknowledged)
@@ -124,6 +127,7 @@ func (s *plainSummary) addDirection(direction Direction, segments []Segment, isT
 	own.hasNetwork = !first.Recovered
 	s.Flags, s.hasPayload = s.Flags|anyFlags, s.hasPayload || lengths != 0
 	s.isInOrder[direction], s.FirstSequences[direction] = jumps == 0, first.Sequence
+	s.isMonotonic[direction] = steps >= 0
 	if !isTCP {
 		return packet.Network(networks) == 0
 	}
@@ -137,6 +141,12 @@ func (s *plainSummary) addDirection(direction Direction, segments []Segment, isT
 // that no later byte is acknowledged. False proves nothing.
 func (c *Connection) IsInOrder(direction Direction) bool {
 	return c.Summary.isInOrder[direction] && c.hasSummary()
+}
+
+// IsMonotonic reports whether the stored summary of c shows that neither the sequence nor the acknowledgement numbers of direction
+// ever decrease. False proves nothing.
+func (c *Connection) IsMonotonic(direction Direction) bool {
+	return c.Summary.isMonotonic[direction] && c.IsPlain()
 }
 
 // FindLowestSequence is the function with that name, for the segments of direction.

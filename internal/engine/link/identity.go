@@ -61,7 +61,7 @@ func newTransmissionIndex(connection *flow.Connection, direction flow.Direction)
 	if len(x.segments) > 0 {
 		x.base = &x.segments[0]
 	}
-	for i := 1; i < len(x.segments); i++ {
+	for i := 1; i < len(x.segments) && !connection.IsMonotonic(direction); i++ {
 		if x.getKey(&x.segments[i]) < x.getKey(&x.segments[i-1]) {
 			x.segments = slices.Clone(x.segments)
 			slices.SortStableFunc(x.segments, func(a, b flow.Segment) int { return cmp.Compare(x.getKey(&a), x.getKey(&b)) })
@@ -129,6 +129,9 @@ func isAcknowledgedEarlier(connections []*flow.Connection, direction flow.Direct
 
 // fallsBack reports whether an acknowledgement or datagram number that connection sends is lower than the one before it.
 func fallsBack(connection *flow.Connection) bool {
+	if connection.IsMonotonic(flow.Outbound) {
+		return false
+	}
 	sent := connection.Segments[flow.Outbound]
 	for i := 1; i < len(sent); i++ {
 		previous, next := &sent[i-1], &sent[i]
