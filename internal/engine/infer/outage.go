@@ -24,7 +24,9 @@ func (p *problem) solveWithOutage(host deployment.HostIndex, tile timeline.Tile,
 		if err != nil {
 			return nil, err
 		}
-		p.solveAssignment(extent)
+		if p.solveAssignment(extent); p.isDraft { // it serves only for the writes, which the narrow lattices show
+			return extent, nil
+		}
 		hasChanged, err := p.diagnoseOutage(extent, &known)
 		if !hasChanged && err == nil {
 			if p.widenSearch(); !extent.hasLoadedBlocks && p.hasBlockSymptom() {

@@ -34,12 +34,26 @@ func (r *reader) deriveBlocks(tile timeline.Tile) []wire.Block {
 				blocks = blocked.AppendBlocks(blocks, tile, silent, r.iterateEarlierParts(connection.Flow, tile))
 			}
 		}
+		blocks = slices.DeleteFunc(blocks, r.hasMissedAcceptance)
 		for i := range blocks {
 			r.extendToMissedSYN(&blocks[i])
 		}
 		r.missing = selectUnreadable(r.missing)
 		return &blocks
 	})
+}
+
+// hasMissedAcceptance reports whether block is a handshake that only seems pending: the peer's tap holds a prompt segment
+// with which the host has continued.
+func (r *reader) hasMissedAcceptance(block wire.Block) bool {
+	span := timeline.Range{Start: block.Start, End: min(block.End, block.Start+timeline.TileLength)}
+	for tile := timeline.TileAt(span.Start); block.Reason == wire.PendingHandshake && tile <= timeline.TileAt(span.End-1); tile++ {
+		sent := flow.SelectSegments(r.readRepairedPackets(tile).FindConnection(block.Flow).Segments[flow.Outbound], span)
+		if slices.ContainsFunc(sent, func(segment flow.Segment) bool { return segment.Recovered && !segment.IsOpening() }) {
+			return true
+		}
+	}
+	return false
 }
 
 // extendToMissedSYN starts the queue of a pending handshake at its first SYN, if only the peer's tap holds that.
