@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -24,7 +25,16 @@ func (t *tree) formatBlocked(n *node) *trace.Blocked {
 	if !n.isUnsent() && n.step.Outcome == "" {
 		return nil
 	}
-	return t.formatFlowBlock(n)
+	return t.formatFlowBlock(n, t.findWait(n))
+}
+
+// findWait returns the time from the send of call to its timeout, or to its reply or abort if that is earlier.
+func (t *tree) findWait(call *node) timeline.Range {
+	wait := timeline.Range{Start: call.times.Send, End: t.findDeadline(call)}
+	if last := cmp.Or(call.reply, call.abort); last != nil && last.receiver != nil && last.receiver.isCaptured() {
+		wait.End = min(wait.End, last.times.Receive)
+	}
+	return wait
 }
 
 // addNestedBlocks gives each call that got no timely reply, although its own flow was not blocked, the interval that delayed that reply.
@@ -40,10 +50,13 @@ func (t *tree) addNestedBlocks() {
 // findNestedBlock follows the calls for which n has waited to the first blocked flow, or else to the last callee. It returns nil if that
 // is on the host of the callee of n, and not stalled.
 func (t *tree) findNestedBlock(n *node) *trace.Blocked {
-	deadline := t.findDeadline(n)
+	deadline, wait := t.findDeadline(n), t.findWait(n)
 	for call := n; ; {
-		if blocked := cmp.Or(t.formatFlowBlock(call), t.formatFlowBlock(call.reply)); blocked != nil {
+		if blocked := cmp.Or(t.formatFlowBlock(call, wait), t.formatFlowBlock(call.reply, wait)); blocked != nil {
 			return blocked
+		}
+		if reply := n.reply; reply != nil && reply.isObserved() && reply.times.Send-wait.Start < (wait.End-wait.Start)/2 {
+			return nil // the callee has replied in time
 		}
 		nested := t.findAwaitedCall(call, deadline)
 		if nested != nil {
@@ -102,12 +115,17 @@ func (t *tree) findAwaitedCall(call *node, deadline int64) (awaited *node) {
 	return awaited
 }
 
-// formatFlowBlock returns the blocked interval of the flow of n, or nil. n may be nil.
-func (t *tree) formatFlowBlock(n *node) *trace.Blocked {
+// formatFlowBlock returns the blocked interval of the flow of n, or nil. n may be nil. A handshake that has succeeded counts only
+// if it took most of wait, since each one does on a long path.
+func (t *tree) formatFlowBlock(n *node, wait timeline.Range) *trace.Blocked {
 	if n == nil || n.sender == nil || n.sender.Block == nil || n.sender.vertex.root != t.root {
 		return nil
 	}
 	block, offset := n.sender.Block, t.findOffset(n.sender.vertex.host)
+	if block.Reason == wire.PendingHandshake && !block.IsAborted && !block.IsOpen() && !n.isUnsent() &&
+		block.End+offset-wait.Start < (wait.End-wait.Start)/2 {
+		return nil
+	}
 	blocked := &trace.Blocked{
 		Reason: blockReasons[block.Reason], Host: t.deployment.Hosts[block.Peer].Name, Start: trace.Time(block.Start + offset),
 	}

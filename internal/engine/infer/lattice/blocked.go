@@ -1,6 +1,7 @@
 package lattice
 
 import (
+	"cmp"
 	"slices"
 
 	"kilntrace/internal/engine/infer/assign"
@@ -32,33 +33,52 @@ type blockedRoute struct {
 	isAborted bool
 }
 
-// indexBlocks fills the blockedRoutes of the stream at index.
+// indexBlocks fills the blockedRoutes of the stream at index. A pool can have a block for each call, so overlapping ones are merged.
 func (w *Window) indexBlocks(index int) {
+	if len(w.Blocks) == 0 {
+		return
+	}
 	target := &w.streams[index]
-	for position := range w.Blocks {
-		block := &w.Blocks[position]
-		for _, to := range w.Host.Receivers[index] {
-			if !w.Library.MayCarry(block, w.Host.Streams[index].Type, to) {
-				continue
+	for _, to := range w.Host.Receivers[index] {
+		var routes []blockedRoute
+		blockedFlows := map[wire.Flow]bool{}
+		for position := range w.Blocks {
+			if block := &w.Blocks[position]; w.Library.MayCarry(block, w.Host.Streams[index].Type, to) {
+				routes = append(routes, blockedRoute{to, w.ToTicks(block.Queued.Start), w.ToTicks(block.Queued.End), blockedRouteScore, block.IsAborted})
+				blockedFlows[block.Flow] = true
 			}
-			route := blockedRoute{to, w.ToTicks(block.Queued.Start), w.ToTicks(block.Queued.End), blockedRouteScore, block.IsAborted}
-			if w.usesOtherFlow(target, &route, block.Flow) {
+		}
+		if len(routes) == 0 {
+			continue
+		}
+		slices.SortStableFunc(routes, func(a, b blockedRoute) int { return cmp.Compare(a.start, b.start) })
+		bypassTimes, merged := w.listBypassTimes(target, to, blockedFlows), -1
+		for _, route := range routes {
+			if next, _ := slices.BinarySearch(bypassTimes, route.start); next < len(bypassTimes) && bypassTimes[next] < route.end {
 				route.score = bypassedRouteScore
 			}
-			target.blockedRoutes = append(target.blockedRoutes, route)
 			target.longestCall, target.hasFailedCall = max(target.longestCall, min(route.end, w.Horizon)-route.start), true
-			w.blockedStreams |= 1 << (index & 63)
+			if merged >= 0 && !route.isAborted && target.blockedRoutes[merged].score == route.score && route.start <= target.blockedRoutes[merged].end {
+				target.blockedRoutes[merged].end = max(target.blockedRoutes[merged].end, route.end)
+				continue
+			}
+			if !route.isAborted {
+				merged = len(target.blockedRoutes)
+			}
+			target.blockedRoutes = append(target.blockedRoutes, route)
 		}
+		w.blockedStreams |= 1 << (index & 63)
 	}
 }
 
-// usesOtherFlow reports whether another flow than blocked has transmitted a message of route during its time.
-func (w *Window) usesOtherFlow(target *stream, route *blockedRoute, blocked wire.Flow) bool {
-	return slices.ContainsFunc(target.candidates[findFirstCandidate(target.candidates, route.start):], func(entry candidate) bool {
-		event := &w.Events[entry.event]
-		return entry.to == route.to && entry.time < route.end && !event.HasConnectionError && event.Source.MaxQueueDelay == 0 &&
-			event.Source.ID.Flow != blocked && !slices.ContainsFunc(w.Blocks, func(other wire.Block) bool { return other.Flow == event.Source.ID.Flow })
-	})
+// listBypassTimes returns the ascending times at which a flow that is not among blockedFlows has transmitted a message of target to a receiver.
+func (w *Window) listBypassTimes(target *stream, to deployment.ComponentIndex, blockedFlows map[wire.Flow]bool) (times []delay.Ticks) {
+	for _, entry := range target.candidates {
+		if event := &w.Events[entry.event]; entry.to == to && !event.HasConnectionError && event.Source.MaxQueueDelay == 0 && !blockedFlows[event.Source.ID.Flow] {
+			times = append(times, entry.time)
+		}
+	}
+	return times
 }
 
 // MayBeBlocked reports whether a run of handler can write to a blocked flow.
@@ -120,12 +140,12 @@ func (b *Builder) writeToBlockedFlows(at *sendInstruction, states, result []stat
 // selectRoute returns the one of routes to a receiver that most probably holds a write at time, or nil.
 func selectRoute(routes []blockedRoute, to deployment.ComponentIndex, conditions *ComponentConditions, time *clock) (best *blockedRoute) {
 	bestScore := logspace.Impossible
-	for index := range routes {
+	for index := len(routes) - 1; index >= 0 && bestScore < blockedRouteScore-logspace.Bit/8; index-- {
 		route := &routes[index]
-		if route.to != to {
+		if route.to != to || route.end < time.findEarliest(maxReorder) || !time.canReach(route.start) {
 			continue
 		}
-		if share := time.computeShareWithin(conditions, route.start, route.end); share >= minWriteShare && route.score+logspace.Log(share) >= bestScore {
+		if share := time.computeShareWithin(conditions, route.start, route.end); share >= minWriteShare && route.score+logspace.Log(share) > bestScore {
 			best, bestScore = route, route.score+logspace.Log(share)
 		}
 	}
