@@ -106,6 +106,11 @@ func TestBlocksFollowFromTheSendersSegments(t *testing.T) {
 		},
 		"reaction to a reply":   {segments: []directedSegment{newPayload(1000, 0), newPayload(1050, 10), newAnswer(1200, 10, 0), newPayload(1201, 20)}},
 		"one segment in flight": {segments: []directedSegment{newPayload(1000, 0), newAnswer(1200, 10, 0), newPayload(1200, 10)}},
+		"dead peer after a missed acknowledgement": {
+			[]directedSegment{newPayload(900, 0), newAnswer(901, 10, 0), newPayload(1000, 20), newPayload(1050, 30), newPayload(1210, 20)},
+			[]wire.Block{newBlock(wire.Unacknowledged, 1000*millisecond, wire.OpenEnd, 1050*millisecond, wire.OpenEnd)},
+		},
+		"loss probe on a long path": {segments: []directedSegment{newPayload(1000, 0), newPayload(1050, 10), newPayload(1210, 10)}},
 		"zero window": {
 			[]directedSegment{newPayload(1000, 0), zeroWindow, newAnswer(3000, 10, 0), newPayload(3001, 10)},
 			[]wire.Block{newBlock(wire.ZeroWindow, 1001*millisecond, 3000*millisecond, 1000*millisecond, 3001*millisecond+1)},

@@ -52,6 +52,10 @@ type stream struct {
 	backlogDeadline int64
 	// lastSegmentStart is the first sequence number of the latest new segment.
 	lastSegmentStart uint32
+	// retransmittedStart is that of the latest retransmission, and receiveTime the time of the latest segment of the peer.
+	retransmittedStart uint32
+	hasRetransmitted   bool
+	receiveTime        int64
 	// windowDeadline is the time until which a new payload shows that it has waited for the congestion window.
 	windowDeadline int64
 }
@@ -172,10 +176,19 @@ func (t *tracker) addSent(segment *flow.Segment) {
 			t.lastSegmentStart = segment.Sequence
 			t.addNewPayload(segment.Time)
 		}
-	case segment.Length > 0 && t.hasOutstandingBytes() && segment.Time-t.stallStart >= minStall &&
-		flow.Subtract(segment.Sequence, t.acknowledgedEnd) <= 0:
+	case segment.Length > 0 && t.hasOutstandingBytes() && segment.Time-t.stallStart >= minStall && t.isTimeout(segment):
 		t.openBlock(wire.Unacknowledged, t.stallStart)
 	}
+	if !isNew && segment.Length > 0 {
+		t.retransmittedStart, t.hasRetransmitted = segment.Sequence, true
+	}
+}
+
+// isTimeout reports whether retransmission repeats the first outstanding byte. The tap can have missed the latest acknowledgement, so
+// that also holds if the peer is silent, unless it can be a loss probe: the first repetition of the last segment.
+func (s *stream) isTimeout(retransmission *flow.Segment) bool {
+	mayBeProbe := flow.Subtract(retransmission.Sequence, s.lastSegmentStart) >= 0 && (!s.hasRetransmitted || s.retransmittedStart != retransmission.Sequence)
+	return flow.Subtract(retransmission.Sequence, s.acknowledgedEnd) <= 0 || retransmission.Time-s.receiveTime >= minStall && !mayBeProbe
 }
 
 func (t *tracker) addNewPayload(sendTime int64) {
@@ -205,6 +218,7 @@ func (t *tracker) addReceived(segment *flow.Segment) {
 		return // of an earlier incarnation
 	}
 	t.finishHandshake(segment.Time)
+	t.receiveTime = segment.Time
 	isAdvance := flow.Subtract(segment.Acknowledgement, t.acknowledgedEnd) > 0
 	isProgress := isAdvance && t.hasOutstandingBytes()
 	if t.hasOutstandingBytes() && flow.Subtract(t.lastSegmentStart, t.acknowledgedEnd) > 0 && t.emptyQueueTime != 0 &&
