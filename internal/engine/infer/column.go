@@ -193,6 +193,10 @@ func (c *columnCoder) codeHeader(host deployment.HostIndex) {
 			stall.Component = c.codeComponent(stall.Component)
 			stall.Bits = c.requireRange("stall score", c.CodeNumber(&c.models.header, stall.Bits), 0, math.MaxInt8)
 		})
+		variant.Reports = codeList(c, variant.Reports, func(report *program.Report) {
+			report.From, report.To = c.codeComponent(report.From), c.codeComponent(report.To)
+			report.Type = wire.TypeIndex(c.requireRange("type", c.CodeNumber(&c.models.header, int32(report.Type)), 0, len(c.library.Model.Types)))
+		})
 		codeWait := func(timeout *program.Wait) {
 			timeout.Caller = c.codeComponent(timeout.Caller)
 			timeout.Type = wire.TypeIndex(c.requireRange("type", c.CodeNumber(&c.models.header, int32(timeout.Type)), 0, len(c.library.Model.Types)))

@@ -24,29 +24,31 @@ func appendWait(waits []wait, next wait) []wait {
 	return append(waits, next)
 }
 
-// findCommonWait returns the shortest of waits that a third of the samples share, and that chance does not explain, or 0.
-// countEligible returns the number of samples that can have a wait of the given duration. It sorts waits.
+// findCommonWait returns the shortest of waits that a third of the samples share, and that chance does not explain, or 0. A
+// longer one replaces it if half as many more share that. countEligible returns the number of samples that can have a wait of the given duration. It sorts waits.
 func findCommonWait(waits []wait, countEligible func(duration int64) int) delay.Ticks {
 	slices.SortStableFunc(waits, func(a, b wait) int { return cmp.Compare(a.duration, b.duration) })
 	findFirst := func(duration int64) int {
 		index, _ := slices.BinarySearchFunc(waits, duration, func(w wait, duration int64) int { return cmp.Compare(w.duration, duration) })
 		return index
 	}
+	var common delay.Ticks
+	commonCount := 0
 	for index, shortest := range waits {
 		start := shortest.duration
 		matchCount := countSamples(waits[index:findFirst(start+timeoutTolerance)])
-		if matchCount < minTimeoutSamples {
+		if matchCount < minTimeoutSamples || 2*matchCount <= 3*commonCount {
 			continue
 		}
 		// The waits on both sides of the candidate give the share of the samples that match by chance. Each shorter one had that chance too.
 		end, radius, eligibleCount := start+2*timeoutTolerance, min(start/2, maxNeighborRadius), max(countEligible(start), matchCount)
 		neighborCount := 1 + max(index-findFirst(start-radius), findFirst(end+radius)-findFirst(end))
 		chance := float64(neighborCount) / float64(eligibleCount) * float64(timeoutTolerance) / float64(radius)
-		if 3*matchCount >= eligibleCount && boundTail(matchCount, eligibleCount, chance)*float64(start/timeoutTolerance) < maxChanceProbability {
-			return roundTimeout(waits[index+(findFirst(end)-index)/3].duration - reactionDelay)
+		if 3*matchCount >= eligibleCount && estimateTail(matchCount, eligibleCount, chance)*float64(start/timeoutTolerance) < maxChanceProbability {
+			common, commonCount = roundTimeout(waits[index+(findFirst(end)-index)/3].duration-reactionDelay), matchCount
 		}
 	}
-	return 0
+	return common
 }
 
 // countSamples returns the number of distinct samples of waits.
@@ -60,11 +62,18 @@ func countSamples(waits []wait) (count int) {
 	return count
 }
 
-// boundTail bounds the probability that count of total trials succeed, each with the probability chance.
-func boundTail(count, total int, chance float64) float64 {
-	probability := 1.0
-	for index := range count {
-		probability = float64(probability*chance) * float64(total-index) / float64(index+1)
+// estimateTail returns about the probability that at least count of total trials succeed, each with the probability chance.
+func estimateTail(count, total int, chance float64) float64 {
+	if float64(count) < 2*chance*float64(total) {
+		return 1
+	}
+	probability := 2.0 // each further term is less than half of the previous one
+	for index := range total {
+		if index < count {
+			probability = float64(probability*chance) * float64(total-index) / float64(index+1)
+		} else {
+			probability = float64(probability * (1 - chance))
+		}
 	}
 	return probability
 }

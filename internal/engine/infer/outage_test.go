@@ -107,3 +107,22 @@ func TestMessageOfAHiddenBacklogStaysInItsFailedRequest(t *testing.T) {
 		}
 	}
 }
+
+// The profile has no failure, so no rule sends the alarm. About eight equal requests wait at a time.
+func TestFailureEventThatNoRuleSendsFollowsItsTimeout(t *testing.T) {
+	h := newMinedHost(t, func(m *model.Model) {
+		m.Types[request].Kind, m.Types[gossip].Failure = wire.KindEvent, true
+		m.Rules[0].Steps = m.Rules[0].Steps[1:2]
+		m.Rules[0].Steps[0].Cases = nil
+	})
+	var runs [][2]*wire.Event
+	for start, random := int64(0), rand.New(rand.NewPCG(1, 1)); start < 3_000_000; start += 5000 + random.Int64N(30_000) {
+		h.addEvent(start, request, nil, 7)
+		runs = append(runs, [2]*wire.Event{h.addEvent(start+200, movePoint, nil, 7), h.addEvent(start+170_400, gossip, nil)})
+	}
+	for index, events := range runs {
+		if run, origin := h.findOrigin(t, events[1]); !isSameEvent(origin.Event, events[0]) || run.Steps[len(run.Steps)-1].Rule != UnmodeledRule {
+			t.Errorf("alarm %d has the origin %+v, expected its own call and no rule", index, origin)
+		}
+	}
+}

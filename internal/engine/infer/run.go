@@ -2,12 +2,13 @@ package infer
 
 import (
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/infer/program"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
 
 // UnmodeledRule is the rule of an observed message that the model does not explain.
-const UnmodeledRule = "unmodeled"
+const UnmodeledRule = program.UnmodeledName
 
 // NoStep is the absent index into Run.Steps.
 const NoStep = -1

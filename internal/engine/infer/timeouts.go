@@ -55,7 +55,7 @@ func (p *problem) hasTimeoutSymptom() bool {
 			end = p.window.Events[call.Partner].Time
 		}
 		isOverdue := func(sender program.Sender) bool { return sender.Timeout == 0 && sender.IsOverdue(end-call.Time) }
-		if call.IsFailure && (p.isUnexplained(index) || len(p.window.Blocks) > 0) ||
+		if call.IsFailure && (p.assignment.Events[index].Owner == assign.None || len(p.window.Blocks) > 0) ||
 			call.Kind == wire.KindCall && call.Stream >= 0 && slices.ContainsFunc(p.window.Host.Senders[call.Stream], isOverdue) {
 			count++
 		}
@@ -68,7 +68,7 @@ func (p *problem) hasTimeoutSymptom() bool {
 	return count >= minTimeoutSamples
 }
 
-// findTimeouts sets the Timeouts and MinTimeouts of found, given its Stalls, from the visible tiles and those before them.
+// findTimeouts sets the Reports, Timeouts and MinTimeouts of found, given its Stalls, from the visible tiles and those before them.
 func (s *scope) findTimeouts(found *program.Disturbance) error {
 	search := timeoutSearch{scope: s, replies: map[wire.Ref]*wire.Event{}}
 	if search.listSites(found.Stalls); len(search.sites) == 0 {
@@ -87,9 +87,15 @@ func (s *scope) findTimeouts(found *program.Disturbance) error {
 			budget = 0
 		}
 	}
+	reports := search.listReports()
 	for _, site := range search.sites {
+		for _, report := range reports {
+			if report.From == site.handler.Component && site.call.IsMined && len(site.overdue)+len(site.unseen) > 0 && !found.HasReport(report) {
+				found.Reports = append(found.Reports, report)
+			}
+		}
 		result := program.Wait{Caller: site.handler.Component, Type: site.call.Type}
-		timeout, openBound := cmp.Or(search.findTimeoutOfSentCalls(site), search.findTimeoutOfUnseenCalls(site)), search.boundByOpenTriggers(site)
+		timeout, openBound := cmp.Or(search.findTimeoutOfSentCalls(site), search.findTimeoutOfUnseenCalls(site, reports)), search.boundByOpenTriggers(site)
 		// Callers that wait for longer than any series of retries show that the common wait is that of an enclosing call.
 		if timeout > 0 && openBound/maxSilentAttempts < timeout && !s.host.HasEnclosingTimeout(site.handler) {
 			result.Duration = timeout
@@ -213,6 +219,19 @@ func (c *callSite) findUnseenCall(event *wire.Event) (openCall, bool) {
 	return openCall{}, false
 }
 
+// listReports returns the kinds of the failure events.
+func (t *timeoutSearch) listReports() []program.Report {
+	var found program.Disturbance
+	for _, failure := range t.failures {
+		report := program.Report{Peer: program.Peer{From: failure.From, To: failure.To}, Type: failure.Type}
+		if failure.Kind == wire.KindEvent && failure.Type >= 0 && failure.To != deployment.UnknownComponent && !found.HasReport(report) {
+			found.Reports = append(found.Reports, report)
+		}
+	}
+	slices.SortFunc(found.Reports, func(a, b program.Report) int { return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.Type, b.Type)) })
+	return found.Reports
+}
+
 // selectUntil returns those of events, which descend in time, that are not after end.
 func selectUntil(events []*wire.Event, end int64) []*wire.Event {
 	index, _ := slices.BinarySearchFunc(events, end, func(event *wire.Event, time int64) int { return cmp.Compare(time, event.Time) })
@@ -253,23 +272,23 @@ func (t *timeoutSearch) findTimeoutOfSentCalls(site *callSite) delay.Ticks {
 	})
 }
 
-// findTimeoutOfUnseenCalls returns the common wait from the unseen calls of site to the failure events of one stream, or 0. A failure
+// findTimeoutOfUnseenCalls returns the common wait from the unseen calls of site to the failure events of one of reports, or 0. A failure
 // reply needs none, since it names its run.
-func (t *timeoutSearch) findTimeoutOfUnseenCalls(site *callSite) delay.Ticks {
+func (t *timeoutSearch) findTimeoutOfUnseenCalls(site *callSite, reports []program.Report) delay.Ticks {
 	if len(site.unseen) == 0 {
 		return 0
 	}
-	for index, stream := range t.host.Streams {
+	for _, report := range reports {
 		failures := slices.DeleteFunc(slices.Clone(t.failures), func(failure *wire.Event) bool {
-			return failure.Type != stream.Type || failure.From != stream.From || failure.Time < site.unseen[len(site.unseen)-1].start
+			return failure.Type != report.Type || failure.From != report.From || failure.Time < site.unseen[len(site.unseen)-1].start
 		})
 		failures = slices.CompactFunc(failures, func(a, b *wire.Event) bool {
 			return a.To != b.To && max(a.Time-b.Time, b.Time-a.Time) < timeoutTolerance
 		})
-		if len(failures) < minTimeoutSamples || !t.host.CanSendAfter(site.handler, index) {
+		if len(failures) < minTimeoutSamples || !t.host.CanReport(site.handler, report) {
 			continue
 		}
-		failures = selectEvenly(failures, maxTimeoutSamples/2)
+		failures = selectEvenly(failures, maxTimeoutSamples)
 		var waits []wait
 		for sample, failure := range failures {
 			for _, call := range site.unseen {

@@ -11,7 +11,8 @@ import (
 
 // Disturbance is what many runs of a host show alike during an outage, and no profile holds.
 type Disturbance struct {
-	Stalls []Stall
+	Stalls  []Stall
+	Reports []Report
 	// Timeouts holds waits after which callers have given up, and MinTimeouts waits that they have completed.
 	Timeouts, MinTimeouts []Wait
 }
@@ -30,14 +31,21 @@ type Wait struct {
 }
 
 // IsZero reports whether the host behaves as in the profile.
-func (d *Disturbance) IsZero() bool { return len(d.Stalls)+len(d.Timeouts)+len(d.MinTimeouts) == 0 }
+func (d *Disturbance) IsZero() bool {
+	return len(d.Stalls)+len(d.Reports)+len(d.Timeouts)+len(d.MinTimeouts) == 0
+}
 
-// Merge returns d with those stalls and timeouts of other, which is later, for which it has no value, and with its MinTimeouts.
+// Merge returns d with those stalls, reports and timeouts of other, which is later, for which it has no value, and with its MinTimeouts.
 func (d *Disturbance) Merge(other *Disturbance) Disturbance {
-	merged := Disturbance{slices.Clone(d.Stalls), slices.Clone(d.Timeouts), other.MinTimeouts}
+	merged := Disturbance{slices.Clone(d.Stalls), slices.Clone(d.Reports), slices.Clone(d.Timeouts), other.MinTimeouts}
 	for _, stall := range other.Stalls {
 		if !merged.findStallScore(stall.Component).IsPossible() {
 			merged.Stalls = append(merged.Stalls, stall)
+		}
+	}
+	for _, report := range other.Reports {
+		if !merged.HasReport(report) {
+			merged.Reports = append(merged.Reports, report)
 		}
 	}
 	for _, timeout := range other.Timeouts {

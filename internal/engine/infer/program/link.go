@@ -66,7 +66,7 @@ func (l *Library) linkHost(hostIndex deployment.HostIndex, variant Variant) *Hos
 	}
 	for position, component := range host.Components {
 		for _, handler := range l.handlers[site.Components[component].GetProgram()] {
-			program := &Program{Handler: variant.applyTimeouts(handler, component), Component: component, Index: len(host.Programs), ComponentPosition: position}
+			program := &Program{Handler: variant.applyTimeouts(l.applyReports(handler, variant.Reports, component), component), Component: component, Index: len(host.Programs), ComponentPosition: position}
 			program.StallScore = variant.findStallScore(component)
 			traits := host.GetTraits(handler.Trigger)
 			host.Programs, traits.Programs = append(host.Programs, program), append(traits.Programs, program)

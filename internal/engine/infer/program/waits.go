@@ -61,10 +61,10 @@ func (t *Targets) canReach(target *Program, visited map[*Program]bool) bool {
 	return slices.ContainsFunc(t.Hidden, func(receiver *Program) bool { return receiver.canReach(target, visited) })
 }
 
-// CanSendAfter reports whether a run with an activation of handler can send on stream.
-func (h *Host) CanSendAfter(handler *Program, stream int) bool {
-	return slices.ContainsFunc(h.Programs, func(root *Program) bool {
-		return root.Summary.Sends[stream] > 0 && root.canReach(handler, map[*Program]bool{})
+// CanReport reports whether a run with an activation of handler can send report.
+func (h *Host) CanReport(handler *Program, report Report) bool {
+	return handler.Mined && handler.Component == report.From || slices.ContainsFunc(h.Programs, func(root *Program) bool {
+		return h.CanSend(root, &wire.Event{Message: wire.Message{Type: report.Type, From: report.From}}) && root.canReach(handler, map[*Program]bool{})
 	})
 }
 

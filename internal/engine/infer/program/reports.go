@@ -1,0 +1,55 @@
+package program
+
+import (
+	"slices"
+
+	"kilntrace/internal/model"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// UnmodeledName is the name of a step that no rule has.
+const UnmodeledName = "unmodeled"
+
+// Report is a kind of failure event that a component sends in an outage. A mined rule that lacks it may send it after a timeout.
+type Report struct {
+	Peer // To stands for its class
+	Type wire.TypeIndex
+}
+
+// HasReport reports whether d has a report of the sender and type of report.
+func (d *Disturbance) HasReport(report Report) bool {
+	return slices.ContainsFunc(d.Reports, func(other Report) bool { return other.From == report.From && other.Type == report.Type })
+}
+
+// applyReports returns handler, or a copy in which each timeout without a case may end it with one of the reports of component. A timer
+// gets none, since no message dates its calls.
+func (l *Library) applyReports(handler *Handler, reports []Report, component deployment.ComponentIndex) *Handler {
+	exits := [][]model.Step{nil}
+	for _, report := range reports {
+		isKnown := func(sent *Instruction) bool { return sent.Type == report.Type && sent.enclosingCall == nil }
+		if report.From == component && !slices.ContainsFunc(handler.Messages, isKnown) {
+			send := model.Step{
+				Operation: model.Send, Name: UnmodeledName, Message: l.Model.Types[report.Type].Name, To: l.Model.Deployment.Components[report.To].Class,
+			}
+			exits = append(exits, []model.Step{send, {Operation: model.Return}})
+		}
+	}
+	if len(exits) == 1 || !handler.Mined || handler.Kind == wire.KindTimer {
+		return handler
+	}
+	copied := handler.clone()
+	for _, call := range copied.Messages[:len(handler.Messages)] {
+		if call.Operation != Call || call.Timeout > 0 || call.AssumedTimeouts[0].Case >= 0 {
+			continue
+		}
+		firstExit := len(copied.Messages)
+		call.Branches = append(call.Branches, l.compileBlock(copied, []model.Step{{Operation: model.Choice, Branches: exits}}))
+		for _, exit := range copied.Messages[firstExit:] {
+			exit.enclosingCall, exit.threads = call, call.threads
+		}
+		call.AssumedTimeouts = slices.Clone(call.AssumedTimeouts)
+		call.AssumedTimeouts[0].Case = len(call.Branches) - 1
+	}
+	return copied
+}
