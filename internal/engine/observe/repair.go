@@ -1,6 +1,7 @@
 package observe
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -83,6 +84,7 @@ func repairTile(source *reader, tile timeline.Tile) *repairedPackets {
 		tap.joinTile()
 	}
 	slices.SortStableFunc(r.recovered, func(a, b recoveredSegment) int { return cmp.Compare(a.Time, b.Time) })
+	r.removeRepeatedDatagrams()
 	losses := slices.Concat(own.Drops, r.findUnfilled(selectHoles(r.listNearHoles(tile), tile.Range().Widen(burstRadius))))
 	r.markUnknownDelivery(losses)
 	r.recovered = slices.DeleteFunc(r.recovered, r.isDelayedDatagram)
@@ -134,6 +136,21 @@ func (r *repair) findUnfilled(holes []decode.Hole) (spans []timeline.Range) {
 		}
 	}
 	return spans
+}
+
+// removeRepeatedDatagrams keeps the first of the copies of a datagram that a peer's tap holds in two of its tiles.
+func (r *repair) removeRepeatedDatagrams() {
+	kept := r.recovered[:0]
+	for _, segment := range r.recovered {
+		isOriginal := func(other recoveredSegment) bool {
+			return other.Sequence == segment.Sequence && other.Flow == segment.Flow && other.Direction == segment.Direction &&
+				other.GetPeerTile() != segment.GetPeerTile() && bytes.Equal(other.Payload, segment.Payload)
+		}
+		if segment.Flow.Transport == wire.TCP || !slices.ContainsFunc(kept[max(0, len(kept)-flow.DuplicateWindow):], isOriginal) {
+			kept = append(kept, segment)
+		}
+	}
+	r.recovered = kept
 }
 
 // markUnknownDelivery marks the inbound datagrams that lie neither in one of bursts nor near a missed packet that has certainly

@@ -172,3 +172,18 @@ func TestCallMissedOnTheFirstConnectionKeepsItsTraceUnderSkew(t *testing.T) {
 			"complete; PlanJourney 999 (GetTrain 999 aborted capture_loss@app-1, ServerError)")
 	}
 }
+
+// The sender's tap holds the datagram on both sides of a tile boundary, and the skew puts both into one tile of the receiver.
+func TestMissedDatagramThatAMirrorRepeatsIsRecoveredOnce(t *testing.T) {
+	t.Parallel()
+	site := NewSite(t, BinaryUDP, 2*millisecond, 100*second)
+	site.Offsets[Timetable] = millisecond
+	connection := site.Connect(45*second, Timetable)
+	for train := range 10 {
+		connection.Send(49900*millisecond+time.Duration(train)*5*millisecond, Client, Message{Type: "Alarm", Train: train}, BothTaps)
+	}
+	connection.Transmit(49999500*time.Microsecond, Client, getTrain999, SenderTap)
+	connection.Send(50003*millisecond, Client, getTrain999, SenderTap)
+	connection.Send(50004*millisecond, Server, ok999, BothTaps)
+	checkAnswer(t, explainWithDeltas(t, site, 49*second, 51*second, selectTrain(999)), "complete; GetTrain 999 capture_loss@app-2 (Ok)")
+}
