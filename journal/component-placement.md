@@ -23,7 +23,10 @@ The rule is shared, but the reading is not: searches use their entries, traces t
 
 **Wrong guess.** That a witness's index could serve the search for uses too. It lists no locks, so that search skipped the new holder.
 
-**Left.** A stay before the latest 256 silent slots of a hold, counted over all witnesses, is not found. The cost of the further indexes for ingest was not measured.
+**Left.** A stay before the latest 256 silent slots of a hold, counted over all witnesses, is not found.
+
+**Cost.** `kilnsim bench --scenario locks --hosts 24 --host-rate 1500`, alternately without and with the further indexes and the check below, on a loaded machine: ingest took 4.95, 5.45 and 4.99 CPU s
+against 4.95, 5.26 and 4.76. The median wait was 5.0, 5.2 and 5.3 ms against 5.0, 5.9 and 5.8.
 
 ## A multicast to the sender's own host
 

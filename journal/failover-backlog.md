@@ -23,3 +23,14 @@ The detection of stalled components, built for hangs, and the other changes of t
 below 0.6. In one recording, one trace that six queries selected had the wrong one of two equal requests at 0.997.
 
 **Not built.** A call without fields leaves within 0.3 ms of a parallel sibling that has the key. Anchoring one branch on the other would identify it.
+
+## On unused seeds
+
+Eight recordings of the signalling application, seeds 50000 to 50007, on a loaded machine:
+
+| Engine | `stated-cause` | `stated-origin` | Confident causes wrong | CPU s |
+|---|---|--:|--:|--:|
+| 0770c182 | 32.8% (22 to 97) | 50.2% | 0.76% | 41 |
+| With blocked intervals and stalls | 48.3% (23 to 83) | 69.9% | 0.19% | 113 |
+
+Two recordings lost accuracy: 50003 from 56% to 50%, and 50007 from 97% to 71%. In the latter, a hidden call to an overloaded component times out, and a later hidden call is stated instead, at 0.25.
