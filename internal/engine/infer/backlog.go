@@ -101,8 +101,9 @@ func appendQueuedMessages(messages []queuedMessage, block *wire.Block, observati
 		if err != nil {
 			return nil, err
 		}
-		for _, event := range observation.Events {
-			if isQueuedRequest(&event) && block.IsInBacklog(&event.Message) {
+		for index := findFirstEvent(observation.Events, block.End); index < findFirstEvent(observation.Events, block.Queued.End); index++ {
+			if source := &observation.Events[index]; isQueuedRequest(source) && block.IsInBacklog(&source.Message) {
+				event := *source
 				event.Fields = slices.Clone(event.Fields)
 				messages = append(messages, queuedMessage{event: &event})
 			}
@@ -141,14 +142,21 @@ type tileBlock struct {
 	tile timeline.Tile
 }
 
-// listVisibleBacklogs returns the blocks of which a tile of ListVisibleTiles holds a queued call or event.
+// listVisibleBacklogs returns the blocks of which a tile of ListVisibleTiles holds queued calls or events whose order says something.
+// A pool opens a connection for each call, and a single message after a handshake has no order.
 func (s *scope) listVisibleBacklogs() (blocks []tileBlock) {
 	visible := ListVisibleTiles(timeline.TileAt(s.core.Start))
 	for _, next := range s.tiles {
 		for index := 0; index < len(next.Blocks) && slices.Contains(visible, next.tile); index++ {
 			block := &next.Blocks[index]
 			events := next.Events[findFirstEvent(next.Events, block.End):findFirstEvent(next.Events, block.Queued.End)]
-			if block.Reason != wire.CongestionWindow && slices.ContainsFunc(events, func(event wire.Event) bool { return isQueuedRequest(&event) && block.IsInBacklog(&event.Message) }) {
+			count := 0
+			for position := range events {
+				if isQueuedRequest(&events[position]) && block.IsInBacklog(&events[position].Message) {
+					count++
+				}
+			}
+			if block.Reason != wire.CongestionWindow && (count > 1 || count == 1 && block.Reason != wire.PendingHandshake) {
 				blocks = append(blocks, tileBlock{*block, next.tile})
 			}
 		}
@@ -196,12 +204,27 @@ func (a *assembly) isFree(message *wire.Event) (bool, error) {
 	}), nil
 }
 
+// hasFreeMessage reports whether isFree holds for a call or an event of the backlog of block.
+func (a *assembly) hasFreeMessage(block *wire.Block) (bool, error) {
+	messages, err := appendQueuedMessages(nil, block, a.solutions)
+	for index := 0; index < len(messages) && err == nil; index++ {
+		var isFree bool
+		if isFree, err = a.isFree(messages[index].event); isFree {
+			return true, err
+		}
+	}
+	return false, err
+}
+
 // findWriterRun returns the run that has written event, or its call, during a block, and the decisions in which that starts. It
 // returns nil unless a Backlog names one.
 func (a *assembly) findWriterRun(event, request *wire.Event) (*Run, *decisions, error) {
 	locator, hasLocator := a.solutions.(BlockLocator)
 	if !hasLocator || !isQueuedRequest(request) {
 		return nil, nil, nil
+	}
+	if isFree, err := a.isFree(request); !isFree || err != nil {
+		return nil, nil, err
 	}
 	blocks, err := a.listFinalBlocks(timeline.TileAt(request.Time), func(block *wire.Block) bool { return block.IsInBacklog(&request.Message) })
 	if len(blocks) == 0 || blocks[0].Reason == wire.CongestionWindow || err != nil {
@@ -214,9 +237,6 @@ func (a *assembly) findWriterRun(event, request *wire.Event) (*Run, *decisions, 
 	index, found := backlog.indexes[request.Ref()]
 	if !found || backlog.messages[index].write == nil {
 		return nil, nil, nil
-	}
-	if isFree, err := a.isFree(request); !isFree || err != nil {
-		return nil, nil, err
 	}
 	first := backlog.messages[index].write.start
 	_, source, start, err := findStart(&wire.Event{Message: wire.Message{ID: first.ID, Time: first.Time}}, a.solutions)

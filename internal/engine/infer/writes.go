@@ -207,6 +207,13 @@ func (a *assembly) resolveWrite(locator BlockLocator, run *Run, index int, sourc
 		if isUndrained {
 			continue
 		}
+		if block.Reason == wire.PendingHandshake { // a pool has many, and their callers have usually taken their messages
+			if hasFree, err := a.hasFreeMessage(block); err != nil {
+				return err
+			} else if !hasFree {
+				continue
+			}
+		}
 		backlog, err := locator.LoadBacklog(*block)
 		if err != nil {
 			return err

@@ -42,7 +42,10 @@ func (t *tree) findWait(call *node) timeline.Range {
 func (t *tree) addNestedBlocks() {
 	for index := 0; t != nil && index < len(t.nodes); index++ {
 		if step := t.nodes[index].step; step != nil && step.Blocked == nil && (step.Outcome == trace.Timeout || step.Outcome == trace.Unanswered) {
-			step.Blocked = t.findNestedBlock(t.nodes[index])
+			if step.Blocked = t.findNestedBlock(t.nodes[index]); step.Blocked != nil && step.Blocked.Reason != trace.Stalled {
+				// The call has waited for the network, and not behind another request.
+				t.searches = slices.DeleteFunc(t.searches, func(planned search) bool { return planned.failure == t.nodes[index] })
+			}
 		}
 	}
 }
