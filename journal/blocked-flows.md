@@ -32,9 +32,7 @@ A cost of 2 bits for such a message gave the same there, and 73 instead of 76 in
 - That stream order pairs equal messages for certain. One write that a run lacks or invents shifts all later pairs.
 - That a wide bound on the duration of a call keeps its run active until the backlog. The bound of its last send has to include the queueing too.
 
-## Open
+## Open at that time
 
-- The exemption of queued messages is lost when a tile is solved again with more tiles. It belongs in `resetForWindow`.
-- An optional event leaves no write in its run, so its queued message has no parent.
-- The decoder still dates the first message of a slow handshake at its SYN. A query for the time of its transmission does not select it.
-- Hangs of hidden components, their downtime and failovers have no shared interval.
+The exemption of queued messages was lost when a tile was solved again, queued optional events had no parent, and a first message was dated at its SYN.
+`backlog-order.md` has their fixes.
