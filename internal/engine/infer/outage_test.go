@@ -126,3 +126,13 @@ func TestFailureEventThatNoRuleSendsFollowsItsTimeout(t *testing.T) {
 		}
 	}
 }
+
+func TestCallTimesOutOnceAlthoughTheStructureStatesNoTimeout(t *testing.T) {
+	h := newMinedHost(t, func(m *model.Model) { m.Rules[0].Mined, m.Rules[1].Mined = false, false })
+	trigger, call := h.addEvent(1000, request, nil, 7), h.addEvent(1600, movePoint, nil, 7)
+	failure := h.addEvent(80_000, refused, trigger)
+	h.addEvent(90_000, moved, call)
+	if _, origin := h.findOrigin(t, failure); !isSameEvent(origin.Event, call) || !origin.TimedOut {
+		t.Errorf("the origin is %+v, expected the timeout of Move", origin)
+	}
+}

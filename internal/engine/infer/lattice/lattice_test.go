@@ -248,10 +248,8 @@ func TestBestPath(t *testing.T) {
 		"no unknown timeout within the callee's duration": {
 			body: plain[1:], mined: true, events: "Request@1000 Move@1200 Refused@4500^0 Moved@7000^1", expected: "Move#1 deviate",
 		},
-		"an unknown timeout in a static handler": {
-			body:     plain[1:],
-			events:   "Request@1000 Move@1200 Refused@80000^0 Moved@90000^1",
-			expected: "Move#1:timeout Refused#2",
+		"no unknown timeout in a static handler before the last search": {
+			body: plain[1:], events: "Request@1000 Move@1200 Refused@80000^0 Moved@90000^1", expected: "deviate",
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
