@@ -77,7 +77,7 @@ func (s *replySearch) selectHole(searched timeline.Range, isFinal bool) (span ti
 	account.hasStall = account.countSurplusCalls(holes, s.call.ID.Flow.Transport) > 0
 	var rivals []wire.Ref // the other calls that are open at the current hole, in time order
 	for _, hole := range holes {
-		for len(account.openCalls) > 0 && account.openCalls[0].Time < hole.Span.End {
+		for len(account.openCalls) > 0 && account.openCalls[0].Time < hole.Span.End-1 { // a call that reveals the hole follows it
 			rivals, account.openCalls = append(rivals, account.openCalls[0]), account.openCalls[1:]
 		}
 		minCount, maxCount := account.countMessages(hole, s.call.ID.Flow.Transport)
@@ -214,7 +214,7 @@ func (s *replySearch) readTraffic(tile timeline.Tile) *tileTraffic {
 	traffic, events, calleeFlow := &tileTraffic{account: account{hasOnlyReplies: true}}, s.readEvents(tile).List, key.callerFlow.Reverse()
 	for i := range events {
 		event := &events[i]
-		if event.ID.Flow == key.callerFlow && (event.Kind == wire.KindCall || event.Kind == wire.UnknownKind) {
+		if event.ID.Flow == key.callerFlow && (event.Kind == wire.KindCall || event.Kind == wire.UnknownKind && event.Origin != wire.Lost) {
 			traffic.openCalls = append(traffic.openCalls, event.Ref())
 		}
 		if event.Origin == wire.Lost {

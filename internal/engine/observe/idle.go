@@ -129,7 +129,11 @@ func (r *reader) isMissedBySender(hole decode.Hole) bool {
 	}
 	parts, isCovered := []decode.Hole{hole}, true
 	for _, exchange := range r.readExchanges(requests) {
-		parts = decode.SubtractSegments(parts, exchange.FindConnection(hole.Flow).Segments[flow.Outbound])
+		sent := exchange.FindConnection(hole.Flow).Segments[flow.Outbound]
+		if slices.ContainsFunc(sent, func(segment flow.Segment) bool { return flow.Subtract(segment.Sequence, hole.Start) < 0 }) {
+			isCovered = true // the earlier tiles precede the hole
+		}
+		parts = decode.SubtractSegments(parts, sent)
 		r.missing, isCovered = append(r.missing, exchange.Missing...), isCovered && len(exchange.Missing) == 0
 	}
 	return isCovered && len(parts) > 0

@@ -37,6 +37,10 @@ func (w callWitness) findEnd(call *wire.Event, isCaller bool) (reader *hostReade
 // MeasureWait implements ledger.Witness.
 func (w callWitness) MeasureWait(call *wire.Event) (int64, []timeline.Missing, error) {
 	reader, sent, err := w.findEnd(call, true)
+	measureWait := verdict.MeasureWait
+	if reader == nil {
+		reader, sent, measureWait = w.newHostReader(w.host), call, verdict.MeasureNestedWait
+	}
 	if sent == nil || err != nil {
 		return 0, reader.listUnreadable(), err
 	}
@@ -44,7 +48,7 @@ func (w callWitness) MeasureWait(call *wire.Event) (int64, []timeline.Missing, e
 	if match.Run == nil || err != nil {
 		return 0, missing, err
 	}
-	return verdict.MeasureWait(match.Run, match.Step, w.engine.model.Parameters.MaxActivation), missing, nil
+	return measureWait(match.Run, match.Step, w.engine.model.Parameters.MaxActivation), missing, nil
 }
 
 // IsUndelivered implements ledger.Witness.

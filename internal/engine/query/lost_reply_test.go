@@ -186,3 +186,36 @@ func TestDatagramThatItsCalleeForwardsIsAwaitedBeyondItsTimeout(t *testing.T) {
 		t.Errorf("the answer is %q, expected one trace with both late replies", description)
 	}
 }
+
+// The client has no tap. One burst takes a message of it and a message to it, either of which can belong to another call.
+func TestNestedCallsShowWhetherAReplyToAClientWithoutATapIsLost(t *testing.T) {
+	for serviceTime, expected := range map[time.Duration]string{
+		30 * millisecond: "complete; PlanJourney 100 (GetTrain 100 (Ok), ?)", 10010 * millisecond: capturedReplyAnswer,
+	} {
+		site, outer, inner := newJourneySite(t, BinaryTCP, 2*millisecond)
+		journeys := listJourneys(400, 50*millisecond, 2*millisecond)
+		start, isLost := journeys[100].Time, serviceTime < second
+		if journeys[100].ServiceTime = serviceTime; isLost {
+			journeys[100].Taps[3] = NoTap
+		}
+		AddJourneys(outer, inner, journeys[:100]...)
+		outer.Send(start, Client, Message{Type: "PlanJourney", CallID: 100, Train: 100}, BothTaps)
+		inner.Send(start+GatewayDelay, Client, Message{Type: "GetTrain", CallID: 100, Train: 100}, BothTaps)
+		outer.Send(start+28*millisecond, Client, Message{Type: "Alarm"}, BothTaps)
+		outer.Send(start+29*millisecond, Client, Message{Type: "Alarm"}, NoTap)
+		sendReplies := func() {
+			inner.Send(start+serviceTime, Server, Message{Type: "Ok", CallID: 100}, BothTaps)
+			outer.Send(start+serviceTime+GatewayDelay, Server, Message{Type: "Ok", CallID: 100}, journeys[100].Taps[3])
+		}
+		if isLost {
+			sendReplies()
+			AddJourneys(outer, inner, journeys[101:]...)
+			site.RemoveRange(Gateway, start+6*second, 100*second, timeline.NotFlushed)
+		} else {
+			outer.Send(start+30*millisecond, Server, Message{Type: "Ok", CallID: 999}, NoTap)
+			AddJourneys(outer, inner, journeys[101:301]...)
+			sendReplies()
+		}
+		checkAnswer(t, site.Explain(start, start+10*millisecond, selectTrain(100)), expected)
+	}
+}

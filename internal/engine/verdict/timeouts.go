@@ -88,7 +88,7 @@ func (t *Timeouts) getTimeoutFacts(call *Call) (known facts) {
 		return 0
 	}
 	sent, limit := caller.Step.Event, t.getTimeout(caller.Step.From, caller.Step.Type)
-	if caller.Reply == nil && (sent.ID.Flow.Transport != wire.TCP || caller.IsUnproved) { // no packet shows whether it arrived
+	if caller.Reply == nil && (sent.ID.Flow.Transport != wire.TCP || caller.IsUnproved || call.Callee.hasLostReply()) { // no packet shows whether it arrived
 		view = &call.Callee
 	}
 	// A caller that has taken the reply sends its next message at a delay in expected.
@@ -111,6 +111,8 @@ func (t *Timeouts) getTimeoutFacts(call *Call) (known facts) {
 	}
 	return known | selectFact(runGaveUp, caller.Step.TimedOut && caller.Run != nil && slices.ContainsFunc(caller.Run.Steps, showsTimeout))
 }
+
+func (v *View) hasLostReply() bool { return v.Reply != nil && v.Reply.Origin == wire.Lost }
 
 // getStartTime returns when the call of v was written, which precedes its packet if its flow was blocked.
 func (v *View) getStartTime() int64 {

@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"kilntrace/internal/engine/infer"
+	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/model/wire"
 )
 
@@ -30,6 +31,23 @@ func MeasureWait(run *infer.Run, index int, maxActivation int64) int64 {
 		return max(own.Time-call.Time, 1)
 	}
 	return 0
+}
+
+// MeasureNestedWait is MeasureWait for the run of a callee whose caller has no tap. That run still waits if one of its own calls has no
+// reply, or gets it long after the loss that is assumed to hold the reply to the call at index.
+func MeasureNestedWait(run *infer.Run, index int, maxActivation int64) (wait int64) {
+	call, assumed := run.Steps[index].Event, findReply(run, index)
+	for position, step := range run.Steps {
+		if assumed == nil || step.Event == nil || !step.Event.Outbound || step.Kind != wire.KindCall || step.Event.Origin == wire.Lost {
+			continue
+		}
+		if reply := findReply(run, position); reply == nil {
+			return maxActivation
+		} else if reply.Time > assumed.Time+assumed.Uncertainty+ledger.PromptDelay {
+			wait = max(wait, reply.Time+ledger.SettleDelay-call.Time)
+		}
+	}
+	return wait
 }
 
 // findReply returns the reply that run has for its call at index, or nil.
