@@ -21,6 +21,7 @@ const (
 	statusOK          = 200
 	statusConflict    = 409
 	statusServerError = 500
+	statusBadGateway  = 502
 )
 
 // handler executes an activation, and returns the status of its reply.

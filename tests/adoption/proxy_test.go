@@ -52,3 +52,28 @@ func TestComponentWithoutSpansIsAProxy(t *testing.T) {
 		})
 	}
 }
+
+func TestProxyMayRetryAfterAnUnprofiledFailure(t *testing.T) {
+	t.Parallel()
+	o := scenario{
+		components: "nginx Proxy a 8080 planner planner-2 \n planner Planner b 8081 \n planner-2 Planner c 8081", entries: "nginx",
+		profiled: map[string]handler{"Proxy": forwardCall, "Planner": newLeaf(time.Millisecond, 5, statusConflict)}, untraced: []string{"Proxy"},
+		production: map[string]handler{
+			"Proxy": func(a *activation) int {
+				if status := forwardCall(a); status != statusBadGateway {
+					return status
+				}
+				return a.sendCall("planner", a.name)
+			},
+			"Planner": func(a *activation) int {
+				if a.spendTime(time.Millisecond); a.component.Name == "planner-2" {
+					return statusBadGateway
+				}
+				return statusOK
+			},
+		},
+	}.explainRequests(t)
+	retried := o.listResults(t, func(a *activation) bool { return len(a.calls) > 1 })
+	requirePercent(t, retried, "right calls", result.hasRightCalls, 100, 100)
+	requirePercent(t, retried, "causes", func(r result) bool { return r.trace.Cause != nil }, 0, 0)
+}

@@ -168,12 +168,13 @@ func (b *builder) makeProxyRule(key handler, upstreams []handler) model.Rule {
 		if b.types[key.trigger].Kind == wire.KindCall {
 			step.Operation = model.Call
 			replies := slices.Sorted(maps.Keys(b.countReplies(upstream)))
+			failures := b.listGatewayFailures(key, replies)
+			replies = slices.Compact(slices.Sorted(slices.Values(slices.Concat(replies, failures)))) // an upstream in an outage sends those too
 			for _, reply := range replies {
 				step.Cases = append(step.Cases, model.Case{When: reply, Steps: makeReplyChoice([]string{reply})})
 			}
-			failures := b.listGatewayFailures(key, replies)
 			step.Cases = append(step.Cases, model.Case{When: model.AbortedOutcome, Steps: makeReplyChoice(failures)})
-			ownReplies = slices.Concat(ownReplies, replies, failures)
+			ownReplies = append(ownReplies, replies...)
 		}
 		branches = append(branches, []model.Step{step})
 	}

@@ -174,6 +174,11 @@ func canStartWith(step model.Step, message string) bool {
 func (b *builder) listOutcomes(call *model.Step, replies *replyIndex) {
 	callee := handler{call.To, call.Message}
 	names := slices.AppendSeq(slices.Clone(replies.byHandler[callee]), maps.Keys(b.countReplies(callee)))
+	for _, branch := range call.Cases {
+		if model.IsReplyOutcome(branch.When) {
+			names = append(names, branch.When)
+		}
+	}
 	slices.Sort(names)
 	if call.Timeout > 0 || len(names) == 0 {
 		names = append(names, model.TimeoutOutcome)
