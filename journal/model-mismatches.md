@@ -43,6 +43,23 @@ The changes of the second row were measured only together. The 7 are intervals t
 where nothing else shows that. No other outage scenario of either application has one, nor has a recording of `examples/routes` (seed 3, 225 traces, with either model).
 In `tests/adoption` the test marks 95% or more of the requests of a host that has added or removed a call of 1 ms, from 8 requests a second on.
 
+That vote needed near unanimity, and so failed wherever delays vary widely. With exponential delays of 3 ms it marked 0 of 293 requests of a release that doubles the median.
+It is now a sequential test of the median: +1 beyond a factor of 1.5, -2 below the profiled median, from -8 to 12. With 60 queries:
+
+| step | added call, exponential (293) | removed call (299) | storm, signalling: marked traces (85) | its confident causes (70 without any test) |
+|---|--:|--:|--:|--:|
+| Test of the median | 274 | 145 | 22 | 59 |
+| A short interval loses only 1 vote | 274 | 283 | 22 | 59 |
+| The component's other handlers excuse a slowdown too | not measured | not measured | 13 | 63 |
+| One timeout no longer ends the test, but 20% do; rare paths and weak evidence read no other tile | 257 | 283 | 24 | 52 |
+| 5% do (kept) | 257 | 283 | 15 | 60 |
+
+The marked components of the storm take 2 to 5 times as long as in the profile throughout, so the answer names overload as the other reading.
+
+Reading earlier tiles on weak evidence made answers name distant expired time, so the test now leaves the adjacent tiles only with two votes. That raises the least
+rate from about one request a second to about eight. The measured time in the text depended on which runs had voted, and was removed. Naming the uncaptured time before a
+capture whenever the vote reached it made 11 of 60 answers of a healthy workload partial, so it is not named: importing that time can add or remove a mismatch.
+
 Wrong guesses:
 
 - Intervals that end in a failure must not vote. A failure of the added call takes as long as one of the known call, so it ended the vote: 0 of 311 were marked.

@@ -170,3 +170,34 @@ func TestModelHoldsBothReleasesOfARollout(t *testing.T) {
 		})
 	}
 }
+
+func TestAddedCallIsFoundAmongWidelyVaryingDelays(t *testing.T) {
+	t.Parallel()
+	newHandlers := func(hasAudit func(*activation) bool) map[string]handler {
+		handlers := newRolloutHandlers(hasAudit, true)
+		for _, class := range []string{"Locks", "Auditor"} {
+			leaf := newLeaf(0, 10, statusConflict)
+			handlers[class] = func(a *activation) int {
+				a.now += time.Duration(a.random.ExpFloat64() * float64(3*time.Millisecond))
+				return leaf(a)
+			}
+		}
+		return handlers
+	}
+	for name, test := range map[string]struct{ isProfiledWithAudit, isStale func(*activation) bool }{
+		"added": {isNoRequest, isOnNewHost}, "removed": {isAnyRequest, isOnOldHost},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			o := scenario{
+				components: rolloutComponents, entries: "planner-new, planner-old", meanInterval: 5 * time.Millisecond,
+				profiled: newHandlers(test.isProfiledWithAudit), production: newHandlers(isOnNewHost),
+			}.explainRequests(t)
+			requirePercent(t, o.listResults(t, test.isStale), "mismatches", result.hasTimingMismatch, 70, 100)
+			requirePercent(t, o.listResults(t, func(a *activation) bool { return !test.isStale(a) }), "other mismatches", result.hasTimingMismatch, 0, 0)
+			if faults := o.checkModel(t).Faults; len(faults) != 1 {
+				t.Errorf("the check finds %+v, expected the timing of one host", faults)
+			}
+		})
+	}
+}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer"
@@ -15,20 +14,24 @@ import (
 
 // A release that adds or removes a hidden call changes no message, only the interval between two of them. One run cannot show
 // that, so other runs of its handler vote in a sequential test. The change must persist, which congestion does not; it must
-// exceed that of the host's other intervals, which a slower machine's does not; and no run may show an outage.
+// exceed that of the host's other intervals, which a slower machine's does not; and the runs must show no outage.
 // journal/model-mismatches.md has the error rates.
 const (
 	// shiftPercent is the least ratio between a deviating interval and its profiled median, in either direction.
-	shiftPercent = 140
-	// An interval gains a vote if it deviates, loses requiredVotes beyond the profiled median, and else loses one. It needs
-	// requiredVotes, and gains at most maxTileVotes in a tile.
-	requiredVotes = 8
-	maxTileVotes  = 3
-	// rejectingVotes ends the vote on an interval.
-	rejectingVotes = -2
-	// minVoterCount is the number of runs before which the test does not end, and maxVoterCount that at which it does.
+	shiftPercent = 150
+	// An interval gains a vote if it deviates, and loses usualCost (or 1, for a short one) on the other side of the profiled median.
+	// The vote ends at
+	// requiredVotes or rejectingVotes, and a tile adds at most maxTileVotes.
+	usualCost      = 2
+	requiredVotes  = 12
+	rejectingVotes = -8
+	maxTileVotes   = 4
+	// minVoterCount is the number of runs that the test of an origin seeks, and of the votes with which a test reads beyond
+	// the adjacent tiles. At maxVoterCount it ends.
 	minVoterCount = 2
-	maxVoterCount = 32
+	maxVoterCount = 128
+	// outagePercent is the share of the voters from which their timeouts end a test.
+	outagePercent = 5
 	// The search for voters reads at most maxVoterTiles tiles and maxVoterEvents events in each direction.
 	maxVoterTiles  = 32
 	maxVoterEvents = 8000
@@ -80,9 +83,10 @@ type ballot struct {
 	isShort bool
 }
 
-// intervalSource identifies the intervals of one rule in the runs that start at one component.
+// intervalSource identifies the intervals of one rule in the runs of one handler.
 type intervalSource struct {
 	component deployment.ComponentIndex
+	trigger   wire.TypeIndex
 	rule      string
 }
 
@@ -94,52 +98,93 @@ type timingTest struct {
 	slowdowns  map[intervalSource]int64 // in percent; nil until measured
 	isAnswered map[wire.Ref]bool
 	votes      map[ballot]int
-	deviations map[ballot][]interval
-	voterCount int
-	hasOutage  bool
+	castCounts map[ballot]int
+	// outageCount counts the voters that show an outage, and so cast no vote.
+	voterCount, outageCount int
+	lacksCoverage           bool // in a tile that has been read
 }
 
 // TestTiming returns the mismatch of the handler of key on host, if it has one.
 func (f *Finder) TestTiming(host deployment.HostIndex, key TimingKey, runs Runs) ([]Mismatch, error) {
 	t := timingTest{Finder: f, TimingKey: key, runs: runs, isAnswered: map[wire.Ref]bool{}}
-	if err := t.restartVote(key.Tile); err != nil || !t.isWorthContinuing() {
-		return nil, err
-	}
-	if err := t.measureSlowdowns(); err != nil {
-		return nil, err
-	}
-	if err := t.restartVote(key.Tile); err != nil {
-		return nil, err
-	}
-	for _, direction := range [...]timeline.Tile{-1, 1} { // later tiles may have to be awaited, so they come last
-		for distance, eventCount := timeline.Tile(1), 0; distance <= maxVoterTiles && eventCount < maxVoterEvents && t.isWorthContinuing(); distance++ {
-			count, err := t.addTile(key.Tile + direction*distance)
-			if err != nil {
-				return nil, err
-			}
-			eventCount += count
-		}
-		if _, votes := t.findLeader(); votes <= rejectingVotes {
-			break
-		}
-	}
+	err := t.collectVotes()
 	leader, votes := t.findLeader()
-	if votes < requiredVotes || t.hasOutage {
-		return nil, nil
+	if err != nil || votes < requiredVotes || t.hasOutage() {
+		return nil, err
 	}
-	found := []Mismatch{t.describeBallot(host, leader)}
-	for distance := timeline.Tile(4); distance <= maxVoterTiles; distance *= 2 { // a change that began just now is a fault
-		if err := t.restartVote(key.Tile - distance); err != nil || t.hasOutage || t.votes[leader] <= rejectingVotes {
-			return nil, err
-		}
+	if isRecent, err := t.hasRecentOnset(leader); isRecent || err != nil {
+		return nil, err
 	}
-	return found, nil
+	return []Mismatch{t.describeBallot(host, leader)}, nil
 }
 
-// restartVote discards all votes, and collects those of tile.
-func (t *timingTest) restartVote(tile timeline.Tile) error {
-	t.votes, t.deviations, t.voterCount = map[ballot]int{}, map[ballot][]interval{}, 0
-	_, err := t.addTile(tile)
+// collectVotes reads a tile only if those before give a reason, so that healthy traffic depends on no distant time.
+func (t *timingTest) collectVotes() error {
+	if err := t.restartVote(); err != nil || !t.isWorthContinuing() {
+		return err
+	}
+	if err := cmp.Or(t.measureSlowdowns(), t.restartVote()); err != nil {
+		return err
+	}
+	nextTile := timeline.Tile(1)
+	if _, votes := t.findLeader(); votes >= 0 && votes < minVoterCount {
+		nextTile++
+		if err := t.addOtherTiles(1, 1); err != nil {
+			return err
+		}
+	}
+	if _, votes := t.findLeader(); votes < 0 && !t.IsOrigin {
+		return nil
+	}
+	err := t.addOtherTiles(-1, -1)
+	if _, votes := t.findLeader(); err != nil || votes < minVoterCount {
+		return err
+	}
+	if err := t.addOtherTiles(-2, -maxVoterTiles); err != nil || !t.lacksCoverage {
+		return err
+	}
+	return t.addOtherTiles(nextTile, maxVoterTiles) // later tiles may have to be awaited, so they only stand in for uncaptured ones
+}
+
+// addOtherTiles continues the vote in the tiles from the offset first to last, which have the same sign.
+func (t *timingTest) addOtherTiles(first, last timeline.Tile) error {
+	step := timeline.Tile(cmp.Compare(first, 0))
+	for offset, eventCount := first, 0; offset != last+step && eventCount < maxVoterEvents && t.isWorthContinuing(); offset += step {
+		count, err := t.addTile(t.Tile + offset)
+		if err != nil {
+			return err
+		}
+		eventCount += count
+	}
+	return nil
+}
+
+// hasOutage reports whether too many voters show one for routine timeouts.
+func (t *timingTest) hasOutage() bool {
+	return t.outageCount >= minVoterCount && t.outageCount*100 >= t.voterCount*outagePercent
+}
+
+// hasRecentOnset reports whether the earliest runs within maxVoterTiles vote against subject. Such a change is a fault.
+func (t *timingTest) hasRecentOnset(subject ballot) (isRecent bool, err error) {
+	t.discardVotes()
+	for tile := t.Tile - maxVoterTiles; tile < t.Tile && err == nil && !t.hasOutage() && t.voterCount < maxVoterCount; tile++ {
+		if votes := t.votes[subject]; votes <= rejectingVotes || votes >= maxTileVotes {
+			break
+		}
+		_, err = t.addTile(tile)
+	}
+	return t.hasOutage() || t.votes[subject] < 0, err
+}
+
+func (t *timingTest) discardVotes() {
+	t.votes, t.castCounts = map[ballot]int{}, map[ballot]int{}
+	t.voterCount, t.outageCount = 0, 0
+}
+
+// restartVote discards all votes, and collects those of the test's own tile.
+func (t *timingTest) restartVote() error {
+	t.discardVotes()
+	_, err := t.addTile(t.Tile)
 	return err
 }
 
@@ -147,6 +192,9 @@ func (t *timingTest) restartVote(tile timeline.Tile) error {
 func (t *timingTest) findLeader() (leader ballot, votes int) {
 	votes = rejectingVotes
 	for next, count := range t.votes {
+		if count <= 0 && 2*t.castCounts[next] < t.voterCount {
+			continue // a rare path would prolong every test
+		}
 		if count > votes || count == votes && (next.rule < leader.rule || next.rule == leader.rule && leader.isShort) {
 			leader, votes = next, count
 		}
@@ -157,7 +205,7 @@ func (t *timingTest) findLeader() (leader ballot, votes int) {
 // isWorthContinuing reports whether the test should read another tile.
 func (t *timingTest) isWorthContinuing() bool {
 	_, votes := t.findLeader()
-	return !t.hasOutage && t.voterCount < maxVoterCount && votes < requiredVotes && (votes > rejectingVotes || t.IsOrigin && t.voterCount < minVoterCount)
+	return !t.hasOutage() && t.voterCount < maxVoterCount && votes < requiredVotes && (votes > rejectingVotes/2 || t.IsOrigin && t.voterCount < minVoterCount)
 }
 
 // listTriggers returns the received events of tile, and the received calls whose reply lies in it or in the next. The search for any
@@ -171,7 +219,7 @@ func (t *timingTest) listTriggers(tile timeline.Tile, isSelected func(*wire.Even
 		for index := len(observation.Events) - 1; index >= 0; index-- {
 			switch event := &observation.Events[index]; {
 			case event.Outbound && event.Call != nil && event.Call.Time < (tile+1).Range().Start:
-				if event.From == t.Component || t.slowdowns != nil {
+				if event.From == t.Component || t.slowdowns != nil { // measureSlowdowns needs the others
 					t.isAnswered[*event.Call] = true
 				}
 			case next == tile && !event.Outbound && isExact(event) && isSelected(event) &&
@@ -180,6 +228,7 @@ func (t *timingTest) listTriggers(tile timeline.Tile, isSelected func(*wire.Even
 			}
 		}
 		eventCount = len(observation.Events)
+		t.lacksCoverage = t.lacksCoverage || timeline.HasReason(observation.TapMissing, timeline.NotCaptured)
 	}
 	slices.Reverse(triggers)
 	return triggers, eventCount, nil
@@ -190,7 +239,7 @@ func (t *timingTest) addTile(tile timeline.Tile) (eventCount int, err error) {
 	triggers, eventCount, err := t.listTriggers(tile, func(event *wire.Event) bool { return event.To == t.Component && event.Type == t.Trigger })
 	_, initialVotes := t.findLeader()
 	for _, trigger := range triggers {
-		if _, votes := t.findLeader(); t.hasOutage || t.voterCount == maxVoterCount || votes <= rejectingVotes && t.voterCount >= minVoterCount ||
+		if _, votes := t.findLeader(); t.hasOutage() || t.voterCount == maxVoterCount || votes <= rejectingVotes && t.voterCount >= minVoterCount ||
 			votes >= min(max(initialVotes, 0)+maxTileVotes, requiredVotes) {
 			break
 		}
@@ -205,7 +254,11 @@ func (t *timingTest) addTile(tile timeline.Tile) (eventCount int, err error) {
 
 // addVoter counts the first interval of each rule of run.
 func (t *timingTest) addVoter(run *infer.Run) {
-	t.hasOutage = showsOutage(run)
+	if showsOutage(run) {
+		t.voterCount++
+		t.outageCount++
+		return
+	}
 	intervals := t.delays.listIntervals(run)
 	if len(intervals) > 0 || !slices.ContainsFunc(run.Steps, func(step infer.Step) bool { return step.Failure }) {
 		t.voterCount++
@@ -217,24 +270,26 @@ func (t *timingTest) addVoter(run *infer.Run) {
 		least, greatest := t.boundSlowdown(next.rule)
 		profiled := next.profiled
 		long := (next.duration - t.delays.stackDelay) * 100 / greatest
-		t.castVote(ballot{next.rule, false}, next, long > max(profiled.upper, profiled.median*shiftPercent/100), long <= profiled.median)
+		t.castVote(ballot{next.rule, false}, long > profiled.median*shiftPercent/100, long <= profiled.median)
 		short := next.duration * 100 / least
-		canBeShort := next.canBeShort && profiled.upper < timeline.TileLength/2 // listTriggers selects the faster ones of long runs
-		t.castVote(ballot{next.rule, true}, next,
-			canBeShort && short < min(profiled.lower, profiled.median*100/shiftPercent, profiled.median-t.delays.stackDelay), short >= profiled.median)
+		if next.canBeShort && profiled.upper < timeline.TileLength/2 { // listTriggers selects the faster ones of long runs
+			t.castVote(ballot{next.rule, true},
+				short < min(profiled.median*100/shiftPercent, profiled.median-t.delays.stackDelay), short >= profiled.median-t.delays.stackDelay)
+		}
 	}
 }
 
-func (t *timingTest) castVote(subject ballot, measured interval, deviates, isUsual bool) {
-	switch {
-	case deviates:
-		t.votes[subject]++
-		t.deviations[subject] = append(t.deviations[subject], measured)
-	case isUsual:
-		t.votes[subject] -= requiredVotes
-	default:
-		t.votes[subject]--
+func (t *timingTest) castVote(subject ballot, deviates, isUsual bool) {
+	votes := t.votes[subject]
+	if deviates {
+		votes++
+	} else if isUsual && subject.isShort { // no load makes an interval short
+		votes--
+	} else if isUsual {
+		votes -= usualCost
 	}
+	t.votes[subject] = votes
+	t.castCounts[subject]++
 }
 
 // measureSlowdowns sets t.slowdowns from runs of all handlers in the test's own tile.
@@ -253,7 +308,7 @@ func (t *timingTest) measureSlowdowns() error {
 			return err
 		}
 		for _, next := range t.delays.listIntervals(run) {
-			source := intervalSource{trigger.To, next.rule}
+			source := intervalSource{trigger.To, trigger.Type, next.rule}
 			ratios[source] = append(ratios[source], t.measureSlowdown(next))
 		}
 	}
@@ -270,7 +325,7 @@ func (t *timingTest) measureSlowdown(measured interval) int64 {
 }
 
 // boundSlowdown returns the range of slowdowns, in percent, that the intervals of other rules make plausible for those of rule.
-// Intervals that mostly wait show none, so any other component counts. The component's own may have changed with its release.
+// Intervals that mostly wait show none, so any other handler counts. The handler's own may have changed with its release.
 func (t *timingTest) boundSlowdown(rule string) (least, greatest int64) {
 	least, greatest = 100, 100
 	var ratios []int64
@@ -278,7 +333,7 @@ func (t *timingTest) boundSlowdown(rule string) (least, greatest int64) {
 		if source.rule != rule {
 			ratios = append(ratios, ratio)
 		}
-		if source.rule != rule && source.component != t.Component {
+		if source.rule != rule && (source.component != t.Component || source.trigger != t.Trigger) {
 			greatest = max(greatest, min(ratio, maxSlowdownPercent))
 		}
 	}
@@ -297,14 +352,14 @@ func findMedian(values []int64) int64 {
 	return values[(len(values)-1)/2]
 }
 
+// describeBallot states no measured time, since that would depend on which runs have voted.
 func (t *timingTest) describeBallot(host deployment.HostIndex, leader ballot) Mismatch {
-	deviations := t.deviations[leader]
-	slices.SortStableFunc(deviations, func(a, b interval) int { return cmp.Compare(a.duration, b.duration) })
-	typical := deviations[len(deviations)/2]
-	format := func(duration int64) time.Duration { return time.Duration(duration).Round(10 * time.Microsecond) }
-	found := t.newMismatch(trace.TimingMismatch, host, t.Component, fmt.Sprintf(
-		"after a message of %s, the next captured one persistently follows in %v, and in the profile in %v; this release may have other hidden steps",
-		leader.rule, format(typical.duration), format(typical.profiled.median)))
+	reading := "later than in the profile; its release may have more hidden steps, or it is overloaded"
+	if leader.isShort {
+		reading = "sooner than in the profile; its release may have fewer hidden steps"
+	}
+	found := t.newMismatch(trace.TimingMismatch, host, t.Component,
+		fmt.Sprintf("after a message of %s, the next captured one persistently follows much %s", leader.rule, reading))
 	found.Rule = leader.rule
 	return found
 }
