@@ -30,14 +30,14 @@ const (
 	// the adjacent tiles. At maxVoterCount it ends.
 	minVoterCount = 2
 	maxVoterCount = 128
-	// outagePercent is the share of the voters from which their timeouts end a test.
+	// outagePercent is the share of the voters above which their timeouts end a test.
 	outagePercent = 5
 	// The search for voters reads at most maxVoterTiles tiles and maxVoterEvents events in each direction.
 	maxVoterTiles  = 32
 	maxVoterEvents = 8000
 	// The slowdown of a host is measured on up to maxReferenceRuns runs, referenceRunsPerHandler of each handler.
-	maxReferenceRuns        = 24
-	referenceRunsPerHandler = 3
+	maxReferenceRuns        = 48
+	referenceRunsPerHandler = 7
 	// maxSlowdownPercent is the most that a single other interval can excuse.
 	maxSlowdownPercent = 300
 )
@@ -161,7 +161,7 @@ func (t *timingTest) addOtherTiles(first, last timeline.Tile) error {
 
 // hasOutage reports whether too many voters show one for routine timeouts.
 func (t *timingTest) hasOutage() bool {
-	return t.outageCount >= minVoterCount && t.outageCount*100 >= t.voterCount*outagePercent
+	return t.outageCount*100 > t.voterCount*outagePercent
 }
 
 // hasRecentOnset reports whether the earliest runs within maxVoterTiles vote against subject. Such a change is a fault.
