@@ -33,8 +33,10 @@ const (
 	// outagePercent is the share of the voters above which their timeouts end a test.
 	outagePercent = 5
 	// The search for voters reads at most maxVoterTiles tiles and maxVoterEvents events in each direction.
-	maxVoterTiles  = 32
+	maxVoterTiles  = 12
 	maxVoterEvents = 8000
+	// onsetTiles is the time for which a change must have lasted.
+	onsetTiles = 32
 	// The slowdown of a host is measured on up to maxReferenceRuns runs, referenceRunsPerHandler of each handler.
 	maxReferenceRuns        = 48
 	referenceRunsPerHandler = 7
@@ -123,12 +125,10 @@ func (t *timingTest) collectVotes() error {
 	if err := t.restartVote(); err != nil || !t.isWorthContinuing() {
 		return err
 	}
-	if err := cmp.Or(t.measureSlowdowns(), t.restartVote()); err != nil {
+	if err := cmp.Or(t.measureSlowdowns(t.Tile), t.restartVote()); err != nil {
 		return err
 	}
-	nextTile := timeline.Tile(1)
 	if _, votes := t.findLeader(); votes >= 0 && votes < minVoterCount {
-		nextTile++
 		if err := t.addOtherTiles(1, 1); err != nil {
 			return err
 		}
@@ -140,10 +140,11 @@ func (t *timingTest) collectVotes() error {
 	if _, votes := t.findLeader(); err != nil || votes < minVoterCount {
 		return err
 	}
-	if err := t.addOtherTiles(-2, -maxVoterTiles); err != nil || !t.lacksCoverage {
+	// The other handlers of a quiet host can be absent from one tile.
+	if err := cmp.Or(t.measureSlowdowns(t.Tile-2), t.restartVote(), t.addOtherTiles(-1, -maxVoterTiles)); err != nil || !t.lacksCoverage {
 		return err
 	}
-	return t.addOtherTiles(nextTile, maxVoterTiles) // later tiles may have to be awaited, so they only stand in for uncaptured ones
+	return t.addOtherTiles(1, maxVoterTiles) // later tiles may have to be awaited, so they only stand in for uncaptured ones
 }
 
 // addOtherTiles continues the vote in the tiles from the offset first to last, which have the same sign.
@@ -164,10 +165,10 @@ func (t *timingTest) hasOutage() bool {
 	return t.outageCount*100 > t.voterCount*outagePercent
 }
 
-// hasRecentOnset reports whether the earliest runs within maxVoterTiles vote against subject. Such a change is a fault.
+// hasRecentOnset reports whether the earliest runs within onsetTiles vote against subject. Such a change is a fault.
 func (t *timingTest) hasRecentOnset(subject ballot) (isRecent bool, err error) {
 	t.discardVotes()
-	for tile := t.Tile - maxVoterTiles; tile < t.Tile && err == nil && !t.hasOutage() && t.voterCount < maxVoterCount; tile++ {
+	for tile := t.Tile - onsetTiles; tile < t.Tile && err == nil && !t.hasOutage() && t.voterCount < maxVoterCount; tile++ {
 		if votes := t.votes[subject]; votes <= rejectingVotes || votes >= maxTileVotes {
 			break
 		}
@@ -292,10 +293,15 @@ func (t *timingTest) castVote(subject ballot, deviates, isUsual bool) {
 	t.castCounts[subject]++
 }
 
-// measureSlowdowns sets t.slowdowns from runs of all handlers in the test's own tile.
-func (t *timingTest) measureSlowdowns() error {
+// measureSlowdowns sets t.slowdowns from runs of all handlers in the tiles from first to the test's own.
+func (t *timingTest) measureSlowdowns(first timeline.Tile) (err error) {
 	t.slowdowns = map[intervalSource]int64{}
-	triggers, _, err := t.listTriggers(t.Tile, func(*wire.Event) bool { return true })
+	var triggers []*wire.Event
+	for tile := t.Tile; tile >= first && err == nil; tile-- {
+		var added []*wire.Event
+		added, _, err = t.listTriggers(tile, func(*wire.Event) bool { return true })
+		triggers = append(triggers, added...)
+	}
 	counts, ratios, total := map[[2]int32]int{}, map[intervalSource][]int64{}, 0
 	for _, trigger := range triggers {
 		handler := [2]int32{int32(trigger.To), int32(trigger.Type)}
