@@ -48,3 +48,6 @@ The in-memory network had returned another at first, and I had changed it to fit
 
 The checker reported `wrong-missing` four times (`zone-partition` 401; 1006, 1032 and 1045 of seeds 1000 to 1051). It knew only `not_flushed` as the mark of a watermark, and varied the watermark of only one host.
 The last three answers equal the oracle's byte for byte with the segments that had been sent at one instant of the query. The mutants `short-missing` and `drop-missing` are still caught.
+
+`packet-loss` drops whole intervals of 10 ms on all links, since the kernel had no netem. The collector was avoided only after about 7 s (seed 402, one run), which misses the target of 3 s. A probable cause is that all
+heartbeat streams tick together, so five links give the evidence of one. `small-mtu` marked its peers down within 2 s.

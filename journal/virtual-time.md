@@ -12,3 +12,5 @@
 virtual time; and models have zstd coders of their own.
 
 **Seeded schedules.** Seeds 1 to 20 found one such lock and no violation. One takes about 10 s of processor time, most of it solving.
+
+**The race detector.** With Go 1.26.8, five long tests ended with a SIGSEGV on the stack of the scheduler, only under `-race`. The cause is not traced. With one thread for each subprocess, the package passed.

@@ -7,6 +7,8 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"runtime/debug"
+	"slices"
 	"strings"
 	"testing"
 	"testing/cryptotest"
@@ -43,6 +45,10 @@ func RunVirtual(t *testing.T, test func(*testing.T)) {
 	})
 	command := exec.CommandContext(t.Context(), os.Args[0], arguments...)
 	command.Env = append(os.Environ(), testVariable+"="+t.Name())
+	// With several threads and the race detector, the runtime crashes in long bubbles.
+	if build, found := debug.ReadBuildInfo(); found && slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		command.Env = append(command.Env, "GOMAXPROCS=1")
+	}
 	if output, err := command.CombinedOutput(); err != nil || strings.Contains(string(output), "no tests to run") {
 		t.Errorf("subprocess: %v\n%s", err, output)
 	} else if testing.Verbose() {
