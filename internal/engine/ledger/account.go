@@ -217,10 +217,10 @@ func (s *replySearch) readTraffic(tile timeline.Tile) *tileTraffic {
 		if event.ID.Flow == key.callerFlow && (event.Kind == wire.KindCall || event.Kind == wire.UnknownKind && event.Origin != wire.Lost) {
 			traffic.openCalls = append(traffic.openCalls, event.Ref())
 		}
-		if event.Origin == wire.Lost {
+		if event.Origin == wire.Lost && IsDerived(event.ID) { // a captured start closes its call like a whole reply
 			continue
 		}
-		if event.ID.Flow == calleeFlow {
+		if event.ID.Flow == calleeFlow && event.Origin != wire.Lost {
 			traffic.addSize(int(event.Size))
 			traffic.hasOnlyReplies = traffic.hasOnlyReplies && event.Kind == wire.KindReply
 		}

@@ -219,3 +219,18 @@ func TestNestedCallsShowWhetherAReplyToAClientWithoutATapIsLost(t *testing.T) {
 		checkAnswer(t, site.Explain(start, start+10*millisecond, selectTrain(100)), expected)
 	}
 }
+
+func TestCallWhoseReplyIsPartlyCapturedDoesNotCompeteForAHole(t *testing.T) {
+	site, outer, inner := newJourneySite(t, BinaryTCP, 2*millisecond)
+	journeys := listJourneys(300, 50*millisecond, 2*millisecond)
+	AddJourneys(outer, inner, journeys[:85]...)
+	at, reply := journeys[85].Time, Message{Type: "Ok", CallID: 85}
+	outer.Send(at+400*millisecond, Client, Message{Type: "PlanJourney", CallID: 85, Train: 85}, BothTaps)
+	outer.SendPart(at+402*millisecond, Server, reply, 0, 17, BothTaps)
+	outer.SendPart(at+403*millisecond, Server, reply, 17, 20, NoTap)
+	journeys[100].Taps[3] = NoTap
+	AddJourneys(outer, inner, journeys[95:]...)
+	start := journeys[100].Time
+	site.RemoveRange(Gateway, start+6*second, 100*second, timeline.NotFlushed)
+	checkAnswer(t, site.Explain(start, start+10*millisecond, selectTrain(100)), "complete; PlanJourney 100 (GetTrain 100 (Ok), ?)")
+}
