@@ -60,5 +60,7 @@ The engine and the oracle both changed between the rows, and most rows have othe
 | 2000 to 2399 | 2000 to 3599 | 5.1% |
 | 3000 to 3399 | 0 to 1999 | 6.7% |
 | 3000 to 3399 | 2000 to 3199 | 3.1% |
+| 3000 to 3399 | 4000 to 6399 | 2.6% |
+| 4000 to 4398 | 0 to 2999 | 3.0% |
 
-All of these, and executions 0 to 599, are tuning seeds. Executions from 60000 are unused.
+At 0.5% tap loss, 20 of 798 variants of the last row failed, and 0.47% of the verdicts were ambiguous. All of these, and executions 0 to 599, are tuning seeds. Executions from 60000 are unused.

@@ -17,7 +17,7 @@ func readQuickCorpus(t *testing.T) []*Subject {
 }
 
 // maxFailedCounts is the number of variants that the known issue generated-variants fails. A fix lowers it.
-var maxFailedCounts = map[Mode]int{Lossless: 0, Random: 7, Uniform: 1}
+var maxFailedCounts = map[Mode]int{Lossless: 0, Random: 0, Uniform: 0}
 
 func TestGeneratedVariantsKeepTheProperties(t *testing.T) {
 	t.Parallel()
