@@ -16,9 +16,6 @@ func readQuickCorpus(t *testing.T) []*Subject {
 	return subjects
 }
 
-// maxFailedCounts is the number of variants that the known issue generated-variants fails. A fix lowers it.
-var maxFailedCounts = map[Mode]int{Lossless: 0, Random: 0, Uniform: 0}
-
 func TestGeneratedVariantsKeepTheProperties(t *testing.T) {
 	t.Parallel()
 	subjects := readQuickCorpus(t)
@@ -30,20 +27,26 @@ func TestGeneratedVariantsKeepTheProperties(t *testing.T) {
 				}
 			}
 		}, count)
-		if report.FailedCount > maxFailedCounts[mode] {
-			t.Errorf("mode %s: %d variants fail, expected at most %d\n%v", mode, report.FailedCount, maxFailedCounts[mode], report)
+		if report.FailedCount > 0 {
+			t.Errorf("mode %s: %v", mode, report)
 		}
 		if mode == Uniform && report.AmbiguousShare() >= MaxAmbiguousShare {
 			t.Errorf("the share of ambiguous verdicts is %v, expected under %v", report.AmbiguousShare(), MaxAmbiguousShare)
 		}
-		if mode == Random {
-			testutil.AllowFailure(t, "generated-variants", func(t testing.TB) {
-				if report.FailedCount > 0 {
-					t.Error(report)
-				}
-			})
-		}
 	}
+}
+
+// The corpus holds executions of a larger campaign whose lossless captures get a wrong answer.
+func TestFailingExecutionsKeepTheProperties(t *testing.T) {
+	t.Parallel()
+	subjects, err := ReadSubjects(t.Context(), "testdata/failing.corpus")
+	testutil.NoError(t, err)
+	report := RunCampaign(t.Context(), GenerateCases(subjects, Lossless, 0), len(subjects))
+	testutil.ExpectFailure(t, "generated-variants", func(t testing.TB) {
+		if report.FailedCount > 0 {
+			t.Error(report)
+		}
+	})
 }
 
 func TestOracleRejectsAlteredAnswers(t *testing.T) {
