@@ -226,7 +226,7 @@ func (a *assembly) findWriterRun(event, request *wire.Event) (*Run, *decisions, 
 	if isFree, err := a.isFree(request); !isFree || err != nil {
 		return nil, nil, err
 	}
-	blocks, err := a.listFinalBlocks(timeline.TileAt(request.Time), func(block *wire.Block) bool { return block.IsInBacklog(&request.Message) })
+	blocks, err := a.listFinalBlocks(timeline.TileAt(request.Time), request.Time, func(block *wire.Block) bool { return block.IsInBacklog(&request.Message) })
 	if len(blocks) == 0 || blocks[0].Reason == wire.CongestionWindow || err != nil {
 		return nil, nil, err
 	}

@@ -29,18 +29,34 @@ func (m move) mayBeBlocked() bool {
 	return m.isUnsent() || m.action == lattice.Deviate || m.event != nil && m.event.MaxQueueDelay > 0
 }
 
-// listFinalBlocks returns the final versions of the blocks that tile or an earlier one shows, and for which isSelected holds.
-func (a *assembly) listFinalBlocks(tile timeline.Tile, isSelected func(*wire.Block) bool) (blocks []wire.Block, err error) {
+// maxFollowedHandshakes bounds the pending handshakes that one write is followed through. A pool opens a connection for each call,
+// just after the write.
+const maxFollowedHandshakes = 8
+
+// listFinalBlocks returns the final versions of the blocks that tile or an earlier one shows, and for which isSelected holds. Of many
+// handshakes it returns those that start nearest to writeTime.
+func (a *assembly) listFinalBlocks(tile timeline.Tile, writeTime int64, isSelected func(*wire.Block) bool) (blocks []wire.Block, err error) {
 	locator, hasLocator := a.solutions.(BlockLocator)
 	if !hasLocator {
 		return nil, nil
 	}
 	recent, err := locator.ListRecentBlocks(tile)
-	for index := 0; index < len(recent) && err == nil; index++ {
-		if block := recent[index]; isSelected(&block) {
-			block, err = locator.FindFinalBlock(block, tile)
-			blocks = append(blocks, block)
+	getDistance := func(block *wire.Block) int64 { return max(block.Start-writeTime, writeTime-block.Start) }
+	var distances []int64
+	for index := range recent {
+		if block := &recent[index]; isSelected(block) {
+			if blocks = append(blocks, *block); block.Reason == wire.PendingHandshake {
+				distances = append(distances, getDistance(block))
+			}
 		}
+	}
+	if slices.Sort(distances); len(distances) > maxFollowedHandshakes {
+		blocks = slices.DeleteFunc(blocks, func(block wire.Block) bool {
+			return block.Reason == wire.PendingHandshake && getDistance(&block) > distances[maxFollowedHandshakes-1]
+		})
+	}
+	for index := 0; index < len(blocks) && err == nil; index++ {
+		blocks[index], err = locator.FindFinalBlock(blocks[index], tile)
 	}
 	return blocks, err
 }
@@ -81,12 +97,18 @@ func (a *assembly) addBacklogTiles(source *part, last timeline.Tile, mayHaveUnse
 	}
 	library, host := a.solver.library, source.host
 	span := timeline.Range{Start: source.tile.Range().Start, End: max(last.Range().End, source.tile.Range().End+MaxLookahead)}
+	latestTime := span.Start
+	for _, next := range source.moves {
+		if isRequest(&next) {
+			latestTime = next.event.Time
+		}
+	}
 	for stream, count := range source.moves[0].program.Summary.Sends {
 		if count == 0 {
 			continue
 		}
 		messageType := host.Streams[stream].Type
-		blocks, err := a.listFinalBlocks(last+1, func(block *wire.Block) bool {
+		blocks, err := a.listFinalBlocks(last+1, latestTime, func(block *wire.Block) bool {
 			return block.Queued.Overlaps(span) && slices.ContainsFunc(host.Receivers[stream], func(to deployment.ComponentIndex) bool {
 				return library.MayCarry(block, messageType, to) || block.Reason == wire.CongestionWindow && library.Model.Deployment.MayRunOn(to, block.Peer)
 			})
@@ -184,7 +206,7 @@ func (r *Run) findFirstEvent() *wire.Event {
 // resolveWrite resolves the unsent step at index, of which source holds the key and the receivers.
 func (a *assembly) resolveWrite(locator BlockLocator, run *Run, index int, source write) error {
 	step := &run.Steps[index]
-	blocks, err := a.listFinalBlocks(timeline.TileAt(step.SendTime+MaxLookahead), func(block *wire.Block) bool {
+	blocks, err := a.listFinalBlocks(timeline.TileAt(step.SendTime+MaxLookahead), step.SendTime, func(block *wire.Block) bool {
 		return block.Queued.Overlaps(timeline.Range{Start: step.SendTime, End: step.SendTime + 1}.Widen(contestedMargin)) &&
 			slices.ContainsFunc(source.receivers, func(to deployment.ComponentIndex) bool { return a.solver.library.MayCarry(block, step.Type, to) })
 	})
@@ -291,7 +313,7 @@ func (r *Run) boundWrite(index int, confidence float64) {
 func (a *assembly) resolveQueued(run *Run, index int) error {
 	step := &run.Steps[index]
 	event, tile := step.Event, timeline.TileAt(step.Event.Time)
-	blocks, err := a.listFinalBlocks(tile, func(block *wire.Block) bool { return block.IsInBacklog(&event.Message) })
+	blocks, err := a.listFinalBlocks(tile, event.Time, func(block *wire.Block) bool { return block.IsInBacklog(&event.Message) })
 	if err != nil {
 		return err
 	}

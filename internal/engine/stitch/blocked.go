@@ -42,12 +42,28 @@ func (t *tree) findWait(call *node) timeline.Range {
 func (t *tree) addNestedBlocks() {
 	for index := 0; t != nil && index < len(t.nodes); index++ {
 		if step := t.nodes[index].step; step != nil && step.Blocked == nil && (step.Outcome == trace.Timeout || step.Outcome == trace.Unanswered) {
-			if step.Blocked = t.findNestedBlock(t.nodes[index]); step.Blocked != nil && step.Blocked.Reason != trace.Stalled {
-				// The call has waited for the network, and not behind another request.
-				t.searches = slices.DeleteFunc(t.searches, func(planned search) bool { return planned.failure == t.nodes[index] })
-			}
+			step.Blocked = t.findNestedBlock(t.nodes[index])
 		}
 	}
+	if t != nil {
+		t.searches = slices.DeleteFunc(t.searches, t.hasAwaitedNetwork)
+	}
+}
+
+// hasAwaitedNetwork reports whether planned seeks the request ahead of a call under which a message has waited for the network instead.
+func (t *tree) hasAwaitedNetwork(planned search) bool {
+	if planned.hypotheses[0].link.Relation != trace.QueuedBehind {
+		return false
+	}
+	return slices.ContainsFunc(t.nodes, func(n *node) bool {
+		if (n.sender == nil || n.sender.Block == nil) && n.getConnectionError() != wire.ConnectionTimeout {
+			return false
+		}
+		for n != nil && n != planned.failure {
+			n = n.parent
+		}
+		return n != nil
+	})
 }
 
 // findNestedBlock follows the calls for which n has waited to the first blocked flow, or else to the last callee. It returns nil if that
