@@ -13,7 +13,7 @@ a millisecond. But callers that still waited took their messages by a uniform gu
 | Read the solutions of the earlier tiles | Not built. On a lossy link each would depend on all earlier ones. |
 | Read drafts, which ignore every order, and sum over all alignments | Chosen. A tile without a backlog is its own draft. The dependence has depth one. |
 
-The same backlog replaces the decoder's dating of a first message at its SYN, and its guess whether a pool had given the connection to another request (330 lines).
+The same backlog replaces the decoder's dating of a first message at its SYN, and its guess whether a pool had given the connection to another request (about 320 lines).
 
 ## Each change
 
@@ -45,6 +45,23 @@ measured together, once, on a loaded machine, and other work on the solver lande
 - Where a caller chooses among two blocked receivers, or a timer writes too, and the messages have no copied field, the captures do not decide. The cause has 0.5 or less, and candidates.
 - The overload after a recovery delays hidden steps by far more than any profile. Most failures of that time have a wrong path, at a low confidence.
 - A datagram that a slow link loses names its receiver's host, also if that link is the sender's.
-- **Pools are slow.** `examples/routes` opens a connection for each call, so an outage of 6 s has 2,000 pending handshakes. One cold query from files took over 40 s on three shared cores;
-  release 0770c182 took 3.7 s for that of the interrupted link. About 20 tiles are solved at their full budget, each block is followed to its end, and the search for a request ahead parses every run of the wait.
-  One block for all handshakes to one listener would remove the second part. It was not built.
+- **Pools are slow.** `examples/routes` opens a connection for each call, so an outage of 6 s has 2,000 pending handshakes. Five cold queries from files had not ended after six minutes. With at most
+  eight handshakes followed for a write, and no search for a request ahead of a call that waited for the network, one takes 19 s (dead host) or 27 s (interrupted link) on three shared cores.
+  Release 0770c182 took 3.7 s for the latter. About 20 tiles are solved at their full budget. Those two recordings were not scored. In one query of each, 12 of 12 and 4 of 6 causes name
+  a faulty host; before the attempts of a retry counted together, the first named none.
+- A call that a rebooted host aborts unsent can be stated as a timeout of a call to another dead host, above 0.99. The reason was not found.
+
+## Result
+
+Seeds 50001 and 50002, before the last changes for pools, which three of these workloads repeated unchanged. There was no violation. Both wrong ones of 800 confident causes are of `host-reboot`, random, 50001.
+
+| scenario | signalling: right causes | wrong hosts | random: right causes | wrong hosts |
+|---|--:|--:|--:|--:|
+| `host-death` | 99, 100 | 0, 1 | 96, 80 | 7, 20 |
+| `host-reboot` | 98, 98 | 1, 2 | 72, 90 | 22, 8 |
+| `link-interruption` | 91, 99 | 11, 1 | 92, 81 | 11, 6 |
+| `switch-interruption` | 61, 77 | 14, 0 | 81, 93 | 17, 4 |
+| `flapping` | 80, 85 | 0, 7 | 92, 92 | 6, 2 |
+| `field-links` | 44 of 46, 42 of 44 | 4, 2 | 88, 90 | 7, 21 |
+
+Each is of 100 failures unless stated. On kernel recordings of signalling, seed 7, 100 causes are right with dead hosts and 88 with interrupted links.

@@ -114,11 +114,13 @@ func (t *tree) findStall(call *node, deadline int64) (stall *trace.Blocked) {
 }
 
 // findAwaitedCall returns the call to another host for which the callee of call has waited during most of the time until deadline, or nil.
+// The calls to one host count together, as the attempts of a retry do, and the last failed one is returned.
 func (t *tree) findAwaitedCall(call *node, deadline int64) (awaited *node) {
 	if call.reply != nil && !call.reply.isHidden() {
 		deadline = min(deadline, call.reply.times.Send)
 	}
 	longestWait := (deadline - call.times.Send) / 2
+	waits, ends := map[deployment.HostIndex]int64{}, map[deployment.HostIndex]int64{}
 	for _, n := range t.nodes {
 		if n.primary.Kind != wire.KindCall || n.isHidden() && !n.isUnsent() || n.isLost() || !n.isSentWithin(call) {
 			continue
@@ -127,8 +129,15 @@ func (t *tree) findAwaitedCall(call *node, deadline int64) (awaited *node) {
 		if last := cmp.Or(n.reply, n.abort); last != nil && last.receiver != nil {
 			end = min(end, last.times.Receive)
 		}
-		if wait := end - n.times.Send; wait > longestWait {
-			awaited, longestWait = n, wait
+		if n.sender != nil && n.sender.Block != nil && n.isFailure() && !n.isRecovered() {
+			end = deadline // its retries can be unsent, and so lack a time
+		}
+		host := n.to.host
+		if start := max(n.times.Send, ends[host]); end > start {
+			waits[host], ends[host] = waits[host]+end-start, end
+		}
+		if waits[host] > longestWait && (awaited == nil || awaited.to.host != host || n.isFailure() || !awaited.isFailure()) {
+			awaited, longestWait = n, waits[host]
 		}
 	}
 	return awaited
