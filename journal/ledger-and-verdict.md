@@ -43,8 +43,16 @@ Tuned on `full` 101 and 102, `storm` 7 and `long-activations` 9.
 | With the witness | 8 of 51 | 19 of 105 |
 | With lost messages of the run as evidence, and the decoder's holes across idle UDP tiles | 0 of 51 | 12 of 105 |
 
-The two last changes were not measured apart. In `storm`, two calls of a client without a tap remain: a lost message of unknown kind is their rival for a hole. Letting them take it
-would cut each stalled request beside such a burst, so they wait.
+The two last changes were not measured apart. Random applications of 60 hosts then showed more, so each set of seeds below was measured once, and its failures were then tuned on.
+
+| Seeds | Partial answers | Causes found, and fixed afterwards |
+|---|--:|---|
+| 50001 to 50008 | 38 of 408 (0 to 14 of 51) | A lost event, or the call that revealed a hole, was a rival for that hole. An idle hole near the start of the captures was dropped. |
+| 50011 to 50018 | 6 of 408 (0 to 6) | A call whose reply was partly captured stayed open. |
+| 50021 to 50028 | 7 of 408 (0 to 5) | Not fixed. The target of 1% is missed. |
+
+`full` 50009 and 50010 had 0 of 102 with the first set, and `storm` 7 has 0 of 105 with all fixes. Ignoring a lost event as a rival alone would cut a stalled request of a client without a tap
+beside any burst, so the callee's nested calls are the witness there (`MeasureNestedWait`).
 
 **Wrong guesses.**
 
@@ -77,7 +85,10 @@ Three tests had been marked as effects of late retransmissions.
 
 ## Cost on files
 
+Against `0770c182`, on `full` 102 (60 hosts, 44 s), three alternating runs on a loaded machine, in processor seconds: a first search of everything 13.1 to 13.4 (9.7 to 10.4), of 2 s 4.7 to 4.9
+(3.6 to 3.9), and 50 failure queries 5.7 to 6.0 (4.7 to 5.0). The first search waits 3.3 to 4.0 s (2.2 to 2.6).
+
 Solving is 23% of the processor time of a first search of 60 hosts, and the release solves the tiles with failures too. Skipping tiles by a prediction of the solver's verdict was
 therefore not restored.
 
-Tuned on `full` 102, 104 and 105, `random` 103 and 106, `storm` 7, `long-activations` 9, and generated variants 0 to 1999.
+Tuned on `full` 102, 104 and 105, `random` 103 and 106, `storm` 7, `long-activations` 9, generated variants 0 to 4499, and `random` 50001, 50004, 50007, 50008 and 50013.
