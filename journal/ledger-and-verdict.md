@@ -49,7 +49,7 @@ The two last changes were not measured apart. Random applications of 60 hosts th
 |---|--:|---|
 | 50001 to 50008 | 38 of 408 (0 to 14 of 51) | A lost event, or the call that revealed a hole, was a rival for that hole. An idle hole near the start of the captures was dropped. |
 | 50011 to 50018 | 6 of 408 (0 to 6) | A call whose reply was partly captured stayed open. |
-| 50021 to 50028 | 7 of 408 (0 to 5) | Not fixed. The target of 1% is missed. |
+| 50021 to 50028 | 7 of 408 (0 to 5) | A UDP hole showed only 5 s later (2 answers). The other 5 are undiagnosed: their seed has a type of 6 s whose lost reply was first checked after that, but asking its run after 2 s changed none of them. The target of 1% is missed. |
 
 `full` 50009 and 50010 had 0 of 102 with the first set, and `storm` 7 has 0 of 105 with all fixes. Ignoring a lost event as a rival alone would cut a stalled request of a client without a tap
 beside any burst, so the callee's nested calls are the witness there (`MeasureNestedWait`).
@@ -91,4 +91,4 @@ Against `0770c182`, on `full` 102 (60 hosts, 44 s), three alternating runs on a 
 Solving is 23% of the processor time of a first search of 60 hosts, and the release solves the tiles with failures too. Skipping tiles by a prediction of the solver's verdict was
 therefore not restored.
 
-Tuned on `full` 102, 104 and 105, `random` 103 and 106, `storm` 7, `long-activations` 9, generated variants 0 to 4499, and `random` 50001, 50004, 50007, 50008 and 50013.
+Tuned on `full` 102, 104 and 105, `random` 103 and 106, `storm` 7, `long-activations` 9, generated variants 0 to 4499, and `random` 50001, 50004, 50007, 50008, 50013 and 50028.

@@ -91,6 +91,9 @@ func (s *replySearch) readTiles() Lookup {
 		if reply := s.readTile(tile); reply != nil {
 			return newLookup(Found, reply)
 		}
+		if tile < firstCheck && tile == timeline.TileAt(call.Time+PromptDelay+SettleDelay) { // a run can resume long before a slow type is due
+			s.boundByRun(tile, false)
+		}
 		if call.IsConnectionAttempt() && s.lost == nil || tile < nextCheck && !s.isLastTile(tile) {
 			if s.isLastTile(tile) {
 				return newLookup(Absent, nil)

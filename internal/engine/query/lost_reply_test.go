@@ -234,3 +234,20 @@ func TestCallWhoseReplyIsPartlyCapturedDoesNotCompeteForAHole(t *testing.T) {
 	site.RemoveRange(Gateway, start+6*second, 100*second, timeline.NotFlushed)
 	checkAnswer(t, site.Explain(start, start+10*millisecond, selectTrain(100)), "complete; PlanJourney 100 (GetTrain 100 (Ok), ?)")
 }
+
+func TestLostReplyOfASlowTypeIsNotAwaitedOnceItsCallerHasResumed(t *testing.T) {
+	site, outer, inner := newJourneySite(t, BinaryTCP, 2*millisecond)
+	for _, rule := range site.Model.Rules {
+		for step := range model.WalkSteps(rule.Steps) {
+			if rule.Trigger == "GetTrain" && step.Operation == model.Reply {
+				step.Delay[model.HistogramBin(int64(8*second))] = 1
+			}
+		}
+	}
+	journeys := listJourneys(300, 50*millisecond, 2*millisecond)
+	journeys[100].Taps[2] = NoTap
+	AddJourneys(outer, inner, journeys...)
+	start := journeys[100].Time
+	site.RemoveRange(Gateway, start+6*second, 100*second, timeline.NotFlushed)
+	checkAnswer(t, site.Explain(start, start+10*millisecond, selectTrain(100)), lostReplyAnswer)
+}
