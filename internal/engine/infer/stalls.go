@@ -80,11 +80,12 @@ func (e *stallEvidence) hasBetterCandidate(component int, counts []float64) bool
 	return false
 }
 
-// listStallSuspects returns the runs that are implausible, or whose failure has a code that its supposed origin does not send.
+// listStallSuspects returns the runs that are implausible, that have a hidden timeout, or whose failure has a code that its supposed origin does not send.
 func (p *problem) listStallSuspects() (suspects []int) {
 	for run := range p.roots {
 		if p.isImplausible(run) || slices.ContainsFunc(p.assignment.Lattices[run].Path, func(edge int32) bool {
-			return p.labels[run][edge] != nil && p.labels[run][edge].HasUnusualCode
+			label := p.labels[run][edge]
+			return label != nil && (label.HasUnusualCode || label.Action == lattice.Expire && label.Instruction.Timeout > 0)
 		}) {
 			suspects = append(suspects, run)
 		}
