@@ -338,7 +338,7 @@ func (a *assembly) convertAlternativeOrigin(run *Run, source *alternativeOrigin)
 func (r *Run) linkUnmodeledFailures() {
 	for index := range r.Steps {
 		step := &r.Steps[index]
-		if step.Rule != UnmodeledRule || !step.Failure || !step.Event.Outbound {
+		if step.Rule != UnmodeledRule || !step.Failure || step.Event == nil || !step.Event.Outbound {
 			continue
 		}
 		step.CauseConfidence = unknownConfidence * step.Confidence

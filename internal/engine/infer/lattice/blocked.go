@@ -117,7 +117,7 @@ func (c *clock) computeShareWithin(conditions *ComponentConditions, start, end d
 // writeToBlockedFlows appends to result, which must come from addSuccessor, the successors of states that no packet shows.
 func (b *Builder) writeToBlockedFlows(at *sendInstruction, states, result []state) []state {
 	routes := b.Window.streams[at.targets.Stream].blockedRoutes
-	if len(routes) == 0 {
+	if len(routes) == 0 || at.instruction.IsReport() {
 		return result
 	}
 	for _, to := range at.targets.Remote {

@@ -43,7 +43,7 @@ func (b *Builder) sendOnWire(f *frame, instruction *program.Instruction, to depl
 		if s.awaited != 0 || s.isRetrying {
 			continue
 		}
-		if b.Beam.Exhaustive && instruction.Operation == program.Send {
+		if b.Beam.Exhaustive && instruction.Operation == program.Send && !instruction.IsReport() {
 			result = append(result, b.omitEvent(f, instruction, *s))
 		}
 		if !s.bounded && b.suspendThread(f, instruction, s, 0) {

@@ -112,7 +112,7 @@ func (l *Library) resolveTargets(host *Host, sender deployment.ComponentIndex, i
 		if isRemote {
 			targets.Remote = append(targets.Remote, peer)
 		}
-		if receiver := host.FindProgram(peer, instruction.Type); receiver != nil && !(isRemote && instruction.FanoutAll) {
+		if receiver := host.FindProgram(peer, instruction.Type); receiver != nil && !(isRemote && instruction.FanoutAll) && !instruction.IsReport() {
 			targets.Hidden = append(targets.Hidden, receiver)
 		}
 	}

@@ -17,6 +17,9 @@ type Report struct {
 	Type wire.TypeIndex
 }
 
+// IsReport reports whether i sends a Report. No rule has that step, so it exists only where a capture shows it.
+func (i *Instruction) IsReport() bool { return i.Name == UnmodeledName }
+
 // HasReport reports whether d has a report of the sender and type of report.
 func (d *Disturbance) HasReport(report Report) bool {
 	return slices.ContainsFunc(d.Reports, func(other Report) bool { return other.From == report.From && other.Type == report.Type })
