@@ -10,6 +10,7 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer/program/programtest"
 	"kilntrace/internal/model"
+	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
 
@@ -134,5 +135,36 @@ func TestCallTimesOutOnceAlthoughTheStructureStatesNoTimeout(t *testing.T) {
 	h.addEvent(90_000, moved, call)
 	if _, origin := h.findOrigin(t, failure); !isSameEvent(origin.Event, call) || !origin.TimedOut {
 		t.Errorf("the origin is %+v, expected the timeout of Move", origin)
+	}
+}
+
+// Only an alarm would explain why the handler ends before its second call, but every 20th request has none on the wire.
+// A receiver on the same host could have taken it.
+func TestFailureEventThatNoRuleSendsIsNeverInferred(t *testing.T) {
+	h := newMinedHost(t, func(m *model.Model) {
+		m.Types[request].Kind, m.Types[gossip].Failure = wire.KindEvent, true
+		move := m.Rules[0].Steps[1]
+		move.Cases = nil
+		m.Rules[0].Steps = []model.Step{move, move}
+		m.Deployment.Components = append(m.Deployment.Components, deployment.Component{Name: "local", Class: "Point", Host: "a"})
+		m.Rules = append(m.Rules, model.Rule{Class: "Point", Trigger: "Gossip", Mined: true})
+	})
+	var calls []*wire.Event
+	for start, random := int64(0), rand.New(rand.NewPCG(1, 1)); start < 3_000_000; start += 5000 + random.Int64N(30_000) {
+		key := uint64(len(calls) + 1)
+		h.addEvent(start, request, nil, key)
+		calls = append(calls, h.addEvent(start+200, movePoint, nil, key))
+		if len(calls)%20 != 0 {
+			h.addEvent(start+170_400, gossip, nil)
+		}
+	}
+	for index, call := range calls {
+		run, err := h.solver.FindRun(0, call, h)
+		testutil.NoError(t, err)
+		for _, step := range run.Steps {
+			if step.Rule == UnmodeledRule && step.Event == nil {
+				t.Errorf("request %d has the unmodeled step %+v without an event", index, step)
+			}
+		}
 	}
 }
