@@ -65,7 +65,7 @@ func TestPromisesHoldUnderSeededFaults(t *testing.T) {
 				}
 				waitForResponses()
 				sleepUntil(70 * time.Second)
-				s.checkResponses(0, duration, 10*time.Second, trace.Complete, trace.Partial, trace.Refused, "error")
+				s.checkResponses(t, 0, duration, 10*time.Second, trace.Complete, trace.Partial, trace.Refused, "error")
 				s.checkPackets(random.IntN(s.collectorCount))
 				s.checkAnswers(0)
 				if counts := s.countCopies(); counts[1]+counts[2] > 0 {

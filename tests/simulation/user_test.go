@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"testing"
 	"time"
 
 	"kilntrace/internal/engine/query"
@@ -62,8 +63,8 @@ func (s summary) String() string {
 }
 
 // checkResponses checks that each query sent from start to end has one of the given statuses within maxLatency.
-func (s *site) checkResponses(start, end, maxLatency time.Duration, statuses ...trace.Status) {
-	s.t.Helper()
+func (s *site) checkResponses(t testing.TB, start, end, maxLatency time.Duration, statuses ...trace.Status) {
+	t.Helper()
 	result := summary{counts: map[trace.Status]int{}}
 	isExpected := true
 	for _, next := range s.responses {
@@ -71,14 +72,14 @@ func (s *site) checkResponses(start, end, maxLatency time.Duration, statuses ...
 			result.counts[next.getStatus()]++
 			result.latencies, result.maxLatency = append(result.latencies, next.latency), max(result.maxLatency, next.latency)
 			if next.latency > maxLatency {
-				s.t.Errorf("the query at %v took %v, expected at most %v", next.sentAt, next.latency, maxLatency)
+				t.Errorf("the query at %v took %v, expected at most %v", next.sentAt, next.latency, maxLatency)
 			}
 			isExpected = isExpected && slices.Contains(statuses, next.getStatus())
 		}
 	}
 	slices.Sort(result.latencies)
-	if s.t.Logf("from %v to %v: %v", start, end, result); !isExpected {
-		s.t.Errorf("expected only %v", statuses)
+	if t.Logf("from %v to %v: %v", start, end, result); !isExpected {
+		t.Errorf("expected only %v", statuses)
 	}
 }
 

@@ -168,11 +168,9 @@ func TestWideSkewReadsFewMoreTiles(t *testing.T) {
 		return source.readCount.Load()
 	}
 	unskewedCount, skewedCount := countReads(0), countReads(25e8)
-	testutil.ExpectFailure(t, "5.5", func(t testing.TB) {
-		if skewedCount > 2*unskewedCount {
-			t.Errorf("the query reads %d tiles under skew, and %d without it", skewedCount, unskewedCount)
-		}
-	})
+	if skewedCount > 2*unskewedCount {
+		t.Errorf("the query reads %d tiles under skew, and %d without it", skewedCount, unskewedCount)
+	}
 }
 
 func TestMessageIsInOneTraceBeyondTheSkewLimit(t *testing.T) {
