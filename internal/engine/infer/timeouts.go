@@ -7,6 +7,7 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/delay"
+	"kilntrace/internal/engine/infer/lattice"
 	"kilntrace/internal/engine/infer/program"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -48,14 +49,15 @@ type timeoutSearch struct {
 
 // hasTimeoutSymptom reports whether several messages of the solved problem suggest a timeout that the model lacks.
 func (p *problem) hasTimeoutSymptom() bool {
-	count := 0
+	// A failure event that no rule sends can report a timeout only on a host that has other traffic.
+	count, mayReport := 0, slices.ContainsFunc(p.window.Events, func(event lattice.Event) bool { return !event.IsFailure })
 	for _, index := range p.window.Requests {
 		call, end := &p.window.Events[index], p.window.Horizon
 		if call.Partner != assign.None {
 			end = p.window.Events[call.Partner].Time
 		}
 		isOverdue := func(sender program.Sender) bool { return sender.Timeout == 0 && sender.IsOverdue(end-call.Time) }
-		if call.IsFailure && (p.assignment.Events[index].Owner == assign.None || len(p.window.Blocks) > 0) ||
+		if call.IsFailure && (p.isUnexplained(index) || mayReport && p.assignment.Events[index].Owner == assign.None || len(p.window.Blocks) > 0) ||
 			call.Kind == wire.KindCall && call.Stream >= 0 && slices.ContainsFunc(p.window.Host.Senders[call.Stream], isOverdue) {
 			count++
 		}
