@@ -71,3 +71,13 @@ profile for a countdown and for a fail-safe command. So does a handler that repo
 **A regression** of that fix, found by an independent tester (a model): a mined loop holds items and their retries alike, so a retry at another replica was no longer one. A loop that ends less than half as
 often after a failure as after a success now counts as one with retries. In any other, an equal call to another receiver is a retry if it has a field with arbitrary values. The row
 "a loop of items and retries" failed before. The row "a loop over items" had a loop that never ended after a failure, which describes retries; it now ends as often as after a success.
+
+## Known issue 7.3: a fail-safe value next to the failed one
+
+The profile holds more than the arithmetic used. An attempt counter starts at one value, so a field whose first attempts have several, and whose repetition always has one, is no counter.
+Such a value is now a request if it is adjacent or below 10. Three rows of `TestUnnamedFailSafeValueNextToTheFailedOneIsNoRetry` failed before. Larger values stay with the earlier rules, since two classes of
+callers may have two timeouts (a row of that test).
+
+**Left.** If first attempts always have 2 and repetitions always 1, a countdown and a fail-safe command have the same packets and the same profile
+(`TestUnnamedFailSafeValueNextToTheOnlyOtherValueIsNoRetry`, an expected failure). Only `recovered`, and the absence of a cause, can then be wrong: a failure that follows is still linked by the profile.
+Two options were considered and not built. Lowering a confidence would doubt every retry with a counter, and none of the answer's confidences refers to `recovered`. Guessing from the field's name is no evidence of the captures.

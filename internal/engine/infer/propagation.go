@@ -219,8 +219,9 @@ func (r *replayer) changesRequest(call, later int, binding *program.Binding) boo
 
 // isAttemptParameter reports whether field, whose constant changes from before in call to after in later, describes the
 // attempt, like a counter or a timeout, and not the request. A value with a name is a request. So is one that first attempts
-// also have, if the repetition always has it. One that only repetitions have is a parameter if the activation then reports
-// success. If neither shows, it is a parameter if it counts or doubles.
+// also have, if the repetition always has it. So is a small or adjacent value that the repetition has whatever the value of the first
+// attempt, since a counter starts at one value. Any other that only repetitions have is a parameter if the activation then reports
+// success. If none of this shows, it is a parameter if it counts or doubles.
 func (r *replayer) isAttemptParameter(call, later, field int, before, after uint64) bool {
 	const (
 		minBackoffValue = 10   // smaller values are more often constants than durations
@@ -230,14 +231,20 @@ func (r *replayer) isAttemptParameter(call, later, field int, before, after uint
 	if r.library.Model.Types[repetition.Type].Fields[field].ValueNames != nil {
 		return false
 	}
-	isFirstAttemptValue := first == repetition || slices.ContainsFunc(first.Bindings, func(binding program.Binding) bool {
-		return binding.Field == field && r.library.ValueDistributions[binding.Source].Shares[after] >= minRequestShare
-	})
-	if _, isConstant := r.library.FindConstant(repetition, field); isFirstAttemptValue && isConstant && first != repetition {
+	isFirstAttemptValue, doFirstAttemptsVary := first == repetition, false
+	for _, binding := range first.Bindings {
+		for value, share := range r.library.ValueDistributions[binding.Source].Shares {
+			if binding.Field == field && share >= minRequestShare {
+				isFirstAttemptValue, doFirstAttemptsVary = isFirstAttemptValue || value == after, doFirstAttemptsVary || value != before
+			}
+		}
+	}
+	isAdjacent := after == before+1 || after+1 == before
+	if _, isConstant := r.library.FindConstant(repetition, field); isConstant && first != repetition &&
+		(isFirstAttemptValue || doFirstAttemptsVary && (isAdjacent || after < minBackoffValue)) {
 		return false
 	}
-	return !isFirstAttemptValue && r.reportsSuccessAfter(later) ||
-		after == before+1 || after+1 == before || after == 2*before && before >= minBackoffValue
+	return !isFirstAttemptValue && r.reportsSuccessAfter(later) || isAdjacent || after == 2*before && before >= minBackoffValue
 }
 
 // reportsSuccessAfter reports whether the activation that sent the step at index later replies, and sends no failure.

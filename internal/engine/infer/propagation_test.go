@@ -273,14 +273,39 @@ func TestFailSafeCommandWithAConstantOfItsInstanceIsNoRetry(t *testing.T) {
 	}
 }
 
-func TestUnnamedFailSafeValueNextToTheFailedOneIsNoRetry(t *testing.T) {
+// solveRepetition returns whether the failure of before is recovered by a repetition that always has the value after.
+func solveRepetition(t *testing.T, firstValues map[uint64]int, before, after uint64) (isRecovered bool) {
 	first, second := newMoveStep("First", 900, 100), newMoveStep("Second", 100, 0)
-	first.Fields = []model.Binding{{Field: "route", Values: map[uint64]int{2: 500, 4: 500}}}
-	second.Fields = []model.Binding{{Field: "route", Values: map[uint64]int{1: 100}}}
+	first.Fields = []model.Binding{{Field: "route", Values: firstValues}}
+	second.Fields = []model.Binding{{Field: "route", Values: map[uint64]int{after: 100}}}
 	first.Cases = []model.Case{{When: "Blocked", Steps: []model.Step{second}}}
-	run := solveMoves(t, []model.Step{first}, granted, moveCall{2, blocked}, moveCall{1, moved})
+	return solveMoves(t, []model.Step{first}, granted, moveCall{before, blocked}, moveCall{after, moved}).Steps[2].Recovered
+}
+
+func TestUnnamedFailSafeValueNextToTheFailedOneIsNoRetry(t *testing.T) {
+	for name, test := range map[string]struct {
+		firstValues   map[uint64]int
+		before, after uint64
+		isRetry       bool
+	}{
+		"one less":                 {map[uint64]int{2: 500, 4: 500}, 2, 1, false},
+		"one more":                 {map[uint64]int{0: 100, 2: 900}, 2, 3, false},
+		"a large code":             {map[uint64]int{201: 500, 204: 500}, 201, 200, false},
+		"a counter":                {map[uint64]int{1: 1000}, 1, 2, true},
+		"a misaligned counter":     {map[uint64]int{1: 990, 2: 10}, 1, 2, true},
+		"a timeout of two classes": {map[uint64]int{100: 500, 200: 500}, 100, 500, true},
+	} {
+		if isRecovered := solveRepetition(t, test.firstValues, test.before, test.after); isRecovered != test.isRetry {
+			t.Errorf("%s: recovered is %v, expected %v", name, isRecovered, test.isRetry)
+		}
+	}
+}
+
+// A countdown of the attempts has the same packets and the same profile.
+func TestUnnamedFailSafeValueNextToTheOnlyOtherValueIsNoRetry(t *testing.T) {
+	isRecovered := solveRepetition(t, map[uint64]int{2: 1000}, 2, 1)
 	testutil.ExpectFailure(t, "7.3", func(t testing.TB) {
-		if run.Steps[2].Recovered {
+		if isRecovered {
 			t.Error("the fail-safe value 1 recovers the failure of value 2")
 		}
 	})
