@@ -47,3 +47,15 @@ Without a published model it cannot know the coverage, and exits 2 unless it is 
 **Tests.** `TestShortCaptureOfOtherPortsUncoversNothing`, `TestImportCoversByThePortsOfThePublishedModel`.
 
 **Cost.** Such an import hashes its files twice. The flows are sampled at eight times, so a described flow that is absent from all samples is missed.
+
+## Known issue 4.3: a short absent file without a counter
+
+| evidence that was unused | rule | test, which failed before |
+|---|---|---|
+| A file that ends at a size, or by hand, ends after an arbitrary packet, and not at an arbitrary time | Unless the files are rotated by time, a silence that follows under 1% of the packets needs a flow that continues across it | `TestShortAbsentFileWithoutACounterIsUncovered` |
+| A connected UDP socket counts its datagrams in the IPv4 identification | Where each step on both sides is 1, it is a sequence number: it shows an absent file, and proves a long silence | `TestIdentificationOfDatagramsShowsAnAbsentFile` |
+
+**Cost.** In traffic with long bursts and without numbered flows, up to 1% of the rotations by size are uncovered although no file is absent. So are more of those by time, if the names have no time.
+
+**Left.** Without a counter, a numbered flow or a peer's capture, an absent file that is as short as a common silence gives the same files as that silence
+(`TestAbsentFileAsShortAsACommonSilenceIsUncovered`, an expected failure). Uncovering every such interval would make each rotation of a quiet host partial.

@@ -14,6 +14,8 @@ var (
 	lastNumber = regexp.MustCompile(`^(.*\D|)(\d{1,3}|0\d{4,5})\D*$`)
 	// timeOfDay matches a name whose last number is a part of a time or a date.
 	timeOfDay = regexp.MustCompile(`\d\d[-_:.hm]\d\d\D*$`)
+	// timeInName matches a name with a time in any common format.
+	timeInName = regexp.MustCompile(`\d\d[-_:.hm]?\d\d`)
 )
 
 // measureCounterStep returns by how much the counter that pattern finds rises from one name to the next, or 0 if they have none

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/bits"
 	"os"
 	"path/filepath"
 	"time"
@@ -58,6 +59,8 @@ type fileIndex struct {
 	drops      []Drop
 	// longestSilence is the greatest time by which a packet follows all earlier ones, up to maxCoveredSilence.
 	longestSilence int64
+	silenceCounts  [64]int          // of those times, by their bit length
+	size           int              // of chunks
 	silences       []timeline.Range // those above maxCoveredSilence
 	name           string           // without the directory
 	truncation     string           // describes where the content ends early, or is empty
@@ -179,8 +182,9 @@ func (x *fileIndexer) readRecords() error {
 
 // recordSilence measures the silence that ends at time, and returns the new latestTime.
 func (x *fileIndexer) recordSilence(time int64) int64 {
-	if silence := time - x.latestTime; silence > x.longestSilence && silence <= maxCoveredSilence && len(x.busyTiles) > 0 {
-		x.longestSilence = silence
+	if silence := time - x.latestTime; silence > 0 && silence <= maxCoveredSilence && len(x.busyTiles) > 0 {
+		x.longestSilence = max(x.longestSilence, silence)
+		x.silenceCounts[bits.Len64(uint64(silence))]++
 	}
 	return max(x.latestTime, time)
 }
@@ -208,7 +212,7 @@ func (x *fileIndexer) finishChunk() (err error) {
 		x.current.storage, x.current.offset, err = x.spill.storeChunk(x.records)
 	}
 	x.current.ports, x.current.checksum = x.ports.current, xxh3.Hash(x.records)
-	x.chunks = append(x.chunks, x.current)
+	x.chunks, x.size = append(x.chunks, x.current), x.size+x.current.size
 	if len(x.chunks)%chunksPerPortSet == 0 {
 		x.ports.finishSet()
 	}

@@ -72,10 +72,11 @@ func (p *Parser) parseIPv4(rest layer, result *Packet) SkipReason {
 	}
 	rest = rest.skipHeader(headerSize)
 	protocol, addresses := Protocol(header[9]), header[12:20]
+	p.Identification = binary.BigEndian.Uint16(header[4:])
 	if fragmentField := binary.BigEndian.Uint16(header[6:]); fragmentField&0x3fff != 0 {
 		return p.parseFragment(fragmentHeader{
 			protocol: protocol,
-			id:       uint32(binary.BigEndian.Uint16(header[4:])),
+			id:       uint32(p.Identification),
 			offset:   int(fragmentField&0x1fff) * 8,
 			isLast:   fragmentField&0x2000 == 0,
 		}, addresses, rest, result)

@@ -124,6 +124,8 @@ type Parser struct {
 	// DatagramNumber is 0 unless the latest frame is an IP fragment. It is then equal for all fragments of
 	// one datagram.
 	DatagramNumber uint64
+	// Identification is that of the latest IPv4 header.
+	Identification uint16
 
 	datagramCount  uint64
 	tagCount       int         // in the current frame
