@@ -20,8 +20,9 @@ Against a cluster, `TestBrowserAgainstCluster` covers expired and refused answer
 **A file that lacks less than its last 100 ms** also shrank the default window. One that ends within a record no longer does, so the search names it, unless most files end that way, as copies of growing files do
 (`TestDefaultSearchNamesAFileThatIsCutNearItsEnd`, which failed before).
 
-**Left.** A file that is cut exactly between two records still shrinks it. Its bytes equal those of a healthy host whose `tcpdump` was stopped 60 ms before the others, or that was quiet for that time, so a
-lower limit would make the default search of healthy captures partial. The result states its window. `TestDefaultWindowKeepsTheTimeThatASlightlyCutCaptureLacks` is expected to fail.
+**Cuts between two records, and of most files.** A cut file never shrinks the window now, however many there are. A file that ends between two records is short if it ends over 20 ms and five times the median
+before the last, and neither twice its own longest silence nor an equally early start (a clock that is behind) explains that. A lower fixed limit would have made the default search of a quiet host partial.
+`TestDefaultSearchNamesTheFilesThatAreCutNearTheirEnds` failed before. What still shrinks the window has the captures of a quiet host, or of a common stop, and the result states its window.
 
 The second half of WEB6 is in `bug-search-omits-failures.md`.
 

@@ -2,10 +2,8 @@ package search
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"net/url"
-	"slices"
 	"strconv"
 	"time"
 
@@ -22,17 +20,7 @@ const (
 	MaxWindow    = 31 * 24 * time.Hour
 )
 
-const (
-	defaultWindow  = int64(time.Hour)
-	maxBucketCount = 150
-	// edgeTolerance is the difference up to which two captures count as starting, or ending, together.
-	edgeTolerance = int64(time.Second)
-	// Among at least minOutlierSample captures, one is short if it ends both minOutlierOffset and outlierFactor times the
-	// median before the last.
-	minOutlierSample = 3
-	minOutlierOffset = int64(100 * time.Millisecond)
-	outlierFactor    = 5
-)
+const maxBucketCount = 150
 
 // Request is a search as the user typed it.
 type Request struct {
@@ -130,64 +118,6 @@ const cursorFormat = "%x-%x-%d"
 
 func formatCursor(position index.Position) string {
 	return fmt.Sprintf(cursorFormat, position.Time, position.Key, position.Kind)
-}
-
-// getDefaultWindow is chooseDefaultWindow for the captures of s. Only a capture file has a known cause for its end.
-func (s *Service) getDefaultWindow(ctx context.Context, extents map[string]timeline.Range, reference time.Time) timeline.Range {
-	isCut := map[string]bool{}
-	for host, extent := range extents {
-		if s.Cluster == nil {
-			uncovered, _ := s.node.ListUncovered(ctx, host, timeline.Range{Start: extent.End, End: extent.End + 1}) // a read reports the error
-			isCut[host] = len(uncovered) > 0 && uncovered[0].Detail != ""
-		}
-	}
-	return chooseDefaultWindow(extents, isCut, reference)
-}
-
-// chooseDefaultWindow returns the last hour of the captures. It omits the short times at both ends in which the captures
-// of a common start or stop differ, and not the time that a host with a shorter capture or a cut file lacks.
-func chooseDefaultWindow(extents map[string]timeline.Range, isCut map[string]bool, reference time.Time) timeline.Range {
-	if len(extents) == 0 {
-		return timeline.Range{Start: reference.UnixNano() - defaultWindow, End: reference.UnixNano()}
-	}
-	outer := getHull(extents)
-	var startDelays, endLeads, cutLeads []int64
-	for host, extent := range extents {
-		startDelays = append(startDelays, extent.Start-outer.Start)
-		if isCut[host] {
-			cutLeads = append(cutLeads, outer.End-extent.End)
-		} else {
-			endLeads = append(endLeads, outer.End-extent.End)
-		}
-	}
-	if len(cutLeads) > len(endLeads) { // files that are copied while they grow all end within a record
-		endLeads = append(endLeads, cutLeads...)
-	}
-	limit := min(edgeTolerance, (outer.End-outer.Start)/20)
-	end := outer.End - measureCommonEdge(endLeads, limit)
-	return timeline.Range{Start: max(outer.Start+measureCommonEdge(startDelays, limit), end-defaultWindow), End: end}
-}
-
-// getHull returns the range from the start of the earliest capture to the end of the latest.
-func getHull(extents map[string]timeline.Range) (hull timeline.Range) {
-	for _, extent := range extents {
-		hull = hull.Hull(extent)
-	}
-	return hull
-}
-
-// measureCommonEdge returns the greatest of offsets that is at most limit and no outlier. It sorts offsets.
-func measureCommonEdge(offsets []int64, limit int64) (edge int64) {
-	slices.Sort(offsets)
-	if len(offsets) >= minOutlierSample {
-		limit = min(limit, max(minOutlierOffset, outlierFactor*offsets[len(offsets)/2]))
-	}
-	for _, offset := range offsets {
-		if offset <= limit {
-			edge = offset
-		}
-	}
-	return edge
 }
 
 // chooseBucketLength returns a round length. From ten seconds up it is a multiple of index.BlockLength.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -52,38 +53,72 @@ func FuzzParseRequest(f *testing.F) {
 	})
 }
 
-func TestDefaultWindowKeepsTheTimeThatASlightlyCutCaptureLacks(t *testing.T) {
-	testutil.ExpectFailure(t, "9.4", func(t testing.TB) { // the file is cut between two records
-		const millisecond = int64(time.Millisecond)
-		extents := map[string]timeline.Range{
-			"a": {End: 6000 * millisecond}, "b": {End: 5999 * millisecond}, "c": {End: 5998 * millisecond}, "cut": {End: 5940 * millisecond},
-		}
-		if window := chooseDefaultWindow(extents, nil, time.Now()); window.End < extents["c"].End {
-			t.Errorf("the window ends at %d, expected the end of the whole captures", window.End)
-		}
-	})
+// cutCapture removes the packets of the last length from the file at path, and extraByteCount more bytes.
+func cutCapture(t *testing.T, path string, length time.Duration, extraByteCount int) {
+	const fileHeaderSize, recordHeaderSize = 24, 16
+	recording, err := capture.OpenRecording(path)
+	testutil.NoError(t, err)
+	defer recording.Close()
+	frames, err := capture.ReadFrames(t.Context(), recording, "", timeline.Range{End: recording.Coverage()[0].End - int64(length)})
+	testutil.NoError(t, err)
+	size := fileHeaderSize - extraByteCount
+	for _, frame := range frames {
+		size += recordHeaderSize + len(frame.Data)
+	}
+	testutil.NoError(t, os.Truncate(path, int64(size)))
 }
 
-func TestDefaultSearchNamesAFileThatIsCutNearItsEnd(t *testing.T) {
+func TestDefaultSearchNamesTheFilesThatAreCutNearTheirEnds(t *testing.T) {
 	t.Parallel()
 	w, _, service := openWorkload(t, scenario.Options{Scenario: "loss", HostCount: 6, HostRate: 400, Seed: 1, ProfileMessages: 20_000})
 	whole := searchAllPages(t, service, Request{})
-	host := w.Model.Deployment.Hosts[0].Name
-	path := filepath.Join(w.Directory, workload.CaptureDirectory, host+".pcap")
-	info, err := os.Stat(path)
-	testutil.NoError(t, err)
-	testutil.NoError(t, os.Truncate(path, info.Size()-3001))
-	captures, err := capture.OpenDirectory(filepath.Dir(path))
-	testutil.NoError(t, err)
-	defer captures.Close()
-	node, err := NewFileNode(t.Context(), w.NewEngine(t, captures, query.Options{}), captures)
-	testutil.NoError(t, err)
-	if lead := getHull(node.Extents).End - node.Extents[host].End; lead >= minOutlierOffset {
-		t.Fatalf("the cut removes %d ns, expected less than minOutlierOffset", lead)
+	if whole.Status != trace.Complete {
+		t.Errorf("the whole files lack %v, expected nothing", whole.Missing)
 	}
-	service = NewService(t.Context(), node, Options{Directory: t.TempDir()})
-	defer service.Close()
-	if cut := searchAllPages(t, service, Request{}); whole.Status != trace.Complete || len(cut.Missing) == 0 || cut.Missing[0].Host != host {
-		t.Errorf("the whole files are %s, and the cut ones lack %v; expected complete, and a range of %s", whole.Status, cut.Missing, host)
+	for name, test := range map[string]struct {
+		fileCount, extraByteCount int
+		length                    time.Duration
+	}{
+		"one within a record":     {1, 1, 10 * time.Millisecond},
+		"most within a record":    {4, 1, 80 * time.Millisecond},
+		"all within a record":     {6, 1, 0},
+		"one between two records": {1, 0, 80 * time.Millisecond},
+	} {
+		directory := t.TempDir()
+		testutil.NoError(t, os.CopyFS(directory, os.DirFS(filepath.Join(w.Directory, workload.CaptureDirectory))))
+		hosts := w.Model.Deployment.Hosts[:test.fileCount]
+		for _, host := range hosts {
+			cutCapture(t, filepath.Join(directory, host.Name+".pcap"), test.length, test.extraByteCount)
+		}
+		captures, err := capture.OpenDirectory(directory)
+		testutil.NoError(t, err)
+		node, err := NewFileNode(t.Context(), w.NewEngine(t, captures, query.Options{}), captures)
+		testutil.NoError(t, err)
+		service = NewService(t.Context(), node, Options{Directory: t.TempDir()})
+		cut := searchAllPages(t, service, Request{})
+		for _, host := range hosts {
+			isNamed := slices.ContainsFunc(cut.Missing, func(missing trace.Missing) bool { return missing.Host == host.Name })
+			if end := node.Extents[host.Name].End; !isNamed && end < getHull(node.Extents).End {
+				t.Errorf("%s: the search lacks %v, expected a range of %s", name, cut.Missing, host.Name)
+			}
+		}
+		service.Close()
+		captures.Close()
+	}
+}
+
+func TestDefaultWindowTakesNoQuietOrSkewedHostForAShortFile(t *testing.T) {
+	const millisecond = int64(time.Millisecond)
+	for name, test := range map[string]struct{ start, silence, expectedEnd int64 }{
+		"busy": {100, 5, 5998}, "quiet": {100, 50, 5940}, "skewed": {40, 5, 5940},
+	} {
+		extents := map[string]timeline.Range{"early": {Start: test.start * millisecond, End: 5940 * millisecond}}
+		for lead, host := range []string{"a", "b", "c"} {
+			extents[host] = timeline.Range{Start: 100 * millisecond, End: int64(6000-lead) * millisecond}
+		}
+		isShort := findShortCaptures(extents, func(string) int64 { return test.silence * millisecond })
+		if end := chooseDefaultWindow(extents, isShort, time.Now()).End; end != test.expectedEnd*millisecond {
+			t.Errorf("%s: the window ends at %d ms, expected %d", name, end/millisecond, test.expectedEnd)
+		}
 	}
 }
