@@ -59,3 +59,6 @@ a call of 50 ms. The bound of 10 ms now applies to the call's duration, not to t
 
 **A close after a timeout.** An independent tester (a model) of the clients found that a call which had timed out got the cause `aborted` if its connection closed 18 s later (`clients-search-calls-timeout-aborted`).
 The index now asks the caller's run, as a trace does, which solves that tile. `TestCloseAfterATimeoutAddsNoCause` failed before.
+
+**A fallback within twice the usual time (8.4).** The index asks the solver's decisions which calls are irregular, so the bound of twice the callee's time was gone, but nothing tested that.
+`TestFallbackWithinTwiceTheUsualServiceTimeIsAFinding` fails on `0770c182` with six omissions. A fallback before the callee's usual time is no finding, and its trace is `unmodeled` at 0.5.

@@ -128,3 +128,25 @@ func TestCloseAfterATimeoutAddsNoCause(t *testing.T) {
 		}
 	}
 }
+
+func TestFallbackWithinTwiceTheUsualServiceTimeIsAFinding(t *testing.T) {
+	t.Parallel()
+	const serviceTime = 40 * time.Millisecond
+	for _, codec := range []journeytest.Codec{journeytest.HTTP, journeytest.BinaryTCP, journeytest.BinaryUDP} {
+		for _, timeout := range []time.Duration{50 * time.Millisecond, 65 * time.Millisecond} {
+			site := journeytest.NewSite(t, codec, serviceTime, 10*time.Second)
+			addExpiredCall(site, "Ok", timeout, timeout+10*time.Millisecond)
+			if stepCount, findingCount := countSiteTimeouts(t, site); stepCount != 1 || findingCount != 1 {
+				t.Errorf("on %s, a fallback after %s gives %d timeout steps and %d findings, expected 1", codec, timeout, stepCount, findingCount)
+			}
+		}
+		// A timeout below the usual service time would end every call, so a handler that no longer waits is as probable.
+		site := journeytest.NewSite(t, codec, serviceTime, 10*time.Second)
+		addExpiredCall(site, "Ok", serviceTime/2, serviceTime)
+		stepCount, findingCount := countSiteTimeouts(t, site)
+		confidence := site.Explain(5*time.Second, 6*time.Second, trace.Query{}).Traces[0].Confidence
+		if stepCount != findingCount || stepCount == 0 && confidence > 0.5 {
+			t.Errorf("on %s, an early fallback gives %d timeout steps at confidence %g and %d findings", codec, stepCount, confidence, findingCount)
+		}
+	}
+}
