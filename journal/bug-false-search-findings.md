@@ -30,8 +30,19 @@ messages, within 10%. `TestLostBurstOfAResumingSenderHidesNoStop` failed before;
 
 **Cost.** An entry reads one period of earlier observations, and has one more number for each activity. A live search that lists a stop is partial for 8 s longer, or until the timer resumes.
 
-**Left (`lost-heartbeats`).** Until the flow resumes, a stop and a loss give identical captures, so the wait has a limit: a loss that exceeds the silence by over 8 s is still a stop (the same test, as an
-expected failure). By the code, so is one on RaSTA, whose heartbeats use sequence numbers, and one of a timer that alternates between connections, since only one flow is counted, or that shares its connection with other lost messages.
+**What that left.** Until the flow resumes, a stop and a loss give identical captures, so the wait had a limit of 8 s. RaSTA, and shared or alternating connections, were not judged at all.
+
+**Second fix (`lost-heartbeats`).** A resumption now has one of four grades of evidence. A gap that fits the timer's period on its own flow (the stream's period over the flow's share of it) is a loss.
+A gap that can hold enough of the messages makes the stop `possible`; on RaSTA that needs a time without any packet of the peer, since heartbeats take sequence numbers. Without a resumption, a
+stop is certain only if some tap captured other packets meanwhile. The resumption is sought as long as a reply is, for the model's longest activation.
+
+| Attempt | Result |
+|---|---|
+| Wait longer than 8 s only if the taps capture nothing | Fixed blackouts, but not the original test, whose taps miss one flow and keep capturing others |
+| Probe the flow at doubling distances, without a limit (not built) | Every block with a real stop would depend on all later time, and never be final |
+| One limit, the longest activation (chosen) | The 11 rows of `TestPeriodicMessagesThatEveryTapMissedAreNoStop` that failed before pass. A live search with a stop is partial for up to 40 s instead of 8 s |
+
+**Left (`lost-heartbeats`).** If every tap misses only that flow for longer than the longest activation, and captures others, it is a certain stop (the same test, as an expected failure).
 
 ## Timers with mostly local peers
 

@@ -5,6 +5,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/codec"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/model/deployment"
@@ -22,6 +23,11 @@ func (Derivation) Size() int { return 0 }
 func (d Derivation) ReadObservation(_ context.Context, _ deployment.HostIndex,
 	tile timeline.Tile) (*wire.Observation, error) {
 	return d.reader.loadObservation(tile)
+}
+
+// ReadFlowSummary is observe.Observer.ReadFlowSummary.
+func (d Derivation) ReadFlowSummary(_ context.Context, host deployment.HostIndex, tile timeline.Tile) (flow.Summary, error) {
+	return d.reader.engine.observer.ReadFlowSummary(d.reader.tileLoader, host, tile)
 }
 
 // FindReply is Session.FindReply.

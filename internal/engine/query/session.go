@@ -8,6 +8,7 @@ import (
 	"kilntrace/internal/base/panics"
 	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/engine/observe"
 	"kilntrace/internal/model/deployment"
@@ -117,6 +118,15 @@ func (s *Session) ReadObservation(ctx context.Context, host deployment.HostIndex
 		return err
 	})
 	return observation, err
+}
+
+// ReadFlowSummary is observe.Observer.ReadFlowSummary.
+func (s *Session) ReadFlowSummary(ctx context.Context, host deployment.HostIndex, tile timeline.Tile) (summary flow.Summary, err error) {
+	err = s.runTask(ctx, func(ctx context.Context) (err error) {
+		summary, err = s.engine.observer.ReadFlowSummary(s.newLoader(ctx), host, tile)
+		return err
+	})
+	return summary, err
 }
 
 // FindReply is ledger.Ledger.FindReply for a call of host.

@@ -49,8 +49,7 @@ func (r *Record) GetHosts() (from, to deployment.HostIndex) {
 type Activity struct {
 	Start int64
 	Last  Record
-	// LossStart is 0, or the time of the previous message if that seems to have stopped, but the sequence numbers show lost ones since.
-	LossStart int64
+	Resumption
 }
 
 // Dependencies is what a block assumes about the coverage. It is stale once any of that changes.
@@ -77,6 +76,7 @@ type Entry struct {
 	// Reach is the hull of the time that was read for the entry, on any host. The caller of BuildEntry sets it.
 	Reach timeline.Range
 	Traffic
+	BusyTiles uint8 // has the getTileBit of each tile in which the tap captured a packet
 	Sightings []Finding
 	// Recovered holds the sent failures that only the peer's tap captured. They are no findings, but continue chains of causes.
 	// A failure that both taps missed has the time of its call, and the key of getLostReplyKey.

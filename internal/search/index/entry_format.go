@@ -8,17 +8,17 @@ import (
 
 // An entry has the encodings of a block file, with times from the start of its slot:
 //
-//	provenance, update provenance, missing ranges, reach, traffic, open call count, {time, key}..., base missing ranges,
+//	provenance, update provenance, missing ranges, reach, traffic, busy tiles, open call count, {time, key}..., base missing ranges,
 //	influences, open influences, sighting count, {group, row}..., recovered count, {group, row}...,
 //	recovered call count, {peer time, group, row}..., wait count, {key, time, attribution}..., stay count, {component, range}...,
-//	{start, loss start, group, row of the last message}...
+//	{start, previous time, evidence, group, row of the last message}...
 
 // EncodeEntry returns the stored form of an entry of slot.
 func EncodeEntry(entry *Entry, slot timeline.Slot) []byte {
 	start := slot.Range().Start
 	data := appendString(appendString(nil, string(entry.Provenance)), string(entry.UpdateProvenance))
 	data = appendTraffic(appendRange(appendMissing(data, entry.Missing, start), entry.Reach, start), entry.Traffic, start)
-	data = appendIntegers(data, int64(len(entry.OpenCalls)))
+	data = appendIntegers(data, int64(entry.BusyTiles), int64(len(entry.OpenCalls)))
 	for _, call := range entry.OpenCalls {
 		data = appendIntegers(data, call.Time-start, int64(call.Key))
 	}
@@ -39,7 +39,7 @@ func EncodeEntry(entry *Entry, slot timeline.Slot) []byte {
 	}
 	for _, activity := range entry.Activities {
 		last := &Finding{activity.Last, Stopped}
-		data = appendRow(appendGroup(appendIntegers(data, activity.Start-start, activity.LossStart), last.getGroup()), last, start)
+		data = appendRow(appendGroup(appendIntegers(data, activity.Start-start, activity.PreviousTime, int64(activity.Evidence)), last.getGroup()), last, start)
 	}
 	return data
 }
@@ -65,6 +65,7 @@ func (r *Rules) DecodeEntry(data []byte, slot timeline.Slot) (*Entry, error) {
 	start := slot.Range().Start
 	limits := r.getDimensions()
 	entry := &Entry{EntryHeader: d.readEntryHeader(start), Reach: d.readRange(start), Traffic: d.readTraffic(start)}
+	entry.BusyTiles = uint8(d.ReadSigned())
 	for range d.readLength() {
 		entry.OpenCalls = append(entry.OpenCalls, OpenCall{start + d.ReadSigned(), uint64(d.ReadSigned())})
 	}
@@ -85,10 +86,10 @@ func (r *Rules) DecodeEntry(data []byte, slot timeline.Slot) (*Entry, error) {
 		entry.Stays = append(entry.Stays, Stay{deployment.ComponentIndex(d.readIndex(limits.componentCount)), d.readRange(start)})
 	}
 	for d.Len() > 0 {
-		activityStart, lossStart := start+d.ReadSigned(), d.ReadSigned()
+		activityStart, resumption := start+d.ReadSigned(), Resumption{d.ReadSigned(), LossEvidence(d.ReadSigned())}
 		var last Finding
 		d.readRow(&last, d.readGroup(&limits), start, &limits)
-		entry.Activities = append(entry.Activities, Activity{activityStart, last.Record, lossStart})
+		entry.Activities = append(entry.Activities, Activity{activityStart, last.Record, resumption})
 	}
 	return entry, d.getError()
 }

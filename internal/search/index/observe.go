@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/engine/infer"
 	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/engine/stitch"
@@ -25,6 +26,7 @@ const replyTimeTolerance = int64(100 * time.Millisecond)
 type Observer interface {
 	stitch.Source
 	ReadObservation(ctx context.Context, host deployment.HostIndex, tile timeline.Tile) (*wire.Observation, error)
+	ReadFlowSummary(ctx context.Context, host deployment.HostIndex, tile timeline.Tile) (flow.Summary, error)
 	FindReply(ctx context.Context, host deployment.HostIndex, call *wire.Event) (ledger.Lookup, error)
 	ListIrregularCalls(ctx context.Context, host deployment.HostIndex, tile timeline.Tile) ([]wire.Ref, []timeline.Missing, error)
 }
@@ -163,6 +165,11 @@ func (b *entryBuilder) addTile(tile timeline.Tile) error {
 		}
 	}
 	b.addStays(tile, observation)
+	if isBusy, err := b.hasPackets(tile, observation); err != nil {
+		return err
+	} else if isBusy {
+		b.entry.BusyTiles |= getTileBit(tile)
+	}
 	if b.calls == nil { // about every second event is a call
 		b.calls = make([]capturedCall, 0, len(observation.Events)*int(timeline.SlotLength/timeline.TileLength)/2)
 	}
@@ -310,8 +317,8 @@ func (b *entryBuilder) extendActivity(event *wire.Event) error {
 		return nil
 	}
 	b.activities[key] = len(b.entry.Activities)
-	lossStart, err := b.findLossStart(event, b.rules.getExpectation(record.From, record.Type).period)
-	b.entry.Activities = append(b.entry.Activities, Activity{record.Time, record, lossStart})
+	resumption, err := b.classifyResumption(event, b.rules.getExpectation(record.From, record.Type).period)
+	b.entry.Activities = append(b.entry.Activities, Activity{record.Time, record, resumption})
 	return err
 }
 

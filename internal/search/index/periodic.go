@@ -18,7 +18,7 @@ const regularPeriodCount = 16
 
 // GetMaxSilence bounds the time after a periodic message that decides whether it has stopped.
 func (r *Rules) GetMaxSilence() int64 {
-	return max(missedPeriods*maxPeriod, maxSilentPeriodCount*r.LongestPeriod) + maxLossLength + 2*r.LongestPeriod
+	return max(missedPeriods*maxPeriod, maxSilentPeriodCount*r.LongestPeriod) + r.getMaxLossLength() + 2*r.LongestPeriod
 }
 
 // maxSilentPeriodCount bounds countSilentPeriods. It suffices for 23 local peers to each remote one.
@@ -167,7 +167,15 @@ func (r *rollup) confirmSilence(finding *Finding, copies []*Record, recurred boo
 		isSilent = isSilent || r.histories[sighting.Host].isCovered(future)
 	}
 	finding.IsPossible = r.mayBecomeHidden(finding, copies, silence)
-	return recurred && isSilent && !slices.ContainsFunc(copies, func(last *Record) bool { return r.isLostAtTap(finding, last) })
+	if !recurred || !isSilent {
+		return false
+	}
+	evidence := noEvidence
+	for _, last := range copies {
+		evidence = max(evidence, r.findLossEvidence(finding, last))
+	}
+	finding.IsPossible = finding.IsPossible || evidence == noEvidence || evidence == possibleLoss
+	return evidence != provedLoss
 }
 
 // isRegularAtTap reports whether the tap of last captured its stream in each of the regularPeriodCount periods before it.

@@ -13,6 +13,7 @@ import (
 
 	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/model"
@@ -88,6 +89,7 @@ type testTaps struct {
 	events       [2][]wire.Event
 	skew         int64
 	coverageEnds [2]int64 // 0: unlimited
+	blackout     timeline.Range
 	// findRun may be nil. Without a run, each failure is its own origin.
 	findRun func(stitch.Probe) stitch.Match
 }
@@ -174,6 +176,15 @@ func (s *testTaps) FindReply(_ context.Context, host deployment.HostIndex, call 
 		}
 	}
 	return lookup, nil
+}
+
+// ReadFlowSummary returns that of a tap that captures only other traffic, except in s.blackout.
+func (s *testTaps) ReadFlowSummary(_ context.Context, host deployment.HostIndex, tile timeline.Tile) (flow.Summary, error) {
+	packets := &flow.Packets{}
+	if !s.blackout.Overlaps(tile.Range()) {
+		packets.PacketCount, packets.Connections = 1, []flow.Connection{{Peer: 1 - host}}
+	}
+	return flow.SummarizeTile(packets), nil
 }
 
 func (*testTaps) ListIrregularCalls(context.Context, deployment.HostIndex, timeline.Tile) ([]wire.Ref, []timeline.Missing, error) {
@@ -403,5 +414,25 @@ func TestOutdatedEntryOfALaterSlotHidesNoStop(t *testing.T) {
 	testutil.NoError(t, err)
 	if len(content.Findings) != 1 {
 		t.Errorf("the findings are %+v, expected one stop", content.Findings)
+	}
+}
+
+func TestRaSTAMessageStopsForCertainOnlyIfHeartbeatsWereCaptured(t *testing.T) {
+	m := newTestModel(t, 2)
+	for _, isBlackout := range []bool{false, true} {
+		taps := &testTaps{model: m}
+		taps.sendHeartbeats(0, 2000, 200, 0, 1)
+		taps.sendHeartbeats(5000, 30_000, 200, 0, 1)
+		for _, events := range taps.events {
+			for index := range events { // a heartbeat or a message takes a sequence number every 100 ms
+				events[index].ID = wire.ID{Flow: wire.Flow{Transport: wire.RedundantUDP}, Sequence: uint64((events[index].Time - convertTime(0)) / (100 * millisecond))}
+			}
+		}
+		if isBlackout {
+			taps.blackout = timeline.Range{Start: convertTime(2100), End: convertTime(4900)}
+		}
+		if findings := taps.rollUpBlock(t, NewRules(m), testBlock).Findings; len(findings) != 1 || findings[0].IsPossible != isBlackout {
+			t.Errorf("the findings are %+v, expected one that has IsPossible=%t", findings, isBlackout)
+		}
 	}
 }
