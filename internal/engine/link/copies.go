@@ -121,9 +121,6 @@ func (s *copySearch) isLaterTransmission(own *flow.Segment) bool {
 			!hasOverlay(s.Host, timeline.TileAt(own.Time)-1) {
 		return true
 	}
-	if segment.Length > 0 && timeline.TileAt(own.Time) > segment.getHostTile()+1 { // the decoder would not find the original
-		return false
-	}
 	delay := own.Time - segment.Time
 	if delay < BurstRadius && !s.findClock(segment.GetPeerTile()).hasJitter() { // its few anchors may be a mirror's late copies
 		return false

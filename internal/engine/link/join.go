@@ -14,6 +14,9 @@ func (p *Pair) ListPeerTiles(tile timeline.Tile) (first, last timeline.Tile) {
 	return timeline.TileAt(window.Start), timeline.TileAt(window.End - 1)
 }
 
+// EstimateOffset returns by how much the host's clock is ahead of the peer's in tile.
+func (p *Pair) EstimateOffset(tile timeline.Tile) int64 { return p.estimateClock(tile).GetOffset() }
+
 // JoinTile returns the segments that passed the host's tap within BurstRadius of tile, and that only the peer's tap holds.
 func (p *Pair) JoinTile(tile timeline.Tile) (missed []Segment) {
 	estimate := p.estimateClock(tile)

@@ -33,9 +33,9 @@ func (r *reader) readMessages(tile timeline.Tile) *messages {
 		mayHoldFirstSYN := func(other timeline.Tile) bool {
 			return hasUnacceptedSYN && other < tile && other >= tile-maxFirstSYNIntervalTiles
 		}
-		var acknowledgedMisses []timeline.Tile
+		misses := r.listMissedOriginals(tile)
 		mayHoldOriginal := func(other timeline.Tile) bool {
-			return slices.ContainsFunc(acknowledgedMisses, func(last timeline.Tile) bool { return other <= last && other >= last-maxRepairedLookbackTiles })
+			return slices.ContainsFunc(misses, func(last timeline.Tile) bool { return other <= last && other >= last-maxRepairedLookbackTiles })
 		}
 		excludesPorts := func(other timeline.Tile, hash packet.PortHash) bool {
 			return !mayHoldFirstSYN(other) && !mayHoldOriginal(other) && r.excludesPorts(other, hash)
@@ -54,7 +54,7 @@ func (r *reader) readMessages(tile timeline.Tile) *messages {
 			return r.readContext(tile, other)
 		}
 		tap := r.decodeTile(tile, excludesPorts, read)
-		if acknowledgedMisses, lacksMessageEnd = tap.AcknowledgedMisses, tap.LacksMessageEnd; lacksMessageEnd || len(acknowledgedMisses) > 0 {
+		if misses, lacksMessageEnd = append(misses, tap.AcknowledgedMisses...), tap.LacksMessageEnd; lacksMessageEnd || len(tap.AcknowledgedMisses) > 0 {
 			tap = r.decodeTile(tile, excludesPorts, read)
 		}
 		r.delayBlockedEvents(tile, tap)

@@ -18,6 +18,7 @@ type peerTap struct {
 	*repair
 	peer      deployment.HostIndex
 	pair      link.Pair
+	offset    int64 // of the host's clock, once joinTile has run
 	exchanges map[timeline.Tile]*flow.Packets
 	clocks    map[timeline.Tile]*link.Clock // the results of EstimateClock
 	// clockMissing is the unreadable coverage on which the clocks of other tiles depend.
@@ -75,6 +76,7 @@ func (p *peerTap) ReadConnection(tile timeline.Tile, tuple wire.Flow) (*flow.Con
 
 // joinTile adds the segments that only the peer's tap holds to the repair.
 func (p *peerTap) joinTile() {
+	p.offset = p.pair.EstimateOffset(p.tile)
 	for _, segment := range p.pair.JoinTile(p.tile) {
 		if measureDistance(segment.Time, segment.PeerTime) <= maxAgreedDistance {
 			p.recovered = append(p.recovered, recoveredSegment{segment, p.peer})

@@ -33,6 +33,8 @@ type repairedPackets struct {
 	changedFlows []wire.Flow // the outbound flows of the connections with a recovered packet
 	// contextFlows holds those of them whose captured messages may differ from the ones that the own packets give.
 	contextFlows []wire.Flow
+	// clockOffsets holds by how much the host's clock is ahead of each peer's whose packets were compared. The others are near.
+	clockOffsets map[deployment.HostIndex]int64
 	size         int // of what Packets does not share with the host's own packets
 }
 
@@ -97,10 +99,13 @@ func repairTile(source *reader, tile timeline.Tile) *repairedPackets {
 		losses = append(losses, newRangeAround(r.recovered[i].Time, burstRadius))
 	}
 	losses = clipRanges(losses, tile.Range())
+	result := r.mergeRecovered(own)
+	result.clockOffsets = make(map[deployment.HostIndex]int64, len(taps))
 	for _, tap := range taps {
 		tap.recordMissing(losses)
+		result.clockOffsets[tap.peer] = tap.offset
 	}
-	return r.mergeRecovered(own)
+	return result
 }
 
 // isQuiet reports whether the host's tap has fewer than quietPacketRate application packets per second in the tile.

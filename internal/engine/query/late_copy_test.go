@@ -38,13 +38,6 @@ func TestLateCopyOfARecoveredSegmentIsNoSecondMessage(t *testing.T) {
 	}
 }
 
-func TestLateCopyOfAnUnacknowledgedRecoveredSegmentIsOneMessageOrNamed(t *testing.T) {
-	checkAnswer(t, explainLateCopy(t, BinaryTCP, ReceiverTap, 1200*millisecond, false), "complete; GetTrain 999 (Ok)")
-	answer := explainLateCopy(t, BinaryTCP, ReceiverTap, 3*second, false)
-	if answer.Status != trace.Partial || !strings.Contains(answer.Missing[0].Detail, "delayed") {
-		t.Errorf("the answer is %q, expected a partial one that names the delay", DescribeAnswer(answer))
-	}
-}
 
 func TestSegmentCapturedLongAfterItsAcknowledgementIsOneStep(t *testing.T) {
 	for _, delay := range []time.Duration{1200 * millisecond, 3 * second} {
@@ -100,4 +93,40 @@ func TestMissedOriginalStaysInItsTrace(t *testing.T) {
 	inner.Send(copyTime+2*millisecond, Server, reply, BothTaps)
 	answer := site.Explain(50*second, 51*second, selectTrain(1))
 	checkAnswer(t, answer, "complete; PlanJourney 1 (GetTrain 1 capture_loss@app-1 (ServerError), ServerError)")
+}
+
+// The network loses every acknowledgement of the original, so only the other tap shows that the copy is none.
+func TestMissedOriginalWithoutAnAcknowledgementStaysInItsTrace(t *testing.T) {
+	t.Parallel()
+	const callTime = 50120 * millisecond
+	call, reply := Message{Type: "GetTrain", CallID: 1, Train: 1}, Message{Type: "ServerError", CallID: 1}
+	runWithCodecs(t, streamCodecs, func(t *testing.T, codec Codec) {
+		for _, delay := range []time.Duration{450 * millisecond, 700 * millisecond, 1200 * millisecond, 2400 * millisecond, 3900 * millisecond} {
+			for _, skew := range []time.Duration{0, 900 * millisecond, -1700 * millisecond} {
+				site := NewSite(t, codec, 2*millisecond, 60*second)
+				site.Offsets[Timetable] = skew
+				outer, inner := site.Connect(45*second, Gateway), site.Connect(45*second, Timetable)
+				AddJourneys(outer, inner, Journey{Time: 48 * second, ServiceTime: 2 * millisecond, Train: 9})
+				outer.Send(callTime-GatewayDelay, Client, Message{Type: "PlanJourney", CallID: 1, Train: 1}, BothTaps)
+				inner.Transmit(callTime, Client, call, ReceiverTap)
+				inner.Send(callTime+delay, Client, call, BothTaps)
+				inner.Send(callTime+delay+2*millisecond, Server, reply, BothTaps)
+				outer.Send(callTime+delay+2*millisecond+GatewayDelay, Server, reply, BothTaps)
+				t.Run(fmt.Sprint(delay, " ", skew), func(t *testing.T) {
+					checkAnswer(t, explainWithDeltas(t, site, 48*second, 57*second, selectTrain(1)),
+						"complete; PlanJourney 1 (GetTrain 1 capture_loss@app-1 (ServerError), ServerError)")
+				})
+			}
+		}
+	})
+}
+
+func TestLateCopyOfAnUnacknowledgedRecoveredSegmentIsOneMessageOrNamed(t *testing.T) {
+	for _, delay := range []time.Duration{1200 * millisecond, 3 * second} {
+		checkAnswer(t, explainLateCopy(t, BinaryTCP, ReceiverTap, delay, false), "complete; GetTrain 999 capture_loss@app-1 (Ok)")
+	}
+	answer := explainLateCopy(t, BinaryTCP, ReceiverTap, 5*second, false) // longer than any first retransmission timeout
+	if answer.Status != trace.Partial || !strings.Contains(answer.Missing[0].Detail, "delayed") {
+		t.Errorf("the answer is %q, expected a partial one that names the delay", DescribeAnswer(answer))
+	}
 }
