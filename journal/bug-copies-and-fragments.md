@@ -19,3 +19,6 @@ Found by independent testers (models) of the engine, the known issues, field inp
   equals the first segment after an idle period, so each of those would have to read all earlier time. Linux never waits that long.
   If the capture begins after the first transmission, the two are the same bytes. A look-back of 1,000 s was built and dropped: a suspended sender exceeds any bound, while the first message
   of each idle connection would consult 4,000 tiles instead of 500. On files, a query after 1,045 s of silence took 0.07 s with either; a cluster was not measured.
+- **Second attempt at 6.6.** With a look-back of 1,000 s, for which Linux retransmits, `TestRetransmissionAfterAnyPauseIsOneMessage` passes. But an ordinary call on a connection that was idle for 355 s,
+  180 s after the end of expired time (the default margin of a hold), changed from `complete` to `partial expired`. That doubts healthy traffic and is only a larger constant, so it was undone.
+  No sign in the later tile can select the rare case: a retransmission has a new timestamp and IP id, and its acknowledgement has a D-SACK block only if the original arrived.

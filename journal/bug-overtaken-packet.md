@@ -26,3 +26,10 @@ first retransmitted 3 s later (`TestLateCopyOfAnUnacknowledgedRecoveredSegmentIs
 **The error returned** for a delay of 1.5 to 2.1 s (`delayed-datagram-fails-query-again`, by an independent tester, a model), if absent coverage of the sender suppressed the second step's gap.
 A search up to the end of the next slot joined the case at 1.7 s, but not at 1.95 s, and failed `TestBackfillReadsEachTileOnceWithACacheOfAFewSeconds`, so it was undone. An answer with such a late receipt is now `not_understood`,
 and names the delay. `TestLongDelayedDatagramNearAbsentCoverageIsNoError` failed before.
+
+**TCP, up to 4 s**, is [fixed](bug-missed-original.md#a-copy-without-any-acknowledgement). Both remainders of `overtaken-packet` have an expected failure again.
+
+**Another failed attempt** at the datagram: the receiver searches its own copy for `--max-activation`. That joins it at 1.9 s, but at 3 s the two ends are still not joined, and the answer
+is then complete and wrong. Above all, every datagram that the network really loses makes its tile wait for 40 s: `TestLiveSlotsGetAFailureIndexWithoutTheBackfill`,
+`TestSilentAgentStopsNoOtherPassAndItsReturnIsBackfilled`, `TestReconnectingAgentsCostNoRecordTwice` (377 writes for 293 records) and `TestBackfillReadsEachTileOnceWithACacheOfAFewSeconds` failed.
+Until the copy arrives, a lost and a delayed datagram give equal captures, so the earlier step states its delivery as `unknown`.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
 	. "kilntrace/internal/sim/journeytest"
@@ -45,9 +46,12 @@ func TestOvertakenDatagramWithAWideSequenceIsOneStepOrNamed(t *testing.T) {
 		answer := explainWithDeltas(t, site, 50*second, 56*second, selectTrain(20))
 		if delay <= 1500*millisecond {
 			checkAnswer(t, answer, "complete; Alarm 20")
-		} else if answer.Status != trace.Partial || !strings.Contains(answer.Missing[0].Detail, "delayed") {
+			continue
+		}
+		if answer.Status != trace.Partial || !strings.Contains(answer.Missing[0].Detail, "delayed") {
 			t.Errorf("after %s the answer is %q, expected a partial one that names the delay", delay, DescribeAnswer(answer))
 		}
+		testutil.ExpectFailure(t, "overtaken-packet", func(t testing.TB) { checkAnswer(t, answer, "complete; Alarm 20") })
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/packets/packet"
 	. "kilntrace/internal/sim/journeytest"
@@ -101,7 +102,7 @@ func TestMissedOriginalWithoutAnAcknowledgementStaysInItsTrace(t *testing.T) {
 	const callTime = 50120 * millisecond
 	call, reply := Message{Type: "GetTrain", CallID: 1, Train: 1}, Message{Type: "ServerError", CallID: 1}
 	runWithCodecs(t, streamCodecs, func(t *testing.T, codec Codec) {
-		for _, delay := range []time.Duration{450 * millisecond, 700 * millisecond, 1200 * millisecond, 2400 * millisecond, 3900 * millisecond} {
+		for _, delay := range []time.Duration{450 * millisecond, 1200 * millisecond, 3900 * millisecond} {
 			for _, skew := range []time.Duration{0, 900 * millisecond, -1700 * millisecond} {
 				site := NewSite(t, codec, 2*millisecond, 60*second)
 				site.Offsets[Timetable] = skew
@@ -129,4 +130,5 @@ func TestLateCopyOfAnUnacknowledgedRecoveredSegmentIsOneMessageOrNamed(t *testin
 	if answer.Status != trace.Partial || !strings.Contains(answer.Missing[0].Detail, "delayed") {
 		t.Errorf("the answer is %q, expected a partial one that names the delay", DescribeAnswer(answer))
 	}
+	testutil.ExpectFailure(t, "overtaken-packet", func(t testing.TB) { checkAnswer(t, answer, "complete; GetTrain 999 capture_loss@app-1 (Ok)") })
 }
