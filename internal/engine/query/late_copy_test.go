@@ -39,7 +39,6 @@ func TestLateCopyOfARecoveredSegmentIsNoSecondMessage(t *testing.T) {
 	}
 }
 
-
 func TestSegmentCapturedLongAfterItsAcknowledgementIsOneStep(t *testing.T) {
 	for _, delay := range []time.Duration{1200 * millisecond, 3 * second} {
 		site := NewSite(t, BinaryTCP, 2*millisecond, 100*second)
