@@ -59,3 +59,12 @@ and an unacknowledged hole is awaited. Both are cases of that test, and failed b
 - `slow-upload`: the uncertain start spanned the whole body, and a window loaded every located upload that was in progress. `TestHandlerStartsWithinASlowBody` still failed.
 - `awaited-upload`: the end of a body was awaited for only 2 s. The other request was then complete, but bodies of 3 s split their traces again in complete answers (400 traces for 200 requests).
   A wrong answer is worse than a late one. The solver weighs the upload against the other requests of its tile, so their answers depend on its end.
+
+## A missed end, and a start within a pause (`slow-upload`)
+
+On an idle host both cases were right already, since the widest search accepts any wait. Among 100 other requests a second, 8 of 20 cases split their traces.
+
+| Cause | Fix | Test, which failed before |
+|---|---|---|
+| Without a captured end, a body counted as lasting 250 ms, unless it had a length and a prompt acknowledgement. | The first acknowledgement of the missed bytes dates the end, even if that is the response (`boundUploadEnd`). | `TestUploadWhoseEndEveryTapMissedKeepsItsCall` |
+| A wrong guess: the search did not find the upload. It did, but a run that had started within the body had to reply within its usual delay. | A run may wait for the end of the body before its reply (`lattice/body.go`). | `TestHandlerStartsWithinAPauseOfASlowBody` |

@@ -232,21 +232,38 @@ func (m *machine) measureBodyDelay(framed *message, headTime int64) int64 {
 	f := m.getFramer(flow.Inbound)
 	when := f.stream.DescribeExtent(framed.Extent)
 	end := when.Readable
-	if f.isIncomplete(framed) || f.isRequest && when.Origin == wire.Lost && m.session.GetSender(flow.Inbound).Acknowledged < framed.End {
+	if f.isIncomplete(framed) {
 		end = headTime + wire.MaxBodyDelay
-		if f.isRequest && framed.hasEnd() { // the tap may have missed the last segment
-			end = max(end, m.session.FindAcknowledgementTime(flow.Inbound, framed.End))
-		}
+	}
+	if f.isRequest {
+		end = m.boundUploadEnd(framed, headTime, end)
 	}
 	if end-headTime < minBodyDelay {
 		return 0
 	}
-	if f.isRequest {
-		if response := m.findResponse(framed); response != nil && response.time < min(end, headTime+wire.MaxBodyDelay) {
-			return 0 // the handler has not waited, or the tap has missed the end of the body
-		} else if response != nil && response.time <= end {
-			return min(end-headTime, wire.MaxBodyDelay)
-		}
-	}
 	return end - headTime
+}
+
+// boundUploadEnd returns the latest time at which the handler of request can have started. The captured bytes end at capturedEnd.
+func (m *machine) boundUploadEnd(request *message, headTime, capturedEnd int64) int64 {
+	s, response := m.requests.stream, m.findResponse(request)
+	received := m.session.GetSender(m.toServer).Acknowledged
+	if response != nil {
+		received = response.received
+	}
+	if request.hasEnd() {
+		received = min(received, request.End)
+	}
+	isEndMissed := received > request.getHeadEnd() && s.FindHole(received-1) < received
+	switch isUnfinished := m.requests.isIncomplete(request) || request.hasEnd() && received < request.End; {
+	case isEndMissed: // only its acknowledgement dates it
+		return m.session.FindAcknowledgementTime(m.toServer, received)
+	case response == nil && isUnfinished && s.FindHole(request.Start) < request.End:
+		return headTime + wire.MaxBodyDelay
+	case response == nil || !isUnfinished && response.time >= capturedEnd:
+		return capturedEnd
+	case response.time < headTime+wire.MaxBodyDelay:
+		return headTime // the handler has not waited
+	}
+	return response.time
 }

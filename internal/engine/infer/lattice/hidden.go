@@ -135,6 +135,9 @@ func (b *Builder) executeReply(f *frame, instruction *program.Instruction, state
 		return states
 	}
 	states, repeated := b.extractStates(states, nil, func(s *state) bool { return s.replied })
+	if f.call == nil {
+		states = b.appendBodyWaits(states)
+	}
 	states = b.beginMessage(f, instruction, states)
 	if f.call == nil {
 		return b.concatenateStates(repeated, b.replyOnWire(f, instruction, states))
