@@ -37,3 +37,6 @@ same bytes, so no decoder can be right in both. Otherwise they differ only there
 
 - **An attempt that was undone.** Reading every regular connection back for 40 s or 16,384 exchanges only moves the limit, and a query of 5 s on a healthy connection with 200
   requests a second took 0.51 s instead of 0.12 s (one run each). Reading back to the SYN has no bound, and would make an answer depend on expired time. Doubting every regular connection would doubt each poller.
+- **Another attempt at 6.1, also undone.** The embedded messages of a slow write get no answer, so only a connection that is silent in the other direction was framed from its SYN or from 40 s back.
+  `TestMessageInSmallSegmentsOfEmbeddedMessagesIsOneMessage` then passed. But a healthy one-way stream of 100 events a second has the same packets, and took 24,800 ns a message
+  (one run) instead of 450 to 500 (three runs); a cold query reads 160 tiles instead of 2. A write of over 40 s, and one on a connection with other traffic, stayed wrong.
