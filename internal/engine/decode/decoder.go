@@ -203,6 +203,9 @@ func (c *connectionDecoder) decodeEstablished() {
 	if c.hasRemovedCopies || c.current.HasJoinedFragments {
 		c.addContextFlow()
 	}
+	if c.current.Flow.Transport == wire.UDP && (c.hasRemovedCopies || len(c.current.Repetitions) > 0) {
+		c.diagnoseRestart()
+	}
 	mayEndCall := c.flags&(packet.FIN|packet.RST) != 0 || c.current.Flow.Transport == wire.UDP && len(c.current.Rejections) > 0
 	if session.HasHoles = len(holes) > 0; !session.HasHoles && !c.current.HasPayload() && !mayEndCall {
 		return

@@ -38,6 +38,22 @@ func (c *Connection) findRecentDatagram(direction Direction, sequence uint32, pa
 	return nil
 }
 
+// Repetition is a datagram that equals an earlier one, and that is too late for a copy by a bridge or a mirror port.
+type Repetition struct {
+	Time      int64
+	Original  Segment
+	Direction Direction
+}
+
+// IsLate reports whether r is a Repetition as defined.
+func (r *Repetition) IsLate() bool { return r.Time-r.Original.Time >= MaxSYNCopyDelay }
+
+func (c *Connection) addRepetition(direction Direction, time int64, original *Segment) {
+	if repetition := (Repetition{time, *original, direction}); repetition.IsLate() {
+		c.Repetitions = append(c.Repetitions, repetition)
+	}
+}
+
 // MeasureSequences returns the range of the numbers of the datagrams of direction, without its end.
 func (c *Connection) MeasureSequences(direction Direction) (space SequenceSpace) {
 	datagrams := c.Segments[direction]
@@ -69,6 +85,7 @@ func (w *windowParser) numberDatagrams(connection *Connection, builder *connecti
 				w.counters.UndecodedByteCount += len(payload)
 			case builder.isDuplicate(connection, direction, sequence, payload, row.GetNetwork()):
 				w.counters.DuplicateCount++
+				connection.addRepetition(direction, row.Time, connection.findRecentDatagram(direction, sequence, payload))
 			default:
 				*datagrams = append(*datagrams, Segment{Time: row.Time, Sequence: sequence, Length: count * connection.SequenceUnit})
 				(*datagrams)[len(*datagrams)-1].setPayload(offset, len(payload), row.GetNetwork())

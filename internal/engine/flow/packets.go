@@ -86,6 +86,7 @@ type Connection struct {
 	Flow         wire.Flow    // the outbound direction
 	Segments     [2][]Segment // by Direction, sorted by Time
 	Rejections   []Rejection
+	Repetitions  []Repetition // only of the host's own tap
 	Peer         deployment.HostIndex
 	Protocol     int32  // index into protocol.Description.Protocols
 	SequenceUnit uint32 // see Segment.Sequence

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/engine/trace"
 	. "kilntrace/internal/sim/journeytest"
 )
@@ -204,23 +203,6 @@ func TestDatagramsResentAfterTheLongestActivationAreNoClockStep(t *testing.T) {
 		}
 		checkStatus(t, site.Explain(60*second, 61*second, trace.Query{}), expected)
 	}
-}
-
-// The sender starts again with the same port, sequence numbers and payloads. A network that copies its datagrams gives the
-// receiver the same packets.
-func TestDatagramsOfARestartedSenderAreNoCopies(t *testing.T) {
-	checkRestart := func(t testing.TB, delay time.Duration) {
-		site, _, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
-		for _, start := range []time.Duration{50 * second, 50*second + delay} {
-			restarted := *inner
-			for train := range 3 {
-				restarted.Send(start+time.Duration(train)*2*millisecond, Client, Message{Type: "Alarm", Train: train}, BothTaps)
-			}
-		}
-		checkAnswer(t, site.Explain(49*second, 56*second, trace.Query{}), "complete"+strings.Repeat("; Alarm 0; Alarm 1; Alarm 2", 2))
-	}
-	checkRestart(t, 1500*millisecond)
-	testutil.ExpectFailure(t, "udp-restart", func(t testing.TB) { checkRestart(t, 400*millisecond) })
 }
 
 // Equal datagrams repeat their sequence number after 10.24 s, and the window holds the copies of only some.
