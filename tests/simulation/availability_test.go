@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/cluster/collector/collectortest"
 	"kilntrace/internal/cluster/memnet"
 	"kilntrace/internal/engine/trace"
@@ -51,15 +50,8 @@ func TestCollectorThatDropsPacketsIsAvoided(t *testing.T) {
 				s.WaitUntilReady()
 				waitForResponses()
 				s.checkResponses(t, 3*time.Second, faultTime, 250*time.Millisecond, trace.Complete)
-				checkAvoidance := func(t testing.TB) {
-					s.checkResponses(t, faultTime, faultTime+5*time.Second, 5*time.Second, trace.Complete, trace.Partial)
-					s.checkResponses(t, faultTime+5*time.Second, duration, 250*time.Millisecond, trace.Complete)
-				}
-				if condition.LossShare > 0 {
-					testutil.AllowFailure(t, "lossy-collector", checkAvoidance)
-				} else {
-					checkAvoidance(t)
-				}
+				s.checkResponses(t, faultTime, faultTime+3*time.Second, 5*time.Second, trace.Complete, trace.Partial)
+				s.checkResponses(t, faultTime+3*time.Second, duration, 250*time.Millisecond, trace.Complete)
 				s.checkAnswers(0)
 			})
 		})

@@ -30,8 +30,8 @@ func TestCollectorWithPacketLossIsNotReadyUntilItsLinkRecovers(t *testing.T) {
 							t.Errorf("the collector is %q after the recovery", state)
 						}
 					}
-					// Two links show a loss later than five.
-					if slices.Sort(durations); durations[len(durations)/2] > map[int]time.Duration{3: 5 * time.Second, 6: 3 * time.Second}[count] {
+					t.Log(durations)
+					if slices.Sort(durations); durations[len(durations)/2] > 3*time.Second {
 						t.Errorf("the collector is avoided after %v", durations)
 					}
 				})

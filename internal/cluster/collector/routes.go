@@ -61,6 +61,7 @@ func (n *Node) registerRoutes() {
 	}
 	n.Handle("POST "+ingest.ReplicationPath, credentials.Collector, n.ingest.Endpoint)
 	n.Handle("POST "+membership.CallsPath, credentials.Collector, n.cluster.Endpoint)
+	n.Handle("POST "+membership.ProbesPath, credentials.Collector, n.cluster.ProbeEndpoint)
 	n.Handle("GET "+catalog.PathPrefix, credentials.Collector, n.cluster.Handler())
 	n.Handle("POST "+catalog.PathPrefix, credentials.Collector, n.cluster.Handler())
 	n.Handle("GET /metrics", credentials.Reader, promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}))

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/health"
 	"kilntrace/internal/cluster/rpc"
 	"kilntrace/internal/cluster/rpc/rpctest"
 )
@@ -23,7 +24,7 @@ func newTestRouter(t testing.TB, handlers ...http.Handler) (router *Router, owne
 		owners = append(owners, rpctest.StartPeer(t, handler))
 	}
 	dispatcher := NewDispatcher(testCluster{rpctest.NewEndpoint(t, nil)}, rpctest.ServiceName)
-	dispatcher.policy = dispatcher.cluster.Endpoint().NewHedgePolicy(time.Hour) // only a failure moves a task
+	dispatcher.policy = dispatcher.cluster.Endpoint().NewHedgePolicy(rpctest.ServiceName, time.Hour) // only a failure moves a task
 	return dispatcher.NewRouter(t.Context(), func() []byte { return []byte("header") }), owners
 }
 
@@ -73,7 +74,7 @@ func TestSlowTaskIsLeftToTheCaller(t *testing.T) {
 			<-ctx.Done()
 			return nil
 		}))
-	router.policy = router.cluster.Endpoint().NewHedgePolicy(minHedgeDelay)
+	router.policy = router.cluster.Endpoint().NewHedgePolicy(rpctest.ServiceName, minHedgeDelay)
 	expectResult(t, router, owners, "")
 }
 
@@ -93,8 +94,8 @@ func TestOwnerThatFinishesNoTaskIsSkipped(t *testing.T) {
 		<-ctx.Done()
 		return nil
 	}))
-	router.policy = router.cluster.Endpoint().NewHedgePolicy(minHedgeDelay)
-	for range stallThreshold {
+	router.policy = router.cluster.Endpoint().NewHedgePolicy(rpctest.ServiceName, minHedgeDelay)
+	for range health.MaxFailureCount {
 		expectResult(t, router, owners, "")
 	}
 	if targets := router.ListTargets(owners); len(targets) > 0 {

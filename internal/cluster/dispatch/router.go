@@ -11,6 +11,7 @@ import (
 
 	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/health"
 	"kilntrace/internal/cluster/hedge"
 	"kilntrace/internal/cluster/placement"
 	"kilntrace/internal/cluster/rpc"
@@ -30,24 +31,23 @@ type Dispatcher struct {
 	cluster Cluster
 	service string
 	policy  *hedge.Policy[api.Member]
-	stalls  stallTable
 }
 
 // NewDispatcher returns a Dispatcher for the service with the given name.
 func NewDispatcher(cluster Cluster, service string) *Dispatcher {
-	policy := cluster.Endpoint().NewHedgePolicy(minHedgeDelay)
+	policy := cluster.Endpoint().NewHedgePolicy(health.Kind(service), minHedgeDelay)
 	policy.IsOrderFixed = true
 	return &Dispatcher{cluster: cluster, service: service, policy: policy}
 }
 
-// ListTargets returns the first owners that are neither suspect nor stalled, up to this collector. It is empty if this collector
+// ListTargets returns the first owners that are neither suspect nor excluded, up to this collector. It is empty if this collector
 // should run the task.
 func (d *Dispatcher) ListTargets(owners []api.Member) (targets []api.Member) {
 	for _, owner := range owners {
 		if owner.ID == d.cluster.Self().ID || len(targets) == placement.CopyCount {
 			break
 		}
-		if !d.cluster.Endpoint().IsSuspect(owner) && !d.stalls.isStalled(owner.ID) {
+		if !d.cluster.Endpoint().IsSuspect(owner) && !d.cluster.Endpoint().Health.IsExcluded(health.Kind(d.service), owner) {
 			targets = append(targets, owner)
 		}
 	}
@@ -86,7 +86,8 @@ func (r *Router) RunTask(ctx context.Context, targets []api.Member, request []by
 	for result := range hedge.RunAdaptive(ctx, r.policy, append(slices.Clip(targets), self), readyAt, callTarget) {
 		hasFirstEnded = hasFirstEnded || result.Target == targets[0]
 		if result.Err == nil {
-			r.stalls.recordTask(targets[0].ID, !hasFirstEnded)
+			// An owner that others overtake may send heartbeats and yet finish no task, as with a disk whose reads hang.
+			r.cluster.Endpoint().Health.RecordResult(health.Kind(r.service), targets[0], time.Since(readyAt), !hasFirstEnded)
 			return result.Value
 		}
 	}

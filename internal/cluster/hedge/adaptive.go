@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"kilntrace/internal/cluster/health"
 )
 
 const (
@@ -28,15 +30,16 @@ type Policy[Target comparable] struct {
 	minDelay     time.Duration
 	isSuspect    func(Target) bool
 	hedgeCount   *atomic.Uint64
-	latencies    peakLatencies[Target]
+	table        *health.Table[Target]
+	kind         health.Kind
 	tokenDeficit atomic.Int64 // the calls that it takes to refill the token bucket
 }
 
-// NewPolicy returns a Policy for calls that are not worth duplicating before minDelay. It adds each call that it
+// NewPolicy returns a Policy for calls of kind that are not worth duplicating before minDelay. It adds each call that it
 // duplicates for a slow target to hedgeCount.
-func NewPolicy[Target comparable](minDelay time.Duration, isSuspect func(Target) bool,
+func NewPolicy[Target comparable](table *health.Table[Target], kind health.Kind, minDelay time.Duration, isSuspect func(Target) bool,
 	hedgeCount *atomic.Uint64) *Policy[Target] {
-	return &Policy[Target]{minDelay: minDelay, isSuspect: isSuspect, hedgeCount: hedgeCount}
+	return &Policy[Target]{table: table, kind: kind, minDelay: minDelay, isSuspect: isSuspect, hedgeCount: hedgeCount}
 }
 
 // RunAdaptive is Run with one initial call, and with policy in place of a delay. The time before readyAt, in which a
@@ -48,7 +51,7 @@ func RunAdaptive[Target comparable, Value any](ctx context.Context, policy *Poli
 	if policy.tokenDeficit.Load() > 0 {
 		policy.tokenDeficit.Add(-1)
 	}
-	if !policy.IsOrderFixed && len(targets) > 1 && policy.latencies.isMuchSlower(targets[0], targets[1], policy.minDelay) {
+	if !policy.IsOrderFixed && len(targets) > 1 && policy.table.IsMuchSlower(policy.kind, targets[0], targets[1], policy.minDelay/2) {
 		targets = slices.Concat(targets[1:2], targets[:1], targets[2:])
 	}
 	return runWithPolicy(ctx, targets, 1, adaptiveRun[Target]{policy, readyAt}, call)
@@ -71,7 +74,7 @@ func (r adaptiveRun[Target]) getCheckDelay(elapsed time.Duration) time.Duration 
 }
 
 func (r adaptiveRun[Target]) recordLatency(latest Target, elapsed time.Duration) {
-	r.latencies.recordLatency(latest, r.excludeWait(elapsed))
+	r.table.RecordLatency(r.kind, latest, r.excludeWait(elapsed))
 }
 
 func (r adaptiveRun[Target]) shouldHedge(latest Target, elapsed time.Duration) bool {
@@ -79,7 +82,7 @@ func (r adaptiveRun[Target]) shouldHedge(latest Target, elapsed time.Duration) b
 		return true
 	}
 	latency := r.excludeWait(elapsed)
-	if latency < r.minDelay || latency < r.latencies.getOutlierLimit(latest) {
+	if latency < r.minDelay || latency < r.table.GetOutlierLimit(r.kind, latest) {
 		return false
 	}
 	if latency < tokenlessDelay && r.tokenDeficit.Add(callsPerHedge) > maxHedgeTokens*callsPerHedge {

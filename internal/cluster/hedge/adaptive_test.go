@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"kilntrace/internal/cluster/health"
 )
 
 // TestPolicyDuplicatesOnlyOutliers runs on the virtual clock of package synctest.
@@ -34,7 +36,7 @@ func TestPolicyDuplicatesOnlyOutliers(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var hedgeCount atomic.Uint64
-			policy := NewPolicy(minDelay, func(int) bool { return false }, &hedgeCount)
+			policy := NewPolicy(new(health.Table[int]), "read", minDelay, func(int) bool { return false }, &hedgeCount)
 			start := time.Now()
 			var calls sync.WaitGroup
 			for callIndex := range peerCount * test.callsPerPeer {
@@ -66,7 +68,7 @@ func TestSlowTargetIsAvoidedUntilItsPeakDecays(t *testing.T) {
 			slowTarget = 0
 			fastTarget = 1
 		)
-		policy := NewPolicy(minDelay, func(int) bool { return false }, new(atomic.Uint64))
+		policy := NewPolicy(new(health.Table[int]), "read", minDelay, func(int) bool { return false }, new(atomic.Uint64))
 		measureCall := func() time.Duration {
 			start := time.Now()
 			for range RunAdaptive(t.Context(), policy, []int{slowTarget, fastTarget}, start, func(target int) (any, error) {
@@ -81,7 +83,7 @@ func TestSlowTargetIsAvoidedUntilItsPeakDecays(t *testing.T) {
 			return time.Since(start)
 		}
 		first, second := measureCall(), measureCall()
-		time.Sleep(5 * peakHalfLife)
+		time.Sleep(5 * health.PeakHalfLife)
 		if third := measureCall(); first < minDelay || second >= minDelay || third < minDelay {
 			t.Errorf("the calls took %s, %s and %s; expected only the second to avoid the delay", first, second, third)
 		}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/health"
 	"kilntrace/internal/cluster/hedge"
 )
 
@@ -26,6 +27,8 @@ type Endpoint struct {
 	// IsSuspect is the collector's failure detector, for callers that choose among peers. Calls to a suspect are still
 	// sent. Set it before the first call; by default no peer is suspect.
 	IsSuspect func(api.Member) bool
+	// Health is the collector's table of its peers. Set it before the first NewHedgePolicy; by default the Endpoint has its own.
+	Health *health.Table[api.Member]
 
 	client      *api.Client
 	path        string
@@ -42,6 +45,7 @@ type Endpoint struct {
 func NewEndpoint(client *api.Client, path string) *Endpoint {
 	e := &Endpoint{
 		client: client.NewStreamPool(), path: path, services: map[string]Service{}, peers: map[api.Member]*peer{},
+		Health: new(health.Table[api.Member]),
 	}
 	e.IsSuspect = func(api.Member) bool { return false }
 	e.lifetime, e.endLifetime = context.WithCancel(context.Background())
@@ -61,9 +65,9 @@ func (e *Endpoint) Reconnect(member api.Member) {
 	}
 }
 
-// NewHedgePolicy returns a policy for calls to peers that are not worth duplicating before minDelay.
-func (e *Endpoint) NewHedgePolicy(minDelay time.Duration) *hedge.Policy[api.Member] {
-	return hedge.NewPolicy(minDelay, e.IsSuspect, &e.HedgeCount)
+// NewHedgePolicy returns a policy for calls of kind that are not worth duplicating before minDelay.
+func (e *Endpoint) NewHedgePolicy(kind health.Kind, minDelay time.Duration) *hedge.Policy[api.Member] {
+	return hedge.NewPolicy(e.Health, kind, minDelay, e.IsSuspect, &e.HedgeCount)
 }
 
 func (e *Endpoint) findPeer(member api.Member) *peer {

@@ -24,6 +24,8 @@ const testVariable = "KILNTRACE_VIRTUAL_TEST"
 // VirtualStart is the time at which a test under RunVirtual starts: a minute before the captures of the simulator.
 var VirtualStart = time.Date(2027, time.January, 7, 23, 59, 0, 0, time.UTC)
 
+var virtualSeed = flag.Uint64("virtual-seed", 0, "added to the seed of each test in virtual time")
+
 // virtualNetwork is nil outside such a subprocess.
 var virtualNetwork *memnet.Network
 
@@ -59,10 +61,10 @@ func RunVirtual(t *testing.T, test func(*testing.T)) {
 func runInBubble(t *testing.T, test func(*testing.T)) {
 	seed := fnv.New64()
 	seed.Write([]byte(t.Name()))
-	cryptotest.SetGlobalRandom(t, seed.Sum64()) // the ids of the collectors decide the placement
+	cryptotest.SetGlobalRandom(t, seed.Sum64()+*virtualSeed) // the ids of the collectors decide the placement
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(VirtualStart))
-		virtualNetwork = memnet.New(seed.Sum64())
+		virtualNetwork = memnet.New(seed.Sum64() + *virtualSeed)
 		t.Cleanup(func() {
 			virtualNetwork.Heal()
 			time.Sleep(time.Hour) // a goroutine that outlasts every timeout fails the test

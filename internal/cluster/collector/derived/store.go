@@ -79,7 +79,7 @@ func Open(cluster *membership.Cluster, directory string, maxBytes int64, metrics
 	}
 	s := &Store{
 		Records: records, cluster: cluster, directory: directory, pending: map[store.Key]pendingRecord{},
-		hedgePolicy: cluster.Endpoint.NewHedgePolicy(fetchHedgeDelay),
+		hedgePolicy: cluster.Endpoint.NewHedgePolicy("record", fetchHedgeDelay),
 		writtenBytes: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "derived_written_bytes_total", Help: "Bytes of derived records written to this collector's disk.",
 		}),

@@ -14,11 +14,15 @@ import (
 	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/catalog"
+	"kilntrace/internal/cluster/health"
 	"kilntrace/internal/cluster/rpc"
 )
 
-// CallsPath is the route of Cluster.Endpoint.
-const CallsPath = "/peer/v1/calls"
+// The routes of Cluster.Endpoint and Cluster.ProbeEndpoint.
+const (
+	CallsPath  = "/peer/v1/calls"
+	ProbesPath = "/peer/v1/probes"
+)
 
 const (
 	// joinTimeout is how long a request waits for a collector that has just started to catch up.
@@ -36,6 +40,10 @@ type Cluster struct {
 	Logger *slog.Logger
 	// Endpoint carries every small call between collectors, except the copies of uploads.
 	Endpoint *rpc.Endpoint
+	// ProbeEndpoint carries only the probes of links, so that nothing but a retransmission delays one.
+	ProbeEndpoint *rpc.Endpoint
+	// Health is how the calls to each peer have gone.
+	Health *health.Table[api.Member]
 	// DescribeStorage returns this collector's counts and the state of its disk, for heartbeats. Set it before Run.
 	DescribeStorage func() api.CollectorStatus
 
@@ -44,6 +52,7 @@ type Cluster struct {
 	controlClient, heartbeatClient, bulkClient *api.Client
 	peers                                      peerTable
 	endpoints                                  []*rpc.Endpoint
+	probe                                      *rpc.Method[struct{}, struct{}]
 	sharedSyncs                                *coalescer
 }
 
@@ -51,7 +60,7 @@ type Cluster struct {
 func Open(config catalog.Config) (_ *Cluster, err error) {
 	client := config.Client
 	c := &Cluster{
-		Logger: config.Logger, incarnation: rand.Text(),
+		Logger: config.Logger, Health: new(health.Table[api.Member]), incarnation: rand.Text(),
 		controlClient: client.NewPool(), heartbeatClient: client.NewStreamPool(), bulkClient: client.NewPool(),
 	}
 	config.Client = c.controlClient
@@ -64,7 +73,8 @@ func Open(config catalog.Config) (_ *Cluster, err error) {
 	if c.Catalog, err = catalog.Open(config); err != nil {
 		return nil, err
 	}
-	c.Endpoint = c.NewEndpoint(CallsPath)
+	c.Endpoint, c.ProbeEndpoint = c.NewEndpoint(CallsPath), c.NewEndpoint(ProbesPath)
+	c.probe = rpc.NewJSONMethod(c.ProbeEndpoint, "probe", func(_ context.Context, request struct{}) (struct{}, error) { return request, nil })
 	c.sharedSyncs = newCoalescer(func(ctx context.Context) error {
 		_, err := c.SyncState(ctx)
 		return err
@@ -76,7 +86,7 @@ func Open(config catalog.Config) (_ *Cluster, err error) {
 func (c *Cluster) NewEndpoint(path string) *rpc.Endpoint {
 	endpoint := rpc.NewEndpoint(c.heartbeatClient, path)
 	endpoint.SelfID = c.Self().ID
-	endpoint.IsSuspect = c.IsSuspect
+	endpoint.IsSuspect, endpoint.Health = c.IsSuspect, c.Health
 	c.endpoints = append(c.endpoints, endpoint)
 	return endpoint
 }
@@ -85,6 +95,7 @@ func (c *Cluster) NewEndpoint(path string) *rpc.Endpoint {
 func (c *Cluster) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	context.AfterFunc(ctx, c.Endpoint.Close)
+	context.AfterFunc(ctx, c.ProbeEndpoint.Close)
 	var loops sync.WaitGroup
 	loops.Go(func() { c.monitorPeers(ctx) })
 	loops.Go(func() { c.upgradeCatalog(ctx) })

@@ -63,6 +63,7 @@ func (c *Cluster) monitorPeers(ctx context.Context) {
 		for _, member := range c.GetState().Roster.Members {
 			if _, exists := c.peers.byID.LoadOrStore(member.ID, Peer{}); !exists {
 				loops.Go(func() { c.monitorPeer(ctx, member.ID) })
+				loops.Go(func() { c.probeLink(ctx, member.ID) })
 			}
 		}
 		c.updateLossyMember()
@@ -71,6 +72,7 @@ func (c *Cluster) monitorPeers(ctx context.Context) {
 
 func (c *Cluster) monitorPeer(ctx context.Context, id string) {
 	defer c.peers.byID.Delete(id)
+	defer c.Health.DeletePeers(func(member api.Member) bool { return member.ID == id })
 	for running := true; running; running = wait.SleepUntilTick(ctx, heartbeatInterval) {
 		member, found := c.GetState().FindMember(id)
 		if !found {
@@ -116,11 +118,10 @@ func (c *Cluster) receiveHeartbeats(ctx context.Context, member api.Member) erro
 
 func (c *Cluster) recordHeartbeat(member api.Member, report Heartbeat) {
 	previous := c.GetPeer(member.ID)
-	state := Peer{Heartbeat: report, receivedAt: time.Now()}
-	if !previous.IsDown() {
-		state.link = previous.link.addHeartbeat(state.receivedAt.Sub(report.Time), state.receivedAt.Sub(previous.receivedAt))
-	} else {
-		state.link = previous.link
+	state := Peer{Heartbeat: report, receivedAt: time.Now(), transitTime: time.Since(report.Time)}
+	if !previous.IsDown() && !previous.receivedAt.IsZero() && !c.IsSelf(member) {
+		// Only a rise of the transit time counts, so neither the heartbeats that queue behind a lost one, nor a pause of their sender do.
+		c.Health.RecordTransmission(member, 1, state.transitTime-previous.transitTime > retransmissionDelay)
 	}
 	if report.Status.CatalogError != "" {
 		state.catalogErrorSince = cmp.Or(previous.catalogErrorSince, state.receivedAt)
@@ -137,6 +138,9 @@ func (c *Cluster) recordHeartbeat(member api.Member, report Heartbeat) {
 		c.peers.suspicionCount.Add(1)
 	}
 	c.peers.byID.Store(member.ID, state)
+	if report.Loss != previous.Loss {
+		c.updateLossyMember()
+	}
 	if previous.RefusesWrites() && !state.RefusesWrites() {
 		c.peers.recoveryCount.Add(1)
 	}

@@ -1,43 +1,64 @@
 package membership
 
 import (
-	"cmp"
-	"math"
+	"context"
 	"net/http"
 	"slices"
 	"time"
 
+	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/health"
 )
 
-// A collector whose link loses packets still sends heartbeats, but each loss delays one by a retransmission. Every collector
-// publishes the peer whose heartbeats are most often delayed, and all avoid a member of which these reports add up to a high rate.
+// A collector whose link loses packets still sends heartbeats, but each loss delays one by a retransmission. That is too little
+// evidence, so it starts probes of the link. Every collector publishes its worst link, and all avoid a member that two report.
 
 const (
-	// retransmissionDelay is the extra transit time from which a heartbeat counts as retransmitted. TCP's least timeout is 200 ms.
+	// retransmissionDelay is the extra time from which a packet counts as retransmitted. TCP's least timeout is 200 ms.
 	retransmissionDelay = heartbeatInterval * 3 / 4
-	// A score counts the recent retransmissions on one link. The loss of one heartbeat in five gives about 4, and of one in a hundred 0.2.
-	// A member is avoided once the sum over its links exceeds minLossyScore, and lossyScorePerLink for each, which one short outage
-	// does not reach. It is used again below a third of that.
-	minLossyScore, lossyScorePerLink = 3.5, 1.1
-	scoreHalfLife                    = 3 * time.Second
+	// probeInterval separates probes, so that one burst of loss does not decide several.
+	probeInterval = heartbeatInterval / 10
+	// roundTripCount is the number of probes of which the fastest gives the round trip without a retransmission.
+	roundTripCount = 8
+	// One short outage gives each link one retransmission. A link with a higher score is reported, and then every collector probes
+	// that member. It is avoided once two reports add up to over lossyScore, and until none is reported.
+	reportedScore, lossyScore = health.RetransmissionScore, 4 * health.RetransmissionScore
 )
 
-// linkQuality is what the heartbeats of one peer show about its link. The zero value has seen none.
-type linkQuality struct {
-	transitTime time.Duration // of the latest heartbeat; it includes the offset of the clocks
-	score       float64
-}
-
-// addHeartbeat returns the quality after a heartbeat that arrived elapsed after the previous one. Only a rise of the transit time
-// counts, so neither the heartbeats that queue behind a lost one, nor a pause of their sender do.
-func (q linkQuality) addHeartbeat(transitTime, elapsed time.Duration) linkQuality {
-	q.score *= math.Exp2(-elapsed.Seconds() / scoreHalfLife.Seconds())
-	if q.transitTime != 0 && transitTime-q.transitTime > retransmissionDelay {
-		q.score++
+// probeLink measures the loss on the link to a member while there is any sign of it, until the member leaves the roster.
+func (c *Cluster) probeLink(ctx context.Context, id string) {
+	var roundTrips []time.Duration
+	var connectedIncarnation string
+	var probingEnd time.Time
+	for interval := time.Duration(0); id != c.Self().ID && wait.Sleep(ctx, interval); {
+		interval = heartbeatInterval / 2
+		member, found := c.GetState().FindMember(id)
+		if !found {
+			return
+		}
+		if c.Health.GetLossScore(member) > 0 || c.isReported(id) { // the fewer links there are, the more each must show
+			probingEnd = time.Now().Add(2 * heartbeatTimeout / time.Duration(len(c.GetState().Roster.Members)))
+		}
+		// The first probe opens the connection, which would take seconds under loss.
+		peer := c.GetPeer(id)
+		isConnected := peer.Incarnation == connectedIncarnation
+		if peer.IsDown() || peer.Protocol < api.ProtocolVersion || isConnected && time.Now().After(probingEnd) {
+			continue
+		}
+		limited, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+		start := time.Now()
+		_, err := c.probe.Call(limited, member, struct{}{})
+		cancel()
+		if err != nil && time.Since(start) < heartbeatTimeout {
+			continue
+		}
+		roundTrips = append(roundTrips[max(0, len(roundTrips)-roundTripCount):], time.Since(start))
+		if isConnected {
+			c.Health.RecordTransmission(member, 2, time.Since(start)-slices.Min(roundTrips) > retransmissionDelay)
+		}
+		connectedIncarnation, interval = peer.Incarnation, probeInterval
 	}
-	q.transitTime = cmp.Or(transitTime, 1)
-	return q
 }
 
 // LossReport is the link of one collector with the most retransmissions.
@@ -51,44 +72,54 @@ type LossReport struct {
 func (c *Cluster) findLossyLink(members []api.Member) (worst LossReport) {
 	secondScore := 0.0
 	for _, member := range members {
-		if peer := c.GetPeer(member.ID); !peer.IsDown() {
-			if secondScore = max(secondScore, min(worst.Score, peer.link.score)); peer.link.score > worst.Score {
-				worst = LossReport{member.ID, peer.link.score}
+		if score := c.Health.GetLossScore(member); !c.IsDown(member) {
+			if secondScore = max(secondScore, min(worst.Score, score)); score > worst.Score {
+				worst = LossReport{member.ID, score}
 			}
 		}
 	}
-	if worst.Score < max(2*secondScore, minLossyScore/100) {
+	if worst.Score <= max(2*secondScore, reportedScore) {
 		return LossReport{}
 	}
 	return worst
 }
 
-// electLossyMember returns the id of the member to avoid, or "". It takes the reports of two collectors.
-func (c *Cluster) electLossyMember(members []api.Member) string {
-	scores := map[string]float64{}
-	for _, member := range members {
+// updateLossyMember collects the reports of all collectors. At most one member is avoided.
+func (c *Cluster) updateLossyMember() {
+	verdict := &lossVerdict{maxScores: map[string]float64{}}
+	for _, member := range c.GetState().Roster.Members {
 		peer := c.GetPeer(member.ID)
-		if id := peer.Loss.PeerID; id != "" && !peer.IsDown() {
-			limit, earlierScore := max(minLossyScore, lossyScorePerLink*float64(len(members)-1)), scores[id]
-			if scores[id] += peer.Loss.Score; earlierScore > 0 && scores[id] > limit || c.isLossy(id) && scores[id] > limit/3 {
-				return id
-			}
+		id := peer.Loss.PeerID
+		if id == "" || peer.IsDown() {
+			continue
+		}
+		earlierScore := verdict.maxScores[id]
+		verdict.maxScores[id] = max(earlierScore, peer.Loss.Score)
+		if c.isLossy(id) || earlierScore > 0 && earlierScore+peer.Loss.Score > lossyScore && verdict.lossyID == "" {
+			verdict.lossyID = id
 		}
 	}
-	return ""
+	if verdict.lossyID != "" && !c.isLossy(verdict.lossyID) {
+		c.Logger.Warn("avoiding a collector whose link loses packets", "id", verdict.lossyID)
+	}
+	c.peers.lossVerdict.Store(verdict)
 }
 
-func (c *Cluster) updateLossyMember() {
-	id := c.electLossyMember(c.GetState().Roster.Members)
-	if previous := c.peers.lossyID.Swap(&id); id != "" && (previous == nil || *previous != id) {
-		c.Logger.Warn("avoiding a collector whose link loses packets", "id", id)
-	}
+// lossVerdict is the latest LossReport of every collector.
+type lossVerdict struct {
+	maxScores map[string]float64 // by the id of each reported member
+	lossyID   string             // the member to avoid, or ""
+}
+
+func (c *Cluster) isReported(id string) bool {
+	verdict := c.peers.lossVerdict.Load()
+	return verdict != nil && verdict.maxScores[id] > 0
 }
 
 // isLossy reports whether the member with the given id is avoided for its packet loss.
 func (c *Cluster) isLossy(id string) bool {
-	lossyID := c.peers.lossyID.Load()
-	return lossyID != nil && *lossyID == id
+	verdict := c.peers.lossVerdict.Load()
+	return verdict != nil && verdict.lossyID == id
 }
 
 // cannotReceive reports whether the peer gets no heartbeats of this collector, as when large packets are lost only on the way to it.

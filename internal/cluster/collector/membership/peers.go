@@ -24,7 +24,7 @@ type Peer struct {
 	// HasTimedOut says that the last probe got no response, as opposed to a refusal.
 	HasTimedOut bool
 
-	link              linkQuality
+	transitTime       time.Duration // of the latest heartbeat; it includes the offset of the clocks
 	receivedAt        time.Time
 	downSince         time.Time // zero while the member responds
 	catalogErrorSince time.Time // zero while its catalog can be written
@@ -72,7 +72,7 @@ func (p Peer) RefusesWrites() bool {
 type peerTable struct {
 	byID                                           sync.Map // of Peer; each key has one writer
 	recoveryCount, suspicionCount, recountRequests atomic.Uint64
-	lossyID                                        atomic.Pointer[string]    // the result of electLossyMember
+	lossVerdict                                    atomic.Pointer[lossVerdict]
 	resumedAt                                      atomic.Pointer[time.Time] // the end of this process's last pause of over longPause
 }
 

@@ -43,7 +43,7 @@ type Reader struct {
 // New returns a Reader whose own segments are in local.
 func New(cluster *membership.Cluster, local *replica.Replica, metrics promauto.Factory) *Reader {
 	r := &Reader{
-		cluster: cluster, replica: local, hedgePolicy: cluster.Endpoint.NewHedgePolicy(hedgeDelay),
+		cluster: cluster, replica: local, hedgePolicy: cluster.Endpoint.NewHedgePolicy("read", hedgeDelay),
 		limiter: newLimiter(),
 		peerReads: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "peer_reads_total", Help: "Segment reads sent to other collectors.",

@@ -11,6 +11,7 @@ import (
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/catalog"
 	"kilntrace/internal/cluster/collector/replica"
+	"kilntrace/internal/cluster/health"
 	"kilntrace/internal/cluster/hedge"
 	"kilntrace/internal/cluster/placement"
 	"kilntrace/internal/cluster/store"
@@ -56,7 +57,7 @@ func (s *Service) newCopyGoal(state *catalog.State) copyGoal {
 		goal.awaitsZone = goal.awaitsZone || zone != "" && size > 1 && upCounts[zone] == 0 && len(state.Draining) == 0
 	}
 	goal.members = slices.DeleteFunc(members, func(member api.Member) bool {
-		return s.hasLostCopies(member) || s.findFailures.isExcluded(member.ID)
+		return s.hasLostCopies(member) || s.cluster.Health.IsExcluded(findCall, member)
 	})
 	return goal
 }
@@ -122,7 +123,7 @@ func (s *Service) restoreCopies(ctx context.Context, state *catalog.State, keys 
 		})
 	}
 	transfers, remaining := s.planTransfers(goal, holderSets)
-	_, err := callMembers(ctx, s.sendFailures, members, slices.Collect(maps.Keys(transfers)),
+	_, err := callMembers(ctx, s.cluster.Health, sendCall, members, slices.Collect(maps.Keys(transfers)),
 		func(index int) (struct{}, error) {
 			return struct{}{}, s.runTransfer(ctx, members[index], transfers[index])
 		})
@@ -132,13 +133,13 @@ func (s *Service) restoreCopies(ctx context.Context, state *catalog.State, keys 
 	return remaining, err
 }
 
-// callMembers calls the members at indexes concurrently, waits for all of them, and records the outcomes in failures.
-func callMembers[Value any](ctx context.Context, failures failureTable, members []api.Member, indexes []int,
+// callMembers calls the members at indexes concurrently, waits for all of them, and records the outcomes in table.
+func callMembers[Value any](ctx context.Context, table *health.Table[api.Member], kind health.Kind, members []api.Member, indexes []int,
 	call func(index int) (Value, error)) (values map[int]Value, err error) {
 	values = map[int]Value{}
 	start := time.Now()
 	for result := range hedge.RunAll(ctx, indexes, call) {
-		failures.recordResult(members[result.Target].ID, start, time.Now(), result.Err)
+		table.RecordResult(kind, members[result.Target], time.Since(start), result.Err != nil)
 		values[result.Target], err = result.Value, cmp.Or(err, result.Err)
 	}
 	return values, cmp.Or(err, ctx.Err())
@@ -152,7 +153,7 @@ func (s *Service) planTransfers(goal copyGoal, holderSets []*copyHolders) (map[i
 	takesWrites, hasSpareSpace := make([]bool, len(goal.members)), make([]bool, len(goal.members))
 	for index, member := range goal.members {
 		peer := s.cluster.GetPeer(member.ID)
-		takesWrites[index] = !peer.RefusesWrites() && !s.sendFailures.isExcluded(member.ID)
+		takesWrites[index] = !peer.RefusesWrites() && !s.cluster.Health.IsExcluded(sendCall, member)
 		hasSpareSpace[index] = takesWrites[index] && peer.Status.HasSpareSpace()
 	}
 	for _, holderSet := range holderSets {
@@ -220,7 +221,7 @@ func (s *Service) countCopies(ctx context.Context, members []api.Member, holderS
 			}
 		}
 	}
-	responses, err := callMembers(ctx, s.findFailures, members, slices.Collect(maps.Keys(requests)),
+	responses, err := callMembers(ctx, s.cluster.Health, findCall, members, slices.Collect(maps.Keys(requests)),
 		func(index int) ([]CopyAge, error) {
 			keys := make([]store.Key, len(requests[index]))
 			for i, holderSet := range requests[index] {

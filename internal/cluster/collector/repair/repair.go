@@ -18,6 +18,7 @@ import (
 	"kilntrace/internal/cluster/collector/derived"
 	"kilntrace/internal/cluster/collector/membership"
 	"kilntrace/internal/cluster/collector/replica"
+	"kilntrace/internal/cluster/health"
 	"kilntrace/internal/cluster/store"
 )
 
@@ -31,6 +32,9 @@ const (
 	maxCheckRate = 100_000
 )
 
+// The kinds of repair's calls. A collector may answer a count, and yet fail to store.
+const findCall, sendCall health.Kind = "find", "repair"
+
 // Service is safe for concurrent use.
 type Service struct {
 	cluster       *membership.Cluster
@@ -40,9 +44,7 @@ type Service struct {
 	scheduler     *schedule.Scheduler
 	queue         queue
 	scrubbedBytes prometheus.Counter
-	// Only Run uses these tables. A collector may answer a count, and yet fail to store.
-	findFailures, sendFailures failureTable
-	surplusPass                surplusPass
+	surplusPass   surplusPass
 }
 
 // New returns the Service of the segments in local, which are kept for retention. It copies their derived records with
@@ -51,8 +53,7 @@ func New(cluster *membership.Cluster, local *replica.Replica, records *derived.S
 	scheduler *schedule.Scheduler, metrics promauto.Factory) *Service {
 	s := &Service{
 		cluster: cluster, replica: local, derived: records, retention: retention, scheduler: scheduler,
-		queue:        queue{pending: map[store.PartitionID]bool{}, shortages: map[store.PartitionID]shortage{}},
-		findFailures: failureTable{}, sendFailures: failureTable{},
+		queue: queue{pending: map[store.PartitionID]bool{}, shortages: map[store.PartitionID]shortage{}},
 		scrubbedBytes: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "scrubbed_bytes_total", Help: "Bytes verified by the scrubber.",
 		}),
@@ -74,7 +75,7 @@ func New(cluster *membership.Cluster, local *replica.Replica, records *derived.S
 func (s *Service) Run(ctx context.Context) {
 	var lastLosses string
 	var lastRecoveryCount uint64
-	var lastSpareCount int
+	var lastSpareCount, lastExclusionCount int
 	for isBusy := false; isBusy && ctx.Err() == nil || wait.SleepUntilTick(ctx, repairInterval); {
 		state := s.cluster.GetState()
 		isBusy = false
@@ -85,12 +86,11 @@ func (s *Service) Run(ctx context.Context) {
 			lastLosses = losses
 			s.queue.addPending(s.replica.ListPartitions()...)
 		}
-		findsAgain, sendsAgain := s.findFailures.endExclusions(time.Now()), s.sendFailures.endExclusions(time.Now())
-		recoveryCount, spareCount := s.cluster.CountRecoveries(), s.countSpareDisks(state)
-		if recoveryCount != lastRecoveryCount || spareCount > lastSpareCount || findsAgain || sendsAgain {
+		recoveryCount, spareCount, exclusionCount := s.cluster.CountRecoveries(), s.countSpareDisks(state), s.countExclusions(state)
+		if recoveryCount != lastRecoveryCount || spareCount > lastSpareCount || exclusionCount < lastExclusionCount {
 			s.queue.retryShortages()
 		}
-		lastRecoveryCount, lastSpareCount = recoveryCount, spareCount
+		lastRecoveryCount, lastSpareCount, lastExclusionCount = recoveryCount, spareCount, exclusionCount
 		isBusy = s.repairNext(ctx, state)
 		if !isBusy && state.IsDraining(s.cluster.Self().ID) {
 			s.retireIfDrained(ctx, lastLosses)
@@ -125,6 +125,17 @@ func (s *Service) countSpareDisks(state *catalog.State) (count int) {
 	for _, member := range state.Roster.Members {
 		if s.cluster.GetPeer(member.ID).Status.HasSpareSpace() {
 			count++
+		}
+	}
+	return count
+}
+
+func (s *Service) countExclusions(state *catalog.State) (count int) {
+	for _, member := range state.Roster.Members {
+		for _, kind := range []health.Kind{findCall, sendCall} {
+			if s.cluster.Health.IsExcluded(kind, member) {
+				count++
+			}
 		}
 	}
 	return count
