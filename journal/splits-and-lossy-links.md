@@ -51,3 +51,21 @@ The last three answers equal the oracle's byte for byte with the segments that h
 
 `packet-loss` drops whole intervals of 10 ms on all links, since the kernel had no netem. The collector was avoided only after about 7 s (seed 402, one run), which misses the target of 3 s. A probable cause is that all
 heartbeat streams tick together, so five links give the evidence of one. `small-mtu` marked its peers down within 2 s.
+
+## Probes, and one table of peer health
+
+`TestCollectorThatDropsPacketsIsAvoided` had been loosened from 3 s to 5 s, and then allowed to fail. It has 3 s again.
+
+Heartbeats were too little evidence, so a retransmitted one now starts probes on a connection of their own, 20 ms apart. Heartbeats and probes feed one CUSUM score for each link.
+
+| Time until the collector is avoided at 20% loss | 3 collectors | 6 collectors |
+|---|---|---|
+| Heartbeats only (40 trials, above) | 25 within 3 s, at most 5.8 s | 37 within 3 s, at most 4.2 s |
+| Probes while the score is above 0; two links must each exceed two losses (9 trials) | 7 within 3 s, at most 4.6 s | all, at most 2.0 s |
+| Probes continue after the score's return to 0; two reports are added (36 trials, `-virtual-seed` 0 to 3; chosen) | 34 within 3 s, at most 3.6 s | all, at most 2.8 s |
+
+At 1% loss on every link, no collector was avoided in 2,400 s (8 of 3,000 s before). The kernel's retransmission counters were rejected without a trial: an idle link sends too few segments, and the in-memory network would have to imitate them.
+A probe cannot tell a retransmission from a peer that takes over 150 ms to schedule it, so probes start only after a heartbeat's transit time has risen, which a slow sender does not cause.
+
+Package `health` holds these scores, and replaces the peak latencies of `hedge`, the stalled owners of `dispatch` and the two failure tables of repair, with one exclusion rule. Repair now leaves out a collector after three
+quick failures, where it took 3 s. `ingest/speed.go` stays: it measures the capacity for owners' passes, and no call.

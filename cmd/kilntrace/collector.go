@@ -42,6 +42,9 @@ func newCollectorCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if config.IsTiebreaker {
+				return node.Run(command.Context())
+			}
 			if err := attachServices(command.Context(), node, queryOptions); err != nil {
 				return err
 			}
@@ -63,6 +66,8 @@ func newCollectorCommand() *cobra.Command {
 	flags.BoolVar(&options.config.RecoverCatalog, "recover-catalog", false,
 		"continue as the only voter, after a majority of the voters' disks is permanently lost")
 	flags.StringVar(&options.config.Zone, "zone", "", "`NAME` of the failure domain; copies go to different zones")
+	flags.BoolVar(&options.config.IsTiebreaker, "tiebreaker", false,
+		"only vote in the catalog, as a third site beside two zones; store no segment and run no query")
 	flags.StringVar(&options.retention, "retention", "72h",
 		"`DURATION` for which segments are kept after their receipt")
 	flags.StringVar(&options.maxDisk, "max-disk", "0",

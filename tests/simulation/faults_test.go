@@ -57,7 +57,9 @@ func TestPromisesHoldUnderSeededFaults(t *testing.T) {
 			collectortest.RunVirtual(t, func(t *testing.T) {
 				const duration = 30 * time.Second
 				random := rand.New(rand.NewPCG(seed, 0))
-				s := startSite(t, siteOptions{collectorCount: 3 + random.IntN(4), zoneCount: random.IntN(4), duration: duration, seed: seed})
+				options := siteOptions{collectorCount: 3 + random.IntN(4), zoneCount: random.IntN(4), duration: duration, seed: seed}
+				options.hasTiebreaker = options.zoneCount == 2
+				s := startSite(t, options)
 				waitForResponses := s.sendQueries([]int{0, 1, 2}, 3*time.Second, duration)
 				for count := 0; time.Since(captureStart) < duration; count++ {
 					time.Sleep(time.Duration(random.IntN(3000)) * time.Millisecond)

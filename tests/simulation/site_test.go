@@ -45,6 +45,7 @@ func makeRange(start, end time.Duration) timeline.Range {
 type siteOptions struct {
 	collectorCount, zoneCount int
 	duration                  time.Duration // of the traffic
+	hasTiebreaker             bool          // after the collectors
 	seed                      uint64
 }
 
@@ -58,6 +59,8 @@ type site struct {
 
 	mutex     sync.Mutex
 	responses []response
+	// longestWait is the longest time from the first attempt at an upload to its acknowledgement.
+	longestWait time.Duration
 }
 
 // startSite returns at captureStart. Collector i is in zone i modulo zoneCount.
@@ -68,10 +71,16 @@ func startSite(t *testing.T, options siteOptions) *site {
 	sleepUntil(-10 * time.Second)
 	s.Cluster = collectortest.Start(t, options.collectorCount, collectortest.Options{Attach: attachServices, Configure: func(index int, config *collector.Config) {
 		// With this retention, surplus copies are deleted about a minute after the start.
-		if config.Retention = 4 * time.Minute; options.zoneCount > 0 {
+		if config.Retention = 4 * time.Minute; index == options.collectorCount {
+			config.IsTiebreaker = true
+		} else if options.zoneCount > 0 {
 			config.Zone = fmt.Sprint("zone-", index%options.zoneCount)
 		}
 	}})
+	if options.hasTiebreaker {
+		s.Add()
+		s.WaitUntilReady()
+	}
 	encodedModel, err := s.workload.Model.Marshal()
 	testutil.NoError(t, err)
 	_, err = s.Client(0).PublishModel(t.Context(), encodedModel, time.Time{})
@@ -128,7 +137,7 @@ func (s *site) startAgent(host string) {
 	result := make(chan error)
 	go func() {
 		result <- agent.Capture(s.t.Context(), agent.CaptureConfig{
-			Config: agent.Config{Host: host, Uploader: uploader}, Tap: &replayTap{packets}, Spool: segments,
+			Config: agent.Config{Host: host, Uploader: &timedUploader{Uploader: uploader, site: s}}, Tap: &replayTap{packets}, Spool: segments,
 		})
 	}()
 	s.t.Cleanup(func() {
@@ -137,6 +146,43 @@ func (s *site) startAgent(host string) {
 		segments.Close()
 		directory.Close()
 	})
+}
+
+// timedUploader measures site.longestWait.
+type timedUploader struct {
+	*api.Uploader
+	site      *site
+	firstSent sync.Map // from a segment, as a string, to a time.Time
+}
+
+func (u *timedUploader) Upload(ctx context.Context, epoch api.Epoch, segments [][]byte, report api.AgentReport) ([]api.Outcome, error) {
+	for _, data := range segments {
+		u.firstSent.LoadOrStore(string(data), time.Now())
+	}
+	outcomes, err := u.Uploader.Upload(ctx, epoch, segments, report)
+	u.site.mutex.Lock()
+	defer u.site.mutex.Unlock()
+	for index, outcome := range outcomes {
+		if sentAt, _ := u.firstSent.Load(string(segments[index])); outcome.IsDurable() {
+			u.site.longestWait = max(u.site.longestWait, time.Since(sentAt.(time.Time)))
+		}
+	}
+	return outcomes, err
+}
+
+func (s *site) checkAcknowledgements(maxWait time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.t.Logf("the longest wait for an acknowledgement is %v", s.longestWait); s.longestWait > maxWait {
+		s.t.Errorf("expected at most %v", maxWait)
+	}
+}
+
+func (s *site) listMachines(indexes []int) (machines []*memnet.Machine) {
+	for _, index := range indexes {
+		machines = append(machines, s.Machines[index])
+	}
+	return machines
 }
 
 // checkPackets checks that a collector serves every packet of the workload once.
@@ -152,7 +198,7 @@ func (s *site) checkPackets(index int) {
 // countCopies returns how many segments of the workload have each number of copies.
 func (s *site) countCopies() map[int]int {
 	copyCounts, segmentCounts := map[string]int{}, map[int]int{}
-	for index, node := range s.Nodes {
+	for index, node := range s.Nodes[:s.collectorCount] {
 		for _, host := range s.workload.Captures.Hosts() {
 			if node != nil {
 				segments, err := s.Client(index).ReadSegments(s.t.Context(), host, makeRange(0, s.duration))

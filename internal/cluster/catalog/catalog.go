@@ -44,13 +44,14 @@ const (
 
 // Config configures a replica.
 type Config struct {
-	Directory string
-	Address   string // at which other collectors reach this one
-	Zone      string
-	Bootstrap bool     // create a cluster
-	Recover   bool     // make this replica the only voter, after the permanent loss of a majority
-	Join      []string // addresses of members
-	Client    *api.Client
+	Directory    string
+	Address      string // at which other collectors reach this one
+	Zone         string
+	IsTiebreaker bool
+	Bootstrap    bool     // create a cluster
+	Recover      bool     // make this replica the only voter, after the permanent loss of a majority
+	Join         []string // addresses of members
+	Client       *api.Client
 	// GetDowntime returns for how long the member with the given id has been unreachable, or 0.
 	GetDowntime func(id string) time.Duration
 	// CannotConnect, unless nil, reports whether the member with the given id is up, and has for some time been unable to
@@ -99,7 +100,7 @@ func Open(config Config) (*Catalog, error) {
 	if c.isNew {
 		err = log.writeRecord(logRecord{NodeID: generateID()})
 	}
-	c.self = api.Member{ID: log.nodeID, Address: config.Address, Zone: config.Zone}
+	c.self = api.Member{ID: log.nodeID, Address: config.Address, Zone: config.Zone, IsTiebreaker: config.IsTiebreaker}
 	switch isEmpty := log.getLastPosition().Index == 0; {
 	case err != nil:
 	case config.Bootstrap && !isEmpty:
@@ -138,6 +139,7 @@ func (c *Catalog) Handler() http.Handler {
 	mux.Handle("POST "+snapshotPath, serveRPC[snapshotRequest](c.transport))
 	mux.Handle("POST "+votePath, serveRPC[raft.RequestVoteRequest](c.transport))
 	mux.Handle("POST "+preVotePath, serveRPC[raft.RequestPreVoteRequest](c.transport))
+	mux.Handle("POST "+electPath, serveRPC[raft.TimeoutNowRequest](c.transport))
 	mux.Handle("POST "+proposePath, api.HandlerFunc(c.serveProposal))
 	mux.Handle("POST "+handoverPath, api.HandlerFunc(c.serveHandover))
 	mux.Handle("GET "+probePath, api.HandlerFunc(c.serveProbe))
@@ -153,6 +155,8 @@ func (c *Catalog) Run(ctx context.Context) error {
 		for wait.SleepUntilTick(ctx, idleInterval) {
 			c.activateModel(ctx)
 			c.reconcileServers(ctx)
+			c.transferLeadership(ctx)
+			c.retireTiebreaker(ctx)
 		}
 		return nil
 	})
@@ -275,7 +279,7 @@ func (c *Catalog) getClient(member api.Member) *api.Client {
 // listContacts returns every known address of another collector, without ids.
 func (c *Catalog) listContacts(extra ...api.Member) (contacts []api.Member) {
 	addresses := slices.Clone(c.config.Join)
-	for _, member := range slices.Concat(c.listVoters(), c.GetState().Roster.Members, c.addresses.listContacts(), extra) {
+	for _, member := range slices.Concat(c.listVoters(), c.GetState().ListReplicas(), c.addresses.listContacts(), extra) {
 		addresses = append(addresses, member.Address)
 	}
 	for _, address := range addresses {

@@ -191,7 +191,7 @@ func (c *Catalog) findFloor(ctx context.Context, knownVoters []api.Member) (*vot
 	}
 	for address, result := range results {
 		if own.ClusterID != "" && result.ClusterID != "" && result.ClusterID != own.ClusterID {
-			if slices.Contains(c.config.Join, address) && !slices.ContainsFunc(c.GetState().Roster.Members,
+			if slices.Contains(c.config.Join, address) && !slices.ContainsFunc(c.GetState().ListReplicas(),
 				func(member api.Member) bool { return member.Address == address }) {
 				return nil, nil, input.Errorf("%s belongs to cluster %s, but %s to cluster %s", c.config.Directory,
 					own.ClusterID, address, result.ClusterID)

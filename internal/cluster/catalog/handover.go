@@ -86,7 +86,7 @@ func (c *Catalog) serveHandover(w http.ResponseWriter, r *http.Request) error {
 func (c *Catalog) sendHandover() {
 	floor, voters, state := c.floor.Load(), c.listVoters(), c.GetState()
 	if floor == nil || c.checkDivergence() != nil || !state.HasCurrentProtocol() || !isHandoverValid(voters, c.self.ID) ||
-		len(state.Roster.Members) > handoverVoterCount {
+		len(state.ListReplicas()) > handoverVoterCount {
 		return
 	}
 	request := handover{c.self.ID, c.incarnation, floor.merge(voteFloor{c.log.getTerm(), c.log.getLastPosition()})}

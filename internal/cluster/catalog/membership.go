@@ -16,6 +16,7 @@ import (
 	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/hedge"
+	"kilntrace/internal/cluster/placement"
 )
 
 const (
@@ -50,7 +51,7 @@ func (c *Catalog) maintainMembership(ctx context.Context) error {
 				c.probeContacts(ctx, c.listContacts(), false) // finds the voters that have moved or returned
 			}
 		}
-		if err == nil && slices.Contains(state.Roster.Members, c.self) {
+		if err == nil && slices.Contains(state.ListReplicas(), c.self) {
 			if c.joined.Load() || c.hasFinalRole(state) {
 				c.joined.Store(true)
 				interval = 2 * time.Second
@@ -116,6 +117,9 @@ func (c *Catalog) checkJoin(ctx context.Context, state *State, command Command) 
 	if command.Join == nil {
 		return nil
 	}
+	if err := state.checkProtocol(command); err != nil {
+		return err
+	}
 	// A join replaces the identity at its address, so neither a wrong address nor a delayed request may pass.
 	joining := *command.Join
 	result, err := c.probeReplica(ctx, api.Member{Address: joining.Address}, "")
@@ -179,9 +183,17 @@ func (c *Catalog) chooseCluster(ctx context.Context, contacts []api.Member) (str
 	return id, nil
 }
 
+// countTargetVoters returns 3 where five voters would have their majority in one zone, and three would not.
 func countTargetVoters(state *State) int {
-	if count := len(state.ListStorageMembers()); count < 5 {
-		return min(count, 3)
+	members := removeMatches(state.ListReplicas(), func(member api.Member) bool { return state.IsDraining(member.ID) })
+	spreadCount := 0 // of the members among the first two of their zone
+	for index, member := range members {
+		if index-len(removeMatches(members[:index], member.SharesZone)) < 2 {
+			spreadCount++
+		}
+	}
+	if len(members) < 5 || spreadCount < 5 && placement.CountZones(members) >= 3 {
+		return min(len(members), 3)
 	}
 	return 5
 }
@@ -252,13 +264,14 @@ func planChange(state *State, servers []raft.Server, getDowntime func(id string)
 	if len(blocking) > 0 { // members have exchanged their addresses, so one is removed and added again
 		return remove(blocking[0])
 	}
-	for _, member := range state.Roster.Members {
+	for _, member := range state.ListReplicas() {
 		switch {
 		case slices.Contains(voters, member):
 		case !slices.Contains(nonvoters, member):
 			return serverChange{addNonvoter, member}, true
 		// Two members that are cut off together go on acknowledging uploads, so a takeover must wait for them.
-		case getDowntime(member.ID) > memberRemovalDelay && !slices.ContainsFunc(state.Roster.Members,
+		// A tiebreaker stays, since its removal would change what an acknowledgement requires.
+		case getDowntime(member.ID) > memberRemovalDelay && !member.IsTiebreaker && !slices.ContainsFunc(state.Roster.Members,
 			func(other api.Member) bool { return other != member && getDowntime(other.ID) > 0 }):
 			return serverChange{expireMember, member}, true
 		}

@@ -22,6 +22,8 @@ func TestVotersConvergeToTheRoster(t *testing.T) {
 		{roster: "abcde", voters: "abcde", draining: "e", expected: "bcd"},
 		{roster: "abcde", voters: "abcde", down: "de", draining: "a", expected: "bce"},
 		{roster: "abcd", zones: "xxyz", voters: "abc", expected: "bcd"},
+		{roster: "abcde", zones: "xxxyz", voters: "a", expected: "ade"},
+		{roster: "abcdefg", zones: "xxxyyyz", voters: "abcde", expected: "bcdeg"},
 	} {
 		state := &State{
 			Roster: api.Roster{Members: makeMembers(test.roster)}, Draining: strings.Split(test.draining, ""),

@@ -58,7 +58,7 @@ func (c *Catalog) submitCommand(ctx context.Context, command Command, mayForward
 	switch {
 	case node == nil:
 		return 0, errNoLeader
-	case c.IsLeader() && command.Join != nil && slices.Contains(state.Roster.Members, *command.Join):
+	case c.IsLeader() && command.Join != nil && slices.Contains(state.ListReplicas(), *command.Join):
 		return state.Index, nil
 	case c.IsLeader():
 		if err := c.checkJoin(ctx, state, command); err != nil {

@@ -41,6 +41,9 @@ type State struct {
 	// Losses is the latest LossList. It stays nil before protocol 4, and no command's effect depends on it.
 	Losses map[string]api.Loss `json:",omitempty"`
 
+	// Tiebreakers stays nil before protocol 4.
+	Tiebreakers []api.Member `json:",omitempty"`
+
 	// earlierRemovals takes the place of each Host.Removed until HasCurrentProtocol. No snapshot has it, so it differs between
 	// replicas, and no command reads it.
 	earlierRemovals map[string][]RemovedEpoch
@@ -112,13 +115,14 @@ func (s *State) IsUpgraded() bool { return s.Protocol >= 2 }
 // command exactly as protocol 2 does.
 func (s *State) HasCurrentProtocol() bool { return s.Protocol >= 3 }
 
-// FindMember returns the member with the given id.
+// FindMember returns the member or the tiebreaker with the given id.
 func (s *State) FindMember(id string) (api.Member, bool) {
-	index := slices.IndexFunc(s.Roster.Members, hasID(id))
-	if index < 0 {
-		return api.Member{}, false
+	for _, members := range [][]api.Member{s.Roster.Members, s.Tiebreakers} {
+		if index := slices.IndexFunc(members, hasID(id)); index >= 0 {
+			return members[index], true
+		}
 	}
-	return s.Roster.Members[index], true
+	return api.Member{}, false
 }
 
 // ListHostNames returns the keys of Hosts in ascending order.
@@ -261,6 +265,10 @@ func (s *State) addMember(joining api.Member) {
 	s.removeMembers(func(member api.Member) bool {
 		return member.ID == joining.ID || member.Address == joining.Address
 	})
+	if joining.IsTiebreaker {
+		s.Tiebreakers = append(s.Tiebreakers, joining)
+		return
+	}
 	s.Roster.Members = append(s.Roster.Members, joining)
 	slices.SortFunc(s.Roster.Members, func(a, b api.Member) int { return cmp.Compare(a.Address, b.Address) })
 }
@@ -281,6 +289,7 @@ func (s *State) GetDepartureIndex() uint64 {
 
 func (s *State) removeMembers(matches func(api.Member) bool) {
 	s.Roster = api.Roster{Version: s.Index, Members: removeMatches(s.Roster.Members, matches)}
+	s.Tiebreakers = removeMatches(s.Tiebreakers, matches)
 }
 
 func (s *State) setHost(name string, host Host) {

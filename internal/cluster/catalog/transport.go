@@ -23,6 +23,7 @@ const (
 	snapshotPath = PathPrefix + "snapshot"
 	votePath     = PathPrefix + "vote"
 	preVotePath  = PathPrefix + "pre-vote"
+	electPath    = PathPrefix + "elect"
 
 	rpcTimeout        = 2 * time.Second
 	rpcTimeoutPerByte = time.Microsecond
@@ -68,10 +69,9 @@ func (t *transport) InstallSnapshot(id raft.ServerID, address raft.ServerAddress
 		snapshotRequest{*request, state}, response)
 }
 
-// TimeoutNow is for leadership transfers, which the catalog does not use.
-func (t *transport) TimeoutNow(raft.ServerID, raft.ServerAddress, *raft.TimeoutNowRequest,
-	*raft.TimeoutNowResponse) error {
-	return raft.ErrUnsupportedProtocol
+func (t *transport) TimeoutNow(id raft.ServerID, address raft.ServerAddress, request *raft.TimeoutNowRequest,
+	response *raft.TimeoutNowResponse) error {
+	return t.callPeer(id, address, electPath, rpcTimeout, request, response)
 }
 
 // AppendEntries retries for as long as the request is relevant. If it returned errors, the library
@@ -200,6 +200,10 @@ func (t *transport) deliverRPC(ctx context.Context, request any) (any, error) {
 	if node == nil || floor == nil || !floor.permitsVote(request) || t.catalog.isDisplacedCandidate(ctx, request) {
 		return nil, api.Errorf(http.StatusServiceUnavailable, "collector %s is withholding its vote",
 			t.catalog.self.Address)
+	}
+	if _, isTransfer := request.(*raft.TimeoutNowRequest); isTransfer &&
+		(node.ReloadableConfig().HeartbeatTimeout == noElection || t.catalog.checkLeadership() != nil) {
+		return nil, api.Errorf(http.StatusServiceUnavailable, "collector %s cannot lead", t.catalog.self.Address)
 	}
 	// Raft refuses votes while it knows a leader, and forgets one only when it may call an election itself.
 	if node.ReloadableConfig().HeartbeatTimeout == noElection && time.Since(node.LastContact()) > heartbeatTimeout {

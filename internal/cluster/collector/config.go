@@ -19,6 +19,7 @@ type Config struct {
 	Advertise      string // default: the listener's address
 	DataDirectory  string
 	Zone           string
+	IsTiebreaker   bool // the Node then has only the catalog, and nothing may attach to it
 	Bootstrap      bool
 	RecoverCatalog bool
 	Join           []string
@@ -35,6 +36,9 @@ func normalizeConfig(config Config) (_ Config, err error) {
 	config.Retention = cmp.Or(config.Retention, DefaultRetention)
 	if config.Retention < time.Second {
 		return config, input.Errorf("--retention %s is below the minimum of 1s", config.Retention)
+	}
+	if config.IsTiebreaker && (config.Bootstrap || config.RecoverCatalog || config.Zone != "") {
+		return config, input.Errorf("--tiebreaker needs --join, and takes no --zone, since it is a zone of its own")
 	}
 	if config.Identity != nil && config.Identity.Role != credentials.Collector {
 		return config, input.Errorf("--credentials has the role %q, but a collector needs %q", config.Identity.Role,

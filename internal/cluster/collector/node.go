@@ -58,6 +58,7 @@ const (
 	groupCommitInterval = 25 * time.Millisecond
 	// derivedShareDivisor gives the limit of the derived records, from that of the segments.
 	derivedShareDivisor = 4
+	segmentDirectory    = "segments"
 	metricPrefix        = "kilntrace_"
 )
 
@@ -99,35 +100,45 @@ func Open(config Config) (_ *Node, err error) {
 	if n.listener, err = config.Network.Listen(config.Listen); err != nil {
 		return nil, input.ClassifySystemError("--listen", err)
 	}
-	if err := n.openServices(); err != nil {
+	if parsed, err := netip.ParseAddrPort(n.getAddress()); err == nil && parsed.Addr().IsUnspecified() {
+		n.releaseResources()
+		return nil, input.Errorf("--listen %s is a wildcard address, so --advertise must name one that other machines can reach",
+			config.Listen)
+	}
+	openServices := n.openServices
+	if config.IsTiebreaker {
+		openServices = n.openTiebreaker
+	}
+	if err := openServices(); err != nil {
 		n.releaseResources()
 		return nil, err
 	}
-	n.registerRoutes()
+	n.registerMembershipRoutes()
+	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return n, nil
 }
 
-func (n *Node) openServices() error {
-	address := cmp.Or(n.config.Advertise, n.listener.Addr().String())
-	if parsed, err := netip.ParseAddrPort(address); err == nil && parsed.Addr().IsUnspecified() {
-		return input.Errorf("--listen %s is a wildcard address, so --advertise must name one that other machines can reach",
-			n.config.Listen)
-	}
-	client, err := api.NewClient(address, n.config.Identity)
+func (n *Node) getAddress() string { return cmp.Or(n.config.Advertise, n.listener.Addr().String()) }
+
+func (n *Node) openCluster() error {
+	client, err := api.NewClient(n.getAddress(), n.config.Identity)
 	if err != nil {
 		return err
 	}
 	client.SetNetwork(n.config.Network)
+	n.cluster, err = membership.Open(catalog.Config{
+		Directory: n.config.DataDirectory, Address: n.getAddress(), Zone: n.config.Zone, IsTiebreaker: n.config.IsTiebreaker,
+		Client: client, Logger: n.config.Logger, Bootstrap: n.config.Bootstrap, Recover: n.config.RecoverCatalog, Join: n.config.Join,
+	})
+	return err
+}
+
+func (n *Node) openServices() error {
 	segments, err := n.openSegments()
 	if err != nil {
 		return err
 	}
-	n.cluster, err = membership.Open(catalog.Config{
-		Directory: n.config.DataDirectory, Address: address, Zone: n.config.Zone, Client: client,
-		Logger:    n.config.Logger,
-		Bootstrap: n.config.Bootstrap, Recover: n.config.RecoverCatalog, Join: n.config.Join,
-	})
-	if err != nil {
+	if err := n.openCluster(); err != nil {
 		return err
 	}
 	registerer := prometheus.WrapRegistererWithPrefix(metricPrefix, n.registry)
@@ -158,14 +169,13 @@ func (n *Node) openServices() error {
 	n.cluster.DescribeStorage = n.describeStorage
 	n.cluster.Endpoint.RegisterMetrics(metrics)
 	registerer.MustRegister(n.status)
-	n.registry.MustRegister(collectors.NewGoCollector(),
-		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	n.registerRoutes()
 	return nil
 }
 
 // openSegments locks the data directory, and opens the store in it.
 func (n *Node) openSegments() (*store.Store, error) {
-	files, err := fileutil.CreateDirectory(filepath.Join(n.config.DataDirectory, "segments"))
+	files, err := fileutil.CreateDirectory(filepath.Join(n.config.DataDirectory, segmentDirectory))
 	if err == nil {
 		n.lockFile, err = fileutil.Directory(n.config.DataDirectory).Lock("collector")
 	}
@@ -211,21 +221,27 @@ func (n *Node) releaseResources() {
 	n.lockFile.Close() // a nil *os.File only returns an error
 }
 
-// Run serves until ctx ends or the collector is decommissioned, then closes the node.
-func (n *Node) Run(ctx context.Context) error {
-	defer n.releaseResources()
-	n.Logger().Info("collector started", "id", n.Self().ID, "address", n.Self().Address,
-		"tls", n.config.Identity != nil, "segments", n.replica.GetUsage().SegmentCount)
-	group, ctx := errgroup.WithContext(ctx)
-	context.AfterFunc(ctx, n.endLifetime)
-	group.Go(func() error { return n.serveRequests(ctx) })
-	group.Go(func() error { return n.cluster.Run(ctx) })
+func (n *Node) startTasks(ctx context.Context, group *errgroup.Group) {
 	for _, task := range []func(context.Context){n.ingest.Run, n.derived.Run, n.repair.Run, n.repair.RunScrubber,
 		n.repair.RunDiskChecks, n.retention.Run, n.holds.Run, n.status.AuditLosses, n.saveReports, n.saveCommits} {
 		group.Go(func() error {
 			task(ctx)
 			return nil
 		})
+	}
+}
+
+// Run serves until ctx ends or the collector is decommissioned, then closes the node.
+func (n *Node) Run(ctx context.Context) error {
+	defer n.releaseResources()
+	n.Logger().Info("collector started", "id", n.Self().ID, "address", n.Self().Address,
+		"tls", n.config.Identity != nil, "segments", n.cluster.DescribeStorage().SegmentCount)
+	group, ctx := errgroup.WithContext(ctx)
+	context.AfterFunc(ctx, n.endLifetime)
+	group.Go(func() error { return n.serveRequests(ctx) })
+	group.Go(func() error { return n.cluster.Run(ctx) })
+	if !n.config.IsTiebreaker {
+		n.startTasks(ctx, group)
 	}
 	err := group.Wait()
 	if errors.Is(err, catalog.ErrRetired) {
@@ -234,6 +250,9 @@ func (n *Node) Run(ctx context.Context) error {
 			n.Logger().Info("collector is decommissioned; other collectors hold its segments")
 			err = nil
 		}
+	}
+	if n.config.IsTiebreaker {
+		return err
 	}
 	if closeErr := n.derived.Records.Close(); closeErr != nil {
 		n.Logger().Warn("cannot close the derived records; the next start scans them", "error", closeErr)

@@ -24,9 +24,7 @@ func (n *Node) registerRoutes() {
 	operations := admin.Service{Cluster: n.cluster, Models: n.models, Status: n.status}
 	for role, routes := range map[credentials.Role]map[string]api.HandlerFunc{
 		credentials.Any: {
-			"GET " + api.ReadyPath:  api.NewResultHandler(n.checkReadiness),
-			"GET " + api.RosterPath: api.NewResultHandler(n.getRoster),
-			"GET " + api.HostPath:   api.NewResultHandler(n.models.DescribeHost),
+			"GET " + api.HostPath: api.NewResultHandler(n.models.DescribeHost),
 		},
 		credentials.Agent: {
 			"POST " + api.SegmentsPath: n.ingest.ServeUpload,
@@ -50,9 +48,8 @@ func (n *Node) registerRoutes() {
 			"POST " + api.DecommissionPath:      api.NewJSONHandler(4<<10, operations.Decommission),
 		},
 		credentials.Collector: {
-			"GET " + membership.HeartbeatPath: n.cluster.ServeHeartbeat,
-			"POST " + repair.FindPath:         n.repair.ServeFind,
-			"POST " + replica.CopiesPath:      n.replica.ServeCopies,
+			"POST " + repair.FindPath:    n.repair.ServeFind,
+			"POST " + replica.CopiesPath: n.replica.ServeCopies,
 		},
 	} {
 		for pattern, handler := range routes {
@@ -62,6 +59,13 @@ func (n *Node) registerRoutes() {
 	n.Handle("POST "+ingest.ReplicationPath, credentials.Collector, n.ingest.Endpoint)
 	n.Handle("POST "+membership.CallsPath, credentials.Collector, n.cluster.Endpoint)
 	n.Handle("POST "+membership.ProbesPath, credentials.Collector, n.cluster.ProbeEndpoint)
+}
+
+// registerMembershipRoutes registers the routes that a tiebreaker has too.
+func (n *Node) registerMembershipRoutes() {
+	n.Handle("GET "+api.ReadyPath, credentials.Any, api.NewResultHandler(n.checkReadiness))
+	n.Handle("GET "+api.RosterPath, credentials.Any, api.NewResultHandler(n.getRoster))
+	n.Handle("GET "+membership.HeartbeatPath, credentials.Collector, api.HandlerFunc(n.cluster.ServeHeartbeat))
 	n.Handle("GET "+catalog.PathPrefix, credentials.Collector, n.cluster.Handler())
 	n.Handle("POST "+catalog.PathPrefix, credentials.Collector, n.cluster.Handler())
 	n.Handle("GET /metrics", credentials.Reader, promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}))
@@ -92,8 +96,8 @@ func (n *Node) checkReadiness(r *http.Request) (map[string]string, error) {
 	if err := n.cluster.GetDiskError(); err != nil {
 		return nil, api.Errorf(http.StatusServiceUnavailable, "the catalog has a disk error: %v", err)
 	}
-	if err := n.replica.GetDiskError(); err != nil {
-		return nil, api.Errorf(http.StatusServiceUnavailable, "the segments have a disk error: %v", err)
+	if cause := n.cluster.DescribeStorage().DiskError; cause != "" {
+		return nil, api.Errorf(http.StatusServiceUnavailable, "the segments have a disk error: %s", cause)
 	}
 	if !n.cluster.HasJoined() {
 		return nil, membership.ErrNotJoined

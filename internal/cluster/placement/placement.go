@@ -25,6 +25,8 @@ type Member struct {
 	ID      string `json:"id"` // random; created with the data directory
 	Address string `json:"address"`
 	Zone    string `json:"zone,omitempty"`
+	// IsTiebreaker says that it only votes in the catalog, and is in no roster.
+	IsTiebreaker bool `json:"tiebreaker,omitempty"`
 }
 
 // SharesZone reports whether m and other are in one zone. A member without a zone is a zone of its own.

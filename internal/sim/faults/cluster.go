@@ -31,6 +31,7 @@ type testCluster struct {
 	router         *network.Router
 	user           *probe.User
 	collectors     []*collector // the last one is a spare, which only a fault starts
+	tiebreaker     *collector   // nil unless a fault needs one
 	hosts          []*host
 	collectorArgs  []string // added at each start of a collector
 }
@@ -65,19 +66,17 @@ func (s *testCluster) createMachines() (err error) {
 		return err
 	}
 	for index := range s.schedule.CollectorCount + 1 {
-		namespace, address, err := s.router.AddNode()
+		c, err := s.createCollector(index)
 		if err != nil {
-			return fmt.Errorf("create the network of a collector: %w", err)
-		}
-		c := &collector{
-			site: s, index: index, address: netip.AddrPortFrom(address, collectorPort), namespace: namespace,
-		}
-		directory := filepath.Join(s.stateDirectory, c.getName())
-		if c.disk, err = disk.Mount(directory+"-backing", directory); err != nil {
-			return fmt.Errorf("mount the disk of a collector: %w", err)
+			return err
 		}
 		s.collectors = append(s.collectors, c)
 		s.Collectors = append(s.Collectors, c.address.String())
+	}
+	if s.schedule.hasTrait(needsTiebreaker) {
+		if s.tiebreaker, err = s.createCollector(len(s.collectors)); err != nil {
+			return err
+		}
 	}
 	for _, name := range s.Fixture.Hosts {
 		created, err := probe.NewHost(s.Config, name)
@@ -90,6 +89,19 @@ func (s *testCluster) createMachines() (err error) {
 	return err
 }
 
+func (s *testCluster) createCollector(index int) (*collector, error) {
+	namespace, address, err := s.router.AddNode()
+	if err != nil {
+		return nil, fmt.Errorf("create the network of a collector: %w", err)
+	}
+	c := &collector{site: s, index: index, address: netip.AddrPortFrom(address, collectorPort), namespace: namespace}
+	directory := filepath.Join(s.stateDirectory, c.getName())
+	if c.disk, err = disk.Mount(directory+"-backing", directory); err != nil {
+		return nil, fmt.Errorf("mount the disk of a collector: %w", err)
+	}
+	return c, nil
+}
+
 // startCluster starts every collector but the spare, and publishes the first model.
 func (s *testCluster) startCluster(ctx context.Context) error {
 	first, others := s.collectors[:1], s.collectors[1:s.schedule.CollectorCount]
@@ -98,6 +110,9 @@ func (s *testCluster) startCluster(ctx context.Context) error {
 	}
 	err := errors.Join(waitAllReady(ctx, first), takeFirstSnapshots(first), startCollectors(ctx, others...),
 		takeFirstSnapshots(others))
+	if err == nil && s.tiebreaker != nil {
+		err = startCollectors(ctx, s.tiebreaker)
+	}
 	if err != nil {
 		return err
 	}
@@ -123,6 +138,9 @@ func (s *testCluster) killProcesses() {
 	}
 	for _, c := range s.collectors {
 		c.killProcess()
+	}
+	if s.tiebreaker != nil {
+		s.tiebreaker.killProcess()
 	}
 }
 
@@ -170,7 +188,9 @@ func (c *collector) startProcess(membership string) (err error) {
 		"collector", membership, "--listen", c.address.String(), "--data-dir", c.disk.MountPoint,
 		"--credentials", c.site.Fixture.GetPath(fixture.CollectorCredentials),
 	}
-	if zoneCount := c.site.schedule.ZoneCount; zoneCount > 0 {
+	if zoneCount := c.site.schedule.ZoneCount; c == c.site.tiebreaker {
+		args = append(args, "--tiebreaker")
+	} else if zoneCount > 0 {
 		args = append(args, "--zone", fmt.Sprintf("zone-%d", c.index%zoneCount))
 	}
 	c.process, err = c.site.StartProcess(c.getName(), c.namespace, append(args, c.site.collectorArgs...)...)

@@ -58,6 +58,12 @@ func (i *injection) destroyCollector() error {
 	return nil
 }
 
+// destroyZone replaces every machine of one of two zones, once the others have continued without them.
+func (i *injection) destroyZone() error {
+	i.duration += 2 * partialFailureExtension
+	return i.crashCollectors((*collector).eraseDisk, i.impairZone()...)
+}
+
 func (i *injection) pauseCollector() error { return i.pauseProcess(i.impairAny()) }
 
 func (i *injection) pauseLeader() error { return i.pauseProcess(i.impairLeader()) }

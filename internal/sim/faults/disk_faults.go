@@ -89,8 +89,10 @@ func (i *injection) damageDerivedFiles() error {
 	return i.restartSequentially()
 }
 
+func (c *collector) eraseDisk() error { return c.disk.Restore(nil) }
+
 func (i *injection) eraseDisk() error {
-	return i.crashCollectors(func(c *collector) error { return c.disk.Restore(nil) }, i.impairAny())
+	return i.crashCollectors((*collector).eraseDisk, i.impairAny())
 }
 
 // restoreOldDisk returns a collector to its disk from before any agent registered, or of a second earlier.

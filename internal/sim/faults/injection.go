@@ -95,6 +95,11 @@ func (i *injection) impairFirst(candidates []*collector) *collector {
 
 func (i *injection) impairAny() *collector { return i.impairFirst(i.shuffleMembers()) }
 
+func (i *injection) impairZone() []*collector {
+	zone := i.random.IntN(i.schedule.ZoneCount)
+	return i.impairCollectors(slices.DeleteFunc(i.listMembers(), func(c *collector) bool { return c.index%i.schedule.ZoneCount != zone })...)
+}
+
 // impairLeader impairs the catalog's leader, or any collector if there is none.
 func (i *injection) impairLeader() *collector { return i.impairFirst(i.listLeaderFirst()) }
 
@@ -106,7 +111,7 @@ func (i *injection) listLeaderFirst() []*collector {
 	defer cancel()
 	members := i.shuffleMembers()
 	status, _ := i.user.GetClient(members[0].address.String()).GetStatus(ctx, time.Time{}, time.Time{})
-	if index := slices.IndexFunc(status.Collectors, func(c api.CollectorStatus) bool { return c.Leader }); index >= 0 {
+	if index := slices.IndexFunc(status.Collectors, func(c api.CollectorStatus) bool { return c.Leader && !c.IsTiebreaker }); index >= 0 {
 		leader := i.collectors[slices.Index(i.Collectors, status.Collectors[index].Address)]
 		members = slices.Insert(slices.DeleteFunc(members, func(c *collector) bool { return c == leader }), 0, leader)
 	}

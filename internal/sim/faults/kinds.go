@@ -3,7 +3,7 @@ package faults
 import "slices"
 
 // faultTraits restrict which schedules may have a kind of fault.
-type faultTraits uint8
+type faultTraits uint16
 
 const (
 	needsCapture     faultTraits = 1 << iota // the agents must capture from an interface
@@ -14,6 +14,7 @@ const (
 	deletesData                              // on purpose, so it follows the final queries
 	needsImports                             // the agents must import files
 	needsZones                               // three, of two collectors each
+	needsTiebreaker                          // beside two zones of three; no other fault is added, since it may leave copies in one zone
 )
 
 type faultKind struct {
@@ -76,6 +77,7 @@ var faultKinds = []*faultKind{
 	{"later-model", 0, (*injection).publishLaterModel},
 	{"expiry", deletesData | onlyFirst, (*injection).expireData},
 	{"epoch-removal", deletesData | onlyFirst | needsImports, (*injection).removeEpoch}, // the last live epoch cannot be removed
+	{"zone-loss", destroysData | onlyFirst | needsTiebreaker, (*injection).destroyZone},
 }
 
 // mirrorPause is added to the faults of some schedules.

@@ -71,8 +71,7 @@ func (i *injection) splitInHalves() error {
 // isolateZone lasts until repair would have begun.
 func (i *injection) isolateZone() error {
 	i.duration += 2 * partialFailureExtension
-	zone := i.random.IntN(i.schedule.ZoneCount)
-	side := i.impairCollectors(slices.DeleteFunc(i.listMembers(), func(c *collector) bool { return c.index%i.schedule.ZoneCount != zone })...)
+	side := i.impairZone()
 	return i.partitionNetwork(listBothDirections(side, i.collectors), anyPort, side...)
 }
 

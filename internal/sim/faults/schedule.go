@@ -98,6 +98,9 @@ func NewSchedule(seed uint64, options ScheduleOptions) (*Schedule, error) {
 	if s.hasTrait(needsZones) {
 		s.CollectorCount, s.ZoneCount = 6, 3
 	}
+	if s.hasTrait(needsTiebreaker) {
+		s.CollectorCount, s.ZoneCount = 6, 2
+	}
 	s.CollectorCount = cmp.Or(options.CollectorCount, s.CollectorCount)
 	err = errors.Join(err, s.addLateSteps(options))
 	if random := newRandom(seed, variationStream); len(options.Kinds) == 0 {
@@ -171,7 +174,7 @@ func drawKinds(random *rand.Rand, first *faultKind) []*faultKind {
 	kinds, traits := []*faultKind{first}, first.traits
 	for range random.IntN(3) {
 		kind := faultKinds[random.IntN(len(faultKinds))]
-		if kind.traits&(traits&destroysData|onlyFirst) == 0 && !slices.Contains(kinds, kind) &&
+		if kind.traits&(traits&destroysData|onlyFirst) == 0 && traits&needsTiebreaker == 0 && !slices.Contains(kinds, kind) &&
 			(traits&needsImports == 0 || kind.traits&needsCapture == 0) {
 			kinds, traits = append(kinds, kind), traits|kind.traits
 		}

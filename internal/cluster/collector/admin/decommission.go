@@ -28,11 +28,11 @@ func (s Service) planDecommission(ctx context.Context, state *catalog.State,
 	isNamed := func(member api.Member) bool {
 		return member.ID == request.Collector || member.Address == request.Collector
 	}
-	index := slices.IndexFunc(state.Roster.Members, isNamed)
+	index := slices.IndexFunc(state.ListReplicas(), isNamed)
 	if index < 0 {
 		return nil, api.Member{}, input.Errorf("no collector has the id or address %q", request.Collector)
 	}
-	member := state.Roster.Members[index]
+	member := state.ListReplicas()[index]
 	command := catalog.Command{Drain: member.ID}
 	remaining := slices.DeleteFunc(state.ListStorageMembers(), isNamed)
 	var failed []string
@@ -64,6 +64,7 @@ func (s Service) planDecommission(ctx context.Context, state *catalog.State,
 	case probeErr != nil:
 		return nil, member, input.Errorf("collector %s is down and cannot hand over its segments; --force removes it anyway",
 			member.Address)
+	case member.IsTiebreaker:
 	case heartbeat.Status.DiskError != "" || heartbeat.Status.CatalogError != "":
 		return nil, member, input.Errorf("collector %s cannot drain with a disk error (%s); stop it, and then remove it with --force",
 			member.Address, cmp.Or(heartbeat.Status.DiskError, heartbeat.Status.CatalogError))

@@ -100,7 +100,7 @@ func (c *Cluster) start(index int, bootstrap bool) {
 	if err == nil {
 		c.clients[index], err = api.NewClient(config.Listen, config.Identity)
 	}
-	if err == nil && c.options.Attach != nil {
+	if err == nil && c.options.Attach != nil && !config.IsTiebreaker {
 		err = c.options.Attach(ctx, node)
 	}
 	if err != nil {
@@ -146,15 +146,15 @@ func (c *Cluster) NewHTTPClient() *http.Client {
 // WaitUntilReady waits until each running collector is ready and sees exactly the running ones as live.
 func (c *Cluster) WaitUntilReady() {
 	c.t.Helper()
-	var running []int
-	for index, node := range c.Nodes {
-		if node != nil {
-			running = append(running, index)
+	collectorCount := 0
+	for _, node := range c.Nodes {
+		if node != nil && !node.Self().IsTiebreaker {
+			collectorCount++
 		}
 	}
-	for _, index := range running {
+	for index, node := range c.Nodes {
 		WaitUntil(c.t, "the collectors are ready", func() bool {
-			return c.Client(index).CheckReady(c.t.Context()) == nil && len(c.Nodes[index].LiveMembers()) == len(running)
+			return node == nil || c.Client(index).CheckReady(c.t.Context()) == nil && (node.Self().IsTiebreaker || len(node.LiveMembers()) == collectorCount)
 		})
 	}
 }

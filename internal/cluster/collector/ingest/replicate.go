@@ -40,6 +40,7 @@ type copySet struct {
 	isCommitted  bool
 	startedAt    time.Time
 	copyCount    atomic.Int32
+	spansZones   atomic.Bool // holders are in two zones
 	holders      []api.Member
 	outcomes     []api.Outcome
 	failures     []string
@@ -50,7 +51,7 @@ type acknowledgement struct {
 	err      error
 }
 
-// replicateUpload writes the segments to three collectors and returns once two have synced them.
+// replicateUpload writes the segments to three collectors and returns once two have synced them; with a tiebreaker, two in different zones.
 // The third write continues in the background.
 func (s *Service) replicateUpload(ctx context.Context, upload replica.Upload) ([]api.Outcome, error) {
 	if len(upload.Segments) == 0 {
@@ -81,7 +82,7 @@ func (s *Service) newCopySet(upload replica.Upload) *copySet {
 	return c
 }
 
-// writeCopies sends one acknowledgement: the outcomes after the second copy, or an error.
+// writeCopies sends one acknowledgement: the outcomes once the copies are durable, or an error.
 func (c *copySet) writeCopies(ctx context.Context, acknowledged chan<- acknowledgement) {
 	ctx, cancel := context.WithTimeout(ctx, replicateTimeout)
 	defer cancel()
@@ -89,28 +90,48 @@ func (c *copySet) writeCopies(ctx context.Context, acknowledged chan<- acknowled
 	sendRequest := func(target api.Member) ([]api.Outcome, error) {
 		return c.writeCopy(ctx, target)
 	}
-	for result := range hedge.Run(ctx, c.targets, c.initialCount, delay, sendRequest) {
+	isAcknowledged := false
+	acknowledgeIfDurable := func() {
+		if !isAcknowledged && c.isDurable() {
+			if isAcknowledged = true; c.needsCommit() {
+				c.commitCopies(ctx)
+			}
+			acknowledged <- acknowledgement{outcomes: slices.Clone(c.outcomes)}
+		}
+	}
+	awaitingZone, endWait := context.WithCancel(ctx)
+	defer endWait()
+	for result := range hedge.Run(awaitingZone, c.targets, c.initialCount, delay, sendRequest) {
 		if result.Err != nil {
 			c.failures = append(c.failures, fmt.Sprintf("; %s: %v", result.Target.Address, result.Err))
 			continue
 		}
-		switch c.addCopy(result.Target, result.Value) {
-		case placement.AcknowledgeCount:
-			if c.needsCommit() {
-				c.commitCopies(ctx)
-			}
-			acknowledged <- acknowledgement{outcomes: slices.Clone(c.outcomes)}
-		case placement.CopyCount:
+		copyCount := c.addCopy(result.Target, result.Value)
+		if acknowledgeIfDurable(); isAcknowledged && copyCount >= placement.CopyCount {
 			return
+		} else if !isAcknowledged && copyCount == placement.AcknowledgeCount {
+			go func() {
+				if c.cluster.WaitForSoleZone(awaitingZone, result.Target) && !c.spansZones.Load() {
+					endWait()
+				}
+			}()
 		}
 	}
-	if copyCount := c.copyCount.Load(); copyCount < placement.AcknowledgeCount {
+	if acknowledgeIfDurable(); isAcknowledged { // the third write has failed
+		c.commitCopies(context.WithoutCancel(ctx))
+	} else if len(c.holders) < placement.AcknowledgeCount {
 		acknowledged <- acknowledgement{err: api.Errorf(http.StatusServiceUnavailable,
 			"an acknowledgement requires %d collectors, but %d of %d stored the segments%s",
-			placement.AcknowledgeCount, copyCount, len(c.targets), strings.Join(c.failures, ""))}
-	} else { // the third write has failed
-		c.commitCopies(context.WithoutCancel(ctx))
+			placement.AcknowledgeCount, len(c.holders), len(c.targets), strings.Join(c.failures, ""))}
+	} else {
+		acknowledged <- acknowledgement{err: api.Errorf(http.StatusServiceUnavailable,
+			"an acknowledgement requires two zones, but only zone %q stored the segments%s", c.holders[0].Zone, strings.Join(c.failures, ""))}
 	}
+}
+
+// isDurable reports whether the copies so far suffice for an acknowledgement.
+func (c *copySet) isDurable() bool {
+	return c.spansZones.Load() || len(c.holders) >= placement.AcknowledgeCount && !c.cluster.RequiresOtherZone(c.holders[0])
 }
 
 // addCopy records a successful write, and returns the number of copies.
@@ -121,6 +142,9 @@ func (c *copySet) addCopy(target api.Member, outcomes []api.Outcome) int32 {
 		}
 	}
 	c.holders = append(c.holders, target)
+	if !target.SharesZone(c.holders[0]) {
+		c.spansZones.Store(true)
+	}
 	copyCount := c.copyCount.Add(1)
 	if copyCount <= placement.AcknowledgeCount && !c.cluster.IsSelf(target) &&
 		slices.Index(c.targets, target) < c.initialCount {

@@ -51,6 +51,8 @@ type Heartbeat struct {
 	// Unreachable lists the ids of the members that have been down for unreachableDelay.
 	Unreachable []string   `json:"unreachable,omitempty"`
 	Loss        LossReport `json:"loss,omitzero"`
+	// SoleZone, in a cluster with a tiebreaker, is the zone of all collectors that take its writes, or "" if they are in several.
+	SoleZone string `json:"sole_zone,omitempty"`
 	// RecountRequests counts the calls of Cluster.RequestRecount.
 	RecountRequests uint64 `json:"recount_requests,omitempty"`
 }
@@ -60,7 +62,7 @@ func (c *Cluster) monitorPeers(ctx context.Context) {
 	var loops sync.WaitGroup
 	defer loops.Wait()
 	for running := true; running; running = wait.SleepUntilTick(ctx, heartbeatInterval) {
-		for _, member := range c.GetState().Roster.Members {
+		for _, member := range c.GetState().ListReplicas() {
 			if _, exists := c.peers.byID.LoadOrStore(member.ID, Peer{}); !exists {
 				loops.Go(func() { c.monitorPeer(ctx, member.ID) })
 				loops.Go(func() { c.probeLink(ctx, member.ID) })
@@ -206,7 +208,11 @@ func (c *Cluster) DescribeSelf() Heartbeat {
 		status.State = api.CollectorPacketLoss
 	}
 	var unreachable []string
-	members, downCount := c.GetState().Roster.Members, 0
+	state := c.GetState()
+	members, downCount, soleZone := state.ListReplicas(), 0, ""
+	if len(state.Tiebreakers) > 0 {
+		soleZone = c.findSoleZone(state)
+	}
 	for _, member := range members {
 		downtime := c.GetPeer(member.ID).GetDowntime()
 		if downtime > 0 {
@@ -218,7 +224,8 @@ func (c *Cluster) DescribeSelf() Heartbeat {
 	}
 	return Heartbeat{
 		Unreachable:     unreachable,
-		Loss:            c.findLossyLink(members),
+		Loss:            c.findLossyLink(state.Roster.Members),
+		SoleZone:        soleZone,
 		RecountRequests: c.peers.recountRequests.Load(),
 		DepartureIndex:  c.GetState().DepartureIndex,
 		IsIsolated:      !c.IsCurrent() || status.CatalogError != "" || 2*downCount > len(members),

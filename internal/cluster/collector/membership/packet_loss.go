@@ -34,7 +34,7 @@ func (c *Cluster) probeLink(ctx context.Context, id string) {
 	for interval := time.Duration(0); id != c.Self().ID && wait.Sleep(ctx, interval); {
 		interval = heartbeatInterval / 2
 		member, found := c.GetState().FindMember(id)
-		if !found {
+		if !found || member.IsTiebreaker || c.Self().IsTiebreaker {
 			return
 		}
 		if c.Health.GetLossScore(member) > 0 || c.isReported(id) { // the fewer links there are, the more each must show
@@ -130,7 +130,7 @@ func (c *Cluster) cannotReceive(peer Peer) bool {
 // CheckLink fails if the link of this collector loses packets. Call it after a majority of the voters has confirmed the catalog:
 // if their heartbeats do not arrive, only small packets pass.
 func (c *Cluster) CheckLink() error {
-	voters := slices.DeleteFunc(slices.Clone(c.GetState().Roster.Members), func(member api.Member) bool { return !c.IsVoter(member.ID) })
+	voters := slices.DeleteFunc(slices.Clone(c.GetState().ListReplicas()), func(member api.Member) bool { return !c.IsVoter(member.ID) })
 	voterCount := len(voters)
 	if upCount := len(slices.DeleteFunc(voters, c.IsDown)); 2*upCount <= voterCount {
 		return api.Errorf(http.StatusServiceUnavailable, "collector %s receives the heartbeats of only %d of %d voters; check the MTU of its link",

@@ -38,7 +38,7 @@ func (c *Cluster) upgradeCatalog(ctx context.Context) {
 	for c.GetState().Protocol < api.ProtocolVersion && wait.SleepUntilTick(ctx, upgradeInterval) {
 		state := c.GetState()
 		roster := state.Roster
-		if retirements.isRecent(len(state.Retired), time.Now()) || !c.IsLeader() || slices.ContainsFunc(roster.Members, isOutdated) {
+		if retirements.isRecent(len(state.Retired), time.Now()) || !c.IsLeader() || slices.ContainsFunc(state.ListReplicas(), isOutdated) {
 			continue
 		}
 		upgrade := catalog.Upgrade{Protocol: api.ProtocolVersion, RosterVersion: roster.Version}

@@ -27,7 +27,11 @@ func (c *Cluster) RankWriteTargets(host string, at int64) []api.Member {
 		return peer.isShedding() || peer.IsDown() || c.isLossy(member.ID)
 	})
 	ranked = placement.Defer(ranked, func(member api.Member) bool { return c.GetPeer(member.ID).HasDiskError() })
-	return placement.Defer(ranked, c.IsDown)
+	ranked = placement.Defer(ranked, c.IsDown)
+	if len(state.Tiebreakers) > 0 {
+		c.advanceOtherZone(ranked)
+	}
+	return ranked
 }
 
 // RankOwners returns LiveMembers, those most likely to hold the data of host at the given time first.

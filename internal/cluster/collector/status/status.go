@@ -203,7 +203,7 @@ func chooseStatusWindow(hosts []hostProgress, now time.Time) timeline.Range {
 }
 
 func (r *Reporter) listCollectors(ctx context.Context, state *catalog.State) []api.CollectorStatus {
-	members := state.Roster.Members
+	members := state.ListReplicas()
 	collectors := make([]api.CollectorStatus, len(members))
 	for result := range hedge.RunAll(ctx, members,
 		func(member api.Member) (membership.Heartbeat, error) { return r.cluster.FetchHeartbeat(ctx, member) }) {

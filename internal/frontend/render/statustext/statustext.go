@@ -43,8 +43,11 @@ func WriteStatusIn(output io.Writer, status api.Status, location *time.Location)
 	table.addRow()
 	table.addRow("COLLECTOR", "ID", "ZONE", "STATE", "CATALOG", "SEGMENTS", "STORED", "FREE", "REPAIR BACKLOG",
 		"CORRUPT")
+	storageCount := 0
 	for _, collector := range status.Collectors {
-		table.addRow(formatCollector(collector)...)
+		if table.addRow(formatCollector(collector)...); !collector.IsTiebreaker {
+			storageCount++
+		}
 	}
 	table.addRow()
 	for _, collector := range status.Collectors {
@@ -71,7 +74,7 @@ func WriteStatusIn(output io.Writer, status api.Status, location *time.Location)
 	for _, host := range status.Hosts {
 		table.addRow(host.Host, describeAgent(host, status.Time), formatTime(host.CoveredUntil),
 			formatTime(host.LastPacket),
-			host.DropCount, formatSize(host.PendingBytes), describeCoverage(host.Coverage, len(status.Collectors)))
+			host.DropCount, formatSize(host.PendingBytes), describeCoverage(host.Coverage, storageCount))
 	}
 	return table.Flush()
 }
@@ -84,7 +87,10 @@ func formatCollector(collector api.CollectorStatus) []any {
 		role = "voter"
 	}
 	cells := []any{collector.Address, collector.ID, collector.Zone, collector.State, role}
-	if collector.State == api.CollectorDown {
+	if collector.IsTiebreaker {
+		cells[2] = "(tiebreaker)"
+	}
+	if collector.State == api.CollectorDown || collector.IsTiebreaker {
 		return append(cells, "", "", "", "", "")
 	}
 	return append(cells, collector.SegmentCount, formatSize(collector.StoredBytes), formatSize(collector.FreeBytes),
