@@ -32,6 +32,9 @@ func visitFields(value reflect.Value, path string, visit func(path string)) {
 				visitFields(value.Field(index), path+"."+cmp.Or(name, field.Name), visit)
 			}
 		}
+	case kind == reflect.Bool:
+		value.SetBool(true)
+		visit(path)
 	case value.CanInt():
 		value.SetInt(1)
 		fallthrough
