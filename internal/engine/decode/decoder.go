@@ -7,7 +7,6 @@ package decode
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -113,9 +112,6 @@ func (d *Decoder) DecodeFilteredTile(
 	return new(c.tap)
 }
 
-// absentTile stands for a tile that was not captured.
-var absentTile = &flow.Packets{Missing: []timeline.Missing{{Range: timeline.Range{End: math.MaxInt64}, Reason: timeline.NotCaptured}}}
-
 // DecodeAlone returns the messages of packets, which host captured in tile, as if no other tile existed. It
 // leaves out attempts and the aborts of open calls, so the messages of a connection do not depend on the other connections.
 // Outside Tap.ContextFlows, the result equals that of DecodeTile.
@@ -125,38 +121,18 @@ func (d *Decoder) DecodeAlone(host deployment.HostIndex, tile timeline.Tile, pac
 
 // DecodeIntoArena is DecodeAlone, and returns the Arena of the events, which has the spare capacity spare.
 func (d *Decoder) DecodeIntoArena(host deployment.HostIndex, tile timeline.Tile, packets *flow.Packets, spare wire.ArenaSize) wire.Arena {
-	c := d.locateAlone(host, tile, packets)
-	defer c.returnToPool()
-	return c.session.BuildEvents(spare)
-}
-
-// ListReceivers returns, sorted, the components to which the calls and events of DecodeAlone are addressed.
-func (d *Decoder) ListReceivers(host deployment.HostIndex, tile timeline.Tile, packets *flow.Packets) []deployment.ComponentIndex {
-	c := d.locateAlone(host, tile, packets)
-	defer c.returnToPool()
-	return c.session.ListReceivers()
-}
-
-// newSingleTileDecoder returns a decoder for which only tile exists. The caller must return it to its pool.
-func (d *Decoder) newSingleTileDecoder(host deployment.HostIndex, tile timeline.Tile, packets *flow.Packets) *connectionDecoder {
 	c := d.newConnectionDecoder(host, tile, func(other timeline.Tile) *flow.Packets {
 		if other == tile {
 			return packets
 		}
-		return absentTile
+		return flow.UncapturedPackets
 	})
-	c.isAlone = true
-	return c
-}
-
-// locateAlone collects the messages of DecodeAlone. The caller must return the result to its pool.
-func (d *Decoder) locateAlone(host deployment.HostIndex, tile timeline.Tile, packets *flow.Packets) *connectionDecoder {
-	c := d.newSingleTileDecoder(host, tile, packets)
-	c.prefetched = packets.PrefetchSegments()
+	defer c.returnToPool()
+	c.isAlone, c.prefetched = true, packets.PrefetchSegments()
 	for i := range packets.Connections {
 		c.visitIncarnations(&packets.Connections[i], c.decodeMessages)
 	}
-	return c
+	return c.session.BuildEvents(spare)
 }
 
 func (d *Decoder) newConnectionDecoder(host deployment.HostIndex, tile timeline.Tile, read flow.PacketReader) *connectionDecoder {

@@ -17,6 +17,11 @@ const maxLookback = int64(16 * time.Second)
 // getMaxPause returns dissect.Session.MaxPause.
 func (d *Decoder) getMaxPause() int64 { return max(d.MaxReplyDelay, maxLookback) }
 
+// CountPauseTiles returns dissect.Session.MaxPause in tiles.
+func (d *Decoder) CountPauseTiles() timeline.Tile {
+	return timeline.Tile(timeline.CountTiles(d.getMaxPause()))
+}
+
 const nearTileRadius = 8
 
 // history gives access to one connection in the tiles around the one being decoded. For TCP it follows one

@@ -165,26 +165,21 @@ func (o *Output) getEntryRange(index int) (start, end int) {
 	return o.sources[index].firstEntry, len(o.entries)
 }
 
-// visitLocated calls visit for each message of LocateMessage.
-func (o *Output) visitLocated(visit func(*Layout, *locatedMessage)) {
-	for i := range o.sources {
-		start, end := o.getEntryRange(i)
-		for index := start; index < end; index++ {
-			if entry := &o.entries[index]; entry.Layout != NoLayout {
-				visit(&o.sources[i].format.Layouts[entry.Layout], entry)
-			}
-		}
-	}
-}
-
 // BuildEvents returns an arena with the collected messages in time order, and with the spare capacity size.
 func (o *Output) BuildEvents(size wire.ArenaSize) wire.Arena {
 	for i := range o.events {
 		size.AddEvent(&o.events[i])
 	}
 	size.EventCount += len(o.entries) - len(o.events)
-	o.visitLocated(func(layout *Layout, _ *locatedMessage) { size.ValueCount += layout.ValueCount })
-	size.HasText = size.HasText || slices.ContainsFunc(o.sources, func(source messageSource) bool { return source.format.HasText })
+	for i, source := range o.sources {
+		start, end := o.getEntryRange(i)
+		for _, entry := range o.entries[start:end] {
+			if entry.Layout != NoLayout {
+				size.ValueCount += source.format.Layouts[entry.Layout].ValueCount
+			}
+		}
+		size.HasText = size.HasText || source.format.HasText
+	}
 	ranks := o.sorter.rankKeys(o.keys)
 	arena := wire.NewArena(size)
 	arena.Events = arena.Events[:len(o.entries)]
@@ -228,19 +223,4 @@ func (s *messageSource) buildEvents(arena *wire.Arena, entries []locatedMessage,
 			layout.ReadFields(event, arena.AllocateValues(layout.ValueCount), data)
 		}
 	}
-}
-
-// ListReceivers returns, sorted, the receivers of the collected calls and events.
-func (o *Output) ListReceivers() (receivers []deployment.ComponentIndex) {
-	addMessage := func(kind wire.Kind, receiver deployment.ComponentIndex) {
-		if kind != wire.KindReply && (len(receivers) == 0 || receivers[len(receivers)-1] != receiver) {
-			receivers = append(receivers, receiver)
-		}
-	}
-	o.visitLocated(func(layout *Layout, entry *locatedMessage) { addMessage(layout.Kind, entry.To) })
-	for i := range o.events {
-		addMessage(o.events[i].Kind, o.events[i].To)
-	}
-	slices.Sort(receivers)
-	return slices.Compact(receivers)
 }

@@ -210,6 +210,9 @@ func NewPackets(connections []Connection) *Packets {
 
 var EmptyConnection Connection
 
+// UncapturedPackets stands for a tile that was not captured.
+var UncapturedPackets = &Packets{Missing: []timeline.Missing{{Range: timeline.Range{End: math.MaxInt64}, Reason: timeline.NotCaptured}}}
+
 // FindIndex returns the index of the connection whose outbound direction is flow, or -1.
 func (p *Packets) FindIndex(flow wire.Flow) int { return int(p.index.findIndex(p.Connections, flow)) }
 

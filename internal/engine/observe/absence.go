@@ -72,15 +72,14 @@ func (r *reader) isTranslated(peer deployment.HostIndex, flow wire.Flow, tile ti
 // diagnoseAbsentFlow returns the cause if the host's tap lacks, around tile, the whole kind of one direction of the
 // connection whose outbound flow is given, or else "".
 func (r *reader) diagnoseAbsentFlow(peer deployment.HostIndex, tuple wire.Flow, isOutbound bool, tile timeline.Tile) string {
-	connection := flow.Connection{Flow: tuple, Protocol: int32(r.model.Protocol.FindProtocol(tuple))}
 	direction := flow.Inbound
 	if isOutbound {
 		direction = flow.Outbound
 	}
-	if connection.Protocol < 0 && tuple.Transport != wire.RedundantUDP {
+	if r.model.Protocol.FindProtocol(tuple) < 0 && tuple.Transport != wire.RedundantUDP {
 		return ""
 	}
-	kind := r.getTrafficKind(peer, &connection, direction)
+	kind := r.getTrafficKind(peer, tuple, direction)
 	search := newRepair(r, tile)
 	defer func() { r.missing = append(r.missing, search.getPeerTap(peer).listUnreadable()...) }()
 	if r.hasTrafficKindNear(kind, tile) || !search.isAlwaysAbsent(kind, search.isRepeatedlyMissed) {

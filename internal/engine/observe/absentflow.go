@@ -41,7 +41,7 @@ func (r *repair) diagnoseAbsentTraffic() string {
 	var lossTimes []int64 // of kinds that the tap does capture
 	for i := range r.recovered {
 		segment := &r.recovered[i]
-		kinds[i] = r.getTrafficKind(segment.peer, segment.Source, segment.Direction)
+		kinds[i] = r.getTrafficKind(segment.peer, segment.Source.Flow, segment.Direction)
 		isCaptured, found := isCapturedKind[kinds[i]]
 		if !found {
 			isCaptured = r.hasTrafficKindNear(kinds[i], r.tile)
@@ -83,7 +83,7 @@ func (r *repair) diagnoseOneWayTraffic() string {
 				len(connection.Segments[direction.Reverse()]) == 0 {
 				continue
 			}
-			kind := r.getTrafficKind(connection.Peer, connection, direction)
+			kind := r.getTrafficKind(connection.Peer, connection.Flow, direction)
 			if slices.Contains(tested, kind) || r.hasTrafficKindNear(kind, r.tile) {
 				continue
 			}
@@ -105,7 +105,7 @@ func (r *repair) isRepeatedlyAcknowledged(kind trafficKind) bool {
 		connections := r.readPackets(tile).Connections
 		for i := range connections {
 			connection := &connections[i]
-			if connection.Peer != kind.peer || r.getTrafficKind(kind.peer, connection, kind.direction) != kind {
+			if connection.Peer != kind.peer || r.getTrafficKind(kind.peer, connection.Flow, kind.direction) != kind {
 				continue
 			}
 			for j := range slices.Backward(connection.Segments[kind.direction.Reverse()]) {
@@ -200,7 +200,7 @@ func (r *repair) isRepeatedlyMissed(kind trafficKind) bool {
 func (r *reader) appendPassedTimes(times []int64, exchange *flow.Packets, kind trafficKind, offset int64) []int64 {
 	for i := range exchange.Connections {
 		connection := &exchange.Connections[i]
-		if r.getTrafficKind(kind.peer, connection, kind.direction) != kind || r.isServiceAddress(connection.Flow.Destination) {
+		if r.getTrafficKind(kind.peer, connection.Flow, kind.direction) != kind || r.isServiceAddress(connection.Flow.Destination) {
 			continue
 		}
 		segments := connection.Segments[kind.direction.Reverse()]

@@ -23,10 +23,7 @@ func (r *reader) newConnectionScan(event *wire.Event) connectionScan {
 
 // mayHoldConnection reports whether tile lacks coverage, or has a connection with the same hash of its ports.
 func (s connectionScan) mayHoldConnection(tile timeline.Tile) bool {
-	if s.flow.Transport == wire.TCP {
-		return !s.excludesPorts(tile, flow.HashPorts(s.flow))
-	}
-	return !s.readCachedSummary(tile).ExcludesDatagrams(flow.HashPorts(s.flow))
+	return !s.excludesFlow(tile, s.flow)
 }
 
 // measureActivity returns the range of the packets that show the sequence numbers of s.direction. On TCP, acknowledgements do.

@@ -130,9 +130,9 @@ func (r *reader) diagnoseAbsentHandshakes(tile timeline.Tile) string {
 	return ""
 }
 
+// hasFlags reports whether a segment of connection has one of flags, which are among SYN, FIN and RST.
 func hasFlags(connection *flow.Connection, flags packet.Flags) bool {
-	hasAny := func(segment flow.Segment) bool { return segment.Flags&flags != 0 }
-	return slices.ContainsFunc(connection.Segments[flow.Inbound], hasAny) || slices.ContainsFunc(connection.Segments[flow.Outbound], hasAny)
+	return connection.GetControlFlags()&flags != 0
 }
 
 func hasFIN(connection flow.Connection) bool { return hasFlags(&connection, packet.FIN) }

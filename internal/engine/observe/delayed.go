@@ -3,7 +3,6 @@ package observe
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
@@ -12,10 +11,6 @@ import (
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
 )
-
-// maxReadDelay is how long after its first byte a received message is still found from the segment that makes it readable,
-// unless the longest activation is longer.
-const maxReadDelay = int64(16 * time.Second)
 
 // ListDelayedTiles returns the tiles before span that hold a received TCP message which becomes readable in span or later,
 // because a segment in span continues it or fills a hole before it. missing is the unreadable coverage that may hold more.
@@ -66,7 +61,7 @@ func (r *reader) completesEarlierBytes(connection *flow.Connection, tile timelin
 // outbound flow. It returns their tiles until one was readable before end.
 func (r *reader) listUnreadTiles(tuple wire.Flow, end timeline.Tile) (tiles []timeline.Tile) {
 	scan := connectionScan{reader: r, flow: tuple}
-	first := end - r.countReadDelayTiles()
+	first := end - r.decoder.CountPauseTiles()
 	for tile, found := scan.findPreviousTile(first, end-1); found; tile, found = scan.findPreviousTile(first, tile-1) {
 		received := r.readPackets(tile).FindConnection(tuple).Segments[flow.Inbound]
 		isRead := slices.ContainsFunc(received, isOpening)
@@ -124,7 +119,7 @@ func endsBlocked(connection *flow.Connection) bool {
 // without such bytes, and if the connection of the outbound flow or the coverage ends first.
 func (r *reader) findFillTime(tuple wire.Flow, event *wire.Event) (fillTime int64) {
 	scan, first, start := connectionScan{reader: r, flow: tuple}, timeline.TileAt(event.Time), uint32(event.ID.Sequence)
-	for tile := first; tile <= first+r.countReadDelayTiles(); tile++ {
+	for tile := first; tile <= first+r.decoder.CountPauseTiles(); tile++ {
 		if !scan.mayHoldConnection(tile) {
 			continue
 		}
@@ -147,8 +142,4 @@ func (r *reader) findFillTime(tuple wire.Flow, event *wire.Event) (fillTime int6
 		}
 	}
 	return 0
-}
-
-func (r *reader) countReadDelayTiles() timeline.Tile {
-	return timeline.Tile(timeline.CountTiles(max(maxReadDelay, r.model.Parameters.MaxActivation)))
 }

@@ -67,7 +67,7 @@ func (o *Observer) Fingerprint() uint64 {
 	hash := xxhash.New()
 	_ = json.NewEncoder(hash).Encode([]any{ // cannot fail
 		deltaRevision, model.SolverRevision, o.model.Protocol, o.model.Deployment, o.model.Parameters.MaxActivation,
-		o.getNeighbours(), o.getExpectedLinks(), requirements,
+		o.getNeighbours(), requirements,
 	})
 	return hash.Sum64()
 }

@@ -52,7 +52,7 @@ func (r *reader) excludesFlow(tile timeline.Tile, tuple wire.Flow) bool {
 	if tuple.Transport == wire.TCP {
 		return r.excludesPorts(tile, flow.HashPorts(tuple))
 	}
-	return r.readFlowSummary(tile).ExcludesDatagrams(flow.HashPorts(tuple))
+	return r.readCachedSummary(tile).ExcludesDatagrams(flow.HashPorts(tuple))
 }
 
 // hasCoverage reports whether the tap was capturing in any part of the tile of packets.

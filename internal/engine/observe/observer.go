@@ -11,7 +11,6 @@
 //	slot traffic, tile clock  when the host last had traffic with a peer, and the offset of their clocks then
 //	offset, skew whether a peer's clock is too far from the host's to compare their taps
 //	requirement  which messages that the model requires the host's tap holds
-//	audit        for a busy host, the peers that have traffic with it of a kind that its tap lacks
 //	outage       whether a tile without frames lies in an interruption of the capture
 //	blocks       the intervals in which an outbound flow could not transmit
 //	repair       the own packets plus those that only a peer's tap holds, placed on the host's clock
@@ -58,7 +57,6 @@ const (
 	distantOffsetStage
 	skewStage
 	requirementStage
-	auditStage
 	outageStage
 	blockStage
 	repairStage
@@ -119,9 +117,8 @@ type Observer struct {
 	hasSecondaryAddresses, hasRaSTA bool
 	protocolsOfType                 map[wire.TypeIndex][]int32
 	// getRequirements returns, by component, the messages without which it does not succeed.
-	getRequirements  func() [][]requirement
-	getLimits        func() *ledger.Limits
-	getExpectedLinks func() [][]expectedLink // by host
+	getRequirements func() [][]requirement
+	getLimits       func() *ledger.Limits
 	// getNeighbours returns, by host, the captured hosts with which the model lets it exchange messages.
 	getNeighbours func() [][]deployment.HostIndex
 }
@@ -143,7 +140,6 @@ func NewObserver(m *model.Model) *Observer {
 		protocolsOfType:       listProtocolsOfTypes(m.Protocol),
 		getRequirements:       sync.OnceValue(func() [][]requirement { return findRequirements(m) }),
 		getLimits:             sync.OnceValue(func() *ledger.Limits { return ledger.NewLimits(m) }),
-		getExpectedLinks:      sync.OnceValue(func() [][]expectedLink { return findExpectedLinks(m) }),
 		getNeighbours:         sync.OnceValue(func() [][]deployment.HostIndex { return findNeighbours(m) }),
 	}
 }

@@ -2,7 +2,6 @@ package observe
 
 import (
 	"slices"
-	"time"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/flow"
@@ -39,10 +38,6 @@ func (r *reader) diagnoseOverlay(tile timeline.Tile) string {
 	return ""
 }
 
-// maxResendDelay is how far back the first transmission of a datagram that its sender repeats unchanged is searched,
-// unless the longest activation is longer.
-const maxResendDelay = int64(16 * time.Second)
-
 // hasLateNewDatagrams reports whether the datagrams of flow around tile fall back minSeparateLosses times without those
 // that repeat one of an earlier tile, or that precede every datagram of the searched time. The period before a step
 // continues those, so only a repetition of an older datagram precedes them, unless the sequence numbers can have wrapped.
@@ -54,7 +49,7 @@ func (r *reader) hasLateNewDatagrams(tuple wire.Flow, tile timeline.Tile) bool {
 			sent, payloads = append(sent, datagram), append(payloads, string(part.GetPayload(&datagram)))
 		}
 	}
-	first := tile - timeline.Tile(timeline.CountTiles(max(maxResendDelay, r.model.Parameters.MaxActivation)))
+	first := tile - r.decoder.CountPauseTiles()
 	var earlierSequences []uint32
 	usedSpace, oldestTile := uint64(0), tile // of earlierSequences
 	for earlier := tile - 2; earlier >= first && !r.isUncovered(earlier); earlier-- {

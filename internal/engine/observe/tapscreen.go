@@ -1,7 +1,6 @@
 package observe
 
 import (
-	"math"
 	"slices"
 	"sort"
 
@@ -9,7 +8,6 @@ import (
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
-	"kilntrace/internal/packets/packet"
 )
 
 // An observation reads about five tiles of its host and those of its peers. Most tiles are ordinary: their packets
@@ -30,7 +28,7 @@ func (t *ordinaryTile) Size() int { return wire.MeasureEvents(t.events) + 16*len
 const ordinaryPart = 1
 
 // ExcludeByTap reports whether span, which lies in one tile, is ordinary and has no captured message for which canMatch
-// holds. It usually reads one tile of host, and the same one of a few peers. A false result proves nothing.
+// holds. It usually reads one tile of host, and the same one of its peers. A false result proves nothing.
 // canMatchError says whether a connection error can match.
 func (o *Observer) ExcludeByTap(store Store, host deployment.HostIndex, span timeline.Range,
 	canMatch func(*wire.Event) bool, canMatchError bool) (isExcluded bool, err error) {
@@ -56,12 +54,6 @@ func (o *Observer) ExcludeByTap(store Store, host deployment.HostIndex, span tim
 	return !isInterrupted && r.err == nil, r.err
 }
 
-// uncapturedPackets stands for the tiles around an ordinary one.
-var uncapturedPackets = &flow.Packets{Missing: []timeline.Missing{{
-	Range:  timeline.Range{End: math.MaxInt64},
-	Reason: timeline.NotCaptured,
-}}}
-
 func readOrdinaryTile(r *reader, tile timeline.Tile) *ordinaryTile {
 	own := r.readPackets(tile)
 	tested := newRepair(r, tile)
@@ -72,7 +64,7 @@ func readOrdinaryTile(r *reader, tile timeline.Tile) *ordinaryTile {
 		if other == tile {
 			return own
 		}
-		return uncapturedPackets
+		return flow.UncapturedPackets
 	})
 	isLost := func(event wire.Event) bool { return event.Origin == wire.Lost }
 	if len(tap.Causes)+tap.UndecodedByteCount+tap.UnknownComponentCount > 0 || slices.ContainsFunc(tap.Events, isLost) {
@@ -81,7 +73,7 @@ func readOrdinaryTile(r *reader, tile timeline.Tile) *ordinaryTile {
 	pairs := r.pairEvents(tap.Events)
 	defer pairs.returnToPool()
 	isFaulty := r.diagnoseRequirements(tile, tap.Events, pairs.callIndexes) != "" || r.diagnoseControlFilter(tile) != "" ||
-		tested.diagnoseOneWayTraffic() != "" || len(r.readAudit(tile).unmatchedPeers) > 0 || r.diagnoseMovedReceiver(tile) != ""
+		tested.diagnoseOneWayTraffic() != "" || r.lacksKindOfPeer(tile) || r.diagnoseMovedReceiver(tile) != ""
 	if isFaulty || len(selectUnreadable(r.missing)) > 0 {
 		return &ordinaryTile{}
 	}
@@ -92,15 +84,26 @@ func readOrdinaryTile(r *reader, tile timeline.Tile) *ordinaryTile {
 		ordinary.span = ordinary.span.Hull(span)
 		if len(connection.Rejections) > 0 {
 			ordinary.errorSpans = append(ordinary.errorSpans, tile.Range())
-		} else if isOpenedOrClosed(connection) {
+		} else if connection.GetControlFlags() != 0 {
 			ordinary.errorSpans = append(ordinary.errorSpans, span.Widen(1)) // a failure follows its call
 		}
 	}
 	return ordinary
 }
 
-func isOpenedOrClosed(connection *flow.Connection) bool {
-	isControl := func(segment flow.Segment) bool { return segment.Flags&(packet.SYN|packet.FIN|packet.RST) != 0 }
-	return slices.ContainsFunc(connection.Segments[flow.Inbound], isControl) ||
-		slices.ContainsFunc(connection.Segments[flow.Outbound], isControl)
+// lacksKindOfPeer reports whether the tap of a peer holds, in tile, traffic with the host of a kind that its own tap lacks near tile.
+func (r *reader) lacksKindOfPeer(tile timeline.Tile) bool {
+	list, own := r.readRunList(tile), r.readPackets(tile)
+	for i, atPeer := range list.runs {
+		r.missing = append(r.missing, selectUnreadable(atPeer.Missing)...)
+		for _, run := range atPeer.Runs {
+			direction := run.Direction.Reverse()
+			if len(own.FindConnection(run.Flow.Reverse()).Segments[direction]) == 0 &&
+				len(r.model.Deployment.ListAddressHosts(run.Flow.Destination.Addr())) == 1 && // no group address
+				!r.hasTrafficKindNear(r.getTrafficKind(list.peers[i], run.Flow, direction), tile) {
+				return true
+			}
+		}
+	}
+	return false
 }

@@ -17,12 +17,11 @@ type trafficKind struct {
 	port      uint16 // the one that the protocol lists
 }
 
-func (r *reader) getTrafficKind(peer deployment.HostIndex, connection *flow.Connection, direction flow.Direction) trafficKind {
-	flow := connection.Flow
+func (r *reader) getTrafficKind(peer deployment.HostIndex, flow wire.Flow, direction flow.Direction) trafficKind {
 	kind := trafficKind{peer: peer, direction: direction, transport: flow.Transport, port: min(flow.Source.Port(), flow.Destination.Port())}
 	if flow.Transport == wire.RedundantUDP {
 		kind.port = 0
-	} else if !r.model.Protocol.Protocols[connection.Protocol].PortRanges.Contains(kind.port) {
+	} else if !r.findProtocol(flow).PortRanges.Contains(kind.port) {
 		kind.port = max(flow.Source.Port(), flow.Destination.Port())
 	}
 	return kind
@@ -34,7 +33,7 @@ func (r *reader) hasTrafficKind(kind trafficKind, tile timeline.Tile) bool {
 	for i := range connections {
 		c := &connections[i]
 		isWithPeer := c.Peer == kind.peer || c.IsMulticast && kind.direction == flow.Outbound
-		if isWithPeer && len(c.Segments[kind.direction]) > 0 && r.getTrafficKind(kind.peer, c, kind.direction) == kind {
+		if isWithPeer && len(c.Segments[kind.direction]) > 0 && r.getTrafficKind(kind.peer, c.Flow, kind.direction) == kind {
 			return true
 		}
 	}
