@@ -89,7 +89,8 @@ func (t *tree) assignTimes(n *node, getOffset func(*end) int64) {
 
 // getEstimatedTime says which times of an observed step come from no tap of their own host.
 func (n *node) getEstimatedTime() string {
-	isSendMeasured := n.sender.isCaptured()
+	isQueued := n.sender.isCaptured() && n.sender.Block != nil && n.sender.SendTime < n.sender.Event.EffectiveTime
+	isSendMeasured := n.sender.isCaptured() && !isQueued
 	isReceiveMeasured := n.receiver.isCaptured() || n.step.ReceiveTime == 0
 	switch {
 	case isSendMeasured && isReceiveMeasured:
