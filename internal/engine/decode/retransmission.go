@@ -6,6 +6,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/flow"
+	"kilntrace/internal/packets/packet"
 )
 
 const (
@@ -97,11 +98,19 @@ func (h *history) searchTransmissions(direction flow.Direction, sequence uint32)
 		if isAcknowledged {
 			silence = earliestActivity - offset
 		}
-		if silence >= timeline.CountTiles(maxBackoff) || hasContext && (earliestCopy < 0 || !isAcknowledged) || h.lacksWholeTile(offset) {
+		if silence >= timeline.CountTiles(maxBackoff) || hasContext && (earliestCopy < 0 || !isAcknowledged) ||
+			h.lacksWholeTile(offset) && (isAcknowledged || !h.isReset(direction)) {
 			break
 		}
 	}
 	return first, earliestCopy
+}
+
+// isReset reports whether direction is inbound, and the host sends an RST in the current or the next tile. A host does so for
+// the retransmission of a segment that it captured before a reboot, so the search for the first copy passes uncaptured time.
+func (h *history) isReset(direction flow.Direction) bool {
+	_, found := h.findSegment(flow.Outbound, 0, 1, func(s *flow.Segment) bool { return s.Flags&packet.RST != 0 })
+	return found && direction == flow.Inbound
 }
 
 // hasBytesFrom reports whether one of segments ends after sequence.

@@ -195,7 +195,11 @@ func (t *tree) assignParticipants(n *node) {
 	if n.parent != nil && (n.parent.reply == n || n.isAbort()) {
 		callee, caller = n.parent.to.component, n.parent.from.component
 	}
-	n.from.component = selectKnown(event.From, callee, sender.From, receiver.From)
+	handler := deployment.UnknownComponent // of the hidden step to which the sender's run gives the message
+	if n.parent != nil && n.parent.isHidden() && n.parent.to.host == n.from.host {
+		handler = n.parent.to.component
+	}
+	n.from.component = selectKnown(event.From, callee, sender.From, handler, receiver.From)
 	n.to.component = selectKnown(event.To, caller, receiver.To, sender.To)
 	initiator := &n.from
 	target := &n.to

@@ -1,0 +1,58 @@
+package query_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/packets/packet"
+	"kilntrace/internal/sim/journeytest"
+)
+
+func TestCallThatArrivesBeforeAndAfterARebootIsOneStep(t *testing.T) {
+	t.Parallel()
+	const start = 10 * time.Second
+	for _, codec := range []journeytest.Codec{journeytest.BinaryTCP, journeytest.HTTP} {
+		for _, lastDelay := range []time.Duration{1400 * time.Millisecond, 3 * time.Second} {
+			site := journeytest.NewSite(t, codec, time.Millisecond, time.Minute)
+			outer, inner := site.Connect(5*time.Second, journeytest.Gateway), site.Connect(5*time.Second, journeytest.Timetable)
+			journeytest.AddJourneys(outer, inner, journeytest.Journey{Time: 6 * time.Second, ServiceTime: time.Millisecond, Train: 1})
+			outer.Send(start, journeytest.Client, journeytest.Message{Type: "PlanJourney", CallID: 2, Train: 2}, journeytest.BothTaps)
+			call, sendTime := journeytest.Message{Type: "GetTrain", CallID: 2, Train: 2}, start+journeytest.GatewayDelay
+			inner.Transmit(sendTime, journeytest.Client, call, journeytest.BothTaps)
+			site.RemoveRange(journeytest.Timetable, start+time.Millisecond, start+lastDelay-100*time.Millisecond, timeline.NotCaptured)
+			for delay := 200 * time.Millisecond; delay < lastDelay; delay = 2*delay + 200*time.Millisecond {
+				inner.Transmit(sendTime+delay, journeytest.Client, call, journeytest.SenderTap)
+			}
+			inner.Transmit(sendTime+lastDelay, journeytest.Client, call, journeytest.BothTaps)
+			inner.TransmitControl(sendTime+lastDelay+time.Millisecond, journeytest.Server, packet.RST, journeytest.BothTaps)
+			outer.Send(sendTime+lastDelay+2*time.Millisecond, journeytest.Server, journeytest.Message{Type: "ServerError", CallID: 2}, journeytest.BothTaps)
+			const expected = "; PlanJourney 2 (GetTrain 2 aborted, ServerError)"
+			for _, window := range [][2]time.Duration{{start, start + time.Millisecond}, {start + time.Second, time.Minute}, {start, time.Minute}} {
+				answer := site.Explain(window[0], window[1], trace.Query{})
+				if actual := journeytest.DescribeAnswer(answer); len(answer.Traces) != 1 || !strings.HasSuffix(actual, expected) {
+					t.Errorf("codec %v, delay %v, window %v: the answer is %q, expected the suffix %q", codec, lastDelay, window, actual, expected)
+				}
+			}
+		}
+	}
+}
+
+func TestCallOfAHostWithoutATapThatArrivesBeforeAndAfterARebootIsOneStep(t *testing.T) {
+	t.Parallel()
+	const start = 10 * time.Second
+	site := journeytest.NewSite(t, journeytest.BinaryTCP, time.Millisecond, time.Minute)
+	outer := site.Connect(5*time.Second, journeytest.Gateway)
+	outer.Send(start-time.Millisecond, journeytest.Client, journeytest.Message{Type: "PlanJourney", CallID: 1, Train: 1}, journeytest.BothTaps)
+	for _, at := range []time.Duration{start, start + 3*time.Second} {
+		outer.Transmit(at, journeytest.Client, journeytest.Message{Type: "PlanJourney", CallID: 2, Train: 2}, journeytest.BothTaps)
+	}
+	outer.TransmitControl(start+3001*time.Millisecond, journeytest.Server, packet.RST, journeytest.BothTaps)
+	site.RemoveRange(journeytest.Gateway, start+time.Millisecond, start+2*time.Second, timeline.NotCaptured)
+	const expected = "partial not_captured; PlanJourney 1; PlanJourney 2"
+	if actual := journeytest.DescribeAnswer(site.Explain(start-time.Second, time.Minute, trace.Query{})); actual != expected {
+		t.Errorf("the answer is %q, expected %q", actual, expected)
+	}
+}
