@@ -31,3 +31,15 @@ the limit of a query. One absent file of an unrelated host also lowered the righ
 
 A second lead was reproduced, and is intended: if a standby's file is absent, the right holder has 0.499 and the link names that range. A standby that was off, and one that
 ran the component while its capture was lost, leave the same files.
+
+## Short and old stays on an unlisted host (`undeclared-lock-host`)
+
+The callers' taps were read only for whole silent slots of 2 s strictly between the acquisition and the conflict, and only for 512 host-seconds. Other stays left the former owner at 0.998.
+
+| Stay | Now | Test, which failed before |
+|---|---|---|
+| From 1 s, the least time of a move and a return; also in the slot of the acquisition or of the conflict | A silence is 500 ms without a send. The lock index says whether a component sends in each quarter of its slot. | `TestHolderThatAcquiredTheLockInAShortOrOldStayOnAnUndeclaredHost` |
+| Old, with at most 4 witnesses | They are read for every silence, which costs at most four times the scan of the lock's own host. | the same |
+| Old, with more witnesses | The budget stays, since 63 idle hosts took 12.3 s. Unread silence limits the confidence to 0.98. | `TestSilenceThatIsNotReadAtEveryWitnessMakesTheHolderUncertain` |
+
+A component that sends twice a second has no silence, so its holders keep their confidence and read no other host.

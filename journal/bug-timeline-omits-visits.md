@@ -73,3 +73,15 @@ since the peer's visit has the component's messages too. `removePeerVisits` drop
 
 If the primary's file is absent, a timeline of over 10 s has no rows, whether or not the caller is on a standby. In 16 variants (codec, standby, absent or cut file, window), each
 timeline was `partial` and named that host as `not_captured`.
+
+## A stay that only an absent capture shows (`8.6`)
+
+A component that is silent on its listed hosts is idle, or runs elsewhere. If the only tap that can tell is absent, both give the same captures, and the timeline was complete.
+Final missing ranges of the probes were kept only for a listed standby without a tap, and a probe depended only on the hosts of the component and its peers.
+
+Now each missing range of a probe that overlaps a silence is kept. A probe (`Query.SeeksMove`) also depends on the witnesses, which are all hosts if a caller has no tap.
+`TestTimelineNamesTheAbsentCaptureThatCanHideAStayOnAnUnlistedHost` failed before in its three cases, and has the complete control.
+Listing that time as `possible_moves` was rejected, since `explain --component` is partial for the same hole at a caller. Giving `explain` the witnesses too was rejected, since
+any absent host would then make the queries of every entry component partial.
+
+**Not knowable.** If neither the caller nor the unlisted host has a tap, no capture shows the stay.

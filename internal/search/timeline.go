@@ -185,10 +185,7 @@ func selectVisits(
 	peers.removePeerVisits(answers, hosts)
 	hasVisit := slices.ContainsFunc(answers, func(answer *trace.Answer) bool { return len(listRelatedRequests(answer, name)) > 0 })
 	lacksTap := len(hosts) < len(site.ListComponentHosts(component))
-	var unobserved []timeline.Range // in which the component may have run on its host without a tap
-	if lacksTap {
-		unobserved = peers.listSilences(answers)
-	}
+	silences := peers.listSilences(answers)
 	var wholes []*trace.Answer // of all taps
 	var fallback *trace.Answer // stands in for local answers without a visit
 	if lacksTap || !hasVisit && length <= maxShortTimeline {
@@ -206,7 +203,7 @@ func selectVisits(
 		answers = append(answers, fallback)
 	} else if len(wholes) == 0 {
 		witnesses := slices.DeleteFunc(site.ListWitnessHosts(component), func(host deployment.HostIndex) bool { return slices.Contains(hosts, host) })
-		if wholes, unread, err = peers.probeSilences(ctx, answers, site.Hosts[hosts[0]].Name, witnesses); err != nil {
+		if wholes, unread, err = peers.probeSilences(ctx, silences, site.Hosts[hosts[0]].Name, witnesses); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -230,7 +227,7 @@ func selectVisits(
 	}
 	listedMessages := collectMessages(answers)
 	for _, whole := range wholes {
-		if peers.restrictToOtherHosts(whole, hosts, listedMessages, unobserved); len(whole.Traces)+len(whole.Missing) > 0 {
+		if peers.restrictToOtherHosts(whole, hosts, listedMessages, silences); len(whole.Traces)+len(whole.Missing) > 0 {
 			answers = append(answers, whole)
 		}
 	}

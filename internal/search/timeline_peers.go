@@ -38,6 +38,7 @@ type peerSearch struct {
 // explainComponent queries host, or all hosts if that is "", for the messages of the component in span.
 func (p peerSearch) explainComponent(ctx context.Context, host string, span timeline.Range) (*trace.Answer, error) {
 	probe := p.selection
+	probe.SeeksMove = true
 	probe.Host, probe.Component, probe.Start, probe.End = host, p.component, trace.Time(span.Start), trace.Time(span.End)
 	return p.explain(ctx, probe)
 }
@@ -100,13 +101,12 @@ func joinSilences(silences []timeline.Range) []timeline.Range {
 // time as not searched, under homeHost. With too many witnesses, that time is returned as unread instead. If a probe shows the
 // component on a host without a tap, which no local query can read, it is not searched too.
 func (p peerSearch) probeSilences(
-	ctx context.Context, local []*trace.Answer, homeHost string, witnesses []deployment.HostIndex,
+	ctx context.Context, silences []timeline.Range, homeHost string, witnesses []deployment.HostIndex,
 ) (answers []*trace.Answer, unread []timeline.Range, err error) {
 	newUnsearchedAnswer := func(span timeline.Range, detail string) *trace.Answer {
 		missing := []timeline.Missing{{Host: homeHost, Range: span, Reason: stitch.NotSearched, Detail: detail}}
 		return &trace.Answer{Status: trace.Partial, Missing: trace.ConvertMissing(missing)}
 	}
-	silences := p.listSilences(local)
 	probes := p.listProbes(silences)
 	addAnswers := func(host string, spans []timeline.Range) error {
 		for _, span := range spans {
@@ -194,9 +194,9 @@ func (p peerSearch) listOtherHosts(answers []*trace.Answer, hosts []deployment.H
 }
 
 // restrictToOtherHosts removes from whole, an answer of all taps, what the local answers of hosts have. If no step remains, it keeps
-// only the missing ranges that may yet reveal a move, or that overlap one of unobserved.
+// only the missing ranges that may yet reveal a move, or that overlap one of silences, in which they can hide one.
 func (p peerSearch) restrictToOtherHosts(
-	whole *trace.Answer, hosts []deployment.HostIndex, isListed map[trace.Wire]bool, unobserved []timeline.Range,
+	whole *trace.Answer, hosts []deployment.HostIndex, isListed map[trace.Wire]bool, silences []timeline.Range,
 ) {
 	for index := range whole.Traces {
 		whole.Traces[index].Steps = slices.DeleteFunc(whole.Traces[index].Steps, func(step trace.Step) bool {
@@ -207,7 +207,7 @@ func (p peerSearch) restrictToOtherHosts(
 	whole.Traces = slices.DeleteFunc(whole.Traces, func(current trace.Trace) bool { return len(current.Steps) == 0 })
 	if len(whole.Traces) == 0 {
 		whole.Missing = slices.DeleteFunc(whole.Missing, func(missing trace.Missing) bool {
-			if slices.ContainsFunc(unobserved, timeline.Range{Start: int64(missing.Start), End: int64(missing.End)}.Overlaps) {
+			if slices.ContainsFunc(silences, timeline.Range{Start: int64(missing.Start), End: int64(missing.End)}.Overlaps) {
 				return false
 			}
 			return timeline.Reason(missing.Reason).IsFinal() || missing.End <= p.selection.Start || missing.Start >= p.selection.End

@@ -153,6 +153,25 @@ func TestTimelineNamesTheAbsentPeerOfAStandbyWithoutATap(t *testing.T) {
 	}
 }
 
+func TestTimelineNamesTheAbsentCaptureThatCanHideAStayOnAnUnlistedHost(t *testing.T) {
+	t.Parallel()
+	for _, moveTime := range []time.Duration{9 * time.Second, 320 * time.Second} { // in a probe, and between the probes
+		site := newFailoverSite(t, "", moveTime, 2*moveTime-5*time.Second)
+		site.RemoveRange(journeytest.Gateway, moveTime-time.Second, moveTime+time.Second, timeline.NotCaptured)
+		if result := buildTimetableTimeline(t, site, 2*moveTime-4*time.Second, nil); result.Status != trace.Partial || result.Missing[0].Host != "app-1" {
+			t.Errorf("move at %v: the timeline is %s and lacks %v, expected a partial one that lacks app-1", moveTime, result.Status, result.Missing)
+		}
+	}
+	// Only the tap of the unlisted host shows a request of a caller without a tap.
+	site := journeytest.NewEditedSite(t, journeytest.BinaryTCP, time.Millisecond, time.Minute, strings.NewReplacer(
+		"components:", "  - {name: spare, addresses: [\"203.0.113.1\"]}\ncomponents:", "peers: [gateway]", "peers: [gateway, timetable]"))
+	checkVisitCount(t, buildTimetableTimeline(t, site, 8*time.Second, nil), 0)
+	site.Missing = []timeline.Missing{{Host: "spare", Range: journeytest.NewRange(5*time.Second, 7*time.Second), Reason: timeline.NotCaptured}}
+	if result := buildTimetableTimeline(t, site, 8*time.Second, nil); result.Status != trace.Partial || result.Missing[0].Host != "spare" {
+		t.Errorf("the timeline is %s and lacks %v, expected a partial one that lacks spare", result.Status, result.Missing)
+	}
+}
+
 // publishingNode is a FileNode to which the model current applies.
 type publishingNode struct {
 	*FileNode

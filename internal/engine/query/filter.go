@@ -20,6 +20,7 @@ type Filter struct {
 	component    deployment.ComponentIndex // UnknownComponent: any
 	messageType  wire.TypeIndex            // UnknownType: any
 	fields       []fieldFilter
+	witnesses    []deployment.HostIndex // for trace.Query.SeeksMove
 	failures     bool
 	matchesCalls bool           // messageType is any, or that of a call
 	screen       observe.Screen // matches at least what the filter does
@@ -45,6 +46,9 @@ func NewFilter(source *model.Model, query trace.Query) (*Filter, error) {
 	}
 	if filter.component, found = filter.site.FindComponent(query.Component); !found && query.Component != "" {
 		return nil, input.Errorf("component %q is not in the model's deployment", query.Component)
+	}
+	if query.SeeksMove && found {
+		filter.witnesses = filter.site.ListWitnessHosts(filter.component)
 	}
 	if filter.messageType, found = source.FindType(query.Type); !found && query.Type != "" {
 		return nil, input.Errorf("message type %q is not in the model's protocol", query.Type)
@@ -158,6 +162,12 @@ func (f *Filter) Hosts() []deployment.HostIndex {
 // stale. The tap at the other end then selects that message, and its trace names the host. The reason for the lack
 // does not matter, since absent data can arrive and then not be understood. The exception is observe.ConcernsAllHosts.
 func (f *Filter) needsCoverage(host deployment.HostIndex) bool {
+	_, isWitness := slices.BinarySearch(f.witnesses, host)
+	return isWitness || f.mayInvolveHost(host)
+}
+
+// mayInvolveHost is needsCoverage under a deployment that is up to date.
+func (f *Filter) mayInvolveHost(host deployment.HostIndex) bool {
 	if f.component == deployment.UnknownComponent || f.host != deployment.UnknownHost {
 		return true
 	}

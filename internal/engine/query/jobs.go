@@ -16,9 +16,10 @@ import (
 
 // job is a part of a large query that another collector runs: scans of its selection, or lookups.
 type job struct {
-	Query  string // in JSON, for Scans
-	Scans  []jobScan
-	Probes []stitch.Probe
+	Query     string // in JSON, for Scans
+	SeeksMove bool   // of Query
+	Scans     []jobScan
+	Probes    []stitch.Probe
 }
 
 type jobScan struct {
@@ -121,6 +122,7 @@ func (l tileLoader) runScanJob(request *job) (*jobOutput, error) {
 	if err := json.Unmarshal([]byte(request.Query), &decoded); err != nil {
 		return nil, err
 	}
+	decoded.SeeksMove = request.SeeksMove
 	plan, err := l.engine.PlanQuery(decoded)
 	if err != nil {
 		return nil, err

@@ -77,7 +77,7 @@ func (s *Session) listScans(ctx context.Context, plan *Plan, maxTileCount int64)
 // ignoreUnneededBadFile returns err, the error of a scan that starts with failed, or nil if the host's own capture is invalid there
 // and plan does not need its coverage. That capture then counts as absent.
 func (s *Session) ignoreUnneededBadFile(ctx context.Context, plan *Plan, failed scan, err error) error {
-	if input.IsError(err) && !plan.filter.needsCoverage(failed.host) {
+	if input.IsError(err) && !plan.filter.mayInvolveHost(failed.host) {
 		_, ownErr := s.engine.source.ReadWindow(ctx, s.engine.hostNames[failed.host], timeline.TileAt(failed.span.Start).Range())
 		if input.IsError(ownErr) {
 			return nil

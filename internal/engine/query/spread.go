@@ -127,7 +127,7 @@ func (p *spread) selectRemotely(ctx context.Context, plan *Plan, scans []scan) (
 	if err != nil {
 		return selected, false
 	}
-	request := &job{Query: string(encodedQuery)}
+	request := &job{Query: string(encodedQuery), SeeksMove: plan.Query.SeeksMove}
 	for _, next := range scans {
 		request.Scans = append(request.Scans, jobScan{next.host, next.span})
 	}

@@ -1,6 +1,7 @@
 package stitch
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -134,6 +135,49 @@ func TestHolderThatAcquiredTheLockOnAnUndeclaredHost(t *testing.T) {
 	expectHolder(t, "without indexes", f.describeLinks(t, refused), "2", "0.90")
 	traces := f.stitchFrom(t, &indexedFixture{fixture: f, site: NewSite(f.model)}, NewProbe(alpha, refused.Run.Steps[0].Event))
 	expectHolder(t, "with indexes", describeRequestLinks(traces[0]), "2", "0.90")
+}
+
+func TestHolderThatAcquiredTheLockInAShortOrOldStayOnAnUndeclaredHost(t *testing.T) {
+	for name, test := range map[string]struct {
+		stayStart, stayLength, age int64 // in milliseconds
+		confidence                 string
+	}{
+		"a short stay":            {5300, 1100, 10e3, "0.90"},
+		"a stay after the holder": {0, 1100, 10e3, "0.90"},
+		"a stay just before":      {5300, 1100, 300, "0.72"}, // within the greatest skew of the conflict
+		"an old stay":             {5300, 10e3, 600e3, "0.90"},
+	} {
+		f := newLockFixture()
+		sendFor := func(duration int64) {
+			for end := f.count + duration; f.count < end; f.count += max(100, duration/100) {
+				f.addRelayedCall(8, 3, doneType)
+			}
+		}
+		f.addRelayedCall(7, 1, doneType)
+		sendFor(test.stayStart)
+		for index, messageType := range []wire.TypeIndex{noticeType, requestType} {
+			f.count += test.stayLength/2 - 10e3
+			f.addUseOnGamma(messageType, uint64(index+1))
+			f.count -= 10e3
+		}
+		sendFor(test.age)
+		refused := f.addRelayedCall(7, 9, refusedType)
+		expectHolder(t, name, f.describeLinks(t, refused), "2", test.confidence)
+		traces := f.stitchFrom(t, &indexedFixture{fixture: f, site: NewSite(f.model)}, NewProbe(alpha, refused.Run.Steps[0].Event))
+		expectHolder(t, name+" with indexes", describeRequestLinks(traces[0]), "2", test.confidence)
+	}
+}
+
+func TestSilenceThatIsNotReadAtEveryWitnessMakesTheHolderUncertain(t *testing.T) {
+	for age, confidence := range map[int64]string{30e3: "1.00", 600e3: "0.98"} {
+		f := newLockFixture()
+		for index := range maxWitnessCount {
+			f.model.Deployment.Hosts = append(f.model.Deployment.Hosts, deployment.Host{Name: fmt.Sprint("spare", index)})
+		}
+		f.addRelayedCall(7, 1, doneType)
+		f.count += age
+		expectHolder(t, fmt.Sprint("age ", age), f.describeLinks(t, f.addRelayedCall(7, 9, refusedType)), "1", confidence)
+	}
 }
 
 func TestHoleThatCanHideAnUndeclaredHostMakesTheHolderUncertain(t *testing.T) {

@@ -46,6 +46,7 @@ func (s *Site) BuildLockIndex(
 	ctx context.Context, source Source, host deployment.HostIndex, slot timeline.Slot,
 ) (index []byte, exists bool, err error) {
 	locks, visited, hasLocks := map[resource.LockID]bool{}, map[wire.Ref]bool{}, s.resources.HasLocks(host)
+	sendMasks := map[deployment.ComponentIndex]uint{} // a bit for each shortSilence of the slot in which the component sends
 	for tile := timeline.TileAt(slot.Range().Start); tile.Range().Start < slot.Range().End; tile++ {
 		observation, err := source.(infer.Observations).ReadObservation(tile, true)
 		if err != nil || len(observation.TapMissing) > 0 || slices.ContainsFunc(observation.Missing, makesPartial) {
@@ -57,7 +58,7 @@ func (s *Site) BuildLockIndex(
 				locks[resource.LostUseID] = true
 			}
 			if event.IsSentBy(event.From) {
-				locks[resource.NewSenderID(event.From)] = true
+				sendMasks[event.From] |= 1 << ((tile.Range().Start - slot.Range().Start) / shortSilence)
 			}
 			for move := range s.iterateMoves(host, event) {
 				locks[resource.NewMoveID(move.Component)] = true
@@ -73,6 +74,12 @@ func (s *Site) BuildLockIndex(
 				resource.MarkEvents(visited, match.Run)
 				s.resources.AddLockIDs(locks, match.Run)
 			}
+		}
+	}
+	for sender, mask := range sendMasks {
+		locks[resource.NewSenderID(sender, timeline.SlotLength)] = true
+		if mask == 1<<(timeline.SlotLength/shortSilence)-1 {
+			locks[resource.NewSenderID(sender, shortSilence)] = true
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(locks)) {

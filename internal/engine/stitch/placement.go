@@ -61,7 +61,7 @@ func (s *Stitcher) addPossiblePlacements(t *tree, result *trace.Trace) error {
 		}
 		if n.receiver != nil {
 			primary, slot := &history{ctx: s.ctx, stitcher: s, host: n.to.host}, timeline.SlotAt(n.receiver.Event.Time)
-			silent, err := primary.listSilentSlots(n.to.component, slot-1, slot+1, 1)
+			silent, err := primary.listSilentSlots(n.to.component, slot.Range().Widen(timeline.SlotLength), timeline.SlotLength, 1)
 			if err != nil {
 				return err
 			}

@@ -3,6 +3,7 @@ package stitch
 import (
 	"cmp"
 	"iter"
+	"math"
 	"slices"
 
 	"kilntrace/internal/base/timeline"
@@ -11,19 +12,32 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
-// A component is found on a host in each slot in which it sends from there. In the other slots, only the taps of its callers can
+// A component is found on a host while it sends from there. In its silences, only the taps of its callers can
 // find it elsewhere or prove that no request reached it.
 
-// maxWitnessSlots bounds the slots, over all hosts, that are read to find one component.
-const maxWitnessSlots = 256
+const (
+	// maxWitnessSlots bounds the slots, over all hosts, that are read to find one component.
+	maxWitnessSlots = 256
+	// maxWitnessCount is the number of hosts with lock indexes up to which that bound does not apply, since the search of the
+	// component's own host costs about as much.
+	maxWitnessCount = 4
+	// shortSilence divides a slot. Every stay on another host contains a whole multiple of it.
+	shortSilence = resource.MinFailbackTime / 2
+)
 
-// listSilentSlots returns the latest slots from first to last, at most maxCount, in which component sends nothing from the host.
-func (h *history) listSilentSlots(component deployment.ComponentIndex, first, last timeline.Slot, maxCount int) (silent []timeline.Slot, err error) {
-	indexes := &slotFilter{history: h, locks: []resource.LockID{resource.NewSenderID(component)}}
-	for slot := last; slot >= first && len(silent) < maxCount; slot-- {
+// listSilentSlots returns the latest slots of span, at most maxCount, that have a silence of component within span: a multiple of
+// length, which is shortSilence or timeline.SlotLength, in which it sends nothing from the host.
+func (h *history) listSilentSlots(component deployment.ComponentIndex, span timeline.Range, length int64, maxCount int) (silent []timeline.Slot, err error) {
+	indexes := &slotFilter{history: h, locks: []resource.LockID{resource.NewSenderID(component, length)}}
+	for first, slot := timeline.SlotAt(span.Start), timeline.SlotAt(span.End-1); slot >= first && len(silent) < maxCount; slot-- {
 		isFound, isSilent, err := indexes.findSlot(slot, first)
-		if err == nil && !isFound {
-			isSilent, err = h.isSilentInSlot(component, slot)
+		if err == nil && (!isFound || isSilent && slot.Range().Intersect(span) != slot.Range()) {
+			isSilent = false
+			for start := slot.Range().Start; start < slot.Range().End && !isSilent && err == nil; start += length {
+				if start >= span.Start && start+length <= span.End {
+					isSilent, err = h.isSilent(component, timeline.Range{Start: start, End: start + length})
+				}
+			}
 		}
 		if err != nil {
 			return nil, err
@@ -35,9 +49,9 @@ func (h *history) listSilentSlots(component deployment.ComponentIndex, first, la
 	return silent, nil
 }
 
-func (h *history) isSilentInSlot(component deployment.ComponentIndex, slot timeline.Slot) (bool, error) {
+func (h *history) isSilent(component deployment.ComponentIndex, span timeline.Range) (bool, error) {
 	var missing []timeline.Missing
-	for tile := timeline.TileAt(slot.Range().Start); tile.Range().Start < slot.Range().End; tile++ {
+	for tile := timeline.TileAt(span.Start); tile.Range().Start < span.End; tile++ {
 		tiles, err := h.readTiles(tile, 1, func(event *wire.Event) bool { return event.IsSentBy(component) })
 		if err != nil || len(tiles[0].events) > 0 {
 			return false, err
@@ -49,33 +63,42 @@ func (h *history) isSilentInSlot(component deployment.ComponentIndex, slot timel
 }
 
 // FindOtherHosts implements resource.History.
-func (h *history) FindOtherHosts(component deployment.ComponentIndex, span timeline.Range) (hosts []deployment.HostIndex, hasHole bool, err error) {
-	silent, err := h.listSilentSlots(component, timeline.SlotAt(span.Start)+1, timeline.SlotAt(span.End)-1, maxWitnessSlots)
+func (h *history) FindOtherHosts(component deployment.ComponentIndex, span timeline.Range) (hosts []deployment.HostIndex, isUncertain bool, err error) {
+	site, last := h.stitcher.site, timeline.SlotAt(span.End)
+	witnesses, maxCount := site.deployment.ListWitnessHosts(component), maxWitnessSlots
+	if len(witnesses) <= maxWitnessCount && !slices.ContainsFunc(witnesses, func(host deployment.HostIndex) bool { return !site.HasLocks(host) }) {
+		maxCount = math.MaxInt
+	}
+	silent, err := h.listSilentSlots(component, span, shortSilence, maxCount)
 	if err != nil || len(silent) == 0 {
 		return nil, false, err
 	}
 	var slots []timeline.Slot
 	for _, slot := range silent {
-		slots = append(slots, slot+1, slot, slot-1) // the clocks differ by less than a slot
+		slots = append(slots, min(slot+1, last), slot, slot-1) // the clocks differ by less than a slot
 	}
 	slices.SortFunc(slots, func(a, b timeline.Slot) int { return cmp.Compare(b, a) })
-	witnesses := h.stitcher.site.deployment.ListWitnessHosts(component)
 	slots = slices.Compact(slots)
-	slots = slots[:min(len(slots), maxWitnessSlots/max(len(witnesses), 1))]
+	if readCount := maxCount / max(len(witnesses), 1); len(slots) > readCount {
+		slots, isUncertain = slots[:readCount], true
+	}
 	for _, witness := range witnesses {
 		tap := &history{ctx: h.ctx, stitcher: h.stitcher, host: witness}
-		found, err := tap.listMoves(component, slots)
+		found, err := tap.listMoves(component, slots, span.End)
 		if err != nil {
 			return nil, false, err
 		}
-		h.addMissing(tap.holes)
-		hosts, hasHole = append(hosts, found...), hasHole || witness != h.host && len(tap.holes) > 0
+		h.addMissing(slices.Concat(tap.holes, tap.missing))
+		hosts, isUncertain = append(hosts, found...), isUncertain || witness != h.host && len(tap.holes)+len(tap.missing) > 0
 	}
-	return hosts, hasHole, nil
+	return hosts, isUncertain, nil
 }
 
-// listMoves returns the hosts, besides its primary one, on which the tap of h shows component in slots, which are in descending order.
-func (h *history) listMoves(component deployment.ComponentIndex, slots []timeline.Slot) (hosts []deployment.HostIndex, err error) {
+// listMoves returns the hosts, besides its primary one, on which the tap of h shows component in slots, which are in descending order,
+// up to the tile of end.
+func (h *history) listMoves(component deployment.ComponentIndex, slots []timeline.Slot, end int64) (hosts []deployment.HostIndex, err error) {
+	timeLimit, cancel := shortenDeadline(h.ctx)
+	defer cancel()
 	findMove := func(event *wire.Event) (deployment.HostIndex, bool) {
 		for move := range h.stitcher.site.iterateMoves(h.host, event) {
 			if move.Component == component {
@@ -85,11 +108,16 @@ func (h *history) listMoves(component deployment.ComponentIndex, slots []timelin
 		return deployment.UnknownHost, false
 	}
 	indexes := &slotFilter{history: h, locks: []resource.LockID{resource.NewMoveID(component)}}
-	for _, slot := range slots {
+	for index, slot := range slots {
+		if index >= maxWitnessSlots && timeLimit.Err() != nil {
+			h.addUnsearched(slots[len(slots)-1].Range().Hull(slot.Range()))
+			break
+		}
 		_, lacksMove, err := indexes.findSlot(slot, slots[len(slots)-1])
 		var tiles []scannedTile
 		if err == nil && !lacksMove {
-			tiles, err = h.readTiles(timeline.TileAt(slot.Range().End-1), int(timeline.SlotLength/timeline.TileLength), func(event *wire.Event) bool {
+			last := timeline.TileAt(min(slot.Range().End-1, end))
+			tiles, err = h.readTiles(last, int(last-timeline.TileAt(slot.Range().Start))+1, func(event *wire.Event) bool {
 				_, isMove := findMove(event)
 				return isMove
 			})

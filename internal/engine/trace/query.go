@@ -23,6 +23,9 @@ type Query struct {
 	Trace     string       `json:"trace,omitempty"`    // a trace id, or the id of any of its observed messages
 	// IsLocal, with Host, ends each trace where it leaves that host. Only a timeline sets it.
 	IsLocal bool `json:"-"`
+	// SeeksMove, with Component, makes the answer depend on each tap that can be the only one to show that component on a host which
+	// the deployment does not list for it. Only a timeline sets it.
+	SeeksMove bool `json:"-"`
 }
 
 // Range returns the query's window.

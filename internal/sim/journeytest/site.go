@@ -245,7 +245,8 @@ func (s *Site) RemoveRange(host Host, start, end time.Duration, reason timeline.
 func (s *Site) ReadWindow(_ context.Context, name string, span timeline.Range) (capture.Window, error) {
 	host := Host(slices.IndexFunc([]Host{Office, Gateway, Timetable}, func(host Host) bool { return host.String() == name }))
 	if host < 0 { // a host that NewEditedSite has added, whose tap is idle
-		return capture.Window{Frames: packet.Frames(nil)}, nil
+		missing := slices.DeleteFunc(slices.Clone(s.Missing), func(absent timeline.Missing) bool { return absent.Host != name })
+		return capture.Window{Frames: packet.Frames(nil), Missing: missing}.Clip(span), nil
 	}
 	window, covered := capture.Window{Drops: s.Drops[host]}, NewRange(0, s.length)
 	for _, outside := range timeline.SubtractRanges([]timeline.Range{span}, []timeline.Range{covered}) {

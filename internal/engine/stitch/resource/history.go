@@ -34,8 +34,8 @@ type History interface {
 	// OpenHost returns the past of another host. The answer depends on what its scans lack too.
 	OpenHost(host deployment.HostIndex) History
 	// FindOtherHosts returns the other hosts on which component has served requests in span while it was silent on this one,
-	// and whether a tap that can show another one has a hole. Of long silences, it reads only the latest part.
-	FindOtherHosts(component deployment.ComponentIndex, span timeline.Range) (hosts []deployment.HostIndex, hasHole bool, err error)
+	// and whether a tap that can show another one has a hole, or was not read for all of those silences.
+	FindOtherHosts(component deployment.ComponentIndex, span timeline.Range) (hosts []deployment.HostIndex, isUncertain bool, err error)
 }
 
 // scanRuns calls visit once with the run of each event that History.ScanBackward yields.

@@ -28,8 +28,8 @@ const (
 	replicationProbability = 0.9
 	// releasedElsewhereFactor applies to a holder that released the lock on another host, and has no successor.
 	releasedElsewhereFactor = 0.5
-	// minFailbackTime is the least time in which a component moves to another host and returns.
-	minFailbackTime = int64(time.Second)
+	// MinFailbackTime is the least time in which a component moves to another host and returns.
+	MinFailbackTime = int64(time.Second)
 )
 
 // lockUse is an acquisition or a release with a key that excludes that of a conflict.
@@ -61,7 +61,7 @@ func (c *Conflict) findHolder(history History) ([]Reason, error) {
 		return nil, err
 	}
 	local := c.chooseHolder(&uses, now)
-	if now.earliest-start < minFailbackTime && len(local) > 0 {
+	if now.earliest-start < MinFailbackTime && len(local) > 0 {
 		return local, nil
 	}
 	hosts, placementFactor, err := c.listOtherHosts(history, local, now)
@@ -98,13 +98,13 @@ func (c *Conflict) listOtherHosts(history History, local []Reason, now instant) 
 	if len(local) > 0 {
 		// The component of the lock may have only hidden messages, and then moves with the one that receives the request.
 		hold := timeline.Range{Start: local[0].Run.Steps[local[0].Step].SendTime, End: now.earliest}
-		found, hasHole, err := history.FindOtherHosts(c.run.Steps[0].To, hold)
+		found, isUncertain, err := history.FindOtherHosts(c.run.Steps[0].To, hold)
 		switch {
 		case err != nil:
 			return nil, 0, err
 		case slices.ContainsFunc(found, lacksTap):
 			placementFactor = releasedElsewhereFactor
-		case hasHole:
+		case isUncertain:
 			placementFactor = 1 - lostUseOdds
 		}
 		hosts = append(hosts, found...)

@@ -25,13 +25,13 @@ func newLockID(component deployment.ComponentIndex, key wire.Value) LockID {
 	return LockID(xxhash.Sum64(data))
 }
 
-// NewSenderID returns the id that is listed for the messages that component sends.
-func NewSenderID(component deployment.ComponentIndex) LockID {
-	return newLockID(deployment.UnknownComponent, wire.Value{Number: uint64(component), Present: true})
+// NewSenderID returns the id that is listed if component sends a message in each part of the slot that is period long.
+func NewSenderID(component deployment.ComponentIndex, period int64) LockID {
+	return newLockID(deployment.UnknownComponent, wire.Value{Number: uint64(period)<<32 | uint64(uint32(component)), Present: true})
 }
 
 // NewMoveID returns the id that is listed for the messages that show component on another host than its primary one.
-func NewMoveID(component deployment.ComponentIndex) LockID { return ^NewSenderID(component) }
+func NewMoveID(component deployment.ComponentIndex) LockID { return NewSenderID(component, 0) }
 
 // LostUseID is listed for the events for which MayBeLostLockUse holds.
 var LostUseID = newLockID(deployment.UnknownComponent, wire.Value{})
