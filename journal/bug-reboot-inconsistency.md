@@ -5,7 +5,7 @@
 ## A message that arrives before and after the reboot was two steps
 
 The host captures a segment and dies before it acknowledges it. The sender repeats it seconds later, and the new kernel resets it. The decoder's search for an earlier copy ended at
-uncaptured time, so the repeat was a second message, with a false `capture_loss` at the sender. 100 queries showed 2 such messages; the whole captures of six workloads had 43.
+uncaptured time, so the repeat was a second message, with a false `capture_loss` at the sender. 100 queries showed 2 such messages; the whole captures of six workloads had 42.
 
 | Option | Doubled messages left | |
 |---|--:|---|
