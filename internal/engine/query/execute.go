@@ -144,7 +144,7 @@ func (s *Session) buildAnswer(ctx context.Context, plan *Plan, selected selectio
 		}
 		return steps.addSteps(count)
 	})
-	stitcher.LooksUpEveryEnd = s.engine.reproducibleReads
+	stitcher.LooksUpEveryEnd, stitcher.CauseOnly = s.engine.reproducibleReads, plan.Query.CauseOnly
 	stitcher.Component, stitcher.Type = plan.filter.component, plan.filter.messageType
 	if workers != nil {
 		stitcher.SetRemoteSource(workers)

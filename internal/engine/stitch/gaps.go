@@ -33,7 +33,7 @@ func (t *tree) formatGaps() []trace.Gap {
 		}
 	}
 	for _, n := range t.nodes {
-		if n.isObserved() {
+		if n.isObserved() && !n.isUnexpanded() {
 			gaps = t.appendTapGap(gaps, n, n.from, n.sender, n.receiver)
 			count := len(gaps)
 			if !n.delivery.MayBeIntercepted {

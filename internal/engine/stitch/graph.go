@@ -28,12 +28,13 @@ type vertex struct {
 	match Match
 	ends  []end   // parallel to match.Run.Steps
 	root  *vertex // of the trace; set by assignRoot
-	tree  *tree   // of a root, if its trace holds an observed message; set by buildTrace
+	tree  *tree   // of a root, if its trace holds an observed message; set by buildTree
 	// entry is the end, in parent, of the first message of this run. assignParent leaves both nil for a root.
 	entry  *end
 	parent *vertex
 	// previousVersion has the same runKey, and was found under other coverage.
 	previousVersion *vertex
+	isDropped       bool // see reconcileVersions
 }
 
 func compareVertices(a, b *vertex) int {
@@ -56,6 +57,8 @@ type end struct {
 	hasRejectedMatch bool  // see Match.SearchMissing
 	exceedsSkew      bool  // of a sender: joinSkewedCopies has set choice
 	peerHasTap       bool  // it is a wire message whose other host is captured
+	isOptional       bool  // see deferSuccesses
+	isDeferred       bool  // it is optional or the reply of an optional call, and has no lookup
 	node             *node // set while the trace is built
 }
 
@@ -118,7 +121,12 @@ func (e *end) findOpposite() *end {
 }
 
 // assignParent links v to the run that holds the opposite end of its first message.
+// It forgets an earlier tree of v.
 func (v *vertex) assignParent() {
+	v.root, v.tree, v.entry, v.parent = nil, nil, nil, nil
+	for index := range v.ends {
+		v.ends[index].node = nil
+	}
 	first := &v.ends[0]
 	// A reply whose call only the caller saw belongs to the caller's run.
 	if opposite := first.findOpposite(); opposite != nil && (first.isInbound() || first.Kind == wire.KindReply && opposite.index > 0) {

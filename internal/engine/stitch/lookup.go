@@ -44,18 +44,25 @@ func (s *Stitcher) recordBatch(batch []lookup, findMatch func(index int) (Match,
 		var found *end
 		if match.Run != nil && match.Run.Steps[match.Step].Event != nil {
 			found = &newVertex(next.probe.Host, match, s.site).ends[match.Step]
+			if s.CauseOnly {
+				s.site.deferSuccesses(found.vertex)
+			}
 		}
 		unresolved, err = s.recordMatch(unresolved, &match, found, next.origin)
 		if err != nil {
 			return err
 		}
 	}
+	s.addOppositeLookups(unresolved)
+	return nil
+}
+
+func (s *Stitcher) addOppositeLookups(unresolved []*end) {
 	following := make([]lookup, len(unresolved))
 	for index, origin := range unresolved {
 		following[index] = lookup{origin.newOppositeProbe(), origin}
 	}
 	s.lookups.addLookups(following)
-	return nil
 }
 
 // isResolved reports whether another lookup has found the result of queued meanwhile.
@@ -190,7 +197,7 @@ func (e *end) appendReplyLookup(unresolved []*end) []*end {
 }
 
 func (e *end) needsLookup() bool {
-	if e == nil || !e.peerHasTap || e.choice != nil {
+	if e == nil || !e.peerHasTap || e.choice != nil || e.isDeferred {
 		return false
 	}
 	// A lost message is looked up by ID only if no counterpart can join it.

@@ -52,7 +52,7 @@ func (s *Stitcher) addPossiblePlacements(t *tree, result *trace.Trace) error {
 		return nil
 	}
 	for _, n := range t.nodes {
-		if !n.isObserved() || !n.to.isIdentified() || n.hasObservedEffect {
+		if !n.isObserved() || !n.to.isIdentified() || n.hasObservedEffect || n.isUnexpanded() {
 			continue
 		}
 		standbys := t.deployment.ListComponentHosts(n.to.component)[1:]

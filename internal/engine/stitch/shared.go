@@ -24,7 +24,7 @@ func (s *Stitcher) resolveFollowers(ctx context.Context, followers []follower) (
 		return nil, nil
 	}
 	related := New(ctx, s.site, s.source, s.reserveSteps)
-	related.LooksUpEveryEnd = s.LooksUpEveryEnd
+	related.LooksUpEveryEnd, related.CauseOnly = s.LooksUpEveryEnd, s.CauseOnly
 	for _, current := range followers {
 		related.Select(current.newProbe())
 	}

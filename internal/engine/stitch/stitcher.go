@@ -11,11 +11,16 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
+// treesPerTask is the number of trees that one task builds or formats.
+const treesPerTask = 8
+
 // Stitcher collects the traces of one query.
 type Stitcher struct {
 	// LooksUpEveryEnd keeps the lookups that an earlier match has made unnecessary, so that the set of lookups
 	// does not depend on their order. It must be set before the first call of Select.
 	LooksUpEveryEnd bool
+	// CauseOnly is trace.Query.CauseOnly. It must be set before the first call of Select.
+	CauseOnly bool
 	// Component, unless it is deployment.UnknownComponent, discards the selected messages that their traces attribute
 	// to other components. It must be set before Finish.
 	Component deployment.ComponentIndex
@@ -71,32 +76,48 @@ func (s *Stitcher) Finish() ([]trace.Trace, []timeline.Missing, error) {
 	if err := s.lookups.waitUntilEmpty(); err != nil {
 		return nil, nil, err
 	}
-	s.reconcileVersions()
-	s.joinSkewedCopies()
-	s.reportDelayedDatagrams()
-	if err := s.runInChunks(len(s.vertices), 4096, func(index int) { s.vertices[index].assignParent() }); err != nil {
+	if s.reconcileGraph(); s.CauseOnly {
+		if err := s.expandCauses(); err != nil {
+			return nil, nil, err
+		}
+	}
+	trees, err := s.buildTrees()
+	if err != nil {
 		return nil, nil, err
 	}
-	roots := s.listRoots()
-	traces, missing := make([]trace.Trace, len(roots)), make([][]timeline.Missing, len(roots))
-	buildRoot := func(index int) {
-		traces[index], missing[index] = buildTrace(s.site, roots[index])
-		roots[index].tree.addNestedBlocks()
-	}
-	if err := s.runInChunks(len(roots), 8, buildRoot); err != nil {
+	traces := make([]trace.Trace, len(trees))
+	if err := s.runInChunks(len(trees), treesPerTask, func(index int) { traces[index] = trees[index].formatTrace() }); err != nil {
 		return nil, nil, err
 	}
-	for index, root := range roots {
-		if err := s.addPossiblePlacements(root.tree, &traces[index]); err != nil {
+	for index, t := range trees {
+		s.missing = append(s.missing, t.missing...)
+		if err := s.addPossiblePlacements(t.root.tree, &traces[index]); err != nil {
 			return nil, nil, err
 		}
 	}
 	s.reportUntracedFailures()
 	if s.Component != deployment.UnknownComponent || s.Type != wire.UnknownType {
-		s.discardOtherComponents(roots, traces)
+		s.discardOtherComponents(trees, traces)
 	}
 	traces = slices.DeleteFunc(traces, func(built trace.Trace) bool { return built.ID == "" })
-	return traces, timeline.NormalizeMissing(slices.Concat(append(missing, s.missing)...)), nil
+	return traces, timeline.NormalizeMissing(slices.Clone(s.missing)), nil
+}
+
+// reconcileGraph completes the joins once every lookup has run.
+func (s *Stitcher) reconcileGraph() {
+	s.reconcileVersions()
+	s.joinSkewedCopies()
+	s.reportDelayedDatagrams()
+}
+
+// buildTrees returns the trees of the selected messages, in the order of their roots' raw times.
+func (s *Stitcher) buildTrees() ([]*tree, error) {
+	if err := s.runInChunks(len(s.vertices), 4096, func(index int) { s.vertices[index].assignParent() }); err != nil {
+		return nil, err
+	}
+	roots := s.listRoots()
+	trees := make([]*tree, len(roots))
+	return trees, s.runInChunks(len(roots), treesPerTask, func(index int) { trees[index] = buildTree(s.site, roots[index]) })
 }
 
 // reportUntracedFailures names the time of each selected lost failure whose trace has no observed message, and so is omitted.
@@ -127,8 +148,8 @@ func (s *Stitcher) runInChunks(count, chunkLength int, process func(index int)) 
 }
 
 // discardOtherComponents removes the selected messages that do not involve s.Component or lack s.Type, and empties the traces that
-// have no other. traces is parallel to roots.
-func (s *Stitcher) discardOtherComponents(roots []*vertex, traces []trace.Trace) {
+// have no other. traces is parallel to trees.
+func (s *Stitcher) discardOtherComponents(trees []*tree, traces []trace.Trace) {
 	s.selected = slices.DeleteFunc(s.selected, func(selected *end) bool {
 		if s.Type != wire.UnknownType && selected.Event.IsConnectionAttempt() {
 			if built := getSendingEnd(selected).node; built == nil || built.primary.Type != s.Type {
@@ -145,8 +166,8 @@ func (s *Stitcher) discardOtherComponents(roots []*vertex, traces []trace.Trace)
 	for _, selected := range s.selected {
 		isSelected[getSendingEnd(selected).vertex.root] = true
 	}
-	for index, root := range roots {
-		if !isSelected[root] {
+	for index, t := range trees {
+		if !isSelected[t.root] {
 			traces[index] = trace.Trace{}
 		}
 	}

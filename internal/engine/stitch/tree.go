@@ -58,22 +58,29 @@ type tree struct {
 	missing    []timeline.Missing
 }
 
-// buildTrace returns the trace under root, and the absent coverage on which it depends. The trace has an
-// empty ID if it holds no observed message.
-func buildTrace(site *Site, root *vertex) (trace.Trace, []timeline.Missing) {
+// buildTree returns the tree under root, with its times and verdicts. It has no anchor if it holds no observed message.
+func buildTree(site *Site, root *vertex) *tree {
 	t := &tree{Site: site, root: root, confidence: 1}
 	t.addRun(root, nil)
 	first := slices.IndexFunc(t.nodes, (*node).isObserved)
 	if first < 0 {
-		return trace.Trace{}, t.missing
+		return t
 	}
 	t.anchor, root.tree = t.nodes[first], t
-	t.id = t.anchor.formatLocator()
 	t.markEffects()
 	t.markPresumedFailures()
 	t.assignConfidences()
 	t.clocks = t.alignClocks()
 	t.assignVerdicts()
+	return t
+}
+
+// formatTrace completes t, and returns its trace. That has an empty ID if t has no anchor.
+func (t *tree) formatTrace() trace.Trace {
+	if t.anchor == nil {
+		return trace.Trace{}
+	}
+	t.id = t.anchor.formatLocator()
 	result := trace.Trace{ID: t.id, Confidence: roundDown(t.confidence), Clocks: t.clocks}
 	t.removeAborts()
 	slices.SortStableFunc(t.nodes, func(a, b *node) int { return cmp.Compare(a.times.Send, b.times.Send) })
@@ -85,7 +92,8 @@ func buildTrace(site *Site, root *vertex) (trace.Trace, []timeline.Missing) {
 	result.UnexplainedDelays = t.formatUnexplainedDelays()
 	result.Cause = t.assignCauses()
 	result.Placements = t.formatPlacements()
-	return result, t.missing
+	t.addNestedBlocks()
+	return result
 }
 
 // formatLocator returns the id that selects n, which is observed.

@@ -29,11 +29,11 @@ func (s *Stitcher) reconcileVersions() {
 	slices.SortFunc(s.vertices, func(a, b *vertex) int {
 		return cmp.Or(cmp.Compare(len(a.match.Missing), len(b.match.Missing)), cmp.Compare(len(b.ends), len(a.ends)), compareVertices(a, b))
 	})
-	kept, dropped := endIndex{}, map[*vertex]bool{}
+	kept := endIndex{}
 	s.vertices = slices.DeleteFunc(s.vertices, func(v *vertex) bool {
 		// An overlap of complete runs is a defect, which the checker must see.
 		if len(v.match.Missing) > 0 && kept.overlapsVertex(v) {
-			dropped[v] = true
+			v.isDropped = true
 			s.missing = append(s.missing, v.match.Missing...)
 			return true
 		}
@@ -41,7 +41,7 @@ func (s *Stitcher) reconcileVersions() {
 		return false
 	})
 	for index, selected := range s.selected {
-		if dropped[selected.vertex] {
+		if selected.vertex.isDropped {
 			s.selected[index] = kept.findVersion(selected)
 		}
 	}
@@ -49,7 +49,7 @@ func (s *Stitcher) reconcileVersions() {
 	for _, v := range s.vertices {
 		for index := range v.ends {
 			current := &v.ends[index]
-			if current.choice != nil && dropped[current.choice.vertex] {
+			if current.choice != nil && current.choice.vertex.isDropped {
 				current.missing = timeline.NormalizeMissing(slices.Concat(current.missing, current.choice.vertex.match.Missing))
 				current.choice = nil
 			}
