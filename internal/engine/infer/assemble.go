@@ -350,6 +350,11 @@ func (a *assembly) buildRun() (*Run, error) {
 			confidence = min(confidence, member.confidence)
 		}
 	}
+	if slices.ContainsFunc(moves, func(next move) bool { return next.outcome == program.Aborted && next.isUnsent() }) {
+		if a.replayer.blocks, err = a.listMemberBlocks(); err != nil {
+			return nil, err
+		}
+	}
 	run := &Run{Steps: a.replayer.replayMoves(moves)}
 	for _, member := range a.members {
 		if !run.containsEvent(member.event) {

@@ -55,7 +55,9 @@ func (r *replayer) estimateTimes() {
 		}
 		ready, typical := int64(math.MinInt64), findDelay(index)+transit+next.remaining
 		for _, wait := range r.details[index].waits {
-			if ready = max(ready, r.findTime(wait)); r.hasAssumedTimeout(wait.step) && next.tight {
+			if ready = max(ready, r.findTime(wait)); r.steps[wait.step].IsUnsent && r.steps[wait.step].Aborted {
+				ready = max(ready, min(r.findAbortTime(wait.step), next.time-typical))
+			} else if r.hasAssumedTimeout(wait.step) && next.tight {
 				ready = max(ready, next.time-typical)
 			} else if r.hasAssumedTimeout(wait.step) {
 				ready = max(ready, min(r.estimateExpiry(wait.step), next.time-typical))
@@ -86,6 +88,20 @@ func (r *replayer) estimateExpiry(call int) int64 {
 		return min(expiry, r.steps[reply].ReceiveTime)
 	}
 	return expiry
+}
+
+// findAbortTime returns the end of the first blocked connection that can have held the unsent call, or else its send time.
+func (r *replayer) findAbortTime(call int) int64 {
+	step, first := &r.steps[call], int64(wire.OpenEnd)
+	for index := range r.blocks {
+		if block := &r.blocks[index]; block.IsAborted && block.End >= step.SendTime && r.library.MayCarry(block, step.Type, step.To) {
+			first = min(first, block.End)
+		}
+	}
+	if first == wire.OpenEnd {
+		return step.SendTime
+	}
+	return first
 }
 
 // isQueued reports whether the step was written at an unknown time before its transmission.

@@ -74,6 +74,7 @@ func (e *estimate) estimateOrigins(moves []move) {
 	if chosenKey == 0 {
 		return
 	}
+	e.replayer.blocks = e.window.Blocks
 	// An exchange that changes no failure has the same classes as the chosen path.
 	ownOdds := 1.0
 	var votes []originVote

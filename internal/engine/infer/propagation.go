@@ -270,8 +270,8 @@ func (r *replayer) listReceivedFailures(index int) (receivedFailures []receivedF
 			continue
 		case step.TimedOut:
 			next.time = r.estimateExpiry(earlier)
-		case step.IsUnsent: // the end of its block has aborted it
-			next.time = r.steps[index].SendTime
+		case step.IsUnsent:
+			next.time = r.findAbortTime(earlier)
 		case more.reply != NoStep:
 			next.time = r.steps[more.reply].ReceiveTime
 		}

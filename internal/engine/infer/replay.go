@@ -15,6 +15,7 @@ import (
 // no step refers to.
 type replayer struct {
 	library      *program.Library
+	blocks       []wire.Block // those that can have aborted an unsent call of the run
 	steps        []Step
 	details      []stepDetail
 	stack        [program.MaxDepth + 2]int // by depth: the step that started the current activation

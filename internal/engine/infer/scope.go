@@ -71,11 +71,6 @@ func (p *problem) loadScope(host deployment.HostIndex, tile timeline.Tile, obser
 		return nil, err
 	}
 	s.isDraft = p.isDraft
-	if known.mayBeBlocked || s.hasVisibleBlock() {
-		if _, err := s.loadBlocks(); err != nil {
-			return nil, err
-		}
-	}
 	if !known.disturbance.IsZero() {
 		variant := s.host.Variant
 		variant.Disturbance = known.disturbance
@@ -93,6 +88,12 @@ func (p *problem) loadScope(host deployment.HostIndex, tile timeline.Tile, obser
 	tileCount := len(s.tiles)
 	if err := s.readAhead(&p.window); err != nil {
 		return nil, err
+	}
+	if known.mayBeBlocked || s.hasVisibleBlock() { // a block can end in a tile that readAhead has added
+		if _, err := s.loadBlocks(); err != nil {
+			return nil, err
+		}
+		p.window.Blocks, p.window.WriteEstimates = s.selectBlocks(), s.writeEstimates
 	}
 	var delayed []*wire.Event
 	if hasSlowBody(&p.window) {

@@ -2,6 +2,7 @@ package delay
 
 import (
 	"maps"
+	"math/bits"
 	"slices"
 
 	"kilntrace/internal/engine/infer/logspace"
@@ -86,6 +87,15 @@ func (d *Distribution) Mix(other *Distribution, share float32) *Distribution {
 		mixture[bin] = float32(d[bin]*(1-share)) + float32(other[bin]*share)
 	}
 	return mixture
+}
+
+// MultiplyLogUniform returns the distribution of d times a factor whose logarithm is uniform, from 1 to maxFactor.
+func (d *Distribution) MultiplyLogUniform(maxFactor uint) *Distribution {
+	product, count := new(Distribution), bits.Len(maxFactor)
+	for exponent := range count {
+		product.addScaled(d, float32(int(1)<<exponent), 0, 1/float32(count))
+	}
+	return product
 }
 
 // takeMaximum returns the distribution of the larger of two independent delays.

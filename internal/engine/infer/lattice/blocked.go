@@ -22,6 +22,8 @@ const (
 	bypassedRouteScore = -10 * logspace.Bit
 	// minWriteShare is the probability below which a write is taken to lie outside a range.
 	minWriteShare = 1e-3
+	// maxAbortedRoutes bounds the connections whose end one write is followed to. A pool has one for each call.
+	maxAbortedRoutes = 4
 )
 
 // blockedRoute is a time in which the messages of a stream to one receiver may have been queued.
@@ -128,9 +130,14 @@ func (b *Builder) writeToBlockedFlows(at *sendInstruction, states, result []stat
 			if states[index].isRetrying && states[index].hasAssumedTimeout {
 				continue // one timeout of unknown length stands for all unsent attempts
 			}
-			if route := selectRoute(routes, to, at.conditions, &states[index].clock); route != nil {
+			s := states[index]
+			if s.awaited != 0 { // only the message that follows the write dates a timer
+				end := b.Window.Events[s.awaited-1].Time
+				b.waitWithin(&s.registers, end-max(at.instruction.Timeout, b.Window.Library.QueueWait.Longest), end)
+			}
+			if route := selectRoute(routes, to, at.conditions, &s.clock); route != nil {
 				b.work++
-				result = b.writeToRoute(at, states[index], route, result)
+				result = b.writeToRoute(at, s, route, result)
 			}
 		}
 	}
@@ -152,29 +159,45 @@ func selectRoute(routes []blockedRoute, to deployment.ComponentIndex, conditions
 	return best
 }
 
+// writeToRoute appends the successors in which s writes to the receiver of route.
 func (b *Builder) writeToRoute(at *sendInstruction, s state, route *blockedRoute, result []state) []state {
 	instruction := at.instruction
 	label := at.newLabel(Transmit, instruction, route.to)
-	s.addScore(route.score + s.scoreDestination(&instruction.Destination, route.to, len(at.targets.Remote)+len(at.targets.Hidden)))
+	s.addScore(s.scoreDestination(&instruction.Destination, route.to, len(at.targets.Remote)+len(at.targets.Hidden)))
 	if at.to == deployment.UnknownComponent {
 		s.addScore(-logspace.Log(float64(len(at.targets.Remote))))
 	}
 	s.assignDestination(&instruction.Destination, route.to)
 	passFields(&s.registers, instruction.Bindings, nil, nil)
 	s.previous = instruction.Type
-	// addVariant adds the successor in which the write precedes end, and finish ends the call.
-	addVariant := func(end delay.Ticks, outcome wire.TypeIndex, finish func(*state)) {
-		if share := s.clock.computeShareWithin(at.conditions, route.start, end); share >= minWriteShare {
+	// addVariant adds the successor in which the write to route precedes end, and finish ends the call. It reports whether there is one.
+	addVariant := func(route *blockedRoute, end delay.Ticks, outcome wire.TypeIndex, finish func(*state)) bool {
+		share := s.clock.computeShareWithin(at.conditions, route.start, end)
+		if share >= minWriteShare {
 			variant := s
-			variant.addScore(logspace.Log(share))
+			variant.addScore(route.score + logspace.Log(share))
 			finish(&variant)
 			label.Outcome = outcome
 			result = b.addSuccessor(result, &variant, assign.None, &label)
 		}
+		return share >= minWriteShare
 	}
 	if instruction.Operation == program.Send {
-		addVariant(route.end, program.NoMessage, func(*state) {})
+		addVariant(route, route.end, program.NoMessage, func(*state) {})
 		return result
+	}
+	// Unless the deployment lists ports, the call can be on any connection to that host, and each ends at its own time.
+	routes, abortCount := b.Window.streams[at.targets.Stream].blockedRoutes, 0
+	for index := len(routes) - 1; index >= 0 && abortCount < maxAbortedRoutes; index-- {
+		if aborted := &routes[index]; aborted.to == route.to && b.canAbort(aborted, instruction, &s) {
+			isAdded := false
+			for position := range instruction.Aborts {
+				isAdded = addVariant(aborted, aborted.end, program.Aborted, func(s *state) { b.abortWrite(at, s, aborted, &instruction.Aborts[position]) })
+			}
+			if isAdded {
+				abortCount++
+			}
+		}
 	}
 	isOpen := route.end >= b.Window.Horizon
 	switch timeout := instruction.FindOutcome(program.Timeout); {
@@ -183,29 +206,48 @@ func (b *Builder) writeToRoute(at *sendInstruction, s state, route *blockedRoute
 		if !isOpen && !route.isAborted {
 			end -= instruction.Timeout
 		}
-		addVariant(end, program.Timeout, func(s *state) { s.expireCall(instruction, timeout) })
+		addVariant(route, end, program.Timeout, func(s *state) { s.expireCall(instruction, timeout) })
 	case s.bounded && b.deadline-b.reorder < route.end:
-		addVariant(route.end, program.Timeout, func(s *state) { b.assumeTimeoutOfWrite(s, instruction) })
+		addVariant(route, route.end, program.Timeout, func(s *state) { b.assumeTimeoutOfWrite(s, instruction) })
 	default:
 		start, end := s.clock.estimateTime(), min(route.end, b.findWaitLimit(&s.registers))
 		if b.mayExpire(instruction, end-start) {
-			addVariant(route.end, program.Timeout, func(s *state) { b.expireWithin(s, instruction, &instruction.AssumedTimeouts[0], start, end) })
+			addVariant(route, route.end, program.Timeout, func(s *state) { b.expireWithin(s, instruction, &instruction.AssumedTimeouts[0], start, end) })
 			s.addScore(scoreNoTimeout(instruction, end-start))
 		}
 		if !s.bounded && isOpen {
-			addVariant(route.end, program.NoMessage, func(s *state) { s.status = suspended })
-		}
-	}
-	for index := 0; route.isAborted && !isOpen && index < len(instruction.Aborts); index++ {
-		if instruction.Timeout == 0 || s.clock.estimateTime()+instruction.LongestWait > route.end {
-			addVariant(route.end, program.Aborted, func(s *state) {
-				s.clock = clock{{b.Trie.AfterInbound, route.end, timerUncertainty}}
-				s.addScore(instruction.Aborts[index].Score)
-				s.applyOutcome(&instruction.Aborts[index], true, route.end)
-			})
+			addVariant(route, route.end, program.NoMessage, func(s *state) { s.status = suspended })
 		}
 	}
 	return result
+}
+
+// canAbort reports whether the connection of route ends visibly while s awaits call.
+func (b *Builder) canAbort(route *blockedRoute, call *program.Instruction, s *state) bool {
+	return route.isAborted && route.end < b.Window.Horizon && (!s.bounded || route.end <= b.deadline) && s.clock.canReach(route.start) &&
+		(call.Timeout == 0 || s.clock.estimateTime()+call.LongestWait > route.end)
+}
+
+// abortWrite ends the unsent call of s with outcome, at the end of route.
+func (b *Builder) abortWrite(at *sendInstruction, s *state, route *blockedRoute, outcome *program.Outcome) {
+	s.addScore(outcome.Score + scoreNoTimeout(at.instruction, route.end-s.clock.estimateTime()))
+	if s.clock = b.getClockAfterAbort(route.end); s.awaited != 0 { // each firing of the timer during the block ends now
+		timing := s.clock.measureTiming(&b.Window.Events[s.awaited-1])
+		s.addScore(timing.Score(at.conditions.At(route.end)) + logspace.Log(float64(route.end-route.start)))
+	}
+	if s.applyOutcome(outcome, true, route.end) {
+		s.assignUnknownFields(outcome.Bindings)
+	}
+}
+
+// getClockAfterAbort returns the clock of a thread whose blocked connection ends at time. That resumes all its callers at once.
+func (b *Builder) getClockAfterAbort(time delay.Ticks) clock {
+	return clock{{b.Trie.AfterInbound.Append(b.Window.Library.QueueWait), time, timerUncertainty}}
+}
+
+// endsBlock reports whether reply is the end of a blocked connection.
+func (w *Window) endsBlock(reply *Event) bool {
+	return reply.IsConnectionFailure() && slices.ContainsFunc(w.Blocks, func(block wire.Block) bool { return block.IsAborted && block.End == reply.Source.Time })
 }
 
 // assumeTimeoutOfWrite is assumeTimeout for a call that s writes to a blocked flow.

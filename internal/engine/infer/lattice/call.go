@@ -80,7 +80,9 @@ func (b *Builder) endCall(at *sendInstruction, s *state, reply *Event, label *La
 		}}
 		s.addScore(undetectedLossScore / 2)
 	}
-	s.clock = clock{{b.Trie.AfterInbound, reply.Time, reply.Uncertainty}}
+	if s.clock = (clock{{b.Trie.AfterInbound, reply.Time, reply.Uncertainty}}); b.Window.endsBlock(reply) {
+		s.clock = b.getClockAfterAbort(reply.Time)
+	}
 	return b.consumeReply(instruction, s, reply, label, result)
 }
 

@@ -23,6 +23,7 @@ func (l *Library) compileSharedDelays() {
 	l.Transit = delay.NewDelay(transit)
 	l.pooledDelay = delay.Smooth(pooled)
 	l.unprofiledDelay = delay.NewDelay(l.pooledDelay)
+	l.QueueWait = delay.NewDelay(l.pooledDelay.MultiplyLogUniform(maxQueueLength).Mix(transit, emptyQueueProbability))
 }
 
 // smoothShortDelay smooths a delay that is assumed to be near 10 µs if the profile has no sample.

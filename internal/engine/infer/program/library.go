@@ -19,6 +19,8 @@ type Library struct {
 	Disabled map[Evidence]bool
 	// Transit is the time from send to receive of a hidden message.
 	Transit *delay.Delay
+	// QueueWait is the time for which a step waits behind an unknown number of others that have become ready together with it.
+	QueueWait *delay.Delay
 	// ValueDistributions is indexed by Binding.Source.
 	ValueDistributions []ValueDistribution
 	// FailureShares holds, by the type of a call, the share of its profiled replies that are failures.

@@ -55,16 +55,17 @@ func (l *Library) compileOutcomes(handler *Handler, step *model.Step, call *Inst
 	call.hasOnlyFailed = total > 1 && !slices.ContainsFunc(step.Outcomes, func(outcome model.Outcome) bool {
 		return outcome.Count > 0 && !l.IsFailureOutcome(l.findType(outcome.Reply))
 	})
-	call.Aborts = listAborts(call)
 	call.MayTimeOut = handler.Mined || step.Timeout == 0
-	var failureBindings []Binding // a timeout gives their variables a value that the profile lacks
+	var failureBindings []Binding // a timeout or an abort gives their variables a value that the profile lacks
 	for _, outcome := range call.Outcomes {
 		if outcome.Failure {
 			failureBindings = append(failureBindings, outcome.Bindings...)
 		}
 	}
-	for _, abort := range call.Aborts {
-		abort.Type, abort.Bindings = Timeout, failureBindings
+	for _, abort := range listAborts(call) {
+		abort.Bindings = failureBindings
+		call.Aborts = append(call.Aborts, abort)
+		abort.Type = Timeout
 		call.AssumedTimeouts = append(call.AssumedTimeouts, abort)
 	}
 }

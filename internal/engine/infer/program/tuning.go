@@ -48,6 +48,9 @@ const (
 	// A call is overdue after overdueFactor times its usual duration, plus minTimeout.
 	overdueFactor = 3
 	minTimeout    = 10 * delay.Millisecond
+	// maxQueueLength and emptyQueueProbability describe the number of steps behind which Library.QueueWait waits.
+	maxQueueLength        = 256
+	emptyQueueProbability = 0.2
 	// keyedJoinScore is the log probability of joining an open call with the same key.
 	keyedJoinScore = -1 * logspace.Bit
 	// toleratedFailureOdds are the odds that a failed call causes a failure which its handler sends whatever its outcome.
