@@ -228,6 +228,15 @@ func (c *connectionDecoder) hasReachedCaller(connection *flow.Connection, refusa
 	})
 }
 
+// hasCallerWritten reports whether the caller's tap holds a payload of a, which the host has accepted at establishTime. That payload is then
+// the call, although it never arrived.
+func (c *connectionDecoder) hasCallerWritten(a *attempt, establishTime int64) bool {
+	isFirstPayload := func(s flow.Segment) bool { return s.Length > 0 && s.Sequence == a.syn.Sequence }
+	return c.evidence != nil && slices.ContainsFunc(c.evidence.ReadSenderConnections(c.current, establishTime), func(atCaller *flow.Connection) bool {
+		return slices.ContainsFunc(atCaller.Segments[flow.Outbound], isFirstPayload)
+	})
+}
+
 // findRejection sets the outcome of a, which was established at establishTime in the tile at offset, if the
 // server closed the connection at once and the client sent nothing.
 func (c *connectionDecoder) findRejection(a *attempt, offset int, establishTime int64) {
@@ -247,6 +256,9 @@ func (c *connectionDecoder) findRejection(a *attempt, offset int, establishTime 
 		if c.getConnection(next).HasPayload() {
 			return
 		}
+	}
+	if a.direction == flow.Inbound && c.hasCallerWritten(a, establishTime) {
+		return
 	}
 	a.outcome = wire.ConnectionAborted
 	a.end = closing.getArrival()

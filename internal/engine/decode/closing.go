@@ -82,7 +82,9 @@ func (c *connectionDecoder) markDiscardedReplies(events []wire.Event) {
 		for i := range events {
 			if event := &events[i]; event.Kind == wire.KindReply && event.ID.Flow == unread.flow && event.ConnectionError == wire.NoConnectionError {
 				start := uint32(event.ID.Sequence)
-				event.IsDiscarded = event.IsDiscarded || isUnread(start) || !unread.hasBodies && isUnread(start+event.Size-1)
+				isEndUnread := isUnread(start + event.Size - 1)
+				event.IsDiscarded = event.IsDiscarded || isUnread(start) || !unread.hasBodies && isEndUnread
+				event.IsBodyUnfinished = event.IsBodyUnfinished || isEndUnread && !event.IsDiscarded // its caller may need only the header
 			}
 		}
 	}
@@ -95,7 +97,7 @@ func (c *connectionDecoder) addAborts() {
 	for index, call := range c.session.OpenCalls {
 		replies := call.Direction.Reverse()
 		closing, hole := c.session.FindFirstClose(replies), c.session.Streams[replies].FindHole(call.ReplyStart)
-		if !c.session.Span.Contains(max(closing.First, call.Time+1)) || call.Time < c.session.Span.Start-c.getMaxPause() {
+		if !c.session.Span.Contains(max(closing.First, call.Time+1)) || call.Time < c.session.Span.Start-c.getMaxPause() || c.lacksTileSince(call.Time) {
 			continue
 		}
 		if closing.AcceptedPosition > hole+finLength {
@@ -113,6 +115,16 @@ func (c *connectionDecoder) addAborts() {
 			c.addContextFlow()
 		}
 	}
+}
+
+// lacksTileSince reports whether the tap was not capturing in some tile between time and the current one. The search for a reply ends there.
+func (h *history) lacksTileSince(time int64) bool {
+	for offset := int(timeline.TileAt(time)-h.tile) + 1; offset < 0; offset++ {
+		if h.lacksWholeTile(offset) {
+			return true
+		}
+	}
+	return false
 }
 
 // addAcknowledgedMiss adds the tile of time, unless that is 0 or not earlier than the current tile, to Tap.AcknowledgedMisses.

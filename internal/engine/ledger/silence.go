@@ -24,13 +24,14 @@ const maxIgnoredTileCount = 2
 // isUnproved returns Ending.IsUnproved.
 func (s *replySearch) isUnproved() bool {
 	call := s.call
-	if s.isClosed || s.closeTime != 0 || s.callerCloseTime > call.GetLatestReadTime()+maxSignalLead {
+	span := timeline.Range{Start: s.getDeadline(call), End: s.searched.End}
+	isRejectedLater := call.ID.Flow.Transport == wire.UDP && s.closeTime > span.Start // that ICMP error concerns another call
+	if s.isClosed || s.closeTime != 0 && !isRejectedLater || s.callerCloseTime > call.GetLatestReadTime()+maxSignalLead {
 		return false
 	}
-	span := timeline.Range{Start: s.getDeadline(call), End: s.searched.End}
 	if call.ID.Flow.Transport == wire.UDP && !s.isSilent(timeline.Range{Start: call.Time, End: span.End}, math.MaxInt) && s.precedesFirstDatagram() {
 		return true
-	} else if s.isOrdered() && s.hasStartedReply(span.Start) || !s.isSilent(span, maxIgnoredTileCount) {
+	} else if isRejectedLater || s.isOrdered() && s.hasStartedReply(span.Start) || !s.isSilent(span, maxIgnoredTileCount) {
 		return false
 	} else if s.Witness == nil || call.IsConnectionAttempt() {
 		return true

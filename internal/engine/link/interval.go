@@ -22,6 +22,10 @@ func (p *Pair) dateSegment(segment *Segment, clock *Clock) {
 	defer func() { segment.Uncertainty = min(segment.Uncertainty, timeline.TileLength) }()
 	peerTime, direction := segment.PeerTime, segment.Direction
 	segment.Time, segment.Uncertainty = clock.convertTime(peerTime, direction)
+	if clock.isOneSided { // its latency is a guess, and so does not bound the variation
+		offsets := clock.measureOffsets(peerTime)
+		segment.Uncertainty = max(segment.Uncertainty, offsets.End-1-offsets.Start)
+	}
 	if segment.Flow.Transport == wire.RedundantUDP || 2*clock.latency < minClockStep {
 		return
 	}

@@ -78,12 +78,29 @@ func holdsInOrder(own []*flow.Connection, direction flow.Direction, source *flow
 }
 
 // listMissed returns the segments of the peer's tile that the host's tap has missed in span.
-func (p *Pair) listMissed(tile timeline.Tile, span timeline.Range) (missed []Segment) {
-	compared := p.compareTile(tile)
-	if len(compared.unmatched) == 0 {
+func (p *Pair) listMissed(tile timeline.Tile, span timeline.Range) []Segment {
+	if len(p.compareTile(tile).unmatched) == 0 {
 		return nil
 	}
-	clock, hasStep := p.findClock(tile), false
+	clock := p.findClock(tile)
+	if clock == nil { // later packets delay the result, so only a missed segment is worth them
+		if len(p.selectMissed(tile, span.Widen(unmeasuredMargin), nil)) == 0 {
+			return nil
+		}
+		for later := tile + 2; later <= tile+SearchRadius && clock == nil; later++ {
+			clock = p.compareTile(later).clock
+		}
+		if measureDistance(clock.GetOffset(), 0) > unmeasuredMargin { // the tile to which the segment belongs does not read this one
+			p.Context.NameSkew()
+			return nil
+		}
+	}
+	return p.selectMissed(tile, span, clock)
+}
+
+// selectMissed is listMissed for the times that clock, which may be nil, gives.
+func (p *Pair) selectMissed(tile timeline.Tile, span timeline.Range, clock *Clock) (missed []Segment) {
+	compared, hasStep := p.compareTile(tile), false
 	for _, segment := range compared.unmatched {
 		if p.dateSegment(&segment, clock); !span.Contains(segment.Time) {
 			continue

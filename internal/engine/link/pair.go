@@ -39,6 +39,8 @@ type Context interface {
 	EstimateClock(tile timeline.Tile) *Clock
 	// VerifyClocks reports whether the clocks can agree within wire.MaxSkew at instant, around which the taps share no packet.
 	VerifyClocks(instant int64) bool
+	// NameSkew records that the clocks differ by too much to date a missed segment of the tile that is being joined.
+	NameSkew()
 	// IsRecoverable reports whether segment belongs to the host, whose tap was capturing and holds no altered copy of it.
 	IsRecoverable(segment *Segment) bool
 	// ShowsLoss reports whether the host's tap alone shows that it was missing packets at instant.

@@ -81,10 +81,12 @@ func (p *Pair) isAnsweredByReset(segment *Segment) bool {
 	if segment.Length == 0 {
 		return false
 	}
-	if countSpareResets(readNearby(p.Host, segment.Flow, center), flow.Inbound, segment, newRangeAround(segment.Time, BurstRadius)) > 0 {
+	sentCount, answerableCount := countResets(readNearby(p.Host, segment.Flow, center), flow.Inbound, segment, newRangeAround(segment.Time, BurstRadius))
+	if sentCount > answerableCount {
 		return true
 	}
-	if countSpareResets([]*flow.Connection{segment.Source}, flow.Outbound, segment, segment.GetPeerTile().Range()) < 0 {
+	receivedCount, answerableCount := countResets([]*flow.Connection{segment.Source}, flow.Outbound, segment, segment.GetPeerTile().Range())
+	if receivedCount < answerableCount || receivedCount <= sentCount { // the host's tap holds the cause of each of its own
 		return false
 	}
 	isClose := func(s *flow.Segment) bool {
@@ -98,21 +100,22 @@ func (p *Pair) isAnsweredByReset(segment *Segment) bool {
 	return false
 }
 
-// countSpareResets returns the number of RSTs in span that can answer sent, less the payloads and FINs of direction that they can answer.
-func countSpareResets(connections []*flow.Connection, direction flow.Direction, sent *Segment, span timeline.Range) (spareCount int) {
+// countResets returns the number of RSTs in span that can answer sent, and that of the segments of direction that they can answer.
+func countResets(connections []*flow.Connection, direction flow.Direction, sent *Segment, span timeline.Range) (resetCount, answerableCount int) {
 	for _, connection := range connections {
 		for _, answer := range flow.SelectSegments(connection.Segments[direction.Reverse()], span) {
 			if answer.Flags&(packet.RST|packet.ACK) == packet.RST && answer.Sequence == sent.Acknowledgement {
-				spareCount++
+				resetCount++
 			}
 		}
 		for _, other := range flow.SelectSegments(connection.Segments[direction], span) {
-			if (other.Length > 0 || other.Flags&packet.FIN != 0) && other.Acknowledgement == sent.Acknowledgement {
-				spareCount--
+			isAnswerable := other.Length > 0 || other.Flags&packet.FIN != 0 || direction == flow.Inbound && other.Flags == packet.ACK
+			if isAnswerable && other.Acknowledgement == sent.Acknowledgement {
+				answerableCount++
 			}
 		}
 	}
-	return spareCount
+	return resetCount, answerableCount
 }
 
 // isAbortedUnnoticed reports whether the peer ended the connection with an RST after the inbound segment, while the host's tap was

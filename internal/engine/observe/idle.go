@@ -38,12 +38,13 @@ func (r *reader) readIdleHoles(tile timeline.Tile) []decode.Hole {
 	})
 }
 
-// mayResume reports whether connection shows a sequence number of s.direction that is not the first one.
+// mayResume reports whether connection shows a sequence number of s.direction that need not be the first one. An 8-bit number wraps often.
 func (s connectionScan) mayResume(connection *flow.Connection) bool {
 	if s.flow.Transport == wire.TCP {
 		return s.showsSequence(connection) && !hasFlags(connection, packet.SYN)
 	}
-	return s.showsSequence(connection) && !isFirstDatagram(connection.Segments[s.direction][0].Sequence, connection.SequenceUnit)
+	return s.showsSequence(connection) && (connection.GetDuplicateWindow() == flow.DuplicateWindow ||
+		!isFirstDatagram(connection.Segments[s.direction][0].Sequence, connection.SequenceUnit))
 }
 
 // listHolesBefore returns the holes of the repaired packets in the idle time that tile ends.
@@ -105,7 +106,7 @@ func (s connectionScan) compareTiles(earlier, later timeline.Tile, read flow.Pac
 	first := read(later).FindConnection(s.flow).FindFirstSegment()
 	for _, hole := range decode.FindFlowHoles(later, readAdjacent, []wire.Flow{s.flow}) {
 		isFIN := s.flow.Transport == wire.TCP && hole.GetLength() <= 1
-		isRestart := s.flow.Transport != wire.TCP && isFirstDatagram(hole.End, hole.Unit)
+		isRestart := s.flow.Transport != wire.TCP && isFirstDatagram(hole.End, hole.Unit) && hole.GetLength() > flow.DuplicateWindow // else it has wrapped
 		if hole.Outbound != (s.direction == flow.Outbound) || hole.Span.Start >= later.Range().Start || isFIN || isRestart {
 			continue
 		}

@@ -48,7 +48,7 @@ func (r *reader) readMessages(tile timeline.Tile) *messages {
 			if other.Range().Start >= tile.Range().End+Lookahead { // as for the end of a long HTTP body
 				r.awaitTile(other, tile.Range())
 			}
-			if other > tile && lacksMessageEnd {
+			if other > tile && (lacksMessageEnd || hasUnacceptedSYN) {
 				return r.readRepairedPackets(other)
 			}
 			return r.readContext(tile, other)
@@ -58,6 +58,7 @@ func (r *reader) readMessages(tile timeline.Tile) *messages {
 			tap = r.decodeTile(tile, excludesPorts, read)
 		}
 		r.delayBlockedEvents(tile, tap)
+		r.markUnacknowledgedReplies(tile, tap)
 		result := &messages{Tap: *tap}
 		result.getCallSeries = sync.OnceValue(func() map[callKey]*callSeries { return groupCalls(result.Events) })
 		applyHandovers(result.Events, r.listResolutions(tile))

@@ -1,6 +1,7 @@
 package observe
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -31,6 +32,9 @@ const (
 
 const outageCause = "its capture has no frame here, although its connections resume with later sequence numbers; " +
 	"the capture was interrupted"
+
+const unendedOutageCause = "its capture has no frame here, and no tap of a peer has any; " +
+	"the captures were interrupted, or these hosts lost their links"
 
 // silenceStart describes the traffic before a tile without frames.
 type silenceStart struct {
@@ -64,16 +68,32 @@ func (r *reader) listOutages(tile timeline.Tile) (missing []timeline.Missing) {
 		}
 		span, pending := r.searchOutage(start.before, silent, last, true)
 		r.awaitCoverage(pending, tile.Range())
+		cause := outageCause
+		if start.hasBackground && len(pending) == 0 && r.isSilentWithPeers(start.before, silent, last) {
+			span, cause = silent.Range(), unendedOutageCause
+		}
 		if !span.IsEmpty() {
-			missing = append(missing, timeline.Missing{
-				Host:   r.model.Deployment.Hosts[r.host].Name,
-				Range:  span,
-				Reason: timeline.NotUnderstood,
-				Detail: outageCause,
-			})
+			missing = append(missing, timeline.Missing{Host: r.model.Deployment.Hosts[r.host].Name, Range: span, Reason: timeline.NotUnderstood, Detail: cause})
 		}
 	}
 	return missing
+}
+
+// isSilentWithPeers reports whether the host's tap is silent from the tile silent to last, and no peer that it had in the tile before has a
+// frame in silent. A peer's tap that continues would show whether the host still sends.
+func (r *reader) isSilentWithPeers(before, silent, last timeline.Tile) bool {
+	isSilentAt := func(host deployment.HostIndex, first, last timeline.Tile) bool {
+		search := r.newReader(r.store, host)
+		for first <= last && search.err == nil && search.isSilent(first) {
+			first++
+		}
+		r.err = cmp.Or(r.err, search.err)
+		r.awaitCoverage(selectUnreadable(search.missing), silent.Range())
+		return first > last
+	}
+	return isSilentAt(r.host, silent, last) && !slices.ContainsFunc(r.readPackets(before).Connections, func(connection flow.Connection) bool {
+		return r.isCaptured(connection.Peer) && !isSilentAt(connection.Peer, silent, silent)
+	})
 }
 
 // isSilent reports whether tile is covered, and has neither a frame nor a drop.

@@ -81,9 +81,14 @@ func (p *peerTap) joinTile() {
 		if measureDistance(segment.Time, segment.PeerTime) <= maxAgreedDistance {
 			p.recovered = append(p.recovered, recoveredSegment{segment, p.peer})
 		} else { // the message would be on the right clock, but could not be joined to the peer's
-			p.missing = append(p.missing, timeline.Missing{Host: p.model.Deployment.Hosts[p.host].Name, Range: p.tile.Range(), Reason: timeline.ClockSkew})
+			p.NameSkew()
 		}
 	}
+}
+
+// NameSkew implements link.Context.
+func (p *peerTap) NameSkew() {
+	p.missing = append(p.missing, timeline.Missing{Host: p.model.Deployment.Hosts[p.host].Name, Range: p.tile.Range(), Reason: timeline.ClockSkew})
 }
 
 // VerifyClocks implements link.Context.

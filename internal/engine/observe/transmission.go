@@ -190,7 +190,7 @@ func (r *reader) visitLaterTransmissions(
 			if segment.Flags&(packet.RST|packet.SYN) != 0 && !opensFor(segment, id) {
 				return 0
 			}
-			if (segment.Length > 0 || isOpening(segment)) && flow.Subtract(segment.Sequence, uint32(id.Sequence)) <= 0 {
+			if segment.HasContent() { // a loss probe repeats the last segment, which can be a FIN
 				deadline = segment.Time + min(decode.MaxBackoff, maxFirstTimeout+3*(segment.Time-instant))
 			}
 		}

@@ -19,35 +19,45 @@ import (
 )
 
 func TestExchangeThatItsCallerMissedOnAnIdleFlowKeepsItsTraceUnderSkew(t *testing.T) {
-	checkTrace := func(t testing.TB, idleTime, skew time.Duration) {
+	explainExchange := func(idleTime, skew time.Duration, hasNextJourney bool) *trace.Answer {
 		site := NewSite(t, HTTP, 2*millisecond, 150*second)
 		site.Offsets[Timetable] = skew
 		journeys := listJourneys(3, idleTime, 2*millisecond)
+		if hasNextJourney {
+			journeys[2].Time = journeys[1].Time + 1500*millisecond
+		}
 		start := journeys[1].Time + GatewayDelay
 		site.Misses = func(host Host, at time.Duration) bool {
 			return host == Gateway && at >= start && at < start+2200*time.Microsecond
 		}
 		AddJourneys(site.Connect(45*second, Gateway), site.Connect(45*second, Timetable), journeys...)
-		checkAnswer(t, site.Explain(start-second, start+2*second, trace.Query{}),
-			"complete; PlanJourney 1 (GetTrain 1 capture_loss@app-1 (Ok capture_loss@app-1), Ok)")
+		return site.Explain(start-second, start+second, trace.Query{})
 	}
-	checkTrace(t, 6*second, 900*millisecond)
-	checkTrace(t, 12*second, 5*millisecond)
-	checkTrace(t, 12*second, 900*millisecond)
+	const whole = "complete; PlanJourney 1 (GetTrain 1 capture_loss@app-1 (Ok capture_loss@app-1), Ok)"
+	checkAnswer(t, explainExchange(6*second, 900*millisecond, false), whole)
+	checkAnswer(t, explainExchange(12*second, 5*millisecond, false), whole)
+	checkAnswer(t, explainExchange(12*second, 900*millisecond, false), whole)
+	checkAnswer(t, explainExchange(40*second, 150*millisecond, true), whole)
+	checkStatus(t, explainExchange(40*second, 900*millisecond, true), "partial clock_skew")
+	testutil.ExpectFailure(t, "5.5", func(t testing.TB) { checkAnswer(t, explainExchange(40*second, 900*millisecond, false), whole) })
 }
 
 func TestEqualDatagramsWithAWrappingSequenceAreJoinedUnderSkew(t *testing.T) {
-	checkFirstDatagram := func(t testing.TB, skew time.Duration) {
+	explainFirstDatagram := func(skew time.Duration) *trace.Answer {
 		site := NewSite(t, BinaryUDP, 2*millisecond, 100*second)
 		site.Offsets[Timetable] = skew
 		inner := site.Connect(45*second, Timetable)
 		for index := range time.Duration(1000) { // the sequence number wraps after 1,024 ms
 			inner.Send(50*second+index*4*millisecond, Client, Message{Type: "Alarm"}, BothTaps)
 		}
-		checkAnswer(t, site.Explain(50*second, 50*second+millisecond, trace.Query{}), "complete; Alarm 0")
+		return site.Explain(50*second, 50*second+millisecond, trace.Query{})
 	}
-	checkFirstDatagram(t, 5*millisecond)
-	testutil.ExpectFailure(t, "5.5", func(t testing.TB) { checkFirstDatagram(t, 900*millisecond) })
+	for _, skew := range []time.Duration{5 * millisecond, -50 * millisecond, 200 * millisecond} {
+		checkAnswer(t, explainFirstDatagram(skew), "complete; Alarm 0")
+	}
+	for _, skew := range []time.Duration{600 * millisecond, 900 * millisecond, second} { // a skew of one period less gives the same captures
+		checkStatus(t, explainFirstDatagram(skew), "partial clock_skew")
+	}
 }
 
 // setUDPChecksum computes the checksum of frame, which holds a datagram of even length after an IPv4 header without options.
@@ -113,16 +123,17 @@ func TestHoleWithMessagesOfSeveralSizesHoldsNoReplyThatComesLater(t *testing.T) 
 }
 
 func TestInterruptionOfOverAMinuteIsNamedThroughout(t *testing.T) {
-	checkInterruption := func(t testing.TB, length time.Duration) {
+	checkInterruption := func(t testing.TB, length, queryStart time.Duration) {
 		site := NewSite(t, HTTP, 2*millisecond, 160*second)
 		AddJourneys(site.Connect(45*second, Gateway), site.Connect(45*second, Timetable), listJourneys(1000, 100*millisecond, 2*millisecond)...)
 		site.Filter = func(_ Host, frame packet.Frame) bool {
 			return !NewRange(55*second, 55*second+length).Contains(frame.Time)
 		}
-		checkStatus(t, site.Explain(60*second, 61*second, failures), "partial not_understood")
+		checkStatus(t, site.Explain(queryStart, queryStart+second, failures), "partial not_understood")
 	}
-	checkInterruption(t, 25*second)
-	testutil.ExpectFailure(t, "5.7", func(t testing.TB) { checkInterruption(t, 70*second) })
+	checkInterruption(t, 25*second, 60*second)
+	checkInterruption(t, 70*second, 60*second)
+	testutil.ExpectFailure(t, "5.7", func(t testing.TB) { checkInterruption(t, 70*second, 115*second) })
 }
 
 func TestEventToAnUnlistedUnicastAddressIsNotUnderstood(t *testing.T) {

@@ -63,10 +63,12 @@ func (r *hostReader) matchProbe(probe stitch.Probe) (stitch.Match, error) {
 		anyFields.FieldDigest = 0
 		event, err = r.findEvent(anyFields, false)
 	}
+	var wrappedSkew []timeline.Missing
 	if err == nil && event != nil {
 		if rivals, err := r.listMissingRivals(probe, event); err != nil || len(rivals) > 0 {
 			return stitch.Match{Missing: timeline.NormalizeMissing(r.missing), SearchMissing: rivals}, err
 		}
+		wrappedSkew, err = r.nameWrappedSkew(probe, event)
 	}
 	acknowledgedSize := 0
 	if err == nil && event == nil {
@@ -94,7 +96,7 @@ func (r *hostReader) matchProbe(probe stitch.Probe) (stitch.Match, error) {
 	r.dependencies = dependencies{}
 	match, err := r.matchEvent(event)
 	match.Missing = timeline.NormalizeMissing(r.missing)
-	match.SearchMissing = timeline.NormalizeMissing(searchMissing)
+	match.SearchMissing = timeline.NormalizeMissing(append(searchMissing, wrappedSkew...))
 	return match, err
 }
 

@@ -38,6 +38,29 @@ func (r *hostReader) listMissingRivals(probe stitch.Probe, event *wire.Event) ([
 	return missing, nil
 }
 
+// nameWrappedSkew names the time of probe as timeline.ClockSkew if no transit explains its distance from event, and that datagram
+// repeats. Any skew up to probe.Radius is then plausible, and only the skew tells which of the two is the copy.
+func (r *hostReader) nameWrappedSkew(probe stitch.Probe, event *wire.Event) ([]timeline.Missing, error) {
+	transit := event.Time - probe.Time
+	if event.Outbound {
+		transit = -transit
+	}
+	if probe.Digest == 0 || -(wire.MaxCopyDistance-wire.MaxSkew) <= transit && transit <= timeline.TileLength {
+		return nil, nil
+	}
+	missing := timeline.Missing{
+		Host: r.engine.hostNames[r.host], Range: timeline.TileAt(probe.Time).Range(), Reason: timeline.ClockSkew,
+		Detail: "equal datagrams repeat within the possible skew, so their copies in the two taps may be joined wrongly",
+	}
+	probe.Radius /= 2
+	for _, probe.Time = range [...]int64{event.Time - probe.Radius - 1, event.Time + probe.Radius + 1} {
+		if repetition, err := r.findEvent(probe, true); repetition != nil || err != nil {
+			return []timeline.Missing{missing}, err
+		}
+	}
+	return nil, nil
+}
+
 // listTapMissing returns the absent coverage of the host's own tap within radius of instant.
 func (r *hostReader) listTapMissing(instant, radius int64) (missing []timeline.Missing, err error) {
 	span := timeline.Range{Start: instant - radius, End: instant + radius + 1}

@@ -25,16 +25,26 @@ func (t *tree) formatBlocked(n *node) *trace.Blocked {
 	if !n.isUnsent() && n.step.Outcome == "" {
 		return nil
 	}
-	return t.formatFlowBlock(n, t.findWait(n))
+	wait := t.findWait(n)
+	// The round trip of a handshake before a refusal or an abort is no fault, unless it took most of the timeout.
+	if n.abort != nil && n.sender != nil && n.sender.Block != nil && n.sender.Block.Reason == wire.PendingHandshake &&
+		wait.End-wait.Start < (t.findDeadline(n)-wait.Start)/2 {
+		return nil
+	}
+	return t.formatFlowBlock(n, wait)
 }
 
 // findWait returns the time from the send of call to its timeout, or to its reply or abort if that is earlier.
 func (t *tree) findWait(call *node) timeline.Range {
 	wait := timeline.Range{Start: call.times.Send, End: t.findDeadline(call)}
-	if last := cmp.Or(call.reply, call.abort); last != nil && last.receiver != nil && last.receiver.isCaptured() {
+	if last := cmp.Or(call.reply, call.abort); last != nil && last.receiver != nil && (last.receiver.isCaptured() || call.isCertainlyRefused()) {
 		wait.End = min(wait.End, last.times.Receive)
 	}
 	return wait
+}
+
+func (n *node) isCertainlyRefused() bool {
+	return n.verdict.Outcome == trace.ConnectionRefused && len(n.verdict.Candidates) == 0
 }
 
 // addNestedBlocks gives each call that got no timely reply, although its own flow was not blocked, the interval that delayed that reply.
@@ -82,7 +92,7 @@ func (t *tree) findNestedBlock(n *node) *trace.Blocked {
 			call, deadline = nested, min(deadline, t.findDeadline(nested))
 		} else if stall := t.findStall(call, deadline); stall != nil {
 			return stall
-		} else if call.to.host != n.to.host {
+		} else if call.to.host != n.to.host && (n.reply == nil || !n.reply.isLost() || call.verdict.Outcome != "") { // a lost reply has no exact time
 			return t.formatWait(call, trace.Unresponsive)
 		} else {
 			return nil

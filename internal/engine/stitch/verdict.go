@@ -61,16 +61,18 @@ func (t *tree) decideDelivery(n *node) verdict.Delivery {
 		call = n.parent
 	}
 	_, isCaptured := findCaptureTime(n.receiver, n.sender)
-	isAcknowledged := n.sender != nil && n.sender.acknowledgedSize > 0
+	isAcknowledged := n.isWhollyAcknowledged() || n.sender != nil && n.sender.acknowledgedSize > 0 && call.verdict.Outcome == ""
 	isTapIntact := n.sender != nil && len(n.sender.missing) == 0 && !n.sender.peerHasLoss
 	isUnseen := t.hasTap(n.to.host) && !isCaptured && !isAcknowledged
 	// A loss burst of the tap makes the arrival of a datagram probable, unless that is a call which may then have failed.
-	mayBeLost := call == n && (n.verdict.Outcome != "" || len(n.verdict.Candidates) > 0) && n.primary.Event.ID.Flow.Transport != wire.TCP
+	mayBeLost := call == n && (n.verdict.Outcome != "" || len(n.verdict.Candidates) > 0) && n.primary.Event.ID.Flow.Transport == wire.UDP
+	// A callee that never got a call closes its connection too.
+	isOnlyAborted := n.receiver == nil && n.reply == nil && n.abort != nil
 	return verdict.DecideDelivery(verdict.Transit{
 		IsRejected:     n.primary.Event.IsDiscarded && n.primary.Event.ID.Flow.Transport == wire.RedundantUDP && !n.hasEffect,
-		IsConfirmed:    !isUnseen || n.hasObservedEffect || n.receiver != nil && !n.receiver.Event.DeliveryUnknown && !mayBeLost,
+		IsConfirmed:    !isUnseen || n.hasObservedEffect && !isOnlyAborted || n.receiver != nil && !n.receiver.Event.DeliveryUnknown && !mayBeLost,
 		IsReplyIgnored: call != n && t.isIgnoredReply(n),
-		MayBeIntercepted: isUnseen && isTapIntact && n.receiver == nil && n.reply == nil && n.abort != nil &&
+		MayBeIntercepted: isUnseen && isTapIntact && isOnlyAborted &&
 			n.abort.getConnectionError() != wire.ConnectionUnreachable && !n.abort.sender.isCaptured(),
 		IsAbsent:      isTapIntact && !n.hasEffect && (n.receiver == nil || n.receiver.Event.Kind == wire.KindCall),
 		HasFailedCall: call.verdict.Outcome != "",

@@ -20,7 +20,7 @@ type Call struct {
 	// IsReplyAcknowledged says that the caller, whose view lacks the reply, has acknowledged its last byte.
 	IsReplyAcknowledged bool
 	HasHiddenReply      bool
-	// ResumeDelay, if only the callee's view has an abort, is the time from its send to the next packet of the caller's run.
+	// ResumeDelay, if the call has an abort, is the time from its send to the next packet of the caller's run.
 	ResumeDelay int64
 }
 
@@ -54,7 +54,7 @@ const (
 	uncovered                           // its reply may lie in absent coverage
 	absentAtCaller                      // ledger.Absent
 	absentAtCallee
-	unproved       // ledger.Ending.IsUnproved, at the caller if that has a view
+	unproved       // ledger.Ending.IsUnproved, at the caller if that has a covered view
 	undelivered    // ledger.Ending.IsUndelivered, unless the caller's run has replied before the timeout
 	attemptIgnored // the callee's tap has its only SYN, and no answer
 
@@ -100,14 +100,14 @@ func (t *Timeouts) collectFacts(call *Call) facts {
 		selectFact(replySent, call.HasHiddenReply) |
 		selectFact(absentAtCaller, caller.Status == ledger.Absent) | selectFact(absentAtCallee, callee.Status == ledger.Absent)
 	if caller.hasAbort() {
-		known |= abortReceived
+		known |= abortReceived | selectFact(resumedAtAbort, caller.Reply.Origin == wire.Recovered && call.ResumeDelay <= MaxAbortRelayDelay)
 	} else if callee.hasAbort() && caller.Step != nil {
 		known |= selectFact(resumedBeforeAbort, call.ResumeDelay < 0) | selectFact(resumedAtAbort, call.ResumeDelay <= MaxAbortRelayDelay) |
 			selectFact(resumedAfterAbort, MaxAbortRelayDelay < call.ResumeDelay && call.ResumeDelay < t.maxActivation)
 	}
 	step := cmp.Or(caller.Step, callee.Step)
 	known |= selectFact(runTimedOut, step.TimedOut) | selectFact(runAborted, step.Aborted) | selectFact(runUnsent, step.IsUnsent)
-	known |= selectFact(unproved, caller.IsUnproved || caller.Step == nil && callee.IsUnproved)
+	known |= selectFact(unproved, caller.IsUnproved || (caller.Step == nil || caller.Status == ledger.Uncovered) && callee.IsUnproved)
 	known |= selectFact(undelivered, (caller.IsUndelivered || callee.IsUndelivered) && !t.hasRepliedInTime(caller))
 	known |= selectFact(attemptIgnored, known&connectionAttempt != 0 && callee.IsUnproved && callee.Step.Event.Origin == wire.Captured)
 	if step.TimedOut || caller.Status == ledger.Absent {
@@ -156,7 +156,8 @@ func (t *Timeouts) getReplyFacts(view *View) facts {
 	call, reply := view.Step.Event, view.Reply
 	known := selectFact(replyProbablyMissed, view.Status == ledger.ProbablyMissed) | selectFact(replyMissedOrLate, view.Status == ledger.MissedOrLate)
 	if view.hasAbort() {
-		known |= selectFact(abortUnconfirmed, reply.DeliveryUnknown)
+		isUnseenRefusal := call.Outbound && reply.ConnectionError == wire.ConnectionRefused && reply.Origin == wire.Recovered
+		known |= selectFact(abortUnconfirmed, reply.DeliveryUnknown || isUnseenRefusal)
 	} else {
 		known |= selectFact(replyUnconfirmed, reply.DeliveryUnknown) | t.getLatenessFacts(view)
 	}

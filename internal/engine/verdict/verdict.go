@@ -62,7 +62,8 @@ var connectionOutcomes = [...]string{
 
 // rules is in the order of precedence. A call to which none applies was answered.
 var rules = [...]rule{
-	{required: attemptIgnored, outcome: connectionOutcome, alternative: trace.ConnectionRefused, percent: 10},
+	{required: attemptIgnored, excluded: abortSent, outcome: connectionOutcome, alternative: trace.ConnectionRefused, percent: 10},
+	{required: connectionAttempt | abortUnconfirmed, excluded: resumedAtAbort, outcome: connectionOutcome, alternative: trace.ConnectionTimeout, percent: 50},
 	{required: connectionAttempt, outcome: connectionOutcome},
 
 	// A packet ended the call.
@@ -77,6 +78,7 @@ var rules = [...]rule{
 	{required: runAborted, excluded: replySent, outcome: trace.Aborted},
 	{required: closedEarly, excluded: replySent | uncovered, outcome: trace.Unanswered, alternative: trace.Aborted, percent: 30}, // it cancelled, or half-closed
 	{required: unproved, excluded: replySent | runGaveUp | undelivered, outcome: trace.Unanswered, alternative: trace.Answered, percent: 1},
+	{required: runTimedOut | uncovered, excluded: replySent | runGaveUp | undelivered, outcome: trace.Timeout, alternative: trace.Answered, percent: 10},
 	{required: absentAtCaller, excluded: replySent, outcome: trace.Unanswered},
 	{required: absentAtCallee, excluded: replySent, outcome: trace.Unanswered},
 

@@ -20,8 +20,8 @@ const (
 	ZeroWindow
 	// PendingHandshake: the peer has not answered the SYN.
 	PendingHandshake
-	// CongestionWindow: a write was transmitted only in reaction to an acknowledgement of several outstanding segments. That shows
-	// only afterwards, so such a block is never open, holds no unsent message, and is no fault.
+	// CongestionWindow: a write was transmitted only in reaction to an acknowledgement of several outstanding segments, or of the SYN on
+	// a long path. That shows only afterwards, so such a block is never open, holds no unsent message, and is no fault.
 	CongestionWindow
 	// BlockReasonCount is the number of reasons.
 	BlockReasonCount

@@ -22,6 +22,19 @@ func (r *Review) checkUnsentMessage(gap *trace.Gap) {
 	}
 }
 
+// mayAwaitMissedReply reports whether step states both outcomes and a host whose reply every tap, or whose refusal the caller's tap, has missed. The
+// captures equal those in which that host has sent no reply, or the network has lost the refusal.
+func (r *Review) mayAwaitMissedReply(step *matchedStep) bool {
+	blocked := step.Step.Blocked
+	if blocked == nil || len(listStatedOutcomes(step.Step)) == 1 {
+		return false
+	}
+	return blocked.Reason == trace.PendingHandshake && step.call.Result == execution.ConnectRefused && !r.isLossless() ||
+		blocked.Reason == trace.Unresponsive && slices.ContainsFunc(r.truth.messages, func(m *message) bool {
+			return m.Kind == execution.KindReply && m.Request == step.call.Request && m.From.String() == blocked.Host && !m.hasCarrier(r.isCaptured)
+		})
+}
+
 // checkBlocked requires that the execution has the fault that blocked states, which may be nil.
 func (r *Review) checkBlocked(blocked *trace.Blocked) {
 	if blocked == nil || !r.isComplete() {

@@ -67,7 +67,9 @@ func (t *Truth) reviewSteps(captures *variant.Captures, answer *trace.Answer) *R
 			r.checkEvidence(step)
 		}
 		r.checkParent(step)
-		r.checkBlocked(step.Step.Blocked)
+		if !r.mayAwaitMissedReply(step) {
+			r.checkBlocked(step.Step.Blocked)
+		}
 		if step.Step.Kind == trace.KindCall {
 			r.checkOutcome(step)
 		}

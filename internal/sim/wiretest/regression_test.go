@@ -1,0 +1,38 @@
+package wiretest
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/sim/wiretest/variant"
+)
+
+// regression is a shrunk variant that once had a violation of Class.
+type regression struct {
+	Class           string
+	Seed, Execution uint64
+	Variant         variant.Variant
+}
+
+func TestFormerlyFailingVariantsKeepTheProperties(t *testing.T) {
+	t.Parallel()
+	subjects, err := ReadSubjects(t.Context(), "testdata/regressions.corpus")
+	testutil.NoError(t, err)
+	content, err := os.ReadFile("testdata/regressions.json")
+	testutil.NoError(t, err)
+	var regressions []regression
+	testutil.NoError(t, json.Unmarshal(content, &regressions))
+	for _, row := range regressions {
+		t.Run(fmt.Sprint(row.Seed, " ", row.Class), func(t *testing.T) {
+			t.Parallel()
+			index := slices.IndexFunc(subjects, func(s *Subject) bool { return s.Plan.Seed == row.Execution })
+			for _, violation := range (Case{Subject: subjects[index], Seed: row.Seed, Variant: row.Variant}).CheckProperties(t.Context()).Violations {
+				t.Errorf("%s: %s: %s", row.Variant, violation.Class, violation.Detail)
+			}
+		})
+	}
+}

@@ -1,0 +1,57 @@
+# Wrong answers to generated variants (generated-variants, 5.5, 5.7)
+
+**Problem.** 131 of the 5,000 variants from seed 60000 of the executions 60000 to 61498 failed. These are tuning seeds now. Each failure was shrunk by
+removing one change of its variant at a time, which takes under a second; the shrunk ones that now pass are in `wiretest/testdata/regressions.json`.
+
+## Causes and fixes
+
+| Symptom | Cause | Fix | Variants |
+|---|---|---|--:|
+| A relay's calls under other requests | The first write on a connection waits a round trip of 20 to 100 ms, which no block showed. | That wait is a `CongestionWindow` block. | 13 |
+| `pending_handshake` for a refusal or an abort | The handshake was compared with the time until the refusal, which it always fills. | It is compared with the timeout. | 17 |
+| `connection_refused` for a timeout | An RST that only the callee's tap holds counted as received. | Both outcomes, unless the caller's run continues at once. | 5 |
+| The query failed its check | Both candidates were `connection_refused`. | The rule excludes a captured refusal. | 1 |
+| A doubled TCP call | Only retransmitted payload prolonged the search, but a loss probe repeats the FIN. | Any content does. | 2 |
+| An aborted attempt beside its call | The callee never got the payload. | The caller's tap is asked. | 2 |
+| A lost call was delivered | An RST to an empty ACK or a duplicate, or a mere FIN, passed for proof. | Each RST is matched with its cause. | 5 |
+| `unanswered` beside a hole | An 8-bit number that wraps in an idle time passed for a restart. A later ICMP error, or missing time at one tap, ended the doubt. | A short jump is a hole, and the doubt stays. | 5 |
+| `answered` for a caller without a tap | Nothing checked that the reply was acknowledged. | Both outcomes. | 3 |
+| `answered` although the body was reset | A caller may need only the header. | Both outcomes. | 3 |
+| A confirmed RaSTA call was `not_delivered` | The doubt about plain datagrams applied to it. | It no longer does. | 1 |
+| A recovered datagram followed its effect | Anchors of one direction gave no jitter. | Their spread is its uncertainty. | 3 |
+
+The oracle now accepts three further answers, each with both outcomes and with captures that another execution gives too: `connection_refused` or `connection_timeout` if the network
+lost the refusal; `pending_handshake` if the caller's tap missed it; and an `unresponsive` host whose reply every tap missed.
+
+## 5.5
+
+| Attempt | Result |
+|---|---|
+| Date a missed packet without an earlier anchor by one in the next 2.25 s. | Right up to an offset of 187 ms. Beyond that, the tile to which it belongs does not read the peer's tile, so the answer about that is partial. |
+| Let an idle tile read 2.25 s of each neighbour without a known clock. | Not built: each live answer about such a host would wait that long. |
+| Tell wrapped datagrams apart by the measured clock. | Not built: anchors are unique only within three tiles, so these datagrams give false ones. |
+| Name `clock_skew` if such a datagram seems to arrive over 100 ms early or 250 ms late. | Chosen. Skews of 600, 900 and 1,000 ms are partial; 5, -50 and 200 ms stay complete. |
+
+What remains is an exchange with no packet in common for 32 s before it and 2.25 s after it (an expected failure), and a skew near a multiple of the wrapping period, whose captures equal those without skew.
+
+## 5.7
+
+Earlier attempts are in `bug-filtered-or-interrupted-tap.md`. A silence that does not end within 55 s equals a lost link only if no peer's tap continues, since that would show whether the host
+still sends. That case is now `not_understood` for its first 55 s. Later tiles would have to search further back than a hold's margin, and remain an expected failure.
+A message that both taps miss on an idle flow, and a paused tap without any sign, give the captures of an idle host.
+
+## Variants that still fail
+
+| Class | Seeds |
+|---|---|
+| `ambiguity` | 60902, 63572 |
+| `blocked` | 63238, 62849, 64348, 60967, 63965 |
+| `delivery` | 60696, 62195, 63694 |
+| `evidence` | 60474, 60922 |
+| `excerpt` | 62200 |
+| `invariance` | 62701, 64264, 60335, 64685, 60809 |
+| `message` | 60247, 62430, 62899, 62518, 63713, 63769, 64185, 62970, 60506, 61390, 61949, 62889, 62514, 64684, 62063, 64190, 62408 |
+| `outcome` | 61356, 60262, 61250, 63680, 62760, 64507, 60243, 61742, 63241, 64740, 63384, 64883, 62651, 61198, 62697, 64196, 60708, 60929, 64564 |
+| `pair` | 60830, 64186, 64561 |
+| `relay` | 61885, 62249, 61272, 62771, 64270, 63531 |
+| `status` | 60372, 63351, 63038 |
