@@ -64,14 +64,14 @@ func (i interruption) searchStops(t *testing.T) *Result {
 	return searchAllPages(t, service, Request{Window: newWindow(span.Start, span.End), Filter: index.Filter{Kinds: "stopped", Type: "GetTrain"}})
 }
 
-// checkStop requires a complete result that describes as expected: "none", "possible" or "certain".
+// checkStop requires a result that describes as expected: "none", "possible" or "certain". Only a blackout makes it partial.
 func checkStop(t testing.TB, result *Result, test interruption, expected string) {
 	actual := "none"
 	if result.Total > 0 {
 		actual = map[bool]string{true: "possible", false: "certain"}[result.Findings[0].Possible]
 	}
-	if actual != expected || result.Total > 1 || result.Status != trace.Complete {
-		t.Errorf("%+v gives a %s search with %d stops (%s), expected a complete one (%s)", test, result.Status, result.Total, actual, expected)
+	if actual != expected || result.Total > 1 || (result.Status == trace.Partial) != test.isBlackout {
+		t.Errorf("%+v gives a %s search with %d stops (%s), expected %s", test, result.Status, result.Total, actual, expected)
 	}
 }
 
@@ -86,7 +86,7 @@ func TestPeriodicMessagesThatEveryTapMissedAreNoStop(t *testing.T) {
 			{lossLength: short}:                                                "none",
 			{lossLength: 8 * time.Second}:                                      "none",
 			{lossLength: long}:                                                 "none",
-			{lossLength: time.Minute, isBlackout: true}:                        "possible",
+			{lossLength: time.Minute, isBlackout: true}:                        "none",
 			{lossLength: short, alternates: true}:                              "none",
 			{stopLength: short, alternates: true}:                              "certain",
 			{lossLength: short, stopLength: 2 * time.Second, alternates: true}: "certain",
