@@ -289,6 +289,17 @@ func TestAcceptedRetransmissionThatTheTapMissedIsAHole(t *testing.T) {
 	}
 }
 
+func TestRejectedTelegramOfAnUncapturedSenderStandsForItsMissedRetransmission(t *testing.T) {
+	t.Parallel()
+	tap := newServerTap(t, rastaPort)
+	tap.decoder.Site.Hosts[1].Captured = new(false)
+	last := addRetransmissionRounds(tap, flow.Inbound, 3, func(round uint32, kind uint16) bool { return round == 2 && kind == retransmittedDataPDU })
+	tap.addPacket(time.Second, flow.Outbound, 0, 0, encodePDU(flow.Outbound, disconnectionPDU, 52, last+1))
+	if events := tap.decodeAll().Events; len(events) != 1 || events[0].IsDiscarded {
+		t.Errorf("the events are %+v, expected a delivered command", events)
+	}
+}
+
 func TestOnlyAnIdentifierPairsAStatusWithACommandOfAnEarlierConnection(t *testing.T) {
 	t.Parallel()
 	const positionCommand, positionStatus, routeCommand, routeStatus = 1, 3, 5, 6

@@ -208,8 +208,13 @@ func (f *pduFlow) isAbandoned(pdu *capturedPDU) bool {
 	if end == nil || !pdu.isRejected {
 		return isFromReceiver && end.kind == disconnectionPDU && pdu.sequence-end.confirmed-1 < flow.MaxDatagramHole
 	}
-	// A retransmission follows each response, so the receiver has accepted one if it confirms anything later but a response.
-	return !slices.ContainsFunc(f.received, func(other capturedPDU) bool {
+	return !f.hasResumedAfter(pdu)
+}
+
+// hasResumedAfter reports whether the receiver has accepted a retransmission after it rejected pdu. One follows each response, so
+// that holds if it confirms anything later but a response.
+func (f *pduFlow) hasResumedAfter(pdu *capturedPDU) bool {
+	return slices.ContainsFunc(f.received, func(other capturedPDU) bool {
 		confirmed := f.listFrom(other.confirmed)
 		return other.confirmed-pdu.sequence < flow.MaxDatagramHole &&
 			(len(confirmed) == 0 || confirmed[0].sequence != other.confirmed || confirmed[0].kind != retransmissionResponsePDU)
@@ -230,14 +235,17 @@ func (f *pduFlow) listTransmissions(span timeline.Range) []applicationPDU {
 }
 
 // listAccepted returns the data PDUs that the receiver passed to its application. Unless the sender has a tap that shows them, it adds
-// the abandoned ones of span.
+// the rejected ones without a captured repeat: the tap has missed that, or else they are abandoned.
 func (f *pduFlow) listAccepted(span timeline.Range, hasSenderTap bool) []applicationPDU {
 	pdus := make([]applicationPDU, 0, len(f.sent))
 	for i := range f.sent {
-		if pdu := &f.sent[i]; pdu.isData() && pdu.repeat == nil &&
-			(!pdu.isRejected || !hasSenderTap && span.Contains(pdu.when.First) && f.isAbandoned(pdu)) {
+		pdu := &f.sent[i]
+		if !pdu.isData() || pdu.repeat != nil || pdu.isRejected && hasSenderTap {
+			continue
+		}
+		if isAbandoned := pdu.isRejected && !f.hasResumedAfter(pdu); !isAbandoned || span.Contains(pdu.when.First) {
 			pdu.when.DeliveryUnknown = pdu.when.DeliveryUnknown && !f.isConfirmed(pdu.sequence)
-			pdus = append(pdus, applicationPDU{pdu, pdu.sequence, pdu.isRejected})
+			pdus = append(pdus, applicationPDU{pdu, pdu.sequence, isAbandoned})
 		}
 	}
 	return pdus
