@@ -19,6 +19,18 @@ Seeds 1 and 2 of every outage scenario and both applications, 12 hosts at 1,000 
 | Follow a timeout to the callee's own wait; absorb a caller's queue; an onset tolerance from the request rate (measured together) | 115 | 89 | 2 of 91 |
 | Absorb a queue only if its component keeps calling; never merge hosts with a blocked flow between them (measured together) | 119 | 102 | 5 of 103 |
 
+## incident-grouping
+
+On the same seeds, with the solver of `c668fca4`, 99 of 123 faults were exact and 2 of 89 incidents false. Each wrong result had one of five causes.
+
+| cause | change | result |
+|---|---|---|
+| Hosts were joined by their first onset alone. A flapping link that first failed 20 ms before a switch took one of its hosts, and a quiet host missed the first interruption | Compare all onsets, and join if most of the fewer agree | 12 more interruptions are exact (two workloads) |
+| A component's calls after it resumed counted as calls during its hang, since a symptom spans a second | Count only the overlapping share | 1 more fault is listed |
+| A component is slow or hung while its calls also meet another fault (3 faults) | None found: its queue and its calls look the same. The other incident names it in `waiting_components` | Both readings are stated |
+| A backlog overloads a healthy component (both false incidents) | Absorbing it would hide a real fault that follows another. It gets `may_follow` and half the confidence | Both false incidents are marked, and one true one |
+| A hidden hang is attributed to a later component of the same host (1 fault) | The evidence says that the calls are inferred | The host is right |
+
 ## Wrong guesses
 
 - That hosts which go silent within 500 ms share a fault. Independent faults were 50 to 400 ms apart, and the first blocked packet dates a busy host to some milliseconds.
@@ -27,8 +39,7 @@ Seeds 1 and 2 of every outage scenario and both applications, 12 hosts at 1,000 
 
 ## Open
 
-- Behind a switch, a host that still hears its neighbour often blames its peers, and is then missing from the incident.
-- A component that is overloaded by the backlog after an interruption can be listed as `slow`.
+- A host behind a switch through which no request failed is in no symptom, and so in no incident.
 - A fault that blocks only UDP has no path evidence.
 - Grouping 600,000 symptoms (240 dead hosts for five minutes, `BenchmarkGroupOfAStorm`) takes 2.0 s on a busy machine. It took 12.7 s before each fault kept its span and an index of its callers.
   Merging the symptoms of one blocked interval at their holder would remove most of them.

@@ -32,6 +32,9 @@ func (f *fault) listEvidence() (evidence []string) {
 			evidence = append(evidence, evidenceTexts[sign][0])
 		}
 	}
+	if f.category == silenceCategory && slices.Equal(listNames(f.symptoms, getWitness), hosts) {
+		evidence = append(evidence, "these calls are inferred, so another component of the host can be the faulty one")
+	}
 	return evidence
 }
 

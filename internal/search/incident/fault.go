@@ -51,6 +51,9 @@ type fault struct {
 	symptoms []*Symptom // in the order of their starts
 	// consequences are the other symptoms that it explains.
 	consequences []*Symptom
+	// waitingComponents are those whose silence it explains by their calls.
+	waitingComponents []string
+	onsets            []int64 // see listOnsets
 
 	// span, requestCount and hosts summarize symptoms. The maps cover consequences too.
 	span           timeline.Range
@@ -194,6 +197,7 @@ func absorbWaitingCallers(faults []*fault) []*fault {
 		}
 		if cause := slices.IndexFunc(faults, func(other *fault) bool { return other != waiting && other.delays(waiting) }); cause >= 0 {
 			faults[cause].addConsequences(slices.Concat(waiting.symptoms, waiting.consequences)...)
+			faults[cause].waitingComponents = slices.Concat(faults[cause].waitingComponents, waiting.waitingComponents, []string{waiting.symptoms[0].ComponentName})
 			faults = slices.Delete(faults, position, position+1)
 			position = len(faults) // its callers are now those of the cause
 		}
@@ -211,36 +215,34 @@ func (f *fault) delays(waiting *fault) bool {
 	}
 	var callCount int64
 	for _, symptom := range f.byCaller[component] {
-		if symptom.LastTime >= span.Start && symptom.Example.Time <= span.End {
-			callCount += symptom.RequestCount
+		calls := timeline.Range{Start: symptom.Example.Time, End: symptom.LastTime + 1}
+		if overlap := min(calls.End, span.End) - max(calls.Start, span.Start); overlap > 0 {
+			callCount += symptom.RequestCount * overlap / (calls.End - calls.Start)
 		}
 	}
 	return minCallShare*callCount >= waiting.requestCount
+}
+
+// listPossibleCauses returns the indexes of those of earlier of which f can be a consequence. The requests that a fault has
+// held up arrive together when it ends or pauses, and a component that they overload gives the captures of a slow one.
+func (f *fault) listPossibleCauses(earlier []*fault) (indexes []int) {
+	if f.category != silenceCategory {
+		return nil
+	}
+	involved := slices.Concat(f.hosts, listNames(f.symptoms, getWitness), listNames(f.consequences, getWitness))
+	for position, other := range earlier {
+		if f.span.Start > other.span.Start+maxPause && f.span.Start <= other.span.End+maxPause &&
+			slices.ContainsFunc(involved, func(host string) bool { return other.hasBlockedFlow[host] || slices.Contains(other.hosts, host) }) {
+			indexes = append(indexes, position)
+		}
+	}
+	return indexes
 }
 
 // recursAs reports whether other is the same fault as f, soon before or after it.
 func (f *fault) recursAs(other *fault) bool {
 	a, b := f.symptoms[0], other.symptoms[0]
 	return a.HostName == b.HostName && a.ComponentName == b.ComponentName && f.span.Widen(maxRecurrence).Overlaps(other.span)
-}
-
-// startsWith reports whether the hosts of f and of other go silent together. Those behind one switch still reach each other.
-func (f *fault) startsWith(other *fault) bool {
-	difference := f.symptoms[0].Start - other.symptoms[0].Start
-	return f.category == pathCategory && max(difference, -difference) <= max(f.estimateOnsetError(), other.estimateOnsetError()) &&
-		!f.separatesFrom(other.hosts) && !other.separatesFrom(f.hosts)
-}
-
-// separatesFrom reports whether a flow to one of hosts is blocked in f.
-func (f *fault) separatesFrom(hosts []string) bool {
-	return slices.ContainsFunc(hosts, func(host string) bool { return f.hasBlockedFlow[host] })
-}
-
-// estimateOnsetError returns how long after the true start of f its first request can have come.
-func (f *fault) estimateOnsetError() int64 {
-	const meanIntervalCount = 4 // a longer wait for a request has a probability of 2%
-	span := f.span
-	return min(minOnsetError+meanIntervalCount*(span.End-span.Start)/f.requestCount, maxPause)
 }
 
 // mergeFaults joins each fault with the first earlier one of its category for which areSame holds.
@@ -256,6 +258,7 @@ func mergeFaults(faults []*fault, areSame func(a, b *fault) bool) (merged []*fau
 			merged[position].addSymptom(symptom)
 		}
 		merged[position].addConsequences(next.consequences...)
+		merged[position].waitingComponents = append(merged[position].waitingComponents, next.waitingComponents...)
 	}
 	for _, joined := range merged {
 		slices.SortFunc(joined.symptoms, compareSymptoms)

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -52,6 +53,10 @@ type Incident struct {
 	Evidence   []string      `json:"evidence"`
 	Shared     []SharedValue `json:"shared,omitempty"`
 	Examples   []string      `json:"examples"` // trace ids
+	// WaitingComponents answered late while their calls met the fault. A simultaneous fault of their own gives the same captures.
+	WaitingComponents []string `json:"waiting_components,omitempty"`
+	// MayFollow has the ids of the earlier incidents of which this one can be a consequence. Confidence is then halved.
+	MayFollow []string `json:"may_follow,omitempty"`
 	// AffectedHosts lists the other hosts whose calls met the fault, or could not be reached from it.
 	AffectedHosts []string `json:"affected_hosts,omitempty"`
 	Spread        []Spread `json:"spread,omitempty"` // earliest first
@@ -103,8 +108,16 @@ type Site struct {
 func Group(symptoms []*Symptom, site Site) []Incident {
 	slices.SortFunc(symptoms, compareSymptoms)
 	incidents := []Incident{}
-	for _, found := range findFaults(dropUsualRefusals(symptoms, site)) {
-		incidents = append(incidents, describeFault(found, site))
+	faults := findFaults(dropUsualRefusals(symptoms, site)) // in the order of their starts
+	for position, found := range faults {
+		described := describeFault(found, site)
+		for _, earlier := range found.listPossibleCauses(faults[:position]) {
+			described.MayFollow = append(described.MayFollow, incidents[earlier].ID)
+		}
+		if described.MayFollow != nil {
+			described.Confidence = math.Floor(500*described.Confidence) / 1000
+		}
+		incidents = append(incidents, described)
 	}
 	slices.SortStableFunc(incidents, func(a, b Incident) int { return cmp.Compare(b.FailedRequests, a.FailedRequests) })
 	return incidents
@@ -135,6 +148,7 @@ func describeFault(found *fault, site Site) Incident {
 	total := countRequests(witnessing)
 	naming := slices.DeleteFunc(witnessing, func(symptom *Symptom) bool { return !slices.Contains(hosts, symptom.HostName) })
 	described.Confidence = float64(1000*countRequests(naming)/(total+1)) / 1000
+	described.WaitingComponents = slices.Compact(slices.Sorted(slices.Values(found.waitingComponents)))
 	described.Spread = listSpread(all)
 	described.Shared = listSharedValues(all, described.FailedRequests)
 	described.AffectedHosts = slices.DeleteFunc(

@@ -52,6 +52,19 @@ func TestGroup(t *testing.T) {
 	for position := range waiting {
 		waiting[position].CallerNames[0] = "caller"
 	}
+	block := func(host string, requestCount int64, starts ...int64) (symptoms []*Symptom) {
+		for _, start := range starts {
+			for _, witness := range []string{"a", "b"} {
+				symptom := makeSeries(index.Unacknowledged, host, witness, "", start, start+1, requestCount)[0]
+				symptom.LastStart = symptom.Start
+				symptoms = append(symptoms, symptom)
+			}
+		}
+		return symptoms
+	}
+	lateCalls := makeSeries(index.Unacknowledged, "dead", "a", "", 10, 30, 30)
+	lateCalls[9].CallerNames[0], lateCalls[9].Example.Time = "hung", lateCalls[9].LastTime-second/100
+	lateCalls[9].LastTime += second
 	for name, c := range map[string]struct {
 		symptoms []*Symptom
 		expected []string
@@ -65,7 +78,19 @@ func TestGroup(t *testing.T) {
 			[]string{"host_unreachable [dead] [dead-1] 10 360"},
 		},
 		"a queue behind a dead host": {
-			slices.Concat(waiting, makeSeries(index.NoReply, "a", "b", "caller", 11, 20, 50)), []string{"host_unreachable [dead] [dead-1] 10 750"},
+			slices.Concat(waiting, makeSeries(index.NoReply, "a", "b", "caller", 11, 20, 50)), []string{"host_unreachable [dead] [dead-1] 10 750 waiting [caller]"},
+		},
+		"a hung component that calls into a fault as it resumes": {
+			slices.Concat(lateCalls, makeSeries(index.NoReply, "a", "b", "hung", 10, 20, 5)),
+			[]string{"host_unreachable [dead] [dead-1] 10 600", "slow [a] [hung] 10 50"},
+		},
+		"an overload after a recovery": {
+			slices.Concat(waiting, makeSeries(index.NoReply, "a", "b", "c", 20, 22, 50)),
+			[]string{"host_unreachable [dead] [dead-1] 10 300", "slow [a] [c] 20 100 may follow"},
+		},
+		"a flapping switch whose first interruption one host does not show, and a link that first fails with it": {
+			slices.Concat(block("x", 40, 10, 13, 16), block("y", 40, 13, 16), block("w", 40, 10, 12, 15)),
+			[]string{"link_interrupted [x y] [x-1 y-1] 10 400", "link_interrupted [w] [w-1] 10 240"},
 		},
 		"a switch, and a later link": {
 			slices.Concat(makeSeries(index.Unacknowledged, "x", "a", "", 10, 20, 30), makeSeries(index.Unacknowledged, "y", "a", "", 10, 20, 30),
@@ -83,6 +108,12 @@ func TestGroup(t *testing.T) {
 			line := fmt.Sprint(found.Kind, " ", found.ListHosts(), " ", found.Components, " ", (int64(found.Start)-origin)/second, " ", found.FailedRequests)
 			if found.End == nil {
 				line += " open"
+			}
+			if found.WaitingComponents != nil {
+				line += fmt.Sprint(" waiting ", found.WaitingComponents)
+			}
+			if found.MayFollow != nil && found.Confidence <= 0.5 {
+				line += " may follow"
 			}
 			if actual = append(actual, line); len(found.Shared) != 1 || found.Shared[0].Count >= found.FailedRequests {
 				t.Errorf("%s: shared values are %v, expected the route of most of %d requests", name, found.Shared, found.FailedRequests)

@@ -51,6 +51,10 @@ func writeIncident(text *strings.Builder, current *incident.Incident, location *
 	for _, shared := range current.Shared {
 		writeLine("Shared", fmt.Sprintf("at least %d of %d have %s=%s", shared.Count, current.FailedRequests, shared.Field, shared.Value))
 	}
+	writeLine("May follow", formatNames(current.MayFollow))
+	if waiting := current.WaitingComponents; len(waiting) > 0 {
+		writeLine("Waiting", formatNames(waiting)+" (a simultaneous fault of their own would look the same)")
+	}
 	writeLine("Affects", formatNames(current.AffectedHosts))
 	writeLine("Traces", strings.Join(current.Examples, " "))
 	text.WriteString("\n")
