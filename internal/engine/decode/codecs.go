@@ -4,6 +4,7 @@ import (
 	"kilntrace/internal/engine/dissect"
 	"kilntrace/internal/engine/dissect/binary"
 	"kilntrace/internal/engine/dissect/http1"
+	"kilntrace/internal/engine/dissect/opaque"
 	"kilntrace/internal/engine/dissect/rasta"
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/protocol"
@@ -15,6 +16,8 @@ func newCodec(described *protocol.Protocol, environment dissect.Environment) dis
 	switch described.Codec {
 	case protocol.HTTP1:
 		return http1.NewCodec(described, environment)
+	case protocol.Opaque:
+		return opaque.NewCodec(described, environment)
 	case protocol.RaSTA:
 		return rasta.NewCodec(described, environment)
 	}

@@ -27,6 +27,8 @@ const (
 	datagramPort = 7002
 	unframedPort = 7003
 	httpPort     = 80
+	jsonPort     = 81
+	opaquePort   = 6379
 	rastaPort    = 8888
 	clientPort   = 40000
 )
@@ -44,8 +46,8 @@ type serverTap struct {
 
 func newServerTap(t testing.TB, port uint16) *serverTap {
 	var ports []uint16
-	if port == httpPort {
-		ports = []uint16{httpPort}
+	if port == httpPort || port == jsonPort || port == opaquePort {
+		ports = []uint16{port}
 	}
 	description, err := protocol.Load("testdata/protocol.yaml")
 	testutil.NoError(t, err)

@@ -11,6 +11,7 @@ import (
 	"kilntrace/internal/engine/verdict"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
 )
 
@@ -23,12 +24,13 @@ const ConnectionType = "connection"
 // Site holds what stitching needs from a model. It is immutable.
 type Site struct {
 	*verdict.Timeouts
-	deployment *deployment.Deployment
-	types      []wire.Type
-	onlyTap    deployment.HostIndex // see RestrictToTap; deployment.UnknownHost for every tap
-	transit    clock.Transit
-	resources  *resource.Catalog
-	timeouts   map[string]int64 // of calls, by rule
+	deployment  *deployment.Deployment
+	description *protocol.Description
+	types       []wire.Type
+	onlyTap     deployment.HostIndex // see RestrictToTap; deployment.UnknownHost for every tap
+	transit     clock.Transit
+	resources   *resource.Catalog
+	timeouts    map[string]int64 // of calls, by rule
 	// joinShares holds, by rule, the share of the profiled executions of a call that joined the call of another request.
 	joinShares map[string]float64
 	// propagators holds, for each failure that a rule sends, whether that rule can take in another failure.
@@ -51,6 +53,7 @@ func NewSite(source *model.Model) *Site {
 	site := &Site{
 		Timeouts:      verdict.NewTimeouts(source),
 		deployment:    source.Deployment,
+		description:   source.Protocol,
 		types:         source.Types,
 		onlyTap:       deployment.UnknownHost,
 		transit:       transit,

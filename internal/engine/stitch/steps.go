@@ -72,7 +72,7 @@ func (t *tree) formatStep(n *node) {
 		return
 	}
 	step.Fields, step.ValueNames = t.formatFields(n.primary.Type, n.primary.Event.Fields)
-	step.Label = trace.Observed
+	step.Label, step.IsOpaque = trace.Observed, t.isOpaque(n)
 	step.Wire = trace.NewWire(n.primary.Event.ID)
 	step.Evidence = t.formatEvidence(n)
 	n.delivery = t.decideDelivery(n)

@@ -89,7 +89,7 @@ func (c Checker) describeUndecoded(protocolIndex int, peer deployment.HostIndex,
 	}
 	isTwoWay := len(payloads[flow.Inbound]) > 0 && len(payloads[flow.Outbound]) > 0
 	if name := identifyOtherEncoding(all[0]); name != "" && isTwoWay {
-		return fmt.Sprintf("the traffic on the ports of protocol %q is %s, which cannot be decoded; capture it where it is %s",
+		return fmt.Sprintf("the traffic on the ports of protocol %q is %s, which cannot be decoded as %s; choose another codec, such as opaque",
 			described.Name, name, described.Codec)
 	}
 	// Only the state of a connection distinguishes a long body from another protocol.

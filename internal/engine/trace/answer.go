@@ -142,6 +142,8 @@ type Step struct {
 	Abort           *Abort      `json:"abort,omitempty"`
 	Blocked         *Blocked    `json:"blocked,omitempty"` // of a failed call: what kept it from its callee
 
+	// IsOpaque marks an observed message of which only the direction, size and time are known.
+	IsOpaque bool   `json:"opaque,omitempty"`
 	Delivery string `json:"delivery,omitempty"`
 	// DeliveryConfidence is set if the receiver's tap can have missed a NotDelivered message instead.
 	DeliveryConfidence float64       `json:"delivery_confidence,omitempty"`

@@ -94,6 +94,9 @@ func (e *encoder) addStep(step *Step) {
 	e.addOptionalString(`,"estimated_time":`, step.EstimatedTime)
 	e.addFloat(`,"confidence":`, step.Confidence)
 	e.addFailure(step)
+	if step.IsOpaque {
+		e.addLiteral(`,"opaque":true`)
+	}
 	e.addOptionalString(`,"delivery":`, step.Delivery)
 	if step.DeliveryConfidence != 0 {
 		e.addFloat(`,"delivery_confidence":`, step.DeliveryConfidence)

@@ -54,6 +54,9 @@ func (t *tracePrinter) printMessage(node *trace.Node) {
 	if len(step.Fields) > 0 {
 		t.buffer = appendFields(append(t.buffer, ' '), step.Fields, step.ValueNames)
 	}
+	if step.IsOpaque {
+		t.printWord(styleDetail, "(opaque)")
+	}
 	t.printFindings(step)
 	t.printWord(styleFailure, t.getCauseMarker(node))
 	t.printBasis(step)

@@ -87,7 +87,7 @@ func (r *resolver) checkFixedLayout(message *Message, idSize int, path string) b
 }
 
 func (r *resolver) checkFixedField(field *Field, path string) {
-	r.Require(field.Query == "" && field.Header == "", path, "field %q: query and header apply only to codec http1", field.Name)
+	r.Require(field.Query == "" && field.Header == "" && field.JSON == "", path, "field %q: query and header apply only to codec http1", field.Name)
 	if !r.Require(field.Offset != nil, path, "field %q has no offset", field.Name) {
 		return
 	}

@@ -15,6 +15,7 @@ import (
 const (
 	Binary = "binary"
 	HTTP1  = "http1"
+	Opaque = "opaque"
 	RaSTA  = "rasta"
 )
 
@@ -57,6 +58,9 @@ type Protocol struct {
 	Transport  wire.Transport  `json:"-"`
 	PortRanges interval.Ranges `json:"-"`
 }
+
+// HasListeners reports whether p identifies a receiver by its port, and not by the content of a message.
+func (p *Protocol) HasListeners() bool { return p.Codec != Binary && p.Codec != RaSTA }
 
 // Magic is a constant in every message header.
 type Magic struct {
@@ -117,11 +121,13 @@ type Field struct {
 	String bool      `json:"string,omitempty"`
 	Bits   *BitRange `json:"bits,omitempty"`
 
-	// The keys of the http1 codec. A field with neither is a {parameter} of the path.
+	// The keys of the http1 codec. A field with none is a {parameter} of the path.
 	Query  string `json:"query,omitempty"`
 	Header string `json:"header,omitempty"`
+	JSON   string `json:"json,omitempty"` // a JSON Pointer (RFC 6901) into the body
 
-	Index int `json:"-"` // into wire.Type.Fields
+	Index    int      `json:"-"` // into wire.Type.Fields
+	JSONPath []string `json:"-"` // the unescaped tokens of JSON
 }
 
 // BitRange selects Size bits of an integer. Offset 0 is the least significant bit.
@@ -158,21 +164,21 @@ func (d *Description) Types() []wire.Type { return slices.Clone(d.types) }
 
 // CheckComponentIDs returns an input.Error if the id of a component of site fits no binary header of d.
 func (d *Description) CheckComponentIDs(site *deployment.Deployment) error {
-	size, hasHTTP := 0, false
+	size, hasListeners := 0, false
 	for i := range d.Protocols {
 		switch p := &d.Protocols[i]; p.Codec {
 		case Binary:
 			size = max(size, p.Header.Source.Size, p.Header.Destination.Size)
-		case HTTP1:
-			hasHTTP = true
 		case RaSTA: // its components are identified by name, and have no mark in the deployment
 			return nil
+		default:
+			hasListeners = true
 		}
 	}
 	if size == 0 {
 		return nil
 	}
-	return site.CheckIDSize(size, hasHTTP)
+	return site.CheckIDSize(size, hasListeners)
 }
 
 // FindProtocol returns the index of the protocol of flow, or -1. Both directions of a flow have the same

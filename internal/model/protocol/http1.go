@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"kilntrace/internal/base/interval"
 	"kilntrace/internal/model/wire"
 )
@@ -47,16 +49,19 @@ func (r *resolver) resolveHTTPMessage(message *Message, path string) {
 	for i, field := range message.Fields {
 		fieldPath := formatFieldPath(path, i)
 		sourceCount := 0
-		for _, isSource := range []bool{field.Query != "", field.Header != "", slices.Contains(parameters, field.Name)} {
+		for _, isSource := range []bool{field.Query != "", field.Header != "", field.JSON != "", slices.Contains(parameters, field.Name)} {
 			if isSource {
 				sourceCount++
 			}
 		}
 		r.Require(field.Offset == nil && field.Size == 0 && !field.Signed && field.Bits == nil,
 			fieldPath, "field %q: offset, size, signed and bits do not apply to codec http1", field.Name)
-		r.Require(sourceCount == 1, fieldPath, "field %q needs exactly one source: query, header or a {%s} in the path",
+		r.Require(sourceCount == 1, fieldPath, "field %q needs exactly one source: query, header, json or a {%s} in the path",
 			field.Name, field.Name)
 		r.Require(field.Query == "" || message.Kind == wire.KindCall, fieldPath, "field %q: a reply has no query", field.Name)
+		pointer := jsontext.Pointer(field.JSON)
+		r.Require(pointer.IsValid(), fieldPath, "json %q of field %q is not a JSON Pointer, such as /train/id", field.JSON, field.Name)
+		message.Fields[i].JSONPath = slices.Collect(pointer.Tokens())
 	}
 }
 

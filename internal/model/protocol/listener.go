@@ -18,10 +18,9 @@ func (p *Protocol) HasType(messageType string) bool {
 }
 
 // CanDecode reports whether a protocol describes messageType for a receiver that listens on ports, which may be unknown.
-// Only http1 identifies a receiver by its port.
 func (d *Description) CanDecode(messageType string, ports []uint16) bool {
 	return d.FindProtocolOfType(messageType, ports) != nil || slices.ContainsFunc(d.Protocols, func(p Protocol) bool {
-		return p.HasType(messageType) && (len(ports) == 0 || p.Codec != HTTP1)
+		return p.HasType(messageType) && (len(ports) == 0 || !p.HasListeners())
 	})
 }
 

@@ -48,6 +48,15 @@ func TestInvalidFileGivesAnInputErrorWithItsLine(t *testing.T) {
 	loader.CheckRejection(t, "[Locked]", "[Open]", `:17: failure_values: value "Open"`)
 }
 
+func TestInvalidOpaqueProtocolOrJSONPointerGivesAnInputError(t *testing.T) {
+	opaque := inputtest.Loader[Description]{FileName: "protocol.yaml", Load: Load, ValidText: `protocols:
+  - {name: cache, codec: opaque, transport: tcp, ports: [6379], messages: [{name: Get, kind: call}, {name: Value, kind: reply}]}`}
+	opaque.CheckRejection(t, "kind: reply", "kind: call", "exactly one call and one reply")
+	opaque.CheckRejection(t, "kind: reply", "kind: reply, failure: true", "only name and kind")
+	web := inputtest.Loader[Description]{FileName: "protocol.yaml", Load: Load, ValidText: httpText}
+	web.CheckRejection(t, "query: d", "json: day", `:7: json "day" of field "day" is not a JSON Pointer`)
+}
+
 // FuzzLoad checks that a description is either rejected as bad input or survives storage in a model.
 func FuzzLoad(f *testing.F) {
 	f.Add(validText)

@@ -61,9 +61,10 @@ func (r *resolver) resolveCodec(p *Protocol, path string) messageResolver {
 	resolveKeys := map[string]func(*Protocol, string) messageResolver{
 		Binary: r.resolveBinary,
 		HTTP1:  r.resolveHTTP1,
+		Opaque: r.resolveOpaque,
 		RaSTA:  r.resolveRaSTA,
 	}[p.Codec]
-	if !r.Require(resolveKeys != nil, path+".codec", "codec %q of protocol %q is not binary, http1 or rasta", p.Codec, p.Name) {
+	if !r.Require(resolveKeys != nil, path+".codec", "codec %q of protocol %q is not binary, http1, opaque or rasta", p.Codec, p.Name) {
 		return nil
 	}
 	r.Require(p.Codec == Binary || p.ByteOrder == "" && p.Magic == nil && p.HeaderSize == 0 && p.Header == nil,

@@ -56,3 +56,12 @@ protocols:
       - {id: 5, name: RouteCommand, kind: call, fields: [{name: route, offset: 42, size: 2}]}
       - {id: 6, name: RouteStatus, kind: reply, fields: [{name: route, offset: 42, size: 2}]}
       - {id: 7, name: RouteFailure, kind: reply, failure: true, fields: [{name: route, offset: 42, size: 2}]}
+  - name: json
+    codec: http1
+    transport: tcp
+    ports: ["81"]
+    messages:
+      - name: Post
+        kind: call
+        fields: [{name: route, json: /route}, {name: stop, json: /stops/1/x~1y}, {name: ok, json: /ok, failure_values: ["false"]}]
+  - {name: opaque, codec: opaque, transport: tcp, ports: ["6379"], messages: [{name: Request, kind: call}, {name: Response, kind: reply}]}

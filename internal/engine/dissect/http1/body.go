@@ -44,11 +44,11 @@ func (m *machine) getHeadDeadline(direction flow.Direction) int64 {
 // getUploadDeadline is getHeadDeadline for the body of a request that the host receives, at whose end its handler may start.
 func (m *machine) getUploadDeadline() int64 {
 	request, session := m.requests.getLast(), m.session
-	if m.toServer != flow.Inbound || request == nil || !m.isCurrent(request) || !m.requests.isIncomplete(request) {
+	if m.ToServer != flow.Inbound || request == nil || !m.isCurrent(request) || !m.requests.isIncomplete(request) {
 		return 0
 	}
-	client := session.GetSender(m.toServer)
-	if client.Reset != nil || session.GetSender(m.toClient).Close != nil || request.hasEnd() && client.Acknowledged >= request.End ||
+	client := session.GetSender(m.ToServer)
+	if client.Reset != nil || session.GetSender(m.ToClient).Close != nil || request.hasEnd() && client.Acknowledged >= request.End ||
 		m.findResponse(request) != nil {
 		return session.Span.End
 	}
@@ -67,7 +67,7 @@ func (m *machine) findResponse(request *message) *message {
 
 // dependsOnBody reports whether response starts in the session's Span and reports a success, which the end of its body can revoke.
 func (m *machine) dependsOnBody(response *message) bool {
-	if response == nil || response != m.responses.getLast() || m.callee == deployment.UnknownComponent || !m.isCurrent(response) ||
+	if response == nil || response != m.responses.getLast() || m.Callee == deployment.UnknownComponent || !m.isCurrent(response) ||
 		response.isInterim() || response.status >= firstErrorStatus || response.phase == inTunnel {
 		return false
 	}
@@ -79,13 +79,13 @@ func (m *machine) dependsOnBody(response *message) bool {
 func (m *machine) getResponseDeadline() int64 {
 	response, session, s := m.responses.getLast(), m.session, m.responses.stream
 	// The wait for any received body of known length is no stall of its caller.
-	if !m.dependsOnBody(response) && (response == nil || response.phase != inBody || m.toClient != flow.Inbound || !m.isCurrent(response)) {
+	if !m.dependsOnBody(response) && (response == nil || response.phase != inBody || m.ToClient != flow.Inbound || !m.isCurrent(response)) {
 		return 0
 	}
 	if response.phase != untilClose && !m.responses.isIncomplete(response) {
 		return m.getDeliveryDeadline(response)
 	}
-	switch server := session.GetSender(m.toClient); {
+	switch server := session.GetSender(m.ToClient); {
 	case s.Limit < s.GetEnd():
 		return session.Window.End
 	case server.Close != nil || m.findCallerEnd(response) != nil || s.GetEnd()-response.Start > maxAwaitedBodySize ||
@@ -104,8 +104,8 @@ func (m *machine) getDeliveryDeadline(response *message) int64 {
 	if s := m.responses.stream; !response.hasEnd() || s.FindRange(response.Start) == len(s.Ranges)-1 {
 		return 0
 	}
-	switch server := m.session.GetSender(m.toClient); {
-	case server.Acknowledged >= response.End || m.session.GetSender(m.toServer).Close != nil:
+	switch server := m.session.GetSender(m.ToClient); {
+	case server.Acknowledged >= response.End || m.session.GetSender(m.ToServer).Close != nil:
 		return 0
 	case server.Reset != nil:
 		return server.Reset.First + minStallDuration
@@ -118,7 +118,7 @@ func (m *machine) getDeliveryDeadline(response *message) int64 {
 // findCallerEnd returns the close with which the caller has stopped reading response, or nil. A FIN before the response is a
 // half-close, or else an RST follows.
 func (m *machine) findCallerEnd(response *message) *dissect.Closing {
-	client := m.session.GetSender(m.toServer)
+	client := m.session.GetSender(m.ToServer)
 	if client.Close != nil && client.Close.Segment.Acknowledges(uint32(response.Start+1)) {
 		return client.Close
 	}
@@ -166,7 +166,7 @@ func (m *machine) findCut(response *message) *dissect.Closing {
 	if len(m.session.ListClosings()) == 0 {
 		return nil
 	}
-	server, end := m.session.GetSender(m.toClient), m.responses.stream.GetEnd()
+	server, end := m.session.GetSender(m.ToClient), m.responses.stream.GetEnd()
 	closing, callerEnd := server.Close, m.findCallerEnd(response)
 	// A coarse clock can give both closes one time. The caller's then acknowledges the FIN that it follows.
 	if closing == nil || callerEnd != nil && callerEnd.First <= closing.First && !callerEnd.Segment.Acknowledges(uint32(closing.Position+1)) {
@@ -208,18 +208,18 @@ func (m *machine) measureAbandonment(response *message, callerEnd *dissect.Closi
 // hasServerHung reports whether the server sends no byte of response for MaxReplyDelay, although the connection stays open.
 func (m *machine) hasServerHung(response *message) bool {
 	session, ranges := m.session, m.responses.stream.Ranges
-	return len(session.ListClosings()) == 0 && session.HasStalled(m.toClient, session.MaxReplyDelay) &&
-		session.GetSender(m.toServer).ProgressTime <= session.GetSender(m.toClient).ProgressTime &&
+	return len(session.ListClosings()) == 0 && session.HasStalled(m.ToClient, session.MaxReplyDelay) &&
+		session.GetSender(m.ToServer).ProgressTime <= session.GetSender(m.ToClient).ProgressTime &&
 		!m.isBlockedByCaller(response, &ranges[len(ranges)-1], session.Window.End)
 }
 
 // isBlockedByCaller reports whether the caller's receive window has held back response from last until time. If the tap has missed
 // that window, the server's segments decide: a blocked sender probes the window, and sets PSH only on the last byte of its buffer.
 func (m *machine) isBlockedByCaller(response *message, last *dissect.Range, time int64) bool {
-	if isFull, isKnown := m.session.IsWindowFull(m.toClient, last.End, time-minStallDuration); isKnown {
+	if isFull, isKnown := m.session.IsWindowFull(m.ToClient, last.End, time-minStallDuration); isKnown {
 		return isFull
 	}
-	probeTime, probeDeadline := m.session.GetSender(m.toClient).ProbeTime, last.Segment.Time+maxProbeDelay
+	probeTime, probeDeadline := m.session.GetSender(m.ToClient).ProbeTime, last.Segment.Time+maxProbeDelay
 	hasProbed := probeTime != 0 && probeTime < min(time, probeDeadline)
 	return last.End-response.Start >= minReceiveBufferSize && (hasProbed || time < probeDeadline && last.Segment.Flags&packet.PSH == 0)
 }
@@ -247,7 +247,7 @@ func (m *machine) measureBodyDelay(framed *message, headTime int64) int64 {
 // boundUploadEnd returns the latest time at which the handler of request can have started. The captured bytes end at capturedEnd.
 func (m *machine) boundUploadEnd(request *message, headTime, capturedEnd int64) int64 {
 	s, response := m.requests.stream, m.findResponse(request)
-	received := m.session.GetSender(m.toServer).Acknowledged
+	received := m.session.GetSender(m.ToServer).Acknowledged
 	if response != nil {
 		received = response.received
 	}
@@ -257,7 +257,7 @@ func (m *machine) boundUploadEnd(request *message, headTime, capturedEnd int64) 
 	isEndMissed := received > request.getHeadEnd() && s.FindHole(received-1) < received
 	switch isUnfinished := m.requests.isIncomplete(request) || request.hasEnd() && received < request.End; {
 	case isEndMissed: // only its acknowledgement dates it
-		return m.session.FindAcknowledgementTime(m.toServer, received)
+		return m.session.FindAcknowledgementTime(m.ToServer, received)
 	case response == nil && isUnfinished && s.FindHole(request.Start) < request.End:
 		return headTime + wire.MaxBodyDelay
 	case response == nil || !isUnfinished && response.time >= capturedEnd:

@@ -2,7 +2,6 @@
 package http1
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 
@@ -14,12 +13,16 @@ import (
 // Codec implements dissect.Codec. The CallID of a message is the client's port and the sequence number of the request.
 type Codec struct {
 	dissect.Environment
-	described *protocol.Protocol
+	described     *protocol.Protocol
+	hasJSONFields bool
 }
 
 // NewCodec returns the codec of described.
 func NewCodec(described *protocol.Protocol, environment dissect.Environment) *Codec {
-	return &Codec{environment, described}
+	hasJSONField := func(message protocol.Message) bool {
+		return slices.ContainsFunc(message.Fields, func(field protocol.Field) bool { return field.JSON != "" })
+	}
+	return &Codec{environment, described, slices.ContainsFunc(described.Messages, hasJSONField)}
 }
 
 // GetTraits implements dissect.Codec.
@@ -52,7 +55,7 @@ func (c *Codec) NameUnknownComponent(payload []byte, destination wire.Endpoint) 
 	if c.matchRequestLine(payload) == nil {
 		return ""
 	}
-	return fmt.Sprintf("port %d of %s", destination.Port(), c.DescribeAddress(destination.Addr()))
+	return c.DescribePort(destination)
 }
 
 // DescribeWrongOption implements dissect.Recognizer.

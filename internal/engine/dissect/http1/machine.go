@@ -1,8 +1,6 @@
 package http1
 
 import (
-	"math"
-
 	"kilntrace/internal/engine/dissect"
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
@@ -14,24 +12,29 @@ import (
 type machine struct {
 	*Codec
 	pairing
-	roles
+	dissect.Roles
 	session *dissect.Session
 	matcher protocol.RequestMatcher
+	json    jsonReader
 }
 
 func (m *machine) Reset(session *dissect.Session) {
-	m.session = session
-	m.findRoles()
-	requests, responses := &session.Streams[m.toServer], &session.Streams[m.toClient]
+	m.session, m.Roles = session, m.FindRoles(session, m.described.PortRanges, judgeSender)
+	requests, responses := &session.Streams[m.ToServer], &session.Streams[m.ToClient]
 	clear(m.requests.messages)
 	clear(m.responses.messages)
 	m.requests = framer{stream: requests, reverse: responses, isRequest: true, messages: m.requests.messages[:0]}
 	m.responses = framer{stream: responses, reverse: requests, messages: m.responses.messages[:0]}
 	m.requests.position, m.responses.position, m.bounds = dissect.MinPosition, dissect.MinPosition, forwardBounds{}
 	if session.IsOpened() {
-		m.requests.isOpened, m.requests.start = true, session.GetSender(m.toServer).Start
-		m.responses.isOpened, m.responses.start = true, session.GetSender(m.toClient).Start
+		m.requests.isOpened, m.requests.start = true, session.GetSender(m.ToServer).Start
+		m.responses.isOpened, m.responses.start = true, session.GetSender(m.ToClient).Start
 	}
+}
+
+// judgeSender is a dissect.SenderJudge.
+func judgeSender(payload []byte) (isClient, isServer bool) {
+	return startsMessage(payload, true), startsMessage(payload, false)
 }
 
 func (m *machine) Advance() dissect.Demand {
@@ -39,23 +42,24 @@ func (m *machine) Advance() dissect.Demand {
 	return dissect.Demand{
 		History:   m.getHistoryDemand(),
 		LacksCall: m.lacksRequest(),
-		Deadline:  max(m.getHeadDeadline(m.toServer), m.getHeadDeadline(m.toClient), m.getUploadDeadline(), m.getResponseDeadline()),
+		Deadline: max(m.getHeadDeadline(m.ToServer), m.getHeadDeadline(m.ToClient), m.getUploadDeadline(), m.getResponseDeadline(),
+			m.getBodyFieldDeadline(m.ToServer), m.getBodyFieldDeadline(m.ToClient)),
 	}
 }
 
 func (m *machine) Finish() {
 	m.addRequests()
 	m.addResponses()
-	m.reportSkipped(m.toServer)
-	m.reportSkipped(m.toClient)
-	if m.callee != deployment.UnknownComponent {
+	m.reportSkipped(m.ToServer)
+	m.reportSkipped(m.ToClient)
+	if m.Callee != deployment.UnknownComponent {
 		m.diagnoseUndecoded()
 	}
 	open, last := m.listOpenRequests(), m.responses.getLast()
 	m.session.HasUnfinishedReply = last != nil && (last.phase == untilClose || m.responses.isIncomplete(last))
 	m.session.IsIdle = m.Site != nil && len(open) == 0 && (last == nil || !m.responses.isIncomplete(last)) &&
 		(len(m.requests.messages) > 0 || m.requests.isOpened && len(m.requests.stream.Ranges) == 0)
-	if m.callee != deployment.UnknownComponent && m.session.EndsCalls(m.toClient) {
+	if m.Callee != deployment.UnknownComponent && m.session.EndsCalls(m.ToClient) {
 		for i := range open {
 			m.reportOpenRequest(&open[i])
 		}
@@ -63,7 +67,7 @@ func (m *machine) Finish() {
 }
 
 func (m *machine) getFramer(direction flow.Direction) *framer {
-	if direction == m.toServer {
+	if direction == m.ToServer {
 		return &m.requests
 	}
 	return &m.responses
@@ -80,9 +84,9 @@ func (m *machine) addRequests() {
 	for i := range m.requests.messages {
 		if request := &m.requests.messages[i]; m.isCurrent(request) {
 			m.session.CountUnit("HTTP requests")
-			if event := m.addEvent(m.toServer, request, m.requests.describeHead(request)); event != nil {
-				event.Kind, event.From, event.To, event.CallID = wire.KindCall, m.caller, m.callee, m.getCallID(request)
-				m.readContent(event, request)
+			if event := m.addEvent(m.ToServer, request, m.requests.describeHead(request)); event != nil {
+				event.Kind, event.CallID = wire.KindCall, m.GetCallID(request.Start)
+				m.readContent(event, m.ToServer, request)
 			}
 		}
 	}
@@ -126,21 +130,21 @@ func (m *machine) addResponse(request, response *message, when dissect.Arrival) 
 		pause = m.classifyPause(response)
 	}
 	if pause == probableHang {
-		m.session.AddSignal(dissect.UnfinishedBody, m.toClient, when.First)
+		m.session.AddSignal(dissect.UnfinishedBody, m.ToClient, when.First)
 	}
 	if pause >= probableHang {
 		return nil
 	}
-	event := m.addEvent(m.toClient, response, when)
+	event := m.addEvent(m.ToClient, response, when)
 	if event == nil {
 		return nil
 	}
-	event.Kind, event.From, event.To, event.CallID = wire.KindReply, m.callee, m.caller, dissect.UnpairedCallID
+	event.Kind, event.CallID = wire.KindReply, dissect.UnpairedCallID
 	event.IsBodyUnfinished = pause == probableFeed
 	if request != nil {
-		event.CallID, event.IsCallAmbiguous = m.getCallID(request), response.mayAnswerEarlierSlot
+		event.CallID, event.IsCallAmbiguous = m.GetCallID(request.Start), response.mayAnswerEarlierSlot
 	}
-	m.readContent(event, response)
+	m.readContent(event, m.ToClient, response)
 	return event
 }
 
@@ -150,7 +154,7 @@ func (m *machine) addCutResponse(request *message, when dissect.Arrival, closing
 	if m.session.Span.Contains(closing.First) {
 		when = closing.Arrival
 	}
-	if abort := m.session.AddConnectionFailure(m.describeCall(request), m.toServer, wire.ConnectionAborted, when); abort != nil {
+	if abort := m.session.AddConnectionFailure(m.describeCall(request), m.ToServer, wire.ConnectionAborted, when); abort != nil {
 		if abort.IsCutResponse = true; isLater {
 			abort.BodyDelay = closing.First - abort.Time
 		}
@@ -169,42 +173,35 @@ func (m *machine) mayAnswerLostRequest(response *message) bool {
 		(!requests.isOpened || len(requests.messages) > 0 || response.received > requests.stream.FindHole(requests.start)+finLength)
 }
 
-func (m *machine) getCallID(request *message) uint64 {
-	return uint64(m.session.Flows[m.toServer].Source.Port())<<32 | uint64(uint32(request.Start))
-}
-
 func (m *machine) describeCall(request *message) wire.Message {
-	return wire.Message{
-		ID: wire.ID{Sequence: uint64(uint32(request.Start))}, Time: request.time, From: m.caller, To: m.callee, CallID: m.getCallID(request),
-	}
+	return m.DescribeCall(request.Start, request.Start, request.time)
 }
 
 // addEvent adds framed as a message of unknown type, or returns nil if no component listens at the server.
 func (m *machine) addEvent(direction flow.Direction, framed *message, when dissect.Arrival) *wire.Event {
-	if m.Site != nil && m.callee == deployment.UnknownComponent {
-		m.session.UnknownComponentCount++
-		return nil
-	}
-	event := m.session.AddEvent(direction, uint64(uint32(framed.Start)), min(framed.End-framed.Start, math.MaxInt32), when)
-	if direction == flow.Inbound {
+	event := m.AddMessage(m.session, &m.Roles, direction, framed.Extent, when)
+	if event != nil && direction == flow.Inbound {
 		event.BodyDelay = m.measureBodyDelay(framed, when.Readable)
 	}
 	return event
 }
 
 // readContent gives event the type and the fields of framed.
-func (m *machine) readContent(event *wire.Event, framed *message) {
-	described, values := m.readValues(framed)
+func (m *machine) readContent(event *wire.Event, direction flow.Direction, framed *message) {
+	described, values := m.readHeadValues(framed)
 	if described == nil {
 		m.session.UnknownTypeCount++
 		return
 	}
-	event.Type, event.Fields, event.Failure = described.Type, values, m.Types[described.Type].IsFailure(values)
+	if event.Type, event.Fields = described.Type, values; m.hasJSONFields {
+		m.readBodyFields(event, direction, framed, described)
+	}
+	event.Failure = m.Types[described.Type].IsFailure(values)
 	dissect.ClearLostContent(event)
 }
 
-// readValues returns the description that framed matches, or nil, and its fields.
-func (m *machine) readValues(framed *message) (*protocol.Message, []wire.Value) {
+// readHeadValues returns the description that framed matches, or nil, and the fields of its head.
+func (m *machine) readHeadValues(framed *message) (*protocol.Message, []wire.Value) {
 	var described *protocol.Message
 	var texts []protocol.FieldText
 	if framed.status == 0 {
@@ -245,10 +242,10 @@ func (m *machine) reportSkipped(direction flow.Direction) {
 }
 
 func (m *machine) reportOpenRequest(request *message) {
-	if closing := m.session.FindFirstClose(m.toServer); closing != nil && closing.Position < request.End {
+	if closing := m.session.FindFirstClose(m.ToServer); closing != nil && closing.Position < request.End {
 		return // the client has given up, and not half-closed
 	}
-	call := dissect.OpenCall{Message: m.describeCall(request), Direction: m.toServer, ReplyStart: request.received}
+	call := dissect.OpenCall{Message: m.describeCall(request), Direction: m.ToServer, ReplyStart: request.received}
 	if last := m.responses.getLast(); last != nil {
 		call.ReplyStart = max(call.ReplyStart, last.End)
 	}

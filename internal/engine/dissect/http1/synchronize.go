@@ -34,10 +34,10 @@ func (m *machine) getHistoryDemand() int64 {
 	if m.requests.isOpened || m.isTunnel() {
 		return 0
 	}
-	if m.areRolesAssumed && m.countUndecodedTurns() < maxTurnCount {
+	if m.AreRolesAssumed && m.countUndecodedTurns() < maxTurnCount {
 		return dissect.Horizon
 	}
-	if !m.session.EndsCallsInSpan(m.toClient) && !m.requests.mayStartInSpan() && !m.responses.mayStartInSpan() {
+	if !m.session.EndsCallsInSpan(m.ToClient) && !m.requests.mayStartInSpan() && !m.responses.mayStartInSpan() {
 		if count := m.countUndecodedTurns(); count >= maxTurnCount || m.surveyTurns().count > 0 ||
 			!m.requests.stream.HasCurrent() && !m.responses.stream.HasCurrent() {
 			return 0
@@ -170,7 +170,7 @@ func (m *machine) hasDrained(index int) bool {
 
 // echoesOwnRequest reports whether a field of response equals the one with its name in its request.
 func (m *machine) echoesOwnRequest(response *message) bool {
-	described, values := m.readValues(response)
+	described, values := m.readHeadValues(response)
 	for field, value := range values {
 		if value.Present && m.readField(m.getRequest(response), m.Types[described.Type].Fields[field].Name) == value {
 			return true
@@ -182,7 +182,7 @@ func (m *machine) echoesOwnRequest(response *message) bool {
 // echoesEarlierRequest reports whether a field of response differs from the one with its name in its request, and equals that of
 // an earlier request.
 func (m *machine) echoesEarlierRequest(response *message) bool {
-	described, values := m.readValues(response)
+	described, values := m.readHeadValues(response)
 	for field, value := range values {
 		name := m.Types[described.Type].Fields[field].Name
 		if own := m.readField(m.getRequest(response), name); !value.Present || !own.Present || own.Number == value.Number {
@@ -200,7 +200,7 @@ func (m *machine) echoesEarlierRequest(response *message) bool {
 
 // readField returns the value of the field of framed with name, which may be absent.
 func (m *machine) readField(framed *message, name string) wire.Value {
-	if described, values := m.readValues(framed); described != nil {
+	if described, values := m.readHeadValues(framed); described != nil {
 		if index := m.Types[described.Type].FindField(name); index >= 0 {
 			return values[index]
 		}

@@ -9,7 +9,7 @@ import (
 // diagnoseUndecoded adds a cause if bytes of the session's Span are a call or a reply that is no HTTP message.
 func (m *machine) diagnoseUndecoded() {
 	session := m.session
-	clientHost, _ := session.GetHosts(m.toServer)
+	clientHost, _ := session.GetHosts(m.ToServer)
 	switch {
 	case m.hasMalformedResponse():
 		session.Causes = append(session.Causes, fmt.Sprintf(

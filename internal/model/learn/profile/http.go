@@ -57,14 +57,7 @@ func (s *span) isIngress() bool {
 // selectProtocols returns the http1 protocols that the decoder would use: those on the port that the spans name, or
 // else on the ports of the receiver's class. If neither selects one, it returns all.
 func (r *typeResolver) selectProtocols(e exchange) []protocol.Protocol {
-	var spanPorts []uint16
-	for _, s := range e.listSpans() {
-		_, text := findAddress(s)
-		if port, err := strconv.ParseUint(cmp.Or(s.attributes["net.host.port"], text), 10, 16); err == nil {
-			spanPorts = append(spanPorts, uint16(port))
-		}
-	}
-	ofSpans, ofClass := r.listHTTPProtocols(spanPorts), r.classProtocols[e.receiverClass]
+	ofSpans, ofClass := r.listHTTPProtocols(e.listPorts()), r.listHTTPProtocols(r.classPorts[e.receiverClass])
 	// The test environment can use other ports than the deployment.
 	indexes := slices.DeleteFunc(ofSpans, func(index int) bool { return len(ofClass) > 0 && !slices.Contains(ofClass, index) })
 	if len(indexes) == 0 {
@@ -80,7 +73,18 @@ func (r *typeResolver) selectProtocols(e exchange) []protocol.Protocol {
 	return selected
 }
 
-// listHTTPProtocols returns the indexes of the http1 protocols on ports.
+// listPorts returns the server ports that the spans name.
+func (e exchange) listPorts() (ports []uint16) {
+	for _, s := range e.listSpans() {
+		_, text := findAddress(s)
+		if port, err := strconv.ParseUint(cmp.Or(s.attributes["net.host.port"], text), 10, 16); err == nil {
+			ports = append(ports, uint16(port))
+		}
+	}
+	return ports
+}
+
+// listHTTPProtocols returns, sorted, the indexes of the http1 protocols on ports.
 func (r *typeResolver) listHTTPProtocols(ports []uint16) (indexes []int) {
 	for _, port := range ports {
 		index := r.description.FindProtocolByPorts(wire.TCP, port, port)
@@ -88,6 +92,7 @@ func (r *typeResolver) listHTTPProtocols(ports []uint16) (indexes []int) {
 			indexes = append(indexes, index)
 		}
 	}
+	slices.Sort(indexes)
 	return indexes
 }
 

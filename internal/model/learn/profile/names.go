@@ -69,10 +69,10 @@ func (e exchange) findAttribute(keys ...string) string {
 // typeResolver maps the names in spans to the types and fields of the protocol.
 type typeResolver struct {
 	*loader
-	triggers       map[string]*wire.Type // calls and events, by normalized name
-	fieldNames     map[string]bool       // of all types
-	headerKeys     map[[2]string]string  // the attribute of each HTTP header field, by type and field
-	classProtocols map[string][]int      // the indexes of the http1 protocols on the ports of each class
+	triggers   map[string]*wire.Type // calls and events, by normalized name
+	fieldNames map[string]bool       // of all types
+	headerKeys map[[2]string]string  // the attribute of each HTTP header field, by type and field
+	classPorts map[string][]uint16   // of the components of each class
 }
 
 func newTypeResolver(l *loader) *typeResolver {
@@ -82,11 +82,11 @@ func newTypeResolver(l *loader) *typeResolver {
 		fieldNames: map[string]bool{},
 		headerKeys: listHeaderKeys(l.description),
 	}
-	r.classProtocols = map[string][]int{}
+	r.classPorts = map[string][]uint16{}
 	for _, component := range l.deployment.Components {
-		indexes := slices.Concat(r.classProtocols[component.Class], r.listHTTPProtocols(component.Ports))
-		slices.Sort(indexes)
-		r.classProtocols[component.Class] = slices.Compact(indexes)
+		ports := slices.Concat(r.classPorts[component.Class], component.Ports)
+		slices.Sort(ports)
+		r.classPorts[component.Class] = slices.Compact(ports)
 	}
 	for index, messageType := range l.types {
 		if messageType.Kind != wire.KindReply {
@@ -150,6 +150,9 @@ func (r *typeResolver) findHiddenFields(s *span) map[string]string {
 
 // findDescribedType returns the call or event of the protocol that the spans name, with its fields, or nil.
 func (r *typeResolver) findDescribedType(e exchange) (*wire.Type, map[string]string) {
+	if opaque := r.findOpaqueType(e, wire.KindCall); opaque != nil {
+		return opaque, nil
+	}
 	httpName, httpFields := r.matchHTTPRequest(e)
 	spans := e.listSpans()
 	first, last := spans[0].name, spans[len(spans)-1].name
@@ -187,6 +190,9 @@ func (r *typeResolver) findType(e exchange) (*wire.Type, map[string]string) {
 
 // findReplyType returns the type and the fields of a reply.
 func (r *typeResolver) findReplyType(e exchange, call string) (*wire.Type, map[string]string) {
+	if opaque := r.findOpaqueType(e, wire.KindReply); opaque != nil {
+		return opaque, nil
+	}
 	name := e.findAttribute(replyKey)
 	// By the OpenTelemetry conventions only the client span marks a refusal, such as HTTP 4xx, as an error.
 	isFailed := e.listSpans()[0].failed || e.sender != nil && e.sender.failed && !e.isAbandoned()

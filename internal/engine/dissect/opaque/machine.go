@@ -1,0 +1,242 @@
+package opaque
+
+import (
+	"slices"
+
+	"kilntrace/internal/engine/dissect"
+	"kilntrace/internal/engine/flow"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// Each burst of the client is a call. The first burst of the server that acknowledges it is its reply. The other bursts of
+// the server, such as a greeting or the rest of a slow response, are no messages.
+
+// maxFarewellSize bounds the last bytes with which a client announces its close, such as the Terminate of PostgreSQL.
+const maxFarewellSize = 32
+
+// exchange is a call with its reply.
+type exchange struct {
+	call, reply burst // an absent one is empty
+	// isShared says that reply follows several calls, so it need not answer them all.
+	isShared bool
+	// isReplyMissed says that the server has sent bytes after the call that the tap lacks.
+	isReplyMissed bool
+}
+
+// machine implements dissect.Machine.
+type machine struct {
+	*Codec
+	dissect.Roles
+	session             *dissect.Session
+	requests, responses *dissect.Stream
+	sent, returned      []burst // of the client and of the server
+	exchanges           []exchange
+	tickets             dissect.Extent // of responses; empty if there are none
+	awaitsHandshake     bool           // a handshake of Span has not continued yet
+	lacksCall           bool           // a burst of the server in Span may answer a call before the stream
+}
+
+func (m *machine) Reset(session *dissect.Session) {
+	m.session, m.Roles = session, m.FindRoles(session, m.described.PortRanges, nil)
+	m.requests, m.responses = &session.Streams[m.ToServer], &session.Streams[m.ToClient]
+}
+
+func (m *machine) Advance() (demand dissect.Demand) {
+	session := m.session
+	m.sent, m.returned = appendBursts(m.sent[:0], m.requests, m.responses), appendBursts(m.returned[:0], m.responses, m.requests)
+	m.listCalls()
+	m.pairReplies()
+	if demand.LacksCall = m.lacksCall; !session.IsOpened() && m.needsHistory() {
+		demand.History = session.MaxPause
+	}
+	demand.Deadline = max(m.getBurstDeadline(m.sent), m.getBurstDeadline(m.returned))
+	if m.awaitsHandshake && len(session.ListClosings()) == 0 {
+		demand.Deadline = session.Span.End + session.MaxReplyDelay
+	}
+	return demand
+}
+
+// needsHistory reports whether the first burst of either side may continue earlier bytes or follow an earlier call, and matters in Span.
+func (m *machine) needsHistory() bool {
+	start := m.session.Span.Start
+	if m.lacksCall || m.requests.HasCurrent() && (len(m.sent) == 0 || m.sent[0].time >= start) {
+		return true
+	}
+	if !m.responses.HasCurrent() && !m.session.EndsCallsInSpan(m.ToClient) {
+		return false
+	}
+	// The calls that are open at the start of Span follow what the server had acknowledged with its last bytes before it.
+	index := slices.IndexFunc(m.returned, func(b burst) bool { return b.time >= start })
+	if index < 0 {
+		index = len(m.returned)
+	}
+	return index == 0 || len(m.sent) > 0 && m.sent[0].Start > m.returned[index-1].received
+}
+
+// getBurstDeadline returns until when later packets can extend the last of bursts, or close the connection right after it, or 0.
+func (m *machine) getBurstDeadline(bursts []burst) int64 {
+	if len(bursts) == 0 || !m.session.Span.Contains(bursts[len(bursts)-1].time) {
+		return 0
+	}
+	last, limit := &bursts[len(bursts)-1], m.session.Span.Start+dissect.MaxFragmentDelay
+	if last.isWriteOpen {
+		return limit
+	}
+	return min(last.lastTime+dissect.MaxWriteGap, limit)
+}
+
+// listCalls sets m.exchanges to the bursts of the client, without the bytes that open or close its connection.
+func (m *machine) listCalls() {
+	m.exchanges, m.awaitsHandshake = m.exchanges[:0], false
+	m.tickets = dissect.Extent{Start: dissect.MaxPosition, End: dissect.MaxPosition}
+	handshakeEnd := dissect.MinPosition
+	for index, call := range m.sent {
+		if isAlert(m.requests, call.Extent) || m.isFarewell(index) {
+			continue
+		}
+		if isClientHello(m.requests, call.Start) && !m.continuesAfter(index) { // the handshake has failed or hangs
+			m.exchanges, m.awaitsHandshake = append(m.exchanges, exchange{call: call}), m.session.Span.Contains(call.time)
+			continue
+		}
+		if call.Start >= handshakeEnd {
+			var isEncrypted bool
+			if handshakeEnd, isEncrypted = skipClientHandshake(m.requests, call.Start); isEncrypted {
+				m.tickets.Start = m.requests.GetAcknowledged(min(handshakeEnd, m.requests.GetEnd())-1, m.responses)
+				m.tickets.End = skipTickets(m.responses, m.tickets.Start)
+			}
+		}
+		if handshakeEnd < call.End {
+			m.exchanges = append(m.exchanges, exchange{call: trimBurst(m.requests, m.responses, call, handshakeEnd)})
+		}
+	}
+}
+
+// trimBurst returns b, a burst of stream, from start on.
+func trimBurst(stream, reverse *dissect.Stream, b burst, start int) burst {
+	if start > b.Start {
+		b.Start = max(start, stream.Ranges[stream.FindRange(start)].Start)
+		b.time, b.received = stream.GetSegment(b.Start).Time, stream.GetAcknowledged(b.Start, reverse)
+	}
+	return b
+}
+
+// continuesAfter reports whether the client sends more than an alert after its burst at index.
+func (m *machine) continuesAfter(index int) bool {
+	return index+1 < len(m.sent) && !isAlert(m.requests, m.sent[index+1].Extent)
+}
+
+// isFarewell reports whether the client's burst at index is short, and precedes its close at once. The only request of a connection
+// is none, since its sender may have half-closed it.
+func (m *machine) isFarewell(index int) bool {
+	b := &m.sent[index]
+	if index != len(m.sent)-1 || b.End-b.Start > maxFarewellSize || len(m.session.ListClosings()) == 0 {
+		return false
+	}
+	client := m.session.GetSender(m.ToServer)
+	return client.Close != nil && client.Close.First-b.lastTime <= dissect.MaxWriteGap && b.Start != client.Start
+}
+
+// pairReplies gives each call the first burst of the server that acknowledges it. One that acknowledges only bytes which the tap
+// lacks is appended as an exchange without a call.
+func (m *machine) pairReplies() {
+	callCount, next, answered := len(m.exchanges), 0, dissect.MinPosition
+	m.lacksCall = false
+	for index, reply := range m.returned {
+		if reply.Start >= m.tickets.Start && reply.End <= m.tickets.End || isAlert(m.responses, reply.Extent) {
+			continue
+		} else if reply.Start >= m.tickets.Start {
+			reply = trimBurst(m.responses, m.requests, reply, m.tickets.End)
+		}
+		first := next
+		for ; next < callCount && m.exchanges[next].call.Start < reply.received; next++ {
+			if m.exchanges[next].isReplyMissed = m.responses.FindHole(m.exchanges[next].call.received) < reply.Start; m.exchanges[next].isReplyMissed {
+				first = next + 1
+			}
+		}
+		for offset := range min(next-first, m.responses.FindHole(reply.Start)-reply.Start, reply.End-reply.Start) {
+			own := &m.exchanges[first+offset]
+			own.reply, own.isShared = reply, next-first > 1
+			own.reply.Start += offset // each message needs a sequence number of its own
+		}
+		if first == next && reply.received > answered && m.followsMissedCall(reply, index) {
+			m.exchanges = append(m.exchanges, exchange{reply: reply})
+			m.lacksCall = m.lacksCall || m.session.Span.Contains(reply.time) && (len(m.sent) == 0 || m.sent[0].Start >= reply.received)
+		}
+		answered = reply.received
+	}
+}
+
+// followsMissedCall reports whether reply, the server's burst at index, directly follows bytes of the client that the stream lacks.
+func (m *machine) followsMissedCall(reply burst, index int) bool {
+	last := reply.received - 1
+	if client := m.session.GetSender(m.ToServer); reply.received == client.Start || client.Close != nil && last >= client.Close.Position {
+		return false
+	}
+	return m.requests.FindHole(last) == last && (index == 0 || m.returned[index-1].End == reply.Start)
+}
+
+func (m *machine) Finish() {
+	session, isOpen := m.session, false
+	for i := range m.exchanges {
+		own := &m.exchanges[i]
+		callID, hasReply := uint64(dissect.UnpairedCallID), own.reply.Start < own.reply.End
+		if own.call.Start < own.call.End {
+			callID = m.GetCallID(own.call.Start)
+			m.addBurst(m.ToServer, own.call, callID)
+		}
+		if hasReply {
+			if event := m.addBurst(m.ToClient, own.reply, callID); event != nil {
+				event.IsCallAmbiguous = own.isShared
+			}
+		} else if !own.isReplyMissed {
+			isOpen = true
+			m.reportOpenCall(own.call)
+		}
+	}
+	session.IsIdle = m.Site != nil && !isOpen && (len(m.sent) > 0 || session.IsOpened())
+	m.reportHoles(m.ToServer, m.sent)
+	m.reportHoles(m.ToClient, m.returned)
+}
+
+// addBurst adds message if it starts in the session's Span, and otherwise returns nil.
+func (m *machine) addBurst(direction flow.Direction, message burst, callID uint64) *wire.Event {
+	if !m.session.Span.Contains(message.time) {
+		return nil
+	}
+	stream := &m.session.Streams[direction]
+	when := stream.DescribeExtent(dissect.Extent{Start: message.Start, End: message.Start + 1})
+	when.First, when.Readable = message.time, max(when.Readable, message.lastTime)
+	event := m.AddMessage(m.session, &m.Roles, direction, message.Extent, when)
+	if event == nil {
+		return nil
+	}
+	if event.Kind, event.Type, event.CallID = wire.KindCall, m.callType, callID; direction == m.ToClient {
+		event.Kind, event.Type = wire.KindReply, m.replyType
+	}
+	event.Fields = m.session.AllocateValues(len(m.Types[event.Type].Fields))
+	dissect.ClearLostContent(event)
+	return event
+}
+
+func (m *machine) reportOpenCall(call burst) {
+	if m.Callee == deployment.UnknownComponent || !m.session.EndsCalls(m.ToClient) {
+		return
+	}
+	m.session.OpenCalls = append(m.session.OpenCalls, dissect.OpenCall{
+		Message: m.DescribeCall(call.Start, call.Start, call.time), Direction: m.ToServer, ReplyStart: call.received,
+	})
+}
+
+// reportHoles reports the positions of direction outside its bursts, so that a hole there is a lost message.
+func (m *machine) reportHoles(direction flow.Direction, bursts []burst) {
+	position := dissect.MinPosition
+	if stream := &m.session.Streams[direction]; len(stream.Ranges) > 0 && (len(bursts) == 0 || stream.Ranges[0].Start < bursts[0].Start) {
+		position = stream.Ranges[0].End // of a keep-alive probe
+	}
+	for _, b := range bursts {
+		m.session.SkipBytes(direction, dissect.Extent{Start: position, End: b.Start})
+		position = b.End
+	}
+	m.session.SkipBytes(direction, dissect.Extent{Start: position, End: dissect.MaxPosition})
+}

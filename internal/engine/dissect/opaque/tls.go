@@ -1,0 +1,88 @@
+package opaque
+
+import (
+	"encoding/binary"
+
+	"kilntrace/internal/engine/dissect"
+)
+
+// The headers of TLS records are not encrypted (RFC 8446, section 5.1). They tell the handshake, the session tickets and the
+// alerts from the application's requests and responses.
+
+// The content types of a record.
+const (
+	noRecord         = 0
+	changeCipherSpec = 20
+	alert            = 21
+	handshake        = 22
+	applicationData  = 23
+)
+
+const (
+	recordHeaderSize = 5
+	maxRecordSize    = 1<<14 + 2048
+	// TLS 1.3 labels all encrypted records as applicationData, but these have fixed sizes.
+	encryptedAlertSize = recordHeaderSize + 19
+	finishedSHA256Size = recordHeaderSize + 53
+	finishedSHA384Size = recordHeaderSize + 69
+	// maxFlightRecordCount is the number of encrypted records with which a client ends its handshake: two for a certificate, and Finished.
+	maxFlightRecordCount = 3
+	clientHello          = 1
+)
+
+// readRecord returns the content type and the size of the record at position, or noRecord.
+func readRecord(stream *dissect.Stream, position int) (contentType byte, size int) {
+	header := stream.Peek(position, recordHeaderSize)
+	if len(header) < recordHeaderSize || header[0] < changeCipherSpec || header[0] > applicationData || header[1] != 3 || header[2] > 3 {
+		return noRecord, 0
+	}
+	if size = recordHeaderSize + int(binary.BigEndian.Uint16(header[3:])); size > maxRecordSize {
+		return noRecord, 0
+	}
+	return header[0], size
+}
+
+// isAlert reports whether the bytes of extent are one alert, such as the notice of a close.
+func isAlert(stream *dissect.Stream, extent dissect.Extent) bool {
+	contentType, size := readRecord(stream, extent.Start)
+	return size == extent.End-extent.Start && (contentType == alert || contentType == applicationData && size == encryptedAlertSize)
+}
+
+// isClientHello reports whether a handshake starts at position.
+func isClientHello(stream *dissect.Stream, position int) bool {
+	contentType, _ := readRecord(stream, position)
+	data := stream.Peek(position, recordHeaderSize+1)
+	return contentType == handshake && len(data) > recordHeaderSize && data[recordHeaderSize] == clientHello
+}
+
+// skipClientHandshake returns the end of the client's handshake records from position on. isEncrypted says that they are those
+// of TLS 1.3, after which the server may send tickets.
+func skipClientHandshake(stream *dissect.Stream, position int) (end int, isEncrypted bool) {
+	var previous byte
+	contentType, size := readRecord(stream, position)
+	for ; contentType == handshake || contentType == changeCipherSpec; contentType, size = readRecord(stream, position) {
+		previous, position = contentType, position+size
+	}
+	if previous != changeCipherSpec {
+		return position, false
+	}
+	end = position
+	for count := 0; count < maxFlightRecordCount && contentType == applicationData; count++ {
+		if end += size; size == finishedSHA256Size || size == finishedSHA384Size {
+			return end, true
+		}
+		contentType, size = readRecord(stream, end)
+	}
+	return position, false
+}
+
+// skipTickets returns the end of the session tickets at position, the start of a server's first records after a handshake of
+// TLS 1.3. Nothing marks a ticket, but OpenSSL sends two of one size.
+func skipTickets(stream *dissect.Stream, position int) int {
+	const maxTicketSize = 1 << 12
+	_, size := readRecord(stream, position)
+	if _, nextSize := readRecord(stream, position+size); size == nextSize && size < maxTicketSize {
+		return position + 2*size
+	}
+	return position
+}
