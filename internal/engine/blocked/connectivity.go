@@ -48,10 +48,10 @@ func (c *Connectivity) AddPackets(packets *flow.Packets, instant int64) {
 	for index := range packets.Connections {
 		connection := &packets.Connections[index]
 		received := connection.Segments[flow.Inbound]
-		if len(flow.SelectSegments(received, timeline.Range{Start: span.Start, End: instant - maxProcessReaction})) > 0 {
+		if len(flow.SelectSegments(received, timeline.Range{Start: span.Start, End: instant - flow.MaxProcessReaction})) > 0 {
 			c.heardBefore.addPeer(connection.Peer)
 		}
-		if len(flow.SelectSegments(received, timeline.Range{Start: instant + maxProcessReaction, End: span.End})) > 0 {
+		if len(flow.SelectSegments(received, timeline.Range{Start: instant + flow.MaxProcessReaction, End: span.End})) > 0 {
 			c.heardAfter.addPeer(connection.Peer)
 		}
 	}

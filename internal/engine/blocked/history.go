@@ -5,12 +5,11 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
 )
 
 const (
-	// maxBackoff is the longest time between two retransmissions or window probes: the largest timeout of Linux.
-	maxBackoff = int64(125 * time.Second)
 	// maxFirstSYNTimeout is the longest time before the first retransmission of a SYN. Each later one doubles the age of the handshake.
 	maxFirstSYNTimeout = int64(3 * time.Second)
 	// maxRoundTrip bounds the time between two parts of a backlog.
@@ -28,13 +27,13 @@ func FindLastTile(block *wire.Block, tile timeline.Tile) timeline.Tile {
 	case block.Reason == wire.PendingHandshake:
 		return findLastRetryTile(timeline.Range{Start: block.Start, End: end})
 	default:
-		return timeline.TileAt(end + maxBackoff)
+		return timeline.TileAt(end + flow.MaxBackoff)
 	}
 }
 
 // findLastRetryTile returns the last tile that can hold the next retransmission of a series that has doubled its timeout during span.
 func findLastRetryTile(span timeline.Range) timeline.Tile {
-	return timeline.TileAt(span.End + min(span.End-span.Start+maxFirstSYNTimeout, maxBackoff))
+	return timeline.TileAt(span.End + min(span.End-span.Start+maxFirstSYNTimeout, flow.MaxBackoff))
 }
 
 // MayHideBlock reports whether absent, a range without coverage, can hold a version of one of blocks, or all packets so far of

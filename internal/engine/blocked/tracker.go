@@ -22,8 +22,6 @@ const (
 	// minWindowWait is the least time for which a write counts as queued for the congestion window, and maxWindowReaction how soon
 	// after the acknowledgement it must leave. A process rarely reacts to a reply that fast.
 	minWindowWait, maxWindowReaction = int64(20 * time.Millisecond), int64(100 * time.Microsecond)
-	// maxProcessReaction is maxKernelReaction for a process that has waited for its connection.
-	maxProcessReaction = int64(50 * time.Millisecond)
 )
 
 // tracker follows the outbound direction of one connection through its segments in time order.
@@ -153,7 +151,7 @@ func (t *tracker) addSYN(direction flow.Direction, segment *flow.Segment) {
 func (t *tracker) finishHandshake(end int64) {
 	if t.isConnecting {
 		t.isConnecting, t.hasProgress = false, true
-		t.closeBlock(end, maxProcessReaction)
+		t.closeBlock(end, flow.MaxProcessReaction)
 	}
 }
 
@@ -252,5 +250,5 @@ func (t *tracker) addReceived(segment *flow.Segment) {
 
 // isSynchronizedAt reports whether the state at end, which follows all segments, does not depend on earlier ones.
 func (t *tracker) isSynchronizedAt(end int64) bool {
-	return t.isSynchronized || t.hasProgress && !t.hasOutstandingBytes() && t.findOpenBlock() == nil && t.stallStart+maxProcessReaction < end
+	return t.isSynchronized || t.hasProgress && !t.hasOutstandingBytes() && t.findOpenBlock() == nil && t.stallStart+flow.MaxProcessReaction < end
 }

@@ -20,8 +20,6 @@ const (
 	// maxRejectionDelay is how soon after accepting a connection a server must close it to reject it. A later
 	// close is an idle timeout.
 	maxRejectionDelay = int64(250 * time.Millisecond)
-	// maxFirstWriteDelay is how soon after the handshake a caller writes a message that has waited for it.
-	maxFirstWriteDelay = int64(50 * time.Millisecond)
 	// attemptCallID is a flag that separates the call ids of attempts from those of messages.
 	attemptCallID = 1 << 62
 )
@@ -29,7 +27,7 @@ const (
 // GetMaxSYNInterval returns the longest time between two SYNs of a connection that is established later than connectTimeout.
 // The intervals double, so the last is about half of the longest handshake.
 func (d *Decoder) GetMaxSYNInterval() int64 {
-	return min(d.getMaxPause()/2+int64(time.Second), maxBackoff)
+	return min(d.getMaxPause()/2+int64(time.Second), flow.MaxBackoff)
 }
 
 // attempt is the outcome of a SYN.
@@ -88,7 +86,7 @@ func (c *connectionDecoder) findFailedAttempt() (a attempt, found bool) {
 		}
 		interval := connectTimeout
 		if a.outcome == wire.ConnectionTimeout {
-			interval = maxBackoff
+			interval = flow.MaxBackoff
 		}
 		c.isSearching = true
 		earlier, isRetransmission := c.findSYN(a.syn.offset-timeline.CountTiles(interval)-1, a.syn.offset-1)
@@ -145,7 +143,7 @@ func (c *connectionDecoder) hasLateWrite(a *attempt) bool {
 			case segment.Length > 0:
 				return true
 			case establishTime == 0:
-				establishTime, deadline = segment.Time, segment.Time+maxFirstWriteDelay
+				establishTime, deadline = segment.Time, segment.Time+flow.MaxProcessReaction
 			}
 		}
 	}

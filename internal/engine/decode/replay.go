@@ -138,7 +138,7 @@ func (c *connectionDecoder) findPreviousPart(end, limit int, lacksBytes bool) (o
 func (c *connectionDecoder) extendWindow(deadline int64) (isExtended bool) {
 	for partCount := len(c.session.Parts); c.session.Window.End <= deadline && len(c.session.Parts) == partCount; isExtended = true {
 		last := c.getLastOffset()
-		if last >= timeline.CountTiles(maxOutage) || last > 0 && c.lacksWholeTile(last) {
+		if last >= timeline.CountTiles(flow.MaxOutage) || last > 0 && c.lacksWholeTile(last) {
 			break
 		}
 		c.addTile(last + 1)

@@ -9,16 +9,8 @@ import (
 	"kilntrace/internal/packets/packet"
 )
 
-const (
-	// maxBackoff is the longest time between two transmissions of a segment: the largest retransmission timeout of Linux.
-	maxBackoff = int64(125 * time.Second)
-	// maxOutage is how long Linux retransmits a segment before it closes the connection.
-	maxOutage = int64(1000 * time.Second)
-	// MaxBackoff and MaxOutage bound the search for the other end of a retransmitted message in the same way.
-	MaxBackoff, MaxOutage = maxBackoff, maxOutage
-	// contextLookback is how long the search continues among other segments that are not acknowledged.
-	contextLookback = int64(time.Second)
-)
+// contextLookback is how long the search continues among other segments that are not acknowledged.
+const contextLookback = int64(time.Second)
 
 // findFirstTransmission returns the offset of the earliest tile that holds a TCP segment with bytes from
 // sequence on, or of the nearest tile before it that holds the segments from which framing starts.
@@ -66,7 +58,7 @@ func (h *history) searchTransmissions(direction flow.Direction, sequence uint32)
 	earliestActivity := 0
 	isAcknowledged, isTested := false, false
 	// In the usual case, the first tile with a segment ends the search.
-	for offset := -1; offset >= -timeline.CountTiles(maxOutage); offset-- {
+	for offset := -1; offset >= -timeline.CountTiles(flow.MaxOutage); offset-- {
 		segments := h.getSegments(offset, direction)
 		if len(segments) > 0 {
 			earliestActivity = offset
@@ -98,7 +90,7 @@ func (h *history) searchTransmissions(direction flow.Direction, sequence uint32)
 		if isAcknowledged {
 			silence = earliestActivity - offset
 		}
-		if silence >= timeline.CountTiles(maxBackoff) || hasContext && (earliestCopy < 0 || !isAcknowledged) ||
+		if silence >= timeline.CountTiles(flow.MaxBackoff) || hasContext && (earliestCopy < 0 || !isAcknowledged) ||
 			h.lacksWholeTile(offset) && (isAcknowledged || !h.isReset(direction)) {
 			break
 		}

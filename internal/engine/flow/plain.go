@@ -2,7 +2,6 @@ package flow
 
 import (
 	"slices"
-	"time"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/model/wire"
@@ -181,9 +180,6 @@ func FindLowestSequence(segments []Segment) (lowest uint32, isContiguous, found 
 	}
 	return lowest, isContiguous, found
 }
-
-// RetransmissionBurst is how long a sender takes to retransmit its outstanding segments after an outage.
-const RetransmissionBurst = int64(10 * time.Millisecond)
 
 // IsPlain reports whether the stored plainSummary of c shows that it is plain. False proves nothing.
 func (c *Connection) IsPlain() bool { return c.Summary.IsPlain && c.hasSummary() }

@@ -52,7 +52,7 @@ func (r *reader) diagnoseControlFilter(tile timeline.Tile) string {
 		coveredCount++
 		for i := range packets.Connections {
 			connection := &packets.Connections[i]
-			if connection.Flow.Transport != wire.TCP || findFirstSegment(connection) == nil {
+			if connection.Flow.Transport != wire.TCP || connection.FindFirstSegment() == nil {
 				continue
 			}
 			idleEnd, found := idleEnds[connection.Flow]

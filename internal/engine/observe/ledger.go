@@ -154,7 +154,7 @@ func (r *reader) hasOtherConnection(call *wire.Event, span timeline.Range) bool 
 // findBurstOfNestedReply returns the rest of the first of bursts in which the host's tap missed the reply to a call that the
 // callee made right after it received call, or an empty range. Its own reply is then likely to follow within that burst.
 func (r *reader) findBurstOfNestedReply(call *wire.Event, bursts []timeline.Range) timeline.Range {
-	nested := timeline.Range{Start: call.Time, End: call.Time + maxPromptDelay}
+	nested := timeline.Range{Start: call.Time, End: call.Time + flow.MaxProcessReaction}
 	for _, burst := range bursts {
 		for tile := timeline.TileAt(burst.Start); tile <= timeline.TileAt(burst.End-1); tile++ {
 			stored := r.readCachedOutline(tile)

@@ -2,7 +2,6 @@ package observe
 
 import (
 	"slices"
-	"time"
 	"unsafe"
 
 	"kilntrace/internal/base/timeline"
@@ -67,9 +66,6 @@ func explainHoles(r *reader, tile timeline.Tile) *losses {
 	return result
 }
 
-// maxPromptDelay is the longest time between a call and a reply that counts as prompt.
-const maxPromptDelay = int64(50 * time.Millisecond)
-
 // countUnprovedCalls returns the number of calls that the opposite flow lost at the time of hole, which tile revealed,
 // and that no captured reply proves. isExact is set if their replies lie in hole, and both numbers are no estimates.
 func (r *reader) countUnprovedCalls(hole decode.Hole, traffic *flowTraffic, tile timeline.Tile) (count int, isExact bool) {
@@ -87,8 +83,8 @@ func (r *reader) countUnprovedCalls(hole decode.Hole, traffic *flowTraffic, tile
 		}
 		// On a flow with slow replies, the hole may hold the reply to an old call instead.
 		isExact = isExact && !slices.ContainsFunc(decoded.orphans, func(reply *wire.Event) bool {
-			return reply.ID.Flow == hole.Flow && reply.Time > next.Range().Start+maxPromptDelay &&
-				!hole.Span.Widen(maxPromptDelay).Contains(reply.Time)
+			return reply.ID.Flow == hole.Flow && reply.Time > next.Range().Start+flow.MaxProcessReaction &&
+				!hole.Span.Widen(flow.MaxProcessReaction).Contains(reply.Time)
 		})
 	}
 	return count, isExact && count > 0

@@ -59,11 +59,11 @@ func (r *reader) listMissedOriginals(tile timeline.Tile) (tiles []timeline.Tile)
 }
 
 // findTileBefore returns the earliest tile before end that can hold a first transmission of sequence: the latest one in which the host's
-// tap shows s.direction short of that byte, within maxFirstTimeout.
+// tap shows s.direction short of that byte, within flow.MaxFirstTimeout.
 func (s connectionScan) findTileBefore(sequence uint32, end timeline.Tile) timeline.Tile {
 	isEarlier := func(segment flow.Segment) bool { return flow.Subtract(segment.GetEnd(), sequence) <= 0 }
 	tile := end - 1
-	for first := timeline.TileAt(end.Range().Start - maxFirstTimeout); tile > first; tile-- {
+	for first := timeline.TileAt(end.Range().Start - flow.MaxFirstTimeout); tile > first; tile-- {
 		if tile < end-1 && !s.mayHoldConnection(tile) {
 			continue
 		}

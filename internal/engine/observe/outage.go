@@ -207,7 +207,7 @@ func (r *reader) measureOutage(before, after timeline.Tile, read flow.PacketRead
 	}
 	for next := after + 1; next >= after; next-- {
 		for _, resumed := range read(next).Connections {
-			if first := findFirstSegment(&resumed); first != nil {
+			if first := resumed.FindFirstSegment(); first != nil {
 				span.End = min(span.End, first.Time)
 			}
 			latest := before

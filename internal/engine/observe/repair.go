@@ -239,8 +239,3 @@ func (r *repair) mergeRecovered(own *flow.Packets) *repairedPackets {
 func (r *reader) isCovered(time int64) bool {
 	return !slices.ContainsFunc(r.readPackets(timeline.TileAt(time)).Missing, func(m timeline.Missing) bool { return m.Contains(time) })
 }
-
-// findFirstSegment returns the earliest segment of either direction, or nil.
-func findFirstSegment(connection *flow.Connection) *flow.Segment {
-	return connection.FindFirstSegment()
-}

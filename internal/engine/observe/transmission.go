@@ -3,10 +3,8 @@ package observe
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
 	"kilntrace/internal/engine/dissect/rasta"
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
@@ -18,11 +16,9 @@ import (
 // the receiver. After a network outage the two are further apart than any skew. The sender's tap holds every transmission.
 
 const (
-	// maxFirstTimeout bounds the time before a first retransmission. Each later one takes at most twice as long as the last.
-	maxFirstTimeout = int64(4 * time.Second)
 	// maxBackoffTiles and maxRetransmissionTiles bound the time between two transmissions, and that of all of them.
-	maxBackoffTiles        = timeline.Tile(decode.MaxBackoff / timeline.TileLength)
-	maxRetransmissionTiles = timeline.Tile(decode.MaxOutage / timeline.TileLength)
+	maxBackoffTiles        = timeline.Tile(flow.MaxBackoff / timeline.TileLength)
+	maxRetransmissionTiles = timeline.Tile(flow.MaxOutage / timeline.TileLength)
 )
 
 // VisitTransmissions calls visit with the times at which the tap of host can hold the message id, if that was
@@ -93,7 +89,7 @@ func (r *reader) visitResets(id wire.ID, outbound bool, instant int64, visit fun
 			}
 		}
 	}
-	deadline := instant + maxFirstTimeout
+	deadline := instant + flow.MaxFirstTimeout
 	for tile := first; !outbound && tile <= min(timeline.TileAt(deadline), first+limit) && r.err == nil; tile++ {
 		connection := r.readPackets(tile).FindConnection(scan.flow)
 		if received := connection.Segments[flow.Inbound]; slices.ContainsFunc(received, isFound) ||
@@ -101,7 +97,7 @@ func (r *reader) visitResets(id wire.ID, outbound bool, instant int64, visit fun
 			return
 		}
 		for _, segment := range connection.Segments[flow.Outbound] {
-			deadline = max(deadline, segment.Time+maxFirstTimeout+2*(segment.Time-instant))
+			deadline = max(deadline, segment.Time+flow.MaxFirstTimeout+2*(segment.Time-instant))
 		}
 	}
 }
@@ -164,7 +160,7 @@ func (r *reader) visitLaterTransmissions(
 	isFinal := func(segment flow.Segment) bool {
 		return segment.Time >= instant && (segment.Flags&packet.RST != 0 || segment.Acknowledges(uint32(id.Sequence)+1))
 	}
-	first, deadline := timeline.TileAt(instant), instant+maxFirstTimeout
+	first, deadline := timeline.TileAt(instant), instant+flow.MaxFirstTimeout
 	for tile := first; tile <= min(timeline.TileAt(deadline), first+maxRetransmissionTiles); tile++ {
 		exchanges := r.readExchanges([]ExchangeRequest{{Host: sender, Peer: r.host, Tile: tile}})
 		if r.err != nil {
@@ -191,7 +187,7 @@ func (r *reader) visitLaterTransmissions(
 				return 0
 			}
 			if segment.HasContent() { // a loss probe repeats the last segment, which can be a FIN
-				deadline = segment.Time + min(decode.MaxBackoff, maxFirstTimeout+3*(segment.Time-instant))
+				deadline = segment.Time + min(flow.MaxBackoff, flow.MaxFirstTimeout+3*(segment.Time-instant))
 			}
 		}
 	}

@@ -8,7 +8,7 @@ import (
 
 	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -345,13 +345,13 @@ func (r *rollup) isRetransmitted(received *Finding, known sightingIndex) bool {
 }
 
 // findFirstTransmission returns the sighting at sender of a message that arrived at time, more than wire.MaxSkew after it
-// was first sent, or nil. It extends the history of sender step by step, up to absent coverage or decode.MaxBackoff.
+// was first sent, or nil. It extends the history of sender step by step, up to absent coverage or flow.MaxBackoff.
 func (r *rollup) findFirstTransmission(key sightingKey, sender deployment.HostIndex, time int64, known sightingIndex) *tapSighting {
 	history := r.getHistory(sender)
 	if history == nil || isDatagramKey(key.key) {
 		return nil
 	}
-	for lookback := 2 * wire.MaxSkew; lookback < 2*decode.MaxBackoff; lookback *= 2 {
+	for lookback := 2 * wire.MaxSkew; lookback < 2*flow.MaxBackoff; lookback *= 2 {
 		span := timeline.Range{Start: max(time-lookback, 0), End: time}
 		if r.requireHistory(sender, span.Start, span.End); span.Start < history.span.Start {
 			return nil // until the next pass
