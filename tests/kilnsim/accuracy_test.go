@@ -66,13 +66,12 @@ func (r accuracyRow) checkLimits(t testing.TB, floors limits, allowedErrors int)
 
 // knownMisses holds the known issue of each limit that the product misses, by the names of the test and the metric.
 var knownMisses = map[[2]string]string{
-	{"TestAccuracyOfSimulatedApplications/signalling/real-program", score.ConfidentCausesWrong}: "accuracy-floors",
-	{"TestAccuracyOfSimulatedApplications/signalling/single-flight", score.StatedCause}:         "accuracy-floors",
-	{"TestAccuracyOfSimulatedApplications/random/stale-model", score.StatedCause}:               "accuracy-floors",
-	{"TestAccuracyOfSimulatedApplications/random/storm", score.ConfidentCauses}:                 "accuracy-floors",
-	{"TestAccuracyOfSimulatedApplications/random/storm", score.ConfidentCausesWrong}:            "7.5",
-	{"TestCalibrationBesideADeadCallee", score.ConfidentStepsWrong}:                             "accuracy-floors",
-	{"TestCalibrationBesideRefusedEvents", score.ConfidentCausesWrong}:                          "7.5",
+	{"TestAccuracyOfSimulatedApplications/signalling/single-flight", score.StatedCause}: "accuracy-floors",
+	{"TestAccuracyOfSimulatedApplications/random/stale-model", score.StatedCause}:       "accuracy-floors",
+	{"TestAccuracyOfSimulatedApplications/random/storm", score.ConfidentCauses}:         "accuracy-floors",
+	{"TestAccuracyOfSimulatedApplications/random/storm", score.ConfidentCausesWrong}:    "7.5",
+	{"TestCalibrationBesideADeadCallee", score.ConfidentStepsWrong}:                     "accuracy-floors",
+	{"TestCalibrationBesideRefusedEvents", score.ConfidentCausesWrong}:                  "7.5",
 
 	{"TestAccuracyInOutages/host-reboot,signalling,structure", score.FaultyHost}:        "outage-targets",
 	{"TestAccuracyInOutages/link-interruption,signalling,structure", score.FaultyHost}:  "outage-targets",

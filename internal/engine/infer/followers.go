@@ -3,8 +3,8 @@ package infer
 import (
 	"slices"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer/assign"
-	"kilntrace/internal/engine/infer/delay"
 	"kilntrace/internal/engine/infer/lattice"
 	"kilntrace/internal/engine/infer/program"
 	"kilntrace/internal/model/deployment"
@@ -25,10 +25,13 @@ func (p *problem) weighHiddenJoins(run int) {
 			continue
 		}
 		score := isolatedFailureScore
-		if leader := p.findLeader(run, failure); leader != assign.None {
+		if leader, isEqual := p.findLeader(run, failure); leader != assign.None {
 			// Edges can have one label in common.
 			p.labels[run][edge], score = new(*label), sharedFailureScore
 			p.labels[run][edge].Shared = leader
+			if isEqual {
+				score += equalFailureScore
+			}
 		}
 		p.assignment.Lattices[run].Edges[edge].Score += score
 	}
@@ -53,28 +56,31 @@ func (p *problem) findSentFailure(run int, component deployment.ComponentIndex) 
 }
 
 // findLeader considers the runs that started before run, and in which the sender of failure sends another failure at about
-// the same time. For the earliest it returns that message, or its call if it is a reply. It returns assign.None if there is none.
-func (p *problem) findLeader(run int, failure int32) int32 {
+// the same time, or an equal one while run is open: many followers queue for their replies. For the earliest it returns that message, or
+// its call if it is a reply, and whether that failure is an equal one. It returns assign.None if there is none.
+func (p *problem) findLeader(run int, failure int32) (leader int32, isEqual bool) {
 	events := p.window.Events
-	leader, leaderStart := assign.None, events[p.roots[run].Event].Time
-	for _, direction := range [...]int32{-1, 1} {
-		for index := failure + direction; index >= 0 && int(index) < len(events) &&
-			(index-failure)*direction < maxCandidateScan; index += direction {
-			other := &events[index]
-			if (other.Time-events[failure].Time)*delay.Ticks(direction) > sharedFailureRadius {
-				break
-			}
-			if !other.IsOutbound || !other.IsFailure || other.From != events[failure].From {
-				continue
-			}
-			request, start := other.Partner, other.Partner
-			if owner := p.assignment.Events[index].Owner; owner != assign.None {
-				request, start = index, p.roots[owner].Event
-			}
-			if start != assign.None && events[start].Time < leaderStart {
-				leader, leaderStart = request, events[start].Time
-			}
+	own, ownStart := &events[failure], events[p.roots[run].Event].Time
+	leader, leaderStart := assign.None, ownStart
+	first, end := p.window.FindRange(timeline.Range{
+		Start: p.window.Origin + min(ownStart, own.Time-sharedFailureRadius).Nanoseconds(), End: own.Source.Time + sharedFailureRadius.Nanoseconds(),
+	})
+	for index := max(first, failure-maxCandidateScan); index < min(end, failure+maxCandidateScan); index++ {
+		other := &events[index]
+		if !other.IsOutbound || !other.IsFailure || other.From != own.From || index == failure {
+			continue
+		}
+		hasEqualFields := other.IsEqualFailure(own)
+		if other.Time < own.Time-sharedFailureRadius && !hasEqualFields {
+			continue
+		}
+		request, start := other.Partner, other.Partner
+		if owner := p.assignment.Events[index].Owner; owner != assign.None {
+			request, start = index, p.roots[owner].Event
+		}
+		if start != assign.None && events[start].Time < leaderStart {
+			leader, leaderStart, isEqual = request, events[start].Time, hasEqualFields
 		}
 	}
-	return leader
+	return leader, isEqual
 }

@@ -174,6 +174,8 @@ const (
 	sharedFailureRadius  = 2 * delay.Millisecond
 	sharedFailureScore   = 8 * logspace.Bit
 	isolatedFailureScore = -4 * logspace.Bit
+	// equalFailureScore is added to sharedFailureScore if both failures have the same type and fields.
+	equalFailureScore = 3 * logspace.Bit
 	// laterFailureOdds are the odds that an activation propagates a failure that it took in after another one.
 	laterFailureOdds = 0.002
 	// laterPeerOdds are the odds that the calls of a fanout that leave together time out against the order of the peers.

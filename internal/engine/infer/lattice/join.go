@@ -3,6 +3,7 @@ package lattice
 import (
 	"slices"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/delay"
 	"kilntrace/internal/engine/infer/logspace"
@@ -44,22 +45,34 @@ func (b *Builder) joinFailedCall(f *frame, instruction *program.Instruction, sta
 		targets:     &f.program.Targets[instruction.Index],
 		to:          deployment.UnknownComponent,
 	}
-	candidates := b.Window.streams[at.targets.Stream].candidates
+	var candidates []candidate
+	if at.targets.Stream >= 0 {
+		candidates = b.Window.streams[at.targets.Stream].candidates
+	}
+	// No packet shows a hidden call, so only an application that shares other calls is taken to share it.
+	mayJoinHidden := len(at.targets.Hidden) > 0 && b.Window.Library.HasSharing && b.hasSimultaneousFailure()
 	for index := range states {
 		s := &states[index]
 		if s.awaited != 0 || s.failed || !s.bounded || s.fork != 0 {
 			continue
 		}
+		if mayJoinHidden {
+			result = b.joinHiddenCall(at, s, result)
+		}
 		earliest := s.clock.findEarliest(0)
-		first := findFirstCandidate(candidates, s.clock.estimateTime())
+		// The activation that sends the call can have received its last message at the same time as this one.
+		first := findFirstCandidate(candidates, s.clock.estimateTime()+instruction.Delay.Median+instruction.Delay.Spread+reorderLimit)
 		for _, entry := range candidates[max(first-maxUnknownJoinScan, 0):first] {
 			call := &b.Window.Events[entry.event]
 			if call.Partner == assign.None || call.Next != assign.None {
 				continue
 			}
 			reply := &b.Window.Events[call.Partner]
-			if reply.IsSuccess || reply.Time < earliest || reply.Time > b.deadline || !reply.IsFailure ||
-				b.scoreFields(&s.registers, instruction.Bindings, call) <= 0 {
+			if reply.IsSuccess || reply.Time < earliest || reply.Time > b.deadline || !reply.IsFailure {
+				continue
+			}
+			// The key can be in undescribed bytes, but only an application that shares other calls makes that probable.
+			if keyScore := b.scoreFields(&s.registers, instruction.Bindings, call); keyScore < 0 || keyScore == 0 && !b.Window.Library.HasSharing {
 				continue
 			}
 			if result == nil {
@@ -73,6 +86,24 @@ func (b *Builder) joinFailedCall(f *frame, instruction *program.Instruction, sta
 		}
 	}
 	return result
+}
+
+// hasSimultaneousFailure reports whether the run's reply is a failure, and its sender answers an earlier call with an equal one at
+// about the same time.
+func (b *Builder) hasSimultaneousFailure() bool {
+	if !b.hasFailureReply() {
+		return false
+	}
+	own, radius := &b.Window.Events[b.reply], simultaneousReplyRadius.Nanoseconds()
+	first, end := b.Window.FindRange(timeline.Range{Start: own.Source.Time - radius, End: own.Source.Time + radius})
+	return slices.ContainsFunc(b.Window.Events[first:end], func(other Event) bool {
+		return other.IsOutbound && other.Partner != assign.None && other.Partner < b.trigger && other.IsEqualFailure(own)
+	})
+}
+
+// IsEqualFailure reports whether e and other are failures of one sender and type, with fields that are all equal.
+func (e *Event) IsEqualFailure(other *Event) bool {
+	return e.IsFailure && e.From == other.From && e.Type == other.Type && len(e.Source.Fields) > 0 && slices.Equal(e.Source.Fields, other.Source.Fields)
 }
 
 func (b *Builder) joinWireCall(at *sendInstruction, s *state, result []state) []state {
@@ -124,15 +155,17 @@ func (b *Builder) joinWireCall(at *sendInstruction, s *state, result []state) []
 // or has just begun, and then takes as long as an own call would.
 func (b *Builder) joinHiddenCall(at *sendInstruction, s *state, result []state) []state {
 	call, callee := at.instruction, at.targets.Hidden[0]
-	radius := call.CalleeDuration
-	if call.Sharing.EarlyScore > call.Sharing.OpenScore {
-		radius += call.Sharing.MaxWait / 4
+	radius, score := call.CalleeDuration, unknownJoinScore
+	if sharing := call.Sharing; sharing != nil {
+		if sharing.EarlyScore > sharing.OpenScore {
+			radius += sharing.MaxWait / 4
+		}
+		// Sharing.OpenScore may assume a call with the same key, which is not known to exist here.
+		score = logspace.Log(max(1-sharing.SendScore.Exp(), minHiddenJoinProbability)) - logspace.Bit
 	}
-	// Sharing.OpenScore may assume a call with the same key, which is not known to exist here.
-	score := logspace.Log(max(1-call.Sharing.SendScore.Exp(), minHiddenJoinProbability)) - logspace.Bit
 	for _, reply := range callee.Messages {
 		outcome := call.FindOutcome(reply.Type)
-		if outcome == nil ||
+		if outcome == nil || call.Sharing == nil && !outcome.Failure ||
 			slices.ContainsFunc(callee.Messages[:reply.Index], func(other *program.Instruction) bool { return other.Type == reply.Type }) {
 			continue
 		}
@@ -149,6 +182,9 @@ func (b *Builder) joinHiddenCall(at *sendInstruction, s *state, result []state) 
 				passFields(new(registers), reply.Bindings, &joined.registers, outcome.Bindings)
 			}
 			joined.hasHiddenFailure = joined.hasHiddenFailure || outcome.Failure
+			if result == nil {
+				result = b.allocateStates()
+			}
 			result = b.addSuccessor(result, &joined, assign.None, &label)
 		}
 	}

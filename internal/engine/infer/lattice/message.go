@@ -72,7 +72,7 @@ func (b *Builder) executeMessage(f *frame, instruction *program.Instruction, sta
 	}
 	if instruction.Sharing != nil {
 		joined = b.joinCall(f, instruction, states)
-	} else if b.mayFail && instruction.Operation == program.Call && !instruction.FanoutAll && targets.Stream >= 0 {
+	} else if b.mayFail && instruction.Operation == program.Call && !instruction.FanoutAll {
 		joined = b.joinFailedCall(f, instruction, states)
 	}
 	states = b.sendWithRetries(f, instruction, b.beginMessage(f, instruction, states))

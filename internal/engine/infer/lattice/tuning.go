@@ -86,6 +86,8 @@ const (
 	maxHandlerSilence = 500 * delay.Millisecond
 	// unknownJoinScore is the log probability of joining an open call with the same key, if the model shows no sharing.
 	unknownJoinScore = -9 * logspace.Bit
+	// simultaneousReplyRadius is the time within which two runs that share a failed hidden call reply, if neither queues.
+	simultaneousReplyRadius = 500 * delay.Microsecond
 	// retryScore is the log probability that a failed call is repeated although its rule has no such step.
 	retryScore = -3 * logspace.Bit
 	// queueScore is that of a wait in a queue before a message.
