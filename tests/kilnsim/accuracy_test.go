@@ -67,13 +67,11 @@ func (r accuracyRow) checkLimits(t testing.TB, floors limits, allowedErrors int)
 // knownMisses holds the known issue of each limit that the product misses, by the names of the test and the metric.
 var knownMisses = map[[2]string]string{
 	{"TestAccuracyOfSimulatedApplications/signalling/single-flight", score.StatedCause}: "accuracy-floors",
-	{"TestAccuracyOfSimulatedApplications/random/stale-model", score.StatedCause}:       "accuracy-floors",
 	{"TestAccuracyOfSimulatedApplications/random/storm", score.ConfidentCauses}:         "accuracy-floors",
 	{"TestAccuracyOfSimulatedApplications/random/storm", score.ConfidentCausesWrong}:    "7.5",
 	{"TestCalibrationBesideADeadCallee", score.ConfidentStepsWrong}:                     "accuracy-floors",
 	{"TestCalibrationBesideRefusedEvents", score.ConfidentCausesWrong}:                  "7.5",
 
-	{"TestAccuracyInOutages/host-reboot,signalling,structure", score.FaultyHost}:        "outage-targets",
 	{"TestAccuracyInOutages/link-interruption,signalling,structure", score.FaultyHost}:  "outage-targets",
 	{"TestAccuracyInOutages/link-interruption,signalling,structure", score.StatedCause}: "outage-targets",
 	{"TestAccuracyInOutages/field-links,signalling,structure", score.FaultyHost}:        "outage-targets",
@@ -117,6 +115,7 @@ func TestAccuracyOfSimulatedApplications(t *testing.T) {
 		{"random", "full", "101,102,103", limits{score.StatedCause: 0.92, score.ConfidentCauses: 0.75, score.Exact: 0.63}},
 		{"random", "storm", "101,102,103", limits{score.StatedCause: 0.84, score.ConfidentCauses: 0.35}},
 		{"random", "stale-model", "101,102,103", limits{score.StatedCause: 0.83}},
+		{"random", "refusals", "101", limits{score.StatedCause: 0.9}},
 		{"random", "loss", "101,102,103", limits{score.StatedCause: 0.94}},
 		{"random", "pauses", "101,102,103", limits{score.StatedCause: 0.87}},
 		{"random", "real-program", "101", limits{score.StatedCause: 0.69}},
@@ -164,8 +163,10 @@ func TestCalibrationUnderAborts(t *testing.T) {
 		return measureAccuracy(t, "--applications", "random", "--scenarios", "aborts", "--seeds", seed, "--hosts", "16", "--host-rate", "1200")[0]
 	}
 	measureSeed("8813").checkLimits(t, nil, 1)
-	row := measureSeed("8811")
-	testutil.ExpectFailure(t, "7.5", func(t testing.TB) { row.checkLimits(t, nil, 1) })
+	// This seed has too few failures for checkLimits.
+	if wrong := measureSeed("8811").Accuracy.Metrics[score.ConfidentCausesWrong]; wrong.Count > 0 || wrong.Total == 0 {
+		t.Errorf("seed 8811: %s is %v, expected none of some", score.ConfidentCausesWrong, wrong)
+	}
 }
 
 // The application runs in real time, so its floors allow for a loaded machine.

@@ -39,11 +39,16 @@ func (s *Solver) FindRun(host deployment.HostIndex, event *wire.Event, solutions
 	if err != nil {
 		return nil, err
 	}
-	if run != nil && run.containsEvent(event) {
+	if run != nil {
 		whole.boundByStaleModel(run, source.events)
 		run.IsModelStale = run.IsModelStale || source.lacksStep
 		run.boundUnprovedSteps(source.unavailable)
-		return run, nil
+		if start != nil && start.unmodeledCall > 0 && writerSource == nil {
+			err = whole.addUnmodeledCall(run, &source.events[start.unmodeledCall-1])
+		}
+		if run.containsEvent(event) || err != nil {
+			return run, err
+		}
 	}
 	if run != nil && run.containsEvent(request) {
 		request = event // a second reply to one call

@@ -47,7 +47,7 @@ type columnModels struct {
 	hasQuietRun, mayHaveUnsent                       entropy.Bit
 	isPlain                                          [64]entropy.Bit // by the program of the trigger
 	isIrregular                                      [3]entropy.Bit
-	header, triggerKind                              entropy.Number
+	header, triggerKind, unmodeledCall               entropy.Number
 	position                                         [positionUses]struct{ offset, delta, index entropy.Number }
 	resumption                                       [3]entropy.Number
 	runConfidence                                    [2][2]entropy.Number
@@ -297,6 +297,10 @@ func (c *columnCoder) codeRun(run *storedRun, index int32) {
 	run.eventConfidence = c.codeLevel(&c.models.runConfidence[1][isCertain], run.eventConfidence, c.cursor.lowestConfidence)
 	c.codeResumptions(run)
 	run.mayHaveUnsent = c.CodeBit(&c.models.mayHaveUnsent, run.mayHaveUnsent)
+	run.unmodeledCall = c.requireRange("unmodeled call", c.CodeNumber(&c.models.unmodeledCall, run.unmodeledCall), 0, len(c.events)+1)
+	if run.unmodeledCall > 0 {
+		c.owners[run.unmodeledCall-1] = index + 1
+	}
 }
 
 // isPlain reports whether a run is certain in all respects, and has no resumption.
@@ -306,7 +310,8 @@ func (c *columnCoder) isPlain(run *storedRun) bool {
 			return false
 		}
 	}
-	return run.pathConfidence == 0 && run.eventConfidence == 0 && run.resumptions.start == run.resumptions.end && !run.mayHaveUnsent
+	return run.pathConfidence == 0 && run.eventConfidence == 0 && run.resumptions.start == run.resumptions.end && !run.mayHaveUnsent &&
+		run.unmodeledCall == 0
 }
 
 func (c *columnCoder) codeLevel(model *entropy.Number, level, predicted confidenceLevel) confidenceLevel {

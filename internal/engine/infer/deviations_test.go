@@ -102,10 +102,10 @@ func TestUnexplainedFailedCallLowersTheConfidenceOfAHiddenCause(t *testing.T) {
 	h := newTestHost(t, time.Second)
 	trigger := h.addEvent(1000, request, nil, 7)
 	unknown := h.editEvent(h.addEvent(1200, movePoint, nil), func(event *wire.Event) { event.Type = wire.UnknownType })
-	h.addEvent(1400, blocked, unknown)
-	run := h.expectRun(t, "Request (Check) (Blocked) Refused:cause=2", trigger, h.addEvent(1600, refused, trigger))
-	if confidence := run.Steps[3].CauseConfidence; confidence > unknownConfidence {
-		t.Errorf("cause confidence %v, although the run may have sent the unknown call", confidence)
+	reply := h.addEvent(1400, blocked, unknown)
+	run := h.findRun(t, h.addEvent(1600, refused, trigger))
+	if refusal := run.Steps[3]; refusal.CauseConfidence > unknownConfidence || refusal.Cause != run.findStep(reply) {
+		t.Errorf("cause %d with the confidence %v, although the run has probably sent the unknown call", refusal.Cause, refusal.CauseConfidence)
 	}
 }
 

@@ -67,6 +67,7 @@ func (p *problem) extractDecisions(tile timeline.Tile, events []wire.Event) {
 	d.isTruncated = (p.hasUnexplained || len(p.deviatingRuns) > 0) && p.hasCut
 	d.lacksStep = p.hasUnexplained && p.hasRecurringUnexplained()
 	omissionProbabilities := p.estimateOmissionProbabilities(runs)
+	unmodeledCalls := p.findUnmodeledCalls(runs)
 	for _, run := range runs {
 		if omissionProbabilities[run] == 0 && p.isDecidedEarlier(run) {
 			continue
@@ -80,6 +81,9 @@ func (p *problem) extractDecisions(tile timeline.Tile, events []wire.Event) {
 		}
 		extracted.eventConfidence *= 1 - omissionProbabilities[run]
 		p.storeRun(run, &extracted)
+		if call, isFound := unmodeledCalls[run]; isFound {
+			d.runs[len(d.runs)-1].unmodeledCall = call + 1
+		}
 	}
 	d.unavailable = p.listUnavailable()
 }

@@ -2,8 +2,10 @@ package infer
 
 import (
 	"kilntrace/internal/engine/infer/assign"
+	"kilntrace/internal/engine/infer/lattice"
 	"kilntrace/internal/engine/infer/logspace"
 	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/deployment"
 )
 
 // faultSite is a failure reply at one component.
@@ -46,6 +48,46 @@ func (p *problem) calibrateFaults() {
 			expected := float64(replyCounts[label.Program.Index] * label.Instruction.Share)
 			fitted := logspace.Log((count + 1) / (expected + (-applied).Exp()))
 			p.assignment.Lattices[run].Edges[edge].Score += min(max(fitted, 0), label.Instruction.MaxFaultScore) - applied
+		}
+	}
+}
+
+// calibrateAborts raises the score of each hidden abort by the aborts of the same callee in the other runs and on the wire: a
+// component that is down refuses all its callers. Only an abort that is nearly certain counts, since those of one handler would confirm each other.
+func (p *problem) calibrateAborts() {
+	var counts map[deployment.ComponentIndex]int
+	isCounted := func(run, edge int) bool { return p.assignment.Lattices[run].Posterior[edge] > minCertainAbortPosterior }
+	p.visitAborts(func(run, edge int, callee deployment.ComponentIndex) {
+		if counts == nil {
+			counts = map[deployment.ComponentIndex]int{}
+		}
+		if isCounted(run, edge) {
+			counts[callee]++
+		}
+	})
+	if counts == nil {
+		return
+	}
+	for index := range p.window.Events {
+		if event := &p.window.Events[index]; event.IsOutbound && event.IsConnectionFailure() {
+			counts[event.From]++
+		}
+	}
+	p.visitAborts(func(run, edge int, callee deployment.ComponentIndex) {
+		count := counts[callee]
+		if isCounted(run, edge) {
+			count--
+		}
+		p.assignment.Lattices[run].Edges[edge].Score += logspace.Log(float64(1 + abortCountWeight*count))
+	})
+}
+
+func (p *problem) visitAborts(visit func(run, edge int, callee deployment.ComponentIndex)) {
+	for run, labels := range p.labels {
+		for edge, label := range labels {
+			if label != nil && label.Action == lattice.Abort {
+				visit(run, edge, label.To)
+			}
 		}
 	}
 }

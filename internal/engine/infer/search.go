@@ -33,6 +33,7 @@ func (p *problem) solveAssignment(extent *scope) {
 		p.assignment.CompletePosteriors()
 	}
 	p.calibrateFaults()
+	p.calibrateAborts()
 	p.learnAssociations()
 	p.addOrderEvidence()
 	p.assignEvents()

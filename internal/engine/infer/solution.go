@@ -178,6 +178,8 @@ type storedRun struct {
 	pathConfidence, eventConfidence confidenceLevel
 	// mayHaveUnsent: a probable path of the run has an unsent message, so the end of a block can add to it.
 	mayHaveUnsent bool
+	// unmodeledCall is 1 + the index of a failed call that the run has sent outside its rule, or 0.
+	unmodeledCall int32
 }
 
 // storedMove is the stored form of a move. Pairing identifies replies, so they have no position.

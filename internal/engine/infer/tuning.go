@@ -92,6 +92,9 @@ const (
 const (
 	// associationPrior is the weight, in messages, of the hypothesis that a key says nothing about a value.
 	associationPrior = 0.15
+	// Each abort with at least minCertainAbortPosterior adds abortCountWeight times the profiled rate to the aborts of its callee.
+	minCertainAbortPosterior = 0.6
+	abortCountWeight         = 4
 	// minCalibrationSamples is the number of delays below which a host's condition stays unknown.
 	minCalibrationSamples = 24
 	// minClassSamples is the number of delays from which a class gets a condition of its own.

@@ -57,7 +57,7 @@ func (b *Builder) sendHidden(f *frame, instruction *program.Instruction, receive
 
 // refuseCall returns the states, just entered into a hidden callee, in which that aborts the call without a step.
 func (b *Builder) refuseCall(call *program.Instruction, states []state) []state {
-	outcome := call.FindOutcome(program.Aborted)
+	outcome := call.HiddenAbort
 	if outcome == nil {
 		return nil
 	}
@@ -83,7 +83,7 @@ func (b *Builder) enterActivation(s *state, callee *frame, mark int) {
 	copy(entered.slots[program.LocalSlots:], s.slots[program.LocalSlots:])
 	passFields(&s.registers, call.Bindings, &entered, callee.program.Bindings)
 	s.previous = call.Type
-	if call.Operation == program.Call && call.Timeout == 0 && call.FindOutcome(program.Aborted) == nil && !b.mayAbandon(call) {
+	if call.Operation == program.Call && call.Timeout == 0 && call.HiddenAbort == nil && !b.mayAbandon(call) {
 		s.clock = clock{} // the reply replaces it, so states that differ only here can merge
 	}
 	entered.caller = b.saveCaller(mark, &s.registers)
@@ -109,7 +109,7 @@ func (b *Builder) leaveActivation(s *state, callee *frame) Action {
 
 // endUnansweredCall updates the registers of a caller whose hidden callee, in state s, stops without a reply.
 func (b *Builder) endUnansweredCall(s *state, call *program.Instruction, caller *registers) {
-	abort, timeout := call.FindOutcome(program.Aborted), call.FindOutcome(program.Timeout)
+	abort, timeout := call.HiddenAbort, call.FindOutcome(program.Timeout)
 	switch {
 	case abort != nil && s.status != suspended:
 		if abort.Delay != nil && s.clock[0].anchor == caller.clock[0].anchor {

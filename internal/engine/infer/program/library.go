@@ -75,6 +75,7 @@ func Compile(source *model.Model, disabledEvidence ...string) (*Library, error) 
 	library.indexSentTypes()
 	library.linkDependents()
 	library.boundAssumedTimeouts()
+	library.setHiddenAborts()
 	library.estimateFailureShares()
 	for index := range source.Deployment.Hosts {
 		library.hosts = append(library.hosts, sync.OnceValue(func() *Host {

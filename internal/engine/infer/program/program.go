@@ -95,6 +95,8 @@ type Instruction struct {
 	Share float64
 	// Aborts lists how the handler can continue after the connection of a call failed.
 	Aborts []Outcome
+	// HiddenAbort is the outcome of a call that a callee on the same host aborts, or nil if none does.
+	HiddenAbort *Outcome
 	// AssumedTimeouts is Aborts for a timeout that the model lacks. MayTimeOut: the structure states none, so it may well have one.
 	// That would exceed CalleeDuration, the typical time of the callee's slowest profiled path.
 	AssumedTimeouts []Outcome
