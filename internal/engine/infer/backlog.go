@@ -34,7 +34,7 @@ func (b *Backlog) Size() int {
 
 // MatchBacklog aligns the writes during block, which has ended, with the messages of its backlog. It reads drafts, but no
 // solution that depends on a Backlog.
-func (s *Solver) MatchBacklog(block wire.Block, observations Observations, locator BlockLocator) (*Backlog, error) {
+func (s *Solver) MatchBacklog(host deployment.HostIndex, block wire.Block, observations Observations, locator BlockLocator) (*Backlog, error) {
 	backlog := &Backlog{indexes: map[wire.Ref]int{}, byWrite: map[writeKey]int{}}
 	blocks, err := listBlocksOfBacklog(block, locator)
 	if err != nil {
@@ -52,6 +52,9 @@ func (s *Solver) MatchBacklog(block wire.Block, observations Observations, locat
 	last := blocks[len(blocks)-1]
 	span := timeline.Range{Start: block.Queued.Start, End: backlog.messages[len(backlog.messages)-1].event.Time + 1}
 	writes, err := listWritesWithin(span, locator)
+	if err == nil {
+		writes, err = addCandidateWrites(writes, backlog.messages, span, s.library.Host(host), observations)
+	}
 	if err != nil {
 		return nil, err
 	}

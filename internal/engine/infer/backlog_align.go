@@ -7,7 +7,6 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer/lattice"
-	"kilntrace/internal/engine/infer/logspace"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -26,6 +25,12 @@ const (
 	minWriteProbability = 0.02
 	// evenGapShare is the share of the unknown writes that falls evenly between the known ones, instead of evenly in time.
 	evenGapShare = 0.3
+	// alignmentIterations and errorCountDiscount are the parameters of fitErrorRates, and minAbsenceProbability bounds its result.
+	alignmentIterations   = 16
+	errorCountDiscount    = 0.5
+	minAbsenceProbability = 1e-6
+	// minCellWeight is the least weight of a cell, relative to the greatest of its row.
+	minCellWeight = 1e-100
 )
 
 // mayBecome reports whether message agrees with all that the run of w determines.
@@ -47,15 +52,20 @@ type alignment struct {
 	writes   []*write
 	messages []queuedMessage
 	span     timeline.Range
-	// By write: the log probabilities that it is in the backlog and that it is not.
-	presentScores, absentScores []logspace.Score
-	// gapScores holds, by row, that of one more unknown write before the known one. typeScores holds, by message, that of its type.
-	gapScores, typeScores []logspace.Score
-	// valueScores holds, by message and field, what it says if a write has that value.
-	valueScores [][]logspace.Score
+	// presences holds, by write, the probability that it is in the backlog.
+	presences []float64
+	// unknownCounts holds, by 1 + type, the expected number of messages without a known write.
+	unknownCounts []float64
+	// gapShares holds, by row, the share of those that lies before its write.
+	gapShares []float64
+	// firstColumns holds, by row, the column at which the grids start.
+	firstColumns []int
+	// likelihoods holds, for each cell, that of its message given its write, relative to an unknown one.
+	likelihoods [][]float64
 	// isOpenEnded says that the flow has not transmitted its latest writes.
-	isOpenEnded       bool
-	forward, backward [][]int64
+	isOpenEnded bool
+	// forward and backward hold the weights of the alignments before and after each cell. Each row has its own scale.
+	forward, backward [][]float64
 }
 
 // alignBacklog estimates the writes of messages, and pairs them. writes is in time order, and mayCarry says whether the flow can
@@ -63,49 +73,84 @@ type alignment struct {
 func alignBacklog(writes []write, messages []queuedMessage, span timeline.Range, isOpenEnded bool,
 	mayCarry func(*write, deployment.ComponentIndex) bool) {
 	a := &alignment{messages: messages, span: span, isOpenEnded: isOpenEnded}
-	expectedCounts := map[wire.TypeIndex]float64{}
+	for _, message := range messages {
+		a.unknownCounts = append(a.unknownCounts, make([]float64, max(int(message.event.Type)+2-len(a.unknownCounts), 0))...)
+		a.unknownCounts[message.event.Type+1] += 1 + 2*minWriteProbability
+	}
+	candidateCounts := map[wire.TypeIndex]float64{}
 	for index := range writes {
 		next := &writes[index]
 		receiver := slices.IndexFunc(next.receivers, func(to deployment.ComponentIndex) bool { return mayCarry(next, to) })
 		if receiver < 0 || next.latestTime < messages[0].event.Time || !slices.ContainsFunc(messages, func(message queuedMessage) bool { return next.mayBecome(message.event) }) {
 			continue
 		}
+		if next.isCandidate() {
+			a.writes, a.presences, candidateCounts[next.messageType] = append(a.writes, next), append(a.presences, 0), candidateCounts[next.messageType]+1
+			continue
+		}
 		probability := max(next.confidence, 1/float64(max(len(next.receivers), 2)))
 		if receiver > 0 {
 			probability = min(probability, 1-probability)
 		}
-		probability = min(max(probability, minWriteProbability), 1-minWriteProbability)
-		a.writes, expectedCounts[next.messageType] = append(a.writes, next), expectedCounts[next.messageType]+probability
-		a.presentScores, a.absentScores = append(a.presentScores, logspace.Log(probability)), append(a.absentScores, logspace.Log(1-probability))
+		// The caps on the confidence of a step concern its run more than its existence, so the odds are squared.
+		present, absent := float64(probability*probability), float64((1-probability)*(1-probability))
+		probability = min(max(present/(present+absent), minWriteProbability), 1-minWriteProbability/2)
+		a.writes, a.presences = append(a.writes, next), append(a.presences, probability)
+		a.unknownCounts[next.messageType+1] = max(a.unknownCounts[next.messageType+1]-probability, 1)
 	}
-	a.scoreUnknownWrites(expectedCounts)
-	a.scoreValues()
+	for row, next := range a.writes {
+		if next.isCandidate() {
+			a.presences[row] = min(a.unknownCounts[next.messageType+1]/candidateCounts[next.messageType], unknownConfidence)
+		}
+	}
+	for row := range len(a.writes) + 1 {
+		gap := a.getGap(row)
+		a.gapShares = append(a.gapShares, float64((1-evenGapShare)*float64(gap.End-gap.Start)/float64(span.End-span.Start))+evenGapShare/float64(len(a.writes)+1))
+	}
+	a.weighValues()
+	for range alignmentIterations {
+		a.sumAlignments()
+		a.fitErrorRates()
+	}
 	a.sumAlignments()
 	a.pairMessages(a.estimateWrites())
 }
 
-// scoreUnknownWrites sets gapScores and typeScores from the numbers of messages that the writes are expected to explain.
-func (a *alignment) scoreUnknownWrites(expectedCounts map[wire.TypeIndex]float64) {
-	counts := map[wire.TypeIndex]float64{}
-	for _, message := range a.messages {
-		counts[message.event.Type]++
+// fitErrorRates sets presences and unknownCounts from the errors that the alignments expect. Any number of absent writes and as many
+// unknown ones would fit equal messages, so each count is lowered by errorCountDiscount. Only the errors that the messages show remain.
+func (a *alignment) fitErrorRates() {
+	type counts struct{ total, prior, posterior float64 }
+	type writeClass struct {
+		rule  string
+		index int
 	}
-	// getUnknownCount returns the number of unknown writes of the type of message.
-	getUnknownCount := func(message *wire.Event) float64 {
-		return max(counts[message.Type]-expectedCounts[message.Type], 0) + float64(2*minWriteProbability*counts[message.Type])
+	absences := map[writeClass]counts{}
+	clear(a.unknownCounts)
+	for step := range a.iterateSteps {
+		if step.kind == unknownWrite {
+			a.unknownCounts[a.messages[step.column].event.Type+1] += step.probability
+		} else if step.column < len(a.messages) || !a.isOpenEnded {
+			class := writeClass{a.writes[step.row].rule, a.writes[step.row].index}
+			sum := absences[class]
+			sum.total += step.probability
+			sum.prior += float64(step.probability * (1 - a.presences[step.row]))
+			if step.kind == absentWrite {
+				sum.posterior += step.probability
+			}
+			absences[class] = sum
+		}
 	}
-	var total float64
-	for _, message := range a.messages {
-		total += getUnknownCount(message.event) / counts[message.event.Type]
+	discountCount := func(count float64) float64 { return max(count-errorCountDiscount, minWriteProbability) }
+	for index, count := range a.unknownCounts {
+		a.unknownCounts[index] = discountCount(count)
 	}
-	for _, message := range a.messages {
-		a.typeScores = append(a.typeScores, logspace.Log(getUnknownCount(message.event)/total))
-	}
-	for row := range len(a.writes) + 1 {
-		gap := a.getGap(row)
-		share := float64((1-evenGapShare)*float64(gap.End-gap.Start)/float64(a.span.End-a.span.Start)) + evenGapShare/float64(len(a.writes)+1)
-		mean := float64(total * share)
-		a.gapScores = append(a.gapScores, logspace.Log(mean/(1+mean))) // a geometric distribution
+	for row, next := range a.writes {
+		if sum := absences[writeClass{next.rule, next.index}]; sum.prior > 0 && next.isCandidate() {
+			a.presences[row] = min(max(1-sum.posterior/sum.total, minAbsenceProbability), 1-minWriteProbability)
+		} else if sum.prior > 0 {
+			absence := float64((1 - a.presences[row]) * (discountCount(sum.posterior) / sum.prior))
+			a.presences[row] = 1 - min(max(absence, minAbsenceProbability), 1-minWriteProbability)
+		}
 	}
 }
 
@@ -122,7 +167,8 @@ func (a *alignment) getGap(row int) timeline.Range {
 	return gap
 }
 
-func (a *alignment) scoreValues() {
+// weighValues sets likelihoods. A value of a write counts by how rare it is among the messages.
+func (a *alignment) weighValues() {
 	type fieldValue struct {
 		messageType wire.TypeIndex
 		field       int
@@ -135,45 +181,43 @@ func (a *alignment) scoreValues() {
 			valueCounts[fieldValue{message.event.Type, field, value.Number}]++
 		}
 	}
-	for _, message := range a.messages {
-		scores := make([]logspace.Score, len(message.event.Fields))
-		for field, value := range message.event.Fields {
-			if value.Present {
-				scores[field] = logspace.Log(float64(typeCounts[message.event.Type]+1) / float64(valueCounts[fieldValue{message.event.Type, field, value.Number}]))
+	for row := range len(a.writes) + 1 {
+		first, last := a.getColumns(row)
+		a.firstColumns, a.likelihoods = append(a.firstColumns, first), append(a.likelihoods, make([]float64, last-first+1))
+		a.forward, a.backward = append(a.forward, make([]float64, last-first+1)), append(a.backward, make([]float64, last-first+1))
+		for column := first; column <= min(last, len(a.messages)-1) && row < len(a.writes); column++ {
+			next, message := a.writes[row], a.messages[column].event
+			if !next.mayBecome(message) {
+				continue
 			}
+			likelihood := 1.0
+			for field, value := range next.fields[:min(len(next.fields), len(message.Fields))] {
+				if value.Present && message.Fields[field].Present {
+					likelihood = float64(likelihood*float64(typeCounts[message.Type]+1)) / float64(valueCounts[fieldValue{message.Type, field, value.Number}])
+				}
+			}
+			a.likelihoods[row][column-first] = likelihood
 		}
-		a.valueScores = append(a.valueScores, scores)
 	}
 }
 
-const impossibleSum = math.MinInt64 / 4
-
-// scorePair returns the score of the step on which the write of row becomes the message of column.
-func (a *alignment) scorePair(row, column int) int64 {
-	next := a.writes[row]
-	if !next.mayBecome(a.messages[column].event) {
-		return impossibleSum
-	}
-	score := a.presentScores[row]
-	for field, value := range next.fields[:min(len(next.fields), len(a.valueScores[column]))] {
-		if value.Present {
-			score += a.valueScores[column][field]
-		}
-	}
-	return int64(score)
+// weighPair returns the weight of the step on which the write of row becomes the message of column.
+func (a *alignment) weighPair(row, column int) float64 {
+	return float64(a.presences[row] * a.getCell(a.likelihoods, row, column))
 }
 
-// scoreAbsence returns the score of the step that passes over the write of row before the message of column.
-func (a *alignment) scoreAbsence(row, column int) int64 {
+// weighAbsence returns the weight of the step that passes over the write of row before the message of column.
+func (a *alignment) weighAbsence(row, column int) float64 {
 	if a.isOpenEnded && column == len(a.messages) {
-		return 0
+		return 1
 	}
-	return int64(a.absentScores[row])
+	return 1 - a.presences[row]
 }
 
-// scoreUnknown returns the score of the step on which the message of column has an unknown write in the gap of row.
-func (a *alignment) scoreUnknown(row, column int) int64 {
-	return int64(a.gapScores[row] + a.typeScores[column])
+// weighUnknown returns the weight of the step on which the message of column has an unknown write in the gap of row.
+func (a *alignment) weighUnknown(row, column int) float64 {
+	mean := float64(a.gapShares[row] * a.unknownCounts[a.messages[column].event.Type+1])
+	return mean / (1 + mean) // a geometric distribution
 }
 
 // getColumns returns the first and the last column of row that are weighed.
@@ -182,104 +226,130 @@ func (a *alignment) getColumns(row int) (first, last int) {
 	return max(row*len(a.messages)/rowCount-maxAlignmentShift, 0), min((row+1)*len(a.messages)/rowCount+maxAlignmentShift, len(a.messages))
 }
 
-// getSum returns a cell of a.forward or a.backward.
-func (a *alignment) getSum(sums [][]int64, row, column int) int64 {
-	if first, _ := a.getColumns(row); column >= first && column-first < len(sums[row]) {
-		return sums[row][column-first]
+// getCell returns a cell of grid, or 0 outside the weighed columns.
+func (a *alignment) getCell(grid [][]float64, row, column int) float64 {
+	if index := column - a.firstColumns[row]; uint(index) < uint(len(grid[row])) {
+		return grid[row][index]
 	}
-	return impossibleSum
+	return 0
 }
 
-// addLogarithms returns the logarithm of the sum of two numbers that are given as sums of logspace.Score.
-func addLogarithms(a, b int64) int64 {
-	larger := max(a, b, impossibleSum)
-	if difference := larger - min(a, b); difference < int64(12*logspace.Bit) {
-		return larger + int64(logspace.Log(1+logspace.Score(-difference).Exp()))
+// rescaleRow makes the greatest of weights 1. None vanishes, since later rows can rule out all but an improbable one.
+func rescaleRow(weights []float64) {
+	scale := 1 / max(slices.Max(weights), minCellWeight)
+	for index, weight := range weights {
+		weights[index] = max(float64(weight*scale), minCellWeight)
 	}
-	return larger
 }
 
-// sumAlignments sets forward and backward to the log weights of the alignments before and after each cell.
+// sumAlignments sets forward and backward.
 func (a *alignment) sumAlignments() {
-	writeCount := len(a.writes)
-	a.forward, a.backward = make([][]int64, writeCount+1), make([][]int64, writeCount+1)
-	for row := range a.forward {
-		first, last := a.getColumns(row)
-		a.forward[row] = make([]int64, last-first+1)
-		for column := first; column <= last; column++ {
-			sum := int64(impossibleSum)
+	for row, weights := range a.forward {
+		for index := range weights {
+			column, sum := a.firstColumns[row]+index, 0.0
 			if row > 0 {
-				sum = a.getSum(a.forward, row-1, column) + a.scoreAbsence(row-1, column)
+				sum = float64(a.getCell(a.forward, row-1, column)*a.weighAbsence(row-1, column)) + float64(a.getCell(a.forward, row-1, column-1)*a.weighPair(row-1, column-1))
 			} else if column == 0 {
-				sum = 0
+				sum = 1
 			}
-			if column > first {
-				sum = addLogarithms(sum, a.forward[row][column-first-1]+a.scoreUnknown(row, column-1))
+			if index > 0 {
+				sum += float64(weights[index-1] * a.weighUnknown(row, column-1))
 			}
-			if row > 0 && column > 0 {
-				sum = addLogarithms(sum, a.getSum(a.forward, row-1, column-1)+a.scorePair(row-1, column-1))
-			}
-			a.forward[row][column-first] = sum
+			weights[index] = sum
 		}
+		rescaleRow(weights)
 	}
-	for row := writeCount; row >= 0; row-- {
-		first, last := a.getColumns(row)
-		a.backward[row] = make([]int64, last-first+1)
-		for column := last; column >= first; column-- {
-			sum := int64(impossibleSum)
-			if row < writeCount {
-				sum = a.getSum(a.backward, row+1, column) + a.scoreAbsence(row, column)
+	for row, weights := range slices.Backward(a.backward) {
+		for index := len(weights) - 1; index >= 0; index-- {
+			column, sum := a.firstColumns[row]+index, 0.0
+			if row < len(a.writes) {
+				sum = float64(a.getCell(a.backward, row+1, column)*a.weighAbsence(row, column)) + float64(a.getCell(a.backward, row+1, column+1)*a.weighPair(row, column))
 			} else if column == len(a.messages) {
-				sum = 0
+				sum = 1
 			}
-			if column < last {
-				sum = addLogarithms(sum, a.backward[row][column-first+1]+a.scoreUnknown(row, column))
+			if index < len(weights)-1 {
+				sum += float64(weights[index+1] * a.weighUnknown(row, column))
 			}
-			if row < writeCount && column < len(a.messages) {
-				sum = addLogarithms(sum, a.getSum(a.backward, row+1, column+1)+a.scorePair(row, column))
-			}
-			a.backward[row][column-first] = sum
+			weights[index] = sum
 		}
+		rescaleRow(weights)
 	}
 }
 
-// alignedPair holds the indexes of a write and of a message, and the probability that the one has become the other.
-type alignedPair struct {
-	row, column int
-	probability float64
+// The kinds of alignmentStep.
+const (
+	pairedWrite = iota
+	absentWrite
+	unknownWrite
+)
+
+// alignmentStep leaves the cell (row, column).
+type alignmentStep struct {
+	row, column, kind int
+	probability       float64
+}
+
+// iterateSteps yields the steps of the alignments that are not negligible.
+func (a *alignment) iterateSteps(yield func(alignmentStep) bool) {
+	for row, weights := range a.forward {
+		// Each alignment leaves each row once.
+		total, first := 0.0, a.firstColumns[row]
+		weighExits := func(index int) (paired, absent float64) {
+			if column := first + index; row < len(a.writes) {
+				return float64(weights[index]*a.weighPair(row, column)) * a.getCell(a.backward, row+1, column+1),
+					float64(weights[index]*a.weighAbsence(row, column)) * a.getCell(a.backward, row+1, column)
+			}
+			return 0, 0
+		}
+		// visitTotal is the weight of all alignments on the scale of this row of backward.
+		visitTotal := 0.0
+		for index := range weights {
+			paired, absent := weighExits(index)
+			total += float64(paired) + float64(absent)
+			entered := weights[index]
+			if index > 0 {
+				entered = max(entered-float64(weights[index-1]*a.weighUnknown(row, first+index-1)), 0)
+			}
+			visitTotal += float64(entered * a.backward[row][index])
+		}
+		for index := range weights {
+			var probabilities [3]float64
+			if total > 0 {
+				paired, absent := weighExits(index)
+				probabilities[pairedWrite], probabilities[absentWrite] = paired/total, absent/total
+			}
+			if index < len(weights)-1 {
+				probabilities[unknownWrite] = min(float64(weights[index]*a.weighUnknown(row, first+index))*a.backward[row][index+1]/visitTotal, 1)
+			}
+			for kind, probability := range probabilities {
+				if probability >= minAbsenceProbability && !yield(alignmentStep{row, first + index, kind, probability}) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // estimateWrites sets the WriteEstimate of each message, and returns the pairs with at least minWriteProbability, the most probable first.
-func (a *alignment) estimateWrites() (pairs []alignedPair) {
+func (a *alignment) estimateWrites() (pairs []alignmentStep) {
 	type moments struct{ weight, sum, squareSum float64 }
-	times, total := make([]moments, len(a.messages)), a.getSum(a.backward, 0, 0)
-	// addTime adds a way in which the message of column was written within gap, and returns its weight.
-	addTime := func(column int, gap timeline.Range, score int64) float64 {
-		weight := logspace.Score(max(score-total, int64(logspace.Impossible))).Exp()
-		time, length, target := float64((gap.Start+gap.End)/2-a.span.Start), float64(gap.End-gap.Start), &times[column]
-		target.weight += weight
-		target.sum += float64(weight * time)
-		target.squareSum += float64(weight * (float64(time*time) + float64(length*length)/12))
-		return weight
-	}
-	for row := range a.forward {
-		first, last := a.getColumns(row)
-		for column := first; column <= min(last, len(a.messages)-1); column++ {
-			before := a.forward[row][column-first]
-			addTime(column, a.getGap(row), before+a.scoreUnknown(row, column)+a.getSum(a.backward, row, column+1))
-			if row == len(a.writes) {
-				continue
-			}
-			instant := timeline.Range{Start: a.writes[row].time, End: a.writes[row].time}
-			if weight := addTime(column, instant, before+a.scorePair(row, column)+a.getSum(a.backward, row+1, column+1)); weight >= minWriteProbability {
-				pairs = append(pairs, alignedPair{row, column, weight})
+	times := slices.Repeat([]moments{{weight: minAbsenceProbability}}, len(a.messages))
+	for step := range a.iterateSteps {
+		gap := a.getGap(step.row)
+		switch step.kind {
+		case absentWrite:
+			continue
+		case pairedWrite:
+			if gap.Start = gap.End; step.probability >= minWriteProbability {
+				pairs = append(pairs, step)
 			}
 		}
+		time, length, target := float64((gap.Start+gap.End)/2-a.span.Start), float64(gap.End-gap.Start), &times[step.column]
+		target.weight += step.probability
+		target.sum += float64(step.probability * time)
+		target.squareSum += float64(step.probability * (float64(time*time) + float64(length*length)/12))
 	}
-	for index := range pairs {
-		pairs[index].probability /= times[pairs[index].column].weight // which differs from 1 by rounding
-	}
-	slices.SortStableFunc(pairs, func(a, b alignedPair) int { return cmp.Compare(b.probability, a.probability) })
+	slices.SortStableFunc(pairs, func(a, b alignmentStep) int { return cmp.Compare(b.probability, a.probability) })
 	interval := (a.span.End - a.span.Start) / int64(len(a.messages)+1)
 	for column, time := range times {
 		mean := time.sum / time.weight
@@ -287,15 +357,17 @@ func (a *alignment) estimateWrites() (pairs []alignedPair) {
 		a.messages[column].WriteEstimate = lattice.WriteEstimate{Time: a.span.Start + int64(mean), Deviation: deviation + 2*interval, Interval: interval}
 	}
 	for _, pair := range pairs {
-		a.messages[pair.column].AddWriter(a.writes[pair.row].start, pair.probability*(1-minWriteProbability))
+		if next := a.writes[pair.row]; !next.isCandidate() {
+			a.messages[pair.column].AddWriter(next.start, pair.probability*(1-minWriteProbability))
+		}
 	}
 	return pairs
 }
 
 // pairMessages gives the messages their most probable writes, of which pairs holds those that keep the order.
-func (a *alignment) pairMessages(pairs []alignedPair) {
+func (a *alignment) pairMessages(pairs []alignmentStep) {
 	columns := slices.Repeat([]int{-1}, len(a.writes))
-	addPair := func(pair alignedPair) {
+	addPair := func(pair alignmentStep) {
 		if message := &a.messages[pair.column]; columns[pair.row] < 0 && message.write == nil {
 			columns[pair.row], message.write, message.probability = pair.column, a.writes[pair.row], pair.probability
 		}
@@ -306,10 +378,10 @@ func (a *alignment) pairMessages(pairs []alignedPair) {
 	// Writes at about the same time can be in reverse order.
 	center := 0
 	for row, next := range a.writes {
-		for distance := 0; distance <= 2*maxAlignmentShift && columns[row] < 0 && a.presentScores[row] > a.absentScores[row]; distance++ {
+		for distance := 0; distance <= 2*maxAlignmentShift && columns[row] < 0 && a.presences[row] > unknownConfidence && !next.isCandidate(); distance++ {
 			column := center + (distance+1)/2*(distance%2*2-1)
 			if column >= 0 && column < len(a.messages) && a.messages[column].write == nil && next.mayBecome(a.messages[column].event) {
-				addPair(alignedPair{row, column, minWriteProbability})
+				addPair(alignmentStep{row, column, pairedWrite, minWriteProbability})
 				a.messages[column].AddWriter(next.start, unknownConfidence)
 			}
 		}
@@ -326,11 +398,11 @@ func (a *alignment) pairMessages(pairs []alignedPair) {
 func (a *alignment) estimateConfidence(row, column int) float64 {
 	next, message := a.writes[row], &a.messages[column]
 	hasRival := slices.ContainsFunc(a.writes[max(row-maxAlignmentShift, 0):min(row+maxAlignmentShift, len(a.writes))], func(other *write) bool {
-		return other != next && other.mayBecome(message.event)
+		return other != next && !other.isCandidate() && other.mayBecome(message.event)
 	}) || slices.ContainsFunc(a.messages[max(column-maxAlignmentShift, 0):min(column+maxAlignmentShift, len(a.messages))], func(other queuedMessage) bool {
 		return other.event != message.event && next.mayBecome(other.event)
 	})
-	if !hasRival {
+	if !hasRival && !next.isCandidate() {
 		return 1
 	}
 	return min(max(message.probability, lackedCallConfidence), orderedMatchConfidence)

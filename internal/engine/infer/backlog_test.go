@@ -66,7 +66,7 @@ func (h *blockedHost) FindFinalBlock(wire.Block, timeline.Tile) (wire.Block, err
 
 func (h *blockedHost) LoadBacklog(block wire.Block) (_ *Backlog, err error) {
 	if h.backlog == nil {
-		h.backlog, err = h.solver.MatchBacklog(block, h, h)
+		h.backlog, err = h.solver.MatchBacklog(0, block, h, h)
 	}
 	return h.backlog, err
 }
@@ -137,5 +137,25 @@ func TestAbortedUnsentCallHasTheTimeOfItsWrite(t *testing.T) {
 	run := h.expectRun(t, "Request (Check) (Free) (Move) Refused:cause=3", trigger, h.addEvent(3_000_200, refused, trigger))
 	if delay := time.Duration(run.Steps[3].SendTime - trigger.Time); delay > 5*time.Millisecond {
 		t.Errorf("the call is written %s after its request, expected at most 5ms", delay)
+	}
+}
+
+// The packets of one of 40 equal requests suggest that it has written no call, although it has. Two idle seconds precede all of them.
+func TestWriteThatNoDraftHasShiftsNoEqualCall(t *testing.T) {
+	t.Parallel()
+	const end, timeout, count, missingIndex = 4_000_000, 200_000, 40, 20
+	h := newBlockedHost(newTestHost(t, timeout*time.Microsecond), wire.Unacknowledged, 0, end)
+	var runs [][]*wire.Event
+	for index := range int64(count) {
+		start := 2_000_000 + index*20_000
+		trigger, call := h.addEvent(start, request, nil, 7), h.markQueued(h.addEvent(end+index, movePoint, nil, 7))
+		failureTime := start + timeout + 800
+		if index == missingIndex {
+			failureTime = start + 400 // as if the lock had refused
+		}
+		runs = append(runs, []*wire.Event{trigger, call, h.addEvent(failureTime, refused, trigger)})
+	}
+	for _, events := range slices.Delete(runs, missingIndex, missingIndex+1) {
+		h.expectRun(t, "Request (Check) (Free) Move:timeout Refused:cause=3", events...)
 	}
 }

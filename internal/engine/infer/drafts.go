@@ -159,6 +159,9 @@ func (r *replayer) listWrites(first *wire.Event) (writes []write) {
 				}
 			}
 		}
+		if lattice.IsRetry(r.details[index].iteration) {
+			next.confidence = min(next.confidence, unknownConfidence) // no rule has that attempt
+		}
 		writes = append(writes, next)
 	}
 	return writes

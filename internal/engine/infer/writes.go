@@ -240,7 +240,11 @@ func (a *assembly) resolveWrite(locator BlockLocator, run *Run, index int, sourc
 		if err != nil {
 			return err
 		}
-		if found, isPaired := backlog.byWrite[source.writeKey]; isPaired && (best == nil || backlog.messages[found].probability > best.probability) {
+		found, isPaired := backlog.byWrite[source.writeKey]
+		if !isPaired {
+			found, isPaired = backlog.byWrite[getCandidateKey(source.start, step.Type)]
+		}
+		if isPaired && (best == nil || backlog.messages[found].probability > best.probability) {
 			message := &backlog.messages[found]
 			if isFree, err := a.isFree(message.event); err != nil {
 				return err

@@ -58,7 +58,7 @@ func (r *hostReader) LoadBacklog(block wire.Block) (*infer.Backlog, error) {
 	key.kind, key.variant = backlogResult, int32(block.End-key.tile.Range().Start)<<1|key.variant
 	key.part = int32(block.Flow.Source.Port())<<16 | int32(block.Flow.Destination.Port())
 	return loadBlockResult(r, key, func(reader *hostReader) (*infer.Backlog, error) {
-		return r.engine.solver.MatchBacklog(block, reader, reader)
+		return r.engine.solver.MatchBacklog(r.host, block, reader, reader)
 	})
 }
 
