@@ -19,6 +19,7 @@ func addHistoryQueryFlags(command *cobra.Command, config *load.HistoryConfig) {
 		"length of the phase of failure queries; the other three phases take half as long")
 	flags.IntVar(&config.StoppedCount, "stop-agents", 0, "number of agents that the replay leaves out")
 	flags.BoolVar(&config.FailuresOnly, "failures-only", false, "omit the window, freshness and idle phases")
+	flags.BoolVar(&config.CauseOnly, "cause-only", false, "ask for the causes of failures instead of their whole traces")
 	flags.DurationVar(&config.OversizedInterval, "oversized-interval", 0, "time between unfiltered windows beside the failure queries; 0 sends none")
 	flags.DurationVar(&config.OversizedLength, "oversized-length", 500*time.Millisecond, "length of those windows")
 }

@@ -14,7 +14,7 @@ import (
 
 func newScoreCommand() *cobra.Command {
 	var truthPath, queryFile string
-	var details, wrongCauses bool
+	var details, wrongCauses, causeOnly bool
 	var format cli.Format
 	command := &cobra.Command{
 		Use:     "score --truth FILE [ANSWERS]",
@@ -36,7 +36,7 @@ func newScoreCommand() *cobra.Command {
 				defer opened.Close()
 				answers, name = opened, args[0]
 			}
-			var scorer score.Scorer
+			scorer := score.Scorer{CauseOnly: causeOnly}
 			listOutput := command.OutOrStdout()
 			if format == "json" {
 				listOutput = command.ErrOrStderr()
@@ -56,6 +56,7 @@ func newScoreCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&truthPath, "truth", "", "ground truth of the workload (truth.jsonl)")
 	flags.StringVar(&queryFile, "queries", workload.QueriesFile, "name of the query file that was answered")
+	flags.BoolVar(&causeOnly, "cause-only", false, "the answers are those of explain --cause-only")
 	flags.BoolVar(&details, "details", false, "print the missing (-) and wrong (+) links of each wrong trace")
 	flags.BoolVar(&wrongCauses, "wrong-causes", false, "print the true (-) and the stated (+) path of each wrong cause")
 	format.Register(command)

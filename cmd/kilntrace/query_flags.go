@@ -33,6 +33,8 @@ func (f *queryFlags) registerFlags(command *cobra.Command) {
 		"select by field, as `NAME=VALUE`; a reply without the field matches on its call's (repeatable)")
 	flags.BoolVar(&f.query.Failures, "failures", false, "select failure messages and calls that were never answered")
 	flags.StringVar(&f.query.Trace, "trace", "", "open the trace with this `ID`, from explain or search")
+	flags.BoolVar(&f.query.CauseOnly, "cause-only", false,
+		"follow only the messages that lead to a failure, and mark the others as unexpanded; applies to every query of --queries")
 	flags.StringVar(&f.queriesPath, "queries", "", "`FILE` with one query in JSON on each line")
 	cli.RejectEmpty(flags, "host", "component", "type", "trace", "queries")
 	for _, name := range []string{"start", "end", "around", "since", "host", "component", "type", "field", "failures", "trace"} {
@@ -52,6 +54,9 @@ func (f *queryFlags) resolveQueries(findNow func() (time.Time, error)) (queries 
 			times.FindReference = sync.OnceValues(findNow)
 		}
 		queries, f.lineNumbers, err = query.ReadQueries(f.queriesPath, times)
+		for index := range queries {
+			queries[index].CauseOnly = queries[index].CauseOnly || f.query.CauseOnly
+		}
 		return queries, location, err
 	}
 	if f.query.Fields, err = trace.ParseFields(f.fields); err != nil {

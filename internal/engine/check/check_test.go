@@ -55,6 +55,9 @@ func TestAnswerReportsEachViolation(t *testing.T) {
 			getStep(5).ReceiveTime = 0
 			getStep(5).Evidence = getStep(5).Evidence[:1]
 		}},
+		{"unexpanded leaf", "", func() { getStep(5).Unexpanded, getStep(5).Evidence = true, getStep(5).Evidence[:1] }},
+		{"unexpanded step that both taps show", Malformed, func() { getStep(5).Unexpanded = true }},
+		{"unexpanded step with effects", Malformed, func() { getStep(1).Unexpanded = true }},
 		{"wrapped sequence number", "", func() { getStep(3).Wire = getStep(1).Wire }},
 		{"lost root", "", func() {
 			getStep(1).Parent = new("g3")

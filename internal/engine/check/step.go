@@ -33,6 +33,9 @@ func (c *traceChecker) checkStep(node int) *Violation {
 	if violation := c.checkConsistency(node, step); violation != nil {
 		return violation
 	}
+	if parent := c.parents[node]; step.Unexpanded || parent != noNode && c.isStep(parent) && c.trace.Steps[parent].Unexpanded {
+		return checkUnexpanded(step)
+	}
 	return c.checkLossReported(node, step)
 }
 
@@ -173,6 +176,14 @@ func (c *traceChecker) checkConsistency(node int, step *trace.Step) *Violation {
 		return newViolation(Contradiction, "call %s has two replies", parent.ID)
 	}
 	c.replied[parentNode] = true
+	return nil
+}
+
+// checkUnexpanded verifies a step that is unexpanded, or the child of one. Only the tap of the unexpanded step's sender was read.
+func checkUnexpanded(step *trace.Step) *Violation {
+	if step.Label != trace.Observed || step.Failure || step.Delivery != "" || len(step.Evidence) != 1 || step.Unexpanded == (step.Kind == kindReply) {
+		return newViolation(Malformed, "a step that is unexpanded must be a successful call or event with one evidence, and only its reply can follow it")
+	}
 	return nil
 }
 

@@ -39,3 +39,20 @@ func TestCallThatArrivesBeforeAndAfterARebootIsOneStep(t *testing.T) {
 		}
 	}
 }
+
+func TestCallOfAHostWithoutATapThatArrivesBeforeAndAfterARebootIsOneStep(t *testing.T) {
+	t.Parallel()
+	const start = 10 * time.Second
+	site := journeytest.NewSite(t, journeytest.BinaryTCP, time.Millisecond, time.Minute)
+	outer := site.Connect(5*time.Second, journeytest.Gateway)
+	outer.Send(start-time.Millisecond, journeytest.Client, journeytest.Message{Type: "PlanJourney", CallID: 1, Train: 1}, journeytest.BothTaps)
+	for _, at := range []time.Duration{start, start + 3*time.Second} {
+		outer.Transmit(at, journeytest.Client, journeytest.Message{Type: "PlanJourney", CallID: 2, Train: 2}, journeytest.BothTaps)
+	}
+	outer.TransmitControl(start+3001*time.Millisecond, journeytest.Server, packet.RST, journeytest.BothTaps)
+	site.RemoveRange(journeytest.Gateway, start+time.Millisecond, start+2*time.Second, timeline.NotCaptured)
+	const expected = "partial not_captured; PlanJourney 1; PlanJourney 2"
+	if actual := journeytest.DescribeAnswer(site.Explain(start-time.Second, time.Minute, trace.Query{})); actual != expected {
+		t.Errorf("the answer is %q, expected %q", actual, expected)
+	}
+}

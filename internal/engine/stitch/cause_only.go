@@ -1,6 +1,7 @@
 package stitch
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -99,14 +100,38 @@ func (s *Stitcher) listReachedEnds() (reached []*end) {
 	return slices.DeleteFunc(append(reached, s.selected...), func(e *end) bool { return !e.isDeferred })
 }
 
-// listRelevantEnds returns the deferred ends of t under which a failure can be nearer to the root than those that t has, and
-// those of the calls for which a caller that got no timely reply has waited.
+// listOutermostFailures returns the failures among which findOutermostFailure takes the earliest.
+func (t *tree) listOutermostFailures() (outermost []*node) {
+	for _, n := range t.nodes {
+		switch {
+		case n.isLost() || n.isAbort() || !n.isFailure() || n.isRecovered():
+		case len(outermost) == 0 || n.getFailureRank() < outermost[0].getFailureRank():
+			outermost = append(outermost[:0], n)
+		case n.getFailureRank() == outermost[0].getFailureRank():
+			outermost = append(outermost, n)
+		}
+	}
+	return outermost
+}
+
+// mayChangeEarliest reports whether the clock offsets of a larger tree can make another one of failures the earliest.
+func (t *tree) mayChangeEarliest(failures []*node) bool {
+	var margin int64
+	for _, entry := range t.clocks {
+		margin = max(margin, 4*entry.UncertaintyNS) // two estimates of the offsets of two hosts
+	}
+	earliest := slices.MinFunc(failures, func(a, b *node) int { return cmp.Compare(a.times.Send, b.times.Send) })
+	return slices.ContainsFunc(failures, func(n *node) bool {
+		return n.from.host != earliest.from.host && n.times.Send-earliest.times.Send <= margin
+	})
+}
+
+// listRelevantEnds returns the deferred ends of t that can change which failure is the outermost, and those of the calls
+// for which a caller that got no timely reply has waited.
 func (t *tree) listRelevantEnds() (relevant []*end) {
 	leastRank := math.MaxInt
-	for _, n := range t.nodes {
-		if !n.isLost() && !n.isAbort() && n.isFailure() && !n.isRecovered() {
-			leastRank = min(leastRank, n.getFailureRank())
-		}
+	if outermost := t.listOutermostFailures(); len(outermost) > 0 && !t.mayChangeEarliest(outermost) {
+		leastRank = outermost[0].getFailureRank()
 	}
 	for _, n := range t.nodes {
 		if n.sender != nil && n.sender.isDeferred && (2*(n.depth+1) <= leastRank || n.delaysTimeout()) {
@@ -116,9 +141,9 @@ func (t *tree) listRelevantEnds() (relevant []*end) {
 	return relevant
 }
 
-// delaysTimeout reports whether n and each of its ancestors, up to one that got no timely reply, is a call.
+// delaysTimeout reports whether n and each of its ancestors, up to one that got no timely reply, is a call or is hidden.
 func (n *node) delaysTimeout() bool {
-	for ; n != nil && n.primary.Kind == wire.KindCall; n = n.parent {
+	for ; n != nil && (n.primary.Kind == wire.KindCall || n.isHidden()); n = n.parent {
 		if n.verdict.Outcome == trace.Timeout || n.verdict.Outcome == trace.Unanswered {
 			return true
 		}
@@ -128,6 +153,9 @@ func (n *node) delaysTimeout() bool {
 
 // cutBranches defers each optional message of t again that leads to no failure and no selected message. It reports whether there was one.
 func (t *tree) cutBranches(isSelected map[*node]bool) (hasCut bool) {
+	if outermost := t.listOutermostFailures(); slices.ContainsFunc(outermost, func(n *node) bool { return n.from.host != outermost[0].from.host }) {
+		return false // their order needs the clock offsets of this tree
+	}
 	isKept := map[*node]bool{}
 	for _, n := range t.nodes {
 		if n.isFailure() || len(n.verdict.Candidates) > 0 || n.delaysTimeout() || isSelected[n] {

@@ -75,7 +75,11 @@ func (t *tree) formatStep(n *node) {
 	step.Label, step.IsOpaque = trace.Observed, t.isOpaque(n)
 	step.Wire = trace.NewWire(n.primary.Event.ID)
 	step.Evidence = t.formatEvidence(n)
-	n.delivery = t.decideDelivery(n)
+	if n.isUnexpanded() {
+		step.Unexpanded = step.Kind != trace.KindReply
+	} else {
+		n.delivery = t.decideDelivery(n)
+	}
 	step.Delivery, step.DeliveryConfidence = n.delivery.Value, n.delivery.Confidence
 	if step.Delivery == trace.NotDelivered {
 		step.ReceiveTime = 0

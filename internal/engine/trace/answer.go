@@ -127,6 +127,8 @@ type Step struct {
 	// EstimatedTime says which of the two times no tap measured.
 	EstimatedTime string  `json:"estimated_time,omitempty"`
 	Confidence    float64 `json:"confidence"`
+	// Unexpanded marks a successful call or event whose receiver's tap was not read for it; see Query.CauseOnly.
+	Unexpanded bool `json:"unexpanded,omitempty"`
 
 	Failure   bool   `json:"failure,omitempty"`
 	Outcome   string `json:"outcome,omitempty"`   // of a failed call

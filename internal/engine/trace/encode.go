@@ -93,6 +93,9 @@ func (e *encoder) addStep(step *Step) {
 	e.addOptionalTime(`,"receive_time":`, step.ReceiveTime)
 	e.addOptionalString(`,"estimated_time":`, step.EstimatedTime)
 	e.addFloat(`,"confidence":`, step.Confidence)
+	if step.Unexpanded {
+		e.addLiteral(`,"unexpanded":true`)
+	}
 	e.addFailure(step)
 	if step.IsOpaque {
 		e.addLiteral(`,"opaque":true`)

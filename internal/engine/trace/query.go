@@ -22,7 +22,7 @@ type Query struct {
 	Failures  bool         `json:"failures,omitempty"` // failure messages and calls that were never answered
 	Trace     string       `json:"trace,omitempty"`    // a trace id, or the id of any of its observed messages
 	// CauseOnly follows only the messages that lead to a failure or to a selected message, and marks the others as Step.Unexpanded.
-	CauseOnly bool `json:"-"`
+	CauseOnly bool `json:"cause_only,omitempty"`
 	// IsLocal, with Host, ends each trace where it leaves that host. Only a timeline sets it.
 	IsLocal bool `json:"-"`
 	// SeeksMove, with Component, makes the answer depend on each tap that can be the only one to show that component on a host which

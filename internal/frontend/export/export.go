@@ -37,12 +37,14 @@ type Format struct {
 // Formats lists the formats. The first is the default.
 var Formats = []Format{
 	{"bundle", []string{".zip"}, "application/zip", writeBundle},
-	{"html", []string{".html", ".htm"}, "text/html; charset=utf-8", func(_ context.Context, output io.Writer, subject *Subject) error {
-		return web.Report{Answer: MergeAnswers(subject.Answers), Rules: describe.FormatRules(subject.Model)}.Write(output)
-	}},
-	{"pcapng", []string{".pcapng"}, "application/x-pcapng", func(ctx context.Context, output io.Writer, subject *Subject) error {
-		return writePcapng(ctx, output, MergeAnswers(subject.Answers), newRecorder(ctx, subject.Source), subject.Model)
-	}},
+	{"html", []string{".html", ".htm"}, "text/html; charset=utf-8", newMergingWriter(
+		func(_ context.Context, output io.Writer, merged *trace.Answer, subject *Subject) error {
+			return web.Report{Answer: merged, Rules: describe.FormatRules(subject.Model)}.Write(output)
+		})},
+	{"pcapng", []string{".pcapng"}, "application/x-pcapng", newMergingWriter(
+		func(ctx context.Context, output io.Writer, merged *trace.Answer, subject *Subject) error {
+			return writePcapng(ctx, output, merged, newRecorder(ctx, subject.Source), subject.Model)
+		})},
 	{"otlp", []string{".otlp.json"}, "application/json", newOTLPWriter(&ptrace.JSONMarshaler{}, "\n")},
 	{"otlp-protobuf", []string{".otlp.pb"}, "application/x-protobuf", newOTLPWriter(&ptrace.ProtoMarshaler{}, "")},
 }
@@ -68,14 +70,25 @@ func FindFormat(name, path string) (Format, error) {
 	return Formats[max(index, 0)], nil
 }
 
+// newMergingWriter returns the Format.Write that passes the merged answers of its subject to write.
+func newMergingWriter(write func(context.Context, io.Writer, *trace.Answer, *Subject) error) func(context.Context, io.Writer, *Subject) error {
+	return func(ctx context.Context, output io.Writer, subject *Subject) error {
+		merged, err := subject.mergeAnswers(ctx)
+		if err != nil {
+			return err
+		}
+		return write(ctx, output, merged, subject)
+	}
+}
+
 func newOTLPWriter(marshaler ptrace.Marshaler, terminator string) func(context.Context, io.Writer, *Subject) error {
-	return func(_ context.Context, output io.Writer, subject *Subject) error {
-		data, err := marshaler.MarshalTraces(buildOTLP(MergeAnswers(subject.Answers), subject.Queries))
+	return newMergingWriter(func(_ context.Context, output io.Writer, merged *trace.Answer, subject *Subject) error {
+		data, err := marshaler.MarshalTraces(buildOTLP(merged, subject.Queries))
 		if err == nil {
 			_, err = output.Write(append(data, terminator...))
 		}
 		return err
-	}
+	})
 }
 
 // MergeAnswers returns one answer that holds each trace and each missing range once.

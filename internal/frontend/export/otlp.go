@@ -165,6 +165,9 @@ func describeStep(attributes pcommon.Map, step *trace.Step) {
 	}
 	putStrings(attributes, "kilntrace.", values)
 	attributes.PutDouble("kilntrace.confidence", step.Confidence)
+	if step.Unexpanded {
+		attributes.PutBool("kilntrace.unexpanded", true)
+	}
 	for _, candidate := range step.OutcomeCandidates {
 		attributes.PutDouble("kilntrace.outcome_candidate."+candidate.Outcome, candidate.Confidence)
 	}

@@ -162,6 +162,9 @@ func formatComment(status trace.Status, current *trace.Trace, tree *trace.Tree, 
 	if step.Delivery != "" {
 		comment += "; delivery " + step.Delivery
 	}
+	if step.Unexpanded {
+		comment += "; unexpanded"
+	}
 	if status != trace.Complete {
 		comment += "; the answer is " + string(status) + ", see the comment of the file"
 	}

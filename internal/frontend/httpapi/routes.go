@@ -4,17 +4,20 @@ package httpapi
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"math"
 	"mime"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/engine/query"
@@ -172,8 +175,12 @@ func serveRequest(w http.ResponseWriter, r *http.Request, run func(search.Reques
 }
 
 func (s *server) serveTrace(w http.ResponseWriter, r *http.Request) error {
-	query := trace.Query{Trace: r.PathValue("id")}
 	parameters := r.URL.Query()
+	causeOnly, err := strconv.ParseBool(cmp.Or(parameters.Get("cause_only"), "false"))
+	if err != nil {
+		return input.Errorf("cause_only is %q; expected true or false", parameters.Get("cause_only"))
+	}
+	query := trace.Query{Trace: r.PathValue("id"), CauseOnly: causeOnly}
 	answer, err := s.explain(r.Context(), query, parameters.Get("model_version"))
 	if err != nil {
 		return err

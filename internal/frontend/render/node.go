@@ -58,6 +58,9 @@ func (t *tracePrinter) printMessage(node *trace.Node) {
 		t.printWord(styleDetail, "(opaque)")
 	}
 	t.printFindings(step)
+	if step.Unexpanded {
+		t.printWord(styleDetail, "(unexpanded)")
+	}
 	t.printWord(styleFailure, t.getCauseMarker(node))
 	t.printBasis(step)
 }

@@ -109,6 +109,9 @@ func (t *tracePrinter) printHeading() {
 	t.printLine("  starts %s, lasts %s; %d observed, %d inferred, %s, %s",
 		FormatTime(t.start, t.Location), formatMilliseconds(t.end-t.start), observedCount,
 		len(t.trace.Steps)-observedCount, FormatCount(gapCount, "gap"), FormatCount(len(hosts), "host"))
+	if slices.ContainsFunc(t.trace.Steps, func(step trace.Step) bool { return step.Unexpanded }) {
+		t.printLine("  cause only; --trace %s opens what the unexpanded steps caused", Escape(t.trace.ID))
+	}
 }
 
 // groupPlacements joins the placements without a switch that differ only in their component.

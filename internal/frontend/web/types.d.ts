@@ -112,6 +112,7 @@ export interface Step extends Message {
   outcome_candidates?: { outcome: string; confidence: number }[];
   blocked?: Blocked;
   recovered?: boolean;
+  unexpanded?: boolean;
   cause?: string;
   cause_confidence?: number;
   cause_candidates?: Candidate[];
@@ -319,4 +320,6 @@ export interface Page {
   title: string;
   content: (Node | false)[];
   pinnedParameters?: Record<string, string>;
+  /** Loads the page that replaces this preliminary one. */
+  loadSuccessor?: () => Promise<Page>;
 }

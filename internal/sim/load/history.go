@@ -34,6 +34,8 @@ type HistoryConfig struct {
 	StoppedCount int
 	// FailuresOnly omits the other phases, and does not round Duration.
 	FailuresOnly bool
+	// CauseOnly sets trace.Query.CauseOnly in the Failure and Freshness queries.
+	CauseOnly bool
 	// If OversizedInterval is not 0, a window of OversizedLength is queried that often in the Failure phase.
 	OversizedInterval, OversizedLength time.Duration
 }
@@ -100,6 +102,9 @@ func RunHistory(ctx context.Context, config HistoryConfig) (*Report, error) {
 func readHistory(config HistoryConfig, manifest *loop.Manifest, kind string) (*history, error) {
 	samples, err := readSamples(config.Workload, kind)
 	slices.SortFunc(samples, func(a, b *Sample) int { return a.getWindowEnd().Compare(b.getWindowEnd()) })
+	for _, sample := range samples {
+		sample.Query.CauseOnly = config.CauseOnly && kind == Failure
+	}
 	return &history{manifest: manifest, start: config.ReplayStart, samples: samples}, err
 }
 

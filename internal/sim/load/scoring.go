@@ -80,7 +80,7 @@ func (s *sampleScorer) scoreAnswers(indexed indexedTruth, queries []truth.Query,
 		scorer := cmp.Or(s.scorers[sample.Iteration], &score.Scorer{Details: s.details, WrongCauses: s.details})
 		s.scorers[sample.Iteration] = scorer
 		indexed.oracle.RewindSequences(answers[i], sample.Iteration)
-		scorer.Report = s.reports[sample.Kind]
+		scorer.Report, scorer.CauseOnly = s.reports[sample.Kind], sample.Query.CauseOnly
 		outcome := scorer.AddAnswer(indexed.oracle, &queries[i], answers[i])
 		s.reports[sample.Kind] = scorer.Report
 		sample.SelectedCount, sample.Exact = len(queries[i].Selected), outcome.Exact

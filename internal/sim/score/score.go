@@ -22,6 +22,8 @@ type Scorer struct {
 	Details io.Writer
 	// WrongCauses, if not nil, receives the true and the stated path of each failure whose stated cause is wrong.
 	WrongCauses io.Writer
+	// CauseOnly permits unexpanded steps. The metrics of whole traces then count what those leave out as absent.
+	CauseOnly bool
 
 	// Over complete answers: the trace id of each observed message, and the JSON bytes of each trace id.
 	messageTraces  map[digest]string

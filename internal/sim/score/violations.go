@@ -75,7 +75,11 @@ func (c *comparison) checkStatus() {
 }
 
 func (c *comparison) checkTrace(answered *answeredTrace) {
-	if c.isComplete() {
+	if slices.ContainsFunc(answered.Steps, func(step trace.Step) bool { return step.Unexpanded }) {
+		if !c.CauseOnly {
+			c.addViolation(MalformedAnswer, "trace %s has unexpanded steps, but the query asks for whole traces", answered.ID)
+		}
+	} else if c.isComplete() {
 		if earlier, found := c.traceEncodings[answered.ID]; found && earlier != answered.encoding {
 			c.addViolation(TraceDiffers, "trace %s", answered.ID)
 		}
@@ -139,7 +143,7 @@ func (c *comparison) checkObservedStep(step answeredStep) {
 	if step.Kind != actual.Kind || step.Type != actual.Type || step.From != actual.From || step.To != actual.To {
 		c.addStepViolation(ObservedNotCaptured, step, fmt.Sprintf("the captured message is the %s %v", actual.Kind, actual.node))
 	}
-	if c.isComplete() {
+	if c.isComplete() && !step.lacksPeerTap() {
 		c.checkLoss(step, actual)
 	}
 }
@@ -167,6 +171,15 @@ func (c *comparison) checkUniqueness(step answeredStep, wireKey string) {
 		}
 		c.messageTraces[key] = step.trace.ID
 	}
+}
+
+// lacksPeerTap reports whether s is unexpanded, or the reply to such a call, so that the answer has read only one of its taps.
+func (s answeredStep) lacksPeerTap() bool {
+	if s.Kind == "reply" && s.Parent != nil {
+		index, found := s.trace.indexes[*s.Parent]
+		return found && index < len(s.trace.Steps) && s.trace.Steps[index].Unexpanded
+	}
+	return s.Unexpanded
 }
 
 func (c *comparison) checkLoss(step answeredStep, actual trueStep) {

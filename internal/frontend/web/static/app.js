@@ -78,9 +78,7 @@ function showProgress(load) {
       title: "Canceled",
       content: [main.querySelector("form") ?? false, createErrorNotice("The request was canceled.")],
     };
-    document.title = `${page.title} · Kilntrace`;
-    renderHeader(page);
-    setChildren(main, page.content);
+    mountPage(page);
   };
   setChildren(progress, [elapsed, createElement("button", { click: cancelLoad }, "Cancel")]);
   const timer = setInterval(() => {
@@ -116,6 +114,13 @@ function saveTyping() {
   };
 }
 
+/** @param {Page} page */
+function mountPage(page) {
+  document.title = `${page.title} · Kilntrace`;
+  renderHeader(page);
+  setChildren(main, page.content);
+}
+
 async function showPage() {
   const restoreTyping = saveTyping();
   pendingLoad.abort();
@@ -125,7 +130,8 @@ async function showPage() {
   if (hasTypedTime() && !getRoute().parameters.has("timezone"))
     history.replaceState(history.state, "", buildLink(getRoute().page, { timezone: getTimeZone() }));
   const loadPage = pageLoaders.get(getRoute().page) ?? loadIncidentsPage;
-  const page = await loadPage(signal).catch((error) => ({
+  /** @type {Page} */
+  let page = await loadPage(signal).catch((error) => ({
     title: "Error",
     content: [
       createErrorNotice(error),
@@ -138,11 +144,14 @@ async function showPage() {
     ],
   }));
   if (signal.aborted) return;
-  hideProgress();
   const restoreFocus = saveFocus();
-  document.title = `${page.title} · Kilntrace`;
-  renderHeader(page);
-  setChildren(main, page.content);
+  if (page.loadSuccessor) {
+    mountPage(page);
+    page = await page.loadSuccessor();
+    if (signal.aborted) return;
+  }
+  hideProgress();
+  mountPage(page);
   main.scrollTop = history.state?.scrollTop ?? 0;
   main.ariaBusy = "false";
   restoreTyping();

@@ -105,6 +105,7 @@ export function createBadges(node, causeMarker) {
       createSpan("badge failure", `✕ ${step.outcome?.replaceAll("_", " ") ?? "failure"}`),
     step.outcome_candidates && createSpan("badge warning", "outcome uncertain"),
     step.recovered && createSpan("badge", "recovered"),
+    step.unexpanded && createSpan("badge", "unexpanded"),
     step.delivery &&
       createSpan("badge warning", step.delivery === "not_delivered" ? "not delivered" : "delivery unknown"),
     isUncertain(node) &&

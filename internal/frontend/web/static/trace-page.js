@@ -1,6 +1,6 @@
 // The page of one trace, with its downloads.
 
-/** @import { Answer, Page, Step } from "../types.js" */
+/** @import { Answer, Page, Step, TraceViewOptions } from "../types.js" */
 import { buildAPILink, fetchFile, fetchJSON } from "./api.js";
 import { createBlock, createElement, createErrorNotice, createSpan, setChildren } from "./dom.js";
 import { createMissingNotice } from "./missing.js";
@@ -11,6 +11,7 @@ const unfilteredRadius = "200ms";
 const downloadLabels = { bundle: "Evidence bundle", html: "HTML report", pcapng: "pcapng", otlp: "OTLP", json: "JSON" };
 
 /**
+ * Shows the calls that lead to the failure first, and then the whole trace. The selection in a link refers to the latter.
  * @param {AbortSignal} signal
  * @returns {Promise<Page>}
  */
@@ -18,7 +19,35 @@ export async function loadTracePage(signal) {
   const { parameters } = getRoute();
   const path = `traces/${encodeURIComponent(parameters.get("id") ?? "")}`;
   /** @type {Answer} */
-  const answer = await fetchJSON(path, mergeParameters({ timezone: "" }, ["model_version"]), signal);
+  const answer = await fetchJSON(
+    path,
+    mergeParameters({ timezone: "", cause_only: "true" }, ["model_version"]),
+    signal,
+  );
+  const modelParameters = new URLSearchParams({ model_version: answer.model_version });
+  const rules = await fetchJSON("rules", modelParameters, signal);
+  const page = buildTracePage(answer, rules, path, signal);
+  if (!answer.traces[0]?.steps.some((step) => step.unexpanded)) return page;
+  const loadSuccessor = async () => {
+    try {
+      return buildTracePage(await fetchJSON(path, modelParameters, signal), rules, path, signal);
+    } catch (error) {
+      const message = `Only the cause is shown. ${error instanceof Error ? error.message : error}`;
+      return { ...page, content: [createErrorNotice(message), ...page.content] };
+    }
+  };
+  return { ...page, loadSuccessor };
+}
+
+/**
+ * @param {Answer} answer
+ * @param {TraceViewOptions["rules"]} rules
+ * @param {string} path of the trace in the API
+ * @param {AbortSignal} signal
+ * @returns {Page}
+ */
+function buildTracePage(answer, rules, path, signal) {
+  const { parameters } = getRoute();
   const {
     model_version,
     traces: [trace],
@@ -31,7 +60,7 @@ export async function loadTracePage(signal) {
       : "No captured message has this id.";
     return { title: "Trace", content: [notice, createBlock("empty", reason)] };
   }
-  const modelParameters = new URLSearchParams({ model_version });
+  const isWhole = !trace.steps.some((step) => step.unexpanded);
   const failureNotice = createBlock("download-failure");
   const downloads = Object.entries(downloadLabels).map(([format, label]) =>
     createDownloadLink(label, buildAPILink(path, new URLSearchParams({ format, model_version })), failureNotice),
@@ -46,15 +75,15 @@ export async function loadTracePage(signal) {
   addEventListener("keydown", (event) => (actions.open &&= event.key !== "Escape"), { signal });
   const view = new TraceView(trace, {
     timeZone,
-    parameters,
+    parameters: isWhole ? parameters : mergeParameters({ steps: "", step: "", rows: "", top: "" }),
     isPartial: answer.missing.length > 0,
     failureID: answer.selected?.[0].steps[0],
-    rules: await fetchJSON("rules", modelParameters, signal),
+    rules,
     actions,
     buildTimelineLink,
     buildTraceLink: (id) => buildLink("trace", { id, model_version }, []),
     onStateChange: (state) => {
-      if (!signal.aborted) history.replaceState(history.state, "", buildLink("trace", state));
+      if (isWhole && !signal.aborted) history.replaceState(history.state, "", buildLink("trace", state));
     },
   });
   const content = [notice, failureNotice, view.element];

@@ -1,0 +1,112 @@
+package causes
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"kilntrace/internal/engine/query"
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/engine/trace/tracetest"
+	"kilntrace/internal/sim/scenario"
+	"kilntrace/internal/sim/workload/workloadtest"
+)
+
+// Each scenario takes about 4 CPU seconds to simulate, so the default has those in which the expansion differs most.
+var (
+	causeOnlyScenarios = flag.String("cause-only-scenarios", "storm,real-program,tolerated-failures,controller-death,slow-dependency,field-links,outage-mix",
+		"scenarios of TestCauseOnlyStatesTheCausesOfTheWholeTraces, or all")
+	causeOnlySeed = flag.Uint64("cause-only-seed", 1, "its seed")
+	causeOnlyRate = flag.Float64("cause-only-rate", 100, "its messages per second and host")
+)
+
+// describeCause returns what tree states about the failure id, without the ids and times that depend on the size of tree.
+func describeCause(tree *trace.Tree, id string) string {
+	describePath := func(id string) (text string) {
+		for _, node := range tree.ByID[id].Path() {
+			if step := node.Step; step != nil {
+				text += fmt.Sprintf("/%s>%s %v %s", step.Type, step.To, step.Wire, step.Outcome)
+			} else {
+				text += fmt.Sprintf("/%s>%s %s", node.Gap.Type, node.Gap.To, node.Gap.Reason)
+			}
+		}
+		return text
+	}
+	text, failure := describePath(id), tree.ByID[id].Step
+	if failure == nil || failure.Cause == "" {
+		return text
+	}
+	text += fmt.Sprintf(" originates in %s at %v", describePath(failure.Cause), failure.CauseConfidence)
+	for _, candidate := range failure.CauseCandidates {
+		text += fmt.Sprintf(", or in %s>%s %s at %v", candidate.Type, candidate.To, candidate.Trace, candidate.Probability)
+	}
+	if origin := tree.ByID[failure.Cause].Step; origin != nil {
+		if blocked := origin.Blocked; blocked != nil {
+			text += fmt.Sprintf(", %s %s %s", blocked.Reason, blocked.Host, blocked.Component)
+		}
+		for _, link := range origin.Links {
+			text += fmt.Sprintf(", %s %s %s>%s at %v", link.Relation, link.Host, link.Target.Type, link.Target.To, link.Confidence)
+		}
+	}
+	return text
+}
+
+// listCauses returns the id and the cause of each trace of answer, and the causes of its selected failures, sorted.
+func listCauses(answer *trace.Answer) (causes []string, stepCount int) {
+	for index := range answer.Traces {
+		current := &answer.Traces[index]
+		tree := trace.NewTree(current)
+		causes, stepCount = append(causes, current.ID), stepCount+len(current.Steps)
+		if current.Cause != nil {
+			causes = append(causes, current.ID+" "+describeCause(tree, current.Cause.Effect))
+		}
+		for _, selection := range answer.Selected {
+			for position := 0; selection.Trace == current.ID && position < len(selection.Steps); position++ {
+				causes = append(causes, current.ID+" selects "+describeCause(tree, selection.Steps[position]))
+			}
+		}
+	}
+	slices.Sort(causes)
+	return causes, stepCount
+}
+
+func TestCauseOnlyStatesTheCausesOfTheWholeTraces(t *testing.T) {
+	t.Parallel()
+	names := strings.Split(*causeOnlyScenarios, ",")
+	if *causeOnlyScenarios == "all" {
+		names = scenario.ListNames()
+	}
+	for _, name := range names {
+		for _, application := range []string{"signalling", "random"} {
+			t.Run(name+"/"+application, func(t *testing.T) {
+				t.Parallel()
+				w := workloadtest.Simulate(t, scenario.Options{
+					Scenario: name, Application: application, HostCount: 12, HostRate: *causeOnlyRate, Seed: *causeOnlySeed,
+					QueryCount: 1, ProfileMessages: 5000,
+				})
+				engine := w.NewEngine(t, w.Captures, query.Options{})
+				var wholeCount, causeCount int
+				for _, request := range []trace.Query{
+					{Start: tracetest.Start + 2e9, End: tracetest.Start + 5e9, Failures: true},
+					{Start: tracetest.Start + 1e9, End: tracetest.Start + 2e9, Host: "ctl-001"},
+				} {
+					expected, stepCount := listCauses(workloadtest.Explain(t, engine, request))
+					wholeCount += stepCount
+					request.CauseOnly = true
+					actual, stepCount := listCauses(workloadtest.Explain(t, engine, request))
+					causeCount += stepCount
+					for index := range max(len(expected), len(actual)) {
+						if index >= min(len(expected), len(actual)) || expected[index] != actual[index] {
+							t.Fatalf("query %+v states\n%q\nexpected\n%q", request, actual[index:min(index+1, len(actual))], expected[index:min(index+1, len(expected))])
+						}
+					}
+				}
+				if causeCount >= wholeCount {
+					t.Errorf("the cause-only answers have %d steps, expected fewer than the %d of the whole traces", causeCount, wholeCount)
+				}
+			})
+		}
+	}
+}
