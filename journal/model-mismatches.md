@@ -76,6 +76,21 @@ A rare handler of another storm was then marked only with the time before the ca
 missed 21 of 25 requests at 8 a second), and a promising one starts again with the slowdown of three tiles. Only both together passed. That makes such a dependence rarer, not impossible.
 Tuned on seed 101 of both applications, on that test (seed 22) and on `tests/adoption`.
 
+### Quiet and slow handlers, and recent releases (`stale-timing`)
+
+Traces that lack a hidden call and a mismatch, in `TestReleaseIsAMismatchWithLittleEvidenceNearTheRequest`:
+
+| case | before | change | after |
+|---|--:|---|--:|
+| One request a second | 51 of 51 | Read up to 40 s back while every voter deviates | 45 |
+| | | Read that far while the votes are not negative. Half of the voters of a 1 ms call deviate too little to vote | 2 |
+| A handler of 700 ms | 180 of 240 | Voters may reply as many tiles later as the tested run did, which awaits no further tile | 1 |
+| A call that was removed 1 s earlier | 117 of 117 | No fault makes an interval short, so a short one needs no test of its onset | 0 |
+| A call that was added 1 s earlier | 80 of 80 | None. Its timing is that of a slow period, which must stay confident. A restart's new connections could tell them apart, but a reboot or a failover has them too | 80 |
+| A call of one request in five | 40 of 255 | None. Its timing is that of stalls of the known call | 40 |
+
+The last two are expected failures. On `full`, `storm`, `long-activations` and `slow-dependency` (both applications, 12 hosts, seeds 101 and 102), every score is unchanged.
+
 ## A single delay of a hidden step
 
 Estimated times spread an 80 ms stall over all hidden steps, and the `stall` link named the outermost callee with confidence 1. The trace now lists the

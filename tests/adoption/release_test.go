@@ -201,3 +201,52 @@ func TestAddedCallIsFoundAmongWidelyVaryingDelays(t *testing.T) {
 		})
 	}
 }
+
+func TestReleaseIsAMismatchWithLittleEvidenceNearTheRequest(t *testing.T) {
+	t.Parallel()
+	const releaseTime = startTime + 2*time.Second
+	isAfterRelease := func(a *activation) bool { return a.now > releaseTime }
+	isWellAfterRelease := func(a *activation) bool { return a.now > releaseTime+time.Second }
+	withSlowStore := func(handlers map[string]handler) map[string]handler {
+		handlers["Store"] = newLeaf(700*time.Millisecond, 0, 0)
+		return handlers
+	}
+	for name, test := range map[string]struct {
+		scenario
+		isStale func(*activation) bool
+		isOpen  bool
+	}{
+		"one request a second": {scenario: scenario{
+			profiled: newRolloutHandlers(isNoRequest, true), production: newRolloutHandlers(isAnyRequest, true), meanInterval: time.Second, length: time.Minute,
+		}, isStale: isAnyRequest},
+		"slow handler": {scenario: scenario{
+			profiled: withSlowStore(newRolloutHandlers(isNoRequest, true)), production: withSlowStore(newRolloutHandlers(isAnyRequest, true)),
+		}, isStale: isAnyRequest},
+		"recently removed call": {scenario: scenario{
+			profiled: newRolloutHandlers(isAnyRequest, true), production: newRolloutHandlers(func(a *activation) bool { return !isAfterRelease(a) }, true),
+		}, isStale: isWellAfterRelease},
+		"recently added call": {scenario: scenario{ // TestSlowMachineOrPeriodIsNoMismatch has equal timing
+			profiled: newRolloutHandlers(isNoRequest, true), production: newRolloutHandlers(isAfterRelease, true),
+		}, isStale: isWellAfterRelease, isOpen: true},
+		"rare call": {scenario: scenario{
+			profiled: newRolloutHandlers(isNoRequest, true), production: newRolloutHandlers(func(a *activation) bool { return a.random.IntN(5) == 0 }, true),
+		}, isStale: isAnyRequest, isOpen: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test.components, test.entries = rolloutComponents, "planner-new"
+			stale := test.explainRequests(t).listResults(t, func(a *activation) bool { return test.isStale(a) && !hasFailed(a) })
+			missedCount := len(slices.DeleteFunc(slices.Clone(stale), func(r result) bool { return r.hasTimingMismatch() || r.hasRightCalls() }))
+			check := func(t testing.TB) {
+				if missedCount*10 > len(stale) {
+					t.Errorf("%d of %d traces lack a call and a mismatch, expected at most 10%%", missedCount, len(stale))
+				}
+			}
+			if test.isOpen {
+				testutil.ExpectFailure(t, "stale-timing", check)
+			} else {
+				check(t)
+			}
+		})
+	}
+}

@@ -61,6 +61,7 @@ type scenario struct {
 	// edits changes the deployment from which the model is built. It may be nil.
 	edits        *strings.Replacer
 	meanInterval time.Duration // of the requests in production; default: 10 ms
+	length       time.Duration // of those requests; default: trafficLength
 }
 
 // outcome holds the truth and the answer of a scenario.
@@ -108,14 +109,15 @@ func (s scenario) explainRequests(t *testing.T) *outcome {
 			o.handlers[class] = next
 		}
 	}
-	o.sendRequests(cmp.Or(s.meanInterval, 10*time.Millisecond), trafficLength)
-	o.captures, err = capture.OpenDirectory(o.writeCaptures(t, trafficLength+4*time.Second))
+	length := cmp.Or(s.length, trafficLength)
+	o.sendRequests(cmp.Or(s.meanInterval, 10*time.Millisecond), length)
+	o.captures, err = capture.OpenDirectory(o.writeCaptures(t, length+4*time.Second))
 	testutil.NoError(t, err)
 	t.Cleanup(func() { o.captures.Close() })
 	o.engine, err = query.NewEngine(built, o.captures, query.Options{})
 	testutil.NoError(t, err)
 	o.answer, err = o.engine.Explain(t.Context(), trace.Query{
-		Start: trace.Time(startTime + time.Second), End: trace.Time(startTime + trafficLength + 2*time.Second), Type: "SetRoute",
+		Start: trace.Time(startTime + time.Second), End: trace.Time(startTime + length + 2*time.Second), Type: "SetRoute",
 	})
 	testutil.NoError(t, err)
 	return o

@@ -35,6 +35,8 @@ const (
 	// The search for voters reads at most maxVoterTiles tiles and maxVoterEvents events in each direction.
 	maxVoterTiles  = 12
 	maxVoterEvents = 8000
+	// While the votes are not negative, that of a quiet handler reads up to maxDistantTiles.
+	maxDistantTiles = 160
 	// onsetTiles is the time for which a change must have lasted.
 	onsetTiles = 32
 	// The slowdown of a host is measured on up to maxReferenceRuns runs, referenceRunsPerHandler of each handler.
@@ -56,6 +58,8 @@ type TimingKey struct {
 	Tile      timeline.Tile
 	Component deployment.ComponentIndex
 	Trigger   wire.TypeIndex
+	// ReplyTileCount is the number of tiles after its own in which the reply of a voter may lie. It is 1, or that of the run.
+	ReplyTileCount int32
 	// IsOrigin: a failure originates in the run, so its own intervals need not be typical, and other tiles are read in any case.
 	IsOrigin bool
 }
@@ -66,12 +70,23 @@ func (f *Finder) SelectTimingTest(run *infer.Run) (key TimingKey, isNeeded bool)
 	if first.Event == nil || first.Event.Outbound || first.Kind == wire.KindReply || first.Rule == infer.UnmodeledRule || showsOutage(run) {
 		return key, false
 	}
-	key = TimingKey{timeline.TileAt(first.Event.Time), first.To, first.Type, slices.ContainsFunc(run.Steps[1:], func(step infer.Step) bool {
+	key = TimingKey{timeline.TileAt(first.Event.Time), first.To, first.Type, countReplyTiles(run), slices.ContainsFunc(run.Steps[1:], func(step infer.Step) bool {
 		return step.Failure && step.Cause == infer.NoStep && (step.Event == nil || step.Event.Outbound)
 	})}
 	return key, key.IsOrigin || slices.ContainsFunc(f.delays.listIntervals(run), func(next interval) bool {
 		return next.duration > next.profiled.median+f.delays.stackDelay || next.canBeShort && next.duration < next.profiled.median-f.delays.stackDelay
 	})
+}
+
+// countReplyTiles returns TimingKey.ReplyTileCount. A run has been read up to its reply, so its test awaits no later tile.
+func countReplyTiles(run *infer.Run) int32 {
+	count := timeline.Tile(1)
+	for _, step := range run.Steps {
+		if step.Parent == 0 && step.Kind == wire.KindReply && step.Event != nil {
+			count = max(count, timeline.TileAt(step.Event.Time)-timeline.TileAt(run.Steps[0].Event.Time))
+		}
+	}
+	return int32(min(count, maxVoterTiles))
 }
 
 // showsOutage reports whether run has a call that got no reply in time, or a blocked message.
@@ -103,6 +118,7 @@ type timingTest struct {
 	castCounts map[ballot]int
 	// outageCount counts the voters that show an outage, and so cast no vote.
 	voterCount, outageCount int
+	eventCount              int  // of the tiles that have voted
 	lacksCoverage           bool // in a tile that has been read
 }
 
@@ -114,8 +130,10 @@ func (f *Finder) TestTiming(host deployment.HostIndex, key TimingKey, runs Runs)
 	if err != nil || votes < requiredVotes || t.hasOutage() {
 		return nil, err
 	}
-	if isRecent, err := t.hasRecentOnset(leader); isRecent || err != nil {
-		return nil, err
+	if !leader.isShort { // no fault makes an interval short
+		if isRecent, err := t.hasRecentOnset(leader); isRecent || err != nil {
+			return nil, err
+		}
 	}
 	return []Mismatch{t.describeBallot(host, leader)}, nil
 }
@@ -137,14 +155,33 @@ func (t *timingTest) collectVotes() error {
 		return nil
 	}
 	err := t.addOtherTiles(-1, -1)
+	if err == nil && t.voterCount <= minVoterCount {
+		err = t.addDistantTiles(-2, minVoterCount)
+	}
 	if _, votes := t.findLeader(); err != nil || votes < minVoterCount {
 		return err
 	}
 	// The other handlers of a quiet host can be absent from one tile.
-	if err := cmp.Or(t.measureSlowdowns(t.Tile-2), t.restartVote(), t.addOtherTiles(-1, -maxVoterTiles)); err != nil || !t.lacksCoverage {
+	if err := cmp.Or(t.measureSlowdowns(t.Tile-2), t.restartVote(), t.addOtherTiles(-1, -maxVoterTiles),
+		t.addDistantTiles(-maxVoterTiles-1, requiredVotes)); err != nil || !t.lacksCoverage {
 		return err
 	}
-	return t.addOtherTiles(1, maxVoterTiles) // later tiles may have to be awaited, so they only stand in for uncaptured ones
+	// Later tiles may have to be awaited, so they only stand in for uncaptured ones.
+	return cmp.Or(t.addOtherTiles(1, maxVoterTiles), t.addDistantTiles(maxVoterTiles+1, requiredVotes))
+}
+
+// addDistantTiles continues the vote from the offset first away from the test's tile, until it has voteCount votes or fewer than 0.
+func (t *timingTest) addDistantTiles(first timeline.Tile, voteCount int) error {
+	step := timeline.Tile(cmp.Compare(first, 0))
+	for offset := first; offset*step <= maxDistantTiles && t.eventCount < maxVoterEvents && !t.hasOutage(); offset += step {
+		if _, votes := t.findLeader(); votes >= voteCount || votes < 0 || t.voterCount == maxVoterCount {
+			break
+		}
+		if _, err := t.addTile(t.Tile + offset); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // addOtherTiles continues the vote in the tiles from the offset first to last, which have the same sign.
@@ -179,7 +216,7 @@ func (t *timingTest) hasRecentOnset(subject ballot) (isRecent bool, err error) {
 
 func (t *timingTest) discardVotes() {
 	t.votes, t.castCounts = map[ballot]int{}, map[ballot]int{}
-	t.voterCount, t.outageCount = 0, 0
+	t.voterCount, t.outageCount, t.eventCount = 0, 0, 0
 }
 
 // restartVote discards all votes, and collects those of the test's own tile.
@@ -209,10 +246,10 @@ func (t *timingTest) isWorthContinuing() bool {
 	return !t.hasOutage() && t.voterCount < maxVoterCount && votes < requiredVotes && (votes > rejectingVotes/2 || t.IsOrigin && t.voterCount < minVoterCount)
 }
 
-// listTriggers returns the received events of tile, and the received calls whose reply lies in it or in the next. The search for any
-// other reply could read far ahead.
+// listTriggers returns the received events of tile, and the received calls whose reply lies in it or in the ReplyTileCount after it.
+// The search for any other reply could read far ahead.
 func (t *timingTest) listTriggers(tile timeline.Tile, isSelected func(*wire.Event) bool) (triggers []*wire.Event, eventCount int, err error) {
-	for _, next := range [...]timeline.Tile{tile + 1, tile} {
+	for next := tile + timeline.Tile(t.ReplyTileCount); next >= tile; next-- {
 		observation, err := t.runs.ReadObservation(next, true)
 		if err != nil {
 			return nil, 0, err
@@ -238,6 +275,7 @@ func (t *timingTest) listTriggers(tile timeline.Tile, isSelected func(*wire.Even
 // addTile lets runs of tile vote until they have decided its part.
 func (t *timingTest) addTile(tile timeline.Tile) (eventCount int, err error) {
 	triggers, eventCount, err := t.listTriggers(tile, func(event *wire.Event) bool { return event.To == t.Component && event.Type == t.Trigger })
+	t.eventCount += eventCount
 	_, initialVotes := t.findLeader()
 	for _, trigger := range triggers {
 		if _, votes := t.findLeader(); t.hasOutage() || t.voterCount == maxVoterCount || votes <= rejectingVotes && t.voterCount >= minVoterCount ||

@@ -70,7 +70,7 @@ func (t *timingResult) Size() int {
 
 // testTiming returns the result of a test. Time that was never captured only takes voters from it.
 func (r *hostReader) testTiming(test mismatch.TimingKey) ([]mismatch.Mismatch, error) {
-	key := resultKey{engineID: r.engine.id, tile: test.Tile, host: r.host, kind: timingTestResult, variant: int32(test.Component), part: 2 * int32(test.Trigger)}
+	key := resultKey{engineID: r.engine.id, tile: test.Tile, host: r.host, kind: timingTestResult, variant: int32(test.Component), part: int32(test.Trigger)<<8 | 2*test.ReplyTileCount}
 	if test.IsOrigin {
 		key.part++
 	}
