@@ -27,10 +27,24 @@ export interface Trace {
   steps: Step[];
   gaps: Gap[];
   possible_loss?: { host: string; start: string; end: string }[];
+  timing?: Timing;
   placements?: Placement[];
   model_mismatches?: { host: string; component?: string; detail: string }[];
   unexplained_delays?: { host: string; duration_ns: number; components: string[] }[];
   clocks: { host: string; offset_ns: number; uncertainty_ns: number }[];
+}
+
+export interface Timing {
+  duration_ns: number;
+  parts?: {
+    kind: string;
+    step: string;
+    duration_ns: number;
+    usual_ns?: number;
+    components?: string[];
+    hosts: string[];
+  }[];
+  absent?: { parent: string; rule: string; type: string }[];
 }
 
 export interface Placement {
@@ -217,6 +231,8 @@ export interface Incident {
   evidence: string[];
   shared?: { field: string; value: string; count: number }[];
   examples: string[];
+  waiting_components?: string[];
+  may_follow?: string[];
   affected_hosts?: string[];
   spread?: { class: string; start: string; end: string; failed_requests: number }[];
 }

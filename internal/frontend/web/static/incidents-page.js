@@ -69,8 +69,8 @@ function createStrip(result, { start, end }, className) {
  * @param {IncidentList} result
  * @param {Incident} incident
  */
-function createDetails({ model_version, end: windowEnd }, incident) {
-  const { start, end, failed_requests, examples } = incident;
+function createDetails({ model_version, end: windowEnd, incidents }, incident) {
+  const { start, end, failed_requests, examples, waiting_components } = incident;
   const properties = {
     Since: `${formatTime(start, getTimeZone())}, ${end ? `for ${formatDuration(measureDuration(start, end))}` : "still open"}`,
     Components: incident.components.join(", "),
@@ -82,6 +82,12 @@ function createDetails({ model_version, end: windowEnd }, incident) {
           `at least ${formatNumber(count)} of ${formatNumber(failed_requests)} have ${field}=${value}`,
       )
       .join("; "),
+    "May follow": incidents
+      .filter(({ id }) => incident.may_follow?.includes(id))
+      .map(formatTitle)
+      .join("; "),
+    Waiting:
+      waiting_components && `${waiting_components.join(", ")} (a simultaneous fault of their own would look the same)`,
     Affects: incident.affected_hosts?.join(", "),
   };
   const terms = Object.entries(properties).flatMap(([name, value]) =>
