@@ -52,6 +52,7 @@ Exit status: 0 complete, 3 partial, 4 refused, 2 bad usage or input, 1 other err
 	flags.StringVar(&options.request.CauseComponent, "cause-component", "",
 		"only the findings that originate in component `NAME`; it may be hidden")
 	flags.StringVar(&options.request.CauseOutcome, "cause-outcome", "", "only the findings whose origin has this `OUTCOME`, or is unresolved")
+	flags.DurationVar(&options.request.SlowerThan, "slower-than", 0, "instead of failures, list the calls whose replies took longer than `DURATION`")
 	flags.IntVar(&options.request.Limit, "limit", search.DefaultLimit, "`COUNT` of findings on a page")
 	flags.StringVar(&options.request.Cursor, "cursor", "", "continue from the `CURSOR` that the previous page printed")
 	flags.DurationVar(&options.request.Wait, "wait", 0,

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 
 	"kilntrace/internal/base/input"
@@ -31,6 +32,8 @@ type Request struct {
 	// Wait, if not 0, is how long the search waits for absent blocks of the index, whose building then continues.
 	Wait  time.Duration
 	Limit int // 0 is DefaultLimit
+	// SlowerThan, if not 0, selects the calls whose replies took longer, instead of the other kinds.
+	SlowerThan time.Duration
 
 	listsSymptoms bool
 }
@@ -44,9 +47,13 @@ func (r *Request) mapParameters() map[string]*string {
 	}
 }
 
+func (r *Request) mapDurations() map[string]*time.Duration {
+	return map[string]*time.Duration{"wait": &r.Wait, "slower_than": &r.SlowerThan}
+}
+
 // ParseRequest reads a request from URL parameters. An unknown or repeated parameter is an error.
 func ParseRequest(parameters url.Values) (request Request, err error) {
-	targets := request.mapParameters()
+	targets, durations := request.mapParameters(), request.mapDurations()
 	for name, values := range parameters {
 		switch {
 		case name == "field":
@@ -57,9 +64,9 @@ func ParseRequest(parameters url.Values) (request Request, err error) {
 			if request.Limit, err = strconv.Atoi(values[0]); err != nil {
 				return request, input.Errorf("parameter limit: %q is not an integer", values[0])
 			}
-		case name == "wait":
-			if request.Wait, err = time.ParseDuration(values[0]); err != nil || request.Wait <= 0 {
-				return request, input.Errorf("parameter wait: %q is not a positive duration such as 500ms", values[0])
+		case durations[name] != nil:
+			if *durations[name], err = time.ParseDuration(values[0]); err != nil || *durations[name] <= 0 {
+				return request, input.Errorf("parameter %s: %q is not a positive duration such as 500ms", name, values[0])
 			}
 		case targets[name] == nil:
 			return request, input.Errorf("unknown parameter %q", name)
@@ -78,8 +85,10 @@ func (r Request) Encode() string {
 			parameters.Set(name, *value)
 		}
 	}
-	if r.Wait > 0 {
-		parameters.Set("wait", r.Wait.String())
+	for name, value := range r.mapDurations() {
+		if *value != 0 {
+			parameters.Set(name, value.String())
+		}
 	}
 	return parameters.Encode()
 }
@@ -90,6 +99,13 @@ func (r *Request) buildScan(defaultSpan timeline.Range, reference time.Time) (sc
 		return nil, input.Errorf("limit %d is outside 1 to %d", r.Limit, MaxLimit)
 	}
 	scan = &index.Scan{Filter: r.Filter, Limit: cmp.Or(r.Limit, DefaultLimit) + 1, Span: defaultSpan, ListsSymptoms: r.listsSymptoms}
+	if slow := index.Slow.String(); r.SlowerThan < 0 || r.SlowerThan == 0 && strings.Contains(strings.ToLower(r.Kinds), slow) {
+		return nil, input.Errorf("kind %s needs a positive duration in --slower-than", slow)
+	} else if r.SlowerThan > 0 && r.Kinds != "" && !strings.EqualFold(r.Kinds, slow) {
+		return nil, input.Errorf("--slower-than lists only the kind %s, not %q", slow, r.Kinds)
+	} else if r.SlowerThan > 0 {
+		scan.Kinds, scan.SlowerThan = slow, int64(r.SlowerThan)
+	}
 	// The newest captures of live agents are not indexed yet.
 	if end := reference.UnixNano(); isRecent(scan.Span.End, maxLiveAge) && scan.Span.Start < end {
 		scan.Span.End = min(scan.Span.End, end)

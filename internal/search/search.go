@@ -72,6 +72,13 @@ func (s *Service) scanWindow(ctx context.Context, request Request, progress func
 			return nil, nil, err
 		}
 		tally, scanned := part.gatherTally(ctx, scans[position], located)
+		if len(tally.SlowHosts) > 0 {
+			unread, err := part.addSlowCalls(ctx, scans[position], tally)
+			if err != nil {
+				return nil, nil, err
+			}
+			builder.missing = append(builder.missing, unread...)
+		}
 		builder.addPart(part, tally, scanned)
 	}
 	if ctx.Err() == context.Canceled {

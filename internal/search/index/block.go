@@ -37,10 +37,12 @@ const (
 	Reset
 	// Stopped is the last periodic message before a silence. Duration is the period.
 	Stopped
+	// Slow is a call whose reply took longer than Scan.SlowerThan. It has the time of that reply, and is never stored. Duration is its latency.
+	Slow
 )
 
 // KindNames holds the name of each Kind.
-var KindNames = [...]string{"failure", "timeout", "unanswered", "reset", "stopped"}
+var KindNames = [...]string{"failure", "timeout", "unanswered", "reset", "stopped", "slow"}
 
 func (k Kind) String() string { return KindNames[k] }
 
@@ -81,7 +83,7 @@ type Group struct {
 
 // getRoles returns the responsible component of f, and the other one.
 func (f *Finding) getRoles() (responsible, other *deployment.ComponentIndex) {
-	if f.Kind == Timeout || f.Kind == Unanswered {
+	if f.Kind == Timeout || f.Kind == Unanswered || f.Kind == Slow {
 		return &f.To, &f.From
 	}
 	return &f.From, &f.To

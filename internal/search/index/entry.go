@@ -119,15 +119,17 @@ type EntrySet map[deployment.HostIndex]*Entry
 
 // Traffic counts what one tap saw.
 type Traffic struct {
-	MessageCount int64
-	HoleCount    int64 // messages that it missed
-	LastMessage  int64 // capture time of the host's last outbound message; 0 if none
+	MessageCount   int64
+	HoleCount      int64 // messages that it missed
+	LongestLatency int64 // see measureLatency
+	LastMessage    int64 // capture time of the host's last outbound message; 0 if none
 }
 
 // Add merges other into t.
 func (t *Traffic) Add(other Traffic) {
 	t.MessageCount += other.MessageCount
 	t.HoleCount += other.HoleCount
+	t.LongestLatency = max(t.LongestLatency, other.LongestLatency)
 	t.LastMessage = max(t.LastMessage, other.LastMessage)
 }
 

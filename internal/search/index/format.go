@@ -186,11 +186,11 @@ func (d *decoder) readDependencies(start int64) Dependencies {
 }
 
 func appendTraffic(buffer []byte, traffic Traffic, start int64) []byte {
-	return appendIntegers(buffer, traffic.MessageCount, traffic.HoleCount, max(-1, traffic.LastMessage-start))
+	return appendIntegers(buffer, traffic.MessageCount, traffic.HoleCount, traffic.LongestLatency, max(-1, traffic.LastMessage-start))
 }
 
 func (d *decoder) readTraffic(start int64) Traffic {
-	traffic := Traffic{MessageCount: d.ReadSigned(), HoleCount: d.ReadSigned()}
+	traffic := Traffic{MessageCount: d.ReadSigned(), HoleCount: d.ReadSigned(), LongestLatency: d.ReadSigned()}
 	if offset := d.ReadSigned(); offset >= 0 {
 		traffic.LastMessage = start + offset
 	}

@@ -191,6 +191,7 @@ func (b *entryBuilder) addTile(tile timeline.Tile) error {
 func (b *entryBuilder) addEvent(event *wire.Event) error {
 	if event.Kind == wire.KindReply && event.Origin != wire.Lost {
 		b.pairReply(event)
+		b.entry.LongestLatency = max(b.entry.LongestLatency, b.rules.measureLatency(event))
 	}
 	isRecoveredSend := event.Origin == wire.Recovered && event.Outbound && !event.IsConnectionFailure()
 	if event.Kind == wire.KindCall && (event.Origin == wire.Captured || isRecoveredSend) {

@@ -12,6 +12,7 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/base/varint"
 	"kilntrace/internal/engine/stitch"
+	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
 
@@ -28,6 +29,8 @@ type Scan struct {
 	FirstTrafficBlock Block
 	// ListsSymptoms asks for Tally.Symptoms, to which Filter does not apply.
 	ListsSymptoms bool
+	// SlowerThan, if not 0, asks for Tally.SlowHosts.
+	SlowerThan int64
 }
 
 // BucketAt returns the index of the histogram bucket that contains t.
@@ -49,6 +52,7 @@ type Tally struct {
 	Traffic      []Traffic             // by host, of the whole blocks
 	Findings     []Finding             // the first Scan.Limit after Scan.After, sorted
 	Symptoms     []Symptom             // in no order
+	SlowHosts    []HostBlock           // those with a latency above Scan.SlowerThan, in no order
 	AbsentBlocks []Block               // could not be read, or were not accepted
 	// Pending is the absent coverage of each Influence that affects Scan.Span and does not lie within it.
 	Pending []timeline.Missing
@@ -78,6 +82,7 @@ func (t *Tally) Add(other *Tally, limit int) {
 	t.Findings = t.Findings[:min(limit, len(t.Findings))]
 	t.Pending = timeline.NormalizeMissing(append(t.Pending, other.Pending...))
 	t.Symptoms = append(t.Symptoms, other.Symptoms...)
+	t.SlowHosts = append(t.SlowHosts, other.SlowHosts...)
 	t.AbsentBlocks = append(t.AbsentBlocks, other.AbsentBlocks...)
 }
 
@@ -211,6 +216,9 @@ func (s *scanner) scanFile(file *sectionReader) (err error) {
 	for host, traffic := range s.traffic {
 		if s.block >= s.FirstTrafficBlock {
 			s.tally.Traffic[host].Add(traffic)
+		}
+		if s.SlowerThan > 0 && traffic.LongestLatency > s.SlowerThan {
+			s.tally.SlowHosts = append(s.tally.SlowHosts, HostBlock{deployment.HostIndex(host), s.block})
 		}
 	}
 	for _, group := range s.groups {

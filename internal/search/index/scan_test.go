@@ -19,7 +19,7 @@ import (
 
 // generateContent returns random failures and timeouts among the components of a test model.
 func generateContent(random *rand.Rand, block Block, hostCount, findingCount int) *Content {
-	content := &Content{Block: block, Traffic: slices.Repeat([]Traffic{{50_000, 40, block.Range().End - 1}}, hostCount)}
+	content := &Content{Block: block, Traffic: slices.Repeat([]Traffic{{50_000, 40, 7, block.Range().End - 1}}, hostCount)}
 	for range findingCount {
 		from := random.IntN(hostCount)
 		to := random.IntN(hostCount)

@@ -24,6 +24,7 @@ const maxListedCauses = 10
 var durationLabels = map[string]string{
 	index.Timeout.String():    "reply after",
 	index.Unanswered.String(): "no reply for at least",
+	index.Slow.String():       "reply after",
 	index.Stopped.String():    "period",
 }
 

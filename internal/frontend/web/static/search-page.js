@@ -23,7 +23,12 @@ const kindLabels = {
 };
 
 /** @type {Record<string, string>} */
-const durationLabels = { timeout: "reply after", unanswered: "no reply for at least", stopped: "period" };
+const durationLabels = {
+  timeout: "reply after",
+  unanswered: "no reply for at least",
+  stopped: "period",
+  slow: "reply after",
+};
 
 /** @param {AbortSignal} signal */
 export async function loadSearchPage(signal) {
@@ -42,6 +47,7 @@ export async function loadSearchPage(signal) {
     createInput("cause", "Cause", { suggestions: site.types }),
     createInput("cause_component", "Cause in", { suggestions: site.components }),
     createInput("cause_outcome", "Cause outcome", { placeholder: "timeout" }),
+    createInput("slower_than", "Slower than", { placeholder: "500ms" }),
     createInput("host", "Host", { suggestions: site.captured_hosts }),
     createInput("field", "Fields", { placeholder: "name=value" }),
   ]);
