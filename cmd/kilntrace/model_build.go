@@ -12,6 +12,7 @@ import (
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/engine/infer"
 	"kilntrace/internal/frontend/cli"
+	"kilntrace/internal/frontend/drift"
 	"kilntrace/internal/frontend/render/describe"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/learn"
@@ -22,6 +23,7 @@ type modelBuildOptions struct {
 	parameters    model.Parameters
 	maxActivation time.Duration
 	outputPath    string
+	capturesPath  string // of --adopt-fields
 }
 
 func newModelBuildCommand() *cobra.Command {
@@ -45,6 +47,8 @@ func newModelBuildCommand() *cobra.Command {
 	flags.StringArrayVar(&options.files.Profiles, "profile", nil,
 		"profile `FILE` or directory: JSON lines, or OTLP, Jaeger, Tempo or Zipkin spans; also .gz or .zst; repeatable")
 	flags.StringVar(&options.outputPath, "output", "", "`MODEL` file to write")
+	flags.StringVar(&options.capturesPath, "adopt-fields", "",
+		"add the payload fields that 'model check' proposes for the captures in `DIR`, where they make its answers more certain")
 	flags.DurationVar(&options.maxActivation, "max-activation", learn.DefaultMaxActivation, "longest time from a call to its reply")
 	for _, name := range []string{"protocol", "deployment", "profile", "output"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))
@@ -76,13 +80,16 @@ func (o *modelBuildOptions) buildModel(command *cobra.Command) error {
 		return err
 	}
 	o.parameters.MaxActivation = int64(o.maxActivation)
-	var result *model.Model
-	var warnings []string
+	built := &drift.Adoption{}
 	done := make(chan error, 1)
 	go func() { // learning writes nothing, so a signal abandons it
 		var err error
-		if result, warnings, err = learn.BuildFromFiles(o.files, o.parameters); err == nil {
-			_, err = infer.NewSolver(result)
+		if o.capturesPath != "" {
+			built, err = drift.AdoptFields(o.files, o.parameters, func(candidate *model.Model) (*drift.Report, error) {
+				return checkCandidate(command, candidate, o.capturesPath)
+			})
+		} else if built.Model, built.Warnings, err = learn.BuildFromFiles(o.files, o.parameters); err == nil {
+			_, err = infer.NewSolver(built.Model)
 		}
 		done <- err
 	}()
@@ -94,16 +101,33 @@ func (o *modelBuildOptions) buildModel(command *cobra.Command) error {
 			return err
 		}
 	}
-	for _, warning := range warnings {
+	for _, warning := range built.Warnings {
 		command.PrintErrln("warning:", cli.EscapeControls(warning))
 	}
-	data, err := result.Marshal()
+	data, err := built.Model.Marshal()
 	if err != nil {
 		return err
 	}
 	if err := maybe.WriteFile(o.outputPath, data, 0o644); err != nil {
 		return input.Errorf("--output %s: %w", o.outputPath, err)
 	}
-	_, err = fmt.Fprintln(command.OutOrStdout(), describe.Summarize(result))
-	return err
+	if _, err = fmt.Fprintln(command.OutOrStdout(), describe.Summarize(built.Model)); err != nil || o.capturesPath == "" {
+		return err
+	}
+	return built.WriteSummary(command.OutOrStdout())
+}
+
+// checkCandidate checks candidate against a third of the default sample of the captures in capturesPath, since it runs up to a dozen times.
+func checkCandidate(command *cobra.Command, candidate *model.Model, capturesPath string) (*drift.Report, error) {
+	source, err := openFileSource(candidate, capturesPath)
+	if err != nil {
+		return nil, err
+	}
+	defer source.captures.Close()
+	span, err := source.findExtent()
+	if err != nil {
+		return nil, err
+	}
+	check := modelCheckFlags{sample: drift.ChooseDuration(len(candidate.Deployment.Hosts)) / 3}
+	return check.checkSamples(command, source.Engine, source.captures, span)
 }

@@ -115,11 +115,11 @@ func (f *modelCheckFlags) checkCluster(command *cobra.Command) error {
 	return f.checkModel(command, engine, client, span)
 }
 
-func (f *modelCheckFlags) checkModel(command *cobra.Command, engine *query.Engine, source capture.Source, span timeline.Range) error {
+func (f *modelCheckFlags) checkSamples(command *cobra.Command, engine *query.Engine, source capture.Source, span timeline.Range) (*drift.Report, error) {
 	site := engine.Model().Deployment
 	for _, name := range f.hosts {
 		if _, found := site.FindHost(name); !found {
-			return input.Errorf("--host %q is not in the deployment", name)
+			return nil, input.Errorf("--host %q is not in the deployment", name)
 		}
 	}
 	var hosts []deployment.HostIndex
@@ -135,9 +135,15 @@ func (f *modelCheckFlags) checkModel(command *cobra.Command, engine *query.Engin
 	progress := cli.NewProgressBar(command.ErrOrStderr(), "checking", int64(len(samples)))
 	report, err := drift.Check(command.Context(), engine, source, samples, func() { _ = progress.Add(1) })
 	if errors.Is(err, drift.ErrNoTraffic) {
-		return input.Errorf("window %s to %s: %w; choose another with --start and --end, or raise --sample",
+		return nil, input.Errorf("window %s to %s: %w; choose another with --start and --end, or raise --sample",
 			trace.Time(span.Start), trace.Time(span.End), err)
-	} else if err != nil {
+	}
+	return report, err
+}
+
+func (f *modelCheckFlags) checkModel(command *cobra.Command, engine *query.Engine, source capture.Source, span timeline.Range) error {
+	report, err := f.checkSamples(command, engine, source, span)
+	if err != nil {
 		return err
 	}
 	err = cli.WriteReport(command.OutOrStdout(), f.format, report, drift.WriteReport)

@@ -72,18 +72,22 @@ func (f *fileFlags) openSource() (*fileSource, error) {
 	if f.modelPath == "" || f.capturesPath == "" {
 		return nil, input.Errorf("--model and --captures are both required")
 	}
-	hosts, _ := os.ReadDir(f.capturesPath) // capture.OpenDirectory reports an error
-	cacheSize := query.ChooseCacheSize(len(hosts))
-	gctune.Tune(gctune.Budget{Minimum: 256 << 20, Maximum: cacheSize * 3 / 2})
 	loaded, err := f.loadModel()
 	if err != nil {
 		return nil, err
 	}
+	return openFileSource(loaded, f.capturesPath)
+}
+
+func openFileSource(loaded *model.Model, capturesPath string) (*fileSource, error) {
+	hosts, _ := os.ReadDir(capturesPath) // capture.OpenDirectory reports an error
+	cacheSize := query.ChooseCacheSize(len(hosts))
+	gctune.Tune(gctune.Budget{Minimum: 256 << 20, Maximum: cacheSize * 3 / 2})
 	var hostNames []string
 	for _, host := range loaded.Deployment.Hosts {
 		hostNames = append(hostNames, host.Name)
 	}
-	captures, err := capture.OpenDirectory(f.capturesPath, hostNames...)
+	captures, err := capture.OpenDirectory(capturesPath, hostNames...)
 	if err != nil {
 		return nil, err
 	}

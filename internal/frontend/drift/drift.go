@@ -33,15 +33,16 @@ type hostTile struct {
 
 // accumulator sums the results of samples, in any order.
 type accumulator struct {
-	model         *model.Model
-	hosts         map[deployment.HostIndex]*hostTotals
-	faults        map[string]map[string]bool // the hosts of each description
-	timings       map[handlerKey]*timingTotals
-	flows         map[flowKey]*FlowReport
-	modelledFlows map[flowKey]bool
-	delays        map[string]model.Histogram // by step name
-	sendCounts    map[string]int             // by step name
-	copies        map[string][]fieldCopy     // by step name
+	model          *model.Model
+	hosts          map[deployment.HostIndex]*hostTotals
+	faults         map[string]map[string]bool // the hosts of each description
+	timings        map[handlerKey]*timingTotals
+	flows          map[flowKey]*FlowReport
+	modelledFlows  map[flowKey]bool
+	delays         map[string]model.Histogram // by step name
+	sendCounts     map[string]int             // by step name
+	copies         map[string][]fieldCopy     // by step name
+	uncertainCount int
 }
 
 // checker reads samples concurrently.

@@ -21,18 +21,26 @@ import (
 	"kilntrace/internal/sim/workload"
 )
 
-// checkEditedModel checks the captures of a workload against its model after edit.
-func checkEditedModel(t *testing.T, directory string, edit func(*model.Model)) *drift.Report {
-	built, _, err := learn.BuildFromFiles(learn.Files{
+func listInputFiles(directory string) learn.Files {
+	return learn.Files{
 		Protocol: filepath.Join(directory, "protocol.yaml"), Deployment: filepath.Join(directory, "deployment.yaml"),
 		Structure: filepath.Join(directory, "structure.yaml"), Profiles: []string{filepath.Join(directory, "profile.jsonl")},
-	}, model.Parameters{})
+	}
+}
+
+// checkEditedModel checks the captures of a workload against its model after edit.
+func checkEditedModel(t *testing.T, directory string, edit func(*model.Model)) *drift.Report {
+	built, _, err := learn.BuildFromFiles(listInputFiles(directory), model.Parameters{})
 	testutil.NoError(t, err)
 	edit(built)
 	data, err := built.Marshal()
 	testutil.NoError(t, err)
 	edited, err := model.Parse(data)
 	testutil.NoError(t, err)
+	return checkModel(t, directory, edited)
+}
+
+func checkModel(t *testing.T, directory string, edited *model.Model) *drift.Report {
 	captures, err := capture.OpenDirectory(filepath.Join(directory, "captures"))
 	testutil.NoError(t, err)
 	defer captures.Close()

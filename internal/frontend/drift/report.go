@@ -37,6 +37,7 @@ type Report struct {
 	ModelVersion        string             `json:"model_version"`
 	CheckedCount        int                `json:"checked"`
 	UnexplainedCount    int                `json:"unexplained"`
+	UncertainCount      int                `json:"uncertain"` // unexplained, or with a confidence below trace.Confident
 	FindingCount        int                `json:"findings"`
 	Flows               []FlowReport       `json:"flows"`            // with unexplained messages, most first
 	Hosts               []HostReport       `json:"hosts"`            // with undescribed traffic; each is a finding
@@ -113,7 +114,7 @@ func (r *Report) countFinding(isFinding bool) bool {
 
 func (a *accumulator) buildReport() *Report {
 	r := &Report{
-		ModelVersion: a.model.Version(), Flows: []FlowReport{}, Hosts: []HostReport{}, Delays: []DelayReport{},
+		ModelVersion: a.model.Version(), UncertainCount: a.uncertainCount, Flows: []FlowReport{}, Hosts: []HostReport{}, Delays: []DelayReport{},
 		Faults: []FaultReport{}, Copies: []CopyReport{}, Proposals: []payload.Proposal{}, HostsWithoutPackets: []string{},
 	}
 	for _, total := range a.flows {

@@ -6,6 +6,7 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer"
 	"kilntrace/internal/engine/stitch"
+	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -68,6 +69,9 @@ func (a *accumulator) addStep(host deployment.HostIndex, run *infer.Run, step *i
 	tile := hostTile{host, timeline.TileAt(step.Event.Time)}
 	total.checkedTiles[tile] = true
 	total.CheckedCount++
+	if step.Rule == infer.UnmodeledRule || step.Confidence < trace.Confident {
+		a.uncertainCount++
+	}
 	if step.Rule == infer.UnmodeledRule {
 		total.unexplainedTiles[tile] = true
 		if run.IsSearchTruncated && a.isModelled(key, step) {

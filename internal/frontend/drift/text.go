@@ -50,7 +50,7 @@ func WriteReport(output io.Writer, r *Report) error {
 			describe.FormatDuration(row.ProfiledMedian), describe.FormatDuration(row.CapturedMedian),
 			float64(row.CapturedMedian)/float64(row.ProfiledMedian))
 	}
-	writeProposals(table, r.Proposals)
+	writeProposals(table, "Proposed fields: handlers copy these bytes, so describing them in protocol.yaml improves the answers", r.Proposals)
 	if len(r.HostsWithoutPackets) > 0 {
 		fmt.Fprintf(table, "\nHosts without packets in the sample: %s\n", render.Escape(strings.Join(r.HostsWithoutPackets, ", ")))
 	}
@@ -67,12 +67,11 @@ func formatHosts(hosts []string) string {
 	return fmt.Sprintf("%s and %d more", strings.Join(hosts[:maxListedHosts-1], ", "), len(hosts)-maxListedHosts+1)
 }
 
-func writeProposals(table io.Writer, proposals []payload.Proposal) {
+func writeProposals(table io.Writer, title string, proposals []payload.Proposal) {
 	if len(proposals) == 0 {
 		return
 	}
-	fmt.Fprint(table,
-		"\nProposed fields: handlers copy these bytes, so describing them in protocol.yaml improves the answers\n\tMESSAGE\tFIELD\n")
+	fmt.Fprintf(table, "\n%s\n\tMESSAGE\tFIELD\n", title)
 	var traceFields []string
 	for _, proposal := range proposals {
 		for _, location := range proposal.Locations {

@@ -30,6 +30,13 @@ const DefaultMaxActivation = 40 * time.Second
 type Files struct {
 	Protocol, Deployment, Structure string
 	Profiles                        []string
+	Added                           AddedFields
+}
+
+// AddedFields extends the files, as if Protocol had the fields ByType and Structure had TraceFields.
+type AddedFields struct {
+	ByType      map[string][]protocol.Field
+	TraceFields []string
 }
 
 // Inputs holds the parsed inputs.
@@ -44,6 +51,11 @@ type Inputs struct {
 func LoadInputs(files Files) (inputs Inputs, err error) {
 	if inputs.Protocol, err = protocol.Load(files.Protocol); err != nil {
 		return inputs, err
+	}
+	if len(files.Added.ByType) > 0 {
+		if inputs.Protocol, err = inputs.Protocol.AddFields(files.Added.ByType); err != nil {
+			return inputs, err
+		}
 	}
 	if inputs.Deployment, err = deployment.Load(files.Deployment); err != nil {
 		return inputs, err
@@ -60,6 +72,7 @@ func LoadInputs(files Files) (inputs Inputs, err error) {
 			return inputs, err
 		}
 	}
+	inputs.Structure.TraceFields = append(inputs.Structure.TraceFields, files.Added.TraceFields...)
 	if err := cmp.Or(checkClassNames(inputs), checkReleases(inputs)); err != nil {
 		return inputs, fmt.Errorf("%s: %w", files.Deployment, err)
 	}
