@@ -24,3 +24,14 @@ Found by an independent tester (a model) of the core; also in `170a731`.
 - **Fix.** A collector with a working disk gives no work to one that reports a disk error.
 - **Test.** `TestCollectorWithADiskErrorGetsNoTasks` fails without the fix.
 - **Cost.** The others rebuild that collector's search blocks, as if it were down.
+
+## One search in 24 still failed
+
+`run-cases 3.3` failed twice, each time beside other cases. The in-memory network can now block the connections that one machine opens, and with four searches a second the simulation showed it for three of five collectors.
+
+- **Cause.** For about a second after the cut, the collector is still live. A search that asks it for entries or a block in that second waited for it, although its heartbeats said that it was isolated meanwhile. It then
+  returned the ranges that it could not read as `unavailable`, and the caller, which could read them, took that as it was. Load only lengthens that second.
+- **Fix.** A search's call ends once its target is no longer live, and an isolated collector returns an error in place of its result.
+- **Test.** `TestCollectorThatCannotOpenConnectionsSpoilsNoSearch` failed before with both symptoms: `unavailable`, and `not_indexed` after 4.7 s.
+
+A collector now counts as isolated if it lacks most voters, and not most members: the smaller of two centres would otherwise refuse its own searches after the loss of the larger.

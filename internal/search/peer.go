@@ -2,6 +2,7 @@ package search
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/gob"
 	"fmt"
@@ -20,6 +21,8 @@ type Cluster interface {
 	WaitForCatalog(ctx context.Context, index uint64) error
 	Self() api.Member
 	LiveMembers() []api.Member
+	BindToLiveMember(ctx context.Context, member api.Member, timeout time.Duration) (context.Context, context.CancelFunc)
+	CheckIsolation() error
 	RankOwners(host string, at int64) []api.Member
 	ListPending(ctx context.Context, maxAge time.Duration) ([]api.PendingRange, error)
 	Endpoint() *rpc.Endpoint
@@ -115,7 +118,8 @@ func newPeerMethod[Request, Response any](
 		if variant := store.GetEntryVariant(); variant != received.EntryVariant {
 			return response, fmt.Errorf("the caller's search index has format variant %x, expected %x", received.EntryVariant, variant)
 		}
-		return run(indexContext{s, store, min(received.Class, background)}, ctx, received.Request)
+		response, err = run(indexContext{s, store, min(received.Class, background)}, ctx, received.Request)
+		return response, cmp.Or(err, s.Cluster.CheckIsolation()) // the caller can read what this collector found unavailable
 	}
 	return peerMethod[Request, Response]{
 		run,
@@ -134,6 +138,8 @@ func (m peerMethod[Request, Response]) callMember(
 	if deadline, found := ctx.Deadline(); found {
 		timeout = time.Until(deadline)
 	}
+	ctx, cancel := t.Cluster.BindToLiveMember(ctx, member, timeout)
+	defer cancel()
 	return m.remote.Call(ctx, member, envelope[Request]{
 		CatalogIndex: t.Cluster.CatalogIndex(), ModelVersion: t.store.Model.Version(), EntryVariant: t.store.GetEntryVariant(),
 		Class: t.class, Timeout: timeout, Request: request,

@@ -35,6 +35,7 @@ func (s *site) injectFault(random *rand.Rand, duration time.Duration, mayLoseDis
 			random.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
 			s.Partition(all[:len(all)/2], all[len(all)/2:])
 		},
+		func() { s.Network.SetCondition(one, s.Machines, memnet.Condition{BlocksConnections: true}) },
 		func() { s.Stop(index) },
 		func() {
 			if s.Stop(index); mayLoseDisk {

@@ -3,6 +3,7 @@ package collector
 import (
 	"context"
 	"log/slog"
+	"net/http"
 	"path/filepath"
 	"time"
 
@@ -41,6 +42,19 @@ func (n *Node) Self() api.Member { return n.cluster.Self() }
 
 // LiveMembers returns this collector and the others that are up and may answer queries.
 func (n *Node) LiveMembers() []api.Member { return n.cluster.LiveMembers() }
+
+// BindToLiveMember returns a context that ends after timeout, or once member is not among LiveMembers.
+func (n *Node) BindToLiveMember(ctx context.Context, member api.Member, timeout time.Duration) (context.Context, context.CancelFunc) {
+	return n.cluster.BindToLiveMember(ctx, member, timeout)
+}
+
+// CheckIsolation fails if this collector's catalog is not current, or it cannot connect to most voters.
+func (n *Node) CheckIsolation() error {
+	if n.cluster.DescribeSelf().IsIsolated {
+		return api.Errorf(http.StatusServiceUnavailable, "collector %s has no current catalog, or cannot connect to most voters", n.Self().Address)
+	}
+	return nil
+}
 
 // GetOwner returns the live collector that processes the segments of host as they arrive. Owners have a similar load.
 func (n *Node) GetOwner(host string) api.Member { return n.cluster.GetOwner(host) }

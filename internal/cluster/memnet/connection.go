@@ -25,6 +25,7 @@ type flight struct {
 // connection is one end of a TCP connection.
 type connection struct {
 	machine     *Machine
+	client      *Machine // the one that has opened it
 	address     net.Addr
 	peer        *connection
 	userTimeout time.Duration
@@ -126,9 +127,10 @@ func (c *connection) sendFlights(next flight) {
 func (c *connection) deliverFlight(next flight) (failure error) {
 	ctx, cancel := context.WithTimeout(context.Background(), cmp.Or(c.userTimeout, defaultUserTimeout))
 	defer cancel()
-	if !c.machine.network.transmitFlight(ctx, c.machine, c.peer.machine, len(next.data), next.sentAt, dataTimeout) {
+	if !c.machine.network.transmitFlight(ctx, c.machine, c.peer.machine, c.client, len(next.data), next.sentAt, dataTimeout) {
 		return syscall.ETIMEDOUT
 	}
+	c.peer.machine.receiveBytes(len(next.data))
 	c.peer.updateState(func() {
 		if c.peer.isClosed || c.peer.failure != nil {
 			failure = syscall.ECONNRESET

@@ -32,6 +32,8 @@ type Condition struct {
 	LossShare float64 // 1 cuts the link
 	// MaxPacketSize, unless 0, loses each write of more bytes, like a link whose MTU is too small.
 	MaxPacketSize int
+	// BlocksConnections loses both directions of the connections that the source opens, like a firewall.
+	BlocksConnections bool
 }
 
 // Network is safe for concurrent use.
@@ -53,10 +55,16 @@ type Machine struct {
 	network *Network
 	// Address is the only one on which the machine listens.
 	Address string
+
+	// Network.mutex guards these fields.
+	inputRate int
+	busyUntil time.Time
 }
 
 // AddMachine returns a machine with a new loopback address.
-func (n *Network) AddMachine() *Machine { return &Machine{n, n.allocateAddress().String()} }
+func (n *Network) AddMachine() *Machine {
+	return &Machine{network: n, Address: n.allocateAddress().String()}
+}
 
 func (n *Network) allocateAddress() *net.TCPAddr {
 	n.mutex.Lock()
@@ -86,18 +94,20 @@ func (n *Network) Heal() {
 }
 
 // drawDelivery decides the fate of one flight of size bytes. A link without a path for acknowledgements delivers nothing.
-func (n *Network) drawDelivery(source, target *Machine, size int) (delay time.Duration, isDelivered bool) {
+func (n *Network) drawDelivery(source, target, client *Machine, size int) (delay time.Duration, isDelivered bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	link := n.conditions[[2]*Machine{source, target}]
 	isLost := link.LossShare > 0 && n.random.Float64() < link.LossShare || link.MaxPacketSize > 0 && size > link.MaxPacketSize
+	isLost = isLost || client == source && link.BlocksConnections || client == target && n.conditions[[2]*Machine{target, source}].BlocksConnections
 	return baseDelay + link.Delay, !isLost && n.conditions[[2]*Machine{target, source}].LossShare < 1
 }
 
 // transmitFlight waits until a flight that was first sent at sentAt has arrived, and reports whether it has before ctx ended.
-func (n *Network) transmitFlight(ctx context.Context, source, target *Machine, size int, sentAt time.Time, timeout time.Duration) bool {
+// client is the one of source and target that has opened the connection.
+func (n *Network) transmitFlight(ctx context.Context, source, target, client *Machine, size int, sentAt time.Time, timeout time.Duration) bool {
 	for ; ; timeout = min(2*timeout, maxRetransmission) {
-		if delay, isDelivered := n.drawDelivery(source, target, size); isDelivered {
+		if delay, isDelivered := n.drawDelivery(source, target, client, size); isDelivered {
 			return wait.Sleep(ctx, time.Until(sentAt.Add(delay)))
 		}
 		if !wait.Sleep(ctx, timeout) {
@@ -105,6 +115,30 @@ func (n *Network) transmitFlight(ctx context.Context, source, target *Machine, s
 		}
 		sentAt = time.Now()
 	}
+}
+
+// receiveBytes takes the time of size bytes under LimitInput. Connections take turns, as under fair queueing.
+func (m *Machine) receiveBytes(size int) {
+	const turnSize = 4096
+	for ; size > 0; size -= turnSize {
+		m.network.mutex.Lock()
+		rate, end := m.inputRate, time.Now()
+		if rate > 0 {
+			end = end.Add(max(0, time.Until(m.busyUntil)) + time.Duration(min(size, turnSize))*time.Second/time.Duration(rate))
+			m.busyUntil = end
+		}
+		m.network.mutex.Unlock()
+		if time.Sleep(time.Until(end)); rate == 0 {
+			return
+		}
+	}
+}
+
+// LimitInput limits the bytes a second that m receives.
+func (m *Machine) LimitInput(rate int) {
+	m.network.mutex.Lock()
+	defer m.network.mutex.Unlock()
+	m.inputRate = rate
 }
 
 // Listen implements api.Network.
@@ -138,13 +172,13 @@ func (m *Machine) Dial(ctx context.Context, dialer *net.Dialer, address string) 
 	if target == nil {
 		return nil, refusal
 	}
-	if !m.network.transmitFlight(ctx, m, target.machine, 0, time.Now(), synTimeout) ||
-		!m.network.transmitFlight(ctx, target.machine, m, 0, time.Now(), synTimeout) {
+	if !m.network.transmitFlight(ctx, m, target.machine, m, 0, time.Now(), synTimeout) ||
+		!m.network.transmitFlight(ctx, target.machine, m, m, 0, time.Now(), synTimeout) {
 		return nil, timeout
 	}
 	target = m.network.findListener(address)
 	client, server := newConnection(m, m.network.allocateAddress()), newConnection(target.machine, target.Addr())
-	client.peer, server.peer = server, client
+	client.peer, server.peer, client.client, server.client = server, client, m, m
 	if dialer.Control != nil {
 		client.userTimeout = dialer.Timeout
 	}

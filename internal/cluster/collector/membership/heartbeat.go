@@ -46,7 +46,7 @@ type Heartbeat struct {
 	Protocol    int                 `json:"protocol"` // api.ProtocolVersion; version 1 sends none
 	// DepartureIndex is that of its catalog.State.
 	DepartureIndex uint64 `json:"departure_index,omitempty"`
-	// IsIsolated says that its catalog is not current, or that it cannot connect to most members, so its tasks would fail.
+	// IsIsolated says that its catalog is not current, or that it cannot connect to most voters, so its tasks would fail.
 	IsIsolated bool `json:"isolated,omitempty"`
 	// Unreachable lists the ids of the members that have been down for unreachableDelay.
 	Unreachable []string   `json:"unreachable,omitempty"`
@@ -209,26 +209,23 @@ func (c *Cluster) DescribeSelf() Heartbeat {
 	}
 	var unreachable []string
 	state := c.GetState()
-	members, downCount, soleZone := state.ListReplicas(), 0, ""
+	soleZone := ""
 	if len(state.Tiebreakers) > 0 {
 		soleZone = c.findSoleZone(state)
 	}
-	for _, member := range members {
-		downtime := c.GetPeer(member.ID).GetDowntime()
-		if downtime > 0 {
-			downCount++
-		}
-		if downtime > unreachableDelay {
+	for _, member := range state.ListReplicas() {
+		if c.GetPeer(member.ID).GetDowntime() > unreachableDelay {
 			unreachable = append(unreachable, member.ID)
 		}
 	}
+	upCount, voterCount := c.countVoters()
 	return Heartbeat{
 		Unreachable:     unreachable,
 		Loss:            c.findLossyLink(state.Roster.Members),
 		SoleZone:        soleZone,
 		RecountRequests: c.peers.recountRequests.Load(),
 		DepartureIndex:  c.GetState().DepartureIndex,
-		IsIsolated:      !c.IsCurrent() || status.CatalogError != "" || 2*downCount > len(members),
+		IsIsolated:      !c.IsCurrent() || status.CatalogError != "" || 2*upCount < voterCount,
 		Status:          status,
 		Joined:          c.HasJoined(),
 		Incarnation:     c.incarnation,

@@ -130,9 +130,7 @@ func (c *Cluster) cannotReceive(peer Peer) bool {
 // CheckLink fails if the link of this collector loses packets. Call it after a majority of the voters has confirmed the catalog:
 // if their heartbeats do not arrive, only small packets pass.
 func (c *Cluster) CheckLink() error {
-	voters := slices.DeleteFunc(slices.Clone(c.GetState().ListReplicas()), func(member api.Member) bool { return !c.IsVoter(member.ID) })
-	voterCount := len(voters)
-	if upCount := len(slices.DeleteFunc(voters, c.IsDown)); 2*upCount <= voterCount {
+	if upCount, voterCount := c.countVoters(); 2*upCount <= voterCount {
 		return api.Errorf(http.StatusServiceUnavailable, "collector %s receives the heartbeats of only %d of %d voters; check the MTU of its link",
 			c.Self().Address, upCount, voterCount)
 	} else if c.isLossy(c.Self().ID) {

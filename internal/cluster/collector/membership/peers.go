@@ -92,6 +92,17 @@ func (c *Cluster) IsSuspect(member api.Member) bool {
 	return !c.IsSelf(member) && (peer.isSuspect() || c.isLossy(member.ID) || c.cannotReceive(peer))
 }
 
+func (c *Cluster) countVoters() (upCount, voterCount int) {
+	for _, member := range c.GetState().ListReplicas() {
+		if c.IsVoter(member.ID) {
+			if voterCount++; !c.IsDown(member) {
+				upCount++
+			}
+		}
+	}
+	return upCount, voterCount
+}
+
 // MayHaveLeft reports whether a peer knows of a departure from the roster that the local catalog lacks. A takeover would not
 // wait for the copies of a collector that has left.
 func (c *Cluster) MayHaveLeft() bool {
@@ -178,6 +189,11 @@ func (c *Cluster) BindToDisk(parent context.Context, member api.Member,
 func (c *Cluster) BindToResponsivePeer(parent context.Context, member api.Member,
 	timeout time.Duration) (context.Context, context.CancelFunc) {
 	return bindToCondition(parent, timeout, conditionInterval, func() bool { return c.IsSuspect(member) })
+}
+
+// BindToLiveMember is BindToPeer for a task. It ends as soon as member is not among LiveMembers.
+func (c *Cluster) BindToLiveMember(parent context.Context, member api.Member, timeout time.Duration) (context.Context, context.CancelFunc) {
+	return bindToCondition(parent, timeout, conditionInterval, func() bool { return !c.isLive(member) })
 }
 
 const conditionInterval = heartbeatInterval / 8
