@@ -60,6 +60,9 @@ func TestPromisesHoldUnderSeededFaults(t *testing.T) {
 				random := rand.New(rand.NewPCG(seed, 0))
 				options := siteOptions{collectorCount: 3 + random.IntN(4), zoneCount: random.IntN(4), duration: duration, seed: seed}
 				options.hasTiebreaker = options.zoneCount == 2
+				if options.collectorCount > 4 && seed%2 == 0 { // uneven disks
+					options.maxStoredBytes = map[int]int64{0: 8 << 20, 1: 8 << 20, 2: 8 << 20, 3: 4 << 20, 4: 100_000, 5: 100_000}
+				}
 				s := startSite(t, options)
 				waitForResponses := s.sendQueries([]int{0, 1, 2}, 3*time.Second, duration)
 				for count := 0; time.Since(captureStart) < duration; count++ {

@@ -45,6 +45,7 @@ func makeRange(start, end time.Duration) timeline.Range {
 type siteOptions struct {
 	collectorCount, zoneCount int
 	duration                  time.Duration // of the traffic
+	maxStoredBytes            map[int]int64 // by collector
 	hasTiebreaker             bool          // after the collectors
 	seed                      uint64
 }
@@ -70,6 +71,7 @@ func startSite(t *testing.T, options siteOptions) *site {
 	})}
 	sleepUntil(-10 * time.Second)
 	s.Cluster = collectortest.Start(t, options.collectorCount, collectortest.Options{Attach: attachServices, Configure: func(index int, config *collector.Config) {
+		config.MaxStoredBytes = options.maxStoredBytes[index]
 		// With this retention, surplus copies are deleted about a minute after the start.
 		if config.Retention = 4 * time.Minute; index == options.collectorCount {
 			config.IsTiebreaker = true

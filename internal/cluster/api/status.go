@@ -63,12 +63,17 @@ type CollectorStatus struct {
 	CatalogError   string         `json:"catalog_error,omitempty"`
 	// DiskError is why the disk of the segments cannot be relied on. Its copies then count as lost.
 	DiskError string `json:"disk_error,omitempty"`
+	// IsRepairing says that it is making progress through RepairBacklog, and so will send its share of the missing copies.
+	IsRepairing bool `json:"repairing,omitempty"`
 	// PassSeconds is the time of all its cores that the live passes have taken since the process started.
 	PassSeconds float64 `json:"pass_seconds,omitempty"`
 }
 
-// HasSpareSpace reports whether more is free than the tenth of the disk that repair leaves to ingest.
-func (c CollectorStatus) HasSpareSpace() bool { return c.FreeBytes > (c.StoredBytes+c.FreeBytes)/10 }
+// GetSpareBytes returns what is free beyond the tenth of the disk that repair leaves to ingest. It may be negative.
+func (c CollectorStatus) GetSpareBytes() int64 { return c.FreeBytes - (c.StoredBytes+c.FreeBytes)/10 }
+
+// HasSpareSpace reports whether GetSpareBytes is positive.
+func (c CollectorStatus) HasSpareSpace() bool { return c.GetSpareBytes() > 0 }
 
 // AgentState summarizes the uploads of a host.
 type AgentState string

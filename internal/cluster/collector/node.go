@@ -163,7 +163,7 @@ func (n *Node) openServices() error {
 	n.models.GetExtents = n.status.GetExtents
 	n.retention = retention.New(n.cluster, retention.Config{
 		Period: n.config.Retention, Segments: segments, Derived: n.derived.Records, OnDeleted: n.repair.CheckPartitions,
-		SurveyCopies: n.repair.SurveyCopies, DeleteSurplus: n.repair.DeleteSurplus, ListDeleted: n.status.ListDeleted,
+		SurveyCopies: n.repair.SurveyCopies, ShrinkPartitions: n.repair.ShrinkPartitions, ListDeleted: n.status.ListDeleted,
 	}, metrics)
 	n.holds = &holds.Service{Cluster: n.cluster, Node: n, Records: n.derived, Interval: retention.GetStepInterval(n.config.Retention)}
 	n.cluster.DescribeStorage = n.describeStorage
@@ -203,7 +203,7 @@ func (n *Node) recreateDirectory(directory fileutil.Directory) error {
 
 func (n *Node) describeStorage() api.CollectorStatus {
 	description := n.replica.DescribeStorage()
-	description.RepairBacklog = n.repair.CountBacklog()
+	description.RepairBacklog, description.IsRepairing = n.repair.CountBacklog(), n.repair.IsRepairing()
 	description.PassSeconds = n.scheduler.GetPassTime().Seconds()
 	return description
 }

@@ -21,8 +21,8 @@ type Assignment struct {
 // RankHolders is RankByHash with the owner moved to the front, if it keeps a copy of the slot. It displaces the holder
 // in its zone, or else the last one. The other holders are those of Rank, so a reader that does not know the owner of a
 // past slot still finds its segments there.
-func RankHolders(members []Member, hostHash uint64, slot timeline.Slot, owner Assignment) []Member {
-	ranked := RankByHash(members, hostHash, slot)
+func RankHolders(members []Member, weights Weights, hostHash uint64, slot timeline.Slot, owner Assignment) []Member {
+	ranked := RankByHash(members, weights, hostHash, slot)
 	index := slices.IndexFunc(ranked, func(member Member) bool { return member.ID == owner.CollectorID })
 	if index < 0 || slot.Range().Start < owner.Since || owner.IsHeavy && index >= CopyCount {
 		return ranked

@@ -19,8 +19,8 @@ func TestOwnerHoldsACopyAndEarlierRankingsStillFindOne(t *testing.T) {
 		}
 		owner := Assignment{CollectorID: members[4].ID, Since: 100 * timeline.SlotLength}
 		for slot := range timeline.Slot(300) {
-			plain := RankByHash(members, 7, slot)
-			ranked := RankHolders(members, 7, slot, owner)
+			plain := RankByHash(members, nil, 7, slot)
+			ranked := RankHolders(members, nil, 7, slot, owner)
 			zones, sharedCount := map[string]bool{}, 0
 			for _, holder := range ListHolders(ranked) {
 				zones[holder.Zone] = true

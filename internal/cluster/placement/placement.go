@@ -47,14 +47,14 @@ func CountZones(members []Member) (zoneCount int) {
 // Rank returns members in order of preference for the slot of host. The best member of each zone
 // precedes the second member of any zone; a member without a zone is a zone of its own.
 func Rank(members []Member, host string, slot timeline.Slot) []Member {
-	return RankByHash(members, HashHost(host), slot)
+	return RankByHash(members, nil, HashHost(host), slot)
 }
 
 // HashHost returns the hash of a host's name.
 func HashHost(host string) uint64 { return xxhash.Sum64String(host) }
 
-// RankByHash is Rank for a host of which only HashHost is known.
-func RankByHash(members []Member, hostHash uint64, slot timeline.Slot) []Member {
+// RankByHash is Rank under weights, for a host of which only HashHost is known.
+func RankByHash(members []Member, weights Weights, hostHash uint64, slot timeline.Slot) []Member {
 	type candidate struct {
 		index, rankInZone int
 		score             uint64
@@ -62,7 +62,7 @@ func RankByHash(members []Member, hostHash uint64, slot timeline.Slot) []Member 
 	key := MixBits(hostHash + uint64(slot))
 	candidates := make([]candidate, len(members))
 	for i, member := range members {
-		candidates[i] = candidate{index: i, score: MixBits(key ^ xxhash.Sum64String(member.ID))}
+		candidates[i] = candidate{index: i, score: weights.getScore(member.ID, MixBits(key^xxhash.Sum64String(member.ID)))}
 	}
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.score, a.score) })
 	zoneSizes := map[string]int{}

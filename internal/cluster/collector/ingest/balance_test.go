@@ -29,7 +29,7 @@ func TestHotHostKeepsTheDisksBalanced(t *testing.T) {
 		stored, total := map[api.Member]int64{}, int64(0)
 		for host, traffic := range report {
 			for slot := range timeline.Slot(30) {
-				for _, holder := range placement.ListHolders(placement.RankHolders(members, placement.HashHost(host),
+				for _, holder := range placement.ListHolders(placement.RankHolders(members, nil, placement.HashHost(host),
 					1+slot, owners[host])) {
 					stored[holder] += traffic.Load
 					total += traffic.Load

@@ -53,6 +53,8 @@ type Heartbeat struct {
 	Loss        LossReport `json:"loss,omitzero"`
 	// SoleZone, in a cluster with a tiebreaker, is the zone of all collectors that take its writes, or "" if they are in several.
 	SoleZone string `json:"sole_zone,omitempty"`
+	// Capacity is about the bytes that its segments may take, or 0 if that is unknown.
+	Capacity int64 `json:"capacity,omitempty"`
 	// RecountRequests counts the calls of Cluster.RequestRecount.
 	RecountRequests uint64 `json:"recount_requests,omitempty"`
 }
@@ -69,6 +71,7 @@ func (c *Cluster) monitorPeers(ctx context.Context) {
 			}
 		}
 		c.updateLossyMember()
+		c.updateWeights()
 	}
 }
 
@@ -223,6 +226,7 @@ func (c *Cluster) DescribeSelf() Heartbeat {
 		Unreachable:     unreachable,
 		Loss:            c.findLossyLink(state.Roster.Members),
 		SoleZone:        soleZone,
+		Capacity:        c.peers.capacity.Load(),
 		RecountRequests: c.peers.recountRequests.Load(),
 		DepartureIndex:  c.GetState().DepartureIndex,
 		IsIsolated:      !c.IsCurrent() || status.CatalogError != "" || 2*upCount < voterCount,

@@ -29,6 +29,7 @@ type shortage int
 const (
 	lacksNothing shortage = iota
 	lacksZone             // they are in fewer zones than the cluster has, and have enough copies until those return
+	awaitsSender          // another holder is still sending its share of their missing copies
 	lacksCopy
 )
 
@@ -91,11 +92,11 @@ func (g copyGoal) measureShortage(holders []int) shortage {
 	return lacksNothing
 }
 
-// chooseTarget returns the best-ranked collector that takes writes and brings holderSet nearer to the goal. It prefers a
-// zone without a copy.
-func (g copyGoal) chooseTarget(holderSet *copyHolders, takesWrites []bool) (target int, found bool) {
+// chooseTarget returns the first collector of order that takes writes and brings holderSet nearer to the goal. It prefers a zone
+// without a copy.
+func (g copyGoal) chooseTarget(holderSet *copyHolders, order []int, takesWrites []bool) (target int, found bool) {
 	remaining := g.measureShortage(holderSet.holders)
-	for _, index := range holderSet.ranked {
+	for _, index := range order {
 		switch {
 		case remaining == lacksNothing || !takesWrites[index] || slices.Contains(holderSet.holders, index):
 		case g.addsZone(holderSet.holders, index):
@@ -107,9 +108,9 @@ func (g copyGoal) chooseTarget(holderSet *copyHolders, takesWrites []bool) (targ
 	return target, found
 }
 
-// restoreCopies counts the copies of local segments and sends the missing ones to the best-ranked collectors. Copies
+// restoreCopies counts the copies of local segments and sends the missing ones, if isRecent to the best-ranked collectors. Copies
 // anywhere count, so adding a collector to a zone moves no data. A collector whose requests keep failing is left out.
-func (s *Service) restoreCopies(ctx context.Context, state *catalog.State, keys []store.Key) (shortage, error) {
+func (s *Service) restoreCopies(ctx context.Context, state *catalog.State, keys []store.Key, isRecent bool) (shortage, error) {
 	goal := s.newCopyGoal(state)
 	members := goal.members
 	holderSets := s.newHolderSets(state, members, keys)
@@ -122,11 +123,10 @@ func (s *Service) restoreCopies(ctx context.Context, state *catalog.State, keys 
 			return goal.measureShortage(holderSet.holders) == lacksNothing
 		})
 	}
-	transfers, remaining := s.planTransfers(goal, holderSets)
-	_, err := callMembers(ctx, s.cluster.Health, sendCall, members, slices.Collect(maps.Keys(transfers)),
-		func(index int) (struct{}, error) {
-			return struct{}{}, s.runTransfer(ctx, members[index], transfers[index])
-		})
+	transfers, remaining := s.planTransfers(goal, holderSets, isRecent)
+	leftOver, err := callMembers(ctx, s.cluster.Health, sendCall, members, slices.Collect(maps.Keys(transfers)),
+		func(index int) (shortage, error) { return s.runTransfer(ctx, members[index], transfers[index]) })
+	remaining = slices.Max(slices.AppendSeq([]shortage{remaining}, maps.Values(leftOver)))
 	if _, isMember := state.FindMember(s.cluster.Self().ID); err == nil && isMember && s.cluster.HasJoined() {
 		s.commitCounted(members, keys, holderSets)
 	}
@@ -146,7 +146,7 @@ func callMembers[Value any](ctx context.Context, table *health.Table[api.Member]
 }
 
 // planTransfers returns the missing copies by the index of their target, and what has no target.
-func (s *Service) planTransfers(goal copyGoal, holderSets []*copyHolders) (map[int]transfer, shortage) {
+func (s *Service) planTransfers(goal copyGoal, holderSets []*copyHolders, isRecent bool) (map[int]transfer, shortage) {
 	transfers, remaining := map[int]transfer{}, lacksNothing
 	ownIndex := slices.IndexFunc(goal.members, s.cluster.IsSelf)
 	isDraining := s.cluster.GetState().IsDraining(s.cluster.Self().ID)
@@ -160,11 +160,18 @@ func (s *Service) planTransfers(goal copyGoal, holderSets []*copyHolders) (map[i
 		// The holders agree on one of them, by the slot so that each reads neighbouring records.
 		slices.Sort(holderSet.holders)
 		slot := uint64(holderSet.key.Host) + uint64(timeline.SlotAt(holderSet.key.Start))
-		isSender := len(holderSet.holders) == 0 || holderSet.holders[slot%uint64(len(holderSet.holders))] == ownIndex
+		sender := ownIndex
+		if len(holderSet.holders) > 0 {
+			sender = holderSet.holders[slot%uint64(len(holderSet.holders))]
+		}
+		order := holderSet.ranked
+		if !isRecent { // a new collector ranks high for many old segments, so its link would limit the repair
+			order = listIndexes(goal.members, placement.RankByHash(goal.members, s.cluster.GetWeights(), ^slot, 0))
+		}
 		for {
-			index, found := goal.chooseTarget(holderSet, hasSpareSpace)
+			index, found := goal.chooseTarget(holderSet, order, hasSpareSpace)
 			if !found && (len(holderSet.holders) < placement.AcknowledgeCount || isDraining) { // a second copy, or a drain
-				index, found = goal.chooseTarget(holderSet, takesWrites)
+				index, found = goal.chooseTarget(holderSet, order, takesWrites)
 			}
 			if !found {
 				break
@@ -172,10 +179,10 @@ func (s *Service) planTransfers(goal copyGoal, holderSets []*copyHolders) (map[i
 			holderSet.holders = append(holderSet.holders, index)
 			planned := transfers[index]
 			planned.usesReserve = !hasSpareSpace[index]
-			if isSender {
+			if sender == ownIndex {
 				planned.own = append(planned.own, holderSet.key)
 			} else {
-				planned.shared = append(planned.shared, holderSet.key)
+				planned.shared = append(planned.shared, sharedKey{holderSet.key, goal.members[sender]})
 			}
 			transfers[index] = planned
 		}
@@ -196,10 +203,8 @@ func (s *Service) newHolderSets(state *catalog.State, members []api.Member, keys
 	for i, key := range keys {
 		group := hostSlot{key.Host, timeline.SlotAt(key.Start)}
 		if rankings[group] == nil {
-			for _, member := range placement.RankHolders(members, uint64(key.Host), group.slot,
-				state.Owners[names[key.Host]]) {
-				rankings[group] = append(rankings[group], slices.Index(members, member))
-			}
+			rankings[group] = listIndexes(members,
+				placement.RankHolders(members, s.cluster.GetWeights(), uint64(key.Host), group.slot, state.Owners[names[key.Host]]))
 		}
 		holderSets[i] = &copyHolders{key: key, ranked: rankings[group], holders: make([]int, 0, placement.CopyCount)}
 		if ownIndex >= 0 {
@@ -207,6 +212,15 @@ func (s *Service) newHolderSets(state *catalog.State, members []api.Member, keys
 		}
 	}
 	return holderSets
+}
+
+// listIndexes returns the index in members of each of ranked.
+func listIndexes(members, ranked []api.Member) []int {
+	indexes := make([]int, len(ranked))
+	for rank, member := range ranked {
+		indexes[rank] = slices.Index(members, member)
+	}
+	return indexes
 }
 
 // countCopies asks the collectors at the ranks [firstRank, endRank) of each copyHolders whether they hold its segment.

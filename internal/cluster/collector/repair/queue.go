@@ -75,11 +75,14 @@ func (q *queue) addPending(partitions ...store.PartitionID) {
 	}
 }
 
-func (q *queue) retryShortages() {
+// retryShortages queues the partitions with one of the given shortages.
+func (q *queue) retryShortages(kinds ...shortage) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for id := range q.shortages {
-		q.pending[id] = true
+	for id, remaining := range q.shortages {
+		if slices.Contains(kinds, remaining) {
+			q.pending[id] = true
+		}
 	}
 }
 
@@ -121,18 +124,19 @@ func (q *queue) recordShortage(id store.PartitionID, remaining shortage, isWhole
 func (q *queue) countBacklog() int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return max(len(q.pending), len(q.passRemainder), q.countUnderReplicatedLocked())
+	return max(len(q.pending), len(q.passRemainder), q.countShortages(awaitsSender))
 }
 
 func (q *queue) countUnderReplicated() int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.countUnderReplicatedLocked()
+	return q.countShortages(lacksCopy)
 }
 
-func (q *queue) countUnderReplicatedLocked() (partitionCount int) {
+// countShortages counts the partitions with at least minShortage. It requires the mutex.
+func (q *queue) countShortages(minShortage shortage) (partitionCount int) {
 	for _, remaining := range q.shortages {
-		if remaining == lacksCopy {
+		if remaining >= minShortage {
 			partitionCount++
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -44,6 +45,9 @@ type Service struct {
 	scheduler     *schedule.Scheduler
 	queue         queue
 	scrubbedBytes prometheus.Counter
+	isRepairing   atomic.Bool
+	rebalancePass rebalancePass
+	markedKeys    atomic.Pointer[map[store.Key]bool] // of deleteCopies
 	surplusPass   surplusPass
 }
 
@@ -75,23 +79,31 @@ func New(cluster *membership.Cluster, local *replica.Replica, records *derived.S
 func (s *Service) Run(ctx context.Context) {
 	var lastLosses string
 	var lastRecoveryCount uint64
-	var lastSpareCount, lastExclusionCount int
+	var lastSpareCount, lastExclusionCount, lastSenderCount int
 	for isBusy := false; isBusy && ctx.Err() == nil || wait.SleepUntilTick(ctx, repairInterval); {
 		state := s.cluster.GetState()
 		isBusy = false
 		if slices.ContainsFunc(state.Roster.Members, s.isInGracePeriod) {
+			s.isRepairing.Store(false)
 			continue // its copies cannot be counted, and are probably intact
 		}
 		if losses := s.describeLosses(state); losses != lastLosses {
 			lastLosses = losses
+			s.isRepairing.Store(true)
 			s.queue.addPending(s.replica.ListPartitions()...)
 		}
 		recoveryCount, spareCount, exclusionCount := s.cluster.CountRecoveries(), s.countSpareDisks(state), s.countExclusions(state)
 		if recoveryCount != lastRecoveryCount || spareCount > lastSpareCount || exclusionCount < lastExclusionCount {
-			s.queue.retryShortages()
+			s.queue.retryShortages(lacksZone, lacksCopy)
 		}
+		senderCount := len(slices.DeleteFunc(slices.Clone(state.Roster.Members), func(member api.Member) bool { return !s.isOtherSender(member) }))
+		if senderCount < max(lastSenderCount, 1) {
+			s.queue.retryShortages(awaitsSender)
+		}
+		lastSenderCount = senderCount
 		lastRecoveryCount, lastSpareCount, lastExclusionCount = recoveryCount, spareCount, exclusionCount
 		isBusy = s.repairNext(ctx, state)
+		s.isRepairing.Store(isBusy)
 		if !isBusy && state.IsDraining(s.cluster.Self().ID) {
 			s.retireIfDrained(ctx, lastLosses)
 		}
@@ -103,6 +115,14 @@ func (s *Service) CheckPartitions(ids ...store.PartitionID) { s.queue.addPending
 
 // CountBacklog returns an estimate, which is 0 only if exact, of the partitions that are unchecked or under-replicated.
 func (s *Service) CountBacklog() int { return s.queue.countBacklog() }
+
+// IsRepairing returns api.CollectorStatus.IsRepairing.
+func (s *Service) IsRepairing() bool { return s.isRepairing.Load() }
+
+// isOtherSender reports whether member is another collector that is still sending its share of the missing copies.
+func (s *Service) isOtherSender(member api.Member) bool {
+	return !s.cluster.IsSelf(member) && !s.hasLostCopies(member) && s.cluster.GetPeer(member.ID).Status.IsRepairing
+}
 
 // CountUnderReplicated returns the number of partitions whose missing copies no collector could take.
 func (s *Service) CountUnderReplicated() int { return s.queue.countUnderReplicated() }
@@ -150,7 +170,7 @@ func (s *Service) isInGracePeriod(member api.Member) bool {
 // checked a partition without an error.
 func (s *Service) repairNext(ctx context.Context, state *catalog.State) bool {
 	for id, descriptors := range s.queue.takeRecent() {
-		remaining, err := s.repairSegments(ctx, state, descriptors)
+		remaining, err := s.repairSegments(ctx, state, descriptors, true)
 		s.recordCheck(ctx, id, remaining, false, err)
 	}
 	id, found := s.queue.peekPending()
@@ -166,7 +186,7 @@ func (s *Service) repairNext(ctx context.Context, state *catalog.State) bool {
 		for i, entry := range entries {
 			descriptors[i] = entry.Descriptor
 		}
-		remaining, err = s.repairSegments(ctx, state, descriptors)
+		remaining, err = s.repairSegments(ctx, state, descriptors, false)
 	}
 	s.recordCheck(ctx, id, remaining, true, err)
 	wait.Sleep(ctx, time.Duration(len(entries))*time.Second/maxCheckRate-time.Since(start))
@@ -200,7 +220,7 @@ func (s *Service) recordCheck(ctx context.Context, id store.PartitionID, remaini
 // repairSegments restores the copies of those segments that are served, held, or within their retention: the local
 // catalog may not know a new epoch yet. Any other would be copied back to each collector that deletes it.
 func (s *Service) repairSegments(ctx context.Context, state *catalog.State,
-	descriptors []store.Descriptor) (remaining shortage, err error) {
+	descriptors []store.Descriptor, isRecent bool) (remaining shortage, err error) {
 	now, _ := membership.FindMedians(s.cluster.ListClocks())
 	cutoff := now.Add(-s.retention).Unix()
 	holds := replica.CompileHolds(state.Holds)
@@ -213,7 +233,7 @@ func (s *Service) repairSegments(ctx context.Context, state *catalog.State,
 		}
 	}
 	for batch := range slices.Chunk(keys, maxCheckedKeys) {
-		lacking, err := s.restoreCopies(ctx, state, batch)
+		lacking, err := s.restoreCopies(ctx, state, batch, isRecent)
 		if err != nil {
 			return lacksCopy, err
 		}

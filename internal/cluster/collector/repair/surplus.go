@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"strconv"
@@ -10,14 +9,12 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/catalog"
-	"kilntrace/internal/cluster/hedge"
 	"kilntrace/internal/cluster/placement"
 	"kilntrace/internal/cluster/store"
 )
 
 // Repair leaves more than three copies if the collectors that it has replaced return. A holder deletes its copy if three others
-// precede it in placement.RankByHash, which depends on no catalog state. Each decides only from the responses of all members, so
-// all agree on the three that stay.
+// precede it in placement.RankByHash.
 
 const (
 	// A partition is rewritten if at least one in surplusDivisor of its segments is surplus, as a sample of sampleSize shows first.
@@ -25,17 +22,15 @@ const (
 	sampleSize     = 256
 )
 
-// surplusPass is the progress of DeleteSurplus.
+// surplusPass is the progress of deleteSurplus.
 type surplusPass struct {
 	disks      string // the result of membership.Cluster.DescribeDisks, and the count of recoveries
 	hasStarted bool
 	remaining  []store.PartitionID
 }
 
-// DeleteSurplus deletes surplus copies until deadline. It checks each partition once after every outage, when repair has ended.
-// A copy that is younger than another by over margin stays, since it lengthens the retention. The goroutine that expires
-// partitions must call it.
-func (s *Service) DeleteSurplus(ctx context.Context, margin time.Duration, deadline time.Time) error {
+// deleteSurplus deletes surplus copies until deadline. It checks each partition once after every outage, when repair has ended.
+func (s *Service) deleteSurplus(ctx context.Context, margin time.Duration, deadline time.Time) error {
 	state, pass := s.cluster.GetState(), &s.surplusPass
 	disks, isSettled := s.describeSettledDisks(state)
 	if disks != pass.disks {
@@ -73,79 +68,31 @@ func (s *Service) describeSettledDisks(state *catalog.State) (disks string, isSe
 }
 
 func (s *Service) shrinkPartition(ctx context.Context, id store.PartitionID, margin time.Duration) error {
-	state, err := s.cluster.SyncState(ctx)
-	if err != nil {
-		return err
-	}
-	disks, isComplete := s.cluster.DescribeDisks(state)
 	entries, err := s.replica.ListLatestEntries(id)
-	if err != nil || len(entries) == 0 || !isComplete || len(state.Draining) > 0 {
+	if err != nil {
 		return err
 	}
 	var sample []store.Entry
 	for index := 0; index < len(entries); index += 1 + len(entries)/sampleSize {
 		sample = append(sample, entries[index])
 	}
-	isSurplus, err := s.findSurplus(ctx, state, sample, margin)
-	if err != nil || len(isSurplus)*surplusDivisor < len(sample) {
+	surplus, err := s.findSurplus(ctx, sample, margin)
+	if err != nil || len(surplus) == 0 || len(surplus)*surplusDivisor < len(sample) {
 		return err
 	}
-	if isSurplus, err = s.findSurplus(ctx, state, slices.Clone(entries), margin); err != nil {
+	if surplus, err = s.findSurplus(ctx, entries, margin); err != nil {
 		return err
 	}
-	err = s.replica.Compact(id, slices.DeleteFunc(entries, func(entry store.Entry) bool { return isSurplus[entry.Key] }))
-	s.cluster.Logger.Info("deleted surplus copies", "partition", id, "segments", len(isSurplus), "error", err)
-	// If a holder has failed or begun to drain meanwhile, the others may have counted the deleted copies.
-	if latest, syncErr := s.cluster.SyncState(ctx); syncErr != nil {
-		s.cluster.RequestRecount()
-	} else if current, isComplete := s.cluster.DescribeDisks(latest); current != disks || !isComplete || len(latest.Draining) > 0 {
-		s.cluster.RequestRecount()
-	}
-	return err
+	return s.deleteCopies(ctx, id, entries, surplus, margin)
 }
 
-// findSurplus returns the keys of the entries that this collector may delete. It reorders entries.
-func (s *Service) findSurplus(ctx context.Context, state *catalog.State, entries []store.Entry, margin time.Duration) (map[store.Key]bool, error) {
-	slices.SortFunc(entries, func(a, b store.Entry) int { return cmp.Compare(b.ReceivedAt, a.ReceivedAt) })
-	isSurplus, marginSeconds := map[store.Key]bool{}, int64(margin.Seconds())
-	for len(entries) > 0 {
-		var keys []store.Key
-		latest := int64(entries[0].ReceivedAt)
-		for ; len(entries) > 0 && len(keys) < maxCheckedKeys && int64(entries[0].ReceivedAt) >= latest-marginSeconds/2; entries = entries[1:] {
-			keys = append(keys, entries[0].Key)
+// findSurplus returns those of entries for which three other holders precede this collector.
+func (s *Service) findSurplus(ctx context.Context, entries []store.Entry, margin time.Duration) (surplus []store.Entry, err error) {
+	err = s.visitHolders(ctx, s.cluster.GetState(), entries, margin, func(entry store.Entry, others []api.Member) {
+		ranked := placement.RankByHash(append(others, s.cluster.Self()), s.cluster.GetWeights(), uint64(entry.Host), timeline.SlotAt(entry.Start))
+		if slices.IndexFunc(ranked, s.cluster.IsSelf) >= placement.CopyCount {
+			surplus = append(surplus, entry)
 		}
-		holders, err := s.listYoungHolders(ctx, state, keys, latest-marginSeconds)
-		if err != nil {
-			return nil, err
-		}
-		for i, key := range keys {
-			if slices.IndexFunc(placement.RankByHash(holders[i], uint64(key.Host), timeline.SlotAt(key.Start)), s.cluster.IsSelf) >= placement.CopyCount {
-				isSurplus[key] = true
-			}
-		}
-	}
-	return isSurplus, nil
-}
-
-// listYoungHolders returns the members that hold each of keys, or none if one of them received it before cutoff.
-func (s *Service) listYoungHolders(ctx context.Context, state *catalog.State, keys []store.Key, cutoff int64) ([][]api.Member, error) {
-	holders, hasOldCopy := make([][]api.Member, len(keys)), map[int]bool{}
-	for result := range hedge.RunAll(ctx, state.Roster.Members, func(member api.Member) ([]CopyAge, error) {
-		return s.findOnPeer(ctx, member, makeSurveyPath(cutoff), keys)
-	}) {
-		if result.Err != nil {
-			return nil, result.Err
-		}
-		for i, age := range result.Value {
-			if age == YoungCopy {
-				holders[i] = append(holders[i], result.Target)
-			} else if age != NoCopy {
-				hasOldCopy[i] = true
-			}
-		}
-	}
-	for i := range hasOldCopy {
-		holders[i] = nil
-	}
-	return holders, ctx.Err()
+	})
+	return surplus, err
 }

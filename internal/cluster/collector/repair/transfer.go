@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strconv"
@@ -37,18 +38,36 @@ const recheckedKeyCount = 512
 // transfer is the copies that one collector lacks. Every holder notices that at about the same time, so they split the
 // work: own is this collector's part, and shared that of the others.
 type transfer struct {
-	own, shared []store.Key
+	own         []store.Key
+	shared      []sharedKey
 	usesReserve bool // of the space for ingest
 }
 
-// runTransfer sends its own part, and then whatever the other holders have not sent meanwhile.
-func (s *Service) runTransfer(ctx context.Context, member api.Member, planned transfer) error {
+type sharedKey struct {
+	store.Key
+	sender api.Member
+}
+
+// runTransfer sends its own part, and then whatever a holder that has stopped repairing has not sent. Sending the part of any
+// other would take the target's link twice, so the result is then awaitsSender.
+func (s *Service) runTransfer(ctx context.Context, member api.Member, planned transfer) (remaining shortage, err error) {
 	if err := s.sendCopies(ctx, member, planned.own, planned.usesReserve); err != nil {
-		return err
+		return remaining, err
 	}
-	// The last keys come first, so that this collector and the one that owns them send the same ones only briefly.
-	slices.Reverse(planned.shared)
-	for keys := range slices.Chunk(planned.shared, recheckedKeyCount) {
+	var abandoned []store.Key
+	for _, next := range planned.shared {
+		if s.isOtherSender(next.sender) {
+			remaining = awaitsSender
+		} else {
+			abandoned = append(abandoned, next.Key)
+		}
+	}
+	return remaining, s.sendAbsent(ctx, member, abandoned, planned.usesReserve)
+}
+
+// sendAbsent is sendCopies for those of allKeys that member lacks.
+func (s *Service) sendAbsent(ctx context.Context, member api.Member, allKeys []store.Key, usesReserve bool) error {
+	for keys := range slices.Chunk(allKeys, recheckedKeyCount) {
 		found, err := s.findOnPeer(ctx, member, FindPath, keys)
 		if err != nil {
 			return err
@@ -59,7 +78,7 @@ func (s *Service) runTransfer(ctx context.Context, member api.Member, planned tr
 				absent = append(absent, key)
 			}
 		}
-		if err := s.sendCopies(ctx, member, absent, planned.usesReserve); err != nil {
+		if err := s.sendCopies(ctx, member, absent, usesReserve); err != nil {
 			return err
 		}
 	}
@@ -94,9 +113,14 @@ func (s *Service) ServeFind(w http.ResponseWriter, r *http.Request) error {
 	for i := range keys {
 		keys[i] = store.DecodeKey(body[i*store.KeySize:])
 	}
+	// The marks are read first: they end only after the deletion.
+	markedKeys := s.markedKeys.Load()
 	entries, err := s.replica.Find(keys)
 	if err != nil {
 		return err
+	}
+	if markedKeys != nil && r.URL.Query().Has(stayingParameter) {
+		maps.DeleteFunc(entries, func(key store.Key, _ store.Entry) bool { return (*markedKeys)[key] })
 	}
 	cutoff, parseErr := strconv.ParseInt(r.URL.Query().Get(cutoffParameter), 10, 64)
 	response := make([]CopyAge, len(keys))

@@ -49,8 +49,8 @@ type Config struct {
 	OnDeleted func(...store.PartitionID)
 	// SurveyCopies is repair.Service.SurveyCopies.
 	SurveyCopies func(context.Context, *catalog.State, []store.Key, int64) ([]repair.CopyAge, int)
-	// DeleteSurplus is repair.Service.DeleteSurplus.
-	DeleteSurplus func(ctx context.Context, margin time.Duration, deadline time.Time) error
+	// ShrinkPartitions is repair.Service.ShrinkPartitions.
+	ShrinkPartitions func(ctx context.Context, margin time.Duration, deadline time.Time) error
 	// ListDeleted is status.Reporter.ListDeleted.
 	ListDeleted func(context.Context, *catalog.State, time.Time) []catalog.EpochRanges
 }
@@ -99,7 +99,7 @@ func (s *Service) Run(ctx context.Context) {
 			err = errors.Join(s.Segments.Seal(), s.Derived.Seal(), s.ExpireDeleted(ctx, s.cluster.ListClocks()))
 		}
 		err = errors.Join(err, s.DeleteExpired(ctx, s.cluster.ListClocks()), s.RenewReceived(ctx, s.cluster.ListClocks()),
-			s.DeleteSurplus(ctx, GetMargin(s.Period), time.Now().Add(GetStepInterval(s.Period))), s.Segments.Checkpoint(), s.Derived.Checkpoint())
+			s.ShrinkPartitions(ctx, GetMargin(s.Period), time.Now().Add(GetStepInterval(s.Period))), s.Segments.Checkpoint(), s.Derived.Checkpoint())
 		if err != nil && ctx.Err() == nil {
 			s.cluster.Logger.Warn("retention failed and will be retried", "error", err)
 		}
