@@ -43,7 +43,9 @@ func (t *tree) listSamples(clockIndexes map[deployment.HostIndex]int) []clock.Sa
 		if !n.sender.isCaptured() || !n.receiver.isCaptured() {
 			sample.Uncertainty = max(sent.Uncertainty+received.Uncertainty, 1)
 		}
-		if sample.Delta > MaxSkew && !n.sender.exceedsSkew { // it was retransmitted, and says nothing about the clocks
+		block := n.sender.Block
+		arrivesAfterBlock := block != nil && block.Reason != wire.CongestionWindow && sent.Time < block.End && sample.Delta > (block.End-sent.Time)/2
+		if (sample.Delta > MaxSkew || arrivesAfterBlock) && !n.sender.exceedsSkew { // it was retransmitted, and says nothing about the clocks
 			sample.Delta, sample.Uncertainty = t.transit.Typical, MaxSkew
 		}
 		samples = append(samples, sample)

@@ -71,13 +71,15 @@ const maxRoundTrip = 100_000_000
 
 // estimatePair returns the offset of forward's receiver relative to its sender. backward may be nil.
 func estimatePair(forward, backward *Sample, transit Transit) Offset {
-	if backward == nil || forward.Uncertainty > 0 || backward.Uncertainty > 0 {
+	if backward == nil || (forward.Uncertainty > 0) != (backward.Uncertainty > 0) ||
+		forward.Uncertainty > 0 && forward.Delta+backward.Delta <= forward.Uncertainty+backward.Uncertainty+2*transit.Uncertainty {
 		return Offset{transit.Typical - forward.Delta, transit.Uncertainty + forward.Uncertainty}
 	}
 	// Both transits are positive, so the offset lies in (-forward.Delta, backward.Delta). The round trip
 	// is negative only if a clock stepped between the two messages.
 	roundTrip := forward.Delta + backward.Delta
-	if roundTrip > maxRoundTrip { // one of the two was retransmitted, which is far more probable than half that time as skew
+	// One of the two was retransmitted or has a wrong estimate, which is far more probable than half that time as skew.
+	if roundTrip > maxRoundTrip || forward.Uncertainty > 0 {
 		value := min(max(0, transit.Typical-forward.Delta), backward.Delta-transit.Typical)
 		return Offset{value, max(value+forward.Delta, backward.Delta-value)}
 	}

@@ -1,0 +1,10 @@
+# One delayed message shifted a host's clock
+
+**Found by** the comparison of cause-only answers with whole traces (`loss` and `outage-mix`, seed 2), which have fewer samples for each host. A whole trace is as wrong if a host has only one exchange in it.
+
+| Sample | Offset that was stated | True | Now |
+|---|--:|--:|---|
+| A call that was retransmitted until its link returned, and got no reply | -1,803 ms, within 0.3 ms | -4.4 ms | A message that arrives nearer to the end of its block than to its send says nothing about the clocks. |
+| A call and its reply that one tap each missed; the call's estimated time was 47 ms late | -48 ms, within 0.5 ms | -1.0 ms | If two estimated directions disagree by more than their uncertainties, the offset nearest to 0 between them is taken. |
+
+Both hid the delay, so a `stall` link named the wrong step or host. `TestMessageThatArrivesAtTheEndOfItsBlockDoesNotShiftTheClock` and a row of `TestEstimateOffsets` failed before.
