@@ -21,12 +21,13 @@ const (
 
 // Hole is a range of sequence numbers that were sent and that the tap lacks.
 type Hole struct {
-	Flow       wire.Flow
-	Start, End uint32         // as in Segment.Sequence
-	Unit       uint32         // Connection.SequenceUnit
-	Span       timeline.Range // from the last packet before the hole to the one that revealed it
-	Peer       deployment.HostIndex
-	Outbound   bool
+	Flow         wire.Flow
+	Start, End   uint32         // as in Segment.Sequence
+	Unit         uint32         // Connection.SequenceUnit
+	Span         timeline.Range // from the last packet before the hole to the one that revealed it
+	Peer         deployment.HostIndex
+	Outbound     bool
+	MessageCount int32 // by a dissect.HoleCounter, or else 0
 }
 
 // GetLength returns the number of bytes of a TCP hole, or of messages of a UDP hole.
@@ -291,6 +292,12 @@ func (c *connectionDecoder) addAlignedHole(hole Hole) {
 	}
 	skipped := c.session.Skipped[direction][index]
 	hole.Start, hole.End = uint32(max(start, skipped.Start)), uint32(min(stream.FindHole(end), skipped.End))
+	if counter, counts := c.getMachine().(dissect.HoleCounter); counts {
+		extent := dissect.Extent{Start: stream.GetPosition(hole.Start), End: stream.GetPosition(hole.End)}
+		if hole.MessageCount = int32(counter.CountHoleMessages(direction, extent)); hole.MessageCount == 0 {
+			return
+		}
+	}
 	if last := len(c.tap.Holes) - 1; last >= 0 && c.tap.Holes[last].Flow == hole.Flow && c.tap.Holes[last].End == hole.Start {
 		c.tap.Holes[last].End, c.tap.Holes[last].Span.End = hole.End, hole.Span.End
 	} else if hole.GetLength() > finLength || c.hasPayloadFrom(direction, hole.End) {

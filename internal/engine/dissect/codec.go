@@ -28,7 +28,7 @@ type Traits struct {
 	// CallIDBits is the width of the call id in the messages. If it is 0, the codec pairs the replies of a connection itself,
 	// and derives wire.Message.CallID from the sequence number of the call.
 	CallIDBits int
-	// HasRoles says that a connection carries only the calls of its client, and the replies to them in the same order. The
+	// HasRoles says that a connection carries only the calls of its client, and the replies to them. The
 	// server is the component that lists its port.
 	HasRoles bool
 	// HasBodies says that a receiver can act on a message before its last byte.
@@ -87,6 +87,12 @@ type Retransmitter interface {
 	// AwaitsRetransmission reports, after Finish, whether the receiver of direction has asked again for the datagrams from
 	// first to last, which the tap lacks in span.
 	AwaitsRetransmission(direction flow.Direction, first, last uint32, span timeline.Range) bool
+}
+
+// HoleCounter is a Machine whose protocol also sends bytes that are no messages, and numbers its calls.
+type HoleCounter interface {
+	// CountHoleMessages returns, after Finish, the most probable number of messages that start in hole, of direction.
+	CountHoleMessages(direction flow.Direction, hole Extent) int
 }
 
 // NumberedCodec is a Codec that supports UDP.

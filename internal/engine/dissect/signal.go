@@ -18,10 +18,11 @@ const (
 	Disconnect                       // RaSTA disconnection request
 	IdleReset                        // TCP RST of a connection without an open call
 	UnfinishedBody                   // the header of a reply that is no message, since its sender more probably hangs than feeds its body slowly
+	Cancel                           // either side has given up one call of Flow, which the other calls outlast
 )
 
 func (k SignalKind) String() string {
-	return [...]string{"reset", "close", "unreachable", "heartbeat", "disconnect", "idle reset", "unfinished body"}[k]
+	return [...]string{"reset", "close", "unreachable", "heartbeat", "disconnect", "idle reset", "unfinished body", "cancel"}[k]
 }
 
 // Signal is a packet that shows the state of a connection and is not a message.
@@ -31,7 +32,7 @@ type Signal struct {
 	Peer     deployment.HostIndex
 	Kind     SignalKind
 	Outbound bool   // the direction of Flow
-	Sequence uint32 // for Unreachable, Rejection.Sequence
+	Sequence uint32 // for Unreachable, Rejection.Sequence; for Cancel, the low half of the CallID
 }
 
 // AddSignal adds a signal of the current connection. The pointer is valid until the next call.

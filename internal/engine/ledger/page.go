@@ -68,6 +68,11 @@ func HashFlow(flow wire.Flow) Hash {
 	return Hash(xxhash.Sum64(append(data, byte(flow.Transport))) >> hashShift)
 }
 
+// HashStream returns the Signal.Flow of a dissect.Cancel for the call on flow whose CallID has the low half id.
+func HashStream(flow wire.Flow, id uint32) Hash {
+	return Hash((uint64(HashFlow(flow))<<32 | uint64(id)) * hashMultiplier >> hashShift)
+}
+
 // HashCall returns the hash of the call with id between two components.
 func HashCall(id uint64, caller, callee deployment.ComponentIndex) Hash {
 	return Hash((id*hashMultiplier + (uint64(caller)<<32 | uint64(uint32(callee)))) * hashMultiplier >> hashShift)

@@ -8,7 +8,6 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/dissect"
 	"kilntrace/internal/engine/dissect/rasta"
-	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
 )
 
@@ -199,12 +198,17 @@ func (s *replySearch) readSignals(signals []Signal) {
 			if signal.Time >= call.Time && signal.Flow == HashCall(call.CallID, call.From, call.To) {
 				s.addDependency(s.source.DiagnoseUndescribedReply(call, timeline.TileAt(signal.Time)))
 			}
+		case signal.Kind == dissect.Cancel:
+			if signal.Time >= call.Time && signal.Flow == HashStream(call.ID.Flow, uint32(call.CallID)) {
+				s.isClosed = true
+				s.endSearchBy(signal.Time + MaxClockStep)
+			}
 		case signal.Time < call.Time-maxSignalLead || !isFromCaller && !isFromCallee:
 		case signal.Kind == dissect.UnfinishedBody:
 			s.hasUnfinishedBody = true
 		case signal.Kind == dissect.Close && isFromCaller:
 			s.callerCloseTime = cmp.Or(s.callerCloseTime, signal.Time)
-		case signal.Kind == dissect.Reset, signal.Kind == dissect.Disconnect, signal.Kind == dissect.Close && (s.callerCloseTime == 0 || s.isOrdered()):
+		case signal.Kind == dissect.Reset, signal.Kind == dissect.Disconnect, signal.Kind == dissect.Close && (s.callerCloseTime == 0 || s.needsOwnConnection()):
 			s.isClosed = true
 			s.endSearchBy(max(signal.Time, call.Time) + MaxClockStep)
 		case signal.Kind == dissect.Close || isRejected:
@@ -219,7 +223,13 @@ const maxSignalLead = int64(10 * time.Millisecond)
 // isOrdered reports whether the replies on the connection of the call are in the order of their calls.
 func (s *replySearch) isOrdered() bool {
 	index := s.model.Protocol.FindProtocol(s.call.ID.Flow)
-	return index >= 0 && s.model.Protocol.Protocols[index].Codec == protocol.HTTP1
+	return index >= 0 && s.model.Protocol.Protocols[index].KeepsReplyOrder()
+}
+
+// needsOwnConnection reports whether the reply can use only the connection of the call.
+func (s *replySearch) needsOwnConnection() bool {
+	index := s.model.Protocol.FindProtocol(s.call.ID.Flow)
+	return index >= 0 && s.model.Protocol.Protocols[index].HasListeners()
 }
 
 // listMissing returns Lookup.Missing. Readable ranges count only within s.searched, and time that was never captured does not

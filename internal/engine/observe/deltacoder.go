@@ -215,7 +215,7 @@ func getEventFlags(event *wire.Event) int {
 	return convertBool(event.Outbound) | int(event.Origin)<<1 | int(event.Kind)<<3 | convertBool(event.Failure)<<6 |
 		convertBool(event.DeliveryUnknown)<<7 | convertBool(event.IsCallAmbiguous)<<8 | int(event.ConnectionError)<<9 |
 		convertBool(event.IsDiscarded)<<12 | convertBool(event.IsPartlyCaptured)<<14 | convertBool(event.IsCutResponse)<<15 |
-		convertBool(event.IsCallAssumed)<<16 | convertBool(event.IsBodyUnfinished)<<17 | int(event.LostFailure)<<18
+		convertBool(event.IsCallAssumed)<<16 | convertBool(event.IsBodyUnfinished)<<17 | int(event.LostFailure)<<18 | int(event.TypeDoubt)<<48
 }
 
 func setEventFlags(event *wire.Event, flags int) {
@@ -231,7 +231,7 @@ func setEventFlags(event *wire.Event, flags int) {
 	event.IsCutResponse = flags>>15&1 != 0
 	event.IsCallAssumed = flags>>16&1 != 0
 	event.IsBodyUnfinished = flags>>17&1 != 0
-	event.LostFailure = int32(flags >> 18)
+	event.LostFailure, event.TypeDoubt = int32(flags>>18&(1<<30-1)), uint16(flags>>48)
 }
 
 // codeEvent codes everything but Call.

@@ -32,7 +32,9 @@ func (r *reader) outlineLosses(tile timeline.Tile) ledger.Losses {
 		losses.Holes[i].IsExplained = r.readLosses(timeline.TileAt(hole.Span.End - 1)).isExplained[hole]
 	}
 	for _, signal := range r.readMessages(tile).Signals {
-		if signal.Kind != dissect.Heartbeat && signal.Kind != dissect.IdleReset {
+		if signal.Kind == dissect.Cancel {
+			losses.Signals = append(losses.Signals, ledger.Signal{Flow: ledger.HashStream(signal.Flow, signal.Sequence), Time: signal.Time, Kind: signal.Kind})
+		} else if signal.Kind != dissect.Heartbeat && signal.Kind != dissect.IdleReset {
 			losses.Signals = append(losses.Signals, ledger.Signal{Flow: ledger.HashFlow(signal.Flow), Time: signal.Time, Kind: signal.Kind})
 		}
 	}

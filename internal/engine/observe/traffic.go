@@ -151,6 +151,8 @@ func (t *flowTraffic) canCarryReply(hole decode.Hole, call *wire.Event) bool {
 func (t *flowTraffic) getCapacity(hole decode.Hole) int {
 	if hole.Flow.Transport != wire.TCP {
 		return hole.GetLength()
+	} else if hole.MessageCount > 0 {
+		return int(hole.MessageCount)
 	}
 	return max(1, hole.GetLength()/max(minMessageSize, t.meanSize/2))
 }
@@ -165,6 +167,8 @@ func (t *flowTraffic) estimateRemainder(hole decode.Hole, provedCount int) int {
 	count := 1
 	if hole.Flow.Transport != wire.TCP {
 		count = hole.GetLength()
+	} else if hole.MessageCount > 0 {
+		count = int(hole.MessageCount)
 	} else if t.meanSize > 0 {
 		count = max(1, (hole.GetLength()+t.meanSize/2)/t.meanSize)
 	}

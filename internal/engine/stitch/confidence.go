@@ -42,6 +42,9 @@ func (t *tree) assignConfidences() {
 		} else if !n.isHidden() && n.primary.Event.IsCallAssumed {
 			n.confidence *= assumedReplyConfidence
 		}
+		if !n.isHidden() {
+			n.confidence *= n.primary.Event.GetTypeConfidence()
+		}
 		t.confidence *= n.confidence
 		if n.sender != nil && n.sender.lacksOpposite() && t.canContinue(n) {
 			t.confidence *= conflictConfidence

@@ -158,7 +158,7 @@ func (t *tree) addNode(current, opposite *end, parent *node) {
 	}
 	n.primary = cmp.Or(n.sender, n.receiver)
 	// Only the sender's run has the type of the call that a connection attempt stands for.
-	if opposite != nil && n.receiver.Event.Origin < n.sender.Event.Origin && !n.sender.Event.IsConnectionAttempt() {
+	if opposite != nil && t.isBetterCopy(n.receiver.Event, n.sender.Event) && !n.sender.Event.IsConnectionAttempt() {
 		n.primary = n.receiver
 	}
 	for _, index := range current.After {

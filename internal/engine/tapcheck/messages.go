@@ -88,7 +88,7 @@ func (c Checker) describeUndecoded(protocolIndex int, peer deployment.HostIndex,
 		return cause
 	}
 	isTwoWay := len(payloads[flow.Inbound]) > 0 && len(payloads[flow.Outbound]) > 0
-	if name := identifyOtherEncoding(all[0]); name != "" && isTwoWay {
+	if name := identifyOtherEncoding(all[0]); name != "" && isTwoWay && !codec.RecognizePayload(all[0], true) {
 		return fmt.Sprintf("the traffic on the ports of protocol %q is %s, which cannot be decoded as %s; choose another codec, such as opaque",
 			described.Name, name, described.Codec)
 	}

@@ -17,6 +17,9 @@ func (r *resolver) resolveOpaque(p *Protocol, path string) messageResolver {
 	}
 }
 
+// KeepsReplyOrder reports whether the replies on a connection of p are in the order of their calls.
+func (p *Protocol) KeepsReplyOrder() bool { return p.Codec == HTTP1 || p.Codec == Opaque }
+
 // FindMessageOfKind returns the first message of p with kind, or nil.
 func (p *Protocol) FindMessageOfKind(kind wire.Kind) *Message {
 	if index := slices.IndexFunc(p.Messages, func(message Message) bool { return message.Kind == kind }); index >= 0 {

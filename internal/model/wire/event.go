@@ -65,6 +65,8 @@ type Event struct {
 	IsPartlyCaptured bool
 	// IsCutResponse marks a connection failure that ends a response whose header the caller had, while that was still reading.
 	IsCutResponse bool
+	// TypeDoubt is the probability that Type is wrong, in units of 1/MaxTypeDoubt. It is 0 if the packets name the type.
+	TypeDoubt uint16
 	// LostFailure is, for a Lost message whose captured start shows a failure, 1 plus its TypeIndex. Otherwise it is 0.
 	LostFailure int32
 	// BodyDelay is how many nanoseconds after EffectiveTime the body of a received HTTP message ended. Its receiver can have
@@ -72,6 +74,14 @@ type Event struct {
 	BodyDelay int64
 	// MaxQueueDelay is how many nanoseconds before Time a message in the backlog of a Block can have been written. Otherwise it is 0.
 	MaxQueueDelay int64
+}
+
+// MaxTypeDoubt is the Event.TypeDoubt of a type that is certainly wrong.
+const MaxTypeDoubt = 10_000
+
+// GetTypeConfidence returns the probability that the Type of e is right.
+func (e *Event) GetTypeConfidence() float64 {
+	return float64(MaxTypeDoubt-int(e.TypeDoubt)) / MaxTypeDoubt
 }
 
 // GetEarliestWriteTime returns the time before which e, which is outbound, was not written. Its Time is the latest one.

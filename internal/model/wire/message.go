@@ -28,6 +28,8 @@ type Type struct {
 	Kind    Kind    `json:"kind"`
 	Failure bool    `json:"failure,omitempty"`
 	Fields  []Field `json:"fields,omitempty"`
+	// IsWildcard marks a failure reply that stands for any other, since the capture does not show which it is.
+	IsWildcard bool `json:"wildcard,omitempty"`
 }
 
 // Field describes a domain field.

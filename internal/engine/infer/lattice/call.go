@@ -122,6 +122,8 @@ func (b *Builder) consumeReply(call *program.Instruction, s *state, reply *Event
 			guessed := *s
 			if reply.Origin == wire.Lost || isAborted {
 				guessed.addScore(outcome.Score)
+			} else if b.isWildcard(reply) && !outcome.Failure {
+				guessed.addScore(unknownReplyScore)
 			} else {
 				guessed.addScore(max(outcome.Score, unknownReplyScore)) // the profile says little about a type that it lacks
 			}

@@ -8,6 +8,11 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
+// isWildcard reports whether reply is a failure of any type.
+func (b *Builder) isWildcard(reply *Event) bool {
+	return reply.IsFailure && reply.Type >= 0 && b.Window.Library.Model.Types[reply.Type].IsWildcard
+}
+
 // replyOnWire sends the reply to the run's trigger. Pairing has identified it, so it only constrains the run.
 func (b *Builder) replyOnWire(f *frame, instruction *program.Instruction, states []state) []state {
 	if b.reply == assign.None {
@@ -17,7 +22,7 @@ func (b *Builder) replyOnWire(f *frame, instruction *program.Instruction, states
 		return states
 	}
 	reply := &b.Window.Events[b.reply]
-	if reply.Type != instruction.Type && reply.Origin != wire.Lost {
+	if reply.Type != instruction.Type && reply.Origin != wire.Lost && !(instruction.Failure && b.isWildcard(reply)) {
 		// A failure that the profile lacks can have a reply of its own, such as status 504.
 		isSubstitute := reply.IsFailure && reply.Type >= 0 && instruction.Failure && f.program.Mined &&
 			!slices.ContainsFunc(f.program.Messages, func(other *program.Instruction) bool { return other.Type == reply.Type })
