@@ -113,7 +113,6 @@ type timingTest struct {
 	TimingKey
 	runs       Runs
 	slowdowns  map[intervalSource]int64 // in percent; nil until measured
-	isAnswered map[wire.Ref]bool
 	votes      map[ballot]int
 	castCounts map[ballot]int
 	// outageCount counts the voters that show an outage, and so cast no vote.
@@ -124,7 +123,7 @@ type timingTest struct {
 
 // TestTiming returns the mismatch of the handler of key on host, if it has one.
 func (f *Finder) TestTiming(host deployment.HostIndex, key TimingKey, runs Runs) ([]Mismatch, error) {
-	t := timingTest{Finder: f, TimingKey: key, runs: runs, isAnswered: map[wire.Ref]bool{}}
+	t := timingTest{Finder: f, TimingKey: key, runs: runs}
 	err := t.collectVotes()
 	leader, votes := t.findLeader()
 	if err != nil || votes < requiredVotes || t.hasOutage() {
@@ -246,49 +245,63 @@ func (t *timingTest) isWorthContinuing() bool {
 	return !t.hasOutage() && t.voterCount < maxVoterCount && votes < requiredVotes && (votes > rejectingVotes/2 || t.IsOrigin && t.voterCount < minVoterCount)
 }
 
-// listTriggers returns the received events of tile, and the received calls whose reply lies in it or in the ReplyTileCount after it.
-// The search for any other reply could read far ahead.
-func (t *timingTest) listTriggers(tile timeline.Tile, isSelected func(*wire.Event) bool) (triggers []*wire.Event, eventCount int, err error) {
-	for next := tile + timeline.Tile(t.ReplyTileCount); next >= tile; next-- {
-		observation, err := t.runs.ReadObservation(next, true)
-		if err != nil {
-			return nil, 0, err
-		}
-		for index := len(observation.Events) - 1; index >= 0; index-- {
-			switch event := &observation.Events[index]; {
-			case event.Outbound && event.Call != nil && event.Call.Time < (tile+1).Range().Start:
-				if event.From == t.Component || t.slowdowns != nil { // measureSlowdowns needs the others
-					t.isAnswered[*event.Call] = true
-				}
-			case next == tile && !event.Outbound && isExact(event) && isSelected(event) &&
-				(event.Kind == wire.KindEvent || event.Kind == wire.KindCall && t.isAnswered[event.Ref()]):
-				triggers = append(triggers, event)
-			}
-		}
-		eventCount = len(observation.Events)
-		t.lacksCoverage = t.lacksCoverage || timeline.HasReason(observation.TapMissing, timeline.NotCaptured)
+// readEvents returns the events of tile.
+func (t *timingTest) readEvents(tile timeline.Tile) ([]wire.Event, error) {
+	observation, err := t.runs.ReadObservation(tile, true)
+	if err != nil {
+		return nil, err
 	}
-	slices.Reverse(triggers)
-	return triggers, eventCount, nil
+	t.lacksCoverage = t.lacksCoverage || timeline.HasReason(observation.TapMissing, timeline.NotCaptured)
+	return observation.Events, nil
+}
+
+// assembleVoter returns the run of events[0], an event of tile that the others follow. It returns nil unless that is a received event, or
+// a received call whose reply lies in tile or in the ReplyTileCount after it. The search for any other reply could read far ahead.
+func (t *timingTest) assembleVoter(tile timeline.Tile, events []wire.Event) (_ *infer.Run, err error) {
+	trigger := &events[0]
+	if trigger.Outbound || !isExact(trigger) || trigger.Kind != wire.KindEvent && trigger.Kind != wire.KindCall {
+		return nil, nil
+	}
+	for last := tile + timeline.Tile(t.ReplyTileCount); trigger.Kind == wire.KindCall && !hasReply(events, trigger); {
+		if tile++; tile > last {
+			return nil, nil
+		} else if events, err = t.readEvents(tile); err != nil {
+			return nil, err
+		}
+	}
+	return t.runs.AssembleRun(trigger)
+}
+
+func hasReply(events []wire.Event, call *wire.Event) bool {
+	for index := range events {
+		if reply := &events[index]; reply.Outbound && reply.Call != nil && reply.Call.Time == call.Time && reply.Call.ID == call.ID {
+			return true
+		}
+	}
+	return false
 }
 
 // addTile lets runs of tile vote until they have decided its part.
 func (t *timingTest) addTile(tile timeline.Tile) (eventCount int, err error) {
-	triggers, eventCount, err := t.listTriggers(tile, func(event *wire.Event) bool { return event.To == t.Component && event.Type == t.Trigger })
-	t.eventCount += eventCount
+	events, err := t.readEvents(tile)
+	t.eventCount += len(events)
 	_, initialVotes := t.findLeader()
-	for _, trigger := range triggers {
+	for index := range events {
+		if events[index].To != t.Component || events[index].Type != t.Trigger {
+			continue
+		}
 		if _, votes := t.findLeader(); t.hasOutage() || t.voterCount == maxVoterCount || votes <= rejectingVotes && t.voterCount >= minVoterCount ||
 			votes >= min(max(initialVotes, 0)+maxTileVotes, requiredVotes) {
 			break
 		}
-		run, err := t.runs.AssembleRun(trigger)
+		run, err := t.assembleVoter(tile, events[index:])
 		if err != nil {
 			return 0, err
+		} else if run != nil {
+			t.addVoter(run)
 		}
-		t.addVoter(run)
 	}
-	return eventCount, err
+	return len(events), err
 }
 
 // addVoter counts the first interval of each rule of run.
@@ -311,7 +324,7 @@ func (t *timingTest) addVoter(run *infer.Run) {
 		long := (next.duration - t.delays.stackDelay) * 100 / greatest
 		t.castVote(ballot{next.rule, false}, long > profiled.median*shiftPercent/100, long <= profiled.median)
 		short := next.duration * 100 / least
-		if next.canBeShort && profiled.upper < timeline.TileLength/2 { // listTriggers selects the faster ones of long runs
+		if next.canBeShort && profiled.upper < timeline.TileLength/2 { // assembleVoter selects the faster ones of long runs
 			t.castVote(ballot{next.rule, true},
 				short < min(profiled.median*100/shiftPercent, profiled.median-t.delays.stackDelay), short >= profiled.median-t.delays.stackDelay)
 		}
@@ -332,34 +345,36 @@ func (t *timingTest) castVote(subject ballot, deviates, isUsual bool) {
 }
 
 // measureSlowdowns sets t.slowdowns from runs of all handlers in the tiles from first to the test's own.
-func (t *timingTest) measureSlowdowns(first timeline.Tile) (err error) {
+func (t *timingTest) measureSlowdowns(first timeline.Tile) error {
 	t.slowdowns = map[intervalSource]int64{}
-	var triggers []*wire.Event
-	for tile := t.Tile; tile >= first && err == nil; tile-- {
-		var added []*wire.Event
-		added, _, err = t.listTriggers(tile, func(*wire.Event) bool { return true })
-		triggers = append(triggers, added...)
-	}
 	counts, ratios, total := map[[2]int32]int{}, map[intervalSource][]int64{}, 0
-	for _, trigger := range triggers {
-		handler := [2]int32{int32(trigger.To), int32(trigger.Type)}
-		if counts[handler]++; counts[handler] > referenceRunsPerHandler || total == maxReferenceRuns {
-			continue
+	for tile := t.Tile; tile >= first; tile-- {
+		events, err := t.readEvents(tile)
+		for index := 0; index < len(events) && total < maxReferenceRuns && err == nil; index++ {
+			trigger := &events[index]
+			handler := [2]int32{int32(trigger.To), int32(trigger.Type)}
+			if trigger.Outbound || trigger.Kind == wire.KindReply || counts[handler] == referenceRunsPerHandler {
+				continue
+			}
+			var run *infer.Run
+			if run, err = t.assembleVoter(tile, events[index:]); run == nil {
+				continue
+			}
+			counts[handler]++
+			total++
+			for _, next := range t.delays.listIntervals(run) {
+				source := intervalSource{trigger.To, trigger.Type, next.rule}
+				ratios[source] = append(ratios[source], t.measureSlowdown(next))
+			}
 		}
-		total++
-		run, err := t.runs.AssembleRun(trigger)
 		if err != nil {
 			return err
-		}
-		for _, next := range t.delays.listIntervals(run) {
-			source := intervalSource{trigger.To, trigger.Type, next.rule}
-			ratios[source] = append(ratios[source], t.measureSlowdown(next))
 		}
 	}
 	for source, values := range ratios {
 		t.slowdowns[source] = findMedian(values)
 	}
-	return err
+	return nil
 }
 
 // measureSlowdown returns the ratio of measured to its profile in percent, as far as the stack does not explain it.
