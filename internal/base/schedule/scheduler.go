@@ -37,6 +37,8 @@ type class struct {
 	runningCount    int
 	startedAt       time.Time // of the latest task
 	busyTime        time.Duration
+	// waitingSince is when queue was last empty, and saturatedAt the latest time at which that was minSaturatedTime ago.
+	waitingSince, saturatedAt time.Time
 }
 
 // New returns a Scheduler that keeps coreCount cores busy, and at least one.
@@ -113,6 +115,7 @@ func (s *Scheduler) promoteLateTasks(priority Priority) {
 		if first.priority == priority {
 			return
 		}
+		s.classes[first.priority].updateSaturation(time.Now())
 		heap.Push(&s.classes[first.priority].queue, heap.Pop(queue))
 	}
 }
@@ -122,9 +125,38 @@ func (c *class) isStarved() bool {
 		time.Since(c.queue[0].changedAt) >= maxStarvation
 }
 
+// A priority is saturated for saturationLifetime after its queue has not been empty for minSaturatedTime.
+const (
+	minSaturatedTime   = 150 * time.Millisecond
+	saturationLifetime = time.Second
+)
+
+// IsSaturated reports whether the tasks of priority, or of a more urgent one, persistently wait for cores.
+func (s *Scheduler) IsSaturated(priority Priority) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	for index := range priority + 1 {
+		if s.classes[index].updateSaturation(now); now.Sub(s.classes[index].saturatedAt) < saturationLifetime {
+			return true
+		}
+	}
+	return false
+}
+
+// updateSaturation must precede each change of c.queue.
+func (c *class) updateSaturation(now time.Time) {
+	if c.queue.Len() == 0 {
+		c.waitingSince = now
+	} else if now.Sub(c.waitingSince) >= minSaturatedTime {
+		c.saturatedAt = now
+	}
+}
+
 // Statistics describes one priority.
 type Statistics struct {
 	WaitingCount int
+	StartedAt    time.Time     // when a task last took a core
 	BusyTime     time.Duration // the total for which its tasks have held a core
 }
 
@@ -132,7 +164,7 @@ type Statistics struct {
 func (s *Scheduler) GetStatistics(priority Priority) Statistics {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return Statistics{s.classes[priority].queue.Len(), s.classes[priority].busyTime}
+	return Statistics{s.classes[priority].queue.Len(), s.classes[priority].startedAt, s.classes[priority].busyTime}
 }
 
 // GetPassTime returns the total time for which the live passes have held cores, divided by the number of cores.

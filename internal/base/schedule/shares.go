@@ -11,7 +11,7 @@ const (
 	maxQueryCredit = 250 * time.Millisecond
 )
 
-// minSharedCoreCount is the least core count of which small queries leave one to other work.
+// minSharedCoreCount is the least core count of which small queries leave one to the backfill.
 const minSharedCoreCount = 4
 
 // ReserveCores keeps cores free for a small query until the caller calls release. Without it, other work would take
@@ -79,8 +79,8 @@ func (s *Scheduler) chargeQueries(now time.Time, busyTime time.Duration) {
 // mayExceedCoreCount reports whether priority may exceed the core count, so that a flood of small queries stops neither the large
 // ones nor the backfill.
 func (s *Scheduler) mayExceedCoreCount(priority Priority) bool {
-	return s.coreCount >= minSharedCoreCount && s.classes[priority].runningCount == 0 &&
-		(priority == LargeQuery || priority == Backlog) && s.classes[SmallQuery].queue.Len() > 0
+	return s.classes[priority].runningCount == 0 && s.classes[SmallQuery].queue.Len() > 0 &&
+		(priority == LargeQuery || priority == Backlog && s.coreCount >= minSharedCoreCount)
 }
 
 // canStart is canResume for a new task.

@@ -87,15 +87,17 @@ func (t *task) enqueue(queue *taskQueue) (granted chan struct{}) {
 	t.scheduler.waitingCount++
 	t.scheduler.lastSequence++
 	t.sequence = t.scheduler.lastSequence
+	t.changedAt = time.Now()
+	t.scheduler.classes[t.priority].updateSaturation(t.changedAt)
 	heap.Push(queue, t)
 	t.granted = make(chan struct{})
-	t.changedAt = time.Now()
 	return t.granted
 }
 
 func (t *task) dequeue() {
 	if t.queue != nil {
 		t.scheduler.waitingCount--
+		t.scheduler.classes[t.priority].updateSaturation(time.Now())
 		heap.Remove(t.queue, t.queueIndex)
 		close(t.granted)
 	}

@@ -2,174 +2,298 @@ package coordinator
 
 import (
 	"context"
-	"runtime"
-	"sync/atomic"
+	"slices"
+	"sync"
 	"time"
 
 	"kilntrace/internal/base/schedule"
-	"kilntrace/internal/base/wait"
 	"kilntrace/internal/engine/query"
 )
 
 const (
 	// maxTilesPerCore is about what one core scans within queryTimeout.
 	maxTilesPerCore = 4000
-	// A query is large if it scans more than 1/largeScanDivisor of the limit, or selects more than largeSelectedCount.
-	largeScanDivisor   = 8
-	largeSelectedCount = 10_000
-	// paceLifetime is how long the duration of one large query predicts that of others.
-	paceLifetime = 30 * time.Second
+	// A queue that has not been empty for maxBurstTime is an overload rather than a burst. It would only add to the wait of
+	// every query, so it then takes those that start within maxStandingWait. For floodLifetime after a refusal it needs no reserve to
+	// keep the cores busy, and takes no more than may run.
+	maxBurstTime    = 200 * time.Millisecond
+	maxQueueLength  = 64
+	maxStandingWait = time.Second
+	floodLifetime   = time.Second
+	// maxQueueTime leaves an admitted query most of queryTimeout, so that overload wastes little work.
+	maxQueueTime = 4 * time.Second
+	// estimateLifetime is how long the durations of queries predict those of others.
+	estimateLifetime = 30 * time.Second
+	// idleLimitFactor multiplies a limit while the cores are not saturated. Slow queries then wait for disks or peers.
+	idleLimitFactor = 4
 )
 
-// costClass groups the queries of similar duration. Each class has its own queryGate, so that no query waits
-// behind much slower ones.
+// costClass groups the queries of similar duration. Each class has its own queue, so that no query waits behind much
+// slower ones.
 type costClass int
 
 const (
-	noClass costClass = iota
-	smallClass
-	mediumClass
+	smallClass  costClass = iota
+	mediumClass           // also a small query that lacks many records
 	largeClass
 	costClassCount
 )
 
-// admission limits the queries that one collector coordinates.
+// admission decides which queries one collector runs, and in which form. journal/admission.md has the measurements.
+//
+// While the cores are saturated it runs few queries at once, so that each one that starts finishes. It refuses another as
+// early as it can, and only if no cheaper form remains; see ticket. It is safe for concurrent use.
 type admission struct {
-	coreCount    int
-	gates        [costClassCount]*queryGate
-	pace         atomic.Pointer[pace]
-	scheduler    *schedule.Scheduler
+	scheduler *schedule.Scheduler
+	// isShedding reports whether the live passes leave work out, which keeps the queues of the scheduler short.
+	isShedding   func() bool
 	smallLatency recentLatency // of the attempts of smallClass, with their time in the queue
+
+	mutex   sync.Mutex
+	classes [costClassCount]classQueue
+	// wholeCount is the number of attempts that follow whole traces although their causes would suffice. None starts beyond
+	// wholeLimit while the cores are saturated or isReducing holds. One that is too slow halves wholeLimit.
+	wholeCount, wholeLimit int
+	reducedAt              time.Time // of the latest query that was reduced to its causes
 }
 
-// pace is the time that the latest large query took for each selected message.
-type pace struct {
-	perMessage time.Duration
-	measuredAt time.Time
+// classQueue holds the queries of one costClass.
+type classQueue struct {
+	limit, idleLimit int // of runningCount, while the cores are saturated and while they are not
+	runningCount     int
+	waiting          []chan struct{} // each is closed when its query may start
+	waitingSince     time.Time       // when waiting was last empty
+	floodedAt        time.Time       // when a query was last refused while others waited for a core
+	// duration is the moving average of the time for which a permit is held, and unitDuration that of its ratio to a query's size.
+	unitDuration, duration time.Duration
+	measuredAt             time.Time
 }
 
-func newAdmission(scheduler *schedule.Scheduler) *admission {
-	coreCount := runtime.GOMAXPROCS(0)
-	smallCount, largeCount := max(coreCount, 8), max(coreCount/4, 1)
-	return &admission{coreCount: coreCount, scheduler: scheduler, gates: [...]*queryGate{
-		smallClass:  newQueryGate(smallCount, smallCount*3/2, 4*smallCount, 150*time.Millisecond),
-		mediumClass: newQueryGate(2, max(2, coreCount/2), max(2, coreCount), 2*time.Second),
-		largeClass:  newQueryGate(1, largeCount, largeCount, 4*time.Second),
+func newAdmission(scheduler *schedule.Scheduler, isShedding func() bool) *admission {
+	coreCount := scheduler.CoreCount()
+	smallCount, mediumCount, largeCount := max(coreCount, 4), (coreCount+1)/2, (coreCount+3)/4
+	return &admission{scheduler: scheduler, isShedding: isShedding, wholeLimit: smallCount, classes: [...]classQueue{
+		smallClass:  {limit: smallCount, idleLimit: idleLimitFactor * smallCount},
+		mediumClass: {limit: mediumCount, idleLimit: max(coreCount, idleLimitFactor)},
+		largeClass:  {limit: largeCount, idleLimit: largeCount},
 	}}
 }
 
-// checkOverload returns the refusal that a small query would get. Small queries then take all cores, so it applies to
-// every class.
-func (a *admission) checkOverload() error { return a.gates[smallClass].checkQueue() }
-
-// ticket is the admission of one attempt at a query.
-type ticket struct {
-	*admission
-	maxTileCount int64
-
-	mutex     wait.RWMutex
-	class     costClass
-	leaveGate func()
-	// The number of selected messages of a large query, and the time at which it began to follow them.
-	selectedCount int
-	selectedAt    time.Time
+// isSaturated reports whether the collector is short of processor time.
+func (a *admission) isSaturated() bool {
+	return a.scheduler.IsSaturated(schedule.LateDelta) || a.isShedding()
 }
 
-// newTicket assumes that each of collectorCount collectors has this one's core count.
-func (a *admission) newTicket(collectorCount int) *ticket {
-	return &ticket{admission: a, maxTileCount: int64(collectorCount * a.coreCount * maxTilesPerCore),
-		leaveGate: func() {}}
+// isBusy is isSaturated, but also holds if only large queries wait for cores.
+func (a *admission) isBusy() bool {
+	return a.scheduler.IsSaturated(schedule.LargeQuery) || a.isShedding()
 }
 
-func (t *ticket) classifyCost(cost query.Cost) costClass {
-	switch {
-	case cost.IsSmall():
-		return smallClass
-	case cost.TileCount > t.maxTileCount/largeScanDivisor || cost.SelectedCount > largeSelectedCount:
-		return largeClass
+func (q *classQueue) isFlooded() bool { return time.Since(q.floodedAt) < floodLifetime }
+
+// getLimit requires the mutex.
+func (a *admission) getLimit(class costClass) int {
+	// One larger query can use every core.
+	isComputing := class > smallClass && time.Since(a.scheduler.GetStatistics(schedule.LargeQuery).StartedAt) < maxBurstTime
+	if isComputing || a.isSaturated() || a.classes[class].isFlooded() {
+		return a.classes[class].limit
 	}
-	return mediumClass
+	return a.classes[class].idleLimit
 }
 
-// admitCost is the Admit of query.Limits. A query that is larger than estimated moves to the gate of its class.
-func (t *ticket) admitCost(ctx context.Context, cost query.Cost) error {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if class := t.classifyCost(cost); class > t.class {
-		t.leaveClass()
-		leaveGate, err := t.enterGate(ctx, class)
-		if err != nil {
+// hasSpareCapacity reports whether the cores are not saturated, and few small queries are running.
+func (a *admission) hasSpareCapacity() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return !a.isSaturated() && a.classes[smallClass].runningCount < a.classes[smallClass].limit
+}
+
+// checkOverload returns the refusal that a small query would get at once. Small queries then take all cores, so it applies
+// to every class.
+func (a *admission) checkOverload() error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.checkQueue(smallClass)
+}
+
+// checkQueue returns a query.Refusal if the queue of class takes no more queries. It requires the mutex.
+func (a *admission) checkQueue(class costClass) error {
+	queue, limit := &a.classes[class], a.getLimit(class)
+	count := len(queue.waiting)
+	expectedWait := queue.duration * time.Duration(count) / time.Duration(limit)
+	isStanding := count >= limit && time.Since(queue.waitingSince) > maxBurstTime
+	if count < maxQueueLength && expectedWait <= maxQueueTime && (!isStanding || expectedWait <= maxStandingWait && !queue.isFlooded()) {
+		return nil
+	}
+	return a.refuseQuery(class, "%d queries are waiting; repeat the query later", count)
+}
+
+// refuseQuery returns a query.Refusal for overload. It requires the mutex.
+func (a *admission) refuseQuery(class costClass, format string, value any) error {
+	if queue := &a.classes[class]; a.getLimit(class) == queue.limit { // otherwise the queries wait for a disk or a peer
+		queue.floodedAt = time.Now()
+	}
+	return query.Refusef("the collector is overloaded: "+format, value)
+}
+
+// tryAcquire takes a permit of class if that needs no wait.
+func (a *admission) tryAcquire(class costClass) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	queue := &a.classes[class]
+	isFree := len(queue.waiting) == 0 && queue.runningCount < a.getLimit(class)
+	if isFree {
+		queue.runningCount++
+	}
+	return isFree
+}
+
+// acquirePermit waits for a permit of class, but only as long as a query of the usual duration could finish by the deadline of ctx. One that has
+// held a permit of class before precedes the others. The error is a query.Refusal or the cause of ctx.
+func (a *admission) acquirePermit(ctx context.Context, class costClass, hasHeld bool) error {
+	if a.tryAcquire(class) {
+		return nil
+	}
+	granted, err := a.enqueueQuery(class, hasHeld)
+	if err != nil {
+		return err
+	}
+	start, queue := time.Now(), &a.classes[class]
+	deadline, _ := ctx.Deadline()
+	for {
+		select {
+		case <-granted:
+		case <-ctx.Done():
+		case <-time.After(maxBurstTime):
+		}
+		a.mutex.Lock()
+		a.startQueries(class) // the limit may have risen
+		index := slices.Index(queue.waiting, granted)
+		if err = context.Cause(ctx); err == nil && (index >= 0 && time.Since(start) >= maxQueueTime || time.Until(deadline) < queue.duration*5/4) {
+			err = a.refuseQuery(class, "the query waited %s to start; repeat it later", time.Since(start).Round(100*time.Millisecond))
+		}
+		if err != nil && index >= 0 {
+			queue.waiting = slices.Delete(queue.waiting, index, index+1)
+		} else if err != nil {
+			queue.runningCount--
+			a.startQueries(class)
+		}
+		a.mutex.Unlock()
+		if err != nil || index < 0 {
 			return err
 		}
-		t.class, t.leaveGate = class, leaveGate
 	}
-	if !cost.IsSelected || cost.SelectedCount <= largeSelectedCount {
-		return nil
-	}
-	deadline, hasDeadline := ctx.Deadline()
-	if expected := t.estimateDuration(cost.SelectedCount); hasDeadline && expected > time.Until(deadline) {
-		return query.Refusef("the %d selected messages would take this collector about %s more, "+
-			"beyond the limit of %s; narrow the window, add a filter or repeat the query later",
-			cost.SelectedCount, expected.Round(100*time.Millisecond), queryTimeout)
-	}
-	t.selectedCount = cost.SelectedCount
-	t.selectedAt = time.Now()
-	return nil
 }
 
-// enterGate waits until a query of class may start.
-func (a *admission) enterGate(ctx context.Context, class costClass) (leaveGate func(), err error) {
-	start := time.Now()
-	release, err := a.gates[class].admitQuery(ctx)
-	if err != nil || class != smallClass {
-		return release, err
+func (a *admission) enqueueQuery(class costClass, hasHeld bool) (granted chan struct{}, err error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	queue := &a.classes[class]
+	queue.expireEstimates()
+	index := 0
+	if !hasHeld {
+		if index, err = len(queue.waiting), a.checkQueue(class); err != nil {
+			return nil, err
+		}
 	}
-	releaseCores := a.scheduler.ReserveCores()
-	return func() {
-		a.smallLatency.addSample(time.Since(start))
-		release()
-		releaseCores()
-	}, nil
+	if len(queue.waiting) == 0 {
+		queue.waitingSince = time.Now()
+	}
+	granted = make(chan struct{})
+	queue.waiting = slices.Insert(queue.waiting, index, granted)
+	a.startQueries(class)
+	return granted, nil
 }
 
-// estimateDuration returns 0 if no large query has ended recently.
-func (a *admission) estimateDuration(selectedCount int) time.Duration {
-	if latest := a.pace.Load(); latest != nil && time.Since(latest.measuredAt) < paceLifetime {
-		return latest.perMessage * time.Duration(selectedCount)
+// releasePermit ends a query of class that has held its permit for duration. Its size is 0 unless it has done all its work.
+func (a *admission) releasePermit(class costClass, size int, duration time.Duration) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	queue := &a.classes[class]
+	if queue.expireEstimates(); size > 0 {
+		queue.unitDuration = average(queue.unitDuration, duration/time.Duration(size))
 	}
-	return 0
+	queue.duration, queue.measuredAt = average(queue.duration, duration), time.Now()
+	queue.runningCount--
+	a.startQueries(class)
 }
 
-// demoteSmall moves a query that was admitted as small, but has needed much more work, to mediumClass. If that is full
-// and small queries wait, it returns a query.Refusal.
-func (t *ticket) demoteSmall() error {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.class != smallClass {
-		return nil
+// average returns the moving average previous, which is 0 before the first sample, after sample.
+func average(previous, sample time.Duration) time.Duration {
+	if previous == 0 {
+		return sample
 	}
-	if leaveGate := t.gates[mediumClass].tryAdmit(); leaveGate != nil {
-		t.leaveClass()
-		t.class, t.leaveGate = mediumClass, leaveGate
-	} else if t.gates[smallClass].hasQueue() {
-		return query.Refusef("the collector is overloaded, and the query needs much more work than others; repeat it later")
-	}
-	return nil
+	return previous + (sample-previous)/4
 }
 
-func (t *ticket) release() {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.leaveClass()
+func (q *classQueue) expireEstimates() {
+	if time.Since(q.measuredAt) >= estimateLifetime {
+		q.duration, q.unitDuration = 0, 0
+	}
 }
 
-// leaveClass requires the mutex.
-func (t *ticket) leaveClass() {
-	if t.selectedCount > 0 {
-		t.pace.Store(&pace{time.Since(t.selectedAt) / time.Duration(t.selectedCount), time.Now()})
+// startQueries requires the mutex.
+func (a *admission) startQueries(class costClass) {
+	for queue := &a.classes[class]; len(queue.waiting) > 0 && queue.runningCount < a.getLimit(class); queue.runningCount++ {
+		close(queue.waiting[0])
+		queue.waiting = slices.Delete(queue.waiting, 0, 1)
 	}
-	t.leaveGate()
-	t.class = noClass
-	t.leaveGate = func() {}
-	t.selectedCount = 0
+}
+
+// estimateDuration returns that of a query of class and size, or 0 if none has ended recently.
+func (a *admission) estimateDuration(class costClass, size int) time.Duration {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.classes[class].expireEstimates()
+	return a.classes[class].unitDuration * time.Duration(size)
+}
+
+// minCrowdCount is the number of queries in progress from which a slow one takes a cheaper form. One user sends fewer.
+const minCrowdCount = 3
+
+func (a *admission) isCrowded() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	count := 0
+	for class := range a.classes {
+		count += a.classes[class].runningCount + len(a.classes[class].waiting)
+	}
+	return count >= minCrowdCount || a.isReducing()
+}
+
+// isReducing reports whether reductions may be all that keeps queries few and the cores unsaturated. It requires the mutex.
+func (a *admission) isReducing() bool { return time.Since(a.reducedAt) < floodLifetime }
+
+// getPressure reports whether isReducing holds, and whether a small query that lacks many records would probably be refused.
+func (a *admission) getPressure() (isReducing, isMediumFull bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	medium := &a.classes[mediumClass]
+	return a.isReducing(), len(medium.waiting) > 0 || medium.runningCount >= medium.limit && time.Since(medium.floodedAt) < queryTimeout
+}
+
+// tryStartWhole reports whether a query may follow its whole traces. The caller then calls finishWhole.
+func (a *admission) tryStartWhole() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	small := &a.classes[smallClass]
+	isFull := a.wholeCount >= a.wholeLimit || small.runningCount >= small.limit
+	if isFull && (a.isReducing() || small.runningCount+1 >= minCrowdCount && a.isSaturated()) {
+		a.reducedAt = time.Now()
+		return false
+	}
+	a.wholeCount++
+	return true
+}
+
+// finishWhole takes the duration of the attempt, and whether it was ended for the load.
+func (a *admission) finishWhole(duration time.Duration, wasTooSlow bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.wholeCount--
+	if wasTooSlow {
+		a.wholeLimit, a.reducedAt = max(a.wholeLimit/2, 1), time.Now()
+	} else if duration < promptTime/2 || !a.isBusy() {
+		a.wholeLimit = min(a.wholeLimit+1, 2*a.classes[smallClass].limit)
+	}
 }

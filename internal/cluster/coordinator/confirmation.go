@@ -53,10 +53,6 @@ func (e *execution) answerLocally(ctx context.Context) (response api.Response, e
 		}
 		return response, err
 	}
-	ctx, refuse := context.WithCancelCause(ctx)
-	defer refuse(nil)
-	finishWatch := e.congestion.watchQuery(e.isModerate.Load, refuse)
-	defer func() { finishWatch(err) }()
 	if response.Answer, err = e.answerQuery(ctx); err != nil {
 		return api.Response{}, cmp.Or(context.Cause(ctx), err)
 	}
@@ -69,7 +65,6 @@ func (e *execution) answerLocally(ctx context.Context) (response api.Response, e
 func (e *execution) answerQuery(ctx context.Context) (*trace.Answer, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	beganAt := time.Now()
 	latest, proof := e.latestPending.Load(), e.startConfirmation(ctx, cancel)
 	var early *earlyAttempt
 	if latest != nil && time.Since(latest.listedAt) < maxPendingAge && e.selectEngine() == nil {
@@ -87,7 +82,7 @@ func (e *execution) answerQuery(ctx context.Context) (*trace.Answer, error) {
 	}
 	e.pending = proof.pending
 	answer, err := e.finishAttempts(ctx, early)
-	if err == nil && e.modelVersion == "" && e.start > beganAt.Add(-maxClockOffset).UnixNano() {
+	if err == nil && e.modelVersion == "" && e.start > e.beganAt.Add(-maxClockOffset).UnixNano() {
 		answer, err = e.repeatAfterPublication(ctx, answer)
 	}
 	if e.request.Trace != "" && e.modelVersion == "" && isUndecoded(answer, err) {
@@ -132,8 +127,7 @@ func (e *execution) finishAttempts(ctx context.Context, early *earlyAttempt) (*t
 	if early != nil && early.session.Engine() == e.engine && early.version == e.getCoverageVersion() {
 		_, isRefusal := errors.AsType[*query.Refusal](early.err)
 		isCurrent := early.err == nil && haveEqualWatermarks(early.answer.Missing, early.pending, e.pending)
-		_, isAbandoned := errors.AsType[*abandonedError](early.err)
-		if isRefusal || isCurrent || isAbandoned {
+		if isRefusal || isCurrent {
 			return e.repeatAttempts(ctx, early.attempt)
 		}
 	}

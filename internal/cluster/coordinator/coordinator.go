@@ -84,9 +84,6 @@ type Coordinator struct {
 	metrics         *metrics
 	// declinedAt is when a peer last declined a forwarded query.
 	declinedAt atomic.Pointer[time.Time]
-	slowdown   slowdown
-	congestion congestionLimiter
-	queryCount atomic.Int32 // in progress in runQuery
 	// latestPending is the latest result of Node.ListPending.
 	latestPending atomic.Pointer[pendingList]
 }
@@ -101,12 +98,13 @@ func Attach(node Node, options Options) (*Coordinator, error) {
 		node: node, options: options, resources: query.NewResources(options.CacheSize, maxSteps),
 		exchanges: dispatch.NewDispatcher(node, exchangeService).NewRouter(node.Lifetime(), nil),
 		jobs:      dispatch.NewDispatcher(node, jobService),
-		tiles:     dispatch.NewDispatcher(node, tileService), admission: newAdmission(node.Scheduler()),
+		tiles:     dispatch.NewDispatcher(node, tileService),
 	}
 	c.exchangeBatcher = c.newExchangeBatcher(node.Lifetime(), exchangeBatchDelay)
 	c.resources.Scheduler = node.Scheduler()
 	c.metrics = newMetrics(node.Metrics(), c.resources)
 	c.presolver = presolve.New(presolveCluster{node, c})
+	c.admission = newAdmission(node.Scheduler(), c.presolver.IsBehind)
 	c.presolver.RegisterMetrics(node.Metrics())
 	node.Handle("POST "+api.ExplainPath, credentials.Reader, api.NewResponseHandler(c.routeQuery))
 	node.Endpoint().RegisterService(forwardService, rpc.NewService(c.serveForwarded))
@@ -136,8 +134,6 @@ func (c *Coordinator) runQuery(ctx context.Context, request trace.Query, modelVe
 			c.node.Logger().Error("query failed", "query", request, "error", err)
 		}
 	}(time.Now())
-	c.queryCount.Add(1)
-	defer c.queryCount.Add(-1)
 	limited, cancel := c.limitQuery(ctx)
 	defer cancel()
 	e, err := c.newExecution(request, modelVersion)

@@ -1,27 +1,27 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
 	"time"
 
-	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/engine/query"
+	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/engine/trace"
 )
 
 const (
 	// maxFlushWait is how long after its start a query still waits for agents.
 	maxFlushWait = 2500 * time.Millisecond
+	// maxLoadedFlushWait is maxFlushWait for a query whose ticket awaits the agents. Under clock skew a query reads about
+	// that far beyond its window: to the other end of a message, and from there as far as the skew test.
+	maxLoadedFlushWait = time.Duration(3*stitch.MaxSkew) + 500*time.Millisecond
 	// pollInterval is the period at which a waiting query reads the watermarks.
 	pollInterval = 25 * time.Millisecond
-	// priorityCheckInterval is how soon a small query that turns out large leaves its class.
-	priorityCheckInterval = 100 * time.Millisecond
 	// maxRestarts limits the sessions that a change of the coverage discards.
 	maxRestarts = 2
 	// recheckTimeout limits the reads that test whether a hole has closed.
@@ -33,13 +33,14 @@ const (
 var errUnstableCoverage = query.Refusef("the coverage changed during each of %d attempts, since collectors are failing or captures are being replaced; repeat the query", maxRestarts+1)
 
 // execution is one query. It is the only place that repeats a query's work, and does so only for a change of
-// the coverage. Each attempt reuses the cached tiles that are still valid.
+// the coverage or of its ticket. Each attempt reuses the cached tiles that are still valid.
 type execution struct {
 	*Coordinator
 	request      trace.Query
 	modelVersion string // as requested
 	start        int64  // the time whose model applies
-	flushTimeout time.Time
+	beganAt      time.Time
+	ticket       *ticket
 	isForwarded  bool // from a collector that answers the query itself if this one does not
 
 	engine  *query.Engine
@@ -49,21 +50,19 @@ type execution struct {
 	cancelSession context.CancelFunc
 	// selectedEngine is engine, for a caller that has stopped waiting.
 	selectedEngine atomic.Pointer[query.Engine]
-	// isModerate is query.Cost.IsModerate of the latest known cost.
-	isModerate atomic.Bool
 }
 
 func (c *Coordinator) newExecution(request trace.Query, modelVersion string) (*execution, error) {
 	start, err := findStart(request)
 	return &execution{Coordinator: c, request: request, modelVersion: modelVersion, start: start,
-		flushTimeout: time.Now().Add(maxFlushWait), cancelSession: func() {}}, err
+		beganAt: time.Now(), ticket: c.admission.newTicket(len(c.node.LiveMembers())), cancelSession: func() {}}, err
 }
 
 // replaceSession cancels the latest session, and returns one under e.pending.
 func (e *execution) replaceSession(ctx context.Context) *query.Session {
 	e.cancelSession()
 	ctx, e.cancelSession = context.WithCancel(ctx)
-	return e.newSession(ctx, e.engine, e.convertPending())
+	return e.newSession(ctx, e.engine, convertPending(e.engine, e.pending, e.getAwaitLimits()))
 }
 
 // attempt is the outcome of one execution of the plan.
@@ -104,8 +103,8 @@ func (e *execution) repeatAttempts(ctx context.Context, latest attempt) (*trace.
 	for restartCount := 0; ; {
 		session := latest.session
 		needed, isPending := errors.AsType[*query.PendingError](latest.err)
-		if abandoned, isAbandoned := errors.AsType[*abandonedError](latest.err); isAbandoned {
-			latest = e.runAttempt(ctx, e.waitForWatermarks(ctx, abandoned.restartTime))
+		if errors.Is(latest.err, errRestart) {
+			latest = e.runAttempt(ctx, e.replaceSession(ctx))
 			continue
 		}
 		isDefect := classifyDefect(latest.err) != ""
@@ -152,60 +151,47 @@ func (e *execution) runAttempt(ctx context.Context, session *query.Session) atte
 	return started
 }
 
-func (e *execution) executePlan(ctx context.Context, session *query.Session) (*trace.Answer, error) {
-	ticket := e.admission.newTicket(len(e.node.LiveMembers()))
-	defer ticket.release()
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	go watchPriority(ctx, session, ticket, cancel)
-	pending, window := e.pending, e.plan.Window()
-	abandonTimer := e.slowdown.startTimer(ctx, func() time.Duration {
-		// The only query in progress has no other to share its results with, so waiting would only shorten its time.
-		if !e.isModerate.Load() || e.queryCount.Load() <= 1 && e.slowdown.isActive() {
-			return 0
-		}
-		return measureShortfall(pending, window)
-	}, cancel)
-	defer abandonTimer.Stop()
+func (e *execution) executePlan(ctx context.Context, session *query.Session) (answer *trace.Answer, err error) {
+	form := e.ticket.getForm()
+	session.SetPriority(form.priority)
+	plan := *e.plan
+	plan.Query.CauseOnly = plan.Query.CauseOnly || form.isReduced
 	timer, phase := e.metrics.startPhaseTimer(), "selection"
 	defer func() { timer.finishPhase(phase) }()
 	admitCost := func(ctx context.Context, cost query.Cost) error {
 		timer.finishPhase(phase)
 		defer timer.finishPhase("admission")
-		e.isModerate.Store(cost.IsModerate())
 		if cost.IsSelected {
 			phase = "traces"
 		}
 		if e.isForwarded && !cost.IsSmall() {
 			return errNotSmall
 		}
-		return ticket.admitCost(ctx, cost)
+		return e.ticket.admitCost(ctx, cost)
 	}
-	answer, err := session.ExecutePlan(ctx, e.plan,
-		query.Limits{MaxTileCount: ticket.maxTileCount, MaxSelectedCount: query.MaxSelected, Admit: admitCost})
-	if err != nil {
-		return nil, cmp.Or(context.Cause(ctx), err)
+	limits := query.Limits{
+		MaxTileCount: e.ticket.maxTileCount, MaxSelectedCount: query.MaxSelected, Admit: admitCost,
+		OnDemotion: e.ticket.demoteQuery, DemotesEarly: form.demotesEarly,
 	}
-	return answer, nil
+	err = e.ticket.runAttempt(ctx, session.HasClosingGaps, func(ctx context.Context) (err error) {
+		answer, err = session.ExecutePlan(ctx, &plan, limits)
+		return err
+	})
+	if err == nil && form.isReduced {
+		nameOmissions(answer)
+		e.metrics.reduced.Inc()
+	}
+	return answer, err
 }
 
-// watchPriority demotes admitted once session has lost the priority of a small query, until ctx ends.
-func watchPriority(ctx context.Context, session *query.Session, admitted *ticket, refuse context.CancelCauseFunc) {
-	for wait.Sleep(ctx, priorityCheckInterval) {
-		if session.Priority() == schedule.SmallQuery {
-			continue
-		}
-		if err := admitted.demoteSmall(); err != nil {
-			refuse(err)
-		}
+// getAwaitLimits returns what is still worth waiting for.
+func (e *execution) getAwaitLimits() awaitLimits {
+	flushWait := maxFlushWait
+	if e.ticket.getForm().awaitsAgents {
+		flushWait = maxLoadedFlushWait
 	}
+	return awaitLimits{time.Until(e.beganAt.Add(flushWait)), e.plan.Window().End + int64(flushWait)}
 }
-
-func (e *execution) convertPending() []query.PendingRange {
-	return convertPending(e.engine, e.pending, awaitLimits{time.Until(e.flushTimeout), e.getHorizon()})
-}
-
-func (e *execution) getHorizon() int64 { return e.plan.Window().End + int64(maxFlushWait) }
 
 func (e *execution) getCoverageVersion() uint64 {
 	window := e.plan.Window()
@@ -227,7 +213,8 @@ func (e *execution) waitForArrival(ctx context.Context, previous *query.Session,
 	e.cancelSession()
 	if previous.HasClosingGaps() {
 		// Each upload would discard that work again, so the next attempt is the last.
-		wait.Sleep(ctx, min(time.Until(e.flushTimeout), time.Duration(e.getHorizon()-needed.End+timeline.TileLength)))
+		limits := e.getAwaitLimits()
+		wait.Sleep(ctx, min(limits.timeout, time.Duration(limits.horizon-needed.End+timeline.TileLength)))
 	}
 	for wait.Sleep(ctx, pollInterval) {
 		e.pending = e.listPending(ctx, pollInterval/2)

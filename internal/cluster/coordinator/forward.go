@@ -68,6 +68,7 @@ func (e *execution) isWorthForwarding() bool {
 // answerAnywhere returns the first result of this collector or a peer. The peer starts first while this collector's
 // queries are slow, and otherwise after forwardDelay or a refusal.
 func (e *execution) answerAnywhere(ctx context.Context) (api.Response, error) {
+	e.ticket.mayReduce = !e.request.CauseOnly
 	if !e.isWorthForwarding() {
 		return e.answerLocally(ctx)
 	}
@@ -156,7 +157,7 @@ func (c *Coordinator) serveForwarded(ctx context.Context, data []byte) ([]byte, 
 		return nil, err
 	}
 	if minSpeedup*c.admission.smallLatency.getMedian() > min(request.Latency, forwardTimeout) ||
-		!c.admission.gates[smallClass].hasSpareCapacity() {
+		!c.admission.hasSpareCapacity() {
 		return nil, errDeclined
 	}
 	e, err := c.newExecution(request.Query, request.ModelVersion)

@@ -30,7 +30,7 @@ func TestBlockedCollectorRelaysTheAnswersOfAPeer(t *testing.T) {
 	_, err = cluster.Client(0).PublishModel(t.Context(), encodedModel, time.Time{})
 	testutil.NoError(t, err)
 	w.ImportHosts(t, cluster.Addresses, w.Captures.Hosts())
-	for coordinators[0].admission.gates[smallClass].tryAdmit() != nil {
+	for coordinators[0].admission.tryAcquire(smallClass) {
 	}
 
 	offline := w.NewEngine(t, w.Captures, query.Options{})

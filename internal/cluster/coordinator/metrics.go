@@ -18,10 +18,10 @@ import (
 )
 
 type metrics struct {
-	durations           *prometheus.HistogramVec
-	steps, defects      *prometheus.CounterVec
-	phases              *prometheus.CounterVec
-	restarts, forwarded prometheus.Counter
+	durations                    *prometheus.HistogramVec
+	steps, defects               *prometheus.CounterVec
+	phases                       *prometheus.CounterVec
+	restarts, forwarded, reduced prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer, resources *query.Resources) *metrics {
@@ -53,6 +53,8 @@ func newMetrics(registerer prometheus.Registerer, resources *query.Resources) *m
 			Help: "Attempts at a query that a change of the coverage has discarded."}),
 		forwarded: factory.NewCounter(prometheus.CounterOpts{Name: "forwarded_total",
 			Help: "Queries that another collector has answered, since this one was slow or overloaded."}),
+		reduced: factory.NewCounter(prometheus.CounterOpts{Name: "reduced_total",
+			Help: "Queries that got only their causes, since this collector was overloaded."}),
 		durations: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "duration_seconds", Help: "Time to answer a query, by status: complete, partial, refused or error.",
 		}, []string{"status"}),

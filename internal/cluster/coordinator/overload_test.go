@@ -3,15 +3,12 @@ package coordinator
 import (
 	"context"
 	"encoding/json"
-	"sync"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
-	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/base/wait"
@@ -19,63 +16,16 @@ import (
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/sim/journeytest"
+	"kilntrace/internal/sim/scenario"
+	"kilntrace/internal/sim/workload"
+	"kilntrace/internal/sim/workload/workloadtest"
 )
 
-// In these tests a delay of the reads stands for the CPU time of a tile, so that they load no core.
-
-// TestOverloadRefusesNoQueryAtItsTimeout sends 4 queries a second to a collector that can answer one in 2 s.
-func TestOverloadRefusesNoQueryAtItsTimeout(t *testing.T) {
-	t.Parallel()
-	const queryCount, windowInterval = 12, 10 * time.Second
-	const queryCost, arrivalInterval = 2 * time.Second, 250 * time.Millisecond
-	site := newJourneySite(t, (queryCount+2)*100, windowInterval/100)
-	var readCount, readCost atomic.Int64
-	core := semaphore.NewWeighted(1)
-	c, client := startCoordinator(t, stubbedNode{readWindow: func(ctx context.Context, host string, span timeline.Range) (capture.Window, error) {
-		if err := core.Acquire(ctx, 1); err != nil {
-			return capture.Window{}, err
-		}
-		defer core.Release(1)
-		readCount.Add(1)
-		time.Sleep(time.Duration(readCost.Load()))
-		return site.ReadWindow(ctx, host, span)
-	}})
-	publishModel(t, client, site.Model)
-	engine, err := c.FindEngine("", journeytest.StartTime)
-	testutil.NoError(t, err)
-	for index := range 2 { // the second has the read count of the later queries
-		readCount.Store(0)
-		_, err = engine.Explain(t.Context(), newJourneyQuery(time.Duration(index)*windowInterval, time.Millisecond))
-		testutil.NoError(t, err)
-	}
-	readCost.Store(int64(queryCost) / readCount.Load())
-
-	var timeoutCount atomic.Int64
-	var clients sync.WaitGroup
-	for index := range queryCount {
-		clients.Go(func() {
-			answer, err := c.Explain(t.Context(), newJourneyQuery(time.Duration(index+2)*windowInterval, time.Millisecond), "")
-			if err != nil {
-				t.Error(err)
-			} else if answer.Reason == errQueryTimeout.Error() {
-				timeoutCount.Add(1)
-			}
-		})
-		time.Sleep(arrivalInterval)
-	}
-	clients.Wait()
-	testutil.AllowFailure(t, "10.5", func(t testing.TB) {
-		if count := timeoutCount.Load(); count > 0 {
-			t.Errorf("%d of %d queries were refused only after %v, expected an answer or an early refusal", count, queryCount, queryTimeout)
-		}
-	})
-}
-
 // TestFreshQueryThatFitsItsTimeoutIsAnswered has a watermark near the window, as under clock skew. An attempt takes
-// longer than minFinalTime, and well below queryTimeout.
+// over half of queryTimeout.
 func TestFreshQueryThatFitsItsTimeoutIsAnswered(t *testing.T) {
 	t.Parallel()
-	const attemptCost = minFinalTime + time.Second
+	const attemptCost = 5 * time.Second
 	site := newJourneySite(t, 10, 100*time.Millisecond)
 	request := newJourneyQuery(0, time.Millisecond)
 	var isDerived atomic.Bool
@@ -97,9 +47,39 @@ func TestFreshQueryThatFitsItsTimeoutIsAnswered(t *testing.T) {
 	}
 }
 
+// lateNode has an agent whose watermark stays at the end of the window until arrivalTime.
+type lateNode struct {
+	stubbedNode
+	arrivalTime *atomic.Pointer[time.Time]
+}
+
+func (n lateNode) ListPending(context.Context, time.Duration) ([]api.PendingRange, error) {
+	if arrivalTime := n.arrivalTime.Load(); arrivalTime != nil && time.Now().After(*arrivalTime) {
+		return nil, nil
+	}
+	return n.pending, nil
+}
+
+func TestSaturatedCollectorAwaitsTheAgentsInsteadOfDerivingWithoutThem(t *testing.T) {
+	t.Parallel()
+	site, request := newJourneySite(t, 10, 100*time.Millisecond), newJourneyQuery(0, time.Millisecond)
+	stub := stubbedNode{readWindow: site.ReadWindow}
+	stub.pending = append(stub.pending, newPendingRange(journeytest.Timetable.String(), time.Duration(request.End), 0))
+	c, client := startCoordinator(t, stub)
+	var arrivalTime atomic.Pointer[time.Time]
+	c.node, c.admission.isShedding = lateNode{c.node.(stubbedNode), &arrivalTime}, func() bool { return true }
+	publishModel(t, client, site.Model)
+	arrivalTime.Store(new(time.Now().Add(maxFlushWait + time.Second)))
+	answer, err := c.Explain(t.Context(), request, "")
+	testutil.NoError(t, err)
+	if answer.Status != trace.Complete {
+		t.Errorf("the answer is %s and lacks %v, expected a complete one", answer.Status, answer.Missing)
+	}
+}
+
 func TestPeerDeclinesAQueryThatItWouldAnswerAfterTheSenderHasLeft(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		peer := &Coordinator{admission: newAdmission(schedule.New(1))}
+		peer := &Coordinator{admission: newSimulatedCollector(1).admission}
 		for range latencySampleCount {
 			peer.admission.smallLatency.addSample(2 * forwardTimeout)
 		}
@@ -109,4 +89,39 @@ func TestPeerDeclinesAQueryThatItWouldAnswerAfterTheSenderHasLeft(t *testing.T) 
 			t.Errorf("error %v, expected %v", err, errDeclined)
 		}
 	})
+}
+
+func TestOverloadedCollectorStatesTheCauseAndNamesWhatItOmits(t *testing.T) {
+	t.Parallel()
+	w := workloadtest.Simulate(t, scenario.Options{HostCount: 6, HostRate: 400, Seed: 3, QueryCount: 6, ProfileMessages: 10_000})
+	c, client := startCoordinator(t, stubbedNode{readWindow: w.Captures.ReadWindow})
+	publishModel(t, client, w.Model)
+	partialCount := 0
+	for _, request := range w.ReadQueries(t, workload.QueriesFile) {
+		whole, err := c.Explain(t.Context(), request, "")
+		testutil.NoError(t, err)
+		c.admission.wholeCount, c.admission.reducedAt = 2*c.admission.classes[smallClass].limit, time.Now().Add(time.Hour)
+		response, err := c.routeQuery(t.Context(), request, "")
+		testutil.NoError(t, err)
+		reduced := response.Answer
+		if len(reduced.Traces) != len(whole.Traces) {
+			t.Fatalf("query %+v has %d traces, expected %d", request, len(reduced.Traces), len(whole.Traces))
+		}
+		for index, expected := range whole.Traces {
+			actual := reduced.Traces[index]
+			if (actual.Cause == nil) != (expected.Cause == nil) || actual.Cause != nil && len(actual.Cause.Path) != len(expected.Cause.Path) {
+				t.Errorf("query %+v has the cause %+v, expected %+v", request, actual.Cause, expected.Cause)
+			}
+			if len(actual.Steps) == len(expected.Steps) {
+				continue
+			}
+			partialCount++
+			if reduced.Status != trace.Partial || !slices.ContainsFunc(reduced.Missing, func(absent trace.Missing) bool { return absent.Detail == reductionDetail }) {
+				t.Errorf("query %+v omits steps, but is %s and lacks %v", request, reduced.Status, reduced.Missing)
+			}
+		}
+	}
+	if partialCount == 0 {
+		t.Error("no trace was reduced")
+	}
 }

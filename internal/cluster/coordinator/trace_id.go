@@ -36,7 +36,7 @@ func (e *execution) openUnderOtherModels(ctx context.Context, first *trace.Answe
 		if err != nil {
 			return nil, err
 		}
-		other.isForwarded, other.pending, other.flushTimeout = e.isForwarded, e.pending, e.flushTimeout
+		other.isForwarded, other.pending, other.beganAt = e.isForwarded, e.pending, e.beganAt
 		if other.selectEngine() != nil {
 			continue
 		}

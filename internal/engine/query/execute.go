@@ -65,13 +65,22 @@ type Limits struct {
 	// Admit, if set, is called before the selection and again before the traces are followed. It may wait, and its
 	// error ends the query.
 	Admit func(ctx context.Context, cost Cost) error
+	// OnDemotion, if set, is called when a query that was admitted as small turns out to need much more work, mostly since it
+	// lacks records. It must not wait.
+	OnDemotion func()
+	// DemotesEarly allows a small query only a fifth of its usual work, for a caller that would then refuse it.
+	DemotesEarly bool
 }
 
 // ExecutePlan returns the complete or partial answer of plan, which has passed the checker. A query beyond a limit ends
 // with a *Refusal, and one that awaits data with a *PendingError. Any other error that is not an input.Error or one of
 // the source is a defect.
 func (s *Session) ExecutePlan(ctx context.Context, plan *Plan, limits Limits) (*trace.Answer, error) {
-	s.workBudget.Store(smallQueryWork)
+	if s.workBudget.Store(smallQueryWork); limits.DemotesEarly {
+		s.workBudget.Store(smallQueryWork / 5)
+	}
+	s.onDemotion.Store(&limits.OnDemotion)
+	defer s.onDemotion.Store(nil)
 	s.isExecuting.Store(true)
 	defer s.engine.resources.releaseRestored(&s.restored)
 	defer s.isExecuting.Store(false)
@@ -125,7 +134,14 @@ func (s *Session) admitCost(ctx context.Context, limits Limits, cost Cost) error
 // chargeWork demotes the query in progress once it has exhausted its budget.
 func (s *Session) chargeWork(amount int64) {
 	if remaining := s.workBudget.Add(-amount); remaining <= 0 && remaining+amount > 0 {
-		s.SetPriority(schedule.LargeQuery)
+		s.demoteQuery()
+	}
+}
+
+func (s *Session) demoteQuery() {
+	s.SetPriority(schedule.LargeQuery)
+	if notify := s.onDemotion.Swap(nil); notify != nil && *notify != nil {
+		(*notify)()
 	}
 }
 
@@ -140,7 +156,7 @@ func (s *Session) buildAnswer(ctx context.Context, plan *Plan, selected selectio
 	}
 	stitcher := stitch.New(ctx, site, s, func(count int) error {
 		if steps.stepCount > smallQuerySteps {
-			s.SetPriority(schedule.LargeQuery)
+			s.demoteQuery()
 		}
 		return steps.addSteps(count)
 	})

@@ -47,7 +47,8 @@ type Session struct {
 	owners     Owners
 	workers    Workers
 	priority   atomic.Uint32
-	workBudget atomic.Int64 // of the query in progress; see chargeWork
+	workBudget atomic.Int64           // of the query in progress; see chargeWork
+	onDemotion atomic.Pointer[func()] // Limits.OnDemotion, until it is called
 	// isExecuting says that a query is in progress, and restored lists the tiles that it has restored from records.
 	isExecuting atomic.Bool
 	restored    restoredQueue

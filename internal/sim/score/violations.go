@@ -76,7 +76,7 @@ func (c *comparison) checkStatus() {
 
 func (c *comparison) checkTrace(answered *answeredTrace) {
 	if slices.ContainsFunc(answered.Steps, func(step trace.Step) bool { return step.Unexpanded }) {
-		if !c.CauseOnly {
+		if !c.CauseOnly && c.isComplete() { // an overloaded collector names them as missing
 			c.addViolation(MalformedAnswer, "trace %s has unexpanded steps, but the query asks for whole traces", answered.ID)
 		}
 	} else if c.isComplete() {

@@ -75,6 +75,9 @@ func (p *Presolver) Run(ctx context.Context) {
 	loops.Wait()
 }
 
+// IsBehind reports whether many live passes are overdue.
+func (p *Presolver) IsBehind() bool { return p.isBehind.Load() }
+
 // GetTileLifetime returns how long a computed tile must stay in memory for the passes to compute nothing twice. It
 // returns 0 if no pass is running.
 func (p *Presolver) GetTileLifetime() time.Duration {

@@ -144,6 +144,10 @@ func (a *answerChecker) checkAnswer(ctx context.Context, encoded []byte, events 
 		a.report.Counts[TrueSelections] += len(selection.Selected)
 	}
 	a.scorers[answer.ModelVersion].AddAnswer(a.truth, selection, answer)
+	if !events[0].Query.CauseOnly && slices.ContainsFunc(answer.Answer.Traces, hasUnexpandedStep) {
+		a.checkRefusals(events, "the collector followed only the causes") // which it may do only in place of a refusal
+		return nil
+	}
 	for _, event := range events {
 		a.checkModelVersion(event, o.model.Version())
 		followsDeletion := len(a.Deletions) > 0 && event.Interval.Start > a.Deletions[0].Start
@@ -167,6 +171,10 @@ func (a *answerChecker) checkAnswer(ctx context.Context, encoded []byte, events 
 		}
 	}
 	return err
+}
+
+func hasUnexpandedStep(answered trace.Trace) bool {
+	return slices.ContainsFunc(answered.Steps, func(step trace.Step) bool { return step.Unexpanded })
 }
 
 func (c *checker) checkRefusals(events []history.Query, reason string) {

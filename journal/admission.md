@@ -1,0 +1,29 @@
+# One admission controller
+
+## Problem
+
+A query met three adaptive gates, a pace estimate, demotion by polling, a congestion limiter and the abandonment of slow attempts. Each judged the load by
+latency alone, so none could tell a stalled peer from a shortage of cores. An overload began with timeouts and kept them: a core that could answer 60 of 240
+queries answered 2 to 12 ([bug-late-refusals.md](bug-late-refusals.md)).
+
+## Design
+
+The scheduler says whether tasks queue for cores. The controller then runs few queries, and changes a query's form before it refuses it: it moves to the
+medium class if it lacks records, awaits the agents instead of deriving without them, or follows only its causes. A change cancels the attempt and starts
+another, which finds the finished tiles in the cache. So a query that waits does no work.
+
+## Wrong guesses
+
+Each showed in `admission_test.go`, which runs the real scheduler on a virtual clock. Queries cost 1 s on one core, 4 a second, unless stated.
+
+| Guess | What happened | Now |
+|---|---|---|
+| A task that waits 100 ms shows saturation | Sequential queries take turns, so 16 of them on two cores each waited under 40 ms | A queue that is not empty for 150 ms |
+| Only finished queries predict the wait | Demoted ones left no sample, so the queue grew to its 4 s: 195 of 195 refusals came after over 1 s | The time for which a permit is held |
+| Every query may try for 0.5 s | The trials alone needed two cores, and starved the medium class: 18 timeouts | A fifth of that while the medium class is full, and one large task may exceed the core count |
+| Reduce queries while the cores are saturated | Reductions end the saturation. Whole traces (600 ms; causes 50 ms; two cores) then returned in bursts: 55 of 400 refused | The limit on whole traces holds for 1 s after each reduction |
+| A whole trace may probe at the priority of the others | Two probes held both cores every 3 s: 24 of 400 answers took over 1 s | Probes get what causes leave: at most 4, all at the onset |
+| Admit medium queries until the cores are saturated | Two of 6 s shared the core, and both timed out | The low limit holds while any of them computes |
+| Fix a waiter's timeout when it arrives | No duration is known at the onset: 1 timeout in 12 | It is tested again at the start |
+
+The chosen controller has no timeout in any of these loads, and answers at least 30 of the 240.
