@@ -7,6 +7,7 @@ import (
 
 	"kilntrace/internal/engine/stitch/clock"
 	"kilntrace/internal/engine/stitch/resource"
+	"kilntrace/internal/engine/timing"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/engine/verdict"
 	"kilntrace/internal/model"
@@ -31,6 +32,7 @@ type Site struct {
 	transit     clock.Transit
 	resources   *resource.Catalog
 	timeouts    map[string]int64 // of calls, by rule
+	profile     *timing.Profile
 	// joinShares holds, by rule, the share of the profiled executions of a call that joined the call of another request.
 	joinShares map[string]float64
 	// propagators holds, for each failure that a rule sends, whether that rule can take in another failure.
@@ -58,6 +60,7 @@ func NewSite(source *model.Model) *Site {
 		onlyTap:       deployment.UnknownHost,
 		transit:       transit,
 		resources:     resource.NewCatalog(source),
+		profile:       timing.NewProfile(source),
 		timeouts:      map[string]int64{},
 		joinShares:    map[string]float64{},
 		propagators:   map[classMessage]bool{},

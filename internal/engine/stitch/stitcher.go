@@ -86,7 +86,12 @@ func (s *Stitcher) Finish() ([]trace.Trace, []timeline.Missing, error) {
 		return nil, nil, err
 	}
 	traces := make([]trace.Trace, len(trees))
-	if err := s.runInChunks(len(trees), treesPerTask, func(index int) { traces[index] = trees[index].formatTrace() }); err != nil {
+	if err := s.runInChunks(len(trees), treesPerTask, func(index int) {
+		t := trees[index]
+		if traces[index] = t.formatTrace(); t.anchor != nil && !s.CauseOnly {
+			traces[index].Timing = t.profile.MeasureTiming(&traces[index])
+		}
+	}); err != nil {
 		return nil, nil, err
 	}
 	for index, t := range trees {

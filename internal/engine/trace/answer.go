@@ -103,6 +103,7 @@ type Trace struct {
 	PossibleLoss      []PossibleLoss     `json:"possible_loss,omitempty"`
 	Mismatches        []Mismatch         `json:"model_mismatches,omitempty"`
 	UnexplainedDelays []UnexplainedDelay `json:"unexplained_delays,omitempty"`
+	Timing            *Timing            `json:"timing,omitempty"`
 	Placements        []Placement        `json:"placements,omitempty"`
 	Clocks            []Clock            `json:"clocks"`
 }

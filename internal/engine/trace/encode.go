@@ -69,6 +69,9 @@ func (e *encoder) addTrace(t *Trace) {
 	if len(t.UnexplainedDelays) > 0 {
 		e.addValue(`,"unexplained_delays":`, t.UnexplainedDelays)
 	}
+	if t.Timing != nil {
+		e.addValue(`,"timing":`, t.Timing)
+	}
 	if len(t.Placements) > 0 {
 		e.addValue(`,"placements":`, t.Placements)
 	}

@@ -50,4 +50,6 @@ func TestTracePageShowsTheCauseBeforeTheWholeTrace(t *testing.T) {
 	isOverloaded.Store(false)
 	browser.Click(".retry")
 	browser.WaitUntil(`!document.querySelector("[role=alert]") && document.querySelector(".row") && !` + hasUnexpanded)
+	browser.Click(".timing summary")
+	browser.WaitForText(".time-part", "; usually ")
 }

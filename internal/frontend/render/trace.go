@@ -60,6 +60,7 @@ func (t *tracePrinter) printTrace() {
 	t.printHeading()
 	t.printPlacements()
 	t.printMismatches()
+	t.printTiming()
 	for _, root := range t.tree.Roots {
 		t.printSubtree(root, "", 0)
 	}

@@ -14,6 +14,7 @@ import {
   formatValue,
   measureDuration,
 } from "./format.js";
+import { createTiming } from "./trace-timing.js";
 import { findSharedOrigin, findUnsent, formatType, labelSymbols, uncertainBelow } from "./trace-tree.js";
 
 /** @type {Record<string, string>} */
@@ -285,7 +286,7 @@ export function createTraceSummary(tree, references, { timeZone, actions, isPart
     ...(candidates.length > 1 ? candidates.map((candidate) => references.createCandidate(candidate)) : []),
     ...createPlacements(tree.trace.placements ?? [], timeZone),
     ...createMismatches(tree.trace),
-    createFacts(tree, timeZone),
+    createTiming(tree, references, createFacts(tree, timeZone)),
   );
   return createBlock(tree.failure ? "trace-summary has-cause" : "trace-summary", text, actions);
 }
