@@ -28,11 +28,14 @@ func (p *problem) findStalls() (stalls []program.Stall) {
 		return nil
 	}
 	stalledCounts, timelyCounts := p.countLeafStalls()
-	evidence := p.probeStalls(suspects)
-	if len(evidence) == 0 && slices.Max(append(stalledCounts, 0)) < minStallCount {
+	if len(suspects) < 2 && slices.Max(append(stalledCounts, 0)) < minStallCount {
 		return nil
 	}
 	p.countTimelyActivations(timelyCounts, suspects)
+	if !p.mayHaveStall(suspects, stalledCounts, timelyCounts) {
+		return nil
+	}
+	evidence := p.probeStalls(suspects)
 	weight := float64(len(suspects)) / float64(max(min(len(suspects), maxStallProbes), 1))
 	counts, rates := make([]float64, len(stalledCounts)), slices.Repeat([]float64{initialStallRate}, len(stalledCounts))
 	for range stallIterations {
@@ -59,6 +62,48 @@ func (p *problem) findStalls() (stalls []program.Stall) {
 		}
 	}
 	return stalls
+}
+
+// mayHaveStall reports whether some component would count as stalled if each suspect that can reach it had a stall there, and no other run.
+func (p *problem) mayHaveStall(suspects []int, stalledCounts, timelyCounts []float64) bool {
+	counts, otherCounts, isReached := slices.Clone(stalledCounts), make([]float64, len(stalledCounts)), make([]bool, len(stalledCounts))
+	for run, labels := range p.labels {
+		clear(isReached)
+		for _, edge := range p.assignment.Lattices[run].Path {
+			if label := labels[edge]; label != nil && label.Program != nil {
+				isReached[label.Program.ComponentPosition] = true
+			}
+		}
+		target := otherCounts
+		if _, isSuspect := slices.BinarySearch(suspects, run); isSuspect {
+			target = counts
+			markReachable(p.roots[run].Programs[0], isReached, make([]bool, len(p.window.Host.Programs)))
+		}
+		for component := range target {
+			if isReached[component] {
+				target[component]++
+			}
+		}
+	}
+	for component, count := range counts {
+		if count >= minStallCount && count/(count+max(timelyCounts[component], otherCounts[component])+1) >= minStallRate {
+			return true
+		}
+	}
+	return false
+}
+
+// markReachable sets isReached for the component of handler, and for those of its hidden receivers.
+func markReachable(handler *program.Program, isReached, isVisited []bool) {
+	isReached[handler.ComponentPosition] = true
+	isVisited[handler.Index] = true
+	for index := range handler.Targets {
+		for _, receiver := range handler.Targets[index].Hidden {
+			if !isVisited[receiver.Index] {
+				markReachable(receiver, isReached, isVisited)
+			}
+		}
+	}
 }
 
 // computePosterior returns the probability that the run has a stall at component, given the rate of each.
@@ -139,7 +184,7 @@ func (p *problem) probeStalls(suspects []int) (evidence []stallEvidence) {
 	}
 	p.jobs = p.jobs[:0]
 	for _, run := range selectEvenly(suspects, maxStallProbes) {
-		p.jobs = append(p.jobs, job{run: run, preference: p.makePreference(run, false)})
+		p.jobs = append(p.jobs, job{run: run, preference: p.makeFreePreference(run)})
 	}
 	p.buildLattices(probeBeams, p.budget/probeBudgetDivisor)
 	for index := range p.jobs {

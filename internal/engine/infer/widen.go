@@ -64,13 +64,20 @@ func (p *problem) findWideningBudget() int {
 func (p *problem) rebuildLattices(beams beamPair, budget int) bool {
 	p.jobs = p.jobs[:0]
 	for run, root := range p.roots {
-		isImplausible := p.isImplausible(run) && !p.widened[root.Event] && (!beams.full.AssumesWaits || p.mayHaveWaited(run))
+		if beams.full.AssumesWaits && !p.mayHaveWaited(run) {
+			continue
+		}
+		isImplausible := p.isImplausible(run) && !p.widened[root.Event]
 		if isImplausible {
 			p.widened[root.Event] = true
 		}
 		if isImplausible || p.isSuspect[run] {
 			p.roots[run].MayFail = isImplausible
-			p.jobs = append(p.jobs, job{run: run, preference: p.makePreference(run, isImplausible)})
+			if beams.full.AssumesWaits { // isImprovement ignores the events of other runs
+				p.jobs = append(p.jobs, job{run: run, preference: p.makeFreePreference(run)})
+			} else {
+				p.jobs = append(p.jobs, job{run: run, preference: p.makePreference(run, isImplausible)})
+			}
 		}
 	}
 	if len(p.jobs) == 0 {
@@ -96,10 +103,14 @@ func (p *problem) rebuildLattices(beams beamPair, budget int) bool {
 	return rebuilt
 }
 
-// mayHaveWaited reports whether the reply of run leaves the time for a wait that the model lacks, or is a failure.
+// mayHaveWaited reports whether the reply of run leaves the time for a wait that the model lacks, or is a failure. Outside an outage,
+// a successful run whose only flaw is an extreme delay has all its messages without one.
 func (p *problem) mayHaveWaited(run int) bool {
 	start, reply := p.window.Events[p.roots[run].Event].Source, p.findReply(p.roots[run].Event)
-	return reply == nil || start.Outbound || reply.Failure || reply.Time-start.Time >= minStall
+	if reply == nil || start.Outbound || reply.Failure || p.isSuspect[run] {
+		return true
+	}
+	return reply.Time-start.Time >= minStall && (p.deviatesFromRule(run) || !p.window.Host.Variant.Disturbance.IsZero() || len(p.window.Blocks) > 0)
 }
 
 // isImprovement reports whether the lattice of done has a better path than the present one of its run, through events that no other run has.
@@ -121,6 +132,19 @@ func (p *problem) makePreference(run int, mayTakeAny bool) func(int32) logspace.
 		case entry.Owner == int32(run) || entry.Owner == assign.None && entry.Unexplained < 0:
 			return 0
 		case mayTakeAny || entry.Owner == assign.None || inLattice[event/64]>>(event%64)&1 != 0:
+			return -reassignmentPenalty
+		}
+		return logspace.Impossible
+	}
+}
+
+// makeFreePreference is makePreference without any event of another run.
+func (p *problem) makeFreePreference(run int) func(int32) logspace.Score {
+	return func(event int32) logspace.Score {
+		switch entry := &p.assignment.Events[event]; {
+		case entry.Owner == int32(run) || entry.Owner == assign.None && entry.Unexplained < 0:
+			return 0
+		case entry.Owner == assign.None:
 			return -reassignmentPenalty
 		}
 		return logspace.Impossible
@@ -192,15 +216,7 @@ func (p *problem) repairDeviations() (isRepaired bool) {
 		if !p.deviatesFromRule(run) || work > p.budget {
 			continue
 		}
-		builder.Preference = func(event int32) logspace.Score {
-			switch entry := &p.assignment.Events[event]; {
-			case entry.Owner == int32(run) || entry.Owner == assign.None && entry.Unexplained < 0:
-				return 0
-			case entry.Owner == assign.None:
-				return -reassignmentPenalty
-			}
-			return logspace.Impossible
-		}
+		builder.Preference = p.makeFreePreference(run)
 		root := p.roots[run]
 		root.MayFail, builder.Run = true, int32(run)
 		built, labels := builder.Build(root, maxLatticeWork/4)

@@ -118,10 +118,7 @@ type Builder struct {
 	matches   []match
 	// droppedBits has a bit for each event that some state has dropped from its used set for its time.
 	droppedBits []uint64
-	// tracedEvents holds the events on the paths to tracedNode, for followsEvent. isAncestor is its scratch memory, by node.
-	tracedEvents []int32
-	tracedNode   int32
-	isAncestor   []bool
+	ancestry    ancestry
 	// order, scans and scanned are the scratch memory of findMatches.
 	order   []int64
 	scans   []scan
@@ -171,7 +168,8 @@ func (b *Builder) Build(root Root, workLimit int) (assign.Lattice, []*Label) {
 		hashes.add(0)
 	}
 	b.floors, b.loopExits = noScores, noScores
-	b.nodeCount, b.tracedNode = 2, assign.None
+	b.nodeCount = 2
+	b.ancestry.reset()
 	b.work = 0
 	b.isCut = false
 	b.reorder = reorderLimit

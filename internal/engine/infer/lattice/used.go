@@ -29,21 +29,51 @@ func (b *Builder) hasUsed(s *state, event int32) bool {
 
 func (b *Builder) isDropped(event int32) bool { return b.droppedBits[event/64]>>(event%64)&1 != 0 }
 
+// ancestry finds the events on the paths to a node. It indexes the edges only when a search first needs that.
+type ancestry struct {
+	// lastEdges holds, by node, 1 + the latest edge that ends there, and earlierEdges the same for the one before each edge.
+	lastEdges, earlierEdges []int32
+	// visitors holds, by node, the value of visitCount at its latest visit.
+	visitors   []int32
+	visitCount int32
+	// events holds those on the paths to node.
+	events, stack []int32
+	node          int32
+}
+
+func (a *ancestry) reset() {
+	a.lastEdges, a.earlierEdges, a.visitors, a.node = a.lastEdges[:0], a.earlierEdges[:0], a.visitors[:0], assign.None
+	a.visitCount = 0
+}
+
 // followsEvent reports whether an edge that consumes event lies on a path to node.
 func (b *Builder) followsEvent(node, event int32) bool {
-	if b.tracedNode != node {
-		b.isAncestor = resizeFilled(b.isAncestor, b.nodeCount, false)
-		b.isAncestor[node], b.tracedNode, b.tracedEvents = true, node, b.tracedEvents[:0]
-		for index := len(b.edges) - 1; index >= 0; index-- {
-			if edge := &b.edges[index]; b.isAncestor[edge.To] {
-				if b.isAncestor[edge.From] = true; edge.Event != assign.None {
-					b.tracedEvents = append(b.tracedEvents, edge.Event)
-				}
+	a := &b.ancestry
+	if a.node == node {
+		return slices.Contains(a.events, event)
+	}
+	for len(a.lastEdges) < int(b.nodeCount) {
+		a.lastEdges, a.visitors = append(a.lastEdges, 0), append(a.visitors, 0)
+	}
+	for index := len(a.earlierEdges); index < len(b.edges); index++ {
+		last := &a.lastEdges[b.edges[index].To]
+		a.earlierEdges, *last = append(a.earlierEdges, *last), int32(index+1)
+	}
+	a.visitCount++
+	a.node, a.events, a.stack = node, a.events[:0], append(a.stack[:0], node)
+	for position := 0; position < len(a.stack); position++ {
+		for next := a.lastEdges[a.stack[position]]; next != 0; next = a.earlierEdges[next-1] {
+			edge := &b.edges[next-1]
+			if edge.Event != assign.None {
+				a.events = append(a.events, edge.Event)
+			}
+			if a.visitors[edge.From] != a.visitCount {
+				a.visitors[edge.From], a.stack = a.visitCount, append(a.stack, edge.From)
 			}
 		}
-		b.scanCount += len(b.edges) / 16
 	}
-	return slices.Contains(b.tracedEvents, event)
+	b.scanCount += len(a.stack) / 8
+	return slices.Contains(a.events, event)
 }
 
 // findFutureStreams returns the streams on which a later send can match the event that at has just sent, and those
