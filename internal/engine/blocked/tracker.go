@@ -109,7 +109,7 @@ func (t *tracker) closeBlock(end, reaction int64) {
 	block := t.findOpenBlock()
 	switch {
 	case block == nil:
-	case !isLong(block, end) && (block.Reason != wire.PendingHandshake || block.IsAborted || end-block.Start < minWindowWait):
+	case !isLong(block, end) && (block.Reason != wire.PendingHandshake || block.IsAborted || end-block.Start < 2*maxKernelReaction):
 		t.blocks = t.blocks[:len(t.blocks)-1]
 	default:
 		if !isLong(block, end) { // the round trip of a handshake delays the first write, and is no fault

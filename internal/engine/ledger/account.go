@@ -32,14 +32,12 @@ func (s *replySearch) weighLosses(last timeline.Tile, isFinal bool) Lookup {
 	}
 	span, missing, err := s.source.FindUnprovedLoss(s.call, timeline.Range{Start: s.call.Time, End: searched.End}, &losses)
 	s.addDependency(missing, err)
-	switch {
-	case span.IsEmpty():
-	case span.Start <= s.getDueTime():
-		return newLookup(ProbablyMissed, new(NewCounterpart(s.call, span)))
-	default:
-		return newLookup(MissedOrLate, new(NewCounterpart(s.call, span)))
+	if span.IsEmpty() {
+		return newLookup(Absent, nil)
+	} else if status = MissedOrLate; span.Start <= s.getDueTime() {
+		status = ProbablyMissed
 	}
-	return newLookup(Absent, nil)
+	return Lookup{Ending: Ending{Status: status, LacksHole: true}, Reply: new(NewCounterpart(s.call, span))}
 }
 
 // collectLosses returns the holes that overlap span, and the bursts and drops of its tiles.

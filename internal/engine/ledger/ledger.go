@@ -36,6 +36,8 @@ type Ending struct {
 	MayBeHalfClosed bool
 	// IsUnproved marks an Absent reply after whose deadline no packet shows how much the callee has sent. Every tap can have missed it.
 	IsUnproved bool
+	// LacksHole marks a lost reply for which the only evidence is a loss of other packets.
+	LacksHole bool
 	// IsUndelivered marks a call that the network has probably lost. See Witness.IsUndelivered.
 	IsUndelivered bool
 	// MayBeIdleFeed marks a call without a reply whose callee has sent the start of one that need not end.

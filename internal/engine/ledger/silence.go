@@ -29,9 +29,15 @@ func (s *replySearch) isUnproved() bool {
 	if s.isClosed || s.closeTime != 0 && !isRejectedLater || s.callerCloseTime > call.GetLatestReadTime()+maxSignalLead {
 		return false
 	}
+	if call.ID.Flow.Transport == wire.UDP { // no close shows that a timer fired early
+		span.Start = max(span.Start, call.Time+s.getTimeout(call))
+		if slices.ContainsFunc(s.holes, func(hole Hole) bool { return hole.Span.Start < span.Start }) {
+			return true // that hole holds the reply to another call more probably
+		}
+	}
 	if call.ID.Flow.Transport == wire.UDP && !s.isSilent(timeline.Range{Start: call.Time, End: span.End}, math.MaxInt) && s.precedesFirstDatagram() {
 		return true
-	} else if isRejectedLater || s.isOrdered() && s.hasStartedReply(span.Start) || !s.isSilent(span, maxIgnoredTileCount) {
+	} else if s.isOrdered() && s.hasStartedReply(span.Start) || !s.isSilent(span, maxIgnoredTileCount) {
 		return false
 	} else if s.Witness == nil || call.IsConnectionAttempt() {
 		return true

@@ -58,7 +58,7 @@ func (r *reader) readMessages(tile timeline.Tile) *messages {
 			tap = r.decodeTile(tile, excludesPorts, read)
 		}
 		r.delayBlockedEvents(tile, tap)
-		r.markUnacknowledgedReplies(tile, tap)
+		r.markUnacknowledgedReplies(tap)
 		result := &messages{Tap: *tap}
 		result.getCallSeries = sync.OnceValue(func() map[callKey]*callSeries { return groupCalls(result.Events) })
 		applyHandovers(result.Events, r.listResolutions(tile))

@@ -84,8 +84,8 @@ func (t *tree) findNestedBlock(n *node) *trace.Blocked {
 		if blocked := cmp.Or(t.formatFlowBlock(call, wait), t.formatFlowBlock(call.reply, wait)); blocked != nil {
 			return blocked
 		}
-		if reply := n.reply; reply != nil && reply.isObserved() && reply.times.Send-wait.Start < (wait.End-wait.Start)/2 {
-			return nil // the callee has replied in time
+		if reply := n.reply; reply != nil && reply.isObserved() && reply.times.Send-n.times.Receive < (wait.End-wait.Start)/2 {
+			return nil // the callee has replied promptly
 		}
 		nested := t.findAwaitedCall(call, deadline)
 		if nested != nil {

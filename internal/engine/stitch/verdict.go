@@ -1,13 +1,16 @@
 package stitch
 
 import (
+	"slices"
+
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/engine/verdict"
 	"kilntrace/internal/model/wire"
 )
 
-// assignVerdicts decides each call. It needs the corrected times.
+// assignVerdicts decides each call. It needs the corrected times. It removes the assumed reply of a call that timed out.
 func (t *tree) assignVerdicts() {
+	var assumed []*node
 	for _, n := range t.nodes {
 		if n.primary.Kind != wire.KindCall {
 			continue
@@ -22,7 +25,16 @@ func (t *tree) assignVerdicts() {
 			call.ResumeDelay = n.findResumeTime() - n.abort.times.Send
 		}
 		n.verdict = t.DecideCall(call)
+		if n.verdict.Outcome == trace.Timeout && n.reply != nil && !n.reply.hasEffect && isReplyAssumed(call.Caller) && isReplyAssumed(call.Callee) {
+			assumed, n.reply = append(assumed, n.reply), nil
+		}
 	}
+	t.nodes = slices.DeleteFunc(t.nodes, func(n *node) bool { return slices.Contains(assumed, n) })
+}
+
+// isReplyAssumed reports whether view has no reply, or one that only a loss of other packets suggests.
+func isReplyAssumed(view verdict.View) bool {
+	return view.Reply == nil || view.LacksHole
 }
 
 // getCallView returns the view of call that e, which may be nil, has. It omits a reply that the trace gives to another call.
@@ -62,7 +74,7 @@ func (t *tree) decideDelivery(n *node) verdict.Delivery {
 	}
 	_, isCaptured := findCaptureTime(n.receiver, n.sender)
 	isAcknowledged := n.isWhollyAcknowledged() || n.sender != nil && n.sender.acknowledgedSize > 0 && call.verdict.Outcome == ""
-	isTapIntact := n.sender != nil && len(n.sender.missing) == 0 && !n.sender.peerHasLoss
+	isTapIntact := n.sender != nil && (len(n.sender.missing) == 0 && !n.sender.peerHasLoss || n.sender.getCallView(n).IsUndelivered)
 	isUnseen := t.hasTap(n.to.host) && !isCaptured && !isAcknowledged
 	// A loss burst of the tap makes the arrival of a datagram probable, unless that is a call which may then have failed.
 	mayBeLost := call == n && (n.verdict.Outcome != "" || len(n.verdict.Candidates) > 0) && n.primary.Event.ID.Flow.Transport == wire.UDP
@@ -76,7 +88,7 @@ func (t *tree) decideDelivery(n *node) verdict.Delivery {
 			n.abort.getConnectionError() != wire.ConnectionUnreachable && !n.abort.sender.isCaptured(),
 		IsAbsent:      isTapIntact && !n.hasEffect && (n.receiver == nil || n.receiver.Event.Kind == wire.KindCall),
 		HasFailedCall: call.verdict.Outcome != "",
-		IsDatagram:    n.primary.Event.ID.Flow.Transport == wire.UDP && n.abort == nil, // an ICMP error proves the loss
+		IsDatagram:    n.primary.Event.ID.Flow.Transport != wire.TCP && n.abort == nil, // an ICMP error proves the loss
 	})
 }
 
