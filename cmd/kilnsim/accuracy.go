@@ -32,6 +32,7 @@ func newAccuracyCommand() *cobra.Command {
 	}
 	addSizeFlags(command, &options.matrix.Options)
 	addCaptureFlags(command, &options.matrix.Options)
+	addTapFlag(command, &options.matrix.Options)
 	addWorkspaceFlags(command, &options.location.Kilntrace, &options.location.Directory)
 	options.format.Register(command)
 	flags := command.Flags()

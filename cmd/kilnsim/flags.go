@@ -40,6 +40,10 @@ func addCaptureFlags(command *cobra.Command, options *scenario.Options) {
 	flags.IntVar(&options.QueryCount, "queries", scenario.DefaultQueryCount, "largest number of failure queries")
 }
 
+func addTapFlag(command *cobra.Command, options *scenario.Options) {
+	command.Flags().IntVar(&options.HostsPerTap, "hosts-per-tap", 1, "number of hosts that share one mirror port, with one clock and one capture file")
+}
+
 func addFailoverFlag(command *cobra.Command, options *scenario.Options) {
 	command.Flags().DurationVar(&options.Duration, "failover-span", 0, "the failovers of that scenario happen at 40% and 55% of this time from now (default 10s)")
 }

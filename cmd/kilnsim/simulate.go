@@ -35,6 +35,7 @@ func newSimulateCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&outputDirectory, "output", "", "directory for the workload")
 	addCaptureFlags(command, &options)
+	addTapFlag(command, &options)
 	flags.BoolVar(&options.Provoke, "provoke", false, "provoke one refusal by a lock, and make it the first query")
 	flags.BoolVar(&options.Loop, "loop", false, "write packets that kilnsim replay repeats, instead of capture files")
 	cobra.CheckErr(command.MarkFlagRequired("output"))

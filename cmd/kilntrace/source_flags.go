@@ -48,7 +48,7 @@ type fileFlags struct {
 func (f *fileFlags) registerFlags(command *cobra.Command) {
 	command.Flags().StringVar(&f.modelPath, "model", "", "model `FILE` from 'kilntrace model build'")
 	command.Flags().StringVar(&f.capturesPath, "captures", "",
-		"`DIR` with one capture file, or one subdirectory of rotated files, per host")
+		"`DIR` with one capture file, or one subdirectory of rotated files, per host or tap")
 }
 
 // fileSource is an engine over capture files. The caller closes captures.
@@ -80,14 +80,14 @@ func (f *fileFlags) openSource() (*fileSource, error) {
 }
 
 func openFileSource(loaded *model.Model, capturesPath string) (*fileSource, error) {
-	hosts, _ := os.ReadDir(capturesPath) // capture.OpenDirectory reports an error
-	cacheSize := query.ChooseCacheSize(len(hosts))
-	gctune.Tune(gctune.Budget{Minimum: 256 << 20, Maximum: cacheSize * 3 / 2})
-	var hostNames []string
-	for _, host := range loaded.Deployment.Hosts {
-		hostNames = append(hostNames, host.Name)
+	hosts, _ := os.ReadDir(capturesPath) // OpenCaptures reports an error
+	hostCount := len(hosts)
+	for _, tap := range loaded.Deployment.Taps {
+		hostCount += len(tap.Hosts) - 1
 	}
-	captures, err := capture.OpenDirectory(capturesPath, hostNames...)
+	cacheSize := query.ChooseCacheSize(hostCount)
+	gctune.Tune(gctune.Budget{Minimum: 256 << 20, Maximum: cacheSize * 3 / 2})
+	captures, err := loaded.Deployment.OpenCaptures(capturesPath)
 	if err != nil {
 		return nil, err
 	}

@@ -27,7 +27,9 @@ func (r *reader) readRunList(tile timeline.Tile) *runList {
 	return readStage(r, neighbourStage, tile, func(r *reader, tile timeline.Tile) *runList {
 		peers := slices.AppendSeq(slices.Clone(r.listConsultedNeighbours()), r.readPackets(tile).IteratePeers())
 		slices.Sort(peers)
-		peers = slices.DeleteFunc(slices.Compact(peers), func(peer deployment.HostIndex) bool { return !r.isCaptured(peer) })
+		peers = slices.DeleteFunc(slices.Compact(peers), func(peer deployment.HostIndex) bool {
+			return !r.isCaptured(peer) || r.model.Deployment.ShareTap(r.host, peer)
+		})
 		requests := make([]ExchangeRequest, len(peers))
 		for i, peer := range peers {
 			requests[i] = r.newRunRequest(peer, tile)

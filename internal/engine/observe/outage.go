@@ -61,7 +61,9 @@ func (r *reader) listOutages(tile timeline.Tile) (missing []timeline.Missing) {
 			continue
 		}
 		last := tile + 1
-		if start.hasBackground {
+		if r.isSharedTapActive(silent) {
+			continue
+		} else if start.hasBackground {
 			last = start.before + maxSteadyOutageTiles
 		} else if start.isAbrupt || start.isSteady && start.hasStream || r.hasFrequentTimer() || len(r.readRepaired(tile).changedFlows) > 0 {
 			last = silent + maxOutageTiles
@@ -77,6 +79,18 @@ func (r *reader) listOutages(tile timeline.Tile) (missing []timeline.Missing) {
 		}
 	}
 	return missing
+}
+
+// isSharedTapActive reports whether the host shares its tap with one that has a frame in tile. Its own silence is then no interruption.
+func (r *reader) isSharedTapActive(tile timeline.Tile) bool {
+	tap := r.model.Deployment.FindTap(r.host)
+	return tap != nil && slices.ContainsFunc(tap.Hosts, func(name string) bool {
+		host, _ := r.model.Deployment.FindHost(name)
+		search := r.newReader(r.store, host)
+		hasFrames := search.readCapturedPackets(tile).PacketCount > 0
+		r.err, r.missing = cmp.Or(r.err, search.err), append(r.missing, selectUnreadable(search.missing)...)
+		return hasFrames
+	})
 }
 
 // isSilentWithPeers reports whether the host's tap is silent from the tile silent to last, and no peer that it had in the tile before has a

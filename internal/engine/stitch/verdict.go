@@ -80,6 +80,13 @@ func (t *tree) decideDelivery(n *node) verdict.Delivery {
 	mayBeLost := call == n && (n.verdict.Outcome != "" || len(n.verdict.Candidates) > 0) && n.primary.Event.ID.Flow.Transport == wire.UDP
 	// A callee that never got a call closes its connection too.
 	isOnlyAborted := n.receiver == nil && n.reply == nil && n.abort != nil
+	// One frame of a shared tap stands for both ends, and shows only that the message entered the switch.
+	isPathBlocked := n.sender != nil && n.sender.Block != nil && n.sender.Block.IsOfPath() || n.verdict.Outcome == trace.ConnectionTimeout
+	hasOneWitness := t.deployment.ShareTap(n.from.host, n.to.host) && n.sender.isCaptured() && n.receiver.isCaptured() &&
+		n.sender.Event.Time == n.receiver.Event.Time && call.verdict.Outcome != "" && (isPathBlocked || n.primary.Event.ID.Flow.Transport == wire.UDP)
+	if hasOneWitness && !n.hasObservedEffect {
+		return verdict.DecideDelivery(verdict.Transit{})
+	}
 	return verdict.DecideDelivery(verdict.Transit{
 		IsRejected:     n.primary.Event.IsDiscarded && n.primary.Event.ID.Flow.Transport == wire.RedundantUDP && !n.hasEffect,
 		IsConfirmed:    !isUnseen || n.hasObservedEffect && !isOnlyAborted || n.receiver != nil && !n.receiver.Event.DeliveryUnknown && !mayBeLost,

@@ -22,6 +22,7 @@ const UnknownComponent ComponentIndex = -1
 type Deployment struct {
 	Hosts      []Host      `json:"hosts"`
 	Components []Component `json:"components"`
+	Taps       []Tap       `json:"taps,omitempty"`
 
 	indexOnce sync.Once
 	index     index

@@ -55,6 +55,9 @@ func (d *Deployment) validateFields() *input.Validator {
 	for i := range d.Components {
 		d.validateComponent(v, ComponentIndex(i), listeners)
 	}
+	for i := range d.Taps {
+		d.validateTap(v, i)
+	}
 	return v
 }
 

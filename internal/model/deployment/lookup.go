@@ -16,6 +16,7 @@ type index struct {
 	standbysOfHost    map[HostIndex][]ComponentIndex
 	listenersByPort   map[uint16][]ComponentIndex
 	hostsOfComponent  [][]HostIndex // the primary host, then the standby hosts
+	tapOfHost         map[HostIndex]*Tap
 }
 
 func (d *Deployment) getIndex() *index {
@@ -54,6 +55,7 @@ func (d *Deployment) buildIndex() {
 	for i := range d.Components {
 		tables.addComponent(ComponentIndex(i), &d.Components[i])
 	}
+	tables.addTaps(d.Taps)
 }
 
 func (x *index) addComponent(index ComponentIndex, component *Component) {

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/packets/packet"
 )
@@ -28,7 +29,16 @@ type Directory struct {
 // OpenDirectory lists the captures in the directory at path, and assigns them to hostNames. Without
 // hostNames, each file name or subdirectory names its own host.
 func OpenDirectory(path string, hostNames ...string) (*Directory, error) {
-	hostPaths, unusedNames, err := findHostPaths(path, hostNames)
+	return OpenMirroredDirectory(path, hostNames, nil)
+}
+
+// OpenMirroredDirectory is OpenDirectory for a site in which the capture of one of mirrors can stand for those of its hosts.
+func OpenMirroredDirectory(path string, hostNames []string, mirrors []Mirror) (*Directory, error) {
+	names := slices.Clone(hostNames)
+	for _, mirror := range mirrors {
+		names = append(names, mirror.Name)
+	}
+	hostPaths, unusedNames, err := findHostPaths(path, names)
 	if err != nil {
 		return nil, err
 	}
@@ -53,7 +63,42 @@ func OpenDirectory(path string, hostNames ...string) (*Directory, error) {
 			return recording, err
 		})
 	}
+	for i := range mirrors {
+		if err := d.replaceMirror(&mirrors[i]); err != nil {
+			return nil, err
+		}
+	}
 	return d, nil
+}
+
+// replaceMirror replaces the capture of mirror, if d has one, by those of its hosts.
+func (d *Directory) replaceMirror(mirror *Mirror) error {
+	open, paths := d.recordings[mirror.Name], d.hostPaths[mirror.Name]
+	if open == nil {
+		return nil
+	}
+	delete(d.recordings, mirror.Name)
+	split := sync.OnceValues(func() ([]*Recording, error) {
+		whole, err := open()
+		if err != nil {
+			return nil, err
+		}
+		return whole.splitRecording(mirror, &d.spill)
+	})
+	for index, host := range mirror.Hosts {
+		if own := d.hostPaths[host.Name]; len(own) > 0 {
+			return input.Errorf("%s and %s, the capture of its tap, are both captures of host %q; remove one", own[0], paths[0], host.Name)
+		}
+		d.hostPaths[host.Name] = paths
+		d.recordings[host.Name] = func() (*Recording, error) {
+			recordings, err := split()
+			if err != nil {
+				return nil, err
+			}
+			return recordings[index], nil
+		}
+	}
+	return nil
 }
 
 // Hosts returns the sorted names of the hosts that have a capture.

@@ -114,6 +114,20 @@ func formatField(field Field, offset int) string {
 	return text + "}"
 }
 
+func (s *System) appendTaps(text []byte) []byte {
+	heading := "taps:\n"
+	for first, end := 0, 0; first < len(s.Hosts); first = end {
+		for end < len(s.Hosts) && s.Hosts[end].Tap == s.Hosts[first].Tap {
+			end++
+		}
+		if name := s.Hosts[first].Tap; name != "" {
+			text = fmt.Appendf(text, "%s  - {name: %s, hosts: %s}\n", heading, name, formatList(s.Hosts[first:end], func(host Host) string { return host.Name }))
+			heading = ""
+		}
+	}
+	return text
+}
+
 // FormatDeployment returns the text of deployment.yaml.
 func (s *System) FormatDeployment() []byte {
 	text := []byte("hosts:\n")
@@ -125,7 +139,7 @@ func (s *System) FormatDeployment() []byte {
 		}
 		text = append(text, "}\n"...)
 	}
-	text = append(text, "components:\n"...)
+	text = append(s.appendTaps(text), "components:\n"...)
 	for i, component := range s.Components {
 		if component.StandbyOf != nil {
 			continue

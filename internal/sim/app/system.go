@@ -40,6 +40,7 @@ type Host struct {
 	Name     string
 	Address  netip.Addr // IPv4
 	Captured bool
+	Tap      string // the name of the tap that it shares with its neighbours in System.Hosts, or ""
 }
 
 // Component is one instance of a class. Its id on the wire is its index plus one.

@@ -4,6 +4,7 @@ package scenario
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"strings"
 	"time"
@@ -56,6 +57,8 @@ type Options struct {
 	SpansOnly bool
 	// Provoke adds the system's provocation, and makes its refusal the first query.
 	Provoke bool
+	// HostsPerTap, if above 1, is the number of captured hosts that share one tap.
+	HostsPerTap int
 	// Loop writes packets that a replay can repeat. The load is raised, so that HostRate is the mean of a
 	// period that includes the time in which the last traces end.
 	Loop bool
@@ -127,6 +130,9 @@ func Build(options Options) (*Plan, error) {
 	if options.ProfileProduction {
 		b.Profiled, b.ProfiledRate = b.Production, b.estimate.predictTotalRate()
 	}
+	for index := 0; options.HostsPerTap > 1 && index < b.Production.CountCapturedHosts(); index++ {
+		b.Production.Hosts[index].Tap = fmt.Sprintf("switch-%02d", index/options.HostsPerTap+1)
+	}
 	if options.Provoke && b.Production.Provocation == nil {
 		return nil, input.Errorf("application %s has no refusal to provoke", options.Application)
 	}
@@ -140,7 +146,7 @@ func Build(options Options) (*Plan, error) {
 func (p *Plan) canLoop() bool {
 	aborts := false
 	p.Production.WalkSteps(func(_ *app.Handler, step *app.Step) { aborts = aborts || step.Operation == app.Abort })
-	return !aborts && len(p.Production.Failovers)+len(p.Production.Faults) == 0 &&
+	return !aborts && p.HostsPerTap <= 1 && len(p.Production.Failovers)+len(p.Production.Faults) == 0 &&
 		!p.Conditions.Wrap && p.Conditions.ClockStep == 0 && p.Conditions.CrashCount == 0
 }
 

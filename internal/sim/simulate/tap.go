@@ -37,6 +37,8 @@ type Tap struct {
 	encoder      *frameEncoder
 	ownBursts    *BurstProcess
 	sharedBursts *BurstProcess
+	// mirrorsOnce says that a shared tap holds a packet between two of its hosts only as that enters the switch.
+	mirrorsOnce bool
 	err          error // the first one
 }
 
@@ -44,11 +46,14 @@ type Tap struct {
 // loss begin at start.
 func NewTaps(system *app.System, conditions Conditions, directory string, start int64, random *rand.Rand) []*Tap {
 	taps, encoder := make([]*Tap, len(system.Hosts)), newFrameEncoder()
-	sharedBursts := NewBurstProcess(conditions.SharedTapLoss, start, random)
+	sharedBursts, mirrorsOnce := NewBurstProcess(conditions.SharedTapLoss, start, random), false
 	for index, host := range system.Hosts {
-		if host.Captured && directory != "" {
+		if host.Tap != "" && index > 0 && system.Hosts[index-1].Tap == host.Tap {
+			taps[index] = taps[index-1]
+		} else if host.Captured && directory != "" {
+			mirrorsOnce = !mirrorsOnce
 			taps[index] = &Tap{
-				host: host, paths: ListCapturePaths(system, index, directory), encoder: encoder,
+				mirrorsOnce: mirrorsOnce, host: host, paths: ListCapturePaths(system, index, directory), encoder: encoder,
 				ownBursts: NewBurstProcess(conditions.TapLoss, start, random), sharedBursts: sharedBursts,
 			}
 		}
@@ -62,6 +67,9 @@ func (s *simulator) openTaps() {
 		if opened == nil {
 			continue
 		}
+		if index > 0 && opened == s.taps[index-1] {
+			s.clocks[index] = s.clocks[index-1]
+		}
 		if s.Loop {
 			opened.loop, opened.paths = &s.loop, []string{loop.LocateFile(s.CaptureDirectory, opened.host.Name)}
 		}
@@ -69,8 +77,11 @@ func (s *simulator) openTaps() {
 	}
 }
 
-// ListCapturePaths returns HOST.pcap or, for a host that reboots, HOST/boot-N.pcap for each boot.
+// ListCapturePaths returns HOST.pcap or, for a host that reboots, HOST/boot-N.pcap for each boot. A shared tap has TAP.pcap.
 func ListCapturePaths(system *app.System, host int, directory string) []string {
+	if name := system.Hosts[host].Tap; name != "" {
+		return []string{filepath.Join(directory, name+".pcap")}
+	}
 	prefix := filepath.Join(directory, system.Hosts[host].Name)
 	paths := []string{filepath.Join(prefix, "boot-1.pcap")}
 	for _, fault := range system.ListPowerLosses(host) {
@@ -124,7 +135,7 @@ func CloseTaps(taps []*Tap) (err error) {
 func (s *simulator) scheduleBackground(host int, deadline int64) {
 	s.Schedule(deadline, func() {
 		if s.hasPower(host) {
-			s.taps[host].WriteBackground(s.clocks[host].ReadAt(s.now), s.random)
+			s.taps[host].writeSyslog(&s.system.Hosts[host], s.clocks[host].ReadAt(s.now), s.random)
 		}
 		if s.now < s.Span.End {
 			s.scheduleBackground(host, min(s.Span.End, s.now+int64(s.random.ExpFloat64()*float64(BackgroundInterval))))
@@ -133,9 +144,11 @@ func (s *simulator) scheduleBackground(host int, deadline int64) {
 }
 
 // WriteBackground writes a syslog packet.
-func (t *Tap) WriteBackground(rawTime int64, random *rand.Rand) {
-	flow := Flow{Transport: app.UDP, Source: netip.AddrPortFrom(t.host.Address, 30514), Destination: logServer}
-	payload := fmt.Appendf(nil, "<30>%s monitor: temperature %d", t.host.Name, 30+random.IntN(20))
+func (t *Tap) WriteBackground(rawTime int64, random *rand.Rand) { t.writeSyslog(&t.host, rawTime, random) }
+
+func (t *Tap) writeSyslog(host *app.Host, rawTime int64, random *rand.Rand) {
+	flow := Flow{Transport: app.UDP, Source: netip.AddrPortFrom(host.Address, 30514), Destination: logServer}
+	payload := fmt.Appendf(nil, "<30>%s monitor: temperature %d", host.Name, 30+random.IntN(20))
 	t.writePacket(&packet{flow: &flow, payload: payload}, rawTime)
 }
 
@@ -177,16 +190,25 @@ func (s *simulator) tapPacket(offered *packet, side Side) {
 	if hostTap == nil || !s.Loop && !s.Span.Contains(s.now) {
 		return
 	}
+	isInternal := s.taps[offered.flow.Hosts[Sender]] == s.taps[offered.flow.Hosts[Receiver]] && hostTap.host.Tap != ""
+	if isInternal && side == Receiver && hostTap.mirrorsOnce {
+		return
+	}
 	s.loop.lastPacketTime = s.now
 	s.counters.packets++
-	if hostTap.SampleDrop(s.now, s.random) {
+	if !isInternal || side == Sender { // a burst takes both copies
+		offered.isMissed = hostTap.SampleDrop(s.now, s.random)
+	}
+	if offered.isMissed {
 		s.counters.droppedPackets++
 		return
 	}
 	rawTime := s.clocks[host].ReadAt(s.now)
 	hostTap.writePacket(offered, rawTime)
 	for _, held := range offered.contents {
-		s.recordSighting(held, side, rawTime)
+		if s.recordSighting(held, side, rawTime); isInternal && hostTap.mirrorsOnce {
+			s.recordSighting(held, Receiver, rawTime)
+		}
 	}
 }
 

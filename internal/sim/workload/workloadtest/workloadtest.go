@@ -56,7 +56,7 @@ func Open(t testing.TB, directory string) *Workload {
 	}
 	built, _, err := learn.BuildFromFiles(files, model.Parameters{})
 	testutil.NoError(t, err)
-	captures, err := capture.OpenDirectory(filepath.Join(directory, workload.CaptureDirectory))
+	captures, err := built.Deployment.OpenCaptures(filepath.Join(directory, workload.CaptureDirectory))
 	testutil.NoError(t, err)
 	t.Cleanup(func() { captures.Close() })
 	return &Workload{directory, built, captures}
