@@ -14,18 +14,25 @@ import (
 // alignClocks sets the times of every node on the clock of the root's host, and returns the offsets.
 func (t *tree) alignClocks() []trace.Clock {
 	var clocks []trace.Clock
-	clockIndexes := map[deployment.HostIndex]int{}
+	var hosts []deployment.HostIndex // parallel to clocks
+	clockIndexes, clockCount := map[deployment.HostIndex]int{}, 0
 	for _, v := range t.vertices {
-		if _, found := clockIndexes[v.host]; !found {
-			clockIndexes[v.host] = len(clocks)
-			clocks = append(clocks, trace.Clock{Host: t.deployment.Hosts[v.host].Name})
+		if _, found := clockIndexes[v.host]; found {
+			continue
 		}
+		if index := slices.IndexFunc(hosts, func(other deployment.HostIndex) bool { return t.deployment.ShareTap(v.host, other) }); index >= 0 {
+			clockIndexes[v.host] = clockIndexes[hosts[index]]
+		} else {
+			clockIndexes[v.host], clockCount = clockCount, clockCount+1
+		}
+		hosts, clocks = append(hosts, v.host), append(clocks, trace.Clock{Host: t.deployment.Hosts[v.host].Name})
 	}
-	offsets := clock.EstimateOffsets(len(clocks), t.listSamples(clockIndexes), t.transit)
+	offsets := clock.EstimateOffsets(clockCount, t.listSamples(clockIndexes), t.transit)
 	for _, n := range t.nodes {
 		t.assignTimes(n, func(e *end) int64 { return offsets[clockIndexes[e.vertex.host]].Value })
 	}
-	for index, offset := range offsets {
+	for index, host := range hosts {
+		offset := offsets[clockIndexes[host]]
 		clocks[index].OffsetNS, clocks[index].UncertaintyNS = offset.Value, offset.Uncertainty
 	}
 	slices.SortFunc(clocks, func(a, b trace.Clock) int { return cmp.Compare(a.Host, b.Host) })
@@ -35,7 +42,8 @@ func (t *tree) alignClocks() []trace.Clock {
 func (t *tree) listSamples(clockIndexes map[deployment.HostIndex]int) []clock.Sample {
 	samples := make([]clock.Sample, 0, len(t.nodes))
 	for _, n := range t.nodes {
-		if n.isHidden() || n.sender == nil || n.receiver == nil || n.getConnectionError() != wire.NoConnectionError {
+		if n.isHidden() || n.sender == nil || n.receiver == nil || n.getConnectionError() != wire.NoConnectionError ||
+			t.deployment.ShareTap(n.from.host, n.to.host) {
 			continue
 		}
 		sent, received := n.sender.Event, n.receiver.Event

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"maps"
+	"math"
 
 	"github.com/zeebo/xxh3"
 
@@ -15,10 +16,9 @@ import (
 func (r *Recording) splitRecording(mirror *Mirror, spill *spillStore) ([]*Recording, error) {
 	splitter, writers := NewSplitter(mirror), make([]chunkWriter, len(mirror.Hosts))
 	for host := range writers {
-		writers[host].spill = spill
-		writers[host].ports.finishSet()
+		writers[host].spill, writers[host].ports.current = spill, &portSet{}
 	}
-	for busy := range r.SplitBusyRanges(timeline.Range{End: 1<<63 - 1}) {
+	for busy := range r.SplitBusyRanges(timeline.Range{End: math.MaxInt64}) {
 		frames, err := ReadFrames(context.Background(), r, mirror.Name, busy)
 		if err == nil {
 			err = splitter.SplitFrames(frames, func(host int, frames []Packet) error { return writers[host].addFrames(frames) })

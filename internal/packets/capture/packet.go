@@ -61,8 +61,14 @@ func ReadFrames(ctx context.Context, source Source, host string, span timeline.R
 
 // SortPackets sorts packets by time. Equal times keep their order.
 func SortPackets(packets []Packet) {
-	for index := 1; index < len(packets); index++ {
-		if packets[index].Time < packets[index-1].Time {
+	// The cores of a kernel enqueue packets only slightly out of order, and an insertion sort is then linear.
+	const maxMovesPerPacket = 8
+	for index, moveCount := 1, 0; index < len(packets); index++ {
+		for position := index; position > 0 && packets[position].Time < packets[position-1].Time; position-- {
+			packets[position], packets[position-1] = packets[position-1], packets[position]
+			moveCount++
+		}
+		if moveCount > maxMovesPerPacket*len(packets) {
 			slices.SortStableFunc(packets, func(a, b Packet) int { return cmp.Compare(a.Time, b.Time) })
 			return
 		}

@@ -14,7 +14,7 @@ func (s *simulator) schedulePowerLosses() {
 					open.discardConnection()
 				}
 				maps.DeleteFunc(s.network.datagramFlows, func(_ [2]int, flow *Flow) bool { return flow.Hosts[Sender] == host })
-				if s.taps[host] != nil && s.system.Hosts[host].Tap == "" { // a shared tap outlives it
+				if s.taps[host] != nil {
 					s.taps[host].CloseFile()
 				}
 			})

@@ -47,7 +47,7 @@ type packet struct {
 	sequence, acknowledgment uint32
 	id, window               uint16
 	flags                    tcp.Flags
-	isMissed                 bool // by the tap to which it was last offered
+	isMissed                 bool // by the mirror of both its hosts
 }
 
 // content names the parts of one message that a packet holds.

@@ -37,23 +37,19 @@ type Tap struct {
 	encoder      *frameEncoder
 	ownBursts    *BurstProcess
 	sharedBursts *BurstProcess
-	// mirrorsOnce says that a shared tap holds a packet between two of its hosts only as that enters the switch.
-	mirrorsOnce bool
-	err          error // the first one
+	mirror       *mirror // unless nil, it takes the frames and decides their loss
+	err          error   // the first one
 }
 
 // NewTaps returns the tap of each captured host, and nil for any other, or for all if directory is empty. Their bursts of
 // loss begin at start.
 func NewTaps(system *app.System, conditions Conditions, directory string, start int64, random *rand.Rand) []*Tap {
 	taps, encoder := make([]*Tap, len(system.Hosts)), newFrameEncoder()
-	sharedBursts, mirrorsOnce := NewBurstProcess(conditions.SharedTapLoss, start, random), false
+	sharedBursts := NewBurstProcess(conditions.SharedTapLoss, start, random)
 	for index, host := range system.Hosts {
-		if host.Tap != "" && index > 0 && system.Hosts[index-1].Tap == host.Tap {
-			taps[index] = taps[index-1]
-		} else if host.Captured && directory != "" {
-			mirrorsOnce = !mirrorsOnce
+		if host.Captured && directory != "" {
 			taps[index] = &Tap{
-				mirrorsOnce: mirrorsOnce, host: host, paths: ListCapturePaths(system, index, directory), encoder: encoder,
+				host: host, paths: ListCapturePaths(system, index, directory), encoder: encoder,
 				ownBursts: NewBurstProcess(conditions.TapLoss, start, random), sharedBursts: sharedBursts,
 			}
 		}
@@ -63,12 +59,13 @@ func NewTaps(system *app.System, conditions Conditions, directory string, start 
 
 func (s *simulator) openTaps() {
 	s.taps = NewTaps(s.system, s.Conditions, s.CaptureDirectory, s.now, s.random)
+	s.addMirrors()
 	for index, opened := range s.taps {
 		if opened == nil {
 			continue
 		}
-		if index > 0 && opened == s.taps[index-1] {
-			s.clocks[index] = s.clocks[index-1]
+		if opened.mirror != nil {
+			s.clocks[index] = s.clocks[opened.mirror.firstHost]
 		}
 		if s.Loop {
 			opened.loop, opened.paths = &s.loop, []string{loop.LocateFile(s.CaptureDirectory, opened.host.Name)}
@@ -77,11 +74,8 @@ func (s *simulator) openTaps() {
 	}
 }
 
-// ListCapturePaths returns HOST.pcap or, for a host that reboots, HOST/boot-N.pcap for each boot. A shared tap has TAP.pcap.
+// ListCapturePaths returns HOST.pcap or, for a host that reboots, HOST/boot-N.pcap for each boot.
 func ListCapturePaths(system *app.System, host int, directory string) []string {
-	if name := system.Hosts[host].Tap; name != "" {
-		return []string{filepath.Join(directory, name+".pcap")}
-	}
 	prefix := filepath.Join(directory, system.Hosts[host].Name)
 	paths := []string{filepath.Join(prefix, "boot-1.pcap")}
 	for _, fault := range system.ListPowerLosses(host) {
@@ -126,6 +120,9 @@ func CloseTaps(taps []*Tap) (err error) {
 			opened.CloseFile()
 			err = cmp.Or(err, opened.err)
 		}
+		if opened != nil && opened.mirror != nil {
+			err = cmp.Or(err, CloseTaps([]*Tap{&opened.mirror.Tap}))
+		}
 	}
 	return err
 }
@@ -135,7 +132,7 @@ func CloseTaps(taps []*Tap) (err error) {
 func (s *simulator) scheduleBackground(host int, deadline int64) {
 	s.Schedule(deadline, func() {
 		if s.hasPower(host) {
-			s.taps[host].writeSyslog(&s.system.Hosts[host], s.clocks[host].ReadAt(s.now), s.random)
+			s.taps[host].WriteBackground(s.clocks[host].ReadAt(s.now), s.random)
 		}
 		if s.now < s.Span.End {
 			s.scheduleBackground(host, min(s.Span.End, s.now+int64(s.random.ExpFloat64()*float64(BackgroundInterval))))
@@ -144,11 +141,9 @@ func (s *simulator) scheduleBackground(host int, deadline int64) {
 }
 
 // WriteBackground writes a syslog packet.
-func (t *Tap) WriteBackground(rawTime int64, random *rand.Rand) { t.writeSyslog(&t.host, rawTime, random) }
-
-func (t *Tap) writeSyslog(host *app.Host, rawTime int64, random *rand.Rand) {
-	flow := Flow{Transport: app.UDP, Source: netip.AddrPortFrom(host.Address, 30514), Destination: logServer}
-	payload := fmt.Appendf(nil, "<30>%s monitor: temperature %d", host.Name, 30+random.IntN(20))
+func (t *Tap) WriteBackground(rawTime int64, random *rand.Rand) {
+	flow := Flow{Transport: app.UDP, Source: netip.AddrPortFrom(t.host.Address, 30514), Destination: logServer}
+	payload := fmt.Appendf(nil, "<30>%s monitor: temperature %d", t.host.Name, 30+random.IntN(20))
 	t.writePacket(&packet{flow: &flow, payload: payload}, rawTime)
 }
 
@@ -173,7 +168,9 @@ func (t *Tap) writePacket(captured *packet, rawTime int64) {
 
 // WriteFrame writes an Ethernet frame. CloseTaps returns any error.
 func (t *Tap) WriteFrame(frame []byte, rawTime int64) {
-	if t.prepareFile() {
+	if t.mirror != nil {
+		t.mirror.WriteFrame(frame, rawTime)
+	} else if t.prepareFile() {
 		t.err = t.writer.WritePacket(gopacket.CaptureInfo{Timestamp: time.Unix(0, rawTime), CaptureLength: len(frame), Length: len(frame)}, frame)
 	}
 }
@@ -190,24 +187,23 @@ func (s *simulator) tapPacket(offered *packet, side Side) {
 	if hostTap == nil || !s.Loop && !s.Span.Contains(s.now) {
 		return
 	}
-	isInternal := s.taps[offered.flow.Hosts[Sender]] == s.taps[offered.flow.Hosts[Receiver]] && hostTap.host.Tap != ""
-	if isInternal && side == Receiver && hostTap.mirrorsOnce {
-		return
-	}
 	s.loop.lastPacketTime = s.now
 	s.counters.packets++
-	if !isInternal || side == Sender { // a burst takes both copies
-		offered.isMissed = hostTap.SampleDrop(s.now, s.random)
+	isDropped, sides := hostTap.SampleDrop(s.now, s.random), []Side{side}
+	if hostTap.mirror != nil {
+		isDropped, sides = s.mirrorPacket(hostTap.mirror, offered, side)
 	}
-	if offered.isMissed {
+	if isDropped {
 		s.counters.droppedPackets++
+		return
+	} else if len(sides) == 0 {
 		return
 	}
 	rawTime := s.clocks[host].ReadAt(s.now)
 	hostTap.writePacket(offered, rawTime)
 	for _, held := range offered.contents {
-		if s.recordSighting(held, side, rawTime); isInternal && hostTap.mirrorsOnce {
-			s.recordSighting(held, Receiver, rawTime)
+		for _, side := range sides {
+			s.recordSighting(held, side, rawTime)
 		}
 	}
 }
