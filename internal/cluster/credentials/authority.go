@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"net"
 	"net/url"
 	"os"
@@ -33,7 +34,8 @@ const (
 // Request lists what a credentials directory must hold besides the authority, collector, admin and reader.
 type Request struct {
 	AgentHosts  []string
-	ServerNames []string // DNS names and IP addresses at which curl and browsers reach collectors
+	Taps        map[string][]string // the hosts of each tap, for which one agent uploads
+	ServerNames []string            // DNS names and IP addresses at which curl and browsers reach collectors
 }
 
 // GetAgentPath returns the path of a host's credentials file in a directory that Initialize wrote.
@@ -65,6 +67,11 @@ func Initialize(directory string, request Request) ([]string, error) {
 	for _, host := range request.AgentHosts {
 		if err == nil {
 			err = i.ensureClient(GetAgentPath(directory, host), Holder{Agent, host})
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(request.Taps)) {
+		if err == nil {
+			err = i.ensureTap(name, request.Taps[name])
 		}
 	}
 	return i.writtenPaths, err
@@ -119,6 +126,24 @@ func (i *issuer) ensureClient(path string, holder Holder) error {
 		return nil
 	}
 	return i.issueCertificate(path, newTemplate(holder))
+}
+
+// ensureTap keeps the hosts of an existing certificate, since the spool of its agent can still hold their segments.
+func (i *issuer) ensureTap(name string, hosts []string) error {
+	path, template := GetAgentPath(i.directory, name), newTemplate(Holder{Agent, name})
+	var permitted []string
+	if !isAbsent(path) {
+		existing, err := loadKeyPair(path)
+		if err != nil {
+			return err
+		}
+		permitted = existing.Leaf.Subject.Organization
+	}
+	template.Subject.Organization = slices.Compact(slices.Sorted(slices.Values(slices.Concat(permitted, hosts))))
+	if len(template.Subject.Organization) == len(permitted) {
+		return nil
+	}
+	return i.issueCertificate(path, template)
 }
 
 func (i *issuer) ensureCollector(names []string) error {

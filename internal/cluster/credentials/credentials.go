@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -46,13 +47,25 @@ func (r Role) Permits(required Role) bool {
 // Holder is the authenticated party of a connection.
 type Holder struct {
 	Role Role
-	Name string // for an agent, its host
+	Name string // for an agent, its host or its tap
 }
 
 // GetHolder returns the holder of a verified certificate.
 func GetHolder(certificate *x509.Certificate) Holder {
 	subject := certificate.Subject
 	return Holder{Role(strings.Join(subject.OrganizationalUnit, ",")), subject.CommonName}
+}
+
+// PermitsHost reports whether the client of a connection is the agent of host, or of a tap with it. The organization names of a
+// tap's certificate are its hosts. A loopback listener, where state is nil, permits every host.
+func PermitsHost(state *tls.ConnectionState, host string) bool {
+	holder, found := GetClient(state)
+	if !found {
+		return true
+	} else if tapHosts := state.PeerCertificates[0].Subject.Organization; len(tapHosts) > 0 {
+		return slices.Contains(tapHosts, host)
+	}
+	return holder.Name == host
 }
 
 // GetClient returns the authenticated client of a connection. There is none on a loopback listener, where state is nil.

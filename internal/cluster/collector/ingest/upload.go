@@ -90,7 +90,7 @@ func (s *Service) takeUpload(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if holder, found := credentials.GetClient(r.TLS); found && holder.Name != upload.Epoch.Host {
+	if holder, _ := credentials.GetClient(r.TLS); !credentials.PermitsHost(r.TLS, upload.Epoch.Host) {
 		return api.Errorf(http.StatusForbidden, "the credentials of agent %q may not upload as host %q", holder.Name,
 			upload.Epoch.Host)
 	}

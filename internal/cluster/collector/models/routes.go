@@ -150,7 +150,7 @@ func (r *Registry) ServeModel(w http.ResponseWriter, request *http.Request) erro
 func (r *Registry) DescribeHost(request *http.Request) (description api.HostDescription, err error) {
 	name := request.URL.Query().Get("host")
 	holder, found := credentials.GetClient(request.TLS)
-	if found && holder.Role == credentials.Agent && holder.Name != name {
+	if found && holder.Role == credentials.Agent && !credentials.PermitsHost(request.TLS, name) {
 		return description, api.Errorf(http.StatusForbidden, "the credentials of agent %q may not ask about host %q",
 			holder.Name, name)
 	}
