@@ -8,6 +8,6 @@ func newModelCommand() *cobra.Command {
 		Short: "Build, inspect and publish interaction models",
 	}
 	command.AddCommand(newModelPublishCommand(), newModelListCommand())
-	command.AddCommand(newModelBuildCommand(), newModelShowCommand(), newModelCheckCommand())
+	command.AddCommand(newModelDraftCommand(), newModelBuildCommand(), newModelShowCommand(), newModelCheckCommand())
 	return command
 }

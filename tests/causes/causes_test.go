@@ -87,6 +87,17 @@ func TestKnownClassesOfWrongCauses(t *testing.T) {
 			`^Cause: GetTrain from gateway on app-1 to timetable on app-2 was not sent: the connection was refused`: 5,
 		}.checkOutput(t, output)
 	})
+	t.Run("dead-backend with drafted descriptions", func(t *testing.T) {
+		t.Parallel()
+		inputs, site := filepath.Join(cases, "inputs/dead-backend"), t.TempDir()
+		testutil.NoError(t, os.Symlink(filepath.Join(inputs, "captures"), filepath.Join(site, "captures")))
+		profile := filepath.Join(inputs, "traces.json.gz")
+		runCommand(t, site, kilntrace, "model", "draft", "--captures", "captures", "--profile", profile, "--output", ".")
+		runCommand(t, site, kilntrace, "model", "build", "--protocol", "protocol.yaml", "--deployment", "deployment.yaml", "--profile", profile, "--output", "model")
+		output := runCommand(t, site, kilntrace, "explain", "--model", "model", "--captures", "captures",
+			"--start", "2027-01-08T10:07:39Z", "--end", "2027-01-08T10:07:42Z", "--type", "BadGateway")
+		expectation{`^Cause: `: 5, `^Cause: Get\w+ from gateway on app-1 to timetable on app-2 was not sent: the connection was refused`: 5}.checkOutput(t, output)
+	})
 	for mode, cause := range map[string]string{
 		"refused":   `GetTrain .* the connection was refused`,
 		"blackhole": `GetTrain .* the connection attempt was never answered`,

@@ -78,13 +78,7 @@ func (c *Codec) RecognizePayload(payload []byte, _ bool) bool {
 
 // NameUnknownComponent implements dissect.Recognizer.
 func (c *Codec) NameUnknownComponent(payload []byte, _ wire.Endpoint) string {
-	pdu, valid := parseHeader(payload)
-	if !valid || !pdu.isData() {
-		return ""
-	}
-	pdu.body = payload[redundancyHeaderSize+safetyHeaderSize:]
-	telegrams, _ := pdu.splitTelegrams()
-	for _, telegram := range telegrams {
+	for _, telegram := range readTelegrams(payload) {
 		for _, name := range [...]string{telegram.getSender(), telegram.getReceiver()} {
 			if _, found := c.Site.FindComponent(name); !found {
 				return fmt.Sprintf("the SCI name %q", name)

@@ -1,0 +1,79 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2/maybe"
+	"github.com/spf13/cobra"
+
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/frontend/draft"
+	"kilntrace/internal/model/protocol"
+	"kilntrace/internal/packets/capture"
+)
+
+type modelDraftOptions struct {
+	capturesPath, protocolPath, outputDirectory string
+	profilePaths                                []string
+	force                                       bool
+}
+
+func newModelDraftCommand() *cobra.Command {
+	var options modelDraftOptions
+	command := &cobra.Command{
+		Use:   "draft --captures DIR --profile FILE... [--protocol FILE] --output DIR",
+		Short: "Draft deployment.yaml and protocol.yaml from captures and a profile",
+		RunE: func(command *cobra.Command, args []string) error {
+			options.profilePaths = append(options.profilePaths, args...) // as in model build
+			return options.writeDraft(command)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.capturesPath, "captures", "", "`DIR` with one capture file, or one subdirectory of rotated files, per host")
+	flags.StringArrayVar(&options.profilePaths, "profile", nil, "profile `FILE` or directory, as for 'model build'; repeatable")
+	flags.StringVar(&options.protocolPath, "protocol", "", "protocol description `FILE`; without it, one is drafted for HTTP/1")
+	flags.StringVar(&options.outputDirectory, "output", "", "`DIR` in which to write the drafts")
+	flags.BoolVar(&options.force, "force", false, "replace existing files")
+	for _, name := range []string{"captures", "profile", "output"} {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+	return command
+}
+
+func (o *modelDraftOptions) writeDraft(command *cobra.Command) (err error) {
+	paths := []string{filepath.Join(o.outputDirectory, "deployment.yaml")}
+	var description *protocol.Description
+	if o.protocolPath == "" {
+		paths = append(paths, filepath.Join(o.outputDirectory, "protocol.yaml"))
+	} else if description, err = protocol.Load(o.protocolPath); err != nil {
+		return err
+	}
+	for _, path := range paths {
+		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) && !o.force {
+			return input.Errorf("%s exists; pass --force to replace it", path)
+		}
+	}
+	captures, err := capture.OpenDirectory(o.capturesPath)
+	if err != nil {
+		return err
+	}
+	defer captures.Close()
+	drafted, err := draft.Build(command.Context(), captures, o.profilePaths, description)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(o.outputDirectory, 0o755); err != nil {
+		return input.Errorf("--output: %w", err)
+	}
+	for index, text := range []string{drafted.Deployment, drafted.Protocol}[:len(paths)] {
+		if err := maybe.WriteFile(paths[index], []byte(text), 0o644); err != nil {
+			return input.Errorf("--output: %w", err)
+		}
+	}
+	_, err = fmt.Fprintf(command.OutOrStdout(), "%s: %s\n", o.outputDirectory, drafted.Summary)
+	return err
+}

@@ -1,0 +1,28 @@
+# Drafting deployment.yaml and protocol.yaml
+
+**Problem.** A site of 600 hosts has 2,700 components, and a quarter of them exchange no packet. Nobody types that.
+
+| question | options | choice |
+|---|---|---|
+| Where path templates come from | The spans' `http.route`, or the captured request lines | The request lines. They exist for services without spans too, and the profile's URLs then match the same templates. |
+| Whether to infer a binary header | From the captures alone; or take it as an input | An input. The profile has no bytes, so nothing links a type's name to its id. |
+| Whether to write `peers` | Those that the sample shows; or none | None. A short capture shows a part of them, and a wrong list excludes true hidden steps. Not measured against the other. |
+| Which class a component has | Most messages in common | With ties broken by the test host's name, the messages that its host sends, and the smaller class. |
+
+## Results
+
+These inputs were tuned on. *Equal* compares the stated causes with those under the true descriptions, without an edit.
+
+| input | components | time | equal causes |
+|---|---|--:|--:|
+| `examples/routes`, spans without a structure | 14 of 14 | 1.8 s | 210 of 226, compared by hosts, kind and outcome |
+| Signalling, 12 hosts, seed 1 | 54 of 54 | 0.8 s | 5 of 5 |
+| Random applications 1 and 2 | 50 of 60; 68 of 68 and 4 more | 0.7 s | 4 of 5; 7 of 7 |
+| Signalling, 600 hosts at 300 messages/s, seed 7 | 2,698 of 2,700, and one of a wrong class | 1.5 s | 162 of 173 |
+
+At 600 hosts the one wrong class left 146 of those 173 traces partial, with the absent call in the detail. The ten absent components of application 1 exchange no packet.
+
+## Wrong guesses
+
+- That any usual call without a packet has a hidden callee. An alarm that is frequent only in the test run placed a class, which placed nine more. A class whose own messages others send over the network is no longer placed.
+- That the class with the fewest instances should win a tie. Components that only send heartbeats then got every class in turn.
