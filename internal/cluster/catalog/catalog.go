@@ -255,6 +255,9 @@ func (c *Catalog) isRaftLeader() bool {
 // IsVoter reports whether the member with the given id is a voter in the local configuration.
 func (c *Catalog) IsVoter(id string) bool { return slices.ContainsFunc(c.listVoters(), hasID(id)) }
 
+// ListVoters returns the ids and the addresses of the voters in the local configuration.
+func (c *Catalog) ListVoters() []api.Member { return c.listVoters() }
+
 func (c *Catalog) listServers() []raft.Server {
 	if node := c.raft.Load(); node != nil {
 		return node.GetConfiguration().Configuration().Servers

@@ -51,6 +51,7 @@ type Cluster struct {
 	// These clients have separate connections, so that large bodies delay neither the catalog nor heartbeats.
 	controlClient, heartbeatClient, bulkClient *api.Client
 	peers                                      peerTable
+	latestHeartbeat                            encodedHeartbeat
 	endpoints                                  []*rpc.Endpoint
 	probe                                      *rpc.Method[struct{}, struct{}]
 	sharedSyncs                                *coalescer

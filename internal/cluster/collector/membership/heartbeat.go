@@ -1,12 +1,12 @@
 package membership
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
-	"io"
 	"net"
 	"net/http"
 	"sync"
@@ -65,9 +65,9 @@ func (c *Cluster) monitorPeers(ctx context.Context) {
 	defer loops.Wait()
 	for running := true; running; running = wait.SleepUntilTick(ctx, heartbeatInterval) {
 		for _, member := range c.GetState().ListReplicas() {
-			if _, exists := c.peers.byID.LoadOrStore(member.ID, Peer{}); !exists {
+			if _, exists := c.peers.byID.Load(member.ID); !exists {
+				c.peers.byID.Store(member.ID, Peer{lossSigns: make(chan struct{}, 1)})
 				loops.Go(func() { c.monitorPeer(ctx, member.ID) })
-				loops.Go(func() { c.probeLink(ctx, member.ID) })
 			}
 		}
 		c.updateLossyMember()
@@ -78,6 +78,11 @@ func (c *Cluster) monitorPeers(ctx context.Context) {
 func (c *Cluster) monitorPeer(ctx context.Context, id string) {
 	defer c.peers.byID.Delete(id)
 	defer c.Health.DeletePeers(func(member api.Member) bool { return member.ID == id })
+	ctx, cancel := context.WithCancel(ctx)
+	var probing sync.WaitGroup
+	defer probing.Wait()
+	defer cancel()
+	probing.Go(func() { c.probeLink(ctx, id) })
 	for running := true; running; running = wait.SleepUntilTick(ctx, heartbeatInterval) {
 		member, found := c.GetState().FindMember(id)
 		if !found {
@@ -108,12 +113,13 @@ func (c *Cluster) receiveHeartbeats(ctx context.Context, member api.Member) erro
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	defer response.Body.Close()
-	for decoder, current := json.NewDecoder(response.Body), member; current == member; current, _ = c.GetState().FindMember(member.ID) {
+	for lines, current := bufio.NewScanner(response.Body), member; current == member; current, _ = c.GetState().FindMember(member.ID) {
+		if !lines.Scan() {
+			return cmp.Or(context.Cause(ctx), lines.Err())
+		}
 		var report Heartbeat
-		if err := decoder.Decode(&report); err == io.EOF {
-			return nil
-		} else if err != nil {
-			return cmp.Or(context.Cause(ctx), err)
+		if err := json.Unmarshal(bytes.TrimPrefix(lines.Bytes(), padding), &report); err != nil {
+			return cmp.Or(context.Cause(ctx), lines.Err(), err)
 		}
 		silentTickCount.Store(0)
 		c.recordHeartbeat(member, report)
@@ -123,7 +129,7 @@ func (c *Cluster) receiveHeartbeats(ctx context.Context, member api.Member) erro
 
 func (c *Cluster) recordHeartbeat(member api.Member, report Heartbeat) {
 	previous := c.GetPeer(member.ID)
-	state := Peer{Heartbeat: report, receivedAt: time.Now(), transitTime: time.Since(report.Time)}
+	state := Peer{Heartbeat: report, lossSigns: previous.lossSigns, receivedAt: time.Now(), transitTime: time.Since(report.Time)}
 	if !previous.IsDown() && !previous.receivedAt.IsZero() && !c.IsSelf(member) {
 		// Only a rise of the transit time counts, so neither the heartbeats that queue behind a lost one, nor a pause of their sender do.
 		c.Health.RecordTransmission(member, 1, state.transitTime-previous.transitTime > retransmissionDelay)
@@ -143,6 +149,9 @@ func (c *Cluster) recordHeartbeat(member api.Member, report Heartbeat) {
 		c.peers.suspicionCount.Add(1)
 	}
 	c.peers.byID.Store(member.ID, state)
+	if report.Incarnation != previous.Incarnation || c.Health.GetLossScore(member) > 0 {
+		state.startProbes()
+	}
 	if report.Loss != previous.Loss {
 		c.updateLossyMember()
 	}
@@ -180,15 +189,35 @@ func (c *Cluster) ServeHeartbeat(w http.ResponseWriter, r *http.Request) error {
 		api.WriteJSON(w, c.DescribeSelf())
 		return nil
 	}
-	controller, encoder := http.NewResponseController(w), json.NewEncoder(w)
+	controller := http.NewResponseController(w)
 	err := errors.Join(controller.SetReadDeadline(time.Time{}), controller.SetWriteDeadline(time.Time{}))
 	for count := 0; err == nil && (count == 0 || wait.SleepUntilTick(r.Context(), heartbeatInterval)); count++ {
 		if count%paddingPeriod == 0 {
 			_, _ = w.Write(padding) // the next write fails too
 		}
-		err = errors.Join(encoder.Encode(c.DescribeSelf()), controller.Flush())
+		_, err = w.Write(c.encodeHeartbeat())
+		err = errors.Join(err, controller.Flush())
 	}
 	return nil // the response has begun
+}
+
+// encodedHeartbeat is the line that all streams send at one tick.
+type encodedHeartbeat struct {
+	mutex     sync.Mutex
+	line      []byte
+	createdAt time.Time
+}
+
+func (c *Cluster) encodeHeartbeat() []byte {
+	latest := &c.latestHeartbeat
+	latest.mutex.Lock()
+	defer latest.mutex.Unlock()
+	if time.Since(latest.createdAt) > conditionInterval {
+		latest.createdAt = time.Now()
+		line, _ := json.Marshal(c.DescribeSelf()) // it has only finite numbers
+		latest.line = append(line, '\n')
+	}
+	return latest.line
 }
 
 // DescribeSelf returns this collector's current heartbeat.

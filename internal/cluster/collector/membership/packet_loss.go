@@ -26,25 +26,32 @@ const (
 	reportedScore, lossyScore = health.RetransmissionScore, 4 * health.RetransmissionScore
 )
 
-// probeLink measures the loss on the link to a member while there is any sign of it, until the member leaves the roster.
+func (p Peer) startProbes() {
+	select {
+	case p.lossSigns <- struct{}{}:
+	default:
+	}
+}
+
+// probeLink measures the loss on the link to a member after each sign of it, until ctx ends.
 func (c *Cluster) probeLink(ctx context.Context, id string) {
 	var roundTrips []time.Duration
 	var connectedIncarnation string
 	var probingEnd time.Time
-	for interval := time.Duration(0); id != c.Self().ID && wait.Sleep(ctx, interval); {
-		interval = heartbeatInterval / 2
-		member, found := c.GetState().FindMember(id)
-		if !found || member.IsTiebreaker || c.Self().IsTiebreaker {
-			return
+	for lossSigns := c.GetPeer(id).lossSigns; ctx.Err() == nil; wait.Sleep(ctx, probeInterval) {
+		if time.Now().After(probingEnd) {
+			select {
+			case <-lossSigns:
+			case <-ctx.Done():
+			}
+		}
+		state, peer := c.GetState(), c.GetPeer(id)
+		member, found := state.FindMember(id)
+		if !found || c.IsSelf(member) || member.IsTiebreaker || c.Self().IsTiebreaker || peer.IsDown() || peer.Protocol < api.ProtocolVersion {
+			continue
 		}
 		if c.Health.GetLossScore(member) > 0 || c.isReported(id) { // the fewer links there are, the more each must show
-			probingEnd = time.Now().Add(2 * heartbeatTimeout / time.Duration(len(c.GetState().Roster.Members)))
-		}
-		// The first probe opens the connection, which would take seconds under loss.
-		peer := c.GetPeer(id)
-		isConnected := peer.Incarnation == connectedIncarnation
-		if peer.IsDown() || peer.Protocol < api.ProtocolVersion || isConnected && time.Now().After(probingEnd) {
-			continue
+			probingEnd = time.Now().Add(2 * heartbeatTimeout / time.Duration(len(state.Roster.Members)))
 		}
 		limited, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 		start := time.Now()
@@ -53,11 +60,12 @@ func (c *Cluster) probeLink(ctx context.Context, id string) {
 		if err != nil && time.Since(start) < heartbeatTimeout {
 			continue
 		}
+		// The first probe of each process only opens the connection, which would take seconds under loss.
 		roundTrips = append(roundTrips[max(0, len(roundTrips)-roundTripCount):], time.Since(start))
-		if isConnected {
+		if peer.Incarnation == connectedIncarnation {
 			c.Health.RecordTransmission(member, 2, time.Since(start)-slices.Min(roundTrips) > retransmissionDelay)
 		}
-		connectedIncarnation, interval = peer.Incarnation, probeInterval
+		connectedIncarnation = peer.Incarnation
 	}
 }
 
@@ -93,6 +101,7 @@ func (c *Cluster) updateLossyMember() {
 		if id == "" || peer.IsDown() {
 			continue
 		}
+		defer c.GetPeer(id).startProbes() // after the verdict is stored
 		earlierScore := verdict.maxScores[id]
 		verdict.maxScores[id] = max(earlierScore, peer.Loss.Score)
 		if c.isLossy(id) || earlierScore > 0 && earlierScore+peer.Loss.Score > lossyScore && verdict.lossyID == "" {

@@ -25,6 +25,7 @@ type Peer struct {
 	HasTimedOut bool
 
 	transitTime       time.Duration // of the latest heartbeat; it includes the offset of the clocks
+	lossSigns         chan struct{} // wakes probeLink
 	receivedAt        time.Time
 	downSince         time.Time // zero while the member responds
 	catalogErrorSince time.Time // zero while its catalog can be written
@@ -95,14 +96,8 @@ func (c *Cluster) IsSuspect(member api.Member) bool {
 }
 
 func (c *Cluster) countVoters() (upCount, voterCount int) {
-	for _, member := range c.GetState().ListReplicas() {
-		if c.IsVoter(member.ID) {
-			if voterCount++; !c.IsDown(member) {
-				upCount++
-			}
-		}
-	}
-	return upCount, voterCount
+	voters := c.ListVoters()
+	return len(slices.DeleteFunc(voters, c.IsDown)), len(voters)
 }
 
 // MayHaveLeft reports whether a peer knows of a departure from the roster that the local catalog lacks. A takeover would not
