@@ -115,6 +115,12 @@ func TestNewCollectorRelievesFullDisks(t *testing.T) {
 	}
 }
 
+func (f *fixture) readCounter(index int, name string) int64 {
+	count, err := strconv.ParseInt(regexp.MustCompile(`\nkilntrace_` + name + ` (\d+)`).FindStringSubmatch(f.readMetrics(index))[1], 10, 64)
+	requireSuccess(f.t, err)
+	return count
+}
+
 // A replacement has none of the remaining copies, so it is a target for 12 segments where each other collector is for 10.
 func TestRepairSendsEachCopyOnceAndToAllCollectors(t *testing.T) {
 	collectortest.RunVirtual(t, func(t *testing.T) {
@@ -136,9 +142,7 @@ func TestRepairSendsEachCopyOnceAndToAllCollectors(t *testing.T) {
 		time.Sleep(8 * time.Second)
 		var storedCount, sentCount int64
 		for index, node := range f.Nodes {
-			count, err := strconv.ParseInt(regexp.MustCompile(`\nkilntrace_repaired_segments_total (\d+)`).FindStringSubmatch(f.readMetrics(index))[1], 10, 64)
-			requireSuccess(t, err)
-			storedCount, sentCount = storedCount+node.GetReplica().GetUsage().SegmentCount, sentCount+count
+			storedCount, sentCount = storedCount+node.GetReplica().GetUsage().SegmentCount, sentCount+f.readCounter(index, "repaired_segments_total")
 		}
 		receivedCount := f.Nodes[1].GetReplica().GetUsage().SegmentCount
 		if storedCount < 3*slotCount || sentCount > lostCount*11/10 || receivedCount > 2*lostCount/collectorCount {

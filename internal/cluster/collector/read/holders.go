@@ -41,6 +41,12 @@ func (r *Reader) collectSegments(ctx context.Context, state *catalog.State, buil
 	if r.concludeNotFlushed(ctx, builder) {
 		return nil
 	}
+	if len(up) > 2*placement.CopyCount { // the first holder may be new, or may have moved its copy
+		others := slices.DeleteFunc(slices.Clone(placement.ListHolders(up)), builder.hasResponded)
+		if err := r.readFromAll(ctx, others, builder, r.cluster.BindToResponsivePeer); err != nil || builder.isComplete() {
+			return err
+		}
+	}
 	err = r.readFromAll(ctx, up, builder, r.cluster.BindToResponsivePeer)
 	if err != nil || !builder.hasUnavailableRange() {
 		return err
@@ -52,16 +58,19 @@ func (r *Reader) collectSegments(ctx context.Context, state *catalog.State, buil
 	}), builder, r.cluster.BindToPeer)
 }
 
-// readFromHolder takes the first successful response of holders, which it asks one after another.
+// readFromHolder takes the first successful response of holders, which it asks one after another. It waits for holders that are
+// only slow, since asking every collector would add to their load.
 func (r *Reader) readFromHolder(ctx context.Context, holders []api.Member, builder *windowBuilder) error {
 	request := builder.getRequest()
-	limited, cancel := context.WithTimeout(ctx, readTimeout/4)
+	limited, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	// A holder reads a range at least 100 times faster than it was captured.
 	readyAt := time.Now().Add(api.MeasureRange(request.Span) / 100)
 	sendRequest := func(member api.Member) (segmentResponse, error) {
 		r.peerReads.Inc()
-		return r.segments.Call(limited, member, request)
+		ctx, cancel := r.cluster.BindToPeer(limited, member, readTimeout)
+		defer cancel()
+		return r.segments.Call(ctx, member, request)
 	}
 	for result := range hedge.RunAdaptive(limited, r.hedgePolicy, holders, readyAt, sendRequest) {
 		if err := builder.addResponse(result.Target, result.Value, result.Err); err != nil || result.Err == nil {
