@@ -25,10 +25,14 @@ Run it again on the same directory to add agents or names; existing credentials 
 				if err != nil {
 					return err
 				}
-				for _, host := range site.Hosts {
-					if host.IsCaptured() {
+				for index, host := range site.Hosts {
+					if host.IsCaptured() && site.FindTap(deployment.HostIndex(index)) == nil {
 						request.AgentHosts = append(request.AgentHosts, host.Name)
 					}
+				}
+				request.Taps = map[string][]string{}
+				for _, tap := range site.Taps {
+					request.Taps[tap.Name] = tap.Hosts
 				}
 			}
 			paths, err := credentials.Initialize(outputDirectory, request)
@@ -40,7 +44,7 @@ Run it again on the same directory to add agents or names; existing credentials 
 	}
 	flags := command.Flags()
 	flags.StringVar(&outputDirectory, "output", "", "`DIR` for the credentials")
-	flags.StringVar(&deploymentPath, "deployment", "", "create agent credentials for each captured host of this `FILE`")
+	flags.StringVar(&deploymentPath, "deployment", "", "create agent credentials for each tap and each other captured host of this `FILE`")
 	flags.StringSliceVar(&request.AgentHosts, "agent", nil, "create agent credentials for this `HOST` (repeatable)")
 	flags.StringSliceVar(&request.ServerNames, "name", nil,
 		"DNS `NAME` or IP address at which curl and browsers reach a collector (repeatable)")

@@ -1,4 +1,4 @@
-// Package agent turns one host's packets into segments and delivers them to the collectors.
+// Package agent turns the packets of one host, or of a mirror port, into segments and delivers them to the collectors.
 //
 // Capture runs four goroutines: one reads the tap and seals segments, one encodes them and syncs them
 // to the spool, and two upload from the spool, one the recent segments and one the backlog. A segment is
@@ -17,6 +17,7 @@ import (
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/packets/segment"
 )
 
@@ -28,7 +29,9 @@ type Uploader interface {
 
 // Config is what Capture and Import have in common.
 type Config struct {
-	Host       string
+	Host string // or the name of Mirror
+	// Mirror, unless nil, divides the packets among several hosts.
+	Mirror     *capture.Mirror
 	Uploader   Uploader
 	UploadRate int                   // the limit in bytes per second; 0 is unlimited
 	Logger     *slog.Logger          // may be nil
@@ -37,8 +40,14 @@ type Config struct {
 
 func (c *Config) applyDefaults() error {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
-	if c.Host == "" || len(c.Host) > segment.MaxHostLength {
-		return input.Errorf("host name %q has %d bytes, expected 1 to %d", c.Host, len(c.Host), segment.MaxHostLength)
+	names := []string{c.Host}
+	if c.Mirror != nil {
+		names = append(names, c.Mirror.ListHostNames()...)
+	}
+	for _, name := range names {
+		if name == "" || len(name) > segment.MaxHostLength {
+			return input.Errorf("host name %q has %d bytes, expected 1 to %d", name, len(name), segment.MaxHostLength)
+		}
 	}
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
+	"kilntrace/internal/agent/spool"
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/base/wait"
@@ -53,6 +54,7 @@ type importer struct {
 	segmentCount int
 	batch        []pendingSegment
 	batchSize    int
+	bundles      *bundleEncoder // nil without a Mirror
 
 	hasResponse   atomic.Bool
 	rejectedMutex sync.Mutex
@@ -82,9 +84,13 @@ func Import(ctx context.Context, recording *capture.Recording, config ImportConf
 	epoch := api.Epoch{Host: config.Host, Start: coverage[0].Start, End: coverage[len(coverage)-1].End}
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(1 + importWorkerCount)
+	var bundles *bundleEncoder
+	if config.Mirror != nil {
+		config.Uploader, bundles = &bundleUploader{Uploader: config.Uploader}, newBundleEncoder(config.Mirror, segment.MaxDecodedSize, false)
+	}
 	i := &importer{
 		ImportConfig: config, recording: recording, workers: workers, startTime: time.Now(),
-		epoch: epoch, sender: newSender(config.Config, newMetrics(config.Metrics)),
+		epoch: epoch, bundles: bundles, sender: newSender(config.Config, newMetrics(config.Metrics)),
 	}
 	workers.Go(func() error {
 		if err := i.identifyEpoch(ctx); err != nil {
@@ -145,6 +151,9 @@ func (i *importer) identifyEpoch(ctx context.Context) (err error) {
 
 func (i *importer) setEpochID(description api.HostDescription) (err error) {
 	digest := xxh3.New()
+	if i.Mirror != nil { // it decides which host gets a packet
+		fmt.Fprint(digest, i.Mirror.Hosts)
+	}
 	if err := i.recording.WriteContent(digest); err != nil {
 		return err
 	}
@@ -171,9 +180,11 @@ func (i *importer) readRecording(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		parts, err := splitSegment(pendingSegment{segment.Header{Range: busy}, frames})
-		if err != nil {
-			return &input.Error{Err: err}
+		parts := []pendingSegment{{segment.Header{Range: busy}, frames}}
+		if i.bundles == nil {
+			if parts, err = splitSegment(parts[0]); err != nil {
+				return &input.Error{Err: err}
+			}
 		}
 		for _, part := range parts {
 			for _, drop := range window.Drops {
@@ -220,19 +231,34 @@ func (i *importer) addDraft(ctx context.Context, next pendingSegment) {
 	i.batchSize += measurePackets(next.packets)
 	if batch := i.batch; next.Range.End == epoch.End || len(batch) == maxBatchSegments || i.batchSize >= importBatchSize {
 		i.batch, i.batchSize = nil, 0
-		i.workers.Go(func() error { return i.storeBatch(ctx, epoch, batch) })
+		packetCount := 0
+		for _, next := range batch {
+			packetCount += len(next.packets)
+		}
+		encode := sync.OnceValues(func() ([][]byte, error) { return i.encodeBatch(batch) })
+		if i.bundles != nil { // a splitter needs its frames in order; the worker gets the result
+			_, _ = encode()
+		}
+		i.workers.Go(func() error {
+			segments, err := encode()
+			if err != nil {
+				return err
+			}
+			return i.storeSegments(ctx, epoch, segments, packetCount)
+		})
 	}
 }
 
-func (i *importer) storeBatch(ctx context.Context, epoch api.Epoch, batch []pendingSegment) (err error) {
-	segments, packetCount := make([][]byte, len(batch)), 0
-	for index, next := range batch {
-		if segments[index], err = segment.Encode(next.Header, next.packets); err != nil {
-			return err
-		}
-		packetCount += len(next.packets)
+func (i *importer) encodeBatch(batch []pendingSegment) (segments [][]byte, err error) {
+	defer clear(batch) // frees the packets during the upload
+	segments = make([][]byte, len(batch))
+	for index := 0; index < len(batch) && err == nil; index++ {
+		segments[index], err = i.bundles.encodeRecord(batch[index])
 	}
-	clear(batch) // frees the packets during the upload
+	return segments, err
+}
+
+func (i *importer) storeSegments(ctx context.Context, epoch api.Epoch, segments [][]byte, packetCount int) (err error) {
 	for backoff := (wait.Backoff{}); ; {
 		if segments, err = i.attemptUpload(ctx, epoch, segments); err != nil {
 			return err
@@ -260,7 +286,7 @@ func (i *importer) attemptUpload(ctx context.Context, epoch api.Epoch, segments 
 		if outcome == api.Pending {
 			pending = append(pending, segments[index])
 		} else if outcome != api.Stored {
-			header, _ := segment.ParseHeader(segments[index]) // the output of Encode
+			header, _, _ := spool.ParseRecord(segments[index]) // the output of encodeRecord
 			i.rejectedMutex.Lock()
 			i.rejected = append(i.rejected, header.Range)
 			i.rejectedMutex.Unlock()

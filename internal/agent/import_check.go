@@ -26,6 +26,8 @@ const (
 // checkHost returns an input error if the published model shows that the recording is not that of i.Host.
 func (i *importer) checkHost(ctx context.Context, description api.HostDescription) error {
 	switch {
+	case i.Mirror != nil:
+		return i.checkMirror(ctx)
 	case description.ModelVersion == "":
 		return nil
 	case !description.IsKnown:
@@ -50,10 +52,27 @@ func (i *importer) checkHost(ctx context.Context, description api.HostDescriptio
 	return nil
 }
 
+// checkMirror returns an input error if the recording has no packet of a host of i.Mirror.
+func (i *importer) checkMirror(ctx context.Context) error {
+	var addresses []netip.Addr
+	for _, host := range i.Mirror.Hosts {
+		addresses = slices.Concat(addresses, host.Addresses, host.ServiceAddresses)
+	}
+	counts, err := countAddresses(ctx, i.recording, i.epoch.Range(), addresses)
+	if err == nil && counts.total > 0 && counts.own == 0 {
+		return input.Errorf("no packet has an address of a host of tap %q; %s", i.Host, forceAdvice)
+	}
+	return err
+}
+
 // fetchDescription retries like an upload. A collector that lacks the route gives an empty description.
 func (i *importer) fetchDescription(ctx context.Context) (api.HostDescription, error) {
+	host := i.Host
+	if i.Mirror != nil { // its hosts have the same epochs and ports
+		host = i.Mirror.Hosts[0].Name
+	}
 	for {
-		description, err := i.DescribeHost(ctx, i.Host, i.epoch.Start)
+		description, err := i.DescribeHost(ctx, host, i.epoch.Start)
 		switch status := api.GetStatusCode(err); {
 		case err == nil || status == http.StatusNotFound:
 			return description, nil

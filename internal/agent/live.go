@@ -24,7 +24,9 @@ const (
 	draftQueueLength = 8
 	// maxQueuedSize bounds the packets that wait for the disk or are being encoded. It exceeds segment.MaxDecodedSize.
 	maxQueuedSize = 8 << 20
-	liveBatchSize = 1 << 20 // of encoded segments
+	// maxMirrorBundleSize replaces that and maxUnsealedSize for a mirror port, so that a bundle usually holds a whole tile.
+	maxMirrorBundleSize = 40 << 20
+	liveBatchSize       = 1 << 20 // of encoded segments
 	// A live segment has at most maxLiveSegmentSize of packets, which a link of 150 kbit/s carries within the time that a
 	// collector allows a request. A lower rate limit reduces that, down to minLiveSegmentSize.
 	maxLiveSegmentSize = 512 << 10
@@ -72,14 +74,18 @@ func Capture(ctx context.Context, config CaptureConfig) error {
 		config.readClock = func() clockReading { return readClock(origin) }
 	}
 	a := &liveAgent{CaptureConfig: config, metrics: newMetrics(config.Metrics), spooled: make(chan struct{}, 1)}
+	a.rejections = newRejectionKeeper(a)
+	a.queued = semaphore.NewWeighted(maxQueuedSize)
+	if a.Mirror != nil {
+		config.Uploader = &bundleUploader{a.Uploader, a.Spool.GetRecoveredHosts(), a.rejections.keepSegment}
+		a.queued = semaphore.NewWeighted(maxMirrorBundleSize)
+	}
 	recovered, _, _ := a.Spool.GetRecovered()
 	a.resumption = newResumingUploader(config.Config, recovered)
 	config.Uploader = a.resumption
 	a.sender = newSender(config.Config, a.metrics)
 	a.excluder = &uploadExcluder{tap: a.Tap, filter: a.Filter, logger: a.Logger}
-	a.queued = semaphore.NewWeighted(maxQueuedSize)
 	a.clockWarning.Interval = warningInterval
-	a.rejections = newRejectionKeeper(a)
 	a.readWarning.Interval = warningInterval
 	writer := newSpoolWriter(a)
 	clock := startCaptureClock(a.readClock(), writer.end)
@@ -112,7 +118,10 @@ func Capture(ctx context.Context, config CaptureConfig) error {
 
 // readTap sends sealed segments until everything captured before isStopping became true is sealed.
 func (a *liveAgent) readTap(clock *captureClock, isStopping func() bool, pendingSegments chan<- pendingSegment) error {
-	sealer := newSealer(clock.getTime())
+	sealer, maxSize := newSealer(clock.getTime()), a.getSegmentSize()
+	if a.Mirror != nil {
+		sealer.maxSize, maxSize = maxMirrorBundleSize, maxMirrorBundleSize
+	}
 	var stopTime, drainDeadline int64 // in capture and in monotonic time; 0 until the stop
 	for {
 		batch, tapError := a.Tap.ReadBatch()
@@ -130,7 +139,7 @@ func (a *liveAgent) readTap(clock *captureClock, isStopping func() bool, pending
 			sealer.sealRemainder()
 		}
 		for _, sealed := range sealer.takePendingSegments() {
-			parts, err := splitToSize(sealed, max(a.sender.limitToBurst(maxLiveSegmentSize), minLiveSegmentSize))
+			parts, err := splitToSize(sealed, maxSize)
 			if err != nil {
 				return err
 			}
@@ -143,6 +152,10 @@ func (a *liveAgent) readTap(clock *captureClock, isStopping func() bool, pending
 			return tapError
 		}
 	}
+}
+
+func (a *liveAgent) getSegmentSize() int {
+	return max(a.sender.limitToBurst(maxLiveSegmentSize), minLiveSegmentSize)
 }
 
 func (a *liveAgent) reportClockLead(lead int64) {

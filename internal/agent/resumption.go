@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 
+	"kilntrace/internal/agent/spool"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/packets/segment"
 )
@@ -93,7 +94,7 @@ func isFromOtherProcess(outcome api.Outcome) bool {
 }
 
 func (u *resumingUploader) isOwnSegment(encoded []byte) bool {
-	header, err := segment.ParseHeader(encoded)
+	header, _, err := spool.ParseRecord(encoded)
 	return err == nil && (u.recovered.Host == "" || header.Sequence > u.recovered.Sequence)
 }
 
@@ -102,7 +103,7 @@ func (u *resumingUploader) uploadAsFork(ctx context.Context, epoch api.Epoch, se
 	epoch.ID = u.ensureFork(epoch.ID)
 	forked := make([][]byte, len(segments))
 	for i, encoded := range segments {
-		if forked[i], err = segment.ReplaceEpoch(encoded, epoch.ID); err != nil {
+		if forked[i], err = spool.ReplaceEpoch(encoded, epoch.ID); err != nil {
 			return nil, err
 		}
 	}

@@ -20,12 +20,13 @@ const (
 	maxCoveredInterruption = capture.MaxCoveredInterruption
 	// maxUnsealedSize is the size of the waiting packets at which the older half is sealed without sealDelay.
 	maxUnsealedSize = 16 << 20
-	// maxWaitingSize is the size at which further packets are dropped, since another ring holds the watermark back.
-	maxWaitingSize = 2 * maxUnsealedSize
+	// maxWaitingExcess is the further size at which packets are dropped, since another ring holds the watermark back.
+	maxWaitingExcess = 16 << 20
 )
 
 // sealer is the state machine that cuts a tap's batches into adjacent segments. It performs no I/O.
 type sealer struct {
+	maxSize         int              // see maxUnsealedSize
 	startTime       int64            // what the tap queued before it is outside the coverage, not dropped
 	sealedEnd       int64            // the end of the last segment; only jumpTo decreases it
 	watermark       int64            // the greatest of the tap's watermarks
@@ -38,7 +39,9 @@ type sealer struct {
 	pendingSegments []pendingSegment
 }
 
-func newSealer(start int64) *sealer { return &sealer{startTime: start, sealedEnd: start} }
+func newSealer(start int64) *sealer {
+	return &sealer{maxSize: maxUnsealedSize, startTime: start, sealedEnd: start}
+}
 
 // addTapBatch takes a batch with the tap's timestamps, and the clocks as read after the tap returned it.
 func (s *sealer) addTapBatch(clock *captureClock, batch capture.Batch, reading clockReading, clusterTime timeline.Range) {
@@ -52,7 +55,7 @@ func (s *sealer) addTapBatch(clock *captureClock, batch capture.Batch, reading c
 // addBatch takes a batch in capture time, and the step of the host's clock since the previous one.
 func (s *sealer) addBatch(batch capture.Batch, clockStep int64) {
 	s.clockStep += clockStep
-	if s.size < maxWaitingSize {
+	if s.size < s.maxSize+maxWaitingExcess {
 		s.copyPackets(batch.Packets)
 	} else {
 		s.dropPackets(batch.Packets)
@@ -68,7 +71,7 @@ func (s *sealer) addBatch(batch capture.Batch, clockStep int64) {
 	}
 	s.watermark = max(s.watermark, batch.Watermark)
 	s.sealUntil(timeline.TileAt(s.watermark - sealDelay).Range().Start)
-	if s.size > maxUnsealedSize {
+	if s.size > s.maxSize {
 		s.sealUntil(min(s.findMedianTime(), s.watermark-int64(time.Millisecond)))
 	}
 }
@@ -139,7 +142,7 @@ func (s *sealer) sealUntil(end int64) {
 		overflow := s.overflows[0]
 		s.coverUntil(overflow.Start)
 		if overflow.End > end {
-			if s.size > maxUnsealedSize {
+			if s.size > s.maxSize {
 				s.skipUntil(end)
 			}
 			return

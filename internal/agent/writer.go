@@ -9,6 +9,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/packets/segment"
 )
 
@@ -18,7 +19,7 @@ const maxClaimedGap = int64(5 * time.Minute)
 
 // spoolWriter numbers and encodes segments and appends them to the spool. Time that did not reach the
 // spool, because of downtime, a clock step, a full spool or a disk error, becomes one uncovered segment.
-// Where capture time jumps backward or far ahead, it starts a new epoch.
+// Where capture time jumps backward or far ahead, or a mirror port has other hosts, it starts a new epoch.
 type spoolWriter struct {
 	agent        *liveAgent
 	epoch        api.Epoch // zero if the next segment starts one
@@ -28,6 +29,8 @@ type spoolWriter struct {
 	hasJumped    bool           // since the last spooled segment
 	discarded    segment.Header // the DropCount and ClockStep of the segments discarded since then
 	warning      rate.Sometimes
+	// bundles encodes the segments of a mirror port, and epochBundles the last one of epoch, which can have had other hosts.
+	bundles, epochBundles *bundleEncoder
 }
 
 // newSpoolWriter continues the spool's epoch, if it has one.
@@ -39,6 +42,17 @@ func newSpoolWriter(agent *liveAgent) *spoolWriter {
 		w.sealedEnd = last.Range.End
 		if !last.Final {
 			w.epoch = api.Epoch{Host: agent.Host, ID: last.Epoch, Start: epochStart, End: api.OpenEnd}
+		}
+	}
+	if agent.Mirror != nil {
+		w.bundles = newBundleEncoder(agent.Mirror, agent.getSegmentSize(), true)
+		w.epochBundles = w.bundles
+		if hosts := agent.Spool.GetRecoveredHosts(); hosts != nil && !slices.Equal(hosts, w.bundles.hosts) {
+			var earlier capture.Mirror
+			for _, name := range hosts {
+				earlier.Hosts = append(earlier.Hosts, capture.MirrorHost{Name: name})
+			}
+			w.epochBundles, w.hasJumped = newBundleEncoder(&earlier, w.bundles.maxSize, true), true
 		}
 	}
 	return w
@@ -95,9 +109,9 @@ func (w *spoolWriter) appendBatch(batch []pendingSegment) error {
 	if !gap.Range.IsEmpty() {
 		batch = slices.Concat([]pendingSegment{{Header: gap}}, batch)
 	}
-	err := w.appendSegments(epoch, batch)
+	err := w.appendSegments(epoch, batch, w.bundles)
 	if err == nil {
-		w.epoch = epoch
+		w.epoch, w.epochBundles = epoch, w.bundles
 		w.hasJumped = false
 		w.discarded = segment.Header{}
 	}
@@ -109,20 +123,20 @@ func (w *spoolWriter) appendBatch(batch []pendingSegment) error {
 func (w *spoolWriter) endEpoch(nextStart int64) error {
 	last := segment.Header{Range: timeline.Range{Start: w.end, End: (timeline.TileAt(w.end) + 1).Range().End}, Uncovered: true, Final: true}
 	last.ClockStep = min(0, nextStart-last.Range.End)
-	err := w.appendSegments(w.epoch, []pendingSegment{{Header: last}})
+	err := w.appendSegments(w.epoch, []pendingSegment{{Header: last}}, w.epochBundles)
 	if err == nil {
 		w.epoch = api.Epoch{}
 	}
 	return err
 }
 
-func (w *spoolWriter) appendSegments(epoch api.Epoch, batch []pendingSegment) (err error) {
+func (w *spoolWriter) appendSegments(epoch api.Epoch, batch []pendingSegment, bundles *bundleEncoder) (err error) {
 	segments := make([][]byte, len(batch))
 	for index, next := range batch {
 		next.Host = epoch.Host
 		next.Epoch = epoch.ID
 		next.Sequence = w.nextSequence + uint64(index)
-		if segments[index], err = segment.Encode(next.Header, next.packets); err != nil {
+		if segments[index], err = bundles.encodeRecord(next); err != nil {
 			return err
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/url"
 	"path/filepath"
 	"sync"
 
@@ -18,8 +19,10 @@ import (
 // Archive keeps the segments that the cluster rejects because it holds other packets of the host for their
 // time. Each epoch gets a directory of rotated capture files. It is safe for concurrent use.
 type Archive struct {
-	Path    string
-	maxSize int64
+	Path string
+	// SeparatesHosts gives each host a subdirectory of its epoch, for the agent of a mirror port.
+	SeparatesHosts bool
+	maxSize        int64
 
 	mutex sync.Mutex
 	size  int64
@@ -52,11 +55,15 @@ func (a *Archive) AddSegment(encoded []byte) error {
 	if err != nil {
 		return err
 	}
-	directory, err := fileutil.CreateDirectory(filepath.Join(a.Path, fmt.Sprintf("%016x", header.Epoch)))
+	path, name := filepath.Join(a.Path, fmt.Sprintf("%016x", header.Epoch)), fmt.Sprintf("%016x", header.Sequence)
+	if a.SeparatesHosts { // the segments of one bundle share their sequence number
+		path, name = filepath.Join(path, url.PathEscape(header.Host)), fmt.Sprintf("%016x", header.Range.Start)
+	}
+	directory, err := fileutil.CreateDirectory(path)
 	if err != nil {
 		return err
 	}
-	if err = fileutil.WriteFile(directory, fmt.Sprintf("%016x.pcapng.zst", header.Sequence), content); err == nil {
+	if err = fileutil.WriteFile(directory, name+".pcapng.zst", content); err == nil {
 		a.size += computeCharge(len(content))
 	}
 	return err

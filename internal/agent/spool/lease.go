@@ -154,7 +154,7 @@ func (s *Spool) readSegment(location *entry) ([]byte, error) {
 	defer file.Close()
 	encoded := make([]byte, location.size)
 	if _, err = file.ReadAt(encoded, int64(location.offset)); err == nil {
-		_, err = segment.ParseHeader(encoded)
+		_, _, err = ParseRecord(encoded)
 	}
 	return encoded, err
 }

@@ -87,7 +87,7 @@ func (s *Spool) recoverFile(name fileName, endSequence uint64) error {
 	}
 	file, damagedSize := &spoolFile{name: name.name}, 0
 	for offset := 0; offset < len(data); {
-		header, size, isIntact := parseRecord(data[offset:])
+		header, hosts, size, isIntact := readRecord(data[offset:])
 		if !isIntact {
 			offset, damagedSize = offset+1, damagedSize+1
 			continue
@@ -100,7 +100,7 @@ func (s *Spool) recoverFile(name fileName, endSequence uint64) error {
 			s.addEntry(file, &header, int64(offset+recordHeaderSize), size, 0)
 			file.epoch = makeEpoch(&header, name.epochStart)
 			s.newest = file
-			s.recovered = header
+			s.recovered, s.recoveredHosts = header, hosts
 			s.recoveredStart = name.epochStart
 		}
 		offset += recordHeaderSize + size
@@ -130,11 +130,11 @@ func (s *Spool) syncFile(name string) error {
 	return cmp.Or(file.Sync(), file.Close(), s.files.SyncDirectory())
 }
 
-func parseRecord(data []byte) (header segment.Header, size int, isIntact bool) {
+func readRecord(data []byte) (header segment.Header, hosts []string, size int, isIntact bool) {
 	if len(data) < recordHeaderSize || binary.LittleEndian.Uint32(data) > uint32(len(data)-recordHeaderSize) {
-		return header, 0, false
+		return header, nil, 0, false
 	}
 	size = int(binary.LittleEndian.Uint32(data))
-	header, err := segment.ParseHeader(data[recordHeaderSize:][:size])
-	return header, size, err == nil
+	header, hostSegments, err := ParseRecord(data[recordHeaderSize:][:size])
+	return header, listHosts(hostSegments), size, err == nil
 }

@@ -50,6 +50,7 @@ type Spool struct {
 
 	recovered      segment.Header // the last segment that Open found
 	recoveredStart int64
+	recoveredHosts []string      // of recovered, if that is a bundle
 	writer         fileutil.File // of newest; nil if the next Append starts a file
 
 	mutex        sync.Mutex
@@ -94,6 +95,9 @@ func (s *Spool) GetRecovered() (last segment.Header, epochStart int64, found boo
 	return s.recovered, s.recoveredStart, s.recovered.Host != ""
 }
 
+// GetRecoveredHosts returns the hosts of the last bundle that Open found, or nil.
+func (s *Spool) GetRecoveredHosts() []string { return s.recoveredHosts }
+
 // IsMostlyFull reports whether the spool has reached three quarters of its size limit.
 func (s *Spool) IsMostlyFull() bool {
 	s.mutex.Lock()
@@ -106,7 +110,7 @@ func (s *Spool) IsMostlyFull() bool {
 func (s *Spool) Append(epochStart int64, segments [][]byte) (err error) {
 	headers, charge := make([]segment.Header, len(segments)), int64(0)
 	for index, encoded := range segments {
-		if headers[index], err = segment.ParseHeader(encoded); err != nil {
+		if headers[index], _, err = ParseRecord(encoded); err != nil {
 			return err
 		}
 		charge += computeCharge(len(encoded))

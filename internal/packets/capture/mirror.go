@@ -69,6 +69,7 @@ type Splitter struct {
 	ends       []frameEnds
 	indexes    [][]int32 // of the frames, by host
 	hostFrames []Packet
+	hostData   []byte // of hostFrames
 }
 
 // NewSplitter returns the Splitter of mirror.
@@ -118,17 +119,29 @@ func (s *Splitter) SplitFrames(frames []Packet, visit func(host int, frames []Pa
 			s.indexes[ends.receiver] = append(s.indexes[ends.receiver], int32(index))
 		}
 	}
-	defer func() { clear(s.hostFrames[:cap(s.hostFrames)]) }()
 	for host, indexes := range s.indexes {
-		s.hostFrames = s.hostFrames[:0]
-		for _, index := range indexes {
-			s.hostFrames = append(s.hostFrames, frames[index])
-		}
+		s.gatherFrames(frames, indexes)
 		if err := visit(host, s.hostFrames); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// gatherFrames copies the frames at indexes to s.hostFrames. Its short loops overlap their cache misses, which a reader would take one by one.
+func (s *Splitter) gatherFrames(frames []Packet, indexes []int32) {
+	s.hostFrames, s.hostData = slices.Grow(s.hostFrames[:0], len(indexes))[:len(indexes)], s.hostData[:0]
+	size := 0
+	for position, index := range indexes {
+		s.hostFrames[position] = frames[index]
+		size += len(frames[index].Data)
+	}
+	s.hostData = slices.Grow(s.hostData, size)
+	for position := range s.hostFrames {
+		frame, start := &s.hostFrames[position], len(s.hostData)
+		s.hostData = append(s.hostData, frame.Data...)
+		frame.Data = s.hostData[start:len(s.hostData):len(s.hostData)]
+	}
 }
 
 // assignEnds sets s.ends.

@@ -58,10 +58,10 @@ func newDecompressor() *zstd.Decoder {
 
 // appendColumn appends the size of column, its stored size, and its stored bytes. The two sizes are equal
 // if the column is not compressed.
-func (e *encoder) appendColumn(encoded []byte, index int) []byte {
+func (e *encoder) appendColumn(encoded []byte, index int, compresses bool) []byte {
 	column := []byte(e.columns[index])
 	stored := column
-	if index != timeLowColumn && len(column) > minCompressionGain {
+	if compresses && index != timeLowColumn && len(column) > minCompressionGain {
 		e.compressed = e.compressor.EncodeAll(column, e.compressed[:0])
 		if len(e.compressed)+minCompressionGain <= len(column) {
 			stored = e.compressed

@@ -37,7 +37,7 @@ var encoders = sync.Pool{New: func() any {
 	return &encoder{compressor: newCompressor(), templateIndexes: map[templateKey]int32{}, flowIndexes: map[string]int32{}}
 }}
 
-func appendBody(encoded []byte, startTime int64, packets []packet.Frame) []byte {
+func appendBody(encoded []byte, startTime int64, packets []packet.Frame, compresses bool) []byte {
 	e := encoders.Get().(*encoder)
 	defer e.returnToPool()
 	timeUnit := e.encodeTimes(packets)
@@ -50,7 +50,7 @@ func appendBody(encoded []byte, startTime int64, packets []packet.Frame) []byte 
 		e.body = binary.AppendUvarint(e.body, uint64(value))
 	}
 	for index := range e.columns {
-		e.body = e.appendColumn(e.body, index)
+		e.body = e.appendColumn(e.body, index, compresses)
 	}
 	return slices.Concat(encoded, e.body)
 }

@@ -34,13 +34,22 @@ func MeasurePacket(frame *packet.Frame) int { return len(frame.Data) + packetOve
 // Encode returns the segment that holds packets, which must be sorted by time and lie in header.Range.
 // It ignores header.PacketCount and header.Hash. Equal arguments give equal bytes.
 func Encode(header Header, packets []packet.Frame) ([]byte, error) {
+	return encodeSegment(header, packets, true)
+}
+
+// EncodeUncompressed is Encode without the compression of the columns, which takes about half of its time.
+func EncodeUncompressed(header Header, packets []packet.Frame) ([]byte, error) {
+	return encodeSegment(header, packets, false)
+}
+
+func encodeSegment(header Header, packets []packet.Frame, compresses bool) ([]byte, error) {
 	header.PacketCount = uint32(len(packets))
 	if err := errors.Join(header.validateFields(), validatePackets(&header, packets)); err != nil {
 		return nil, err
 	}
 	encoded := appendHeader(nil, &header)
 	if len(packets) > 0 {
-		encoded = appendBody(encoded, header.Range.Start, packets)
+		encoded = appendBody(encoded, header.Range.Start, packets, compresses)
 	}
 	return setHash(encoded), nil
 }
