@@ -203,7 +203,7 @@ func (c *Cluster) ServeHeartbeat(w http.ResponseWriter, r *http.Request) error {
 
 // encodedHeartbeat is the line that all streams send at one tick.
 type encodedHeartbeat struct {
-	mutex     sync.Mutex
+	mutex     wait.RWMutex // DescribeSelf may wait for a disk
 	line      []byte
 	createdAt time.Time
 }
