@@ -45,7 +45,7 @@ func (s *copySearch) searchFurther() {
 	if segment.Length == 0 && !segment.IsOpening() {
 		return // no sequence number follows a close
 	}
-	s.isDisordered = hasOverlay(s.Host, center) || hasOverlay(s.Peer, segment.GetPeerTile())
+	s.isDisordered = s.hasOverlay(s.Host, center) || s.hasOverlay(s.Peer, segment.GetPeerTile())
 	isComplete := s.isPreceded && !s.isDisordered // a distant predecessor can lie in the period before a backward step
 	for tile, first := center-2, center-SearchRadius; tile >= first && !s.isHeld() && !isComplete; tile-- {
 		if s.searchTile(tile) && !s.isPreceded { // the network has delayed the segment behind its successors
@@ -118,7 +118,7 @@ func (s *copySearch) isLaterTransmission(own *flow.Segment) bool {
 	}
 	if segment.Flags&packet.ACK != 0 && own.Acknowledges(segment.Acknowledgement+1) ||
 		isAcknowledgedEarlier(readNearby(s.Host, segment.Flow, timeline.TileAt(own.Time)-1), segment.Direction, own) &&
-			!hasOverlay(s.Host, timeline.TileAt(own.Time)-1) {
+			!s.hasOverlay(s.Host, timeline.TileAt(own.Time)-1) {
 		return true
 	}
 	delay := own.Time - segment.Time
@@ -145,6 +145,15 @@ func (s *Segment) findRetransmission(atPeer *flow.Connection) *flow.Segment {
 }
 
 // hasOverlay reports whether IsOverlaid holds for center or an adjacent tile of tap.
-func hasOverlay(tap Tap, center timeline.Tile) bool {
-	return IsOverlaid(tap.ReadPackets(center-1)) || IsOverlaid(tap.ReadPackets(center)) || IsOverlaid(tap.ReadPackets(center+1))
+func (p *Pair) hasOverlay(tap Tap, center timeline.Tile) bool {
+	for tile := center - 1; tile <= center+1; tile++ {
+		packets := tap.ReadPackets(tile)
+		if slices.Contains(p.orderedTiles, packets) {
+			continue
+		} else if IsOverlaid(packets) {
+			return true
+		}
+		p.orderedTiles = append(p.orderedTiles, packets)
+	}
+	return false
 }

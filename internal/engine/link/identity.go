@@ -121,32 +121,45 @@ func isAcknowledgedEarlier(connections []*flow.Connection, direction flow.Direct
 	for _, connection := range slices.Backward(connections) {
 		answers := flow.SelectSegments(connection.Segments[direction.Reverse()], timeline.Range{End: segment.Time - BurstRadius})
 		if len(answers) > 0 {
-			return acknowledgesSegment(&answers[len(answers)-1], segment) && !slices.ContainsFunc(connections, fallsBack)
+			return acknowledgesSegment(&answers[len(answers)-1], segment) &&
+				!slices.ContainsFunc(connections, func(other *flow.Connection) bool { return fallsBack(other, 0) })
 		}
 	}
 	return false
 }
 
-// fallsBack reports whether an acknowledgement or datagram number that connection sends is lower than the one before it.
-func fallsBack(connection *flow.Connection) bool {
-	if connection.IsMonotonic(flow.Outbound) {
-		return false
-	}
-	sent := connection.Segments[flow.Outbound]
-	for i := 1; i < len(sent); i++ {
-		previous, next := &sent[i-1], &sent[i]
-		if previous.Flags&next.Flags&packet.ACK != 0 && !next.Acknowledges(previous.Acknowledgement) ||
-			connection.Flow.Transport != wire.TCP && flow.Subtract(next.Sequence, previous.Sequence) < 0 {
+// IsOverlaid reports whether a connection of packets falls back by more than a tap reorders, as where a backward step of the clock has
+// given two periods the same times.
+func IsOverlaid(packets *flow.Packets) bool {
+	for i := range packets.Connections {
+		if connection := &packets.Connections[i]; fallsBack(connection, BurstRadius) {
 			return true
 		}
 	}
 	return false
 }
 
-// IsOverlaid reports whether a connection of packets falls back, as where a backward step of the clock has given two periods the same times.
-func IsOverlaid(packets *flow.Packets) bool {
-	for i := range packets.Connections {
-		if fallsBack(&packets.Connections[i]) {
+// fallsBack reports whether an acknowledgement or datagram number that connection sends is lower than one that it has sent at least
+// minDelay earlier.
+func fallsBack(connection *flow.Connection, minDelay int64) bool {
+	if connection.IsMonotonic(flow.Outbound) {
+		return false
+	}
+	isTCP, sent := connection.Flow.Transport == wire.TCP, connection.Segments[flow.Outbound]
+	isBehind := func(a, b *flow.Segment) bool {
+		return isTCP && flow.Subtract(a.Acknowledgement, b.Acknowledgement) < 0 || !isTCP && flow.Subtract(a.Sequence, b.Sequence) < 0
+	}
+	var highest *flow.Segment // of those before earlier
+	for i, earlier := 0, 0; i < len(sent); i++ {
+		if isTCP && sent[i].Flags&packet.ACK == 0 { // another incarnation may follow
+			highest, earlier = nil, i+1
+		}
+		for ; earlier < i && sent[earlier].Time <= sent[i].Time-minDelay; earlier++ {
+			if highest == nil || isBehind(highest, &sent[earlier]) {
+				highest = &sent[earlier]
+			}
+		}
+		if highest != nil && isBehind(&sent[i], highest) {
 			return true
 		}
 	}

@@ -63,7 +63,8 @@ type Pair struct {
 	// Horizon is the number of tiles for which a connection can be idle with an open call.
 	Horizon timeline.Tile
 
-	comparisons map[[2]timeline.Tile]*comparison // by the arguments of compareAround
+	comparisons  map[[2]timeline.Tile]*comparison // by the arguments of compareAround
+	orderedTiles []*flow.Packets                  // of either tap, for which IsOverlaid is false
 }
 
 // Segment is a segment of the peer's tap. It has passed the host's tap within Uncertainty of Time.

@@ -22,8 +22,8 @@ type PortIndex interface {
 // excludesPorts implements flow.TileFilter. What a PortIndex excludes, the summary of the tile excludes too.
 func (r *reader) excludesPorts(tile timeline.Tile, hash packet.PortHash) bool {
 	summary, found := r.flowSummaries[tile]
-	if found {
-		return summary.Excludes(hash)
+	if found || r.err != nil {
+		return r.err == nil && summary.Excludes(hash)
 	}
 	if index, hasIndex := r.store.(PortIndex); hasIndex && index.ExcludesPorts(r.host, tile, hash) {
 		return true

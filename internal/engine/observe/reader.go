@@ -144,13 +144,17 @@ func readPart[T any, P sizedPointer[T]](r *reader, key Key, compute func(*reader
 
 // readCapturedPackets returns the packets of the host's own tap.
 func (r *reader) readCapturedPackets(tile timeline.Tile) *flow.Packets {
-	return readStage(r, packetStage, tile, func(r *reader, tile timeline.Tile) *flow.Packets {
+	packets := readStage(r, packetStage, tile, func(r *reader, tile timeline.Tile) *flow.Packets {
 		window, readErr := r.store.ReadWindow(r.host, tile)
 		packets, parseErr := r.decoder.ParseWindow(r.host, window)
 		r.err = cmp.Or(readErr, parseErr)
 		r.missing = slices.Concat(packets.Missing, r.convertCauses(r.host, tile, packets.Causes...))
 		return packets
 	})
+	if r.err != nil { // every search ends at a tile without coverage
+		return flow.UncapturedPackets
+	}
+	return packets
 }
 
 // noPackets is the immutable content of a tile that has not been read.

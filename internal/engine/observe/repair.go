@@ -67,7 +67,10 @@ func (r *reader) readRepaired(tile timeline.Tile) *repairedPackets {
 }
 
 func (r *reader) readRepairedPackets(tile timeline.Tile) *flow.Packets {
-	return &r.readRepaired(tile).Packets
+	if repaired := r.readRepaired(tile); r.err == nil {
+		return &repaired.Packets
+	}
+	return flow.UncapturedPackets
 }
 
 func newRepair(source *reader, tile timeline.Tile) *repair {
@@ -83,13 +86,18 @@ func repairTile(source *reader, tile timeline.Tile) *repairedPackets {
 	}
 	taps := r.openPeerTaps()
 	for _, tap := range taps {
-		tap.joinTile()
+		if tap.joinTile(); r.err != nil {
+			return nil
+		}
 	}
 	slices.SortStableFunc(r.recovered, func(a, b recoveredSegment) int { return cmp.Compare(a.Time, b.Time) })
 	r.removeRepeatedDatagrams()
 	losses := slices.Concat(own.Drops, r.findUnfilled(selectHoles(r.listNearHoles(tile), tile.Range().Widen(burstRadius))))
 	r.markUnknownDelivery(losses)
 	r.recovered = slices.DeleteFunc(r.recovered, r.isDelayedDatagram)
+	if r.err != nil {
+		return nil
+	}
 	cause := cmp.Or(r.diagnoseAbsentTraffic(), r.diagnoseOneWayTraffic())
 	if cause == "" { // a tap on the wrong interface explains why it shares no packet with its peers
 		r.recovered = slices.DeleteFunc(r.recovered, func(segment recoveredSegment) bool { return r.peers[segment.peer].isUntested })
