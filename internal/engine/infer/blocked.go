@@ -102,8 +102,14 @@ func (p *problem) hasBlockSymptom() bool {
 		}
 	}
 	return slices.ContainsFunc(p.coreRequests, func(index int32) bool {
-		return p.isUnexplained(index) &&
-			slices.ContainsFunc(p.window.Host.ListCauses(p.window.Events[index].Source), func(cause program.Cause) bool { return cause.Timeout > 0 })
+		switch event := &p.window.Events[index]; {
+		case p.isUnexplained(index) && slices.ContainsFunc(p.window.Host.ListCauses(event.Source), func(cause program.Cause) bool { return cause.Timeout > 0 }):
+			return true
+		case event.IsFailure && p.assignment.Events[index].Owner == assign.None:
+			return slices.ContainsFunc(p.window.Host.ListFailureSenders(event.Source), p.window.HasSilentReceiver)
+		default: // the rest of a fanout
+			return p.isUnexplained(index) && p.window.Host.Senders[event.Stream][0].FanoutAll && p.window.IsPartlySilent(int(event.Stream))
+		}
 	})
 }
 
@@ -159,6 +165,20 @@ func (s *scope) listQueuedCalls(window *lattice.Window) (calls []*wire.Event) {
 		}
 	}
 	return calls
+}
+
+// listFailureEvents returns those that the host sends in the contested range, if it has a blocked flow or a disturbance.
+func (s *scope) listFailureEvents(window *lattice.Window) (failures []*wire.Event) {
+	if len(window.Blocks) == 0 && s.host.Variant.Disturbance.IsZero() {
+		return nil
+	}
+	start, end := window.FindRange(s.contested)
+	for _, index := range lattice.SelectIndexes(window.Requests, start, end) {
+		if event := &window.Events[index]; event.IsFailure && event.Kind == wire.KindEvent {
+			failures = append(failures, event.Source)
+		}
+	}
+	return failures
 }
 
 // listPlaceholders returns a call at sendTime for each stream of calls that block can hold.

@@ -193,13 +193,16 @@ func (c *columnCoder) codeHeader(host deployment.HostIndex) {
 			stall.Component = c.codeComponent(stall.Component)
 			stall.Bits = c.requireRange("stall score", c.CodeNumber(&c.models.header, stall.Bits), 0, math.MaxInt8)
 		})
+		codeType := func(index wire.TypeIndex) wire.TypeIndex {
+			return wire.TypeIndex(c.requireRange("type", c.CodeNumber(&c.models.header, int32(index)), 0, len(c.library.Model.Types)))
+		}
 		variant.Reports = codeList(c, variant.Reports, func(report *program.Report) {
 			report.From, report.To = c.codeComponent(report.From), c.codeComponent(report.To)
-			report.Type = wire.TypeIndex(c.requireRange("type", c.CodeNumber(&c.models.header, int32(report.Type)), 0, len(c.library.Model.Types)))
+			report.Trigger, report.Type = codeType(report.Trigger), codeType(report.Type)
 		})
 		codeWait := func(timeout *program.Wait) {
 			timeout.Caller = c.codeComponent(timeout.Caller)
-			timeout.Type = wire.TypeIndex(c.requireRange("type", c.CodeNumber(&c.models.header, int32(timeout.Type)), 0, len(c.library.Model.Types)))
+			timeout.Trigger, timeout.Type = codeType(timeout.Trigger), codeType(timeout.Type)
 			timeout.Duration = delay.Ticks(c.requireRange("timeout", c.CodeNumber(&c.models.header, int32(timeout.Duration)), 1, int(delay.MaxTicks)+1))
 		}
 		variant.Timeouts, variant.MinTimeouts = codeList(c, variant.Timeouts, codeWait), codeList(c, variant.MinTimeouts, codeWait)

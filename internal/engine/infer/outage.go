@@ -54,7 +54,8 @@ func (p *problem) diagnoseOutage(extent *scope, known *outage) (hasChanged bool,
 	if known.isDiagnosed || p.solver.greedy {
 		return false, nil
 	}
-	stalls, hasTimeoutSymptom := p.findStalls(), p.hasTimeoutSymptom()
+	stalls := p.findStalls()
+	hasTimeoutSymptom := p.hasTimeoutSymptom(len(stalls) > 0)
 	if len(stalls) > 0 {
 		if hasAdded, err := known.addBlocks(extent); hasAdded || err != nil {
 			return hasAdded, err

@@ -104,6 +104,10 @@ func (p *problem) loadScope(host deployment.HostIndex, tile timeline.Tile, obser
 	if _, err := s.addCauses(slices.Concat(lateReplies, delayed, s.listQueuedCalls(&p.window)), false); err != nil {
 		return nil, err
 	}
+	// In an outage some recent run can explain any failure event by a guess, so its earlier causes have to compete from the start.
+	if _, err := s.addCauses(s.listFailureEvents(&p.window), true); err != nil {
+		return nil, err
+	}
 	if len(s.tiles) > tileCount {
 		p.fillWindow(s)
 	}

@@ -1,9 +1,11 @@
 package infer
 
 import (
+	"cmp"
 	"slices"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/infer/delay"
 	"kilntrace/internal/engine/infer/lattice"
 	"kilntrace/internal/engine/infer/program"
 	"kilntrace/internal/model/deployment"
@@ -42,6 +44,9 @@ func (a *assembly) followWait(wait timeline.Range) error {
 	if err := a.followStalls(); err != nil {
 		return err
 	}
+	if err := a.followStuckCalls(); err != nil {
+		return err
+	}
 	host, handler := a.parts[0].host, a.parts[0].moves[0].program
 	mayContinue := func(message wire.Event) bool {
 		return message.Outbound && message.Kind != wire.KindReply && wait.Contains(message.Time) && host.CanSend(handler, &message) &&
@@ -60,6 +65,70 @@ func (a *assembly) followWait(wait timeline.Range) error {
 			a.addTiles(tile.Range().Start, tile.Range().Start)
 			if err := a.visitTiles(); err != nil {
 				return err
+			}
+		}
+	}
+	return nil
+}
+
+// isStuck reports whether m is a call of a mined rule to a blocked flow or to a stalled component, or one without a timely reply.
+func (a *assembly) isStuck(m move) bool {
+	if m.action != lattice.Transmit || m.instruction.Operation != program.Call || !m.instruction.IsMined ||
+		m.instruction.Timeout > 0 && !m.instruction.IsTimeoutRevealed {
+		return false
+	}
+	if m.event != nil {
+		return m.reply == nil || m.event.MaxQueueDelay > 0 || m.instruction.IsOverdue(delay.FromNanoseconds(m.reply.Time-m.event.Time))
+	}
+	return m.isUnsent() || slices.ContainsFunc(m.program.Targets[m.instruction.Index].Hidden, func(callee *program.Program) bool {
+		return callee.Component == m.to && callee.StallScore.IsPossible()
+	})
+}
+
+// followStuckCalls adds the tile in which the run reports a stuck call by a failure event. The first tile of the run need not know that event
+// or the timeout, so the search ends only once a later tile has revealed that timeout, and it has passed.
+func (a *assembly) followStuckCalls() error {
+	stuck := slices.DeleteFunc(slices.Clone(a.moves), func(m move) bool { return !a.isStuck(m) })
+	if len(stuck) == 0 || slices.ContainsFunc(a.members, func(member move) bool { return member.event.Outbound && member.event.Failure }) {
+		return nil
+	}
+	host, start, memberCount := a.parts[0].host, a.members[0].event.Time, len(a.members)
+	for _, member := range a.members {
+		if member.event.MaxQueueDelay == 0 {
+			start = max(start, member.event.Time)
+		}
+	}
+	mayReport := func(failure wire.Event) bool {
+		return failure.Outbound && failure.Failure && failure.Kind == wire.KindEvent && failure.Time > a.members[0].event.Time &&
+			slices.ContainsFunc(stuck, func(call move) bool {
+				return slices.ContainsFunc(host.ListFailureSenders(&failure), func(sender *program.Program) bool { return sender.Awaits(host.Programs[call.program.Index]) })
+			})
+	}
+	end, budget := start+maxTimeoutLookback, maxWaitScans
+	if reply := a.members[0].reply; reply != nil && reply.Outbound && reply.Time-a.members[0].event.Time >= minStall {
+		end = reply.Time // it has awaited the call
+	} else if !slices.ContainsFunc(stuck, func(call move) bool { return call.reply == nil }) {
+		end = slices.MaxFunc(stuck, func(a, b move) int { return cmp.Compare(a.reply.Time, b.reply.Time) }).reply.Time
+	}
+	for tile := timeline.TileAt(a.members[0].event.Time); tile <= timeline.TileAt(end) && budget > 0 && len(a.members) == memberCount; tile++ {
+		observation, err := a.solutions.ReadObservation(tile, true)
+		if err != nil {
+			return err
+		}
+		if budget -= len(observation.Events); !slices.ContainsFunc(observation.Events, mayReport) {
+			continue
+		}
+		a.addTiles(tile.Range().Start, tile.Range().Start)
+		if err := a.visitTiles(); err != nil {
+			return err
+		}
+		later, err := readDecisions(a.solutions, tile)
+		if err != nil {
+			return err
+		}
+		for _, timeout := range later.host.Variant.Timeouts {
+			if slices.ContainsFunc(stuck, func(call move) bool { return getCallSite(call.program, call.instruction) == timeout.CallSite }) {
+				end = min(end, start+timeout.Duration.Nanoseconds()+visibility)
 			}
 		}
 	}

@@ -22,10 +22,12 @@ type openCall struct {
 	start, end int64
 }
 
-// callSite is the calls of one type and caller for which the model has no timeout.
+// callSite holds the calls of a program.CallSite. The packets do not show which handler of a component has sent a captured one.
 type callSite struct {
 	handler *program.Program
 	call    *program.Instruction
+	// timeout is the revealed one, or 0.
+	timeout delay.Ticks
 	// sent holds the captured calls, and overdue those of them that may have timed out. unseen holds the calls that may have gone
 	// to a blocked flow or to a stalled component of the host. All descend in time.
 	sent            []*wire.Event
@@ -42,24 +44,28 @@ type timeoutSearch struct {
 	// failures holds the sent failures, except propagatedCount that directly follow a received one.
 	failures        []*wire.Event
 	propagatedCount int
+	reports         []*wire.Event // one sent failure event of each type and sender
+	scanned         [][]wire.Event
 	// triggers holds the received calls that are open for at least minStall.
 	triggers []openCall
 	replies  map[wire.Ref]*wire.Event
 }
 
 // hasTimeoutSymptom reports whether several messages of the solved problem suggest a timeout that the model lacks.
-func (p *problem) hasTimeoutSymptom() bool {
+func (p *problem) hasTimeoutSymptom(hasStalls bool) bool {
 	// A failure event that no rule sends can report a timeout only on a host that has other traffic.
-	count, mayReport := 0, slices.ContainsFunc(p.window.Events, func(event lattice.Event) bool { return !event.IsFailure })
+	count, overdueCount, reportCount := 0, 0, 0
+	mayReport := slices.ContainsFunc(p.window.Events, func(event lattice.Event) bool { return !event.IsFailure })
 	for _, index := range p.window.Requests {
 		call, end := &p.window.Events[index], p.window.Horizon
 		if call.Partner != assign.None {
 			end = p.window.Events[call.Partner].Time
 		}
 		isOverdue := func(sender program.Sender) bool { return sender.Timeout == 0 && sender.IsOverdue(end-call.Time) }
-		if call.IsFailure && (p.isUnexplained(index) || mayReport && p.assignment.Events[index].Owner == assign.None || len(p.window.Blocks) > 0) ||
-			call.Kind == wire.KindCall && call.Stream >= 0 && slices.ContainsFunc(p.window.Host.Senders[call.Stream], isOverdue) {
-			count++
+		if call.IsFailure && (p.isUnexplained(index) || mayReport && p.assignment.Events[index].Owner == assign.None || len(p.window.Blocks) > 0) {
+			reportCount++
+		} else if call.Kind == wire.KindCall && call.Stream >= 0 && slices.ContainsFunc(p.window.Host.Senders[call.Stream], isOverdue) {
+			overdueCount++
 		}
 	}
 	for _, slow := range p.window.SlowReplies {
@@ -67,7 +73,7 @@ func (p *problem) hasTimeoutSymptom() bool {
 			count++
 		}
 	}
-	return count >= minTimeoutSamples
+	return count+overdueCount+reportCount >= minTimeoutSamples || reportCount > 0 && (overdueCount > 0 || len(p.window.Blocks) > 0 || hasStalls)
 }
 
 // findTimeouts sets the Reports, Timeouts and MinTimeouts of found, given its Stalls, from the visible tiles and those before them.
@@ -78,7 +84,8 @@ func (s *scope) findTimeouts(found *program.Disturbance) error {
 	}
 	first, budget := s.core.Start-maxReadDelay, minTimeoutScans
 	for tile := timeline.TileAt(s.visible.End - 1); tile >= timeline.TileAt(s.core.Start-maxTimeoutLookback); tile-- {
-		if tile < timeline.TileAt(first) && budget <= 0 {
+		// Failure events are rare, and only the common wait of several joins one to its run.
+		if tile < timeline.TileAt(first) && (budget <= 0 && len(search.reports) == 0 || budget <= minTimeoutScans-maxWaitScans) {
 			break
 		}
 		observation, err := s.observations.ReadObservation(tile, true)
@@ -86,27 +93,28 @@ func (s *scope) findTimeouts(found *program.Disturbance) error {
 			return err
 		}
 		if first, budget = min(first, search.addEvents(observation.Events)), budget-len(observation.Events); len(observation.Events) == 0 {
-			budget = 0
+			budget = min(budget, 0)
 		}
 	}
-	reports := search.listReports()
 	for _, site := range search.sites {
-		for _, report := range reports {
-			if report.From == site.handler.Component && site.call.IsMined && len(site.overdue)+len(site.unseen) > 0 && !found.HasReport(report) {
-				found.Reports = append(found.Reports, report)
-			}
-		}
-		result := program.Wait{Caller: site.handler.Component, Type: site.call.Type}
-		timeout, openBound := cmp.Or(search.findTimeoutOfSentCalls(site), search.findTimeoutOfUnseenCalls(site, reports)), search.boundByOpenTriggers(site)
+		site.timeout = search.findTimeoutOfSentCalls(site)
+	}
+	search.attributeFailures(found)
+	for _, site := range search.sites {
+		result, openBound := program.Wait{CallSite: getCallSite(site.handler, site.call)}, search.boundByOpenTriggers(site)
 		// Callers that wait for longer than any series of retries show that the common wait is that of an enclosing call.
-		if timeout > 0 && openBound/maxSilentAttempts < timeout && !s.host.HasEnclosingTimeout(site.handler) {
-			result.Duration = timeout
+		if site.timeout > 0 && openBound/maxSilentAttempts < site.timeout && !s.host.HasEnclosingTimeout(site.handler) {
+			result.Duration = site.timeout
 			found.Timeouts = append(found.Timeouts, result)
 		} else if result.Duration = max(openBound, search.boundByAnsweredCalls(site)); result.Duration > 0 && site.call.IsMined {
 			found.MinTimeouts = append(found.MinTimeouts, result)
 		}
 	}
 	return nil
+}
+
+func getCallSite(handler *program.Program, call *program.Instruction) program.CallSite {
+	return program.CallSite{Caller: handler.Component, Trigger: handler.Trigger, Type: call.Type}
 }
 
 // listSites fills t.sites.
@@ -117,11 +125,11 @@ func (t *timeoutSearch) listSites(stalls []program.Stall) {
 				continue
 			}
 			targets := &handler.Targets[call.Index]
-			site := t.findSite(handler.Component, call.Type)
-			if site == nil {
-				site = &callSite{handler: handler, call: call, causes: t.host.ListCallCauses(handler.Component, call.Type)}
-				t.sites = append(t.sites, site)
+			if slices.ContainsFunc(t.sites, func(site *callSite) bool { return site.handler == handler && site.call.Type == call.Type }) {
+				continue
 			}
+			site := &callSite{handler: handler, call: call, causes: t.host.ListCallCauses(handler, call.Type)}
+			t.sites = append(t.sites, site)
 			for _, block := range t.blocks {
 				if slices.ContainsFunc(targets.Remote, func(to deployment.ComponentIndex) bool { return t.library.MayCarry(&block, call.Type, to) }) {
 					site.stuckRanges = append(site.stuckRanges, timeline.Range{Start: block.Queued.Start, End: min(block.Queued.End, t.visible.End)})
@@ -136,19 +144,12 @@ func (t *timeoutSearch) listSites(stalls []program.Stall) {
 	}
 }
 
-func (t *timeoutSearch) findSite(caller deployment.ComponentIndex, callType wire.TypeIndex) *callSite {
-	if index := slices.IndexFunc(t.sites, func(site *callSite) bool { return site.handler.Component == caller && site.call.Type == callType }); index >= 0 {
-		return t.sites[index]
-	}
-	return nil
-}
-
 func (c *callSite) isOverdue(wait int64) bool { return c.call.IsOverdue(delay.FromNanoseconds(wait)) }
 
 // addEvents adds a tile that precedes the added ones. It returns the time from which earlier tiles can hold a call that lasts into the
 // visible range.
 func (t *timeoutSearch) addEvents(events []wire.Event) (first int64) {
-	first = t.core.Start
+	first, t.scanned = t.core.Start, append(t.scanned, events)
 	for index := len(events) - 1; index >= 0; index-- {
 		event := &events[index]
 		call := openCall{event, event.Time, t.visible.End}
@@ -160,34 +161,28 @@ func (t *timeoutSearch) addEvents(events []wire.Event) (first int64) {
 		if !event.Outbound && event.Failure {
 			t.dropPropagatedFailures(event)
 		}
-		if event.Origin != wire.Captured || event.MaxQueueDelay > 0 || event.ConnectionError != wire.NoConnectionError {
+		if t.addReport(event); !isDated(event) {
 			continue
 		}
 		for _, site := range t.sites {
-			if unseen, isStuck := site.findUnseenCall(event); isStuck {
-				if site.unseen = append(site.unseen, unseen); unseen.end >= t.visible.Start {
-					first = min(first, event.Time-timeline.TileLength)
-				}
-			}
-		}
-		switch site := t.findSite(event.From, event.Type); {
-		case event.Outbound && event.Failure:
-			if t.failures = append(t.failures, event); event.Call != nil && event.Time >= t.visible.Start {
-				first = min(first, event.Call.Time)
-			}
-		case event.Kind != wire.KindCall:
-		case !event.Outbound && call.end-call.start >= minStall:
-			t.triggers = append(t.triggers, call)
-		case event.Outbound && site != nil:
-			if site.sent = append(site.sent, event); !site.isOverdue(call.end - call.start) {
-				continue
-			}
-			if site.overdue = append(site.overdue, call); call.end >= t.visible.Start {
+			if site.addEvent(call) >= t.visible.Start {
 				first = min(first, event.Time-timeline.TileLength)
 			}
 		}
+		if event.Outbound && event.Failure {
+			if t.failures = append(t.failures, event); event.Call != nil && event.Time >= t.visible.Start {
+				first = min(first, event.Call.Time)
+			}
+		} else if event.Kind == wire.KindCall && !event.Outbound && call.end-call.start >= minStall {
+			t.triggers = append(t.triggers, call)
+		}
 	}
 	return first
+}
+
+// isDated reports whether the capture time of event is that of its write or its arrival.
+func isDated(event *wire.Event) bool {
+	return event.Origin == wire.Captured && event.MaxQueueDelay == 0 && event.ConnectionError == wire.NoConnectionError
 }
 
 // dropPropagatedFailures removes the sent failures that directly follow received, a failure. Their time is that of another host's timeout.
@@ -209,29 +204,37 @@ func (t *timeoutSearch) isMasked(site *callSite, call openCall, failureTime int6
 	})
 }
 
-// findUnseenCall returns the call of c that can follow event without a packet, and reports whether there is one.
-func (c *callSite) findUnseenCall(event *wire.Event) (openCall, bool) {
-	for _, stuck := range c.stuckRanges {
-		for index := 0; index < len(c.causes) && stuck.Contains(event.Time); index++ {
-			if cause := &c.causes[index]; cause.Timeout == 0 && cause.Matches(event) {
-				return openCall{event, event.Time + cause.Typical.Nanoseconds(), stuck.End}, true
-			}
+// findCallAfter returns the call of c that follows event and is open until end, and reports whether one can.
+func (c *callSite) findCallAfter(event *wire.Event, end int64) (openCall, bool) {
+	for index := range c.causes {
+		if cause := &c.causes[index]; cause.Timeout == 0 && cause.Matches(event) {
+			return openCall{event, event.Time + cause.Typical.Nanoseconds(), end}, true
 		}
 	}
 	return openCall{}, false
 }
 
-// listReports returns the kinds of the failure events.
-func (t *timeoutSearch) listReports() []program.Report {
-	var found program.Disturbance
-	for _, failure := range t.failures {
-		report := program.Report{Peer: program.Peer{From: failure.From, To: failure.To}, Type: failure.Type}
-		if failure.Kind == wire.KindEvent && failure.Type >= 0 && failure.To != deployment.UnknownComponent && !found.HasReport(report) {
-			found.Reports = append(found.Reports, report)
+// addEvent adds next if that is a call of c, or the unseen one that can follow it. It returns until when those may be stuck, or 0.
+func (c *callSite) addEvent(next openCall) (end int64) {
+	if index := slices.IndexFunc(c.stuckRanges, func(stuck timeline.Range) bool { return stuck.Contains(next.Time) }); index >= 0 {
+		if unseen, isCaused := c.findCallAfter(next.Event, c.stuckRanges[index].End); isCaused {
+			c.unseen, end = append(c.unseen, unseen), unseen.end
 		}
 	}
-	slices.SortFunc(found.Reports, func(a, b program.Report) int { return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.Type, b.Type)) })
-	return found.Reports
+	if next.Outbound && next.Type == c.call.Type && next.From == c.handler.Component {
+		if c.sent = append(c.sent, next.Event); c.isOverdue(next.end - next.start) {
+			c.overdue, end = append(c.overdue, next), max(end, next.end)
+		}
+	}
+	return end
+}
+
+// addReport adds event to t.reports if it is a sent failure event of a new kind.
+func (t *timeoutSearch) addReport(event *wire.Event) {
+	if event.Outbound && event.Failure && event.Kind == wire.KindEvent && event.Type >= 0 && event.To != deployment.UnknownComponent &&
+		!slices.ContainsFunc(t.reports, func(other *wire.Event) bool { return isSameKind(other, event) }) {
+		t.reports = append(t.reports, event)
+	}
 }
 
 // selectUntil returns those of events, which descend in time, that are not after end.
@@ -274,47 +277,12 @@ func (t *timeoutSearch) findTimeoutOfSentCalls(site *callSite) delay.Ticks {
 	})
 }
 
-// findTimeoutOfUnseenCalls returns the common wait from the unseen calls of site to the failure events of one of reports, or 0. A failure
-// reply needs none, since it names its run.
-func (t *timeoutSearch) findTimeoutOfUnseenCalls(site *callSite, reports []program.Report) delay.Ticks {
-	if len(site.unseen) == 0 {
-		return 0
-	}
-	for _, report := range reports {
-		failures := slices.DeleteFunc(slices.Clone(t.failures), func(failure *wire.Event) bool {
-			return failure.Type != report.Type || failure.From != report.From || failure.Time < site.unseen[len(site.unseen)-1].start
-		})
-		failures = slices.CompactFunc(failures, func(a, b *wire.Event) bool {
-			return a.To != b.To && max(a.Time-b.Time, b.Time-a.Time) < timeoutTolerance
-		})
-		if len(failures) < minTimeoutSamples || !t.host.CanReport(site.handler, report) {
-			continue
-		}
-		failures = selectEvenly(failures, maxTimeoutSamples)
-		var waits []wait
-		for sample, failure := range failures {
-			for _, call := range site.unseen {
-				if site.isOverdue(failure.Time-call.start) && failure.Time <= call.end+maxReadDelay {
-					waits = appendWait(waits, wait{failure.Time - call.start, sample})
-				}
-			}
-		}
-		timeout := findCommonWait(waits, func(int64) int { return len(failures) })
-		if timeout > 0 && !slices.ContainsFunc(failures, func(failure *wire.Event) bool {
-			return t.isMasked(site, openCall{start: failure.Time - timeout.Nanoseconds()}, failure.Time)
-		}) {
-			return timeout
-		}
-	}
-	return 0
-}
-
 // boundByOpenTriggers returns how long the calls of site have kept received calls of their component open, or 0 if those also fail.
 func (t *timeoutSearch) boundByOpenTriggers(site *callSite) delay.Ticks {
 	var waits []int64
 	failureCount := 0
 	for _, trigger := range t.triggers {
-		if handler := t.host.FindProgram(trigger.To, trigger.Type); trigger.To != site.handler.Component || handler == nil || !handler.AwaitsOnly(site.call.Type) {
+		if handler := t.host.FindProgram(trigger.To, trigger.Type); handler != site.handler || !handler.AwaitsOnly(site.call.Type) {
 			continue
 		}
 		isDirect := func(call openCall) bool {

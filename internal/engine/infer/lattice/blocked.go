@@ -96,15 +96,20 @@ func (w *Window) CanStartTimer(event *Event, timer *program.Program) bool {
 // HasSilentReceiver reports whether a run of handler can send to a remote component to which the focus has no such message.
 func (w *Window) HasSilentReceiver(handler *program.Program) bool {
 	for index, count := range handler.Summary.Sends {
-		candidates := w.streams[index].candidates
-		candidates = candidates[findFirstCandidate(candidates, w.FocusStart):]
-		if count > 0 && slices.ContainsFunc(w.Host.Receivers[index], func(to deployment.ComponentIndex) bool {
-			return !slices.ContainsFunc(candidates, func(entry candidate) bool { return entry.to == to })
-		}) {
+		if count > 0 && w.IsPartlySilent(index) {
 			return true
 		}
 	}
 	return false
+}
+
+// IsPartlySilent reports whether the stream at index has a receiver to which the focus has no message.
+func (w *Window) IsPartlySilent(index int) bool {
+	candidates := w.streams[index].candidates
+	candidates = candidates[findFirstCandidate(candidates, w.FocusStart):]
+	return slices.ContainsFunc(w.Host.Receivers[index], func(to deployment.ComponentIndex) bool {
+		return !slices.ContainsFunc(candidates, func(entry candidate) bool { return entry.to == to })
+	})
 }
 
 // computeShareWithin returns the probability that c lies from start to before end.
@@ -207,6 +212,9 @@ func (b *Builder) writeToRoute(at *sendInstruction, s state, route *blockedRoute
 			end -= instruction.Timeout
 		}
 		addVariant(route, end, program.Timeout, func(s *state) { s.expireCall(instruction, timeout) })
+		if instruction.IsTimeoutRevealed && s.bounded && b.deadline < s.clock.estimateTime()+instruction.Timeout {
+			addVariant(route, route.end, program.Timeout, func(s *state) { b.assumeTimeoutOfWrite(s, instruction) })
+		}
 	case s.bounded && b.deadline-b.reorder < route.end:
 		addVariant(route, route.end, program.Timeout, func(s *state) { b.assumeTimeoutOfWrite(s, instruction) })
 	default:

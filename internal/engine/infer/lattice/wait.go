@@ -102,12 +102,18 @@ func scoreNoTimeout(call *program.Instruction, wait delay.Ticks) logspace.Score 
 	return logspace.Log(1 - call.EstimateExpiry(wait))
 }
 
+// preemptedFailureScore is added to a timeout that the model lacks if the callee then fails. A caller usually waits for longer than its callee does.
+const preemptedFailureScore = -3 * logspace.Bit
+
 // addAssumedTimeouts appends the states in which the call of label has ended by a timeout that the model lacks.
 func (b *Builder) addAssumedTimeouts(s *state, label Label, result []state) []state {
 	call := &b.Window.Events[label.FindCall()]
 	label.Outcome = program.Timeout
 	for index := range label.Instruction.AssumedTimeouts {
 		expired := *s
+		if call.Partner != assign.None && b.Window.Events[call.Partner].IsFailure && b.Window.Events[call.Partner].Time < b.findWaitLimit(&s.registers) {
+			expired.addScore(preemptedFailureScore)
+		}
 		b.expireWithin(&expired, label.Instruction, &label.Instruction.AssumedTimeouts[index], call.Time, b.findLatestExpiry(s, call))
 		result = b.addSuccessor(result, &expired, label.Event, &label)
 	}

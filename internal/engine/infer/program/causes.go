@@ -54,9 +54,15 @@ func findEndpoint(event *wire.Event) endpoint {
 // ListCauses returns what can directly precede a sent message, sorted by timeout.
 func (h *Host) ListCauses(sent *wire.Event) []Cause { return h.causes[findEndpoint(sent)] }
 
+// programCall identifies the calls of one type by one program.
+type programCall struct {
+	caller   *Program
+	callType wire.TypeIndex
+}
+
 // ListCallCauses returns what can directly precede a call of callType by caller, hidden or not.
-func (h *Host) ListCallCauses(caller deployment.ComponentIndex, callType wire.TypeIndex) []Cause {
-	return h.callCauses[endpoint{caller, callType, true}]
+func (h *Host) ListCallCauses(caller *Program, callType wire.TypeIndex) []Cause {
+	return h.callCauses[programCall{caller, callType}]
 }
 
 // CanSendNear reports whether the run of a sent or received reply can send a call or an event at about that
@@ -125,13 +131,13 @@ func substituteEntry(inner, outer []Cause) (causes []Cause) {
 
 // flow holds the causes within a program and the hidden activations under it.
 type flow struct {
-	sends   map[endpoint][]Cause // of the calls and events on the wire
-	calls   map[endpoint][]Cause // of the calls, hidden ones included
+	sends   map[endpoint][]Cause    // of the calls and events on the wire
+	calls   map[programCall][]Cause // of the calls, hidden ones included
 	replies map[wire.TypeIndex][]Cause
 }
 
 func newFlow() flow {
-	return flow{map[endpoint][]Cause{}, map[endpoint][]Cause{}, map[wire.TypeIndex][]Cause{}}
+	return flow{map[endpoint][]Cause{}, map[programCall][]Cause{}, map[wire.TypeIndex][]Cause{}}
 }
 
 type programLoop struct {
@@ -155,7 +161,7 @@ func (h *Host) indexCauses(transit *delay.Delay) {
 			analysis.analyzeProgram(root)
 		}
 	}
-	h.causes, h.callCauses = map[endpoint][]Cause{}, map[endpoint][]Cause{}
+	h.causes, h.callCauses = map[endpoint][]Cause{}, map[programCall][]Cause{}
 	h.activeReplies = map[endpoint]bool{}
 	h.timerStarts = map[wire.TypeIndex]bool{}
 	for _, root := range h.Programs {
@@ -262,8 +268,8 @@ func (a *flowAnalysis) walkRequest(program *Program, result flow, instruction *I
 	targets := &program.Targets[instruction.Index]
 	ends := make([][]Cause, 1+len(instruction.Branches)) // by 1 + Outcome.Case
 	sent := endpoint{program.Component, instruction.Type, true}
-	if instruction.Operation == Call {
-		result.calls[sent] = mergeCauses(result.calls[sent], causes)
+	if call := (programCall{program, instruction.Type}); instruction.Operation == Call {
+		result.calls[call] = mergeCauses(result.calls[call], causes)
 	}
 	if targets.Stream >= 0 {
 		result.sends[sent] = mergeCauses(result.sends[sent], causes)

@@ -23,10 +23,15 @@ type Stall struct {
 	Bits      int32
 }
 
-// Wait concerns those calls of one type and caller for which the model has no timeout.
+// CallSite stands for those calls of one type for which the model has no timeout, in the handler of Trigger at Caller.
+type CallSite struct {
+	Caller        deployment.ComponentIndex
+	Trigger, Type wire.TypeIndex
+}
+
+// Wait is a time for which the calls of a site are awaited.
 type Wait struct {
-	Caller   deployment.ComponentIndex
-	Type     wire.TypeIndex
+	CallSite
 	Duration delay.Ticks
 }
 
@@ -44,12 +49,12 @@ func (d *Disturbance) Merge(other *Disturbance) Disturbance {
 		}
 	}
 	for _, report := range other.Reports {
-		if !merged.HasReport(report) {
+		if !slices.Contains(merged.Reports, report) {
 			merged.Reports = append(merged.Reports, report)
 		}
 	}
 	for _, timeout := range other.Timeouts {
-		if findLongestWait(merged.Timeouts, timeout.Caller, timeout.Type) == 0 {
+		if findLongestWait(merged.Timeouts, timeout.CallSite) == 0 {
 			merged.Timeouts = append(merged.Timeouts, timeout)
 		}
 	}
@@ -65,9 +70,9 @@ func (d *Disturbance) findStallScore(component deployment.ComponentIndex) logspa
 	return logspace.Impossible
 }
 
-func findLongestWait(waits []Wait, caller deployment.ComponentIndex, callType wire.TypeIndex) (longest delay.Ticks) {
+func findLongestWait(waits []Wait, site CallSite) (longest delay.Ticks) {
 	for _, wait := range waits {
-		if wait.Caller == caller && wait.Type == callType {
+		if wait.CallSite == site {
 			longest = max(longest, wait.Duration)
 		}
 	}
@@ -78,7 +83,8 @@ func findLongestWait(waits []Wait, caller deployment.ComponentIndex, callType wi
 func (d *Disturbance) applyTimeouts(handler *Handler, component deployment.ComponentIndex) *Handler {
 	copied := handler
 	for index, call := range handler.Messages {
-		timeout, bound := findLongestWait(d.Timeouts, component, call.Type), findLongestWait(d.MinTimeouts, component, call.Type)
+		site := CallSite{component, handler.Trigger, call.Type}
+		timeout, bound := findLongestWait(d.Timeouts, site), findLongestWait(d.MinTimeouts, site)
 		if call.Operation != Call || call.Timeout > 0 || timeout == 0 && bound == 0 {
 			continue
 		}

@@ -259,7 +259,8 @@ type Host struct {
 	// Senders holds the instructions that send on each stream.
 	Senders [][]Sender
 	// causes is by sent message, and callCauses by call, hidden or not.
-	causes, callCauses map[endpoint][]Cause
+	causes     map[endpoint][]Cause
+	callCauses map[programCall][]Cause
 	// activeReplies holds the replies for which CanSendNear is true.
 	activeReplies map[endpoint]bool
 	// timerStarts holds the types with which the run of a timer can appear on the wire.

@@ -45,6 +45,8 @@ const (
 	minedTimeoutProbability    = 0.8
 	unstatedTimeoutProbability = 0.2
 	earlyTimeoutProbability    = 1.0 / 2048
+	// misattributedTimeoutProbability is the probability that a call expires before the timeout that production has revealed for it.
+	misattributedTimeoutProbability = 1.0 / 32
 	// A call is overdue after overdueFactor times its usual duration, plus minTimeout.
 	overdueFactor = 3
 	minTimeout    = 10 * delay.Millisecond

@@ -29,8 +29,10 @@ func (i *Instruction) EstimateTimeout() delay.Ticks {
 // EstimateExpiry returns the probability that the call i has a timeout of at most wait that the model lacks. The profile would have shown
 // one that usual calls reach, and few are hardly longer than the waits that are known to be completed.
 func (i *Instruction) EstimateExpiry(wait delay.Ticks) float64 {
-	if i.Timeout > 0 || !i.IsOverdue(wait) {
+	if i.Timeout > 0 && !i.IsTimeoutRevealed || !i.IsOverdue(wait) {
 		return earlyTimeoutProbability
+	} else if i.IsTimeoutRevealed {
+		return misattributedTimeoutProbability
 	}
 	completed, probability := float64(max(minTimeout, i.minTimeout)), unstatedTimeoutProbability
 	if i.IsMined {
@@ -48,24 +50,42 @@ func (h *Handler) AwaitsOnly(callType wire.TypeIndex) bool {
 	})
 }
 
-// canReach reports whether an activation of p can be one of target, or start one by hidden messages.
+// canReach reports whether an activation of p can be one of target, or start one by hidden calls.
 func (p *Program) canReach(target *Program, visited map[*Program]bool) bool {
 	if p == target || visited[p] {
 		return p == target
 	}
 	visited[p] = true
-	return slices.ContainsFunc(p.Targets, func(targets Targets) bool { return targets.canReach(target, visited) })
+	return slices.ContainsFunc(p.Messages, func(call *Instruction) bool {
+		return call.Operation == Call && p.Targets[call.Index].canReach(target, visited)
+	})
 }
 
 func (t *Targets) canReach(target *Program, visited map[*Program]bool) bool {
 	return slices.ContainsFunc(t.Hidden, func(receiver *Program) bool { return receiver.canReach(target, visited) })
 }
 
-// CanReport reports whether a run with an activation of handler can send report.
-func (h *Host) CanReport(handler *Program, report Report) bool {
-	return handler.Mined && handler.Component == report.From || slices.ContainsFunc(h.Programs, func(root *Program) bool {
-		return h.CanSend(root, &wire.Event{Message: wire.Message{Type: report.Type, From: report.From}}) && root.canReach(handler, map[*Program]bool{})
-	})
+// Awaits reports whether an activation of p can be one of target, or wait for one through hidden calls.
+func (p *Program) Awaits(target *Program) bool { return p.canReach(target, map[*Program]bool{}) }
+
+// ListFailureSenders returns the programs whose rule has failure, a sent message. For an event that none has, it returns the mined
+// programs of its sender.
+func (h *Host) ListFailureSenders(failure *wire.Event) []*Program {
+	var senders, mined []*Program
+	for _, sender := range h.Programs {
+		if sender.Component != failure.From {
+			continue
+		}
+		if slices.ContainsFunc(sender.Messages, func(message *Instruction) bool { return message.Type == failure.Type && !message.IsReport() }) {
+			senders = append(senders, sender)
+		} else if sender.Mined && failure.Kind == wire.KindEvent {
+			mined = append(mined, sender)
+		}
+	}
+	if len(senders) == 0 {
+		return mined
+	}
+	return senders
 }
 
 // HasEnclosingTimeout reports whether handler can run within a hidden call for which the model has a timeout.

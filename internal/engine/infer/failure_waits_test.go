@@ -1,0 +1,61 @@
+package infer
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/engine/infer/program/programtest"
+	"kilntrace/internal/model"
+	"kilntrace/internal/model/wire"
+)
+
+// The front calls the hidden lock, which works for 15 to 25 ms and then calls the hung point. Either call has a timeout that no rule shows.
+func TestSpreadOfTheWaitShowsWhichNestedCallTimesOut(t *testing.T) {
+	t.Parallel()
+	for _, expected := range []wire.TypeIndex{check, movePoint} {
+		h := newMinedHost(t, func(m *model.Model) {
+			move := m.Rules[0].Steps[1]
+			move.Delay, move.Cases[0].Steps = programtest.NewHistogram(20*time.Millisecond), []model.Step{m.Rules[1].Steps[0].Branches[1][0], {Operation: model.Return}}
+			m.Rules[0].Steps = []model.Step{m.Rules[0].Steps[0], m.Rules[0].Steps[2]}
+			m.Rules[1].Steps = []model.Step{move, m.Rules[1].Steps[0].Branches[0][0]}
+		})
+		var failures []*wire.Event
+		for start, random := int64(0), rand.New(rand.NewPCG(1, 1)); start < 3_000_000; start += 20_000 + random.Int64N(40_000) {
+			key, delay := uint64(len(failures)), 15_000+random.Int64N(10_000)
+			trigger := h.addEvent(start, request, nil, key)
+			h.events[h.addEvent(start+delay, movePoint, nil, key).ID.Sequence].From = lock
+			if expected == check {
+				delay = 0
+			}
+			failures = append(failures, h.addEvent(start+delay+170_400, refused, trigger))
+		}
+		for index, failure := range failures[10:] {
+			if _, origin := h.findOrigin(t, failure); origin.Type != expected || !origin.TimedOut {
+				t.Fatalf("request %d has the origin %+v, expected the timeout of type %d", index, origin, expected)
+			}
+		}
+	}
+}
+
+// No rule sends the alarm, and no packet shows the call. Each alarm lies two tiles after its request, and in a window with few others.
+func TestRareFailureEventFollowsItsUnsentCall(t *testing.T) {
+	t.Parallel()
+	h := newBlockedHost(newMinedHost(t, func(m *model.Model) {
+		m.Types[request].Kind, m.Types[gossip].Failure = wire.KindEvent, true
+		m.Rules[0].Steps = m.Rules[0].Steps[1:2]
+		m.Rules[0].Steps[0].Cases = nil
+	}).testHost, wire.Unacknowledged, 0, 20_000_000)
+	var runs [][2]*wire.Event
+	for start, random := int64(100_000), rand.New(rand.NewPCG(1, 1)); start < 7_000_000; start += 400_000 + random.Int64N(200_000) {
+		runs = append(runs, [2]*wire.Event{h.addEvent(start, request, nil, 7), h.addEvent(start+600_400, gossip, nil)})
+	}
+	for index, events := range runs[4:] {
+		run, err := h.solver.FindRun(0, events[1], h)
+		testutil.NoError(t, err)
+		if actual := h.formatRun(run); actual != "Request (Move):timeout Gossip:cause=1:unmodeled" || !run.containsEvent(events[0]) {
+			t.Errorf("alarm %d has the run %q, expected its own request and the timeout of Move", index, actual)
+		}
+	}
+}
