@@ -100,10 +100,14 @@ func (f *exportFlags) exportFromFiles(command *cobra.Command, format export.Form
 func (f *exportFlags) answerQueries(
 	command *cobra.Command, subject *export.Subject, findNow func() (time.Time, error), explain api.ExplainFunc,
 ) (err error) {
-	if subject.Queries, _, err = f.queries.resolveQueries(findNow); err != nil {
+	var location *time.Location
+	if subject.Queries, location, err = f.queries.resolveQueries(findNow); err != nil {
 		return err
 	} else if len(subject.Queries) == 0 {
 		return input.Errorf("%s holds no query", f.queries.queriesPath)
+	}
+	if f.queries.window.Timezone != "" { // without it, a report is the same on every machine
+		subject.Location = location
 	}
 	for index, query := range subject.Queries {
 		answer, err := explain(command.Context(), query, f.source.modelVersion)

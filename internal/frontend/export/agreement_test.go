@@ -47,7 +47,7 @@ func TestBundleOfAHostWithOnlyOtherTrafficHasTheAnswerOfExplain(t *testing.T) {
 		queries := []trace.Query{{Start: start, End: start + trace.Time(20*time.Millisecond)}}
 		expected, err := explainQueries(t.Context(), original.Model, source, queries)
 		testutil.NoError(t, err)
-		bundle := exportBytes(t, "bundle", &Subject{original.Model, source, queries, slices.Clone(expected)})
+		bundle := exportBytes(t, "bundle", &Subject{Model: original.Model, Source: source, Queries: queries, Answers: slices.Clone(expected)})
 		result, err := Verify(t.Context(), bundle, "")
 		testutil.NoError(t, err)
 		if !bytes.Equal(result.Answers[0].AppendJSON(nil), expected[0].AppendJSON(nil)) {

@@ -55,7 +55,7 @@ func TestBundleOfTranslatedPortsHasTheAnswerOfExplain(t *testing.T) {
 	queries := []trace.Query{{Start: tracetest.Start + 3e9, End: tracetest.Start + 3.05e9, Component: "lamp-driver-01"}}
 	expected, err := explainQueries(t.Context(), w.Model, source, queries)
 	testutil.NoError(t, err)
-	result, err := Verify(t.Context(), exportBytes(t, "bundle", &Subject{w.Model, source, queries, slices.Clone(expected)}), "")
+	result, err := Verify(t.Context(), exportBytes(t, "bundle", &Subject{Model: w.Model, Source: source, Queries: queries, Answers: slices.Clone(expected)}), "")
 	testutil.NoError(t, err)
 	if expected[0].Status != trace.Partial || !bytes.Equal(result.Answers[0].AppendJSON(nil), expected[0].AppendJSON(nil)) {
 		t.Errorf("the bundle lacks %v, and explain %v", result.Answers[0].Missing, expected[0].Missing)

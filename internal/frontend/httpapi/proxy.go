@@ -28,7 +28,7 @@ func RegisterProxyRoutes(handle func(pattern string, handler http.Handler), clie
 		}
 		return nil
 	})
-	for _, path := range []string{SitePath, RulesPath, api.IncidentsPath, api.SearchPath, api.TimelinePath, TracePath} {
+	for _, path := range []string{SitePath, RulesPath, api.IncidentsPath, IncidentPath, api.SearchPath, api.TimelinePath, TracePath} {
 		handle("GET "+path, forwardRequest)
 	}
 }

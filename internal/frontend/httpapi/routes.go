@@ -3,12 +3,9 @@
 package httpapi
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"math"
-	"mime"
 	"net/http"
 	"slices"
 	"strconv"
@@ -31,9 +28,10 @@ import (
 
 // The routes. Each accepts only GET.
 const (
-	SitePath  = "/api/v1/site"
-	RulesPath = "/api/v1/rules"
-	TracePath = "/api/v1/traces/{id}"
+	SitePath     = "/api/v1/site"
+	RulesPath    = "/api/v1/rules"
+	TracePath    = "/api/v1/traces/{id}"
+	IncidentPath = api.IncidentsPath + "/{id}"
 )
 
 const (
@@ -65,6 +63,7 @@ func RegisterRoutes(handle func(pattern string, handler http.Handler), node sear
 	handle("GET "+SitePath, api.HandlerFunc(s.serveSite))
 	handle("GET "+RulesPath, api.HandlerFunc(s.serveRules))
 	handle("GET "+api.IncidentsPath, api.HandlerFunc(s.serveIncidents))
+	handle("GET "+IncidentPath, api.HoldAnswers(s.serveIncidentExport))
 	handle("GET "+api.SearchPath, api.HandlerFunc(s.serveSearch))
 	handle("GET "+api.TimelinePath, api.HoldAnswers(s.serveTimeline))
 	handle("GET "+TracePath, api.HoldAnswers(s.serveTrace))
@@ -186,69 +185,9 @@ func (s *server) serveTrace(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	if name := parameters.Get("format"); name != "" && name != "json" {
-		return s.serveExport(w, r, query, answer)
+		return s.serveExport(w, r, "trace-"+query.Trace, &export.Subject{Queries: []trace.Query{query}, Answers: []*trace.Answer{answer}})
 	}
 	w.Header().Set("Content-Type", "application/json")
 	_ = answer.WriteJSON(w) // fails only if the client has disconnected
 	return nil
-}
-
-func (s *server) serveExport(w http.ResponseWriter, r *http.Request, query trace.Query, answer *trace.Answer) error {
-	format, err := export.FindFormat(r.URL.Query().Get("format"), "")
-	if err != nil {
-		return err
-	}
-	if answer.Status == trace.Refused {
-		return api.Errorf(http.StatusServiceUnavailable, "%s", answer.Reason)
-	}
-	m, err := s.node.FindModel(answer.ModelVersion, 0)
-	if err != nil {
-		return err
-	}
-	file, err := s.buildExport(r.Context(), format, &export.Subject{
-		Model:   m,
-		Source:  s.node,
-		Queries: []trace.Query{query},
-		Answers: []*trace.Answer{answer},
-	})
-	if err != nil {
-		return err
-	}
-	release, err := s.downloads.ReserveBytes(w, len(file))
-	if err != nil {
-		return err
-	}
-	defer release()
-	w.Header().Set("Content-Type", format.ContentType)
-	w.Header().Set("Content-Disposition",
-		mime.FormatMediaType("attachment", map[string]string{"filename": "trace-" + query.Trace + format.Extensions[0]}))
-	http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(file))
-	return nil
-}
-
-// buildExport returns the whole file, so that an error never ends as a truncated download.
-func (s *server) buildExport(ctx context.Context, format export.Format, subject *export.Subject) ([]byte, error) {
-	defer s.exportCount.Add(-1)
-	if s.exportCount.Add(1) > maxExportCount {
-		return nil, api.Errorf(http.StatusServiceUnavailable, "%d other exports are running or waiting", maxExportCount)
-	}
-	waitCtx, cancel := context.WithTimeout(ctx, searchTimeout)
-	defer cancel()
-	if err := s.exports.Acquire(waitCtx, 1); err != nil {
-		return nil, api.Errorf(http.StatusServiceUnavailable, "other exports are running: %v", err)
-	}
-	defer s.exports.Release(1) // also after a panic, from which net/http recovers
-	if s.search.Cluster != nil {
-		ctx, cancel = context.WithTimeoutCause(ctx, exportTimeout, errExportTimeout)
-		defer cancel()
-	}
-	var file bytes.Buffer
-	err := format.Write(ctx, &file, subject)
-	if err != nil && ctx.Err() != nil {
-		err = context.Cause(ctx)
-	}
-	if refusal, isRefusal := errors.AsType[*query.Refusal](err); isRefusal {
-		return nil, api.Errorf(http.StatusServiceUnavailable, "%v", refusal)
-	}
-	return file.Bytes(), err
 }

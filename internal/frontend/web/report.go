@@ -10,6 +10,7 @@ import (
 	"io"
 	"regexp"
 	"strings"
+	"time"
 
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/frontend/render"
@@ -34,6 +35,9 @@ var (
 type Report struct {
 	Answer *trace.Answer
 	Rules  map[string]string // the text of the model's rules, by "Class/Trigger"
+	// Location is the time zone of its times; nil is UTC. Preface, which may be empty, is a text that precedes the traces.
+	Location *time.Location
+	Preface  string
 }
 
 // Write writes r as one HTML document that loads nothing from outside itself.
@@ -56,7 +60,7 @@ func (r Report) Write(output io.Writer) error {
 		style = append(style, sheet...)
 	}
 	var text strings.Builder
-	if err := render.WriteAnswer(&text, answer, render.Options{}); err != nil {
+	if err := render.WriteAnswer(&text, answer, render.Options{Location: r.Location}); err != nil {
 		return err
 	}
 	return reportTemplate.Execute(output, map[string]any{
@@ -68,18 +72,28 @@ func (r Report) Write(output io.Writer) error {
 		"Text":      text.String(),
 		"Answer":    answer,
 		"Rules":     r.Rules,
-		"Title":     formatTitle(answer),
+		"Title":     formatTitle(answer, r.Location),
+		"TimeZone":  formatTimeZone(answer, r.Location),
+		"Preface":   r.Preface,
 	})
 }
 
+// formatTimeZone returns the offset of location at the first trace, since a browser may not know the zone's name.
+func formatTimeZone(answer *trace.Answer, location *time.Location) string {
+	if location == nil || location == time.UTC || len(answer.Traces) == 0 {
+		return "UTC"
+	}
+	return time.Unix(0, int64(answer.Traces[0].Steps[0].SendTime)).In(location).Format("-07:00")
+}
+
 // formatTitle names the request of the first trace, and its time.
-func formatTitle(answer *trace.Answer) string {
+func formatTitle(answer *trace.Answer, location *time.Location) string {
 	if len(answer.Traces) == 0 {
 		return "No trace"
 	}
 	first := &answer.Traces[0].Steps[0]
 	title := strings.TrimSpace(render.Escape(first.Type) + " " + render.FormatFields(first.Fields, first.ValueNames))
-	title += " at " + render.FormatTime(first.SendTime, nil)
+	title += " at " + render.FormatTime(first.SendTime, location)
 	if otherCount := len(answer.Traces) - 1; otherCount > 0 {
 		title += " and " + render.FormatCount(otherCount, "other trace")
 	}

@@ -159,7 +159,7 @@ async function showPage() {
 }
 
 main.addEventListener("scrollend", () => {
-  if (main.ariaBusy !== "true") history.replaceState({ scrollTop: main.scrollTop }, "");
+  if (main.ariaBusy !== "true") history.replaceState({ ...history.state, scrollTop: main.scrollTop }, "");
 });
 addEventListener("hashchange", showPage);
 await showPage();

@@ -164,16 +164,19 @@ function createArrow(node, { centers, laneWidth, availableWidth }, rowHeight) {
 
 /**
  * A bar runs from the send of a call to the receipt of its reply or the end of its wait, and for any other message to
- * its own receipt.
+ * its own receipt. A cross marks when the caller of a failed call stopped waiting.
  * @param {TraceNode} node
  * @param {number} width
  * @param {Geometry} geometry
  */
 function createBar(node, width, { rowHeight, waterfallDuration }) {
   const reply = node.children.find((child) => child.step?.kind === "reply");
-  const endOfWait = reply ? undefined : findEndOfWait(node);
+  const failureTime = findEndOfWait(node);
+  const endOfWait = reply ? undefined : failureTime;
   const end = endOfWait ?? (reply ?? node).receiveTime;
-  const [left, right] = [node.time, end].map((time) => 4 + Math.min(time / waterfallDuration, 1) * (width - 10));
+  const [left, right, mark] = [node.time, end, failureTime ?? 0].map(
+    (time) => 4 + Math.min(time / waterfallDuration, 1) * (width - 10),
+  );
   const estimate =
     endOfWait || isEstimated(node.step, "send") || isEstimated((reply ?? node).step, "receive") ? "~" : "";
   const latency =
@@ -183,6 +186,12 @@ function createBar(node, width, { rowHeight, waterfallDuration }) {
   return [
     createShape("rect", { class: "line span", x: left, y: rowHeight / 4, ...size }),
     createLabel(text.filter(Boolean).join("  "), { x: right + 8, endX: left - 6, y: rowHeight / 2 + 4, width }),
+    failureTime !== undefined &&
+      createShape("path", {
+        class: "head cross",
+        d: headPaths.cross,
+        transform: `translate(${mark},${rowHeight / 2})`,
+      }),
   ];
 }
 

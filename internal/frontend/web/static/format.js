@@ -122,3 +122,11 @@ export function formatFields(message) {
     .map((field) => `${field}=${formatValue(message, field)}`)
     .join(" ");
 }
+
+/**
+ * Returns time as a trace id starts with it.
+ * @param {string} time
+ */
+export function formatHexTime(time) {
+  return parseTime(time).toString(16).padStart(16, "0");
+}

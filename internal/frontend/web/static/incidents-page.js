@@ -69,7 +69,7 @@ function createStrip(result, { start, end }, className) {
  * @param {IncidentList} result
  * @param {Incident} incident
  */
-function createDetails({ model_version, end: windowEnd, incidents }, incident) {
+function createDetails({ model_version, start: windowStart, end: windowEnd, incidents }, incident) {
   const { start, end, failed_requests, examples, waiting_components } = incident;
   const properties = {
     Since: `${formatTime(start, getTimeZone())}, ${end ? `for ${formatDuration(measureDuration(start, end))}` : "still open"}`,
@@ -107,10 +107,13 @@ function createDetails({ model_version, end: windowEnd, incidents }, incident) {
       { class: "button", href: buildLink("search", replaceWindow(start, end ?? windowEnd), []) },
       "Failures meanwhile",
     ),
-    ...Object.entries({ html: "Report of trace 1", bundle: "Evidence bundle of trace 1" }).map(([format, label]) =>
+    ...Object.entries({ html: "Report", bundle: "Evidence bundle" }).map(([format, label]) =>
       createDownloadLink(
         label,
-        buildAPILink(`traces/${examples[0]}`, new URLSearchParams({ format, model_version })),
+        buildAPILink(
+          `incidents/${incident.id}`,
+          new URLSearchParams({ format, start: windowStart, end: windowEnd, timezone: getTimeZone() }),
+        ),
         failureNotice,
       ),
     ),

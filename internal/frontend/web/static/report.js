@@ -6,13 +6,12 @@ import { formatTime, parseJSON } from "./format.js";
 import { createMissingNotice } from "./missing.js";
 import { TraceView } from "./trace-view.js";
 
-const timeZone = "UTC";
-
 /** @type {Answer} */
 const answer = parseJSON(document.getElementById("answer")?.textContent ?? "");
 /** @type {Record<string, string>} */
 const rules = parseJSON(document.getElementById("rules")?.textContent ?? "");
 const main = /** @type {HTMLElement} */ (document.querySelector("main"));
+const timeZone = main.dataset.timeZone ?? "UTC";
 
 /**
  * One view for each origin among the selected failures of each trace.

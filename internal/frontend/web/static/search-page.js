@@ -1,8 +1,17 @@
 // The failure search: filters, histogram, counts and one page of findings.
 
 /** @import { Cause, CauseCount, Finding, SearchResult } from "../types.js" */
-import { createBlock, createElement, createSelect, createSpan, createTable, setChildren } from "./dom.js";
-import { formatCount, formatDuration, formatFields, formatNumber, formatTime } from "./format.js";
+import { fetchJSON } from "./api.js";
+import { createBlock, createElement, createSelect, createSpan, createTable } from "./dom.js";
+import {
+  addDuration,
+  formatCount,
+  formatDuration,
+  formatFields,
+  formatNumber,
+  formatTime,
+  measureDuration,
+} from "./format.js";
 import { createHistogram } from "./histogram.js";
 import { buildLink, getRoute, getTimeZone, replaceWindow } from "./route.js";
 import { labelSymbols } from "./trace-tree.js";
@@ -10,6 +19,7 @@ import { createInput, createWindowForm, fetchSite, loadWindowPage } from "./wind
 
 const maxFacetEntries = 12;
 const maxListedCauses = 5;
+const exampleWaitMilliseconds = 5000;
 /** The default limit of a search. */
 const pageLength = 50;
 
@@ -143,40 +153,59 @@ function formatCause({ type, outcome, unresolved }) {
 function createCauses(result) {
   const { causes } = result;
   const createCells = (/** @type {CauseCount} */ entry) => [
-    createElement(
-      "a",
-      {
-        href: buildRefinedLink({
-          cause: entry.type,
-          cause_component: entry.component,
-          cause_outcome: entry.unresolved ? "unresolved" : entry.outcome,
-        }),
-      },
-      formatCount(entry.count, "finding"),
-    ),
+    createElement("a", { href: buildRefinedLink(getCauseFilter(entry)) }, formatCount(entry.count, "finding")),
     formatCause(entry),
     entry.component,
     ...[entry.first, entry.last].map((time) => createElement("code", {}, formatTime(time, getTimeZone()))),
-    createElement(
-      "a",
-      { href: buildLink("trace", { id: entry.example, model_version: findModelVersion(result, entry.first) }, []) },
-      "explain",
-    ),
+    createExampleLink(result, entry),
   ];
   const createCauseTable = (/** @type {CauseCount[]} */ entries) =>
     createTable(["By root cause", "Origin", "Component", "First", "Last", "Example"], entries.map(createCells));
-  const card = createBlock("card causes");
   const unlistedCount = causes.reduce((rest, { count }) => rest - count, result.total);
   const remainder =
     unlistedCount > 0 && createBlock("muted", `${formatCount(unlistedCount, "finding")} with another cause, or none`);
-  const showAll = () => setChildren(card, [createCauseTable(causes), remainder]);
-  setChildren(card, [
-    createCauseTable(causes.slice(0, maxListedCauses)),
-    causes.length > maxListedCauses &&
-      createElement("button", { class: "link", click: showAll }, `${causes.length - maxListedCauses} more`),
-    remainder,
-  ]);
-  return causes.length > 0 && card;
+  const further = causes.slice(maxListedCauses);
+  const summary = createElement("summary", { class: "muted" }, `${further.length} more`);
+  const more = further.length > 0 && createElement("details", {}, summary, createCauseTable(further));
+  return (
+    causes.length > 0 && createBlock("card causes", createCauseTable(causes.slice(0, maxListedCauses)), more, remainder)
+  );
+}
+
+/** @param {Cause} cause */
+function getCauseFilter({ type, component, outcome, unresolved }) {
+  return { cause: type, cause_component: component, cause_outcome: unresolved ? "unresolved" : outcome };
+}
+
+/**
+ * A click opens a finding from the middle of the cause's time, since its first is the least typical.
+ * @param {SearchResult} result
+ * @param {CauseCount} entry
+ */
+function createExampleLink(result, entry) {
+  const buildTraceLink = (/** @type {string} */ id, /** @type {string} */ time) =>
+    buildLink("trace", { id, model_version: findModelVersion(result, time) }, []);
+  const link = createElement("a", { href: buildTraceLink(entry.example, entry.first) }, "explain");
+  link.addEventListener("click", async (event) => {
+    if (event.ctrlKey || event.metaKey || event.shiftKey) return;
+    event.preventDefault();
+    const start = addDuration(entry.first, measureDuration(entry.first, entry.last) / 2);
+    const parameters = new URLSearchParams({
+      ...getCauseFilter(entry),
+      start,
+      end: addDuration(entry.last, 1),
+      limit: "1",
+    });
+    /** @type {Finding | undefined} */
+    const typical = await fetchJSON("search", parameters, AbortSignal.timeout(exampleWaitMilliseconds)).then(
+      ({ findings }) => findings[0],
+      () => undefined,
+    );
+    location.assign(
+      typical?.trace ? buildTraceLink(typical.trace, typical.time) : buildTraceLink(entry.example, entry.first),
+    );
+  });
+  return link;
 }
 
 /** @param {string} kind */

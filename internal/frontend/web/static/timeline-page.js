@@ -2,7 +2,7 @@
 
 /** @import { Step, Timeline } from "../types.js" */
 import { createBlock, createElement, createSpan, createTable } from "./dom.js";
-import { formatConfidence, formatCount, formatFields, formatTime } from "./format.js";
+import { formatConfidence, formatCount, formatFields, formatHexTime, formatTime } from "./format.js";
 import { buildLink, getRoute, getTimeZone } from "./route.js";
 import { isEstimated, labelSymbols } from "./trace-tree.js";
 import { createInput, createWindowForm, fetchSite, loadWindowPage } from "./window-form.js";
@@ -26,7 +26,12 @@ export async function loadTimelinePage(signal) {
 /** @param {Timeline} timeline */
 function createTimeline({ requests, model_version, start, end, possible_moves }) {
   const cards = requests.map(({ trace, steps }) => {
-    const href = buildLink("trace", { id: trace, model_version }, []);
+    const captured = steps.find((step) => step.evidence)?.evidence?.[0].capture_time;
+    const href = buildLink(
+      "trace",
+      { id: trace, model_version, scope: "all", at: captured ? formatHexTime(captured) : "" },
+      [],
+    );
     const failure = steps.findLast((step) => step.failure);
     const summary = createElement(
       "summary",

@@ -63,7 +63,11 @@ function buildTracePage(answer, rules, path, signal) {
   const isWhole = !trace.steps.some((step) => step.unexpanded);
   const failureNotice = createBlock("download-failure");
   const downloads = Object.entries(downloadLabels).map(([format, label]) =>
-    createDownloadLink(label, buildAPILink(path, new URLSearchParams({ format, model_version })), failureNotice),
+    createDownloadLink(
+      label,
+      buildAPILink(path, new URLSearchParams({ format, model_version, timezone: timeZone })),
+      failureNotice,
+    ),
   );
   const menu = createBlock(
     "card menu",
@@ -81,7 +85,7 @@ function buildTracePage(answer, rules, path, signal) {
     rules,
     actions,
     buildTimelineLink,
-    buildTraceLink: (id) => buildLink("trace", { id, model_version }, []),
+    buildTraceLink: (id) => buildLink("trace", { id, model_version, scope: "all", at: id.slice(0, 16) }, []),
     onStateChange: (state) => {
       if (isWhole && !signal.aborted) history.replaceState(history.state, "", buildLink("trace", state));
     },

@@ -5,6 +5,7 @@ import { createDetails } from "./details.js";
 import { rowHeights } from "./diagram-row.js";
 import { Diagram } from "./diagram.js";
 import { createBlock, createElement, setChildren } from "./dom.js";
+import { formatHexTime } from "./format.js";
 import { createLegend } from "./legend.js";
 import { Toolbar } from "./toolbar.js";
 import { createTraceSummary, References } from "./trace-summary.js";
@@ -50,11 +51,15 @@ export class TraceView {
     if (hasChanged) for (const name of ["step", "rows", "top"]) parameters.delete(name);
     const getChoice = (/** @type {string} */ name, /** @type {string[]} */ values) =>
       values.find((value) => value === parameters.get(name)) ?? "";
+    const linked = tree.nodes.find(({ step }) =>
+      step?.evidence?.some(({ capture_time }) => formatHexTime(capture_time) === parameters.get("at")),
+    );
     this.#tree = tree;
     this.#options = options;
     this.#causalNodes = findCausalNodes(tree);
     this.#state = {
-      step: (tree.nodesByID.get(parameters.get("step") ?? "") ?? tree.cause ?? tree.failure ?? tree.nodes[0]).id,
+      step: (tree.nodesByID.get(parameters.get("step") ?? "") ?? linked ?? tree.cause ?? tree.failure ?? tree.nodes[0])
+        .id,
       steps,
       scope: tree.failure ? getChoice("scope", ["all"]) : "all",
       layout: getChoice("layout", ["waterfall"]),

@@ -124,6 +124,11 @@ export async function loadWindowPage({ title, form, path, signal }, createConten
     .split(/[\s,]+(?=[\w.-]+=)/) ?? [])
     parameters.append("field", field);
   const results = createBlock("window-results");
+  const saveExpanded = () => {
+    const isOpen = [...results.querySelectorAll("details")].map((details) => details.open);
+    if (!signal.aborted) history.replaceState({ ...history.state, isOpen }, "");
+  };
+  results.addEventListener("toggle", saveExpanded, { capture: true });
   const indexingNotice = createBlock("notice", "The index is being built. This page updates itself.");
   const showResult = async (/** @type {string} */ wait) => {
     if (path !== "timeline") parameters.set("wait", wait);
@@ -131,14 +136,13 @@ export async function loadWindowPage({ title, form, path, signal }, createConten
     const isIndexing = result.missing.some((/** @type {Missing} */ range) => range.reason === "not_indexed");
     const { earliest_start = "", latest_end = "" } = knownSite;
     const reachesBeyond = result.start < earliest_start || result.end > latest_end;
-    const wasOpen = [...results.querySelectorAll("details")].map((details) => details.open);
     setChildren(results, [
       isIndexing && indexingNotice,
       createMissingNotice(result.missing, getTimeZone(), reachesBeyond ? knownSite : undefined),
       ...createContent(result),
     ]);
     for (const [index, details] of results.querySelectorAll("details").entries())
-      details.open = wasOpen[index] ?? false;
+      details.open = history.state?.isOpen?.[index] ?? false;
     if (isIndexing) setTimeout(() => showResult(laterWait).catch(showError), refreshDelayMilliseconds);
     return result;
   };
