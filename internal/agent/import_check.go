@@ -52,7 +52,7 @@ func (i *importer) checkHost(ctx context.Context, description api.HostDescriptio
 	return nil
 }
 
-// checkMirror returns an input error if the recording has no packet of a host of i.Mirror.
+// checkMirror returns an input error if the recording has no packet of a host of i.Mirror, or only those that a tap of their peers holds.
 func (i *importer) checkMirror(ctx context.Context) error {
 	var addresses []netip.Addr
 	for _, host := range i.Mirror.Hosts {
@@ -61,6 +61,10 @@ func (i *importer) checkMirror(ctx context.Context) error {
 	counts, err := countAddresses(ctx, i.recording, i.epoch.Range(), addresses)
 	if err == nil && counts.total > 0 && counts.own == 0 {
 		return input.Errorf("no packet has an address of a host of tap %q; %s", i.Host, forceAdvice)
+	}
+	if err == nil && counts.own > 0 && !slices.ContainsFunc(counts.peers, func(peer netip.Addr) bool { return counts.foreign[peer] == 0 }) {
+		return input.Errorf("each of the %d peers of the hosts of tap %q has packets with other hosts too, so this is a capture of those peers; %s",
+			len(counts.peers), i.Host, forceAdvice)
 	}
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -74,6 +75,9 @@ func TestImportOfAMirrorStoresWhatFilesGiveEachHost(t *testing.T) {
 			config.DescribeHost = uploader.DescribeHost
 		}
 		return agent.Import(t.Context(), recording, config)
+	}
+	if err := importMirror(&mirrors[0], mirrors[1].Name, false); err == nil || !strings.Contains(err.Error(), "a capture of those peers") {
+		t.Errorf("an import of another tap's file gives the error %v, expected a refusal", err)
 	}
 	for range 2 { // a repetition stores nothing twice
 		testutil.NoError(t, importMirror(&mirrors[0], mirrors[0].Name, false))
