@@ -2,6 +2,7 @@ package infer
 
 import (
 	"iter"
+	"slices"
 
 	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/lattice"
@@ -77,7 +78,7 @@ func (p *problem) improveAssignment() {
 
 // widenSearch searches more widely for the runs that are left without a good explanation.
 func (p *problem) widenSearch() {
-	if p.solver.greedy {
+	if p.solver.greedy || !p.hasFlaw() {
 		return
 	}
 	if p.rebuildImplausible() {
@@ -93,6 +94,16 @@ func (p *problem) widenSearch() {
 		p.improveAssignment()
 	}
 	p.eventRuns = p.eventRuns[:0]
+}
+
+// hasFlaw reports whether a run is implausible, or a message of the core unexplained.
+func (p *problem) hasFlaw() bool {
+	for run := range p.roots {
+		if p.isImplausible(run) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(p.coreRequests, p.isUnexplained)
 }
 
 // maySearchWaits reports whether what is still unexplained suggests a wait that the model lacks. After a search that was cut short, as in a

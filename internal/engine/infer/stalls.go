@@ -1,8 +1,10 @@
 package infer
 
 import (
+	"math"
 	"slices"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/delay"
 	"kilntrace/internal/engine/infer/lattice"
@@ -27,10 +29,11 @@ func (p *problem) findStalls() (stalls []program.Stall) {
 	if len(suspects) == 0 && !p.window.HasFailure() {
 		return nil
 	}
-	stalledCounts, timelyCounts := p.countLeafStalls()
+	stalledCounts := p.countLeafStalls()
 	if len(suspects) < 2 && slices.Max(append(stalledCounts, 0)) < minStallCount {
 		return nil
 	}
+	timelyCounts := p.countTimelyCalls()
 	p.countTimelyActivations(timelyCounts, suspects)
 	if !p.mayHaveStall(suspects, stalledCounts, timelyCounts) {
 		return nil
@@ -128,9 +131,9 @@ func (e *stallEvidence) hasBetterCandidate(component int, counts []float64) bool
 // listStallSuspects returns the runs that are implausible, that have a hidden timeout, or whose failure has a code that its supposed origin does not send.
 func (p *problem) listStallSuspects() (suspects []int) {
 	for run := range p.roots {
-		if p.isImplausible(run) || slices.ContainsFunc(p.assignment.Lattices[run].Path, func(edge int32) bool {
+		if slices.ContainsFunc(p.assignment.Lattices[run].Path, func(edge int32) bool {
 			label := p.labels[run][edge]
-			return label != nil && (label.HasUnusualCode || label.Action == lattice.Expire && label.Instruction.Timeout > 0)
+			return label != nil && (p.isImplausibleStep(label) || label.HasUnusualCode || label.Action == lattice.Expire && label.Instruction.Timeout > 0)
 		}) {
 			suspects = append(suspects, run)
 		}
@@ -138,25 +141,30 @@ func (p *problem) listStallSuspects() (suspects []int) {
 	return suspects
 }
 
-// countLeafStalls returns, by component, how many received calls of leaf handlers are overdue, and how many of any handler are not.
-func (p *problem) countLeafStalls() (stalledCounts, timelyCounts []float64) {
-	host := p.window.Host
-	stalledCounts, timelyCounts = make([]float64, len(host.Components)), make([]float64, len(host.Components))
-	for index := range p.window.Events {
-		call := &p.window.Events[index]
-		if call.Handler < 0 || call.Source.Time < p.core.Start-visibility {
-			continue
-		}
-		switch handler := host.Programs[call.Handler]; {
-		case !p.window.IsOverdue(call, handler):
-			if call.Partner != assign.None {
-				timelyCounts[handler.ComponentPosition]++
-			}
-		case handler.IsLeaf && call.IsChecked() && (call.Partner == assign.None || p.window.Events[call.Partner].Source.MaxQueueDelay == 0):
-			stalledCounts[handler.ComponentPosition]++
+// countLeafStalls returns, by component, how many received calls of leaf handlers are overdue.
+func (p *problem) countLeafStalls() []float64 {
+	counts := make([]float64, len(p.window.Host.Components))
+	for call := range p.window.IterateOverdueCalls {
+		if handler := p.window.Host.Programs[call.Handler]; handler.IsLeaf && call.IsChecked() && call.Source.Time >= p.core.Start-visibility &&
+			(call.Partner == assign.None || p.window.Events[call.Partner].Source.MaxQueueDelay == 0) {
+			counts[handler.ComponentPosition]++
 		}
 	}
-	return stalledCounts, timelyCounts
+	return counts
+}
+
+// countTimelyCalls returns, by component, how many received calls have a reply that is not overdue.
+func (p *problem) countTimelyCalls() []float64 {
+	counts := make([]float64, len(p.window.Host.Components))
+	first, end := p.window.FindRange(timeline.Range{Start: p.core.Start - visibility, End: math.MaxInt64})
+	for index := first; index < end; index++ {
+		if call := &p.window.Events[index]; call.Handler >= 0 && call.Partner != assign.None {
+			if handler := p.window.Host.Programs[call.Handler]; !p.window.IsOverdue(call, handler) {
+				counts[handler.ComponentPosition]++
+			}
+		}
+	}
+	return counts
 }
 
 // countTimelyActivations adds to counts, by component, the hidden replies of the visible runs other than suspects, which ascend.

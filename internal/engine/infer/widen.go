@@ -64,20 +64,18 @@ func (p *problem) findWideningBudget() int {
 func (p *problem) rebuildLattices(beams beamPair, budget int) bool {
 	p.jobs = p.jobs[:0]
 	for run, root := range p.roots {
-		if beams.full.AssumesWaits && !p.mayHaveWaited(run) {
+		isImplausible := p.isImplausible(run) && !p.widened[root.Event]
+		if !isImplausible && !p.isSuspect[run] || beams.full.AssumesWaits && !p.mayHaveWaited(run) {
 			continue
 		}
-		isImplausible := p.isImplausible(run) && !p.widened[root.Event]
 		if isImplausible {
 			p.widened[root.Event] = true
 		}
-		if isImplausible || p.isSuspect[run] {
-			p.roots[run].MayFail = isImplausible
-			if beams.full.AssumesWaits { // isImprovement ignores the events of other runs
-				p.jobs = append(p.jobs, job{run: run, preference: p.makeFreePreference(run)})
-			} else {
-				p.jobs = append(p.jobs, job{run: run, preference: p.makePreference(run, isImplausible)})
-			}
+		p.roots[run].MayFail = isImplausible
+		if beams.full.AssumesWaits { // isImprovement ignores the events of other runs
+			p.jobs = append(p.jobs, job{run: run, preference: p.makeFreePreference(run)})
+		} else {
+			p.jobs = append(p.jobs, job{run: run, preference: p.makePreference(run, isImplausible)})
 		}
 	}
 	if len(p.jobs) == 0 {
@@ -154,10 +152,18 @@ func (p *problem) makeFreePreference(run int) func(int32) logspace.Score {
 // isImplausible reports whether the chosen path of a run deviates from its rule, or needs an extreme delay that is
 // not long past.
 func (p *problem) isImplausible(run int) bool {
-	return p.deviatesFromRule(run) || slices.ContainsFunc(p.assignment.Lattices[run].Path, func(edge int32) bool {
-		label := p.labels[run][edge]
-		return label != nil && label.TimingScore < extremeTimingScore && label.Event != assign.None && p.window.Events[label.Event].Time >= p.window.FocusStart
-	})
+	labels := p.labels[run]
+	for _, edge := range p.assignment.Lattices[run].Path {
+		if label := labels[edge]; label != nil && p.isImplausibleStep(label) {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *problem) isImplausibleStep(label *lattice.Label) bool {
+	return label.Action == lattice.Deviate ||
+		label.TimingScore < extremeTimingScore && label.Event != assign.None && p.window.Events[label.Event].Time >= p.window.FocusStart
 }
 
 func (p *problem) hasTimingBelow(run int, limit logspace.Score) bool {

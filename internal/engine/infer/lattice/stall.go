@@ -23,6 +23,26 @@ func (w *Window) IsOverdue(trigger *Event, handler *program.Program) bool {
 	return handler.IsOverdue(end - trigger.Time - trigger.Uncertainty)
 }
 
+// IterateOverdueCalls yields the received calls for which IsOverdue holds.
+func (w *Window) IterateOverdueCalls(yield func(*Event) bool) {
+	visit := func(index int32) bool {
+		call := &w.Events[index]
+		return call.Handler < 0 || !w.IsOverdue(call, w.Host.Programs[call.Handler]) || yield(call)
+	}
+	for _, part := range w.parts {
+		for _, index := range part.overdueCalls {
+			if !visit(part.first + index) {
+				return
+			}
+		}
+		for _, call := range part.unpairedCalls {
+			if !visit(part.first + call.index) {
+				return
+			}
+		}
+	}
+}
+
 // HasFailure reports whether w holds a failure reply or a sent failure.
 func (w *Window) HasFailure() bool { return w.faults.observed > 0 || len(w.failureStreams) > 0 }
 

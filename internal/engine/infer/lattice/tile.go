@@ -78,6 +78,7 @@ type Tile struct {
 	requests, triggers             []int32 // as in Window
 	activeTriggers                 []int32 // those that can start a run which sends a call or an event
 	slowReplies                    []SlowReply
+	overdueCalls                   []int32 // the received ones with a late reply in the tile
 	unmatched                      []int32 // as Window.Unmatched
 	unpairedCalls, unpairedReplies []unpairedEvent
 	faults                         faultCounts
@@ -119,6 +120,9 @@ func (x *Indexer) IndexTile(tile *Tile, library *program.Library, host *program.
 		if call := x.pairing.AddEvent(events, index); call != assign.None {
 			message.Partner, tile.messages[call].Partner = call, index
 			tile.faults.countReply(library, &tile.messages[call], message)
+			if trigger := &tile.messages[call]; trigger.Handler >= 0 && host.Programs[trigger.Handler].IsOverdue(message.Time-trigger.Time) {
+				tile.overdueCalls = append(tile.overdueCalls, call)
+			}
 		} else if source.Call != nil {
 			tile.unpairedReplies = append(tile.unpairedReplies, makeUnpairedEvent(source.Call.Time, &source.Call.ID, index))
 		}
@@ -138,7 +142,7 @@ func (t *Tile) reset(library *program.Library, host *program.Host, start int64, 
 	t.times = slices.Grow(t.times[:0], eventCount)[:eventCount]
 	t.tokens = slices.Grow(t.tokens[:0], 2*eventCount)
 	t.valueHashes = slices.Grow(t.valueHashes[:0], eventCount)
-	t.lost = t.lost[:0]
+	t.lost, t.overdueCalls = t.lost[:0], t.overdueCalls[:0]
 	t.unmatched = t.unmatched[:0]
 	t.unpairedCalls = t.unpairedCalls[:0]
 	t.unpairedReplies = t.unpairedReplies[:0]
