@@ -284,10 +284,15 @@ func recordOpaqueServices(t *testing.T) {
 			time.Sleep(700 * time.Millisecond)
 		}
 	})
+	writeLoopbackCapture(t, opaqueDirectory+"loopback.pcapng.gz", frames)
+}
+
+// writeLoopbackCapture writes one copy of each of frames, a result of recordPackets.
+func writeLoopbackCapture(t *testing.T, path string, frames []capture.Packet) {
 	frames = slices.CompactFunc(frames, func(a, b capture.Packet) bool {
 		return bytes.Equal(a.Data, b.Data) && max(a.Time-b.Time, b.Time-a.Time) < int64(time.Millisecond)
 	})
-	writeCompressed(t, opaqueDirectory+"loopback.pcapng.gz", func(output io.Writer) error {
+	writeCompressed(t, path, func(output io.Writer) error {
 		writer := capture.NewWriter(output)
 		for _, frame := range frames {
 			writer.WritePacket("lo", frame, "")

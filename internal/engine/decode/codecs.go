@@ -3,6 +3,7 @@ package decode
 import (
 	"kilntrace/internal/engine/dissect"
 	"kilntrace/internal/engine/dissect/binary"
+	"kilntrace/internal/engine/dissect/grpc"
 	"kilntrace/internal/engine/dissect/http1"
 	"kilntrace/internal/engine/dissect/opaque"
 	"kilntrace/internal/engine/dissect/rasta"
@@ -14,6 +15,8 @@ import (
 // newCodec is the only function that names the codecs.
 func newCodec(described *protocol.Protocol, environment dissect.Environment) dissect.Codec {
 	switch described.Codec {
+	case protocol.GRPC:
+		return grpc.NewCodec(described, environment)
 	case protocol.HTTP1:
 		return http1.NewCodec(described, environment)
 	case protocol.Opaque:

@@ -29,6 +29,7 @@ const (
 	httpPort     = 80
 	jsonPort     = 81
 	opaquePort   = 6379
+	grpcPort     = 9000
 	rastaPort    = 8888
 	clientPort   = 40000
 )
@@ -46,7 +47,7 @@ type serverTap struct {
 
 func newServerTap(t testing.TB, port uint16) *serverTap {
 	var ports []uint16
-	if port == httpPort || port == jsonPort || port == opaquePort {
+	if port == httpPort || port == jsonPort || port == opaquePort || port == grpcPort {
 		ports = []uint16{port}
 	}
 	description, err := protocol.Load("testdata/protocol.yaml")

@@ -33,6 +33,8 @@ type Traits struct {
 	HasRoles bool
 	// HasBodies says that a receiver can act on a message before its last byte.
 	HasBodies bool
+	// BacksOff says that a client fails its calls without a packet after a refused connection.
+	BacksOff bool
 	// MinMessageSize is a lower bound in bytes.
 	MinMessageSize int
 }

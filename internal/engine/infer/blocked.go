@@ -97,7 +97,8 @@ func selectBlocks(blocks []wire.Block, span timeline.Range) (selected []wire.Blo
 func (p *problem) hasBlockSymptom() bool {
 	for run, root := range p.roots {
 		trigger := &p.window.Events[root.Event]
-		if (p.isInCore(root.Event) || p.isInCore(trigger.Partner)) && p.mayLackWrite(run) && p.window.HasSilentReceiver(root.Programs[0]) {
+		if (p.isInCore(root.Event) || p.isInCore(trigger.Partner)) && (p.mayLackWrite(run) || p.mayFollowBackoff(run)) &&
+			p.window.HasSilentReceiver(root.Programs[0]) {
 			return true
 		}
 	}

@@ -94,7 +94,7 @@ func (r *replayer) estimateExpiry(call int) int64 {
 func (r *replayer) findAbortTime(call int) int64 {
 	step, first := &r.steps[call], int64(wire.OpenEnd)
 	for index := range r.blocks {
-		if block := &r.blocks[index]; block.IsAborted && block.End >= step.SendTime && r.library.MayCarry(block, step.Type, step.To) {
+		if block := &r.blocks[index]; block.IsAborted && block.Reason != wire.Backoff && block.End >= step.SendTime && r.library.MayCarry(block, step.Type, step.To) {
 			first = min(first, block.End)
 		}
 	}

@@ -26,6 +26,9 @@ func (r *reader) deriveBlocks(tile timeline.Tile) []wire.Block {
 		for i := range current.Connections {
 			if connection := &current.Connections[i]; connection.Flow.Transport == wire.TCP {
 				blocks = blocked.AppendBlocks(blocks, tile, connection, r.iterateEarlierParts(connection.Flow, tile))
+				if r.decoder.Codecs[connection.Protocol].GetTraits().BacksOff {
+					blocks = blocked.AppendAttempts(blocks, connection)
+				}
 			}
 		}
 		for i := 0; i < len(previous.Connections) && len(current.Missing) == 0; i++ {
@@ -124,7 +127,7 @@ func (r *reader) readRecentBlocks(tile timeline.Tile) []wire.Block {
 		r.missing = slices.DeleteFunc(timeline.NormalizeMissing(r.missing), func(absent timeline.Missing) bool {
 			return absent.Start > tile.Range().End && !blocked.MayHideBlock(absent.Range, listed, last) // its start is known
 		})
-		return new(blockList(listed))
+		return new(blockList(blocked.JoinAttempts(listed, last)))
 	})
 }
 
@@ -172,6 +175,9 @@ func (o *Observer) FindFinalBlock(store Store, host deployment.HostIndex, block 
 // followBlock follows block, which is the version of tile, through the later tiles.
 func (r *reader) followBlock(block wire.Block, tile timeline.Tile) *FinalBlock {
 	final := &FinalBlock{Block: block}
+	if block.Reason == wire.Backoff { // no later packet changes the calls that it has failed
+		return final
+	}
 	for latest, last := tile, blocked.FindLastTile(&block, tile); tile < last && r.err == nil; {
 		tile++
 		blocks, missing, isUncovered := r.readBlocks(tile)

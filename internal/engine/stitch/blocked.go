@@ -14,6 +14,7 @@ var blockReasons = [wire.BlockReasonCount]string{
 	wire.Unacknowledged:   trace.Unacknowledged,
 	wire.ZeroWindow:       trace.ZeroWindow,
 	wire.PendingHandshake: trace.PendingHandshake,
+	wire.Backoff:          trace.Refusing,
 }
 
 // isUnsent reports whether n was written to a blocked flow and never transmitted. While the tree is built it has a step, like
@@ -169,7 +170,7 @@ func (t *tree) formatFlowBlock(n *node, wait timeline.Range) *trace.Blocked {
 	}
 	if block.IsLocal {
 		blocked.Reason, blocked.Host = trace.Disconnected, t.getHostName(n.from)
-	} else if block.Reason == wire.ZeroWindow {
+	} else if block.Reason == wire.ZeroWindow || block.Reason == wire.Backoff {
 		blocked.Component = t.getComponentName(n.to)
 	}
 	if !block.IsOpen() {

@@ -73,6 +73,9 @@ func (t *tree) formatStep(n *node) {
 	}
 	step.Fields, step.ValueNames = t.formatFields(n.primary.Type, n.primary.Event.Fields)
 	step.Label, step.IsOpaque = trace.Observed, t.isOpaque(n)
+	if n.primary.Event.TypeDoubt > 0 {
+		step.TypeConfidence = max(n.primary.Event.GetTypeConfidence(), minProbability)
+	}
 	step.Wire = trace.NewWire(n.primary.Event.ID)
 	step.Evidence = t.formatEvidence(n)
 	if n.isUnexpanded() {

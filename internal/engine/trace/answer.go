@@ -145,6 +145,8 @@ type Step struct {
 	Abort           *Abort      `json:"abort,omitempty"`
 	Blocked         *Blocked    `json:"blocked,omitempty"` // of a failed call: what kept it from its callee
 
+	// TypeConfidence is set if no packet names the type of an observed message. It is a factor of Confidence.
+	TypeConfidence float64 `json:"type_confidence,omitempty"`
 	// IsOpaque marks an observed message of which only the direction, size and time are known.
 	IsOpaque bool   `json:"opaque,omitempty"`
 	Delivery string `json:"delivery,omitempty"`

@@ -8,6 +8,8 @@ const (
 	ZeroWindow = "zero_window"
 	// PendingHandshake: nothing answered the sender's SYN.
 	PendingHandshake = "pending_handshake"
+	// Refusing: the receiver refused a connection, so the sender failed its calls until another one succeeded.
+	Refusing = "refusing"
 	// Disconnected: the sender's own host lost most of its peers.
 	Disconnected = "disconnected"
 	// Unresponsive: the callee of a nested call did not reply while the failed call waited for it.

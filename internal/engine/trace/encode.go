@@ -100,6 +100,9 @@ func (e *encoder) addStep(step *Step) {
 		e.addLiteral(`,"unexpanded":true`)
 	}
 	e.addFailure(step)
+	if step.TypeConfidence != 0 {
+		e.addFloat(`,"type_confidence":`, step.TypeConfidence)
+	}
 	if step.IsOpaque {
 		e.addLiteral(`,"opaque":true`)
 	}

@@ -12,6 +12,7 @@ var blockDescriptions = map[string][2]string{
 	trace.Unacknowledged:   {"has acknowledged nothing", "acknowledged nothing"},
 	trace.ZeroWindow:       {"has had a full receive buffer", "had a full receive buffer"},
 	trace.PendingHandshake: {"has not answered a connection attempt", "did not answer a connection attempt"},
+	trace.Refusing:         {"has refused connections", "refused connections"},
 	trace.Disconnected:     {"has been disconnected from its peers", "was disconnected from its peers"},
 	trace.Stalled:          {"is stalled for many requests, and has delayed this one", "was stalled for many requests, and delayed this one"},
 	trace.Unresponsive:     {"has not answered a nested call", "did not answer a nested call"},

@@ -54,6 +54,9 @@ func (t *tracePrinter) printMessage(node *trace.Node) {
 	if len(step.Fields) > 0 {
 		t.buffer = appendFields(append(t.buffer, ' '), step.Fields, step.ValueNames)
 	}
+	if step.TypeConfidence > 0 && step.TypeConfidence < trace.Confident {
+		t.printWord(styleWarning, "(type inferred, "+string(appendConfidence(nil, step.TypeConfidence))+")")
+	}
 	if step.IsOpaque {
 		t.printWord(styleDetail, "(opaque)")
 	}

@@ -158,6 +158,7 @@ func Build(inputs Inputs, parameters model.Parameters) (result *model.Model, war
 	result.Resources = resource.Learn(inputs.Structure.Resources, result, paths)
 	b.completeProxies(proxies)
 	b.removeUndeployedRules()
+	result.Protocol = addMethodUsage(inputs.Protocol, result.Rules, inputs.Profile.Messages)
 	if len(result.Rules) == 0 {
 		return nil, nil, input.Errorf("no class of the deployment receives a profiled message: %s", strings.Join(b.warnings, "; "))
 	}

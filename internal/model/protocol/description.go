@@ -3,6 +3,7 @@ package protocol
 
 import (
 	"encoding/json"
+	"path/filepath"
 	"slices"
 
 	"kilntrace/internal/base/input"
@@ -14,6 +15,7 @@ import (
 // The values of Protocol.Codec.
 const (
 	Binary = "binary"
+	GRPC   = "grpc"
 	HTTP1  = "http1"
 	Opaque = "opaque"
 	RaSTA  = "rasta"
@@ -54,6 +56,12 @@ type Protocol struct {
 	CheckCode      string `json:"check_code,omitempty"`
 	SafetyCodeSize *int   `json:"safety_code_size,omitempty"`
 	TypeByteOrder  string `json:"type_byte_order,omitempty"`
+
+	// The keys of the grpc codec. Load derives Methods and Schemas.
+	ProtoFiles  []string `json:"proto_files,omitempty"`
+	ImportPaths []string `json:"import_paths,omitempty"`
+	Methods     []Method `json:"methods,omitempty"`
+	Schemas     []Schema `json:"schemas,omitempty"`
 
 	Transport  wire.Transport  `json:"-"`
 	PortRanges interval.Ranges `json:"-"`
@@ -106,6 +114,8 @@ type Message struct {
 	Kind         wire.Kind       `json:"-"`
 	Type         wire.TypeIndex  `json:"-"`
 	StatusRanges interval.Ranges `json:"-"`
+	IsWildcard   bool            `json:"-"` // see wire.Type
+	IsStreamed   bool            `json:"-"`
 }
 
 // Field locates a domain field.
@@ -126,6 +136,9 @@ type Field struct {
 	Header string `json:"header,omitempty"`
 	JSON   string `json:"json,omitempty"` // a JSON Pointer (RFC 6901) into the body
 
+	// Protobuf holds the field numbers that lead to a field of the grpc codec.
+	Protobuf []int32 `json:"protobuf,omitempty"`
+
 	Index    int      `json:"-"` // into wire.Type.Fields
 	JSONPath []string `json:"-"` // the unescaped tokens of JSON
 }
@@ -141,6 +154,9 @@ func Load(path string) (*Description, error) {
 	d := &Description{}
 	text, err := input.ReadYAML(path, d)
 	if err != nil {
+		return nil, err
+	}
+	if err := loadProtoFiles(d, filepath.Dir(path)).LocateErr(path, text); err != nil {
 		return nil, err
 	}
 	if err := resolveDescription(d).LocateErr(path, text); err != nil {

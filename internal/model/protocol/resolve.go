@@ -60,17 +60,20 @@ type messageResolver func(message *Message, path string)
 func (r *resolver) resolveCodec(p *Protocol, path string) messageResolver {
 	resolveKeys := map[string]func(*Protocol, string) messageResolver{
 		Binary: r.resolveBinary,
+		GRPC:   r.resolveGRPC,
 		HTTP1:  r.resolveHTTP1,
 		Opaque: r.resolveOpaque,
 		RaSTA:  r.resolveRaSTA,
 	}[p.Codec]
-	if !r.Require(resolveKeys != nil, path+".codec", "codec %q of protocol %q is not binary, http1, opaque or rasta", p.Codec, p.Name) {
+	if !r.Require(resolveKeys != nil, path+".codec", "codec %q of protocol %q is not binary, grpc, http1, opaque or rasta", p.Codec, p.Name) {
 		return nil
 	}
 	r.Require(p.Codec == Binary || p.ByteOrder == "" && p.Magic == nil && p.HeaderSize == 0 && p.Header == nil,
 		path, "protocol %q: byte_order, magic, header_size and header apply only to codec binary", p.Name)
 	r.Require(p.Codec == RaSTA || p.CheckCode == "" && p.SafetyCodeSize == nil && p.TypeByteOrder == "",
 		path, "protocol %q: check_code, safety_code_size and type_byte_order apply only to codec rasta", p.Name)
+	r.Require(p.Codec == GRPC || len(p.ProtoFiles)+len(p.ImportPaths) == 0,
+		path, "protocol %q: proto_files and import_paths apply only to codec grpc", p.Name)
 	return resolveKeys(p, path)
 }
 
@@ -88,7 +91,9 @@ func (r *resolver) resolveType(message *Message, allText bool, path string) {
 	if !exists {
 		index = wire.TypeIndex(len(r.description.types))
 		r.typeByName[message.Name] = index
-		r.description.types = append(r.description.types, wire.Type{Name: message.Name, Kind: message.Kind, Failure: message.Failure})
+		r.description.types = append(r.description.types, wire.Type{
+			Name: message.Name, Kind: message.Kind, Failure: message.Failure, IsWildcard: message.IsWildcard, IsStreamed: message.IsStreamed,
+		})
 	}
 	message.Type = index
 	messageType := &r.description.types[index]

@@ -23,6 +23,9 @@ const (
 	// CongestionWindow: a write was transmitted only in reaction to an acknowledgement of several outstanding segments, or of the SYN on
 	// a long path. That shows only afterwards, so such a block is never open, holds no unsent message, and is no fault.
 	CongestionWindow
+	// Backoff: the peer has refused a connection, so the client fails its calls without a packet until another succeeds. Flow is
+	// that of the first refusal. It has no backlog, and counts as aborted even while it is open.
+	Backoff
 	// BlockReasonCount is the number of reasons.
 	BlockReasonCount
 )

@@ -30,6 +30,8 @@ type Type struct {
 	Fields  []Field `json:"fields,omitempty"`
 	// IsWildcard marks a failure reply that stands for any other, since the capture does not show which it is.
 	IsWildcard bool `json:"wildcard,omitempty"`
+	// IsStreamed marks an event within a call. Spans do not show those, so its lack in the rules says nothing about the model.
+	IsStreamed bool `json:"streamed,omitempty"`
 }
 
 // Field describes a domain field.

@@ -35,7 +35,7 @@ const (
 func (s Sign) IsOfPath() bool { return s >= Unacknowledged }
 
 var blockSigns = [wire.BlockReasonCount]Sign{
-	wire.Unacknowledged: Unacknowledged, wire.ZeroWindow: ZeroWindow, wire.PendingHandshake: PendingHandshake,
+	wire.Unacknowledged: Unacknowledged, wire.ZeroWindow: ZeroWindow, wire.PendingHandshake: PendingHandshake, wire.Backoff: Abort,
 }
 
 // Suspect is the place of a fault, as one request shows it.

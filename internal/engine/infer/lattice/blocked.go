@@ -33,6 +33,7 @@ type blockedRoute struct {
 	// score is the log probability that those messages use the blocked flow.
 	score     logspace.Score
 	isAborted bool
+	isBackoff bool // see wire.Backoff
 }
 
 // indexBlocks fills the blockedRoutes of the stream at index. A pool can have a block for each call, so overlapping ones are merged.
@@ -46,7 +47,7 @@ func (w *Window) indexBlocks(index int) {
 		blockedFlows := map[wire.Flow]bool{}
 		for position := range w.Blocks {
 			if block := &w.Blocks[position]; w.Library.MayCarry(block, w.Host.Streams[index].Type, to) {
-				routes = append(routes, blockedRoute{to, w.ToTicks(block.Queued.Start), w.ToTicks(block.Queued.End), blockedRouteScore, block.IsAborted})
+				routes = append(routes, blockedRoute{to, w.ToTicks(block.Queued.Start), w.ToTicks(block.Queued.End), blockedRouteScore, block.IsAborted, block.Reason == wire.Backoff})
 				blockedFlows[block.Flow] = true
 			}
 		}
@@ -175,6 +176,9 @@ func (b *Builder) writeToRoute(at *sendInstruction, s state, route *blockedRoute
 	s.assignDestination(&instruction.Destination, route.to)
 	passFields(&s.registers, instruction.Bindings, nil, nil)
 	s.previous = instruction.Type
+	if route.isBackoff {
+		return b.failInBackoff(at, &s, route, &label, result)
+	}
 	// addVariant adds the successor in which the write to route precedes end, and finish ends the call. It reports whether there is one.
 	addVariant := func(route *blockedRoute, end delay.Ticks, outcome wire.TypeIndex, finish func(*state)) bool {
 		share := s.clock.computeShareWithin(at.conditions, route.start, end)
@@ -232,7 +236,7 @@ func (b *Builder) writeToRoute(at *sendInstruction, s state, route *blockedRoute
 
 // canAbort reports whether the connection of route ends visibly while s awaits call.
 func (b *Builder) canAbort(route *blockedRoute, call *program.Instruction, s *state) bool {
-	return route.isAborted && route.end < b.Window.Horizon && (!s.bounded || route.end <= b.deadline) && s.clock.canReach(route.start) &&
+	return route.isAborted && !route.isBackoff && route.end < b.Window.Horizon && (!s.bounded || route.end <= b.deadline) && s.clock.canReach(route.start) &&
 		(call.Timeout == 0 || s.clock.estimateTime()+call.LongestWait > route.end)
 }
 

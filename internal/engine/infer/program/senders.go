@@ -30,5 +30,5 @@ func (l *Library) LacksSendingRule(sender deployment.ComponentIndex, messageType
 		return false
 	}
 	sentTypes := l.sentTypes[sender]
-	return sentTypes != nil && !sentTypes[messageType]
+	return sentTypes != nil && !sentTypes[messageType] && !l.Model.Types[messageType].IsStreamed
 }

@@ -1,8 +1,12 @@
 package profile
 
 import (
+	"cmp"
 	"slices"
-	"strconv"
+	"strings"
+
+	"kilntrace/internal/model/protocol"
+	"kilntrace/internal/model/wire"
 )
 
 // The statuses that a gRPC client reports by itself, and that of a success.
@@ -14,24 +18,53 @@ const (
 )
 
 // grpcStatuses holds the normalized name of each status code.
-var grpcStatuses = []string{
-	grpcOK, grpcCancelled, "unknown", "invalidargument", grpcDeadlineExceeded, "notfound", "alreadyexists", "permissiondenied",
-	"resourceexhausted", "failedprecondition", "aborted", "outofrange", "unimplemented", "internal", grpcUnavailable, "dataloss",
-	"unauthenticated",
-}
+var grpcStatuses = func() (names []string) {
+	for _, name := range protocol.GRPCStatuses {
+		names = append(names, NormalizeName(name))
+	}
+	return names
+}()
 
 // grpcStatusKeys are the attributes of the status in each version of the OpenTelemetry conventions.
 var grpcStatusKeys = []string{"rpc.status_code", "rpc.response.status_code", "rpc.grpc.status_code", "grpc.status_code"}
 
 // parseGRPCStatus returns the element of grpcStatuses with the number or name text, or "".
 func parseGRPCStatus(text string) string {
-	if code, err := strconv.ParseUint(text, 10, 8); err == nil && int(code) < len(grpcStatuses) {
+	if code, isValid := protocol.ParseGRPCStatus(text); isValid {
 		return grpcStatuses[code]
 	}
-	if name := NormalizeName(text); slices.Contains(grpcStatuses, name) {
+	if name := strings.Replace(NormalizeName(text), "canceled", grpcCancelled, 1); slices.Contains(grpcStatuses, name) {
 		return name
 	}
 	return ""
 }
 
 func (s *span) findGRPCStatus() string { return parseGRPCStatus(s.findAttribute(grpcStatusKeys...)) }
+
+// listGRPCCalls returns the name of the call of each described method by its normalized path, and the set of those names.
+func listGRPCCalls(description *protocol.Description) (byPath map[string]string, isCall map[string]bool) {
+	byPath, isCall = map[string]string{}, map[string]bool{}
+	for _, described := range description.Protocols {
+		for _, method := range described.Methods {
+			name := described.Messages[method.Call].Name
+			byPath[NormalizeName(method.Path)], isCall[name] = name, true
+		}
+	}
+	return byPath, isCall
+}
+
+// matchGRPCMethod returns the call of the method that the spans name, or "".
+func (r *typeResolver) matchGRPCMethod(e exchange) string {
+	method, name := e.findAttribute("rpc.method"), e.listSpans()[0].name
+	return cmp.Or(r.grpcCalls[NormalizeName(e.findAttribute("rpc.service")+method)], r.grpcCalls[NormalizeName(method)], r.grpcCalls[NormalizeName(name)])
+}
+
+// findGRPCReply returns the reply with the status of the spans, which are of a gRPC call.
+func (r *typeResolver) findGRPCReply(e exchange, isFailed bool) *wire.Type {
+	const unknownCode = 2
+	code := slices.Index(grpcStatuses, parseGRPCStatus(e.findAttribute(grpcStatusKeys...)))
+	if code < 0 && isFailed {
+		code = unknownCode
+	}
+	return r.described[protocol.GRPCStatuses[max(code, 0)]]
+}

@@ -73,6 +73,8 @@ type typeResolver struct {
 	fieldNames map[string]bool       // of all types
 	headerKeys map[[2]string]string  // the attribute of each HTTP header field, by type and field
 	classPorts map[string][]uint16   // of the components of each class
+	grpcCalls  map[string]string     // see listGRPCCalls
+	isGRPCCall map[string]bool
 }
 
 func newTypeResolver(l *loader) *typeResolver {
@@ -82,6 +84,7 @@ func newTypeResolver(l *loader) *typeResolver {
 		fieldNames: map[string]bool{},
 		headerKeys: listHeaderKeys(l.description),
 	}
+	r.grpcCalls, r.isGRPCCall = listGRPCCalls(l.description)
 	r.classPorts = map[string][]uint16{}
 	for _, component := range l.deployment.Components {
 		ports := slices.Concat(r.classPorts[component.Class], component.Ports)
@@ -157,7 +160,7 @@ func (r *typeResolver) findDescribedType(e exchange) (*wire.Type, map[string]str
 	spans := e.listSpans()
 	first, last := spans[0].name, spans[len(spans)-1].name
 	lastWord := first[strings.LastIndexAny(first, "/.: ")+1:]
-	for _, name := range []string{e.findAttribute(typeKey), httpName, first, last, e.findAttribute("rpc.method"), lastWord} {
+	for _, name := range []string{e.findAttribute(typeKey), r.matchGRPCMethod(e), httpName, first, last, e.findAttribute("rpc.method"), lastWord} {
 		if messageType := r.triggers[NormalizeName(name)]; messageType != nil {
 			fields := r.findFields(e, messageType)
 			maps.Copy(fields, httpFields)
@@ -198,7 +201,9 @@ func (r *typeResolver) findReplyType(e exchange, call string) (*wire.Type, map[s
 	isFailed := e.listSpans()[0].failed || e.sender != nil && e.sender.failed && !e.isAbandoned()
 	statusReply, hasStatus := r.matchHTTPStatus(e, call)
 	described := cmp.Or(r.described[name], r.described[statusReply])
-	if described == nil && name == "" && hasStatus {
+	if described == nil && r.isGRPCCall[call] {
+		described = r.findGRPCReply(e, isFailed)
+	} else if described == nil && name == "" && hasStatus {
 		r.warnings.addName("HTTP statuses that match no reply of the protocol", call+" "+e.findAttribute(httpStatusKeys...))
 	} else if described == nil && name == "" {
 		described = r.guessReplyType(call, parseGRPCStatus(e.findAttribute(grpcStatusKeys...)), isFailed)
