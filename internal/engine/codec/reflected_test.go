@@ -33,7 +33,7 @@ func TestReflectedValueSurvivesARoundTrip(t *testing.T) {
 		Fraction: 0.1,
 		Present:  &leaf,
 		Empty:    []reflectedLeaf{},
-		Full:     []reflectedLeaf{leaf, {}},
+		Full:     []reflectedLeaf{leaf, {}, {Text: "other"}, leaf},
 	}
 	data := Encode(&expected, code)
 	if actual, err := Decode(data, code); err != nil || !reflect.DeepEqual(actual, expected) {
@@ -44,6 +44,20 @@ func TestReflectedValueSurvivesARoundTrip(t *testing.T) {
 			t.Errorf("the first %d of %d bytes were accepted", length, len(data))
 		}
 	}
+}
+
+func FuzzReflectedDecode(f *testing.F) {
+	code := NewReflected[reflectedSample]()
+	f.Add(Encode(&reflectedSample{Flag: true, Present: &reflectedLeaf{Text: "text"}, Full: make([]reflectedLeaf, 200)}, code))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		decoded, err := Decode(data, code)
+		if err != nil || math.IsNaN(decoded.Fraction) {
+			return
+		}
+		if again, err := Decode(Encode(&decoded, code), code); err != nil || !reflect.DeepEqual(again, decoded) {
+			t.Errorf("decoded %+v with error %v, expected %+v", again, err, decoded)
+		}
+	})
 }
 
 func TestReflectedTypeWithAnUnexportedFieldIsRejected(t *testing.T) {
