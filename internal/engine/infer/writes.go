@@ -82,6 +82,19 @@ func (p *problem) mayHaveUnsent(run int) bool {
 		slices.ContainsFunc(p.listProbableEdges(run), func(edge int32) bool { return isUnsent(p.labels[run][edge]) })
 }
 
+// OutlineReader is an Observations that can describe a tile without decoding its events.
+type OutlineReader interface {
+	// ReadOutline is an optional ReadObservation whose result may have only Blocks and the absent coverage.
+	ReadOutline(tile timeline.Tile) (*wire.Observation, error)
+}
+
+func readOutline(source Observations, tile timeline.Tile) (*wire.Observation, error) {
+	if reader, canRead := source.(OutlineReader); canRead {
+		return reader.ReadOutline(tile)
+	}
+	return source.ReadObservation(tile, true)
+}
+
 // addBacklogTiles adds the tiles in which a block can add to the run of source, which may continue until the tile last. Unless the
 // run may have an unsent message, only a block that is visible there counts.
 func (a *assembly) addBacklogTiles(source *part, last timeline.Tile, mayHaveUnsent bool) error {
@@ -89,11 +102,11 @@ func (a *assembly) addBacklogTiles(source *part, last timeline.Tile, mayHaveUnse
 		if last == source.tile || tile > last+1 {
 			return nil
 		}
-		observation, err := a.solutions.ReadObservation(tile, true)
+		outline, err := readOutline(a.solutions, tile)
 		if err != nil {
 			return err
 		}
-		isVisible = len(observation.Blocks) > 0
+		isVisible = len(outline.Blocks) > 0
 	}
 	library, host := a.solver.library, source.host
 	span := timeline.Range{Start: source.tile.Range().Start, End: max(last.Range().End, source.tile.Range().End+MaxLookahead)}

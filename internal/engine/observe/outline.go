@@ -7,6 +7,7 @@ import (
 	"kilntrace/internal/engine/decode"
 	"kilntrace/internal/engine/dissect"
 	"kilntrace/internal/engine/ledger"
+	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
 
@@ -88,4 +89,14 @@ func (r *reader) readStoredOutline(tile timeline.Tile) *outline {
 		}
 	}
 	return nil
+}
+
+// ReadOutline returns the Blocks, Missing and OptionalMissing of the observation of host in tile. It reads no packets if a delta is stored.
+func (o *Observer) ReadOutline(store Store, host deployment.HostIndex, tile timeline.Tile) (*wire.Observation, error) {
+	r := o.acquireReader(store, host)
+	defer r.returnToPool()
+	if stored := r.readCachedOutline(tile); stored != nil {
+		return checkResult(r, &wire.Observation{Blocks: stored.blocks, Missing: stored.missing, OptionalMissing: stored.optionalMissing})
+	}
+	return checkResult(r, &r.readObservation(tile).Observation)
 }

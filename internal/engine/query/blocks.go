@@ -8,6 +8,18 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
+// ReadOutline implements infer.OutlineReader.
+func (r *hostReader) ReadOutline(tile timeline.Tile) (outline *wire.Observation, err error) {
+	if outline = r.observations[tile]; outline == nil {
+		if outline, err = r.engine.observer.ReadOutline(r.tileLoader, r.host, tile); err != nil {
+			return nil, err
+		}
+	}
+	r.addMissing(outline.Missing, true)
+	r.optionalMissing = append(r.optionalMissing, outline.OptionalMissing...)
+	return outline, nil
+}
+
 // ListRecentBlocks implements infer.BlockLocator.
 func (r *hostReader) ListRecentBlocks(tile timeline.Tile) ([]wire.Block, error) {
 	blocks, missing, err := r.engine.observer.ListRecentBlocks(r.tileLoader, r.host, tile)
