@@ -21,7 +21,7 @@ type answerSource struct{ *hostReader }
 func (s answerSource) FindRun(ctx context.Context, probe stitch.Probe) (stitch.Match, error) {
 	for {
 		match, err := s.hostReader.FindRun(ctx, probe)
-		if match.Run == nil || err != nil {
+		if match.Run == nil || probe.OmitsMismatches || err != nil {
 			return match, err
 		}
 		s.dependencies = dependencies{}

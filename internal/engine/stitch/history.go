@@ -43,6 +43,9 @@ type history struct {
 	// others holds the results of OpenHost.
 	others        []*history
 	hasPassedLoss bool
+	// upcoming holds the events of the current tile that the scan has yet to pass, and lookupCount counts the calls of FindRun.
+	upcoming    []wire.Event
+	lookupCount int
 }
 
 // HasPassedLoss implements resource.History.
@@ -113,6 +116,7 @@ func (h *history) ScanBackward(start *int64, end int64, filter resource.Filter) 
 			}
 			for index := range slices.Backward(events) {
 				event := &events[index]
+				h.upcoming = events[:index]
 				if event.Time < *start || event.Time < end && filter.Accept(event) && !yield(event, nil) {
 					return
 				}
@@ -210,16 +214,16 @@ func (h *history) readTiles(last timeline.Tile, count int, accept func(*wire.Eve
 	return tiles, readers.Wait()
 }
 
-// FindRun implements resource.History.
-func (h *history) FindRun(event *wire.Event) (*infer.Run, error) {
-	match, err := h.findMatch(NewProbe(h.host, event))
-	return match.Run, err
+func (h *history) findMatch(probe Probe) (Match, error) {
+	probe.OmitsMismatches = true
+	match, err := h.stitcher.source.FindRun(h.ctx, probe)
+	h.addMatchMissing(match)
+	return match, err
 }
 
-func (h *history) findMatch(probe Probe) (Match, error) {
-	match, err := h.stitcher.source.FindRun(h.ctx, probe)
-	h.addMissing(slices.Concat(match.Missing, match.SearchMissing))
-	return match, err
+func (h *history) addMatchMissing(match Match) {
+	h.addMissing(match.Missing)
+	h.addMissing(match.SearchMissing)
 }
 
 // listHoles returns what the taps of the host and of h.others lack between start and the end of the scan.

@@ -30,6 +30,8 @@ type Probe struct {
 	Radius   int64 // the greatest distance from Time
 	Outbound bool
 	Lost     bool
+	// OmitsMismatches leaves Match.Mismatches empty, for a run that no trace holds.
+	OmitsMismatches bool
 	// Digest is 0, or the result of digestDatagram. It distinguishes the datagrams of two VLANs that have one ID.
 	Digest uint32
 	// FieldDigest is 0, or the result of digestFields. It distinguishes the datagrams that have one ID and header because

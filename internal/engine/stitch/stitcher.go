@@ -33,6 +33,7 @@ type Stitcher struct {
 	executor     Executor
 	reserveSteps func(count int) error
 	lookups      *lookupQueue
+	scannedRuns  sync.Map // from host to *scannedRuns
 
 	mutex         sync.Mutex // guards the fields below, and the choice of every end
 	vertices      []*vertex
