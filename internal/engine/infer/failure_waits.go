@@ -54,43 +54,57 @@ func (t *timeoutSearch) attributeFailures(found *program.Disturbance) {
 	kinds := t.listFailureKinds()
 	for _, failures := range kinds {
 		if failures[0].Kind == wire.KindReply {
-			t.fitFailures(failures)
+			t.fitFailures(failures, t.host.ListFailureSenders(failures[0]))
 		}
 	}
 	slices.SortFunc(t.reports, func(a, b *wire.Event) int { return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.Type, b.Type)) })
 	for _, report := range t.reports {
-		var fitted []*callSite
-		isExplained := false
+		var failures []*wire.Event
 		if index := slices.IndexFunc(kinds, func(kind []*wire.Event) bool { return isSameKind(kind[0], report) }); index >= 0 {
-			fitted, isExplained = t.fitFailures(kinds[index])
+			failures = kinds[index]
 		}
-		for _, sender := range t.selectReporters(report, fitted, isExplained) {
-			found.Reports = append(found.Reports, program.Report{Peer: program.Peer{From: report.From, To: report.To}, Trigger: sender.Trigger, Type: report.Type})
+		for _, sender := range t.selectReporters(report, failures) {
+			if sender.Mined {
+				found.Reports = append(found.Reports, program.Report{Peer: program.Peer{From: report.From, To: report.To}, Trigger: sender.Trigger, Type: report.Type})
+			}
 		}
 	}
 }
 
-// selectReporters returns the mined handlers that can have sent report, a failure event: those that await one of fitted. Unless
-// that explains most such events, it adds those that await any stuck call, and if possible only those that cannot reply instead.
-func (t *timeoutSearch) selectReporters(report *wire.Event, fitted []*callSite, isExplained bool) []*program.Program {
-	awaitsAny := func(sender *program.Program, sites []*callSite) bool {
-		return slices.ContainsFunc(sites, func(site *callSite) bool { return site.isStuck() && sender.Awaits(site.handler) })
+// selectReporters fits failures, which are events like report, and returns the handlers that can have sent them. A handler of a call
+// usually reports by its reply, so it counts only for what the others leave, and only if its waits fit or there is no other.
+func (t *timeoutSearch) selectReporters(report *wire.Event, failures []*wire.Event) []*program.Program {
+	var servers, others []*program.Program
+	for _, sender := range t.host.ListFailureSenders(report) {
+		if !awaitsStuckCall(sender, t.sites) {
+			continue
+		} else if sender.Kind == wire.KindCall {
+			servers = append(servers, sender)
+		} else {
+			others = append(others, sender)
+		}
 	}
-	senders := slices.DeleteFunc(t.host.ListFailureSenders(report), func(sender *program.Program) bool { return !sender.Mined || !awaitsAny(sender, t.sites) })
-	hasEventHandler := slices.ContainsFunc(senders, func(sender *program.Program) bool { return sender.Kind != wire.KindCall })
-	return slices.DeleteFunc(senders, func(sender *program.Program) bool {
-		return !awaitsAny(sender, fitted) && (isExplained || hasEventHandler && sender.Kind == wire.KindCall)
+	fitted, unmatched := t.fitFailures(failures, others)
+	fittedByServers, unmatched := t.fitFailures(unmatched, servers)
+	fitted, isExplained := append(fitted, fittedByServers...), 4*len(unmatched) < len(failures)
+	return slices.DeleteFunc(slices.Concat(others, servers), func(sender *program.Program) bool {
+		return !awaitsStuckCall(sender, fitted) && (isExplained || len(others) > 0 && sender.Kind == wire.KindCall)
 	})
 }
 
-func (c *callSite) isStuck() bool { return len(c.overdue)+len(c.stuckRanges) > 0 || c.timeout > 0 }
+func awaitsStuckCall(handler *program.Program, sites []*callSite) bool {
+	return slices.ContainsFunc(sites, func(site *callSite) bool { return site.isStuck() && handler.Awaits(site.handler) })
+}
 
-// fitFailures sets the timeouts that failures of one kind show, and returns their sites. It reports whether those explain most failures.
-func (t *timeoutSearch) fitFailures(failures []*wire.Event) (fitted []*callSite, isExplained bool) {
-	senders, count := t.host.ListFailureSenders(failures[0]), len(failures)
+func (c *callSite) isStuck() bool {
+	return len(c.overdue)+len(c.undelivered)+len(c.stuckRanges) > 0 || c.timeout > 0
+}
+
+// fitFailures sets the timeouts under senders that failures of one kind show. It returns their sites, and the failures that those do not explain.
+func (t *timeoutSearch) fitFailures(failures []*wire.Event, senders []*program.Program) (fitted []*callSite, unmatched []*wire.Event) {
 	awaited := slices.DeleteFunc(slices.Clone(t.sites), func(site *callSite) bool {
 		return !slices.ContainsFunc(senders, func(sender *program.Program) bool { return sender.Awaits(site.handler) }) ||
-			!site.call.IsMined && failures[0].Kind == wire.KindReply
+			!site.call.IsMined && len(failures) > 0 && failures[0].Kind == wire.KindReply
 	})
 	for len(failures) >= minTimeoutSamples {
 		fits := t.fitSites(awaited, failures)
@@ -109,7 +123,7 @@ func (t *timeoutSearch) fitFailures(failures []*wire.Event) (fitted []*callSite,
 		fitted, failures = append(fitted, best.site), best.unmatched
 		awaited = slices.DeleteFunc(awaited, func(site *callSite) bool { return site == best.site })
 	}
-	return fitted, 4*len(failures) < count
+	return fitted, failures
 }
 
 // selectFit returns the best of fits. A failure awaits all of several concurrent calls, so its wait is that of one whose captured calls
@@ -136,7 +150,7 @@ func isNear(a, b, slack delay.Ticks) bool {
 // fitSites returns the fits of those of sites that are stuck, and of the hidden calls around them.
 func (t *timeoutSearch) fitSites(sites []*callSite, failures []*wire.Event) (fits []waitFit) {
 	for _, site := range sites {
-		calls := slices.Concat(site.overdue, site.unseen)
+		calls := slices.Concat(site.overdue, site.unseen, site.undelivered)
 		isEnclosing := slices.ContainsFunc(sites, func(inner *callSite) bool { return inner.isStuck() && site.encloses(inner) })
 		if isEnclosing {
 			calls = append(t.listHiddenCalls(site), site.overdue...)
@@ -197,6 +211,7 @@ func (t *timeoutSearch) fitWait(site *callSite, calls []openCall, failures []*wi
 	// errors holds the difference between the timeout and the nearest wait of each matched failure, and hiddenDelays the time from
 	// the packet to the start of that call.
 	var errors, hiddenDelays []int64
+	starts := map[int64]bool{}
 	for _, failure := range failures {
 		nearest, hiddenDelay := 2*timeoutTolerance, int64(0)
 		for _, call := range calls {
@@ -207,11 +222,11 @@ func (t *timeoutSearch) fitWait(site *callSite, calls []openCall, failures []*wi
 		if nearest == 2*timeoutTolerance {
 			fit.unmatched = append(fit.unmatched, failure)
 		} else {
-			errors, hiddenDelays = append(errors, nearest), append(hiddenDelays, hiddenDelay)
+			errors, hiddenDelays, starts[failure.Time-nearest] = append(errors, nearest), append(hiddenDelays, hiddenDelay), true
 		}
 	}
 	count := len(errors)
-	if count < minTimeoutSamples {
+	if len(starts) < max(minTimeoutSamples, count/2) { // a burst of failures follows any call by one wait
 		return waitFit{}
 	}
 	slices.Sort(errors)

@@ -59,3 +59,20 @@ func TestRareFailureEventFollowsItsUnsentCall(t *testing.T) {
 		}
 	}
 }
+
+// Only the tap of the point shows the reply, a datagram. The profile has no timeout.
+func TestFailureEventFollowsACallWhoseReplyWasNotDelivered(t *testing.T) {
+	t.Parallel()
+	h := newMinedHost(t, func(m *model.Model) {
+		m.Types[request].Kind, m.Types[gossip].Failure = wire.KindEvent, true
+		m.Rules[0].Steps = m.Rules[0].Steps[1:2]
+		m.Rules[0].Steps[0].Cases = nil
+	})
+	h.addEvent(0, request, nil, 7)
+	call := h.addEvent(200, movePoint, nil, 7)
+	reply := &h.events[h.addEvent(40_000, moved, call).ID.Sequence]
+	reply.Origin, reply.ID.Flow.Transport = wire.Recovered, wire.UDP
+	if _, origin := h.findOrigin(t, h.addEvent(170_400, gossip, nil)); !isSameEvent(origin.Event, call) || !origin.TimedOut {
+		t.Errorf("the origin is %+v, expected the timeout of Move", origin)
+	}
+}

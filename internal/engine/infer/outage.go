@@ -12,9 +12,9 @@ import (
 // outage is what the earlier solutions of a tile have found.
 type outage struct {
 	mayBeBlocked bool
-	// isDiagnosed: disturbance is that of a solution with the present blocks.
-	isDiagnosed bool
-	disturbance program.Disturbance
+	// hasSearchedTimeouts: disturbance holds the timeouts that the present blocks reveal. isDiagnosed: it is that of a solution with them.
+	hasSearchedTimeouts, isDiagnosed bool
+	disturbance                      program.Disturbance
 }
 
 // solveWithOutage loads and solves the problem of a tile.
@@ -23,6 +23,15 @@ func (p *problem) solveWithOutage(host deployment.HostIndex, tile timeline.Tile,
 		extent, err := p.loadScope(host, tile, observations, &known)
 		if err != nil {
 			return nil, err
+		}
+		// The timeouts behind a blocked flow need no solution, and one without them is slow.
+		if len(p.window.Blocks) > 0 && !known.hasSearchedTimeouts && !p.solver.greedy && p.hasTimeoutSymptom(false) {
+			known.hasSearchedTimeouts, known.mayBeBlocked = true, true
+			if err := extent.findTimeouts(&known.disturbance); err != nil {
+				return nil, err
+			} else if !known.disturbance.IsZero() {
+				continue
+			}
 		}
 		if p.solveAssignment(extent); p.isDraft { // it serves only for the writes, which the narrow lattices show
 			return extent, nil
@@ -61,7 +70,10 @@ func (p *problem) diagnoseOutage(extent *scope, known *outage) (hasChanged bool,
 			return hasAdded, err
 		}
 	}
-	known.isDiagnosed, known.mayBeBlocked, known.disturbance.Stalls = true, extent.hasLoadedBlocks, stalls
+	if known.isDiagnosed = true; known.hasSearchedTimeouts && len(stalls) == 0 {
+		return false, nil
+	}
+	known.hasSearchedTimeouts, known.mayBeBlocked, known.disturbance = true, extent.hasLoadedBlocks, program.Disturbance{Stalls: stalls}
 	if hasTimeoutSymptom {
 		err = extent.findTimeouts(&known.disturbance)
 	}

@@ -173,7 +173,7 @@ func (s *scope) readTileWithin(tile timeline.Tile, tileLimit int) ([]wire.Event,
 		return cmp.Compare(next.tile, tile)
 	})
 	if !found {
-		if len(s.tiles) >= tileLimit || tile.Range().Start < s.core.Start-maxLookback || tile.Range().Start >= s.visible.End {
+		if s.isFull(tileLimit) || tile.Range().Start < s.core.Start-maxLookback || tile.Range().Start >= s.visible.End {
 			return nil, nil
 		}
 		observation, err := s.observations.ReadObservation(tile, true)
@@ -183,6 +183,15 @@ func (s *scope) readTileWithin(tile timeline.Tile, tileLimit int) ([]wire.Event,
 		s.tiles = slices.Insert(s.tiles, position, tileEvents{tile, observation})
 	}
 	return s.tiles[position].Events, nil
+}
+
+// isFull reports whether s has tileLimit tiles. On a quiet host, whose runs often last for seconds, it can hold twice as many.
+func (s *scope) isFull(tileLimit int) bool {
+	eventCount := 0
+	for index := 0; index < len(s.tiles) && len(s.tiles) >= tileLimit; index++ {
+		eventCount += len(s.tiles[index].Events)
+	}
+	return len(s.tiles) >= 2*tileLimit || eventCount >= maxWaitScans
 }
 
 // readTilesSince adds the tiles from start to the visible range, within tileLimit. Without them, a run that has long continued would

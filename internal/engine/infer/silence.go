@@ -71,6 +71,8 @@ func (a *assembly) followWait(wait timeline.Range) error {
 	return nil
 }
 
+func mayLackReply(call move) bool { return call.reply == nil || call.reply.MayBeUndelivered() }
+
 // isStuck reports whether m is a call of a mined rule to a blocked flow or to a stalled component, or one without a timely reply.
 func (a *assembly) isStuck(m move) bool {
 	if m.action != lattice.Transmit || m.instruction.Operation != program.Call || !m.instruction.IsMined ||
@@ -78,7 +80,7 @@ func (a *assembly) isStuck(m move) bool {
 		return false
 	}
 	if m.event != nil {
-		return m.reply == nil || m.event.MaxQueueDelay > 0 || m.instruction.IsOverdue(delay.FromNanoseconds(m.reply.Time-m.event.Time))
+		return mayLackReply(m) || m.event.MaxQueueDelay > 0 || m.instruction.IsOverdue(delay.FromNanoseconds(m.reply.Time-m.event.Time))
 	}
 	return m.isUnsent() || slices.ContainsFunc(m.program.Targets[m.instruction.Index].Hidden, func(callee *program.Program) bool {
 		return callee.Component == m.to && callee.StallScore.IsPossible()
@@ -107,7 +109,7 @@ func (a *assembly) followStuckCalls() error {
 	end, budget := start+maxTimeoutLookback, maxWaitScans
 	if reply := a.members[0].reply; reply != nil && reply.Outbound && reply.Time-a.members[0].event.Time >= minStall {
 		end = reply.Time // it has awaited the call
-	} else if !slices.ContainsFunc(stuck, func(call move) bool { return call.reply == nil }) {
+	} else if !slices.ContainsFunc(stuck, mayLackReply) {
 		end = slices.MaxFunc(stuck, func(a, b move) int { return cmp.Compare(a.reply.Time, b.reply.Time) }).reply.Time
 	}
 	for tile := timeline.TileAt(a.members[0].event.Time); tile <= timeline.TileAt(end) && budget > 0 && len(a.members) == memberCount; tile++ {

@@ -32,6 +32,8 @@ type callSite struct {
 	// to a blocked flow or to a stalled component of the host. All descend in time.
 	sent            []*wire.Event
 	overdue, unseen []openCall
+	// undelivered holds the calls whose reply the network may have lost.
+	undelivered []openCall
 	// stuckRanges holds the times of such unseen calls, and causes the messages that can precede one.
 	stuckRanges []timeline.Range
 	causes      []program.Cause
@@ -58,7 +60,7 @@ func (p *problem) hasTimeoutSymptom(hasStalls bool) bool {
 	mayReport := slices.ContainsFunc(p.window.Events, func(event lattice.Event) bool { return !event.IsFailure })
 	for _, index := range p.window.Requests {
 		call, end := &p.window.Events[index], p.window.Horizon
-		if call.Partner != assign.None {
+		if !p.window.MayBeUnanswered(call) {
 			end = p.window.Events[call.Partner].Time
 		}
 		isOverdue := func(sender program.Sender) bool { return sender.Timeout == 0 && sender.IsOverdue(end-call.Time) }
@@ -157,6 +159,7 @@ func (t *timeoutSearch) addEvents(events []wire.Event) (first int64) {
 			t.replies[*event.Call] = event
 		} else if reply := t.replies[event.Ref()]; reply != nil {
 			call.end = reply.Time
+			t.addUndelivered(call, reply)
 		}
 		if !event.Outbound && event.Failure {
 			t.dropPropagatedFailures(event)
@@ -227,6 +230,15 @@ func (c *callSite) addEvent(next openCall) (end int64) {
 		}
 	}
 	return end
+}
+
+// addUndelivered adds call to callSite.undelivered if only the tap of its callee shows reply.
+func (t *timeoutSearch) addUndelivered(call openCall, reply *wire.Event) {
+	for index := 0; index < len(t.sites) && call.Outbound && reply.MayBeUndelivered(); index++ {
+		if site := t.sites[index]; call.Type == site.call.Type && call.From == site.handler.Component {
+			site.undelivered = append(site.undelivered, openCall{call.Event, call.start, t.visible.End})
+		}
+	}
 }
 
 // addReport adds event to t.reports if it is a sent failure event of a new kind.

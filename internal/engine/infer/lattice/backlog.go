@@ -135,22 +135,38 @@ func (b *Builder) scorePromptWrite(event *Event) logspace.Score {
 // scanBacklog is scanStream for the queued events that s can have written, and for such calls if it would await their transmission.
 func (b *Builder) scanBacklog(at *sendInstruction, s *state) {
 	calls := b.Window.streams[at.targets.Stream].queuedMessages
-	b.scanCount += len(calls) / 4
-	for index := range calls {
+	if len(calls) == 0 {
+		return
+	}
+	first, _ := slices.BinarySearchFunc(calls, s.clock.findEarliest(b.reorder), func(next queuedMessage, time delay.Ticks) int { return cmp.Compare(next.time, time) })
+	content, threshold, time := b.boundContentScore(at, s), b.thresholds[b.findStratum(s)]-s.score, s.clock.estimateTime()
+	b.scanCount += (len(calls) - first) / 4
+	for index := first; index < len(calls); index++ {
 		call := &calls[index]
-		if at.to != deployment.UnknownComponent && at.to != call.to || !slices.Contains(at.targets.Remote, call.to) ||
-			at.instruction.Operation == program.Call && s.bounded && call.time > b.deadline || !b.scorePreference(call.event).IsPossible() {
+		if at.instruction.Operation == program.Call && s.bounded && call.time > b.deadline {
+			break
+		}
+		earliest, limit := call.findEarliestWrite(at.instruction), content.highest
+		if at.to != deployment.UnknownComponent && at.to != call.to || !s.clock.canReach(earliest) || !slices.Contains(at.targets.Remote, call.to) {
 			continue
 		}
-		share := s.clock.computeShareWithin(at.conditions, call.findEarliestWrite(at.instruction), call.time)
-		if share < minWriteShare {
+		if call.values&content.expected != content.expected {
+			limit = content.mismatch
+		}
+		found, preference := match{event: call.event, to: call.to, isQueued: true}, b.scorePreference(call.event)
+		if found.score = b.scoreWriter(call.estimate, call.scoreWriteTime(time)); !preference.IsPossible() || found.score+preference+limit < threshold {
 			continue
 		}
-		found := match{event: call.event, to: call.to, isQueued: true}
-		found.score = logspace.Log(share) + b.scoreWriter(call.estimate, call.scoreWriteTime(s.clock.estimateTime())) +
-			s.scoreDestination(&at.instruction.Destination, call.to, len(at.targets.Remote)+len(at.targets.Hidden)) +
-			b.scoreFields(&s.registers, at.instruction.Bindings, &b.Window.Events[call.event])
-		b.scanned = append(b.scanned, found)
+		b.scanCount++
+		share := s.clock.computeShareWithin(at.conditions, earliest, call.time)
+		found.score += logspace.Log(max(share, minWriteShare)) + b.scoreFields(&s.registers, at.instruction.Bindings, &b.Window.Events[call.event]) +
+			s.scoreDestination(&at.instruction.Destination, call.to, len(at.targets.Remote)+len(at.targets.Hidden))
+		if share < minWriteShare || found.score+preference < threshold {
+			continue
+		}
+		if b.scanned = append(b.scanned, found); !b.hasUsed(s, found.event) {
+			threshold = max(threshold, found.score+preference-b.Beam.Margin)
+		}
 	}
 }
 

@@ -53,8 +53,13 @@ func (b *Builder) assumeTimeout(s *state, instruction *program.Instruction, call
 	b.expireWithin(s, instruction, &instruction.AssumedTimeouts[0], call.Time, b.findLatestExpiry(s, call))
 }
 
+// MayBeUnanswered reports whether call has no reply in w, or one that may be undelivered.
+func (w *Window) MayBeUnanswered(call *Event) bool {
+	return call.Partner == assign.None || w.MayLackReply(call)
+}
+
 func (b *Builder) findLatestExpiry(s *state, call *Event) delay.Ticks {
-	if call.Partner == assign.None {
+	if b.Window.MayBeUnanswered(call) {
 		return b.findWaitLimit(&s.registers)
 	}
 	reply := &b.Window.Events[call.Partner]
@@ -84,7 +89,7 @@ func (b *Builder) mayExpire(instruction *program.Instruction, wait delay.Ticks) 
 
 // mayHaveExpired is mayExpire for a call on the wire.
 func (b *Builder) mayHaveExpired(s *state, instruction *program.Instruction, call *Event) bool {
-	return (instruction.Timeout == 0 || call.IsConnectionAttempt()) && (call.Partner == assign.None || b.Window.Events[call.Partner].Origin == wire.Captured) &&
+	return (instruction.Timeout == 0 || call.IsConnectionAttempt()) && (b.Window.MayBeUnanswered(call) || b.Window.Events[call.Partner].Origin == wire.Captured) &&
 		b.mayExpire(instruction, b.findLatestExpiry(s, call)-call.Time) && !b.isAwaitedByReply(call)
 }
 
