@@ -29,3 +29,15 @@ calibration and the prices of three tiles.
 
 The target is missed. `TestCompleteAnswerDoesNotChangeWhenASilentAgentDelivers` holds the property. With six silent hosts a stored query reads 76 tiles instead
 of 54, mostly those of awaiting hosts in queries by type.
+
+## The target of 10%
+
+The national site asks that under 10% of the traces which avoid the stopped hosts are partial. It is missed, and nothing was changed for it. On files, with 1% of the agents silent (seed 1, 80 failure queries, two draws), no complete answer changed on delivery:
+
+| Partial, of the answers whose traces avoid those hosts | By type alone | By component | By host | All |
+|---|--:|--:|--:|--:|
+| 600 hosts at 100 messages/s | 15 of 15 | 20 of 37 | 13 of 26 | 62% |
+| 300 hosts at 1,200 messages/s | 34 of 34 | 24 of 41 | 11 of 19 | 73% |
+
+Queries by type alone are already 19 to 36%, and a stopped host's tap may hold a match of theirs. Most other ranges are 0.8 to 6 s long: a host of the trace has a sparse flow to the stopped one, on which its tap may have missed a whole exchange.
+A later packet of that flow would disprove this, which could remove those ranges, but not the ones around losses, nor the queries by type. Under 10% needs an answer that does not depend on messages outside its trace, which the calibration of a tile contradicts.
