@@ -38,6 +38,10 @@ const (
 	maxTransitTime = int64(10 * time.Millisecond)
 	// recentFrameCount is the size of the table of frames that await their second copy. It holds 30 ms of 500,000 frames a second.
 	recentFrameCount = 1 << 14
+	// maxAcknowledgementDelay bounds the time from a TCP segment that arrives to the next packet between its hosts.
+	maxAcknowledgementDelay = int64(100 * time.Millisecond)
+	// minPairedCount and maxCopyHistory bound the packets by which copyHistory decides.
+	minPairedCount, maxCopyHistory = 16, 4096
 )
 
 // The values of frameEnds besides indexes into Mirror.Hosts.
@@ -55,6 +59,28 @@ type recentFrame struct {
 	number int // counted over all calls of SplitFrames
 }
 
+// internalSegment is a TCP packet between two hosts of the mirror, or its first copy.
+type internalSegment struct {
+	frameEnds
+	index int32 // of the frame
+}
+
+// copyHistory counts the latest TCP packets that one host has received from the others, by their number of copies.
+type copyHistory struct{ singleCount, pairedCount int }
+
+func (h *copyHistory) addPacket(isPaired bool) {
+	if isPaired {
+		h.pairedCount++
+	} else {
+		h.singleCount++
+	}
+	if h.singleCount+h.pairedCount > maxCopyHistory {
+		h.singleCount, h.pairedCount = h.singleCount/2, h.pairedCount/2
+	}
+}
+
+func (h *copyHistory) hasEgressCopies() bool { return h.pairedCount >= max(minPairedCount, h.singleCount) }
+
 // Splitter divides the frames of a Mirror among its hosts. It is not safe for concurrent use.
 type Splitter struct {
 	ipv4Owners     map[uint32]int32 // a map with such keys is twice as fast
@@ -65,6 +91,11 @@ type Splitter struct {
 	parser     packet.Parser
 	recent     []recentFrame
 	frameCount int // of the earlier calls
+
+	segments    []internalSegment
+	histories   []copyHistory // by host
+	pairedTimes []int64       // by host
+	withheld    map[int]bool  // by recentFrame.number: the last frames of the previous call that only their sender has
 
 	ends       []frameEnds
 	indexes    [][]int32 // of the frames, by host
@@ -77,6 +108,7 @@ func NewSplitter(mirror *Mirror) *Splitter {
 	s := &Splitter{
 		ipv4Owners: map[uint32]int32{}, ipv6Owners: map[netip.Addr]int32{}, serviceHolders: map[netip.Addr][]int32{},
 		linkAddresses: make([][6]byte, len(mirror.Hosts)), indexes: make([][]int32, len(mirror.Hosts)), recent: make([]recentFrame, recentFrameCount),
+		histories: make([]copyHistory, len(mirror.Hosts)), pairedTimes: make([]int64, len(mirror.Hosts)), withheld: map[int]bool{},
 	}
 	for index, host := range mirror.Hosts {
 		for _, address := range host.Addresses {
@@ -146,7 +178,7 @@ func (s *Splitter) gatherFrames(frames []Packet, indexes []int32) {
 
 // assignEnds sets s.ends.
 func (s *Splitter) assignEnds(frames []Packet) {
-	s.ends = slices.Grow(s.ends[:0], len(frames))[:len(frames)]
+	s.ends, s.segments = slices.Grow(s.ends[:0], len(frames))[:len(frames)], s.segments[:0]
 	fragments := map[uint64][]int{} // by packet.Parser.DatagramNumber
 	firstUnparsed, hasOwner := -1, false
 	var parsed packet.Packet
@@ -176,7 +208,29 @@ func (s *Splitter) assignEnds(frames []Packet) {
 	if !hasOwner && firstUnparsed >= 0 { // it shows each host's readers an unsupported link type or encapsulation
 		s.ends[firstUnparsed].receiver = allHosts
 	}
+	s.withholdUndelivered(frames)
 	s.frameCount += len(frames)
+}
+
+// withholdUndelivered gives a TCP packet only to its sender if the copy at its egress is missing, and no packet of one of its hosts
+// crosses the switch soon after it. If one does, the mirror has more probably dropped the copy.
+func (s *Splitter) withholdUndelivered(frames []Packet) {
+	clear(s.withheld)
+	clear(s.pairedTimes)
+	for _, segment := range s.segments {
+		s.histories[segment.receiver].addPacket(s.ends[segment.index].receiver == noHost)
+	}
+	for _, segment := range slices.Backward(s.segments) {
+		ends, time := &s.ends[segment.index], frames[segment.index].Time
+		isConnected := func(host int32) bool { return s.pairedTimes[host] != 0 && s.pairedTimes[host]-time <= maxAcknowledgementDelay }
+		if ends.receiver == noHost {
+			s.pairedTimes[segment.sender], s.pairedTimes[segment.receiver] = time, time
+		} else if s.histories[segment.receiver].hasEgressCopies() && !(isConnected(segment.sender) && isConnected(segment.receiver)) {
+			if ends.receiver = noHost; frames[len(frames)-1].Time-time <= maxTransitTime {
+				s.withheld[s.frameCount+int(segment.index)] = true
+			}
+		}
+	}
 }
 
 func (s *Splitter) findPacketEnds(frame *Packet, parsed *packet.Packet) frameEnds {
@@ -278,8 +332,13 @@ func (s *Splitter) pairCopies(index int, time int64, parsed *packet.Packet) {
 	switch first := &s.recent[hash>>32%recentFrameCount]; {
 	case first.hash != hash || time-first.time > maxTransitTime:
 		*first = recentFrame{hash, time, s.frameCount + index}
+		if parsed.Protocol == packet.TCP && ends.sender != ends.receiver {
+			s.segments = append(s.segments, internalSegment{*ends, int32(index)})
+		}
 	case ends.receiver == allHosts: // each port mirrors it
 		*ends = frameEnds{noHost, noHost}
+	case first.number < s.frameCount && s.withheld[first.number]:
+		ends.sender, *first = noHost, recentFrame{}
 	case first.number < s.frameCount: // both ends have the first copy already
 		*ends, *first = frameEnds{noHost, noHost}, recentFrame{}
 	default:
