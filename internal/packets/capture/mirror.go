@@ -79,7 +79,9 @@ func (h *copyHistory) addPacket(isPaired bool) {
 	}
 }
 
-func (h *copyHistory) hasEgressCopies() bool { return h.pairedCount >= max(minPairedCount, h.singleCount) }
+func (h *copyHistory) hasEgressCopies() bool {
+	return h.pairedCount >= max(minPairedCount, h.singleCount)
+}
 
 // Splitter divides the frames of a Mirror among its hosts. It is not safe for concurrent use.
 type Splitter struct {
@@ -222,7 +224,9 @@ func (s *Splitter) withholdUndelivered(frames []Packet) {
 	}
 	for _, segment := range slices.Backward(s.segments) {
 		ends, time := &s.ends[segment.index], frames[segment.index].Time
-		isConnected := func(host int32) bool { return s.pairedTimes[host] != 0 && s.pairedTimes[host]-time <= maxAcknowledgementDelay }
+		isConnected := func(host int32) bool {
+			return s.pairedTimes[host] != 0 && s.pairedTimes[host]-time <= maxAcknowledgementDelay
+		}
 		if ends.receiver == noHost {
 			s.pairedTimes[segment.sender], s.pairedTimes[segment.receiver] = time, time
 		} else if s.histories[segment.receiver].hasEgressCopies() && !(isConnected(segment.sender) && isConnected(segment.receiver)) {
