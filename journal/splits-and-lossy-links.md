@@ -69,3 +69,6 @@ A probe cannot tell a retransmission from a peer that takes over 150 ms to sched
 
 Package `health` holds these scores, and replaces the peak latencies of `hedge`, the stalled owners of `dispatch` and the two failure tables of repair, with one exclusion rule. Repair now leaves out a collector after three
 quick failures, where it took 3 s. `ingest/speed.go` stays: it measures the capacity for owners' passes, and no call.
+
+The limit of 1 s delayed the first live segment after an outage by up to 1.09 s, and `TestLiveSegmentsPrecedeBacklogWithinRateLimit` (750 ms) failed in 32 of 300 runs. The limit is now 560 ms, with a quarter of jitter. That alone still gave 0.82 s, since the last 2 s of segments went first, so a retry now sends only the newest.
+The attempts stay as few, because the backlog no longer probes beside a failing live upload.

@@ -33,6 +33,8 @@ const (
 	minLiveSegmentSize = 16 << 10
 	// backlogInterval is the pause of the backlog upload after its first failure, or while it has nothing to send.
 	backlogInterval = 500 * time.Millisecond
+	// maxBacklogPause is its longest pause while the live upload fails too, and so detects the end of the outage for both.
+	maxBacklogPause = 10 * time.Second
 	// drainTimeout bounds the wait at shutdown for the watermark to pass the time of the signal.
 	drainTimeout = int64(time.Second)
 )
@@ -63,6 +65,7 @@ type liveAgent struct {
 	clockLead  atomic.Int64
 
 	clockWarning, readWarning rate.Sometimes
+	isRecentFailing           atomic.Bool // while uploadRecent waits after a failure
 }
 
 // Capture captures and uploads until ctx is done or an error that retrying cannot fix occurs.
@@ -183,7 +186,13 @@ func isFatal(err error) bool { return api.IsPermanent(err) && !api.IsCertificate
 func (a *liveAgent) uploadRecent(ctx context.Context) error {
 	var backoff wait.Backoff
 	for ctx.Err() == nil {
-		lease := a.Spool.LeaseRecent(maxBatchSegments, a.sender.limitToBurst(liveBatchSize))
+		var lease *spool.Lease
+		if backoff != (wait.Backoff{}) { // the newest segment detects the end of an outage, and need not wait for those before it
+			lease = a.Spool.LeaseNewest()
+		}
+		if lease == nil {
+			lease = a.Spool.LeaseRecent(maxBatchSegments, a.sender.limitToBurst(liveBatchSize))
+		}
 		if lease == nil {
 			select {
 			case <-a.spooled:
@@ -192,7 +201,9 @@ func (a *liveAgent) uploadRecent(ctx context.Context) error {
 		} else if err := a.uploadLease(ctx, lease, false); isFatal(err) {
 			return err
 		} else if err != nil {
+			a.isRecentFailing.Store(true)
 			wait.Sleep(ctx, backoff.DrawDelay(retryDelay, maxRetryDelay))
+			a.isRecentFailing.Store(false)
 		} else {
 			backoff = wait.Backoff{}
 		}
@@ -214,7 +225,10 @@ func (a *liveAgent) uploadBacklog(ctx context.Context) error {
 			return err
 		} else if err != nil {
 			segmentCount = 1 // enough to detect the end of an outage
+			end := time.Now().Add(maxBacklogPause)
 			wait.Sleep(ctx, backoff.DrawDelay(backlogInterval, spool.RecentDuration))
+			for a.isRecentFailing.Load() && time.Now().Before(end) && wait.Sleep(ctx, backlogInterval) {
+			}
 		} else {
 			segmentCount, backoff = maxBatchSegments, wait.Backoff{}
 		}

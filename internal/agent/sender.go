@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// The delay after a failed upload starts at retryDelay. Its limit is below the silence after which an agent counts as stopped.
-	retryDelay, maxRetryDelay = 100 * time.Millisecond, time.Second
+	// The delay after a failed upload starts at retryDelay. Its limit bounds how late the first live segment after an outage is.
+	retryDelay, maxRetryDelay = 100 * time.Millisecond, 560 * time.Millisecond
 	warningInterval           = 10 * time.Second
 	// maxBatchSegments bounds an upload of small segments.
 	maxBatchSegments = 64

@@ -40,6 +40,13 @@ func (s *Spool) LeaseRecent(maxCount, maxSize int) *Lease {
 	return s.leaseEntries(s.pending[s.findFirstRecent():], maxCount, maxSize)
 }
 
+// LeaseNewest leases only the last of the recent segments, or returns nil.
+func (s *Spool) LeaseNewest() *Lease {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.leaseEntries(s.pending[max(s.findFirstRecent(), len(s.pending)-1):], 1, 0)
+}
+
 // LeaseOldest is LeaseRecent for all other segments.
 func (s *Spool) LeaseOldest(maxCount, maxSize int) *Lease {
 	s.mutex.Lock()

@@ -9,8 +9,8 @@ import (
 type Backoff struct{ bound time.Duration }
 
 // DrawDelay returns first after one failure. The bound then doubles with each call up to limit, and the delay is a random one in
-// its upper half, so that clients which failed together do not retry together.
+// its upper quarter, so that clients which failed together do not retry together.
 func (b *Backoff) DrawDelay(first, limit time.Duration) time.Duration {
 	b.bound = min(max(first, 2*b.bound), limit)
-	return max(first, b.bound-rand.N(b.bound/2+1))
+	return max(first, b.bound-rand.N(b.bound/4+1))
 }
