@@ -15,7 +15,7 @@ import (
 // encoding changes with the type, and suits only processes that agree on DescribeType. It is used where encoding/gob would compile
 // the types again for each message.
 //
-// A Value consists of numbers, strings, slices, pointers and structs with exported fields, and of types with a binary
+// A Value consists of numbers, strings, slices, pointers and structs, and of types with a binary
 // encoding of their own. It must not be recursive. The function panics for any other type. Decoded values share
 // allocations, so each keeps some of the others in memory.
 func NewReflected[Value any]() func(*Coder, *Value) {
@@ -43,9 +43,7 @@ func describeType(t reflect.Type) string {
 		description += describeType(t.Elem())
 	case reflect.Struct:
 		for field := range t.Fields() {
-			if field.IsExported() {
-				description += field.Name + " " + describeType(field.Type)
-			}
+			description += field.Name + " " + describeType(field.Type)
 		}
 	}
 	return description + ")"
@@ -108,9 +106,6 @@ func (l *layout) addLeaves(t reflect.Type, offset uintptr, layoutCount *int) {
 		added.kind = reflect.Interface
 	case t.Kind() == reflect.Struct:
 		for field := range t.Fields() {
-			if !field.IsExported() {
-				panic(fmt.Sprintf("codec: field %s of type %s is not exported", field.Name, t))
-			}
 			l.addLeaves(field.Type, offset+field.Offset, layoutCount)
 		}
 		return

@@ -14,7 +14,7 @@ type reflectedLeaf struct {
 
 type reflectedSample struct {
 	Flag             bool
-	Small            uint8
+	small            uint8
 	Signed           int64
 	Unsigned         uint64
 	Fraction         float64
@@ -27,7 +27,7 @@ func TestReflectedValueSurvivesARoundTrip(t *testing.T) {
 	code := NewReflected[reflectedSample]()
 	expected := reflectedSample{
 		Flag:     true,
-		Small:    255,
+		small:    255,
 		Signed:   math.MinInt64,
 		Unsigned: math.MaxUint64,
 		Fraction: 0.1,
@@ -60,12 +60,12 @@ func FuzzReflectedDecode(f *testing.F) {
 	})
 }
 
-func TestReflectedTypeWithAnUnexportedFieldIsRejected(t *testing.T) {
+func TestReflectedTypeWithAMapIsRejected(t *testing.T) {
 	defer func() {
 		if recover() == nil {
 			t.Error("the field was silently omitted")
 		}
 	}()
-	type sample struct{ hidden int }
-	Encode(&sample{hidden: 1}, NewReflected[sample]())
+	type sample struct{ Counts map[string]int }
+	Encode(&sample{}, NewReflected[sample]())
 }

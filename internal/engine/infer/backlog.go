@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/codec"
 	"kilntrace/internal/engine/infer/lattice"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -35,7 +36,7 @@ func (b *Backlog) Size() int {
 // MatchBacklog aligns the writes during block, which has ended, with the messages of its backlog. It reads drafts, but no
 // solution that depends on a Backlog.
 func (s *Solver) MatchBacklog(host deployment.HostIndex, block wire.Block, observations Observations, locator BlockLocator) (*Backlog, error) {
-	backlog := &Backlog{indexes: map[wire.Ref]int{}, byWrite: map[writeKey]int{}}
+	backlog := &Backlog{}
 	blocks, err := listBlocksOfBacklog(block, locator)
 	if err != nil {
 		return nil, err
@@ -61,13 +62,36 @@ func (s *Solver) MatchBacklog(host deployment.HostIndex, block wire.Block, obser
 	alignBacklog(writes, backlog.messages, span, last.IsOpen() || last.IsAborted, func(next *write, to deployment.ComponentIndex) bool {
 		return s.library.MayCarry(&block, next.messageType, to)
 	})
-	for index, message := range backlog.messages {
-		backlog.indexes[message.event.Ref()] = index
+	backlog.buildIndexes()
+	return backlog, nil
+}
+
+func (b *Backlog) buildIndexes() {
+	b.indexes, b.byWrite = make(map[wire.Ref]int, len(b.messages)), make(map[writeKey]int, len(b.messages))
+	for index, message := range b.messages {
+		b.indexes[message.event.Ref()] = index
 		if message.write != nil {
-			backlog.byWrite[message.write.writeKey] = index
+			b.byWrite[message.write.writeKey] = index
 		}
 	}
-	return backlog, nil
+}
+
+// BacklogFormat differs between builds that encode a Backlog differently.
+var BacklogFormat = codec.DescribeType[queuedMessage]()
+
+var codeQueuedMessages = codec.NewReflected[[]queuedMessage]()
+
+// CodeBacklog encodes *backlog, or decodes it if it is nil.
+func CodeBacklog(c *codec.Coder, backlog **Backlog) {
+	if *backlog != nil {
+		codeQueuedMessages(c, &(*backlog).messages)
+		return
+	}
+	decoded := &Backlog{}
+	codeQueuedMessages(c, &decoded.messages)
+	decoded.messages = slices.DeleteFunc(decoded.messages, func(message queuedMessage) bool { return message.event == nil }) // only in truncated data
+	decoded.buildIndexes()
+	*backlog = decoded
 }
 
 // listBlocksOfBacklog returns block, and those before and after it between which its flow has not drained its backlog, in time order.

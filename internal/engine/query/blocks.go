@@ -46,15 +46,21 @@ type blockResult[T sized] struct {
 
 func (b *blockResult[T]) Size() int { return b.value.Size() }
 
-// loadBlockResult returns the cached result of compute, which reads through its own reader.
+// loadBlockResult returns the cached result of compute, which reads through its own reader. A backlog is also stored.
 func loadBlockResult[T sized](r *hostReader, key resultKey, compute func(*hostReader) (T, error)) (value T, err error) {
-	loaded, err := r.loadResult(key, func(inner tileLoader) (sized, error) {
+	computeWithMissing := func(inner tileLoader) (sized, error) {
 		reader := inner.newHostReader(r.host)
 		reader.witness = assumedLoss{} // a callWitness reads runs, which can need this result
 		reader.ignoresDecisions = r.ignoresDecisions
 		value, err := compute(reader)
 		missing := slices.DeleteFunc(timeline.NormalizeMissing(reader.missing), func(absent timeline.Missing) bool { return !absent.IsUnreadable() })
 		return &blockResult[T]{value, missing}, err
+	}
+	loaded, err := r.loadResult(key, func(inner tileLoader) (sized, error) {
+		if _, isBacklog := any(value).(*infer.Backlog); isBacklog && r.engine.records != nil && !r.ignoresDecisions {
+			return inner.readOrStoreBacklog(key, computeWithMissing)
+		}
+		return computeWithMissing(inner)
 	})
 	if err != nil {
 		return value, err

@@ -88,14 +88,14 @@ func (l tileLoader) findSlotRecord(key TileKey) *result {
 }
 
 // fetchRecord is findSlotRecord, but also takes a record that another collector has stored.
-func (l tileLoader) fetchRecord(key TileKey) *result {
-	fetcher, canFetch := l.engine.records.(RecordFetcher)
-	if !canFetch {
-		return l.findSlotRecord(key)
-	}
-	return l.loadSlotRecord(key, func(host string, span timeline.Range, variant uint64) ([]byte, bool) {
+func (l tileLoader) fetchRecord(key TileKey) *result { return l.loadSlotRecord(key, l.fetchData) }
+
+// fetchData is a recordGetter that also asks other collectors.
+func (l tileLoader) fetchData(host string, span timeline.Range, variant uint64) ([]byte, bool) {
+	if fetcher, canFetch := l.engine.records.(RecordFetcher); canFetch {
 		return fetcher.Fetch(schedule.Detach(l.ctx), host, span, variant)
-	})
+	}
+	return l.engine.records.Get(host, span, variant)
 }
 
 // recordGetter has the signature of RecordStore.Get.
