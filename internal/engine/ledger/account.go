@@ -212,7 +212,9 @@ func (s *replySearch) readTraffic(tile timeline.Tile) *tileTraffic {
 	traffic, events, calleeFlow := &tileTraffic{account: account{hasOnlyReplies: true}}, s.readEvents(tile).List, key.callerFlow.Reverse()
 	for i := range events {
 		event := &events[i]
-		if event.ID.Flow == key.callerFlow && (event.Kind == wire.KindCall || event.Kind == wire.UnknownKind && event.Origin != wire.Lost) {
+		if event.Peer != s.call.Peer {
+			continue
+		} else if event.ID.Flow == key.callerFlow && (event.Kind == wire.KindCall || event.Kind == wire.UnknownKind && event.Origin != wire.Lost) {
 			traffic.openCalls = append(traffic.openCalls, event.Ref())
 		}
 		if event.Origin == wire.Lost && IsDerived(event.ID) { // a captured start closes its call like a whole reply
@@ -226,7 +228,11 @@ func (s *replySearch) readTraffic(tile timeline.Tile) *tileTraffic {
 			if !event.IsCallAmbiguous {
 				traffic.lastAnsweredTime = max(traffic.lastAnsweredTime, call.Time)
 			}
-			if index := slices.Index(traffic.openCalls, *call); index >= 0 {
+			index := countEarlierCalls(traffic.openCalls, call.Time)
+			for index < len(traffic.openCalls) && traffic.openCalls[index].Time == call.Time && traffic.openCalls[index].ID != call.ID {
+				index++
+			}
+			if index < len(traffic.openCalls) && traffic.openCalls[index] == *call {
 				traffic.openCalls = slices.Delete(traffic.openCalls, index, index+1)
 			} else {
 				traffic.closedCalls = append(traffic.closedCalls, *call)

@@ -94,6 +94,19 @@ func New(limits *Limits, source Source, host deployment.HostIndex) *Ledger {
 	return &Ledger{Limits: limits, source: source, host: host, lastTimes: map[flowTile]LastTimes{}}
 }
 
+// Fork returns a ledger with another witness, which shares the facts of the tiles with l. They must not be used concurrently.
+func (l *Ledger) Fork(witness Witness) *Ledger {
+	if l.pages == nil {
+		l.pages = map[timeline.Tile]*Page{}
+	}
+	if l.traffic == nil {
+		l.traffic = map[flowTile]*tileTraffic{}
+	}
+	forked := *l
+	forked.Witness, forked.lookups = witness, nil
+	return &forked
+}
+
 // FindReply returns what the captures show of the reply to a call that the host sent or received.
 func (l *Ledger) FindReply(call *wire.Event) (Lookup, error) {
 	if lookup, isKnown := l.lookups[call.Ref()]; isKnown {

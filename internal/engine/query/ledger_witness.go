@@ -16,17 +16,31 @@ import (
 type callWitness struct {
 	tileLoader
 	host deployment.HostIndex
+	// readers holds the tiles of each host that the witness has read, so that the calls of one tile share them.
+	readers map[deployment.HostIndex]*hostReader
+}
+
+// forkReader returns a reader of host without dependencies.
+func (w callWitness) forkReader(host deployment.HostIndex) *hostReader {
+	shared := w.readers[host]
+	if shared == nil || shared.holeCount != w.CountHoles() {
+		shared = w.newHostReader(host)
+		w.readers[host] = shared
+	}
+	forked := *shared
+	forked.dependencies, forked.ledger = dependencies{}, shared.getLedger().Fork(shared.getLedger().Witness)
+	return &forked
 }
 
 // findEnd returns the caller's or the callee's event of call, and a new reader of that host. reader is nil if the host has no tap, and end
 // if its view lacks the call.
 func (w callWitness) findEnd(call *wire.Event, isCaller bool) (reader *hostReader, end *wire.Event, err error) {
 	if call.Outbound == isCaller {
-		return w.newHostReader(w.host), call, nil
+		return w.forkReader(w.host), call, nil
 	} else if call.Peer < 0 || !w.engine.model.Deployment.Hosts[call.Peer].IsCaptured() {
 		return nil, nil, nil
 	}
-	probe, reader := stitch.NewProbe(call.Peer, call), w.newHostReader(call.Peer)
+	probe, reader := stitch.NewProbe(call.Peer, call), w.forkReader(call.Peer)
 	probe.Outbound, probe.Radius = isCaller, stitch.MaxSkew
 	if end, err = reader.findEvent(probe, false); end == nil && err == nil {
 		end, _, err = reader.findRetransmittedEvent(probe)
@@ -39,7 +53,7 @@ func (w callWitness) MeasureWait(call *wire.Event) (int64, []timeline.Missing, e
 	reader, sent, err := w.findEnd(call, true)
 	measureWait := verdict.MeasureWait
 	if reader == nil {
-		reader, sent, measureWait = w.newHostReader(w.host), call, verdict.MeasureNestedWait
+		reader, sent, measureWait = w.forkReader(w.host), call, verdict.MeasureNestedWait
 	}
 	if sent == nil || err != nil {
 		return 0, reader.listUnreadable(), err
@@ -68,6 +82,7 @@ func (w callWitness) IsUndelivered(call *wire.Event) (bool, []timeline.Missing, 
 func (r *hostReader) findRunAssumingLoss(call *wire.Event) (stitch.Match, []timeline.Missing, error) {
 	missing := r.listUnreadable()
 	r.witness = assumedLoss{call.Ref()}
+	r.ledger = r.ledger.Fork(r.witness)
 	match, err := r.FindRun(r.ctx, stitch.NewProbe(r.host, call))
 	r.missing = append(missing, match.Missing...)
 	return match, r.listUnreadable(), err

@@ -105,7 +105,7 @@ func (r *hostReader) getLedger() *ledger.Ledger {
 	if r.ledger == nil {
 		r.ledger = r.engine.observer.NewLedger(r.tileLoader, r.host)
 		if r.ledger.Witness = r.witness; r.witness == nil {
-			r.ledger.Witness = callWitness{r.tileLoader, r.host}
+			r.ledger.Witness = callWitness{r.tileLoader, r.host, map[deployment.HostIndex]*hostReader{r.host: r}}
 		}
 	}
 	return r.ledger

@@ -66,11 +66,31 @@ func (f *Finding) getOwnOrigin() Origin {
 	return Origin{Cause: Cause{Type: f.Type, CallType: wire.UnknownType, Component: f.To, Outcome: NoTimelyReply}}
 }
 
-// findRun returns the run of event and its index in it. The run is nil if it is not available.
+// findRun returns the run of event and its index in it. The run is nil if it is not available. Every event of a run yields an
+// equal one, so each is assembled once.
 func (b *entryBuilder) findRun(event *wire.Event) (*infer.Run, int, error) {
-	match, err := b.observer.FindRun(b.ctx, stitch.NewProbe(b.host, event))
-	b.runMissing = append(b.runMissing, match.Missing...)
-	return match.Run, match.Step, err
+	member, isKnown := b.members[event.Ref()]
+	if !isKnown {
+		match, err := b.observer.FindRun(b.ctx, stitch.NewProbe(b.host, event))
+		if err != nil {
+			return nil, 0, err
+		}
+		if member = (runMember{&match, match.Step}); match.Run != nil {
+			for index := range match.Run.Steps {
+				if other := match.Run.Steps[index].Event; other != nil && other.Origin != wire.Lost {
+					b.members[other.Ref()] = runMember{&match, index}
+				}
+			}
+		}
+	}
+	b.runMissing = append(b.runMissing, member.Missing...)
+	return member.Run, member.index, nil
+}
+
+// runMember is the step at index of a run.
+type runMember struct {
+	*stitch.Match
+	index int
 }
 
 // takeRunMissing returns the absent coverage of the runs that were found since its last call.

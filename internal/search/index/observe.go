@@ -49,17 +49,19 @@ type entryBuilder struct {
 	observer    Observer
 	host        deployment.HostIndex
 	entry       Entry
-	calls       []capturedCall     // in time order
-	activities  map[streamKey]int  // index of the stream's latest element of entry.Activities
-	isIrregular map[wire.Ref]bool  // see infer.Solution.ListIrregularCalls
-	openMissing []timeline.Missing // of entry.OpenCalls
-	runMissing  []timeline.Missing // of the runs that were found for the current finding
+	calls       []capturedCall         // in time order
+	activities  map[streamKey]int      // index of the stream's latest element of entry.Activities
+	isIrregular map[wire.Ref]bool      // see infer.Solution.ListIrregularCalls
+	members     map[wire.Ref]runMember // the events of the runs that were found
+	openMissing []timeline.Missing     // of entry.OpenCalls
+	runMissing  []timeline.Missing     // of the runs that were found for the current finding
 }
 
 // BuildEntry returns the findings that the tap of host captured in span, which is whole tiles of one slot. The caller
 // sets Provenance.
 func BuildEntry(ctx context.Context, rules *Rules, observer Observer, host deployment.HostIndex, span timeline.Range) (*Entry, error) {
-	b := &entryBuilder{ctx: ctx, rules: rules, observer: observer, host: host, activities: map[streamKey]int{}, isIrregular: map[wire.Ref]bool{}}
+	b := &entryBuilder{ctx: ctx, rules: rules, observer: observer, host: host, activities: map[streamKey]int{}, isIrregular: map[wire.Ref]bool{},
+		members: map[wire.Ref]runMember{}}
 	nextTile := timeline.TileAt(span.End)
 	for tile := timeline.TileAt(span.Start); tile < nextTile; tile++ {
 		if err := b.addTile(tile); err != nil {
@@ -87,7 +89,8 @@ func BuildEntry(ctx context.Context, rules *Rules, observer Observer, host deplo
 // UpdateEntry returns the present result of BuildEntry, given an earlier one whose BaseMissing is still missing. It repeats
 // only the searches for the replies to previous.OpenCalls, and so reads few tiles. The caller sets UpdateProvenance.
 func UpdateEntry(ctx context.Context, rules *Rules, observer Observer, host deployment.HostIndex, previous *Entry) (*Entry, error) {
-	b := &entryBuilder{ctx: ctx, rules: rules, observer: observer, host: host, entry: *previous, isIrregular: map[wire.Ref]bool{}}
+	b := &entryBuilder{ctx: ctx, rules: rules, observer: observer, host: host, entry: *previous, isIrregular: map[wire.Ref]bool{},
+		members: map[wire.Ref]runMember{}}
 	b.entry.Missing = slices.Clone(previous.BaseMissing)
 	b.entry.OpenCalls, b.entry.OpenInfluences = nil, nil
 	b.entry.Influences = slices.Clone(previous.Influences)
