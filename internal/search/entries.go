@@ -181,7 +181,7 @@ func (a *entryAttempt) classifyHost(ctx context.Context, host deployment.HostInd
 	switch {
 	case isNearExpiry && isStored:
 		a.addExpired(ctx, host)
-	case a.IsPresolving && a.class == background && a.isInBacklog(name):
+	case a.IsPresolving && a.class == background && (a.isInBacklog(name) || a.session.Engine().Scheduler().IsSaturated(schedule.LateDecisions)):
 		a.awaited = append(a.awaited, host)
 	case !a.IsPresolving || a.updatable[host] != nil || !a.probe.hasCapture(name, span):
 		a.computable = append(a.computable, host)

@@ -14,8 +14,8 @@ func WithDueTime(ctx context.Context, dueTime time.Time) context.Context {
 	return context.WithValue(ctx, dueTimeKey{}, dueTime)
 }
 
-// getDueTime returns the time of WithDueTime, or else the present.
-func getDueTime(ctx context.Context) time.Time {
+// GetDueTime returns the time of WithDueTime, or else the present.
+func GetDueTime(ctx context.Context) time.Time {
 	if dueTime, found := ctx.Value(dueTimeKey{}).(time.Time); found {
 		return dueTime
 	}

@@ -53,7 +53,7 @@ func NewForServer(coreCount int) *Scheduler {
 	return New(coreCount)
 }
 
-// AddSpareProcessors raises GOMAXPROCS by a quarter, unless the environment or a CPU quota has limited it. Call it
+// AddSpareProcessors raises GOMAXPROCS by a quarter, and at least one, unless the environment or a CPU quota has limited it. Call it
 // once, after everything has been sized by the core count.
 //
 // The runtime polls the network only every 10 ms while each of its processors is busy, as under tasks, uploads and a
@@ -61,7 +61,7 @@ func NewForServer(coreCount int) *Scheduler {
 func AddSpareProcessors() {
 	count := runtime.GOMAXPROCS(0)
 	if count == runtime.NumCPU() {
-		runtime.GOMAXPROCS(count + count/4)
+		runtime.GOMAXPROCS(count + max(count/4, 1))
 	}
 }
 
@@ -78,7 +78,7 @@ func (s *Scheduler) Run(ctx context.Context, priority Priority, work func(ctx co
 	if findTask(ctx) != nil {
 		return work(ctx)
 	}
-	current := &task{scheduler: s, priority: priority, dueTime: getDueTime(ctx)}
+	current := &task{scheduler: s, priority: priority, dueTime: GetDueTime(ctx)}
 	defer current.finish()
 	if err := current.start(ctx); err != nil {
 		return err
@@ -101,7 +101,7 @@ func (s *Scheduler) grantCores() {
 	}
 	for priority := range PriorityCount {
 		current := &s.classes[priority]
-		for current.queue.Len() > 0 && (s.canStart(priority) || current.isStarved()) {
+		for current.queue.Len() > 0 && (s.canStart(priority) || priority != Delta && priority != Decisions && current.isStarved()) { // those become late instead
 			current.queue[0].grantCore()
 		}
 	}

@@ -26,7 +26,8 @@ type task struct {
 
 	priority              Priority
 	hasStarted, isRunning bool
-	changedAt             time.Time // when it began to wait, to run or to block
+	changedAt             time.Time     // when it began to wait, to run or to block
+	busyTime              time.Duration // up to changedAt
 	// While the task waits, it is at queueIndex of queue, and granted is closed when it may run.
 	queue      *taskQueue
 	queueIndex int
@@ -135,6 +136,7 @@ func (t *task) releaseCore() {
 	now := time.Now()
 	busyTime := now.Sub(t.changedAt)
 	current.busyTime += busyTime
+	t.busyTime += busyTime
 	if !t.priority.IsQuery() {
 		busyTime = 0
 	}
@@ -195,6 +197,17 @@ func GetPriority(ctx context.Context) Priority {
 		return current.priority
 	}
 	return SmallQuery
+}
+
+// GetBusyTime returns for how long the running task of ctx has held a core, or 0 outside a task.
+func GetBusyTime(ctx context.Context) time.Duration {
+	current := findTask(ctx)
+	if current == nil {
+		return 0
+	}
+	current.scheduler.mutex.Lock()
+	defer current.scheduler.mutex.Unlock()
+	return current.busyTime + time.Since(current.changedAt)
 }
 
 // Detach returns ctx without its task, for the goroutines that a blocked task starts.

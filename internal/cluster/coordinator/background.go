@@ -54,9 +54,14 @@ func (c presolveCluster) ListPending(ctx context.Context, maxAge time.Duration) 
 }
 
 func (c presolveCluster) NewPresolveSession(engine *query.Engine, pending []api.PendingRange,
-	timeout time.Duration) *query.Session {
+	timeout time.Duration, asksOwners bool) *query.Session {
 	converted := convertPending(engine, pending, awaitLimits{timeout, math.MaxInt64})
-	return engine.NewSession(query.SessionOptions{Pending: converted, Peers: c.newPeers(engine)})
+	if !asksOwners {
+		return engine.NewSession(query.SessionOptions{Pending: converted, Peers: c.newPeers(engine)})
+	}
+	ctx, cancel := context.WithCancel(c.Lifetime())
+	time.AfterFunc(queryTimeout, cancel) // the session then computes what it lacks
+	return c.newSession(ctx, engine, converted)
 }
 
 func (c presolveCluster) OwnsLiveHost(host string) bool { return c.GetOwner(host).ID == c.Self().ID }

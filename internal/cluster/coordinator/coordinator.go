@@ -104,7 +104,7 @@ func Attach(node Node, options Options) (*Coordinator, error) {
 	c.resources.Scheduler = node.Scheduler()
 	c.metrics = newMetrics(node.Metrics(), c.resources)
 	c.presolver = presolve.New(presolveCluster{node, c})
-	c.admission = newAdmission(node.Scheduler(), c.presolver.IsBehind)
+	c.admission = newAdmission(node.Scheduler(), c.presolver.IsShedding)
 	c.presolver.RegisterMetrics(node.Metrics())
 	node.Handle("POST "+api.ExplainPath, credentials.Reader, api.NewResponseHandler(c.routeQuery))
 	node.Endpoint().RegisterService(forwardService, rpc.NewService(c.serveForwarded))

@@ -9,6 +9,7 @@ import (
 
 	"kilntrace/internal/base/cache"
 	"kilntrace/internal/base/panics"
+	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/observe"
 	"kilntrace/internal/model/deployment"
@@ -153,16 +154,28 @@ func (l tileLoader) loadValid(key resultKey, compute func(tileLoader) (sized, er
 	if l.view.pending != nil {
 		loader.CanReplace = l.canReplace
 	}
-	if l.owners != nil {
-		// The work for another collector must not wait for a computation that may be waiting for that collector.
-		loader.Group = 1
-	}
+	loader.Group = l.getFlightGroup()
 	loaded, err := l.engine.resources.selectCache(key).Load(l.ctx, key, loader)
 	if err == nil && !loaded.isUnversioned && slices.ContainsFunc(loaded.gaps, l.view.isClosing) {
 		l.pinned.Store(key, loaded)
 		l.hasPinned.Store(true)
 	}
 	return loaded, err
+}
+
+// getFlightGroup returns a number that is equal for the sessions that may wait for each other's computations. The work for another
+// collector must not wait for one that may be waiting for that collector. A query must not wait for background work, nor a
+// pass for the backfill, which gets no core under overload.
+func (s *Session) getFlightGroup() (group uint8) {
+	if s.Priority() == schedule.Backlog {
+		group = 2
+	} else if s.Priority().IsQuery() && s.owners != nil {
+		group = 4
+	}
+	if s.owners != nil {
+		group++
+	}
+	return group
 }
 
 // canReplace keeps a result without gaps in the cache if computed lacks only what is about to arrive. The session pins

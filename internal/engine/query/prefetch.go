@@ -9,10 +9,10 @@ import (
 	"kilntrace/internal/engine/observe"
 )
 
-// prefetchKey includes the kind of the requesting task, so that no query waits for background work.
+// prefetchKey includes the result of Session.getFlightGroup.
 type prefetchKey struct {
 	observe.ExchangeRequest
-	isQuery bool
+	group uint8
 }
 
 // prefetchTable holds the exchanges that are being prefetched. The repairs of adjacent tiles run at the same time, and
@@ -25,7 +25,7 @@ type prefetchTable struct {
 // claimRequests returns those of requests that no other call is fetching, and the channels that the other calls close.
 // The caller must call release after it has fetched claimed.
 func (t *prefetchTable) claimRequests(requests []observe.ExchangeRequest,
-	isQuery bool) (claimed []observe.ExchangeRequest, others []chan struct{}, release func()) {
+	group uint8) (claimed []observe.ExchangeRequest, others []chan struct{}, release func()) {
 	done := make(chan struct{})
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -33,7 +33,7 @@ func (t *prefetchTable) claimRequests(requests []observe.ExchangeRequest,
 		t.done = map[prefetchKey]chan struct{}{}
 	}
 	for _, request := range requests {
-		key := prefetchKey{request, isQuery}
+		key := prefetchKey{request, group}
 		if other := t.done[key]; other == nil {
 			t.done[key], claimed = done, append(claimed, request)
 		} else if !slices.Contains(others, other) {
@@ -44,7 +44,7 @@ func (t *prefetchTable) claimRequests(requests []observe.ExchangeRequest,
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		for _, request := range claimed {
-			delete(t.done, prefetchKey{request, isQuery})
+			delete(t.done, prefetchKey{request, group})
 		}
 		close(done)
 	}
@@ -67,7 +67,7 @@ func (l tileLoader) PrefetchExchanges(requests []observe.ExchangeRequest) {
 
 // fetchUnclaimed caches the exchanges that claimRequests gives to this call, and returns its others.
 func (l tileLoader) fetchUnclaimed(requests []observe.ExchangeRequest) (others []chan struct{}) {
-	claimed, others, release := l.engine.prefetches.claimRequests(requests, l.Priority().IsQuery())
+	claimed, others, release := l.engine.prefetches.claimRequests(requests, l.getFlightGroup())
 	defer release()
 	l.recorder = nil // they are no inputs of the computation in progress
 	l.fetchExchanges(claimed, make([]*flow.Packets, len(claimed)))

@@ -59,7 +59,14 @@ func (s *Session) StoreSlot(ctx context.Context, host deployment.HostIndex, slot
 		if err != nil {
 			return err
 		}
-		return s.putRecord(key, whole)
+		if err := s.putRecord(key, whole); err != nil {
+			return err
+		}
+		s.engine.resources.solutions.Add(s.engine.getSlotKey(key), whole)
+		for next := key; next.Tile < key.Tile+tilesPerSlot; next.Tile++ {
+			s.engine.resources.records.Remove(s.engine.getTileKey(next))
+		}
+		return nil
 	})
 }
 

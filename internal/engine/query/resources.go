@@ -17,9 +17,6 @@ const (
 	DefaultMaxScannedTiles = 500_000
 )
 
-// recordLifetimeFactor is how much longer than a tile its record is kept, which a late pass has yet to store.
-const recordLifetimeFactor = 5
-
 // ChooseCacheSize returns the size of a cache that holds what one instant of hostCount hosts derives from. Under clock skew
 // that is several seconds of each.
 func ChooseCacheSize(hostCount int) int64 {
@@ -86,11 +83,11 @@ func (r *Resources) registerEngine(engine *Engine) uint64 {
 }
 
 // ReleaseOldTiles ends a period, and drops the decoded and solved tiles that were added before the last periodCount.
-// Where records make them cheap to restore, marking them in each garbage collection costs more.
+// Where records make them cheap to restore, marking them in each garbage collection costs more. The record of a single
+// tile stays until its slot is stored or its cache is full, so what a query has solved serves later ones and the backfill.
 func (r *Resources) ReleaseOldTiles(periodCount int) {
 	r.stages.RemoveOld(periodCount)
 	r.solutions.RemoveOld(periodCount)
-	r.records.RemoveOld(recordLifetimeFactor * periodCount)
 }
 
 // CacheStatistics describes the cache of derived tiles.

@@ -15,6 +15,8 @@ const (
 	// The watermarks are polled often while some agent is running, and otherwise rarely.
 	activePollInterval = 60 * time.Millisecond
 	idlePollInterval   = 500 * time.Millisecond
+	// rankingPollCount is the number of polls between two calls of rankHosts.
+	rankingPollCount = 8
 	// maxLiveOffset is how far from this collector's clock the watermark of a live host can be.
 	maxLiveOffset = time.Minute
 	// maxWatermarkStep is the most that a watermark advances between two polls without leaving a backlog below it. An
@@ -109,6 +111,9 @@ func (f *follower) applyPoll(ctx context.Context, pending []api.PendingRange) {
 		}
 	}
 	f.measureLags()
+	if f.pollCount%rankingPollCount == 0 {
+		f.rankHosts()
+	}
 }
 
 // measureLags sets lags and isBehind.
@@ -142,8 +147,10 @@ func (f *follower) recordWatermark(name string, watermark int64) {
 }
 
 func (f *follower) startPasses(ctx context.Context, name string, host *liveHost) {
+	progress := make(chan struct{}, 1)
 	for column := range query.ColumnCount {
 		started := f.newPass(name, column, host.hostState)
+		started.progress = progress
 		if column == query.Decisions {
 			started.deltas = host.passes[query.Deltas]
 		}

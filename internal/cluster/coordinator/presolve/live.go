@@ -3,6 +3,8 @@ package presolve
 import (
 	"context"
 	"errors"
+	"runtime/pprof"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,10 +26,10 @@ const (
 	// startedSlotLagFactor multiplies the maxLag of a pass within a slot. Beyond that, the remaining tiles would have to
 	// read all their inputs again.
 	startedSlotLagFactor = 2
-	// maxDecisionsLead is the number of tiles by which the decisions of a host may be ahead of its deltas.
-	maxDecisionsLead = 2
 	// handlerDelay is the tile of the next slot after which a slot's handlers run. Most of its runs have ended then.
 	handlerDelay = 2
+	// maxUnhandledCount bounds the slots of one host that await their handlers. The search builds the entries of others later.
+	maxUnhandledCount = 4
 	// handlerReach is how much later than a tile's own decisions the handlers of its slot can read it.
 	handlerReach = timeline.SlotLength + (handlerDelay-1)*timeline.TileLength
 )
@@ -40,7 +42,7 @@ var columnSettings = [query.ColumnCount]struct {
 	lookahead, maxLag int64 // in nanoseconds
 }{
 	query.Deltas:    {schedule.Delta, observe.Lookahead, 8e9},
-	query.Decisions: {schedule.Decisions, observe.Lookahead + timeline.TileLength, 4e9},
+	query.Decisions: {schedule.Decisions, observe.Lookahead + timeline.TileLength, 5e9},
 }
 
 // pass derives one column of a live host in time order. It starts each tile when the watermarks cover what that reads.
@@ -49,6 +51,8 @@ type pass struct {
 	host   string
 	column query.Column
 	deltas *pass // of the same host; nil unless column is query.Decisions
+	// progress receives a value when p.deltas has advanced. Both passes of a host share it.
+	progress chan struct{}
 	// wakeups receives the state of the host after each poll at which tile is due. It is closed when the pass should end.
 	wakeups   chan hostState
 	nextStart atomic.Int64 // of tile
@@ -56,21 +60,30 @@ type pass struct {
 	// startDueTiles has started; only the follower uses it.
 	slowUntil  atomic.Int64
 	startedEnd timeline.Tile
+	// failureRate is set by the pass of deltas, and lagReduction for that of decisions; see rankHosts.
+	failureRate, lagReduction atomic.Int64
+	// peerDelay is how long after its due time a tile last awaited an agent, as under clock skew. It decays with each tile.
+	peerDelay atomic.Int64
 
-	tile         timeline.Tile // the next
-	stored       storedSlot    // the latest
+	tile         timeline.Tile   // the next
+	stored       storedSlot      // the latest, until its handlers are queued
+	unhandled    chan storedSlot // for runHandlers
 	needed       *query.PendingError
 	failureCount int // in the slot of tile
 }
 
 type storedSlot struct {
-	engine *query.Engine
-	host   deployment.HostIndex
-	slot   timeline.Slot
+	engine  *query.Engine
+	host    deployment.HostIndex
+	slot    timeline.Slot
+	dueTime time.Time
 }
 
 func (p *Presolver) newPass(host string, column query.Column, state hostState) *pass {
 	created := &pass{Presolver: p, host: host, column: column, wakeups: make(chan hostState, 1)}
+	if column == query.Decisions {
+		created.unhandled = make(chan storedSlot, maxUnhandledCount)
+	}
 	created.moveTo(getFirstTile(state.getFirstSlot()))
 	return created
 }
@@ -110,8 +123,31 @@ func (p *pass) notifyState(state hostState) {
 
 // runPass returns once wakeups is closed.
 func (p *pass) runPass(ctx context.Context) {
-	for state := range p.wakeups {
-		for ctx.Err() == nil && p.advanceTile(ctx, state) && len(p.wakeups) == 0 {
+	ctx = pprof.WithLabels(ctx, pprof.Labels(workLabel, p.column.String()))
+	pprof.SetGoroutineLabels(ctx)
+	var progress chan struct{}
+	if p.unhandled != nil {
+		var handlers sync.WaitGroup
+		handlers.Go(func() { p.runHandlers(ctx) })
+		defer handlers.Wait()
+		defer close(p.unhandled)
+		progress = p.progress
+	}
+	for state, isOpen := <-p.wakeups; isOpen; {
+		for ctx.Err() == nil && p.advanceTile(ctx, state) {
+			if p.deltas == nil {
+				select {
+				case p.progress <- struct{}{}:
+				default:
+				}
+			}
+			if len(p.wakeups) > 0 {
+				break
+			}
+		}
+		select {
+		case state, isOpen = <-p.wakeups:
+		case <-progress:
 		}
 	}
 }
@@ -119,23 +155,20 @@ func (p *pass) runPass(ctx context.Context) {
 // advanceTile derives the next tile if it is due, and reports whether it has.
 func (p *pass) advanceTile(ctx context.Context, state hostState) bool {
 	slot := timeline.SlotAt(p.tile.Range().Start)
-	maxLag := columnSettings[p.column].maxLag
-	if p.tile != getFirstTile(slot) {
-		maxLag *= startedSlotLagFactor
-	}
-	if p.getLag(state) > maxLag || slot < state.getContinuousSlot() {
+	if p.getRemainingLag(state, p.tile) < 0 || slot < state.getContinuousSlot() {
 		p.skipTo(state.getFirstSlot())
 	}
-	return p.getOverdueTime(state) >= 0 && !p.isAheadOfDeltas() && p.tryTile(ctx, state)
+	return p.getOverdueTime(state) >= 0 && !p.isAheadOfDeltas(p.tile) && p.tryTile(ctx, state)
 }
 
-// isAheadOfDeltas reports whether p must wait for p.deltas. Under overload, decisions skip to the present before deltas do.
-// They would compute observations that the deltas reach too late to share, and take the cores that those need to catch up.
-func (p *pass) isAheadOfDeltas() bool {
-	return p.deltas != nil && p.tile > p.deltas.getNextTile()+maxDecisionsLead
+// isAheadOfDeltas reports whether tile must wait for p.deltas to derive the observations that it reads. Decisions that did so
+// would take the cores that late deltas need.
+func (p *pass) isAheadOfDeltas(tile timeline.Tile) bool {
+	return p.deltas != nil && tile+1 >= p.deltas.getNextTile()
 }
 
 func (p *pass) skipTo(slot timeline.Slot) {
+	p.queueHandlers(time.Now())
 	p.skippedCount.Add(uint64(getFirstTile(slot) - getFirstTile(timeline.SlotAt(p.tile.Range().Start))))
 	p.moveTo(getFirstTile(slot))
 	p.needed, p.failureCount = nil, 0
@@ -154,16 +187,18 @@ func (p *pass) tryTile(ctx context.Context, state hostState) bool {
 		p.moveTo(getFirstTile(slot + 1))
 		return true
 	}
-	ctx = schedule.WithDueTime(ctx, time.Now().Add(-time.Duration(p.getOverdueTime(state))))
-	current := p.latest.Load()
-	session := current.getSession(engine, columnSettings[p.column].priority, maxPeerLag)
+	session := p.latest.Load().getSession(engine, columnSettings[p.column].priority, maxPeerLag)
 	if p.needed != nil && session.IsAwaited(p.needed) {
+		p.peerDelay.Store(min(p.getOverdueTime(state), int64(maxPeerLag)))
 		return false
 	}
-	err = p.deriveTile(withBatchedRounds(ctx), current, session, host)
+	err = p.runInTurn(ctx, session, state, p.tile, func(ctx context.Context) error { return p.deriveTile(ctx, session, host) })
 	p.needed, _ = errors.AsType[*query.PendingError](err)
 	if err == nil {
 		p.moveTo(p.tile + 1)
+		p.peerDelay.Store(max(p.peerDelay.Load()-timeline.TileLength/2, 0))
+	} else if errors.Is(err, errShed) {
+		p.skipTo(slot + 1)
 	} else if p.needed == nil {
 		p.failureCount++
 		if p.reportDefect(p.host, p.tile, err) || p.failureCount == maxFailureCount {
@@ -173,8 +208,7 @@ func (p *pass) tryTile(ctx context.Context, state hostState) bool {
 	return err == nil
 }
 
-func (p *pass) deriveTile(ctx context.Context, current *snapshot, session *query.Session,
-	host deployment.HostIndex) error {
+func (p *pass) deriveTile(ctx context.Context, session *query.Session, host deployment.HostIndex) error {
 	if err := p.deriveTimedTile(ctx, session, host, p.tile); err != nil {
 		return err
 	}
@@ -183,10 +217,34 @@ func (p *pass) deriveTile(ctx context.Context, current *snapshot, session *query
 		if err := p.storeSlot(ctx, session, host, slot, p.column); err != nil {
 			return err
 		}
-		p.stored = storedSlot{session.Engine(), host, slot}
+		p.stored = storedSlot{engine: session.Engine(), host: host, slot: slot}
 		p.failureCount = 0
-	case p.tile == getFirstTile(slot)+handlerDelay && p.column == query.Decisions && p.stored.slot == slot-1:
-		p.callHandlers(ctx, current.getSession(p.stored.engine, session.Priority(), 0), p.stored.host, p.stored.slot)
+	case p.tile == getFirstTile(slot) && p.column == query.Deltas:
+		p.countFailures(ctx, session, host)
+	case p.tile == getFirstTile(slot)+handlerDelay:
+		p.queueHandlers(schedule.GetDueTime(ctx))
 	}
 	return nil
+}
+
+// queueHandlers passes p.stored, if there is one, to runHandlers.
+func (p *pass) queueHandlers(dueTime time.Time) {
+	if p.stored.dueTime = dueTime; p.stored.engine != nil {
+		select {
+		case p.unhandled <- p.stored:
+		default:
+		}
+	}
+	p.stored = storedSlot{}
+}
+
+// runHandlers calls the handlers of the stored slots, beside the pass, until that ends. They can wait for other hosts.
+func (p *pass) runHandlers(ctx context.Context) {
+	for stored := range p.unhandled {
+		// The only error is that of ctx.
+		_ = p.cluster.Scheduler().Run(schedule.WithDueTime(ctx, stored.dueTime), schedule.Decisions, func(ctx context.Context) error {
+			p.callHandlers(ctx, p.latest.Load().getHandlerSession(stored.engine), stored.host, stored.slot)
+			return nil
+		})
+	}
 }

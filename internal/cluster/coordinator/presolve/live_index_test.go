@@ -33,7 +33,7 @@ func TestLiveSlotsGetAFailureIndexWithoutTheBackfill(t *testing.T) {
 		}
 		pending, _ := c.ListPending(t.Context(), 0)
 		putCount := c.putCount
-		isComplete, err := c.NewPresolveSession(c.engine, pending, 0).StoreFailureIndex(t.Context(), slot)
+		isComplete, err := c.NewPresolveSession(c.engine, pending, 0, false).StoreFailureIndex(t.Context(), slot)
 		if err != nil || !isComplete || c.putCount != putCount {
 			t.Errorf("the index was stored %d more times; isComplete %t, error %v", c.putCount-putCount, isComplete, err)
 		}

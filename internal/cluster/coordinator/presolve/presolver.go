@@ -7,17 +7,22 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"runtime/pprof"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"kilntrace/internal/base/panics"
+	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/packets/capture"
 )
+
+// workLabel tells the kinds of work apart in a CPU profile, whose stacks are too deep to keep their roots.
+const workLabel = "work"
 
 // Cluster is what a Presolver needs from its collector.
 type Cluster interface {
@@ -28,7 +33,8 @@ type Cluster interface {
 	FindModelVersion(at int64) string
 	FindEngine(modelVersion string, at int64) (*query.Engine, error)
 	// NewPresolveSession returns a Session that waits for the running agents that are at most timeout behind its reads.
-	NewPresolveSession(engine *query.Engine, pending []api.PendingRange, timeout time.Duration) *query.Session
+	// If asksOwners is set, it takes the records of other collectors' hosts from those.
+	NewPresolveSession(engine *query.Engine, pending []api.PendingRange, timeout time.Duration, asksOwners bool) *query.Session
 	// OwnsLiveHost reports whether this collector follows the capture of host.
 	OwnsLiveHost(host string) bool
 	// OwnsSlot reports whether this collector backfills a slot of host.
@@ -39,6 +45,7 @@ type Cluster interface {
 	CopyRecord(ctx context.Context, host string, slot timeline.Slot, variant uint64) bool
 	// HoldsSegments reports whether this collector's disk has any segment of host that overlaps span.
 	HoldsSegments(host string, span timeline.Range) bool
+	Scheduler() *schedule.Scheduler
 	Logger() *slog.Logger
 }
 
@@ -71,12 +78,9 @@ func (p *Presolver) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	loops.Go(func() { p.followLiveHosts(ctx) })
 	loops.Go(func() { p.followFailureIndexes(ctx) })
-	loops.Go(func() { p.runBackfill(ctx) })
+	loops.Go(func() { pprof.Do(ctx, pprof.Labels(workLabel, "backfill"), p.runBackfill) })
 	loops.Wait()
 }
-
-// IsBehind reports whether many live passes are overdue.
-func (p *Presolver) IsBehind() bool { return p.isBehind.Load() }
 
 // GetTileLifetime returns how long a computed tile must stay in memory for the passes to compute nothing twice. It
 // returns 0 if no pass is running.
@@ -100,9 +104,11 @@ func (p *Presolver) storeSlot(ctx context.Context, session *query.Session, host 
 
 func (p *Presolver) callHandlers(ctx context.Context, session *query.Session, host deployment.HostIndex,
 	slot timeline.Slot) {
-	_ = session.StoreLockIndex(ctx, host, slot) // a query scans a slot that has none
+	pprof.Do(ctx, pprof.Labels(workLabel, "locks"), func(ctx context.Context) {
+		_ = session.StoreLockIndex(ctx, host, slot) // a query scans a slot that has none
+	})
 	for _, handle := range p.Handlers {
-		handle(ctx, session, host, slot)
+		pprof.Do(ctx, pprof.Labels(workLabel, "handlers"), func(ctx context.Context) { handle(ctx, session, host, slot) })
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
@@ -133,7 +134,7 @@ func (c *liveCluster) ListPending(context.Context, time.Duration) (pending []api
 }
 
 func (c *liveCluster) NewPresolveSession(engine *query.Engine, pending []api.PendingRange,
-	timeout time.Duration) *query.Session {
+	timeout time.Duration, _ bool) *query.Session {
 	var options query.SessionOptions
 	for _, next := range pending {
 		host, _ := engine.Model().Deployment.FindHost(next.Host)
@@ -152,6 +153,7 @@ func (c *liveCluster) CoverageGeneration() uint64                          { ret
 func (c *liveCluster) GetCoverageVersion(timeline.Range, ...string) uint64 { return 0 }
 func (c *liveCluster) OwnsLiveHost(string) bool                            { return true }
 func (c *liveCluster) OwnsSlot(string, timeline.Slot) bool                 { return true }
+func (c *liveCluster) Scheduler() *schedule.Scheduler                      { return c.engine.Scheduler() }
 func (c *liveCluster) Logger() *slog.Logger                                { return slog.Default() }
 
 func (c *liveCluster) sleepUntil(offset time.Duration) {
@@ -170,7 +172,7 @@ func startPresolver(t *testing.T, c *liveCluster, handlers ...SlotHandler) *Pres
 // countValidSlots returns how many hosts have valid decisions for the slot at offset.
 func (c *liveCluster) countValidSlots(t *testing.T, offset time.Duration) (count int) {
 	pending, _ := c.ListPending(t.Context(), 0)
-	session := c.NewPresolveSession(c.engine, pending, 0)
+	session := c.NewPresolveSession(c.engine, pending, 0, false)
 	for host := range deployment.HostIndex(len(c.Hosts())) {
 		found, err := session.HasSlot(t.Context(), host, timeline.SlotAt(c.captured.Start+int64(offset)),
 			query.Decisions)

@@ -3,6 +3,7 @@ package presolve
 import (
 	"context"
 	"errors"
+	"runtime/pprof"
 	"sync"
 	"time"
 
@@ -25,37 +26,33 @@ const (
 	maxConcurrentTiles = 8
 )
 
-// deriveTimedTile derives tile, and marks the host as slow if that takes long. The wait for a core does not count.
+// deriveTimedTile derives tile in the task of ctx, and marks the host as slow if that takes long.
 func (p *pass) deriveTimedTile(ctx context.Context, session *query.Session, host deployment.HostIndex, tile timeline.Tile) error {
-	return session.Engine().Scheduler().Run(ctx, session.Priority(), func(ctx context.Context) error {
-		start := time.Now()
-		err := session.DeriveTile(ctx, query.TileKey{Host: host, Tile: tile, Column: p.column})
-		if p.column == query.Decisions && time.Since(start) >= minSlowDuration {
-			p.slowUntil.Store(int64(tile + slowTileCount))
-		}
-		return err
-	})
+	start := schedule.GetBusyTime(ctx)
+	err := session.DeriveTile(ctx, query.TileKey{Host: host, Tile: tile, Column: p.column})
+	if p.column == query.Decisions && schedule.GetBusyTime(ctx)-start >= minSlowDuration {
+		p.slowUntil.Store(int64(tile + slowTileCount))
+	}
+	return err
 }
 
 // startDueTiles starts, in running, each due tile of a slow host after the next one. Only one goroutine may call it.
-//
-// It starts none while many passes are behind. The cores of one slow host then serve a hundred others, and nearly every
-// query reads some of those.
+// Under overload it starts none of a slot that the pass may yet leave.
 func (p *pass) startDueTiles(ctx context.Context, state hostState, running *sync.WaitGroup) {
-	if p.isBehind.Load() {
-		return
-	}
 	next := p.getNextTile()
 	end := min(next+maxConcurrentTiles, timeline.Tile(p.slowUntil.Load()))
-	for tile := max(next+1, p.startedEnd); tile < end && p.getTileOverdueTime(state, tile) >= 0; tile++ {
-		dueTime := time.Now().Add(-time.Duration(p.getTileOverdueTime(state, tile)))
-		running.Go(func() { p.deriveLaterTile(schedule.WithDueTime(ctx, dueTime), tile) })
+	if p.isBehind.Load() {
+		end = min(end, getFirstTile(timeline.SlotAt(next.Range().Start-1)+1))
+	}
+	for tile := max(next+1, p.startedEnd); tile < end && p.getTileOverdueTime(state, tile) >= 0 && !p.isAheadOfDeltas(tile); tile++ {
+		running.Go(func() { p.deriveLaterTile(ctx, state, tile) })
 		p.startedEnd = tile + 1
 	}
 }
 
 // deriveLaterTile derives tile once its inputs have arrived, unless the pass reaches it first. It leaves errors to the pass.
-func (p *pass) deriveLaterTile(ctx context.Context, tile timeline.Tile) {
+func (p *pass) deriveLaterTile(ctx context.Context, state hostState, tile timeline.Tile) {
+	pprof.SetGoroutineLabels(pprof.WithLabels(ctx, pprof.Labels(workLabel, p.column.String())))
 	engine, err := p.cluster.FindEngine("", timeline.SlotAt(tile.Range().Start).Range().Start)
 	if err != nil {
 		return
@@ -68,7 +65,9 @@ func (p *pass) deriveLaterTile(ctx context.Context, tile timeline.Tile) {
 	for deadline := time.Now().Add(maxPeerLag); p.getNextTile() < tile && time.Now().Before(deadline); {
 		session := p.latest.Load().getSession(engine, columnSettings[p.column].priority, maxPeerLag)
 		if needed == nil || !session.IsAwaited(needed) {
-			needed, _ = errors.AsType[*query.PendingError](p.deriveTimedTile(withBatchedRounds(ctx), session, host, tile))
+			needed, _ = errors.AsType[*query.PendingError](p.runInTurn(ctx, session, state, tile, func(ctx context.Context) error {
+				return p.deriveTimedTile(ctx, session, host, tile)
+			}))
 		}
 		if needed == nil || !wait.Sleep(ctx, activePollInterval) {
 			return

@@ -39,7 +39,9 @@ func TestOnlySlowHostDerivesDueTilesBeforeItsPass(t *testing.T) {
 			session := c.engine.NewSession(query.SessionOptions{})
 			state := hostState{watermark: c.captured.Start + int64(6*time.Second)}
 			tested := p.newPass(c.engine.Model().Deployment.Hosts[0].Name, query.Decisions, state)
-			testutil.NoError(t, tested.deriveTimedTile(t.Context(), session, 0, tested.tile))
+			testutil.NoError(t, tested.runInTurn(t.Context(), session, state, tested.tile, func(ctx context.Context) error {
+				return tested.deriveTimedTile(ctx, session, 0, tested.tile)
+			}))
 
 			var running sync.WaitGroup
 			tested.startDueTiles(t.Context(), state, &running)
@@ -67,10 +69,10 @@ func TestDecisionsWaitForLateDeltas(t *testing.T) {
 		decisions := p.newPass(host, query.Decisions, state)
 		decisions.deltas = p.newPass(host, query.Deltas, state)
 		first := decisions.tile
-		for _, lead := range []timeline.Tile{maxDecisionsLead + 1, maxDecisionsLead} {
-			decisions.deltas.moveTo(first - lead)
-			if hasAdvanced := decisions.advanceTile(t.Context(), state); hasAdvanced != (lead <= maxDecisionsLead) {
-				t.Errorf("with a lead of %d tiles, the decisions have advanced: %t", lead, hasAdvanced)
+		for _, lead := range []timeline.Tile{1, 2} {
+			decisions.deltas.moveTo(first + lead)
+			if hasAdvanced := decisions.advanceTile(t.Context(), state); hasAdvanced != (lead == 2) {
+				t.Errorf("with the deltas %d tiles ahead, the decisions have advanced: %t", lead, hasAdvanced)
 			}
 		}
 	})

@@ -20,9 +20,10 @@ type snapshot struct {
 }
 
 type sessionKey struct {
-	engine   *query.Engine
-	priority schedule.Priority
-	timeout  time.Duration
+	engine     *query.Engine
+	priority   schedule.Priority
+	timeout    time.Duration
+	asksOwners bool
 }
 
 func (p *Presolver) newSnapshot(pending []api.PendingRange) *snapshot {
@@ -31,12 +32,21 @@ func (p *Presolver) newSnapshot(pending []api.PendingRange) *snapshot {
 
 // getSession returns the result of Cluster.NewPresolveSession with the given priority.
 func (s *snapshot) getSession(engine *query.Engine, priority schedule.Priority, timeout time.Duration) *query.Session {
+	return s.loadSession(sessionKey{engine, priority, timeout, false})
+}
+
+// getHandlerSession returns the session for the handlers of a live pass. They read few tiles of other hosts, which the owners
+// of those have in memory. Its priority applies only there, to a task for which the pass waits.
+func (s *snapshot) getHandlerSession(engine *query.Engine) *query.Session {
+	return s.loadSession(sessionKey{engine, schedule.LateDelta, 0, true})
+}
+
+func (s *snapshot) loadSession(key sessionKey) *query.Session {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	key := sessionKey{engine, priority, timeout}
 	if s.sessions[key] == nil {
-		s.sessions[key] = s.cluster.NewPresolveSession(engine, s.pending, timeout)
-		s.sessions[key].SetPriority(priority)
+		s.sessions[key] = s.cluster.NewPresolveSession(key.engine, s.pending, key.timeout, key.asksOwners)
+		s.sessions[key].SetPriority(key.priority)
 	}
 	return s.sessions[key]
 }

@@ -17,7 +17,7 @@ const tasksPerCore = 4
 // the time, and save a query nine tenths of its tiles. The decisions then parse each tile a second time.
 const maxUndeferredCount = 3
 
-// behindPause precedes each tile while the live passes are behind. Their priority is not enough: they also wait for other
+// behindPause precedes each tile while the live passes are behind, and repeats while they shed work. Their priority is not enough: they also wait for other
 // collectors, so a collector that is short of processor time can still have idle cores in its scheduler.
 const behindPause = time.Second
 
@@ -93,8 +93,8 @@ func (v *visit) deriveTile(ctx context.Context, session *query.Session, plan *ho
 		return
 	}
 	v.hasDerived.Store(true)
-	if v.isBehind.Load() {
-		wait.Sleep(ctx, behindPause)
+	for isBehind := v.isBehind.Load(); isBehind && wait.Sleep(ctx, behindPause); {
+		isBehind = v.IsShedding()
 	}
 	isLast := tile+1 == getFirstTile(slot+1)
 	err := session.DeriveTile(ctx, query.TileKey{Host: plan.host, Tile: tile, Column: column})

@@ -1,0 +1,95 @@
+package presolve
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"kilntrace/internal/base/schedule"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/query"
+	"kilntrace/internal/model/deployment"
+)
+
+// Short of cores, a collector derives deltas first, then the decisions and search entries of the hosts with the most failures, which
+// most queries read. All decisions fall behind together, and a host with fewer failures leaves a slot at a smaller lag. The lag
+// therefore settles where the remaining hosts fit, and no slot is solved in part. journal/shedding.md has the measurements.
+
+// maxLagReduction is how much smaller that lag is for the host with the fewest failures.
+const maxLagReduction = int64(2500 * time.Millisecond)
+
+// errShed says that a tile got no core before its pass had to leave its slot.
+var errShed = errors.New("the tile got no core within the maximum lag of its pass")
+
+// countFailures adds the failures of p.tile, whose observation is in memory, to the moving average of the host.
+func (p *pass) countFailures(ctx context.Context, session *query.Session, host deployment.HostIndex) {
+	const scale, weightDivisor = 256, 4
+	observation, err := session.ReadObservation(ctx, host, p.tile)
+	if err != nil {
+		return
+	}
+	count := int64(len(observation.Blocks) + len(observation.Resets))
+	for index := range observation.Events {
+		if event := &observation.Events[index]; event.Failure || event.IsConnectionFailure() {
+			count++
+		}
+	}
+	p.failureRate.Add((count*scale - p.failureRate.Load()) / weightDivisor)
+}
+
+// rankHosts sets the lagReduction of the decisions of each host.
+func (f *follower) rankHosts() {
+	type rankedPass struct {
+		*pass
+		rate int64
+	}
+	var ranked []rankedPass
+	for _, host := range f.hosts {
+		if host.passes != nil {
+			ranked = append(ranked, rankedPass{host.passes[query.Decisions], host.passes[query.Deltas].failureRate.Load()})
+		}
+	}
+	slices.SortFunc(ranked, func(a, b rankedPass) int { return cmp.Or(cmp.Compare(b.rate, a.rate), cmp.Compare(a.host, b.host)) })
+	for rank, next := range ranked {
+		next.lagReduction.Store(maxLagReduction * int64(rank) / int64(len(ranked)))
+	}
+}
+
+// getRemainingLag returns by how much more the pass may fall behind the watermark of state before it leaves the slot of tile.
+func (p *pass) getRemainingLag(state hostState, tile timeline.Tile) int64 {
+	maxLag := columnSettings[p.column].maxLag
+	if tile != getFirstTile(timeline.SlotAt(tile.Range().Start)) {
+		maxLag *= startedSlotLagFactor
+	} else if p.column == query.Decisions && p.cluster.Scheduler().IsSaturated(schedule.LateDecisions) {
+		maxLag -= p.lagReduction.Load()
+	}
+	return maxLag + p.getPeerDelay() - (state.watermark - tile.Range().Start)
+}
+
+// getPeerDelay returns the part of the lag that is no shortage of cores.
+func (p *pass) getPeerDelay() int64 {
+	if p.deltas != nil {
+		return max(p.peerDelay.Load(), p.deltas.peerDelay.Load())
+	}
+	return p.peerDelay.Load()
+}
+
+// runInTurn calls work as the task of tile, or returns errShed if that cannot start within getRemainingLag.
+func (p *pass) runInTurn(ctx context.Context, session *query.Session, state hostState, tile timeline.Tile, work func(context.Context) error) error {
+	ctx = schedule.WithDueTime(withBatchedRounds(ctx), time.Now().Add(-time.Duration(p.getTileOverdueTime(state, tile))))
+	ctx, shed := context.WithCancelCause(ctx)
+	defer shed(nil)
+	timer := time.AfterFunc(time.Duration(p.getRemainingLag(state, tile))+activePollInterval, func() { shed(errShed) })
+	defer timer.Stop()
+	return session.Engine().Scheduler().Run(ctx, session.Priority(), func(ctx context.Context) error {
+		timer.Stop()
+		return work(ctx)
+	})
+}
+
+// IsShedding reports whether many passes are overdue for lack of cores.
+func (p *Presolver) IsShedding() bool {
+	return p.isBehind.Load() && p.cluster.Scheduler().IsSaturated(schedule.LateDecisions)
+}

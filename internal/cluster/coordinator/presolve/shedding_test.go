@@ -1,0 +1,62 @@
+package presolve
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"kilntrace/internal/base/schedule"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/base/wait"
+	"kilntrace/internal/engine/query"
+	"kilntrace/internal/sim/workload/workloadtest"
+)
+
+// occupyCores keeps a late task of priority waiting for every core, with the given lag, until the test ends.
+func occupyCores(t *testing.T, scheduler *schedule.Scheduler, priority schedule.Priority, lag time.Duration) {
+	for range 2 * scheduler.CoreCount() {
+		go func() {
+			for t.Context().Err() == nil {
+				_ = scheduler.Run(schedule.WithDueTime(t.Context(), time.Now().Add(-lag)), priority, func(ctx context.Context) error {
+					wait.Sleep(ctx, 10*time.Millisecond)
+					return nil
+				})
+			}
+		}()
+	}
+}
+
+func TestOverloadKeepsTheDeltasAndTheDecisionsOfHostsWithFailures(t *testing.T) {
+	t.Parallel()
+	runWithCluster(t, func(t *testing.T, w *workloadtest.Workload, c *liveCluster) {
+		resources := query.NewResources(query.DefaultCacheSize, query.DefaultMaxSteps)
+		resources.Scheduler = schedule.New(2)
+		c.engine = w.NewEngine(t, c, query.Options{Resources: resources, Records: c})
+		occupyCores(t, resources.Scheduler, schedule.Decisions, 2500*time.Millisecond)
+		p := New(c)
+		f := &follower{Presolver: p, hosts: map[string]*liveHost{}}
+		hottest, coldest := c.Hosts()[2], c.Hosts()[3]
+		for ; time.Now().UnixNano() < c.captured.End; time.Sleep(activePollInterval) {
+			pending, _ := c.ListPending(t.Context(), 0)
+			f.applyPoll(t.Context(), pending)
+			for name, rate := range map[string]int64{hottest: 1 << 40, coldest: -1 << 40} {
+				f.hosts[name].passes[query.Deltas].failureRate.Store(rate)
+			}
+		}
+		isShedding := p.IsShedding()
+		f.applyPoll(t.Context(), nil)
+		f.running.Wait()
+		slot := timeline.SlotAt(c.captured.Start + int64(4*time.Second)).Range()
+		hasRecord := func(host string, column query.Column) bool {
+			return slices.Contains(c.ListRecords(host, slot, c.engine.GetVariant(column)), slot)
+		}
+		if slices.ContainsFunc(c.Hosts(), func(host string) bool { return !hasRecord(host, query.Deltas) }) {
+			t.Error("a host lacks its deltas")
+		}
+		if !hasRecord(hottest, query.Decisions) || hasRecord(coldest, query.Decisions) || !isShedding {
+			t.Errorf("the hottest host has decisions: %t; the coldest: %t; IsShedding: %t",
+				hasRecord(hottest, query.Decisions), hasRecord(coldest, query.Decisions), isShedding)
+		}
+	})
+}
