@@ -41,5 +41,5 @@ On the same seeds, with the solver of `c668fca4`, 99 of 123 faults were exact an
 
 - A host behind a switch through which no request failed is in no symptom, and so in no incident.
 - A fault that blocks only UDP has no path evidence.
-- Grouping 600,000 symptoms (240 dead hosts for five minutes, `BenchmarkGroupOfAStorm`) takes 2.0 s on a busy machine. It took 12.7 s before each fault kept its span and an index of its callers.
-  Merging the symptoms of one blocked interval at their holder would remove most of them.
+- Grouping 240 dead hosts for five minutes (`BenchmarkGroupOfAStorm`, a busy machine) took 12.7 s, then 2.0 to 3.0 s once each fault kept its span and an index of its callers.
+  A scan now joins the symptoms of one blocked interval within each block, which leaves a fifth of them: 0.34 s, against a target of 0.3 s for the whole result. Calls that each open a connection are not joined.

@@ -137,10 +137,12 @@ func BenchmarkGroupOfAStorm(b *testing.B) {
 		for peer := range 8 {
 			witness := fmt.Sprint("w", (host+peer)%360)
 			blocked := makeSeries(index.Unacknowledged, fmt.Sprint("h", host), witness, "", int64(host%30), 300, 30)
-			for position := range blocked {
-				blocked[position].CallerNames[0] = witness + "-1"
+			for block := range slices.Chunk(blocked, int(index.BlockLength/second)) { // as a scan joins them
+				first := block[0]
+				first.CallerNames[0], first.RequestCount = witness+"-1", countRequests(block)
+				first.Start, first.LastStart, first.End, first.LastTime = blocked[0].Start, blocked[0].Start, 0, block[len(block)-1].LastTime
+				first.OpenCount, symptoms = first.RequestCount, append(symptoms, first)
 			}
-			symptoms = append(symptoms, blocked...)
 		}
 		symptoms = append(symptoms, makeSeries(index.NoReply, fmt.Sprint("w", host), "desk", fmt.Sprint("w", host, "-1"), 30, 300, 20)...)
 	}

@@ -32,7 +32,7 @@ type Symptom struct {
 	// LastStart is the greatest start of an attribution, and LastTime the time of the last finding.
 	LastStart, LastTime int64
 	Example             stitch.Locator // the first finding
-	Values              []FieldCount
+	Values              []FieldCount   // may repeat a value
 }
 
 // FieldValue is a value of the fields with one name, as a trace shows it.
@@ -172,5 +172,30 @@ func decodeSymptoms(section []byte, start int64, span timeline.Range, limits *di
 			symptoms = append(symptoms, symptom)
 		}
 	}
-	return symptoms, d.getError()
+	return joinBlockedSymptoms(symptoms), d.getError()
+}
+
+// joinBlockedSymptoms joins the symptoms of one block whose requests all met the same blocked interval. Those of a long outage then
+// grow with its blocks, and not with its seconds. symptoms are in time order.
+func joinBlockedSymptoms(symptoms []Symptom) []Symptom {
+	type intervalKey struct {
+		Suspect
+		start, end int64
+	}
+	joined, positions := symptoms[:0], map[intervalKey]int{}
+	for _, symptom := range symptoms {
+		key, isOneInterval := intervalKey{symptom.Suspect, symptom.Start, symptom.End}, symptom.Sign.IsOfPath() && symptom.Start == symptom.LastStart
+		position, found := positions[key]
+		if !found || !isOneInterval {
+			if isOneInterval {
+				positions[key] = len(joined)
+			}
+			joined = append(joined, symptom)
+			continue
+		}
+		first := &joined[position]
+		first.RequestCount, first.OpenCount = first.RequestCount+symptom.RequestCount, first.OpenCount+symptom.OpenCount
+		first.LastTime, first.Values = symptom.LastTime, append(first.Values, symptom.Values...)
+	}
+	return joined
 }
