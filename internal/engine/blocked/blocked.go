@@ -17,9 +17,9 @@ const maxUnblockedParts = 3
 // earlier parts, the latest first. It reads those only until the state is known, which usually takes one.
 func AppendBlocks(blocks []wire.Block, tile timeline.Tile, current *flow.Connection, earlier iter.Seq2[timeline.Tile, *flow.Connection]) []wire.Block {
 	parts, unblockedCount := append(make([]*flow.Connection, 0, maxUnblockedParts+1), current), 0
+	var alone tracker // of the earliest part
 	for partTile, part := range earlier {
-		parts = append(parts, part)
-		var alone tracker
+		parts, alone = append(parts, part), tracker{}
 		alone.addConnection(part)
 		if alone.hasProgress || !alone.hasOutstandingBytes() && alone.findOpenBlock() == nil && len(part.Segments[flow.Inbound]) > 0 {
 			unblockedCount++
@@ -28,8 +28,8 @@ func AppendBlocks(blocks []wire.Block, tile timeline.Tile, current *flow.Connect
 			break
 		}
 	}
-	var whole tracker
-	for _, part := range slices.Backward(parts) {
+	whole := alone
+	for _, part := range slices.Backward(parts[:max(1, len(parts)-1)]) {
 		whole.addConnection(part)
 	}
 	for _, block := range whole.blocks {

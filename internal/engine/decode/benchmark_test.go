@@ -155,10 +155,10 @@ func transferExchanges(s *sampleTile) (size int, err error) {
 	isTransferred := map[deployment.HostIndex]bool{}
 	for index := 0; index < len(s.packets.Connections) && err == nil; index++ {
 		if peer := s.packets.Connections[index].Peer; !isTransferred[peer] {
-			encoded, _ := s.packets.SelectPeer(peer).MarshalBinary()
+			encoded, _ := s.packets.SelectPeer(peer).AppendBinary(nil)
 			isTransferred[peer] = true
 			size += len(encoded)
-			err = new(flow.Packets).UnmarshalBinary(encoded)
+			err = new(flow.Packets).DecodeBinary(encoded)
 		}
 	}
 	return size, err

@@ -63,16 +63,16 @@ func FuzzRaSTA(f *testing.F) {
 func FuzzUnmarshalPackets(f *testing.F) {
 	tap := newServerTap(f, streamPort)
 	tap.addPacket(0, flow.Inbound, 1, 2, twoReports)
-	seed, _ := tap.parseFrames(tap.frames).MarshalBinary()
+	seed, _ := tap.parseFrames(tap.frames).AppendBinary(nil)
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, second flow.Packets
-		if first.UnmarshalBinary(data) != nil {
+		if first.DecodeBinary(data) != nil {
 			return
 		}
-		encoded, _ := first.MarshalBinary()
-		err := second.UnmarshalBinary(encoded)
-		if again, _ := second.MarshalBinary(); err != nil || !bytes.Equal(again, encoded) {
+		encoded, _ := first.AppendBinary(nil)
+		err := second.DecodeBinary(encoded)
+		if again, _ := second.AppendBinary(nil); err != nil || !bytes.Equal(again, encoded) {
 			t.Errorf("round trip changed %x to %x; error: %v", encoded, again, err)
 		}
 	})

@@ -27,10 +27,10 @@ func TestMarshallingKeepsConnections(t *testing.T) {
 		tap.addPacket(2, flow.Inbound, 1<<32-30, 3, encodeReport(4, nil))
 		original := tap.parseFrames(tap.frames).SelectPeer(1)
 		decoded := &flow.Packets{}
-		encoded, _ := original.MarshalBinary()
-		testutil.NoError(t, decoded.UnmarshalBinary(encoded))
+		encoded, _ := original.AppendBinary(nil)
+		testutil.NoError(t, decoded.DecodeBinary(encoded))
 		for size := range encoded {
-			if new(flow.Packets).UnmarshalBinary(encoded[:size]) == nil {
+			if new(flow.Packets).DecodeBinary(encoded[:size]) == nil {
 				t.Errorf("port %d: the first %d of %d bytes decode", port, size, len(encoded))
 			}
 		}

@@ -14,10 +14,10 @@ import (
 	"kilntrace/internal/packets/packet"
 )
 
-// MarshalBinary encodes the captured connections, the runs and the coverage of p, for transfer between collectors.
+// AppendBinary encodes the captured connections, the runs and the coverage of p, for transfer between collectors.
 // Integers are unsigned varints, and byte strings and lists start with their length.
-func (p *Packets) MarshalBinary() ([]byte, error) {
-	data := appendIntegers(make([]byte, 0, p.estimateEncodedSize()), int64(len(p.Missing)))
+func (p *Packets) AppendBinary(data []byte) ([]byte, error) {
+	data = appendIntegers(slices.Grow(data, p.estimateEncodedSize()), int64(len(p.Missing)))
 	for _, missing := range p.Missing {
 		data = appendByteString(appendByteString(data, []byte(missing.Host)), []byte(missing.Reason))
 		data = appendByteString(data, []byte(missing.Detail))
@@ -55,12 +55,14 @@ func (p *Packets) MarshalBinary() ([]byte, error) {
 
 func appendFlow(data []byte, tuple wire.Flow) []byte {
 	for _, endpoint := range [...]wire.Endpoint{tuple.Source, tuple.Destination} {
-		data = appendIntegers(appendByteString(data, endpoint.Addr().AsSlice()), int64(endpoint.Port()))
+		address := endpoint.Addr()
+		octets := address.As16()
+		data = appendIntegers(appendByteString(data, octets[len(octets)-address.BitLen()/8:]), int64(endpoint.Port()))
 	}
 	return appendIntegers(data, int64(tuple.Transport))
 }
 
-// estimateEncodedSize returns a little more than the usual length of the result of MarshalBinary.
+// estimateEncodedSize returns a little more than the usual length of the result of AppendBinary.
 func (p *Packets) estimateEncodedSize() (size int) {
 	const connectionSize, segmentSize, runSize = 48, 12, 32
 	for i := range p.Connections {
@@ -102,8 +104,8 @@ func appendByteString(data, value []byte) []byte {
 	return append(appendIntegers(data, int64(len(value))), value...)
 }
 
-// UnmarshalBinary decodes the output of MarshalBinary.
-func (p *Packets) UnmarshalBinary(data []byte) error {
+// DecodeBinary decodes the output of AppendBinary. The payloads of p alias data.
+func (p *Packets) DecodeBinary(data []byte) error {
 	r := &packetsReader{varint.NewReader(data)}
 	missing := readList(r, func() timeline.Missing {
 		host, reason := string(r.readByteString()), timeline.Reason(r.readByteString())
@@ -121,19 +123,20 @@ func (p *Packets) UnmarshalBinary(data []byte) error {
 		return fmt.Errorf("%d bytes are not an encoding of flow.Packets; decoding ended at offset %d, connection %d",
 			len(data), r.Offset(), len(connections))
 	}
-	*p = *NewPackets(connections)
-	p.Runs, p.Missing = runs, missing
+	*p = Packets{Connections: connections, Runs: runs, Missing: missing, index: indexConnections(connections)}
 	return nil
 }
 
-// packetsReader consumes the output of MarshalBinary.
+// packetsReader consumes the output of AppendBinary.
 type packetsReader struct{ varint.Reader }
 
 func (r *packetsReader) readInteger() int64     { return int64(r.ReadUnsigned()) }
 func (r *packetsReader) readByteString() []byte { return r.ReadBytes(int(r.readInteger())) }
 
 func readList[T any](r *packetsReader, readElement func() T) (list []T) {
-	for count := r.readInteger(); count > 0 && !r.HasFailed(); count-- {
+	const minEncodedSize, maxReservedCount = 3, 64
+	count := r.CheckCount(r.readInteger(), minEncodedSize)
+	for list = slices.Grow(list, min(count, maxReservedCount)); count > 0 && !r.HasFailed(); count-- {
 		list = append(list, readElement())
 	}
 	return list
@@ -175,7 +178,8 @@ func (r *packetsReader) readConnection() Connection {
 	for direction := range DirectionCount {
 		connection.Segments[direction] = r.readSegments(&connection.payloadSize)
 	}
-	connection.payloads = slices.Clone(r.ReadBytes(connection.payloadSize))
+	connection.payloads = slices.Clip(r.ReadBytes(connection.payloadSize))
+	connection.UpdateSummary()
 	return connection
 }
 

@@ -202,10 +202,14 @@ func listPeers(connections []Connection) []deployment.HostIndex {
 
 // NewPackets returns packets that consist of connections, whose flows must be distinct.
 func NewPackets(connections []Connection) *Packets {
+	return &Packets{Connections: connections, index: indexConnections(connections)}
+}
+
+func indexConnections(connections []Connection) flowIndex {
 	if len(connections) <= maxUnindexedCount {
-		return &Packets{Connections: connections}
+		return nil
 	}
-	return &Packets{Connections: connections, index: flowIndex(nil).rebuildIndex(connections, 0)}
+	return flowIndex(nil).rebuildIndex(connections, 0)
 }
 
 var EmptyConnection Connection

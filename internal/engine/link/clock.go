@@ -57,13 +57,7 @@ type Clock struct {
 
 // newClock takes ownership of anchors, whose offsets include the latency.
 func newClock(anchors []anchor) *Clock {
-	slices.SortFunc(anchors, func(a, b anchor) int {
-		if a.peerTime != b.peerTime {
-			return cmp.Compare(a.peerTime, b.peerTime)
-		}
-		return cmp.Or(cmp.Compare(a.offset, b.offset), cmp.Compare(a.direction, b.direction))
-	})
-	anchors = slices.Compact(anchors)
+	anchors = slices.Compact(sortAnchors(anchors))
 	const maxSampleCount = 64
 	roundTrips, differences := make([]int64, 0, maxSampleCount), make([]int64, 0, maxSampleCount)
 	for i := 1; i < len(anchors) && len(roundTrips) < maxSampleCount; i++ {
@@ -86,6 +80,40 @@ func newClock(anchors []anchor) *Clock {
 		c.jitter = minJitter + jitterFactor*findMedian(differences)
 	}
 	return c
+}
+
+func (a *anchor) precedes(b *anchor) bool {
+	if a.peerTime != b.peerTime {
+		return a.peerTime < b.peerTime
+	}
+	return a.offset < b.offset || a.offset == b.offset && a.direction < b.direction
+}
+
+// sortAnchors merges the sorted series of which anchors consists, one for each flow. It may reuse their storage.
+func sortAnchors(anchors []anchor) []anchor {
+	findSeriesEnd := func(end int) int {
+		for end++; end < len(anchors) && !anchors[end].precedes(&anchors[end-1]); end++ {
+		}
+		return min(end, len(anchors))
+	}
+	var merged []anchor
+	for findSeriesEnd(0) < len(anchors) {
+		merged = slices.Grow(merged[:0], len(anchors))
+		for len(merged) < len(anchors) {
+			middle := findSeriesEnd(len(merged))
+			first, second := anchors[len(merged):middle], anchors[middle:findSeriesEnd(middle)]
+			for len(first) > 0 && len(second) > 0 {
+				if second[0].precedes(&first[0]) {
+					merged, second = append(merged, second[0]), second[1:]
+				} else {
+					merged, first = append(merged, first[0]), first[1:]
+				}
+			}
+			merged = append(append(merged, first...), second...)
+		}
+		anchors, merged = merged, anchors
+	}
+	return anchors
 }
 
 // applySign returns latency as it adds to an offset: an inbound packet passes the host's tap later than
@@ -217,7 +245,7 @@ func MergeClocks(nearer, other *Clock) *Clock {
 	if nearer == nil || other == nil {
 		return cmp.Or(nearer, other)
 	}
-	var anchors []anchor
+	anchors := make([]anchor, 0, len(nearer.anchors)+len(other.anchors))
 	for _, clock := range [...]*Clock{nearer, other} {
 		for _, next := range clock.anchors {
 			next.offset += applySign(clock.latency, next.direction)

@@ -131,7 +131,11 @@ func (p *Pair) compareAround(tile, center timeline.Tile) *comparison {
 	result := &comparison{}
 	p.comparisons[key] = result
 	connections := p.Peer.ReadPackets(tile).Connections
-	result.anchors = make([]anchor, 0, 4*minJitterSamples*len(connections))
+	anchorCount := 0
+	for i := range connections {
+		anchorCount += min(connections[i].CountSegments(), 4*minJitterSamples)
+	}
+	result.anchors = make([]anchor, 0, anchorCount)
 	for i := range connections {
 		source := &connections[i]
 		tuple := FindOwnFlow(source, p.Host.ReadPackets, center)
@@ -151,6 +155,9 @@ func (p *Pair) compareAround(tile, center timeline.Tile) *comparison {
 // flow, a sample of those with the usual offset suffices.
 func (c *comparison) addFlow(template Segment, own, atPeer []*flow.Connection) {
 	source, direction := template.Source, template.Direction
+	if len(source.Segments[direction.Reverse()]) == 0 {
+		return
+	}
 	ownIndexes, peerIndexes := indexNearby(own, direction), indexNearby(atPeer, direction.Reverse())
 	var usual timeline.Range // around the offset of the previous anchor
 	var nextSample, sampleInterval int64

@@ -82,10 +82,21 @@ func (s *copySearch) searchTile(tile timeline.Tile) (hasFlow bool) {
 			s.isFollowed, deadline = true, max(time, (segment.getHostTile()+1).Range().End)
 		}
 	}
-	for i := range own.Segments[segment.Direction] {
-		other := &own.Segments[segment.Direction][i]
+	others := own.Segments[segment.Direction]
+	if space := &own.Summary.Spaces[segment.Direction]; own.IsPlain() && segment.Flow.Transport == wire.TCP && segment.Length > 0 && len(others) > 0 {
+		isNear := max(flow.Subtract(segment.Sequence, space.Start), flow.Subtract(space.End, segment.Sequence)) <= flow.MaxStreamHole
+		if isNear && flow.Subtract(segment.Sequence, space.End) >= 0 && others[len(others)-1].Time < expected.End {
+			s.isPreceded = true
+			return true
+		} else if isNear && flow.Subtract(space.Start, segment.GetEnd()) >= 0 {
+			s.isFollowed = true
+			return true
+		}
+	}
+	for i := range others {
+		other := &others[i]
 		distance := flow.Subtract(other.Sequence, segment.Sequence)
-		if s.isCopy(own, other) {
+		if (distance == 0 || segment.Flow.Transport == wire.TCP) && s.isCopy(own, other) {
 			if other.Time <= deadline && !s.isLaterTransmission(other) {
 				s.copies = append(s.copies, *other)
 				s.showsStep = s.showsStep || isSameTransmission(own, other, segment.Source, &segment.Segment)
@@ -98,7 +109,7 @@ func (s *copySearch) searchTile(tile timeline.Tile) (hasFlow bool) {
 	}
 	isAnswer := func(answer *flow.Segment) bool { return acknowledgesSegment(answer, &segment.Segment) }
 	s.isFollowed = s.isFollowed || findSegment(segment.Direction.Reverse(), isAnswer, own) != nil
-	return len(own.Segments[segment.Direction]) > 0
+	return len(others) > 0
 }
 
 // isCopy reports whether other, a segment of own, has content of the segment.

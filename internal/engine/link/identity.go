@@ -2,9 +2,7 @@ package link
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
-	"sort"
 	"time"
 
 	"kilntrace/internal/base/timeline"
@@ -45,71 +43,6 @@ func sharesContent(segment, other *flow.Segment) bool {
 // acknowledgesSegment reports whether answer acknowledges all of segment, and so belongs to its incarnation.
 func acknowledgesSegment(answer, segment *flow.Segment) bool {
 	return answer.Flags&packet.ACK != 0 && answer.Acknowledgement-segment.GetControlEnd() <= flow.MaxStreamHole
-}
-
-// transmissionIndex finds the segments of one direction of a connection by their sequence and acknowledgement numbers.
-type transmissionIndex struct {
-	connection *flow.Connection
-	base       *flow.Segment  // from whose numbers the keys count
-	segments   []flow.Segment // sorted by key, and then by time
-	cursor     int            // the latest result of findFirst
-}
-
-// newTransmissionIndex allocates nothing if the segments are in order, as they nearly always are.
-func newTransmissionIndex(connection *flow.Connection, direction flow.Direction) transmissionIndex {
-	x := transmissionIndex{connection: connection, segments: connection.Segments[direction]}
-	if len(x.segments) > 0 {
-		x.base = &x.segments[0]
-	}
-	for i := 1; i < len(x.segments) && !connection.IsMonotonic(direction); i++ {
-		if x.getKey(&x.segments[i]) < x.getKey(&x.segments[i-1]) {
-			x.segments = slices.Clone(x.segments)
-			slices.SortStableFunc(x.segments, func(a, b flow.Segment) int { return cmp.Compare(x.getKey(&a), x.getKey(&b)) })
-			break
-		}
-	}
-	return x
-}
-
-func (x *transmissionIndex) getKey(segment *flow.Segment) int64 {
-	return int64(int32(segment.Sequence-x.base.Sequence))<<32 | int64(segment.Acknowledgement-x.base.Acknowledgement)
-}
-
-// findFirst returns the index of the first segment whose key is at least key. Successive keys are usually near each other.
-func (x *transmissionIndex) findFirst(key int64) int {
-	const maxStepCount = 4
-	isReached := func(i int) bool { return i == len(x.segments) || x.getKey(&x.segments[i]) >= key }
-	if x.cursor == 0 || !isReached(x.cursor-1) {
-		for end := x.cursor + maxStepCount; x.cursor < end; x.cursor++ {
-			if isReached(x.cursor) {
-				return x.cursor
-			}
-		}
-	}
-	x.cursor = sort.Search(len(x.segments), isReached)
-	return x.cursor
-}
-
-// findSoleCopy returns the only transmission among indexes, which are in time order, that can be segment of connection, or else nil.
-func findSoleCopy(indexes []transmissionIndex, connection *flow.Connection, segment *flow.Segment) (match *flow.Segment) {
-	for i := range indexes {
-		x := &indexes[i]
-		if len(x.segments) == 0 {
-			continue
-		}
-		key := x.getKey(segment)
-		first := x.findFirst(key)
-		for j := first; j < min(first+maxCopyCandidates, len(x.segments)) && x.getKey(&x.segments[j]) == key; j++ {
-			switch other := &x.segments[j]; {
-			case !isSameTransmission(connection, segment, x.connection, other):
-			case match == nil:
-				match = other
-			case other.Length != match.Length || other.Time-match.Time >= maxMirrorDelay:
-				return nil
-			}
-		}
-	}
-	return match
 }
 
 // isAcknowledgedEarlier reports whether connections, which are in time order, acknowledge their segment of direction clearly before

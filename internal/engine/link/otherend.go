@@ -44,16 +44,14 @@ func getSegmentKey(connection *flow.Connection, segment *flow.Segment) segmentKe
 func hasCommonContent(connection, other *flow.Connection) bool {
 	const maxTestedCount = 8
 	for _, direction := range directions {
-		segments := connection.Segments[direction]
+		segments, candidates := connection.Segments[direction], other.Segments[direction.Reverse()]
 		for i := range segments[:min(len(segments), maxTestedCount)] {
 			segment := &segments[i]
-			key := getSegmentKey(connection, &segments[i])
-			isCopy := func(candidate flow.Segment) bool {
-				return candidate.Sequence == key.sequence && getSegmentKey(other, &candidate) == key &&
-					HaveEqualPrefix(connection.GetPayload(segment), other.GetPayload(&candidate))
-			}
-			if (segment.Length > 0 || segment.Flags&packet.SYN != 0) && slices.ContainsFunc(other.Segments[direction.Reverse()], isCopy) {
-				return true
+			for j := 0; j < len(candidates) && (segment.Length > 0 || segment.Flags&packet.SYN != 0); j++ {
+				if candidate := &candidates[j]; candidate.Sequence == segment.Sequence && getSegmentKey(other, candidate) == getSegmentKey(connection, segment) &&
+					HaveEqualPrefix(connection.GetPayload(segment), other.GetPayload(candidate)) {
+					return true
+				}
 			}
 		}
 	}

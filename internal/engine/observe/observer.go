@@ -157,13 +157,20 @@ func (o *Observer) ReadTap(store Store, host deployment.HostIndex, tile timeline
 	return checkResult(r, r.readTap(tile))
 }
 
+var exchangeBuffers = sync.Pool{New: func() any { return &flow.Packets{} }}
+
 // ReadExchange returns the packets that request selects.
 func (o *Observer) ReadExchange(store Store, request ExchangeRequest) (*flow.Packets, error) {
 	r := o.acquireReader(store, request.Host)
 	defer r.returnToPool()
 	own := r.readCapturedPackets(request.Tile)
-	const usualConnectionCount, usualRunCount = 8, 64
-	connections, runs := make([]flow.Connection, 0, usualConnectionCount), make([]flow.Run, 0, usualRunCount) // on the stack
+	buffer := exchangeBuffers.Get().(*flow.Packets)
+	connections, runs := buffer.Connections[:0], buffer.Runs[:0]
+	defer func() {
+		clear(connections)
+		buffer.Connections, buffer.Runs = connections, runs
+		exchangeBuffers.Put(buffer)
+	}()
 	addConnection := func(connection *flow.Connection) {
 		if connection = r.removeSlowCopies(connection, request.Tile); request.SelectsRuns {
 			runs = connection.AppendRuns(runs, request.Tile)

@@ -38,6 +38,7 @@ type slotTraffic struct {
 	connections []tileConnection   // by peer, and then the latest first
 	missing     []timeline.Missing // unreadable; it counts only as far back as a search goes
 	frameCount  int
+	isSilent    bool // all of its tiles are wholly covered, and have no frame
 	isUncovered bool // one of its tiles is, and ends the search
 }
 
@@ -49,10 +50,11 @@ func getSlotStart(tile timeline.Tile) timeline.Tile {
 
 func (r *reader) readSlotTraffic(last timeline.Tile) *slotTraffic {
 	return readStage(r, slotTrafficStage, last, func(r *reader, last timeline.Tile) *slotTraffic {
-		traffic := &slotTraffic{}
+		traffic := &slotTraffic{isSilent: true}
 		for tile := last; tile >= getSlotStart(last) && !traffic.isUncovered; tile-- {
 			summary := r.readFlowSummary(tile)
 			traffic.frameCount += summary.CountFrames()
+			traffic.isSilent = traffic.isSilent && summary.IsCovered() && traffic.frameCount == 0
 			traffic.isUncovered = !summary.IsCovered() && r.isUncovered(tile)
 			for connection := range summary.IterateConnections() {
 				traffic.connections = append(traffic.connections, tileConnection{tile, connection})

@@ -120,6 +120,10 @@ func (r *reader) isSilent(tile timeline.Tile) bool {
 func findSilenceStart(r *reader, tile timeline.Tile) *silenceStart {
 	defer func() { r.missing = selectUnreadable(r.missing) }()
 	for before := tile - 1; before >= tile-maxSteadyOutageTiles && r.err == nil; before-- {
+		if first := getSlotStart(before); first >= tile-maxSteadyOutageTiles && getSlotStart(before+1) > first && r.readSlotTraffic(before).isSilent {
+			before = first
+			continue
+		}
 		last := r.readPackets(before)
 		if len(last.Missing) > 0 {
 			break

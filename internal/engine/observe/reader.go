@@ -45,37 +45,8 @@ func (o *Observer) acquireReader(store Store, host deployment.HostIndex) *reader
 }
 
 func (r *reader) returnToPool() {
-	*r = reader{}
+	*r = reader{results: r.results.reset()}
 	readers.Put(r)
-}
-
-// resultTable holds the results that a reader has read. Most readers have a few, and read the latest ones repeatedly.
-type resultTable struct {
-	keys   [24]Key
-	values [24]any
-	count  int // of the elements in use
-	others map[Key]any
-}
-
-func (t *resultTable) findValue(key Key) any {
-	for i := t.count - 1; i >= 0; i-- {
-		if t.keys[i].Tile == key.Tile && t.keys[i] == key {
-			return t.values[i]
-		}
-	}
-	return t.others[key]
-}
-
-func (t *resultTable) addValue(key Key, value any) {
-	if t.count < len(t.keys) {
-		t.keys[t.count], t.values[t.count] = key, value
-		t.count++
-		return
-	}
-	if t.others == nil {
-		t.others = map[Key]any{}
-	}
-	t.others[key] = value
 }
 
 // checkResult returns value, unless one of the reads of r failed.

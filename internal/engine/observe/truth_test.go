@@ -35,9 +35,9 @@ func (s countingStore) ReadExchanges(requests []observe.ExchangeRequest) ([]*flo
 	s.counts.batchCount++
 	exchanges, err := s.MemoryStore.ReadExchanges(requests)
 	for i := 0; i < len(exchanges) && err == nil && s.isRemote; i++ {
-		data, _ := exchanges[i].MarshalBinary()
+		data, _ := exchanges[i].AppendBinary(nil)
 		exchanges[i] = &flow.Packets{}
-		err = exchanges[i].UnmarshalBinary(data)
+		err = exchanges[i].DecodeBinary(data)
 	}
 	return exchanges, err
 }

@@ -18,7 +18,7 @@ type unpairedEvents struct {
 	orphanIndexes      []int32 // into the events, parallel to orphans
 	hasUnknownDelivery bool    // one of openCalls has DeliveryUnknown
 
-	sortedCalls, sortedOrphans []*wire.Event // by key, and then by time
+	sortedCalls, sortedOrphans eventsByKey
 }
 
 func newUnpairedEvents(events []wire.Event, pairs *callTable) unpairedEvents {
@@ -29,41 +29,62 @@ func newUnpairedEvents(events []wire.Event, pairs *callTable) unpairedEvents {
 	return u
 }
 
-// selectEvents returns the events at indexes in that order, and sorted stably by their keys.
-func selectEvents(events []wire.Event, indexes []int32) (selected, sorted []*wire.Event) {
+// eventsByKey holds events sorted by their callKey, and then by time. A search loads only keys, since the events lie far apart.
+type eventsByKey struct {
+	keys   []indexedKey
+	events []*wire.Event // parallel to keys
+}
+
+type indexedKey struct {
+	callKey
+	index int32 // into the events of the tile
+}
+
+// selectEvents returns the events at indexes, which ascend, in that order and by key.
+func selectEvents(events []wire.Event, indexes []int32) (selected []*wire.Event, sorted eventsByKey) {
 	pointers := make([]*wire.Event, 2*len(indexes))
-	selected, sorted = pointers[:len(indexes)], pointers[len(indexes):]
+	selected, sorted = pointers[:len(indexes)], eventsByKey{make([]indexedKey, len(indexes)), pointers[len(indexes):]}
 	for i, index := range indexes {
-		selected[i], sorted[i] = &events[index], &events[index]
+		selected[i], sorted.keys[i] = &events[index], indexedKey{getCallKey(&events[index]), index}
 	}
-	slices.SortStableFunc(sorted, func(a, b *wire.Event) int { return compareCallKey(a, getCallKey(b)) })
+	slices.SortFunc(sorted.keys, func(a, b indexedKey) int {
+		if a.id != b.id {
+			return cmp.Compare(a.id, b.id)
+		}
+		return cmp.Or(cmp.Compare(a.caller, b.caller), cmp.Compare(a.callee, b.callee), cmp.Compare(a.peer, b.peer), cmp.Compare(a.index, b.index))
+	})
+	for i, key := range sorted.keys {
+		sorted.events[i] = &events[key.index]
+	}
 	return selected, sorted
 }
 
-func compareCallKey(event *wire.Event, key callKey) int {
-	if event.CallID != key.id {
-		return cmp.Compare(event.CallID, key.id)
+// selectKey returns the events that have key.
+func (e *eventsByKey) selectKey(key callKey) []*wire.Event {
+	first := sort.Search(len(e.keys), func(i int) bool {
+		other := &e.keys[i]
+		if other.id != key.id {
+			return other.id > key.id
+		}
+		return cmp.Or(cmp.Compare(other.caller, key.caller), cmp.Compare(other.callee, key.callee), cmp.Compare(other.peer, key.peer)) >= 0
+	})
+	end := first
+	for end < len(e.keys) && e.keys[end].callKey == key {
+		end++
 	}
-	own := getCallKey(event)
-	return cmp.Or(cmp.Compare(own.caller, key.caller), cmp.Compare(own.callee, key.callee), cmp.Compare(own.peer, key.peer))
-}
-
-// selectKey returns the events of sorted that have key.
-func selectKey(sorted []*wire.Event, key callKey) []*wire.Event {
-	first, _ := slices.BinarySearchFunc(sorted, key, compareCallKey)
-	return sorted[first:][:sort.Search(len(sorted)-first, func(i int) bool { return compareCallKey(sorted[first+i], key) > 0 })]
+	return e.events[first:end]
 }
 
 func (u *unpairedEvents) Size() int {
-	return (len(u.openCalls) + len(u.orphans)) * 3 * int(unsafe.Sizeof(u))
+	return (len(u.openCalls) + len(u.orphans)) * 7 * int(unsafe.Sizeof(u))
 }
 
 // listOpenCalls returns the open calls with key, in time order.
 func (u *unpairedEvents) listOpenCalls(key callKey) []*wire.Event {
-	return selectKey(u.sortedCalls, key)
+	return u.sortedCalls.selectKey(key)
 }
 
 // listOrphans returns the orphans with key, in time order.
 func (u *unpairedEvents) listOrphans(key callKey) []*wire.Event {
-	return selectKey(u.sortedOrphans, key)
+	return u.sortedOrphans.selectKey(key)
 }

@@ -52,6 +52,7 @@ type Engine struct {
 	getVariants       func() [LockIndex + 1]uint64
 	reproducibleReads bool
 	prefetches        prefetchTable
+	exchangeMutex     sync.Mutex // see extendGroup
 }
 
 // NewEngine returns an Engine that reads every packet through source.

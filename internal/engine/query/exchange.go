@@ -3,12 +3,15 @@ package query
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync"
 
 	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/codec"
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/engine/observe"
+	"kilntrace/internal/model/deployment"
 )
 
 // errHistoryChanged says that a result cannot leave its Session, since no version describes its inputs.
@@ -37,10 +40,15 @@ func (s *Session) EncodeExchange(ctx context.Context, request observe.ExchangeRe
 	} else if computed.isUnversioned {
 		return nil, errHistoryChanged
 	}
-	packets, err := computed.value.(*flow.Packets).MarshalBinary()
-	encoded := encodedExchange{s.engine.tagInputs(computed.inputs, Deltas), packets}
-	return codec.Encode(&encoded, newExchangeCoder(request.Tile)), err
+	buffer := exchangeBuffers.Get().(*[]byte)
+	defer exchangeBuffers.Put(buffer)
+	*buffer, err = computed.value.(*flow.Packets).AppendBinary((*buffer)[:0])
+	const usualInputsSize = 24
+	encoded := encodedExchange{s.engine.tagInputs(computed.inputs, Deltas), *buffer}
+	return codec.Append(make([]byte, 0, usualInputsSize+len(*buffer)), &encoded, newExchangeCoder(request.Tile)), err
 }
+
+var exchangeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 func (l tileLoader) ReadExchanges(requests []observe.ExchangeRequest) ([]*flow.Packets, error) {
 	for _, request := range requests {
@@ -52,7 +60,7 @@ func (l tileLoader) ReadExchanges(requests []observe.ExchangeRequest) ([]*flow.P
 	if l.peers != nil {
 		l.fetchExchanges(requests, exchanges)
 	}
-	var remaining []int
+	remaining := make([]int, 0, len(requests))
 	for index, exchange := range exchanges {
 		if exchange == nil {
 			remaining = append(remaining, index)
@@ -66,12 +74,59 @@ func (l tileLoader) ReadExchanges(requests []observe.ExchangeRequest) ([]*flow.P
 	return exchanges, l.recorder.recordError(err)
 }
 
-func (e *Engine) getExchangeKey(request observe.ExchangeRequest) resultKey {
-	key := resultKey{engineID: e.id, tile: request.Tile, host: request.Host, kind: exchangeResult, variant: int32(request.Peer)}
+// exchangeGroup holds the exchanges that one host has fetched for one tile. A host asks each of its neighbours in each tile, and
+// an entry of the cache costs more than most answers.
+type exchangeGroup []fetchedExchange // the latest first
+
+type fetchedExchange struct {
+	host deployment.HostIndex
+	*result
+}
+
+func (g exchangeGroup) Size() (size int) {
+	for _, fetched := range g {
+		size += fetched.size
+	}
+	return size
+}
+
+func (g exchangeGroup) findResult(host deployment.HostIndex) *result {
+	if index := slices.IndexFunc(g, func(fetched fetchedExchange) bool { return fetched.host == host }); index >= 0 {
+		return g[index].result
+	}
+	return nil
+}
+
+// getGroupKey returns the key of the exchangeGroup of request.
+func (e *Engine) getGroupKey(request observe.ExchangeRequest) resultKey {
+	key := resultKey{engineID: e.id, tile: request.Tile, host: request.Peer, kind: exchangeResult}
 	if request.SelectsRuns {
 		key.part = 1
 	}
 	return key
+}
+
+func (e *Engine) readGroup(key resultKey) exchangeGroup {
+	if cached, found := e.resources.selectCache(key).Get(key); found {
+		return cached.value.(exchangeGroup)
+	}
+	return nil
+}
+
+// extendGroup caches added, in place of the earlier exchanges with their hosts.
+func (e *Engine) extendGroup(key resultKey, added exchangeGroup) {
+	if len(added) == 0 {
+		return
+	}
+	e.exchangeMutex.Lock()
+	defer e.exchangeMutex.Unlock()
+	group := slices.Clip(added)
+	for _, fetched := range e.readGroup(key) {
+		if added.findResult(fetched.host) == nil {
+			group = append(group, fetched)
+		}
+	}
+	e.resources.selectCache(key).Add(key, newResult(group, inputs{}, 0))
 }
 
 // fetchExchanges sets the elements of exchanges that other collectors supply, or have supplied recently.
@@ -81,38 +136,47 @@ func (l tileLoader) fetchExchanges(requests []observe.ExchangeRequest, exchanges
 		exchanges[index] = found.value.(*flow.Packets)
 	}
 	absent, indexes := make([]observe.ExchangeRequest, 0, len(requests)), make([]int, 0, len(requests))
+	var key resultKey
+	var group exchangeGroup
 	for index, request := range requests {
 		if l.view.overlapsPending(request.Host, request.Tile.Range()) {
 			continue
 		}
-		if cached := l.findValid(l.engine.getExchangeKey(request)); cached != nil {
+		if next := l.engine.getGroupKey(request); next != key {
+			key, group = next, l.engine.readGroup(next)
+		}
+		if cached := group.findResult(request.Host); cached != nil && l.isValid(cached) {
 			useExchange(index, cached)
 		} else {
-			absent = append(absent, request)
-			indexes = append(indexes, index)
+			absent, indexes = append(absent, request), append(indexes, index)
 		}
 	}
+	group = make(exchangeGroup, 0, len(absent))
 	for position, data := range l.peers.ReadExchanges(l.ctx, absent) {
-		if accepted := l.acceptExchange(absent[position], data); accepted != nil {
-			useExchange(indexes[position], accepted)
+		accepted := l.decodeExchange(absent[position], data)
+		if accepted == nil {
+			continue
 		}
+		if next := l.engine.getGroupKey(absent[position]); next != key {
+			l.engine.extendGroup(key, group)
+			key, group = next, group[len(group):]
+		}
+		useExchange(indexes[position], accepted)
+		group = append(group, fetchedExchange{absent[position].Host, accepted})
 	}
+	l.engine.extendGroup(key, group)
 }
 
-// acceptExchange caches and returns the exchange in data, if that is a valid result of EncodeExchange. Otherwise it
-// returns nil.
-func (l tileLoader) acceptExchange(request observe.ExchangeRequest, data []byte) *result {
+// decodeExchange returns the exchange in data, which it aliases, if that is a valid result of EncodeExchange. Otherwise it returns nil.
+func (l tileLoader) decodeExchange(request observe.ExchangeRequest, data []byte) *result {
 	if data == nil {
 		return nil
 	}
 	generation := l.engine.getGeneration()
 	packets := &flow.Packets{}
 	encoded, err := codec.Decode(data, newExchangeCoder(request.Tile))
-	if err != nil || !l.acceptsTagged(&encoded.inputs, Deltas) || packets.UnmarshalBinary(encoded.packets) != nil {
+	if err != nil || !l.acceptsTagged(&encoded.inputs, Deltas) || packets.DecodeBinary(encoded.packets) != nil {
 		return nil
 	}
-	accepted := newResult(packets, encoded.inputs, generation)
-	key := l.engine.getExchangeKey(request)
-	l.engine.resources.selectCache(key).Add(key, accepted)
-	return accepted
+	return newResult(packets, encoded.inputs, generation)
 }
