@@ -48,6 +48,16 @@ func SubtractSegments(holes []Hole, segments []flow.Segment) []Hole {
 	return holes
 }
 
+// SubtractRuns is SubtractSegments for those of runs that are direction of the connection with the outbound direction tuple.
+func SubtractRuns(holes []Hole, runs []flow.Run, tuple wire.Flow, direction flow.Direction) []Hole {
+	for i := range runs {
+		if run := &runs[i]; run.Flow == tuple && run.Direction == direction {
+			holes = subtractRange(holes, run.Start, run.End)
+		}
+	}
+	return holes
+}
+
 func subtractRange(holes []Hole, start, end uint32) []Hole {
 	for i := len(holes) - 1; i >= 0 && start != end; i-- {
 		if flow.Subtract(end, holes[i].Start) <= 0 || flow.Subtract(start, holes[i].End) >= 0 {

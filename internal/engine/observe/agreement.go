@@ -42,43 +42,52 @@ func (r *reader) newRunRequest(peer deployment.HostIndex, tile timeline.Tile) Ex
 	return ExchangeRequest{Host: peer, Peer: r.host, Tile: tile, SelectsRuns: true}
 }
 
-// readNearbyRuns returns, sorted, the peers whose taps can hold packets of the tile, and their runs in that and the adjacent tiles.
-func (r *repair) readNearbyRuns() (peers []deployment.HostIndex, runs [][3]*flow.Packets) {
+// peerRuns holds the runs of a peer in a tile and the adjacent ones.
+type peerRuns struct {
+	peer  deployment.HostIndex
+	tiles [3]*flow.Packets
+}
+
+// readNearbyRuns returns the runs of the peers whose taps can hold packets of the tile, sorted by peer.
+func (r *repair) readNearbyRuns() []peerRuns {
 	lists := [...]*runList{r.readRunList(r.tile - 1), r.readRunList(r.tile), r.readRunList(r.tile + 1)}
 	if r.err != nil {
-		return nil, nil
+		return nil
 	}
-	peers = slices.Concat(lists[0].peers, lists[1].peers, lists[2].peers)
+	peers := slices.Concat(lists[0].peers, lists[1].peers, lists[2].peers)
 	slices.Sort(peers)
 	peers = slices.Compact(peers)
-	runs = make([][3]*flow.Packets, len(peers))
+	runs := make([]peerRuns, len(peers))
 	var requests []ExchangeRequest
 	var targets []**flow.Packets // parallel to requests
 	for part, list := range lists {
 		next := 0
 		for i, peer := range peers {
-			if next < len(list.peers) && list.peers[next] == peer {
-				runs[i][part], next = list.runs[next], next+1
+			if runs[i].peer = peer; next < len(list.peers) && list.peers[next] == peer {
+				runs[i].tiles[part], next = list.runs[next], next+1
 			} else {
-				requests, targets = append(requests, r.newRunRequest(peer, r.tile+timeline.Tile(part-1))), append(targets, &runs[i][part])
+				requests, targets = append(requests, r.newRunRequest(peer, r.tile+timeline.Tile(part-1))), append(targets, &runs[i].tiles[part])
 			}
 		}
 	}
 	for i, result := range r.readExchanges(requests) {
 		*targets[i] = result
 	}
-	return peers, runs
+	return runs
 }
 
 // openPeerTaps returns, sorted, the taps whose runs leave open what the host's tap has missed in the tile. It reads their packets
 // of that and the adjacent tiles in one batch.
 func (r *repair) openPeerTaps() (taps []*peerTap) {
-	peers, runs := r.readNearbyRuns()
+	runs := r.readNearbyRuns()
+	r.agreedRuns = runs[:0]
 	var tiles []peerTile
-	for i := 0; i < len(peers) && r.err == nil; i++ {
-		if agreement := r.compareRuns(&runs[i]); agreement == link.Undecided || agreement == link.Idle && !r.wasAgreed(peers[i]) {
-			tap := r.getPeerTap(peers[i])
+	for i := 0; i < len(runs) && r.err == nil; i++ {
+		if agreement := r.compareRuns(&runs[i].tiles); agreement == link.Undecided || agreement == link.Idle && !r.wasAgreed(runs[i].peer) {
+			tap := r.getPeerTap(runs[i].peer)
 			taps, tiles = append(taps, tap), append(tiles, peerTile{tap, r.tile - 1}, peerTile{tap, r.tile}, peerTile{tap, r.tile + 1})
+		} else {
+			r.agreedRuns = append(r.agreedRuns, runs[i])
 		}
 	}
 	r.fetchExchanges(tiles)

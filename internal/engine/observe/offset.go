@@ -134,6 +134,7 @@ func (p *peerTap) measureClock(tile timeline.Tile, isWide bool) *link.Clock {
 	if tile == p.tile {
 		return p.pair.MeasureClock(tile, isWide)
 	}
+	p.announceReads(tile-1, tile+1)
 	peer := p.peer
 	key := Key{Tile: tile, Host: p.host, Stage: tileClockStage, Part: int32(peer)<<1 | int32(convertBool(isWide))}
 	result := readPart(p.reader, key, func(r *reader, tile timeline.Tile) *tileClock {

@@ -25,8 +25,10 @@ type peerTap struct {
 	clockMissing []timeline.Missing
 	// otherHolders holds the traffic of the peer with the other hosts that list a service address of the host.
 	otherHolders map[ExchangeRequest]*flow.Packets
-	isUntested   bool // nothing shows that the clock of the peer is near the host's
-	isPrefetched bool // see prefetchAroundSkew
+	isUntested   bool                         // nothing shows that the clock of the peer is near the host's
+	isPrefetched bool                         // see prefetchAroundSkew
+	pause        func([]ExchangeRequest) bool // see joinTaps; may be nil
+	missed       []link.Segment               // the result of joinTile
 }
 
 func (r *repair) getPeerTap(peer deployment.HostIndex) *peerTap {
@@ -64,6 +66,7 @@ func (p *peerTap) ReadPackets(tile timeline.Tile) *flow.Packets {
 	if exchange := p.exchanges[tile]; exchange != nil {
 		return exchange
 	}
+	p.announceReads(tile, tile)
 	p.fetchExchanges([]peerTile{{p, tile}})
 	return p.exchanges[tile]
 }
@@ -74,10 +77,16 @@ func (p *peerTap) ReadConnection(tile timeline.Tile, tuple wire.Flow) (*flow.Con
 	return packets.FindConnection(tuple), p.err == nil && hasCoverage(packets)
 }
 
-// joinTile adds the segments that only the peer's tap holds to the repair.
+// joinTile finds the segments that only the peer's tap holds.
 func (p *peerTap) joinTile() {
-	p.offset = p.pair.EstimateOffset(p.tile)
-	for _, segment := range p.pair.JoinTile(p.tile) {
+	if p.err == nil {
+		p.offset, p.missed = p.pair.EstimateOffset(p.tile), p.pair.JoinTile(p.tile)
+	}
+}
+
+// recoverSegments adds the result of joinTile to the repair.
+func (p *peerTap) recoverSegments() {
+	for _, segment := range p.missed {
 		if measureDistance(segment.Time, segment.PeerTime) <= maxAgreedDistance {
 			p.recovered = append(p.recovered, recoveredSegment{segment, p.peer})
 		} else { // the message would be on the right clock, but could not be joined to the peer's

@@ -1,8 +1,10 @@
 package observe
 
 import (
+	"iter"
 	"slices"
 
+	"kilntrace/internal/base/stack"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/model/deployment"
 )
@@ -48,4 +50,52 @@ func (p *peerTap) prefetchAroundSkew() {
 	}
 	p.isPrefetched = true
 	prefetcher.PrefetchExchanges(requests)
+}
+
+// joinTaps calls joinTile for each of taps. Each may read further tiles of its peer, one after another. So they run as coroutines,
+// which pause before a read until all have named theirs, and the round trips are those of the slowest instead of their sum.
+func (r *repair) joinTaps(taps []*peerTap) {
+	prefetcher, canPrefetch := r.store.(Prefetcher)
+	var paused []func() ([]ExchangeRequest, bool)
+	for _, tap := range taps {
+		if !canPrefetch || len(taps) == 1 {
+			tap.joinTile()
+			continue
+		}
+		resume, stop := iter.Pull(func(yield func([]ExchangeRequest) bool) {
+			stack.Grow()
+			tap.pause = yield
+			tap.joinTile()
+			tap.pause = nil
+		})
+		defer stop()
+		paused = append(paused, resume)
+	}
+	for len(paused) > 0 && r.err == nil {
+		var requests []ExchangeRequest
+		paused = slices.DeleteFunc(paused, func(resume func() ([]ExchangeRequest, bool)) bool {
+			if r.err != nil {
+				return true
+			}
+			next, isPaused := resume()
+			requests = append(requests, next...)
+			return !isPaused
+		})
+		if len(paused) > 1 {
+			prefetcher.PrefetchExchanges(requests)
+		}
+	}
+}
+
+// announceReads lets joinTaps prefetch the peer's tiles from first to last.
+func (p *peerTap) announceReads(first, last timeline.Tile) {
+	var requests []ExchangeRequest
+	for tile := first; tile <= last && p.pause != nil; tile++ {
+		if p.exchanges[tile] == nil {
+			requests = append(requests, ExchangeRequest{Host: p.peer, Peer: p.host, Tile: tile})
+		}
+	}
+	if len(requests) > 0 {
+		p.pause(requests)
+	}
 }

@@ -56,10 +56,12 @@ func (s *recoveredSegment) getOriginal() *flow.Segment {
 // repair joins one tile of the host's tap with the taps of its peers.
 type repair struct {
 	*reader
-	tile      timeline.Tile
-	own       hostTap
-	peers     map[deployment.HostIndex]*peerTap
-	recovered []recoveredSegment // those within burstRadius of tile, by time
+	tile  timeline.Tile
+	own   hostTap
+	peers map[deployment.HostIndex]*peerTap
+	// agreedRuns holds the runs, in tile and the adjacent ones, of the peers whose packets need no comparison.
+	agreedRuns []peerRuns
+	recovered  []recoveredSegment // those within burstRadius of tile, by time
 }
 
 func (r *reader) readRepaired(tile timeline.Tile) *repairedPackets {
@@ -85,10 +87,11 @@ func repairTile(source *reader, tile timeline.Tile) *repairedPackets {
 		return &repairedPackets{Packets: *own}
 	}
 	taps := r.openPeerTaps()
+	if r.joinTaps(taps); r.err != nil {
+		return nil
+	}
 	for _, tap := range taps {
-		if tap.joinTile(); r.err != nil {
-			return nil
-		}
+		tap.recoverSegments()
 	}
 	slices.SortStableFunc(r.recovered, func(a, b recoveredSegment) int { return cmp.Compare(a.Time, b.Time) })
 	r.removeRepeatedDatagrams()
@@ -132,12 +135,16 @@ func (r *repair) findUnfilled(holes []decode.Hole) (spans []timeline.Range) {
 	for _, hole := range holes {
 		parts := []decode.Hole{hole}
 		var missing []timeline.Missing
-		if r.isCaptured(hole.Peer) {
-			tap := r.getPeerTap(hole.Peer)
-			peerFlow, peerDirection := hole.Flow, flow.Outbound
-			if hole.Outbound {
-				peerFlow, peerDirection = hole.Flow.Reverse(), flow.Inbound
+		peerFlow, peerDirection := hole.Flow, flow.Outbound
+		if hole.Outbound {
+			peerFlow, peerDirection = hole.Flow.Reverse(), flow.Inbound
+		}
+		if index := slices.IndexFunc(r.agreedRuns, func(agreed peerRuns) bool { return agreed.peer == hole.Peer }); index >= 0 {
+			for _, packets := range r.agreedRuns[index].tiles {
+				parts = decode.SubtractRuns(parts, packets.Runs, peerFlow, peerDirection)
 			}
+		} else if r.isCaptured(hole.Peer) {
+			tap := r.getPeerTap(hole.Peer)
 			for tile, last := tap.pair.ListPeerTiles(r.tile); tile <= last; tile++ {
 				parts = decode.SubtractSegments(parts, tap.ReadPackets(tile).FindConnection(peerFlow).Segments[peerDirection])
 				missing = append(missing, tap.ReadPackets(tile).Missing...)
