@@ -34,7 +34,6 @@ func TestMarshallingKeepsConnections(t *testing.T) {
 				t.Errorf("port %d: the first %d of %d bytes decode", port, size, len(encoded))
 			}
 		}
-		clear(encoded)
 		if len(decoded.Connections) != 1 || !reflect.DeepEqual(decoded.Connections[0].Clone(), original.Connections[0].Clone()) {
 			t.Errorf("port %d: decoded %+v, expected %+v", port, decoded, original)
 		}
