@@ -48,6 +48,8 @@ type Sample struct {
 	RightCause         bool `json:"right_cause"` // stated for every selected failure, in a complete answer
 	Exact              bool `json:"exact"`
 	CrossesBusiestHost bool `json:"crosses_busiest_host"`
+	// HasRightCause is RightCause for an answer of any status, such as that of an overloaded collector.
+	HasRightCause bool `json:"has_right_cause"`
 	// RightCauseOfPresentHosts is RightCause, but the answer may lack ranges of hosts without an agent.
 	RightCauseOfPresentHosts bool `json:"right_cause_of_present_hosts"`
 	TouchesAbsentHost        bool `json:"touches_absent_host,omitempty"`

@@ -28,7 +28,9 @@ type Report struct {
 	Kinds       []KindReport  `json:"kinds"`
 	// TimelyCause counts the Failure queries with the right stated cause within TargetWait.
 	TimelyCause score.Ratio `json:"timely_stated_cause"`
-	Intervals   []Interval  `json:"intervals,omitempty"`
+	// TimelyPartialCause also counts the partial answers.
+	TimelyPartialCause score.Ratio `json:"timely_stated_cause_with_partial"`
+	Intervals          []Interval  `json:"intervals,omitempty"`
 	// RepeatedCount is the number of queries that were sent before, because the history has too few.
 	RepeatedCount int `json:"repeated_count,omitempty"`
 	// Identical counts the compared answers that equal those from capture files in every byte.
@@ -110,6 +112,7 @@ func (r *Report) addKind(kind string, samples []*Sample, accuracy score.Report) 
 		added.SelectedCount += sample.SelectedCount
 		if kind == Failure {
 			r.TimelyCause.AddTrial(sample.isTimely())
+			r.TimelyPartialCause.AddTrial(sample.HasRightCause && sample.Wait <= TargetWait)
 		}
 		r.MaxSendDelay = max(r.MaxSendDelay, sample.SendDelay)
 		if sample.AttemptCount > 1 {
@@ -169,5 +172,6 @@ func (r *Report) String() string {
 		fmt.Fprint(&summary, r.Cluster)
 	}
 	fmt.Fprintf(&summary, "load generator: sent at most %.1f ms late, resent %d queries\n", 1e3*r.MaxSendDelay.Seconds(), r.ResentCount)
-	return fmt.Sprintf("%v%vviolations: %d\nright stated cause within %v: %v\n", &accuracy, &summary, r.ViolationCount, TargetWait, r.TimelyCause)
+	return fmt.Sprintf("%v%vviolations: %d\nright stated cause within %v: %v\nright in partial answers too: %v\n",
+		&accuracy, &summary, r.ViolationCount, TargetWait, r.TimelyCause, r.TimelyPartialCause)
 }

@@ -85,6 +85,7 @@ func (s *sampleScorer) scoreAnswers(indexed indexedTruth, queries []truth.Query,
 		s.reports[sample.Kind] = scorer.Report
 		sample.SelectedCount, sample.Exact = len(queries[i].Selected), outcome.Exact
 		sample.RightCause = sample.Status == trace.Complete && outcome.StatedCause.Share() == 1
+		sample.HasRightCause = outcome.StatedCause.Share() == 1
 		sample.RightCauseOfPresentHosts = lacksOnly(answers[i], s.absentHosts) && outcome.StatedCause.Share() == 1
 		sample.TouchesAbsentHost = indexed.touchesAny(queries[i].Selected, s.absentHosts)
 		s.recordEvidence(sample, queries[i].Selected, indexed.traces)
