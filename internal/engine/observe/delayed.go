@@ -3,6 +3,7 @@ package observe
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
@@ -87,6 +88,7 @@ func (r *reader) listUnreadTiles(tuple wire.Flow, end timeline.Tile) (tiles []ti
 // delayBlockedEvents sets the EffectiveTime of the messages of tap that the host received behind a hole which a
 // retransmission fills after the adjacent tile. The decoder does not look that far ahead.
 func (r *reader) delayBlockedEvents(tile timeline.Tile, tap *decode.Tap) {
+	r.delayMirroredEvents(tap)
 	connections := r.readPackets(tile).Connections
 	for i := range connections {
 		connection := &connections[i]
@@ -98,9 +100,31 @@ func (r *reader) delayBlockedEvents(tile timeline.Tile, tap *decode.Tap) {
 			if event.ID.Flow != connection.Flow.Reverse() || event.Origin != wire.Captured || event.ConnectionError != wire.NoConnectionError {
 				continue
 			}
-			if readTime := r.findFillTime(connection.Flow, event); readTime > event.EffectiveTime {
+			if readTime := r.findFillTime(connection.Flow, event, 0); readTime > event.EffectiveTime {
 				event.EffectiveTime, tap.ContextFlows = readTime, addFlow(tap.ContextFlows, connection.Flow)
 			}
+		}
+	}
+}
+
+// minRetransmissionDelay exceeds a delayed acknowledgement, so that a probe which precedes one is not taken for the first arrival.
+const minRetransmissionDelay = int64(100 * time.Millisecond)
+
+// delayMirroredEvents sets the EffectiveTime of the messages of tap that a host of the same mirror has retransmitted before they were
+// acknowledged. A mirror of the ingress alone shows the receiver even the copies that the switch has lost.
+func (r *reader) delayMirroredEvents(tap *decode.Tap) {
+	if r.model.Deployment.FindTap(r.host) == nil {
+		return
+	}
+	for i := range tap.Events {
+		event := &tap.Events[i]
+		if event.Outbound || event.ID.Flow.Transport != wire.TCP || event.Origin != wire.Captured ||
+			event.ConnectionError != wire.NoConnectionError || !r.model.Deployment.ShareTap(r.host, event.Peer) {
+			continue
+		}
+		tuple := event.ID.Flow.Reverse()
+		if readTime := r.findFillTime(tuple, event, 1); readTime > max(event.EffectiveTime, event.Time+minRetransmissionDelay) {
+			event.EffectiveTime, tap.ContextFlows = readTime, addFlow(tap.ContextFlows, tuple)
 		}
 	}
 }
@@ -116,8 +140,8 @@ func endsBlocked(connection *flow.Connection) bool {
 }
 
 // findFillTime returns when the last earlier bytes arrived before the host acknowledged the first byte of event. It returns 0
-// without such bytes, and if the connection of the outbound flow or the coverage ends first.
-func (r *reader) findFillTime(tuple wire.Flow, event *wire.Event) (fillTime int64) {
+// without such bytes, and if the connection of the outbound flow or the coverage ends first. The first ownSize bytes of event count too.
+func (r *reader) findFillTime(tuple wire.Flow, event *wire.Event, ownSize uint32) (fillTime int64) {
 	scan, first, start := connectionScan{reader: r, flow: tuple}, timeline.TileAt(event.Time), uint32(event.ID.Sequence)
 	for tile := first; tile <= first+r.decoder.CountPauseTiles(); tile++ {
 		if !scan.mayHoldConnection(tile) {
@@ -130,7 +154,7 @@ func (r *reader) findFillTime(tuple wire.Flow, event *wire.Event) (fillTime int6
 			span.End = sent[index].Time + 1
 		}
 		for _, segment := range flow.SelectSegments(connection.Segments[flow.Inbound], span) {
-			if segment.Length > 0 && flow.Subtract(segment.Sequence, start) < 0 {
+			if segment.Length > 0 && flow.Subtract(segment.Sequence, start+ownSize) < 0 {
 				fillTime = segment.Time
 			}
 		}
