@@ -70,7 +70,6 @@ var knownMisses = map[[2]string]string{
 	{"TestAccuracyOfSimulatedApplications/random/storm", score.ConfidentCauses}:         "accuracy-floors",
 	{"TestAccuracyOfSimulatedApplications/random/storm", score.ConfidentCausesWrong}:    "7.5",
 	{"TestCalibrationBesideADeadCallee", score.ConfidentStepsWrong}:                     "accuracy-floors",
-	{"TestCalibrationBesideRefusedEvents", score.ConfidentCausesWrong}:                  "7.5",
 
 	{"TestAccuracyInOutages/link-interruption,signalling,structure", score.FaultyHost}:  "outage-targets",
 	{"TestAccuracyInOutages/link-interruption,signalling,structure", score.StatedCause}: "outage-targets",

@@ -18,6 +18,8 @@ const (
 	maxFailureSamples = 32
 	// maxFailureModes is the number of calls whose timeouts can share one kind of failure.
 	maxFailureModes = 2
+	// maxDelayToSpread is the greatest ratio of the median of some hidden steps to their interquartile range.
+	maxDelayToSpread = 6
 	// enclosingTimeoutScore is the log odds that a hidden call times out before a stuck call under it does.
 	enclosingTimeoutScore = -4 * logspace.Bit
 )
@@ -232,7 +234,7 @@ func (t *timeoutSearch) fitWait(site *callSite, calls []openCall, failures []*wi
 	slices.Sort(errors)
 	slices.Sort(hiddenDelays)
 	// A wait that varies far less than the hidden steps before the call has not started with that call.
-	spread := max(errors[count*3/4]-errors[count/4], hiddenDelays[count/2]/3) + reactionDelay/4
+	spread := max(errors[count*3/4]-errors[count/4], hiddenDelays[count/2]/maxDelayToSpread) + reactionDelay/4
 	fit.site, fit.timeout, fit.score = site, timeout, logspace.Score(count)*logspace.Log(float64(maxNeighborRadius)/float64(spread))
 	return fit
 }

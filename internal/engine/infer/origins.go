@@ -174,6 +174,9 @@ func (e *estimate) addVotes(votes []originVote, moves []move, probability float6
 			next.isGuess, next.maxConfidence = r.isGuess(origin), 1
 			if next.isGuess {
 				next.maxConfidence = next.description.getGuessConfidence()
+				if next.description.event == nil && e.window.HasFailedConnection() {
+					next.maxConfidence = min(next.maxConfidence, weakGuessConfidence) // the search can lack the path through that
+				}
 			} else if r.mayBeEnclosed(origin) {
 				next.maxConfidence = enclosedTimeoutConfidence
 			}

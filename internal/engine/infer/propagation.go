@@ -284,6 +284,13 @@ func (r *replayer) listReceivedFailures(index int) (receivedFailures []receivedF
 		}
 		receivedFailures = append(receivedFailures, next)
 	}
+	// Nothing awaits an event, so its refusal counts only if no call has failed.
+	isEvent := func(next receivedFailure) bool {
+		return r.steps[next.step].Aborted && r.details[next.sender].instruction.Operation == program.Send
+	}
+	if slices.ContainsFunc(receivedFailures, func(next receivedFailure) bool { return r.details[next.sender].instruction.Operation == program.Call }) {
+		receivedFailures = slices.DeleteFunc(receivedFailures, isEvent)
+	}
 	for _, joined := range r.joins {
 		hasFailed := joined.outcome == program.Timeout || joined.outcome == program.Aborted ||
 			joined.outcome >= 0 && r.library.Model.Types[joined.outcome].Failure

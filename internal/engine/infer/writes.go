@@ -1,6 +1,7 @@
 package infer
 
 import (
+	"cmp"
 	"slices"
 
 	"kilntrace/internal/base/timeline"
@@ -202,7 +203,9 @@ func (a *assembly) resolveWrites(run *Run) error {
 		} else if step.isQueued() {
 			err = a.resolveQueued(run, index)
 		} else if step.Event != nil && step.Event.Outbound && (step.TimedOut || step.Aborted) {
-			step.Block, err = a.findBlockOfMessage(locator, step)
+			if step.Block, err = a.findBlockOfMessage(locator, step); step.Block == nil && step.TimedOut && err == nil {
+				step.Block, err = a.findBlockOfReply(locator, step, a.replayer.details[index].instruction)
+			}
 		}
 		if err != nil {
 			return err
@@ -253,9 +256,15 @@ func (a *assembly) resolveWrite(locator BlockLocator, run *Run, index int, sourc
 		if err != nil {
 			return err
 		}
+		if isOwnReceiver && confidence < 1 && backlog.hasMessageLike(step) {
+			step.Block = block // the other flows to that host need not carry such messages
+		}
 		found, isPaired := backlog.byWrite[source.writeKey]
-		if !isPaired {
-			found, isPaired = backlog.byWrite[getCandidateKey(source.start, step.Type)]
+		for earlier := index - 1; earlier >= 0 && !isPaired; earlier-- {
+			if cause := run.Steps[earlier].Event; cause != nil {
+				found, isPaired = backlog.byWrite[getCandidateKey(cause.Ref(), step.Type)]
+				isPaired = isPaired && (&write{messageType: step.Type, from: step.From, receivers: source.receivers, fields: step.Fields}).mayBecome(backlog.messages[found].event)
+			}
 		}
 		if isPaired && (best == nil || backlog.messages[found].probability > best.probability) {
 			message := &backlog.messages[found]
@@ -277,6 +286,13 @@ func (a *assembly) resolveWrite(locator BlockLocator, run *Run, index int, sourc
 		})])
 	}
 	return a.attachMessage(run, index, best)
+}
+
+// hasMessageLike reports whether b has a message of the type and receiver of step.
+func (b *Backlog) hasMessageLike(step *Step) bool {
+	return slices.ContainsFunc(b.messages, func(message queuedMessage) bool {
+		return message.event.Type == step.Type && message.event.To == step.To
+	})
 }
 
 // replaceReceiver gives the step at index the receiver to, and its former one to the alternative origins that had that.
@@ -366,6 +382,37 @@ func (a *assembly) findBlockOfMessage(locator BlockLocator, step *Step) (*wire.B
 		}
 		if slices.ContainsFunc(observation.Events, func(reply wire.Event) bool { return reply.Call != nil && *reply.Call == event.Ref() }) {
 			break
+		}
+	}
+	return nil, nil
+}
+
+// findBlockOfReply returns a block that shows the path to the callee of step interrupted when call timed out, or nil. The call itself was
+// acknowledged, so only other flows show that: those to the same host, or any if this host has lost its connectivity.
+func (a *assembly) findBlockOfReply(locator BlockLocator, step *Step, call *program.Instruction) (*wire.Block, error) {
+	if call == nil {
+		return nil, nil
+	}
+	start, end := step.Event.Time, step.Event.Time+min(cmp.Or(call.Timeout.Nanoseconds(), MaxLookahead), maxTimeoutLookback)
+	reply, err := a.solutions.FindReply(step.Event)
+	if err != nil {
+		return nil, err
+	} else if reply != nil && !reply.MayBeUndelivered() {
+		end = min(end, reply.Time)
+	}
+	for tile := timeline.TileAt(start); tile <= timeline.TileAt(end); tile++ {
+		observation, err := a.solutions.ReadObservation(tile, true)
+		if err != nil {
+			return nil, err
+		}
+		for index := 0; index < min(len(observation.Blocks), maxFollowedHandshakes); index++ {
+			if block := observation.Blocks[index]; block.IsOfPath() && block.Start < end && block.End >= end {
+				if block, err = locator.FindFinalBlock(block, tile); err != nil {
+					return nil, err
+				} else if block.End >= end && (block.IsLocal || block.Peer == step.Event.Peer) {
+					return &block, nil
+				}
+			}
 		}
 	}
 	return nil, nil

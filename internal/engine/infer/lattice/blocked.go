@@ -84,6 +84,11 @@ func (w *Window) listBypassTimes(target *stream, to deployment.ComponentIndex, b
 	return times
 }
 
+// HasFailedConnection reports whether a connection of the host is blocked, refused or reset.
+func (w *Window) HasFailedConnection() bool {
+	return w.faults.hasConnectionFailure || w.blockedStreams != 0
+}
+
 // MayBeBlocked reports whether a run of handler can write to a blocked flow.
 func (w *Window) MayBeBlocked(handler *program.Program) bool {
 	return handler.Summary.Streams&w.blockedStreams != 0

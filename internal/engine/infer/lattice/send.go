@@ -43,8 +43,10 @@ func (b *Builder) sendOnWire(f *frame, instruction *program.Instruction, to depl
 		if s.awaited != 0 || s.isRetrying {
 			continue
 		}
-		if b.Beam.Exhaustive && instruction.Operation == program.Send && !instruction.IsReport() {
-			result = append(result, b.omitEvent(f, instruction, *s))
+		if instruction.Operation == program.Send && b.followsConnectionAttempt(at, s) {
+			result = append(result, b.omitEvent(f, instruction, *s, sharedAttemptScore))
+		} else if b.Beam.Exhaustive && instruction.Operation == program.Send && !instruction.IsReport() {
+			result = append(result, b.omitEvent(f, instruction, *s, undetectedLossScore))
 		}
 		if !s.bounded && b.suspendThread(f, instruction, s, 0) {
 			result = append(result, *s)
@@ -54,11 +56,23 @@ func (b *Builder) sendOnWire(f *frame, instruction *program.Instruction, to depl
 	return result
 }
 
-// omitEvent returns the successor of a state whose event every tap missed.
-func (b *Builder) omitEvent(f *frame, instruction *program.Instruction, s state) state {
+// sharedAttemptScore is the log probability that an event waits for the same failed connection as the message before it.
+const sharedAttemptScore = -2 * logspace.Bit
+
+// followsConnectionAttempt reports whether the latest message of s is a failed attempt to connect to a receiver of at.
+func (b *Builder) followsConnectionAttempt(at *sendInstruction, s *state) bool {
+	if !b.Window.faults.hasConnectionFailure || s.sentEnd == 0 || at.instruction.IsReport() {
+		return false
+	}
+	latest := &b.Window.Events[s.sentEnd-1]
+	return latest.IsConnectionAttempt() && latest.Time == s.clock[0].anchor && slices.Contains(at.targets.Remote, latest.To)
+}
+
+// omitEvent returns the successor of a state whose event no tap shows, at the price score.
+func (b *Builder) omitEvent(f *frame, instruction *program.Instruction, s state, score logspace.Score) state {
 	label := f.newLabel(Omit, instruction, deployment.UnknownComponent)
 	s.previous = instruction.Type
-	s.addScore(undetectedLossScore)
+	s.addScore(score)
 	b.advanceState(&s, assign.None, b.addLabel(&label))
 	return s
 }

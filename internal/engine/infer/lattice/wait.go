@@ -116,8 +116,13 @@ func (b *Builder) addAssumedTimeouts(s *state, label Label, result []state) []st
 	label.Outcome = program.Timeout
 	for index := range label.Instruction.AssumedTimeouts {
 		expired := *s
-		if call.Partner != assign.None && b.Window.Events[call.Partner].IsFailure && b.Window.Events[call.Partner].Time < b.findWaitLimit(&s.registers) {
-			expired.addScore(preemptedFailureScore)
+		if end := b.findLatestExpiry(s, call); end < b.findWaitLimit(&s.registers) { // the call has a reply
+			if b.Window.Events[call.Partner].IsFailure {
+				expired.addScore(preemptedFailureScore)
+			}
+			if s.hasAssumedTimeout { // that of another call says nothing about one with a timely reply
+				expired.addScore(logspace.Log(label.Instruction.EstimateExpiry(end - call.Time)))
+			}
 		}
 		b.expireWithin(&expired, label.Instruction, &label.Instruction.AssumedTimeouts[index], call.Time, b.findLatestExpiry(s, call))
 		result = b.addSuccessor(result, &expired, label.Event, &label)
@@ -139,12 +144,25 @@ func (b *Builder) addAssumedBurstTimeouts(s *state, label *Label, result []state
 		hasUnanswered, longestWait = hasUnanswered || isOutlasting, max(longestWait, end-call.Time)
 		expired, expiredLabel := *s, *label
 		expiredLabel.Latest, expiredLabel.Outcome = end-1, program.Timeout
+		earlier := label.Instruction.EstimateExpiry(b.findPreviousReply(label.Event, end)-call.Time) / label.Instruction.EstimateExpiry(end-call.Time)
+		expired.addScore(logspace.Log(max(1-earlier, minWriteShare)))
 		result = b.addBurstSuccessor(result, &expired, &expiredLabel, false)
 	}
 	if longestWait > 0 {
 		s.addScore(scoreNoTimeout(label.Instruction, longestWait))
 	}
 	return result
+}
+
+// findPreviousReply returns the time of the latest reply before end to a call of the burst of leader, or else that of leader.
+func (b *Builder) findPreviousReply(leader int32, end delay.Ticks) delay.Ticks {
+	previous := b.Window.Events[leader].Time
+	for member := leader; member != assign.None; member = b.Window.Events[member].Next {
+		if call := &b.Window.Events[member]; !b.Window.MayBeUnanswered(call) && b.Window.Events[call.Partner].Time < end {
+			previous = max(previous, b.Window.Events[call.Partner].Time)
+		}
+	}
+	return previous
 }
 
 // mayAbandon reports whether a timeout that the model lacks can end call, a hidden one. Only a failure on the wire can show that.
