@@ -383,29 +383,40 @@ func FuzzGRPC(f *testing.F) {
 	fuzzConnection(f, grpcPort, streams[toServer], streams[toClient])
 }
 
-// BenchmarkGRPC has the traffic of BenchmarkHTTP, with the PING and WINDOW_UPDATE frames that grpc-go sends for each payload.
+// BenchmarkGRPC compares gRPC with HTTP/1.1 on connections with Poisson requests. Each payload of gRPC gets the PING and the
+// WINDOW_UPDATE that grpc-go sends for it.
 func BenchmarkGRPC(b *testing.B) {
-	response := encodedItem + "\x32\x96\x02" + strings.Repeat("\x01", 278)
-	for _, variant := range []string{"new", "old", "old-with-deadlines", "old-with-failures"} {
-		tap := newServerTap(b, grpcPort)
-		for client := range 40 {
-			s := tap.newSession(0, uint32(client)<<16, 1)
-			s.ports[toServer] += uint16(client)
-			g := map[bool]func(*session) *grpcSession{true: newGRPCSession, false: newOldGRPCSession}[variant == "new"](s)
-			g.sendsDeadlines = variant == "old-with-deadlines"
-			for number := range 200 {
-				id := g.sendRequest("Get", encodedKey)
-				g.sendPing(toClient)
-				g.advanceTime(5 * millisecond)
-				if variant == "old-with-failures" && number%10 == 0 {
-					g.sendStatus(id, 5)
-				} else {
-					g.sendResponse(id, response)
+	const callCount = 8000
+	request := "GET /1 HTTP/1.1\r\nHost: timetable\r\nUser-Agent: Go-http-client/1.1\r\nAccept: */*\r\nAccept-Encoding: gzip\r\n\r\n"
+	response := "HTTP/1.1 200 OK\r\nDate: Fri, 08 Jan 2027 00:00:00 GMT\r\nContent-Type: application/json\r\nContent-Length: 2\r\n\r\n{}"
+	for _, rate := range []int{1000, 100, 20} {
+		for _, variant := range []string{"http1", "new", "old", "old-with-deadlines", "old-with-failures"} {
+			tap := newServerTap(b, map[bool]uint16{true: httpPort, false: grpcPort}[variant == "http1"])
+			for client := range 1000 / rate {
+				s, random := tap.newSession(0, uint32(client)<<16, 1), rand.New(rand.NewPCG(uint64(client), 1))
+				s.ports[toServer] += uint16(client)
+				var g *grpcSession
+				if variant != "http1" {
+					g = map[bool]func(*session) *grpcSession{true: newGRPCSession, false: newOldGRPCSession}[variant == "new"](s)
+					g.sendsDeadlines = variant == "old-with-deadlines"
 				}
-				g.sendPing(toServer)
-				g.advanceTime(5 * millisecond)
+				for number := range callCount * rate / 1000 {
+					s.advanceTime(time.Duration(random.ExpFloat64() * float64(time.Second) / float64(rate)))
+					if g == nil {
+						s.sendPayload(toServer, request)
+						s.sendPayload(toClient, response)
+						continue
+					}
+					id := g.sendRequest("Put", encodedItem+"\x21\x00\x00\x00\x00\x00\x00\xf8\x3f")
+					if g.sendPing(toClient); variant == "old-with-failures" && number%10 == 0 {
+						g.sendStatus(id, 5)
+					} else {
+						g.sendResponse(id, encodedCount)
+					}
+					g.sendPing(toServer)
+				}
 			}
+			measureDecoding(b, tap, fmt.Sprintf("rate=%d/%s", rate, variant), 2*callCount)
 		}
-		measureDecoding(b, tap, variant, 40*200*2)
 	}
 }

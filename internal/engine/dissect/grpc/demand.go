@@ -12,6 +12,8 @@ const (
 	maxEvictionCallCount = 128
 	// maxYoungCallCount is the age in calls up to which a connection is replayed from its start, for a name that nothing else settles.
 	maxYoungCallCount = 1 << 14
+	// maxNewCallCount is that age for any other name.
+	maxNewCallCount = 16
 )
 
 func (m *machine) computeDemand() (demand dissect.Demand) {
@@ -75,10 +77,12 @@ func (m *machine) demandCall(demand *dissect.Demand, own *call) {
 		return
 	}
 	found, doubt := m.identifyMethod(own)
-	m.demandName(demand, own, &own.opening, doubt > 0, doubt > maxSettledDoubt)
-	if m.isCurrent(&own.trailers) {
+	if doubt > 0 {
+		m.demandName(demand, own, client, &own.opening, doubt > maxSettledDoubt)
+	}
+	if m.isCurrent(&own.trailers) && (!own.status.isKnown || own.status.doubt > 0) {
 		replyType, doubt := m.identifyStatus(own, found)
-		m.demandName(demand, own, &own.trailers, !own.status.isKnown || doubt > 0, replyType == m.errorType || doubt > maxSettledDoubt)
+		m.demandName(demand, own, server, &own.trailers, replyType == m.errorType || doubt > maxSettledDoubt)
 	}
 	request := &own.payloads[client]
 	awaitsRequest := request.epoch == m.frames[client].epoch && (request.count == 0 || !m.payloads[request.current].isEnded)
@@ -93,11 +97,14 @@ func (m *machine) demandCall(demand *dissect.Demand, own *call) {
 	}
 }
 
-// demandName adds the history that may name what the block of own at k refers to, if that isInferred and no hole precedes k.
-func (m *machine) demandName(demand *dissect.Demand, own *call, k *mark, isInferred, isUnsettled bool) {
-	age := own.id / 2
-	if isInferred && k.exists() && k.epoch <= 1 &&
-		(age < maxEvictionCallCount || isUnsettled && (age < maxYoungCallCount || m.openedCount < maxEvictionCallCount)) {
+// demandName adds the history that may name what a block of own refers to, which from has sent at k.
+func (m *machine) demandName(demand *dissect.Demand, own *call, from side, k *mark, isUnsettled bool) {
+	age := int64(own.id / 2)
+	// At half of its present rate, the connection would have started within the horizon.
+	isStartNear := age < maxYoungCallCount && age*(m.session.Window.End-m.session.Window.Start)/2 < int64(max(m.openedCount, 1))*dissect.Horizon
+	// Earlier calls are samples of a method too. A status recurs only in a table that changes.
+	mayRecur := m.openedCount < maxEvictionCallCount && (from == client || len(m.tables[from].entries) > 0)
+	if followsHole := k.epoch > 1; k.exists() && !followsHole && (age < maxNewCallCount || isUnsettled && (isStartNear || mayRecur)) {
 		demand.History = dissect.Horizon
 	}
 }
