@@ -286,6 +286,12 @@ func TestGRPCOnAConnectionThatIsOlderThanTheCapture(t *testing.T) {
 			g.sendStatus(g.sendRequest("Delete", encodedKey), 5)
 			g.sendStatus(g.sendRequest("Get", encodedKey), 7)
 		}, "Get~ id=7: OK~" + itemFields + "; Delete~ id=7: OK~ count=-2; Delete~ id=7: Error; Get~ id=7: PermissionDenied~"},
+		"the other entry is settled": {func(g *grpcSession) {
+			for range 2 {
+				g.sendResponse(g.sendRequest("Get", encodedKey), encodedItem+"\x21\x00\x00\x00\x00\x00\x00\x00\x00")
+				g.sendStatus(g.sendRequest("Delete", encodedKey), 5)
+			}
+		}, strings.Repeat("; Get~ id=7: OK~ label=lamp state=1 price=0 owner.name=Ada; Delete~ id=7: Error", 2)[2:]},
 		"equal shapes":  {func(g *grpcSession) { g.sendStatus(g.sendRequest("Delete", encodedKey), 5) }, "Get? id=7: Error"},
 		"no shape fits": {func(g *grpcSession) { g.sendRequest("Undescribed", "\x09\x00\x00\x00\x00\x00\x00\x00\x00\x2a\x00") }, "unknown"},
 		"old stream": {func(g *grpcSession) {

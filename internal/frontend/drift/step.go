@@ -54,6 +54,9 @@ func (a *accumulator) isModelled(key flowKey, step *infer.Step) bool {
 func (a *accumulator) addStep(host deployment.HostIndex, run *infer.Run, step *infer.Step) {
 	key := flowKey{a.getClass(step.From), unknownName, a.getClass(step.To)}
 	if step.Type != wire.UnknownType {
+		if a.model.Types[step.Type].IsStreamed && step.Rule == infer.UnmodeledRule {
+			return
+		}
 		key.messageType = a.model.Types[step.Type].Name
 	}
 	if a.flows[key] == nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"kilntrace/internal/engine/dissect"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
@@ -25,6 +26,7 @@ const (
 	extensionCost, omissionCost, maxOmissionCount = 8, 2, 3
 	// The costs of a method that the .proto files lack, such as a health check. Empty payloads fit any.
 	undescribedCost, emptyUndescribedCost = 12, 6
+	maxOddsBits                           = 12
 	maxCost                               = 40
 
 	// maxSettledDoubt is the doubt up to which no more evidence is sought.
@@ -39,6 +41,9 @@ const (
 type identity struct {
 	method *method // the most probable one, or nil for one that is not described
 	doubt  uint16
+	used   dissect.Extent // from the opening of its first call to that of its last
+	// oddsBits is the logarithm of the odds for method, without the evidence of other identities.
+	oddsBits int
 	// isNamed says that a header has named the method. The remaining fields are for the other case.
 	isNamed      bool
 	candidates   []candidate
@@ -50,6 +55,7 @@ type identity struct {
 type candidate struct {
 	*method
 	priorCost int
+	takenCost int // see excludeTakenMethods
 	fits      [2]shapeFit
 	present   [2]uint64 // see schema.measureFit
 }
@@ -58,18 +64,23 @@ type candidate struct {
 type identifier struct {
 	// identities is keyed by the entry of :path, or else by the unknown entries that can be it.
 	identities map[[pseudoHeaderCount]int]*identity
+	shared     []*identity // the values of identities, in the order of their first calls
 	// successEntries holds the entries of the server's table that mean OK.
 	successEntries map[int]bool
 	priors         map[[2]deployment.ComponentIndex][]candidate // by caller and callee; it outlasts a connection
 }
 
 func newIdentifier() identifier {
-	return identifier{map[[pseudoHeaderCount]int]*identity{}, map[int]bool{}, map[[2]deployment.ComponentIndex][]candidate{}}
+	return identifier{
+		identities: map[[pseudoHeaderCount]int]*identity{}, successEntries: map[int]bool{}, priors: map[[2]deployment.ComponentIndex][]candidate{},
+	}
 }
 
 func (i *identifier) resetIdentities() {
 	clear(i.identities)
 	clear(i.successEntries)
+	clear(i.shared)
+	i.shared = i.shared[:0]
 }
 
 // findIdentity returns that of a request with fields. Unless isWhole, they are only its first ones.
@@ -90,12 +101,12 @@ func (m *machine) findIdentity(fields []headerField, isWhole bool) *identity {
 	}
 	var added *identity
 	if path != nil {
-		added = &identity{method: m.methodsByPath[path.value.decodeText()], isNamed: true}
+		added = &identity{method: m.methodsByPath[path.value.decodeText()], isNamed: true, oddsBits: maxOddsBits}
 	} else {
 		added = m.newUnnamedIdentity(fields)
 	}
 	if isShared {
-		m.identities[key] = added
+		m.identities[key], m.shared = added, append(m.shared, added)
 	}
 	return added
 }
@@ -104,7 +115,7 @@ func (m *machine) findIdentity(fields []headerField, isWhole bool) *identity {
 func (m *machine) newUnnamedIdentity(fields []headerField) *identity {
 	for i := range min(len(fields), pseudoHeaderCount) {
 		if field := &fields[i]; field.name == unknownName && m.methodsByPath[field.value.decodeText()] != nil {
-			return &identity{method: m.methodsByPath[field.value.decodeText()], isNamed: true}
+			return &identity{method: m.methodsByPath[field.value.decodeText()], isNamed: true, oddsBits: maxOddsBits}
 		}
 	}
 	ends := [2]deployment.ComponentIndex{m.Caller, m.Callee}
@@ -197,13 +208,37 @@ func (m *machine) addSample(p *payload) {
 	i.chooseMethod()
 }
 
+// maxComparedIdentityCount bounds the identities that excludeTakenMethods compares with each other.
+const maxComparedIdentityCount = 256
+
+// excludeTakenMethods gives each candidate that is the method of another identity, whose calls interleave, the odds against that as a
+// cost. An encoder adds no entry that its table holds, so the two differ.
+func (i *identifier) excludeTakenMethods() {
+	compared := i.shared[max(0, len(i.shared)-maxComparedIdentityCount):]
+	for _, own := range compared {
+		for index := range own.candidates {
+			next := &own.candidates[index]
+			for _, other := range compared {
+				if other.method == next.method && other != own && other.used.Start < own.used.End && own.used.Start < other.used.End {
+					next.takenCost = max(next.takenCost, other.oddsBits)
+				}
+			}
+		}
+	}
+	for _, own := range compared {
+		if !own.isNamed {
+			own.chooseMethod()
+		}
+	}
+}
+
 // chooseMethod sets the method and the doubt of i from its candidates.
 func (i *identity) chooseMethod() {
 	getWeight := func(cost int) uint64 { return 1 << (maxCost - min(cost, maxCost)) }
 	best, total, leastOmissionCost := uint64(0), uint64(0), maxCost
 	i.method = nil
 	for _, next := range i.candidates {
-		cost, ownOmissionCost := next.priorCost, 0
+		cost, ownOmissionCost := next.priorCost+next.takenCost, 0
 		for from, format := range next.formats {
 			if count := min(len(format.schema.fields), 64); i.sampleCounts[from] > 0 {
 				ownOmissionCost += omissionCost * min(count-bits.OnesCount64(next.present[from]&(1<<count-1)), maxOmissionCount)
@@ -224,4 +259,7 @@ func (i *identity) chooseMethod() {
 		i.method, best = nil, undescribed
 	}
 	i.doubt = uint16(max(1, wire.MaxTypeDoubt-best*wire.MaxTypeDoubt/total))
+	if !slices.ContainsFunc(i.candidates, func(next candidate) bool { return next.takenCost > 0 }) {
+		i.oddsBits = min(max(0, bits.Len64(best/max(1, total-best))-1), maxOddsBits)
+	}
 }

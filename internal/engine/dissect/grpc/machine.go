@@ -80,6 +80,7 @@ func (m *machine) Reset(session *dissect.Session) {
 func (m *machine) Advance() dissect.Demand {
 	m.consumeFrames(client)
 	m.consumeFrames(server)
+	m.excludeTakenMethods()
 	return m.computeDemand()
 }
 
@@ -154,7 +155,10 @@ func (m *machine) consumeHeaders(from side, f frame, block []byte, isWhole bool)
 	switch {
 	case from == client && !own.opening.exists():
 		own.opening, own.identity = m.markFrame(from, f), m.findIdentity(table.fields, isWhole && isValid)
-		own.payloads[from].epoch = epoch
+		if own.payloads[from].epoch = epoch; own.identity.used == (dissect.Extent{}) {
+			own.identity.used.Start = f.Start
+		}
+		own.identity.used.End = f.End
 		if m.openedCount++; m.firstID == 0 {
 			m.firstID = own.id
 		}
