@@ -123,7 +123,7 @@ func (b *Builder) consumeReply(call *program.Instruction, s *state, reply *Event
 			if reply.Origin == wire.Lost || isAborted {
 				guessed.addScore(outcome.Score)
 			} else if b.isWildcard(reply) && !outcome.Failure {
-				guessed.addScore(unknownReplyScore)
+				guessed.addScore(scoreWildcardAsSuccess(call))
 			} else {
 				guessed.addScore(max(outcome.Score, unknownReplyScore)) // the profile says little about a type that it lacks
 			}

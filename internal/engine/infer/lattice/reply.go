@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"kilntrace/internal/engine/infer/assign"
+	"kilntrace/internal/engine/infer/logspace"
 	"kilntrace/internal/engine/infer/program"
 	"kilntrace/internal/model/wire"
 )
@@ -11,6 +12,16 @@ import (
 // isWildcard reports whether reply is a failure of any type.
 func (b *Builder) isWildcard(reply *Event) bool {
 	return reply.IsFailure && reply.Type >= 0 && b.Window.Library.Model.Types[reply.Type].IsWildcard
+}
+
+// scoreWildcardAsSuccess returns the log probability that call handles a wildcard reply like a success. That is as likely as for any
+// unexpected type, but the reply most probably is one of the failures that call has.
+func scoreWildcardAsSuccess(call *program.Instruction) logspace.Score {
+	const unexpectedTypeScore = -7 * logspace.Bit
+	if slices.ContainsFunc(call.Outcomes, func(outcome program.Outcome) bool { return outcome.Failure && outcome.Type >= 0 }) {
+		return unknownReplyScore + unexpectedTypeScore
+	}
+	return unknownReplyScore
 }
 
 // replyOnWire sends the reply to the run's trigger. Pairing has identified it, so it only constrains the run.
