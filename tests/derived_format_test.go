@@ -14,7 +14,6 @@ import (
 
 	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/observe"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
@@ -153,8 +152,8 @@ func storeColumns(t *testing.T, session *query.Session, host deployment.HostInde
 
 // encodeExchange returns the exchange of host with the first or second host in the last tile of slot.
 func encodeExchange(t *testing.T, session *query.Session, host deployment.HostIndex, slot timeline.Slot) []byte {
-	request := observe.ExchangeRequest{Host: host, Peer: 1 - min(host, 1), Tile: timeline.TileAt(slot.Range().End - 1)}
-	data, err := session.EncodeExchange(t.Context(), request)
+	task := query.Task{Kind: query.ExchangeTask, Host: host, Peer: 1 - min(host, 1), Tile: timeline.TileAt(slot.Range().End - 1)}
+	data, err := session.ServeTask(t.Context(), task)
 	testutil.NoError(t, err)
 	return data
 }

@@ -13,7 +13,6 @@ import (
 	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/observe"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/packets/capture"
@@ -113,14 +112,16 @@ func (c *cluster) Get(host string, span timeline.Range, variant uint64) ([]byte,
 	return data, found
 }
 
-// peers implements query.Peers for the collector at index.
+// peers implements query.Remote for the collector at index.
 type peers struct {
 	*cluster
 	index int
 }
 
-func (p peers) ReadExchanges(ctx context.Context, requests []observe.ExchangeRequest) [][]byte {
-	if slices.ContainsFunc(requests, func(request observe.ExchangeRequest) bool { return int(request.Host)%collectorCount != p.index }) {
+func (p peers) FindWorker(query.Task) int { return 0 }
+
+func (p peers) RunTasks(ctx context.Context, requests []query.Task) [][]byte {
+	if slices.ContainsFunc(requests, func(request query.Task) bool { return int(request.Host)%collectorCount != p.index }) {
 		p.roundTripCount.Add(1)
 	}
 	exchanges := make([][]byte, len(requests))
@@ -130,7 +131,7 @@ func (p peers) ReadExchanges(ctx context.Context, requests []observe.ExchangeReq
 			if sessions[owner] == nil {
 				sessions[owner] = p.engines[owner].NewSession(query.SessionOptions{})
 			}
-			exchanges[i], _ = sessions[owner].EncodeExchange(ctx, request) // the caller computes what is absent
+			exchanges[i], _ = sessions[owner].ServeTask(ctx, request) // the caller computes what is absent
 			p.exchangeSize.Add(int64(len(exchanges[i])))
 		}
 	}
@@ -141,7 +142,7 @@ func (p peers) ReadExchanges(ctx context.Context, requests []observe.ExchangeReq
 func (c *cluster) visitTiles(visit func(session *query.Session, host deployment.HostIndex, tile timeline.Tile)) {
 	var sessions [collectorCount]*query.Session
 	for index := range sessions {
-		sessions[index] = c.engines[index].NewSession(query.SessionOptions{Peers: peers{c, index}})
+		sessions[index] = c.engines[index].NewSession(query.SessionOptions{Remote: peers{c, index}})
 		sessions[index].SetPriority(schedule.Backlog)
 	}
 	span := timeline.SlotAt(c.first.Range().Start).Range().Hull(timeline.SlotAt(c.last.Range().Start).Range())

@@ -57,7 +57,7 @@ func (c presolveCluster) NewPresolveSession(engine *query.Engine, pending []api.
 	timeout time.Duration, asksOwners bool) *query.Session {
 	converted := convertPending(engine, pending, awaitLimits{timeout, math.MaxInt64})
 	if !asksOwners {
-		return engine.NewSession(query.SessionOptions{Pending: converted, Peers: c.newPeers(engine)})
+		return c.newOwnerSession(engine, converted)
 	}
 	ctx, cancel := context.WithCancel(c.Lifetime())
 	time.AfterFunc(queryTimeout, cancel) // the session then computes what it lacks

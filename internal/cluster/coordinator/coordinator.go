@@ -77,8 +77,7 @@ type Coordinator struct {
 	resources       *query.Resources
 	exchanges       *dispatch.Router
 	exchangeBatcher *exchangeBatcher // of the live passes
-	tiles           *dispatch.Dispatcher
-	jobs            *dispatch.Dispatcher
+	dispatchers     [query.TaskKindCount]*dispatch.Dispatcher
 	presolver       *presolve.Presolver
 	admission       *admission
 	metrics         *metrics
@@ -96,11 +95,8 @@ func Attach(node Node, options Options) (*Coordinator, error) {
 	}
 	c := &Coordinator{
 		node: node, options: options, resources: query.NewResources(options.CacheSize, maxSteps),
-		exchanges: dispatch.NewDispatcher(node, exchangeService).NewRouter(node.Lifetime(), nil),
-		jobs:      dispatch.NewDispatcher(node, jobService),
-		tiles:     dispatch.NewDispatcher(node, tileService),
 	}
-	c.exchangeBatcher = c.newExchangeBatcher(node.Lifetime(), exchangeBatchDelay)
+	c.registerTasks()
 	c.resources.Scheduler = node.Scheduler()
 	c.metrics = newMetrics(node.Metrics(), c.resources)
 	c.presolver = presolve.New(presolveCluster{node, c})
@@ -108,9 +104,6 @@ func Attach(node Node, options Options) (*Coordinator, error) {
 	c.presolver.RegisterMetrics(node.Metrics())
 	node.Handle("POST "+api.ExplainPath, credentials.Reader, api.NewResponseHandler(c.routeQuery))
 	node.Endpoint().RegisterService(forwardService, rpc.NewService(c.serveForwarded))
-	node.Endpoint().RegisterService(exchangeService, rpc.NewService(c.serveExchanges))
-	node.Endpoint().RegisterService(tileService, c.serveTiles)
-	node.Endpoint().RegisterService(jobService, c.serveJobs)
 	return c, nil
 }
 
@@ -209,13 +202,6 @@ func (c *Coordinator) FindEngine(modelVersion string, at int64) (*query.Engine, 
 // collectors end with ctx.
 func (c *Coordinator) NewSession(ctx context.Context, engine *query.Engine) *query.Session {
 	return c.newSession(ctx, engine, convertPending(engine, c.listPending(ctx, 0), awaitLimits{}))
-}
-
-func (c *Coordinator) newSession(ctx context.Context, engine *query.Engine,
-	pending []query.PendingRange) *query.Session {
-	exchanges := c.newPeers(engine)
-	return engine.NewSession(query.SessionOptions{Pending: pending, Peers: exchanges,
-		Owners: c.newOwners(ctx, engine, pending, exchanges), Workers: c.newWorkers(ctx, pending, exchanges)})
 }
 
 // blockingSource lends the core of its task while it reads.

@@ -30,8 +30,8 @@ func newExchangeCoder(tile timeline.Tile) func(*codec.Coder, *encodedExchange) {
 	}
 }
 
-// EncodeExchange returns the packets that request selects, for Peers.ReadExchanges. It starts no task.
-func (s *Session) EncodeExchange(ctx context.Context, request observe.ExchangeRequest) ([]byte, error) {
+// encodeExchange returns the packets that request selects, for an ExchangeTask. It starts no task.
+func (s *Session) encodeExchange(ctx context.Context, request observe.ExchangeRequest) ([]byte, error) {
 	computed, err := s.newLoader(ctx).computeResult(func(inner tileLoader) (sized, error) {
 		return s.engine.observer.ReadExchange(inner, request)
 	})
@@ -57,7 +57,7 @@ func (l tileLoader) ReadExchanges(requests []observe.ExchangeRequest) ([]*flow.P
 		}
 	}
 	exchanges := make([]*flow.Packets, len(requests))
-	if l.peers != nil {
+	if l.remote != nil {
 		l.fetchExchanges(requests, exchanges)
 	}
 	remaining := make([]int, 0, len(requests))
@@ -135,7 +135,7 @@ func (l tileLoader) fetchExchanges(requests []observe.ExchangeRequest, exchanges
 		l.recorder.addSpans(found.spans...)
 		exchanges[index] = found.value.(*flow.Packets)
 	}
-	absent, indexes := make([]observe.ExchangeRequest, 0, len(requests)), make([]int, 0, len(requests))
+	tasks, indexes := make([]Task, 0, len(requests)), make([]int, 0, len(requests))
 	var key resultKey
 	var group exchangeGroup
 	for index, request := range requests {
@@ -148,26 +148,31 @@ func (l tileLoader) fetchExchanges(requests []observe.ExchangeRequest, exchanges
 		if cached := group.findResult(request.Host); cached != nil && l.isValid(cached) {
 			useExchange(index, cached)
 		} else {
-			absent, indexes = append(absent, request), append(indexes, index)
+			task := Task{Kind: ExchangeTask, Host: request.Host, Tile: request.Tile, Peer: request.Peer, SelectsRuns: request.SelectsRuns}
+			tasks, indexes = append(tasks, task), append(indexes, index)
 		}
 	}
-	group = make(exchangeGroup, 0, len(absent))
-	for position, data := range l.peers.ReadExchanges(l.ctx, absent) {
-		accepted := l.decodeExchange(absent[position], data)
+	if len(tasks) == 0 {
+		return
+	}
+	group = make(exchangeGroup, 0, len(tasks))
+	for position, data := range l.remote.RunTasks(l.ctx, tasks) {
+		request := requests[indexes[position]]
+		accepted := l.decodeExchange(request, data)
 		if accepted == nil {
 			continue
 		}
-		if next := l.engine.getGroupKey(absent[position]); next != key {
+		if next := l.engine.getGroupKey(request); next != key {
 			l.engine.extendGroup(key, group)
 			key, group = next, group[len(group):]
 		}
 		useExchange(indexes[position], accepted)
-		group = append(group, fetchedExchange{absent[position].Host, accepted})
+		group = append(group, fetchedExchange{request.Host, accepted})
 	}
 	l.engine.extendGroup(key, group)
 }
 
-// decodeExchange returns the exchange in data, which it aliases, if that is a valid result of EncodeExchange. Otherwise it returns nil.
+// decodeExchange returns the exchange in data, which it aliases, if that is a valid result of encodeExchange. Otherwise it returns nil.
 func (l tileLoader) decodeExchange(request observe.ExchangeRequest, data []byte) *result {
 	if data == nil {
 		return nil

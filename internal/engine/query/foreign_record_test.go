@@ -8,18 +8,18 @@ import (
 	"kilntrace/internal/engine/query"
 )
 
-// engineOwners is a query.Owners that serves every tile from one engine.
+// engineOwners serves every tile from one engine.
 type engineOwners struct {
 	engine      *query.Engine
 	servedCount atomic.Int64
 }
 
-func (o *engineOwners) ReadTile(ctx context.Context, _ *query.Session, key query.TileKey) ([]byte, error) {
-	data, err := o.engine.NewSession(query.SessionOptions{}).EncodeTile(ctx, key)
+func (o *engineOwners) runTasks(ctx context.Context, tasks []query.Task) [][]byte {
+	data, err := o.engine.NewSession(query.SessionOptions{}).ServeTask(ctx, tasks[0])
 	if err == nil {
 		o.servedCount.Add(1)
 	}
-	return data, nil
+	return [][]byte{data}
 }
 
 // A call for a tile names no format, so the record itself must show that its owner runs another build.
@@ -38,7 +38,7 @@ func TestRecordOfAnOwnerWithAnotherFormatIsRecomputed(t *testing.T) {
 			owners.engine.ChangeVariants()
 		}
 		resources := query.NewResources(query.DefaultCacheSize, query.DefaultMaxSteps)
-		actual := explainAll(t, newEngine(resources), query.SessionOptions{Owners: owners}, queries)
+		actual := explainAll(t, newEngine(resources), query.SessionOptions{Remote: taskRunner{query.TileTask, 0, owners.runTasks}, Delegates: true}, queries)
 		expectEqualAnswers(t, "with owners", queries, actual, expected)
 		decodedCount := resources.DecodedTileCount.Load()
 		if owners.servedCount.Load() == 0 || (resources.SolvedTileCount.Load() > 0) != isForeign {

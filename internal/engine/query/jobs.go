@@ -58,29 +58,22 @@ func newOutputCoder(request *job) func(*codec.Coder, *encodedOutput) {
 	}
 }
 
-// JobFormat returns a text that differs between builds which encode jobs or their outputs differently.
-func JobFormat() string { return codec.DescribeType[job]() + codec.DescribeType[jobOutput]() }
-
-// ServeJobs returns the function that runs the requests of Workers.RunJob. s must have no Owners, and serves one query
-// until ctx ends.
-func (s *Session) ServeJobs(ctx context.Context) func(request []byte) ([]byte, error) {
+func (s *Session) serveJob(ctx context.Context, data []byte) ([]byte, error) {
 	s.SetPriority(schedule.LargeQuery)
-	s.isExecuting.Store(true)
-	context.AfterFunc(ctx, func() { s.engine.resources.releaseRestored(&s.restored) })
-	return func(data []byte) ([]byte, error) {
-		request, err := codec.Decode(data, codeJob)
-		if err != nil {
-			return nil, err
-		}
-		if err := request.validateJob(len(s.engine.hostNames)); err != nil {
-			return nil, err
-		}
-		return s.encodeJobOutput(ctx, &request)
+	if !s.isExecuting.Swap(true) {
+		context.AfterFunc(ctx, func() { s.engine.resources.releaseRestored(&s.restored) })
 	}
+	request, err := codec.Decode(data, codeJob)
+	if err != nil {
+		return nil, err
+	}
+	if err := request.validateJob(s.engine.HasHost); err != nil {
+		return nil, err
+	}
+	return s.encodeJobOutput(ctx, &request)
 }
 
-func (j *job) validateJob(hostCount int) error {
-	isKnown := func(host deployment.HostIndex) bool { return host >= 0 && int(host) < hostCount }
+func (j *job) validateJob(isKnown func(deployment.HostIndex) bool) error {
 	for _, next := range j.Scans {
 		if !isKnown(next.Host) || timeline.SlotAt(next.Span.Start) != timeline.SlotAt(next.Span.End-1) {
 			return fmt.Errorf("scan %+v of a job is out of bounds", next)

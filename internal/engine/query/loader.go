@@ -169,10 +169,10 @@ func (l tileLoader) loadValid(key resultKey, compute func(tileLoader) (sized, er
 func (s *Session) getFlightGroup() (group uint8) {
 	if s.Priority() == schedule.Backlog {
 		group = 2
-	} else if s.Priority().IsQuery() && s.owners != nil {
+	} else if s.Priority().IsQuery() && s.delegates {
 		group = 4
 	}
-	if s.owners != nil {
+	if s.delegates {
 		group++
 	}
 	return group

@@ -52,7 +52,7 @@ func (t *prefetchTable) claimRequests(requests []observe.ExchangeRequest,
 
 // PrefetchExchanges implements observe.Prefetcher.
 func (l tileLoader) PrefetchExchanges(requests []observe.ExchangeRequest) {
-	if l.peers == nil {
+	if l.remote == nil {
 		return
 	}
 	others := l.fetchUnclaimed(requests)

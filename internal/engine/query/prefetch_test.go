@@ -25,7 +25,7 @@ func TestSkewDoesNotMultiplyRoundTrips(t *testing.T) {
 	countRounds := func(skew time.Duration) int64 {
 		source := skewedSource{w.Captures, w.Captures.Hosts()[1:2], int64(skew)}
 		peers := &countingPeers{remote: w.NewEngine(t, source, query.Options{}).NewSession(query.SessionOptions{})}
-		explainAll(t, w.NewEngine(t, source, query.Options{}), query.SessionOptions{Peers: peers},
+		explainAll(t, w.NewEngine(t, source, query.Options{}), query.SessionOptions{Remote: taskRunner{runTasks: peers.runTasks}},
 			[]trace.Query{{Start: start, End: start + 1e7}})
 		return peers.roundCount.Load()
 	}
@@ -40,7 +40,7 @@ func TestSkewDoesNotMultiplyRoundTrips(t *testing.T) {
 // slowPeers supplies no exchange, after a second, and counts the requested ones.
 type slowPeers struct{ requestCount atomic.Int64 }
 
-func (p *slowPeers) ReadExchanges(_ context.Context, requests []observe.ExchangeRequest) [][]byte {
+func (p *slowPeers) runTasks(_ context.Context, requests []query.Task) [][]byte {
 	p.requestCount.Add(int64(len(requests)))
 	time.Sleep(time.Duration(min(len(requests), 1)) * time.Second)
 	return nil
@@ -55,7 +55,7 @@ func TestConcurrentPrefetchesRequestEachExchangeOnce(t *testing.T) {
 		start := time.Now()
 		for _, tile := range []timeline.Tile{1, 1, 2, 3} {
 			group.Go(func() {
-				store := engine.NewSession(query.SessionOptions{Peers: &peers}).NewStore(t.Context())
+				store := engine.NewSession(query.SessionOptions{Remote: taskRunner{runTasks: peers.runTasks}}).NewStore(t.Context())
 				store.(observe.Prefetcher).PrefetchExchanges([]observe.ExchangeRequest{{Peer: 1, Tile: tile}, {Peer: 1, Tile: tile + 1}})
 				if elapsed := time.Since(start); elapsed != time.Second {
 					t.Errorf("the prefetch of tile %d returned after %v, expected 1s", tile, elapsed)

@@ -54,8 +54,8 @@ func (l tileLoader) readEncodedTile(key TileKey) ([]byte, error) {
 	} else if found == nil {
 		found = l.findSlotRecord(key)
 	}
-	if found == nil && l.owners != nil {
-		data, err := l.owners.ReadTile(l.ctx, l.Session, key)
+	if found == nil && l.delegates {
+		data, err := l.requestTile(l.ctx, key)
 		if err != nil {
 			return nil, l.recorder.recordError(err)
 		}

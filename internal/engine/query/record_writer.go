@@ -23,8 +23,8 @@ func (s *Session) DeriveTile(ctx context.Context, key TileKey) error {
 	})
 }
 
-// EncodeTile returns a record that holds key, for Owners.ReadTile.
-func (s *Session) EncodeTile(ctx context.Context, key TileKey) (data []byte, err error) {
+// encodeTile returns a record that holds key, for a TileTask.
+func (s *Session) encodeTile(ctx context.Context, key TileKey) (data []byte, err error) {
 	err = s.runTask(ctx, func(ctx context.Context) error {
 		loaded, err := s.newLoader(ctx).loadRecord(key)
 		if err == nil && loaded.isUnversioned {

@@ -15,27 +15,13 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
-// Peers runs work on the collectors that can do it most cheaply. A Session validates each result against its own view
-// of the coverage, and does the work itself if it gets none that it can use.
-type Peers interface {
-	// ReadExchanges returns, for each request, the result of another collector's Session.EncodeExchange, or nil.
-	ReadExchanges(ctx context.Context, requests []observe.ExchangeRequest) [][]byte
-}
-
-// Owners derives tiles on the collectors that hold their inputs. The Session validates each result, as for Peers.
-type Owners interface {
-	// ReadTile returns the result of Session.EncodeTile under the pending ranges and the priority of session, or nil.
-	// Its only error is a *PendingError.
-	ReadTile(ctx context.Context, session *Session, key TileKey) ([]byte, error)
-}
-
 // SessionOptions configures a Session. The zero value suits capture files.
 type SessionOptions struct {
 	// Pending lists the ranges that the Session treats as not flushed, even if they arrive. It is not modified.
 	Pending []PendingRange
-	Peers   Peers   // may be nil
-	Owners  Owners  // may be nil
-	Workers Workers // may be nil
+	// Remote, unless nil, gets the exchanges, and with Delegates, the other kinds of task too.
+	Remote    Remote
+	Delegates bool
 }
 
 // Session reads derived tiles under one fixed view of the coverage. It is safe for concurrent use. Its exported
@@ -43,9 +29,8 @@ type SessionOptions struct {
 type Session struct {
 	engine     *Engine
 	view       *view
-	peers      Peers
-	owners     Owners
-	workers    Workers
+	remote     Remote
+	delegates  bool
 	priority   atomic.Uint32
 	workBudget atomic.Int64           // of the query in progress; see chargeWork
 	onDemotion atomic.Pointer[func()] // Limits.OnDemotion, until it is called
@@ -60,8 +45,8 @@ type Session struct {
 
 // NewSession returns a Session of e with the priority schedule.SmallQuery.
 func (e *Engine) NewSession(options SessionOptions) *Session {
-	s := &Session{engine: e, view: newView(e.model.Deployment, e.source, options.Pending), peers: options.Peers,
-		owners: options.Owners, workers: options.Workers}
+	s := &Session{engine: e, view: newView(e.model.Deployment, e.source, options.Pending),
+		remote: options.Remote, delegates: options.Delegates}
 	s.SetPriority(schedule.SmallQuery)
 	return s
 }

@@ -13,7 +13,6 @@ import (
 	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/observe"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/engine/trace"
@@ -136,10 +135,10 @@ type countingPeers struct {
 	roundCount atomic.Int64
 }
 
-func (p *countingPeers) ReadExchanges(ctx context.Context, requests []observe.ExchangeRequest) [][]byte {
+func (p *countingPeers) runTasks(ctx context.Context, requests []query.Task) [][]byte {
 	results := make([][]byte, len(requests))
 	for index, request := range requests {
-		results[index], _ = p.remote.EncodeExchange(schedule.Detach(ctx), request) // the caller returns the same error
+		results[index], _ = p.remote.ServeTask(schedule.Detach(ctx), request) // the caller returns the same error
 	}
 	p.roundCount.Add(int64(min(len(requests), 1)))
 	return results
@@ -151,7 +150,7 @@ func TestExchangesOfPeersChangeNoAnswerUnderSkew(t *testing.T) {
 	queries := w.ReadQueries(t, workload.WindowQueriesFile)[:1]
 	peers := &countingPeers{remote: w.NewEngine(t, source, query.Options{}).NewSession(query.SessionOptions{})}
 	expected := explainAll(t, w.NewEngine(t, source, query.Options{}), query.SessionOptions{}, queries)
-	actual := explainAll(t, w.NewEngine(t, source, query.Options{}), query.SessionOptions{Peers: peers}, queries)
+	actual := explainAll(t, w.NewEngine(t, source, query.Options{}), query.SessionOptions{Remote: taskRunner{runTasks: peers.runTasks}}, queries)
 	expectEqualAnswers(t, "with remote exchanges", queries, actual, expected)
 	if peers.roundCount.Load() == 0 {
 		t.Error("the query asked no peer")

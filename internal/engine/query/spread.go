@@ -15,15 +15,6 @@ import (
 // A window reads tiles of every host, and decoding them is most of its work. So the scans and lookups of a large query
 // run on the collectors that hold the tiles, and only the traces are built where the query arrived.
 
-// Workers runs jobs on other collectors. The Session validates each output, as for Peers.
-type Workers interface {
-	// AssignHosts returns, by host, the worker that holds its data near tile. Workers count from 1; 0 is this collector.
-	AssignHosts(tile timeline.Tile) []int
-	// RunJob returns the result of the worker's Session.ServeJobs for request, or nil. That Session must have the
-	// pending ranges of the caller's.
-	RunJob(ctx context.Context, worker int, request []byte) []byte
-}
-
 const (
 	// maxSpreadCount is the greatest Cost.SelectedCount of a query that is spread. A larger one is likely to be refused
 	// for its size, and should not occupy every collector until then.
@@ -37,17 +28,21 @@ const (
 // spread is the assignment of one query's hosts to workers. It implements stitch.RemoteSource.
 type spread struct {
 	*Session
+	tile       timeline.Tile // whose holders are the workers
 	assignment []int         // by host
 	hasFailed  []atomic.Bool // by worker; its hosts are then read here
 }
 
 // newSpread returns nil if a query of cost should run on this collector alone.
 func (s *Session) newSpread(plan *Plan, cost Cost) *spread {
-	if s.workers == nil || cost.IsSmall() || cost.SelectedCount > maxSpreadCount {
+	if !s.delegates || cost.IsSmall() || cost.SelectedCount > maxSpreadCount {
 		return nil
 	}
-	assignment := s.workers.AssignHosts(timeline.TileAt(plan.window.Start))
-	return &spread{s, assignment, make([]atomic.Bool, slices.Max(assignment)+1)}
+	tile, assignment := timeline.TileAt(plan.window.Start), make([]int, len(s.engine.hostNames))
+	for host := range assignment {
+		assignment[host] = s.remote.FindWorker(Task{Kind: JobTask, Host: deployment.HostIndex(host), Tile: tile})
+	}
+	return &spread{s, tile, assignment, make([]atomic.Bool, slices.Max(assignment)+1)}
 }
 
 // getWorker returns 0 if host is read on this collector. p may be nil.
@@ -64,7 +59,7 @@ func (p *spread) runJob(ctx context.Context, host deployment.HostIndex, request 
 	if worker == 0 {
 		return nil
 	}
-	data := p.workers.RunJob(ctx, worker, codec.Encode(request, codeJob))
+	data := p.remote.RunTasks(ctx, []Task{{Kind: JobTask, Host: host, Tile: p.tile, Job: codec.Encode(request, codeJob)}})[0]
 	_ = p.runTask(ctx, func(ctx context.Context) error { // after an error, output is nil
 		decoded, err := codec.Decode(data, newOutputCoder(request))
 		if err == nil && len(decoded.output.Matches) == len(request.Probes) &&

@@ -12,10 +12,10 @@ import (
 	"kilntrace/internal/sim/workload/workloadtest"
 )
 
-// localWorkers implements query.Workers with two other engines in this process.
+// localWorkers runs jobs on two other engines in this process.
 type localWorkers struct {
-	hostCount int
-	servers   []func([]byte) ([]byte, error)
+	ctx     context.Context
+	servers []*query.Session
 	// maxJobCount is the number of jobs after which the workers fail.
 	maxJobCount           int64
 	jobCount, outputCount atomic.Int64
@@ -23,30 +23,23 @@ type localWorkers struct {
 
 func newLocalWorkers(t *testing.T, w *workloadtest.Workload, source *maskedSource,
 	pending []query.PendingRange) *localWorkers {
-	workers := &localWorkers{hostCount: len(w.Model.Deployment.Hosts), maxJobCount: math.MaxInt64}
+	workers := &localWorkers{ctx: t.Context(), maxJobCount: math.MaxInt64}
 	for range 2 {
 		session := w.NewEngine(t, source, query.Options{History: source}).NewSession(query.SessionOptions{Pending: pending})
-		workers.servers = append(workers.servers, session.ServeJobs(t.Context()))
+		workers.servers = append(workers.servers, session)
 	}
 	return workers
 }
 
-func (w *localWorkers) AssignHosts(timeline.Tile) (assignment []int) {
-	for host := range w.hostCount {
-		assignment = append(assignment, host%(len(w.servers)+1))
-	}
-	return assignment
-}
-
-func (w *localWorkers) RunJob(_ context.Context, worker int, request []byte) []byte {
+func (w *localWorkers) runTasks(_ context.Context, tasks []query.Task) [][]byte {
 	if w.jobCount.Add(1) > w.maxJobCount {
-		return nil
+		return [][]byte{nil}
 	}
-	output, err := w.servers[worker-1](request)
+	output, err := w.servers[int(tasks[0].Host)%(len(w.servers)+1)-1].ServeTask(w.ctx, tasks[0])
 	if err == nil {
 		w.outputCount.Add(1)
 	}
-	return output
+	return [][]byte{output}
 }
 
 func TestSpreadQueryGivesTheSameAnswer(t *testing.T) {
@@ -75,7 +68,8 @@ func TestSpreadQueryGivesTheSameAnswer(t *testing.T) {
 		options := query.SessionOptions{Pending: test.pending}
 		expected := explainAll(t, w.NewEngine(t, test.source, query.Options{}), options, queries)
 		workers := newLocalWorkers(t, w, test.workerSource, test.workerPending)
-		workers.maxJobCount, options.Workers = test.maxJobCount, workers
+		workers.maxJobCount = test.maxJobCount
+		options.Remote, options.Delegates = taskRunner{query.JobTask, len(workers.servers), workers.runTasks}, true
 		actual := explainAll(t, w.NewEngine(t, test.source, query.Options{History: test.source}), options, queries)
 		expectEqualAnswers(t, name, queries, actual, expected)
 		if outputCount := workers.outputCount.Load(); outputCount < 7 || outputCount != min(workers.jobCount.Load(), test.maxJobCount) {
