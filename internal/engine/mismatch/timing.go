@@ -26,6 +26,8 @@ const (
 	requiredVotes  = 12
 	rejectingVotes = -8
 	maxTileVotes   = 4
+	// A vote that needs over narrowVoteDivisor voters for each net vote can go either way with other voters.
+	narrowVoteDivisor = 2
 	// minVoterCount is the number of runs that the test of an origin seeks, and of the votes with which a test reads beyond
 	// the adjacent tiles. At maxVoterCount it ends.
 	minVoterCount = 2
@@ -117,8 +119,9 @@ type timingTest struct {
 	castCounts map[ballot]int
 	// outageCount counts the voters that show an outage, and so cast no vote.
 	voterCount, outageCount int
-	eventCount              int  // of the tiles that have voted
-	lacksCoverage           bool // in a tile that has been read
+	eventCount              int                // of the tiles that have voted
+	lacksCoverage           bool               // in a tile that has been read
+	uncaptured              []timeline.Missing // of those before the test's own
 }
 
 // TestTiming returns the mismatch of the handler of key on host, if it has one.
@@ -129,12 +132,17 @@ func (f *Finder) TestTiming(host deployment.HostIndex, key TimingKey, runs Runs)
 	if err != nil || votes < requiredVotes || t.hasOutage() {
 		return nil, err
 	}
+	isNarrow := votes*narrowVoteDivisor < t.castCounts[leader]
 	if !leader.isShort { // no fault makes an interval short
 		if isRecent, err := t.hasRecentOnset(leader); isRecent || err != nil {
 			return nil, err
 		}
 	}
-	return []Mismatch{t.describeBallot(host, leader)}, nil
+	found := t.describeBallot(host, leader)
+	if isNarrow {
+		found.Uncaptured = timeline.NormalizeMissing(t.uncaptured)
+	}
+	return []Mismatch{found}, nil
 }
 
 // collectVotes reads a tile only if those before give a reason, so that healthy traffic depends on no distant time.
@@ -252,6 +260,11 @@ func (t *timingTest) readEvents(tile timeline.Tile) ([]wire.Event, error) {
 		return nil, err
 	}
 	t.lacksCoverage = t.lacksCoverage || timeline.HasReason(observation.TapMissing, timeline.NotCaptured)
+	for _, absent := range observation.TapMissing {
+		if absent.Reason == timeline.NotCaptured && absent.Start < t.Tile.Range().Start {
+			t.uncaptured = append(t.uncaptured, absent)
+		}
+	}
 	return observation.Events, nil
 }
 

@@ -29,8 +29,12 @@ func (s answerSource) FindRun(ctx context.Context, probe stitch.Probe) (stitch.M
 		if errors.Is(err, infer.ErrInvalidDecisions) && !s.ignoresDecisions {
 			s.ignoreDecisions()
 		} else if s.CountHoles() == s.holeCount {
-			if unreadable := s.listUnreadable(); len(unreadable) > 0 {
-				match.Missing = timeline.NormalizeMissing(slices.Concat(match.Missing, unreadable))
+			missing := s.listUnreadable()
+			for _, found := range match.Mismatches {
+				missing = append(missing, found.Uncaptured...)
+			}
+			if len(missing) > 0 {
+				match.Missing = timeline.NormalizeMissing(slices.Concat(match.Missing, missing))
 			}
 			return match, err
 		}
