@@ -1,0 +1,38 @@
+# Stating a cause without the whole trace
+
+## Problem
+
+A trace of a failure at 600 hosts needs about 60 tiles, and most of its branches have succeeded. `--cause-only` must state the same cause from fewer.
+
+## Options
+
+| option | outcome |
+|---|---|
+| Follow only the selected message, its ancestors and its failed calls | Not the same cause. The cause starts at the *outermost* failure, and a branch that succeeded can hold a nearer one. A timeout's cause is often a call that succeeded late. |
+| Defer each message that has succeeded for its sender, and expand in rounds what can change the cause | **Chosen.** |
+
+A round expands a deferred message if
+- its receiver's run can hold a failure that ranks with the outermost one, or before it;
+- a caller that got no timely reply has waited for it, also through hidden steps;
+- two outermost failures on different hosts are so close that more clock samples can change their order;
+- it is selected, or another lookup has reached it.
+
+Last, expanded branches without a failure are cut again, so the answer does not depend on the order of lookups. A trace without a failure is read whole and then cut: the option saves nothing there.
+
+## Results
+
+In one process, on seed 77 (means, on a loaded machine):
+
+| | whole | cause only |
+|---|--:|--:|
+| Tiles restored, 600 hosts | 59.7 | 11.2 |
+| CPU ms, 600 hosts | 48 | 12 |
+| CPU ms, storm at 300 hosts | 140 | 76 |
+
+A storm gains less, because more of each trace lies under a timeout.
+
+## Wrong guesses
+
+`TestCauseOnlyStatesTheCausesOfTheWholeTraces` with `-cause-only-scenarios all` found four differences on seeds 1 and 2, the only ones that were tuned on.
+Two came from stopping at a hidden step on the way to a timeout. Two were [a wrong clock offset](bug-one-sample-shifts-clock.md), which whole traces had too.
+All scenarios take two minutes, so the default is seven of them.
