@@ -40,9 +40,8 @@ func (c *checker) checkTimelines(ctx context.Context, service *search.Service, f
 		if err := errors.Join(err, actualErr, expectedErr); err != nil {
 			return fmt.Errorf("%s: %w", describeSearch(event), err)
 		}
-		// The workload's own tap loss lies in acknowledged time. The whole captures must show exactly that range too.
 		c.checkNamedRanges(asQuery, slices.DeleteFunc(slices.Clone(actual.Missing), func(missing trace.Missing) bool {
-			return missing.Reason == string(timeline.NotCaptured) && missing.Detail != "" && slices.Contains(expected.Missing, missing)
+			return isTapLoss(missing, expected.Missing)
 		}))
 		if !event.Final && actual.Status != trace.Complete {
 			continue
@@ -53,6 +52,14 @@ func (c *checker) checkTimelines(ctx context.Context, service *search.Service, f
 		}
 	}
 	return nil
+}
+
+// isTapLoss reports whether missing is the workload's own tap loss, which lies in acknowledged time. expected, from the whole
+// captures, must name it too. Its bounds are estimated from the peers' taps, so they can differ while one of those is absent.
+func isTapLoss(missing trace.Missing, expected []trace.Missing) bool {
+	return missing.Reason == string(timeline.NotCaptured) && missing.Detail != "" && slices.ContainsFunc(expected, func(loss trace.Missing) bool {
+		return loss.Host == missing.Host && loss.Detail == missing.Detail && getMissingRange(loss).Overlaps(getMissingRange(missing))
+	})
 }
 
 func convertToQuery(event history.Search, query trace.Query) history.Query {
