@@ -35,10 +35,10 @@ func (h *history) removeCorruptSegments(connection *flow.Connection, offset int)
 	if len(suspect) == 0 {
 		return connection
 	}
-	tail := *connection
+	search, tail := &h.corruptionSearch, &h.corruptionSearch.tail
+	*search = corruptionSearch{tail: *connection, evidence: h.evidence, unacknowledged: search.unacknowledged[:0]}
 	tail.Segments[flow.Inbound], tail.Segments[flow.Outbound] = suspect, flow.SelectSegments(sent, timeline.Range{Start: suspect[0].Time, End: math.MaxInt64})
-	search := corruptionSearch{connection: &tail, evidence: h.evidence}
-	search.scanSegments(&tail)
+	search.scanSegments(tail)
 	if len(search.unacknowledged) > 0 && (offset < 0 || offset == 0 && !h.isHoleSearch) {
 		search.scanSegments(h.readConnection(offset + 1))
 		if len(search.unacknowledged) > 0 && !h.lacksWholeTile(offset+1) {
@@ -61,9 +61,9 @@ func (h *history) removeCorruptSegments(connection *flow.Connection, offset int)
 	return &result
 }
 
-// corruptionSearch compares the received segments of connection with their retransmissions.
+// corruptionSearch compares the received segments of tail with their retransmissions.
 type corruptionSearch struct {
-	connection          *flow.Connection
+	tail                flow.Connection // from its first segment that can be corrupt
 	evidence            CorruptionEvidence
 	unacknowledged      []*flow.Segment
 	space               flow.SequenceSpace // of the segments that have been in unacknowledged
@@ -71,11 +71,11 @@ type corruptionSearch struct {
 	corrupt             map[flow.Segment]bool
 }
 
-// scanSegments processes source, which is s.connection or its next tile.
+// scanSegments processes source, which is s.tail or its next tile.
 func (s *corruptionSearch) scanSegments(source *flow.Connection) {
 	for direction, segment := range source.IterateSegments() {
 		switch {
-		case source != s.connection && len(s.unacknowledged) == 0:
+		case source != &s.tail && len(s.unacknowledged) == 0:
 			return
 		case segment.Flags&(packet.SYN|packet.RST) != 0: // another incarnation may reuse the sequence numbers
 			s.unacknowledged, s.space = s.unacknowledged[:0], flow.SequenceSpace{}
@@ -86,7 +86,7 @@ func (s *corruptionSearch) scanSegments(source *flow.Connection) {
 			if s.space.IsKnown && flow.Subtract(segment.Sequence, s.space.End) < 0 {
 				s.compareRetransmission(segment, source.GetPayload(segment))
 			}
-			if source == s.connection && !segment.Recovered && len(s.unacknowledged) < maxUnacknowledgedCount {
+			if source == &s.tail && !segment.Recovered && len(s.unacknowledged) < maxUnacknowledgedCount {
 				s.unacknowledged = append(s.unacknowledged, segment)
 				s.space.ExtendRange(segment.Sequence, segment.GetEnd())
 			}
@@ -101,7 +101,7 @@ func (s *corruptionSearch) compareRetransmission(later *flow.Segment, payload []
 		if earlier.GetNetwork() != later.GetNetwork() || later.Time-earlier.Time < flow.RetransmissionBurst && s.acknowledgementTime <= earlier.Time {
 			continue
 		}
-		if _, isDifferent := compareOverlap(earlier, s.connection.GetPayload(earlier), later, payload); !isDifferent {
+		if _, isDifferent := compareOverlap(earlier, s.tail.GetPayload(earlier), later, payload); !isDifferent {
 			continue
 		}
 		if isDecided, isAltered := s.verifySegment(earlier); !isDecided || isAltered && !s.isEquallyInvalid(earlier, later) {
@@ -120,7 +120,7 @@ func (s *corruptionSearch) isEquallyInvalid(earlier, later *flow.Segment) bool {
 		return false
 	}
 	isCaptured, _ := s.compareWithSender(earlier)
-	return !isCaptured && s.evidence.VerifyChecksum(s.connection, later) == packet.ChecksumInvalid
+	return !isCaptured && s.evidence.VerifyChecksum(&s.tail, later) == packet.ChecksumInvalid
 }
 
 // verifySegment reports whether the sender's tap or the checksum decides if received is corrupt, and whether it is.
@@ -131,16 +131,16 @@ func (s *corruptionSearch) verifySegment(received *flow.Segment) (isDecided, isA
 	if isCaptured, isAltered := s.compareWithSender(received); isCaptured {
 		return true, isAltered
 	}
-	state := s.evidence.VerifyChecksum(s.connection, received)
+	state := s.evidence.VerifyChecksum(&s.tail, received)
 	return state != packet.ChecksumUnknown, state == packet.ChecksumInvalid
 }
 
 // compareWithSender reports whether the sender's tap has bytes of received, and whether any of those differ.
 func (s *corruptionSearch) compareWithSender(received *flow.Segment) (isCaptured, isAltered bool) {
-	for _, atSender := range s.evidence.ReadSenderConnections(s.connection, received.Time) {
+	for _, atSender := range s.evidence.ReadSenderConnections(&s.tail, received.Time) {
 		for i := range atSender.Segments[flow.Outbound] {
 			if sent := &atSender.Segments[flow.Outbound][i]; sent.Length > 1 {
-				overlaps, isDifferent := compareOverlap(received, s.connection.GetPayload(received), sent, atSender.GetPayload(sent))
+				overlaps, isDifferent := compareOverlap(received, s.tail.GetPayload(received), sent, atSender.GetPayload(sent))
 				isCaptured, isAltered = isCaptured || overlaps, isAltered || isDifferent
 			}
 		}

@@ -89,18 +89,20 @@ func (d *Decoder) DecodeTile(host deployment.HostIndex, tile timeline.Tile, read
 func (d *Decoder) DecodeFilteredTile(
 	host deployment.HostIndex, tile timeline.Tile, read flow.PacketReader, filter flow.TileFilter, evidence CorruptionEvidence,
 ) *Tap {
-	read = (&fragmentJoiner{Decoder: d, host: host, read: read}).readJoined
-	packets := read(tile)
-	c := d.newConnectionDecoder(host, tile, read)
+	joiner := &fragmentJoiner{Decoder: d, host: host, read: read}
+	packets := joiner.readJoined(tile)
+	c := d.newConnectionDecoder(host, tile, joiner.readJoined)
 	defer c.returnToPool()
 	c.session.Counters, c.evidence = packets.Counters, evidence
 	c.sparseReader = sparseReader{filter: filter, isFilterExact: !d.PairsByOrder()}
 	c.prefetched = packets.PrefetchConnections() + packets.PrefetchSegments()
 	if len(packets.Connections) > 0 {
-		c.prefetched += c.readTile(-1).PrefetchConnections()
+		c.prefetched += c.readTile(-1).PrefetchConnections() + c.readTile(-1).PrefetchSegments()
 	}
 	for i := range packets.Connections {
-		c.visitIncarnations(&packets.Connections[i], c.decodeIncarnation)
+		if c.visitIncarnations(&packets.Connections[i], c.decodeIncarnation); joiner.hasFailed {
+			return &Tap{}
+		}
 	}
 	count := c.session.CountEvents()
 	c.tap.Arena = c.session.BuildEvents(wire.ArenaSize{ReferenceCount: count/eventsPerSpareReference + min(count, minSpareReferenceCount)})

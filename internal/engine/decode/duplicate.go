@@ -21,18 +21,22 @@ const (
 // removeLateDatagrams is removeLateCopies for plain UDP. ParseWindow has removed the duplicates within a tile.
 func (h *history) removeLateDatagrams(connection *flow.Connection, offset int) *flow.Connection {
 	result := connection
+	var sources [MaxDatagramDelay / timeline.TileLength]*flow.Connection // by distance minus 1; both directions read them
 	for direction := range flow.DirectionCount {
 		if len(connection.Segments[direction]) == 0 {
 			continue
 		}
 		own, window := connection.MeasureSequences(direction), connection.GetDuplicateWindow()
 		var originals map[uint32][]byte // by sequence number
-		tileCount := timeline.CountTiles(MaxDatagramDelay)
+		tileCount := len(sources)
 		if window == flow.DuplicateWindow { // a sender that restarts repeats so few numbers too often
 			tileCount = 1
 		}
-		for earlier, remaining := offset-1, window; earlier >= offset-tileCount && remaining > 0; earlier-- {
-			source := h.readConnection(earlier)
+		for i, remaining := 0, window; i < tileCount && remaining > 0; i++ {
+			if sources[i] == nil {
+				sources[i] = h.readConnection(offset - 1 - i)
+			}
+			source := sources[i]
 			datagrams := source.Segments[direction]
 			datagrams, remaining = datagrams[max(0, len(datagrams)-remaining):], remaining-len(datagrams)
 			if len(datagrams) == 0 || window > flow.DuplicateWindow && !source.MeasureSequences(direction).Overlaps(own) {

@@ -12,13 +12,15 @@ import (
 // fragmentJoiner is a PacketReader that adds to each tile the packets whose IP fragments start in the tile before.
 type fragmentJoiner struct {
 	*Decoder
-	host   deployment.HostIndex
-	read   flow.PacketReader
-	joined map[timeline.Tile]*flow.Packets
+	host      deployment.HostIndex
+	read      flow.PacketReader
+	joined    map[timeline.Tile]*flow.Packets
+	hasFailed bool // read has returned flow.FailedRead
 }
 
 func (j *fragmentJoiner) readJoined(tile timeline.Tile) *flow.Packets {
 	packets := j.read(tile)
+	j.hasFailed = j.hasFailed || packets == flow.FailedRead
 	if len(packets.Fragments) == 0 {
 		return packets
 	}

@@ -31,7 +31,8 @@ type history struct {
 	tile    timeline.Tile
 	read    flow.PacketReader
 	sparseReader
-	evidence CorruptionEvidence // or nil
+	corruptionSearch corruptionSearch   // reused by removeCorruptSegments
+	evidence         CorruptionEvidence // or nil
 	// nearTiles caches the results of read, by offset plus nearTileRadius.
 	nearTiles [2*nearTileRadius + 1]*flow.Packets
 	isAlone   bool // read gives no packets for other tiles

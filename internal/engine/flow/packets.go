@@ -217,6 +217,9 @@ var EmptyConnection Connection
 // UncapturedPackets stands for a tile that was not captured.
 var UncapturedPackets = &Packets{Missing: []timeline.Missing{{Range: timeline.Range{End: math.MaxInt64}, Reason: timeline.NotCaptured}}}
 
+// FailedRead is UncapturedPackets after a read error. Its reader discards the result of the computation, which may end at once.
+var FailedRead = new(*UncapturedPackets)
+
 // FindIndex returns the index of the connection whose outbound direction is flow, or -1.
 func (p *Packets) FindIndex(flow wire.Flow) int { return int(p.index.findIndex(p.Connections, flow)) }
 

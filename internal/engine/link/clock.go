@@ -125,11 +125,28 @@ func applySign(latency int64, direction flow.Direction) int64 {
 	return latency
 }
 
-// findMedian sorts values, which must not be empty, and returns their median.
+// findMedian reorders values, which must not be empty, and returns their median. It uses quickselect.
 func findMedian(values []int64) int64 {
-	slices.Sort(values)
-	low, high := values[(len(values)-1)/2], values[len(values)/2]
-	return low + (high-low)/2
+	middle := len(values) / 2
+	for start, end := 0, len(values); end-start > 1; {
+		pivot, boundary := values[middle], start
+		values[middle], values[end-1] = values[end-1], pivot
+		for i := start; i < end-1; i++ {
+			value := values[i]
+			values[i], values[boundary] = values[boundary], value
+			if value < pivot { // compiles to no branch
+				boundary++
+			}
+		}
+		values[end-1], values[boundary] = values[boundary], pivot
+		if boundary < middle {
+			start = boundary + 1
+		} else if end = boundary; boundary == middle {
+			break
+		}
+	}
+	low := slices.Max(values[:(len(values)+1)/2])
+	return low + (values[middle]-low)/2
 }
 
 // convertTime returns when a packet that the peer captured at peerTime passed the host's tap, and the

@@ -23,45 +23,52 @@ func (r *reader) readTapHoles(tile timeline.Tile) []decode.Hole {
 
 // readBoundaryHoles returns the holes that tile reveals in the repaired packets and that reach into the
 // preceding tile. There is rarely one, so an observation rarely decodes the tile after its own.
-// It is cheaper than a stage of the Store, so only the reader keeps it.
 func (r *reader) readBoundaryHoles(tile timeline.Tile) []decode.Hole {
-	key := Key{Tile: tile, Host: r.host, Stage: boundaryStage}
-	if known := r.results.findValue(key); known != nil {
-		return known.([]decode.Hole)
-	}
+	return keepResult(r, Key{Tile: tile, Host: r.host, Stage: boundaryStage}, func() []decode.Hole { return r.findBoundaryHoles(tile) })
+}
+
+func (r *reader) findBoundaryHoles(tile timeline.Tile) []decode.Hole {
 	holes := selectHoles(r.readTapHoles(tile), (tile - 1).Range())
 	changedFlows := slices.Concat(r.readRepaired(tile).changedFlows, r.readRepaired(tile-1).changedFlows)
 	holes = slices.DeleteFunc(holes, func(hole decode.Hole) bool {
 		return slices.Contains(changedFlows, getOutboundFlow(hole.Flow, hole.Outbound))
 	})
 	changedHoles := decode.FindFlowHoles(tile, func(other timeline.Tile) *flow.Packets { return r.readContext(tile, other) }, changedFlows)
-	holes = append(holes, selectHoles(changedHoles, (tile-1).Range())...)
-	r.results.addValue(key, holes)
-	return holes
+	return appendHoles(holes, changedHoles, (tile - 1).Range())
 }
 
 // selectHoles returns those of holes whose time range overlaps span.
-func selectHoles(holes []decode.Hole, span timeline.Range) (selected []decode.Hole) {
-	for _, hole := range holes {
-		if hole.Span.Overlaps(span) {
-			selected = append(selected, hole)
+func selectHoles(holes []decode.Hole, span timeline.Range) []decode.Hole {
+	return appendHoles(nil, holes, span)
+}
+
+// appendHoles appends the result of selectHoles to selected.
+func appendHoles(selected, holes []decode.Hole, span timeline.Range) []decode.Hole {
+	for i := range holes {
+		if holes[i].Span.Overlaps(span) {
+			selected = append(selected, holes[i])
 		}
 	}
 	return selected
 }
 
-// listRevealedHoles returns the decoded holes that tile revealed and whose time range overlaps span.
-func (r *reader) listRevealedHoles(tile timeline.Tile, span timeline.Range) []decode.Hole {
-	if span.End <= tile.Range().Start && len(selectHoles(r.readBoundaryHoles(tile), span)) == 0 {
+// overlapsHole reports whether selectHoles has a result.
+func overlapsHole(holes []decode.Hole, span timeline.Range) bool {
+	return slices.ContainsFunc(holes, func(hole decode.Hole) bool { return hole.Span.Overlaps(span) })
+}
+
+// readRevealedHoles returns the decoded holes that tile revealed, or nothing if that needs no decoding to show that none overlaps span.
+func (r *reader) readRevealedHoles(tile timeline.Tile, span timeline.Range) []decode.Hole {
+	if span.End <= tile.Range().Start && !overlapsHole(r.readBoundaryHoles(tile), span) {
 		return nil
 	}
-	return selectHoles(r.readMessages(tile).Holes, span)
+	return r.readMessages(tile).Holes
 }
 
 // listHoles returns the decoded holes whose time range overlaps span, in the order of their detection.
 func (r *reader) listHoles(span timeline.Range) (holes []decode.Hole) {
 	for tile := timeline.TileAt(span.Start); tile <= timeline.TileAt(span.End-1)+1; tile++ {
-		holes = append(holes, r.listRevealedHoles(tile, span)...)
+		holes = appendHoles(holes, r.readRevealedHoles(tile, span), span)
 	}
 	return holes
 }

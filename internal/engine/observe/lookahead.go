@@ -20,26 +20,21 @@ func (r *reader) isSelfSufficient(peer deployment.HostIndex, tile timeline.Tile)
 
 // decodePeerAlone returns the messages with peer that the host's packets of tile alone give.
 func (r *reader) decodePeerAlone(peer deployment.HostIndex, tile timeline.Tile) []wire.Event {
-	key := peerTileKey{peer, tile}
-	events, found := r.aloneEvents[key]
-	if !found {
-		events = r.decoder.DecodeAlone(r.host, tile, r.readPackets(tile).SelectPeer(peer))
-		if r.aloneEvents == nil {
-			r.aloneEvents = map[peerTileKey][]wire.Event{}
-		}
-		r.aloneEvents[key] = events
-	}
-	return events
-}
-
-type peerTileKey struct {
-	peer deployment.HostIndex
-	tile timeline.Tile
+	return keepResult(r, Key{Tile: tile, Host: r.host, Stage: aloneStage, Part: int32(peer)}, func() []wire.Event {
+		return r.decoder.DecodeAlone(r.host, tile, r.readPackets(tile).SelectPeer(peer))
+	})
 }
 
 // hasReplyToAbsentCall reports whether later can hold a reply to a call in hole, which tile revealed: one whose call
 // is neither in the host's packets since tile nor open shortly before.
 func (r *reader) hasReplyToAbsentCall(hole decode.Hole, tile, later timeline.Tile) bool {
+	const distanceBits = 8 // pairingHorizon is far shorter
+	part := (int32(hole.Peer)<<1|int32(convertBool(hole.Outbound)))<<distanceBits | int32(later-tile)
+	return keepResult(r, Key{Tile: tile, Host: r.host, Stage: absentCallStage, Part: part}, func() bool { return r.searchReplyToAbsentCall(hole, tile, later) })
+}
+
+// searchReplyToAbsentCall is hasReplyToAbsentCall. It uses only the peer and the direction of hole.
+func (r *reader) searchReplyToAbsentCall(hole decode.Hole, tile, later timeline.Tile) bool {
 	hasCall := map[callKey]bool{}
 	for next := tile + 1; next <= later; next++ {
 		events := r.decodePeerAlone(hole.Peer, next)

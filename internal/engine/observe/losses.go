@@ -40,7 +40,10 @@ func explainHoles(r *reader, tile timeline.Tile) *losses {
 	result := &losses{isExplained: map[decode.Hole]bool{}}
 	claimed := map[*wire.Event]bool{}
 	holes := r.readMessages(tile).Holes
-	for i, traffic := range r.summarizeFlows(holes, tile) {
+	for i, traffic := range r.readHoleTraffic(tile) {
+		if r.err != nil {
+			return nil
+		}
 		hole := holes[i]
 		proved := r.findLostCalls(hole, tile)
 		open := r.listUnansweredCalls(hole, &traffic, tile)
@@ -72,11 +75,11 @@ func (r *reader) countUnprovedCalls(hole decode.Hole, traffic *flowTraffic, tile
 	isExact = traffic.hasOnlyReplies && traffic.isCountExact(hole)
 	for next := tile - 1; next <= tile+1; next++ {
 		decoded := r.readMessages(next)
-		for _, other := range decoded.Holes {
+		for i, other := range decoded.Holes {
 			if other.Flow != hole.Flow.Reverse() || !other.Span.Overlaps(hole.Span) {
 				continue
 			}
-			if opposite := r.summarizeFlows([]decode.Hole{other}, next)[0]; opposite.callCount > traffic.callCount {
+			if opposite := r.readHoleTraffic(next)[i]; opposite.callCount > traffic.callCount {
 				count += max(0, opposite.estimateRemainder(other, len(r.findLostCalls(other, next))+r.countEarlierLostReplies(hole, other, traffic)))
 				isExact = isExact && opposite.isCountExact(other) && opposite.eventCount+opposite.replyCount == 0
 			}

@@ -58,7 +58,9 @@ func (r *reader) readMessages(tile timeline.Tile) *messages {
 			tap = r.decodeTile(tile, excludesPorts, read)
 		}
 		r.delayBlockedEvents(tile, tap)
-		r.markUnacknowledgedReplies(tap)
+		if r.markUnacknowledgedReplies(tap); r.err != nil {
+			return nil
+		}
 		result := &messages{Tap: *tap}
 		result.getCallSeries = sync.OnceValue(func() map[callKey]*callSeries { return groupCalls(result.Events) })
 		applyHandovers(result.Events, r.listResolutions(tile))
@@ -86,7 +88,7 @@ func (r *reader) readContext(tile, other timeline.Tile) *flow.Packets {
 // hasLossAtEnd reports whether the host's tap has a hole that a packet recovered into the next tile may fill.
 func (r *reader) hasLossAtEnd(tile timeline.Tile) bool {
 	end := newRangeAround(tile.Range().End, burstRadius)
-	return len(selectHoles(r.readTapHoles(tile), end)) > 0 || len(selectHoles(r.readTapHoles(tile+1), tile.Range())) > 0
+	return overlapsHole(r.readTapHoles(tile), end) || overlapsHole(r.readTapHoles(tile+1), tile.Range())
 }
 
 // linkOrphans reports whether m.Events has calls, which is parallel to m.orphans, as their Call. The first use sets them,

@@ -129,7 +129,7 @@ func (r *reader) hasMoves(events []wire.Event) bool {
 
 // listLostEvents returns the lost messages in span that lie in the holes that tile revealed.
 func (r *reader) listLostEvents(tile timeline.Tile, span timeline.Range) []wire.Event {
-	if len(r.listRevealedHoles(tile, span)) == 0 {
+	if !overlapsHole(r.readRevealedHoles(tile, span), span) {
 		return nil
 	}
 	revealed := r.readLosses(tile)

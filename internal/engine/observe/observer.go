@@ -60,12 +60,16 @@ const (
 	outageStage
 	blockStage
 	repairStage
-	boundaryStage
 	messageStage
 	pairingStage
 	lossStage
 	observationStage
 	recentBlockStage
+	// Only a reader keeps the results of the remaining stages; see keepResult.
+	boundaryStage
+	holeTrafficStage
+	absentCallStage
+	aloneStage
 )
 
 // Key identifies a result under one model.

@@ -20,7 +20,6 @@ type reader struct {
 	store         Store
 	host          deployment.HostIndex
 	results       resultTable
-	aloneEvents   map[peerTileKey][]wire.Event   // see decodePeerAlone
 	flowSummaries map[timeline.Tile]flow.Summary // the results of readFlowSummary
 	missing       []timeline.Missing
 	// unrecovered holds the ranges of suspected loss for which a peer's tap has no coverage. Unlike missing, each can
@@ -113,6 +112,16 @@ func readPart[T any, P sizedPointer[T]](r *reader, key Key, compute func(*reader
 	return computed.value.(P)
 }
 
+// keepResult returns the result of compute, which only r keeps, since it is cheaper than an entry of the Store.
+func keepResult[T any](r *reader, key Key, compute func() T) T {
+	if known := r.results.findValue(key); known != nil {
+		return known.(T)
+	}
+	value := compute()
+	r.results.addValue(key, value)
+	return value
+}
+
 // readCapturedPackets returns the packets of the host's own tap.
 func (r *reader) readCapturedPackets(tile timeline.Tile) *flow.Packets {
 	packets := readStage(r, packetStage, tile, func(r *reader, tile timeline.Tile) *flow.Packets {
@@ -123,7 +132,7 @@ func (r *reader) readCapturedPackets(tile timeline.Tile) *flow.Packets {
 		return packets
 	})
 	if r.err != nil { // every search ends at a tile without coverage
-		return flow.UncapturedPackets
+		return flow.FailedRead
 	}
 	return packets
 }

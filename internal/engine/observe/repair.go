@@ -72,7 +72,7 @@ func (r *reader) readRepairedPackets(tile timeline.Tile) *flow.Packets {
 	if repaired := r.readRepaired(tile); r.err == nil {
 		return &repaired.Packets
 	}
-	return flow.UncapturedPackets
+	return flow.FailedRead
 }
 
 func newRepair(source *reader, tile timeline.Tile) *repair {

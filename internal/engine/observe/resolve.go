@@ -46,7 +46,7 @@ func (r *reader) readPackets(tile timeline.Tile) *flow.Packets {
 	if resolved := r.readResolved(tile); resolved.Packets != nil {
 		return resolved.Packets
 	}
-	return flow.UncapturedPackets
+	return flow.FailedRead
 }
 
 func (r *reader) readResolved(tile timeline.Tile) *resolvedPackets {

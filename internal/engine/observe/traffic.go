@@ -33,6 +33,13 @@ type flowTraffic struct {
 
 type componentPair struct{ from, to deployment.ComponentIndex }
 
+// readHoleTraffic is summarizeFlows for all holes that tile revealed. Only the reader keeps it.
+func (r *reader) readHoleTraffic(tile timeline.Tile) []flowTraffic {
+	return keepResult(r, Key{Tile: tile, Host: r.host, Stage: holeTrafficStage}, func() []flowTraffic {
+		return r.summarizeFlows(r.readMessages(tile).Holes, tile)
+	})
+}
+
 // summarizeFlows returns the traffic around each of holes, in tile, which revealed them, and the tile before it.
 func (r *reader) summarizeFlows(holes []decode.Hole, tile timeline.Tile) []flowTraffic {
 	if len(holes) == 0 {
@@ -60,8 +67,8 @@ func (r *reader) summarizeFlows(holes []decode.Hole, tile timeline.Tile) []flowT
 
 // summarizeFlow summarizes those of events that belong to the connection of hole.
 func (r *reader) summarizeFlow(hole decode.Hole, events []*wire.Event) (traffic flowTraffic) {
-	senders := make([]deployment.ComponentIndex, 0, len(events))
-	receivers := make([]deployment.ComponentIndex, 0, len(events))
+	const usualEventCount = 256
+	senders, receivers := make([]deployment.ComponentIndex, 0, usualEventCount), make([]deployment.ComponentIndex, 0, usualEventCount)
 	var sizes, oppositeSizes sizeSum
 	opposite := hole.Flow.Reverse()
 	traffic.isToGroup = hole.Outbound && len(r.model.Deployment.ListAddressHosts(hole.Flow.Destination.Addr())) == 0

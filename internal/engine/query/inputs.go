@@ -121,15 +121,15 @@ func (r *inputRecorder) addSpans(spans ...tileSpan) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.spans == nil {
-		r.spans = make([]tileSpan, 0, len(spans)+len(spans)/2)
-	}
 	index := 0
-	for _, next := range spans {
+	for i, next := range spans {
 		for index < len(r.spans) && r.spans[index].host < next.host {
 			index++
 		}
 		if index == len(r.spans) || r.spans[index].host != next.host {
+			if len(r.spans) == cap(r.spans) {
+				r.spans = slices.Grow(r.spans, len(spans)-i)
+			}
 			r.spans = slices.Insert(r.spans, index, next)
 		}
 		r.spans[index].first = min(r.spans[index].first, next.first)
