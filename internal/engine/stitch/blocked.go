@@ -38,6 +38,9 @@ func (t *tree) formatBlocked(n *node) *trace.Blocked {
 // findWait returns the time from the send of call to its timeout, or to its reply or abort if that is earlier.
 func (t *tree) findWait(call *node) timeline.Range {
 	wait := timeline.Range{Start: call.times.Send, End: t.findDeadline(call)}
+	if call.reply != nil && call.reply.primary.Event != nil && call.reply.primary.Event.IsDiscarded && call.verdict.Outcome == trace.Timeout {
+		return wait
+	}
 	if last := cmp.Or(call.reply, call.abort); last != nil && last.receiver != nil && (last.receiver.isCaptured() || call.isCertainlyRefused()) {
 		wait.End = min(wait.End, last.times.Receive)
 	}

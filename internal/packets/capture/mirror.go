@@ -59,13 +59,13 @@ type recentFrame struct {
 	number int // counted over all calls of SplitFrames
 }
 
-// internalSegment is a TCP packet between two hosts of the mirror, or its first copy.
-type internalSegment struct {
+// internalPacket is a packet between two hosts of the mirror, or its first copy.
+type internalPacket struct {
 	frameEnds
 	index int32 // of the frame
 }
 
-// copyHistory counts the latest TCP packets that one host has received from the others, by their number of copies.
+// copyHistory counts the latest packets that one host has received from the others, by their number of copies.
 type copyHistory struct{ singleCount, pairedCount int }
 
 func (h *copyHistory) addPacket(isPaired bool) {
@@ -94,10 +94,10 @@ type Splitter struct {
 	recent     []recentFrame
 	frameCount int // of the earlier calls
 
-	segments    []internalSegment
-	histories   []copyHistory // by host
-	pairedTimes []int64       // by host
-	withheld    map[int]bool  // by recentFrame.number: the last frames of the previous call that only their sender has
+	internal    []internalPacket
+	histories   []copyHistory       // by host
+	pairedTimes map[frameEnds]int64 // by pair of hosts, the lower one first
+	withheld    map[int]bool        // by recentFrame.number: the last frames of the previous call that only their sender has
 
 	ends       []frameEnds
 	indexes    [][]int32 // of the frames, by host
@@ -110,7 +110,7 @@ func NewSplitter(mirror *Mirror) *Splitter {
 	s := &Splitter{
 		ipv4Owners: map[uint32]int32{}, ipv6Owners: map[netip.Addr]int32{}, serviceHolders: map[netip.Addr][]int32{},
 		linkAddresses: make([][6]byte, len(mirror.Hosts)), indexes: make([][]int32, len(mirror.Hosts)), recent: make([]recentFrame, recentFrameCount),
-		histories: make([]copyHistory, len(mirror.Hosts)), pairedTimes: make([]int64, len(mirror.Hosts)), withheld: map[int]bool{},
+		histories: make([]copyHistory, len(mirror.Hosts)), pairedTimes: map[frameEnds]int64{}, withheld: map[int]bool{},
 	}
 	for index, host := range mirror.Hosts {
 		for _, address := range host.Addresses {
@@ -180,7 +180,7 @@ func (s *Splitter) gatherFrames(frames []Packet, indexes []int32) {
 
 // assignEnds sets s.ends.
 func (s *Splitter) assignEnds(frames []Packet) {
-	s.ends, s.segments = slices.Grow(s.ends[:0], len(frames))[:len(frames)], s.segments[:0]
+	s.ends, s.internal = slices.Grow(s.ends[:0], len(frames))[:len(frames)], s.internal[:0]
 	fragments := map[uint64][]int{} // by packet.Parser.DatagramNumber
 	firstUnparsed, hasOwner := -1, false
 	var parsed packet.Packet
@@ -214,24 +214,24 @@ func (s *Splitter) assignEnds(frames []Packet) {
 	s.frameCount += len(frames)
 }
 
-// withholdUndelivered gives a TCP packet only to its sender if the copy at its egress is missing, and no packet of one of its hosts
+// withholdUndelivered gives a packet only to its sender if the copy at its egress is missing, and no packet between its hosts
 // crosses the switch soon after it. If one does, the mirror has more probably dropped the copy.
 func (s *Splitter) withholdUndelivered(frames []Packet) {
 	clear(s.withheld)
 	clear(s.pairedTimes)
-	for _, segment := range s.segments {
-		s.histories[segment.receiver].addPacket(s.ends[segment.index].receiver == noHost)
+	for _, first := range s.internal {
+		s.histories[first.receiver].addPacket(s.ends[first.index].receiver == noHost)
 	}
-	for _, segment := range slices.Backward(s.segments) {
-		ends, time := &s.ends[segment.index], frames[segment.index].Time
-		isConnected := func(host int32) bool {
-			return s.pairedTimes[host] != 0 && s.pairedTimes[host]-time <= maxAcknowledgementDelay
-		}
+	for _, first := range slices.Backward(s.internal) {
+		ends, time := &s.ends[first.index], frames[first.index].Time
+		pair := frameEnds{min(first.sender, first.receiver), max(first.sender, first.receiver)}
 		if ends.receiver == noHost {
-			s.pairedTimes[segment.sender], s.pairedTimes[segment.receiver] = time, time
-		} else if s.histories[segment.receiver].hasEgressCopies() && !(isConnected(segment.sender) && isConnected(segment.receiver)) {
+			s.pairedTimes[pair] = time
+		} else if !s.histories[first.receiver].hasEgressCopies() {
+			continue
+		} else if next, found := s.pairedTimes[pair]; !found || next-time > maxAcknowledgementDelay {
 			if ends.receiver = noHost; frames[len(frames)-1].Time-time <= maxTransitTime {
-				s.withheld[s.frameCount+int(segment.index)] = true
+				s.withheld[s.frameCount+int(first.index)] = true
 			}
 		}
 	}
@@ -336,8 +336,8 @@ func (s *Splitter) pairCopies(index int, time int64, parsed *packet.Packet) {
 	switch first := &s.recent[hash>>32%recentFrameCount]; {
 	case first.hash != hash || time-first.time > maxTransitTime:
 		*first = recentFrame{hash, time, s.frameCount + index}
-		if parsed.Protocol == packet.TCP && ends.sender != ends.receiver {
-			s.segments = append(s.segments, internalSegment{*ends, int32(index)})
+		if ends.receiver != allHosts && ends.sender != ends.receiver {
+			s.internal = append(s.internal, internalPacket{*ends, int32(index)})
 		}
 	case ends.receiver == allHosts: // each port mirrors it
 		*ends = frameEnds{noHost, noHost}
