@@ -33,7 +33,6 @@ type delta struct {
 	patch       []byte // coded against the packets
 	links       []byte // coded against the packets and the patched events
 	flowSummary []byte
-	events      []byte // an eventBlock, or nil
 	checksum    uint32
 }
 
@@ -111,7 +110,6 @@ func (o *Observer) EncodeDelta(store Store, host deployment.HostIndex, tile time
 		outline:     codec.Encode(&outlined, coder.codeOutline),
 		patch:       codec.Encode(&resolvedPatch{resolutions, changes}, coder.codeResolvedPatch),
 		links:       codec.Encode(&linkList{replies: unpaired, calls: outlined.linkedCalls}, coder.codeLinks),
-		events:      coder.encodeEventBlock(&observation.Observation),
 		flowSummary: flow.SummarizeTile(r.readCapturedPackets(tile)),
 	}
 	encoded.checksum = encoded.computeChecksum(observation.Events, own.Missing)
@@ -222,15 +220,6 @@ func (r *reader) applyDelta(stored *delta, tile timeline.Tile) (observation *ind
 	outlined, isValid := decodePart(r.Observer, stored.outline, tile, (*deltaCoder).codeOutline)
 	if !isValid {
 		return nil
-	}
-	if block, isValid := decodePart(r.Observer, stored.events, tile, (*deltaCoder).codeEventBlock); isValid {
-		arena := block.decodeEvents(tile.Range().Start)
-		r.missing = slices.Concat(outlined.missing, outlined.optionalMissing)
-		return &indexedObservation{eventSize: arena.Size(), losses: outlined.Losses, replies: ledger.Events{List: arena.Events}, Observation: wire.Observation{
-			Events: arena.Events, PossibleLoss: block.changes.possibleLoss, HasMoves: block.changes.hasMoves, SendsMulticast: block.sendsMulticast,
-			Missing: outlined.missing, OptionalMissing: outlined.optionalMissing, Awaited: outlined.awaited, Blocks: outlined.blocks,
-			TapMissing: r.selectOwnMissing(outlined.missing, tile.Range()),
-		}}
 	}
 	window, err := r.store.ReadWindow(r.host, tile)
 	r.err = err

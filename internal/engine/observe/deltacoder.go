@@ -26,7 +26,6 @@ func codeDelta(c *codec.Coder, value *delta) {
 	codec.CodeBytes(c, &value.patch)
 	codec.CodeBytes(c, &value.links)
 	codec.CodeBytes(c, &value.flowSummary)
-	codec.CodeBytes(c, &value.events)
 	codec.CodeInteger(c, &value.checksum)
 }
 
