@@ -20,6 +20,8 @@ const maxStarvation = 200 * time.Millisecond
 // Scheduler admits tasks. It is safe for concurrent use.
 type Scheduler struct {
 	coreCount int
+	// lacksSpareProcessor says that the network is served only by the processors on which the tasks run.
+	lacksSpareProcessor bool
 
 	mutex            sync.Mutex
 	runningCount     int // of the tasks that have started and are not blocked
@@ -48,9 +50,11 @@ func New(coreCount int) *Scheduler { return &Scheduler{coreCount: max(coreCount,
 // cores on it leaves one to the work outside the scheduler.
 func NewForServer(coreCount int) *Scheduler {
 	if coreCount >= 4 {
-		coreCount--
+		return New(coreCount - 1)
 	}
-	return New(coreCount)
+	s := New(coreCount)
+	s.lacksSpareProcessor = runtime.GOMAXPROCS(0) < runtime.NumCPU() // see AddSpareProcessors
+	return s
 }
 
 // AddSpareProcessors raises GOMAXPROCS by a quarter, and at least one, unless the environment or a CPU quota has limited it. Call it
@@ -62,6 +66,14 @@ func AddSpareProcessors() {
 	count := runtime.GOMAXPROCS(0)
 	if count == runtime.NumCPU() {
 		runtime.GOMAXPROCS(count + max(count/4, 1))
+	}
+}
+
+// Yield lets the goroutines outside the scheduler run, if they have no processor of their own. Otherwise each step of a call
+// to another collector would wait 10 ms for the runtime to preempt a task. A task calls it about every 0.2 ms.
+func (s *Scheduler) Yield() {
+	if s.lacksSpareProcessor {
+		runtime.Gosched()
 	}
 }
 

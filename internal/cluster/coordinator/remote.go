@@ -7,11 +7,13 @@ import (
 	"time"
 
 	"kilntrace/internal/base/schedule"
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/coordinator/presolve"
 	"kilntrace/internal/cluster/dispatch"
 	"kilntrace/internal/engine/codec"
 	"kilntrace/internal/engine/query"
+	"kilntrace/internal/model/deployment"
 )
 
 const (
@@ -95,8 +97,19 @@ func (r *remote) runBatched(ctx context.Context, header taskHeader, tasks []quer
 		batcher = r.newExchangeBatcher(schedule.Detach(ctx), 0)
 	}
 	promises := make([]dispatch.Promise[[]byte], len(tasks))
+	type hostSlot struct {
+		host deployment.HostIndex
+		slot timeline.Slot
+	}
+	knownTargets := map[hostSlot][]api.Member{} // the holders change only between slots
 	for index := range tasks {
-		if targets := r.listTargets(&tasks[index]); len(targets) > 0 {
+		key := hostSlot{tasks[index].Host, timeline.SlotAt(tasks[index].Tile.Range().Start)}
+		targets, isKnown := knownTargets[key]
+		if !isKnown {
+			targets = r.listTargets(&tasks[index])
+			knownTargets[key] = targets
+		}
+		if len(targets) > 0 {
 			promises[index] = batcher.Add(exchangeTarget{targets[0], header}, tasks[index])
 		}
 	}

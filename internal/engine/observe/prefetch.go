@@ -2,6 +2,7 @@ package observe
 
 import (
 	"iter"
+	"math"
 	"slices"
 
 	"kilntrace/internal/base/stack"
@@ -26,7 +27,10 @@ const (
 	maxPrefetchedPeerCount = 16
 )
 
-// prefetchAroundSkew prefetches, once for each repair, the exchanges in both directions with a peer whose clock seems to
+// prefetchStage has no content. Its Part is the peer, or deployment.UnknownHost for the neighbours.
+const prefetchStage Stage = math.MaxUint8
+
+// prefetchAroundSkew prefetches, once for each tile, the exchanges in both directions with a peer whose clock seems to
 // differ. A host reads all its peers in each tile, so theirs are included. The range consists of whole slots, so
 // that adjacent repairs find it cached.
 func (p *peerTap) prefetchAroundSkew() {
@@ -34,22 +38,30 @@ func (p *peerTap) prefetchAroundSkew() {
 	if !canPrefetch || p.isPrefetched || p.err != nil {
 		return
 	}
-	peers := []deployment.HostIndex{p.peer}
-	if neighbours := p.listConsultedNeighbours(); len(neighbours) <= maxPrefetchedPeerCount && slices.Contains(neighbours, p.peer) {
-		peers = neighbours
-	}
+	p.isPrefetched = true
 	first := timeline.TileAt(timeline.SlotAt(max((p.tile - prefetchRadius).Range().Start, 0)).Range().Start)
 	end := timeline.TileAt(timeline.SlotAt(max((p.tile + prefetchRadius).Range().Start, 0)).Range().End)
-	var requests []ExchangeRequest
-	for tile := first; tile < end; tile++ {
-		requests = append(requests, ExchangeRequest{Host: p.host, Peer: p.peer, Tile: tile},
-			ExchangeRequest{Host: p.host, Peer: p.peer, Tile: tile, SelectsRuns: true})
-		for _, peer := range peers {
-			requests = append(requests, ExchangeRequest{Host: peer, Peer: p.host, Tile: tile}, p.newRunRequest(peer, tile))
-		}
+	prefetchOnce := func(part deployment.HostIndex, peers ...deployment.HostIndex) {
+		// The only error is that of a cancellation, which the next read returns too.
+		_, _ = p.store.Memoize(Key{Tile: p.tile, Host: p.host, Stage: prefetchStage, Part: int32(part)}, func(Store) (Result, error) {
+			var requests []ExchangeRequest
+			for tile := first; tile < end; tile++ {
+				for _, peer := range peers {
+					requests = append(requests, ExchangeRequest{Host: peer, Peer: p.host, Tile: tile}, p.newRunRequest(peer, tile))
+				}
+				if part == p.peer {
+					requests = append(requests, ExchangeRequest{Host: p.host, Peer: part, Tile: tile},
+						ExchangeRequest{Host: p.host, Peer: part, Tile: tile, SelectsRuns: true})
+				}
+			}
+			prefetcher.PrefetchExchanges(requests)
+			return &stageResult{}, nil
+		})
 	}
-	p.isPrefetched = true
-	prefetcher.PrefetchExchanges(requests)
+	if neighbours := p.listConsultedNeighbours(); len(neighbours) <= maxPrefetchedPeerCount && slices.Contains(neighbours, p.peer) {
+		prefetchOnce(deployment.UnknownHost, neighbours...)
+	}
+	prefetchOnce(p.peer, p.peer)
 }
 
 // joinTaps calls joinTile for each of taps. Each may read further tiles of its peer, one after another. So they run as coroutines,

@@ -201,6 +201,7 @@ func (l tileLoader) computeResult(compute func(tileLoader) (sized, error)) (*res
 			return nil, err
 		}
 		l.chargeWork(1)
+		l.engine.Scheduler().Yield()
 		generation, holeCount := l.engine.getGeneration(), l.CountHoles()
 		l.recorder = &inputRecorder{}
 		value, err := l.callGuarded(compute)

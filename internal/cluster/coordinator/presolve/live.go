@@ -155,8 +155,8 @@ func (p *pass) runPass(ctx context.Context) {
 // advanceTile derives the next tile if it is due, and reports whether it has.
 func (p *pass) advanceTile(ctx context.Context, state hostState) bool {
 	slot := timeline.SlotAt(p.tile.Range().Start)
-	if p.getRemainingLag(state, p.tile) < 0 || slot < state.getContinuousSlot() {
-		p.skipTo(state.getFirstSlot())
+	if p.getOverdueTime(state) >= 0 && p.getRemainingLag(state, p.tile) < 0 || slot < state.getContinuousSlot() {
+		p.skipTo(max(state.getFirstSlot(), slot+1))
 	}
 	return p.getOverdueTime(state) >= 0 && !p.isAheadOfDeltas(p.tile) && p.tryTile(ctx, state)
 }

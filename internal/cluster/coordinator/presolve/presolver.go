@@ -66,6 +66,7 @@ type Presolver struct {
 	failureCount atomic.Uint64                    // of the slots that a defect has ended
 	backlogCount atomic.Int64                     // of the changed blocks that the backfill has yet to visit
 	lags         [query.ColumnCount]atomic.Int64  // of the slowest pass behind its watermark; 0 without a pass
+	deltaLag     atomic.Int64                     // see lateDeltaDivisor
 	isBehind     atomic.Bool                      // many passes are overdue
 	pace         pace
 }

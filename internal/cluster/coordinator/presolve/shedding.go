@@ -20,6 +20,9 @@ import (
 // maxLagReduction is how much smaller that lag is for the host with the fewest failures.
 const maxLagReduction = int64(2500 * time.Millisecond)
 
+// The deltas of busy hosts fall behind first. So the lag of the latest one in lateDeltaDivisor counts for the decisions of every host.
+const lateDeltaDivisor = 10
+
 // errShed says that a tile got no core before its pass had to leave its slot.
 var errShed = errors.New("the tile got no core within the maximum lag of its pass")
 
@@ -39,17 +42,22 @@ func (p *pass) countFailures(ctx context.Context, session *query.Session, host d
 	p.failureRate.Add((count*scale - p.failureRate.Load()) / weightDivisor)
 }
 
-// rankHosts sets the lagReduction of the decisions of each host.
+// rankHosts sets the lagReduction of the decisions of each host, and deltaLag.
 func (f *follower) rankHosts() {
 	type rankedPass struct {
 		*pass
 		rate int64
 	}
 	var ranked []rankedPass
+	var lags []int64
 	for _, host := range f.hosts {
 		if host.passes != nil {
 			ranked = append(ranked, rankedPass{host.passes[query.Decisions], host.passes[query.Deltas].failureRate.Load()})
+			lags = append(lags, host.passes[query.Deltas].getLag(host.hostState)-host.passes[query.Deltas].getPeerDelay())
 		}
+	}
+	if slices.Sort(lags); len(lags) > 0 {
+		f.deltaLag.Store(lags[len(lags)-1-len(lags)/lateDeltaDivisor])
 	}
 	slices.SortFunc(ranked, func(a, b rankedPass) int { return cmp.Or(cmp.Compare(b.rate, a.rate), cmp.Compare(a.host, b.host)) })
 	for rank, next := range ranked {
@@ -59,13 +67,13 @@ func (f *follower) rankHosts() {
 
 // getRemainingLag returns by how much more the pass may fall behind the watermark of state before it leaves the slot of tile.
 func (p *pass) getRemainingLag(state hostState, tile timeline.Tile) int64 {
-	maxLag := columnSettings[p.column].maxLag
+	maxLag, lag := columnSettings[p.column].maxLag, state.watermark-tile.Range().Start-p.getPeerDelay()
 	if tile != getFirstTile(timeline.SlotAt(tile.Range().Start)) {
 		maxLag *= startedSlotLagFactor
 	} else if p.column == query.Decisions && p.cluster.Scheduler().IsSaturated(schedule.LateDecisions) {
-		maxLag -= p.lagReduction.Load()
+		maxLag, lag = maxLag-p.lagReduction.Load(), max(lag, p.deltaLag.Load())
 	}
-	return maxLag + p.getPeerDelay() - (state.watermark - tile.Range().Start)
+	return maxLag - lag
 }
 
 // getPeerDelay returns the part of the lag that is no shortage of cores.

@@ -28,9 +28,13 @@ const (
 
 // deriveTimedTile derives tile in the task of ctx, and marks the host as slow if that takes long.
 func (p *pass) deriveTimedTile(ctx context.Context, session *query.Session, host deployment.HostIndex, tile timeline.Tile) error {
-	start := schedule.GetBusyTime(ctx)
+	start, startBusyTime := time.Now(), schedule.GetBusyTime(ctx)
 	err := session.DeriveTile(ctx, query.TileKey{Host: host, Tile: tile, Column: p.column})
-	if p.column == query.Decisions && schedule.GetBusyTime(ctx)-start >= minSlowDuration {
+	duration := schedule.GetBusyTime(ctx) - startBusyTime
+	if p.column == query.Deltas { // they mostly wait for the exchanges of other collectors
+		duration = time.Since(start)
+	}
+	if duration >= minSlowDuration {
 		p.slowUntil.Store(int64(tile + slowTileCount))
 	}
 	return err
