@@ -71,15 +71,11 @@ var knownMisses = map[[2]string]string{
 	{"TestAccuracyOfSimulatedApplications/random/storm", score.ConfidentCausesWrong}:    "7.5",
 	{"TestCalibrationBesideADeadCallee", score.ConfidentStepsWrong}:                     "accuracy-floors",
 
-	{"TestAccuracyInOutages/link-interruption,signalling,structure", score.FaultyHost}:  "outage-targets",
 	{"TestAccuracyInOutages/link-interruption,signalling,structure", score.StatedCause}: "outage-targets",
-	{"TestAccuracyInOutages/field-links,signalling,structure", score.FaultyHost}:        "outage-targets",
-	{"TestAccuracyInOutages/field-links,signalling,structure", score.StatedCause}:       "outage-targets",
 	{"TestAccuracyInOutages/host-death,random,structure", score.FaultyHost}:             "outage-targets",
 	{"TestAccuracyInOutages/host-death,random,structure", score.StatedCause}:            "outage-targets",
 	{"TestAccuracyInOutages/host-death,signalling,spans", score.FaultyHost}:             "outage-targets",
 	{"TestAccuracyInOutages/host-death,signalling,spans", score.StatedCause}:            "outage-targets",
-	{"TestAccuracyInOutages/host-death,signalling,structure", score.FaultyHost}:         "outage-targets",
 	{"TestAccuracyInOutages/slow-dependency,signalling,structure", score.FaultyHost}:    "outage-targets",
 }
 

@@ -141,7 +141,8 @@ func appendQueuedMessages(messages []queuedMessage, block *wire.Block, observati
 
 func isQueuedRequest(event *wire.Event) bool { return event.MaxQueueDelay > 0 && isSentRequest(event) }
 
-// listWritesWithin returns the writes that can lie in span, in time order. Of several views of a run, the latest counts.
+// listWritesWithin returns the writes that can lie in span, in time order. Of several views of a run, the latest with
+// a write counts: a tile long after its start can lack the tiles or the blocks in between.
 func listWritesWithin(span timeline.Range, locator BlockLocator) (writes []write, err error) {
 	span = span.Widen(maxWriteTimeError)
 	isListed, first := map[wire.Ref]bool{}, timeline.TileAt(span.Start-contestedMargin)
@@ -156,7 +157,7 @@ func listWritesWithin(span timeline.Range, locator BlockLocator) (writes []write
 					writes = append(writes, next)
 				}
 			}
-			isListed[run.start] = true
+			isListed[run.start] = isListed[run.start] || len(run.writes) > 0
 		}
 	}
 	slices.SortStableFunc(writes, func(a, b write) int { return cmp.Compare(a.time, b.time) })

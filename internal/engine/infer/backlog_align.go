@@ -23,6 +23,8 @@ const (
 	orderedMatchConfidence = 0.9
 	// minWriteProbability bounds the probabilities that a write is in a backlog, that it is not, and that a message has no known write.
 	minWriteProbability = 0.02
+	// maxPresence is the most for a write before fitErrorRates.
+	maxPresence = 0.998
 	// evenGapShare is the share of the unknown writes that falls evenly between the known ones, instead of evenly in time.
 	evenGapShare = 0.3
 	// alignmentIterations and errorCountDiscount are the parameters of fitErrorRates, and minAbsenceProbability bounds its result.
@@ -94,7 +96,9 @@ func alignBacklog(writes []write, messages []queuedMessage, span timeline.Range,
 		}
 		// The caps on the confidence of a step concern its run more than its existence, so the odds are squared.
 		present, absent := float64(probability*probability), float64((1-probability)*(1-probability))
-		probability = min(max(present/(present+absent), minWriteProbability), 1-minWriteProbability/2)
+		if probability = min(max(present/(present+absent), minWriteProbability), maxPresence); a.isLate(next) {
+			probability = min(probability, unknownConfidence)
+		}
 		a.writes, a.presences = append(a.writes, next), append(a.presences, probability)
 		a.unknownCounts[next.messageType+1] = max(a.unknownCounts[next.messageType+1]-probability, 1)
 	}
@@ -116,13 +120,19 @@ func alignBacklog(writes []write, messages []queuedMessage, span timeline.Range,
 	a.pairMessages(a.estimateWrites())
 }
 
+// isLate reports whether next is so near to the transmission of the backlog that it can have followed it instead.
+func (a *alignment) isLate(next *write) bool {
+	return next.time > a.messages[0].event.Time-maxWriteTimeError
+}
+
 // fitErrorRates sets presences and unknownCounts from the errors that the alignments expect. Any number of absent writes and as many
 // unknown ones would fit equal messages, so each count is lowered by errorCountDiscount. Only the errors that the messages show remain.
 func (a *alignment) fitErrorRates() {
 	type counts struct{ total, prior, posterior float64 }
 	type writeClass struct {
-		rule  string
-		index int
+		rule   string
+		index  int
+		isLate bool
 	}
 	absences := map[writeClass]counts{}
 	clear(a.unknownCounts)
@@ -130,7 +140,7 @@ func (a *alignment) fitErrorRates() {
 		if step.kind == unknownWrite {
 			a.unknownCounts[a.messages[step.column].event.Type+1] += step.probability
 		} else if step.column < len(a.messages) || !a.isOpenEnded {
-			class := writeClass{a.writes[step.row].rule, a.writes[step.row].index}
+			class := writeClass{a.writes[step.row].rule, a.writes[step.row].index, a.isLate(a.writes[step.row])}
 			sum := absences[class]
 			sum.total += step.probability
 			sum.prior += float64(step.probability * (1 - a.presences[step.row]))
@@ -145,7 +155,7 @@ func (a *alignment) fitErrorRates() {
 		a.unknownCounts[index] = discountCount(count)
 	}
 	for row, next := range a.writes {
-		if sum := absences[writeClass{next.rule, next.index}]; sum.prior > 0 && next.isCandidate() {
+		if sum := absences[writeClass{next.rule, next.index, a.isLate(next)}]; sum.prior > 0 && next.isCandidate() {
 			a.presences[row] = min(max(1-sum.posterior/sum.total, minAbsenceProbability), 1-minWriteProbability)
 		} else if sum.prior > 0 {
 			absence := float64((1 - a.presences[row]) * (discountCount(sum.posterior) / sum.prior))

@@ -21,3 +21,14 @@ func TestTimeoutDuringADisconnectionHasTheBlockOfAnotherFlow(t *testing.T) {
 		t.Errorf("Move is %+v, expected a timeout with the local block", step)
 	}
 }
+
+// The request waits for 40 ms in a queue before its call, which no packet shows.
+func TestFailureAfterItsTimeoutDatesAnUnsentCall(t *testing.T) {
+	t.Parallel()
+	h := newBlockedHost(newTestHost(t, 200*time.Millisecond), wire.Unacknowledged, 0, 2_000_000)
+	trigger := h.addEvent(500_000, request, nil, 7)
+	run := h.expectRun(t, "Request (Check) (Free) (Move):timeout Refused:cause=3", trigger, h.addEvent(740_200, refused, trigger))
+	if delay := time.Duration(run.Steps[3].SendTime - trigger.Time); delay < 39*time.Millisecond || delay > 41*time.Millisecond {
+		t.Errorf("the call is written %s after its request, expected 40ms", delay)
+	}
+}

@@ -35,7 +35,9 @@ func (r *replayer) estimateTimes() {
 			next.tight, bounds[index].tight = false, false // the block explains the time until the next event
 		}
 		for _, wait := range r.details[index].waits {
-			if next.time != math.MaxInt64 && next.time-wait.offset < bounds[wait.step].time {
+			if next.time != math.MaxInt64 && next.tight && r.isDatedByTimeout(wait, r.details[index].waits, next.time) {
+				bounds[wait.step] = bound{time: min(next.time-wait.offset-next.remaining-findDelay(index), bounds[wait.step].time), tight: true}
+			} else if next.time != math.MaxInt64 && next.time-wait.offset < bounds[wait.step].time {
 				bounds[wait.step] = bound{
 					next.time - wait.offset,
 					next.remaining + findDelay(index),
@@ -74,6 +76,19 @@ func (r *replayer) estimateTimes() {
 			step.ReceiveTime = step.SendTime
 		}
 	}
+}
+
+// isDatedByTimeout reports whether wait is the timeout of a call to a blocked flow, and the only one of waits that can last until end. No
+// packet shows that write, and it can have waited in a queue, so the message after the timeout dates it.
+func (r *replayer) isDatedByTimeout(wait instant, waits []instant, end int64) bool {
+	call := &r.steps[wait.step]
+	return wait.offset > 0 && (call.IsUnsent || call.isQueued()) && !slices.ContainsFunc(waits, func(other instant) bool {
+		step := &r.steps[other.step]
+		if other.offset > 0 {
+			return other.offset > wait.offset
+		}
+		return step.TimedOut || step.Aborted || step.Kind == wire.KindReply && (step.Event == nil || step.ReceiveTime > end-minStall)
+	})
 }
 
 // hasAssumedTimeout reports whether the step at index is a call that ended by a timeout of unknown length.

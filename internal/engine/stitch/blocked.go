@@ -84,6 +84,11 @@ func (t *tree) hasAwaitedNetwork(planned search) bool {
 // is on the host of the callee of n, and not stalled.
 func (t *tree) findNestedBlock(n *node) *trace.Blocked {
 	deadline, wait := t.findDeadline(n), t.findWait(n)
+	for index := 0; index < len(t.nodes) && t.findDeadline(n) == noTime; index++ { // the reaction of the caller dates a timeout that the model lacks
+		if other := t.nodes[index]; other.parent == n.parent && other.primary.Failure && other.times.Send > n.times.Send {
+			deadline = min(deadline, other.times.Send)
+		}
+	}
 	for call := n; ; {
 		if blocked := cmp.Or(t.formatFlowBlock(call, wait), t.formatFlowBlock(call.reply, wait)); blocked != nil {
 			return blocked
