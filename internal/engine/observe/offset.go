@@ -128,11 +128,8 @@ type tileClock struct {
 
 // measureClock is link.Pair.MeasureClock. The repairs of an idle time share the result for the tile before that.
 func (p *peerTap) measureClock(tile timeline.Tile, isWide bool) *link.Clock {
-	if isWide {
-		p.prefetchAroundSkew()
-	}
 	if tile == p.tile {
-		return p.pair.MeasureClock(tile, isWide)
+		return p.compareForClock(isWide)
 	}
 	p.announceReads(tile-1, tile+1)
 	peer := p.peer
@@ -140,10 +137,23 @@ func (p *peerTap) measureClock(tile timeline.Tile, isWide bool) *link.Clock {
 	result := readPart(p.reader, key, func(r *reader, tile timeline.Tile) *tileClock {
 		tap := newRepair(r, tile).getPeerTap(peer)
 		tap.fetchExchanges([]peerTile{{tap, tile - 1}, {tap, tile}, {tap, tile + 1}})
-		clock := tap.pair.MeasureClock(tile, isWide)
+		clock := tap.compareForClock(isWide)
 		r.missing = selectUnreadable(r.missing)
 		return &tileClock{clock, tap.listUnreadable()}
 	})
 	p.clockMissing = append(p.clockMissing, result.missing...)
 	return result.Clock
+}
+
+// compareForClock is link.Pair.MeasureClock for the tile of the repair. Tap loss causes wide searches too, so one prefetches
+// only the tiles that it reads itself.
+func (p *peerTap) compareForClock(isWide bool) *link.Clock {
+	if prefetcher, canPrefetch := p.store.(Prefetcher); isWide && canPrefetch && p.err == nil && hasCoverage(p.ReadPackets(p.tile)) {
+		var requests []ExchangeRequest
+		for tile := p.tile - link.SearchRadius - 1; tile <= p.tile+link.SearchRadius+1; tile++ {
+			requests = append(requests, ExchangeRequest{Host: p.peer, Peer: p.host, Tile: tile})
+		}
+		prefetcher.PrefetchExchanges(requests)
+	}
+	return p.pair.MeasureClock(p.tile, isWide)
 }
