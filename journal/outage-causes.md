@@ -30,3 +30,50 @@ the many shifted alignments outweigh the one true one.
 | All three | `link-interruption` s 102; from spans | 97; 84 | 99; 94 |
 
 An optional call without fields, beside equal ones, remains undecided.
+
+A later step, on `link-interruption` r 102, had one backlog of 486 messages with five invented writes at its end. Classes that start with many absences keep them, so the five were placed among
+the certain writes. Doubting the writes during the transmission, and starting the others at 0.998, took its wrong pairs from 401 to 229.
+
+## Timeouts under a model from spans
+
+Timeouts were revealed for a component and type, from about one second of captures, and never for a hidden call around a stuck one. Now the failures of each type and sender select one call of one handler,
+by the spread of the wait from its start. A wait cannot vary much less than the hidden steps before the call.
+
+| change | `host-death` r 101, r 102; s 103 | `hidden-hang` r 103 |
+|---|---|--:|
+| Before | 54, 60; 96 | 50 |
+| Fit the failures of each kind; look ahead from a stuck call for its failure event; reports in timers | 52, 56 | 63 |
+| One site for each handler; the floor on the spread; reports only in the handlers that fit | 57, 90 | 77 |
+| Failure replies reveal timeouts too | 59, 93; 76 | 88 |
+| Of concurrent calls, one whose captured calls have shown the wait goes first | 60; 96 | |
+
+| further change | workload | before | after |
+|---|---|--:|--:|
+| The unexplained rest of a fanout is a symptom of a blocked flow | `host-death` s 102, spans | 95 | 99 |
+| Measured together: timeouts before the first solution; a burst of failures reveals none; an undelivered datagram reply can expire; a bounded scan of the backlog | `host-reboot` r 103, spans: causes; CPU seconds | 71; 36 | 84; 9 |
+| The same | `field-links` r 102, spans | 40 | 47 |
+| A quiet host looks back twice as far (with the former) | `field-links` s 102, of 68 | 59 | 62 |
+| Measured together: the block of another flow explains a lost reply; an answered call pays for its expiry | `flapping` s 103, `field-links` s 103 from spans: wrong hosts | 4, 17 | 2, 13 |
+| An unpaired write gets a block whose backlog has such messages | `link-interruption` s 101: wrong hosts | 7 | 0 |
+| The failure after a timeout dates an unsent call (with the first attempt below) | `link-interruption` r 103 | 90 | 96 |
+| A failed call goes before a refused event; two events share a refused connection; no confident hidden guess beside a failed connection | `failover` r 9837, 8 hosts: causes of 200; wrong confident ones | 184; 5 | 194; 0 |
+
+## Not kept
+
+| attempt | result |
+|---|---|
+| A run whose trigger arrives in a burst may start after a queue of unknown length | At most 2 more causes in three workloads with an overload. The drafts still leave 509 messages of that tile unexplained. |
+| A hidden failure that propagates another has any reason code | No change in the case that suggested it (`visible-hang` r 104, spans). |
+| A call that stays overdue may expire before its callee's usual duration | 72 and 72 in that workload. |
+
+## What remains of `outage-targets`
+
+| class | example |
+|---|---|
+| The overload after a recovery: hundreds of requests queue for 50 ms, and their equal calls have only their order | 13 of 100 in `link-interruption` s 101, which fell from 91 to 87 during this work. It needs an alignment of a component's queue like that of a backlog. |
+| Writes of timers and optional writes without fields shift a backlog | 11 in `link-interruption` r 105 |
+| An unsent call without a key has two dead receivers, or nested calls start together | 7 and 21 in `host-death` r 101, spans. The captures are equal. |
+| A datagram that its sender's slow link loses names the receiver | 7 in `field-links` r 102. Not attempted. |
+| Equal failure events after one reset are not ordered by their writes | 4 in `host-reboot` r 50001 |
+
+Seeds 104 and 105, and 9837 of `failover`, were also tuned on.
