@@ -1,7 +1,6 @@
 package infer
 
 import (
-	"slices"
 	"sync/atomic"
 
 	"kilntrace/internal/base/panics"
@@ -45,34 +44,53 @@ type job struct {
 	isCut         bool // the beam dropped states for its width
 }
 
+// round is jobs that share a budget.
+type round struct {
+	jobs    []job
+	beams   beamPair
+	budget  int
+	batches [batchCount]batch
+}
+
 // batch is every batchCount-th job. It has its own share of the budget.
 type batch struct {
 	nextJob, work int
 }
 
-// buildLattices completes p.jobs, in parallel if they are much work, and returns that work.
+// buildLattices completes p.jobs, and returns their work. The leading runs that start before the focus have a budget of their own: most
+// only compete for earlier events, and in an outage they are many and wait for long.
 func (p *problem) buildLattices(beams beamPair, budget int) (work int) {
-	var batches [batchCount]batch
-	for index := range batches {
-		batches[index].nextJob = index
+	earlyCount := 0
+	for earlyCount < len(p.jobs) && p.window.Events[p.roots[p.jobs[earlyCount].run].Event].Time < p.window.FocusStart {
+		earlyCount++
 	}
-	// In the order of the jobs, each lattice finds the events of the previous one in the processor's cache.
-	for index := 0; index < len(p.jobs) && (p.parallelism <= 1 || work < minParallelWork); index++ {
-		work += p.buildNext(&p.builders[0], &batches[index%batchCount], beams, budget)
-	}
-	if !slices.ContainsFunc(batches[:], func(next batch) bool { return next.nextJob < len(p.jobs) }) {
-		return work
-	}
-	return p.buildInParallel(batches, beams, budget)
+	early := round{jobs: p.jobs[:earlyCount], beams: beams, budget: budget / earlyBudgetDivisor}
+	others := round{jobs: p.jobs[earlyCount:], beams: beams, budget: budget}
+	return p.buildRound(&early) + p.buildRound(&others)
 }
 
-// buildInParallel completes batches, and returns their work.
-func (p *problem) buildInParallel(batches [batchCount]batch, beams beamPair, budget int) (work int) {
+// buildRound completes the jobs of r, in parallel if they are much work, and returns that work.
+func (p *problem) buildRound(r *round) (work int) {
+	for index := range r.batches {
+		r.batches[index].nextJob = index
+	}
+	// In the order of the jobs, each lattice finds the events of the previous one in the processor's cache.
+	for index := range r.jobs {
+		if p.parallelism > 1 && work >= minParallelWork {
+			return p.buildInParallel(*r)
+		}
+		work += p.buildNext(&p.builders[0], r, &r.batches[index%batchCount])
+	}
+	return work
+}
+
+// buildInParallel completes the batches of r, and returns their work.
+func (p *problem) buildInParallel(r round) (work int) {
 	var startedCount atomic.Int64
 	buildRemaining := func(builder *lattice.Builder) {
 		for index := startedCount.Add(1) - 1; index < batchCount; index = startedCount.Add(1) - 1 {
-			for batches[index].nextJob < len(p.jobs) {
-				p.buildNext(builder, &batches[index], beams, budget)
+			for r.batches[index].nextJob < len(r.jobs) {
+				p.buildNext(builder, &r, &r.batches[index])
 			}
 		}
 	}
@@ -82,17 +100,17 @@ func (p *problem) buildInParallel(batches [batchCount]batch, beams beamPair, bud
 	}
 	group.Run(func() { buildRemaining(&p.builders[0]) })
 	group.Wait()
-	for _, done := range batches {
+	for _, done := range r.batches {
 		work += done.work
 	}
 	return work
 }
 
-// buildNext completes the next job of a batch within its share of budget, and returns the work.
-func (p *problem) buildNext(builder *lattice.Builder, source *batch, beams beamPair, budget int) int {
-	next, share := &p.jobs[source.nextJob], budget/min(batchCount, len(p.jobs))
+// buildNext completes the next job of source, a batch of r, within its share of the budget, and returns the work.
+func (p *problem) buildNext(builder *lattice.Builder, r *round, source *batch) int {
+	next, share, beams := &r.jobs[source.nextJob], r.budget/min(batchCount, len(r.jobs)), &r.beams
 	// Half of the share is available at once, and the rest in proportion to the progress.
-	available := share * (len(p.jobs) + source.nextJob) / (2 * len(p.jobs))
+	available := share * (len(r.jobs) + source.nextJob) / (2 * len(r.jobs))
 	builder.Beam = beams.full
 	builder.Preference, builder.Run = next.preference, int32(next.run)
 	next.maxConfidence = 1

@@ -30,6 +30,8 @@ type calibration struct {
 	selected  []delay.Sample
 	baselines []delay.Condition // by component
 	classes   []classCondition
+	// isSlowed holds, by component, whether its baseline exceeds the condition under which the lattices were built.
+	isSlowed []bool
 	// hasCongestion: isUnforeseen holds for some interval.
 	hasCongestion bool
 }
@@ -95,12 +97,11 @@ func (p *problem) calibrateDelays() bool {
 		return false
 	}
 	shared := c.fitSelected(initialCondition, maxHostSamples, func(*sample) bool { return true })
-	exceeded := false
-	c.baselines = c.baselines[:0]
+	c.baselines, c.isSlowed = c.baselines[:0], c.isSlowed[:0]
 	for component := range p.conditions {
 		baseline := c.fitSelected(shared, maxCalibrationSamples, func(s *sample) bool { return int(s.component) == component })
 		c.baselines = append(c.baselines, baseline)
-		exceeded = exceeded || baseline.Exceeds(p.conditions[component][lattice.IntervalCount-1])
+		c.isSlowed = append(c.isSlowed, baseline.Exceeds(p.conditions[component][lattice.IntervalCount-1]))
 		p.conditions[component : component+1].Fill(baseline)
 		if len(c.selected) >= minCongestedSamples && !p.solver.library.Disabled[program.Queueing] {
 			c.fitCongestedIntervals(int32(component), &p.conditions[component])
@@ -108,7 +109,16 @@ func (p *problem) calibrateDelays() bool {
 	}
 	c.fitClasses()
 	p.rescoreTimings()
-	return exceeded
+	return slices.Contains(c.isSlowed, true)
+}
+
+// restoreSlowConditions starts a further solution of a tile from the baselines that the previous one had to rebuild its lattices for.
+func (p *problem) restoreSlowConditions() {
+	for component, baseline := range p.calibration.baselines {
+		if baseline.Exceeds(delay.Condition{}) {
+			p.conditions[component : component+1].Fill(baseline)
+		}
+	}
 }
 
 // fitCongestedIntervals fits a condition to each interval of a component in which a third of the delays are among
@@ -140,21 +150,28 @@ func isUnforeseen(interval, baseline delay.Condition) bool {
 	return interval.Exceeds(baseline) && interval.Exceeds(delay.Condition{})
 }
 
-// rebuildCongested builds again the lattices with a delay in an unforeseen interval. They lack candidates, and a
-// lattice that lacks the true event looks certain. It reports whether there were any.
+// rebuildSlowed is rebuildDelayed for the components with calibration.isSlowed.
+func (p *problem) rebuildSlowed() bool {
+	return p.rebuildDelayed(func(component, _ int) bool { return p.calibration.isSlowed[component] })
+}
+
+// rebuildCongested is rebuildDelayed for the unforeseen intervals.
 func (p *problem) rebuildCongested() bool {
 	c := &p.calibration
-	if !c.hasCongestion {
-		return false
-	}
-	p.jobs = p.jobs[:0]
-	isCongested := func(component, interval int) bool {
+	return c.hasCongestion && p.rebuildDelayed(func(component, interval int) bool {
 		return isUnforeseen(p.conditions[component][interval], c.baselines[component])
-	}
+	})
+}
+
+// rebuildDelayed builds again the lattices with a delay for which isDelayed holds. They lack candidates, and a lattice that lacks the
+// true event looks certain. No condition matters after a wait. It reports whether there were any.
+func (p *problem) rebuildDelayed(isDelayed func(component, interval int) bool) bool {
+	p.jobs = p.jobs[:0]
 	for run, root := range p.roots {
-		if isCongested(root.Programs[0].ComponentPosition, lattice.FindInterval(p.window.Events[root.Event].Time)) ||
+		start := p.window.Events[root.Event].Time
+		if start >= p.window.FocusStart && isDelayed(root.Programs[0].ComponentPosition, lattice.FindInterval(start)) ||
 			slices.ContainsFunc(p.labels[run], func(label *lattice.Label) bool {
-				return label != nil && label.Timing.Chain() != nil && isCongested(label.Program.ComponentPosition, p.findInterval(label))
+				return label != nil && label.Timing.IsNarrow() && isDelayed(label.Program.ComponentPosition, p.findInterval(label))
 			}) {
 			p.jobs = append(p.jobs, job{run: run})
 		}

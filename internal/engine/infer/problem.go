@@ -35,7 +35,7 @@ type problem struct {
 	labels                          [][]*lattice.Label
 	// widened holds the triggers and unexplained events for which lattices were rebuilt.
 	widened map[int32]bool
-	// eventRuns holds the run of each event. listCandidateRuns fills it if it is empty.
+	// eventRuns holds the run of each event. findOwner fills it if it is empty.
 	eventRuns []int32
 	// hasUnmodeled: no stream holds a call or an event of the core, or the host differs from the deployment.
 	hasUnmodeled bool

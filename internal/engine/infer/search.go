@@ -12,6 +12,7 @@ import (
 
 // solveAssignment assigns the events with narrow lattices, and adapts the delays to what it finds.
 func (p *problem) solveAssignment(extent *scope) {
+	p.restoreSlowConditions()
 	p.buildAll(narrowBeams)
 	p.addTimerRoots(extent)
 	p.buildMissing(narrowBeams)
@@ -20,13 +21,12 @@ func (p *problem) solveAssignment(extent *scope) {
 		p.assignment.Decode()
 		return
 	}
-	for round := 1; ; round++ {
+	for count := 1; ; count++ {
 		p.assignment.BalancePrices(priceIterations / 2)
 		p.assignment.CompletePosteriors()
-		if p.solver.library.Disabled[program.LoadCondition] || !p.calibrateDelays() || round == maxCalibrations {
+		if p.solver.library.Disabled[program.LoadCondition] || !p.calibrateDelays() || count == maxCalibrations || !p.rebuildSlowed() {
 			break
 		}
-		p.buildAll(narrowBeams)
 		p.assignment.ResetPrices()
 	}
 	if p.rebuildCongested() {
@@ -78,13 +78,14 @@ func (p *problem) improveAssignment() {
 
 // widenSearch searches more widely for the runs that are left without a good explanation.
 func (p *problem) widenSearch() {
+	p.eventRuns = p.eventRuns[:0]
 	if p.solver.greedy || !p.hasFlaw() {
 		return
 	}
 	if p.rebuildImplausible() {
 		p.improveAssignment()
 	}
-	for round := 0; round < maxCandidateRounds && p.rebuildCandidateRuns(); round++ {
+	for count := 0; count < maxCandidateRounds && p.rebuildCandidateRuns(); count++ {
 		p.improveAssignment()
 	}
 	if p.repairDeviations() {

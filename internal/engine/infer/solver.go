@@ -132,7 +132,7 @@ func (p *problem) solveTile(host deployment.HostIndex, tile timeline.Tile, obser
 // acquireProblem takes a problem from s.problems, to which the caller returns it.
 func (s *Solver) acquireProblem(parallelism int) *problem {
 	p := s.problems.Get().(*problem)
-	p.parallelism = parallelism
+	p.parallelism, p.calibration.baselines = parallelism, p.calibration.baselines[:0]
 	return p
 }
 

@@ -192,7 +192,7 @@ func (p *problem) probeStalls(suspects []int) (evidence []stallEvidence) {
 	}
 	p.jobs = p.jobs[:0]
 	for _, run := range selectEvenly(suspects, maxStallProbes) {
-		p.jobs = append(p.jobs, job{run: run, preference: p.makeFreePreference(run)})
+		p.jobs = append(p.jobs, job{run: run, preference: p.makePreference(run, false)})
 	}
 	p.buildLattices(probeBeams, p.budget/probeBudgetDivisor)
 	for index := range p.jobs {

@@ -63,19 +63,35 @@ func (p *problem) hasTimeoutSymptom(hasStalls bool) bool {
 		if !p.window.MayBeUnanswered(call) {
 			end = p.window.Events[call.Partner].Time
 		}
+		entry := &p.assignment.Events[index]
 		isOverdue := func(sender program.Sender) bool { return sender.Timeout == 0 && sender.IsOverdue(end-call.Time) }
-		if call.IsFailure && (p.isUnexplained(index) || mayReport && p.assignment.Events[index].Owner == assign.None || len(p.window.Blocks) > 0) {
+		if call.IsFailure && (p.isUnexplained(index) || mayReport && entry.Owner == assign.None && (entry.Unexplained < 0 || call.Stream < 0) || len(p.window.Blocks) > 0) {
 			reportCount++
-		} else if call.Kind == wire.KindCall && call.Stream >= 0 && slices.ContainsFunc(p.window.Host.Senders[call.Stream], isOverdue) {
+		} else if call.Kind == wire.KindCall && call.Stream >= 0 && slices.ContainsFunc(p.window.Host.Senders[call.Stream], isOverdue) && !p.isAwaited(index) {
 			overdueCount++
 		}
 	}
+	// The timeouts that a structure states explain slow failures well enough.
+	mayLackTimeouts := hasStalls || slices.ContainsFunc(p.window.Host.Programs, func(handler *program.Program) bool { return handler.Mined })
 	for _, slow := range p.window.SlowReplies {
-		if reply := &p.window.Events[slow.Event]; reply.IsOutbound && reply.IsFailure && (reply.Partner == assign.None || len(p.window.Blocks) > 0) {
+		if reply := &p.window.Events[slow.Event]; reply.IsOutbound && reply.IsFailure && (reply.Partner == assign.None && mayLackTimeouts || len(p.window.Blocks) > 0) {
 			count++
 		}
 	}
 	return count+overdueCount+reportCount >= minTimeoutSamples || reportCount > 0 && (overdueCount > 0 || len(p.window.Blocks) > 0 || hasStalls)
+}
+
+// isAwaited reports whether a plausible run has waited for the reply to a sent call, which therefore shows no timeout. Beside a
+// blocked flow it needs no solution, and reports false.
+func (p *problem) isAwaited(call int32) bool {
+	if reply := p.window.Events[call].Partner; reply == assign.None || p.window.Events[reply].Origin != wire.Captured || len(p.window.Blocks) > 0 {
+		return false
+	}
+	run := int(p.findOwner(call))
+	return run >= 0 && !p.isImplausible(run) && !slices.ContainsFunc(p.assignment.Lattices[run].Path, func(edge int32) bool {
+		label := p.labels[run][edge]
+		return label != nil && label.Outcome == program.Timeout && label.Instruction.Timeout == 0
+	})
 }
 
 // findTimeouts sets the Reports, Timeouts and MinTimeouts of found, given its Stalls, from the visible tiles and those before them.

@@ -102,13 +102,19 @@ func (p *problem) rebuildLattices(beams beamPair, budget int) bool {
 }
 
 // mayHaveWaited reports whether the reply of run leaves the time for a wait that the model lacks, or is a failure. Outside an outage,
-// a successful run whose only flaw is an extreme delay has all its messages without one.
+// a successful run without a captured call or event gains nothing from one.
 func (p *problem) mayHaveWaited(run int) bool {
 	start, reply := p.window.Events[p.roots[run].Event].Source, p.findReply(p.roots[run].Event)
 	if reply == nil || start.Outbound || reply.Failure || p.isSuspect[run] {
 		return true
 	}
-	return reply.Time-start.Time >= minStall && (p.deviatesFromRule(run) || !p.window.Host.Variant.Disturbance.IsZero() || len(p.window.Blocks) > 0)
+	return reply.Time-start.Time >= minStall && (p.deviatesFromRule(run) || p.hasRequest(run) || !p.window.Host.Variant.Disturbance.IsZero() || len(p.window.Blocks) > 0)
+}
+
+// hasRequest reports whether the chosen path of run has a captured call or event.
+func (p *problem) hasRequest(run int) bool {
+	source := &p.assignment.Lattices[run]
+	return slices.ContainsFunc(source.Path, func(edge int32) bool { return source.Edges[edge].Event != assign.None })
 }
 
 // isImprovement reports whether the lattice of done has a better path than the present one of its run, through events that no other run has.
@@ -181,17 +187,22 @@ func (p *problem) listCandidateRuns(unexplained *lattice.Event) []int {
 
 // listPrecedingRuns returns the selected runs with an event from earliest up to a message, the latest first.
 func (p *problem) listPrecedingRuns(message *lattice.Event, earliest delay.Ticks, isSelected func(run int) bool) (runs []int) {
-	if len(p.eventRuns) == 0 {
-		p.indexEventRuns()
-	}
 	_, end := p.window.FindRange(timeline.Range{End: message.Source.EffectiveTime + message.Source.Uncertainty + 1})
 	for index := end - 1; index >= max(end-maxCandidateScan, 0) && len(runs) < maxCandidateRuns &&
 		p.window.Events[index].Time >= earliest; index-- {
-		if run := int(p.eventRuns[index]); run >= 0 && !slices.Contains(runs, run) && isSelected(run) {
+		if run := int(p.findOwner(index)); run >= 0 && !slices.Contains(runs, run) && isSelected(run) {
 			runs = append(runs, run)
 		}
 	}
 	return runs
+}
+
+// findOwner returns the run of any event, or assign.None. Whatever changes a path must empty p.eventRuns.
+func (p *problem) findOwner(event int32) int32 {
+	if len(p.eventRuns) == 0 {
+		p.indexEventRuns()
+	}
+	return p.eventRuns[event]
 }
 
 func (p *problem) indexEventRuns() {

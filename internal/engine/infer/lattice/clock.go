@@ -152,6 +152,9 @@ func (c *clock) measureTiming(event *Event) Timing {
 // IsExact reports whether both ends of the delay were captured on this host.
 func (t *Timing) IsExact() bool { return t[0].chain != nil && t[0].uncertainty == 0 }
 
+// IsNarrow reports whether t has a delay that does not start at the unknown end of a wait.
+func (t *Timing) IsNarrow() bool { return t[0].chain != nil && !(*clock)(t).isWaiting() }
+
 // IsSingle reports whether the time depends on one chain. After a join it can depend on two.
 func (t *Timing) IsSingle() bool { return t[1].chain == nil }
 
