@@ -66,7 +66,9 @@ func (p *problem) buildLattices(beams beamPair, budget int) (work int) {
 	}
 	early := round{jobs: p.jobs[:earlyCount], beams: beams, budget: budget / earlyBudgetDivisor}
 	others := round{jobs: p.jobs[earlyCount:], beams: beams, budget: budget}
-	return p.buildRound(&early) + p.buildRound(&others)
+	work = p.buildRound(&early) + p.buildRound(&others)
+	p.solver.StateCount.Add(uint64(work))
+	return work
 }
 
 // buildRound completes the jobs of r, in parallel if they are much work, and returns that work.

@@ -115,10 +115,10 @@ func (e *estimate) computeStepConfidence(edge int32) (float32, []alternative) {
 	step := labels[edge]
 	// A run can have equal hidden steps. The step is right if the run has at least as many as the path has up to it.
 	rank := 1
-	if step.Event == assign.None {
+	probability := e.marginals[edge]
+	if step.Event == assign.None && (probability < 0.9999 || len(chosen.Alternatives) > 0) {
 		rank = e.countSameSteps(step, chosen.Path[:slices.Index(chosen.Path, edge)+1])
 	}
-	probability := e.marginals[edge]
 	var alternatives []alternative
 	if probability < 0.9999 {
 		probability = e.computeStepProbability(step, rank)

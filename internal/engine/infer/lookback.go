@@ -35,7 +35,7 @@ func (s *scope) addCauses(queue []*wire.Event, afterTimeout bool) (added []*wire
 		if sendCount > maxSendCount {
 			continue // on a busy host, some earlier reply fits each call of a loop
 		}
-		if s.traced[event] || s.explained[event] && position >= seedCount {
+		if s.traced[event] || position >= seedCount && s.isExplained(event) {
 			continue
 		}
 		s.traced[event] = true
@@ -96,7 +96,7 @@ func (s *scope) findCauses(event *wire.Event, afterTimeout, mayFollowTimeout boo
 	}
 	causes := s.host.ListCauses(event)
 	for len(causes) > 0 && (afterTimeout || causes[0].Timeout == 0) {
-		if causes[0].Timeout > 0 && !mayFollowTimeout && slices.ContainsFunc(found, func(cause *wire.Event) bool { return !s.explained[cause] }) {
+		if causes[0].Timeout > 0 && !mayFollowTimeout && slices.ContainsFunc(found, func(cause *wire.Event) bool { return !s.isExplained(cause) }) {
 			break
 		}
 		count := 1

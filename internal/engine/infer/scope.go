@@ -27,8 +27,8 @@ type scope struct {
 	scanBudget   int
 	// waiting holds those of causes whose run may be in a wait that the model lacks.
 	waiting map[*wire.Event]bool
-	// explained holds the events of the runs that a first solution has found.
-	explained map[*wire.Event]bool
+	// isExplained reports whether a first solution has found the run of an event.
+	isExplained func(*wire.Event) bool
 	// replyTimes holds the received replies of indexedTiles.
 	replyTimes   map[callKey]int64
 	indexedTiles map[timeline.Tile]bool
@@ -118,7 +118,7 @@ func (p *problem) loadScope(host deployment.HostIndex, tile timeline.Tile, obser
 func readVisibleTiles(library *program.Library, host deployment.HostIndex, tile timeline.Tile, observations Observations) (*scope, error) {
 	core := tile.Range()
 	s := &scope{
-		library: library, observations: observations, core: core,
+		library: library, observations: observations, core: core, isExplained: func(*wire.Event) bool { return false },
 		visible: timeline.Range{Start: core.Start - visibility, End: core.End + visibility},
 	}
 	var visible []*wire.Observation

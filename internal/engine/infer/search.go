@@ -12,6 +12,7 @@ import (
 
 // solveAssignment assigns the events with narrow lattices, and adapts the delays to what it finds.
 func (p *problem) solveAssignment(extent *scope) {
+	p.solver.WindowEventCount.Add(uint64(len(p.window.Events)))
 	p.restoreSlowConditions()
 	p.buildAll(narrowBeams)
 	p.addTimerRoots(extent)

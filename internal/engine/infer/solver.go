@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/delay"
 	"kilntrace/internal/engine/infer/program"
 	"kilntrace/internal/model"
@@ -22,6 +23,9 @@ type Options struct {
 
 // Solver reconstructs runs under one model. It is safe for concurrent use.
 type Solver struct {
+	// StateCount and WindowEventCount sum the executed states and the events in the windows of all solutions, drafts included.
+	StateCount, WindowEventCount atomic.Uint64
+
 	library              *program.Library
 	greedy               bool
 	trie                 atomic.Pointer[delay.Trie]
@@ -97,13 +101,7 @@ func (p *problem) solveTile(host deployment.HostIndex, tile timeline.Tile, obser
 	if len(unexplained) == 0 {
 		return extent, nil
 	}
-	extent.explained = map[*wire.Event]bool{}
-	for run := range p.roots {
-		isPlausible := !p.isImplausible(run)
-		for event := range p.iterateEvents(run) {
-			extent.explained[p.window.Events[event].Source] = isPlausible
-		}
-	}
+	p.eventRuns, extent.isExplained = p.eventRuns[:0], p.isExplained
 	tileCount := len(extent.tiles)
 	delayed, err := extent.listDelayedEvents(&p.window)
 	if err != nil {
@@ -127,6 +125,16 @@ func (p *problem) solveTile(host deployment.HostIndex, tile timeline.Tile, obser
 	}
 	p.addQuietRuns(p.listUnexplained())
 	return extent, err
+}
+
+// isExplained reports whether a plausible run has event.
+func (p *problem) isExplained(event *wire.Event) bool {
+	index := p.window.FindEvent(event.Ref())
+	if index == assign.None {
+		return false
+	}
+	run := p.findOwner(index)
+	return run != assign.None && !p.isImplausible(int(run)) && (index != p.roots[run].Event || len(p.assignment.Lattices[run].Path) > 1)
 }
 
 // acquireProblem takes a problem from s.problems, to which the caller returns it.

@@ -16,13 +16,15 @@ import (
 // kept. An index is a pure function of an immutable observation and the host's programs, so no result depends on that.
 
 // maxCachedTiles bounds the indexes that are kept for one host.
-const maxCachedTiles = 6
+const maxCachedTiles = 8
 
 // tileCache holds the indexes of the tiles of one host.
 type tileCache struct {
 	entries []*indexedTile
 	// core is the tile that is being solved.
 	core timeline.Tile
+	// lookback is the number of tiles before its own that the previous solve used. A busy host usually needs as many again.
+	lookback timeline.Tile
 }
 
 type indexedTile struct {
@@ -60,14 +62,14 @@ func (p *problem) indexTile(host *program.Host, source tileEvents) *lattice.Tile
 	return &entry.index
 }
 
-// selectEntry returns the entry of tile, or else the earliest unused one of a tile that is not visible, or a new one.
+// selectEntry returns the entry of tile, or else the earliest unused one of a tile that is probably not needed, or a new one.
 func (c *tileCache) selectEntry(tile timeline.Tile) *indexedTile {
 	var spare *indexedTile
 	for _, entry := range c.entries {
 		if entry.tile == tile {
 			return entry
 		}
-		isVisible := entry.tile >= c.core-1 && entry.tile <= c.core+1
+		isVisible := entry.tile >= c.core-max(c.lookback, 1) && entry.tile <= c.core+1
 		if !entry.isUsed && !isVisible && (spare == nil || entry.tile < spare.tile) {
 			spare = entry
 		}
@@ -84,6 +86,14 @@ func (c *tileCache) getCore() *lattice.Tile { return &c.selectEntry(c.core).inde
 // releaseTiles leaves the latest tiles of p.tiles to the next solve of host.
 func (p *problem) releaseTiles(host deployment.HostIndex) {
 	cache := p.tiles
+	if cache != nil {
+		cache.lookback = 0
+		for _, entry := range cache.entries {
+			if entry.isUsed {
+				cache.lookback = max(cache.lookback, min(cache.core-entry.tile, maxCachedTiles))
+			}
+		}
+	}
 	if cache != nil && len(cache.entries) > maxCachedTiles {
 		slices.SortFunc(cache.entries, func(a, b *indexedTile) int { return cmp.Compare(b.tile, a.tile) })
 		cache.entries = slices.Delete(cache.entries, maxCachedTiles, len(cache.entries))

@@ -153,7 +153,7 @@ func (w *waitSearch) canWaitUntil(event, reply *wire.Event, index int) bool {
 	if reply != nil && reply.Failure && reply.Time-event.Time >= minStall && w.hasRareKey[index] { // a hidden callee outlasts its timeout
 		return w.host.CanSend(handler, message) && countSharedValues(message, event) > 0
 	}
-	return (reply == nil || reply.Time >= message.Time) && !w.explained[event] && w.host.CanSend(handler, message) &&
+	return (reply == nil || reply.Time >= message.Time) && !w.isExplained(event) && w.host.CanSend(handler, message) &&
 		countSharedValues(message, event) > 0
 }
 

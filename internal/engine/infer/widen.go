@@ -239,6 +239,7 @@ func (p *problem) repairDeviations() (isRepaired bool) {
 		built, labels := builder.Build(root, maxLatticeWork/4)
 		spent, _, _ := builder.GetWork()
 		work += spent
+		p.solver.StateCount.Add(uint64(spent))
 		if !p.assignment.Replace(run, built) {
 			continue
 		}
