@@ -145,15 +145,11 @@ func (p *peerTap) measureClock(tile timeline.Tile, isWide bool) *link.Clock {
 	return result.Clock
 }
 
-// compareForClock is link.Pair.MeasureClock for the tile of the repair. Tap loss causes wide searches too, so one prefetches
-// only the tiles that it reads itself.
+// compareForClock is link.Pair.MeasureClock for the tile of the repair. A late agent causes wide searches too. They are no sign
+// of skew, and a prefetch for each would overload the collectors.
 func (p *peerTap) compareForClock(isWide bool) *link.Clock {
-	if prefetcher, canPrefetch := p.store.(Prefetcher); isWide && canPrefetch && p.err == nil && hasCoverage(p.ReadPackets(p.tile)) {
-		var requests []ExchangeRequest
-		for tile := p.tile - link.SearchRadius - 1; tile <= p.tile+link.SearchRadius+1; tile++ {
-			requests = append(requests, ExchangeRequest{Host: p.peer, Peer: p.host, Tile: tile})
-		}
-		prefetcher.PrefetchExchanges(requests)
+	if isWide && hasCoverage(p.ReadPackets(p.tile)) && len(p.listUnreadable()) == 0 {
+		p.prefetchAroundSkew()
 	}
 	return p.pair.MeasureClock(p.tile, isWide)
 }
