@@ -89,7 +89,8 @@ func (s *Stitcher) Finish() ([]trace.Trace, []timeline.Missing, error) {
 	traces := make([]trace.Trace, len(trees))
 	if err := s.runInChunks(len(trees), treesPerTask, func(index int) {
 		t := trees[index]
-		if traces[index] = t.formatTrace(); t.anchor != nil && !s.CauseOnly {
+		traces[index] = t.formatTrace()
+		if t.anchor != nil && !slices.ContainsFunc(traces[index].Steps, func(step trace.Step) bool { return step.Unexpanded }) {
 			traces[index].Timing = t.profile.MeasureTiming(&traces[index])
 		}
 	}); err != nil {
