@@ -115,6 +115,10 @@ func TestBlocksFollowFromTheSendersSegments(t *testing.T) {
 			[]directedSegment{newPayload(1000, 0), zeroWindow, newAnswer(3000, 10, 0), newPayload(3001, 10)},
 			[]wire.Block{newBlock(wire.ZeroWindow, 1001*millisecond, 3000*millisecond, 1000*millisecond, 3001*millisecond+1)},
 		},
+		"SYN that crosses its answer": {
+			[]directedSegment{newSYN(1000), newAnswer(2001, 0, packet.SYN), newSYN(2002), newAnswer(2003, 0, packet.SYN), newPayload(2020, 0)},
+			[]wire.Block{newBlock(wire.PendingHandshake, 1000*millisecond, 2001*millisecond, 1000*millisecond, 2020*millisecond+1)},
+		},
 		"lost SYN": {
 			[]directedSegment{newSYN(1000), newSYN(2000), newAnswer(2001, 0, packet.SYN), newPayload(2020, 0)},
 			[]wire.Block{newBlock(wire.PendingHandshake, 1000*millisecond, 2001*millisecond, 1000*millisecond, 2020*millisecond+1)},

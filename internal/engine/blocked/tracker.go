@@ -137,6 +137,7 @@ func (t *tracker) addSYN(direction flow.Direction, segment *flow.Segment) {
 	case segment.Flags&packet.ACK != 0:
 	case isRepeated && t.isConnecting:
 		t.openBlock(wire.PendingHandshake, t.stallStart)
+	case isRepeated: // the retransmission has crossed the SYN-ACK
 	default:
 		wasSynchronized := t.isSynchronized // an earlier tile can hold the same SYN
 		t.abortStream(segment.Time)
