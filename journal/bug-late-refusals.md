@@ -1,5 +1,7 @@
 # Bug 10.5: collectors spend 9 s on a query and then refuse it
 
+[admission.md](admission.md) has since replaced the fix below, and [shedding.md](shedding.md) has the current figures.
+
 **Found by** an independent tester (a model), who reproduced two limits that the documents stated.
 
 **How it showed.** In a failure storm, a cluster of the recommended size refused 25 to 80 of 120 queries, most only after 9 s. With 1.9 s of clock skew, collectors on one core refused 38 to 76 of 120 fresh queries.

@@ -110,3 +110,9 @@ The first search after the restart then took 3.9 s, waiting for the backfill, an
 Indexing 8 s of 600 hosts takes 40 s of processor time, so no tuning gives a whole first block in 1 s. One slot with its lookahead is still half of
 that. A search with a short wait therefore first rolls up one tile, and stores it as a block that lacks the rest: 0.9 s instead of 10.9 s on eight
 cores. An exact first page would need 1 s more of every host for stopped messages, and 2 s of some peers for the other tap's copy; it is provisional instead.
+
+## Each run assembled once
+
+The entries of a slot assembled a run again for each of its failures, and each fork of the ledger read its tiles again. Both are now shared. At 40 hosts (seed 4410, one run each)
+the entries are equal, and take 3.1 s of processor time in a storm instead of 8.25 s: about 16% of the pass instead of 31%. Healthy traffic takes 0.52 s instead of 0.81 s.
+Assembling only the runs with irregular calls in later tiles saved 9%, but lost 3 of 435 timeouts, and was not kept.

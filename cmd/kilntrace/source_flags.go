@@ -93,7 +93,7 @@ func openFileSource(loaded *model.Model, capturesPath string) (*fileSource, erro
 	}
 	tcpPorts, udpPorts := loaded.Protocol.ListPortRanges()
 	captures.SetDescribedPorts(packet.PortRanges{TCP: tcpPorts, UDP: udpPorts})
-	engine, err := query.NewEngine(loaded, captures, query.Options{Resources: query.NewFileResources(cacheSize)})
+	engine, err := query.NewEngine(loaded, captures, query.Options{Resources: query.NewResources(cacheSize, query.DefaultMaxSteps)})
 	if err != nil {
 		captures.Close()
 		return nil, err

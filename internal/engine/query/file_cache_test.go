@@ -15,7 +15,7 @@ func TestSkewedQueryOfFilesRepeatsNoTileThatFitsTheCache(t *testing.T) {
 	w := simulateWorkload(t, "full")
 	start, hosts := trace.Time(getSpan(t, w).Start+3e9), w.Captures.Hosts()
 	runQuery := func(cacheSize int64) cache.Statistics {
-		resources := query.NewFileResources(cacheSize)
+		resources := query.NewResources(cacheSize, query.DefaultMaxSteps)
 		resources.Scheduler = schedule.New(1)
 		source := skewedSource{w.Captures, hosts[:len(hosts)/2], int64(2500 * time.Millisecond)}
 		workloadtest.Explain(t, w.NewEngine(t, source, query.Options{Resources: resources}), trace.Query{Start: start, End: start + 5e7})

@@ -45,9 +45,10 @@ type Resources struct {
 }
 
 // NewResources returns Resources with a cache of cacheSize bytes, under which the queries in progress
-// hold at most maxSteps steps together.
+// hold at most maxSteps steps together. The stages may take the capacity that the others leave unused: a query under clock skew,
+// or a collector that sheds decisions, solves few tiles and reads thousands repeatedly.
 func NewResources(cacheSize, maxSteps int64) *Resources {
-	return &Resources{
+	resources := &Resources{
 		Scheduler: schedule.New(runtime.GOMAXPROCS(0)),
 		stages:    cache.New[resultKey, *result](cacheSize * 10 / 16),
 		solutions: cache.New[resultKey, *result](cacheSize * 5 / 16),
@@ -55,12 +56,6 @@ func NewResources(cacheSize, maxSteps int64) *Resources {
 
 		maxRestoredSize: cacheSize / restoredShare, maxSteps: maxSteps,
 	}
-}
-
-// NewFileResources returns the Resources of a process that queries capture files, which have no records. The stages may take
-// the capacity that the others leave unused: a short query under clock skew solves few tiles, and reads thousands repeatedly.
-func NewFileResources(cacheSize int64) *Resources {
-	resources := NewResources(cacheSize, DefaultMaxSteps)
 	resources.stages.BorrowCapacity(resources.solutions, resources.records)
 	return resources
 }

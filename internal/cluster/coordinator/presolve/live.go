@@ -23,9 +23,6 @@ const (
 	usualLag = 6 * timeline.TileLength
 	// maxFailureCount is the number of errors after which a pass leaves a slot to the backfill.
 	maxFailureCount = 3
-	// startedSlotLagFactor multiplies the maxLag of a pass within a slot. Beyond that, the remaining tiles would have to
-	// read all their inputs again.
-	startedSlotLagFactor = 2
 	// handlerDelay is the tile of the next slot after which a slot's handlers run. Most of its runs have ended then.
 	handlerDelay = 2
 	// maxUnhandledCount bounds the slots of one host that await their handlers. The search builds the entries of others later.
@@ -34,15 +31,13 @@ const (
 	handlerReach = timeline.SlotLength + (handlerDelay-1)*timeline.TileLength
 )
 
-// columnSettings holds, by column, the priority of its passes, how far after a tile they usually read, and how far
-// behind the watermark they can start a slot. Beyond that their inputs would not fit into memory, and the backfill
-// needs less processor time.
+// columnSettings holds, by column, the priority of its passes, and how far after a tile they usually read.
 var columnSettings = [query.ColumnCount]struct {
-	priority          schedule.Priority
-	lookahead, maxLag int64 // in nanoseconds
+	priority  schedule.Priority
+	lookahead int64 // in nanoseconds
 }{
-	query.Deltas:    {schedule.Delta, observe.Lookahead, 8e9},
-	query.Decisions: {schedule.Decisions, observe.Lookahead + timeline.TileLength, 5e9},
+	query.Deltas:    {schedule.Delta, observe.Lookahead},
+	query.Decisions: {schedule.Decisions, observe.Lookahead + timeline.TileLength},
 }
 
 // pass derives one column of a live host in time order. It starts each tile when the watermarks cover what that reads.
@@ -60,8 +55,9 @@ type pass struct {
 	// startDueTiles has started; only the follower uses it.
 	slowUntil  atomic.Int64
 	startedEnd timeline.Tile
-	// failureRate is set by the pass of deltas, and lagReduction for that of decisions; see rankHosts.
+	// failureRate is set by the pass of deltas, and lagReduction by rankHosts.
 	failureRate, lagReduction atomic.Int64
+	skippedEnd                atomic.Int64 // the timeline.Slot after the latest that the pass has left
 	// peerDelay is how long after its due time a tile last awaited an agent, as under clock skew. It decays with each tile.
 	peerDelay atomic.Int64
 
@@ -157,6 +153,8 @@ func (p *pass) advanceTile(ctx context.Context, state hostState) bool {
 	slot := timeline.SlotAt(p.tile.Range().Start)
 	if p.getOverdueTime(state) >= 0 && p.getRemainingLag(state, p.tile) < 0 || slot < state.getContinuousSlot() {
 		p.skipTo(max(state.getFirstSlot(), slot+1))
+	} else if p.deltas != nil && slot < timeline.Slot(p.deltas.skippedEnd.Load()) {
+		p.skipTo(timeline.Slot(p.deltas.skippedEnd.Load())) // decisions would have to derive the skipped deltas
 	}
 	return p.getOverdueTime(state) >= 0 && !p.isAheadOfDeltas(p.tile) && p.tryTile(ctx, state)
 }
@@ -170,6 +168,7 @@ func (p *pass) isAheadOfDeltas(tile timeline.Tile) bool {
 func (p *pass) skipTo(slot timeline.Slot) {
 	p.queueHandlers(time.Now())
 	p.skippedCount.Add(uint64(getFirstTile(slot) - getFirstTile(timeline.SlotAt(p.tile.Range().Start))))
+	p.skippedEnd.Store(int64(slot))
 	p.moveTo(getFirstTile(slot))
 	p.needed, p.failureCount = nil, 0
 }

@@ -86,12 +86,12 @@ func (p *Presolver) Run(ctx context.Context) {
 // GetTileLifetime returns how long a computed tile must stay in memory for the passes to compute nothing twice. It
 // returns 0 if no pass is running.
 func (p *Presolver) GetTileLifetime() time.Duration {
-	lag := p.lags[query.Decisions].Load()
+	lag := max(p.lags[query.Deltas].Load(), p.lags[query.Decisions].Load())
 	if lag == 0 {
 		return 0
 	}
 	// The handlers of its slot are the last readers of a tile.
-	return time.Duration(min(max(lag, usualLag), columnSettings[query.Decisions].maxLag) + handlerReach)
+	return time.Duration(min(max(lag, usualLag), maxStartedLag) + handlerReach)
 }
 
 func (p *Presolver) storeSlot(ctx context.Context, session *query.Session, host deployment.HostIndex,

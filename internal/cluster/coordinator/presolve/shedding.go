@@ -14,11 +14,17 @@ import (
 )
 
 // Short of cores, a collector derives deltas first, then the decisions and search entries of the hosts with the most failures, which
-// most queries read. All decisions fall behind together, and a host with fewer failures leaves a slot at a smaller lag. The lag
+// most queries read. The passes of a column fall behind together, and a host with fewer failures leaves a slot at a smaller lag. The lag
 // therefore settles where the remaining hosts fit, and no slot is solved in part. journal/shedding.md has the measurements.
 
-// maxLagReduction is how much smaller that lag is for the host with the fewest failures.
-const maxLagReduction = int64(2500 * time.Millisecond)
+const (
+	// maxLag is how far behind its watermark a pass can start a slot, and maxStartedLag how far it can continue one. The caches
+	// hold about that much time. A later pass makes the owners of all its peers parse evicted tiles again, which delays them too.
+	maxLag        = int64(5 * time.Second)
+	maxStartedLag = maxLag + timeline.SlotLength
+	// maxLagReduction is how much smaller maxLag is, under overload, for the host with the fewest failures.
+	maxLagReduction = maxLag / 2
+)
 
 // The deltas of busy hosts fall behind first. So the lag of the latest one in lateDeltaDivisor counts for the decisions of every host.
 const lateDeltaDivisor = 10
@@ -42,36 +48,44 @@ func (p *pass) countFailures(ctx context.Context, session *query.Session, host d
 	p.failureRate.Add((count*scale - p.failureRate.Load()) / weightDivisor)
 }
 
-// rankHosts sets the lagReduction of the decisions of each host, and deltaLag.
+// rankHosts sets the lagReduction of the passes, and deltaLag.
 func (f *follower) rankHosts() {
-	type rankedPass struct {
-		*pass
-		rate int64
+	type rankedHost struct {
+		passes []*pass
+		rate   int64
 	}
-	var ranked []rankedPass
+	var ranked []rankedHost
 	var lags []int64
 	for _, host := range f.hosts {
 		if host.passes != nil {
-			ranked = append(ranked, rankedPass{host.passes[query.Decisions], host.passes[query.Deltas].failureRate.Load()})
-			lags = append(lags, host.passes[query.Deltas].getLag(host.hostState)-host.passes[query.Deltas].getPeerDelay())
+			deltas := host.passes[query.Deltas]
+			ranked = append(ranked, rankedHost{host.passes, deltas.failureRate.Load()})
+			lags = append(lags, deltas.getLag(host.hostState)-deltas.getPeerDelay())
 		}
 	}
 	if slices.Sort(lags); len(lags) > 0 {
 		f.deltaLag.Store(lags[len(lags)-1-len(lags)/lateDeltaDivisor])
 	}
-	slices.SortFunc(ranked, func(a, b rankedPass) int { return cmp.Or(cmp.Compare(b.rate, a.rate), cmp.Compare(a.host, b.host)) })
+	slices.SortFunc(ranked, func(a, b rankedHost) int {
+		return cmp.Or(cmp.Compare(b.rate, a.rate), cmp.Compare(a.passes[0].host, b.passes[0].host))
+	})
 	for rank, next := range ranked {
-		next.lagReduction.Store(maxLagReduction * int64(rank) / int64(len(ranked)))
+		for _, running := range next.passes {
+			running.lagReduction.Store(maxLagReduction * int64(rank) / int64(len(ranked)))
+		}
 	}
 }
 
 // getRemainingLag returns by how much more the pass may fall behind the watermark of state before it leaves the slot of tile.
 func (p *pass) getRemainingLag(state hostState, tile timeline.Tile) int64 {
-	maxLag, lag := columnSettings[p.column].maxLag, state.watermark-tile.Range().Start-p.getPeerDelay()
-	if tile != getFirstTile(timeline.SlotAt(tile.Range().Start)) {
-		maxLag *= startedSlotLagFactor
-	} else if p.column == query.Decisions && p.cluster.Scheduler().IsSaturated(schedule.LateDecisions) {
-		maxLag, lag = maxLag-p.lagReduction.Load(), max(lag, p.deltaLag.Load())
+	lag := state.watermark - tile.Range().Start - p.getPeerDelay()
+	switch {
+	case tile != getFirstTile(timeline.SlotAt(tile.Range().Start)):
+		return maxStartedLag - lag
+	case p.column == query.Deltas && p.cluster.Scheduler().IsSaturated(schedule.LateDelta):
+		return maxLag - p.lagReduction.Load() - lag
+	case p.column == query.Decisions && p.cluster.Scheduler().IsSaturated(schedule.LateDecisions):
+		return maxLag - p.lagReduction.Load() - max(lag, p.deltaLag.Load())
 	}
 	return maxLag - lag
 }

@@ -60,3 +60,24 @@ func TestOverloadKeepsTheDeltasAndTheDecisionsOfHostsWithFailures(t *testing.T) 
 		}
 	})
 }
+
+func TestLateDeltasResumeWithinTheCachedTimeAndTakeTheirDecisionsAlong(t *testing.T) {
+	t.Parallel()
+	runWithCluster(t, func(t *testing.T, _ *workloadtest.Workload, c *liveCluster) {
+		c.sleepUntil(captureLength)
+		p := New(c)
+		p.latest.Store(p.newSnapshot(nil))
+		first := getFirstTile(timeline.SlotAt(c.captured.Start) + 1)
+		state := hostState{watermark: first.Range().Start + maxLag + 1}
+		deltas, decisions := p.newPass(c.Hosts()[0], query.Deltas, state), p.newPass(c.Hosts()[0], query.Decisions, state)
+		decisions.deltas = deltas
+		deltas.moveTo(first)
+		decisions.moveTo(first + 1) // a started slot, which its own lag would not end
+		deltas.advanceTile(t.Context(), state)
+		decisions.advanceTile(t.Context(), state)
+		resumed := getFirstTile(state.getFirstSlot())
+		if deltas.tile != resumed+1 || decisions.tile != resumed {
+			t.Errorf("the deltas are at tile %d and the decisions at %d, expected %d and %d", deltas.tile, decisions.tile, resumed+1, resumed)
+		}
+	})
+}

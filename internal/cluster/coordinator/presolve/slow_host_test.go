@@ -78,10 +78,10 @@ func TestDecisionsWaitForLateDeltas(t *testing.T) {
 	})
 }
 
-func TestPassAbandonsAStartedSlotOnlyAtAMultipleOfItsMaximumLag(t *testing.T) {
+func TestPassAbandonsAStartedSlotOnlyAtTheMaximumStartedLag(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, _ *workloadtest.Workload, c *liveCluster) {
 		started := timeline.TileAt(c.captured.Start) + 1
-		limit := startedSlotLagFactor * columnSettings[query.Decisions].maxLag
+		limit := maxStartedLag
 		for _, lag := range []int64{limit, limit + 1} {
 			p := New(c)
 			p.latest.Store(p.newSnapshot(nil))

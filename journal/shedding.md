@@ -1,0 +1,31 @@
+# What the live passes leave out under overload
+
+## Problem
+
+Short of cores, all passes fell behind together and skipped slots, also those of the hosts that most queries read.
+Late deltas were worse, since that state was stable. At 10 MiB a host the cache holds 5 s, and a pass could be 16 s behind. Its exchanges made the
+owners of its peers parse evicted tiles again, which delayed them too. A healthy site of 600 hosts never recovered from its first seconds.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Order the scheduler's queue by the failures of a host | Built and dropped for the next. |
+| Keep the order by due time, and let a host with fewer failures skip at a smaller lag | Chosen. The lag settles where the remaining hosts fit. They stay the same hosts, so their inputs stay cached. |
+| Bound the lag of deltas by the cached time, and lend the capacity for solutions to the stages | Chosen. |
+| Answer with an empty `partial` result instead of a refusal | Not built: it states no cause. |
+
+## Results
+
+Seed 4410, on which this was tuned. Three collectors, one run each, at load averages of 26 to 79 on 32 cores.
+
+| Load | Before | After |
+|---|---|---|
+| Storm, 80 hosts, 6 cores, 171 queries | 42 refused | None refused; 163 follow only their causes; p50 0.54 s, p99 1.6 s |
+| Storm, 120 hosts, 6 cores | 155 to 166 refused | Not measured again |
+| Healthy, 120 hosts, 3 cores, 10 MiB a host; lag of the deltas 20 s after a stall of 8 s | 7.5 s, and not falling | 2 s, from 5 s after the stall |
+
+## Open
+
+The search index lags without bound while passes are shed. Under clock skew on one core, the wide search for a peer's clock makes the deltas alone exceed the
+cores. The cases `known-04` and `known-06` still fail.
