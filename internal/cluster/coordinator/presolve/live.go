@@ -144,6 +144,10 @@ func (p *pass) runPass(ctx context.Context) {
 		select {
 		case state, isOpen = <-p.wakeups:
 		case <-progress:
+			select { // under an old state the next tile would seem less overdue, and queue behind later ones
+			case state, isOpen = <-p.wakeups:
+			default:
+			}
 		}
 	}
 }
