@@ -61,8 +61,10 @@ func (s *replySearch) selectHole(searched timeline.Range, isFinal bool) (span ti
 	isCandidate := func(hole Hole) bool {
 		return hole.Span.Overlaps(searched) && !hole.IsExplained && (isFinal || hole.Span.End+SettleDelay <= searched.End || hole.Span.Start <= s.getPromptEnd())
 	}
-	if !slices.ContainsFunc(s.holes, isCandidate) {
+	if first := slices.IndexFunc(s.holes, isCandidate); first < 0 {
 		return span, MissedOrLate
+	} else if s.call.Ref() == s.AssumedLoss {
+		return s.holes[first].Span.Intersect(searched), ProbablyMissed
 	}
 	holes := slices.Clone(s.holes)
 	for _, hole := range s.collectLosses(timeline.Range{Start: timeline.TileAt(s.call.Time - PromptDelay).Range().Start, End: searched.Start}).Holes {

@@ -77,10 +77,12 @@ type Ledger struct {
 	*Limits
 	// Witness may be nil. The connection of a call then decides alone.
 	Witness Witness
-	source  Source
-	host    deployment.HostIndex
-	pages   map[timeline.Tile]*Page
-	recent  [4]struct { // by tile, modulo the length
+	// AssumedLoss is a call whose reply lies in the first hole that can hold it, whatever the other calls need. It may be zero.
+	AssumedLoss wire.Ref
+	source      Source
+	host        deployment.HostIndex
+	pages       map[timeline.Tile]*Page
+	recent      [4]struct { // by tile, modulo the length
 		tile   timeline.Tile
 		events *Events
 	}
@@ -103,7 +105,7 @@ func (l *Ledger) Fork(witness Witness) *Ledger {
 		l.traffic = map[flowTile]*tileTraffic{}
 	}
 	forked := *l
-	forked.Witness, forked.lookups = witness, nil
+	forked.Witness, forked.AssumedLoss, forked.lookups = witness, wire.Ref{}, nil
 	return &forked
 }
 

@@ -83,6 +83,7 @@ func (r *hostReader) findRunAssumingLoss(call *wire.Event) (stitch.Match, []time
 	missing := r.listUnreadable()
 	r.witness = assumedLoss{call.Ref()}
 	r.ledger = r.ledger.Fork(r.witness)
+	r.ledger.AssumedLoss = call.Ref()
 	match, err := r.FindRun(r.ctx, stitch.NewProbe(r.host, call))
 	r.missing = append(missing, match.Missing...)
 	return match, r.listUnreadable(), err
