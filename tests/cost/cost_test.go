@@ -41,6 +41,11 @@ func TestWorkOfAStormStaysWithinItsLimits(t *testing.T) {
 	var messageCount float64
 	restoreSize := measureAllocation(func() { messageCount = float64(c.countSentMessages(t)) })
 	decisionSize := measureAllocation(func() { c.runPasses(t, query.Decisions) }) - restoreSize
+	var stateCount, eventCount uint64
+	for _, engine := range c.engines {
+		states, events := engine.CountSolverWork()
+		stateCount, eventCount = stateCount+states, eventCount+events
+	}
 	tileCount := float64(len(c.windows))
 	for _, cost := range []struct {
 		name         string
@@ -50,9 +55,11 @@ func TestWorkOfAStormStaysWithinItsLimits(t *testing.T) {
 		{"cache lookups a tile", float64(lookups.HitCount+lookups.MissCount) / tileCount, 145},
 		{"round trips a tile", float64(roundTripCount) / tileCount, 2.3},
 		{"bytes between collectors a message", float64(exchangeSize) / messageCount, 75},
-		{"allocated bytes a message for its delta", deltaSize / messageCount, 2600},
+		{"solver states a message", float64(stateCount) / messageCount, 115},
+		{"scanned events a message", float64(eventCount) / messageCount, 12.5},
+		{"allocated bytes a message for its delta", deltaSize / messageCount, 2500},
 		{"allocated bytes a message to restore it", restoreSize / messageCount, 500},
-		{"allocated bytes a message for its decisions", decisionSize / messageCount, 5600},
+		{"allocated bytes a message for its decisions", decisionSize / messageCount, 4600},
 	} {
 		if t.Logf("%.2f %s", cost.value, cost.name); cost.value > cost.limit {
 			t.Errorf("%.2f %s, expected at most %g", cost.value, cost.name, cost.limit)

@@ -12,9 +12,29 @@ import (
 // comparison relates one tile of the peer's tap to the host's tap.
 type comparison struct {
 	anchors []anchor
-	// unmatched holds, in time order, the segments with content that are no anchors. Their Time is still the peer's.
-	unmatched []Segment
-	clock     *Clock // of anchors, or nil
+	// unmatched holds the segments with content that are no anchors. Under skew that is all of them, and most comparisons are discarded.
+	unmatched []unmatchedSegment
+	sorted    []Segment // see listUnmatched
+	clock     *Clock    // of anchors, or nil
+}
+
+// unmatchedSegment is a segment of the peer's tap, and the fields that it shares with the others of its flow.
+type unmatchedSegment struct {
+	*flow.Segment
+	template *Segment
+}
+
+// listUnmatched returns c.unmatched in time order. Their Time is still the peer's.
+func (c *comparison) listUnmatched() []Segment {
+	if len(c.sorted) < len(c.unmatched) {
+		slices.SortStableFunc(c.unmatched, func(a, b unmatchedSegment) int { return cmp.Compare(a.Time, b.Time) })
+		c.sorted = make([]Segment, len(c.unmatched))
+		for i, next := range c.unmatched {
+			c.sorted[i] = *next.template
+			c.sorted[i].RecoveredSegment = flow.RecoveredSegment{Segment: *next.Segment, Payload: next.template.Source.GetPayload(next.Segment), PeerTime: next.Time}
+		}
+	}
+	return c.sorted
 }
 
 // clockSampleCount is the number of segments of each flow and tile from which MeasureClock takes anchors.
@@ -144,7 +164,6 @@ func (p *Pair) compareAround(tile, center timeline.Tile) *comparison {
 			result.addFlow(Segment{Source: source, Flow: tuple, Direction: direction}, own, atPeer)
 		}
 	}
-	slices.SortStableFunc(result.unmatched, func(a, b Segment) int { return cmp.Compare(a.PeerTime, b.PeerTime) })
 	if len(result.anchors) > 0 {
 		result.clock = newClock(result.anchors)
 	}
@@ -160,6 +179,7 @@ func (c *comparison) addFlow(template Segment, own, atPeer []*flow.Connection) {
 	}
 	ownIndexes, peerIndexes := indexNearby(own, direction), indexNearby(atPeer, direction.Reverse())
 	var usual timeline.Range // around the offset of the previous anchor
+	var shared *Segment
 	var nextSample, sampleInterval int64
 	if len(source.Segments[direction.Reverse()]) > 2*minJitterSamples {
 		sampleInterval = timeline.TileLength / (2 * minJitterSamples)
@@ -178,8 +198,10 @@ func (c *comparison) addFlow(template Segment, own, atPeer []*flow.Connection) {
 				nextSample = segment.Time + sampleInterval
 			}
 		} else if segment.HasContent() {
-			template.RecoveredSegment = flow.RecoveredSegment{Segment: *segment, Payload: source.GetPayload(segment), PeerTime: segment.Time}
-			c.unmatched = append(c.unmatched, template)
+			if shared == nil {
+				shared = new(template)
+			}
+			c.unmatched = append(c.unmatched, unmatchedSegment{segment, shared})
 		}
 	}
 }

@@ -92,7 +92,7 @@ func (p *Pair) findCapturedBound(segment *Segment) (bound int64, found bool) {
 func (p *Pair) findMissedBound(segment *Segment) (middle int64, found bool) {
 	tile, step := segment.GetPeerTile(), int(applySign(1, segment.Direction))
 	for _, next := range [...]timeline.Tile{tile, tile + timeline.Tile(step)} {
-		others := p.compareTile(next).unmatched
+		others := p.compareTile(next).listUnmatched()
 		first := sort.Search(len(others), func(i int) bool { return others[i].PeerTime >= segment.PeerTime }) + min(step, 0)
 		for i := first; i >= 0 && i < len(others) && (i != first+step*maxAnswerCandidates || segment.Flow.Transport == wire.TCP); i += step {
 			other := &others[i]

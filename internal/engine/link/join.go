@@ -101,7 +101,7 @@ func (p *Pair) listMissed(tile timeline.Tile, span timeline.Range) []Segment {
 // selectMissed is listMissed for the times that clock, which may be nil, gives.
 func (p *Pair) selectMissed(tile timeline.Tile, span timeline.Range, clock *Clock) (missed []Segment) {
 	compared, hasStep := p.compareTile(tile), false
-	for _, segment := range compared.unmatched {
+	for _, segment := range compared.listUnmatched() {
 		if p.dateSegment(&segment, clock); !span.Contains(segment.Time) {
 			continue
 		}
@@ -117,7 +117,7 @@ func (p *Pair) selectMissed(tile timeline.Tile, span timeline.Range, clock *Cloc
 			continue
 		}
 		isInDoubt := compared.clock == nil && (compared.exceedsBurst() || !clock.isRecent(segment.PeerTime))
-		if len(missed) == 0 && isInDoubt && !p.Context.VerifyClocks(compared.unmatched[0].PeerTime) {
+		if len(missed) == 0 && isInDoubt && !p.Context.VerifyClocks(compared.listUnmatched()[0].PeerTime) {
 			return nil
 		}
 		missed = append(missed, segment)

@@ -129,7 +129,7 @@ func (p *Pair) isAbortedUnnoticed(segment *Segment) bool {
 	}
 	burst := newRangeAround(segment.PeerTime, BurstRadius)
 	for tile := timeline.TileAt(burst.Start); tile <= timeline.TileAt(burst.End-1); tile++ {
-		for _, other := range p.compareTile(tile).unmatched {
+		for _, other := range p.compareTile(tile).listUnmatched() {
 			if other.Direction == flow.Outbound && other.Length > 0 && other.Flow == segment.Flow && burst.Contains(other.PeerTime) {
 				if other.Time = segment.convertTime(other.PeerTime); !p.newCopySearch(&other).isHeld() {
 					return !p.isUsedAfter(segment)

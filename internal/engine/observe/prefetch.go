@@ -30,20 +30,19 @@ const (
 // prefetchStage has no content. Its Part is the peer, or deployment.UnknownHost for the neighbours.
 const prefetchStage Stage = math.MaxUint8
 
-// prefetchAroundSkew prefetches, once for each tile, the exchanges in both directions with a peer whose clock seems to
-// differ. A host reads all its peers in each tile, so theirs are included. The range consists of whole slots, so
-// that adjacent repairs find it cached.
+// prefetchAroundSkew prefetches, once for each slot, the exchanges in both directions with a peer whose clock seems to
+// differ. A host reads all its peers in each tile, so theirs are included.
 func (p *peerTap) prefetchAroundSkew() {
 	prefetcher, canPrefetch := p.store.(Prefetcher)
 	if !canPrefetch || p.isPrefetched || p.err != nil {
 		return
 	}
 	p.isPrefetched = true
-	first := timeline.TileAt(timeline.SlotAt(max((p.tile - prefetchRadius).Range().Start, 0)).Range().Start)
-	end := timeline.TileAt(timeline.SlotAt(max((p.tile + prefetchRadius).Range().Start, 0)).Range().End)
+	slotStart := getSlotStart(p.tile)
+	first, end := slotStart-prefetchRadius, slotStart+timeline.Tile(timeline.CountTiles(timeline.SlotLength))+prefetchRadius
 	prefetchOnce := func(part deployment.HostIndex, peers ...deployment.HostIndex) {
 		// The only error is that of a cancellation, which the next read returns too.
-		_, _ = p.store.Memoize(Key{Tile: p.tile, Host: p.host, Stage: prefetchStage, Part: int32(part)}, func(Store) (Result, error) {
+		_, _ = p.store.Memoize(Key{Tile: slotStart, Host: p.host, Stage: prefetchStage, Part: int32(part)}, func(Store) (Result, error) {
 			var requests []ExchangeRequest
 			for tile := first; tile < end; tile++ {
 				for _, peer := range peers {

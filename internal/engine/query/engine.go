@@ -102,3 +102,8 @@ func (e *Engine) Explain(ctx context.Context, query trace.Query) (*trace.Answer,
 	}
 	return answer, nil
 }
+
+// CountSolverWork returns the states that the solver of e has executed, and the events in the windows that it has scanned.
+func (e *Engine) CountSolverWork() (stateCount, eventCount uint64) {
+	return e.solver.StateCount.Load(), e.solver.WindowEventCount.Load()
+}

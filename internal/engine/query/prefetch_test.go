@@ -37,6 +37,26 @@ func TestSkewDoesNotMultiplyRoundTrips(t *testing.T) {
 	}
 }
 
+// A tap without coverage shares no packet with its peers, like a skewed one.
+func TestLateAgentCausesNoPrefetch(t *testing.T) {
+	w := workloadtest.Simulate(t, scenario.Options{HostCount: 6, HostRate: 300, Seed: 1, ProfileMessages: 5000})
+	tile := timeline.TileAt(getSpan(t, w).Start + 3e9)
+	session := w.NewEngine(t, w.Captures, query.Options{}).NewSession(query.SessionOptions{
+		Pending: []query.PendingRange{{Host: 1, Range: timeline.Range{Start: 1, End: math.MaxInt64}}},
+		Remote: taskRunner{runTasks: func(_ context.Context, tasks []query.Task) [][]byte {
+			for _, task := range tasks {
+				if task.Tile > tile+4 {
+					t.Errorf("the observation of tile %d requested %+v", tile, task)
+					break
+				}
+			}
+			return nil
+		}},
+	})
+	_, err := session.ReadObservation(t.Context(), 0, tile)
+	testutil.NoError(t, err)
+}
+
 // slowPeers supplies no exchange, after a second, and counts the requested ones.
 type slowPeers struct{ requestCount atomic.Int64 }
 
