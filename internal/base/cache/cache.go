@@ -26,6 +26,7 @@ type Statistics struct {
 type Cache[Key comparable, Value Sized] struct {
 	capacity int64
 	lenders  []*Cache[Key, Value] // see BorrowCapacity
+	borrower *Cache[Key, Value]   // of which this is a lender; may be nil
 
 	mutex      sync.Mutex
 	entries    map[Key]*entry[Key, Value]
@@ -83,9 +84,24 @@ func New[Key comparable, Value Sized](capacity int64) *Cache[Key, Value] {
 	return c
 }
 
-// BorrowCapacity lets c exceed its capacity by what lenders leave unused; its next Add returns what they have since filled.
-// It must precede the first use of c, and no lender may borrow.
-func (c *Cache[Key, Value]) BorrowCapacity(lenders ...*Cache[Key, Value]) { c.lenders = lenders }
+// BorrowCapacity lets c exceed its capacity by what lenders leave unused.
+// It must precede the first use of the caches. No lender may borrow, or lend to another cache.
+func (c *Cache[Key, Value]) BorrowCapacity(lenders ...*Cache[Key, Value]) {
+	c.lenders = lenders
+	for _, lender := range lenders {
+		lender.borrower = c
+	}
+}
+
+// returnCapacity evicts values until c borrows only what its lenders leave unused.
+func (c *Cache[Key, Value]) returnCapacity() {
+	capacity := c.computeCapacity()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for c.statistics.Size > capacity {
+		c.evictOldest()
+	}
+}
 
 func (c *Cache[Key, Value]) computeCapacity() int64 {
 	capacity := c.capacity
@@ -117,6 +133,9 @@ func (c *Cache[Key, Value]) findValue(key Key) (value Value, found bool) {
 func (c *Cache[Key, Value]) Add(key Key, value Value) {
 	added := &entry[Key, Value]{key: key, value: value, size: int64(value.Size())}
 	capacity := c.computeCapacity()
+	if c.borrower != nil {
+		defer c.borrower.returnCapacity()
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.statistics.MissCount++

@@ -157,7 +157,7 @@ func (p *pass) advanceTile(ctx context.Context, state hostState) bool {
 	slot := timeline.SlotAt(p.tile.Range().Start)
 	if p.getOverdueTime(state) >= 0 && p.getRemainingLag(state, p.tile) < 0 || slot < state.getContinuousSlot() {
 		p.skipTo(max(state.getFirstSlot(), slot+1))
-	} else if p.deltas != nil && slot < timeline.Slot(p.deltas.skippedEnd.Load()) {
+	} else if p.deltas != nil && p.tile == getFirstTile(slot) && slot < timeline.Slot(p.deltas.skippedEnd.Load()) {
 		p.skipTo(timeline.Slot(p.deltas.skippedEnd.Load())) // decisions would have to derive the skipped deltas
 	}
 	return p.getOverdueTime(state) >= 0 && !p.isAheadOfDeltas(p.tile) && p.tryTile(ctx, state)

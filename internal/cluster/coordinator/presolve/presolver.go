@@ -91,7 +91,7 @@ func (p *Presolver) GetTileLifetime() time.Duration {
 		return 0
 	}
 	// The handlers of its slot are the last readers of a tile.
-	return time.Duration(min(max(lag, usualLag), maxStartedLag) + handlerReach)
+	return time.Duration(min(max(lag, usualLag), maxStartedLags[query.Deltas]) + handlerReach)
 }
 
 func (p *Presolver) storeSlot(ctx context.Context, session *query.Session, host deployment.HostIndex,

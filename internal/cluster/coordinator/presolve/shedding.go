@@ -18,13 +18,15 @@ import (
 // therefore settles where the remaining hosts fit, and no slot is solved in part. journal/shedding.md has the measurements.
 
 const (
-	// maxLag is how far behind its watermark a pass can start a slot, and maxStartedLag how far it can continue one. The caches
-	// hold about that much time. A later pass makes the owners of all its peers parse evicted tiles again, which delays them too.
-	maxLag        = int64(5 * time.Second)
-	maxStartedLag = maxLag + timeline.SlotLength
+	// maxLag is how far behind its watermark a pass can start a slot. The caches hold about that much time. A later pass of
+	// deltas makes the owners of all its peers parse evicted tiles again, which delays them too.
+	maxLag = int64(5 * time.Second)
 	// maxLagReduction is how much smaller maxLag is, under overload, for the host with the fewest failures.
 	maxLagReduction = maxLag / 2
 )
+
+// maxStartedLags holds, by column, how far behind a pass can continue a slot. Decisions follow their deltas, and read mostly those.
+var maxStartedLags = [query.ColumnCount]int64{query.Deltas: maxLag + timeline.SlotLength, query.Decisions: 2 * maxLag}
 
 // The deltas of busy hosts fall behind first. So the lag of the latest one in lateDeltaDivisor counts for the decisions of every host.
 const lateDeltaDivisor = 10
@@ -81,7 +83,7 @@ func (p *pass) getRemainingLag(state hostState, tile timeline.Tile) int64 {
 	lag := state.watermark - tile.Range().Start - p.getPeerDelay()
 	switch {
 	case tile != getFirstTile(timeline.SlotAt(tile.Range().Start)):
-		return maxStartedLag - lag
+		return maxStartedLags[p.column] - lag
 	case p.column == query.Deltas && p.cluster.Scheduler().IsSaturated(schedule.LateDelta):
 		return maxLag - p.lagReduction.Load() - lag
 	case p.column == query.Decisions && p.cluster.Scheduler().IsSaturated(schedule.LateDecisions):

@@ -72,7 +72,8 @@ func TestLateDeltasResumeWithinTheCachedTimeAndTakeTheirDecisionsAlong(t *testin
 		deltas, decisions := p.newPass(c.Hosts()[0], query.Deltas, state), p.newPass(c.Hosts()[0], query.Decisions, state)
 		decisions.deltas = deltas
 		deltas.moveTo(first)
-		decisions.moveTo(first + 1) // a started slot, which its own lag would not end
+		decisions.moveTo(first)
+		decisions.peerDelay.Store(maxLag) // so its own lag does not end the slot
 		deltas.advanceTile(t.Context(), state)
 		decisions.advanceTile(t.Context(), state)
 		resumed := getFirstTile(state.getFirstSlot())

@@ -81,7 +81,7 @@ func TestDecisionsWaitForLateDeltas(t *testing.T) {
 func TestPassAbandonsAStartedSlotOnlyAtTheMaximumStartedLag(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, _ *workloadtest.Workload, c *liveCluster) {
 		started := timeline.TileAt(c.captured.Start) + 1
-		limit := maxStartedLag
+		limit := maxStartedLags[query.Decisions]
 		for _, lag := range []int64{limit, limit + 1} {
 			p := New(c)
 			p.latest.Store(p.newSnapshot(nil))
