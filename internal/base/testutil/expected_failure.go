@@ -8,12 +8,12 @@ import (
 	"testing"
 )
 
-// ExpectFailure runs check, which shows an open bug of the README's known issues. It fails t if check passes, so that a
+// ExpectFailure runs check, which shows an open bug of docs/known-issues.md. It fails t if check passes, so that a
 // fix also removes the mark and the entry. Set-up belongs outside check, where its errors still fail t.
 func ExpectFailure(t testing.TB, bug string, check func(t testing.TB)) {
 	t.Helper()
 	if !AllowFailure(t, bug, check) {
-		t.Errorf("known issue %s no longer shows; remove ExpectFailure and its entry in README.md", bug)
+		t.Errorf("known issue %s no longer shows; remove ExpectFailure and its entry in docs/known-issues.md", bug)
 	}
 }
 
