@@ -26,7 +26,10 @@ answer is `complete`. The test run was recorded three times with these random ar
 ## What failed
 
 - The first recording had a request exactly every 37 ms. Of 24 causes in the hangs, 11 were wrong, at a confidence of 0.25 to 0.5: the search for unprofiled timeouts took each
-  request's call for a retry of the one before, since opaque calls have no field that tells them apart. The recording now has random arrivals. The codec does not fix that case.
+  request's call for a retry of the one before, since opaque calls have no field that tells them apart. The main recording has random arrivals.
+  A call without fields that promptly follows its own cause is now no sample of a retry, which gives 19 of 24 instead of 13 (`TestPeriodicCallsToAHungServerAreNoRetries`).
+  For calls with fields too, it lowered `slow-dependency` from spans by 3 of 800 causes (`signalling`, seeds 101 to 108).
+  The other five (`periodic-calls`, an expected failure) lie at the ends of a hang, where too few failures show its timeout.
 - A wrong guess for it was that the handshake delays the first call of a connection too much. Adding the connection's age to the uncertainty of that call changed no
   result, also with a new TLS connection for each call, and was removed.
 

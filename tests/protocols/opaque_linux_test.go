@@ -35,15 +35,15 @@ var opaquePhases = []opaquePhase{
 	{"nginx", ""}, {"postgres", ""}, {"nginx", "dead"}, {"postgres", "dead"}, {"redis", "dead"},
 }
 
-// explainOpaqueRecording returns the traces of the recorded requests by phase.
-func explainOpaqueRecording(t *testing.T) (traces map[int][]*trace.Trace) {
+// explainOpaqueRecording returns the traces of the recorded requests by phase. The names of the files start with prefix.
+func explainOpaqueRecording(t *testing.T, prefix string) (traces map[int][]*trace.Trace) {
 	built, warnings, err := learn.BuildFromFiles(learn.Files{
 		Protocol: opaqueDirectory + "protocol.yaml", Deployment: opaqueDirectory + "deployment.yaml",
-		Structure: opaqueDirectory + "structure.yaml", Profiles: []string{opaqueDirectory + "spans.json.gz"},
+		Structure: opaqueDirectory + "structure.yaml", Profiles: []string{opaqueDirectory + prefix + "spans.json.gz"},
 	}, model.Parameters{})
 	testutil.NoError(t, err)
 	t.Log(warnings)
-	recording, err := filepath.Abs(opaqueDirectory + "loopback.pcapng.gz")
+	recording, err := filepath.Abs(opaqueDirectory + prefix + "loopback.pcapng.gz")
 	testutil.NoError(t, err)
 	directory := t.TempDir()
 	for _, host := range []string{"front", "back-1", "back-2"} {
@@ -105,7 +105,7 @@ func TestFaultOfRedisPostgreSQLOrATLSServiceIsTheStatedCause(t *testing.T) {
 	if *recordsOpaque {
 		recordOpaqueServices(t)
 	}
-	traces := explainOpaqueRecording(t)
+	traces := explainOpaqueRecording(t, "")
 	for index, phase := range opaquePhases {
 		rightCount := 0
 		for _, explained := range traces[index] {
@@ -119,6 +119,28 @@ func TestFaultOfRedisPostgreSQLOrATLSServiceIsTheStatedCause(t *testing.T) {
 			t.Errorf("phase %d %v: %d of %d traces have the expected cause, expected %d", index, phase, rightCount, len(traces[index]), requestsPerPhase)
 		}
 	}
+}
+
+// This recording has the three hangs with a request exactly every 37 ms, a quarter of the timeout. No field tells a retry from
+// the call of the next request.
+func TestPeriodicCallsToAHungServerAreNoRetries(t *testing.T) {
+	t.Parallel()
+	traces := explainOpaqueRecording(t, "periodic-")
+	checkRightCount := func(t testing.TB, minCount int) {
+		rightCount := 0
+		for index := 1; index <= 3; index++ {
+			for _, explained := range traces[index] {
+				if opaquePhases[index].hasExpectedCause(explained) {
+					rightCount++
+				}
+			}
+		}
+		if rightCount < minCount {
+			t.Errorf("%d causes are right, expected at least %d", rightCount, minCount)
+		}
+	}
+	checkRightCount(t, 19)
+	testutil.ExpectFailure(t, "periodic-calls", func(t testing.TB) { checkRightCount(t, 3*requestsPerPhase) })
 }
 
 func logTrace(t *testing.T, explained *trace.Trace) {

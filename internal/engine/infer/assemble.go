@@ -40,6 +40,7 @@ func (s *Solver) FindRun(host deployment.HostIndex, event *wire.Event, solutions
 		return nil, err
 	}
 	if run != nil {
+		run.linkAbandonedCalls(s.library.Model.Protocol)
 		whole.boundByStaleModel(run, source.events)
 		run.IsModelStale = run.IsModelStale || source.lacksStep
 		run.boundUnprovedSteps(source.unavailable)

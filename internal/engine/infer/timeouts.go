@@ -32,6 +32,9 @@ type callSite struct {
 	// to a blocked flow or to a stalled component of the host. All descend in time.
 	sent            []*wire.Event
 	overdue, unseen []openCall
+	// repetitions is sent without the first call that promptly follows each of causes, if it has no fields. Periodic requests would
+	// pass for retries.
+	repetitions []*wire.Event
 	// undelivered holds the calls whose reply the network may have lost.
 	undelivered []openCall
 	// stuckRanges holds the times of such unseen calls, and causes the messages that can precede one.
@@ -240,7 +243,13 @@ func (c *callSite) addEvent(next openCall) (end int64) {
 			c.unseen, end = append(c.unseen, unseen), unseen.end
 		}
 	}
+	if last := len(c.repetitions) - 1; last >= 0 && len(c.repetitions[last].Fields) == 0 {
+		if caused, isCaused := c.findCallAfter(next.Event, 0); isCaused && c.repetitions[last].Time < caused.start+timeoutTolerance {
+			c.repetitions = c.repetitions[:last]
+		}
+	}
 	if next.Outbound && next.Type == c.call.Type && next.From == c.handler.Component {
+		c.repetitions = append(c.repetitions, next.Event)
 		if c.sent = append(c.sent, next.Event); c.isOverdue(next.end - next.start) {
 			c.overdue, end = append(c.overdue, next), max(end, next.end)
 		}
@@ -283,7 +292,7 @@ func (t *timeoutSearch) findTimeoutOfSentCalls(site *callSite) delay.Ticks {
 	calls := selectEvenly(site.listOverdueSamples(), maxTimeoutSamples)
 	var waits []wait
 	for sample, call := range calls {
-		for _, reactions := range [...][]*wire.Event{site.sent, t.failures} {
+		for _, reactions := range [...][]*wire.Event{site.repetitions, t.failures} {
 			for _, reaction := range selectUntil(reactions, call.end) {
 				if !site.isOverdue(reaction.Time - call.start) {
 					break

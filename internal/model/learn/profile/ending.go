@@ -59,7 +59,7 @@ func (s *span) findAbandonReason() AbandonReason {
 func (e exchange) isAbandoned() bool {
 	client, server := e.sender, e.receiver
 	switch {
-	case client == nil || !client.failed:
+	case client == nil || !client.failed || client.hasStatusOfServer():
 		return false
 	case client.namesReply():
 		return e.isBodyIncomplete()

@@ -22,3 +22,13 @@ func TestAbandonReasonIgnoresTheAddressOfTheCall(t *testing.T) {
 		}
 	}
 }
+
+// A server span with such a status has no error, and can outlast the client span by its own scheduling.
+func TestClientSpanWithAStatusOfItsServerHasAReply(t *testing.T) {
+	for status, expected := range map[string]bool{"ABORTED": false, "NOT_FOUND": false, "DEADLINE_EXCEEDED": true, "CANCELLED": true} {
+		client := &span{failed: true, end: 10, attributes: map[string]string{"rpc.response.status_code": status}}
+		if actual := (exchange{sender: client, receiver: &span{end: 20}}).isAbandoned(); actual != expected {
+			t.Errorf("isAbandoned is %t with the status %s, expected %t", actual, status, expected)
+		}
+	}
+}

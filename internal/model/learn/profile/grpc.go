@@ -41,6 +41,12 @@ func parseGRPCStatus(text string) string {
 
 func (s *span) findGRPCStatus() string { return parseGRPCStatus(s.findAttribute(grpcStatusKeys...)) }
 
+// hasStatusOfServer reports whether s, a client span, has a gRPC status that only a reply gives it.
+func (s *span) hasStatusOfServer() bool {
+	status := s.findGRPCStatus()
+	return !slices.Contains([]string{"", grpcOK, grpcCancelled, grpcDeadlineExceeded, grpcUnavailable, "unknown", "internal"}, status)
+}
+
 // listGRPCCalls returns the name of the call of each described method by its normalized path, and the set of those names.
 func listGRPCCalls(description *protocol.Description) (byPath map[string]string, isCall map[string]bool) {
 	byPath, isCall = map[string]string{}, map[string]bool{}
