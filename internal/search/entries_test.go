@@ -292,6 +292,7 @@ func TestBackgroundBuildAwaitsTheBacklogOfOnlyARunningAgent(t *testing.T) {
 		attempt := &entryAttempt{
 			indexContext: indexContext{f.Service, f.getStore(m), background},
 			probe:        f.newCoverageProbe(t.Context()),
+			session:      f.node.Engine.NewSession(query.SessionOptions{}),
 			slot:         slot,
 		}
 		attempt.classifyHost(t.Context(), 0, false)
