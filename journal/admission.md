@@ -24,6 +24,7 @@ Each showed in `admission_test.go`, which runs the real scheduler on a virtual c
 | Reduce queries while the cores are saturated | Reductions end the saturation. Whole traces (600 ms; causes 50 ms; two cores) then returned in bursts: 55 of 400 refused | The limit on whole traces holds for 1 s after each reduction |
 | A whole trace may probe at the priority of the others | Two probes held both cores every 3 s: 24 of 400 answers took over 1 s | Probes get what causes leave: at most 4, all at the onset |
 | Admit medium queries until the cores are saturated | Two of 6 s shared the core, and both timed out | The low limit holds while any of them computes |
+| Three slow queries on busy cores are an overload | Fault schedules 30406 and 30409 got causes for queries of 3.5 to 5 s that would have finished | A refusal, a near timeout or 8 queries in progress start the reductions |
 | Fix a waiter's timeout when it arrives | No duration is known at the onset: 1 timeout in 12 | It is tested again at the start |
 
 The chosen controller has no timeout in any of these loads, and answers at least 30 of the 240.

@@ -24,6 +24,8 @@ const (
 	maxQueueTime = 4 * time.Second
 	// estimateLifetime is how long the durations of queries predict those of others.
 	estimateLifetime = 30 * time.Second
+	// overloadLifetime is how long after a refusal or a reduction the collector counts as overloaded.
+	overloadLifetime = 5 * time.Second
 	// idleLimitFactor multiplies a limit while the cores are not saturated. Slow queries then wait for disks or peers.
 	idleLimitFactor = 4
 )
@@ -54,7 +56,7 @@ type admission struct {
 	// wholeCount is the number of attempts that follow whole traces although their causes would suffice. None starts beyond
 	// wholeLimit while the cores are saturated or isReducing holds. One that is too slow halves wholeLimit.
 	wholeCount, wholeLimit int
-	reducedAt              time.Time // of the latest query that was reduced to its causes
+	reducedAt, refusedAt   time.Time // of the latest query that was reduced to its causes, and refused for the load
 }
 
 // classQueue holds the queries of one costClass.
@@ -133,6 +135,7 @@ func (a *admission) refuseQuery(class costClass, format string, value any) error
 	if queue := &a.classes[class]; a.getLimit(class) == queue.limit { // otherwise the queries wait for a disk or a peer
 		queue.floodedAt = time.Now()
 	}
+	a.refusedAt = time.Now()
 	return query.Refusef("the collector is overloaded: "+format, value)
 }
 
@@ -248,17 +251,35 @@ func (a *admission) estimateDuration(class costClass, size int) time.Duration {
 	return a.classes[class].unitDuration * time.Duration(size)
 }
 
-// minCrowdCount is the number of queries in progress from which a slow one takes a cheaper form. One user sends fewer.
+// minCrowdCount is the number of queries in progress from which a slow one awaits the agents. One user sends fewer.
 const minCrowdCount = 3
+
+// countQueries returns the number of those that run or wait. It requires the mutex.
+func (a *admission) countQueries() (count int) {
+	for class := range a.classes {
+		count += a.classes[class].runningCount + len(a.classes[class].waiting)
+	}
+	return count
+}
 
 func (a *admission) isCrowded() bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	count := 0
-	for class := range a.classes {
-		count += a.classes[class].runningCount + len(a.classes[class].waiting)
-	}
-	return count >= minCrowdCount || a.isReducing()
+	return a.countQueries() >= minCrowdCount || a.isReducing()
+}
+
+// isRefusing reports whether whole traces lead to refusals: a query was recently refused or reduced, or more are in progress than
+// twice the small ones that may run. Slow queries alone are no reason for a reduction. It requires the mutex.
+func (a *admission) isRefusing() bool {
+	return time.Since(a.refusedAt) < overloadLifetime || time.Since(a.reducedAt) < overloadLifetime ||
+		a.countQueries() >= 2*a.classes[smallClass].limit
+}
+
+// needsReduction reports whether a slow query should follow only its causes.
+func (a *admission) needsReduction() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.isRefusing() && a.isBusy()
 }
 
 // isReducing reports whether reductions may be all that keeps queries few and the cores unsaturated. It requires the mutex.
@@ -278,7 +299,7 @@ func (a *admission) tryStartWhole() bool {
 	defer a.mutex.Unlock()
 	small := &a.classes[smallClass]
 	isFull := a.wholeCount >= a.wholeLimit || small.runningCount >= small.limit
-	if isFull && (a.isReducing() || small.runningCount+1 >= minCrowdCount && a.isSaturated()) {
+	if isFull && (a.isReducing() || a.isRefusing() && a.isSaturated()) {
 		a.reducedAt = time.Now()
 		return false
 	}

@@ -190,6 +190,17 @@ func TestCausesReplaceRefusalsOnlyUnderOverload(t *testing.T) {
 	})
 }
 
+func TestSlowQueriesThatFitTheirTimeoutAreAnsweredWhole(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		collector := newSimulatedCollector(1)
+		collector.isShedding = func() bool { return true }
+		if result := collector.runLoad(t, 4, 100*time.Millisecond, withCost(time.Second, 50*time.Millisecond)); len(result.whole) != 4 {
+			t.Errorf("4 queries of 1 s on one core give %+v, expected whole answers", result)
+		}
+	})
+}
+
 func TestQueriesThatAwaitOneStallAreAllAnsweredWhole(t *testing.T) {
 	t.Parallel()
 	for _, stallTime := range []time.Duration{2 * time.Second, 5 * time.Second} {

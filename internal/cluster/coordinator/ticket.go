@@ -18,6 +18,8 @@ const (
 	// promptTime is how long an attempt runs among others before it takes a cheaper form. That leaves the latter as long
 	// within the second that a user expects.
 	promptTime = 400 * time.Millisecond
+	// reductionReserve is the part of queryTimeout that whole traces leave to the causes on busy cores.
+	reductionReserve = 2 * time.Second
 )
 
 // errRestart ends an attempt whose ticket has changed. The next one finds its tiles in the cache.
@@ -79,7 +81,8 @@ func (t *ticket) runAttempt(ctx context.Context, isProvisional func() bool, work
 	go func() {
 		defer close(watched)
 		for delay := promptTime; wait.Sleep(ctx, delay); delay = promptTime / 4 {
-			t.reviewAttempt(isProvisional())
+			deadline, hasDeadline := ctx.Deadline()
+			t.reviewAttempt(isProvisional(), hasDeadline && time.Until(deadline) < reductionReserve)
 		}
 	}()
 	defer func() {
@@ -94,7 +97,7 @@ func (t *ticket) runAttempt(ctx context.Context, isProvisional func() bool, work
 }
 
 // reviewAttempt restarts a slow attempt in a cheaper form, if it competes with others.
-func (t *ticket) reviewAttempt(isProvisional bool) {
+func (t *ticket) reviewAttempt(isProvisional, isNearTimeout bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	switch {
@@ -102,7 +105,7 @@ func (t *ticket) reviewAttempt(isProvisional bool) {
 	case isProvisional && !t.awaitsAgents:
 		t.awaitsAgents = true
 		t.restart(errRestart)
-	case t.isWhole && t.isBusy():
+	case t.isWhole && (t.needsReduction() || isNearTimeout && t.isBusy()):
 		t.reduceQuery()
 	}
 }
@@ -159,7 +162,10 @@ func (t *ticket) admitCost(ctx context.Context, cost query.Cost) error {
 	}
 	if class := max(t.classifyCost(cost), t.class); !t.hasPermit || class > t.class {
 		t.releaseClass()
-		if err := t.acquirePermit(ctx, class, t.hasHeld[class]); err != nil {
+		if err := t.acquirePermit(ctx, class, t.hasHeld[class]); err != nil && t.isWhole && ctx.Err() == nil && class > smallClass {
+			t.reduceQuery()
+			return errRestart
+		} else if err != nil {
 			return err
 		}
 		t.enterClass(class)
@@ -190,7 +196,7 @@ func (t *ticket) demoteQuery() {
 	switch t.class = mediumClass; {
 	case t.tryAcquire(mediumClass):
 		t.enterClass(mediumClass)
-	case t.isWhole && t.isBusy():
+	case t.isWhole && t.needsReduction():
 		t.reduceQuery()
 	default:
 		t.restart(errRestart)
