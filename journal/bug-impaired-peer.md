@@ -35,3 +35,6 @@ Found by an independent tester (a model) of the core; also in `170a731`.
 - **Test.** `TestCollectorThatCannotOpenConnectionsSpoilsNoSearch` failed before with both symptoms: `unavailable`, and `not_indexed` after 4.7 s.
 
 A collector now counts as isolated if it lacks most voters, and not most members: the smaller of two centres would otherwise refuse its own searches after the loss of the larger.
+
+The test then still failed on 3 of 8 other seeds (`-virtual-seed` 30000 to 30007), and in 1 of 9 runs of its own, with complete searches of up to 4.5 s. The pass of a new owner starts at the present, so no pass supplied the
+entry of the slot that the old one had in progress, and a search awaited it for 10 s. An entry is now awaited only while its host has no later one.

@@ -185,7 +185,7 @@ func (a *entryAttempt) classifyHost(ctx context.Context, host deployment.HostInd
 		a.awaited = append(a.awaited, host)
 	case !a.IsPresolving || a.updatable[host] != nil || !a.probe.hasCapture(name, span):
 		a.computable = append(a.computable, host)
-	case !isStored && isRecent(span.End, maxPassLag) && a.probe.isUploading(name):
+	case !isStored && isRecent(span.End, maxPassLag) && a.probe.isUploading(name) && !a.hasLaterEntry(host):
 		a.awaited = append(a.awaited, host)
 	case a.hasDecisions(ctx, host):
 		a.computable = append(a.computable, host)
@@ -194,6 +194,16 @@ func (a *entryAttempt) classifyHost(ctx context.Context, host deployment.HostInd
 	default:
 		a.unsolved = append(a.unsolved, host)
 	}
+}
+
+// hasLaterEntry reports whether the pass of host has left out the slot, as the pass of a new owner does.
+func (a *entryAttempt) hasLaterEntry(host deployment.HostIndex) bool {
+	for slot := a.slot + 1; measureAge(slot.Range().End) > 0; slot++ {
+		if _, found := a.Entries.Get(a.getEntryKey(host, slot)); found {
+			return true
+		}
+	}
+	return false
 }
 
 // isInBacklog reports whether a running agent has yet to deliver the end of the slot. Its arrival would outdate an entry.
