@@ -29,3 +29,9 @@ The target of 1.2 times is missed. With three hosts on a collector, a batch of e
 
 300 hosts without packets on three collectors took 1.45 cores, or 4.8 millicores each, against a target of 0.5. The observation of their empty tiles took 2.0 of that, and the four uploads a second most of the rest.
 Uploading idle time once a second was not built: it saves at most a quarter, helps no host that has any packet, and delays every live query of all hosts by up to 0.75 s. The observation of an empty tile has to become cheap first.
+
+## After all changes
+
+With the same method, one run each, and with the engine's changes of the same day: 1.07 cores on 3 collectors and 2.96 on 24, or 2.8 times (3.0 before); 5.0 millicores for an idle host. The cost of a message was not measured at full load, and is not expected to have changed.
+
+One `query.Task` replaced the three interfaces for exchanges, tiles and jobs. It saved 11 lines where the design review expected 300; a new kind now needs no service, request or bounds check of its own.

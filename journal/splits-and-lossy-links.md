@@ -72,3 +72,6 @@ quick failures, where it took 3 s. `ingest/speed.go` stays: it measures the capa
 
 The limit of 1 s delayed the first live segment after an outage by up to 1.09 s, and `TestLiveSegmentsPrecedeBacklogWithinRateLimit` (750 ms) failed in 32 of 300 runs. The limit is now 560 ms, with a quarter of jitter. That alone still gave 0.82 s, since the last 2 s of segments went first, so a retry now sends only the newest.
 The attempts stay as few, because the backlog no longer probes beside a failing live upload.
+
+On real processes, with nftables dropping a random fifth of the packets of all connections to one idle collector, eight trials each took 0.9 to 2.0 s with 6 collectors, and 1.5 to 2.4 s with 3. Loss in bursts was not timed.
+In the simulation (`-virtual-seed` 30000 to 30007), every query from 3 s after the fault was complete within 50 ms.

@@ -20,3 +20,5 @@ The price of needing no catalog entry: the survivors cannot rule out that the si
 
 In virtual time, with 3 + 3 collectors 20 ms apart and a silent loss (`TestLossOfOneOfTwoCentresNeedsNoOperator`), the longest wait for an acknowledgement was 1.07 s, whether or not the leader was lost.
 Every query was `complete`, the slowest after 0.6 s.
+
+On real processes, five schedules of `zone-loss` had no violation (seeds 30100 to 30102, 30504 and 30505). They do not check the two times.
