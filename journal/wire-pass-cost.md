@@ -39,7 +39,7 @@ of a capture the range in `Missing`, name less uncaptured time, and those deltas
 - We expected one dominant stage. No function has more than 4% of the healthy pass. Parsing takes 15%, framing and events 17%, the
   exchanges and their comparison 22%, and the stage cache 9%. Much of the first two waits for memory, since a tile is parsed two tiles
   before it is decoded.
-- We expected the healthy pass to read nothing beyond `Lookahead`. Half of its attempts did, and each then computed to its end.
+- We expected the healthy pass to read nothing beyond `Lookahead`. There was one such attempt for every two tiles, and each ran to its end.
 - We took a wide clock search for a sign of skew. A late agent causes one at each of its peers, so the prefetch fed the overload.
 
 ## Rejected
