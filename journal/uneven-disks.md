@@ -18,6 +18,7 @@ Capacities travel in heartbeats, so the catalog and the agents are unchanged. Fr
 
 Expiry evens out the disks within a retention period, so only a disk that is 90% full moves segments. The three holders of a segment are often full together, and choose the same target. Each would then
 see three other copies, and delete its own. The deletion of surplus copies had avoided that by a ranking on which all agree, which weights and free space do not allow. Both now mark their copies before they count those of the others.
+With the marks alone, the holders chose the same segments and blocked each other, and 5 of 24 runs of the test left a disk full after a minute. One holder in each zone now moves each segment: 0 of 24 (half of them with `-virtual-seed` 30000 to 30011).
 Without a margin at the targets, two full disks kept passing the same 1% to each other.
 
 ## Repair

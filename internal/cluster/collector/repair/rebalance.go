@@ -53,6 +53,16 @@ func (s *Service) listRebalanceTargets(state *catalog.State) []api.Member {
 	})
 }
 
+// isMover reports whether this collector is the one that moves entry, among the holders in its zone that lack spare space. If several
+// tried, each would see the others' marks and keep its copy.
+func (s *Service) isMover(entry store.Entry, others []api.Member) bool {
+	self := s.cluster.Self()
+	rivals := slices.DeleteFunc(slices.Clone(others), func(other api.Member) bool {
+		return other.Zone != self.Zone || s.cluster.GetPeer(other.ID).Status.HasSpareSpace()
+	})
+	return placement.RankByHash(append(rivals, self), nil, ^uint64(entry.Host), timeline.SlotAt(entry.Start))[0] == self
+}
+
 // movePartition moves no more bytes than this collector lacks, nor more to a target than is spare. isFinal says that it has
 // found nothing to move.
 func (s *Service) movePartition(ctx context.Context, state *catalog.State, id store.PartitionID, targets []api.Member,
@@ -77,7 +87,7 @@ func (s *Service) movePartition(ctx context.Context, state *catalog.State, id st
 			return spareBytes[target] > int64(entry.Size) && !slices.Contains(others, target) && s.keepsZones(append(slices.Clip(others), target))
 		})
 		isSurplus := len(others) >= placement.CopyCount && s.keepsZones(others)
-		if lackingBytes <= 0 || !isSurplus && (index < 0 || len(others) < placement.CopyCount-1) {
+		if lackingBytes <= 0 || !s.isMover(entry, others) || !isSurplus && (index < 0 || len(others) < placement.CopyCount-1) {
 			return
 		}
 		candidates, lackingBytes = append(candidates, entry), lackingBytes-int64(entry.Size)
