@@ -92,7 +92,7 @@ Traces that lack a hidden call and a mismatch, in `TestReleaseIsAMismatchWithLit
 The last two are expected failures. On `full`, `storm`, `long-activations` and `slow-dependency` (both applications, 12 hosts, seeds 101 and 102), every score is unchanged.
 
 `TestRemovedRangeIsNamedOrIrrelevant` later found a mismatch that only a capture without its first 4.5 s had: 12 net votes of 92, where the whole capture has a timeout among the first 6 voters.
-Undoing any one of the changes above did not end it. A mismatch whose vote is that narrow now names the uncaptured time that its test has read, so the answer is `partial`. A clear vote names nothing.
+Undoing any one of the changes above did not end it. Naming the uncaptured time of such a vote made 2 of 30 live answers of a storm partial, with a right model. A vote that narrow is now no mismatch.
 
 ## A single delay of a hidden step
 

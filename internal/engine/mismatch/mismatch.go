@@ -14,8 +14,6 @@ type Mismatch struct {
 	trace.Mismatch
 	// Undecoded is the range of the tiles that hold undescribed packets. It is empty if the sign needs none.
 	Undecoded timeline.Range
-	// Uncaptured lists the earlier time without a capture that can overturn the sign.
-	Uncaptured []timeline.Missing
 }
 
 // Finder holds what the search for mismatches needs from a model. It is immutable.

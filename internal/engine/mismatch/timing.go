@@ -26,7 +26,7 @@ const (
 	requiredVotes  = 12
 	rejectingVotes = -8
 	maxTileVotes   = 4
-	// A vote that needs over narrowVoteDivisor voters for each net vote can go either way with other voters.
+	// A vote that needs over narrowVoteDivisor voters for each net vote can go either way with other voters, and shows nothing.
 	narrowVoteDivisor = 2
 	// minVoterCount is the number of runs that the test of an origin seeks, and of the votes with which a test reads beyond
 	// the adjacent tiles. At maxVoterCount it ends.
@@ -119,9 +119,8 @@ type timingTest struct {
 	castCounts map[ballot]int
 	// outageCount counts the voters that show an outage, and so cast no vote.
 	voterCount, outageCount int
-	eventCount              int                // of the tiles that have voted
-	lacksCoverage           bool               // in a tile that has been read
-	uncaptured              []timeline.Missing // of those before the test's own
+	eventCount              int  // of the tiles that have voted
+	lacksCoverage           bool // in a tile that has been read
 }
 
 // TestTiming returns the mismatch of the handler of key on host, if it has one.
@@ -129,20 +128,15 @@ func (f *Finder) TestTiming(host deployment.HostIndex, key TimingKey, runs Runs)
 	t := timingTest{Finder: f, TimingKey: key, runs: runs}
 	err := t.collectVotes()
 	leader, votes := t.findLeader()
-	if err != nil || votes < requiredVotes || t.hasOutage() {
+	if err != nil || votes < requiredVotes || votes*narrowVoteDivisor < t.castCounts[leader] || t.hasOutage() {
 		return nil, err
 	}
-	isNarrow := votes*narrowVoteDivisor < t.castCounts[leader]
 	if !leader.isShort { // no fault makes an interval short
 		if isRecent, err := t.hasRecentOnset(leader); isRecent || err != nil {
 			return nil, err
 		}
 	}
-	found := t.describeBallot(host, leader)
-	if isNarrow {
-		found.Uncaptured = timeline.NormalizeMissing(t.uncaptured)
-	}
-	return []Mismatch{found}, nil
+	return []Mismatch{t.describeBallot(host, leader)}, nil
 }
 
 // collectVotes reads a tile only if those before give a reason, so that healthy traffic depends on no distant time.
@@ -260,11 +254,6 @@ func (t *timingTest) readEvents(tile timeline.Tile) ([]wire.Event, error) {
 		return nil, err
 	}
 	t.lacksCoverage = t.lacksCoverage || timeline.HasReason(observation.TapMissing, timeline.NotCaptured)
-	for _, absent := range observation.TapMissing {
-		if absent.Reason == timeline.NotCaptured && absent.Start < t.Tile.Range().Start {
-			t.uncaptured = append(t.uncaptured, absent)
-		}
-	}
 	return observation.Events, nil
 }
 

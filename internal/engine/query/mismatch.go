@@ -29,12 +29,8 @@ func (s answerSource) FindRun(ctx context.Context, probe stitch.Probe) (stitch.M
 		if errors.Is(err, infer.ErrInvalidDecisions) && !s.ignoresDecisions {
 			s.ignoreDecisions()
 		} else if s.CountHoles() == s.holeCount {
-			missing := s.listUnreadable()
-			for _, found := range match.Mismatches {
-				missing = append(missing, found.Uncaptured...)
-			}
-			if len(missing) > 0 {
-				match.Missing = timeline.NormalizeMissing(slices.Concat(match.Missing, missing))
+			if unreadable := s.listUnreadable(); len(unreadable) > 0 {
+				match.Missing = timeline.NormalizeMissing(slices.Concat(match.Missing, unreadable))
 			}
 			return match, err
 		}
