@@ -24,9 +24,9 @@ func appendWait(waits []wait, next wait) []wait {
 	return append(waits, next)
 }
 
-// findCommonWait returns the shortest of waits that a third of the samples share, and that chance does not explain, or 0. A
+// findCommonWait returns the shortest of waits that a third of the samples of one of modeCount modes share, and that chance does not explain, or 0. A
 // longer one replaces it if half as many more share that. countEligible returns the number of samples that can have a wait of the given duration. It sorts waits.
-func findCommonWait(waits []wait, countEligible func(duration int64) int) delay.Ticks {
+func findCommonWait(waits []wait, modeCount int, countEligible func(duration int64) int) delay.Ticks {
 	slices.SortStableFunc(waits, func(a, b wait) int { return cmp.Compare(a.duration, b.duration) })
 	findFirst := func(duration int64) int {
 		index, _ := slices.BinarySearchFunc(waits, duration, func(w wait, duration int64) int { return cmp.Compare(w.duration, duration) })
@@ -44,7 +44,7 @@ func findCommonWait(waits []wait, countEligible func(duration int64) int) delay.
 		end, radius, eligibleCount := start+2*timeoutTolerance, min(start/2, maxNeighborRadius), max(countEligible(start), matchCount)
 		neighborCount := 1 + max(index-findFirst(start-radius), findFirst(end+radius)-findFirst(end))
 		chance := float64(neighborCount) / float64(eligibleCount) * float64(timeoutTolerance) / float64(radius)
-		if 3*matchCount >= eligibleCount && estimateTail(matchCount, eligibleCount, chance)*float64(start/timeoutTolerance) < maxChanceProbability {
+		if 3*modeCount*matchCount >= eligibleCount && estimateTail(matchCount, eligibleCount, chance)*float64(start/timeoutTolerance) < maxChanceProbability {
 			common, commonCount = roundTimeout(waits[index+(findFirst(end)-index)/3].duration-reactionDelay), matchCount
 		}
 	}

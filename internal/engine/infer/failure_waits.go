@@ -203,7 +203,7 @@ func (t *timeoutSearch) fitWait(site *callSite, calls []openCall, failures []*wi
 			}
 		}
 	}
-	timeout := findCommonWait(waits, func(int64) int { return len(failures) / maxFailureModes })
+	timeout := findCommonWait(waits, maxFailureModes, func(int64) int { return len(failures) })
 	isStated := func(cause program.Cause) bool {
 		return cause.Timeout > 0 && isNear(cause.Timeout, timeout, cause.Typical)
 	}

@@ -304,7 +304,7 @@ func (t *timeoutSearch) findTimeoutOfSentCalls(site *callSite) delay.Ticks {
 			}
 		}
 	}
-	return findCommonWait(waits, func(duration int64) (count int) {
+	return findCommonWait(waits, 1, func(duration int64) (count int) {
 		for _, call := range calls {
 			if call.start+duration <= call.end {
 				count++
