@@ -129,11 +129,14 @@ func (e *stallEvidence) hasBetterCandidate(component int, counts []float64) bool
 }
 
 // listStallSuspects returns the runs that are implausible, that have a hidden timeout, or whose failure has a code that its supposed origin does not send.
+// A run with an unsent message is no suspect for its timeouts, since the blocked flow explains those.
 func (p *problem) listStallSuspects() (suspects []int) {
 	for run := range p.roots {
-		if slices.ContainsFunc(p.assignment.Lattices[run].Path, func(edge int32) bool {
+		path := p.assignment.Lattices[run].Path
+		isBlocked := len(p.window.Blocks) > 0 && slices.ContainsFunc(path, func(edge int32) bool { return isUnsent(p.labels[run][edge]) })
+		if slices.ContainsFunc(path, func(edge int32) bool {
 			label := p.labels[run][edge]
-			return label != nil && (p.isImplausibleStep(label) || label.HasUnusualCode || label.Action == lattice.Expire && label.Instruction.Timeout > 0)
+			return label != nil && (p.isImplausibleStep(label) || label.HasUnusualCode || !isBlocked && label.Action == lattice.Expire && label.Instruction.Timeout > 0)
 		}) {
 			suspects = append(suspects, run)
 		}

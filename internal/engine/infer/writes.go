@@ -73,12 +73,14 @@ func (p *problem) listProbableEdges(run int) (edges []int32) {
 	return edges
 }
 
+// isUnsent is move.isUnsent for label, which may be nil.
+func isUnsent(label *lattice.Label) bool {
+	return label != nil && label.Action == lattice.Transmit && label.Event == assign.None && label.Instruction.Operation != program.Reply &&
+		label.Program.Targets[label.Instruction.Index].IsRemote(label.To)
+}
+
 // mayHaveUnsent returns storedRun.mayHaveUnsent.
 func (p *problem) mayHaveUnsent(run int) bool {
-	isUnsent := func(label *lattice.Label) bool {
-		return label != nil && label.Action == lattice.Transmit && label.Event == assign.None && label.Instruction.Operation != program.Reply &&
-			label.Program.Targets[label.Instruction.Index].IsRemote(label.To)
-	}
 	return len(p.window.Blocks) > 0 && slices.ContainsFunc(p.labels[run], isUnsent) &&
 		slices.ContainsFunc(p.listProbableEdges(run), func(edge int32) bool { return isUnsent(p.labels[run][edge]) })
 }
