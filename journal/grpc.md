@@ -46,7 +46,7 @@ A client whose connection was refused fails each call at once until a timer lets
 
 ## Result
 
-Tuned on seeds 1 to 4 of `examples/grpc`. The first test split the failures by their kind, and then refusals had 96 to 97% mid-connection in seeds 3 and 4.
+Tuned on seeds 1 to 4 and 30001 to 30008 of `examples/grpc`. The first test split the failures by their kind, and then refusals had 96 to 97% mid-connection in seeds 3 and 4.
 Nearly all of those were refusals of the hidden lock table while the points were dead. With an unknown status both give the same packets, and the answer states both
 at about 0.9 to 0.1. The test now splits by period, as the targets do, so they count towards the outage. The figures are in `docs/accuracy.md`.
 
