@@ -51,6 +51,8 @@ type liveHost struct {
 	hostState
 	passes    []*pass
 	pollCount int // at the latest poll that found it live
+	// polledWatermark is the watermark without the postponement of the follower.
+	polledWatermark int64
 }
 
 func (h *liveHost) stopPasses() {
@@ -66,6 +68,8 @@ type follower struct {
 	hosts     map[string]*liveHost
 	pollCount int
 	running   sync.WaitGroup
+	// postponement is subtracted from the watermarks; see maxPostponement.
+	postponement int64
 }
 
 func (p *Presolver) followLiveHosts(ctx context.Context) {
@@ -89,6 +93,9 @@ func (p *Presolver) followLiveHosts(ctx context.Context) {
 func (f *follower) applyPoll(ctx context.Context, pending []api.PendingRange) {
 	f.latest.Store(f.newSnapshot(pending))
 	f.pollCount++
+	if f.postponement = max(f.postponement-postponementDecay, 0); f.IsShedding() {
+		f.postponement = maxPostponement
+	}
 	now := time.Now()
 	for _, next := range pending {
 		if !next.IsSilent() && now.Sub(time.Unix(0, next.Start)).Abs() <= maxLiveOffset {
@@ -138,12 +145,12 @@ func (f *follower) measureLags() {
 func (f *follower) recordWatermark(name string, watermark int64) {
 	host := f.hosts[name]
 	if host == nil {
-		host = &liveHost{hostState: hostState{watermark, watermark}}
+		host = &liveHost{hostState: hostState{continuousFrom: watermark}}
 		f.hosts[name] = host
-	} else if watermark-host.watermark > maxWatermarkStep {
+	} else if watermark-host.polledWatermark > maxWatermarkStep {
 		host.continuousFrom = watermark
 	}
-	host.watermark, host.pollCount = watermark, f.pollCount
+	host.polledWatermark, host.watermark, host.pollCount = watermark, watermark-f.postponement, f.pollCount
 }
 
 func (f *follower) startPasses(ctx context.Context, name string, host *liveHost) {

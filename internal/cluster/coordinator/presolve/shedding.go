@@ -23,6 +23,10 @@ const (
 	maxLag = int64(5 * time.Second)
 	// maxLagReduction is how much smaller maxLag is, under overload, for the host with the fewest failures.
 	maxLagReduction = maxLag / 2
+	// In a storm, two thirds of the tiles that start when they are due read later time, and are derived again. So a collector that sheds
+	// starts each tile maxPostponement later. Afterwards that falls by postponementDecay in each poll.
+	maxPostponement   = int64(1250 * time.Millisecond)
+	postponementDecay = int64(10 * time.Millisecond)
 )
 
 // maxStartedLags holds, by column, how far behind a pass can continue a slot. Decisions follow their deltas, and read mostly those.
