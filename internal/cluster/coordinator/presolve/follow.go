@@ -95,6 +95,7 @@ func (f *follower) applyPoll(ctx context.Context, pending []api.PendingRange) {
 	f.pollCount++
 	if f.postponement = max(f.postponement-postponementDecay, 0); f.IsShedding() {
 		f.postponement = maxPostponement
+		f.shedAt.Store(time.Now().UnixNano())
 	}
 	now := time.Now()
 	for _, next := range pending {

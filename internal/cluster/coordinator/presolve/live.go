@@ -170,6 +170,9 @@ func (p *pass) isAheadOfDeltas(tile timeline.Tile) bool {
 }
 
 func (p *pass) skipTo(slot timeline.Slot) {
+	if p.cluster.Scheduler().IsSaturated(schedule.LateDecisions) {
+		p.shedAt.Store(time.Now().UnixNano())
+	}
 	p.queueHandlers(time.Now())
 	p.skippedCount.Add(uint64(getFirstTile(slot) - getFirstTile(timeline.SlotAt(p.tile.Range().Start))))
 	p.skippedEnd.Store(int64(slot))

@@ -67,6 +67,7 @@ type Presolver struct {
 	backlogCount atomic.Int64                     // of the changed blocks that the backfill has yet to visit
 	lags         [query.ColumnCount]atomic.Int64  // of the slowest pass behind its watermark; 0 without a pass
 	deltaLag     atomic.Int64                     // see lateDeltaDivisor
+	shedAt       atomic.Int64                     // when IsShedding last held, or a pass skipped on saturated cores
 	isBehind     atomic.Bool                      // many passes are overdue
 	pace         pace
 }
@@ -108,6 +109,9 @@ func (p *Presolver) callHandlers(ctx context.Context, session *query.Session, ho
 	pprof.Do(ctx, pprof.Labels(workLabel, "locks"), func(ctx context.Context) {
 		_ = session.StoreLockIndex(ctx, host, slot) // a query scans a slot that has none
 	})
+	if p.hasShedWithin(handlerPause) { // a search builds the entries that it lacks
+		return
+	}
 	for _, handle := range p.Handlers {
 		pprof.Do(ctx, pprof.Labels(workLabel, "handlers"), func(ctx context.Context) { handle(ctx, session, host, slot) })
 	}

@@ -13,7 +13,7 @@ import (
 	"kilntrace/internal/model/deployment"
 )
 
-// Short of cores, a collector derives deltas first, then the decisions and search entries of the hosts with the most failures, which
+// Short of cores, a collector derives deltas first, then the decisions of the hosts with the most failures, which
 // most queries read. The passes of a column fall behind together, and a host with fewer failures leaves a slot at a smaller lag. The lag
 // therefore settles where the remaining hosts fit, and no slot is solved in part. journal/shedding.md has the measurements.
 
@@ -34,6 +34,13 @@ var maxStartedLags = [query.ColumnCount]int64{query.Deltas: maxLag + timeline.Sl
 
 // The deltas of busy hosts fall behind first. So the lag of the latest one in lateDeltaDivisor counts for the decisions of every host.
 const lateDeltaDivisor = 10
+
+// After the passes have shed, the handlers leave them the cores for handlerPause, and the backfill for backfillPause. Its reads
+// are urgent on other collectors, and evict the tiles of their passes.
+const (
+	handlerPause  = 4 * time.Second
+	backfillPause = 10 * time.Second
+)
 
 // errShed says that a tile got no core before its pass had to leave its slot.
 var errShed = errors.New("the tile got no core within the maximum lag of its pass")
@@ -120,4 +127,8 @@ func (p *pass) runInTurn(ctx context.Context, session *query.Session, state host
 // IsShedding reports whether many passes are overdue for lack of cores.
 func (p *Presolver) IsShedding() bool {
 	return p.isBehind.Load() && p.cluster.Scheduler().IsSaturated(schedule.LateDecisions)
+}
+
+func (p *Presolver) hasShedWithin(duration time.Duration) bool {
+	return time.Since(time.Unix(0, p.shedAt.Load())) < duration
 }

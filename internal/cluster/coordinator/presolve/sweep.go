@@ -93,8 +93,8 @@ func (v *visit) deriveTile(ctx context.Context, session *query.Session, plan *ho
 		return
 	}
 	v.hasDerived.Store(true)
-	for isBehind := v.isBehind.Load(); isBehind && wait.Sleep(ctx, behindPause); {
-		isBehind = v.IsShedding()
+	for isBehind := v.isBehind.Load() || v.hasShedWithin(backfillPause); isBehind && wait.Sleep(ctx, behindPause); {
+		isBehind = v.hasShedWithin(backfillPause)
 	}
 	isLast := tile+1 == getFirstTile(slot+1)
 	err := session.DeriveTile(ctx, query.TileKey{Host: plan.host, Tile: tile, Column: column})
