@@ -13,6 +13,8 @@ owners of its peers parse evicted tiles again, which delayed them too. A healthy
 | Order the scheduler's queue by the failures of a host | Built and dropped for the next. |
 | Keep the order by due time, and let a host with fewer failures skip at a smaller lag | Chosen. The lag settles where the remaining hosts fit. They stay the same hosts, so their inputs stay cached. |
 | Bound the lag of deltas by the cached time, and lend the capacity for solutions to the stages | Chosen. |
+| Start each tile 1.25 s later while shedding | Chosen. In a storm, 67% of the deltas that start when due await later data and are repeated; 5% of those that start 1.25 s later. |
+| Pause the search handlers while shedding | Chosen. They took as much time as the decisions. |
 | Answer with an empty `partial` result instead of a refusal | Not built: it states no cause. |
 
 ## Results
@@ -24,6 +26,13 @@ Seed 4410, on which this was tuned. Three collectors, one run each, at load aver
 | Storm, 80 hosts, 6 cores, 171 queries | 42 refused | None refused; 163 follow only their causes; p50 0.54 s, p99 1.6 s |
 | Storm, 120 hosts, 6 cores | 155 to 166 refused | Not measured again |
 | Healthy, 120 hosts, 3 cores, 10 MiB a host; lag of the deltas 20 s after a stall of 8 s | 7.5 s, and not falling | 2 s, from 5 s after the stall |
+
+A storm of 40 hosts on three cores (seed 31601), two builds at once on separate cores. The load average was 58 and 165, so only the two figures of one row compare.
+
+| Change | Tiles with decisions after 50 s, before; after | Refused of 87 |
+|---|---|---|
+| Later start | 2,920; 3,632 | 34; 22 |
+| Paused handlers | 2,488; 3,360 | 84; 71 |
 
 ## Open
 

@@ -10,6 +10,7 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/base/wait"
 	"kilntrace/internal/engine/query"
+	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/sim/workload/workloadtest"
 )
 
@@ -35,6 +36,11 @@ func TestOverloadKeepsTheDeltasAndTheDecisionsOfHostsWithFailures(t *testing.T) 
 		c.engine = w.NewEngine(t, c, query.Options{Resources: resources, Records: c})
 		occupyCores(t, resources.Scheduler, schedule.Decisions, 2500*time.Millisecond)
 		p := New(c)
+		p.Handlers = []SlotHandler{func(context.Context, *query.Session, deployment.HostIndex, timeline.Slot) {
+			if p.hasShedWithin(handlerPause) {
+				t.Error("a handler runs while decisions are shed")
+			}
+		}}
 		f := &follower{Presolver: p, hosts: map[string]*liveHost{}}
 		hottest, coldest := c.Hosts()[2], c.Hosts()[3]
 		for ; time.Now().UnixNano() < c.captured.End; time.Sleep(activePollInterval) {
