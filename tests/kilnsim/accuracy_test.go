@@ -67,8 +67,6 @@ func (r accuracyRow) checkLimits(t testing.TB, floors limits, allowedErrors int)
 // knownMisses holds the known issue of each limit that the product misses, by the names of the test and the metric.
 var knownMisses = map[[2]string]string{
 	{"TestAccuracyOfSimulatedApplications/signalling/single-flight", score.StatedCause}: "accuracy-floors",
-	{"TestAccuracyOfSimulatedApplications/random/storm", score.ConfidentCauses}:         "accuracy-floors",
-	{"TestAccuracyOfSimulatedApplications/random/storm", score.ConfidentCausesWrong}:    "7.5",
 	{"TestCalibrationBesideADeadCallee", score.ConfidentStepsWrong}:                     "accuracy-floors",
 
 	{"TestAccuracyInOutages/link-interruption,signalling,structure", score.StatedCause}: "outage-targets",

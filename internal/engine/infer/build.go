@@ -57,11 +57,11 @@ type batch struct {
 	nextJob, work int
 }
 
-// buildLattices completes p.jobs, and returns their work. The leading runs that start before the focus have a budget of their own: most
-// only compete for earlier events, and in an outage they are many and wait for long.
+// buildLattices completes p.jobs, and returns their work. Except in widening, the leading runs that start before the focus have a smaller
+// budget of their own: most only compete for earlier events, and in an outage they are many. Widening finds those that fail.
 func (p *problem) buildLattices(beams beamPair, budget int) (work int) {
 	earlyCount := 0
-	for earlyCount < len(p.jobs) && p.window.Events[p.roots[p.jobs[earlyCount].run].Event].Time < p.window.FocusStart {
+	for !beams.full.Exhaustive && earlyCount < len(p.jobs) && p.window.Events[p.roots[p.jobs[earlyCount].run].Event].Time < p.window.FocusStart {
 		earlyCount++
 	}
 	early := round{jobs: p.jobs[:earlyCount], beams: beams, budget: budget / earlyBudgetDivisor}

@@ -15,22 +15,22 @@ const (
 	maxRunTiles = 512
 	// baseBudget and budgetPerEvent give the work of one round of building lattices, in executed states, after
 	// which the beam narrows. All rounds of widening share one such budget.
-	baseBudget     = 250_000
+	baseBudget     = 500_000
 	budgetPerEvent = 100
-	// earlyBudgetDivisor gives the share of a budget that the runs which start before the focus may add.
-	earlyBudgetDivisor = 2
+	// earlyBudgetDivisor gives the share of a budget that the runs which start before the focus add to a round, except in widening.
+	earlyBudgetDivisor = 3
 	// maxOverrun is the multiple of the budget after which each further lattice gets only budgetPerEvent.
 	maxOverrun = 2
 	// highFaultRateWideningFactor multiplies the budget of widening at a high fault rate, since those tiles are queried
 	// most.
 	highFaultRateWideningFactor = 4
 	// waitBudgetDivisor gives the share of one budget that the search for waits which the model lacks may add.
-	waitBudgetDivisor = 2
+	waitBudgetDivisor = 4
 	// maxCutRuns is the number of cut lattices above which that search is skipped, since the cuts explain what is left.
 	maxCutRuns = 16
 	// maxStallProbes bounds the runs that are searched for a stalled component, and probeBudgetDivisor gives their share of one budget.
 	maxStallProbes     = 24
-	probeBudgetDivisor = 4
+	probeBudgetDivisor = 8
 	// stallIterations bounds the rounds in which the rates of stalls are fitted.
 	stallIterations = 12
 	// maxTimeoutSamples bounds the calls of a stream that are searched for a common wait, and maxTimeoutLookback their age.
