@@ -7,7 +7,7 @@ removing one change of its variant at a time, which takes under a second; the sh
 
 | Symptom | Cause | Fix | Variants |
 |---|---|---|--:|
-| A relay's calls under other requests | The first write on a connection waits a round trip of 20 to 100 ms, which no block showed. | That wait is a `CongestionWindow` block. | 13 |
+| A relay's calls under other requests | The first write on a connection waits a round trip of 4 to 100 ms, which no block showed. | That wait is a `CongestionWindow` block. | 13 |
 | `pending_handshake` for a refusal or an abort | The handshake was compared with the time until the refusal, which it always fills. | It is compared with the timeout. | 17 |
 | `connection_refused` for a timeout | An RST that only the callee's tap holds counted as received. | Both outcomes, unless the caller's run continues at once. | 5 |
 | The query failed its check | Both candidates were `connection_refused`. | The rule excludes a captured refusal. | 1 |
@@ -18,6 +18,8 @@ removing one change of its variant at a time, which takes under a second; the sh
 | `answered` for a caller without a tap | Nothing checked that the reply was acknowledged. | Both outcomes. | 3 |
 | `answered` although the body was reset | A caller may need only the header. | Both outcomes. | 3 |
 | A confirmed RaSTA call was `not_delivered` | The doubt about plain datagrams applied to it. | It no longer does. | 1 |
+| A certain outcome beside a datagram hole | The doubt ended at a later ICMP error, and a reply was assumed for a call that had timed out. | Both outcomes, and no such gap. | 6 |
+| `unresponsive` for a prompt callee | A reply that its caller discarded ended the wait. | The timeout ends it. | 2 |
 | A recovered datagram followed its effect | Anchors of one direction gave no jitter. | Their spread is its uncertainty. | 3 |
 
 The oracle now accepts three further answers, each with both outcomes and with captures that another execution gives too: `connection_refused` or `connection_timeout` if the network
@@ -42,16 +44,25 @@ A message that both taps miss on an idle flow, and a paused tap without any sign
 
 ## Variants that still fail
 
+62 of those 5,000 fail, and 48 of 3,000 from seed 30000 of other executions (4000 onwards), which these fixes did not use. No query fails its own check.
+With uniform tap loss, 11 of 1,000 fail, and 0.55% of the verdicts have several outcomes. In random variants that share rose from 1.6% to 1.9%.
+
 | Class | Seeds |
 |---|---|
 | `ambiguity` | 60902, 63572 |
-| `blocked` | 63238, 62849, 64348, 60967, 63965 |
+| `blocked` | 62849, 64216, 64348 |
 | `delivery` | 60696, 62195, 63694 |
-| `evidence` | 60474, 60922 |
-| `excerpt` | 62200 |
-| `invariance` | 62701, 64264, 60335, 64685, 60809 |
-| `message` | 60247, 62430, 62899, 62518, 63713, 63769, 64185, 62970, 60506, 61390, 61949, 62889, 62514, 64684, 62063, 64190, 62408 |
-| `outcome` | 61356, 60262, 61250, 63680, 62760, 64507, 60243, 61742, 63241, 64740, 63384, 64883, 62651, 61198, 62697, 64196, 60708, 60929, 64564 |
+| `evidence` | 60474, 60922, 64390 |
+| `invariance` | 60069, 60335, 60809, 60818, 62701, 64264, 64685 |
+| `message` | 60506, 61390, 61949, 62063, 62514, 62518, 62889, 62899, 62970, 63713, 63769, 64185 |
+| `outcome` | 60243, 60262, 60929, 61198, 61250, 61356, 61742, 62651, 62697, 63241, 63384, 63680, 64196, 64507, 64564, 64740, 64883 |
 | `pair` | 60830, 64186, 64561 |
-| `relay` | 61885, 62249, 61272, 62771, 64270, 63531 |
-| `status` | 60372, 63351, 63038 |
+| `relay` | 61272, 61884, 61885, 62249, 62771, 63531, 64270, 64822 |
+| `status` | 60372, 61097, 63038, 63351 |
+
+| Known cause | Example | Why it remains |
+|---|---|---|
+| A RaSTA message is doubled in a partial answer. | 63769 | Its retransmission has a new number, and lies in time that the sender's tap did not capture. A join needs the bodies. |
+| Each tap misses another segment of one message, which becomes a gap. | 30676 of the other executions | Not attempted. |
+| A write waits 1 s for a repeated SYN, and goes to the wrong request. | 61272 | Not attempted. |
+| The caller ignored an RST that followed lost bytes, but the call is `aborted`. | 61198 | Ignoring an RST that the caller answers with an older acknowledgement did not change the answer, and was reverted. |
