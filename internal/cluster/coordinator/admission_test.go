@@ -90,7 +90,10 @@ func (c *simulatedCollector) runQuery(ctx context.Context, work simulatedQuery) 
 }
 
 // loadResult holds the sorted durations of queries, by their outcomes.
-type loadResult struct{ whole, reduced, refused, timedOut []time.Duration }
+type loadResult struct {
+	whole, reduced, refused, timedOut []time.Duration
+	lastSlowStart                     time.Time // of the answered queries that took over 250 ms
+}
 
 // runLoad starts count queries at interval.
 func (c *simulatedCollector) runLoad(t *testing.T, count int, interval time.Duration, getWork func() simulatedQuery) (result loadResult) {
@@ -112,6 +115,9 @@ func (c *simulatedCollector) runLoad(t *testing.T, count int, interval time.Dura
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
+			if start := time.Now().Add(-ended.duration); ended.err == nil && ended.duration > 250*time.Millisecond && start.After(result.lastSlowStart) {
+				result.lastSlowStart = start
+			}
 			index, _ := slices.BinarySearch(*durations, ended.duration)
 			*durations = slices.Insert(*durations, index, ended.duration)
 		})
@@ -135,18 +141,17 @@ func TestQueriesBeyondTheCapacityAreRefusedEarly(t *testing.T) {
 	for _, test := range []struct {
 		cost, interval        time.Duration
 		count, minAnswerCount int
+		maxLateCount          int // of the refusals after over 1 s: those of the onset, and those that waited first in a queue
 	}{
-		{time.Second, 250*time.Millisecond - time.Microsecond, 240, 30},
-		{time.Second, 250*time.Millisecond + time.Microsecond, 240, 30},
-		{2 * time.Second, 250 * time.Millisecond, 12, 2},
-		{6 * time.Second, time.Second, 30, 3},
-		{400 * time.Millisecond, 40 * time.Millisecond, 1000, 75},
+		{time.Second, 250*time.Millisecond - time.Microsecond, 240, 30, 15},
+		{time.Second, 250*time.Millisecond + time.Microsecond, 240, 30, 15},
+		{2 * time.Second, 250 * time.Millisecond, 12, 2, 12},
+		{6 * time.Second, time.Second, 30, 3, 15},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			collector := newSimulatedCollector(1)
 			result := collector.runLoad(t, test.count, test.interval, withCost(test.cost, 0))
-			maxLateCount := max(test.count/4, 15) // those of the onset, and those that waited first in a queue
-			if len(result.whole) < test.minAnswerCount || len(result.timedOut) > 0 || countAbove(result.refused, time.Second) > maxLateCount {
+			if len(result.whole) < test.minAnswerCount || len(result.timedOut) > 0 || countAbove(result.refused, time.Second) > test.maxLateCount {
 				t.Errorf("%+v: %d answers, %d timeouts, and %d of %d refusals after over 1 s", test, len(result.whole), len(result.timedOut),
 					countAbove(result.refused, time.Second), len(result.refused))
 			}
@@ -157,11 +162,27 @@ func TestQueriesBeyondTheCapacityAreRefusedEarly(t *testing.T) {
 	}
 }
 
+func TestGoodputStaysNearCapacityUnderTenfoldOverload(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const cost, count = 400 * time.Millisecond, 3000
+		result := newSimulatedCollector(1).runLoad(t, count, cost/10, withCost(cost, 0))
+		if len(result.whole) < count/10*3/4 || len(result.timedOut) > 0 || countAbove(result.refused, 0) > count/20 {
+			t.Errorf("%d answers with a capacity of %d, %d timeouts, and %d refusals that were not immediate", len(result.whole), count/10,
+				len(result.timedOut), countAbove(result.refused, 0))
+		}
+	})
+}
+
 func TestQueriesThatAreAdmittedDuringAFloodStayFast(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const cost, interval, count = 25 * time.Millisecond, 2 * time.Millisecond, 10_000
+		onsetEnd := time.Now().Add(3 * time.Second)
 		result := newSimulatedCollector(1).runLoad(t, count, interval, withCost(cost, 0))
+		if result.lastSlowStart.After(onsetEnd) {
+			t.Errorf("a query that started %v after the onset was slow", result.lastSlowStart.Sub(onsetEnd))
+		}
 		capacity, onsetCount := int(count*interval/cost), 2*maxQueueLength
 		if len(result.whole) < capacity*9/10 || countAbove(result.whole, 250*time.Millisecond) > onsetCount || countAbove(result.refused, 0) > 0 {
 			t.Errorf("%d answers with a capacity of %d, of which %d were slow; %d refusals were not immediate", len(result.whole), capacity,
@@ -203,10 +224,12 @@ func TestSlowQueriesThatFitTheirTimeoutAreAnsweredWhole(t *testing.T) {
 
 func TestQueriesThatAwaitOneStallAreAllAnsweredWhole(t *testing.T) {
 	t.Parallel()
-	for _, stallTime := range []time.Duration{2 * time.Second, 5 * time.Second} {
+	for stallTime, interval := range map[time.Duration]time.Duration{
+		2 * time.Second: 100 * time.Millisecond, maxQueueTime: 100 * time.Millisecond, 5 * time.Second: 160 * time.Millisecond,
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			stallEnd := time.Now().Add(stallTime)
-			result := newSimulatedCollector(4).runLoad(t, 60, 160*time.Millisecond, func() simulatedQuery {
+			result := newSimulatedCollector(4).runLoad(t, 60, interval, func() simulatedQuery {
 				return simulatedQuery{cost: 10 * time.Millisecond, causeCost: taskTime, waitUntil: stallEnd}
 			})
 			if len(result.whole) != 60 {
@@ -214,6 +237,64 @@ func TestQueriesThatAwaitOneStallAreAllAnsweredWhole(t *testing.T) {
 			}
 		})
 	}
+}
+
+// TestQueriesThatCanFinishAreAnsweredBesideTimeouts has durations that do not depend on the load, as under clock skew.
+// Its 30 concurrent queries need the idleLimit of 8 cores.
+func TestQueriesThatCanFinishAreAnsweredBesideTimeouts(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var startCount atomic.Int64
+		result := newSimulatedCollector(8).runLoad(t, 120, 250*time.Millisecond, func() simulatedQuery {
+			return simulatedQuery{waitUntil: time.Now().Add([...]time.Duration{6 * time.Second, time.Minute}[startCount.Add(1)%2])}
+		})
+		if len(result.whole) != 60 {
+			t.Errorf("%d answers, expected one for each of the 60 queries that take 6 s", len(result.whole))
+		}
+	})
+}
+
+func TestLargeQueriesDelayNoSmallOne(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		collector := newSimulatedCollector(1)
+		large := simulatedQuery{selectedCount: 50_000, waitUntil: time.Now().Add(queryTimeout)}
+		var clients sync.WaitGroup
+		for range 500 {
+			clients.Go(func() { collector.runQuery(t.Context(), large) }) // most are refused
+		}
+		synctest.Wait()
+		if result := collector.runQuery(t.Context(), simulatedQuery{selectedCount: 1}); result.err != nil || result.duration > 0 {
+			t.Errorf("error %v after %s, expected an immediate answer", result.err, result.duration)
+		}
+		clients.Wait()
+	})
+}
+
+func TestFullQueueRefusesAtOnceAndQueuedQueriesAfterMaxQueueTime(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		collector := newSimulatedCollector(1)
+		expectRefusal := func(expectedWait time.Duration) {
+			result := collector.runQuery(t.Context(), simulatedQuery{})
+			if _, isRefused := errors.AsType[*query.Refusal](result.err); !isRefused || result.duration != expectedWait {
+				t.Errorf("error %v after %s, expected a refusal after %s", result.err, result.duration, expectedWait)
+			}
+		}
+		for collector.tryAcquire(smallClass) {
+		}
+		var queued sync.WaitGroup
+		for range maxQueueLength {
+			queued.Go(func() { expectRefusal(maxQueueTime) })
+		}
+		synctest.Wait()
+		expectRefusal(0)
+		queued.Wait()
+		time.AfterFunc(time.Second, func() { collector.releasePermit(smallClass, 0, time.Second) })
+		if result := collector.runQuery(t.Context(), simulatedQuery{}); result.err != nil {
+			t.Errorf("immediately after the overload: %v", result.err)
+		}
+	})
 }
 
 func TestCheapQueriesAreAnsweredBesideExpensiveOnes(t *testing.T) {
