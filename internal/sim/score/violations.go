@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/sim/truth"
 )
@@ -76,7 +77,8 @@ func (c *comparison) checkStatus() {
 
 func (c *comparison) checkTrace(answered *answeredTrace) {
 	if slices.ContainsFunc(answered.Steps, func(step trace.Step) bool { return step.Unexpanded }) {
-		if !c.CauseOnly && c.isComplete() { // an overloaded collector names them as missing
+		// An overloaded collector names them as missing.
+		if !c.CauseOnly && !slices.ContainsFunc(c.answer.Missing, func(missing trace.Missing) bool { return missing.Reason == string(stitch.NotSearched) }) {
 			c.addViolation(MalformedAnswer, "trace %s has unexpanded steps, but the query asks for whole traces", answered.ID)
 		}
 	} else if c.isComplete() {

@@ -13,6 +13,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"kilntrace/internal/engine/query"
+	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model"
 	"kilntrace/internal/sim/faults/fixture"
@@ -144,17 +145,22 @@ func (a *answerChecker) checkAnswer(ctx context.Context, encoded []byte, events 
 		a.report.Counts[TrueSelections] += len(selection.Selected)
 	}
 	a.scorers[answer.ModelVersion].AddAnswer(a.truth, selection, answer)
-	if !events[0].Query.CauseOnly && slices.ContainsFunc(answer.Answer.Traces, hasUnexpandedStep) {
+	named := answer.Missing
+	isReduced := !events[0].Query.CauseOnly && slices.ContainsFunc(answer.Answer.Traces, hasUnexpandedStep)
+	if isReduced {
 		a.checkRefusals(events, "the collector followed only the causes") // which it may do only in place of a refusal
-		return nil
+		named = slices.DeleteFunc(slices.Clone(named), func(missing trace.Missing) bool { return missing.Reason == string(stitch.NotSearched) })
 	}
 	for _, event := range events {
 		a.checkModelVersion(event, o.model.Version())
 		followsDeletion := len(a.Deletions) > 0 && event.Interval.Start > a.Deletions[0].Start
-		if followsDeletion {
+		if !followsDeletion {
+			a.checkNamedRanges(event, named)
+		} else if !isReduced {
 			a.checkAfterDeletion(a.Deletions[0], event, &answer.Answer)
-		} else {
-			a.checkNamedRanges(event, answer.Missing)
+		}
+		if isReduced { // the oracle has whole traces
+			continue
 		}
 		if followsDeletion && answer.Status == trace.Partial { // the oracle still has the deleted time
 			continue

@@ -41,7 +41,7 @@ func (c *checker) checkTimelines(ctx context.Context, service *search.Service, f
 			return fmt.Errorf("%s: %w", describeSearch(event), err)
 		}
 		c.checkNamedRanges(asQuery, slices.DeleteFunc(slices.Clone(actual.Missing), func(missing trace.Missing) bool {
-			return isTapLoss(missing, expected.Missing)
+			return isTapLoss(missing, actual.Missing, expected.Missing)
 		}))
 		if !event.Final && actual.Status != trace.Complete {
 			continue
@@ -55,10 +55,15 @@ func (c *checker) checkTimelines(ctx context.Context, service *search.Service, f
 }
 
 // isTapLoss reports whether missing is the workload's own tap loss, which lies in acknowledged time. expected, from the whole
-// captures, must name it too. Its bounds are estimated from the peers' taps, so they can differ while one of those is absent.
-func isTapLoss(missing trace.Missing, expected []trace.Missing) bool {
+// captures, must name it too. Its bounds are estimated from the peers' taps, so they can differ, but only if actual names an absent
+// range of another host.
+func isTapLoss(missing trace.Missing, actual, expected []trace.Missing) bool {
+	lacksPeer := slices.ContainsFunc(actual, func(absent trace.Missing) bool {
+		return absent.Host != missing.Host && !slices.Contains(expected, absent)
+	})
 	return missing.Reason == string(timeline.NotCaptured) && missing.Detail != "" && slices.ContainsFunc(expected, func(loss trace.Missing) bool {
-		return loss.Host == missing.Host && loss.Detail == missing.Detail && getMissingRange(loss).Overlaps(getMissingRange(missing))
+		return loss == missing ||
+			lacksPeer && loss.Host == missing.Host && loss.Detail == missing.Detail && getMissingRange(loss).Overlaps(getMissingRange(missing))
 	})
 }
 

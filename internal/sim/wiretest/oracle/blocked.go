@@ -6,6 +6,7 @@ import (
 
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/sim/wiretest/execution"
+	"kilntrace/internal/sim/wiretest/variant"
 )
 
 // checkUnsentMessage requires that the sender of a trace.NotSent gap has logged such a message, and that no packet holds it.
@@ -29,7 +30,11 @@ func (r *Review) mayAwaitMissedReply(step *matchedStep) bool {
 	if blocked == nil || len(listStatedOutcomes(step.Step)) == 1 {
 		return false
 	}
-	return blocked.Reason == trace.PendingHandshake && step.call.Result == execution.ConnectRefused && !r.isLossless() ||
+	isMissedRefusal := func(packet int) bool {
+		return r.truth.Packets[packet].From.String() == blocked.Host && len(r.captures.Held[packet][variant.AtReceiver].Times) == 0
+	}
+	return blocked.Reason == trace.PendingHandshake && step.call.Result == execution.ConnectRefused && !r.isLossless() &&
+		r.truth.hasRefusal(step.call, isMissedRefusal) ||
 		blocked.Reason == trace.Unresponsive && slices.ContainsFunc(r.truth.messages, func(m *message) bool {
 			return m.Kind == execution.KindReply && m.Request == step.call.Request && m.From.String() == blocked.Host && !m.hasCarrier(r.isCaptured)
 		})

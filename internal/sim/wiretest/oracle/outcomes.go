@@ -116,11 +116,21 @@ func (t *Truth) racesWithDisconnection(m *message) bool {
 	return false
 }
 
+// hasRefusal reports whether a RST to the caller's port of c has a packet index for which matches is true.
+func (t *Truth) hasRefusal(c *call, matches func(packet int) bool) bool {
+	for index, h := range t.headers {
+		if h.tcp != nil && h.tcp.RST && h.destination.Port() == c.LocalPort && matches(index) {
+			return true
+		}
+	}
+	return false
+}
+
 // isEndUnproved reports whether the lossless captures of c, which timed out, equal those of an answered call with tap loss:
 // the network lost its datagram reply, or the sequence numbers of the callee are not known both before and after it.
 func (t *Truth) isEndUnproved(c *call) bool {
-	if c.Result == execution.ConnectTimeout { // the caller's tap can have missed a refusal
-		return slices.ContainsFunc(t.headers, func(h header) bool { return h.tcp != nil && h.tcp.RST && h.destination.Port() == c.LocalPort })
+	if c.Result == execution.ConnectTimeout { // the caller's tap can have missed a refusal that the network has lost
+		return t.hasRefusal(c, func(packet int) bool { return !t.isDelivered(packet) })
 	}
 	if c.Result != execution.TimedOut || c.request == nil || !c.request.isCoveredBy(t.isDelivered) {
 		return false
