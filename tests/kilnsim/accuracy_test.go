@@ -55,9 +55,14 @@ func (r accuracyRow) checkLimits(t testing.TB, floors limits, allowedErrors int)
 			}
 		})
 	}
+	r.checkCeilings(t, allowedErrors)
+}
+
+func (r accuracyRow) checkCeilings(t testing.TB, allowedErrors int) {
+	t.Helper()
 	for metric, ceiling := range calibrationCeilings {
 		r.checkMetric(t, metric, func(t testing.TB) {
-			if ratio := metrics[metric]; ratio.Share() > ceiling && ratio.Count > allowedErrors {
+			if ratio := r.Accuracy.Metrics[metric]; ratio.Share() > ceiling && ratio.Count > allowedErrors {
 				t.Errorf("%s: %s is %v, above the ceiling of %g", r.Name, metric, ratio, ceiling)
 			}
 		})
@@ -157,7 +162,9 @@ func TestCalibrationUnderAborts(t *testing.T) {
 	}
 	measureSeed("8813").checkLimits(t, nil, 1)
 	// This seed has too few failures for checkLimits.
-	if wrong := measureSeed("8811").Accuracy.Metrics[score.ConfidentCausesWrong]; wrong.Count > 0 || wrong.Total == 0 {
+	row := measureSeed("8811")
+	row.checkCeilings(t, 1)
+	if wrong := row.Accuracy.Metrics[score.ConfidentCausesWrong]; wrong.Count > 0 || wrong.Total == 0 {
 		t.Errorf("seed 8811: %s is %v, expected none of some", score.ConfidentCausesWrong, wrong)
 	}
 }

@@ -23,15 +23,16 @@ func TestExchangeThatItsCallerMissedOnAnIdleFlowKeepsItsTraceUnderSkew(t *testin
 		site := NewSite(t, HTTP, 2*millisecond, 150*second)
 		site.Offsets[Timetable] = skew
 		journeys := listJourneys(3, idleTime, 2*millisecond)
+		windowLength := 2 * second // after start
 		if hasNextJourney {
-			journeys[2].Time = journeys[1].Time + 1500*millisecond
+			journeys[2].Time, windowLength = journeys[1].Time+1500*millisecond, second
 		}
 		start := journeys[1].Time + GatewayDelay
 		site.Misses = func(host Host, at time.Duration) bool {
 			return host == Gateway && at >= start && at < start+2200*time.Microsecond
 		}
 		AddJourneys(site.Connect(45*second, Gateway), site.Connect(45*second, Timetable), journeys...)
-		return site.Explain(start-second, start+second, trace.Query{})
+		return site.Explain(start-second, start+windowLength, trace.Query{})
 	}
 	const whole = "complete; PlanJourney 1 (GetTrain 1 capture_loss@app-1 (Ok capture_loss@app-1), Ok)"
 	checkAnswer(t, explainExchange(6*second, 900*millisecond, false), whole)
