@@ -15,6 +15,7 @@ A round expands a deferred message if
 - its receiver's run can hold a failure that ranks with the outermost one, or before it;
 - a caller that got no timely reply has waited for it, also through hidden steps;
 - two outermost failures on different hosts are so close that more clock samples can change their order;
+- a call under a timeout, or its reply, was long in transit, so that its clock offset needs other samples;
 - it is selected, or another lookup has reached it.
 
 Last, expanded branches without a failure are cut again, so the answer does not depend on the order of lookups. A trace without a failure is read whole and then cut: the option saves nothing there.
@@ -33,6 +34,15 @@ A storm gains less, because more of each trace lies under a timeout.
 
 ## Wrong guesses
 
-`TestCauseOnlyStatesTheCausesOfTheWholeTraces` with `-cause-only-scenarios all` found four differences on seeds 1 and 2, the only ones that were tuned on.
+`TestCauseOnlyStatesTheCausesOfTheWholeTraces` with `-cause-only-scenarios all` found four differences on seeds 1 and 2.
 Two came from stopping at a hidden step on the way to a timeout. Two were [a wrong clock offset](bug-one-sample-shifts-clock.md), which whole traces had too.
+
+Seeds 30401 to 30408 were meant to confirm that, and showed five more differences in 736 workloads:
+
+| difference | now |
+|---|---|
+| A `stall` link, three times. A retransmitted call or reply was the only clock sample of its host | A trace with such an exchange under a timeout is read whole. A late reply no longer shifts a clock if its call's time is estimated. |
+| A `queued_behind` link that the whole trace withheld, for a blocked flow after an event | No caller waits for what follows an event, so the whole trace states it too. |
+| A confidence of 1 instead of 0.5 (`real-program`, 30406): only a branch that had succeeded showed a timing mismatch | **Remains**, and is documented. Only reading that branch can find it. |
+
 All scenarios take two minutes, so the default is seven of them.

@@ -72,6 +72,42 @@ func listCauses(answer *trace.Answer) (causes []string, stepCount int) {
 	return causes, stepCount
 }
 
+// compareCauses simulates 12 hosts with options, and fails t unless both kinds of answers state the same causes. It returns their step counts.
+func compareCauses(t *testing.T, options scenario.Options) (wholeCount, causeCount int) {
+	options.HostCount, options.QueryCount, options.ProfileMessages = 12, 1, 5000
+	w := workloadtest.Simulate(t, options)
+	engine := w.NewEngine(t, w.Captures, query.Options{})
+	for _, request := range []trace.Query{
+		{Start: tracetest.Start + 2e9, End: tracetest.Start + 5e9, Failures: true},
+		{Start: tracetest.Start + 1e9, End: tracetest.Start + 2e9, Host: "ctl-001"},
+	} {
+		expected, stepCount := listCauses(workloadtest.Explain(t, engine, request))
+		wholeCount += stepCount
+		request.CauseOnly = true
+		actual, stepCount := listCauses(workloadtest.Explain(t, engine, request))
+		causeCount += stepCount
+		for index := range max(len(expected), len(actual)) {
+			if index >= min(len(expected), len(actual)) || expected[index] != actual[index] {
+				t.Fatalf("query %+v states\n%q\nexpected\n%q", request, actual[index:min(index+1, len(actual))], expected[index:min(index+1, len(expected))])
+			}
+		}
+	}
+	return wholeCount, causeCount
+}
+
+func TestCauseOnlyStatesTheLinksOfTheWholeTrace(t *testing.T) {
+	t.Parallel()
+	for name, options := range map[string]scenario.Options{
+		"delayed call":         {Scenario: "real-program", Application: "signalling", HostRate: 200, Seed: 30402},
+		"block after an event": {Scenario: "outage-mix", Application: "random", HostRate: 200, Seed: 30404},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			compareCauses(t, options)
+		})
+	}
+}
+
 func TestCauseOnlyStatesTheCausesOfTheWholeTraces(t *testing.T) {
 	t.Parallel()
 	names := strings.Split(*causeOnlyScenarios, ",")
@@ -82,27 +118,7 @@ func TestCauseOnlyStatesTheCausesOfTheWholeTraces(t *testing.T) {
 		for _, application := range []string{"signalling", "random"} {
 			t.Run(name+"/"+application, func(t *testing.T) {
 				t.Parallel()
-				w := workloadtest.Simulate(t, scenario.Options{
-					Scenario: name, Application: application, HostCount: 12, HostRate: *causeOnlyRate, Seed: *causeOnlySeed,
-					QueryCount: 1, ProfileMessages: 5000,
-				})
-				engine := w.NewEngine(t, w.Captures, query.Options{})
-				var wholeCount, causeCount int
-				for _, request := range []trace.Query{
-					{Start: tracetest.Start + 2e9, End: tracetest.Start + 5e9, Failures: true},
-					{Start: tracetest.Start + 1e9, End: tracetest.Start + 2e9, Host: "ctl-001"},
-				} {
-					expected, stepCount := listCauses(workloadtest.Explain(t, engine, request))
-					wholeCount += stepCount
-					request.CauseOnly = true
-					actual, stepCount := listCauses(workloadtest.Explain(t, engine, request))
-					causeCount += stepCount
-					for index := range max(len(expected), len(actual)) {
-						if index >= min(len(expected), len(actual)) || expected[index] != actual[index] {
-							t.Fatalf("query %+v states\n%q\nexpected\n%q", request, actual[index:min(index+1, len(actual))], expected[index:min(index+1, len(expected))])
-						}
-					}
-				}
+				wholeCount, causeCount := compareCauses(t, scenario.Options{Scenario: name, Application: application, HostRate: *causeOnlyRate, Seed: *causeOnlySeed})
 				if causeCount >= wholeCount {
 					t.Errorf("the cause-only answers have %d steps, expected fewer than the %d of the whole traces", causeCount, wholeCount)
 				}

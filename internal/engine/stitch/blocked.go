@@ -74,7 +74,9 @@ func (t *tree) hasAwaitedNetwork(planned search) bool {
 			return false
 		}
 		for n != nil && n != planned.failure {
-			n = n.parent
+			if n = n.parent; n != nil && n.primary.Kind == wire.KindEvent && !n.isHidden() {
+				return false // no caller waits for what follows an event
+			}
 		}
 		return n != nil
 	})

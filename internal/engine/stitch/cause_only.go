@@ -126,11 +126,21 @@ func (t *tree) mayChangeEarliest(failures []*node) bool {
 	})
 }
 
+// hasDelayedExchange reports whether a call that delays a timeout, or its reply, was long in transit without a blocked flow.
+// Only the clock samples of other messages can tell which of the two it was.
+func (t *tree) hasDelayedExchange() bool {
+	isUnblocked := func(n *node) bool { return n != nil && n.isObserved() && (n.sender == nil || n.sender.Block == nil) }
+	return slices.ContainsFunc(t.nodes, func(n *node) bool {
+		return isUnblocked(n) && isUnblocked(n.reply) && n.delaysTimeout() &&
+			n.times.Receive-n.times.Send+n.reply.times.Receive-n.reply.times.Send > 2*(t.transit.Typical+2*t.transit.Uncertainty)
+	})
+}
+
 // listRelevantEnds returns the deferred ends of t that can change which failure is the outermost, and those of the calls
 // for which a caller that got no timely reply has waited.
 func (t *tree) listRelevantEnds() (relevant []*end) {
 	leastRank := math.MaxInt
-	if outermost := t.listOutermostFailures(); len(outermost) > 0 && !t.mayChangeEarliest(outermost) {
+	if outermost := t.listOutermostFailures(); len(outermost) > 0 && !t.mayChangeEarliest(outermost) && !t.hasDelayedExchange() {
 		leastRank = outermost[0].getFailureRank()
 	}
 	for _, n := range t.nodes {
@@ -153,8 +163,9 @@ func (n *node) delaysTimeout() bool {
 
 // cutBranches defers each optional message of t again that leads to no failure and no selected message. It reports whether there was one.
 func (t *tree) cutBranches(isSelected map[*node]bool) (hasCut bool) {
-	if outermost := t.listOutermostFailures(); slices.ContainsFunc(outermost, func(n *node) bool { return n.from.host != outermost[0].from.host }) {
-		return false // their order needs the clock offsets of this tree
+	outermost := t.listOutermostFailures()
+	if slices.ContainsFunc(outermost, func(n *node) bool { return n.from.host != outermost[0].from.host }) || t.hasDelayedExchange() {
+		return false // the cause needs the clock offsets of this tree
 	}
 	isKept := map[*node]bool{}
 	for _, n := range t.nodes {

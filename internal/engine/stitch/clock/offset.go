@@ -69,17 +69,28 @@ func buildEdges(hostCount int, samples []Sample, transit Transit) [][]edge {
 // maxRoundTrip is the longest sum of two transits that are taken to be equal, in nanoseconds.
 const maxRoundTrip = 100_000_000
 
+// A captured sample is preferred to an opposite estimate unless they disagree by capturedTolerance times the uncertainty of a transit.
+const capturedTolerance = 16
+
+// isConsistentEstimate reports whether one of two opposite samples is an estimate, and they allow each to have taken a usual time.
+func isConsistentEstimate(forward, backward *Sample, transit Transit) bool {
+	excess := forward.Delta + backward.Delta - forward.Uncertainty - backward.Uncertainty
+	if (forward.Uncertainty > 0) != (backward.Uncertainty > 0) {
+		return excess <= capturedTolerance*transit.Uncertainty
+	}
+	return forward.Uncertainty > 0 && excess <= 2*transit.Uncertainty
+}
+
 // estimatePair returns the offset of forward's receiver relative to its sender. backward may be nil.
 func estimatePair(forward, backward *Sample, transit Transit) Offset {
-	if backward == nil || (forward.Uncertainty > 0) != (backward.Uncertainty > 0) ||
-		forward.Uncertainty > 0 && forward.Delta+backward.Delta <= forward.Uncertainty+backward.Uncertainty+2*transit.Uncertainty {
+	if backward == nil || isConsistentEstimate(forward, backward, transit) {
 		return Offset{transit.Typical - forward.Delta, transit.Uncertainty + forward.Uncertainty}
 	}
 	// Both transits are positive, so the offset lies in (-forward.Delta, backward.Delta). The round trip
 	// is negative only if a clock stepped between the two messages.
 	roundTrip := forward.Delta + backward.Delta
 	// One of the two was retransmitted or has a wrong estimate, which is far more probable than half that time as skew.
-	if roundTrip > maxRoundTrip || forward.Uncertainty > 0 {
+	if roundTrip > maxRoundTrip || forward.Uncertainty+backward.Uncertainty > 0 {
 		value := min(max(0, transit.Typical-forward.Delta), backward.Delta-transit.Typical)
 		return Offset{value, max(value+forward.Delta, backward.Delta-value)}
 	}
