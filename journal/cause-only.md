@@ -45,4 +45,7 @@ Seeds 30401 to 30408 were meant to confirm that, and showed five more difference
 | A `queued_behind` link that the whole trace withheld, for a blocked flow after an event | No caller waits for what follows an event, so the whole trace states it too. |
 | A confidence of 1 instead of 0.5 (`real-program`, 30406): only a branch that had succeeded showed a timing mismatch | **Remains**, and is documented. Only reading that branch can find it. |
 
+Afterwards, 367 of the 368 workloads of seeds 30411 to 30414 agreed. The other has the same origin and links, at 1 instead of 0.5. That looks like the remaining kind, and was not examined.
+At some seeds `field-links` has nothing to cut, which the test reports too.
+
 All scenarios take two minutes, so the default is seven of them.
