@@ -36,7 +36,7 @@ Random `stale-model` 101 to 103: 81.2% to 83.5%. Most of the rest have a hidden 
 
 - **`single-flight`** misses its floor of 72%. Of 109 wrong causes, 37 are equal alarms without a key that all followers send at once, and about 45 have a leader
   that was called within the host, so that no packet marks it.
-- **Random storms** have 34% of confident causes against a floor of 35%, and two wrong ones at seed 101: of two equal failures of one activation, the later is
+- **Random storms** had 34% of confident causes against a floor of 35% (both rows were met after solver-rounds.md), and two wrong ones at seed 101: of two equal failures of one activation, the later is
   stated. Nearly a third of all causes are at the cap of 0.85 for a cut lattice. The attempts are in confident-errors.md and bug-confident-errors.md.
 - **Seeds 9712 and 9722** exceed the limit for steps. Two equal requests 0.35 ms apart exchange all their messages, and several queries select that one pair.
 - **Seed 9837** states a refused event in place of an unsent call that the same host aborted.
