@@ -77,3 +77,31 @@ by the spread of the wait from its start. A wait cannot vary much less than the 
 | Equal failure events after one reset are not ordered by their writes | 4 in `host-reboot` r 50001 |
 
 Seeds 104 and 105, and 9837 of `failover`, were also tuned on.
+
+## Later changes
+
+| change | result |
+|---|---|
+| The timeouts of a run with an unsent message are no sign of a stall | `host-death` r 101: wrong hosts 20 to 15. Eight other workloads: causes 724 to 725, wrong hosts 32 to 30. |
+| All failures count as trials of a chance wait | False timeouts in TestOwnFailureTakesNoSuccessfulCallOfAnEqualRequest: 159 to 0. |
+
+The faulty host of `link-interruption` in TestAccuracyInOutages passed at e1ee7ec8 and is 79 of 80 again. The cause was not traced.
+
+## Held-out seeds
+
+At e1ee7ec8, on seeds from 31001. The run was stopped before it had eight seeds, and has no paired baseline. One of 1,038 confident causes was wrong.
+
+| scenario | model | right causes, % | wrong hosts |
+|---|---|---|---|
+| `host-death` r | structure | 75, 73, 99, 95 | 34, 35, 0, 4 |
+| `host-death` r | spans | 65, 36, 73, 83 | 37, 58, 0, 10 |
+| `host-death` s | spans | 85, 99, 96 | 12, 1, 0 |
+| `host-reboot` r | structure | 88, 76, 75 | 19, 27, 8 |
+| `link-interruption` s | structure | 91, 85, 78 | 0, 2, 0 |
+| `link-interruption` s | spans | 76, 74, 66 | 9, 4, 1 |
+| `link-interruption` r | structure | 88, 89, 78, 86 | 5, 6, 1, 4 |
+| `link-interruption` r | spans | 69, 52, 52, 63 | 12, 46, 2, 7 |
+| `hidden-hang` r | structure | 97, 98, 99, 98 | 0, 3, 1, 0 |
+| `hidden-hang` r | spans | 79, 54, 34 | 1, 45, 5 |
+| `field-links` s | structure | 93, 94, 91 | 4, 13, 3 |
+| `field-links` r | structure | 61, 91, 60 | 21, 4, 7 |
