@@ -92,7 +92,7 @@ Traces that lack a hidden call and a mismatch, in `TestReleaseIsAMismatchWithLit
 The last two are expected failures. On `full`, `storm`, `long-activations` and `slow-dependency` (both applications, 12 hosts, seeds 101 and 102), every score is unchanged.
 
 `TestRemovedRangeIsNamedOrIrrelevant` later found a mismatch that only a capture without its first 4.5 s had: 12 net votes of 92, where the whole capture has a timeout among the first 6 voters.
-Undoing any one of the changes above did not end it. Naming the uncaptured time of such a vote made 2 of 30 live answers of a storm partial, with a right model. A vote that narrow is now no mismatch.
+Undoing any one of the changes above did not end it. Naming the uncaptured time of such a vote made 2 of 30 live answers of a storm partial, with a right model. A vote with over 5 voters for each net vote is now no mismatch. With 2 to 4, `TestAddedCallIsFoundAmongWidelyVaryingDelays` fails; with 5 it finds 72% and 75%, against its limit of 70%.
 
 ## A single delay of a hidden step
 

@@ -34,7 +34,9 @@ A storm of 40 hosts on three cores (seed 31601), two builds at once on separate 
 | Later start | 2,920; 3,632 | 34; 22 |
 | Paused handlers | 2,488; 3,360 | 84; 71 |
 
+On the unused seed 31602, with 40 hosts and 6 queries a second, all 87 answers were complete. On six cores p99 was 0.80 s, and 79 had the right cause within 1 s; on three, 1.5 s and 68.
+
 ## Open
 
-The search index lags without bound while passes are shed. Under clock skew on one core, the wide search for a peer's clock makes the deltas alone exceed the
+The search index of a storm was 46 s behind after 40 s, even with almost nothing shed. Under clock skew on one core, the wide search for a peer's clock makes the deltas alone exceed the
 cores. The cases `known-04` and `known-06` still fail.

@@ -27,7 +27,7 @@ const (
 	rejectingVotes = -8
 	maxTileVotes   = 4
 	// A vote that needs over narrowVoteDivisor voters for each net vote can go either way with other voters, and shows nothing.
-	narrowVoteDivisor = 2
+	narrowVoteDivisor = 5
 	// minVoterCount is the number of runs that the test of an origin seeks, and of the votes with which a test reads beyond
 	// the adjacent tiles. At maxVoterCount it ends.
 	minVoterCount = 2
