@@ -240,8 +240,15 @@ func findLongestWait(host *program.Host, call *wire.Event) (longest int64) {
 	return longest
 }
 
-// listUnsentCauses returns a placeholder for each call to a blocked flow whose timeout can be one of causes of event.
-// causes share their timeout.
+// placeholderKey identifies the placeholder of an unsent call.
+type placeholderKey struct {
+	sendTime    int64
+	from        deployment.ComponentIndex
+	messageType wire.TypeIndex
+}
+
+// listUnsentCauses returns a placeholder for each call to a blocked flow whose timeout can be one of causes of event, unless
+// s.placeholders holds it. causes share their timeout.
 func (s *scope) listUnsentCauses(event *wire.Event, causes []program.Cause) (placeholders []*wire.Event) {
 	sendTime := event.Time - causes[0].Timeout.Nanoseconds()
 	for _, block := range s.blocks {
@@ -249,9 +256,8 @@ func (s *scope) listUnsentCauses(event *wire.Event, causes []program.Cause) (pla
 			continue
 		}
 		for _, call := range s.listPlaceholders(&block, sendTime) {
-			isListed := slices.ContainsFunc(placeholders, func(other *wire.Event) bool { return other.Type == call.Type && other.From == call.From })
-			if !isListed && matchesAny(causes, call) {
-				placeholders = append(placeholders, call)
+			if key := (placeholderKey{sendTime, call.From, call.Type}); matchesAny(causes, call) && !s.placeholders[key] {
+				placeholders, s.placeholders[key] = append(placeholders, call), true
 			}
 		}
 	}

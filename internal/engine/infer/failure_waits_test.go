@@ -1,6 +1,7 @@
 package infer
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -74,5 +75,28 @@ func TestFailureEventFollowsACallWhoseReplyWasNotDelivered(t *testing.T) {
 	reply.Origin, reply.ID.Flow.Transport = wire.Recovered, wire.UDP
 	if _, origin := h.findOrigin(t, h.addEvent(170_400, gossip, nil)); !isSameEvent(origin.Event, call) || !origin.TimedOut {
 		t.Errorf("the origin is %+v, expected the timeout of Move", origin)
+	}
+}
+
+// Each of 12 unsent calls can follow the timeout of any other, so the chains before the failure event grow exponentially.
+func TestChainsOfUnsentCallsAreSearchedOnce(t *testing.T) {
+	t.Parallel()
+	m := newTestModel(time.Millisecond)
+	m.Types[request].Kind, m.Types[gossip].Failure = wire.KindEvent, true
+	call, failureTime := m.Rules[0].Steps[1], int64(10_000_000)
+	call.Cases, m.Rules[0].Steps = nil, nil
+	for index := range int64(12) {
+		call.Name, call.Timeout = fmt.Sprint("Move", index), (index+1)*int64(10*time.Millisecond)
+		m.Rules[0].Steps, failureTime = append(m.Rules[0].Steps, call), failureTime+call.Timeout/1000+200
+	}
+	m.Rules[0].Steps = append(m.Rules[0].Steps, model.Step{Operation: model.Send, Name: "Gossip", Message: "Gossip", To: "Point", Delay: call.Delay})
+	solver, err := NewSolver(m)
+	testutil.NoError(t, err)
+	h := newBlockedHost(&testHost{solver: solver}, wire.Unacknowledged, 0, 20_000_000)
+	trigger, failure := h.addEvent(10_000_000, request, nil, 7), h.addEvent(failureTime+200, gossip, nil)
+	run, err := h.solver.FindRun(0, failure, h)
+	testutil.NoError(t, err)
+	if !run.containsEvent(trigger) {
+		t.Errorf("the failure event has the run %q, expected its request", h.formatRun(run))
 	}
 }

@@ -22,7 +22,7 @@ func (s *scope) addCauses(queue []*wire.Event, afterTimeout bool) (added []*wire
 		s.replyTimes = map[callKey]int64{}
 		s.indexedTiles = map[timeline.Tile]bool{}
 	}
-	s.traced = map[*wire.Event]bool{}
+	s.traced, s.placeholders = map[*wire.Event]bool{}, map[placeholderKey]bool{}
 	s.scanBudget = maxScans
 	// sendCounts holds, for each event of queue, the calls and events that its run would have sent after it.
 	sendCounts := make([]int, seedCount)
@@ -106,7 +106,11 @@ func (s *scope) findCauses(event *wire.Event, afterTimeout, mayFollowTimeout boo
 		if found, err = s.scanBackward(found, event, causes[:count]); err != nil {
 			return nil, err
 		}
-		found = append(found, s.listUnsentCauses(event, causes[:count])...)
+		// Each unsent call can follow several others, so their chains multiply without a scan.
+		if s.scanBudget > 0 || event.Failure {
+			unsent := s.listUnsentCauses(event, causes[:count])
+			found, s.scanBudget = append(found, unsent...), s.scanBudget-len(unsent)
+		}
 		for _, cause := range causes[:count] {
 			if max(cause.Typical, cause.Profiled).Nanoseconds() >= visibility && s.scanBudget > 0 {
 				distant, err := s.findDistantCauses(event, cause, found)

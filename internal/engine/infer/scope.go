@@ -25,6 +25,8 @@ type scope struct {
 	causeMatches map[causeTile][]*wire.Event
 	traced       map[*wire.Event]bool
 	scanBudget   int
+	// placeholders holds the unsent calls that addCauses has reached. Several orders of the same timeouts lead to one.
+	placeholders map[placeholderKey]bool
 	// waiting holds those of causes whose run may be in a wait that the model lacks.
 	waiting map[*wire.Event]bool
 	// isExplained reports whether a first solution has found the run of an event.
