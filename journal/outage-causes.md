@@ -105,3 +105,9 @@ At e1ee7ec8, on seeds from 31001. The run was stopped before it had eight seeds,
 | `hidden-hang` r | spans | 79, 54, 34 | 1, 45, 5 |
 | `field-links` s | structure | 93, 94, 91 | 4, 13, 3 |
 | `field-links` r | structure | 61, 91, 60 | 21, 4, 7 |
+
+## Unused seeds 52001 to 52008
+
+The table of docs/accuracy.md is of `31844a8f`, before the bound on chains of unsent calls. Without that bound, random `link-interruption` and `flapping` of seed 52003 had not ended after ten minutes.
+With it they take 13 and 15 s, and the first has a query that fails its own check. Against seeds 51001 to 51008 on `c668fca4`, host deaths and reboots are better, and random switches and slow dependencies 15 to 18 points worse.
+That is the applications, and no regression: on the same seeds, `c668fca4` has 55.9 for switches (seven finished; now 59.4 on eight) and 75.8 for slow dependencies (now 76.1).
