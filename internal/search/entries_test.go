@@ -133,6 +133,7 @@ func TestBackgroundBuildLeavesAbsentEntriesToThePresolver(t *testing.T) {
 
 // A collector that stops between the decisions of a slot and its entry never calls IndexSlot for it.
 func TestBackgroundBuildComputesTheEntriesOfStoredDecisions(t *testing.T) {
+	t.Parallel()
 	f := newPresolvingFixture(t)
 	f.presolveSlots(func(session *query.Session, host deployment.HostIndex, slot timeline.Slot) {
 		testutil.NoError(t, session.StoreSlot(t.Context(), host, slot, query.Decisions))
@@ -144,6 +145,7 @@ func TestBackgroundBuildComputesTheEntriesOfStoredDecisions(t *testing.T) {
 }
 
 func TestEntriesOfAnotherHolderAreNotComputedAgain(t *testing.T) {
+	t.Parallel()
 	f := newPresolvingFixture(t)
 	f.checkSearch(t)
 	f.entries.remote = f.entries.memoryEntries
@@ -176,6 +178,7 @@ func TestBuildWaitsForThePresolver(t *testing.T) {
 }
 
 func TestChangedCoverageOutdatesOnlyTheEntriesThatReadIt(t *testing.T) {
+	t.Parallel()
 	f := newPresolvingFixture(t)
 	f.checkSearch(t)
 	allCount := f.entries.putCount.Load()
@@ -198,6 +201,7 @@ func TestChangedCoverageOutdatesOnlyTheEntriesThatReadIt(t *testing.T) {
 }
 
 func TestBlockDependsOnAllThatItsEntriesRead(t *testing.T) {
+	t.Parallel()
 	f := newPresolvingFixture(t)
 	f.checkSearch(t)
 	builder := indexContext{f.Service, f.getStore(f.node.Engine.Model()), historySearch}
@@ -221,6 +225,7 @@ func TestBlockDependsOnAllThatItsEntriesRead(t *testing.T) {
 }
 
 func TestNoSlotBesideExpiredTimeIsSolved(t *testing.T) {
+	t.Parallel()
 	f := newPresolvingFixture(t)
 	f.node.expired = timeline.Range{End: f.block.Range().Start}
 	result := searchAllPages(t, f.Service, Request{})
@@ -332,6 +337,7 @@ func (h hookedEntries) Put(key EntryKey, data []byte) {
 }
 
 func TestBlockIsStaleIfAChangeWasUndoneDuringItsBuild(t *testing.T) {
+	t.Parallel()
 	f := newPresolvingFixture(t)
 	f.IsPresolving = false // the slots are then read in time order
 	f.node.changedHost, f.node.changed = "ctl-002", f.node.Extents["ctl-002"]

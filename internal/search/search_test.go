@@ -54,6 +54,7 @@ func searchAllPages(t *testing.T, service *Service, request Request) *Result {
 }
 
 func TestSearchListsEachTrueFailureOnce(t *testing.T) {
+	t.Parallel()
 	w, _, service := openScenario(t, "full")
 	result := searchAllPages(t, service, Request{Limit: 7})
 	if result.Status != trace.Complete || int(result.Total) != len(result.Findings) {
@@ -91,6 +92,7 @@ func TestSearchListsEachTrueFailureOnce(t *testing.T) {
 }
 
 func TestEachFindingOpensItsTrace(t *testing.T) {
+	t.Parallel()
 	_, node, service := openScenario(t, "controller-death")
 	result := searchAllPages(t, service, Request{})
 	for _, finding := range slices.DeleteFunc(result.Findings, func(finding Finding) bool { return finding.Kind == "reset" }) {
@@ -134,6 +136,7 @@ func (n expiredNode) ListExpired(_ context.Context, _ string, span timeline.Rang
 }
 
 func TestExpiredTimeIsToldFromUncapturedTime(t *testing.T) {
+	t.Parallel()
 	_, node, _ := openScenario(t, "full")
 	start := time.Date(2026, 3, 1, 12, 0, 0, 0, time.UTC)
 	expired := timeline.Range{Start: start.UnixNano(), End: start.Add(time.Minute).UnixNano()}
@@ -153,6 +156,7 @@ func TestExpiredTimeIsToldFromUncapturedTime(t *testing.T) {
 
 // TestCauseOfEachFindingIsThatOfItsTrace also follows each count of a cause to its findings.
 func TestCauseOfEachFindingIsThatOfItsTrace(t *testing.T) {
+	t.Parallel()
 	_, node, service := openScenario(t, "storm")
 	result := searchAllPages(t, service, Request{Filter: index.Filter{Kinds: "failure"}, Limit: MaxLimit})
 	hiddenCount := 0
@@ -193,6 +197,7 @@ func TestCauseOfEachFindingIsThatOfItsTrace(t *testing.T) {
 }
 
 func TestHiddenNamesSelectTheFindingsThatTheyCause(t *testing.T) {
+	t.Parallel()
 	_, _, service := openScenario(t, "storm")
 	for _, filter := range []index.Filter{{Type: "ReserveRoute"}, {Component: "lock-table-01"}} {
 		findings := searchAllPages(t, service, Request{Filter: filter}).Findings
@@ -204,6 +209,7 @@ func TestHiddenNamesSelectTheFindingsThatTheyCause(t *testing.T) {
 }
 
 func TestRebuiltBlockIsCountedOnce(t *testing.T) {
+	t.Parallel()
 	_, node, service := openScenario(t, "full")
 	var counted int64
 	service.CountFindings = func(_ Cause, count int64) { counted += count }
@@ -228,6 +234,7 @@ func TestRebuiltBlockIsCountedOnce(t *testing.T) {
 }
 
 func TestTimelineHasTheStepsOfTheWholeTraces(t *testing.T) {
+	t.Parallel()
 	w, node, service := openScenario(t, "full")
 	components := w.Model.Deployment.Components
 	lock := components[slices.IndexFunc(components, func(c deployment.Component) bool { return c.Class == "LockTable" })].Name

@@ -17,6 +17,7 @@ import (
 
 // A host must be in few traces for its absence to leave answers complete, so this test needs many hosts.
 func TestCompleteAnswerDoesNotChangeWhenASilentAgentDelivers(t *testing.T) {
+	t.Parallel()
 	w := workloadtest.Simulate(t, scenario.Options{Scenario: "loss", HostCount: 100, HostRate: 200, Seed: 7,
 		QueryCount: 20, ProfileMessages: 20_000})
 	random := rand.New(rand.NewPCG(1, 1))

@@ -71,6 +71,7 @@ func executeQuery(t *testing.T, session *query.Session, request trace.Query) (*t
 // TestMissingTileIsReportedOrIrrelevant hides each tile near a query in turn. The answer must either name
 // that tile or be unchanged, and must recover when the tile arrives.
 func TestMissingTileIsReportedOrIrrelevant(t *testing.T) {
+	t.Parallel()
 	w := simulateWorkload(t, "full")
 	request := w.ReadQueries(t, workload.QueriesFile)[0]
 	expected := workloadtest.Explain(t, w.NewEngine(t, w.Captures, query.Options{}), request)
@@ -151,6 +152,7 @@ func TestSessionKeepsItsVersionOfATileAcrossAFlush(t *testing.T) {
 
 // The answer under given watermarks must not depend on what other queries have cached under earlier or later ones.
 func TestAnswerDependsOnlyOnTheWatermarks(t *testing.T) {
+	t.Parallel()
 	w := simulateWorkload(t, "loss")
 	shared := w.NewEngine(t, w.Captures, query.Options{})
 	random := rand.New(rand.NewPCG(1, 1))

@@ -25,6 +25,7 @@ func simulateWorkload(t *testing.T, scenarioName string) *workloadtest.Workload 
 }
 
 func TestAnswersAreCompleteAndHaveNoViolation(t *testing.T) {
+	t.Parallel()
 	for name, open := range map[string]func(*testing.T) *workloadtest.Workload{
 		"sample": func(t *testing.T) *workloadtest.Workload {
 			return workloadtest.Open(t, "../../../../shared/workloads/sample")
@@ -47,6 +48,7 @@ func TestAnswersAreCompleteAndHaveNoViolation(t *testing.T) {
 }
 
 func TestAnswersDoNotDependOnCacheOrQueryOrder(t *testing.T) {
+	t.Parallel()
 	w := simulateWorkload(t, "loss")
 	queries := w.ReadQueries(t, workload.QueriesFile)
 	large := w.NewEngine(t, w.Captures, query.Options{})
@@ -69,6 +71,7 @@ func TestAnswersDoNotDependOnCacheOrQueryOrder(t *testing.T) {
 }
 
 func TestTraceIDOpensTheSameTrace(t *testing.T) {
+	t.Parallel()
 	w := simulateWorkload(t, "full")
 	engine := w.NewEngine(t, w.Captures, query.Options{})
 	other := w.NewEngine(t, w.Captures, query.Options{})
@@ -85,6 +88,7 @@ func TestTraceIDOpensTheSameTrace(t *testing.T) {
 }
 
 func TestInvalidAndOversizedQueries(t *testing.T) {
+	t.Parallel()
 	w := simulateWorkload(t, "full")
 	engine := w.NewEngine(t, w.Captures, query.Options{Resources: query.NewResources(query.DefaultCacheSize, 1000)})
 	unlisted := w.NewEngine(t, struct{ capture.Source }{w.Captures}, query.Options{})

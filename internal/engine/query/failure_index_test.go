@@ -23,6 +23,7 @@ func (c *countingRecords) Get(host string, span timeline.Range, variant uint64) 
 }
 
 func TestFailureIndexSavesReadsAndChangesNoAnswer(t *testing.T) {
+	t.Parallel()
 	for _, scenarioName := range []string{"loss", "controller-death"} {
 		w := simulateWorkload(t, scenarioName)
 		source := &maskedSource{Source: w.Captures}
@@ -58,6 +59,7 @@ func TestFailureIndexSavesReadsAndChangesNoAnswer(t *testing.T) {
 }
 
 func TestFailureIndexIsIncompleteWhileADeltaIsAbsent(t *testing.T) {
+	t.Parallel()
 	w := simulateWorkload(t, "loss")
 	source := &maskedSource{Source: w.Captures}
 	queries := listTestQueries(t, w)

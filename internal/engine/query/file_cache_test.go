@@ -12,6 +12,7 @@ import (
 )
 
 func TestSkewedQueryOfFilesRepeatsNoTileThatFitsTheCache(t *testing.T) {
+	t.Parallel()
 	w := simulateWorkload(t, "full")
 	start, hosts := trace.Time(getSpan(t, w).Start+3e9), w.Captures.Hosts()
 	runQuery := func(cacheSize int64) cache.Statistics {

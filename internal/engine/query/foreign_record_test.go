@@ -24,6 +24,7 @@ func (o *engineOwners) runTasks(ctx context.Context, tasks []query.Task) [][]byt
 
 // A call for a tile names no format, so the record itself must show that its owner runs another build.
 func TestRecordOfAnOwnerWithAnotherFormatIsRecomputed(t *testing.T) {
+	t.Parallel()
 	w := simulateBusyWorkload(t, "full")
 	source := &maskedSource{Source: w.Captures}
 	queries := listTestQueries(t, w)[:4]

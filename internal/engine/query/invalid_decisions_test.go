@@ -9,6 +9,7 @@ import (
 )
 
 func TestDecisionsWithValidHeaderAndInvalidRunsChangeNoAnswer(t *testing.T) {
+	t.Parallel()
 	w := simulateBusyWorkload(t, "full")
 	source := &maskedSource{Source: w.Captures}
 	queries := listTestQueries(t, w)

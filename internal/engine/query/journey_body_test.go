@@ -26,6 +26,7 @@ func newUploadSite(t testing.TB, at, bodyDelay, startDelay time.Duration) *Site 
 }
 
 func TestHandlerStartsAtTheHeaderOrAtTheEndOfTheBody(t *testing.T) {
+	t.Parallel()
 	const expected = "complete; PlanJourney 1 (GetTrain 1 (ServerError), ServerError)"
 	for _, at := range []time.Duration{50010 * millisecond, 50240 * millisecond} {
 		for _, bodyDelay := range []time.Duration{20 * millisecond, 50 * millisecond, 210 * millisecond, 300 * millisecond, second, 3 * second, 9 * second} {
@@ -38,6 +39,7 @@ func TestHandlerStartsAtTheHeaderOrAtTheEndOfTheBody(t *testing.T) {
 
 // Uploads of 1.3 s overlap each other and 200 prompt requests a second.
 func TestSlowUploadsKeepTheirCallsOnABusyHost(t *testing.T) {
+	t.Parallel()
 	const bodyDelay = 1300 * millisecond
 	for _, body := range [][3]string{
 		{"Content-Length: 3\r\n\r\n{", " ", "}"},
@@ -86,6 +88,7 @@ func TestReceiverThatAwaitsABodyHasNotStalled(t *testing.T) {
 
 // No field tells the requests apart. The gateway calls at the header, or at the end of the body.
 func TestEqualUploadsGetTheirOwnCalls(t *testing.T) {
+	t.Parallel()
 	checkEqualUploads(t, 10*millisecond, 2*millisecond, millisecond)
 	checkEqualUploads(t, 20*millisecond, 300*time.Microsecond, 300*time.Microsecond)
 }

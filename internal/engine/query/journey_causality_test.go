@@ -181,6 +181,7 @@ func countFalseTimeouts(t *testing.T, seed uint64) int {
 }
 
 func TestOwnFailureTakesNoSuccessfulCallOfAnEqualRequest(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{1, 2, 3, 4, 5, 31} {
 		if timeoutCount := countFalseTimeouts(t, seed); timeoutCount > 0 {
 			t.Errorf("seed %d: %d timeouts, expected none", seed, timeoutCount)

@@ -10,6 +10,7 @@ import (
 )
 
 func TestChecksumIdentifiesTheCorruptCopyWithoutTheSendersTap(t *testing.T) {
+	t.Parallel()
 	runWithCodecs(t, streamCodecs, func(t *testing.T, codec Codec) {
 		for _, delay := range []time.Duration{25 * millisecond, 310 * millisecond, second, 3 * second} {
 			for _, corruptTime := range []time.Duration{50 * second, 50*second + delay} {

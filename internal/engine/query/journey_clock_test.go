@@ -11,6 +11,7 @@ import (
 )
 
 func TestOneTapMissOnAQuietConnectionIsRecoveredUnderSkew(t *testing.T) {
+	t.Parallel()
 	runWithCodecs(t, []Codec{HTTP, BinaryTCP, BinaryUDP}, func(t *testing.T, codec Codec) {
 		for _, skew := range []time.Duration{50 * millisecond, 400 * millisecond, -400 * millisecond, 1500 * millisecond, -1900 * millisecond} {
 			for _, period := range []time.Duration{second, 5 * second} {

@@ -65,6 +65,7 @@ func newCorruptSite(t *testing.T, codec Codec, corruptTime, intactTime time.Dura
 }
 
 func TestCorruptSegmentYieldsToItsIntactCopy(t *testing.T) {
+	t.Parallel()
 	const expected = "complete; GetTrain 110 (Ok)"
 	filters := selectTrain(110)
 	filters.Host = Timetable.String()

@@ -11,6 +11,7 @@ import (
 )
 
 func TestConnectionThatSucceedsAfterErrorsIsNoFailure(t *testing.T) {
+	t.Parallel()
 	runWithCodecs(t, streamCodecs, func(t *testing.T, codec Codec) {
 		for _, test := range []struct {
 			delays         []time.Duration // of the SYNs, in milliseconds

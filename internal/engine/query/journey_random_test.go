@@ -21,6 +21,7 @@ var tapGap = regexp.MustCompile(`( unknown)? capture_loss@app-\d`)
 // TestMissesOfOneTapChangeNoTrace draws the codec, the rate, the skew, slow calls and the exchanges that one of the two taps
 // misses. The other tap holds each of them, so every trace must be whole.
 func TestMissesOfOneTapChangeNoTrace(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(*journeySeedCount) {
 		random := rand.New(rand.NewPCG(seed, 22))
 		codec := []Codec{HTTP, BinaryTCP, BinaryUDP}[seed%3]

@@ -29,6 +29,7 @@ func newJourneyWithReset(t *testing.T, codec Codec, callTime, resetDelay time.Du
 
 // The later call times put a tile boundary before the reply, and before the RST.
 func TestMissedExchangeBeforeAResetIsASuccess(t *testing.T) {
+	t.Parallel()
 	runWithCodecs(t, streamCodecs, func(t *testing.T, codec Codec) {
 		for _, callTime := range []time.Duration{52040 * millisecond, 51999 * millisecond, 51996 * millisecond} {
 			for _, resetDelay := range []time.Duration{Transit, 5 * millisecond, 30 * millisecond} {

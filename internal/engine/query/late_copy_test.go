@@ -56,6 +56,7 @@ func TestSegmentCapturedLongAfterItsAcknowledgementIsOneStep(t *testing.T) {
 }
 
 func TestMissedOriginalIsNotDatedAtItsCopyInAnAdjacentTile(t *testing.T) {
+	t.Parallel()
 	runWithCodecs(t, streamCodecs, func(t *testing.T, codec Codec) {
 		for taps, lossyHost := range map[Taps]string{SenderTap: "app-2", ReceiverTap: "app-1"} {
 			for _, delay := range []time.Duration{110 * millisecond, 210 * millisecond, 350 * millisecond} {

@@ -11,6 +11,7 @@ import (
 )
 
 func TestLockIndexIsStoredForCoveredSlotsAndChangesNoAnswer(t *testing.T) {
+	t.Parallel()
 	w := simulateWorkload(t, "locks")
 	source := &maskedSource{Source: w.Captures}
 	span := getSpan(t, w)

@@ -12,6 +12,7 @@ import (
 
 // Where two tiles disagree about a run with hidden activations, some of its messages are unmodeled.
 func TestSenderOfAnUnmodeledStepHasReceivedItsParent(t *testing.T) {
+	t.Parallel()
 	w := workloadtest.Simulate(t, scenario.Options{
 		Application: "random", Scenario: "aborts", HostCount: 6, HostRate: 1000, Seed: 42087, QueryCount: 40, ProfileMessages: 20_000,
 	})

@@ -69,6 +69,7 @@ func TestRepliesOnAnyConnectionOfAPoolKeepTheirCalls(t *testing.T) {
 }
 
 func TestPoolRepliesKeepTheirCallsWithRetriesAtALowRate(t *testing.T) {
+	t.Parallel()
 	for _, interval := range []time.Duration{60 * millisecond, 80 * millisecond, 100 * millisecond, 130 * millisecond, 210 * millisecond, 330 * millisecond, 1100 * millisecond} {
 		checkPoolPairing(t, poolTraffic{start: 5 * second, interval: interval, retryPeriod: 13})
 	}

@@ -119,6 +119,7 @@ func expectEqualAnswers(t *testing.T, condition string, queries []trace.Query, a
 }
 
 func TestDeletingOrDamagingRecordsChangesNoAnswer(t *testing.T) {
+	t.Parallel()
 	for _, scenarioName := range []string{"full", "loss"} {
 		w := simulateWorkload(t, scenarioName)
 		source := &maskedSource{Source: w.Captures}
@@ -152,6 +153,7 @@ func TestDeletingOrDamagingRecordsChangesNoAnswer(t *testing.T) {
 // Records that were derived without a range must serve while it is absent, and never once it has arrived. Records that
 // were derived with it must not hide that it has become unreadable.
 func TestRecordsFollowTheCoverage(t *testing.T) {
+	t.Parallel()
 	w := simulateWorkload(t, "loss")
 	queries := listTestQueries(t, w)
 	span := getSpan(t, w)
@@ -184,6 +186,7 @@ func TestRecordsFollowTheCoverage(t *testing.T) {
 }
 
 func TestUnavailableSegmentUnderValidRecordsGivesNoWrongAnswer(t *testing.T) {
+	t.Parallel()
 	w := simulateWorkload(t, "loss")
 	source := &maskedSource{Source: w.Captures}
 	queries := listTestQueries(t, w)

@@ -82,6 +82,7 @@ func addHostQueries(queries []trace.Query, hosts []string) []trace.Query {
 
 // The whole captures give the expected answers, so the test finds each dependency that an answer does not name.
 func TestRemovedRangeIsNamedOrIrrelevant(t *testing.T) {
+	t.Parallel()
 	for name, length := range map[string]time.Duration{
 		"loss": 16 * time.Second, "long-activations": 38 * time.Second, "storm": 12 * time.Second, "controller-death": 12 * time.Second,
 		"retries": 12 * time.Second, "aborts": 12 * time.Second,

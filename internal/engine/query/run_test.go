@@ -42,6 +42,7 @@ func listProbes(t *testing.T, session *query.Session, host deployment.HostIndex,
 
 // A query reaches a run through whichever of its events it finds first, so the choice must not show.
 func TestEveryEventOfRunReportsSameMissingCoverage(t *testing.T) {
+	t.Parallel()
 	w := workloadtest.Simulate(t,
 		scenario.Options{Scenario: "loss", HostCount: 8, HostRate: 1500, Seed: 7, ProfileMessages: 10_000})
 	engine := w.NewEngine(t, w.Captures, query.Options{})

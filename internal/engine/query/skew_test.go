@@ -51,6 +51,7 @@ func (s skewedSource) ReadWindow(ctx context.Context, host string, span timeline
 // TestSkewInventsNoGap shifts the clocks of one host and of three. Up to 2 s every answer must be complete.
 // Beyond that, a message that both taps captured either has both as evidence, or the answer names the skew.
 func TestSkewInventsNoGap(t *testing.T) {
+	t.Parallel()
 	w := workloadtest.Simulate(t,
 		scenario.Options{HostCount: 8, HostRate: 100, Duration: 24 * time.Second, Seed: 5, ProfileMessages: 10_000})
 	hosts := w.Captures.Hosts()
@@ -107,6 +108,7 @@ func TestSkewInventsNoGap(t *testing.T) {
 // Under a large skew the search for a message's other end reads seconds of that host. What it lacks there belongs to
 // the lookup and not to the run, which other lookups reach first or not.
 func TestRunReportsSameMissingCoverageFromAnyDistance(t *testing.T) {
+	t.Parallel()
 	w := simulateWorkload(t, "full")
 	span := getSpan(t, w)
 	pending := query.PendingRange{Range: timeline.Range{Start: span.Start + 5e9, End: math.MaxInt64}}
@@ -145,6 +147,7 @@ func (p *countingPeers) runTasks(ctx context.Context, requests []query.Task) [][
 }
 
 func TestExchangesOfPeersChangeNoAnswerUnderSkew(t *testing.T) {
+	t.Parallel()
 	w := simulateWorkload(t, "loss")
 	source := skewedSource{w.Captures, w.Captures.Hosts()[:1], int64(2500 * time.Millisecond)}
 	queries := w.ReadQueries(t, workload.WindowQueriesFile)[:1]
@@ -159,6 +162,7 @@ func TestExchangesOfPeersChangeNoAnswerUnderSkew(t *testing.T) {
 
 // The first pair of hosts beyond the limit settles that the answer is partial, so the others need not be searched as widely.
 func TestWideSkewReadsFewMoreTiles(t *testing.T) {
+	t.Parallel()
 	w := workloadtest.Simulate(t, scenario.Options{HostCount: 8, HostRate: 1500, Duration: 10 * time.Second, Seed: 5, ProfileMessages: 10_000})
 	start := trace.Time(getSpan(t, w).Start + 6e9)
 	countReads := func(skew int64) int64 {
@@ -173,6 +177,7 @@ func TestWideSkewReadsFewMoreTiles(t *testing.T) {
 }
 
 func TestMessageIsInOneTraceBeyondTheSkewLimit(t *testing.T) {
+	t.Parallel()
 	w := workloadtest.Simulate(t, scenario.Options{HostCount: 6, HostRate: 100, Seed: 1, ProfileMessages: 10_000})
 	span, hosts := getSpan(t, w), w.Captures.Hosts()
 	for _, skew := range []int64{25e8, -25e8, 4e9} {

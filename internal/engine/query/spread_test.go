@@ -43,6 +43,7 @@ func (w *localWorkers) runTasks(_ context.Context, tasks []query.Task) [][]byte 
 }
 
 func TestSpreadQueryGivesTheSameAnswer(t *testing.T) {
+	t.Parallel()
 	w := simulateWorkload(t, "loss")
 	span := getSpan(t, w)
 	var queries []trace.Query

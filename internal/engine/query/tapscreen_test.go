@@ -26,6 +26,7 @@ func simulateBusyWorkload(t *testing.T, scenarioName string) *workloadtest.Workl
 }
 
 func TestTapExcludesNoCapturedMessage(t *testing.T) {
+	t.Parallel()
 	for _, scenarioName := range []string{"loss", "controller-death", "aborts"} {
 		w := simulateBusyWorkload(t, scenarioName)
 		observer := observe.NewObserver(w.Model)
@@ -100,6 +101,7 @@ func (s filteredSource) ReadWindow(ctx context.Context, host string, span timeli
 }
 
 func TestFaultyTapGivesTheSameAnswersWithAndWithoutRecords(t *testing.T) {
+	t.Parallel()
 	w := simulateBusyWorkload(t, "full")
 	span := getSpan(t, w)
 	source := filteredSource{&maskedSource{Source: w.Captures}, w.Captures.Hosts()[0],
@@ -126,6 +128,7 @@ func TestFaultyTapGivesTheSameAnswersWithAndWithoutRecords(t *testing.T) {
 
 // Only some hosts show the sign of such a filter, and they can be far from the component.
 func TestFilterOfEveryHostLeavesNoQueryOfAllHostsComplete(t *testing.T) {
+	t.Parallel()
 	w := workloadtest.Simulate(t, scenario.Options{HostCount: 24, Duration: 4 * time.Second, Seed: 6, ProfileMessages: 20_000})
 	start := getSpan(t, w).Start + 1500e6
 	var queries []trace.Query

@@ -12,6 +12,7 @@ import (
 )
 
 func TestSkewedAnswerNamesNoInternalReason(t *testing.T) {
+	t.Parallel()
 	w := workloadtest.Simulate(t, scenario.Options{Scenario: "loss", HostCount: 6, HostRate: 100, Seed: 1, ProfileMessages: 10_000})
 	hosts, origin := w.Captures.Hosts(), getSpan(t, w).Start
 	for index, host := range hosts {

@@ -35,6 +35,7 @@ func TestWrappedSequenceNumbersBesideMissingRangesAreSeparateMessages(t *testing
 
 // The taps overlap for 0.5 s on the true clock. Equal messages need a skew below half of the 1,024 ms of a wrap.
 func TestSkewedDatagramsBesideMissingRangesJoinOnlyTheirOwnCopies(t *testing.T) {
+	t.Parallel()
 	for _, reason := range []timeline.Reason{timeline.NotFlushed, timeline.NotCaptured} {
 		for trainCount, skews := range map[int][]time.Duration{
 			1:    {100 * millisecond, 400 * millisecond, -400 * millisecond},
