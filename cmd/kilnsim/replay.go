@@ -14,13 +14,18 @@ import (
 func newReplayCommand() *cobra.Command {
 	var config replay.Config
 	command := &cobra.Command{
-		Use:   "replay WORKLOAD --start TIME --collectors ADDRESS,...",
-		Short: "Upload a looped workload at real-time pace, as live agents would",
-		Example: `  kilnsim simulate --loop --duration 15s --output work
+		Use:   "replay DIR --start TIME --collectors ADDRESS,...",
+		Short: "Upload captures or a looped workload at real-time pace, as live agents would",
+		Long: `Upload captures or a looped workload at real-time pace, as live agents would.
+DIR is a directory of captures, as for kilntrace explain --captures, or a workload of kilnsim simulate.
+Captures are replayed once, with their times shifted so that the earliest starts at --start. Use a test cluster,
+since it stores them as the present traffic of their hosts.`,
+		Example: `  kilnsim replay captures --model site.model --start $(date -u -d '30 seconds' +%FT%TZ) --collectors 127.0.0.1:7400
+  kilnsim simulate --loop --duration 15s --output work
   kilnsim replay work --start $(date -u -d '10 seconds' +%FT%TZ) --duration 15m --collectors 127.0.0.1:7400`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			config.Workload = args[0]
+			config.Directory = args[0]
 			config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelWarn}))
 			report, err := replay.Run(command.Context(), config)
 			if err != nil {
@@ -32,7 +37,8 @@ func newReplayCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.TimeVar(&config.Start, "start", time.Time{}, []string{time.RFC3339}, "future `TIME` (RFC 3339) of the first packet")
-	flags.DurationVar(&config.Duration, "duration", 15*time.Minute, "time for which the workload is repeated")
+	flags.DurationVar(&config.Duration, "duration", 0, "time after which the replay ends (default: at the end of the captures, or 15m for a loop)")
+	flags.StringVar(&config.ModelPath, "model", "", "model `FILE` that assigns the captures to hosts and taps (default: each file name is a host)")
 	flags.IntVar(&config.ShardCount, "shard-count", 1, "number of machines that share the hosts")
 	flags.IntVar(&config.ShardIndex, "shard-index", 0, "index of this machine, from 0")
 	flags.IntVar(&config.StoppedCount, "stop-agents", 0, "number of agents, of all shards, that stop early")

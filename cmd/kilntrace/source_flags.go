@@ -13,7 +13,6 @@ import (
 	"kilntrace/internal/frontend/gctune"
 	"kilntrace/internal/model"
 	"kilntrace/internal/packets/capture"
-	"kilntrace/internal/packets/packet"
 )
 
 // sourceFlags choose between a cluster and capture files.
@@ -87,12 +86,10 @@ func openFileSource(loaded *model.Model, capturesPath string) (*fileSource, erro
 	}
 	cacheSize := query.ChooseCacheSize(hostCount)
 	gctune.Tune(gctune.Budget{Minimum: 256 << 20, Maximum: cacheSize * 3 / 2})
-	captures, err := loaded.Deployment.OpenCaptures(capturesPath)
+	captures, err := loaded.OpenCaptures(capturesPath)
 	if err != nil {
 		return nil, err
 	}
-	tcpPorts, udpPorts := loaded.Protocol.ListPortRanges()
-	captures.SetDescribedPorts(packet.PortRanges{TCP: tcpPorts, UDP: udpPorts})
 	engine, err := query.NewEngine(loaded, captures, query.Options{Resources: query.NewResources(cacheSize, query.DefaultMaxSteps)})
 	if err != nil {
 		captures.Close()

@@ -112,10 +112,13 @@ func TestLiveIncidentReachesAlertmanager(t *testing.T) {
 	alerts, prometheus := startAlerting(t, cluster.Addresses)
 
 	origin := time.Unix(0, faults[0].Start).Truncate(time.Minute)
-	config := replay.Config{Start: time.Now().Add(2 * time.Second), Collectors: cluster.Addresses, Logger: slog.New(slog.DiscardHandler)}
+	config := replay.Config{Start: time.Now().Add(2 * time.Second), ShardCount: 1, Collectors: cluster.Addresses, Logger: slog.New(slog.DiscardHandler)}
 	ctx, cancel := context.WithCancel(t.Context())
 	replayed := make(chan error, 1)
-	go func() { replayed <- replay.PlayCaptures(ctx, config, w.Captures, origin.UnixNano()) }()
+	go func() {
+		_, err := replay.PlayCaptures(ctx, config, w.Captures, origin.UnixNano())
+		replayed <- err
+	}()
 	defer func() {
 		cancel()
 		if err := <-replayed; err != nil && !errors.Is(err, context.Canceled) {

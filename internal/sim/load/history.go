@@ -85,7 +85,7 @@ func RunHistory(ctx context.Context, config HistoryConfig) (*Report, error) {
 		return nil, err
 	}
 	defer r.recorder.answers.Close()
-	r.absentHosts = manifest.SelectHosts(config.StoppedCount)
+	r.absentHosts = loop.SelectHosts(manifest.Hosts, config.StoppedCount)
 	usage := r.runPhases(ctx, config, failures, windows)
 	if err := errors.Join(ctx.Err(), r.recorder.checkAnyAnswered()); err != nil {
 		return nil, err

@@ -64,12 +64,12 @@ func (m *Manifest) ComputeTimeShift(start time.Time, iteration int) time.Duratio
 	return start.Sub(time.Unix(0, m.Start)) + time.Duration(iteration)*m.Period
 }
 
-// SelectHosts returns count hosts, which must not exceed their number. Every process selects the same ones.
-func (m *Manifest) SelectHosts(count int) (hosts []string) {
-	for _, index := range rand.New(rand.NewPCG(1, 1)).Perm(len(m.Hosts))[:count] {
-		hosts = append(hosts, m.Hosts[index])
+// SelectHosts returns count of hosts, which must not exceed their number. Every process selects the same ones.
+func SelectHosts(hosts []string, count int) (selected []string) {
+	for _, index := range rand.New(rand.NewPCG(1, 1)).Perm(len(hosts))[:count] {
+		selected = append(selected, hosts[index])
 	}
-	return hosts
+	return selected
 }
 
 // LocateFile returns the path of the packets of host.

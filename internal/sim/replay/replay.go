@@ -1,6 +1,5 @@
-// Package replay feeds a looped workload to a cluster at real-time pace, with present
-// timestamps. Each host has the product's live agent, whose tap reads the host's packet file. No packet is sent
-// on a network.
+// Package replay feeds capture files or a looped workload to a cluster at real-time pace, with present timestamps.
+// Each host has the product's live agent, whose tap reads the host's files. No packet is sent on a network.
 package replay
 
 import (
@@ -32,9 +31,13 @@ const (
 
 // Config describes a replay.
 type Config struct {
-	Workload string // a directory that kilnsim simulate --loop wrote
-	// Start is the time of iteration 0. All shards need the same value.
-	Start    time.Time
+	// Directory is a capture directory, or a workload that kilnsim simulate wrote.
+	Directory string
+	// ModelPath, unless empty, names the model that assigns capture files to hosts. Otherwise their names do.
+	ModelPath string
+	// Start is the time of the earliest capture's start, or of iteration 0 of a loop. All shards need the same value.
+	Start time.Time
+	// Duration limits the replay. With 0, captures run to their end, and a loop for DefaultLoopDuration.
 	Duration time.Duration
 	// The replay runs the hosts whose index modulo ShardCount is ShardIndex.
 	ShardIndex, ShardCount int
@@ -53,22 +56,44 @@ type Report struct {
 	Duration               time.Duration
 	// MaxDelay is the longest time by which an agent was late in reading its tap.
 	MaxDelay time.Duration
+	// TimeShift was added to the times of capture files. It is 0 for a loop.
+	TimeShift time.Duration
 }
 
 func (r Report) String() string {
-	return fmt.Sprintf("%d hosts, %.0f packets/s; a tap was read at most %v late",
-		r.HostCount, float64(r.PacketCount)/r.Duration.Seconds(), r.MaxDelay.Round(time.Millisecond))
+	text := fmt.Sprintf("%d hosts, %.0f packets/s; a tap was read at most %v late",
+		r.HostCount, float64(r.PacketCount)/max(r.Duration, 1).Seconds(), r.MaxDelay.Round(time.Millisecond))
+	if r.TimeShift != 0 {
+		text += fmt.Sprintf("; packet times were shifted by %v", r.TimeShift)
+	}
+	return text
+}
+
+// source is the stored traffic of a site.
+type source struct {
+	hosts       []string
+	getDuration func(host string) time.Duration // from Config.Start to the end of the host's replay
+	openReader  func(host string) (batchReader, error)
 }
 
 // Run replays the hosts of a shard, and returns once all their segments are acknowledged.
 func Run(ctx context.Context, config Config) (Report, error) {
-	report := Report{Duration: config.Duration}
-	loopDirectory := filepath.Join(config.Workload, workload.LoopDirectory)
-	manifest, err := loop.LoadManifest(loopDirectory)
-	if err != nil {
-		return report, err
+	if directory := filepath.Join(config.Directory, workload.LoopDirectory); isDirectory(directory) {
+		return config.replayLoop(ctx, directory)
 	}
-	durations, err := config.listDurations(manifest)
+	if directory := filepath.Join(config.Directory, workload.CaptureDirectory); isDirectory(directory) {
+		return config.replayCaptureDirectory(ctx, directory)
+	}
+	return config.replayCaptureDirectory(ctx, config.Directory)
+}
+
+func isDirectory(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.IsDir()
+}
+
+func (c *Config) runAgents(ctx context.Context, traffic source) (report Report, err error) {
+	durations, err := c.listDurations(traffic)
 	if err != nil {
 		return report, err
 	}
@@ -78,16 +103,17 @@ func Run(ctx context.Context, config Config) (Report, error) {
 	}
 	defer os.RemoveAll(spoolRoot)
 	group, groupContext := errgroup.WithContext(ctx)
-	var taps []*loopTap
+	var taps []*pacedTap
 	for host, duration := range durations {
-		tap := &loopTap{}
+		tap := &pacedTap{}
+		report.Duration = max(report.Duration, duration)
 		taps = append(taps, tap)
 		group.Go(func() (err error) {
-			if tap.reader, err = manifest.OpenReader(loopDirectory, host, config.Start); err != nil {
+			if tap.batchReader, err = traffic.openReader(host); err != nil {
 				return err
 			}
 			defer tap.Close()
-			if err := config.runAgent(groupContext, host, tap, duration, filepath.Join(spoolRoot, host)); err != nil {
+			if err := c.runAgent(groupContext, host, tap, duration, filepath.Join(spoolRoot, host)); err != nil {
 				return fmt.Errorf("host %s: %w", host, err)
 			}
 			return nil
@@ -103,23 +129,23 @@ func Run(ctx context.Context, config Config) (Report, error) {
 }
 
 // listDurations returns the time for which each agent of the shard runs.
-func (c *Config) listDurations(manifest *loop.Manifest) (map[string]time.Duration, error) {
-	hosts := manifest.Hosts
+func (c *Config) listDurations(traffic source) (map[string]time.Duration, error) {
+	hosts := traffic.hosts
 	switch {
 	case c.ShardIndex < 0 || c.ShardIndex >= c.ShardCount:
 		return nil, input.Errorf("shard index %d is outside the range 0 to %d", c.ShardIndex, c.ShardCount-1)
 	case c.StoppedCount < 0 || c.StoppedCount > len(hosts):
 		return nil, input.Errorf("cannot stop %d agents of %d", c.StoppedCount, len(hosts))
-	case c.Duration <= 0 || c.StopAfter < 0:
-		return nil, input.Errorf("duration %v must be positive, and stop time %v must not be negative", c.Duration, c.StopAfter)
+	case c.Duration < 0 || c.StopAfter < 0:
+		return nil, input.Errorf("duration %v and stop time %v must not be negative", c.Duration, c.StopAfter)
 	}
-	stopped := manifest.SelectHosts(c.StoppedCount)
+	stopped := loop.SelectHosts(hosts, c.StoppedCount)
 	durations := map[string]time.Duration{}
 	for index := c.ShardIndex; index < len(hosts); index += c.ShardCount {
 		if !slices.Contains(stopped, hosts[index]) {
-			durations[hosts[index]] = c.Duration
+			durations[hosts[index]] = traffic.getDuration(hosts[index])
 		} else if c.StopAfter > 0 {
-			durations[hosts[index]] = min(c.StopAfter, c.Duration)
+			durations[hosts[index]] = min(c.StopAfter, traffic.getDuration(hosts[index]))
 		}
 	}
 	return durations, nil
