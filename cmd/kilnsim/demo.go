@@ -1,6 +1,8 @@
 package main
 
 import (
+	"strings"
+
 	"github.com/spf13/cobra"
 
 	"kilntrace/internal/frontend/cli"
@@ -12,9 +14,10 @@ import (
 func newDemoCommand() *cobra.Command {
 	config := demo.Config{Options: scenario.Options{HostCount: 6, HostRate: 500, Seed: 1}}
 	command := &cobra.Command{
-		Use:   "demo",
-		Short: "Start a cluster and the simulated application, provoke a refusal and explain it",
-		Args:  cobra.NoArgs,
+		Use:     "demo",
+		Short:   "Start a cluster and the simulated application, provoke a refusal or an outage and explain it",
+		Example: "  kilnsim demo\n  kilnsim demo --scenario host-death",
+		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			config.Output = command.OutOrStdout()
 			config.Progress = command.ErrOrStderr()
@@ -26,7 +29,8 @@ func newDemoCommand() *cobra.Command {
 	}
 	addSizeFlags(command, &config.Options)
 	addFailoverFlag(command, &config.Options)
-	command.Flags().StringVar(&config.Options.Scenario, "scenario", "locks", "`NAME` of a scenario that can run live")
+	command.Flags().StringVar(&config.Options.Scenario, "scenario", "locks",
+		"`NAME` of a scenario that can run live, or of an outage: "+strings.Join(scenario.ListOutageNames(), ", "))
 	addWorkspaceFlags(command, &config.Kilntrace, &config.Directory)
 	addScheduleFlags(command, &config.Load, load.DefaultSchedule)
 	command.Flags().BoolVar(&config.Simulated, "simulated", false,

@@ -45,6 +45,11 @@ func TestDemoWithSimulatedCaptures(t *testing.T) {
 		`Cause: ReservationRefused .*from lock-table-01`, holderPattern, refusalPattern)
 }
 
+func TestDemoExplainsAnOutage(t *testing.T) {
+	requirePatterns(t, runKilnsim(t, "demo", "--scenario", "host-death"), `ctl-\d+: host unreachable, \d+ failed requests`,
+		`Cause: .* timed out`, `Why: +ctl-\d+ has acknowledged nothing since`)
+}
+
 // A wrong sequence number, timestamp or join in the live truth shows as a violation in the second run.
 func TestLiveDemo(t *testing.T) {
 	output := runKilnsim(t, "demo")

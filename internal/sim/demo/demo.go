@@ -1,5 +1,5 @@
 // Package demo shows the product's main job on one machine: it starts a cluster and the simulated application, provokes
-// the refusal of a route, and prints its explanation.
+// the refusal of a route or an outage, and prints its explanation.
 package demo
 
 import (
@@ -9,6 +9,7 @@ import (
 	"io"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"kilntrace/internal/base/input"
@@ -28,6 +29,10 @@ type Config struct {
 	Load      load.Schedule   // if its Duration is not 0, these queries follow the explanation
 
 	Output, Progress io.Writer
+}
+
+func (c *Config) isOutage() bool {
+	return slices.Contains(scenario.ListOutageNames(), c.Options.Scenario)
 }
 
 // feed is a source of traffic for the cluster.
@@ -57,7 +62,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer workspace.Close()
 	config.Kilntrace, config.Directory = workspace.Kilntrace, workspace.Directory
 	reason := errors.New("--simulated was given")
-	if !config.Simulated {
+	if config.isOutage() {
+		reason = fmt.Errorf("the scenario %s is an outage", config.Options.Scenario)
+	} else if !config.Simulated {
 		reason = probeNamespaces(ctx)
 	}
 	if reason != nil && config.Load.Duration > 0 {
@@ -75,7 +82,7 @@ func Run(ctx context.Context, config Config) (err error) {
 
 func runCluster(ctx context.Context, config Config, traffic feed) (err error) {
 	d := &demonstration{Config: config}
-	d.Options.Provoke = true
+	d.Options.Provoke = !config.isOutage()
 	if d.plan, err = scenario.Build(d.Options); err != nil {
 		return err
 	}
@@ -99,6 +106,9 @@ func runCluster(ctx context.Context, config Config, traffic feed) (err error) {
 	if err := d.cluster.PublishModel(ctx, modelPath); err != nil {
 		return err
 	}
+	if config.isOutage() {
+		return d.explainOutage(ctx)
+	}
 	window, err := traffic.provokeRefusal(ctx, d)
 	if err != nil {
 		return err
@@ -109,13 +119,17 @@ func runCluster(ctx context.Context, config Config, traffic feed) (err error) {
 	return traffic.(*liveFeed).runLoad(ctx, d)
 }
 
+func (d *demonstration) printCommandLine(args []string) {
+	fmt.Fprintf(d.Progress, "\n$ kilntrace %s\n\n", strings.Join(args, " "))
+}
+
 func (d *demonstration) explainRefusal(ctx context.Context, window *workload.Query) error {
 	provocation := d.plan.Production.Provocation
 	args := []string{
 		"explain", "--server", d.cluster.Collectors[0].Address, "--start", window.Start, "--end", window.End,
 		"--type", provocation.RefusalType, "--field", fmt.Sprintf("%s=%d", provocation.KeyField, provocation.Second.Key),
 	}
-	fmt.Fprintf(d.Progress, "\n$ kilntrace %s\n\n", strings.Join(args, " "))
+	d.printCommandLine(args)
 	var explanation []byte
 	var runErr error
 	err := testbed.WaitUntil(ctx, func(ctx context.Context) error {
