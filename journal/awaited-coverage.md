@@ -85,10 +85,69 @@ On a 32-core machine at a load average of 15 to 45. `mirror-pause` is drawn last
 | `acbcf31` | 8201 to 8274 | 74 of 74 | |
 | `9acdce1` | 8401 to 8474 | 74 of 74 | |
 
-The figures of [Guarantees](../docs/guarantees.md#measured) are those of the last row. The earlier failures 31, 286, 5224, 5243, 5246, 5272 and 5332 passed
+The figures [below](#measured) are those of the last row. The earlier failures 31, 286, 5224, 5243, 5246, 5272 and 5332 passed
 once each with the first fixes. Seed 8101 passed with each of the five upgrades, near `8e38d0c`.
 
 The refusals under skew were not gone. With a whole schedule pinned to two cores that other work also used, `availability` failed in 3 of 5 schedules
 before (31, 286, 319, 346, 507) and in 2 of 5 after. In a second run 31, 286 and 319 all failed, and all passed without their skew, within 3.3 s.
 What remains is processor time: fresh partial results are derived again for each set of watermarks, and repair took 2.7 s of the 12 s of
 seed 286, a third of it in `findShift` and a third in the skew test. [Fresh queries under clock skew](skew-cost.md) continues from there.
+
+## Detailed rules: partial answers, as of `5f4e611e`
+
+A call is provably unanswered once its connection is reset or closed, or once the captures cover the model's longest activation
+(40 s by default) after it without a reply or a loss that could hold one. If the captures end before that, `--failures` is partial.
+An aborted call is selected at its own time, and a refused connection by the type of the call that it stands for.
+
+Only `--host` reduces the hosts that are scanned. A query is partial while a scanned host lacks a part of the window; with `--component`, only if that
+host can run the component or one of its peers, or shows that every tap lacks a port. In a query of all hosts by `--type` or `--component`, a host without a match counts as
+understood if the same 250 ms of its own tap and of its expected peers show no fault; `--host` applies every test.
+
+A message is explained from the captures of its hosts up to 0.85 s on either side, so a trace near the first or last packet is
+partial. Some searches go further: up to the longest activation for a reply or its call, up to 120 s back for the start of a long
+run, and up to 125 s back for an earlier transmission on an idle connection. They make an answer partial if they meet data that can still arrive, has expired or is not understood, or if the end of the captures
+cuts the trace off. Time that was never captured merely ends them, so importing it later can change a complete answer.
+
+A cluster fixes each agent's *watermark*, the end of what it has acknowledged, when a query starts. For a running agent it waits up to 2.5 s and starts
+again. So does a slow query about the last 7 s, as under clock skew, until at most 5 s after it began.
+A partial answer is the one that the capture files give if they end at those watermarks, so:
+
+- Once the named ranges have arrived, a repeated query can follow a trace further and name others.
+- The end of a named range can depend on the watermark of a host that is not named.
+- A named range can lie after the window, or on a host that the filter excludes, if it decides whether the window is understood.
+- A silent agent also makes answers partial whose traces avoid its host, since only its tap can repair a peer's loss.
+
+A query also starts again if an import, an expiry or a failing collector changes its coverage, and is refused after three attempts.
+
+## Measured
+
+`kilnsim faults --schedules 76 --parallel 4`, which starts with each kind of fault twice, on a shared 32-core AMD EPYC virtual machine,
+with the previous release (`170a731`).
+
+| measure | value |
+|---|--:|
+| Schedules without a violation | 76 of 76 |
+| Schedules with a skewed host; with a paused mirror port; with damaged derived records | 14; 8; 31 |
+| Acknowledged segments lost, duplicated or left with under three copies | 0 of 15,281 |
+| Acknowledged holds lost | 0 of 6,186 |
+| Complete answers that differ from the oracle | 0 of 4,561 |
+| Searches that differ from the oracle | 0 of 659 |
+| Partial answers | 2,821 |
+| Violations in them: `wrong-answer`, `wrong-missing`, `trace-invariant` | 0, 0, 0 |
+| Share of the final queries' tiles that came from stored decisions | 97% |
+| Time of a query: median, p99, longest | 32 ms, 2.8 s, 9.0 s |
+| Refused queries; queries whose own collector was impaired and gave no response | 316; 438 |
+| Those of them that violate `availability` | 0 |
+| Longest wait for an acknowledgement after a death | 0.46 s (10 deaths) |
+| Bad requests accepted; slowest refusal | 0 of 92; 42 ms |
+| Peak memory of a collector | 411 MiB |
+
+Eight more schedules passed with all their processes confined to two cores, and so did one of each of the five upgrades
+from the previous release. Of 38 more at a load average above 70, one had refusals under skew.
+
+With 60 hosts, of which one had 14 times the mean bytes, the busiest of 12 collectors stored 1.14 times the mean in one run on the same machine:
+
+```sh
+kilnsim faults prepare fixture --hosts 60 --duration 64s
+kilnsim faults --fixture fixture --faults hot-host --collectors 12 --schedules 1
+```

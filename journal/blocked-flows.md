@@ -36,3 +36,20 @@ A cost of 2 bits for such a message gave the same there, and 73 instead of 76 in
 
 The exemption of queued messages was lost when a tile was solved again, queued optional events had no parent, and a first message was dated at its SYN.
 `backlog-order.md` has their fixes.
+
+## Detailed rules: blocked intervals, as of `5f4e611e`
+
+| `reason` | Evidence |
+|---|---|
+| `unacknowledged` | The sender retransmitted after at least 100 ms without an acknowledgement. |
+| `zero_window` | The receiver advertised no window for at least 100 ms, so its process did not read. |
+| `pending_handshake` | A SYN had no answer for at least 100 ms. If the call was then transmitted, that took most of its wait. |
+| `refusing` | A gRPC server refused a connection, and has accepted none since. |
+| `disconnected` | A flow was blocked, and the sender's own host had lost a larger share of its peers than the receiver's. |
+| `unresponsive` | The callee spent most of the time waiting for a call to `host`. |
+| `stalled` | Inferred: `component` has delayed at least a fifth of its requests far beyond its profile. The times are those of this request. Without `component`, several fit. |
+
+A call that waited for a blocked nested call, or for a blocked reply, has the interval of that message, or else that of another flow on the same path. Messages of one backlog with equal fields are assigned by their
+order, with the probability that this gives, and at most 0.9. It is low where a caller chooses among several blocked receivers, or where timers write too, since no packet
+dates such a write. Only the writes of the first 128 s of a block are paired with its backlog. A message that waited at least 20 ms for the congestion window, behind two or more
+unacknowledged segments, also has the time of its write, but no `blocked` of its own.

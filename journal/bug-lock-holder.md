@@ -19,3 +19,11 @@
 **Cost.** A search solves more runs where other fields often have the key's value. Lock indexes give unknown keys an id of their own, so the format of derived records changes.
 
 **Left.** A profiled table from a wire field to the key is not used to name the key; such a holder has at most 0.5. Without `owner`, one release ends every hold of a key.
+
+## Detailed rules: the search for a holder, as of `5f4e611e`
+
+A holder is searched for on the lock's host and its component's declared hosts, backward to the last acquisition, for at most two hours or the lock's expiry, and up to a hole of 10 s in
+the captures. Of several owners that share a lock, the latest is stated. On capture files the cost grows with the age of the lock. `missing` lists the holes between the two requests, which halve the confidence.
+A request between them that every tap missed limits it to 0.98. A holder on another host has at most 0.9, and a `send_time` that is off by that host's skew.
+It is also sought on each host on which the callers' taps show the component while it is silent for 500 ms. Of more than 4 such taps, or without their lock indexes, only the latest 512 host-seconds
+are read, and unread silence limits the confidence to 0.98.

@@ -87,3 +87,50 @@ elect a leader, and nobody relies on what it may forget. Each second it tries to
 A follower with an uncommitted entry cannot confirm that it is current until the next leader commits or drops it. The check gave up after 2 s, and an
 election takes 0.8 to 1.6 s and longer after a split vote. It now gives up after 2 s only if no majority responds, and otherwise after 6 s. Treating an entry that a majority holds
 in its current term as committed would save the wait in about half of these cases; it was not built, since it has to reason about configuration changes.
+
+## Detailed rules: membership and failures, as of `5f4e611e`
+
+A new collector joins the cluster to which most of its `--join` addresses belong, and waits if two are equally common. The leader admits a collector only
+once it responds at its `--advertise` address. It exits with status 2 if another responds there, or if its data directory is a copy of a running collector's.
+
+The roster, epochs, expired ranges, owners, models and holds are replicated with Raft. The leader keeps three voters, or five from five collectors
+on if that gives no zone a majority that three would avoid, and replaces a voter that has been down for 5 s if there is a spare. Before each query a collector checks with a
+majority of voters that its replica is current, and refuses the query otherwise: after 2 s without a majority, or
+after 6 s if the leader was lost during a change and no other is elected. Registered live agents keep uploading without
+a majority; imports wait for one.
+
+A command that holds, releases, publishes, removes an epoch or decommissions takes effect at most once, and never after a later change of the same object, however
+long a link or a collector delays it.
+
+Each collector keeps the catalog in memory: every published model, and a few hundred bytes for each epoch.
+
+The first model applies to all time, and a later one from its publication, so past answers stay as they were. That time is read after the model is
+committed, and queries wait until it is recorded. If a host's packets are ahead of the collectors' clock by up to a minute, the model applies that much later.
+Above a minute, the command exits 2 unless it has `--from`. `--from all` replaces the
+
+| event | what happens | action |
+|---|---|---|
+| A collector dies, pauses or is cut off | Writes and reads go around it. After 3 s the others restore three copies. After 30 min it leaves the roster, unless it is a voter without a spare, or another is down too. It may return at any time. | none |
+| A whole zone of two or more collectors is down | Repair makes no third copy within the other zones, since the zone's disks are probably intact. New segments get three. | if it is lost, `decommission --force` each |
+| Collectors return after repair has replaced their copies | Once repair has ended, each rewrites the sealed partitions of which 5% or more is surplus. Three copies stay, in as many zones as before. | none |
+| The network splits the collectors | Both sides take uploads. The side with a majority of the voters answers `partial`, with the time that only the other side may hold as `unavailable`; the other refuses. | none |
+| It returns with an empty disk | It is a new identity, replaces the one at its address, and is ready once it has its vote. | none |
+| It returns with an old disk | After any restart it neither votes nor answers until a majority without it has confirmed the catalog, or it has compared logs with both other voters (three of five). | none |
+| It returns at another address | The others find it by their `--join` lists or by its own requests, and the leader records the address. | none |
+| Most voters cannot connect to the leader for 2 s | It stops leading, and the others elect another. | check its firewall |
+| One of three voters is down, and another restarts | After SIGTERM in a cluster of three, the third vouches for its disk. After a crash, queries are refused, since the restarted disk may be old. Ingest continues. Five collectors tolerate this. | start the first, with an empty disk if need be |
+| A record fails its checksum or is unreadable | Reads skip it, and repair replaces it. An unreadable record is tried again, and its partition is kept for an hour of such tries. The scrubber reads every record once in 72 h, or at 4 MiB/s if that is faster. | none |
+| A data file or the directory `segments` is deleted | The collector notices it within 10 s. The records count as corrupt, and repair replaces them. | none |
+| A disk fails, is read-only, or takes over 5 s for a read or write | `/readyz` fails, and `status` shows `disk_error` with the cause. The collector is the last choice for writes, and the others replace its copies and give it no query or search work. It probes the disk every second, and returns after three successful probes. | stop the collector, and replace the disk |
+| The catalog cannot be written or synced, or a write takes over 2 s | `/readyz` fails, and `status` shows `catalog_error`. The collector neither votes nor leads until the write has ended or it has written a new file, which it tries every second. A leader whose write is slow stays unless a majority without it can sync within 1 s. After 5 s a spare takes its vote. | check the disk |
+| A disk is 90% full | It is the last choice for writes in its zone, and moves its newest segments to disks that are under 88% full. The rest is for ingest: repair uses it only for a second copy or a drain, and otherwise reports the segment as under-replicated. | add space or a collector |
+| A disk is full | The collector refuses writes and evicts nothing. It leaves 256 MiB or 5% of the disk free, whichever is less. Exhausted inodes or quota count as full. Expiry frees space even if another program has filled that reserve. | add space or a collector |
+| Every copy of some segments is lost | Once each member is up, or removed with `--force`, the leader compares all indexes with the watermarks: 20 s later, and in under a tenth of its time. Answers then call that time lost, with the reason `unavailable`. `status` and `lost_seconds` show it until it expires or returns. A loss of all the latest segments of a stopped agent looks like `not_flushed`. | repeat the import, if it was one |
+| A majority of the voters' disks is permanently lost | Queries are refused, also after the loss of one disk of two. No collector continues by itself, since the others may only be partitioned from it. | see below |
+
+A collector that has such changes discards them when it returns, keeps its log as `catalog.log.diverged`, and is not ready until it has the new one. The same follows
+a restore of most voters. The flag is refused beside a working majority. While the survivor is the only voter, a restart waits for every address of its `--join`, so list no lost one.
+
+The command exits with status 1 if the collector leaves before that. It is refused, with the reason, unless the others are up and have space for three copies, or two if only two remain; add a collector first.
+`--force` begins such a drain anyway if two collectors with space remain, and removes a collector that is down. One with a disk error cannot drain: stop it first.
+A drain that loses its third target waits until that returns or leaves the roster; the command names it.

@@ -34,3 +34,28 @@ Making it an event split healthy traces ([bug-multicast-members.md](bug-multicas
 the steps with the captured datagrams, and a difference is a `local_multicast` mismatch. A heartbeat does not count, since the run's handlers cannot send it.
 
 Reading the packets of each run's tiles for this kept 2.9 MB in the cache, where `TestRestoredTilesLeaveTheCacheAfterTheirQueries` allows 1.3 MB. An observation now says whether its tile sends any multicast.
+
+## Detailed rules: timelines and placement, as of `5f4e611e`
+
+They do so too if the query of all messages is refused; the timeline is then partial if a hidden step could match.
+It reads the component's primary and standby hosts. Its peers' taps supply the visits to a host without a tap, and the connection attempts whose SYN-ACK was lost.
+To follow a move to an unlisted host, it queries all hosts where the component sends nothing for 250 ms at an end of the window, or for 1 s within it. One such query spans
+900 host-seconds, and at least 4 s. A longer silence gets one at each end, and a timeline at most 16, of four times that length in total.
+The rest of the silences is read at the hosts of its callers, or at all hosts if a caller has no tap. If those are more than 8, that time is listed as `possible_moves` instead.
+What those taps lack during a silence makes it partial, as does a request to the component's hosts that every tap missed; `explain --trace` opens the whole trace of a line.
+
+A failover needs no new model. The captures decide, for each 250 ms:
+
+| Question | Rule |
+|---|---|
+| Which host holds a service address? | The one whose tap holds the same packets. If none does, one whose tap is absent. |
+| Where does a component run? | Where its messages show it, also on a host that it does not list. With `http1`, such a host must have a port that no other component uses. |
+| And one that exchanges only hidden messages? | On its primary host, unless another component of that host has moved to one of its `standby_hosts`. It then follows. |
+
+A SYN that is sent while no host has the service address is repeated after a second. The calls that wait for that connection are a backlog.
+If it overloads the standby, many causes in that overload are wrong, and state a confidence of 0.5 or less.
+
+A datagram of the `binary` codec to a multicast or broadcast address belongs to the primary host of the component that its header names. The group
+address is not listed. The answer is partial while that component sends from a standby host, or while only the standby has unicast messages to it. While it sends nothing, its standby hosts are
+`possible` placements. The answer is also partial if a unicast Ethernet frame goes to an unlisted address
+that ends in `.255`, and that host's tap lacks it.

@@ -81,3 +81,38 @@ Two counters in one flow gave false holes. Holes are now found for each VLAN, af
 Duplicates are still removed across VLANs. If both counters have the same value within the clock skew, the two messages share an id, and only their headers tell them apart.
 
 Tuning inputs: the field cases, the capture corpus, and the generated tests (seeds 0 to 59).
+
+## Detailed rules: connections, as of `5f4e611e`
+
+Copies of a packet, as HSR, PRP, a bridge or a mirror port produce them, are one message; that of a SYN may be 250 ms late.
+A received TCP segment counts as corrupt, and is ignored, if a retransmission within 250 ms has other bytes and precedes the acknowledgement. If the sender's tap has the segment within 250 ms of that time, it decides which copy is corrupt, and the retransmission may take 16 s.
+
+Connections with equal addresses and ports stay separate, whether a port is reused or two VLANs have the same addresses.
+SYNs and sequence numbers tell them apart, so the two taps need not see the same tags. UDP flows with equal addresses
+and ports on two VLANs each have their own sequence numbers, unless a datagram on both shows that one VLAN mirrors the other. TCP connections on two VLANs with equal sequence numbers too make the answer `partial`. A TCP retransmission is one message with its original, as is a datagram that is resent within 1 s. If a sender repeats its first datagrams, it may have restarted instead, so the answer is `partial`.
+
+A connection that fails is part of the trace, for every codec on TCP.
+
+| Packets | Result |
+|---|---|
+| An RST answers the SYN, and the caller does not connect by repeating it within 0.6 s | A call with the outcome `connection_refused` |
+| An ICMP destination unreachable error answers the SYN, and the caller does not connect by repeating it within 4 s | A call with the outcome `host_unreachable` |
+| Nothing answers the SYN within 4 s, or the caller never accepts the answer: it repeats its SYN, or resets an answer after 250 ms | A call with the outcome `connection_timeout`. The repeated SYNs are one call, also if the first carries the request. If the SYN is not repeated and the capture has dropped packets there, the answer is `partial`. |
+| The callee closes or resets the connection first, with calls open or within a binary reply | Each of them has the outcome `aborted` |
+| The callee resets the connection (with `http1`, or closes it) within 250 ms, before any request | A call with the outcome `aborted` |
+| The callee closes or resets the connection within an HTTP response below status 400 | The call has the outcome `aborted`, and no reply. That includes an RST in a body without a length, an RST before a lost segment is retransmitted, and a close after the caller's half-close. So a window with the header of a response is complete only once its body has ended. A `text/event-stream` is cut only by an RST or within a chunk, in its first 4 s. |
+| The caller closes first | Its open calls are `unanswered` or `timeout`, also one whose HTTP header, or body with a length or chunks, had stalled for 100 ms, unless its media type is that of a feed (such as `text/event-stream` or `application/x-ndjson`), or it can be an idle feed (see below) and is JSON without an open bracket or has paused half as long before. If the caller resets while its receive window is below half of its greatest size, it has left the body unread, so the call succeeds. If the tap has missed that window, the same holds after 32 KiB of the response, unless the callee had ended a write and sent no window probe for 1 s. A `binary` reply may still come on another connection, so it is sought as long as the captures last; 1 s after the callee's close is enough |
+| The caller closes, and answers the late reply, or the end of a `binary` one, only with an RST | The call has the outcome `timeout`, and the reply is its child. A caller that half-closes and acknowledges the reply has read it. |
+| The callee hangs for `--max-activation` within a `binary` reply, an HTTP header, or a body with a length or chunks | The call has no reply. A chunked body counts by its status if it can be an idle feed: it stops between two chunks, is no HTML, image or PDF, and, as JSON or text, is empty, ends with a whole object, array or line, or has no lines or open brackets and has paused for 1 s before. Within an open JSON bracket, a whole line, or a whole object or array in the outermost array, counts only if the body has lasted 1 s or paused for 100 ms before. Bytes that are neither acknowledged nor retransmitted show a loss at the tap, and no hang. |
+| The network loses a reply, and the callee's RST arrives | The call is `aborted`, and the reply is its child, `not_delivered`. |
+| The connection ends within a `binary` call or event, after its header | The message has the fields that were sent. A call is `unanswered` if the caller ended it, and otherwise `aborted`. |
+| The handshake takes at least 100 ms, and the caller writes within 50 ms after it | Those messages are the backlog of a blocked interval, and the timeout of such a call may count from its request or from its transmission. A request that a pool leaves without the connection has a `not_sent` gap. That holds instead of `connection_timeout` for up to `--max-activation` (at least 16 s), so a timeout is final only once the next SYN is overdue. |
+| An RST ends a call, and the callee's tap holds neither and shows no loss | The call's `delivery` is `unknown`, without a gap, since a firewall may have answered. |
+| Both ends receive an RST that neither tap shows as sent | A firewall has reset the connection. Its open calls are `aborted`. |
+
+An RST whose sequence number was already acknowledged is ignored, as its receiver ignores it.
+
+A connection without a request counts only if a component of the source host may call one that can listen on that port.
+A probe that connects and closes, and a scan of more ports than the host has components, give no step.
+
+A caller whose FIN follows its call within 5 ms has half-closed the connection. If the callee closes over 5 ms later without a reply, the call is `aborted`. A sooner close may answer a cancellation, so the call is `unanswered` or `aborted`.

@@ -102,3 +102,24 @@ One query without `--host` became slower, from 0.2 s to between 0.5 and 0.7 s on
 | A hole that was found during a computation made the result depend on the cache (fault seed 5014). | The computation is repeated if a new hole is inside its spans. |
 | A tile that expired during a computation of the backfill made two of its inputs disagree, and it panicked (7 times on one collector in 3 minutes). | A computation that fails while the coverage generation changes is repeated. |
 | After a cold restart of three 8-core collectors under queries, two skipped a third to a half of their live decisions for 3 minutes. | Open. The backfill held under 0.1 core there. Ingest already took 4.8 to 5.0 cores, and deltas and exchanges cost 0.5 to 0.7 more than before the restart. Parsing tiles again to serve exchanges grew from 0.01 to 0.27 cores on one. Either the lifetime or the nearly full cache (1.2 to 1.35 GiB) had dropped them. |
+
+## Detailed rules: records and passes, as of `5f4e611e`
+
+| Record | Holds |
+|---|---|
+| Delta | What the tile's own segment lacks to be its observation, with a checksum of the result, and summaries by which selections and searches skip the tile. It stays valid for a new model with the same protocols, deployment, `--max-activation` and required messages. |
+| Decisions | Which run sent each message, and by which hidden path, for one model version. |
+| Backlog | Only where a blocked flow resumes: which write became which transmitted message. |
+| Search entry | The findings. 4.5 s after the end of a 10 s block, one collector joins the entries of all hosts. |
+| Lock index | The locks that the slot acquires or releases, whether every tap missed a request that may use one, and which components send or have moved. |
+| Failure index | One for all hosts: the failures and unanswered calls, so that a query for failures reads no other host's deltas. |
+
+| Work | Done by |
+|---|---|
+| Live pass | The host's owner, in time order, and on several cores for a slow host. It waits for agents that are up to 5 s behind, and skips ahead over a backlog or if it is 5 s behind, about what the cache holds. Decisions wait for the host's deltas, and skip with them. If a tile takes over 125 ms, up to 8 tiles of that host are derived concurrently. |
+| Backfill | A holder of the segments, for any retained time without a valid record. That includes imports and hosts whose clocks are over a minute off. |
+| Query | The collector that takes it. It reads each tile's segment and records, asks the owner for an absent record, joins the runs, and checks the answer; a violation ends the query with an error. A large query of up to 20,000 messages sends its scans and lookups to the holders. |
+
+All bulk work runs in short tasks, about one for each core; heartbeats and uploads are not tasks. The order is reads for peers, small queries, large
+queries, live passes, and then backfill and repair. A pass that is 0.75 s late precedes queries once they use over 40% of the cores.
+Short of cores, deltas precede decisions, the hosts with the fewest failures skip first, and the backfill pauses.

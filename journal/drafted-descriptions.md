@@ -26,3 +26,17 @@ At 600 hosts the one wrong class left 146 of those 173 traces partial, with the 
 
 - That any usual call without a packet has a hidden callee. An alarm that is frequent only in the test run placed a class, which placed nine more. A class whose own messages others send over the network is no longer placed.
 - That the class with the fewest instances should win a tie. Components that only send heartbeats then got every class in turn.
+
+## Detailed rules: drafts, as of `5f4e611e`
+
+| part | drafted from |
+|---|---|
+| HTTP calls | The request lines. A path segment is a parameter if it holds a digit, or if over 24 others take its position. Query parameters become fields; headers and bodies do not. |
+| Other TCP ports | `opaque`, if both ends send data. |
+| `binary`, `rasta` | Nothing. Write `protocol.yaml`, and pass it with `--protocol`. |
+| Hosts | Each capture, with the addresses that its packets share. Any other address is a host without a tap. |
+| Components | Each id or SCI name in the messages, and each listening port. Its class is the profiled one with the most of its messages. |
+| Hidden components | One on each host for each class that a placed one usually calls, if no packet shows that call. |
+
+A draft has no `peers`, releases, service addresses or mirror ports. It lacks a component that exchanges no captured message and that nothing calls, and a second hidden one of a class on one host.
+An absent component makes the answers about its callers partial, with a detail that names the call.

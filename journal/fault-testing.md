@@ -126,7 +126,7 @@ The 21 machines ran on `00bdf18`, with `--host-rate 1270`; a run before it with 
 Seeds 1 to 518, the mutants, the upgrades and the overloads ran on the code of `4bc3032`; 505 of the 518 passed.
 Seeds 1001 to 1111 ran on `f169fb8`, which changed the scheduling of presolving and indexing; 109 passed. Seeds 2001 to 2111
 ran on `4305850`; 109 passed. Balance was measured on
-earlier commits of the same day. No failed schedule was repeated for these counts. [Guarantees](../README.md#known-issues)
+earlier commits of the same day. No failed schedule was repeated for these counts. [Guarantees](../docs/known-issues.md)
 lists the open failures. Eleven of the 17 need the skew that the harness did not inject before.
 
 - The fix for seed 61 was incomplete. `FindRun` drops the probe's final absences and keeps its transient ones, which are permanent
@@ -166,3 +166,68 @@ The mutants of the derived records ran on seeds 1 and 2. `damaged-records`, `sta
 
 Of the fresh seeds 9001 to 9060, 58 passed on 7878798. Besides 9008, seed 9054 named a range 10 ms short while two collectors were cut off, which is not
 explained. Seeds 9101 to 9140 all passed on fdb923b, and so did four rolling upgrades from 90afa06 (9201 to 9204) on e8c4510.
+
+## Detailed rules: schedules, rules and mutants, as of `5f4e611e`
+
+Three to six collectors each get a network namespace and a FUSE disk that knows which writes were synced. Six hosts each
+get an interface onto which a simulated capture is replayed for 6 s, and an agent behind a recording proxy. In some schedules
+the agents import files instead. Five queries a second go to random collectors, half of them about data that is still being
+flushed, and of every ten, one each comes with a search, a timeline and a bundle export. Seeds take three workloads in turn: Zipf-skewed signalling, the same with a hot
+host, and a random application with heavy loss.
+
+1. One to three faults hit during the replay, and may overlap. In a quarter of the live schedules one host's packets are 0.3, 1.9
+   or 2.5 s late, as if its clock were ahead. In a third of all schedules a user adds 40 large holds a second, so that the catalog
+   is compacted. In a sixth of the live ones `mirror-pause` is added: for 0.5 to 4 s no frame reaches the interface of one host, or of all.
+2. The agents flush, and the collectors store their derived records.
+3. A *late fault* hits while queries continue: `model-publication`, `bit-flips`, `full-disk`, `kill`, `power-loss-all`,
+   `restart-all`, `old-disk`, `partition`, or `late-import` of a host that was left out. At most one fault of a schedule destroys data.
+   In a third of the schedules `derived-damage` follows: every derived file of every collector is deleted, truncated or corrupted, and the
+   collectors restart in turn.
+4. Every collector is read back. All get the same queries and search, each gets a timeline and an export, and together they are asked for every message of 2 s. That is
+   repeated once presolving has ended. The report counts the tiles that came from stored decisions.
+5. `expiry` holds the middle of the captures, restarts the collectors with `--retention 2s`, and cuts the power of one. `epoch-removal` removes
+   an import while one collector is cut off. After either, the collectors are queried and read back again.
+
+| rule | violated if |
+|---|---|
+| `lost-segment` | An acknowledged segment is on no disk at the end, or is not served. Time that a `partly_owned` one shares with another epoch may be served from that one. Or a deletion takes held time or another epoch. |
+| `copies-restored` | It has fewer than three copies 30 s after the run. |
+| `lost-hold` | A collector does not list an acknowledged hold at the end. |
+| `resend` | A spooled or sent segment never gets a final outcome, is rejected without a competing epoch, or no segment covers a time at which the agent ran. |
+| `duplicate` | A packet or an instant occurs twice in an epoch, or is served twice. |
+| `silent-loss` | The covered ranges of an epoch lack more of the replayed packets than they report as dropped. |
+| `trace-invariant` | The scorer finds a violation in an answer, partial ones included. A complete answer must hold every message of the ground truth that its query selects. |
+| `wrong-inference` | With imported files, the wrong confident causes, or steps, exceed 10 plus 1% of them. |
+| `wrong-timeline`, `wrong-export` | A complete timeline or exported answer, or any after the run, differs from the oracle's; a bundle does not verify. |
+| `deleted-data` | Expired or removed time is served, or an answer cites a packet of it. |
+| `wrong-answer` | A complete answer differs from the oracle's in any byte. So does any answer after the run, or a partial one during it that names the oracle's ranges. |
+| `wrong-search` | A complete search, or any after the run, differs from an offline search in its findings or status. |
+| `stale-model` | An answer uses a model that had been replaced before the query began, or that applies only to later time. |
+| `wrong-missing` | A partial answer omits a range that it needs and that no agent had sent. Or it names acknowledged data: as `not_captured` or `expired`, as `clock_skew` or `not_understood` without a skew above 2 s (or, for the second, a paused mirror port), or for any reason while at most one other collector is impaired. |
+| `availability` | A query ends in an HTTP error. Or, while at most one other collector is impaired, a query or a search gets no response, or is refused without overload. |
+| `query-time`, `refusal-time`, `recovery-time` | A query takes over 10 s; a bad request over 2 s; an acknowledgement over 1 s after a death. |
+| `balance` | After a minute or more without an impaired collector, one stores over 1.3 times the mean. |
+| `bad-input` | A bad request is not refused with a 4xx message or a TLS alert, or its segment is stored. |
+| `process`, `incomplete` | A process exits by itself or exceeds 4 GiB; the cluster does not recover within a minute. |
+
+A collector counts as impaired until `/readyz` succeeds, and for 1.5 s after a partition, a pause or a full or slow disk.
+A partial answer needs a range if the oracle does, with all that was sent, without the named ranges, and without all time from each
+host's first, and last, `not_flushed` range on; while two collectors do not respond, such a range is `unavailable`. It also passes if the oracle gives exactly its bytes with an earlier watermark of one host, with all that had been sent at one instant of the query,
+or, while a collector is impaired, with the ranges that it names as `unavailable`.
+The `detail` of a `not_flushed` range is not compared, since it depends on the time of the query.
+
+`--mutant NAME` builds `kilntrace` with a deliberate defect through `go build -overlay`; the product has no such switch.
+
+| mutant | defect | fault | caught by |
+|---|---|---|---|
+| `one-copy` | Acknowledges after one copy. | `isolated-disk-loss` | `lost-segment` |
+| `skip-fsync` | Omits the fsync of segments. | `power-loss-all` | `lost-segment` |
+| `drop-missing` | Omits the last missing range of a read. | `outage` | `wrong-answer` |
+| `short-missing` | Names only the first 250 ms of a range that is not flushed. | `agent-pause` | `wrong-missing` |
+| `map-order` | Lists traces in the order of a map. | `none` | `wrong-answer` |
+| `forget-spool` | Ignores the spool after a restart. | `agent-kill` | `resend` |
+| `forget-awaited` | Names none of the coverage that a diagnosis awaits. | `mirror-pause` | `wrong-answer`, `wrong-missing` |
+| `other-model-records` | Looks decisions up without the model version. | late `model-publication` | `wrong-answer` |
+| `stale-records` | Uses a record although a range that it lacked has arrived. | `outage` | `wrong-answer` |
+| `unversioned-records` | Uses a record although its time has a new owner. | late `late-import` | `wrong-answer` |
+| `damaged-records` | Ignores the checksums of records. | late `derived-damage` | `wrong-answer` |

@@ -43,3 +43,13 @@ On the same seeds, with the solver of `c668fca4`, 99 of 123 faults were exact an
 - A fault that blocks only UDP has no path evidence.
 - Grouping 240 dead hosts for five minutes (`BenchmarkGroupOfAStorm`, a busy machine) took 12.7 s, then 2.0 to 3.0 s once each fault kept its span and an index of its callers.
   A scan now joins the symptoms of one blocked interval within each block, which leaves a fifth of them: 0.34 s, against a target of 0.3 s for the whole result. Calls that each open a connection are not joined.
+
+## Detailed rules: what counts, as of `5f4e611e`
+
+- A timeout counts for what its callee was waiting for, across hosts. So do the requests in the queue of a component whose calls keep meeting the fault.
+- A fault needs 10 failed requests, and must last a second or block the flows of two peers. A stopped agent fails no request, and is no incident.
+- A pause of a second ends a fault, and one that recurs within 5 s is the same incident.
+- The usual number of refusals is the lower quartile of the component's seconds in the window, or that of the worst other component of its class if that is less and the
+  class has at least four. In a smaller class, refusals that fill over three quarters of the window are therefore usual.
+- A host that is called only over UDP shows as stalled components, since no packet tells the two apart.
+- A window is widened to whole seconds.

@@ -92,3 +92,37 @@ Solving is 23% of the processor time of a first search of 60 hosts, and the rele
 therefore not restored.
 
 Tuned on `full` 102, 104 and 105, `random` 103 and 106, `storm` 7, `long-activations` 9, generated variants 0 to 4499, and `random` 50001, 50004, 50007, 50008, 50013 and 50028.
+
+## Detailed rules: lost messages, as of `5f4e611e`
+
+A hole that the peer cannot fill holds lost messages, whose types and fields are unknown. A reply without a call proves a lost call, unless it repeats the reply to the latest captured call with its id, and no loss is near; it is then a trace of its own.
+On UDP, the caller's next datagram is awaited for up to 8 s to decide that, if the two replies differ in type or pass only one tap. Without it, the time since the call is `possible_loss`. The number of other
+messages follows from the length of the hole: exactly for UDP, and from the usual message size for TCP.
+
+If no loss is near and the call may lie in time that the capture lacks, its reply starts a trace of a partial answer instead. A later captured call with a lower id rules out a downtime.
+
+A call without a captured reply gets a lost reply in the first of these that exists, and is otherwise `unanswered`:
+
+1. A hole on the flow of the reply, unless that is exactly the replies to calls that were lost too. The hole may lie in an idle time of up to `--max-activation`; for datagrams, the callee's own tap must then have it. If it has more of them than there are calls, the callee may have restarted, and the call has both outcomes.
+2. A burst in which every tap missed packets, within 500 ms of the call.
+3. A drop that an agent located to less than 250 ms, after which the connection has no packet.
+4. If the caller has no tap, a burst that took the reply to a call which the callee made within 50 ms, and after which the connection has no packet.
+
+A captured reply is sought for the longest profiled duration of its call type (at least 500 ms), plus 1.5 s; the caller's run can end that after 2 s. Then:
+
+| Evidence | The search ends | Outcome |
+|---|---|---|
+| A loss can hold the reply, and the caller's run continues after it | at that message of the run | Answered |
+| A loss can hold the reply, and the run still owes its own reply; without a tap of the caller, the callee still awaits a call of its own | when that wait ends | That of the late reply, if there is one |
+| A loss can hold the reply, and no run shows either | once the holes have room for the replies to all open calls of the connection | `answered` or `unanswered` |
+| The callee's tap lacks a UDP call | 1.5 s after the model's timeout, if it has one | `unanswered`, and `not_delivered` |
+| No loss | after `--max-activation` | `unanswered` |
+
+Two outcomes are stated as `outcome_candidates`. A reply after the end of its search is a trace of its own, and names its call as an alternative.
+
+At 0.5% tap loss, 98.3% of the live answers about 60 hosts are complete with 7 s of later captures (90% to 100% on eight random applications), and at most 0.1% of their calls have
+several outcomes. The method is `go test ./internal/search -v -run TestLiveAnswersAre -live-workload WORK`, on
+`kilnsim simulate --application random --hosts 60 --host-rate 600 --duration 44s` with the seeds 50021 to 50028.
+
+An `unanswered` or `timeout` call also has the candidate `answered` unless a packet rules that out: a later one that shows how much the callee has sent,
+calls in three later tiles that it ignores too, or a message with which the caller gives up. A loss before the first captured datagram of a callee leaves no hole.

@@ -12,7 +12,7 @@
 | A tile that takes over 125 ms to encode | The remaining segments are not compressed: 48 instead of 31 bytes a packet | Dropping: 220,000 of 6 million packets |
 
 The simulator draws the same random numbers for clocks with and without shared taps. Every other tap shows internal packets once; a burst takes both copies, so the loss of one copy has only a unit test.
-Seeds 1, 7, 101, 102 and 30001 to 30008 were used for tuning. The figures are in [mirror-ports.md](../docs/mirror-ports.md#measurements).
+Seeds 1, 7, 101, 102 and 30001 to 30008 were used for tuning. The figures are [below](#measurements).
 
 ## Limits
 
@@ -20,3 +20,45 @@ Seeds 1, 7, 101, 102 and 30001 to 30008 were used for tuning. The figures are in
 - Outages cost most under a mirror of the ingress, since a receiver seems to hold what the switch lost. The search for the reply to such a datagram can reach the end of the captures, which makes the answer partial.
 - A datagram that is lost in the last 100 ms of an interruption counts as received.
 - The solver has no unsent replies. If a caller's host reboots while the reply is queued, the call is `unanswered`; with a tap on that host, the same call has both outcomes (`host-reboot`, signalling, seed 101).
+
+## Detailed rules: attribution, as of `5f4e611e`
+
+| Packet | Stored for |
+|---|---|
+| Between a host of the tap and any other address | That host |
+| Between two hosts of the tap, seen once | Both |
+| The same, seen twice within 10 ms | The first copy for the sender, and the second for the receiver |
+| Seen once, where most are seen twice | Only the sender, unless a packet between the same hosts is seen twice in the next 100 ms of the tile |
+| UDP multicast or broadcast | Every host, once. Exclude unrelated ones with `--ports`. |
+| To or from a service address | The host whose own address last had that Ethernet address. With a virtual Ethernet address, or behind a router, it is the first host that lists it, even after a failover. |
+| Between other addresses | None |
+
+- The hosts of a tap have one clock, and its coverage and drops.
+- A packet between two of them has one witness, so nothing recovers it if the tap misses it. If it was seen once and its call fails without an effect, its `delivery` is `unknown`.
+- A TCP message that is seen once, and is retransmitted after over 100 ms without an acknowledgement, is read at its last retransmission.
+- The tap outlives a dead host, so no answer lacks that host's time. A host's silence is no interruption while another host of the tap has frames.
+
+## Measurements
+
+`kilnsim accuracy --hosts 12 --hosts-per-tap N`, both applications, seeds 30011 to 30018. The outages are `host-death`, `host-reboot`, `link-interruption` and `switch-interruption`.
+
+| | `full`, a tap a host | 4 hosts a tap | Outages, a tap a host | 4 hosts a tap |
+|---|--:|--:|--:|--:|
+| Flags | `--host-rate 1000 --duration 15s` | | `--host-rate 300 --queries 60` | |
+| Failures | 1,247 | 1,263 | 3,840 | 3,840 |
+| Stated cause | 99.0% | 99.0% | 83.4% | 82.9% |
+| Exact traces | 72.1% | 71.2% | 31.6% | 31.8% |
+| Request links | 98.8% | 98.8% | 88.3% | 84.4% |
+| Faulty host | | | 91.7% | 90.2% |
+| Complete answers | 100% | 100% | 59.9% | 71.6% |
+| Violations | 0 | 0 | 0 | 3 |
+
+An agent for 200 hosts ran on one core, with `tcpreplay` on a veth and two collectors over TLS. The packets had 79 bytes, and 91% were between two of the hosts.
+
+| Packets/s, for 15 s | Machine | Dropped | CPU | Peak memory |
+|--:|---|--:|--:|--:|
+| 500,000 | Lightly shared; one run | 0 | 92% | 238 MiB |
+| 500,000 | More runnable threads than cores; seven runs of 12 to 25 s | 27% to 61% | all it got | 242 MiB |
+| 300,000 | The same; one run | 0 | 79% | 210 MiB |
+
+So 500,000 packets/s need a core of their own, and leave no margin.

@@ -42,3 +42,20 @@ On seeds 9001 to 9008, which were not tuned on, each row pools eight random appl
 |---|---|---|---|---|---|
 | `decoys` | 522, 0 | 92.1% (73 to 100) | 93.9% (83 to 100) | 55.3% (17 to 88) | 62.8% (17 to 82) |
 | `storm` | 497, 0 | 78.1% (61 to 95) | 88.8% (72 to 99) | 18.1% (3 to 40) | 32.8% (11 to 62) |
+
+## Detailed rules: findings and proposals, as of `5f4e611e`
+
+| section | finding | usual remedy |
+|---|---|---|
+| Faults | Traffic that is not understood, a host without a capture, a hole between its capture files, a tap that misses half of one direction, a component on a host that the deployment does not list for it, an absent peer on the caller's own host, undescribed traffic to a listed component, or a `timing` mismatch in half of a handler's requests on a host. | The row names it. |
+| Unexplained traffic | At least 10% of the messages of one type between two classes have no rule, in three or more sampled tiles; 40% where the solver's search was cut short. | Profile the new code and rebuild. |
+| Undescribed traffic | A host has a message with an unknown component id or type, a packet of an unknown address on a protocol port, or 4 undecoded bytes per packet. | Update `deployment.yaml` or `protocol.yaml`. |
+| Fields | A field that always equalled one of its trigger in the profile differs in 90% of 30 or more messages. | Correct its offset and size. |
+| Measured delays | With 30 samples on each side, the interquartile ranges are disjoint and the lower quartiles differ by a factor of 2. A shorter delay in a parallel branch or a fanout is no finding. | Profile the current code, at a load closer to production's. |
+
+A delay is measured only where a tap sees both of its ends, so steps next to hidden messages are not listed there. A storm that exhausts the solver's
+search can give findings under a current model. A cluster also alerts on unexplained traffic.
+
+`model build --adopt-fields DIR` builds and checks a model with each of the first eight values, ranks them by the share of sampled messages that stay uncertain, and keeps each one that lowers it.
+
+A proposal needs 10 confident links, of which 80% agree, and lies in the first 64 bytes outside the header fields. A larger `--sample` finds those of rarer types.

@@ -77,3 +77,56 @@ ten seeds on 12 hosts, and counts only activations that send a call or an event
 | random | 99.69% | 99.73% | 99.78% |
 
 The remainder is mostly failure paths, so its share of failing traces is larger.
+
+## Detailed rules: what is learned, as of `5f4e611e`
+
+| the build | when |
+|---|---|
+| fails | A deployed class is in no other input and nearly has the name of one that is, or a component id does not fit in the header. |
+| warns | A component's `peers` hold no receiver for a call of its rules, a peer's class has no rule, activations need paths that the static handler lacks, a call graph is ignored or forbids nothing, a class is taken for a proxy, a message cannot be observed, or a declared resource explains less than half of its conflicts. |
+
+Rules are then named `Planner@1.5/SetRoute`. A release that lacks a handler in both inputs gets that of another, except for timers. Components without a `release` get their rules from all
+
+A class that has no spans of its own and no static handler is a **proxy** if its `peers` handle messages that it can receive: those of the protocol on its
+`ports`, or those that its callers send. Without `peers`, it forwards the requests with which the profile's traces start. It needs no rule; the build lists it in a warning.
+
+A proxy forwards each request to one peer and returns that reply. After a call without a reply it sends 502, 503 or 504, and rarely it replies by itself. A caller that lists the
+proxy sends through it. A call that nothing else handles is taken to be rewritten to one that has the same fields and starts traces. Write handlers for a component that does more.
+
+Each class must be in the deployment or the profile. Each type must be in the protocol or the profile, be both sent and
+received in this file, or answer a call that the protocol lacks. A reply that only this file names counts as a failure if a caller's case for it sends a
+failure, or if its handler returns after it and has a known successful reply; `reply: {message, failure}` overrides that, and `fields` gives it a field.
+
+| kind | mined if |
+|---|---|
+| lock | The same call's success, a key and one or more releasing messages explain 90% of the failures, and it rarely succeeds while the lock is held. |
+| breaker | The failure skips a call that the handler otherwise makes, and follows failures of that call much more closely than other requests do. |
+
+A test environment rarely opens a breaker. One is therefore *presumed* where a choice just before a call can reply with a failure and return, unless the
+profile has such replies without earlier failed calls. An answer uses it only if the component's last two or more calls got no reply.
+
+A Graphviz `digraph` adds the calls that the profile lacks. A node stands for a class if an identifier in its id or label is the class name,
+and for a handler if a later identifier is a trigger, optionally after `on` or `handle`: `RouteManager`,
+`RouteManager::onSetRoute(int)`, `(*site.Point).MovePoint`. Letter case, `-` and `_` are ignored. Paths through all other
+nodes count as edges.
+
+- An edge between two handlers that the profile never took becomes a rare optional step before the reply.
+- No step is guessed between two classes of the graph without an edge.
+- The graph is ignored, with a warning, if it lacks an edge that the profile takes, or if every class reaches every other. That is usual for the output of
+  a compiler or of Go's `callgraph`, which cannot follow remote calls. The model is then the same as without `--structure`.
+
+| situation | result |
+|---|---|
+| A static handler parses its activations. | It keeps all its paths. |
+| Some activations do not parse. | A warning. The handler gains an optional step, a longer loop, a fanout, a timeout or a branch. If most still fail, it is mined instead. |
+| No static handler. | It is mined: sequences, optional steps, alternatives, cases, early returns, loops, parallel branches, fanouts and timeouts. |
+| A call got no reply, and its activation continued. | A timeout if such calls end at one time after their send, and otherwise `aborted`. Three activations can change a stated timeout, with a warning. |
+| An activation lacks a required call while another's is in flight, or continues just after another's call. | A shared call: single flight or a batch. |
+| A mined handler never took a failure path. | It may send its failure reply between any two steps, with any unused failure event, and retry once. |
+| Production lists more peers than a mined sender had. | One receiver and all receivers of a class are equally likely. Peers of another class may, rarely, get a message that they handle. |
+| Neither input has a message's handler. | A warning, and a rule that only replies. |
+| Two fields agree far more often than by chance, or have one name and the profile does not contradict it. | They hold one variable. |
+
+A reply that nothing shows is guessed from callers' cases, from the same call in other classes, from its name,
+and from the order of `protocol.yaml`; list each call's replies after it. Mining cannot find a message
+that the profile never has. Such traffic appears as `unmodeled`, and `model check` reports it.

@@ -98,3 +98,15 @@ Undoing any one of the changes above did not end it. Naming the uncaptured time 
 
 Estimated times spread an 80 ms stall over all hidden steps, and the `stall` link named the outermost callee with confidence 1. The trace now lists the
 components that can have spent it, and the link has at most the confidence of its cause.
+
+## Detailed rules: mismatches, as of `5f4e611e`
+
+For `timing`, the median of 12 or more requests of the handler within 40 s, each answered within 3 s, must differ from the profile by a factor of 1.5 and by 250 µs.
+A slowdown that other handlers of the host share does not count, nor does one with frequent timeouts or blocked flows, or one that began within the last 8 s. So a
+hidden call is not found if it is short, if few requests make it, or if its handler has under about one request in 2 s, and a component that stays overloaded is reported like a new release.
+
+A single wait that exceeds every plausible delay by 20 ms is listed in the trace's `unexplained_delays` if hidden steps precede it: the `step` that ends it, its `host`, its least
+`duration_ns`, and the `components` that can have spent it.
+
+The rules omit a message to another host that no protocol describes. The build warns of it, and `model show` lists it under its rule. A component without `ports` is
+recognized only if a caller on another host lists it in `peers`, or has such a message for it.

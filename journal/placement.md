@@ -72,3 +72,16 @@ The balancer moves one host at a time from the busiest to the idlest collector. 
 It is a second instance of the segment store, with the variant in the epoch field. That gives checksums, recovery, flat memory and expiry by partition without new
 code, for 120 bytes of overhead a record. Records wait up to 500 ms in memory, where they are already visible, and then take one write and one call to each holder.
 A record that a query writes for old data stays on disk for a retention period from then, though no reader accepts it once its time has expired.
+
+## Detailed rules: uploads and owners, as of `5f4e611e`
+
+An agent sends each segment to one collector, chosen by hashing its host and 2 s slot, so a busy host rotates over all of them. That collector checks
+it, writes it to three *holders*, drawn in proportion to their disks, and acknowledges it **after fsync on two**. A write without two copies after 250 ms also goes to a spare collector, and
+an agent without a response after 400 ms also tries the next one. Both delays grow up to tenfold while every collector is slow. An agent avoids a collector
+that has failed until a probe succeeds: after 2 s, doubling up to 30 s. If all fail, it retries after 0.1 s, doubling up to 1 s, with jitter.
+A failed upload can leave one copy, which is served once another collector takes a second. If an upload may stay at two copies, both holders are told before
+the acknowledgement, so that either serves it alone.
+
+One collector *owns* each host: it holds a copy of its segments, and derives its records as they arrive. Hosts move once the busiest owner, weighted by
+its speed, exceeds the mean by 12%, and at once when their owner is down. A move copies no data. A host with over four times the mean traffic moves only if no other can. A host with more than one collector's share of all
+traffic has no fixed copy on its owner, so that the disks stay balanced.

@@ -75,3 +75,9 @@ in `storm`, 3, 4 and 12 gained 1 to 11 points, and the most ambiguous one, 8, lo
 - **One start time for the branches of a fork.** After a long hidden delay each branch draws that delay again, so simultaneous
   messages are not evidence for one run. This is a few errors on random 10 and 16.
 - **A failure reply belongs with a failed call** needed no work: cases and branch contexts already say so.
+
+## Detailed rules: retries and aborts, as of `5f4e611e`
+
+A failure is `recovered` if a retry of the failed call, or of one above it, succeeded. A repetition with another key or constant (other than a counter that rises or falls by 1, or a value of 10 or more that doubles) is no retry, nor is one after which the rule always fails. A call that the rule also makes after a success is a retry only if it is captured and equal, or lies in a loop that continues more often after a failure.
+
+If a nested call was aborted at most 100 ms before an aborted call, it is an equally probable origin.

@@ -116,3 +116,32 @@ cores. An exact first page would need 1 s more of every host for stopped message
 The entries of a slot assembled a run again for each of its failures, and each fork of the ledger read its tiles again. Both are now shared. At 40 hosts (seed 4410, one run each)
 the entries are equal, and take 3.1 s of processor time in a storm instead of 8.25 s: about 16% of the pass instead of 31%. Healthy traffic takes 0.52 s instead of 0.81 s.
 Assembling only the runs with irregular calls in later tiles saved 9%, but lost 3 of 435 timeouts, and was not kept.
+
+## Detailed rules: findings, as of `5f4e611e`
+
+| `--kind` | Finding |
+|---|---|
+| `failure` | A failure message that either tap captured. |
+| `timeout` | A call with a reply whose trace states a timeout. Also one whose reply took over twice the longest timeout that the model has for it, or over that timeout if the caller has no capture, or sent its own reply or an unmodeled message meanwhile. Of a timeout that varies, the upper end counts in the first case and the lower end otherwise. |
+| `unanswered` | A call without a reply, although its tap kept capturing for at least 1 s and no loss can hold the reply (it is sought for at most the model's longest activation). Also a call or connection that was refused, aborted or unreachable. |
+| `reset` | A TCP reset, or a RaSTA disconnection request. A client that resets an HTTP connection whose calls are answered, as HAProxy does, only closes it. Repetitions on its flow within 100 ms count once. It has no trace. |
+| `stopped` | The last message that a regular timer sends directly, before a silence of four periods and at least 1 s at a tap that captured it. The period must be at most 5 s, and near the profiled one. A sender that can address a peer on its own host instead must have been on the wire for 16 periods, or be silent for at least 16 (28 if two thirds of its peers are local, 39 for three quarters). Messages that the sequence numbers show as lost are no silence, if the timer resumes within the model's longest activation; a live search is partial until then. It is `possible` if enough is lost to hold them, if no tap captures anything meanwhile, or if one end appears on the other's host within the silence, or lists that host as a standby and sends nothing from its own. RaSTA heartbeats are not covered. |
+| `slow` | Only with `--slower-than DURATION`, and instead of the others: a call between hosts whose reply took longer, at the time of that reply and by its caller's tap if there is one. The search reads the captures of each host and 10 s that has such a call; what it cannot read in time is `not_searched`. |
+
+On a cluster, each finding comes from the model that applies at its own time, which is also the one that opens its trace. A filter needs its names in one
+model of the window, and matches nothing under the others. Time to which no model applies is `not_understood`.
+
+A result is `partial` if it lacks coverage on which it depends:
+
+| Time | Counts if it is |
+|---|---|
+| The window | missing for any reason |
+| The 2 s before and after it | expired, or can still arrive |
+| What a finding in the window depends on: the call of a reply, the chain of causes, the search for a reply, the silence after a periodic message | missing for any reason, except before a host's first capture or after its last |
+
+In its missing ranges, the host `*` means every host, and the thousandth range of one host and reason extends over all later ones.
+
+For a name that the model never puts on the wire, `--type` and `--component` also select the findings whose hidden origin it is.
+
+A cluster indexes findings in blocks of 10 s. A search builds any block that is absent or outdated, and waits 6 s for it. What is not ready by then, or
+not read within 9 s, is `not_indexed`; building continues, so repeat the search. The 4 s beside expired time may be named `expired`.

@@ -60,3 +60,23 @@ Built and dropped, since neither changed `root-cause` or `exact` beyond noise:
 
 The roofline is roughly 5 states and 10 edges per outbound event at 100 ns each, or about 1,000,000 events/s.
 [solver-speed.md](solver-speed.md) has the measurements.
+
+## Detailed rules: the phases, as of `5f4e611e`
+
+| step | package | what happens |
+|---|---|---|
+| Compile | `infer/program` | Rules become programs per component, with smoothed probabilities and resolved peers. |
+| Expand | `infer/lattice` | A beam search executes the handler of each trigger over the visible events and records its legal runs as a lattice. Scores come from branch probabilities, delays, field values, receivers and the order of equal requests. Parallel branches are expanded one after another, never interleaved. |
+| Calibrate | `infer`, `infer/delay` | The tile's own delays fit a slowdown, a tap overhead and a queueing level per component and 8 ms interval. Functions from a key to a receiver or field are learned the same way. |
+| Assign | `infer/assign` | Prices on events couple the lattices. Each takes its best path, and exchanges between runs improve the result. Rejected exchanges give the confidence and the alternatives. |
+| Diagnose | `infer` | If the runs share a symptom, the tile is solved again with the stalled components and timeouts that they reveal. |
+| Widen | `infer` | Runs without a plausible path, and runs near an unexplained message, are expanded again with a wider beam, and last with waits of any length. What is left is `unmodeled`. |
+| Decide | `infer` | Each failure gets the probabilities of its possible origins, and the chosen paths are encoded against the tile's events. |
+| Assemble | `infer` | A tile sees 250 ms on both sides, and up to 750 ms ahead while two competing calls are open, but decides only its own events, so no message is in two runs. A run is put together from the tiles that it spans. A run that competes for no event is solved alone, when a query asks for it. |
+| Match backlogs | `infer` | A write to a blocked flow is an edge without a message. When the block ends, its writes are aligned with the transmitted messages by field values and stream order. |
+
+Work is bounded by counting executed states, never by time; past twice its budget, a round gives each further lattice only 100 states.
+A run whose search was cut short, or about which two tiles
+disagree, gets a lower confidence. Scores are fixed-point logarithms, and a test rejects any fused multiply-add in the
+solver, so amd64 and arm64 perform the same arithmetic. Any change to answers needs a new `model.SolverRevision`; golden bundles in
+`tests/testdata` enforce that, and `go test ./tests -create-golden` records new ones.

@@ -62,3 +62,41 @@ switch was 99.7% for signalling and 92.3% for random applications, against a tar
   second left 0 of 192, five of whose eight seeds were new. Never trusting one would delay most fresh answers by 2 s.
 
 Tuned on: seeds 1 (24 hosts), 2 to 26 and 101 to 118 of the unit workloads, 11 and 21 to 25 of `failover`, 31 of every scenario, and the real application's second run.
+
+## Detailed rules: the signs, as of `5f4e611e`
+
+A range counts as covered only if its application traffic was understood. Otherwise every answer that depends on it is partial,
+also one without traces, and `detail` names the cause and the remedy. What can be read is still shown.
+
+| Cause | Sign |
+|---|---|
+| Snapshot length | A packet lacks more than the opaque end of a binary message. |
+| Wrong ports or transport | A described message on a port that no protocol lists. |
+| Wrong byte order, magic, codec or check code; TLS or HTTP/2 | A connection between two hosts with components that yields no message. |
+| An unlisted address, component id, SCI name or HTTP port | A described message that has it. |
+| Another host's file, a mirror port that `taps` lacks, a changed or moved address | Described messages between two addresses that the host does not list. |
+| Unsupported link type or encapsulation, IPsec, MACsec | The host's packets inside frames that are not parsed, or only such frames. |
+| Wrong interface; a filter for one direction, transport or port | In three separate bursts, the tap lacks packets of one peer, direction and port that the peer's tap or the acknowledgements prove, and it holds none of them for 2.5 s on either side. |
+| The same filter on every host | Calls succeed without a call that their rule always makes first, a handler makes its first calls without its trigger, or a protocol on which running components must send has no packet. Only some hosts show this. A query by host or component asks up to 8 of them if one of its components has no message in the last second of the window. |
+| A filter for packets with payload | Within 4 s, TCP connections become idle for 500 ms at five separate times, and the tap has no TCP packet without payload. Or a new connection starts while no such packet is in the last 4 s. Only for packets with TCP options, which a capture generated from spans lacks. |
+| A filter that drops SYN | Within 4 s, five new connections end with a FIN, and the tap has no SYN. A connection is new if it had no packet for 128 s, or in all the covered time before it, of at least 10 s. If it has empty acknowledgements, it must start with one, as after a handshake. Also only with TCP options. |
+| An unlisted address that ends in `.255` | The receiver's tap lacks a datagram in a unicast frame or, if the link header does not tell, every datagram of that flow for 16 s. |
+| Translated ports | A peer's connection is in the tap with other ports. |
+| An interrupted capture | After up to 10 s without a frame (55 s if other services had steady traffic), TCP connections resume beyond more bytes than a loss burst takes, which were neither outstanding nor missed next to the silence. See below. For RaSTA, two or more PDUs are absent from a silence of up to 4 s. |
+
+Each sign needs traffic that reads as the application's. (Traffic to a listed component that no protocol describes affects only the traces to which it can belong.) So other services, scanners, health checks, a flooded or corrupt frame, an idle
+host and tap loss leave an answer complete. A message of an undescribed type between known components is a step of type `unknown`.
+If it has the id of a call that has no other reply, the answer about that call is partial.
+
+Some signs need other tiles, or a peer's tap. While those are not flushed or unavailable, the answer is partial and names them, so a complete
+answer stays complete. The sign of a wrong interface or filter needs 2.5 s of later packets, and 16 s near absent coverage.
+
+A paused mirror port and an idle host both have no frames, until the connections resume. A silence that follows 20 packets in 500 ms or 2 s of steady traffic, and
+leaves a TCP connection open or has `binary` datagrams of the host, awaits its end for up to 10 s if there is a sign that the host is not idle:
+
+- Each 250 ms of the last 2 s had a frame, and a TCP connection is open. If each had a frame of another service, UDP is enough, and the wait is up to 55 s.
+- A TCP payload is unacknowledged.
+- A peer's tap holds packets of the host in that time.
+- The model has a timer on the host that must send three times a second.
+
+If the frames of other services stop too, and neither this tap nor those of its last peers resume, the first 55 s are `not_understood`. Any other silence is complete at once. If it was an interruption, only its last 250 to 500 ms are named. Datagrams that resume with the number 0 or 1 count as a restart.

@@ -100,3 +100,20 @@ Without any known timeout, these give the same captures as their alternative, an
 | Which of two dead peers an unsent call went to | 7 in `host-death` r 101 |
 
 The spread of the wait from each nested call could tell the first class apart, given some tens of samples. That was not built.
+
+## Detailed rules: diagnoses, as of `5f4e611e`
+
+Any call may time out, be retried or wait in a queue, and any component may stall. The solver reads these from each host's own captures, up to 8 s back. The model does not change.
+
+| finding | evidence | effect |
+|---|---|---|
+| A timeout | At least three overdue calls are followed by a failure or a repetition after the same wait, within 1.5 ms. A hidden or unsent call is dated by the message before it. Of nested calls, it is the one from which the wait varies least. | It counts as a stated timeout of that call in that handler. |
+| No timeout up to some wait | Requests stay open as long as their calls, or more calls were that slow than the host sent failures, as on a field link. | Such a wait is no cause. |
+| A stalled component | At least two of its activations, and a fifth of them, need a delay that the profile lacks. | Each of its steps may be delayed, and its callers time out. The answer has it as `blocked`. |
+| A failure event that a mined rule lacks | Its component sends such events while it awaits a stuck call. | It may follow a failed call, as an `unmodeled` step with that cause. |
+| A single wait | A failure, a repetition or a message with a rare key fits no run otherwise. | The run has that wait, at a confidence of at most 0.9. |
+
+A call is overdue after three times its profiled duration plus 10 ms. Some timeouts leave no trace in the packets, and the cause is then a guess with a confidence of at most 0.8:
+
+- Of nested calls that start within about a millisecond, the innermost is taken to expire.
+- Of concurrent calls that both fail, the usually faster one is taken to expire first.
