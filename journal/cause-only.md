@@ -43,9 +43,21 @@ Seeds 30401 to 30408 were meant to confirm that, and showed five more difference
 |---|---|
 | A `stall` link, three times. A retransmitted call or reply was the only clock sample of its host | A trace with such an exchange under a timeout is read whole. A late reply no longer shifts a clock if its call's time is estimated. |
 | A `queued_behind` link that the whole trace withheld, for a blocked flow after an event | No caller waits for what follows an event, so the whole trace states it too. |
-| A confidence of 1 instead of 0.5 (`real-program`, 30406): only a branch that had succeeded showed a timing mismatch | **Remains**, and is documented. Only reading that branch can find it. |
+| A confidence of 1 instead of 0.5 (`real-program`, 30406) | An error of the whole trace; see below. |
 
-Afterwards, 367 of the 368 workloads of seeds 30411 to 30414 agreed. The other has the same origin and links, at 1 instead of 0.5. That looks like the remaining kind, and was not examined.
+Afterwards, 367 of the 368 workloads of seeds 30411 to 30414 agreed. The other had the same origin and links, at 1 instead of 0.5.
 At some seeds `field-links` has nothing to cut, which the test reports too.
+
+## A confidence of 1 instead of 0.5
+
+The first guess was a timing mismatch in a branch that had succeeded, which only reading that branch could find. It was wrong: the trace had no mismatch, and
+a mismatch bounds only a cause whose origin is in the same run.
+
+The whole trace had wrong times. A tile had chosen a path in which an open call succeeds before the run replies. The call's reply came 1.3 s after the run's own, and
+assembly made it a predecessor of that. Ordering the trace then moved every later step, captured ones too, by up to 2.6 s. The root's failure so seemed to follow the
+failure reply of a timed-out call, which bounds a cause at 0.5. Without that branch the times were right.
+
+Replay now drops a dependency on a reply that was captured over 20 ms after a dependent send, and gives its call at most 0.5. The comparison also checks that no send
+lies over 50 ms after its capture. That failed on seed 30406, and on 30404 of `outage-mix`, where the causes had agreed.
 
 All scenarios take two minutes, so the default is seven of them.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/engine/trace"
@@ -72,6 +73,26 @@ func listCauses(answer *trace.Answer) (causes []string, stepCount int) {
 	return causes, stepCount
 }
 
+// checkSendTimes fails t if the order of a trace has moved a send far beyond the time at which its sender's tap captured it.
+// Only the whole trace has such an order, so the two kinds of answers would differ.
+func checkSendTimes(t *testing.T, answer *trace.Answer) {
+	const maxShift = 50 * time.Millisecond
+	for _, current := range answer.Traces {
+		for _, step := range current.Steps {
+			sent := slices.IndexFunc(step.Evidence, func(evidence trace.Evidence) bool { return evidence.Direction == "send" })
+			index := slices.IndexFunc(current.Clocks, func(clock trace.Clock) bool { return clock.Host == step.FromHost })
+			if sent < 0 || index < 0 {
+				continue
+			}
+			clock := current.Clocks[index]
+			shift := time.Duration(int64(step.SendTime-step.Evidence[sent].CaptureTime) - clock.OffsetNS)
+			if shift > maxShift+time.Duration(clock.UncertaintyNS) {
+				t.Errorf("step %s of trace %s is sent %v after its capture, expected at most %v", step.ID, current.ID, shift, maxShift)
+			}
+		}
+	}
+}
+
 // compareCauses simulates 12 hosts with options, and fails t unless both kinds of answers state the same causes. It returns their step counts.
 func compareCauses(t *testing.T, options scenario.Options) (wholeCount, causeCount int) {
 	options.HostCount, options.QueryCount, options.ProfileMessages = 12, 1, 5000
@@ -81,7 +102,9 @@ func compareCauses(t *testing.T, options scenario.Options) (wholeCount, causeCou
 		{Start: tracetest.Start + 2e9, End: tracetest.Start + 5e9, Failures: true},
 		{Start: tracetest.Start + 1e9, End: tracetest.Start + 2e9, Host: "ctl-001"},
 	} {
-		expected, stepCount := listCauses(workloadtest.Explain(t, engine, request))
+		whole := workloadtest.Explain(t, engine, request)
+		checkSendTimes(t, whole)
+		expected, stepCount := listCauses(whole)
 		wholeCount += stepCount
 		request.CauseOnly = true
 		actual, stepCount := listCauses(workloadtest.Explain(t, engine, request))
@@ -99,6 +122,7 @@ func TestCauseOnlyStatesTheLinksOfTheWholeTrace(t *testing.T) {
 	t.Parallel()
 	for name, options := range map[string]scenario.Options{
 		"delayed call":         {Scenario: "real-program", Application: "signalling", HostRate: 200, Seed: 30402},
+		"unawaited reply":      {Scenario: "real-program", Application: "signalling", HostRate: 100, Seed: 30406},
 		"block after an event": {Scenario: "outage-mix", Application: "random", HostRate: 200, Seed: 30404},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -117,6 +117,7 @@ func (r *replayer) replayCauses(moves []move) {
 			r.details[step].move = index
 		}
 	}
+	r.detachUnawaitedReplies()
 	if slices.ContainsFunc(r.steps, func(step Step) bool { return step.Event == nil || step.isQueued() }) {
 		r.estimateTimes()
 	}
