@@ -40,6 +40,10 @@ components removed 48 of them, but also 40% of the right links of signalling 31.
 follows the longest silence of the host during the wait, which puts 76 of 105 below 0.6 and keeps every right link. A hidden blocker is right in about a third to a half
 of the links, because the solver cannot tell equal hidden calls apart.
 
+A component that stops as a whole while its host sends gives the same packets as a call that holds it, and had 0.81 too. The link now has at most 0.48 if the callee sent nothing for
+half of the wait, unless the blocker awaited a captured reply for that long. On seeds 70101 and 70102 at 18 hosts no link was lost. That lowered none of the 113 links of
+signalling `mutexes`, and about 20 of the 183 of the random application, most of them right and with a hidden callee.
+
 ## Opposing routes
 
 `lock-holder` was 0% in `full`, live and simulated. Its lock excludes another key and expires, which no declaration could say. Mining was not tried: a profile holds

@@ -285,19 +285,29 @@ func TestFanoutIsOneAttemptOfABreaker(t *testing.T) {
 
 func TestStalledCallLeadsToTheCallAheadOfIt(t *testing.T) {
 	const noCall = 0
+	// What the callee's host does during the wait.
+	const (
+		hostIsPaused = iota
+		otherComponentSends
+		calleeSends
+		blockerAwaitsCall
+	)
 	for _, test := range []struct {
 		blockerKey    uint64
-		isPaused      bool   // the callee's host sends nothing during the wait
+		activity      int
 		overtakingKey uint64 // of a later call that is answered at once
 		expected      string
 	}{
-		{7, false, noCall, "queued_behind owner 1 from desk, 3ms earlier, 0.81, 0 holes"},
-		{7, true, noCall, "queued_behind owner 1 from desk, 3ms earlier, 0.47, 0 holes"},
-		{8, false, noCall, "queued_behind owner 1 from desk, 3ms earlier, 0.81, 0 holes"},
-		{8, true, noCall, ""},
-		{7, false, 8, "queued_behind owner 1 from desk, 3ms earlier, 0.81, 0 holes"},
-		{7, false, 7, ""},
-		{8, false, 9, ""},
+		{7, calleeSends, noCall, "queued_behind owner 1 from desk, 3ms earlier, 0.81, 0 holes"},
+		{7, blockerAwaitsCall, noCall, "queued_behind owner 1 from desk, 3ms earlier, 0.81, 0 holes"},
+		{7, otherComponentSends, noCall, "queued_behind owner 1 from desk, 3ms earlier, 0.47, 0 holes"},
+		{7, hostIsPaused, noCall, "queued_behind owner 1 from desk, 3ms earlier, 0.47, 0 holes"},
+		{8, calleeSends, noCall, "queued_behind owner 1 from desk, 3ms earlier, 0.81, 0 holes"},
+		{8, otherComponentSends, noCall, "queued_behind owner 1 from desk, 3ms earlier, 0.47, 0 holes"},
+		{8, hostIsPaused, noCall, ""},
+		{7, calleeSends, 8, "queued_behind owner 1 from desk, 3ms earlier, 0.81, 0 holes"},
+		{7, calleeSends, 7, ""},
+		{8, calleeSends, 9, ""},
 	} {
 		f := newFixture()
 		f.model.Rules = []model.Rule{{Steps: []model.Step{{Operation: model.Call, Name: "rule", Timeout: 50e6}}}}
@@ -312,11 +322,20 @@ func TestStalledCallLeadsToTheCallAheadOfIt(t *testing.T) {
 			f.startRun(beta,
 				f.newKeyedMessage(desk, beta, requestType, test.overtakingKey, 1)).addStep(0, f.newMessage(beta, desk, doneType))
 		}
+		if test.activity == blockerAwaitsCall {
+			blocker.addStep(0, f.newMessage(beta, desk, requestType))
+		}
 		for range 6 {
 			f.count += 9
-			if !test.isPaused {
-				f.startRun(beta, f.newMessage(beta, desk, noticeType))
+			if test.activity != hostIsPaused {
+				notice := f.startRun(beta, f.newMessage(beta, desk, noticeType)).Run.Steps[0].Event
+				if test.activity != calleeSends {
+					notice.From = deployment.ComponentIndex(gamma)
+				}
 			}
+		}
+		if test.activity == blockerAwaitsCall {
+			blocker.addStep(1, f.newMessage(desk, beta, doneType))
 		}
 		blocker.addStep(0, f.newMessage(beta, desk, doneType))
 		waiter.addStep(0, f.newMessage(beta, desk, doneType))

@@ -27,7 +27,7 @@ const (
 )
 
 // activityFactors holds the probability that the callee's calls did not all wait for a pause or for processor time.
-var activityFactors = [...]float64{silentHost: 0.5, interruptedHost: 0.5, activeHost: 0.85, responsiveCallee: 1}
+var activityFactors = [...]float64{silentHost: 0.5, interruptedHost: 0.5, silentCallee: 0.5, activeCallee: 0.85, responsiveCallee: 1}
 
 // Wait is the time during which the receiver of a call did nothing visible for it.
 type Wait struct {
@@ -80,6 +80,9 @@ func (w *Wait) FindBlocker(history History) ([]Reason, error) {
 	if blocker == nil || seen == silentHost && !blocker.hasSameKey {
 		return nil, nil
 	}
+	if seen == silentCallee && w.awaitsReply(blocker) {
+		seen = activeCallee
+	}
 	probability := answeredBlockerProbability
 	if !w.isAnswered {
 		probability = unansweredBlockerProbability * blocker.run.Steps[blocker.request].Confidence
@@ -93,13 +96,15 @@ type activity uint8
 const (
 	silentHost       activity = iota // the host sent nothing for three quarters of the wait
 	interruptedHost                  // or for a fifth of it
-	activeHost                       // it sent messages throughout
+	silentCallee                     // it sent messages throughout, but the callee none for half of the wait
+	activeCallee                     // the callee sent messages too, or the blocker awaited a reply
 	responsiveCallee                 // the callee answered another call promptly, in the middle half of the wait
 )
 
 func (w *Wait) findActivity(history History) (activity, error) {
 	duration, start := w.end-w.start, w.start
 	nextTime, longestGap := w.end, int64(0)
+	nextCalleeTime, longestCalleeGap := w.end, int64(0)
 	isSent := func(event *wire.Event) bool { return event.Outbound && event.Origin == wire.Captured }
 	for event, err := range history.ScanBackward(&start, w.end, Filter{Accept: isSent}) {
 		if err != nil {
@@ -110,6 +115,9 @@ func (w *Wait) findActivity(history History) (activity, error) {
 			return responsiveCallee, nil
 		}
 		nextTime, longestGap = event.Time, max(longestGap, nextTime-event.Time)
+		if event.From == w.call.To {
+			nextCalleeTime, longestCalleeGap = event.Time, max(longestCalleeGap, nextCalleeTime-event.Time)
+		}
 	}
 	longestGap = max(longestGap, nextTime-w.start)
 	switch {
@@ -117,8 +125,32 @@ func (w *Wait) findActivity(history History) (activity, error) {
 		return silentHost, nil
 	case longestGap > duration/5:
 		return interruptedHost, nil
+	case max(longestCalleeGap, nextCalleeTime-w.start) > duration/2:
+		return silentCallee, nil
 	}
-	return activeHost, nil
+	return activeCallee, nil
+}
+
+// awaitsReply reports whether a captured call that the handler of blocker made was open for half of the wait.
+// That explains a silent callee without a stop of all its handlers.
+func (w *Wait) awaitsReply(blocker *competingCall) bool {
+	steps := blocker.run.Steps
+	isWithinBlocker := make([]bool, len(steps))
+	isWithinBlocker[blocker.request] = true
+	for index := blocker.request + 1; index < len(steps); index++ {
+		step := &steps[index]
+		isWithinBlocker[index] = step.Parent != infer.NoStep && isWithinBlocker[step.Parent] && steps[step.Parent].Kind == wire.KindCall
+		if isWithinBlocker[index] && step.Kind == wire.KindCall && step.Event != nil {
+			end := w.end
+			if reply := newUse(blocker.run, index).reply; reply != infer.NoStep {
+				end = min(end, steps[reply].ReceiveTime)
+			}
+			if end-max(step.SendTime, w.start) > (w.end-w.start)/2 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // listCompetingCalls returns the competing calls that arrived until the middle of the wait, in the order of their arrival.
