@@ -28,3 +28,21 @@ Each showed in `admission_test.go`, which runs the real scheduler on a virtual c
 | Fix a waiter's timeout when it arrives | No duration is known at the onset: 1 timeout in 12 | It is tested again at the start |
 
 The chosen controller has no timeout in any of these loads, and answers at least 30 of the 240.
+
+## Restored tests
+
+| Test | Failure | Change |
+|---|---|---|
+| `QueriesThatAwaitOneStall` | Beyond 16 queries, the others queued and were refused before a stall of 5 or 8 s ended | At least 64 small queries may run on cores that are not saturated. The scheduler orders their tasks by age anyway |
+| `SlowFreshQueryIsAnsweredUnderLaterWatermarks` | Only a query among others restarted, and then under its old watermarks | A query near a watermark restarts once after 2 s, and every such restart lists the watermarks again |
+| `EveryRefusalOfASustainedOverload` | 10 of 199 refusals come after 1.2 to 4.7 s | Not fixed |
+
+Those 10 all arrive in the first 5 s, before the cost of a query is known. Two attempts decided at an age of 0.95 s, and never refused an older query for its queue:
+
+| At that age, refuse if N older queries run on busy cores | Late refusals | Other tests |
+|---|--:|---|
+| N = 3 or 5 | 0 | Only N of a burst of 10 queries of 200 ms are answered, and floods get hundreds of refusals that are not immediate |
+| N = 8 | 2 | 8 of that burst |
+| N = 4 to 6, and only if no query was answered within 1 s | 5 | They pass |
+
+Both refuse queries that would be answered, and neither meets all limits, so neither is kept.

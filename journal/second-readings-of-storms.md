@@ -7,10 +7,10 @@ Each changed test and checker was compared with its old form. Old overload tests
 | OverloadRefusesNoQueryAtItsTimeout | deleted | restored with mark 10.5 | Not fixed: 12 of 12 queries time out, as before. Slow reads saturate no core |
 | Tenfold overload, flood | shorter; more slow results allowed | restored | They pass |
 | Queue refusals, LargeQueriesDelayNoSmallOne | deleted | restored | They pass |
-| QueriesThatCanFinishAreAnsweredBesideTimeouts | deleted | restored on 8 cores | Fewer cores admit under 30 queries |
-| Refusals after over 1 s | none to 60 of 240 | **weaker**; now 15 | 10 take up to 4.7 s; the old test had no queue |
-| QueriesThatAwaitOneStall | 5 and 8 s to 2 and 5 s, at a lower rate | **weaker**; old rate restored up to 4 s | At that rate 59 and 16 of 60 are answered; the old test had no queue |
-| SlowFreshQueryIsAnsweredUnderLaterWatermarks | deleted | **weaker** | A lone query with a hung read now times out instead of restarting |
+| QueriesThatCanFinishAreAnsweredBesideTimeouts | deleted | restored | It passes on one core |
+| Refusals after over 1 s | none to 60 of 240 | restored with mark 10.5 | 10 take up to 4.7 s; see [admission.md](admission.md#restored-tests) |
+| QueriesThatAwaitOneStall | 5 and 8 s to 2 and 5 s, at a lower rate | restored | Only 59 and 16 of 60 were answered; fixed |
+| SlowFreshQueryIsAnsweredUnderLaterWatermarks | deleted | restored | A lone query with a hung read timed out instead of restarting; fixed |
 | Thrashing cost, demotion, shortfall, restart times | deleted | justified | Deleted code; no load now grows costlier with concurrency |
 | Fault checker, `wrong-missing` | equal range to any overlap | narrowed | Bounds may differ only if another host's absent range is named |
 | Fault checker, reduced answers | skipped most checks | partly restored; **weaker** | Model version and named ranges are checked again. Bytes and deletions are not |

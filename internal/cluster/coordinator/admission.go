@@ -26,7 +26,8 @@ const (
 	estimateLifetime = 30 * time.Second
 	// overloadLifetime is how long after a refusal or a reduction the collector counts as overloaded.
 	overloadLifetime = 5 * time.Second
-	// idleLimitFactor multiplies a limit while the cores are not saturated. Slow queries then wait for disks or peers.
+	// idleLimitFactor multiplies a limit while the cores are not saturated. Slow queries then wait for disks or peers, so a small
+	// one waits there rather than in a queue, where it would be refused before a stall of seconds has ended.
 	idleLimitFactor = 4
 )
 
@@ -75,7 +76,7 @@ func newAdmission(scheduler *schedule.Scheduler, isShedding func() bool) *admiss
 	coreCount := scheduler.CoreCount()
 	smallCount, mediumCount, largeCount := max(coreCount, 4), (coreCount+1)/2, (coreCount+3)/4
 	return &admission{scheduler: scheduler, isShedding: isShedding, wholeLimit: smallCount, classes: [...]classQueue{
-		smallClass:  {limit: smallCount, idleLimit: idleLimitFactor * smallCount},
+		smallClass:  {limit: smallCount, idleLimit: max(idleLimitFactor*smallCount, maxQueueLength)},
 		mediumClass: {limit: mediumCount, idleLimit: max(coreCount, idleLimitFactor)},
 		largeClass:  {limit: largeCount, idleLimit: largeCount},
 	}}

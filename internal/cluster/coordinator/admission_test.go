@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/schedule"
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/wait"
 	"kilntrace/internal/engine/query"
 )
@@ -36,7 +37,7 @@ type simulatedQuery struct {
 	cost, causeCost time.Duration // without a causeCost, it cannot be reduced
 	waitUntil       time.Time     // for a disk or a peer
 	selectedCount   int
-	isProvisional   bool
+	freshness       freshness
 }
 
 // outcome is how a simulated query ended.
@@ -55,7 +56,7 @@ func (c *simulatedCollector) runQuery(ctx context.Context, work simulatedQuery) 
 	var doneTime, doneCauseTime time.Duration
 	for result.err = errRestart; errors.Is(result.err, errRestart); {
 		result.queryForm = admitted.getForm()
-		result.err = admitted.runAttempt(ctx, func() bool { return work.isProvisional }, func(ctx context.Context) error {
+		result.err = admitted.runAttempt(ctx, func() freshness { return work.freshness }, func(ctx context.Context) error {
 			for _, cost := range []query.Cost{{TileCount: 1}, {TileCount: 1, SelectedCount: work.selectedCount, IsSelected: true}} {
 				if err := admitted.admitCost(ctx, cost); err != nil {
 					return err
@@ -162,6 +163,21 @@ func TestQueriesBeyondTheCapacityAreRefusedEarly(t *testing.T) {
 	}
 }
 
+func TestEveryRefusalOfASustainedOverloadComesWithinASecond(t *testing.T) {
+	t.Parallel()
+	for _, interval := range []time.Duration{250*time.Millisecond - time.Microsecond, 250*time.Millisecond + time.Microsecond} {
+		var result loadResult
+		synctest.Test(t, func(t *testing.T) {
+			result = newSimulatedCollector(1).runLoad(t, 240, interval, withCost(time.Second, 0))
+		})
+		testutil.ExpectFailure(t, "10.5", func(t testing.TB) {
+			if count := countAbove(result.refused, time.Second); count > 0 {
+				t.Errorf("at intervals of %v, %d of %d refusals came after over 1 s", interval, count, len(result.refused))
+			}
+		})
+	}
+}
+
 func TestGoodputStaysNearCapacityUnderTenfoldOverload(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
@@ -224,12 +240,10 @@ func TestSlowQueriesThatFitTheirTimeoutAreAnsweredWhole(t *testing.T) {
 
 func TestQueriesThatAwaitOneStallAreAllAnsweredWhole(t *testing.T) {
 	t.Parallel()
-	for stallTime, interval := range map[time.Duration]time.Duration{
-		2 * time.Second: 100 * time.Millisecond, maxQueueTime: 100 * time.Millisecond, 5 * time.Second: 160 * time.Millisecond,
-	} {
+	for _, stallTime := range []time.Duration{2 * time.Second, maxQueueTime, 5 * time.Second, 8 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			stallEnd := time.Now().Add(stallTime)
-			result := newSimulatedCollector(4).runLoad(t, 60, interval, func() simulatedQuery {
+			result := newSimulatedCollector(4).runLoad(t, 60, 100*time.Millisecond, func() simulatedQuery {
 				return simulatedQuery{cost: 10 * time.Millisecond, causeCost: taskTime, waitUntil: stallEnd}
 			})
 			if len(result.whole) != 60 {
@@ -240,12 +254,11 @@ func TestQueriesThatAwaitOneStallAreAllAnsweredWhole(t *testing.T) {
 }
 
 // TestQueriesThatCanFinishAreAnsweredBesideTimeouts has durations that do not depend on the load, as under clock skew.
-// Its 30 concurrent queries need the idleLimit of 8 cores.
 func TestQueriesThatCanFinishAreAnsweredBesideTimeouts(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		var startCount atomic.Int64
-		result := newSimulatedCollector(8).runLoad(t, 120, 250*time.Millisecond, func() simulatedQuery {
+		result := newSimulatedCollector(1).runLoad(t, 120, 250*time.Millisecond, func() simulatedQuery {
 			return simulatedQuery{waitUntil: time.Now().Add([...]time.Duration{6 * time.Second, time.Minute}[startCount.Add(1)%2])}
 		})
 		if len(result.whole) != 60 {
@@ -323,7 +336,7 @@ func TestSlowProvisionalAttemptAwaitsTheAgentsOnlyAmongOthers(t *testing.T) {
 			var awaitingCount atomic.Int64
 			for range count {
 				clients.Go(func() {
-					if collector.runQuery(t.Context(), simulatedQuery{cost: time.Second, isProvisional: true}).awaitsAgents {
+					if collector.runQuery(t.Context(), simulatedQuery{cost: time.Second, freshness: provisionalAttempt}).awaitsAgents {
 						awaitingCount.Add(1)
 					}
 				})

@@ -104,6 +104,9 @@ func (e *execution) repeatAttempts(ctx context.Context, latest attempt) (*trace.
 		session := latest.session
 		needed, isPending := errors.AsType[*query.PendingError](latest.err)
 		if errors.Is(latest.err, errRestart) {
+			if hasWatermarkNear(e.pending, e.plan.Window()) {
+				e.pending = e.listPending(ctx, pollInterval/2)
+			}
 			latest = e.runAttempt(ctx, e.replaceSession(ctx))
 			continue
 		}
@@ -173,7 +176,16 @@ func (e *execution) executePlan(ctx context.Context, session *query.Session) (an
 		MaxTileCount: e.ticket.maxTileCount, MaxSelectedCount: query.MaxSelected, Admit: admitCost,
 		OnDemotion: e.ticket.demoteQuery, DemotesEarly: form.demotesEarly,
 	}
-	err = e.ticket.runAttempt(ctx, session.HasClosingGaps, func(ctx context.Context) (err error) {
+	isFresh := hasWatermarkNear(e.pending, plan.Window())
+	getFreshness := func() freshness {
+		if session.HasClosingGaps() {
+			return provisionalAttempt
+		} else if isFresh {
+			return freshAttempt
+		}
+		return settledAttempt
+	}
+	err = e.ticket.runAttempt(ctx, getFreshness, func(ctx context.Context) (err error) {
 		answer, err = session.ExecutePlan(ctx, &plan, limits)
 		return err
 	})

@@ -59,6 +59,13 @@ func haveEqualWatermarks(missing []trace.Missing, a, b []api.PendingRange) bool 
 	return len(missing) == 0 || slices.Equal(listNamed(a), listNamed(b))
 }
 
+// hasWatermarkNear reports whether a query of window may read beyond the watermark of a running agent.
+func hasWatermarkNear(pending []api.PendingRange, window timeline.Range) bool {
+	return slices.ContainsFunc(pending, func(next api.PendingRange) bool {
+		return !next.IsSilent() && next.End > window.Start && next.Start-int64(maxLoadedFlushWait) < window.End
+	})
+}
+
 // awaitLimits says which pending time is worth waiting for. With the zero value none is.
 type awaitLimits struct {
 	// timeout is how long the wait may take. A running agent's watermark advances by as much.

@@ -18,6 +18,8 @@ const (
 	// promptTime is how long an attempt runs among others before it takes a cheaper form. That leaves the latter as long
 	// within the second that a user expects.
 	promptTime = 400 * time.Millisecond
+	// provisionalTimeout is after how long a query near the watermarks restarts under later ones, even if it competes with no other.
+	provisionalTimeout = 2 * time.Second
 	// reductionReserve is the part of queryTimeout that whole traces leave to the causes on busy cores.
 	reductionReserve = 2 * time.Second
 )
@@ -73,16 +75,24 @@ func (t *ticket) getForm() queryForm {
 	return form
 }
 
-// runAttempt returns the error of work, which calls admitCost and demoteQuery, or errRestart. isProvisional reports whether work
-// has derived tiles beyond the watermarks.
-func (t *ticket) runAttempt(ctx context.Context, isProvisional func() bool, work func(context.Context) error) (err error) {
+// freshness is how an attempt depends on the watermarks.
+type freshness int
+
+const (
+	settledAttempt     freshness = iota
+	freshAttempt                 // it may read beyond the watermark of a running agent
+	provisionalAttempt           // it has derived tiles there
+)
+
+// runAttempt returns the error of work, which calls admitCost and demoteQuery, or errRestart.
+func (t *ticket) runAttempt(ctx context.Context, getFreshness func() freshness, work func(context.Context) error) (err error) {
 	ctx, t.restart = context.WithCancelCause(ctx)
 	start, watched := time.Now(), make(chan struct{})
 	go func() {
 		defer close(watched)
 		for delay := promptTime; wait.Sleep(ctx, delay); delay = promptTime / 4 {
 			deadline, hasDeadline := ctx.Deadline()
-			t.reviewAttempt(isProvisional(), hasDeadline && time.Until(deadline) < reductionReserve)
+			t.reviewAttempt(getFreshness(), time.Since(start), hasDeadline && time.Until(deadline) < reductionReserve)
 		}
 	}()
 	defer func() {
@@ -96,16 +106,16 @@ func (t *ticket) runAttempt(ctx context.Context, isProvisional func() bool, work
 	return work(ctx)
 }
 
-// reviewAttempt restarts a slow attempt in a cheaper form, if it competes with others.
-func (t *ticket) reviewAttempt(isProvisional, isNearTimeout bool) {
+// reviewAttempt restarts an attempt that has run for duration in a cheaper form, if it competes with others or is very slow.
+func (t *ticket) reviewAttempt(state freshness, duration time.Duration, isNearTimeout bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	switch {
-	case !t.hasPermit || !t.isModerate || !t.isCrowded():
-	case isProvisional && !t.awaitsAgents:
+	case !t.hasPermit || !t.isModerate:
+	case !t.awaitsAgents && (state == provisionalAttempt && t.isCrowded() || state != settledAttempt && duration >= provisionalTimeout):
 		t.awaitsAgents = true
 		t.restart(errRestart)
-	case t.isWhole && (t.needsReduction() || isNearTimeout && t.isBusy()):
+	case t.isWhole && t.isCrowded() && (t.needsReduction() || isNearTimeout && t.isBusy()):
 		t.reduceQuery()
 	}
 }
