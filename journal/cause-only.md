@@ -59,5 +59,7 @@ failure reply of a timed-out call, which bounds a cause at 0.5. Without that bra
 
 Replay now drops a dependency on a reply that was captured over 20 ms after a dependent send, and gives its call at most 0.5. The comparison also checks that no send
 lies over 50 ms after its capture. That failed on seed 30406, and on 30404 of `outage-mix`, where the causes had agreed.
+It also showed a second kind in `storm`: a spliced run sent a later step before an earlier one, and a hidden reply was dated by the earlier step alone. Both now bound it.
+Afterwards all scenarios agreed on seeds 30414 and 70103.
 
 All scenarios take two minutes, so the default is seven of them.

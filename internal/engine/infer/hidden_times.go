@@ -29,7 +29,8 @@ func (r *replayer) estimateTimes() {
 	for index := len(r.steps) - 1; index > 0; index-- {
 		next := bounds[index]
 		next.remaining += transit
-		if step := &r.steps[index]; step.Event != nil && (!step.isQueued() || step.SendTime < next.time) {
+		// A run that was spliced from several tiles can send a later step well before this one.
+		if step := &r.steps[index]; step.Event != nil && (!step.isQueued() && step.SendTime-minStall < next.time || step.SendTime < next.time) {
 			next = bound{time: step.SendTime, tight: !step.isQueued()}
 		} else if (step.IsUnsent || step.isQueued()) && step.Kind == wire.KindCall && !step.TimedOut {
 			next.tight, bounds[index].tight = false, false // the block explains the time until the next event
