@@ -50,13 +50,13 @@ func (b *Builder) joinFailedCall(f *frame, instruction *program.Instruction, sta
 		candidates = b.Window.streams[at.targets.Stream].candidates
 	}
 	// No packet shows a hidden call, so only an application that shares other calls is taken to share it.
-	mayJoinHidden := len(at.targets.Hidden) > 0 && b.Window.Library.HasSharing && b.hasSimultaneousFailure()
+	mayJoinHidden := len(at.targets.Hidden) > 0 && b.Window.Library.HasSharing && b.hasFailureReply()
 	for index := range states {
 		s := &states[index]
 		if s.awaited != 0 || s.failed || !s.bounded || s.fork != 0 {
 			continue
 		}
-		if mayJoinHidden {
+		if mayJoinHidden && b.hasSimultaneousFailure(&s.registers, instruction) {
 			result = b.joinHiddenCall(at, s, result)
 		}
 		earliest := s.clock.findEarliest(0)
@@ -88,17 +88,30 @@ func (b *Builder) joinFailedCall(f *frame, instruction *program.Instruction, sta
 	return result
 }
 
-// hasSimultaneousFailure reports whether the run's reply is a failure, and its sender answers an earlier call with an equal one at
-// about the same time.
-func (b *Builder) hasSimultaneousFailure() bool {
-	if !b.hasFailureReply() {
-		return false
-	}
+// hasSimultaneousFailure reports whether the sender of the run's failure reply answers an earlier request with an equal one at
+// about the same time, and that request can have led to an equal call. A pause also releases unrelated failures together.
+func (b *Builder) hasSimultaneousFailure(r *registers, call *program.Instruction) bool {
 	own, radius := &b.Window.Events[b.reply], simultaneousReplyRadius.Nanoseconds()
 	first, end := b.Window.FindRange(timeline.Range{Start: own.Source.Time - radius, End: own.Source.Time + radius})
 	return slices.ContainsFunc(b.Window.Events[first:end], func(other Event) bool {
-		return other.IsOutbound && other.Partner != assign.None && other.Partner < b.trigger && other.IsEqualFailure(own)
+		return other.IsOutbound && other.Partner != assign.None && other.Partner < b.trigger && other.IsEqualFailure(own) &&
+			b.mayHaveEqualKey(r, call, &b.Window.Events[other.Partner])
 	})
+}
+
+// mayHaveEqualKey reports whether request carries one of the values that call takes from the run's trigger, if there are any.
+func (b *Builder) mayHaveEqualKey(r *registers, call *program.Instruction, request *Event) bool {
+	ownFields, fields := b.Window.getTokens(&b.Window.Events[b.trigger].Message), b.Window.getTokens(&request.Message)
+	hasKey := false
+	for index := range call.Bindings {
+		if key, _ := r.predictField(&call.Bindings[index]); key > 0 && slices.Contains(ownFields, key) {
+			if slices.Contains(fields, key) {
+				return true
+			}
+			hasKey = true
+		}
+	}
+	return !hasKey
 }
 
 // IsEqualFailure reports whether e and other are failures of one sender and type, with fields that are all equal.
