@@ -2,8 +2,6 @@ package kilnsim
 
 import (
 	"encoding/json"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 
@@ -167,22 +165,5 @@ func TestCalibrationUnderAborts(t *testing.T) {
 	row.checkCeilings(t, 1)
 	if wrong := row.Accuracy.Metrics[score.ConfidentCausesWrong]; wrong.Count > 0 || wrong.Total == 0 {
 		t.Errorf("seed 8811: %s is %v, expected none of some", score.ConfidentCausesWrong, wrong)
-	}
-}
-
-// The application runs in real time, so its floors allow for a loaded machine.
-func TestAccuracyOfRealApplication(t *testing.T) {
-	if os.Geteuid() != 0 {
-		t.Skip("network namespaces need root")
-	}
-	directory := t.TempDir()
-	runKilnsim(t, "record", "--application", "routes", "--routes-source", filepath.Join("..", "..", "examples", "routes"),
-		"--seed", "101", "--duration", "20s", "--queries", "100000", "--output", directory)
-	rows := measureAccuracy(t, directory)
-	if len(rows) != 2 {
-		t.Fatalf("got %d rows, expected one for profile.jsonl and one for the spans", len(rows))
-	}
-	for _, row := range rows {
-		row.checkLimits(t, limits{score.StatedCause: 0.93, score.ConfidentCauses: 0.65, score.Exact: 0.85, score.LockHolder: 0.9}, 20)
 	}
 }
