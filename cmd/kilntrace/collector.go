@@ -9,6 +9,7 @@ import (
 	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/timespec"
 	"kilntrace/internal/cluster/collector"
+	"kilntrace/internal/cluster/collector/archive"
 	"kilntrace/internal/cluster/credentials"
 	"kilntrace/internal/frontend/gctune"
 )
@@ -16,6 +17,7 @@ import (
 type collectorFlags struct {
 	config                              collector.Config
 	credentialsPath, retention, maxDisk string
+	archive, archiveRetention           string
 	log                                 logFlags
 	queries                             coordinatorFlags
 }
@@ -70,6 +72,9 @@ func newCollectorCommand() *cobra.Command {
 		"only vote in the catalog, as a third site beside two zones; store no segment and run no query")
 	flags.StringVar(&options.retention, "retention", "72h",
 		"`DURATION` for which segments are kept after their receipt")
+	flags.StringVar(&options.archive, "archive", "",
+		"`URL` that keeps segments beyond --retention: s3://BUCKET/PREFIX, with the AWS_* variables, or file:///DIRECTORY")
+	flags.StringVar(&options.archiveRetention, "archive-retention", "840h", "`DURATION` for which the archive keeps segments")
 	flags.StringVar(&options.maxDisk, "max-disk", "0",
 		"`SIZE` of segments, such as 2TB, above which writes are refused; 0 uses the whole disk")
 	options.queries.registerFlags(command)
@@ -96,6 +101,14 @@ func (f *collectorFlags) buildConfig(logOutput io.Writer) (config collector.Conf
 	}
 	if config.MaxStoredBytes, err = parseSize("--max-disk", f.maxDisk); err != nil {
 		return config, err
+	}
+	if config.ArchiveRetention, err = timespec.ParseDuration(f.archiveRetention); err != nil {
+		return config, input.Errorf("--archive-retention: %w", err)
+	}
+	if f.archive != "" {
+		if config.Archive, err = archive.OpenBucket(f.archive); err != nil {
+			return config, input.Errorf("--archive: %w", err)
+		}
 	}
 	config.Identity, err = credentials.Load(f.credentialsPath)
 	return config, err

@@ -127,6 +127,21 @@ groups:
         annotations:
           summary: "Collector {{ $labels.instance }} has found corrupt records; repair replaces them, but check its disk."
 
+      # The count starts again at each restart, and may be above 0 at the first scrape.
+      - alert: KilntraceArchiveErrors
+        expr: >
+          increase(kilntrace_archive_errors_total[15m]) > 0
+          or (kilntrace_archive_errors_total > 0 unless kilntrace_archive_errors_total offset 10m)
+        labels: {severity: warning}
+        annotations:
+          summary: "Collector {{ $labels.instance }} has errors of the archive ({{ $labels.operation }}); see its log."
+
+      - alert: KilntraceArchiveBehind
+        expr: kilntrace_archive_lag_seconds > 3600
+        labels: {severity: critical}
+        annotations:
+          summary: "Collector {{ $labels.instance }} has not finished archiving for an hour; what is not archived stays on the disks, and fills them."
+
       - alert: KilntraceCatalogStale
         expr: kilntrace_catalog_current == 0
         for: 2m

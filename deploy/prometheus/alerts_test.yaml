@@ -72,3 +72,20 @@ tests:
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="KilntraceDataLost",alertstate="firing"})', eval_time: 2m, exp_samples: [{value: 1}]}
       - {expr: 'ALERTS{alertname="KilntraceDataLost"}', eval_time: 4m, exp_samples: []}
+
+  - interval: 1m
+    input_series:
+      - {series: 'kilntrace_archive_errors_total{operation="read"}', values: 0+0x60}
+      - {series: 'kilntrace_archive_errors_total{operation="write"}', values: 0+0x20 1+0x40}
+      - {series: 'kilntrace_archive_errors_total{operation="backup"}', values: 1+0x60}
+      - {series: kilntrace_archive_lag_seconds, values: 600+60x55 0+60x5}
+    promql_expr_test:
+      - expr: count by (operation) (ALERTS{alertname="KilntraceArchiveErrors",alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{labels: '{operation="backup"}', value: 1}]
+      - expr: count by (operation) (ALERTS{alertname="KilntraceArchiveErrors",alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{labels: '{operation="write"}', value: 1}]
+      - {expr: 'ALERTS{alertname=~"KilntraceArchive.*"}', eval_time: 45m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="KilntraceArchiveBehind",alertstate="firing"})', eval_time: 53m, exp_samples: [{value: 1}]}
+      - {expr: 'ALERTS{alertname=~"KilntraceArchive.*"}', eval_time: 58m, exp_samples: []}

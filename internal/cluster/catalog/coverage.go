@@ -13,24 +13,32 @@ import (
 const repeatedDetail = "the host's clock passed this time twice, or a clone of its agent captured it too, and " +
 	"the cluster holds only the first pass; the second is in the directory rejected/ of the agent's spool"
 
-// ListReadable returns the parts of the spans that lie in r and have not expired.
-func (h Host) ListReadable(r timeline.Range) []Span {
-	spans := h.ClipSpans(r)
-	expired := clipRanges(h.Expired, r)
-	if len(expired) == 0 {
-		return spans
-	}
-	var readable []Span
-	for _, span := range spans {
-		for _, part := range timeline.SubtractRanges([]timeline.Range{span.Range}, clipRanges(expired, span.Range)) {
-			span.Range = part
-			readable = append(readable, span)
-		}
-	}
-	return readable
+// ListRetained returns the parts of the spans that lie in r and have not expired.
+func (h Host) ListRetained(r timeline.Range) []Span {
+	return subtractFromSpans(h.ClipSpans(r), clipRanges(h.Expired, r))
 }
 
-// ListUnreadable returns the time in r that ListReadable omits, by reason.
+// ListReadable returns the parts of ListRetained that are read from the collectors, not from the archive.
+func (h Host) ListReadable(r timeline.Range) []Span {
+	return subtractFromSpans(h.ListRetained(r), clipRanges(h.Evicted, r))
+}
+
+// subtractFromSpans returns spans without the sorted, disjoint ranges of removed.
+func subtractFromSpans(spans []Span, removed []timeline.Range) []Span {
+	if len(removed) == 0 {
+		return spans
+	}
+	var remaining []Span
+	for _, span := range spans {
+		for _, part := range timeline.SubtractRanges([]timeline.Range{span.Range}, clipRanges(removed, span.Range)) {
+			span.Range = part
+			remaining = append(remaining, span)
+		}
+	}
+	return remaining
+}
+
+// ListUnreadable returns the time in r that ListRetained omits, by reason.
 func (s *State) ListUnreadable(name string, r timeline.Range) (missing []timeline.Missing) {
 	host, position := s.Hosts[name], r.Start
 	for _, span := range append(host.ClipSpans(r), Span{Range: timeline.Range{Start: r.End}}) {

@@ -52,10 +52,10 @@ func (h Host) ListUnrecorded(candidate Dispute) []timeline.Range {
 	return candidate.Ranges
 }
 
-// clipDispute returns the readable time in r that the owner of dispute has in its ranges.
+// clipDispute returns the retained time in r that the owner of dispute has in its ranges.
 func (h Host) clipDispute(dispute Dispute, r timeline.Range) (owned []timeline.Range) {
 	for _, part := range clipRanges(dispute.Ranges, r) {
-		for _, span := range h.ListReadable(part) {
+		for _, span := range h.ListRetained(part) {
 			if span.Epoch == dispute.Owner {
 				owned = append(owned, span.Range)
 			}

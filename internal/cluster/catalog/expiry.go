@@ -13,10 +13,12 @@ import (
 // Retention is decided in the catalog, so that every collector and every cache stops serving a range at the same log
 // index, and so that a hold and an expiry of the same range are ordered. Deleting the segments follows.
 
-// Expiry ends the retention of the segments that the cluster received before Cutoff.
+// Expiry ends the retention of the segments that the cluster received before Cutoff. Archived time is evicted instead.
 type Expiry struct {
 	Cutoff int64         `json:"cutoff"` // in Unix seconds
 	Ranges []EpochRanges `json:"ranges"`
+	// EvictsOnly leaves the time that is not archived unchanged.
+	EvictsOnly bool `json:"evicts_only,omitempty"`
 }
 
 // EpochRanges is the time that some segments of one epoch cover.
@@ -101,18 +103,11 @@ func (h Host) releaseRange(r timeline.Range) Host {
 }
 
 // ListExpiring returns the time that an Expiry with cutoff would newly expire in candidate: what its epoch owns, and
-// is neither expired, held nor renewed since cutoff.
+// is neither expired, evicted, held nor renewed since cutoff.
 func (s *State) ListExpiring(candidate EpochRanges, cutoff int64) []timeline.Range {
 	host := s.Hosts[candidate.Host]
-	var owned []timeline.Range
-	for _, r := range candidate.Ranges {
-		for _, span := range host.ClipSpans(r) {
-			if span.Epoch == candidate.Epoch {
-				owned = append(owned, span.Range)
-			}
-		}
-	}
-	exempt := slices.Clone(host.Expired)
+	owned := host.listOwned(candidate.Epoch, candidate.Ranges)
+	exempt := slices.Concat(host.Expired, host.Evicted)
 	if renewal := host.FindRenewal(candidate.Epoch); renewal.ReceivedAt >= cutoff {
 		exempt = append(exempt, renewal.Range)
 	}
@@ -131,7 +126,12 @@ func (s *State) applyExpiry(expiry Expiry) {
 			continue
 		}
 		host := s.Hosts[candidate.Host]
-		host.Expired = timeline.MergeRanges(append(expiring, host.Expired...))
+		if evicted := intersectRanges(expiring, host.Archived); len(evicted) > 0 {
+			host.Evicted = timeline.MergeRanges(append(evicted, host.Evicted...))
+		}
+		if !expiry.EvictsOnly {
+			host.Expired = timeline.MergeRanges(append(timeline.SubtractRanges(expiring, host.Archived), host.Expired...))
+		}
 		host.Renewals = removeMatches(host.Renewals, func(renewal Renewal) bool {
 			return renewal.ReceivedAt < expiry.Cutoff
 		})

@@ -24,7 +24,7 @@ func makeClaim(state *State, id uint64, start, end, renewedAt int64) Command {
 }
 
 func makeExpiry(id uint64, start, end, cutoff int64) Command {
-	return Command{Expire: &Expiry{cutoff, []EpochRanges{{"host", id, []timeline.Range{{Start: start, End: end}}}}}}
+	return Command{Expire: &Expiry{Cutoff: cutoff, Ranges: []EpochRanges{{"host", id, []timeline.Range{{Start: start, End: end}}}}}}
 }
 
 // describeInstants returns the owner of each of the first ten instants, or x if it has expired, or - if it is unowned.

@@ -38,6 +38,7 @@ type Host struct {
 	Disputes        []Dispute `json:",omitempty"`
 	// UnconfirmedEnds are the latest ends of epochs that were committed while a silent collector could hold later segments.
 	UnconfirmedEnds []EpochEnd `json:",omitempty"`
+	HostArchive
 }
 
 const maxUnconfirmedEnds = 16
@@ -143,7 +144,7 @@ func (h Host) applyClaim(claim Claim) []Span {
 	position := claimed.Start
 	for _, span := range h.ClipSpans(claimed) {
 		if !span.Settled && span.Epoch != claimant {
-			span.End, span.Settled = min(span.End, max(span.Start, claim.Watermarks[span.Epoch])), true
+			span.End, span.Settled = min(span.End, max(span.Start, claim.Watermarks[span.Epoch], h.getArchivedEnd(span.Range))), true
 		}
 		spans = append(spans, Span{Range: timeline.Range{Start: position, End: span.Start}, Epoch: claimant}, span)
 		position = span.End

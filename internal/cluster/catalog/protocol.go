@@ -9,6 +9,7 @@ import (
 // needsProtocol4 reports whether a replica of protocol 3 would skip c, or apply it differently.
 func (c Command) needsProtocol4() bool {
 	return c.Dispute != nil || c.Prefer != nil || c.UpdateHold != nil || c.SetLosses != nil || c.Join != nil && c.Join.IsTiebreaker ||
+		c.Archive != nil || c.Expire != nil && c.Expire.EvictsOnly ||
 		c.AddHold != nil && (c.AddHold.Inputs != nil || c.AddHold.Margin != 0)
 }
 

@@ -44,6 +44,9 @@ type State struct {
 	// Tiebreakers stays nil before protocol 4.
 	Tiebreakers []api.Member `json:",omitempty"`
 
+	// Archive is nil until a leader with an archive has attached it.
+	Archive *Archive `json:",omitempty"`
+
 	// earlierRemovals takes the place of each Host.Removed until HasCurrentProtocol. No snapshot has it, so it differs between
 	// replicas, and no command reads it.
 	earlierRemovals map[string][]RemovedEpoch
@@ -80,6 +83,7 @@ type Command struct {
 	Remove      string         `json:"remove,omitempty"`     // the id of a member that is down; it may join again
 	Fence       *Fence         `json:"fence,omitempty"`
 	Claim       *Claim         `json:"claim,omitempty"`
+	Archive     *ArchiveUpdate `json:"archive,omitempty"`
 	EndEpoch    *api.Epoch     `json:"end_epoch,omitempty"` // releases what the epoch owns from its End on
 	Repeated    timeline.Range `json:"repeated,omitzero"`   // with EndEpoch: the time that the next epoch repeats
 	Publish     *Model         `json:"publish,omitempty"`
@@ -163,6 +167,8 @@ func (s State) applyCommand(index uint64, command Command) *State {
 		s.applyEnd(*command.EndEpoch, command.Repeated, command.IsUnconfirmed)
 	case command.Expire != nil:
 		s.applyExpiry(*command.Expire)
+	case command.Archive != nil:
+		s.applyArchiveUpdate(*command.Archive)
 	case command.RemoveEpoch != nil:
 		s.applyRemoval(*command.RemoveEpoch)
 	case command.Upgrade != nil && command.Upgrade.RosterVersion == s.Roster.Version:
@@ -296,7 +302,7 @@ func (s *State) setHost(name string, host Host) {
 	host.Version = s.Index
 	hosts := make(map[string]Host, len(s.Hosts)+1)
 	maps.Copy(hosts, s.Hosts)
-	hosts[name], s.Hosts = host, hosts
+	hosts[name], s.Hosts = host.dropReassigned(s.Hosts[name]), hosts
 }
 
 func hasID(id string) func(api.Member) bool {

@@ -7,6 +7,7 @@
 //	derived     records computed from segments
 //	repair      restoring three copies
 //	retention   expiry
+//	archive     one copy of the segments in object storage
 //	holds       the time on which the answers of a hold depend
 //	models      published models
 //	status      health, coverage and metrics
@@ -40,6 +41,7 @@ import (
 	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/catalog"
+	"kilntrace/internal/cluster/collector/archive"
 	"kilntrace/internal/cluster/collector/derived"
 	"kilntrace/internal/cluster/collector/holds"
 	"kilntrace/internal/cluster/collector/ingest"
@@ -81,6 +83,7 @@ type Node struct {
 	derived   *derived.Store
 	repair    *repair.Service
 	retention *retention.Service
+	archive   *archive.Service
 	holds     *holds.Service
 	models    *models.Registry
 	status    *status.Reporter
@@ -161,9 +164,15 @@ func (n *Node) openServices() error {
 	n.models = models.NewRegistry(n.cluster)
 	n.status = status.NewReporter(n.cluster, n.replica, n.models)
 	n.models.GetExtents = n.status.GetExtents
+	n.archive = archive.New(n.cluster, archive.Config{
+		Bucket: n.config.Archive, Retention: n.config.ArchiveRetention, Interval: retention.GetMargin(n.config.Retention),
+		Source: n.reader, GatherRecords: n.derived.GatherRecords,
+	}, metrics)
+	n.reader.ReadArchive, n.derived.FetchArchived = n.archive.ReadWindow, n.archive.FetchRecord
 	n.retention = retention.New(n.cluster, retention.Config{
 		Period: n.config.Retention, Segments: segments, Derived: n.derived.Records, OnDeleted: n.repair.CheckPartitions,
 		SurveyCopies: n.repair.SurveyCopies, ShrinkPartitions: n.repair.ShrinkPartitions, ListDeleted: n.status.ListDeleted,
+		HasArchive: n.archive.IsRequired, SelectVerified: n.archive.SelectVerified,
 	}, metrics)
 	n.holds = &holds.Service{Cluster: n.cluster, Node: n, Records: n.derived, Interval: retention.GetStepInterval(n.config.Retention)}
 	n.cluster.DescribeStorage = n.describeStorage
@@ -222,7 +231,7 @@ func (n *Node) releaseResources() {
 }
 
 func (n *Node) startTasks(ctx context.Context, group *errgroup.Group) {
-	for _, task := range []func(context.Context){n.ingest.Run, n.derived.Run, n.repair.Run, n.repair.RunScrubber,
+	for _, task := range []func(context.Context){n.ingest.Run, n.derived.Run, n.repair.Run, n.repair.RunScrubber, n.archive.Run,
 		n.repair.RunDiskChecks, n.retention.Run, n.holds.Run, n.status.AuditLosses, n.saveReports, n.saveCommits} {
 		group.Go(func() error {
 			task(ctx)

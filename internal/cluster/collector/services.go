@@ -67,7 +67,12 @@ func (n *Node) Endpoint() *rpc.Endpoint { return n.cluster.Endpoint }
 
 // SyncCatalog returns nil once the local catalog includes every change committed before the call.
 // A query calls it first, and is refused if it fails.
-func (n *Node) SyncCatalog(ctx context.Context) error { return n.cluster.SyncShared(ctx) }
+func (n *Node) SyncCatalog(ctx context.Context) error {
+	if err := n.cluster.SyncShared(ctx); err != nil || n.config.IsTiebreaker {
+		return err
+	}
+	return n.archive.CheckAttachment()
+}
 
 // CatalogIndex returns the log index of the local catalog.
 func (n *Node) CatalogIndex() uint64 { return n.cluster.GetState().Index }
@@ -124,6 +129,11 @@ func (n *Node) ListExpired(_ context.Context, host string, span timeline.Range) 
 		}
 	}
 	return expired
+}
+
+// ListEvicted returns the time in span whose captures of host are read from the archive. It reads only the local catalog.
+func (n *Node) ListEvicted(host string, span timeline.Range) []timeline.Range {
+	return n.cluster.GetState().Hosts[host].ClipArchive(span).Evicted
 }
 
 // ListPending is read.Reader.ListPending.

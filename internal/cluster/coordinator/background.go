@@ -53,6 +53,15 @@ func (c presolveCluster) ListPending(ctx context.Context, maxAge time.Duration) 
 	return pending, err
 }
 
+// ListUncovered also lists evicted time as expired, so that the backfill does not read the archive.
+func (c presolveCluster) ListUncovered(ctx context.Context, host string, span timeline.Range) ([]timeline.Missing, error) {
+	uncovered, err := c.Node.ListUncovered(ctx, host, span)
+	for _, evicted := range c.ListEvicted(host, span) {
+		uncovered = append(uncovered, timeline.Missing{Host: host, Range: evicted, Reason: timeline.Expired})
+	}
+	return uncovered, err
+}
+
 func (c presolveCluster) NewPresolveSession(engine *query.Engine, pending []api.PendingRange,
 	timeout time.Duration, asksOwners bool) *query.Session {
 	converted := convertPending(engine, pending, awaitLimits{timeout, math.MaxInt64})

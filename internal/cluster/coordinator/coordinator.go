@@ -49,6 +49,7 @@ type Node interface {
 	ListPending(ctx context.Context, maxAge time.Duration) ([]api.PendingRange, error)
 	ListRecentPending(ctx context.Context, maxAge time.Duration) ([]api.PendingRange, error)
 	HoldsSegments(host string, span timeline.Range) bool
+	ListEvicted(host string, span timeline.Range) []timeline.Range
 	FindModelVersion(at int64) string
 	ListModels() []api.ModelInfo
 	LoadModel(version string, at int64) (*models.Loaded, error)

@@ -32,7 +32,7 @@ func (s Service) ListEpochs(r *http.Request) ([]api.EpochInfo, error) {
 func listEpochs(state *catalog.State, hosts ...string) []api.EpochInfo {
 	epochs := []api.EpochInfo{}
 	for _, host := range hosts {
-		for _, span := range state.Hosts[host].ListReadable(timeline.Range{End: api.OpenEnd}) {
+		for _, span := range state.Hosts[host].ListRetained(timeline.Range{End: api.OpenEnd}) {
 			info := api.EpochInfo{Host: host, Epoch: api.FormatEpoch(span.Epoch), Start: time.Unix(0, span.Start).UTC()}
 			if span.End != api.OpenEnd {
 				info.End = time.Unix(0, span.End).UTC()

@@ -10,6 +10,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/collector/membership"
 	"kilntrace/internal/cluster/hedge"
 	"kilntrace/internal/cluster/placement"
 	"kilntrace/internal/cluster/rpc"
@@ -53,11 +54,14 @@ func decodeRecords(data []byte) ([]store.Record, error) {
 	return records, nil
 }
 
-// Fetch is Get, but also asks one other holder of the segments. If this collector is a holder, it keeps the record.
+// Fetch is Get, but also asks one other holder of the segments, or the archive. If this collector is a holder, it keeps the record.
 func (s *Store) Fetch(ctx context.Context, host string, span timeline.Range, variant uint64) (data []byte, found bool) {
 	key := makeKey(host, span, variant)
 	if data, found = s.getRecord(key); found || span.Start < 0 {
 		return data, found
+	}
+	if data, isEvicted := s.FetchArchived(ctx, host, key); isEvicted {
+		return data, data != nil
 	}
 	holders := placement.ListHolders(s.cluster.RankHolders(s.cluster.GetState(), host, span.Start))
 	isHolder := slices.ContainsFunc(holders, s.cluster.IsSelf)
@@ -96,6 +100,22 @@ func (s *Store) readForPeer(_ context.Context, requested []store.Record) (record
 		}
 	}
 	return records, nil
+}
+
+// GatherRecords returns the records of host that overlap span and are on any responding collector, each key once.
+func (s *Store) GatherRecords(ctx context.Context, host string, span timeline.Range) (records []store.Record) {
+	isListed := map[store.Key]bool{}
+	for _, record := range slices.Concat(membership.GatherResponses(ctx, s.cluster, s.cluster.GetState(), s.scans, makeKey(host, span, 0))...) {
+		if !isListed[record.Key] {
+			isListed[record.Key], records = true, append(records, record)
+		}
+	}
+	return records
+}
+
+// readOverlapping returns the local records of every variant that overlap key.
+func (s *Store) readOverlapping(_ context.Context, key store.Key) ([]store.Record, error) {
+	return s.Records.ReadSelected(key.Host, key.Range, func(entries []store.Entry) ([]store.Entry, error) { return entries, nil })
 }
 
 func (s *Store) acceptCopies(_ context.Context, records []store.Record) (struct{}, error) {
@@ -145,9 +165,7 @@ func (s *Store) CopyRecords(ctx context.Context, holder api.Member, segments []s
 			continue
 		}
 		isCopied[slot] = true
-		found, _ := s.Records.ReadSelected(slot.Host, slot.Range, func(entries []store.Entry) ([]store.Entry, error) {
-			return entries, nil
-		})
+		found, _ := s.readOverlapping(ctx, slot)
 		records = append(records, found...) // unreadable records are absent
 	}
 	s.sendRecords(ctx, holder, records)

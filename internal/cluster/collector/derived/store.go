@@ -43,11 +43,14 @@ const (
 type Store struct {
 	// Records is the local disk, for retention.
 	Records *store.Store
+	// FetchArchived is archive.Service.FetchRecord. Set it before the first Fetch.
+	FetchArchived func(ctx context.Context, host string, key store.Key) (data []byte, isEvicted bool)
 
 	cluster     *membership.Cluster
 	directory   string
 	writes      *rpc.Method[[]store.Record, struct{}]
 	reads       *rpc.Method[[]store.Record, []store.Record]
+	scans       *rpc.Method[store.Key, []store.Record]
 	hedgePolicy *hedge.Policy[api.Member]
 	senders     sync.Map // from member id to the *semaphore.Weighted of its batches in flight
 
@@ -97,6 +100,7 @@ func Open(cluster *membership.Cluster, directory string, maxBytes int64, metrics
 	s.writes = rpc.NewMethod(cluster.Endpoint, "write-derived", recordCodec, rpc.NewJSONCodec[struct{}](),
 		s.acceptCopies)
 	s.reads = rpc.NewMethod(cluster.Endpoint, "read-derived", recordCodec, recordCodec, s.readForPeer)
+	s.scans = rpc.NewMethod(cluster.Endpoint, "scan-derived", rpc.NewJSONCodec[store.Key](), recordCodec, s.readOverlapping)
 	return s, nil
 }
 

@@ -58,6 +58,11 @@ func (r *Reader) ListDowntime(ctx context.Context, state *catalog.State, host st
 		return nil
 	}
 	defer schedule.Block(ctx)()
+	for _, evicted := range state.Hosts[host].ClipArchive(span).Evicted {
+		for _, part := range state.Hosts[host].ClipArchive(evicted).Downtime {
+			downtime = append(downtime, timeline.Missing{Host: host, Range: part, Reason: timeline.NotCaptured})
+		}
+	}
 	for _, owner := range state.Hosts[host].ListReadable(span) {
 		if api.MeasureRange(owner.Range) < minDowntimeLength {
 			continue

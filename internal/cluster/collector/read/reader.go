@@ -25,6 +25,8 @@ import (
 type Reader struct {
 	// SelectServable is repair.Service.SelectServable. Set it before the first read.
 	SelectServable func(context.Context, []store.Entry) ([]store.Entry, error)
+	// ReadArchive is archive.Service.ReadWindow. Set it before the first read.
+	ReadArchive func(ctx context.Context, state *catalog.State, host string, span timeline.Range) api.EncodedWindow
 
 	cluster *membership.Cluster
 	replica *replica.Replica
@@ -61,15 +63,15 @@ func New(cluster *membership.Cluster, local *replica.Replica, metrics promauto.F
 
 // ReadWindow implements capture.Source for the whole cluster, by the local catalog.
 func (r *Reader) ReadWindow(ctx context.Context, host string, span timeline.Range) (capture.Window, error) {
-	window, err := r.readEncodedWindow(ctx, host, span)
+	window, err := r.ReadEncodedWindow(ctx, host, span)
 	if err != nil {
 		return capture.Window{}, err
 	}
 	return window.Decode()
 }
 
-// readEncodedWindow returns only confirmed ranges, whose content no takeover can change.
-func (r *Reader) readEncodedWindow(ctx context.Context, host string, span timeline.Range) (api.EncodedWindow, error) {
+// ReadEncodedWindow returns only confirmed ranges, whose content no takeover can change.
+func (r *Reader) ReadEncodedWindow(ctx context.Context, host string, span timeline.Range) (api.EncodedWindow, error) {
 	if !r.cluster.HasJoined() {
 		return api.EncodedWindow{}, membership.ErrNotJoined
 	}
@@ -93,6 +95,11 @@ func (r *Reader) readEncodedWindow(ctx context.Context, host string, span timeli
 		if laterVersion := r.confirmWindow(ctx, state, builder); laterVersion != 0 {
 			_ = r.cluster.WaitForCatalog(ctx, laterVersion) // after an error, the unconfirmed ranges stay missing
 		}
+		if len(state.Hosts[host].ClipArchive(span).Evicted) > 0 {
+			if err := builder.addArchived(r.ReadArchive(ctx, state, host, span)); err != nil {
+				return api.EncodedWindow{}, err
+			}
+		}
 		// Otherwise the confirmations may be of a later owner, or retention may have deleted segments meanwhile.
 		latest := r.cluster.GetState()
 		if latest == state || isCoverageEqual(state, latest, host, span) || ctx.Err() != nil {
@@ -106,6 +113,7 @@ func (r *Reader) readEncodedWindow(ctx context.Context, host string, span timeli
 
 func isCoverageEqual(a, b *catalog.State, host string, span timeline.Range) bool {
 	return a.Hosts[host].Version == b.Hosts[host].Version &&
+		slices.Equal(a.Hosts[host].ClipArchive(span).Evicted, b.Hosts[host].ClipArchive(span).Evicted) &&
 		a.GetCoverageVersion(span, host) == b.GetCoverageVersion(span, host)
 }
 
@@ -118,7 +126,7 @@ func (r *Reader) ServeWindow(w http.ResponseWriter, request *http.Request) error
 	if err != nil {
 		return err
 	}
-	window, err := r.readEncodedWindow(request.Context(), request.URL.Query().Get("host"), span)
+	window, err := r.ReadEncodedWindow(request.Context(), request.URL.Query().Get("host"), span)
 	if err != nil {
 		return err
 	}

@@ -126,6 +126,20 @@ func (b *windowBuilder) addPiece(ownerIndex int, piece api.Piece) {
 	}
 }
 
+// addArchived takes the window of the evicted time.
+func (b *windowBuilder) addArchived(archived api.EncodedWindow) error {
+	for _, piece := range archived.Pieces {
+		piece.Segment += len(b.window.Segments)
+		b.window.Pieces = append(b.window.Pieces, piece)
+	}
+	for _, data := range archived.Segments {
+		b.size += len(data)
+	}
+	b.window.Segments = append(b.window.Segments, archived.Segments...)
+	b.window.Missing = append(b.window.Missing, archived.Missing...)
+	return checkSize(b.size)
+}
+
 // withholdPieces reports an owner's pieces that end after confirmedEnd as unavailable.
 func (b *windowBuilder) withholdPieces(ownerIndex int, confirmedEnd int64) {
 	b.window.Pieces = slices.DeleteFunc(b.window.Pieces, func(piece api.Piece) bool {

@@ -122,8 +122,8 @@ func (r *Replica) SaveCommits(directory fileutil.Directory, isFinal bool) {
 	}
 	r.commits.mutex.Unlock()
 	for _, next := range record.Uncommitted {
-		if expired := state.Hosts[names[next.Key.Host]].Expired; r.GetSilence(next.Key) > ActivityTimeout { // an upload may renew it
-			r.ApplyCommit(Commit{next.Key, expired})
+		if host := state.Hosts[names[next.Key.Host]]; r.GetSilence(next.Key) > ActivityTimeout { // an upload may renew it
+			r.ApplyCommit(Commit{next.Key, timeline.MergeRanges(slices.Concat(host.Expired, host.Evicted))})
 		}
 	}
 	data, err := json.Marshal(record)

@@ -76,13 +76,17 @@ func (s *Service) proposeExpiry(ctx context.Context, state *catalog.State, entri
 	if len(keys) == 0 || !state.IsUpgraded() {
 		return state, nil
 	}
+	if s.HasArchive(state) { // a younger copy is equal to the archived one, so it needs no survey
+		verified := s.SelectVerified(ctx, state, listExpiring(state, keys, cutoff))
+		return s.commitExpiry(ctx, state, catalog.Expiry{Cutoff: cutoff, Ranges: verified, EvictsOnly: true})
+	}
 	ages, silentCount := s.SurveyCopies(ctx, state, keys, cutoff)
 	if err := s.checkSurvey(silentCount); err != nil {
 		return nil, err
 	}
 	keys = selectByAge(keys, ages, repair.NoCopy, repair.OldCopy)
 	s.unconfirmed = append(s.unconfirmed, proposal{keys, cutoff})
-	return s.commitExpiry(ctx, state, listExpiring(state, keys, cutoff), cutoff)
+	return s.commitExpiry(ctx, state, catalog.Expiry{Cutoff: cutoff, Ranges: listExpiring(state, keys, cutoff)})
 }
 
 func selectByAge(keys []store.Key, ages []repair.CopyAge, selectedAges ...repair.CopyAge) (selected []store.Key) {
@@ -109,11 +113,10 @@ func (s *Service) checkSurvey(silentCount int) error {
 	return fmt.Errorf("%d collectors that did not respond may hold younger copies of expiring segments", silentCount)
 }
 
-// commitExpiry expires the given time, in commands of at most maxRangesPerExpiry ranges.
-func (s *Service) commitExpiry(ctx context.Context, state *catalog.State, expiring []catalog.EpochRanges,
-	cutoff int64) (_ *catalog.State, err error) {
-	for _, ranges := range splitRanges(expiring, maxRangesPerExpiry) {
-		state, err = s.cluster.ProposeCommand(ctx, catalog.Command{Expire: &catalog.Expiry{Cutoff: cutoff, Ranges: ranges}})
+// commitExpiry commits expiry in commands of at most maxRangesPerExpiry ranges.
+func (s *Service) commitExpiry(ctx context.Context, state *catalog.State, expiry catalog.Expiry) (_ *catalog.State, err error) {
+	for _, expiry.Ranges = range splitRanges(expiry.Ranges, maxRangesPerExpiry) {
+		state, err = s.cluster.ProposeCommand(ctx, catalog.Command{Expire: &expiry})
 		if err != nil {
 			return nil, err
 		}
@@ -295,6 +298,6 @@ func (s *Service) ExpireDeleted(ctx context.Context, clocks []time.Time) error {
 		return err
 	}
 	cutoff := s.getCutoff(clocks)
-	_, err = s.commitExpiry(ctx, state, s.ListDeleted(ctx, state, cutoff), cutoff.Unix())
+	_, err = s.commitExpiry(ctx, state, catalog.Expiry{Cutoff: cutoff.Unix(), Ranges: s.ListDeleted(ctx, state, cutoff)})
 	return err
 }

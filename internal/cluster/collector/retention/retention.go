@@ -3,7 +3,8 @@
 // When a partition has outlived the retention period, its collector first proposes the expiry of the ranges in it, so
 // that no collector or cache serves them any more. It leaves out the segments of which another collector has a younger
 // copy. It then deletes the records that the catalog no longer needs. Any
-// others, such as held ones, move to a smaller partition of the same age.
+// others, such as held ones, move to a smaller partition of the same age. With an archive, it proposes only the ranges that it has just
+// read back from there.
 package retention
 
 import (
@@ -53,6 +54,10 @@ type Config struct {
 	ShrinkPartitions func(ctx context.Context, margin time.Duration, deadline time.Time) error
 	// ListDeleted is status.Reporter.ListDeleted.
 	ListDeleted func(context.Context, *catalog.State, time.Time) []catalog.EpochRanges
+	// HasArchive is archive.Service.IsRequired. Segments then leave only through SelectVerified.
+	HasArchive func(*catalog.State) bool
+	// SelectVerified is archive.Service.SelectVerified.
+	SelectVerified func(context.Context, *catalog.State, []catalog.EpochRanges) []catalog.EpochRanges
 }
 
 // Service is used by one goroutine.

@@ -79,7 +79,7 @@ func (r *Reporter) collectInventory(ctx context.Context, state *catalog.State, w
 // describeCoverage partitions window by the state of host.
 func (v inventory) describeCoverage(state *catalog.State, host hostProgress, window timeline.Range) []api.Coverage {
 	list := coverageList{end: window.Start}
-	unreadable := timeline.NormalizeMissing(state.ListUnreadable(host.name, window))
+	unreadable := timeline.NormalizeMissing(append(state.ListUnreadable(host.name, window), describeEvicted(state, host.name, window)...))
 	addUnreadable := func(end int64) {
 		for ; len(unreadable) > 0 && unreadable[0].End <= end; unreadable = unreadable[1:] {
 			list.extendCoverage(unreadable[0].End, string(unreadable[0].Reason), 0)
@@ -92,6 +92,19 @@ func (v inventory) describeCoverage(state *catalog.State, host hostProgress, win
 	}
 	addUnreadable(window.End)
 	return list.items
+}
+
+// describeEvicted returns the time in window that is read from the archive, with its api.Coverage.State as the reason.
+func describeEvicted(state *catalog.State, host string, window timeline.Range) (parts []timeline.Missing) {
+	archived := state.Hosts[host].ClipArchive(window)
+	captured := timeline.SubtractRanges(archived.Evicted, archived.Downtime)
+	for _, span := range captured {
+		parts = append(parts, timeline.Missing{Host: host, Range: span, Reason: api.Archived})
+	}
+	for _, span := range timeline.SubtractRanges(archived.Evicted, captured) {
+		parts = append(parts, timeline.Missing{Host: host, Range: span, Reason: timeline.NotCaptured})
+	}
+	return parts
 }
 
 // describeSpan extends list, which ends at the start of span, to its end.
@@ -229,7 +242,9 @@ func (r *Reporter) findMissing(ctx context.Context, state *catalog.State, hosts 
 		for _, part := range stored.describeCoverage(state, host, window) {
 			absent := timeline.Missing{Host: host.name, Reason: timeline.Reason(part.State)}
 			ranges := []timeline.Range{{Start: part.Start.UnixNano(), End: part.End.UnixNano()}}
-			if part.State == api.Covered {
+			if part.State == api.Archived {
+				continue
+			} else if part.State == api.Covered {
 				if part.Copies >= placement.AcknowledgeCount {
 					continue
 				}

@@ -72,13 +72,15 @@ func (r *Reporter) GetExtents(ctx context.Context) map[string]timeline.Range {
 	extents := map[string]timeline.Range{}
 	state := r.cluster.GetState()
 	for _, host := range r.gatherHostProgress(ctx, state, state.ListHostNames()) {
-		end := host.summarizeHost(time.Now()).CoveredUntil
-		if end.IsZero() {
-			continue
+		var delivered timeline.Range
+		if end := host.summarizeHost(time.Now()).CoveredUntil; !end.IsZero() {
+			delivered.End = min(end.UnixNano(), timeline.MaxTime) // an earlier release stored any time
 		}
-		delivered := timeline.Range{End: min(end.UnixNano(), timeline.MaxTime)} // an earlier release stored any time
-		if readable := state.Hosts[host.name].ListReadable(delivered); len(readable) > 0 {
-			extents[host.name] = timeline.Range{Start: readable[0].Start, End: readable[len(readable)-1].End}
+		for _, archived := range state.Hosts[host.name].Archived { // no collector may know its watermark
+			delivered.End = max(delivered.End, archived.End)
+		}
+		if retained := state.Hosts[host.name].ListRetained(delivered); len(retained) > 0 {
+			extents[host.name] = timeline.Range{Start: retained[0].Start, End: retained[len(retained)-1].End}
 		}
 	}
 	return extents

@@ -1,0 +1,323 @@
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
+)
+
+// The catalog records which time is in the archive, but not in which objects: their names say that. Archived time keeps its owner,
+// and its move changes no coverage version, so every derived result stays valid.
+
+// PeriodLength is the length of the periods of capture time by which objects are listed and expired.
+const PeriodLength = int64(10 * time.Minute)
+
+// GetPeriod returns the period that contains instant, which must not be negative.
+func GetPeriod(instant int64) timeline.Range {
+	start := instant / PeriodLength * PeriodLength
+	return timeline.Range{Start: start, End: start + PeriodLength}
+}
+
+// SplitByPeriod returns the parts of ranges that lie in one period each.
+func SplitByPeriod(ranges ...timeline.Range) (parts []timeline.Range) {
+	for _, r := range ranges {
+		for ; !r.IsEmpty(); r.Start = GetPeriod(r.Start).End {
+			parts = append(parts, r.Intersect(GetPeriod(r.Start)))
+		}
+	}
+	return parts
+}
+
+// Archive is the state of the cluster's archive. It is immutable.
+type Archive struct {
+	Periods map[int64]Period `json:",omitempty"` // by start
+	// BackupIndex is the index of the latest state that is verified in the archive.
+	BackupIndex uint64 `json:",omitempty"`
+}
+
+// Period describes the objects of one period.
+type Period struct {
+	Index      uint64   // of the last addition
+	ArchivedAt int64    // the time of the last addition, in Unix seconds
+	Clusters   []string // the ids of the clusters that have written them
+}
+
+// HostArchive is the time of one host that the archive has of its owners. Each list is sorted and disjoint.
+type HostArchive struct {
+	Archived []timeline.Range `json:",omitempty"`
+	// Downtime is the part of Archived that its owner has recorded as uncovered. It has no objects.
+	Downtime []timeline.Range `json:",omitempty"`
+	// Evicted is the part of Archived that is read from the archive, so that the collectors may delete its segments.
+	Evicted []timeline.Range `json:",omitempty"`
+}
+
+// ArchiveUpdate is one change of the archive's state. Exactly one field is set.
+type ArchiveUpdate struct {
+	// Inherit precedes Attach, which sets State.Archive and takes over the archived time of a backup.
+	Inherit *Model           `json:"inherit,omitempty"`
+	Attach  *Backup          `json:"attach,omitempty"`
+	Add     *ArchiveAddition `json:"add,omitempty"`
+	// Revert names time whose objects are absent or corrupt. Unless it is evicted, it is archived again.
+	Revert      []EpochRanges `json:"revert,omitempty"`
+	BackupIndex uint64        `json:"backup_index,omitempty"`
+	// Expire ends the retention of the evicted time of a period that no hold keeps.
+	Expire *PeriodVersion `json:"expire,omitempty"`
+	// Forget removes a period without archived time, whose objects are deleted.
+	Forget *PeriodVersion `json:"forget,omitempty"`
+}
+
+// ArchiveAddition is time whose objects are verified, and downtime.
+type ArchiveAddition struct {
+	ArchivedAt int64         `json:"archived_at"` // in Unix seconds
+	Captured   []EpochRanges `json:"captured,omitempty"`
+	Downtime   []EpochRanges `json:"downtime,omitempty"`
+}
+
+// PeriodVersion names a period, if its Period.Index is still Index.
+type PeriodVersion struct {
+	Start int64  `json:"start"`
+	Index uint64 `json:"index"`
+}
+
+// Backup is the part of a State that interprets archived time.
+type Backup struct {
+	Hosts   map[string]Host  `json:"hosts,omitempty"`
+	Periods map[int64]Period `json:"periods,omitempty"`
+	Holds   []api.Hold       `json:"holds,omitempty"`
+	Models  []Model          `json:"models,omitempty"`
+}
+
+// MakeBackup returns the Backup of s, which must have an Archive. Its hosts own only archived or expired time.
+func (s *State) MakeBackup() Backup {
+	backup := Backup{Hosts: map[string]Host{}, Periods: s.Archive.Periods, Holds: s.Holds, Models: s.Models}
+	for name, host := range s.Hosts {
+		saved := Host{
+			Repeated: host.Repeated, Expired: host.Expired, Disputes: host.Disputes, Removed: host.Removed,
+			HostArchive: HostArchive{Archived: host.Archived, Downtime: host.Downtime},
+		}
+		for _, r := range timeline.MergeRanges(slices.Concat(host.Archived, host.Expired)) {
+			saved.Spans = append(saved.Spans, host.ClipSpans(r)...)
+		}
+		if len(saved.Spans)+len(saved.Removed) > 0 {
+			backup.Hosts[name] = saved
+		}
+	}
+	return backup
+}
+
+// intersectRanges returns the instants that lie in both a and b.
+func intersectRanges(a, b []timeline.Range) []timeline.Range {
+	return timeline.SubtractRanges(a, timeline.SubtractRanges(a, b))
+}
+
+// ClipArchive returns the part of h.HostArchive that lies in r.
+func (h Host) ClipArchive(r timeline.Range) HostArchive {
+	return HostArchive{clipRanges(h.Archived, r), clipRanges(h.Downtime, r), clipRanges(h.Evicted, r)}
+}
+
+func (a HostArchive) subtractRanges(removed []timeline.Range) HostArchive {
+	return HostArchive{timeline.SubtractRanges(a.Archived, removed), timeline.SubtractRanges(a.Downtime, removed),
+		timeline.SubtractRanges(a.Evicted, removed)}
+}
+
+// listOwned returns the time in ranges that epoch owns.
+func (h Host) listOwned(epoch uint64, ranges []timeline.Range) (owned []timeline.Range) {
+	for _, r := range ranges {
+		for _, span := range h.ClipSpans(r) {
+			if span.Epoch == epoch {
+				owned = append(owned, span.Range)
+			}
+		}
+	}
+	return owned
+}
+
+// dropReassigned returns h without the archived time that has another owner than in previous.
+func (h Host) dropReassigned(previous Host) Host {
+	var reassigned []timeline.Range
+	for _, archived := range h.Archived {
+		for _, span := range previous.ClipSpans(archived) {
+			owned := []timeline.Range{span.Range}
+			reassigned = append(reassigned, timeline.SubtractRanges(owned, h.listOwned(span.Epoch, owned))...)
+		}
+	}
+	if len(reassigned) > 0 {
+		h.HostArchive = h.subtractRanges(reassigned)
+	}
+	return h
+}
+
+// getArchivedEnd returns the end of the archived time in r, or 0. It is below the watermark, which no collector may know any more.
+func (h Host) getArchivedEnd(r timeline.Range) (end int64) {
+	for _, archived := range clipRanges(h.Archived, r) {
+		end = archived.End
+	}
+	return end
+}
+
+// applyArchiveUpdate leaves Host.Version unchanged, except where Attach changes an owner.
+func (s *State) applyArchiveUpdate(update ArchiveUpdate) {
+	switch {
+	case update.Inherit != nil:
+		s.inheritModel(*update.Inherit)
+		return
+	case s.Archive == nil && update.Attach == nil, s.Archive != nil && update.Attach != nil:
+		return
+	}
+	archive := *cmp.Or(s.Archive, &Archive{})
+	periods, hosts := map[int64]Period{}, map[string]Host{}
+	maps.Copy(periods, archive.Periods)
+	maps.Copy(hosts, s.Hosts)
+	s.Archive, s.Hosts = &Archive{periods, max(archive.BackupIndex, update.BackupIndex)}, hosts
+	switch {
+	case update.Attach != nil:
+		s.restoreBackup(*update.Attach)
+	case update.Add != nil:
+		s.addArchived(update.Add.Captured, update.Add.ArchivedAt, false)
+		s.addArchived(update.Add.Downtime, update.Add.ArchivedAt, true)
+	case update.Expire != nil && periods[update.Expire.Start].Index == update.Expire.Index:
+		s.expirePeriod(GetPeriod(update.Expire.Start))
+	case update.Forget != nil && periods[update.Forget.Start].Index == update.Forget.Index:
+		delete(periods, update.Forget.Start)
+	}
+	for _, reverted := range update.Revert {
+		if host, found := hosts[reverted.Host]; found {
+			host.HostArchive = host.subtractRanges(timeline.SubtractRanges(host.listOwned(reverted.Epoch, reverted.Ranges), host.Evicted))
+			hosts[reverted.Host] = host
+		}
+	}
+}
+
+func (s *State) addArchived(additions []EpochRanges, archivedAt int64, isDowntime bool) {
+	for _, addition := range additions {
+		host := s.Hosts[addition.Host]
+		added := timeline.SubtractRanges(host.listOwned(addition.Epoch, addition.Ranges), slices.Concat(host.Expired, host.Archived))
+		if len(added) == 0 {
+			continue
+		}
+		host.Archived = timeline.MergeRanges(slices.Concat(added, host.Archived))
+		if isDowntime {
+			host.Downtime = timeline.MergeRanges(slices.Concat(added, host.Downtime))
+		}
+		s.Hosts[addition.Host] = host
+		for _, part := range SplitByPeriod(added...) {
+			start := GetPeriod(part.Start).Start
+			s.Archive.Periods[start] = s.Archive.Periods[start].merge(Period{s.Index, archivedAt, []string{s.ClusterID}})
+		}
+	}
+}
+
+// merge returns the Period that has the objects of both p and other.
+func (p Period) merge(other Period) Period {
+	clusters := slices.Concat(p.Clusters, other.Clusters)
+	slices.Sort(clusters)
+	return Period{max(p.Index, other.Index), max(p.ArchivedAt, other.ArchivedAt), slices.Compact(clusters)}
+}
+
+// ListArchiveExpiring returns the evicted time of a host in period that no hold keeps.
+func (s *State) ListArchiveExpiring(name string, period timeline.Range) []timeline.Range {
+	expiring := clipRanges(s.Hosts[name].Evicted, period)
+	for _, hold := range s.Holds {
+		if len(expiring) > 0 {
+			expiring = timeline.SubtractRanges(expiring, hold.ListHeld(name))
+		}
+	}
+	return expiring
+}
+
+func (s *State) expirePeriod(period timeline.Range) {
+	for name, host := range s.Hosts {
+		if expiring := s.ListArchiveExpiring(name, period); len(expiring) > 0 {
+			host.HostArchive = host.subtractRanges(expiring)
+			host.Expired = timeline.MergeRanges(append(expiring, host.Expired...))
+			s.Hosts[name], s.CoverageIndex = host, s.Index
+		}
+	}
+}
+
+// inheritModel inserts a model before the others, so that it changes no answer about time to which they apply.
+func (s *State) inheritModel(inherited Model) {
+	isEqual := func(model Model) bool { return model.Version == inherited.Version && model.From.Equal(inherited.From) }
+	if s.Archive == nil && !slices.ContainsFunc(s.Models, isEqual) {
+		s.Models = append([]Model{inherited}, s.Models...)
+	}
+}
+
+func (s *State) restoreBackup(backup Backup) {
+	restored := Backup{Hosts: s.Hosts, Periods: s.Archive.Periods, Holds: s.Holds}
+	restored.Merge(backup)
+	for name := range backup.Hosts {
+		host := s.Hosts[name]
+		host.Evicted, host.Fenced, host.Version = host.Archived, false, s.Index // the new version invalidates a takeover in progress
+		s.Hosts[name] = host
+	}
+	for start, period := range restored.Periods {
+		period.Index = s.Index
+		restored.Periods[start] = period
+	}
+	s.Holds, s.CoverageIndex = restored.Holds, s.Index
+}
+
+// Merge adds the periods, the holds and the time of other, where b has no other owner. It changes the maps of b, and no slice.
+func (b *Backup) Merge(other Backup) {
+	for name, host := range other.Hosts {
+		b.Hosts[name] = b.Hosts[name].inheritTime(host)
+	}
+	for start, period := range other.Periods {
+		b.Periods[start] = b.Periods[start].merge(period)
+	}
+	for _, hold := range other.Holds {
+		if !slices.ContainsFunc(b.Holds, func(existing api.Hold) bool { return existing.ID == hold.ID }) {
+			b.Holds = append(slices.Clip(b.Holds), hold)
+		}
+	}
+}
+
+// inheritTime returns h with the time of other, a host of a Backup, that h neither owns nor has removed. It also takes the time of an
+// epoch that is live in h, whose agent does not send again what another cluster has acknowledged.
+func (h Host) inheritTime(other Host) Host {
+	var inherited []timeline.Range
+	for _, span := range other.Spans {
+		excluded := slices.Concat(h.Expired, h.FindRemoved(span.Epoch).Ranges)
+		for _, existing := range h.Spans {
+			if existing.Epoch != span.Epoch || existing.End != api.OpenEnd {
+				excluded = append(excluded, existing.Range)
+			}
+		}
+		for _, part := range timeline.SubtractRanges([]timeline.Range{span.Range}, excluded) {
+			h.Spans = normalizeSpans(append(h.removeSpans(part), Span{Range: part, Epoch: span.Epoch, Settled: true}))
+			inherited = append(inherited, part)
+		}
+	}
+	addInherited := func(ranges, candidates []timeline.Range) []timeline.Range {
+		return timeline.MergeRanges(append(intersectRanges(candidates, inherited), ranges...))
+	}
+	h.Archived, h.Downtime = addInherited(h.Archived, other.Archived), addInherited(h.Downtime, other.Downtime)
+	h.Expired, h.Repeated = addInherited(h.Expired, other.Expired), addInherited(h.Repeated, other.Repeated)
+	for _, dispute := range other.Disputes {
+		if dispute.Ranges = intersectRanges(dispute.Ranges, inherited); len(dispute.Ranges) > 0 {
+			h.Disputes = h.addDispute(dispute)
+		}
+	}
+	for _, removed := range other.Removed {
+		if removed.Index = 0; len(h.FindRemoved(removed.Epoch).Ranges) == 0 { // the index is of another log
+			h.Removed = append(slices.Clip(h.Removed), removed)
+		}
+	}
+	return h
+}
+
+// ListEvictable returns the part of candidate that is archived, and that a verified backup interprets.
+func (s *State) ListEvictable(candidate EpochRanges) []timeline.Range {
+	parts := SplitByPeriod(intersectRanges(candidate.Ranges, s.Hosts[candidate.Host].Archived)...)
+	return slices.DeleteFunc(parts, func(part timeline.Range) bool {
+		return s.Archive.Periods[GetPeriod(part.Start).Start].Index > s.Archive.BackupIndex
+	})
+}
+
+// CanArchive reports whether every member applies an ArchiveUpdate.
+func (s *State) CanArchive() bool { return s.Protocol >= api.ProtocolVersion }

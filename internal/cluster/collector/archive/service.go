@@ -1,0 +1,169 @@
+// Package archive keeps one copy of the segments in object storage, beyond their retention on the collectors.
+//
+// The owner of a host writes its confirmed segments and their derived records to immutable objects, reads each back, and records the time as
+// archived in the catalog. The leader writes backups of the catalog. When retention would expire archived time, it reads that time
+// back once more, and evicts it: reads then go to the archive, and the collectors delete their copies.
+//
+// A segment states its host, epoch and range, so an absent, stale or duplicate object can only cost coverage. A cluster writes and
+// deletes only keys with its own id. A new cluster takes over the backups of all others, and reads their objects.
+package archive
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/base/wait"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/catalog"
+	"kilntrace/internal/cluster/collector/membership"
+	"kilntrace/internal/cluster/store"
+)
+
+const (
+	// stepsPerInterval is the number of backups, expiry checks and retries in one Config.Interval.
+	stepsPerInterval = 10
+	// backgroundTimeout limits one request of work that no query waits for.
+	backgroundTimeout = 2 * time.Minute
+	// attachTimeout is how long after its start a collector refuses queries while the backups in the archive are not restored.
+	attachTimeout = 10 * time.Second
+	// attachPollInterval is the period at which a collector tests whether it has to attach the archive.
+	attachPollInterval = 100 * time.Millisecond
+)
+
+// The values of the label "operation" of archive_errors_total.
+const (
+	writeOperation  = "write"
+	backupOperation = "backup"
+	verifyOperation = "verify"
+	readOperation   = "read"
+	expireOperation = "expire"
+)
+
+var errNoBucket = errors.New("the cluster has an archive, but this collector was started without --archive")
+
+// Source is read.Reader.
+type Source interface {
+	ReadEncodedWindow(ctx context.Context, host string, span timeline.Range) (api.EncodedWindow, error)
+	ListPending(ctx context.Context, maxAge time.Duration) ([]api.PendingRange, error)
+}
+
+// Config configures a Service.
+type Config struct {
+	Bucket    Bucket        // nil: the collector has no archive
+	Retention time.Duration // from the last addition to a period
+	Interval  time.Duration // between two rounds of archiving
+	Source    Source
+	// GatherRecords is derived.Store.GatherRecords.
+	GatherRecords func(ctx context.Context, host string, span timeline.Range) []store.Record
+}
+
+// Service is safe for concurrent use.
+type Service struct {
+	Config
+	cluster   *membership.Cluster
+	reader    *objectReader // of queries
+	startedAt time.Time
+	// finishedRoundAt is the start of the last round of archiving without an error.
+	finishedRoundAt atomic.Pointer[time.Time]
+	// verifyAfter keeps retention from waiting for an archive that is down once for each batch of partitions.
+	verifyAfter time.Time
+	// sweptSizes is, by period, the archived time for which the leader has last deleted the other objects.
+	sweptSizes map[catalog.PeriodVersion]int64
+
+	logLimit     rate.Sometimes
+	errorCounts  *prometheus.CounterVec
+	writtenBytes prometheus.Counter
+}
+
+// New returns a Service. The caller must call Run.
+func New(cluster *membership.Cluster, config Config, metrics promauto.Factory) *Service {
+	s := &Service{Config: config, cluster: cluster, startedAt: time.Now(), logLimit: rate.Sometimes{Interval: time.Second}}
+	s.finishedRoundAt.Store(&s.startedAt)
+	s.errorCounts = metrics.NewCounterVec(prometheus.CounterOpts{
+		Name: "archive_errors_total", Help: "Operations on the archive that have failed, or have found a damaged object.",
+	}, []string{"operation"})
+	if config.Bucket == nil {
+		return s
+	}
+	for _, operation := range []string{writeOperation, backupOperation, verifyOperation, readOperation, expireOperation} {
+		s.errorCounts.WithLabelValues(operation)
+	}
+	s.reader = newObjectReader(config.Bucket, queryCacheSize, queryTimeout)
+	s.writtenBytes = metrics.NewCounter(prometheus.CounterOpts{
+		Name: "archive_written_bytes_total", Help: "Bytes of the verified objects that this collector has written.",
+	})
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "archive_lag_seconds", Help: "Time since the start of this collector's last round of archiving without an error.",
+	}, func() float64 { return time.Since(*s.finishedRoundAt.Load()).Seconds() })
+	return s
+}
+
+// IsRequired reports whether segments must be archived before they are deleted.
+func (s *Service) IsRequired(state *catalog.State) bool {
+	return s.Bucket != nil || state.Archive != nil
+}
+
+// CheckAttachment fails while a collector that has just started may lack the archived time of other clusters.
+func (s *Service) CheckAttachment() error {
+	if s.Bucket != nil && s.cluster.GetState().Archive == nil && time.Since(s.startedAt) < attachTimeout {
+		return api.Errorf(http.StatusServiceUnavailable, "the backups in the archive are not restored yet")
+	}
+	return nil
+}
+
+// Run archives segments, and on the leader also writes backups and expires objects, until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	step := s.Interval / stepsPerInterval
+	if s.Bucket == nil {
+		for wait.Sleep(ctx, step) {
+			if s.cluster.GetState().Archive != nil {
+				s.recordError(ctx, writeOperation, errNoBucket)
+			}
+		}
+		return
+	}
+	for s.cluster.GetState().Archive == nil && wait.Sleep(ctx, attachPollInterval) {
+		if s.recordError(ctx, backupOperation, s.attachArchive(ctx)) {
+			wait.Sleep(ctx, min(step, attachTimeout))
+		}
+	}
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() {
+		for isRunning := ctx.Err() == nil; isRunning; isRunning = wait.Sleep(ctx, step) {
+			if s.cluster.IsLeader() && !s.recordError(ctx, backupOperation, s.updateBackup(ctx)) {
+				s.recordError(ctx, expireOperation, s.expirePeriods(ctx))
+			}
+		}
+	})
+	for wait.Sleep(ctx, step) {
+		if startedAt := time.Now(); !s.recordError(ctx, writeOperation, s.archiveHosts(ctx)) {
+			s.finishedRoundAt.Store(&startedAt)
+			wait.Sleep(ctx, time.Until(startedAt.Add(s.Interval-step)))
+		}
+	}
+}
+
+// recordError counts and logs err, and reports whether it is not nil.
+func (s *Service) recordError(ctx context.Context, operation string, err error) bool {
+	if err != nil && ctx.Err() == nil && !errors.Is(err, errSuspended) {
+		s.errorCounts.WithLabelValues(operation).Inc()
+		s.logLimit.Do(func() {
+			s.cluster.Logger.Warn("an operation on the archive has failed", "operation", operation, "error", err)
+		})
+	}
+	return err != nil
+}
+
+func (s *Service) proposeUpdate(ctx context.Context, update catalog.ArchiveUpdate) (*catalog.State, error) {
+	return s.cluster.ProposeCommand(ctx, catalog.Command{Archive: &update})
+}
