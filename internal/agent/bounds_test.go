@@ -83,7 +83,7 @@ func TestCopiesForRefusingCollectorsAreCharged(t *testing.T) {
 	for range 4 {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if r.URL.Path != api.SegmentsPath {
-				api.WriteJSON(w, api.Roster{})
+				api.WriteJSON(w, api.Roster{CatalogIndex: 1})
 				return
 			}
 			_, _ = io.Copy(io.Discard, r.Body)

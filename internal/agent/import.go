@@ -161,8 +161,7 @@ func (i *importer) setEpochID(description api.HostDescription) (err error) {
 	earlierID := digest.Sum64()
 	err = i.recording.WriteMetadata(digest)
 	isListed := func(id uint64) bool { return slices.Contains(description.Epochs, api.FormatEpoch(id)) }
-	isEarlierCollector := i.DescribeHost != nil && description.CatalogIndex == 0 // it lists no epochs
-	if i.epoch.ID = digest.Sum64(); isEarlierCollector || isListed(earlierID) && !isListed(i.epoch.ID) {
+	if i.epoch.ID = digest.Sum64(); isListed(earlierID) && !isListed(i.epoch.ID) {
 		i.epoch.ID = earlierID
 	}
 	return err

@@ -11,11 +11,10 @@ import (
 
 func TestImportKeepsItsIDBesideThatOfAnEarlierRelease(t *testing.T) {
 	recording := openRecording(t, 300)
-	catalogIndex := uint64(1)
 	findID := func(listed ...uint64) uint64 {
 		i := &importer{recording: recording}
 		i.DescribeHost = func(context.Context, string, int64) (description api.HostDescription, err error) {
-			description.CatalogIndex = catalogIndex
+			description.CatalogIndex = 1
 			for _, id := range listed {
 				description.Epochs = append(description.Epochs, api.FormatEpoch(id))
 			}
@@ -29,8 +28,5 @@ func TestImportKeepsItsIDBesideThatOfAnEarlierRelease(t *testing.T) {
 	earlier, current := digest.Sum64(), findID()
 	if alone, both := findID(earlier), findID(earlier, current); alone != earlier || both != current {
 		t.Errorf("the ids are %x and %x, expected %x beside the earlier id and %x beside both", alone, both, earlier, current)
-	}
-	if catalogIndex = 0; findID() != earlier {
-		t.Errorf("the id for a collector of an earlier release is %x, expected %x", findID(), earlier)
 	}
 }

@@ -37,15 +37,9 @@ var AllTime = time.Unix(0, 0).UTC()
 // PublishModel stores a model file in the catalog, applying from the given time. With a zero from, the first model
 // applies to all time, and a later one from now.
 func (c *Client) PublishModel(ctx context.Context, data []byte, from time.Time) (info ModelInfo, err error) {
-	// A collector of the second release would apply a later model to all time. No earlier release states a catalog index.
-	if roster, err := c.GetRoster(ctx); err != nil {
-		return info, err
-	} else if from.IsZero() && roster.CatalogIndex == 0 {
-		models, err := c.ListModels(ctx)
-		if err != nil {
+	if from.IsZero() { // a collector of the second release would apply a later model to all time
+		if _, err := c.getCurrentRoster(ctx); err != nil {
 			return info, err
-		} else if len(models) > 0 {
-			from = time.Now()
 		}
 	}
 	parameters := url.Values{}
@@ -75,7 +69,7 @@ type DecommissionRequest struct {
 // reportProgress whenever the collector's state or repair backlog changes, and when another stops taking copies.
 func (c *Client) Decommission(ctx context.Context, request DecommissionRequest,
 	reportProgress func(CollectorStatus)) (member Member, err error) {
-	roster, err := c.GetRoster(ctx)
+	roster, err := c.getCurrentRoster(ctx)
 	if err == nil {
 		err = c.requestChange(ctx, http.MethodPost, DecommissionPath, request, &member)
 	}
@@ -96,7 +90,7 @@ func (c *Client) Decommission(ctx context.Context, request DecommissionRequest,
 			switch {
 			case err != nil:
 				continue
-			case request.Force && last.State != CollectorDraining || later.CatalogIndex == 0 || slices.Contains(later.Retired, member.ID): // an earlier release lists none
+			case request.Force && last.State != CollectorDraining || slices.Contains(later.Retired, member.ID):
 				return member, nil
 			}
 			return member, fmt.Errorf("collector %s has left the roster before its segments were copied; start it again on its disk",

@@ -81,7 +81,7 @@ func (u *Uploader) fetchRoster(ctx context.Context) (Roster, error) {
 	var failure error
 	rosters, counts := map[string]Roster{}, map[string]int{} // by cluster id
 	for result := range hedge.Run(ctx, targets, initialCount, minHedgeDelay/2, func(target Member) (Roster, error) {
-		return u.client.ForMember(target).GetRoster(ctx)
+		return u.client.ForMember(target).getCurrentRoster(ctx)
 	}) {
 		id := result.Value.ClusterID
 		if result.Err != nil {
@@ -90,7 +90,7 @@ func (u *Uploader) fetchRoster(ctx context.Context) (Roster, error) {
 		}
 		rosters[id] = result.Value
 		counts[id]++
-		if id == "" || id == binding.ClusterID || !isBound && 2*counts[id] > len(targets) { // an earlier release states no id
+		if id == binding.ClusterID || !isBound && 2*counts[id] > len(targets) {
 			return result.Value, nil
 		}
 		if !isBound {

@@ -133,6 +133,16 @@ func (c *Client) GetRoster(ctx context.Context) (roster Roster, err error) {
 	return roster, err
 }
 
+// getCurrentRoster is GetRoster, but fails for a collector of the third release or earlier. The error is transient, so that an
+// agent spools until the upgrade.
+func (c *Client) getCurrentRoster(ctx context.Context) (Roster, error) {
+	roster, err := c.GetRoster(ctx)
+	if err == nil && roster.CatalogIndex == 0 {
+		return Roster{}, Errorf(http.StatusServiceUnavailable, "collector %s runs the third release or an earlier one; upgrade it", c.address)
+	}
+	return roster, err
+}
+
 // PostSegments sends one batch to path. body is the output of EncodeFrames.
 func (c *Client) PostSegments(ctx context.Context, path string, upload Upload,
 	body []byte) (result UploadResult, err error) {

@@ -193,8 +193,6 @@ func (u *Uploader) sendBatch(ctx context.Context, upload Upload, slot timeline.S
 				u.backlog.recordSuccess(result.Value.BacklogDelay)
 			}
 			return result.Value.Outcomes, nil
-		case GetStatusCode(result.Err) == http.StatusConflict && upload.Epoch.IsFutureImport(time.Now()):
-			// A collector of an earlier release refuses until that time has passed, whereas another may decide now.
 		case IsPermanent(result.Err) &&
 			GetStatusCode(result.Err) != 0, GetStatusCode(result.Err) == http.StatusConflict,
 			GetStatusCode(result.Err) == http.StatusGone:

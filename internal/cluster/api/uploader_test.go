@@ -15,7 +15,7 @@ import (
 
 // startMockCollectors starts one server per handler of uploads, and returns an Uploader that knows only the first.
 func startMockCollectors(t *testing.T, handlers ...HandlerFunc) *Uploader {
-	var roster Roster
+	roster := Roster{CatalogIndex: 1}
 	var servers []*httptest.Server
 	for i, handler := range handlers {
 		mux := http.NewServeMux()
@@ -101,16 +101,4 @@ func FuzzDecodeFrames(f *testing.F) {
 			t.Errorf("%x decodes to %x", body, frames)
 		}
 	})
-}
-
-func TestFutureImportSkipsCollectorsThatMakeItWait(t *testing.T) {
-	uploader := startMockCollectors(t, refuseWith(http.StatusConflict), refuseWith(http.StatusConflict),
-		func(w http.ResponseWriter, _ *http.Request) error {
-			WriteJSON(w, UploadResult{Outcomes: []Outcome{NotOwned}})
-			return nil
-		})
-	outcomes, err := uploader.Upload(t.Context(), Epoch{Host: "host", End: timeline.MaxTime}, makeSegmentPerSlot(t, 20), AgentReport{})
-	if err != nil || !slices.Equal(outcomes, slices.Repeat([]Outcome{NotOwned}, 20)) {
-		t.Errorf("Upload = %v, %v", outcomes, err)
-	}
 }

@@ -67,13 +67,10 @@ func (c *Client) ReadWindow(ctx context.Context, host string, span timeline.Rang
 // UncoveredPath is the route that lists, without reading packets, the time of one host without a capture.
 const UncoveredPath = "/api/v1/uncovered"
 
-// ListUncovered implements query.CoverageLister for the whole cluster. A collector of an earlier release lists nothing.
+// ListUncovered implements query.CoverageLister for the whole cluster.
 func (c *Client) ListUncovered(ctx context.Context, host string, span timeline.Range) (uncovered []timeline.Missing, err error) {
 	span.End = min(span.End, timeline.MaxTime)
 	err = c.CallJSON(ctx, http.MethodGet, UncoveredPath+"?"+EncodeHostRange(host, span).Encode(), nil, &uncovered)
-	if GetStatusCode(err) == http.StatusNotFound {
-		return nil, nil
-	}
 	return uncovered, err
 }
 

@@ -50,7 +50,6 @@ func TestDelayedUploadDoesNotHideTheBacklog(t *testing.T) {
 func TestImportFillsTheDowntimeOfALiveEpoch(t *testing.T) {
 	collectortest.RunVirtual(t, func(t *testing.T) {
 		f := startFixture(t, 3, collectortest.Options{})
-		f.waitForUpgrade()
 		live, inner, outer := makeLiveEpoch(1, 0), makeImportEpoch(2, 10, 20), makeImportEpoch(3, 2, 42)
 		f.uploadTiles(live, 0, 6)
 		// As after a restored spool, the downtime overlaps captured time.
@@ -71,7 +70,6 @@ func TestImportFillsTheDowntimeOfALiveEpoch(t *testing.T) {
 // startWithDowntime returns a cluster in which a live epoch has stored the tiles [0, 44), of which [4, 40) are uncovered.
 func startWithDowntime(t *testing.T) *fixture {
 	f := startFixture(t, 3, collectortest.Options{})
-	f.waitForUpgrade()
 	live := makeLiveEpoch(1, 0)
 	f.uploadTiles(live, 0, 4)
 	f.uploadSegments(live, encodeSegment(t, segment.Header{Host: "host", Epoch: 1, Sequence: 4, Range: makeRange(4, 40), Uncovered: true}, nil))
@@ -114,7 +112,6 @@ func TestSecondLiveEpochFillsTheDowntimeOfTheFirst(t *testing.T) {
 func TestImportWaitsForDowntimeInTheBacklogOfARunningAgent(t *testing.T) {
 	collectortest.RunVirtual(t, func(t *testing.T) {
 		f := startFixture(t, 3, collectortest.Options{})
-		f.waitForUpgrade()
 		live, imported := makeLiveEpoch(1, 0), makeImportEpoch(2, 10, 12)
 		f.uploadTiles(live, 0, 4)
 		outcomes, err := f.importBesideAgent(live, api.AgentReport{PendingSegments: 1, PendingStart: getTileStart(4)},
@@ -146,7 +143,6 @@ func TestImportOfFutureTimeDoesNotWaitForARunningAgent(t *testing.T) {
 func TestImportThatEndsInTheFutureStoresTheTimeBeforeARunningAgent(t *testing.T) {
 	collectortest.RunVirtual(t, func(t *testing.T) {
 		f := startFixture(t, 3, collectortest.Options{})
-		f.waitForUpgrade()
 		imported := makeImportEpoch(2, 0, int((time.Now().Add(time.Hour).UnixNano()-baseTime)/timeline.TileLength))
 		outcomes, err := f.importBesideAgent(makeLiveEpoch(1, 100), api.AgentReport{}, func() (api.Epoch, [][]byte) {
 			return imported, makeSegments(t, imported, 99, 101)
@@ -175,7 +171,6 @@ func (f *fixture) importBesideAgent(live api.Epoch, report api.AgentReport,
 func TestImportThatEndsInTheFutureFillsRecentDowntime(t *testing.T) {
 	collectortest.RunVirtual(t, func(t *testing.T) {
 		f := startFixture(t, 3, collectortest.Options{})
-		f.waitForUpgrade()
 		live := makeLiveEpoch(1, 90)
 		f.uploadTiles(live, 90, 96)
 		f.uploadSegments(live, encodeSegment(t, segment.Header{Host: "host", Epoch: 1, Range: makeRange(96, 100), Uncovered: true}, nil))
@@ -196,7 +191,6 @@ func TestImportThatEndsInTheFutureFillsRecentDowntime(t *testing.T) {
 func TestImportFillsTheBacklogOfAStoppedAgent(t *testing.T) {
 	collectortest.RunVirtual(t, func(t *testing.T) {
 		f := startFixture(t, 3, collectortest.Options{})
-		f.waitForUpgrade()
 		live := makeLiveEpoch(1, 0)
 		_, err := f.uploader.Upload(t.Context(), live, makeSegments(t, live, 100, 101), api.AgentReport{PendingSegments: 100, PendingStart: live.Start})
 		requireSuccess(t, err)
@@ -214,7 +208,6 @@ func TestImportFillsTheBacklogOfAStoppedAgent(t *testing.T) {
 func TestImportDoesNotDisplaceTheBacklogOfADisconnectedAgent(t *testing.T) {
 	collectortest.RunVirtual(t, func(t *testing.T) {
 		f := startFixture(t, 3, collectortest.Options{})
-		f.waitForUpgrade()
 		live := makeLiveEpoch(1, 0)
 		f.uploadWithReport(live, makeSegments(t, live, 100, 101), api.AgentReport{PendingSegments: 100, PendingStart: live.Start})
 		time.Sleep(replica.ActivityTimeout)

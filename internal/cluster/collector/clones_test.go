@@ -22,7 +22,6 @@ type cloneFixture struct {
 // startCloneFixture stores tiles 0 to 4 of the original.
 func startCloneFixture(t *testing.T) cloneFixture {
 	f := cloneFixture{startFixture(t, 2, collectortest.Options{}), makeLiveEpoch(1, 0)}
-	f.waitForUpgrade()
 	f.uploadTiles(f.epoch, 0, 4)
 	return f
 }

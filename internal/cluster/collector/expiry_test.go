@@ -160,7 +160,6 @@ func TestWrongImportCanBeReplaced(t *testing.T) {
 func TestUploadBetweenTheInventoryAndADelayedExpiryIsRenewed(t *testing.T) {
 	collectortest.RunVirtual(t, func(t *testing.T) {
 		f := startFixture(t, 3, collectortest.Options{})
-		f.waitForUpgrade()
 		epoch := makeLiveEpoch(1, 0)
 		f.registerEpoch(epoch)
 		renewReceived := func() {
@@ -186,7 +185,6 @@ func TestUploadBetweenTheInventoryAndADelayedExpiryIsRenewed(t *testing.T) {
 func TestDeletedTimeExpiresAfterASegmentThatCrossesTheEdgeOfAHold(t *testing.T) {
 	collectortest.RunVirtual(t, func(t *testing.T) {
 		f := startFixture(t, 3, collectortest.Options{})
-		f.waitForUpgrade()
 		epoch := makeLiveEpoch(1, 0)
 		f.registerEpoch(epoch)
 		f.uploadTiles(epoch, 4, 8)

@@ -39,7 +39,6 @@ func (f *fixture) importSite(site *journeytest.Site, span timeline.Range) {
 func TestHoldKeepsTheInputsOfItsAnswers(t *testing.T) {
 	collectortest.RunVirtual(t, func(t *testing.T) {
 		f := startFixture(t, 2, collectortest.Options{})
-		f.waitForUpgrade()
 		site := journeytest.NewSite(t, journeytest.BinaryTCP, time.Millisecond, 40*time.Minute)
 		site.Model.Parameters.MaxActivation = int64(6 * time.Minute)
 		journeytest.AddJourneys(site.Connect(19*time.Minute, journeytest.Gateway), site.Connect(19*time.Minute, journeytest.Timetable),
@@ -83,7 +82,6 @@ func TestHoldKeepsTheInputsOfItsAnswers(t *testing.T) {
 func TestHoldWithoutInputsKeepsItsRangeAndItsExtension(t *testing.T) {
 	collectortest.RunVirtual(t, func(t *testing.T) {
 		f := startFixture(t, 2, collectortest.Options{})
-		f.waitForUpgrade()
 		f.publishModel(0, time.Time{})
 		hold := api.Hold{Start: time.Unix(2000, 0), End: time.Unix(3000, 0)}
 		const extension = "?" + api.ExtendedStartParameter + "=1970-01-01T00:16:40Z"

@@ -143,7 +143,6 @@ func TestSecondAgentTakesOverOnlyAboveTheWatermark(t *testing.T) {
 func TestSegmentAcrossATakeoverIsPartlyOwned(t *testing.T) {
 	collectortest.RunVirtual(t, func(t *testing.T) {
 		f := startFixture(t, 3, collectortest.Options{})
-		f.waitForUpgrade()
 		first := makeLiveEpoch(1, 0)
 		second := makeLiveEpoch(2, 5)
 		f.uploadTiles(first, 0, 4)

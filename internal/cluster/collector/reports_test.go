@@ -63,7 +63,6 @@ func TestShortBacklogIsNotCalledLostIfAllCollectorsCrashAtItsFirstReport(t *test
 func TestTimeThatOnlyAnOldDiskAndASilentCollectorReceivedHasBothCauses(t *testing.T) {
 	collectortest.RunVirtual(t, func(t *testing.T) {
 		f, epoch := startFixture(t, 5, collectortest.Options{Configure: configureTwoHolders}), makeLiveEpoch(1, 0)
-		f.waitForUpgrade()
 		f.uploadTiles(epoch, 0, 1)
 		f.Stop(4)
 		restore := f.backUpDisk(4)

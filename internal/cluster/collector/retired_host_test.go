@@ -24,7 +24,6 @@ func (f *fixture) isHostMissingFromHold(startTile, endTile int, hosts ...string)
 func TestHostOutsideTheModelIsRetiredOnceItsPacketsExpire(t *testing.T) {
 	collectortest.RunVirtual(t, func(t *testing.T) {
 		f := startFixture(t, 3, collectortest.Options{})
-		f.waitForUpgrade()
 		f.uploadTiles(makeLiveEpoch(1, 0), 0, 12)
 		f.waitForCopies(0, 12, 3)
 		f.publishModel(0, time.Time{})

@@ -65,12 +65,6 @@ func (f *fixture) registerEpoch(epoch api.Epoch) {
 	}
 }
 
-func (f *fixture) waitForUpgrade() {
-	for _, node := range f.Nodes {
-		collectortest.WaitUntil(f.t, "the catalog is upgraded", func() bool { return node.GetCluster().GetState().IsUpgraded() })
-	}
-}
-
 // expirePartitions seals the partitions of a collector, and runs its retention at a time when they are overdue.
 func (f *fixture) expirePartitions(index int) {
 	f.t.Helper()
@@ -171,7 +165,6 @@ func TestServedSegmentsAreRepairedPastTheirRetention(t *testing.T) {
 func TestCompactedPartitionKeepsItsMissingCopy(t *testing.T) {
 	collectortest.RunVirtual(t, func(t *testing.T) {
 		f := startFixture(t, 3, collectortest.Options{})
-		f.waitForUpgrade()
 		f.Stop(2)
 		f.uploadTiles(makeImportEpoch(1, 0, 8), 0, 8)
 		f.addHold(0, 0, 4)
@@ -234,7 +227,6 @@ func TestHoldListsLostTimeWhileABacklogUploads(t *testing.T) {
 func TestOldCopyDoesNotExpireALaterReceipt(t *testing.T) {
 	collectortest.RunVirtual(t, func(t *testing.T) {
 		f := startFixture(t, 3, collectortest.Options{})
-		f.waitForUpgrade()
 		epoch := makeLiveEpoch(1, 0)
 		f.uploadTiles(epoch, 0, 12)
 		f.waitForCopies(0, 12, 3)
@@ -256,7 +248,6 @@ func TestOldCopyDoesNotExpireALaterReceipt(t *testing.T) {
 func TestHolderRenewsALaterReceiptWithoutTheProposer(t *testing.T) {
 	collectortest.RunVirtual(t, func(t *testing.T) {
 		f := startFixture(t, 3, collectortest.Options{})
-		f.waitForUpgrade()
 		epoch := makeLiveEpoch(1, 0)
 		f.uploadTiles(epoch, 0, 8)
 		f.waitForCopies(0, 8, 3)
@@ -279,7 +270,6 @@ func TestHolderRenewsALaterReceiptWithoutTheProposer(t *testing.T) {
 func TestLateDowntimeRenewsNoExpiredTime(t *testing.T) {
 	collectortest.RunVirtual(t, func(t *testing.T) {
 		f := startFixture(t, 3, collectortest.Options{})
-		f.waitForUpgrade()
 		f.uploadTiles(makeImportEpoch(2, 4, 8), 4, 8)
 		f.waitForCopies(4, 8, 3)
 		f.expirePartitions(0)
@@ -291,7 +281,6 @@ func TestLateDowntimeRenewsNoExpiredTime(t *testing.T) {
 func TestTimeThatWasDeletedWithoutAnExpiryExpires(t *testing.T) {
 	collectortest.RunVirtual(t, func(t *testing.T) {
 		f := startFixture(t, 3, collectortest.Options{})
-		f.waitForUpgrade()
 		epoch := makeLiveEpoch(1, 0)
 		f.uploadTiles(epoch, 4, 8) // the first tiles are deleted, and the later hole is lost
 		f.registerEpoch(epoch)

@@ -271,7 +271,6 @@ func TestBacklogIsNotFlushedAfterAllCollectorsRestart(t *testing.T) {
 		if reason := window.Missing[0].Reason; reason != timeline.NotFlushed {
 			t.Errorf("spooled time has the reason %q", reason)
 		}
-		f.waitForUpgrade()
 		for _, node := range f.Nodes {
 			requireSuccess(t, node.ExpireDeleted(t.Context(), time.Now()))
 		}
@@ -289,7 +288,6 @@ func configureTwoHolders(index int, config *collector.Config) {
 func TestUnsentTimeIsNotFlushedIfOneCollectorHasCopiedTheWatermarks(t *testing.T) {
 	collectortest.RunVirtual(t, func(t *testing.T) {
 		f := startFixture(t, 5, collectortest.Options{})
-		f.waitForUpgrade()
 		f.wipeDisks(4)
 		f.Restart(4)
 		f.WaitUntilReady()
@@ -318,7 +316,6 @@ func TestOldDiskAfterADepartureLosesNoAcknowledgedTime(t *testing.T) {
 	collectortest.RunVirtual(t, func(t *testing.T) {
 		f := startFixture(t, 5, collectortest.Options{Configure: configureTwoHolders})
 		first, second := makeLiveEpoch(1, 0), makeLiveEpoch(2, 0)
-		f.waitForUpgrade()
 		f.wipeDisks(4)
 		f.Restart(4)
 		f.WaitUntilReady()

@@ -43,7 +43,6 @@ func TestHoldListsTheTimeAfterTheLastUploadOfAnAgentThatHasJustStopped(t *testin
 
 // expireTakeover lets a first epoch own tiles 0 to 8 and upload 0 to 4, and a second upload 8 to 12. It waits until span has expired.
 func (f *fixture) expireTakeover(span timeline.Range) {
-	f.waitForUpgrade()
 	f.uploadTiles(makeLiveEpoch(1, 0), 0, 4)
 	f.uploadTiles(makeLiveEpoch(2, 8), 8, 12)
 	collectortest.WaitUntil(f.t, "the time of both epochs has expired", func() bool {

@@ -19,12 +19,12 @@ const (
 type frameKind byte
 
 const (
-	openFrame        frameKind = iota // argument: session id; data: service name, a zero byte, session header
-	closeFrame                        // argument: session id
-	callFrame                         // argument: session id; data: request
-	batchedCallFrame                  // a callFrame from a collector of protocol 1
-	resultFrame                       // data: result
-	errorFrame                        // argument: HTTP status; data: message
+	openFrame   frameKind = iota // argument: session id; data: service name, a zero byte, session header
+	closeFrame                   // argument: session id
+	callFrame                    // argument: session id; data: request
+	_                            // unused since protocol 2
+	resultFrame                  // data: result
+	errorFrame                   // argument: HTTP status; data: message
 )
 
 type frame struct {

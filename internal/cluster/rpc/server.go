@@ -71,7 +71,7 @@ func (c *serverConnection) handleFrame(ctx context.Context, next frame) error {
 	case next.kind == closeFrame && session != nil:
 		session.cancel()
 		delete(c.sessions, next.argument)
-	case (next.kind == callFrame || next.kind == batchedCallFrame) && session != nil:
+	case next.kind == callFrame && session != nil:
 		c.startCall(session, next)
 	default:
 		return fmt.Errorf("unexpected frame of kind %d for session %d", next.kind, next.argument)

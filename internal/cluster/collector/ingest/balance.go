@@ -69,7 +69,7 @@ func (s *Service) balanceOwners(ctx context.Context) {
 	var history *loadHistory
 	for wait.SleepUntilTick(ctx, balanceInterval) {
 		state := s.cluster.GetState()
-		if !s.cluster.IsLeader() || !state.IsUpgraded() {
+		if !s.cluster.IsLeader() {
 			history = nil
 			continue
 		}

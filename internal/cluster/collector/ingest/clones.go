@@ -31,7 +31,7 @@ func (s *Service) recordConflicts(ctx context.Context, upload api.Upload, segmen
 			rejected = append(rejected, segments[i].Range)
 		}
 	}
-	if len(rejected) == 0 || !s.cluster.GetState().HasCurrentProtocol() {
+	if len(rejected) == 0 {
 		return nil
 	}
 	rejected = timeline.MergeRanges(rejected)

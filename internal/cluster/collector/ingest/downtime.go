@@ -17,7 +17,7 @@ func (s *Service) ensureOwnership(ctx context.Context, upload api.Upload, segmen
 	epoch := upload.Epoch
 	for attempt := 0; ; attempt++ {
 		host, claimed, err := s.ensurePastClaim(ctx, upload, segments)
-		if err != nil || !s.cluster.GetState().HasCurrentProtocol() {
+		if err != nil {
 			return host, err
 		}
 		downtime, err := s.listFillableDowntime(ctx, upload, claimed, host, segments)

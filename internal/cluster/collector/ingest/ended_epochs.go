@@ -40,7 +40,7 @@ func (s *Service) endEpoch(ctx context.Context, epoch api.Epoch, host catalog.Ho
 	}
 	_, err := s.cluster.ProposeCommand(ctx, catalog.Command{
 		EndEpoch: &epoch, Repeated: segments[index].Header.GetRepeatedRange(),
-		IsUnconfirmed: gatherErr != nil && state.HasCurrentProtocol(),
+		IsUnconfirmed: gatherErr != nil,
 	})
 	return err
 }

@@ -74,8 +74,8 @@ func (s *Service) newCopySet(upload replica.Upload) *copySet {
 		targets: targets[:min(len(targets), placement.CopyCount+maxHedgedCopies)], initialCount: placement.CopyCount,
 		startedAt: time.Now(), outcomes: slices.Repeat([]api.Outcome{api.Stored}, len(upload.Segments)),
 	}
-	// Live segments are small, and those of many agents arrive together. Protocol 1 has no batches.
-	c.isBatched = !upload.Report.Backlog && measureUpload(upload) < maxBatchSize && s.cluster.GetState().IsUpgraded()
+	// Live segments are small, and those of many agents arrive together.
+	c.isBatched = !upload.Report.Backlog && measureUpload(upload) < maxBatchSize
 	if len(targets) >= placement.CopyCount && s.cluster.IsDown(targets[placement.CopyCount-1]) {
 		c.initialCount = placement.AcknowledgeCount
 	}

@@ -31,7 +31,7 @@ func (s *Service) resumeEpoch(ctx context.Context, upload api.Upload) error {
 	defer cancel()
 	progress, _ := s.replica.GatherProgress(limited, state, replica.ProgressRequest{Epochs: []store.EpochKey{key}})
 	isCopy := progress[0].End > process.Start
-	if !isCopy && state.HasCurrentProtocol() && s.cluster.IsCurrent() {
+	if !isCopy && s.cluster.IsCurrent() {
 		limited, cancel := context.WithTimeout(ctx, resumptionTimeout)
 		defer cancel()
 		command := catalog.Command{Resume: &catalog.Resumption{Host: epoch.Host, Writer: writer}}
@@ -81,7 +81,7 @@ func (s *Service) findConflicts(ctx context.Context, upload api.Upload, segments
 	}
 	conflicts, _ := s.listOverlaps(ctx, descriptors)
 	state, process := s.cluster.GetState(), upload.Report.Process
-	if !upload.Report.Backlog || process.ID != 0 && segments[0].Start >= process.Start || !state.HasCurrentProtocol() {
+	if !upload.Report.Backlog || process.ID != 0 && segments[0].Start >= process.Start {
 		return conflicts
 	}
 	peers := slices.DeleteFunc(slices.Clone(state.Roster.Members), func(member api.Member) bool {

@@ -137,7 +137,7 @@ func (s *Service) planClaim(state *catalog.State, upload api.Upload, segments []
 	if startIndex != 0 && startIndex < host.FindRemoved(epoch.ID).Index {
 		return nil, input.Errorf("epoch %016x of host %q was removed after this import began", epoch.ID, epoch.Host)
 	}
-	if !state.HasCurrentProtocol() || startIndex > state.Index {
+	if startIndex > state.Index {
 		startIndex = 0
 	}
 	for _, claimable := range listClaimable(host, upload, segments) {
@@ -234,7 +234,7 @@ func (s *Service) planRenewal(state *catalog.State, epoch api.Epoch, segments []
 		(!renewed.IsEmpty() || s.replica.NeedsRenewal(last.ReceivedAt, now) || last.Intersect(epoch.Range()) != epoch.Range()) {
 		renewed = epoch.Range()
 	}
-	if renewed.IsEmpty() || !state.IsUpgraded() {
+	if renewed.IsEmpty() {
 		return nil
 	}
 	return &catalog.Renewal{Range: renewed, Epoch: epoch.ID, ReceivedAt: max(now, s.cluster.GetReceiptTime())}

@@ -98,7 +98,7 @@ func (s *Service) takeUpload(w http.ResponseWriter, r *http.Request) error {
 		return api.Errorf(http.StatusMisdirectedRequest, "collector %s is not in the agent's cluster %s",
 			s.cluster.Self().Address, upload.ClusterID)
 	}
-	if err := s.cluster.CheckPause(); err != nil {
+	if err := cmp.Or(s.cluster.CheckUpgraded(s.cluster.GetState()), s.cluster.CheckPause()); err != nil {
 		return err
 	}
 	if s.cluster.MayHaveLeft() {

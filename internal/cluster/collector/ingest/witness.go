@@ -168,10 +168,7 @@ func (s *Service) gatherWatermarks(ctx context.Context, state *catalog.State,
 		return merged, api.Errorf(http.StatusServiceUnavailable,
 			"%d unreachable collectors may hold later segments of the host's previous epoch", len(silent))
 	}
-	// A collector of an earlier protocol lacks the method, and copies nothing.
-	witnesses := slices.DeleteFunc(slices.Collect(maps.Keys(responses)), func(member api.Member) bool {
-		return s.cluster.GetPeer(member.ID).Protocol < api.ProtocolVersion && !state.HasCurrentProtocol()
-	})
+	witnesses := slices.Collect(maps.Keys(responses))
 	completeCount, copyIndex := 0, uint64(0)
 	for result := range hedge.RunAll(ctx, witnesses, func(member api.Member) (witnessResponse, error) {
 		ctx, cancel := s.cluster.BindToPeer(ctx, member, progressTimeout)

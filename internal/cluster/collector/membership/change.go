@@ -37,9 +37,6 @@ func CommitChange[Result any](c *Cluster, request *http.Request,
 		if command, result, err = prepare(state); err != nil || command == nil {
 			return result, state, err
 		}
-		if !state.HasCurrentProtocol() {
-			return result, nil, api.Errorf(http.StatusServiceUnavailable, "the catalog takes no change until every collector is upgraded")
-		}
 		if clientIndex == 0 && state.RequiresBaseIndex(*command) {
 			return result, nil, &api.Error{
 				Status: http.StatusPreconditionRequired, CatalogIndex: state.Index,

@@ -3,6 +3,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"log/slog"
@@ -119,10 +120,17 @@ func (c *Cluster) IsSelf(member api.Member) bool { return member.ID == c.Self().
 func (c *Cluster) SyncState(ctx context.Context) (*catalog.State, error) {
 	for start := time.Now(); !c.HasJoined(); {
 		if time.Since(start) > joinTimeout || !wait.Sleep(ctx, 10*time.Millisecond) {
-			return nil, ErrNotJoined
+			return nil, cmp.Or[error](c.CheckUpgraded(c.GetState()), ErrNotJoined)
 		}
 	}
-	return c.Sync(ctx)
+	state, err := c.Sync(ctx)
+	if err != nil {
+		return nil, cmp.Or(c.CheckUpgraded(c.GetState()), err)
+	}
+	if err := c.CheckUpgraded(state); err != nil {
+		return nil, err
+	}
+	return state, nil
 }
 
 // SyncShared is SyncState for frequent callers, which share a check under load.
@@ -130,6 +138,13 @@ func (c *Cluster) SyncShared(ctx context.Context) error { return c.sharedSyncs.r
 
 // ProposeCommand commits command, and returns a local state that includes it.
 func (c *Cluster) ProposeCommand(ctx context.Context, command catalog.Command) (*catalog.State, error) {
+	if err := c.CheckUpgraded(c.GetState()); err != nil {
+		return nil, err
+	}
+	return c.proposeWithTimeout(ctx, command)
+}
+
+func (c *Cluster) proposeWithTimeout(ctx context.Context, command catalog.Command) (*catalog.State, error) {
 	ctx, cancel := context.WithTimeout(ctx, proposeTimeout)
 	defer cancel()
 	return c.Propose(ctx, command)

@@ -114,8 +114,7 @@ func (r *Reporter) listOverdue(ctx context.Context, state *catalog.State, cutoff
 			}
 			isListed[span.Epoch] = true
 			end, pendingStart, last := cutoff.UnixNano(), host.progress[i].GetPendingStart(), host.spans[len(host.spans)-1]
-			// A collector of an earlier protocol refuses the renewal while a successor uploads.
-			if last.Epoch == span.Epoch && last.End == api.OpenEnd || host.progress[i].IsActive() || !state.HasCurrentProtocol() {
+			if last.Epoch == span.Epoch && last.End == api.OpenEnd || host.progress[i].IsActive() {
 				end = min(end, pendingStart)
 			}
 			candidate := catalog.EpochRanges{Host: host.name, Epoch: span.Epoch, Ranges: []timeline.Range{{End: end}}}
