@@ -62,10 +62,6 @@ func (s *Segment) IsOpening() bool { return s.Flags&(packet.SYN|packet.ACK) == p
 
 func (s *Segment) IsClosing() bool { return s.Flags&(packet.FIN|packet.RST) != 0 }
 
-// follows reports whether the sender of s, which closes its connection, sent no payload from sequence on.
-// An RST may come after a FIN.
-func (s *Segment) Follows(sequence uint32) bool { return Subtract(s.GetEnd(), sequence) <= 1 }
-
 // Acknowledges reports whether s acknowledges every sequence number before end.
 func (s *Segment) Acknowledges(end uint32) bool {
 	return s.Flags&packet.ACK != 0 && Subtract(s.Acknowledgement, end) >= 0

@@ -149,21 +149,6 @@ func (l *Library) boundAssumedTimeouts() {
 	}
 }
 
-// ListCalleeDurations returns, by type, the least CalleeDuration of the calls with MayTimeOut, in nanoseconds.
-func (l *Library) ListCalleeDurations() map[wire.TypeIndex]int64 {
-	durations := map[wire.TypeIndex]int64{}
-	for _, handlers := range l.handlers {
-		for _, handler := range handlers {
-			for _, call := range handler.Messages {
-				if least, found := durations[call.Type]; call.MayTimeOut && (!found || call.CalleeDuration.Nanoseconds() < least) {
-					durations[call.Type] = call.CalleeDuration.Nanoseconds()
-				}
-			}
-		}
-	}
-	return durations
-}
-
 // findHandler returns the handler of trigger in the first release of class that has one, or nil.
 func (l *Library) findHandler(class string, trigger wire.TypeIndex) *Handler {
 	rule := l.Model.FindRule(class, l.Model.Types[trigger].Name)
