@@ -30,6 +30,17 @@ func (m *RWMutex) Lock() {
 	m.waitUntil(func() bool { return m.readerCount == 0 })
 }
 
+// TryLock acquires the exclusive lock if that needs no wait, and reports whether it did.
+func (m *RWMutex) TryLock() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.hasWriter || m.readerCount > 0 {
+		return false
+	}
+	m.hasWriter = true
+	return true
+}
+
 // Unlock releases the exclusive lock.
 func (m *RWMutex) Unlock() {
 	m.mutex.Lock()

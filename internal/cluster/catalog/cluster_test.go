@@ -5,13 +5,14 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"log/slog"
+	"net"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -20,29 +21,54 @@ import (
 	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/memnet"
 )
 
-// startReplica runs a replica until the test ends. Without join addresses it creates a cluster.
+// startReplica runs a replica on loopback until the test ends. Without join addresses it creates a cluster.
 func startReplica(t *testing.T, join ...string) *Catalog {
-	server := httptest.NewUnstartedServer(nil)
-	address := server.Listener.Addr().String()
+	return startReplicaOn(t, api.SystemNetwork{}, "127.0.0.1:0", join...)
+}
+
+// runVirtual runs test in virtual time, with an in-memory network.
+func runVirtual(t *testing.T, test func(*testing.T, *memnet.Network)) {
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // the remaining packets and timers must end within the bubble
+		test(t, memnet.New(1))
+	})
+}
+
+// startServer serves handler on listener until the test ends.
+func startServer(t *testing.T, listener net.Listener, handler http.Handler) {
+	server := &http.Server{Handler: handler}
+	go server.Serve(listener) // returns when the server is closed
+	t.Cleanup(func() { server.Close() })
+}
+
+// newClient returns a client of address on network, which is closed when the test ends.
+func newClient(t *testing.T, network api.Network, address string) *api.Client {
 	client, err := api.NewClient(address, nil)
 	testutil.NoError(t, err)
+	client.SetNetwork(network)
+	t.Cleanup(client.Close)
+	return client
+}
+
+func startReplicaOn(t *testing.T, network api.Network, listenAddress string, join ...string) *Catalog {
+	listener, err := network.Listen(listenAddress)
+	testutil.NoError(t, err)
+	address := listener.Addr().String()
 	c, err := Open(Config{
-		Directory: t.TempDir(), Address: address, Bootstrap: join == nil, Join: join, Client: client,
+		Directory: t.TempDir(), Address: address, Bootstrap: join == nil, Join: join, Client: newClient(t, network, address),
 		Logger: slog.New(slog.DiscardHandler), GetDowntime: func(string) time.Duration { return 0 },
 	})
 	testutil.NoError(t, err)
-	server.Config.Handler = c.Handler()
-	server.Start()
+	startServer(t, listener, c.Handler())
 	ctx, cancel := context.WithCancel(context.Background())
 	stopped := make(chan error)
 	go func() { stopped <- c.Run(ctx) }()
 	t.Cleanup(func() {
 		cancel()
 		<-stopped
-		server.CloseClientConnections()
-		server.Close()
 	})
 	for !c.HasJoined() && wait.Sleep(t.Context(), retryInterval) {
 	}
@@ -99,32 +125,32 @@ func TestJoinFromACopyIsRefusedIfTheProbeOfTheOriginalFails(t *testing.T) {
 		{name: "timeout while it is down", downtime: time.Second, expected: true},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			ctx, cancel := context.WithCancel(t.Context())
-			defer cancel()
-			original := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-				if test.isCanceled {
-					cancel()
+			runVirtual(t, func(t *testing.T, network *memnet.Network) {
+				ctx, cancel := context.WithCancel(t.Context())
+				defer cancel()
+				startMachine := func(handler http.HandlerFunc) (address string) {
+					machine := network.AddMachine()
+					listener, err := machine.Listen(machine.Address)
+					testutil.NoError(t, err)
+					startServer(t, listener, handler)
+					return machine.Address
 				}
-				<-r.Context().Done()
-			}))
-			defer original.Close()
-			copied := httptest.NewServer(serveProbeResult(probeResult{NodeID: "a", Incarnation: "copy"}))
-			defer copied.Close()
-			client, err := api.NewClient(original.URL, nil)
-			testutil.NoError(t, err)
-			defer client.Close()
-			c := &Catalog{self: api.Member{ID: "leader"}}
-			c.config = Config{Client: client, GetDowntime: func(string) time.Duration { return test.downtime }}
-			state := &State{}
-			state.Roster.Members = []api.Member{{ID: "a", Address: original.Listener.Addr().String()}}
-			command := Command{Join: &api.Member{ID: "a", Address: copied.Listener.Addr().String()}}
-			err = c.checkJoin(ctx, state, command)
-			for attempt := 0; test.expected && err != nil && attempt < 30; attempt++ { // the probe of copied has a timeout too
-				err = c.checkJoin(ctx, state, command)
-			}
-			if (err == nil) != test.expected || api.IsPermanent(err) {
-				t.Errorf("checkJoin returned %v, expected acceptance %t and no permanent error", err, test.expected)
-			}
+				original := startMachine(func(_ http.ResponseWriter, r *http.Request) {
+					if test.isCanceled {
+						cancel()
+					}
+					<-r.Context().Done()
+				})
+				copied := startMachine(serveProbeResult(probeResult{NodeID: "a", Incarnation: "copy"}))
+				c := &Catalog{self: api.Member{ID: "leader"}}
+				c.config = Config{Client: newClient(t, network.AddMachine(), original), GetDowntime: func(string) time.Duration { return test.downtime }}
+				state := &State{}
+				state.Roster.Members = []api.Member{{ID: "a", Address: original}}
+				err := c.checkJoin(ctx, state, Command{Join: &api.Member{ID: "a", Address: copied}})
+				if (err == nil) != test.expected || api.IsPermanent(err) {
+					t.Errorf("checkJoin returned %v, expected acceptance %t and no permanent error", err, test.expected)
+				}
+			})
 		})
 	}
 }

@@ -18,6 +18,7 @@ import (
 
 	"kilntrace/internal/base/fileutil"
 	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/api"
 
 	"github.com/hashicorp/raft"
@@ -63,7 +64,7 @@ type logStore struct {
 	writeError    atomic.Pointer[error]     // why the last append of entries was refused
 	writeDeadline atomic.Pointer[time.Time] // of the file operation in progress, or nil
 
-	mutex         sync.Mutex
+	mutex         wait.RWMutex
 	protocol      int  // of the latest record with one
 	isTruncated   bool // the last change of the entries deleted the end of the log
 	file          fileutil.File

@@ -3,7 +3,6 @@ package catalog
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"testing"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/memnet"
 )
 
 // slowFile delays each fsync beyond stallTimeout and the leader's lease, until ctx ends.
@@ -24,39 +24,28 @@ func (f slowFile) Sync() error {
 	return f.File.Sync()
 }
 
-// A pause of the test process rightly ends the leader's lease, so only a failure after one is repeated.
 func TestLeaderStaysWhileEveryDiskIsSlow(t *testing.T) {
 	t.Parallel()
-	const maxAttempts = 5
-	for attempt := 1; ; attempt++ {
-		hasPaused := testutil.WatchPauses(t.Context(), heartbeatTimeout/2)
-		if err := commitOnSlowDisks(t); err == nil {
-			return
-		} else if !hasPaused() || attempt == maxAttempts {
-			t.Fatal(err)
+	runVirtual(t, func(t *testing.T, network *memnet.Network) {
+		startMachine := func(join ...string) *Catalog {
+			machine := network.AddMachine()
+			return startReplicaOn(t, machine, machine.Address, join...)
 		}
-	}
-}
-
-// commitOnSlowDisks returns an error unless a new cluster commits a hold within the term of its first leader.
-func commitOnSlowDisks(t *testing.T) error {
-	leader := startReplica(t)
-	replicas := []*Catalog{leader, startReplica(t, leader.self.Address), startReplica(t, leader.self.Address)}
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	for _, replica := range replicas {
-		replica.log.mutex.Lock()
-		replica.log.file = slowFile{replica.log.file, ctx}
-		replica.log.mutex.Unlock()
-	}
-	term := leader.log.getTerm()
-	data, err := json.Marshal(Command{AddHold: &api.Hold{ID: "hold"}})
-	testutil.NoError(t, err)
-	if err := waitForFuture(ctx, leader.raft.Load().Apply(data, 0)); err != nil {
-		return err
-	}
-	if state, err := replicas[1].Sync(ctx); err != nil || len(state.Holds) != 1 || leader.log.getTerm() != term {
-		return fmt.Errorf("error %v and term %d, expected the hold in term %d", err, leader.log.getTerm(), term)
-	}
-	return nil
+		leader := startMachine()
+		replicas := []*Catalog{leader, startMachine(leader.self.Address), startMachine(leader.self.Address)}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		for _, replica := range replicas {
+			replica.log.mutex.Lock()
+			replica.log.file = slowFile{replica.log.file, ctx}
+			replica.log.mutex.Unlock()
+		}
+		term := leader.log.getTerm()
+		data, err := json.Marshal(Command{AddHold: &api.Hold{ID: "hold"}})
+		testutil.NoError(t, err)
+		testutil.NoError(t, waitForFuture(ctx, leader.raft.Load().Apply(data, 0)))
+		if state, err := replicas[1].Sync(ctx); err != nil || len(state.Holds) != 1 || leader.log.getTerm() != term {
+			t.Errorf("error %v and term %d, expected the hold in term %d", err, leader.log.getTerm(), term)
+		}
+	})
 }

@@ -40,55 +40,33 @@ func (f *fixture) waitForRecordCount(startTile, endTile, expected int) {
 	})
 }
 
-// storeSegmentsAndRecords returns false if a slow collector has changed the placement, since writes avoid it.
-func (f *fixture) storeSegmentsAndRecords(startTile, endTile int) bool {
-	hasSlowCollector := f.watchSlowCollectors()
-	reachesCount := func(expected int) (isReached bool) {
-		collectortest.WaitUntil(f.t, fmt.Sprintf("the disks hold %d derived records", expected), func() bool {
-			isReached = f.countRecords(startTile, endTile) == expected
-			return isReached || hasSlowCollector()
-		})
-		return isReached
-	}
-	f.uploadTiles(makeImportEpoch(uint64(endTile), startTile, endTile), startTile, endTile)
-	replaced := makeRange(startTile+3, startTile+4)
-	f.Nodes[0].Derived().Put("host", replaced, testVariant, []byte("replaced"))
-	if data, _ := f.Nodes[0].Derived().Get("host", replaced, testVariant); string(data) != "replaced" {
-		f.t.Errorf("a new record reads as %q", data)
-	}
-	if !reachesCount(3) {
-		return false
-	}
-	f.putRecords(0, startTile, endTile)
-	return reachesCount(3*(endTile-startTile)) && !hasSlowCollector()
-}
-
 func TestDerivedRecordsLiveBesideTheirSegments(t *testing.T) {
 	collectortest.RunVirtual(t, func(t *testing.T) {
-		const tileCount, maxRoundCount = 80, 100
+		const tileCount = 80
 		f := startFixture(t, 5, collectortest.Options{})
-		startTile := 0
-		for !f.storeSegmentsAndRecords(startTile, startTile+tileCount) {
-			if startTile += tileCount; startTile == maxRoundCount*tileCount {
-				t.Fatalf("a collector was slow in each of %d rounds", maxRoundCount)
-			}
+		f.uploadTiles(makeImportEpoch(1, 0, tileCount), 0, tileCount)
+		f.Nodes[0].Derived().Put("host", makeRange(3, 4), testVariant, []byte("replaced"))
+		if data, _ := f.Nodes[0].Derived().Get("host", makeRange(3, 4), testVariant); string(data) != "replaced" {
+			t.Errorf("a new record reads as %q", data)
 		}
+		f.waitForRecordCount(0, tileCount, 3)
+		f.putRecords(0, 0, tileCount)
+		f.waitForRecordCount(0, tileCount, 3*tileCount)
 		f.Stop(0, 1, 2, 3, 4)
 		f.Restart(0, 1, 2, 3, 4)
 		f.WaitUntilReady()
 		for index, node := range f.Nodes {
-			listed := node.Derived().List("host", makeRange(startTile, startTile+tileCount), testVariant)
-			for tile := startTile; tile < startTile+tileCount; tile++ {
+			listed := node.Derived().List("host", makeRange(0, tileCount), testVariant)
+			for tile := range tileCount {
 				span := makeRange(tile, tile+1)
 				if slices.Contains(listed, span) && len(f.readLocalSegments(index, span)) == 0 {
 					t.Errorf("collector %d has the record of tile %d without its segment", index, tile)
 				}
-				collectortest.WaitUntil(t, "the record is fetched", func() bool { // a fetch has a short timeout
-					data, _ := node.Derived().Fetch(t.Context(), "host", span, testVariant)
-					return bytes.Equal(data, makeRecordData(tile))
-				})
+				if data, _ := node.Derived().Fetch(t.Context(), "host", span, testVariant); !bytes.Equal(data, makeRecordData(tile)) {
+					t.Errorf("collector %d fetches %q as the record of tile %d", index, data, tile)
+				}
 			}
-			if _, found := node.Derived().Fetch(t.Context(), "host", makeRange(startTile, startTile+1), testVariant+1); found {
+			if _, found := node.Derived().Fetch(t.Context(), "host", makeRange(0, 1), testVariant+1); found {
 				t.Errorf("collector %d found a record of another variant", index)
 			}
 		}

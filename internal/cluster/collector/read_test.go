@@ -2,16 +2,13 @@ package collector_test
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/collector"
 	"kilntrace/internal/cluster/collector/collectortest"
@@ -70,39 +67,9 @@ func TestTimeThatAClockPassedTwiceIsMissingButKeepsItsFrames(t *testing.T) {
 	})
 }
 
-// watchSlowCollectors waits until no collector counts another as suspect or its disk as slow. Its result reports whether one
-// has done so since.
-func (f *fixture) watchSlowCollectors() func() bool {
-	nodes := slices.Clone(f.Nodes)
-	isSlow := func() bool {
-		return slices.ContainsFunc(nodes, func(observer *collector.Node) bool {
-			cluster := observer.GetCluster()
-			return slices.ContainsFunc(nodes, func(node *collector.Node) bool {
-				return cluster.IsSuspect(node.Self()) || cluster.GetPeer(node.Self().ID).Status.State == api.CollectorSlow
-			})
-		})
-	}
-	countSuspicions := func() (count uint64) {
-		for _, node := range nodes {
-			count += node.GetCluster().CountSuspicions()
-		}
-		return count
-	}
-	f.WaitUntilReady()
-	collectortest.WaitUntil(f.t, "no collector is slow", func() bool { return !isSlow() })
-	var wasSlow atomic.Bool
-	go func() {
-		for !wasSlow.Load() && wait.Sleep(f.t.Context(), 5*time.Millisecond) {
-			wasSlow.Store(isSlow())
-		}
-	}()
-	initialCount := countSuspicions()
-	return func() bool { return wasSlow.Load() || countSuspicions() != initialCount }
-}
-
 func TestOwnerIsAgreedAndHoldsEveryNewSegment(t *testing.T) {
 	collectortest.RunVirtual(t, func(t *testing.T) {
-		const hostCount, maxRoundCount = 15, 8
+		const hostCount = 15
 		f := startFixture(t, 5, collectortest.Options{})
 		uploadAll := func(startTile, endTile int) {
 			var uploads sync.WaitGroup
@@ -118,30 +85,17 @@ func TestOwnerIsAgreedAndHoldsEveryNewSegment(t *testing.T) {
 		collectortest.WaitUntil(t, "every host has an owner", func() bool {
 			return len(f.Nodes[0].GetCluster().GetState().Owners) == hostCount
 		})
-		// Writes rightly avoid a slow owner, so a host is checked again with new segments if a collector was slow meanwhile.
-		unchecked := slices.Collect(maps.Keys(f.Nodes[0].GetCluster().GetState().Owners))
-		for round := 0; len(unchecked) > 0; round++ {
-			if round == maxRoundCount {
-				t.Fatalf("the owners of %v lack segments in each of %d rounds", unchecked, round)
+		f.WaitUntilReady()
+		owners := f.Nodes[0].GetCluster().GetState().Owners
+		uploadAll(8, 72)
+		for host, assignment := range owners {
+			if f.Nodes[0].GetCluster().GetState().Owners[host] != assignment || assignment.IsHeavy {
+				continue // the first interval measured only a part of the uploads
 			}
-			startTile := 8 + 128*round
-			hasSlowCollector := f.watchSlowCollectors()
-			owners := f.Nodes[0].GetCluster().GetState().Owners
-			uploadAll(startTile, startTile+64)
-			unchecked = slices.DeleteFunc(unchecked, func(host string) (isHeld bool) {
-				assignment := owners[host]
-				if f.Nodes[0].GetCluster().GetState().Owners[host] != assignment || assignment.IsHeavy {
-					return true // the first interval measured only a part of the uploads
-				}
-				index := slices.IndexFunc(f.Nodes, func(node *collector.Node) bool {
-					return node.Self().ID == assignment.CollectorID
-				})
-				collectortest.WaitUntil(t, "the owner holds every segment", func() bool {
-					segments, err := f.Client(index).ReadSegments(t.Context(), host, makeRange(startTile, startTile+64))
-					isHeld = err == nil && len(segments) == 64
-					return isHeld || hasSlowCollector() || f.Nodes[0].GetCluster().GetState().Owners[host] != assignment
-				})
-				return isHeld
+			index := slices.IndexFunc(f.Nodes, func(node *collector.Node) bool { return node.Self().ID == assignment.CollectorID })
+			collectortest.WaitUntil(t, "the owner holds every segment", func() bool {
+				segments, err := f.Client(index).ReadSegments(t.Context(), host, makeRange(8, 72))
+				return err == nil && len(segments) == 64
 			})
 		}
 		owner := f.Nodes[0].GetOwner("host-0")
