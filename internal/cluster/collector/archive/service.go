@@ -91,9 +91,6 @@ func New(cluster *membership.Cluster, config Config, metrics promauto.Factory) *
 	s.errorCounts = metrics.NewCounterVec(prometheus.CounterOpts{
 		Name: "archive_errors_total", Help: "Operations on the archive that have failed, or have found a damaged object.",
 	}, []string{"operation"})
-	if config.Bucket == nil {
-		return s
-	}
 	for _, operation := range []string{writeOperation, backupOperation, verifyOperation, readOperation, expireOperation} {
 		s.errorCounts.WithLabelValues(operation)
 	}
@@ -103,7 +100,12 @@ func New(cluster *membership.Cluster, config Config, metrics promauto.Factory) *
 	})
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "archive_lag_seconds", Help: "Time since the start of this collector's last round of archiving without an error.",
-	}, func() float64 { return time.Since(*s.finishedRoundAt.Load()).Seconds() })
+	}, func() float64 {
+		if !s.IsRequired(cluster.GetState()) {
+			return 0
+		}
+		return time.Since(*s.finishedRoundAt.Load()).Seconds()
+	})
 	return s
 }
 
