@@ -43,7 +43,7 @@ func TestNewRecordingOfRealApplicationHasNoViolation(t *testing.T) {
 	}
 	directory := t.TempDir()
 	runKilnsim(t, "record", "--application", "routes", "--routes-source", filepath.Join("..", "..", "examples", "routes"),
-		"--seed", "101", "--duration", "20s", "--output", directory)
+		"--seed", "101", "--duration", "20s", "--queries", "100000", "--output", directory)
 	for _, row := range measureRoutes(t, directory) {
 		if count := row.Accuracy.Metrics[score.StatedCause].Total; count < minGatedFailures {
 			t.Errorf("%s has only %d failures", row.Name, count)
