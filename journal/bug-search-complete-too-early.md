@@ -8,7 +8,7 @@
 **Cause.** Entries and blocks listed all the absent coverage that they had read, but not which findings it affects. So the result clipped it to the window
 and the 2 s after it. Naming all of it would have made nearly every search partial, since a block reads 14 s.
 
-**Fix.** An `Influence` is a missing range with the times and the group of the findings that it can change. An entry records one for each tile, run and search for a reply.
+**Fix.** A `CoverageDependency` is a missing range with the times and the group of the findings that it can change. An entry records one for each tile, run and search for a reply.
 The rollup adds those of an undecided silence, and passes them along chains of causes. A result names the missing ranges of its window, the transient and expired
 ones within 2 s on either side, and each influence that affects its window and can pass its filter. This replaces the separate rule for provisional findings.
 Time before a host's first capture or after its last ends a search, as in a query; a hole between captures counts.

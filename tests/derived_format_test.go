@@ -169,7 +169,7 @@ func encodeEntry(t *testing.T, session *query.Session, rules *index.Rules, host 
 	root := t.TempDir()
 	content := &index.Content{
 		Block: index.BlockAt(slot.Range().Start), Dependencies: index.Dependencies{Missing: entry.Missing},
-		Traffic: []index.Traffic{entry.Traffic}, Findings: entry.Sightings,
+		Traffic: []index.Traffic{entry.Traffic}, Findings: entry.TapFindings,
 	}
 	testutil.NoError(t, index.NewStore(root, rules).WriteBlock(content))
 	paths, err := filepath.Glob(filepath.Join(root, "*", "blocks", "*", "*"))

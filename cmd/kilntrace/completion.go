@@ -22,9 +22,9 @@ func registerCompletions(command *cobra.Command) {
 		"format":    completeWords("text", "json"),
 		"kind":      completeWords(index.KindNames[:]...),
 		"captures":  cobra.FixedCompletions(nil, cobra.ShellCompDirectiveFilterDirs),
-		"component": completeNames(func(site *httpapi.Site) []string { return site.Components }),
-		"type":      completeNames(func(site *httpapi.Site) []string { return site.Types }),
-		"host":      completeNames(func(site *httpapi.Site) []string { return site.CapturedHosts }),
+		"component": completeNames(func(options *httpapi.FilterOptions) []string { return options.Components }),
+		"type":      completeNames(func(options *httpapi.FilterOptions) []string { return options.Types }),
+		"host":      completeNames(func(options *httpapi.FilterOptions) []string { return options.CapturedHosts }),
 	} {
 		if _, isRegistered := command.GetFlagCompletionFunc(name); !isRegistered && command.Flag(name) != nil {
 			cobra.CheckErr(command.RegisterFlagCompletionFunc(name, complete))
@@ -40,18 +40,18 @@ func completeWords(words ...string) cobra.CompletionFunc {
 }
 
 // completeNames completes from the model that --model or --server, earlier on the command line, names.
-func completeNames(selectNames func(*httpapi.Site) []string) cobra.CompletionFunc {
+func completeNames(selectNames func(*httpapi.FilterOptions) []string) cobra.CompletionFunc {
 	return func(command *cobra.Command, _ []string, _ string) ([]cobra.Completion, cobra.ShellCompDirective) {
-		site, err := fetchSite(command)
+		options, err := fetchFilterOptions(command)
 		if err != nil {
 			return nil, cobra.ShellCompDirectiveNoFileComp
 		}
-		names := slices.DeleteFunc(selectNames(site), func(name string) bool { return render.Escape(name) != name })
+		names := slices.DeleteFunc(selectNames(options), func(name string) bool { return render.Escape(name) != name })
 		return names, cobra.ShellCompDirectiveNoFileComp
 	}
 }
 
-func fetchSite(command *cobra.Command) (site *httpapi.Site, err error) {
+func fetchFilterOptions(command *cobra.Command) (options *httpapi.FilterOptions, err error) {
 	getFlag := func(name string) string {
 		value, _ := command.Flags().GetString(name) // empty if the command has no such flag
 		return value
@@ -61,7 +61,7 @@ func fetchSite(command *cobra.Command) (site *httpapi.Site, err error) {
 		if err != nil {
 			return nil, err
 		}
-		return httpapi.DescribeSite(loaded), nil
+		return httpapi.ListFilterOptions(loaded), nil
 	}
 	client, err := (&serverFlags{getFlag("server"), getFlag("credentials")}).newClient()
 	if err != nil {
@@ -70,6 +70,6 @@ func fetchSite(command *cobra.Command) (site *httpapi.Site, err error) {
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(command.Context(), completionTimeout)
 	defer cancel()
-	err = client.CallJSON(ctx, http.MethodGet, httpapi.SitePath, nil, &site)
-	return site, err
+	err = client.CallJSON(ctx, http.MethodGet, httpapi.SitePath, nil, &options)
+	return options, err
 }

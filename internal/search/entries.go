@@ -51,7 +51,7 @@ type entryAttempt struct {
 	session *query.Session
 	probe   coverageProbe
 	slot    timeline.Slot
-	span    timeline.Range // the part of slot that is worth computing
+	span    timeline.Range // the part of slot to compute
 	entries encodedEntries
 	// mayFetch is false in later rounds, and for entries that the passes have yet to supply.
 	mayFetch bool

@@ -18,7 +18,7 @@ const entriesTimeout = 30 * time.Second
 
 // entryLimits bounds the work for absent entries. What they exclude is named as not indexed.
 type entryLimits struct {
-	// Span is the whole tiles that are worth computing.
+	// Span is the whole tiles to compute.
 	Span timeline.Range
 	// Wait is how long the entries that the presolver has yet to supply are awaited.
 	Wait time.Duration

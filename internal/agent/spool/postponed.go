@@ -8,7 +8,7 @@ import (
 // retryDelay is how long a segment stays aside after an error of the disk, which may be transient. It exceeds RecentDuration.
 const retryDelay = 10 * time.Second
 
-// setAside keeps an entry that cannot be finished now, so that the rest of the spool goes on without it. It requires the mutex.
+// setAside keeps an entry that cannot be finished now, so that the rest of the spool is uploaded without it. It requires the mutex.
 func (s *Spool) setAside(postponed entry) {
 	s.retryTime = time.Since(s.openTime) + retryDelay
 	s.pendingBytes -= int64(postponed.size)

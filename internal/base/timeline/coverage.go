@@ -35,7 +35,7 @@ type Missing struct {
 
 // IsFinal reports whether a range that is missing for reason r stays missing, unless the host's history is replaced by
 // an import or the model changes. It is the one definition of validity for derived data: a result that lacks only final
-// ranges may be stored and reused, and is not worth waiting for. Every other reason is transient, so a result that
+// ranges may be stored and reused, and no query waits for it. Every other reason is transient, so a result that
 // lacks such a range is valid only while the range is still missing.
 func (r Reason) IsFinal() bool {
 	return r == NotCaptured || r == ClockSkew || r == NotUnderstood || r == Expired

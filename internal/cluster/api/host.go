@@ -87,7 +87,7 @@ const (
 	maxUploadInterval = 2 * time.Duration(timeline.TileLength)
 )
 
-// IsSilent reports whether the epoch's uploads have stopped arriving, so that p is not worth waiting for.
+// IsSilent reports whether the epoch's uploads have stopped arriving, so that no query should wait for p.
 func (p PendingRange) IsSilent() bool {
 	return p.Silence > maxAgentSilence || p.Reason == timeline.Unavailable && p.Silence > maxUploadInterval
 }

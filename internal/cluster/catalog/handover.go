@@ -22,7 +22,7 @@ const (
 	handoverVoterCount = 3
 )
 
-// handover is the floor of a process that has stopped Raft for good.
+// handover is the floor of a process that has stopped Raft permanently.
 type handover struct {
 	NodeID      string    `json:"node_id"`
 	Incarnation string    `json:"incarnation"`

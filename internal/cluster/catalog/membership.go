@@ -269,7 +269,7 @@ func planChange(state *State, servers []raft.Server, getDowntime func(id string)
 		case slices.Contains(voters, member):
 		case !slices.Contains(nonvoters, member):
 			return serverChange{addNonvoter, member}, true
-		// Two members that are cut off together go on acknowledging uploads, so a takeover must wait for them.
+		// Two members on one side of a partition still acknowledge uploads, so a takeover must wait for them.
 		// A tiebreaker stays, since its removal would change what an acknowledgement requires.
 		case getDowntime(member.ID) > memberRemovalDelay && !member.IsTiebreaker && !slices.ContainsFunc(state.Roster.Members,
 			func(other api.Member) bool { return other != member && getDowntime(other.ID) > 0 }):

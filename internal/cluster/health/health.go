@@ -122,7 +122,7 @@ func (t *Table[Peer]) RecordResult(kind Kind, peer Peer, duration time.Duration,
 	}
 }
 
-// IsExcluded reports whether calls of kind should go on without peer.
+// IsExcluded reports whether calls of kind should omit peer.
 func (t *Table[Peer]) IsExcluded(kind Kind, peer Peer) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

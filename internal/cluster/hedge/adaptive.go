@@ -35,7 +35,7 @@ type Policy[Target comparable] struct {
 	tokenDeficit atomic.Int64 // the calls that it takes to refill the token bucket
 }
 
-// NewPolicy returns a Policy for calls of kind that are not worth duplicating before minDelay. It adds each call that it
+// NewPolicy returns a Policy for calls of kind that are not duplicated before minDelay. It adds each call that it
 // duplicates for a slow target to hedgeCount.
 func NewPolicy[Target comparable](table *health.Table[Target], kind health.Kind, minDelay time.Duration, isSuspect func(Target) bool,
 	hedgeCount *atomic.Uint64) *Policy[Target] {

@@ -65,7 +65,7 @@ func (e *Endpoint) Reconnect(member api.Member) {
 	}
 }
 
-// NewHedgePolicy returns a policy for calls of kind that are not worth duplicating before minDelay.
+// NewHedgePolicy returns a policy for calls of kind that are not duplicated before minDelay.
 func (e *Endpoint) NewHedgePolicy(kind health.Kind, minDelay time.Duration) *hedge.Policy[api.Member] {
 	return hedge.NewPolicy(e.Health, kind, minDelay, e.IsSuspect, &e.HedgeCount)
 }

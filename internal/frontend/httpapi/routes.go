@@ -69,8 +69,8 @@ func RegisterRoutes(handle func(pattern string, handler http.Handler), node sear
 	handle("GET "+TracePath, api.HoldAnswers(s.serveTrace))
 }
 
-// Site lists the names that filters accept, and the time that the captures span.
-type Site struct {
+// FilterOptions lists the names that filters accept, and the time that the captures span.
+type FilterOptions struct {
 	ModelVersion  string     `json:"model_version"`
 	Start         trace.Time `json:"start,omitzero"` // the median over the hosts, like End
 	End           trace.Time `json:"end,omitzero"`
@@ -81,21 +81,21 @@ type Site struct {
 	Types         []string   `json:"types"`
 }
 
-// DescribeSite returns the names of m.
-func DescribeSite(m *model.Model) *Site {
-	site := &Site{ModelVersion: m.Version()}
+// ListFilterOptions returns the names of m.
+func ListFilterOptions(m *model.Model) *FilterOptions {
+	options := &FilterOptions{ModelVersion: m.Version()}
 	for _, host := range m.Deployment.Hosts {
 		if host.IsCaptured() {
-			site.CapturedHosts = append(site.CapturedHosts, host.Name)
+			options.CapturedHosts = append(options.CapturedHosts, host.Name)
 		}
 	}
 	for _, component := range m.Deployment.Components {
-		site.Components = append(site.Components, component.Name)
+		options.Components = append(options.Components, component.Name)
 	}
 	for _, messageType := range m.Types {
-		site.Types = append(site.Types, messageType.Name)
+		options.Types = append(options.Types, messageType.Name)
 	}
-	return site
+	return options
 }
 
 func (s *server) serveSite(w http.ResponseWriter, r *http.Request) error {
@@ -103,15 +103,15 @@ func (s *server) serveSite(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	site := DescribeSite(m)
+	options := ListFilterOptions(m)
 	extents := s.node.GetExtents(r.Context())
-	site.Start, site.End = findMedianExtent(extents)
+	options.Start, options.End = findMedianExtent(extents)
 	var hull timeline.Range
 	for _, extent := range extents {
 		hull = hull.Hull(extent)
 	}
-	site.EarliestStart, site.LatestEnd = trace.Time(hull.Start), trace.Time(hull.End)
-	api.WriteJSON(w, site)
+	options.EarliestStart, options.LatestEnd = trace.Time(hull.Start), trace.Time(hull.End)
+	api.WriteJSON(w, options)
 	return nil
 }
 

@@ -130,7 +130,7 @@ func TestChainOfCausesLeavesTheBlock(t *testing.T) {
 	}
 }
 
-func TestChainWithoutTheSendersSightingIsUnresolved(t *testing.T) {
+func TestChainWithoutTheSendersTapFindingIsUnresolved(t *testing.T) {
 	taps := newChainTaps(t, 100, 200, 300)
 	taps.events[0][1].Origin, taps.events[1][1].Origin = wire.Lost, wire.Lost
 	findings := taps.scanWindow(t, 250, 2000, Filter{}).Findings

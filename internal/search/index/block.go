@@ -111,6 +111,6 @@ type Content struct {
 	Traffic  []Traffic // by host
 	Findings []Finding
 	Symptoms []Symptom
-	// Influences lists what parts of Missing can change, unless the margins of a window imply it.
-	Influences []Influence
+	// CoverageDependencies lists what parts of Missing can change, unless the margins of a window imply it.
+	CoverageDependencies []CoverageDependency
 }

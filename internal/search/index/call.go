@@ -44,11 +44,11 @@ func (b *entryBuilder) addCall(call *wire.Event) error {
 	}
 	switch {
 	case isFinding && call.Origin == wire.Recovered && call.IsConnectionAttempt():
-		b.entry.Recovered = append(b.entry.Recovered, finding) // gives the callee's sighting its type
+		b.entry.Recovered = append(b.entry.Recovered, finding) // gives the callee's finding its type
 	case isFinding && call.Origin == wire.Recovered:
 		b.entry.RecoveredCalls = append(b.entry.RecoveredCalls, RecoveredCall{finding, call.PeerTime})
 	case isFinding:
-		b.entry.Sightings = append(b.entry.Sightings, finding)
+		b.entry.TapFindings = append(b.entry.TapFindings, finding)
 	case reply != nil && isSlowReply(call, reply):
 		b.entry.Recovered = append(b.entry.Recovered, finding)
 	}
@@ -80,23 +80,23 @@ func (b *entryBuilder) describeCall(finding *Finding, call *wire.Event, lookup l
 // addDependencies records the absent coverage that can change the finding of call, or the origin of its lost reply.
 func (b *entryBuilder) addDependencies(finding *Finding, call *wire.Event, lookup ledger.Lookup) error {
 	missing := append(b.takeRunMissing(), lookup.Missing...)
-	influences := appendInfluences(nil, missing, finding.getSubject(), getInstant(call.Time))
+	coverageDependencies := appendCoverageDependencies(nil, missing, finding.getSubject(), getInstant(call.Time))
 	if reply := lookup.Reply; reply != nil && reply.Origin == wire.Lost && !call.Outbound && call.Peer >= 0 &&
 		b.rules.Model.Deployment.Hosts[call.Peer].IsCaptured() {
-		lostInfluences, err := b.addLostFailure(call)
+		lostDependencies, err := b.addLostFailure(call)
 		if err != nil {
 			return err
 		}
-		for _, influence := range lostInfluences {
-			missing, influences = append(missing, influence.Missing), append(influences, influence)
+		for _, dependency := range lostDependencies {
+			missing, coverageDependencies = append(missing, dependency.Missing), append(coverageDependencies, dependency)
 		}
 	}
 	if !timeline.HasTransient(missing) {
-		b.entry.Missing, b.entry.Influences = append(b.entry.Missing, missing...), append(b.entry.Influences, influences...)
+		b.entry.Missing, b.entry.CoverageDependencies = append(b.entry.Missing, missing...), append(b.entry.CoverageDependencies, coverageDependencies...)
 		return nil
 	}
 	b.entry.OpenCalls = append(b.entry.OpenCalls, OpenCall{call.Time, finding.Key})
-	b.openMissing, b.entry.OpenInfluences = append(b.openMissing, missing...), append(b.entry.OpenInfluences, influences...)
+	b.openMissing, b.entry.OpenDependencies = append(b.openMissing, missing...), append(b.entry.OpenDependencies, coverageDependencies...)
 	return nil
 }
 

@@ -45,7 +45,7 @@ type Origin struct {
 	Cause
 	IsHidden, IsLost bool
 	// NextKey, in an Entry, is the Record.Key of an origin that the host received. The chain continues at its sender's
-	// sighting. It is 0 for any other origin.
+	// tap finding. It is 0 for any other origin.
 	NextKey  uint64
 	NextTime int64
 	NextHost deployment.HostIndex // the sender's
@@ -171,7 +171,7 @@ func (b *entryBuilder) followCauses(run *infer.Run, index int) (Origin, error) {
 
 // addLostFailure records the origin of the reply to a received call, if both taps missed it and it was a failure. It returns
 // the absent coverage on which that record depends.
-func (b *entryBuilder) addLostFailure(call *wire.Event) ([]Influence, error) {
+func (b *entryBuilder) addLostFailure(call *wire.Event) ([]CoverageDependency, error) {
 	run, index, err := b.findRun(call)
 	failure := Finding{b.newRecord(call), Failure}
 	failure.Key, failure.Outbound = getLostReplyKey(failure.Key), true
@@ -182,7 +182,7 @@ func (b *entryBuilder) addLostFailure(call *wire.Event) ([]Influence, error) {
 			b.entry.Recovered = append(b.entry.Recovered, failure)
 		}
 	}
-	return appendInfluences(nil, b.takeRunMissing(), failure.getSubject(), getInstant(call.Time)), err
+	return appendCoverageDependencies(nil, b.takeRunMissing(), failure.getSubject(), getInstant(call.Time)), err
 }
 
 // findCallFailure returns the index of the failure reply to a call, or else that of the call.
@@ -240,13 +240,13 @@ const lostReplyBit = 1 << 63
 func getLostReplyKey(callKey uint64) uint64 { return callKey | lostReplyBit }
 
 // resolveOrigin follows the origin of finding across hosts. It ends at a failure from a host without a tap, and is
-// unresolved at one whose sender has no sighting of it.
-func (r *rollup) resolveOrigin(finding *Finding, known sightingIndex) Origin {
+// unresolved at one whose sender has no finding for it.
+func (r *rollup) resolveOrigin(finding *Finding, known tapFindingIndex) Origin {
 	origin := finding.Origin
 	for length := 0; origin.NextKey != 0 && r.getHistory(origin.NextHost) != nil; length++ {
-		sent := known.findNearest(sightingKey{origin.NextKey, Failure}, origin.NextTime, true)
+		sent := known.findNearest(tapFindingKey{origin.NextKey, Failure}, origin.NextTime, true)
 		if sent == nil && origin.NextKey&lostReplyBit == 0 {
-			sent = r.findFirstTransmission(sightingKey{origin.NextKey, Failure}, origin.NextHost, origin.NextTime, known)
+			sent = r.findFirstTransmission(tapFindingKey{origin.NextKey, Failure}, origin.NextHost, origin.NextTime, known)
 		}
 		radius := wire.MaxSkew
 		if sent != nil {
@@ -255,11 +255,11 @@ func (r *rollup) resolveOrigin(finding *Finding, known sightingIndex) Origin {
 		searched := getInstant(origin.NextTime).Widen(radius)
 		r.requireHistory(origin.NextHost, searched.Start, min(searched.End, origin.NextTime+wire.MaxSkew+1))
 		if sent == nil || length == maxChainLength {
-			r.addHostInfluences(finding, origin.NextHost, searched)
+			r.addHostDependencies(finding, origin.NextHost, searched)
 			origin.IsUnresolved = true
 			break
 		}
-		r.inheritInfluences(finding, sent.Finding)
+		r.inheritDependencies(finding, sent.Finding)
 		origin = sent.Origin
 	}
 	origin.NextKey, origin.NextTime, origin.NextHost = 0, 0, 0

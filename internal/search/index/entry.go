@@ -18,7 +18,7 @@ import (
 // maxActivityGap is the longest pause within one Activity.
 const maxActivityGap = int64(500 * time.Millisecond)
 
-// Record is one tap's sighting of a message or of a connection reset.
+// Record is one tap's capture of a message or of a connection reset.
 type Record struct {
 	Key        uint64 // identifies the message at both taps; see computeKey
 	Time       int64
@@ -76,8 +76,8 @@ type Entry struct {
 	// Reach is the hull of the time that was read for the entry, on any host. The caller of BuildEntry sets it.
 	Reach timeline.Range
 	Traffic
-	BusyTiles uint8 // has the getTileBit of each tile in which the tap captured a packet
-	Sightings []Finding
+	BusyTiles   uint8 // has the getTileBit of each tile in which the tap captured a packet
+	TapFindings []Finding
 	// Recovered holds the sent failures that only the peer's tap captured. They are no findings, but continue chains of causes.
 	// A failure that both taps missed has the time of its call, and the key of getLostReplyKey.
 	// It also holds, as Unanswered, the slow calls that have a reply after Duration.
@@ -86,8 +86,8 @@ type Entry struct {
 	Waits          []Wait
 	Activities     []Activity
 	Stays          []Stay
-	// Influences lists what parts of Missing can change, except for the OpenInfluences of OpenCalls.
-	Influences, OpenInfluences []Influence
+	// CoverageDependencies lists what parts of Missing can change, except for the OpenDependencies of OpenCalls.
+	CoverageDependencies, OpenDependencies []CoverageDependency
 	// OpenCalls holds the calls whose search for a reply ended at transient missing coverage.
 	OpenCalls []OpenCall
 	// BaseMissing is Missing without the ranges of OpenCalls. It is set only if there are any.
@@ -101,11 +101,11 @@ type RecoveredCall struct {
 	PeerTime int64
 }
 
-// getCalleeSighting returns the finding of c as the callee's tap has its call.
-func (c *RecoveredCall) getCalleeSighting() *Finding {
-	sighting := c.Finding
-	sighting.Host, sighting.Peer, sighting.Time, sighting.Outbound = c.Peer, c.Host, c.PeerTime, false
-	return &sighting
+// getCalleeTapFinding returns the finding of c as the callee's tap has its call.
+func (c *RecoveredCall) getCalleeTapFinding() *Finding {
+	tapFinding := c.Finding
+	tapFinding.Host, tapFinding.Peer, tapFinding.Time, tapFinding.Outbound = c.Peer, c.Host, c.PeerTime, false
+	return &tapFinding
 }
 
 // OpenCall identifies a call by the Time and the Key of its Record.

@@ -9,7 +9,7 @@ import (
 // An entry has the encodings of a block file, with times from the start of its slot:
 //
 //	provenance, update provenance, missing ranges, reach, traffic, busy tiles, open call count, {time, key}..., base missing ranges,
-//	influences, open influences, sighting count, {group, row}..., recovered count, {group, row}...,
+//	coverage dependencies, open coverage dependencies, tap finding count, {group, row}..., recovered count, {group, row}...,
 //	recovered call count, {peer time, group, row}..., wait count, {key, time, attribution}..., stay count, {component, range}...,
 //	{start, previous time, evidence, group, row of the last message}...
 
@@ -23,8 +23,8 @@ func EncodeEntry(entry *Entry, slot timeline.Slot) []byte {
 		data = appendIntegers(data, call.Time-start, int64(call.Key))
 	}
 	data = appendMissing(data, entry.BaseMissing, start)
-	data = encodeInfluences(encodeInfluences(data, entry.Influences, start), entry.OpenInfluences, start)
-	data = appendFindings(appendFindings(data, entry.Sightings, start), entry.Recovered, start)
+	data = encodeCoverageDependencies(encodeCoverageDependencies(data, entry.CoverageDependencies, start), entry.OpenDependencies, start)
+	data = appendFindings(appendFindings(data, entry.TapFindings, start), entry.Recovered, start)
 	data = appendIntegers(data, int64(len(entry.RecoveredCalls)))
 	for _, call := range entry.RecoveredCalls {
 		data = appendRow(appendGroup(appendIntegers(data, call.PeerTime-start), call.getGroup()), &call.Finding, start)
@@ -70,9 +70,9 @@ func (r *Rules) DecodeEntry(data []byte, slot timeline.Slot) (*Entry, error) {
 		entry.OpenCalls = append(entry.OpenCalls, OpenCall{start + d.ReadSigned(), uint64(d.ReadSigned())})
 	}
 	entry.BaseMissing = d.readMissing(start)
-	entry.Influences = d.readInfluences(start, &limits)
-	entry.OpenInfluences = d.readInfluences(start, &limits)
-	entry.Sightings = d.readFindings(start, &limits)
+	entry.CoverageDependencies = d.readCoverageDependencies(start, &limits)
+	entry.OpenDependencies = d.readCoverageDependencies(start, &limits)
+	entry.TapFindings = d.readFindings(start, &limits)
 	entry.Recovered = d.readFindings(start, &limits)
 	for range d.readLength() {
 		call := RecoveredCall{PeerTime: start + d.ReadSigned()}

@@ -16,7 +16,7 @@ import (
 // varints, times count from the start of the block, and a string is its length followed by its bytes.
 //
 //	dependencies: coverage version, reach start, reach end, range count, {host, reason, detail, start, end}...,
-//	              influence count, {host, reason, detail, start, end, general, group, affected start, affected end}...
+//	              coverage dependency count, {host, reason, detail, start, end, general, group, affected start, affected end}...
 //	summary:      host count, {message count, hole count, last message}..., {group, row count, byte count, first time, last time}...
 //	group:        kind, type, component, and the type, call type, component, outcome and unresolved flag of the cause
 //	symptoms:     {suspect, the other members of a Symptom}...
@@ -93,7 +93,7 @@ func encodeContent(content *Content) [][]byte {
 			first.Time-start, sorted[rowCount-1].Time-start)
 		sorted = sorted[rowCount:]
 	}
-	dependencies := encodeInfluences(appendDependencies(nil, content.Dependencies, start), content.Influences, start)
+	dependencies := encodeCoverageDependencies(appendDependencies(nil, content.Dependencies, start), content.CoverageDependencies, start)
 	return [][]byte{
 		dependencySection: dependencies, summarySection: summary, symptomSection: encodeSymptoms(content.Symptoms, start), rowSection: rows,
 	}
@@ -157,22 +157,22 @@ func (d *decoder) readMissingRange(start int64) timeline.Missing {
 	return timeline.Missing{Host: d.readString(), Reason: timeline.Reason(d.readString()), Detail: d.readString(), Range: d.readRange(start)}
 }
 
-func encodeInfluences(buffer []byte, influences []Influence, start int64) []byte {
-	buffer = appendIntegers(buffer, int64(len(influences)))
-	for _, influence := range influences {
-		buffer = appendIntegers(appendMissingRange(buffer, influence.Missing, start), convertFlag(influence.IsGeneral))
-		buffer = appendRange(appendGroup(buffer, influence.Group), influence.Affected, start)
+func encodeCoverageDependencies(buffer []byte, coverageDependencies []CoverageDependency, start int64) []byte {
+	buffer = appendIntegers(buffer, int64(len(coverageDependencies)))
+	for _, dependency := range coverageDependencies {
+		buffer = appendIntegers(appendMissingRange(buffer, dependency.Missing, start), convertFlag(dependency.IsGeneral))
+		buffer = appendRange(appendGroup(buffer, dependency.Group), dependency.Affected, start)
 	}
 	return buffer
 }
 
-func (d *decoder) readInfluences(start int64, limits *dimensions) (influences []Influence) {
+func (d *decoder) readCoverageDependencies(start int64, limits *dimensions) (coverageDependencies []CoverageDependency) {
 	for range d.readLength() {
-		influences = append(influences, Influence{
+		coverageDependencies = append(coverageDependencies, CoverageDependency{
 			d.readMissingRange(start), Subject{IsGeneral: d.ReadSigned() == 1, Group: d.readGroup(limits)}, d.readRange(start),
 		})
 	}
-	return influences
+	return coverageDependencies
 }
 
 func decodeDependencies(section []byte, block Block) (Dependencies, error) {

@@ -92,14 +92,14 @@ func UpdateEntry(ctx context.Context, rules *Rules, observer Observer, host depl
 	b := &entryBuilder{ctx: ctx, rules: rules, observer: observer, host: host, entry: *previous, isIrregular: map[wire.Ref]bool{},
 		members: map[wire.Ref]runMember{}}
 	b.entry.Missing = slices.Clone(previous.BaseMissing)
-	b.entry.OpenCalls, b.entry.OpenInfluences = nil, nil
-	b.entry.Influences = slices.Clone(previous.Influences)
+	b.entry.OpenCalls, b.entry.OpenDependencies = nil, nil
+	b.entry.CoverageDependencies = slices.Clone(previous.CoverageDependencies)
 	isOpen := make(map[OpenCall]bool, len(previous.OpenCalls))
 	for _, call := range previous.OpenCalls {
 		isOpen[call] = true
 	}
-	b.entry.Sightings = slices.DeleteFunc(slices.Clone(previous.Sightings), func(sighting Finding) bool {
-		return (sighting.Kind == Unanswered || sighting.Kind == Timeout) && isOpen[OpenCall{sighting.Time, sighting.Key}]
+	b.entry.TapFindings = slices.DeleteFunc(slices.Clone(previous.TapFindings), func(tapFinding Finding) bool {
+		return (tapFinding.Kind == Unanswered || tapFinding.Kind == Timeout) && isOpen[OpenCall{tapFinding.Time, tapFinding.Key}]
 	})
 	b.entry.Recovered = slices.DeleteFunc(slices.Clone(previous.Recovered), func(failure Finding) bool {
 		return (failure.Key&lostReplyBit != 0 || failure.Kind != Failure) && isOpen[OpenCall{failure.Time, failure.Key &^ lostReplyBit}]
@@ -130,7 +130,7 @@ func UpdateEntry(ctx context.Context, rules *Rules, observer Observer, host depl
 
 func (b *entryBuilder) finishEntry() *Entry {
 	b.entry.Missing = timeline.NormalizeMissing(append(b.entry.Missing, b.openMissing...))
-	b.entry.Influences, b.entry.OpenInfluences = mergeInfluences(b.entry.Influences), mergeInfluences(b.entry.OpenInfluences)
+	b.entry.CoverageDependencies, b.entry.OpenDependencies = mergeCoverageDependencies(b.entry.CoverageDependencies), mergeCoverageDependencies(b.entry.OpenDependencies)
 	return new(b.entry)
 }
 
@@ -163,8 +163,8 @@ func (b *entryBuilder) addTile(tile timeline.Tile) error {
 	}
 	b.entry.Missing = append(b.entry.Missing, tileMissing...)
 	for _, missing := range tileMissing {
-		if influence := (Influence{missing, anySubject, tile.Range()}); MattersInMargin(missing) && !influence.isImplied() {
-			b.entry.Influences = append(b.entry.Influences, influence)
+		if dependency := (CoverageDependency{missing, anySubject, tile.Range()}); MattersInMargin(missing) && !dependency.isImplied() {
+			b.entry.CoverageDependencies = append(b.entry.CoverageDependencies, dependency)
 		}
 	}
 	b.addStays(tile, observation)
@@ -186,7 +186,7 @@ func (b *entryBuilder) addTile(tile timeline.Tile) error {
 		reset.Type = wire.UnknownType
 		reset.From = deployment.UnknownComponent
 		reset.To = deployment.UnknownComponent
-		b.addSighting(Finding{reset, Reset})
+		b.addTapFinding(Finding{reset, Reset})
 	}
 	return nil
 }
@@ -284,21 +284,21 @@ func (b *entryBuilder) addFailure(event *wire.Event) error {
 	if event.Origin == wire.Recovered && !isPartlyReceived(event) {
 		b.entry.Recovered = append(b.entry.Recovered, failure)
 	} else {
-		b.entry.Sightings = append(b.entry.Sightings, failure)
+		b.entry.TapFindings = append(b.entry.TapFindings, failure)
 	}
 	return err
 }
 
-// addSighting adds a finding that is its own origin.
-func (b *entryBuilder) addSighting(finding Finding) {
+// addTapFinding adds a finding that is its own origin.
+func (b *entryBuilder) addTapFinding(finding Finding) {
 	finding.Origin = finding.getOwnOrigin()
-	b.entry.Sightings = append(b.entry.Sightings, finding)
+	b.entry.TapFindings = append(b.entry.TapFindings, finding)
 }
 
 // addMissing records absent coverage on which finding depends.
 func (b *entryBuilder) addMissing(finding *Finding, missing []timeline.Missing) {
 	b.entry.Missing = append(b.entry.Missing, missing...)
-	b.entry.Influences = appendInfluences(b.entry.Influences, missing, finding.getSubject(), getInstant(finding.Time))
+	b.entry.CoverageDependencies = appendCoverageDependencies(b.entry.CoverageDependencies, missing, finding.getSubject(), getInstant(finding.Time))
 }
 
 // extendActivity adds event to the activity of its sender, if that sends it periodically. Where the packets leave several

@@ -120,7 +120,7 @@ func (r *rollup) hasOtherSender(last *Record) bool {
 // getSilence returns for how long a message with the given period must be absent to have stopped.
 func getSilence(period int64) int64 { return max(minSilence, missedPeriods*period) }
 
-// listCopies returns each tap's sighting of last among records, which have its key: the sender's, then by host.
+// listCopies returns each tap's record of last among records, which have its key: the sender's, then by host.
 func listCopies(records []*Record, last *Record) []*Record {
 	copies := slices.DeleteFunc(slices.Clone(records), func(record *Record) bool { return !isNear(record.Time, last.Time) })
 	slices.SortFunc(copies, func(a, b *Record) int {
@@ -133,11 +133,11 @@ func listCopies(records []*Record, last *Record) []*Record {
 // copies then captured a silence. recurred is the result of hasRecurred. It records the absent coverage that leaves this open.
 func (r *rollup) hasStopped(finding *Finding, copies []*Record, recurred bool) bool {
 	period := finding.Duration
-	recurred = recurred || slices.ContainsFunc(copies, func(sighting *Record) bool { return r.hasRecurredAtTap(sighting, period) })
+	recurred = recurred || slices.ContainsFunc(copies, func(tapRecord *Record) bool { return r.hasRecurredAtTap(tapRecord, period) })
 	lookback := 2 * period
 	if localCount, peerCount := r.rules.countPeriodicReceivers(&finding.Record); recurred && localCount > 0 {
 		lookback = (regularPeriodCount + 1) * period
-		recurred = slices.ContainsFunc(copies, func(sighting *Record) bool { return r.isRegularAtTap(sighting, period) })
+		recurred = slices.ContainsFunc(copies, func(tapRecord *Record) bool { return r.isRegularAtTap(tapRecord, period) })
 		silence := max(minSilence, countSilentPeriods(localCount, peerCount)*period)
 		resumesAtTap := func(last *Record) bool {
 			return r.histories[last.Host].findActivity(last, last.Time+1, last.Time+silence) != nil
@@ -153,18 +153,18 @@ func (r *rollup) hasStopped(finding *Finding, copies []*Record, recurred bool) b
 // of that silence, or of lookback unless recurred, and sets finding.IsPossible.
 func (r *rollup) confirmSilence(finding *Finding, copies []*Record, recurred bool, lookback, silence int64) bool {
 	isSilent := false
-	for _, sighting := range copies {
-		past := timeline.Range{Start: sighting.Time - lookback, End: sighting.Time}
-		future := timeline.Range{Start: sighting.Time, End: sighting.Time + silence}
-		for _, host := range []deployment.HostIndex{sighting.Host, sighting.Peer} {
+	for _, tapRecord := range copies {
+		past := timeline.Range{Start: tapRecord.Time - lookback, End: tapRecord.Time}
+		future := timeline.Range{Start: tapRecord.Time, End: tapRecord.Time + silence}
+		for _, host := range []deployment.HostIndex{tapRecord.Host, tapRecord.Peer} {
 			r.requireHistory(host, past.Start, future.End)
 			if recurred {
-				r.addHostInfluences(finding, host, future)
+				r.addHostDependencies(finding, host, future)
 			} else {
-				r.addHostInfluences(finding, host, past)
+				r.addHostDependencies(finding, host, past)
 			}
 		}
-		isSilent = isSilent || r.histories[sighting.Host].isCovered(future)
+		isSilent = isSilent || r.histories[tapRecord.Host].isCovered(future)
 	}
 	finding.IsPossible = r.mayBecomeHidden(finding, copies, silence)
 	if !recurred || !isSilent {

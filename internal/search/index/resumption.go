@@ -211,12 +211,12 @@ func (r *rollup) findLossEvidence(finding *Finding, last *Record) (evidence Loss
 		span.End += 2*period + 1
 		r.requireHistory(last.Host, span.Start, span.End)
 		r.requireHistory(last.Peer, span.Start, span.End)
-		r.addUnreadableInfluences(finding, last.Peer, span)
+		r.addUnreadableDependencies(finding, last.Peer, span)
 		if history.findActivity(last, resumed.Start+period*3/4, span.End-1) == nil {
 			evidence = provedStop // one late message is no timer
 		}
 	}
-	r.addUnreadableInfluences(finding, last.Host, span)
+	r.addUnreadableDependencies(finding, last.Host, span)
 	return evidence
 }
 
@@ -230,10 +230,10 @@ func (h *hostHistory) hasBusyTile(start, end int64) bool {
 	return false
 }
 
-// addUnreadableInfluences is addHostInfluences for the ranges that may hold packets.
-func (r *rollup) addUnreadableInfluences(finding *Finding, host deployment.HostIndex, span timeline.Range) {
-	count := len(r.influences)
-	r.addHostInfluences(finding, host, span)
-	added := slices.DeleteFunc(r.influences[count:], func(influence Influence) bool { return !influence.IsUnreadable() })
-	r.influences = r.influences[:count+len(added)]
+// addUnreadableDependencies is addHostDependencies for the ranges that may hold packets.
+func (r *rollup) addUnreadableDependencies(finding *Finding, host deployment.HostIndex, span timeline.Range) {
+	count := len(r.coverageDependencies)
+	r.addHostDependencies(finding, host, span)
+	added := slices.DeleteFunc(r.coverageDependencies[count:], func(dependency CoverageDependency) bool { return !dependency.IsUnreadable() })
+	r.coverageDependencies = r.coverageDependencies[:count+len(added)]
 }

@@ -44,8 +44,8 @@ type rollup struct {
 	histories []*hostHistory // by host; nil if it is not captured
 	// requiredSpans is the history that the current pass found to be needed.
 	requiredSpans map[deployment.HostIndex]timeline.Range
-	// influences is those that the current pass found on the joins between entries.
-	influences []Influence
+	// coverageDependencies is those that the current pass found on the joins between entries.
+	coverageDependencies []CoverageDependency
 }
 
 // Rollup returns the content of block. The caller sets CoverageVersion.
@@ -65,16 +65,16 @@ func Rollup(rules *Rules, block Block, source RollupSource) (*Content, error) {
 		}
 	}
 	var findings []Finding
-	var known sightingIndex
+	var known tapFindingIndex
 	for len(r.requiredSpans) > 0 {
 		if err := r.extendHistories(source); err != nil {
 			return nil, err
 		}
-		r.influences = nil
+		r.coverageDependencies = nil
 		if findings = r.listStopped(); len(r.requiredSpans) == 0 {
 			var inBlock []*Finding
-			known, inBlock = r.indexSightings()
-			findings = append(r.mergeSightings(known, inBlock), findings...)
+			known, inBlock = r.indexTapFindings()
+			findings = append(r.mergeTapFindings(known, inBlock), findings...)
 		}
 	}
 	content := r.buildContent(findings)
@@ -162,8 +162,8 @@ func (h *hostHistory) isCovered(span timeline.Range) bool {
 	return span.End <= h.span.End
 }
 
-// addHostInfluences records that finding depends on what the tap of host lacks in span.
-func (r *rollup) addHostInfluences(finding *Finding, host deployment.HostIndex, span timeline.Range) {
+// addHostDependencies records that finding depends on what the tap of host lacks in span.
+func (r *rollup) addHostDependencies(finding *Finding, host deployment.HostIndex, span timeline.Range) {
 	history := r.getHistory(host)
 	if history == nil {
 		return
@@ -171,49 +171,49 @@ func (r *rollup) addHostInfluences(finding *Finding, host deployment.HostIndex, 
 	for _, entry := range history.listEntries(span.Start, span.End) {
 		for _, missing := range entry.Missing {
 			if missing.Range = missing.Intersect(span); missing.Host == history.name && !missing.IsEmpty() {
-				r.influences = append(r.influences, Influence{missing, finding.getSubject(), getInstant(finding.Time)})
+				r.coverageDependencies = append(r.coverageDependencies, CoverageDependency{missing, finding.getSubject(), getInstant(finding.Time)})
 			}
 		}
 	}
 }
 
-// inheritInfluences records that finding depends on all that another sighting depends on.
-func (r *rollup) inheritInfluences(finding, other *Finding) {
+// inheritDependencies records that finding depends on all that another tap finding depends on.
+func (r *rollup) inheritDependencies(finding, other *Finding) {
 	for _, entry := range r.histories[other.Host].listEntries(other.Time, other.Time+1) {
-		for _, influences := range [...][]Influence{entry.Influences, entry.OpenInfluences} {
-			for _, influence := range influences {
-				if influence.Affected.Contains(other.Time) && (influence.IsGeneral || influence.Subject == other.getSubject()) {
-					r.influences = append(r.influences, Influence{influence.Missing, finding.getSubject(), getInstant(finding.Time)})
+		for _, coverageDependencies := range [...][]CoverageDependency{entry.CoverageDependencies, entry.OpenDependencies} {
+			for _, dependency := range coverageDependencies {
+				if dependency.Affected.Contains(other.Time) && (dependency.IsGeneral || dependency.Subject == other.getSubject()) {
+					r.coverageDependencies = append(r.coverageDependencies, CoverageDependency{dependency.Missing, finding.getSubject(), getInstant(finding.Time)})
 				}
 			}
 		}
 	}
 }
 
-// sightingKey is equal for the sightings of one finding, and for those of others whose message has the same key.
-type sightingKey struct {
+// tapFindingKey is equal for the tap findings of one finding, and for those of others whose message has the same key.
+type tapFindingKey struct {
 	key  uint64
 	kind Kind
 }
 
-// getSightingKey makes one finding of a call that one tap finds late and the other unanswered.
-func (f *Finding) getSightingKey() sightingKey {
+// getTapFindingKey makes one finding of a call that one tap finds late and the other unanswered.
+func (f *Finding) getTapFindingKey() tapFindingKey {
 	if f.Kind == Timeout {
-		return sightingKey{f.Key, Unanswered}
+		return tapFindingKey{f.Key, Unanswered}
 	}
-	return sightingKey{f.Key, f.Kind}
+	return tapFindingKey{f.Key, f.Kind}
 }
 
-// tapSighting is an element of Entry.Sightings, of Entry.Recovered or of Entry.RecoveredCalls.
-type tapSighting struct {
+// indexedFinding is an element of Entry.TapFindings, of Entry.Recovered or of Entry.RecoveredCalls.
+type indexedFinding struct {
 	*Finding
 	isRecovered, isRecoveredCall bool
 }
 
-type sightingIndex map[sightingKey][]tapSighting
+type tapFindingIndex map[tapFindingKey][]indexedFinding
 
-// findNearest returns the sender's or a receiver's sighting that is nearest to time, as a trace joins them, or nil.
-func (x sightingIndex) findNearest(key sightingKey, time int64, outbound bool) (nearest *tapSighting) {
+// findNearest returns the sender's or a receiver's finding that is nearest to time, as a trace joins them, or nil.
+func (x tapFindingIndex) findNearest(key tapFindingKey, time int64, outbound bool) (nearest *indexedFinding) {
 	candidates := x[key]
 	for index := range candidates {
 		candidate := &candidates[index]
@@ -225,88 +225,88 @@ func (x sightingIndex) findNearest(key sightingKey, time int64, outbound bool) (
 	return nearest
 }
 
-// isCopy reports whether the finding of a receiver's sighting is listed at its sender or at another receiver.
-func (x sightingIndex) isCopy(received *Finding) bool {
-	key := received.getSightingKey()
+// isCopy reports whether a receiver's finding is listed at its sender or at another receiver.
+func (x tapFindingIndex) isCopy(received *Finding) bool {
+	key := received.getTapFindingKey()
 	if sent := x.findNearest(key, received.Time, true); sent != nil && !sent.isRecovered {
 		return true
 	}
-	return slices.ContainsFunc(x[key], func(other tapSighting) bool {
+	return slices.ContainsFunc(x[key], func(other indexedFinding) bool {
 		return !other.Outbound && other.Host < received.Host && isNear(other.Time, received.Time)
 	})
 }
 
-// isRepeatedReset reports whether the tap of sighting has just captured another reset of its flow: a copy of the frame, or the
+// isRepeatedReset reports whether the tap of tapFinding has just captured another reset of its flow: a copy of the frame, or the
 // answer to a further segment. A connection is reset once.
-func (x sightingIndex) isRepeatedReset(sighting *Finding) bool {
-	if sighting.Kind != Reset {
+func (x tapFindingIndex) isRepeatedReset(tapFinding *Finding) bool {
+	if tapFinding.Kind != Reset {
 		return false
 	}
-	for _, other := range x[sighting.getSightingKey()] { // those of one host are in the order of its entries
-		if other.Finding == sighting {
+	for _, other := range x[tapFinding.getTapFindingKey()] { // those of one host are in the order of its entries
+		if other.Finding == tapFinding {
 			break
-		} else if other.Host == sighting.Host && other.Outbound == sighting.Outbound && measureDistance(other.Time, sighting.Time) <= maxResetInterval {
+		} else if other.Host == tapFinding.Host && other.Outbound == tapFinding.Outbound && measureDistance(other.Time, tapFinding.Time) <= maxResetInterval {
 			return true
 		}
 	}
 	return false
 }
 
-// indexSightings returns the sightings of all entries, and lists each tap's findings in the block.
-func (r *rollup) indexSightings() (known sightingIndex, inBlock []*Finding) {
-	known = sightingIndex{}
+// indexTapFindings returns the tap findings of all entries, and lists each tap's findings in the block.
+func (r *rollup) indexTapFindings() (known tapFindingIndex, inBlock []*Finding) {
+	known = tapFindingIndex{}
 	for _, history := range r.histories {
 		if history == nil {
 			continue
 		}
 		for _, entry := range history.entries {
-			for index := range entry.Sightings {
-				sighting := &entry.Sightings[index]
-				known[sighting.getSightingKey()] = append(known[sighting.getSightingKey()], tapSighting{Finding: sighting})
-				if r.block.Range().Contains(sighting.Time) {
-					inBlock = append(inBlock, sighting)
+			for index := range entry.TapFindings {
+				tapFinding := &entry.TapFindings[index]
+				known[tapFinding.getTapFindingKey()] = append(known[tapFinding.getTapFindingKey()], indexedFinding{Finding: tapFinding})
+				if r.block.Range().Contains(tapFinding.Time) {
+					inBlock = append(inBlock, tapFinding)
 				}
 			}
 			for index := range entry.Recovered {
-				sighting := &entry.Recovered[index]
-				known[sighting.getSightingKey()] = append(known[sighting.getSightingKey()], tapSighting{Finding: sighting, isRecovered: true})
+				tapFinding := &entry.Recovered[index]
+				known[tapFinding.getTapFindingKey()] = append(known[tapFinding.getTapFindingKey()], indexedFinding{Finding: tapFinding, isRecovered: true})
 			}
 			for index := range entry.RecoveredCalls {
-				sighting := &entry.RecoveredCalls[index].Finding
-				known[sighting.getSightingKey()] = append(known[sighting.getSightingKey()], tapSighting{sighting, true, true})
+				tapFinding := &entry.RecoveredCalls[index].Finding
+				known[tapFinding.getTapFindingKey()] = append(known[tapFinding.getTapFindingKey()], indexedFinding{tapFinding, true, true})
 			}
 		}
 	}
 	return known, append(inBlock, r.listRecoveredCalls(known)...)
 }
 
-// listRecoveredCalls returns the callee's sighting of each RecoveredCall that lies in the block there, unless known has one.
-func (r *rollup) listRecoveredCalls(known sightingIndex) (sightings []*Finding) {
+// listRecoveredCalls returns the callee's finding of each RecoveredCall that lies in the block there, unless known has one.
+func (r *rollup) listRecoveredCalls(known tapFindingIndex) (tapFindings []*Finding) {
 	for _, history := range r.histories {
 		if history == nil {
 			continue
 		}
 		for _, entry := range history.entries {
 			for index := range entry.RecoveredCalls {
-				sighting := entry.RecoveredCalls[index].getCalleeSighting()
-				own := known.findNearest(sighting.getSightingKey(), sighting.Time, false)
-				if r.block.Range().Contains(sighting.Time) && (own == nil || own.isRecovered) {
-					sightings = append(sightings, sighting)
+				tapFinding := entry.RecoveredCalls[index].getCalleeTapFinding()
+				own := known.findNearest(tapFinding.getTapFindingKey(), tapFinding.Time, false)
+				if r.block.Range().Contains(tapFinding.Time) && (own == nil || own.isRecovered) {
+					tapFindings = append(tapFindings, tapFinding)
 				}
 			}
 		}
 	}
-	return sightings
+	return tapFindings
 }
 
-// mergeSightings keeps the sender's sighting of each finding, or else a receiver's, if it lies in the block.
-func (r *rollup) mergeSightings(known sightingIndex, inBlock []*Finding) (findings []Finding) {
-	for _, sighting := range inBlock {
-		if known.isRepeatedReset(sighting) || !sighting.Outbound && (known.isCopy(sighting) || r.isRetransmitted(sighting, known)) {
+// mergeTapFindings keeps the sender's copy of each finding, or else a receiver's, if it lies in the block.
+func (r *rollup) mergeTapFindings(known tapFindingIndex, inBlock []*Finding) (findings []Finding) {
+	for _, tapFinding := range inBlock {
+		if known.isRepeatedReset(tapFinding) || !tapFinding.Outbound && (known.isCopy(tapFinding) || r.isRetransmitted(tapFinding, known)) {
 			continue
 		}
-		finding := *sighting
-		if answered := r.findAnsweredSighting(sighting, known); answered != nil && answered.isRecovered && !answered.isRecoveredCall {
+		finding := *tapFinding
+		if answered := r.findAnsweredTapFinding(tapFinding, known); answered != nil && answered.isRecovered && !answered.isRecoveredCall {
 			continue
 		} else if answered != nil {
 			finding.Kind, finding.Duration, finding.IsPossible = Timeout, answered.Duration, answered.IsPossible
@@ -320,13 +320,13 @@ func (r *rollup) mergeSightings(known sightingIndex, inBlock []*Finding) (findin
 	return findings
 }
 
-// findAnsweredSighting returns the other tap's sighting of an unanswered call whose silence ends at absent coverage, if that tap has
+// findAnsweredTapFinding returns the other tap's finding of an unanswered call whose silence ends at absent coverage, if that tap has
 // the reply. It returns nil if the caller's tap covers the time of the reply, since the network has then lost it.
-func (r *rollup) findAnsweredSighting(call *Finding, known sightingIndex) *tapSighting {
+func (r *rollup) findAnsweredTapFinding(call *Finding, known tapFindingIndex) *indexedFinding {
 	if call.Kind != Unanswered || call.ConnectionError != wire.NoConnectionError || call.Duration >= r.rules.Model.Parameters.MaxActivation {
 		return nil
 	}
-	other := known.findNearest(call.getSightingKey(), call.Time, !call.Outbound)
+	other := known.findNearest(call.getTapFindingKey(), call.Time, !call.Outbound)
 	if other == nil || other.Kind != Timeout && (!other.isRecovered || other.isRecoveredCall) ||
 		call.Outbound && other.Duration+replyTimeTolerance < call.Duration {
 		return nil
@@ -334,9 +334,9 @@ func (r *rollup) findAnsweredSighting(call *Finding, known sightingIndex) *tapSi
 	return other
 }
 
-// isRetransmitted reports whether the sender lists the finding of a receiver's sighting at its first transmission.
-func (r *rollup) isRetransmitted(received *Finding, known sightingIndex) bool {
-	key := received.getSightingKey()
+// isRetransmitted reports whether the sender lists a receiver's finding at its first transmission.
+func (r *rollup) isRetransmitted(received *Finding, known tapFindingIndex) bool {
+	key := received.getTapFindingKey()
 	if received.Kind == Reset || known.findNearest(key, received.Time, true) != nil {
 		return false
 	}
@@ -344,9 +344,9 @@ func (r *rollup) isRetransmitted(received *Finding, known sightingIndex) bool {
 	return sent != nil && !sent.isRecovered
 }
 
-// findFirstTransmission returns the sighting at sender of a message that arrived at time, more than wire.MaxSkew after it
+// findFirstTransmission returns the tap finding at sender of a message that arrived at time, more than wire.MaxSkew after it
 // was first sent, or nil. It extends the history of sender step by step, up to absent coverage or flow.MaxBackoff.
-func (r *rollup) findFirstTransmission(key sightingKey, sender deployment.HostIndex, time int64, known sightingIndex) *tapSighting {
+func (r *rollup) findFirstTransmission(key tapFindingKey, sender deployment.HostIndex, time int64, known tapFindingIndex) *indexedFinding {
 	history := r.getHistory(sender)
 	if history == nil || isDatagramKey(key.key) {
 		return nil
@@ -370,13 +370,13 @@ func (r *rollup) findFirstTransmission(key sightingKey, sender deployment.HostIn
 	return nil
 }
 
-// completeFromOtherTap takes the components and the type that finding lacks from the sighting at the other end, whose run has them.
-func (r *rollup) completeFromOtherTap(finding *Finding, known sightingIndex) {
-	other := known.findNearest(finding.getSightingKey(), finding.Time, !finding.Outbound)
+// completeFromOtherTap takes the components and the type that finding lacks from the tap finding at the other end, whose run has them.
+func (r *rollup) completeFromOtherTap(finding *Finding, known tapFindingIndex) {
+	other := known.findNearest(finding.getTapFindingKey(), finding.Time, !finding.Outbound)
 	if other == nil {
 		return
 	}
-	r.inheritInfluences(finding, other.Finding)
+	r.inheritDependencies(finding, other.Finding)
 	finding.completeParticipants(other.From, other.To)
 	if finding.Type == wire.UnknownType {
 		finding.Type = other.Type
@@ -399,7 +399,7 @@ func (r *rollup) buildContent(findings []Finding) *Content {
 		}
 		for _, entry := range history.listEntries(span.Start, span.End) {
 			content.Traffic[host].Add(entry.Traffic)
-			r.influences = append(r.influences, entry.listInfluences()...)
+			r.coverageDependencies = append(r.coverageDependencies, entry.listCoverageDependencies()...)
 		}
 		for _, entry := range history.entries {
 			content.Missing = append(content.Missing, entry.Missing...)
@@ -408,6 +408,6 @@ func (r *rollup) buildContent(findings []Finding) *Content {
 		content.Reach = content.Reach.Hull(history.span)
 	}
 	content.Missing = timeline.NormalizeMissing(content.Missing)
-	content.Influences = mergeInfluences(slices.DeleteFunc(r.influences, Influence.isImplied))
+	content.CoverageDependencies = mergeCoverageDependencies(slices.DeleteFunc(r.coverageDependencies, CoverageDependency.isImplied))
 	return content
 }

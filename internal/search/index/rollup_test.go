@@ -253,7 +253,7 @@ func TestRollupCountsEachFindingOnce(t *testing.T) {
 			s.recordMessage(moveType, 100, 0)
 			s.recordMessage(jammedType, 110, 0, 1)
 		}},
-		{"sightings in different blocks", "failure at 10002 with its call", func() {
+		{"tap findings in different blocks", "failure at 10002 with its call", func() {
 			s.recordMessage(moveType, 9990, 0, 1)
 			s.recordMessage(jammedType, 9999, 0, 1)
 		}},
@@ -389,7 +389,7 @@ func TestUpdatedEntryEqualsARebuiltOne(t *testing.T) {
 		var err error
 		entry, err = UpdateEntry(t.Context(), rules, taps, 0, entry)
 		testutil.NoError(t, err)
-		if len(entry.Sightings) != 2 || fmt.Sprint(entry.Sightings, entry.Missing) != fmt.Sprint(expected.Sightings, expected.Missing) {
+		if len(entry.TapFindings) != 2 || fmt.Sprint(entry.TapFindings, entry.Missing) != fmt.Sprint(expected.TapFindings, expected.Missing) {
 			t.Fatalf("with coverage up to %d ms the update gives %+v, expected %+v", coverageEnd, entry, expected)
 		}
 	}

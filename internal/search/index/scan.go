@@ -54,7 +54,7 @@ type Tally struct {
 	Symptoms     []Symptom             // in no order
 	SlowHosts    []HostBlock           // those with a latency above Scan.SlowerThan, in no order
 	AbsentBlocks []Block               // could not be read, or were not accepted
-	// Pending is the absent coverage of each Influence that affects Scan.Span and does not lie within it.
+	// Pending is the absent coverage of each CoverageDependency that affects Scan.Span and does not lie within it.
 	Pending []timeline.Missing
 }
 
@@ -187,7 +187,7 @@ func (s *scanner) scanFile(file *sectionReader) (err error) {
 	if s.section, err = file.readSection(s.section); err != nil {
 		return err
 	}
-	influences, err := s.decodeInfluences()
+	coverageDependencies, err := s.decodeCoverageDependencies()
 	if err != nil {
 		return err
 	}
@@ -211,7 +211,7 @@ func (s *scanner) scanFile(file *sectionReader) (err error) {
 			return err
 		}
 	}
-	s.addInfluences(influences)
+	s.addCoverageDependencies(coverageDependencies)
 	s.tally.Symptoms = append(s.tally.Symptoms, symptoms...)
 	for host, traffic := range s.traffic {
 		if s.block >= s.FirstTrafficBlock {
@@ -234,21 +234,21 @@ func (s *scanner) scanFile(file *sectionReader) (err error) {
 
 var errNotAccepted = errors.New("the dependencies of the block were not accepted")
 
-// decodeInfluences passes the dependencies in s.section to s.accept. It returns the influences that follow them, unless all
+// decodeCoverageDependencies passes the dependencies in s.section to s.accept. It returns the coverage dependencies that follow them, unless all
 // absent coverage lies within s.Span.
-func (s *scanner) decodeInfluences() (influences []Influence, err error) {
+func (s *scanner) decodeCoverageDependencies() (coverageDependencies []CoverageDependency, err error) {
 	d := decoder{varint.NewReader(s.section)}
 	start := s.block.Range().Start
 	dependencies := d.readDependencies(start)
 	if slices.ContainsFunc(dependencies.Missing, func(missing timeline.Missing) bool { return missing.Intersect(s.Span) != missing.Range }) {
-		influences = d.readInfluences(start, &s.limits)
+		coverageDependencies = d.readCoverageDependencies(start, &s.limits)
 	}
 	if err := d.getError(); err != nil {
 		return nil, err
 	} else if !s.accept(s.block, dependencies) {
 		return nil, errNotAccepted
 	}
-	return influences, nil
+	return coverageDependencies, nil
 }
 
 // decodeSummary fills in s.traffic, and s.groups with the groups that may hold a match.

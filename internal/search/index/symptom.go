@@ -46,12 +46,12 @@ type FieldCount struct {
 
 // summarizeSymptoms returns the symptoms of the findings of a block, and clears their attributions. A request that one of known
 // shows before the block counts in that earlier block.
-func (r *rollup) summarizeSymptoms(findings []Finding, known sightingIndex) []Symptom {
+func (r *rollup) summarizeSymptoms(findings []Finding, known tapFindingIndex) []Symptom {
 	waits, isCounted := r.indexWaits(), map[uint64]bool{}
-	for _, sightings := range known {
-		for _, sighting := range sightings {
-			if sighting.Outbound && sighting.Time < r.block.Range().Start && !sighting.isRecovered {
-				isCounted[waits.resolveAttribution(sighting.Origin.Attribution).Request] = true
+	for _, tapFindings := range known {
+		for _, tapFinding := range tapFindings {
+			if tapFinding.Outbound && tapFinding.Time < r.block.Range().Start && !tapFinding.isRecovered {
+				isCounted[waits.resolveAttribution(tapFinding.Origin.Attribution).Request] = true
 			}
 		}
 	}

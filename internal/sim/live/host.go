@@ -46,7 +46,7 @@ type host struct {
 	datagramSequences map[packet.Flow]uint32
 	buffer            []byte
 	history           *history // nil unless the run is recorded
-	// moveAddress takes or gives up a service address.
+	// moveAddress adds or removes a service address.
 	moveAddress func(address netip.Addr, isTaken bool) error
 }
 

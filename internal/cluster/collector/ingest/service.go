@@ -52,7 +52,7 @@ type Service struct {
 	pacer            backlogPacer
 	traffic          trafficCounter
 	copies           watermarkCopies
-	witness          *rpc.Method[witnessRequest, witnessResponse]
+	copiedEnds       *rpc.Method[copiedEndsRequest, copiedEndsResponse]
 	overlaps         *rpc.Method[[]store.Descriptor, []bool]
 	trafficMethod    *rpc.Method[struct{}, trafficReport]
 
@@ -83,7 +83,7 @@ func New(cluster *membership.Cluster, local *replica.Replica, metrics promauto.F
 	s.batchReplication = rpc.NewMethod(s.Endpoint, "replicate-batch", batchCodec, resultCodec, s.storeBatch)
 	s.commit = rpc.NewJSONMethod(s.Endpoint, "commit", s.applyCommit)
 	s.trafficMethod = rpc.NewJSONMethod(cluster.Endpoint, "traffic", s.traffic.takeReport)
-	s.witness = rpc.NewJSONMethod(cluster.Endpoint, "witness", s.answerWitnessRequest)
+	s.copiedEnds = rpc.NewJSONMethod(cluster.Endpoint, "witness", s.listCopiedEnds)
 	s.overlaps = rpc.NewJSONMethod(cluster.Endpoint, "overlaps", s.listOverlaps)
 	local.BoundPeerWatermarks = s.boundPeerWatermarks
 	return s

@@ -34,13 +34,13 @@ type watermarkCopies struct {
 	ends    map[store.EpochKey]int64
 }
 
-// witnessRequest asks a collector what it knows about the watermarks of a silent one.
-type witnessRequest struct {
+// copiedEndsRequest asks a collector what it knows about the watermarks of a silent one.
+type copiedEndsRequest struct {
 	SilentID string
 	Epochs   []store.EpochKey
 }
 
-type witnessResponse struct {
+type copiedEndsResponse struct {
 	// IsComplete says that the responder's watermarks and Ends include all that it has acknowledged together with the silent one.
 	IsComplete bool
 	CopyIndex  uint64  // the catalog index before the last copy, or 0
@@ -65,7 +65,7 @@ func (w *watermarkCopies) addCopy(id string, index uint64, epochs []store.EpochK
 	}
 }
 
-func (s *Service) answerWitnessRequest(_ context.Context, request witnessRequest) (response witnessResponse, _ error) {
+func (s *Service) listCopiedEnds(_ context.Context, request copiedEndsRequest) (response copiedEndsResponse, _ error) {
 	s.copies.mutex.Lock()
 	defer s.copies.mutex.Unlock()
 	response.CopyIndex = s.copies.indexes[request.SilentID]
@@ -168,12 +168,12 @@ func (s *Service) gatherWatermarks(ctx context.Context, state *catalog.State,
 		return merged, api.Errorf(http.StatusServiceUnavailable,
 			"%d unreachable collectors may hold later segments of the host's previous epoch", len(silent))
 	}
-	witnesses := slices.Collect(maps.Keys(responses))
+	responders := slices.Collect(maps.Keys(responses))
 	completeCount, copyIndex := 0, uint64(0)
-	for result := range hedge.RunAll(ctx, witnesses, func(member api.Member) (witnessResponse, error) {
+	for result := range hedge.RunAll(ctx, responders, func(member api.Member) (copiedEndsResponse, error) {
 		ctx, cancel := s.cluster.BindToPeer(ctx, member, progressTimeout)
 		defer cancel()
-		return s.witness.Call(ctx, member, witnessRequest{silent[0].ID, request.Epochs})
+		return s.copiedEnds.Call(ctx, member, copiedEndsRequest{silent[0].ID, request.Epochs})
 	}) {
 		if response := result.Value; result.Err == nil && response.IsComplete && len(response.Ends) == len(merged) {
 			completeCount, copyIndex = completeCount+1, max(copyIndex, response.CopyIndex)
@@ -182,7 +182,7 @@ func (s *Service) gatherWatermarks(ctx context.Context, state *catalog.State,
 			}
 		}
 	}
-	if completeCount < len(witnesses) || copyIndex < state.GetDepartureIndex() {
+	if completeCount < len(responders) || copyIndex < state.GetDepartureIndex() {
 		return merged, api.Errorf(http.StatusServiceUnavailable,
 			"the unreachable collector %s may hold the only copy of later segments of the host's previous epoch, since another "+
 				"has restarted or left; if its disk is lost, remove it with `kilntrace decommission --force`", silent[0].Address)

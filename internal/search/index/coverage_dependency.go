@@ -13,20 +13,20 @@ import (
 const Lookahead = max(minSilence, wire.MaxSkew)
 
 // MattersInMargin reports whether missing makes the findings within Lookahead of it incomplete, whatever they are. Time
-// that was never captured or is not understood does so only through an Influence.
+// that was never captured or is not understood does so only through a CoverageDependency.
 func MattersInMargin(missing timeline.Missing) bool {
 	return missing.IsTransient() || missing.Reason == timeline.Expired
 }
 
-// Influence is absent coverage that can create, change or remove findings at another time than its own. A result
-// depends on the absent coverage in its window, on that in the margins of its window, and on the influences that affect it.
-type Influence struct {
+// CoverageDependency is absent coverage that can create, change or remove findings at another time than its own. A result
+// depends on the absent coverage in its window, on that in the margins of its window, and on the coverage dependencies that affect it.
+type CoverageDependency struct {
 	timeline.Missing
 	Subject
 	Affected timeline.Range // holds the times of those findings
 }
 
-// Subject is the findings that an Influence can change.
+// Subject is the findings that a CoverageDependency can change.
 type Subject struct {
 	// Group has the cause that the findings have now. An Unanswered call can become a Timeout, and the reverse.
 	Group
@@ -35,7 +35,7 @@ type Subject struct {
 
 var anySubject = Subject{Group: Group{Cause: noCause}, IsGeneral: true}
 
-// getSubject returns the subject that includes f. That of a failure has no cause, since any influence can change it.
+// getSubject returns the subject that includes f. That of a failure has no cause, since any coverage dependency can change it.
 func (f *Finding) getSubject() Subject {
 	group := f.getGroup()
 	switch f.Kind {
@@ -49,28 +49,28 @@ func (f *Finding) getSubject() Subject {
 
 func getInstant(time int64) timeline.Range { return timeline.Range{Start: time, End: time + 1} }
 
-func appendInfluences(influences []Influence, missing []timeline.Missing, subject Subject, affected timeline.Range) []Influence {
+func appendCoverageDependencies(coverageDependencies []CoverageDependency, missing []timeline.Missing, subject Subject, affected timeline.Range) []CoverageDependency {
 	for _, absent := range missing {
-		influences = append(influences, Influence{absent, subject, affected})
+		coverageDependencies = append(coverageDependencies, CoverageDependency{absent, subject, affected})
 	}
-	return influences
+	return coverageDependencies
 }
 
 // isImplied reports whether every window that overlaps i.Affected has all of i.Range in itself or in its margins.
-func (i Influence) isImplied() bool {
+func (i CoverageDependency) isImplied() bool {
 	return MattersInMargin(i.Missing) && i.Start >= i.Affected.End-1-Lookahead && i.End <= i.Affected.Start+1+Lookahead
 }
 
-// mergeInfluences sorts influences, and joins those of one subject and tile whose ranges touch.
-func mergeInfluences(influences []Influence) (merged []Influence) {
-	compareKeys := func(a, b *Influence) int {
+// mergeCoverageDependencies sorts coverageDependencies, and joins those of one subject and tile whose ranges touch.
+func mergeCoverageDependencies(coverageDependencies []CoverageDependency) (merged []CoverageDependency) {
+	compareKeys := func(a, b *CoverageDependency) int {
 		aGroup, bGroup := a.getKey(), b.getKey()
 		return cmp.Or(cmp.Compare(timeline.TileAt(a.Affected.Start), timeline.TileAt(b.Affected.Start)),
 			cmp.Compare(a.Host, b.Host), cmp.Compare(a.Reason, b.Reason), cmp.Compare(a.Detail, b.Detail),
 			cmp.Compare(convertFlag(a.IsGeneral), convertFlag(b.IsGeneral)), slices.Compare(aGroup[:], bGroup[:]))
 	}
-	slices.SortFunc(influences, func(a, b Influence) int { return cmp.Or(compareKeys(&a, &b), cmp.Compare(a.Start, b.Start)) })
-	for _, next := range influences {
+	slices.SortFunc(coverageDependencies, func(a, b CoverageDependency) int { return cmp.Or(compareKeys(&a, &b), cmp.Compare(a.Start, b.Start)) })
+	for _, next := range coverageDependencies {
 		if last := len(merged) - 1; last >= 0 && compareKeys(&merged[last], &next) == 0 && next.Start <= merged[last].End {
 			merged[last].Range, merged[last].Affected = merged[last].Hull(next.Range), merged[last].Affected.Hull(next.Affected)
 		} else {
@@ -80,10 +80,12 @@ func mergeInfluences(influences []Influence) (merged []Influence) {
 	return merged
 }
 
-// listInfluences returns the influences of the entry, those of its open calls included.
-func (e *Entry) listInfluences() []Influence { return slices.Concat(e.Influences, e.OpenInfluences) }
+// listCoverageDependencies returns the coverage dependencies of the entry, those of its open calls included.
+func (e *Entry) listCoverageDependencies() []CoverageDependency {
+	return slices.Concat(e.CoverageDependencies, e.OpenDependencies)
+}
 
-// mayMatch reports whether a finding of subject matches now, or could once an influence has changed it.
+// mayMatch reports whether a finding of subject matches now, or could once a coverage dependency has changed it.
 func (m *matcher) mayMatch(subject Subject) bool {
 	if subject.IsGeneral {
 		return slices.Contains(m.excludedKinds[:], false)
@@ -106,11 +108,11 @@ func (m *matcher) mayMatch(subject Subject) bool {
 	return matches
 }
 
-// addInfluences adds to the tally those of the block's influences that affect s.Span from outside.
-func (s *scanner) addInfluences(influences []Influence) {
-	for _, influence := range influences {
-		if influence.Affected.Overlaps(s.Span) && influence.Intersect(s.Span) != influence.Range && s.matcher.mayMatch(influence.Subject) {
-			s.tally.Pending = append(s.tally.Pending, influence.Missing)
+// addCoverageDependencies adds to the tally those of the block's coverage dependencies that affect s.Span from outside.
+func (s *scanner) addCoverageDependencies(coverageDependencies []CoverageDependency) {
+	for _, dependency := range coverageDependencies {
+		if dependency.Affected.Overlaps(s.Span) && dependency.Intersect(s.Span) != dependency.Range && s.matcher.mayMatch(dependency.Subject) {
+			s.tally.Pending = append(s.tally.Pending, dependency.Missing)
 		}
 	}
 }
