@@ -150,6 +150,15 @@ func (r *reader) visitEarlierTransmissions(id wire.ID, instant int64, visit func
 			first = tile - maxBackoffTiles
 		}
 	}
+	if isRepeated {
+		return
+	}
+	// The tap may have missed the transmission that arrived together with its answer, which leaves nothing to repair.
+	if tile, found := scan.findPreviousTile(last-maxBackoffTiles, timeline.TileAt(near.Start)); found {
+		if times := listTransmissions(r.readPackets(tile).FindConnection(id.Flow), id); len(times) > 0 && times[0] < near.Start && !visit(times[0]) {
+			r.visitEarlierTransmissions(id, times[0], visit)
+		}
+	}
 }
 
 // visitLaterTransmissions goes forward through the tap of sender, from its transmission of id at instant until that is
@@ -160,7 +169,16 @@ func (r *reader) visitLaterTransmissions(
 	isFinal := func(segment flow.Segment) bool {
 		return segment.Time >= instant && (segment.Flags&packet.RST != 0 || segment.Acknowledges(uint32(id.Sequence)+1))
 	}
-	first, deadline := timeline.TileAt(instant), instant+flow.MaxFirstTimeout
+	first, latest, deadline := timeline.TileAt(instant), instant, instant+flow.MaxFirstTimeout
+	// The tap may have missed the last transmission, which then lies between the latest captured one and end.
+	visitMissed := func(end int64) bool {
+		for time := end; time > max(latest, instant+wire.MaxSkew); time -= wire.MaxSkew {
+			if visit(time) {
+				return true
+			}
+		}
+		return false
+	}
 	for tile := first; tile <= min(timeline.TileAt(deadline), first+maxRetransmissionTiles); tile++ {
 		exchanges := r.readExchanges([]ExchangeRequest{{Host: sender, Peer: r.host, Tile: tile}})
 		if r.err != nil {
@@ -173,7 +191,7 @@ func (r *reader) visitLaterTransmissions(
 			return 0
 		}
 		if index := slices.IndexFunc(received, isFinal); index >= 0 {
-			if received[index].Time > instant+wire.MaxSkew && visit(received[index].Time) { // the tap may have missed the last transmission
+			if visitMissed(received[index].Time) {
 				return 0
 			}
 			return measureAcknowledged(received[index:], uint32(id.Sequence))
@@ -187,9 +205,12 @@ func (r *reader) visitLaterTransmissions(
 				return 0
 			}
 			if segment.HasContent() { // a loss probe repeats the last segment, which can be a FIN
-				deadline = segment.Time + min(flow.MaxBackoff, flow.MaxFirstTimeout+3*(segment.Time-instant))
+				latest, deadline = segment.Time, segment.Time+min(flow.MaxBackoff, flow.MaxFirstTimeout+3*(segment.Time-instant))
 			}
 		}
+	}
+	if latest > instant {
+		visitMissed(deadline)
 	}
 	return 0
 }

@@ -56,3 +56,35 @@ func TestCallOfAHostWithoutATapThatArrivesBeforeAndAfterARebootIsOneStep(t *test
 		t.Errorf("the answer is %q, expected %q", actual, expected)
 	}
 }
+
+func TestRetransmissionThatOnlyItsReceiverCapturesJoinsItsCall(t *testing.T) {
+	t.Parallel()
+	const start = 10 * time.Second
+	for _, isReset := range []bool{true, false} {
+		for _, lastDelay := range []time.Duration{6200 * time.Millisecond, 12600 * time.Millisecond} {
+			site := journeytest.NewSite(t, journeytest.BinaryTCP, time.Millisecond, time.Minute)
+			outer, inner := site.Connect(5*time.Second, journeytest.Gateway), site.Connect(5*time.Second, journeytest.Timetable)
+			journeytest.AddJourneys(outer, inner, journeytest.Journey{Time: 6 * time.Second, ServiceTime: time.Millisecond, Train: 1})
+			outer.Send(start, journeytest.Client, journeytest.Message{Type: "PlanJourney", CallID: 2, Train: 2}, journeytest.BothTaps)
+			call, sendTime := journeytest.Message{Type: "GetTrain", CallID: 2, Train: 2}, start+journeytest.GatewayDelay
+			for delay := time.Duration(0); delay < lastDelay; delay = 2*delay + 200*time.Millisecond {
+				inner.Transmit(sendTime+delay, journeytest.Client, call, journeytest.SenderTap)
+			}
+			if isReset {
+				inner.Transmit(sendTime+lastDelay, journeytest.Client, call, journeytest.ReceiverTap)
+				inner.TransmitControl(sendTime+lastDelay+time.Millisecond, journeytest.Server, packet.RST, journeytest.SenderTap)
+			} else { // the sender's tap next holds the connection long after the arrival
+				inner.SendUnacknowledged(sendTime+lastDelay, journeytest.Client, call, journeytest.ReceiverTap)
+				inner.TransmitControl(sendTime+lastDelay+time.Millisecond, journeytest.Server, packet.ACK, journeytest.SenderTap)
+				inner.TransmitControl(sendTime+lastDelay+5*time.Second, journeytest.Server, packet.ACK, journeytest.BothTaps)
+			}
+			for _, window := range [][2]time.Duration{{start, start + time.Millisecond}, {start + time.Second, time.Minute}, {start, time.Minute}} {
+				answer := site.Explain(window[0], window[1], trace.Query{})
+				if len(answer.Traces) != 1 || len(answer.Traces[0].Steps) < 2 || len(answer.Traces[0].Steps[1].Evidence) != 2 {
+					t.Errorf("reset %v, delay %v, window %v: the answer is %q, expected one trace whose GetTrain has the evidence of both taps",
+						isReset, lastDelay, window, journeytest.DescribeAnswer(answer))
+				}
+			}
+		}
+	}
+}
