@@ -32,6 +32,7 @@ type Step struct {
 	NotSent     bool  // it was written to a TCP socket, and none of its bytes left the host
 	Faults      []int // see AttributeFaults; indexes into app.System.Faults
 
+	sentParts   parts // of a TCP message: those that its host has transmitted
 	hiddenDepth uint8 // the number of hidden messages since the nearest ancestor on the wire
 	openIndex   int32 // for an unanswered call: its index in recorder.openCalls
 	socket      *socket
@@ -182,6 +183,18 @@ func (r *recorder) keepTrace(trace *Trace) {
 	if !trace.kept {
 		trace.kept = true
 		r.keptTraces = append(r.keptTraces, trace)
+	}
+}
+
+// addCutMessages adds to Flow.ObservedSequences each message whose end never left its host, if a tap holds all that did.
+func (r *recorder) addCutMessages() {
+	for _, trace := range r.keptTraces {
+		for _, step := range trace.Steps {
+			if step.sentParts != 0 && step.sentParts != allParts &&
+				(step.Sightings[Sender].parts == step.sentParts || step.Sightings[Receiver].parts == step.sentParts) {
+				step.Flow.ObservedSequences = append(step.Flow.ObservedSequences, uint64(step.Sequence))
+			}
+		}
 	}
 }
 

@@ -126,6 +126,7 @@ func Run(ctx context.Context, system *app.System, config Config) (*Result, error
 		return nil, err
 	}
 	s.keepUnanswered()
+	s.addCutMessages()
 	result := &Result{
 		Traces:     s.keptTraces,
 		Flows:      s.network.flows,

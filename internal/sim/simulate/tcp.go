@@ -179,6 +179,7 @@ func (s *socket) fillPayload(sent *packet, start, end int64) {
 		}
 		message.step.NotSent = false
 		held := selectParts(start-message.start, end-message.start, message.end-message.start)
+		message.step.sentParts |= held
 		sent.contents = append(sent.contents, content{message.step, held, int(message.start - start)})
 	}
 }
