@@ -15,7 +15,7 @@ func (s *Solver) FindRun(host deployment.HostIndex, event *wire.Event, solutions
 	whole := s.assemblies.Get().(*assembly)
 	whole.host, whole.solutions = host, solutions
 	defer func() {
-		whole.solutions = nil
+		whole.solutions, whole.start = nil, nil
 		s.assemblies.Put(whole)
 	}()
 	if run, err := whole.findLeafRun(event); run != nil || err != nil {
@@ -28,7 +28,7 @@ func (s *Solver) FindRun(host deployment.HostIndex, event *wire.Event, solutions
 	run, writerSource, err := whole.findWriterRun(event, request)
 	switch {
 	case run != nil || err != nil:
-		source = writerSource
+		source, start = writerSource, whole.start
 	case start != nil:
 		if run, err = whole.assembleRun(source, start); err == nil {
 			err = whole.resolveWrites(run)
@@ -44,8 +44,11 @@ func (s *Solver) FindRun(host deployment.HostIndex, event *wire.Event, solutions
 		whole.boundByStaleModel(run, source.events)
 		run.IsModelStale = run.IsModelStale || source.lacksStep
 		run.boundUnprovedSteps(source.unavailable)
-		if start != nil && start.unmodeledCall > 0 && writerSource == nil {
+		if start != nil && start.unmodeledCall > 0 {
 			err = whole.addUnmodeledCall(run, &source.events[start.unmodeledCall-1])
+		}
+		if err == nil {
+			err = whole.addUnsentReply(run)
 		}
 		if run.containsEvent(event) || err != nil {
 			return run, err
@@ -119,6 +122,7 @@ type assembly struct {
 	solver    *Solver
 	host      deployment.HostIndex
 	solutions Solutions
+	start     *storedRun // the partial run with which the run starts
 	parts     []part
 	tiles     []timeline.Tile // that the run may reach, sorted
 	visited   []timeline.Tile
@@ -133,7 +137,7 @@ type assembly struct {
 }
 
 func (a *assembly) assembleRun(source *decisions, start *storedRun) (*Run, error) {
-	a.parts = a.parts[:0]
+	a.start, a.parts = start, a.parts[:0]
 	a.tiles = a.tiles[:0]
 	a.longWaits = a.longWaits[:0]
 	a.members = a.members[:0]

@@ -244,9 +244,9 @@ func (a *assembly) hasFreeMessage(block *wire.Block) (bool, error) {
 	return false, err
 }
 
-// findWriterRun returns the run that has written event, or its call, during a block, and the decisions in which that starts. It
-// returns nil unless a Backlog names one.
-func (a *assembly) findWriterRun(event, request *wire.Event) (*Run, *decisions, error) {
+// findWriter returns the partial run with which the writer of request starts, and the decisions that hold it. start is nil unless request
+// is a free message of a Backlog that names a writer. Only that run may take request, so that each of its events yields the same run.
+func (a *assembly) findWriter(request *wire.Event) (source *decisions, start *storedRun, err error) {
 	locator, hasLocator := a.solutions.(BlockLocator)
 	if !hasLocator || !isQueuedRequest(request) {
 		return nil, nil, nil
@@ -266,8 +266,28 @@ func (a *assembly) findWriterRun(event, request *wire.Event) (*Run, *decisions, 
 	if !found || backlog.messages[index].write == nil {
 		return nil, nil, nil
 	}
-	first := backlog.messages[index].write.start
-	_, source, start, err := findStart(&wire.Event{Message: wire.Message{ID: first.ID, Time: first.Time}}, a.solutions)
+	// The event that names the run can be a reply, whose call decides that.
+	reference := backlog.messages[index].write.start
+	observation, err := a.solutions.ReadObservation(timeline.TileAt(reference.Time), true)
+	if err != nil {
+		return nil, nil, err
+	}
+	if index = FindEventIndex(observation.Events, reference); index >= 0 {
+		_, source, start, err = findStart(&observation.Events[index], a.solutions)
+	}
+	return source, start, err
+}
+
+// isWriterOf reports whether findWriter yields the assembled run for request.
+func (a *assembly) isWriterOf(request *wire.Event) (bool, error) {
+	_, start, err := a.findWriter(request)
+	return start == a.start, err
+}
+
+// findWriterRun returns the run that has written event, or its call request, during a block, and the decisions in which that starts. It
+// returns nil unless a Backlog names one.
+func (a *assembly) findWriterRun(event, request *wire.Event) (*Run, *decisions, error) {
+	source, start, err := a.findWriter(request)
 	if start == nil || err != nil {
 		return nil, nil, err
 	}

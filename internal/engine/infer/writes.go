@@ -270,9 +270,9 @@ func (a *assembly) resolveWrite(locator BlockLocator, run *Run, index int, sourc
 		}
 		if isPaired && (best == nil || backlog.messages[found].probability > best.probability) {
 			message := &backlog.messages[found]
-			if isFree, err := a.isFree(message.event); err != nil {
+			if isWriter, err := a.isWriterOf(message.event); err != nil {
 				return err
-			} else if isFree && !run.containsEvent(message.event) {
+			} else if isWriter && !run.containsEvent(message.event) {
 				best, bestBlock = message, block
 			}
 		}

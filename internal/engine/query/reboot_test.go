@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -85,6 +86,38 @@ func TestRetransmissionThatOnlyItsReceiverCapturesJoinsItsCall(t *testing.T) {
 						isReset, lastDelay, window, journeytest.DescribeAnswer(answer))
 				}
 			}
+		}
+	}
+}
+
+func TestReplyThatIsQueuedWhenItsCallerRebootsIsAGap(t *testing.T) {
+	t.Parallel()
+	const start = 10 * time.Second
+	for _, isBlocked := range []bool{true, false} {
+		site := journeytest.NewSite(t, journeytest.BinaryTCP, time.Millisecond, time.Minute)
+		outer := site.Connect(5*time.Second, journeytest.Gateway)
+		for id := range 2 {
+			call := journeytest.Message{Type: "PlanJourney", CallID: id + 1, Train: id + 1}
+			outer.Send(start+time.Duration(id)*time.Millisecond, journeytest.Client, call, journeytest.BothTaps)
+		}
+		reply := journeytest.Message{Type: "ServerError", CallID: 1}
+		if isBlocked {
+			for delay := time.Duration(0); delay < 4*time.Second; delay = 2*delay + 200*time.Millisecond {
+				outer.Transmit(start+10*time.Millisecond+delay, journeytest.Server, reply, journeytest.SenderTap)
+			}
+		} else {
+			outer.Send(start+10*time.Millisecond, journeytest.Server, reply, journeytest.BothTaps)
+		}
+		outer.TransmitControl(start+3011*time.Millisecond, journeytest.Client, packet.RST, journeytest.BothTaps)
+		answer := site.Explain(start+time.Millisecond, start+2*time.Millisecond, trace.Query{})
+		if len(answer.Traces) != 1 {
+			t.Fatalf("blocked %v: the answer is %q, expected one trace", isBlocked, journeytest.DescribeAnswer(answer))
+		}
+		hasGap := slices.ContainsFunc(answer.Traces[0].Gaps, func(gap trace.Gap) bool {
+			return gap.Reason == trace.NotSent && gap.To == answer.Traces[0].Steps[0].From && gap.Confidence <= 0.5 && gap.Blocked.Reason == trace.Unacknowledged
+		})
+		if hasGap != isBlocked {
+			t.Errorf("blocked %v: the gaps are %+v, expected an unsent reply only on a blocked connection", isBlocked, answer.Traces[0].Gaps)
 		}
 	}
 }

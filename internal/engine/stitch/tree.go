@@ -168,7 +168,7 @@ func (t *tree) addNode(current, opposite *end, parent *node) {
 	}
 	if parent != nil {
 		n.depth = parent.depth + 1
-		isFirstReply := n.primary.Kind == wire.KindReply && parent.reply == nil && parent.abort == nil
+		isFirstReply := n.primary.Kind == wire.KindReply && !n.isUnsent() && parent.reply == nil && parent.abort == nil
 		// The caller can get a reset instead of a reply that the network has lost.
 		replacesReply := n.primary.Kind == wire.KindReply && parent.abort == nil && parent.reply != nil && parent.reply.receiver == nil
 		if (isFirstReply || replacesReply) && n.getConnectionError() != wire.NoConnectionError && parent.isObserved() {
