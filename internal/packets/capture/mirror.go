@@ -63,6 +63,7 @@ type recentFrame struct {
 type internalPacket struct {
 	frameEnds
 	index int32 // of the frame
+	isTCP bool
 }
 
 // copyHistory counts the latest packets that one host has received from the others, by their number of copies.
@@ -214,8 +215,9 @@ func (s *Splitter) assignEnds(frames []Packet) {
 	s.frameCount += len(frames)
 }
 
-// withholdUndelivered gives a packet only to its sender if the copy at its egress is missing, and no packet between its hosts
-// crosses the switch soon after it. If one does, the mirror has more probably dropped the copy.
+// withholdUndelivered gives a packet only to its sender if the copy at its egress is missing. The mirror has more probably dropped that
+// of a TCP segment if a packet between its hosts crosses the switch soon after it, and otherwise a retransmission corrects the guess.
+// Nothing would correct it for a datagram.
 func (s *Splitter) withholdUndelivered(frames []Packet) {
 	clear(s.withheld)
 	clear(s.pairedTimes)
@@ -229,7 +231,7 @@ func (s *Splitter) withholdUndelivered(frames []Packet) {
 			s.pairedTimes[pair] = time
 		} else if !s.histories[first.receiver].hasEgressCopies() {
 			continue
-		} else if next, found := s.pairedTimes[pair]; !found || next-time > maxAcknowledgementDelay {
+		} else if next, found := s.pairedTimes[pair]; !first.isTCP || !found || next-time > maxAcknowledgementDelay {
 			if ends.receiver = noHost; frames[len(frames)-1].Time-time <= maxTransitTime {
 				s.withheld[s.frameCount+int(first.index)] = true
 			}
@@ -337,7 +339,7 @@ func (s *Splitter) pairCopies(index int, time int64, parsed *packet.Packet) {
 	case first.hash != hash || time-first.time > maxTransitTime:
 		*first = recentFrame{hash, time, s.frameCount + index}
 		if ends.receiver != allHosts && ends.sender != ends.receiver {
-			s.internal = append(s.internal, internalPacket{*ends, int32(index)})
+			s.internal = append(s.internal, internalPacket{*ends, int32(index), parsed.Protocol == packet.TCP})
 		}
 	case ends.receiver == allHosts: // each port mirrors it
 		*ends = frameEnds{noHost, noHost}

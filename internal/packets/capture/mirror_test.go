@@ -41,6 +41,7 @@ type mirroredFrame struct {
 	id                  uint16
 	linkDestination     byte // destination if 0
 	hopCount            uint8
+	isTCP               bool
 }
 
 func (m mirroredFrame) encodeFrame(t *testing.T, time int64) capture.Packet {
@@ -56,9 +57,13 @@ func (m mirroredFrame) encodeFrame(t *testing.T, time int64) capture.Packet {
 		Version: 4, TTL: 64 - m.hopCount, Id: m.id, Protocol: layers.IPProtocolUDP,
 		SrcIP: newMirrorAddress(m.source).AsSlice(), DstIP: newMirrorAddress(m.destination).AsSlice(),
 	}
+	var transport gopacket.SerializableLayer = &layers.UDP{SrcPort: 7000, DstPort: 7001}
+	if m.isTCP {
+		network.Protocol, transport = layers.IPProtocolTCP, &layers.TCP{SrcPort: 7000, DstPort: 7001, ACK: true}
+	}
 	buffer := gopacket.NewSerializeBuffer()
 	testutil.NoError(t, gopacket.SerializeLayers(buffer, gopacket.SerializeOptions{FixLengths: true},
-		&link, &network, &layers.UDP{SrcPort: 7000, DstPort: 7001}, gopacket.Payload("payload")))
+		&link, &network, transport, gopacket.Payload("payload")))
 	return capture.Packet{Time: time, Data: buffer.Bytes(), Length: uint32(len(buffer.Bytes())), LinkType: packet.LinkEthernet}
 }
 
@@ -87,14 +92,15 @@ func TestPacketWithoutItsEgressCopyIsNotReceivedDuringAnInterruption(t *testing.
 		frame := encodePacket(100+id, int64(id))
 		once, twice = append(once, frame), append(twice, frame, frame)
 	}
-	single := encodePacket(1, start)
+	single, segment := encodePacket(1, start), mirroredFrame{source: 1, destination: 2, id: 1, isTCP: true}.encodeFrame(t, start)
 	for name, test := range map[string]struct {
 		history, frames, nextFrames []capture.Packet
 		expected                    []int64 // the receiver's times after history
 	}{
 		"ingress only":            {once, []capture.Packet{single}, nil, []int64{start}},
 		"interruption":            {twice, []capture.Packet{single, encodePacket(2, later), encodePacket(2, later+1)}, nil, []int64{later + 1}},
-		"dropped copy":            {twice, []capture.Packet{single, encodePacket(2, start+1), encodePacket(2, start+2)}, nil, []int64{start, start + 2}},
+		"dropped copy":            {twice, []capture.Packet{segment, encodePacket(2, start+1), encodePacket(2, start+2)}, nil, []int64{start, start + 2}},
+		"end of an interruption":  {twice, []capture.Packet{single, encodePacket(2, start+1), encodePacket(2, start+2)}, nil, []int64{start + 2}},
 		"copy in the second call": {twice, []capture.Packet{single}, []capture.Packet{encodePacket(1, start+1)}, []int64{start + 1}},
 	} {
 		if times := splitTimes(t, test.history, test.frames, test.nextFrames)[1][len(once):]; !slices.Equal(times, test.expected) {
