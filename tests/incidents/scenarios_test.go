@@ -150,3 +150,12 @@ func measureScenarios(t *testing.T) {
 		}
 	})
 }
+
+func TestHostWhoseDatagramsAreLostIsTheIncident(t *testing.T) {
+	t.Parallel()
+	// One of the hosts that lose their link sends only datagrams meanwhile.
+	incidents, faults := listIncidents(t, scenario.Options{Scenario: "switch-interruption", HostCount: 12, HostRate: 300, Seed: 71004, ProfileMessages: 30_000})
+	if actual := scoreIncidents(incidents, faults); actual.falseCount > 0 || actual.incidentCount != len(faults) {
+		t.Errorf("score is %+v for the incidents %+v of the faults %+v", actual, incidents, faults)
+	}
+}

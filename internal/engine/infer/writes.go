@@ -205,9 +205,7 @@ func (a *assembly) resolveWrites(run *Run) error {
 		} else if step.isQueued() {
 			err = a.resolveQueued(run, index)
 		} else if step.Event != nil && step.Event.Outbound && (step.TimedOut || step.Aborted) {
-			if step.Block, err = a.findBlockOfMessage(locator, step); step.Block == nil && step.TimedOut && err == nil {
-				step.Block, err = a.findBlockOfReply(locator, step, a.replayer.details[index].instruction)
-			}
+			step.Block, err = a.findBlockOfFailure(locator, step, a.replayer.details[index].instruction)
 		}
 		if err != nil {
 			return err
@@ -363,6 +361,24 @@ func (a *assembly) resolveQueued(run *Run, index int) error {
 		run.boundWrite(index, orderedMatchConfidence)
 	}
 	return err
+}
+
+// DisconnectionFinder is an Observations that can blame the loss of a datagram on its sender's link.
+type DisconnectionFinder interface {
+	// FindDisconnection returns the interval in which the host had no connectivity, if that has lost the datagram call, or else nil.
+	FindDisconnection(call *wire.Event) (*wire.Block, error)
+}
+
+// findBlockOfFailure returns the block that has made the transmitted call of step fail, or nil. call is its instruction, or nil.
+func (a *assembly) findBlockOfFailure(locator BlockLocator, step *Step, call *program.Instruction) (block *wire.Block, err error) {
+	if block, err = a.findBlockOfMessage(locator, step); block != nil || !step.TimedOut || err != nil {
+		return block, err
+	}
+	block, err = a.findBlockOfReply(locator, step, call)
+	if finder, canFind := a.solutions.(DisconnectionFinder); canFind && block == nil && err == nil && step.Event.ID.Flow.Transport == wire.UDP {
+		return finder.FindDisconnection(step.Event)
+	}
+	return block, err
 }
 
 // findBlockOfMessage returns the block that has kept the transmitted message of step from its receiver, or nil. For a datagram

@@ -38,6 +38,17 @@ func (r *hostReader) FindFinalBlock(block wire.Block, tile timeline.Tile) (wire.
 	return final.Block, nil
 }
 
+// FindDisconnection implements infer.DisconnectionFinder.
+func (r *hostReader) FindDisconnection(call *wire.Event) (*wire.Block, error) {
+	lookup, err := r.getLedger().FindReply(call)
+	if r.addMissing(lookup.Missing, true); !lookup.IsUndelivered || err != nil {
+		return nil, err
+	}
+	block, missing, err := r.engine.observer.FindDisconnection(r.tileLoader, r.host, call)
+	r.addMissing(missing, true)
+	return block, err
+}
+
 // blockResult is a result of the solver with the unreadable coverage on which it depends.
 type blockResult[T sized] struct {
 	value   T
