@@ -154,7 +154,13 @@ func (r *reader) visitEarlierTransmissions(id wire.ID, instant int64, visit func
 		return
 	}
 	// The tap may have missed the transmission that arrived together with its answer, which leaves nothing to repair.
-	if tile, found := scan.findPreviousTile(last-maxBackoffTiles, timeline.TileAt(near.Start)); found {
+	// A clock skew would leave an acknowledgement after the last captured one.
+	isAcknowledgedIn := func(tile timeline.Tile) bool {
+		return slices.ContainsFunc(r.readPackets(tile).FindConnection(id.Flow).Segments[flow.Inbound], func(segment flow.Segment) bool {
+			return segment.Acknowledges(uint32(id.Sequence) + 1)
+		})
+	}
+	if tile, found := scan.findPreviousTile(last-maxBackoffTiles, timeline.TileAt(near.Start)); found && !isAcknowledgedIn(tile) && !isAcknowledgedIn(tile+1) {
 		if times := listTransmissions(r.readPackets(tile).FindConnection(id.Flow), id); len(times) > 0 && times[0] < near.Start && !visit(times[0]) {
 			r.visitEarlierTransmissions(id, times[0], visit)
 		}
