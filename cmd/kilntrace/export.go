@@ -66,6 +66,7 @@ func (f *exportFlags) exportFromCluster(command *cobra.Command, format export.Fo
 		return err
 	}
 	defer client.Close()
+	client.SetExportFormat(format.Name)
 	subject := &export.Subject{Source: client}
 	if err := f.answerQueries(command, subject, nil, client.Explain); err != nil {
 		return err

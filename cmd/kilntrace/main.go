@@ -28,7 +28,7 @@ func newRootCommand() *cobra.Command {
 		root.Version = fmt.Sprintf("%s, solver revision %d", cmp.Or(releaseVersion, build.Main.Version), model.SolverRevision)
 	}
 	root.AddCommand(newCollectorCommand(), newInitCommand(), newStatusCommand(), newHoldCommand(), newEpochCommand(),
-		newDecommissionCommand())
+		newDecommissionCommand(), newRevokeCommand(), newAuditCommand())
 	root.AddCommand(newModelCommand())
 	root.AddCommand(newAgentCommand(), newCaptureCommand())
 	root.AddCommand(newExplainCommand())

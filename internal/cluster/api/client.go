@@ -29,7 +29,7 @@ const NodeHeader = "Kilntrace-Node"
 
 const (
 	// ProtocolVersion numbers the protocol between collectors, and the commands of their catalog.
-	ProtocolVersion = 4
+	ProtocolVersion = 5
 	// ProtocolHeader holds the ProtocolVersion of a request's sender. Version 1 does not send it.
 	ProtocolHeader = "Kilntrace-Protocol"
 )
@@ -47,6 +47,8 @@ type Client struct {
 	scheme  string
 	http    *http.Client
 	network Network
+	// exportFormat is the ExportHeader of each request, or empty.
+	exportFormat string
 }
 
 // ParseAddress returns address as HOST:PORT. It accepts an http:// or https:// prefix.
@@ -142,6 +144,9 @@ func (c *Client) NewRequest(ctx context.Context, method, path string, body []byt
 	}
 	if c.nodeID != "" {
 		request.Header.Set(NodeHeader, c.nodeID)
+	}
+	if c.exportFormat != "" {
+		request.Header.Set(ExportHeader, c.exportFormat)
 	}
 	request.Header[ProtocolHeader] = protocolHeaderValue
 	// Every route is idempotent. This lets net/http resend after a pooled connection was closed.

@@ -20,6 +20,8 @@ type Error struct {
 	Message string `json:"error"`
 	// CatalogIndex accompanies http.StatusPreconditionFailed. It is the CatalogIndexHeader for the next attempt.
 	CatalogIndex uint64 `json:"catalog_index,omitempty"`
+	// IsRevoked accompanies http.StatusForbidden if the client's certificate is revoked.
+	IsRevoked bool `json:"revoked,omitempty"`
 }
 
 func (e *Error) Error() string { return e.Message }
@@ -59,7 +61,7 @@ func ChooseStatusCode(err error) int {
 func WriteError(w http.ResponseWriter, err error) {
 	body := Error{Message: err.Error()}
 	if refusal, found := errors.AsType[*Error](err); found {
-		body.CatalogIndex = refusal.CatalogIndex
+		body.CatalogIndex, body.IsRevoked = refusal.CatalogIndex, refusal.IsRevoked
 	}
 	writeJSONStatus(w, ChooseStatusCode(err), body)
 }
@@ -74,6 +76,9 @@ func readError(response *http.Response) error {
 	}
 	if strings.Contains(refusal.Message, "HTTP request to an HTTPS server") { // the response of net/http
 		refusal.Message = fmt.Sprintf("collector %s uses TLS, so --credentials is required", response.Request.URL.Host)
+	}
+	if refusal.IsRevoked {
+		return certificateError{&input.Error{Err: refusal}}
 	}
 	switch refusal.Status {
 	case http.StatusBadRequest, http.StatusForbidden, http.StatusRequestEntityTooLarge:

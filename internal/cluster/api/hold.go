@@ -18,6 +18,8 @@ type Hold struct {
 	Start time.Time `json:"start"`
 	End   time.Time `json:"end"`
 	Note  string    `json:"note,omitempty"`
+	// Author is the name in the certificate that first created the hold. The collector sets it, and only with TLS.
+	Author string `json:"author,omitempty"`
 	// Margin is the time at each end of the range whose own answers need not stay complete.
 	Margin time.Duration `json:"margin_ns,omitempty"`
 	// Inputs is nil if only the range is held. In a request, an empty value asks for all that the answers of Window depend on.

@@ -1,5 +1,5 @@
 // Package catalog replicates the cluster's only shared mutable state under Raft: the roster, the
-// epoch that owns each instant of each host, the models and the holds.
+// epoch that owns each instant of each host, the models, the holds and the revoked certificates.
 //
 // Every collector holds a replica, and the leader keeps up to five of them as voters. Beyond Raft,
 // the package allows for a voter that restarts with an old disk (guard.go), and lets any replica
@@ -82,6 +82,8 @@ type Catalog struct {
 	joined      atomic.Bool
 	hasDiverged atomic.Bool // see checkHistory
 	isStale     atomic.Bool // the last periodic Sync failed
+	// confirmedAt is the start of a recent successful confirmState.
+	confirmedAt atomic.Pointer[time.Time]
 	// overtakenWrite is the logStore.writeDeadline of the latest write during which a majority without this replica has synced.
 	overtakenWrite atomic.Pointer[time.Time]
 }

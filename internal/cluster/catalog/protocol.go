@@ -9,13 +9,17 @@ import (
 // needsProtocol4 reports whether a replica of protocol 3 would skip c, or apply it differently.
 func (c Command) needsProtocol4() bool {
 	return c.Dispute != nil || c.Prefer != nil || c.UpdateHold != nil || c.SetLosses != nil || c.Join != nil && c.Join.IsTiebreaker ||
-		c.Archive != nil || c.Expire != nil && c.Expire.EvictsOnly ||
 		c.AddHold != nil && (c.AddHold.Inputs != nil || c.AddHold.Margin != 0)
+}
+
+// needsProtocol5 reports whether a replica of protocol 4 would skip c, or apply it differently.
+func (c Command) needsProtocol5() bool {
+	return c.Revoke != nil || c.AddHold != nil && c.AddHold.Author != "" || c.Archive != nil || c.Expire != nil && c.Expire.EvictsOnly
 }
 
 // checkProtocol refuses a command that a member may be too old for. A state that lags refuses more, never less.
 func (s *State) checkProtocol(command Command) error {
-	if command.needsProtocol4() && s.Protocol < 4 {
+	if command.needsProtocol4() && s.Protocol < 4 || command.needsProtocol5() && !s.HasAccessControl() {
 		return api.Errorf(http.StatusServiceUnavailable, "the catalog takes this change only once every collector is upgraded")
 	}
 	return nil

@@ -35,6 +35,9 @@ func visitFields(value reflect.Value, path string, visit func(path string)) {
 	case kind == reflect.Bool:
 		value.SetBool(true)
 		visit(path)
+	case kind == reflect.String:
+		value.SetString("text")
+		visit(path)
 	case value.CanInt():
 		value.SetInt(1)
 		fallthrough
@@ -55,6 +58,16 @@ func TestEachFieldThatProtocol3LacksIsRefusedUntilTheUpgrade(t *testing.T) {
 			t.Errorf("under protocol 3 the field %s gives the error %v; known to that protocol: %t", path, err, isKnown)
 		}
 	})
+}
+
+func TestRevocationsAndAuthorsAreRefusedUnderProtocol4(t *testing.T) {
+	t.Parallel()
+	for _, command := range []Command{{Revoke: &api.Revocation{}}, {AddHold: &api.Hold{Author: "alice"}}} {
+		if (&State{Protocol: 4}).checkProtocol(command) == nil {
+			t.Errorf("protocol 4 accepts the command %+v", command)
+		}
+		testutil.NoError(t, (&State{Protocol: 5}).checkProtocol(command))
+	}
 }
 
 func TestNewCommandsAreCommittedOnlyAfterTheUpgrade(t *testing.T) {

@@ -38,6 +38,13 @@ func (c *Catalog) Sync(ctx context.Context) (*State, error) {
 	}
 }
 
+// IsConfirmedWithin reports whether the local state is known to include every change committed more than maxAge ago.
+// A member confirms its state every 2 s.
+func (c *Catalog) IsConfirmedWithin(maxAge time.Duration) bool {
+	confirmedAt := c.confirmedAt.Load()
+	return confirmedAt != nil && time.Since(*confirmedAt) <= maxAge
+}
+
 // confirmState returns a current state, and the highest term of the voters that responded. ctx must have a deadline.
 // Each probe has the given query.
 func (c *Catalog) confirmState(ctx context.Context, query string) (*State, uint64, error) {
@@ -63,6 +70,7 @@ func (c *Catalog) confirmState(ctx context.Context, query string) (*State, uint6
 			return end.Index <= state.Index && !c.log.contradicts(end.logPosition, end.stamp)
 		})
 		if confirmedCount >= countMajority(voters) {
+			c.confirmedAt.Store(new(round.startedAt))
 			return state, round.term, nil
 		}
 		if ctx.Err() != nil || respondingCount < countMajority(voters) && round.hasWaitedForMajority() {

@@ -47,6 +47,9 @@ type State struct {
 	// Archive is nil until a leader with an archive has attached it.
 	Archive *Archive `json:",omitempty"`
 
+	// Revocations is by serial number. It stays nil until HasAccessControl.
+	Revocations map[string]api.Revocation `json:",omitempty"`
+
 	// earlierRemovals takes the place of each Host.Removed until HasCurrentProtocol. No snapshot has it, so it differs between
 	// replicas, and no command reads it.
 	earlierRemovals map[string][]RemovedEpoch
@@ -83,7 +86,6 @@ type Command struct {
 	Remove      string         `json:"remove,omitempty"`     // the id of a member that is down; it may join again
 	Fence       *Fence         `json:"fence,omitempty"`
 	Claim       *Claim         `json:"claim,omitempty"`
-	Archive     *ArchiveUpdate `json:"archive,omitempty"`
 	EndEpoch    *api.Epoch     `json:"end_epoch,omitempty"` // releases what the epoch owns from its End on
 	Repeated    timeline.Range `json:"repeated,omitzero"`   // with EndEpoch: the time that the next epoch repeats
 	Publish     *Model         `json:"publish,omitempty"`
@@ -110,6 +112,10 @@ type Command struct {
 	Prefer     *Preference    `json:"prefer,omitempty"`
 	UpdateHold *HoldUpdate    `json:"update_hold,omitempty"`
 	SetLosses  *LossList      `json:"set_losses,omitempty"`
+
+	// Catalog.Propose refuses the commands below before protocol 5; see needsProtocol5.
+	Archive *ArchiveUpdate  `json:"archive,omitempty"`
+	Revoke  *api.Revocation `json:"revoke,omitempty"`
 }
 
 // IsUpgraded reports whether every member has at least peer protocol 2.
@@ -118,6 +124,9 @@ func (s *State) IsUpgraded() bool { return s.Protocol >= 2 }
 // HasCurrentProtocol reports whether every member has peer protocol 3. Before that, every replica must apply each
 // command exactly as protocol 2 does.
 func (s *State) HasCurrentProtocol() bool { return s.Protocol >= 3 }
+
+// HasAccessControl reports whether every member has peer protocol 5, and so enforces Revocations and stores the authors of holds.
+func (s *State) HasAccessControl() bool { return s.Protocol >= 5 }
 
 // FindMember returns the member or the tiebreaker with the given id.
 func (s *State) FindMember(id string) (api.Member, bool) {
@@ -196,6 +205,8 @@ func (s State) applyCommand(index uint64, command Command) *State {
 		s.applyHoldUpdate(*command.UpdateHold)
 	case command.SetLosses != nil:
 		s.Losses = command.SetLosses.ByHost
+	case command.Revoke != nil:
+		s.applyRevocation(*command.Revoke)
 	case command.AddHold != nil:
 		s.Holds = append(removeMatches(s.Holds, func(hold api.Hold) bool { return hold.ID == command.AddHold.ID }),
 			*command.AddHold)
@@ -216,6 +227,13 @@ func (s *State) applyUpgrade(upgrade Upgrade) {
 			s.Hosts[name] = host
 		}
 	}
+}
+
+// applyRevocation keeps the first revocation of a certificate. No command removes one, so a late copy is harmless.
+func (s *State) applyRevocation(revocation api.Revocation) {
+	revocations := map[string]api.Revocation{revocation.Serial: revocation}
+	maps.Copy(revocations, s.Revocations)
+	s.Revocations = revocations
 }
 
 func (s *State) applyFence(fence Fence) {

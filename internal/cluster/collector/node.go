@@ -11,6 +11,7 @@
 //	holds       the time on which the answers of a hold depend
 //	models      published models
 //	status      health, coverage and metrics
+//	access      roles and revocations, with the log in audit
 //	admin       holds, removal of epochs and decommissioning
 //
 // The data path has no leader: a segment is immutable and states the range that it covers, so a
@@ -41,6 +42,7 @@ import (
 	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/catalog"
+	"kilntrace/internal/cluster/collector/access"
 	"kilntrace/internal/cluster/collector/archive"
 	"kilntrace/internal/cluster/collector/derived"
 	"kilntrace/internal/cluster/collector/holds"
@@ -87,6 +89,7 @@ type Node struct {
 	holds     *holds.Service
 	models    *models.Registry
 	status    *status.Reporter
+	access    *access.Guard
 }
 
 // Open binds the listener and recovers the data directory. The caller may then attach services,
@@ -133,6 +136,9 @@ func (n *Node) openCluster() error {
 		Directory: n.config.DataDirectory, Address: n.getAddress(), Zone: n.config.Zone, IsTiebreaker: n.config.IsTiebreaker,
 		Client: client, Logger: n.config.Logger, Bootstrap: n.config.Bootstrap, Recover: n.config.RecoverCatalog, Join: n.config.Join,
 	})
+	if err == nil {
+		n.access, err = access.Open(n.cluster, n.config.Identity, filepath.Join(n.config.DataDirectory, "audit"), n.registry)
+	}
 	return err
 }
 
@@ -249,6 +255,7 @@ func (n *Node) Run(ctx context.Context) error {
 	context.AfterFunc(ctx, n.endLifetime)
 	group.Go(func() error { return n.serveRequests(ctx) })
 	group.Go(func() error { return n.cluster.Run(ctx) })
+	group.Go(func() error { return n.access.Run(ctx) })
 	if !n.config.IsTiebreaker {
 		n.startTasks(ctx, group)
 	}

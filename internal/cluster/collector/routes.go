@@ -37,6 +37,7 @@ func (n *Node) registerRoutes() {
 			"GET " + api.ModelsPath + "/{version}": n.models.ServeModel,
 			"GET " + api.HoldsPath:                 api.NewResultHandler(operations.ListHolds),
 			"GET " + api.EpochsPath:                api.NewResultHandler(operations.ListEpochs),
+			"GET " + api.RevocationsPath:           api.NewResultHandler(n.access.ListRevocations),
 		},
 		credentials.Admin: {
 			"POST " + api.ModelsPath:            n.models.ServePublish,
@@ -46,6 +47,8 @@ func (n *Node) registerRoutes() {
 			"POST " + api.EpochsPath:            api.NewResultHandler(operations.RestoreEpoch),
 			"POST " + api.PreferencePath:        api.NewJSONHandler(4<<10, operations.PreferEpoch),
 			"POST " + api.DecommissionPath:      api.NewJSONHandler(4<<10, operations.Decommission),
+			"POST " + api.RevocationsPath:       api.NewJSONHandler(64<<10, n.access.RevokeCertificate),
+			"GET " + api.AuditPath:              n.access.ServeAuditLog,
 		},
 		credentials.Collector: {
 			"POST " + repair.FindPath:    n.repair.ServeFind,
@@ -71,13 +74,9 @@ func (n *Node) registerMembershipRoutes() {
 	n.Handle("GET /metrics", credentials.Reader, promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}))
 }
 
-// Handle registers handler for an http.ServeMux pattern. With TLS, the client's role must permit required.
+// Handle registers handler for an http.ServeMux pattern. With TLS, access.Guard authorizes and records its requests.
 func (n *Node) Handle(pattern string, required credentials.Role, handler http.Handler) {
-	n.mux.Handle(pattern, api.HandlerFunc(func(w http.ResponseWriter, r *http.Request) error {
-		if holder, found := credentials.GetClient(r.TLS); found && !holder.Role.Permits(required) {
-			return api.Errorf(http.StatusForbidden, "%s requires the role %q, but the credentials have the role %q",
-				pattern, required, holder.Role)
-		}
+	n.mux.Handle(pattern, n.access.Protect(pattern, required, api.HandlerFunc(func(w http.ResponseWriter, r *http.Request) error {
 		if id := r.Header.Get(api.NodeHeader); id != "" && id != n.Self().ID {
 			return api.Errorf(http.StatusMisdirectedRequest, "%s is collector %s, not %q", n.Self().Address,
 				n.Self().ID, id)
@@ -89,7 +88,7 @@ func (n *Node) Handle(pattern string, required credentials.Role, handler http.Ha
 		}
 		handler.ServeHTTP(w, r)
 		return nil
-	}))
+	})))
 }
 
 func (n *Node) checkReadiness(r *http.Request) (map[string]string, error) {

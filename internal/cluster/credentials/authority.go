@@ -31,8 +31,10 @@ const (
 	validity      = 10 * 365 * 24 * time.Hour
 )
 
-// Request lists what a credentials directory must hold besides the authority, collector, admin and reader.
+// Request lists what a credentials directory must hold besides the authority, the collector, and the shared admin and reader.
 type Request struct {
+	Readers     []string // the names of persons, like Admins
+	Admins      []string
 	AgentHosts  []string
 	Taps        map[string][]string // the hosts of each tap, for which one agent uploads
 	ServerNames []string            // DNS names and IP addresses at which curl and browsers reach collectors
@@ -53,6 +55,9 @@ type issuer struct {
 // Initialize creates the files that directory lacks and returns their paths. It keeps an existing
 // authority and all existing credentials, except a collector's that lack one of request.ServerNames.
 func Initialize(directory string, request Request) ([]string, error) {
+	if err := errors.Join(checkPersonNames("--reader", request.Readers), checkPersonNames("--admin", request.Admins)); err != nil {
+		return nil, err
+	}
 	if err := os.MkdirAll(filepath.Join(directory, "agents"), 0o700); err != nil {
 		return nil, &input.Error{Err: err}
 	}
@@ -62,8 +67,8 @@ func Initialize(directory string, request Request) ([]string, error) {
 	}
 	err := errors.Join(i.ensureCollector(request.ServerNames),
 		i.ensureClient(i.joinPath("admin.pem"), Holder{Admin, "admin"}),
-		i.ensureClient(i.joinPath("reader.pem"), Holder{Reader, "reader"}),
-		i.ensureBrowserArchive())
+		i.ensureBrowserClient(i.joinPath("reader"), Holder{Reader, "reader"}),
+		i.ensurePersons(Reader, request.Readers), i.ensurePersons(Admin, request.Admins))
 	for _, host := range request.AgentHosts {
 		if err == nil {
 			err = i.ensureClient(GetAgentPath(directory, host), Holder{Agent, host})
@@ -175,24 +180,27 @@ func (i *issuer) ensureCollector(names []string) error {
 	return i.issueCertificate(path, template)
 }
 
-// ensureBrowserArchive writes the reader's credentials as PKCS #12, which browsers import.
-func (i *issuer) ensureBrowserArchive() error {
-	if !isAbsent(i.joinPath("reader.p12")) {
+// ensureBrowserClient writes stem.pem, and the same credentials as stem.p12 (PKCS #12), which browsers import.
+func (i *issuer) ensureBrowserClient(stem string, holder Holder) error {
+	if !isAbsent(stem+".pem") && !isAbsent(stem+".p12") {
 		return nil
 	}
-	reader, err := loadKeyPair(i.joinPath("reader.pem"))
+	if err := i.ensureClient(stem+".pem", holder); err != nil {
+		return err
+	}
+	client, err := loadKeyPair(stem + ".pem")
 	if err != nil {
 		return err
 	}
 	password := rand.Text()
-	archive, err := pkcs12.Modern2023.Encode(reader.PrivateKey, reader.Leaf, nil, password)
+	archive, err := pkcs12.Modern2023.Encode(client.PrivateKey, client.Leaf, nil, password)
 	if err != nil {
 		return err
 	}
-	if err := i.writeFile(i.joinPath("reader.p12.password"), []byte(password+"\n")); err != nil {
+	if err := i.writeFile(stem+".p12.password", []byte(password+"\n")); err != nil {
 		return err
 	}
-	return i.writeFile(i.joinPath("reader.p12"), archive)
+	return i.writeFile(stem+".p12", archive)
 }
 
 // issueCertificate writes a new key with its certificate, which is self-signed if there is no authority yet.

@@ -17,6 +17,7 @@ import (
 	"kilntrace/internal/cluster/collector/membership"
 	"kilntrace/internal/cluster/collector/models"
 	"kilntrace/internal/cluster/collector/status"
+	"kilntrace/internal/cluster/credentials"
 	"kilntrace/internal/engine/trace"
 )
 
@@ -55,10 +56,11 @@ func (s Service) AddHold(r *http.Request, hold api.Hold) (created api.CreatedHol
 		if !exists && r.URL.Query().Has(api.ExtendedStartParameter) {
 			return nil, "", input.Errorf("hold %s cannot be extended, since it does not exist", hold.ID)
 		}
-		if requested.Inputs != nil && state.Protocol < api.ProtocolVersion {
+		if requested.Inputs != nil && state.Protocol < 4 {
 			return nil, "", input.Errorf("a hold can have inputs only once every collector is upgraded")
 		}
 		hold = requested
+		hold.Author = getAuthor(r, state)
 		if state.HasCurrentProtocol() { // otherwise a repetition through an earlier release would undo the extension
 			hold.Start = time.Unix(0, span.Start).UTC()
 		}
@@ -77,6 +79,14 @@ func (s Service) AddHold(r *http.Request, hold api.Hold) (created api.CreatedHol
 		missing = []timeline.Missing{{Range: hold.Range(), Reason: timeline.NotCaptured}}
 	}
 	return api.CreatedHold{Hold: hold, Missing: trace.ConvertMissing(missing)}, nil
+}
+
+// getAuthor returns the name of the client of r, or "" without TLS or while a member would not store it.
+func getAuthor(r *http.Request, state *catalog.State) string {
+	if holder, found := credentials.GetClient(r.TLS); found && state.HasAccessControl() {
+		return holder.Name
+	}
+	return ""
 }
 
 // applyExtendedStart returns the hull of span and the api.ExtendedStartParameter of r, if it has one.

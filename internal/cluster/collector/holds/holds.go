@@ -26,13 +26,14 @@ import (
 // reach is the age of the oldest lock, and a quarter as much again for the trace of its holder.
 const reach = resource.MaxLockAge * 5 / 4
 
-// MergeRequest returns the hold to commit for a request. A repetition never keeps less than the existing hold.
+// MergeRequest returns the hold to commit for a request. A repetition never keeps less than the existing hold, and keeps its author.
 func MergeRequest(existingHolds []api.Hold, hold api.Hold) api.Hold {
 	if hold.Inputs != nil {
 		hold.Inputs = &api.HoldInputs{}
 	}
 	if index := slices.IndexFunc(existingHolds, func(existing api.Hold) bool { return existing.ID == hold.ID }); index >= 0 {
 		existing := existingHolds[index]
+		hold.Author = existing.Author
 		if existing.Start.Before(hold.Start) {
 			hold.Start = existing.Start
 		}

@@ -47,7 +47,7 @@ func (c *Cluster) probeLink(ctx context.Context, id string) {
 		}
 		state, peer := c.GetState(), c.GetPeer(id)
 		member, found := state.FindMember(id)
-		if !found || c.IsSelf(member) || member.IsTiebreaker || c.Self().IsTiebreaker || peer.IsDown() || peer.Protocol < api.ProtocolVersion {
+		if !found || c.IsSelf(member) || member.IsTiebreaker || c.Self().IsTiebreaker || peer.IsDown() || peer.Protocol < 4 {
 			continue
 		}
 		if c.Health.GetLossScore(member) > 0 || c.isReported(id) { // the fewer links there are, the more each must show

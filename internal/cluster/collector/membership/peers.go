@@ -132,7 +132,7 @@ func (c *Cluster) CountSuspicions() uint64 { return c.peers.suspicionCount.Load(
 // CountRecoveries returns how often a member has accepted writes again, however short its outage.
 func (c *Cluster) CountRecoveries() uint64 { return c.peers.recoveryCount.Load() }
 
-// DescribeDisks returns a text that changes whenever a copy may have been destroyed, and whether every member is up and upgraded.
+// DescribeDisks returns a text that changes whenever a copy may have been destroyed, and whether every member is up and has protocol 4.
 func (c *Cluster) DescribeDisks(state *catalog.State) (description string, isComplete bool) {
 	var text strings.Builder
 	for _, member := range state.Roster.Members {
@@ -142,7 +142,7 @@ func (c *Cluster) DescribeDisks(state *catalog.State) (description string, isCom
 		}
 		fmt.Fprintln(&text, member.ID, peer.Incarnation, peer.Status.CorruptRecords)
 	}
-	return text.String(), state.Protocol >= api.ProtocolVersion
+	return text.String(), state.Protocol >= 4
 }
 
 // RequestRecount makes every collector count the copies of its segments again.

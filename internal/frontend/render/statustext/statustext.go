@@ -141,10 +141,10 @@ func WriteModels(output io.Writer, models []api.ModelInfo) error {
 // WriteHolds prints one line per hold.
 func WriteHolds(output io.Writer, holds []api.Hold) error {
 	table := newTable(output)
-	table.addRow("ID", "START", "END", "HOSTS", "NOTE")
+	table.addRow("ID", "START", "END", "HOSTS", "AUTHOR", "NOTE")
 	for _, hold := range holds {
 		table.addRow(hold.ID, formatTime(hold.Start), formatTime(hold.End),
-			cmp.Or(strings.Join(hold.Hosts, ","), "all"), hold.Note)
+			cmp.Or(strings.Join(hold.Hosts, ","), "all"), hold.Author, hold.Note)
 	}
 	return table.Flush()
 }

@@ -1,0 +1,182 @@
+// Package access authorizes the requests of a collector with TLS, and records them in the audit log.
+//
+// The collector that authenticates a client records the request, whichever collectors compute the response. No byte of a
+// response with captured data is sent until its record is durable, and until a catalog that is at most maxCatalogAge old
+// shows that the certificate is not revoked.
+package access
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/collector/audit"
+	"kilntrace/internal/cluster/collector/membership"
+	"kilntrace/internal/cluster/credentials"
+	"kilntrace/internal/engine/trace"
+)
+
+// maxCatalogAge exceeds the period at which a member confirms its catalog, so a request seldom has to.
+const maxCatalogAge = 3 * time.Second
+
+var errNoCredentials = input.Errorf("the cluster runs without --credentials, so it has neither certificates nor an audit log")
+
+// Guard is safe for concurrent use.
+type Guard struct {
+	cluster  *membership.Cluster
+	identity *credentials.Identity // nil without TLS
+	recorder *recorder             // nil without TLS, and on a tiebreaker
+}
+
+// Open returns the guard of a member whose audit log is in directory. The caller must call Run.
+func Open(cluster *membership.Cluster, identity *credentials.Identity, directory string, registerer prometheus.Registerer) (*Guard, error) {
+	g := &Guard{cluster: cluster, identity: identity}
+	if cluster.Self().IsTiebreaker {
+		return g, nil
+	}
+	failures := promauto.With(registerer).NewCounter(prometheus.CounterOpts{
+		Name: "kilntrace_audit_failures_total", Help: "Requests whose record could not be written to the audit log.",
+	})
+	if identity == nil {
+		return g, nil
+	}
+	log, err := audit.Open(cluster, directory, audit.MaxSize)
+	if err != nil {
+		return nil, input.ClassifySystemError("--data-dir", err)
+	}
+	g.recorder = newRecorder(log, failures)
+	return g, nil
+}
+
+// Run replicates the audit log until ctx ends. It returns nil.
+func (g *Guard) Run(ctx context.Context) error {
+	if g.recorder != nil {
+		g.recorder.log.Run(ctx)
+	}
+	return nil
+}
+
+// ServeAuditLog serves api.AuditPath.
+func (g *Guard) ServeAuditLog(w http.ResponseWriter, r *http.Request) error {
+	if g.recorder == nil {
+		return errNoCredentials
+	}
+	return g.recorder.log.ServeRecords(w, r)
+}
+
+// Protect returns the handler for an http.ServeMux pattern. It passes a request to next if the client's role permits
+// required, and its certificate is not revoked.
+func (g *Guard) Protect(pattern string, required credentials.Role, next http.Handler) http.Handler {
+	if g.identity == nil {
+		return next
+	}
+	route := classifyRoute(pattern, required)
+	return api.HandlerFunc(func(w http.ResponseWriter, r *http.Request) error {
+		if err := g.authorizeRequest(r, route); err != nil {
+			return err
+		}
+		switch route.class {
+		case serviceRoute:
+			next.ServeHTTP(w, r)
+		case changeRoute:
+			return g.serveChange(w, r, route, next)
+		default:
+			g.serveRead(w, r, route, next)
+		}
+		return nil
+	})
+}
+
+// authorizeRequest checks r against the local catalog, and records a denial.
+func (g *Guard) authorizeRequest(r *http.Request, route route) (err error) {
+	holder, _ := credentials.GetClient(r.TLS) // the listener requires a certificate
+	if err = g.checkRevocation(r, holder); err == nil && !holder.Role.Permits(route.required) {
+		err = api.Errorf(http.StatusForbidden, "%s requires the role %q, but the credentials have the role %q",
+			route.pattern, route.required, holder.Role)
+	}
+	if err != nil && g.recorder != nil {
+		g.recorder.recordDenial(r, route, err)
+	}
+	return err
+}
+
+// checkRevocation never refuses a collector, since all of them may share one certificate.
+func (g *Guard) checkRevocation(r *http.Request, holder credentials.Holder) error {
+	if holder.Role == credentials.Collector {
+		return nil
+	}
+	revocations := g.cluster.GetState().Revocations
+	if len(revocations) == 0 {
+		return nil
+	}
+	if revocation, isRevoked := revocations[credentials.GetSerial(r.TLS.PeerCertificates[0])]; isRevoked {
+		return &api.Error{Status: http.StatusForbidden, IsRevoked: true, Message: fmt.Sprintf(
+			"the certificate of %s %q in --credentials was revoked at %s", holder.Role, holder.Name, revocation.RevokedAt.Format(time.RFC3339))}
+	}
+	return nil
+}
+
+func (g *Guard) serveRead(w http.ResponseWriter, r *http.Request, route route, next http.Handler) {
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	r = r.WithContext(ctx)
+	var commit *audit.Commit
+	if route.class == readRoute {
+		commit = g.recorder.recordRead(r, route)
+	}
+	response := &gatedResponse{ResponseWriter: w, checkRelease: func(status int) error {
+		isRefusal := status >= http.StatusBadRequest || w.Header().Get(api.StatusHeader) == string(trace.Refused)
+		var catalogErr error
+		if !isRefusal {
+			catalogErr = g.confirmCatalog(ctx, route)
+		}
+		if err := g.authorizeRequest(r, route); err != nil {
+			return err
+		} else if catalogErr != nil || commit == nil {
+			return catalogErr
+		}
+		return g.recorder.waitForCommit(ctx, commit)
+	}}
+	defer response.watchRevocation(func() bool { return g.authorizeRequest(r, route) != nil }, cancel)()
+	next.ServeHTTP(response, r)
+}
+
+// confirmCatalog returns nil once the local catalog is recent enough for route.
+func (g *Guard) confirmCatalog(ctx context.Context, route route) error {
+	if route.class == diagnosticRoute {
+		if !g.cluster.HasJoined() { // the collector may have been down during a revocation
+			_ = g.cluster.SyncShared(ctx) // without a majority, the local catalog decides
+		}
+		return nil
+	}
+	if g.cluster.IsConfirmedWithin(maxCatalogAge) {
+		return nil
+	}
+	return g.cluster.SyncShared(ctx)
+}
+
+func (g *Guard) serveChange(w http.ResponseWriter, r *http.Request, route route, next http.Handler) error {
+	if err := g.cluster.SyncShared(r.Context()); err != nil {
+		return err
+	}
+	if err := g.authorizeRequest(r, route); err != nil {
+		return err
+	}
+	record := describeRequest(r, route)
+	record.Body = copyBody(r, route)
+	if err := g.recorder.waitForCommit(r.Context(), g.recorder.log.AppendRecord(record)); err != nil {
+		return err
+	}
+	response := &observedResponse{ResponseWriter: w}
+	next.ServeHTTP(response, r)
+	record.Outcome, record.Result = response.describeOutcome()
+	// The change has happened, so a failure of this second record must not hide the response.
+	_ = g.recorder.waitForCommit(r.Context(), g.recorder.log.AppendRecord(record))
+	return nil
+}

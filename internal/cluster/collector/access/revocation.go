@@ -1,0 +1,82 @@
+package access
+
+import (
+	"cmp"
+	"maps"
+	"net/http"
+	"slices"
+
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/catalog"
+	"kilntrace/internal/cluster/credentials"
+)
+
+// These bound the size of the revocations in the catalog.
+const (
+	maxRevocationCount = 10_000
+	maxNoteSize        = 256
+)
+
+// RevokeCertificate answers a POST of api.RevocationsPath.
+func (g *Guard) RevokeCertificate(r *http.Request, request api.RevocationRequest) (api.Revocation, error) {
+	revocation, err := g.parseRequest(request)
+	if err != nil {
+		return revocation, err
+	}
+	state := g.cluster.GetState() // serveChange has confirmed it
+	if _, isRevoked := state.Revocations[revocation.Serial]; !isRevoked {
+		if len(state.Revocations) >= maxRevocationCount {
+			return revocation, input.Errorf("the cluster has reached the limit of %d revocations; run `kilntrace init` in a new directory "+
+				"and replace all credentials", maxRevocationCount)
+		}
+		author, _ := credentials.GetClient(r.TLS)
+		revocation.Author, revocation.RevokedAt = author.Name, g.cluster.GetTime().UTC()
+		if state, err = g.cluster.ProposeCommand(r.Context(), catalog.Command{Revoke: &revocation}); err != nil {
+			return revocation, err
+		}
+	}
+	return state.Revocations[revocation.Serial], nil
+}
+
+// parseRequest returns the revocation for request, without its author and time.
+func (g *Guard) parseRequest(request api.RevocationRequest) (revocation api.Revocation, err error) {
+	switch {
+	case g.identity == nil:
+		return revocation, errNoCredentials
+	case len(request.Note) > maxNoteSize:
+		return revocation, input.Errorf("the note has %d bytes, expected at most %d", len(request.Note), maxNoteSize)
+	case (len(request.Certificate) == 0) == (request.Serial == ""):
+		return revocation, input.Errorf("give either a certificate or a serial number")
+	case request.Serial != "":
+		if revocation.Serial, err = credentials.ParseSerial(request.Serial); err != nil {
+			return revocation, err
+		}
+	default:
+		certificate, err := g.identity.ParseIssued(request.Certificate)
+		if err != nil {
+			return revocation, err
+		}
+		holder := credentials.GetHolder(certificate)
+		revocation = api.Revocation{Serial: credentials.GetSerial(certificate), Role: holder.Role, Name: holder.Name}
+	}
+	if revocation.Role == credentials.Collector || revocation.Serial == g.identity.GetSerial() {
+		return revocation, input.Errorf("the certificate of the collectors cannot be revoked; run `kilntrace init` in a new directory " +
+			"and replace all credentials")
+	}
+	revocation.Note = request.Note
+	return revocation, nil
+}
+
+// ListRevocations answers a GET of api.RevocationsPath.
+func (g *Guard) ListRevocations(r *http.Request) ([]api.Revocation, error) {
+	state, err := g.cluster.SyncState(r.Context())
+	if err != nil {
+		return nil, err
+	}
+	revocations := slices.AppendSeq([]api.Revocation{}, maps.Values(state.Revocations))
+	slices.SortFunc(revocations, func(a, b api.Revocation) int {
+		return cmp.Or(a.RevokedAt.Compare(b.RevokedAt), cmp.Compare(a.Serial, b.Serial))
+	})
+	return revocations, nil
+}
