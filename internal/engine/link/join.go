@@ -91,7 +91,9 @@ func (p *Pair) listMissed(tile timeline.Tile, span timeline.Range) []Segment {
 			clock = p.compareTile(later).clock
 		}
 		if measureDistance(clock.GetOffset(), 0) > unmeasuredMargin { // the tile to which the segment belongs does not read this one
-			p.Context.NameSkew()
+			if len(p.selectMissed(tile, span.Widen(wire.MaxCopyDistance), clock)) > 0 { // otherwise the copies lie in absent coverage
+				p.Context.NameSkew()
+			}
 			return nil
 		}
 	}

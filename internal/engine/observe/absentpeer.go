@@ -19,27 +19,24 @@ func (p *peerTap) listUnreadable() []timeline.Missing {
 
 // recordMissing records the unreadable coverage of the peer on which the repair depends. While the agent of the peer can still deliver
 // and the host's tap confirms all their flows, that is only the coverage around losses, the ranges in which the tap missed anything.
+// The peer's other packets do not widen that, since a complete answer would become partial when they arrive.
 func (p *peerTap) recordMissing(losses []timeline.Range) {
 	missing := p.listUnreadable()
 	if len(missing) == 0 {
 		return
 	}
-	hasPackets := false
-	for _, exchange := range p.exchanges {
-		hasPackets = hasPackets || len(exchange.Connections) > 0
-	}
-	if hasPackets || p.EstimateClock(p.tile).GetTileShift() != 0 {
-		p.missing = append(p.missing, missing...)
-		return
-	}
 	if slices.ContainsFunc(missing, func(m timeline.Missing) bool { return !m.IsTransient() }) || !p.confirmsFlows() {
 		losses = []timeline.Range{p.tile.Range()}
-		if !slices.ContainsFunc(missing, func(m timeline.Missing) bool { return m.Overlaps(p.tile.Range()) }) {
-			p.missing = append(p.missing, p.clockMissing...)
-		}
 	}
+	var nearby []timeline.Missing
 	for _, span := range losses {
-		p.unrecovered = appendClipped(p.unrecovered, missing, span.Widen(assumedSkew))
+		nearby = appendClipped(nearby, missing, span.Widen(assumedSkew))
+	}
+	p.unrecovered = append(p.unrecovered, nearby...)
+	clock := p.EstimateClock(p.tile)
+	mayLieElsewhere := measureDistance(clock.GetOffset(), 0) > assumedSkew || len(nearby) == 0 && (clock == nil || len(p.clockMissing) > 0)
+	if len(p.missed) > 0 || len(losses) > 0 && mayLieElsewhere {
+		p.recoveryMissing = append(p.recoveryMissing, missing...)
 	}
 }
 

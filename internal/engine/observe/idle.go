@@ -33,7 +33,7 @@ func (r *reader) readIdleHoles(tile timeline.Tile) []decode.Hole {
 				}
 			}
 		}
-		r.missing, r.unrecovered = omitUndecided(selectUnreadable(r.missing)), nil // the final ranges in distant tiles concern no caller
+		r.missing, r.unrecovered, r.recoveryMissing = omitUndecided(selectUnreadable(r.missing)), nil, nil // the final ranges in distant tiles concern no caller
 		return &holes
 	})
 }

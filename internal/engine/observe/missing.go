@@ -101,12 +101,11 @@ func (r *reader) selectOwnMissing(missing []timeline.Missing, span timeline.Rang
 	return own
 }
 
-// selectRelevant returns the ranges of suspected loss that can change events, the observation of tile. Those of other
-// tiles can only if an event with their host, or the call of one, is lost. An unreadable range counts
-// for any lost event, since a recovered packet may narrow its time, and next to tile, into which its burst may reach.
+// selectRelevant returns the entries of r.unrecovered and r.recoveryMissing that can change events, the observation of tile. Those
+// of other tiles can only if an event with their host, or the call of one, is lost. An unreadable range counts for any lost event or
+// hole, since a recovered packet may narrow or fill it, and next to tile, into which its burst may reach.
 func (r *reader) selectRelevant(tile timeline.Tile, events []wire.Event) []timeline.Missing {
-	unrecovered := r.unrecovered
-	if len(unrecovered) == 0 {
+	if len(r.unrecovered)+len(r.recoveryMissing) == 0 {
 		return nil
 	}
 	isAffected := map[string]bool{}
@@ -117,8 +116,22 @@ func (r *reader) selectRelevant(tile timeline.Tile, events []wire.Event) []timel
 			isAffected[hosts[event.Peer].Name] = true
 		}
 	}
-	return slices.DeleteFunc(unrecovered, func(m timeline.Missing) bool {
-		isRequired := m.IsUnreadable() && (len(isAffected) > 0 || m.Overlaps(tile.Range().Widen(burstRadius)))
+	hasLoss := len(isAffected) > 0 || len(r.listHoles(tile.Range())) > 0
+	relevant := slices.DeleteFunc(slices.Clone(r.unrecovered), func(m timeline.Missing) bool {
+		isRequired := m.IsUnreadable() && (hasLoss || m.Overlaps(tile.Range().Widen(burstRadius)))
 		return !isAffected[m.Host] && !isRequired && !m.Overlaps(tile.Range())
 	})
+	if hasLoss || len(r.recoveryMissing) == 0 {
+		return append(relevant, r.recoveryMissing...)
+	}
+	relevant = append(relevant, r.readRepaired(tile).recoveryMissing...)
+	for i := range events {
+		if call := events[i].Call; call != nil && !tile.Range().Contains(call.Time) {
+			repaired := r.readRepaired(timeline.TileAt(call.Time))
+			if slices.Contains(repaired.lossTimes, call.Time) || slices.Contains(repaired.doubtTimes, call.Time) {
+				relevant = append(relevant, selectUnreadable(repaired.recoveryMissing)...)
+			}
+		}
+	}
+	return relevant
 }

@@ -97,16 +97,18 @@ func (p *peerTap) recoverSegments() {
 
 // NameSkew implements link.Context.
 func (p *peerTap) NameSkew() {
-	p.missing = append(p.missing, timeline.Missing{Host: p.model.Deployment.Hosts[p.host].Name, Range: p.tile.Range(), Reason: timeline.ClockSkew})
+	p.recoveryMissing = append(p.recoveryMissing, timeline.Missing{Host: p.model.Deployment.Hosts[p.host].Name, Range: p.tile.Range(), Reason: timeline.ClockSkew})
 }
 
 // VerifyClocks implements link.Context.
 func (p *peerTap) VerifyClocks(instant int64) bool {
 	p.prefetchAroundSkew()
 	verdict, missing := p.testSkew(p.peer, instant)
-	p.missing = append(p.missing, missing...)
 	if verdict >= skewUnproved { // otherwise the absent packets could be the sign of a wrong tap
+		p.missing = append(p.missing, missing...)
 		p.awaitCoverage(selectUnreadable(missing), p.tile.Range())
+	} else {
+		p.clockMissing = append(p.clockMissing, missing...)
 	}
 	p.isUntested = p.isUntested || verdict == skewUntested
 	return verdict < skewUnproved || verdict == skewUntested

@@ -25,7 +25,10 @@ type reader struct {
 	// unrecovered holds the ranges of suspected loss for which a peer's tap has no coverage. Unlike missing, each can
 	// change only the messages at its own time.
 	unrecovered []timeline.Missing
-	err         error
+	// recoveryMissing holds the coverage of peers, and the clock skew, that can change what a repair recovers in any part of
+	// its tile. It can change only the events that those packets form or bound.
+	recoveryMissing []timeline.Missing
+	err             error
 }
 
 func (o *Observer) newReader(store Store, host deployment.HostIndex) *reader {
@@ -58,9 +61,9 @@ func checkResult[T any](r *reader, value *T) (*T, error) {
 
 // stageResult is the Result of every stage.
 type stageResult struct {
-	value                any
-	size                 int
-	missing, unrecovered []timeline.Missing
+	value                                 any
+	size                                  int
+	missing, unrecovered, recoveryMissing []timeline.Missing
 }
 
 // resultOverhead is the approximate size of a cached result that holds nothing, in bytes.
@@ -95,10 +98,11 @@ func readPart[T any, P sizedPointer[T]](r *reader, key Key, compute func(*reader
 			return nil, inner.err
 		}
 		return &stageResult{
-			value:       value,
-			size:        resultOverhead + value.Size(),
-			missing:     timeline.NormalizeMissing(inner.missing),
-			unrecovered: timeline.NormalizeMissing(inner.unrecovered),
+			value:           value,
+			size:            resultOverhead + value.Size(),
+			missing:         timeline.NormalizeMissing(inner.missing),
+			unrecovered:     timeline.NormalizeMissing(inner.unrecovered),
+			recoveryMissing: timeline.NormalizeMissing(inner.recoveryMissing),
 		}, nil
 	})
 	r.err = err
@@ -109,6 +113,7 @@ func readPart[T any, P sizedPointer[T]](r *reader, key Key, compute func(*reader
 	r.results.addValue(key, computed.value)
 	r.missing = append(r.missing, computed.missing...)
 	r.unrecovered = append(r.unrecovered, computed.unrecovered...)
+	r.recoveryMissing = append(r.recoveryMissing, computed.recoveryMissing...)
 	return computed.value.(P)
 }
 

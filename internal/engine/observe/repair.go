@@ -34,8 +34,9 @@ type repairedPackets struct {
 	// contextFlows holds those of them whose captured messages may differ from the ones that the own packets give.
 	contextFlows []wire.Flow
 	// clockOffsets holds by how much the host's clock is ahead of each peer's whose packets were compared. The others are near.
-	clockOffsets map[deployment.HostIndex]int64
-	size         int // of what Packets does not share with the host's own packets
+	clockOffsets    map[deployment.HostIndex]int64
+	recoveryMissing []timeline.Missing // as in reader, for this tile alone
+	size            int                // of what Packets does not share with the host's own packets
 }
 
 func (p *repairedPackets) Size() int { return p.size }
@@ -116,6 +117,7 @@ func repairTile(source *reader, tile timeline.Tile) *repairedPackets {
 		tap.recordMissing(losses)
 		result.clockOffsets[tap.peer] = tap.offset
 	}
+	result.recoveryMissing = timeline.NormalizeMissing(slices.Clone(r.recoveryMissing))
 	return result
 }
 
