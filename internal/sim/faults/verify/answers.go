@@ -13,7 +13,6 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"kilntrace/internal/engine/query"
-	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model"
 	"kilntrace/internal/sim/faults/fixture"
@@ -145,22 +144,18 @@ func (a *answerChecker) checkAnswer(ctx context.Context, encoded []byte, events 
 		a.report.Counts[TrueSelections] += len(selection.Selected)
 	}
 	a.scorers[answer.ModelVersion].AddAnswer(a.truth, selection, answer)
-	named := answer.Missing
-	isReduced := !events[0].Query.CauseOnly && slices.ContainsFunc(answer.Answer.Traces, hasUnexpandedStep)
-	if isReduced {
-		a.checkRefusals(events, "the collector followed only the causes") // which it may do only in place of a refusal
-		named = slices.DeleteFunc(slices.Clone(named), func(missing trace.Missing) bool { return missing.Reason == string(stitch.NotSearched) })
+	if !events[0].Query.CauseOnly && slices.ContainsFunc(answer.Answer.Traces, hasUnexpandedStep) {
+		if encoded, events, err = a.convertReduced(&answer.Answer, encoded, events); err != nil {
+			return err
+		}
 	}
 	for _, event := range events {
 		a.checkModelVersion(event, o.model.Version())
 		followsDeletion := len(a.Deletions) > 0 && event.Interval.Start > a.Deletions[0].Start
-		if !followsDeletion {
-			a.checkNamedRanges(event, named)
-		} else if !isReduced {
+		if followsDeletion {
 			a.checkAfterDeletion(a.Deletions[0], event, &answer.Answer)
-		}
-		if isReduced { // the oracle has whole traces
-			continue
+		} else {
+			a.checkNamedRanges(event, answer.Missing)
 		}
 		if followsDeletion && answer.Status == trace.Partial { // the oracle still has the deleted time
 			continue
@@ -177,10 +172,6 @@ func (a *answerChecker) checkAnswer(ctx context.Context, encoded []byte, events 
 		}
 	}
 	return err
-}
-
-func hasUnexpandedStep(answered trace.Trace) bool {
-	return slices.ContainsFunc(answered.Steps, func(step trace.Step) bool { return step.Unexpanded })
 }
 
 func (c *checker) checkRefusals(events []history.Query, reason string) {

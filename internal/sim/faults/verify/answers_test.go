@@ -14,6 +14,7 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/base/timespec"
 	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/frontend/export"
 	"kilntrace/internal/packets/segment"
@@ -78,6 +79,26 @@ func (h *importHistory) addAnswer(interval timeline.Range, change func(*trace.An
 	h.Queries = append(h.Queries, history.Query{
 		Interval: interval, Query: h.query, AnswerHash: uint64(len(h.Queries) + 1), Answer: compressor.EncodeAll(answer.AppendJSON(nil), nil),
 	})
+}
+
+// addReducedAnswer records the answer of an overloaded collector to a query for failures.
+func (h *importHistory) addReducedAnswer(interval timeline.Range, change func(*trace.Answer), masks ...hostRanges) {
+	h.Faults = append(h.Faults, history.Fault{Interval: interval, Overload: true})
+	h.query.Failures, h.query.CauseOnly = true, true
+	h.addAnswer(interval, func(answer *trace.Answer) {
+		omissions := listOmissions(answer)
+		if len(omissions) == 0 {
+			h.t.Fatal("the answer has no unexpanded step")
+		}
+		for _, host := range slices.Sorted(maps.Keys(omissions)) {
+			for _, span := range omissions[host] {
+				answer.Missing = append(answer.Missing, trace.ConvertMissing([]timeline.Missing{{Host: host, Range: span, Reason: stitch.NotSearched}})...)
+			}
+		}
+		answer.Status = trace.Partial
+		change(answer)
+	}, masks...)
+	h.Queries[len(h.Queries)-1].Query.CauseOnly = false
 }
 
 func (h *importHistory) addSearchAndTimeline(changeSearch func(*search.Result), changeTimeline func(*search.Timeline)) {
@@ -180,6 +201,24 @@ func TestPlantedWrongResultsAreViolations(t *testing.T) {
 			h.addAnswer(earlyRequest, func(answer *trace.Answer) {
 				answer.Missing[0].End, answer.Missing[0].Reason = h.query.End, string(timeline.Unavailable)
 			}, h.getLateRanges())
+		}},
+		"causes under overload": {nil, func(h *importHistory) {
+			h.addReducedAnswer(lateRequest, keepUnchanged)
+			h.addReducedAnswer(earlyRequest, keepUnchanged, h.getLateRanges())
+		}},
+		"causes without overload": {[]Rule{Availability}, func(h *importHistory) {
+			h.addReducedAnswer(lateRequest, keepUnchanged)
+			h.Faults = nil
+		}},
+		"causes with a changed confidence": {[]Rule{WrongAnswer}, func(h *importHistory) {
+			h.addReducedAnswer(lateRequest, func(answer *trace.Answer) { answer.Traces[0].Confidence = 0.123 })
+		}},
+		"causes with an unnamed omission": {[]Rule{WrongMissing}, func(h *importHistory) {
+			h.addReducedAnswer(lateRequest, func(answer *trace.Answer) { answer.Missing = answer.Missing[1:] })
+		}},
+		"causes from expired time": {[]Rule{DeletedData, WrongMissing}, func(h *importHistory) {
+			h.addExpiry()
+			h.addReducedAnswer(lateRequest, keepUnchanged)
 		}},
 		"refusal": {[]Rule{Availability}, func(h *importHistory) {
 			h.addAnswer(lateRequest, func(answer *trace.Answer) { answer.Status = trace.Refused })

@@ -40,9 +40,11 @@ func (c *checker) checkTimelines(ctx context.Context, service *search.Service, f
 		if err := errors.Join(err, actualErr, expectedErr); err != nil {
 			return fmt.Errorf("%s: %w", describeSearch(event), err)
 		}
-		c.checkNamedRanges(asQuery, slices.DeleteFunc(slices.Clone(actual.Missing), func(missing trace.Missing) bool {
-			return isTapLoss(missing, actual.Missing, expected.Missing)
-		}))
+		named, err := c.omitTapLoss(ctx, service, o, event, request, &actual, expected)
+		if err != nil {
+			return fmt.Errorf("%s: %w", describeSearch(event), err)
+		}
+		c.checkNamedRanges(asQuery, named)
 		if !event.Final && actual.Status != trace.Complete {
 			continue
 		}
@@ -54,17 +56,50 @@ func (c *checker) checkTimelines(ctx context.Context, service *search.Service, f
 	return nil
 }
 
-// isTapLoss reports whether missing is the workload's own tap loss, which lies in acknowledged time. expected, from the whole
-// captures, must name it too. Its bounds are estimated from the peers' taps, so they can differ, but only if actual names an absent
-// range of another host.
-func isTapLoss(missing trace.Missing, actual, expected []trace.Missing) bool {
-	lacksPeer := slices.ContainsFunc(actual, func(absent trace.Missing) bool {
-		return absent.Host != missing.Host && !slices.Contains(expected, absent)
-	})
-	return missing.Reason == string(timeline.NotCaptured) && missing.Detail != "" && slices.ContainsFunc(expected, func(loss trace.Missing) bool {
-		return loss == missing ||
-			lacksPeer && loss.Host == missing.Host && loss.Detail == missing.Detail && getMissingRange(loss).Overlaps(getMissingRange(missing))
-	})
+// omitTapLoss returns the missing ranges of actual without the workload's own tap loss, which lies in acknowledged time. An offline timeline
+// must name exactly that range too: expected, or one without the hosts that had not been imported. Each tap can narrow the range.
+func (c *checker) omitTapLoss(ctx context.Context, service *search.Service, o *oracle, event history.Search, request search.Request,
+	actual, expected *search.Timeline) ([]trace.Missing, error) {
+	isTapLoss := func(missing trace.Missing) bool {
+		return missing.Reason == string(timeline.NotCaptured) && missing.Detail != ""
+	}
+	remaining := slices.Clone(actual.Missing)
+	omitNamed := func(offline *search.Timeline) {
+		remaining = slices.DeleteFunc(remaining, func(missing trace.Missing) bool {
+			return isTapLoss(missing) && slices.Contains(offline.Missing, missing)
+		})
+	}
+	omitNamed(expected)
+	for _, hosts := range c.listUnimportedSets(event.Interval) {
+		if len(hosts) == 0 || !slices.ContainsFunc(remaining, isTapLoss) {
+			continue
+		}
+		offline, err := service.BuildTimeline(ctx, request, func(ctx context.Context, query trace.Query, _ string) (*trace.Answer, error) {
+			return o.explainFrom(ctx, query, unimportedSource{o.source, hosts})
+		})
+		if err != nil {
+			return nil, err
+		}
+		omitNamed(offline)
+	}
+	return remaining, nil
+}
+
+// listUnimportedSets returns each set of hosts that can have been those without any import at some time in interval.
+func (c *checker) listUnimportedSets(interval timeline.Range) [][]string {
+	sets := [][]string{nil}
+	for host, entries := range c.byHost {
+		if len(c.listReplayed(host)) > 0 || slices.ContainsFunc(entries, func(e *entry) bool { return e.storedAt < interval.Start }) {
+			continue
+		}
+		mayBeImported := slices.ContainsFunc(entries, func(e *entry) bool { return e.seenAt <= interval.End })
+		for index, hosts := range sets {
+			if sets[index] = append(slices.Clone(hosts), host); mayBeImported {
+				sets = append(sets, hosts)
+			}
+		}
+	}
+	return sets
 }
 
 func convertToQuery(event history.Search, query trace.Query) history.Query {

@@ -1,0 +1,19 @@
+# The fault checker's two exceptions
+
+[Second readings](second-readings-of-storms.md) found two rules weaker than at `c668fca4`.
+
+## The bounds of tap loss in a partial timeline
+
+A timeline names a request that every tap missed as `not_captured`, in acknowledged time. The rule accepted that only if the whole captures gave the same range. Seed 30301 failed it by 0.13 ms, and the rule
+then accepted any overlap. The range is narrowed to the loss bursts, which the packets recovered from any peer reveal. So an import of a third host changes it, as P7 allows: the old rule compared different captures.
+
+| Option | Outcome |
+|---|---|
+| Name the whole tile | Rejected: 250 ms instead of about 20, and the estimate can still move into another tile or out of the window |
+| Name the absent third host instead | Rejected: on a site with one uncaptured host, no timeline would say that every tap missed the request |
+| Require exact bounds, from the offline timeline without the hosts that had not been imported | Chosen. A range that is 1 ns longer fails, and so does the same range after the import. Live agents get no exception |
+
+## Answers that an overloaded collector reduces
+
+They were checked for neither bytes nor deletions. The checker now requires that they name exactly the tiles of their unexpanded steps, removes those ranges, and applies every rule to the rest
+as the answer of a `cause_only` query. `TestPlantedWrongResultsAreViolations` has five such cases.
