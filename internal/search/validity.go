@@ -131,14 +131,14 @@ func markOutdated(missing []timeline.Missing, hasChanged func(timeline.Missing) 
 	return marked, isOutdated
 }
 
-// markDelivered renames to NotIndexed the timeline.NotFlushed parts of missing that lie below the watermarks and have a capture.
+// markDelivered renames to NotIndexed the unflushed or unavailable parts of missing that lie below the watermarks and have a capture.
 // A block can name them if it was built, or began to be, before they arrived.
 func (p coverageProbe) markDelivered(missing []timeline.Missing) (marked []timeline.Missing) {
 	var cancel context.CancelFunc
 	p.ctx, cancel = context.WithTimeout(p.ctx, listTimeout)
 	defer cancel()
 	for _, absent := range timeline.NormalizeMissing(missing) {
-		if absent.Reason != timeline.NotFlushed {
+		if absent.Reason != timeline.NotFlushed && absent.Reason != timeline.Unavailable {
 			marked = append(marked, absent)
 			continue
 		}
