@@ -22,7 +22,7 @@ const (
 	maxLoadedFlushWait = time.Duration(3*stitch.MaxSkew) + 500*time.Millisecond
 	// pollInterval is the period at which a waiting query reads the watermarks.
 	pollInterval = 25 * time.Millisecond
-	// maxRestarts limits the sessions that a change of the coverage discards.
+	// maxRestarts limits the sessions that a change of the coverage discards, once half of queryTimeout has passed.
 	maxRestarts = 2
 	// recheckTimeout limits the reads that test whether a hole has closed.
 	recheckTimeout = 200 * time.Millisecond
@@ -30,7 +30,7 @@ const (
 	maxTraceReach = int64(3 * time.Minute)
 )
 
-var errUnstableCoverage = query.Refusef("the coverage changed during each of %d attempts, since collectors are failing or captures are being replaced; repeat the query", maxRestarts+1)
+var errUnstableCoverage = query.Refusef("the coverage changed during each of at least %d attempts, since collectors are failing or captures are being replaced; repeat the query", maxRestarts+1)
 
 // execution is one query. It is the only place that repeats a query's work, and does so only for a change of
 // the coverage or of its ticket. Each attempt reuses the cached tiles that are still valid.
@@ -133,7 +133,8 @@ func (e *execution) repeatAttempts(ctx context.Context, latest attempt) (*trace.
 		default:
 			return latest.answer, latest.err
 		}
-		if restartCount == maxRestarts {
+		// Each import that starts changes the version, and a site has many.
+		if deadline, _ := ctx.Deadline(); restartCount >= maxRestarts && time.Until(deadline) < queryTimeout/2 {
 			return nil, errUnstableCoverage
 		}
 		restartCount++
