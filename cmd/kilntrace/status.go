@@ -37,7 +37,7 @@ Coverage is of the latest five minutes of data, unless the time flags give a win
 		}
 		return client.GetStatus(ctx, time.Unix(0, span.Start), time.Unix(0, span.End))
 	}, func(output io.Writer, status api.Status) error {
-		return statustext.WriteStatusIn(output, status, location)
+		return statustext.WriteStatus(output, status, location)
 	})
 	return command
 }

@@ -59,7 +59,7 @@ func (h Host) FindRemoved(epoch uint64) RemovedEpoch {
 	return RemovedEpoch{}
 }
 
-// ListEarlierRemovals returns, by host, the removals before HasCurrentProtocol that this replica has applied from its log.
+// ListEarlierRemovals returns, by host, the removals before HasProtocol3 that this replica has applied from its log.
 func (s *State) ListEarlierRemovals() map[string][]RemovedEpoch { return s.earlierRemovals }
 
 // clipRanges returns the parts of the sorted, disjoint ranges that lie in r.
@@ -169,7 +169,7 @@ func (s *State) applyRemoval(removal Removal) {
 		return
 	}
 	host := s.Hosts[removal.Host]
-	if !s.HasCurrentProtocol() {
+	if !s.HasProtocol3() {
 		host.Removed = s.earlierRemovals[removal.Host]
 	}
 	removed := RemovedEpoch{Epoch: removal.Epoch, Index: s.Index, Ranges: slices.Clone(host.FindRemoved(removal.Epoch).Ranges)}
@@ -181,7 +181,7 @@ func (s *State) applyRemoval(removal Removal) {
 	host.Removed = append(removeMatches(host.Removed, func(other RemovedEpoch) bool {
 		return other.Epoch == removal.Epoch
 	}), removed)
-	if !s.HasCurrentProtocol() {
+	if !s.HasProtocol3() {
 		removals := map[string][]RemovedEpoch{}
 		maps.Copy(removals, s.earlierRemovals)
 		removals[removal.Host], host.Removed, s.earlierRemovals = host.Removed, nil, removals

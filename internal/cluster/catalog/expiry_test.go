@@ -87,7 +87,7 @@ func TestUpgradeRequiresTheRosterThatWasChecked(t *testing.T) {
 		return Command{Upgrade: &Upgrade{Protocol: api.ProtocolVersion, RosterVersion: rosterVersion}}
 	}
 	state := State{}.applyCommand(1, Command{Join: &api.Member{ID: "old"}})
-	if state.applyCommand(2, upgrade(0)).IsUpgraded() || !state.applyCommand(2, upgrade(1)).IsUpgraded() {
+	if state.applyCommand(2, upgrade(0)).Protocol != 0 || state.applyCommand(2, upgrade(1)).Protocol != api.ProtocolVersion {
 		t.Error("an upgrade must apply exactly under its roster version")
 	}
 }

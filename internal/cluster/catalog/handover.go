@@ -85,7 +85,7 @@ func (c *Catalog) serveHandover(w http.ResponseWriter, r *http.Request) error {
 // sendHandover requires that Raft has stopped. Without the handover, the next process needs both other voters.
 func (c *Catalog) sendHandover() {
 	floor, voters, state := c.floor.Load(), c.listVoters(), c.GetState()
-	if floor == nil || c.checkDivergence() != nil || !state.HasCurrentProtocol() || !isHandoverValid(voters, c.self.ID) ||
+	if floor == nil || c.checkDivergence() != nil || !isHandoverValid(voters, c.self.ID) ||
 		len(state.ListReplicas()) > handoverVoterCount {
 		return
 	}

@@ -27,7 +27,7 @@ type Host struct {
 	// collector delete them.
 	Expired  []timeline.Range `json:",omitempty"`
 	Renewals []Renewal        `json:",omitempty"` // at most one for each epoch
-	// The fields below stay zero until State.HasCurrentProtocol.
+	// The fields below stay zero until State.HasProtocol3.
 	Removed []RemovedEpoch `json:",omitempty"` // at most one for each epoch
 	Writer  Writer         `json:",omitzero"`
 	// ImportIndex is the highest Claim.StartIndex. Each run of an import thus changes Version, even if its epoch owns
@@ -70,12 +70,12 @@ type Claim struct {
 	Version    uint64           `json:"version"`
 	Watermarks map[uint64]int64 `json:"watermarks,omitempty"` // by epoch
 	Renewal    *Renewal         `json:"renewal,omitempty"`    // of the claimant
-	// StartIndex is the api.AgentReport.StartIndex of an import. It requires State.HasCurrentProtocol.
+	// StartIndex is the api.AgentReport.StartIndex of an import. It requires State.HasProtocol3.
 	StartIndex uint64 `json:"start_index,omitempty"`
-	// Removed, unless empty, is recorded as removed from Epoch, which then claims nothing. It requires State.HasCurrentProtocol.
+	// Removed, unless empty, is recorded as removed from Epoch, which then claims nothing. It requires State.HasProtocol3.
 	Removed []timeline.Range `json:"removed,omitempty"`
 	// Downtime is further time that Epoch gets, since its owners have recorded it as uncovered. It requires
-	// State.HasCurrentProtocol.
+	// State.HasProtocol3.
 	Downtime []timeline.Range `json:"downtime,omitempty"`
 }
 

@@ -26,7 +26,7 @@ type State struct {
 	Models        []Model                         // in order of publication
 	Holds         []api.Hold
 
-	// The fields below stay zero until HasCurrentProtocol, since a snapshot of an earlier release would omit them.
+	// The fields below stay zero until HasProtocol3, since a snapshot of an earlier release would omit them.
 
 	// PendingModel is a publication whose From is not decided yet. No query is answered while there is one.
 	PendingModel *PendingModel `json:",omitempty"`
@@ -50,7 +50,7 @@ type State struct {
 	// Revocations is by serial number. It stays nil until HasAccessControl.
 	Revocations map[string]api.Revocation `json:",omitempty"`
 
-	// earlierRemovals takes the place of each Host.Removed until HasCurrentProtocol. No snapshot has it, so it differs between
+	// earlierRemovals takes the place of each Host.Removed until HasProtocol3. No snapshot has it, so it differs between
 	// replicas, and no command reads it.
 	earlierRemovals map[string][]RemovedEpoch
 }
@@ -92,13 +92,12 @@ type Command struct {
 	AddHold     *api.Hold      `json:"add_hold,omitempty"`
 	ReleaseHold string         `json:"release_hold,omitempty"`
 
-	// A replica of protocol 1 would skip the commands below, and Claim.Renewal. They require State.IsUpgraded.
 	Upgrade     *Upgrade                        `json:"upgrade,omitempty"`
 	Expire      *Expiry                         `json:"expire,omitempty"`
 	RemoveEpoch *Removal                        `json:"remove_epoch,omitempty"`
 	Assign      map[string]placement.Assignment `json:"assign,omitempty"` // by host; the other hosts keep their owners
 
-	// The fields below require State.HasCurrentProtocol.
+	// The fields below require State.HasProtocol3.
 	Request  *Request    `json:"request,omitempty"`
 	Announce *Model      `json:"announce,omitempty"` // sets State.PendingModel
 	Activate *Activation `json:"activate,omitempty"`
@@ -118,12 +117,9 @@ type Command struct {
 	Revoke  *api.Revocation `json:"revoke,omitempty"`
 }
 
-// IsUpgraded reports whether every member has at least peer protocol 2.
-func (s *State) IsUpgraded() bool { return s.Protocol >= 2 }
-
-// HasCurrentProtocol reports whether every member has peer protocol 3. Before that, every replica must apply each
-// command exactly as protocol 2 does.
-func (s *State) HasCurrentProtocol() bool { return s.Protocol >= 3 }
+// HasProtocol3 is false while a log of an earlier release is replayed. Every replica must apply those commands exactly as
+// protocol 2 did.
+func (s *State) HasProtocol3() bool { return s.Protocol >= 3 }
 
 // HasAccessControl reports whether every member has peer protocol 5, and so enforces Revocations and stores the authors of holds.
 func (s *State) HasAccessControl() bool { return s.Protocol >= 5 }
@@ -267,7 +263,7 @@ func (s *State) applyClaim(claim Claim) {
 
 func (s *State) applyEnd(epoch api.Epoch, repeated timeline.Range, isUnconfirmed bool) {
 	host := s.Hosts[epoch.Host]
-	if s.HasCurrentProtocol() && !host.GetOwnership(epoch.ID, timeline.Range{Start: epoch.End, End: api.OpenEnd}).Owned {
+	if s.HasProtocol3() && !host.GetOwnership(epoch.ID, timeline.Range{Start: epoch.End, End: api.OpenEnd}).Owned {
 		return // a late copy would mark the time of later epochs as repeated
 	}
 	host.Fenced = false
@@ -298,17 +294,9 @@ func (s *State) addMember(joining api.Member) {
 }
 
 func (s *State) recordDeparture(matches func(api.Member) bool) {
-	if s.HasCurrentProtocol() && slices.ContainsFunc(s.Roster.Members, matches) {
+	if s.HasProtocol3() && slices.ContainsFunc(s.Roster.Members, matches) {
 		s.DepartureIndex = s.Index
 	}
-}
-
-// GetDepartureIndex returns an index after which no member has left the roster without handing over its segments.
-func (s *State) GetDepartureIndex() uint64 {
-	if s.HasCurrentProtocol() {
-		return s.DepartureIndex
-	}
-	return s.Roster.Version
 }
 
 func (s *State) removeMembers(matches func(api.Member) bool) {

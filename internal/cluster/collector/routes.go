@@ -98,6 +98,9 @@ func (n *Node) checkReadiness(r *http.Request) (map[string]string, error) {
 	if cause := n.cluster.DescribeStorage().DiskError; cause != "" {
 		return nil, api.Errorf(http.StatusServiceUnavailable, "the segments have a disk error: %s", cause)
 	}
+	if err := n.cluster.CheckUpgraded(n.cluster.GetState()); err != nil {
+		return nil, err
+	}
 	if !n.cluster.HasJoined() {
 		return nil, membership.ErrNotJoined
 	}

@@ -46,7 +46,7 @@ func TestEarlierClusterServesNothingUntilEveryCollectorIsUpgraded(t *testing.T) 
 		_, readErr := f.Client(0).ReadWindow(t.Context(), "host", span)
 		_, changeErr := f.Client(1).AddHold(t.Context(), api.Hold{Start: time.Unix(0, span.Start), End: time.Unix(0, span.End)})
 		namesThirdCollector := regexp.MustCompile(`start this release on .*127\.0\.0\.1:7402`)
-		for name, err := range map[string]error{"upload": uploadErr, "read": readErr, "change": changeErr} {
+		for name, err := range map[string]error{"upload": uploadErr, "read": readErr, "change": changeErr, "readiness": f.Client(0).CheckReady(t.Context())} {
 			if err == nil || api.IsPermanent(err) || !namesThirdCollector.MatchString(err.Error()) {
 				t.Errorf("the %s has the error %v, expected a transient one that names the third collector", name, err)
 			}

@@ -61,9 +61,7 @@ func (s Service) AddHold(r *http.Request, hold api.Hold) (created api.CreatedHol
 		}
 		hold = requested
 		hold.Author = getAuthor(r, state)
-		if state.HasCurrentProtocol() { // otherwise a repetition through an earlier release would undo the extension
-			hold.Start = time.Unix(0, span.Start).UTC()
-		}
+		hold.Start = time.Unix(0, span.Start).UTC()
 		hold = holds.MergeRequest(state.Holds, hold)
 		return &catalog.Command{AddHold: &hold}, hold.ID, nil
 	})

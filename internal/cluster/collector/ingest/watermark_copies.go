@@ -98,7 +98,7 @@ func (s *Service) copyWatermarks(ctx context.Context) {
 func (s *Service) listUncopied(state *catalog.State) []api.Member {
 	return slices.DeleteFunc(slices.Clone(state.Roster.Members), func(member api.Member) bool {
 		return s.cluster.IsSelf(member) || s.cluster.IsDown(member) ||
-			s.copies.getCopyIndex(member.ID) >= max(1, state.GetDepartureIndex())
+			s.copies.getCopyIndex(member.ID) >= max(1, state.DepartureIndex)
 	})
 }
 
@@ -182,7 +182,7 @@ func (s *Service) gatherWatermarks(ctx context.Context, state *catalog.State,
 			}
 		}
 	}
-	if completeCount < len(responders) || copyIndex < state.GetDepartureIndex() {
+	if completeCount < len(responders) || copyIndex < state.DepartureIndex {
 		return merged, api.Errorf(http.StatusServiceUnavailable,
 			"the unreachable collector %s may hold the only copy of later segments of the host's previous epoch, since another "+
 				"has restarted or left; if its disk is lost, remove it with `kilntrace decommission --force`", silent[0].Address)

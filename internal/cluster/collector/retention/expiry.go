@@ -73,7 +73,7 @@ func selectExpiring(state *catalog.State, entries []store.Entry, cutoff int64) (
 func (s *Service) proposeExpiry(ctx context.Context, state *catalog.State, entries []store.Entry,
 	cutoff int64) (*catalog.State, error) {
 	keys := selectExpiring(state, entries, cutoff)
-	if len(keys) == 0 || !state.IsUpgraded() {
+	if len(keys) == 0 {
 		return state, nil
 	}
 	if s.HasArchive(state) { // a younger copy is equal to the archived one, so it needs no survey
@@ -166,7 +166,7 @@ func (s *Service) confirmExpiries(ctx context.Context) error {
 // that finds it sealed, so that an expiry which was in progress during its last write has been committed. A later
 // expiry, such as that of a paused proposer, is checked at the next call.
 func (s *Service) RenewReceived(ctx context.Context, clocks []time.Time) error {
-	if len(clocks) < 2 || !s.cluster.GetState().IsUpgraded() {
+	if len(clocks) < 2 {
 		return nil
 	}
 	state, err := s.cluster.SyncState(ctx)
@@ -290,7 +290,7 @@ func (s *Service) renewRange(ctx context.Context, state *catalog.State, name str
 // ExpireDeleted records the expiry of old time whose segments are gone without one: an earlier release has deleted
 // them, or all their holders have left. Only the leader does so.
 func (s *Service) ExpireDeleted(ctx context.Context, clocks []time.Time) error {
-	if len(clocks) < 2 || !s.cluster.IsLeader() || !s.cluster.GetState().IsUpgraded() {
+	if len(clocks) < 2 || !s.cluster.IsLeader() {
 		return nil
 	}
 	state, err := s.cluster.SyncState(ctx)

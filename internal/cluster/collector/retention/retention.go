@@ -172,8 +172,7 @@ func (s *Service) expirePartitions(ctx context.Context, state *catalog.State, re
 	return failure
 }
 
-// shrinkPartition deletes the records of a partition, except those of entries that are held or still readable. During a
-// rolling upgrade the catalog records no expiry, so that only held ones stay.
+// shrinkPartition deletes the records of a partition, except those of entries that are held or still readable.
 func (s *Service) shrinkPartition(state *catalog.State, partition partitionKey, entries []store.Entry) error {
 	holds := replica.CompileHolds(state.Holds)
 	names := replica.IndexHostNames(state)
@@ -182,7 +181,7 @@ func (s *Service) shrinkPartition(state *catalog.State, partition partitionKey, 
 	for _, entry := range entries {
 		if holds.CoversKey(entry.Key) {
 			heldCount++
-		} else if !state.IsUpgraded() || !s.isReadable(state.Hosts[names[entry.Host]], partition, entry) {
+		} else if !s.isReadable(state.Hosts[names[entry.Host]], partition, entry) {
 			continue
 		}
 		kept = append(kept, entry)

@@ -22,13 +22,8 @@ import (
 // idleThreshold is the time without packets after which a running agent's host is reported as idle.
 const idleThreshold = 5 * time.Second
 
-// WriteStatus prints the collectors and hosts of status.
-func WriteStatus(output io.Writer, status api.Status) error {
-	return WriteStatusIn(output, status, time.UTC)
-}
-
-// WriteStatusIn is WriteStatus with the times in location.
-func WriteStatusIn(output io.Writer, status api.Status, location *time.Location) error {
+// WriteStatus prints the collectors and hosts of status, with the times in location.
+func WriteStatus(output io.Writer, status api.Status, location *time.Location) error {
 	formatTime := func(value time.Time) string { return formatTimeIn(value, location) }
 	table := newTable(output)
 	catalog, model := "catalog current", "no model published"

@@ -26,7 +26,7 @@ func TestStatusDistinguishesFailuresAndEscapesNames(t *testing.T) {
 				}},
 			},
 		},
-	})
+	}, time.UTC)
 	for _, expected := range []string{"CATALOG NOT CURRENT", "2.0 GB", "down", "live, no traffic",
 		"1m0s under-replicated", "silent for 1m0s", "1m0s not_flushed", "DATA LOST: 2s of host stopped"} {
 		if err != nil || !strings.Contains(output.String(), expected) || strings.Contains(output.String(), "\x1b") {
