@@ -64,6 +64,21 @@ func TestReportOpensOnTheCauseAndShowsDetails(t *testing.T) {
 	browser.WaitUntil(`!document.querySelector(".expand")`)
 }
 
+func TestReportMarksOpaqueMessagesAndInferredTypes(t *testing.T) {
+	answer, _ := tracetest.NewRefusal()
+	steps := answer.Traces[0].Steps
+	steps[0].TypeConfidence, steps[2].IsOpaque, steps[4].TypeConfidence = 0.6, true, trace.Confident
+	browser := openReport(t, answer)
+	browser.Click("label:has([value=all])")
+	browser.WaitForText("#node-s1 .badge.warning", "type inferred, 60%")
+	browser.WaitForText("#node-s3", "opaque")
+	browser.WaitUntil(`!/type inferred|opaque/.test(document.querySelector("#node-s5").textContent)`)
+	for id, expected := range map[string]string{"s3": "only its direction, size and time", "s5": "No packet names it; 99% likely"} {
+		browser.Click("#node-" + id + " .summary")
+		browser.WaitForText(".details", expected)
+	}
+}
+
 func TestReportHandlesTwoThousandStepsOnFortyHosts(t *testing.T) {
 	answer, _ := tracetest.NewFanout(38, 500)
 	browser := openReport(t, answer)

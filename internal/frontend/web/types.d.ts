@@ -127,6 +127,8 @@ export interface Step extends Message {
   blocked?: Blocked;
   recovered?: boolean;
   unexpanded?: boolean;
+  type_confidence?: number;
+  opaque?: boolean;
   cause?: string;
   cause_confidence?: number;
   cause_candidates?: Candidate[];

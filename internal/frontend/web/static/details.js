@@ -56,6 +56,7 @@ export function createDetails(tree, node, options, references) {
       To: createSpan("", to.component, to.host && createSpan("muted", ` on ${to.host}`)),
       Parent: node.parent && createSpan("", createNodeLink(node.parent.id), isUncertain(node) && parentConfidence),
       Confidence: (unsent || label === "inferred") && formatConfidence((unsent ?? step)?.confidence ?? 0),
+      Type: describeTypeSource(step),
       Rule: unsent?.rule,
       After: after.length > 0 && createBlock("scroll after", ...after.map(createNodeLink)),
       Timeline:
@@ -73,6 +74,12 @@ export function createDetails(tree, node, options, references) {
       hasCaptureGap(node) ? node.gaps.map((gap) => createGapList(gap, options.timeZone)) : [],
     ),
   ];
+}
+
+/** @param {Step | undefined} step */
+function describeTypeSource(step) {
+  if (step?.opaque) return "Opaque: only its direction, size and time are known.";
+  return step?.type_confidence ? `No packet names it; ${formatConfidence(step.type_confidence)} likely.` : undefined;
 }
 
 /**

@@ -1,6 +1,6 @@
 // One row of the diagram: a text summary, and an arrow between two lanes or a bar on the time axis.
 
-/** @import { TraceNode } from "../types.js" */
+/** @import { Step, TraceNode } from "../types.js" */
 /** @import { LaneLayout } from "./diagram-lanes.js" */
 import { createBlock, createElement, createShape, createSpan, setPixels } from "./dom.js";
 import { formatConfidence, formatCount, formatDuration, formatFields } from "./format.js";
@@ -14,6 +14,7 @@ import {
   isFailure,
   isUncertain,
   labelSymbols,
+  uncertainBelow,
 } from "./trace-tree.js";
 
 /** @type {Record<string, number>} in pixels, by zoom */
@@ -90,6 +91,17 @@ function createSummary({ node, depth, collapsedCount, causeMarker }, onExpand) {
 }
 
 /**
+ * Returns the badges of a message whose type the packets do not name.
+ * @param {Step} step
+ */
+export function createTypeBadges({ type_confidence: confidence = 1, opaque }) {
+  return [
+    confidence < uncertainBelow && createSpan("badge warning", `type inferred, ${formatConfidence(confidence)}`),
+    opaque && createSpan("badge", "opaque"),
+  ];
+}
+
+/**
  * Returns a badge for each property of node that needs attention.
  * @param {TraceNode} node
  * @param {string} causeMarker see getCauseMarker
@@ -103,6 +115,7 @@ export function createBadges(node, causeMarker) {
     step.failure &&
       (!causeMarker || step.outcome !== undefined) &&
       createSpan("badge failure", `✕ ${step.outcome?.replaceAll("_", " ") ?? "failure"}`),
+    ...createTypeBadges(step),
     step.outcome_candidates && createSpan("badge warning", "outcome uncertain"),
     step.recovered && createSpan("badge", "recovered"),
     step.unexpanded && createSpan("badge", "unexpanded"),

@@ -1,6 +1,7 @@
 // A component's timeline for a field value: the requests that share the value, in time order.
 
 /** @import { Step, Timeline } from "../types.js" */
+import { createTypeBadges } from "./diagram-row.js";
 import { createBlock, createElement, createSpan, createTable } from "./dom.js";
 import { formatConfidence, formatCount, formatFields, formatHexTime, formatTime } from "./format.js";
 import { buildLink, getRoute, getTimeZone } from "./route.js";
@@ -88,7 +89,13 @@ function createStepCells(step) {
   return [
     createSendTime(step),
     createLabelBadge(step),
-    createSpan("", step.type, " ", step.failure && createSpan("badge failure", `✕ ${step.outcome ?? "failure"}`)),
+    createSpan(
+      "",
+      step.type,
+      " ",
+      step.failure && createSpan("badge failure", `✕ ${step.outcome ?? "failure"}`),
+      ...createTypeBadges(step),
+    ),
     `${step.from} → ${step.to}`,
     createElement("code", { class: "wrap" }, formatFields(step)),
   ];
