@@ -1,11 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/google/renameio/v2/maybe"
 	"github.com/spf13/cobra"
@@ -19,28 +21,40 @@ import (
 type modelDraftOptions struct {
 	capturesPath, protocolPath, outputDirectory string
 	profilePaths                                []string
+	proto                                       draft.ProtoSources
 	force                                       bool
 }
 
 func newModelDraftCommand() *cobra.Command {
 	var options modelDraftOptions
 	command := &cobra.Command{
-		Use:   "draft --captures DIR --profile FILE... [--protocol FILE] --output DIR",
+		Use:   "draft --captures DIR --profile FILE... [--proto FILE... | --protocol FILE] --output DIR",
 		Short: "Draft deployment.yaml and protocol.yaml from captures and a profile",
 		RunE: func(command *cobra.Command, args []string) error {
-			options.profilePaths = append(options.profilePaths, args...) // as in model build
+			for _, path := range args { // a shell pattern after a flag expands to further arguments
+				if strings.EqualFold(filepath.Ext(path), ".proto") {
+					options.proto.Files = append(options.proto.Files, path)
+				} else {
+					options.profilePaths = append(options.profilePaths, path)
+				}
+			}
+			options.proto.OutputDirectory = cmp.Or(options.outputDirectory, ".")
 			return options.writeDraft(command)
 		},
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.capturesPath, "captures", "", "`DIR` with one capture file, or one subdirectory of rotated files, per host")
 	flags.StringArrayVar(&options.profilePaths, "profile", nil, "profile `FILE` or directory, as for 'model build'; repeatable")
-	flags.StringVar(&options.protocolPath, "protocol", "", "protocol description `FILE`; without it, one is drafted for HTTP/1")
+	flags.StringVar(&options.protocolPath, "protocol", "", "protocol description `FILE`; without it, one is drafted for HTTP/1 and gRPC")
+	flags.StringArrayVar(&options.proto.Files, "proto", nil, "`FILE` (.proto) with the services of the gRPC ports; repeatable")
+	flags.StringArrayVar(&options.proto.ImportPaths, "import-path", nil, "`DIR` in which to find the imports of those files; repeatable")
 	flags.StringVar(&options.outputDirectory, "output", "", "`DIR` in which to write the drafts")
 	flags.BoolVar(&options.force, "force", false, "replace existing files")
 	for _, name := range []string{"captures", "profile", "output"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
+	command.MarkFlagsMutuallyExclusive("proto", "protocol")
+	command.MarkFlagsMutuallyExclusive("import-path", "protocol")
 	return command
 }
 
@@ -62,7 +76,7 @@ func (o *modelDraftOptions) writeDraft(command *cobra.Command) (err error) {
 		return err
 	}
 	defer captures.Close()
-	drafted, err := draft.Build(command.Context(), captures, o.profilePaths, description)
+	drafted, err := draft.Build(command.Context(), captures, o.profilePaths, description, o.proto)
 	if err != nil {
 		return err
 	}

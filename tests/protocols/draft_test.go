@@ -23,7 +23,7 @@ func checkDraft(t *testing.T, capturesPath, protocolPath, profilePath, expectedP
 	defer captures.Close()
 	description, err := protocol.Load(protocolPath)
 	testutil.NoError(t, err)
-	drafted, err := draft.Build(t.Context(), captures, []string{profilePath}, description)
+	drafted, err := draft.Build(t.Context(), captures, []string{profilePath}, description, draft.ProtoSources{})
 	testutil.NoError(t, err)
 	listFacts := func(path string) (facts []string) {
 		site, err := deployment.Load(path)

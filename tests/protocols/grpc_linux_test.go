@@ -186,15 +186,19 @@ func TestCausesInTheGRPCExample(t *testing.T) {
 	built := buildGRPCModel(t)
 	for _, condition := range []tapCondition{wholeCapture, lossyCapture} {
 		answer, start := explainGRPCRecording(t, built, condition, trace.Query{})
-		scores := scoreGRPCCauses(t, answer, start)
-		t.Logf("%s: %s, %v", condition.name, answer.Status, scores)
-		if answer.Status != trace.Complete {
-			t.Errorf("%s: the answer is %s, and misses %+v", condition.name, answer.Status, answer.Missing)
-		}
-		for period, minPercent := range map[string]int{"healthy": 99, "outage": 95} {
-			if score := scores[period]; score.count == 0 || 100*score.rightCount < minPercent*score.count {
-				t.Errorf("%s: %d of %d causes in the period %s are right, expected %d%%", condition.name, score.rightCount, score.count, period, minPercent)
-			}
+		checkGRPCCauses(t, condition, answer, start)
+	}
+}
+
+func checkGRPCCauses(t *testing.T, condition tapCondition, answer *trace.Answer, start int64) {
+	scores := scoreGRPCCauses(t, answer, start)
+	t.Logf("%s: %s, %v", condition.name, answer.Status, scores)
+	if answer.Status != trace.Complete {
+		t.Errorf("%s: the answer is %s, and misses %+v", condition.name, answer.Status, answer.Missing)
+	}
+	for period, minPercent := range map[string]int{"healthy": 99, "outage": 95} {
+		if score := scores[period]; score.count == 0 || 100*score.rightCount < minPercent*score.count {
+			t.Errorf("%s: %d of %d causes in the period %s are right, expected %d%%", condition.name, score.rightCount, score.count, period, minPercent)
 		}
 	}
 }

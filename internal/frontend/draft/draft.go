@@ -28,15 +28,15 @@ type Draft struct {
 	Summary    string
 }
 
-// Build drafts a deployment, and a protocol description unless description is given.
-func Build(ctx context.Context, captures *capture.Directory, profilePaths []string, description *protocol.Description) (*Draft, error) {
+// Build drafts a deployment. Unless description is given, it also drafts that, with proto for the gRPC ports.
+func Build(ctx context.Context, captures *capture.Directory, profilePaths []string, description *protocol.Description, proto ProtoSources) (*Draft, error) {
 	result := &Draft{}
 	if description == nil {
 		services, err := listServices(ctx, captures)
 		if err != nil {
 			return nil, err
 		}
-		if description, result.Protocol, err = draftProtocol(services); err != nil {
+		if description, result.Protocol, err = draftProtocol(services, proto); err != nil {
 			return nil, err
 		}
 	}

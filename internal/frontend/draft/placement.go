@@ -55,6 +55,11 @@ func placeComponents(hosts *hostSet, exchanges []exchange, profiled *application
 	for _, current := range s.components {
 		s.chooseClass(current)
 	}
+	for _, current := range exchanges {
+		if current.isTypeUncertain {
+			s.addUncertainSend(current)
+		}
+	}
 	for _, current := range hosts.list {
 		s.addHiddenCallees(current)
 		for _, messageType := range slices.Sorted(maps.Keys(s.anonymousSends[current])) {
@@ -86,17 +91,46 @@ func (s *site) addExchange(current exchange) {
 	source, destination := s.hosts.getHost(current.source), s.hosts.getHost(current.destination)
 	s.isCaptured[current.messageType] = true
 	if current.port != 0 {
-		s.getComponent(destination, componentKey{listener: destination, port: current.port}).received[current.messageType] = true
-		if s.anonymousSends[source] == nil {
-			s.anonymousSends[source] = map[string]bool{}
+		listener := s.getComponent(destination, componentKey{listener: destination, port: current.port})
+		if listener.received[current.messageType] = true; current.isTypeUncertain {
+			listener.guess = "the class; its connections are older than the captures, so no packet names its methods"
+		} else {
+			s.addAnonymousSend(source, current.messageType)
 		}
-		s.anonymousSends[source][current.messageType] = true
 		return
 	}
 	sender := s.getComponent(source, componentKey{ComponentKey: current.from, hasHeaderKey: true})
 	receiver := s.getComponent(destination, componentKey{ComponentKey: current.to, hasHeaderKey: true})
 	if !current.isReply {
 		sender.sent[current.messageType], receiver.received[current.messageType] = true, true
+	}
+}
+
+func (s *site) addAnonymousSend(source *host, messageType string) {
+	if s.anonymousSends[source] == nil {
+		s.anonymousSends[source] = map[string]bool{}
+	}
+	s.anonymousSends[source][messageType] = true
+}
+
+// addUncertainSend records a call of an uncertain type as every call that its source's classes make to the class of its listener.
+// Only without any does it trust the type, for which addSender may place a class.
+func (s *site) addUncertainSend(current exchange) {
+	source, destination := s.hosts.getHost(current.source), s.hosts.getHost(current.destination)
+	callee := s.byKey[componentKey{listener: destination, port: current.port}].class
+	isExplained := false
+	for _, caller := range s.byHost[source] {
+		if profiled := s.classes[caller.class]; profiled != nil {
+			for _, made := range profiled.listCalls() {
+				if made.callee == callee {
+					s.addAnonymousSend(source, made.messageType)
+					isExplained, s.isCaptured[made.messageType] = true, true
+				}
+			}
+		}
+	}
+	if !isExplained {
+		s.addAnonymousSend(source, current.messageType)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/http"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,41 +22,64 @@ var serviceNames = map[uint16]string{22: "", 443: "TLS", 3306: "MySQL", 5432: "P
 var proxyStatuses = map[string]bool{"502": true, "503": true, "504": true}
 
 // draftProtocol returns a description of services, and its text.
-func draftProtocol(services serviceSet) (*protocol.Description, string, error) {
-	var text strings.Builder
-	text.WriteString("protocols:\n")
-	var httpPorts []string
+func draftProtocol(services serviceSet, proto ProtoSources) (*protocol.Description, string, error) {
+	var httpText, otherText strings.Builder
+	writeHTTPProtocol(&httpText, services)
+	grpcPorts := listGRPCPorts(services)
+	switch hasProtoFiles := len(proto.Files) > 0; {
+	case hasProtoFiles && len(grpcPorts) == 0:
+		return nil, "", input.Errorf("--proto: the captures hold no request of HTTP/2 without TLS")
+	case !hasProtoFiles && httpText.Len() == 0 && len(grpcPorts) > 0:
+		return nil, "", input.Errorf("the ports %s carry HTTP/2; for gRPC, pass its .proto files with --proto", strings.Join(grpcPorts, ", "))
+	case !hasProtoFiles && httpText.Len() == 0:
+		return nil, "", input.Errorf("the captures hold no HTTP/1 or gRPC request; describe other protocols in a file, and pass it with --protocol")
+	}
+	writeOpaqueProtocols(&otherText, services)
+	// The description is loaded from a temporary file, for which the paths of the .proto files must be absolute.
+	var texts [2]string
+	for index, directory := range []string{"", proto.OutputDirectory} {
+		grpcText, err := proto.formatProtocol(grpcPorts, directory)
+		if err != nil {
+			return nil, "", err
+		}
+		texts[index] = "protocols:\n" + httpText.String() + grpcText + otherText.String()
+	}
+	description, err := parseDescription(texts[0])
+	return description, texts[1], err
+}
+
+// writeHTTPProtocol writes nothing if no port has an HTTP/1 request.
+func writeHTTPProtocol(text *strings.Builder, services serviceSet) {
+	var ports []string
 	requests, statuses := map[request]bool{}, maps.Clone(proxyStatuses)
 	for _, port := range slices.Sorted(maps.Keys(services)) {
 		if found := services[port]; len(found.requests) > 0 {
-			httpPorts = append(httpPorts, fmt.Sprint(port))
+			ports = append(ports, fmt.Sprint(port))
 			maps.Copy(requests, found.requests)
 			maps.Copy(statuses, found.statuses)
 		}
 	}
-	if len(httpPorts) == 0 {
-		return nil, "", input.Errorf("the captures hold no HTTP/1 request; describe other protocols in a file, and pass it with --protocol")
+	if len(ports) == 0 {
+		return
 	}
-	fmt.Fprintf(&text, "  - name: http\n    codec: http1\n    transport: tcp\n    ports: %s\n    messages:\n", formatFlow(httpPorts))
+	fmt.Fprintf(text, "  - name: http\n    codec: http1\n    transport: tcp\n    ports: %s\n    messages:\n", formatFlow(ports))
 	for _, found := range listRoutes(requests) {
-		writeRoute(&text, found)
+		writeRoute(text, found)
 	}
-	writeReplies(&text, statuses)
+	writeReplies(text, statuses)
+}
+
+func writeOpaqueProtocols(text *strings.Builder, services serviceSet) {
 	for _, port := range slices.Sorted(maps.Keys(services)) {
 		found := services[port]
 		name, isKnown := serviceNames[port]
-		if len(found.requests) > 0 || !found.hasCalls || !found.hasReplies || isKnown && name == "" {
-			continue
-		} else if found.isHTTP2 {
-			fmt.Fprintf(&text, "  %sport %d carries HTTP/2, and is left out\n", guessMarker, port)
+		if len(found.requests) > 0 || found.isHTTP2 || !found.hasCalls || !found.hasReplies || isKnown && name == "" {
 			continue
 		}
 		name = cmp.Or(name, fmt.Sprint("Port", port))
-		fmt.Fprintf(&text, "  - {name: %s, codec: opaque, transport: tcp, ports: [\"%d\"], messages: [{name: %[1]sRequest, kind: call}, {name: %[1]sResponse, kind: reply}]}%[3]s\n",
+		fmt.Fprintf(text, "  - {name: %s, codec: opaque, transport: tcp, ports: [\"%d\"], messages: [{name: %[1]sRequest, kind: call}, {name: %[1]sResponse, kind: reply}]}%[3]s\n",
 			name, port, formatGuess("requests and responses that no codec reads; delete it if the application does not use it"))
 	}
-	description, err := parseDescription(text.String())
-	return description, text.String(), err
 }
 
 // parseDescription reads text as a model build will.
@@ -69,7 +93,12 @@ func parseDescription(text string) (*protocol.Description, error) {
 	if err = cmp.Or(err, file.Close()); err != nil {
 		return nil, err
 	}
-	return protocol.Load(file.Name())
+	description, err := protocol.Load(file.Name())
+	if input.IsError(err) { // the user never sees the temporary file
+		location := regexp.MustCompile(regexp.QuoteMeta(file.Name()) + `[:\d]* `)
+		return nil, input.Errorf("%s", location.ReplaceAllString(err.Error(), ""))
+	}
+	return description, err
 }
 
 func writeRoute(text *strings.Builder, found route) {

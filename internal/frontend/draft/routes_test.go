@@ -3,6 +3,7 @@ package draft
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -37,8 +38,23 @@ func FuzzDraftedProtocolIsValid(f *testing.F) {
 				services.getService(80).requests[line] = true
 			}
 		}
-		if _, text, err := draftProtocol(services); err != nil {
+		if _, text, err := draftProtocol(services, ProtoSources{}); err != nil {
 			t.Errorf("%v, in:\n%s", err, text)
 		}
 	})
+}
+
+func TestHTTPAndGRPCPortsShareADescription(t *testing.T) {
+	services := serviceSet{}
+	services.getService(80).requests[request{"GET", "/trains/1"}] = true
+	services.getService(80).statuses["404"] = true // NotFound is a status of gRPC too
+	services.getService(9000).isHTTP2 = true
+	const example = "../../../examples/grpc"
+	description, text, err := draftProtocol(services, ProtoSources{Files: []string{example + "/routes.proto"}, ImportPaths: []string{example}, OutputDirectory: example + "/site"})
+	if err != nil || len(description.Protocols) != 2 || !strings.Contains(text, "proto_files: [\"../routes.proto\"]\n    import_paths: [\"..\"]") {
+		t.Errorf("error %v, expected two protocols and paths relative to the output directory, in:\n%s", err, text)
+	}
+	if _, text, err := draftProtocol(services, ProtoSources{}); err != nil || !strings.Contains(text, "the ports 9000 carry HTTP/2, and are left out") {
+		t.Errorf("error %v, expected a comment on the gRPC port, in:\n%s", err, text)
+	}
 }

@@ -2,6 +2,7 @@ package draft
 
 import (
 	"context"
+	"net/netip"
 	"runtime"
 	"time"
 
@@ -18,8 +19,15 @@ const (
 	maxSampledPackets = 200_000
 )
 
+// isHostLocal reports whether a packet stays on its host. Two distinct loopback addresses other than localhost stand for two hosts,
+// as in a site that runs on one machine.
+func isHostLocal(source, destination netip.Addr) bool {
+	localhost := netip.AddrFrom4([4]byte{127, 0, 0, 1})
+	return destination.IsLoopback() && (source == destination || source == localhost || destination == localhost || !source.IsLoopback())
+}
+
 // sampleCaptures calls the result of newVisitor(index) for the first TCP and UDP packets of each of captures.Hosts(), apart from those
-// of loopback addresses. It reads several hosts at once.
+// that stay on their host. It reads several hosts at once.
 func sampleCaptures(ctx context.Context, captures *capture.Directory, newVisitor func(index int) func(time int64, parsed *packet.Packet)) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
@@ -41,7 +49,7 @@ func sampleCaptures(ctx context.Context, captures *capture.Directory, newVisitor
 					packetCount += len(frames)
 					for position := range frames {
 						var parsed packet.Packet
-						if parser.Parse(&frames[position], &parsed) && !parsed.Unreachable && !parsed.Destination.Addr().IsLoopback() {
+						if parser.Parse(&frames[position], &parsed) && !parsed.Unreachable && !isHostLocal(parsed.Source.Addr(), parsed.Destination.Addr()) {
 							visit(frames[position].Time, &parsed)
 						}
 					}

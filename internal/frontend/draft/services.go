@@ -1,12 +1,12 @@
 package draft
 
 import (
-	"bytes"
 	"context"
 	"maps"
 	"net/netip"
 	"regexp"
 
+	"kilntrace/internal/engine/dissect/grpc"
 	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/packets/packet"
 )
@@ -17,7 +17,6 @@ const maxRequestCount = 2000
 var (
 	requestPattern = regexp.MustCompile(`^([A-Z]{3,10}) (/[!-~]*) HTTP/1\.[01]\r?\n`)
 	statusPattern  = regexp.MustCompile(`^HTTP/1\.[01] ([1-5]\d\d)`)
-	http2Preface   = []byte("PRI * HTTP/2.0\r\n")
 )
 
 type request struct{ method, target string }
@@ -72,12 +71,13 @@ func listServices(ctx context.Context, captures *capture.Directory) (serviceSet,
 	return all, err
 }
 
-// addSegment takes the end with the lower port for the server of a connection that shows neither a SYN nor a start line.
+// addSegment takes the end with the lower port for the server of a connection that shows no SYN, start line or HTTP/2 header block.
 func (s serviceSet) addSegment(segment *packet.Packet, isServer map[netip.AddrPort]bool) {
 	line, status := parseRequest(segment.Payload), statusPattern.FindSubmatch(segment.Payload)
-	if line != (request{}) || segment.Flags&(packet.SYN|packet.ACK) == packet.SYN {
+	isHTTP2Request, isHTTP2Response := grpc.JudgeSender(segment.Payload)
+	if line != (request{}) || isHTTP2Request || segment.Flags&(packet.SYN|packet.ACK) == packet.SYN {
 		isServer[segment.Destination] = true
-	} else if status != nil {
+	} else if status != nil || isHTTP2Response {
 		isServer[segment.Source] = true
 	}
 	if len(segment.Payload) == 0 {
@@ -85,7 +85,7 @@ func (s serviceSet) addSegment(segment *packet.Packet, isServer map[netip.AddrPo
 	}
 	if isServer[segment.Destination] || !isServer[segment.Source] && segment.Destination.Port() < segment.Source.Port() {
 		found := s.getService(segment.Destination.Port())
-		found.hasCalls, found.isHTTP2 = true, found.isHTTP2 || bytes.HasPrefix(segment.Payload, http2Preface)
+		found.hasCalls, found.isHTTP2 = true, found.isHTTP2 || isHTTP2Request
 		if line != (request{}) && len(found.requests) < maxRequestCount {
 			found.requests[line] = true
 		}

@@ -20,6 +20,7 @@ type exchange struct {
 	source, destination netip.Addr
 	messageType         string
 	isReply             bool
+	isTypeUncertain     bool // no packet names the gRPC method, and its payloads fit several
 	// port is the receiver's, if the codec identifies it by that. Otherwise from and to are set.
 	port     uint16
 	from, to dissect.ComponentKey
@@ -41,7 +42,7 @@ func readTraffic(ctx context.Context, captures *capture.Directory, description *
 		sets[index] = map[exchange]bool{}
 		return func(time int64, parsed *packet.Packet) {
 			position := description.FindProtocolByPorts(wire.Transport(parsed.Protocol), parsed.Source.Port(), parsed.Destination.Port())
-			if position < 0 || !parsed.Destination.Addr().IsGlobalUnicast() && !parsed.Destination.Addr().IsLinkLocalUnicast() {
+			if address := parsed.Destination.Addr(); position < 0 || !address.IsGlobalUnicast() && !address.IsLinkLocalUnicast() && !address.IsLoopback() {
 				return
 			}
 			result.taps[index].addPacket(time, path{parsed.Source.Addr(), parsed.Destination.Addr()})
@@ -50,9 +51,13 @@ func readTraffic(ctx context.Context, captures *capture.Directory, description *
 			}
 		}
 	})
+	if err == nil {
+		err = addGRPCCalls(ctx, captures, description, sets)
+	}
 	for _, set := range sets {
 		result.exchanges = slices.AppendSeq(result.exchanges, maps.Keys(set))
 	}
+	result.exchanges = removeUncertainCalls(result.exchanges)
 	slices.SortFunc(result.exchanges, compareExchanges)
 	result.exchanges = slices.Compact(result.exchanges)
 	return result, err
@@ -79,7 +84,8 @@ func (r *exchangeReader) readExchange(index int, parsed *packet.Packet) (found e
 	described, messageType := &r.description.Protocols[index], wire.UnknownType
 	if identifier, namesComponents := r.codecs[index].(dissect.Identifier); namesComponents {
 		messageType, found.from, found.to = identifier.IdentifyMessage(parsed.Payload)
-	} else if found.port = parsed.Destination.Port(); len(parsed.Payload) == 0 || !described.PortRanges.Contains(found.port) {
+	} else if found.port = parsed.Destination.Port(); len(parsed.Payload) == 0 || !described.PortRanges.Contains(found.port) ||
+		described.Codec == protocol.GRPC { // see addGRPCCalls
 		return found, false
 	} else if described.Codec != protocol.HTTP1 {
 		messageType = described.Messages[slices.IndexFunc(described.Messages, func(message protocol.Message) bool { return message.Kind == wire.KindCall })].Type

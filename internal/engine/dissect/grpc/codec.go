@@ -86,8 +86,8 @@ func (c *Codec) RecognizePayload(payload []byte, isOnPort bool) bool {
 	return isOnPort && (isFrame || bytes.HasPrefix(payload, clientPreface))
 }
 
-// judgeSender is a dissect.SenderJudge. The header block of a request has the method POST, and that of a response starts with the status 200.
-func judgeSender(payload []byte) (isClient, isServer bool) {
+// JudgeSender is a dissect.SenderJudge. The header block of a request has the method POST, and that of a response starts with the status 200.
+func JudgeSender(payload []byte) (isClient, isServer bool) {
 	const indexedPOST, indexedStatusOK = indexedBit | 3, indexedBit | 8
 	f, isFrame := parseFrame(payload, 0)
 	for ; isFrame && f.End <= len(payload); f, isFrame = parseFrame(payload[f.End:], f.End) {

@@ -60,7 +60,7 @@ func newMachine(codec *Codec) *machine {
 }
 
 func (m *machine) Reset(session *dissect.Session) {
-	m.session, m.Roles = session, m.FindRoles(session, m.described.PortRanges, judgeSender)
+	m.session, m.Roles = session, m.FindRoles(session, m.described.PortRanges, JudgeSender)
 	m.directions = [2]flow.Direction{m.ToServer, m.ToClient}
 	for from, direction := range m.directions {
 		start := dissect.MinPosition
