@@ -32,7 +32,7 @@ At 600 hosts the one wrong class left 146 of those 173 traces partial, with the 
 | part | drafted from |
 |---|---|
 | HTTP calls | The request lines. A path segment is a parameter if it holds a digit, or if over 24 others take its position. Query parameters become fields; headers and bodies do not. |
-| Other TCP ports | `opaque`, if both ends send data. |
+| Other TCP ports | `opaque`, if both ends send data; but see [gRPC](#grpc). |
 | `binary`, `rasta` | Nothing. Write `protocol.yaml`, and pass it with `--protocol`. |
 | Hosts | Each capture, with the addresses that its packets share. Any other address is a host without a tap. |
 | Components | Each id or SCI name in the messages, and each listening port. Its class is the profiled one with the most of its messages. |
@@ -40,3 +40,16 @@ At 600 hosts the one wrong class left 146 of those 173 traces partial, with the 
 
 A draft has no `peers`, releases, service addresses or mirror ports. It lacks a component that exchanges no captured message and that nothing calls, and a second hidden one of a class on one host.
 An absent component makes the answers about its callers partial, with a detail that names the call.
+
+## gRPC
+
+A port is gRPC if a client sends the preface, or a header block with the method POST, so a capture may start in the middle of its connections. The types come from the `.proto` files. The calls are decoded
+by the product's codec, without a deployment, since a single packet rarely names its method. Two distinct loopback addresses other than `127.0.0.1` count as two hosts, as in the example.
+
+| `examples/grpc`, tuned on; no line edited | components | right causes, healthy | in the outages |
+|---|---|--:|--:|
+| Whole captures | 7 of 7 | 52 of 52 | 264 of 264 |
+| Mid-connection, 0.5% loss | 7 of 7 | 36 of 36 | 261 of 264 |
+
+Wrong guess: that the most probable method of an old connection may place its sender. `SetRoute` and `RequestRoute` have equal payloads, so the gateway's host got a second desk.
+Such a call now stands for those that the host's classes make to the listener's class. That class is marked as a guess.
