@@ -152,6 +152,12 @@ func checkRecomputation(original, recomputed *trace.Answer) error {
 		return fmt.Errorf("the collector's release has another solver revision than this command (%d), so a bundle cannot reproduce its answer; "+
 			"export with the kilntrace of the collector's release, or in another format", model.SolverRevision)
 	}
+	for _, missing := range recomputed.Missing {
+		if original.Status == trace.Complete && missing.Reason == string(timeline.Unavailable) {
+			return query.Refusef("the bundle needs %s to %s of host %q, which is unavailable (%s); export again later, or in another format",
+				missing.Start, missing.End, missing.Host, missing.Detail)
+		}
+	}
 	if original.Status == trace.Complete && !bytes.Equal(original.AppendJSON(nil), recomputed.AppendJSON(nil)) {
 		return fmt.Errorf("the complete answer differs from its recomputation, which is %s", recomputed.Status)
 	}

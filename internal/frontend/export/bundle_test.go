@@ -136,6 +136,16 @@ func TestBundle(t *testing.T) {
 			t.Errorf("error is %v, expected one that names the lost range", err)
 		}
 	})
+	t.Run("names the unavailable range that a complete answer needs", func(t *testing.T) {
+		host := expected.Traces[0].Clocks[0].Host
+		source := workloadtest.MaskedSource{
+			Source: subject.Source, Masked: timeline.Missing{Host: host, Range: timeline.Range{End: timeline.MaxTime}, Reason: timeline.Unavailable},
+		}
+		err := writeBundle(t.Context(), io.Discard, &Subject{Model: subject.Model, Source: source, Queries: subject.Queries[:1], Answers: subject.Answers[:1]})
+		if err == nil || !strings.Contains(err.Error(), host+`", which is unavailable`) {
+			t.Errorf("error is %v, expected one that names host %s", err, host)
+		}
+	})
 	t.Run("detects changed bytes", func(t *testing.T) {
 		variants := [][]byte{nil, bundle[1:], bundle[:len(bundle)-1], append(slices.Clone(bundle), 0)}
 		for distance := 1; distance <= len(bundle); distance += 1 + distance/16 {
