@@ -17,11 +17,12 @@ import (
 // windowBuilder assembles a window from the responses of collectors. Each instant is taken from
 // one segment of the epoch that owns it, so copies and resent segments never duplicate a packet.
 //
-// An uncovered segment does not end the search: an agent that restarts from an old spool records
-// as downtime what its epoch has already stored.
+// An uncovered segment does not end the search, unless it is the first of its epoch: an agent that restarts
+// from an old spool records as downtime what its epoch has already stored.
 type windowBuilder struct {
 	host         string
 	owners       []catalog.Span
+	allSpans     []catalog.Span     // of host
 	remaining    [][]timeline.Range // by owner: what no response has covered yet
 	progress     []replica.Progress // by owner
 	lastPieces   []api.Piece        // by owner: the piece that ends last, if any
@@ -37,7 +38,7 @@ type windowBuilder struct {
 func newWindowBuilder(state *catalog.State, host string, span timeline.Range) *windowBuilder {
 	owners := state.Hosts[host].ListReadable(span)
 	b := &windowBuilder{
-		host: host, owners: owners, progress: make([]replica.Progress, len(owners)),
+		host: host, owners: owners, allSpans: state.Hosts[host].Spans, progress: make([]replica.Progress, len(owners)),
 		lastPieces:  make([]api.Piece, len(owners)),
 		silentCount: len(state.Roster.Members), repeated: state.ListRepeated(host, span), loss: state.Losses[host].Range(),
 		window: api.EncodedWindow{Missing: state.ListUnreadable(host, span)},
@@ -95,7 +96,7 @@ func (b *windowBuilder) acceptWatermark(end int64, silentCount int) bool {
 }
 
 func (b *windowBuilder) addSegment(header segment.Header, data []byte) {
-	pieceCount := len(b.window.Pieces)
+	pieceCount, isStartupGap := len(b.window.Pieces), header.Uncovered && b.startsEpoch(header)
 	for i, owner := range b.owners {
 		if owner.Epoch != header.Epoch {
 			continue
@@ -103,13 +104,15 @@ func (b *windowBuilder) addSegment(header segment.Header, data []byte) {
 		for _, needed := range b.remaining[i] {
 			switch part := needed.Intersect(header.Range); {
 			case part.IsEmpty():
+			case isStartupGap:
+				b.window.Missing = append(b.window.Missing, timeline.Missing{Host: b.host, Range: part, Reason: timeline.NotCaptured})
 			case header.Uncovered:
 				b.uncovered = timeline.MergeRanges(append(b.uncovered, part))
 			default:
 				b.addPiece(i, api.Piece{Range: part, Segment: len(b.window.Segments)})
 			}
 		}
-		if !header.Uncovered {
+		if !header.Uncovered || isStartupGap {
 			b.remaining[i] = timeline.SubtractRanges(b.remaining[i], []timeline.Range{header.Range})
 		}
 	}
@@ -117,6 +120,12 @@ func (b *windowBuilder) addSegment(header segment.Header, data []byte) {
 		b.window.Segments = append(b.window.Segments, data)
 		b.size += len(data)
 	}
+}
+
+// startsEpoch reports whether header lies in the first tile that its epoch owns, from its start.
+func (b *windowBuilder) startsEpoch(header segment.Header) bool {
+	first := slices.IndexFunc(b.allSpans, func(span catalog.Span) bool { return span.Epoch == header.Epoch })
+	return first >= 0 && header.Range.Start == b.allSpans[first].Start && header.Range.End-header.Range.Start <= timeline.TileLength
 }
 
 func (b *windowBuilder) addPiece(ownerIndex int, piece api.Piece) {
