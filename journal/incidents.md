@@ -53,3 +53,12 @@ On the same seeds, with the solver of `c668fca4`, 99 of 123 faults were exact an
   class has at least four. In a smaller class, refusals that fill over three quarters of the window are therefore usual.
 - A host that is called only over UDP shows as stalled components, since no packet tells the two apart.
 - A window is widened to whole seconds.
+
+## Lost datagrams
+
+A host that was cut off and called only by UDP made its healthy callee a `stalled` incident (`switch-interruption`, seed 71004). Two fixes were built, and each corrects that input.
+
+| option | seeds 70601 and 70602 of all outages: named, exact, false | verdict |
+|---|---|---|
+| The engine marks an undelivered datagram as `disconnected` if its sender hears no peer | 83 and 78 of 88 faults; 2 of 90 incidents | Chosen: it corrects `explain` too |
+| In addition, a sign of its own for an unanswered datagram that is not open at its covered callee, blamed on the end that loses those of more peers (80 lines) | The same in every scenario | Dropped |
