@@ -1,4 +1,4 @@
-# The fault checker's two exceptions
+# The strictness of the fault checker
 
 [Second readings](second-readings-of-storms.md) found two rules weaker than at `c668fca4`.
 
@@ -17,3 +17,12 @@ then accepted any overlap. The range is narrowed to the loss bursts, which the p
 
 They were checked for neither bytes nor deletions. The checker now requires that they name exactly the tiles of their unexpanded steps, removes those ranges, and applies every rule to the rest
 as the answer of a `cause_only` query. `TestPlantedWrongResultsAreViolations` has five such cases.
+
+## Two false alarms
+
+| Seed | Violation | What was true | Rule now |
+|---|---|---|---|
+| 70149 | `wrong-timeline`: a complete timeline lacked an event | Its sender's tap had missed it, and its receiver had not been imported. The oracle without that host gives the same bytes | A complete result must equal the oracle's for the whole captures, or for those that had been imported at some time during the request |
+| 71102 | `wrong-missing`: a range was one tile shorter than the oracle's | The query had the watermarks of its start. One segment had been sent 1 ms before that and was acknowledged later, so no view by the time of sending had them | The views by the time of acknowledgement are tried too, for exact bytes |
+
+For the first, naming every uncaptured peer around each loss was rejected: that is what makes 42 to 72 of 200 answers partial beside a silent agent, against 8 to 17 beside an uncaptured host ([absent-hosts.md](absent-hosts.md)).

@@ -125,23 +125,25 @@ func (c *checker) findEarlierWatermark(ctx context.Context, o *oracle, answer pa
 	return false, nil
 }
 
-// findEarlierPoll reports whether the oracle gives exactly the bytes of answer with only the segments that had been sent at some
-// instant of the query. The watermarks of all hosts are then earlier than at its end.
+// findEarlierPoll reports whether the oracle gives exactly the bytes of answer with only the segments that had been sent, or
+// acknowledged, at some instant of the query. The watermarks of all hosts are then earlier than at its end.
 func (c *checker) findEarlierPoll(ctx context.Context, o *oracle, answer partialAnswer) (bool, error) {
-	var instants []int64
-	for _, e := range c.byID {
-		if answer.event.Interval.Contains(e.seenAt) {
-			instants = append(instants, e.seenAt)
+	for _, getTime := range []func(*entry) int64{func(e *entry) int64 { return e.seenAt }, func(e *entry) int64 { return e.storedAt }} {
+		var instants []int64
+		for _, e := range c.byID {
+			if answer.event.Interval.Contains(getTime(e)) {
+				instants = append(instants, getTime(e))
+			}
 		}
-	}
-	slices.Sort(instants)
-	for _, instant := range slices.Backward(instants) {
-		unsent := hostRanges{}
-		for host := range c.byHost {
-			unsent[host] = subtractFrom(timeline.Range{End: noTime}, c.listRanges(host, func(e *entry) bool { return e.seenAt < instant }))
-		}
-		if isEqual, err := o.reproduceAnswer(ctx, answer, unsent); err != nil || isEqual {
-			return isEqual, err
+		slices.Sort(instants)
+		for _, instant := range slices.Backward(instants) {
+			absent := hostRanges{}
+			for host := range c.byHost {
+				absent[host] = subtractFrom(timeline.Range{End: noTime}, c.listRanges(host, func(e *entry) bool { return getTime(e) < instant }))
+			}
+			if isEqual, err := o.reproduceAnswer(ctx, answer, absent); err != nil || isEqual {
+				return isEqual, err
+			}
 		}
 	}
 	return false, nil

@@ -33,12 +33,12 @@ func (a *answerChecker) checkExports(ctx context.Context) error {
 		if answer.ModelVersion != o.model.Version() || !event.Final && answer.Status != trace.Complete {
 			continue
 		}
-		expected, err := o.engine.Explain(ctx, asQuery.Query)
+		actualBytes := agentStateDetail.ReplaceAll(answer.AppendJSON(nil), []byte("$1"))
+		expected, err := a.findExpected(ctx, o, asQuery, actualBytes)
 		if err != nil {
 			return fmt.Errorf("%s: %w", describeSearch(event), err)
 		}
-		actualBytes, expectedBytes := agentStateDetail.ReplaceAll(answer.AppendJSON(nil), []byte("$1")), expected.AppendJSON(nil)
-		if !bytes.Equal(actualBytes, expectedBytes) {
+		if expectedBytes := expected.AppendJSON(nil); !bytes.Equal(actualBytes, expectedBytes) {
 			a.report.AddViolation(WrongExport, "%s: %s", describeSearch(event), describeDifference(actualBytes, expectedBytes))
 		}
 	}

@@ -180,17 +180,3 @@ func (s unavailableSource) ReadWindow(ctx context.Context, host string, span tim
 	}
 	return window, err
 }
-
-// unimportedSource is a Source that has captured nothing of hosts.
-type unimportedSource struct {
-	source capture.Source
-	hosts  []string
-}
-
-// ReadWindow implements capture.Source.
-func (s unimportedSource) ReadWindow(ctx context.Context, host string, span timeline.Range) (capture.Window, error) {
-	if slices.Contains(s.hosts, host) {
-		return capture.Window{Missing: []timeline.Missing{{Host: host, Range: span, Reason: timeline.NotCaptured}}}, nil
-	}
-	return s.source.ReadWindow(ctx, host, span)
-}

@@ -35,12 +35,10 @@ func (c *checker) checkTimelines(ctx context.Context, service *search.Service, f
 		asQuery := convertToQuery(event, trace.Query{Start: actual.Start, End: actual.End})
 		c.checkModelVersion(asQuery, actual.ModelVersion)
 		expected, err := service.BuildTimeline(ctx, request, files.Explain)
-		actualBytes, actualErr := json.Marshal(&actual)
-		expectedBytes, expectedErr := json.Marshal(expected)
-		if err := errors.Join(err, actualErr, expectedErr); err != nil {
+		if err != nil {
 			return fmt.Errorf("%s: %w", describeSearch(event), err)
 		}
-		named, err := c.omitTapLoss(ctx, service, o, event, request, &actual, expected)
+		isEqual, named, err := c.compareTimeline(ctx, service, o, event, request, &actual, expected)
 		if err != nil {
 			return fmt.Errorf("%s: %w", describeSearch(event), err)
 		}
@@ -49,57 +47,46 @@ func (c *checker) checkTimelines(ctx context.Context, service *search.Service, f
 			continue
 		}
 		c.report.Counts[ComparedVisits] += len(expected.Requests)
-		if !bytes.Equal(actualBytes, expectedBytes) {
-			c.report.AddViolation(WrongTimeline, "%s: %s", describeSearch(event), describeDifference(actualBytes, expectedBytes))
+		if !isEqual {
+			c.report.AddViolation(WrongTimeline, "%s: %s", describeSearch(event), describeDifference(encodeTimeline(&actual), encodeTimeline(expected)))
 		}
 	}
 	return nil
 }
 
-// omitTapLoss returns the missing ranges of actual without the workload's own tap loss, which lies in acknowledged time. An offline timeline
-// must name exactly that range too: expected, or one without the hosts that had not been imported. Each tap can narrow the range.
-func (c *checker) omitTapLoss(ctx context.Context, service *search.Service, o *oracle, event history.Search, request search.Request,
-	actual, expected *search.Timeline) ([]trace.Missing, error) {
-	isTapLoss := func(missing trace.Missing) bool {
+// compareTimeline compares actual with expected, from the whole captures, and then with the offline timeline of each earlier state of the
+// imports. It returns whether one is equal, and the missing ranges of actual without the tap loss that one names with the same bounds.
+func (c *checker) compareTimeline(ctx context.Context, service *search.Service, o *oracle, event history.Search, request search.Request,
+	actual, expected *search.Timeline) (isEqual bool, named []trace.Missing, err error) {
+	isTapLoss := func(missing trace.Missing) bool { // the workload's own, which lies in acknowledged time
 		return missing.Reason == string(timeline.NotCaptured) && missing.Detail != ""
 	}
-	remaining := slices.Clone(actual.Missing)
-	omitNamed := func(offline *search.Timeline) {
-		remaining = slices.DeleteFunc(remaining, func(missing trace.Missing) bool {
+	named = slices.Clone(actual.Missing)
+	compare := func(offline *search.Timeline) {
+		isEqual = isEqual || bytes.Equal(encodeTimeline(actual), encodeTimeline(offline))
+		named = slices.DeleteFunc(named, func(missing trace.Missing) bool {
 			return isTapLoss(missing) && slices.Contains(offline.Missing, missing)
 		})
 	}
-	omitNamed(expected)
-	for _, hosts := range c.listUnimportedSets(event.Interval) {
-		if len(hosts) == 0 || !slices.ContainsFunc(remaining, isTapLoss) {
-			continue
+	compare(expected)
+	for _, source := range c.listEarlierSources(o, event.Interval) {
+		if isEqual || actual.Status != trace.Complete && !slices.ContainsFunc(named, isTapLoss) {
+			break
 		}
 		offline, err := service.BuildTimeline(ctx, request, func(ctx context.Context, query trace.Query, _ string) (*trace.Answer, error) {
-			return o.explainFrom(ctx, query, unimportedSource{o.source, hosts})
+			return o.explainFrom(ctx, query, source)
 		})
 		if err != nil {
-			return nil, err
+			return false, nil, err
 		}
-		omitNamed(offline)
+		compare(offline)
 	}
-	return remaining, nil
+	return isEqual, named, nil
 }
 
-// listUnimportedSets returns each set of hosts that can have been those without any import at some time in interval.
-func (c *checker) listUnimportedSets(interval timeline.Range) [][]string {
-	sets := [][]string{nil}
-	for host, entries := range c.byHost {
-		if len(c.listReplayed(host)) > 0 || slices.ContainsFunc(entries, func(e *entry) bool { return e.storedAt < interval.Start }) {
-			continue
-		}
-		mayBeImported := slices.ContainsFunc(entries, func(e *entry) bool { return e.seenAt <= interval.End })
-		for index, hosts := range sets {
-			if sets[index] = append(slices.Clone(hosts), host); mayBeImported {
-				sets = append(sets, hosts)
-			}
-		}
-	}
-	return sets
+func encodeTimeline(result *search.Timeline) []byte {
+	encoded, _ := json.Marshal(result) // has no value that fails
+	return encoded
 }
 
 func convertToQuery(event history.Search, query trace.Query) history.Query {
