@@ -9,6 +9,9 @@
 | The linters run beside the first stage, and the three runs with `-race` beside each other | Not measured by itself. |
 | The seeded schedules in virtual time leave the real-time stage | A pattern had matched them by accident, so they loaded the tests in real time. |
 
+One run on 15 cores that other programs also used took 872 s: 376 for the packages, 31 for the clusters, 157 in real time, and 192 and 101 with `-race`, of which `search` took 125.
+The first stage was short of cores; its longest serial packages are `frontend/httpapi`, `engine/observe` and `frontend/export`.
+
 Shared fixtures were not built: `Simulate` takes about 2 s, and with parallel tests the longest one bounds the package.
 
 ## Tests that repeated a step

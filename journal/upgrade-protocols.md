@@ -14,6 +14,6 @@ The price: a cluster of those releases pauses during its upgrade while agents sp
 
 **Runs.** Three collectors of each earlier release were upgraded one at a time, 9 s apart, under an agent of that release with 100 packets/s. No range was missing afterwards, and the agent had dropped nothing.
 Those of `0770c182` were ready after each step. `kilnsim faults --previous` at seed 70001 passed for `0770c182` (`rolling-restart,agent-kill`) and `90afa06` (`restart-all`). For `170a731` it had one violation,
-by an earlier collector before its restart: a search 0.6 s after the publication found no model.
+by an earlier collector before its restart: a search 0.6 s after the publication found no model. With protocol 5, seeds 70002 and 70003 passed for `0770c182` and `170a731`, and 70002 for `90afa06`.
 
 **Wrong guess.** Refusing an earlier collector in every `GetRoster` seemed simplest, but the fault schedules publish their model to one. Only agents, `decommission` and a publication without a time refuse it.
