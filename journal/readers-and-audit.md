@@ -43,6 +43,9 @@ virtual machine. One write with its fsync takes 0.16 ms there (`BenchmarkWriteRe
 | Without the log | 2.26, 1.40, 1.71 | 5.4, 4.6, 3.1 | 2.58, 2.40, 2.95 |
 | With it | 2.46, 2.06, 1.93 | 14.6, 6.2, 5.4 | 2.88, 2.85, 3.28 |
 
+A generated log of 1,070 MiB was cut to its limit, and a new collector copied it over loopback in 7 s. A filter over all its 3.1 million records took 15 s, and one day of 12,500 records 0.25 s.
+Both collectors stayed below 120 MB (one run, on the same cores under load).
+
 ## Wrong guesses
 
 - That a check after the handler's own confirmation of the catalog suffices. A collector that cannot confirm it may still relay a peer's answer, and `GET /api/v1/segments` confirms nothing.
