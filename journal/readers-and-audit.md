@@ -9,7 +9,7 @@
 | Where the list lives | A CRL file on each collector; short-lived certificates; the catalog | The catalog. A file needs a copy to every machine, one that is down included, and short lifetimes need the authority's key online. |
 | What is revoked | A name; a serial number | The serial number, so that a person can get a new certificate. Those of earlier releases already have random ones. |
 | Where it is checked | In the TLS handshake; in each request | In each request, again before the first byte of the response, and every 500 ms until its end. A handshake misses open connections, and its alert cannot say why. |
-| A collector with an old catalog | Trust it; confirm in every request; require a confirmation within 3 s | The last. Members confirm every 2 s anyway, so it adds no round trip. A change always confirms first. |
+| A collector with an old catalog | Trust it; confirm in every request; require a confirmation within 3 s before the request | The last. Members confirm every 2 s anyway, so it adds no round trip. A change always confirms first. |
 | Without a majority | Refuse all; serve all | Status, metrics and uploads go on by the local list: they return no captured data, and an outage is when they are needed. |
 
 The command `Revoke` and `Hold.Author` need peer protocol 5. Until every member has it, a revocation is refused and a hold has no author. A rolling upgrade from `0770c182` and from `5f4e611e`,
@@ -50,4 +50,6 @@ Both collectors stayed below 120 MB (one run, on the same cores under load).
 
 - That a check after the handler's own confirmation of the catalog suffices. A collector that cannot confirm it may still relay a peer's answer, and `GET /api/v1/segments` confirms nothing.
 - That a revoked agent may exit like one with a wrong role. It would stop capturing until its new file arrives, so it spools instead.
+- That the age of the catalog can be judged when the response starts. A query that outlived its collector's majority then waited 2 s more, and ended after 10.8 s with a plain 503.
+  The age now counts at the start of the request, and an answer that cannot be released becomes a `refused` one.
 - That back-to-back queries show the cost. Both builds took 10.6 ms, the wait for a shared confirmation of the catalog.

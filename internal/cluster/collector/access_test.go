@@ -15,6 +15,7 @@ import (
 	"kilntrace/internal/cluster/collector"
 	"kilntrace/internal/cluster/collector/collectortest"
 	"kilntrace/internal/cluster/credentials"
+	"kilntrace/internal/engine/trace"
 )
 
 // These routes stand for any service that attaches to a node, and never confirm the catalog themselves.
@@ -22,6 +23,9 @@ const (
 	dataPath     = "/api/v1/test-data"
 	downloadPath = "/api/v1/test-download"
 )
+
+// queryDuration is how long the fixture takes for an answer, which is nearly the timeout of a query.
+const queryDuration = 8900 * time.Millisecond
 
 type accessFixture struct {
 	*collectortest.Cluster
@@ -39,6 +43,10 @@ func startAccessFixture(t *testing.T) *accessFixture {
 				for err := error(nil); err == nil; time.Sleep(100 * time.Millisecond) {
 					_, err = w.Write(make([]byte, 8<<10))
 				}
+			}))
+			node.Handle("POST "+api.ExplainPath, credentials.Reader, api.NewExplainHandler(func(context.Context, trace.Query, string) (*trace.Answer, error) {
+				time.Sleep(queryDuration)
+				return &trace.Answer{Status: trace.Complete}, nil
 			}))
 			return nil
 		},
@@ -63,6 +71,16 @@ func (f *accessFixture) expectStatus(client *api.Client, path string, expected i
 	f.t.Helper()
 	if _, err := client.Call(f.t.Context(), http.MethodGet, path, nil); api.GetStatusCode(err) != expected || expected == 0 && err != nil {
 		f.t.Errorf("GET %s gives the error %v, expected the status %d", path, err, expected)
+	}
+}
+
+// expectAnswer checks the status of an answer, and that the guard has added no time to its query.
+func (f *accessFixture) expectAnswer(client *api.Client, expected trace.Status) {
+	f.t.Helper()
+	start := time.Now()
+	answer, err := client.Explain(f.t.Context(), trace.Query{}, "")
+	if elapsed := time.Since(start); err != nil || answer.Status != expected || elapsed > queryDuration+100*time.Millisecond {
+		f.t.Errorf("after %s the answer is %+v with the error %v, expected the status %s after %s", elapsed, answer, err, expected, queryDuration)
 	}
 }
 
@@ -123,6 +141,16 @@ func TestIsolatedCollectorSendsNoDataToARevokedCertificate(t *testing.T) {
 		f.WaitUntilReady()
 		f.expectStatus(reader, dataPath, http.StatusForbidden)
 		f.expectStatus(f.connectClient(2, "admin"), dataPath, 0)
+	})
+}
+
+func TestSlowQueryOfAnIsolatedCollectorEndsInTime(t *testing.T) {
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f := startAccessFixture(t)
+		reader := f.connectClient(2, "reader")
+		f.Partition(f.Machines[:2], f.Machines[2:])
+		f.expectAnswer(reader, trace.Complete) // it starts with a recent catalog
+		f.expectAnswer(reader, trace.Refused)
 	})
 }
 
@@ -197,6 +225,7 @@ func TestNoDataIsSentWithoutADurableRecord(t *testing.T) {
 		breakLog(1)
 		breakLog(2)
 		f.expectStatus(reader, dataPath, http.StatusServiceUnavailable)
+		f.expectAnswer(reader, trace.Refused)
 		now := time.Now()
 		_, err := f.Client(0).AddHold(t.Context(), api.Hold{Start: now, End: now.Add(time.Hour)})
 		if holds, _ := f.Client(0).ListHolds(t.Context()); api.GetStatusCode(err) != http.StatusServiceUnavailable || len(holds) > 0 {

@@ -1,11 +1,12 @@
 // Package access authorizes the requests of a collector with TLS, and records them in the audit log.
 //
 // The collector that authenticates a client records the request, whichever collectors compute the response. No byte of a
-// response with captured data is sent until its record is durable, and until a catalog that is at most maxCatalogAge old
-// shows that the certificate is not revoked.
+// response with captured data is sent until its record is durable, and until a catalog that was at most maxCatalogAge old at
+// the start of the request shows that the certificate is not revoked.
 package access
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -130,35 +131,40 @@ func (g *Guard) serveRead(w http.ResponseWriter, r *http.Request, route route, n
 	if route.class == readRoute {
 		commit = g.recorder.recordRead(r, route)
 	}
+	waitForCatalog := g.startConfirmation(ctx, route)
 	response := &gatedResponse{ResponseWriter: w, checkRelease: func(status int) error {
 		isRefusal := status >= http.StatusBadRequest || w.Header().Get(api.StatusHeader) == string(trace.Refused)
-		var catalogErr error
+		var err error
 		if !isRefusal {
-			catalogErr = g.confirmCatalog(ctx, route)
+			err = waitForCatalog()
 		}
-		if err := g.authorizeRequest(r, route); err != nil {
-			return err
-		} else if catalogErr != nil || commit == nil {
-			return catalogErr
+		if err == nil && commit != nil {
+			if err = g.recorder.waitForCommit(ctx, commit); isRefusal { // which has no data, and the better reason
+				err = nil
+			}
 		}
-		return g.recorder.waitForCommit(ctx, commit)
+		return cmp.Or(g.authorizeRequest(r, route), err)
 	}}
 	defer response.watchRevocation(func() bool { return g.authorizeRequest(r, route) != nil }, cancel)()
 	next.ServeHTTP(response, r)
 }
 
-// confirmCatalog returns nil once the local catalog is recent enough for route.
-func (g *Guard) confirmCatalog(ctx context.Context, route route) error {
-	if route.class == diagnosticRoute {
-		if !g.cluster.HasJoined() { // the collector may have been down during a revocation
-			_ = g.cluster.SyncShared(ctx) // without a majority, the local catalog decides
+// startConfirmation returns a function that returns nil once the local catalog is recent enough for a request to route that
+// starts now. Like the write of its record, this runs beside the handler, so that it never extends a query past its timeout.
+func (g *Guard) startConfirmation(ctx context.Context, route route) (wait func() error) {
+	isDiagnostic := route.class == diagnosticRoute
+	// A collector that has not joined since its start may have been down during a revocation.
+	if g.cluster.IsConfirmedWithin(maxCatalogAge) || isDiagnostic && g.cluster.HasJoined() {
+		return func() error { return nil }
+	}
+	result := make(chan error, 1)
+	go func() { result <- g.cluster.SyncShared(ctx) }()
+	return func() error {
+		if err := <-result; !isDiagnostic {
+			return err
 		}
-		return nil
+		return nil // without a majority, the local catalog decides
 	}
-	if g.cluster.IsConfirmedWithin(maxCatalogAge) {
-		return nil
-	}
-	return g.cluster.SyncShared(ctx)
 }
 
 func (g *Guard) serveChange(w http.ResponseWriter, r *http.Request, route route, next http.Handler) error {

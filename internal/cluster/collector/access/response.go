@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/engine/query"
+	"kilntrace/internal/engine/trace"
 )
 
 const (
@@ -37,14 +39,27 @@ func (w *gatedResponse) WriteHeader(status int) {
 	}
 	w.hasHeader = true
 	if w.err = w.checkRelease(status); w.err != nil {
-		clear(w.Header())
-		api.WriteError(w.ResponseWriter, w.err)
+		w.writeRefusal()
 		return
 	}
 	w.mutex.Lock()
 	w.isReleased = true
 	w.mutex.Unlock()
 	w.ResponseWriter.WriteHeader(status)
+}
+
+// writeRefusal responds with w.err. If that is temporary, a refused answer replaces the answer to a query.
+func (w *gatedResponse) writeRefusal() {
+	isAnswer := w.Header().Get(api.StatusHeader) != ""
+	clear(w.Header())
+	if !isAnswer || api.GetStatusCode(w.err) == http.StatusForbidden {
+		api.WriteError(w.ResponseWriter, w.err)
+		return
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set(api.StatusHeader, string(trace.Refused))
+	answer, _ := query.ConvertRefusal("", query.Refusef("this collector cannot release the answer: %v", w.err)) // fails for no Refusal
+	_ = answer.WriteJSON(w.ResponseWriter)                                                                      // fails only if the client has disconnected
 }
 
 func (w *gatedResponse) Write(data []byte) (int, error) {
