@@ -3,6 +3,8 @@ package archive_test
 import (
 	"context"
 	"maps"
+	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"testing"
@@ -66,6 +68,24 @@ func TestEvictionKeepsPacketsDowntimeRecordsAndVersion(t *testing.T) {
 
 		f.uploadTiles(live, 24, 28)
 		f.checkComplete(live, 20, 28) // from the archive and the collectors
+	})
+}
+
+func TestArchiveServesTimeWhoseCopiesAreLost(t *testing.T) {
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f := startFixture(t, newMemoryBucket(), nil)
+		f.uploadTiles(imported, 0, 16)
+		f.waitForObjects()
+		f.Stop(0, 1, 2)
+		for _, directory := range f.Directories {
+			testutil.NoError(t, os.RemoveAll(filepath.Join(directory, "segments")))
+		}
+		f.configure = func(config *collector.Config) { config.Retention = archiveRetention / 2 }
+		f.restartAll()
+		if evicted := f.Nodes[0].ListEvicted("host", imported.Range()); len(evicted) > 0 {
+			t.Fatalf("%v is evicted, expected nothing yet", evicted)
+		}
+		f.checkComplete(imported, 0, 16)
 	})
 }
 

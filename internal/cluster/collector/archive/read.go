@@ -68,8 +68,8 @@ func (r *objectReader) findSegments(ctx context.Context, period catalog.Period, 
 	return cmp.Or(err, fmt.Errorf("no object has %v of host %q: %w", search.remaining[0], search.host, ErrDamaged))
 }
 
-// ReadWindow returns the evicted time of host in span. What it cannot read is timeline.Unavailable.
-func (s *Service) ReadWindow(ctx context.Context, state *catalog.State, name string, span timeline.Range) (window api.EncodedWindow) {
+// ReadWindow returns ranges of a host, which are archived in state. What it cannot read is timeline.Unavailable.
+func (s *Service) ReadWindow(ctx context.Context, state *catalog.State, name string, ranges []timeline.Range) (window api.EncodedWindow) {
 	addMissing := func(parts []timeline.Range, reason timeline.Reason, detail string) {
 		for _, part := range parts {
 			window.Missing = append(window.Missing, timeline.Missing{Host: name, Range: part, Reason: reason, Detail: detail})
@@ -85,9 +85,8 @@ func (s *Service) ReadWindow(ctx context.Context, state *catalog.State, name str
 		return size < maxWindowSize
 	}
 	host := state.Hosts[name]
-	archived := host.ClipArchive(span)
-	captured := timeline.SubtractRanges(archived.Evicted, archived.Downtime)
-	addMissing(timeline.SubtractRanges(archived.Evicted, captured), timeline.NotCaptured, "")
+	captured := timeline.SubtractRanges(ranges, host.Downtime)
+	addMissing(timeline.SubtractRanges(ranges, captured), timeline.NotCaptured, "")
 	if s.Bucket == nil {
 		addMissing(captured, timeline.Unavailable, noBucketDetail)
 		return window

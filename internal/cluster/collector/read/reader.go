@@ -26,7 +26,7 @@ type Reader struct {
 	// SelectServable is repair.Service.SelectServable. Set it before the first read.
 	SelectServable func(context.Context, []store.Entry) ([]store.Entry, error)
 	// ReadArchive is archive.Service.ReadWindow. Set it before the first read.
-	ReadArchive func(ctx context.Context, state *catalog.State, host string, span timeline.Range) api.EncodedWindow
+	ReadArchive func(ctx context.Context, state *catalog.State, host string, ranges []timeline.Range) api.EncodedWindow
 
 	cluster *membership.Cluster
 	replica *replica.Replica
@@ -95,8 +95,8 @@ func (r *Reader) ReadEncodedWindow(ctx context.Context, host string, span timeli
 		if laterVersion := r.confirmWindow(ctx, state, builder); laterVersion != 0 {
 			_ = r.cluster.WaitForCatalog(ctx, laterVersion) // after an error, the unconfirmed ranges stay missing
 		}
-		if len(state.Hosts[host].ClipArchive(span).Evicted) > 0 {
-			if err := builder.addArchived(r.ReadArchive(ctx, state, host, span)); err != nil {
+		if ranges := builder.takeArchived(state.Hosts[host].ClipArchive(span)); len(ranges) > 0 {
+			if err := builder.addArchived(r.ReadArchive(ctx, state, host, ranges)); err != nil {
 				return api.EncodedWindow{}, err
 			}
 		}

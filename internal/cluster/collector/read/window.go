@@ -135,7 +135,20 @@ func (b *windowBuilder) addPiece(ownerIndex int, piece api.Piece) {
 	}
 }
 
-// addArchived takes the window of the evicted time.
+// takeArchived returns the time to read from the archive: what is evicted, and what no collector has served, which then no longer remains.
+func (b *windowBuilder) takeArchived(archive catalog.HostArchive) []timeline.Range {
+	if len(archive.Archived) == 0 {
+		return nil
+	}
+	ranges := archive.Evicted
+	for i, remaining := range b.remaining {
+		b.remaining[i] = timeline.SubtractRanges(remaining, archive.Archived)
+		ranges = append(ranges, timeline.SubtractRanges(remaining, b.remaining[i])...)
+	}
+	return timeline.MergeRanges(ranges)
+}
+
+// addArchived takes the window of the result of takeArchived.
 func (b *windowBuilder) addArchived(archived api.EncodedWindow) error {
 	for _, piece := range archived.Pieces {
 		piece.Segment += len(b.window.Segments)
