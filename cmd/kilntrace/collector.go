@@ -74,7 +74,7 @@ func newCollectorCommand() *cobra.Command {
 		"`DURATION` for which segments are kept after their receipt")
 	flags.StringVar(&options.archive, "archive", "",
 		"`URL` that keeps segments beyond --retention: s3://BUCKET/PREFIX, with the AWS_* variables, or file:///DIRECTORY")
-	flags.StringVar(&options.archiveRetention, "archive-retention", "840h", "`DURATION` for which the archive keeps segments")
+	flags.StringVar(&options.archiveRetention, "archive-retention", "35d", "`DURATION` for which the archive keeps segments")
 	flags.StringVar(&options.maxDisk, "max-disk", "0",
 		"`SIZE` of segments, such as 2TB, above which writes are refused; 0 uses the whole disk")
 	options.queries.registerFlags(command)
