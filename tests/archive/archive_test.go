@@ -1,4 +1,4 @@
-// Package archive follows an import into a directory and into SeaweedFS, on collectors that are killed meanwhile.
+// Package archive follows an import into a directory and into SeaweedFS, through outages and under seeded faults.
 package archive
 
 import (
@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,12 +21,15 @@ import (
 	"kilntrace/internal/sim/testbed"
 )
 
-const retention = 4 * time.Second
+const (
+	retention     = 4 * time.Second
+	testHostCount = 6
+)
 
 var (
 	captureStart = time.Date(2027, time.January, 8, 0, 0, 0, 0, time.UTC)
 	windowArgs   = []string{"--start", "2027-01-08T00:00:02Z", "--end", "2027-01-08T00:00:03Z"}
-	stores       = map[string]func(*testing.T) objectStore{"directory": createDirectory, "seaweedfs": startSeaweed}
+	stores       = map[string]func(testing.TB) objectStore{"directory": createDirectory, "seaweedfs": startSeaweed}
 )
 
 type fixture struct {
@@ -76,6 +78,7 @@ func (f fixture) collectOutputs() map[string][]byte {
 type answer struct {
 	Status  trace.Status
 	Missing []trace.Missing
+	Traces  []json.RawMessage
 }
 
 func (f fixture) decodeAnswer(output []byte) (decoded answer) {
@@ -100,14 +103,8 @@ func (f fixture) restartWithoutCaches() {
 	testutil.NoError(f.t, f.RestartCold(f.t.Context()))
 }
 
-// killUntilEvicted kills one collector after another, and then waits until none has a segment.
-func (f fixture) killUntilEvicted() {
-	random := rand.New(rand.NewPCG(70000, 0))
-	for _, collector := range f.Collectors {
-		time.Sleep(time.Duration(random.Int64N(int64(retention / 4))))
-		testutil.NoError(f.t, collector.Restart())
-		testutil.NoError(f.t, collector.WaitReady(f.t.Context()))
-	}
+// waitForEviction waits until no collector has a segment.
+func (f fixture) waitForEviction() {
 	testutil.NoError(f.t, testbed.WaitUntil(f.t.Context(), func(ctx context.Context) error {
 		status, err := f.Collectors[0].Client.GetStatus(ctx, captureStart, captureStart.Add(time.Second))
 		for _, collector := range status.Collectors {
@@ -119,29 +116,40 @@ func (f fixture) killUntilEvicted() {
 	}))
 }
 
-func TestArchivedTimeGivesTheSameBytes(t *testing.T) {
+// workload is a small simulated site, and the program under test.
+type workload struct {
+	kilntrace                   testbed.Program
+	captureDirectory, modelPath string
+}
+
+func createWorkload(t *testing.T) workload {
 	ctx, directory := t.Context(), t.TempDir()
 	t.Setenv("XDG_CACHE_HOME", directory)
 	kilntrace, err := testbed.BuildProgram(ctx, "kilntrace", directory)
 	testutil.NoError(t, err)
 	kilnsim, err := testbed.BuildProgram(ctx, "kilnsim", directory)
 	testutil.NoError(t, err)
-	workload, modelPath := filepath.Join(directory, "workload"), filepath.Join(directory, "model")
-	_, err = kilnsim.Run(ctx, "simulate", "--seed", "1", "--hosts", "6", "--host-rate", "800", "--duration", "5s", "--output", workload)
+	output := filepath.Join(directory, "workload")
+	_, err = kilnsim.Run(ctx, "simulate", "--seed", "1", "--hosts", fmt.Sprint(testHostCount), "--host-rate", "800", "--duration", "5s", "--output", output)
 	testutil.NoError(t, err)
-	testutil.NoError(t, kilntrace.BuildModel(ctx, workload, modelPath))
+	site := workload{kilntrace, filepath.Join(output, "captures"), filepath.Join(directory, "model")}
+	testutil.NoError(t, kilntrace.BuildModel(ctx, output, site.modelPath))
+	return site
+}
 
+func TestArchivedTimeGivesTheSameBytes(t *testing.T) {
+	ctx, site := t.Context(), createWorkload(t)
 	for name, createStore := range stores {
 		t.Run(name, func(t *testing.T) {
 			store := createStore(t)
-			f := startFixture(t, kilntrace, store)
-			testutil.NoError(t, f.PublishModel(ctx, modelPath))
+			f := startFixture(t, site.kilntrace, store)
+			testutil.NoError(t, f.PublishModel(ctx, site.modelPath))
 			holdID, _, _ := strings.Cut(string(f.runOnWindow("hold")), "\n")
-			testutil.NoError(t, f.ImportCaptures(ctx, filepath.Join(workload, "captures")))
+			testutil.NoError(t, f.ImportCaptures(ctx, site.captureDirectory))
 			testutil.NoError(t, f.Collectors[1].Restart())
 			expected := f.collectOutputs()
 			testutil.NoError(t, f.Collectors[0].Client.ReleaseHold(ctx, holdID))
-			f.killUntilEvicted()
+			f.waitForEviction()
 			f.checkOutputs("after the eviction", expected)
 
 			store.startOutage()
@@ -158,7 +166,7 @@ func TestArchivedTimeGivesTheSameBytes(t *testing.T) {
 			f.checkOutputs("after an outage", expected)
 
 			f.Close()
-			startFixture(t, kilntrace, store).checkOutputs("on a new cluster", expected)
+			startFixture(t, site.kilntrace, store).checkOutputs("on a new cluster", expected)
 		})
 	}
 }

@@ -24,7 +24,7 @@ type objectStore struct {
 	startOutage, endOutage func()
 }
 
-func createDirectory(t *testing.T) objectStore {
+func createDirectory(t testing.TB) objectStore {
 	path := filepath.Join(t.TempDir(), "archive")
 	return objectStore{
 		url:         "file://" + path,
@@ -34,7 +34,7 @@ func createDirectory(t *testing.T) objectStore {
 }
 
 // startSeaweed starts SeaweedFS on a loopback address of its own, with one empty bucket.
-func startSeaweed(t *testing.T) objectStore {
+func startSeaweed(t testing.TB) objectStore {
 	if _, err := exec.LookPath("weed"); err != nil {
 		t.Skip("weed, the server of SeaweedFS, is not installed")
 	}
@@ -43,7 +43,8 @@ func startSeaweed(t *testing.T) objectStore {
 	testutil.NoError(t, err)
 	host, port, _ := net.SplitHostPort(address)
 	args := []string{"server", "-dir", directory, "-ip", host, "-ip.bind", host, "-s3", "-s3.ip.bind", host, "-s3.port", port,
-		"-s3.port.iceberg=0", "-master.telemetry=false", "-master.volumeSizeLimitMB=64", "-volume.max=64", "-volume.minFreeSpace=10MiB",
+		"-s3.port.iceberg=0", "-master.telemetry=false", "-master.electionTimeout=1s",
+		"-master.volumeSizeLimitMB=64", "-volume.max=64", "-volume.minFreeSpace=10MiB",
 		"-filer.localSocket", "filer.sock", "-s3.localSocket", "s3.sock"}
 	for _, name := range []string{"master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc", "s3.port.grpc"} {
 		other, err := testbed.PickAddress()
