@@ -210,7 +210,9 @@ func TestHoldKeepsEvictedTimeBeyondTheArchiveRetention(t *testing.T) {
 		if len(hold.Missing) > 0 {
 			f.t.Errorf("the hold lacks %v, expected nothing", hold.Missing)
 		}
-		time.Sleep(archiveRetention)
+		time.Sleep(archiveRetention - 2*retention)
+		f.checkComplete(imported, 0, 16)
+		time.Sleep(2 * retention)
 		f.restartAll() // empties the caches
 		f.checkWindow("host", imported.Range(), makePackets(imported, 2, 4), timeline.Expired, makeRange(0, 2), makeRange(4, 16))
 		if count := len(f.bucket.getObjects("segments/")); count != 1 {

@@ -22,7 +22,7 @@ var scheduleCount = flag.Uint64("schedule-count", 4, "number of seeds of TestFau
 
 const (
 	firstSeed = 70000
-	// scheduleRetention is the retention of the archive. The first period expires during a schedule, and the second after it.
+	// scheduleRetention is the retention of the archive. Only the first period expires during a schedule.
 	scheduleRetention = 50 * time.Second
 	scheduleTileCount = 300
 	// firstPeriodEnd is the first tile of the second period.
@@ -68,8 +68,7 @@ func (f *fixture) checkRead(index int, epoch api.Epoch, endTile int, expirable [
 
 func runSchedule(t *testing.T, seed uint64) {
 	random := rand.New(rand.NewPCG(seed, 0))
-	configure := func(config *collector.Config) { config.ArchiveRetention = scheduleRetention }
-	f := startFixture(t, newMemoryBucket(), configure)
+	f := startFixture(t, newMemoryBucket(), func(config *collector.Config) { config.ArchiveRetention = scheduleRetention })
 	epochs := []api.Epoch{makeLiveEpoch("a", 1), makeLiveEpoch("b", 2), makeLiveEpoch("c", 3)}
 	held, start, stoppedIndex := makeRange(2, 4), time.Now(), -1
 	for tile := range scheduleTileCount {
@@ -103,14 +102,13 @@ func runSchedule(t *testing.T, seed uint64) {
 		}
 	}
 	f.bucket.setFaults(bucketFaults{})
-	if stoppedIndex >= 0 {
-		f.Restart(stoppedIndex)
-	}
-	f.WaitUntilReady()
+	// The checks below take longer than scheduleRetention, so they need one under which nothing more may expire.
+	f.configure = func(config *collector.Config) { config.ArchiveRetention = collector.DefaultArchiveRetention }
+	f.restartAll()
 	f.waitForEviction("b")
 	f.waitForEviction("c")
 	time.Sleep(time.Second)
-	for _, cluster := range []*fixture{f, startFixture(t, f.bucket, configure)} {
+	for _, cluster := range []*fixture{f, startFixture(t, f.bucket, f.configure)} {
 		cluster.checkComplete(epochs[0], 2, 4)
 		for _, epoch := range epochs {
 			cluster.checkComplete(epoch, firstPeriodEnd, scheduleTileCount)
