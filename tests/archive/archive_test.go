@@ -29,7 +29,6 @@ const (
 var (
 	captureStart = time.Date(2027, time.January, 8, 0, 0, 0, 0, time.UTC)
 	windowArgs   = []string{"--start", "2027-01-08T00:00:02Z", "--end", "2027-01-08T00:00:03Z"}
-	stores       = map[string]func(testing.TB) objectStore{"directory": createDirectory, "seaweedfs": startSeaweed}
 )
 
 type fixture struct {
@@ -137,74 +136,82 @@ func createWorkload(t *testing.T) workload {
 	return site
 }
 
-func TestArchivedTimeGivesTheSameBytes(t *testing.T) {
-	ctx, site := t.Context(), createWorkload(t)
-	for name, createStore := range stores {
+// TestArchive shares one workload and one server, since each takes long to create.
+func TestArchive(t *testing.T) {
+	site := createWorkload(t)
+	for name, createStore := range map[string]func(testing.TB) objectStore{"directory": createDirectory, "seaweedfs": startSeaweed} {
 		t.Run(name, func(t *testing.T) {
 			store := createStore(t)
-			f := startFixture(t, site.kilntrace, store)
-			testutil.NoError(t, f.PublishModel(ctx, site.modelPath))
-			holdID, _, _ := strings.Cut(string(f.runOnWindow("hold")), "\n")
-			testutil.NoError(t, f.ImportCaptures(ctx, site.captureDirectory))
-			testutil.NoError(t, f.Collectors[1].Restart())
-			expected := f.collectOutputs()
-			testutil.NoError(t, f.Collectors[0].Client.ReleaseHold(ctx, holdID))
-			f.waitForEviction()
-			f.checkOutputs("after the eviction", expected)
-
-			store.startOutage()
-			f.restartWithoutCaches()
-			for _, command := range []string{"explain", "search"} {
-				actual := f.decodeAnswer(f.runOnWindow(command, "--format", "json"))
-				if actual.Status != trace.Partial || !slices.ContainsFunc(actual.Missing, func(missing trace.Missing) bool {
-					return missing.Reason == string(timeline.Unavailable)
-				}) {
-					t.Errorf("during an outage, %s is %s and lacks %v, expected unavailable time", command, actual.Status, actual.Missing)
-				}
+			t.Run("bucket", func(t *testing.T) { checkBucket(t, store) })
+			t.Run("outputs", func(t *testing.T) { checkSameOutputs(t, site, store) })
+			if name == "seaweedfs" {
+				t.Run("faults", func(t *testing.T) { runSchedules(t, site, store) })
 			}
-			store.endOutage()
-			f.checkOutputs("after an outage", expected)
-
-			f.Close()
-			startFixture(t, site.kilntrace, store).checkOutputs("on a new cluster", expected)
 		})
 	}
 }
 
-func TestBucketsFollowOneContract(t *testing.T) {
-	for name, createStore := range stores {
-		t.Run(name, func(t *testing.T) {
-			store, ctx := createStore(t), t.Context()
-			for _, variable := range store.environment {
-				name, value, _ := strings.Cut(variable, "=")
-				t.Setenv(name, value)
-			}
-			bucket, err := archive.OpenBucket(store.url)
-			testutil.NoError(t, err)
-			checkNames := func(expected ...string) {
-				if names, err := bucket.ListNames(ctx, "a/b"); err != nil || !slices.Equal(names, expected) {
-					t.Errorf("names %q (%v), expected %q", names, err, expected)
-				}
-			}
-			checkNames()
-			testutil.NoError(t, bucket.PutObject(ctx, "a/b/object", []byte("0123456789")))
-			testutil.NoError(t, bucket.PutObject(ctx, "a/bc/other", []byte("0")))
-			checkNames("object")
-			if data, err := bucket.ReadObject(ctx, "a/b/object", 3, 4); err != nil || string(data) != "3456" {
-				t.Errorf("read %q (%v), expected 3456", data, err)
-			}
-			checkDamaged := func(offset int64) {
-				if _, err := bucket.ReadObject(ctx, "a/b/object", offset, 4); !errors.Is(err, archive.ErrDamaged) {
-					t.Errorf("a read at offset %d has the error %v, expected ErrDamaged", offset, err)
-				}
-			}
-			checkDamaged(8)
-			checkDamaged(20)
-			for range 2 {
-				testutil.NoError(t, bucket.DeleteObject(ctx, "a/b/object"))
-			}
-			checkDamaged(0)
-			checkNames()
-		})
+// checkSameOutputs checks that archived time gives the same bytes: after its eviction, after an outage and on a new cluster.
+func checkSameOutputs(t *testing.T, site workload, store objectStore) {
+	ctx := t.Context()
+	f := startFixture(t, site.kilntrace, store)
+	testutil.NoError(t, f.PublishModel(ctx, site.modelPath))
+	holdID, _, _ := strings.Cut(string(f.runOnWindow("hold")), "\n")
+	testutil.NoError(t, f.ImportCaptures(ctx, site.captureDirectory))
+	testutil.NoError(t, f.Collectors[1].Restart())
+	expected := f.collectOutputs()
+	testutil.NoError(t, f.Collectors[0].Client.ReleaseHold(ctx, holdID))
+	f.waitForEviction()
+	f.checkOutputs("after the eviction", expected)
+
+	store.startOutage()
+	f.restartWithoutCaches()
+	for _, command := range []string{"explain", "search"} {
+		actual := f.decodeAnswer(f.runOnWindow(command, "--format", "json"))
+		if actual.Status != trace.Partial || !slices.ContainsFunc(actual.Missing, func(missing trace.Missing) bool {
+			return missing.Reason == string(timeline.Unavailable)
+		}) {
+			t.Errorf("during an outage, %s is %s and lacks %v, expected unavailable time", command, actual.Status, actual.Missing)
+		}
 	}
+	store.endOutage()
+	f.checkOutputs("after an outage", expected)
+
+	f.Close()
+	startFixture(t, site.kilntrace, store).checkOutputs("on a new cluster", expected)
+}
+
+// checkBucket checks the contract of archive.Bucket.
+func checkBucket(t *testing.T, store objectStore) {
+	ctx := t.Context()
+	for _, variable := range store.environment {
+		name, value, _ := strings.Cut(variable, "=")
+		t.Setenv(name, value)
+	}
+	bucket, err := archive.OpenBucket(store.url)
+	testutil.NoError(t, err)
+	checkNames := func(expected ...string) {
+		if names, err := bucket.ListNames(ctx, "a/b"); err != nil || !slices.Equal(names, expected) {
+			t.Errorf("names %q (%v), expected %q", names, err, expected)
+		}
+	}
+	checkNames()
+	testutil.NoError(t, bucket.PutObject(ctx, "a/b/object", []byte("0123456789")))
+	testutil.NoError(t, bucket.PutObject(ctx, "a/bc/other", []byte("0")))
+	checkNames("object")
+	if data, err := bucket.ReadObject(ctx, "a/b/object", 3, 4); err != nil || string(data) != "3456" {
+		t.Errorf("read %q (%v), expected 3456", data, err)
+	}
+	checkDamaged := func(offset int64) {
+		if _, err := bucket.ReadObject(ctx, "a/b/object", offset, 4); !errors.Is(err, archive.ErrDamaged) {
+			t.Errorf("a read at offset %d has the error %v, expected ErrDamaged", offset, err)
+		}
+	}
+	checkDamaged(8)
+	checkDamaged(20)
+	for range 2 {
+		testutil.NoError(t, bucket.DeleteObject(ctx, "a/b/object"))
+	}
+	checkDamaged(0)
+	checkNames()
 }

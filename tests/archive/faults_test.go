@@ -30,8 +30,8 @@ import (
 )
 
 var (
-	firstSeed     = flag.Uint64("first-seed", 70000, "first seed of TestFaultSchedulesGiveNoWrongAnswer")
-	scheduleCount = flag.Uint64("schedule-count", 1, "number of its seeds")
+	firstSeed     = flag.Uint64("first-seed", 70000, "seed of the first fault schedule")
+	scheduleCount = flag.Uint64("schedule-count", 1, "number of fault schedules")
 )
 
 // startProxy returns store behind a proxy, whose handler calls serveRequest with the handler that forwards.
@@ -232,8 +232,8 @@ func runSchedule(t *testing.T, site workload, server objectStore, seed uint64, e
 	t.Logf("%d failed requests; answers by status: %v", faults.count, s.statusCounts)
 }
 
-func TestFaultSchedulesGiveNoWrongAnswer(t *testing.T) {
-	server, site := startSeaweed(t), createWorkload(t)
+// runSchedules checks that no schedule loses data or gives a wrong answer.
+func runSchedules(t *testing.T, site workload, server objectStore) {
 	expected := map[int]answer{}
 	for index := range windowCount {
 		output, err := site.kilntrace.Run(t.Context(), append(makeQueryArgs(index), "--model", site.modelPath, "--captures", site.captureDirectory)...)

@@ -43,7 +43,7 @@ func startSeaweed(t testing.TB) objectStore {
 	testutil.NoError(t, err)
 	host, port, _ := net.SplitHostPort(address)
 	args := []string{"server", "-dir", directory, "-ip", host, "-ip.bind", host, "-s3", "-s3.ip.bind", host, "-s3.port", port,
-		"-s3.port.iceberg=0", "-master.telemetry=false", "-master.electionTimeout=1s",
+		"-s3.port.iceberg=0", "-master.telemetry=false", "-master.peers=none",
 		"-master.volumeSizeLimitMB=64", "-volume.max=64", "-volume.minFreeSpace=10MiB",
 		"-filer.localSocket", "filer.sock", "-s3.localSocket", "s3.sock"}
 	for _, name := range []string{"master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc", "s3.port.grpc"} {
