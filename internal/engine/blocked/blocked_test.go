@@ -84,6 +84,12 @@ func TestBlocksFollowFromTheSendersSegments(t *testing.T) {
 			slices.Concat(stalled, []directedSegment{newAnswer(3000, 20, 0), newPayload(3001, 20), newPayload(3100, 30)}),
 			[]wire.Block{newBlock(wire.Unacknowledged, 1000*millisecond, 3000*millisecond, 1050*millisecond, 3001*millisecond+1)},
 		},
+		"backlog across two tiles": {
+			slices.Concat(stalled, []directedSegment{
+				newPayload(2998, 0), newAnswer(2999, 20, 0), newPayload(2999, 20), newAnswer(3000, 30, 0), newPayload(3000, 30),
+			}),
+			[]wire.Block{newBlock(wire.Unacknowledged, 1000*millisecond, 2999*millisecond, 1050*millisecond, 3000*millisecond+1)},
+		},
 		"partial acknowledgement": {
 			slices.Concat(stalled, []directedSegment{newAnswer(3000, 10, 0)}),
 			[]wire.Block{newBlock(wire.Unacknowledged, 1000*millisecond, wire.OpenEnd, 1050*millisecond, wire.OpenEnd)},

@@ -19,6 +19,8 @@ const (
 	minStall = int64(100 * time.Millisecond)
 	// maxKernelReaction is how soon after an acknowledgement a kernel transmits the backlog that this permits.
 	maxKernelReaction = int64(2 * time.Millisecond)
+	// maxBurstGap is the usual bound of that delay, and of the time between two segments of a backlog.
+	maxBurstGap = maxKernelReaction / 8
 	// minWindowWait is the least time for which a write counts as queued for the congestion window, and maxWindowReaction how soon
 	// after the acknowledgement it must leave. A process rarely reacts to a reply that fast.
 	minWindowWait, maxWindowReaction = int64(20 * time.Millisecond), int64(100 * time.Microsecond)
@@ -208,8 +210,9 @@ func (t *tracker) addNewPayload(sendTime int64) {
 	if block != nil && block.Reason == wire.ZeroWindow {
 		return // a window probe
 	}
+	// A payload that promptly follows an acknowledgement or another payload can continue the backlog of a block that the tracker has not seen.
+	t.isSynchronized = t.isSynchronized || t.hasProgress && sendTime > max(t.receiveTime, t.emptyQueueTime)+maxBurstGap
 	t.emptyQueueTime, t.backlogDeadline = sendTime, 0
-	t.isSynchronized = t.isSynchronized || t.hasProgress
 	if block != nil {
 		block.Queued.Start = sendTime
 	}
