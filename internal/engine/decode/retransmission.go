@@ -117,7 +117,7 @@ func hasBytesFrom(segments []flow.Segment, sequence uint32) bool {
 
 // precedesFirstTransmission reports whether the segments of the tile at offset, which all end at or before
 // sequence, show that the byte at sequence had not been sent. They may be retransmissions themselves
-// if they are not acknowledged, if later bytes are, or if they are one burst with the current tile.
+// if they are not acknowledged, if later bytes are, if they are one burst with the current tile, or if no tile continues them.
 func (h *history) precedesFirstTransmission(offset int, direction flow.Direction, sequence uint32) bool {
 	earliest := &h.getSegments(offset, direction)[0]
 	reverse := h.getSegments(offset, direction.Reverse())
@@ -134,7 +134,19 @@ func (h *history) precedesFirstTransmission(offset int, direction flow.Direction
 			return s.Acknowledges(earliest.GetEnd())
 		})
 	}
-	return isAcknowledged && earliest.Time < h.tile.Range().Start-flow.RetransmissionBurst
+	return isAcknowledged && earliest.Time < h.tile.Range().Start-flow.RetransmissionBurst &&
+		(direction == flow.Inbound || h.isContinued(offset, sequence))
+}
+
+// isContinued reports whether the outbound segments of the tile at offset reach sequence, or a later tile holds their next byte. After a
+// timeout, a sender repeats only its first outstanding segment, and then continues at the acknowledgement.
+func (h *history) isContinued(offset int, sequence uint32) bool {
+	end := slices.MaxFunc(h.getSegments(offset, flow.Outbound), func(a, b flow.Segment) int { return flow.Subtract(a.GetEnd(), b.GetEnd()) })
+	if flow.Subtract(end.GetEnd(), sequence) >= 0 {
+		return true
+	}
+	_, found := h.findSegment(flow.Outbound, offset+1, 0, func(s *flow.Segment) bool { return end.GetEnd()-s.Sequence < s.Length })
+	return found
 }
 
 // continuesPreviousTile reports whether the summary of the previous tile shows that the bytes from sequence on are new,
