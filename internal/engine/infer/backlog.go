@@ -54,6 +54,9 @@ func (s *Solver) MatchBacklog(host deployment.HostIndex, block wire.Block, obser
 	span := timeline.Range{Start: block.Queued.Start, End: backlog.messages[len(backlog.messages)-1].event.Time + 1}
 	writes, err := listWritesWithin(span, locator)
 	if err == nil {
+		err = applyLookups(writes, span, locator)
+	}
+	if err == nil {
 		writes, err = addCandidateWrites(writes, backlog.messages, span, s.library.Host(host), observations)
 	}
 	if err != nil {

@@ -16,7 +16,10 @@ import (
 // Most tiles have no backlog, and their solution is their draft.
 
 // TileWrites holds what the runs of one tile have written to blocked flows. It is immutable.
-type TileWrites struct{ runs []runWrites }
+type TileWrites struct {
+	runs    []runWrites
+	lookups []lookupSample
+}
 
 // runWrites is one tile's view of the writes of the run whose first event is start. It can be empty.
 type runWrites struct {
@@ -44,6 +47,7 @@ type write struct {
 	receivers  []deployment.ComponentIndex
 	confidence float64
 	fields     []wire.Value
+	lookupKey  lookupKey
 }
 
 // Size returns the approximate memory use of t in bytes.
@@ -51,7 +55,7 @@ func (t *TileWrites) Size() (size int) {
 	for _, run := range t.runs {
 		size += int(unsafe.Sizeof(run)) + 2*len(run.writes)*int(unsafe.Sizeof(write{}))
 	}
-	return size
+	return size + len(t.lookups)*int(unsafe.Sizeof(lookupSample{}))
 }
 
 // ListWrites returns the writes of the draft of tile.
@@ -65,7 +69,8 @@ func (s *Solver) ListWrites(host deployment.HostIndex, tile timeline.Tile, solut
 	for index := range source.runs {
 		stored := &source.runs[index]
 		moves := source.moves[stored.moves.start:stored.moves.end]
-		if moves[len(moves)-1].action == lattice.Deviate && stored.link != noEvent || !source.mayHaveWrite(moves) && stored.link == noEvent {
+		mayHaveWrite := stored.link != noEvent || source.mayHaveWrite(moves)
+		if moves[len(moves)-1].action == lattice.Deviate && stored.link != noEvent || !mayHaveWrite && !source.hasLookup(moves) {
 			continue
 		}
 		a.loaded = a.loaded[:0]
@@ -73,11 +78,15 @@ func (s *Solver) ListWrites(host deployment.HostIndex, tile timeline.Tile, solut
 		if err != nil {
 			return nil, err
 		}
-		// The first message of a timer's run dates it, unless that was queued.
 		run := &Run{Steps: a.replayer.replayMoves(view.moves)}
-		if first := run.findFirstEvent(); !first.Outbound || first.MaxQueueDelay == 0 {
+		if !a.replayer.hasHiddenStep() {
+			a.replayer.inferFields() // for the keys
+		}
+		// The first message of a timer's run dates it, unless that was queued.
+		if first := run.findFirstEvent(); mayHaveWrite && (!first.Outbound || first.MaxQueueDelay == 0) {
 			result.runs = append(result.runs, runWrites{first.Ref(), a.replayer.listWrites(first)})
 		}
+		result.lookups = a.replayer.appendLookups(result.lookups)
 	}
 	return result, nil
 }
@@ -148,7 +157,10 @@ func (r *replayer) listWrites(first *wire.Event) (writes []write) {
 		if !step.IsUnsent && (!step.isQueued() || step.Kind == wire.KindReply) || r.details[index].instruction == nil {
 			continue
 		}
-		next := write{r.getWriteKey(first.Ref(), index), step.SendTime, wire.OpenEnd, step.Type, step.From, r.listReceivers(index), step.Confidence, step.Fields}
+		next := write{
+			writeKey: r.getWriteKey(first.Ref(), index), time: step.SendTime, latestTime: wire.OpenEnd, messageType: step.Type, from: step.From,
+			receivers: r.listReceivers(index), confidence: step.Confidence, fields: step.Fields, lookupKey: r.findLookup(index).key,
+		}
 		if !step.IsUnsent {
 			// The draft has only guessed the message, so only the values that the run has received are its own.
 			next.confidence, next.fields = orderedMatchConfidence, slices.Clone(step.Event.Fields)

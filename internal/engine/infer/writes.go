@@ -195,7 +195,7 @@ func (a *assembly) resolveWrites(run *Run) error {
 	unsent := map[int]write{}
 	for index := range a.replayer.steps {
 		if run.Steps[index].IsUnsent {
-			unsent[index] = write{writeKey: a.replayer.getWriteKey(start, index), receivers: a.replayer.listReceivers(index)}
+			unsent[index] = write{writeKey: a.replayer.getWriteKey(start, index), receivers: a.replayer.listReceivers(index), lookupKey: a.replayer.findLookup(index).key}
 		}
 	}
 	for index := range len(run.Steps) {
@@ -226,6 +226,9 @@ func (a *assembly) resolveWrite(locator BlockLocator, run *Run, index int, sourc
 		return block.Queued.Overlaps(timeline.Range{Start: step.SendTime, End: step.SendTime + 1}.Widen(contestedMargin)) &&
 			slices.ContainsFunc(source.receivers, func(to deployment.ComponentIndex) bool { return a.solver.library.MayCarry(block, step.Type, to) })
 	})
+	if err == nil {
+		err = a.correctReceiver(run, index, &source, blocks, locator)
+	}
 	if err != nil {
 		return err
 	}
