@@ -70,7 +70,19 @@ func (s *scope) addCauses(queue []*wire.Event, afterTimeout bool) (added []*wire
 			sendCounts = append(sendCounts, sendCount)
 		}
 	}
-	return added, nil
+	return added, s.readInterveningTiles()
+}
+
+// maxInterveningEvents bounds the estimated events of the tiles that readInterveningTiles adds.
+const maxInterveningEvents = 4000
+
+// readInterveningTiles adds the tiles between those of s if they have few events. They hold the replies to the concurrent calls of long runs.
+func (s *scope) readInterveningTiles() error {
+	first := s.tiles[0].tile
+	if count := int(timeline.TileAt(s.visible.End-1)-first) + 1 - len(s.tiles); count*len(s.getCoreEvents()) > maxInterveningEvents {
+		return nil
+	}
+	return s.readTilesSince(first.Range().Start, maxTiles)
 }
 
 // countMaxSends returns the most calls and events that one run of host can send. It allows for retries of a

@@ -135,13 +135,20 @@ func (a *assembly) isComplete(candidate part) bool {
 	for index := range candidate.moves {
 		if next := &candidate.moves[index]; isRequest(next) {
 			member := a.findMember(next.event)
-			if member == nil || !isSameEvent(member.reply, next.reply) && !mayHaveTimedOut(next, member.reply) {
+			if member == nil || !isSameEvent(member.reply, next.reply) && (!mayHaveTimedOut(next, member.reply) || candidate.hasOverlooked(next, member.reply)) {
 				return false
 			}
 			count++
 		}
 	}
 	return count == len(a.members)
+}
+
+// hasOverlooked reports whether p has assumed a timeout of call, which the model lacks, only since its tile did not read reply. That
+// precedes a message of p. A tile reads only some of those between the start of a long run and itself.
+func (p *part) hasOverlooked(call *move, reply *wire.Event) bool {
+	return call.instruction.Timeout == 0 && reply != nil && reply.Origin == wire.Captured && !reply.IsDiscarded &&
+		slices.ContainsFunc(p.moves, func(next move) bool { return next.event != nil && next.event.Outbound && next.event.Time > reply.Time })
 }
 
 // mayHaveTimedOut reports whether call ended by a timeout that its reply, which may be nil, does not rule out.

@@ -26,8 +26,8 @@ type openCall struct {
 type callSite struct {
 	handler *program.Program
 	call    *program.Instruction
-	// timeout is the revealed one, or 0.
-	timeout delay.Ticks
+	// timeout is the revealed one, or 0. sampledTimeout is the one that its captured calls show by themselves.
+	timeout, sampledTimeout delay.Ticks
 	// sent holds the captured calls, and overdue those of them that may have timed out. unseen holds the calls that may have gone
 	// to a blocked flow or to a stalled component of the host. All descend in time.
 	sent            []*wire.Event
@@ -118,16 +118,21 @@ func (s *scope) findTimeouts(found *program.Disturbance) error {
 		}
 	}
 	for _, site := range search.sites {
-		site.timeout = search.findTimeoutOfSentCalls(site)
+		site.sampledTimeout = search.findTimeoutOfSentCalls(site)
+		site.timeout = site.sampledTimeout
 	}
 	search.attributeFailures(found)
 	for _, site := range search.sites {
 		result, openBound := program.Wait{CallSite: getCallSite(site.handler, site.call)}, search.boundByOpenTriggers(site)
+		answeredBound := search.boundByAnsweredCalls(site)
+		if site.sampledTimeout == 0 && answeredBound > site.timeout {
+			site.timeout = 0 // the failures follow their calls by the round trip of a slow link
+		}
 		// Callers that wait for longer than any series of retries show that the common wait is that of an enclosing call.
 		if site.timeout > 0 && openBound/maxSilentAttempts < site.timeout && !s.host.HasEnclosingTimeout(site.handler) {
 			result.Duration = site.timeout
 			found.Timeouts = append(found.Timeouts, result)
-		} else if result.Duration = max(openBound, search.boundByAnsweredCalls(site)); result.Duration > 0 && site.call.IsMined {
+		} else if result.Duration = max(openBound, answeredBound); result.Duration > 0 && site.call.IsMined {
 			found.MinTimeouts = append(found.MinTimeouts, result)
 		}
 	}

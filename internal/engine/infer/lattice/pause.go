@@ -216,7 +216,11 @@ func (b *Builder) estimateMissInPause(f *frame, replyTime, expiry delay.Ticks) f
 	if stop == nil || expiry > stop.end || b.Window.hasOtherSend(f.program, replyTime+reorderLimit, expiry) {
 		return 0
 	}
-	return pausedTimeoutProbability * min(float64(replyTime+reorderLimit-stop.start+1)/float64(stop.firstArrival-stop.start+1), 1)
+	probability := pausedTimeoutProbability
+	if stop.score == unconfirmedPauseScore {
+		probability = idleTimeoutProbability
+	}
+	return probability * min(float64(replyTime+reorderLimit-stop.start+1)/float64(stop.firstArrival-stop.start+1), 1)
 }
 
 // hasOtherSend reports whether HostTiles shows the component of handler send a message in (start, end).

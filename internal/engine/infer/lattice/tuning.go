@@ -78,7 +78,8 @@ const (
 	unconfirmedPauseScore = -11 * logspace.Bit
 	overdueCallScore      = 4 * logspace.Bit
 	// pausedTimeoutProbability is the probability that a resumed process runs an expired timeout before it reads the reply.
-	pausedTimeoutProbability = 0.8
+	// idleTimeoutProbability replaces it if no overdue call shows the pause, so that the process was probably idle.
+	pausedTimeoutProbability, idleTimeoutProbability = 0.8, 0.1
 	// pausedBurstShare scales it for the calls of a burst, of which usually only the latest times out.
 	pausedBurstShare = 0.25
 	// maxOverdueCalls bounds those calls. One whose handler is usually silent for maxHandlerSilence is none.
