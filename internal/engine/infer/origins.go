@@ -177,6 +177,8 @@ func (e *estimate) addVotes(votes []originVote, moves []move, probability float6
 				if next.description.event == nil && e.window.HasFailedConnection() {
 					next.maxConfidence = min(next.maxConfidence, weakGuessConfidence) // the search can lack the path through that
 				}
+			} else if failure != origin && r.mayHaveOtherPeriod(origin) {
+				next.maxConfidence = unknownConfidence
 			} else if r.mayBeEnclosed(origin) {
 				next.maxConfidence = enclosedTimeoutConfidence
 			}
@@ -239,6 +241,13 @@ func (r *replayer) isGuess(origin int) bool {
 		return instruction.Timeout == 0 && r.details[origin].reply != NoStep
 	}
 	return step.Failure && !instruction.IsProfiled
+}
+
+// mayHaveOtherPeriod reports whether origin is a revealed timeout in the run of a timer. Any wait that differs from it by whole periods
+// is as common, and gives the later failure to another firing.
+func (r *replayer) mayHaveOtherPeriod(origin int) bool {
+	call := r.details[origin].instruction
+	return r.steps[origin].TimedOut && call != nil && call.IsTimeoutRevealed && r.steps[0].Kind == wire.KindTimer
 }
 
 // mayBeEnclosed reports whether origin is a timeout that the model lacks, within a hidden call that may have expired in its place.

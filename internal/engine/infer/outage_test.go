@@ -168,3 +168,26 @@ func TestFailureEventThatNoRuleSendsIsNeverInferred(t *testing.T) {
 		}
 	}
 }
+
+// Each call is followed by an alarm after 70 ms too, which is that of the previous firing.
+func TestRevealedTimeoutOfAPeriodicTimerIsNotConfident(t *testing.T) {
+	const period, timeout = 100_000, 170_000
+	h := newMinedHost(t, func(m *model.Model) {
+		m.Types = append(m.Types, wire.Type{Name: "timer:tick", Kind: wire.KindTimer})
+		m.Types[gossip].Failure = true
+		m.Rules[0].Trigger, m.Rules[0].TriggerFields, m.Rules[0].Count = "timer:tick", nil, 400
+		m.Rules[0].Steps = m.Rules[0].Steps[1:2]
+		m.Rules[0].Steps[0].Cases, m.Rules[0].Steps[0].Fields = nil, nil
+	})
+	var runs [][2]*wire.Event
+	for start := int64(0); start < 3_000_000; start += period {
+		h.addEvent(start+50_000, request, nil, 7) // other traffic
+		runs = append(runs, [2]*wire.Event{h.addEvent(start+200, movePoint, nil, 7), h.addEvent(start+timeout+400, gossip, nil)})
+	}
+	for index, events := range runs {
+		run, origin := h.findOrigin(t, events[1])
+		if confidence := run.Steps[run.findStep(events[1])].CauseConfidence; !isSameEvent(origin.Event, events[0]) && confidence > unknownConfidence {
+			t.Errorf("alarm %d has the call of another firing as its origin at %v, expected at most %v", index, confidence, unknownConfidence)
+		}
+	}
+}

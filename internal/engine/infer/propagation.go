@@ -486,8 +486,8 @@ func (r *replayer) estimateOvertakeOdds(first, later *receivedFailure) float64 {
 // estimateTimeError returns the typical error of the time at which an activation took in a failure.
 func (r *replayer) estimateTimeError(next *receivedFailure) int64 {
 	if step := &r.steps[next.step]; step.TimedOut {
-		// A timeout that only failures have revealed can be the sum of several attempts.
-		if call := r.details[next.step].instruction; call.Timeout == 0 || call.IsTimeoutRevealed && step.Event == nil {
+		// A timeout that only failures have revealed can be the sum of several attempts, of which a blocked flow shows at most the first.
+		if call := r.details[next.step].instruction; call.Timeout == 0 || call.IsTimeoutRevealed && (step.Event == nil || step.Event.ID.Flow.Transport == wire.TCP) {
 			return next.time - step.SendTime + receiveJitter
 		}
 	}
