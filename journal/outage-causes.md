@@ -111,3 +111,31 @@ At e1ee7ec8, on seeds from 31001. The run was stopped before it had eight seeds,
 The table of docs/accuracy.md is of `31844a8f`, before the bound on chains of unsent calls. Without that bound, random `link-interruption` and `flapping` of seed 52003 had not ended after ten minutes.
 With it they take 13 and 15 s, and the first has a query that fails its own check. Against seeds 51001 to 51008 on `c668fca4`, host deaths and reboots are better, and random switches and slow dependencies 15 to 18 points worse.
 That is the applications, and no regression: on the same seeds, `c668fca4` has 55.9 for switches (seven finished; now 59.4 on eight) and 75.8 for slow dependencies (now 76.1).
+
+## Classes from the true writes of each backlog
+
+Each backlog was compared with the simulator's writes, and each stated timeout with the true one. **Tuning seeds:** 70001 to 70007, and 52001 to 52004 from spans for the confident errors.
+Each row is one change, measured against the state before it.
+
+| class | change | workload | before | after |
+|---|---|---|--:|--:|
+| A backlog that crossed a tile boundary ended there: the next tile took its first part for new writes | A prompt payload does not synchronize the tracker | `link-interruption` s 70001: causes; right hosts | 90; 80 | 91; 93 |
+| A write's receiver and fields are a function of its key, which the alignment did not know | Learn that function from the 2 s before the block, and during it | `link-interruption` s 70001, `flapping` s 70001, `switch-interruption` s 70001 | 91, 83, 91 | 99, 92, 94 |
+| | | `link-interruption` s 70002 and 52004, spans | 68 to 71, 51 | 94, 82 |
+| | | `field-links` s 70001, of 54 (with the first change) | 45 | 43 |
+| An idle host passed for a paused process, so calls that were answered in 1 ms had timed out | A pause that no overdue call confirms gives a timeout 0.1 instead of 0.8 | `field-links` s 70001: causes of 54; false timeouts | 43; 21 | 47; 4 |
+| The round trip of a slow link passed for a timeout | More late replies than failures refute a timeout that only failures show | `field-links` s 70003, spans: false timeouts | 153 | 136 |
+| The last tile of a long run had not read the replies to its concurrent calls, and assumed their timeouts | Such a view is not complete, so the run is parsed again | `field-links` s 70003, s 70004, r 70006, spans: false timeouts | 136, 58, 47 | 8, 1, 2 |
+| For the same reason that tile found no path | It reads the tiles in between if they hold at most about 4,000 events | `field-links` r 70002 of 100, s 70001 of 54 | 74, 47 | 83, 52 |
+| Confident: of two concurrent calls with revealed timeouts, the retries of one were unsent | A revealed timeout on TCP does not order them | `link-interruption` s 52001, spans: wrong confident causes | 1 | 0 |
+| Confident: the wait from a periodic timer's call to its alarm is known only modulo the period | At most 0.5 | `field-links` r 52004, spans: wrong confident causes | 4 | 0 |
+
+A violation in `field-links` r 70007 had another cause. After a timeout a sender repeats only its first segment, and the decoder took the segment that followed the acknowledgement for a new message.
+
+| not kept | result |
+|---|---|
+| Weigh candidate writes by whether the draft explains their trigger | 38% of those after an unexplained trigger near the end of a block are real, and under 2% of those in explained runs. One backlog of 164 messages became right, but the causes of eleven workloads did not rise. |
+| No penalty for lacking a timeout in a run that succeeds (a wrong guess at the false timeouts) | No change. |
+
+What remains is mostly undecidable by order alone: a backlog without fields in which timers or optional steps have written, an unsent call with two dead receivers and no key, and the overload after a recovery.
+One of 7 confident causes of `flapping` r 52001 from spans exchanges two equal requests that are 90 µs apart (known issue 7.5).
