@@ -79,10 +79,15 @@ const maxInterveningEvents = 4000
 // readInterveningTiles adds the tiles between those of s if they have few events. They hold the replies to the concurrent calls of long runs.
 func (s *scope) readInterveningTiles() error {
 	first := s.tiles[0].tile
-	if count := int(timeline.TileAt(s.visible.End-1)-first) + 1 - len(s.tiles); count*len(s.getCoreEvents()) > maxInterveningEvents {
+	count := int(timeline.TileAt(s.visible.End-1)-first) + 1 - len(s.tiles)
+	if count <= 0 || count*len(s.getCoreEvents()) > maxInterveningEvents {
 		return nil
 	}
-	return s.readTilesSince(first.Range().Start, maxTiles)
+	err := s.readTilesSince(first.Range().Start, maxTiles)
+	if err == nil && s.hasVisibleBlock() { // otherwise a queued call would count from its transmission
+		_, err = s.loadBlocks()
+	}
+	return err
 }
 
 // countMaxSends returns the most calls and events that one run of host can send. It allows for retries of a
