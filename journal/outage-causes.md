@@ -139,3 +139,4 @@ A violation in `field-links` r 70007 had another cause. After a timeout a sender
 
 What remains is mostly undecidable by order alone: a backlog without fields in which timers or optional steps have written, an unsent call with two dead receivers and no key, and the overload after a recovery.
 One of 7 confident causes of `flapping` r 52001 from spans exchanges two equal requests that are 90 µs apart (known issue 7.5).
+In `host-death` r 71036, two causes at 0.995 name an unsent call where the hidden call around it timed out first. That call lies in a branch that the profile never took (0 of 240), with a shorter timeout than its profiled twin. The packets are equal.
