@@ -75,3 +75,8 @@ The attempts stay as few, because the backlog no longer probes beside a failing 
 
 On real processes, with nftables dropping a random fifth of the packets of all connections to one idle collector, eight trials each took 0.9 to 2.0 s with 6 collectors, and 1.5 to 2.4 s with 3. Loss in bursts was not timed.
 In the simulation (`-virtual-seed` 30000 to 30007), every query from 3 s after the fault was complete within 50 ms.
+
+## A confirmation that waited for the avoided collector
+
+`TestCollectorThatDropsPacketsIsAvoided` still failed in 5 of 128 runs, with one query of 0.3 to 0.7 s. The first guess, that the verdict lapses while the collector is down, was wrong.
+A goroutine dump showed a pass confirming a segment, apparently one whose second copy was on that collector. Its first round awaited every response before the second would copy the segment. The first round now leaves suspects out, and 56 of 56 runs passed.

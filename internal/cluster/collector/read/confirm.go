@@ -110,8 +110,13 @@ func (r *Reader) confirmWindow(ctx context.Context, state *catalog.State,
 func (r *Reader) confirmPiece(ctx context.Context, state *catalog.State, request confirmRequest, ranked []api.Member,
 	data []byte) (laterVersion uint64) {
 	queryMember := func(member api.Member) (replica.Confirmation, error) {
+		if data == nil { // a copy to another collector confirms the piece sooner than a suspect responds
+			ctx, cancel := r.cluster.BindToResponsivePeer(ctx, member, readTimeout)
+			defer cancel()
+			return r.fetchConfirmation(ctx, member, request)
+		}
 		response, err := r.fetchConfirmation(ctx, member, request)
-		if err != nil || data == nil || response.End >= request.End {
+		if err != nil || response.End >= request.End {
 			return response, err
 		}
 		record := store.Record{Data: data}
