@@ -59,7 +59,7 @@ failure reply of a timed-out call, which bounds a cause at 0.5. Without that bra
 
 Replay now drops a dependency on a reply that was captured over 20 ms after a dependent send, and gives its call at most 0.5. The comparison also checks that no send
 lies over 50 ms after its capture. That failed on seed 30406, and on 30404 of `outage-mix`, where the causes had agreed.
-It also showed a second kind in `storm`: a spliced run sent a later step before an earlier one, and a hidden reply was dated by the earlier step alone. Both now bound it.
-Afterwards all scenarios agreed on seeds 30414 and 70103.
+At 300 messages/s a host (seeds 70104 and 70105) it found hidden steps that a lost message, a nested timeout or a spliced order had dated after a captured send which follows them. That send now bounds them.
+Workloads with a shift fell from 10 to 3 of about 180, each under 100 ms, and none has different causes: a lost reply whose call arrived late, a wrong clock offset on a slow link, and one that was not examined.
 
 All scenarios take two minutes, so the default is seven of them.

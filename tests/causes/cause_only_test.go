@@ -123,6 +123,8 @@ func TestCauseOnlyStatesTheLinksOfTheWholeTrace(t *testing.T) {
 	for name, options := range map[string]scenario.Options{
 		"delayed call":         {Scenario: "real-program", Application: "signalling", HostRate: 200, Seed: 30402},
 		"unawaited reply":      {Scenario: "real-program", Application: "signalling", HostRate: 100, Seed: 30406},
+		"late lost reply":      {Scenario: "storm", Application: "signalling", HostRate: 300, Seed: 70105},
+		"late hidden timeout":  {Scenario: "hot10", Application: "random", HostRate: 300, Seed: 70104},
 		"block after an event": {Scenario: "outage-mix", Application: "random", HostRate: 200, Seed: 30404},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -29,8 +29,7 @@ func (r *replayer) estimateTimes() {
 	for index := len(r.steps) - 1; index > 0; index-- {
 		next := bounds[index]
 		next.remaining += transit
-		// A run that was spliced from several tiles can send a later step well before this one.
-		if step := &r.steps[index]; step.Event != nil && (!step.isQueued() && step.SendTime-minStall < next.time || step.SendTime < next.time) {
+		if step := &r.steps[index]; step.Event != nil && (!step.isQueued() || step.SendTime < next.time) {
 			next = bound{time: step.SendTime, tight: !step.isQueued()}
 		} else if (step.IsUnsent || step.isQueued()) && step.Kind == wire.KindCall && !step.TimedOut {
 			next.tight, bounds[index].tight = false, false // the block explains the time until the next event
@@ -71,6 +70,10 @@ func (r *replayer) estimateTimes() {
 			scale = float64(max(available, 0)) / float64(typical)
 		}
 		step.SendTime = ready + int64(scale*float64(findDelay(index)))
+		// The time of a lost message, a timeout or the order of a spliced run can contradict a captured send.
+		if step.SendTime-minStall > r.deadlines[index] {
+			step.SendTime = r.deadlines[index]
+		}
 		step.ReceiveTime = step.SendTime + max(int64(min(scale, 1)*float64(transit)), 1)
 		if step.isQueued() {
 			step.SendTime = min(max(step.SendTime, step.Event.GetEarliestWriteTime()), step.Event.Time)

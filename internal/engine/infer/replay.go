@@ -26,6 +26,7 @@ type replayer struct {
 	fields       fieldCells
 	joins        []join
 	limits       []int64
+	deadlines    []int64 // by step: the time of the earliest captured send that depends on it, or math.MaxInt64
 }
 
 // stepDetail holds what replay knows about a step beyond Step.
