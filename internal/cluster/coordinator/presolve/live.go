@@ -55,9 +55,9 @@ type pass struct {
 	// startDueTiles has started; only the follower uses it.
 	slowUntil  atomic.Int64
 	startedEnd timeline.Tile
-	// failureRate is set by the pass of deltas, and lagReduction by rankHosts.
-	failureRate, lagReduction atomic.Int64
-	skippedEnd                atomic.Int64 // the timeline.Slot after the latest that the pass has left
+	// failureRate is set by the pass of deltas, and lagReduction and advance by rankHosts.
+	failureRate, lagReduction, advance atomic.Int64
+	skippedEnd                         atomic.Int64 // the timeline.Slot after the latest that the pass has left
 	// peerDelay is how long after its due time a tile last awaited an agent, as under clock skew. It decays with each tile.
 	peerDelay atomic.Int64
 

@@ -14,8 +14,8 @@ import (
 )
 
 // Short of cores, a collector derives deltas first, then the decisions of the hosts with the most failures, which
-// most queries read. The passes of a column fall behind together, and a host with fewer failures leaves a slot at a smaller lag. The lag
-// therefore settles where the remaining hosts fit, and no slot is solved in part. journal/shedding.md has the measurements.
+// most queries read, and which cost a query seconds to solve. Those precede the decisions of other hosts, however late these are. A host
+// with fewer failures also leaves a slot at a smaller lag. journal/shedding.md has the measurements.
 
 const (
 	// maxLag is how far behind its watermark a pass can start a slot. The caches hold about that much time. A later pass of
@@ -23,6 +23,8 @@ const (
 	maxLag = int64(5 * time.Second)
 	// maxLagReduction is how much smaller maxLag is, under overload, for the host with the fewest failures.
 	maxLagReduction = maxLag / 2
+	// advancePerRank is how much earlier, under overload, the decisions of a host are due than those of the next in rank.
+	advancePerRank = 500 * time.Millisecond
 	// In a storm, two thirds of the tiles that start when they are due read later time, and are derived again. So a collector that sheds
 	// starts each tile maxPostponement later. Afterwards that falls by postponementDecay in each poll.
 	maxPostponement   = int64(1250 * time.Millisecond)
@@ -61,7 +63,7 @@ func (p *pass) countFailures(ctx context.Context, session *query.Session, host d
 	p.failureRate.Add((count*scale - p.failureRate.Load()) / weightDivisor)
 }
 
-// rankHosts sets the lagReduction of the passes, and deltaLag.
+// rankHosts sets the lagReduction and the advance of the passes, and deltaLag.
 func (f *follower) rankHosts() {
 	type rankedHost struct {
 		passes []*pass
@@ -86,6 +88,7 @@ func (f *follower) rankHosts() {
 		for _, running := range next.passes {
 			running.lagReduction.Store(maxLagReduction * int64(rank) / int64(len(ranked)))
 		}
+		next.passes[query.Decisions].advance.Store(int64(advancePerRank) * int64(len(ranked)-rank))
 	}
 }
 
@@ -113,7 +116,11 @@ func (p *pass) getPeerDelay() int64 {
 
 // runInTurn calls work as the task of tile, or returns errShed if that cannot start within getRemainingLag.
 func (p *pass) runInTurn(ctx context.Context, session *query.Session, state hostState, tile timeline.Tile, work func(context.Context) error) error {
-	ctx = schedule.WithDueTime(withBatchedRounds(ctx), time.Now().Add(-time.Duration(p.getTileOverdueTime(state, tile))))
+	overdueTime := p.getTileOverdueTime(state, tile)
+	if p.cluster.Scheduler().IsSaturated(schedule.LateDecisions) {
+		overdueTime += p.advance.Load()
+	}
+	ctx = schedule.WithDueTime(withBatchedRounds(ctx), time.Now().Add(-time.Duration(overdueTime)))
 	ctx, shed := context.WithCancelCause(ctx)
 	defer shed(nil)
 	timer := time.AfterFunc(time.Duration(p.getRemainingLag(state, tile))+activePollInterval, func() { shed(errShed) })
