@@ -15,6 +15,9 @@ const maxResumeDelay = 100 * time.Millisecond
 // core would cost more than the read. No task starts while more tasks run than there are cores, so the excess stays small.
 const maxShortBlock = 500 * time.Microsecond
 
+// timeSlice is how long a task runs between two effective calls of YieldCore.
+const timeSlice = 3 * time.Millisecond
+
 type taskKey struct{}
 
 // task is one call of Scheduler.Run. The scheduler's mutex guards the fields from priority on, which changes only before
@@ -23,6 +26,7 @@ type task struct {
 	scheduler  *Scheduler
 	dueTime    time.Time
 	isFinished atomic.Bool
+	yieldedAt  time.Time // only YieldCore uses it
 
 	priority              Priority
 	hasStarted, isRunning bool
@@ -162,8 +166,33 @@ func Block(ctx context.Context) (resume func()) {
 	return current.resume
 }
 
-func (t *task) resume() {
-	granted := t.requestCore()
+// YieldCore lets a long background task of ctx pause while queries need its core, for at most maxResumeDelay in each timeSlice.
+// Only the goroutine of that task may call it.
+func YieldCore(ctx context.Context) {
+	if current := findTask(ctx); current != nil && !current.priority.IsQuery() && time.Since(current.yieldedAt) >= timeSlice {
+		current.waitForCore(current.offerCore())
+		current.yieldedAt = time.Now()
+	}
+}
+
+// offerCore returns nil if t may continue, and otherwise the channel to wait for.
+func (t *task) offerCore() (granted chan struct{}) {
+	s := t.scheduler
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !t.isRunning || !s.isReserved() {
+		return nil
+	}
+	t.releaseCore()
+	granted = t.enqueue(&s.classes[t.priority].resuming)
+	s.grantCores()
+	return granted
+}
+
+func (t *task) resume() { t.waitForCore(t.requestCore()) }
+
+// waitForCore returns once granted is closed, at once if it is nil, and after maxResumeDelay in any case.
+func (t *task) waitForCore(granted chan struct{}) {
 	if granted == nil {
 		return
 	}

@@ -82,6 +82,7 @@ func (p *problem) buildRound(r *round) (work int) {
 			return p.buildInParallel(*r)
 		}
 		work += p.buildNext(&p.builders[0], r, &r.batches[index%batchCount])
+		p.yieldCore()
 	}
 	return work
 }

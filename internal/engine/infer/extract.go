@@ -75,6 +75,7 @@ func (p *problem) extractDecisions(tile timeline.Tile, events []wire.Event) {
 		if p.solver.library.HasSharing {
 			p.weighHiddenJoins(run)
 		}
+		p.yieldCore()
 		extracted := p.extractPartialRun(run)
 		if len(extracted.moves) == 0 || extracted.moves[0].action != lattice.Start {
 			continue // no path through its own events is better than leaving all of them unexplained

@@ -18,6 +18,7 @@ type problem struct {
 	solver      *Solver
 	parallelism int
 	isDraft     bool
+	yielder     Yielder // may be nil
 	core        timeline.Range
 	window      lattice.Window
 	tiles       *tileCache // of the host that is being solved

@@ -62,14 +62,28 @@ func (s *Solver) SolveTile(host deployment.HostIndex, tile timeline.Tile, observ
 	return s.solveTile(host, tile, observations, parallelism, false)
 }
 
+// Yielder is an Observations whose solver shares its core. A tile can take most of a second.
+type Yielder interface {
+	// YieldCore may pause the caller. SolveTile calls it between its steps, on its own goroutine.
+	YieldCore()
+}
+
+func (p *problem) yieldCore() {
+	if p.yielder != nil {
+		p.yielder.YieldCore()
+	}
+}
+
 // solveTile is SolveTile, or with isDraft its draft (drafts.go).
 func (s *Solver) solveTile(host deployment.HostIndex, tile timeline.Tile, observations Observations, parallelism int, isDraft bool) (*Solution, error) {
 	p := s.acquireProblem(parallelism)
 	p.isDraft = isDraft
+	p.yielder, _ = observations.(Yielder)
 	p.tiles = s.tileCaches[host].Swap(nil)
 	solution, err := p.findSolution(host, tile, observations)
 	// Not deferred: a panic leaves the problem and the cache in an unknown state.
 	p.releaseTiles(host)
+	p.yielder = nil
 	s.problems.Put(p)
 	return solution, err
 }

@@ -47,6 +47,9 @@ func (r *hostReader) loadSolution(tile timeline.Tile) (*solvedTile, error) {
 	return r.solutions[tile], nil
 }
 
+// YieldCore implements infer.Yielder.
+func (r *hostReader) YieldCore() { schedule.YieldCore(r.ctx) }
+
 // solveTile requires a reader without dependencies.
 func (r *hostReader) solveTile(tile timeline.Tile) (*solvedTile, error) {
 	visible := infer.ListVisibleTiles(tile)
