@@ -34,6 +34,11 @@ func (s *Scheduler) isReserved() bool {
 	return s.reservationCount > 0 || s.classes[SmallQuery].startedCount > 0
 }
 
+// hasWaitingDelta reports whether a task of priority LateDelta waits for a core. It requires the mutex.
+func (s *Scheduler) hasWaitingDelta() bool {
+	return s.classes[LateDelta].queue.Len()+s.classes[LateDelta].resuming.Len() > 0
+}
+
 // canResume reports whether a task of priority fits. It requires the mutex.
 func (s *Scheduler) canResume(priority Priority) bool {
 	ownCount := s.classes[priority].runningCount
@@ -45,6 +50,8 @@ func (s *Scheduler) canResume(priority Priority) bool {
 	case priority == SmallQuery:
 		// Its tasks are so short that some are always being woken.
 		return ownCount+min(lateCount, lateShare) <= s.coreCount+s.coreCount/4
+	case priority == LateDecisions && s.hasWaitingDelta():
+		return false
 	case (priority == LateDelta || priority == LateDecisions) && lateCount < lateShare:
 		return true
 	case s.mayExceedCoreCount(priority):

@@ -18,10 +18,13 @@ const maxShortBlock = 500 * time.Microsecond
 // timeSlice is how long a task runs between two effective calls of YieldCore.
 const timeSlice = 3 * time.Millisecond
 
+// maxSmallTaskTime exceeds the time to solve any tile but those of the hottest hosts in a storm, of which a query needs several.
+const maxSmallTaskTime = 50 * time.Millisecond
+
 type taskKey struct{}
 
-// task is one call of Scheduler.Run. The scheduler's mutex guards the fields from priority on, which changes only before
-// the task starts.
+// task is one call of Scheduler.Run. The scheduler's mutex guards the fields from priority on, which only the task's own
+// goroutine changes once it has started.
 type task struct {
 	scheduler  *Scheduler
 	dueTime    time.Time
@@ -166,10 +169,10 @@ func Block(ctx context.Context) (resume func()) {
 	return current.resume
 }
 
-// YieldCore lets a long background task of ctx pause while queries need its core, for at most maxResumeDelay in each timeSlice.
-// Only the goroutine of that task may call it.
+// YieldCore lets the long task of ctx pause while small queries or late deltas need its core, for at most maxResumeDelay after
+// each timeSlice. One of priority SmallQuery becomes a LargeQuery after maxSmallTaskTime. Only the goroutine of the task may call it.
 func YieldCore(ctx context.Context) {
-	if current := findTask(ctx); current != nil && !current.priority.IsQuery() && time.Since(current.yieldedAt) >= timeSlice {
+	if current := findTask(ctx); current != nil && time.Since(current.yieldedAt) >= timeSlice {
 		current.waitForCore(current.offerCore())
 		current.yieldedAt = time.Now()
 	}
@@ -180,10 +183,15 @@ func (t *task) offerCore() (granted chan struct{}) {
 	s := t.scheduler
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !t.isRunning || !s.isReserved() {
+	isShort := t.priority == SmallQuery && t.busyTime+time.Since(t.changedAt) < maxSmallTaskTime
+	if !t.isRunning || isShort || !s.isReserved() && !s.hasWaitingDelta() {
 		return nil
 	}
-	t.releaseCore()
+	if t.releaseCore(); t.priority == SmallQuery {
+		s.classes[SmallQuery].startedCount--
+		s.classes[LargeQuery].startedCount++
+		t.priority = LargeQuery
+	}
 	granted = t.enqueue(&s.classes[t.priority].resuming)
 	s.grantCores()
 	return granted

@@ -98,7 +98,9 @@ func (q *classQueue) isFlooded() bool { return time.Since(q.floodedAt) < floodLi
 func (a *admission) getLimit(class costClass) int {
 	// One larger query can use every core.
 	isComputing := class > smallClass && time.Since(a.scheduler.GetStatistics(schedule.LargeQuery).StartedAt) < maxBurstTime
-	if isComputing || a.isSaturated() || a.classes[class].isFlooded() {
+	// Small queries precede the passes, so only their own tasks show that they lack cores.
+	isSaturated := a.scheduler.IsSaturated(schedule.SmallQuery) || class > smallClass && a.isSaturated()
+	if isComputing || isSaturated || a.classes[class].isFlooded() {
 		return a.classes[class].limit
 	}
 	return a.classes[class].idleLimit
