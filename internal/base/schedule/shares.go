@@ -75,6 +75,14 @@ func (s *Scheduler) getLateShare() int {
 	return s.coreCount
 }
 
+// HasQueryCredit reports whether queries are well within the share in which they precede late passes.
+func (s *Scheduler) HasQueryCredit() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.chargeQueries(time.Now(), 0)
+	return s.queryCredit > maxQueryCredit*time.Duration(s.coreCount)/2
+}
+
 // chargeQueries adds the credit of the time up to now, and subtracts busyTime. It requires the mutex.
 func (s *Scheduler) chargeQueries(now time.Time, busyTime time.Duration) {
 	cores := time.Duration(s.coreCount)

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -58,6 +59,9 @@ type admission struct {
 	// wholeLimit while the cores are saturated or isReducing holds. One that is too slow halves wholeLimit.
 	wholeCount, wholeLimit int
 	reducedAt, refusedAt   time.Time // of the latest query that was reduced to its causes, and refused for the load
+	// arrivalCount is the number of recent calls of tryStartWhole as of arrivedAt. It decays by the factor e in overloadLifetime.
+	arrivalCount              float64
+	arrivedAt, lackedCreditAt time.Time
 }
 
 // classQueue holds the queries of one costClass.
@@ -268,7 +272,7 @@ func (a *admission) countQueries() (count int) {
 func (a *admission) isCrowded() bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return a.countQueries() >= minCrowdCount || a.isReducing()
+	return a.countQueries() >= minCrowdCount || a.isReducing() || a.prefersCauses()
 }
 
 // isRefusing reports whether whole traces lead to refusals: a query was recently refused or reduced, or more are in progress than
@@ -296,13 +300,30 @@ func (a *admission) getPressure() (isReducing, isMediumFull bool) {
 	return a.isReducing(), len(medium.waiting) > 0 || medium.runningCount >= medium.limit && time.Since(medium.floodedAt) < queryTimeout
 }
 
+// minSteadyCount is the arrivalCount from which queries come faster than one user reads their answers.
+const minSteadyCount = 6
+
+// recordArrival requires the mutex.
+func (a *admission) recordArrival() {
+	a.arrivalCount = a.arrivalCount*math.Exp(-time.Since(a.arrivedAt).Seconds()/overloadLifetime.Seconds()) + 1
+	if a.arrivedAt = time.Now(); !a.scheduler.HasQueryCredit() {
+		a.lackedCreditAt = a.arrivedAt
+	}
+}
+
+// prefersCauses reports whether steady queries exceed their share of cores that the passes lack too. Whole traces would then
+// wait for the passes, so each query first follows its causes; see execution.expandAnswer. It requires the mutex.
+func (a *admission) prefersCauses() bool {
+	return a.arrivalCount >= minSteadyCount && time.Since(a.lackedCreditAt) < overloadLifetime && a.isShedding()
+}
+
 // tryStartWhole reports whether a query may follow its whole traces. The caller then calls finishWhole.
 func (a *admission) tryStartWhole() bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	small := &a.classes[smallClass]
 	isFull := a.wholeCount >= a.wholeLimit || small.runningCount >= small.limit
-	if isFull && (a.isReducing() || a.isRefusing() && a.isSaturated()) {
+	if a.recordArrival(); a.prefersCauses() || isFull && (a.isReducing() || a.isRefusing() && a.isSaturated()) {
 		a.reducedAt = time.Now()
 		return false
 	}

@@ -56,6 +56,12 @@ func (e *execution) answerLocally(ctx context.Context) (response api.Response, e
 	if response.Answer, err = e.answerQuery(ctx); err != nil {
 		return api.Response{}, cmp.Or(context.Cause(ctx), err)
 	}
+	if hasOmissions(response.Answer) {
+		response.Answer = e.expandAnswer(ctx, response.Answer)
+	}
+	if hasOmissions(response.Answer) {
+		e.metrics.reduced.Inc()
+	}
 	e.metrics.recordSteps(response.Answer)
 	return response, nil
 }

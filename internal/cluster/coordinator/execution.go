@@ -192,7 +192,6 @@ func (e *execution) executePlan(ctx context.Context, session *query.Session) (an
 	})
 	if err == nil && form.isReduced {
 		nameOmissions(answer)
-		e.metrics.reduced.Inc()
 	}
 	return answer, err
 }

@@ -1,7 +1,13 @@
 package coordinator
 
 import (
+	"context"
+	"slices"
+	"time"
+
+	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/engine/trace"
 )
@@ -28,4 +34,32 @@ func nameOmissions(answer *trace.Answer) {
 		missing = append(missing, timeline.Missing{Host: absent.Host, Range: span, Reason: timeline.Reason(absent.Reason), Detail: absent.Detail})
 	}
 	answer.Status, answer.Missing = trace.Partial, trace.ConvertMissing(timeline.NormalizeMissing(missing))
+}
+
+func hasOmissions(answer *trace.Answer) bool {
+	return slices.ContainsFunc(answer.Missing, func(absent trace.Missing) bool { return absent.Detail == reductionDetail })
+}
+
+// expansionEnd is how long after its start a query still tries to expand its causes. The rest of a second is for the response.
+const expansionEnd = 800 * time.Millisecond
+
+// expandAnswer returns the whole traces in place of reduced, if they are ready by expansionEnd on the cores that the causes of other
+// queries leave. It tries only if they can take as long as reduced did.
+func (e *execution) expandAnswer(ctx context.Context, reduced *trace.Answer) *trace.Answer {
+	whole, err := e.newExecution(e.request, e.modelVersion)
+	if err != nil || time.Since(e.beganAt) > expansionEnd/2 || !e.admission.scheduler.HasQueryCredit() {
+		return reduced
+	}
+	// Its own deadline would have the admission refuse it, and so count as an overload.
+	ctx, cancel := context.WithCancel(schedule.WithDueTime(ctx, e.beganAt.Add(expansionEnd)))
+	defer cancel()
+	defer time.AfterFunc(expansionEnd-time.Since(e.beganAt), cancel).Stop()
+	response, err := runUntilDone(ctx, func() (response api.Response, err error) {
+		response.Answer, err = whole.answerQuery(ctx)
+		return response, err
+	})
+	if err != nil {
+		return reduced
+	}
+	return response.Answer
 }
