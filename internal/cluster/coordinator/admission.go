@@ -50,8 +50,9 @@ const (
 type admission struct {
 	scheduler *schedule.Scheduler
 	// isShedding reports whether the live passes leave work out, which keeps the queues of the scheduler short.
-	isShedding   func() bool
-	smallLatency recentLatency // of the attempts of smallClass, with their time in the queue
+	isShedding     func() bool
+	hasQueryCredit func() bool   // schedule.Scheduler.HasQueryCredit
+	smallLatency   recentLatency // of the attempts of smallClass, with their time in the queue
 
 	mutex   sync.Mutex
 	classes [costClassCount]classQueue
@@ -59,7 +60,8 @@ type admission struct {
 	// wholeLimit while the cores are saturated or isReducing holds. One that is too slow halves wholeLimit.
 	wholeCount, wholeLimit int
 	reducedAt, refusedAt   time.Time // of the latest query that was reduced to its causes, and refused for the load
-	// arrivalCount is the number of recent calls of tryStartWhole as of arrivedAt. It decays by the factor e in overloadLifetime.
+	// arrivalCount is the number of recent calls of tryStartWhole while the passes shed, as of arrivedAt. It decays by the factor
+	// e in overloadLifetime.
 	arrivalCount              float64
 	arrivedAt, lackedCreditAt time.Time
 }
@@ -79,7 +81,7 @@ type classQueue struct {
 func newAdmission(scheduler *schedule.Scheduler, isShedding func() bool) *admission {
 	coreCount := scheduler.CoreCount()
 	smallCount, mediumCount, largeCount := max(coreCount, 4), (coreCount+1)/2, (coreCount+3)/4
-	return &admission{scheduler: scheduler, isShedding: isShedding, wholeLimit: smallCount, classes: [...]classQueue{
+	return &admission{scheduler: scheduler, isShedding: isShedding, hasQueryCredit: scheduler.HasQueryCredit, wholeLimit: smallCount, classes: [...]classQueue{
 		smallClass:  {limit: smallCount, idleLimit: max(idleLimitFactor*smallCount, maxQueueLength)},
 		mediumClass: {limit: mediumCount, idleLimit: max(coreCount, idleLimitFactor)},
 		largeClass:  {limit: largeCount, idleLimit: largeCount},
@@ -306,7 +308,7 @@ const minSteadyCount = 6
 // recordArrival requires the mutex.
 func (a *admission) recordArrival() {
 	a.arrivalCount = a.arrivalCount*math.Exp(-time.Since(a.arrivedAt).Seconds()/overloadLifetime.Seconds()) + 1
-	if a.arrivedAt = time.Now(); !a.scheduler.HasQueryCredit() {
+	if a.arrivedAt = time.Now(); !a.hasQueryCredit() {
 		a.lackedCreditAt = a.arrivedAt
 	}
 }
@@ -322,8 +324,11 @@ func (a *admission) tryStartWhole() bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	small := &a.classes[smallClass]
+	if a.isShedding() {
+		a.recordArrival()
+	}
 	isFull := a.wholeCount >= a.wholeLimit || small.runningCount >= small.limit
-	if a.recordArrival(); a.prefersCauses() || isFull && (a.isReducing() || a.isRefusing() && a.isSaturated()) {
+	if a.prefersCauses() || isFull && (a.isReducing() || a.isRefusing() && a.isSaturated()) {
 		a.reducedAt = time.Now()
 		return false
 	}

@@ -227,6 +227,28 @@ func TestCausesReplaceRefusalsOnlyUnderOverload(t *testing.T) {
 	})
 }
 
+func TestSteadyQueriesFollowTheirCausesFirstOnlyBeyondTheirShareInAStorm(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		isShedding             bool
+		cost                   time.Duration
+		minReduced, maxReduced int
+	}{
+		{true, 300 * time.Millisecond, 40, 100},
+		{true, 100 * time.Millisecond, 0, 0},
+		{false, 300 * time.Millisecond, 0, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			collector := newSimulatedCollector(2)
+			collector.isShedding = func() bool { return test.isShedding }
+			result := collector.runLoad(t, 100, 200*time.Millisecond, withCost(test.cost, test.cost/2))
+			if count := len(result.reduced); count+len(result.whole) != 100 || count < test.minReduced || count > test.maxReduced {
+				t.Errorf("%+v: %d reduced and %d whole answers to 100 queries", test, count, len(result.whole))
+			}
+		})
+	}
+}
+
 func TestSlowQueriesThatFitTheirTimeoutAreAnsweredWhole(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

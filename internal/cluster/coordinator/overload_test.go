@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"slices"
@@ -96,14 +97,29 @@ func TestOverloadedCollectorStatesTheCauseAndNamesWhatItOmits(t *testing.T) {
 	w := workloadtest.Simulate(t, scenario.Options{HostCount: 6, HostRate: 400, Seed: 3, QueryCount: 6, ProfileMessages: 10_000})
 	c, client := startCoordinator(t, stubbedNode{readWindow: w.Captures.ReadWindow})
 	publishModel(t, client, w.Model)
-	partialCount := 0
+	var partialCount, expandedCount int
+	var hasCredit atomic.Bool
+	c.admission.hasQueryCredit = hasCredit.Load
 	for _, request := range w.ReadQueries(t, workload.QueriesFile) {
 		whole, err := c.Explain(t.Context(), request, "")
 		testutil.NoError(t, err)
-		c.admission.wholeCount, c.admission.reducedAt = 2*c.admission.classes[smallClass].limit, time.Now().Add(time.Hour)
-		response, err := c.routeQuery(t.Context(), request, "")
-		testutil.NoError(t, err)
-		reduced := response.Answer
+		explainOverloaded := func(mayExpand bool) *trace.Answer {
+			hasCredit.Store(mayExpand)
+			c.admission.mutex.Lock()
+			c.admission.wholeCount, c.admission.reducedAt = 2*c.admission.classes[smallClass].limit, time.Now().Add(time.Hour)
+			c.admission.mutex.Unlock()
+			response, err := c.routeQuery(t.Context(), request, "")
+			testutil.NoError(t, err)
+			return response.Answer
+		}
+		reduced := explainOverloaded(false)
+		switch expanded := explainOverloaded(true).AppendJSON(nil); {
+		case bytes.Equal(expanded, reduced.AppendJSON(nil)): // there is nothing to expand, or the time has not sufficed
+		case bytes.Equal(expanded, whole.AppendJSON(nil)):
+			expandedCount++
+		default:
+			t.Errorf("query %+v has the expanded answer %.500s, expected the whole or the reduced one", request, expanded)
+		}
 		if len(reduced.Traces) != len(whole.Traces) {
 			t.Fatalf("query %+v has %d traces, expected %d", request, len(reduced.Traces), len(whole.Traces))
 		}
@@ -121,7 +137,7 @@ func TestOverloadedCollectorStatesTheCauseAndNamesWhatItOmits(t *testing.T) {
 			}
 		}
 	}
-	if partialCount == 0 {
-		t.Error("no trace was reduced")
+	if partialCount == 0 || expandedCount == 0 {
+		t.Errorf("%d traces were reduced and %d answers expanded, expected some of each", partialCount, expandedCount)
 	}
 }

@@ -47,7 +47,7 @@ const expansionEnd = 800 * time.Millisecond
 // queries leave. It tries only if they can take as long as reduced did.
 func (e *execution) expandAnswer(ctx context.Context, reduced *trace.Answer) *trace.Answer {
 	whole, err := e.newExecution(e.request, e.modelVersion)
-	if err != nil || time.Since(e.beganAt) > expansionEnd/2 || !e.admission.scheduler.HasQueryCredit() {
+	if err != nil || time.Since(e.beganAt) > expansionEnd/2 || !e.admission.hasQueryCredit() {
 		return reduced
 	}
 	// Its own deadline would have the admission refuse it, and so count as an overload.

@@ -55,7 +55,8 @@ type pass struct {
 	// startDueTiles has started; only the follower uses it.
 	slowUntil  atomic.Int64
 	startedEnd timeline.Tile
-	// failureRate is set by the pass of deltas, and lagReduction and advance by rankHosts.
+	// failureRate is set by the pass of deltas, and lagReduction, advance and isHot by rankHosts.
+	isHot                              atomic.Bool
 	failureRate, lagReduction, advance atomic.Int64
 	skippedEnd                         atomic.Int64 // the timeline.Slot after the latest that the pass has left
 	// peerDelay is how long after its due time a tile last awaited an agent, as under clock skew. It decays with each tile.
@@ -171,7 +172,8 @@ func (p *pass) isAheadOfDeltas(tile timeline.Tile) bool {
 
 func (p *pass) skipTo(slot timeline.Slot) {
 	if p.cluster.Scheduler().IsSaturated(schedule.LateDecisions) {
-		p.shedAt.Store(time.Now().UnixNano())
+		p.skippedAt.Store(time.Now().UnixNano())
+		p.shedAt.Store(p.skippedAt.Load())
 	}
 	p.queueHandlers(time.Now())
 	p.skippedCount.Add(uint64(getFirstTile(slot) - getFirstTile(timeline.SlotAt(p.tile.Range().Start))))

@@ -67,7 +67,8 @@ type Presolver struct {
 	backlogCount atomic.Int64                     // of the changed blocks that the backfill has yet to visit
 	lags         [query.ColumnCount]atomic.Int64  // of the slowest pass behind its watermark; 0 without a pass
 	deltaLag     atomic.Int64                     // see lateDeltaDivisor
-	shedAt       atomic.Int64                     // when IsShedding last held, or a pass skipped on saturated cores
+	shedAt       atomic.Int64                     // when IsShedding last held, or else skippedAt
+	skippedAt    atomic.Int64                     // when a pass last skipped on saturated cores
 	isBehind     atomic.Bool                      // many passes are overdue
 	pace         pace
 }

@@ -25,6 +25,8 @@ const (
 	maxLagReduction = maxLag / 2
 	// advancePerRank is how much earlier, under overload, the decisions of a host are due than those of the next in rank.
 	advancePerRank = 500 * time.Millisecond
+	// One host in hotDivisor is hot, by its rank.
+	hotDivisor = 10
 	// In a storm, two thirds of the tiles that start when they are due read later time, and are derived again. So a collector that sheds
 	// starts each tile maxPostponement later. Afterwards that falls by postponementDecay in each poll.
 	maxPostponement   = int64(1250 * time.Millisecond)
@@ -63,7 +65,7 @@ func (p *pass) countFailures(ctx context.Context, session *query.Session, host d
 	p.failureRate.Add((count*scale - p.failureRate.Load()) / weightDivisor)
 }
 
-// rankHosts sets the lagReduction and the advance of the passes, and deltaLag.
+// rankHosts sets lagReduction, advance and isHot of the passes, and deltaLag.
 func (f *follower) rankHosts() {
 	type rankedHost struct {
 		passes []*pass
@@ -89,6 +91,7 @@ func (f *follower) rankHosts() {
 			running.lagReduction.Store(maxLagReduction * int64(rank) / int64(len(ranked)))
 		}
 		next.passes[query.Decisions].advance.Store(int64(advancePerRank) * int64(len(ranked)-rank))
+		next.passes[query.Decisions].isHot.Store(rank*hotDivisor < len(ranked))
 	}
 }
 
@@ -131,9 +134,10 @@ func (p *pass) runInTurn(ctx context.Context, session *query.Session, state host
 	})
 }
 
-// IsShedding reports whether many passes are overdue for lack of cores.
+// IsShedding reports whether many passes are overdue for lack of cores, or one has recently skipped for that reason.
 func (p *Presolver) IsShedding() bool {
-	return p.isBehind.Load() && p.cluster.Scheduler().IsSaturated(schedule.LateDecisions)
+	hasSkipped := time.Since(time.Unix(0, p.skippedAt.Load())) < handlerPause
+	return (hasSkipped || p.isBehind.Load()) && p.cluster.Scheduler().IsSaturated(schedule.LateDecisions)
 }
 
 func (p *Presolver) hasShedWithin(duration time.Duration) bool {

@@ -30,11 +30,21 @@ func occupyCores(t *testing.T, scheduler *schedule.Scheduler, priority schedule.
 
 func TestOverloadKeepsTheDeltasAndTheDecisionsOfHostsWithFailures(t *testing.T) {
 	t.Parallel()
+	checkOverloadedPasses(t, 2500*time.Millisecond)
+}
+
+func TestHostWithTheMostFailuresPrecedesMuchLaterDecisions(t *testing.T) {
+	t.Parallel()
+	checkOverloadedPasses(t, 4500*time.Millisecond)
+}
+
+// checkOverloadedPasses runs the passes beside decisions that are overdue by lag, and take every core.
+func checkOverloadedPasses(t *testing.T, lag time.Duration) {
 	runWithCluster(t, func(t *testing.T, w *workloadtest.Workload, c *liveCluster) {
 		resources := query.NewResources(query.DefaultCacheSize, query.DefaultMaxSteps)
 		resources.Scheduler = schedule.New(2)
 		c.engine = w.NewEngine(t, c, query.Options{Resources: resources, Records: c})
-		occupyCores(t, resources.Scheduler, schedule.Decisions, 2500*time.Millisecond)
+		occupyCores(t, resources.Scheduler, schedule.Decisions, lag)
 		p := New(c)
 		p.Handlers = []SlotHandler{func(context.Context, *query.Session, deployment.HostIndex, timeline.Slot) {
 			if p.hasShedWithin(handlerPause) {

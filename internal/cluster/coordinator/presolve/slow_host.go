@@ -41,10 +41,11 @@ func (p *pass) deriveTimedTile(ctx context.Context, session *query.Session, host
 }
 
 // startDueTiles starts, in running, each due tile of a slow host after the next one. Only one goroutine may call it.
+// Under overload it starts none of a slot that the pass may yet leave, unless the host is hot.
 func (p *pass) startDueTiles(ctx context.Context, state hostState, running *sync.WaitGroup) {
 	next := p.getNextTile()
 	end := min(next+maxConcurrentTiles, timeline.Tile(p.slowUntil.Load()))
-	if p.isBehind.Load() && p.column == query.Deltas { // the pass may yet leave the next slot, and its tiles do not yield to other hosts
+	if p.isBehind.Load() && !p.isHot.Load() {
 		end = min(end, getFirstTile(timeline.SlotAt(next.Range().Start-1)+1))
 	}
 	for tile := max(next+1, p.startedEnd); tile < end && p.getTileOverdueTime(state, tile) >= 0 && !p.isAheadOfDeltas(tile); tile++ {

@@ -28,9 +28,9 @@ func TestOnlySlowHostDerivesDueTilesBeforeItsPass(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, w *workloadtest.Workload, c *liveCluster) {
 		c.sleepUntil(captureLength)
 		for _, test := range []struct {
-			readDelay             time.Duration
-			isBehind, startsTiles bool
-		}{{0, false, false}, {minSlowDuration, false, true}, {minSlowDuration, true, false}} {
+			readDelay                    time.Duration
+			isBehind, isHot, startsTiles bool
+		}{{0, false, false, false}, {minSlowDuration, false, false, true}, {minSlowDuration, true, false, false}, {minSlowDuration, true, true, true}} {
 			resources := query.NewResources(query.DefaultCacheSize, query.DefaultMaxSteps)
 			c.engine = w.NewEngine(t, delayedSource{w.Captures, test.readDelay}, query.Options{Resources: resources, Records: c})
 			p := New(c)
@@ -39,6 +39,7 @@ func TestOnlySlowHostDerivesDueTilesBeforeItsPass(t *testing.T) {
 			session := c.engine.NewSession(query.SessionOptions{})
 			state := hostState{watermark: c.captured.Start + int64(6*time.Second)}
 			tested := p.newPass(c.engine.Model().Deployment.Hosts[0].Name, query.Decisions, state)
+			tested.isHot.Store(test.isHot)
 			testutil.NoError(t, tested.runInTurn(t.Context(), session, state, tested.tile, func(ctx context.Context) error {
 				return tested.deriveTimedTile(ctx, session, 0, tested.tile)
 			}))
