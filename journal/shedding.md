@@ -10,7 +10,7 @@ owners of its peers parse evicted tiles again, which delayed them too. A healthy
 
 | Option | Result |
 |---|---|
-| Order the scheduler's queue by the failures of a host | Built and dropped for the next. |
+| Order the scheduler's queue by the failures of a host | Built and dropped for the next, and [later added to it](storm-priorities.md). |
 | Keep the order by due time, and let a host with fewer failures skip at a smaller lag | Chosen. The lag settles where the remaining hosts fit. They stay the same hosts, so their inputs stay cached. |
 | Bound the lag of deltas by the cached time, and lend the capacity for solutions to the stages | Chosen. |
 | Start each tile 1.25 s later while shedding | Chosen. In a storm, 67% of the deltas that start when due await later data and are repeated; 5% of those that start 1.25 s later. |
