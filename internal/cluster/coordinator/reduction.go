@@ -53,7 +53,8 @@ func (e *execution) expandAnswer(ctx context.Context, reduced *trace.Answer) *tr
 	// Its own deadline would have the admission refuse it, and so count as an overload.
 	ctx, cancel := context.WithCancel(schedule.WithDueTime(ctx, e.beganAt.Add(expansionEnd)))
 	defer cancel()
-	defer time.AfterFunc(expansionEnd-time.Since(e.beganAt), cancel).Stop()
+	timer := time.AfterFunc(expansionEnd-time.Since(e.beganAt), cancel)
+	defer timer.Stop()
 	response, err := runUntilDone(ctx, func() (response api.Response, err error) {
 		response.Answer, err = whole.answerQuery(ctx)
 		return response, err
