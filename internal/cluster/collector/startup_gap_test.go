@@ -31,3 +31,12 @@ func TestStartupGapIsNotCapturedWhileTwoCollectorsAreDown(t *testing.T) {
 		}
 	})
 }
+
+func TestUncoveredSegmentAtTheStartOfAnEpochHidesNoStoredPackets(t *testing.T) {
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f, epoch := startFixture(t, 5, collectortest.Options{}), makeLiveEpoch(1, 0)
+		f.uploadTiles(epoch, 0, 4)
+		f.uploadSegments(epoch, encodeSegment(t, segment.Header{Host: "host", Epoch: 1, Range: timeline.Range{Start: epoch.Start, End: epoch.Start + 2000}, Uncovered: true}, nil))
+		f.checkWindow(makeRange(0, 4), makePackets(epoch, 0, 4))
+	})
+}

@@ -17,8 +17,8 @@ import (
 // windowBuilder assembles a window from the responses of collectors. Each instant is taken from
 // one segment of the epoch that owns it, so copies and resent segments never duplicate a packet.
 //
-// An uncovered segment does not end the search, unless it is the first of its epoch: an agent that restarts
-// from an old spool records as downtime what its epoch has already stored.
+// An uncovered segment does not end the search: an agent that restarts from an old spool records
+// as downtime what its epoch has already stored.
 type windowBuilder struct {
 	host         string
 	owners       []catalog.Span
@@ -27,6 +27,7 @@ type windowBuilder struct {
 	progress     []replica.Progress // by owner
 	lastPieces   []api.Piece        // by owner: the piece that ends last, if any
 	uncovered    []timeline.Range
+	startupGaps  []timeline.Range // uncovered time before an epoch's first packet, which no silent collector holds either
 	responderIDs []string
 	silentCount  int // collectors that have not responded
 	size         int
@@ -96,7 +97,7 @@ func (b *windowBuilder) acceptWatermark(end int64, silentCount int) bool {
 }
 
 func (b *windowBuilder) addSegment(header segment.Header, data []byte) {
-	pieceCount, isStartupGap := len(b.window.Pieces), header.Uncovered && b.startsEpoch(header)
+	pieceCount := len(b.window.Pieces)
 	for i, owner := range b.owners {
 		if owner.Epoch != header.Epoch {
 			continue
@@ -104,15 +105,15 @@ func (b *windowBuilder) addSegment(header segment.Header, data []byte) {
 		for _, needed := range b.remaining[i] {
 			switch part := needed.Intersect(header.Range); {
 			case part.IsEmpty():
-			case isStartupGap:
-				b.window.Missing = append(b.window.Missing, timeline.Missing{Host: b.host, Range: part, Reason: timeline.NotCaptured})
+			case header.Uncovered && b.startsEpoch(header):
+				b.startupGaps = timeline.MergeRanges(append(b.startupGaps, part))
 			case header.Uncovered:
 				b.uncovered = timeline.MergeRanges(append(b.uncovered, part))
 			default:
 				b.addPiece(i, api.Piece{Range: part, Segment: len(b.window.Segments)})
 			}
 		}
-		if !header.Uncovered || isStartupGap {
+		if !header.Uncovered {
 			b.remaining[i] = timeline.SubtractRanges(b.remaining[i], []timeline.Range{header.Range})
 		}
 	}
@@ -178,9 +179,9 @@ func (b *windowBuilder) withholdPieces(ownerIndex int, confirmedEnd int64) {
 func (b *windowBuilder) listMissing() []timeline.Missing {
 	missing := slices.Clone(b.window.Missing)
 	for i, ranges := range b.remaining {
-		unexplained := ranges
+		unexplained := timeline.SubtractRanges(ranges, b.startupGaps)
 		if b.silentCount < placement.AcknowledgeCount {
-			unexplained = timeline.SubtractRanges(ranges, b.uncovered)
+			unexplained = timeline.SubtractRanges(unexplained, b.uncovered)
 		}
 		for _, absent := range unexplained {
 			missing = append(missing, ExplainAbsence(b.host, absent, b.progress[i], b.silentCount)...)
