@@ -17,7 +17,7 @@ const (
 	commitTimeout = 4 * time.Second
 	// hedgeDelay is how long one disk may take before another collector writes the record too.
 	hedgeDelay = 50 * time.Millisecond
-	// maxWriterCount is the number of collectors that try to write one record.
+	// maxWriterCount is the number of collectors that try to write one record at once.
 	maxWriterCount = 3
 )
 
@@ -70,14 +70,15 @@ func (l *Log) writeAnywhere(record api.AuditRecord) (firstErr error) {
 	defer cancel()
 	peers := slices.DeleteFunc(l.listPeers(), l.cluster.IsDown)
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-	writers := slices.Insert(peers[:min(len(peers), maxWriterCount-1)], 0, l.cluster.Self())
-	for result := range hedge.Run(ctx, writers, 1, hedgeDelay, func(member api.Member) (struct{}, error) {
-		return l.writeRecord.Call(ctx, member, record)
-	}) {
-		if result.Err == nil {
-			return nil
+	for writers := range slices.Chunk(slices.Insert(peers, 0, l.cluster.Self()), maxWriterCount) {
+		for result := range hedge.Run(ctx, writers, 1, hedgeDelay, func(member api.Member) (struct{}, error) {
+			return l.writeRecord.Call(ctx, member, record)
+		}) {
+			if result.Err == nil {
+				return nil
+			}
+			firstErr = cmp.Or(firstErr, result.Err)
 		}
-		firstErr = cmp.Or(firstErr, result.Err)
 	}
 	return cmp.Or(firstErr, errCommitTimeout)
 }
