@@ -26,3 +26,14 @@ as the answer of a `cause_only` query. `TestPlantedWrongResultsAreViolations` ha
 | 71102 | `wrong-missing`: a range was one tile shorter than the oracle's | The query had the watermarks of its start. One segment had been sent 1 ms before that and was acknowledged later, so no view by the time of sending had them | The views by the time of acknowledgement are tried too, for exact bytes |
 
 For the first, naming every uncaptured peer around each loss was rejected: that is what makes 42 to 72 of 200 answers partial beside a silent agent, against 8 to 17 beside an uncaptured host ([absent-hosts.md](absent-hosts.md)).
+
+## Undated loss under a skew below the limit
+
+In seed 70226 a host was 1.9 s ahead, and its mirror was paused before its first packet. Its peers' packets from that time cannot be recovered, since no earlier packet dates them. The manual says that
+the answer is then partial. It named `clock_skew` without a detail, which the text output explains as over 2 s, and the rule allowed that reason only above 2 s.
+
+| Option | Outcome |
+|---|---|
+| Recover them by the offset of later packets | Not built. The tile to which they belong has no traffic, so every idle pair of hosts would read 2 s more on both sides, and wait for it |
+| Name the time to which they belong | Not built. That tile does not know of them, and the one that does is too far to require it |
+| State the real condition in the detail, and accept only that detail, on a paused host, within the injected skew of the pause | Chosen. It is an exception that the rule did not have. Final answers are still compared in every byte |

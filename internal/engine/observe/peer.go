@@ -90,14 +90,21 @@ func (p *peerTap) recoverSegments() {
 		if measureDistance(segment.Time, segment.PeerTime) <= maxAgreedDistance {
 			p.recovered = append(p.recovered, recoveredSegment{segment, p.peer})
 		} else { // the message would be on the right clock, but could not be joined to the peer's
-			p.NameSkew()
+			p.nameSkew("")
 		}
 	}
 }
 
 // NameSkew implements link.Context.
-func (p *peerTap) NameSkew() {
-	p.recoveryMissing = append(p.recoveryMissing, timeline.Missing{Host: p.model.Deployment.Hosts[p.host].Name, Range: p.tile.Range(), Reason: timeline.ClockSkew})
+func (p *peerTap) NameSkew() { p.nameSkew(UndatedDetail) }
+
+// UndatedDetail is the Detail of a timeline.ClockSkew that may be below wire.MaxSkew.
+const UndatedDetail = "its tap has missed a peer's messages before the first packet that both taps hold, and their clocks differ by over 190 ms"
+
+func (p *peerTap) nameSkew(detail string) {
+	p.recoveryMissing = append(p.recoveryMissing, timeline.Missing{
+		Host: p.model.Deployment.Hosts[p.host].Name, Range: p.tile.Range(), Reason: timeline.ClockSkew, Detail: detail,
+	})
 }
 
 // VerifyClocks implements link.Context.

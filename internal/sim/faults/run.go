@@ -134,6 +134,8 @@ func (h *host) replayCapture(ctx context.Context) error {
 					Kind: "clock-skew", Interval: span, Hosts: []string{h.Name}, ExceedsSkew: true,
 				}},
 			})
+		} else if skew > 0 {
+			h.site.Recorder.Record(history.History{Faults: []history.Fault{{Kind: "clock-offset", Interval: span, Skew: skew}}})
 		}
 	}
 	return h.Replay(ctx, span.Start)

@@ -148,6 +148,8 @@ type Fault struct {
 	StopsCapture bool `json:"stops_capture,omitempty"`
 	// ExceedsSkew means that the clocks of Hosts are over 2 s from the others during Interval.
 	ExceedsSkew bool `json:"exceeds_skew,omitempty"`
+	// Skew is by how much the clock of one host is ahead during Interval, in nanoseconds, if ExceedsSkew does not hold.
+	Skew int64 `json:"skew,omitempty"`
 	// PausesMirror means that no frame reaches the interfaces of Hosts during Interval, although their agents run.
 	PausesMirror bool `json:"pauses_mirror,omitempty"`
 	// RepairedAt is when the segments of a destroyed collector were seen to have CopyCount copies again.

@@ -8,6 +8,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/engine/observe"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/packets/capture"
@@ -113,7 +114,7 @@ func (c *checker) mayNameAcknowledged(event history.Query, missing trace.Missing
 			Start: int64(missing.Start) - maxInjectedSkew, End: int64(missing.End) + maxInjectedSkew,
 		}
 		return slices.ContainsFunc(c.listFaults(nearby), func(fault history.Fault) bool {
-			return fault.ExceedsSkew || explainsByPause(fault, missing)
+			return fault.ExceedsSkew || explainsByPause(fault, missing) || c.hidesFirstPackets(fault, missing)
 		})
 	default:
 		return !event.Final && !c.mustReachData(event.Collector, event.Interval)
@@ -125,6 +126,16 @@ func explainsByPause(fault history.Fault, missing trace.Missing) bool {
 	span := getMissingRange(missing)
 	return fault.PausesMirror && missing.Reason == string(timeline.NotUnderstood) &&
 		slices.Contains(fault.Hosts, missing.Host) && fault.Interval.Widen(timeline.TileLength).Intersect(span) == span
+}
+
+// hidesFirstPackets reports whether missing is the undated loss that fault causes under a skew below the limit: it paused the mirror of
+// that host no further than the skew from missing.
+func (c *checker) hidesFirstPackets(fault history.Fault, missing trace.Missing) bool {
+	span := getMissingRange(missing)
+	return fault.PausesMirror && missing.Detail == observe.UndatedDetail && slices.Contains(fault.Hosts, missing.Host) &&
+		slices.ContainsFunc(c.Faults, func(offset history.Fault) bool {
+			return offset.Skew > 0 && fault.Interval.Widen(offset.Skew+timeline.TileLength).Intersect(span) == span
+		})
 }
 
 // checkWindowNamed checks that the query's window has no range that was neither sent nor named.
