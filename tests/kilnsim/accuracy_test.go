@@ -75,7 +75,6 @@ var knownMisses = map[[2]string]string{
 	{"TestAccuracyInOutages/link-interruption,signalling,structure", score.FaultyHost}:  "outage-targets",
 	{"TestAccuracyInOutages/link-interruption,signalling,structure", score.StatedCause}: "outage-targets",
 	{"TestAccuracyInOutages/host-death,random,structure", score.FaultyHost}:             "outage-targets",
-	{"TestAccuracyInOutages/host-death,random,structure", score.StatedCause}:            "outage-targets",
 	{"TestAccuracyInOutages/host-death,signalling,spans", score.FaultyHost}:             "outage-targets",
 	{"TestAccuracyInOutages/host-death,signalling,spans", score.StatedCause}:            "outage-targets",
 	{"TestAccuracyInOutages/slow-dependency,signalling,structure", score.FaultyHost}:    "outage-targets",
