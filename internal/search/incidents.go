@@ -66,9 +66,12 @@ func (b *resultBuilder) groupIncidents(result *Result) []incident.Incident {
 	site := b.deployment
 	return incident.Group(b.symptoms, incident.Site{
 		Window: findIndexedWindow(result),
-		IsUncaptured: func(host string, span timeline.Range) bool {
-			hostIndex, _ := site.FindHost(host)
-			return hostIndex >= 0 && !site.Hosts[hostIndex].IsCaptured() || isMissingAt(result.Missing, host, (span.Start+span.End)/2)
+		HasTap: func(host string) bool {
+			hostIndex, found := site.FindHost(host)
+			return !found || site.Hosts[hostIndex].IsCaptured()
+		},
+		IsMissing: func(host string, span timeline.Range) bool {
+			return isMissingAt(result.Missing, host, (span.Start+span.End)/2)
 		},
 		ListComponents: func(host string) (names []string) {
 			if hostIndex, found := site.FindHost(host); found {

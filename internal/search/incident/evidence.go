@@ -17,7 +17,7 @@ var evidenceTexts = map[index.Sign][2]string{
 	index.Disconnected:     {"its own flows to 1 peer are blocked", "its own flows to %d peers are blocked"},
 }
 
-func (f *fault) listEvidence() (evidence []string) {
+func (f *fault) listEvidence(site Site) (evidence []string) {
 	if f.category == refusalCategory {
 		return []string{fmt.Sprintf("its own failure messages are at least %d times as frequent as usual", unusualFactor)}
 	}
@@ -35,16 +35,24 @@ func (f *fault) listEvidence() (evidence []string) {
 	if f.category == silenceCategory && slices.Equal(listNames(f.symptoms, getWitness), hosts) {
 		evidence = append(evidence, "these calls are inferred, so another component of the host can be the faulty one")
 	}
+	if f.mayAwaitUnseenCall(site) {
+		evidence = append(evidence, "its own capture is missing, so it can be down, or waiting for another host")
+	}
 	return evidence
 }
 
+// mayAwaitUnseenCall reports whether f is the silence of a host whose own calls would show, but are missing.
+func (f *fault) mayAwaitUnseenCall(site Site) bool {
+	return f.category == silenceCategory && site.IsMissing(f.symptoms[0].HostName, f.span)
+}
+
 func (f *fault) classify(site Site) Kind {
-	switch span := f.span; {
+	switch host := f.symptoms[0].HostName; {
 	case f.category == abortCategory:
 		return Refusing
 	case f.category == refusalCategory:
 		return Failing
-	case f.category == pathCategory && site.IsUncaptured(f.symptoms[0].HostName, span):
+	case f.category == pathCategory && (!site.HasTap(host) || site.IsMissing(host, f.span)):
 		return HostUnreachable
 	case f.category == pathCategory:
 		return LinkInterrupted

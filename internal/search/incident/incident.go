@@ -96,8 +96,10 @@ type Symptom struct {
 type Site struct {
 	// Window is the time whose findings the symptoms summarize, up to the end of the captures.
 	Window timeline.Range
-	// IsUncaptured reports whether the capture of host lacks most of span.
-	IsUncaptured func(host string, span timeline.Range) bool
+	// HasTap reports whether the deployment captures host.
+	HasTap func(host string) bool
+	// IsMissing reports whether the middle of span is among the missing ranges of host.
+	IsMissing func(host string, span timeline.Range) bool
 	// ListComponents returns the components of host.
 	ListComponents func(host string) []string
 	// CountInstances returns the number of components of class.
@@ -114,7 +116,7 @@ func Group(symptoms []*Symptom, site Site) []Incident {
 		for _, earlier := range found.listPossibleCauses(faults[:position]) {
 			described.MayFollow = append(described.MayFollow, incidents[earlier].ID)
 		}
-		if described.MayFollow != nil {
+		if described.MayFollow != nil || found.mayAwaitUnseenCall(site) {
 			described.Confidence = math.Floor(500*described.Confidence) / 1000
 		}
 		incidents = append(incidents, described)
@@ -136,7 +138,7 @@ func describeFault(found *fault, site Site) Incident {
 	hosts, span := found.hosts, found.span
 	described := Incident{
 		Kind: found.classify(site), Start: trace.Time(span.Start), FailedRequests: countRequests(all),
-		Components: found.listComponents(site), Evidence: found.listEvidence(), Examples: chooseExamples(found.symptoms),
+		Components: found.listComponents(site), Evidence: found.listEvidence(site), Examples: chooseExamples(found.symptoms),
 	}
 	if described.Hosts = hosts; len(hosts) == 1 {
 		described.Host, described.Hosts = hosts[0], nil

@@ -37,7 +37,8 @@ func makeSeries(sign index.Sign, host, witness, component string, first, end, re
 func groupMinute(symptoms []*Symptom) []Incident {
 	return Group(symptoms, Site{
 		Window:         timeline.Range{Start: origin, End: origin + 60*second},
-		IsUncaptured:   func(host string, _ timeline.Range) bool { return host == "dead" },
+		HasTap:         func(host string) bool { return host != "database" },
+		IsMissing:      func(host string, _ timeline.Range) bool { return host == "dead" },
 		ListComponents: func(host string) []string { return []string{host + "-1"} },
 		CountInstances: func(string) int { return classSize },
 	})
@@ -148,5 +149,14 @@ func BenchmarkGroupOfAStorm(b *testing.B) {
 	}
 	for b.Loop() {
 		groupMinute(slices.Clone(symptoms))
+	}
+}
+
+func TestSilenceOfAHostWhoseCaptureIsMissingIsUncertain(t *testing.T) {
+	for host, isUncertain := range map[string]bool{"dead": true, "x": false, "database": false} {
+		incidents := groupMinute(makeSeries(index.NoReply, host, "a", "c", 10, 20, 30))
+		if len(incidents) != 1 || incidents[0].Confidence <= 0.5 != isUncertain {
+			t.Errorf("host %s has the incidents %+v, expected one with isUncertain %t", host, incidents, isUncertain)
+		}
 	}
 }
