@@ -22,21 +22,24 @@ Tuned on 7700 and 7701. The fields come from the captures of `full`.
 
 ## On unused applications
 
-The target was half the wrong causes in storms, and half the uncertain causes everywhere, on 24 applications. **The totals miss it**: in storms both fall by 41%. No application got worse in either.
+The target was half the wrong causes in storms, and half the uncertain causes everywhere, on 24 applications. **The totals miss it**: in storms both fall by 41%, and in `full` the uncertain ones by 47%. Only one count rose: the wrong causes of 53501 in `full`, from 0 to 1.
 
 Measured at `1ac2a7a0`, on the random applications 53500 to 53523 with 12 hosts and otherwise the defaults of `kilnsim simulate`. The model is built from the inputs of `full`, without and with `--adopt-fields` on its captures.
-It then answers the 200 queries of `storm`, which `kilnsim score` counts. A cause is wrong if it fails `stated-cause`, and uncertain below a confidence of 0.99. No answer had a violation.
+It then answers up to 200 queries of each scenario, which `kilnsim score` counts. A cause is wrong if it fails `stated-cause`, and uncertain below a confidence of 0.99. No answer had a violation.
 
-| of 13,572 causes | without | with | median ratio | applications halved |
+| causes | without | with | median ratio | applications halved |
 |---|--:|--:|--:|--:|
-| Wrong | 2,417 (17.8%) | 1,431 (10.5%) | 0.48, from 0 to 0.91 | 12 of 24 |
-| Uncertain | 8,831 (65.1%) | 5,218 (38.4%) | 0.54, from 0.14 to 0.97 | 11 of 24 |
-| Confident and wrong | 37 of 4,741 | 2 of 8,354 | | |
+| `storm`, of 13,572: wrong | 2,417 (17.8%) | 1,431 (10.5%) | 0.48, from 0 to 0.91 | 12 of 24 |
+| uncertain | 8,831 (65.1%) | 5,218 (38.4%) | 0.54, from 0.14 to 0.97 | 11 of 24 |
+| confident and wrong | 37 of 4,741 | 2 of 8,354 | | |
+| `full`, of 1,786: wrong | 88 (4.9%) | 52 (2.9%) | 0.38, from 0 to 1 | 10 of the 15 with any |
+| uncertain | 653 (36.6%) | 347 (19.4%) | 0.50, from 0 to 0.90 | 13 of 24 |
+| confident and wrong | 1 of 1,133 | 0 of 1,439 | | |
 
-Two applications, 53500 and 53520, hold 58% of the wrong causes that remain. An adoption took 17 to 146 s, with a median of 42 s, on about one busy core.
-Other scenarios were measured only in a first run of 53500 with 18 hosts, which was too slow for 24: wrong causes fell from 26 to 15 of 145 in `full`, and from 947 to 753 of 1,474 in `storm`; uncertain ones from 126 to 111, and from 1,456 to 1,438.
+Two applications, 53500 and 53520, hold 58% of the wrong causes that remain in storms. An adoption took 16 to 146 s, with a median of about 40 s, on about one busy core.
+`full` is scored on the captures that chose the fields. No other scenario was measured. A first run of 53500 had 18 hosts, which was too slow for 24 applications; its wrong causes fell from 26 to 15 of 145 in `full`, and from 947 to 753 of 1,474 in `storm`; uncertain ones from 126 to 111, and from 1,456 to 1,438.
 
-| seed | causes | wrong | uncertain | confident and wrong |
+| seed | causes in `storm` | wrong | uncertain | confident and wrong |
 |---|--:|--:|--:|--:|
 | 53500 | 1450 | 845 to 633 | 1429 to 1393 | 0 to 0 |
 | 53501 | 452 | 60 to 23 | 352 to 227 | 1 to 1 |
