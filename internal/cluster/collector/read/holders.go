@@ -43,11 +43,11 @@ func (r *Reader) collectSegments(ctx context.Context, state *catalog.State, buil
 	}
 	if len(up) > 2*placement.CopyCount { // the first holder may be new, or may have moved its copy
 		others := slices.DeleteFunc(slices.Clone(placement.ListHolders(up)), builder.hasResponded)
-		if err := r.readFromAll(ctx, others, builder, r.cluster.BindToResponsivePeer); err != nil || builder.isComplete() {
+		if err := r.readFromAll(ctx, others, builder, r.bindToResponsiveDisk); err != nil || builder.isComplete() {
 			return err
 		}
 	}
-	err = r.readFromAll(ctx, up, builder, r.cluster.BindToResponsivePeer)
+	err = r.readFromAll(ctx, up, builder, r.bindToResponsiveDisk)
 	if err != nil || !builder.hasUnavailableRange() {
 		return err
 	}
@@ -82,6 +82,17 @@ func (r *Reader) readFromHolder(ctx context.Context, holders []api.Member, build
 
 // bindFunc limits the context of a call to a member, like membership.Cluster.BindToPeer.
 type bindFunc func(context.Context, api.Member, time.Duration) (context.Context, context.CancelFunc)
+
+// bindToResponsiveDisk is a bindFunc that ends for a suspect, and for a collector that reports a disk error. Its heartbeats continue while its
+// disk hangs, and a read of an uncovered segment asks every collector.
+func (r *Reader) bindToResponsiveDisk(ctx context.Context, member api.Member, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancelForPeer := r.cluster.BindToResponsivePeer(ctx, member, timeout)
+	ctx, cancelForDisk := r.cluster.BindToDisk(ctx, member, timeout)
+	return ctx, func() {
+		cancelForDisk()
+		cancelForPeer()
+	}
+}
 
 // readFromAll asks members at once for what builder lacks.
 func (r *Reader) readFromAll(ctx context.Context, members []api.Member, builder *windowBuilder, bind bindFunc) error {
