@@ -52,7 +52,7 @@ def check_access(schedule) -> None:
             report.add_violation("revocation", json.dumps(event))
     for audit in cluster.list_events("audit"):
         records = [json.loads(line) for line in cluster.read_body(audit).splitlines()]
-        logged = collections.Counter(record["body"] for record in records if record.get("body"))
+        logged = collections.Counter(json.dumps(json.loads(record["body"])) for record in records if record.get("body"))
         events = [event for event in cluster.list_events("explain", "cause-only") if event["start"] < audit["end"]]
         sent = collections.Counter(json.dumps(event["query"]) for event in events)
         answered = collections.Counter(json.dumps(event["query"]) for event in events

@@ -230,7 +230,7 @@ class Schedule:
             return False
         status = json.loads(body)
         (self.directory / "status.json").write_bytes(body)
-        has_vote = any(node["address"] == self.cluster.tiebreaker.address and node["voter"]
+        has_vote = any(node["address"] == self.cluster.tiebreaker.address and node["voter"] and node["state"] == "ready"
                        for node in status["collectors"]) if self.has_tiebreaker else True
         return has_vote and all(part["copies"] >= 3 for host in status["hosts"] for part in host["coverage"] if part["state"] == "covered")
 
