@@ -108,7 +108,7 @@ class ArchiveSchedule(Schedule):
             for path, data in originals.items():
                 path.write_bytes(data)
         self.end_fault("archive-outage")
-        time.sleep(5)
+        time.sleep(11)  # a collector caches the listing of a period for 10 s
         self.send_all_requests("archived")
         for node in cluster.list_nodes():
             node.kill()
