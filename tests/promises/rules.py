@@ -79,7 +79,8 @@ def check_response(schedule, event: dict, body: bytes) -> dict | None:
         if event["phase"] in LOADED_PHASES and b"overloaded" in body:  # P8 allows it, but not for the two clients of the other phases
             report.counts["refusals for overload"] += 1
         elif must_answer(schedule, event):
-            report.add_violation("availability", f"{describe_event(event)} got {event['code']}: {body[:300]}")
+            rule = "deadline" if b"did not finish within" in body else "availability"
+            report.add_violation(rule, f"{describe_event(event)} got {event['code']}: {body[:300]}")
         return None
     if (result["status"] == "partial") != bool(result["missing"]):
         report.add_violation("wrong-missing", f"{describe_event(event)} is {result['status']} and lacks {result['missing']}")
@@ -95,6 +96,9 @@ def check_equality(schedule, event: dict, body: bytes, result: dict, expected_bo
     if result["status"] != "complete" and (not is_settled or schedule.is_live and lacks_only_end) or schedule.is_live and expected["status"] != "complete":
         return
     schedule.report.counts[f"{event['kind']}: compared with the capture files"] += 1
+    for finding in [*result.get("findings", []), *expected.get("findings", [])]:
+        if schedule.is_live and finding["kind"] == "unanswered":
+            finding.pop("duration_ns", None)  # reaches to the end of the coverage
     keys = RESULT_KEYS.get(event["kind"], expected)
     differing = [key for key in keys if result.get(key) != expected.get(key)]
     if differing or event["kind"] in EXPLAIN_KINDS and body != expected_body:

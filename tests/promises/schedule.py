@@ -147,13 +147,17 @@ class Schedule:
 
         def finish_capture() -> None:
             replay.join()
-            time.sleep(1.5)  # tcpdump flushes its buffer once a second
-            timestamping.close()
+            time.sleep(1.5)
             self.is_fault_injected.wait(120)
             self.replace_agents(agents)
-            for process in [*agents.values(), *dumps]:
-                process.terminate()
+            workload.send_end_markers()
+            time.sleep(0.05)
+            for agent in agents.values():
+                agent.terminate()
+            time.sleep(1.5)  # tcpdump flushes its buffer once a second
+            timestamping.close()
             for dump in dumps:
+                dump.terminate()
                 dump.wait()
                 del cluster.processes[dump]
             for name, agent in agents.items():

@@ -9,6 +9,7 @@ import time
 from pathlib import Path
 
 SECOND = 10**9
+END_MARKER = bytes(12) + b"\x88\xb5" + bytes(46)  # has the EtherType for local experiments
 
 
 def parse_time(text: str) -> int:
@@ -66,11 +67,22 @@ class Workload:
         process.start()
         return process
 
+    def open_sender(self, capture_name: str) -> socket.socket:
+        sender = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
+        sender.bind((self.get_interface(capture_name) + "peer", 0))
+        return sender
+
+    def send_end_markers(self) -> None:
+        """Ends tcpdump's coverage, which reaches only to its last frame, at about the same time as that of the agents."""
+        senders = [self.open_sender(name) for name in self.captures]
+        for sender in senders:
+            sender.send(END_MARKER)
+        self.senders = senders  # closing a packet socket takes tens of ms
+
     def send_frames(self, shift: int) -> None:
         schedule = []
         for name, frames in self.frames.items():
-            sender = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
-            sender.bind((self.get_interface(name) + "peer", 0))
+            sender = self.open_sender(name)
             schedule += [(frame_time + shift, frame, sender) for frame_time, frame in frames]
         for due_time, frame, sender in sorted(schedule, key=lambda entry: entry[0]):
             if (delay := due_time - time.time_ns()) > 0:
