@@ -169,3 +169,92 @@ fixtures' two models also differ in the key of their deltas. Without that part o
 It broke `wrong-missing` in 3 of 4 runs: a tile 1.5 s after all mirrors had paused was `not_understood`, for an absent required call. The sign counted activations whose
 replies were recovered, although recovery supplies only some peers' traffic. It now counts captured replies, and the seed passed 4 of 4 runs.
 That tile lies 1.9 s, the skew, after a part of the pause. So the messages were probably recovered at the skewed peer's time instead of the host's. That was not examined.
+
+# The check of outages, zones and the archive
+
+A third model, which wrote no product code. The fault schedules have no application outage, incidents, cause-only query, mirror port, archive or audit log, so
+`tests/promises/check_promises.py BINARIES SEED...` checks those from outside. It shares no code with the product; its oracles are `kilntrace` on the capture files, and `kilnsim score` on the ground truth.
+Each run had two cores, or a share of four, on a busy 32-core virtual machine.
+
+A seed draws one of seven outages on 12 hosts, a tap for each host or for four, imports or live agents beside tcpdump, two centres with a tiebreaker or three zones, and half of the time an archive.
+Eight requests a second go to random collectors. During ingest a zone is lost, cut off or paused, the tiebreaker is lost, or all collectors are killed. Then a zone is lost with its disks, and replaced.
+An archive is paused or damaged during ingest and again after the eviction, and a new cluster then starts on it. With `--previous`, the fault is an upgrade.
+
+## Promises and their rules
+
+| promise | rule |
+|---|---|
+| P1, P2; no acknowledged segment is lost with a centre | `lost-segment`: no result lacks captured time once the agents have their acknowledgements. After an upgrade, queries for every message equal tcpdump's files. |
+| P3 to P6, in partial answers too; confident causes are right | `trace-invariant`, `wrong-inference`; with imports only |
+| P7 for `explain`, `--cause-only`, `search` and `incidents`; behind a mirror port; from the archive; on a cluster restored from it | `wrong-explain`, `wrong-cause-only`, `wrong-search`, `wrong-incidents` |
+| P8; queries resume within 10 s of the loss of a centre | `query-time`, `availability`, `deadline`, `wrong-missing` |
+| A cause-only answer has the ids and causes of the whole one | `cause-only-differs` |
+| An incident names a faulty host | `false-incident` |
+| Three copies return; ingest continues while the archive fails; nothing leaves the collectors before its copy is verified | `incomplete`, `lost-segment` |
+| Holds survive a zone, an upgrade and a restore; bundles verify, those of earlier releases too | `lost-hold`, `wrong-export` |
+| A revocation applies within 5 s, on open connections and on replaced collectors; each answered query is in the audit log | `revocation`, `audit` |
+
+Not checked here: the 2 s until acknowledgements resume, that every fault gets an incident, and within 30 s; a full archive, its expiry, and two running clusters on one; alerts, pages, and all figures of scale.
+
+## Runs
+
+| commit | run | passed |
+|---|---|---|
+| `aa0e7a9b` | seeds 71017, 71032, 71034 to 71039, 71054 to 71061 | 10 of 16 |
+| `1ac2a7a0` | `kilnsim faults` on three outage workloads, half with `zone-loss`; seeds 71101 to 71106 | 5 of 6 |
+| `1ac2a7a0`, `90c2eb70` | upgrades under load from `0770c182`, `170a731` and `90afa06`, with a spooled backlog; seeds 71041 to 71047, 71201 to 71205 | 7 of 7 |
+| `f50a1229` | both demos on a fresh clone, and from the unpacked release archive | 4 of 4 |
+| `5f4e611e` | `run-cases`, eight at a time on four cores | 152 of 164 |
+
+The 16 seeds recorded 7,027 queries, searches and lists of incidents. 4,530 were compared with the capture files, and 1,046 distinct answers with the ground truth. The longest took 9.1 s.
+No segment, hold or audit record was lost, none of 92 requests with a revoked certificate was served, and 144 bundles verified. Six seeds failed:
+
+| seeds | rule | what happened |
+|---|---|---|
+| 71032, 71058 | `false-incident` | A partial result named a healthy host as `stalled` at 0.96 and 0.98, while that host's capture was among its missing ranges. Four of 948 incidents. Not fixed. |
+| 71036 | `wrong-inference` | Two of 22 confident causes, offline too, name the unsent call below a hidden call that timed out. The truth takes the timeout as the origin. Not fixed. |
+| 71035, 71038, 71039 | `deadline` | 12 queries were refused after 9 s, nearly all with empty caches, while five processes shared two cores. P8 allows that under overload; that it was overload is inferred from the growing waits. |
+
+## Defects that it found
+
+| seed | defect | state |
+|---|---|---|
+| 71004 | A complete result named a healthy callee as `stalled`, for datagrams that their sender's interrupted link had lost. | Fixed in `d62a0ca2` |
+| 71017 | No bundle could be exported while a centre was lost. | Fixed in `7c38c286`; the seed passes |
+| 71032 | A query ended with status 503 after 10.8 s when the majority was lost. | Changed in `f813def3`; not repeated |
+| 71012, 71014 | During slow imports, queries were refused instead of partial, and a search that was being rebuilt called stored time lost. | Changed in `619a0eaf` and `bb747984`; not seen in the 16 later seeds |
+
+## Mistakes of the check
+
+| seed | false alarm | correction |
+|---|---|---|
+| 71012, 71014 | A partial answer from files names the rotated files around a hole, and a cluster's does not. | That `detail` is removed. |
+| 71001 | A live search is partial where one of files is complete, since the time after a stopped agent is `not_flushed`. | Such a result is not compared. |
+| 71022 | A missing range ended 2 ms into the span, before the host's first packet. | The span starts at the latest first packet. |
+| 71032 | A centre was lost before the replaced tiebreaker had its vote, which is two faults. | The schedule waits for the vote. |
+| 71035 | An object that was put back stayed absent for the 10 s of a cached listing. | The schedule waits that long. |
+| 71039 | The agents covered 2 s more than tcpdump's files, which turned some `timeout` findings into possible `unanswered` ones. Files with that tail gave the cluster's findings. | One frame ends both captures. |
+
+It also took every refusal for overload as a violation at first. It now counts those of the phases with a fixed rate.
+
+## The cases that fail
+
+| cases | why |
+|---|---|
+| `query-search-cause-of-refused-connection`, `query-trace-ids-across-model-publication`, `engine-unmodeled-step-under-another-component`, `history-lost-reply-depends-on-distant-time` | They need the workloads of their seeds, and hold with the simulator of `0770c182`. |
+| `operator-cluster-of-two-does-not-recover`, `query-search-complete-before-stopped-finding`, `engine-corrupt-datagram-fails-query` | They demand behaviour that was changed: two voters do not recover alone, a live stop is partial for 40 s, and a datagram that differs between taps makes the answer partial. |
+| `known-52` | It fails on `0770c182` too. |
+| `known-04`, `known-06`, `known-19`, `known-10` | They measure time, and had a fraction of a core. The first three are known to fail on a busy machine. |
+
+Since `5eace335`, cases that upgrade from `90afa06` one collector at a time fail in their set-up too.
+
+## Changes of tests and checkers
+
+| change | verdict |
+|---|---|
+| `8b0f3f3e`, a stored recording of the real application | Higher floors. The new recording checked fewer queries, until `09fd96e4`. |
+| `1ac2a7a0`, `ff65690e`, `b8ecbb97`, `6b369942`, `1c229cb8`, `b867965b` | Stricter. |
+| `05a6e080`, `6fadc41c` | The truth and the test were wrong. As strict otherwise. |
+| `5ca9caec` | Weaker: only some tests of `internal/search` run with `-race`. |
+| A skew below the limit, named beside a paused mirror port | A new exception, for one detail on the paused host. |
+| `aa0e7a9b` | Accepted for watermarks and timelines. Weaker for complete answers and exports, which may now equal an earlier state of the imports, although no seed needed that. |
