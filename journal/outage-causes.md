@@ -140,3 +140,15 @@ A violation in `field-links` r 70007 had another cause. After a timeout a sender
 What remains is mostly undecidable by order alone: a backlog without fields in which timers or optional steps have written, an unsent call with two dead receivers and no key, and the overload after a recovery.
 One of 7 confident causes of `flapping` r 52001 from spans exchanges two equal requests that are 90 µs apart (known issue 7.5).
 In `host-death` r 71036, two causes at 0.995 name an unsent call where the hidden call around it timed out first. That call lies in a branch that the profile never took (0 of 240), with a shorter timeout than its profiled twin. The packets are equal.
+
+**Unused seeds 72001 to 72008**, paired with `5f4e611e` (`--hosts 12 --host-rate 400 --queries 60`). Right causes in percent, with the range:
+
+| workload | before | after |
+|---|--:|--:|
+| `link-interruption` s | 95.6 (87–100) | 96.7 (88–100) |
+| `field-links` s | 93.3 (87–100) | 97.8 (90–100) |
+| `link-interruption` r | 59.2 (20–90) | 59.4 (20–90) |
+| `field-links` r | 49.2 (17–94) | 49.4 (17–96) |
+| `flapping` r, spans (seven seeds; the eighth ended with an error before) | 46.0 (18–67) | 47.4 (20–68) |
+
+Random applications hardly gain. Violations fell from 5 to 1. That one, of `field-links` r 72007, was fixed afterwards: an acknowledgement of the sender had ended the search for the first transmission.

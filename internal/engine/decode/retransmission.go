@@ -54,7 +54,8 @@ func (h *history) findAcknowledgedMiss(direction flow.Direction, sequence uint32
 // on, or 0. Nothing in a segment marks it as a retransmission, so the search reaches the previous activity of the flow.
 func (h *history) searchTransmissions(direction flow.Direction, sequence uint32) (first, earliestCopy int) {
 	first = -1
-	hasContext := false
+	// An acknowledgement of the sender shows that it has sent those bytes, but not when. hasCopy is set once a payload does.
+	hasContext, hasCopy := false, false
 	earliestActivity := 0
 	isAcknowledged, isTested := false, false
 	// In the usual case, the first tile with a segment ends the search.
@@ -67,6 +68,7 @@ func (h *history) searchTransmissions(direction flow.Direction, sequence uint32)
 		case len(segments) > 0 && !h.getConnection(offset).EndsAt(direction, sequence) && hasBytesFrom(segments, sequence):
 			first, earliestCopy = offset, offset
 			hasContext = flow.Subtract(segments[0].GetEnd(), sequence) <= 0
+			hasCopy = slices.ContainsFunc(segments, func(s flow.Segment) bool { return s.Length > 0 && flow.Subtract(s.GetEnd(), sequence) > 0 })
 		case len(segments) > 0:
 			if !hasContext {
 				first, hasContext = offset, true
@@ -90,7 +92,7 @@ func (h *history) searchTransmissions(direction flow.Direction, sequence uint32)
 		if isAcknowledged {
 			silence = earliestActivity - offset
 		}
-		if silence >= timeline.CountTiles(flow.MaxBackoff) || hasContext && (earliestCopy < 0 || !isAcknowledged) ||
+		if silence >= timeline.CountTiles(flow.MaxBackoff) || hasContext && (hasCopy || earliestCopy == 0 && !isAcknowledged) ||
 			h.lacksWholeTile(offset) && (isAcknowledged || !h.isReset(direction)) {
 			break
 		}

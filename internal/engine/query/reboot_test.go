@@ -125,28 +125,33 @@ func TestReplyThatIsQueuedWhenItsCallerRebootsIsAGap(t *testing.T) {
 func TestRetransmissionAfterAnAcknowledgementOfSeveralSegmentsIsOneStep(t *testing.T) {
 	t.Parallel()
 	const start = 10 * time.Second
-	site := journeytest.NewSite(t, journeytest.BinaryTCP, time.Millisecond, time.Minute)
-	outer := site.Connect(5*time.Second, journeytest.Gateway)
-	for id := 1; id <= 3; id++ {
-		outer.Send(start+time.Duration(id)*time.Millisecond, journeytest.Client, journeytest.Message{Type: "PlanJourney", CallID: id, Train: id}, journeytest.BothTaps)
-	}
-	sendReply := func(connection *journeytest.Connection, delay time.Duration, id int) {
-		connection.SendUnacknowledged(start+delay, journeytest.Server, journeytest.Message{Type: "ServerError", CallID: id}, journeytest.BothTaps)
-	}
-	// The network loses the first and the third reply. The timer repeats only the first.
-	beforeFirst := *outer
-	sendReply(outer, 10*time.Millisecond, 1)
-	sendReply(outer, 11*time.Millisecond, 2)
-	beforeThird := *outer
-	sendReply(outer, 300*time.Millisecond, 3)
-	for _, delay := range []time.Duration{510 * time.Millisecond, 1510 * time.Millisecond, 3650 * time.Millisecond} {
-		sendReply(new(beforeFirst), delay, 1)
-	}
-	beforeThird.SendControl(start+3940*time.Millisecond, journeytest.Client, packet.ACK)
-	sendReply(&beforeThird, 3941*time.Millisecond, 3)
-	outer.SendControl(start+4230*time.Millisecond, journeytest.Client, packet.ACK)
-	const expected = "complete; PlanJourney 1 (ServerError); PlanJourney 2 (ServerError); PlanJourney 3 (ServerError)"
-	if actual := journeytest.DescribeAnswer(site.Explain(start, start+5*time.Second, trace.Query{})); actual != expected {
-		t.Errorf("the answer is %q, expected %q", actual, expected)
+	for _, sendsAcknowledgement := range []bool{false, true} {
+		site := journeytest.NewSite(t, journeytest.BinaryTCP, time.Millisecond, time.Minute)
+		outer := site.Connect(5*time.Second, journeytest.Gateway)
+		for id := 1; id <= 3; id++ {
+			outer.Send(start+time.Duration(id)*time.Millisecond, journeytest.Client, journeytest.Message{Type: "PlanJourney", CallID: id, Train: id}, journeytest.BothTaps)
+		}
+		sendReply := func(connection *journeytest.Connection, delay time.Duration, id int) {
+			connection.SendUnacknowledged(start+delay, journeytest.Server, journeytest.Message{Type: "ServerError", CallID: id}, journeytest.BothTaps)
+		}
+		// The network loses the first and the third reply. The timer repeats only the first.
+		beforeFirst := *outer
+		sendReply(outer, 10*time.Millisecond, 1)
+		sendReply(outer, 11*time.Millisecond, 2)
+		beforeThird := *outer
+		sendReply(outer, 300*time.Millisecond, 3)
+		for _, delay := range []time.Duration{510 * time.Millisecond, 1510 * time.Millisecond, 3650 * time.Millisecond} {
+			if sendsAcknowledgement && delay > 3*time.Second { // its sequence number follows the third reply
+				outer.SendControl(start+2900*time.Millisecond, journeytest.Server, packet.ACK)
+			}
+			sendReply(new(beforeFirst), delay, 1)
+		}
+		beforeThird.SendControl(start+3940*time.Millisecond, journeytest.Client, packet.ACK)
+		sendReply(&beforeThird, 3941*time.Millisecond, 3)
+		outer.SendControl(start+4230*time.Millisecond, journeytest.Client, packet.ACK)
+		const expected = "complete; PlanJourney 1 (ServerError); PlanJourney 2 (ServerError); PlanJourney 3 (ServerError)"
+		if actual := journeytest.DescribeAnswer(site.Explain(start, start+5*time.Second, trace.Query{})); actual != expected {
+			t.Errorf("acknowledgement %v: the answer is %q, expected %q", sendsAcknowledgement, actual, expected)
+		}
 	}
 }
