@@ -43,7 +43,7 @@ class ArchiveSchedule(Schedule):
             "-s3.port.iceberg=0", "-master.telemetry=false", "-master.volumeSizeLimitMB=64", "-volume.max=64", "-volume.minFreeSpace=10MiB",
             "-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock"])
         wait_until(lambda: subprocess.run(["curl", "-fsm5", "--noproxy", "*", "-XPUT", "--aws-sigv4", "aws:amz:us-east-1:s3", "-u", "test-access-key:test-secret-key",
-                                           f"http://10.77.0.1:{S3_PORT}/evidence"], capture_output=True).returncode == 0, "the bucket is created")
+                                           f"http://10.77.0.1:{S3_PORT}/evidence"], check=False, capture_output=True).returncode == 0, "the bucket is created")
 
     def list_objects(self) -> list[Path]:
         return sorted(self.archive_directory.glob("segments/**/*.v1"))

@@ -33,7 +33,7 @@ def run_seed(binaries: Path, seed: int, directory: Path, previous: Path | None) 
     for run_step in (schedule.run, schedule.cluster.stop_processes, lambda: check_history(schedule)):
         try:
             run_step()
-        except Exception:
+        except Exception:  # noqa: BLE001 (any error is reported as a violation)
             schedule.report.add_violation("incomplete", traceback.format_exc())
     (directory / "report.json").write_text(json.dumps({"schedule": schedule.describe(), **vars(schedule.report)}, indent=1))
 

@@ -126,7 +126,7 @@ class Cluster:
         """Runs a kilntrace command against all collectors, and records it."""
         start, server = time.time(), self.addresses if self.accepts_server_list else self.collectors[0].address
         result = subprocess.run([self.kilntrace, *arguments, "--server", server, "--credentials", self.credentials / f"{role}.pem"],
-                                capture_output=True, text=True, timeout=90)
+                                check=False, capture_output=True, text=True, timeout=90)
         self.record({"kind": "command", "arguments": list(map(str, arguments)), "role": role, "start": start, "end": time.time(),
                      "code": result.returncode, "stderr": result.stderr})
         return result

@@ -33,7 +33,7 @@ def compute_oracle(schedule) -> dict[str, bytes]:
     source = ["--model", schedule.workload.model, "--captures", schedule.oracle_captures, "--format", "json"]
 
     def run_offline(*arguments) -> bytes:
-        result = subprocess.run([schedule.binaries / "kilntrace", *arguments, *source], capture_output=True,
+        result = subprocess.run([schedule.binaries / "kilntrace", *arguments, *source], check=False, capture_output=True,
                                 env={"XDG_CACHE_HOME": schedule.directory / "cache", "TMPDIR": schedule.directory})
         if result.returncode not in (0, 3):
             schedule.report.add_violation("offline-error", f"{arguments} exits {result.returncode}: {result.stderr.decode()}")
@@ -168,7 +168,7 @@ def check_truth(schedule, answers: dict, oracle: dict) -> None:
             path.write_text("".join(json.dumps(results[round_index] if round_index < len(results) else json.loads(oracle[get_request_key(request)]),
                                                separators=(",", ":")) + "\n" for request, results in zip(requests, recorded)))
             score = json.loads(subprocess.run([schedule.binaries / "kilnsim", "score", "--truth", schedule.workload.directory / "truth.jsonl",
-                                               "--format", "json", path, *["--cause-only"] * (kind == "cause-only")], capture_output=True).stdout)
+                                               "--format", "json", path, *["--cause-only"] * (kind == "cause-only")], check=False, capture_output=True).stdout)
             wrong = score["metrics"]["confident-causes-wrong"]
             report.counts["confident causes, the filling answers included"] += wrong["total"]
             report.counts["confident causes that are wrong"] += wrong["count"]
@@ -189,7 +189,7 @@ def check_other_events(schedule) -> None:
             report.add_violation("lost-hold", hold["id"])
     for event in cluster.list_events("export"):
         report.counts["bundles verified"] += 1
-        result = subprocess.run([cluster.kilntrace, "verify", event["path"]], capture_output=True, text=True)
+        result = subprocess.run([cluster.kilntrace, "verify", event["path"]], check=False, capture_output=True, text=True)
         if event["code"] not in (0, 3) or result.returncode not in (0, 3 * event.get("is_previous", 0)):  # 3: of another solver revision
             report.add_violation("wrong-export", f"{event}: verify exits {result.returncode}: {result.stderr}")
 

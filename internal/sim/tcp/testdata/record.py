@@ -63,7 +63,7 @@ def record_case(case):
     server = subprocess.Popen(["ip", "netns", "exec", "server", sys.executable, __file__, "--server"])
     os.environ["SERVER"] = str(server.pid)
     time.sleep(2)
-    subprocess.run(["ip", "netns", "exec", "client", sys.executable, __file__, "--client", case])
+    subprocess.run(["ip", "netns", "exec", "client", sys.executable, __file__, "--client", case], check=False)
     server.kill()
     tap.terminate()
     tap.wait()
