@@ -205,13 +205,17 @@ Not checked here: the 2 s until acknowledgements resume, that every fault gets a
 | `1ac2a7a0`, `90c2eb70` | upgrades under load from `0770c182`, `170a731` and `90afa06`, with a spooled backlog; seeds 71041 to 71047, 71201 to 71205 | 7 of 7 |
 | `f50a1229` | both demos on a fresh clone, and from the unpacked release archive | 4 of 4 |
 | `5f4e611e` | `run-cases`, eight at a time on four cores | 152 of 164 |
+| `90c2eb70` | the 129 cases that take up to 45 s | 119 of 129 |
+| `90c2eb70` | `kilnsim faults --previous`, five schedules from the three releases; seed 71200 | 5 of 5 |
+| `90c2eb70` | seeds 71039 and 71057 again, after the last correction of the check, beside other runs | 1 of 2: 71057 had 29 refusals after 9 s |
+| `a17c3b91` | seeds 71070 to 71072, 71080 to 71082, and 71057 again | 5 of 7: 71057 had 2 such refusals. In 71070, two of 16 confident causes, offline too, blame an unsent call where a hidden call of the same handler had stalled. |
 
-The 16 seeds recorded 7,027 queries, searches and lists of incidents. 4,530 were compared with the capture files, and 1,046 distinct answers with the ground truth. The longest took 9.1 s.
+The 16 seeds of the first row recorded 7,027 queries, searches and lists of incidents. 4,530 were compared with the capture files, and 1,046 distinct answers with the ground truth. The longest took 9.1 s.
 No segment, hold or audit record was lost, none of 92 requests with a revoked certificate was served, and 144 bundles verified. Six seeds failed:
 
 | seeds | rule | what happened |
 |---|---|---|
-| 71032, 71058 | `false-incident` | A partial result named a healthy host as `stalled` at 0.96 and 0.98, while that host's capture was among its missing ranges. Four of 948 incidents. Not fixed. |
+| 71032, 71058 | `false-incident` | A partial result named a healthy host as `stalled` at 0.96 and 0.98, while that host's capture was among its missing ranges. Four of 948 incidents. Not checked again. |
 | 71036 | `wrong-inference` | Two of 22 confident causes, offline too, name the unsent call below a hidden call that timed out. The truth takes the timeout as the origin. Not fixed. |
 | 71035, 71038, 71039 | `deadline` | 12 queries were refused after 9 s, nearly all with empty caches, while five processes shared two cores. P8 allows that under overload; that it was overload is inferred from the growing waits. |
 
@@ -246,7 +250,7 @@ It also took every refusal for overload as a violation at first. It now counts t
 | `known-52` | It fails on `0770c182` too. |
 | `known-04`, `known-06`, `known-19`, `known-10` | They measure time, and had a fraction of a core. The first three are known to fail on a busy machine. |
 
-Since `5eace335`, cases that upgrade from `90afa06` one collector at a time fail in their set-up too.
+Since `5eace335`, cases that upgrade from `90afa06` one collector at a time fail in their set-up too. The three that use an earlier release hold on `a17c3b91` with `0770c182` in its place.
 
 ## Changes of tests and checkers
 
