@@ -18,3 +18,6 @@ Each violation of the accuracy runs was traced in the packets. They had five cau
 **Tests**, each seen to fail without its fix: `TestEachEventOfAnOutageIsInOneRun`, which looks up every event of a whole capture (`-scenarios`, `-first-seed` and `-seed-count` widen it),
 `TestRetransmissionThatOnlyItsReceiverCapturesJoinsItsCall`, `TestReplyThatIsQueuedWhenItsCallerRebootsIsAGap` and `TestHostWhoseDatagramsAreLostIsTheIncident`.
 `TestPacketWithoutItsEgressCopyIsNotReceivedDuringAnInterruption` has the datagram's case. The first passed on 32 small workloads of four scenarios, seeds 70001 to 70008.
+
+**Afterwards**, 64 workloads with a tap on each host (seeds 72011 to 72018) had no violation, and one of 32 under mirror ports (72021 to 72028) had two. The mirror had missed the RST of a rebooted host, so
+the call counted as possibly intercepted and had no gap. A call whose path was blocked no longer does (`TestCallToADeadHostHasAGapAlthoughNoTapShowsWhoResetIt`).

@@ -110,3 +110,12 @@ func TestImportOfAMirrorStoresWhatFilesGiveEachHost(t *testing.T) {
 		capturetest.RequireEqualFrames(t, stored, expected)
 	}
 }
+
+// The mirror misses the retransmission that a rebooted host resets, and that RST. No middlebox has taken a call that was unacknowledged for seconds.
+func TestCallToADeadHostHasAGapAlthoughNoTapShowsWhoResetIt(t *testing.T) {
+	t.Parallel()
+	site := workloadtest.Simulate(t, scenario.Options{Scenario: "host-reboot", Seed: 72024, HostCount: 12, HostsPerTap: 4, HostRate: 300, QueryCount: 40})
+	if report := site.ScoreQueries(t, site.NewEngine(t, site.Captures, query.Options{}), workload.QueriesFile); report.ViolationCount > 0 {
+		t.Errorf("the violations are %+v, expected none", report.Violations)
+	}
+}

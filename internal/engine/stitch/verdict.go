@@ -91,7 +91,7 @@ func (t *tree) decideDelivery(n *node) verdict.Delivery {
 		IsRejected:     n.primary.Event.IsDiscarded && n.primary.Event.ID.Flow.Transport == wire.RedundantUDP && !n.hasEffect,
 		IsConfirmed:    !isUnseen || n.hasObservedEffect && !isOnlyAborted || n.receiver != nil && !n.receiver.Event.DeliveryUnknown && !mayBeLost,
 		IsReplyIgnored: call != n && t.isIgnoredReply(n),
-		MayBeIntercepted: isUnseen && isTapIntact && isOnlyAborted &&
+		MayBeIntercepted: isUnseen && isTapIntact && isOnlyAborted && !isPathBlocked &&
 			n.abort.getConnectionError() != wire.ConnectionUnreachable && !n.abort.sender.isCaptured(),
 		IsAbsent:      isTapIntact && !n.hasEffect && (n.receiver == nil || n.receiver.Event.Kind == wire.KindCall),
 		HasFailedCall: call.verdict.Outcome != "",
