@@ -140,6 +140,8 @@ A violation in `field-links` r 70007 had another cause. After a timeout a sender
 What remains is mostly undecidable by order alone: a backlog without fields in which timers or optional steps have written, an unsent call with two dead receivers and no key, and the overload after a recovery.
 One of 7 confident causes of `flapping` r 52001 from spans exchanges two equal requests that are 90 µs apart (known issue 7.5).
 In `host-death` r 71036, two causes at 0.995 name an unsent call where the hidden call around it timed out first. That call lies in a branch that the profile never took (0 of 240), with a shorter timeout than its profiled twin. The packets are equal.
+In `outage-mix` s 71070, two at 0.998 name an unsent call to an instance on a silent host, where the request had called another instance on its own host, which hung at the same time. Neither call has a packet.
+No fix was attempted for that one. Both are expected failures of `confident-outage-causes`.
 
 **Unused seeds 72001 to 72008**, paired with `5f4e611e` (`--hosts 12 --host-rate 400 --queries 60`). Right causes in percent, with the range:
 

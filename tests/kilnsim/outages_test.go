@@ -60,3 +60,21 @@ func TestRecordedOutageHasItsTruth(t *testing.T) {
 	_, err = os.Stat(filepath.Join(directory, workload.CaptureDirectory, file.Header.Faults[0].Hosts[0], "boot-2.pcap"))
 	testutil.NoError(t, err)
 }
+
+func TestCalibrationBelowAHiddenTimeout(t *testing.T) {
+	t.Parallel()
+	for _, flags := range [][]string{
+		{"--application", "random", "--scenario", "host-death", "--seed", "71036"},
+		{"--scenario", "outage-mix", "--seed", "71070", "--hosts-per-tap", "4"},
+	} {
+		directory := t.TempDir()
+		runKilnsim(t, append([]string{"simulate", "--hosts", "12", "--host-rate", "300", "--queries", "30", "--profile-messages", "30000",
+			"--output", directory}, flags...)...)
+		wrong := measureAccuracy(t, directory)[0].Accuracy.Metrics[score.ConfidentCausesWrong]
+		testutil.ExpectFailure(t, "confident-outage-causes", func(t testing.TB) {
+			if wrong.Count > 0 {
+				t.Errorf("%v: %s is %v, expected none", flags, score.ConfidentCausesWrong, wrong)
+			}
+		})
+	}
+}
