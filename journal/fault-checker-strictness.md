@@ -22,8 +22,10 @@ as the answer of a `cause_only` query. `TestPlantedWrongResultsAreViolations` ha
 
 | Seed | Violation | What was true | Rule now |
 |---|---|---|---|
-| 70149 | `wrong-timeline`: a complete timeline lacked an event | Its sender's tap had missed it, and its receiver had not been imported. The oracle without that host gives the same bytes | A complete result must equal the oracle's for the whole captures, or for those that had been imported at some time during the request |
+| 70149 | `wrong-timeline`: a complete timeline lacked an event | Its sender's tap had missed it, and its receiver had not been imported. The oracle without that host gives the same bytes | A complete timeline must equal the oracle's for the whole captures, or for those that had been imported at some time during the request |
 | 71102 | `wrong-missing`: a range was one tile shorter than the oracle's | The query had the watermarks of its start. One segment had been sent 1 ms before that and was acknowledged later, so no view by the time of sending had them | The views by the time of acknowledgement are tried too, for exact bytes |
+
+The first rule was also applied to answers and exports. A second reader (a model) rejected that, since no seed needs it, and it was removed.
 
 For the first, naming every uncaptured peer around each loss was rejected: that is what makes 42 to 72 of 200 answers partial beside a silent agent, against 8 to 17 beside an uncaptured host ([absent-hosts.md](absent-hosts.md)).
 

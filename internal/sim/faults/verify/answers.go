@@ -198,7 +198,7 @@ func (c *checker) checkModelVersion(event history.Query, version string) {
 
 // compareWithOracle requires the bytes of the oracle's answer.
 func (a *answerChecker) compareWithOracle(ctx context.Context, o *oracle, event history.Query, encoded []byte) error {
-	expected, err := a.findExpected(ctx, o, event, encoded)
+	expected, err := o.engine.Explain(ctx, event.Query)
 	if err != nil {
 		return err
 	}

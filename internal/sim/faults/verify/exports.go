@@ -34,7 +34,7 @@ func (a *answerChecker) checkExports(ctx context.Context) error {
 			continue
 		}
 		actualBytes := agentStateDetail.ReplaceAll(answer.AppendJSON(nil), []byte("$1"))
-		expected, err := a.findExpected(ctx, o, asQuery, actualBytes)
+		expected, err := o.engine.Explain(ctx, asQuery.Query)
 		if err != nil {
 			return fmt.Errorf("%s: %w", describeSearch(event), err)
 		}

@@ -1,17 +1,14 @@
 package verify
 
 import (
-	"bytes"
 	"context"
 	"slices"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/packets/capture"
-	"kilntrace/internal/sim/faults/history"
 )
 
-// An import changes the captures. A result from before it must equal the oracle's without that host.
+// An import changes the captures. A timeline from before it must equal the oracle's without that host.
 
 // listUnimportedSets returns each set of hosts that can have been those without any import at some time in interval.
 func (c *checker) listUnimportedSets(interval timeline.Range) [][]string {
@@ -38,20 +35,6 @@ func (c *checker) listEarlierSources(o *oracle, interval timeline.Range) (source
 		}
 	}
 	return sources
-}
-
-// findExpected returns the oracle's answer to event from the whole captures, unless an earlier state of the imports gives exactly encoded.
-func (c *checker) findExpected(ctx context.Context, o *oracle, event history.Query, encoded []byte) (*trace.Answer, error) {
-	expected, err := o.engine.Explain(ctx, event.Query)
-	if err != nil || bytes.Equal(encoded, expected.AppendJSON(nil)) {
-		return expected, err
-	}
-	for _, source := range c.listEarlierSources(o, event.Interval) {
-		if earlier, err := o.explainFrom(ctx, event.Query, source); err != nil || bytes.Equal(encoded, earlier.AppendJSON(nil)) {
-			return earlier, err
-		}
-	}
-	return expected, nil
 }
 
 // unimportedSource is a Source that has captured nothing of hosts.
