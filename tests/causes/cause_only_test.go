@@ -126,6 +126,9 @@ func TestCauseOnlyStatesTheLinksOfTheWholeTrace(t *testing.T) {
 		"late lost reply":      {Scenario: "storm", Application: "signalling", HostRate: 300, Seed: 70105},
 		"late hidden timeout":  {Scenario: "hot10", Application: "random", HostRate: 300, Seed: 70104},
 		"block after an event": {Scenario: "outage-mix", Application: "random", HostRate: 200, Seed: 30404},
+		"late hidden reply":    {Scenario: "few-fields", Application: "signalling", HostRate: 300, Seed: 70105},
+		"one-way slow link":    {Scenario: "field-links", Application: "random", HostRate: 300, Seed: 70105},
+		"late timer":           {Scenario: "outage-mix", Application: "random", HostRate: 300, Seed: 70104},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -31,6 +31,10 @@ func (t *tree) alignClocks() []trace.Clock {
 	for _, n := range t.nodes {
 		t.assignTimes(n, func(e *end) int64 { return offsets[clockIndexes[e.vertex.host]].Value })
 	}
+	t.boundEstimatedTimes()
+	for _, n := range t.nodes {
+		n.enforceCausalOrder()
+	}
 	for index, host := range hosts {
 		offset := offsets[clockIndexes[host]]
 		clocks[index].OffsetNS, clocks[index].UncertaintyNS = offset.Value, offset.Uncertainty
@@ -61,7 +65,7 @@ func (t *tree) listSamples(clockIndexes map[deployment.HostIndex]int) []clock.Sa
 	return samples
 }
 
-// assignTimes corrects the times of n. Its predecessors must have theirs.
+// assignTimes sets the times of n on the clock of the root's host.
 func (t *tree) assignTimes(n *node, getOffset func(*end) int64) {
 	sender, receiver := n.sender, n.receiver
 	// One tap's record and the typical transit give a better time than the other host's estimate.
@@ -80,6 +84,30 @@ func (t *tree) assignTimes(n *node, getOffset func(*end) int64) {
 	if sender == nil {
 		n.times.Send = n.times.Receive - t.transit.Typical
 	}
+}
+
+// boundEstimatedTimes moves each message that no tap captured before the captured messages that follow it. An estimate
+// comes from one host's run, and enforceCausalOrder would otherwise add its error to those captured times.
+func (t *tree) boundEstimatedTimes() {
+	for _, n := range t.nodes {
+		n.latestReceive = math.MaxInt64
+	}
+	for _, n := range slices.Backward(t.nodes) {
+		latest := n.times.Send
+		if !n.sender.isCaptured() && !n.receiver.isCaptured() {
+			n.times, latest = n.times.ClampBefore(n.latestReceive), n.latestReceive-clock.MinTransit
+		}
+		if n.parent != nil {
+			n.parent.latestReceive = min(n.parent.latestReceive, latest)
+		}
+		for _, predecessor := range n.after {
+			predecessor.latestReceive = min(predecessor.latestReceive, latest)
+		}
+	}
+}
+
+// enforceCausalOrder moves n after its predecessors, whose times must be final.
+func (n *node) enforceCausalOrder() {
 	earliest := int64(math.MinInt64)
 	if n.parent != nil {
 		earliest = n.parent.times.Receive

@@ -28,6 +28,7 @@ type node struct {
 	after             []*node
 	from, to          participant
 	times             clock.Interval
+	latestReceive     int64 // see boundEstimatedTimes
 	confidence        float64
 	verdict           verdict.Verdict  // of a call
 	delivery          verdict.Delivery // of an observed message; set with step

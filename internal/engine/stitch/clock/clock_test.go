@@ -56,7 +56,7 @@ func TestClampAfter(t *testing.T) {
 	for _, test := range []struct{ input, expected Interval }{
 		{Interval{6000, 9000}, Interval{6000, 9000}},
 		{Interval{1000, 9000}, Interval{5000, 9000}},
-		{Interval{7000, 2000}, Interval{7000, 7000 + minTransit}},
+		{Interval{7000, 2000}, Interval{7000, 7000 + MinTransit}},
 	} {
 		if actual := test.input.ClampAfter(5000); actual != test.expected {
 			t.Errorf("%v after 5000 is %v, expected %v", test.input, actual, test.expected)

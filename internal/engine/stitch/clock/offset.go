@@ -29,8 +29,23 @@ type edge struct {
 // EstimateOffsets returns the offsets that map each host's clock to that of host 0. Each offset follows
 // the path of host pairs with the least total uncertainty. A host without such a path has a zero Offset.
 func EstimateOffsets(hostCount int, samples []Sample, transit Transit) []Offset {
-	edges := buildEdges(hostCount, samples, transit)
-	offsets, reached := make([]Offset, hostCount), make([]bool, hostCount)
+	offsets := followEdges(buildEdges(hostCount, samples, transit, false))
+	if slices.ContainsFunc(samples, func(sample Sample) bool { return sample.contradicts(offsets, transit) }) {
+		return followEdges(buildEdges(hostCount, samples, transit, true))
+	}
+	return offsets
+}
+
+// contradicts reports whether offsets put the receipt of s before its send, by more than all uncertainties allow.
+// A message that was assumed to have the typical transit then crossed a slow link.
+func (s Sample) contradicts(offsets []Offset, transit Transit) bool {
+	sender, receiver := offsets[s.Sender], offsets[s.Receiver]
+	return s.Uncertainty == 0 &&
+		sender.Value-receiver.Value-s.Delta > sender.Uncertainty+receiver.Uncertainty+capturedTolerance*transit.Uncertainty
+}
+
+func followEdges(edges [][]edge) []Offset {
+	offsets, reached := make([]Offset, len(edges)), make([]bool, len(edges))
 	reached[0] = true
 	for queue := []int{0}; len(queue) > 0; queue = queue[1:] {
 		base := offsets[queue[0]]
@@ -45,7 +60,8 @@ func EstimateOffsets(hostCount int, samples []Sample, transit Transit) []Offset 
 	return offsets
 }
 
-func buildEdges(hostCount int, samples []Sample, transit Transit) [][]edge {
+// buildEdges returns the edges of each host. With hasSlowLink, the whole Delta of a sample that alone determines an edge can be transit.
+func buildEdges(hostCount int, samples []Sample, transit Transit, hasSlowLink bool) [][]edge {
 	// The fastest message of each direction has the least queueing in its Delta.
 	best := map[int]*Sample{}
 	for index := range samples {
@@ -59,7 +75,11 @@ func buildEdges(hostCount int, samples []Sample, transit Transit) [][]edge {
 	edges := make([][]edge, hostCount)
 	for _, direction := range slices.Sorted(maps.Keys(best)) {
 		forward := best[direction]
-		offset := estimatePair(forward, best[forward.Receiver*hostCount+forward.Sender], transit)
+		backward := best[forward.Receiver*hostCount+forward.Sender]
+		offset := estimatePair(forward, backward, transit)
+		if hasSlowLink && (backward == nil || isConsistentEstimate(forward, backward, transit)) {
+			offset.Uncertainty += max(forward.Delta, 0)
+		}
 		edges[forward.Sender] = append(edges[forward.Sender], edge{forward.Receiver, offset})
 		edges[forward.Receiver] = append(edges[forward.Receiver], edge{forward.Sender, Offset{-offset.Value, offset.Uncertainty}})
 	}
