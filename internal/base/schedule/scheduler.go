@@ -23,14 +23,15 @@ type Scheduler struct {
 	// lacksSpareProcessor says that the network is served only by the processors on which the tasks run.
 	lacksSpareProcessor bool
 
-	mutex            sync.Mutex
-	runningCount     int // of the tasks that have started and are not blocked
-	waitingCount     int // of the tasks in all queues
-	lastSequence     uint64
-	reservationCount int
-	queryCredit      time.Duration // of one core, as of creditedAt
-	creditedAt       time.Time
-	classes          [PriorityCount]class
+	mutex                               sync.Mutex
+	runningCount                        int // of the tasks that have started and are not blocked
+	waitingCount                        int // of the tasks in all queues
+	lastSequence                        uint64
+	reservationCount                    int
+	yieldedQueryCount, yieldedPassCount int           // see getYielderCount
+	queryCredit                         time.Duration // of one core, as of creditedAt
+	creditedAt                          time.Time
+	classes                             [PriorityCount]class
 }
 
 type class struct {

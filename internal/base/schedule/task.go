@@ -33,6 +33,7 @@ type task struct {
 
 	priority              Priority
 	hasStarted, isRunning bool
+	hasYielded            bool          // it counts for getYielderCount
 	changedAt             time.Time     // when it began to wait, to run or to block
 	busyTime              time.Duration // up to changedAt
 	// While the task waits, it is at queueIndex of queue, and granted is closed when it may run.
@@ -86,6 +87,9 @@ func (t *task) finish() {
 	t.dequeue()
 	if t.hasStarted {
 		s.classes[t.priority].startedCount--
+	}
+	if t.hasYielded {
+		*s.getYielderCount(t.priority)--
 	}
 	t.releaseCore()
 	s.grantCores()
@@ -187,6 +191,10 @@ func (t *task) offerCore() (granted chan struct{}) {
 	if !t.isRunning || isShort || !s.isReserved() && !s.hasWaitingDelta() {
 		return nil
 	}
+	// A paused task keeps its memory, and another may start in its place.
+	if t.hasYielded = t.hasYielded || s.tryCountYielder(t.priority); !t.hasYielded {
+		return nil
+	}
 	if t.releaseCore(); t.priority == SmallQuery {
 		s.classes[SmallQuery].startedCount--
 		s.classes[LargeQuery].startedCount++
@@ -195,6 +203,24 @@ func (t *task) offerCore() (granted chan struct{}) {
 	granted = t.enqueue(&s.classes[t.priority].resuming)
 	s.grantCores()
 	return granted
+}
+
+// getYielderCount returns the number of unfinished tasks that have yielded, of the queries or else of the rest. It requires the mutex.
+func (s *Scheduler) getYielderCount(priority Priority) *int {
+	if priority.IsQuery() {
+		return &s.yieldedQueryCount
+	}
+	return &s.yieldedPassCount
+}
+
+// tryCountYielder adds a task to getYielderCount, unless that has one for each core.
+func (s *Scheduler) tryCountYielder(priority Priority) bool {
+	count := s.getYielderCount(priority)
+	if *count == s.coreCount {
+		return false
+	}
+	*count++
+	return true
 }
 
 func (t *task) resume() { t.waitForCore(t.requestCore()) }

@@ -64,3 +64,22 @@ func TestLongPassesLeaveAThirdOfTheCoresOnlyWhileAQueryRuns(t *testing.T) {
 		tasks.Wait()
 	})
 }
+
+func TestPausedTasksAreBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New(4)
+		var tasks sync.WaitGroup
+		for range 100 {
+			tasks.Go(func() { runYielding(t, s, SmallQuery, time.Second) })
+		}
+		for range 20 {
+			time.Sleep(500 * time.Millisecond)
+			s.mutex.Lock()
+			if count, limit := s.classes[SmallQuery].startedCount+s.classes[LargeQuery].startedCount, 3*s.coreCount; count > limit {
+				t.Errorf("%d tasks are in progress, expected at most %d", count, limit)
+			}
+			s.mutex.Unlock()
+		}
+		tasks.Wait()
+	})
+}

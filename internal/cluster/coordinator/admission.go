@@ -64,6 +64,7 @@ type admission struct {
 	// e in overloadLifetime.
 	arrivalCount              float64
 	arrivedAt, lackedCreditAt time.Time
+	slowWholeAt               time.Time // when whole traces last took longer than expansionEnd
 }
 
 // classQueue holds the queries of one costClass.
@@ -302,6 +303,12 @@ func (a *admission) getPressure() (isReducing, isMediumFull bool) {
 	return a.isReducing(), len(medium.waiting) > 0 || medium.runningCount >= medium.limit && time.Since(medium.floodedAt) < queryTimeout
 }
 
+func (a *admission) recordSlowWhole() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.slowWholeAt = time.Now()
+}
+
 // minSteadyCount is the arrivalCount from which queries come faster than one user reads their answers.
 const minSteadyCount = 6
 
@@ -313,10 +320,11 @@ func (a *admission) recordArrival() {
 	}
 }
 
-// prefersCauses reports whether steady queries exceed their share of cores that the passes lack too. Whole traces would then
-// wait for the passes, so each query first follows its causes; see execution.expandAnswer. It requires the mutex.
+// prefersCauses reports whether steady queries exceed their share of cores that the passes lack too, so that whole traces
+// are slow. Each query then first follows its causes; see execution.expandAnswer. It requires the mutex.
 func (a *admission) prefersCauses() bool {
-	return a.arrivalCount >= minSteadyCount && time.Since(a.lackedCreditAt) < overloadLifetime && a.isShedding()
+	return a.arrivalCount >= minSteadyCount && time.Since(a.lackedCreditAt) < overloadLifetime &&
+		time.Since(a.slowWholeAt) < 2*overloadLifetime && a.isShedding()
 }
 
 // tryStartWhole reports whether a query may follow its whole traces. The caller then calls finishWhole.
@@ -340,7 +348,9 @@ func (a *admission) tryStartWhole() bool {
 func (a *admission) finishWhole(duration time.Duration, wasTooSlow bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.wholeCount--
+	if a.wholeCount--; duration > expansionEnd {
+		a.slowWholeAt = time.Now()
+	}
 	if wasTooSlow {
 		a.wholeLimit, a.reducedAt = max(a.wholeLimit/2, 1), time.Now()
 	} else if duration < promptTime/2 || !a.isBusy() {

@@ -227,19 +227,19 @@ func TestCausesReplaceRefusalsOnlyUnderOverload(t *testing.T) {
 	})
 }
 
-func TestSteadyQueriesFollowTheirCausesFirstOnlyBeyondTheirShareInAStorm(t *testing.T) {
+func TestSteadyQueriesFollowTheirCausesFirstOnlyIfWholeTracesAreSlowInAStorm(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {
 		isShedding             bool
 		cost                   time.Duration
 		minReduced, maxReduced int
 	}{
-		{true, 300 * time.Millisecond, 40, 100},
-		{true, 100 * time.Millisecond, 0, 0},
-		{false, 300 * time.Millisecond, 0, 0},
+		{true, 900 * time.Millisecond, 40, 100},
+		{true, 700 * time.Millisecond, 0, 0},
+		{false, 900 * time.Millisecond, 0, 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			collector := newSimulatedCollector(2)
+			collector := newSimulatedCollector(6)
 			collector.isShedding = func() bool { return test.isShedding }
 			result := collector.runLoad(t, 100, 200*time.Millisecond, withCost(test.cost, test.cost/2))
 			if count := len(result.reduced); count+len(result.whole) != 100 || count < test.minReduced || count > test.maxReduced {

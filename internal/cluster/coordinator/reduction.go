@@ -60,6 +60,7 @@ func (e *execution) expandAnswer(ctx context.Context, reduced *trace.Answer) *tr
 		return response, err
 	})
 	if err != nil {
+		e.admission.recordSlowWhole()
 		return reduced
 	}
 	return response.Answer
