@@ -21,3 +21,8 @@ Each violation of the accuracy runs was traced in the packets. They had five cau
 
 **Afterwards**, 64 workloads with a tap on each host (seeds 72011 to 72018) had no violation, and one of 32 under mirror ports (72021 to 72028) had two. The mirror had missed the RST of a rebooted host, so
 the call counted as possibly intercepted and had no gap. A call whose path was blocked no longer does (`TestCallToADeadHostHasAGapAlthoughNoTapShowsWhoResetIt`).
+
+## An unmodeled call that timed out
+
+The final measurement ended two of 176 workloads with an internal error (`host-reboot` 53008 and `outage-mix` 53002, signalling). The search for the block behind a failed call read the call's instruction
+by its index, and an unmodeled step has none. It now passes none. Both workloads were then measured again with the rest.

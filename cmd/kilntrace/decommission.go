@@ -14,7 +14,7 @@ func newDecommissionCommand() *cobra.Command {
 		Use:   "decommission COLLECTOR --server ADDRESS",
 		Short: "Move a collector's segments to the others and remove it",
 		Long: `Move the segments of the collector with the given id or address to the others, and wait until it
-has left the cluster and exited. Interrupting this command does not stop the removal.`,
+has left the cluster. It then exits. Interrupting this command does not stop the removal.`,
 		Args: cobra.ExactArgs(1),
 	}
 	command.Flags().BoolVar(&force, "force", false,

@@ -78,3 +78,10 @@ func TestCalibrationBelowAHiddenTimeout(t *testing.T) {
 		})
 	}
 }
+
+// The run of one query has an unmodeled call that times out, and so no instruction.
+func TestUnmodeledTimeoutInAnOutageIsAnswered(t *testing.T) {
+	t.Parallel()
+	measureAccuracy(t, "--applications", "signalling", "--scenarios", "host-reboot", "--seeds", "53008", "--hosts", "12", "--host-rate", "1000",
+		"--queries", "100")[0].checkLimits(t, nil, 1)
+}

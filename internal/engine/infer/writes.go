@@ -205,7 +205,11 @@ func (a *assembly) resolveWrites(run *Run) error {
 		} else if step.isQueued() {
 			err = a.resolveQueued(run, index)
 		} else if step.Event != nil && step.Event.Outbound && (step.TimedOut || step.Aborted) {
-			step.Block, err = a.findBlockOfFailure(locator, step, a.replayer.details[index].instruction)
+			var call *program.Instruction
+			if index < len(a.replayer.steps) { // the later steps are unmodeled
+				call = a.replayer.details[index].instruction
+			}
+			step.Block, err = a.findBlockOfFailure(locator, step, call)
 		}
 		if err != nil {
 			return err
