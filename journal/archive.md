@@ -78,3 +78,8 @@ What went wrong:
 
 Incidents' examples are not held automatically. A hold keeps three minutes on each side on every host, about 14 GB a copy at 600 hosts, so a useful
 budget needs holds that live only in the archive.
+
+## Held time in a damaged object
+
+The final promise check (seed 53206) damaged an object before its eviction, and later destroyed the cluster. The verification had found the damage, but wrote again only the time that it was about to evict.
+A hold kept the rest on the collectors, so the new cluster lacked it, and said so. A failed verification now reverts the host's whole period, except what is evicted. An object that has only held time is still never verified a second time.

@@ -140,6 +140,19 @@ func TestObjectThatIsDamagedBeforeEvictionIsWrittenAgain(t *testing.T) {
 	}
 }
 
+func TestHeldTimeOfADamagedObjectIsWrittenAgain(t *testing.T) {
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		first := startFixture(t, newMemoryBucket(), nil)
+		first.uploadTiles(imported, 0, 16)
+		first.addHold("host", makeRange(2, 4))
+		first.waitForObjects()
+		first.bucket.damageObjects("segments/", func(data []byte) []byte { return data[:len(data)/2] })
+		time.Sleep(3 * retention)
+		first.Stop(0, 1, 2)
+		startFixture(t, first.bucket, nil).checkComplete(imported, 0, 16)
+	})
+}
+
 func TestDamagedObjectOfEvictedTimeIsUnavailable(t *testing.T) {
 	for name, damage := range damages {
 		t.Run(name, func(t *testing.T) {

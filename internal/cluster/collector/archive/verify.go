@@ -53,7 +53,13 @@ func (s *Service) verifyCandidates(ctx context.Context, state *catalog.State, ca
 			if candidate.Ranges = timeline.SubtractRanges(evictable, unreadable); len(candidate.Ranges) > 0 {
 				verified = append(verified, candidate)
 			}
-			if candidate.Ranges = unreadable; len(candidate.Ranges) > 0 {
+			if len(unreadable) > 0 {
+				// A damaged object can also have held time, which no eviction verifies.
+				periods := make([]timeline.Range, len(unreadable))
+				for index, part := range unreadable {
+					periods[index] = catalog.GetPeriod(part.Start)
+				}
+				candidate.Ranges = timeline.MergeRanges(periods)
 				damaged = append(damaged, candidate)
 			}
 			return nil
