@@ -40,9 +40,10 @@ func (d *Decoder) GetTraits(tuple wire.Flow) dissect.Traits {
 func (d *Decoder) PairsByOrder() bool { return d.pairsByOrder }
 
 // IsSeparable reports whether the recovered segments of connection leave its other messages as DecodeAlone gives them
-// without those segments, provided that its flow is not in Tap.ContextFlows.
+// without those segments, provided that its flow is not in Tap.ContextFlows. A segment that is dated after its successors
+// delays their EffectiveTime.
 func (d *Decoder) IsSeparable(connection *flow.Connection) bool {
-	return d.Codecs[connection.Protocol].GetTraits().CallIDBits > 0 && !connection.IsMulticast && connection.GetSummary().IsPlain
+	return d.Codecs[connection.Protocol].GetTraits().CallIDBits > 0 && !connection.IsMulticast && connection.IsMonotonic(flow.Inbound)
 }
 
 // ContainsSequence reports whether datagram, a UDP payload of described, holds the message with the given wire.ID.Sequence.
