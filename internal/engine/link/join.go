@@ -22,7 +22,7 @@ func (p *Pair) JoinTile(tile timeline.Tile) (missed []Segment) {
 	estimate := p.estimateClock(tile)
 	window := estimate.ConvertRange(tile.Range())
 	for peerTile, last := p.ListPeerTiles(tile); peerTile <= last; peerTile++ {
-		if !p.holdsWindow(tile, p.Peer.ReadPackets(peerTile), window, estimate) {
+		if !p.holdsWindow(tile, p.Peer.ReadPackets(peerTile), window, estimate) && !p.matchesShifted(peerTile, estimate) {
 			missed = append(missed, p.listMissed(peerTile, tile.Range().Widen(BurstRadius))...)
 		}
 	}
@@ -75,6 +75,13 @@ func holdsInOrder(own []*flow.Connection, direction flow.Direction, source *flow
 		}
 	}
 	return true
+}
+
+// matchesShifted reports whether estimate shifts the peer's tile, and each of its segments has a copy in the host's tiles at that
+// shift. listMissed would find nothing, but would depend on the host's coverage at the peer's time.
+func (p *Pair) matchesShifted(tile timeline.Tile, estimate *Clock) bool {
+	shift := estimate.GetTileShift()
+	return shift != 0 && len(p.compareAround(tile, tile+shift).unmatched) == 0
 }
 
 // listMissed returns the segments of the peer's tile that the host's tap has missed in span.
