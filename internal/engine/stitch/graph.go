@@ -107,17 +107,23 @@ func (v *vertex) findRetransmitted() *end {
 }
 
 // findOpposite returns the other host's view of the same message, or nil. The relation is symmetric.
-// A lost call or reply has no reliable ID, so it is joined through its counterpart.
+// A lost call or reply has no reliable ID, so it is joined through its counterpart. So are two copies that a clock step has put
+// over MaxSkew apart.
 func (e *end) findOpposite() *end {
 	if joined := e.getJoined(); joined != nil {
 		return joined
 	}
 	if joined := e.counterpart.getJoined(); joined != nil {
-		if other := joined.counterpart; other.getJoined() == nil && (e.isLost() || other.isLost()) {
+		if other := joined.counterpart; other.getJoined() == nil && (e.isLost() || other.isLost() || e.isDistantCopy(other)) {
 			return other
 		}
 	}
 	return nil
+}
+
+// isDistantCopy reports whether e and other are one captured message, at raw times that are too far apart for a lookup.
+func (e *end) isDistantCopy(other *end) bool {
+	return e.isCaptured() && other.isCaptured() && e.Event.ID == other.Event.ID && skewedPair{e, other}.getDistance() > MaxSkew
 }
 
 // assignParent links v to the run that holds the opposite end of its first message.
