@@ -91,9 +91,9 @@ func makeTail(start int64) []timeline.Range { return []timeline.Range{{Start: st
 
 // reproduceAnswer reports whether the oracle gives exactly the bytes of answer without tails, if the ranges that answer names
 // as unavailable have that reason. The engine evaluates the relevance of each missing range by itself, so it can drop an
-// irrelevant one that would have been merged with its neighbour if both were not flushed.
-func (o *oracle) reproduceAnswer(ctx context.Context, answer partialAnswer, tails hostRanges) (bool, error) {
-	source := unavailableSource{source: o.maskSource(answer.unsent, answer.named, tails)}
+// irrelevant one that would have been merged with its neighbour if both were not flushed. The ranges of downtime lie in tails, and keep their reason.
+func (o *oracle) reproduceAnswer(ctx context.Context, answer partialAnswer, tails hostRanges, downtime ...timeline.Missing) (bool, error) {
+	source := unavailableSource{source: o.maskSource(answer.unsent, answer.named, tails), unavailable: downtime}
 	for _, missing := range answer.missing {
 		if missing.Reason == string(timeline.Unavailable) {
 			source.unavailable = append(source.unavailable, timeline.Missing{
@@ -137,14 +137,25 @@ func (c *checker) findEarlierPoll(ctx context.Context, o *oracle, answer partial
 		}
 		slices.Sort(instants)
 		for _, instant := range slices.Backward(instants) {
-			absent := hostRanges{}
-			for host := range c.byHost {
-				absent[host] = subtractFrom(timeline.Range{End: noTime}, c.listRanges(host, func(e *entry) bool { return getTime(e) < instant }))
-			}
-			if isEqual, err := o.reproduceAnswer(ctx, answer, absent); err != nil || isEqual {
+			absent, downtime := c.listAbsentRanges(func(e *entry) bool { return getTime(e) < instant })
+			if isEqual, err := o.reproduceAnswer(ctx, answer, absent, downtime...); err != nil || isEqual {
 				return isEqual, err
 			}
 		}
 	}
 	return false, nil
+}
+
+// listAbsentRanges returns the time for which no captured segment has arrived, and the part of it that an arrived segment declares as
+// downtime. After a takeover, a later segment of the other agent can still supply that part.
+func (c *checker) listAbsentRanges(hasArrived func(*entry) bool) (absent hostRanges, downtime []timeline.Missing) {
+	absent = hostRanges{}
+	for host := range c.byHost {
+		captured := c.listRanges(host, func(e *entry) bool { return !e.Uncovered && hasArrived(e) })
+		absent[host] = subtractFrom(timeline.Range{End: noTime}, captured)
+		for _, span := range timeline.SubtractRanges(c.listRanges(host, hasArrived), captured) {
+			downtime = append(downtime, timeline.Missing{Host: host, Range: span, Reason: timeline.NotCaptured})
+		}
+	}
+	return absent, downtime
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/packets/segment"
 )
 
 func TestUnavailableSourceRelabelsOnlyTheGivenRanges(t *testing.T) {
@@ -38,5 +39,21 @@ func TestMaskHidesDowntimeButNotTheTimeBeforeACapture(t *testing.T) {
 	}
 	if err != nil || !slices.Equal(window.Missing, expected) {
 		t.Errorf("missing ranges are %v with error %v, expected %v", window.Missing, err, expected)
+	}
+}
+
+// A second agent has declared downtime, whose packets the first agent delivers later.
+func TestDowntimeLastsUntilItsPacketsArrive(t *testing.T) {
+	c := &checker{ledger: &ledger{byHost: map[string][]*entry{testHost: {
+		{Header: segment.Header{Epoch: 1, Range: makeRange(0, 2)}, storedAt: 2},
+		{Header: segment.Header{Epoch: 2, Range: makeRange(1, 2), Uncovered: true}, storedAt: 1},
+	}}}}
+	for instant, expected := range map[int64][]timeline.Missing{
+		0: nil, 1: {{Host: testHost, Range: makeRange(1, 2), Reason: timeline.NotCaptured}}, 2: nil,
+	} {
+		absent, downtime := c.listAbsentRanges(func(e *entry) bool { return e.storedAt <= instant })
+		if isAbsent := len(intersectRanges(makeRange(1, 2), absent[testHost])) > 0; isAbsent != (instant < 2) || !slices.Equal(downtime, expected) {
+			t.Errorf("at instant %d, %v is absent and the downtime is %v, expected %v", instant, absent, downtime, expected)
+		}
 	}
 }
