@@ -262,3 +262,26 @@ Since `5eace335`, cases that upgrade from `90afa06` one collector at a time fail
 | `5ca9caec` | Weaker: only some tests of `internal/search` run with `-race`. |
 | A skew below the limit, named beside a paused mirror port | A new exception, for one detail on the paused host. |
 | `aa0e7a9b` | Accepted for watermarks and timelines. Weaker for complete answers and exports, which may now equal an earlier state of the imports, although no seed needed that. |
+
+## After the last fixes
+
+| commit | run | passed |
+|---|---|---|
+| `9e2f2e7e` | `kilnsim faults`, seeds 53100 to 53147 | 48 of 48 |
+| `9e2f2e7e`, `c5bb9637` | this check, seeds 53200 to 53207 | 7 of 8 |
+| `cb2d95ff` | seed 53206 again after [its fix](archive.md#held-time-in-a-damaged-object); 53210, 53211, 53214 | 4 of 4 |
+| `c5bb9637` | upgrades under load from the three releases | 8 of 8 |
+| `c5bb9637` | `kilnsim faults` on outage workloads, seeds 53401 to 53406 | 4 of 6 |
+| `9e2f2e7e`, `c5bb9637` | `run-cases`, six at a time on four cores | 150 of 164 |
+| `f946c4bb` | `kilnsim faults`, seeds 53500 to 53547, six at a time on twelve cores | 46 of 48 |
+
+No run lost an acknowledged segment from the collectors. The record is not free of violations:
+
+| seed | rule | what happened |
+|---|---|---|
+| 53401, 53402 | `wrong-missing` | `false-skew`: a link interruption is named `clock_skew`, on files too. Not fixed. |
+| 53504 | `wrong-answer`, `wrong-export`, `wrong-timeline` | After a lost spool, a killed majority and a skew of 2.5 s, a range is `unavailable` where the oracle has `not_flushed`. That is the first difference in each of the nine quoted violations of 44. Not traced further (`missing-reason`). |
+| 53532 | `wrong-missing` | One tile is named `clock_skew` under a skew of 1.9 s. Not traced. |
+
+The 14 cases are those of the table above without `known-10`, and three that upgrade from `90afa06` one collector at a time. `known-04` and `known-06` refused 68 and 65 of 120 queries, on shared cores.
+The checker's view of downtime after a takeover (`f946c4bb`) had a second reader, who accepted it: it still needs exact bytes.
