@@ -14,3 +14,9 @@ virtual time; and models have zstd coders of their own.
 **Seeded schedules.** Seeds 1 to 20 found one such lock and no violation. One takes about 10 s of processor time, most of it solving.
 
 **The race detector.** With Go 1.26.8, five long tests ended with a SIGSEGV on the stack of the scheduler, only under `-race`. The cause is not traced. With one thread for each subprocess, the package passed.
+
+## A crash under the race detector
+
+The coordinator's admission tests crashed once in CI with SIGSEGV in `timer.maybeRunChan`. They slept until a past instant on many goroutines, and each `select` then ran its expired timer itself.
+I infer that these runs share one race context in a bubble. `wait.Sleep` now creates no timer for a duration that has passed. Repeated under `-race` for 50 s in two processes, those tests ended early after 31 and 5 passes before,
+and passed 335 times in each after. Whether the subprocesses of `RunVirtual` still need one thread was not tested.

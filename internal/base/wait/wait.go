@@ -8,6 +8,9 @@ import (
 
 // Sleep pauses for duration or until ctx is done, and reports whether ctx is still active.
 func Sleep(ctx context.Context, duration time.Duration) bool {
+	if duration <= 0 { // expired timers on several threads crash the race detector in a synctest bubble
+		return ctx.Err() == nil
+	}
 	timer := time.NewTimer(duration)
 	defer timer.Stop()
 	select {
