@@ -54,7 +54,7 @@ func TestAnswersChangeOnlyWithTheSolverRevision(t *testing.T) {
 
 // Beside goldenWorkloads, the bundles of revision 3 hold inputs that later releases decode differently.
 func TestBundlesOfEarlierReleasesAreIntact(t *testing.T) {
-	for revision, expectedCount := range map[int]int{3: 15, 4: 6} {
+	for revision, expectedCount := range map[int]int{3: 15, 4: 6, 5: 6} {
 		paths, err := filepath.Glob(filepath.Join("testdata", fmt.Sprint("solver-revision-", revision), "*.zip"))
 		if err != nil || len(paths) != expectedCount {
 			t.Fatalf("found the bundles %v, with the error %v; expected %d", paths, err, expectedCount)

@@ -28,7 +28,7 @@ type Model struct {
 }
 
 // SolverRevision increases whenever the same captures and model file would give another answer.
-const SolverRevision = 5
+const SolverRevision = 6
 
 // Parameters configures reconstruction.
 type Parameters struct {

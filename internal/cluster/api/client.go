@@ -29,7 +29,7 @@ const NodeHeader = "Kilntrace-Node"
 
 const (
 	// ProtocolVersion numbers the protocol between collectors, and the commands of their catalog.
-	ProtocolVersion = 5
+	ProtocolVersion = 6
 	// ProtocolHeader holds the ProtocolVersion of a request's sender. Version 1 does not send it.
 	ProtocolHeader = "Kilntrace-Protocol"
 )

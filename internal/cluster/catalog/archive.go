@@ -320,4 +320,4 @@ func (s *State) ListEvictable(candidate EpochRanges) []timeline.Range {
 }
 
 // CanArchive reports whether every member applies an ArchiveUpdate.
-func (s *State) CanArchive() bool { return s.Protocol >= api.ProtocolVersion }
+func (s *State) CanArchive() bool { return s.Protocol >= 5 }

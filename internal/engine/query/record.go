@@ -46,10 +46,10 @@ type RecordFetcher interface {
 
 // recordFormat changes with the encoding of a record or an exchange, so that no other build reads it.
 // TestDerivedDataChangesOnlyWithItsVariant in package tests fails if it does not.
-const recordFormat = 11
+const recordFormat = 12
 
 // decisionsFormat is recordFormat for the column Decisions alone.
-const decisionsFormat = 11
+const decisionsFormat = 12
 
 // tilesPerSlot is the number of tiles in a stored record.
 const tilesPerSlot = timeline.Tile(timeline.SlotLength / timeline.TileLength)
