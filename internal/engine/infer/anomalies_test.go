@@ -101,3 +101,14 @@ func TestUnprofiledOriginIsUncertainUnderAStaleModel(t *testing.T) {
 		}
 	}
 }
+
+func TestRequestOfAnUncapturedClientWithARuleIsNoSignOfAStaleModel(t *testing.T) {
+	h := newEditedHost(t, func(source *model.Model, steps []model.Step) []model.Step {
+		source.Deployment.Hosts[1].Captured = new(false)
+		source.Rules = append(source.Rules, model.Rule{Class: "Client", Trigger: "Gossip"})
+		return steps
+	})
+	if run := h.expectRun(t, grantedRun, h.addGrant(1000, 600, 5000, 1)...); run.IsModelStale {
+		t.Error("IsModelStale is true, expected false")
+	}
+}

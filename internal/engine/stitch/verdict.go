@@ -8,7 +8,7 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
-// assignVerdicts decides each call. It needs the corrected times. It removes the assumed reply of a call that timed out.
+// assignVerdicts decides each call. It needs the corrected times. It removes the assumed reply of a call on the wire that timed out.
 func (t *tree) assignVerdicts() {
 	var assumed []*node
 	for _, n := range t.nodes {
@@ -25,7 +25,7 @@ func (t *tree) assignVerdicts() {
 			call.ResumeDelay = n.findResumeTime() - n.abort.times.Send
 		}
 		n.verdict = t.DecideCall(call)
-		if n.verdict.Outcome == trace.Timeout && n.reply != nil && !n.reply.hasEffect && isReplyAssumed(call.Caller) && isReplyAssumed(call.Callee) {
+		if !n.isHidden() && n.verdict.Outcome == trace.Timeout && n.reply != nil && !n.reply.hasEffect && isReplyAssumed(call.Caller) && isReplyAssumed(call.Callee) {
 			assumed, n.reply = append(assumed, n.reply), nil
 		}
 	}

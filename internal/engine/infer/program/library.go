@@ -31,7 +31,7 @@ type Library struct {
 	types           map[string]wire.TypeIndex
 	handlers        map[string][]*Handler // by model.Rule.GetProgram
 	ruleHandlers    []*Handler            // parallel to Model.Rules
-	sentTypes       [][]bool              // by component and type; nil for a class without rules
+	sentTypes       [][]bool              // by component and type; nil for a class without rules, or on an uncaptured host
 	codes           map[string]*codeUsage // by field name
 	pooledDelay     *delay.Distribution   // for steps that the profile rarely exercised
 	unprofiledDelay *delay.Delay

@@ -18,13 +18,17 @@ func (l *Library) indexSentTypes() {
 			}
 		}
 	}
-	for _, component := range l.Model.Deployment.Components {
-		l.sentTypes = append(l.sentTypes, byProgram[component.GetProgram()])
+	site := l.Model.Deployment
+	l.sentTypes = make([][]bool, len(site.Components))
+	for index, component := range site.Components {
+		if site.Hosts[site.GetComponentHost(deployment.ComponentIndex(index))].IsCaptured() {
+			l.sentTypes[index] = byProgram[component.GetProgram()]
+		}
 	}
 }
 
 // LacksSendingRule reports whether the class of sender has rules, of which none sends messageType. It is false if
-// either is unknown.
+// either is unknown, and for a sender on a host that is not captured, since no rule sends the root of a trace.
 func (l *Library) LacksSendingRule(sender deployment.ComponentIndex, messageType wire.TypeIndex) bool {
 	if sender == deployment.UnknownComponent || messageType < 0 {
 		return false
