@@ -211,9 +211,15 @@ func (c *connectionDecoder) isLastCallAnswered(direction flow.Direction) bool {
 // which yields packets of host from the latest tile backwards.
 func (d *Decoder) MayHaveOpenCall(host deployment.HostIndex, outbound wire.Flow, tiles iter.Seq2[timeline.Tile, *flow.Packets]) bool {
 	byTile, last := map[timeline.Tile]*flow.Packets{}, timeline.Tile(0)
+	var size historySize
 	for tile, packets := range tiles {
-		if byTile[tile] = packets; packets.FindConnection(outbound).HasPayload() {
+		part := size.limitPart(packets.FindConnection(outbound))
+		if part.HasPayload() {
 			last = max(last, tile)
+		}
+		byTile[tile] = &flow.Packets{Connections: []flow.Connection{*part}, Drops: packets.Drops, Missing: packets.Missing}
+		if size = size.addPart(part); size.own >= maxCondensedSize {
+			break
 		}
 	}
 	c := d.newConnectionDecoder(host, last, func(tile timeline.Tile) *flow.Packets { return cmp.Or(byTile[tile], idleTile) })
@@ -223,7 +229,7 @@ func (d *Decoder) MayHaveOpenCall(host deployment.HostIndex, outbound wire.Flow,
 		c.session.SelectConnection(c.current)
 		c.session.AssumesClose = true
 		c.replayConnection()
-		isOpen = len(c.session.OpenCalls) > 0 || c.session.HasUnfinishedReply
+		isOpen = len(c.session.OpenCalls) > 0 || c.session.HasUnfinishedReply || c.exceedsBudget
 	})
 	return isOpen
 }

@@ -71,6 +71,7 @@ type connectionDecoder struct {
 
 	attemptedPortCounts map[scanKey]int
 	unreadRanges        []unreadRange
+	exceedsBudget       bool // the last replay has ended without input that it required
 }
 
 // The Arena of a Tap has references for the replies whose calls lie in other tiles, unless those are unusually many.

@@ -41,6 +41,8 @@ type history struct {
 
 	// earlier and later hold the tiles that have been read, by their distance from the current one minus 1.
 	earlier, later []*flow.Connection
+	// earlierSizes and laterSizes are parallel to those; see getSize.
+	earlierSizes, laterSizes []historySize
 	// earliest and latest are the outermost parts of the current incarnation in those tiles.
 	earliest, latest *flow.Incarnation
 	// earliestParts holds the value of earliest before each element of earlier was read.
@@ -80,6 +82,7 @@ func (h *history) visitIncarnations(connection *flow.Connection, visit func()) {
 func (h *history) forgetOtherTiles() {
 	h.earlier = h.earlier[:0]
 	h.later = h.later[:0]
+	h.earlierSizes, h.laterSizes = h.earlierSizes[:0], h.laterSizes[:0]
 	h.earliestParts = h.earliestParts[:0]
 	h.sparseCount = 0
 }
@@ -98,10 +101,14 @@ func (h *history) listIncarnations(connection *flow.Connection) []flow.Incarnati
 func (h *history) getConnection(offset int) *flow.Connection {
 	for len(h.earlier) < -offset {
 		h.earliestParts = append(h.earliestParts, h.earliest)
-		h.earlier = append(h.earlier, h.followConnection(-len(h.earlier)-1))
+		size := h.getSize(-len(h.earlier))
+		part := h.followConnection(-len(h.earlier)-1, size)
+		h.earlier, h.earlierSizes = append(h.earlier, part), append(h.earlierSizes, size.addPart(part))
 	}
 	for len(h.later) < offset {
-		h.later = append(h.later, h.followConnection(len(h.later)+1))
+		size := h.getSize(len(h.later))
+		part := h.followConnection(len(h.later)+1, size)
+		h.later, h.laterSizes = append(h.later, part), append(h.laterSizes, size.addPart(part))
 	}
 	switch {
 	case offset < 0:
@@ -138,6 +145,8 @@ func (h *history) resetHistory(tile timeline.Tile, read flow.PacketReader) {
 		read:             read,
 		earlier:          h.earlier,
 		later:            h.later,
+		earlierSizes:     h.earlierSizes,
+		laterSizes:       h.laterSizes,
 		earliestParts:    h.earliestParts,
 		soleIncarnations: h.soleIncarnations,
 	}
@@ -150,14 +159,14 @@ func (h *history) readConnection(offset int) *flow.Connection {
 	return h.readTile(offset).FindConnection(h.current.Flow)
 }
 
-// followConnection returns the packets of the tile at offset, which adjoins the tiles that have been read.
-func (h *history) followConnection(offset int) *flow.Connection {
+// followConnection returns the packets of the tile at offset, which adjoins the tiles that have been read. Those have size.
+func (h *history) followConnection(offset int, size historySize) *flow.Connection {
 	if h.current.Flow.Transport != wire.TCP {
-		return h.removeLateCopies(h.readConnection(offset), offset)
+		return size.limitPart(h.removeLateCopies(h.readConnection(offset), offset))
 	}
 	candidates, found := h.incarnations[offset]
 	if !found {
-		candidates = h.listIncarnations(h.removeLateCopies(h.readConnection(offset), offset))
+		candidates = h.listIncarnations(size.limitPart(h.removeLateCopies(h.readConnection(offset), offset)))
 	}
 	if h.incarnations != nil {
 		h.incarnations[offset] = candidates

@@ -295,7 +295,10 @@ func (c *connectionDecoder) addHoles(holes []Hole) {
 func (c *connectionDecoder) addAlignedHole(hole Hole) {
 	direction := hole.getDirection()
 	stream := &c.session.Streams[direction]
-	start, end := stream.GetPosition(hole.Start), stream.GetPosition(hole.End)
+	getExtent := func() dissect.Extent {
+		return dissect.Extent{Start: stream.GetPosition(hole.Start, c.session.Span.Start), End: stream.GetPosition(hole.End, c.session.Span.Start)}
+	}
+	start, end := getExtent().Start, getExtent().End
 	index := slices.IndexFunc(c.session.Skipped[direction], func(skipped dissect.Extent) bool { return skipped.Start < end && end <= skipped.End })
 	if index < 0 {
 		return
@@ -303,8 +306,7 @@ func (c *connectionDecoder) addAlignedHole(hole Hole) {
 	skipped := c.session.Skipped[direction][index]
 	hole.Start, hole.End = uint32(max(start, skipped.Start)), uint32(min(stream.FindHole(end), skipped.End))
 	if counter, counts := c.getMachine().(dissect.HoleCounter); counts {
-		extent := dissect.Extent{Start: stream.GetPosition(hole.Start), End: stream.GetPosition(hole.End)}
-		if hole.MessageCount = int32(counter.CountHoleMessages(direction, extent)); hole.MessageCount == 0 {
+		if hole.MessageCount = int32(counter.CountHoleMessages(direction, getExtent())); hole.MessageCount == 0 {
 			return
 		}
 	}

@@ -14,6 +14,7 @@ import (
 func (c *connectionDecoder) replayConnection() {
 	session, machine := &c.session, c.getMachine()
 	checkpoint, first := session.GetCheckpoint(), c.findReplayStart()
+	c.exceedsBudget = false
 	c.startMachine(machine, first, 0)
 	for hasAwaitedClose := false; !c.isAlone; {
 		if session.UpdateLimits() && c.extendWindow(session.Window.End) {
@@ -35,6 +36,9 @@ func (c *connectionDecoder) replayConnection() {
 	session.EndInput()
 	machine.Advance()
 	machine.Finish()
+	if c.exceedsBudget {
+		session.Causes = append(session.Causes, c.describeExceededBudget())
+	}
 	session.UndecodedByteCount += session.CountUndecoded()
 }
 
@@ -89,13 +93,13 @@ func (c *connectionDecoder) findReplayStart() (first int) {
 }
 
 // findEarlierStart returns the offset at which the history from first on has twice as many tiles with a payload, unless the SYN, the
-// end of the coverage or demand.History comes first. hasPackets reports whether the added tiles hold any.
+// end of the coverage, demand.History or the byte budget comes first. hasPackets reports whether the added tiles hold any.
 func (c *connectionDecoder) findEarlierStart(first int, demand dissect.Demand) (offset int, hasPackets bool) {
 	if demand.History == 0 || c.isOpenedAt(0) {
 		return first, false
 	}
-	limit := -timeline.CountTiles(demand.History)
-	for remaining := max(1, slices.Index(c.session.Parts, c.current)); remaining > 0 && first > limit; {
+	limit, isRequired := -timeline.CountTiles(demand.History), c.requiresHistory(demand)
+	for remaining := max(1, slices.Index(c.session.Parts, c.current)); remaining > 0 && first > limit && c.mayReplayBeyond(first, isRequired); {
 		previous, found := c.findPreviousPart(first, limit, demand.LacksCall && !hasPackets)
 		if first = previous; !found {
 			break
@@ -133,12 +137,12 @@ func (c *connectionDecoder) findPreviousPart(end, limit int, lacksBytes bool) (o
 	return offset, found
 }
 
-// extendWindow adds later tiles to the session until one holds the connection, or the next starts after deadline. It reports
-// whether it has added any.
+// extendWindow adds later tiles to the session until one holds the connection, the next starts after deadline, or the byte
+// budget ends. It reports whether it has added any.
 func (c *connectionDecoder) extendWindow(deadline int64) (isExtended bool) {
 	for partCount := len(c.session.Parts); c.session.Window.End <= deadline && len(c.session.Parts) == partCount; isExtended = true {
 		last := c.getLastOffset()
-		if last >= timeline.CountTiles(flow.MaxOutage) || last > 0 && c.lacksWholeTile(last) {
+		if last >= timeline.CountTiles(flow.MaxOutage) || last > 0 && (c.lacksWholeTile(last) || !c.mayReplayBeyond(last, true)) {
 			break
 		}
 		c.addTile(last + 1)

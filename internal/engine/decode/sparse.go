@@ -65,7 +65,7 @@ func (h *history) finishSearch(first int, isRepeated bool) {
 func (h *history) forgetEarlierTiles(count int) {
 	if count < len(h.earlier) {
 		h.earliest = h.earliestParts[count]
-		h.earlier, h.earliestParts = h.earlier[:count], h.earliestParts[:count]
+		h.earlier, h.earlierSizes, h.earliestParts = h.earlier[:count], h.earlierSizes[:count], h.earliestParts[:count]
 		maps.DeleteFunc(h.incarnations, func(offset int, _ []flow.Incarnation) bool { return offset < -count })
 	}
 }

@@ -31,6 +31,8 @@ type Traits struct {
 	// HasRoles says that a connection carries only the calls of its client, and the replies to them. The
 	// server is the component that lists its port.
 	HasRoles bool
+	// HasTurns says that the sides of a connection alternate, so that the first bytes of each turn show which calls have a reply.
+	HasTurns bool
 	// HasBodies says that a receiver can act on a message before its last byte.
 	HasBodies bool
 	// BacksOff says that a client fails its calls without a packet after a refused connection.
@@ -64,8 +66,12 @@ const MaxWriteGap = int64(5 * time.Millisecond)
 
 // Demand is the input that a Machine still needs for the messages of Session.Span. The zero value is none.
 type Demand struct {
-	// History is how far before Session.Span an earlier start can change those messages, or 0 once the machine is synchronized.
+	// History is how far before Session.Span an earlier start can change those messages, or 0 once the machine is synchronized. The
+	// driver also limits the bytes that it replays, so a machine must state what it doubts without them.
 	History int64
+	// IsRequired says that without History a message would be lost or mispaired, and not merely doubted. Such a demand
+	// gets a larger budget, so it must not recur in each tile of a transfer.
+	IsRequired bool
 	// LacksCall says that a reply among them has its call before Session.Window.
 	LacksCall bool
 	// Deadline is the time until which later packets can complete them.

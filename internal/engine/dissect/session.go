@@ -77,15 +77,19 @@ func (s *Session) ResetInput(start int64) {
 	s.LacksCoverage, s.controlFlags, s.Findings = false, 0, Findings{}
 	s.transport.partCount = -1
 	for direction := range flow.DirectionCount {
-		var base uint32
-		if own, reverse := s.Current.Segments[direction], s.Current.Segments[direction.Reverse()]; len(own) > 0 {
-			base = own[0].Sequence
-		} else if len(reverse) > 0 {
-			base = reverse[0].Acknowledgement
-		}
-		s.Streams[direction].reset(base)
+		s.Streams[direction].reset(findFirstSequence(s.Current, direction))
 		s.Skipped[direction] = s.Skipped[direction][:0]
 	}
+}
+
+// findFirstSequence returns the first sequence number of direction that part sends or acknowledges, or 0.
+func findFirstSequence(part *flow.Connection, direction flow.Direction) uint32 {
+	if own, reverse := part.Segments[direction], part.Segments[direction.Reverse()]; len(own) > 0 {
+		return own[0].Sequence
+	} else if len(reverse) > 0 {
+		return reverse[0].Acknowledgement
+	}
+	return 0
 }
 
 // AddPart adds the packets of the tile that follows Window, or of a later one.
@@ -98,6 +102,9 @@ func (s *Session) AddPart(tile timeline.Tile, part *flow.Connection) {
 	if part.Flow.Transport == wire.TCP {
 		s.controlFlags |= part.GetControlFlags()
 		for direction, segments := range part.Segments {
+			if part.IsPlain() || part.HasEstablishedPayload() { // a SYN or an RST can have any number
+				s.Streams[direction].followSequence(findFirstSequence(part, flow.Direction(direction)), tile.Range().Start)
+			}
 			s.Streams[direction].addSegments(part, segments, part == s.Current)
 		}
 	}

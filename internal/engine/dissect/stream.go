@@ -42,22 +42,48 @@ type Stream struct {
 	// Current is the hull of the ranges that arrived in Session.Span. It is empty if there is none.
 	Current Extent
 
-	base        int  // any position near the ranges
-	isIrregular bool // the ranges have or had a hole, or a segment repeats bytes
-	cursor      int  // the result of the last FindRange
+	base        int      // any position near the ranges before the first anchor
+	anchors     []anchor // by time
+	isIrregular bool     // the ranges have or had a hole, or a segment repeats bytes
+	cursor      int      // the result of the last FindRange
 	joined      []byte
 	lastJoin    Extent // of the bytes at the end of joined
 }
 
+// anchor is a position near the ranges from time on. Sequence numbers wrap in a long transfer, so one position does not suffice.
+type anchor struct {
+	time     int64
+	position int
+}
+
+// maxAnchorDistance leaves half of the sequence numbers that can be told apart to the bytes of one tile.
+const maxAnchorDistance = 1 << 30
+
 func (s *Stream) reset(base uint32) {
-	s.Ranges, s.joined = s.Ranges[:0], s.joined[:0]
+	s.Ranges, s.joined, s.anchors = s.Ranges[:0], s.joined[:0], s.anchors[:0]
 	s.base, s.Limit, s.cursor, s.isIrregular = int(base), MinPosition, 0, false
 	s.Current, s.lastJoin = Extent{MaxPosition, MinPosition}, Extent{}
 }
 
-// GetPosition returns the position of sequence.
-func (s *Stream) GetPosition(sequence uint32) int {
-	return s.base + flow.Subtract(sequence, uint32(s.base))
+// GetPosition returns the position of sequence, a number that was in use at time.
+func (s *Stream) GetPosition(sequence uint32, time int64) int {
+	base := s.findBase(time)
+	return base + flow.Subtract(sequence, uint32(base))
+}
+
+func (s *Stream) findBase(time int64) int {
+	base := s.base
+	for i := 0; i < len(s.anchors) && s.anchors[i].time <= time; i++ {
+		base = s.anchors[i].position
+	}
+	return base
+}
+
+// followSequence adds an anchor if sequence, which is in use at time, lies far from the last one. time must not decrease.
+func (s *Stream) followSequence(sequence uint32, time int64) {
+	if distance := flow.Subtract(sequence, uint32(s.findBase(time))); max(distance, -distance) > maxAnchorDistance {
+		s.anchors = append(s.anchors, anchor{time, s.GetPosition(sequence, time)})
+	}
 }
 
 // HasCurrent reports whether new bytes arrived in Session.Span.
@@ -78,7 +104,7 @@ func (s *Stream) addSegments(connection *flow.Connection, segments []flow.Segmen
 		if segment.Length == 0 {
 			continue
 		}
-		start, readable, count := s.GetPosition(segment.Sequence), segment.Time, len(s.Ranges)
+		start, readable, count := s.GetPosition(segment.Sequence, segment.Time), segment.Time, len(s.Ranges)
 		extent := Extent{start, start + int(segment.Length)}
 		if count > 0 {
 			if s.Ranges[count-1].End != start {
@@ -184,7 +210,8 @@ func (s *Stream) Peek(position, size int) []byte {
 
 // GetAcknowledged returns the position in reverse up to which the sender of position had received.
 func (s *Stream) GetAcknowledged(position int, reverse *Stream) int {
-	return reverse.GetPosition(s.GetSegment(position).Acknowledgement)
+	segment := s.GetSegment(position)
+	return reverse.GetPosition(segment.Acknowledgement, segment.Time)
 }
 
 // StartsTurn reports whether the sender may have received new bytes between the range at index and the bytes before it.

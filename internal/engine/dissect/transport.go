@@ -79,7 +79,7 @@ func (s *Session) GetSender(direction flow.Direction) *Sender {
 
 func (s *Session) trackSegment(part *flow.Connection, direction flow.Direction, segment *flow.Segment) {
 	own, other := &s.transport.senders[direction], &s.transport.senders[direction.Reverse()]
-	end, isReset := s.Streams[direction].GetPosition(segment.GetEnd()), segment.Flags&packet.RST != 0
+	end, isReset := s.Streams[direction].GetPosition(segment.GetEnd(), segment.Time), segment.Flags&packet.RST != 0
 	// A receiver ignores an RST whose number it has acknowledged (RFC 9293, section 3.5.3). One that refuses a SYN has the number 0.
 	if isReset && segment.Sequence != 0 && own.latestAcknowledged > end+finLength && own.acknowledgementTime < segment.Time {
 		return
@@ -102,7 +102,7 @@ func (s *Session) trackSegment(part *flow.Connection, direction flow.Direction, 
 		own.payloadEnd = max(own.payloadEnd, end)
 	}
 	if segment.Flags&packet.ACK != 0 {
-		other.trackAcknowledgement(s.Streams[direction.Reverse()].GetPosition(segment.Acknowledgement), segment)
+		other.trackAcknowledgement(s.Streams[direction.Reverse()].GetPosition(segment.Acknowledgement, segment.Time), segment)
 	}
 	if segment.IsClosing() {
 		closing := &Closing{

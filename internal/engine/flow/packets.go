@@ -297,9 +297,7 @@ func (p *Packets) Size() int {
 	size := int(unsafe.Sizeof(*p)) + len(p.Connections)*int(unsafe.Sizeof(Connection{})+4*unsafe.Sizeof(p.index[0])) +
 		cap(p.Runs)*int(unsafe.Sizeof(Run{}))
 	for i := range p.Connections {
-		connection := &p.Connections[i]
-		size += (len(connection.Segments[Inbound])+len(connection.Segments[Outbound]))*int(unsafe.Sizeof(Segment{})) +
-			connection.payloadSize
+		size += p.Connections[i].Size()
 	}
 	for i := range p.Fragments {
 		size += len(p.Fragments[i].Data)

@@ -22,11 +22,11 @@ type resumedStream struct {
 
 // listMissedOriginals returns the earlier tiles in which only a peer's tap holds TCP bytes that tile repeats.
 func (r *reader) listMissedOriginals(tile timeline.Tile) (tiles []timeline.Tile) {
-	repaired := r.readRepaired(tile)
+	connections := r.readRepairedPackets(tile).Connections
 	var requests []ExchangeRequest
 	var streams []*resumedStream // parallel to requests
-	for i := range repaired.Connections {
-		connection := &repaired.Connections[i]
+	for i := range connections {
+		connection := &connections[i]
 		if connection.Flow.Transport != wire.TCP || !r.isCaptured(connection.Peer) || connection.GetControlFlags()&packet.SYN != 0 {
 			continue
 		}
@@ -40,7 +40,7 @@ func (r *reader) listMissedOriginals(tile timeline.Tile) (tiles []timeline.Tile)
 			if first == tile-1 {
 				continue
 			}
-			stream := &resumedStream{scan, connection.MeasureSequences(direction), repaired.clockOffsets[connection.Peer]}
+			stream := &resumedStream{scan, connection.MeasureSequences(direction), r.readRepaired(tile).clockOffsets[connection.Peer]}
 			last := timeline.TileAt((tile - 1).Range().Start - stream.offset)
 			for next := timeline.TileAt(first.Range().Start - stream.offset); next <= last; next++ {
 				requests, streams = append(requests, r.newRunRequest(connection.Peer, next)), append(streams, stream)

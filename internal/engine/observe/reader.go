@@ -20,6 +20,7 @@ type reader struct {
 	store         Store
 	host          deployment.HostIndex
 	results       resultTable
+	packetSize    int                            // of the packets in results, in bytes
 	flowSummaries map[timeline.Tile]flow.Summary // the results of readFlowSummary
 	missing       []timeline.Missing
 	// unrecovered holds the ranges of suspected loss for which a peer's tap has no coverage. Unlike missing, each can
@@ -110,11 +111,25 @@ func readPart[T any, P sizedPointer[T]](r *reader, key Key, compute func(*reader
 		return new(T)
 	}
 	computed := result.(*stageResult)
-	r.results.addValue(key, computed.value)
+	if r.reserveMemory(key.Stage, computed.size) {
+		r.results.addValue(key, computed.value)
+	}
 	r.missing = append(r.missing, computed.missing...)
 	r.unrecovered = append(r.unrecovered, computed.unrecovered...)
 	r.recoveryMissing = append(r.recoveryMissing, computed.recoveryMissing...)
 	return computed.value.(P)
+}
+
+// maxKeptPacketSize bounds reader.packetSize. A search reads further tiles from the Store each time, so that its cache can evict them.
+const maxKeptPacketSize = 128 << 20
+
+// reserveMemory reports whether r may keep a result of stage with size bytes.
+func (r *reader) reserveMemory(stage Stage, size int) bool {
+	if stage != packetStage && stage != resolutionStage && stage != repairStage || size == resultOverhead {
+		return true
+	}
+	r.packetSize += size
+	return r.packetSize-size < maxKeptPacketSize
 }
 
 // keepResult returns the result of compute, which only r keeps, since it is cheaper than an entry of the Store.

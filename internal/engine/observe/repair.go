@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-	"unsafe"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
@@ -26,7 +25,8 @@ const (
 
 // repairedPackets holds the packets of the host's tap and those that only a peer's tap captured.
 type repairedPackets struct {
-	flow.Packets
+	// merged is nil without a recovered packet. The host's own packets are not kept alive then, and are otherwise charged again.
+	merged    *flow.Packets
 	lossTimes []int64 // sorted times of the packets in and near the tile that the tap is known to have missed
 	// doubtTimes holds those of the datagrams that either the tap or the network has lost.
 	doubtTimes   []int64
@@ -36,10 +36,15 @@ type repairedPackets struct {
 	// clockOffsets holds by how much the host's clock is ahead of each peer's whose packets were compared. The others are near.
 	clockOffsets    map[deployment.HostIndex]int64
 	recoveryMissing []timeline.Missing // as in reader, for this tile alone
-	size            int                // of what Packets does not share with the host's own packets
+	replacedSize    int                // of the host's own connections that merged replaces, whose storage it shares
 }
 
-func (p *repairedPackets) Size() int { return p.size }
+func (p *repairedPackets) Size() int {
+	if p.merged == nil {
+		return 0
+	}
+	return p.merged.Size() + p.replacedSize
+}
 
 // recoveredSegment is a segment that only the tap of peer holds.
 type recoveredSegment struct {
@@ -70,10 +75,10 @@ func (r *reader) readRepaired(tile timeline.Tile) *repairedPackets {
 }
 
 func (r *reader) readRepairedPackets(tile timeline.Tile) *flow.Packets {
-	if repaired := r.readRepaired(tile); r.err == nil {
-		return &repaired.Packets
+	if repaired := r.readRepaired(tile); repaired.merged != nil && r.err == nil {
+		return repaired.merged
 	}
-	return flow.FailedRead
+	return r.readPackets(tile)
 }
 
 func newRepair(source *reader, tile timeline.Tile) *repair {
@@ -85,7 +90,7 @@ func repairTile(source *reader, tile timeline.Tile) *repairedPackets {
 	r := newRepair(source, tile)
 	own := r.readPackets(tile)
 	if r.isUncovered(tile) {
-		return &repairedPackets{Packets: *own}
+		return &repairedPackets{}
 	}
 	taps := r.openPeerTaps()
 	if r.joinTaps(taps); r.err != nil {
@@ -214,7 +219,7 @@ func (r *repair) isDelayedDatagram(segment recoveredSegment) bool {
 
 // mergeRecovered returns own with the recovered segments of the tile.
 func (r *repair) mergeRecovered(own *flow.Packets) *repairedPackets {
-	result := &repairedPackets{Packets: *own}
+	result := &repairedPackets{}
 	var changed []flow.Connection
 	indexByFlow := map[wire.Flow]int{}
 	for i := range r.recovered {
@@ -234,7 +239,7 @@ func (r *repair) mergeRecovered(own *flow.Packets) *repairedPackets {
 			connection.Protocol, connection.SequenceUnit, connection.IsMulticast = source.Protocol, source.SequenceUnit, source.IsMulticast
 			index, indexByFlow[segment.Flow] = len(changed), len(changed)
 			changed, result.changedFlows = append(changed, connection), append(result.changedFlows, segment.Flow)
-			result.size += connection.CountSegments() * int(unsafe.Sizeof(flow.Segment{}))
+			result.replacedSize += connection.Size()
 		}
 		link.InsertSegment(&changed[index], &segment.Segment)
 	}
@@ -246,8 +251,7 @@ func (r *repair) mergeRecovered(own *flow.Packets) *repairedPackets {
 		}
 	}
 	if len(changed) > 0 {
-		result.Packets = *own.ReplaceConnections(changed)
-		result.size += 2 * len(result.Connections) * int(unsafe.Sizeof(flow.Connection{}))
+		result.merged = own.ReplaceConnections(changed)
 	}
 	return result
 }

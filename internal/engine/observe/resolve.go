@@ -2,7 +2,6 @@ package observe
 
 import (
 	"slices"
-	"unsafe"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/flow"
@@ -27,26 +26,25 @@ type resolution struct {
 
 // resolvedPackets holds the packets of the host's tap, with the Peer and Flow that the peers' taps show.
 type resolvedPackets struct {
-	*flow.Packets
-	resolutions []resolution // only those that change something
+	packets     *flow.Packets // nil without resolutions, as in repairedPackets
+	resolutions []resolution  // only those that change something
 }
 
 func (p *resolvedPackets) Size() int {
 	if len(p.resolutions) == 0 {
 		return 0
 	}
-	return len(p.Connections) * int(unsafe.Sizeof(flow.Connection{}))
+	return p.packets.Size()
 }
 
 // readPackets returns the packets of the host's own tap, with resolved peers.
 func (r *reader) readPackets(tile timeline.Tile) *flow.Packets {
-	if !r.hasSecondaryAddresses {
-		return r.readCapturedPackets(tile)
+	if r.hasSecondaryAddresses {
+		if resolved := r.readResolved(tile); resolved.packets != nil && r.err == nil {
+			return resolved.packets
+		}
 	}
-	if resolved := r.readResolved(tile); resolved.Packets != nil {
-		return resolved.Packets
-	}
-	return flow.FailedRead
+	return r.readCapturedPackets(tile)
 }
 
 func (r *reader) readResolved(tile timeline.Tile) *resolvedPackets {
@@ -70,6 +68,9 @@ func (r *reader) readResolved(tile timeline.Tile) *resolvedPackets {
 			if resolved.isTranslated || resolved.peer != connection.Peer || resolved.handoverTime != 0 {
 				resolutions = append(resolutions, resolved)
 			}
+		}
+		if len(resolutions) == 0 {
+			return &resolvedPackets{}
 		}
 		return &resolvedPackets{applyResolutions(captured, resolutions), resolutions}
 	})

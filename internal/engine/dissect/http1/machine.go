@@ -39,9 +39,11 @@ func judgeSender(payload []byte) (isClient, isServer bool) {
 
 func (m *machine) Advance() dissect.Demand {
 	m.consumeStreams()
+	lacksRequest := m.lacksRequest()
 	return dissect.Demand{
-		History:   m.getHistoryDemand(),
-		LacksCall: m.lacksRequest(),
+		History:    m.getHistoryDemand(),
+		IsRequired: lacksRequest,
+		LacksCall:  lacksRequest,
 		Deadline: max(m.getHeadDeadline(m.ToServer), m.getHeadDeadline(m.ToClient), m.getUploadDeadline(), m.getResponseDeadline(),
 			m.getBodyFieldDeadline(m.ToServer), m.getBodyFieldDeadline(m.ToClient)),
 	}

@@ -25,7 +25,7 @@ func appendBursts(bursts []burst, stream, reverse *dissect.Stream) []burst {
 		if isKeepAliveProbe(stream, reverse, index) {
 			continue
 		}
-		received := reverse.GetPosition(r.Segment.Acknowledgement)
+		received := reverse.GetPosition(r.Segment.Acknowledgement, r.Segment.Time)
 		if count := len(bursts); count == 0 || !bursts[count-1].isContinuedBy(r, received) {
 			bursts = append(bursts, burst{Extent: r.Extent, time: r.Segment.Time, received: received})
 		}

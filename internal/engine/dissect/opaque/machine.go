@@ -48,7 +48,7 @@ func (m *machine) Advance() (demand dissect.Demand) {
 	m.listCalls()
 	m.pairReplies()
 	if demand.LacksCall = m.lacksCall; !session.IsOpened() && m.needsHistory() {
-		demand.History = session.MaxPause
+		demand.History, demand.IsRequired = session.MaxPause, true
 	}
 	demand.Deadline = max(m.getBurstDeadline(m.sent), m.getBurstDeadline(m.returned))
 	if m.awaitsHandshake && len(session.ListClosings()) == 0 {
