@@ -39,10 +39,13 @@ func NewJSONHandler[Request, Response any](maxSize int64,
 func NewResultHandler[Response any](handle func(*http.Request) (Response, error)) HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		response, err := handle(r)
-		if err == nil {
-			WriteJSON(w, response)
+		if err != nil {
+			return err
+		} else if r.Method == http.MethodGet { // a change has been made, so its response is never refused
+			return WriteListing(w, response)
 		}
-		return err
+		WriteJSON(w, response)
+		return nil
 	}
 }
 
@@ -88,7 +91,7 @@ func ReadJSON(w http.ResponseWriter, r *http.Request, maxSize int64, target any)
 	return nil
 }
 
-// WriteJSON responds with status 200 and value as JSON.
+// WriteJSON responds with status 200 and value as JSON. A large response to a client needs a SendBudget instead.
 func WriteJSON(w http.ResponseWriter, value any) { writeJSONStatus(w, http.StatusOK, value) }
 
 func writeJSONStatus(w http.ResponseWriter, status int, value any) {

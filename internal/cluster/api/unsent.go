@@ -1,6 +1,7 @@
 package api
 
 import (
+	"encoding/json"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -74,6 +75,33 @@ func (b *SendBudget) ReserveBytes(w http.ResponseWriter, size int) (release func
 		remove()
 	}, nil
 }
+
+// maxUnreservedSize is the size of a body that costs about as much as its connection, and so needs no reservation.
+const maxUnreservedSize = 64 << 10
+
+// WriteJSON is the function WriteJSON for a body that counts in b. Only the encoding of value stays in memory while it is sent.
+func (b *SendBudget) WriteJSON(w http.ResponseWriter, value any) error {
+	body, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	if body = append(body, '\n'); len(body) > maxUnreservedSize {
+		release, err := b.ReserveBytes(w, cap(body))
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
+	w.Header().Set("Content-Type", "application/json")
+	_, _ = w.Write(body) // fails only if the client has disconnected, or the response was aborted
+	return nil
+}
+
+// listings bounds the responses of WriteListing.
+var listings SendBudget
+
+// WriteListing responds with value, which describes the state of the cluster, within a SendBudget that all such responses share.
+func WriteListing(w http.ResponseWriter, value any) error { return listings.WriteJSON(w, value) }
 
 // abortResponse makes the current and all later writes of w fail, so that its client sees an incomplete body.
 func abortResponse(w http.ResponseWriter) { setSendTimeout(w, -time.Second) }

@@ -111,8 +111,7 @@ func (s *server) serveSite(w http.ResponseWriter, r *http.Request) error {
 		hull = hull.Hull(extent)
 	}
 	options.EarliestStart, options.LatestEnd = trace.Time(hull.Start), trace.Time(hull.End)
-	api.WriteJSON(w, options)
-	return nil
+	return api.WriteListing(w, options)
 }
 
 func findMedianExtent(extents map[string]timeline.Range) (start, end trace.Time) {
@@ -131,22 +130,22 @@ func findMedianExtent(extents map[string]timeline.Range) (start, end trace.Time)
 
 func (s *server) serveRules(w http.ResponseWriter, r *http.Request) error {
 	m, err := s.search.FindModel(r.Context(), r.URL.Query().Get("model_version"), math.MaxInt64)
-	if err == nil {
-		api.WriteJSON(w, describe.FormatRules(m))
+	if err != nil {
+		return err
 	}
-	return err
+	return api.WriteListing(w, describe.FormatRules(m))
 }
 
 func (s *server) serveIncidents(w http.ResponseWriter, r *http.Request) error {
 	ctx, cancel := context.WithTimeout(r.Context(), searchTimeout)
 	defer cancel()
-	return serveRequest(w, r, func(request search.Request) (any, error) { return s.search.ListIncidents(ctx, request, nil) })
+	return s.serveRequest(w, r, func(request search.Request) (any, error) { return s.search.ListIncidents(ctx, request, nil) })
 }
 
 func (s *server) serveSearch(w http.ResponseWriter, r *http.Request) error {
 	ctx, cancel := context.WithTimeout(r.Context(), searchTimeout)
 	defer cancel()
-	return serveRequest(w, r, func(request search.Request) (any, error) { return s.search.Search(ctx, request, nil) })
+	return s.serveRequest(w, r, func(request search.Request) (any, error) { return s.search.Search(ctx, request, nil) })
 }
 
 func (s *server) serveTimeline(w http.ResponseWriter, r *http.Request) error {
@@ -156,21 +155,21 @@ func (s *server) serveTimeline(w http.ResponseWriter, r *http.Request) error {
 		ctx, cancel = context.WithTimeoutCause(ctx, searchTimeout, errTimelineTimeout)
 		defer cancel()
 	}
-	return serveRequest(w, r, func(request search.Request) (any, error) {
+	return s.serveRequest(w, r, func(request search.Request) (any, error) {
 		return s.search.BuildTimeline(ctx, request, s.explain)
 	})
 }
 
-func serveRequest(w http.ResponseWriter, r *http.Request, run func(search.Request) (any, error)) error {
+func (s *server) serveRequest(w http.ResponseWriter, r *http.Request, run func(search.Request) (any, error)) error {
 	request, err := search.ParseRequest(r.URL.Query())
 	if err != nil {
 		return err
 	}
 	result, err := run(request)
-	if err == nil {
-		api.WriteJSON(w, result)
+	if err != nil {
+		return err
 	}
-	return err
+	return s.downloads.WriteJSON(w, result)
 }
 
 func (s *server) serveTrace(w http.ResponseWriter, r *http.Request) error {
