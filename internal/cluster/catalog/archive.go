@@ -61,7 +61,9 @@ type ArchiveUpdate struct {
 	Inherit *Model           `json:"inherit,omitempty"`
 	Attach  *Backup          `json:"attach,omitempty"`
 	Add     *ArchiveAddition `json:"add,omitempty"`
-	// Revert names time whose objects are absent or corrupt. Unless it is evicted, it is archived again.
+	// Rewrite names archived time that has further objects: of a rival, or in place of unreadable ones. It requires State.HasProtocol6.
+	Rewrite *ArchiveAddition `json:"rewrite,omitempty"`
+	// Revert, in logs of protocol 5, names time that is archived again unless it is evicted.
 	Revert      []EpochRanges `json:"revert,omitempty"`
 	BackupIndex uint64        `json:"backup_index,omitempty"`
 	// Expire ends the retention of the evicted time of a period that no hold keeps.
@@ -151,8 +153,8 @@ func (h Host) dropReassigned(previous Host) Host {
 	return h
 }
 
-// getArchivedEnd returns the end of the archived time in r, or 0. It is below the watermark, which no collector may know any more.
-func (h Host) getArchivedEnd(r timeline.Range) (end int64) {
+// GetArchivedEnd returns the end of the archived time in r, or 0. It is below the watermark, which no collector may know any more.
+func (h Host) GetArchivedEnd(r timeline.Range) (end int64) {
 	for _, archived := range clipRanges(h.Archived, r) {
 		end = archived.End
 	}
@@ -179,6 +181,8 @@ func (s *State) applyArchiveUpdate(update ArchiveUpdate) {
 	case update.Add != nil:
 		s.addArchived(update.Add.Captured, update.Add.ArchivedAt, false)
 		s.addArchived(update.Add.Downtime, update.Add.ArchivedAt, true)
+	case update.Rewrite != nil:
+		s.applyRewrite(*update.Rewrite)
 	case update.Expire != nil && periods[update.Expire.Start].Index == update.Expire.Index:
 		s.expirePeriod(GetPeriod(update.Expire.Start))
 	case update.Forget != nil && periods[update.Forget.Start].Index == update.Forget.Index:
@@ -204,9 +208,31 @@ func (s *State) addArchived(additions []EpochRanges, archivedAt int64, isDowntim
 			host.Downtime = timeline.MergeRanges(slices.Concat(added, host.Downtime))
 		}
 		s.Hosts[addition.Host] = host
-		for _, part := range SplitByPeriod(added...) {
-			start := GetPeriod(part.Start).Start
-			s.Archive.Periods[start] = s.Archive.Periods[start].merge(Period{s.Index, archivedAt, []string{s.ClusterID}})
+		s.recordWrite(added, archivedAt)
+	}
+}
+
+// recordWrite records that this cluster has written objects of ranges.
+func (s *State) recordWrite(ranges []timeline.Range, archivedAt int64) {
+	for _, part := range SplitByPeriod(ranges...) {
+		start := GetPeriod(part.Start).Start
+		s.Archive.Periods[start] = s.Archive.Periods[start].merge(Period{s.Index, archivedAt, []string{s.ClusterID}})
+	}
+}
+
+func (s *State) applyRewrite(rewrite ArchiveAddition) {
+	for _, captured := range rewrite.Captured {
+		s.recordWrite(intersectRanges(captured.Ranges, s.Hosts[captured.Host].Archived), rewrite.ArchivedAt)
+	}
+	// A preferred epoch can have downtime where the previous owner has packets.
+	for _, downtime := range rewrite.Downtime {
+		host := s.Hosts[downtime.Host]
+		for _, dispute := range host.Disputes {
+			if dispute.IsResolved && dispute.Owner == downtime.Epoch {
+				added := host.listOwned(downtime.Epoch, intersectRanges(downtime.Ranges, intersectRanges(dispute.Ranges, host.Archived)))
+				host.Downtime = timeline.MergeRanges(append(added, host.Downtime...))
+				s.Hosts[downtime.Host] = host
+			}
 		}
 	}
 }

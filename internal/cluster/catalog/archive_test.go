@@ -47,14 +47,20 @@ func TestEvictionLeavesUnarchivedAndRevertedTimeOnTheCollectors(t *testing.T) {
 func TestDisputeOutlastsEvictionAndRestoration(t *testing.T) {
 	disputed := timeline.Range{Start: 10, End: 20}
 	state := makeEvictedState(Command{Dispute: &DisputeUpdate{Host: "host", Dispute: Dispute{Owner: 1, Rival: 2, Ranges: []timeline.Range{disputed}}}})
-	restored := applyNext(&State{ClusterID: "second"}, makeAttachment(state.MakeBackup()))
+	restored := applyNext(&State{ClusterID: "second", Protocol: api.ProtocolVersion}, makeAttachment(state.MakeBackup()))
 	for _, state := range []*State{state, restored} {
 		if missing := state.ListRepeated("host", timeline.Range{End: 50}); len(missing) != 1 || missing[0].Range != disputed {
 			t.Errorf("cluster %s lacks %v, expected %v", state.ClusterID, missing, disputed)
 		}
 		host := applyNext(state, Command{Prefer: &Preference{Host: "host", Epoch: 2}}).Hosts["host"]
+		if archive := host.ClipArchive(disputed); !slices.Equal(archive.Archived, []timeline.Range{disputed}) || len(archive.Evicted) > 0 {
+			t.Errorf("cluster %s has %v, expected the time of the preferred rival as archived, but not evicted", state.ClusterID, archive)
+		}
+		earlier := *state
+		earlier.Protocol = 5
+		host = applyNext(&earlier, Command{Prefer: &Preference{Host: "host", Epoch: 2}}).Hosts["host"]
 		if archive := host.ClipArchive(disputed); len(archive.Archived)+len(archive.Evicted) > 0 {
-			t.Errorf("cluster %s: the time of the preferred rival counts as archived: %v", state.ClusterID, archive)
+			t.Errorf("cluster %s: under protocol 5, the time of the preferred rival counts as archived: %v", state.ClusterID, archive)
 		}
 	}
 	if span := (timeline.Range{End: 50}); state.GetCoverageVersion(span) != restored.GetCoverageVersion(span) {

@@ -64,6 +64,17 @@ func (h Host) clipDispute(dispute Dispute, r timeline.Range) (owned []timeline.R
 	return timeline.MergeRanges(owned)
 }
 
+// ListRivalRanges returns the retained time in ranges for which epoch has the capture that is not served. A Preference can
+// still select it, so it is kept and archived like the owner's.
+func (h Host) ListRivalRanges(epoch uint64, ranges []timeline.Range) (disputed []timeline.Range) {
+	for _, dispute := range h.Disputes {
+		if dispute.Rival == epoch && dispute.Owner != epoch {
+			disputed = append(disputed, h.clipDispute(dispute, timeline.Range{End: api.OpenEnd})...)
+		}
+	}
+	return intersectRanges(disputed, ranges)
+}
+
 // listUnresolved returns the unresolved disputes that have time in r, with only that time.
 func (h *Host) listUnresolved(r timeline.Range) (disputes []Dispute) {
 	for _, dispute := range h.Disputes {
@@ -151,5 +162,10 @@ func (s *State) applyPreference(preference Preference) {
 	}
 	host.Fenced = false // the new version invalidates the takeover in progress
 	s.setHost(preference.Host, host)
+	if host = s.Hosts[preference.Host]; s.HasProtocol6() {
+		// The archive has both captures. The time is no longer evicted, since the collectors may still have the only copies of the rival's.
+		host.Archived = timeline.SubtractRanges(previous.Archived, timeline.SubtractRanges(previous.Downtime, host.Downtime))
+		s.Hosts[preference.Host] = host
+	}
 	s.CoverageIndex = s.Index
 }

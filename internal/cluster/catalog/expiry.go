@@ -93,6 +93,15 @@ func (h Host) applyRenewal(renewal Renewal) Host {
 	return h
 }
 
+// cancelEviction makes the time of renewal readable from the collectors again. It stays archived, so an interrupted import loses
+// nothing, and the new copies leave only after another verification.
+func (h Host) cancelEviction(renewal Renewal) Host {
+	if len(h.Evicted) > 0 {
+		h.Evicted = timeline.SubtractRanges(h.Evicted, h.listOwned(renewal.Epoch, []timeline.Range{renewal.Range}))
+	}
+	return h
+}
+
 // releaseRange makes r unowned.
 func (h Host) releaseRange(r timeline.Range) Host {
 	released := []timeline.Range{r}
@@ -151,8 +160,11 @@ func (s *State) CheckRemoval(removal Removal) error {
 			removal.Epoch, removal.Host)
 	}
 	for _, hold := range s.Holds {
-		if hold.IncludesHost(removal.Host) &&
-			slices.ContainsFunc(spans, func(span Span) bool { return span.Overlaps(hold.Range()) }) {
+		if !s.HasProtocol6() {
+			hold.Inputs = nil
+		}
+		held := hold.ListHeld(removal.Host)
+		if slices.ContainsFunc(spans, func(span Span) bool { return slices.ContainsFunc(held, span.Overlaps) }) {
 			return input.Errorf("hold %s keeps part of epoch %016x of host %q; release it first", hold.ID,
 				removal.Epoch, removal.Host)
 		}

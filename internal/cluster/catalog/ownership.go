@@ -144,7 +144,7 @@ func (h Host) applyClaim(claim Claim) []Span {
 	position := claimed.Start
 	for _, span := range h.ClipSpans(claimed) {
 		if !span.Settled && span.Epoch != claimant {
-			span.End, span.Settled = min(span.End, max(span.Start, claim.Watermarks[span.Epoch], h.getArchivedEnd(span.Range))), true
+			span.End, span.Settled = min(span.End, max(span.Start, claim.Watermarks[span.Epoch], h.GetArchivedEnd(span.Range))), true
 		}
 		spans = append(spans, Span{Range: timeline.Range{Start: position, End: span.Start}, Epoch: claimant}, span)
 		position = span.End

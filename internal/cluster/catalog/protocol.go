@@ -17,9 +17,15 @@ func (c Command) needsProtocol5() bool {
 	return c.Revoke != nil || c.AddHold != nil && c.AddHold.Author != "" || c.Archive != nil || c.Expire != nil && c.Expire.EvictsOnly
 }
 
+// needsProtocol6 reports whether a replica of protocol 5 would skip c, or apply it differently.
+func (c Command) needsProtocol6() bool {
+	return c.Archive != nil && c.Archive.Rewrite != nil
+}
+
 // checkProtocol refuses a command that a member may be too old for. A state that lags refuses more, never less.
 func (s *State) checkProtocol(command Command) error {
-	if command.needsProtocol4() && s.Protocol < 4 || command.needsProtocol5() && !s.HasAccessControl() {
+	if command.needsProtocol4() && s.Protocol < 4 || command.needsProtocol5() && !s.HasAccessControl() ||
+		command.needsProtocol6() && !s.HasProtocol6() {
 		return api.Errorf(http.StatusServiceUnavailable, "the catalog takes this change only once every collector is upgraded")
 	}
 	return nil

@@ -124,6 +124,9 @@ func (s *State) HasProtocol3() bool { return s.Protocol >= 3 }
 // HasAccessControl reports whether every member has peer protocol 5, and so enforces Revocations and stores the authors of holds.
 func (s *State) HasAccessControl() bool { return s.Protocol >= 5 }
 
+// HasProtocol6 is false while a member or the replayed log has an earlier protocol, whose effects of commands then apply.
+func (s *State) HasProtocol6() bool { return s.Protocol >= 6 }
+
 // FindMember returns the member or the tiebreaker with the given id.
 func (s *State) FindMember(id string) (api.Member, bool) {
 	for _, members := range [][]api.Member{s.Roster.Members, s.Tiebreakers} {
@@ -223,6 +226,14 @@ func (s *State) applyUpgrade(upgrade Upgrade) {
 			s.Hosts[name] = host
 		}
 	}
+	if s.HasProtocol6() { // protocol 5 left the time of a repeated import evicted
+		for name, host := range s.Hosts {
+			for _, renewal := range host.Renewals {
+				host = host.cancelEviction(renewal)
+			}
+			s.Hosts[name] = host
+		}
+	}
 }
 
 // applyRevocation keeps the first revocation of a certificate. No command removes one, so a late copy is harmless.
@@ -251,7 +262,9 @@ func (s *State) applyClaim(claim Claim) {
 		return
 	}
 	if claim.Renewal != nil {
-		host = host.applyRenewal(*claim.Renewal)
+		if host = host.applyRenewal(*claim.Renewal); s.HasProtocol6() {
+			host = host.cancelEviction(*claim.Renewal)
+		}
 	}
 	host.Fenced = false
 	host.RepeatedImports = host.listRepeatedImports(claim)

@@ -70,6 +70,17 @@ func (s *Service) checkLocation(ctx context.Context, state *catalog.State) error
 	return err
 }
 
+// checkReadable fails unless some backup of this cluster can be read.
+func (s *Service) checkReadable(ctx context.Context, state *catalog.State) error {
+	backups, err := s.listOwnBackups(ctx, state)
+	for _, backup := range backups {
+		if _, err = s.readObject(ctx, backup.getKey(), 1); err == nil {
+			break
+		}
+	}
+	return err
+}
+
 func (s *Service) readBackup(ctx context.Context, backup backupObject) ([]byte, error) {
 	data, err := s.readObject(ctx, backup.getKey(), backup.size)
 	if err != nil {

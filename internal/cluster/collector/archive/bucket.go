@@ -18,7 +18,7 @@ type Bucket interface {
 	PutObject(ctx context.Context, key string, data []byte) error
 	// ReadObject returns size bytes from offset on, or an error. The size is positive.
 	ReadObject(ctx context.Context, key string, offset, size int64) ([]byte, error)
-	// ListNames returns the last parts of the keys that are directly in directory.
+	// ListNames returns the names of the objects and the directories that are directly in directory.
 	ListNames(ctx context.Context, directory string) ([]string, error)
 	// DeleteObject also succeeds for an absent object.
 	DeleteObject(ctx context.Context, key string) error

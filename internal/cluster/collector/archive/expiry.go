@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"path"
@@ -18,7 +19,7 @@ import (
 const deleterCount = 8
 
 // expirePeriods expires the periods whose last addition is older than the retention, by the median of at least two clocks.
-func (s *Service) expirePeriods(ctx context.Context) error {
+func (s *Service) expirePeriods(ctx context.Context) (failure error) {
 	clocks := s.cluster.ListClocks()
 	if len(clocks) < 2 {
 		return nil
@@ -32,13 +33,13 @@ func (s *Service) expirePeriods(ctx context.Context) error {
 			continue
 		}
 		version := catalog.PeriodVersion{Start: start, Index: periods[start].Index}
-		size, err := s.expirePeriod(ctx, version, previous[version])
-		if err != nil {
-			return err
+		if size, err := s.expirePeriod(ctx, version, previous[version]); err == nil {
+			s.sweptSizes[version] = size
+		} else if failure = cmp.Or(failure, err); s.checkLocation(ctx, s.cluster.GetState()) != nil {
+			break // an outage, and not a fault of this period
 		}
-		s.sweptSizes[version] = size
 	}
-	return nil
+	return failure
 }
 
 // expirePeriod expires what no hold keeps of a period, and deletes the objects that are then without archived time. It returns the length
@@ -67,11 +68,11 @@ func (s *Service) expirePeriod(ctx context.Context, version catalog.PeriodVersio
 		return 0, err
 	}
 	archived, size := listArchived(state, span)
-	group, groupCtx := errgroup.WithContext(ctx)
+	var group errgroup.Group
 	group.SetLimit(deleterCount)
 	for _, name := range names {
 		if listed, isValid := parseObjectName(directory, name); size == 0 || isValid && !slices.ContainsFunc(archived[listed.host], listed.Overlaps) {
-			group.Go(func() error { return s.deleteObject(groupCtx, path.Join(directory, name)) })
+			group.Go(func() error { return s.deleteObject(ctx, path.Join(directory, name)) })
 		}
 	}
 	if err = group.Wait(); err == nil && size == 0 {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"path"
 	"reflect"
 	"regexp"
 	"slices"
@@ -49,6 +48,8 @@ type memoryBucket struct {
 type bucketFaults struct {
 	// checkRequest returns the error of a request. With context.DeadlineExceeded, the request never ends.
 	checkRequest func(isWrite bool) error
+	// checkKey returns the error of a read or a deletion of one key.
+	checkKey func(key string) error
 	// alterData returns what is stored or read in place of data. A nil result of a write loses the object.
 	alterData func(data []byte, isWrite bool) []byte
 }
@@ -87,6 +88,13 @@ func (b *memoryBucket) runRequest(ctx context.Context, isWrite bool, apply func(
 	return err
 }
 
+func (b *memoryBucket) checkKey(key string) error {
+	if b.faults.checkKey == nil {
+		return nil
+	}
+	return b.faults.checkKey(key)
+}
+
 func (b *memoryBucket) copyData(data []byte, isWrite bool) []byte {
 	if data = slices.Clone(data); b.faults.alterData != nil {
 		return b.faults.alterData(data, isWrite)
@@ -105,7 +113,9 @@ func (b *memoryBucket) PutObject(ctx context.Context, key string, data []byte) e
 
 func (b *memoryBucket) ReadObject(ctx context.Context, key string, offset, size int64) (data []byte, err error) {
 	err = b.runRequest(ctx, false, func() error {
-		if int64(len(b.objects[key])) < offset+size {
+		if err := b.checkKey(key); err != nil {
+			return err
+		} else if int64(len(b.objects[key])) < offset+size {
 			return archive.ErrDamaged
 		}
 		data = b.copyData(b.objects[key][offset:offset+size], false)
@@ -117,10 +127,12 @@ func (b *memoryBucket) ReadObject(ctx context.Context, key string, offset, size 
 func (b *memoryBucket) ListNames(ctx context.Context, directory string) (names []string, err error) {
 	err = b.runRequest(ctx, false, func() error {
 		for _, key := range slices.Sorted(maps.Keys(b.objects)) {
-			if path.Dir(key) == directory {
-				names = append(names, path.Base(key))
+			if rest, found := strings.CutPrefix(key, directory+"/"); found {
+				name, _, _ := strings.Cut(rest, "/")
+				names = append(names, name)
 			}
 		}
+		names = slices.Compact(names)
 		return nil
 	})
 	return names, err
@@ -128,8 +140,11 @@ func (b *memoryBucket) ListNames(ctx context.Context, directory string) (names [
 
 func (b *memoryBucket) DeleteObject(ctx context.Context, key string) error {
 	return b.runRequest(ctx, true, func() error {
-		delete(b.objects, key)
-		return nil
+		err := b.checkKey(key)
+		if err == nil {
+			delete(b.objects, key)
+		}
+		return err
 	})
 }
 

@@ -33,6 +33,7 @@ const (
 const (
 	segmentItem byte = iota
 	recordItem       // a derived record, after its store.Key
+	nonceItem        // random bytes, which give an object a key of its own
 )
 
 var getEncoder = sync.OnceValue(func() *zstd.Encoder {

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,8 +18,8 @@ import (
 
 const (
 	maxConcurrentReads = 64
-	// suspensionFactor is the time without requests after one has failed, as a multiple of its duration. A query then waits
-	// for one failure, and not for one at each step.
+	// suspensionFactor is the time without requests after a timeout or a failed listing, as a multiple of its duration. A query
+	// then waits for one failure, and not for one at each step. Any other error may be that of a single object.
 	suspensionFactor = 3
 	// listingLifetime is how long an object that returns, as with a directory that is mounted again, can stay unnoticed.
 	listingLifetime = 10 * time.Second
@@ -32,6 +33,7 @@ var errSuspended = errors.New("a recent request to the archive has failed")
 type objectReader struct {
 	bucket         Bucket
 	timeout        time.Duration
+	suspends       bool // see suspensionFactor
 	contents       *cache.Cache[contentKey, *content]
 	requests       *semaphore.Weighted
 	suspendedUntil atomic.Int64 // in Unix nanoseconds
@@ -79,7 +81,7 @@ func (r *objectReader) loadContent(ctx context.Context, key contentKey, fetch fu
 			err := fetch(limited, fetched)
 			if err == nil {
 				return fetched, true, nil
-			} else if !errors.Is(err, ErrDamaged) && ctx.Err() == nil {
+			} else if isListing := fetched.objects != nil; r.suspends && ctx.Err() == nil && (isListing || limited.Err() != nil) {
 				r.suspendedUntil.Store(time.Now().Add(suspensionFactor * time.Since(fetched.fetchedAt)).UnixNano())
 			}
 			return nil, false, fmt.Errorf("read %s: %w", key.path, err)
@@ -142,22 +144,25 @@ type itemVisitor struct {
 	visitItem func(kind byte, data []byte)
 }
 
-// visitPeriod visits the needed blocks of the period at start. It skips damaged ones, and stops at any other error.
-func (r *objectReader) visitPeriod(ctx context.Context, start int64, period catalog.Period, visitor itemVisitor) (damage error) {
+// visitPeriod visits the needed blocks of the period at start. It skips what it cannot read, since another object may have the same
+// segments. It returns ErrDamaged only if no request has failed otherwise.
+func (r *objectReader) visitPeriod(ctx context.Context, start int64, period catalog.Period, visitor itemVisitor) error {
+	var failure, damage error
 	for _, clusterID := range period.Clusters {
 		listing, err := r.listObjects(ctx, getPeriodDirectory(clusterID, start), period)
 		if err != nil {
-			return err
+			failure = cmp.Or(failure, err)
+			continue
 		}
 		for _, source := range listing.objects[visitor.host] {
 			if err := r.visitObject(ctx, source, visitor); errors.Is(err, ErrDamaged) {
 				damage = err
-			} else if err != nil {
-				return err
+			} else {
+				failure = cmp.Or(failure, err)
 			}
 		}
 	}
-	return damage
+	return cmp.Or(failure, damage)
 }
 
 func (r *objectReader) visitObject(ctx context.Context, source object, visitor itemVisitor) (damage error) {

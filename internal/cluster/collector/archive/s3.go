@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/md5"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -51,9 +53,10 @@ func openS3Bucket(name, prefix string) (Bucket, error) {
 }
 
 func (b s3Bucket) PutObject(ctx context.Context, key string, data []byte) error {
-	// The caller reads the object back, which makes a signed hash of the payload redundant.
-	_, err := b.core.PutObject(ctx, b.name, path.Join(b.prefix, key), bytes.NewReader(data), int64(len(data)), "", "",
-		minio.PutObjectOptions{DisableContentSha256: true})
+	// The caller reads the object back, which makes a signed hash of the payload redundant. Object Lock requires Content-MD5.
+	digest := md5.Sum(data)
+	_, err := b.core.PutObject(ctx, b.name, path.Join(b.prefix, key), bytes.NewReader(data), int64(len(data)),
+		base64.StdEncoding.EncodeToString(digest[:]), "", minio.PutObjectOptions{DisableContentSha256: true})
 	return err
 }
 

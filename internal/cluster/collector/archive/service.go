@@ -2,7 +2,8 @@
 //
 // The owner of a host writes its confirmed segments and their derived records to immutable objects, reads each back, and records the time as
 // archived in the catalog. The leader writes backups of the catalog. When retention would expire archived time, it reads that time
-// back once more, and evicts it: reads then go to the archive, and the collectors delete their copies.
+// back once more, and evicts it: reads then go to the archive, and the collectors delete their copies. Time that cannot be read
+// back is written again from those copies. A scrubber repeats the verification while the objects are kept.
 //
 // A segment states its host, epoch and range, so an absent, stale or duplicate object can only cost coverage. A cluster writes and
 // deletes only keys with its own id. A new cluster takes over the backups of all others, and reads their objects.
@@ -53,6 +54,7 @@ var errNoBucket = errors.New("the cluster has an archive, but this collector was
 // Source is read.Reader.
 type Source interface {
 	ReadEncodedWindow(ctx context.Context, host string, span timeline.Range) (api.EncodedWindow, error)
+	ReadEpochWindow(ctx context.Context, host string, epoch uint64, span timeline.Range) (api.EncodedWindow, error)
 	ListPending(ctx context.Context, maxAge time.Duration) ([]api.PendingRange, error)
 }
 
@@ -76,6 +78,8 @@ type Service struct {
 	finishedRoundAt atomic.Pointer[time.Time]
 	// verifyAfter keeps retention from waiting for an archive that is down once for each batch of partitions.
 	verifyAfter time.Time
+	// checkedDisputes is the disputed time of each epoch that a round of this process has found or put in the archive.
+	checkedDisputes map[store.EpochKey][]timeline.Range
 	// sweptSizes is, by period, the archived time for which the leader has last deleted the other objects.
 	sweptSizes map[catalog.PeriodVersion]int64
 
@@ -87,6 +91,7 @@ type Service struct {
 // New returns a Service. The caller must call Run.
 func New(cluster *membership.Cluster, config Config, metrics promauto.Factory) *Service {
 	s := &Service{Config: config, cluster: cluster, startedAt: time.Now(), logLimit: rate.Sometimes{Interval: time.Second}}
+	s.checkedDisputes = map[store.EpochKey][]timeline.Range{}
 	s.finishedRoundAt.Store(&s.startedAt)
 	s.errorCounts = metrics.NewCounterVec(prometheus.CounterOpts{
 		Name: "archive_errors_total", Help: "Operations on the archive that have failed, or have found a damaged object.",
@@ -95,6 +100,7 @@ func New(cluster *membership.Cluster, config Config, metrics promauto.Factory) *
 		s.errorCounts.WithLabelValues(operation)
 	}
 	s.reader = newObjectReader(config.Bucket, queryCacheSize, queryTimeout)
+	s.reader.suspends = true
 	s.writtenBytes = metrics.NewCounter(prometheus.CounterOpts{
 		Name: "archive_written_bytes_total", Help: "Bytes of the verified objects that this collector has written.",
 	})
@@ -140,6 +146,7 @@ func (s *Service) Run(ctx context.Context) {
 	}
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
+	tasks.Go(func() { s.runScrubber(ctx) })
 	tasks.Go(func() {
 		for isRunning := ctx.Err() == nil; isRunning; isRunning = wait.Sleep(ctx, step) {
 			if s.cluster.IsLeader() && !s.recordError(ctx, backupOperation, s.updateBackup(ctx)) {

@@ -1,10 +1,9 @@
 package archive
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,65 +17,82 @@ const (
 	verificationCacheSize = 16 << 20
 )
 
-// SelectVerified returns the time of candidates that may be evicted: a backup interprets it, and it has just been read from objects of
-// this cluster, which no other deletes. Time whose objects are damaged is archived again. One goroutine calls it.
-func (s *Service) SelectVerified(ctx context.Context, state *catalog.State, candidates []catalog.EpochRanges) []catalog.EpochRanges {
-	if s.Bucket == nil || state.Archive == nil || state.Archive.BackupIndex == 0 || time.Now().Before(s.verifyAfter) {
-		return nil
-	}
-	verified, err := s.verifyCandidates(ctx, state, candidates)
-	if s.recordError(ctx, verifyOperation, err) {
-		s.verifyAfter = time.Now().Add(s.Interval / stepsPerInterval)
-	}
-	return verified
+func (s *Service) newVerificationReader() *objectReader {
+	return newObjectReader(s.Bucket, verificationCacheSize, backgroundTimeout)
 }
 
-// verifyCandidates returns the result of SelectVerified, as far as it has come before any error.
-func (s *Service) verifyCandidates(ctx context.Context, state *catalog.State, candidates []catalog.EpochRanges) (verified []catalog.EpochRanges, _ error) {
-	if err := s.checkLocation(ctx, state); err != nil {
-		return nil, err
+// SelectVerified returns the time of candidates whose segments may be deleted: a backup interprets it, and it has just been read from
+// objects of this cluster, which no other deletes. The rest of their archived time is written again. One goroutine calls it.
+func (s *Service) SelectVerified(ctx context.Context, state *catalog.State, candidates []catalog.EpochRanges) []catalog.EpochRanges {
+	if len(candidates) == 0 || s.Bucket == nil || state.Archive == nil || state.Archive.BackupIndex == 0 || time.Now().Before(s.verifyAfter) {
+		return nil
 	}
-	reader := newObjectReader(s.Bucket, verificationCacheSize, backgroundTimeout)
-	var mutex sync.Mutex
-	var damaged []catalog.EpochRanges
-	group, groupCtx := errgroup.WithContext(ctx)
+	if s.recordError(ctx, verifyOperation, s.checkLocation(ctx, state)) {
+		s.verifyAfter = time.Now().Add(s.Interval / stepsPerInterval)
+		return nil
+	}
+	reader, verified := s.newVerificationReader(), slices.Clone(candidates)
+	unreadable := make([]catalog.EpochRanges, len(candidates))
+	var group errgroup.Group
 	group.SetLimit(verifierCount)
-	for _, candidate := range candidates {
+	for index := range verified {
 		group.Go(func() error {
-			evictable := state.ListEvictable(candidate)
-			unreadable, err := s.listUnreadable(groupCtx, state, reader, candidate, evictable)
-			if err != nil {
-				return err
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			if candidate.Ranges = timeline.SubtractRanges(evictable, unreadable); len(candidate.Ranges) > 0 {
-				verified = append(verified, candidate)
-			}
-			if len(unreadable) > 0 {
-				// A damaged object can also have held time, which no eviction verifies.
-				periods := make([]timeline.Range, len(unreadable))
-				for index, part := range unreadable {
-					periods[index] = catalog.GetPeriod(part.Start)
-				}
-				candidate.Ranges = timeline.MergeRanges(periods)
-				damaged = append(damaged, candidate)
-			}
+			verified[index].Ranges = state.ListEvictable(verified[index])
+			unreadable[index] = s.verifyEvictable(ctx, state, reader, verified[index])
+			verified[index].Ranges = timeline.SubtractRanges(verified[index].Ranges, unreadable[index].Ranges)
 			return nil
 		})
 	}
-	err := group.Wait()
-	if len(damaged) > 0 {
-		_, revertErr := s.proposeUpdate(ctx, catalog.ArchiveUpdate{Revert: damaged})
-		err = errors.Join(err, revertErr)
+	_ = group.Wait()            // no task returns an error
+	group.SetLimit(writerCount) // which bounds the memory
+	for _, next := range unreadable {
+		group.Go(func() error { return s.rewriteRanges(ctx, state, next) })
 	}
-	return verified, err
+	s.recordError(ctx, writeOperation, group.Wait())
+	return slices.DeleteFunc(verified, func(candidate catalog.EpochRanges) bool { return len(candidate.Ranges) == 0 })
 }
 
-// listUnreadable returns the captured time in evictable, a part of candidate, that no intact object of this cluster has.
-func (s *Service) listUnreadable(ctx context.Context, state *catalog.State, reader *objectReader, candidate catalog.EpochRanges,
-	evictable []timeline.Range) (unreadable []timeline.Range, _ error) {
-	parts := catalog.SplitByPeriod(timeline.SubtractRanges(evictable, state.Hosts[candidate.Host].Downtime)...)
+// verifyEvictable returns the captured time of evictable that no readable object of this cluster has. A damaged object can also have
+// held time, which no eviction verifies, so the result includes such time of the same periods.
+func (s *Service) verifyEvictable(ctx context.Context, state *catalog.State, reader *objectReader, evictable catalog.EpochRanges) catalog.EpochRanges {
+	host := state.Hosts[evictable.Host]
+	rival := host.ListRivalRanges(evictable.Epoch, evictable.Ranges)
+	evictable.Ranges = append(timeline.SubtractRanges(evictable.Ranges, host.Downtime), rival...)
+	unreadable, err := listUnreadable(ctx, reader, evictable, getOwnPeriod(state))
+	if len(timeline.SubtractRanges(unreadable, rival)) > 0 { // a rival's backlog is first archived here
+		s.recordError(ctx, verifyOperation, err)
+		evictable.Ranges = nil
+		for _, part := range catalog.SplitByPeriod(unreadable...) {
+			stored := timeline.SubtractRanges(listCaptured(host, catalog.GetPeriod(part.Start))[evictable.Epoch], host.Evicted)
+			evictable.Ranges = append(evictable.Ranges, timeline.SubtractRanges(stored, unreadable)...)
+		}
+		adjacent, _ := listUnreadable(ctx, reader, evictable, getOwnPeriod(state))
+		unreadable = append(unreadable, adjacent...)
+	}
+	evictable.Ranges = timeline.MergeRanges(unreadable)
+	return evictable
+}
+
+// listCaptured returns, by owner, the archived time of host in span that has objects.
+func listCaptured(host catalog.Host, span timeline.Range) map[uint64][]timeline.Range {
+	archive, captured := host.ClipArchive(span), map[uint64][]timeline.Range{}
+	for _, part := range timeline.SubtractRanges(archive.Archived, archive.Downtime) {
+		for _, owner := range host.ClipSpans(part) {
+			captured[owner.Epoch] = append(captured[owner.Epoch], owner.Range)
+		}
+	}
+	return captured
+}
+
+// getOwnPeriod returns a function for listUnreadable that selects only the objects of this cluster.
+func getOwnPeriod(state *catalog.State) func(start int64) catalog.Period {
+	return func(int64) catalog.Period { return catalog.Period{Clusters: []string{state.ClusterID}} }
+}
+
+// listUnreadable returns the time of candidate that cannot be read from the objects of getPeriod, and the first cause.
+func listUnreadable(ctx context.Context, reader *objectReader, candidate catalog.EpochRanges,
+	getPeriod func(start int64) catalog.Period) (unreadable []timeline.Range, cause error) {
+	parts := catalog.SplitByPeriod(timeline.MergeRanges(candidate.Ranges)...)
 	for len(parts) > 0 {
 		span := catalog.GetPeriod(parts[0].Start)
 		count := slices.IndexFunc(parts, func(part timeline.Range) bool { return !span.Overlaps(part) })
@@ -84,12 +100,8 @@ func (s *Service) listUnreadable(ctx context.Context, state *catalog.State, read
 			count = len(parts)
 		}
 		search := segmentSearch{candidate.Host, candidate.Epoch, parts[:count], func([]byte, []timeline.Range) bool { return true }}
-		err := reader.findSegments(ctx, catalog.Period{Clusters: []string{state.ClusterID}}, &search)
-		if err != nil && !errors.Is(err, ErrDamaged) {
-			return nil, err
-		}
-		s.recordError(ctx, verifyOperation, err)
+		cause = cmp.Or(cause, reader.findSegments(ctx, getPeriod(span.Start), &search))
 		unreadable, parts = append(unreadable, search.remaining...), parts[count:]
 	}
-	return unreadable, nil
+	return unreadable, cause
 }

@@ -3,11 +3,13 @@ package archive
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"net/http"
 	"path"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -30,12 +32,15 @@ const (
 	derivationDelay = 30 * time.Second
 	// objectsPerCommand is the number of objects that share a change of the catalog.
 	objectsPerCommand = 64
+	// maxConsecutiveFailures ends a round whose writes all fail, which would otherwise read every unarchived segment in vain.
+	maxConsecutiveFailures = 64
 )
 
 // archiveRound is one pass over the hosts that this collector owns.
 type archiveRound struct {
 	*Service
 	clusterID string
+	isRewrite bool // its time is archived already
 
 	mutex       sync.Mutex
 	uncommitted catalog.ArchiveAddition
@@ -61,25 +66,73 @@ func (s *Service) archiveHosts(ctx context.Context) error {
 		excludedByHost[next.Host] = append(excludedByHost[next.Host], s.getDeferredRange(next))
 	}
 	round := &archiveRound{Service: s, clusterID: state.ClusterID}
-	group, groupCtx := errgroup.WithContext(ctx)
+	owned := s.listOwnedHosts(state)
+	var group errgroup.Group
+	var failureCount atomic.Int64 // since the last success
 	group.SetLimit(writerCount)
-	for _, name := range state.ListHostNames() {
-		if !s.cluster.IsSelf(s.cluster.GetOwner(name)) {
-			continue
-		}
-		group.Go(func() error {
+	for _, name := range owned {
+		group.Go(func() (failure error) {
 			for _, part := range listUnarchived(s.cluster.GetState(), state, name, excludedByHost[name]) {
-				if err := round.archiveSpan(groupCtx, name, part); err != nil {
-					return err
+				if failureCount.Load() >= maxConsecutiveFailures {
+					break
+				} else if err := round.archiveSpan(ctx, name, ownerEpoch, part); err != nil {
+					failure = cmp.Or(failure, err)
+					failureCount.Add(1)
+				} else {
+					failureCount.Store(0)
 				}
 			}
-			return nil
+			return failure
 		})
 	}
-	if err = group.Wait(); err == nil && s.cluster.IsLeader() {
-		err = round.archiveSiteRecords(ctx)
+	if err = group.Wait(); s.cluster.IsLeader() {
+		err = errors.Join(err, round.archiveSiteRecords(ctx))
 	}
-	return errors.Join(err, round.commitObjects(ctx))
+	return errors.Join(err, round.commitObjects(ctx), s.archiveDisputes(ctx, owned))
+}
+
+func (s *Service) listOwnedHosts(state *catalog.State) []string {
+	return slices.DeleteFunc(state.ListHostNames(), func(name string) bool { return !s.cluster.IsSelf(s.cluster.GetOwner(name)) })
+}
+
+// archiveDisputes puts both captures of the disputed, archived time of the named hosts in the archive. A rival's later backlog follows
+// before retention deletes it.
+func (s *Service) archiveDisputes(ctx context.Context, names []string) (failure error) {
+	state, reader := s.cluster.GetState(), s.newVerificationReader()
+	for _, name := range names {
+		host := state.Hosts[name]
+		for _, dispute := range host.Disputes {
+			disputed := host.ListRivalRanges(dispute.Rival, timeline.SubtractRanges(host.Archived, host.Evicted))
+			for _, epoch := range []uint64{dispute.Owner, dispute.Rival} {
+				key := store.EpochKey{Host: store.HashHost(name), Epoch: epoch}
+				candidate := catalog.EpochRanges{Host: name, Epoch: epoch, Ranges: timeline.SubtractRanges(disputed, s.checkedDisputes[key])}
+				candidate.Ranges, _ = listUnreadable(ctx, reader, candidate, getOwnPeriod(state)) // a new rival has no object yet
+				if err := s.rewriteRanges(ctx, state, candidate); err != nil {
+					failure = cmp.Or(failure, err)
+				} else {
+					s.checkedDisputes[key] = timeline.MergeRanges(slices.Concat(s.checkedDisputes[key], disputed))
+				}
+			}
+		}
+	}
+	return failure
+}
+
+// rewriteRanges writes what the collectors have of unreadable, which is archived time. The catalog keeps it as archived throughout,
+// since the failure may be temporary, and the old objects may be its only copy.
+func (s *Service) rewriteRanges(ctx context.Context, state *catalog.State, unreadable catalog.EpochRanges) (failure error) {
+	if len(unreadable.Ranges) == 0 {
+		return nil
+	}
+	// Each attempt leaves new objects, so none is made while the archive returns nothing.
+	if err := s.checkReadable(ctx, state); err != nil {
+		return err
+	}
+	round := &archiveRound{Service: s, clusterID: state.ClusterID, isRewrite: true}
+	for _, part := range catalog.SplitByPeriod(unreadable.Ranges...) {
+		failure = cmp.Or(failure, round.archiveSpan(ctx, unreadable.Host, unreadable.Epoch, part))
+	}
+	return errors.Join(failure, round.commitObjects(ctx))
 }
 
 // getDeferredRange returns the time that a round leaves out because of pending. A running agent's time is archived in whole intervals.
@@ -102,13 +155,16 @@ func listUnarchived(latest, polled *catalog.State, name string, excluded []timel
 	return catalog.SplitByPeriod(slices.DeleteFunc(unarchived, func(span timeline.Range) bool { return span.End > timeline.MaxTime })...)
 }
 
-// archiveSpan writes what the collectors have of host in span, which lies within one period.
-func (r *archiveRound) archiveSpan(ctx context.Context, host string, span timeline.Range) error {
+// ownerEpoch stands for the epoch that owns each instant. Only a rewrite names an epoch.
+const ownerEpoch = 0
+
+// archiveSpan writes what the collectors have of an epoch of host in span, which lies within one period.
+func (r *archiveRound) archiveSpan(ctx context.Context, host string, epoch uint64, span timeline.Range) error {
 	for length := readLength; !span.IsEmpty(); {
 		content := objectContent{host: host, captured: map[uint64][]timeline.Range{}, downtime: map[uint64][]timeline.Range{}}
 		for !span.IsEmpty() && len(content.builder.blocks) < targetObjectSize {
 			part := span.Intersect(timeline.Range{End: (span.Start/length + 1) * length})
-			err := r.readPart(ctx, &content, part)
+			err := r.readPart(ctx, &content, epoch, part)
 			if api.GetStatusCode(err) == http.StatusRequestEntityTooLarge && length > 1 {
 				length /= 2
 				continue
@@ -137,9 +193,15 @@ type objectContent struct {
 }
 
 // readPart adds the confirmed segments, the derived records and the downtime in span to content. Any other time waits for a later round.
-func (r *archiveRound) readPart(ctx context.Context, content *objectContent, span timeline.Range) error {
+func (r *archiveRound) readPart(ctx context.Context, content *objectContent, epoch uint64, span timeline.Range) (err error) {
 	owners := r.cluster.GetState().Hosts[content.host]
-	window, err := r.Source.ReadEncodedWindow(ctx, content.host, span)
+	var window api.EncodedWindow
+	if r.isRewrite {
+		owners.Spans = []catalog.Span{{Range: span, Epoch: epoch}}
+		window, err = r.Source.ReadEpochWindow(ctx, content.host, epoch, span)
+	} else {
+		window, err = r.Source.ReadEncodedWindow(ctx, content.host, span)
+	}
 	if err != nil {
 		return err
 	}
@@ -192,11 +254,16 @@ func (r *archiveRound) archiveSiteRecords(ctx context.Context) error {
 }
 
 func (r *archiveRound) writeObject(ctx context.Context, host string, builder *objectBuilder) error {
+	// A failed write must not replace an intact object of the same segments, whose time another collector may be evicting.
+	if r.isRewrite && len(builder.items) > 0 {
+		builder.addItem(item{builder.span, append([]byte{nonceItem}, rand.Text()...)})
+	}
 	name, data := builder.buildObject(store.HashHost(host))
 	if data == nil {
 		return nil
 	}
-	err := r.putVerified(ctx, path.Join(getPeriodDirectory(r.clusterID, catalog.GetPeriod(builder.entries[0].Start).Start), name), data)
+	key := path.Join(getPeriodDirectory(r.clusterID, catalog.GetPeriod(builder.entries[0].Start).Start), name)
+	err := r.putVerified(ctx, key, data)
 	if err == nil {
 		r.writtenBytes.Add(float64(len(data)))
 	}
@@ -227,6 +294,12 @@ func (r *archiveRound) commitObjects(ctx context.Context) error {
 		return nil
 	}
 	addition.ArchivedAt = r.cluster.GetReceiptTime()
-	_, err := r.proposeUpdate(ctx, catalog.ArchiveUpdate{Add: &addition})
+	update := catalog.ArchiveUpdate{Add: &addition}
+	if r.isRewrite {
+		if update = (catalog.ArchiveUpdate{Rewrite: &addition}); !r.cluster.GetState().HasProtocol6() {
+			return nil // its period already lists this cluster, unless it is inherited
+		}
+	}
+	_, err := r.proposeUpdate(ctx, update)
 	return err
 }

@@ -97,8 +97,8 @@ func (r *Reader) gatherDowntime(ctx context.Context, state *catalog.State) map[s
 	return downtime
 }
 
-// FindDowntime returns the time that ReadWindow reports as not captured because of an uncovered segment that overlaps one of
-// spans. They belong to host, which has the given name.
+// FindDowntime returns the time that ReadWindow reports as not captured because of an uncovered segment, or archived
+// downtime, that overlaps one of spans. They belong to host, which has the given name.
 func (r *Reader) FindDowntime(ctx context.Context, name string, host catalog.Host, spans []catalog.Span) ([]timeline.Range, error) {
 	state := r.cluster.GetState()
 	var request []epochRange
@@ -106,6 +106,17 @@ func (r *Reader) FindDowntime(ctx context.Context, name string, host catalog.Hos
 		request = append(request, epochRange{store.EpochKey{Host: store.HashHost(name), Epoch: span.Epoch}, span.Range})
 	}
 	segments, _ := gatherLists(ctx, r, state, r.downtime.overlapping, request)
+	for _, requested := range request { // an eviction deletes the uncovered segments
+		for _, archived := range host.Downtime {
+			if archived.Overlaps(requested.Span) {
+				for _, owner := range host.ClipSpans(archived) {
+					if owner.Epoch == requested.Key.Epoch {
+						segments = append(segments, epochRange{requested.Key, owner.Range})
+					}
+				}
+			}
+		}
+	}
 	downtime, err := r.subtractCaptured(ctx, state, segments)
 	var owned []timeline.Range
 	for key, ranges := range downtime {

@@ -166,7 +166,9 @@ func (p *watermarkPoller) listOpenSpans(state *catalog.State) (spans []openSpan,
 		hostKey := store.HashHost(host)
 		for _, span := range state.Hosts[host].ListReadable(timeline.Range{End: api.OpenEnd}) {
 			key := store.EpochKey{Host: hostKey, Epoch: span.Epoch}
-			if !span.Settled && p.finishedEnds[key] < span.End {
+			// Archived time has been delivered, even if the collectors have lost its segments, and with them its watermark.
+			span.Start = max(span.Start, state.Hosts[host].GetArchivedEnd(span.Range))
+			if !span.Settled && !span.IsEmpty() && p.finishedEnds[key] < span.End {
 				spans = append(spans, openSpan{span.Range, host})
 				epochs = append(epochs, key)
 			}

@@ -111,6 +111,16 @@ func (r *Reader) ReadEncodedWindow(ctx context.Context, host string, span timeli
 	}
 }
 
+// ReadEpochWindow returns what the collectors hold of one epoch in span, whether or not it owns that time. It confirms nothing.
+func (r *Reader) ReadEpochWindow(ctx context.Context, host string, epoch uint64, span timeline.Range) (api.EncodedWindow, error) {
+	state := r.cluster.GetState()
+	builder := newEpochBuilder(state, host, []catalog.Span{{Range: span, Epoch: epoch, Settled: true}})
+	if err := r.collectSegments(ctx, state, builder); err != nil {
+		return api.EncodedWindow{}, err
+	}
+	return builder.buildWindow(), ctx.Err()
+}
+
 func isCoverageEqual(a, b *catalog.State, host string, span timeline.Range) bool {
 	return a.Hosts[host].Version == b.Hosts[host].Version &&
 		slices.Equal(a.Hosts[host].ClipArchive(span).Evicted, b.Hosts[host].ClipArchive(span).Evicted) &&

@@ -27,6 +27,7 @@ type windowBuilder struct {
 	progress     []replica.Progress // by owner
 	lastPieces   []api.Piece        // by owner: the piece that ends last, if any
 	uncovered    []timeline.Range
+	withheld     []timeline.Range // stored time that is not confirmed
 	startupGaps  []timeline.Range // uncovered time before an epoch's first packet, which no silent collector holds either
 	responderIDs []string
 	silentCount  int // collectors that have not responded
@@ -37,12 +38,17 @@ type windowBuilder struct {
 }
 
 func newWindowBuilder(state *catalog.State, host string, span timeline.Range) *windowBuilder {
-	owners := state.Hosts[host].ListReadable(span)
+	b := newEpochBuilder(state, host, state.Hosts[host].ListReadable(span))
+	b.repeated, b.window.Missing = state.ListRepeated(host, span), state.ListUnreadable(host, span)
+	return b
+}
+
+// newEpochBuilder returns a builder that reads each of owners from its epoch, whichever owns it in state.
+func newEpochBuilder(state *catalog.State, host string, owners []catalog.Span) *windowBuilder {
 	b := &windowBuilder{
 		host: host, owners: owners, allSpans: state.Hosts[host].Spans, progress: make([]replica.Progress, len(owners)),
 		lastPieces:  make([]api.Piece, len(owners)),
-		silentCount: len(state.Roster.Members), repeated: state.ListRepeated(host, span), loss: state.Losses[host].Range(),
-		window: api.EncodedWindow{Missing: state.ListUnreadable(host, span)},
+		silentCount: len(state.Roster.Members), loss: state.Losses[host].Range(),
 	}
 	for _, owner := range owners {
 		b.remaining = append(b.remaining, []timeline.Range{owner.Range})
@@ -136,16 +142,22 @@ func (b *windowBuilder) addPiece(ownerIndex int, piece api.Piece) {
 	}
 }
 
-// takeArchived returns the time to read from the archive: what is evicted, and what no collector has served, which then no longer remains.
+// takeArchived returns the time to read from the archive: what is evicted, and what no collector has served or confirmed, which then
+// is no longer missing.
 func (b *windowBuilder) takeArchived(archive catalog.HostArchive) []timeline.Range {
 	if len(archive.Archived) == 0 {
 		return nil
 	}
 	ranges := archive.Evicted
-	for i, remaining := range b.remaining {
-		b.remaining[i] = timeline.SubtractRanges(remaining, archive.Archived)
-		ranges = append(ranges, timeline.SubtractRanges(remaining, b.remaining[i])...)
+	take := func(lacking []timeline.Range) []timeline.Range {
+		unarchived := timeline.SubtractRanges(lacking, archive.Archived)
+		ranges = append(ranges, timeline.SubtractRanges(lacking, unarchived)...)
+		return unarchived
 	}
+	for i, remaining := range b.remaining {
+		b.remaining[i] = take(remaining)
+	}
+	b.withheld = take(b.withheld)
 	return timeline.MergeRanges(ranges)
 }
 
@@ -168,9 +180,7 @@ func (b *windowBuilder) withholdPieces(ownerIndex int, confirmedEnd int64) {
 	b.window.Pieces = slices.DeleteFunc(b.window.Pieces, func(piece api.Piece) bool {
 		isWithheld := piece.End > confirmedEnd && piece.Overlaps(b.owners[ownerIndex].Range)
 		if isWithheld {
-			b.window.Missing = append(b.window.Missing, timeline.Missing{
-				Host: b.host, Range: piece.Range, Reason: timeline.Unavailable,
-			})
+			b.withheld = append(b.withheld, piece.Range)
 		}
 		return isWithheld
 	})
@@ -178,6 +188,9 @@ func (b *windowBuilder) withholdPieces(ownerIndex int, confirmedEnd int64) {
 
 func (b *windowBuilder) listMissing() []timeline.Missing {
 	missing := slices.Clone(b.window.Missing)
+	for _, span := range b.withheld {
+		missing = append(missing, timeline.Missing{Host: b.host, Range: span, Reason: timeline.Unavailable})
+	}
 	for i, ranges := range b.remaining {
 		unexplained := timeline.SubtractRanges(ranges, b.startupGaps)
 		if b.silentCount < placement.AcknowledgeCount {

@@ -89,6 +89,32 @@ func (s *Service) proposeExpiry(ctx context.Context, state *catalog.State, entri
 	return s.commitExpiry(ctx, state, catalog.Expiry{Cutoff: cutoff, Ranges: listExpiring(state, keys, cutoff)})
 }
 
+// listUnarchivedRivals returns the disputed time of the captured entries that are not served, and that the archive has not just returned.
+func (s *Service) listUnarchivedRivals(ctx context.Context, state *catalog.State, entries []store.Entry) map[store.EpochKey][]timeline.Range {
+	if !s.HasArchive(state) {
+		return nil
+	}
+	names := replica.IndexHostNames(state)
+	var keys []store.Key
+	for _, entry := range entries {
+		if entry.Flags&store.Uncovered == 0 && len(state.Hosts[names[entry.Host]].Disputes) > 0 {
+			keys = append(keys, entry.Key)
+		}
+	}
+	unarchived := store.GroupRanges(keys)
+	var candidates []catalog.EpochRanges
+	for key, ranges := range unarchived {
+		if unarchived[key] = state.Hosts[names[key.Host]].ListRivalRanges(key.Epoch, ranges); len(unarchived[key]) > 0 {
+			candidates = append(candidates, catalog.EpochRanges{Host: names[key.Host], Epoch: key.Epoch, Ranges: unarchived[key]})
+		}
+	}
+	for _, verified := range s.SelectVerified(ctx, state, candidates) {
+		key := store.EpochKey{Host: store.HashHost(verified.Host), Epoch: verified.Epoch}
+		unarchived[key] = timeline.SubtractRanges(unarchived[key], verified.Ranges)
+	}
+	return unarchived
+}
+
 func selectByAge(keys []store.Key, ages []repair.CopyAge, selectedAges ...repair.CopyAge) (selected []store.Key) {
 	for i, key := range keys {
 		if slices.Contains(selectedAges, ages[i]) {

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/catalog"
@@ -159,21 +160,24 @@ func (s *Service) expirePartitions(ctx context.Context, state *catalog.State, re
 			return err
 		}
 	}
+	var unarchivedRivals map[store.EpochKey][]timeline.Range
 	if records == s.Segments {
 		var err error
 		if state, err = s.proposeExpiry(ctx, state, slices.Concat(entries...), cutoff); err != nil {
 			return err
 		}
+		unarchivedRivals = s.listUnarchivedRivals(ctx, state, slices.Concat(entries...))
 	}
 	s.trackHolds(state.Holds)
 	for i, id := range ids {
-		failure = cmp.Or(s.shrinkPartition(state, partitionKey{records, id}, entries[i]), failure)
+		failure = cmp.Or(s.shrinkPartition(state, partitionKey{records, id}, entries[i], unarchivedRivals), failure)
 	}
 	return failure
 }
 
-// shrinkPartition deletes the records of a partition, except those of entries that are held or still readable.
-func (s *Service) shrinkPartition(state *catalog.State, partition partitionKey, entries []store.Entry) error {
+// shrinkPartition deletes the records of a partition, except those of entries that are held, still readable or in unarchivedRivals.
+func (s *Service) shrinkPartition(state *catalog.State, partition partitionKey, entries []store.Entry,
+	unarchivedRivals map[store.EpochKey][]timeline.Range) error {
 	holds := replica.CompileHolds(state.Holds)
 	names := replica.IndexHostNames(state)
 	var kept []store.Entry
@@ -181,7 +185,8 @@ func (s *Service) shrinkPartition(state *catalog.State, partition partitionKey, 
 	for _, entry := range entries {
 		if holds.CoversKey(entry.Key) {
 			heldCount++
-		} else if !s.isReadable(state.Hosts[names[entry.Host]], partition, entry) {
+		} else if !s.isReadable(state.Hosts[names[entry.Host]], partition, entry) &&
+			!slices.ContainsFunc(unarchivedRivals[store.EpochKey{Host: entry.Host, Epoch: entry.Epoch}], entry.Overlaps) {
 			continue
 		}
 		kept = append(kept, entry)

@@ -79,29 +79,46 @@ func (r *Reporter) collectInventory(ctx context.Context, state *catalog.State, w
 // describeCoverage partitions window by the state of host.
 func (v inventory) describeCoverage(state *catalog.State, host hostProgress, window timeline.Range) []api.Coverage {
 	list := coverageList{end: window.Start}
-	unreadable := timeline.NormalizeMissing(append(state.ListUnreadable(host.name, window), describeEvicted(state, host.name, window)...))
+	onlyArchived := v.listOnlyArchived(state.Hosts[host.name], host.name, window)
+	unreadable := timeline.NormalizeMissing(append(state.ListUnreadable(host.name, window), describeArchived(state, host.name, onlyArchived)...))
 	addUnreadable := func(end int64) {
 		for ; len(unreadable) > 0 && unreadable[0].End <= end; unreadable = unreadable[1:] {
 			list.extendCoverage(unreadable[0].End, string(unreadable[0].Reason), 0)
 		}
 	}
 	for _, span := range state.Hosts[host.name].ListReadable(window) {
-		addUnreadable(span.Start)
-		index := slices.IndexFunc(host.spans, func(other catalog.Span) bool { return other.Epoch == span.Epoch })
-		v.describeSpan(&list, host.name, span, host.progress[index])
+		index := slices.IndexFunc(host.spans, func(other catalog.Span) bool { return other.Overlaps(span.Range) })
+		for _, span.Range = range timeline.SubtractRanges([]timeline.Range{span.Range}, onlyArchived) {
+			addUnreadable(span.Start)
+			v.describeSpan(&list, host.name, span, host.progress[index])
+		}
 	}
 	addUnreadable(window.End)
 	return list.items
 }
 
-// describeEvicted returns the time in window that is read from the archive, with its api.Coverage.State as the reason.
-func describeEvicted(state *catalog.State, host string, window timeline.Range) (parts []timeline.Missing) {
-	archived := state.Hosts[host].ClipArchive(window)
-	captured := timeline.SubtractRanges(archived.Evicted, archived.Downtime)
+// listOnlyArchived returns the time in window that is read from the archive: what is evicted, and archived time that v lacks.
+func (v inventory) listOnlyArchived(host catalog.Host, name string, window timeline.Range) []timeline.Range {
+	archive := host.ClipArchive(window)
+	if len(archive.Archived) == 0 {
+		return nil
+	}
+	var stored []timeline.Range
+	for _, span := range host.ListReadable(window) {
+		for _, copied := range v.ranges[rangeClass{EpochKey: store.EpochKey{Host: store.HashHost(name), Epoch: span.Epoch}}] {
+			stored = append(stored, copied.Intersect(span.Range))
+		}
+	}
+	return timeline.SubtractRanges(archive.Archived, stored)
+}
+
+// describeArchived returns the archived ranges of host, each with its api.Coverage.State as the reason.
+func describeArchived(state *catalog.State, host string, ranges []timeline.Range) (parts []timeline.Missing) {
+	captured := timeline.SubtractRanges(ranges, state.Hosts[host].Downtime)
 	for _, span := range captured {
 		parts = append(parts, timeline.Missing{Host: host, Range: span, Reason: api.Archived})
 	}
-	for _, span := range timeline.SubtractRanges(archived.Evicted, captured) {
+	for _, span := range timeline.SubtractRanges(ranges, captured) {
 		parts = append(parts, timeline.Missing{Host: host, Range: span, Reason: timeline.NotCaptured})
 	}
 	return parts

@@ -84,7 +84,7 @@ func (r *Reporter) updateLosses(ctx context.Context) bool {
 	return err == nil
 }
 
-// findLosses returns, by host, the uploaded time that is on no disk and in no spool. It is incomplete unless every member responds.
+// findLosses returns, by host, the uploaded time that is on no disk, in no spool and not archived. It is incomplete unless every member responds.
 func (r *Reporter) findLosses(ctx context.Context) (losses map[string]api.Loss, isComplete bool) {
 	state, err := r.cluster.SyncState(ctx)
 	if err != nil {
@@ -114,7 +114,7 @@ func (r *Reporter) findLosses(ctx context.Context) (losses map[string]api.Loss, 
 	return losses, true
 }
 
-// listLost returns the time in window that an epoch of host has uploaded and still owns in latest, and that v lacks.
+// listLost returns the time in window that an epoch of host has uploaded and still owns in latest, and that v and the archive lack.
 func (v inventory) listLost(host hostProgress, latest catalog.Host, window timeline.Range) (lost []timeline.Range) {
 	for i, key := range replica.ListEpochKeys(host.name, host.spans) {
 		progress := host.progress[i]
@@ -123,7 +123,8 @@ func (v inventory) listLost(host hostProgress, latest catalog.Host, window timel
 				continue
 			}
 			absent := []timeline.Range{span.Range}
-			for _, excluded := range [][]timeline.Range{v.ranges[rangeClass{key, false}], v.ranges[rangeClass{key, true}], progress.ListPending(span.Range)} {
+			for _, excluded := range [][]timeline.Range{v.ranges[rangeClass{key, false}], v.ranges[rangeClass{key, true}],
+				progress.ListPending(span.Range), latest.Archived} {
 				absent = timeline.SubtractRanges(absent, excluded)
 			}
 			if host.spans[i].End == api.OpenEnd {

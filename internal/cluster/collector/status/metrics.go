@@ -59,7 +59,7 @@ func (r *Reporter) collectHost(series seriesWriter, state *catalog.State, name s
 	host, isInModel := state.Hosts[name], slices.Contains(modelHosts, name)
 	spans := host.Spans
 	series.addFlag("agent_registered", "0 if the latest model lists the host and it has no unexpired epoch; otherwise 1.",
-		!isInModel || len(host.ListReadable(timeline.Range{End: api.OpenEnd})) > 0)
+		!isInModel || len(host.ListRetained(timeline.Range{End: api.OpenEnd})) > 0)
 	// Cannot fail without a fence.
 	progress, _ := r.replica.GetProgress(context.Background(),
 		replica.ProgressRequest{Epochs: replica.ListEpochKeys(name, spans)})

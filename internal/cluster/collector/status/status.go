@@ -62,6 +62,9 @@ func (r *Reporter) gatherHostProgress(ctx context.Context, state *catalog.State,
 	progress, _ := r.replica.GatherProgress(ctx, state, request)
 	for i, host := range hosts {
 		hosts[i].progress, progress = progress[:len(host.spans)], progress[len(host.spans):]
+		for j, span := range host.spans { // no collector may know the watermark of archived time
+			hosts[i].progress[j].End = max(hosts[i].progress[j].End, state.Hosts[host.name].GetArchivedEnd(span.Range))
+		}
 	}
 	return hosts
 }
@@ -75,9 +78,6 @@ func (r *Reporter) GetExtents(ctx context.Context) map[string]timeline.Range {
 		var delivered timeline.Range
 		if end := host.summarizeHost(time.Now()).CoveredUntil; !end.IsZero() {
 			delivered.End = min(end.UnixNano(), timeline.MaxTime) // an earlier release stored any time
-		}
-		for _, archived := range state.Hosts[host.name].Archived { // no collector may know its watermark
-			delivered.End = max(delivered.End, archived.End)
 		}
 		if retained := state.Hosts[host.name].ListRetained(delivered); len(retained) > 0 {
 			extents[host.name] = timeline.Range{Start: retained[0].Start, End: retained[len(retained)-1].End}

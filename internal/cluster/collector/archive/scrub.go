@@ -1,0 +1,61 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/base/wait"
+	"kilntrace/internal/cluster/catalog"
+)
+
+// scrubsPerRetention is how often each object is read again within Config.Retention.
+const scrubsPerRetention = 2
+
+// runScrubber verifies the archived time of the hosts that this collector owns, until ctx ends. Each Config.Interval of the clock has its own
+// share of the periods, so a restart or a new owner continues the pass.
+func (s *Service) runScrubber(ctx context.Context) {
+	shareCount := max(1, int64(s.Retention/scrubsPerRetention/s.Interval))
+	getTick := func() int64 { return time.Now().UnixNano() / int64(s.Interval) }
+	for next := getTick(); wait.Sleep(ctx, s.Interval/stepsPerInterval); {
+		now := getTick()
+		for next = min(max(next, now-shareCount), now+1); next <= now; next++ {
+			if !s.scrubShare(ctx, next%shareCount, shareCount) {
+				break
+			}
+		}
+	}
+}
+
+// scrubShare verifies the periods whose number leaves the remainder share. It reports false if the archive is down.
+func (s *Service) scrubShare(ctx context.Context, share, shareCount int64) bool {
+	for start := range s.cluster.GetState().Archive.Periods {
+		if start/catalog.PeriodLength%shareCount != share {
+			continue
+		}
+		state, err := s.cluster.SyncState(ctx)
+		if err != nil || s.recordError(ctx, verifyOperation, s.checkLocation(ctx, state)) {
+			return false
+		}
+		reader := s.newVerificationReader()
+		for _, name := range s.listOwnedHosts(state) {
+			for epoch, ranges := range listCaptured(state.Hosts[name], catalog.GetPeriod(start)) {
+				s.scrubRanges(ctx, state, reader, catalog.EpochRanges{Host: name, Epoch: epoch, Ranges: ranges})
+			}
+		}
+	}
+	return true
+}
+
+// scrubRanges reports the time of candidate that cannot be read, and writes again what the collectors still have of it.
+func (s *Service) scrubRanges(ctx context.Context, state *catalog.State, reader *objectReader, candidate catalog.EpochRanges) {
+	unreadable, err := listUnreadable(ctx, reader, candidate, func(start int64) catalog.Period { return state.Archive.Periods[start] })
+	host := s.cluster.GetState().Hosts[candidate.Host]
+	if unreadable = timeline.SubtractRanges(unreadable, host.Expired); len(unreadable) == 0 { // an expiry may have deleted the objects meanwhile
+		return
+	}
+	s.recordError(ctx, verifyOperation, fmt.Errorf("verify %v of host %q: %w", unreadable[0], candidate.Host, err))
+	candidate.Ranges = timeline.SubtractRanges(unreadable, host.Evicted)
+	s.recordError(ctx, writeOperation, s.rewriteRanges(ctx, state, candidate))
+}
