@@ -57,6 +57,8 @@ type Config struct {
 	// CannotConnect, unless nil, reports whether the member with the given id is up, and has for some time been unable to
 	// connect to this one.
 	CannotConnect func(id string) bool
+	// IsReachedIndirectly, unless nil, reports whether the member with the given id is down for this replica, and not for another.
+	IsReachedIndirectly func(id string) bool
 	// GetTime returns the cluster's time. If it is nil, that is the local clock.
 	GetTime func() time.Time
 	Logger  *slog.Logger

@@ -71,7 +71,14 @@ func (c *Catalog) hasFinalRole(state *State) bool {
 			return false
 		}
 	}
-	return len(voters) >= countTargetVoters(state) || c.IsVoter(c.self.ID) || state.IsDraining(c.self.ID)
+	candidates := listVoteCandidates(state, voters, c.config.GetDowntime)
+	targetCount := countTargetVoters(candidates)
+	if len(state.Tiebreakers) > 0 { // selectVoters waits for no member that is down, and a collector for no tiebreaker that lags
+		targetCount = min(targetCount, countTargetVoters(removeMatches(candidates, func(member api.Member) bool {
+			return member != c.self && !c.IsVoter(member.ID) && (member.IsTiebreaker || c.config.GetDowntime(member.ID) > 0)
+		})))
+	}
+	return len(voters) >= targetCount || c.IsVoter(c.self.ID) || state.IsDraining(c.self.ID)
 }
 
 func (c *Catalog) requestJoin(ctx context.Context) error {

@@ -16,6 +16,11 @@ func (s *State) ListReplicas() []api.Member {
 	return append(slices.Clip(s.Roster.Members), s.Tiebreakers...)
 }
 
+// HasDrainingCollector reports whether a member of the roster is being decommissioned. Draining also lists those that have left.
+func (s *State) HasDrainingCollector() bool {
+	return len(s.ListStorageMembers()) < len(s.Roster.Members)
+}
+
 // transferLeadership makes a collector the leader in place of this tiebreaker, since the leader has duties that need segments.
 // A tiebreaker must still be electable: after the loss of a zone, it may be the only voter with the latest entries.
 func (c *Catalog) transferLeadership(ctx context.Context) {

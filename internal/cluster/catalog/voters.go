@@ -20,11 +20,10 @@ const (
 )
 
 // countTargetVoters returns 3 where five voters would have their majority in one zone, and three would not.
-func countTargetVoters(state *State) int {
-	members := removeMatches(state.ListReplicas(), func(member api.Member) bool { return state.IsDraining(member.ID) })
+func countTargetVoters(members []api.Member) int {
 	spreadCount := 0 // of the members among the first two of their zone
 	for index, member := range members {
-		if index-len(removeMatches(members[:index], member.SharesZone)) < 2 {
+		if countInZone(members[:index], member) < 2 {
 			spreadCount++
 		}
 	}
@@ -37,7 +36,7 @@ func countTargetVoters(state *State) int {
 // reconcileServers, on the leader, changes Raft's configuration until it matches the roster.
 func (c *Catalog) reconcileServers(ctx context.Context) {
 	for c.IsLeader() && c.GetState().Index == c.log.getLastPosition().Index {
-		change, found := planChange(c.GetState(), c.listServers(), c.config.GetDowntime, func(member api.Member) bool {
+		change, found := planChange(c.GetState(), c.listServers(), c.getVoteDowntime, func(member api.Member) bool {
 			index := c.GetState().Index
 			result, err := c.probeReplica(ctx, member, "")
 			return err == nil && result.Floor != nil && result.Position.Index >= index &&
@@ -115,14 +114,19 @@ func planChange(state *State, servers []raft.Server, getDowntime func(id string)
 	return planVoterChange(state, voters, nonvoters, getDowntime, hasCaughtUp)
 }
 
-// planVoterChange promotes before it demotes, and spreads the voters over the zones.
+// planVoterChange spreads the voters over the zones. Without a tiebreaker, it promotes before it demotes, and any member may replace
+// a voter that is down.
 func planVoterChange(state *State, voters, nonvoters []api.Member, getDowntime func(id string) time.Duration,
 	hasCaughtUp func(api.Member) bool) (serverChange, bool) {
+	candidates := listVoteCandidates(state, voters, getDowntime)
+	if hasZoneVotes(candidates) {
+		return planZoneVotes(state, candidates, voters, getDowntime, hasCaughtUp)
+	}
 	isLeaving := func(member api.Member) bool {
 		return state.IsDraining(member.ID) || getDowntime(member.ID) > voterReplacementDelay
 	}
 	remaining := removeMatches(voters, isLeaving)
-	targetCount := countTargetVoters(state)
+	targetCount := countTargetVoters(candidates)
 	zoneSizes := map[string]int{}
 	for _, voter := range remaining {
 		if voter.Zone != "" {

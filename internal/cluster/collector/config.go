@@ -47,8 +47,8 @@ func normalizeConfig(config Config) (_ Config, err error) {
 	if config.Archive != nil && config.ArchiveRetention <= config.Retention {
 		return config, input.Errorf("--archive-retention %s must exceed --retention %s", config.ArchiveRetention, config.Retention)
 	}
-	if config.IsTiebreaker && (config.Bootstrap || config.RecoverCatalog || config.Zone != "") {
-		return config, input.Errorf("--tiebreaker needs --join, and takes no --zone, since it is a zone of its own")
+	if config.IsTiebreaker && (config.Bootstrap || config.Zone != "") {
+		return config, input.Errorf("--tiebreaker needs --join or --recover-catalog, and takes no --zone, since it is a zone of its own")
 	}
 	if config.Identity != nil && config.Identity.Role != credentials.Collector {
 		return config, input.Errorf("--credentials has the role %q, but a collector needs %q", config.Identity.Role,

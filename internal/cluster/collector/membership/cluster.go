@@ -71,6 +71,12 @@ func Open(config catalog.Config) (_ *Cluster, err error) {
 		peer := c.GetPeer(id)
 		return !peer.IsDown() && slices.Contains(peer.Unreachable, c.Self().ID)
 	}
+	config.IsReachedIndirectly = func(id string) bool {
+		return c.GetPeer(id).IsDown() && slices.ContainsFunc(c.GetState().Roster.Members, func(member api.Member) bool {
+			peer := c.GetPeer(member.ID)
+			return !peer.IsDown() && !slices.Contains(peer.Unreachable, id)
+		})
+	}
 	config.GetTime = c.GetTime
 	if c.Catalog, err = catalog.Open(config); err != nil {
 		return nil, err

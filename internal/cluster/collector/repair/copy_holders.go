@@ -55,7 +55,7 @@ func (s *Service) newCopyGoal(state *catalog.State) copyGoal {
 		}
 	}
 	for zone, size := range zoneSizes {
-		goal.awaitsZone = goal.awaitsZone || zone != "" && size > 1 && upCounts[zone] == 0 && len(state.Draining) == 0
+		goal.awaitsZone = goal.awaitsZone || zone != "" && size > 1 && upCounts[zone] == 0 && !state.HasDrainingCollector()
 	}
 	goal.members = slices.DeleteFunc(members, func(member api.Member) bool {
 		return s.hasLostCopies(member) || s.cluster.Health.IsExcluded(findCall, member)

@@ -28,7 +28,7 @@ func (s *Service) deleteCopies(ctx context.Context, id store.PartitionID, entrie
 		return err
 	}
 	disks, isComplete := s.cluster.DescribeDisks(state)
-	if !isComplete || len(state.Draining) > 0 || len(candidates) == 0 {
+	if !isComplete || state.HasDrainingCollector() || len(candidates) == 0 {
 		return nil
 	}
 	isMarked, isDeleted := map[store.Key]bool{}, map[store.Key]bool{}
@@ -50,7 +50,7 @@ func (s *Service) deleteCopies(ctx context.Context, id store.PartitionID, entrie
 	// If a holder has failed or begun to drain meanwhile, the others may have counted the deleted copies.
 	if latest, syncErr := s.cluster.SyncState(ctx); syncErr != nil {
 		s.cluster.RequestRecount()
-	} else if current, isComplete := s.cluster.DescribeDisks(latest); current != disks || !isComplete || len(latest.Draining) > 0 {
+	} else if current, isComplete := s.cluster.DescribeDisks(latest); current != disks || !isComplete || latest.HasDrainingCollector() {
 		s.cluster.RequestRecount()
 	}
 	return err

@@ -64,7 +64,7 @@ func (s *Service) describeSettledDisks(state *catalog.State) (disks string, isSe
 		peer := s.cluster.GetPeer(member.ID)
 		isSettled = isSettled && !peer.HasDiskError() && (peer.Status.RepairBacklog == 0 || lacksSpace)
 	}
-	return disks + strconv.FormatUint(s.cluster.CountRecoveries(), 10), isSettled && len(state.Draining) == 0
+	return disks + strconv.FormatUint(s.cluster.CountRecoveries(), 10), isSettled && !state.HasDrainingCollector()
 }
 
 func (s *Service) shrinkPartition(ctx context.Context, id store.PartitionID, margin time.Duration) error {
