@@ -21,6 +21,13 @@ const (
 var errNoLeader = api.Errorf(http.StatusServiceUnavailable,
 	"the catalog has no leader; a majority of its voters must be reachable")
 
+type authorizerKey struct{}
+
+// WithAuthorizer returns a context under which Propose calls authorize before each attempt, and returns its error.
+func WithAuthorizer(ctx context.Context, authorize func() error) context.Context {
+	return context.WithValue(ctx, authorizerKey{}, authorize)
+}
+
 // Propose commits command through the leader, retrying until ctx ends, and returns a local state
 // that includes it.
 func (c *Catalog) Propose(ctx context.Context, command Command) (*State, error) {
@@ -29,6 +36,11 @@ func (c *Catalog) Propose(ctx context.Context, command Command) (*State, error) 
 	}
 	command.ClusterID = c.GetState().ClusterID
 	for {
+		if authorize, found := ctx.Value(authorizerKey{}).(func() error); found {
+			if err := authorize(); err != nil {
+				return nil, err
+			}
+		}
 		index, err := c.submitCommand(ctx, command, true)
 		if err == nil {
 			return c.WaitForIndex(ctx, index)

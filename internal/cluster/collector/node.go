@@ -153,7 +153,7 @@ func (n *Node) openServices() error {
 	registerer := prometheus.WrapRegistererWithPrefix(metricPrefix, n.registry)
 	metrics := promauto.With(registerer)
 	n.derived, err = derived.Open(n.cluster, filepath.Join(n.DerivedDirectory(), "records"),
-		n.config.MaxStoredBytes/derivedShareDivisor, metrics)
+		n.config.MaxStoredBytes/derivedShareDivisor, n.getAuditReserve, metrics)
 	if err != nil {
 		return err
 	}
@@ -166,6 +166,9 @@ func (n *Node) openServices() error {
 	n.ingest.ReadWindow = n.reader.ReadWindow
 	n.relay = read.NewRelay(n.reader)
 	n.repair = repair.New(n.cluster, n.replica, n.derived, n.config.Retention, n.scheduler, metrics)
+	if log := n.access.GetAuditLog(); log != nil {
+		n.repair.HandOverAuditLog = log.HandOver
+	}
 	n.reader.SelectServable = n.repair.SelectServable
 	n.models = models.NewRegistry(n.cluster)
 	n.status = status.NewReporter(n.cluster, n.replica, n.models)
@@ -199,8 +202,16 @@ func (n *Node) openSegments() (*store.Store, error) {
 	}
 	return store.Open(files, store.Options{
 		MaxBytes: n.config.MaxStoredBytes, SyncInterval: groupCommitInterval, Logger: n.config.Logger,
-		CreateDirectory: func() error { return n.recreateDirectory(files) },
+		CreateDirectory: func() error { return n.recreateDirectory(files) }, GetExternalReserve: n.getAuditReserve,
 	})
+}
+
+// getAuditReserve returns the bytes by which the audit log may still grow.
+func (n *Node) getAuditReserve() int64 {
+	if n.access == nil || n.access.GetAuditLog() == nil {
+		return 0
+	}
+	return n.access.GetAuditLog().GetUnusedSize()
 }
 
 // recreateDirectory creates a deleted subdirectory of the data directory, unless that was itself deleted or unmounted.

@@ -21,7 +21,7 @@ const (
 
 func (n *Node) serveRequests(ctx context.Context) error {
 	server := &http.Server{
-		Handler:           limitHeaders(api.GuardOrigin(n.mux)),
+		Handler:           limitHeaders(n.access.RecordDenials(api.GuardOrigin(n.mux))),
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       30 * time.Second,
 		WriteTimeout:      api.SendTimeout,

@@ -34,6 +34,8 @@ type Options struct {
 	MaxCachedBytes int64
 	// StallTimeout is the time after which an unfinished read or write counts as a disk error; default 5 s.
 	StallTimeout time.Duration
+	// GetExternalReserve, if set, returns the bytes that appends leave free for other files, beyond the store's own reserve.
+	GetExternalReserve func() int64
 	// CreateDirectory, if set, is called by CheckDisk when the directory has been deleted.
 	CreateDirectory func() error
 	Logger          *slog.Logger
@@ -184,6 +186,9 @@ func (s *Store) GetUsage() Usage {
 	usage := Usage{SegmentCount: s.segmentCount, StoredBytes: s.storedBytes, CorruptCount: s.corruptCount.Load()}
 	s.mutex.RUnlock()
 	if free, total, err := s.files.GetCapacity(); err == nil {
+		if s.options.GetExternalReserve != nil {
+			free -= s.options.GetExternalReserve()
+		}
 		usage.FreeBytes = max(0, min(free-getReservedBytes(total), s.options.MaxBytes-usage.StoredBytes))
 	}
 	return usage

@@ -8,8 +8,13 @@ package access
 import (
 	"cmp"
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -17,9 +22,11 @@ import (
 
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/catalog"
 	"kilntrace/internal/cluster/collector/audit"
 	"kilntrace/internal/cluster/collector/membership"
 	"kilntrace/internal/cluster/credentials"
+	"kilntrace/internal/cluster/rpc"
 	"kilntrace/internal/engine/trace"
 )
 
@@ -30,9 +37,16 @@ var errNoCredentials = input.Errorf("the cluster runs without --credentials, so 
 
 // Guard is safe for concurrent use.
 type Guard struct {
+	// CheckRestored, unless nil, fails while a new cluster lacks the revocations in its archive. Set it before Run.
+	CheckRestored func(isUpload bool) error
+
 	cluster  *membership.Cluster
 	identity *credentials.Identity // nil without TLS
 	recorder *recorder             // nil without TLS, and on a tiebreaker
+	routes   sync.Map              // of route, by pattern
+
+	listPeerRevocations *rpc.Method[int, map[string]api.Revocation]
+	fetchedRevocations  atomic.Pointer[map[string]api.Revocation] // nil unless the local catalog has lagged
 }
 
 // Open returns the guard of a member whose audit log is in directory. The caller must call Run.
@@ -52,13 +66,25 @@ func Open(cluster *membership.Cluster, identity *credentials.Identity, directory
 		return nil, input.ClassifySystemError("--data-dir", err)
 	}
 	g.recorder = newRecorder(log, failures)
+	g.listPeerRevocations = rpc.NewJSONMethod(cluster.Endpoint, "revocations", g.serveRevocations)
 	return g, nil
 }
 
-// Run replicates the audit log until ctx ends. It returns nil.
+// GetAuditLog returns nil without TLS, and on a tiebreaker.
+func (g *Guard) GetAuditLog() *audit.Log {
+	if g.recorder == nil {
+		return nil
+	}
+	return g.recorder.log
+}
+
+// Run replicates the audit log and the revocations until ctx ends. It returns nil.
 func (g *Guard) Run(ctx context.Context) error {
 	if g.recorder != nil {
+		var loops sync.WaitGroup
+		loops.Go(func() { g.fetchRevocations(ctx) })
 		g.recorder.log.Run(ctx)
+		loops.Wait()
 	}
 	return nil
 }
@@ -78,12 +104,17 @@ func (g *Guard) Protect(pattern string, required credentials.Role, next http.Han
 		return next
 	}
 	route := classifyRoute(pattern, required)
+	g.routes.Store(pattern, route)
 	return api.HandlerFunc(func(w http.ResponseWriter, r *http.Request) error {
-		if err := g.authorizeRequest(r, route); err != nil {
+		if err := cmp.Or(g.authorizeRequest(r, route), g.checkRestored(r, route)); err != nil {
 			return err
 		}
 		switch route.class {
 		case serviceRoute:
+			if required == credentials.Agent {
+				r = r.WithContext(r.Context()) // net/http reads the Body of the original
+				r.Body = guardedBody{r.Body, func() error { return g.authorizeRequest(r, route) }}
+			}
 			next.ServeHTTP(w, r)
 		case changeRoute:
 			return g.serveChange(w, r, route, next)
@@ -94,33 +125,81 @@ func (g *Guard) Protect(pattern string, required credentials.Role, next http.Han
 	})
 }
 
-// authorizeRequest checks r against the local catalog, and records a denial.
-func (g *Guard) authorizeRequest(r *http.Request, route route) (err error) {
-	holder, _ := credentials.GetClient(r.TLS) // the listener requires a certificate
-	if err = g.checkRevocation(r, holder); err == nil && !holder.Role.Permits(route.required) {
-		err = api.Errorf(http.StatusForbidden, "%s requires the role %q, but the credentials have the role %q",
-			route.pattern, route.required, holder.Role)
+// RecordDenials returns a handler that records each response of next with status 403. next leads to the handlers of Protect.
+func (g *Guard) RecordDenials(next http.Handler) http.Handler {
+	if g.recorder == nil {
+		return next
 	}
-	if err != nil && g.recorder != nil {
-		g.recorder.recordDenial(r, route, err)
-	}
-	return err
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		response := &observedResponse{ResponseWriter: w}
+		if next.ServeHTTP(response, r); response.status != http.StatusForbidden {
+			return
+		}
+		denied := route{action: api.ActionOther}
+		if stored, found := g.routes.Load(r.Pattern); found {
+			denied = stored.(route)
+		}
+		var reason api.Error
+		if json.Unmarshal(response.prefix, &reason) != nil { // it is truncated
+			reason.Message = string(response.prefix)
+		}
+		g.recorder.recordDenial(r, denied, &reason)
+	})
 }
 
-// checkRevocation never refuses a collector, since all of them may share one certificate.
-func (g *Guard) checkRevocation(r *http.Request, holder credentials.Holder) error {
-	if holder.Role == credentials.Collector {
-		return nil
+// authorizeRequest checks r against the role of route and the known revocations.
+func (g *Guard) authorizeRequest(r *http.Request, route route) error {
+	holder, _ := credentials.GetClient(r.TLS) // the listener requires a certificate
+	if err := g.checkRevocation(r, holder, route); err != nil {
+		return err
+	} else if !holder.Role.Permits(route.required) {
+		return api.Errorf(http.StatusForbidden, "%s requires the role %q, but the credentials have the role %q",
+			route.pattern, route.required, holder.Role)
 	}
-	revocations := g.cluster.GetState().Revocations
+	return nil
+}
+
+// checkRevocation never refuses the certificate of a member, which may have been down during the revocation. The members learn
+// each other's certificates from the heartbeats.
+func (g *Guard) checkRevocation(r *http.Request, holder credentials.Holder, route route) error {
+	revocations := g.getRevocations()
 	if len(revocations) == 0 {
 		return nil
 	}
-	if revocation, isRevoked := revocations[credentials.GetSerial(r.TLS.PeerCertificates[0])]; isRevoked {
-		return &api.Error{Status: http.StatusForbidden, IsRevoked: true, Message: fmt.Sprintf(
-			"the certificate of %s %q in --credentials was revoked at %s", holder.Role, holder.Name, revocation.RevokedAt.Format(time.RFC3339))}
+	revocation, isRevoked := revocations[credentials.GetSerial(r.TLS.PeerCertificates[0])]
+	if !isRevoked {
+		return nil
 	}
-	return nil
+	if holder.Role == credentials.Collector {
+		if _, isInUse := g.findCertificateUser(revocation.Serial); isInUse || route.pattern == "GET "+membership.HeartbeatPath {
+			return nil
+		}
+	}
+	return &api.Error{Status: http.StatusForbidden, IsRevoked: true, Message: fmt.Sprintf(
+		"the certificate of %s %q in --credentials was revoked at %s", holder.Role, holder.Name, revocation.RevokedAt.Format(time.RFC3339))}
+}
+
+func (g *Guard) checkRestored(r *http.Request, route route) error {
+	if g.CheckRestored == nil || route.class == diagnosticRoute {
+		return nil
+	} else if holder, _ := credentials.GetClient(r.TLS); holder.Role == credentials.Collector {
+		return nil
+	}
+	return g.CheckRestored(route.class == serviceRoute)
+}
+
+// guardedBody is the body of an upload, whose certificate may be revoked while it arrives.
+type guardedBody struct {
+	io.ReadCloser
+	authorize func() error
+}
+
+func (b guardedBody) Read(data []byte) (int, error) {
+	count, err := b.ReadCloser.Read(data)
+	if denial := b.authorize(); denial != nil {
+		return 0, denial
+	}
+	return count, err
 }
 
 func (g *Guard) serveRead(w http.ResponseWriter, r *http.Request, route route, next http.Handler) {
@@ -145,7 +224,13 @@ func (g *Guard) serveRead(w http.ResponseWriter, r *http.Request, route route, n
 		}
 		return cmp.Or(g.authorizeRequest(r, route), err)
 	}}
-	defer response.watchRevocation(func() bool { return g.authorizeRequest(r, route) != nil }, cancel)()
+	defer response.watchRevocation(func() bool {
+		denial, isDenied := errors.AsType[*api.Error](g.authorizeRequest(r, route))
+		if isDenied && g.recorder != nil {
+			g.recorder.recordDenial(r, route, denial)
+		}
+		return isDenied
+	}, cancel)()
 	next.ServeHTTP(response, r)
 }
 
@@ -180,7 +265,8 @@ func (g *Guard) serveChange(w http.ResponseWriter, r *http.Request, route route,
 		return err
 	}
 	response := &observedResponse{ResponseWriter: w}
-	next.ServeHTTP(response, r)
+	// The body may take long to arrive. A handler confirms the catalog again before it proposes a change.
+	next.ServeHTTP(response, r.WithContext(catalog.WithAuthorizer(r.Context(), func() error { return g.authorizeRequest(r, route) })))
 	record.Outcome, record.Result = response.describeOutcome()
 	// The change has happened, so a failure of this second record must not hide the response.
 	_ = g.recorder.waitForCommit(r.Context(), g.recorder.log.AppendRecord(record))

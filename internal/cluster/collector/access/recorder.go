@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"strconv"
 	"sync"
 	"time"
 
@@ -118,11 +119,12 @@ func widenToGrid(span timeline.Range) timeline.Range {
 	return timeline.Range{Start: start.UnixNano(), End: last.Add(packetRangeUnit).UnixNano()}
 }
 
-// recordDenial starts to write the record of a request that has failed with reason.
-func (c *recorder) recordDenial(r *http.Request, route route, reason error) {
+// recordDenial starts to write the record of a request that has failed with reason. A client can vary the message, so
+// that does not distinguish denials.
+func (c *recorder) recordDenial(r *http.Request, route route, reason *api.Error) {
 	record := describeRequest(r, route)
-	record.Outcome, record.Request, record.Result = api.OutcomeDenied, truncateText(record.Request), reason.Error()
-	c.appendUnlessRecent(record, route.pattern+" "+record.Result)
+	record.Outcome, record.Request, record.Result = api.OutcomeDenied, truncateText(record.Request), truncateText(reason.Message)
+	c.appendUnlessRecent(record, route.pattern+" "+strconv.FormatBool(reason.IsRevoked))
 }
 
 // appendUnlessRecent returns the commit of record, or of a recent one with the same certificate, outcome and subject.

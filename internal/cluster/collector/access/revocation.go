@@ -24,7 +24,10 @@ func (g *Guard) RevokeCertificate(r *http.Request, request api.RevocationRequest
 	if err != nil {
 		return revocation, err
 	}
-	state := g.cluster.GetState() // serveChange has confirmed it
+	state, err := g.cluster.SyncState(r.Context())
+	if err != nil {
+		return revocation, err
+	}
 	if _, isRevoked := state.Revocations[revocation.Serial]; !isRevoked {
 		if len(state.Revocations) >= maxRevocationCount {
 			return revocation, input.Errorf("the cluster has reached the limit of %d revocations; run `kilntrace init` in a new directory "+
@@ -60,12 +63,20 @@ func (g *Guard) parseRequest(request api.RevocationRequest) (revocation api.Revo
 		holder := credentials.GetHolder(certificate)
 		revocation = api.Revocation{Serial: credentials.GetSerial(certificate), Role: holder.Role, Name: holder.Name}
 	}
-	if revocation.Role == credentials.Collector || revocation.Serial == g.identity.GetSerial() {
-		return revocation, input.Errorf("the certificate of the collectors cannot be revoked; run `kilntrace init` in a new directory " +
-			"and replace all credentials")
+	if user, isInUse := g.findCertificateUser(revocation.Serial); isInUse {
+		return revocation, input.Errorf("the certificate of the collectors cannot be revoked while %s uses it; delete collector.pem, "+
+			"run `kilntrace init`, and restart each collector with the new file", user.Address)
 	}
 	revocation.Note = request.Note
 	return revocation, nil
+}
+
+// findCertificateUser returns a member that serves with the certificate of the given serial number.
+func (g *Guard) findCertificateUser(serial string) (api.Member, bool) {
+	if serial == g.identity.GetSerial() {
+		return g.cluster.Self(), true
+	}
+	return g.cluster.FindCertificateUser(serial)
 }
 
 // ListRevocations answers a GET of api.RevocationsPath.

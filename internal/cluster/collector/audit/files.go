@@ -20,6 +20,7 @@ import (
 	"regexp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kilntrace/internal/base/fileutil"
@@ -29,6 +30,8 @@ import (
 const (
 	// MaxSize is the size limit of the log on each collector, in bytes.
 	MaxSize = 1 << 30
+	// deviceShareDivisor gives the size limit on a small disk, from the size of that.
+	deviceShareDivisor = 10
 	// fileSizeDivisor gives the size at which a writer starts a new file, from the size limit of the log.
 	fileSizeDivisor = 256
 	// tailSize is how many bytes at the end of a file usually include its last record.
@@ -56,6 +59,8 @@ func (f fileInfo) getStart() int64 {
 type fileSet struct {
 	directory fileutil.Directory
 	maxSize   int64
+	// unusedSize is maxSize less the size at the last deleteExpired.
+	unusedSize atomic.Int64
 
 	mutex      sync.Mutex
 	byName     map[string]fileInfo
@@ -63,6 +68,7 @@ type fileSet struct {
 	expiredEnd int64
 }
 
+// openFileSet lowers maxSize to a share of a small disk, but not below the size of the existing files.
 func openFileSet(path string, maxSize int64, logger *slog.Logger) (*fileSet, error) {
 	directory, err := fileutil.CreateDirectory(path)
 	if err != nil {
@@ -79,6 +85,13 @@ func openFileSet(path string, maxSize int64, logger *slog.Logger) (*fileSet, err
 			logger.Warn("cannot read a file of the audit log; it will be copied from another collector", "error", err)
 		}
 	}
+	_, deviceSize, err := directory.GetCapacity()
+	if err != nil {
+		return nil, err
+	}
+	size := sumSizes(s.listFiles())
+	s.maxSize = min(maxSize, max(size, deviceSize/deviceShareDivisor))
+	s.unusedSize.Store(max(0, s.maxSize-size))
 	return s, nil
 }
 
@@ -228,7 +241,9 @@ func (s *fileSet) getExpiredEnd() int64 {
 
 // deleteExpired deletes files until the log is within its size limit, and returns them. It must not run during a replication.
 func (s *fileSet) deleteExpired() (deleted []fileInfo, err error) {
-	for files, size := s.listExpirable(); size > s.maxSize && len(files) > 0; files = files[1:] {
+	files, size := s.listExpirable()
+	s.unusedSize.Store(max(0, s.maxSize-size))
+	for ; size > s.maxSize && len(files) > 0; files = files[1:] {
 		if err := s.directory.Remove(files[0].Name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return deleted, err
 		}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"hash/crc64"
 	"slices"
-	"sync"
 	"time"
 
 	"kilntrace/internal/base/wait"
@@ -29,11 +28,12 @@ type Log struct {
 	files   *fileSet
 	writer  writer
 
-	copyMutex sync.Mutex // serializes copies and deletions
+	copyMutex wait.RWMutex // serializes copies and deletions
 	// listPeerFiles takes the caller's digest, and returns nothing if the callee has the same files.
 	listPeerFiles *rpc.Method[uint64, []fileInfo]
 	fetchLines    *rpc.Method[fetchRequest, []byte]
 	writeRecord   *rpc.Method[api.AuditRecord, struct{}]
+	requestCopy   *rpc.Method[copyRequest, struct{}]
 }
 
 type fetchRequest struct {
@@ -41,7 +41,7 @@ type fetchRequest struct {
 	Offset int64  `json:"offset"`
 }
 
-// Open recovers the log in directory, whose size limit is maxSize bytes. The caller must call Run.
+// Open recovers the log in directory, whose size limit is at most maxSize bytes. The caller must call Run.
 func Open(cluster *membership.Cluster, directory string, maxSize int64) (*Log, error) {
 	files, err := openFileSet(directory, maxSize, cluster.Logger)
 	if err != nil {
@@ -64,8 +64,14 @@ func Open(cluster *membership.Cluster, directory string, maxSize int64) (*Log, e
 		defer cancel()
 		return struct{}{}, l.writer.writeRecord(ctx, record)
 	})
+	l.requestCopy = rpc.NewJSONMethod(cluster.Endpoint, "audit-copy", func(ctx context.Context, request copyRequest) (struct{}, error) {
+		return struct{}{}, l.copyFiles(ctx, request.Source, request.Files)
+	})
 	return l, nil
 }
+
+// GetUnusedSize returns the bytes by which the log may still grow. Segments must leave them free.
+func (l *Log) GetUnusedSize() int64 { return l.files.unusedSize.Load() }
 
 func (l *Log) listPeers() []api.Member {
 	return slices.DeleteFunc(slices.Clone(l.cluster.GetState().Roster.Members), l.cluster.IsSelf)

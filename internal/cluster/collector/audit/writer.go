@@ -61,7 +61,7 @@ func (w *writer) enqueueRecord(record api.AuditRecord) (*Commit, error) {
 	case err != nil:
 		return nil, err
 	case w.isClosed:
-		return nil, errors.New("the collector is shutting down")
+		return nil, errors.New("the collector is stopping, or leaving the cluster")
 	case w.pending == nil:
 		w.pending = &batch{commit: newCommit()}
 	case w.pending.size > maxPendingSize:

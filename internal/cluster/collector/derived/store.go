@@ -67,15 +67,15 @@ type pendingRecord struct {
 	host string // empty for a copy, which goes only to the local disk
 }
 
-// Open opens the records in directory, of which it keeps at most maxBytes, or with 0 any amount. The caller must call
-// Run.
-func Open(cluster *membership.Cluster, directory string, maxBytes int64, metrics promauto.Factory) (*Store, error) {
+// Open opens the records in directory, of which it keeps at most maxBytes, or with 0 any amount. getExternalReserve is
+// that of store.Options. The caller must call Run.
+func Open(cluster *membership.Cluster, directory string, maxBytes int64, getExternalReserve func() int64, metrics promauto.Factory) (*Store, error) {
 	files, err := fileutil.CreateDirectory(directory)
 	if err != nil {
 		return nil, err
 	}
 	records, err := store.Open(files, store.Options{
-		MaxBytes: maxBytes, Logger: cluster.Logger.With("store", "derived"),
+		MaxBytes: maxBytes, GetExternalReserve: getExternalReserve, Logger: cluster.Logger.With("store", "derived"),
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open %s, which may be deleted: %w", directory, err)

@@ -15,6 +15,7 @@ import (
 
 	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/credentials"
 )
 
 // HeartbeatPath is the route of ServeHeartbeat. Heartbeats carry the protocol version, so their format never changes.
@@ -88,7 +89,7 @@ func (c *Cluster) monitorPeer(ctx context.Context, id string) {
 		if !found {
 			return
 		} else if id == c.Self().ID {
-			c.recordHeartbeat(member, c.DescribeSelf())
+			c.recordHeartbeat(member, c.DescribeSelf(), "")
 		} else if err := c.receiveHeartbeats(ctx, member); err != nil && ctx.Err() == nil {
 			c.recordFailure(member, err)
 		}
@@ -113,6 +114,10 @@ func (c *Cluster) receiveHeartbeats(ctx context.Context, member api.Member) erro
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	defer response.Body.Close()
+	var serial string
+	if response.TLS != nil {
+		serial = credentials.GetSerial(response.TLS.PeerCertificates[0])
+	}
 	for lines, current := bufio.NewScanner(response.Body), member; current == member; current, _ = c.GetState().FindMember(member.ID) {
 		if !lines.Scan() {
 			return cmp.Or(context.Cause(ctx), lines.Err())
@@ -122,14 +127,14 @@ func (c *Cluster) receiveHeartbeats(ctx context.Context, member api.Member) erro
 			return cmp.Or(context.Cause(ctx), lines.Err(), err)
 		}
 		silentTickCount.Store(0)
-		c.recordHeartbeat(member, report)
+		c.recordHeartbeat(member, report, serial)
 	}
 	return nil
 }
 
-func (c *Cluster) recordHeartbeat(member api.Member, report Heartbeat) {
+func (c *Cluster) recordHeartbeat(member api.Member, report Heartbeat, serial string) {
 	previous := c.GetPeer(member.ID)
-	state := Peer{Heartbeat: report, lossSigns: previous.lossSigns, receivedAt: time.Now(), transitTime: time.Since(report.Time)}
+	state := Peer{Heartbeat: report, serial: serial, lossSigns: previous.lossSigns, receivedAt: time.Now(), transitTime: time.Since(report.Time)}
 	if !previous.IsDown() && !previous.receivedAt.IsZero() && !c.IsSelf(member) {
 		// Only a rise of the transit time counts, so neither the heartbeats that queue behind a lost one, nor a pause of their sender do.
 		c.Health.RecordTransmission(member, 1, state.transitTime-previous.transitTime > retransmissionDelay)

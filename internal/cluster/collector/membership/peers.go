@@ -24,6 +24,7 @@ type Peer struct {
 	// HasTimedOut says that the last probe got no response, as opposed to a refusal.
 	HasTimedOut bool
 
+	serial            string        // of its certificate; empty without TLS, and for this collector
 	transitTime       time.Duration // of the latest heartbeat; it includes the offset of the clocks
 	lossSigns         chan struct{} // wakes probeLink
 	receivedAt        time.Time
@@ -84,6 +85,16 @@ func (c *Cluster) GetPeer(id string) Peer {
 	value, _ := c.peers.byID.Load(id)
 	state, _ := value.(Peer)
 	return state
+}
+
+// FindCertificateUser returns another member whose latest heartbeat came with the certificate of the given serial number.
+func (c *Cluster) FindCertificateUser(serial string) (api.Member, bool) {
+	for _, member := range c.GetState().ListReplicas() {
+		if c.GetPeer(member.ID).serial == serial {
+			return member, true
+		}
+	}
+	return api.Member{}, false
 }
 
 // IsDown is Peer.IsDown.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/wait"
@@ -38,6 +39,9 @@ const findCall, sendCall health.Kind = "find", "repair"
 
 // Service is safe for concurrent use.
 type Service struct {
+	// HandOverAuditLog, unless nil, is audit.Log.HandOver. Set it before Run.
+	HandOverAuditLog func(context.Context) error
+
 	cluster       *membership.Cluster
 	replica       *replica.Replica
 	derived       *derived.Store
@@ -49,6 +53,8 @@ type Service struct {
 	rebalancePass rebalancePass
 	markedKeys    atomic.Pointer[map[store.Key]bool] // of deleteCopies
 	surplusPass   surplusPass
+
+	handOverWarning rate.Sometimes
 }
 
 // New returns the Service of the segments in local, which are kept for retention. It copies their derived records with
@@ -57,7 +63,8 @@ func New(cluster *membership.Cluster, local *replica.Replica, records *derived.S
 	scheduler *schedule.Scheduler, metrics promauto.Factory) *Service {
 	s := &Service{
 		cluster: cluster, replica: local, derived: records, retention: retention, scheduler: scheduler,
-		queue: queue{pending: map[store.PartitionID]bool{}, shortages: map[store.PartitionID]shortage{}},
+		handOverWarning: rate.Sometimes{Interval: time.Minute},
+		queue:           queue{pending: map[store.PartitionID]bool{}, shortages: map[store.PartitionID]shortage{}},
 		scrubbedBytes: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "scrubbed_bytes_total", Help: "Bytes verified by the scrubber.",
 		}),
@@ -242,13 +249,19 @@ func (s *Service) repairSegments(ctx context.Context, state *catalog.State,
 	return remaining, nil
 }
 
-// retireIfDrained leaves the cluster once other collectors hold every local segment and the vote. checkedLosses is
+// retireIfDrained leaves the cluster once other collectors hold every local segment, audit record and the vote. checkedLosses is
 // the describeLosses under which the partitions were checked.
 func (s *Service) retireIfDrained(ctx context.Context, checkedLosses string) {
 	id := s.cluster.Self().ID
 	_, isMember := s.cluster.GetState().FindMember(id)
 	if !isMember || s.queue.countBacklog() > 0 || s.queue.hasRecent() || s.cluster.IsVoter(id) {
 		return
+	}
+	if s.HandOverAuditLog != nil {
+		if err := s.HandOverAuditLog(ctx); err != nil {
+			s.handOverWarning.Do(func() { s.cluster.Logger.Warn("cannot leave the cluster yet", "error", err) })
+			return
+		}
 	}
 	// The check must not be outdated by a wait for a leader.
 	state, err := s.cluster.SyncState(ctx)

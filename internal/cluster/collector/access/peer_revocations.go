@@ -1,0 +1,57 @@
+package access
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"kilntrace/internal/base/wait"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/hedge"
+)
+
+// A collector whose catalog lags, as after a disk error, still takes uploads, and stores them on peers that do not know the client's
+// certificate. It therefore reads the revocations of those peers. No revocation is ever removed, so a longer list is a later one.
+
+// getRevocations returns the latest known revocations, by serial number.
+func (g *Guard) getRevocations() map[string]api.Revocation {
+	revocations := g.cluster.GetState().Revocations
+	if fetched := g.fetchedRevocations.Load(); fetched != nil && len(*fetched) > len(revocations) {
+		return *fetched
+	}
+	return revocations
+}
+
+// serveRevocations returns nothing to a peer that has knownCount or more revocations.
+func (g *Guard) serveRevocations(_ context.Context, knownCount int) (map[string]api.Revocation, error) {
+	if revocations := g.getRevocations(); len(revocations) > knownCount {
+		return revocations, nil
+	}
+	return nil, nil
+}
+
+// fetchRevocations asks the peers for their revocations whenever the local catalog is not known to be recent, until ctx ends.
+func (g *Guard) fetchRevocations(ctx context.Context) {
+	for wait.SleepUntilTick(ctx, revocationCheckInterval) {
+		if g.cluster.IsConfirmedWithin(maxCatalogAge) {
+			if fetched := g.fetchedRevocations.Load(); fetched != nil && len(*fetched) <= len(g.cluster.GetState().Revocations) {
+				g.fetchedRevocations.Store(nil)
+			}
+			continue
+		}
+		peers := slices.DeleteFunc(slices.Clone(g.cluster.GetState().Roster.Members), func(member api.Member) bool {
+			return g.cluster.IsSelf(member) || g.cluster.IsDown(member)
+		})
+		knownCount := len(g.getRevocations())
+		for result := range hedge.RunAll(ctx, peers, func(peer api.Member) (map[string]api.Revocation, error) {
+			ctx, cancel := g.cluster.BindToPeer(ctx, peer, maxCatalogAge)
+			defer cancel()
+			return g.listPeerRevocations.Call(ctx, peer, knownCount)
+		}) {
+			if result.Err == nil && len(result.Value) > 0 {
+				maps.Copy(result.Value, g.getRevocations())
+				g.fetchedRevocations.Store(&result.Value)
+			}
+		}
+	}
+}

@@ -1,0 +1,214 @@
+package collector_test
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/collector"
+	"kilntrace/internal/cluster/collector/collectortest"
+	"kilntrace/internal/cluster/credentials"
+)
+
+// sendRequest returns the status of a request to collector 0 with the credentials name.
+func (f *accessFixture) sendRequest(name, method, path string, header http.Header, body io.Reader) int {
+	transport := &http.Transport{
+		TLSClientConfig: f.loadIdentity(name).ClientConfig(), DisableKeepAlives: true,
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			return f.User.Dial(ctx, &net.Dialer{Timeout: time.Minute}, address)
+		},
+	}
+	request, err := http.NewRequestWithContext(f.t.Context(), method, "https://"+f.Addresses[0]+path, body)
+	requireSuccess(f.t, err)
+	if header != nil {
+		request.Header = header
+	}
+	response, err := transport.RoundTrip(request)
+	requireSuccess(f.t, err)
+	defer response.Body.Close()
+	return response.StatusCode
+}
+
+// revokeDuringBody returns a reader of body, before whose last byte the certificate name is revoked.
+func (f *accessFixture) revokeDuringBody(name string, body []byte) io.Reader {
+	reader, writer := io.Pipe()
+	go func() {
+		defer writer.Close()
+		_, _ = writer.Write(body[:len(body)-1]) // a failure shows in the response
+		time.Sleep(time.Second)
+		f.revokeCertificate(name)
+		time.Sleep(time.Second)
+		_, _ = writer.Write(body[len(body)-1:])
+	}()
+	return reader
+}
+
+func makeUploadHeader(t *testing.T, epoch api.Epoch) http.Header {
+	text, err := json.Marshal(api.Upload{Epoch: epoch})
+	requireSuccess(t, err)
+	return http.Header{api.UploadHeader: {string(text)}}
+}
+
+func TestChangeIsRefusedIfItsCertificateIsRevokedDuringItsBody(t *testing.T) {
+	for _, path := range []string{api.HoldsPath, api.RevocationsPath} {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			collectortest.RunVirtual(t, func(t *testing.T) {
+				f := startAccessFixture(t)
+				body, err := json.Marshal(map[string]any{
+					api.HoldsPath:       api.Hold{Start: time.Now(), End: time.Now().Add(time.Hour)},
+					api.RevocationsPath: api.RevocationRequest{Serial: f.loadIdentity("reader").GetSerial()},
+				}[path])
+				requireSuccess(t, err)
+				status := f.sendRequest("admin", http.MethodPost, path, nil, f.revokeDuringBody("admin", body))
+				if state := f.Nodes[0].GetCluster().GetState(); status != http.StatusForbidden || len(state.Holds) > 0 || len(state.Revocations) > 1 {
+					t.Errorf("the status is %d, with the holds %v and the revocations %v; expected 403 and no change", status, state.Holds, state.Revocations)
+				}
+			})
+		})
+	}
+}
+
+func TestUploadIsRefusedIfItsCertificateIsRevokedDuringItsBody(t *testing.T) {
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f, epoch := startAccessFixture(t), makeLiveEpoch(1, 0)
+		body := f.revokeDuringBody("agents/host", api.EncodeFrames(makeSegments(t, epoch, 0, 1)))
+		status := f.sendRequest("agents/host", http.MethodPost, api.SegmentsPath, makeUploadHeader(t, epoch), body)
+		if status != http.StatusForbidden || f.Nodes[0].HoldsSegments(epoch.Host, makeRange(0, 1)) {
+			t.Errorf("the status is %d, expected 403 and no stored segment", status)
+		}
+	})
+}
+
+// blockingNetwork closes each connection to *target once isBlocked has ended.
+type blockingNetwork struct {
+	api.Network
+	isBlocked context.Context
+	target    *atomic.Pointer[string]
+}
+
+func (n blockingNetwork) Dial(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error) {
+	connection, err := n.Network.Dial(ctx, dialer, address)
+	if target := n.target.Load(); err == nil && target != nil && address == *target {
+		context.AfterFunc(n.isBlocked, func() { connection.Close() })
+	}
+	return connection, err
+}
+
+func TestCollectorWhoseCatalogLagsRefusesARevokedAgent(t *testing.T) {
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		isBlocked, block := context.WithCancel(context.Background())
+		defer block()
+		var target atomic.Pointer[string]
+		f := &accessFixture{t: t, loadIdentity: createCredentials(t, "host")}
+		f.Cluster = collectortest.Start(t, 3, collectortest.Options{Configure: func(index int, config *collector.Config) {
+			config.Identity, config.Network = f.loadIdentity("collector"), blockingNetwork{config.Network, isBlocked, &target}
+			if index == 2 {
+				target.Store(new(config.Listen))
+			}
+		}})
+		agent := f.connectClient(2, "agents/host")
+		f.expectStatus(agent, api.RosterPath, 0)
+		block()
+		f.revokeCertificate("agents/host")
+		time.Sleep(5 * time.Second)
+		if revocations := f.Nodes[2].GetCluster().GetState().Revocations; len(revocations) > 0 {
+			t.Fatalf("the catalog has the revocations %v, expected it to lag", revocations)
+		}
+		f.expectStatus(agent, api.RosterPath, http.StatusForbidden)
+	})
+}
+
+func TestCollectorCertificateIsRevocableOnceNoMemberUsesIt(t *testing.T) {
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		directory := t.TempDir()
+		issueCertificate := func() *credentials.Identity {
+			requireSuccess(t, os.RemoveAll(filepath.Join(directory, "collector.pem")))
+			_, err := credentials.Initialize(directory, credentials.Request{})
+			requireSuccess(t, err)
+			identity, err := credentials.Load(filepath.Join(directory, "collector.pem"))
+			requireSuccess(t, err)
+			return identity
+		}
+		earlier, later := issueCertificate(), issueCertificate()
+		identities := []*credentials.Identity{later, later, earlier}
+		f := &accessFixture{t: t, loadIdentity: func(string) *credentials.Identity { return earlier }}
+		f.Cluster = collectortest.Start(t, 3, collectortest.Options{Configure: func(index int, config *collector.Config) { config.Identity = identities[index] }})
+		if _, err := f.Client(0).RevokeCertificate(t.Context(), api.RevocationRequest{Serial: earlier.GetSerial()}); api.GetStatusCode(err) != http.StatusBadRequest {
+			t.Errorf("the revocation of a certificate in use has the error %v, expected the status 400", err)
+		}
+		f.Stop(2)
+		identities[2] = later
+		f.Restart(2)
+		f.WaitUntilReady()
+		f.revokeCertificate("earlier")
+		time.Sleep(5 * time.Second)
+		for index := range f.Nodes {
+			f.expectStatus(f.connectClient(index, "earlier"), api.HoldsPath, http.StatusForbidden)
+			f.expectStatus(f.connectClient(index, "earlier"), "/peer/v1/catalog/probe", http.StatusForbidden)
+		}
+	})
+}
+
+func TestEveryDenialIsRecordedOnce(t *testing.T) {
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f := startAccessFixture(t)
+		for index := range 2 {
+			epoch := makeLiveEpoch(1, 0)
+			epoch.Host = fmt.Sprint("other-", index)
+			f.sendRequest("agents/host", http.MethodPost, api.SegmentsPath, makeUploadHeader(t, epoch), nil)
+			f.sendRequest("agents/host", http.MethodGet, api.HostPath+"?host="+epoch.Host, nil, nil)
+			f.sendRequest("agents/host", http.MethodGet, api.HoldsPath, nil, nil)
+			f.sendRequest("admin", http.MethodPost, api.HoldsPath, http.Header{"Sec-Fetch-Site": {"cross-site"}}, nil)
+		}
+		time.Sleep(time.Second)
+		var denied []string
+		_, err := f.Client(1).ReadAuditLog(t.Context(), api.AuditFilter{}, func(record api.AuditRecord) error {
+			if record.Outcome == api.OutcomeDenied {
+				denied = append(denied, record.Name+" "+record.Request)
+			}
+			return nil
+		})
+		slices.Sort(denied)
+		expected := []string{"admin POST " + api.HoldsPath, "host GET " + api.HoldsPath, "host GET " + api.HostPath + "?host=other-0", "host POST " + api.SegmentsPath}
+		if err != nil || !slices.Equal(denied, expected) {
+			t.Errorf("the denials are %q with the error %v, expected %q", denied, err, expected)
+		}
+	})
+}
+
+func TestDecommissionKeepsEveryAuditRecord(t *testing.T) {
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f := startAccessFixture(t)
+		f.Add()
+		f.WaitUntilReady()
+		reader, answered := f.connectClient(3, "reader"), make(chan []string)
+		go func() {
+			var targets []string
+			for ; ; time.Sleep(10 * time.Millisecond) {
+				target := fmt.Sprint(dataPath, "?number=", len(targets))
+				if _, err := reader.Call(t.Context(), http.MethodGet, target, nil); err != nil {
+					answered <- targets
+					return
+				}
+				targets = append(targets, target)
+			}
+		}()
+		_, err := f.Client(0).Decommission(t.Context(), api.DecommissionRequest{Collector: f.Addresses[3]}, func(api.CollectorStatus) {})
+		requireSuccess(t, err)
+		expected := <-answered
+		recorded, _ := f.listRequests(0)
+		if absent := slices.DeleteFunc(slices.Clone(expected), func(target string) bool { return slices.Contains(recorded, target) }); len(absent) > 0 || len(expected) == 0 {
+			t.Errorf("%d of %d answered requests are not in the log", len(absent), len(expected))
+		}
+	})
+}
