@@ -93,8 +93,7 @@ func (c *connectionDecoder) markDiscardedReplies(events []wire.Event) {
 // addAborts adds a connection failure for each call that is open when its callee closes the connection, unless the reply may be
 // among bytes that the tap lacks.
 func (c *connectionDecoder) addAborts() {
-	var otherReplies []wire.Event
-	for index, call := range c.session.OpenCalls {
+	for _, call := range c.session.OpenCalls {
 		replies := call.Direction.Reverse()
 		closing, hole := c.session.FindFirstClose(replies), c.session.Streams[replies].FindHole(call.ReplyStart)
 		if !c.session.Span.Contains(max(closing.First, call.Time+1)) || call.Time < c.session.Span.Start-c.getMaxPause() || c.lacksTileSince(call.Time) {
@@ -104,13 +103,7 @@ func (c *connectionDecoder) addAborts() {
 			c.addAcknowledgedMiss(c.session.FindAcknowledgementTime(replies, hole+1))
 			continue
 		}
-		if call.MayBeAnsweredElsewhere && otherReplies == nil {
-			otherReplies = c.listOtherReplies(slices.MinFunc(c.session.OpenCalls[index:], func(a, b dissect.OpenCall) int { return cmp.Compare(a.Time, b.Time) }).Time)
-		}
-		if !call.MayBeAnsweredElsewhere || !slices.ContainsFunc(otherReplies, func(reply wire.Event) bool {
-			return reply.CallID == call.CallID && reply.From == call.To && reply.To == call.From && reply.Time >= call.Time &&
-				!c.IsSibling(c.session.Flows[call.Direction], reply.ID.Flow)
-		}) {
+		if !call.MayBeAnsweredElsewhere || !c.isAnsweredElsewhere(&call) {
 			c.session.AddConnectionFailure(call.Message, call.Direction, wire.ConnectionAborted, closing.Arrival)
 			c.addContextFlow()
 		}
@@ -132,29 +125,6 @@ func (c *connectionDecoder) addAcknowledgedMiss(time int64) {
 	if tile := timeline.TileAt(time); time != 0 && tile < c.tile && !slices.Contains(c.tap.AcknowledgedMisses, tile) {
 		c.tap.AcknowledgedMisses = append(c.tap.AcknowledgedMisses, tile)
 	}
-}
-
-// listOtherReplies returns the replies on the other connections with the current peer, from start to the end of the next tile. Some
-// applications reply on a connection of their own. The result is not nil.
-func (c *connectionDecoder) listOtherReplies(start int64) []wire.Event {
-	replies := []wire.Event{}
-	for tile := timeline.TileAt(start); tile <= c.tile+1; tile++ {
-		var others []flow.Connection
-		connections := c.readTile(int(tile - c.tile)).Connections
-		for i := range connections {
-			if other := &connections[i]; other.Peer == c.current.Peer && other.Protocol == c.current.Protocol &&
-				(other.Flow != c.current.Flow || tile > c.tile) && !c.IsSibling(c.current.Flow, other.Flow.Reverse()) {
-				others = append(others, *other)
-			}
-		}
-		if len(others) > 0 {
-			events := c.DecodeAlone(c.session.Host, tile, flow.NewPackets(others))
-			replies = append(replies, slices.DeleteFunc(events, func(event wire.Event) bool {
-				return event.Kind != wire.KindReply && event.Type != wire.UnknownType
-			})...)
-		}
-	}
-	return replies
 }
 
 // addSignals adds the closes and the ICMP errors of the current tile.

@@ -71,6 +71,7 @@ type connectionDecoder struct {
 
 	attemptedPortCounts map[scanKey]int
 	unreadRanges        []unreadRange
+	replyIndexes        map[poolKey]*replyIndex
 	exceedsBudget       bool // the last replay has ended without input that it required
 }
 
@@ -149,7 +150,7 @@ func (d *Decoder) newConnectionDecoder(host deployment.HostIndex, tile timeline.
 func (c *connectionDecoder) returnToPool() {
 	c.session.ReleasePackets()
 	c.resetHistory(0, nil)
-	c.tap, c.attemptedPortCounts, c.unreadRanges = Tap{}, nil, nil
+	c.tap, c.attemptedPortCounts, c.unreadRanges, c.replyIndexes = Tap{}, nil, nil, nil
 	c.connectionDecoders.Put(c)
 }
 

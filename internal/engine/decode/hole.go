@@ -249,6 +249,7 @@ func (h *history) scanHoles(
 		}
 	}
 	var holes []Hole
+	var indexes flow.SegmentIndexes
 	for _, hole := range scanner.holes {
 		hole.Flow = connection.GetFlow(direction)
 		hole.Unit = connection.SequenceUnit
@@ -266,6 +267,9 @@ func (h *history) scanHoles(
 				segments = h.readConnection(offset).Segments[direction]
 			} else {
 				segments = h.getSegments(offset, direction)
+			}
+			if len(scanner.holes) > 1 {
+				segments = indexes.SelectSequences(segments, hole.Start, int(hole.End-hole.Start))
 			}
 			if connection.Flow.Transport != wire.TCP {
 				segments = flow.SelectSegments(segments, hole.Span.Widen(reordering))

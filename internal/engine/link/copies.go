@@ -93,22 +93,36 @@ func (s *copySearch) searchTile(tile timeline.Tile) (hasFlow bool) {
 			return true
 		}
 	}
-	for i := range others {
-		other := &others[i]
+	addNeighbour := func(other *flow.Segment) (isNear bool) {
 		distance := flow.Subtract(other.Sequence, segment.Sequence)
-		if (distance == 0 || segment.Flow.Transport == wire.TCP) && s.isCopy(own, other) {
-			if other.Time <= deadline && !s.isLaterTransmission(other) {
-				s.copies = append(s.copies, *other)
-				s.showsStep = s.showsStep || isSameTransmission(own, other, segment.Source, &segment.Segment)
-			}
-		} else if segment.Flow.Transport != wire.TCP || max(distance, -distance) <= flow.MaxStreamHole {
+		if isNear = segment.Flow.Transport != wire.TCP || max(distance, -distance) <= flow.MaxStreamHole; isNear {
 			s.isPreceded = s.isPreceded || distance <= 0 && other.Time < expected.End
 			s.isFollowed = s.isFollowed || distance > 0 && !isConfirmable
 			s.isBehind = s.isBehind || distance < 0 && other.Time >= expected.End
 		}
+		return isNear
 	}
-	isAnswer := func(answer *flow.Segment) bool { return acknowledgesSegment(answer, &segment.Segment) }
-	s.isFollowed = s.isFollowed || findSegment(segment.Direction.Reverse(), isAnswer, own) != nil
+	first, end := s.indexes.FindSequences(others, segment.Sequence, int(segment.Length))
+	for i := first; i < end; i++ {
+		if other := &others[i]; other.Sequence != segment.Sequence && segment.Flow.Transport != wire.TCP || !s.isCopy(own, other) {
+			addNeighbour(other)
+		} else if other.Time <= deadline && !s.isLaterTransmission(other) {
+			s.copies = append(s.copies, *other)
+			s.showsStep = s.showsStep || isSameTransmission(own, other, segment.Source, &segment.Segment)
+		}
+	}
+	// Of the lower and the higher numbers, only the earliest and the latest near one can add anything.
+	nearFirst, nearEnd := 0, len(others)
+	if segment.Flow.Transport == wire.TCP {
+		nearFirst, nearEnd = s.indexes.FindSequences(others, segment.Sequence-flow.MaxStreamHole, 2*flow.MaxStreamHole)
+	}
+	lower := others[min(nearFirst, first):first]
+	findFirst(lower, addNeighbour)
+	for i := len(lower) - 1; i >= 0 && !addNeighbour(&lower[i]); {
+		i--
+	}
+	findFirst(others[end:max(end, nearEnd)], addNeighbour)
+	s.isFollowed = s.isFollowed || s.findAnswer(own.Segments[segment.Direction.Reverse()], &segment.Segment) != nil
 	return len(others) > 0
 }
 
@@ -141,18 +155,18 @@ func (s *copySearch) isLaterTransmission(own *flow.Segment) bool {
 		return nearer.Contains(other.Time) && sharesContent(&segment.Segment, other)
 	}
 	for _, atPeer := range flow.IterateHistory(s.Peer, segment.Source.Flow, segment.GetPeerTile(), timeline.TileAt(nearer.End)) {
-		if findSegment(segment.Direction.Reverse(), isNearerCopy, atPeer) != nil {
+		if findFirst(s.selectOverlapping(atPeer.Segments[segment.Direction.Reverse()], segment), isNearerCopy) != nil {
 			return true
 		}
 	}
 	return false
 }
 
-// findRetransmission returns the first segment of atPeer, a part of s.Source, that repeats content of s, or nil.
-func (s *Segment) findRetransmission(atPeer *flow.Connection) *flow.Segment {
-	return findSegment(s.Direction.Reverse(), func(other *flow.Segment) bool {
+// findRetransmission returns the first of atPeer, segments of the peer's tap, that repeats content of s, or nil.
+func (s *Segment) findRetransmission(atPeer []flow.Segment) *flow.Segment {
+	return findFirst(atPeer, func(other *flow.Segment) bool {
 		return other.Time >= s.PeerTime+maxMirrorDelay && sharesContent(&s.Segment, other)
-	}, atPeer)
+	})
 }
 
 // hasOverlay reports whether IsOverlaid holds for center or an adjacent tile of tap.

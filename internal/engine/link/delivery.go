@@ -36,7 +36,7 @@ func IsRejected(connection *flow.Connection, sendTime int64) bool {
 func IsAcknowledged(connection *flow.Connection, sent *flow.Segment) bool {
 	segment := Segment{RecoveredSegment: flow.RecoveredSegment{Segment: *sent, PeerTime: sent.Time}}
 	answer := findSegment(flow.Inbound, func(other *flow.Segment) bool { return acknowledgesSegment(other, sent) }, connection)
-	repeated := segment.findRetransmission(connection)
+	repeated := segment.findRetransmission(connection.Segments[flow.Outbound])
 	return answer != nil && (repeated == nil || answer.Time < repeated.Time)
 }
 
@@ -45,7 +45,6 @@ const never = int64(math.MaxInt64)
 // isDelivered reports whether the inbound TCP segment reached the host: by either tap, the host acknowledged it before
 // the next transmission can have arrived, or answered it with an RST.
 func (p *Pair) isDelivered(segment *Segment) bool {
-	isAnswer := func(other *flow.Segment) bool { return acknowledgesSegment(other, &segment.Segment) }
 	isAbort := func(other *flow.Segment) bool { return other.Flags&packet.RST != 0 && other.Time >= segment.PeerTime }
 	isCopy := func(other *flow.Segment) bool {
 		return other.Time > segment.Time && sharesContent(&segment.Segment, other)
@@ -55,16 +54,16 @@ func (p *Pair) isDelivered(segment *Segment) bool {
 		hostTile, peerTile := segment.getHostTile()+distance, segment.GetPeerTile()+distance
 		own, isHostCovered := p.Host.ReadConnection(hostTile, segment.Flow)
 		atPeer, isPeerCovered := p.Peer.ReadConnection(peerTile, segment.Source.Flow)
-		if repeated := segment.findRetransmission(atPeer); repeated != nil {
+		if repeated := segment.findRetransmission(p.selectOverlapping(atPeer.Segments[flow.Outbound], segment)); repeated != nil {
 			repeatTime = min(repeatTime, segment.convertTime(repeated.Time))
 		}
-		if received := findSegment(flow.Inbound, isCopy, own); received != nil {
+		if received := findFirst(p.selectOverlapping(own.Segments[flow.Inbound], segment), isCopy); received != nil {
 			repeatTime = min(repeatTime, received.Time)
 		}
-		if answer := findSegment(flow.Outbound, isAnswer, own); answer != nil {
+		if answer := p.findAnswer(own.Segments[flow.Outbound], &segment.Segment); answer != nil {
 			answerTime = min(answerTime, answer.Time+segment.Uncertainty)
 		}
-		if answer := findSegment(flow.Inbound, isAnswer, atPeer); answer != nil {
+		if answer := p.findAnswer(atPeer.Segments[flow.Inbound], &segment.Segment); answer != nil {
 			answerTime = min(answerTime, segment.convertTime(answer.Time))
 		}
 		if answerTime < min(repeatTime, segment.convertTime(peerTile.Range().End)) || repeatTime < hostTile.Range().End {

@@ -75,8 +75,14 @@ func (p *Pair) findCapturedBound(segment *Segment) (bound int64, found bool) {
 			if own.Flow != segment.Flow && (own.Flow.Transport == wire.TCP || own.Flow.Destination.Addr() != segment.Flow.Destination.Addr()) {
 				continue
 			}
-			for j := range own.Segments[segment.Direction.Reverse()] {
-				if other := &own.Segments[segment.Direction.Reverse()][j]; p.isRoundTrip(segment, own.Flow, own, other) {
+			others := own.Segments[segment.Direction.Reverse()]
+			if own.Flow.Transport == wire.TCP && segment.Direction == flow.Inbound {
+				others = p.indexes.SelectAcknowledgements(others, segment.GetControlEnd(), flow.MaxStreamHole)
+			} else if own.Flow.Transport == wire.TCP {
+				others = p.indexes.SelectSequences(others, segment.Acknowledgement-1, 1)
+			}
+			for j := range others {
+				if other := &others[j]; p.isRoundTrip(segment, own.Flow, own, other) {
 					if bound, count = other.Time, count+1; own.Flow.Transport == wire.TCP {
 						return bound, true
 					}

@@ -137,22 +137,6 @@ func (p *Pair) selectMissed(tile timeline.Tile, span timeline.Range, clock *Cloc
 	return missed
 }
 
-// InsertSegment adds segment to connection, which is the host's and comes from Connection.Clone. It marks the TCP segments around it
-// that the peer's tap lacks in turn.
-func InsertSegment(connection *flow.Connection, segment *Segment) {
-	if segment.Flow.Transport == wire.TCP {
-		near := flow.SelectSegments(connection.Segments[segment.Direction], newRangeAround(segment.Time, BurstRadius))
-		atPeer := flow.SelectSegments(segment.Source.Segments[segment.Direction.Reverse()], newRangeAround(segment.PeerTime, 2*BurstRadius))
-		comparedSpan := segment.GetPeerTile().Range().Widen(-segment.Uncertainty)
-		for i := range near {
-			if !near[i].Recovered && comparedSpan.Contains(near[i].Time-segment.Time+segment.PeerTime) && !coversPayload(atPeer, &near[i]) {
-				near[i].MissedByPeer = true
-			}
-		}
-	}
-	connection.InsertRecovered(segment.Direction, segment.RecoveredSegment)
-}
-
 // coversPayload reports whether parts together hold every byte of the TCP segment.
 func coversPayload(parts []flow.Segment, segment *flow.Segment) bool {
 	for next, hasAdvanced := segment.Sequence, true; flow.Subtract(next, segment.GetEnd()) < 0; {

@@ -65,6 +65,7 @@ type Pair struct {
 
 	comparisons  map[[2]timeline.Tile]*comparison // by the arguments of compareAround
 	orderedTiles []*flow.Packets                  // of either tap, for which IsOverlaid is false
+	indexes      flow.SegmentIndexes
 }
 
 // Segment is a segment of the peer's tap. It has passed the host's tap within Uncertainty of Time.
@@ -95,13 +96,33 @@ func readNearby(tap Tap, tuple wire.Flow, center timeline.Tile) []*flow.Connecti
 // findSegment returns the first segment of direction among connections for which isMatch holds, or nil.
 func findSegment(direction flow.Direction, isMatch func(*flow.Segment) bool, connections ...*flow.Connection) *flow.Segment {
 	for _, connection := range connections {
-		for i := range connection.Segments[direction] {
-			if segment := &connection.Segments[direction][i]; isMatch(segment) {
-				return segment
-			}
+		if segment := findFirst(connection.Segments[direction], isMatch); segment != nil {
+			return segment
 		}
 	}
 	return nil
+}
+
+// findFirst is findSegment for one list.
+func findFirst(segments []flow.Segment, isMatch func(*flow.Segment) bool) *flow.Segment {
+	for i := range segments {
+		if isMatch(&segments[i]) {
+			return &segments[i]
+		}
+	}
+	return nil
+}
+
+// findAnswer returns the first of segments that acknowledges sent, or nil.
+func (p *Pair) findAnswer(segments []flow.Segment, sent *flow.Segment) *flow.Segment {
+	return findFirst(p.indexes.SelectAcknowledgements(segments, sent.GetControlEnd(), flow.MaxStreamHole), func(answer *flow.Segment) bool {
+		return acknowledgesSegment(answer, sent)
+	})
+}
+
+// selectOverlapping returns a part of segments with all that can share content with segment.
+func (p *Pair) selectOverlapping(segments []flow.Segment, segment *Segment) []flow.Segment {
+	return p.indexes.SelectSequences(segments, segment.Sequence, int(segment.Length))
 }
 
 func newRangeAround(time, radius int64) timeline.Range {

@@ -20,6 +20,7 @@
 //	losses       the lost calls and replies that each remaining hole holds
 //	observation  the messages and the lost messages together
 //	recent blocks  those of the tiles in which a flow that is still blocked can have had its last packet
+//	packet times, reception gap  for how long the host has sent without receiving anything
 //
 // A stored delta replaces every stage up to the observation, which it gives with the packets of its own tile. Traffic that a
 // stage cannot read, or that the tap evidently lacks, makes its tile timeline.NotUnderstood.
@@ -65,6 +66,8 @@ const (
 	lossStage
 	observationStage
 	recentBlockStage
+	packetTimeStage
+	receptionGapStage
 	// Only a reader keeps the results of the remaining stages; see keepResult.
 	boundaryStage
 	holeTrafficStage

@@ -139,6 +139,7 @@ func (r *reader) listNearHoles(tile timeline.Tile) []decode.Hole {
 
 // findUnfilled returns the time ranges of those holes that the peer's tap does not fill, and records its absent coverage there.
 func (r *repair) findUnfilled(holes []decode.Hole) (spans []timeline.Range) {
+	var indexes flow.SegmentIndexes
 	for _, hole := range holes {
 		parts := []decode.Hole{hole}
 		var missing []timeline.Missing
@@ -153,7 +154,8 @@ func (r *repair) findUnfilled(holes []decode.Hole) (spans []timeline.Range) {
 		} else if r.isCaptured(hole.Peer) {
 			tap := r.getPeerTap(hole.Peer)
 			for tile, last := tap.pair.ListPeerTiles(r.tile); tile <= last; tile++ {
-				parts = decode.SubtractSegments(parts, tap.ReadPackets(tile).FindConnection(peerFlow).Segments[peerDirection])
+				atPeer := tap.ReadPackets(tile).FindConnection(peerFlow).Segments[peerDirection]
+				parts = decode.SubtractSegments(parts, indexes.SelectSequences(atPeer, hole.Start, int(hole.End-hole.Start)))
 				missing = append(missing, tap.ReadPackets(tile).Missing...)
 			}
 		}
@@ -221,6 +223,7 @@ func (r *repair) isDelayedDatagram(segment recoveredSegment) bool {
 func (r *repair) mergeRecovered(own *flow.Packets) *repairedPackets {
 	result := &repairedPackets{}
 	var changed []flow.Connection
+	var inserted [][]*link.Segment // parallel to changed
 	indexByFlow := map[wire.Flow]int{}
 	for i := range r.recovered {
 		segment := &r.recovered[i]
@@ -239,12 +242,13 @@ func (r *repair) mergeRecovered(own *flow.Packets) *repairedPackets {
 			connection.Protocol, connection.SequenceUnit, connection.IsMulticast = source.Protocol, source.SequenceUnit, source.IsMulticast
 			index, indexByFlow[segment.Flow] = len(changed), len(changed)
 			changed, result.changedFlows = append(changed, connection), append(result.changedFlows, segment.Flow)
-			result.replacedSize += connection.Size()
+			inserted, result.replacedSize = append(inserted, nil), result.replacedSize+connection.Size()
 		}
-		link.InsertSegment(&changed[index], &segment.Segment)
+		inserted[index] = append(inserted[index], &segment.Segment)
 	}
 	for i := range changed {
 		connection := &changed[i]
+		link.InsertSegments(connection, inserted[i])
 		connection.UpdateSummary()
 		if original := own.FindConnection(connection.Flow); original.Peer != connection.Peer || !r.decoder.IsSeparable(connection) {
 			result.contextFlows = append(result.contextFlows, connection.Flow)

@@ -59,8 +59,13 @@ func (r *reader) summarizeFlows(holes []decode.Hole, tile timeline.Tile) []flowT
 		}
 	}
 	traffic := make([]flowTraffic, len(holes))
+	summaries := map[decode.Hole]flowTraffic{}
 	for i, hole := range holes {
-		traffic[i] = r.summarizeFlow(hole, eventsByPorts[hashPorts(hole.Flow)])
+		key := decode.Hole{Flow: hole.Flow, Peer: hole.Peer, Outbound: hole.Outbound} // all that a summary depends on
+		if _, found := summaries[key]; !found {
+			summaries[key] = r.summarizeFlow(key, eventsByPorts[hashPorts(hole.Flow)])
+		}
+		traffic[i] = summaries[key]
 	}
 	return traffic
 }
