@@ -69,15 +69,23 @@ func (s *Store) Compact(id PartitionID, kept []Entry) error {
 
 // replacePartition lets fill write a new partition, and deletes old if it succeeds.
 func (s *Store) replacePartition(old *partition, fill func(*writer) error) error {
+	return s.fillPartition(func(w *writer) error {
+		if err := fill(w); err != nil {
+			return err
+		}
+		return s.Delete(old.ID)
+	})
+}
+
+// fillPartition lets fill write a new partition, and seals that.
+func (s *Store) fillPartition(fill func(*writer) error) error {
 	s.writerMutex.Lock()
 	w, err := s.createWriter()
 	s.writerMutex.Unlock()
 	if err != nil {
 		return err
 	}
-	if err = fill(w); err == nil {
-		err = s.Delete(old.ID)
-	}
+	err = fill(w)
 	return errors.Join(err, s.sealWriter(w))
 }
 

@@ -37,7 +37,7 @@ func (s Service) planDecommission(ctx context.Context, state *catalog.State,
 	remaining := slices.DeleteFunc(state.ListStorageMembers(), isNamed)
 	var failed []string
 	var full []api.Member
-	var disks []api.CollectorStatus // of the others that have not failed
+	var disks, zoneDisks []api.CollectorStatus // of the others that have not failed, and of those in the zone of member
 	remainingCount, hasEmptyDisk := 0, false
 	for _, other := range remaining {
 		peer := s.Cluster.GetPeer(other.ID)
@@ -56,7 +56,9 @@ func (s Service) planDecommission(ctx context.Context, state *catalog.State,
 			remainingCount++
 			hasEmptyDisk = hasEmptyDisk || peer.Status.StoredBytes == 0
 		}
-		disks = append(disks, peer.Status)
+		if disks = append(disks, peer.Status); other.SharesZone(member) {
+			zoneDisks = append(zoneDisks, peer.Status)
+		}
 	}
 	switch heartbeat, probeErr := s.Cluster.FetchHeartbeat(ctx, member); {
 	case probeErr != nil && request.Force:
@@ -76,7 +78,12 @@ func (s Service) planDecommission(ctx context.Context, state *catalog.State,
 		return nil, member, input.Errorf("the drain cannot make %d copies while %s is down or has a disk error; repair or "+
 			"remove that collector first, or give --force to wait for it", placement.CopyCount, strings.Join(failed, ", "))
 	default:
-		if storedBytes, shortfall := heartbeat.Status.StoredBytes, estimateShortfall(disks, heartbeat.Status.StoredBytes); shortfall > 0 {
+		storedBytes := heartbeat.Status.StoredBytes
+		shortfall := estimateShortfall(disks, storedBytes)
+		if len(state.Tiebreakers) > 0 && len(zoneDisks) > 0 && placement.CountZones(remaining) == 2 {
+			shortfall = max(shortfall, estimateZoneShortfall(disks, zoneDisks, storedBytes))
+		}
+		if shortfall > 0 {
 			return nil, member, input.Errorf("collector %s stores %d bytes, and the others have space for about %d of them; add a "+
 				"collector first, or give --force to fill their disks", member.Address, storedBytes, storedBytes-shortfall)
 		}
@@ -111,13 +118,26 @@ func estimateShortfall(disks []api.CollectorStatus, storedBytes int64) (shortfal
 		}
 		return shortfall
 	}
-	totalBytes := storedBytes
-	for _, disk := range disks {
-		totalBytes += disk.StoredBytes
-	}
-	uniqueBytes, shortfall := (totalBytes+placement.CopyCount-1)/placement.CopyCount, storedBytes
+	uniqueBytes, shortfall := estimateUniqueBytes(disks, storedBytes), storedBytes
 	for _, disk := range disks {
 		shortfall -= min(disk.FreeBytes, max(0, uniqueBytes-disk.StoredBytes))
 	}
 	return max(0, shortfall)
+}
+
+// estimateZoneShortfall is estimateShortfall for zoneDisks, which are among disks and need a copy of every segment.
+func estimateZoneShortfall(disks, zoneDisks []api.CollectorStatus, storedBytes int64) int64 {
+	shortfall := estimateUniqueBytes(disks, storedBytes)
+	for _, disk := range zoneDisks {
+		shortfall -= disk.StoredBytes + disk.FreeBytes
+	}
+	return min(max(0, shortfall), storedBytes)
+}
+
+// estimateUniqueBytes returns the size of one copy of the segments on disks and on a further one with storedBytes.
+func estimateUniqueBytes(disks []api.CollectorStatus, storedBytes int64) int64 {
+	for _, disk := range disks {
+		storedBytes += disk.StoredBytes
+	}
+	return (storedBytes + placement.CopyCount - 1) / placement.CopyCount
 }

@@ -37,6 +37,9 @@ func (c *Cluster) WaitForSoleZone(ctx context.Context, holder api.Member) bool {
 	return ctx.Err() == nil
 }
 
+// SetRestoringZones tells the other collectors whether this one may still have to copy segments that are in a single zone.
+func (c *Cluster) SetRestoringZones(isRestoring bool) { c.peers.isRestoringZones.Store(isRestoring) }
+
 // advanceOtherZone moves the best collector of a second zone that takes writes to the second rank, even if it is slow.
 func (c *Cluster) advanceOtherZone(ranked []api.Member) {
 	index := slices.IndexFunc(ranked, func(member api.Member) bool {

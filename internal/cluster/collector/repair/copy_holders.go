@@ -27,10 +27,12 @@ type copyHolders struct {
 type shortage int
 
 const (
-	lacksNothing shortage = iota
-	lacksZone             // they are in fewer zones than the cluster has, and have enough copies until those return
-	awaitsSender          // another holder is still sending its share of their missing copies
+	lacksNothing     shortage = iota
+	lacksZone                 // they are in fewer zones than the cluster has, and have enough copies until those return
+	awaitsZoneCopies          // their third copies are deferred
+	awaitsSender              // another holder is still sending its share of their missing copies
 	lacksCopy
+	lacksSecondZone // the loss of one zone would lose them, although the cluster has a tiebreaker
 )
 
 // copyGoal is the copies that each segment needs, and the collectors whose copies count.
@@ -40,6 +42,8 @@ type copyGoal struct {
 	// awaitsZone says that a whole zone of several collectors is down. Its copies would take half as much space again on two others,
 	// and are probably intact, so two copies are enough.
 	awaitsZone bool
+	// zoneCandidates are the collectors in whose zones a segment must have a copy if it is in only one. It is nil without a tiebreaker.
+	zoneCandidates []api.Member
 }
 
 func (s *Service) newCopyGoal(state *catalog.State) copyGoal {
@@ -60,6 +64,13 @@ func (s *Service) newCopyGoal(state *catalog.State) copyGoal {
 	goal.members = slices.DeleteFunc(members, func(member api.Member) bool {
 		return s.hasLostCopies(member) || s.cluster.Health.IsExcluded(findCall, member)
 	})
+	if len(state.Tiebreakers) > 0 {
+		self := s.cluster.Self()
+		goal.zoneCandidates = slices.DeleteFunc(state.ListStorageMembers(), func(member api.Member) bool {
+			// A drain must not take the only copy from a zone whose other collectors are down.
+			return !slices.Contains(goal.members, member) && !(state.IsDraining(self.ID) && member.SharesZone(self))
+		})
+	}
 	return goal
 }
 
@@ -74,35 +85,61 @@ func (g copyGoal) addsZone(holders []int, index int) bool {
 	return !slices.ContainsFunc(holders, func(holder int) bool { return g.members[holder].SharesZone(g.members[index]) })
 }
 
+// needsCopy reports whether holders are too few, whatever their zones.
+func (g copyGoal) needsCopy(holders []int) bool {
+	return len(holders) < g.copyCount && !(g.awaitsZone && len(holders) == placement.AcknowledgeCount)
+}
+
+// measureShortage ranks the holders of a segment.
 func (g copyGoal) measureShortage(holders []int) shortage {
-	if g.awaitsZone && len(holders) == placement.AcknowledgeCount {
-		return lacksZone
-	} else if len(holders) < g.copyCount {
-		return lacksCopy
-	}
 	zoneCount := 0
 	for i, holder := range holders {
 		if g.addsZone(holders[:i], holder) {
 			zoneCount++
 		}
 	}
-	if zoneCount < g.zoneCount {
+	switch {
+	case zoneCount == 1 && slices.ContainsFunc(g.zoneCandidates, func(member api.Member) bool { return !member.SharesZone(g.members[holders[0]]) }):
+		return lacksSecondZone
+	case g.needsCopy(holders):
+		return lacksCopy
+	case len(holders) < g.copyCount || zoneCount < g.zoneCount:
 		return lacksZone
 	}
 	return lacksNothing
 }
 
-// chooseTarget returns the first collector of order that takes writes and brings holderSet nearer to the goal. It prefers a zone
-// without a copy.
-func (g copyGoal) chooseTarget(holderSet *copyHolders, order []int, takesWrites []bool) (target int, found bool) {
-	remaining := g.measureShortage(holderSet.holders)
-	for _, index := range order {
-		switch {
-		case remaining == lacksNothing || !takesWrites[index] || slices.Contains(holderSet.holders, index):
-		case g.addsZone(holderSet.holders, index):
-			return index, true
-		case remaining == lacksCopy && !found:
-			target, found = index, true
+// copyTargets is what the members of a copyGoal can take, by index.
+type copyTargets struct {
+	takesWrites, hasSpareSpace    []bool
+	isDraining, defersThirdCopies bool // of this collector
+}
+
+// chooseTarget returns the first collector of order that brings holders nearer to the goal. It prefers a zone without a copy. Only
+// a second zone, a second copy and a drain may use the space for ingest.
+func (g copyGoal) chooseTarget(holders, order []int, targets copyTargets) (target int, found bool) {
+	findFirst := func(isEligible []bool, mustAddZone bool) {
+		for _, index := range order {
+			if !found && isEligible[index] && !slices.Contains(holders, index) && (!mustAddZone || g.addsZone(holders, index)) {
+				target, found = index, true
+			}
+		}
+	}
+	remaining, isSingle := g.measureShortage(holders), len(holders) < placement.AcknowledgeCount
+	if remaining == lacksSecondZone { // regardless of spare space, which changes too fast for the holders to agree on a target
+		findFirst(targets.takesWrites, true)
+	}
+	if remaining == lacksNothing || targets.defersThirdCopies && !isSingle {
+		return target, found
+	}
+	tiers := [][]bool{targets.hasSpareSpace}
+	if isSingle || targets.isDraining {
+		tiers = append(tiers, targets.takesWrites)
+	}
+	for _, isEligible := range tiers {
+		findFirst(isEligible, true)
+		if g.needsCopy(holders) {
+			findFirst(isEligible, false)
 		}
 	}
 	return target, found
@@ -149,12 +186,14 @@ func callMembers[Value any](ctx context.Context, table *health.Table[api.Member]
 func (s *Service) planTransfers(goal copyGoal, holderSets []*copyHolders, isRecent bool) (map[int]transfer, shortage) {
 	transfers, remaining := map[int]transfer{}, lacksNothing
 	ownIndex := slices.IndexFunc(goal.members, s.cluster.IsSelf)
-	isDraining := s.cluster.GetState().IsDraining(s.cluster.Self().ID)
-	takesWrites, hasSpareSpace := make([]bool, len(goal.members)), make([]bool, len(goal.members))
+	targets := copyTargets{
+		takesWrites: make([]bool, len(goal.members)), hasSpareSpace: make([]bool, len(goal.members)),
+		isDraining: s.cluster.GetState().IsDraining(s.cluster.Self().ID), defersThirdCopies: s.defersThirdCopies,
+	}
 	for index, member := range goal.members {
 		peer := s.cluster.GetPeer(member.ID)
-		takesWrites[index] = !peer.RefusesWrites() && !s.cluster.Health.IsExcluded(sendCall, member)
-		hasSpareSpace[index] = takesWrites[index] && peer.Status.HasSpareSpace()
+		targets.takesWrites[index] = !peer.RefusesWrites() && !s.cluster.Health.IsExcluded(sendCall, member)
+		targets.hasSpareSpace[index] = targets.takesWrites[index] && peer.Status.HasSpareSpace()
 	}
 	for _, holderSet := range holderSets {
 		// The holders agree on one of them, by the slot so that each reads neighbouring records.
@@ -169,16 +208,13 @@ func (s *Service) planTransfers(goal copyGoal, holderSets []*copyHolders, isRece
 			order = listIndexes(goal.members, placement.RankByHash(goal.members, s.cluster.GetWeights(), ^slot, 0))
 		}
 		for {
-			index, found := goal.chooseTarget(holderSet, order, hasSpareSpace)
-			if !found && (len(holderSet.holders) < placement.AcknowledgeCount || isDraining) { // a second copy, or a drain
-				index, found = goal.chooseTarget(holderSet, order, takesWrites)
-			}
+			index, found := goal.chooseTarget(holderSet.holders, order, targets)
 			if !found {
 				break
 			}
 			holderSet.holders = append(holderSet.holders, index)
 			planned := transfers[index]
-			planned.usesReserve = !hasSpareSpace[index]
+			planned.usesReserve = !targets.hasSpareSpace[index] || targets.defersThirdCopies
 			if sender == ownIndex {
 				planned.own = append(planned.own, holderSet.key)
 			} else {
@@ -186,7 +222,11 @@ func (s *Service) planTransfers(goal copyGoal, holderSets []*copyHolders, isRece
 			}
 			transfers[index] = planned
 		}
-		remaining = max(remaining, goal.measureShortage(holderSet.holders))
+		lacking := goal.measureShortage(holderSet.holders)
+		if targets.defersThirdCopies && (lacking == lacksZone || lacking == lacksCopy) {
+			lacking = awaitsZoneCopies
+		}
+		remaining = max(remaining, lacking)
 	}
 	return transfers, remaining
 }

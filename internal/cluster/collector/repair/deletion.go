@@ -56,10 +56,10 @@ func (s *Service) deleteCopies(ctx context.Context, id store.PartitionID, entrie
 	return err
 }
 
-// ShrinkPartitions deletes surplus copies and moves segments off a full disk, until deadline. A copy that is younger than another
-// by over margin stays. The goroutine that expires partitions must call it.
+// ShrinkPartitions lets old copies expire in time, deletes surplus ones, and moves segments off a full disk, until deadline. A copy
+// that is younger than another by over margin stays. The goroutine that expires partitions must call it.
 func (s *Service) ShrinkPartitions(ctx context.Context, margin time.Duration, deadline time.Time) error {
-	return errors.Join(s.deleteSurplus(ctx, margin, deadline), s.rebalanceDisk(ctx, margin, deadline))
+	return errors.Join(s.splitAgedPartitions(margin, deadline), s.deleteSurplus(ctx, margin, deadline), s.rebalanceDisk(ctx, margin, deadline))
 }
 
 // keepsZones reports whether others are in as many zones as a segment needs, or as with this collector.

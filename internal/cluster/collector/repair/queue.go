@@ -17,6 +17,8 @@ const (
 	recentBatchDelay = time.Second
 	// maxRecentCount bounds the queue of new segments. Beyond it their whole partition is checked.
 	maxRecentCount = 1 << 17
+	// maxUrgentAttempts is the number of failed checks after which a partition no longer delays the third copies of the cluster.
+	maxUrgentAttempts = 5
 )
 
 type recentSegment struct {
@@ -32,6 +34,8 @@ type queue struct {
 	recent []recentSegment // oldest first
 	// pending holds the partitions to check.
 	pending map[store.PartitionID]bool
+	// urgentAttempts counts the failed checks of the pending partitions that may have segments in a single zone.
+	urgentAttempts map[store.PartitionID]int
 	// shortages holds what partitions lack, from the check that found it until a complete check no longer does.
 	shortages map[store.PartitionID]shortage
 	// passRemainder is the rest of the current pass over pending, newest partition last. Partitions
@@ -75,16 +79,46 @@ func (q *queue) addPending(partitions ...store.PartitionID) {
 	}
 }
 
-// retryShortages queues the partitions with one of the given shortages.
-func (q *queue) retryShortages(kinds ...shortage) {
+// addUrgent is addPending for partitions that may have segments in a single zone.
+func (q *queue) addUrgent(partitions ...store.PartitionID) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, id := range partitions {
+		q.pending[id], q.urgentAttempts[id] = true, 0
+	}
+}
+
+// recordAttempt follows the check of a whole partition.
+func (q *queue) recordAttempt(id store.PartitionID, hasSucceeded bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if count, isUrgent := q.urgentAttempts[id]; isUrgent && !hasSucceeded && count+1 < maxUrgentAttempts {
+		q.urgentAttempts[id]++
+	} else {
+		delete(q.urgentAttempts, id)
+	}
+}
+
+func (q *queue) hasUrgent() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.urgentAttempts) > 0
+}
+
+// listShortages returns the partitions with one of the given shortages.
+func (q *queue) listShortages(kinds ...shortage) (partitions []store.PartitionID) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for id, remaining := range q.shortages {
 		if slices.Contains(kinds, remaining) {
-			q.pending[id] = true
+			partitions = append(partitions, id)
 		}
 	}
+	return partitions
 }
+
+// retryShortages queues the partitions with one of the given shortages.
+func (q *queue) retryShortages(kinds ...shortage) { q.addPending(q.listShortages(kinds...)...) }
 
 // peekPending returns the next partition to check. It stays in the backlog until popPending.
 func (q *queue) peekPending() (id store.PartitionID, found bool) {
@@ -124,7 +158,7 @@ func (q *queue) recordShortage(id store.PartitionID, remaining shortage, isWhole
 func (q *queue) countBacklog() int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return max(len(q.pending), len(q.passRemainder), q.countShortages(awaitsSender))
+	return max(len(q.pending), len(q.passRemainder), q.countShortages(awaitsZoneCopies))
 }
 
 func (q *queue) countUnderReplicated() int {

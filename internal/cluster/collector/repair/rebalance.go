@@ -13,7 +13,7 @@ import (
 )
 
 // Expiry evens out the disks within one retention period, so segments move only from a disk without spare space to one with it.
-// The newest move first, since a copy stays on its new disk for a whole period.
+// The newest move first, since they would keep it full the longest.
 
 // rebalancePass is the progress of rebalanceDisk while the same collectors have spare space.
 type rebalancePass struct {

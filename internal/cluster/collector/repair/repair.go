@@ -28,6 +28,8 @@ const (
 	repairInterval = 200 * time.Millisecond
 	// repairGracePeriod is how long a collector may be down before its copies are replaced.
 	repairGracePeriod = 3 * time.Second
+	// lossNoticeDelay is the time in which the other collectors notice a loss too, and say so in a heartbeat.
+	lossNoticeDelay = time.Second
 	// maxCheckedKeys is the number of segments whose copies are counted at a time.
 	maxCheckedKeys = 8192
 	// maxCheckRate is the number of old segments checked per second, which leaves the processor to queries.
@@ -55,6 +57,10 @@ type Service struct {
 	surplusPass   surplusPass
 
 	handOverWarning rate.Sometimes
+	oldestReceipts  map[store.PartitionID]time.Time // of sealed partitions, for splitAgedPartitions
+	// Only the goroutine of Run uses these. See updateDeferral.
+	defersThirdCopies bool
+	lossSeenAt        time.Time
 }
 
 // New returns the Service of the segments in local, which are kept for retention. It copies their derived records with
@@ -63,8 +69,8 @@ func New(cluster *membership.Cluster, local *replica.Replica, records *derived.S
 	scheduler *schedule.Scheduler, metrics promauto.Factory) *Service {
 	s := &Service{
 		cluster: cluster, replica: local, derived: records, retention: retention, scheduler: scheduler,
-		handOverWarning: rate.Sometimes{Interval: time.Minute},
-		queue:           queue{pending: map[store.PartitionID]bool{}, shortages: map[store.PartitionID]shortage{}},
+		handOverWarning: rate.Sometimes{Interval: time.Minute}, oldestReceipts: map[store.PartitionID]time.Time{},
+		queue: queue{pending: map[store.PartitionID]bool{}, shortages: map[store.PartitionID]shortage{}, urgentAttempts: map[store.PartitionID]int{}},
 		scrubbedBytes: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "scrubbed_bytes_total", Help: "Bytes verified by the scrubber.",
 		}),
@@ -92,16 +98,19 @@ func (s *Service) Run(ctx context.Context) {
 		isBusy = false
 		if slices.ContainsFunc(state.Roster.Members, s.isInGracePeriod) {
 			s.isRepairing.Store(false)
+			s.cluster.SetRestoringZones(len(state.Tiebreakers) > 0)
 			continue // its copies cannot be counted, and are probably intact
 		}
 		if losses := s.describeLosses(state); losses != lastLosses {
 			lastLosses = losses
 			s.isRepairing.Store(true)
-			s.queue.addPending(s.replica.ListPartitions()...)
+			s.lossSeenAt = time.Now()
+			s.queue.addUrgent(s.replica.ListPartitions()...)
 		}
 		recoveryCount, spareCount, exclusionCount := s.cluster.CountRecoveries(), s.countSpareDisks(state), s.countExclusions(state)
 		if recoveryCount != lastRecoveryCount || spareCount > lastSpareCount || exclusionCount < lastExclusionCount {
 			s.queue.retryShortages(lacksZone, lacksCopy)
+			s.queue.addUrgent(s.queue.listShortages(lacksSecondZone)...)
 		}
 		senderCount := len(slices.DeleteFunc(slices.Clone(state.Roster.Members), func(member api.Member) bool { return !s.isOtherSender(member) }))
 		if senderCount < max(lastSenderCount, 1) {
@@ -109,12 +118,28 @@ func (s *Service) Run(ctx context.Context) {
 		}
 		lastSenderCount = senderCount
 		lastRecoveryCount, lastSpareCount, lastExclusionCount = recoveryCount, spareCount, exclusionCount
+		s.updateDeferral(state)
 		isBusy = s.repairNext(ctx, state)
 		s.isRepairing.Store(isBusy)
 		if !isBusy && state.IsDraining(s.cluster.Self().ID) {
 			s.retireIfDrained(ctx, lastLosses)
 		}
 	}
+}
+
+// updateDeferral decides whether third copies wait. With a tiebreaker, they wait until every collector has made one pass for the
+// segments that are in a single zone, since they would take the space that those need.
+func (s *Service) updateDeferral(state *catalog.State) {
+	hasTiebreaker, isRestoring := len(state.Tiebreakers) > 0, s.queue.hasUrgent()
+	s.cluster.SetRestoringZones(hasTiebreaker && isRestoring)
+	defers := hasTiebreaker && (isRestoring || time.Since(s.lossSeenAt) < lossNoticeDelay ||
+		slices.ContainsFunc(state.Roster.Members, func(member api.Member) bool {
+			return !s.cluster.IsSelf(member) && !s.hasLostCopies(member) && s.cluster.GetPeer(member.ID).IsRestoringZones
+		}))
+	if s.defersThirdCopies && !defers {
+		s.queue.retryShortages(awaitsZoneCopies, awaitsSender, lacksCopy, lacksSecondZone)
+	}
+	s.defersThirdCopies = defers
 }
 
 // CheckPartitions schedules a count of the copies of the given partitions. A deleted one then leaves the backlog.
@@ -139,7 +164,8 @@ func (s *Service) CountUnderReplicated() int { return s.queue.countUnderReplicat
 func (s *Service) describeLosses(state *catalog.State) string {
 	var text strings.Builder
 	goal := s.newCopyGoal(state) // the removal of a dead collector changes nothing else
-	fmt.Fprintln(&text, s.cluster.HasJoined(), state.IsDraining(s.cluster.Self().ID), goal.copyCount, goal.zoneCount, goal.awaitsZone)
+	fmt.Fprintln(&text, s.cluster.HasJoined(), state.IsDraining(s.cluster.Self().ID), goal.copyCount, goal.zoneCount, goal.awaitsZone,
+		len(state.Tiebreakers) > 0)
 	for _, member := range state.ListStorageMembers() {
 		if peer := s.cluster.GetPeer(member.ID); peer.GetDowntime() < repairGracePeriod && !peer.HasDiskError() {
 			fmt.Fprintln(&text, member.ID, member.Zone, peer.Incarnation, peer.Status.CorruptRecords, peer.RecountRequests)
@@ -196,6 +222,7 @@ func (s *Service) repairNext(ctx context.Context, state *catalog.State) bool {
 		remaining, err = s.repairSegments(ctx, state, descriptors, false)
 	}
 	s.recordCheck(ctx, id, remaining, true, err)
+	s.queue.recordAttempt(id, err == nil)
 	wait.Sleep(ctx, time.Duration(len(entries))*time.Second/maxCheckRate-time.Since(start))
 	return err == nil
 }
