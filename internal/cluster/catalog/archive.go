@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/cluster/api"
 )
 
 // The catalog records which time is in the archive, but not in which objects: their names say that. Archived time keeps its owner,
@@ -37,6 +36,11 @@ type Archive struct {
 	Periods map[int64]Period `json:",omitempty"` // by start
 	// BackupIndex is the index of the latest state that is verified in the archive.
 	BackupIndex uint64 `json:",omitempty"`
+	// The fields below stay zero until State.HasProtocol6.
+
+	// RestoredIndex is the index of the last Restoration with a Result.
+	RestoredIndex uint64 `json:",omitempty"`
+	Ancestry
 }
 
 // Period describes the objects of one period.
@@ -57,7 +61,9 @@ type HostArchive struct {
 
 // ArchiveUpdate is one change of the archive's state. Exactly one field is set.
 type ArchiveUpdate struct {
-	// Inherit precedes Attach, which sets State.Archive and takes over the archived time of a backup.
+	// Restore requires State.HasProtocol6. The first one sets State.Archive.
+	Restore *Restoration `json:"restore,omitempty"`
+	// Inherit and Attach take its place in logs of protocol 5.
 	Inherit *Model           `json:"inherit,omitempty"`
 	Attach  *Backup          `json:"attach,omitempty"`
 	Add     *ArchiveAddition `json:"add,omitempty"`
@@ -83,32 +89,6 @@ type ArchiveAddition struct {
 type PeriodVersion struct {
 	Start int64  `json:"start"`
 	Index uint64 `json:"index"`
-}
-
-// Backup is the part of a State that interprets archived time.
-type Backup struct {
-	Hosts   map[string]Host  `json:"hosts,omitempty"`
-	Periods map[int64]Period `json:"periods,omitempty"`
-	Holds   []api.Hold       `json:"holds,omitempty"`
-	Models  []Model          `json:"models,omitempty"`
-}
-
-// MakeBackup returns the Backup of s, which must have an Archive. Its hosts own only archived or expired time.
-func (s *State) MakeBackup() Backup {
-	backup := Backup{Hosts: map[string]Host{}, Periods: s.Archive.Periods, Holds: s.Holds, Models: s.Models}
-	for name, host := range s.Hosts {
-		saved := Host{
-			Repeated: host.Repeated, Expired: host.Expired, Disputes: host.Disputes, Removed: host.Removed,
-			HostArchive: HostArchive{Archived: host.Archived, Downtime: host.Downtime},
-		}
-		for _, r := range timeline.MergeRanges(slices.Concat(host.Archived, host.Expired)) {
-			saved.Spans = append(saved.Spans, host.ClipSpans(r)...)
-		}
-		if len(saved.Spans)+len(saved.Removed) > 0 {
-			backup.Hosts[name] = saved
-		}
-	}
-	return backup
 }
 
 // intersectRanges returns the instants that lie in both a and b.
@@ -161,21 +141,28 @@ func (h Host) GetArchivedEnd(r timeline.Range) (end int64) {
 	return end
 }
 
-// applyArchiveUpdate leaves Host.Version unchanged, except where Attach changes an owner.
+// applyArchiveUpdate leaves Host.Version unchanged, except where Restore or Attach changes an owner.
 func (s *State) applyArchiveUpdate(update ArchiveUpdate) {
 	switch {
 	case update.Inherit != nil:
 		s.inheritModel(*update.Inherit)
 		return
+	case update.Restore != nil:
+		if update.Restore.PreviousIndex != s.GetArchive().RestoredIndex {
+			return
+		}
 	case s.Archive == nil && update.Attach == nil, s.Archive != nil && update.Attach != nil:
 		return
 	}
-	archive := *cmp.Or(s.Archive, &Archive{})
+	archive := s.GetArchive()
 	periods, hosts := map[int64]Period{}, map[string]Host{}
 	maps.Copy(periods, archive.Periods)
 	maps.Copy(hosts, s.Hosts)
-	s.Archive, s.Hosts = &Archive{periods, max(archive.BackupIndex, update.BackupIndex)}, hosts
+	archive.Periods, archive.BackupIndex = periods, max(archive.BackupIndex, update.BackupIndex)
+	s.Archive, s.Hosts = &archive, hosts
 	switch {
+	case update.Restore != nil:
+		s.applyRestoration(*update.Restore)
 	case update.Attach != nil:
 		s.restoreBackup(*update.Attach)
 	case update.Add != nil:
@@ -265,78 +252,6 @@ func (s *State) expirePeriod(period timeline.Range) {
 	}
 }
 
-// inheritModel inserts a model before the others, so that it changes no answer about time to which they apply.
-func (s *State) inheritModel(inherited Model) {
-	isEqual := func(model Model) bool { return model.Version == inherited.Version && model.From.Equal(inherited.From) }
-	if s.Archive == nil && !slices.ContainsFunc(s.Models, isEqual) {
-		s.Models = append([]Model{inherited}, s.Models...)
-	}
-}
-
-func (s *State) restoreBackup(backup Backup) {
-	restored := Backup{Hosts: s.Hosts, Periods: s.Archive.Periods, Holds: s.Holds}
-	restored.Merge(backup)
-	for name := range backup.Hosts {
-		host := s.Hosts[name]
-		host.Evicted, host.Fenced, host.Version = host.Archived, false, s.Index // the new version invalidates a takeover in progress
-		s.Hosts[name] = host
-	}
-	for start, period := range restored.Periods {
-		period.Index = s.Index
-		restored.Periods[start] = period
-	}
-	s.Holds, s.CoverageIndex = restored.Holds, s.Index
-}
-
-// Merge adds the periods, the holds and the time of other, where b has no other owner. It changes the maps of b, and no slice.
-func (b *Backup) Merge(other Backup) {
-	for name, host := range other.Hosts {
-		b.Hosts[name] = b.Hosts[name].inheritTime(host)
-	}
-	for start, period := range other.Periods {
-		b.Periods[start] = b.Periods[start].merge(period)
-	}
-	for _, hold := range other.Holds {
-		if !slices.ContainsFunc(b.Holds, func(existing api.Hold) bool { return existing.ID == hold.ID }) {
-			b.Holds = append(slices.Clip(b.Holds), hold)
-		}
-	}
-}
-
-// inheritTime returns h with the time of other, a host of a Backup, that h neither owns nor has removed. It also takes the time of an
-// epoch that is live in h, whose agent does not send again what another cluster has acknowledged.
-func (h Host) inheritTime(other Host) Host {
-	var inherited []timeline.Range
-	for _, span := range other.Spans {
-		excluded := slices.Concat(h.Expired, h.FindRemoved(span.Epoch).Ranges)
-		for _, existing := range h.Spans {
-			if existing.Epoch != span.Epoch || existing.End != api.OpenEnd {
-				excluded = append(excluded, existing.Range)
-			}
-		}
-		for _, part := range timeline.SubtractRanges([]timeline.Range{span.Range}, excluded) {
-			h.Spans = normalizeSpans(append(h.removeSpans(part), Span{Range: part, Epoch: span.Epoch, Settled: true}))
-			inherited = append(inherited, part)
-		}
-	}
-	addInherited := func(ranges, candidates []timeline.Range) []timeline.Range {
-		return timeline.MergeRanges(append(intersectRanges(candidates, inherited), ranges...))
-	}
-	h.Archived, h.Downtime = addInherited(h.Archived, other.Archived), addInherited(h.Downtime, other.Downtime)
-	h.Expired, h.Repeated = addInherited(h.Expired, other.Expired), addInherited(h.Repeated, other.Repeated)
-	for _, dispute := range other.Disputes {
-		if dispute.Ranges = intersectRanges(dispute.Ranges, inherited); len(dispute.Ranges) > 0 {
-			h.Disputes = h.addDispute(dispute)
-		}
-	}
-	for _, removed := range other.Removed {
-		if removed.Index = 0; len(h.FindRemoved(removed.Epoch).Ranges) == 0 { // the index is of another log
-			h.Removed = append(slices.Clip(h.Removed), removed)
-		}
-	}
-	return h
-}
-
 // ListEvictable returns the part of candidate that is archived, and that a verified backup interprets.
 func (s *State) ListEvictable(candidate EpochRanges) []timeline.Range {
 	parts := SplitByPeriod(intersectRanges(candidate.Ranges, s.Hosts[candidate.Host].Archived)...)
@@ -345,5 +260,5 @@ func (s *State) ListEvictable(candidate EpochRanges) []timeline.Range {
 	})
 }
 
-// CanArchive reports whether every member applies an ArchiveUpdate.
-func (s *State) CanArchive() bool { return s.Protocol >= 5 }
+// GetArchive returns State.Archive, or its zero value.
+func (s *State) GetArchive() Archive { return *cmp.Or(s.Archive, &Archive{}) }

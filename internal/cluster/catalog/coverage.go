@@ -13,6 +13,9 @@ import (
 const repeatedDetail = "the host's clock passed this time twice, or a clone of its agent captured it too, and " +
 	"the cluster holds only the first pass; the second is in the directory rejected/ of the agent's spool"
 
+// unarchivedDetail is the timeline.Missing.Detail of Host.Unarchived.
+const unarchivedDetail = "it was not archived when the restored backup was written; if you have its capture, import it"
+
 // ListRetained returns the parts of the spans that lie in r and have not expired.
 func (h Host) ListRetained(r timeline.Range) []Span {
 	return subtractFromSpans(h.ClipSpans(r), clipRanges(h.Expired, r))
@@ -43,9 +46,14 @@ func (s *State) ListUnreadable(name string, r timeline.Range) (missing []timelin
 	host, position := s.Hosts[name], r.Start
 	for _, span := range append(host.ClipSpans(r), Span{Range: timeline.Range{Start: r.End}}) {
 		if unowned := (timeline.Range{Start: position, End: span.Start}); !unowned.IsEmpty() {
-			missing = append(missing, host.describeUnowned(name, unowned)...)
+			for _, part := range timeline.SubtractRanges([]timeline.Range{unowned}, clipRanges(host.Unarchived, unowned)) {
+				missing = append(missing, host.describeUnowned(name, part)...)
+			}
 		}
 		position = span.End
+	}
+	for _, lost := range clipRanges(host.Unarchived, r) {
+		missing = append(missing, timeline.Missing{Host: name, Range: lost, Reason: timeline.Unavailable, Detail: unarchivedDetail})
 	}
 	for _, expired := range clipRanges(host.Expired, r) {
 		missing = append(missing, timeline.Missing{Host: name, Range: expired, Reason: timeline.Expired})
@@ -64,7 +72,7 @@ func (s *State) ListRepeated(name string, r timeline.Range) (missing []timeline.
 }
 
 // GetCoverageVersion returns a hash of what the catalog says about the given hosts in r, or about every host if none is
-// given: which epoch owns each instant, and which time is expired or repeated. It does not depend on the order of
+// given: which epoch owns each instant, and which time is expired, repeated or Host.Unarchived. It does not depend on the order of
 // hosts, nor on any change outside r. An absent host and one without an owner in r are equal. Times count from
 // r.Start, so compare only versions of the same r.
 func (s *State) GetCoverageVersion(r timeline.Range, hosts ...string) (version uint64) {
@@ -90,8 +98,12 @@ func (s *State) BindCoverageVersion(name string) func(timeline.Range) uint64 {
 // hashCoverage allocates nothing unless time in r is expired or repeated, since every use of a derived record calls it.
 func (h *Host) hashCoverage(nameHash uint64, r timeline.Range) uint64 {
 	first := sort.Search(len(h.Spans), func(i int) bool { return h.Spans[i].End > r.Start })
+	var unarchivedHash uint64
+	for _, part := range clipRanges(h.Unarchived, r) {
+		unarchivedHash += hashRange(nameHash, 0, part, r.Start)
+	}
 	if first == len(h.Spans) || !h.Spans[first].Overlaps(r) {
-		return 0
+		return unarchivedHash
 	}
 	hash := nameHash
 	for spans := h.Spans[first:]; len(spans) > 0 && spans[0].Overlaps(r); {
@@ -114,7 +126,7 @@ func (h *Host) hashCoverage(nameHash uint64, r timeline.Range) uint64 {
 			hash += hashRange(nameHash, dispute.Rival, part, r.Start)
 		}
 	}
-	return hash
+	return hash + unarchivedHash
 }
 
 func hashRange(hash, label uint64, r timeline.Range, origin int64) uint64 {

@@ -38,6 +38,9 @@ type Host struct {
 	Disputes        []Dispute `json:",omitempty"`
 	// UnconfirmedEnds are the latest ends of epochs that were committed while a silent collector could hold later segments.
 	UnconfirmedEnds []EpochEnd `json:",omitempty"`
+	// Unarchived is unowned time that a restored backup lists as owned, but not as archived: its packets are lost, unless an agent or
+	// an import delivers them again. It stays nil until State.HasProtocol6.
+	Unarchived []timeline.Range `json:",omitempty"`
 	HostArchive
 }
 
@@ -91,6 +94,13 @@ func (h Host) ClipSpans(r timeline.Range) []Span {
 		clipped = append(clipped, span)
 	}
 	return clipped
+}
+
+func listRanges(spans []Span) (ranges []timeline.Range) {
+	for _, span := range spans {
+		ranges = append(ranges, span.Range)
+	}
+	return ranges
 }
 
 // Ownership describes a range from the view of one epoch. Each field refers to some part of it.

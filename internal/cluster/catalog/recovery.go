@@ -41,7 +41,7 @@ func (c *Catalog) becomeOnlyVoter() error {
 	entries := []*raft.Log{{
 		Index: lastIndex + 1, Term: term, Type: raft.LogConfiguration, Data: raft.EncodeConfiguration(configuration),
 	}}
-	commands := []Command{{ClusterID: generateID(), Join: &c.self}}
+	commands := []Command{{ClusterID: generateID(), Join: &c.self, IsRecovery: lastIndex > 0}}
 	if lastIndex == 0 { // a new cluster has no member of an earlier release
 		commands = slices.Insert(commands, 0, Command{Upgrade: &Upgrade{Protocol: api.ProtocolVersion}})
 	}

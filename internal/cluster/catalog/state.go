@@ -47,6 +47,9 @@ type State struct {
 	// Archive is nil until a leader with an archive has attached it.
 	Archive *Archive `json:",omitempty"`
 
+	// RecoveryIndex is the index of the last command with IsRecovery. No command's effect depends on it.
+	RecoveryIndex uint64 `json:",omitempty"`
+
 	// Revocations is by serial number. It stays nil until HasAccessControl.
 	Revocations map[string]api.Revocation `json:",omitempty"`
 
@@ -59,6 +62,8 @@ type State struct {
 type Model struct {
 	api.ModelInfo
 	Compressed []byte `json:"compressed"` // the model file, compressed with zstd
+	// IsInherited marks the model of another cluster, which precedes every model of this one. It requires State.HasProtocol6.
+	IsInherited bool `json:"inherited,omitempty"`
 }
 
 // LossList is the result of a comparison of all indexes with the watermarks.
@@ -74,7 +79,7 @@ type Upgrade struct {
 	Removed map[string][]RemovedEpoch `json:"removed,omitempty"`
 }
 
-// Command is one change of the catalog. Exactly one field besides ClusterID, Repeated, IsUnconfirmed and Request is set.
+// Command is one change of the catalog. Exactly one field besides ClusterID, Repeated, IsUnconfirmed, IsRecovery and Request is set.
 //
 // A proposal whose outcome is unknown is repeated, and any copy may arrive late. A command that could then undo a later
 // one has a Request, or another condition.
@@ -105,6 +110,9 @@ type Command struct {
 	Conflict *Conflict   `json:"conflict,omitempty"`
 	// IsUnconfirmed, with EndEpoch, adds to Host.UnconfirmedEnds.
 	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
+	// IsRecovery marks the first command after a forced configuration, which may have discarded committed ones. It is not
+	// proposed, and replicas of an earlier protocol may ignore it.
+	IsRecovery bool `json:"recovery,omitempty"`
 
 	// Catalog.Propose refuses the commands below before protocol 4; see needsProtocol4.
 	Dispute    *DisputeUpdate `json:"dispute,omitempty"`
@@ -152,6 +160,9 @@ func (s *State) ListStorageMembers() []api.Member {
 func (s State) applyCommand(index uint64, command Command) *State {
 	s.Index = index
 	s.ClusterID = cmp.Or(s.ClusterID, command.ClusterID)
+	if command.IsRecovery {
+		s.RecoveryIndex = index
+	}
 	if command.Request != nil && !s.admitRequest(command) {
 		return &s
 	}
@@ -319,6 +330,9 @@ func (s *State) removeMembers(matches func(api.Member) bool) {
 
 func (s *State) setHost(name string, host Host) {
 	host.Version = s.Index
+	if len(host.Unarchived) > 0 {
+		host.Unarchived = timeline.SubtractRanges(host.Unarchived, listRanges(host.Spans))
+	}
 	hosts := make(map[string]Host, len(s.Hosts)+1)
 	maps.Copy(hosts, s.Hosts)
 	hosts[name], s.Hosts = host.dropReassigned(s.Hosts[name]), hosts

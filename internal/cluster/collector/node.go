@@ -177,6 +177,10 @@ func (n *Node) openServices() error {
 		Bucket: n.config.Archive, Retention: n.config.ArchiveRetention, Interval: retention.GetMargin(n.config.Retention),
 		Source: n.reader, GatherRecords: n.derived.GatherRecords,
 	}, metrics)
+	if log := n.access.GetAuditLog(); log != nil {
+		n.archive.AuditLog = log
+	}
+	n.access.CheckRestored = n.archive.CheckRevocations
 	n.reader.ReadArchive, n.derived.FetchArchived = n.archive.ReadWindow, n.archive.FetchRecord
 	n.retention = retention.New(n.cluster, retention.Config{
 		Period: n.config.Retention, Segments: segments, Derived: n.derived.Records, OnDeleted: n.repair.CheckPartitions,

@@ -37,45 +37,56 @@ func (b backupObject) getKey() string {
 	return path.Join(backupDirectory, b.clusterID+"."+fmt.Sprintf(backupNameFormat, b.writtenAt, b.size, b.checksum))
 }
 
-// listBackups returns the backups of all clusters, the latest first, and whether any name starts with clusterID.
-func (s *Service) listBackups(ctx context.Context, clusterID string) (backups []backupObject, isKnown bool, _ error) {
+// backupListing is the content of backupDirectory.
+type backupListing struct {
+	byCluster map[string][]backupObject // the latest first
+	names     []string
+}
+
+// formatOutlivedName returns the name of the object by which a cluster states that it has run beside another.
+func formatOutlivedName(clusterID, otherID string) string { return clusterID + ".outlived-" + otherID }
+
+// listBackups fails if the bucket is not the one that has the first backup of this cluster, as with a mistyped URL or a directory that
+// is not mounted.
+func (s *Service) listBackups(ctx context.Context, state *catalog.State) (backupListing, error) {
 	names, err := s.listNames(ctx, backupDirectory)
+	listing, isKnown := backupListing{map[string][]backupObject{}, names}, false
 	for _, name := range names {
 		id, description, _ := strings.Cut(name, ".")
-		isKnown = isKnown || id == clusterID
+		isKnown = isKnown || id == state.ClusterID
 		backup := backupObject{clusterID: id}
 		_, err := fmt.Sscanf(description, backupNameFormat, &backup.writtenAt, &backup.size, &backup.checksum)
 		if err == nil && path.Base(backup.getKey()) == name && backup.size > 0 && backup.size <= maxBackupSize {
-			backups = append(backups, backup)
+			listing.byCluster[id] = append(listing.byCluster[id], backup)
 		}
 	}
-	slices.SortFunc(backups, func(a, b backupObject) int { return cmp.Compare(b.writtenAt, a.writtenAt) })
-	return backups, isKnown, err
-}
-
-// listOwnBackups returns the backups of this cluster, the latest first. It fails if the bucket is not the one that has its first backup,
-// as with a mistyped URL or a directory that is not mounted.
-func (s *Service) listOwnBackups(ctx context.Context, state *catalog.State) ([]backupObject, error) {
-	backups, isKnown, err := s.listBackups(ctx, state.ClusterID)
-	if err == nil && !isKnown && state.Archive.BackupIndex > 0 {
-		return nil, fmt.Errorf("--archive has no backup of this cluster; if the URL is right and the backups are lost, create the empty object %s",
+	for _, backups := range listing.byCluster {
+		slices.SortFunc(backups, func(a, b backupObject) int { return cmp.Compare(b.writtenAt, a.writtenAt) })
+	}
+	if err == nil && !isKnown && state.GetArchive().BackupIndex > 0 {
+		err = fmt.Errorf("--archive has no backup of this cluster; if the URL is right and the backups are lost, create the empty object %s",
 			path.Join(backupDirectory, state.ClusterID))
 	}
-	return slices.DeleteFunc(backups, func(backup backupObject) bool { return backup.clusterID != state.ClusterID }), err
+	return listing, err
 }
 
-// checkLocation returns the error of listOwnBackups.
+// checkLocation returns the error of listBackups.
 func (s *Service) checkLocation(ctx context.Context, state *catalog.State) error {
-	_, err := s.listOwnBackups(ctx, state)
+	_, err := s.listBackups(ctx, state)
 	return err
 }
 
-// checkReadable fails unless some backup of this cluster can be read.
+// checkReadable fails unless some backup can be read, which distinguishes an outage from the fault of one object.
 func (s *Service) checkReadable(ctx context.Context, state *catalog.State) error {
-	backups, err := s.listOwnBackups(ctx, state)
-	for _, backup := range backups {
-		if _, err = s.readObject(ctx, backup.getKey(), 1); err == nil {
-			break
+	listing, err := s.listBackups(ctx, state)
+	if err != nil {
+		return err
+	}
+	for _, backups := range listing.byCluster {
+		for _, backup := range backups {
+			if _, err = s.readObject(ctx, backup.getKey(), 1); err == nil {
+				return nil
+			}
 		}
 	}
 	return err
@@ -98,10 +109,19 @@ func (s *Service) updateBackup(ctx context.Context) error {
 	state, err := s.cluster.SyncState(ctx)
 	if err != nil {
 		return err
+	} else if state.IsRecovering() { // a new leader can learn of the recovery only now
+		return errNotRestored
 	}
-	backups, err := s.listOwnBackups(ctx, state)
+	listing, err := s.listBackups(ctx, state)
 	if err != nil {
 		return err
+	}
+	backups := listing.byCluster[state.ClusterID]
+	for id := range listing.byCluster {
+		name := formatOutlivedName(state.ClusterID, id)
+		if _, isSource := state.Archive.Sources[id]; !isSource && id != state.ClusterID && !slices.Contains(listing.names, name) {
+			s.recordError(ctx, backupOperation, s.putVerified(ctx, path.Join(backupDirectory, name), []byte(id)))
+		}
 	}
 	encoded, err := json.Marshal(state.MakeBackup())
 	if err != nil {
@@ -141,56 +161,19 @@ func lacksBackup(archive *catalog.Archive) bool {
 	return archive.BackupIndex == 0
 }
 
-// attachArchive, on the leader, restores the latest intact backup of each other cluster. Where they differ, the latest counts.
-func (s *Service) attachArchive(ctx context.Context) error {
-	if !s.cluster.IsLeader() || !s.cluster.GetState().CanArchive() {
-		return nil
-	}
-	backups, _, err := s.listBackups(ctx, "")
-	if err != nil {
-		return err
-	}
-	merged := catalog.Backup{Hosts: map[string]catalog.Host{}, Periods: map[int64]catalog.Period{}}
-	isRestored, damageByCluster := map[string]bool{}, map[string]error{}
-	for _, stored := range backups {
-		if isRestored[stored.clusterID] {
-			continue
-		}
-		err := s.mergeBackup(ctx, &merged, stored)
-		if s.recordError(ctx, backupOperation, err) && !errors.Is(err, ErrDamaged) {
-			return err
-		}
-		isRestored[stored.clusterID], damageByCluster[stored.clusterID] = err == nil, err
-	}
-	for clusterID, err := range damageByCluster {
-		if err != nil {
-			return fmt.Errorf("cluster %s has no intact backup; to continue without its time, delete its objects in %s/: %w", clusterID, backupDirectory, err)
-		}
-	}
-	_, err = s.proposeUpdate(ctx, catalog.ArchiveUpdate{Attach: &merged})
-	return err
-}
-
-// mergeBackup adds stored to merged. It commits each model alone, since one can take a whole command.
-func (s *Service) mergeBackup(ctx context.Context, merged *catalog.Backup, stored backupObject) error {
+// decodeBackup returns the content of stored.
+func (s *Service) decodeBackup(ctx context.Context, stored backupObject) (backup catalog.Backup, _ error) {
 	data, err := s.readBackup(ctx, stored)
 	if err != nil {
-		return err
+		return backup, err
 	}
 	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxBackupSize)) // the options are valid
 	defer decoder.Close()
-	var backup catalog.Backup
 	if data, err = decoder.DecodeAll(data, nil); err == nil {
 		err = json.Unmarshal(data, &backup)
 	}
 	if err != nil {
-		return fmt.Errorf("decode %s: %w", stored.getKey(), err)
+		return backup, fmt.Errorf("decode %s: %w", stored.getKey(), err)
 	}
-	for _, model := range slices.Backward(backup.Models) {
-		if _, err := s.proposeUpdate(ctx, catalog.ArchiveUpdate{Inherit: &model}); err != nil {
-			return err
-		}
-	}
-	merged.Merge(backup)
-	return nil
+	return backup, nil
 }

@@ -23,8 +23,10 @@ const (
 	// maxBlockSize is the size of the items from which a block ends within a slot.
 	maxBlockSize = 4 << 20
 	// maxDecodedSize exceeds maxBlockSize by more than the largest item.
-	maxDecodedSize = 16 << 20
-	indexEntrySize = 32
+	maxDecodedSize   = 16 << 20
+	indexEntrySize   = 32
+	segmentDirectory = "segments"
+	periodLayout     = "20060102T1504Z"
 	// objectNameFormat has the host's key, the range, the number of blocks and the checksum of the index.
 	objectNameFormat = "%016x-%d-%d-%d-%016x.v1"
 )
@@ -58,7 +60,7 @@ type object struct {
 
 // getPeriodDirectory returns the directory of the objects that a cluster has written for the period at start.
 func getPeriodDirectory(clusterID string, start int64) string {
-	return path.Join("segments", clusterID, time.Unix(0, start).UTC().Format("20060102T1504Z"))
+	return path.Join(segmentDirectory, clusterID, time.Unix(0, start).UTC().Format(periodLayout))
 }
 
 func (o object) formatName() string {

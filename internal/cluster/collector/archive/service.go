@@ -6,7 +6,8 @@
 // back is written again from those copies. A scrubber repeats the verification while the objects are kept.
 //
 // A segment states its host, epoch and range, so an absent, stale or duplicate object can only cost coverage. A cluster writes and
-// deletes only keys with its own id. A new cluster takes over the backups of all others, and reads their objects.
+// deletes only keys with its own id. A new cluster takes over the backups of all others, and reads their objects. A recovered one
+// takes over its own.
 package archive
 
 import (
@@ -51,6 +52,8 @@ const (
 
 var errNoBucket = errors.New("the cluster has an archive, but this collector was started without --archive")
 
+var errNotRestored = api.Errorf(http.StatusServiceUnavailable, "the backups in the archive are not restored yet; see the log of the leader")
+
 // Source is read.Reader.
 type Source interface {
 	ReadEncodedWindow(ctx context.Context, host string, span timeline.Range) (api.EncodedWindow, error)
@@ -66,6 +69,7 @@ type Config struct {
 	Source    Source
 	// GatherRecords is derived.Store.GatherRecords.
 	GatherRecords func(ctx context.Context, host string, span timeline.Range) []store.Record
+	AuditLog      AuditLog // nil: the cluster has none
 }
 
 // Service is safe for concurrent use.
@@ -76,6 +80,8 @@ type Service struct {
 	startedAt time.Time
 	// finishedRoundAt is the start of the last round of archiving without an error.
 	finishedRoundAt atomic.Pointer[time.Time]
+	// hasNoBackups says that the archive had no backup when this collector started without an attached catalog.
+	hasNoBackups atomic.Bool
 	// verifyAfter keeps retention from waiting for an archive that is down once for each batch of partitions.
 	verifyAfter time.Time
 	// checkedDisputes is the disputed time of each epoch that a round of this process has found or put in the archive.
@@ -120,12 +126,27 @@ func (s *Service) IsRequired(state *catalog.State) bool {
 	return s.Bucket != nil || state.Archive != nil
 }
 
-// CheckAttachment fails while a collector that has just started may lack the archived time of other clusters.
+// CheckAttachment fails while the catalog has only a part of the backups, and while a collector that has just started may lack them.
 func (s *Service) CheckAttachment() error {
-	if s.Bucket != nil && s.cluster.GetState().Archive == nil && time.Since(s.startedAt) < attachTimeout {
-		return api.Errorf(http.StatusServiceUnavailable, "the backups in the archive are not restored yet")
+	state := s.cluster.GetState()
+	isPartial := state.Archive != nil && !state.IsAttached()
+	if s.Bucket != nil && (isPartial || (!state.IsAttached() || state.IsRecovering()) && time.Since(s.startedAt) < attachTimeout) {
+		return errNotRestored
 	}
 	return nil
+}
+
+// CheckRevocations fails while the archive may have revocations that the catalog lacks. An outage of the archive delays uploads, and
+// the clients of a recovered catalog, only as it does queries.
+func (s *Service) CheckRevocations(isUpload bool) error {
+	state := s.cluster.GetState()
+	switch {
+	case s.Bucket == nil || s.hasNoBackups.Load() || state.IsAttached() && !state.IsRecovering():
+		return nil
+	case (isUpload || state.IsAttached()) && time.Since(s.startedAt) >= attachTimeout:
+		return nil
+	}
+	return errNotRestored
 }
 
 // Run archives segments, and on the leader also writes backups and expires objects, until ctx ends.
@@ -139,25 +160,50 @@ func (s *Service) Run(ctx context.Context) {
 		}
 		return
 	}
-	for s.cluster.GetState().Archive == nil && wait.Sleep(ctx, attachPollInterval) {
-		if s.recordError(ctx, backupOperation, s.attachArchive(ctx)) {
-			wait.Sleep(ctx, min(step, attachTimeout))
-		}
-	}
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	tasks.Go(func() { s.runScrubber(ctx) })
-	tasks.Go(func() {
-		for isRunning := ctx.Err() == nil; isRunning; isRunning = wait.Sleep(ctx, step) {
-			if s.cluster.IsLeader() && !s.recordError(ctx, backupOperation, s.updateBackup(ctx)) {
-				s.recordError(ctx, expireOperation, s.expirePeriods(ctx))
-			}
+	tasks.Go(func() { s.runLeaderTasks(ctx) })
+	for !s.cluster.GetState().IsAttached() {
+		if !wait.Sleep(ctx, attachPollInterval) {
+			return
 		}
-	})
+	}
+	tasks.Go(func() { s.runScrubber(ctx) })
 	for wait.Sleep(ctx, step) {
 		if startedAt := time.Now(); !s.recordError(ctx, writeOperation, s.archiveHosts(ctx)) {
 			s.finishedRoundAt.Store(&startedAt)
 			wait.Sleep(ctx, time.Until(startedAt.Add(s.Interval-step)))
+		}
+	}
+}
+
+// runLeaderTasks restores backups, and only then writes them and expires objects, whenever this collector is the leader.
+func (s *Service) runLeaderTasks(ctx context.Context) {
+	step, isListed := s.Interval/stepsPerInterval, false
+	for delay := time.Duration(0); wait.Sleep(ctx, delay); {
+		state := s.cluster.GetState()
+		if delay = step; state.NeedsRestoration() {
+			delay = min(step, attachPollInterval)
+		}
+		var err error
+		if s.cluster.IsLeader() && state.HasProtocol6() {
+			err = s.restoreBackups(ctx)
+		} else if s.cluster.IsLeader() && state.IsRecovering() {
+			err = errors.New("the recovered catalog takes over its backup only once every collector is upgraded or removed")
+		} else if !isListed && !state.IsAttached() && s.cluster.HasJoined() { // the leader may lack --archive, or be of an earlier release
+			var listing backupListing
+			listing, err = s.listBackups(ctx, state)
+			isListed = err == nil
+			s.hasNoBackups.Store(isListed && len(listing.byCluster) == 0)
+		}
+		if s.recordError(ctx, backupOperation, err) && s.cluster.GetState().NeedsRestoration() {
+			delay = min(step, attachTimeout)
+		} else if s.cluster.IsLeader() && !s.cluster.GetState().NeedsRestoration() {
+			delay = step
+			if !s.recordError(ctx, backupOperation, s.updateBackup(ctx)) {
+				s.recordError(ctx, backupOperation, s.archiveAuditLog(ctx))
+				s.recordError(ctx, expireOperation, s.expirePeriods(ctx))
+			}
 		}
 	}
 }

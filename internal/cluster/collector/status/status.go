@@ -2,6 +2,7 @@
 package status
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"net/http"
@@ -81,6 +82,9 @@ func (r *Reporter) GetExtents(ctx context.Context) map[string]timeline.Range {
 		}
 		if retained := state.Hosts[host.name].ListRetained(delivered); len(retained) > 0 {
 			extents[host.name] = timeline.Range{Start: retained[0].Start, End: retained[len(retained)-1].End}
+		}
+		for _, lost := range state.Hosts[host.name].Unarchived { // time outside the extent counts as not captured
+			extents[host.name] = lost.Hull(cmp.Or(extents[host.name], lost))
 		}
 	}
 	return extents

@@ -1,0 +1,220 @@
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
+)
+
+// Backup is the part of a State that interprets archived time. Its hosts own only archived or expired time.
+type Backup struct {
+	Hosts   map[string]Host  `json:"hosts,omitempty"`
+	Periods map[int64]Period `json:"periods,omitempty"`
+	Holds   []api.Hold       `json:"holds,omitempty"`
+	Models  []Model          `json:"models,omitempty"`
+
+	// The backups of protocol 5 lack the fields below, and Host.Unarchived.
+
+	Revocations map[string]api.Revocation `json:"revocations,omitempty"`
+	Ancestry    Ancestry                  `json:"ancestry,omitzero"`
+	// ListsAllObjects is false if the cluster may have forgotten archived time, as a recovery under protocol 5 did.
+	ListsAllObjects bool `json:"lists_all_objects,omitempty"`
+}
+
+// Ancestry says which backups a cluster has taken over. Times are in Unix nanoseconds.
+type Ancestry struct {
+	AttachedAt int64            `json:",omitempty"` // 0 after an attachment under protocol 5
+	Sources    map[string]int64 `json:",omitempty"` // the StoredBackup.WrittenAt of each cluster
+}
+
+// MakeBackup returns the Backup of s.
+func (s *State) MakeBackup() Backup {
+	archive := s.GetArchive()
+	backup := Backup{
+		Hosts: map[string]Host{}, Periods: archive.Periods, Holds: s.Holds, Models: s.Models, Revocations: s.Revocations,
+		Ancestry: archive.Ancestry, ListsAllObjects: archive.RestoredIndex > 0,
+	}
+	for name, host := range s.Hosts {
+		described := timeline.MergeRanges(slices.Concat(host.Archived, host.Expired))
+		saved := Host{
+			Repeated: host.Repeated, Expired: host.Expired, Disputes: host.Disputes, Removed: host.Removed,
+			Unarchived:  timeline.SubtractRanges(append(listRanges(host.Spans), host.Unarchived...), described),
+			HostArchive: HostArchive{Archived: host.Archived, Downtime: host.Downtime},
+		}
+		for _, r := range described {
+			saved.Spans = append(saved.Spans, host.ClipSpans(r)...)
+		}
+		if len(saved.Spans)+len(saved.Removed)+len(saved.Unarchived) > 0 {
+			backup.Hosts[name] = saved
+		}
+	}
+	return backup
+}
+
+// StoredBackup is the latest readable backup of a cluster.
+type StoredBackup struct {
+	Backup
+	ClusterID string
+	WrittenAt int64
+	Outlived  []string // the clusters whose backups it has seen appear while it ran
+}
+
+// succeeds reports whether b has taken over the final state of other, and so continues its history.
+func (b StoredBackup) succeeds(other StoredBackup) bool {
+	writtenAt, isSource := b.Ancestry.Sources[other.ClusterID]
+	return isSource && writtenAt >= other.WrittenAt && !slices.Contains(other.Outlived, b.ClusterID)
+}
+
+// The precedence of a backup decides only between two captures of one instant, or between a capture and its removal.
+const (
+	currentPrecedence    = iota
+	forkPrecedence       // its cluster has taken over another that kept running, as a test of the restore does
+	supersededPrecedence // its successor has all its holds and unarchived time that still count
+)
+
+func (b StoredBackup) getPrecedence(all []StoredBackup) int {
+	switch {
+	case slices.ContainsFunc(all, func(other StoredBackup) bool { return other.succeeds(b) }):
+		return supersededPrecedence
+	case slices.ContainsFunc(all, func(other StoredBackup) bool {
+		_, isSource := b.Ancestry.Sources[other.ClusterID]
+		return isSource && !b.succeeds(other)
+	}):
+		return forkPrecedence
+	}
+	return currentPrecedence
+}
+
+// MergeBackups returns the union of backups, whatever their order. No expiry cancels archived time, except that of every cluster which
+// has written its objects. The unarchived time of a live epoch ends at now, in Unix nanoseconds.
+func MergeBackups(backups []StoredBackup, now int64) Backup {
+	merged := Backup{Hosts: map[string]Host{}, Periods: map[int64]Period{}, Revocations: map[string]api.Revocation{}}
+	for _, next := range slices.SortedFunc(slices.Values(backups), func(a, b StoredBackup) int {
+		return cmp.Or(cmp.Compare(a.getPrecedence(backups), b.getPrecedence(backups)), cmp.Compare(b.WrittenAt, a.WrittenAt),
+			cmp.Compare(a.ClusterID, b.ClusterID))
+	}) {
+		isSuperseded, inherited := next.getPrecedence(backups) == supersededPrecedence, next.groupInherited(backups)
+		for name, host := range next.Hosts {
+			host = host.dropDeleted(name, inherited)
+			if !next.ListsAllObjects {
+				host.Unarchived = append(host.listEpochGaps(), host.Unarchived...)
+			}
+			if host.Unarchived = timeline.MergeRanges(host.Unarchived); isSuperseded {
+				host.Unarchived = nil
+			} else if last := len(host.Unarchived) - 1; last >= 0 && host.Unarchived[last].End == api.OpenEnd {
+				host.Unarchived[last].End = now
+			}
+			merged.Hosts[name] = merged.Hosts[name].mergeTime(host, false)
+		}
+		for start, period := range next.Periods {
+			merged.Periods[start] = merged.Periods[start].merge(period)
+		}
+		if !isSuperseded {
+			merged.Holds = mergeHolds(merged.Holds, next.Holds)
+		}
+		for _, model := range next.Models {
+			model.IsInherited = true
+			merged.Models = insertModel(merged.Models, model)
+		}
+		merged.Revocations = mergeRevocations(merged.Revocations, next.Revocations)
+	}
+	return merged
+}
+
+// inheritedPeriods are periods of a backup whose objects only other clusters have written, each of which has a backup.
+type inheritedPeriods struct {
+	ranges  []timeline.Range
+	writers []StoredBackup
+}
+
+func (b StoredBackup) groupInherited(all []StoredBackup) []inheritedPeriods {
+	byWriters := map[string]inheritedPeriods{}
+	for start, period := range b.Periods {
+		writers := removeMatches(all, func(other StoredBackup) bool {
+			return other.ClusterID == b.ClusterID || !slices.Contains(period.Clusters, other.ClusterID)
+		})
+		if key := strings.Join(period.Clusters, " "); len(writers) == len(period.Clusters) && len(writers) > 0 {
+			byWriters[key] = inheritedPeriods{append(byWriters[key].ranges, GetPeriod(start)), writers}
+		}
+	}
+	groups := slices.Collect(maps.Values(byWriters))
+	for i := range groups {
+		groups[i].ranges = timeline.MergeRanges(groups[i].ranges)
+	}
+	return groups
+}
+
+// dropDeleted returns h without the inherited time that all its writers have expired or removed, and so may have deleted.
+func (h Host) dropDeleted(name string, groups []inheritedPeriods) Host {
+	var deleted []timeline.Range
+	for _, group := range groups {
+		for _, span := range h.Spans {
+			ranges := clipRanges(group.ranges, span.Range)
+			for _, writer := range group.writers {
+				host := writer.Hosts[name]
+				ranges = intersectRanges(ranges, slices.Concat(host.Expired, host.FindRemoved(span.Epoch).Ranges))
+				ranges = timeline.SubtractRanges(ranges, host.listOwned(span.Epoch, intersectRanges(ranges, host.Archived)))
+			}
+			deleted = append(deleted, ranges...)
+		}
+	}
+	deleted = intersectRanges(deleted, h.Archived)
+	h.Spans, h.HostArchive = subtractFromSpans(h.Spans, deleted), h.subtractRanges(deleted)
+	return h
+}
+
+// listEpochGaps returns the time between two spans of one epoch, which that epoch has owned unless it was removed.
+func (h Host) listEpochGaps() (gaps []timeline.Range) {
+	for i := 1; i < len(h.Spans); i++ {
+		if h.Spans[i-1].Epoch == h.Spans[i].Epoch {
+			gaps = append(gaps, timeline.Range{Start: h.Spans[i-1].End, End: h.Spans[i].Start})
+		}
+	}
+	return timeline.SubtractRanges(gaps, h.ListRemovedRanges())
+}
+
+// ListRemovedRanges returns the time from which any epoch was removed.
+func (h Host) ListRemovedRanges() (ranges []timeline.Range) {
+	for _, removed := range h.Removed {
+		ranges = append(ranges, removed.Ranges...)
+	}
+	return ranges
+}
+
+// SelectRevivable returns the archived time of backup that s has expired under the same owner, with its periods.
+func (s *State) SelectRevivable(backup Backup) Backup {
+	revivable := Backup{Hosts: map[string]Host{}, Periods: map[int64]Period{}}
+	for name, host := range backup.Hosts {
+		var ranges []timeline.Range
+		for _, span := range host.Spans {
+			ranges = append(ranges, s.Hosts[name].listOwned(span.Epoch, clipRanges(s.Hosts[name].Expired, span.Range))...)
+		}
+		if ranges = intersectRanges(ranges, host.Archived); len(ranges) == 0 {
+			continue
+		}
+		others := timeline.SubtractRanges(listRanges(host.Spans), ranges)
+		revivable.Hosts[name] = Host{
+			Spans: subtractFromSpans(host.Spans, others), Repeated: host.Repeated, Disputes: host.Disputes, HostArchive: host.subtractRanges(others),
+		}
+		for _, part := range SplitByPeriod(ranges...) {
+			revivable.Periods[GetPeriod(part.Start).Start] = backup.Periods[GetPeriod(part.Start).Start]
+		}
+	}
+	return revivable
+}
+
+// AddFound adds time of which a scan has found objects. A later call takes no time of an earlier one. b must have its maps.
+func (b *Backup) AddFound(found EpochRanges, period Period) {
+	host := b.Hosts[found.Host]
+	added := timeline.SubtractRanges(found.Ranges, host.Archived)
+	host.Spans, host.Archived = host.assignRanges(added, found.Epoch), timeline.MergeRanges(slices.Concat(host.Archived, added))
+	host.Unarchived = host.listEpochGaps()
+	b.Hosts[found.Host] = host
+	for _, part := range SplitByPeriod(added...) {
+		b.Periods[GetPeriod(part.Start).Start] = b.Periods[GetPeriod(part.Start).Start].merge(period)
+	}
+}

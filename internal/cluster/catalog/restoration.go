@@ -1,0 +1,223 @@
+package catalog
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
+)
+
+// restorationBatchSize is the encoded size at which a Restoration takes no further element, in bytes.
+const restorationBatchSize = 1 << 20
+
+// Restoration adds a part of a backup, if Archive.RestoredIndex is still PreviousIndex. It only adds, so a series can be interrupted and
+// repeated. A Result ends the series, after which a late copy cannot undo an operator's change.
+type Restoration struct {
+	Backup
+	PreviousIndex uint64 `json:"previous_index,omitempty"`
+	// IsOwn says that this cluster has written the backup, in a part of its log that a recovery may have discarded.
+	IsOwn  bool      `json:"own,omitempty"`
+	Result *Ancestry `json:"result,omitempty"`
+}
+
+// IsAttached reports whether the first series of Restorations has ended.
+func (s *State) IsAttached() bool {
+	return s.Archive != nil && (s.Archive.RestoredIndex > 0 || s.Archive.BackupIndex > 0 || !s.HasProtocol6())
+}
+
+// IsRecovering reports whether the cluster's own backup may have changes that a recovery has discarded.
+func (s *State) IsRecovering() bool { return s.RecoveryIndex > s.GetArchive().RestoredIndex }
+
+// NeedsRestoration reports whether the archive may have time that s lacks. That includes a catalog that was attached under protocol 5.
+// Until then, a new backup or an expiry could destroy that time.
+func (s *State) NeedsRestoration() bool {
+	return s.Archive == nil || s.IsRecovering() || s.HasProtocol6() && s.Archive.RestoredIndex == 0
+}
+
+// SplitBackup returns parts of backup that fit one command each. Revocations come first, and periods precede their hosts.
+func SplitBackup(backup Backup) (parts []Backup) {
+	size := 0
+	selectPart := func(element any) *Backup {
+		encoded, _ := json.Marshal(element) // it was decoded from JSON
+		if size += len(encoded); len(parts) == 0 || size > restorationBatchSize {
+			parts = append(parts, Backup{Hosts: map[string]Host{}, Periods: map[int64]Period{}, Revocations: map[string]api.Revocation{}})
+			size = len(encoded)
+		}
+		return &parts[len(parts)-1]
+	}
+	for serial, revocation := range backup.Revocations {
+		selectPart(revocation).Revocations[serial] = revocation
+	}
+	for _, hold := range backup.Holds {
+		part := selectPart(hold)
+		part.Holds = append(part.Holds, hold)
+	}
+	for _, model := range backup.Models {
+		part := selectPart(model)
+		part.Models = append(part.Models, model)
+	}
+	for start, period := range backup.Periods {
+		selectPart(period).Periods[start] = period
+	}
+	for name, host := range backup.Hosts {
+		selectPart(host).Hosts[name] = host
+	}
+	return parts
+}
+
+// applyRestoration changes s.Hosts and s.Archive, which the caller has copied.
+func (s *State) applyRestoration(restoration Restoration) {
+	for name, restored := range restoration.Hosts {
+		previous := s.Hosts[name]
+		host := previous.mergeTime(restored, restoration.IsOwn)
+		// Time of which the collectors may have segments is evicted by their retention, after a verification. A live agent does not
+		// send again what another cluster has acknowledged.
+		stored := slices.DeleteFunc(previous.ListReadable(timeline.Range{End: api.OpenEnd}), func(span Span) bool {
+			return span.End == api.OpenEnd && !restoration.IsOwn
+		})
+		unevicted := timeline.SubtractRanges(previous.Archived, previous.Evicted)
+		for _, span := range stored {
+			unevicted = append(unevicted, host.listOwned(span.Epoch, []timeline.Range{span.Range})...)
+		}
+		host.Evicted = timeline.SubtractRanges(host.Archived, unevicted)
+		host.Fenced, host.Version = false, s.Index // the new version invalidates a takeover in progress
+		s.Hosts[name], s.CoverageIndex = host, s.Index
+	}
+	for start, period := range restoration.Periods {
+		period = s.Archive.Periods[start].merge(period)
+		period.Index = s.Index // the other index is of another log
+		s.Archive.Periods[start] = period
+	}
+	s.Holds = mergeHolds(s.Holds, removeMatches(restoration.Holds, func(hold api.Hold) bool {
+		object := Command{ReleaseHold: hold.ID}.NameObject()
+		_, hasChanged := s.FindChange(func(change Change) bool { return change.Object == object })
+		return hasChanged && !slices.ContainsFunc(s.Holds, func(existing api.Hold) bool { return existing.ID == hold.ID }) // it was released
+	}))
+	for _, model := range restoration.Models {
+		s.Models = insertModel(s.Models, model)
+	}
+	if len(restoration.Revocations) > 0 {
+		s.Revocations = mergeRevocations(s.Revocations, restoration.Revocations)
+	}
+	if restoration.Result != nil {
+		s.Archive.RestoredIndex, s.Archive.Ancestry = s.Index, *restoration.Result
+	}
+}
+
+// mergeTime returns h with the time of other, a host of a Backup. It does not maintain Evicted. isOwn is Restoration.IsOwn.
+func (h Host) mergeTime(other Host, isOwn bool) Host {
+	previous, captured := h, timeline.SubtractRanges(other.Archived, other.Downtime)
+	var taken []timeline.Range
+	for _, span := range other.Spans {
+		free := previous.listFreeTime(span, other, isOwn)
+		for _, part := range slices.Concat(intersectRanges(free.forCaptured, captured), intersectRanges(free.forDowntime, other.Downtime),
+			intersectRanges(free.forExpired, other.Expired)) {
+			h.Spans = normalizeSpans(append(h.removeSpans(part), Span{Range: part, Epoch: span.Epoch, Settled: true}))
+			taken = append(taken, part)
+		}
+	}
+	replace := func(own, restored []timeline.Range) []timeline.Range {
+		return timeline.MergeRanges(append(timeline.SubtractRanges(own, taken), intersectRanges(restored, taken)...))
+	}
+	h.Archived, h.Downtime, h.Expired = replace(h.Archived, other.Archived), replace(h.Downtime, other.Downtime), replace(h.Expired, other.Expired)
+	// A second pass or a rival that either side knows of counts, wherever both have the same owner.
+	var shared, retained []timeline.Range
+	for _, span := range h.Spans {
+		shared = append(shared, other.listOwned(span.Epoch, []timeline.Range{span.Range})...)
+		retained = append(retained, previous.listOwned(span.Epoch, []timeline.Range{span.Range})...)
+	}
+	h.Repeated = timeline.MergeRanges(append(intersectRanges(h.Repeated, retained), intersectRanges(other.Repeated, shared)...))
+	for _, dispute := range other.Disputes {
+		if dispute.Ranges = h.ListUnrecorded(Dispute{dispute.Owner, dispute.Rival, intersectRanges(dispute.Ranges, shared), false}); len(dispute.Ranges) > 0 {
+			h.Disputes = h.addDispute(dispute)
+		}
+	}
+	h.Unarchived = slices.Concat(h.Unarchived, timeline.SubtractRanges(other.Unarchived, h.ListRemovedRanges()))
+	h.Unarchived = timeline.SubtractRanges(h.Unarchived, listRanges(h.Spans))
+	for _, removed := range other.Removed {
+		if removed.Index = 0; len(h.FindRemoved(removed.Epoch).Ranges) == 0 { // the index is of another log
+			h.Removed = append(slices.Clip(h.Removed), removed)
+		}
+	}
+	return h
+}
+
+// freeTime is the parts of a backup's span that a host takes, by what the backup has there.
+type freeTime struct{ forCaptured, forDowntime, forExpired []timeline.Range }
+
+// listFreeTime returns the freeTime of h for span, which belongs to other. Packets replace time that is known to have none, and
+// nothing replaces another epoch's packets, except that the cluster's own backup shows a takeover or a removal.
+func (h Host) listFreeTime(span Span, other Host, isOwn bool) (free freeTime) {
+	unowned := timeline.SubtractRanges([]timeline.Range{span.Range}, listRanges(h.ClipSpans(span.Range)))
+	replaceable := slices.Clone(unowned)
+	for _, existing := range h.ClipSpans(span.Range) {
+		ranges := []timeline.Range{existing.Range}
+		unarchived, downtime := timeline.SubtractRanges(ranges, h.Archived), clipRanges(h.Downtime, existing.Range)
+		if existing.Epoch == span.Epoch {
+			free.forCaptured, free.forDowntime = slices.Concat(free.forCaptured, unarchived, downtime), append(free.forDowntime, unarchived...)
+			if last := h.Spans[len(h.Spans)-1]; last.Epoch == span.Epoch && last.End == api.OpenEnd && !isOwn {
+				free.forExpired = append(free.forExpired, clipRanges(unarchived, last.Range)...)
+			}
+			continue
+		}
+		replaceable = slices.Concat(replaceable, downtime, clipRanges(h.Expired, existing.Range))
+		if isOwn {
+			replaceable = slices.Concat(replaceable, unarchived, clipRanges(other.FindRemoved(existing.Epoch).Ranges, existing.Range))
+		}
+	}
+	rejected := slices.Clone(h.FindRemoved(span.Epoch).Ranges)
+	for _, dispute := range h.Disputes {
+		if dispute.Rival == span.Epoch && dispute.Owner != span.Epoch {
+			rejected = append(rejected, dispute.Ranges...)
+		}
+	}
+	// An import that was not archived may have filled downtime.
+	unowned = timeline.SubtractRanges(unowned, rejected)
+	free.forDowntime = append(free.forDowntime, timeline.SubtractRanges(unowned, h.Unarchived)...)
+	free.forCaptured, free.forExpired = append(free.forCaptured, timeline.SubtractRanges(replaceable, rejected)...), append(free.forExpired, unowned...)
+	return free
+}
+
+// mergeHolds returns holds with added. Of two with one id it keeps the earlier start, since an extension changes only that.
+func mergeHolds(holds, added []api.Hold) []api.Hold {
+	holds = slices.Clone(holds)
+	for _, hold := range added {
+		if index := slices.IndexFunc(holds, func(existing api.Hold) bool { return existing.ID == hold.ID }); index < 0 {
+			holds = append(holds, hold)
+		} else if existing := holds[index]; hold.Start.Before(existing.Start) || existing.Inputs == nil && hold.Inputs != nil && hold.Start.Equal(existing.Start) {
+			holds[index] = hold
+		}
+	}
+	return holds
+}
+
+// insertModel returns models with added, in order of publication and with the inherited ones first.
+func insertModel(models []Model, added Model) []Model {
+	isLater := func(model Model) bool {
+		if model.IsInherited != added.IsInherited {
+			return added.IsInherited
+		}
+		return model.PublishedAt.After(added.PublishedAt)
+	}
+	isEqual := func(model Model) bool { return model.Version == added.Version && model.From.Equal(added.From) }
+	if index := slices.IndexFunc(models, isEqual); index >= 0 && !added.PublishedAt.After(models[index].PublishedAt) ||
+		index >= 0 && isLater(models[index]) {
+		return models
+	}
+	models = removeMatches(models, isEqual)
+	index := len(models)
+	for index > 0 && isLater(models[index-1]) {
+		index--
+	}
+	return slices.Insert(models, index, added)
+}
+
+// mergeRevocations returns the union, with the element of revocations for a serial number that both have.
+func mergeRevocations(revocations, added map[string]api.Revocation) map[string]api.Revocation {
+	merged := map[string]api.Revocation{}
+	maps.Copy(merged, added)
+	maps.Copy(merged, revocations)
+	return merged
+}

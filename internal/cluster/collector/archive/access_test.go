@@ -1,0 +1,64 @@
+package archive_test
+
+import (
+	"net/http"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/collector"
+	"kilntrace/internal/cluster/collector/collectortest"
+	"kilntrace/internal/cluster/credentials"
+)
+
+func TestRestoreBringsBackRevocationsAndTheAuditLog(t *testing.T) {
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		directory := t.TempDir()
+		_, err := credentials.Initialize(directory, credentials.Request{})
+		testutil.NoError(t, err)
+		loadIdentity := func(name string) *credentials.Identity {
+			identity, err := credentials.Load(filepath.Join(directory, name+".pem"))
+			testutil.NoError(t, err)
+			return identity
+		}
+		connectClient := func(f *fixture, index int, name string) *api.Client {
+			client, err := api.NewClient(f.Addresses[index], loadIdentity(name))
+			testutil.NoError(t, err)
+			client.SetNetwork(f.User)
+			t.Cleanup(client.Close)
+			return client
+		}
+		checkReader := func(f *fixture, expected int) {
+			t.Helper()
+			for index := range f.Nodes {
+				if _, err := connectClient(f, index, "reader").ListHolds(t.Context()); api.GetStatusCode(err) != expected {
+					t.Errorf("collector %d returns %v for the revoked reader, expected status %d", index, err, expected)
+				}
+			}
+		}
+		configure := func(config *collector.Config) { config.Identity = loadIdentity("collector") }
+		first := startFixture(t, newMemoryBucket(), configure)
+		_, err = connectClient(first, 1, "admin").RevokeCertificate(t.Context(), api.RevocationRequest{Serial: loadIdentity("reader").GetSerial()})
+		testutil.NoError(t, err)
+		time.Sleep(3 * time.Second)
+		first.Stop(0, 1, 2)
+
+		first.bucket.failRequests(errOutage)
+		second := startFixture(t, first.bucket, configure)
+		time.Sleep(time.Minute)
+		checkReader(second, http.StatusServiceUnavailable)
+		first.bucket.setFaults(bucketFaults{})
+		time.Sleep(3 * time.Second)
+		checkReader(second, http.StatusForbidden)
+		recordCount := 0
+		_, err = connectClient(second, 2, "admin").ReadAuditLog(t.Context(), api.AuditFilter{Action: api.ActionRevoke}, func(api.AuditRecord) error {
+			recordCount++
+			return nil
+		})
+		if err != nil || recordCount != 2 {
+			t.Errorf("%d records of the revocation (%v), expected its request and its outcome", recordCount, err)
+		}
+	})
+}

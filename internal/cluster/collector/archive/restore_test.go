@@ -1,0 +1,160 @@
+package archive_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+	"github.com/zeebo/xxh3"
+
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/catalog"
+	"kilntrace/internal/cluster/collector"
+	"kilntrace/internal/cluster/collector/collectortest"
+)
+
+func (f *fixture) checkHoldCount(expected int) {
+	f.t.Helper()
+	if holds, err := f.Client(0).ListHolds(f.t.Context()); err != nil || len(holds) != expected {
+		f.t.Errorf("holds %v (%v), expected %d", holds, err, expected)
+	}
+}
+
+func (b *memoryBucket) findLatestBackup() string {
+	return slices.Max(slices.DeleteFunc(slices.Collect(maps.Keys(b.getObjects("catalogs/"))), func(key string) bool { return !strings.HasSuffix(key, ".v1") }))
+}
+
+func TestDelayedRestoreServesTimeThatHasExpiredMeanwhile(t *testing.T) {
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		first, live := startFixture(t, newMemoryBucket(), nil), makeLiveEpoch("host", 1)
+		first.uploadTiles(live, 0, 8)
+		first.waitForEviction("host")
+		first.Stop(0, 1, 2)
+		second := startFixture(t, first.bucket, func(config *collector.Config) { config.Archive = nil })
+		second.uploadTiles(live, 100, 104)
+		time.Sleep(3 * retention)
+		second.checkAbsent("host", makeRange(0, 8), timeline.Expired)
+		second.configure = nil
+		second.restartAll()
+		time.Sleep(time.Second)
+		second.checkComplete(live, 0, 8)
+	})
+}
+
+func TestUnarchivedTimeIsUnavailableUntilAnImportFillsIt(t *testing.T) {
+	runWithEvicted(t, func(first *fixture) {
+		earlier := makeEpoch("host", 2, -8, 0)
+		first.bucket.setFaults(bucketFaults{checkKey: func(key string) error { return map[bool]error{true: errOutage}[strings.HasPrefix(key, "segments/")] }})
+		first.uploadTiles(earlier, -8, 0)
+		time.Sleep(time.Second)
+		first.Stop(0, 1, 2)
+		first.bucket.setFaults(bucketFaults{})
+		second := startFixture(first.t, first.bucket, nil)
+		second.checkAbsent("host", earlier.Range(), timeline.Unavailable)
+		if extent := second.Nodes[0].GetExtents(first.t.Context())["host"]; extent != makeRange(-8, 16) {
+			first.t.Errorf("extent %v, expected %v", extent, makeRange(-8, 16))
+		}
+		time.Sleep(time.Second)
+		second.Stop(0, 1, 2)
+
+		third, filling := startFixture(first.t, first.bucket, nil), makeEpoch("host", 3, -8, -4)
+		third.uploadTiles(filling, -8, -4)
+		third.checkWindow("host", earlier.Range(), makePackets(filling, -8, -4), timeline.Unavailable, makeRange(-4, 0))
+	})
+}
+
+func TestRecoveredCatalogTakesOverItsOwnBackup(t *testing.T) {
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f := startFixture(t, newMemoryBucket(), nil)
+		time.Sleep(time.Second)
+		f.Stop(0)
+		f.uploadTiles(imported, 0, 16)
+		_, err := f.Client(1).AddHold(t.Context(), api.Hold{Start: time.Unix(0, baseTime), End: time.Unix(1, baseTime)})
+		testutil.NoError(t, err)
+		time.Sleep(2 * retention)
+		f.Stop(1, 2)
+		for _, directory := range f.Directories[1:] {
+			testutil.NoError(t, os.RemoveAll(directory))
+		}
+		f.configure = func(config *collector.Config) { config.RecoverCatalog, config.Join = true, nil }
+		f.Restart(0)
+		f.configure = nil
+		f.Restart(1, 2)
+		f.WaitUntilReady()
+		f.checkComplete(imported, 0, 16)
+		f.checkHoldCount(1)
+	})
+}
+
+// An earlier release wrote such a backup after a recovery, and deleted the ones that listed the objects.
+func TestObjectsThatAnEarlierBackupOmitsAreRestored(t *testing.T) {
+	runWithEvicted(t, func(first *fixture) {
+		first.Stop(0, 1, 2)
+		prefix, _, _ := strings.Cut(first.bucket.findLatestBackup(), ".")
+		first.bucket.damageObjects("catalogs/", damages["absent"])
+		encoded, err := json.Marshal(catalog.Backup{})
+		testutil.NoError(first.t, err)
+		encoder, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
+		testutil.NoError(first.t, err)
+		data := encoder.EncodeAll(encoded, nil)
+		testutil.NoError(first.t, first.bucket.PutObject(first.t.Context(), fmt.Sprintf("%s.1-%d-%016x.v1", prefix, len(data), xxh3.Hash(data)), data))
+		startFixture(first.t, first.bucket, nil).checkComplete(imported, 0, 16)
+	})
+}
+
+func TestUnreadableBackupIsTakenOverOnceItReturns(t *testing.T) {
+	runWithEvicted(t, func(first *fixture) {
+		first.addHold("host", makeRange(2, 4))
+		time.Sleep(time.Second)
+		first.Stop(0, 1, 2)
+		latest := first.bucket.findLatestBackup()
+		first.bucket.setFaults(bucketFaults{checkKey: func(key string) error { return map[bool]error{true: errOutage}[key == latest] }})
+		second := startFixture(first.t, first.bucket, nil)
+		second.checkComplete(imported, 0, 16)
+		second.checkHoldCount(0)
+		first.bucket.setFaults(bucketFaults{})
+		time.Sleep(2 * time.Second)
+		second.checkHoldCount(1)
+	})
+}
+
+func TestBackupsInADirectoryThatIsMountedLateAreRestored(t *testing.T) {
+	runWithEvicted(t, func(first *fixture) {
+		first.Stop(0, 1, 2)
+		second := startFixture(first.t, newMemoryBucket(), nil)
+		second.checkAbsent("host", imported.Range(), timeline.NotCaptured)
+		for _, prefix := range []string{"segments/", "catalogs/"} {
+			for key, data := range first.bucket.getObjects(prefix) {
+				testutil.NoError(first.t, second.bucket.PutObject(first.t.Context(), key, data))
+			}
+		}
+		time.Sleep(2 * time.Second)
+		second.checkComplete(imported, 0, 16)
+	})
+}
+
+func TestOnlyTheReleaseOfAHoldByASuccessorLasts(t *testing.T) {
+	for isSuccessor, expectedCount := range map[bool]int{true: 0, false: 1} {
+		t.Run(fmt.Sprint("successor=", isSuccessor), func(t *testing.T) {
+			runWithEvicted(t, func(first *fixture) {
+				hold := first.addHold("host", makeRange(2, 4))
+				time.Sleep(time.Second)
+				if isSuccessor {
+					first.Stop(0, 1, 2)
+				}
+				second := startFixture(first.t, first.bucket, nil)
+				testutil.NoError(first.t, second.Client(0).ReleaseHold(first.t.Context(), hold.ID))
+				time.Sleep(2 * time.Second)
+				startFixture(first.t, first.bucket, nil).checkHoldCount(expectedCount)
+			})
+		})
+	}
+}

@@ -1,0 +1,102 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"path"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/catalog"
+	"kilntrace/internal/cluster/collector/replica"
+	"kilntrace/internal/cluster/store"
+	"kilntrace/internal/engine/query"
+	"kilntrace/internal/packets/segment"
+)
+
+// restoreUnlisted adds the time of a cluster's objects that the catalog lacks. It lists every period, but reads only such objects.
+func (r *restoration) restoreUnlisted(ctx context.Context, clusterID string) error {
+	directories, err := r.listNames(ctx, path.Join(segmentDirectory, clusterID))
+	if err != nil {
+		return err
+	}
+	state, reader := r.cluster.GetState(), r.newVerificationReader()
+	hostNames := replica.IndexHostNames(state)
+	unlisted := catalog.Backup{Hosts: map[string]catalog.Host{}, Periods: map[int64]catalog.Period{}}
+	var mutex sync.Mutex
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(verifierCount)
+	for _, directory := range directories {
+		start, err := time.Parse(periodLayout, directory)
+		if err != nil {
+			continue
+		}
+		period, isKnown := state.GetArchive().Periods[start.UnixNano()]
+		hasExpired := isKnown && period.ArchivedAt < time.Unix(0, r.now).Add(-r.Retention).Unix()
+		if period.Clusters = []string{clusterID}; !isKnown {
+			period.ArchivedAt = time.Unix(0, r.now).Unix()
+		}
+		group.Go(func() error {
+			directory := getPeriodDirectory(clusterID, start.UnixNano())
+			names, err := r.listNames(groupCtx, directory)
+			for _, name := range names {
+				source, isValid := parseObjectName(directory, name)
+				host := state.Hosts[hostNames[source.host]]
+				listed := host.ClipArchive(source.Range).Archived
+				if hasExpired { // a hold keeps the whole object
+					listed = slices.Concat(listed, host.Expired)
+				}
+				lacking := timeline.SubtractRanges([]timeline.Range{source.Range}, listed)
+				if !isValid || source.host == store.HashHost(query.SiteName) || len(lacking) == 0 {
+					continue
+				}
+				found, err := r.readRanges(groupCtx, reader, source, lacking)
+				if err != nil {
+					return err
+				}
+				mutex.Lock()
+				for _, next := range found {
+					if next.Ranges = timeline.SubtractRanges(next.Ranges, host.FindRemoved(next.Epoch).Ranges); len(next.Ranges) > 0 {
+						unlisted.AddFound(next, period)
+					}
+				}
+				mutex.Unlock()
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return r.commitBackup(ctx, unlisted, false) // an object does not show that its epoch has replaced another
+}
+
+// readRanges returns, by epoch, the time in lacking of the readable segments of source.
+func (r *restoration) readRanges(ctx context.Context, reader *objectReader, source object, lacking []timeline.Range) (found []catalog.EpochRanges, _ error) {
+	addSegment := func(kind byte, data []byte) {
+		header, err := segment.ParseHeader(data)
+		if kind != segmentItem || err != nil || header.Uncovered || store.HashHost(header.Host) != source.host {
+			return
+		}
+		index := slices.IndexFunc(found, func(next catalog.EpochRanges) bool { return next.Epoch == header.Epoch })
+		if index < 0 {
+			index, found = len(found), append(found, catalog.EpochRanges{Host: header.Host, Epoch: header.Epoch})
+		}
+		for _, part := range lacking {
+			found[index].Ranges = append(found[index].Ranges, part.Intersect(header.Range))
+		}
+	}
+	err := r.readOrClassify(ctx, func() error {
+		return reader.visitObject(ctx, source, itemVisitor{
+			isNeeded: func(span timeline.Range) bool { return slices.ContainsFunc(lacking, span.Overlaps) }, visitItem: addSegment,
+		})
+	})
+	if errors.Is(err, ErrDamaged) {
+		return found, nil
+	}
+	return found, err
+}
