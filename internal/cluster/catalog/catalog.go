@@ -75,6 +75,8 @@ type Catalog struct {
 	log         *logStore
 	machine     *stateMachine
 	transport   *transport
+	// finalLeaderID is the leader of the term in which Raft has stopped, or "" if that is unknown.
+	finalLeaderID string
 
 	lifetime    context.Context // ends when Run stops
 	endLifetime context.CancelFunc
@@ -129,7 +131,7 @@ func Open(config Config) (*Catalog, error) {
 			"file", logName, "offset", log.size, "bytes", log.erasedSize)
 	}
 	c.machine = newStateMachine(log)
-	c.transport = &transport{catalog: c, requests: make(chan raft.RPC)}
+	c.transport = &transport{catalog: c, bulkClient: config.Client.NewPool(), requests: make(chan raft.RPC)}
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	return c, nil
 }
@@ -152,6 +154,7 @@ func (c *Catalog) Handler() http.Handler {
 
 // Run takes part in the cluster until ctx ends or membership fails permanently, then closes the replica.
 func (c *Catalog) Run(ctx context.Context) error {
+	defer c.transport.bulkClient.Close()
 	group, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, c.endLifetime)
 	group.Go(func() error { return c.maintainMembership(ctx) })
@@ -177,8 +180,7 @@ func (c *Catalog) Run(ctx context.Context) error {
 	group.Go(func() error { return c.runRaft(ctx) })
 	err := group.Wait()
 	if node := c.raft.Load(); node != nil {
-		err = errors.Join(err, node.Shutdown().Error())
-		c.sendHandover()
+		err = errors.Join(err, c.stopRaft(node))
 	}
 	_ = c.log.markCommitted(c.GetState().Index) // without the mark, the next start learns the index from the others
 	return errors.Join(err, c.log.file.Close())

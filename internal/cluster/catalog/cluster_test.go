@@ -198,7 +198,7 @@ func TestFailedAppendAfterATruncationIsHiddenFromRaft(t *testing.T) {
 
 func TestHandoverServesOnlyTheNextProcess(t *testing.T) {
 	c := &Catalog{}
-	c.handovers.updateProcess("b", func(process *knownProcess) { *process = knownProcess{"first", nil, &voteFloor{Term: 7}} })
+	c.handovers.updateProcess("b", func(process *knownProcess) { *process = knownProcess{incarnation: "first", final: &voteFloor{Term: 7}} })
 	for index, incarnation := range []string{"second", "second", "third"} {
 		floor := c.recordRestart(map[string][]string{"for": {"b"}, "incarnation": {incarnation}})
 		if (floor != nil) != (index < 2) {

@@ -61,7 +61,8 @@ type probeResult struct {
 	Confirmed *voteFloor `json:"confirmed,omitempty"`
 	// HandedOver is the final floor of the previous process of the requester, if that stopped in order.
 	HandedOver     *voteFloor `json:"handed_over,omitempty"`
-	Stamp          int64      `json:"stamp,omitempty"` // of the last entry; see getStamp
+	HandedOverBy   string     `json:"handed_over_by,omitempty"` // the incarnation of that process
+	Stamp          int64      `json:"stamp,omitempty"`          // of the last entry; see getStamp
 	CommittedStamp int64      `json:"committed_stamp,omitempty"`
 	Incarnation    string     `json:"incarnation,omitempty"` // differs after every start
 }
@@ -88,8 +89,8 @@ func (c *Catalog) serveProbe(w http.ResponseWriter, r *http.Request) error {
 		c.addresses.addContacts(api.Member{Address: address})
 	}
 	result := c.describeLog()
-	if handedOver != nil && !c.hasMembershipChanged(handedOver.Position) {
-		result.HandedOver = handedOver
+	if handedOver != nil && !c.hasHandoverEnded(handedOver.Floor) {
+		result.HandedOver, result.HandedOverBy = &handedOver.Floor, handedOver.Incarnation
 	}
 	if parameters.Has("confirm") && result.Floor != nil {
 		ctx, cancel := context.WithTimeout(r.Context(), probeTimeout/4)
@@ -218,6 +219,7 @@ func compareLogs(own probeResult, results map[string]probeResult, joinAddresses 
 		}
 	}
 	comparedCount, silentCount, isHandedOver := 0, 0, false
+	holderCounts := map[string]int{} // by the incarnation that has stopped
 	for _, voter := range voters {
 		address, found := findAddress(voter, results)
 		switch _, isReplaced := results[voter.Address]; {
@@ -225,7 +227,9 @@ func compareLogs(own probeResult, results map[string]probeResult, joinAddresses 
 		case found:
 			comparedCount++
 			if result := results[address]; result.HandedOver != nil && isHandoverValid(result.Voters, own.NodeID, voter.ID) {
-				*floor, isHandedOver = floor.merge(*result.HandedOver), true
+				holderCounts[result.HandedOverBy]++
+				*floor = floor.merge(*result.HandedOver)
+				isHandedOver = isHandedOver || holderCounts[result.HandedOverBy] >= countHolders(result.Voters)
 			}
 		case !isReplaced: // otherwise its disk is gone, and waiting cannot help
 			silentCount++

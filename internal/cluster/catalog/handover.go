@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/hashicorp/raft"
+
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/hedge"
 )
@@ -16,10 +18,16 @@ import (
 // confirmation. Each probe names the process, so a handover is given only to the first process that follows it.
 // That holds only for those three voters. So there is no handover in a cluster with a spare, and a later configuration
 // or roster ends it.
+//
+// One of five voters needs three others, so it hands its floor to two, and its next process needs both. The remaining two could
+// give a floor under another configuration. One holder is therefore the leader, unless that is the stopping voter itself: any
+// change is then in a holder's log, or needs a holder's vote in a later term, and either ends the handover.
 
 const (
 	handoverPath       = PathPrefix + "handover"
 	handoverVoterCount = 3
+	// pairedVoterCount is the number of voters among which a handover has two holders.
+	pairedVoterCount = 5
 )
 
 // handover is the floor of a process that has stopped Raft permanently.
@@ -38,6 +46,7 @@ type handoverTable struct {
 type knownProcess struct {
 	incarnation      string
 	inherited, final *voteFloor // of the process before it, and its own; nil if unknown
+	inheritedFrom    string     // the incarnation before it
 }
 
 func (t *handoverTable) updateProcess(id string, update func(*knownProcess)) knownProcess {
@@ -57,16 +66,20 @@ func (c *Catalog) describeRestart() url.Values {
 	return url.Values{"for": {c.self.ID}, "incarnation": {c.incarnation}, "address": {c.self.Address}}
 }
 
-// recordRestart takes the parameters of describeRestart, and returns the floor that was handed over for that process, or nil.
-func (c *Catalog) recordRestart(restart url.Values) *voteFloor {
+// recordRestart takes the parameters of describeRestart, and returns what was handed over for that process, or nil.
+func (c *Catalog) recordRestart(restart url.Values) *handover {
 	if !restart.Has("for") {
 		return nil
 	}
-	return c.handovers.updateProcess(restart.Get("for"), func(process *knownProcess) {
+	process := c.handovers.updateProcess(restart.Get("for"), func(process *knownProcess) {
 		if incarnation := restart.Get("incarnation"); process.incarnation != incarnation {
-			*process = knownProcess{incarnation: incarnation, inherited: process.final}
+			*process = knownProcess{incarnation: incarnation, inherited: process.final, inheritedFrom: process.incarnation}
 		}
-	}).inherited
+	})
+	if process.inherited == nil {
+		return nil
+	}
+	return &handover{restart.Get("for"), process.inheritedFrom, *process.inherited}
 }
 
 func (c *Catalog) serveHandover(w http.ResponseWriter, r *http.Request) error {
@@ -74,37 +87,76 @@ func (c *Catalog) serveHandover(w http.ResponseWriter, r *http.Request) error {
 	if err := api.ReadJSON(w, r, 4<<10, &request); err != nil {
 		return err
 	}
+	c.storeHandover(request)
+	return nil
+}
+
+func (c *Catalog) storeHandover(request handover) {
 	c.handovers.updateProcess(request.NodeID, func(process *knownProcess) {
 		if process.incarnation == "" || process.incarnation == request.Incarnation { // otherwise a later one has started
 			*process = knownProcess{incarnation: request.Incarnation, final: &request.Floor}
 		}
 	})
-	return nil
 }
 
-// sendHandover requires that Raft has stopped. Without the handover, the next process needs both other voters.
+// stopRaft stops node permanently, and sends the handover.
+func (c *Catalog) stopRaft(node *raft.Raft) error {
+	term := c.log.getTerm()
+	_, leaderID := node.LeaderWithID()
+	err := node.Shutdown().Error()
+	if c.log.getTerm() == term {
+		c.finalLeaderID = string(leaderID)
+	}
+	c.sendHandover()
+	return err
+}
+
+// sendHandover requires that Raft has stopped. Without the handover, the next process needs a majority of voters besides itself.
 func (c *Catalog) sendHandover() {
 	floor, voters, state := c.floor.Load(), c.listVoters(), c.GetState()
-	if floor == nil || c.checkDivergence() != nil || !isHandoverValid(voters, c.self.ID) ||
-		len(state.ListReplicas()) > handoverVoterCount {
+	if floor == nil || c.checkDivergence() != nil || !isHandoverValid(voters, c.self.ID) {
 		return
 	}
 	request := handover{c.self.ID, c.incarnation, floor.merge(voteFloor{c.log.getTerm(), c.log.getLastPosition()})}
+	var holders []api.Member
+	if len(voters) == pairedVoterCount {
+		leaderIndex := slices.IndexFunc(voters, hasID(c.finalLeaderID))
+		if !state.HasProtocol6() || leaderIndex < 0 || request.Floor.Position.Term != request.Floor.Term {
+			return
+		} else if c.finalLeaderID != c.self.ID {
+			holders = append(holders, voters[leaderIndex])
+		}
+	} else if len(state.ListReplicas()) > handoverVoterCount {
+		return
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), rpcTimeout)
 	defer cancel()
-	for result := range hedge.RunAll(ctx, removeMatches(voters, hasID(c.self.ID)),
-		func(voter api.Member) (probeResult, error) { return c.probeReplica(ctx, voter, "") }) {
-		if result.Err == nil {
-			// A failed request may still arrive, and a second holder would not learn that the handover has been used.
-			_ = c.getClient(result.Target).CallJSON(ctx, http.MethodPost, handoverPath, request, nil)
+	candidates := removeMatches(voters, func(voter api.Member) bool { return voter.ID == c.self.ID || slices.Contains(holders, voter) })
+	for result := range hedge.RunAll(ctx, candidates, func(voter api.Member) (probeResult, error) { return c.probeReplica(ctx, voter, "") }) {
+		if result.Err != nil {
+			continue
+		}
+		if holders = append(holders, result.Target); len(holders) == countHolders(voters) {
+			for _, holder := range holders {
+				// A failed request may still arrive, and a further holder would not learn that the handover has been used.
+				_ = c.getClient(holder).CallJSON(ctx, http.MethodPost, handoverPath, request, nil)
+			}
 			return
 		}
 	}
 }
 
+// countHolders returns the least number of other voters of which every majority without the stopped voter includes one.
+func countHolders(voters []api.Member) int { return len(voters) - countMajority(voters) }
+
 func isHandoverValid(voters []api.Member, ids ...string) bool {
-	return len(voters) == handoverVoterCount &&
+	return (len(voters) == handoverVoterCount || len(voters) == pairedVoterCount) &&
 		!slices.ContainsFunc(ids, func(id string) bool { return !slices.ContainsFunc(voters, hasID(id)) })
+}
+
+// hasHandoverEnded reports whether this holder must withhold floor.
+func (c *Catalog) hasHandoverEnded(floor voteFloor) bool {
+	return c.hasMembershipChanged(floor.Position) || len(c.listVoters()) == pairedVoterCount && c.log.getTerm() > floor.Term
 }
 
 // hasMembershipChanged reports whether an entry after position, committed or not, changes the voters or the roster. After a

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -28,12 +29,18 @@ const (
 	rpcTimeout        = 2 * time.Second
 	rpcTimeoutPerByte = time.Microsecond
 	maxAppendEntries  = 32
+	// transferTimeoutPerByte admits a link of about 100 kbit/s. A transfer cannot be resumed, so one that times out never ends. With
+	// TLS, the pings of the connection detect a dead link sooner.
+	transferTimeoutPerByte = 100 * time.Microsecond
+	// maxControlSize is the payload, in bytes, above which a request would delay the heartbeats and probes on its connection.
+	maxControlSize = 16 << 10
 )
 
 // transport carries Raft's RPCs over the collector's HTTP port, so that they have its TLS, its
 // access control and its check of the receiver's identity. It implements raft.Transport.
 type transport struct {
 	catalog          *Catalog
+	bulkClient       *api.Client // for payloads above maxControlSize
 	requests         chan raft.RPC
 	processHeartbeat atomic.Pointer[func(raft.RPC)] // set while Raft is created
 }
@@ -65,13 +72,12 @@ func (t *transport) InstallSnapshot(id raft.ServerID, address raft.ServerAddress
 	if err != nil {
 		return err
 	}
-	return t.callPeer(id, address, snapshotPath, rpcTimeout+time.Duration(len(state))*rpcTimeoutPerByte,
-		snapshotRequest{*request, state}, response)
+	return t.callPeer(id, address, snapshotPath, len(state), snapshotRequest{*request, state}, response)
 }
 
 func (t *transport) TimeoutNow(id raft.ServerID, address raft.ServerAddress, request *raft.TimeoutNowRequest,
 	response *raft.TimeoutNowResponse) error {
-	return t.callPeer(id, address, electPath, rpcTimeout, request, response)
+	return t.callPeer(id, address, electPath, 0, request, response)
 }
 
 // AppendEntries retries for as long as the request is relevant. If it returned errors, the library
@@ -81,9 +87,9 @@ func (t *transport) AppendEntries(id raft.ServerID, address raft.ServerAddress, 
 	if isHeartbeat(request) { // the library would send ten in each heartbeatTimeout, to each follower at another time
 		wait.SleepUntilTick(t.catalog.lifetime, idleInterval)
 	}
-	timeout := rpcTimeout
+	payloadSize := 0
 	for _, entry := range request.Entries {
-		timeout += time.Duration(len(entry.Data)) * rpcTimeoutPerByte
+		payloadSize += len(entry.Data)
 	}
 	isTarget := func(server raft.Server) bool { return server.ID == id && server.Address == address }
 	path := appendPath
@@ -91,7 +97,7 @@ func (t *transport) AppendEntries(id raft.ServerID, address raft.ServerAddress, 
 		path += "?previous=" + strconv.FormatInt(stamp, 10)
 	}
 	for node := t.catalog.raft.Load(); ; {
-		err := t.callPeer(id, address, path, timeout, request, response)
+		err := t.callPeer(id, address, path, payloadSize, request, response)
 		if err == nil || !wait.Sleep(t.catalog.lifetime, retryInterval) || node == nil || node.State() != raft.Leader ||
 			t.catalog.log.getTerm() != request.Term || !slices.ContainsFunc(t.catalog.listServers(), isTarget) {
 			return err
@@ -105,23 +111,31 @@ func isHeartbeat(request *raft.AppendEntriesRequest) bool {
 
 func (t *transport) RequestVote(id raft.ServerID, address raft.ServerAddress, request *raft.RequestVoteRequest,
 	response *raft.RequestVoteResponse) error {
-	return t.callPeer(id, address, votePath, rpcTimeout, request, response)
+	return t.callPeer(id, address, votePath, 0, request, response)
 }
 
 func (t *transport) RequestPreVote(id raft.ServerID, address raft.ServerAddress, request *raft.RequestPreVoteRequest,
 	response *raft.RequestPreVoteResponse) error {
-	return t.callPeer(id, address, preVotePath, rpcTimeout, request, response)
+	return t.callPeer(id, address, preVotePath, 0, request, response)
 }
 
-func (t *transport) callPeer(id raft.ServerID, address raft.ServerAddress, path string, timeout time.Duration, request,
+func (t *transport) callPeer(id raft.ServerID, address raft.ServerAddress, path string, payloadSize int, request,
 	response any) error {
 	if err := t.catalog.checkLeadership(); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(t.catalog.lifetime, timeout)
+	ctx, cancel := context.WithTimeout(t.catalog.lifetime, getTransferTimeout(int64(payloadSize)))
 	defer cancel()
 	target := api.Member{ID: string(id), Address: string(address)}
-	return t.catalog.getClient(target).CallJSON(ctx, http.MethodPost, path, request, response)
+	client := t.catalog.getClient(target)
+	if payloadSize > maxControlSize {
+		client = t.bulkClient.ForMember(t.catalog.addresses.resolveMember(target))
+	}
+	return client.CallJSON(ctx, http.MethodPost, path, request, response)
+}
+
+func getTransferTimeout(size int64) time.Duration {
+	return rpcTimeout + time.Duration(size)*transferTimeoutPerByte
 }
 
 // checkLeadership returns an error while this replica cannot serve as the leader. It then sends no heartbeat and no request
@@ -141,6 +155,12 @@ func (c *Catalog) checkLeadership() error {
 // serveRPC returns the handler of the Raft RPC with the given request type.
 func serveRPC[Request any](t *transport) api.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) error {
+		if r.ContentLength > maxControlSize { // the timeouts of the server would end a transfer on a slow link
+			deadline, controller := time.Now().Add(getTransferTimeout(r.ContentLength)), http.NewResponseController(w)
+			if err := errors.Join(controller.SetReadDeadline(deadline), controller.SetWriteDeadline(deadline.Add(api.SendTimeout))); err != nil {
+				return err
+			}
+		}
 		request := new(Request)
 		if err := api.ReadJSON(w, r, maxAppendEntries*2*MaxCommandSize, request); err != nil {
 			return err

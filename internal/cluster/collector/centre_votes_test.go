@@ -112,3 +112,28 @@ func TestCatalogIsRecoveredFromTheTiebreaker(t *testing.T) {
 		f.checkHolds(2, hold)
 	})
 }
+
+func TestSurvivorsOfALostCentreRestartInOrder(t *testing.T) {
+	for _, centreSize := range []int{2, 3} {
+		t.Run(fmt.Sprint(centreSize), func(t *testing.T) {
+			collectortest.RunVirtual(t, func(t *testing.T) {
+				f := startFixture(t, 2*centreSize+1, configureCentres(centreSize, nil))
+				time.Sleep(5 * time.Second)
+				hold := f.addHold(0, 0, 8)
+				for index := range centreSize {
+					f.Stop(index)
+				}
+				for range 2 {
+					for index := centreSize; index <= 2*centreSize; index++ {
+						time.Sleep(10 * time.Second)
+						f.Stop(index)
+						time.Sleep(time.Duration(index%2) * 10 * time.Second)
+						f.Restart(index)
+						f.WaitUntilReady()
+						f.checkHolds(centreSize, hold)
+					}
+				}
+			})
+		})
+	}
+}
