@@ -112,6 +112,9 @@ func (d *Decoder) DecodeFilteredTile(
 	c.markDiscardedReplies(c.tap.Events)
 	slices.SortStableFunc(c.tap.Holes, func(a, b Hole) int { return cmp.Compare(a.Span.End, b.Span.End) })
 	slices.SortStableFunc(c.tap.Signals, func(a, b dissect.Signal) int { return cmp.Compare(a.Time, b.Time) })
+	if cause := d.DiagnoseChannels(packets); cause != "" {
+		c.session.Causes = append(c.session.Causes, cause)
+	}
 	c.tap.Causes = tapcheck.NormalizeCauses(append(c.session.Causes, d.DiagnoseMessages(packets, c.tap.Events, c.tap.Counters)...))
 	return new(c.tap)
 }

@@ -2,6 +2,7 @@ package route
 
 import (
 	"net/netip"
+	"slices"
 
 	"kilntrace/internal/engine/dissect"
 	"kilntrace/internal/engine/flow"
@@ -49,8 +50,13 @@ func (r *Router) getRedundantEndpoint(channel netip.AddrPort, id uint16) netip.A
 		return netip.AddrPortFrom(netip.IPv4Unspecified(), id)
 	}
 	hosts := r.Site.ListAddressHosts(channel.Addr())
-	if len(hosts) != 1 { // a service address
+	if len(hosts) == 0 {
 		return netip.AddrPortFrom(channel.Addr(), id)
 	}
-	return netip.AddrPortFrom(r.Site.Hosts[hosts[0]].Addresses[0].WithZone(""), id)
+	// The first address with the same hosts stands for all: for a host's own ones, or for the service addresses that move together.
+	addresses := r.Site.Hosts[hosts[0]].Addresses
+	index := slices.IndexFunc(addresses, func(address netip.Addr) bool {
+		return slices.Equal(r.Site.ListAddressHosts(address), hosts)
+	})
+	return netip.AddrPortFrom(addresses[index].WithZone(""), id)
 }

@@ -46,6 +46,49 @@ func (c Checker) DiagnoseMessages(packets *flow.Packets, events []wire.Event, co
 	return causes
 }
 
+// DiagnoseChannels returns the cause if two connections of packets are channels of one redundant connection, or else "". One of them
+// then has a service address and the other a host's own, so that no address stands for both.
+func (c Checker) DiagnoseChannels(packets *flow.Packets) string {
+	var first map[[2]uint16]*flow.Connection // by the ports, which stand for the ids
+	for i := 0; i < len(packets.Connections) && c.Site != nil; i++ {
+		connection := &packets.Connections[i]
+		if connection.Flow.Transport != wire.RedundantUDP {
+			continue
+		}
+		if first == nil {
+			first = map[[2]uint16]*flow.Connection{}
+		}
+		ids := [2]uint16{connection.Flow.Source.Port(), connection.Flow.Destination.Port()}
+		if other := first[ids]; other == nil {
+			first[ids] = connection
+		} else if c.shareHost(other.Flow.Destination, connection.Flow.Destination) && sharesDatagram(other, connection) {
+			return fmt.Sprintf("the channels of a connection of protocol %q have addresses that different hosts list, so its messages "+
+				"appear twice; list the addresses of all channels under the same hosts in deployment.yaml", c.Description.Protocols[connection.Protocol].Name)
+		}
+	}
+	return ""
+}
+
+func (c Checker) shareHost(a, b wire.Endpoint) bool {
+	return slices.ContainsFunc(c.Site.ListAddressHosts(a.Addr()), func(host deployment.HostIndex) bool {
+		return slices.Contains(c.Site.ListAddressHosts(b.Addr()), host)
+	})
+}
+
+// sharesDatagram reports whether b repeats a datagram of a.
+func sharesDatagram(a, b *flow.Connection) bool {
+	held := map[string]bool{}
+	for _, datagram := range a.IterateSegments() {
+		held[string(a.GetPayload(datagram))] = true
+	}
+	for _, datagram := range b.IterateSegments() {
+		if held[string(b.GetPayload(datagram))] {
+			return true
+		}
+	}
+	return false
+}
+
 // DescribeUndecodable returns the cause for a connection whose codec has found that it carries another protocol.
 func (c Checker) DescribeUndecodable(connection *flow.Connection) string {
 	return cmp.Or(c.describeUndecoded(int(connection.Protocol), connection.Peer, listPayloads(connection)), c.describeMismatch(int(connection.Protocol)))

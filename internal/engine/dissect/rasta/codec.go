@@ -67,7 +67,14 @@ func (c *Codec) ContainsSequence(datagram []byte, sequence uint64) bool {
 // IdentifyEndpoints implements dissect.RedundantCodec.
 func (c *Codec) IdentifyEndpoints(payload []byte) (source, destination uint16, valid bool) {
 	pdu, valid := parseHeader(payload)
-	return uint16(pdu.sender ^ pdu.sender>>16), uint16(pdu.receiver ^ pdu.receiver>>16), valid
+	return convertToPort(pdu.sender), convertToPort(pdu.receiver), valid
+}
+
+// convertToPort returns the number that stands for a RaSTA id, which is the id itself below 65,536. The golden ratio keeps ids apart
+// whose upper and lower halves each differ by at most 128.
+func convertToPort(id uint32) uint16 {
+	const multiplier = 40503
+	return uint16(id + id>>16*multiplier)
 }
 
 // RecognizePayload implements dissect.Recognizer.

@@ -80,14 +80,13 @@ func (m *machine) Advance() (demand dissect.Demand) {
 }
 
 func (m *machine) consumePart(part *flow.Connection) {
-	const bodyStart = redundancyHeaderSize + safetyHeaderSize
 	for direction, datagrams := range part.Segments {
 		m.pdus[direction] = slices.Grow(m.pdus[direction], len(datagrams))
 		for i := range datagrams {
 			payload := part.GetPayload(&datagrams[i])
 			if pdu, valid := parseHeader(payload); valid {
-				pdu.body = payload[bodyStart:max(bodyStart, len(payload)-m.checkCode.size-*m.described.SafetyCodeSize)]
-				m.pdus[direction] = append(m.pdus[direction], capturedPDU{safetyPDU: pdu, when: dissect.DescribeSegment(part, &datagrams[i])})
+				pdu.body = m.getBody(payload, *m.described.SafetyCodeSize)
+				m.pdus[direction] = append(m.pdus[direction], capturedPDU{safetyPDU: pdu, datagram: payload, when: dissect.DescribeSegment(part, &datagrams[i])})
 				m.hasData = m.hasData || pdu.isData() && part == m.session.Current
 			}
 		}
@@ -113,6 +112,7 @@ func (m *machine) Finish() {
 		for _, pdu := range pdus[findFirstPDU(pdus, m.session.Span.Start):findFirstPDU(pdus, m.session.Span.End)] {
 			m.reportPDU(flow.Direction(direction), &pdu)
 		}
+		m.diagnoseIDs(pdus)
 	}
 	for i := range m.messages {
 		if m.session.Span.Contains(m.messages[i].when.First) {
@@ -142,7 +142,9 @@ func (m *machine) reportPDU(direction flow.Direction, pdu *capturedPDU) {
 		for i := 0; i < len(telegrams) && isCounted; i++ {
 			m.session.CountUnit(fmt.Sprintf("SCI telegrams of protocol 0x%02x", telegrams[i][0]))
 		}
-		m.session.UndecodedByteCount += undecodedCount
+		if m.session.UndecodedByteCount += undecodedCount; undecodedCount > 0 {
+			m.diagnoseSafetyCode(pdu.datagram, len(telegrams))
+		}
 	}
 }
 
@@ -171,6 +173,7 @@ func (m *machine) addMessage(message *sciMessage) {
 	}
 	if described == nil {
 		m.session.UnknownTypeCount++
+		m.diagnoseByteOrder(message.telegram)
 		return
 	}
 	m.session.ReadMessage(event, described, message.telegram)

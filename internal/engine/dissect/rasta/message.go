@@ -58,7 +58,12 @@ func (c *Codec) appendMessages(messages []sciMessage, pdu applicationPDU, direct
 }
 
 func (c *Codec) describeTelegram(t telegram) (asReply, asRequest *dissect.Layout) {
-	id := dissect.ReadInteger(t[1:3], c.described.TypeByteOrder == protocol.LittleEndian)
+	return c.describeType(t, c.described.TypeByteOrder == protocol.LittleEndian)
+}
+
+// describeType is describeTelegram for the given byte order of the type.
+func (c *Codec) describeType(t telegram, isLittleEndian bool) (asReply, asRequest *dissect.Layout) {
+	id := dissect.ReadInteger(t[1:3], isLittleEndian)
 	for i := range c.described.Messages {
 		switch message := &c.described.Messages[i]; {
 		case *message.ID != id || message.SCIProtocol != nil && *message.SCIProtocol != t[0]:

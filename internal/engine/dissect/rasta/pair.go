@@ -204,7 +204,7 @@ func (p *statusPairing) reviseFailure(status *sciMessage, exchange *sciExchange)
 }
 
 // orderAnswers exchanges the commands of two of answers if the later status has the earlier command, unless their fields
-// speak against it.
+// or their times speak against it.
 func (p *statusPairing) orderAnswers(answers []*sciMessage) {
 	for i, later := range answers {
 		first := i
@@ -215,10 +215,21 @@ func (p *statusPairing) orderAnswers(answers []*sciMessage) {
 			if earlier.isAmbiguous && earlier.command.follows(later.command) && !later.command.isSupersededFor(later) &&
 				p.compareFields(later.command, earlier)+p.compareFields(earlier.command, later) >=
 					p.compareFields(earlier.command, earlier)+p.compareFields(later.command, later) {
-				earlier.command, later.command, later.isAmbiguous = later.command, earlier.command, true
+				if later.isAmbiguous = true; !isPrompt(earlier, later) {
+					earlier.command, later.command = later.command, earlier.command
+				}
 			}
 		}
 	}
+}
+
+// isPrompt reports whether the status earlier follows its command too soon for chance. It would otherwise answer the older command of
+// later, with a delay that neither the time between the commands nor the delay of later makes probable.
+func isPrompt(earlier, later *sciMessage) bool {
+	const promptFactor = 4
+	interval := earlier.command.when.First - later.command.when.First
+	delayDifference := later.when.First - earlier.when.First - interval // if both are answered in order
+	return promptFactor*(earlier.when.First-earlier.command.when.First) < min(interval, max(delayDifference, -delayDifference))
 }
 
 // follows reports whether m was sent after other, a message of the same direction and connection.

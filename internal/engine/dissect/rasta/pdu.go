@@ -110,6 +110,12 @@ func (code checkCode) isIntact(datagram []byte) bool {
 		uint64(code.compute(datagram[:end])) == dissect.ReadInteger(datagram[end:], true)
 }
 
+// getBody returns the safetyPDU.body of datagram, which has both headers.
+func (c *Codec) getBody(datagram []byte, safetyCodeSize int) []byte {
+	const start = redundancyHeaderSize + safetyHeaderSize
+	return datagram[start:max(start, len(datagram)-c.checkCode.size-safetyCodeSize)]
+}
+
 func (p *safetyPDU) isData() bool { return p.kind == dataPDU || p.kind == retransmittedDataPDU }
 
 // isOpening reports whether p is the first PDU of its sender on a connection, and so has an arbitrary sequence number.

@@ -13,7 +13,8 @@ import (
 // capturedPDU is a PDU with the datagram that holds it.
 type capturedPDU struct {
 	safetyPDU
-	when dissect.Arrival
+	datagram []byte
+	when     dissect.Arrival
 	// shift has been added to sequence and confirmed; see newFlows.
 	shift uint32
 
