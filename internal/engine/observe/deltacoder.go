@@ -153,6 +153,7 @@ func (d *deltaCoder) codeResolution(c *codec.Coder, value *resolution) {
 	if d.isInvalid {
 		return
 	}
+	c.CodeBool(&value.isMisattributed)
 	c.CodeBool(&value.isTranslated)
 	if value.isTranslated {
 		d.codeFlowLiteral(c, &value.flow)

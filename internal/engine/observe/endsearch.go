@@ -15,6 +15,7 @@ import (
 type endSearch struct {
 	*reader
 	tile      timeline.Tile
+	client    deployment.HostIndex // whose connections are searched: the host, or another one of its mirror port
 	exchanges map[ExchangeRequest]*flow.Packets
 }
 
@@ -23,7 +24,7 @@ func (s *endSearch) fetchTiles(peers []deployment.HostIndex, radius timeline.Til
 	var requests []ExchangeRequest
 	for _, peer := range peers {
 		for tile := s.tile - radius; tile <= s.tile+radius && s.isCaptured(peer); tile++ {
-			if request := (ExchangeRequest{Host: peer, Peer: s.host, Tile: tile}); s.exchanges[request] == nil {
+			if request := (ExchangeRequest{Host: peer, Peer: s.client, Tile: tile}); s.exchanges[request] == nil {
 				requests = append(requests, request)
 				s.exchanges[request] = noPackets
 			}
@@ -65,7 +66,12 @@ func (s *endSearch) resolveConnection(connection *flow.Connection) resolution {
 		resolved.peer = s.choosePeer(connection.Flow, candidates)
 		return resolved
 	}
-	resolved.peer = ends[0].peer
+	if resolved.peer = ends[0].peer; len(candidates) > 1 && s.model.Deployment.ShareTap(s.host, resolved.peer) {
+		if holder, found := s.findRemoteHolder(connection); found {
+			resolved.peer = holder
+			return resolved
+		}
+	}
 	if cmp.Or(s.rankFlow(ends[0].flow, resolved.peer)-s.rankFlow(connection.Flow, resolved.peer), int(resolved.peer-s.host)) < 0 {
 		resolved.flow = ends[0].flow
 	}
@@ -96,7 +102,7 @@ func (s *endSearch) findEnds(
 		var held timeline.Range
 		var flow wire.Flow
 		for tile := s.tile - radius; tile <= s.tile+radius && s.isCaptured(peer); tile++ {
-			exchange := s.exchanges[ExchangeRequest{Host: peer, Peer: s.host, Tile: tile}]
+			exchange := s.exchanges[ExchangeRequest{Host: peer, Peer: s.client, Tile: tile}]
 			missing = append(missing, selectUnreadable(exchange.Missing)...)
 			if other := link.FindOtherEnd(connection, exchange); other != nil {
 				if common := link.MeasureCommonSegments(connection, other); !common.IsEmpty() {
@@ -121,12 +127,12 @@ func (s *endSearch) choosePeer(flow wire.Flow, candidates []deployment.HostIndex
 		if !s.isCaptured(peer) {
 			return peer
 		}
-		if usesAddress(s.exchanges[ExchangeRequest{Host: peer, Peer: s.host, Tile: s.tile}], flow.Destination) {
+		if usesAddress(s.exchanges[ExchangeRequest{Host: peer, Peer: s.client, Tile: s.tile}], flow.Destination) {
 			holder = peer
 		}
 	}
 	for _, peer := range candidates {
-		exchange := s.exchanges[ExchangeRequest{Host: peer, Peer: s.host, Tile: s.tile}]
+		exchange := s.exchanges[ExchangeRequest{Host: peer, Peer: s.client, Tile: s.tile}]
 		if len(exchange.Missing) > 0 {
 			return peer
 		}

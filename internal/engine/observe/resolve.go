@@ -15,10 +15,11 @@ import (
 
 // resolution says what the peers' taps show about a connection of the host's tap.
 type resolution struct {
-	connection   int       // index into the Connections of the tile
-	flow         wire.Flow // its outbound direction, as both hosts name it
-	isTranslated bool      // the host's tap names it otherwise
-	peer         deployment.HostIndex
+	connection      int       // index into the Connections of the tile
+	flow            wire.Flow // its outbound direction, as both hosts name it
+	isTranslated    bool      // the host's tap names it otherwise
+	isMisattributed bool      // it is another host's; see endSearch.isMisattributed
+	peer            deployment.HostIndex
 	// If a service address moved within the tile, the messages from handoverTime on belong to nextPeer.
 	nextPeer     deployment.HostIndex
 	handoverTime int64
@@ -50,17 +51,19 @@ func (r *reader) readPackets(tile timeline.Tile) *flow.Packets {
 func (r *reader) readResolved(tile timeline.Tile) *resolvedPackets {
 	return readStage(r, resolutionStage, tile, func(r *reader, tile timeline.Tile) *resolvedPackets {
 		captured := r.readCapturedPackets(tile)
-		search := &endSearch{reader: r, tile: tile, exchanges: map[ExchangeRequest]*flow.Packets{}}
+		search := &endSearch{reader: r, tile: tile, client: r.host, exchanges: map[ExchangeRequest]*flow.Packets{}}
 		var unresolved []int
+		var resolutions []resolution
 		var candidates []deployment.HostIndex
 		for i := range captured.Connections {
-			if connection := &captured.Connections[i]; r.needsResolution(connection) {
+			if connection := &captured.Connections[i]; search.isMisattributed(connection) {
+				resolutions = append(resolutions, resolution{connection: i, flow: connection.Flow, isMisattributed: true, peer: connection.Peer})
+			} else if r.needsResolution(connection) {
 				unresolved = append(unresolved, i)
 				candidates = append(candidates, r.listCandidatePeers(connection.Flow)...)
 			}
 		}
 		search.fetchTiles(candidates, 0)
-		var resolutions []resolution
 		for _, index := range unresolved {
 			connection := &captured.Connections[index]
 			resolved := search.resolveConnection(connection)
@@ -85,14 +88,14 @@ func (r *reader) listResolutions(tile timeline.Tile) []resolution {
 }
 
 // applyResolutions returns captured, or a copy with the Flow and Peer of resolutions. A tap on both sides of a translation holds
-// a connection twice, and the translated one then loses its packets.
+// a connection twice, and the translated one then loses its packets. So does a misattributed one.
 func applyResolutions(captured *flow.Packets, resolutions []resolution) *flow.Packets {
 	if len(resolutions) == 0 {
 		return captured
 	}
 	connections := slices.Clone(captured.Connections)
 	for _, resolved := range resolutions {
-		if duplicate := &connections[resolved.connection]; resolved.isTranslated && hasConnection(captured, resolved.flow) {
+		if duplicate := &connections[resolved.connection]; resolved.isMisattributed || resolved.isTranslated && hasConnection(captured, resolved.flow) {
 			*duplicate = flow.Connection{Flow: duplicate.Flow, Peer: resolved.peer, Protocol: duplicate.Protocol, SequenceUnit: duplicate.SequenceUnit}
 			continue
 		}

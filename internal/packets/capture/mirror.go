@@ -36,8 +36,6 @@ func (m *Mirror) ListHostNames() (names []string) {
 const (
 	// maxTransitTime bounds the time between the two copies of a frame that a switch mirrors at its ingress and at its egress.
 	maxTransitTime = int64(10 * time.Millisecond)
-	// recentFrameCount is the size of the table of frames that await their second copy. It holds 30 ms of 500,000 frames a second.
-	recentFrameCount = 1 << 14
 	// maxAcknowledgementDelay bounds the time from a TCP segment that arrives to the next packet between its hosts.
 	maxAcknowledgementDelay = int64(100 * time.Millisecond)
 	// minPairedCount and maxCopyHistory bound the packets by which copyHistory decides.
@@ -51,13 +49,6 @@ const (
 )
 
 type frameEnds struct{ sender, receiver int32 }
-
-// recentFrame is the first copy of a frame between two hosts of the mirror.
-type recentFrame struct {
-	hash   uint64
-	time   int64
-	number int // counted over all calls of SplitFrames
-}
 
 // internalPacket is a packet between two hosts of the mirror, or its first copy.
 type internalPacket struct {
@@ -86,13 +77,12 @@ func (h *copyHistory) hasEgressCopies() bool {
 
 // Splitter divides the frames of a Mirror among its hosts. It is not safe for concurrent use.
 type Splitter struct {
-	ipv4Owners     map[uint32]int32 // a map with such keys is twice as fast
-	ipv6Owners     map[netip.Addr]int32
-	serviceHolders map[netip.Addr][]int32
-	linkAddresses  [][6]byte // by host: the latest Ethernet address of its own IP addresses, or zero
+	ipv4Owners map[uint32]int32 // a map with such keys is twice as fast
+	ipv6Owners map[netip.Addr]int32
+	holders    holderTable
 
 	parser     packet.Parser
-	recent     []recentFrame
+	recent     recentTable
 	frameCount int // of the earlier calls
 
 	internal    []internalPacket
@@ -109,8 +99,8 @@ type Splitter struct {
 // NewSplitter returns the Splitter of mirror.
 func NewSplitter(mirror *Mirror) *Splitter {
 	s := &Splitter{
-		ipv4Owners: map[uint32]int32{}, ipv6Owners: map[netip.Addr]int32{}, serviceHolders: map[netip.Addr][]int32{},
-		linkAddresses: make([][6]byte, len(mirror.Hosts)), indexes: make([][]int32, len(mirror.Hosts)), recent: make([]recentFrame, recentFrameCount),
+		ipv4Owners: map[uint32]int32{}, ipv6Owners: map[netip.Addr]int32{}, holders: newHolderTable(mirror),
+		indexes: make([][]int32, len(mirror.Hosts)), recent: newRecentTable(),
 		histories: make([]copyHistory, len(mirror.Hosts)), pairedTimes: map[frameEnds]int64{}, withheld: map[int]bool{},
 	}
 	for index, host := range mirror.Hosts {
@@ -120,9 +110,6 @@ func NewSplitter(mirror *Mirror) *Splitter {
 			} else {
 				s.ipv6Owners[address] = int32(index)
 			}
-		}
-		for _, address := range host.ServiceAddresses {
-			s.serviceHolders[address] = append(s.serviceHolders[address], int32(index))
 		}
 	}
 	return s
@@ -281,36 +268,10 @@ func (s *Splitter) findOwner(address netip.Addr) (host int32) {
 
 func (s *Splitter) findEnds(frame *Packet, source, destination netip.Addr) frameEnds {
 	ends := frameEnds{s.findOwner(source), s.findOwner(destination)}
-	if len(s.serviceHolders) == 0 {
+	if len(s.holders.services) == 0 {
 		return ends
 	}
-	var linkSource, linkDestination [6]byte
-	if frame.LinkType == packet.LinkEthernet && len(frame.Data) >= 12 {
-		linkDestination, linkSource = [6]byte(frame.Data), [6]byte(frame.Data[6:])
-	}
-	if ends.sender != noHost {
-		s.linkAddresses[ends.sender] = linkSource
-	} else {
-		ends.sender = s.findHolder(source, linkSource, ends.receiver)
-	}
-	if ends.receiver == noHost {
-		ends.receiver = s.findHolder(destination, linkDestination, ends.sender)
-	}
-	return ends
-}
-
-// findHolder returns the host that holds the service address, by its Ethernet address. If none matches, a host outside the mirror can
-// hold it, provided that otherEnd explains why the mirror has the frame. Otherwise the first candidate does.
-func (s *Splitter) findHolder(address netip.Addr, linkAddress [6]byte, otherEnd int32) int32 {
-	candidates := s.serviceHolders[address]
-	if index := slices.IndexFunc(candidates, func(host int32) bool { return s.linkAddresses[host] == linkAddress }); index >= 0 {
-		return candidates[index]
-	} else if index := slices.IndexFunc(candidates, func(host int32) bool { return s.linkAddresses[host] == [6]byte{} }); index >= 0 {
-		return candidates[index]
-	} else if len(candidates) == 0 || otherEnd != noHost && len(candidates) == 1 {
-		return noHost
-	}
-	return candidates[0]
+	return s.holders.completeEnds(ends, frame, source, destination)
 }
 
 // pairCopies gives the first of two copies of a packet to its sender, and the second, which is the frame at index, to its receiver. A
@@ -335,8 +296,9 @@ func (s *Splitter) pairCopies(index int, time int64, parsed *packet.Packet) {
 	} {
 		hash = (hash ^ hash>>32 ^ word) * multiplier
 	}
-	switch first := &s.recent[hash>>32%recentFrameCount]; {
-	case first.hash != hash || time-first.time > maxTransitTime:
+	hash |= 1
+	switch first, found := s.recent.findSlot(hash, time); {
+	case !found:
 		*first = recentFrame{hash, time, s.frameCount + index}
 		if ends.receiver != allHosts && ends.sender != ends.receiver {
 			s.internal = append(s.internal, internalPacket{*ends, int32(index), parsed.Protocol == packet.TCP})

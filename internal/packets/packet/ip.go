@@ -68,6 +68,7 @@ func (p *Parser) parseIPv4(rest layer, result *Packet) SkipReason {
 		if totalLength > rest.length && hasValidChecksum(header[:headerSize]) { // and so is not corrupt
 			result.SlicedLength = totalLength - rest.length
 		}
+		p.isSliced = p.isSliced || result.SlicedLength > 0 && !result.Unreachable
 		rest = limitIPLength(rest, totalLength, result)
 	}
 	rest = rest.skipHeader(headerSize)
@@ -93,6 +94,7 @@ func (p *Parser) parseIPv6(rest layer, result *Packet) SkipReason {
 	// Jumbograms and segmentation offload leave the payload length 0.
 	if payloadLength := int(binary.BigEndian.Uint16(header[4:])); payloadLength != 0 {
 		result.SlicedLength = max(0, payloadLength-rest.length)
+		p.isSliced = p.isSliced || result.SlicedLength > 0 && !result.Unreachable
 		rest = limitIPLength(rest, payloadLength, result)
 	}
 	return p.parseIPPayload(Protocol(header[6]), header[8:40], rest, result)

@@ -130,6 +130,7 @@ type Parser struct {
 	datagramCount  uint64
 	tagCount       int         // in the current frame
 	isControlFrame bool        // the current frame is ARP or ICMP
+	isSliced       bool        // an IP header of the current frame shows more bytes than its length on the wire
 	datagrams      []*datagram // incomplete, oldest first
 	ipHeaderCount  int         // in the current frame
 	frameTime      int64       // of the current frame
@@ -146,9 +147,12 @@ func (p *Parser) Parse(frame *Frame, result *Packet) bool {
 func (p *Parser) parseFrame(frame *Frame, result *Packet) SkipReason {
 	p.ipHeaderCount, p.tagCount = 0, 0
 	p.frameTime, p.DatagramNumber = frame.Time, 0
-	p.isControlFrame = false
+	p.isControlFrame, p.isSliced = false, false
 	result.Unreachable, result.Network = false, 0
 	reason := p.parseLink(frame.LinkType, layer{frame.Data, max(int(frame.Length), len(frame.Data))}, result)
+	if reason == Malformed && p.isSliced {
+		reason = CutHeader
+	}
 	if reason != notSkipped {
 		p.Skipped[reason]++
 	}

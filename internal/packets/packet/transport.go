@@ -29,8 +29,11 @@ func parseTCP(addresses []byte, rest layer, result *Packet) SkipReason {
 	} else {
 		return rest.explainShortHeader(TCPHeaderSize)
 	}
-	if headerSize < TCPHeaderSize || headerSize > rest.length {
+	if headerSize < TCPHeaderSize || headerSize > rest.length+result.SlicedLength {
 		return Malformed
+	}
+	if missing := headerSize - rest.length; missing > 0 { // a mirror has cut its options
+		rest.length, result.SlicedLength = headerSize, result.SlicedLength-missing
 	}
 	setFlow(TCP, addresses, header, result)
 	result.Sequence = binary.BigEndian.Uint32(header[4:])
