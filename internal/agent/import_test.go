@@ -60,7 +60,8 @@ func TestImportedWindowsEqualThoseOfTheFiles(t *testing.T) {
 		requireNoError(t, err)
 		capturetest.RequireEqualFrames(t, capturetest.ReadFrames(t, actual.Frames), capturetest.ReadFrames(t, expected.Frames))
 		for index := range expected.Missing {
-			expected.Missing[index].Detail = "" // it names files, which a segment does not record
+			absent := &expected.Missing[index] // the rest of its detail names files, which a segment does not record
+			absent.Detail = map[bool]string{true: timeline.HoleDetail}[absent.IsHole()]
 		}
 		if !slices.Equal(actual.Missing, expected.Missing) || !slices.Equal(actual.Drops, expected.Drops) {
 			t.Errorf("offset %s: missing %v and drops %v, expected %v and %v",

@@ -192,7 +192,7 @@ func (b *resultBuilder) addOuterMissing(span timeline.Range, pending []timeline.
 	}
 	addMargin := func(stored storedBlock, margin timeline.Range) {
 		for _, missing := range stored.Missing {
-			if missing.Range = stored.getRange(missing).Intersect(margin); index.MattersInMargin(missing) {
+			if missing.Range = stored.getRange(missing).Intersect(margin); missing.IsUnreadable() {
 				b.missing = append(b.missing, missing)
 			}
 		}

@@ -1,6 +1,9 @@
 package timeline
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // Reason says why a range has no coverage.
 type Reason string
@@ -44,9 +47,43 @@ func (r Reason) IsFinal() bool {
 // IsTransient reports whether m may gain coverage without an import or a new model.
 func (m Missing) IsTransient() bool { return !m.Reason.IsFinal() }
 
-// IsUnreadable reports whether m may have been captured, although its packets cannot be read now: it is transient or
-// has expired. A result that would have read such a range can differ from that of the whole capture, so it must name it.
-func (m Missing) IsUnreadable() bool { return m.IsTransient() || m.Reason == Expired }
+// IsUnreadable reports whether m belongs to its host's capture, although its packets cannot be read now: it is transient, has
+// expired or is a hole. A result that would have read such a range can differ from that of the whole capture, so it must name it.
+func (m Missing) IsUnreadable() bool { return m.IsTransient() || m.Reason == Expired || m.IsHole() }
+
+// HoleDetail starts the Missing.Detail of a hole: time that is NotCaptured between two captures of its host.
+const HoleDetail = "the host's capture is interrupted"
+
+// IsHole reports whether MarkHoles has marked m.
+func (m Missing) IsHole() bool {
+	return m.Reason == NotCaptured && strings.HasPrefix(m.Detail, HoleDetail)
+}
+
+// IsOutsideCapture reports whether m precedes its host's first capture, or follows the last. Such time merely ends a search.
+func (m Missing) IsOutsideCapture() bool { return m.Reason == NotCaptured && !m.IsHole() }
+
+// GetHoleBounds returns the part of extent, the hull of a host's captures, in which uncaptured time is a hole. It omits the first
+// tile, which an agent owns from before its first packet.
+func GetHoleBounds(extent Range) Range {
+	return Range{Start: TileAt(extent.Start).Range().End, End: extent.End}
+}
+
+// MarkHoles returns missing with its holes marked. extent is the hull of their host's captures. Every capture.Source calls it.
+func MarkHoles(missing []Missing, extent Range) (marked []Missing) {
+	bounds := GetHoleBounds(extent)
+	for _, entry := range missing {
+		hole := entry
+		if hole.Range = entry.Intersect(bounds); !entry.IsOutsideCapture() || hole.IsEmpty() {
+			marked = append(marked, entry)
+			continue
+		}
+		hole.Detail = strings.TrimSuffix(HoleDetail+": "+entry.Detail, ": ")
+		before, after := entry, entry
+		before.End, after.Start = hole.Start, hole.End
+		marked = append(marked, slices.DeleteFunc([]Missing{before, hole, after}, Missing.IsEmpty)...)
+	}
+	return marked
+}
 
 // HasTransient reports whether any range of missing is transient.
 func HasTransient(missing []Missing) bool { return slices.ContainsFunc(missing, Missing.IsTransient) }

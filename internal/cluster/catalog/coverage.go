@@ -72,9 +72,9 @@ func (s *State) ListRepeated(name string, r timeline.Range) (missing []timeline.
 }
 
 // GetCoverageVersion returns a hash of what the catalog says about the given hosts in r, or about every host if none is
-// given: which epoch owns each instant, and which time is expired, repeated or Host.Unarchived. It does not depend on the order of
-// hosts, nor on any change outside r. An absent host and one without an owner in r are equal. Times count from
-// r.Start, so compare only versions of the same r.
+// given: which epoch owns each instant, which time is expired, repeated or Host.Unarchived, and which is a hole if it was not captured.
+// It does not depend on the order of hosts, nor on any other change outside r. An absent host and one whose captures all precede or all
+// follow r are equal. Times count from r.Start, so compare only versions of the same r.
 func (s *State) GetCoverageVersion(r timeline.Range, hosts ...string) (version uint64) {
 	for _, name := range hosts {
 		host := s.Hosts[name]
@@ -97,15 +97,19 @@ func (s *State) BindCoverageVersion(name string) func(timeline.Range) uint64 {
 
 // hashCoverage allocates nothing unless time in r is expired or repeated, since every use of a derived record calls it.
 func (h *Host) hashCoverage(nameHash uint64, r timeline.Range) uint64 {
-	first := sort.Search(len(h.Spans), func(i int) bool { return h.Spans[i].End > r.Start })
 	var unarchivedHash uint64
 	for _, part := range clipRanges(h.Unarchived, r) {
 		unarchivedHash += hashRange(nameHash, 0, part, r.Start)
 	}
-	if first == len(h.Spans) || !h.Spans[first].Overlaps(r) {
+	extent := getExtent(h.Spans)
+	if !extent.Overlaps(r) {
 		return unarchivedHash
 	}
+	first := sort.Search(len(h.Spans), func(i int) bool { return h.Spans[i].End > r.Start })
 	hash := nameHash
+	if bounds := timeline.GetHoleBounds(extent).Intersect(r); !bounds.IsEmpty() {
+		hash = hashRange(hash, 0, bounds, r.Start)
+	}
 	for spans := h.Spans[first:]; len(spans) > 0 && spans[0].Overlaps(r); {
 		span := spans[0]
 		// Settling splits a span without changing its owner.

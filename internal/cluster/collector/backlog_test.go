@@ -105,7 +105,7 @@ func TestSecondLiveEpochFillsTheDowntimeOfTheFirst(t *testing.T) {
 		f.uploadTiles(second, 44, 46)
 		f.checkWindow(makeRange(0, 46), slices.Concat(makePackets(first, 0, 4), makePackets(second, 10, 20), makePackets(second, 37, 38),
 			makePackets(second, 39, 40), makePackets(first, 40, 44), makePackets(second, 44, 46)),
-			makeMissing(4, 10, timeline.NotCaptured), makeMissing(20, 37, timeline.NotCaptured), makeMissing(38, 39, timeline.NotCaptured))
+			makeHole(4, 10), makeHole(20, 37), makeHole(38, 39))
 	})
 }
 

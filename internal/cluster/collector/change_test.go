@@ -226,6 +226,6 @@ func TestLiveEpochsTakeRemovedTimeOnlyWithNewSegments(t *testing.T) {
 		}
 		f.checkWindow(makeRange(0, 12),
 			slices.Concat(makePackets(right, 2, 4), makePackets(right, 8, 10), makePackets(wrong, 10, 12)),
-			makeMissing(0, 2, timeline.NotCaptured), makeMissing(4, 8, timeline.NotCaptured))
+			makeMissing(0, 2, timeline.NotCaptured), makeHole(4, 8))
 	})
 }

@@ -70,6 +70,6 @@ func TestRemovalWithoutARecordIsNotRevived(t *testing.T) {
 		f.uploadTiles(removed, 7, 12)
 		f.checkWindow(makeRange(0, 12),
 			slices.Concat(makePackets(unregistered, 0, 6), makePackets(successor, 8, 10), makePackets(removed, 10, 12)),
-			makeAssumedRemoval(6, 8))
+			timeline.MarkHoles([]timeline.Missing{makeAssumedRemoval(6, 8)}, makeRange(0, 12))...)
 	})
 }

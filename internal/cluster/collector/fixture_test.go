@@ -38,6 +38,10 @@ func makeMissing(startTile, endTile int, reason timeline.Reason) timeline.Missin
 	return timeline.Missing{Host: "host", Range: makeRange(startTile, endTile), Reason: reason}
 }
 
+func makeHole(startTile, endTile int) timeline.Missing {
+	return timeline.Missing{Host: "host", Range: makeRange(startTile, endTile), Reason: timeline.NotCaptured, Detail: timeline.HoleDetail}
+}
+
 // makePackets returns one packet per tile, whose content names the epoch and the tile.
 func makePackets(epoch api.Epoch, startTile, endTile int) (packets []capture.Packet) {
 	for tile := startTile; tile < endTile; tile++ {

@@ -45,9 +45,9 @@ func TestUncoveredAndFinalSegmentsReadAsNotCaptured(t *testing.T) {
 			encodeSegment(t, segment.Header{Host: "host", Epoch: 1, Range: makeRange(2, resumeTile), Uncovered: true}, nil),
 			encodeSegment(t, segment.Header{Host: "host", Epoch: 1, Range: makeRange(resumeTile, resumeTile+100),
 				Final: true}, nil))
-		f.checkWindow(makeRange(0, 4), makePackets(epoch, 0, 2), makeMissing(2, 4, timeline.NotCaptured))
+		f.checkWindow(makeRange(0, 4), makePackets(epoch, 0, 2), makeHole(2, 4))
 		f.checkWindow(makeRange(resumeTile-4, resumeTile+104), nil,
-			makeMissing(resumeTile-4, resumeTile, timeline.NotCaptured),
+			makeHole(resumeTile-4, resumeTile),
 			makeMissing(resumeTile+100, resumeTile+104, timeline.NotCaptured))
 	})
 }
@@ -82,7 +82,7 @@ func TestEpochEndsWhileCollectorsAreDownAndRegainsWhatTheyHold(t *testing.T) {
 			window, err := f.Client(0).ReadWindow(t.Context(), "host", makeRange(0, 16))
 			return err == nil && len(window.Missing) == 0
 		})
-		f.checkWindow(makeRange(0, 20), makePackets(epoch, 0, 16), makeMissing(16, 20, timeline.NotCaptured))
+		f.checkWindow(makeRange(0, 20), makePackets(epoch, 0, 16), makeHole(16, 20))
 	})
 }
 
@@ -164,7 +164,7 @@ func TestOverlappingImportsKeepWhatWasStoredFirst(t *testing.T) {
 		enclosing := makeImportEpoch(3, 0, 50)
 		f.uploadTiles(finished, 10, 20)
 		f.uploadTiles(interrupted, 30, 33)
-		f.checkWindow(makeRange(19, 22), makePackets(finished, 19, 20), makeMissing(20, 22, timeline.NotCaptured))
+		f.checkWindow(makeRange(19, 22), makePackets(finished, 19, 20), makeHole(20, 22))
 		generation := f.Nodes[0].CoverageGeneration()
 		f.uploadTiles(enclosing, 0, 50)
 		f.uploadTiles(finished, 10, 20)
@@ -324,7 +324,7 @@ func TestDowntimeFromAnOldSpoolHidesNoStoredPackets(t *testing.T) {
 		f.uploadTiles(epoch, 0, 80)
 		f.uploadSegments(epoch, encodeSegment(t,
 			segment.Header{Host: "host", Epoch: 1, Range: makeRange(2, 90), Uncovered: true}, nil))
-		f.checkWindow(makeRange(0, 90), makePackets(epoch, 0, 80), makeMissing(80, 90, timeline.NotCaptured))
+		f.checkWindow(makeRange(0, 90), makePackets(epoch, 0, 80), makeHole(80, 90))
 	})
 }
 

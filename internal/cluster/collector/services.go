@@ -12,6 +12,7 @@ import (
 	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/catalog"
 	"kilntrace/internal/cluster/collector/derived"
 	"kilntrace/internal/cluster/collector/models"
 	"kilntrace/internal/cluster/collector/replica"
@@ -118,7 +119,8 @@ func (n *Node) HoldsSegments(host string, span timeline.Range) bool {
 // the result of read.Reader.ListDowntime.
 func (n *Node) ListUncovered(ctx context.Context, host string, span timeline.Range) ([]timeline.Missing, error) {
 	state := n.cluster.GetState()
-	return timeline.NormalizeMissing(append(state.ListUnreadable(host, span), n.reader.ListDowntime(ctx, state, host, span)...)), nil
+	uncovered := append(state.ListUnreadable(host, span), n.reader.ListDowntime(ctx, state, host, span)...)
+	return timeline.NormalizeMissing(catalog.MarkHoles(uncovered, state.Hosts[host].Spans)), nil
 }
 
 // ListExpired returns the time in span whose captures of host have expired. It reads only the local catalog.

@@ -1,6 +1,8 @@
 package blocked
 
 import (
+	"time"
+
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
@@ -12,6 +14,7 @@ import (
 // Connectivity holds the peers with which a host has a blocked flow around an instant, and those from which it has received a packet.
 type Connectivity struct {
 	blocked, heardBefore, heardAfter peerSet
+	hearsLater                       bool
 }
 
 type peerSet map[deployment.HostIndex]bool
@@ -31,6 +34,19 @@ func GetReceptionRange(instant int64) timeline.Range {
 // GetConnectivityRange returns the range in which the flows that are blocked together with one at instant retransmit.
 func GetConnectivityRange(instant int64) timeline.Range {
 	return timeline.Range{Start: instant - maxFirstSYNTimeout, End: instant + 2*maxRoundTrip}
+}
+
+// maxListeningTime bounds GetProvenRange. It leaves time to listen to a peer whose clock nothing has measured.
+const maxListeningTime = 3 * wire.MaxSkew
+
+// GetProvenRange returns the first part of block, in which its path was still interrupted. Retransmissions double their intervals, so the last
+// one that failed was in about the middle.
+func GetProvenRange(block *wire.Block) timeline.Range {
+	firstTimeout := 2 * minStall
+	if block.Reason == wire.PendingHandshake {
+		firstTimeout = int64(time.Second)
+	}
+	return timeline.Range{Start: block.Start, End: block.Start + min((block.End-block.Start-firstTimeout)/2, maxListeningTime)}
 }
 
 // AddBlocks adds the blocks of one tile.
@@ -57,8 +73,27 @@ func (c *Connectivity) AddPackets(packets *flow.Packets, instant int64) {
 	}
 }
 
-// countHeard returns the number of peers heard on the quieter side of the instant, which can be the start or the end of an interruption.
-func (c *Connectivity) countHeard() int { return min(len(c.heardBefore), len(c.heardAfter)) }
+// AddLaterPackets adds the packets of one tile that lie in interruption, which starts at the instant. A host with little traffic may hear its
+// peers only then.
+func (c *Connectivity) AddLaterPackets(packets *flow.Packets, interruption timeline.Range) {
+	interruption.Start += flow.MaxProcessReaction
+	for index := range packets.Connections {
+		if connection := &packets.Connections[index]; !interruption.IsEmpty() && len(flow.SelectSegments(connection.Segments[flow.Inbound], interruption)) > 0 {
+			c.hearsLater = true
+		}
+	}
+}
+
+// IsQuiet reports whether the host hears no peer.
+func (c *Connectivity) IsQuiet() bool { return c.countHeard() == 0 }
+
+// countHeard returns the number of peers heard in the interruption. The instant can be its start or its end, so only the quieter side counts.
+func (c *Connectivity) countHeard() int {
+	if count := min(len(c.heardBefore), len(c.heardAfter)); count > 0 || !c.hearsLater {
+		return count
+	}
+	return 1 // a count of the longer range is not comparable
+}
 
 // MayBeDisconnected reports whether the host has lost more than one peer, or hears none.
 func (c *Connectivity) MayBeDisconnected() bool { return len(c.blocked) > 1 || c.countHeard() == 0 }

@@ -245,7 +245,7 @@ func (s *replySearch) listMissing(isLost bool) []timeline.Missing {
 		isDistant := absent.Reason == timeline.ClockSkew && absent.Start > prompt.End
 		isOwn, isPeer := absent.Host == hosts[s.host].Name, absent.Host == hosts[s.call.Peer].Name
 		isAfterClose := s.closeTime != 0 && absent.Start > s.closeTime+closeGracePeriod
-		isExplained := (isLost || isAfterClose) && (absent.Reason == timeline.NotCaptured || absent.Reason == timeline.ClockSkew)
+		isExplained := (isLost || isAfterClose) && (absent.IsOutsideCapture() || absent.Reason == timeline.ClockSkew)
 		if !absent.IsEmpty() && !isDistant && !isExplained && (isOwn || absent.IsUnreadable() && (isPeer || absent.Overlaps(prompt))) {
 			missing = append(missing, absent)
 		}

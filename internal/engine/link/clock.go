@@ -215,6 +215,9 @@ func (c *Clock) GetOffset() int64 {
 	return c.anchors[len(c.anchors)-1].offset
 }
 
+// GetUncertainty returns the greatest error of GetOffset that c, which must not be nil, can show.
+func (c *Clock) GetUncertainty() int64 { return AssumedSkew + max(c.latency, 0) + c.jitter }
+
 // GetTileShift returns GetOffset in tiles, rounded.
 func (c *Clock) GetTileShift() timeline.Tile {
 	offset := c.GetOffset()

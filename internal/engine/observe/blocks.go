@@ -41,7 +41,7 @@ func (r *reader) deriveBlocks(tile timeline.Tile) []wire.Block {
 		for i := range blocks {
 			r.extendToMissedSYN(&blocks[i])
 		}
-		r.missing = selectUnreadable(r.missing)
+		r.missing = selectUnreadableWithHoles(r.missing)
 		return &blocks
 	})
 }
@@ -99,7 +99,8 @@ func (r *reader) readBlocks(tile timeline.Tile) (blocks []wire.Block, missing []
 	}), isUncovered
 }
 
-// maxUncoveredTiles bounds the consecutive tiles without coverage that ListRecentBlocks passes over.
+// maxUncoveredTiles bounds the consecutive tiles without coverage that ListRecentBlocks passes over. It passes over any hole,
+// whose length says for how long it can hide a block.
 const maxUncoveredTiles = 8
 
 // ListRecentBlocks returns the latest versions, by the end of tile, of the blocks whose connections have had a packet within the
@@ -120,8 +121,8 @@ func (r *reader) readRecentBlocks(tile timeline.Tile) []wire.Block {
 		for uncoveredCount := 0; tile >= last-maxBackoffTiles && uncoveredCount < maxUncoveredTiles; tile-- {
 			blocks, missing, isUncovered := r.readBlocks(tile)
 			history.AddEarlierTile(blocks, tile, last, func(outbound wire.Flow) bool { return r.hasConnection(outbound, tile+1, last) })
-			r.missing = append(r.missing, selectUnreadable(missing)...)
-			uncoveredCount = (uncoveredCount + 1) * convertBool(isUncovered)
+			r.missing = append(r.missing, selectUnreadableWithHoles(missing)...)
+			uncoveredCount = (uncoveredCount + 1) * convertBool(isUncovered && !slices.ContainsFunc(missing, timeline.Missing.IsHole))
 		}
 		listed := history.ListBlocks()
 		r.missing = slices.DeleteFunc(timeline.NormalizeMissing(r.missing), func(absent timeline.Missing) bool {
@@ -186,7 +187,7 @@ func (r *reader) followBlock(block wire.Block, tile timeline.Tile) *FinalBlock {
 		} else if final.IsOpen() && r.hasConnection(block.Flow, tile, tile) {
 			blocked.Close(&final.Block, latest)
 			break
-		} else if isUncovered && final.IsOpen() || hasUnreadable(missing) {
+		} else if isUncovered && final.IsOpen() || slices.ContainsFunc(missing, timeline.Missing.IsUnreadable) {
 			final.EndMissing = missing
 			break
 		}

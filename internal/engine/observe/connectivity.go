@@ -13,33 +13,49 @@ func (o *Observer) isLocalFault(store Store, host deployment.HostIndex, block *w
 	if !block.IsOfPath() {
 		return false, nil, nil
 	}
-	own, missing, err := o.measureConnectivity(store, host, block.Start)
+	own, missing, err := o.measureConnectivity(store, host, blocked.GetProvenRange(block))
 	if err != nil || !own.MayBeDisconnected() {
 		return false, missing, err
 	}
-	var peer blocked.Connectivity
-	if o.isCaptured(block.Peer) {
-		var peerMissing []timeline.Missing
-		peer, peerMissing, err = o.measureConnectivity(store, block.Peer, block.Start)
-		missing = append(missing, peerMissing...)
-	}
-	return own.IsWorseThan(&peer), missing, err
+	peer, peerMissing, err := o.measurePeerConnectivity(store, host, block.Peer, blocked.GetProvenRange(block))
+	return own.IsWorseThan(&peer), append(missing, peerMissing...), err
 }
 
-// measureConnectivity returns what the tap of host shows of its peers around instant.
-func (o *Observer) measureConnectivity(store Store, host deployment.HostIndex, instant int64) (
+// measurePeerConnectivity is measureConnectivity of peer, for an interruption on the clock of host.
+func (o *Observer) measurePeerConnectivity(store Store, host, peer deployment.HostIndex, interruption timeline.Range) (
+	connectivity blocked.Connectivity, missing []timeline.Missing, err error,
+) {
+	if !o.isCaptured(peer) {
+		return connectivity, nil, nil
+	}
+	offset, err := o.BoundOffset(store, host, peer, interruption.Start)
+	if err != nil {
+		return connectivity, nil, err
+	}
+	connectivity, missing, err = o.measureConnectivity(store, peer, offset.ConvertRange(interruption))
+	return connectivity, append(missing, offset.Missing...), err
+}
+
+// measureConnectivity returns what the tap of host shows of its peers around the start of interruption and, if it is quiet then, in all of it.
+func (o *Observer) measureConnectivity(store Store, host deployment.HostIndex, interruption timeline.Range) (
 	connectivity blocked.Connectivity, missing []timeline.Missing, err error,
 ) {
 	r := o.acquireReader(store, host)
 	defer r.returnToPool()
+	instant := interruption.Start
 	span := blocked.GetConnectivityRange(instant)
 	for tile := timeline.TileAt(span.Start); tile <= timeline.TileAt(span.End); tile++ {
 		blocks, absent, _ := r.readBlocks(tile)
 		connectivity.AddBlocks(blocks)
-		missing = append(missing, selectUnreadable(absent)...)
+		missing = append(missing, selectUnreadableWithHoles(absent)...)
 		if tile.Range().Overlaps(blocked.GetReceptionRange(instant)) {
 			connectivity.AddPackets(r.readPackets(tile), instant)
 		}
+	}
+	for tile := timeline.TileAt(instant); connectivity.IsQuiet() && tile.Range().Overlaps(interruption) && r.err == nil; tile++ {
+		packets := r.readPackets(tile)
+		connectivity.AddLaterPackets(packets, interruption)
+		missing = append(missing, selectUnreadableWithHoles(packets.Missing)...)
 	}
 	return connectivity, missing, r.err
 }

@@ -22,11 +22,11 @@ func (o *Observer) FindDisconnection(store Store, host deployment.HostIndex, cal
 	r := o.acquireReader(store, host)
 	defer r.returnToPool()
 	silence := r.findReceptionGap(call.Time)
-	missing = selectUnreadable(r.missing)
+	missing = selectUnreadableWithHoles(r.missing)
 	if r.err != nil || silence.sendCount < minUnansweredCount || silence.sendSpan.End-1-silence.sendSpan.Start < minDisconnection {
 		return nil, missing, r.err
 	}
-	peer, peerMissing, err := o.measureConnectivity(store, call.Peer, call.Time)
+	peer, peerMissing, err := o.measurePeerConnectivity(store, host, call.Peer, timeline.Range{Start: call.Time, End: silence.sendSpan.End})
 	if missing = append(missing, peerMissing...); err != nil || peer.MayBeDisconnected() {
 		return nil, missing, err
 	}

@@ -9,10 +9,19 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
+// interruptsStage reports whether the stages of an observation must name absent wherever they reach it. They pass over a hole, as over the
+// time outside the capture: the packets on both sides give their diagnoses and repairs, and a message without its call shows that it lacks one.
+func interruptsStage(absent timeline.Missing) bool { return absent.IsUnreadable() && !absent.IsHole() }
+
+// selectUnreadableWithHoles is selectUnreadable for a search that takes the absence of a packet as a fact.
+func selectUnreadableWithHoles(missing []timeline.Missing) []timeline.Missing {
+	return slices.DeleteFunc(slices.Clone(missing), func(absent timeline.Missing) bool { return !absent.IsUnreadable() })
+}
+
 // selectUnreadable returns the entries of missing that are transient or have expired.
 func selectUnreadable(missing []timeline.Missing) (unreadable []timeline.Missing) {
 	for _, entry := range missing {
-		if entry.IsUnreadable() {
+		if interruptsStage(entry) {
 			unreadable = append(unreadable, entry)
 		}
 	}
@@ -20,7 +29,7 @@ func selectUnreadable(missing []timeline.Missing) (unreadable []timeline.Missing
 }
 
 func hasUnreadable(missing []timeline.Missing) bool {
-	return slices.ContainsFunc(missing, timeline.Missing.IsUnreadable)
+	return slices.ContainsFunc(missing, interruptsStage)
 }
 
 // convertCauses returns tile of host as not understood, once for each of causes that is not empty.
@@ -42,7 +51,7 @@ func (o *Observer) convertCauses(host deployment.HostIndex, tile timeline.Tile, 
 // neighbourhood that are neither transient nor expired.
 func splitMissing(all []timeline.Missing, neighbourhood timeline.Range) (required, optional []timeline.Missing) {
 	for _, missing := range timeline.NormalizeMissing(slices.Clone(all)) {
-		if !missing.IsUnreadable() {
+		if !interruptsStage(missing) {
 			for _, outside := range timeline.SubtractRanges([]timeline.Range{missing.Range}, []timeline.Range{neighbourhood}) {
 				optional = append(optional, timeline.Missing{
 					Host:   missing.Host,
@@ -118,7 +127,7 @@ func (r *reader) selectRelevant(tile timeline.Tile, events []wire.Event) []timel
 	}
 	hasLoss := len(isAffected) > 0 || len(r.listHoles(tile.Range())) > 0
 	relevant := slices.DeleteFunc(slices.Clone(r.unrecovered), func(m timeline.Missing) bool {
-		isRequired := m.IsUnreadable() && (hasLoss || m.Overlaps(tile.Range().Widen(burstRadius)))
+		isRequired := interruptsStage(m) && (hasLoss || m.Overlaps(tile.Range().Widen(burstRadius)))
 		return !isAffected[m.Host] && !isRequired && !m.Overlaps(tile.Range())
 	})
 	if hasLoss || len(r.recoveryMissing) == 0 {

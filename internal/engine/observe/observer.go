@@ -54,6 +54,7 @@ const (
 	slotTrafficStage
 	agreementStage
 	tileClockStage
+	offsetBoundStage
 	offsetStage
 	distantOffsetStage
 	skewStage

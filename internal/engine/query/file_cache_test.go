@@ -18,7 +18,7 @@ func TestSkewedQueryOfFilesRepeatsNoTileThatFitsTheCache(t *testing.T) {
 	runQuery := func(cacheSize int64) cache.Statistics {
 		resources := query.NewResources(cacheSize, query.DefaultMaxSteps)
 		resources.Scheduler = schedule.New(1)
-		source := skewedSource{w.Captures, hosts[:len(hosts)/2], int64(2500 * time.Millisecond)}
+		source := workloadtest.ShiftClocks(w.Captures, hosts[:len(hosts)/2], int64(2500*time.Millisecond))
 		workloadtest.Explain(t, w.NewEngine(t, source, query.Options{Resources: resources}), trace.Query{Start: start, End: start + 5e7})
 		return resources.CacheStatistics()
 	}

@@ -17,7 +17,7 @@ func TestReplyAfterADowntimeProvesALossOnlyAfterALowerCallID(t *testing.T) {
 		expected      string
 	}{
 		{50 * second, 51, "partial not_captured; Ok"},
-		{50 * second, 49, "complete; ? (Ok)"},
+		{50 * second, 49, "partial not_captured; ? (Ok)"},
 		{0, 51, "partial not_captured; Ok"},
 		{0, 49, "complete; ? (Ok)"},
 	} {

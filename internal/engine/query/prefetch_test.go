@@ -23,7 +23,7 @@ func TestSkewDoesNotMultiplyRoundTrips(t *testing.T) {
 	w := workloadtest.Simulate(t, scenario.Options{HostCount: 6, HostRate: 300, Seed: 1, ProfileMessages: 5000})
 	start := trace.Time(getSpan(t, w).Start + 3e9)
 	countRounds := func(skew time.Duration) int64 {
-		source := skewedSource{w.Captures, w.Captures.Hosts()[1:2], int64(skew)}
+		source := workloadtest.ShiftClocks(w.Captures, w.Captures.Hosts()[1:2], int64(skew))
 		peers := &countingPeers{remote: w.NewEngine(t, source, query.Options{}).NewSession(query.SessionOptions{})}
 		explainAll(t, w.NewEngine(t, source, query.Options{}), query.SessionOptions{Remote: taskRunner{runTasks: peers.runTasks}},
 			[]trace.Query{{Start: start, End: start + 1e7}})

@@ -58,7 +58,7 @@ func (r *hostReader) newHostReader(host deployment.HostIndex) *hostReader {
 
 func (d *dependencies) addMissing(missing []timeline.Missing, optional bool) {
 	for _, absent := range missing {
-		if optional && absent.Reason == timeline.NotCaptured {
+		if optional && absent.IsOutsideCapture() {
 			d.optionalMissing = append(d.optionalMissing, absent)
 		} else {
 			d.missing = append(d.missing, absent)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/blocked"
 	"kilntrace/internal/engine/infer"
 	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/model/deployment"
@@ -114,9 +115,43 @@ func (r *hostReader) explainAbsence(probe stitch.Probe) (stitch.Match, error) {
 			return stitch.Match{}, err
 		}
 		r.addMissing(missing, false)
+		if err := r.requireSkewedCoverage(probe); err != nil {
+			return stitch.Match{}, err
+		}
 	}
 	possibleLoss, err := r.listPossibleLoss([]int64{probe.Time})
 	return stitch.Match{PossibleLoss: possibleLoss}, err
+}
+
+// requireSkewedCoverage makes the time outside the host's capture count as missing, where the host's clock can date the message of probe.
+func (r *hostReader) requireSkewedCoverage(probe stitch.Probe) error {
+	name, reach := r.engine.hostNames[r.host], timeline.Range{Start: probe.Time, End: probe.Time + 1}.Widen(probe.Radius)
+	outside := slices.DeleteFunc(timeline.NormalizeMissing(r.optionalMissing), func(absent timeline.Missing) bool {
+		return absent.Host != name || !absent.IsOutsideCapture() || !absent.Overlaps(reach)
+	})
+	if len(outside) == 0 {
+		return nil
+	}
+	remote := probe.ID.Flow.Source
+	if probe.Outbound {
+		remote = probe.ID.Flow.Destination
+	}
+	for _, peer := range r.engine.model.Deployment.ListAddressHosts(remote.Addr()) {
+		if peer == r.host || !r.engine.model.Deployment.Hosts[peer].IsCaptured() {
+			continue
+		}
+		offset, err := r.engine.observer.BoundOffset(r.tileLoader, peer, r.host, probe.Time)
+		if err != nil {
+			return err
+		}
+		r.addMissing(offset.Missing, false)
+		for _, absent := range outside {
+			if absent.Range = absent.Intersect(offset.ConvertInstant(probe.Time)); !absent.IsEmpty() {
+				r.missing = append(r.missing, absent)
+			}
+		}
+	}
+	return nil
 }
 
 func (r *hostReader) matchEvent(event *wire.Event) (stitch.Match, error) {
@@ -143,6 +178,7 @@ func (r *hostReader) matchEvent(event *wire.Event) (stitch.Match, error) {
 		return stitch.Match{}, err
 	}
 	r.requireStart(run)
+	r.requireBlockHistory(run)
 	r.requireSolutions(run, timeline.TileAt(slices.Max(times)))
 	match.PossibleLoss, err = r.listPossibleLoss(times)
 	r.discardDistantPeers(run, times)
@@ -161,7 +197,7 @@ func (r *hostReader) discardDistantPeers(run *infer.Run, times []int64) {
 		span.End = math.MaxInt64
 	}
 	r.missing = slices.DeleteFunc(r.missing, func(absent timeline.Missing) bool {
-		return absent.Reason == timeline.NotCaptured && absent.Host != r.engine.hostNames[r.host] && !absent.Overlaps(span)
+		return absent.IsOutsideCapture() && absent.Host != r.engine.hostNames[r.host] && !absent.Overlaps(span)
 	})
 }
 
@@ -195,6 +231,18 @@ func (r *hostReader) requireStart(run *infer.Run) {
 	} else if !run.CauseRange.IsEmpty() {
 		isEarlier := func(absent timeline.Missing) bool { return absent.End <= run.CauseRange.Start }
 		r.requireEarlier(slices.DeleteFunc(slices.Clone(r.optionalMissing), isEarlier), run.CauseRange.End)
+	}
+}
+
+// requireBlockHistory makes the host's holes count as missing that can hide a blocked flow, if run has a hidden call that timed out. That
+// call may instead have been written to the flow.
+func (r *hostReader) requireBlockHistory(run *infer.Run) {
+	for index := range run.Steps {
+		if step := &run.Steps[index]; step.TimedOut && step.Event == nil {
+			r.requireEarlier(slices.DeleteFunc(timeline.NormalizeMissing(r.optionalMissing), func(absent timeline.Missing) bool {
+				return !absent.IsHole() || !blocked.MayHideBlock(absent.Range, nil, timeline.TileAt(step.SendTime))
+			}), step.SendTime)
+		}
 	}
 }
 

@@ -57,7 +57,7 @@ func forEachCoverage(t *testing.T, skews []time.Duration, check func(t *testing.
 				skewed, skew := hosts[random.IntN(len(hosts))], skews[random.IntN(len(skews))]
 				covered := timeline.Range{Start: span.Start - 5e8, End: span.End + int64(skew)}
 				t.Run(fmt.Sprint(*coverageSeed+uint64(round), skewed, skew), func(t *testing.T) {
-					check(t, generatedSite{w, idleSource{skewedSource{w.Captures, []string{skewed}, int64(skew)}, covered}, span, skewed, skew, random})
+					check(t, generatedSite{w, idleSource{workloadtest.ShiftClocks(w.Captures, []string{skewed}, int64(skew)), covered}, span, skewed, skew, random})
 				})
 			}
 		})

@@ -1,7 +1,6 @@
 package query_test
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -16,37 +15,10 @@ import (
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/engine/trace"
-	"kilntrace/internal/packets/capture"
-	"kilntrace/internal/packets/packet"
 	"kilntrace/internal/sim/scenario"
 	"kilntrace/internal/sim/workload"
 	"kilntrace/internal/sim/workload/workloadtest"
 )
-
-// skewedSource adds skew to the clocks of hosts.
-type skewedSource struct {
-	capture.Source
-	hosts []string
-	skew  int64
-}
-
-func (s skewedSource) ReadWindow(ctx context.Context, host string, span timeline.Range) (capture.Window, error) {
-	if !slices.Contains(s.hosts, host) {
-		return s.Source.ReadWindow(ctx, host, span)
-	}
-	window, err := s.Source.ReadWindow(ctx, host, timeline.Range{Start: span.Start - s.skew, End: span.End - s.skew})
-	frames, readErr := window.ReadFrames()
-	frames = slices.Clone(frames)
-	for index := range frames {
-		frames[index].Time += s.skew
-	}
-	skewed := capture.Window{Frames: packet.Frames(frames), Missing: slices.Clone(window.Missing)}
-	for index := range skewed.Missing {
-		skewed.Missing[index].Start += s.skew
-		skewed.Missing[index].End += s.skew
-	}
-	return skewed, cmp.Or(err, readErr)
-}
 
 // TestSkewInventsNoGap shifts the clocks of one host and of three. Up to 2 s every answer must be complete.
 // Beyond that, a message that both taps captured either has both as evidence, or the answer names the skew.
@@ -73,7 +45,7 @@ func TestSkewInventsNoGap(t *testing.T) {
 		2100 * time.Millisecond, -2400 * time.Millisecond, 5 * time.Second} {
 		for _, skewedHosts := range [][]string{hosts[1:2], hosts[4:7]} {
 			t.Run(fmt.Sprint(skew, skewedHosts), func(t *testing.T) {
-				engine := w.NewEngine(t, skewedSource{w.Captures, skewedHosts, int64(skew)},
+				engine := w.NewEngine(t, workloadtest.ShiftClocks(w.Captures, skewedHosts, int64(skew)),
 					query.Options{})
 				partialCount := 0
 				for _, listed := range workloadtest.Explain(t, engine,
@@ -149,7 +121,7 @@ func (p *countingPeers) runTasks(ctx context.Context, requests []query.Task) [][
 func TestExchangesOfPeersChangeNoAnswerUnderSkew(t *testing.T) {
 	t.Parallel()
 	w := simulateWorkload(t, "loss")
-	source := skewedSource{w.Captures, w.Captures.Hosts()[:1], int64(2500 * time.Millisecond)}
+	source := workloadtest.ShiftClocks(w.Captures, w.Captures.Hosts()[:1], int64(2500*time.Millisecond))
 	queries := w.ReadQueries(t, workload.WindowQueriesFile)[:1]
 	peers := &countingPeers{remote: w.NewEngine(t, source, query.Options{}).NewSession(query.SessionOptions{})}
 	expected := explainAll(t, w.NewEngine(t, source, query.Options{}), query.SessionOptions{}, queries)
@@ -166,7 +138,7 @@ func TestWideSkewReadsFewMoreTiles(t *testing.T) {
 	w := workloadtest.Simulate(t, scenario.Options{HostCount: 8, HostRate: 1500, Duration: 10 * time.Second, Seed: 5, ProfileMessages: 10_000})
 	start := trace.Time(getSpan(t, w).Start + 6e9)
 	countReads := func(skew int64) int64 {
-		source := &maskedSource{Source: skewedSource{w.Captures, w.Captures.Hosts()[:4], skew}}
+		source := &maskedSource{Source: workloadtest.ShiftClocks(w.Captures, w.Captures.Hosts()[:4], skew)}
 		workloadtest.Explain(t, w.NewEngine(t, source, query.Options{}), trace.Query{Start: start, End: start + 5e6})
 		return source.readCount.Load()
 	}
@@ -182,7 +154,7 @@ func TestMessageIsInOneTraceBeyondTheSkewLimit(t *testing.T) {
 	span, hosts := getSpan(t, w), w.Captures.Hosts()
 	for _, skew := range []int64{25e8, -25e8, 4e9} {
 		for _, skewedHosts := range [][]string{hosts[:1], hosts[2:5]} {
-			engine := w.NewEngine(t, skewedSource{w.Captures, skewedHosts, skew}, query.Options{})
+			engine := w.NewEngine(t, workloadtest.ShiftClocks(w.Captures, skewedHosts, skew), query.Options{})
 			answer := workloadtest.Explain(t, engine, trace.Query{Start: trace.Time(span.Start), End: trace.Time(span.End)})
 			if answer.Status != trace.Partial {
 				t.Fatalf("the answer is %s, expected partial", answer.Status)

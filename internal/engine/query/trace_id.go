@@ -101,7 +101,7 @@ func (s *Session) selectByPacket(ctx context.Context, plan *Plan) (selected sele
 			}
 		}
 		for _, absent := range observation.TapMissing {
-			if absent.Reason != timeline.NotCaptured {
+			if !absent.IsOutsideCapture() {
 				selected.missing = append(selected.missing, absent)
 			}
 		}

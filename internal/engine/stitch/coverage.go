@@ -18,7 +18,7 @@ const (
 
 // estimateCoverageConfidence returns the probability that the ranges which v's lookup lacked would not change its
 // run. A range of the run's own host matters near the run. A peer's range only serves to recover messages, so it
-// matters where the host's own tap lost some.
+// matters where the host's own tap lost some at that time.
 func (s *Site) estimateCoverageConfidence(v *vertex) float64 {
 	if len(v.match.Missing) == 0 {
 		return 1
@@ -36,7 +36,7 @@ func (s *Site) estimateCoverageConfidence(v *vertex) float64 {
 		switch {
 		case isOwn && (absent.Overlaps(span) || absent.Start >= span.End && v.hasOpenCall()):
 			return conflictConfidence
-		case isOwn && absent.Overlaps(earlier), !isOwn && len(v.match.PossibleLoss) > 0:
+		case isOwn && absent.Overlaps(earlier), !isOwn && len(v.match.PossibleLoss) > 0 && absent.Overlaps(earlier.Hull(span)):
 			confidence = indirectConfidence
 		}
 	}

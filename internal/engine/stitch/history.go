@@ -37,8 +37,7 @@ type history struct {
 	// scanned is the range that the scans have covered, up to the end of the first, and holes lists what the host's tap lacks in it.
 	scanned timeline.Range
 	holes   []timeline.Missing
-	// missing lists the absent coverage that makes the answer partial. A range that was never captured does not,
-	// since no repetition of the query can change the result.
+	// missing lists the absent coverage that makes the answer partial. Time outside the host's capture does not.
 	missing []timeline.Missing
 	// others holds the results of OpenHost.
 	others        []*history
@@ -65,7 +64,7 @@ type scannedTile struct {
 	missing []timeline.Missing
 }
 
-func makesPartial(absent timeline.Missing) bool { return absent.Reason != timeline.NotCaptured }
+func makesPartial(absent timeline.Missing) bool { return !absent.IsOutsideCapture() }
 
 func (h *history) addMissing(missing []timeline.Missing) {
 	for _, absent := range missing {

@@ -140,8 +140,8 @@ func (d *Directory) ReadExtents(ctx context.Context, hosts []string) (map[string
 	}
 	extents := map[string]timeline.Range{}
 	for index, recording := range recordings {
-		if coverage := recording.Coverage(); len(coverage) > 0 {
-			extents[hosts[index]] = coverage[0].Hull(coverage[len(coverage)-1])
+		if extent := recording.getExtent(); !extent.IsEmpty() {
+			extents[hosts[index]] = extent
 		}
 	}
 	return extents, nil

@@ -128,6 +128,14 @@ func findOverlapping(ranges []timeline.Range, span timeline.Range) (first, end i
 // Coverage returns the captured ranges, sorted and disjoint. The caller must not modify them.
 func (r *Recording) Coverage() []timeline.Range { return r.coverage }
 
+// getExtent returns the hull of the coverage.
+func (r *Recording) getExtent() timeline.Range {
+	if len(r.coverage) == 0 {
+		return timeline.Range{}
+	}
+	return r.coverage[0].Hull(r.coverage[len(r.coverage)-1])
+}
+
 func (r *Recording) isCovered(time int64) bool {
 	first, end := findOverlapping(r.coverage, timeline.Range{Start: time, End: time + 1})
 	return first < end
@@ -201,7 +209,7 @@ func (r *Recording) listUncovered(host string, span timeline.Range) (missing []t
 			Detail: r.explainAbsence(uncovered),
 		})
 	}
-	return missing
+	return timeline.MarkHoles(missing, r.getExtent())
 }
 
 // explainAbsence returns the known cause of uncovered, or "".

@@ -12,14 +12,8 @@ import (
 // other tap's time.
 const Lookahead = max(minSilence, wire.MaxSkew)
 
-// MattersInMargin reports whether missing makes the findings within Lookahead of it incomplete, whatever they are. Time
-// that was never captured or is not understood does so only through a CoverageDependency.
-func MattersInMargin(missing timeline.Missing) bool {
-	return missing.IsTransient() || missing.Reason == timeline.Expired
-}
-
 // CoverageDependency is absent coverage that can create, change or remove findings at another time than its own. A result
-// depends on the absent coverage in its window, on that in the margins of its window, and on the coverage dependencies that affect it.
+// depends on the absent coverage in its window, on the unreadable coverage in the margins of its window, and on the coverage dependencies that affect it.
 type CoverageDependency struct {
 	timeline.Missing
 	Subject
@@ -58,7 +52,7 @@ func appendCoverageDependencies(coverageDependencies []CoverageDependency, missi
 
 // isImplied reports whether every window that overlaps i.Affected has all of i.Range in itself or in its margins.
 func (i CoverageDependency) isImplied() bool {
-	return MattersInMargin(i.Missing) && i.Start >= i.Affected.End-1-Lookahead && i.End <= i.Affected.Start+1+Lookahead
+	return i.IsUnreadable() && i.Start >= i.Affected.End-1-Lookahead && i.End <= i.Affected.Start+1+Lookahead
 }
 
 // mergeCoverageDependencies sorts coverageDependencies, and joins those of one subject and tile whose ranges touch.

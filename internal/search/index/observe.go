@@ -159,11 +159,11 @@ func (b *entryBuilder) addTile(tile timeline.Tile) error {
 		if err != nil {
 			return err
 		}
-		tileMissing = append(slices.DeleteFunc(slices.Clone(solverMissing), func(absent timeline.Missing) bool { return !MattersInMargin(absent) }), tileMissing...)
+		tileMissing = append(slices.DeleteFunc(slices.Clone(solverMissing), func(absent timeline.Missing) bool { return !absent.IsUnreadable() }), tileMissing...)
 	}
 	b.entry.Missing = append(b.entry.Missing, tileMissing...)
 	for _, missing := range tileMissing {
-		if dependency := (CoverageDependency{missing, anySubject, tile.Range()}); MattersInMargin(missing) && !dependency.isImplied() {
+		if dependency := (CoverageDependency{missing, anySubject, tile.Range()}); missing.IsUnreadable() && !dependency.isImplied() {
 			b.entry.CoverageDependencies = append(b.entry.CoverageDependencies, dependency)
 		}
 	}

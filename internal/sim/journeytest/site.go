@@ -241,6 +241,20 @@ func (s *Site) RemoveRange(host Host, start, end time.Duration, reason timeline.
 	s.Missing = append(s.Missing, timeline.Missing{Host: host.String(), Range: NewRange(start, end), Reason: reason})
 }
 
+// getExtent returns the hull of the time that the tap of the host with the given name has captured.
+func (s *Site) getExtent(name string) (extent timeline.Range) {
+	var uncaptured []timeline.Range
+	for _, absent := range s.Missing {
+		if absent.Host == name && absent.Reason == timeline.NotCaptured {
+			uncaptured = append(uncaptured, absent.Range)
+		}
+	}
+	for _, captured := range timeline.SubtractRanges([]timeline.Range{NewRange(0, s.length)}, timeline.MergeRanges(uncaptured)) {
+		extent = extent.Hull(captured)
+	}
+	return extent
+}
+
 // ReadWindow implements capture.Source. NewEngine must precede it.
 func (s *Site) ReadWindow(_ context.Context, name string, span timeline.Range) (capture.Window, error) {
 	host := Host(slices.IndexFunc([]Host{Office, Gateway, Timetable}, func(host Host) bool { return host.String() == name }))
@@ -257,6 +271,7 @@ func (s *Site) ReadWindow(_ context.Context, name string, span timeline.Range) (
 			window.Missing = append(window.Missing, missing)
 		}
 	}
+	window.Missing = timeline.MarkHoles(window.Missing, s.getExtent(name))
 	slices.SortFunc(window.Missing, func(a, b timeline.Missing) int { return cmp.Compare(a.Start, b.Start) })
 	findFrame := func(time int64) int {
 		index, _ := slices.BinarySearchFunc(s.frames[host], time, func(frame packet.Frame, time int64) int { return cmp.Compare(frame.Time, time) })

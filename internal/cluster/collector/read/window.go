@@ -222,7 +222,7 @@ func (b *windowBuilder) hasUnavailableRange() bool {
 
 func (b *windowBuilder) buildWindow() api.EncodedWindow {
 	window := b.window
-	window.Missing = addRepeated(b.listMissing(), b.repeated)
+	window.Missing = addRepeated(catalog.MarkHoles(b.listMissing(), b.allSpans), b.repeated)
 	slices.SortFunc(window.Pieces, func(a, b api.Piece) int { return cmp.Compare(a.Start, b.Start) })
 	return window
 }

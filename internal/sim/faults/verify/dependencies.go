@@ -154,7 +154,8 @@ func (c *checker) listAbsentRanges(hasArrived func(*entry) bool) (absent hostRan
 		captured := c.listRanges(host, func(e *entry) bool { return !e.Uncovered && hasArrived(e) })
 		absent[host] = subtractFrom(timeline.Range{End: noTime}, captured)
 		for _, span := range timeline.SubtractRanges(c.listRanges(host, hasArrived), captured) {
-			downtime = append(downtime, timeline.Missing{Host: host, Range: span, Reason: timeline.NotCaptured})
+			declared := []timeline.Missing{{Host: host, Range: span, Reason: timeline.NotCaptured}}
+			downtime = append(downtime, timeline.MarkHoles(declared, c.getLiveExtent(host))...)
 		}
 	}
 	return absent, downtime

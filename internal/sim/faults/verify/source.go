@@ -22,11 +22,12 @@ type agentSource struct {
 	pieces     map[string][]piece // by host; sorted and disjoint
 	uncaptured hostRanges         // before the first segment, and the stored downtime
 	downtime   hostRanges         // the part of uncaptured that an agent declared in a segment
+	extents    map[string]timeline.Range
 	files      capture.Source
 }
 
 func (c *checker) buildSource(files capture.Source) *agentSource {
-	source := &agentSource{pieces: map[string][]piece{}, uncaptured: hostRanges{}, downtime: hostRanges{}, files: files}
+	source := &agentSource{pieces: map[string][]piece{}, uncaptured: hostRanges{}, downtime: hostRanges{}, extents: map[string]timeline.Range{}, files: files}
 	for host := range c.byHost {
 		if len(c.listReplayed(host)) > 0 {
 			source.pieces[host] = c.listPieces(host)
@@ -35,12 +36,20 @@ func (c *checker) buildSource(files capture.Source) *agentSource {
 				return e.Uncovered && (e.storedAt != noTime || e.holderCount > 0)
 			})
 			source.uncaptured[host] = slices.Clone(source.downtime[host])
-			if stored := c.listRanges(host, func(e *entry) bool { return e.storedAt != noTime }); len(stored) > 0 {
-				source.uncaptured[host] = append(source.uncaptured[host], timeline.Range{End: stored[0].Start})
+			if extent := c.getLiveExtent(host); !extent.IsEmpty() {
+				source.uncaptured[host], source.extents[host] = append(source.uncaptured[host], timeline.Range{End: extent.Start}), extent
 			}
 		}
 	}
 	return source
+}
+
+// getLiveExtent returns the time from the first acknowledged segment of host on.
+func (c *checker) getLiveExtent(host string) timeline.Range {
+	if stored := c.listRanges(host, func(e *entry) bool { return e.storedAt != noTime }); len(stored) > 0 {
+		return timeline.Range{Start: stored[0].Start, End: noTime}
+	}
+	return timeline.Range{}
 }
 
 // listPieces returns every acknowledged segment of host. The audit decides only what the promises leave
@@ -102,7 +111,7 @@ func (s *agentSource) ReadWindow(ctx context.Context, host string,
 			Host: host, Range: absent, Reason: timeline.NotCaptured,
 		})
 	}
-	window.Missing = timeline.NormalizeMissing(window.Missing)
+	window.Missing = timeline.NormalizeMissing(timeline.MarkHoles(window.Missing, s.extents[host]))
 	return window, nil
 }
 

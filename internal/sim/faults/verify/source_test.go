@@ -49,7 +49,7 @@ func TestDowntimeLastsUntilItsPacketsArrive(t *testing.T) {
 		{Header: segment.Header{Epoch: 2, Range: makeRange(1, 2), Uncovered: true}, storedAt: 1},
 	}}}}
 	for instant, expected := range map[int64][]timeline.Missing{
-		0: nil, 1: {{Host: testHost, Range: makeRange(1, 2), Reason: timeline.NotCaptured}}, 2: nil,
+		0: nil, 1: {{Host: testHost, Range: makeRange(1, 2), Reason: timeline.NotCaptured, Detail: timeline.HoleDetail}}, 2: nil,
 	} {
 		absent, downtime := c.listAbsentRanges(func(e *entry) bool { return e.storedAt <= instant })
 		if isAbsent := len(intersectRanges(makeRange(1, 2), absent[testHost])) > 0; isAbsent != (instant < 2) || !slices.Equal(downtime, expected) {

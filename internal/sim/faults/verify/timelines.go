@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/url"
 	"slices"
+	"strings"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
@@ -59,7 +60,7 @@ func (c *checker) checkTimelines(ctx context.Context, service *search.Service, f
 func (c *checker) compareTimeline(ctx context.Context, service *search.Service, o *oracle, event history.Search, request search.Request,
 	actual, expected *search.Timeline) (isEqual bool, named []trace.Missing, err error) {
 	isTapLoss := func(missing trace.Missing) bool { // the workload's own, which lies in acknowledged time
-		return missing.Reason == string(timeline.NotCaptured) && missing.Detail != ""
+		return missing.Reason == string(timeline.NotCaptured) && missing.Detail != "" && !strings.HasPrefix(missing.Detail, timeline.HoleDetail)
 	}
 	named = slices.Clone(actual.Missing)
 	compare := func(offline *search.Timeline) {

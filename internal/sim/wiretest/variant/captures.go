@@ -136,5 +136,8 @@ func (c *Captures) ReadWindow(_ context.Context, name string, span timeline.Rang
 	for _, uncovered := range timeline.SubtractRanges([]timeline.Range{span}, c.ListCovered(host)) {
 		window.Missing = append(window.Missing, timeline.Missing{Host: name, Range: uncovered, Reason: timeline.NotCaptured})
 	}
+	if covered := c.ListCovered(host); len(covered) > 0 {
+		window.Missing = timeline.MarkHoles(window.Missing, covered[0].Hull(covered[len(covered)-1]))
+	}
 	return window, nil
 }
