@@ -69,6 +69,8 @@ type ArchiveUpdate struct {
 	Add     *ArchiveAddition `json:"add,omitempty"`
 	// Rewrite names archived time that has further objects: of a rival, or in place of unreadable ones. It requires State.HasProtocol6.
 	Rewrite *ArchiveAddition `json:"rewrite,omitempty"`
+	// Fill names time of which its owner has delivered packets. Its downtime is archived again. It requires State.HasProtocol6.
+	Fill []EpochRanges `json:"fill,omitempty"`
 	// Revert, in logs of protocol 5, names time that is archived again unless it is evicted.
 	Revert      []EpochRanges `json:"revert,omitempty"`
 	BackupIndex uint64        `json:"backup_index,omitempty"`
@@ -116,6 +118,15 @@ func (h Host) listOwned(epoch uint64, ranges []timeline.Range) (owned []timeline
 		}
 	}
 	return owned
+}
+
+// ListArchivedDowntime returns the time in ranges that is archived as downtime of epoch. An agent that restarts from an old spool
+// records as downtime what another spool of its epoch may still deliver.
+func (h Host) ListArchivedDowntime(epoch uint64, ranges []timeline.Range) []timeline.Range {
+	if len(ranges) == 0 {
+		return nil
+	}
+	return h.listOwned(epoch, intersectRanges(ranges, h.Downtime))
 }
 
 // dropReassigned returns h without the archived time that has another owner than in previous.
@@ -174,6 +185,12 @@ func (s *State) applyArchiveUpdate(update ArchiveUpdate) {
 		s.expirePeriod(GetPeriod(update.Expire.Start))
 	case update.Forget != nil && periods[update.Forget.Start].Index == update.Forget.Index:
 		delete(periods, update.Forget.Start)
+	}
+	for _, filled := range update.Fill {
+		if host, found := hosts[filled.Host]; found {
+			host.HostArchive = host.subtractRanges(host.ListArchivedDowntime(filled.Epoch, filled.Ranges))
+			hosts[filled.Host] = host
+		}
 	}
 	for _, reverted := range update.Revert {
 		if host, found := hosts[reverted.Host]; found {

@@ -148,21 +148,25 @@ func (h Host) mergeTime(other Host, isOwn bool) Host {
 type freeTime struct{ forCaptured, forDowntime, forExpired []timeline.Range }
 
 // listFreeTime returns the freeTime of h for span, which belongs to other. Packets replace time that is known to have none, and
-// nothing replaces another epoch's packets, except that the cluster's own backup shows a takeover or a removal.
+// nothing replaces what may be another epoch's packets, except that the cluster's own backup shows a takeover or a removal.
 func (h Host) listFreeTime(span Span, other Host, isOwn bool) (free freeTime) {
 	unowned := timeline.SubtractRanges([]timeline.Range{span.Range}, listRanges(h.ClipSpans(span.Range)))
 	replaceable := slices.Clone(unowned)
 	for _, existing := range h.ClipSpans(span.Range) {
 		ranges := []timeline.Range{existing.Range}
 		unarchived, downtime := timeline.SubtractRanges(ranges, h.Archived), clipRanges(h.Downtime, existing.Range)
+		// The agent of the other cluster claims its epoch from the start, although it does not send that time again.
+		var claimed []timeline.Range
+		if last := h.Spans[len(h.Spans)-1]; !isOwn && existing.Epoch == last.Epoch && last.End == api.OpenEnd && len(other.listSpansOf(last.Epoch)) > 0 {
+			claimed = unarchived
+		}
 		if existing.Epoch == span.Epoch {
 			free.forCaptured, free.forDowntime = slices.Concat(free.forCaptured, unarchived, downtime), append(free.forDowntime, unarchived...)
-			if last := h.Spans[len(h.Spans)-1]; last.Epoch == span.Epoch && last.End == api.OpenEnd && !isOwn {
-				free.forExpired = append(free.forExpired, clipRanges(unarchived, last.Range)...)
-			}
+			free.forExpired = append(free.forExpired, claimed...)
 			continue
 		}
-		replaceable = slices.Concat(replaceable, downtime, clipRanges(h.Expired, existing.Range))
+		unowned = append(unowned, claimed...)
+		replaceable = slices.Concat(replaceable, claimed, downtime, clipRanges(h.Expired, existing.Range))
 		if isOwn {
 			replaceable = slices.Concat(replaceable, unarchived, clipRanges(other.FindRemoved(existing.Epoch).Ranges, existing.Range))
 		}

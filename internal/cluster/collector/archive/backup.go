@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"path"
 	"slices"
 	"strings"
@@ -24,7 +25,7 @@ const (
 	maxBackupSize    = 1 << 30
 )
 
-var errNoBackup = errors.New("the leader has written no backup of the catalog yet")
+var errNoBackup = errors.New("the leader has written no backup of the catalog since the last round")
 
 // backupObject is what the key of a backup says about it.
 type backupObject struct {
@@ -145,16 +146,16 @@ func (s *Service) updateBackup(ctx context.Context) error {
 			s.recordError(ctx, expireOperation, s.deleteObject(ctx, oldest.getKey()))
 		}
 	}
-	if lacksBackup(state.Archive) {
+	if lacksBackup(state.Archive, math.MaxInt64) {
 		_, err = s.proposeUpdate(ctx, catalog.ArchiveUpdate{BackupIndex: state.Index})
 	}
 	return err
 }
 
-// lacksBackup reports whether the catalog knows no backup, or none since the last addition.
-func lacksBackup(archive *catalog.Archive) bool {
+// lacksBackup reports whether the catalog knows no backup, or none since an addition before cutoff, in Unix seconds.
+func lacksBackup(archive *catalog.Archive, cutoff int64) bool {
 	for _, period := range archive.Periods {
-		if period.Index > archive.BackupIndex {
+		if period.Index > archive.BackupIndex && period.ArchivedAt < cutoff {
 			return true
 		}
 	}

@@ -178,3 +178,45 @@ func TestImportFillsEvictedDowntime(t *testing.T) {
 		f.checkWindow("host", makeRange(0, 24), slices.Concat(makePackets(live, 0, 12), makePackets(filling, 12, 20), makePackets(live, 20, 24)), "")
 	})
 }
+
+func TestBacklogReplacesArchivedDowntimeOfItsEpoch(t *testing.T) {
+	for _, isEvicted := range []bool{false, true} {
+		t.Run(fmt.Sprint("evicted=", isEvicted), func(t *testing.T) {
+			collectortest.RunVirtual(t, func(t *testing.T) {
+				f, live := startFixture(t, newMemoryBucket(), nil), makeLiveEpoch("host", 1)
+				f.uploadTiles(live, 0, 12)
+				f.uploadSegment(live, segment.Header{Range: makeRange(12, 20), Uncovered: true}, nil)
+				f.uploadTiles(live, 20, 24)
+				if time.Sleep(retention * 3 / 4); isEvicted {
+					f.waitForEviction("host")
+				}
+				f.uploadTiles(live, 12, 16)
+				f.checkWindow("host", makeRange(0, 20), makePackets(live, 0, 16), timeline.NotCaptured, makeRange(16, 20))
+				f.waitForEviction("host")
+				f.checkWindow("host", makeRange(0, 20), makePackets(live, 0, 16), timeline.NotCaptured, makeRange(16, 20))
+			})
+		})
+	}
+}
+
+func TestLateDowntimeLetsNoImportTakeEvictedPackets(t *testing.T) {
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f, live := startFixture(t, newMemoryBucket(), nil), makeLiveEpoch("host", 1)
+		f.uploadTiles(live, 0, 16)
+		f.waitForEviction("host")
+		f.uploadSegment(live, segment.Header{Range: makeRange(4, 12), Uncovered: true}, nil)
+		f.uploadTiles(makeEpoch("host", 2, 4, 12), 4, 12)
+		f.checkComplete(live, 0, 16)
+	})
+}
+
+func TestFullArchiveExpiresItsObjects(t *testing.T) {
+	runWithEvicted(t, func(f *fixture) {
+		f.bucket.setFaults(bucketFaults{isFull: true})
+		f.addHold("host", makeRange(100, 101)) // which the last backup lacks
+		time.Sleep(archiveRetention)
+		if count := len(f.bucket.getObjects("segments/")); count > 0 {
+			f.t.Errorf("%d objects, expected none", count)
+		}
+	})
+}

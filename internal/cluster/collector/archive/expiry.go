@@ -24,8 +24,9 @@ func (s *Service) expirePeriods(ctx context.Context) (failure error) {
 	if len(clocks) < 2 {
 		return nil
 	}
+	state := s.cluster.GetState()
 	now, _ := membership.FindMedians(clocks)
-	periods := s.cluster.GetState().Archive.Periods
+	periods := state.Archive.Periods
 	previous := s.sweptSizes
 	s.sweptSizes = map[catalog.PeriodVersion]int64{}
 	for _, start := range slices.Sorted(maps.Keys(periods)) {
@@ -35,7 +36,7 @@ func (s *Service) expirePeriods(ctx context.Context) (failure error) {
 		version := catalog.PeriodVersion{Start: start, Index: periods[start].Index}
 		if size, err := s.expirePeriod(ctx, version, previous[version]); err == nil {
 			s.sweptSizes[version] = size
-		} else if failure = cmp.Or(failure, err); s.checkLocation(ctx, s.cluster.GetState()) != nil {
+		} else if failure = cmp.Or(failure, err); s.checkLocation(ctx, state) != nil {
 			break // an outage, and not a fault of this period
 		}
 	}

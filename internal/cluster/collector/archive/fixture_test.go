@@ -48,6 +48,8 @@ type memoryBucket struct {
 type bucketFaults struct {
 	// checkRequest returns the error of a request. With context.DeadlineExceeded, the request never ends.
 	checkRequest func(isWrite bool) error
+	// isFull refuses every PutObject.
+	isFull bool
 	// checkKey returns the error of a read or a deletion of one key.
 	checkKey func(key string) error
 	// alterData returns what is stored or read in place of data. A nil result of a write loses the object.
@@ -104,7 +106,9 @@ func (b *memoryBucket) copyData(data []byte, isWrite bool) []byte {
 
 func (b *memoryBucket) PutObject(ctx context.Context, key string, data []byte) error {
 	return b.runRequest(ctx, true, func() error {
-		if data := b.copyData(data, true); data != nil {
+		if b.faults.isFull {
+			return errOutage
+		} else if data := b.copyData(data, true); data != nil {
 			b.objects[key] = data
 		}
 		return nil

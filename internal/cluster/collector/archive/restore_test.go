@@ -19,6 +19,7 @@ import (
 	"kilntrace/internal/cluster/catalog"
 	"kilntrace/internal/cluster/collector"
 	"kilntrace/internal/cluster/collector/collectortest"
+	"kilntrace/internal/packets/segment"
 )
 
 func (f *fixture) checkHoldCount(expected int) {
@@ -157,4 +158,38 @@ func TestOnlyTheReleaseOfAHoldByASuccessorLasts(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAgentThatConnectsBeforeTheRestoreDisplacesNoImport(t *testing.T) {
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		first := startFixture(t, newMemoryBucket(), nil)
+		live, filling := makeLiveEpoch("host", 1), makeEpoch("host", 2, 12, 20)
+		first.uploadTiles(live, 0, 12)
+		first.uploadSegment(live, segment.Header{Range: filling.Range(), Uncovered: true}, nil)
+		first.uploadTiles(live, 20, 24)
+		first.uploadTiles(filling, 12, 20)
+		first.waitForEviction("host")
+		first.Stop(0, 1, 2)
+		first.bucket.failRequests(errOutage)
+		second := startFixture(t, first.bucket, func(config *collector.Config) { config.Retention = archiveRetention / 2 })
+		second.uploadTiles(live, 24, 28)
+		first.bucket.setFaults(bucketFaults{})
+		time.Sleep(3 * time.Second)
+		second.checkWindow("host", makeRange(0, 28), slices.Concat(makePackets(live, 0, 12), makePackets(filling, 12, 20), makePackets(live, 20, 28)), "")
+	})
+}
+
+func TestReturningAgentLeavesItsUnarchivedTimeToAnImport(t *testing.T) {
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		first, live := startFixture(t, newMemoryBucket(), nil), makeLiveEpoch("host", 1)
+		first.uploadTiles(live, 0, 8)
+		first.waitForEviction("host")
+		first.uploadTiles(live, 8, 16)
+		first.Stop(0, 1, 2)
+		second, filling := startFixture(t, first.bucket, nil), makeEpoch("host", 2, 8, 16)
+		second.uploadTiles(live, 16, 20)
+		second.checkAbsent("host", filling.Range(), timeline.Unavailable)
+		second.uploadTiles(filling, 8, 16)
+		second.checkWindow("host", makeRange(0, 20), slices.Concat(makePackets(live, 0, 8), makePackets(filling, 8, 16), makePackets(live, 16, 20)), "")
+	})
 }

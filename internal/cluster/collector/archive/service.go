@@ -200,8 +200,10 @@ func (s *Service) runLeaderTasks(ctx context.Context) {
 			delay = min(step, attachTimeout)
 		} else if s.cluster.IsLeader() && !s.cluster.GetState().NeedsRestoration() {
 			delay = step
-			if !s.recordError(ctx, backupOperation, s.updateBackup(ctx)) {
+			if err = s.updateBackup(ctx); !s.recordError(ctx, backupOperation, err) {
 				s.recordError(ctx, backupOperation, s.archiveAuditLog(ctx))
+			}
+			if err == nil || errors.Is(err, errWriteFailed) { // the archive may be full, and only an expiry frees space
 				s.recordError(ctx, expireOperation, s.expirePeriods(ctx))
 			}
 		}

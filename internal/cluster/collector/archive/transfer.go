@@ -3,17 +3,20 @@ package archive
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 )
 
 // The requests of background work, each within backgroundTimeout.
+
+var errWriteFailed = errors.New("cannot write")
 
 // putVerified writes an object, and reads it back.
 func (s *Service) putVerified(ctx context.Context, key string, data []byte) error {
 	limited, cancel := context.WithTimeout(ctx, backgroundTimeout)
 	defer cancel()
 	if err := s.Bucket.PutObject(limited, key, data); err != nil {
-		return fmt.Errorf("write %s: %w", key, err)
+		return fmt.Errorf("%w %s: %w", errWriteFailed, key, err)
 	}
 	stored, err := s.readObject(ctx, key, int64(len(data)))
 	if err == nil && !bytes.Equal(stored, data) {

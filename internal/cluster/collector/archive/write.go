@@ -51,7 +51,8 @@ type archiveRound struct {
 // archiveHosts archives the delivered time of the hosts that this collector owns.
 func (s *Service) archiveHosts(ctx context.Context) error {
 	state, err := s.cluster.SyncState(ctx)
-	if err != nil || state.Archive.BackupIndex == 0 {
+	// Nothing is evicted without a backup, so in a full archive that must get the freed space first.
+	if err != nil || lacksBackup(state.Archive, s.cluster.GetTime().Add(-s.Interval-time.Second).Unix()) {
 		return cmp.Or(err, errNoBackup)
 	}
 	if err := s.checkLocation(ctx, state); err != nil {

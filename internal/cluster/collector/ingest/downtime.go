@@ -69,6 +69,23 @@ func (s *Service) listFillableDowntime(ctx context.Context, upload api.Upload, c
 	return nil, backlogErr
 }
 
+// fillArchivedDowntime makes the stored segments of epoch count, where the archive has their time as its downtime. If that entry is
+// still in progress, retention does the same before it deletes them.
+func (s *Service) fillArchivedDowntime(ctx context.Context, epoch api.Epoch, stored []replica.Segment) error {
+	state := s.cluster.GetState()
+	host, filled := state.Hosts[epoch.Host], catalog.EpochRanges{Host: epoch.Host, Epoch: epoch.ID}
+	for i := range stored {
+		if !stored[i].Header.Uncovered && slices.ContainsFunc(host.Downtime, stored[i].Overlaps) {
+			filled.Ranges = append(filled.Ranges, stored[i].Range)
+		}
+	}
+	if filled.Ranges = host.ListArchivedDowntime(epoch.ID, filled.Ranges); len(filled.Ranges) == 0 || !state.HasProtocol6() {
+		return nil
+	}
+	_, err := s.cluster.ProposeCommand(ctx, catalog.Command{Archive: &catalog.ArchiveUpdate{Fill: []catalog.EpochRanges{filled}}})
+	return err
+}
+
 // checkOwnerBacklog returns an error that makes an import retry while a running agent has yet to deliver time of spans,
 // which may be downtime. A live epoch does not wait, since its spool may be full.
 func (s *Service) checkOwnerBacklog(ctx context.Context, epoch api.Epoch, spans []catalog.Span) error {

@@ -196,13 +196,14 @@ func listClaimable(host catalog.Host, upload api.Upload, segments []replica.Segm
 	return timeline.SubtractRanges(claimable, host.FindRemoved(upload.Epoch.ID).Ranges)
 }
 
-// listUndeliverable returns the time of bounded, contested spans that precedes every unacknowledged segment of a live agent.
-// The agent cannot fill it, whereas its owner may be an interrupted import.
+// listUndeliverable returns the time of bounded, contested spans, and of catalog.Host.Unarchived, that precedes every unacknowledged
+// segment of a live agent. The agent cannot fill it, whereas an import may.
 func listUndeliverable(host catalog.Host, upload api.Upload, segments []replica.Segment) (ranges []timeline.Range) {
 	pendingStart := cmp.Or(upload.Report.PendingStart, api.OpenEnd)
 	for i := range segments {
 		pendingStart = min(pendingStart, segments[i].Start)
 	}
+	ranges = timeline.SubtractRanges(host.Unarchived, []timeline.Range{{Start: pendingStart, End: api.OpenEnd}})
 	for _, span := range host.ListContested(upload.Epoch) {
 		if span.End != api.OpenEnd && span.Start < pendingStart {
 			ranges = append(ranges, timeline.Range{Start: span.Start, End: min(span.End, pendingStart)})

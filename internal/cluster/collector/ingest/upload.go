@@ -197,6 +197,9 @@ func (s *Service) ingestSegments(ctx context.Context, upload api.Upload,
 	if err := s.recordDisputes(ctx, upload, host, accepted); err != nil {
 		return nil, err
 	}
+	if err := s.fillArchivedDowntime(ctx, upload.Epoch, accepted); err != nil {
+		return nil, err
+	}
 	s.countOutcomes(upload, segments, outcomes)
 	if slices.Contains(outcomes, api.Superseded) {
 		return outcomes, nil

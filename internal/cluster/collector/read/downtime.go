@@ -68,7 +68,9 @@ func (r *Reader) ListDowntime(ctx context.Context, state *catalog.State, host st
 			continue
 		}
 		for _, uncovered := range r.getDowntimeList(ctx, state).ranges[store.EpochKey{Host: store.HashHost(host), Epoch: owner.Epoch}] {
-			if part := uncovered.Intersect(owner.Range); !part.IsEmpty() {
+			archive := state.Hosts[host].ClipArchive(uncovered)
+			captured := timeline.SubtractRanges(archive.Archived, archive.Downtime)
+			for _, part := range timeline.SubtractRanges([]timeline.Range{uncovered.Intersect(owner.Range)}, captured) {
 				downtime = append(downtime, timeline.Missing{Host: host, Range: part, Reason: timeline.NotCaptured})
 			}
 		}
@@ -128,7 +130,7 @@ func (r *Reader) FindDowntime(ctx context.Context, name string, host catalog.Hos
 			}
 		}
 	}
-	return timeline.MergeRanges(owned), err
+	return timeline.SubtractRanges(owned, timeline.SubtractRanges(host.Archived, host.Downtime)), err // archived packets take precedence too
 }
 
 // subtractCaptured returns, by epoch, the time of the uncovered segments for which that epoch has no captured one.

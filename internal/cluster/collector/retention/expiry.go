@@ -89,30 +89,40 @@ func (s *Service) proposeExpiry(ctx context.Context, state *catalog.State, entri
 	return s.commitExpiry(ctx, state, catalog.Expiry{Cutoff: cutoff, Ranges: listExpiring(state, keys, cutoff)})
 }
 
-// listUnarchivedRivals returns the disputed time of the captured entries that are not served, and that the archive has not just returned.
-func (s *Service) listUnarchivedRivals(ctx context.Context, state *catalog.State, entries []store.Entry) map[store.EpochKey][]timeline.Range {
+// listUnarchivedCopies returns the time of the captured entries whose eviction does not show that the archive has them: a rival's, unless
+// it has just been read back, and that which is archived as their downtime. Both are then archived.
+func (s *Service) listUnarchivedCopies(ctx context.Context, state *catalog.State,
+	entries []store.Entry) (unarchived map[store.EpochKey][]timeline.Range, err error) {
 	if !s.HasArchive(state) {
-		return nil
+		return nil, nil
 	}
 	names := replica.IndexHostNames(state)
 	var keys []store.Key
 	for _, entry := range entries {
-		if entry.Flags&store.Uncovered == 0 && len(state.Hosts[names[entry.Host]].Disputes) > 0 {
+		if entry.Flags&store.Uncovered == 0 {
 			keys = append(keys, entry.Key)
 		}
 	}
-	unarchived := store.GroupRanges(keys)
-	var candidates []catalog.EpochRanges
+	unarchived = store.GroupRanges(keys)
+	var rivals, filled []catalog.EpochRanges
 	for key, ranges := range unarchived {
-		if unarchived[key] = state.Hosts[names[key.Host]].ListRivalRanges(key.Epoch, ranges); len(unarchived[key]) > 0 {
-			candidates = append(candidates, catalog.EpochRanges{Host: names[key.Host], Epoch: key.Epoch, Ranges: unarchived[key]})
+		name := names[key.Host]
+		rival, downtime := state.Hosts[name].ListRivalRanges(key.Epoch, ranges), state.Hosts[name].ListArchivedDowntime(key.Epoch, ranges)
+		if unarchived[key] = slices.Concat(rival, downtime); len(rival) > 0 {
+			rivals = append(rivals, catalog.EpochRanges{Host: name, Epoch: key.Epoch, Ranges: rival})
+		}
+		if len(downtime) > 0 {
+			filled = append(filled, catalog.EpochRanges{Host: name, Epoch: key.Epoch, Ranges: downtime})
 		}
 	}
-	for _, verified := range s.SelectVerified(ctx, state, candidates) {
+	for _, verified := range s.SelectVerified(ctx, state, rivals) {
 		key := store.EpochKey{Host: store.HashHost(verified.Host), Epoch: verified.Epoch}
 		unarchived[key] = timeline.SubtractRanges(unarchived[key], verified.Ranges)
 	}
-	return unarchived
+	if len(filled) > 0 && state.HasProtocol6() {
+		_, err = s.cluster.ProposeCommand(ctx, catalog.Command{Archive: &catalog.ArchiveUpdate{Fill: filled}})
+	}
+	return unarchived, err
 }
 
 func selectByAge(keys []store.Key, ages []repair.CopyAge, selectedAges ...repair.CopyAge) (selected []store.Key) {

@@ -160,24 +160,26 @@ func (s *Service) expirePartitions(ctx context.Context, state *catalog.State, re
 			return err
 		}
 	}
-	var unarchivedRivals map[store.EpochKey][]timeline.Range
+	var unarchived map[store.EpochKey][]timeline.Range
 	if records == s.Segments {
 		var err error
 		if state, err = s.proposeExpiry(ctx, state, slices.Concat(entries...), cutoff); err != nil {
 			return err
 		}
-		unarchivedRivals = s.listUnarchivedRivals(ctx, state, slices.Concat(entries...))
+		if unarchived, err = s.listUnarchivedCopies(ctx, state, slices.Concat(entries...)); err != nil {
+			return err
+		}
 	}
 	s.trackHolds(state.Holds)
 	for i, id := range ids {
-		failure = cmp.Or(s.shrinkPartition(state, partitionKey{records, id}, entries[i], unarchivedRivals), failure)
+		failure = cmp.Or(s.shrinkPartition(state, partitionKey{records, id}, entries[i], unarchived), failure)
 	}
 	return failure
 }
 
-// shrinkPartition deletes the records of a partition, except those of entries that are held, still readable or in unarchivedRivals.
+// shrinkPartition deletes the records of a partition, except those of entries that are held, still readable or in unarchived.
 func (s *Service) shrinkPartition(state *catalog.State, partition partitionKey, entries []store.Entry,
-	unarchivedRivals map[store.EpochKey][]timeline.Range) error {
+	unarchived map[store.EpochKey][]timeline.Range) error {
 	holds := replica.CompileHolds(state.Holds)
 	names := replica.IndexHostNames(state)
 	var kept []store.Entry
@@ -186,7 +188,7 @@ func (s *Service) shrinkPartition(state *catalog.State, partition partitionKey, 
 		if holds.CoversKey(entry.Key) {
 			heldCount++
 		} else if !s.isReadable(state.Hosts[names[entry.Host]], partition, entry) &&
-			!slices.ContainsFunc(unarchivedRivals[store.EpochKey{Host: entry.Host, Epoch: entry.Epoch}], entry.Overlaps) {
+			!slices.ContainsFunc(unarchived[store.EpochKey{Host: entry.Host, Epoch: entry.Epoch}], entry.Overlaps) {
 			continue
 		}
 		kept = append(kept, entry)
