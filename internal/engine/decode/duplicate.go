@@ -186,7 +186,7 @@ func (h *history) removeLateCopies(connection *flow.Connection, offset int) *flo
 	case connection == &flow.EmptyConnection:
 		return connection
 	case connection.Flow.Transport == wire.TCP:
-		return h.removeCorruptSegments(h.removeLateSYNs(connection, offset), offset)
+		return h.removeWindowProbes(h.removeCorruptSegments(h.removeLateSYNs(connection, offset), offset), offset)
 	case connection.Flow.Transport != wire.RedundantUDP:
 		return h.removeLateDatagrams(connection, offset)
 	}

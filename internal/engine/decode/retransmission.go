@@ -119,25 +119,38 @@ func hasBytesFrom(segments []flow.Segment, sequence uint32) bool {
 
 // precedesFirstTransmission reports whether the segments of the tile at offset, which all end at or before
 // sequence, show that the byte at sequence had not been sent. They may be retransmissions themselves
-// if they are not acknowledged, if later bytes are, if they are one burst with the current tile, or if no tile continues them.
+// if they are not acknowledged, if later bytes are, if they or their acknowledgement are one burst with the current tile,
+// or if no tile continues them.
 func (h *history) precedesFirstTransmission(offset int, direction flow.Direction, sequence uint32) bool {
 	earliest := &h.getSegments(offset, direction)[0]
 	reverse := h.getSegments(offset, direction.Reverse())
-	isAcknowledged := false
+	var acknowledgement *flow.Segment
 	mayAcknowledgeLater := !h.getConnection(offset).EndsAt(direction, sequence)
-	for i := 0; i < len(reverse) && (mayAcknowledgeLater || !isAcknowledged); i++ {
+	for i := 0; i < len(reverse) && (mayAcknowledgeLater || acknowledgement == nil); i++ {
 		if reverse[i].Acknowledges(sequence + 1) {
 			return false
 		}
-		isAcknowledged = isAcknowledged || reverse[i].Acknowledges(earliest.GetEnd())
+		if acknowledgement == nil && reverse[i].Acknowledges(earliest.GetEnd()) {
+			acknowledgement = &reverse[i]
+		}
 	}
-	if !isAcknowledged {
-		_, isAcknowledged = h.findSegment(direction.Reverse(), offset+1, offset+1, func(s *flow.Segment) bool {
-			return s.Acknowledges(earliest.GetEnd())
-		})
+	if acknowledgement == nil {
+		later, _ := h.findSegment(direction.Reverse(), offset+1, offset+1, func(s *flow.Segment) bool { return s.Acknowledges(earliest.GetEnd()) })
+		acknowledgement = later.Segment
 	}
-	return isAcknowledged && earliest.Time < h.tile.Range().Start-flow.RetransmissionBurst &&
-		(direction == flow.Inbound || h.isContinued(offset, sequence))
+	if acknowledgement == nil || earliest.Time >= h.tile.Range().Start-flow.RetransmissionBurst {
+		return false
+	}
+	return direction == flow.Inbound || !h.isReactionTo(acknowledgement, sequence) && h.isContinued(offset, sequence)
+}
+
+// isReactionTo reports whether the host sends the byte at sequence, in the current tile, in the burst that acknowledgement releases.
+// After a timeout, it repeats each further segment so, one round trip after the first.
+func (h *history) isReactionTo(acknowledgement *flow.Segment, sequence uint32) bool {
+	burst := timeline.Range{Start: acknowledgement.Time, End: acknowledgement.Time + flow.RetransmissionBurst}
+	return slices.ContainsFunc(flow.SelectSegments(h.current.Segments[flow.Outbound], burst), func(s flow.Segment) bool {
+		return sequence-s.Sequence < s.Length
+	})
 }
 
 // isContinued reports whether the outbound segments of the tile at offset reach sequence, or a later tile holds their next byte. After a

@@ -54,9 +54,11 @@ type Machine interface {
 	Finish()
 }
 
-// Horizon is how far back a connection is replayed at most, unless Session.MaxPause is longer. It exceeds the largest
-// retransmission timeout and the usual idle timeouts.
+// Horizon is the least of Session.GetHorizon. It exceeds the largest retransmission timeout and the usual idle timeouts.
 const Horizon = int64(144 * time.Second)
+
+// GetHorizon returns how far back a connection is replayed at most.
+func (s *Session) GetHorizon() int64 { return max(Horizon, s.MaxPause) }
 
 // MaxFragmentDelay is how long the rest of a header is awaited for bytes that may as well belong to no message.
 const MaxFragmentDelay = int64(time.Second)

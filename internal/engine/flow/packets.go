@@ -160,6 +160,13 @@ func (c *Connection) GetFlow(direction Direction) wire.Flow {
 	return c.Flow.Reverse()
 }
 
+// Reverse returns the segments of c as the tap of its other end would hold them.
+func (c *Connection) Reverse() *Connection {
+	reversed := &Connection{Flow: c.Flow.Reverse(), Segments: [2][]Segment{Inbound: c.Segments[Outbound], Outbound: c.Segments[Inbound]}, payloads: c.payloads}
+	reversed.UpdateSummary()
+	return reversed
+}
+
 // Packets holds the packets of the described protocols that one host exchanged with others in one tile.
 // It is immutable.
 type Packets struct {

@@ -60,9 +60,9 @@ func (s *plainSummary) summarizeConnection(c *Connection) {
 		s.isInOrder[direction] = s.isInOrder[direction] && s.IsPlain && s.Spaces[direction].End == segments[len(segments)-1].GetEnd()
 		if s.isInOrder[direction] && isTCP {
 			first := &segments[0]
-			isEarly := first.Time < timeline.TileAt(first.Time).Range().End-RetransmissionBurst
-			s.IsSettled[direction] = isEarly &&
-				slices.ContainsFunc(c.Segments[1-direction], func(reverse Segment) bool { return reverse.Acknowledges(first.GetEnd()) })
+			deadline, reverse := timeline.TileAt(first.Time).Range().End-RetransmissionBurst, c.Segments[1-direction]
+			index := slices.IndexFunc(reverse, func(answer Segment) bool { return answer.Acknowledges(first.GetEnd()) })
+			s.IsSettled[direction] = index >= 0 && first.Time < deadline && (Direction(direction) == Inbound || reverse[index].Time < deadline)
 		}
 	}
 	for direction, segment := range c.IterateSegments() {

@@ -49,7 +49,8 @@ func (p *peerTap) hasAlteredCopy(absent *link.Segment) bool {
 		for i := range near {
 			own, payload := &near[i], local.GetPayload(&near[i])
 			isRenumbered := measureDistance(own.Time, absent.Time) <= absent.Uncertainty+offsetMargin &&
-				differsOnlyIn(header.Sequence, payload, absent.Payload)
+				differsOnlyIn(header.Sequence, payload, absent.Payload) &&
+				!(isInSequence(local.Segments[absent.Direction], own.Time) && isInSequence(absent.Source.Segments[absent.Direction.Reverse()], absent.PeerTime))
 			if own.Length != absent.Length || own.Sequence != absent.Sequence && !isRenumbered || isAtPeer(local, own) {
 				continue
 			}
@@ -65,6 +66,20 @@ func (p *peerTap) hasAlteredCopy(absent *link.Segment) bool {
 		}
 	}
 	return false
+}
+
+// isInSequence reports whether the numbers of those of datagrams at time lie between their neighbours', or adjoin the only one. An
+// altered number would not, so two such datagrams that only one tap each holds are two misses.
+func isInSequence(datagrams []flow.Segment, time int64) bool {
+	first := len(flow.SelectSegments(datagrams, timeline.Range{End: time}))
+	end := first + len(flow.SelectSegments(datagrams, newRangeAround(time, 0)))
+	near, isEnclosed := datagrams[max(first-1, 0):min(end+1, len(datagrams))], first > 0 && end < len(datagrams)
+	for i := 1; i < len(near); i++ {
+		if gap := flow.Subtract(near[i].Sequence, near[i-1].GetEnd()); gap < 0 || gap > 0 && !isEnclosed {
+			return false
+		}
+	}
+	return len(near) > 1
 }
 
 // decodeFields returns the field values of the messages that datagram has with payload.

@@ -55,10 +55,8 @@ func (s *endSearch) isMisattributed(connection *flow.Connection) bool {
 	if connection.IsMulticast || !s.isServiceAddress(connection.Flow.Source) || !s.model.Deployment.ShareTap(s.host, connection.Peer) {
 		return false
 	}
-	atPeer, search := *connection, *s
-	atPeer.Flow, search.client = connection.Flow.Reverse(), connection.Peer
-	atPeer.Segments[flow.Inbound], atPeer.Segments[flow.Outbound] = connection.Segments[flow.Outbound], connection.Segments[flow.Inbound]
-	atPeer.UpdateSummary()
-	_, found := search.findRemoteHolder(&atPeer)
+	search := *s
+	search.client = connection.Peer
+	_, found := search.findRemoteHolder(connection.Reverse())
 	return found
 }

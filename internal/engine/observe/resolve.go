@@ -58,6 +58,8 @@ func (r *reader) readResolved(tile timeline.Tile) *resolvedPackets {
 		for i := range captured.Connections {
 			if connection := &captured.Connections[i]; search.isMisattributed(connection) {
 				resolutions = append(resolutions, resolution{connection: i, flow: connection.Flow, isMisattributed: true, peer: connection.Peer})
+			} else if tuple, isCopy := r.findUntranslatedFlow(connection, tile); isCopy {
+				resolutions = append(resolutions, resolution{connection: i, flow: tuple, isTranslated: true, peer: connection.Peer})
 			} else if r.needsResolution(connection) {
 				unresolved = append(unresolved, i)
 				candidates = append(candidates, r.listCandidatePeers(connection.Flow)...)

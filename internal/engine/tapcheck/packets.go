@@ -195,15 +195,19 @@ func (s *tableSurvey) describeAmbiguousFlow() string {
 		"so their direction is unknown; let senders use their host's own address"
 }
 
-// describeForeignTraffic ignores one-way traffic beside the host's own, since a switch floods such frames to every port.
+// describeForeignTraffic ignores one-way traffic, since a switch floods such frames to every port. Only datagrams can be all that the
+// capture of another host holds, so they count unless the host has packets of its own.
 func (s *tableSurvey) describeForeignTraffic() string {
 	flows, _ := s.listRecognizedFlows(route.Foreign)
-	if len(flows) > 0 && s.hasOwnTraffic {
+	if len(flows) > 0 {
+		hasOwnPackets := slices.ContainsFunc(s.flows, func(other flowSurvey) bool { return other.kind == route.ToPeer || other.kind == route.ToUnknownPeer })
 		isCaptured := map[packet.Flow]bool{}
 		for _, flow := range s.table.Flows {
 			isCaptured[flow] = true
 		}
-		flows = slices.DeleteFunc(flows, func(flow packet.Flow) bool { return !isCaptured[flow.Reverse()] })
+		flows = slices.DeleteFunc(flows, func(flow packet.Flow) bool {
+			return !isCaptured[flow.Reverse()] && (hasOwnPackets || flow.Protocol == packet.TCP)
+		})
 	}
 	if len(flows) == 0 {
 		return ""

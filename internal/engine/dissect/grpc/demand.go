@@ -101,11 +101,11 @@ func (m *machine) demandCall(demand *dissect.Demand, own *call) {
 func (m *machine) demandName(demand *dissect.Demand, own *call, from side, k *mark, isUnsettled bool) {
 	age := int64(own.id / 2)
 	// At half of its present rate, the connection would have started within the horizon.
-	isStartNear := age < maxYoungCallCount && age*(m.session.Window.End-m.session.Window.Start)/2 < int64(max(m.openedCount, 1))*dissect.Horizon
+	isStartNear := age < maxYoungCallCount && age*(m.session.Window.End-m.session.Window.Start)/2 < int64(max(m.openedCount, 1))*m.session.GetHorizon()
 	// Earlier calls are samples of a method too. A status recurs only in a table that changes.
 	mayRecur := m.openedCount < maxEvictionCallCount && (from == client || len(m.tables[from].entries) > 0)
 	if followsHole := k.epoch > 1; k.exists() && !followsHole && (age < maxNewCallCount || isUnsettled && (isStartNear || mayRecur)) {
-		demand.History = dissect.Horizon
+		demand.History = m.session.GetHorizon()
 	}
 }
 

@@ -175,7 +175,8 @@ func (m *machine) findCut(response *message) *dissect.Closing {
 	if response.isEventStream() && (closing.First-response.time > maxBodyDuration || !closing.IsReset && response.End <= end) {
 		return nil
 	}
-	isWithin := closing.Position <= end || closing.Position < response.End || closing.Position == response.End && !response.hasEnd()
+	isWithin := closing.Position <= end || closing.Position < response.End || closing.Position == response.End && !response.hasEnd() ||
+		closing.IsReset && !response.hasEnd() && server.Acknowledged <= end // the network has lost the further chunks
 	if response.phase == untilClose && closing.IsReset || m.responses.isIncomplete(response) && isWithin {
 		return closing
 	}

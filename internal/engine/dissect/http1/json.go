@@ -2,15 +2,22 @@ package http1
 
 import (
 	"bytes"
+	"compress/flate"
 	"compress/gzip"
+	"compress/zlib"
 	"errors"
 	"fmt"
 	"io"
+	"mime"
 	"net/http/httputil"
 	"slices"
 	"strconv"
+	"strings"
+	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
+	"golang.org/x/text/encoding/ianaindex"
+	"golang.org/x/text/encoding/unicode"
 
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/protocol"
@@ -58,11 +65,16 @@ func (r *jsonReader) readBody(f *framer, framed *message, acknowledged int, desc
 	size := min(framed.End-start, MaxJSONSize)
 	data := f.stream.Peek(start, size)
 	data = data[:min(len(data), size)]
-	document, isTooLong := r.decodeContent(framed, data)
+	document, isTooLong, isEmpty := r.decodeContent(framed, data)
+	if last := len(document) - 1; last >= 0 && '0' <= document[last] && document[last] <= '9' && !isTooLong && framed.hasEnd() && start+len(data) == framed.End {
+		document = append(slices.Clip(document), ' ') // so that setValues takes a number that ends the body for whole
+	}
 	r.decoder.Reset(bytes.NewBuffer(document), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
 	err := r.readValue(r.fields, 0)
 	isCut := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
 	switch end := start + len(data); {
+	case (err == nil || err == errAllFound) && r.hasInvalidText(document):
+		return bodyMalformed
 	case err == nil || err == errAllFound:
 		return bodyRead
 	case isCut && (isTooLong || len(data) == MaxJSONSize):
@@ -71,24 +83,56 @@ func (r *jsonReader) readBody(f *framer, framed *message, acknowledged int, desc
 		return bodyMissed
 	case isCut && (end < framed.End || !framed.hasEnd()):
 		return bodyUnfinished
-	case framed.hasMediaType("json") && len(data) > 0: // any other body, such as the error page of a proxy, has no fields
+	case framed.hasMediaType("json") && !isEmpty: // any other body, such as the error page of a proxy, has no fields
 		return bodyMalformed
 	}
 	return bodyRead
 }
 
-// decodeContent returns as much of the content of framed as data, the start of its body, holds.
-func (r *jsonReader) decodeContent(framed *message, data []byte) (content []byte, isTooLong bool) {
+// decodeContent returns as much of the content of framed as data, the start of its body, holds, in UTF-8 if it declares its charset.
+// isEmpty says that nothing was sent, as opposed to nothing that can be decoded.
+func (r *jsonReader) decodeContent(framed *message, data []byte) (content []byte, isTooLong, isEmpty bool) {
+	var err error
 	if framed.isChunked {
-		data, _ = io.ReadAll(httputil.NewChunkedReader(bytes.NewReader(data)))
+		data, err = io.ReadAll(httputil.NewChunkedReader(bytes.NewReader(data)))
 	}
-	if !bytes.HasPrefix(data, []byte{0x1f, 0x8b}) {
-		return bytes.TrimPrefix(data, []byte("\ufeff")), false
+	var inflater io.Reader
+	if bytes.HasPrefix(data, []byte{0x1f, 0x8b}) {
+		inflater, err = &r.inflater, r.inflater.Reset(bytes.NewReader(data))
+	} else if coding, _ := framed.findHeader("Content-Encoding"); len(data) > 0 && bytes.EqualFold(coding, []byte("deflate")) {
+		if inflater, err = zlib.NewReader(bytes.NewReader(data)); err != nil { // some servers omit the zlib header
+			inflater, err = flate.NewReader(bytes.NewReader(data)), nil
+		}
 	}
-	if r.buffer.Reset(); r.inflater.Reset(bytes.NewReader(data)) == nil {
-		r.buffer.ReadFrom(io.LimitReader(&r.inflater, MaxJSONSize))
+	if inflater != nil {
+		if r.buffer.Reset(); err == nil {
+			_, err = r.buffer.ReadFrom(io.LimitReader(inflater, MaxJSONSize))
+		}
+		data, isTooLong = r.buffer.Bytes(), r.buffer.Len() == MaxJSONSize
 	}
-	return r.buffer.Bytes(), r.buffer.Len() == MaxJSONSize
+	return convertCharset(framed, bytes.TrimPrefix(data, []byte("\ufeff"))), isTooLong, len(data) == 0 && err == nil
+}
+
+// convertCharset returns content, of framed, in UTF-8. It trusts valid UTF-8 more than the declaration, which is often a default.
+func convertCharset(framed *message, content []byte) []byte {
+	if utf8.Valid(content) {
+		return content
+	}
+	mediaType, _ := framed.findHeader("Content-Type")
+	_, parameters, _ := mime.ParseMediaType(string(mediaType))
+	if charset, _ := ianaindex.IANA.Encoding(parameters["charset"]); charset != nil && charset != unicode.UTF8 {
+		if converted, err := charset.NewDecoder().Bytes(content); err == nil {
+			return converted
+		}
+	}
+	return content
+}
+
+// hasInvalidText reports whether a field with failure values has bytes of document that are not UTF-8, and so may be one of those.
+func (r *jsonReader) hasInvalidText(document []byte) bool {
+	return slices.ContainsFunc(r.fields, func(field *protocol.Field) bool {
+		return len(field.FailureValues) > 0 && strings.ContainsRune(r.values[field.Index].Text, utf8.RuneError)
+	}) && !utf8.Valid(document)
 }
 
 // readValue consumes the next value. The first depth tokens of the pointer of each of fields lead to it.
@@ -173,7 +217,7 @@ func (m *machine) readBodyFields(event *wire.Event, direction flow.Direction, fr
 		}
 		return
 	case bodyMalformed:
-		problem = "is not valid JSON, or has an encoding other than gzip"
+		problem = "is not valid JSON, or has an encoding other than gzip or deflate"
 	case bodyTooLong:
 		problem = fmt.Sprintf("lacks a field within its first %d bytes", MaxJSONSize)
 	default:

@@ -108,7 +108,7 @@ func (m *machine) addResponses() {
 			}
 		}
 		m.session.CountUnit("HTTP responses")
-		if response.isInterim() || request == nil && !m.mayAnswerLostRequest(response) {
+		if response.isInterim() || response.switchesToCalls() || request == nil && !m.mayAnswerLostRequest(response) {
 			continue
 		}
 		if event := m.addResponse(request, response, when); event != nil && request != nil && !m.requests.isOpened {

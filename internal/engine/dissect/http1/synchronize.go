@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"kilntrace/internal/engine/dissect"
 	"kilntrace/internal/model/wire"
 )
 
@@ -35,7 +34,7 @@ func (m *machine) getHistoryDemand() int64 {
 		return 0
 	}
 	if m.AreRolesAssumed && m.countUndecodedTurns() < maxTurnCount {
-		return dissect.Horizon
+		return m.session.GetHorizon()
 	}
 	if !m.session.EndsCallsInSpan(m.ToClient) && !m.requests.mayStartInSpan() && !m.responses.mayStartInSpan() {
 		if count := m.countUndecodedTurns(); count >= maxTurnCount || m.surveyTurns().count > 0 ||
@@ -44,10 +43,10 @@ func (m *machine) getHistoryDemand() int64 {
 		} else if count == 0 {
 			return maxBodyDuration
 		}
-		return dissect.Horizon
+		return m.session.GetHorizon()
 	}
 	if m.lacksRequest() || !m.isSynchronized() {
-		return dissect.Horizon
+		return m.session.GetHorizon()
 	}
 	return 0
 }

@@ -91,6 +91,15 @@ func (h *head) hasMediaType(substrings ...string) bool {
 	return slices.ContainsFunc(substrings, func(substring string) bool { return bytes.Contains(bytes.ToLower(mediaType), []byte(substring)) })
 }
 
+// switchesToCalls reports whether h upgrades its connection to HTTP/2 or TLS. The reply to its request then follows in that protocol.
+func (h *head) switchesToCalls() bool {
+	if h.status != statusSwitchingProtocols {
+		return false
+	}
+	name, _ := h.findHeader("Upgrade")
+	return slices.ContainsFunc([]string{"h2", "http/", "tls/"}, func(prefix string) bool { return bytes.HasPrefix(bytes.ToLower(name), []byte(prefix)) })
+}
+
 // isEventStream reports whether h starts server-sent events. Such a body has no end that would be a success.
 func (h *head) isEventStream() bool { return h.hasMediaType("text/event-stream") }
 

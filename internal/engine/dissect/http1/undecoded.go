@@ -11,6 +11,9 @@ func (m *machine) diagnoseUndecoded() {
 	session := m.session
 	clientHost, _ := session.GetHosts(m.ToServer)
 	switch {
+	case m.isTunnel() && m.responses.getLast().switchesToCalls() && (m.requests.stream.HasCurrent() || m.responses.stream.HasCurrent()):
+		session.Causes = append(session.Causes, fmt.Sprintf(
+			"a connection of protocol %q is upgraded to HTTP/2 or TLS, which the codec http1 cannot decode; disable that upgrade", m.described.Name))
 	case m.hasMalformedResponse():
 		session.Causes = append(session.Causes, fmt.Sprintf(
 			"a response on the ports of protocol %q has no valid HTTP/1 status line; see kilntrace capture inspect", m.described.Name))
