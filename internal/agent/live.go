@@ -104,6 +104,9 @@ func Capture(ctx context.Context, config CaptureConfig) error {
 	defer saving.Wait()
 	defer stopSaving()
 	saving.Go(func() { a.drops.saveUnreported(saveContext, a.Spool, savedDropCount) })
+	if lister, knowsCollectors := a.Uploader.(collectorLister); knowsCollectors {
+		saving.Go(func() { a.excluder.excludeCollectors(saveContext, lister) })
+	}
 	pendingSegments := make(chan pendingSegment, draftQueueLength)
 	group.Go(func() error { return a.uploadRecent(uploadContext) })
 	group.Go(func() error { return a.uploadBacklog(uploadContext) })

@@ -196,8 +196,14 @@ func (s *sealer) cutSegment(end int64) pendingSegment {
 		}
 	}
 	s.drops = slices.DeleteFunc(s.drops, func(drop capture.Drop) bool { return drop.Start < end && drop.End <= end })
-	// The next tile probably has as many packets, and one allocation then holds them.
-	s.packets = slices.Grow(s.packets[count:], count+count/4)
+	// The two parts must not share an array, which would keep the data of both alive. The next tile probably has as many packets,
+	// and one allocation then holds them.
+	if rest := s.packets[count:]; count > 0 {
+		s.packets = append(make([]capture.Packet, 0, len(rest)+count+count/4), rest...)
+		clear(rest)
+	} else {
+		sealed.packets = nil
+	}
 	s.size -= measurePackets(sealed.packets)
 	s.sealedEnd = end
 	s.lateCount = 0
