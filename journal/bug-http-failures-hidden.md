@@ -13,4 +13,13 @@ Found by independent testers (models) of field inputs and of unseen applications
 The last case suggests the fix without that condition. A tap that only missed the last chunk would then invent an abort, so the test has both situations.
 Testing only the length of the decoded document, as the third case suggests, would take a corrupt gzip stream for an empty body; the test has that too.
 
+My first version took any number at the end of a body for whole. An existing test showed that `{"route": 3` then has a field whose digits may be cut.
+
+## `clients-truncated-json-without-length-is-success`
+
+Found by an independent tester (a model) of the clients. JSON that broke off in a response without a length counted as unfinished even after the FIN, and nothing reported that.
+The server's first FIN now ends such a body, so it is malformed. Test: `TestJSONThatBreaksOffAtTheCloseIsNamed`.
+
+## Left
+
 I did not decode HTTP/2 after an upgrade, which would be a new codec. *known-52* is unchanged: until a reply after `--max-activation` comes, its packets equal those of a callee that hangs.

@@ -86,3 +86,17 @@ func TestResetAfterALostLastChunkAbortsTheCall(t *testing.T) {
 		}
 	}
 }
+
+func TestJSONThatBreaksOffAtTheCloseIsNamed(t *testing.T) {
+	for body, causeCount := range map[string]int{`{"rows": [1, 2,`: 1, `{"rows": [1, 2]}`: 0} {
+		tap := newServerTap(t, jsonPort)
+		s := tap.newSession(0, 1, 1)
+		s.openConnection()
+		s.sendPayload(toServer, "POST / HTTP/1.0\r\n\r\n")
+		s.sendPayload(toClient, "HTTP/1.0 200 OK\r\nContent-Type: application/json\r\n\r\n"+body)
+		s.closeConnection(toClient)
+		if causes := tap.decodeAll().Causes; len(causes) != causeCount {
+			t.Errorf("the body %q has the causes %q, expected %d", body, causes, causeCount)
+		}
+	}
+}

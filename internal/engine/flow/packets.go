@@ -88,7 +88,7 @@ type Connection struct {
 	SequenceUnit uint32 // see Segment.Sequence
 	IsMulticast  bool   // one address of Flow is that of a group, so each message names its own peer
 
-	HasJoinedFragments bool             // a segment has fragments in the tile before
+	HasJoinedFragments bool             // a segment has fragments in an earlier tile
 	Windows            [2]receiveWindow // by the Direction of the segments; only of the host's own tap
 	payloads           []byte           // shared by the connections of a tile
 	Summary            plainSummary     // only for TCP

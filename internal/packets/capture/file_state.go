@@ -62,7 +62,7 @@ func addFileStates(states map[string]FileState, directory string, remainingDepth
 func (d *Directory) WriteFingerprint(digest io.Writer) error {
 	fmt.Fprintln(digest, d.absent.details)
 	for _, host := range d.Hosts() {
-		paths, err := listAllFiles(d.hostPaths[host])
+		paths, _, err := listAllFiles(d.hostPaths[host])
 		if err != nil {
 			return err
 		}

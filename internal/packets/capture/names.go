@@ -113,30 +113,32 @@ func joinNames(names []string) string {
 // ListFiles returns path if it is a file, or else the capture files in and below the directory, ordered by their
 // first packets. It ignores hidden and empty files, and those that are captures by neither name nor content.
 func ListFiles(path string) ([]string, error) {
-	if info, err := os.Stat(path); err != nil {
-		return nil, &input.Error{Err: err}
-	} else if !info.IsDir() {
-		return []string{path}, nil
-	}
-	firstTimes := map[string]int64{}
-	paths, err := appendCaptureFiles(nil, path, maxDirectoryDepth, firstTimes)
-	slices.SortStableFunc(paths, func(a, b string) int { return cmp.Compare(firstTimes[a], firstTimes[b]) })
+	paths, _, err := listAllFiles([]string{path})
 	return paths, err
 }
 
-func listAllFiles(roots []string) (paths []string, err error) {
+// listAllFiles is ListFiles for each of roots. unreadable holds the ignored files that have the name of a capture.
+func listAllFiles(roots []string) (paths, unreadable []string, err error) {
 	for _, root := range roots {
-		listed, err := ListFiles(root)
+		info, err := os.Stat(root)
 		if err != nil {
-			return nil, err
+			return nil, nil, &input.Error{Err: err}
 		}
+		listed, firstTimes := []string{root}, map[string]int64{}
+		if info.IsDir() {
+			if listed, err = appendCaptureFiles(nil, root, maxDirectoryDepth, firstTimes, &unreadable); err != nil {
+				return nil, nil, err
+			}
+		}
+		slices.SortStableFunc(listed, func(a, b string) int { return cmp.Compare(firstTimes[a], firstTimes[b]) })
 		paths = append(paths, listed...)
 	}
-	return paths, nil
+	return paths, unreadable, nil
 }
 
-// appendCaptureFiles appends the captures in directory, and stores the time of each one's first packet in firstTimes.
-func appendCaptureFiles(paths []string, directory string, remainingDepth int, firstTimes map[string]int64) ([]string, error) {
+// appendCaptureFiles appends the captures in directory, and stores the time of each one's first packet in firstTimes. It adds to
+// unreadable as listAllFiles does.
+func appendCaptureFiles(paths []string, directory string, remainingDepth int, firstTimes map[string]int64, unreadable *[]string) ([]string, error) {
 	if remainingDepth == 0 {
 		return nil, input.Errorf("%s: directories are nested more than %d deep", directory, maxDirectoryDepth)
 	}
@@ -147,17 +149,24 @@ func appendCaptureFiles(paths []string, directory string, remainingDepth int, fi
 	for _, entry := range entries {
 		path := filepath.Join(directory, entry.name)
 		if entry.isDirectory {
-			if paths, err = appendCaptureFiles(paths, path, remainingDepth-1, firstTimes); err != nil {
+			if paths, err = appendCaptureFiles(paths, path, remainingDepth-1, firstTimes, unreadable); err != nil {
 				return nil, err
 			}
 			continue
 		}
+		addUnreadable := func() {
+			if captureFileName.MatchString(entry.name) || otherCompression.MatchString(entry.name) {
+				*unreadable = append(*unreadable, path)
+			}
+		}
 		if entry.isSpecial {
+			addUnreadable()
 			continue
 		}
 		reader, err := OpenFile(path)
 		isOtherFile := (errors.Is(err, errNotCapture) || errors.Is(err, fs.ErrNotExist)) && !captureFileName.MatchString(entry.name)
 		if isOtherFile || errors.Is(err, ErrTruncated) {
+			addUnreadable()
 			continue
 		} else if err != nil {
 			return nil, err

@@ -83,7 +83,7 @@ func (r *Recording) setCoverage(coverage []timeline.Range) {
 
 // indexFiles returns the indexes of the files at or below roots, ordered by their starts.
 func indexFiles(roots []string, spill *spillStore) ([]*fileIndex, error) {
-	paths, err := listAllFiles(roots)
+	paths, unreadable, err := listAllFiles(roots)
 	if err != nil {
 		return nil, err
 	}
@@ -99,9 +99,14 @@ func indexFiles(roots []string, spill *spillStore) ([]*fileIndex, error) {
 	if group.Wait() != nil {
 		return nil, cmp.Or(fileErrors...) // the first in file order, whatever the scheduling
 	}
+	for index, parts := range sections {
+		if len(parts) == 1 && parts[0].covered.IsEmpty() && parts[0].truncation != "" {
+			unreadable = append(unreadable, paths[index])
+		}
+	}
 	files := slices.Concat(sections...)
 	slices.SortStableFunc(files, func(a, b *fileIndex) int { return cmp.Compare(a.covered.Start, b.covered.Start) })
-	return files, nil
+	return files, checkUnreadableFiles(unreadable, files)
 }
 
 // computeBounds makes chunks searchable by bisection although their times need not be ordered.

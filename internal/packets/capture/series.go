@@ -161,7 +161,11 @@ func (s *series) listLackingTime(union []timeline.Range, allSeries []*series) ([
 	}
 	hull := s.files[0].covered.Hull(s.getLast().covered)
 	if packetCount < minSteadyPackets || hull.End-hull.Start < minSteadyLength {
-		return nil, conditionalHoles{}, nil
+		if s.getLast().truncation == "" {
+			return nil, conditionalHoles{}, nil
+		}
+		// It is sparse only as far as it can be read, and shows too few flows for another series to replace it.
+		return timeline.SubtractRanges(union, []timeline.Range{{End: hull.End}}), conditionalHoles{}, nil
 	}
 	lacking := slices.DeleteFunc(timeline.SubtractRanges(union, s.coverage), func(part timeline.Range) bool {
 		isEdge := part.End == hull.Start || part.Start == hull.End && s.getLast().truncation == ""

@@ -13,7 +13,9 @@ const (
 	maxPendingDatagrams = 256
 	maxFragmentCount    = 1024 // per datagram, duplicates included
 	// fragmentTimeout keeps a datagram that lost a fragment from absorbing a later one with the same id.
-	fragmentTimeout = int64(2 * time.Second)
+	fragmentTimeout = MaxFragmentSpan
+	// MaxFragmentSpan is the longest time from the first fragment of a datagram to its last.
+	MaxFragmentSpan = int64(2 * time.Second)
 )
 
 type fragmentHeader struct {

@@ -64,5 +64,6 @@ protocols:
       - name: Post
         kind: call
         fields: [{name: route, json: /route}, {name: stop, json: /stops/1/x~1y}, {name: ok, json: /ok, failure_values: ["false"]}]
+      - {name: Result, kind: reply, status: ["200"], fields: [{name: ok, json: /ok, failure_values: ["false"]}]}
   - {name: opaque, codec: opaque, transport: tcp, ports: ["6379"], messages: [{name: Request, kind: call}, {name: Response, kind: reply}]}
   - {name: grpc, codec: grpc, transport: tcp, ports: ["9000"], proto_files: [store.proto]}

@@ -51,7 +51,8 @@ type jsonReader struct {
 var errAllFound = errors.New("all fields are found")
 
 // readBody sets those of values that described takes from the body of framed, a message of f. Its receiver has the bytes before acknowledged.
-func (r *jsonReader) readBody(f *framer, framed *message, acknowledged int, described *protocol.Message, values []wire.Value) bodyState {
+// hasEnd says that framed ends at its End.
+func (r *jsonReader) readBody(f *framer, framed *message, acknowledged int, hasEnd bool, described *protocol.Message, values []wire.Value) bodyState {
 	r.fields, r.values = r.fields[:0], values
 	for i := range described.Fields {
 		if described.Fields[i].JSON != "" {
@@ -66,8 +67,8 @@ func (r *jsonReader) readBody(f *framer, framed *message, acknowledged int, desc
 	data := f.stream.Peek(start, size)
 	data = data[:min(len(data), size)]
 	document, isTooLong, isEmpty := r.decodeContent(framed, data)
-	if last := len(document) - 1; last >= 0 && '0' <= document[last] && document[last] <= '9' && !isTooLong && framed.hasEnd() && start+len(data) == framed.End {
-		document = append(slices.Clip(document), ' ') // so that setValues takes a number that ends the body for whole
+	if bytes.IndexAny(document[:min(1, len(document))], "-0123456789") == 0 && !isTooLong && hasEnd && start+len(data) == framed.End {
+		document = append(slices.Clip(document), ' ') // so that setValues takes a body that is one number for whole
 	}
 	r.decoder.Reset(bytes.NewBuffer(document), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
 	err := r.readValue(r.fields, 0)
@@ -79,9 +80,9 @@ func (r *jsonReader) readBody(f *framer, framed *message, acknowledged int, desc
 		return bodyRead
 	case isCut && (isTooLong || len(data) == MaxJSONSize):
 		return bodyTooLong
-	case isCut && (end < framed.End || !framed.hasEnd()) && (end < f.stream.GetEnd() || end < acknowledged):
+	case isCut && (end < framed.End || !hasEnd) && (end < f.stream.GetEnd() || end < acknowledged):
 		return bodyMissed
-	case isCut && (end < framed.End || !framed.hasEnd()):
+	case isCut && (end < framed.End || !hasEnd):
 		return bodyUnfinished
 	case framed.hasMediaType("json") && !isEmpty: // any other body, such as the error page of a proxy, has no fields
 		return bodyMalformed
@@ -190,7 +191,12 @@ func (r *jsonReader) setValues(fields []*protocol.Field, depth int, token jsonte
 
 func (m *machine) readBody(direction flow.Direction, framed *message, described *protocol.Message, values []wire.Value) bodyState {
 	const finLength = 1
-	return m.json.readBody(m.getFramer(direction), framed, m.session.GetSender(direction).Acknowledged-finLength, described, values)
+	hasEnd := framed.hasEnd()
+	if framed.phase == untilClose {
+		closing := m.session.FindFirstClose(direction)
+		hasEnd = closing != nil && !closing.IsReset && closing.Position == framed.End
+	}
+	return m.json.readBody(m.getFramer(direction), framed, m.session.GetSender(direction).Acknowledged-finLength, hasEnd, described, values)
 }
 
 // getBodyFieldDeadline returns until when later packets can complete the JSON fields of a message of direction in the session's Span, or 0.

@@ -1,0 +1,53 @@
+package capture
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"kilntrace/internal/packets/capture/capturetest"
+)
+
+func TestUnreadableFileIsAnErrorUnlessItContinuesARotation(t *testing.T) {
+	contents := [][]byte{nil, make([]byte, 4096), capturetest.EncodePcap(t, makeDatagrams(t, 2, 0, 1))[:30]}
+	for _, test := range []struct {
+		whole      []string
+		unreadable string
+		isError    bool
+	}{
+		{[]string{"eth0.pcap"}, "eth1.pcap", true},
+		{[]string{"eth0.pcap", "eth0.pcap1"}, "eth1.pcap.xz", true},
+		{[]string{"eth0-20270108.pcap", "eth0-20270109.pcap"}, "eth1-20270109.pcap", true},
+		{[]string{"eth0.pcap"}, "eth0.pcap1", false},
+		{[]string{"eth0_00001_20270108120000.pcapng"}, "eth0_00002_20270108120100.pcapng", false},
+		{[]string{"dump-1.pcap"}, "dump-2.pcap", false},
+		{[]string{"cap1.pcap", "cap2.pcap"}, "cap3.pcap", false},
+		{[]string{"eth0.pcap"}, "notes.txt", false},
+	} {
+		for index, content := range contents {
+			directory := t.TempDir()
+			for position, name := range test.whole {
+				writePcap(t, directory, name, makeDatagrams(t, 1, int64(10*position), int64(10*position+10)))
+			}
+			if index > 0 && test.unreadable == "notes.txt" {
+				content = []byte("text")
+			}
+			capturetest.WriteFile(t, filepath.Join(directory, test.unreadable), content)
+			recording, err := OpenRecording(directory)
+			if err == nil {
+				recording.Close()
+			}
+			if (err != nil) != test.isError || err != nil && !strings.Contains(err.Error(), test.unreadable) {
+				t.Errorf("%+v with content %d gives the error %v", test, index, err)
+			}
+		}
+	}
+}
+
+func TestFileOfAnInterfaceThatIsCutEarlyEndsTheCoverage(t *testing.T) {
+	directory := t.TempDir()
+	writePcap(t, directory, "eth0.pcap", makeDatagrams(t, 1, 0, 30))
+	cut := capturetest.EncodePcap(t, makeDatagrams(t, 2, 0, 2))
+	capturetest.WriteFile(t, filepath.Join(directory, "eth1.pcap"), cut[:len(cut)-5])
+	requireOnlyHole(t, "cut file", openTestRecording(t, directory), [2]int64{2, 30})
+}
