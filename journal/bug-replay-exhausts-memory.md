@@ -40,6 +40,7 @@ My wrong guess: `Demand.LacksCall` would tell which demands are required. `opaqu
 | Upload of 2.3 GB, `http1` and `opaque` | 2,293 MiB, unpaired | Below 512 MiB, paired |
 | Unnamed gRPC status after 20 and 40 large responses | 329 and 658 MB read | Equal sizes |
 | A small connection beside a large one | 1,642 MiB | Below 512 MiB |
+| The same through a reader and an evicting store, in `observe/retention_test.go` | 1,298 MiB | Below 500 MiB |
 
 Both cases hold. The peak resident sizes were 1,447 MiB (gRPC) and 3,624 MiB (upload), which the tester also saw during the upload alone.
 
