@@ -103,6 +103,14 @@ groups:
         annotations:
           summary: "Collector {{ $labels.instance }} is down."
 
+      # A tiebreaker in a third site may be beyond the reach of Prometheus.
+      - alert: KilntraceTiebreakerUnavailable
+        expr: max(kilntrace_unavailable_tiebreakers) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: The tiebreaker is unreachable or cannot write its catalog, so the loss of a centre may stop the cluster.
+
       # The added byte avoids 0 / 0 on a disk that another program has filled.
       - alert: KilntraceDiskNearlyFull
         expr: kilntrace_free_bytes / (kilntrace_free_bytes + kilntrace_stored_bytes + 1) < 0.1

@@ -89,3 +89,12 @@ tests:
       - {expr: 'ALERTS{alertname=~"KilntraceArchive.*"}', eval_time: 45m, exp_samples: []}
       - {expr: 'count(ALERTS{alertname="KilntraceArchiveBehind",alertstate="firing"})', eval_time: 53m, exp_samples: [{value: 1}]}
       - {expr: 'ALERTS{alertname=~"KilntraceArchive.*"}', eval_time: 58m, exp_samples: []}
+
+  # Only one of two collectors loses the tiebreaker.
+  - interval: 1m
+    input_series:
+      - {series: 'kilntrace_unavailable_tiebreakers{instance="1"}', values: 0+0x20 1+0x20}
+      - {series: 'kilntrace_unavailable_tiebreakers{instance="2"}', values: 0+0x41}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 20m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="KilntraceTiebreakerUnavailable",alertstate="firing"})', eval_time: 25m, exp_samples: [{value: 1}]}

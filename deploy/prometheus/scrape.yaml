@@ -1,4 +1,4 @@
-# A Prometheus configuration that scrapes collectors with reader credentials.
+# A Prometheus configuration that scrapes collectors with reader credentials. List a tiebreaker too.
 global: {scrape_interval: 5s, evaluation_interval: 5s} # the defaults would delay an incident's alert by up to 2 min
 rule_files: [alerts.yaml]
 scrape_configs:

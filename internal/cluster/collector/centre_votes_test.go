@@ -2,7 +2,9 @@ package collector_test
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -136,4 +138,21 @@ func TestSurvivorsOfALostCentreRestartInOrder(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestMetricsShowTheStateOfTheTiebreaker(t *testing.T) {
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f := startCentres(t)
+		checkSeries := func(index int, expected string) {
+			if text, err := f.Client(index).Call(t.Context(), http.MethodGet, "/metrics", nil); !strings.Contains(string(text), "\n"+expected+"\n") {
+				t.Errorf("the metrics of member %d lack %q, with the error %v", index, expected, err)
+			}
+		}
+		checkSeries(tiebreakerIndex, "kilntrace_catalog_disk_error 0")
+		checkSeries(0, "kilntrace_unavailable_tiebreakers 0")
+		f.Partition(f.Machines[:tiebreakerIndex], f.Machines[tiebreakerIndex:])
+		time.Sleep(10 * time.Second)
+		checkSeries(tiebreakerIndex, "kilntrace_catalog_current 0")
+		checkSeries(0, "kilntrace_unavailable_tiebreakers 1")
+	})
 }

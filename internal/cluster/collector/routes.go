@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"kilntrace/internal/cluster/api"
@@ -71,6 +73,7 @@ func (n *Node) registerMembershipRoutes() {
 	n.Handle("GET "+membership.HeartbeatPath, credentials.Collector, api.HandlerFunc(n.cluster.ServeHeartbeat))
 	n.Handle("GET "+catalog.PathPrefix, credentials.Collector, n.cluster.Handler())
 	n.Handle("POST "+catalog.PathPrefix, credentials.Collector, n.cluster.Handler())
+	n.cluster.RegisterMetrics(promauto.With(prometheus.WrapRegistererWithPrefix(metricPrefix, n.registry)))
 	n.Handle("GET /metrics", credentials.Reader, promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}))
 }
 

@@ -7,9 +7,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-
 	"kilntrace/internal/base/fileutil"
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/cluster/api"
@@ -35,8 +32,6 @@ func (n *Node) openTiebreaker() error {
 		return err
 	}
 	n.cluster.DescribeStorage = func() api.CollectorStatus { return api.CollectorStatus{State: api.CollectorReady} }
-	promauto.With(n.registry).NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + "catalog_index", Help: "Index of the last applied catalog entry."},
-		func() float64 { return float64(n.CatalogIndex()) })
 	n.Handle("/", credentials.Any, api.HandlerFunc(func(http.ResponseWriter, *http.Request) error {
 		return api.Errorf(http.StatusServiceUnavailable, "%s is a tiebreaker, which has no segments; use a collector", n.Self().Address)
 	}))

@@ -17,7 +17,7 @@ import (
 // Decommission marks a collector as draining; it leaves by itself once its segments are copied.
 // A collector that is down cannot drain, and is removed only on request.
 func (s Service) Decommission(r *http.Request, request api.DecommissionRequest) (api.Member, error) {
-	member, _, err := membership.CommitChange(s.Cluster, r, func(state *catalog.State) (*catalog.Command, api.Member, error) {
+	member, _, err := membership.CommitChange(s.Cluster, r, request, func(state *catalog.State) (*catalog.Command, api.Member, error) {
 		return s.planDecommission(r.Context(), state, request)
 	})
 	return member, err

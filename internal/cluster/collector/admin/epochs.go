@@ -75,7 +75,7 @@ func (s Service) RemoveEpoch(r *http.Request) ([]api.EpochInfo, error) {
 	if err != nil {
 		return nil, err
 	}
-	removed, _, err := membership.CommitChange(s.Cluster, r,
+	removed, _, err := membership.CommitChange(s.Cluster, r, nil,
 		func(state *catalog.State) (*catalog.Command, []api.EpochInfo, error) {
 			command := catalog.Command{RemoveEpoch: &removal}
 			ranges, err := listRanges(state, removal), state.CheckRemoval(removal)

@@ -44,8 +44,8 @@ func (s Service) AddHold(r *http.Request, hold api.Hold) (created api.CreatedHol
 		return created, err
 	}
 	hold.Start, hold.End = hold.Start.UTC(), hold.End.UTC()
-	requested := hold
-	_, state, err := membership.CommitChange(s.Cluster, r, func(state *catalog.State) (*catalog.Command, string, error) {
+	requested, isPrepared := hold, false
+	id, state, err := membership.CommitChange(s.Cluster, r, requested, func(state *catalog.State) (*catalog.Command, string, error) {
 		hosts := s.Models.ListHosts(state)
 		for _, host := range hold.Hosts { // a misspelt name would silently hold nothing
 			if _, found := slices.BinarySearch(hosts, host); !found {
@@ -59,7 +59,7 @@ func (s Service) AddHold(r *http.Request, hold api.Hold) (created api.CreatedHol
 		if requested.Inputs != nil && state.Protocol < 4 {
 			return nil, "", input.Errorf("a hold can have inputs only once every collector is upgraded")
 		}
-		hold = requested
+		hold, isPrepared = requested, true
 		hold.Author = getAuthor(r, state)
 		hold.Start = time.Unix(0, span.Start).UTC()
 		hold = holds.MergeRequest(state.Holds, hold)
@@ -67,6 +67,11 @@ func (s Service) AddHold(r *http.Request, hold api.Hold) (created api.CreatedHol
 	})
 	if err != nil {
 		return created, err
+	} else if id != hold.ID { // an earlier release has stored the key without a digest
+		return created, membership.NewReusedKeyError("hold " + id)
+	}
+	if index := slices.IndexFunc(state.Holds, func(stored api.Hold) bool { return stored.ID == id }); index >= 0 && !isPrepared {
+		hold = state.Holds[index]
 	}
 	hosts := slices.DeleteFunc(s.Models.ListHosts(state), func(host string) bool { return !hold.IncludesHost(host) })
 	missing := s.Status.ListMissing(r.Context(), state, hosts, hold.Range())
@@ -114,7 +119,7 @@ func (s Service) ListHolds(r *http.Request) ([]api.Hold, error) {
 func (s Service) ReleaseHold(r *http.Request) (api.Hold, error) {
 	id := r.PathValue("id")
 	var released api.Hold
-	hold, _, err := membership.CommitChange(s.Cluster, r, func(state *catalog.State) (*catalog.Command, api.Hold, error) {
+	hold, _, err := membership.CommitChange(s.Cluster, r, nil, func(state *catalog.State) (*catalog.Command, api.Hold, error) {
 		command := catalog.Command{ReleaseHold: id}
 		if index := slices.IndexFunc(state.Holds, func(hold api.Hold) bool { return hold.ID == id }); index >= 0 {
 			released = state.Holds[index]

@@ -17,7 +17,7 @@ func (s Service) PreferEpoch(r *http.Request, request api.PreferenceRequest) ([]
 		return nil, err
 	}
 	preference := catalog.Preference{Host: request.Host, Epoch: id, Revises: request.Force}
-	_, state, err := membership.CommitChange(s.Cluster, r, func(state *catalog.State) (_ *catalog.Command, _ struct{}, err error) {
+	_, state, err := membership.CommitChange(s.Cluster, r, request, func(state *catalog.State) (_ *catalog.Command, _ struct{}, err error) {
 		if !slices.ContainsFunc(state.Hosts[request.Host].Disputes, preference.Resolves) {
 			err = input.Errorf("epoch %016x of host %q shares no undecided time with a clone; --force revises an earlier choice", id, request.Host)
 		}

@@ -56,7 +56,7 @@ func (r *Registry) publishModel(request *http.Request, data []byte, from time.Ti
 	if from.IsZero() {
 		clockLead, leadErr = r.measureClockLead(request.Context())
 	}
-	info, state, err := membership.CommitChange(r.cluster, request,
+	info, state, err := membership.CommitChange(r.cluster, request, published.Version,
 		func(state *catalog.State) (*catalog.Command, api.ModelInfo, error) {
 			published.PublishedAt = r.cluster.GetTime().UTC()
 			command := planPublication(state, published, from, clockLead)
