@@ -45,12 +45,13 @@ var AuditActions = []AuditAction{ActionQuery, ActionExport, ActionReadPackets, A
 // AuditOutcome is the stage of a request that an AuditRecord states.
 type AuditOutcome string
 
-// The outcomes. A change has a second record with OutcomeSucceeded or OutcomeFailed, unless its collector crashes first.
+// The outcomes. A change has a second record with one of the last three, unless its collector crashes first.
 const (
 	OutcomeAccepted  AuditOutcome = "accepted" // authorized; durable before any response or change
 	OutcomeDenied    AuditOutcome = "denied"
 	OutcomeSucceeded AuditOutcome = "succeeded"
 	OutcomeFailed    AuditOutcome = "failed"
+	OutcomeUnknown   AuditOutcome = "unknown" // it was proposed, and may have taken effect despite the error
 )
 
 // AuditRecord is one line of the audit log.

@@ -2,6 +2,7 @@ package collector_test
 
 import (
 	"context"
+	"errors"
 	"os"
 	"slices"
 	"testing"
@@ -171,6 +172,35 @@ func TestRepairedCopiesExpireWithTheirOriginals(t *testing.T) {
 				}
 			}
 			time.Sleep(batchInterval)
+		}
+	})
+}
+
+// An earlier release may have left this layout: the second centre is full of copies that it has twice, and lacks other segments.
+func TestFullCentreDeletesItsDuplicatesForSegmentsThatItLacks(t *testing.T) {
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		const diskSize = 2 << 20
+		f := startFixture(t, 7, configureCentres(3, func(index int, config *collector.Config) {
+			if config.Retention = 10 * time.Minute; index >= 3 {
+				config.MaxStoredBytes = diskSize
+			}
+		}))
+		epoch, tileCount := makeLiveEpoch(1, -1), 0
+		f.uploadTiles(epoch, -1, 0)
+		f.Stop(5)
+		for ; f.Nodes[3].GetReplica().GetUsage().FreeBytes > diskSize/50; tileCount += 100 {
+			f.storeTiles(epoch, tileCount, tileCount+100, 0, 3, 4)
+			if tileCount%2000 == 0 {
+				requireSuccess(t, errors.Join(f.Nodes[3].GetReplica().Seal(), f.Nodes[4].GetReplica().Seal()))
+			}
+		}
+		f.storeTiles(epoch, tileCount, tileCount*3/2, 0, 1, 2)
+		time.Sleep(5 * time.Minute)
+		if count := f.countSegments(3, 4); count != tileCount*3/2 {
+			t.Errorf("the full centre has %d of %d segments", count, tileCount*3/2)
+		}
+		if count := f.Nodes[0].CountUnderReplicated(); count > 0 {
+			t.Errorf("%d partitions are under-replicated, although the other centre has space for third copies", count)
 		}
 	})
 }

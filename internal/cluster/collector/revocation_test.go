@@ -1,6 +1,7 @@
 package collector_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"kilntrace/internal/cluster/collector"
 	"kilntrace/internal/cluster/collector/collectortest"
 	"kilntrace/internal/cluster/credentials"
+	"kilntrace/internal/cluster/memnet"
 )
 
 // sendRequest returns the status of a request to collector 0 with the credentials name.
@@ -211,4 +213,46 @@ func TestDecommissionKeepsEveryAuditRecord(t *testing.T) {
 			t.Errorf("%d of %d answered requests are not in the log", len(absent), len(expected))
 		}
 	})
+}
+
+func TestAuditLogNeverCallsACommittedChangeFailed(t *testing.T) {
+	for expected, cutsMajority := range map[api.AuditOutcome]bool{api.OutcomeSucceeded: false, "unknown": true} {
+		t.Run(string(expected), func(t *testing.T) {
+			collectortest.RunVirtual(t, func(t *testing.T) {
+				f := startAccessFixture(t)
+				f.Impair(f.Machines[:1], f.Machines[1:], memnet.Condition{Delay: 20 * time.Millisecond})
+				time.Sleep(3 * time.Second)
+				ctx, cancel := context.WithCancel(t.Context())
+				go func() { // the first collector leads, and the others have the entry before it learns so
+					defer cancel()
+					for before := getLogSize(t, f.Directories[1]); getLogSize(t, f.Directories[1]) == before; {
+						time.Sleep(time.Millisecond)
+					}
+					if cutsMajority {
+						f.Partition(f.Machines[:1], f.Machines[1:])
+					}
+				}()
+				_, _ = f.connectClient(0, "admin").AddHold(ctx, api.Hold{Start: time.Now(), End: time.Now().Add(time.Hour), Note: "marker"})
+				time.Sleep(15 * time.Second)
+				f.Heal()
+				f.WaitUntilReady()
+				var outcomes []api.AuditOutcome
+				_, err := f.Client(1).ReadAuditLog(t.Context(), api.AuditFilter{Action: api.ActionHold}, func(record api.AuditRecord) error {
+					outcomes = append(outcomes, record.Outcome)
+					return nil
+				})
+				holds := f.Nodes[1].GetCluster().GetState().Holds
+				if err != nil || len(holds) != 1 || !slices.Equal(outcomes, []api.AuditOutcome{api.OutcomeAccepted, expected}) {
+					t.Errorf("the holds are %v, and the outcomes %v with the error %v; expected one hold and %s", holds, outcomes, err, expected)
+				}
+			})
+		})
+	}
+}
+
+// getLogSize returns the bytes of the catalog log in directory, without the zeros that follow its last record.
+func getLogSize(t *testing.T, directory string) int {
+	data, err := os.ReadFile(filepath.Join(directory, "catalog.log"))
+	requireSuccess(t, err)
+	return len(bytes.TrimRight(data, "\x00"))
 }

@@ -33,6 +33,9 @@ import (
 // maxCatalogAge exceeds the period at which a member confirms its catalog, so a request seldom has to.
 const maxCatalogAge = 3 * time.Second
 
+// changeTimeout limits a change, including its body.
+const changeTimeout = 2 * time.Minute
+
 var errNoCredentials = input.Errorf("the cluster runs without --credentials, so it has neither certificates nor an audit log")
 
 // Guard is safe for concurrent use.
@@ -265,9 +268,20 @@ func (g *Guard) serveChange(w http.ResponseWriter, r *http.Request, route route,
 		return err
 	}
 	response := &observedResponse{ResponseWriter: w}
+	// A proposal outlives the connection, so its result must be awaited for the record.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), changeTimeout)
+	defer cancel()
 	// The body may take long to arrive. A handler confirms the catalog again before it proposes a change.
-	next.ServeHTTP(response, r.WithContext(catalog.WithAuthorizer(r.Context(), func() error { return g.authorizeRequest(r, route) })))
+	var hasProposed atomic.Bool
+	next.ServeHTTP(response, r.WithContext(catalog.WithAuthorizer(ctx, func() error {
+		err := g.authorizeRequest(r, route)
+		hasProposed.CompareAndSwap(false, err == nil)
+		return err
+	})))
 	record.Outcome, record.Result = response.describeOutcome()
+	if hasProposed.Load() && (response.status >= http.StatusInternalServerError || response.status == http.StatusForbidden) {
+		record.Outcome = api.OutcomeUnknown
+	}
 	// The change has happened, so a failure of this second record must not hide the response.
 	_ = g.recorder.waitForCommit(r.Context(), g.recorder.log.AppendRecord(record))
 	return nil

@@ -54,8 +54,7 @@ type Heartbeat struct {
 	Loss        LossReport `json:"loss,omitzero"`
 	// SoleZone, in a cluster with a tiebreaker, is the zone of all collectors that take its writes, or "" if they are in several.
 	SoleZone string `json:"sole_zone,omitempty"`
-	// IsRestoringZones is the argument of the last Cluster.SetRestoringZones.
-	IsRestoringZones bool `json:"restoring_zones,omitempty"`
+	ZoneRepair
 	// Capacity is about the bytes that its segments may take, or 0 if that is unknown.
 	Capacity int64 `json:"capacity,omitempty"`
 	// RecountRequests counts the calls of Cluster.RequestRecount.
@@ -259,18 +258,18 @@ func (c *Cluster) DescribeSelf() Heartbeat {
 	}
 	upCount, voterCount := c.countVoters()
 	return Heartbeat{
-		Unreachable:      unreachable,
-		Loss:             c.findLossyLink(state.Roster.Members),
-		SoleZone:         soleZone,
-		IsRestoringZones: c.peers.isRestoringZones.Load(),
-		Capacity:         c.peers.capacity.Load(),
-		RecountRequests:  c.peers.recountRequests.Load(),
-		DepartureIndex:   c.GetState().DepartureIndex,
-		IsIsolated:       !c.IsCurrent() || status.CatalogError != "" || 2*upCount < voterCount,
-		Status:           status,
-		Joined:           c.HasJoined(),
-		Incarnation:      c.incarnation,
-		Time:             time.Now().Round(0),
-		Protocol:         api.ProtocolVersion,
+		Unreachable:     unreachable,
+		Loss:            c.findLossyLink(state.Roster.Members),
+		SoleZone:        soleZone,
+		ZoneRepair:      *cmp.Or(c.peers.zoneRepair.Load(), &ZoneRepair{}),
+		Capacity:        c.peers.capacity.Load(),
+		RecountRequests: c.peers.recountRequests.Load(),
+		DepartureIndex:  c.GetState().DepartureIndex,
+		IsIsolated:      !c.IsCurrent() || status.CatalogError != "" || 2*upCount < voterCount,
+		Status:          status,
+		Joined:          c.HasJoined(),
+		Incarnation:     c.incarnation,
+		Time:            time.Now().Round(0),
+		Protocol:        api.ProtocolVersion,
 	}
 }

@@ -75,7 +75,7 @@ type peerTable struct {
 	byID                                           sync.Map // of Peer; each key has one writer
 	recoveryCount, suspicionCount, recountRequests atomic.Uint64
 	capacity                                       atomic.Int64 // see Heartbeat.Capacity
-	isRestoringZones                               atomic.Bool
+	zoneRepair                                     atomic.Pointer[ZoneRepair]
 	weights                                        atomic.Value // of placement.Weights
 	lossVerdict                                    atomic.Pointer[lossVerdict]
 	resumedAt                                      atomic.Pointer[time.Time] // the end of this process's last pause of over longPause

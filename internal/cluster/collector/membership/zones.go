@@ -37,8 +37,16 @@ func (c *Cluster) WaitForSoleZone(ctx context.Context, holder api.Member) bool {
 	return ctx.Err() == nil
 }
 
-// SetRestoringZones tells the other collectors whether this one may still have to copy segments that are in a single zone.
-func (c *Cluster) SetRestoringZones(isRestoring bool) { c.peers.isRestoringZones.Store(isRestoring) }
+// ZoneRepair is a collector's report on its segments that are in a single zone.
+type ZoneRepair struct {
+	// IsRestoringZones says that it has not finished its pass for them, so third copies must wait.
+	IsRestoringZones bool `json:"restoring_zones,omitempty"`
+	// LacksSecondZone says that no other zone has taken some of them.
+	LacksSecondZone bool `json:"lacks_second_zone,omitempty"`
+}
+
+// SetZoneRepair sets the ZoneRepair of this collector's heartbeats.
+func (c *Cluster) SetZoneRepair(report ZoneRepair) { c.peers.zoneRepair.Store(&report) }
 
 // advanceOtherZone moves the best collector of a second zone that takes writes to the second rank, even if it is slow.
 func (c *Cluster) advanceOtherZone(ranked []api.Member) {

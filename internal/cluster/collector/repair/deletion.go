@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"kilntrace/internal/cluster/api"
-	"kilntrace/internal/cluster/catalog"
 	"kilntrace/internal/cluster/hedge"
 	"kilntrace/internal/cluster/placement"
 	"kilntrace/internal/cluster/store"
@@ -31,22 +30,13 @@ func (s *Service) deleteCopies(ctx context.Context, id store.PartitionID, entrie
 	if !isComplete || state.HasDrainingCollector() || len(candidates) == 0 {
 		return nil
 	}
-	isMarked, isDeleted := map[store.Key]bool{}, map[store.Key]bool{}
-	for _, entry := range candidates {
-		isMarked[entry.Key] = true
-	}
-	s.markedKeys.Store(&isMarked)
-	defer s.markedKeys.Store(nil)
-	err = s.visitHolders(ctx, state, candidates, margin, func(entry store.Entry, others []api.Member) {
-		if len(others) >= placement.CopyCount && s.keepsZones(others) {
-			isDeleted[entry.Key] = true
-		}
+	deletedCount, err := s.deleteRedundant(ctx, state.Roster.Members, id, entries, candidates, margin, func(others []api.Member) bool {
+		return len(others) >= placement.CopyCount && s.keepsZones(others)
 	})
-	if err != nil || len(isDeleted) == 0 {
+	if deletedCount == 0 {
 		return err
 	}
-	err = s.replica.Compact(id, slices.DeleteFunc(slices.Clone(entries), func(entry store.Entry) bool { return isDeleted[entry.Key] }))
-	s.cluster.Logger.Info("deleted copies that three other collectors hold", "partition", id, "segments", len(isDeleted), "error", err)
+	s.cluster.Logger.Info("deleted copies that three other collectors hold", "partition", id, "segments", deletedCount, "error", err)
 	// If a holder has failed or begun to drain meanwhile, the others may have counted the deleted copies.
 	if latest, syncErr := s.cluster.SyncState(ctx); syncErr != nil {
 		s.cluster.RequestRecount()
@@ -56,10 +46,32 @@ func (s *Service) deleteCopies(ctx context.Context, id store.PartitionID, entrie
 	return err
 }
 
+// deleteRedundant marks candidates, and deletes those whose other holders among members satisfy isRedundant. It returns their number,
+// even if the deletion fails.
+func (s *Service) deleteRedundant(ctx context.Context, members []api.Member, id store.PartitionID, entries, candidates []store.Entry,
+	margin time.Duration, isRedundant func(others []api.Member) bool) (deletedCount int, err error) {
+	isMarked, isDeleted := map[store.Key]bool{}, map[store.Key]bool{}
+	for _, entry := range candidates {
+		isMarked[entry.Key] = true
+	}
+	s.markedKeys.Store(&isMarked)
+	defer s.markedKeys.Store(nil)
+	err = s.visitHolders(ctx, members, candidates, margin, func(entry store.Entry, others []api.Member) {
+		if isRedundant(others) {
+			isDeleted[entry.Key] = true
+		}
+	})
+	if err != nil || len(isDeleted) == 0 {
+		return 0, err
+	}
+	return len(isDeleted), s.replica.Compact(id, slices.DeleteFunc(slices.Clone(entries), func(entry store.Entry) bool { return isDeleted[entry.Key] }))
+}
+
 // ShrinkPartitions lets old copies expire in time, deletes surplus ones, and moves segments off a full disk, until deadline. A copy
 // that is younger than another by over margin stays. The goroutine that expires partitions must call it.
 func (s *Service) ShrinkPartitions(ctx context.Context, margin time.Duration, deadline time.Time) error {
-	return errors.Join(s.splitAgedPartitions(margin, deadline), s.deleteSurplus(ctx, margin, deadline), s.rebalanceDisk(ctx, margin, deadline))
+	return errors.Join(s.splitAgedPartitions(margin, deadline), s.deleteSurplus(ctx, margin, deadline), s.rebalanceDisk(ctx, margin, deadline),
+		s.freeZoneSpace(ctx, margin, deadline))
 }
 
 // keepsZones reports whether others are in as many zones as a segment needs, or as with this collector.
@@ -68,11 +80,11 @@ func (s *Service) keepsZones(others []api.Member) bool {
 }
 
 // visitHolders calls visit with the other members that hold an unmarked copy of each of entries. It skips an entry with a copy that is
-// older by over margin, since the local one lengthens its retention. Every member must respond.
-func (s *Service) visitHolders(ctx context.Context, state *catalog.State, entries []store.Entry, margin time.Duration,
+// older by over margin, since the local one lengthens its retention. All of members must respond.
+func (s *Service) visitHolders(ctx context.Context, members []api.Member, entries []store.Entry, margin time.Duration,
 	visit func(entry store.Entry, others []api.Member)) error {
 	entries = slices.SortedFunc(slices.Values(entries), func(a, b store.Entry) int { return cmp.Compare(b.ReceivedAt, a.ReceivedAt) })
-	peers, marginSeconds := slices.DeleteFunc(slices.Clone(state.Roster.Members), s.cluster.IsSelf), int64(margin.Seconds())
+	peers, marginSeconds := slices.DeleteFunc(slices.Clone(members), s.cluster.IsSelf), int64(margin.Seconds())
 	for len(entries) > 0 {
 		var keys []store.Key
 		latest := int64(entries[0].ReceivedAt)

@@ -81,7 +81,7 @@ func (s *Service) movePartition(ctx context.Context, state *catalog.State, id st
 	}
 	var candidates []store.Entry
 	transfers := map[api.Member][]store.Key{}
-	err = s.visitHolders(ctx, state, entries, margin, func(entry store.Entry, others []api.Member) {
+	err = s.visitHolders(ctx, state.Roster.Members, entries, margin, func(entry store.Entry, others []api.Member) {
 		ranked := placement.RankByHash(targets, s.cluster.GetWeights(), uint64(entry.Host), timeline.SlotAt(entry.Start))
 		index := slices.IndexFunc(ranked, func(target api.Member) bool {
 			return spareBytes[target] > int64(entry.Size) && !slices.Contains(others, target) && s.keepsZones(append(slices.Clip(others), target))

@@ -56,8 +56,9 @@ type Service struct {
 	markedKeys    atomic.Pointer[map[store.Key]bool] // of deleteCopies
 	surplusPass   surplusPass
 
-	handOverWarning rate.Sometimes
-	oldestReceipts  map[store.PartitionID]time.Time // of sealed partitions, for splitAgedPartitions
+	handOverWarning             rate.Sometimes
+	oldestReceipts              map[store.PartitionID]time.Time // of sealed partitions, for splitAgedPartitions
+	partitionsWithoutDuplicates map[store.PartitionID]bool      // of freeZoneSpace
 	// Only the goroutine of Run uses these. See updateDeferral.
 	defersThirdCopies bool
 	lossSeenAt        time.Time
@@ -70,7 +71,8 @@ func New(cluster *membership.Cluster, local *replica.Replica, records *derived.S
 	s := &Service{
 		cluster: cluster, replica: local, derived: records, retention: retention, scheduler: scheduler,
 		handOverWarning: rate.Sometimes{Interval: time.Minute}, oldestReceipts: map[store.PartitionID]time.Time{},
-		queue: queue{pending: map[store.PartitionID]bool{}, shortages: map[store.PartitionID]shortage{}, urgentAttempts: map[store.PartitionID]int{}},
+		partitionsWithoutDuplicates: map[store.PartitionID]bool{},
+		queue:                       queue{pending: map[store.PartitionID]bool{}, shortages: map[store.PartitionID]shortage{}, urgentAttempts: map[store.PartitionID]int{}},
 		scrubbedBytes: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "scrubbed_bytes_total", Help: "Bytes verified by the scrubber.",
 		}),
@@ -98,7 +100,7 @@ func (s *Service) Run(ctx context.Context) {
 		isBusy = false
 		if slices.ContainsFunc(state.Roster.Members, s.isInGracePeriod) {
 			s.isRepairing.Store(false)
-			s.cluster.SetRestoringZones(len(state.Tiebreakers) > 0)
+			s.cluster.SetZoneRepair(membership.ZoneRepair{IsRestoringZones: len(state.Tiebreakers) > 0})
 			continue // its copies cannot be counted, and are probably intact
 		}
 		if losses := s.describeLosses(state); losses != lastLosses {
@@ -111,6 +113,9 @@ func (s *Service) Run(ctx context.Context) {
 		if recoveryCount != lastRecoveryCount || spareCount > lastSpareCount || exclusionCount < lastExclusionCount {
 			s.queue.retryShortages(lacksZone, lacksCopy)
 			s.queue.addUrgent(s.queue.listShortages(lacksSecondZone)...)
+			if s.lacksZoneCopies(state) {
+				s.lossSeenAt = time.Now() // the other zone has the first claim on the new space
+			}
 		}
 		senderCount := len(slices.DeleteFunc(slices.Clone(state.Roster.Members), func(member api.Member) bool { return !s.isOtherSender(member) }))
 		if senderCount < max(lastSenderCount, 1) {
@@ -131,7 +136,9 @@ func (s *Service) Run(ctx context.Context) {
 // segments that are in a single zone, since they would take the space that those need.
 func (s *Service) updateDeferral(state *catalog.State) {
 	hasTiebreaker, isRestoring := len(state.Tiebreakers) > 0, s.queue.hasUrgent()
-	s.cluster.SetRestoringZones(hasTiebreaker && isRestoring)
+	s.cluster.SetZoneRepair(membership.ZoneRepair{
+		IsRestoringZones: hasTiebreaker && isRestoring, LacksSecondZone: len(s.queue.listShortages(lacksSecondZone)) > 0,
+	})
 	defers := hasTiebreaker && (isRestoring || time.Since(s.lossSeenAt) < lossNoticeDelay ||
 		slices.ContainsFunc(state.Roster.Members, func(member api.Member) bool {
 			return !s.cluster.IsSelf(member) && !s.hasLostCopies(member) && s.cluster.GetPeer(member.ID).IsRestoringZones

@@ -88,7 +88,7 @@ func (s *Service) shrinkPartition(ctx context.Context, id store.PartitionID, mar
 
 // findSurplus returns those of entries for which three other holders precede this collector.
 func (s *Service) findSurplus(ctx context.Context, entries []store.Entry, margin time.Duration) (surplus []store.Entry, err error) {
-	err = s.visitHolders(ctx, s.cluster.GetState(), entries, margin, func(entry store.Entry, others []api.Member) {
+	err = s.visitHolders(ctx, s.cluster.GetState().Roster.Members, entries, margin, func(entry store.Entry, others []api.Member) {
 		ranked := placement.RankByHash(append(others, s.cluster.Self()), s.cluster.GetWeights(), uint64(entry.Host), timeline.SlotAt(entry.Start))
 		if slices.IndexFunc(ranked, s.cluster.IsSelf) >= placement.CopyCount {
 			surplus = append(surplus, entry)
