@@ -1,0 +1,16 @@
+# Audit records were lost, never written, or wrong
+
+**Found by** two independent testers (models) of the operator's tools. The tests are in `collector/revocation_test.go`, and each failed before.
+
+**`operator-decommission-drops-audit-records`.** Peers pull the log once a second, and a collector left as soon as its segments were copied: 99 of 176 answered requests were absent in the test.
+Before it retires, it now closes its own writer, so that the existing hedge writes its records on peers, and asks the others to copy its files. Two must succeed.
+Comparing their lists instead does not work: a peer with a smaller limit and a new peer that has only the latest files look alike. A peer of an earlier release counts as a success, as before.
+My first version hung in virtual time, since a second caller now waited for a `sync.Mutex` that is held across a call.
+
+**`operator-audit-omits-denied-uploads`.** Only the guard recorded denials, but two handlers and the check of the origin answer 403 too. One handler around the server now records every 403.
+Denials count as equal by certificate and route, no longer by message, since an agent could otherwise fill the log with invented host names.
+
+**`operations-audit-calls-applied-change-failed`.** A closed connection ended the wait for a proposal, but not the proposal: 18 of 57 released holds were recorded as `failed`.
+A change now runs without its client's cancellation, for at most 2 minutes. An error after a proposal is recorded with the new outcome `unknown`.
+
+**Open.** A reader can still push old records out with three million queries. A quota for each certificate would have to refuse queries or drop records, and was not tried. A record is on one disk for up to a second.
