@@ -2,20 +2,26 @@ package search
 
 import (
 	"context"
+	"net/http"
 	"reflect"
 	"slices"
 	"time"
 
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/search/incident"
 	"kilntrace/internal/search/index"
 )
 
-// openIncidentWindow is the time in which ListOpenIncidents finds onsets and usual rates.
-const openIncidentWindow = int64(15 * time.Minute)
+const (
+	// openIncidentWindow is the time in which ListOpenIncidents finds onsets and usual rates.
+	openIncidentWindow = int64(15 * time.Minute)
+	// maxGroupingDelay is how long after its deadline a request may still group symptoms. A scan that awaits a slow collector ends only then.
+	maxGroupingDelay = 500 * time.Millisecond
+)
 
 // Incidents is the faults behind the failed requests of a window.
 type Incidents struct {
@@ -34,18 +40,45 @@ func (s *Service) ListIncidents(ctx context.Context, request Request, progress f
 		return nil, input.Errorf("incidents take a window, but no filter or cursor")
 	}
 	request.Limit, request.listsSymptoms = 1, true
+	release, err := s.admitSearch(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	builder, result, err := s.scanWindow(ctx, request, progress)
 	if err != nil {
 		return nil, err
 	}
-	return &Incidents{result.ModelVersion, result.Status, result.Start, result.End, result.Missing, builder.groupIncidents(result)}, nil
+	groupCtx, cancel := extendDeadline(ctx, maxGroupingDelay)
+	defer cancel()
+	incidents, err := builder.groupIncidents(groupCtx, result)
+	if err != nil {
+		return nil, api.Errorf(http.StatusServiceUnavailable, "the incidents were not grouped in time; narrow the window: %v", err)
+	}
+	return &Incidents{result.ModelVersion, result.Status, result.Start, result.End, result.Missing, incidents}, nil
+}
+
+// extendDeadline returns a context that ends when ctx is canceled, or delay after its deadline.
+func extendDeadline(ctx context.Context, delay time.Duration) (context.Context, context.CancelFunc) {
+	extended, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	stop := context.AfterFunc(ctx, func() {
+		if ctx.Err() == context.Canceled {
+			cancel()
+		} else {
+			time.AfterFunc(delay, cancel)
+		}
+	})
+	return extended, func() {
+		stop()
+		cancel()
+	}
 }
 
 // ListOpenIncidents returns the incidents that last at the end of the stored index, without building any block. Only one
-// member of a cluster reports them.
-func (s *Service) ListOpenIncidents(ctx context.Context) []incident.Incident {
+// member of a cluster reports them. It fails if ctx ends first.
+func (s *Service) ListOpenIncidents(ctx context.Context) ([]incident.Incident, error) {
 	if s.findBlockOwner(0).ID != s.getSelf().ID {
-		return nil
+		return nil, nil
 	}
 	end := GetLiveEnd(time.Now()).UnixNano()
 	scan := &index.Scan{Span: timeline.Range{Start: end - openIncidentWindow, End: end}, BucketLength: openIncidentWindow, Limit: 2, ListsSymptoms: true}
@@ -58,31 +91,102 @@ func (s *Service) ListOpenIncidents(ctx context.Context) []incident.Incident {
 		tally, scanned := part.gatherTally(ctx, partScan, part.locateBlocks(ctx, part.blocks))
 		builder.addPart(part, tally, scanned)
 	}
-	return slices.DeleteFunc(builder.groupIncidents(builder.buildResult(nil)), func(found incident.Incident) bool { return found.End != nil })
+	groupCtx, cancel := extendDeadline(ctx, maxGroupingDelay)
+	defer cancel()
+	incidents, err := builder.groupIncidents(groupCtx, builder.buildResult(nil))
+	return slices.DeleteFunc(incidents, func(found incident.Incident) bool { return found.End != nil }), err
+}
+
+// workPart is the work of the site under one model.
+type workPart struct {
+	rules   *index.Rules
+	blocks  map[index.Block]*index.BlockWork
+	scanned map[index.Block]storedBlock
+	usual   []index.Work // by component
 }
 
 // groupIncidents returns the incidents of the symptoms of b, which has built result.
-func (b *resultBuilder) groupIncidents(result *Result) []incident.Incident {
-	site := b.deployment
-	return incident.Group(b.symptoms, incident.Site{
+func (b *resultBuilder) groupIncidents(ctx context.Context, result *Result) ([]incident.Incident, error) {
+	if len(b.parts) == 0 {
+		return []incident.Incident{}, nil
+	}
+	rules := b.parts[len(b.parts)-1].rules
+	site := rules.Model.Deployment
+	listNames := func(components []deployment.ComponentIndex) (names []string) {
+		for _, component := range components {
+			names = append(names, site.Components[component].Name)
+		}
+		return names
+	}
+	return incident.Group(ctx, b.symptoms, &incident.Site{
 		Window: findIndexedWindow(result),
 		HasTap: func(host string) bool {
 			hostIndex, found := site.FindHost(host)
 			return !found || site.Hosts[hostIndex].IsCaptured()
 		},
-		IsMissing: func(host string, span timeline.Range) bool {
-			return isMissingAt(result.Missing, host, (span.Start+span.End)/2)
-		},
-		ListComponents: func(host string) (names []string) {
+		ListMissingReasons: b.listMissingReasons,
+		ListComponents: func(host string) []string {
 			if hostIndex, found := site.FindHost(host); found {
-				for _, component := range site.ListHostComponents(hostIndex) {
-					names = append(names, site.Components[component].Name)
-				}
+				return listNames(site.ListHostComponents(hostIndex))
 			}
-			return names
+			return nil
 		},
-		CountInstances: func(class string) int { return len(site.ListClassComponents(class)) },
+		ListInstances: func(class string) []string { return listNames(site.ListClassComponents(class)) },
+		MayCall: func(from, to string) bool {
+			caller, hasCaller := site.FindHost(from)
+			callee, hasCallee := site.FindHost(to)
+			return hasCaller && hasCallee && rules.MayCall(caller, callee)
+		},
+		GetWork: b.getWork, GetUsualWork: b.getUsualWork,
+		GetProfiledShares: func(component string) index.ProfiledShares {
+			if componentIndex, found := site.FindComponent(component); found {
+				return rules.GetProfiledShares(componentIndex)
+			}
+			return index.ProfiledShares{}
+		},
 	})
+}
+
+// listMissingReasons is incident.Site.ListMissingReasons. It reads the block, since the ranges of a result can be joined.
+func (b *resultBuilder) listMissingReasons(host string, instant int64) (reasons []timeline.Reason) {
+	for _, part := range b.parts {
+		stored := part.scanned[index.BlockAt(instant)]
+		for _, missing := range stored.Missing {
+			if missing.Host == host && stored.getRange(missing).Contains(instant) {
+				reasons = append(reasons, missing.Reason)
+			}
+		}
+	}
+	return reasons
+}
+
+// getWork is incident.Site.GetWork. Several models can each have a part of block.
+func (b *resultBuilder) getWork(host, component string, block index.Block) (sum index.WorkSeries) {
+	for _, part := range b.parts {
+		work, site := part.blocks[block], part.rules.Model.Deployment
+		if work == nil {
+			continue
+		}
+		var replier index.Replier
+		var found bool
+		replier.Host, _ = site.FindHost(host)
+		if replier.Component, found = site.FindComponent(component); !found && component != "" {
+			continue
+		}
+		for interval, counts := range work.GetSeries(site, replier) {
+			sum[interval].Add(counts)
+		}
+	}
+	return sum
+}
+
+func (b *resultBuilder) getUsualWork(component string) (sum index.Work) {
+	for _, part := range b.parts {
+		if componentIndex, found := part.rules.Model.Deployment.FindComponent(component); found && part.usual != nil {
+			sum.Add(part.usual[componentIndex])
+		}
+	}
+	return sum
 }
 
 // findIndexedWindow returns the part of the window of result up to the last message, without the time at its start that no host has.
@@ -99,18 +203,14 @@ func findIndexedWindow(result *Result) timeline.Range {
 	return window
 }
 
-func isMissingAt(ranges []trace.Missing, host string, instant int64) bool {
-	for _, missing := range ranges {
-		if missing.Host == host && int64(missing.Start) <= instant && instant < int64(missing.End) {
-			return true
-		}
+// addSymptoms adds the symptoms and the work of the tally of part.
+func (b *resultBuilder) addSymptoms(part modelPart, tally *index.Tally, scanned map[index.Block]storedBlock) {
+	added := workPart{part.store.Rules, map[index.Block]*index.BlockWork{}, scanned, tally.UsualWork}
+	for position := range tally.Work {
+		added.blocks[tally.Work[position].Block] = &tally.Work[position]
 	}
-	return false
-}
-
-// addSymptoms adds the symptoms of a tally under site.
-func (b *resultBuilder) addSymptoms(site *deployment.Deployment, symptoms []index.Symptom) {
-	b.deployment = site
+	b.parts = append(b.parts, added)
+	site, symptoms := part.store.Model.Deployment, tally.Symptoms
 	for position := range symptoms {
 		named := &incident.Symptom{Symptom: &symptoms[position]}
 		named.HostName = getEndpointName(site, deployment.UnknownComponent, named.Host)

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sort"
+	"strings"
 	"time"
 
 	"kilntrace/internal/base/timeline"
@@ -91,20 +92,24 @@ func (t indexContext) locateBlocks(ctx context.Context, blocks []index.Block) ma
 	return located
 }
 
-// maxFinalRanges limits the ranges of one host, final reason and detail in a result. The last extends over all later ones.
+// maxFinalRanges limits the ranges of one host, final reason and detail in a result. The last extends over all later ones, and
+// then has joinedDetail.
 const maxFinalRanges = 1000
+
+const joinedDetail = "only parts of this range are missing; narrow the window to list them"
 
 // missingRanges is the ranges of one host, reason and detail.
 type missingRanges struct {
-	key    timeline.Missing // with an empty range
-	ranges []timeline.Range
+	key      timeline.Missing // with an empty range
+	ranges   []timeline.Range
+	isJoined bool // the last of ranges holds time that is not missing
 }
 
 func (m *missingRanges) addRange(next timeline.Range) {
 	if len(m.ranges) > 0 {
 		last := &m.ranges[len(m.ranges)-1]
-		if last.Start <= next.Start && next.Start <= last.End || len(m.ranges) == maxFinalRanges && !m.key.IsTransient() {
-			*last = last.Hull(next)
+		if isAdjacent := last.Start <= next.Start && next.Start <= last.End; isAdjacent || len(m.ranges) == maxFinalRanges && !m.key.IsTransient() {
+			*last, m.isJoined = last.Hull(next), m.isJoined || !isAdjacent
 			return
 		}
 	}
@@ -137,6 +142,9 @@ func mergeDependencies(located map[index.Block]storedBlock, getLimit func(index.
 		for _, part := range known.ranges {
 			key.Range = part
 			merged = append(merged, key)
+		}
+		if known.isJoined {
+			merged[len(merged)-1].Detail = strings.TrimPrefix(key.Detail+"; "+joinedDetail, "; ")
 		}
 	}
 	return timeline.NormalizeMissing(merged)

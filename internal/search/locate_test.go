@@ -43,4 +43,7 @@ func TestManyFinalRangesOfAHostAreBounded(t *testing.T) {
 	if len(merged) != maxFinalRanges || merged[0] != short[0] || merged[len(merged)-1].Range != expectedLast {
 		t.Errorf("%d ranges end with %v, expected %d that end with %v", len(merged), merged[len(merged)-1], maxFinalRanges, expectedLast)
 	}
+	if last := merged[len(merged)-1]; last.Detail != joinedDetail {
+		t.Errorf("the joined range has the detail %q, expected %q", last.Detail, joinedDetail)
+	}
 }

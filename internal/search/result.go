@@ -8,7 +8,6 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model"
-	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/search/incident"
 	"kilntrace/internal/search/index"
 )
@@ -128,7 +127,7 @@ type resultBuilder struct {
 	scanned    []timeline.Range
 	extents    map[string]timeline.Range
 	symptoms   []*incident.Symptom
-	deployment *deployment.Deployment // of the last part
+	parts      []workPart
 }
 
 func newResultBuilder(scan *index.Scan, extents map[string]timeline.Range) *resultBuilder {
@@ -169,7 +168,9 @@ func (b *resultBuilder) addPart(part modelPart, tally *index.Tally, scanned map[
 		}
 	}
 	addCauses(b.causes, m, tally)
-	b.addSymptoms(m.Deployment, tally.Symptoms)
+	if b.scan.ListsSymptoms {
+		b.addSymptoms(part, tally, scanned)
+	}
 	for host, traffic := range tally.Traffic {
 		name := m.Deployment.Hosts[host].Name
 		traffic.Add(b.traffic[name])

@@ -26,16 +26,25 @@ const AllHosts = "*"
 // Search runs request. If ctx has a deadline, it builds absent blocks for at most two thirds of the
 // remaining time. progress, which may be nil, receives the number of blocks built.
 func (s *Service) Search(ctx context.Context, request Request, progress func(done, total int)) (*Result, error) {
+	release, err := s.admitSearch(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	_, result, err := s.scanWindow(ctx, request, progress)
 	return result, err
 }
 
-// scanWindow is Search, and also returns the builder of the result.
-func (s *Service) scanWindow(ctx context.Context, request Request, progress func(done, total int)) (*resultBuilder, *Result, error) {
+// admitSearch waits until fewer than maxConcurrentSearches are running.
+func (s *Service) admitSearch(ctx context.Context) (release func(), err error) {
 	if err := s.searches.Acquire(ctx, 1); err != nil {
-		return nil, nil, api.Errorf(http.StatusServiceUnavailable, "%d other searches are running: %v", maxConcurrentSearches, err)
+		return nil, api.Errorf(http.StatusServiceUnavailable, "%d other searches are running: %v", maxConcurrentSearches, err)
 	}
-	defer s.searches.Release(1)
+	return func() { s.searches.Release(1) }, nil
+}
+
+// scanWindow is Search after its admission, and also returns the builder of the result.
+func (s *Service) scanWindow(ctx context.Context, request Request, progress func(done, total int)) (*resultBuilder, *Result, error) {
 	if err := s.confirmCatalog(ctx); err != nil {
 		return nil, nil, err
 	}

@@ -33,7 +33,9 @@ func startIncidentMetric(ctx context.Context, service *search.Service, registry 
 	go func() {
 		for wait.Sleep(ctx, incidentInterval) {
 			updateCtx, cancel := context.WithTimeout(ctx, searchTimeout)
-			collector.incidents.Store(new(service.ListOpenIncidents(updateCtx)))
+			if incidents, err := service.ListOpenIncidents(updateCtx); err == nil { // an overload resolves no alert
+				collector.incidents.Store(&incidents)
+			}
 			cancel()
 		}
 	}()

@@ -227,6 +227,7 @@ export interface Incident {
   hosts?: string[];
   components: string[];
   start: string;
+  may_start_earlier?: boolean;
   end: string | null;
   failed_requests: number;
   confidence: number;

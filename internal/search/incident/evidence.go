@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/search/index"
 )
 
@@ -17,9 +18,9 @@ var evidenceTexts = map[index.Sign][2]string{
 	index.Disconnected:     {"its own flows to 1 peer are blocked", "its own flows to %d peers are blocked"},
 }
 
-func (f *fault) listEvidence(site Site) (evidence []string) {
+func (f *fault) listEvidence() (evidence []string) {
 	if f.category == refusalCategory {
-		return []string{fmt.Sprintf("its own failure messages are at least %d times as frequent as usual", unusualFactor)}
+		evidence = append(evidence, fmt.Sprintf("its own failure messages are at least %d times as frequent as usual", unusualFactor))
 	}
 	hosts := f.hosts
 	for sign := index.Abort; sign <= index.Disconnected; sign++ {
@@ -35,28 +36,41 @@ func (f *fault) listEvidence(site Site) (evidence []string) {
 	if f.category == silenceCategory && slices.Equal(listNames(f.symptoms, getWitness), hosts) {
 		evidence = append(evidence, "these calls are inferred, so another component of the host can be the faulty one")
 	}
-	if f.mayAwaitUnseenCall(site) {
+	if f.mayAwaitUnseenCall() {
 		evidence = append(evidence, "its own capture is missing, so it can be down, or waiting for another host")
 	}
 	return evidence
 }
 
-// mayAwaitUnseenCall reports whether f is the silence of a host whose own calls would show, but are missing.
-func (f *fault) mayAwaitUnseenCall(site Site) bool {
-	return f.category == silenceCategory && site.IsMissing(f.symptoms[0].HostName, f.span)
+// mayAwaitUnseenCall reports whether f is the silence or the failures of a host whose own calls would show, but are missing.
+func (f *fault) mayAwaitUnseenCall() bool {
+	return f.category >= silenceCategory && len(f.listMissingReasons()) > 0
 }
 
-func (f *fault) classify(site Site) Kind {
-	switch host := f.symptoms[0].HostName; {
+// listMissingReasons returns why the host is missing in the middle of the part of f that lies in the window.
+func (f *fault) listMissingReasons() []timeline.Reason {
+	span := f.span.Intersect(f.suspect.site.Window)
+	return f.suspect.site.ListMissingReasons(f.suspect.host, (span.Start+span.End)/2)
+}
+
+// lacksCapture reports whether no tap shows that the host of f is running.
+func (f *fault) lacksCapture() bool {
+	return !f.suspect.site.HasTap(f.suspect.host) || slices.ContainsFunc(f.listMissingReasons(), func(reason timeline.Reason) bool {
+		return reason != timeline.ClockSkew && reason != timeline.NotUnderstood
+	})
+}
+
+func (f *fault) classify() Kind {
+	switch {
 	case f.category == abortCategory:
 		return Refusing
 	case f.category == refusalCategory:
 		return Failing
-	case f.category == pathCategory && (!site.HasTap(host) || site.IsMissing(host, f.span)):
+	case f.category == pathCategory && f.lacksCapture():
 		return HostUnreachable
 	case f.category == pathCategory:
 		return LinkInterrupted
-	case f.hasRepliesMeanwhile():
+	case f.hasRepliesMeanwhile() || !f.isSilent(func(work index.Work) int64 { return work.ReplyCount }):
 		return Slow
 	}
 	return Stalled
@@ -71,13 +85,13 @@ func (f *fault) hasRepliesMeanwhile() bool {
 }
 
 // listComponents returns the faulty components, which are all of a host that cannot be reached.
-func (f *fault) listComponents(site Site) []string {
+func (f *fault) listComponents() []string {
 	if f.category != pathCategory {
 		return listNames(f.symptoms, getComponent)
 	}
 	components := []string{}
 	for _, host := range f.hosts {
-		components = append(components, site.ListComponents(host)...)
+		components = append(components, f.suspect.site.ListComponents(host)...)
 	}
 	slices.Sort(components)
 	return components

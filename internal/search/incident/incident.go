@@ -3,6 +3,7 @@ package incident
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"math"
@@ -40,14 +41,16 @@ const (
 
 // Incident is one fault and the requests that failed through it.
 type Incident struct {
-	ID             string      `json:"id"`
-	Kind           Kind        `json:"kind"`
-	Host           string      `json:"host,omitempty"`  // the faulty one
-	Hosts          []string    `json:"hosts,omitempty"` // instead of Host, if there are several
-	Components     []string    `json:"components"`
-	Start          trace.Time  `json:"start"`
-	End            *trace.Time `json:"end"` // nil while it lasts
-	FailedRequests int64       `json:"failed_requests"`
+	ID         string     `json:"id"`
+	Kind       Kind       `json:"kind"`
+	Host       string     `json:"host,omitempty"`  // the faulty one
+	Hosts      []string   `json:"hosts,omitempty"` // instead of Host, if there are several
+	Components []string   `json:"components"`
+	Start      trace.Time `json:"start"`
+	// MayStartEarlier says that the window shows no healthy time before Start.
+	MayStartEarlier bool        `json:"may_start_earlier,omitempty"`
+	End             *trace.Time `json:"end"` // nil while it lasts
+	FailedRequests  int64       `json:"failed_requests"`
 	// Confidence is the share of the requests with evidence of this kind that names the faulty host, counting one more that does not.
 	Confidence float64       `json:"confidence"`
 	Evidence   []string      `json:"evidence"`
@@ -55,7 +58,7 @@ type Incident struct {
 	Examples   []string      `json:"examples"` // trace ids
 	// WaitingComponents answered late while their calls met the fault. A simultaneous fault of their own gives the same captures.
 	WaitingComponents []string `json:"waiting_components,omitempty"`
-	// MayFollow has the ids of the earlier incidents of which this one can be a consequence. Confidence is then halved.
+	// MayFollow has the ids of the incidents of which this one can be a consequence. Confidence is then halved.
 	MayFollow []string `json:"may_follow,omitempty"`
 	// AffectedHosts lists the other hosts whose calls met the fault, or could not be reached from it.
 	AffectedHosts []string `json:"affected_hosts,omitempty"`
@@ -98,31 +101,47 @@ type Site struct {
 	Window timeline.Range
 	// HasTap reports whether the deployment captures host.
 	HasTap func(host string) bool
-	// IsMissing reports whether the middle of span is among the missing ranges of host.
-	IsMissing func(host string, span timeline.Range) bool
-	// ListComponents returns the components of host.
+	// ListMissingReasons returns those of the missing ranges of host that contain instant.
+	ListMissingReasons func(host string, instant int64) []timeline.Reason
+	// ListComponents returns the components of host, and ListInstances a new slice with those of class.
 	ListComponents func(host string) []string
-	// CountInstances returns the number of components of class.
-	CountInstances func(class string) int
+	ListInstances  func(class string) []string
+	// MayCall reports whether the model lets a component of the host from send to one of the host to.
+	MayCall func(from, to string) bool
+	// GetWork returns the work of component on host in block. Without a component it is that of the host.
+	GetWork func(host, component string, block index.Block) index.WorkSeries
+	// GetUsualWork returns the work of component in the blocks without a symptom of it.
+	GetUsualWork func(component string) index.Work
+	// GetProfiledShares returns zeros for an unknown component.
+	GetProfiledShares func(component string) index.ProfiledShares
 }
 
-// Group returns the incidents of symptoms, in descending order of their failed requests. It reorders symptoms.
-func Group(symptoms []*Symptom, site Site) []Incident {
+// Group returns the incidents of symptoms, in descending order of their failed requests. It reorders and changes symptoms, and fails only
+// if ctx ends.
+func Group(ctx context.Context, symptoms []*Symptom, site *Site) ([]Incident, error) {
 	slices.SortFunc(symptoms, compareSymptoms)
-	incidents := []Incident{}
-	faults := findFaults(dropUsualRefusals(symptoms, site)) // in the order of their starts
-	for position, found := range faults {
-		described := describeFault(found, site)
-		for _, earlier := range found.listPossibleCauses(faults[:position]) {
-			described.MayFollow = append(described.MayFollow, incidents[earlier].ID)
+	faults, err := findFaults(ctx, listSuspects(symptoms, site))
+	if err != nil {
+		return nil, err
+	}
+	incidents, others := []Incident{}, indexFaults(faults)
+	for _, found := range faults {
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
 		}
-		if described.MayFollow != nil || found.mayAwaitUnseenCall(site) {
+		described := describeFault(found)
+		for _, other := range others.listNear(found.span.Start) {
+			if found.mayFollow(other) {
+				described.MayFollow = append(described.MayFollow, other.computeID())
+			}
+		}
+		if described.MayFollow != nil || found.mayAwaitUnseenCall() {
 			described.Confidence = math.Floor(500*described.Confidence) / 1000
 		}
 		incidents = append(incidents, described)
 	}
 	slices.SortStableFunc(incidents, func(a, b Incident) int { return cmp.Compare(b.FailedRequests, a.FailedRequests) })
-	return incidents
+	return incidents, nil
 }
 
 func compareSymptoms(a, b *Symptom) int {
@@ -130,47 +149,62 @@ func compareSymptoms(a, b *Symptom) int {
 		return cmp.Compare(a.Start, b.Start)
 	}
 	return cmp.Or(cmp.Compare(a.Example.Time, b.Example.Time), cmp.Compare(a.Example.Hash, b.Example.Hash),
-		cmp.Compare(a.HostName, b.HostName), cmp.Compare(a.Sign, b.Sign))
+		cmp.Compare(a.HostName, b.HostName), cmp.Compare(a.Sign, b.Sign), cmp.Compare(a.FirstTime, b.FirstTime))
 }
 
-func describeFault(found *fault, site Site) Incident {
+func describeFault(found *fault) Incident {
 	all := slices.Concat(found.symptoms, found.consequences)
 	hosts, span := found.hosts, found.span
 	described := Incident{
-		Kind: found.classify(site), Start: trace.Time(span.Start), FailedRequests: countRequests(all),
-		Components: found.listComponents(site), Evidence: found.listEvidence(site), Examples: chooseExamples(found.symptoms),
+		ID: found.computeID(), Kind: found.classify(), Start: trace.Time(span.Start), MayStartEarlier: found.mayStartEarlier(), FailedRequests: countDistinctRequests(all),
+		Components: found.listComponents(), Evidence: found.listEvidence(), Examples: chooseExamples(found.symptoms),
 	}
 	if described.Hosts = hosts; len(hosts) == 1 {
 		described.Host, described.Hosts = hosts[0], nil
 	}
-	if !found.isOpen(site.Window.End) {
+	if !found.isOpen {
 		described.End = new(trace.Time(span.End))
 	}
-	witnessing := slices.DeleteFunc(slices.Clone(all), func(symptom *Symptom) bool { return getCategory(symptom.Sign) != found.category })
+	witnessing := slices.DeleteFunc(slices.Concat(found.symptoms, found.explained), func(symptom *Symptom) bool { return getCategory(symptom.Sign) != found.category })
 	total := countRequests(witnessing)
 	naming := slices.DeleteFunc(witnessing, func(symptom *Symptom) bool { return !slices.Contains(hosts, symptom.HostName) })
 	described.Confidence = float64(1000*countRequests(naming)/(total+1)) / 1000
 	described.WaitingComponents = slices.Compact(slices.Sorted(slices.Values(found.waitingComponents)))
-	described.Spread = listSpread(all)
+	described.Spread = listSpread(all, described.FailedRequests)
 	described.Shared = listSharedValues(all, described.FailedRequests)
-	described.AffectedHosts = slices.DeleteFunc(
-		slices.Compact(slices.Sorted(slices.Values(slices.Concat(listNames(all, getHost), listNames(all, getWitness))))),
-		func(host string) bool { return slices.Contains(hosts, host) })
-	// The id stays the same while an incident grows.
-	described.ID = fmt.Sprintf("%08x", xxhash.Sum64String(fmt.Sprint(strings.Join(hosts, " "), found.category, span.Start/index.SymptomLength))>>32)
+	described.AffectedHosts = slices.DeleteFunc(slices.Sorted(maps.Keys(found.isInvolved)), func(host string) bool { return slices.Contains(hosts, host) })
 	return described
 }
 
-func listSpread(symptoms []*Symptom) []Spread {
+// computeID returns an id that stays the same while f grows.
+func (f *fault) computeID() string {
+	return fmt.Sprintf("%08x", xxhash.Sum64String(fmt.Sprint(strings.Join(f.hosts, " "), f.suspect.component, f.category, getInterval(f.span.Start)))>>32)
+}
+
+// countDistinctRequests returns the number of requests in symptoms. It omits those that have met a suspect of another incident first,
+// unless one suspect alone has more.
+func countDistinctRequests(symptoms []*Symptom) int64 {
+	var distinctCount, largestCount int64
+	counts := map[[2]string]int64{}
+	for _, symptom := range symptoms {
+		key := [2]string{symptom.HostName, symptom.ComponentName}
+		counts[key] += symptom.RequestCount
+		distinctCount, largestCount = distinctCount+symptom.DistinctCount, max(largestCount, counts[key])
+	}
+	return max(distinctCount, largestCount)
+}
+
+func listSpread(symptoms []*Symptom, requestCount int64) []Spread {
 	byClass := map[string]Spread{}
 	for _, symptom := range symptoms {
 		for _, class := range slices.Compact(new(symptom.CallerClasses)[:]) {
 			if class == "" {
 				continue
 			}
-			part, start := byClass[class], trace.Time(symptom.Example.Time)
+			part, start := byClass[class], trace.Time(symptom.FirstTime)
 			byClass[class] = Spread{
-				class, min(cmp.Or(part.Start, start), start), max(part.End, trace.Time(symptom.LastTime)), part.FailedRequests + symptom.RequestCount,
+				class, min(cmp.Or(part.Start, start), start), max(part.End, trace.Time(symptom.LastTime)),
+				min(part.FailedRequests+symptom.RequestCount, requestCount),
 			}
 		}
 	}
@@ -189,7 +223,7 @@ func listSharedValues(symptoms []*Symptom, requestCount int64) (shared []SharedV
 	counts := map[index.FieldValue]int64{}
 	for _, symptom := range symptoms {
 		for _, value := range symptom.Values {
-			counts[value.FieldValue] += value.Count
+			counts[value.FieldValue] += max(0, value.Count-(symptom.RequestCount-symptom.DistinctCount))
 		}
 	}
 	for _, value := range slices.SortedFunc(maps.Keys(counts), index.FieldValue.Compare) {
@@ -207,7 +241,6 @@ func countRequests(symptoms []*Symptom) (count int64) {
 	return count
 }
 
-func getHost(symptom *Symptom) string      { return symptom.HostName }
 func getWitness(symptom *Symptom) string   { return symptom.WitnessName }
 func getComponent(symptom *Symptom) string { return symptom.ComponentName }
 

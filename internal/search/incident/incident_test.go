@@ -25,7 +25,8 @@ func makeSeries(sign index.Sign, host, witness, component string, first, end, re
 		last := start + second - 1
 		symptoms = append(symptoms, &Symptom{
 			Symptom: &index.Symptom{
-				Suspect: index.Suspect{Sign: sign}, RequestCount: requestCount, Start: start, End: last, LastStart: last, LastTime: last,
+				Suspect: index.Suspect{Sign: sign}, RequestCount: requestCount, DistinctCount: requestCount,
+				Start: start, End: last, LastStart: last, FirstTime: start, LastTime: last,
 				Example: stitch.Locator{Time: start}, Values: []index.FieldCount{{FieldValue: index.FieldValue{Name: "route", Value: "7"}, Count: requestCount - 1}},
 			},
 			HostName: host, WitnessName: witness, ComponentName: component, ClassName: "class",
@@ -34,14 +35,27 @@ func makeSeries(sign index.Sign, host, witness, component string, first, end, re
 	return symptoms
 }
 
+// groupMinute has 200 calls a second for each host and component, except while that has a symptom other than a refusal.
 func groupMinute(symptoms []*Symptom) []Incident {
-	return Group(symptoms, Site{
-		Window:         timeline.Range{Start: origin, End: origin + 60*second},
-		HasTap:         func(host string) bool { return host != "database" },
-		IsMissing:      func(host string, _ timeline.Range) bool { return host == "dead" },
-		ListComponents: func(host string) []string { return []string{host + "-1"} },
-		CountInstances: func(string) int { return classSize },
-	})
+	const callCount = 200
+	site := newTestSite(timeline.Range{Start: origin, End: origin + 60*second})
+	for _, symptom := range symptoms {
+		if !site.hasWork(symptom.HostName, symptom.ComponentName) {
+			for interval := range int64(60) {
+				site.addWork(symptom.HostName, symptom.ComponentName, origin+interval*second, callCount, 0)
+			}
+		}
+	}
+	for _, symptom := range symptoms {
+		for time := symptom.FirstTime; time <= symptom.LastTime; time += second {
+			if work := site.findWork(symptom.HostName, symptom.ComponentName, time); symptom.Sign == index.Refusal {
+				work.ReplyCount, work.RefusalCount = max(work.ReplyCount, symptom.RequestCount), symptom.RequestCount
+			} else {
+				*work = index.Work{}
+			}
+		}
+	}
+	return site.groupSymptoms(symptoms)
 }
 
 func TestGroup(t *testing.T) {
@@ -64,7 +78,7 @@ func TestGroup(t *testing.T) {
 		return symptoms
 	}
 	lateCalls := makeSeries(index.Unacknowledged, "dead", "a", "", 10, 30, 30)
-	lateCalls[9].CallerNames[0], lateCalls[9].Example.Time = "hung", lateCalls[9].LastTime-second/100
+	lateCalls[9].CallerNames[0], lateCalls[9].FirstTime = "hung", lateCalls[9].LastTime-second/100
 	lateCalls[9].LastTime += second
 	for name, c := range map[string]struct {
 		symptoms []*Symptom

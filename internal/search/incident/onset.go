@@ -60,6 +60,7 @@ func (f *fault) listOnsets() []int64 {
 
 // estimateOnsetError returns how long after the true start of f its first request can have come.
 func (f *fault) estimateOnsetError() int64 {
-	const meanIntervalCount = 4 // a longer wait for a request has a probability of 2%
-	return min(minOnsetError+meanIntervalCount*(f.span.End-f.span.Start)/f.requestCount, maxPause)
+	const meanIntervalCount = 4                     // a longer wait for a request has a probability of 2%
+	span := f.span.Intersect(f.suspect.site.Window) // a blocked interval can exceed the window, whose requests alone are counted
+	return min(minOnsetError+meanIntervalCount*max(0, span.End-span.Start)/f.requestCount, maxPause)
 }

@@ -1,50 +1,86 @@
 package incident
 
 import (
+	"cmp"
 	"slices"
 
 	"kilntrace/internal/search/index"
 )
 
 const (
-	// unusualFactor is the least multiple of the usual rate of refusals that is an incident.
+	// unusualFactor is the least multiple of the usual odds of a refusal that is an incident.
 	unusualFactor = 10
 	// minPeerCount is the least number of other components of a class whose refusals show what is usual for it.
 	minPeerCount = 3
+	// unseenRefusalCount bounds, at 95%, the mean number of refusals in a sample that has none.
+	unseenRefusalCount = 3
 )
 
-// dropUsualRefusals removes the refusals of each component from the intervals in which their number is not unusual.
-//
-// The usual number is the component's own in the quieter part of the window. If the window has no such part, it is the greatest
-// that any other component of the class has, so that a fault also shows in a cluster's first minute.
-func dropUsualRefusals(symptoms []*Symptom, site Site) []*Symptom {
-	type component struct{ name, host, class string }
-	getKey := func(symptom *Symptom) component {
-		return component{symptom.ComponentName, symptom.HostName, symptom.ClassName}
+func countNonRefusals(work index.Work) int64 {
+	return max(0, work.ReplyCount+work.IndirectCount-work.RefusalCount)
+}
+
+// computeOdds returns the refusals of work, and extraCount more, for each success.
+func computeOdds(work index.Work, extraCount int64) float64 {
+	return float64(work.RefusalCount+extraCount) / float64(max(1, countNonRefusals(work)))
+}
+
+// computeToleratedRefusals returns the number of refusals that are ordinary beside the work of one interval. Fewer than minRequestCount
+// are ordinary unless they outnumber the successes. So are those near the profile's share, whatever other traffic the window has.
+func (s *suspect) computeToleratedRefusals(work index.Work, usualOdds float64) float64 {
+	successCount := float64(countNonRefusals(work))
+	return max(unusualFactor*usualOdds*successCount, min(successCount, minRequestCount-1),
+		profileFactor*s.profiledOdds*float64(work.ReplyCount-work.RefusalCount))
+}
+
+// estimateUsualOdds sets suspect.usualOdds. They are those of the component's own healthy time in the window, however short. A window can
+// have none, so they are at most those of its worst peer. A majority of refusals is usual only as far as the profile has them.
+func estimateUsualOdds(suspects []*suspect, site *Site) {
+	suspects = slices.DeleteFunc(slices.Clone(suspects), func(s *suspect) bool { return s.category != refusalCategory })
+	usual := map[string]index.Work{}
+	for _, s := range suspects {
+		if _, found := usual[s.component]; !found {
+			usual[s.component] = site.GetUsualWork(s.component)
+		}
+		usual[s.component] = s.addUsualIntervals(usual[s.component])
 	}
-	counts := map[component][]int64{}
-	for _, symptom := range symptoms {
-		if symptom.Sign == index.Refusal {
-			counts[getKey(symptom)] = append(counts[getKey(symptom)], symptom.RequestCount)
+	for _, s := range suspects {
+		s.usualOdds = min(computeOdds(usual[s.component], unseenRefusalCount), max(s.profiledOdds, 1.0/unusualFactor))
+		peers := slices.DeleteFunc(site.ListInstances(s.symptoms[0].ClassName), func(name string) bool { return name == s.component })
+		if len(peers) < minPeerCount {
+			continue
+		}
+		var total index.Work
+		var worstOdds float64
+		for _, peer := range peers {
+			work, found := usual[peer]
+			if !found {
+				work = site.GetUsualWork(peer)
+			}
+			total.Add(work)
+			worstOdds = max(worstOdds, computeOdds(work, 0))
+		}
+		s.usualOdds = min(s.usualOdds, max(worstOdds, computeOdds(total, unseenRefusalCount)))
+	}
+}
+
+// addUsualIntervals returns usual with the ordinary intervals of the blocks in which s has symptoms. It adds those with the lowest odds first.
+func (s *suspect) addUsualIntervals(usual index.Work) index.Work {
+	var intervals []index.Work
+	previous := int64(-1)
+	for _, symptom := range s.symptoms {
+		if block := int64(index.BlockAt(symptom.FirstTime)); block != previous {
+			for _, work := range s.iterateWork(block*index.IntervalsPerBlock, (block+1)*index.IntervalsPerBlock) {
+				intervals = append(intervals, work)
+			}
+			previous = block
 		}
 	}
-	intervalCount := int((site.Window.End - site.Window.Start) / index.SymptomLength)
-	ownUsual, classUsual := map[component]int64{}, map[string][]int64{}
-	for key, values := range counts {
-		slices.Sort(values)
-		if position := intervalCount/4 - max(0, intervalCount-len(values)); position >= 0 { // the lower quartile
-			ownUsual[key] = values[position]
-		}
-		classUsual[key.class] = append(classUsual[key.class], ownUsual[key])
-	}
-	for key, own := range ownUsual {
-		if peers := classUsual[key.class]; site.CountInstances(key.class) > minPeerCount {
-			position := slices.Index(peers, own)
-			ownUsual[key] = min(own, slices.Max(slices.Concat(peers[:position], peers[position+1:], []int64{0})))
+	slices.SortStableFunc(intervals, func(a, b index.Work) int { return cmp.Compare(computeOdds(a, 0), computeOdds(b, 0)) })
+	for _, work := range intervals {
+		if float64(work.RefusalCount) <= s.computeToleratedRefusals(work, computeOdds(usual, unseenRefusalCount)) {
+			usual.Add(work)
 		}
 	}
-	const unlistedCount = index.MinRefusalCount * index.SymptomLength / index.BlockLength // the most that the index can omit
-	return slices.DeleteFunc(symptoms, func(symptom *Symptom) bool {
-		return symptom.Sign == index.Refusal && symptom.RequestCount < unusualFactor*max(ownUsual[getKey(symptom)], unlistedCount)
-	})
+	return usual
 }

@@ -3,6 +3,8 @@ package index
 import (
 	"slices"
 
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/engine/infer"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -41,7 +43,7 @@ var blockSigns = [wire.BlockReasonCount]Sign{
 // Suspect is the place of a fault, as one request shows it.
 type Suspect struct {
 	Sign      Sign
-	Component deployment.ComponentIndex // unknown if Sign.IsOfPath
+	Component deployment.ComponentIndex // in a Symptom, unknown if Sign.IsOfPath
 	// Host is the faulty host. Witness is the host at the other end of the call; it is unknown for a Refusal.
 	Host, Witness deployment.HostIndex
 	// Callers are the components that waited: the sender of the call, and the one that received the trigger of its run.
@@ -50,11 +52,12 @@ type Suspect struct {
 
 var noCallers = [2]deployment.ComponentIndex{deployment.UnknownComponent, deployment.UnknownComponent}
 
-// Wait is a received call that failed or was slow, and what it was waiting for.
+// Wait is a received call that failed or was slow, and what it or its reply was waiting for.
 type Wait struct {
 	Key  uint64
 	Time int64
 	Attribution
+	Run RunLinks
 }
 
 // Attribution is the fault that a failed request met. A call that timed out is the Cause of a failure even if its callee was
@@ -63,27 +66,26 @@ type Attribution struct {
 	Suspect
 	// Start and End are those of the blocked interval, or else of the wait for the reply. End can be wire.OpenEnd.
 	Start, End int64
-	// Request identifies the run that met the fault, so that its retries and its later failure messages count once.
-	Request uint64
-	// CallKey is the Record.Key of a call with NoReply, if a tap captured it.
+	// CallKey is the Record.Key of the call, if a tap captured it.
 	CallKey uint64
 }
 
-// attributeStep returns the attribution of the failure message, or the failed or slow call, at index in a run of host.
-func attributeStep(host deployment.HostIndex, run *infer.Run, index int) Attribution {
+// attributeStep returns the attribution of the failure message, or the failed or slow call, at index in run.
+func (b *entryBuilder) attributeStep(run *infer.Run, index int) (Attribution, error) {
+	host := b.host
 	if step := &run.Steps[index]; step.Event != nil && step.Event.IsConnectionFailure() && step.Parent != infer.NoStep {
 		index = step.Parent
 	}
 	step := &run.Steps[index]
-	attribution := Attribution{Start: step.SendTime, End: step.SendTime, Request: identifyRun(run)}
+	attribution := Attribution{Start: step.SendTime, End: step.SendTime}
 	if step.Kind != wire.KindCall && !step.IsUnsent {
 		attribution.Suspect = Suspect{Refusal, step.From, host, deployment.UnknownHost, noCallers}
 		if step.Event != nil && !step.Event.Outbound {
 			attribution.Host = step.Event.Peer
 		}
-		return attribution
+		return attribution, nil
 	}
-	index = findAwaitedCall(run, index)
+	index = b.findAwaitedCall(run, index)
 	step = &run.Steps[index]
 	attribution.Suspect = Suspect{NoReply, step.To, host, host, noCallers}
 	if index > 0 {
@@ -108,18 +110,26 @@ func attributeStep(host deployment.HostIndex, run *infer.Run, index int) Attribu
 	case step.Aborted || connectionError != wire.NoConnectionError:
 		attribution.Sign, attribution.End = Abort, step.SendTime
 	}
-	if attribution.Sign.IsOfPath() {
-		attribution.Component = deployment.UnknownComponent
+	if event := step.Event; connectionError == wire.ConnectionTimeout && event.Outbound {
+		if isAnswered, err := b.hasInboundSegment(event); err != nil {
+			return attribution, err
+		} else if isAnswered { // the answer has reached this host, which has dropped it
+			attribution.Sign, attribution.Host, attribution.Witness = Disconnected, host, event.Peer
+		}
 	}
-	return attribution
+	return attribution, nil
 }
 
-// identifyRun returns a number that distinguishes run from the others of its block.
-func identifyRun(run *infer.Run) uint64 {
-	if trigger := run.Steps[0].Event; trigger != nil {
-		return computeKey(trigger) ^ uint64(trigger.Time)
+// hasInboundSegment reports whether the tap has received a segment of the connection of event in its tile.
+func (b *entryBuilder) hasInboundSegment(event *wire.Event) (bool, error) {
+	summary, err := b.observer.ReadFlowSummary(b.ctx, b.host, timeline.TileAt(event.Time))
+	ports := flow.HashPorts(event.ID.Flow)
+	for connection := range summary.IterateConnections() {
+		if connection.Ports == ports && connection.Peer == event.Peer && connection.State&flow.StateReceiving != 0 {
+			return true, err
+		}
 	}
-	return uint64(run.Steps[0].SendTime)
+	return false, err
 }
 
 // findReplyTime returns when the reply to the call at index arrived, or wire.OpenEnd.
@@ -131,14 +141,19 @@ func findReplyTime(run *infer.Run, index int) int64 {
 	return run.Steps[reply].ReceiveTime
 }
 
-// findAwaitedCall follows the call at index to the innermost call of run in which most of its time went.
-func findAwaitedCall(run *infer.Run, index int) int {
+// findAwaitedCall follows the call at index to the innermost call of run in which most of its time went. The times of a hidden call
+// are estimates, which hold an unexplained delay of its caller too. One that has succeeded cannot have taken longer than its timeout.
+func (b *entryBuilder) findAwaitedCall(run *infer.Run, index int) int {
 	for {
 		end := findReplyTime(run, index)
 		awaited, longestWait := index, (end-run.Steps[index].SendTime)/2
 		for nested := index + 1; nested < len(run.Steps); nested++ {
 			if step := &run.Steps[nested]; step.Parent == index && step.Kind == wire.KindCall {
-				if wait := min(end, findReplyTime(run, nested)) - step.SendTime; wait > longestWait {
+				wait := min(end, findReplyTime(run, nested)) - step.SendTime
+				if step.Event == nil && !step.IsUnsent && !step.TimedOut {
+					wait = min(wait, b.rules.getExpectation(step.From, step.Type).getTimeout())
+				}
+				if wait > longestWait {
 					awaited, longestWait = nested, wait
 				}
 			}
@@ -160,14 +175,47 @@ func (b *entryBuilder) attributeCall(finding *Finding, call *wire.Event, isFindi
 	if run == nil || err != nil {
 		return err
 	}
-	attribution := attributeStep(b.host, run, index)
+	attribution, err := b.attributeStep(run, index)
+	if err != nil {
+		return err
+	}
+	links := describeRun(run)
 	if isFinding {
-		finding.Origin.Attribution = attribution
+		finding.Origin.Attribution, finding.Origin.Run = attribution, links
 	}
 	if !call.Outbound && attribution.Callers != noCallers {
-		b.entry.Waits = append(b.entry.Waits, Wait{finding.Key, call.Time, attribution})
+		b.entry.Waits = append(b.entry.Waits, Wait{finding.Key, call.Time, attribution, links})
 	}
 	return nil
+}
+
+// addBlocks adds the blocks of observation that can hold a reply to b.blocks, in place of their earlier versions.
+func (b *entryBuilder) addBlocks(observation *wire.Observation) {
+	for _, block := range observation.Blocks {
+		if block.Reason == wire.Unacknowledged {
+			if b.blocks == nil {
+				b.blocks = map[wire.Flow][]wire.Block{}
+			}
+			b.blocks[block.Flow] = append(slices.DeleteFunc(b.blocks[block.Flow], func(other wire.Block) bool { return other.IsVersionOf(&block) }), block)
+		}
+	}
+}
+
+// attributeBlockedReply records a wait for the path if the host has sent a timely reply in span, which its caller did not acknowledge.
+func (b *entryBuilder) attributeBlockedReply(call, reply *wire.Event, span timeline.Range) {
+	if len(b.blocks) == 0 || !reply.Outbound || !span.Contains(reply.Time) {
+		return
+	}
+	for _, block := range b.blocks[reply.ID.Flow] {
+		if block.Start <= reply.Time+replyTimeTolerance && reply.Time < block.End {
+			suspect := Suspect{Unacknowledged, deployment.UnknownComponent, block.Peer, b.host, noCallers}
+			if block.IsLocal {
+				suspect.Sign, suspect.Host, suspect.Witness = Disconnected, b.host, block.Peer
+			}
+			b.entry.Waits = append(b.entry.Waits, Wait{Key: computeKey(call), Time: call.Time, Attribution: Attribution{Suspect: suspect, Start: block.Start, End: block.End}})
+			return
+		}
+	}
 }
 
 // waitIndex holds the waits of all hosts by their keys.
@@ -196,7 +244,32 @@ func (x waitIndex) resolveAttribution(attribution Attribution) Attribution {
 		if attribution.Sign != NoReply || position < 0 {
 			break
 		}
-		attribution = candidates[position].Attribution
+		callers := attribution.Callers
+		if attribution = candidates[position].Attribution; attribution.Callers == noCallers {
+			attribution.Callers = callers
+		}
+	}
+	return attribution
+}
+
+// locateHandshakeFault returns attribution, with the listening component as its suspect if the SYN has reached a host that answers others.
+// Its accept queue is then full, or a firewall drops the packets to its port. A mirror port also shows the packets to a dead host.
+func (r *rollup) locateHandshakeFault(attribution Attribution, known tapFindingIndex) Attribution {
+	history := r.getHistory(attribution.Host)
+	if attribution.Sign != PendingHandshake || attribution.Component == deployment.UnknownComponent || history == nil ||
+		r.rules.Model.Deployment.FindTap(attribution.Host) != nil {
+		return attribution
+	}
+	received := known.findNearest(tapFindingKey{attribution.CallKey, Unanswered}, attribution.Start, false)
+	if received == nil || received.isRecovered {
+		return attribution
+	}
+	// A host whose own packets are lost completes no further handshake, and so gets no call that it could answer.
+	next := received.Time + SymptomLength
+	for _, entry := range history.listEntries(next, next+1) {
+		if slices.ContainsFunc(entry.Replies, func(replies ReplyCount) bool { return replies.Counts[next/SymptomLength%intervalsPerSlot] > 0 }) {
+			attribution.Sign = NoReply
+		}
 	}
 	return attribution
 }
@@ -206,7 +279,7 @@ func appendAttribution(buffer []byte, attribution *Attribution, start int64) []b
 	if attribution.Sign == NoSign {
 		return buffer
 	}
-	return appendIntegers(buffer, attribution.Start-start, attribution.End-start, int64(attribution.Request), int64(attribution.CallKey))
+	return appendIntegers(buffer, attribution.Start-start, attribution.End-start, int64(attribution.CallKey))
 }
 
 func (d *decoder) readAttribution(start int64, limits *dimensions) Attribution {
@@ -214,7 +287,7 @@ func (d *decoder) readAttribution(start int64, limits *dimensions) Attribution {
 	if suspect.Sign == NoSign {
 		return Attribution{}
 	}
-	return Attribution{suspect, start + d.ReadSigned(), start + d.ReadSigned(), uint64(d.ReadSigned()), uint64(d.ReadSigned())}
+	return Attribution{suspect, start + d.ReadSigned(), start + d.ReadSigned(), uint64(d.ReadSigned())}
 }
 
 func appendSuspect(buffer []byte, suspect Suspect) []byte {

@@ -111,6 +111,8 @@ type Content struct {
 	Traffic  []Traffic // by host
 	Findings []Finding
 	Symptoms []Symptom
+	Suspects []SuspectWork
+	Totals   []Work // of each component, and then of each host
 	// CoverageDependencies lists what parts of Missing can change, unless the margins of a window imply it.
 	CoverageDependencies []CoverageDependency
 }

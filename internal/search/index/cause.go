@@ -49,8 +49,9 @@ type Origin struct {
 	NextKey  uint64
 	NextTime int64
 	NextHost deployment.HostIndex // the sender's
-	// Attribution is set in an Entry. A block summarizes it in its symptoms.
+	// Attribution and Run, which is that of the finding itself, are set in an Entry. A block summarizes them in its symptoms.
 	Attribution Attribution
+	Run         RunLinks
 }
 
 // getOwnOrigin returns the origin of a finding that is its own cause.
@@ -153,6 +154,7 @@ func (b *entryBuilder) findOrigin(failure *Finding, event *wire.Event) (Origin, 
 
 // followCauses returns the origin on the host of the failure at index in run, through a shared call too.
 func (b *entryBuilder) followCauses(run *infer.Run, index int) (Origin, error) {
+	links := describeRun(run)
 	index = stitch.FindLocalOrigin(run, index)
 	if shared := run.Steps[index].SharedCause; shared != nil {
 		other, call, err := b.findRun(shared)
@@ -165,8 +167,9 @@ func (b *entryBuilder) followCauses(run *infer.Run, index int) (Origin, error) {
 		}
 	}
 	origin := describeOrigin(run, index)
-	origin.Attribution = attributeStep(b.host, run, index)
-	return origin, nil
+	attribution, err := b.attributeStep(run, index)
+	origin.Attribution, origin.Run = attribution, links
+	return origin, err
 }
 
 // addLostFailure records the origin of the reply to a received call, if both taps missed it and it was a failure. It returns
@@ -260,7 +263,10 @@ func (r *rollup) resolveOrigin(finding *Finding, known tapFindingIndex) Origin {
 			break
 		}
 		r.inheritDependencies(finding, sent.Finding)
-		origin = sent.Origin
+		run := origin.Run
+		if origin = sent.Origin; run.Trigger != (messageRef{}) {
+			origin.Run = run
+		}
 	}
 	origin.NextKey, origin.NextTime, origin.NextHost = 0, 0, 0
 	return origin

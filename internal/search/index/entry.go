@@ -76,8 +76,11 @@ type Entry struct {
 	// Reach is the hull of the time that was read for the entry, on any host. The caller of BuildEntry sets it.
 	Reach timeline.Range
 	Traffic
-	BusyTiles   uint8 // has the getTileBit of each tile in which the tap captured a packet
-	TapFindings []Finding
+	BusyTiles uint8 // has the getTileBit of each tile in which the tap captured a packet
+	// MessageCounts splits MessageCount by the intervals of the slot.
+	MessageCounts [intervalsPerSlot]int64
+	Replies       []ReplyCount
+	TapFindings   []Finding
 	// Recovered holds the sent failures that only the peer's tap captured. They are no findings, but continue chains of causes.
 	// A failure that both taps missed has the time of its call, and the key of getLostReplyKey.
 	// It also holds, as Unanswered, the slow calls that have a reply after Duration.

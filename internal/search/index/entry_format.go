@@ -8,9 +8,10 @@ import (
 
 // An entry has the encodings of a block file, with times from the start of its slot:
 //
-//	provenance, update provenance, missing ranges, reach, traffic, busy tiles, open call count, {time, key}..., base missing ranges,
+//	provenance, update provenance, missing ranges, reach, traffic, message counts,
+//	reply flow count, {peer, component, outbound, counts}..., busy tiles, open call count, {time, key}..., base missing ranges,
 //	coverage dependencies, open coverage dependencies, tap finding count, {group, row}..., recovered count, {group, row}...,
-//	recovered call count, {peer time, group, row}..., wait count, {key, time, attribution}..., stay count, {component, range}...,
+//	recovered call count, {peer time, group, row}..., wait count, {key, time, attribution, run}..., stay count, {component, range}...,
 //	{start, previous time, evidence, group, row of the last message}...
 
 // EncodeEntry returns the stored form of an entry of slot.
@@ -18,6 +19,10 @@ func EncodeEntry(entry *Entry, slot timeline.Slot) []byte {
 	start := slot.Range().Start
 	data := appendString(appendString(nil, string(entry.Provenance)), string(entry.UpdateProvenance))
 	data = appendTraffic(appendRange(appendMissing(data, entry.Missing, start), entry.Reach, start), entry.Traffic, start)
+	data = appendIntegers(appendIntegers(data, entry.MessageCounts[:]...), int64(len(entry.Replies)))
+	for _, replies := range entry.Replies {
+		data = appendIntegers(appendIntegers(data, int64(replies.Peer), int64(replies.Component), convertFlag(replies.Outbound)), replies.Counts[:]...)
+	}
 	data = appendIntegers(data, int64(entry.BusyTiles), int64(len(entry.OpenCalls)))
 	for _, call := range entry.OpenCalls {
 		data = appendIntegers(data, call.Time-start, int64(call.Key))
@@ -31,7 +36,7 @@ func EncodeEntry(entry *Entry, slot timeline.Slot) []byte {
 	}
 	data = appendIntegers(data, int64(len(entry.Waits)))
 	for _, wait := range entry.Waits {
-		data = appendAttribution(appendIntegers(data, int64(wait.Key), wait.Time-start), &wait.Attribution, start)
+		data = appendRunLinks(appendAttribution(appendIntegers(data, int64(wait.Key), wait.Time-start), &wait.Attribution, start), &wait.Run, start)
 	}
 	data = appendIntegers(data, int64(len(entry.Stays)))
 	for _, stay := range entry.Stays {
@@ -65,6 +70,11 @@ func (r *Rules) DecodeEntry(data []byte, slot timeline.Slot) (*Entry, error) {
 	start := slot.Range().Start
 	limits := r.getDimensions()
 	entry := &Entry{EntryHeader: d.readEntryHeader(start), Reach: d.readRange(start), Traffic: d.readTraffic(start)}
+	entry.MessageCounts = d.readSlotCounts()
+	for range d.readLength() {
+		key := replyFlow{deployment.HostIndex(d.readIndex(limits.hostCount)), deployment.ComponentIndex(d.readIndex(limits.componentCount)), d.ReadSigned() == 1}
+		entry.Replies = append(entry.Replies, ReplyCount{key, d.readSlotCounts()})
+	}
 	entry.BusyTiles = uint8(d.ReadSigned())
 	for range d.readLength() {
 		entry.OpenCalls = append(entry.OpenCalls, OpenCall{start + d.ReadSigned(), uint64(d.ReadSigned())})
@@ -80,7 +90,7 @@ func (r *Rules) DecodeEntry(data []byte, slot timeline.Slot) (*Entry, error) {
 		entry.RecoveredCalls = append(entry.RecoveredCalls, call)
 	}
 	for range d.readLength() {
-		entry.Waits = append(entry.Waits, Wait{uint64(d.ReadSigned()), start + d.ReadSigned(), d.readAttribution(start, &limits)})
+		entry.Waits = append(entry.Waits, Wait{uint64(d.ReadSigned()), start + d.ReadSigned(), d.readAttribution(start, &limits), d.readRunLinks(start)})
 	}
 	for range d.readLength() {
 		entry.Stays = append(entry.Stays, Stay{deployment.ComponentIndex(d.readIndex(limits.componentCount)), d.readRange(start)})
@@ -92,6 +102,13 @@ func (r *Rules) DecodeEntry(data []byte, slot timeline.Slot) (*Entry, error) {
 		entry.Activities = append(entry.Activities, Activity{activityStart, last.Record, resumption})
 	}
 	return entry, d.getError()
+}
+
+func (d *decoder) readSlotCounts() (counts [intervalsPerSlot]int64) {
+	for interval := range counts {
+		counts[interval] = d.ReadSigned()
+	}
+	return counts
 }
 
 func appendFindings(data []byte, findings []Finding, start int64) []byte {

@@ -12,20 +12,22 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
-// A block file has four sections, so that a reader stops after those that it needs. Integers are signed
+// A block file has five sections, so that a reader stops after those that it needs. Integers are signed
 // varints, times count from the start of the block, and a string is its length followed by its bytes.
 //
 //	dependencies: coverage version, reach start, reach end, range count, {host, reason, detail, start, end}...,
 //	              coverage dependency count, {host, reason, detail, start, end, general, group, affected start, affected end}...
 //	summary:      host count, {message count, hole count, last message}..., {group, row count, byte count, first time, last time}...
 //	group:        kind, type, component, and the type, call type, component, outcome and unresolved flag of the cause
-//	symptoms:     {suspect, the other members of a Symptom}...
+//	symptoms:     {suspect, the other members of a Symptom, {time, flag of a first finding}...}...
+//	work:         suspect count, {host, component, work of each interval}..., work of each component..., work of each host...
 //	rows:         {time, other component, host, peer, outbound, possible, connection error, key, duration, fields, call type,
-//	              call fields, hidden origin, lost origin, next key, [next host, next time], attribution}..., in the order of the groups
+//	              call fields, hidden origin, lost origin, next key, [next host, next time], attribution, run}..., in the order of the groups
 const (
 	dependencySection = iota
 	summarySection
 	symptomSection
+	workSection
 	rowSection
 )
 
@@ -95,7 +97,8 @@ func encodeContent(content *Content) [][]byte {
 	}
 	dependencies := encodeCoverageDependencies(appendDependencies(nil, content.Dependencies, start), content.CoverageDependencies, start)
 	return [][]byte{
-		dependencySection: dependencies, summarySection: summary, symptomSection: encodeSymptoms(content.Symptoms, start), rowSection: rows,
+		dependencySection: dependencies, summarySection: summary, symptomSection: encodeSymptoms(content.Symptoms, start),
+		workSection: encodeWork(content.Suspects, content.Totals), rowSection: rows,
 	}
 }
 
@@ -229,7 +232,7 @@ func appendRow(rows []byte, finding *Finding, start int64) []byte {
 	if finding.Origin.NextKey != 0 {
 		rows = appendIntegers(rows, int64(finding.Origin.NextHost), finding.Origin.NextTime-start)
 	}
-	return appendAttribution(rows, &finding.Origin.Attribution, start)
+	return appendRunLinks(appendAttribution(rows, &finding.Origin.Attribution, start), &finding.Origin.Run, start)
 }
 
 func convertFlag(flag bool) int64 {
@@ -262,7 +265,7 @@ func (d *decoder) readRow(finding *Finding, group Group, start int64, limits *di
 		finding.Origin.NextHost = deployment.HostIndex(d.readIndex(limits.hostCount))
 		finding.Origin.NextTime = start + d.ReadSigned()
 	}
-	finding.Origin.Attribution = d.readAttribution(start, limits)
+	finding.Origin.Attribution, finding.Origin.Run = d.readAttribution(start, limits), d.readRunLinks(start)
 }
 
 func appendValues(buffer []byte, values []wire.Value) []byte {

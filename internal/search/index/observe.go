@@ -49,19 +49,21 @@ type entryBuilder struct {
 	observer    Observer
 	host        deployment.HostIndex
 	entry       Entry
-	calls       []capturedCall         // in time order
-	activities  map[streamKey]int      // index of the stream's latest element of entry.Activities
-	isIrregular map[wire.Ref]bool      // see infer.Solution.ListIrregularCalls
-	members     map[wire.Ref]runMember // the events of the runs that were found
-	openMissing []timeline.Missing     // of entry.OpenCalls
-	runMissing  []timeline.Missing     // of the runs that were found for the current finding
+	calls       []capturedCall             // in time order
+	activities  map[streamKey]int          // index of the stream's latest element of entry.Activities
+	replyFlows  map[replyFlow]int          // index into entry.Replies
+	blocks      map[wire.Flow][]wire.Block // the unacknowledged ones of the slot
+	isIrregular map[wire.Ref]bool          // see infer.Solution.ListIrregularCalls
+	members     map[wire.Ref]runMember     // the events of the runs that were found
+	openMissing []timeline.Missing         // of entry.OpenCalls
+	runMissing  []timeline.Missing         // of the runs that were found for the current finding
 }
 
 // BuildEntry returns the findings that the tap of host captured in span, which is whole tiles of one slot. The caller
 // sets Provenance.
 func BuildEntry(ctx context.Context, rules *Rules, observer Observer, host deployment.HostIndex, span timeline.Range) (*Entry, error) {
 	b := &entryBuilder{ctx: ctx, rules: rules, observer: observer, host: host, activities: map[streamKey]int{}, isIrregular: map[wire.Ref]bool{},
-		members: map[wire.Ref]runMember{}}
+		members: map[wire.Ref]runMember{}, replyFlows: map[replyFlow]int{}}
 	nextTile := timeline.TileAt(span.End)
 	for tile := timeline.TileAt(span.Start); tile < nextTile; tile++ {
 		if err := b.addTile(tile); err != nil {
@@ -74,6 +76,7 @@ func BuildEntry(ctx context.Context, rules *Rules, observer Observer, host deplo
 	for _, captured := range b.calls {
 		call, reply := captured.call, captured.reply
 		if reply != nil && !reply.MayEndCallInFailure() && !isSlowReply(call, reply) && !rules.timeouts.MayBeLate(call, reply) && !b.needsRun(call, reply) {
+			b.attributeBlockedReply(call, reply, span)
 			continue
 		}
 		if err := b.addCall(call); err != nil {
@@ -168,6 +171,7 @@ func (b *entryBuilder) addTile(tile timeline.Tile) error {
 		}
 	}
 	b.addStays(tile, observation)
+	b.addBlocks(observation)
 	if isBusy, err := b.hasPackets(tile, observation); err != nil {
 		return err
 	} else if isBusy {
@@ -216,6 +220,7 @@ func (b *entryBuilder) addEvent(event *wire.Event) error {
 		return nil // addCall reports it
 	}
 	b.entry.MessageCount++
+	b.countMessage(event)
 	if event.Outbound {
 		b.entry.LastMessage = event.Time
 	}

@@ -78,7 +78,9 @@ func Rollup(rules *Rules, block Block, source RollupSource) (*Content, error) {
 		}
 	}
 	content := r.buildContent(findings)
-	content.Symptoms = r.summarizeSymptoms(findings, known)
+	work := r.countWork()
+	content.Symptoms = r.summarizeSymptoms(findings, known, work)
+	content.Suspects, content.Totals = work.summarizeWork(content.Symptoms)
 	return content, nil
 }
 

@@ -1,6 +1,8 @@
 package index
 
 import (
+	"cmp"
+	"math"
 	"time"
 
 	"kilntrace/internal/engine/verdict"
@@ -16,6 +18,7 @@ const maxPeriod = int64(5 * time.Second)
 type expectation struct {
 	period        int64 // of a regular timer that always sends the message; else 0
 	isSent        bool
+	timeout       int64  // the longest wait of a call; 0 if it is never called
 	receiverClass string // of a periodic message that goes to one instance at a time
 }
 
@@ -26,6 +29,10 @@ type Rules struct {
 	LongestPeriod int64
 	expectations  [][]expectation // by sending component, then by type
 	timeouts      *verdict.Timeouts
+	programs      map[string]*program
+	classCalls    map[string]profiledCalls
+	// hasUnansweredTriggers marks the components that also run without a captured reply: for a timer, an event or a hidden call.
+	hasUnansweredTriggers []bool
 }
 
 // NewRules derives the rules of m.
@@ -47,11 +54,14 @@ func NewRules(m *model.Model) *Rules {
 	for _, component := range m.Deployment.Components {
 		rules.expectations = append(rules.expectations, byProgram[component.GetProgram()])
 	}
+	rules.describePrograms()
 	return rules
 }
 
 func (e *expectation) addStep(rule *model.Rule, step *model.Step) {
-	e.isSent = true
+	if e.isSent = true; step.Operation == model.Call {
+		e.timeout = max(e.timeout, cmp.Or(step.Timeout, math.MaxInt64), step.LongestWait)
+	}
 	if rule.Period.Total() == 0 || step.Count*100 < rule.Count*99 {
 		return
 	}
@@ -61,6 +71,12 @@ func (e *expectation) addStep(rule *model.Rule, step *model.Step) {
 			e.receiverClass = step.To
 		}
 	}
+}
+
+func (e expectation) getTimeout() int64 { return cmp.Or(e.timeout, math.MaxInt64) }
+
+func (r *Rules) hasTap(host deployment.HostIndex) bool {
+	return host != deployment.UnknownHost && r.Model.Deployment.Hosts[host].IsCaptured()
 }
 
 func (r *Rules) getExpectation(sender deployment.ComponentIndex, typeIndex wire.TypeIndex) expectation {

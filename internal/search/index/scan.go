@@ -27,7 +27,7 @@ type Scan struct {
 	Limit int
 	// FirstTrafficBlock is the earliest block that counts in Tally.Traffic.
 	FirstTrafficBlock Block
-	// ListsSymptoms asks for Tally.Symptoms, to which Filter does not apply.
+	// ListsSymptoms asks for Tally.Symptoms, Work and UsualWork, to which Filter does not apply.
 	ListsSymptoms bool
 	// SlowerThan, if not 0, asks for Tally.SlowHosts.
 	SlowerThan int64
@@ -52,6 +52,8 @@ type Tally struct {
 	Traffic      []Traffic             // by host, of the whole blocks
 	Findings     []Finding             // the first Scan.Limit after Scan.After, sorted
 	Symptoms     []Symptom             // in no order
+	Work         []BlockWork           // in no order
+	UsualWork    []Work                // by component, of the blocks in which it has no symptom
 	SlowHosts    []HostBlock           // those with a latency above Scan.SlowerThan, in no order
 	AbsentBlocks []Block               // could not be read, or were not accepted
 	// Pending is the absent coverage of each CoverageDependency that affects Scan.Span and does not lie within it.
@@ -82,8 +84,19 @@ func (t *Tally) Add(other *Tally, limit int) {
 	t.Findings = t.Findings[:min(limit, len(t.Findings))]
 	t.Pending = timeline.NormalizeMissing(append(t.Pending, other.Pending...))
 	t.Symptoms = append(t.Symptoms, other.Symptoms...)
+	t.Work = append(t.Work, other.Work...)
+	t.addUsualWork(other.UsualWork)
 	t.SlowHosts = append(t.SlowHosts, other.SlowHosts...)
 	t.AbsentBlocks = append(t.AbsentBlocks, other.AbsentBlocks...)
+}
+
+func (t *Tally) addUsualWork(usual []Work) {
+	if len(t.UsualWork) < len(usual) {
+		t.UsualWork = make([]Work, len(usual))
+	}
+	for component, work := range usual {
+		t.UsualWork[component].Add(work)
+	}
 }
 
 func (t *Tally) addCause(cause Cause, count CauseCount) {
@@ -205,6 +218,14 @@ func (s *scanner) scanFile(file *sectionReader) (err error) {
 	if err != nil {
 		return err
 	}
+	var work BlockWork
+	var usual []Work
+	if s.section, err = file.readSection(s.section); err == nil && s.ListsSymptoms {
+		work, usual, err = decodeWork(s.section, s.block, s.Span, &s.limits)
+	}
+	if err != nil {
+		return err
+	}
 	isListed := span.End > s.After.Time && s.acceptsPosition(Position{Time: span.Start})
 	if slices.ContainsFunc(s.groups, func(group groupRows) bool { return isListed || !group.countsWhole }) {
 		if s.section, err = file.readSection(s.section); err != nil {
@@ -212,7 +233,10 @@ func (s *scanner) scanFile(file *sectionReader) (err error) {
 		}
 	}
 	s.addCoverageDependencies(coverageDependencies)
-	s.tally.Symptoms = append(s.tally.Symptoms, symptoms...)
+	if s.ListsSymptoms {
+		s.tally.Symptoms, s.tally.Work = append(s.tally.Symptoms, symptoms...), append(s.tally.Work, work)
+		s.tally.addUsualWork(usual)
+	}
 	for host, traffic := range s.traffic {
 		if s.block >= s.FirstTrafficBlock {
 			s.tally.Traffic[host].Add(traffic)

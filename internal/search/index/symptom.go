@@ -26,13 +26,22 @@ const (
 // Symptom summarizes the requests that met one Suspect, and whose first findings lie in one SymptomLength.
 type Symptom struct {
 	Suspect
-	RequestCount int64
+	// RequestCount counts a request once for each suspect that it met, and DistinctCount only for the first.
+	RequestCount, DistinctCount int64
 	// Start and End are the least and the greatest of their attributions, without the open ends. OpenCount counts those.
 	Start, End, OpenCount int64
-	// LastStart is the greatest start of an attribution, and LastTime the time of the last finding.
-	LastStart, LastTime int64
-	Example             stitch.Locator // the first finding
-	Values              []FieldCount   // may repeat a value
+	// LastStart is the greatest start of an attribution, and FirstTime and LastTime are those of the findings.
+	LastStart, FirstTime, LastTime int64
+	Example                        stitch.Locator // the first finding
+	Values                         []FieldCount   // may repeat a value
+
+	requests []countedRequest // only until it is stored
+}
+
+// countedRequest is the first finding that a request has for one suspect.
+type countedRequest struct {
+	*Finding
+	isDistinct bool // it has no earlier one for another suspect
 }
 
 // FieldValue is a value of the fields with one name, as a trace shows it.
@@ -44,27 +53,69 @@ type FieldCount struct {
 	Count int64
 }
 
-// summarizeSymptoms returns the symptoms of the findings of a block, and clears their attributions. A request that one of known
-// shows before the block counts in that earlier block.
-func (r *rollup) summarizeSymptoms(findings []Finding, known tapFindingIndex) []Symptom {
-	waits, isCounted := r.indexWaits(), map[uint64]bool{}
+// requestKey identifies a request, and the suspect that it met. Refusals are apart, since the usual ones are no incident.
+type requestKey struct {
+	request   messageRef
+	suspect   Replier
+	isRefusal bool
+}
+
+// requestCounter counts each request once.
+type requestCounter struct {
+	requests  requestIndex
+	isCounted map[requestKey]bool
+}
+
+// countRequest reports whether the request of run meets suspect for the first time, and whether it has met no other one.
+func (c *requestCounter) countRequest(run *RunLinks, suspect Suspect) (isNew, isDistinct bool) {
+	own := requestKey{c.requests.findRequest(run.Trigger), Replier{suspect.Host, suspect.Component}, suspect.Sign == Refusal}
+	anySuspect := requestKey{own.request, Replier{deployment.UnknownHost, deployment.UnknownComponent}, own.isRefusal}
+	isNew, isDistinct = !c.isCounted[own], !c.isCounted[anySuspect]
+	c.isCounted[own], c.isCounted[anySuspect] = true, true
+	return isNew, isDistinct
+}
+
+// listRequests returns the first finding of each request and suspect, in time order, with its final attribution. A request that has
+// met its suspect before the block counts in that earlier block.
+func (r *rollup) listRequests(findings []Finding, known tapFindingIndex) (requests []countedRequest) {
+	waits, counter := r.indexWaits(), requestCounter{r.indexRequests(), map[requestKey]bool{}}
+	resolve := func(attribution Attribution) Attribution {
+		if attribution = r.locateHandshakeFault(waits.resolveAttribution(attribution), known); attribution.Sign.IsOfPath() {
+			attribution.Component = deployment.UnknownComponent
+		}
+		return attribution
+	}
+	start := r.block.Range().Start
 	for _, tapFindings := range known {
 		for _, tapFinding := range tapFindings {
-			if tapFinding.Outbound && tapFinding.Time < r.block.Range().Start && !tapFinding.isRecovered {
-				isCounted[waits.resolveAttribution(tapFinding.Origin.Attribution).Request] = true
+			origin := &tapFinding.Origin
+			if tapFinding.Time < start && !tapFinding.isRecovered && origin.Attribution.Sign != NoSign && !tapFinding.IsPossible &&
+				(tapFinding.Outbound || !r.rules.hasTap(tapFinding.Peer)) {
+				counter.countRequest(&origin.Run, resolve(origin.Attribution).Suspect)
 			}
 		}
 	}
-	var requests []*Finding
-	refusalCounts := map[deployment.ComponentIndex]int{}
 	for _, finding := range sortByPosition(findings) {
-		attribution := &finding.Origin.Attribution
-		if *attribution = waits.resolveAttribution(*attribution); attribution.Sign == NoSign || finding.IsPossible || isCounted[attribution.Request] {
+		origin := &finding.Origin
+		if origin.Attribution = resolve(origin.Attribution); origin.Attribution.Sign == NoSign || finding.IsPossible {
 			continue
 		}
-		requests, isCounted[attribution.Request] = append(requests, finding), true
-		if attribution.Sign == Refusal {
-			refusalCounts[attribution.Component]++
+		isNew, isDistinct := counter.countRequest(&origin.Run, origin.Attribution.Suspect)
+		if isNew && origin.Run.FirstFailure >= start-wire.MaxSkew { // known has no earlier finding
+			requests = append(requests, countedRequest{finding, isDistinct})
+		}
+	}
+	return requests
+}
+
+// summarizeSymptoms returns the symptoms of the findings of a block, adds their refusals to work, and clears their attributions.
+func (r *rollup) summarizeSymptoms(findings []Finding, known tapFindingIndex, work *workCounter) []Symptom {
+	requests := r.listRequests(findings, known)
+	refusalCounts := map[deployment.ComponentIndex]int{}
+	for _, request := range requests {
+		if suspect := request.Origin.Attribution.Suspect; suspect.Sign == Refusal {
+			refusalCounts[suspect.Component]++
+			addCount(work.refusals, Replier{suspect.Host, suspect.Component}, request.Time/SymptomLength%IntervalsPerBlock, 1)
 		}
 	}
 	type symptomKey struct {
@@ -72,23 +123,23 @@ func (r *rollup) summarizeSymptoms(findings []Finding, known tapFindingIndex) []
 		interval int64
 	}
 	var keys []symptomKey
-	members := map[symptomKey][]*Finding{}
-	for _, finding := range requests {
-		key := symptomKey{finding.Origin.Attribution.Suspect, finding.Time / SymptomLength}
+	members := map[symptomKey][]countedRequest{}
+	for _, request := range requests {
+		key := symptomKey{request.Origin.Attribution.Suspect, request.Time / SymptomLength}
 		if key.Sign == Refusal && refusalCounts[key.Component] < MinRefusalCount {
 			continue
 		}
 		if members[key] == nil {
 			keys = append(keys, key)
 		}
-		members[key] = append(members[key], finding)
+		members[key] = append(members[key], request)
 	}
 	var symptoms []Symptom
 	for _, key := range keys {
 		symptoms = append(symptoms, newSymptom(r.rules.Model, members[key]))
 	}
 	for index := range findings {
-		findings[index].Origin.Attribution = Attribution{}
+		findings[index].Origin.Attribution, findings[index].Origin.Run = Attribution{}, RunLinks{}
 	}
 	return symptoms
 }
@@ -103,11 +154,11 @@ func sortByPosition(findings []Finding) []*Finding {
 }
 
 // newSymptom summarizes requests, which are in time order and have one Suspect.
-func newSymptom(m *model.Model, requests []*Finding) Symptom {
+func newSymptom(m *model.Model, requests []countedRequest) Symptom {
 	first := &requests[0].Origin.Attribution
 	symptom := Symptom{
 		Suspect: first.Suspect, RequestCount: int64(len(requests)), Start: first.Start,
-		LastTime: requests[len(requests)-1].Time, Example: requests[0].GetLocator(),
+		Example: requests[0].GetLocator(), requests: requests,
 	}
 	counts := map[FieldValue]int64{}
 	for _, finding := range requests {
@@ -145,22 +196,26 @@ func (v FieldValue) Compare(other FieldValue) int {
 func encodeSymptoms(symptoms []Symptom, start int64) (section []byte) {
 	for _, symptom := range symptoms {
 		section = appendIntegers(appendSuspect(section, symptom.Suspect), symptom.RequestCount, symptom.Start-start, symptom.End-start,
-			symptom.OpenCount, symptom.LastStart-start, symptom.LastTime-start,
+			symptom.OpenCount, symptom.LastStart-start,
 			int64(symptom.Example.Host), symptom.Example.Time-start, int64(symptom.Example.Hash), int64(len(symptom.Values)))
 		for _, value := range symptom.Values {
 			section = appendIntegers(appendString(appendString(section, value.Name), value.Value), value.Count)
+		}
+		previous := symptom.Example.Time
+		for _, request := range symptom.requests {
+			section, previous = appendIntegers(section, (request.Time-previous)<<1|convertFlag(request.isDistinct)), request.Time
 		}
 	}
 	return section
 }
 
-// decodeSymptoms returns the symptoms of a section of the block at start that have a finding in span.
+// decodeSymptoms returns the symptoms of a section of the block at start that have a finding in span, with the counts of span.
 func decodeSymptoms(section []byte, start int64, span timeline.Range, limits *dimensions) (symptoms []Symptom, err error) {
 	d := decoder{varint.NewReader(section)}
 	for d.Len() > 0 {
 		symptom := Symptom{
-			Suspect: d.readSuspect(limits), RequestCount: d.ReadSigned(), Start: start + d.ReadSigned(), End: start + d.ReadSigned(),
-			OpenCount: d.ReadSigned(), LastStart: start + d.ReadSigned(), LastTime: start + d.ReadSigned(),
+			Suspect: d.readSuspect(limits), RequestCount: int64(d.readLength()), Start: start + d.ReadSigned(), End: start + d.ReadSigned(),
+			OpenCount: d.ReadSigned(), LastStart: start + d.ReadSigned(),
 			Example: stitch.Locator{
 				Host: deployment.HostIndex(max(0, d.readIndex(limits.hostCount))), Time: start + d.ReadSigned(), Hash: uint64(d.ReadSigned()),
 			},
@@ -168,11 +223,30 @@ func decodeSymptoms(section []byte, start int64, span timeline.Range, limits *di
 		for range d.readLength() {
 			symptom.Values = append(symptom.Values, FieldCount{FieldValue{d.readString(), d.readString()}, d.ReadSigned()})
 		}
-		if span.Overlaps(timeline.Range{Start: symptom.Example.Time, End: symptom.LastTime + 1}) {
+		if d.readRequests(&symptom, span); symptom.RequestCount > 0 {
 			symptoms = append(symptoms, symptom)
 		}
 	}
 	return joinBlockedSymptoms(symptoms), d.getError()
+}
+
+// readRequests reads the times of the requests of symptom, and removes those outside span from its counts.
+func (d *decoder) readRequests(symptom *Symptom, span timeline.Range) {
+	storedCount, time := symptom.RequestCount, symptom.Example.Time
+	symptom.RequestCount = 0
+	for range storedCount {
+		value := d.ReadSigned()
+		if time += value >> 1; span.Contains(time) {
+			symptom.RequestCount, symptom.DistinctCount = symptom.RequestCount+1, symptom.DistinctCount+value&1
+			symptom.FirstTime, symptom.LastTime = cmp.Or(symptom.FirstTime, time), time
+		}
+	}
+	if removedCount := storedCount - symptom.RequestCount; removedCount > 0 {
+		symptom.OpenCount = min(symptom.OpenCount, symptom.RequestCount)
+		for index := range symptom.Values {
+			symptom.Values[index].Count = max(0, symptom.Values[index].Count-removedCount)
+		}
+	}
 }
 
 // joinBlockedSymptoms joins the symptoms of one block whose requests all met the same blocked interval. Those of a long outage then
@@ -195,6 +269,7 @@ func joinBlockedSymptoms(symptoms []Symptom) []Symptom {
 		}
 		first := &joined[position]
 		first.RequestCount, first.OpenCount = first.RequestCount+symptom.RequestCount, first.OpenCount+symptom.OpenCount
+		first.DistinctCount += symptom.DistinctCount
 		first.LastTime, first.Values = symptom.LastTime, append(first.Values, symptom.Values...)
 	}
 	return joined

@@ -45,7 +45,11 @@ func writeIncident(text *strings.Builder, current *incident.Incident, location *
 	if current.End != nil {
 		end = "for " + time.Duration(*current.End-current.Start).Round(100*time.Millisecond).String()
 	}
-	writeLine("Since", render.FormatTime(current.Start, location)+", "+end)
+	start := render.FormatTime(current.Start, location)
+	if current.MayStartEarlier {
+		start += " or earlier"
+	}
+	writeLine("Since", start+", "+end)
 	writeLine("Components", formatNames(current.Components))
 	writeLine("Evidence", strings.Join(current.Evidence, "; "))
 	for _, shared := range current.Shared {

@@ -71,8 +71,9 @@ function createStrip(result, { start, end }, className) {
  */
 function createDetails({ model_version, start: windowStart, end: windowEnd, incidents }, incident) {
   const { start, end, failed_requests, examples, waiting_components } = incident;
+  const onset = formatTime(start, getTimeZone()) + (incident.may_start_earlier ? " or earlier" : "");
   const properties = {
-    Since: `${formatTime(start, getTimeZone())}, ${end ? `for ${formatDuration(measureDuration(start, end))}` : "still open"}`,
+    Since: `${onset}, ${end ? `for ${formatDuration(measureDuration(start, end))}` : "still open"}`,
     Components: incident.components.join(", "),
     Evidence: incident.evidence.join("; "),
     Confidence: `${Math.floor(1000 * incident.confidence) / 10}%`,

@@ -1,0 +1,232 @@
+package incident
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/model/wire"
+	"kilntrace/internal/search/index"
+)
+
+// This file relates faults to each other: one can explain the symptoms of another, delay it, lead to it, or share its cause.
+
+const (
+	bucketLength = int64(time.Minute)
+	// bucketMargin is the greatest distance from its span at which a fault has a relation.
+	bucketMargin = wire.MaxSkew + spanTolerance
+)
+
+// faultIndex finds the faults near an instant, so that relating them is not quadratic in the length of the window.
+type faultIndex map[int64][]*fault
+
+// addFault adds f for span. It can be added again for a later one.
+func (x faultIndex) addFault(f *fault, span timeline.Range) {
+	for bucket := (span.Start - bucketMargin) / bucketLength; bucket <= (span.End+bucketMargin)/bucketLength; bucket++ {
+		if !slices.Contains(x[bucket], f) {
+			x[bucket] = append(x[bucket], f)
+		}
+	}
+}
+
+// listNear returns, in the order of their addition, at least the faults within bucketMargin of instant.
+func (x faultIndex) listNear(instant int64) []*fault { return x[instant/bucketLength] }
+
+func indexFaults(faults []*fault) faultIndex {
+	x := faultIndex{}
+	for _, f := range faults {
+		x.addFault(f, f.span)
+	}
+	return x
+}
+
+// findFaults returns the faults of suspects that are incidents, in the order of their starts. It accepts the strongest first, and each takes
+// the symptoms that it explains.
+func findFaults(ctx context.Context, suspects []*suspect) (accepted []*fault, err error) {
+	var candidates []*fault
+	for _, s := range suspects {
+		if candidates = append(candidates, s.findFaults(s.symptoms)...); ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+	}
+	// Both ends of a blocked flow can blame each other. The faulty one has more such peers.
+	peerCounts := map[*fault]int{}
+	for _, candidate := range candidates {
+		if candidate.category == pathCategory {
+			peerCounts[candidate] = len(candidate.isInvolved)
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b *fault) int {
+		return cmp.Or(cmp.Compare(a.category, b.category), cmp.Compare(peerCounts[b], peerCounts[a]), cmp.Compare(b.requestCount, a.requestCount))
+	})
+	claims, isTaken := map[string]faultIndex{}, map[*Symptom]bool{} // by host
+	claimSymptom := func(symptom *Symptom) bool {
+		for _, host := range [...]string{symptom.HostName, symptom.WitnessName} {
+			for _, other := range claims[host].listNear(symptom.Start) {
+				if other.explains(symptom) {
+					other.addConsequences(symptom)
+					other.explained, isTaken[symptom] = append(other.explained, symptom), true
+					return true
+				}
+			}
+		}
+		return false
+	}
+	for _, candidate := range candidates {
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		parts, count := []*fault{candidate}, len(candidate.symptoms)
+		if remaining := slices.DeleteFunc(candidate.symptoms, claimSymptom); len(remaining) < count {
+			parts = candidate.suspect.findFaults(remaining)
+		}
+		for _, part := range parts {
+			slices.SortFunc(part.symptoms, compareSymptoms)
+			part.isOpen, part.reach = !part.hasEnded(), part.findReach()
+			for _, symptom := range part.symptoms {
+				isTaken[symptom] = true
+			}
+			if claims[part.suspect.host] == nil {
+				claims[part.suspect.host] = faultIndex{}
+			}
+			claims[part.suspect.host].addFault(part, part.reach)
+			accepted = append(accepted, part)
+		}
+	}
+	for _, s := range suspects {
+		for _, symptom := range s.symptoms {
+			if !isTaken[symptom] && s.category != refusalCategory { // the other refusals are usual
+				claimSymptom(symptom)
+			}
+		}
+	}
+	return mergeSimultaneous(absorbWaitingCallers(accepted)), ctx.Err()
+}
+
+// findReach returns the time in which a symptom that f explains can start. One that starts before f has another cause.
+func (f *fault) findReach() timeline.Range {
+	reach := f.span.Widen(spanTolerance)
+	if f.category == pathCategory {
+		reach.Start -= wire.MaxSkew // the first blocked flow, on the clock of its sender, can be later than the fault
+		// Callers that have given up their connections show no blocked flow, although the host is still silent.
+		reach.End = max(reach.End, f.suspect.findSuccess(getInterval(f.span.End), getInterval(f.suspect.site.Window.End)+1)*index.SymptomLength)
+	}
+	return reach
+}
+
+// explains reports whether f accounts for a symptom that involves its host.
+func (f *fault) explains(symptom *Symptom) bool {
+	return f.reach.Contains(symptom.Start) && getExtent(symptom).End > f.span.Start-spanTolerance &&
+		(f.category == pathCategory || symptom.HostName == f.suspect.host && (symptom.ComponentName == f.suspect.component || f.category == silenceCategory))
+}
+
+// absorbWaitingCallers removes each fault of a component that is silent only while its own calls meet another fault. Its
+// workers are then all waiting, so the requests in its queue fail without a call that would show why.
+func absorbWaitingCallers(faults []*fault) []*fault {
+	causes, isAbsorbed := indexFaults(faults), map[*fault]bool{}
+	queue := slices.DeleteFunc(slices.Clone(faults), func(f *fault) bool { return f.category != silenceCategory })
+	silences := map[string]faultIndex{} // by component
+	for _, silence := range queue {
+		if silences[silence.suspect.component] == nil {
+			silences[silence.suspect.component] = faultIndex{}
+		}
+		silences[silence.suspect.component].addFault(silence, silence.span)
+	}
+	for len(queue) > 0 {
+		waiting := queue[len(queue)-1]
+		queue = queue[:len(queue)-1]
+		near := causes.listNear(waiting.span.Start)
+		position := slices.IndexFunc(near, func(other *fault) bool {
+			return !isAbsorbed[waiting] && !isAbsorbed[other] && other != waiting && other.delays(waiting)
+		})
+		if position < 0 {
+			continue
+		}
+		cause := near[position]
+		cause.addConsequences(slices.Concat(waiting.symptoms, waiting.consequences)...)
+		cause.waitingComponents = append(append(cause.waitingComponents, waiting.waitingComponents...), waiting.suspect.component)
+		isAbsorbed[waiting] = true
+		for _, caller := range slices.Sorted(maps.Keys(waiting.byCaller)) { // they now call into the cause
+			var revisited []*fault
+			for _, symptom := range waiting.byCaller[caller] {
+				for _, silence := range silences[caller].listNear(symptom.FirstTime) {
+					if !slices.Contains(revisited, silence) {
+						revisited = append(revisited, silence)
+					}
+				}
+			}
+			queue = append(queue, revisited...)
+		}
+	}
+	return slices.DeleteFunc(faults, func(f *fault) bool { return isAbsorbed[f] })
+}
+
+// delays reports whether f lasts throughout waiting, and the component of that keeps calling into f meanwhile. One that has
+// hung itself makes no calls.
+func (f *fault) delays(waiting *fault) bool {
+	const minCallShare = 4 // the inverse of the least number of such calls for each request that has failed in the queue
+	span, bounds, component := waiting.span, f.span, waiting.suspect.component
+	if component == "" || span.Start < bounds.Start-spanTolerance || span.End > bounds.End+2*maxPause {
+		return false
+	}
+	var callCount int64
+	for _, symptom := range f.byCaller[component] {
+		calls := timeline.Range{Start: symptom.FirstTime, End: symptom.LastTime + 1}
+		if overlap := min(calls.End, span.End) - max(calls.Start, span.Start); overlap > 0 {
+			callCount += symptom.RequestCount * overlap / (calls.End - calls.Start)
+		}
+	}
+	return minCallShare*callCount >= waiting.requestCount
+}
+
+// mayFollow reports whether f can be a consequence of other.
+func (f *fault) mayFollow(other *fault) bool {
+	if f.span.Start > other.span.End+maxPause || other == f {
+		return false
+	}
+	// The calls of f would show whether they meet other, but are missing. Two such faults do not follow each other.
+	if f.mayAwaitUnseenCall() && f.span.Start > other.span.Start-bucketMargin &&
+		(!other.mayAwaitUnseenCall() || compareSymptoms(other.symptoms[0], f.symptoms[0]) < 0) {
+		for host := range other.isInvolved {
+			if host == f.suspect.host || f.suspect.site.MayCall(f.suspect.host, host) {
+				return true
+			}
+		}
+	}
+	// The requests that a fault has held up arrive together when it ends or pauses, and a component that they overload gives the
+	// captures of a slow or failing one.
+	if f.category >= silenceCategory && f.span.Start > other.span.Start+maxPause {
+		for host := range f.isInvolved {
+			if other.hasBlockedFlow[host] || slices.Contains(other.hosts, host) || other.category == pathCategory && other.isInvolved[host] {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// mergeSimultaneous joins each fault with the first earlier one that it starts with, and sorts them by their starts.
+func mergeSimultaneous(faults []*fault) (merged []*fault) {
+	slices.SortStableFunc(faults, func(a, b *fault) int { return compareSymptoms(a.symptoms[0], b.symptoms[0]) })
+	earlier := faultIndex{}
+	for _, next := range faults {
+		near, joined := earlier.listNear(next.span.Start), next
+		if position := slices.IndexFunc(near, func(other *fault) bool { return other.category == next.category && other.startsWith(next) }); position < 0 {
+			merged = append(merged, next)
+		} else {
+			joined = near[position]
+			joined.addSymptoms(next.symptoms...)
+			joined.addConsequences(next.consequences...)
+			joined.explained, joined.isOpen = append(joined.explained, next.explained...), joined.isOpen || next.isOpen
+			joined.waitingComponents = append(joined.waitingComponents, next.waitingComponents...)
+		}
+		earlier.addFault(joined, next.span)
+	}
+	for _, joined := range merged {
+		slices.SortFunc(joined.symptoms, compareSymptoms)
+	}
+	return merged
+}
