@@ -174,6 +174,8 @@ type Audit struct {
 	Host      string      `json:"host"`
 	Copies    []SegmentID `json:"copies"` // on its own disk
 	Pieces    []Piece     `json:"pieces"` // read from the whole cluster
+	// Missing is the time of that read without a piece.
+	Missing []timeline.Missing `json:"missing,omitempty"`
 }
 
 // Lookups counts the tiles that the final queries took from stored decisions, and those that they solved.

@@ -82,6 +82,7 @@ func (u *User) readAudit(ctx context.Context, collector, host string) (history.A
 	if err != nil {
 		return audit, err
 	}
+	audit.Missing = window.Missing
 	for _, piece := range window.Pieces {
 		audit.Pieces = append(audit.Pieces, history.Piece{Range: piece.Range, Segment: ids[piece.Segment]})
 	}

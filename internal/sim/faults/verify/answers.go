@@ -38,7 +38,7 @@ func newOracle(modelPath string, source *agentSource) (o *oracle, err error) {
 	for revision := range model.SolverRevision {
 		o.versions = append(o.versions, o.model.ComputeVersion(revision+1))
 	}
-	o.engine, err = query.NewEngine(o.model, source, query.Options{})
+	o.engine, err = query.NewEngine(o.model, source.getFinalSource(), query.Options{})
 	return o, err
 }
 

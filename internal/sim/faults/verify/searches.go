@@ -60,7 +60,7 @@ func (c *checker) checkSearchResults(ctx context.Context, o *oracle) error {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	files := &search.FileNode{Source: o.source, Engine: o.engine, Extents: c.ledger.getExtents()}
+	files := &search.FileNode{Source: o.source.getFinalSource(), Engine: o.engine, Extents: c.ledger.getExtents()}
 	service := search.NewService(ctx, files, search.Options{Directory: directory})
 	defer service.Close()
 	for _, event := range c.Searches {

@@ -24,6 +24,8 @@ type agentSource struct {
 	downtime   hostRanges         // the part of uncaptured that an agent declared in a segment
 	extents    map[string]timeline.Range
 	files      capture.Source
+	// overtaken is the time of lost spools that is timeline.Unavailable in the end; see listOvertaken.
+	overtaken []timeline.Missing
 }
 
 func (c *checker) buildSource(files capture.Source) *agentSource {
@@ -31,6 +33,7 @@ func (c *checker) buildSource(files capture.Source) *agentSource {
 	for host := range c.byHost {
 		if len(c.listReplayed(host)) > 0 {
 			source.pieces[host] = c.listPieces(host)
+			source.overtaken = append(source.overtaken, c.listOvertaken(host)...)
 			source.downtime[host] = c.listRanges(host, func(e *entry) bool {
 				// As in listPieces, the audit decides about a segment that was never acknowledged.
 				return e.Uncovered && (e.storedAt != noTime || e.holderCount > 0)
@@ -77,6 +80,36 @@ func (c *checker) listPieces(host string) (pieces []piece) {
 	slices.SortFunc(pieces, func(a, b piece) int { return cmp.Compare(a.Start, b.Start) })
 	return pieces
 }
+
+// listOvertaken returns the time that the audit names as unavailable, where a lost spool had a segment that no collector holds or has
+// acknowledged, and a later segment of its epoch is stored. Such time is below the watermark, so it counts as not flushed only while
+// some collector remembers the agent's report of its backlog.
+func (c *checker) listOvertaken(host string) (overtaken []timeline.Missing) {
+	audits := c.listAudits(host)
+	if len(audits) == 0 {
+		return nil
+	}
+	isStored := func(e *entry) bool { return e.storedAt != noTime || e.holderCount > 0 }
+	watermarks := map[uint64]int64{}
+	for _, e := range c.byHost[host] {
+		if isStored(e) {
+			watermarks[e.Epoch] = max(watermarks[e.Epoch], e.Range.End)
+		}
+	}
+	lost := timeline.SubtractRanges(c.listRanges(host, func(e *entry) bool { return e.isFinished && e.Range.End <= watermarks[e.Epoch] }),
+		c.listRanges(host, isStored))
+	for _, missing := range audits[0].Missing {
+		for _, missing.Range = range intersectRanges(missing.Range, lost) {
+			if missing.Reason == timeline.Unavailable {
+				overtaken = append(overtaken, missing)
+			}
+		}
+	}
+	return overtaken
+}
+
+// getFinalSource returns s as the cluster serves it once all faults have ended.
+func (s *agentSource) getFinalSource() capture.Source { return unavailableSource{s, s.overtaken} }
 
 // ReadWindow implements capture.Source. Time that no segment of a live host describes is not flushed:
 // it follows the last one, or was in a lost spool.
