@@ -11,6 +11,8 @@ import (
 	"encoding/hex"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"kilntrace/internal/base/wait"
@@ -82,7 +84,7 @@ type Service struct {
 	// Interval is the pause between two rounds, and the time after which a round leaves a hold for the next.
 	Interval time.Duration
 
-	recordings map[string]*recording // by the version of their result
+	recordings map[string]*recording // by computeVersion
 }
 
 // Run calls RunRound periodically until ctx ends.
@@ -103,11 +105,14 @@ func (s *Service) RunRound(ctx context.Context) {
 		}
 		modelVersions := s.listModelVersions(state, hold)
 		version := computeVersion(state, hold, modelVersions)
-		if version == hold.Inputs.Version {
+		recorded, recheck, _ := strings.Cut(hold.Inputs.Version, recheckSeparator)
+		isCurrent := recorded == addInputsVersion(version, state, hold.Inputs.Ranges)
+		if isCurrent && (recheck == "" || recheck == s.formatRecheck()) {
 			continue
 		}
 		if s.recordings[version] = previous[version]; previous[version] == nil {
 			s.recordings[version] = newRecording(s.Node, hold, modelVersions)
+			s.recordings[version].state, s.recordings[version].isRecheck = state, isCurrent
 		}
 		if err := s.advanceHold(ctx, hold, version); err != nil && ctx.Err() == nil {
 			s.Cluster.Logger.Warn("cannot narrow a hold to the inputs of its answers yet", "hold", hold.ID, "error", err)
@@ -127,7 +132,27 @@ func (s *Service) listModelVersions(state *catalog.State, hold api.Hold) []strin
 	return slices.DeleteFunc(slices.Compact(versions), func(version string) bool { return version == "" })
 }
 
-// computeVersion returns an api.HoldInputs.Version, which the expiry of time that is not held leaves unchanged.
+// recheckSeparator precedes the result of formatRecheck in the api.HoldInputs.Version of answers that lack packets.
+const recheckSeparator = "-"
+
+// formatRecheck returns a text that changes twice in each retention period. Lost or undelivered packets can arrive without a change of
+// the catalog, and what they lead to must be held before they expire.
+func (s *Service) formatRecheck() string {
+	return strconv.FormatInt(s.Cluster.GetTime().UnixNano()/int64(s.Node.Retention()/2), 36)
+}
+
+// addInputsVersion returns an api.HoldInputs.Version. A hold keeps its inputs from expiring, so it changes only if expired ones return.
+func addInputsVersion(version string, state *catalog.State, inputs []api.HeldRange) string {
+	hash := sha256.New()
+	fmt.Fprintln(hash, version)
+	for _, held := range inputs {
+		fmt.Fprintln(hash, state.GetCoverageVersion(held.Range(), held.Host))
+	}
+	return hex.EncodeToString(hash.Sum(nil)[:8])
+}
+
+// computeVersion returns the version of all that a recording depends on, besides the coverage of its inputs, and which the expiry of time
+// that is not held leaves unchanged.
 func computeVersion(state *catalog.State, hold api.Hold, modelVersions []string) string {
 	hash := sha256.New()
 	fmt.Fprintln(hash, hold.ID, hold.Window(), model.SolverRevision, modelVersions, state.GetCoverageVersion(hold.Range(), hold.Hosts...))
@@ -150,7 +175,13 @@ func (s *Service) advanceHold(ctx context.Context, hold api.Hold, version string
 	if err := current.runQueries(ctx, s.Records, time.Now().Add(s.Interval)); err != nil || len(current.remaining) > 0 {
 		return err
 	}
-	update := catalog.HoldUpdate{ID: hold.ID, Inputs: api.HoldInputs{Version: version, Ranges: current.listInputs()}}
+	update := catalog.HoldUpdate{ID: hold.ID, Inputs: api.HoldInputs{Ranges: current.listInputs()}}
+	if update.Inputs.Version = addInputsVersion(version, current.state, update.Inputs.Ranges); current.lacksPackets {
+		update.Inputs.Version += recheckSeparator + s.formatRecheck()
+	}
 	_, err := s.Cluster.ProposeCommand(ctx, catalog.Command{UpdateHold: &update})
+	if err == nil {
+		delete(s.recordings, version)
+	}
 	return err
 }

@@ -12,6 +12,7 @@ import (
 	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/catalog"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/packets/capture"
@@ -30,7 +31,11 @@ type recording struct {
 	Node
 	hold      api.Hold
 	startedAt time.Time
-	remaining []windowQuery // the next is last
+	remaining []windowQuery  // the next is last
+	state     *catalog.State // at its start
+	// isRecheck says that an earlier recording has awaited the same packets in vain.
+	isRecheck    bool
+	lacksPackets bool // some answer lacks packets that may yet arrive
 
 	mutex sync.Mutex
 	reads map[string]map[int64]bool // by host and multiple of gridLength
@@ -131,6 +136,7 @@ func (r *recording) runQueries(ctx context.Context, records query.RecordStore, d
 		if err != nil || slices.ContainsFunc(answer.Missing, r.isAwaited) {
 			return err
 		}
+		r.lacksPackets = r.lacksPackets || slices.ContainsFunc(answer.Missing, mayArrive)
 		r.remaining = r.remaining[:last]
 	}
 	return nil
@@ -138,9 +144,12 @@ func (r *recording) runQueries(ctx context.Context, records query.RecordStore, d
 
 // isAwaited gives an absent agent or collector one retention period to return.
 func (r *recording) isAwaited(missing trace.Missing) bool {
+	return mayArrive(missing) && !r.isRecheck && min(time.Since(r.startedAt), time.Since(r.hold.End)) < r.Retention()
+}
+
+func mayArrive(missing trace.Missing) bool {
 	reason := timeline.Reason(missing.Reason)
-	return (reason == timeline.NotFlushed || reason == timeline.Unavailable) &&
-		min(time.Since(r.startedAt), time.Since(r.hold.End)) < r.Retention()
+	return reason == timeline.NotFlushed || reason == timeline.Unavailable
 }
 
 func explainWindow(ctx context.Context, engine *query.Engine, window timeline.Range) (*trace.Answer, error) {
