@@ -25,3 +25,9 @@ and expiry waited for a backup that a full archive could not take.
 Tests: `TestUnreadableObjectAffectsOnlyItsOwnTime`, `TestUndeletableObjectStopsNoOtherExpiry`, `TestScrubber*`, `TestFullArchiveExpiresItsObjects` and `TestS3WriteHasContentMD5`.
 
 Cost, by count: each byte is read from the archive four times instead of twice, and hashed once with MD5. A damaged object stays beside its replacement until its period expires.
+
+## One host's backlog
+
+`operations-import-across-clock-step-stalls-archive`: an import with seven idle years kept its collector in one round for hours. The hosts of a round now take turns, each with its latest two periods
+first, and a round leaves the rest to the next once its interval has passed. `archive_lag_seconds` still grows until the backlog is written. That alone failed `TestLongBacklogOfOneHostDelaysNoOther`:
+retention verified the periods of one epoch serially, and so more slowly than two writers added them. Each period is now a task of its own. Such an import still costs an object and a catalog entry for each period.

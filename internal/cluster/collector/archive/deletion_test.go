@@ -220,3 +220,15 @@ func TestFullArchiveExpiresItsObjects(t *testing.T) {
 		}
 	})
 }
+
+func TestLongBacklogOfOneHostDelaysNoOther(t *testing.T) {
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f := startFixture(t, newMemoryBucket(), nil)
+		idle := makeEpoch("host", 2, -int(365*24*time.Hour/time.Duration(timeline.TileLength)), 0)
+		f.uploadSegment(idle, segment.Header{Range: idle.Range()}, nil)
+		time.Sleep(retention / 2)
+		f.uploadTiles(imported, 0, 16)
+		f.waitForEviction("host")
+		f.checkComplete(imported, 0, 16)
+	})
+}

@@ -170,7 +170,8 @@ func (s *Service) Run(ctx context.Context) {
 	}
 	tasks.Go(func() { s.runScrubber(ctx) })
 	for wait.Sleep(ctx, step) {
-		if startedAt := time.Now(); !s.recordError(ctx, writeOperation, s.archiveHosts(ctx)) {
+		startedAt := time.Now()
+		if isFinished, err := s.archiveHosts(ctx); !s.recordError(ctx, writeOperation, err) && isFinished {
 			s.finishedRoundAt.Store(&startedAt)
 			wait.Sleep(ctx, time.Until(startedAt.Add(s.Interval-step)))
 		}

@@ -31,13 +31,17 @@ func (s *Service) SelectVerified(ctx context.Context, state *catalog.State, cand
 		s.verifyAfter = time.Now().Add(s.Interval / stepsPerInterval)
 		return nil
 	}
-	reader, verified := s.newVerificationReader(), slices.Clone(candidates)
-	unreadable := make([]catalog.EpochRanges, len(candidates))
+	var verified []catalog.EpochRanges
+	for _, candidate := range candidates {
+		for _, candidate.Ranges = range groupByPeriod(state.ListEvictable(candidate)) {
+			verified = append(verified, candidate)
+		}
+	}
+	reader, unreadable := s.newVerificationReader(), make([]catalog.EpochRanges, len(verified))
 	var group errgroup.Group
 	group.SetLimit(verifierCount)
 	for index := range verified {
 		group.Go(func() error {
-			verified[index].Ranges = state.ListEvictable(verified[index])
 			unreadable[index] = s.verifyEvictable(ctx, state, reader, verified[index])
 			verified[index].Ranges = timeline.SubtractRanges(verified[index].Ranges, unreadable[index].Ranges)
 			return nil
@@ -52,8 +56,8 @@ func (s *Service) SelectVerified(ctx context.Context, state *catalog.State, cand
 	return slices.DeleteFunc(verified, func(candidate catalog.EpochRanges) bool { return len(candidate.Ranges) == 0 })
 }
 
-// verifyEvictable returns the captured time of evictable that no readable object of this cluster has. A damaged object can also have
-// held time, which no eviction verifies, so the result includes such time of the same periods.
+// verifyEvictable returns the captured time of evictable, in one period, that no readable object of this cluster has. A damaged object can also have
+// held time, which no eviction verifies, so the result includes such time of that period.
 func (s *Service) verifyEvictable(ctx context.Context, state *catalog.State, reader *objectReader, evictable catalog.EpochRanges) catalog.EpochRanges {
 	host := state.Hosts[evictable.Host]
 	rival := host.ListRivalRanges(evictable.Epoch, evictable.Ranges)
@@ -61,11 +65,8 @@ func (s *Service) verifyEvictable(ctx context.Context, state *catalog.State, rea
 	unreadable, err := listUnreadable(ctx, reader, evictable, getOwnPeriod(state))
 	if len(timeline.SubtractRanges(unreadable, rival)) > 0 { // a rival's backlog is first archived here
 		s.recordError(ctx, verifyOperation, err)
-		evictable.Ranges = nil
-		for _, part := range catalog.SplitByPeriod(unreadable...) {
-			stored := timeline.SubtractRanges(listCaptured(host, catalog.GetPeriod(part.Start))[evictable.Epoch], host.Evicted)
-			evictable.Ranges = append(evictable.Ranges, timeline.SubtractRanges(stored, unreadable)...)
-		}
+		archived := listCaptured(host, catalog.GetPeriod(unreadable[0].Start))[evictable.Epoch]
+		evictable.Ranges = timeline.SubtractRanges(archived, slices.Concat(host.Evicted, evictable.Ranges))
 		adjacent, _ := listUnreadable(ctx, reader, evictable, getOwnPeriod(state))
 		unreadable = append(unreadable, adjacent...)
 	}
@@ -92,16 +93,21 @@ func getOwnPeriod(state *catalog.State) func(start int64) catalog.Period {
 // listUnreadable returns the time of candidate that cannot be read from the objects of getPeriod, and the first cause.
 func listUnreadable(ctx context.Context, reader *objectReader, candidate catalog.EpochRanges,
 	getPeriod func(start int64) catalog.Period) (unreadable []timeline.Range, cause error) {
-	parts := catalog.SplitByPeriod(timeline.MergeRanges(candidate.Ranges)...)
-	for len(parts) > 0 {
-		span := catalog.GetPeriod(parts[0].Start)
-		count := slices.IndexFunc(parts, func(part timeline.Range) bool { return !span.Overlaps(part) })
-		if count < 0 {
-			count = len(parts)
-		}
-		search := segmentSearch{candidate.Host, candidate.Epoch, parts[:count], func([]byte, []timeline.Range) bool { return true }}
-		cause = cmp.Or(cause, reader.findSegments(ctx, getPeriod(span.Start), &search))
-		unreadable, parts = append(unreadable, search.remaining...), parts[count:]
+	for _, parts := range groupByPeriod(candidate.Ranges) {
+		search := segmentSearch{candidate.Host, candidate.Epoch, parts, func([]byte, []timeline.Range) bool { return true }}
+		cause = cmp.Or(cause, reader.findSegments(ctx, getPeriod(catalog.GetPeriod(parts[0].Start).Start), &search))
+		unreadable = append(unreadable, search.remaining...)
 	}
 	return unreadable, cause
+}
+
+// groupByPeriod returns the parts of ranges in each period that they overlap.
+func groupByPeriod(ranges []timeline.Range) (groups [][]timeline.Range) {
+	for _, part := range catalog.SplitByPeriod(timeline.MergeRanges(ranges)...) {
+		if len(groups) == 0 || !catalog.GetPeriod(part.Start).Overlaps(groups[len(groups)-1][0]) {
+			groups = append(groups, nil)
+		}
+		groups[len(groups)-1] = append(groups[len(groups)-1], part)
+	}
+	return groups
 }

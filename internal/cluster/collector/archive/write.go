@@ -32,6 +32,8 @@ const (
 	derivationDelay = 30 * time.Second
 	// objectsPerCommand is the number of objects that share a change of the catalog.
 	objectsPerCommand = 64
+	// recentPartCount is the number of periods that a live host's time since the previous round can touch.
+	recentPartCount = 2
 	// maxConsecutiveFailures ends a round whose writes all fail, which would otherwise read every unarchived segment in vain.
 	maxConsecutiveFailures = 64
 )
@@ -48,19 +50,20 @@ type archiveRound struct {
 	spans       []timeline.Range // of all its objects
 }
 
-// archiveHosts archives the delivered time of the hosts that this collector owns.
-func (s *Service) archiveHosts(ctx context.Context) error {
+// archiveHosts archives the delivered time of the hosts that this collector owns. It leaves a backlog that takes longer than
+// Config.Interval to the next round.
+func (s *Service) archiveHosts(ctx context.Context) (isFinished bool, _ error) {
 	state, err := s.cluster.SyncState(ctx)
 	// Nothing is evicted without a backup, so in a full archive that must get the freed space first.
 	if err != nil || lacksBackup(state.Archive, s.cluster.GetTime().Add(-s.Interval-time.Second).Unix()) {
-		return cmp.Or(err, errNoBackup)
+		return false, cmp.Or(err, errNoBackup)
 	}
 	if err := s.checkLocation(ctx, state); err != nil {
-		return err
+		return false, err
 	}
 	pending, err := s.Source.ListPending(ctx, 0)
 	if err != nil {
-		return err
+		return false, err
 	}
 	excludedByHost := map[string][]timeline.Range{}
 	for _, next := range pending {
@@ -71,25 +74,44 @@ func (s *Service) archiveHosts(ctx context.Context) error {
 	var group errgroup.Group
 	var failureCount atomic.Int64 // since the last success
 	group.SetLimit(writerCount)
-	for _, name := range owned {
-		group.Go(func() (failure error) {
-			for _, part := range listUnarchived(s.cluster.GetState(), state, name, excludedByHost[name]) {
-				if failureCount.Load() >= maxConsecutiveFailures {
-					break
-				} else if err := round.archiveSpan(ctx, name, ownerEpoch, part); err != nil {
-					failure = cmp.Or(failure, err)
-					failureCount.Add(1)
-				} else {
-					failureCount.Store(0)
-				}
+	deadline := time.Now().Add(s.Interval)
+	isFinished = true
+	for _, next := range planRound(s.cluster.GetState(), state, owned, excludedByHost) {
+		if failureCount.Load() >= maxConsecutiveFailures || next.rank >= recentPartCount && time.Now().After(deadline) {
+			isFinished = false
+			break
+		}
+		group.Go(func() error {
+			err := round.archiveSpan(ctx, next.host, ownerEpoch, next.Range)
+			if failureCount.Add(1); err == nil {
+				failureCount.Store(0)
 			}
-			return failure
+			return err
 		})
 	}
 	if err = group.Wait(); s.cluster.IsLeader() {
 		err = errors.Join(err, round.archiveSiteRecords(ctx))
 	}
-	return errors.Join(err, round.commitObjects(ctx), s.archiveDisputes(ctx, owned))
+	return isFinished, errors.Join(err, round.commitObjects(ctx), s.archiveDisputes(ctx, owned))
+}
+
+// roundPart is the unarchived time of one host and period. A round writes the parts in ascending order of rank.
+type roundPart struct {
+	timeline.Range
+	host string
+	rank int
+}
+
+// planRound returns the listUnarchived of the named hosts, which take turns. Each starts with its latest parts, and then its oldest.
+func planRound(latest, polled *catalog.State, names []string, excludedByHost map[string][]timeline.Range) (parts []roundPart) {
+	for _, name := range names {
+		ranges := listUnarchived(latest, polled, name, excludedByHost[name])
+		for index, span := range ranges {
+			parts = append(parts, roundPart{span, name, (index + min(recentPartCount, len(ranges))) % len(ranges)})
+		}
+	}
+	slices.SortStableFunc(parts, func(a, b roundPart) int { return cmp.Compare(a.rank, b.rank) })
+	return parts
 }
 
 func (s *Service) listOwnedHosts(state *catalog.State) []string {
