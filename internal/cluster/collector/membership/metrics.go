@@ -19,12 +19,10 @@ func (c *Cluster) RegisterMetrics(metrics promauto.Factory) {
 			return 0
 		})
 	}
-	if c.Self().IsTiebreaker { // status.Reporter has these on a collector
-		addFlag("catalog_current", "1 if a majority of voters confirmed this collector's catalog at the last check.", c.IsCurrent)
-		addFlag("catalog_disk_error", "1 while this collector cannot write its catalog.", func() bool { return c.GetDiskError() != nil })
-		metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "catalog_index", Help: "Index of the last applied catalog entry."},
-			func() float64 { return float64(c.GetState().Index) })
-	}
+	addFlag("catalog_current", "1 if a majority of voters confirmed this collector's catalog at the last check.", c.IsCurrent)
+	addFlag("catalog_disk_error", "1 while this collector cannot write its catalog.", func() bool { return c.GetDiskError() != nil })
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "catalog_index", Help: "Index of the last applied catalog entry."},
+		func() float64 { return float64(c.GetState().Index) })
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "unavailable_tiebreakers", Help: "Tiebreakers that this collector does not reach, or that cannot write their catalog.",
 	}, func() float64 {

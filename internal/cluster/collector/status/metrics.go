@@ -33,11 +33,6 @@ func (r *Reporter) Collect(output chan<- prometheus.Metric) {
 	series.addGauge("collectors", "Members of the roster.", float64(len(state.Roster.Members)))
 	series.addGauge("live_collectors", "This collector, and the members that it reaches and gives query work. One with a disk error or no majority gets none.",
 		float64(len(r.cluster.LiveMembers())))
-	series.addGauge("catalog_index", "Index of the last applied catalog entry.", float64(state.Index))
-	series.addFlag("catalog_current", "1 if a majority of voters confirmed this collector's catalog at the last check.",
-		r.cluster.IsCurrent())
-	series.addFlag("catalog_disk_error", "1 while this collector cannot write its catalog.",
-		r.cluster.GetDiskError() != nil)
 	series.addSample("peer_suspicions_total", "Times that another collector's heartbeats were late or failed.",
 		prometheus.CounterValue, float64(r.cluster.CountSuspicions()))
 	var lostDuration time.Duration
