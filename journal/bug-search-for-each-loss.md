@@ -22,6 +22,8 @@ So the test builds itself with coverage counters, and sums the executed statemen
 | Killed server | 67, 253 | 6, 12 |
 | Disconnected caller | 198, 489, and 859 and 2,734 MB | 26, 51, and 53 and 105 MB |
 
+Five scenarios that I added afterwards, with uploads of full segments, retransmissions and calls, grow 1.7 to 2.1 times without a further change.
+
 ## Fix
 
 - `flow.SegmentIndexes` holds the running maximum and minimum of a list's numbers, so a binary search narrows it even with retransmissions. It changes no result. A list whose numbers can wrap is still scanned.

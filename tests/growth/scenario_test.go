@@ -1,6 +1,7 @@
 package growth
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -24,12 +25,17 @@ var scenarios = map[string]scenario{
 	"stream-with-burst": newLossScenario(journeytest.BinaryTCP, func(index, count int) journeytest.Taps {
 		return map[bool]journeytest.Taps{true: journeytest.SenderTap}[index >= count/2 && index < count/2+count/200]
 	}),
-	"stream-with-scattered-loss":    newLossScenario(journeytest.BinaryTCP, missAtEitherTap),
-	"stream-with-shared-loss":       newLossScenario(journeytest.BinaryTCP, missAtBothTaps),
-	"datagrams-with-scattered-loss": newLossScenario(journeytest.BinaryUDP, missAtEitherTap),
-	"datagrams-with-shared-loss":    newLossScenario(journeytest.BinaryUDP, missAtBothTaps),
-	"killed-server":                 newKilledServer,
-	"disconnected-caller":           newDisconnectedCaller,
+	"stream-with-scattered-loss":      newLossScenario(journeytest.BinaryTCP, missAtEitherTap),
+	"stream-with-shared-loss":         newLossScenario(journeytest.BinaryTCP, missAtBothTaps),
+	"datagrams-with-scattered-loss":   newLossScenario(journeytest.BinaryUDP, missAtEitherTap),
+	"datagrams-with-shared-loss":      newLossScenario(journeytest.BinaryUDP, missAtBothTaps),
+	"upload-with-tap-loss":            newUploadScenario(missAtEitherTap, false),
+	"upload-with-shared-loss":         newUploadScenario(missAtBothTaps, false),
+	"upload-with-network-loss":        newUploadScenario(missAtEitherTap, true),
+	"calls-with-shared-loss":          newCallScenario(journeytest.BinaryTCP),
+	"datagram-calls-with-shared-loss": newCallScenario(journeytest.BinaryUDP),
+	"killed-server":                   newKilledServer,
+	"disconnected-caller":             newDisconnectedCaller,
 }
 
 const (
@@ -82,6 +88,58 @@ func newLossScenario(codec journeytest.Codec, selectTaps func(index, count int) 
 				if events := readEvents(t, session, host, startTime); len(events) != count {
 					t.Errorf("host %d has %d events, expected %d", host, len(events), count)
 				}
+			}
+		}
+	}
+}
+
+// newUploadScenario sends one HTTP request of full segments within one tile. With isRetransmitted, the network loses those that only
+// the sender's tap holds, and the sender repeats each 40 segments later.
+func newUploadScenario(selectTaps func(index, count int) journeytest.Taps, isRetransmitted bool) scenario {
+	return func(t *testing.T, scale int) func() {
+		const segmentSize, repeatDistance = 1448, 40
+		site := journeytest.NewSite(t, journeytest.HTTP, 2*time.Millisecond, 100*time.Second)
+		connection, count, body := site.Connect(startTime-time.Second, journeytest.Timetable), 10000*scale, make([]byte, segmentSize)
+		head := fmt.Appendf(nil, "GET /trains/1 HTTP/1.1\r\nContent-Length: %d\r\n\r\n", count*segmentSize)
+		connection.SendBytes(startTime-time.Millisecond, journeytest.Client, head, journeytest.BothTaps)
+		var lost journeytest.Connection // as it was before a lost segment
+		for index := range count {
+			at := startTime + 200*time.Millisecond*time.Duration(index)/time.Duration(count)
+			if selectTaps(index, count) == journeytest.SenderTap {
+				lost = *connection
+			} else if isRetransmitted && selectTaps(index-repeatDistance, count) == journeytest.SenderTap {
+				lost.SendBytes(at-time.Microsecond, journeytest.Client, body, journeytest.BothTaps)
+			}
+			connection.SendBytes(at, journeytest.Client, body, selectTaps(index, count))
+		}
+		session := site.NewEngine().NewSession(query.SessionOptions{})
+		return func() {
+			for _, host := range []deployment.HostIndex{gateway, timetable} {
+				if events := readEvents(t, session, host, startTime); len(events) != 1 {
+					t.Errorf("host %d has %d events, expected the request", host, len(events))
+				}
+			}
+		}
+	}
+}
+
+// newCallScenario sends calls and their replies within one tile. Both taps miss some of either.
+func newCallScenario(codec journeytest.Codec) scenario {
+	return func(t *testing.T, scale int) func() {
+		site := journeytest.NewSite(t, codec, 2*time.Millisecond, 100*time.Second)
+		if codec == journeytest.BinaryUDP {
+			widenSequence(site)
+		}
+		connection, count := site.Connect(startTime-time.Second, journeytest.Timetable), 5000*scale
+		for index := range count {
+			at, interval := startTime+200*time.Millisecond*time.Duration(index)/time.Duration(count), 100*time.Microsecond
+			connection.SendUnacknowledged(at, journeytest.Client, journeytest.Message{Type: "GetTrain", CallID: index + 1, Train: index + 1}, missAtBothTaps(index, count))
+			connection.SendUnacknowledged(at+interval, journeytest.Server, journeytest.Message{Type: "Ok", CallID: index + 1, Train: index + 1}, missAtBothTaps(index+100, count))
+		}
+		session := site.NewEngine().NewSession(query.SessionOptions{})
+		return func() {
+			if events := readEvents(t, session, timetable, startTime); len(events) != 2*count {
+				t.Errorf("the callee has %d events, expected %d", len(events), 2*count)
 			}
 		}
 	}
