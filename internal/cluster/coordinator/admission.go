@@ -75,8 +75,8 @@ type classQueue struct {
 	waitingSince     time.Time       // when waiting was last empty
 	floodedAt        time.Time       // when a query was last refused while others waited for a core
 	// duration is the moving average of the time for which a permit is held, and unitDuration that of its ratio to a query's size.
-	unitDuration, duration time.Duration
-	measuredAt             time.Time
+	unitDuration, duration     time.Duration
+	unitMeasuredAt, measuredAt time.Time // of their last samples
 }
 
 func newAdmission(scheduler *schedule.Scheduler, isShedding func() bool) *admission {
@@ -224,7 +224,7 @@ func (a *admission) releasePermit(class costClass, size int, duration time.Durat
 	defer a.mutex.Unlock()
 	queue := &a.classes[class]
 	if queue.expireEstimates(); size > 0 {
-		queue.unitDuration = average(queue.unitDuration, duration/time.Duration(size))
+		queue.unitDuration, queue.unitMeasuredAt = average(queue.unitDuration, duration/time.Duration(size)), time.Now()
 	}
 	queue.duration, queue.measuredAt = average(queue.duration, duration), time.Now()
 	queue.runningCount--
@@ -241,7 +241,10 @@ func average(previous, sample time.Duration) time.Duration {
 
 func (q *classQueue) expireEstimates() {
 	if time.Since(q.measuredAt) >= estimateLifetime {
-		q.duration, q.unitDuration = 0, 0
+		q.duration = 0
+	}
+	if time.Since(q.unitMeasuredAt) >= estimateLifetime {
+		q.unitDuration = 0
 	}
 }
 

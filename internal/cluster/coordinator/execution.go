@@ -191,7 +191,7 @@ func (e *execution) executePlan(ctx context.Context, session *query.Session) (an
 		return err
 	})
 	if err == nil && form.isReduced {
-		nameOmissions(answer)
+		nameOmissions(answer, session.Engine().Model().Parameters.MaxActivation)
 	}
 	return answer, err
 }

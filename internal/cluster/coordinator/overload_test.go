@@ -132,6 +132,7 @@ func TestOverloadedCollectorStatesTheCauseAndNamesWhatItOmits(t *testing.T) {
 				continue
 			}
 			partialCount++
+			checkOmittedEvidence(t, reduced, &actual, &expected)
 			if reduced.Status != trace.Partial || !slices.ContainsFunc(reduced.Missing, func(absent trace.Missing) bool { return absent.Detail == reductionDetail }) {
 				t.Errorf("query %+v omits steps, but is %s and lacks %v", request, reduced.Status, reduced.Missing)
 			}
@@ -139,5 +140,27 @@ func TestOverloadedCollectorStatesTheCauseAndNamesWhatItOmits(t *testing.T) {
 	}
 	if partialCount == 0 || expandedCount == 0 {
 		t.Errorf("%d traces were reduced and %d answers expanded, expected some of each", partialCount, expandedCount)
+	}
+}
+
+// checkOmittedEvidence fails t unless answer names the time of each packet that the receiver of an unexpanded step of reduced has
+// in whole, for that step or for a message of its run.
+func checkOmittedEvidence(t *testing.T, answer *trace.Answer, reduced, whole *trace.Trace) {
+	t.Helper()
+	for _, omitted := range reduced.Steps {
+		if !omitted.Unexpanded {
+			continue
+		}
+		isInRun := map[string]bool{}
+		for _, step := range whole.Steps { // in causal order
+			isInRun[step.ID] = step.Wire != nil && *step.Wire == *omitted.Wire || step.Parent != nil && isInRun[*step.Parent] && step.FromHost == omitted.ToHost
+			for _, evidence := range step.Evidence {
+				if isInRun[step.ID] && evidence.Host == omitted.ToHost && !slices.ContainsFunc(answer.Missing, func(absent trace.Missing) bool {
+					return absent.Host == evidence.Host && absent.Start <= evidence.CaptureTime && evidence.CaptureTime < absent.End
+				}) {
+					t.Errorf("the reduced answer omits %+v, but lacks only %v", evidence, answer.Missing)
+				}
+			}
+		}
 	}
 }

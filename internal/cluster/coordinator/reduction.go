@@ -10,18 +10,19 @@ import (
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/model/wire"
 )
 
 const reductionDetail = "the collector is overloaded, so it followed only the paths to the causes; repeat the query later for the unexpanded steps"
 
 // nameOmissions makes answer, which has only causes in place of whole traces, partial for the receiver of each step that it has
-// not followed.
-func nameOmissions(answer *trace.Answer) {
+// not followed. The receiver's run lasts up to maxActivation, on a clock that the answer has not aligned.
+func nameOmissions(answer *trace.Answer, maxActivation int64) {
 	var missing []timeline.Missing
 	for _, reduced := range answer.Traces {
 		for index := range reduced.Steps {
 			if step := &reduced.Steps[index]; step.Unexpanded && step.Kind != trace.KindReply {
-				span := timeline.TileAt(int64(step.SendTime)).Range()
+				span := timeline.Range{Start: int64(step.SendTime), End: int64(step.SendTime) + maxActivation}.Widen(wire.MaxSkew)
 				missing = append(missing, timeline.Missing{Host: step.ToHost, Range: span, Reason: stitch.NotSearched, Detail: reductionDetail})
 			}
 		}
