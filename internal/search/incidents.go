@@ -82,7 +82,10 @@ func (s *Service) ListOpenIncidents(ctx context.Context) ([]incident.Incident, e
 	}
 	end := GetLiveEnd(time.Now()).UnixNano()
 	scan := &index.Scan{Span: timeline.Range{Start: end - openIncidentWindow, End: end}, BucketLength: openIncidentWindow, Limit: 2, ListsSymptoms: true}
-	extents := s.node.GetExtents(ctx)
+	extents, err := s.getExtents(ctx)
+	if err != nil {
+		return nil, err
+	}
 	parts, _ := s.splitByModel("", scan.Span, s.listCapturedBlocks(ctx, extents, scan.Span)) // without a model there is no index
 	builder := newResultBuilder(scan, extents)
 	for _, part := range parts {

@@ -89,9 +89,7 @@ func splitScan(whole *index.Scan, parts []modelPart) (scans []*index.Scan, err e
 	for position, part := range parts {
 		scan := new(*whole)
 		scan.Span = part.span
-		if position > 0 { // the previous part may have the same block
-			scan.FirstTrafficBlock = index.BlockAt(parts[position-1].span.End-1) + 1
-		}
+		scan.SkipsFirstInterval = position > 0 && parts[position-1].span.End > part.span.Start-part.span.Start%index.SymptomLength
 		if err = scan.Filter.Validate(part.store.Model); err != nil {
 			scan.Filter = index.Filter{ExcludesAll: true}
 		}

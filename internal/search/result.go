@@ -107,7 +107,7 @@ type Histogram struct {
 	Counts   map[string][]int64 `json:"counts"` // by kind, for the kinds that occur
 }
 
-// HostTraffic is what one tap saw in the blocks that overlap the window, whatever the filters.
+// HostTraffic is what one tap saw in the seconds that overlap the window, whatever the filters.
 type HostTraffic struct {
 	Host         string     `json:"host"`
 	MessageCount int64      `json:"message_count"`

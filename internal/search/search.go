@@ -48,7 +48,10 @@ func (s *Service) scanWindow(ctx context.Context, request Request, progress func
 	if err := s.confirmCatalog(ctx); err != nil {
 		return nil, nil, err
 	}
-	extents := s.node.GetExtents(ctx)
+	extents, err := s.getExtents(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
 	reference := s.GetReferenceTime(ctx)
 	scan, err := request.buildScan(s.getDefaultWindow(ctx, extents, reference), reference)
 	if err != nil {
@@ -100,6 +103,15 @@ func (s *Service) scanWindow(ctx context.Context, request Request, progress func
 	return builder, builder.buildResult(append(uncaptured, listUnmodeled(scan.Span, blocks, parts)...)), nil
 }
 
+// getExtents is Node.GetExtents, but fails if ctx has ended. The extents can then lack any host and time.
+func (s *Service) getExtents(ctx context.Context) (map[string]timeline.Range, error) {
+	extents := s.node.GetExtents(ctx)
+	if deadline, found := ctx.Deadline(); found && !time.Now().Before(deadline) { // a call can time out before ctx does
+		return nil, api.Errorf(http.StatusServiceUnavailable, "the search reached its deadline before it could start; repeat it later")
+	}
+	return extents, ctx.Err()
+}
+
 // limitBuildTime returns a context that ends after wait, unless that is 0, or after two thirds of the time of ctx.
 func limitBuildTime(ctx context.Context, wait time.Duration) (context.Context, context.CancelFunc) {
 	if deadline, found := ctx.Deadline(); found {
@@ -124,7 +136,14 @@ func (s *Service) listUncaptured(
 	}
 	expired = timeline.SubtractRanges(timeline.MergeRanges(expired), captured)
 	probe.uncovered = map[string][]timeline.Missing{}
-	for host := range extents {
+	hosts := slices.Collect(maps.Keys(extents))
+	for _, host := range m.Deployment.Hosts {
+		if _, found := extents[host.Name]; !found && host.IsCaptured() { // the collectors that hold it may not have responded
+			hosts = append(hosts, host.Name)
+		}
+	}
+	slices.Sort(hosts)
+	for _, host := range hosts {
 		probe.uncovered[host], _ = s.node.ListUncovered(ctx, host, span) // after an error, findReason reads
 	}
 	var missing []timeline.Missing
@@ -133,10 +152,13 @@ func (s *Service) listUncaptured(
 	}
 	for _, uncaptured := range timeline.SubtractRanges([]timeline.Range{span}, append(captured, expired...)) {
 		reason := timeline.NotCaptured
-		for _, host := range slices.Sorted(maps.Keys(extents)) { // any host may still deliver it, not only the one that is furthest
+		for _, host := range hosts { // any host may still deliver it, not only the one that is furthest
 			if reason = cmp.Or(probe.findReason(host, uncaptured.End-1), timeline.NotFlushed); reason != timeline.NotCaptured {
 				break
 			}
+		}
+		if reason == timeline.Unavailable && ctx.Err() != nil {
+			reason = NotIndexed
 		}
 		missing = append(missing, timeline.Missing{Host: AllHosts, Range: uncaptured, Reason: reason})
 	}

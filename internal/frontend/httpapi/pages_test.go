@@ -73,7 +73,7 @@ func TestPagesClaimOnlyWhatTheResultHolds(t *testing.T) {
 
 	browser.Open(baseURL + "/#/coverage?start=2027-01-08T00:00:04.5Z&end=2027-01-08T00:00:05Z")
 	browser.WaitForText(".notice summary", "missing on ctl-003")
-	browser.WaitForText(".coverage", "whole 10 s blocks")
+	browser.WaitForText(".coverage", "the seconds that the window overlaps")
 	browser.WaitUntil(`/^[012] of 6/.test(document.querySelector("h1").textContent)`)
 	browser.Open(baseURL + "/#/coverage?start=2027-01-08T03:00:00Z&end=2027-01-08T03:01:00Z")
 	browser.WaitForText("h1", "0 of 6 captured hosts")

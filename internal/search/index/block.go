@@ -108,11 +108,12 @@ func (g Group) getKey() groupKey {
 type Content struct {
 	Block Block
 	Dependencies
-	Traffic  []Traffic // by host
-	Findings []Finding
-	Symptoms []Symptom
-	Suspects []SuspectWork
-	Totals   []Work // of each component, and then of each host
+	Traffic   []Traffic                    // by host
+	Intervals [][IntervalsPerBlock]Traffic // Traffic in each interval
+	Findings  []Finding
+	Symptoms  []Symptom
+	Suspects  []SuspectWork
+	Totals    []Work // of each component, and then of each host
 	// CoverageDependencies lists what parts of Missing can change, unless the margins of a window imply it.
 	CoverageDependencies []CoverageDependency
 }

@@ -77,10 +77,10 @@ type Entry struct {
 	Reach timeline.Range
 	Traffic
 	BusyTiles uint8 // has the getTileBit of each tile in which the tap captured a packet
-	// MessageCounts splits MessageCount by the intervals of the slot.
-	MessageCounts [intervalsPerSlot]int64
-	Replies       []ReplyCount
-	TapFindings   []Finding
+	// Intervals splits Traffic, without its LongestLatency, by the intervals of the slot.
+	Intervals   [intervalsPerSlot]Traffic
+	Replies     []ReplyCount
+	TapFindings []Finding
 	// Recovered holds the sent failures that only the peer's tap captured. They are no findings, but continue chains of causes.
 	// A failure that both taps missed has the time of its call, and the key of getLostReplyKey.
 	// It also holds, as Unanswered, the slow calls that have a reply after Duration.

@@ -8,7 +8,7 @@ import (
 
 // An entry has the encodings of a block file, with times from the start of its slot:
 //
-//	provenance, update provenance, missing ranges, reach, traffic, message counts,
+//	provenance, update provenance, missing ranges, reach, traffic, traffic of each interval,
 //	reply flow count, {peer, component, outbound, counts}..., busy tiles, open call count, {time, key}..., base missing ranges,
 //	coverage dependencies, open coverage dependencies, tap finding count, {group, row}..., recovered count, {group, row}...,
 //	recovered call count, {peer time, group, row}..., wait count, {key, time, attribution, run}..., stay count, {component, range}...,
@@ -19,7 +19,10 @@ func EncodeEntry(entry *Entry, slot timeline.Slot) []byte {
 	start := slot.Range().Start
 	data := appendString(appendString(nil, string(entry.Provenance)), string(entry.UpdateProvenance))
 	data = appendTraffic(appendRange(appendMissing(data, entry.Missing, start), entry.Reach, start), entry.Traffic, start)
-	data = appendIntegers(appendIntegers(data, entry.MessageCounts[:]...), int64(len(entry.Replies)))
+	for _, traffic := range entry.Intervals {
+		data = appendTraffic(data, traffic, start)
+	}
+	data = appendIntegers(data, int64(len(entry.Replies)))
 	for _, replies := range entry.Replies {
 		data = appendIntegers(appendIntegers(data, int64(replies.Peer), int64(replies.Component), convertFlag(replies.Outbound)), replies.Counts[:]...)
 	}
@@ -70,7 +73,9 @@ func (r *Rules) DecodeEntry(data []byte, slot timeline.Slot) (*Entry, error) {
 	start := slot.Range().Start
 	limits := r.getDimensions()
 	entry := &Entry{EntryHeader: d.readEntryHeader(start), Reach: d.readRange(start), Traffic: d.readTraffic(start)}
-	entry.MessageCounts = d.readSlotCounts()
+	for interval := range entry.Intervals {
+		entry.Intervals[interval] = d.readTraffic(start)
+	}
 	for range d.readLength() {
 		key := replyFlow{deployment.HostIndex(d.readIndex(limits.hostCount)), deployment.ComponentIndex(d.readIndex(limits.componentCount)), d.ReadSigned() == 1}
 		entry.Replies = append(entry.Replies, ReplyCount{key, d.readSlotCounts()})

@@ -12,7 +12,7 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
-// A block file has five sections, so that a reader stops after those that it needs. Integers are signed
+// A block file has six sections, so that a reader stops after those that it needs. Integers are signed
 // varints, times count from the start of the block, and a string is its length followed by its bytes.
 //
 //	dependencies: coverage version, reach start, reach end, range count, {host, reason, detail, start, end}...,
@@ -23,12 +23,14 @@ import (
 //	work:         suspect count, {host, component, work of each interval}..., work of each component..., work of each host...
 //	rows:         {time, other component, host, peer, outbound, possible, connection error, key, duration, fields, call type,
 //	              call fields, hidden origin, lost origin, next key, [next host, next time], attribution, run}..., in the order of the groups
+//	intervals:    {traffic of each interval}..., in the order of the hosts
 const (
 	dependencySection = iota
 	summarySection
 	symptomSection
 	workSection
 	rowSection
+	intervalSection
 )
 
 var errCorrupt = errors.New("index file is corrupt")
@@ -95,10 +97,16 @@ func encodeContent(content *Content) [][]byte {
 			first.Time-start, sorted[rowCount-1].Time-start)
 		sorted = sorted[rowCount:]
 	}
+	var intervals []byte
+	for _, series := range content.Intervals {
+		for _, traffic := range series {
+			intervals = appendTraffic(intervals, traffic, start)
+		}
+	}
 	dependencies := encodeCoverageDependencies(appendDependencies(nil, content.Dependencies, start), content.CoverageDependencies, start)
 	return [][]byte{
 		dependencySection: dependencies, summarySection: summary, symptomSection: encodeSymptoms(content.Symptoms, start),
-		workSection: encodeWork(content.Suspects, content.Totals), rowSection: rows,
+		workSection: encodeWork(content.Suspects, content.Totals), rowSection: rows, intervalSection: intervals,
 	}
 }
 

@@ -205,7 +205,7 @@ func (b *entryBuilder) addEvent(event *wire.Event) error {
 		b.calls = append(b.calls, capturedCall{time: event.Time, call: event})
 	}
 	if event.Origin != wire.Captured {
-		b.entry.HoleCount++
+		b.addTraffic(event.Time, Traffic{HoleCount: 1})
 		if event.LostFailure != 0 {
 			typed := *event
 			typed.Type = event.GetLostFailureType()
@@ -219,11 +219,7 @@ func (b *entryBuilder) addEvent(event *wire.Event) error {
 	if event.ConnectionError != wire.NoConnectionError {
 		return nil // addCall reports it
 	}
-	b.entry.MessageCount++
 	b.countMessage(event)
-	if event.Outbound {
-		b.entry.LastMessage = event.Time
-	}
 	if b.rules.expectMessage(b.host, event).period > 0 {
 		if err := b.extendActivity(event); err != nil {
 			return err

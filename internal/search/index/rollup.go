@@ -394,13 +394,15 @@ func isNear(a, b int64) bool { return measureDistance(a, b) <= wire.MaxSkew }
 
 func (r *rollup) buildContent(findings []Finding) *Content {
 	span := r.block.Range()
-	content := &Content{Block: r.block, Findings: findings, Traffic: make([]Traffic, len(r.histories))}
+	content := &Content{Block: r.block, Findings: findings, Traffic: make([]Traffic, len(r.histories)),
+		Intervals: make([][IntervalsPerBlock]Traffic, len(r.histories))}
 	for host, history := range r.histories {
 		if history == nil {
 			continue
 		}
-		for _, entry := range history.listEntries(span.Start, span.End) {
+		for slot, entry := range history.listEntries(span.Start, span.End) {
 			content.Traffic[host].Add(entry.Traffic)
+			copy(content.Intervals[host][int64(slot)*intervalsPerSlot:], entry.Intervals[:])
 			r.coverageDependencies = append(r.coverageDependencies, entry.listCoverageDependencies()...)
 		}
 		for _, entry := range history.entries {

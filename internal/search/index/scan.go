@@ -25,8 +25,8 @@ type Scan struct {
 	// After and Limit select the findings to list. They do not affect counts.
 	After Position
 	Limit int
-	// FirstTrafficBlock is the earliest block that counts in Tally.Traffic.
-	FirstTrafficBlock Block
+	// SkipsFirstInterval omits from Tally.Traffic an interval that starts before Span, since another scan counts it.
+	SkipsFirstInterval bool
 	// ListsSymptoms asks for Tally.Symptoms, Work and UsualWork, to which Filter does not apply.
 	ListsSymptoms bool
 	// SlowerThan, if not 0, asks for Tally.SlowHosts.
@@ -49,7 +49,7 @@ type Tally struct {
 	Types        map[KindAndType]int64
 	Components   []int64               // by component
 	Causes       map[Cause]*CauseCount // without noCause
-	Traffic      []Traffic             // by host, of the whole blocks
+	Traffic      []Traffic             // by host, of the intervals of SymptomLength that overlap Scan.Span
 	Findings     []Finding             // the first Scan.Limit after Scan.After, sorted
 	Symptoms     []Symptom             // in no order
 	Work         []BlockWork           // in no order
@@ -227,8 +227,11 @@ func (s *scanner) scanFile(file *sectionReader) (err error) {
 		return err
 	}
 	isListed := span.End > s.After.Time && s.acceptsPosition(Position{Time: span.Start})
-	if slices.ContainsFunc(s.groups, func(group groupRows) bool { return isListed || !group.countsWhole }) {
+	if s.Span.Intersect(span) != span || slices.ContainsFunc(s.groups, func(group groupRows) bool { return isListed || !group.countsWhole }) {
 		if s.section, err = file.readSection(s.section); err != nil {
+			return err
+		}
+		if err := s.clipTraffic(file); err != nil {
 			return err
 		}
 	}
@@ -238,9 +241,7 @@ func (s *scanner) scanFile(file *sectionReader) (err error) {
 		s.tally.addUsualWork(usual)
 	}
 	for host, traffic := range s.traffic {
-		if s.block >= s.FirstTrafficBlock {
-			s.tally.Traffic[host].Add(traffic)
-		}
+		s.tally.Traffic[host].Add(traffic)
 		if s.SlowerThan > 0 && traffic.LongestLatency > s.SlowerThan {
 			s.tally.SlowHosts = append(s.tally.SlowHosts, HostBlock{deployment.HostIndex(host), s.block})
 		}
@@ -254,6 +255,26 @@ func (s *scanner) scanFile(file *sectionReader) (err error) {
 		}
 	}
 	return nil
+}
+
+// clipTraffic reads the section of the intervals, and reduces s.traffic to those of s.Span. The rest of the block can lie beyond the margins
+// in which a result names absent coverage.
+func (s *scanner) clipTraffic(file *sectionReader) error {
+	section, err := file.readSection(nil)
+	d, span := decoder{varint.NewReader(section)}, s.block.Range()
+	if err != nil || s.Span.Intersect(span) == span {
+		return err
+	}
+	for host := 0; host < len(s.traffic) && d.Len() > 0; host++ {
+		s.traffic[host] = Traffic{LongestLatency: s.traffic[host].LongestLatency}
+		for start := span.Start; start < span.End; start += SymptomLength {
+			traffic := d.readTraffic(span.Start)
+			if s.Span.Overlaps(timeline.Range{Start: start, End: start + SymptomLength}) && (start >= s.Span.Start || !s.SkipsFirstInterval) {
+				s.traffic[host].Add(traffic)
+			}
+		}
+	}
+	return d.getError()
 }
 
 var errNotAccepted = errors.New("the dependencies of the block were not accepted")

@@ -105,10 +105,14 @@ func getWorkIndex(componentCount int, replier Replier) int {
 	return -1
 }
 
+func (b *entryBuilder) addTraffic(time int64, traffic Traffic) {
+	b.entry.Add(traffic)
+	b.entry.Intervals[time/SymptomLength%intervalsPerSlot].Add(traffic)
+}
+
 // countMessage adds a captured message to the counts of the entry.
 func (b *entryBuilder) countMessage(event *wire.Event) {
-	interval := event.Time / SymptomLength % intervalsPerSlot
-	b.entry.MessageCounts[interval]++
+	b.addTraffic(event.Time, Traffic{MessageCount: 1, LastMessage: convertFlag(event.Outbound) * event.Time})
 	if event.Kind != wire.KindReply {
 		return
 	}
@@ -118,7 +122,7 @@ func (b *entryBuilder) countMessage(event *wire.Event) {
 		position = len(b.entry.Replies)
 		b.replyFlows[key], b.entry.Replies = position, append(b.entry.Replies, ReplyCount{replyFlow: key})
 	}
-	b.entry.Replies[position].Counts[interval]++
+	b.entry.Replies[position].Counts[event.Time/SymptomLength%intervalsPerSlot]++
 }
 
 // workCounter holds the counts of the entries of one block.
@@ -159,7 +163,7 @@ func (r *rollup) countWork() *workCounter {
 		for slot, entry := range history.listEntries(span.Start, span.End) {
 			for offset := range intervalsPerSlot {
 				interval := int64(slot)*intervalsPerSlot + offset
-				c.messages[history.host][interval] = entry.MessageCounts[offset]
+				c.messages[history.host][interval] = entry.Intervals[offset].MessageCount
 				for _, replies := range entry.Replies {
 					c.addReplies(history.host, replies.replyFlow, interval, replies.Counts[offset])
 				}

@@ -87,10 +87,7 @@ function createCoverageMap(site, result) {
     `${formatNumber(coveredCount)} of ${formatCount(hosts.length, "captured host")} fully covered`,
     createSpan("muted", ` from ${formatTime(result.start, getTimeZone())} to ${formatTime(result.end, getTimeZone())}`),
   );
-  const note = createBlock(
-    "muted",
-    "The counts of messages and holes are of the whole 10 s blocks that the window overlaps.",
-  );
+  const note = createBlock("muted", "The counts of messages and holes are of the seconds that the window overlaps.");
   return createBlock("card coverage", heading, createBlock("legend", ...legend), table, note);
 }
 
