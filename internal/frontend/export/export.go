@@ -25,9 +25,9 @@ type Subject struct {
 	Source  capture.Source
 	Queries []trace.Query
 	Answers []*trace.Answer // parallel to Queries; none is refused
-	// Location and Preface are those of a web.Report.
-	Location *time.Location
-	Preface  string
+	// Location, Title and Preface are those of a web.Report.
+	Location       *time.Location
+	Title, Preface string
 }
 
 // Format is an export format.
@@ -43,7 +43,9 @@ var Formats = []Format{
 	{"bundle", []string{".zip"}, "application/zip", writeBundle},
 	{"html", []string{".html", ".htm"}, "text/html; charset=utf-8", newMergingWriter(
 		func(_ context.Context, output io.Writer, merged *trace.Answer, subject *Subject) error {
-			return web.Report{Answer: merged, Rules: describe.FormatRules(subject.Model), Location: subject.Location, Preface: subject.Preface}.Write(output)
+			return web.Report{
+				Answer: merged, Rules: describe.FormatRules(subject.Model), Location: subject.Location, Title: subject.Title, Preface: subject.Preface,
+			}.Write(output)
 		})},
 	{"pcapng", []string{".pcapng"}, "application/x-pcapng", newMergingWriter(
 		func(ctx context.Context, output io.Writer, merged *trace.Answer, subject *Subject) error {

@@ -41,15 +41,17 @@ func (s *server) serveIncidentExport(w http.ResponseWriter, r *http.Request) err
 		return err
 	}
 	id := r.PathValue("id")
-	if result.Incidents = slices.DeleteFunc(result.Incidents, func(found incident.Incident) bool { return found.ID != id }); len(result.Incidents) == 0 {
+	position := slices.IndexFunc(result.Incidents, func(found incident.Incident) bool { return found.ID == id })
+	if position < 0 {
 		return api.Errorf(http.StatusNotFound, "the window has no incident %q", id)
 	}
+	exported := &result.Incidents[position]
 	var preface strings.Builder
-	if err := searchtext.WriteIncidents(&preface, result, render.Options{Location: location}); err != nil {
+	if err := searchtext.WriteIncident(&preface, result, exported, render.Options{Location: location}); err != nil {
 		return err
 	}
-	subject, modelVersion := &export.Subject{Preface: preface.String()}, request.ModelVersion
-	for _, example := range result.Incidents[0].Examples {
+	subject, modelVersion := &export.Subject{Title: searchtext.FormatIncidentTitle(exported), Preface: preface.String()}, request.ModelVersion
+	for _, example := range exported.Examples {
 		query := trace.Query{Trace: example}
 		answer, err := s.explain(r.Context(), query, modelVersion)
 		if err != nil {

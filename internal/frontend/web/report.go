@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"crypto/sha256"
 	_ "embed"
 	"encoding/base64"
@@ -38,6 +39,7 @@ type Report struct {
 	// Location is the time zone of its times; nil is UTC. Preface, which may be empty, is a text that precedes the traces.
 	Location *time.Location
 	Preface  string
+	Title    string // by default, the request of the first trace
 }
 
 // Write writes r as one HTML document that loads nothing from outside itself.
@@ -72,7 +74,7 @@ func (r Report) Write(output io.Writer) error {
 		"Text":      text.String(),
 		"Answer":    answer,
 		"Rules":     r.Rules,
-		"Title":     formatTitle(answer, r.Location),
+		"Title":     cmp.Or(r.Title, formatTitle(answer, r.Location)),
 		"TimeZone":  formatTimeZone(answer, r.Location),
 		"Preface":   r.Preface,
 	})

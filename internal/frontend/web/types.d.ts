@@ -232,7 +232,7 @@ export interface Incident {
   failed_requests: number;
   confidence: number;
   evidence: string[];
-  shared?: { field: string; value: string; count: number }[];
+  shared?: { field: string; value: string; value_name?: string; count: number }[];
   examples: string[];
   waiting_components?: string[];
   may_follow?: string[];

@@ -75,9 +75,10 @@ type Spread struct {
 
 // SharedValue is a field value of most of an incident's requests.
 type SharedValue struct {
-	Field string `json:"field"`
-	Value string `json:"value"`
-	Count int64  `json:"count"` // a lower bound
+	Field     string `json:"field"`
+	Value     string `json:"value"`
+	ValueName string `json:"value_name,omitempty"` // if the protocol names it
+	Count     int64  `json:"count"`                // a lower bound
 }
 
 // ListHosts returns the faulty hosts.
@@ -228,7 +229,7 @@ func listSharedValues(symptoms []*Symptom, requestCount int64) (shared []SharedV
 	}
 	for _, value := range slices.SortedFunc(maps.Keys(counts), index.FieldValue.Compare) {
 		if 2*counts[value] > requestCount {
-			shared = append(shared, SharedValue{value.Name, value.Value, counts[value]})
+			shared = append(shared, SharedValue{value.Name, value.Value, value.ValueName, counts[value]})
 		}
 	}
 	return shared

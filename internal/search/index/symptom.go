@@ -45,7 +45,7 @@ type countedRequest struct {
 }
 
 // FieldValue is a value of the fields with one name, as a trace shows it.
-type FieldValue struct{ Name, Value string }
+type FieldValue struct{ Name, Value, ValueName string }
 
 // FieldCount counts the requests that have a value.
 type FieldCount struct {
@@ -176,7 +176,7 @@ func newSymptom(m *model.Model, requests []countedRequest) Symptom {
 		for index, value := range values {
 			if value.Present && typeIndex != wire.UnknownType {
 				field := &m.Types[typeIndex].Fields[index]
-				counts[FieldValue{field.Name, field.FormatValue(value)}]++
+				counts[FieldValue{field.Name, field.FormatValue(value), field.ValueNames[value.Number]}]++
 			}
 		}
 	}
@@ -190,7 +190,7 @@ func newSymptom(m *model.Model, requests []countedRequest) Symptom {
 
 // Compare orders values by name.
 func (v FieldValue) Compare(other FieldValue) int {
-	return cmp.Or(cmp.Compare(v.Name, other.Name), cmp.Compare(v.Value, other.Value))
+	return cmp.Or(cmp.Compare(v.Name, other.Name), cmp.Compare(v.Value, other.Value), cmp.Compare(v.ValueName, other.ValueName))
 }
 
 func encodeSymptoms(symptoms []Symptom, start int64) (section []byte) {
@@ -199,7 +199,7 @@ func encodeSymptoms(symptoms []Symptom, start int64) (section []byte) {
 			symptom.OpenCount, symptom.LastStart-start,
 			int64(symptom.Example.Host), symptom.Example.Time-start, int64(symptom.Example.Hash), int64(len(symptom.Values)))
 		for _, value := range symptom.Values {
-			section = appendIntegers(appendString(appendString(section, value.Name), value.Value), value.Count)
+			section = appendIntegers(appendString(appendString(appendString(section, value.Name), value.Value), value.ValueName), value.Count)
 		}
 		previous := symptom.Example.Time
 		for _, request := range symptom.requests {
@@ -221,7 +221,7 @@ func decodeSymptoms(section []byte, start int64, span timeline.Range, limits *di
 			},
 		}
 		for range d.readLength() {
-			symptom.Values = append(symptom.Values, FieldCount{FieldValue{d.readString(), d.readString()}, d.ReadSigned()})
+			symptom.Values = append(symptom.Values, FieldCount{FieldValue{d.readString(), d.readString(), d.readString()}, d.ReadSigned()})
 		}
 		if d.readRequests(&symptom, span); symptom.RequestCount > 0 {
 			symptoms = append(symptoms, symptom)

@@ -23,13 +23,33 @@ func WriteIncidents(output io.Writer, result *search.Incidents, options render.O
 	for _, current := range result.Incidents {
 		writeIncident(&text, &current, options.Location)
 	}
-	fmt.Fprintf(&text, "%s from %s to %s\n", render.FormatCount(len(result.Incidents), "incident"),
-		render.FormatTime(result.Start, options.Location), render.FormatTime(result.End, options.Location))
+	text.WriteString(formatIncidentCount(result, options.Location) + "\n")
 	if len(result.Incidents) > 0 {
 		text.WriteString("To see a trace, run kilntrace explain with the same source and --trace TRACE.\n")
 	}
 	_, err := io.WriteString(output, text.String())
 	return err
+}
+
+// FormatIncidentTitle returns the hosts and the kind of current.
+func FormatIncidentTitle(current *incident.Incident) string {
+	return render.Escape(formatNames(current.ListHosts()) + ": " + strings.ReplaceAll(string(current.Kind), "_", " "))
+}
+
+// WriteIncident writes the paragraph of current, which is one of result.
+func WriteIncident(output io.Writer, result *search.Incidents, current *incident.Incident, options render.Options) error {
+	if err := render.WriteMissing(output, result.Missing, options); err != nil {
+		return err
+	}
+	var text strings.Builder
+	writeIncident(&text, current, options.Location)
+	_, err := fmt.Fprintf(output, "%s1 of %s\n", text.String(), formatIncidentCount(result, options.Location))
+	return err
+}
+
+func formatIncidentCount(result *search.Incidents, location *time.Location) string {
+	return fmt.Sprintf("%s from %s to %s", render.FormatCount(len(result.Incidents), "incident"),
+		render.FormatTime(result.Start, location), render.FormatTime(result.End, location))
 }
 
 func writeIncident(text *strings.Builder, current *incident.Incident, location *time.Location) {
@@ -38,8 +58,7 @@ func writeIncident(text *strings.Builder, current *incident.Incident, location *
 			fmt.Fprintf(text, "  %-11s %s\n", label, render.Escape(value))
 		}
 	}
-	fmt.Fprintf(text, "%s: %s, %s (confidence %.3f, id %s)\n", render.Escape(formatNames(current.ListHosts())),
-		render.Escape(strings.ReplaceAll(string(current.Kind), "_", " ")), render.FormatCount(int(current.FailedRequests), "failed request"),
+	fmt.Fprintf(text, "%s, %s (confidence %.3f, id %s)\n", FormatIncidentTitle(current), render.FormatCount(int(current.FailedRequests), "failed request"),
 		current.Confidence, render.Escape(current.ID))
 	end := "still open"
 	if current.End != nil {
@@ -53,7 +72,11 @@ func writeIncident(text *strings.Builder, current *incident.Incident, location *
 	writeLine("Components", formatNames(current.Components))
 	writeLine("Evidence", strings.Join(current.Evidence, "; "))
 	for _, shared := range current.Shared {
-		writeLine("Shared", fmt.Sprintf("at least %d of %d have %s=%s", shared.Count, current.FailedRequests, shared.Field, shared.Value))
+		value := shared.Value
+		if shared.ValueName != "" {
+			value = shared.ValueName + "(" + value + ")"
+		}
+		writeLine("Shared", fmt.Sprintf("at least %d of %d have %s=%s", shared.Count, current.FailedRequests, shared.Field, value))
 	}
 	writeLine("May follow", formatNames(current.MayFollow))
 	if waiting := current.WaitingComponents; len(waiting) > 0 {

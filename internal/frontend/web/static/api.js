@@ -2,6 +2,9 @@
 
 import { parseJSON } from "./format.js";
 
+/** An error in the request itself, which a repetition would meet again. */
+export class RequestError extends Error {}
+
 /**
  * @param {string} path relative to /api/v1/
  * @param {URLSearchParams} parameters
@@ -25,7 +28,8 @@ async function fetchWhole(link, signal) {
   }
   if (response.ok) return { headers: response.headers, content };
   const text = await content.text();
-  throw new Error((content.type.includes("json") ? parseJSON(text).error : text) || `HTTP status ${response.status}`);
+  const message = (content.type.includes("json") ? parseJSON(text).error : text) || `HTTP status ${response.status}`;
+  throw response.status < 500 ? new RequestError(message) : new Error(message);
 }
 
 /**

@@ -1,6 +1,7 @@
 // Entry point of the web interface: it loads the page that the fragment names.
 
 /** @import { Page } from "../types.js" */
+import { RequestError } from "./api.js";
 import { loadCoveragePage } from "./coverage-page.js";
 import { createBlock, createCopyButton, createElement, createErrorNotice, createSelect, setChildren } from "./dom.js";
 import { loadIncidentsPage } from "./incidents-page.js";
@@ -135,7 +136,8 @@ async function showPage() {
     title: "Error",
     content: [
       createErrorNotice(error),
-      getRoute().parameters.has("model_version") &&
+      error instanceof RequestError &&
+        getRoute().parameters.has("model_version") &&
         createElement(
           "a",
           { href: buildLink(getRoute().page, { model_version: "" }) },

@@ -13,10 +13,16 @@ const stripHeight = 14;
 
 /** @param {AbortSignal} signal */
 export async function loadCoveragePage(signal) {
+  const [title, form] = ["Coverage", createWindowForm([])];
   /** @type {Site} Unlike the other pages, this one is wrong without the present list of hosts. */
-  const site = await fetchJSON("site", new URLSearchParams(), signal);
+  let site;
+  try {
+    site = await fetchJSON("site", new URLSearchParams(), signal);
+  } catch (error) {
+    return { title, content: [form, createErrorNotice(error)] };
+  }
   setKnownSite(site);
-  return loadWindowPage({ title: "Coverage", form: createWindowForm([]), path: "search", signal }, (result) => [
+  return loadWindowPage({ title, form, path: "search", signal }, (result) => [
     createCoverageMap(site, result),
     createShortCaptureNote(site, result, signal),
   ]);

@@ -7,7 +7,7 @@ import { formatCount, formatDuration, formatNumber, formatTime, measureDuration 
 import { buildLink, getTimeZone, replaceWindow, windowParameters } from "./route.js";
 import { createTimeAxis, locateRange } from "./time-axis.js";
 import { createDownloadLink } from "./trace-page.js";
-import { createWindowForm, fetchSite, loadWindowPage } from "./window-form.js";
+import { createWindowForm, fetchSite, getCaptureEnd, loadWindowPage } from "./window-form.js";
 
 const stripHeight = 14;
 
@@ -22,6 +22,7 @@ function createResults(result) {
   const range = ` from ${formatTime(result.start, getTimeZone())} to ${formatTime(result.end, getTimeZone())}`;
   const heading = createElement("h1", {}, formatCount(result.incidents.length, "incident"), createSpan("muted", range));
   if (result.incidents.length === 0) {
+    if (result.missing.some(({ reason }) => reason === "not_indexed")) return [];
     const failures = createElement("a", { href: buildLink("search", {}, windowParameters) }, "Failures");
     const text = result.missing.length > 0 ? "No fault shows in the available data. " : "No fault shows. ";
     return [createBlock("card", heading), createBlock("empty", text, failures, " lists ordinary refusals too.")];
@@ -57,9 +58,11 @@ function formatTitle({ host, hosts, kind }) {
  * @param {string} className
  */
 function createStrip(result, { start, end }, className) {
+  const captureEnd = getCaptureEnd();
+  const openEnd = start < captureEnd && captureEnd < result.end ? captureEnd : result.end;
   const bar = createShape("rect", {
     class: className,
-    ...locateRange(result, { start, end: end ?? result.end }),
+    ...locateRange(result, { start, end: end ?? openEnd }),
     height: stripHeight,
   });
   return createShape("svg", { class: "strip", width: "100%", height: stripHeight }, bar);
@@ -79,8 +82,8 @@ function createDetails({ model_version, start: windowStart, end: windowEnd, inci
     Confidence: `${Math.floor(1000 * incident.confidence) / 10}%`,
     Shared: incident.shared
       ?.map(
-        ({ field, value, count }) =>
-          `at least ${formatNumber(count)} of ${formatNumber(failed_requests)} have ${field}=${value}`,
+        ({ field, value, value_name, count }) =>
+          `at least ${formatNumber(count)} of ${formatNumber(failed_requests)} have ${field}=${value_name ? `${value_name}(${value})` : value}`,
       )
       .join("; "),
     "May follow": incidents

@@ -15,7 +15,7 @@ import {
 import { createHistogram } from "./histogram.js";
 import { buildLink, getRoute, getTimeZone, replaceWindow } from "./route.js";
 import { labelSymbols } from "./trace-tree.js";
-import { createInput, createWindowForm, fetchSite, loadWindowPage } from "./window-form.js";
+import { buildSearchParameters, createInput, createWindowForm, fetchSite, loadWindowPage } from "./window-form.js";
 
 const maxFacetEntries = 12;
 const maxListedCauses = 5;
@@ -190,12 +190,8 @@ function createExampleLink(result, entry) {
     if (event.ctrlKey || event.metaKey || event.shiftKey) return;
     event.preventDefault();
     const start = addDuration(entry.first, measureDuration(entry.first, entry.last) / 2);
-    const parameters = new URLSearchParams({
-      ...getCauseFilter(entry),
-      start,
-      end: addDuration(entry.last, 1),
-      limit: "1",
-    });
+    const window = replaceWindow(start, addDuration(entry.last, 1));
+    const parameters = buildSearchParameters({ ...getCauseFilter(entry), ...window, cursor: "", limit: "1" });
     /** @type {Finding | undefined} */
     const typical = await fetchJSON("search", parameters, AbortSignal.timeout(exampleWaitMilliseconds)).then(
       ({ findings }) => findings[0],

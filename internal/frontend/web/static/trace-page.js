@@ -104,6 +104,7 @@ export function createDownloadLink(label, href, failureNotice) {
   const link = createElement("a", { class: "button", download: "", href }, label);
   link.addEventListener("click", async (event) => {
     event.preventDefault();
+    if (link.ariaBusy === "true") return;
     setChildren(failureNotice, []);
     link.ariaBusy = "true";
     try {

@@ -42,7 +42,14 @@ export function createTiming({ trace: { timing }, nodesByID, failure }, referenc
     references.createLink({ step: parent }, `${type} from ${nodesByID.get(parent)?.to.component}`),
   ]);
   const summary = createElement("summary", { class: "muted", title: "Where the time went" }, ...facts.childNodes);
-  const details = createElement("details", { class: "timing" }, summary, ...parts, createBlock("", ...absent));
+  const details = createElement(
+    "details",
+    { class: "timing" },
+    summary,
+    createBlock("muted", "Where the time went:"),
+    ...parts,
+    createBlock("", ...absent),
+  );
   details.toggleAttribute("open", !failure);
   return details;
 }

@@ -110,6 +110,25 @@ export function setKnownSite(site) {
   knownSite = site;
 }
 
+/** Returns the time of the last capture, or "" if it is unknown. */
+export function getCaptureEnd() {
+  return knownSite.latest_end ?? "";
+}
+
+/**
+ * Returns the current parameters as the API takes them.
+ * @param {Record<string, string>} changes as in mergeParameters
+ */
+export function buildSearchParameters(changes) {
+  const parameters = mergeParameters({ timezone: getTimeZone(), field: "", earlier_cursors: "", ...changes });
+  for (const field of getRoute()
+    .parameters.get("field")
+    ?.replaceAll(/\s*=\s*/g, "=")
+    .split(/[\s,]+(?=[\w.-]+=)/) ?? [])
+    parameters.append("field", field);
+  return parameters;
+}
+
 /**
  * Sends the current parameters to path, and shows the result or the error under form.
  * @param {{ title: string, form: HTMLElement, path: string, signal: AbortSignal }} request
@@ -117,12 +136,7 @@ export function setKnownSite(site) {
  * @returns {Promise<Page>}
  */
 export async function loadWindowPage({ title, form, path, signal }, createContent) {
-  const parameters = mergeParameters({ timezone: getTimeZone(), field: "", earlier_cursors: "" });
-  for (const field of getRoute()
-    .parameters.get("field")
-    ?.replaceAll(/\s*=\s*/g, "=")
-    .split(/[\s,]+(?=[\w.-]+=)/) ?? [])
-    parameters.append("field", field);
+  const parameters = buildSearchParameters({});
   const results = createBlock("window-results");
   const saveExpanded = () => {
     const isOpen = [...results.querySelectorAll("details")].map((details) => details.open);
