@@ -12,6 +12,7 @@ Found by independent testers (models) of the operator's tools.
 | `operator-restore-hides-unarchived-past` | A lock's holder vanished from a `complete` answer. | A backup omitted unarchived time, which became `not_captured`. |
 | `operations-restore-drops-import-in-agent-downtime` | A held import was `unavailable`. | A returning agent claims its epoch from the start, and that claim excluded every other epoch. |
 | `operations-restore-before-mount-takes-over-nothing` | No time, model or hold. | The attachment happened once. |
+| `operations-lost-import-cannot-be-repeated-after-restore` | A repeated import exited 2. | The same claim took the lost time, which only an import could fill. |
 | known issue *audit* | Revoked certificates worked again, and the audit log was empty. | Neither was in the archive. |
 
 ## The fix
@@ -21,6 +22,7 @@ The leader commits the result in commands of 1 MiB that only add, so an interrup
 The same series runs after a recovery, for a predecessor's backup that appears late, and once after the upgrade to protocol 6. No backup is written and nothing expires before it has ended.
 
 Unarchived time is `Host.Unarchived`: unowned, so that anyone can fill it, but `unavailable`, and part of the coverage version. A returning agent does not claim the part that it cannot deliver.
+That alone left the repeated import failing: the epoch was younger than the last backup. A backup now follows each change within 5 s, and a claim waits up to 10 s for the restore.
 
 For damage that protocol 5 has done, the series revives expired time that another backup has under the same epoch, and scans the objects: it lists each period, and reads only objects whose
 time the catalog lacks. That is the only way back after a recovery has rotated out the backups.
@@ -42,7 +44,8 @@ although an object can be left over beside held time.
 ## Tests
 
 `TestRestorationIsTheUnionOfGeneratedHistories` (1,000 seeds of three clusters on one bucket) and the other tests in `catalog/restoration_test.go`; `archive/restore_test.go` and `archive/access_test.go`,
-which fail on the earlier code. `operator_upgrade_load.py 61101 90` and `operator_archive_load.py 61102 failover` had no violation.
+which fail on the earlier code. The generated test fails when it is given the merge of protocol 5. `operator_upgrade_load.py 61101 90` and `operator_archive_load.py 61102 failover` had no violation.
+Two clusters were damaged with the programs of `43e9737f`, by a recovery and by a test cluster's expiry, and upgraded one collector at a time. Each went from 0 traces to the 162 of the files.
 
 ## Cost
 
@@ -54,5 +57,5 @@ which fail on the earlier code. `operator_upgrade_load.py 61101 90` and `operato
 
 ## What remains
 
-A change in the minute after the last backup is lost without a trace. A backup of protocol 5 does not name its unarchived time, except between two spans of one epoch.
+A change in the 5 s after the last backup is lost without a trace. An agent that registers during a longer outage of the archive owns its lost time, so no import can fill that. A backup of protocol 5 does not name its unarchived time, except between two spans of one epoch.
 A running cluster whose models protocol 5 put in the wrong order keeps that order until the model is published again.

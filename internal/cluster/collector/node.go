@@ -172,6 +172,7 @@ func (n *Node) openServices() error {
 	n.reader.SelectServable = n.repair.SelectServable
 	n.models = models.NewRegistry(n.cluster)
 	n.status = status.NewReporter(n.cluster, n.replica, n.models)
+	n.status.Retention = n.config.Retention
 	n.models.GetExtents = n.status.GetExtents
 	n.archive = archive.New(n.cluster, archive.Config{
 		Bucket: n.config.Archive, Retention: n.config.ArchiveRetention, Interval: retention.GetMargin(n.config.Retention),
@@ -180,7 +181,7 @@ func (n *Node) openServices() error {
 	if log := n.access.GetAuditLog(); log != nil {
 		n.archive.AuditLog = log
 	}
-	n.access.CheckRestored = n.archive.CheckRevocations
+	n.access.CheckRestored, n.ingest.CheckRestored = n.archive.CheckRestored, n.archive.CheckRestored
 	n.reader.ReadArchive, n.derived.FetchArchived = n.archive.ReadWindow, n.archive.FetchRecord
 	n.retention = retention.New(n.cluster, retention.Config{
 		Period: n.config.Retention, Segments: segments, Derived: n.derived.Records, OnDeleted: n.repair.CheckPartitions,

@@ -146,6 +146,7 @@ func (s *Service) updateBackup(ctx context.Context) error {
 			s.recordError(ctx, expireOperation, s.deleteObject(ctx, oldest.getKey()))
 		}
 	}
+	s.backedUpIndex = state.Index
 	if lacksBackup(state.Archive, math.MaxInt64) {
 		_, err = s.proposeUpdate(ctx, catalog.ArchiveUpdate{BackupIndex: state.Index})
 	}

@@ -48,6 +48,7 @@ type memoryBucket struct {
 type bucketFaults struct {
 	// checkRequest returns the error of a request. With context.DeadlineExceeded, the request never ends.
 	checkRequest func(isWrite bool) error
+	latency      time.Duration // in addition to requestLatency
 	// isFull refuses every PutObject.
 	isFull bool
 	// checkKey returns the error of a read or a deletion of one key.
@@ -80,11 +81,12 @@ func (b *memoryBucket) runRequest(ctx context.Context, isWrite bool, apply func(
 	if err == nil {
 		err = apply()
 	}
+	latency := b.faults.latency
 	b.mutex.Unlock()
 	if err == context.DeadlineExceeded {
 		<-ctx.Done()
 	}
-	if !wait.Sleep(ctx, requestLatency/2) {
+	if !wait.Sleep(ctx, requestLatency/2+latency) {
 		return ctx.Err()
 	}
 	return err

@@ -193,3 +193,56 @@ func TestReturningAgentLeavesItsUnarchivedTimeToAnImport(t *testing.T) {
 		second.checkWindow("host", makeRange(0, 20), slices.Concat(makePackets(live, 0, 8), makePackets(filling, 8, 16), makePackets(live, 16, 20)), "")
 	})
 }
+
+func TestAgentWaitsForABriefRestoreOfARecentBackup(t *testing.T) {
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		useDefaults := func(config *collector.Config) {
+			config.Retention, config.ArchiveRetention = 72*time.Hour, collector.DefaultArchiveRetention
+		}
+		first, live := startFixture(t, newMemoryBucket(), useDefaults), makeLiveEpoch("host", 1)
+		first.uploadTiles(live, 0, 16)
+		time.Sleep(10 * time.Second)
+		first.Stop(0, 1, 2)
+		second, filling := startFixture(t, first.bucket, func(config *collector.Config) { config.Archive = nil }), makeEpoch("host", 2, 0, 16)
+		second.Stop(0, 1, 2)
+		second.configure = useDefaults
+		first.bucket.setFaults(bucketFaults{latency: time.Second})
+		second.Restart(0, 1, 2)
+		second.uploadTiles(live, 16, 20)
+		waitForLoss := func(isExpected bool) {
+			collectortest.WaitUntil(t, fmt.Sprint("the status has a loss: ", isExpected), func() bool {
+				status, err := second.Client(0).GetStatus(t.Context(), time.Time{}, time.Time{})
+				return err == nil && (status.Hosts[0].Loss != api.Loss{}) == isExpected
+			})
+		}
+		waitForLoss(true)
+		second.uploadTiles(filling, 0, 16)
+		second.checkComplete(filling, 0, 16)
+		waitForLoss(false)
+	})
+}
+
+func TestArchiveContinuesAfterTheLossOfACentre(t *testing.T) {
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f := &fixture{t: t, bucket: newMemoryBucket()}
+		f.Cluster = collectortest.Start(t, 5, collectortest.Options{Configure: func(index int, config *collector.Config) {
+			if config.IsTiebreaker = index == 4; !config.IsTiebreaker {
+				config.Zone, config.Retention, config.Archive, config.ArchiveRetention = fmt.Sprint("centre-", index/2), retention, f.bucket, archiveRetention
+			}
+		}})
+		var err error
+		f.uploader, err = api.NewUploader(f.Addresses[:4], nil)
+		testutil.NoError(t, err)
+		f.uploader.SetNetwork(f.User)
+		t.Cleanup(f.uploader.Close)
+		time.Sleep(5 * time.Second) // until both centres vote
+		f.uploadTiles(imported, 0, 8)
+		f.Stop(0, 1)
+		f.uploadTiles(imported, 8, 16)
+		collectortest.WaitUntil(t, "the other centre has evicted the time", func() bool {
+			return slices.Equal(f.Nodes[2].ListEvicted("host", imported.Range()), []timeline.Range{imported.Range()})
+		})
+		f.Stop(2, 3, 4)
+		startFixture(t, f.bucket, nil).checkComplete(imported, 0, 16)
+	})
+}

@@ -31,12 +31,14 @@ import (
 )
 
 const (
-	// stepsPerInterval is the number of backups, expiry checks and retries in one Config.Interval.
+	// stepsPerInterval is the number of checks of the backup, expiry checks and retries in one Config.Interval.
 	stepsPerInterval = 10
 	// backgroundTimeout limits one request of work that no query waits for.
 	backgroundTimeout = 2 * time.Minute
 	// attachTimeout is how long after its start a collector refuses queries while the backups in the archive are not restored.
 	attachTimeout = 10 * time.Second
+	// changePollInterval is about the longest time for which the latest backup lacks a change of the catalog.
+	changePollInterval = 5 * time.Second
 	// attachPollInterval is the period at which a collector tests whether it has to attach the archive.
 	attachPollInterval = 100 * time.Millisecond
 )
@@ -82,6 +84,8 @@ type Service struct {
 	finishedRoundAt atomic.Pointer[time.Time]
 	// hasNoBackups says that the archive had no backup when this collector started without an attached catalog.
 	hasNoBackups atomic.Bool
+	// backedUpIndex is that of the state in the last backup that this leader has written or found intact.
+	backedUpIndex uint64
 	// verifyAfter keeps retention from waiting for an archive that is down once for each batch of partitions.
 	verifyAfter time.Time
 	// checkedDisputes is the disputed time of each epoch that a round of this process has found or put in the archive.
@@ -136,9 +140,9 @@ func (s *Service) CheckAttachment() error {
 	return nil
 }
 
-// CheckRevocations fails while the archive may have revocations that the catalog lacks. An outage of the archive delays uploads, and
-// the clients of a recovered catalog, only as it does queries.
-func (s *Service) CheckRevocations(isUpload bool) error {
+// CheckRestored fails while the archive may have revocations and epochs that the catalog lacks. An outage of the archive delays uploads,
+// and the clients of a recovered catalog, only as it does queries.
+func (s *Service) CheckRestored(isUpload bool) error {
 	state := s.cluster.GetState()
 	switch {
 	case s.Bucket == nil || s.hasNoBackups.Load() || state.IsAttached() && !state.IsRecovering():
@@ -181,7 +185,7 @@ func (s *Service) Run(ctx context.Context) {
 // runLeaderTasks restores backups, and only then writes them and expires objects, whenever this collector is the leader.
 func (s *Service) runLeaderTasks(ctx context.Context) {
 	step, isListed := s.Interval/stepsPerInterval, false
-	for delay := time.Duration(0); wait.Sleep(ctx, delay); {
+	for delay := time.Duration(0); s.backUpChanges(ctx, delay); {
 		state := s.cluster.GetState()
 		if delay = step; state.NeedsRestoration() {
 			delay = min(step, attachPollInterval)
@@ -209,6 +213,19 @@ func (s *Service) runLeaderTasks(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// backUpChanges returns after duration, or false once ctx ends. Meanwhile the leader writes a backup soon after each change of the catalog.
+func (s *Service) backUpChanges(ctx context.Context, duration time.Duration) bool {
+	deadline := time.Now().Add(duration)
+	for time.Until(deadline) > changePollInterval && wait.Sleep(ctx, changePollInterval) {
+		state := s.cluster.GetState()
+		if state.Index != s.backedUpIndex && s.cluster.IsLeader() && !state.NeedsRestoration() &&
+			s.recordError(ctx, backupOperation, s.updateBackup(ctx)) {
+			break
+		}
+	}
+	return wait.Sleep(ctx, time.Until(deadline))
 }
 
 // recordError counts and logs err, and reports whether it is not nil.

@@ -34,6 +34,8 @@ type Service struct {
 	Endpoint *rpc.Endpoint
 	// Budget bounds the uploads in progress.
 	Budget replica.Budget
+	// CheckRestored is archive.Service.CheckRestored. Set it before the first upload.
+	CheckRestored func(isUpload bool) error
 	// FindDowntime is read.Reader.FindDowntime. Set it before the first upload.
 	FindDowntime func(ctx context.Context, name string, host catalog.Host, spans []catalog.Span) ([]timeline.Range, error)
 	// ReadWindow is read.Reader.ReadWindow. Set it before the first upload.

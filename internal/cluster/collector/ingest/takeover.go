@@ -44,6 +44,9 @@ func (s *Service) ensureClaim(ctx context.Context, upload api.Upload, segments [
 		if claim == nil {
 			return state.Hosts[epoch.Host], err
 		}
+		if err := s.CheckRestored(true); err != nil { // a claim before the restore would take the time that its agent cannot deliver
+			return catalog.Host{}, err
+		}
 		if attempt == 0 { // each expired range takes one claim
 			renewalCount = len(listExpiredRanges(state.Hosts[epoch.Host], segments, epoch.Range()))
 		}

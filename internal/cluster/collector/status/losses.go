@@ -2,6 +2,7 @@ package status
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -32,6 +33,7 @@ func (r *Reporter) AuditLosses(ctx context.Context) {
 	for wait.Sleep(ctx, auditDelay) {
 		state := r.cluster.GetState()
 		disks, isComplete := r.cluster.DescribeDisks(state)
+		disks += fmt.Sprint(" ", state.GetArchive().RestoredIndex) // a restore can add lost time
 		isStable := isComplete && disks == previousDisks
 		if previousDisks = disks; !isStable || !r.cluster.IsLeader() {
 			continue
@@ -91,6 +93,22 @@ func (r *Reporter) findLosses(ctx context.Context) (losses map[string]api.Loss, 
 		return nil, false
 	}
 	losses = map[string]api.Loss{}
+	addLoss := func(name string, lost timeline.Range) {
+		loss, found := losses[name]
+		if !found || trace.Time(lost.Start) < loss.Start {
+			loss.Start = trace.Time(lost.Start)
+		}
+		loss.End, loss.Duration = max(loss.End, trace.Time(lost.End)), loss.Duration+api.MeasureRange(lost)
+		losses[name] = loss
+	}
+	cutoff := r.cluster.GetTime().Add(-r.Retention).UnixNano()
+	for name, host := range state.Hosts {
+		for _, lost := range host.Unarchived {
+			if max(lost.End, state.GetArchive().AttachedAt) > cutoff { // as if it expired
+				addLoss(name, lost)
+			}
+		}
+	}
 	hosts := r.gatherHostProgress(ctx, state, state.ListHostNames())
 	for window := range splitUploaded(state, hosts, timeline.Range{End: timeline.MaxTime}, getWindowLimit(len(state.Hosts))/scansPerWindow) {
 		start := time.Now()
@@ -101,12 +119,7 @@ func (r *Reporter) findLosses(ctx context.Context) (losses map[string]api.Loss, 
 		}
 		for _, host := range hosts {
 			for _, lost := range stored.listLost(host, latest.Hosts[host.name], window) {
-				loss, found := losses[host.name]
-				if !found || trace.Time(lost.Start) < loss.Start {
-					loss.Start = trace.Time(lost.Start)
-				}
-				loss.End, loss.Duration = max(loss.End, trace.Time(lost.End)), loss.Duration+api.MeasureRange(lost)
-				losses[host.name] = loss
+				addLoss(host.name, lost)
 			}
 		}
 		wait.Sleep(ctx, auditPauseFactor*time.Since(start))

@@ -38,6 +38,9 @@ type hostProgress struct {
 
 // Reporter is safe for concurrent use.
 type Reporter struct {
+	// Retention is how long time that a restore has lost counts as a loss. Set it before AuditLosses.
+	Retention time.Duration
+
 	cluster  *membership.Cluster
 	replica  *replica.Replica
 	models   *models.Registry
