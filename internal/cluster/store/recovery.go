@@ -31,7 +31,7 @@ type manifest struct {
 
 // Open opens the store in files. It seals the partitions that a crash left without an index.
 func Open(files fileutil.FileSystem, options Options) (*Store, error) {
-	options.PartitionSize = min(cmp.Or(options.PartitionSize, 256<<20), 1<<30)
+	options.PartitionSize = min(cmp.Or(options.PartitionSize, DefaultPartitionSize), 1<<30)
 	if _, total, err := files.GetCapacity(); err == nil { // Compact copies up to one partition into the reserved space
 		options.PartitionSize = min(options.PartitionSize, max(getReservedBytes(total), minPartitionSize))
 	}

@@ -24,6 +24,9 @@ import (
 	"kilntrace/internal/base/fileutil"
 )
 
+// DefaultPartitionSize is the default of Options.PartitionSize.
+const DefaultPartitionSize = 256 << 20
+
 // Options configures a Store. The zero value of a field selects its default.
 type Options struct {
 	PartitionSize int64 // a partition is sealed at this size; default 256 MiB, at most 1 GiB and the reserved space

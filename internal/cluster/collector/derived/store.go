@@ -16,6 +16,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"kilntrace/internal/base/fileutil"
 	"kilntrace/internal/base/timeline"
@@ -54,6 +55,10 @@ type Store struct {
 	hedgePolicy *hedge.Policy[api.Member]
 	senders     sync.Map // from member id to the *semaphore.Weighted of its batches in flight
 
+	maxBytes        int64
+	evictedEnd      int64 // the latest time of an evicted record; see makeSpace
+	evictionWarning rate.Sometimes
+
 	mutex        sync.RWMutex
 	pending      map[store.Key]pendingRecord
 	flushing     map[store.Key]pendingRecord // read-only; visible until the disk has them
@@ -75,13 +80,15 @@ func Open(cluster *membership.Cluster, directory string, maxBytes int64, getExte
 		return nil, err
 	}
 	records, err := store.Open(files, store.Options{
-		MaxBytes: maxBytes, GetExternalReserve: getExternalReserve, Logger: cluster.Logger.With("store", "derived"),
+		MaxBytes: maxBytes, PartitionSize: min(maxBytes/minPartitionCount, store.DefaultPartitionSize),
+		GetExternalReserve: getExternalReserve, Logger: cluster.Logger.With("store", "derived"),
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open %s, which may be deleted: %w", directory, err)
 	}
 	s := &Store{
 		Records: records, cluster: cluster, directory: directory, pending: map[store.Key]pendingRecord{},
+		maxBytes: maxBytes, evictionWarning: rate.Sometimes{Interval: time.Hour},
 		hedgePolicy: cluster.Endpoint.NewHedgePolicy("record", fetchHedgeDelay),
 		writtenBytes: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "derived_written_bytes_total", Help: "Bytes of derived records written to this collector's disk.",
@@ -236,7 +243,11 @@ func (s *Store) appendRecords(records []store.Record) {
 		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Start, b.Start))
 	})
 	_, err := fileutil.CreateDirectory(s.directory) // an operator may delete derived data at any time
-	if err == nil {
+	if count := len(records); err == nil {
+		records, err = s.makeSpace(records)
+		s.droppedRecords.Add(float64(count - len(records)))
+	}
+	if err == nil && len(records) > 0 {
 		_, err = s.Records.Append(records)
 	}
 	if err != nil {
