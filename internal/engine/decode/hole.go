@@ -117,17 +117,17 @@ type holeScanner struct {
 	frontier  uint32 // every earlier sequence number has been sent
 	time      int64  // the latest time at which frontier had not been sent
 	maxJump   int
-	// FirstSequences is the number of sequence numbers, from 0 on, with which a restarted sender may begin.
-	firstSequences uint32
-	from           int64 // holes revealed earlier are not recorded
-	holes          []Hole
+	// restartUnit is the Connection.SequenceUnit if flow.IsRestart applies, and else 0.
+	restartUnit uint32
+	from        int64 // holes revealed earlier are not recorded
+	holes       []Hole
 }
 
 // advanceSequence records that every sequence number before sequence had been sent at time.
 func (s *holeScanner) advanceSequence(sequence uint32, time int64) {
 	distance := flow.Subtract(sequence, s.frontier)
 	switch {
-	case !s.isStarted || distance > s.maxJump || distance < -s.maxJump || distance != 0 && sequence < s.firstSequences:
+	case !s.isStarted || distance > s.maxJump || distance < -s.maxJump || s.restartUnit != 0 && flow.IsRestart(s.frontier, sequence, s.restartUnit):
 		s.isStarted, s.time = true, time
 	case distance <= 0:
 		return
@@ -208,7 +208,7 @@ func (h *history) findHoles(direction flow.Direction, lastOffset int) []Hole {
 	}
 	// With fewer than 16 bits, too many real holes end at 0 or 1.
 	if connection.Flow.Transport == wire.UDP && connection.SequenceUnit <= 1<<16 {
-		scanner.firstSequences = 2 * connection.SequenceUnit
+		scanner.restartUnit = connection.SequenceUnit
 	}
 	if h.isGapless(direction, scanner.maxJump) {
 		return nil

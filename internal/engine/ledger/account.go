@@ -113,7 +113,7 @@ func (s *replySearch) classifyHole(hole Hole, account *account, rivals []wire.Re
 	switch {
 	case !isPrompt && s.call.ID.Flow.Transport == wire.TCP && minCount > min(maxCount, len(rivals)+1): // no replies to the open calls fill it
 		return Absent
-	case s.call.ID.Flow.Transport == wire.UDP && account.hasOnlyReplies && minCount > len(rivals)+1 && s.isIdleHole(hole):
+	case s.call.ID.Flow.Transport == wire.UDP && account.hasOnlyReplies && minCount > len(rivals)+1 && isIdleHole(hole):
 		return MissedOrLate // more replies than calls: the callee may have restarted at a higher number
 	case count > len(rivals) && (isPrompt || account.hasOnlyReplies):
 		return ProbablyMissed
@@ -123,8 +123,9 @@ func (s *replySearch) classifyHole(hole Hole, account *account, rivals []wire.Re
 	return Absent
 }
 
-func (s *replySearch) isIdleHole(hole Hole) bool {
-	return slices.Contains(s.readPage(timeline.TileAt(hole.Span.End-1)).IdleHoles, hole)
+// isIdleHole reports whether the flow of hole has no datagram for a whole tile within it.
+func isIdleHole(hole Hole) bool {
+	return timeline.TileAt(hole.Span.End-1) > timeline.TileAt(hole.Span.Start-1)+1
 }
 
 // account summarizes the messages of one connection.

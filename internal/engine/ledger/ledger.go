@@ -34,7 +34,7 @@ type Ending struct {
 	// MayBeHalfClosed marks a discarded reply whose caller sent its FIN before that was due. Without a reply, it marks a call that
 	// its FIN followed at once, and whose callee then closed: after a half-close, that close has aborted it.
 	MayBeHalfClosed bool
-	// IsUnproved marks an Absent reply after whose deadline no packet shows how much the callee has sent. Every tap can have missed it.
+	// IsUnproved marks an Absent reply that the callee's sequence numbers do not rule out. Every tap can have missed it.
 	IsUnproved bool
 	// LacksHole marks a lost reply for which the only evidence is a loss of other packets.
 	LacksHole bool
@@ -68,6 +68,9 @@ type Source interface {
 	FindUnprovedLoss(call *wire.Event, searched timeline.Range, losses *Losses) (timeline.Range, []timeline.Missing, error)
 	// ReadLastTimes returns those of the connection of call in tile.
 	ReadLastTimes(call *wire.Event, tile timeline.Tile) (LastTimes, error)
+	// FindIdleHoles returns the holes on the flow of the reply to call between two tiles, as in Losses.IdleHoles. The host's tap has
+	// that flow in both, and in none between them.
+	FindIdleHoles(call *wire.Event, earlier, later timeline.Tile) ([]Hole, []timeline.Missing, error)
 	// DiagnoseUndescribedReply names tile as not understood if one of its messages of an unknown type may be the reply to call.
 	DiagnoseUndescribedReply(call *wire.Event, tile timeline.Tile) ([]timeline.Missing, error)
 }

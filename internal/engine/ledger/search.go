@@ -42,7 +42,7 @@ type replySearch struct {
 	hasCalleeClosed   bool
 	hasUnfinishedBody bool // see dissect.UnfinishedBody
 	isClosed          bool // a signal has ended the search
-	isUndelivered     bool // see boundByDelivery
+	isUndelivered     bool // see Witness.IsUndelivered
 	hasReadRun        bool
 	waitEnd           int64 // when the caller has stopped waiting at the latest, or 0; see boundByRun
 	witnessMissing    []timeline.Missing
@@ -64,8 +64,10 @@ func (s *replySearch) findReply() Lookup {
 		lookup.MayBeHalfClosed = lookup.Reply.IsDiscarded && s.callerCloseTime != 0 && s.callerCloseTime <= min(s.getDueTime(), s.getDeadline(call))
 		return lookup
 	}
+	if lookup.Status == Absent && len(s.listMissing(false)) == 0 {
+		lookup = s.proveAbsence(lookup)
+	}
 	lookup.Missing, lookup.MayBeIdleFeed = s.listMissing(s.isSettled(lookup)), s.hasUnfinishedBody
-	lookup.IsUnproved = lookup.Status == Absent && len(lookup.Missing) == 0 && s.isUnproved()
 	lookup.Missing, lookup.IsUndelivered = append(lookup.Missing, s.witnessMissing...), s.isUndelivered
 	lookup.MayBeHalfClosed = lookup.Reply == nil && s.hasCalleeClosed && s.callerCloseTime != 0 && s.callerCloseTime <= s.call.GetLatestReadTime()+dissect.MaxWriteGap
 	if lookup.Status == Absent && len(lookup.Missing) > 0 {
@@ -120,8 +122,9 @@ func (s *replySearch) checkLosses(last timeline.Tile, isFirstCheck bool) (lookup
 		return lookup, true
 	}
 	if s.boundByRun(last, isFirstCheck); isFirstCheck {
-		s.boundByDelivery(last)
+		s.readDelivery()
 	}
+	s.boundByDelivery(last, isFirstCheck)
 	if s.isLastTile(last) {
 		return s.weighLosses(last, true), true
 	}
@@ -153,10 +156,7 @@ func (s *replySearch) readTile(tile timeline.Tile) *wire.Event {
 	page := s.readPage(tile)
 	s.missing = append(s.missing, page.Missing...)
 	s.addHoles(page.Holes)
-	// Close to the call, its own reply is more probable than that to a message which may be no call.
-	s.addHoles(slices.DeleteFunc(slices.Clone(page.IdleHoles), func(hole Hole) bool {
-		return hole.IsExplained || hole.MayBeExplained && hole.Span.Start > call.Time+PromptDelay
-	}))
+	s.addIdleHoles(page.IdleHoles)
 	s.readSignals(page.Signals)
 	if page.IsUncovered {
 		s.endSearchBy(tile.Range().End)
@@ -178,6 +178,14 @@ func (s *replySearch) addHoles(holes []Hole) {
 			s.holes = append(s.holes, hole)
 		}
 	}
+}
+
+// addIdleHoles is addHoles for those of holes that hold no replies to lost calls. Close to the call, its own reply is more probable than
+// that to a message which may be no call.
+func (s *replySearch) addIdleHoles(holes []Hole) {
+	s.addHoles(slices.DeleteFunc(slices.Clone(holes), func(hole Hole) bool {
+		return hole.IsExplained || hole.MayBeExplained && hole.Span.Start > s.call.Time+PromptDelay
+	}))
 }
 
 func (s *replySearch) addDependency(missing []timeline.Missing, err error) {

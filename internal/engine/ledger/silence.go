@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"math"
 	"slices"
 
 	"kilntrace/internal/base/timeline"
@@ -16,78 +15,53 @@ type LastTimes struct {
 	Sequence      int64 // that shows how much the callee has sent
 	Payload       int64 // of the callee
 	FirstSequence int64 // as Sequence, but of the first such packet
+	Numbers       DatagramNumbers
 }
 
-// maxIgnoredTileCount is the most tiles whose calls can all have had replies that every tap missed.
-const maxIgnoredTileCount = 2
-
-// isUnproved returns Ending.IsUnproved.
-func (s *replySearch) isUnproved() bool {
+// proveAbsence returns lookup, which has no reply, with its IsUnproved. It returns a lost reply instead if only the numbers
+// around the call show the hole that holds it.
+func (s *replySearch) proveAbsence(lookup Lookup) Lookup {
 	call := s.call
-	span := timeline.Range{Start: s.getDeadline(call), End: s.searched.End}
-	isRejectedLater := call.ID.Flow.Transport == wire.UDP && s.closeTime > span.Start // that ICMP error concerns another call
+	isRejectedLater := call.ID.Flow.Transport == wire.UDP && s.closeTime > s.getDeadline(call) // that ICMP error concerns another call
 	if s.isClosed || s.closeTime != 0 && !isRejectedLater || s.callerCloseTime > call.GetLatestReadTime()+maxSignalLead {
-		return false
+		return lookup
 	}
-	if call.ID.Flow.Transport == wire.UDP { // no close shows that a timer fired early
-		span.Start = max(span.Start, call.Time+s.getTimeout(call))
-		if slices.ContainsFunc(s.holes, func(hole Hole) bool { return hole.Span.Start < span.Start }) {
-			return true // that hole holds the reply to another call more probably
+	deadline, knownHoleCount := s.getProofTime(), len(s.holes)
+	switch state, _ := s.checkContinuity(deadline, s.searched.End); state {
+	case continuityHole:
+		if len(s.holes) > knownHoleCount {
+			lookup = s.weighLosses(timeline.TileAt(s.searched.End-1), true)
 		}
+		lookup.IsUnproved = lookup.Reply == nil // the hole holds the reply to another call more probably
+	case continuityUnknown:
+		lookup.IsUnproved = !(s.isOrdered() && s.hasStartedReply(deadline)) &&
+			(s.Witness == nil || call.IsConnectionAttempt() || s.askWitness(s.Witness.IsSilentAtPeer))
 	}
-	if call.ID.Flow.Transport == wire.UDP && !s.isSilent(timeline.Range{Start: call.Time, End: span.End}, math.MaxInt) && s.precedesFirstDatagram() {
-		return true
-	} else if s.isOrdered() && s.hasStartedReply(span.Start) || !s.isSilent(span, maxIgnoredTileCount) {
-		return false
-	} else if s.Witness == nil || call.IsConnectionAttempt() {
-		return true
-	}
-	isSilent, missing, err := s.Witness.IsSilentAtPeer(call)
-	s.witnessMissing = append(s.witnessMissing, missing...)
-	s.addDependency(nil, err)
-	return isSilent
+	return lookup
 }
 
-// IsSilent reports whether no packet shows how much the callee has sent soon after the deadline of call. A callee retransmits an
+// getProofTime returns from when a packet of the callee rules out a reply that the caller has taken.
+func (s *replySearch) getProofTime() int64 {
+	deadline := s.getDeadline(s.call)
+	if s.call.ID.Flow.Transport == wire.UDP { // no close shows that a timer fired early
+		deadline = max(deadline, s.call.Time+s.getTimeout(s.call))
+	}
+	if s.isUndelivered { // a later reply would need a stall and a second loss
+		deadline = min(deadline, s.getDueTime())
+	}
+	return deadline
+}
+
+// IsSilent reports whether no packet proves how much the callee has sent soon after the deadline of call. A callee retransmits an
 // undelivered TCP reply before its age has doubled.
 func (l *Ledger) IsSilent(call *wire.Event) (isSilent bool, missing []timeline.Missing, err error) {
-	search, deadline := replySearch{Ledger: l, call: call}, l.getDeadline(call)
-	span := timeline.Range{Start: deadline, End: 2*deadline - call.Time + SettleDelay}
-	for tile := timeline.TileAt(span.Start); tile.Range().Start < span.End; tile++ {
+	search, deadline := replySearch{Ledger: l, call: call, calleeFlow: HashFlow(call.ID.Flow.Reverse())}, l.getDeadline(call)
+	end := 2*deadline - call.Time + SettleDelay
+	for tile := timeline.TileAt(deadline); tile.Range().Start < end; tile++ {
 		missing = append(missing, search.readPage(tile).Missing...)
 	}
-	isSilent = search.isSilent(span, maxIgnoredTileCount)
-	return isSilent, missing, search.err
-}
-
-// precedesFirstDatagram reports whether the callee has sent nothing on the flow within the longest activation before the call. Its first
-// sequence number is arbitrary, so later ones show no loss before it.
-func (s *replySearch) precedesFirstDatagram() bool {
-	last := timeline.TileAt(s.call.Time)
-	for tile := last; tile >= timeline.TileAt(s.call.Time-s.model.Parameters.MaxActivation); tile-- {
-		if first := s.readLastTimes(tile).FirstSequence; first != 0 && first <= s.call.Time {
-			return false
-		} else if page := s.readPage(tile); page.IsUncovered {
-			s.witnessMissing = append(s.witnessMissing, slices.DeleteFunc(slices.Clone(page.Missing), func(absent timeline.Missing) bool { return !absent.IsUnreadable() })...)
-			break
-		}
-	}
-	return true
-}
-
-// isSilent reports whether no packet in span shows how much the callee has sent, and at most maxTileCount tiles have any packet.
-func (s *replySearch) isSilent(span timeline.Range, maxTileCount int) bool {
-	ignoredTileCount := 0
-	for tile := timeline.TileAt(span.Start); tile.Range().Start < span.End; tile++ {
-		last := s.readLastTimes(tile)
-		if last.Packet > span.Start {
-			ignoredTileCount++
-		}
-		if last.Sequence > span.Start || ignoredTileCount > maxTileCount {
-			return false
-		}
-	}
-	return true
+	state, _ := search.checkContinuity(deadline, end)
+	return state != continuityProven, slices.Concat(missing, search.witnessMissing), search.err
 }
 
 // hasStartedReply reports whether the callee has sent a payload between the call and end.

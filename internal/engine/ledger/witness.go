@@ -13,6 +13,8 @@ type Witness interface {
 	MeasureWait(call *wire.Event) (int64, []timeline.Missing, error)
 	// IsUndelivered reports whether the tap of the callee lacks call, a datagram, although it shows no other loss.
 	IsUndelivered(call *wire.Event) (bool, []timeline.Missing, error)
+	// HasGivenUp assumes that the network has lost call, and reports whether a captured message shows the timeout of its caller.
+	HasGivenUp(call *wire.Event) (bool, []timeline.Missing, error)
 	// IsSilentAtPeer returns Ledger.IsSilent for the other end of call, or true if there is none.
 	IsSilentAtPeer(call *wire.Event) (bool, []timeline.Missing, error)
 }
@@ -33,17 +35,32 @@ func (s *replySearch) boundByRun(last timeline.Tile, isFirstCheck bool) {
 	}
 }
 
-// boundByDelivery ends s.searched after the timeout of a datagram that the network has probably lost. last is the current tile.
-func (s *replySearch) boundByDelivery(last timeline.Tile) {
-	if s.Witness == nil || s.call.ID.Flow.Transport == wire.TCP || s.waitEnd != 0 {
+// readDelivery sets s.isUndelivered.
+func (s *replySearch) readDelivery() {
+	if s.Witness != nil && s.call.ID.Flow.Transport != wire.TCP && s.waitEnd == 0 {
+		s.isUndelivered = s.askWitness(s.Witness.IsUndelivered)
+	}
+}
+
+// boundByDelivery ends s.searched after the timeout of a datagram that the network has probably lost. One burst at both taps can hide
+// its arrival and its reply, so the callee's next datagram or the caller's timeout must be captured first. last is the current tile.
+func (s *replySearch) boundByDelivery(last timeline.Tile, isFirstCheck bool) {
+	timeout := s.getTimeout(s.call)
+	if !s.isUndelivered || timeout == 0 || s.call.ID.Flow.Transport != wire.UDP { // RaSTA retransmits
 		return
 	}
-	isUndelivered, missing, err := s.Witness.IsUndelivered(s.call)
-	s.isUndelivered, s.witnessMissing = isUndelivered, append(s.witnessMissing, missing...)
-	s.addDependency(nil, err)
-	if timeout := s.getTimeout(s.call); isUndelivered && timeout > 0 && s.call.ID.Flow.Transport == wire.UDP { // RaSTA retransmits
-		s.endSearchBy(max(last.Range().End, s.call.Time+timeout+SettleDelay))
+	end := max(last.Range().End, s.call.Time+timeout+SettleDelay)
+	if _, isFinal := s.checkContinuity(s.getProofTime(), min(end, s.searched.End)); isFinal || isFirstCheck && s.askWitness(s.Witness.HasGivenUp) {
+		s.endSearchBy(end)
 	}
+}
+
+// askWitness returns the answer of a method of s.Witness about the call, and records its dependencies.
+func (s *replySearch) askWitness(question func(*wire.Event) (bool, []timeline.Missing, error)) bool {
+	answer, missing, err := question(s.call)
+	s.witnessMissing = append(s.witnessMissing, missing...)
+	s.addDependency(nil, err)
+	return answer
 }
 
 func (s *replySearch) endSearchBy(end int64) { s.searched.End = min(s.searched.End, end) }

@@ -41,6 +41,7 @@ type patch struct {
 	deletions    []eventKey  // in the order of the base
 	insertions   []insertion // by index
 	possibleLoss []timeline.Range
+	lostInputs   []wire.LostInput
 	resets       []wire.Message
 	hasMoves     bool
 }
@@ -83,7 +84,7 @@ func (o *Observer) EncodeDelta(store Store, host deployment.HostIndex, tile time
 	if r.err != nil {
 		return nil, r.err
 	}
-	changes := patch{possibleLoss: observation.PossibleLoss, resets: observation.Resets, hasMoves: observation.HasMoves}
+	changes := patch{possibleLoss: observation.PossibleLoss, lostInputs: observation.LostInputs, resets: observation.Resets, hasMoves: observation.HasMoves}
 	changes.deletions, changes.insertions = r.compareWithBase(observation.Events, tile, contextFlows)
 	summarized := o.summarizeObservation(&observation.Observation, decoded.openCalls)
 	outlined := outline{
@@ -266,6 +267,7 @@ func (r *reader) patchBase(stored *delta, outlined *outline, captured *flow.Pack
 	return &indexedObservation{eventSize: arena.Size(), losses: outlined.Losses, replies: ledger.Events{List: events}, Observation: wire.Observation{
 		Events:          events,
 		PossibleLoss:    changes.possibleLoss,
+		LostInputs:      changes.lostInputs,
 		Resets:          changes.resets,
 		HasMoves:        changes.hasMoves,
 		SendsMulticast:  sendsMulticast(captured),

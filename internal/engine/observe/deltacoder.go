@@ -143,6 +143,10 @@ func (d *deltaCoder) codeResolvedPatch(c *codec.Coder, value *resolvedPatch) {
 		previous = inserted
 	})
 	codec.CodeSlice(c, &value.possibleLoss, d.codeRange)
+	codec.CodeSlice(c, &value.lostInputs, func(c *codec.Coder, input *wire.LostInput) {
+		d.codeRange(c, &input.Range)
+		codeIndex(d, c, &input.To, 0, len(d.primaryHosts))
+	})
 	codec.CodeSlice(c, &value.resets, d.codeReset)
 	c.CodeBool(&value.hasMoves)
 }

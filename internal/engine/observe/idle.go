@@ -7,6 +7,7 @@ import (
 	"kilntrace/internal/engine/decode"
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/engine/ledger"
+	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
 )
@@ -48,15 +49,23 @@ func (s connectionScan) mayResume(connection *flow.Connection) bool {
 }
 
 // listHolesBefore returns the holes of the repaired packets in the idle time that tile ends.
-func (s connectionScan) listHolesBefore(tile timeline.Tile) (holes []decode.Hole) {
+func (s connectionScan) listHolesBefore(tile timeline.Tile) []decode.Hole {
 	previous, found := s.findPreviousTile(tile-timeline.Tile(timeline.CountTiles(s.model.Parameters.MaxActivation)), tile-2)
+	if !found {
+		return nil
+	}
+	return s.listHolesBetween(previous, tile)
+}
+
+// listHolesBetween returns the holes of the repaired packets between two tiles. The host's tap has the flow in both, and in none between them.
+func (s connectionScan) listHolesBetween(previous, tile timeline.Tile) (holes []decode.Hole) {
 	readEnds := func(other timeline.Tile) *flow.Packets { // earlier tiles can only fill a hole, and are rarely cached
 		if other < previous {
 			return noPackets
 		}
 		return s.readPackets(other)
 	}
-	if !found || len(s.readPackets(tile-1).Missing) > 0 || len(s.compareTiles(previous, tile, readEnds)) == 0 {
+	if len(s.readPackets(tile-1).Missing) > 0 || len(s.compareTiles(previous, tile, readEnds)) == 0 {
 		return nil
 	}
 	for next := previous + 1; next <= tile; next++ {
@@ -106,7 +115,7 @@ func (s connectionScan) compareTiles(earlier, later timeline.Tile, read flow.Pac
 	first := read(later).FindConnection(s.flow).FindFirstSegment()
 	for _, hole := range decode.FindFlowHoles(later, readAdjacent, []wire.Flow{s.flow}) {
 		isFIN := s.flow.Transport == wire.TCP && hole.GetLength() <= 1
-		isRestart := s.flow.Transport != wire.TCP && isFirstDatagram(hole.End, hole.Unit) && hole.GetLength() > flow.DuplicateWindow // else it has wrapped
+		isRestart := s.flow.Transport != wire.TCP && flow.IsRestart(hole.Start, hole.End, hole.Unit)
 		if hole.Outbound != (s.direction == flow.Outbound) || hole.Span.Start >= later.Range().Start || isFIN || isRestart {
 			continue
 		}
@@ -150,12 +159,9 @@ func (s connectionScan) listIdleSpans(tile timeline.Tile, span timeline.Range) (
 	return clipRanges(spans, span)
 }
 
-// outlineIdleHoles returns ledger.Losses.IdleHoles. The network can have dropped a datagram whose sender has no tap.
-func (r *reader) outlineIdleHoles(tile timeline.Tile) (outlined []ledger.Hole) {
-	for _, hole := range r.readIdleHoles(tile) {
-		if hole.Flow.Transport != wire.TCP && !hole.Outbound && !r.isCaptured(hole.Peer) {
-			continue
-		}
+// outlineIdleHoles converts holes for ledger.Losses.IdleHoles.
+func (r *reader) outlineIdleHoles(holes []decode.Hole) (outlined []ledger.Hole) {
+	for _, hole := range holes {
 		converted := r.convertHoles([]decode.Hole{hole})[0]
 		if count := r.countHoleMessages(hole); count > 0 && r.decoder.GetTraits(hole.Flow).CallIDBits > 0 {
 			callCount, areCalls := r.countLostCalls(hole)
@@ -168,6 +174,20 @@ func (r *reader) outlineIdleHoles(tile timeline.Tile) (outlined []ledger.Hole) {
 		outlined = append(outlined, converted)
 	}
 	return outlined
+}
+
+// listLostInputs returns wire.Observation.LostInputs: the inbound idle holes, and the drops that an agent has located.
+func (r *reader) listLostInputs(tile timeline.Tile) (inputs []wire.LostInput) {
+	holes := slices.DeleteFunc(slices.Clone(r.readIdleHoles(tile)), func(hole decode.Hole) bool { return hole.Outbound })
+	for i, traffic := range r.summarizeFlows(holes, tile) {
+		if !traffic.hasOnlyReplies {
+			inputs = append(inputs, wire.LostInput{Range: holes[i].Span, To: traffic.to})
+		}
+	}
+	for _, drop := range selectLocated(r.readPackets(tile).Drops) {
+		inputs = append(inputs, wire.LostInput{Range: drop, To: deployment.UnknownComponent})
+	}
+	return inputs
 }
 
 // countHoleMessages returns the number of messages in hole, or 0 if its length is no multiple of their size.

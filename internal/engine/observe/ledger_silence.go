@@ -23,5 +23,16 @@ func (s *ledgerSource) ReadLastTimes(call *wire.Event, tile timeline.Tile) (last
 			last.Payload = segment.Time
 		}
 	}
+	if scan.flow.Transport != wire.TCP && scan.showsSequence(connection) {
+		numbers := connection.MeasureSequences(scan.direction)
+		last.Numbers = ledger.DatagramNumbers{Start: numbers.Start, End: numbers.End + 1, Unit: connection.SequenceUnit}
+	}
 	return last, r.err
+}
+
+// FindIdleHoles implements ledger.Source.
+func (s *ledgerSource) FindIdleHoles(call *wire.Event, earlier, later timeline.Tile) ([]ledger.Hole, []timeline.Missing, error) {
+	r := s.newReader(s.store, s.host)
+	holes := r.outlineIdleHoles(r.newConnectionScan(call).listHolesBetween(earlier, later))
+	return holes, omitUndecided(selectUnreadable(r.missing)), r.err
 }

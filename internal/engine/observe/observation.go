@@ -60,6 +60,7 @@ func observeTile(r *reader, tile timeline.Tile) *indexedObservation {
 	}
 	observation.Events, observation.replies.List, observation.HasMoves = events, events, hasMoves
 	observation.PossibleLoss, observation.SendsMulticast = r.listPossibleLoss(tile), sendsMulticast(r.readPackets(tile))
+	observation.LostInputs = r.listLostInputs(tile)
 	if r.hasRaSTA {
 		cause := r.diagnoseSilence(tile)
 		r.missing = append(r.missing, r.convertCauses(r.host, tile, cause)...)

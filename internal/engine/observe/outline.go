@@ -28,7 +28,7 @@ type linkedCall struct {
 func (r *reader) outlineLosses(tile timeline.Tile) ledger.Losses {
 	losses := ledger.Losses{IsUncovered: r.isUncovered(tile), Bursts: r.listBursts(tile.Range()), Drops: r.readPackets(tile).Drops}
 	losses.Holes = r.convertHoles(r.listHoles(tile.Range()))
-	losses.IdleHoles = r.outlineIdleHoles(tile)
+	losses.IdleHoles = r.outlineIdleHoles(r.readIdleHoles(tile))
 	for i, hole := range r.listHoles(tile.Range()) {
 		losses.Holes[i].IsExplained = r.readLosses(timeline.TileAt(hole.Span.End - 1)).isExplained[hole]
 	}

@@ -78,6 +78,20 @@ func (w callWitness) IsUndelivered(call *wire.Event) (bool, []timeline.Missing, 
 	return len(match.PossibleLoss) == 0 && (match.Run == nil || !slices.ContainsFunc(match.Run.Steps, showsDelivery)), missing, err
 }
 
+// HasGivenUp implements ledger.Witness.
+func (w callWitness) HasGivenUp(call *wire.Event) (bool, []timeline.Missing, error) {
+	reader, sent, err := w.findEnd(call, true)
+	if sent == nil || err != nil {
+		return false, reader.listUnreadable(), err
+	}
+	match, missing, err := reader.findRunAssumingLoss(sent)
+	if match.Run == nil || err != nil {
+		return false, missing, err
+	}
+	unproved := ledger.Lookup{Ending: ledger.Ending{Status: ledger.Absent, IsUnproved: true}}
+	return !w.engine.site.DecideCall(verdict.NewCall(sent, unproved, match.Run, match.Step)).MayHaveSucceeded(), missing, nil
+}
+
 // findRunAssumingLoss returns the run of call under assumedLoss, and the unreadable coverage on which that and the earlier reads of r depend.
 func (r *hostReader) findRunAssumingLoss(call *wire.Event) (stitch.Match, []timeline.Missing, error) {
 	missing := r.listUnreadable()
@@ -108,7 +122,7 @@ func (r *hostReader) listUnreadable() []timeline.Missing {
 	return slices.DeleteFunc(slices.Clone(r.missing), func(absent timeline.Missing) bool { return !absent.IsUnreadable() })
 }
 
-// assumedLoss is the ledger.Witness by which the first loss that can hold the reply to call does so, or by which a received call
+// assumedLoss is the ledger.Witness by which the first loss that can hold the reply to call does so, or by which that call
 // never arrived. It knows nothing of other calls.
 type assumedLoss struct{ call wire.Ref }
 
@@ -124,7 +138,12 @@ func (a assumedLoss) MeasureWait(call *wire.Event) (int64, []timeline.Missing, e
 
 // IsUndelivered implements ledger.Witness.
 func (a assumedLoss) IsUndelivered(call *wire.Event) (bool, []timeline.Missing, error) {
-	return call.Ref() == a.call && !call.Outbound, nil, nil
+	return call.Ref() == a.call, nil, nil
+}
+
+// HasGivenUp implements ledger.Witness.
+func (a assumedLoss) HasGivenUp(call *wire.Event) (bool, []timeline.Missing, error) {
+	return call.Ref() == a.call, nil, nil
 }
 
 // IsSilentAtPeer implements ledger.Witness.

@@ -54,12 +54,13 @@ const (
 
 // fixture is a Source over runs that a test writes by hand.
 type fixture struct {
-	model    *model.Model
-	runs     []*testRun
-	missing  map[deployment.HostIndex][]timeline.Missing
-	holes    []timeline.Missing // of the taps, for the scans of a host
-	selected []trace.Selection  // by the latest query
-	count    int64              // of messages; each is sent a millisecond after the previous
+	model      *model.Model
+	runs       []*testRun
+	missing    map[deployment.HostIndex][]timeline.Missing
+	holes      []timeline.Missing // of the taps, for the scans of a host
+	lostInputs []wire.LostInput   // of every host, each in the tile of its end
+	selected   []trace.Selection  // by the latest query
+	count      int64              // of messages; each is sent a millisecond after the previous
 }
 
 func newFixture() *fixture {
@@ -268,6 +269,7 @@ func (s hostSource) ReadObservation(tile timeline.Tile, _ bool) (*wire.Observati
 		}
 	}
 	observation.Missing = observation.TapMissing
+	observation.LostInputs = slices.DeleteFunc(slices.Clone(s.lostInputs), func(input wire.LostInput) bool { return !tile.Range().Contains(input.End - 1) })
 	return observation, nil
 }
 

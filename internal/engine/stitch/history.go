@@ -59,9 +59,10 @@ func (h *history) OpenHost(host deployment.HostIndex) resource.History {
 
 // scannedTile is what a scan keeps of one tile.
 type scannedTile struct {
-	events  []wire.Event
-	holes   []timeline.Missing
-	missing []timeline.Missing
+	events     []wire.Event
+	lostInputs []wire.LostInput // see Site.listLostLockInputs
+	holes      []timeline.Missing
+	missing    []timeline.Missing
 }
 
 func makesPartial(absent timeline.Missing) bool { return !absent.IsOutsideCapture() }
@@ -77,9 +78,12 @@ func (h *history) addMissing(missing []timeline.Missing) {
 // scan is one call of history.ScanBackward.
 type scan struct {
 	*history
-	start  *int64
-	accept func(*wire.Event) bool
-	slots  *slotFilter // nil unless the scan is for a lock
+	start *int64
+	end   int64
+	// lossTime is the latest time before end at which a lost input of the tiles that were read can have arrived, or 0.
+	lossTime int64
+	accept   func(*wire.Event) bool
+	slots    *slotFilter // nil unless the scan is for a lock
 	// tile is the next one, and batch holds it and earlier ones that are already read.
 	tile  timeline.Tile
 	batch []scannedTile
@@ -95,7 +99,7 @@ func (h *history) ScanBackward(start *int64, end int64, filter resource.Filter) 
 		if h.scanned.IsEmpty() {
 			h.scanned = timeline.Range{Start: end, End: end}
 		}
-		s := &scan{history: h, start: start, tile: timeline.TileAt(end - 1)}
+		s := &scan{history: h, start: start, end: end, tile: timeline.TileAt(end - 1)}
 		isLoss := func(event *wire.Event) bool {
 			return filter.TracksLoss && h.stitcher.site.resources.MayBeLostLockUse(event)
 		}
@@ -116,6 +120,7 @@ func (h *history) ScanBackward(start *int64, end int64, filter resource.Filter) 
 			for index := range slices.Backward(events) {
 				event := &events[index]
 				h.upcoming = events[:index]
+				h.hasPassedLoss = h.hasPassedLoss || filter.TracksLoss && event.Time < s.lossTime
 				if event.Time < *start || event.Time < end && filter.Accept(event) && !yield(event, nil) {
 					return
 				}
@@ -141,6 +146,11 @@ func (s *scan) readNextTile() ([]wire.Event, error) {
 	s.batch, s.tile = s.batch[1:], s.tile-1
 	s.addMissing(current.missing)
 	s.holes = append(s.holes, current.holes...)
+	for _, input := range current.lostInputs {
+		if input.Start < s.end-1 {
+			s.lossTime = max(s.lossTime, span.Start, min(input.End, s.end)-1) // a lock index knows only its tile
+		}
+	}
 	if slices.ContainsFunc(current.holes, func(hole timeline.Missing) bool { return hole.Range == span }) {
 		s.uncapturedCount++
 	} else {
@@ -200,7 +210,7 @@ func (h *history) readTiles(last timeline.Tile, count int, accept func(*wire.Eve
 				if err != nil {
 					return err
 				}
-				tiles[index] = scannedTile{holes: observation.TapMissing, missing: observation.Missing}
+				tiles[index] = scannedTile{holes: observation.TapMissing, missing: observation.Missing, lostInputs: h.stitcher.site.listLostLockInputs(observation)}
 				for position := range observation.Events {
 					if event := &observation.Events[position]; accept(event) {
 						tiles[index].events = append(tiles[index].events, *event)

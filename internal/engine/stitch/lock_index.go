@@ -52,6 +52,9 @@ func (s *Site) BuildLockIndex(
 		if err != nil || len(observation.TapMissing) > 0 || slices.ContainsFunc(observation.Missing, makesPartial) {
 			return nil, false, err
 		}
+		if len(s.listLostLockInputs(observation)) > 0 {
+			locks[resource.LostUseID] = true
+		}
 		for position := range observation.Events {
 			event := &observation.Events[position]
 			if s.resources.MayBeLostLockUse(event) {
@@ -86,6 +89,11 @@ func (s *Site) BuildLockIndex(
 		index = binary.LittleEndian.AppendUint32(index, uint32(id))
 	}
 	return index, true, nil
+}
+
+// listLostLockInputs returns the LostInputs of observation that can have led to an acquisition.
+func (s *Site) listLostLockInputs(observation *wire.Observation) []wire.LostInput {
+	return slices.DeleteFunc(slices.Clone(observation.LostInputs), func(input wire.LostInput) bool { return !s.resources.MayLeadToLockUse(input.To) })
 }
 
 func containsAnyLock(index []byte, locks []resource.LockID) bool {

@@ -47,7 +47,7 @@ func NewCall(call *wire.Event, lookup ledger.Lookup, run *infer.Run, index int) 
 }
 
 // facts is a set of propositions about a call.
-type facts uint32
+type facts uint64
 
 const (
 	connectionAttempt facts = 1 << iota // it stands for a connection that failed before it carried a request
@@ -84,6 +84,7 @@ const (
 	runUnsent       // infer.Step.IsUnsent
 	runResumed      // it sends a captured message promptly after the reply
 	runIgnoredReply // it sends its own reply, or an unmodeled message, before the reply
+	runOwesNothing  // its trigger is no call, so no captured message need follow a timeout
 	runUnknown      // the caller has no tap, or no rule explains its call
 )
 
@@ -109,6 +110,7 @@ func (t *Timeouts) collectFacts(call *Call) facts {
 	known |= selectFact(runTimedOut, step.TimedOut) | selectFact(runAborted, step.Aborted) | selectFact(runUnsent, step.IsUnsent)
 	known |= selectFact(unproved, caller.IsUnproved || (caller.Step == nil || caller.Status == ledger.Uncovered) && callee.IsUnproved)
 	known |= selectFact(undelivered, (caller.IsUndelivered || callee.IsUndelivered) && !t.hasRepliedInTime(caller))
+	known |= selectFact(runOwesNothing, known&undelivered != 0 && caller.Run != nil && !hasCallTrigger(caller.Run))
 	known |= selectFact(attemptIgnored, known&connectionAttempt != 0 && callee.IsUnproved && callee.Step.Event.Origin == wire.Captured)
 	if step.TimedOut || caller.Status == ledger.Absent {
 		known |= t.getTimeoutFacts(call)

@@ -18,6 +18,8 @@ type Verdict struct {
 	Candidates []trace.OutcomeCandidate
 	// IsOpen marks a call without an Outcome whose reply may lie in absent coverage.
 	IsOpen bool
+	// RestsOnDelivery marks an Outcome that is only as probable as that the network has lost the call.
+	RestsOnDelivery bool
 }
 
 // MayHaveFailed reports whether the call has an Outcome, or no confident success.
@@ -35,7 +37,9 @@ const maxAmbiguousConfidence = 0.98
 
 // GetConfidence returns the bound on the confidence of a cause that rests on v.
 func (v Verdict) GetConfidence() float64 {
-	if len(v.Candidates) == 0 {
+	if v.RestsOnDelivery {
+		return datagramLossConfidence
+	} else if len(v.Candidates) == 0 {
 		return 1
 	}
 	return min(v.Candidates[0].Confidence, maxAmbiguousConfidence)
@@ -48,6 +52,8 @@ type rule struct {
 	// alternative is the outcome of another situation with the same captures, and percent its probability.
 	alternative string
 	percent     int
+	// restsOnDelivery marks an outcome whose only doubt is that of the call's Delivery.
+	restsOnDelivery bool
 }
 
 // connectionOutcome stands for the outcome of the call's wire.ConnectionError.
@@ -77,8 +83,10 @@ var rules = [...]rule{
 	{required: replyUnfinished, excluded: replySent | uncovered, outcome: trace.Unanswered, alternative: trace.Answered, percent: 10},
 	{required: runAborted, excluded: replySent, outcome: trace.Aborted},
 	{required: closedEarly, excluded: replySent | uncovered, outcome: trace.Unanswered, alternative: trace.Aborted, percent: 30}, // it cancelled, or half-closed
-	{required: unproved, excluded: replySent | runGaveUp | undelivered, outcome: trace.Unanswered, alternative: trace.Answered, percent: 1},
-	{required: runTimedOut | uncovered, excluded: replySent | runGaveUp | undelivered, outcome: trace.Timeout, alternative: trace.Answered, percent: 10},
+	{required: unproved | undelivered | runOwesNothing, excluded: replySent | runGaveUp, outcome: trace.Unanswered, restsOnDelivery: true},
+	{required: unproved | undelivered, excluded: replySent | runGaveUp, outcome: trace.Unanswered, alternative: trace.Answered, percent: 10}, // as datagramLossConfidence
+	{required: unproved, excluded: replySent | runGaveUp, outcome: trace.Unanswered, alternative: trace.Answered, percent: 1},
+	{required: runTimedOut | uncovered, excluded: replySent | runGaveUp, outcome: trace.Timeout, alternative: trace.Answered, percent: 10},
 	{required: absentAtCaller, excluded: replySent, outcome: trace.Unanswered},
 	{required: absentAtCallee, excluded: replySent, outcome: trace.Unanswered},
 
@@ -117,7 +125,7 @@ func (t *Timeouts) DecideCall(call Call) Verdict {
 		return Verdict{IsOpen: known&(uncovered|replySent) == uncovered}
 	}
 	applied := &rules[index]
-	result := Verdict{Outcome: applied.outcome}
+	result := Verdict{Outcome: applied.outcome, RestsOnDelivery: applied.restsOnDelivery}
 	if applied.outcome == connectionOutcome {
 		result.Outcome = connectionOutcomes[cmp.Or(call.Caller.getConnectionError(), call.Callee.getConnectionError())]
 	}

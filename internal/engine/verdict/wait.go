@@ -21,7 +21,7 @@ func MeasureWait(run *infer.Run, index int, maxActivation int64) int64 {
 			return max(step.Event.Time+step.Event.Uncertainty-call.Time, 1)
 		}
 	}
-	if trigger := run.Steps[0].Event; trigger == nil || trigger.Outbound || trigger.Kind != wire.KindCall {
+	if !hasCallTrigger(run) {
 		return 0
 	}
 	switch own := findReply(run, 0); {
@@ -31,6 +31,11 @@ func MeasureWait(run *infer.Run, index int, maxActivation int64) int64 {
 		return max(own.Time-call.Time, 1)
 	}
 	return 0
+}
+
+func hasCallTrigger(run *infer.Run) bool {
+	trigger := run.Steps[0].Event
+	return trigger != nil && !trigger.Outbound && trigger.Kind == wire.KindCall
 }
 
 // MeasureNestedWait is MeasureWait for the run of a callee whose caller has no tap. That run still waits if one of its own calls has no

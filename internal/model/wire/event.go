@@ -130,6 +130,8 @@ type Observation struct {
 	Events []Event // sorted by Time, in a total order
 	// PossibleLoss lists the ranges in which the tap may have missed messages that Events lacks.
 	PossibleLoss []timeline.Range
+	// LostInputs lists the losses that the tile reveals, that can hold an inbound call or event, and that yield no Lost event.
+	LostInputs []LostInput
 	// Missing lists the absent coverage on which Events depends.
 	Missing []timeline.Missing
 	// OptionalMissing lists the ranges beyond the fixed neighbourhood that were searched and never captured.
@@ -149,6 +151,12 @@ type Observation struct {
 	HasMoves bool
 	// SendsMulticast is set if the tap has an outbound datagram to a group, which need not be an event.
 	SendsMulticast bool
+}
+
+// LostInput is a range in which the host can have received a call or an event that no tap captured.
+type LostInput struct {
+	timeline.Range
+	To deployment.ComponentIndex // may be unknown
 }
 
 // GetSightings returns the sender and the receiver of an event of host, each with the host on which it ran.

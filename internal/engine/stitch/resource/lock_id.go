@@ -33,13 +33,17 @@ func NewSenderID(component deployment.ComponentIndex, period int64) LockID {
 // NewMoveID returns the id that is listed for the messages that show component on another host than its primary one.
 func NewMoveID(component deployment.ComponentIndex) LockID { return NewSenderID(component, 0) }
 
-// LostUseID is listed for the events for which MayBeLostLockUse holds.
+// LostUseID is listed for the events for which MayBeLostLockUse holds, and for a wire.LostInput for which MayLeadToLockUse does.
 var LostUseID = newLockID(deployment.UnknownComponent, wire.Value{})
 
 // MayBeLostLockUse reports whether event is a message that every tap missed, and that can have led to an acquisition.
 func (c *Catalog) MayBeLostLockUse(event *wire.Event) bool {
-	return event.Origin == wire.Lost && !event.Outbound && event.Kind != wire.KindReply &&
-		(event.To == deployment.UnknownComponent || c.lockClasses[c.model.Deployment.Components[event.To].Class])
+	return event.Origin == wire.Lost && !event.Outbound && event.Kind != wire.KindReply && c.MayLeadToLockUse(event.To)
+}
+
+// MayLeadToLockUse reports whether a call or an event to receiver, which may be unknown, can lead to an acquisition.
+func (c *Catalog) MayLeadToLockUse(receiver deployment.ComponentIndex) bool {
+	return receiver == deployment.UnknownComponent || c.lockClasses[c.model.Deployment.Components[receiver].Class]
 }
 
 // isIndexed reports whether resource is a lock that can be held for long enough to need the lock indexes.
