@@ -39,3 +39,16 @@ I added no checks of the context inside these loops: a tile now costs time in pr
 
 By the code, these still cost a product: `findCapturedBound` for datagrams on a link with latency, `callSearch.scanCalls` for aborts among calls of the same two components,
 and `measureConnectivity` for each lost datagram. *pool-outage-cost* lies in the solver, and is unchanged.
+
+## Cost on healthy traffic
+
+This counts all fixes of part 14 together. On a loaded machine, three alternating runs of each benchmark differed by about 30%, so their times show nothing.
+One iteration of each, with its set-up, executes these million statements of the engine:
+
+| Benchmark | Before | After |
+|---|---|---|
+| `observe`, `BenchmarkReadTiles` | 400 | 412 |
+| `decode`, `BenchmarkHTTP` | 101 | 107 |
+| `decode`, `BenchmarkGRPC/rate=100` | 144 | 146 |
+
+Of 2,500 wire variants of `quick.corpus` from the unused seed 914000, 38 fail and 449 are partial, before and after.
