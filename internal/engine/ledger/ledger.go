@@ -42,6 +42,10 @@ type Ending struct {
 	IsUndelivered bool
 	// MayBeIdleFeed marks a call without a reply whose callee has sent the start of one that need not end.
 	MayBeIdleFeed bool
+	// MayStayOpen and IsOneWay mark a call without a reply that has the signal dissect.OpenStream or dissect.OneWayCall.
+	MayStayOpen, IsOneWay bool
+	// IsAbandoned marks a call without a reply that was cancelled, or whose connection was closed.
+	IsAbandoned bool
 }
 
 // Lookup is the result of the search for a reply.

@@ -41,6 +41,8 @@ type replySearch struct {
 	callerCloseTime   int64 // of the caller's FIN, or 0
 	hasCalleeClosed   bool
 	hasUnfinishedBody bool // see dissect.UnfinishedBody
+	mayStayOpen       bool // see dissect.OpenStream
+	isOneWay          bool // see dissect.OneWayCall
 	isClosed          bool // a signal has ended the search
 	isUndelivered     bool // see Witness.IsUndelivered
 	hasReadRun        bool
@@ -69,6 +71,7 @@ func (s *replySearch) findReply() Lookup {
 	}
 	lookup.Missing, lookup.MayBeIdleFeed = s.listMissing(s.isSettled(lookup)), s.hasUnfinishedBody
 	lookup.Missing, lookup.IsUndelivered = append(lookup.Missing, s.witnessMissing...), s.isUndelivered
+	lookup.MayStayOpen, lookup.IsOneWay, lookup.IsAbandoned = s.mayStayOpen, s.isOneWay, s.isClosed || s.callerCloseTime != 0
 	lookup.MayBeHalfClosed = lookup.Reply == nil && s.hasCalleeClosed && s.callerCloseTime != 0 && s.callerCloseTime <= s.call.GetLatestReadTime()+dissect.MaxWriteGap
 	if lookup.Status == Absent && len(lookup.Missing) > 0 {
 		lookup.Status = Uncovered
@@ -206,9 +209,14 @@ func (s *replySearch) readSignals(signals []Signal) {
 			if signal.Time >= call.Time && signal.Flow == HashCall(call.CallID, call.From, call.To) {
 				s.addDependency(s.source.DiagnoseUndescribedReply(call, timeline.TileAt(signal.Time)))
 			}
-		case signal.Kind == dissect.Cancel:
-			if signal.Time >= call.Time && signal.Flow == HashStream(call.ID.Flow, uint32(call.CallID)) {
-				s.isClosed = true
+		case signal.Kind.ConcernsOneCall():
+			if signal.Time < call.Time || signal.Flow != HashStream(call.ID.Flow, uint32(call.CallID)) {
+				continue
+			}
+			if signal.Kind == dissect.OpenStream {
+				s.mayStayOpen = true
+			} else {
+				s.isClosed, s.isOneWay = true, signal.Kind == dissect.OneWayCall
 				s.endSearchBy(signal.Time + MaxClockStep)
 			}
 		case signal.Time < call.Time-maxSignalLead || !isFromCaller && !isFromCallee:

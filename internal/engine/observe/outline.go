@@ -33,7 +33,7 @@ func (r *reader) outlineLosses(tile timeline.Tile) ledger.Losses {
 		losses.Holes[i].IsExplained = r.readLosses(timeline.TileAt(hole.Span.End - 1)).isExplained[hole]
 	}
 	for _, signal := range r.readMessages(tile).Signals {
-		if signal.Kind == dissect.Cancel {
+		if signal.Kind.ConcernsOneCall() {
 			losses.Signals = append(losses.Signals, ledger.Signal{Flow: ledger.HashStream(signal.Flow, signal.Sequence), Time: signal.Time, Kind: signal.Kind})
 		} else if signal.Kind != dissect.Heartbeat && signal.Kind != dissect.IdleReset {
 			losses.Signals = append(losses.Signals, ledger.Signal{Flow: ledger.HashFlow(signal.Flow), Time: signal.Time, Kind: signal.Kind})

@@ -78,6 +78,10 @@ const (
 	replyTooLate        // it follows the longest timeout that the model has for the call
 	replyFarTooLate     // by lateReplyFactor
 
+	replyOptional // the protocol has calls that get no reply, and no run is known to await this one
+	oneWay        // ledger.Ending.IsOneWay
+	abandoned     // ledger.Ending.IsAbandoned
+
 	runTimedOut // the caller's run continues by a timeout
 	runGaveUp   // a captured message shows that timeout
 	runAborted
@@ -114,6 +118,9 @@ func (t *Timeouts) collectFacts(call *Call) facts {
 	known |= selectFact(attemptIgnored, known&connectionAttempt != 0 && callee.IsUnproved && callee.Step.Event.Origin == wire.Captured)
 	if step.TimedOut || caller.Status == ledger.Absent {
 		known |= t.getTimeoutFacts(call)
+	}
+	if known&replySent == 0 || known&replyMayBeShifted != 0 {
+		known |= t.getOptionalReplyFacts(call)
 	}
 	switch {
 	case caller.Reply != nil:

@@ -10,6 +10,7 @@ import (
 	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
 )
 
@@ -27,6 +28,7 @@ type timeout struct{ shortest, usual, longest int64 }
 // Timeouts holds how long the callers of a model wait. It is immutable.
 type Timeouts struct {
 	deployment    *deployment.Deployment
+	description   *protocol.Description // may be nil
 	maxActivation int64
 	byComponent   [][]timeout // by caller, then by type; nil for a program without rules
 	byType        []timeout   // over all classes
@@ -34,7 +36,7 @@ type Timeouts struct {
 
 // NewTimeouts derives the timeouts of m.
 func NewTimeouts(m *model.Model) *Timeouts {
-	t := &Timeouts{deployment: m.Deployment, maxActivation: m.Parameters.MaxActivation, byType: make([]timeout, len(m.Types))}
+	t := &Timeouts{deployment: m.Deployment, description: m.Protocol, maxActivation: m.Parameters.MaxActivation, byType: make([]timeout, len(m.Types))}
 	byProgram := map[string][]timeout{}
 	for index := range m.Rules {
 		rule := &m.Rules[index]

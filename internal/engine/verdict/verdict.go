@@ -72,6 +72,13 @@ var rules = [...]rule{
 	{required: connectionAttempt | abortUnconfirmed, excluded: resumedAtAbort, outcome: connectionOutcome, alternative: trace.ConnectionTimeout, percent: 50},
 	{required: connectionAttempt, outcome: connectionOutcome},
 
+	// The call may need no reply.
+	{required: replyOptional | oneWay, excluded: replySent | runGaveUp, outcome: trace.Answered, alternative: trace.Unanswered, percent: 1},
+	{required: replyOptional | abortSent, excluded: runTimedOut | runAborted, outcome: connectionOutcome, alternative: trace.Answered, percent: 30},
+	{required: replyOptional | abandoned, excluded: replySent | abortSent | runTimedOut | runAborted | uncovered, outcome: trace.Unanswered, alternative: trace.Answered, percent: 30},
+	{required: replyOptional, excluded: replySent | abortSent | runGaveUp | runAborted | undelivered | uncovered | abandoned, outcome: trace.Answered, alternative: trace.Unanswered, percent: 10},
+	{required: replyOptional | replyMayBeShifted | replyTooLate, excluded: runGaveUp | replyDiscarded, outcome: trace.Answered, alternative: trace.Timeout, percent: 10},
+
 	// A packet ended the call.
 	{required: abortUnconfirmed, excluded: runTimedOut | runResumed, outcome: connectionOutcome, alternative: trace.Unanswered, percent: 50},
 	{required: abortSent, excluded: runTimedOut | resumedAfterAbort, outcome: connectionOutcome},

@@ -81,7 +81,7 @@ func (m *machine) demandCall(demand *dissect.Demand, own *call) {
 		m.demandName(demand, own, client, &own.opening, doubt > maxSettledDoubt)
 	}
 	if m.isCurrent(&own.trailers) && (!own.status.isKnown || own.status.doubt > 0) {
-		replyType, doubt := m.identifyStatus(own, found)
+		replyType, doubt := m.identifyStatus(own)
 		m.demandName(demand, own, server, &own.trailers, replyType == m.errorType || doubt > maxSettledDoubt)
 	}
 	request := &own.payloads[client]
@@ -104,6 +104,9 @@ func (m *machine) demandName(demand *dissect.Demand, own *call, from side, k *ma
 	isStartNear := age < maxYoungCallCount && age*(m.session.Window.End-m.session.Window.Start)/2 < int64(max(m.openedCount, 1))*m.session.GetHorizon()
 	// Earlier calls are samples of a method too. A status recurs only in a table that changes.
 	mayRecur := m.openedCount < maxEvictionCallCount && (from == client || len(m.tables[from].entries) > 0)
+	if shared := own.status.shared; from == server && shared != nil && shared.table.sampleCount < minStatusSampleCount {
+		mayRecur = mayRecur || shared.getWeight() > 0
+	}
 	if followsHole := k.epoch > 1; k.exists() && !followsHole && (age < maxNewCallCount || isUnsettled && (isStartNear || mayRecur)) {
 		demand.History = m.session.GetHorizon()
 	}

@@ -46,6 +46,26 @@ func (m *machine) CountHoleMessages(direction flow.Direction, hole dissect.Exten
 	return count
 }
 
+// findReplyStart returns the first position of the server at which the trailers of own, which is open, can lie. It passes over the holes
+// for which no lost message stands, since nothing else would end own.
+func (m *machine) findReplyStart(own *call) int {
+	responses := m.frames[server].stream
+	start := m.frames[client].stream.GetAcknowledged(own.opening.Start, responses)
+	if own.response.exists() {
+		start = own.response.End
+	}
+	for {
+		hole := dissect.Extent{Start: responses.FindHole(start), End: m.session.GetSender(m.ToClient).Sent}
+		if next := responses.FindRange(hole.Start); next < len(responses.Ranges) {
+			hole.End = responses.Ranges[next].Start
+		}
+		if hole.End <= hole.Start || !mayBeControlFrames(hole.End-hole.Start) || m.CountHoleMessages(m.ToClient, hole) > 0 {
+			return start
+		}
+		start = hole.End
+	}
+}
+
 // countMissedOpenings returns the number of stream ids that the client has skipped at hole. The holes between the same two openings
 // share them, and each earlier one that control frames cannot fill takes one.
 func (m *machine) countMissedOpenings(hole dissect.Extent) int {

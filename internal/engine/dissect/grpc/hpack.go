@@ -19,6 +19,7 @@ const (
 	pathName
 	httpStatusName
 	grpcStatusName
+	timeoutName
 )
 
 func classifyName(name string) headerName {
@@ -29,6 +30,8 @@ func classifyName(name string) headerName {
 		return httpStatusName
 	case "grpc-status":
 		return grpcStatusName
+	case "grpc-timeout":
+		return timeoutName
 	}
 	return otherName
 }

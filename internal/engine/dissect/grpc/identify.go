@@ -24,13 +24,15 @@ const (
 	// extensionCost is that of fields which a schema lacks. omissionCost is that of each of up to maxOmissionCount fields of a
 	// schema that no payload holds.
 	extensionCost, omissionCost, maxOmissionCount = 8, 2, 3
+	// maxOmissionExcess bounds what omissions cost one method more than another. A caller can leave the same fields unset every time, so
+	// they alone must stay above maxSettledDoubt.
+	maxOmissionExcess = 6
 	// The costs of a method that the .proto files lack, such as a health check. Empty payloads fit any.
 	undescribedCost, emptyUndescribedCost = 12, 6
 	maxOddsBits                           = 12
 	maxCost                               = 40
 
-	// maxSettledDoubt is the doubt up to which no more evidence is sought.
-	maxSettledDoubt = wire.MaxTypeDoubt / 200
+	maxSettledDoubt = dissect.MaxSettledDoubt
 	// Each side of an identity takes minSampleCount payloads, and up to maxSampleCount while it is not settled.
 	minSampleCount, maxSampleCount = 2, 16
 	// pseudoHeaderCount is the number of fields at the start of a request among which :path is.
@@ -64,23 +66,21 @@ type candidate struct {
 type identifier struct {
 	// identities is keyed by the entry of :path, or else by the unknown entries that can be it.
 	identities map[[pseudoHeaderCount]int]*identity
-	shared     []*identity // the values of identities, in the order of their first calls
-	// successEntries holds the entries of the server's table that mean OK.
-	successEntries map[int]bool
-	priors         map[[2]deployment.ComponentIndex][]candidate // by caller and callee; it outlasts a connection
+	shared     []*identity                                  // the values of identities, in the order of their first calls
+	statuses   *statusTable                                 // of the latest trailers, or nil
+	priors     map[[2]deployment.ComponentIndex][]candidate // by caller and callee; it outlasts a connection
 }
 
 func newIdentifier() identifier {
 	return identifier{
-		identities: map[[pseudoHeaderCount]int]*identity{}, successEntries: map[int]bool{}, priors: map[[2]deployment.ComponentIndex][]candidate{},
+		identities: map[[pseudoHeaderCount]int]*identity{}, priors: map[[2]deployment.ComponentIndex][]candidate{},
 	}
 }
 
 func (i *identifier) resetIdentities() {
 	clear(i.identities)
-	clear(i.successEntries)
 	clear(i.shared)
-	i.shared = i.shared[:0]
+	i.shared, i.statuses = i.shared[:0], nil
 }
 
 // findIdentity returns that of a request with fields. Unless isWhole, they are only its first ones.
@@ -232,19 +232,27 @@ func (i *identifier) excludeTakenMethods() {
 	}
 }
 
+// getOmissionCost returns the cost of the fields of next that no sample of i holds.
+func (i *identity) getOmissionCost(next *candidate) (cost int) {
+	for from, format := range next.formats {
+		if count := min(len(format.schema.fields), 64); i.sampleCounts[from] > 0 {
+			cost += omissionCost * min(count-bits.OnesCount64(next.present[from]&(1<<count-1)), maxOmissionCount)
+		}
+	}
+	return cost
+}
+
 // chooseMethod sets the method and the doubt of i from its candidates.
 func (i *identity) chooseMethod() {
 	getWeight := func(cost int) uint64 { return 1 << (maxCost - min(cost, maxCost)) }
-	best, total, leastOmissionCost := uint64(0), uint64(0), maxCost
+	best, total, leastOmissionCost, omissionLimit := uint64(0), uint64(0), maxCost, maxCost
+	for index := range i.candidates {
+		omissionLimit = min(omissionLimit, i.getOmissionCost(&i.candidates[index])+maxOmissionExcess)
+	}
 	i.method = nil
-	for _, next := range i.candidates {
-		cost, ownOmissionCost := next.priorCost+next.takenCost, 0
-		for from, format := range next.formats {
-			if count := min(len(format.schema.fields), 64); i.sampleCounts[from] > 0 {
-				ownOmissionCost += omissionCost * min(count-bits.OnesCount64(next.present[from]&(1<<count-1)), maxOmissionCount)
-				cost += extensionCost * int(next.fits[from])
-			}
-		}
+	for index := range i.candidates {
+		next := &i.candidates[index]
+		cost, ownOmissionCost := next.priorCost+next.takenCost+extensionCost*int(next.fits[client]+next.fits[server]), min(i.getOmissionCost(next), omissionLimit)
 		weight := getWeight(cost + ownOmissionCost)
 		if total += weight; weight > best {
 			i.method, best, leastOmissionCost = next.method, weight, ownOmissionCost

@@ -27,6 +27,9 @@ type call struct {
 	resetCode         uint32  // of the server
 	payloads          [2]payloadReader
 	identity          *identity
+	timeout           int64 // from its grpc-timeout, or 0; only for a protocol with streams
+	// lastProgress is the time of the server's latest frame within Session.MaxReplyDelay of response, and longestPause the longest time between two.
+	lastProgress, longestPause int64
 }
 
 // machine implements dissect.Machine.
@@ -101,6 +104,9 @@ func (m *machine) consumeFrames(from side) {
 			if own := &m.calls[index]; from == client || !own.status.isOfHTTP {
 				isValid = m.consumeData(index, from, f)
 			}
+			if from == server && m.hasStreams {
+				m.trackProgress(&m.calls[index], f)
+			}
 			if own := &m.calls[index]; from == server && f.flags&endStream != 0 && !own.trailers.exists() {
 				own.trailers, own.status = m.markFrame(from, f), own.status.endWithoutTrailers()
 			}
@@ -158,14 +164,16 @@ func (m *machine) consumeHeaders(from side, f frame, block []byte, isWhole bool)
 		if own.payloads[from].epoch = epoch; own.identity.used == (dissect.Extent{}) {
 			own.identity.used.Start = f.Start
 		}
-		own.identity.used.End = f.End
+		if own.identity.used.End = f.End; m.hasStreams {
+			own.timeout = readTimeout(table.fields)
+		}
 		if m.openedCount++; m.firstID == 0 {
 			m.firstID = own.id
 		}
 	case from == client || own.trailers.exists():
 	case f.flags&endStream == 0:
 		own.response, own.payloads[from].epoch = m.markFrame(from, f), epoch
-		own.status = readStatus(table.fields)
+		own.status, own.lastProgress = readResponseHeader(table.fields), own.response.time
 	case !own.status.isOfHTTP:
 		own.trailers, own.status = m.markFrame(from, f), readStatus(table.fields)
 		m.addStatusSample(own)
@@ -226,28 +234,3 @@ func (m *machine) isOpeningMissed(own *call) bool {
 }
 
 func (m *machine) isCurrent(k *mark) bool { return k.exists() && m.session.Span.Contains(k.time) }
-
-// mayBeFeed reports whether own can stay open without a fault, since its responses may be a stream.
-func (m *machine) mayBeFeed(own *call) bool {
-	if !own.response.exists() || own.status.isOfHTTP {
-		return false
-	}
-	found, _ := m.identifyMethod(own)
-	return found == nil && own.opening.exists() || found != nil && found.Response.IsStream
-}
-
-// isFeed reports whether the response header of own stands for its reply, since the server does not end it within MaxReplyDelay.
-// The input must reach that far.
-func (m *machine) isFeed(own *call) bool {
-	if !m.mayBeFeed(own) {
-		return false
-	}
-	deadline := own.response.time + m.session.MaxReplyDelay
-	if abort := m.findAbort(own); abort != nil {
-		return abort.time > deadline
-	} else if own.trailers.exists() || m.findCancellation(own) != nil {
-		return own.trailers.time > deadline || m.findCancellation(own) != nil
-	}
-	closing := m.session.FindFirstClose(m.ToClient)
-	return closing == nil || closing.First > deadline
-}

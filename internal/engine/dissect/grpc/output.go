@@ -14,10 +14,12 @@ func (m *machine) Finish() {
 	for i := range m.calls {
 		own := &m.calls[i]
 		if m.isCurrent(&own.opening) {
-			m.addCall(own)
+			if m.addCall(own); m.mayStayOpen(own) {
+				session.AddSignal(dissect.OpenStream, m.ToServer, own.opening.time).Sequence = own.id
+			}
 		}
-		if m.isCurrent(&own.response) && m.isFeed(own) {
-			m.addReply(own, &own.response, m.statusTypes[statusOK], 0)
+		if m.isCurrent(&own.response) && m.hasHeaderAsReply(own) {
+			m.addHeaderAsReply(own)
 		}
 		if m.isCurrent(&own.trailers) {
 			m.addTrailers(own)
@@ -95,9 +97,8 @@ func (m *machine) addCall(own *call) {
 }
 
 func (m *machine) addTrailers(own *call) {
-	found, _ := m.identifyMethod(own)
-	replyType, doubt := m.identifyStatus(own, found)
-	if !m.isFeed(own) {
+	replyType, doubt := m.identifyStatus(own)
+	if !m.hasHeaderAsReply(own) {
 		m.addReply(own, &own.trailers, replyType, doubt)
 	} else if replyType != m.statusTypes[statusOK] && m.findCancellation(own) == nil {
 		if event := m.addReply(own, &own.trailers, replyType, doubt); event != nil { // its call has had a reply
@@ -135,7 +136,7 @@ func (m *machine) addEndWithoutReply(own *call) (isOpen bool) {
 		session.AddSignal(dissect.Cancel, m.ToServer, cancellation.time).Sequence = own.id
 	}
 	abort := m.findAbort(own)
-	if !own.opening.exists() || m.isEnded(own) && abort == nil || m.isFeed(own) {
+	if !own.opening.exists() || m.isEnded(own) && abort == nil || m.hasHeaderAsReply(own) {
 		return false
 	}
 	described := m.DescribeCall(int(own.id), own.opening.Start, own.opening.time)
@@ -145,7 +146,7 @@ func (m *machine) addEndWithoutReply(own *call) (isOpen bool) {
 		session.AddConnectionFailure(described, m.ToServer, wire.ConnectionAborted, streams[server].DescribeExtent(dissect.Extent{Start: abort.Start, End: abort.Start + 1}))
 	case m.Site != nil && session.EndsCalls(m.ToClient):
 		session.OpenCalls = append(session.OpenCalls, dissect.OpenCall{
-			Message: described, Direction: m.ToServer, ReplyStart: streams[client].GetAcknowledged(own.opening.Start, streams[server]),
+			Message: described, Direction: m.ToServer, ReplyStart: m.findReplyStart(own),
 		})
 	}
 	return abort == nil

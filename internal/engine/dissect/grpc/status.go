@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"kilntrace/internal/model/protocol"
-	"kilntrace/internal/model/wire"
 )
 
 // The status codes that the decoder names.
@@ -24,26 +23,21 @@ var httpStatuses = map[string]int{
 	"429": statusUnavailable, "502": statusUnavailable, "503": statusUnavailable, "504": statusUnavailable,
 }
 
-// The values of wire.Event.TypeDoubt for a status that no field names.
-const (
-	// payloadDoubt holds for a unary response, which a library sends only with OK unless its application misuses it.
-	payloadDoubt = 1
-	// positionDoubt holds for a code in the field at which the usual libraries put grpc-status.
-	positionDoubt = 10
-	streamDoubt   = wire.MaxTypeDoubt / 10
-	emptyDoubt    = wire.MaxTypeDoubt / 2
-)
+// positionDoubt is the wire.Event.TypeDoubt of a code in the field at which the usual libraries put grpc-status.
+const positionDoubt = 10
 
 // status is what a header block of the server says about the outcome of its call.
 type status struct {
 	code     int
 	isKnown  bool
-	isOfHTTP bool // code stands for an HTTP status other than 200
+	isOfHTTP bool // the HTTP status is not 200, and any code stands for it
 	doubt    uint16
 	// entry is the headerField.entry at the usual position of grpc-status, or 0.
 	entry int
 	// isTrailersOnly says that the block is also the header of the response, so that no payload precedes it.
 	isTrailersOnly bool
+	// shared holds the calls that end with entry. It is nil for a failure that is known.
+	shared *statusIdentity
 }
 
 func readStatus(fields []headerField) (result status) {
@@ -81,30 +75,12 @@ func (s status) endWithoutTrailers() status {
 	return status{code: statusInternal, isKnown: true}
 }
 
-// addStatusSample records the entry of the status of own, which has just ended, if that is a unary success.
-func (m *machine) addStatusSample(own *call) {
-	if !m.hasStreams || own.status.isTrailersOnly || own.status.entry == 0 || own.payloads[server].count != 1 {
-		return
+// readResponseHeader is readStatus for a block that does not end its stream. Its first field is :status, and 200 is in the static table.
+func readResponseHeader(fields []headerField) status {
+	if len(fields) == 0 || fields[0].name != unknownName {
+		return readStatus(fields)
+	} else if value := &fields[0].value; value.isKnown {
+		return readStatus([]headerField{{name: httpStatusName, value: *value}})
 	}
-	if found, _ := m.identifyMethod(own); found != nil && !found.Response.IsStream {
-		m.successEntries[own.status.entry] = true
-	}
-}
-
-// identifyStatus returns the type of the reply of own, a call of found, which may be nil.
-func (m *machine) identifyStatus(own *call, found *method) (replyType wire.TypeIndex, doubt uint16) {
-	isUnary := !m.hasStreams || found != nil && !found.Response.IsStream
-	switch s := &own.status; {
-	case s.isKnown:
-		return m.statusTypes[s.code], s.doubt
-	case m.successEntries[s.entry], isUnary && !s.isTrailersOnly:
-		return m.statusTypes[statusOK], payloadDoubt
-	case isUnary:
-		return m.errorType, 0
-	case s.isTrailersOnly && found != nil && len(m.successEntries) == 0: // a stream can succeed without a response
-		return m.errorType, emptyDoubt
-	case s.isTrailersOnly || len(m.successEntries) > 0 && own.trailers.epoch == m.frames[server].epoch && m.frames[server].epoch <= 1:
-		return m.errorType, streamDoubt
-	}
-	return m.statusTypes[statusOK], streamDoubt
+	return status{isOfHTTP: true}
 }

@@ -18,15 +18,16 @@ type burst struct {
 	isWriteOpen bool
 }
 
-// appendBursts splits stream into bursts, and appends those that start before its Limit.
-func appendBursts(bursts []burst, stream, reverse *dissect.Stream) []burst {
+// appendBursts splits stream into bursts, and appends those that start before its Limit. The bytes before controlEnd are no
+// message, so a hole there is no part of their burst.
+func appendBursts(bursts []burst, stream, reverse *dissect.Stream, controlEnd int) []burst {
 	for index := 0; index < len(stream.Ranges) && stream.Ranges[index].Start < stream.Limit; index++ {
 		r := &stream.Ranges[index]
 		if isKeepAliveProbe(stream, reverse, index) {
 			continue
 		}
 		received := reverse.GetPosition(r.Segment.Acknowledgement, r.Segment.Time)
-		if count := len(bursts); count == 0 || !bursts[count-1].isContinuedBy(r, received) {
+		if count := len(bursts); count == 0 || !bursts[count-1].isContinuedBy(r, received) || bursts[count-1].End < r.Start && bursts[count-1].End == controlEnd {
 			bursts = append(bursts, burst{Extent: r.Extent, time: r.Segment.Time, received: received})
 		}
 		last := &bursts[len(bursts)-1]

@@ -12,9 +12,6 @@ import (
 // Each burst of the client is a call. The first burst of the server that acknowledges it is its reply. The other bursts of
 // the server, such as a greeting or the rest of a slow response, are no messages.
 
-// maxFarewellSize bounds the last bytes with which a client announces its close, such as the Terminate of PostgreSQL.
-const maxFarewellSize = 32
-
 // exchange is a call with its reply.
 type exchange struct {
 	call, reply burst // an absent one is empty
@@ -22,6 +19,8 @@ type exchange struct {
 	isShared bool
 	// isReplyMissed says that the server has sent bytes after the call that the tap lacks.
 	isReplyMissed bool
+	// passedTime is that of a reply to the next call alone, or 0.
+	passedTime int64
 }
 
 // machine implements dissect.Machine.
@@ -32,9 +31,10 @@ type machine struct {
 	requests, responses *dissect.Stream
 	sent, returned      []burst // of the client and of the server
 	exchanges           []exchange
-	tickets             dissect.Extent // of responses; empty if there are none
-	awaitsHandshake     bool           // a handshake of Span has not continued yet
-	lacksCall           bool           // a burst of the server in Span may answer a call before the stream
+	tickets             tickets // of responses
+	lacksHello          bool    // the stream starts within a handshake
+	awaitsHandshake     bool    // a handshake of Span has not continued yet
+	lacksCall           bool    // a burst of the server in Span may answer a call before the stream
 }
 
 func (m *machine) Reset(session *dissect.Session) {
@@ -44,8 +44,9 @@ func (m *machine) Reset(session *dissect.Session) {
 
 func (m *machine) Advance() (demand dissect.Demand) {
 	session := m.session
-	m.sent, m.returned = appendBursts(m.sent[:0], m.requests, m.responses), appendBursts(m.returned[:0], m.responses, m.requests)
+	m.sent = appendBursts(m.sent[:0], m.requests, m.responses, dissect.MinPosition)
 	m.listCalls()
+	m.returned = appendBursts(m.returned[:0], m.responses, m.requests, m.tickets.End)
 	m.pairReplies()
 	if demand.LacksCall = m.lacksCall; !session.IsOpened() && m.needsHistory() {
 		demand.History, demand.IsRequired = session.MaxPause, true
@@ -71,7 +72,15 @@ func (m *machine) needsHistory() bool {
 	if index < 0 {
 		index = len(m.returned)
 	}
-	return index == 0 || len(m.sent) > 0 && m.sent[0].Start > m.returned[index-1].received
+	return index == 0 || m.lacksHello || len(m.sent) > 0 && m.sent[0].Start > m.returned[index-1].received || index == 1 && m.mayFollowHandshake()
+}
+
+// mayFollowHandshake reports whether the first burst of the server can be tickets, so that the next one is the reply to the first call.
+func (m *machine) mayFollowHandshake() bool {
+	first := m.returned[0]
+	contentType, _ := readRecord(m.responses, first.Start)
+	return contentType == applicationData && first.End-first.Start < 2*maxTicketSize && len(m.returned) > 1 && m.returned[1].received == first.received &&
+		m.tickets.Start == dissect.MaxPosition
 }
 
 // getBurstDeadline returns until when later packets can extend the last of bursts, or close the connection right after it, or 0.
@@ -88,26 +97,30 @@ func (m *machine) getBurstDeadline(bursts []burst) int64 {
 
 // listCalls sets m.exchanges to the bursts of the client, without the bytes that open or close its connection.
 func (m *machine) listCalls() {
-	m.exchanges, m.awaitsHandshake = m.exchanges[:0], false
-	m.tickets = dissect.Extent{Start: dissect.MaxPosition, End: dissect.MaxPosition}
-	handshakeEnd := dissect.MinPosition
+	m.exchanges, m.awaitsHandshake, m.lacksHello = m.exchanges[:0], false, false
+	m.tickets = tickets{Extent: dissect.Extent{Start: dissect.MaxPosition, End: dissect.MaxPosition}}
+	handshakeEnd, hello := dissect.MinPosition, dissect.MinPosition
 	for index, call := range m.sent {
-		if isAlert(m.requests, call.Extent) || m.isFarewell(index) {
+		if isAlert(m.requests, call.Extent) {
 			continue
 		}
-		if isClientHello(m.requests, call.Start) && !m.continuesAfter(index) { // the handshake has failed or hangs
-			m.exchanges, m.awaitsHandshake = append(m.exchanges, exchange{call: call}), m.session.Span.Contains(call.time)
-			continue
+		if isClientHello(m.requests, call.Start) {
+			if hello = call.received; !m.continuesAfter(index) { // the handshake has failed or hangs
+				m.exchanges, m.awaitsHandshake = append(m.exchanges, exchange{call: call}), m.session.Span.Contains(call.time)
+				continue
+			}
 		}
 		if call.Start >= handshakeEnd {
 			var isEncrypted bool
 			if handshakeEnd, isEncrypted = skipClientHandshake(m.requests, call.Start); isEncrypted {
-				m.tickets.Start = m.requests.GetAcknowledged(min(handshakeEnd, m.requests.GetEnd())-1, m.responses)
-				m.tickets.End = skipTickets(m.responses, m.tickets.Start)
+				m.tickets, m.lacksHello = m.findTickets(hello, handshakeEnd), hello == dissect.MinPosition
 			}
 		}
-		if handshakeEnd < call.End {
-			m.exchanges = append(m.exchanges, exchange{call: trimBurst(m.requests, m.responses, call, handshakeEnd)})
+		if handshakeEnd >= call.End {
+			continue
+		}
+		if call = trimBurst(m.requests, m.responses, call, handshakeEnd); !isAlert(m.requests, call.Extent) && (m.continuesAfter(index) || !m.announcesClose(call)) {
+			m.exchanges = append(m.exchanges, exchange{call: call})
 		}
 	}
 }
@@ -126,17 +139,6 @@ func (m *machine) continuesAfter(index int) bool {
 	return index+1 < len(m.sent) && !isAlert(m.requests, m.sent[index+1].Extent)
 }
 
-// isFarewell reports whether the client's burst at index is short, and precedes its close at once. The only request of a connection
-// is none, since its sender may have half-closed it.
-func (m *machine) isFarewell(index int) bool {
-	b := &m.sent[index]
-	if index != len(m.sent)-1 || b.End-b.Start > maxFarewellSize || len(m.session.ListClosings()) == 0 {
-		return false
-	}
-	client := m.session.GetSender(m.ToServer)
-	return client.Close != nil && client.Close.First-b.lastTime <= dissect.MaxWriteGap && b.Start != client.Start
-}
-
 // pairReplies gives each call the first burst of the server that acknowledges it. One that acknowledges only bytes which the tap
 // lacks is appended as an exchange without a call.
 func (m *machine) pairReplies() {
@@ -153,6 +155,9 @@ func (m *machine) pairReplies() {
 			if m.exchanges[next].isReplyMissed = m.responses.FindHole(m.exchanges[next].call.received) < reply.Start; m.exchanges[next].isReplyMissed {
 				first = next + 1
 			}
+		}
+		if next-first == 2 && m.isOneWay(m.exchanges[first].call, m.exchanges[first+1].call, reply) {
+			m.exchanges[first].passedTime, first = reply.time, first+1
 		}
 		for offset := range min(next-first, m.responses.FindHole(reply.Start)-reply.Start, reply.End-reply.Start) {
 			own := &m.exchanges[first+offset]
@@ -187,7 +192,11 @@ func (m *machine) Finish() {
 		}
 		if hasReply {
 			if event := m.addBurst(m.ToClient, own.reply, callID); event != nil {
-				event.IsCallAmbiguous = own.isShared
+				event.IsCallAmbiguous, event.IsBodyUnfinished = own.isShared, m.mayBeTicket(own.reply)
+			}
+		} else if own.passedTime != 0 {
+			if session.Span.Contains(own.passedTime) {
+				session.AddSignal(dissect.OneWayCall, m.ToServer, own.passedTime).Sequence = uint32(own.call.Start)
 			}
 		} else if !own.isReplyMissed {
 			isOpen = true

@@ -26,14 +26,16 @@ const (
 	finishedSHA256Size = recordHeaderSize + 53
 	finishedSHA384Size = recordHeaderSize + 69
 	// maxFlightRecordCount is the number of encrypted records with which a client ends its handshake: two for a certificate, and Finished.
-	maxFlightRecordCount = 3
-	clientHello          = 1
+	maxFlightRecordCount     = 3
+	clientHello, serverHello = 1, 2
+	// minRecordOverhead is what an encrypted record adds to its content at least: its header, a tag and the content type.
+	minRecordOverhead = recordHeaderSize + 17
 )
 
 // readRecord returns the content type and the size of the record at position, or noRecord.
 func readRecord(stream *dissect.Stream, position int) (contentType byte, size int) {
 	header := stream.Peek(position, recordHeaderSize)
-	if len(header) < recordHeaderSize || header[0] < changeCipherSpec || header[0] > applicationData || header[1] != 3 || header[2] > 3 {
+	if len(header) < recordHeaderSize || header[0] < changeCipherSpec || header[0] > applicationData || header[1] != 3 || header[2] < 1 || header[2] > 3 {
 		return noRecord, 0
 	}
 	if size = recordHeaderSize + int(binary.BigEndian.Uint16(header[3:])); size > maxRecordSize {
@@ -45,7 +47,23 @@ func readRecord(stream *dissect.Stream, position int) (contentType byte, size in
 // isAlert reports whether the bytes of extent are one alert, such as the notice of a close.
 func isAlert(stream *dissect.Stream, extent dissect.Extent) bool {
 	contentType, size := readRecord(stream, extent.Start)
-	return size == extent.End-extent.Start && (contentType == alert || contentType == applicationData && size == encryptedAlertSize)
+	return size == extent.End-extent.Start && isAlertRecord(contentType, size)
+}
+
+func isAlertRecord(contentType byte, size int) bool {
+	return contentType == alert || contentType == applicationData && size == encryptedAlertSize
+}
+
+func isFinishedSize(size int) bool { return size == finishedSHA256Size || size == finishedSHA384Size }
+
+// measureContent returns how many bytes of the application extent holds at most: without the overhead of a sole record, and without an
+// alert after that.
+func measureContent(stream *dissect.Stream, extent dissect.Extent) int {
+	contentType, size := readRecord(stream, extent.Start)
+	if rest := (dissect.Extent{Start: extent.Start + size, End: extent.End}); contentType == applicationData && (rest.Start == rest.End || isAlert(stream, rest)) {
+		return size - minRecordOverhead
+	}
+	return extent.End - extent.Start
 }
 
 // isClientHello reports whether a handshake starts at position.
@@ -68,21 +86,10 @@ func skipClientHandshake(stream *dissect.Stream, position int) (end int, isEncry
 	}
 	end = position
 	for count := 0; count < maxFlightRecordCount && contentType == applicationData; count++ {
-		if end += size; size == finishedSHA256Size || size == finishedSHA384Size {
+		if end += size; isFinishedSize(size) {
 			return end, true
 		}
 		contentType, size = readRecord(stream, end)
 	}
 	return position, false
-}
-
-// skipTickets returns the end of the session tickets at position, the start of a server's first records after a handshake of
-// TLS 1.3. Nothing marks a ticket, but OpenSSL sends two of one size.
-func skipTickets(stream *dissect.Stream, position int) int {
-	const maxTicketSize = 1 << 12
-	_, size := readRecord(stream, position)
-	if _, nextSize := readRecord(stream, position+size); size == nextSize && size < maxTicketSize {
-		return position + 2*size
-	}
-	return position
 }

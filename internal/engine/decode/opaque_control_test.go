@@ -1,0 +1,139 @@
+package decode
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"kilntrace/internal/engine/dissect"
+	"kilntrace/internal/model/wire"
+)
+
+// sendTLSHandshake is a handshake of TLS 1.3 whose ServerHello has extensions, and whose Finished is followed by the records of tail.
+func (s *session) sendTLSHandshake(extensions, tail string) {
+	hello := "\x02\x00\x00\x00\x03\x03" + strings.Repeat("r", 32) + "\x00\x13\x01\x00\x00" + string([]byte{byte(len(extensions))}) + extensions
+	s.sendWrite(toServer, encodeRecord(22, 300))
+	s.advanceTime(300 * millisecond)
+	s.sendWrite(toClient, encodeRecord(22, len(hello))[:5]+hello+encodeRecord(20, 1)+encodeRecord(23, 900)+encodeRecord(23, 53)+tail)
+	s.sendWrite(toServer, encodeRecord(20, 1)+encodeRecord(23, 53))
+}
+
+const preSharedKeyExtension = "\x00\x29\x00\x02\x00\x00"
+
+func (s *session) sendRecords(requestSize, responseSize int) {
+	s.sendWrite(toServer, encodeRecord(23, requestSize))
+	s.sendWrite(toClient, encodeRecord(23, responseSize))
+}
+
+// Each expected text has the exchanges, the size of each reply with "?" if it is doubted, and the one-way calls.
+var controlConversations = map[string]struct {
+	converse func(*session)
+	expected string
+}{
+	"Terminate within TLS": {func(s *session) {
+		s.sendTLSHandshake("", "")
+		s.sendRecords(90, 70)
+		s.sendWrite(toServer, encodeRecord(23, 22))
+		s.sendWrite(toServer, closeNotice)
+		s.sendWrite(toClient, closeNotice)
+		s.closeConnection(toServer)
+	}, "call:reply 75"},
+	"the server closes first after Terminate": {func(s *session) {
+		s.sendRecords(90, 70)
+		s.sendWrite(toServer, "X\x00\x00\x00\x04")
+		s.closeConnection(toClient)
+	}, "call:reply 75"},
+	"the server closes TLS first after Terminate": {func(s *session) {
+		s.sendRecords(90, 70)
+		s.sendRecords(22, 19)
+		s.advanceTime(8 * millisecond)
+		s.closeConnection(toClient)
+	}, "call:reply 75"},
+	"short last request": {func(s *session) {
+		for range 2 {
+			s.sendWrite(toServer, "GET a\r\n")
+			s.sendWrite(toClient, "+1\r\n")
+		}
+		s.closeConnection(toServer)
+	}, "call:reply call:reply 4 4"},
+	"close instead of the reply to a short request": {func(s *session) {
+		s.sendRecords(90, 70)
+		s.sendWrite(toServer, "GET a\r\n")
+		s.closeConnection(toClient)
+	}, "call:reply call:aborted 75"},
+	"one-way command": {func(s *session) {
+		for range 2 {
+			s.sendRecords(90, 70)
+			s.sendWrite(toServer, "\x05\x00\x00\x00\x19\x01\x00\x00\x00")
+			s.advanceTime(time.Second)
+		}
+		s.sendRecords(90, 70)
+	}, "call:reply call call:reply call call:reply 75 75 75 one-way one-way"},
+	"equal responses after a ticket in the handshake": {func(s *session) {
+		s.sendTLSHandshake(preSharedKeyExtension, encodeRecord(23, 139))
+		s.sendRecords(90, 70)
+		s.advanceTime(50 * millisecond)
+		s.sendRecords(90, 70)
+	}, "call:reply call:reply 75 75"},
+	"equal responses without tickets": {func(s *session) {
+		s.sendTLSHandshake("", "")
+		s.sendRecords(90, 70)
+		s.sendRecords(90, 70)
+	}, "call:reply call:reply 75 75"},
+	"request between two tickets": {func(s *session) {
+		s.sendTLSHandshake("", "")
+		s.sendWrite(toClient, encodeRecord(23, 250))
+		s.sendRecords(90, 250)
+	}, "call"},
+	"resumed session and a hang": {func(s *session) {
+		s.sendTLSHandshake(preSharedKeyExtension, "")
+		s.sendRecords(90, 250)
+	}, "call"},
+	"resumed session and a slow reply": {func(s *session) {
+		s.sendTLSHandshake(preSharedKeyExtension, "")
+		s.sendRecords(90, 250)
+		s.advanceTime(700 * millisecond)
+		s.sendWrite(toClient, encodeRecord(23, 70))
+	}, "call:reply 75"},
+	"sole ticket or response": {func(s *session) {
+		s.sendTLSHandshake("", "")
+		s.sendRecords(90, 250)
+	}, "call:reply 255?"},
+	"missed response between the tickets and the alert": {func(s *session) {
+		s.sendTLSHandshake("", "")
+		s.sendRecords(90, 250)
+		s.sendWrite(toClient, encodeRecord(23, 250))
+		s.sendUncaptured(func() { s.sendWrite(toClient, encodeRecord(23, 70)) })
+		s.sendWrite(toClient, closeNotice)
+		s.closeConnection(toClient)
+	}, "call hole"},
+}
+
+func TestOpaqueTellsControlDataFromMessages(t *testing.T) {
+	template := newServerTap(t, opaquePort)
+	for name, test := range controlConversations {
+		for shift := range 96 {
+			tap := &serverTap{TB: t, decoder: template.decoder, port: opaquePort}
+			if shift%2 == 1 {
+				tap.host = 1
+			}
+			// A tile ends at each of the packets that follow the SYN or the ServerHello.
+			s := tap.newSession([]time.Duration{250 * millisecond, 200 * millisecond}[shift/48]-time.Duration(shift%48/2)*20*time.Microsecond, 1<<32-500, 77777)
+			s.openConnection()
+			test.converse(s)
+			result := tap.decodeAll()
+			actual := describeExchanges(result)
+			for _, event := range result.Events {
+				if event.Kind == wire.KindReply && !event.IsConnectionFailure() {
+					actual += fmt.Sprint(" ", event.Size, map[bool]string{true: "?"}[event.IsBodyUnfinished || event.IsCallAmbiguous])
+				}
+			}
+			actual += strings.Repeat(" one-way", len(selectSignals(result, dissect.OneWayCall)))
+			if actual != test.expected || len(result.Causes)+result.UndecodedByteCount > 0 {
+				t.Errorf("%s, shift %d: %q with the causes %q, expected %q", name, shift, actual, result.Causes, test.expected)
+				break
+			}
+		}
+	}
+}

@@ -1,0 +1,91 @@
+package opaque
+
+import (
+	"golang.org/x/crypto/cryptobyte"
+
+	"kilntrace/internal/engine/dissect"
+)
+
+// A server of TLS 1.3 sends session tickets that nothing marks, and the first request can arrive before it does. Go puts its ticket in
+// its handshake. OpenSSL sends two of one size after the client's Finished, or one if it has resumed a session.
+
+const maxTicketSize = 1 << 12
+
+// tickets is what the server of TLS 1.3 sends after the handshake and before its first response.
+type tickets struct {
+	dissect.Extent // empty if there are none
+	// mayFollow says that none were found, so that the first record can be a sole ticket or a response.
+	mayFollow bool
+}
+
+// findTickets returns the tickets of a handshake whose ServerHello is at hello, or before the input, and that the client ends at handshakeEnd.
+func (m *machine) findTickets(hello, handshakeEnd int) tickets {
+	start := m.requests.GetAcknowledged(min(handshakeEnd, m.requests.GetEnd())-1, m.responses)
+	end, hasTicket := m.skipServerHandshake(hello, start)
+	found := tickets{Extent: dissect.Extent{Start: start, End: end}}
+	contentType, size := readRecord(m.responses, end)
+	if hasTicket || contentType != applicationData || size >= maxTicketSize || size == encryptedAlertSize {
+		return found
+	}
+	received, next := m.responses.GetAcknowledged(end, m.requests), end+size
+	// Two responses of one size have a request between them, which was sent after the first had arrived.
+	isNextTurn := received > handshakeEnd && m.requests.FindHole(received) > received && m.requests.GetAcknowledged(received, m.responses) >= next
+	for _, nextSize := readRecord(m.responses, next); nextSize == size && !isNextTurn && next < end+2*size; _, nextSize = readRecord(m.responses, next) {
+		next += size
+	}
+	if next > end+size || received <= handshakeEnd || isResumption(m.responses, hello) {
+		found.End = next
+	} else {
+		found.mayFollow = true
+	}
+	return found
+}
+
+// skipServerHandshake returns the end of the server's records from hello on that it has sent before it received the client's Finished,
+// which acknowledges those up to start. hasTicket says that one of them follows the server's Finished.
+func (m *machine) skipServerHandshake(hello, start int) (end int, hasTicket bool) {
+	end, previousSize := hello, 0
+	for contentType, size := readRecord(m.responses, end); contentType != noRecord; contentType, size = readRecord(m.responses, end) {
+		if end >= start && (end == hello || m.responses.GetAcknowledged(end, m.requests) != m.responses.GetAcknowledged(start-1, m.requests)) {
+			break
+		}
+		hasTicket = isFinishedSize(previousSize) && !isFinishedSize(size)
+		end, previousSize = end+size, size
+	}
+	return max(start, end), hasTicket
+}
+
+// isResumption reports whether the record at position is a ServerHello with the extension pre_shared_key (RFC 8446, section 4.1.3).
+func isResumption(stream *dissect.Stream, position int) bool {
+	const lengthVersionAndRandomSize, cipherAndCompressionSize, preSharedKey = 3 + 2 + 32, 3, 41
+	contentType, size := readRecord(stream, position)
+	record := cryptobyte.String(stream.Peek(position, size))
+	var messageType uint8
+	var skipped, extensions cryptobyte.String
+	if contentType != handshake || !record.Skip(recordHeaderSize) || !record.ReadUint8(&messageType) || messageType != serverHello ||
+		!record.Skip(lengthVersionAndRandomSize) || !record.ReadUint8LengthPrefixed(&skipped) || !record.Skip(cipherAndCompressionSize) ||
+		!record.ReadUint16LengthPrefixed(&extensions) {
+		return false
+	}
+	for extension := uint16(0); extensions.ReadUint16(&extension) && extensions.ReadUint16LengthPrefixed(&skipped); {
+		if extension == preSharedKey {
+			return true
+		}
+	}
+	return false
+}
+
+// mayBeTicket reports whether reply is the server's first record after a handshake without other tickets, and the client does not react to it.
+func (m *machine) mayBeTicket(reply burst) bool {
+	if _, size := readRecord(m.responses, m.tickets.End); !m.tickets.mayFollow || reply.Extent != (dissect.Extent{Start: m.tickets.End, End: m.tickets.End + size}) {
+		return false
+	}
+	deadline := reply.lastTime + dissect.MaxWriteGap
+	for _, next := range m.sent {
+		if next.received >= reply.End {
+			return next.time > deadline
+		}
+	}
+	closing := m.session.GetSender(m.ToServer).Close
+	return closing == nil || closing.First > deadline
+}
