@@ -43,6 +43,24 @@ Tuned on seeds 1 and 2 of all outage scenarios and both applications, 12 hosts a
 | Path faults claim symptoms in the order of their peers, and until the host's next success; `stalled` ignores the last second; a `failing` one can follow a backlog (together) | 85 | 82 | 77 | 2, 0 |
 | A range of `clock_skew` or `not_understood` is no absent capture | 85 | 82 | 78 | 2, 0 |
 
+## Unused seeds
+
+Seeds 86001 to 86008 of the random application, in the ten outage scenarios and `no-fault`: 173 faults. Both programs read the same files. "Now" is `ddfb72de`, which has other fixes of the engine too.
+
+| | named | exact | right kind, of the exact | false incidents | of those, at 0.9 or more | stated over true requests: 10%, median, 90% |
+|---|--:|--:|--:|--:|--:|---|
+| `43e9737f` | 171 | 163 | 151 | 5 of 179 | 4 | 0.80, 1.40, 2.60 |
+| now | 171 | 166 | 155 | 3 of 177 | 2 | 0.64, 0.98, 1.35 |
+
+Each seed has 95% to 100% named, in both. `no-fault` has no incident. The 98.8% misses the target of 99%: one missed fault has a single request, and one is listed only as waiting.
+The two confident false ones are one healthy host of seed 86008, with 11 and 12 requests, in two scenarios. Nine of the 11 wrong kinds are rebooted hosts.
+These scenarios have one fault of some seconds, so they show mainly that nothing was lost. The signalling application was not measured on unused seeds.
+
+## Cost
+
+A cold `incidents` of 12 hosts, in user seconds, alternately before and after the commit, on a busy machine: 1.93, 2.05, 1.79 against 1.86, 2.10, 1.69 for `full`, and 4.07, 3.89, 4.31 against 4.10, 4.16, 4.15 for `outage-mix`. The blocks grew by 4%.
+`BenchmarkGroupOfAStorm` went from 0.39 s to 0.64 s, of which about 0.1 s is its new set-up (one run each). A scan for incidents returns two bits for each component and block, and 250 bytes for each suspect. It was not run at 600 hosts.
+
 ## Wrong guesses
 
 - That the fault with the most requests should claim first. With true counts the order changed, and a host took the flows that its peer's fault had blocked 0.7 s earlier.

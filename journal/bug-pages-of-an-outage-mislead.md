@@ -5,7 +5,7 @@ Found by an independent tester (a model) that used the pages in Chromium; the id
 | id | fault | cause and fix |
 |---|---|---|
 | WEB3 | A report said "1 incident" of four, under the name of a request. | The list was filtered before it was counted. It now says "1 of 4", and has the incident's title. |
-| WEB5 | An open bar ran minutes past the last packet. | It ended with the window, and now ends with the captures. The false "still open" is in `bug-incidents-see-only-failures.md`. |
+| WEB5 | An open bar ran minutes past the last packet. | It ended with the window, and now ends with the captures. |
 | WEB6 | The example of a cause ignored the page's filters. | It built its own parameters. Both requests now use `buildSearchParameters`. |
 | WEB9 | "0 incidents" while the index was being built. | An empty result with `not_indexed` shows only that notice. |
 | WEB11 | The timing had no label. | It has one. |
@@ -16,7 +16,8 @@ Tests: `TestPagesOfAnOutageDoNotMislead`, all of whose checks failed before, and
 ## Still open
 
 - WEB3: a bundle does not describe its incident.
-- WEB4: a component that is slow while its calls meet another fault appears only as waiting, or not at all. It was not examined again.
+- WEB4: the slow component's only caller is the host that reboots. Its timeouts start 50 ms before that fault ends, which therefore takes them.
+- WEB5: two of its three faults are still open 1.4 s after their end. Only a total outage of over 3 s ends at its first success.
 - WEB8: an example trace can state another of its failures as its cause. The index does not know which one a trace states.
 - WEB10: Coverage mentions differences of milliseconds between the ends of the captures. Hiding the note below 50 ms was tried, but `TestPagesClaimOnlyWhatTheResultHolds` requires it there, so it stays.
 - WEB11: the timing can follow another branch than the failed one, and repeat a line. That is the engine's.
