@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"kilntrace/internal/engine/dissect"
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/engine/route"
 	"kilntrace/internal/model/deployment"
@@ -92,12 +93,15 @@ func (s *tableSurvey) inspectUnroutedRow(row *packet.Row, flow *flowSurvey) {
 		flow.inspectedCount == maxInspectedPayloads {
 		return
 	}
-	flow.inspectedCount++
 	payload := s.table.GetPayload(row)
 	if flow.protocolIndex >= 0 {
-		flow.isRecognized = s.Codecs[flow.protocolIndex].RecognizePayload(payload, true)
+		codec := s.Codecs[flow.protocolIndex]
+		if control, hasControl := codec.(dissect.ControlRecognizer); !hasControl || !control.IsControlPayload(payload) {
+			flow.inspectedCount, flow.isRecognized = flow.inspectedCount+1, codec.RecognizePayload(payload, true)
+		}
 		return
 	}
+	flow.inspectedCount++
 	for i := 0; i < len(s.Description.Protocols) && flow.kind == route.ToPeer; i++ {
 		flow.isRecognized = flow.isRecognized || s.Codecs[i].RecognizePayload(payload, false)
 	}

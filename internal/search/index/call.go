@@ -24,7 +24,7 @@ func (b *entryBuilder) addCall(call *wire.Event) error {
 	}
 	reply, finding := lookup.Reply, Finding{b.newRecord(call), Unanswered}
 	decided := b.rules.timeouts.DecideCall(verdict.NewCall(call, lookup, nil, 0))
-	isAmbiguous := call.Outbound && decided.MayHaveFailed() && len(decided.Candidates) > 0
+	isAmbiguous := call.Outbound && (decided.MayHaveFailed() || lookup.IsOneWay) && len(decided.Candidates) > 0
 	if isAmbiguous || reply != nil && b.needsRun(call, reply) {
 		run, index, err := b.findRun(call)
 		if err != nil {
@@ -59,7 +59,9 @@ func (b *entryBuilder) addCall(call *wire.Event) error {
 func (b *entryBuilder) describeCall(finding *Finding, call *wire.Event, lookup ledger.Lookup, decided verdict.Verdict) bool {
 	reply := lookup.Reply
 	finding.ConnectionError, finding.IsPossible = call.ConnectionError, decided.MayHaveSucceeded()
-	if reply == nil {
+	if lookup.IsOneWay && !decided.MayHaveFailed() {
+		return false
+	} else if reply == nil {
 		finding.Duration = b.measureSilence(call, lookup.Missing)
 		return finding.Duration >= min(minSilence, b.rules.Model.Parameters.MaxActivation)
 	}
