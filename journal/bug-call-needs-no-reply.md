@@ -21,7 +21,10 @@ Every call was assumed to have a reply. On the wire, these look exactly like cal
 ## Fix
 
 The verdict has the fact `replyOptional` (`verdict/optional.go`): the call is opaque, or a gRPC stream without a deadline, and no rule sends it for a request that then fails or stays open.
-Such a call states both outcomes. It is more probably answered, unless it was cancelled or its connection closed. A modelled call to a hung server is as certain as before.
+Such a call states both outcomes. It is more probably answered, unless it is opaque and its connection closed. A modelled call to a hung server is as certain as before.
+
+My first version doubted every such opaque call. Incidents count no possible failure, so a hung TLS server whose clients have no tap would have had none. A call of over 64 bytes whose connection then ends is therefore certain again.
+That version also took a cancelled watch for a probable failure, although a cancellation is its usual end.
 
 `opaque` shared a response among all open calls. If two are open, the first is short, and the server was silent 16 times longer after it than after the second, only the second gets the reply.
 The first gets the signal `OneWayCall`, and is answered at 0.99. A stall that ends at a random moment meets that ratio for about one such pair in 17; if a request awaits that call, it is then `unanswered` instead of late.
@@ -33,5 +36,5 @@ The three cases hold, with their controls.
 
 ## Cost
 
-An idle watch and a replica's acknowledgement are still listed by `search`, as `possible`, and open no incident. An unmodeled opaque call that really hangs has two candidates instead of one outcome.
+An idle watch and a replica's acknowledgement are still listed by `search`, as `possible`, and open no incident. An unmodeled opaque call that really hangs, and is short or never abandoned, has two candidates instead of one outcome.
 The stored signals have two more kinds.

@@ -26,7 +26,7 @@ So a prompt alert of the server counts too, since one that dies sends none. With
 | The ServerHello has `pre_shared_key`. | The first record is a ticket. |
 | The first record acknowledges no request. | It is a ticket. |
 | Two records have one size, and no request was sent in reaction to the first. | Both are tickets. |
-| None of these, and the client does not react to a sole record. | It is the reply, marked as unfinished, so the call has both outcomes unless its run resumes. |
+| None of these, and the client neither closes at once after a sole record nor calls again within 1 s. | It is the reply, marked as unfinished, so the call has both outcomes unless its run resumes. |
 
 The two tickets may acknowledge different bytes, since the request can arrive between them. Requiring equal numbers, as the case suggests, gave the study eight wrong causes.
 A tile whose replay starts within the handshake, or at a possible ticket, now demands the earlier tiles. A burst of tickets ends at a hole.
@@ -35,7 +35,7 @@ The study proposed to split all records before forming bursts. That was not buil
 
 ## Tests
 
-`TestOpaqueTellsControlDataFromMessages` has 13 conversations, each with a tile boundary at every packet of its start and at both taps; 11 fail without the fix.
+`TestOpaqueTellsControlDataFromMessages` has 14 conversations, each with a tile boundary at every packet of its start and at both taps; 11 fail without the fix.
 `TestLaterCaptureOfARealClientGivesTheSameOutcomesOrADoubt` has recordings of the four real clients. Before the fix they had, for calls and replies, 40 and 40 of 80 (Redis), 160 and 122 of 120 (PostgreSQL),
 14 and 11 of 14 (Node.js), and 78 replies for 72 (nginx). The five cases hold, with their controls.
 One of five runs of the control of `resumed-ticket`, at a load average of 70, had one wrong cause at 0.5. Its call was rightly `unanswered`, and the capture was not kept.

@@ -96,6 +96,12 @@ var controlConversations = map[string]struct {
 		s.advanceTime(700 * millisecond)
 		s.sendWrite(toClient, encodeRecord(23, 70))
 	}, "call:reply 75"},
+	"login without tickets, and a later query": {func(s *session) {
+		s.sendTLSHandshake("", "")
+		s.sendRecords(90, 250)
+		s.advanceTime(600 * millisecond)
+		s.sendRecords(90, 70)
+	}, "call:reply call:reply 255 75"},
 	"sole ticket or response": {func(s *session) {
 		s.sendTLSHandshake("", "")
 		s.sendRecords(90, 250)

@@ -51,7 +51,7 @@ func (m *machine) Advance() (demand dissect.Demand) {
 	if demand.LacksCall = m.lacksCall; !session.IsOpened() && m.needsHistory() {
 		demand.History, demand.IsRequired = session.MaxPause, true
 	}
-	demand.Deadline = max(m.getBurstDeadline(m.sent), m.getBurstDeadline(m.returned))
+	demand.Deadline = max(m.getBurstDeadline(m.sent), m.getBurstDeadline(m.returned), m.getTicketDeadline())
 	if m.awaitsHandshake && len(session.ListClosings()) == 0 {
 		demand.Deadline = session.Span.End + session.MaxReplyDelay
 	}

@@ -75,17 +75,31 @@ func isResumption(stream *dissect.Stream, position int) bool {
 	return false
 }
 
-// mayBeTicket reports whether reply is the server's first record after a handshake without other tickets, and the client does not react to it.
+// mayBeTicket reports whether reply is the server's first record after a handshake without other tickets, and the client neither closes at
+// once nor sends its next call within dissect.MaxFragmentDelay.
 func (m *machine) mayBeTicket(reply burst) bool {
-	if _, size := readRecord(m.responses, m.tickets.End); !m.tickets.mayFollow || reply.Extent != (dissect.Extent{Start: m.tickets.End, End: m.tickets.End + size}) {
+	if !m.tickets.mayFollow || reply.Start != m.tickets.End {
+		return false
+	} else if _, size := readRecord(m.responses, reply.Start); reply.End != reply.Start+size {
 		return false
 	}
-	deadline := reply.lastTime + dissect.MaxWriteGap
 	for _, next := range m.sent {
-		if next.received >= reply.End {
-			return next.time > deadline
+		if next.received >= reply.End && isAlert(m.requests, next.Extent) {
+			return next.time > reply.lastTime+dissect.MaxWriteGap
+		} else if next.received >= reply.End {
+			return next.time > reply.lastTime+dissect.MaxFragmentDelay
 		}
 	}
 	closing := m.session.GetSender(m.ToServer).Close
-	return closing == nil || closing.First > deadline
+	return closing == nil || closing.First > reply.lastTime+dissect.MaxWriteGap
+}
+
+// getTicketDeadline returns until when the client can show that a possible ticket of the session's Span is a reply, or 0.
+func (m *machine) getTicketDeadline() int64 {
+	for i := 0; m.tickets.mayFollow && i < len(m.exchanges); i++ {
+		if reply := m.exchanges[i].reply; m.session.Span.Contains(reply.time) && m.mayBeTicket(reply) {
+			return reply.lastTime + dissect.MaxFragmentDelay
+		}
+	}
+	return 0
 }
