@@ -50,6 +50,19 @@ All fail on the code before the fix. In `decode`:
 
 The six cases hold, and so do their controls.
 
+The study's lead on old streams was real too: one whose method stayed in doubt replayed 160 tiles for each tile. The ids of the other calls now show whether its opening can be within reach
+(`TestOldGRPCStreamIsNotReplayedForItsOpening`, at most 8 tiles). A connection with no other call still replays.
+
+## Accuracy and cost
+
+Eight new recordings of `examples/grpc` (seeds 61301 to 61308, not tuned on) give equal counts of right causes before and after, whole and mid-connection with loss: 96.3 to 100% in outages, 97.1 to 100% otherwise, and no
+confident wrong one. Seed 61306 misses the test's 99% with 33 of 34, before and after. The example has none of these triggers, so this shows only that nothing else changed.
+
+Nine variants of `BenchmarkGRPC` with their set-up, alternately on a busy machine, took 12.3, 12.2 and 12.2 CPU seconds before, and 10.9, 12.9 and 12.2 after. A fourth pair was discarded, since its timer included another program.
+
+One kind of healthy traffic is on a slower path: a connection whose unary responses are all empty, although their type has fields. It replays 32 calls for each tile, and its start during its first 16,384 calls.
+Such replays cost 25 to 39 µs a message instead of 2 to 3, as measured where an ambiguous method causes them. Skipping them would leave an outage with `set_code` as `OK` although the capture names it.
+
 ## What remains
 
 A failure that comes with a response that has content is `OK` at 0.9999 if its name is not captured and no other entry is in use within about half a second. A healthy connection gives the same packets.

@@ -42,4 +42,5 @@ One of five runs of the control of `resumed-ticket`, at a load average of 70, ha
 
 ## What remains
 
-Multiplexing within an opaque connection is not detected. A server that sends one ticket after a full handshake gives its first call the ticket's time.
+Multiplexing within an opaque connection is not detected, so calls to a hung server that follow each other within 5 ms are one. Two splits were considered and not built: at writes of equal size, and after 5 ms of short writes.
+Each would turn a healthy upload in small writes into many calls, and at 200 calls a second the second splits few. A server that sends one ticket after a full handshake gives its first call the ticket's time.

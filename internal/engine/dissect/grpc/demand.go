@@ -97,11 +97,16 @@ func (m *machine) demandCall(demand *dissect.Demand, own *call) {
 	}
 }
 
+// mayOpenWithin reports whether the connection opens callCount calls within duration, at twice its present rate.
+func (m *machine) mayOpenWithin(callCount, duration int64) bool {
+	window := m.session.Window
+	return float64(callCount)*float64(window.End-window.Start)/2 < float64(max(m.openedCount, 1))*float64(duration)
+}
+
 // demandName adds the history that may name what a block of own refers to, which from has sent at k.
 func (m *machine) demandName(demand *dissect.Demand, own *call, from side, k *mark, isUnsettled bool) {
 	age := int64(own.id / 2)
-	// At half of its present rate, the connection would have started within the horizon.
-	isStartNear := age < maxYoungCallCount && age*(m.session.Window.End-m.session.Window.Start)/2 < int64(max(m.openedCount, 1))*m.session.GetHorizon()
+	isStartNear := age < maxYoungCallCount && m.mayOpenWithin(age, m.session.GetHorizon())
 	// Earlier calls are samples of a method too. A status recurs only in a table that changes.
 	mayRecur := m.openedCount < maxEvictionCallCount && (from == client || len(m.tables[from].entries) > 0)
 	if shared := own.status.shared; from == server && shared != nil && shared.table.sampleCount < minStatusSampleCount {
@@ -116,7 +121,8 @@ func (m *machine) demandName(demand *dissect.Demand, own *call, from side, k *ma
 func (m *machine) demandStreamedPayload(demand *dissect.Demand, p *payload) {
 	own := &m.calls[p.call]
 	found, doubt := m.identifyMethod(own)
-	if !own.opening.exists() && !m.isOpeningMissed(own) && (own.payloads[p.side].count < minSampleCount || doubt > maxSettledDoubt) {
+	isOpeningNear := m.firstID == 0 || m.mayOpenWithin((int64(m.firstID)-int64(own.id))/2, m.session.MaxReplyDelay)
+	if !own.opening.exists() && !m.isOpeningMissed(own) && (own.payloads[p.side].count < minSampleCount || doubt > maxSettledDoubt && isOpeningNear) {
 		demand.History = max(demand.History, m.session.MaxReplyDelay)
 	}
 	if found != nil && found.formats[p.side].isStream && !p.isEnded && !m.isEnded(own) && own.payloads[p.side].epoch == m.frames[p.side].epoch {
