@@ -68,8 +68,10 @@ func TestRemovalWithoutARecordIsNotRevived(t *testing.T) {
 		_, err = f.uploader.Upload(t.Context(), unregistered, makeSegments(t, unregistered, 0, 6), api.AgentReport{Backlog: true})
 		requireSuccess(t, err)
 		f.uploadTiles(removed, 7, 12)
+		hole := makeAssumedRemoval(6, 8)
+		hole.Detail = "the host's capture is interrupted: " + hole.Detail
 		f.checkWindow(makeRange(0, 12),
 			slices.Concat(makePackets(unregistered, 0, 6), makePackets(successor, 8, 10), makePackets(removed, 10, 12)),
-			timeline.MarkHoles([]timeline.Missing{makeAssumedRemoval(6, 8)}, makeRange(0, 12))...)
+			hole)
 	})
 }
