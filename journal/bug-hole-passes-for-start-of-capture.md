@@ -34,14 +34,19 @@ Without that, a stored record would have kept the old reading.
 The first option also hid a capture filter for 32 s after a restart (`TestUncapturedTimeHidesNoSignOfAFilter`): the diagnoses count signs on both sides of a hole, and must not stop at it.
 So the last was chosen. The searches for blocked flows, connectivity, replies, runs and lock holders name a hole.
 
-Two faults of that version showed later:
+Three faults of that version showed later:
 
 - The search for recent blocks gave up after 2 s of a hole, and then had to name it for two minutes. The case's own check of healthy time, 24 s later, failed. It now passes over the hole, whose length bounds how long it can hide a block.
 - With 48 holes and 1,587 complete answers, one had a wrong cause at 0.95: the retransmissions of a blocked flow lay in the hole, so the solver never asked for blocks, and chose a hidden timeout. A run with such a timeout now names the hole.
+- An independent tester (a model) of this fix found `decoding-hole-makes-answers-partial-after-two-minutes`: while the far end of that search lay in a hole, the hole counted as endless. The search now goes on to its start
+  (`TestHoleHidesABlockOnlyUntilItsNextRetransmission`, which failed before). All 2,472 complete answers of that tester's 168 holes equalled those of the whole captures.
 
 ## Cost, and what remains
 
 - In `host-reboot`, the rebooted host's downtime is a hole. `complete` falls from 38 / 47% to 8 / 15%, and confident causes as in the table. Right causes (99%) and `complete-except-dead` (94%) are unchanged. The captures cannot tell a dead host from a dead agent.
+- In `outage-mix`, which has reboots too, `complete` fell from 65 to 24% on the tester's seed 913.
+- A capture that *starts* during an outage still blames its healthy host, at 0.95 (`decoding-capture-started-in-outage-blames-healthy-host`). Not attempted: treating that time as a hole would make every hidden timeout in a capture's first
+  two minutes partial. The first retransmission shows the block, but lies after the tiles that the solver sees.
 - A search for a lock's holder that passes a hole makes the answer partial.
 - One of the 1,587 answers still differs: the end of a `possible_loss` by 1.8 µs, since the clock estimate used other packets (`hole-estimates`).
 

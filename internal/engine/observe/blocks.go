@@ -117,12 +117,16 @@ func (o *Observer) ListRecentBlocks(store Store, host deployment.HostIndex, tile
 func (r *reader) readRecentBlocks(tile timeline.Tile) []wire.Block {
 	return *readStage(r, recentBlockStage, tile, func(r *reader, last timeline.Tile) *blockList {
 		var history blocked.History
-		tile := last
+		tile, isHole := last, false
 		for uncoveredCount := 0; tile >= last-maxBackoffTiles && uncoveredCount < maxUncoveredTiles; tile-- {
 			blocks, missing, isUncovered := r.readBlocks(tile)
 			history.AddEarlierTile(blocks, tile, last, func(outbound wire.Flow) bool { return r.hasConnection(outbound, tile+1, last) })
-			r.missing = append(r.missing, selectUnreadableWithHoles(missing)...)
-			uncoveredCount = (uncoveredCount + 1) * convertBool(isUncovered && !slices.ContainsFunc(missing, timeline.Missing.IsHole))
+			r.missing, isHole = append(r.missing, selectUnreadableWithHoles(missing)...), slices.ContainsFunc(missing, timeline.Missing.IsHole)
+			uncoveredCount = (uncoveredCount + 1) * convertBool(isUncovered && !isHole)
+		}
+		for ; isHole && tile >= last-2*maxBackoffTiles; tile-- { // the search has ended in a hole, whose length it needs
+			_, missing, _ := r.readBlocks(tile)
+			r.missing, isHole = append(r.missing, selectUnreadableWithHoles(missing)...), slices.ContainsFunc(missing, timeline.Missing.IsHole)
 		}
 		listed := history.ListBlocks()
 		r.missing = slices.DeleteFunc(timeline.NormalizeMissing(r.missing), func(absent timeline.Missing) bool {
