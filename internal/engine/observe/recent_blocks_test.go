@@ -22,7 +22,7 @@ func (s idleSourceWithHole) ReadWindow(_ context.Context, host string, span time
 }
 
 func TestHoleHidesABlockOnlyUntilItsNextRetransmission(t *testing.T) {
-	w := workloadtest.Simulate(t, scenario.Options{HostCount: 4, HostRate: 50, Seed: 1, ProfileMessages: 5000})
+	w := workloadtest.Simulate(t, scenario.Options{HostCount: 6, HostRate: 100, Seed: 1, ProfileMessages: 5000})
 	observer := observe.NewObserver(w.Model)
 	const end = int64(1000 * time.Second)
 	for length, hiddenTime := range map[time.Duration]time.Duration{3 * time.Second: 6 * time.Second, 40 * time.Second: 43 * time.Second} {
