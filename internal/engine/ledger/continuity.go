@@ -32,19 +32,15 @@ type DatagramNumbers struct{ Start, End, Unit uint32 }
 // no Page has to s.holes. On TCP the pages have all, since the call itself acknowledges a number. isFinal is false if a later packet can
 // still decide it.
 func (s *replySearch) checkContinuity(deadline, end int64) (state continuity, isFinal bool) {
-	transport := s.call.ID.Flow.Transport
-	hasHole := func() bool {
-		return transport == wire.UDP && slices.ContainsFunc(s.holes, func(hole Hole) bool { return hole.Span.Start < deadline })
-	}
-	if hasHole() {
+	if s.hasHoleBefore(deadline) {
 		return continuityHole, true
 	}
 	ignoredTileCount := 0
 	for tile := timeline.TileAt(deadline); tile.Range().Start < end; tile++ {
 		last := s.readLastTimes(tile)
 		if last.Sequence > deadline {
-			isComparable := transport == wire.TCP || s.compareNumbers(tile)
-			if hasHole() {
+			isComparable := s.call.ID.Flow.Transport == wire.TCP || s.compareNumbers(tile)
+			if s.hasHoleBefore(deadline) {
 				return continuityHole, true
 			} else if isComparable {
 				return continuityProven, true
@@ -58,6 +54,11 @@ func (s *replySearch) checkContinuity(deadline, end int64) (state continuity, is
 		}
 	}
 	return continuityUnknown, false
+}
+
+// hasHoleBefore reports whether one of s.holes has datagrams from before deadline. On TCP, such a hole has given the call a reply.
+func (s *replySearch) hasHoleBefore(deadline int64) bool {
+	return s.call.ID.Flow.Transport != wire.TCP && slices.ContainsFunc(s.holes, func(hole Hole) bool { return hole.Span.Start < deadline })
 }
 
 // compareNumbers follows the callee's datagrams from the one before the call to the tile last, and adds the holes in their idle

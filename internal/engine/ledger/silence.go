@@ -21,12 +21,12 @@ type LastTimes struct {
 // proveAbsence returns lookup, which has no reply, with its IsUnproved. It returns a lost reply instead if only the numbers
 // around the call show the hole that holds it.
 func (s *replySearch) proveAbsence(lookup Lookup) Lookup {
-	call := s.call
+	call, deadline, knownHoleCount := s.call, s.getProofTime(), len(s.holes)
 	isRejectedLater := call.ID.Flow.Transport == wire.UDP && s.closeTime > s.getDeadline(call) // that ICMP error concerns another call
 	if s.isClosed || s.closeTime != 0 && !isRejectedLater || s.callerCloseTime > call.GetLatestReadTime()+maxSignalLead {
+		lookup.IsUnproved = s.hasHoleBefore(deadline)
 		return lookup
 	}
-	deadline, knownHoleCount := s.getProofTime(), len(s.holes)
 	switch state, _ := s.checkContinuity(deadline, s.searched.End); state {
 	case continuityHole:
 		if len(s.holes) > knownHoleCount {

@@ -15,8 +15,7 @@ import (
 type messages struct {
 	decode.Tap
 	unpairedEvents
-	hasMoves        bool             // see wire.Observation
-	absentCallSpans []timeline.Range // see listAbsentFirstCalls
+	hasMoves bool // see wire.Observation
 	// getCallSeries returns the calls by series key. Only the search for the call of a late reply needs them.
 	getCallSeries func() map[callKey]*callSeries
 	shareEvents   sync.Once // see linkOrphans
@@ -68,7 +67,6 @@ func (r *reader) readMessages(tile timeline.Tile) *messages {
 		defer pairs.returnToPool()
 		result.unpairedEvents = newUnpairedEvents(result.Events, pairs)
 		result.hasMoves = r.hasMoves(result.Events)
-		result.absentCallSpans = r.listAbsentFirstCalls(result.Events, pairs.callIndexes)
 		r.missing = append(r.missing, r.convertCauses(r.host, tile, r.diagnoseRequirements(tile, result.Events, pairs.callIndexes))...)
 		return result
 	})

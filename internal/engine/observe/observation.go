@@ -200,11 +200,6 @@ func (r *reader) listPossibleLoss(tile timeline.Tile) []timeline.Range {
 			ranges = append(ranges, hole.Span)
 		}
 	}
-	for _, span := range r.readMessages(tile).absentCallSpans {
-		if !slices.ContainsFunc(ranges, span.Overlaps) {
-			ranges = append(ranges, span)
-		}
-	}
 	if own.CutPacketCount > 0 {
 		ranges = append(ranges, tile.Range())
 	}

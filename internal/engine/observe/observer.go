@@ -124,6 +124,7 @@ type Observer struct {
 	primaryHosts                    []deployment.HostIndex // by component
 	hasSecondaryAddresses, hasRaSTA bool
 	protocolsOfType                 map[wire.TypeIndex][]int32
+	replyLimits                     []int64 // see findReplyLimits
 	// getRequirements returns, by component, the messages without which it does not succeed.
 	getRequirements func() [][]requirement
 	getLimits       func() *ledger.Limits
@@ -146,6 +147,7 @@ func NewObserver(m *model.Model) *Observer {
 		hasSecondaryAddresses: hasSecondaryAddresses(m.Deployment),
 		hasRaSTA:              slices.ContainsFunc(m.Protocol.Protocols, func(p protocol.Protocol) bool { return p.Codec == protocol.RaSTA }),
 		protocolsOfType:       listProtocolsOfTypes(m.Protocol),
+		replyLimits:           findReplyLimits(m),
 		getRequirements:       sync.OnceValue(func() [][]requirement { return findRequirements(m) }),
 		getLimits:             sync.OnceValue(func() *ledger.Limits { return ledger.NewLimits(m) }),
 		getNeighbours:         sync.OnceValue(func() [][]deployment.HostIndex { return findNeighbours(m) }),

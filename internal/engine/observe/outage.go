@@ -247,12 +247,17 @@ func (r *reader) measureOutage(before, after timeline.Tile, read flow.PacketRead
 	return span
 }
 
-// countOutstanding returns by how many bytes the host had sent beyond connection, its part in tile, if that holds only retransmissions.
+// countOutstanding returns by how many bytes the host had sent beyond connection, its part in tile, which may hold only retransmissions.
 func (r *reader) countOutstanding(connection *flow.Connection, tile timeline.Tile) (count int) {
-	if !isUnacknowledged(*connection) {
-		return 0
-	}
 	end := connection.MeasureSequences(flow.Outbound).End
+	for _, answer := range connection.Segments[flow.Inbound] {
+		if answer.Flags&packet.ACK != 0 {
+			count = max(count, flow.Subtract(answer.Acknowledgement, end+1))
+		}
+	}
+	if !isUnacknowledged(*connection) {
+		return count
+	}
 	for _, part := range flow.IterateHistory(&hostTap{reader: r, center: tile}, connection.Flow, tile-1, tile-maxSteadyOutageTiles) {
 		if sent := part.MeasureSequences(flow.Outbound); sent.IsKnown {
 			if count = max(count, flow.Subtract(sent.End, end)); !isUnacknowledged(*part) {

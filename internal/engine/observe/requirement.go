@@ -20,8 +20,6 @@ type requirement struct {
 	Messages   []requiredMessage
 	// Effects holds the types of the calls that Component sends only at once after a call Trigger from another host.
 	Effects []wire.TypeIndex
-	// FirstCalls holds those of Messages that also a failing activation sends.
-	FirstCalls []requiredMessage
 }
 
 type requiredMessage struct {
@@ -54,7 +52,7 @@ func findRequirements(m *model.Model) [][]requirement {
 			if messages := finder.listMessages(component, rule, 0); len(messages) > 0 && m.Deployment.Components[component].Release == rule.Release {
 				requirements[component] = append(requirements[component], requirement{
 					Component: component, Trigger: trigger, IsFrequent: isFrequent, Messages: messages,
-					Effects: finder.listEffects(component, rule), FirstCalls: finder.selectFirstCalls(component, rule, messages),
+					Effects: finder.listEffects(component, rule),
 				})
 			}
 		}
@@ -83,17 +81,32 @@ func (f requirementFinder) listMessages(component deployment.ComponentIndex, rul
 	return messages
 }
 
-// selectFirstCalls returns requirement.FirstCalls for rule: those of its first call, if every profiled activation made it.
-func (f requirementFinder) selectFirstCalls(component deployment.ComponentIndex, rule *model.Rule, messages []requiredMessage) []requiredMessage {
-	for step := range model.WalkSteps(rule.Steps) {
-		if step.Operation != model.Call || step.Count == 0 {
-			continue
+// ListReceiverHosts returns the other hosts to which component, or one that it calls on its own host, can send a message while it handles
+// trigger. It omits the types for which isSent holds.
+func (o *Observer) ListReceiverHosts(component deployment.ComponentIndex, trigger wire.TypeIndex, isSent func(wire.TypeIndex) bool) (hosts []deployment.HostIndex) {
+	site, isVisited := o.model.Deployment, map[*model.Rule]bool{nil: true}
+	var visitHandler func(component deployment.ComponentIndex, trigger string)
+	visitHandler = func(component deployment.ComponentIndex, trigger string) {
+		rule := o.model.FindComponentRule(component, trigger)
+		if isVisited[rule] {
+			return
 		}
-		return slices.DeleteFunc(slices.Clone(messages), func(message requiredMessage) bool {
-			return step.Count < rule.Count || message.Sender != component || step.Message != f.Types[message.Type].Name
-		})
+		isVisited[rule] = true
+		for step := range model.WalkSteps(rule.Steps) {
+			if messageType, _ := o.model.FindType(step.Message); (step.Operation == model.Call || step.Operation == model.Send) && !isSent(messageType) {
+				local, remote := splitReceivers(site, component, step.To)
+				for _, receiver := range local {
+					visitHandler(receiver, step.Message)
+				}
+				for _, receiver := range remote {
+					hosts = append(hosts, site.GetComponentHost(receiver))
+				}
+			}
+		}
 	}
-	return nil
+	visitHandler(component, o.model.Types[trigger].Name)
+	slices.Sort(hosts)
+	return slices.Compact(hosts)
 }
 
 // listEffects returns requirement.Effects for rule.

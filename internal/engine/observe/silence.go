@@ -26,6 +26,8 @@ const silenceCause = "RaSTA sequence numbers show PDUs that no capture holds; ca
 func (r *reader) diagnoseSilence(tile timeline.Tile) string {
 	radius := timeline.Tile(timeline.CountTiles(maxSilence))
 	latest := map[wire.Flow]flow.Segment{} // the PDU before the silence that may reach into tile
+	// periods holds the longest time between two successive PDUs. A short loss makes a silence of at most two such times.
+	periods := map[wire.Flow]int64{}
 	for next := tile - radius; next <= tile+radius && (next <= tile || len(latest) > 0); next++ {
 		if next > tile && r.awaitTile(next, tile.Range()) || r.isUncovered(next) {
 			clear(latest)
@@ -41,11 +43,19 @@ func (r *reader) diagnoseSilence(tile timeline.Tile) string {
 			if index := slices.IndexFunc(sent, isOpening); index >= 0 {
 				continued, sent = sent[:index], sent[index:]
 			}
-			if previous, found := latest[connection.Flow]; found && len(continued) > 0 && next >= tile && next > timeline.TileAt(previous.Time)+1 {
+			previous, found := latest[connection.Flow]
+			if found && len(continued) > 0 && next >= tile && next > timeline.TileAt(previous.Time)+1 {
 				lowest := slices.MinFunc(continued, func(a, b flow.Segment) int { return flow.Subtract(a.Sequence, b.Sequence) })
-				if count := flow.Subtract(lowest.Sequence, previous.GetEnd()); count >= minSilentPDUCount && count < maxSilentPDUCount {
+				isLong := lowest.Time-previous.Time > 2*periods[connection.Flow]+timeline.TileLength
+				if count := flow.Subtract(lowest.Sequence, previous.GetEnd()); isLong && count >= minSilentPDUCount && count < maxSilentPDUCount {
 					return silenceCause
 				}
+			}
+			for _, pdu := range continued {
+				if found && pdu.Sequence == previous.GetEnd() {
+					periods[connection.Flow] = max(periods[connection.Flow], pdu.Time-previous.Time)
+				}
+				previous, found = pdu, true
 			}
 			if next > tile {
 				delete(latest, connection.Flow)

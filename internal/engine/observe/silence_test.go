@@ -44,28 +44,42 @@ func encodeHeartbeat(sequence uint32) []byte {
 }
 
 func TestAbsentRaSTAPDUsAreNamedUnlessOneHeartbeatIsLost(t *testing.T) {
-	const interval, firstAbsent = int64(300 * time.Millisecond), 10
 	for absentCount, isNamed := range map[uint32]bool{0: false, 1: false, 6: true} {
-		s := &editableWorkload{T: t, model: &model.Model{}, frames: map[string][]packet.Frame{}}
-		testutil.NoError(t, json.Unmarshal([]byte(rastaModel), s.model))
-		network := &layers.IPv4{
-			Version:  4,
-			Protocol: layers.IPProtocolUDP,
-			SrcIP:    s.getAddress(0).AsSlice(),
-			DstIP:    s.getAddress(1).AsSlice(),
+		checkAbsentPDUs(t, absentCount, 0, isNamed)
+	}
+}
+
+func TestShortBurstOfRaSTAPDUsIsNoMissingChannel(t *testing.T) {
+	checkAbsentPDUs(t, 1, 3, false)
+	checkAbsentPDUs(t, 3, 3, true)
+}
+
+// checkAbsentPDUs removes absentCount heartbeats, and burstCount other PDUs at the time of the first.
+func checkAbsentPDUs(t *testing.T, absentCount, burstCount uint32, isNamed bool) {
+	const interval, firstAbsent = int64(300 * time.Millisecond), 10
+	s := &editableWorkload{T: t, model: &model.Model{}, frames: map[string][]packet.Frame{}}
+	testutil.NoError(t, json.Unmarshal([]byte(rastaModel), s.model))
+	network := &layers.IPv4{
+		Version:  4,
+		Protocol: layers.IPProtocolUDP,
+		SrcIP:    s.getAddress(0).AsSlice(),
+		DstIP:    s.getAddress(1).AsSlice(),
+	}
+	for sequence := range uint32(30) {
+		number := sequence
+		if sequence > firstAbsent {
+			number += burstCount
 		}
-		for sequence := range uint32(30) {
-			frame := capturetest.BuildFrame(t, capturetest.NewEthernet(1, 2, layers.EthernetTypeIPv4), network,
-				&layers.UDP{SrcPort: 8888, DstPort: 8888}, gopacket.Payload(encodeHeartbeat(sequence)))
-			frame.Time = capturetest.StartTime + int64(sequence)*interval
-			if sequence < firstAbsent || sequence >= firstAbsent+absentCount {
-				s.addFrames(0, frame)
-			}
+		frame := capturetest.BuildFrame(t, capturetest.NewEthernet(1, 2, layers.EthernetTypeIPv4), network,
+			&layers.UDP{SrcPort: 8888, DstPort: 8888}, gopacket.Payload(encodeHeartbeat(number)))
+		frame.Time = capturetest.StartTime + int64(sequence)*interval
+		if sequence < firstAbsent || sequence >= firstAbsent+absentCount {
+			s.addFrames(0, frame)
 		}
-		instant := capturetest.StartTime + firstAbsent*interval
-		missing := s.observeHosts(timeline.Range{Start: instant, End: instant + 1})[0][0].TapMissing
-		if hasCause(missing, "both channels") != isNamed {
-			t.Errorf("with %d absent PDUs the tile lacks %+v", absentCount, missing)
-		}
+	}
+	instant := capturetest.StartTime + firstAbsent*interval
+	missing := s.observeHosts(timeline.Range{Start: instant, End: instant + 1})[0][0].TapMissing
+	if hasCause(missing, "both channels") != isNamed {
+		t.Errorf("with %d absent PDUs the tile lacks %+v", absentCount, missing)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
 
@@ -103,24 +102,4 @@ func (r *reader) succeedsWithout(message requiredMessage, required *requirement,
 		}
 	}
 	return false
-}
-
-// listAbsentFirstCalls returns the ranges from a trigger to its reply in which events lack a call that the handler makes
-// first, whatever its result. Both taps may have missed that exchange, on a flow whose next packet is yet to come.
-func (r *reader) listAbsentFirstCalls(events []wire.Event, callIndexes []int32) (spans []timeline.Range) {
-	for i := range events {
-		reply := &events[i]
-		if !reply.Outbound || reply.Call == nil || reply.From == deployment.UnknownComponent || reply.ConnectionError != wire.NoConnectionError {
-			continue
-		}
-		trigger := &events[callIndexes[i]]
-		for _, required := range r.getRequirements()[reply.From] {
-			for _, message := range required.FirstCalls {
-				if required.Trigger == trigger.Type && !canHoldMessage(events[callIndexes[i]:i], message) && !r.hasMoves(events) {
-					spans = append(spans, timeline.Range{Start: trigger.Time, End: reply.Time + 1})
-				}
-			}
-		}
-	}
-	return spans
 }

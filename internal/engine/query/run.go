@@ -180,7 +180,12 @@ func (r *hostReader) matchEvent(event *wire.Event) (stitch.Match, error) {
 	r.requireStart(run)
 	r.requireBlockHistory(run)
 	r.requireSolutions(run, timeline.TileAt(slices.Max(times)))
-	match.PossibleLoss, err = r.listPossibleLoss(times)
+	nearLoss, err := r.listPossibleLoss(times)
+	if err != nil {
+		return stitch.Match{}, err
+	}
+	unprovenLoss, err := r.listUnprovenLoss(run, timeline.Range{Start: slices.Min(times), End: slices.Max(times) + 1})
+	match.PossibleLoss = timeline.MergeRanges(append(nearLoss, unprovenLoss...))
 	r.discardDistantPeers(run, times)
 	return match, err
 }
