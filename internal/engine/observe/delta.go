@@ -68,7 +68,7 @@ func (o *Observer) Fingerprint() uint64 {
 	hash := xxhash.New()
 	_ = json.NewEncoder(hash).Encode([]any{ // cannot fail
 		deltaRevision, model.SolverRevision, o.model.Protocol, o.model.Deployment, o.model.Parameters.MaxActivation,
-		o.getNeighbours(), requirements, o.replyLimits,
+		o.getNeighbours(), requirements, o.getCaseRequirements(), o.replyLimits,
 	})
 	return hash.Sum64()
 }

@@ -220,7 +220,7 @@ func listProtocolsOfTypes(description *protocol.Description) map[wire.TypeIndex]
 	return protocols
 }
 
-// commonFilterRemedy is part of each cause of diagnoseRequirements, and of no other.
+// commonFilterRemedy is part of each cause of diagnoseRequirements and diagnoseCaseRequirements, and of no other.
 const commonFilterRemedy = "check that the capture filter of every host admits"
 
 // ConcernsAllHosts reports whether absent is the sign of a filter that every tap may have. Only the hosts whose rules

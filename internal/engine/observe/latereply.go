@@ -41,11 +41,16 @@ func (o *Observer) mayBeLateIn(reply *wire.Event, listEvents func(timeline.Tile)
 	if !o.MayBeLate(wire.UnknownType, reply) {
 		return false
 	}
-	events := listEvents(timeline.TileAt(reply.Call.Time))
+	call := findCall(listEvents(timeline.TileAt(reply.Call.Time)), reply)
+	return call == nil || o.MayBeLate(call.Type, reply)
+}
+
+// findCall returns the one of events, which are sorted, that is reply.Call, or nil.
+func findCall(events []wire.Event, reply *wire.Event) *wire.Event {
 	for i := sort.Search(len(events), func(i int) bool { return events[i].Time >= reply.Call.Time }); i < len(events) && events[i].Time == reply.Call.Time; i++ {
 		if events[i].ID == reply.Call.ID {
-			return o.MayBeLate(events[i].Type, reply)
+			return &events[i]
 		}
 	}
-	return true
+	return nil
 }

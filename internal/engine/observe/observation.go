@@ -66,7 +66,8 @@ func observeTile(r *reader, tile timeline.Tile) *indexedObservation {
 		r.missing = append(r.missing, r.convertCauses(r.host, tile, cause)...)
 	}
 	filterCause := r.diagnoseControlFilter(tile)
-	r.missing = append(r.missing, r.convertCauses(r.host, tile, filterCause, r.diagnoseOverlay(tile), r.diagnoseMovedReceiver(tile))...)
+	caseCause := r.diagnoseCaseRequirements(tile, decoded.Events)
+	r.missing = append(r.missing, r.convertCauses(r.host, tile, filterCause, caseCause, r.diagnoseOverlay(tile), r.diagnoseMovedReceiver(tile))...)
 	r.missing = append(r.missing, r.listOutages(tile)...)
 	observation.Resets = listResets(r.readMessages(tile).Signals)
 	relevant := r.selectRelevant(tile, events)

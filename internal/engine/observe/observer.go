@@ -126,8 +126,9 @@ type Observer struct {
 	protocolsOfType                 map[wire.TypeIndex][]int32
 	replyLimits                     []int64 // see findReplyLimits
 	// getRequirements returns, by component, the messages without which it does not succeed.
-	getRequirements func() [][]requirement
-	getLimits       func() *ledger.Limits
+	getRequirements     func() [][]requirement
+	getCaseRequirements func() [][]caseRequirement // by host
+	getLimits           func() *ledger.Limits
 	// getNeighbours returns, by host, the captured hosts with which the model lets it exchange messages.
 	getNeighbours func() [][]deployment.HostIndex
 }
@@ -149,6 +150,7 @@ func NewObserver(m *model.Model) *Observer {
 		protocolsOfType:       listProtocolsOfTypes(m.Protocol),
 		replyLimits:           findReplyLimits(m),
 		getRequirements:       sync.OnceValue(func() [][]requirement { return findRequirements(m) }),
+		getCaseRequirements:   sync.OnceValue(func() [][]caseRequirement { return findCaseRequirements(m) }),
 		getLimits:             sync.OnceValue(func() *ledger.Limits { return ledger.NewLimits(m) }),
 		getNeighbours:         sync.OnceValue(func() [][]deployment.HostIndex { return findNeighbours(m) }),
 	}

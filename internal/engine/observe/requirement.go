@@ -34,14 +34,19 @@ type requirementFinder struct {
 	stepCounts map[[2]string]int // by program and message
 }
 
-// findRequirements returns, by component, the requirements of its triggers that have any.
-func findRequirements(m *model.Model) [][]requirement {
+func newRequirementFinder(m *model.Model) requirementFinder {
 	finder := requirementFinder{m, map[[2]string]int{}}
 	for i := range m.Rules {
 		for step := range model.WalkSteps(m.Rules[i].Steps) {
 			finder.stepCounts[[2]string{m.Rules[i].GetProgram(), step.Message}]++
 		}
 	}
+	return finder
+}
+
+// findRequirements returns, by component, the requirements of its triggers that have any.
+func findRequirements(m *model.Model) [][]requirement {
+	finder := newRequirementFinder(m)
 	requirements := make([][]requirement, len(m.Deployment.Components))
 	for i := range m.Rules {
 		rule := &m.Rules[i]

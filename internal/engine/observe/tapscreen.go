@@ -73,7 +73,8 @@ func readOrdinaryTile(r *reader, tile timeline.Tile) *ordinaryTile {
 	pairs := r.pairEvents(tap.Events)
 	defer pairs.returnToPool()
 	isFaulty := r.diagnoseRequirements(tile, tap.Events, pairs.callIndexes) != "" || r.diagnoseControlFilter(tile) != "" ||
-		tested.diagnoseOneWayTraffic() != "" || r.lacksKindOfPeer(tile) || r.diagnoseMovedReceiver(tile) != ""
+		tested.diagnoseOneWayTraffic() != "" || r.lacksKindOfPeer(tile) || r.diagnoseMovedReceiver(tile) != "" ||
+		r.diagnoseCaseRequirements(tile, tap.Events) != ""
 	if isFaulty || len(selectUnreadable(r.missing)) > 0 {
 		return &ordinaryTile{}
 	}
