@@ -23,6 +23,8 @@ It runs only for a call without a reply. `precedesFirstDatagram` and `isSilent` 
 
 A hole that the account gives to another call left a doubt only on UDP, and only on an open connection. Generated variant 93907 showed the same on RaSTA, before a disconnection.
 
+A review of the result found one more path: a hole passed for a network loss whenever the sender's tap was *not covered*. Now that tap must hold the datagram (`TestReplyThatIsMissedWhileItsSenderHasNoCaptureMayBeAnswered`, which failed before).
+
 ## Lock holders
 
 An observation lists its inbound idle holes and located drops as `LostInputs`. The search and the lock index count them as lost uses, which gives 0.98.

@@ -131,7 +131,8 @@ func (s connectionScan) compareTiles(earlier, later timeline.Tile, read flow.Pac
 // isFirstDatagram reports whether sequence is one with which a restarted sender begins. unit is Connection.SequenceUnit.
 func isFirstDatagram(sequence, unit uint32) bool { return sequence/unit <= 1 }
 
-// isMissedBySender reports whether the tap of the peer is covered around an inbound hole, and lacks a part of that too.
+// isMissedBySender reports whether the tap of the peer lacks a part of an inbound hole too. On TCP it must also be covered around that, since
+// an RST suggests a loss in the network.
 func (r *reader) isMissedBySender(hole decode.Hole) bool {
 	var requests []ExchangeRequest
 	for tile := timeline.TileAt(hole.Span.Start - wire.MaxCopyDistance); tile <= timeline.TileAt(hole.Span.End+wire.MaxCopyDistance); tile++ {
@@ -146,7 +147,7 @@ func (r *reader) isMissedBySender(hole decode.Hole) bool {
 		parts = decode.SubtractSegments(parts, sent)
 		r.missing, isCovered = append(r.missing, exchange.Missing...), isCovered && len(exchange.Missing) == 0
 	}
-	return isCovered && len(parts) > 0
+	return (isCovered || hole.Flow.Transport != wire.TCP) && len(parts) > 0
 }
 
 // listIdleSpans returns the parts of span that lie in the idle holes of tile on the flow of s, merged.

@@ -177,3 +177,13 @@ func TestMissedCallOfAQuietFlowIsALostInput(t *testing.T) {
 		}
 	})
 }
+
+func TestReplyThatIsMissedWhileItsSenderHasNoCaptureMayBeAnswered(t *testing.T) {
+	t.Parallel()
+	for _, period := range []time.Duration{second, 25 * second} {
+		flow := quietFlow{codec: BinaryUDP, period: period, hasCalleeTap: true, taps: [4]Taps{2: SenderTap}}
+		site := flow.buildSite(t, nil)
+		site.RemoveRange(Timetable, 0, flow.getTime(5), timeline.NotCaptured)
+		checkMayBeAnswered(t, findStep(flow.explainJourney(site, quietTrain), "GetTrain"))
+	}
+}
