@@ -25,6 +25,8 @@ A hole that the account gives to another call left a doubt only on UDP, and only
 
 A review of the result found one more path: a hole passed for a network loss whenever the sender's tap was *not covered*. Now that tap must hold the datagram (`TestReplyThatIsMissedWhileItsSenderHasNoCaptureMayBeAnswered`, which failed before).
 
+An ICMP error for a later datagram also passed for a proof, although the callee can have replied before it stopped (variants 94165 and 98373, `TestRejectionOfALaterCallProvesNoAbsence`, which failed before).
+
 ## Lock holders
 
 An observation lists its inbound idle holes and located drops as `LostInputs`. The search and the lock index count them as lost uses, which gives 0.98.
@@ -61,7 +63,8 @@ A RaSTA silence is a missing channel only if it exceeds two of the connection's 
 
 - `kilnsim accuracy` on `full`, `storm`, `locks` and `host-reboot` (12 hosts, both applications, seeds 93001 and 93002, untuned): the same right and confident causes and links, and 63.65% instead of 63.75% complete.
   One run of each took 18 and 23 CPU seconds, new and old, on a loaded machine, which shows no cost but cannot resolve a small one.
-- Of the verdicts of 1,500 generated variants (seeds from 93000), 2.36% instead of 2.21% are ambiguous.
+- Of 1,500 generated variants (seeds from 93000, tuned on), 26 instead of 28 fail, and 2.43% instead of 2.21% of their verdicts are ambiguous. Of 4,000 others (from 95000), 61 failed before the last two corrections.
+  Bug 16.6 therefore stays open. Its largest kinds are a lossless timeout with both outcomes (13), an outcome or delivery that depends on the tile grid (12), and `clock_skew` after a missed first packet (8).
 - A delta has one more list, which is usually empty.
 - A datagram that the network lost is awaited until the callee's next one, if its caller shows no timeout. On a quiet flow, a live answer is partial that much longer.
 - A hole that is revealed only after a refusal does not lower the holder's confidence. The holder's flow is usually silent, so waiting for it would make every such live answer partial for 40 s.

@@ -22,8 +22,9 @@ type LastTimes struct {
 // around the call show the hole that holds it.
 func (s *replySearch) proveAbsence(lookup Lookup) Lookup {
 	call, deadline, knownHoleCount := s.call, s.getProofTime(), len(s.holes)
-	isRejectedLater := call.ID.Flow.Transport == wire.UDP && s.closeTime > s.getDeadline(call) // that ICMP error concerns another call
-	if s.isClosed || s.closeTime != 0 && !isRejectedLater || s.callerCloseTime > call.GetLatestReadTime()+maxSignalLead {
+	// An ICMP error that has not ended the call concerns another datagram, and the callee can have replied before it stopped.
+	hasCloseSignal := s.closeTime != 0 && call.ID.Flow.Transport != wire.UDP
+	if s.isClosed || hasCloseSignal || s.callerCloseTime > call.GetLatestReadTime()+maxSignalLead {
 		lookup.IsUnproved = s.hasHoleBefore(deadline)
 		return lookup
 	}

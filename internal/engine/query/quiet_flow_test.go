@@ -187,3 +187,16 @@ func TestReplyThatIsMissedWhileItsSenderHasNoCaptureMayBeAnswered(t *testing.T) 
 		checkMayBeAnswered(t, findStep(flow.explainJourney(site, quietTrain), "GetTrain"))
 	}
 }
+
+// timetable stops after a reply that every tap misses, and its host rejects the next call.
+func TestRejectionOfALaterCallProvesNoAbsence(t *testing.T) {
+	t.Parallel()
+	site, outer, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
+	journeys := listJourneys(5, second, 2*millisecond)
+	journeys[4].Taps[2] = NoTap
+	AddJourneys(outer, inner, journeys...)
+	next, at := Message{Type: "GetTrain", CallID: 5, Train: 5}, journeys[4].Time+100*millisecond
+	inner.RejectNext(at+millisecond, next)
+	inner.Send(at, Client, next, BothTaps)
+	checkMayBeAnswered(t, findStep(site.Explain(journeys[4].Time, journeys[4].Time+10*millisecond, selectTrain(4)), "GetTrain"))
+}
