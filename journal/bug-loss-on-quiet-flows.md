@@ -62,7 +62,9 @@ A RaSTA silence is a missing channel only if it exceeds two of the connection's 
 ## Cost, and what remains
 
 - `kilnsim accuracy` on `full`, `storm`, `locks` and `host-reboot` (12 hosts, both applications, seeds 93001 and 93002, untuned): the same right and confident causes and links, and 63.65% instead of 63.75% complete.
-  One run of each took 18 and 23 CPU seconds, new and old, on a loaded machine, which shows no cost but cannot resolve a small one.
+  That build lacked the later corrections, the limits by type for late replies, and the diagnosis of a filter.
+- 100 failure queries of `storm` 93003 on one core, five alternating runs on a loaded machine: 1.36 to 1.69 CPU seconds before (median 1.53), and 1.40 to 1.52 with that build (1.48). In later code, everything after the first commit
+  gave 1.54 to 1.77 (1.57) against 1.35 to 1.80 (1.57). Three runs on all cores had been slower with the fix (1.5 to 1.9 against 1.3 to 1.7). The encoding of deltas was not timed. `possible_loss` is on 187 traces instead of 184.
 - Of 1,500 generated variants (seeds from 93000, tuned on), 26 instead of 28 fail, and 2.43% instead of 2.21% of their verdicts are ambiguous. Of 4,000 others (from 95000), 61 failed before the last two corrections.
   Bug 16.6 therefore stays open. Its largest kinds are a lossless timeout with both outcomes (13), an outcome or delivery that depends on the tile grid (12), and `clock_skew` after a missed first packet (8).
 - A delta has one more list, which is usually empty.
