@@ -90,13 +90,13 @@ func (r *replayer) markRecovered() {
 }
 
 // isSuperseded reports whether the later of two attempts overcame the failure of call, whatever its own reply: it reached the callee
-// after a failed connection, or it is a retry that the rule lacks and got another kind of reply.
+// after a failed or closed connection, or it is a retry that the rule lacks and got another kind of reply.
 func (r *replayer) isSuperseded(call, later int) bool {
 	reply, event := r.details[later].reply, r.steps[call].Event
 	if reply == NoStep || r.findFailure(later) != reply {
 		return false
 	}
-	return event != nil && event.IsConnectionAttempt() || r.details[later].instruction == r.details[call].instruction &&
+	return event != nil && (event.IsConnectionAttempt() || r.steps[call].Aborted) || r.details[later].instruction == r.details[call].instruction &&
 		lattice.IsRetry(r.details[later].iteration) && r.steps[reply].Type != r.steps[r.findFailure(call)].Type
 }
 

@@ -310,3 +310,25 @@ func TestUnnamedFailSafeValueNextToTheOnlyOtherValueIsNoRetry(t *testing.T) {
 		}
 	})
 }
+
+func TestRefusalOfAResentCallSupersedesItsAbortedAttempt(t *testing.T) {
+	move := newMoveStep("Move", 900, 100)
+	move.Outcomes = append(move.Outcomes, model.Outcome{Reply: model.AbortedOutcome, Count: 100})
+	move.Cases = []model.Case{{When: "Blocked", Steps: programtest.NewRefusal()}}
+	h := newOriginHost(t, func(front, _ *model.Rule) {
+		front.Count, front.Steps = 1000, []model.Step{{
+			Operation: model.Loop, MaxIterations: 2, Branches: [][]model.Step{{move}}, Decisions: []model.Decision{
+				{Previous: "Moved", Iteration: 1, Counts: []int{800, 0}},
+				{Failed: true, Previous: model.AbortedOutcome, Iteration: 1, Counts: []int{0, 100}},
+			},
+		}, newExitStep(newDecision(true, model.AbortedOutcome, 10, 10), newDecision(false, "Moved", 0, 800)), programtest.NewReply("Granted")}
+	})
+	trigger := h.addEvent(0, request, nil, 7)
+	abort := &h.events[h.addEvent(400, moved, h.addEvent(200, movePoint, nil, 7)).ID.Sequence]
+	abort.Type, abort.ConnectionError = wire.UnknownType, wire.ConnectionAborted
+	h.addEvent(1600, blocked, h.addEvent(600, movePoint, nil, 7))
+	run := h.findRun(t, h.addEvent(1800, refused, trigger))
+	if cause := run.Steps[len(run.Steps)-1].Cause; !run.Steps[1].Recovered || cause != 4 {
+		t.Errorf("the aborted call has Recovered %v, and the cause is step %d, expected true and 4", run.Steps[1].Recovered, cause)
+	}
+}

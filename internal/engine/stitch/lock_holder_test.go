@@ -2,6 +2,7 @@ package stitch
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -200,5 +201,31 @@ func TestAcquisitionThatAHotStandbyMirrorsIsStatedOnThePrimary(t *testing.T) {
 		}
 		f.addUseOnGamma(requestType, 1)
 		expectHolder(t, "an equal acquisition on the standby", f.describeLinks(t, f.addRelayedCall(7, 9, refusedType)), "1", confidence)
+	}
+}
+
+func TestAcquisitionThatTimedOutHoldsTheLockUnlessAnotherDoes(t *testing.T) {
+	addTimeout := func(f *fixture, owner uint64) {
+		order := f.newKeyedMessage(desk, beta, noticeType, 7, owner)
+		order.Type, f.model.Types = wire.TypeIndex(len(testTypes)), append(slices.Clip(testTypes), wire.Type{Name: "Order", Kind: wire.KindEvent, Fields: testFields})
+		call := f.startRun(beta, order).addStep(0, f.newMessage(beta, beta, requestType))
+		call.TimedOut, call.Fields = true, order.Fields
+	}
+	addAcquisition := func(f *fixture, owner uint64) { f.addRelayedCall(7, owner, doneType) }
+	addRelease := func(f *fixture, owner uint64) { f.startRun(beta, f.newKeyedMessage(desk, beta, noticeType, 7, owner)) }
+	for name, test := range map[string]struct {
+		addHistory         func(*fixture)
+		holder, confidence string
+	}{
+		"alone":            {func(f *fixture) { addTimeout(f, 2) }, "2", "0.90"},
+		"after a release":  {func(f *fixture) { addAcquisition(f, 1); addRelease(f, 1); addTimeout(f, 2) }, "2", "0.90"},
+		"behind a holder":  {func(f *fixture) { addAcquisition(f, 1); addTimeout(f, 2) }, "1", "1.00"},
+		"before a holder":  {func(f *fixture) { addTimeout(f, 2); addAcquisition(f, 1) }, "1", "1.00"},
+		"with another one": {func(f *fixture) { addTimeout(f, 2); addTimeout(f, 3) }, "2", "0.45"},
+	} {
+		f := newLockFixture()
+		test.addHistory(f)
+		f.count += 1000
+		expectHolder(t, name, f.describeLinks(t, f.addRelayedCall(7, 9, refusedType)), test.holder, test.confidence)
 	}
 }

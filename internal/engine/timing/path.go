@@ -162,8 +162,8 @@ func (b *pathBuilder) findAwaitedCall(node *trace.Node, receiveTime trace.Time) 
 		if isFailed && (sibling.Time >= receiveTime || int64(node.Time-receiveTime) > b.steps[getRule(node)].longDelay) {
 			return sibling
 		}
-		if !b.steps[getRule(sibling)].isConcurrent {
-			break // it followed every earlier call
+		if isEvent := sibling.Step != nil && sibling.Step.Kind == trace.KindEvent; !isEvent && !b.steps[getRule(sibling)].isConcurrent {
+			break // it followed every earlier call, and its sender awaited it
 		}
 	}
 	return nil

@@ -26,6 +26,7 @@ type Profile struct {
 type stepProfile struct {
 	medianDelay, longDelay int64
 	isConcurrent           bool
+	message, receiverClass string
 }
 
 // NewProfile returns the Profile of source.
@@ -38,7 +39,7 @@ func NewProfile(source *model.Model) *Profile {
 			if !step.IsMessage() {
 				continue
 			}
-			p.steps[step.Name] = stepProfile{step.Delay.Percentile(50), step.Delay.Percentile(99), isConcurrent[step]}
+			p.steps[step.Name] = stepProfile{step.Delay.Percentile(50), step.Delay.Percentile(99), isConcurrent[step], step.Message, step.To}
 		}
 		if rule.Count >= minActivationCount && !rule.IsProxy {
 			p.usualSteps[rule] = appendUsualSteps(nil, rule.Steps, rule.Count)
@@ -87,13 +88,30 @@ func (p *Profile) listAbsentSteps(tree *trace.Tree) (absent []trace.AbsentStep) 
 		if !isListed || len(node.Children) == 0 && (trigger.Outcome != "" || trigger.Label == trace.Observed && isReceiptEstimated(node)) {
 			continue
 		}
-		for _, step := range p.usualSteps[p.model.FindComponentRule(component, trigger.Type)] {
-			if len(absent) < maxAbsentCount && !slices.ContainsFunc(node.Children, func(child *trace.Node) bool { return getRule(child) == step.Name }) {
+		for _, step := range p.listUnsentSteps(p.usualSteps[p.model.FindComponentRule(component, trigger.Type)], node.Children) {
+			if len(absent) < maxAbsentCount {
 				absent = append(absent, trace.AbsentStep{Parent: trigger.ID, Rule: step.Name, Type: step.Message})
 			}
 		}
 	}
 	return absent
+}
+
+// listUnsentSteps returns those of usual that none of sent stands for. The case of a failure often repeats a usual step under another name.
+func (p *Profile) listUnsentSteps(usual []*model.Step, sent []*trace.Node) (unsent []*model.Step) {
+	for _, step := range usual {
+		if !slices.ContainsFunc(sent, func(child *trace.Node) bool { return getRule(child) == step.Name }) {
+			unsent = append(unsent, step)
+		}
+	}
+	for _, child := range sent {
+		name, source := getRule(child), p.steps[getRule(child)]
+		index := slices.IndexFunc(unsent, func(step *model.Step) bool { return step.Message == source.message && step.To == source.receiverClass })
+		if index >= 0 && !slices.ContainsFunc(usual, func(step *model.Step) bool { return step.Name == name }) {
+			unsent = slices.Delete(unsent, index, index+1)
+		}
+	}
+	return unsent
 }
 
 // getRule returns the rule of node, which is empty if every tap missed it.

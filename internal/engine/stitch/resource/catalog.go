@@ -65,6 +65,12 @@ func newUse(run *infer.Run, request int) use {
 	return use{run, request, reply}
 }
 
+// isUnanswered reports whether the request was sent and timed out, and its run does not show how the receiver replied.
+func (u use) isUnanswered() bool {
+	request := &u.run.Steps[u.request]
+	return u.reply == infer.NoStep && request.TimedOut && !request.IsUnsent
+}
+
 // ListConflicts returns the conflicts that the failure at index of run, which is on host, can be. It omits those whose
 // key the run does not show.
 func (c *Catalog) ListConflicts(host deployment.HostIndex, run *infer.Run, index int) (conflicts []*Conflict) {

@@ -24,6 +24,8 @@ const (
 	maxUnknownKeyCount = 16
 	// lostUseOdds are added to missedUseOdds if the captures lack a request that can have replaced the holder.
 	lostUseOdds = 0.02
+	// lateGrantConfidence is the most that is stated for a holder whose request timed out, and has no reply.
+	lateGrantConfidence = 0.9
 	// replicationProbability is the probability that a lock stays held when its component moves to another host.
 	replicationProbability = 0.9
 	// releasedElsewhereFactor applies to a holder that released the lock on another host, and has no successor.
@@ -45,6 +47,7 @@ type lockUse struct {
 type lockHistory struct {
 	acquisitions, releases []lockUse
 	unknown                []lockUse // the acquisitions whose key no packet shows
+	unanswered             []lockUse // the requests for the lock that timed out
 	isShared               bool      // several owners can hold one key
 }
 
@@ -160,11 +163,15 @@ func (c *Conflict) scanUses(history History, start *int64, maxSkew int64, uses *
 			}
 			found.earliest -= maxSkew
 			found.latest += maxSkew
+			isUnanswered := isAcquisition && !c.catalog.matchesAny(c.Resource.Acquisitions, candidate)
 			switch {
-			case found.key.Present != c.key.Present && isAcquisition:
+			case found.key.Present != c.key.Present && isAcquisition && !isUnanswered:
 				uses.unknown = append(uses.unknown, found)
 				continue
 			case found.key.Present != c.key.Present || !slices.Contains(keys, found.key.Number):
+				continue
+			case isUnanswered:
+				uses.unanswered = append(uses.unanswered, found)
 				continue
 			case isAcquisition:
 				uses.acquisitions = append(uses.acquisitions, found)
@@ -248,6 +255,9 @@ func (c *Conflict) chooseHolder(uses *lockHistory, now instant) []Reason {
 		totalWeight += holderWeight // it may be waiting for a holder whose acquisition precedes the search
 	}
 	confidence := holderWeight / totalWeight
+	if late, lateWeight := c.chooseLateHolder(uses, now); float64(lateWeight*(1-holderWeight)) > holderWeight {
+		holder, confidence = late, lateWeight*(1-holderWeight)
+	}
 	keyless := c.catalog.keyless[c.Resource.Name]
 	isUnknownHolder := func(unknown lockUse) bool { return unknown.estimate < now.estimate && uses.followsKnownUses(unknown) }
 	candidates := slices.DeleteFunc(slices.Clone(uses.unknown), func(unknown lockUse) bool { return !isUnknownHolder(unknown) })
@@ -261,6 +271,19 @@ func (c *Conflict) chooseHolder(uses *lockHistory, now instant) []Reason {
 		confidence *= unknownKeyConfidence
 	}
 	return []Reason{{holder.run, holder.request, confidence * holder.getConfidence() * c.estimateReliability(), holder.history}}
+}
+
+// chooseLateHolder returns the first unanswered request that can hold the lock at now, or nil, with its probability if no known acquisition does.
+func (c *Conflict) chooseLateHolder(uses *lockHistory, now instant) (holder *lockUse, probability float64) {
+	holderWeight, totalWeight := 0.0, 0.0
+	for index := range uses.unanswered {
+		candidate := &uses.unanswered[index]
+		weight := c.estimateHold(candidate, uses, now)
+		if totalWeight += weight; weight > holderWeight || weight > 0 && weight == holderWeight && candidate.estimate < holder.estimate {
+			holder, holderWeight = candidate, weight
+		}
+	}
+	return holder, lateGrantConfidence * holderWeight / max(totalWeight, 1)
 }
 
 // followsKnownUses reports whether unknown is later than every use that proves the state of the lock.

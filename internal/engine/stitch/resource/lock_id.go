@@ -87,13 +87,15 @@ func (c *Catalog) AddLockIDs(locks map[LockID]bool, run *infer.Run) {
 	}
 }
 
-// findLockUse reports whether the step at index of run acquires or releases a lock of the given kind.
+// findLockUse reports whether the step at index of run acquires or releases a lock of the given kind. The lock can also have
+// granted a request after its timeout.
 func (c *Catalog) findLockUse(lock *model.Resource, run *infer.Run, index int) (candidate use, isAcquisition, isUse bool) {
 	step := &run.Steps[index]
 	if step.Kind == wire.KindReply || step.To == deployment.UnknownComponent || c.model.Deployment.Components[step.To].Class != lock.Class {
 		return candidate, false, false
 	}
 	candidate = newUse(run, index)
-	isAcquisition = c.matchesAny(lock.Acquisitions, candidate)
+	isAcquisition = c.matchesAny(lock.Acquisitions, candidate) || candidate.isUnanswered() && slices.ContainsFunc(lock.Acquisitions,
+		func(pattern model.ResourceUse) bool { return pattern.Message == c.getTypeName(step) }) && !c.matchesAny(lock.Releases, candidate)
 	return candidate, isAcquisition, isAcquisition || c.matchesAny(lock.Releases, candidate)
 }
