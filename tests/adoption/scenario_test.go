@@ -58,6 +58,7 @@ type scenario struct {
 	untraced             []string // classes without spans
 	structureName        string   // default: structure.yaml
 	structure            string
+	addedMessages        string // lines that extend the messages of protocolText
 	// edits changes the deployment from which the model is built. It may be nil.
 	edits        *strings.Replacer
 	meanInterval time.Duration // of the requests in production; default: 10 ms
@@ -91,7 +92,7 @@ func (s scenario) explainRequests(t *testing.T) *outcome {
 	profiled := &execution{site: site, handlers: s.profiled, random: rand.New(rand.NewPCG(1, 1))}
 	profiled.sendRequests(20*time.Millisecond, 10*time.Second)
 	files := learn.Files{
-		Protocol:   inputtest.WriteFile(t, "protocol.yaml", protocolText),
+		Protocol:   inputtest.WriteFile(t, "protocol.yaml", protocolText+s.addedMessages),
 		Deployment: inputtest.WriteFile(t, "deployment.yaml", cmp.Or(s.edits, strings.NewReplacer()).Replace(s.formatDeployment())),
 		Profiles:   []string{inputtest.WriteFile(t, "profile.json", string(profiled.encodeSpans(t, s.untraced...)))},
 	}

@@ -71,11 +71,9 @@ func TestCalibrationBelowAHiddenTimeout(t *testing.T) {
 		runKilnsim(t, append([]string{"simulate", "--hosts", "12", "--host-rate", "300", "--queries", "30", "--profile-messages", "30000",
 			"--output", directory}, flags...)...)
 		wrong := measureAccuracy(t, directory)[0].Accuracy.Metrics[score.ConfidentCausesWrong]
-		testutil.ExpectFailure(t, "confident-outage-causes", func(t testing.TB) {
-			if wrong.Count > 0 {
-				t.Errorf("%v: %s is %v, expected none", flags, score.ConfidentCausesWrong, wrong)
-			}
-		})
+		if wrong.Count > 0 || wrong.Total < 12 {
+			t.Errorf("%v: %s is %v, expected none of at least 12", flags, score.ConfidentCausesWrong, wrong)
+		}
 	}
 }
 

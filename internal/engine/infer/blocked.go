@@ -120,7 +120,7 @@ func (p *problem) mayLackWrite(run int) bool {
 	for _, edge := range p.assignment.Lattices[run].Path {
 		switch label := p.labels[run][edge]; {
 		case label == nil || label.Action == lattice.Start:
-		case label.Action == lattice.Deviate || label.Action == lattice.Omit || label.Action == lattice.Expire:
+		case label.Action == lattice.Deviate || label.Action == lattice.Omit || label.Action == lattice.Expire || isUnsent(label):
 			return true
 		case label.Action == lattice.Suspend:
 			return label.Latest <= p.window.Horizon

@@ -21,7 +21,8 @@ type delayClass struct {
 // sample is a delay on a probable edge.
 type sample struct {
 	delay.Sample
-	component, interval int32
+	component, interval  int32
+	isFailure, isOverdue bool
 }
 
 // calibration is the memory of calibrateDelays.
@@ -51,6 +52,15 @@ func (p *problem) findInterval(label *lattice.Label) int {
 	return lattice.FindInterval(p.window.Events[label.Event].Time - label.Timing.Delay())
 }
 
+// removeTimeoutSamples removes the overdue failures from samples, since their delay can be a timeout that the model lacks. It keeps them
+// if other messages are overdue too, or if a connection has failed, which resumes all its callers at once.
+func (p *problem) removeTimeoutSamples(samples []sample) []sample {
+	if p.window.HasFailedConnection() || slices.ContainsFunc(samples, func(s sample) bool { return s.isOverdue && !s.isFailure }) {
+		return samples
+	}
+	return slices.DeleteFunc(samples, func(s sample) bool { return s.isOverdue })
+}
+
 // drawSamples selects edges in proportion to their posterior: the best paths alone would understate the spread.
 func (p *problem) drawSamples(samples []sample) []sample {
 	mass := float32(0.5)
@@ -61,7 +71,9 @@ func (p *problem) drawSamples(samples []sample) []sample {
 				if mass >= 1 {
 					mass--
 					measured := delay.Sample{Chain: label.Timing.Chain(), Delay: label.Timing.Delay()}
-					samples = append(samples, sample{measured, int32(label.Program.ComponentPosition), int32(p.findInterval(label))})
+					samples = append(samples, sample{
+						measured, int32(label.Program.ComponentPosition), int32(p.findInterval(label)), label.Instruction.Failure, label.Program.IsOverdue(measured.Delay),
+					})
 				}
 			}
 		}
@@ -91,7 +103,7 @@ func (c *calibration) fitSelected(start delay.Condition, maxCount int, isSelecte
 // longer than assumed that the lattices lack candidates.
 func (p *problem) calibrateDelays() bool {
 	c := &p.calibration
-	c.samples = p.drawSamples(c.samples[:0])
+	c.samples = p.removeTimeoutSamples(p.drawSamples(c.samples[:0]))
 	c.hasCongestion = false
 	if len(c.samples) < minCalibrationSamples {
 		return false

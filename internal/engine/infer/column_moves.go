@@ -19,7 +19,7 @@ const (
 	templateListCount   = 32
 	// maxTemplates bounds the templates of one list.
 	maxTemplates = 8
-	shapeFields  = 9
+	shapeFields  = 10
 	noteFields   = 12
 	// maxMoves bounds the moves that a decoder accepts for one tile.
 	maxMoves = 1 << 24
@@ -242,6 +242,7 @@ func (c *columnCoder) codeNewShape(value shape) (result shape) {
 	result.to = c.requireRange("receiver", codeField(6, value.to, predicted.to), sameAsEvent, len(c.library.Model.Deployment.Components))
 	result.outcome = c.requireRange("outcome", codeField(7, value.outcome, predicted.outcome), sameAsEvent, len(c.library.Model.Types))
 	result.iteration = uint8(codeField(8, int32(value.iteration), 0))
+	result.failsByValue = c.codeFlag(&models[9], value.failsByValue)
 	return result
 }
 

@@ -10,7 +10,8 @@
 //     competing calls are open, and earlier ones from which a long run can reach it. Package program links the rules
 //     for the components and peers that the packets show. Each tile is indexed once for its three windows (tilecache.go).
 //  2. Lattices (build.go, package lattice). A beam search executes the handler of each trigger over the window and
-//     records its legal runs, scored by branch probabilities, delays, field values and receivers.
+//     records its legal runs, scored by branch probabilities, delays, field values and receivers. A run that
+//     fails can also have failures that its rules lack (unprofiled.go, downtime.go and silent.go in package lattice).
 //  3. Calibration (calibrate.go, faults.go, associate.go, order.go). The probable edges fit the tile's own delays,
 //     fault rates, key functions and service order, which rescore the lattices.
 //  4. Assignment (search.go, package assign). Prices on events couple the lattices. Each takes its best path, and

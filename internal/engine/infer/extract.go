@@ -39,6 +39,15 @@ type move struct {
 	edge             int32 // of the lattice, while a tile is solved
 	action           lattice.Action
 	depth, iteration uint8
+	failsByValue     bool // as lattice.Label.FailsByValue
+}
+
+// getType returns the type of the message of m, which must have an instruction.
+func (m *move) getType() wire.TypeIndex {
+	if m.instruction.Operation == program.Reply && m.outcome >= 0 {
+		return m.outcome
+	}
+	return m.instruction.Type
 }
 
 // alternative is an Alternative. Its rule is that of instruction, or else of program, or else UnmodeledRule.
@@ -158,6 +167,7 @@ func (p *problem) appendMoves(moves []move, run int, path []int32) []move {
 			next.to = label.To
 			next.outcome = label.Outcome
 			next.edge = edge
+			next.failsByValue = label.FailsByValue
 			next.action = label.Action
 			next.depth = label.Depth
 			next.iteration = label.Iteration
@@ -226,7 +236,7 @@ func (p *problem) extractPartialRun(run int) partialRun {
 
 // mayHaveFailed reports whether a move is a failure or ends in one.
 func (p *problem) mayHaveFailed(m *move) bool {
-	return m.action == lattice.Expire || m.action == lattice.Abort ||
+	return m.action == lattice.Expire || m.action == lattice.Abort || m.failsByValue ||
 		m.instruction != nil && (m.instruction.Failure || p.isFailedOutcome(m.outcome)) ||
 		m.event != nil && p.isOrGetsFailure(&p.window.Events[m.index])
 }
@@ -309,6 +319,7 @@ func (p *problem) storeMove(source *move, stored *storedMove) {
 	stored.to = int32(source.to)
 	stored.outcome = int32(source.outcome)
 	stored.action = source.action
+	stored.failsByValue = source.failsByValue
 	stored.depth = source.depth
 	stored.iteration = source.iteration
 	stored.event = noEvent

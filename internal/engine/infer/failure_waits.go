@@ -2,6 +2,7 @@ package infer
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"kilntrace/internal/engine/infer/delay"
@@ -20,6 +21,8 @@ const (
 	maxFailureModes = 2
 	// maxDelayToSpread is the greatest ratio of the median of some hidden steps to their interquartile range.
 	maxDelayToSpread = 6
+	// spreadErrorScore is the standard error of the logarithm of an interquartile range, times the root of its sample count.
+	spreadErrorScore = 17 * logspace.Bit / 10
 	// enclosingTimeoutScore is the log odds that a hidden call times out before a stuck call under it does.
 	enclosingTimeoutScore = -4 * logspace.Bit
 )
@@ -29,7 +32,8 @@ type waitFit struct {
 	site    *callSite
 	timeout delay.Ticks
 	// score is the log likelihood of the waits, relative to unrelated times.
-	score logspace.Score
+	// standardError is that of score, since the spread of the waits is estimated from the same samples.
+	score, standardError logspace.Score
 	// unmatched holds the failures that no call precedes by timeout.
 	unmatched   []*wire.Event
 	isEnclosing bool // the site is a hidden call around a stuck one
@@ -159,7 +163,7 @@ func (t *timeoutSearch) fitSites(sites []*callSite, failures []*wire.Event) (fit
 		}
 		if fit := t.fitWait(site, calls, failures); fit.timeout > 0 {
 			if fit.isEnclosing = isEnclosing; isEnclosing && len(site.stuckRanges) == 0 {
-				fit.score += enclosingTimeoutScore
+				fit.score += enclosingTimeoutScore - fit.standardError
 			}
 			fits = append(fits, fit)
 		}
@@ -236,5 +240,6 @@ func (t *timeoutSearch) fitWait(site *callSite, calls []openCall, failures []*wi
 	// A wait that varies far less than the hidden steps before the call has not started with that call.
 	spread := max(errors[count*3/4]-errors[count/4], hiddenDelays[count/2]/maxDelayToSpread) + reactionDelay/4
 	fit.site, fit.timeout, fit.score = site, timeout, logspace.Score(count)*logspace.Log(float64(maxNeighborRadius)/float64(spread))
+	fit.standardError = logspace.Score(float64(spreadErrorScore) * math.Sqrt(float64(count)))
 	return fit
 }

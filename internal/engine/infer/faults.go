@@ -85,7 +85,7 @@ func (p *problem) calibrateAborts() {
 func (p *problem) visitAborts(visit func(run, edge int, callee deployment.ComponentIndex)) {
 	for run, labels := range p.labels {
 		for edge, label := range labels {
-			if label != nil && label.Action == lattice.Abort {
+			if label != nil && label.Action == lattice.Abort && !label.IsDowntime {
 				visit(run, edge, label.To)
 			}
 		}

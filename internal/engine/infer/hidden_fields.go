@@ -96,7 +96,7 @@ func (r *replayer) inferFields() {
 func (r *replayer) bindFields(index int, cells []cell) {
 	f := &r.fields
 	if instruction := r.details[index].instruction; instruction != nil {
-		for _, binding := range instruction.Bindings {
+		for _, binding := range instruction.GetBindings(r.steps[index].Type) {
 			if binding.Slot != program.NoSlot && binding.Field < len(cells) {
 				cells[binding.Field] = f.bindSent(f.findSlot(r.steps[index].Parent, binding.Slot), cells[binding.Field], &binding)
 			}

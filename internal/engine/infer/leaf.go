@@ -29,17 +29,7 @@ func findLeafReply(handler *program.Program, trigger, reply *wire.Event) *progra
 	if reply == nil || reply.Origin == wire.Lost || reply.EffectiveTime < trigger.EffectiveTime {
 		return nil
 	}
-	return findMessage(handler, reply.Type)
-}
-
-// findMessage returns the first instruction of handler that sends messageType, or nil.
-func findMessage(handler *program.Program, messageType wire.TypeIndex) *program.Instruction {
-	for _, instruction := range handler.Messages {
-		if instruction.Type == messageType {
-			return instruction
-		}
-	}
-	return nil
+	return handler.FindReply(reply.Type)
 }
 
 // findLeafRun returns the run of event if that is a leaf, and otherwise nil.
@@ -126,7 +116,7 @@ func (p *problem) isLeaf(trigger *lattice.Event, handler *program.Program) bool 
 	}
 	reply := &p.window.Events[trigger.Partner]
 	if reply.Origin != wire.Lost && reply.Time > trigger.Time {
-		return findMessage(handler, reply.Type) != nil // as findLeafReply, without reading the wire events
+		return handler.FindReply(reply.Type) != nil // as findLeafReply, without reading the wire events
 	}
 	return findLeafReply(handler, trigger.Source, reply.Source) != nil
 }

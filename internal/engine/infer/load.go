@@ -49,7 +49,7 @@ func (a *assembly) loadPart(source *decisions, stored *storedRun) (part, error) 
 func (a *assembly) loadMove(source *decisions, stored *storedMove, triggerReply *wire.Event) (result move, err error) {
 	result = move{
 		to: deployment.ComponentIndex(stored.to), outcome: wire.TypeIndex(stored.outcome), confidence: confidenceLevels[stored.confidence],
-		index: stored.event.index, action: stored.action, depth: stored.depth, iteration: stored.iteration,
+		index: stored.event.index, action: stored.action, depth: stored.depth, iteration: stored.iteration, failsByValue: stored.failsByValue,
 	}
 	result.program, result.instruction = stored.resolveRule(source.host)
 	if stored.note != 0 {

@@ -6,6 +6,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
 
@@ -177,13 +178,38 @@ func (s *scope) scanBackward(found []*wire.Event, event *wire.Event, causes []pr
 					continue
 				}
 			}
-			found = append(found, candidate)
+			if found = append(found, candidate); timeout > 0 {
+				if found, err = s.appendBurst(found, candidate); err != nil {
+					return nil, err
+				}
+			}
 			count++
 			if count >= minCauses && distance > typicalReach || count == maxCauses {
 				return found, nil
 			}
 			// What is much earlier than a possible cause is improbable.
 			reach = min(reach, profiledReach, max(typicalReach, 4*distance+int64(2*time.Millisecond)))
+		}
+	}
+	return found, nil
+}
+
+// appendBurst appends the calls that a fanout can have sent before call. The run of a timer starts with the first, however that ended.
+func (s *scope) appendBurst(found []*wire.Event, call *wire.Event) ([]*wire.Event, error) {
+	if !call.Outbound || !s.host.CanStartRun(call) || !s.host.CanFanOut(call) {
+		return found, nil
+	}
+	receivers := []deployment.ComponentIndex{call.To}
+	for tile := timeline.TileAt(call.Time); tile >= timeline.TileAt(call.Time-competingCallDistance); tile-- {
+		events, err := s.readTile(tile)
+		if err != nil {
+			return nil, err
+		}
+		for index := findFirstEvent(events, call.Time+1) - 1; index >= 0 && call.Time-events[index].Time <= competingCallDistance; index-- {
+			s.scanBudget--
+			if other := &events[index]; other.Outbound && isSameKind(other, call) && !slices.Contains(receivers, other.To) {
+				found, receivers = append(found, other), append(receivers, other.To)
+			}
 		}
 	}
 	return found, nil

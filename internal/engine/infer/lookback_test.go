@@ -6,6 +6,7 @@ import (
 
 	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/model"
+	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
 
@@ -49,4 +50,23 @@ func TestPromptCallAfterATimeoutJoinsItsRun(t *testing.T) {
 	h.addEvent(601_400, free, h.addEvent(600_400, check, nil))
 	h.addEvent(1_101_600, moved, h.addEvent(601_600, movePoint, nil, 7))
 	h.expectRun(t, "Request Move:timeout Check Free Move Moved Gossip", trigger, call, h.addEvent(1_101_800, gossip, nil))
+}
+
+// The first call of the fanout is answered at once, so only its burst joins it to the event that follows the timeout.
+func TestEventAfterTheTimeoutOfATimersFanoutJoinsItsRun(t *testing.T) {
+	h := newEditedHost(t, func(source *model.Model, steps []model.Step) []model.Step {
+		source.Types = append(source.Types, wire.Type{Name: "timer:tick", Kind: wire.KindTimer})
+		source.Deployment.Components = append(source.Deployment.Components, deployment.Component{Name: "second-point", Class: "Point", Host: "b"})
+		move := steps[1]
+		move.Fields, move.FanoutAll, move.Timeout = nil, true, int64(900*time.Millisecond)
+		move.Cases = []model.Case{{When: "timeout", Steps: []model.Step{{Operation: model.Send, Name: "Gossip", Message: "Gossip", To: "Client", Delay: move.Delay}}}}
+		source.Rules = append(source.Rules, model.Rule{Class: "Front", Trigger: "timer:tick", Count: 400, Steps: []model.Step{move}})
+		return keepOnlyReply(source, steps)
+	})
+	first, second := h.addEvent(1000, movePoint, nil), h.addEvent(1005, movePoint, nil)
+	h.events[second.ID.Sequence].To, second.To = point+1, point+1
+	h.addEvent(1400, moved, first)
+	alarm := h.addEvent(901_200, gossip, nil)
+	h.events[alarm.ID.Sequence].To, alarm.To = client, client
+	h.expectRun(t, "(timer:tick) Move Moved Move:timeout Gossip", alarm, first, second)
 }

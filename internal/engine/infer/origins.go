@@ -43,7 +43,7 @@ func (p *problem) hashFailure(label *lattice.Label) uint64 {
 	if label == nil || label.Instruction == nil || label.Action == lattice.Suspend || label.Action == lattice.Omit {
 		return 0
 	}
-	isFailure := label.Instruction.Failure || label.Action == lattice.Expire || label.Action == lattice.Abort ||
+	isFailure := label.Instruction.Failure || label.FailsByValue || label.Action == lattice.Expire || label.Action == lattice.Abort ||
 		p.isFailedOutcome(label.Outcome)
 	for index := label.FindCall(); index != assign.None && !isFailure; index = p.window.Events[index].Next {
 		isFailure = p.window.HasFailed(index, label)
@@ -179,6 +179,10 @@ func (e *estimate) addVotes(votes []originVote, moves []move, probability float6
 				}
 			} else if failure != origin && r.mayHaveOtherPeriod(origin) {
 				next.maxConfidence = unknownConfidence
+			} else if e.mayBeHiddenTimeout(origin) {
+				next.maxConfidence = hiddenTwinConfidence
+			} else if r.isAssumedAbort(origin) {
+				next.maxConfidence = weakGuessConfidence
 			} else if r.mayBeEnclosed(origin) {
 				next.maxConfidence = enclosedTimeoutConfidence
 			}
@@ -243,6 +247,12 @@ func (r *replayer) isGuess(origin int) bool {
 	return step.Failure && !instruction.IsProfiled
 }
 
+// isAssumedAbort reports whether origin is the abort of a hidden call, and the profile has no abort at all.
+func (r *replayer) isAssumedAbort(origin int) bool {
+	step := &r.steps[origin]
+	return step.Aborted && step.Event == nil && !step.IsUnsent && !r.details[origin].instruction.HiddenAbort.Score.IsPossible()
+}
+
 // mayHaveOtherPeriod reports whether origin is a revealed timeout in the run of a timer. Any wait that differs from it by whole periods
 // is as common, and gives the later failure to another firing.
 func (r *replayer) mayHaveOtherPeriod(origin int) bool {
@@ -277,6 +287,8 @@ func (r *replayer) describeOrigin(origin int, moves []move) alternativeOrigin {
 		description.outcome = program.Timeout
 	case step.Aborted:
 		description.outcome = program.Aborted
+	case step.Kind == wire.KindReply:
+		description.outcome = source.outcome
 	}
 	return description
 }
@@ -326,7 +338,7 @@ func (a *assembly) convertAlternativeOrigin(run *Run, source *alternativeOrigin)
 		TimedOut: source.outcome == program.Timeout, Aborted: source.outcome == program.Aborted, Probability: float64(source.confidence),
 	}
 	if source.instruction != nil {
-		origin.Type, origin.Rule = source.instruction.Type, source.instruction.Name
+		origin.Type, origin.Rule = source.getType(), source.instruction.Name
 	} else if source.event != nil {
 		origin.From = source.event.From
 	}

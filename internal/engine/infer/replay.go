@@ -167,6 +167,9 @@ func (r *replayer) replayTransmission(m *move, moves []move) {
 	}
 	isReply := m.instruction.Operation == program.Reply
 	step.From, step.To = m.program.Component, m.to
+	if step.IsUnsent {
+		step.UnsentPeer = r.library.Model.Deployment.GetComponentHost(m.to)
+	}
 	if isReply {
 		step.To, r.details[parent].reply = r.steps[parent].From, len(r.steps)
 	}
@@ -182,9 +185,11 @@ func (r *replayer) replayTransmission(m *move, moves []move) {
 	}
 	more := stepDetail{instruction: m.instruction, iteration: m.iteration}
 	r.linkPredecessors(&step, &more)
-	index := r.addStep(step, m.instruction.Type, more)
+	index := r.addStep(step, m.getType(), more)
 	if !isReply {
 		r.stack[m.depth+1] = index
+	} else if m.failsByValue {
+		r.steps[index].Failure = true
 	}
 	// A proxy that streams a response replies before that is cut, for which the solver has to assume a timeout.
 	isStreamed := m.reply != nil && m.reply.IsCutResponse && (m.instruction.Timeout == 0 ||
@@ -198,6 +203,7 @@ func (r *replayer) replayTransmission(m *move, moves []move) {
 		reply.From, reply.To = step.To, step.From
 		reply.After = r.storeAfter(index)
 		replyIndex := r.addStep(reply, m.outcome, stepDetail{})
+		r.steps[replyIndex].Failure = r.steps[replyIndex].Failure || m.failsByValue
 		r.details[index].reply = replyIndex
 	}
 }

@@ -52,8 +52,10 @@ type Step struct {
 	Recovered             bool    // a failed call, or its failure reply, whose retry succeeded
 	// IsReceiverStalled marks a message to a component of this host that many runs show to hang or to be slow at that time.
 	IsReceiverStalled bool
-	// IsUnsent marks a message to another host that was written to the flow of Block, and that no packet shows. It has no Event.
+	// IsUnsent marks a message to another host that no packet shows, as one that was written to the flow of Block. It has no Event.
 	IsUnsent bool
+	// UnsentPeer, on an unsent message, is the host of its receiver.
+	UnsentPeer deployment.HostIndex
 	// Block is the blocked interval that has queued the message, or that has kept a failed call from its callee. It may be nil.
 	Block *wire.Block
 	// Stall, on a sent message, is by how many nanoseconds the wait before it exceeded every plausible delay.

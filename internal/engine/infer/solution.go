@@ -193,11 +193,11 @@ type storedMove struct {
 // shape is the part of a move that repeats from run to run.
 type shape struct {
 	rule
-	to, outcome      int32 // may be sameAsEvent
-	action           lattice.Action
-	depth, iteration uint8
-	hasEvent         bool
-	reply            replyState
+	to, outcome            int32 // may be sameAsEvent
+	action                 lattice.Action
+	depth, iteration       uint8
+	hasEvent, failsByValue bool
+	reply                  replyState
 }
 
 // sameAsEvent is the receiver of the move's event, or the type of its reply.

@@ -128,13 +128,15 @@ func (e *stallEvidence) hasBetterCandidate(component int, counts []float64) bool
 	return false
 }
 
-// listStallSuspects returns the runs that are implausible, that have a hidden timeout, or whose failure has a code that its supposed origin does not send.
-// A run with an unsent message is no suspect for its timeouts, since the blocked flow explains those.
+// listStallSuspects returns the runs that are implausible, that have a hidden timeout or an unsent call without a blocked flow, or whose
+// failure has a code that its supposed origin does not send.
+// A blocked flow explains the timeouts of a run that has written to it.
 func (p *problem) listStallSuspects() (suspects []int) {
 	for run := range p.roots {
 		path := p.assignment.Lattices[run].Path
-		isBlocked := len(p.window.Blocks) > 0 && slices.ContainsFunc(path, func(edge int32) bool { return isUnsent(p.labels[run][edge]) })
-		if slices.ContainsFunc(path, func(edge int32) bool {
+		hasUnsent := slices.ContainsFunc(path, func(edge int32) bool { return isUnsent(p.labels[run][edge]) })
+		isBlocked := len(p.window.Blocks) > 0 && hasUnsent
+		if hasUnsent && !isBlocked || slices.ContainsFunc(path, func(edge int32) bool {
 			label := p.labels[run][edge]
 			return label != nil && (p.isImplausibleStep(label) || label.HasUnusualCode || !isBlocked && label.Action == lattice.Expire && label.Instruction.Timeout > 0)
 		}) {
@@ -181,11 +183,16 @@ func (p *problem) countTimelyActivations(counts []float64, suspects []int) {
 			continue // a timeout may explain it as well
 		}
 		for _, edge := range path {
-			if label := labels[edge]; label != nil && label.Action == lattice.Transmit && label.Depth > 0 && label.Instruction.Operation == program.Reply {
+			if label := labels[edge]; isHiddenReply(label) {
 				counts[label.Program.ComponentPosition]++
 			}
 		}
 	}
+}
+
+// isHiddenReply reports whether label, which may be nil, is a reply within the host.
+func isHiddenReply(label *lattice.Label) bool {
+	return label != nil && label.Action == lattice.Transmit && label.Depth > 0 && label.Instruction.Operation == program.Reply
 }
 
 // probeStalls returns the evidence of at most maxStallProbes of suspects. It changes no lattice of the problem.

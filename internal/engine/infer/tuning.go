@@ -243,6 +243,8 @@ const (
 	staticGuessConfidence = 0.995
 	// enclosedTimeoutConfidence is the most for a timeout that the model lacks, if a hidden call around it can have expired instead.
 	enclosedTimeoutConfidence = 0.8
+	// hiddenTwinConfidence is the most for the timeout of an unsent call, if that of a hidden call gives the same packets.
+	hiddenTwinConfidence = 0.95
 	// minAlternativeOriginProbability selects the alternative origins that a failure lists, if its confidence is below
 	// maxConfidenceWithAlternatives.
 	minAlternativeOriginProbability = 0.003

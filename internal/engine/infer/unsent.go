@@ -3,11 +3,56 @@ package infer
 import (
 	"slices"
 
+	"kilntrace/internal/engine/infer/assign"
+	"kilntrace/internal/engine/infer/delay"
 	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/wire"
 )
 
-// A call can time out before it reaches the wire, as while its connection waits for the retransmission of a SYN. No lattice
-// has that path. The run then shows a wait of at least the timeout, which its stated origin does not explain.
+// A call can time out before it reaches the wire, as while its connection waits for the retransmission of a SYN. A lattice has
+// that path only if its receiver is silent or blocked. Otherwise the run shows a wait of at least the timeout, which its stated origin does not explain.
+
+// mayBeHiddenTimeout reports whether origin, a step of e.replayer, is a stated timeout of an unsent call that a hidden call can have had
+// instead: one to an instance on this host that may hang, or one around it that expires at about that time. The profile says little about either.
+func (e *estimate) mayBeHiddenTimeout(origin int) bool {
+	r := &e.replayer
+	step, call := &r.steps[origin], r.details[origin].instruction
+	if !step.IsUnsent || !step.TimedOut || call.Timeout == 0 || call.IsTimeoutRevealed {
+		return false
+	}
+	for outer := step.Parent; outer > 0 && r.steps[outer].Kind == wire.KindCall; outer = r.steps[outer].Parent {
+		wait := call.Timeout + delay.FromNanoseconds(step.SendTime-r.steps[outer].SendTime)
+		if slices.ContainsFunc(r.details[r.steps[outer].Parent].receiver.Messages, func(other *program.Instruction) bool {
+			return other.Type == r.steps[outer].Type && other != r.details[outer].instruction && other.Timeout > 0 && isNear(other.Timeout, wait, wait/8)
+		}) {
+			return true
+		}
+	}
+	return !call.FanoutAll && slices.ContainsFunc(r.details[step.Parent].receiver.Targets[call.Index].Hidden, func(local *program.Program) bool {
+		return !e.hasRepliedSince(local.ComponentPosition, e.window.ToTicks(step.SendTime))
+	})
+}
+
+// hasRepliedSince reports whether the component at position has answered in time a call on the wire, or one of a run without a failure,
+// that started after start.
+func (p *problem) hasRepliedSince(position int, start delay.Ticks) bool {
+	for index := len(p.window.Events) - 1; index >= 0 && p.window.Events[index].Time >= start; index-- {
+		if call := &p.window.Events[index]; call.Handler >= 0 && call.Partner != assign.None {
+			if handler := p.window.Host.Programs[call.Handler]; handler.ComponentPosition == position && !p.window.IsOverdue(call, handler) {
+				return true
+			}
+		}
+	}
+	for run, root := range p.roots {
+		path := p.assignment.Lattices[run].Path
+		if p.window.Events[root.Event].Time >= start && slices.ContainsFunc(path, func(edge int32) bool {
+			return isHiddenReply(p.labels[run][edge]) && p.labels[run][edge].Program.ComponentPosition == position
+		}) && p.hashFailures(run, path) == 0 {
+			return true
+		}
+	}
+	return false
+}
 
 // boundByLackedCalls limits the confidence of run, and of each of its causes for which the timeout of such a call is a rival. If
 // isTruncated, the search has left calls unexplained, so any of them may be the one that timed out instead of a hidden call.

@@ -44,7 +44,7 @@ func (a *assembly) addUnsentReply(run *Run) error {
 // findUsualReply returns the most frequent reply of handler, which may be nil, or nil.
 func findUsualReply(handler *program.Program) (usual *program.Instruction) {
 	for index := 0; handler != nil && index < len(handler.Messages); index++ {
-		if next := handler.Messages[index]; next.Operation == program.Reply && (usual == nil || next.Share > usual.Share) {
+		if next := handler.Messages[index]; next.Operation == program.Reply && !next.HasUnknownType() && (usual == nil || next.Share > usual.Share) {
 			usual = next
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/model"
+	"kilntrace/internal/model/wire"
 )
 
 // The call to the point times out after 50 ms, while it waits for its connection.
@@ -27,7 +28,12 @@ func TestOriginBesideAWaitOfATimeoutIsUncertain(t *testing.T) {
 			check.Cases = []model.Case{{When: model.AbortedOutcome, Steps: check.Cases[0].Steps}}
 		})
 		trigger := h.addEvent(0, request, nil, 7)
-		expectConfidence(h.expectRun(t, "Request (Check) Refused:cause=1", trigger, h.addEvent(delay, refused, trigger)), isPlausible)
+		if failure := h.addEvent(delay, refused, trigger); isPlausible {
+			expectConfidence(h.expectRun(t, "Request (Check) Refused:cause=1", trigger, failure), true)
+		} else if run := newBlockedHost(h, wire.Unacknowledged, 60_000_000, 61_000_000).expectRun(t, "Request (Check) (Free) (Move):timeout Refused:cause=3", trigger, failure); !run.Steps[3].IsUnsent ||
+			run.Steps[4].CauseConfidence > unmatchedWriteConfidence {
+			t.Errorf("Move is %+v and the cause has the confidence %v, expected an uncertain unsent call", run.Steps[3], run.Steps[4].CauseConfidence)
+		}
 
 		h = newOriginHost(t, func(front, _ *model.Rule) {
 			front.Steps = front.Steps[1:]

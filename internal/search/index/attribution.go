@@ -97,6 +97,8 @@ func (b *entryBuilder) attributeStep(run *infer.Run, index int) (Attribution, er
 		attribution.Host, attribution.CallKey, connectionError = event.Peer, computeKey(event), event.ConnectionError
 	} else if event != nil {
 		attribution.Witness = event.Peer
+	} else if step.IsUnsent {
+		attribution.Host = step.UnsentPeer
 	}
 	switch block := step.Block; {
 	case block != nil && block.IsLocal:

@@ -22,7 +22,7 @@ func NewCodec(described *protocol.Protocol, environment dissect.Environment) *Co
 
 // GetTraits implements dissect.Codec.
 func (c *Codec) GetTraits() dissect.Traits {
-	return dissect.Traits{HasRoles: true, HasTurns: true, HasBodies: true, MinMessageSize: 1}
+	return dissect.Traits{HasRoles: true, HasTurns: true, HasBodies: true, BacksOff: true, MinMessageSize: 1}
 }
 
 // NewMachine implements dissect.Codec.

@@ -170,17 +170,22 @@ func selectRoute(routes []blockedRoute, to deployment.ComponentIndex, conditions
 	return best
 }
 
-// writeToRoute appends the successors in which s writes to the receiver of route.
-func (b *Builder) writeToRoute(at *sendInstruction, s state, route *blockedRoute, result []state) []state {
+// beginWrite updates s for an unsent message to the receiver to, and returns its label.
+func (b *Builder) beginWrite(at *sendInstruction, s *state, to deployment.ComponentIndex) Label {
 	instruction := at.instruction
-	label := at.newLabel(Transmit, instruction, route.to)
-	s.addScore(s.scoreDestination(&instruction.Destination, route.to, len(at.targets.Remote)+len(at.targets.Hidden)))
+	s.addScore(s.scoreDestination(&instruction.Destination, to, len(at.targets.Remote)+len(at.targets.Hidden)))
 	if at.to == deployment.UnknownComponent {
 		s.addScore(-logspace.Log(float64(len(at.targets.Remote))))
 	}
-	s.assignDestination(&instruction.Destination, route.to)
+	s.assignDestination(&instruction.Destination, to)
 	passFields(&s.registers, instruction.Bindings, nil, nil)
 	s.previous = instruction.Type
+	return at.newLabel(Transmit, instruction, to)
+}
+
+// writeToRoute appends the successors in which s writes to the receiver of route.
+func (b *Builder) writeToRoute(at *sendInstruction, s state, route *blockedRoute, result []state) []state {
+	instruction, label := at.instruction, b.beginWrite(at, &s, route.to)
 	if route.isBackoff {
 		return b.failInBackoff(at, &s, route, &label, result)
 	}

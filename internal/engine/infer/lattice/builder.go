@@ -41,7 +41,7 @@ type Label struct {
 	Event       int32 // the wire message, or assign.None
 	Shared      int32 // for Join
 	To          deployment.ComponentIndex
-	Outcome     wire.TypeIndex // of a wire call
+	Outcome     wire.TypeIndex // of a wire call; of a reply, its type if Instruction has another
 	// Signature identifies the step within its run: its ancestors, type, receiver and loop iterations.
 	Signature uint32
 	// Earliest and Latest are those of Suspend. For a burst of calls, a reply after Latest was too late.
@@ -50,6 +50,10 @@ type Label struct {
 	Depth, Iteration uint8
 	// IsFault: the message is a failure reply of an activation that took in no failure.
 	IsFault bool
+	// FailsByValue: a value that no packet shows makes the message a failure if it is a reply, and otherwise its reply.
+	FailsByValue bool
+	// IsDowntime, for Abort: the neighboring requests, and not the profile, give it its probability.
+	IsDowntime bool
 	// HasUnusualCode: it is a failure on the wire with a field value that this path hardly gives.
 	HasUnusualCode bool
 	// TimingScore is the part of the edge's score that Timing contributes.
@@ -93,10 +97,15 @@ type Builder struct {
 	Conditions Conditions
 	Beam       Beam
 
-	trigger, reply             int32
-	deadline, reorder          delay.Ticks
-	mayFail, isCut             bool
-	showsFailure               bool           // mayFail, for another reason than a blocked flow
+	trigger, reply    int32
+	deadline, reorder delay.Ticks
+	mayFail, isCut    bool
+	showsFailure      bool // mayFail, for another reason than a blocked flow
+	// failureType is the type of the run's reply if that is a captured failure, and otherwise wire.UnknownType.
+	// isFailureProfiled: the profile has that reply of the run's handler.
+	failureType                wire.TypeIndex
+	isFailureProfiled          bool
+	neighbors                  neighborhood
 	timerRate                  logspace.Score // firings per tick
 	usedEvents                 []int32
 	work, workLimit, scanCount int
@@ -148,6 +157,11 @@ type frame struct {
 	signature  uint32
 	depth      uint8
 	iteration  uint8
+	// reachShare is the share of the runs of the root's handler that have this activation.
+	reachShare float64
+	// downtimeScore is the log probability that it fails for all those runs, and abortScore that its component aborts call. Both may be
+	// logspace.Impossible.
+	downtimeScore, abortScore logspace.Score
 	// detached: steps that come later in program order need not wait for this activation.
 	detached bool
 	// future holds the streams of the instructions that follow the activation in program order.
@@ -182,11 +196,17 @@ func (b *Builder) Build(root Root, workLimit int) (assign.Lattice, []*Label) {
 	if event.IsOutbound {
 		b.trigger, b.reply = assign.None, assign.None
 	}
+	b.failureType = wire.UnknownType
 	if b.reply != assign.None {
 		reply := &b.Window.Events[b.reply]
+		if reply.IsFailure && reply.Origin != wire.Lost && !reply.IsConnectionFailure() && reply.Type >= 0 {
+			known := root.Programs[0].FindReply(reply.Type)
+			b.failureType, b.isFailureProfiled = reply.Type, known != nil && known.IsProfiled || b.isWildcard(reply) && root.Programs[0].HasFailureReply()
+		}
 		b.deadline = reply.Time + 2*reply.Uncertainty + b.reorder
 		b.showsFailure = b.showsFailure || reply.IsFailure || reply.Origin == wire.Lost
 	}
+	b.findNeighbors()
 	b.mayFail = b.showsFailure || b.Window.MayBeBlocked(root.Programs[0])
 	if event.IsOutbound || event.Kind == wire.UnknownKind || event.DeliveryUnknown {
 		b.addStateEdge(&state{}, assign.EndNode, assign.None, noLabel)
@@ -195,8 +215,9 @@ func (b *Builder) Build(root Root, workLimit int) (assign.Lattice, []*Label) {
 	}
 	for _, rootProgram := range root.Programs {
 		activation := b.newFrame(rootProgram, mixSignature(0, rootProgram.Trigger, rootProgram.Component), 0)
+		activation.downtimeScore = b.neighbors.scoreDowntime(1)
 		states := b.startRun(activation, root)
-		states = b.executeBlock(activation, rootProgram.Body, states)
+		states = b.executeHandler(activation, states)
 		for index := range states {
 			s := &states[index]
 			if s.awaited != 0 {
@@ -224,7 +245,7 @@ func (b *Builder) GetWork() (work int, isCut, isExhausted bool) {
 
 // newFrame returns the frame of a new activation, which is valid until the next one at that depth.
 func (b *Builder) newFrame(handler *program.Program, signature uint32, depth uint8) *frame {
-	b.frames[depth] = frame{program: handler, signature: signature, depth: depth, conditions: &b.Conditions[handler.ComponentPosition]}
+	b.frames[depth] = frame{program: handler, signature: signature, depth: depth, reachShare: 1, conditions: &b.Conditions[handler.ComponentPosition]}
 	return &b.frames[depth]
 }
 
@@ -337,6 +358,15 @@ func (b *Builder) addDeviation(s *state) {
 	if b.reply != assign.None && !s.replied && b.Window.Events[b.reply].IsFailure {
 		b.edges[len(b.edges)-1].Score += failureDeviationScore
 	}
+}
+
+// newReplyLabel returns the label of a reply of replyType that instruction sends.
+func (f *frame) newReplyLabel(instruction *program.Instruction, replyType wire.TypeIndex, to deployment.ComponentIndex) Label {
+	label := f.newLabel(Transmit, instruction, to)
+	if replyType != instruction.Type {
+		label.Outcome, label.Signature = replyType, mixSignature(f.signature+uint32(f.iteration), replyType, to)
+	}
+	return label
 }
 
 func (f *frame) newLabel(action Action, instruction *program.Instruction, to deployment.ComponentIndex) Label {

@@ -313,7 +313,7 @@ func (w *Window) FindOutcome(message *Event, instruction *program.Instruction, c
 	switch {
 	case reply.Time > cutoff:
 		return instruction.FindOutcome(program.Timeout)
-	case reply.IsConnectionFailure():
+	case reply.IsConnectionFailure(), reply.IsFailure && instruction.FindOutcome(reply.Type) == nil:
 		return &instruction.Aborts[0]
 	}
 	return instruction.FindOutcome(reply.Type)

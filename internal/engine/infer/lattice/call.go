@@ -5,6 +5,7 @@ import (
 
 	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/delay"
+	"kilntrace/internal/engine/infer/logspace"
 	"kilntrace/internal/engine/infer/program"
 	"kilntrace/internal/model/wire"
 )
@@ -127,10 +128,21 @@ func (b *Builder) consumeReply(call *program.Instruction, s *state, reply *Event
 			} else {
 				guessed.addScore(max(outcome.Score, unknownReplyScore)) // the profile says little about a type that it lacks
 			}
+			label.Outcome = outcome.Type
+			if reply.Origin == wire.Lost && !reply.IsFailure && outcome.ValueFailureShare > 0 && b.mayFail {
+				failed, failedLabel := guessed, *label
+				failedLabel.FailsByValue = true
+				failed.addScore(logspace.Log(outcome.ValueFailureShare))
+				guessed.addScore(logspace.Log(1 - outcome.ValueFailureShare))
+				if failed.applyOutcome(outcome, true, reply.Time) {
+					failed.assignUnknownFields(outcome.Bindings)
+				}
+				result = b.addSuccessor(result, &failed, label.Event, &failedLabel)
+			}
+			guessed.hasUnprofiledFailure = guessed.hasUnprofiledFailure || reply.IsFailure && !isAborted
 			if guessed.applyOutcome(outcome, outcome.Failure || reply.IsFailure, reply.Time) {
 				guessed.assignUnknownFields(outcome.Bindings)
 			}
-			label.Outcome = outcome.Type
 			result = b.addSuccessor(result, &guessed, label.Event, label)
 		}
 	}

@@ -1,6 +1,8 @@
 package lattice
 
 import (
+	"slices"
+
 	"kilntrace/internal/engine/infer/logspace"
 	"kilntrace/internal/engine/infer/program"
 	"kilntrace/internal/model/wire"
@@ -175,6 +177,7 @@ func (b *Builder) predictReplyBias(f *frame, block []program.Instruction) logspa
 func (b *Builder) executeLoop(f *frame, instruction *program.Instruction, states []state) []state {
 	var result []state
 	outerIteration, outerExits := f.iteration, b.loopExits
+	isRetry := instruction.IsAssumedRetry && !slices.ContainsFunc(states, func(s state) bool { return s.failed })
 	for iteration := 1; len(states) > 0; iteration++ {
 		f.iteration = uint8((int(outerIteration)*7 + iteration - 1) % retryIteration)
 		firstLabel := int32(len(b.labels))
@@ -192,7 +195,9 @@ func (b *Builder) executeLoop(f *frame, instruction *program.Instruction, states
 		}
 		states = keepStates(states, func(s *state) bool {
 			score, isKept := b.scoreBranch(&choice, s, 1, 0)
-			s.addScore(score)
+			if s.addScore(score); isRetry {
+				s.failed, s.hasUnprofiledFailure = false, false // only the outcome of the repetition counts
+			}
 			// After an iteration without a message, repeating only leads to states that the iteration itself has reached.
 			return isKept && s.lastLabel >= firstLabel && s.score >= b.loopExits[b.findStratum(s)]-b.Beam.Margin
 		})
@@ -282,5 +287,5 @@ func (b *Builder) executeParallel(f *frame, instruction *program.Instruction, st
 	for branch, block := range instruction.Branches {
 		states = b.endBranch(b.executeBlock(f, block, states), branch == len(instruction.Branches)-1, false)
 	}
-	return states
+	return b.concatenateStates(b.exitUnprofiled(f, states), states)
 }

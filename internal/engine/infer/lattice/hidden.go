@@ -20,6 +20,16 @@ func (b *Builder) sendHidden(f *frame, instruction *program.Instruction, receive
 	label := f.newLabel(Transmit, instruction, receiver.Component)
 	callee := b.newFrame(receiver, label.Signature, f.depth+1)
 	callee.call = instruction
+	callee.reachShare = float64(f.reachShare * min(instruction.Share, 1))
+	if !instruction.FanoutAll {
+		callee.reachShare /= float64(len(targets.Remote) + len(targets.Hidden))
+	}
+	callee.downtimeScore, callee.abortScore = b.neighbors.scoreDowntime(callee.reachShare), logspace.Impossible
+	if abort := instruction.HiddenAbort; abort != nil {
+		if callee.abortScore = abort.Score; !abort.Score.IsPossible() { // otherwise the tile calibrates the profiled rate
+			callee.abortScore, label.IsDowntime = callee.downtimeScore, callee.downtimeScore.IsPossible()
+		}
+	}
 	callee.future = f.future | targets.Future
 	if instruction.FanoutAll {
 		callee.future |= program.ListStreams(targets.Hidden[slices.Index(targets.Hidden, receiver)+1:])
@@ -35,8 +45,8 @@ func (b *Builder) sendHidden(f *frame, instruction *program.Instruction, receive
 		b.advanceState(s, assign.None, labelIndex)
 		b.enterActivation(s, callee, mark)
 	}
-	refused := b.refuseCall(instruction, states)
-	states = b.concatenateStates(refused, b.executeBlock(callee, receiver.Body, states))
+	refused := b.refuseCall(callee, states)
+	states = b.concatenateStates(refused, b.executeHandler(callee, states))
 	if b.mayAbandon(instruction) {
 		mark = len(b.callers)
 		for index := range len(states) {
@@ -56,19 +66,18 @@ func (b *Builder) sendHidden(f *frame, instruction *program.Instruction, receive
 }
 
 // refuseCall returns the states, just entered into a hidden callee, in which that aborts the call without a step.
-func (b *Builder) refuseCall(call *program.Instruction, states []state) []state {
-	outcome := call.HiddenAbort
-	if outcome == nil {
+func (b *Builder) refuseCall(callee *frame, states []state) []state {
+	if !callee.abortScore.IsPossible() {
 		return nil
 	}
-	refused := b.copyStates(states, outcome.Score)
+	refused, maxIncrease := b.copyStates(states, callee.abortScore), max(repeatedAbortScore-callee.abortScore, 0)
 	for index := range refused {
 		s := &refused[index]
 		s.status = returned
 		if b.callers[s.caller].failed {
-			s.addScore(max(repeatedAbortScore-outcome.Score, 0))
+			s.addScore(maxIncrease)
 		} else {
-			s.addScore(min(b.Window.FaultScore, max(repeatedAbortScore-outcome.Score, 0)) / 2)
+			s.addScore(min(b.Window.FaultScore, maxIncrease) / 2)
 		}
 	}
 	return refused
@@ -83,7 +92,7 @@ func (b *Builder) enterActivation(s *state, callee *frame, mark int) {
 	copy(entered.slots[program.LocalSlots:], s.slots[program.LocalSlots:])
 	passFields(&s.registers, call.Bindings, &entered, callee.program.Bindings)
 	s.previous = call.Type
-	if call.Operation == program.Call && call.Timeout == 0 && call.HiddenAbort == nil && !b.mayAbandon(call) {
+	if call.Operation == program.Call && call.Timeout == 0 && !callee.abortScore.IsPossible() && !b.mayAbandon(call) {
 		s.clock = clock{} // the reply replaces it, so states that differ only here can merge
 	}
 	entered.caller = b.saveCaller(mark, &s.registers)
@@ -95,7 +104,7 @@ func (b *Builder) leaveActivation(s *state, callee *frame) Action {
 	call, resumed := callee.call, b.callers[s.caller]
 	returnFields(&resumed, call.Bindings, &s.registers, callee.program.Bindings)
 	if call.Operation == program.Call && !s.replied {
-		b.endUnansweredCall(s, call, &resumed)
+		b.endUnansweredCall(s, callee, &resumed)
 	}
 	s.registers = resumed
 	switch s.previous {
@@ -108,10 +117,11 @@ func (b *Builder) leaveActivation(s *state, callee *frame) Action {
 }
 
 // endUnansweredCall updates the registers of a caller whose hidden callee, in state s, stops without a reply.
-func (b *Builder) endUnansweredCall(s *state, call *program.Instruction, caller *registers) {
+func (b *Builder) endUnansweredCall(s *state, callee *frame, caller *registers) {
+	call := callee.call
 	abort, timeout := call.HiddenAbort, call.FindOutcome(program.Timeout)
 	switch {
-	case abort != nil && s.status != suspended:
+	case callee.abortScore.IsPossible() && s.status != suspended:
 		if abort.Delay != nil && s.clock[0].anchor == caller.clock[0].anchor {
 			caller.clock.addDelay(abort.Delay)
 		} else {
@@ -135,14 +145,43 @@ func (b *Builder) executeReply(f *frame, instruction *program.Instruction, state
 		return states
 	}
 	states, repeated := b.extractStates(states, nil, func(s *state) bool { return s.replied })
+	if replyType := b.findUnprofiledType(f); replyType >= 0 && instruction.Failure && replyType != instruction.Type {
+		repeated = b.concatenateStates(repeated, b.replyUnprofiled(f, instruction, replyType, states))
+	}
+	return b.concatenateStates(repeated, b.sendReply(f, instruction, instruction.Type, states))
+}
+
+// sendReply sends a reply of replyType with instruction, after its delay.
+func (b *Builder) sendReply(f *frame, instruction *program.Instruction, replyType wire.TypeIndex, states []state) []state {
 	if f.call == nil {
-		states = b.appendBodyWaits(states)
+		return b.replyOnWire(f, instruction, replyType, b.beginMessage(f, instruction, b.appendBodyWaits(states)))
 	}
 	states = b.beginMessage(f, instruction, states)
-	if f.call == nil {
-		return b.concatenateStates(repeated, b.replyOnWire(f, instruction, states))
+	if outcome := f.call.FindOutcome(replyType); outcome != nil {
+		failed := b.failByValue(f, instruction, outcome, states)
+		return b.concatenateStates(failed, b.replyHidden(f, instruction, outcome, states))
+	} else if replyType != instruction.Type {
+		return b.replyWithUnknownOutcome(f, instruction, replyType, states)
 	}
-	return b.concatenateStates(repeated, b.replyHidden(f, instruction, states))
+	return states[:0]
+}
+
+// failByValue returns the successors of states in which a value makes the hidden reply of instruction a failure, and lowers their scores.
+func (b *Builder) failByValue(f *frame, instruction *program.Instruction, outcome *program.Outcome, states []state) []state {
+	if instruction.ValueFailureShare == 0 || outcome.Failure || !b.showsFailure {
+		return nil
+	}
+	failed, failure := b.copyStates(states, 0), *outcome
+	for index := range states {
+		share := instruction.ValueFailureShare
+		if states[index].failed {
+			share = max(share, passedValueFailureShare)
+		}
+		failed[index].addScore(logspace.Log(share))
+		states[index].addScore(logspace.Log(1 - share))
+	}
+	failure.Failure = true
+	return b.replyHidden(f, instruction, &failure, failed)
 }
 
 // canHoldRetry reports whether a case of call repeats it, and the run took long enough for the wait before that.
@@ -152,12 +191,10 @@ func (b *Builder) canHoldRetry(call *program.Instruction) bool {
 }
 
 // replyHidden prepares the registers with which the caller resumes: after the reply, or after its timeout.
-func (b *Builder) replyHidden(f *frame, instruction *program.Instruction, states []state) []state {
-	outcome, timeout := f.call.FindOutcome(instruction.Type), f.call.FindOutcome(program.Timeout)
-	if outcome == nil {
-		return states[:0]
-	}
-	label := f.newLabel(Transmit, instruction, deployment.UnknownComponent)
+func (b *Builder) replyHidden(f *frame, instruction *program.Instruction, outcome *program.Outcome, states []state) []state {
+	timeout := f.call.FindOutcome(program.Timeout)
+	label := f.newReplyLabel(instruction, outcome.Type, deployment.UnknownComponent)
+	label.FailsByValue = outcome.Failure && !instruction.Failure
 	mark := len(b.callers)
 	labelIndex := b.addLabel(&label)
 	faultIndex := labelIndex
@@ -177,7 +214,7 @@ func (b *Builder) replyHidden(f *frame, instruction *program.Instruction, states
 		s.hasHiddenFailure = s.hasHiddenFailure || outcome.Failure && !s.failed
 		s.replied = true
 		s.bounded = false
-		s.previous = instruction.Type
+		s.previous = outcome.Type
 		if s.failed {
 			b.advanceState(s, assign.None, labelIndex)
 		} else {
@@ -210,7 +247,7 @@ func (b *Builder) replyHidden(f *frame, instruction *program.Instruction, states
 		resumed.clock = s.clock
 		resumed.clock.addDelay(b.Window.Library.Transit)
 		if resumed.applyOutcome(outcome, outcome.Failure, resumed.clock.estimateTime()) {
-			passFields(&s.registers, instruction.Bindings, &resumed, outcome.Bindings)
+			passFields(&s.registers, instruction.GetBindings(outcome.Type), &resumed, outcome.Bindings)
 		}
 		s.caller = b.saveCaller(mark, &resumed)
 	}

@@ -77,6 +77,13 @@ func (b *Builder) executeMessage(f *frame, instruction *program.Instruction, sta
 	}
 	states = b.sendWithRetries(f, instruction, b.beginMessage(f, instruction, states))
 	states = b.concatenateStates(joined, states)
+	if instruction.Operation == program.Call && b.findUnprofiledType(f) >= 0 {
+		skipped = b.concatenateStates(skipped, b.exitUnprofiled(f, states))
+	} else if b.mayFail {
+		for index := range states {
+			states[index].hasUnprofiledFailure = false // it has no effect, and would keep states from merging
+		}
+	}
 	if len(instruction.Branches) > 0 {
 		states = b.executeCases(f, instruction, states)
 	}
@@ -164,6 +171,7 @@ func (b *Builder) executeCases(f *frame, instruction *program.Instruction, state
 // within a fork, those of the earliest failure stay.
 func (r *registers) applyOutcome(outcome *program.Outcome, isFailure bool, time delay.Ticks) bool {
 	r.previous, r.failed = outcome.Type, r.failed || isFailure
+	r.hasUnprofiledFailure = r.hasUnprofiledFailure || outcome.IsUnprofiled
 	if outcome.Case >= 0 && (r.matchedCase == 0 || int32(outcome.Case+1) < r.matchedCase) {
 		r.matchedCase = int32(outcome.Case + 1)
 	}

@@ -25,7 +25,7 @@ func scoreWildcardAsSuccess(call *program.Instruction) logspace.Score {
 }
 
 // replyOnWire sends the reply to the run's trigger. Pairing has identified it, so it only constrains the run.
-func (b *Builder) replyOnWire(f *frame, instruction *program.Instruction, states []state) []state {
+func (b *Builder) replyOnWire(f *frame, instruction *program.Instruction, replyType wire.TypeIndex, states []state) []state {
 	if b.reply == assign.None {
 		for index := range states {
 			b.suspendThread(f, instruction, &states[index], 1e-4)
@@ -33,22 +33,17 @@ func (b *Builder) replyOnWire(f *frame, instruction *program.Instruction, states
 		return states
 	}
 	reply := &b.Window.Events[b.reply]
-	if reply.Type != instruction.Type && reply.Origin != wire.Lost && !(instruction.Failure && b.isWildcard(reply)) {
-		// A failure that the profile lacks can have a reply of its own, such as status 504.
-		isSubstitute := reply.IsFailure && reply.Type >= 0 && instruction.Failure && f.program.Mined &&
-			!slices.ContainsFunc(f.program.Messages, func(other *program.Instruction) bool { return other.Type == reply.Type })
-		if states = keepStates(states, func(s *state) bool { return isSubstitute && s.failed }); len(states) == 0 {
-			return states
-		}
+	if reply.Type != replyType && reply.Origin != wire.Lost && !(instruction.Failure && b.isWildcard(reply)) {
+		return states[:0]
 	}
-	label := f.newLabel(Transmit, instruction, reply.To)
+	label, bindings := f.newReplyLabel(instruction, replyType, reply.To), instruction.GetBindings(replyType)
 	label.Event = b.reply
 	b.matches, b.ranking = b.matches[:0], b.ranking[:0]
 	result, unreplied := b.allocateStates(), b.allocateStates()
 	for index := range states {
 		if s := &states[index]; reply.Time+2*reply.Uncertainty >= s.clock.findEarliest(b.reorder) {
 			found := match{state: int32(index), timing: b.scoreReplyTime(f, s, reply)}
-			found.score = replyBonus + found.timing + b.scoreFields(&s.registers, instruction.Bindings, reply)
+			found.score = replyBonus + found.timing + b.scoreFields(&s.registers, bindings, reply)
 			b.ranking = append(b.ranking, ranked{score: s.score + found.score, index: int32(len(b.matches))})
 			b.matches = append(b.matches, found)
 		} else if reply.Origin == wire.Lost {
@@ -64,17 +59,17 @@ func (b *Builder) replyOnWire(f *frame, instruction *program.Instruction, states
 		}
 		label.TimingScore = found.timing
 		label.IsFault = instruction.Failure && !s.failed
-		label.HasUnusualCode = b.hasUnusualCode(s, instruction, reply)
+		label.HasUnusualCode = replyType == instruction.Type && b.hasUnusualCode(s, instruction, reply)
 		s.addScore(found.score)
 		s.addBias(-excess)
-		s.assignFields(instruction.Bindings, b.Window.getTokens(&reply.Message))
+		s.assignFields(bindings, b.Window.getTokens(&reply.Message))
 		s.clock = clock{{b.Trie.AfterOutbound, reply.Time, reply.Uncertainty}}
 		if s.fork == 0 && f.program.Targets[instruction.Index].Future == 0 {
 			s.used, s.usedHash = usedSet{}, 0
 		}
 		s.replied = true
 		s.bounded = false
-		s.previous = instruction.Type
+		s.previous = replyType
 		result = b.addSuccessor(result, s, assign.None, &label)
 	}
 	b.releaseStates(states)

@@ -32,7 +32,7 @@ func (b *Builder) sendOnWire(f *frame, instruction *program.Instruction, to depl
 		result = b.consumeMatch(at, &s, found, forkMark, result)
 	}
 	states = states[:readyCount]
-	result = b.writeToBlockedFlows(at, states, result)
+	result = b.writeToSilentPeers(at, states, b.writeToBlockedFlows(at, states, result))
 	if b.Beam.Exhaustive {
 		for index := range result {
 			b.addDeviation(&result[index])

@@ -36,6 +36,8 @@ type variables struct {
 	caller, fork    int32 // indexes into Builder.callers and Builder.forks; 0 is none
 	status          status
 	failed, replied bool
+	// hasUnprofiledFailure: the activation has taken in a failure whose handling its rule lacks.
+	hasUnprofiledFailure bool
 	// bounded: the run's own reply is visible and must follow whatever this thread does next.
 	bounded bool
 	// sentBurst: one edge has sent the current fanout to all its remote peers.

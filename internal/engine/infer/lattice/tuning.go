@@ -16,6 +16,11 @@ const (
 	maxUnknownJoinScan = 16
 	// maxJoinCandidates bounds the calls that one state can join.
 	maxJoinCandidates = 4
+	// maxNeighbors bounds the requests on each side of a failed one that can show a downtime, and maxNeighborScan the events among which they are sought.
+	maxNeighbors    = 16
+	maxNeighborScan = 1024
+	// minDowntimeScore is the log probability below which a downtime is not searched.
+	minDowntimeScore = -12 * logspace.Bit
 	// maxScan bounds the events that one state examines at one instruction.
 	maxScan = 256
 	// maxUntimedEvents bounds the consecutive events that a scan rejects by their values alone.
@@ -108,6 +113,39 @@ const (
 	// repeatedAbortScore is the log probability that a hidden call is aborted in an activation that has failed before:
 	// a component that has gone down refuses the retry too.
 	repeatedAbortScore = -3 * logspace.Bit
+	// passedFailureScore is the log probability that a handler passes a failure which its rule lacks on with a reply type that it lacks too.
+	// unstatedReplyScore replaces it if the rule comes from the structure, or has that type elsewhere. unprofiledOriginScore is that of such
+	// a reply without an earlier failure. hiddenTypeScore is added to each for a hidden reply, whose type is a guess.
+	passedFailureScore    = -1 * logspace.Bit
+	unstatedReplyScore    = -6 * logspace.Bit
+	unprofiledOriginScore = -14 * logspace.Bit
+	hiddenTypeScore       = -1 * logspace.Bit
+	// passedValueFailureShare is the least share of failures among the replies that can fail by a value, after a failed call.
+	passedValueFailureShare = 0.8
+	// downtimeScore is the log odds that a callee is down, and downtimeEndScore those that its downtime starts or ends between two given
+	// requests. maxDowntimeScore bounds the result, since a lasting fault of the caller fails as many requests.
+	downtimeScore    = -14 * logspace.Bit
+	downtimeEndScore = -4 * logspace.Bit
+	maxDowntimeScore = -1 * logspace.Bit
+	// lastingFaultScore is the log odds that a component which fails all its calls replies with a failure, rather than aborts them.
+	// lateLastingFaultScore replaces it for a reply that follows successful calls.
+	lastingFaultScore     = -1 * logspace.Bit
+	lateLastingFaultScore = -5 * logspace.Bit
+	// silentRouteScore is the log probability that the calls to a receiver leave no packet, although no flow is blocked.
+	// unresolvedRouteScore replaces it beside a blocked flow. lateAbortScore is the log odds that such a call is aborted after a wait, and
+	// silentRejectionScore those that it is at once, relative to the abort by a hidden callee.
+	silentRouteScore     = -12 * logspace.Bit
+	unresolvedRouteScore = -5 * logspace.Bit
+	lateAbortScore       = -1 * logspace.Bit
+	silentRejectionScore = -4 * logspace.Bit
+	// minLateFailureCount is the number of late failures in a window from which a slow handler is not their only explanation.
+	minLateFailureCount = 3
+	// borrowedCodeScore is the log probability that a downtime is reported with the code of another fault.
+	borrowedCodeScore = -8 * logspace.Bit
+	// minBurstFailureShare is the share of requests that a burst of ordinary faults can fail, whatever the profile shows.
+	minBurstFailureShare = 0.1
+	// maxReachShare bounds the share of requests that fail while a callee is down.
+	maxReachShare = 0.98
 	// minHiddenJoinProbability is the least probability that an activation joins a hidden call that can be shared.
 	minHiddenJoinProbability = 1e-3
 )

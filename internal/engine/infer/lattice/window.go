@@ -55,6 +55,7 @@ type Window struct {
 	usedStreams                       program.StreamSet // those with an event from the focus on
 	blockedStreams                    program.StreamSet // those with a blockedRoute
 	failureStreams                    []int             // that hold a failure message
+	failedCalls                       []failedCall      // see indexFailedCalls
 	activities                        []activity        // by activityKey.getIndex
 	iterations                        map[iterationKey]delay.Ticks
 	faults                            faultCounts
@@ -236,6 +237,7 @@ func (w *Window) Finish(focus timeline.Range, duration delay.Ticks) {
 		})
 	})
 	w.FaultScore = w.faults.scoreFaultRate()
+	w.indexFailedCalls()
 	for index := range w.streams {
 		target := &w.streams[index]
 		target.sortEvents()

@@ -21,9 +21,11 @@ func (l *Library) setHiddenAborts() {
 	for _, handler := range l.ruleHandlers {
 		for _, call := range handler.Messages {
 			call.HiddenAbort = call.FindOutcome(Aborted)
-			if call.HiddenAbort == nil && call.Operation == Call && abortCount > 0 {
-				assumed := call.AssumedTimeouts[0]
-				assumed.Type, assumed.Score = Aborted, logspace.Log(float64(abortCount)/float64(callCount))
+			if call.HiddenAbort == nil && call.Operation == Call {
+				assumed := call.Aborts[0]
+				if assumed.Score = logspace.Impossible; abortCount > 0 {
+					assumed.Score = logspace.Log(float64(abortCount) / float64(callCount))
+				}
 				call.HiddenAbort = &assumed
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"kilntrace/internal/model"
+	"kilntrace/internal/model/wire"
 )
 
 // A profile has few cases of each fault, so one step says little about the values that it can send. All the failure
@@ -91,6 +92,17 @@ func (l *Library) poolBlockCodes(steps []model.Step, isInCase bool) {
 			l.codes[binding.Field].addStep(binding, isInCase || binding.Matches > 0)
 		}
 	}
+}
+
+// HasFaultCode reports whether a field of failure, whose type must be known, has a value that some step sends for a fault of its own.
+func (l *Library) HasFaultCode(failure *wire.Event) bool {
+	for field, description := range l.Model.Types[failure.Type].Fields {
+		if usage := l.codes[description.Name]; usage != nil && field < len(failure.Fields) && failure.Fields[field].Present &&
+			usage.faultCounts[failure.Fields[field].Number] > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // canBeCode reports whether nothing but its step is known to determine a sent value.

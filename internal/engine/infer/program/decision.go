@@ -148,6 +148,9 @@ func (l *Library) compileDecisions(handler *Handler, step *model.Step, instructi
 		slices.SortStableFunc(table.contexts, func(a, b decision) int { return cmp.Compare(a.iteration, b.iteration) })
 	}
 	if instruction.Operation == Loop {
+		body := instruction.Branches[0]
+		instruction.IsAssumedRetry = handler.Mined && len(body) == 1 && body[0].Operation == Call &&
+			!slices.ContainsFunc(step.Decisions, func(d model.Decision) bool { return d.Counts[1] > 0 })
 		instruction.UsualIterations = countIterations(instruction, &instruction.decisions[hasNotFailed], unusualLoopScore)
 		for state := range instruction.decisions {
 			count := countIterations(instruction, &instruction.decisions[state], negligibleLoopScore)

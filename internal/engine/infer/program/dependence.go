@@ -174,6 +174,9 @@ func (i *Instruction) listGuardsAfter(earlier *Instruction) []guard {
 
 // EstimateDependence returns how failure, a message of handler, depends on an earlier failure that no retry recovered.
 func (l *Library) EstimateDependence(handler *Handler, failure *Instruction, earlier *EarlierFailure) Dependence {
+	if failure.HasUnknownType() {
+		return estimateUnprofiledDependence(earlier)
+	}
 	if !failure.Failure {
 		return l.estimateByValue(handler, failure, earlier)
 	}

@@ -107,7 +107,7 @@ func (d *Disturbance) applyTimeouts(handler *Handler, component deployment.Compo
 // clone returns a copy of h with instructions of its own. Their threads still name the forks of h, so they compare equal in all copies.
 func (h *Handler) clone() *Handler {
 	copied := *h
-	copied.Messages = make([]*Instruction, len(h.Messages))
+	copied.Messages = slices.Clone(h.Messages)
 	var cloneBlock func(block []Instruction) []Instruction
 	cloneBlock = func(block []Instruction) []Instruction {
 		block = slices.Clone(block)

@@ -32,6 +32,7 @@ type Library struct {
 	handlers        map[string][]*Handler // by model.Rule.GetProgram
 	ruleHandlers    []*Handler            // parallel to Model.Rules
 	sentTypes       [][]bool              // by component and type; nil for a class without rules, or on an uncaptured host
+	replies         []replyTraits         // by type
 	codes           map[string]*codeUsage // by field name
 	pooledDelay     *delay.Distribution   // for steps that the profile rarely exercised
 	unprofiledDelay *delay.Delay
@@ -77,6 +78,8 @@ func Compile(source *model.Model, disabledEvidence ...string) (*Library, error) 
 	library.boundAssumedTimeouts()
 	library.setHiddenAborts()
 	library.estimateFailureShares()
+	library.setValueFailureShares()
+	library.addUnprofiledReplies()
 	for index := range source.Deployment.Hosts {
 		library.hosts = append(library.hosts, sync.OnceValue(func() *Host {
 			return library.linkHost(deployment.HostIndex(index), Variant{})
@@ -103,6 +106,7 @@ func (l *Library) compileRule(rule *model.Rule) *Handler {
 		Kind:     l.Model.Types[trigger].Kind,
 		Count:    rule.Count,
 		Mined:    rule.Mined,
+		IsStated: !rule.Mined && !rule.IsProxy,
 		Period:   1000 * delay.Millisecond,
 		Bindings: l.compileBindings(trigger, rule.TriggerFields),
 	}

@@ -11,11 +11,15 @@ import (
 
 // Outcome is one way in which a call ends.
 type Outcome struct {
-	Type     wire.TypeIndex // a reply type, Timeout or Aborted
-	Score    logspace.Score
-	Failure  bool
-	Case     int // index into Instruction.Branches, or -1
-	Bindings []Binding
+	Type    wire.TypeIndex // a reply type, Timeout or Aborted
+	Score   logspace.Score
+	Failure bool
+	// IsUnprofiled: it is a failure, and neither the profile nor the structure shows how the caller handles it.
+	IsUnprofiled bool
+	Case         int // index into Instruction.Branches, or -1
+	Bindings     []Binding
+	// ValueFailureShare is the share of its replies that the value of a field makes failures.
+	ValueFailureShare float64
 	// Delay, for Aborted, runs from the send of the call. It is nil unless the profile shows it.
 	Delay *delay.Delay
 }
@@ -44,6 +48,7 @@ func (l *Library) compileOutcomes(handler *Handler, step *model.Step, call *Inst
 			Case:     slices.IndexFunc(step.Cases, func(c model.Case) bool { return c.When == outcome.Reply }),
 			Bindings: l.compileBindings(reply, outcome.Fields),
 		}
+		compiled.IsUnprofiled = compiled.Failure && outcome.Count == 0 && !handler.IsStated
 		if reply == Aborted && len(outcome.Delay) > 0 {
 			compiled.Delay = delay.NewDelay(delay.Smooth(outcome.Delay))
 		}
@@ -65,7 +70,7 @@ func (l *Library) compileOutcomes(handler *Handler, step *model.Step, call *Inst
 	for _, abort := range listAborts(call) {
 		abort.Bindings = failureBindings
 		call.Aborts = append(call.Aborts, abort)
-		abort.Type = Timeout
+		abort.Type, abort.IsUnprofiled = Timeout, true
 		call.AssumedTimeouts = append(call.AssumedTimeouts, abort)
 	}
 }
@@ -83,12 +88,12 @@ func estimateExpiryProbability(step *model.Step) float64 {
 // the model states one, that is the case of the timeout, of any failure reply, or none.
 func listAborts(call *Instruction) []Outcome {
 	if stated := call.FindOutcome(Aborted); stated != nil {
-		return []Outcome{{Type: Aborted, Failure: true, Case: stated.Case}}
+		return []Outcome{{Type: Aborted, Failure: true, IsUnprofiled: stated.IsUnprofiled, Case: stated.Case}}
 	}
 	var aborts []Outcome
 	addCase := func(index int) {
 		if !slices.ContainsFunc(aborts, func(other Outcome) bool { return other.Case == index }) {
-			aborts = append(aborts, Outcome{Type: Aborted, Score: -logspace.Score(len(aborts)) * logspace.Bit, Failure: true, Case: index})
+			aborts = append(aborts, Outcome{Type: Aborted, Score: -logspace.Score(len(aborts)) * logspace.Bit, Failure: true, IsUnprofiled: true, Case: index})
 		}
 	}
 	if timeout := call.FindOutcome(Timeout); timeout != nil {

@@ -40,6 +40,8 @@ type Handler struct {
 	Kind    wire.Kind
 	Count   int
 	Mined   bool
+	// IsStated: its control flow comes from the structure.
+	IsStated bool
 	// IsLeaf: its only messages are replies, each of another type.
 	IsLeaf   bool
 	Period   delay.Ticks // mean interval of a timer
@@ -47,9 +49,15 @@ type Handler struct {
 	Body     []Instruction
 	// Messages lists the Call, Send and Reply instructions by Instruction.Index.
 	Messages []*Instruction
+	// UnprofiledReply is a failure reply of a type that the rule lacks. It is in Messages, but not in Body. It is nil unless Kind is a call.
+	UnprofiledReply *Instruction
 	// Duration is the typical time to its latest profiled reply.
 	Duration delay.Ticks
 
+	// replyProtocol is the replyTraits.protocol of its replies. genericFailure is a failure of that protocol if the rule has none, and
+	// otherwise wire.UnknownType.
+	replyProtocol     int
+	genericFailure    wire.TypeIndex
 	typicalReplyDelay model.Histogram
 	recoveryCount     int // of the profiled activations that repeated a failed call with success
 	// hasUnhandledFailure, during compilation: a call has a failure without a case, and no choice has reacted to it.
@@ -93,9 +101,12 @@ type Instruction struct {
 	MaxFaultScore logspace.Score
 	// Share is the share of its handler's activations that send it, in the profile.
 	Share float64
+	// ValueFailureShare, for a Reply, is the share of its messages that the value of a field makes failures.
+	ValueFailureShare float64
 	// Aborts lists how the handler can continue after the connection of a call failed.
 	Aborts []Outcome
-	// HiddenAbort is the outcome of a call that a callee on the same host aborts, or nil if none does.
+	// HiddenAbort is the outcome of a call that a callee on the same host aborts. Its Score is that of the profile, which may be
+	// logspace.Impossible.
 	HiddenAbort *Outcome
 	// AssumedTimeouts is Aborts for a timeout that the model lacks. MayTimeOut: the structure states none, so it may well have one.
 	// That would exceed CalleeDuration, the typical time of the callee's slowest profiled path.
@@ -107,6 +118,8 @@ type Instruction struct {
 	// Branches holds the branches of a Choice or Parallel, the body of a Loop, or the cases of a Call.
 	Branches      [][]Instruction
 	MaxIterations int
+	// IsAssumedRetry: it is a Loop around one call, which the profile never repeats.
+	IsAssumedRetry bool
 	// LikelyIterations bounds the iterations of a Loop, except with negligible probability.
 	// UsualIterations bounds those of most activations without a failure.
 	LikelyIterations, UsualIterations int

@@ -60,6 +60,10 @@ const (
 	// unprofiledToleranceOdds are the odds that a failure which can originate in its sender did so, if it follows a
 	// failure that the profile lacks.
 	unprofiledToleranceOdds = 0.5
+	// knownFailureStrength is the Dependence.Strength of a reply that its rule lacks, on a failure whose handling the model has.
+	knownFailureStrength = 0.05
+	// priorValueFailureShare is the share of failures among replies that can fail by a value, if the profile has no values.
+	priorValueFailureShare = 0.1
 	// maxMisalignedShare is the share of profiled activations that may seem to tolerate a failure which is always fatal.
 	maxMisalignedShare = 0.03
 	// minUnseenShare is the least probability of a value that the profile lacks.

@@ -68,22 +68,22 @@ func (t *Targets) canReach(target *Program, visited map[*Program]bool) bool {
 // Awaits reports whether an activation of p can be one of target, or wait for one through hidden calls.
 func (p *Program) Awaits(target *Program) bool { return p.canReach(target, map[*Program]bool{}) }
 
-// ListFailureSenders returns the programs whose rule has failure, a sent message. For an event that none has, it returns the mined
-// programs of its sender.
+// ListFailureSenders returns the programs whose rule has failure, a sent message. If none has, it returns those programs of its
+// sender that can add it: the mined ones for an event, and the handlers of calls for a reply.
 func (h *Host) ListFailureSenders(failure *wire.Event) []*Program {
-	var senders, mined []*Program
+	var senders, others []*Program
 	for _, sender := range h.Programs {
 		if sender.Component != failure.From {
 			continue
 		}
 		if slices.ContainsFunc(sender.Messages, func(message *Instruction) bool { return message.Type == failure.Type && !message.IsReport() }) {
 			senders = append(senders, sender)
-		} else if sender.Mined && failure.Kind == wire.KindEvent {
-			mined = append(mined, sender)
+		} else if sender.Mined && failure.Kind == wire.KindEvent || sender.UnprofiledReply != nil && failure.Kind == wire.KindReply {
+			others = append(others, sender)
 		}
 	}
 	if len(senders) == 0 {
-		return mined
+		return others
 	}
 	return senders
 }
@@ -107,6 +107,13 @@ func (h *Host) hasStream(message *wire.Event, isSelected func(stream int32) bool
 // CanSend reports whether a run of handler can send message.
 func (h *Host) CanSend(handler *Program, message *wire.Event) bool {
 	return h.hasStream(message, func(stream int32) bool { return handler.Summary.Sends[stream] > 0 })
+}
+
+// CanFanOut reports whether a step that addresses all its peers can send message.
+func (h *Host) CanFanOut(message *wire.Event) bool {
+	return h.hasStream(message, func(stream int32) bool {
+		return slices.ContainsFunc(h.Senders[stream], func(sender Sender) bool { return sender.FanoutAll })
+	})
 }
 
 // MayHaveFailed reports whether a sent call has got a failure by the time now, or is still open and may have timed out. reply may be nil.

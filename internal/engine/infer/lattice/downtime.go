@@ -1,0 +1,115 @@
+package lattice
+
+import (
+	"cmp"
+	"slices"
+
+	"kilntrace/internal/engine/infer/assign"
+	"kilntrace/internal/engine/infer/logspace"
+	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/wire"
+)
+
+// A process that is down aborts every call, whatever the profile shows. One failed run seldom tells that from a fault of the caller. The
+// neighboring requests of its handler do: while a callee is down, they fail alike as often as they reach it.
+
+// neighborhood holds the outcomes of the requests before and after a failed one, the nearest first. true is an unexplained failure of the same type, and
+// false a success.
+type neighborhood struct {
+	sides [2][]bool
+	// failureShare is the share of such failures among the requests while nothing is down.
+	failureShare float64
+	// hasFaultCode: the failure has the code of a profiled fault.
+	hasFaultCode bool
+}
+
+// failedCall is a sent call with its Message.Stream, which the followers of a burst lose.
+type failedCall struct{ event, stream int32 }
+
+// indexFailedCalls sets w.failedCalls to the sent calls without a timely successful reply, if failures are more frequent than in the profile.
+func (w *Window) indexFailedCalls() {
+	w.failedCalls = w.failedCalls[:0]
+	for position := 0; position < len(w.Requests) && w.FaultScore > 0; position++ {
+		index := w.Requests[position]
+		call := &w.Events[index]
+		if call.Kind != wire.KindCall || call.Stream < 0 {
+			continue
+		}
+		if call.Partner == assign.None || w.Events[call.Partner].IsFailure || w.Events[call.Partner].IsConnectionFailure() ||
+			w.Host.Senders[call.Stream][0].IsOverdue(w.Events[call.Partner].Time-call.Time) {
+			w.failedCalls = append(w.failedCalls, failedCall{index, call.Stream})
+		}
+	}
+}
+
+// isUnexplainedFailure reports whether the failure that answers the event trigger is prompt, like the abort by a process that is down,
+// and follows no failed call on the wire that handler can have sent for it.
+func (w *Window) isUnexplainedFailure(trigger int32, handler *program.Program) bool {
+	first, _ := slices.BinarySearchFunc(w.failedCalls, trigger, func(call failedCall, event int32) int { return cmp.Compare(call.event, event) })
+	for _, call := range w.failedCalls[first:] {
+		if call.event > w.Events[trigger].Partner {
+			break
+		} else if handler.Summary.Sends[call.stream] > 0 {
+			return false
+		}
+	}
+	return !w.IsOverdue(&w.Events[trigger], handler)
+}
+
+// findNeighbors fills b.neighbors for the current run.
+func (b *Builder) findNeighbors() {
+	n, events := &b.neighbors, b.Window.Events
+	n.sides[0], n.sides[1] = n.sides[0][:0], n.sides[1][:0]
+	if b.failureType < 0 || b.Window.FaultScore == 0 || events[b.trigger].Handler < 0 {
+		return
+	}
+	trigger := &events[b.trigger]
+	handler := b.Window.Host.Programs[trigger.Handler]
+	if b.Window.MayBeBlocked(handler) || !b.Window.isUnexplainedFailure(b.trigger, handler) {
+		return
+	}
+	n.hasFaultCode = b.Window.Library.HasFaultCode(events[b.reply].Source)
+	n.failureShare = max(float64(b.Window.Library.FailureShares[trigger.Type]), minBurstFailureShare)
+	for side, direction := range [...]int32{-1, 1} {
+		index := b.trigger + direction
+		for count := 0; count < maxNeighborScan && index >= 0 && int(index) < len(events) && len(n.sides[side]) < maxNeighbors; count++ {
+			if other := &events[index]; other.Handler == trigger.Handler && other.Partner != assign.None {
+				if reply := &events[other.Partner]; reply.IsSuccess || reply.IsFailure && reply.Type == b.failureType && b.Window.isUnexplainedFailure(index, handler) {
+					n.sides[side] = append(n.sides[side], reply.IsFailure)
+				}
+			}
+			index += direction
+		}
+	}
+}
+
+// scoreDowntime returns the log probability that a callee is down for the current run, if reachShare of the requests call it.
+// It returns logspace.Impossible if that is negligible.
+func (n *neighborhood) scoreDowntime(reachShare float64) logspace.Score {
+	if len(n.sides[0])+len(n.sides[1]) == 0 {
+		return logspace.Impossible
+	}
+	reachShare = min(reachShare, maxReachShare)
+	failureScore := logspace.Log(1 + float64(reachShare*(1-n.failureShare))/n.failureShare)
+	successScore := logspace.Log(1 - reachShare)
+	score := downtimeScore
+	for _, outcomes := range n.sides {
+		// The downtime ends before one of the outcomes, or covers them all.
+		total, best := logspace.Score(0), logspace.Impossible
+		for _, hasFailed := range outcomes {
+			if best = max(best, total+downtimeEndScore); hasFailed {
+				total += failureScore
+			} else {
+				total += successScore
+			}
+		}
+		score += max(best, total)
+	}
+	if score = min(score, maxDowntimeScore); n.hasFaultCode {
+		score += borrowedCodeScore
+	}
+	if score < minDowntimeScore {
+		return logspace.Impossible
+	}
+	return score
+}
