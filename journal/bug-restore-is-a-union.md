@@ -57,5 +57,7 @@ Two clusters were damaged with the programs of `43e9737f`, by a recovery and by 
 
 ## What remains
 
+bug-restore-prefers-an-earlier-state.md revises the ranking of clusters, and adds the replacement of time.
+
 A change in the 5 s after the last backup is lost without a trace. An agent that registers during a longer outage of the archive owns its lost time, so no import can fill that. A backup of protocol 5 does not name its unarchived time, except between two spans of one epoch.
 A running cluster whose models protocol 5 put in the wrong order keeps that order until the model is published again.

@@ -23,12 +23,21 @@ type Backup struct {
 	Ancestry    Ancestry                  `json:"ancestry,omitzero"`
 	// ListsAllObjects is false if the cluster may have forgotten archived time, as a recovery under protocol 5 did.
 	ListsAllObjects bool `json:"lists_all_objects,omitempty"`
+	// LiveSpans is the open span of each host that has one. After MergeBackups, it starts at the time of the restore.
+	LiveSpans map[string]Span `json:"live_spans,omitempty"`
+	// Revised is, by host, the time that Hosts replaces in the catalog. Only State.AddRevised sets it, so no stored backup has it.
+	Revised map[string][]timeline.Range `json:"revised,omitempty"`
 }
 
 // Ancestry says which backups a cluster has taken over. Times are in Unix nanoseconds.
 type Ancestry struct {
 	AttachedAt int64            `json:",omitempty"` // 0 after an attachment under protocol 5
 	Sources    map[string]int64 `json:",omitempty"` // the StoredBackup.WrittenAt of each cluster
+	HoldIDs    []string         `json:",omitempty"` // of the holds that were taken over from Sources, sorted
+	// Skipped is the StoredBackup.WrittenAt of the cluster's own backups that a recovery could not read. They are kept until one is read.
+	Skipped []int64 `json:",omitempty"`
+	// Unscanned is, by cluster, the sorted starts of the periods in which a scan could not read an object that may be intact.
+	Unscanned map[string][]int64 `json:",omitempty"`
 }
 
 // MakeBackup returns the Backup of s.
@@ -36,17 +45,20 @@ func (s *State) MakeBackup() Backup {
 	archive := s.GetArchive()
 	backup := Backup{
 		Hosts: map[string]Host{}, Periods: archive.Periods, Holds: s.Holds, Models: s.Models, Revocations: s.Revocations,
-		Ancestry: archive.Ancestry, ListsAllObjects: archive.RestoredIndex > 0,
+		Ancestry: archive.Ancestry, ListsAllObjects: archive.RestoredIndex > 0, LiveSpans: map[string]Span{},
 	}
 	for name, host := range s.Hosts {
 		described := timeline.MergeRanges(slices.Concat(host.Archived, host.Expired))
 		saved := Host{
-			Repeated: host.Repeated, Expired: host.Expired, Disputes: host.Disputes, Removed: host.Removed,
+			Repeated: host.Repeated, Expired: host.Expired, Disputes: host.Disputes, Removed: host.Removed, PreferenceIndex: host.PreferenceIndex,
 			Unarchived:  timeline.SubtractRanges(append(listRanges(host.Spans), host.Unarchived...), described),
 			HostArchive: HostArchive{Archived: host.Archived, Downtime: host.Downtime},
 		}
 		for _, r := range described {
 			saved.Spans = append(saved.Spans, host.ClipSpans(r)...)
+		}
+		if last := len(host.Spans) - 1; last >= 0 && host.Spans[last].End == api.OpenEnd {
+			backup.LiveSpans[name] = host.Spans[last]
 		}
 		if len(saved.Spans)+len(saved.Removed)+len(saved.Unarchived) > 0 {
 			backup.Hosts[name] = saved
@@ -60,19 +72,52 @@ type StoredBackup struct {
 	Backup
 	ClusterID string
 	WrittenAt int64
-	Outlived  []string // the clusters whose backups it has seen appear while it ran
+	Outlived  map[string]int64 // by cluster, the WrittenAt of the last backup that it has seen appear while it ran
 }
 
 // succeeds reports whether b has taken over the final state of other, and so continues its history.
 func (b StoredBackup) succeeds(other StoredBackup) bool {
 	writtenAt, isSource := b.Ancestry.Sources[other.ClusterID]
-	return isSource && writtenAt >= other.WrittenAt && !slices.Contains(other.Outlived, b.ClusterID)
+	return isSource && writtenAt >= other.WrittenAt && other.Outlived[b.ClusterID] == 0
+}
+
+// outlasts reports whether b has taken over some state of other, and was written after other had stopped, as in a migration.
+func (b StoredBackup) outlasts(other StoredBackup) bool {
+	_, isSource := b.Ancestry.Sources[other.ClusterID]
+	return b.succeeds(other) || isSource && b.WrittenAt > max(other.WrittenAt, other.Outlived[b.ClusterID])
+}
+
+// IsCurrent reports whether b is the end of a history that no other of all has replaced.
+func (b StoredBackup) IsCurrent(all []StoredBackup) bool {
+	return b.getPrecedence(all) == currentPrecedence
+}
+
+// listKeptHolds returns the holds of b without those that a cluster which outlasts it has taken over and released.
+func (b StoredBackup) listKeptHolds(all []StoredBackup) []api.Hold {
+	return removeMatches(b.Holds, func(hold api.Hold) bool {
+		return slices.ContainsFunc(all, func(other StoredBackup) bool {
+			_, isInherited := slices.BinarySearch(other.Ancestry.HoldIDs, hold.ID)
+			return isInherited && other.outlasts(b) && other.getPrecedence(all) != forkPrecedence &&
+				!slices.ContainsFunc(other.Holds, func(kept api.Hold) bool { return kept.ID == hold.ID })
+		})
+	})
+}
+
+// AddHolds records that holds were taken over.
+func (a *Ancestry) AddHolds(holds []api.Hold) {
+	ids := slices.Clone(a.HoldIDs)
+	for _, hold := range holds {
+		ids = append(ids, hold.ID)
+	}
+	slices.Sort(ids)
+	a.HoldIDs = slices.Compact(ids)
 }
 
 // The precedence of a backup decides only between two captures of one instant, or between a capture and its removal.
 const (
 	currentPrecedence    = iota
-	forkPrecedence       // its cluster has taken over another that kept running, as a test of the restore does
+	retiredPrecedence    // it ran beside a cluster that had taken it over, and stopped first
+	forkPrecedence       // its cluster has taken over another that ran longer, as a test of the restore does
 	supersededPrecedence // its successor has all its holds and unarchived time that still count
 )
 
@@ -82,17 +127,19 @@ func (b StoredBackup) getPrecedence(all []StoredBackup) int {
 		return supersededPrecedence
 	case slices.ContainsFunc(all, func(other StoredBackup) bool {
 		_, isSource := b.Ancestry.Sources[other.ClusterID]
-		return isSource && !b.succeeds(other)
+		return isSource && !b.outlasts(other)
 	}):
 		return forkPrecedence
+	case slices.ContainsFunc(all, func(other StoredBackup) bool { return other.outlasts(b) }):
+		return retiredPrecedence
 	}
 	return currentPrecedence
 }
 
 // MergeBackups returns the union of backups, whatever their order. No expiry cancels archived time, except that of every cluster which
-// has written its objects. The unarchived time of a live epoch ends at now, in Unix nanoseconds.
+// has written its objects. The unarchived time of a live epoch ends at now, in Unix nanoseconds, where its open span starts.
 func MergeBackups(backups []StoredBackup, now int64) Backup {
-	merged := Backup{Hosts: map[string]Host{}, Periods: map[int64]Period{}, Revocations: map[string]api.Revocation{}}
+	merged := makeEmptyBackup()
 	for _, next := range slices.SortedFunc(slices.Values(backups), func(a, b StoredBackup) int {
 		return cmp.Or(cmp.Compare(a.getPrecedence(backups), b.getPrecedence(backups)), cmp.Compare(b.WrittenAt, a.WrittenAt),
 			cmp.Compare(a.ClusterID, b.ClusterID))
@@ -106,15 +153,21 @@ func MergeBackups(backups []StoredBackup, now int64) Backup {
 			if host.Unarchived = timeline.MergeRanges(host.Unarchived); isSuperseded {
 				host.Unarchived = nil
 			} else if last := len(host.Unarchived) - 1; last >= 0 && host.Unarchived[last].End == api.OpenEnd {
-				host.Unarchived[last].End = now
+				live, isLive := next.LiveSpans[name]
+				_, hasLive := merged.LiveSpans[name]
+				if host.Unarchived[last].End = now; isLive && len(merged.Hosts[name].listSpansOf(live.Epoch)) > 0 {
+					host.Unarchived[last].End = next.WrittenAt // a backup with precedence says whether the epoch has continued
+				} else if isLive && !hasLive {
+					merged.LiveSpans[name] = Span{Range: timeline.Range{Start: max(now, live.Start, host.Unarchived[last].Start), End: api.OpenEnd}, Epoch: live.Epoch}
+				}
 			}
-			merged.Hosts[name] = merged.Hosts[name].mergeTime(host, false)
+			merged.Hosts[name] = merged.Hosts[name].mergeTime(host, false, nil)
 		}
 		for start, period := range next.Periods {
 			merged.Periods[start] = merged.Periods[start].merge(period)
 		}
 		if !isSuperseded {
-			merged.Holds = mergeHolds(merged.Holds, next.Holds)
+			merged.Holds = mergeHolds(merged.Holds, next.listKeptHolds(backups))
 		}
 		for _, model := range next.Models {
 			model.IsInherited = true
@@ -123,6 +176,13 @@ func MergeBackups(backups []StoredBackup, now int64) Backup {
 		merged.Revocations = mergeRevocations(merged.Revocations, next.Revocations)
 	}
 	return merged
+}
+
+func makeEmptyBackup() Backup {
+	return Backup{
+		Hosts: map[string]Host{}, Periods: map[int64]Period{}, Revocations: map[string]api.Revocation{}, LiveSpans: map[string]Span{},
+		Revised: map[string][]timeline.Range{},
+	}
 }
 
 // inheritedPeriods are periods of a backup whose objects only other clusters have written, each of which has a backup.

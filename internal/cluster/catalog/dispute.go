@@ -165,6 +165,7 @@ func (s *State) applyPreference(preference Preference) {
 	if host = s.Hosts[preference.Host]; s.HasProtocol6() {
 		// The archive has both captures. The time is no longer evicted, since the collectors may still have the only copies of the rival's.
 		host.Archived = timeline.SubtractRanges(previous.Archived, timeline.SubtractRanges(previous.Downtime, host.Downtime))
+		host.PreferenceIndex = s.Index
 		s.Hosts[preference.Host] = host
 	}
 	s.CoverageIndex = s.Index

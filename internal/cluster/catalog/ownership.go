@@ -41,6 +41,8 @@ type Host struct {
 	// Unarchived is unowned time that a restored backup lists as owned, but not as archived: its packets are lost, unless an agent or
 	// an import delivers them again. It stays nil until State.HasProtocol6.
 	Unarchived []timeline.Range `json:",omitempty"`
+	// PreferenceIndex is the index of the last Preference since State.HasProtocol6. No command's effect depends on it.
+	PreferenceIndex uint64 `json:",omitempty"`
 	HostArchive
 }
 

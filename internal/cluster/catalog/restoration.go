@@ -12,14 +12,16 @@ import (
 // restorationBatchSize is the encoded size at which a Restoration takes no further element, in bytes.
 const restorationBatchSize = 1 << 20
 
-// Restoration adds a part of a backup, if Archive.RestoredIndex is still PreviousIndex. It only adds, so a series can be interrupted and
+// Restoration adds a part of a backup, if Archive.RestoredIndex is still PreviousIndex. It only adds, outside Backup.Revised, so a series can be interrupted and
 // repeated. A Result ends the series, after which a late copy cannot undo an operator's change.
 type Restoration struct {
 	Backup
 	PreviousIndex uint64 `json:"previous_index,omitempty"`
 	// IsOwn says that this cluster has written the backup, in a part of its log that a recovery may have discarded.
-	IsOwn  bool      `json:"own,omitempty"`
-	Result *Ancestry `json:"result,omitempty"`
+	IsOwn bool `json:"own,omitempty"`
+	// MayBeStored says that this cluster has written the objects, so that its collectors may have their segments. IsOwn implies it.
+	MayBeStored bool      `json:"may_be_stored,omitempty"`
+	Result      *Ancestry `json:"result,omitempty"`
 }
 
 // IsAttached reports whether the first series of Restorations has ended.
@@ -42,7 +44,7 @@ func SplitBackup(backup Backup) (parts []Backup) {
 	selectPart := func(element any) *Backup {
 		encoded, _ := json.Marshal(element) // it was decoded from JSON
 		if size += len(encoded); len(parts) == 0 || size > restorationBatchSize {
-			parts = append(parts, Backup{Hosts: map[string]Host{}, Periods: map[int64]Period{}, Revocations: map[string]api.Revocation{}})
+			parts = append(parts, makeEmptyBackup())
 			size = len(encoded)
 		}
 		return &parts[len(parts)-1]
@@ -62,7 +64,11 @@ func SplitBackup(backup Backup) (parts []Backup) {
 		selectPart(period).Periods[start] = period
 	}
 	for name, host := range backup.Hosts {
-		selectPart(host).Hosts[name] = host
+		part := selectPart([]any{host, backup.Revised[name]})
+		part.Hosts[name], part.Revised[name] = host, backup.Revised[name]
+		if live, found := backup.LiveSpans[name]; found {
+			part.LiveSpans[name] = live
+		}
 	}
 	return parts
 }
@@ -70,12 +76,18 @@ func SplitBackup(backup Backup) (parts []Backup) {
 // applyRestoration changes s.Hosts and s.Archive, which the caller has copied.
 func (s *State) applyRestoration(restoration Restoration) {
 	for name, restored := range restoration.Hosts {
-		previous := s.Hosts[name]
-		host := previous.mergeTime(restored, restoration.IsOwn)
+		previous := s.Hosts[name].clearTime(restoration.Revised[name])
+		host := previous.mergeTime(restored, restoration.IsOwn, restoration.Revised[name])
+		// The agent is expected again, unless this cluster has heard of its epoch, or has given the time to another.
+		if live, found := restoration.LiveSpans[name]; found && len(host.ClipSpans(live.Range)) == 0 &&
+			!slices.ContainsFunc(host.listSpansOf(live.Epoch), func(span Span) bool { return !span.Settled }) {
+			host.Spans = host.assignRanges([]timeline.Range{live.Range}, live.Epoch)
+			host.Unarchived = timeline.SubtractRanges(host.Unarchived, []timeline.Range{live.Range})
+		}
 		// Time of which the collectors may have segments is evicted by their retention, after a verification. A live agent does not
 		// send again what another cluster has acknowledged.
 		stored := slices.DeleteFunc(previous.ListReadable(timeline.Range{End: api.OpenEnd}), func(span Span) bool {
-			return span.End == api.OpenEnd && !restoration.IsOwn
+			return span.End == api.OpenEnd && !restoration.IsOwn && !restoration.MayBeStored
 		})
 		unevicted := timeline.SubtractRanges(previous.Archived, previous.Evicted)
 		for _, span := range stored {
@@ -107,11 +119,12 @@ func (s *State) applyRestoration(restoration Restoration) {
 }
 
 // mergeTime returns h with the time of other, a host of a Backup. It does not maintain Evicted. isOwn is Restoration.IsOwn.
-func (h Host) mergeTime(other Host, isOwn bool) Host {
+// No removal that h knows applies to the time in revised.
+func (h Host) mergeTime(other Host, isOwn bool, revised []timeline.Range) Host {
 	previous, captured := h, timeline.SubtractRanges(other.Archived, other.Downtime)
 	var taken []timeline.Range
 	for _, span := range other.Spans {
-		free := previous.listFreeTime(span, other, isOwn)
+		free := previous.listFreeTime(span, other, isOwn, revised)
 		for _, part := range slices.Concat(intersectRanges(free.forCaptured, captured), intersectRanges(free.forDowntime, other.Downtime),
 			intersectRanges(free.forExpired, other.Expired)) {
 			h.Spans = normalizeSpans(append(h.removeSpans(part), Span{Range: part, Epoch: span.Epoch, Settled: true}))
@@ -134,10 +147,14 @@ func (h Host) mergeTime(other Host, isOwn bool) Host {
 			h.Disputes = h.addDispute(dispute)
 		}
 	}
-	h.Unarchived = slices.Concat(h.Unarchived, timeline.SubtractRanges(other.Unarchived, h.ListRemovedRanges()))
+	h.Unarchived = slices.Concat(h.Unarchived, timeline.SubtractRanges(other.Unarchived, timeline.SubtractRanges(h.ListRemovedRanges(), revised)))
 	h.Unarchived = timeline.SubtractRanges(h.Unarchived, listRanges(h.Spans))
 	for _, removed := range other.Removed {
-		if removed.Index = 0; len(h.FindRemoved(removed.Epoch).Ranges) == 0 { // the index is of another log
+		if index := slices.IndexFunc(h.Removed, func(existing RemovedEpoch) bool { return existing.Epoch == removed.Epoch }); index >= 0 {
+			h.Removed = slices.Clone(h.Removed)
+			h.Removed[index].Ranges = timeline.MergeRanges(slices.Concat(h.Removed[index].Ranges, removed.Ranges))
+		} else {
+			removed.Index = 0 // the index is of another log
 			h.Removed = append(slices.Clip(h.Removed), removed)
 		}
 	}
@@ -149,7 +166,7 @@ type freeTime struct{ forCaptured, forDowntime, forExpired []timeline.Range }
 
 // listFreeTime returns the freeTime of h for span, which belongs to other. Packets replace time that is known to have none, and
 // nothing replaces what may be another epoch's packets, except that the cluster's own backup shows a takeover or a removal.
-func (h Host) listFreeTime(span Span, other Host, isOwn bool) (free freeTime) {
+func (h Host) listFreeTime(span Span, other Host, isOwn bool, revised []timeline.Range) (free freeTime) {
 	unowned := timeline.SubtractRanges([]timeline.Range{span.Range}, listRanges(h.ClipSpans(span.Range)))
 	replaceable := slices.Clone(unowned)
 	for _, existing := range h.ClipSpans(span.Range) {
@@ -171,7 +188,7 @@ func (h Host) listFreeTime(span Span, other Host, isOwn bool) (free freeTime) {
 			replaceable = slices.Concat(replaceable, unarchived, clipRanges(other.FindRemoved(existing.Epoch).Ranges, existing.Range))
 		}
 	}
-	rejected := slices.Clone(h.FindRemoved(span.Epoch).Ranges)
+	rejected := timeline.SubtractRanges(h.mergeRemovals(span.Epoch).Ranges, revised)
 	for _, dispute := range h.Disputes {
 		if dispute.Rival == span.Epoch && dispute.Owner != span.Epoch {
 			rejected = append(rejected, dispute.Ranges...)

@@ -48,11 +48,13 @@ func restoreAll(t *testing.T, state *State, backups ...StoredBackup) *State {
 	for _, backup := range backups {
 		result.Sources[backup.ClusterID] = backup.WrittenAt
 	}
-	return applyNext(state, listRestorations(t, state, MergeBackups(backups, timeline.MaxTime), false, result)...)
+	merged := MergeBackups(backups, timeline.MaxTime)
+	result.AddHolds(merged.Holds)
+	return applyNext(state, listRestorations(t, state, merged, false, result)...)
 }
 
-func storeBackup(state *State, writtenAt int64, outlived ...string) StoredBackup {
-	return StoredBackup{state.MakeBackup(), state.ClusterID, writtenAt, outlived}
+func storeBackup(state *State, writtenAt int64) StoredBackup {
+	return StoredBackup{state.MakeBackup(), state.ClusterID, writtenAt, map[string]int64{}}
 }
 
 func claimTime(state *State, epoch uint64, span timeline.Range) *State {
@@ -202,14 +204,21 @@ func TestOnlyASuccessorReplacesTheEpochsAndHoldsOfItsSource(t *testing.T) {
 	second := applyNext(restoreAll(t, newTestState("second"), storeBackup(production, 1)),
 		Command{ReleaseHold: "hold"}, Command{RemoveEpoch: &Removal{"host", 1}})
 	second = evictTime(claimTime(second, 2, getModelPeriod(0)), 2, getModelPeriod(0))
+	storeIdle := func(seenAt int64) StoredBackup {
+		backup := storeBackup(production, 1)
+		backup.Outlived["second"] = seenAt
+		return backup
+	}
 	for name, test := range map[string]struct {
 		production StoredBackup
 		epoch      uint64
 		holdCount  int
 	}{
 		"lost":             {storeBackup(production, 1), 2, 0},
-		"running":          {storeBackup(production, 2), 1, 1},
-		"running and idle": {storeBackup(production, 1, "second"), 1, 1},
+		"running":          {storeBackup(production, 4), 1, 1},
+		"running and idle": {storeIdle(3), 1, 1},
+		"retired":          {storeBackup(production, 2), 2, 0},
+		"retired and idle": {storeIdle(2), 2, 0},
 	} {
 		restored := restoreAll(t, newTestState("third"), test.production, storeBackup(second, 3))
 		if spans := restored.Hosts["host"].Spans; len(spans) != 1 || spans[0].Epoch != test.epoch || len(restored.Holds) != test.holdCount {

@@ -9,6 +9,7 @@ import (
 	"math"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/klauspost/compress/zstd"
@@ -21,6 +22,7 @@ const (
 	backupDirectory = "catalogs"
 	// backupNameFormat follows the cluster's id and a dot. It has the time of the state in Unix nanoseconds, the size and the checksum.
 	backupNameFormat = "%d-%d-%016x.v1"
+	outlivedInfix    = ".outlived-"
 	keptBackupCount  = 3
 	maxBackupSize    = 1 << 30
 )
@@ -44,8 +46,45 @@ type backupListing struct {
 	names     []string
 }
 
-// formatOutlivedName returns the name of the object by which a cluster states that it has run beside another.
-func formatOutlivedName(clusterID, otherID string) string { return clusterID + ".outlived-" + otherID }
+// formatOutlivedName returns the name of the object by which a cluster states that it was running when another had written a backup.
+func formatOutlivedName(clusterID, otherID string, writtenAt int64) string {
+	return fmt.Sprintf("%s%s%s.%d", clusterID, outlivedInfix, otherID, writtenAt)
+}
+
+// listOutlived returns, by the id of the other cluster, the writtenAt of each formatOutlivedName of clusterID.
+func (l backupListing) listOutlived(clusterID string) map[string][]int64 {
+	outlived := map[string][]int64{}
+	for _, name := range l.names {
+		rest, found := strings.CutPrefix(name, clusterID+outlivedInfix)
+		otherID, text, _ := strings.Cut(rest, ".")
+		if writtenAt, err := strconv.ParseInt(text, 10, 64); found && err == nil {
+			outlived[otherID] = append(outlived[otherID], writtenAt)
+		}
+	}
+	return outlived
+}
+
+// recordOutlived states that this cluster has seen the latest backup of each cluster that it has not taken over.
+func (s *Service) recordOutlived(ctx context.Context, state *catalog.State, listing backupListing) {
+	outlived := listing.listOutlived(state.ClusterID)
+	for id, backups := range listing.byCluster {
+		if _, isSource := state.Archive.Sources[id]; isSource || id == state.ClusterID {
+			continue
+		}
+		getKey := func(writtenAt int64) string {
+			return path.Join(backupDirectory, formatOutlivedName(state.ClusterID, id, writtenAt))
+		}
+		latest := backups[0].writtenAt
+		if !slices.Contains(outlived[id], latest) && s.recordError(ctx, backupOperation, s.putVerified(ctx, getKey(latest), []byte(id))) {
+			continue
+		}
+		for _, writtenAt := range outlived[id] {
+			if writtenAt < latest {
+				s.recordError(ctx, expireOperation, s.deleteObject(ctx, getKey(writtenAt)))
+			}
+		}
+	}
+}
 
 // listBackups fails if the bucket is not the one that has the first backup of this cluster, as with a mistyped URL or a directory that
 // is not mounted.
@@ -107,23 +146,19 @@ func (s *Service) readBackup(ctx context.Context, backup backupObject) ([]byte, 
 // updateBackup makes the latest backup an intact one of the current catalog, and deletes the oldest.
 func (s *Service) updateBackup(ctx context.Context) error {
 	writtenAt := s.cluster.GetTime().UnixNano()
+	listing, err := s.listBackups(ctx, s.cluster.GetState())
+	if err != nil {
+		return err
+	}
+	// The new backup is named later than the listed ones, so its state is read after them: this collector may no longer be the leader.
 	state, err := s.cluster.SyncState(ctx)
 	if err != nil {
 		return err
 	} else if state.IsRecovering() { // a new leader can learn of the recovery only now
 		return errNotRestored
 	}
-	listing, err := s.listBackups(ctx, state)
-	if err != nil {
-		return err
-	}
 	backups := listing.byCluster[state.ClusterID]
-	for id := range listing.byCluster {
-		name := formatOutlivedName(state.ClusterID, id)
-		if _, isSource := state.Archive.Sources[id]; !isSource && id != state.ClusterID && !slices.Contains(listing.names, name) {
-			s.recordError(ctx, backupOperation, s.putVerified(ctx, path.Join(backupDirectory, name), []byte(id)))
-		}
-	}
+	s.recordOutlived(ctx, state, listing)
 	encoded, err := json.Marshal(state.MakeBackup())
 	if err != nil {
 		return err
@@ -143,7 +178,9 @@ func (s *Service) updateBackup(ctx context.Context) error {
 			return err
 		}
 		for _, oldest := range backups[min(len(backups), keptBackupCount-1):] {
-			s.recordError(ctx, expireOperation, s.deleteObject(ctx, oldest.getKey()))
+			if !slices.Contains(state.Archive.Skipped, oldest.writtenAt) {
+				s.recordError(ctx, expireOperation, s.deleteObject(ctx, oldest.getKey()))
+			}
 		}
 	}
 	s.backedUpIndex = state.Index

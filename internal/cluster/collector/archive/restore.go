@@ -7,10 +7,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"kilntrace/internal/cluster/catalog"
 )
+
+var errMayReturn = errors.New("the error may be transient")
 
 // restoration is one series of catalog.Restoration commands.
 type restoration struct {
@@ -38,15 +39,18 @@ func (s *Service) restoreBackups(ctx context.Context) error {
 	if isFirst {
 		r.ancestry.AttachedAt = r.now
 	} else if state.IsRecovering() || !state.IsAttached() {
-		if err := r.restoreOwnBackup(ctx); err != nil {
-			return err
-		}
+		err = r.restoreOwnBackup(ctx)
+	} else {
+		err = r.restoreSkippedBackup(ctx)
 	}
-	predecessors, err := r.readPredecessors(ctx, isFirst)
-	if err != nil || len(predecessors) == 0 && !state.NeedsRestoration() {
+	if err != nil {
 		return err
 	}
-	if err := r.commitBackup(ctx, catalog.MergeBackups(predecessors, r.now), false); err != nil {
+	predecessors, err := r.readPredecessors(ctx, isFirst)
+	if err != nil {
+		return err
+	}
+	if err := r.restorePredecessors(ctx, predecessors); err != nil {
 		return err
 	}
 	if !isFirst && state.GetArchive().RestoredIndex == 0 {
@@ -54,10 +58,12 @@ func (s *Service) restoreBackups(ctx context.Context) error {
 			return err
 		}
 	}
-	for _, id := range slices.Compact(slices.Sorted(slices.Values(r.scannedIDs))) {
-		if err := r.restoreUnlisted(ctx, id); err != nil {
-			return err
-		}
+	if err := r.scanObjects(ctx); err != nil {
+		return err
+	}
+	if len(predecessors) == 0 && !state.NeedsRestoration() && slices.Equal(r.ancestry.Skipped, state.Archive.Skipped) &&
+		maps.EqualFunc(r.ancestry.Unscanned, state.Archive.Unscanned, slices.Equal) {
+		return nil
 	}
 	if err := r.restoreAuditLog(ctx); err != nil {
 		return err
@@ -76,12 +82,72 @@ func (r *restoration) restoreOwnBackup(ctx context.Context) error {
 		return err
 	}
 	r.noteUnlisted(own)
-	if len(own.Ancestry.Sources) >= len(r.ancestry.Sources) && own.ListsAllObjects {
-		r.ancestry = own.Ancestry
+	skipped := slices.Concat(r.ancestry.Skipped, own.Ancestry.Skipped)
+	for _, backup := range r.listing.byCluster[own.ClusterID] {
+		if backup.writtenAt > own.WrittenAt {
+			skipped = append(skipped, backup.writtenAt)
+		}
 	}
+	return r.commitOwnBackup(ctx, own, slices.Compact(slices.Sorted(slices.Values(skipped))))
+}
+
+// restoreSkippedBackup takes over the latest readable backup of catalog.Ancestry.Skipped, and forgets the earlier and the deleted ones.
+func (r *restoration) restoreSkippedBackup(ctx context.Context) error {
+	candidates := slices.DeleteFunc(slices.Clone(r.listing.byCluster[r.state.ClusterID]), func(backup backupObject) bool {
+		return !slices.Contains(r.ancestry.Skipped, backup.writtenAt)
+	})
+	own, err := r.readFirst(ctx, r.state.ClusterID, candidates)
+	if err != nil && !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	r.ancestry.Skipped = slices.DeleteFunc(slices.Clone(r.ancestry.Skipped), func(writtenAt int64) bool {
+		return writtenAt <= own.WrittenAt || !slices.ContainsFunc(candidates, func(backup backupObject) bool { return backup.writtenAt == writtenAt })
+	})
+	if err != nil {
+		return nil // readOrClassify has recorded it
+	}
+	return r.commitOwnBackup(ctx, own, r.ancestry.Skipped)
+}
+
+// commitOwnBackup commits own, and sets catalog.Ancestry.Skipped to skipped.
+func (r *restoration) commitOwnBackup(ctx context.Context, own catalog.StoredBackup, skipped []int64) error {
+	if len(own.Ancestry.Sources) >= len(r.ancestry.Sources) && own.ListsAllObjects {
+		unscanned := r.ancestry.Unscanned
+		if r.ancestry = own.Ancestry; len(unscanned) > 0 {
+			r.ancestry.Unscanned = map[string][]int64{}
+			maps.Copy(r.ancestry.Unscanned, own.Ancestry.Unscanned)
+			maps.Copy(r.ancestry.Unscanned, unscanned)
+		}
+	}
+	r.ancestry.Skipped = skipped
 	merged := catalog.MergeBackups([]catalog.StoredBackup{own}, r.now)
 	merged.Models = own.Models // with their own IsInherited
-	return r.commitBackup(ctx, merged, true)
+	r.cluster.GetState().AddRevised(&merged, own)
+	return r.commitBackup(ctx, catalog.Restoration{Backup: merged, IsOwn: true})
+}
+
+// restorePredecessors commits the union of backups. One that is current among all predecessors replaces what an earlier series has
+// taken from an earlier state.
+func (r *restoration) restorePredecessors(ctx context.Context, backups []catalog.StoredBackup) error {
+	merged, all, state := catalog.MergeBackups(backups, r.now), slices.Clone(backups), r.cluster.GetState()
+	r.ancestry.AddHolds(merged.Holds)
+	for id, writtenAt := range r.ancestry.Sources {
+		if len(backups) == 0 || slices.ContainsFunc(backups, func(backup catalog.StoredBackup) bool { return backup.ClusterID == id }) {
+			continue
+		}
+		backup, err := r.readLatest(ctx, id)
+		if err != nil && !errors.Is(err, ErrDamaged) {
+			return err
+		}
+		backup.WrittenAt = max(backup.WrittenAt, writtenAt)
+		all = append(all, backup)
+	}
+	for _, backup := range backups {
+		if backup.IsCurrent(all) && state.Archive != nil {
+			state.AddRevised(&merged, backup)
+		}
+	}
+	return r.commitBackup(ctx, catalog.Restoration{Backup: merged})
 }
 
 // readPredecessors returns the backups to take over, and records them in r.ancestry.
@@ -121,26 +187,29 @@ func (r *restoration) reviveExpired(ctx context.Context) error {
 		}
 	}
 	r.scannedIDs = append(r.scannedIDs, state.ClusterID)
-	return r.commitBackup(ctx, state.SelectRevivable(catalog.MergeBackups(backups, r.now)), false)
+	return r.commitBackup(ctx, catalog.Restoration{Backup: state.SelectRevivable(catalog.MergeBackups(backups, r.now))})
 }
 
 // noteUnlisted schedules a scan unless backup is its cluster's latest, and lists all objects.
 func (r *restoration) noteUnlisted(backup catalog.StoredBackup) {
-	if !backup.ListsAllObjects || backup.WrittenAt != r.listing.byCluster[backup.ClusterID][0].writtenAt {
+	if !backup.ListsAllObjects || len(backup.Ancestry.Unscanned[backup.ClusterID]) > 0 || backup.WrittenAt != r.listing.byCluster[backup.ClusterID][0].writtenAt {
 		r.scannedIDs = append(r.scannedIDs, backup.ClusterID)
 	}
 }
 
 // readLatest returns the latest readable backup of a cluster. If there is none, the result is empty, and the error is ErrDamaged.
 func (r *restoration) readLatest(ctx context.Context, clusterID string) (catalog.StoredBackup, error) {
-	stored := catalog.StoredBackup{ClusterID: clusterID}
-	for _, name := range r.listing.names {
-		if otherID, found := strings.CutPrefix(name, formatOutlivedName(clusterID, "")); found {
-			stored.Outlived = append(stored.Outlived, otherID)
-		}
+	return r.readFirst(ctx, clusterID, r.listing.byCluster[clusterID])
+}
+
+// readFirst is readLatest for some of the cluster's backups, the latest first.
+func (r *restoration) readFirst(ctx context.Context, clusterID string, candidates []backupObject) (catalog.StoredBackup, error) {
+	stored := catalog.StoredBackup{ClusterID: clusterID, Outlived: map[string]int64{}}
+	for otherID, times := range r.listing.listOutlived(clusterID) {
+		stored.Outlived[otherID] = slices.Max(times)
 	}
 	var firstErr error
-	for _, candidate := range r.listing.byCluster[clusterID] {
+	for _, candidate := range candidates {
 		var backup catalog.Backup
 		err := r.readOrClassify(ctx, func() (err error) {
 			backup, err = r.decodeBackup(ctx, candidate)
@@ -170,12 +239,16 @@ func (r *restoration) readOrClassify(ctx context.Context, read func() error) err
 		return cmp.Or(ctx.Err(), err)
 	}
 	r.recordError(ctx, backupOperation, err)
-	return errors.Join(ErrDamaged, err)
+	if errors.Is(err, ErrDamaged) {
+		return err
+	}
+	return errors.Join(ErrDamaged, errMayReturn, err)
 }
 
-func (r *restoration) commitBackup(ctx context.Context, backup catalog.Backup, isOwn bool) error {
-	for _, part := range catalog.SplitBackup(backup) {
-		if err := r.commitPart(ctx, catalog.Restoration{Backup: part, IsOwn: isOwn}); err != nil {
+// commitBackup commits whole in parts that fit one command each.
+func (r *restoration) commitBackup(ctx context.Context, whole catalog.Restoration) error {
+	for _, part := range catalog.SplitBackup(whole.Backup) {
+		if err := r.commitPart(ctx, catalog.Restoration{Backup: part, IsOwn: whole.IsOwn, MayBeStored: whole.MayBeStored}); err != nil {
 			return err
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -81,32 +80,29 @@ func TestRecoveredCatalogTakesOverItsOwnBackup(t *testing.T) {
 		_, err := f.Client(1).AddHold(t.Context(), api.Hold{Start: time.Unix(0, baseTime), End: time.Unix(1, baseTime)})
 		testutil.NoError(t, err)
 		time.Sleep(2 * retention)
-		f.Stop(1, 2)
-		for _, directory := range f.Directories[1:] {
-			testutil.NoError(t, os.RemoveAll(directory))
-		}
-		f.configure = func(config *collector.Config) { config.RecoverCatalog, config.Join = true, nil }
-		f.Restart(0)
-		f.configure = nil
-		f.Restart(1, 2)
-		f.WaitUntilReady()
+		f.recoverOnFirst()
 		f.checkComplete(imported, 0, 16)
 		f.checkHoldCount(1)
 	})
+}
+
+// emptyBackups replaces the backups with one that lists no object.
+func (f *fixture) emptyBackups() {
+	prefix, _, _ := strings.Cut(f.bucket.findLatestBackup(), ".")
+	f.bucket.damageObjects("catalogs/", damages["absent"])
+	encoded, err := json.Marshal(catalog.Backup{})
+	testutil.NoError(f.t, err)
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
+	testutil.NoError(f.t, err)
+	data := encoder.EncodeAll(encoded, nil)
+	testutil.NoError(f.t, f.bucket.PutObject(f.t.Context(), fmt.Sprintf("%s.1-%d-%016x.v1", prefix, len(data), xxh3.Hash(data)), data))
 }
 
 // An earlier release wrote such a backup after a recovery, and deleted the ones that listed the objects.
 func TestObjectsThatAnEarlierBackupOmitsAreRestored(t *testing.T) {
 	runWithEvicted(t, func(first *fixture) {
 		first.Stop(0, 1, 2)
-		prefix, _, _ := strings.Cut(first.bucket.findLatestBackup(), ".")
-		first.bucket.damageObjects("catalogs/", damages["absent"])
-		encoded, err := json.Marshal(catalog.Backup{})
-		testutil.NoError(first.t, err)
-		encoder, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
-		testutil.NoError(first.t, err)
-		data := encoder.EncodeAll(encoded, nil)
-		testutil.NoError(first.t, first.bucket.PutObject(first.t.Context(), fmt.Sprintf("%s.1-%d-%016x.v1", prefix, len(data), xxh3.Hash(data)), data))
+		first.emptyBackups()
 		startFixture(first.t, first.bucket, nil).checkComplete(imported, 0, 16)
 	})
 }

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"maps"
 	"path"
 	"slices"
 	"sync"
@@ -19,10 +20,11 @@ import (
 )
 
 // restoreUnlisted adds the time of a cluster's objects that the catalog lacks. It lists every period, but reads only such objects.
-func (r *restoration) restoreUnlisted(ctx context.Context, clusterID string) error {
+// Unless periods is nil, it scans only those. It returns the cluster's catalog.Ancestry.Unscanned.
+func (r *restoration) restoreUnlisted(ctx context.Context, clusterID string, periods []int64) (unscanned []int64, _ error) {
 	directories, err := r.listNames(ctx, path.Join(segmentDirectory, clusterID))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	state, reader := r.cluster.GetState(), r.newVerificationReader()
 	hostNames := replica.IndexHostNames(state)
@@ -32,7 +34,7 @@ func (r *restoration) restoreUnlisted(ctx context.Context, clusterID string) err
 	group.SetLimit(verifierCount)
 	for _, directory := range directories {
 		start, err := time.Parse(periodLayout, directory)
-		if err != nil {
+		if err != nil || periods != nil && !slices.Contains(periods, start.UnixNano()) {
 			continue
 		}
 		period, isKnown := state.GetArchive().Periods[start.UnixNano()]
@@ -55,10 +57,13 @@ func (r *restoration) restoreUnlisted(ctx context.Context, clusterID string) err
 					continue
 				}
 				found, err := r.readRanges(groupCtx, reader, source, lacking)
-				if err != nil {
+				if err != nil && !errors.Is(err, ErrDamaged) {
 					return err
 				}
 				mutex.Lock()
+				if errors.Is(err, errMayReturn) {
+					unscanned = append(unscanned, start.UnixNano())
+				}
 				for _, next := range found {
 					if next.Ranges = timeline.SubtractRanges(next.Ranges, host.FindRemoved(next.Epoch).Ranges); len(next.Ranges) > 0 {
 						unlisted.AddFound(next, period)
@@ -70,12 +75,32 @@ func (r *restoration) restoreUnlisted(ctx context.Context, clusterID string) err
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return err
+		return nil, err
 	}
-	return r.commitBackup(ctx, unlisted, false) // an object does not show that its epoch has replaced another
+	// It is not IsOwn, since an object does not show that its epoch has replaced another.
+	err = r.commitBackup(ctx, catalog.Restoration{Backup: unlisted, MayBeStored: clusterID == r.state.ClusterID})
+	return slices.Compact(slices.Sorted(slices.Values(unscanned))), err
 }
 
-// readRanges returns, by epoch, the time in lacking of the readable segments of source.
+// scanObjects scans every period of r.scannedIDs, and the periods that an earlier series could not finish.
+func (r *restoration) scanObjects(ctx context.Context) error {
+	periodsByID, remaining := map[string][]int64{}, map[string][]int64{}
+	maps.Copy(periodsByID, r.ancestry.Unscanned)
+	for _, id := range r.scannedIDs {
+		periodsByID[id] = nil
+	}
+	for _, id := range slices.Sorted(maps.Keys(periodsByID)) {
+		if unscanned, err := r.restoreUnlisted(ctx, id, periodsByID[id]); err != nil {
+			return err
+		} else if len(unscanned) > 0 {
+			remaining[id] = unscanned
+		}
+	}
+	r.ancestry.Unscanned = remaining
+	return nil
+}
+
+// readRanges returns, by epoch, the time in lacking of the readable segments of source, and the error of readOrClassify.
 func (r *restoration) readRanges(ctx context.Context, reader *objectReader, source object, lacking []timeline.Range) (found []catalog.EpochRanges, _ error) {
 	addSegment := func(kind byte, data []byte) {
 		header, err := segment.ParseHeader(data)
@@ -95,8 +120,5 @@ func (r *restoration) readRanges(ctx context.Context, reader *objectReader, sour
 			isNeeded: func(span timeline.Range) bool { return slices.ContainsFunc(lacking, span.Overlaps) }, visitItem: addSegment,
 		})
 	})
-	if errors.Is(err, ErrDamaged) {
-		return found, nil
-	}
 	return found, err
 }

@@ -1,0 +1,101 @@
+package catalog
+
+import (
+	"slices"
+	"time"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
+)
+
+// A restoration only adds, except where a backup continues the history that the catalog has: the cluster's own after a recovery, or a
+// predecessor's that is read late. Its removals, preferences and repeated imports then replace what the catalog has from before them.
+
+// decisionOrder compares a decision of the catalog with one of a backup, by their log indexes. Index 0 is an inherited decision, or none.
+type decisionOrder struct {
+	isOwn         bool
+	recoveryIndex uint64
+}
+
+// isKnown reports whether the backup was written after the catalog's decision.
+func (o decisionOrder) isKnown(catalogIndex, backupIndex uint64) bool {
+	return catalogIndex == 0 || o.isOwn && catalogIndex < o.recoveryIndex && catalogIndex <= backupIndex
+}
+
+// isNew reports whether the catalog may lack the backup's decision. A recovery's first entry is a configuration, at recoveryIndex-1.
+func (o decisionOrder) isNew(backupIndex uint64) bool {
+	return !o.isOwn || o.recoveryIndex > 0 && backupIndex >= o.recoveryIndex-1
+}
+
+// AddRevised adds to merged.Revised the time for which later has a decision that s lacks, and that s has not changed since.
+func (s *State) AddRevised(merged *Backup, later StoredBackup) {
+	order := decisionOrder{later.ClusterID == s.ClusterID, s.RecoveryIndex}
+	var rewritten []timeline.Range // the periods that have got objects in the discarded part of the log
+	for start, period := range later.Periods {
+		if order.isOwn && order.isNew(period.Index) {
+			rewritten = append(rewritten, GetPeriod(start))
+		}
+	}
+	for name, other := range later.Hosts {
+		host, captured := s.Hosts[name], timeline.SubtractRanges(other.Archived, other.Downtime)
+		knowsPreferences := order.isKnown(host.PreferenceIndex, other.PreferenceIndex)
+		var revised []timeline.Range
+		for _, span := range host.Spans {
+			if host.FindRenewal(span.Epoch).ReceivedAt > time.Unix(0, later.WrittenAt).Unix() {
+				continue
+			}
+			ranges := []timeline.Range{span.Range}
+			var replaced []timeline.Range
+			if removed := other.mergeRemovals(span.Epoch); order.isNew(removed.Index) && order.isKnown(host.mergeRemovals(span.Epoch).Index, removed.Index) {
+				replaced = removed.Ranges
+			}
+			if knowsPreferences && order.isNew(other.PreferenceIndex) {
+				replaced = append(replaced, other.ListRivalRanges(span.Epoch, ranges)...)
+			}
+			if knowsPreferences {
+				replaced = append(replaced, intersectRanges(intersectRanges(clipRanges(host.Archived, span.Range), captured), rewritten)...)
+			}
+			revised = append(revised, timeline.SubtractRanges(intersectRanges(ranges, replaced), other.listOwned(span.Epoch, ranges))...)
+		}
+		for _, hold := range s.Holds {
+			// Only another capture replaces what this cluster holds.
+			if _, isInherited := slices.BinarySearch(s.GetArchive().HoldIDs, hold.ID); !isInherited {
+				revised = timeline.SubtractRanges(revised, timeline.SubtractRanges(hold.ListHeld(name), captured))
+			}
+		}
+		for _, span := range other.Spans { // of an epoch that was imported again
+			if removed := host.mergeRemovals(span.Epoch); order.isKnown(removed.Index, other.mergeRemovals(span.Epoch).Index) {
+				revised = append(revised, timeline.SubtractRanges(clipRanges(removed.Ranges, span.Range), listRanges(host.ClipSpans(span.Range)))...)
+			}
+		}
+		if len(revised) > 0 {
+			merged.Revised[name] = timeline.MergeRanges(append(revised, merged.Revised[name]...))
+		}
+	}
+}
+
+// mergeRemovals returns the removals of epoch and its forks as one. A fork that a Preference has rejected leaves with the preferred one.
+func (h Host) mergeRemovals(epoch uint64) (merged RemovedEpoch) {
+	for _, removed := range h.Removed {
+		if removed.Epoch == epoch || api.AreForks(removed.Epoch, epoch) {
+			merged.Index, merged.Ranges = max(merged.Index, removed.Index), timeline.MergeRanges(append(merged.Ranges, removed.Ranges...))
+		}
+	}
+	return merged
+}
+
+// clearTime returns h without any owner, dispute or archived time in ranges.
+func (h Host) clearTime(ranges []timeline.Range) Host {
+	if len(ranges) == 0 {
+		return h
+	}
+	for _, r := range ranges {
+		h = h.releaseRange(r)
+	}
+	h.HostArchive, h.Disputes = h.subtractRanges(ranges), slices.Clone(h.Disputes)
+	for i := range h.Disputes {
+		h.Disputes[i].Ranges = timeline.SubtractRanges(h.Disputes[i].Ranges, ranges)
+	}
+	h.Disputes = slices.DeleteFunc(h.Disputes, func(dispute Dispute) bool { return len(dispute.Ranges) == 0 })
+	return h
+}
