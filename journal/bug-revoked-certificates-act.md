@@ -26,3 +26,12 @@ A certificate in use cannot be revoked, and any other is refused on every route 
 **Remaining.** A stream between collectors that is already open is not closed. A member that was down, and returns with the revoked certificate, makes it valid again.
 
 **Cost.** While any certificate is revoked, one lookup for each read of an upload's body. Not measured.
+
+## `voters-revoked-collector-certificate-stays-accepted`
+
+**Found by** an independent tester (a model) of the fix above. A collector died during the replacement of `collector.pem`. `revoke` exited 0, and two of four collectors still took holds with the earlier file.
+
+**Cause.** Each process remembered the last certificate of a member that was down, and one that had started later knew none. So the collectors disagreed about whether it was in use, until that member was removed.
+
+**Fix.** Only a member that is up uses a certificate, which every collector can observe. Storing the serial numbers in the catalog would also make them agree, but would keep the file of a stolen machine valid; it was not built.
+The case `its last user stays down` of `TestCollectorCertificateIsRevocableOnceNoMemberUsesIt` failed before. **Cost.** None.

@@ -131,34 +131,47 @@ func TestCollectorWhoseCatalogLagsRefusesARevokedAgent(t *testing.T) {
 }
 
 func TestCollectorCertificateIsRevocableOnceNoMemberUsesIt(t *testing.T) {
-	collectortest.RunVirtual(t, func(t *testing.T) {
-		directory := t.TempDir()
-		issueCertificate := func() *credentials.Identity {
-			requireSuccess(t, os.RemoveAll(filepath.Join(directory, "collector.pem")))
-			_, err := credentials.Initialize(directory, credentials.Request{})
-			requireSuccess(t, err)
-			identity, err := credentials.Load(filepath.Join(directory, "collector.pem"))
-			requireSuccess(t, err)
-			return identity
-		}
-		earlier, later := issueCertificate(), issueCertificate()
-		identities := []*credentials.Identity{later, later, earlier}
-		f := &accessFixture{t: t, loadIdentity: func(string) *credentials.Identity { return earlier }}
-		f.Cluster = collectortest.Start(t, 3, collectortest.Options{Configure: func(index int, config *collector.Config) { config.Identity = identities[index] }})
-		if _, err := f.Client(0).RevokeCertificate(t.Context(), api.RevocationRequest{Serial: earlier.GetSerial()}); api.GetStatusCode(err) != http.StatusBadRequest {
-			t.Errorf("the revocation of a certificate in use has the error %v, expected the status 400", err)
-		}
-		f.Stop(2)
-		identities[2] = later
+	for name, isRestarted := range map[string]bool{"its last user restarts": true, "its last user stays down": false} {
+		t.Run(name, func(t *testing.T) {
+			collectortest.RunVirtual(t, func(t *testing.T) { checkCollectorRevocation(t, isRestarted) })
+		})
+	}
+}
+
+func checkCollectorRevocation(t *testing.T, isRestarted bool) {
+	directory := t.TempDir()
+	issueCertificate := func() *credentials.Identity {
+		requireSuccess(t, os.RemoveAll(filepath.Join(directory, "collector.pem")))
+		_, err := credentials.Initialize(directory, credentials.Request{})
+		requireSuccess(t, err)
+		identity, err := credentials.Load(filepath.Join(directory, "collector.pem"))
+		requireSuccess(t, err)
+		return identity
+	}
+	earlier, later := issueCertificate(), issueCertificate()
+	identities := []*credentials.Identity{later, later, earlier}
+	f := &accessFixture{t: t, loadIdentity: func(string) *credentials.Identity { return earlier }}
+	f.Cluster = collectortest.Start(t, 3, collectortest.Options{Configure: func(index int, config *collector.Config) { config.Identity = identities[index] }})
+	if _, err := f.Client(0).RevokeCertificate(t.Context(), api.RevocationRequest{Serial: earlier.GetSerial()}); api.GetStatusCode(err) != http.StatusBadRequest {
+		t.Errorf("the revocation of a certificate in use has the error %v, expected the status 400", err)
+	}
+	f.Stop(2)
+	if identities[2] = later; isRestarted {
 		f.Restart(2)
-		f.WaitUntilReady()
-		f.revokeCertificate("earlier")
-		time.Sleep(5 * time.Second)
-		for index := range f.Nodes {
-			f.expectStatus(f.connectClient(index, "earlier"), api.HoldsPath, http.StatusForbidden)
-			f.expectStatus(f.connectClient(index, "earlier"), "/peer/v1/catalog/probe", http.StatusForbidden)
+	} else {
+		f.Stop(0) // it then knows no certificate of collector 2, unlike collector 1
+		f.Restart(0)
+	}
+	f.WaitUntilReady()
+	f.revokeCertificate("earlier")
+	time.Sleep(5 * time.Second)
+	for index, node := range f.Nodes {
+		if node == nil {
+			continue
 		}
-	})
+		f.expectStatus(f.connectClient(index, "earlier"), api.HoldsPath, http.StatusForbidden)
+		f.expectStatus(f.connectClient(index, "earlier"), "/peer/v1/catalog/probe", http.StatusForbidden)
+	}
 }
 
 func TestEveryDenialIsRecordedOnce(t *testing.T) {

@@ -162,7 +162,7 @@ func (g *Guard) authorizeRequest(r *http.Request, route route) error {
 	return nil
 }
 
-// checkRevocation never refuses the certificate of a member, which may have been down during the revocation. The members learn
+// checkRevocation never refuses the certificate of a running member, which may have been down during the revocation. The members learn
 // each other's certificates from the heartbeats.
 func (g *Guard) checkRevocation(r *http.Request, holder credentials.Holder, route route) error {
 	revocations := g.getRevocations()

@@ -88,10 +88,11 @@ func (c *Cluster) GetPeer(id string) Peer {
 	return state
 }
 
-// FindCertificateUser returns another member whose latest heartbeat came with the certificate of the given serial number.
+// FindCertificateUser returns another member that is up, and whose heartbeats come with the certificate of the given serial number.
+// One that is down does not count, since a collector that has started later cannot know its certificate.
 func (c *Cluster) FindCertificateUser(serial string) (api.Member, bool) {
 	for _, member := range c.GetState().ListReplicas() {
-		if c.GetPeer(member.ID).serial == serial {
+		if peer := c.GetPeer(member.ID); peer.serial == serial && !peer.IsDown() {
 			return member, true
 		}
 	}
