@@ -35,3 +35,12 @@ On real processes, the release was left with 3 + 1 + 1 by a cut, and the tiebrea
 `storage_centre_check.py` passed on the new seeds 61201 to 61204, with 26 faults: no segment or hold was lost, and none of 3,530 complete answers changed.
 
 **Cost.** A centre that is down keeps its votes, so the three remaining voters tolerate no further crash, even beside a spare. Clusters without a tiebreaker are planned as before: with three zones, a cut between two can still give one a majority.
+
+## `voters-tiebreaker-interruption-moves-votes`
+
+**Found by** a tester (a model) of this fix. With one centre cut off, the tiebreaker returned after 7 s, and the leader used its vote to demote both absent voters.
+
+**Cause.** Raft reconnects before the heartbeats, so the leader still counted the tiebreaker as lost, and planned without it.
+
+**Fix.** A leader has a majority. If its failure detector says otherwise, that is out of date, and `planVoterChange` plans nothing. Probing the tiebreaker before each plan would have left the same mistake for collectors.
+`TestNoVoteMovesWhileTheLeaderCountsNoMajorityAsUp` failed before. **Cost.** After a loss of the majority, changes wait for the heartbeats.

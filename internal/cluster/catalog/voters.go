@@ -118,6 +118,10 @@ func planChange(state *State, servers []raft.Server, getDowntime func(id string)
 // a voter that is down.
 func planVoterChange(state *State, voters, nonvoters []api.Member, getDowntime func(id string) time.Duration,
 	hasCaughtUp func(api.Member) bool) (serverChange, bool) {
+	// A leader has a majority, so these downtimes are out of date: Raft can reconnect before the heartbeats do.
+	if len(removeMatches(voters, func(voter api.Member) bool { return getDowntime(voter.ID) > 0 })) < countMajority(voters) {
+		return serverChange{}, false
+	}
 	candidates := listVoteCandidates(state, voters, getDowntime)
 	if hasZoneVotes(candidates) {
 		return planZoneVotes(state, candidates, voters, getDowntime, hasCaughtUp)

@@ -163,3 +163,15 @@ func TestOneCentreHasTheMajorityAfterTheLossOfTheTiebreaker(t *testing.T) {
 		}
 	})
 }
+
+// Raft reconnects before the heartbeats, so a leader can count a voter as down although it leads with its vote.
+func TestNoVoteMovesWhileTheLeaderCountsNoMajorityAsUp(t *testing.T) {
+	members := makeMembers("abcde")
+	for index, zone := range "nnss" {
+		members[index].Zone = string(zone)
+	}
+	members[4].IsTiebreaker = true
+	if history := (voteLayout{members: members, voters: members, down: members[2:]}).applyChanges(t); len(history) > 1 {
+		t.Errorf("the voters have become %v, expected no change", history[len(history)-1].voters)
+	}
+}
