@@ -17,6 +17,27 @@ That argument fails under another configuration: if one holder is demoted, the t
 **Open.** After a *crash* of a third voter, the catalog still waits: its disk cannot be told from a restored one.
 By reading, and as before: a restarted voter with an old disk trusts the latest configuration among the replicas that it reaches, even one that a deposed leader never committed.
 
+## `voters-restart-with-spare-stops-catalog` and `voters-consecutive-restarts-stop-catalog`
+
+A tester (a model) of the fixes found both.
+
+The first was a regression. A centre that is down now keeps its vote, which can leave three voters and a spare, and there was no handover beside a spare.
+The reason for that was the one above: the others might change the configuration without the holder. The rule about the leader therefore now applies to every cluster of over three replicas.
+My first version still sent nothing, since it looked for a further holder although the leader was already enough.
+
+In the second, each restart took the majority away, and `/readyz` was 200 before the next election had ended. The next voter to stop then knew no leader, or a tiebreaker that led raised the term by its transfer.
+
+| Option | Assessment, by reasoning |
+|---|---|
+| `/readyz` waits for a leader | It misses an election of any other cause, and reads need no leader. |
+| A restarted voter must also satisfy the committed configuration, so that no holder need be the leader | A crash during the demotion of a dead voter would then stop the catalog, and an earlier release would not keep the rule. |
+| The stopping voter waits for the election | Chosen. |
+
+`PrepareHandover` runs before the server stops. It waits, for at most 8 s, only while exactly a majority of voters responds, and until a collector confirms that it leads in this voter's term, with a committed entry.
+The voter's own belief is not enough: it still names a leader that has restarted within the last 0.8 s.
+
+`TestSurvivorsRestartWithoutAPause` makes 18 restarts in each layout, and both failed before. **Cost.** One round of probes at each stop; it takes 1 s if there is no leader and a voter is silent. A probe has one more optional field.
+
 ## `storage-tiebreaker-on-slow-link-never-catches-up`
 
 An append had 1 µs for each byte, which needs 11 Mbit/s, and was repeated for ever.

@@ -23,3 +23,8 @@ It is the only deletion that leaves two copies, and those are in two zones. Repa
 The five tests of centres in `centre_copies_test.go` failed there, the first with 17,012 of 18,100 segments in the second centre.
 
 **Cost.** With a tiebreaker, third copies start after one pass over the partitions and at least 1 s, and the partitions that need them are counted twice. Heartbeats have two more optional fields.
+
+## `voters-decommission-beside-down-collector-hangs`
+
+**Found by** a tester (a model) of this fix. A drain now waits for a copy in its own centre. If every other collector there had failed, it was accepted and never ended, since the check of the centre's space ran only with a disk to check.
+It is now refused without `--force`, like other drains that would wait. `TestDecommissionBesideADownCollectorOfItsCentreIsRefused` failed before.

@@ -65,6 +65,7 @@ type probeResult struct {
 	Stamp          int64      `json:"stamp,omitempty"`          // of the last entry; see getStamp
 	CommittedStamp int64      `json:"committed_stamp,omitempty"`
 	Incarnation    string     `json:"incarnation,omitempty"` // differs after every start
+	IsLeader       bool       `json:"leader,omitempty"`      // in Term; false for a tiebreaker, which transfers the leadership
 }
 
 func (c *Catalog) describeLog() probeResult {
@@ -73,6 +74,7 @@ func (c *Catalog) describeLog() probeResult {
 		NodeID: c.self.ID, ClusterID: state.ClusterID, Committed: c.log.getPosition(state.Index), Floor: c.floor.Load(),
 		Term: c.log.getTerm(), Position: c.log.getLastPosition(), Voters: c.listVoters(), Incarnation: c.incarnation,
 	}
+	result.IsLeader = c.isRaftLeader() && !c.self.IsTiebreaker
 	result.Stamp, result.CommittedStamp = c.log.findStamp(result.Position), c.log.findStamp(result.Committed)
 	return result
 }

@@ -6,9 +6,11 @@ import (
 	"net/url"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/hashicorp/raft"
 
+	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/hedge"
 )
@@ -16,18 +18,21 @@ import (
 // One of three voters that stops in order hands its final floor to one other, so that its next process needs only that one.
 // Without the handover it needs both others, so no process gets a floor unless the holder is probed, directly or for a
 // confirmation. Each probe names the process, so a handover is given only to the first process that follows it.
-// That holds only for those three voters. So there is no handover in a cluster with a spare, and a later configuration
-// or roster ends it.
+// That holds only for those voters, so a later configuration or roster ends it.
 //
-// One of five voters needs three others, so it hands its floor to two, and its next process needs both. The remaining two could
-// give a floor under another configuration. One holder is therefore the leader, unless that is the stopping voter itself: any
-// change is then in a holder's log, or needs a holder's vote in a later term, and either ends the handover.
+// One of five voters needs three others, so it hands its floor to two, and its next process needs both.
+//
+// With more than three replicas, the others could give a floor under another configuration. One holder is therefore the leader,
+// unless that is the stopping voter itself: any change is then in a holder's log, or needs a holder's vote in a later term, and
+// either ends the handover.
 
 const (
 	handoverPath       = PathPrefix + "handover"
 	handoverVoterCount = 3
 	// pairedVoterCount is the number of voters among which a handover has two holders.
 	pairedVoterCount = 5
+	// leaderWaitTimeout outlasts two rounds of an election, and a transfer of the leadership.
+	leaderWaitTimeout = 8 * time.Second
 )
 
 // handover is the floor of a process that has stopped Raft permanently.
@@ -99,6 +104,42 @@ func (c *Catalog) storeHandover(request handover) {
 	})
 }
 
+// needsLeaderAsHolder reports whether the voters can change without a change of the roster.
+func (c *Catalog) needsLeaderAsHolder() bool {
+	return max(len(c.listVoters()), len(c.GetState().ListReplicas())) > handoverVoterCount
+}
+
+// PrepareHandover precedes the end of Run. If the majority depends on this voter, it waits up to leaderWaitTimeout for the end of an
+// election, which would prevent or end the handover. The caller must serve Handler meanwhile.
+func (c *Catalog) PrepareHandover(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, leaderWaitTimeout)
+	defer cancel()
+	for c.isAwaitingLeader(ctx) && wait.Sleep(ctx, retryInterval) {
+	}
+}
+
+// isAwaitingLeader reports whether exactly a majority of voters is running, and this one is not yet a current follower or leader.
+func (c *Catalog) isAwaitingLeader(ctx context.Context) bool {
+	node, voters := c.raft.Load(), c.listVoters()
+	if node == nil || !isHandoverValid(voters, c.self.ID) || !c.needsLeaderAsHolder() || !c.GetState().HasProtocol6() {
+		return false
+	}
+	runningCount := 0
+	for result := range hedge.RunAll(ctx, voters, func(voter api.Member) (probeResult, error) { return c.probeReplica(ctx, voter, "") }) {
+		if result.Err != nil || result.Value.Floor == nil {
+			continue
+		}
+		_, leaderID := node.LeaderWithID()
+		term := c.log.getTerm()
+		isSettled := result.Value.IsLeader && result.Target.ID == string(leaderID) && result.Value.Term == term && result.Value.Committed.Term == term &&
+			c.log.getLastPosition().Term == term
+		if runningCount++; isSettled || runningCount > countMajority(voters) {
+			return false
+		}
+	}
+	return runningCount == countMajority(voters)
+}
+
 // stopRaft stops node permanently, and sends the handover.
 func (c *Catalog) stopRaft(node *raft.Raft) error {
 	term := c.log.getTerm()
@@ -119,30 +160,33 @@ func (c *Catalog) sendHandover() {
 	}
 	request := handover{c.self.ID, c.incarnation, floor.merge(voteFloor{c.log.getTerm(), c.log.getLastPosition()})}
 	var holders []api.Member
-	if len(voters) == pairedVoterCount {
+	if c.needsLeaderAsHolder() {
 		leaderIndex := slices.IndexFunc(voters, hasID(c.finalLeaderID))
 		if !state.HasProtocol6() || leaderIndex < 0 || request.Floor.Position.Term != request.Floor.Term {
 			return
 		} else if c.finalLeaderID != c.self.ID {
 			holders = append(holders, voters[leaderIndex])
 		}
-	} else if len(state.ListReplicas()) > handoverVoterCount {
-		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), rpcTimeout)
 	defer cancel()
-	candidates := removeMatches(voters, func(voter api.Member) bool { return voter.ID == c.self.ID || slices.Contains(holders, voter) })
-	for result := range hedge.RunAll(ctx, candidates, func(voter api.Member) (probeResult, error) { return c.probeReplica(ctx, voter, "") }) {
-		if result.Err != nil {
-			continue
-		}
-		if holders = append(holders, result.Target); len(holders) == countHolders(voters) {
-			for _, holder := range holders {
-				// A failed request may still arrive, and a further holder would not learn that the handover has been used.
-				_ = c.getClient(holder).CallJSON(ctx, http.MethodPost, handoverPath, request, nil)
+	if len(holders) < countHolders(voters) {
+		candidates := removeMatches(voters, func(voter api.Member) bool { return voter.ID == c.self.ID || slices.Contains(holders, voter) })
+		for result := range hedge.RunAll(ctx, candidates, func(voter api.Member) (probeResult, error) { return c.probeReplica(ctx, voter, "") }) {
+			if result.Err == nil {
+				holders = append(holders, result.Target)
 			}
-			return
+			if len(holders) == countHolders(voters) {
+				break
+			}
 		}
+	}
+	if len(holders) < countHolders(voters) {
+		return
+	}
+	for _, holder := range holders {
+		// A failed request may still arrive, and a further holder would not learn that the handover has been used.
+		_ = c.getClient(holder).CallJSON(ctx, http.MethodPost, handoverPath, request, nil)
 	}
 }
 
@@ -156,7 +200,7 @@ func isHandoverValid(voters []api.Member, ids ...string) bool {
 
 // hasHandoverEnded reports whether this holder must withhold floor.
 func (c *Catalog) hasHandoverEnded(floor voteFloor) bool {
-	return c.hasMembershipChanged(floor.Position) || len(c.listVoters()) == pairedVoterCount && c.log.getTerm() > floor.Term
+	return c.hasMembershipChanged(floor.Position) || c.needsLeaderAsHolder() && c.log.getTerm() > floor.Term
 }
 
 // hasMembershipChanged reports whether an entry after position, committed or not, changes the voters or the roster. After a

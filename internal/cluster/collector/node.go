@@ -267,8 +267,15 @@ func (n *Node) Run(ctx context.Context) error {
 	defer n.releaseResources()
 	n.Logger().Info("collector started", "id", n.Self().ID, "address", n.Self().Address,
 		"tls", n.config.Identity != nil, "segments", n.cluster.DescribeStorage().SegmentCount)
+	stopRequest := ctx
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, n.endLifetime)
+	defer context.AfterFunc(stopRequest, func() {
+		n.cluster.PrepareHandover(ctx)
+		cancel()
+	})()
 	group.Go(func() error { return n.serveRequests(ctx) })
 	group.Go(func() error { return n.cluster.Run(ctx) })
 	group.Go(func() error { return n.access.Run(ctx) })

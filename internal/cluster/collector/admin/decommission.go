@@ -60,6 +60,7 @@ func (s Service) planDecommission(ctx context.Context, state *catalog.State,
 			zoneDisks = append(zoneDisks, peer.Status)
 		}
 	}
+	needsZoneCopy := len(state.Tiebreakers) > 0 && placement.CountZones(remaining) == 2 && slices.ContainsFunc(remaining, member.SharesZone)
 	switch heartbeat, probeErr := s.Cluster.FetchHeartbeat(ctx, member); {
 	case probeErr != nil && request.Force:
 		command = catalog.Command{Remove: member.ID}
@@ -77,10 +78,13 @@ func (s Service) planDecommission(ctx context.Context, state *catalog.State,
 	case len(disks) < min(len(remaining), placement.CopyCount):
 		return nil, member, input.Errorf("the drain cannot make %d copies while %s is down or has a disk error; repair or "+
 			"remove that collector first, or give --force to wait for it", placement.CopyCount, strings.Join(failed, ", "))
+	case needsZoneCopy && len(zoneDisks) == 0:
+		return nil, member, input.Errorf("the drain cannot keep a copy in zone %q, whose other collectors are down or have a disk error; "+
+			"repair or remove those first, or give --force to wait for them", member.Zone)
 	default:
 		storedBytes := heartbeat.Status.StoredBytes
 		shortfall := estimateShortfall(disks, storedBytes)
-		if len(state.Tiebreakers) > 0 && len(zoneDisks) > 0 && placement.CountZones(remaining) == 2 {
+		if needsZoneCopy {
 			shortfall = max(shortfall, estimateZoneShortfall(disks, zoneDisks, storedBytes))
 		}
 		if shortfall > 0 {
