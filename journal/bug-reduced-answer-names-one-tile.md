@@ -10,3 +10,6 @@ Found by independent testers (models) in two runs under faults; there is no scri
 As for any other missing tap, the hosts that the receiver calls in turn are not named.
 
 **Test.** `TestOverloadedCollectorStatesTheCauseAndNamesWhatItOmits` now compares each omitted packet of the receiver with the ranges, and failed on two. **Cost.** None.
+
+**The checker of the fault schedules** still expected the one tile, so it reported 36 to 64 `wrong-missing` violations in each run that had reduced answers. Its own test builds those answers from the checker's ranges, and so could not notice.
+It now requires the range above, which contains the earlier one.

@@ -86,7 +86,7 @@ func (h *importHistory) addReducedAnswer(interval timeline.Range, change func(*t
 	h.Faults = append(h.Faults, history.Fault{Interval: interval, Overload: true})
 	h.query.Failures, h.query.CauseOnly = true, true
 	h.addAnswer(interval, func(answer *trace.Answer) {
-		omissions := listOmissions(answer)
+		omissions := listOmissions(answer, h.model.Parameters.MaxActivation)
 		if len(omissions) == 0 {
 			h.t.Fatal("the answer has no unexpanded step")
 		}

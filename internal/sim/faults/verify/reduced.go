@@ -9,6 +9,7 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/model/wire"
 	"kilntrace/internal/sim/faults/history"
 )
 
@@ -16,13 +17,15 @@ func hasUnexpandedStep(answered trace.Trace) bool {
 	return slices.ContainsFunc(answered.Steps, func(step trace.Step) bool { return step.Unexpanded })
 }
 
-// listOmissions returns the tile of each message of answer whose receiver's run was not followed, by that receiver's host.
-func listOmissions(answer *trace.Answer) hostRanges {
+// listOmissions returns, by host, the time of each receiver's run that answer has not followed. It begins at the message, and lasts
+// up to maxActivation, on a clock that may be skewed.
+func listOmissions(answer *trace.Answer, maxActivation int64) hostRanges {
 	omissions := hostRanges{}
 	for _, answered := range answer.Traces {
 		for _, step := range answered.Steps {
 			if step.Unexpanded && step.Kind != trace.KindReply {
-				omissions[step.ToHost] = timeline.MergeRanges(append(omissions[step.ToHost], timeline.TileAt(int64(step.SendTime)).Range()))
+				run := timeline.Range{Start: int64(step.SendTime) - wire.MaxSkew, End: int64(step.SendTime) + maxActivation + wire.MaxSkew}
+				omissions[step.ToHost] = timeline.MergeRanges(append(omissions[step.ToHost], run))
 			}
 		}
 	}
@@ -31,7 +34,8 @@ func listOmissions(answer *trace.Answer) hostRanges {
 
 // convertReduced checks that the collector was allowed to answer events with only the causes, and that answer names what it omits.
 // It removes those ranges from answer and from encoded, and returns the result of queries that ask for only the causes.
-func (c *checker) convertReduced(answer *trace.Answer, encoded []byte, events []history.Query) ([]byte, []history.Query, error) {
+func (c *checker) convertReduced(answer *trace.Answer, maxActivation int64, encoded []byte,
+	events []history.Query) ([]byte, []history.Query, error) {
 	c.report.Counts["answers reduced to their causes"] += len(events)
 	c.checkRefusals(events, "the collector followed only the causes") // which it may do only in place of a refusal
 	var raw struct{ Missing json.RawMessage }
@@ -41,7 +45,7 @@ func (c *checker) convertReduced(answer *trace.Answer, encoded []byte, events []
 	} else if err := json.Unmarshal(raw.Missing, &entries); err != nil {
 		return nil, nil, err
 	}
-	omissions, named := listOmissions(answer), hostRanges{}
+	omissions, named := listOmissions(answer, maxActivation), hostRanges{}
 	var kept []trace.Missing
 	var keptEntries [][]byte
 	for index, missing := range answer.Missing {
