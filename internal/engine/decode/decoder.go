@@ -72,7 +72,8 @@ type connectionDecoder struct {
 	attemptedPortCounts map[scanKey]int
 	unreadRanges        []unreadRange
 	replyIndexes        map[poolKey]*replyIndex
-	exceedsBudget       bool // the last replay has ended without input that it required
+	endpointCounts      map[wire.Endpoint]int // see countConnections
+	exceedsBudget       bool                  // the last replay has ended without input that it required
 }
 
 // The Arena of a Tap has references for the replies whose calls lie in other tiles, unless those are unusually many.
@@ -153,20 +154,23 @@ func (d *Decoder) newConnectionDecoder(host deployment.HostIndex, tile timeline.
 func (c *connectionDecoder) returnToPool() {
 	c.session.ReleasePackets()
 	c.resetHistory(0, nil)
-	c.tap, c.attemptedPortCounts, c.unreadRanges, c.replyIndexes = Tap{}, nil, nil, nil
+	c.tap, c.attemptedPortCounts, c.unreadRanges, c.replyIndexes, c.endpointCounts = Tap{}, nil, nil, nil, nil
 	c.connectionDecoders.Put(c)
 }
 
 // decodeMessages adds the messages of the current incarnation.
 func (c *connectionDecoder) decodeMessages() {
-	c.session.SelectConnection(c.current)
-	c.replayConnection()
+	if c.session.SelectConnection(c.current); !c.isOtherService() {
+		c.replayConnection()
+	}
 }
 
 // decodeIncarnation adds the messages, holes, signals and connection errors of the current incarnation.
 func (c *connectionDecoder) decodeIncarnation() {
 	session := &c.session
-	session.SelectConnection(c.current)
+	if session.SelectConnection(c.current); c.isOtherService() {
+		return
+	}
 	failed, hasFailed := c.findFailedAttempt()
 	if hasFailed && failed.outcome != wire.ConnectionAborted { // the callee never had the payload of a SYN
 		c.addTile(0)

@@ -37,6 +37,8 @@ type Traits struct {
 	HasBodies bool
 	// BacksOff says that a client fails its calls without a packet after a refused connection.
 	BacksOff bool
+	// JudgeSender is nil unless HasRoles holds and a payload can show the role of its sender.
+	JudgeSender SenderJudge
 	// MinMessageSize is a lower bound in bytes.
 	MinMessageSize int
 }

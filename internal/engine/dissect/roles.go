@@ -51,21 +51,28 @@ func (e Environment) FindRoles(session *Session, ports interval.Ranges, judge Se
 // findServerInPackets sets r.ToServer by the first SYN, or the first payload that judge decides.
 func (r *Roles) findServerInPackets(session *Session, judge SenderJudge) {
 	for _, part := range session.Parts {
-		for direction, segment := range part.IterateSegments() {
-			isClient, isServer := segment.IsOpening(), segment.Flags&packet.SYN != 0
-			if !isServer && judge != nil {
-				isClient, isServer = judge(part.GetPayload(segment))
-			}
-			if isClient {
-				r.ToServer = direction
-				return
-			} else if isServer {
-				r.ToServer = direction.Reverse()
-				return
-			}
+		if toServer, found := FindServer(part, judge); found {
+			r.ToServer = toServer
+			return
 		}
 	}
 	r.AreRolesAssumed = true
+}
+
+// FindServer returns the direction to the server that the first SYN of part shows, or the first payload that judge decides. judge may be nil.
+func FindServer(part *flow.Connection, judge SenderJudge) (toServer flow.Direction, found bool) {
+	for direction, segment := range part.IterateSegments() {
+		isClient, isServer := segment.IsOpening(), segment.Flags&packet.SYN != 0
+		if !isServer && judge != nil {
+			isClient, isServer = judge(part.GetPayload(segment))
+		}
+		if isClient {
+			return direction, true
+		} else if isServer {
+			return direction.Reverse(), true
+		}
+	}
+	return 0, false
 }
 
 // hasListener reports whether the deployment has a component that listens at the destination of direction.

@@ -14,7 +14,7 @@ import (
 // ClassifyPacket implements flow.Classifier.
 func (r *Router) ClassifyPacket(host deployment.HostIndex, tuple packet.Flow, payload []byte) flow.Classification {
 	transport := wire.Transport(tuple.Protocol)
-	protocolIndex := r.FindProtocol(tuple)
+	protocolIndex := r.Description.FindProtocolByPorts(transport, tuple.Source.Port(), tuple.Destination.Port())
 	if protocolIndex < 0 {
 		return flow.Classification{}
 	}
@@ -42,30 +42,6 @@ func (r *Router) ClassifyPacket(host deployment.HostIndex, tuple packet.Flow, pa
 		class.Flow = class.Flow.Reverse()
 	}
 	return class
-}
-
-// minEphemeralPort is the lowest port that a usual kernel gives to a client.
-const minEphemeralPort = 32768
-
-// FindProtocol returns the index of the protocol of tuple, or -1. A kernel can give a described port to a client of another service.
-// That has happened if the other port is no client's, and no component can listen on the described one at that address.
-func (r *Router) FindProtocol(tuple packet.Flow) int {
-	lower, higher := tuple.Source, tuple.Destination
-	if lower.Port() > higher.Port() {
-		lower, higher = higher, lower
-	}
-	index := r.Description.FindProtocolByPorts(wire.Transport(tuple.Protocol), lower.Port(), higher.Port())
-	if index < 0 || r.Site == nil || lower.Port() >= minEphemeralPort || higher.Port() < minEphemeralPort ||
-		r.Description.Protocols[index].PortRanges.Contains(lower.Port()) || !r.Codecs[index].GetTraits().HasRoles {
-		return index
-	}
-	mayListen := func(host deployment.HostIndex) bool {
-		return r.Site.MayRunOn(r.Site.FindListener(host, higher.Port()), host)
-	}
-	if !slices.ContainsFunc(r.addresses.listHosts(higher.Addr()), mayListen) {
-		return -1
-	}
-	return index
 }
 
 // getRedundantEndpoint returns the endpoint of a wire.RedundantUDP flow, given that of one of its channels.

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 
 	"kilntrace/internal/engine/route"
+	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
 )
 
@@ -81,7 +82,7 @@ func (s *tableSurvey) containsOwnPacket(data []byte) bool {
 		if !parser.Parse(&packet.Frame{Data: inner, LinkType: packet.LinkRaw}, &parsed) {
 			continue
 		}
-		protocolIndex := s.FindProtocol(parsed.Flow)
+		protocolIndex := s.Description.FindProtocolByPorts(wire.Transport(parsed.Protocol), parsed.Source.Port(), parsed.Destination.Port())
 		if protocolIndex >= 0 && s.RouteFlow(s.host, parsed.Flow, protocolIndex, nil).Kind == route.ToPeer {
 			return true
 		}

@@ -247,7 +247,7 @@ func (c Checker) surveyFlow(host deployment.HostIndex, tuple packet.Flow, known 
 	if known.IsRelated && !known.IsMulticast {
 		return flowSurvey{kind: route.ToPeer, direction: known.Direction, peer: known.Peer, protocolIndex: int(known.Protocol)}
 	}
-	protocolIndex := c.FindProtocol(tuple)
+	protocolIndex := c.Description.FindProtocolByPorts(wire.Transport(tuple.Protocol), tuple.Source.Port(), tuple.Destination.Port())
 	located := c.RouteFlow(host, tuple, protocolIndex, nil)
 	return flowSurvey{kind: located.Kind, direction: located.Direction, peer: located.Peer, protocolIndex: protocolIndex}
 }

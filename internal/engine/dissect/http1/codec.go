@@ -27,7 +27,7 @@ func NewCodec(described *protocol.Protocol, environment dissect.Environment) *Co
 
 // GetTraits implements dissect.Codec.
 func (c *Codec) GetTraits() dissect.Traits {
-	return dissect.Traits{HasRoles: true, HasTurns: true, HasBodies: true, MinMessageSize: len("HTTP/1.1 200\n\n")}
+	return dissect.Traits{JudgeSender: judgeSender, HasRoles: true, HasTurns: true, HasBodies: true, MinMessageSize: len("HTTP/1.1 200\n\n")}
 }
 
 // NewMachine implements dissect.Codec.
