@@ -33,3 +33,17 @@ Test: `TestEveryPacketInTransitIsPairedWithItsSecondCopy`, with 40,000 packets i
 
 Frames cut to 64 bytes gave a complete answer without traces. A header that ends beyond the frame's length was `Malformed`, even if the IP header showed the slice. Any such header is now `CutHeader`, and a segment with cut options is a cut segment.
 Test: `TestFramesThatAMirrorSlicesAtAnyLengthAreNamed`.
+
+## `decoding-new-ethernet-address-invents-failover`
+
+An independent tester (a model) of decoding found this regression of the second fix above. The primary recreated the interface of its service address, and its 10 refusals went to the idle standby, at confidence 1.
+Any new Ethernet address counted as the next candidate's, even if that host had shown a different one.
+
+| Option | Result |
+|---|---|
+| Follow the candidate that still sends from its own address | Not built. A primary that logs once a minute would lose its packets to a busier standby. |
+| State both hosts | Not built. A tap's agent stores each packet under one host, and a segment has no field for a doubt. |
+| Assume a new address only for a candidate that has shown none | Chosen. For hosts with known addresses, it is the rule of the release. |
+
+Test: the row "recreated interface" of `TestServiceAddressFollowsAnyEthernetAddressOfItsHolder` failed before. The case and the four above hold.
+**Left:** a real failover between two such interfaces on one tap names the first host, as in the release. A standby that has sent nothing from its own address still gets a recreated interface of the primary. Neither answer states a doubt.

@@ -85,17 +85,18 @@ func (t *holderTable) findKnownHolder(service *serviceAddress, link linkAddress)
 	return noHost
 }
 
-// addServiceLink records that link has sent frame with the service address. Among several candidates, a new Ethernet address is
-// that of another holder, unless it is a router's.
+// addServiceLink records that link has sent frame with the service address. Unless it is a router's, a new Ethernet address is
+// that of the next candidate that has shown none. Without such a candidate, the holder may as well have recreated an interface.
 func (t *holderTable) addServiceLink(service *serviceAddress, link linkAddress, frame *Packet) {
 	if len(service.candidates) == 1 || len(service.assumed) == maxLinkAddressCount || t.findKnownHolder(service, link) != noHost || isRouted(frame) {
 		return
 	}
 	unused := slices.DeleteFunc(slices.Clone(service.candidates), func(host int32) bool {
-		return slices.ContainsFunc(service.assumed, func(holder assumedHolder) bool { return t.findKnownHolder(service, holder.link) == host })
+		return len(t.ownLinks[host]) > 0 ||
+			slices.ContainsFunc(service.assumed, func(holder assumedHolder) bool { return t.findKnownHolder(service, holder.link) == host })
 	})
 	if len(unused) > 0 {
-		service.assumed = append(service.assumed, assumedHolder{link, t.chooseCandidate(unused)})
+		service.assumed = append(service.assumed, assumedHolder{link, unused[0]})
 	}
 }
 

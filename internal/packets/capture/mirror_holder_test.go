@@ -28,6 +28,10 @@ func TestServiceAddressFollowsAnyEthernetAddressOfItsHolder(t *testing.T) {
 			[]capture.Packet{encodeSent(serviceByte, 2, 0), encodeSent(serviceByte, 3, 0), encodeSent(serviceByte, 2, 0)},
 			[3][]int64{nil, {0, 2}, {1}},
 		},
+		"recreated interface": {
+			[]capture.Packet{encodeSent(2, 2, 0), encodeSent(3, 3, 0), encodeSent(serviceByte, 21, 0), encodeSent(serviceByte, 22, 0)},
+			[3][]int64{nil, {0, 2, 3}, {1}},
+		},
 		"copy from a router": {
 			[]capture.Packet{encodeSent(serviceByte, 2, 0), encodeSent(serviceByte, 77, 1), encodeSent(serviceByte, 3, 0)},
 			[3][]int64{nil, {0, 1}, {2}},
