@@ -181,3 +181,34 @@ func TestSmallConnectionDoesNotKeepTheTilesOfLargeOneAlive(t *testing.T) {
 		t.Errorf("the heap reaches %d MiB for the replies %+v, expected that of the call", tap.peakHeap>>20, replies)
 	}
 }
+
+func TestEndOfLargeResponseDecidesItsOutcome(t *testing.T) {
+	const segmentsPerTile, tileCount = 300, 20
+	chunk := fmt.Sprintf("%x\r\n%s\r\n", bulkSegmentSize-8, strings.Repeat("a", bulkSegmentSize-8))
+	for _, test := range []struct {
+		header, end string
+		isAborted   bool
+	}{
+		{fmt.Sprint("Content-Length: ", segmentsPerTile*tileCount*bulkSegmentSize), "", false},
+		{"Content-Length: 500000000", "", true},
+		{"Transfer-Encoding: chunked", "0\r\n\r\n", false},
+		{"Transfer-Encoding: chunked", "", true},
+	} {
+		tap := newBulkTap(t, httpPort)
+		s := tap.newSession(0, 1, 1)
+		s.openConnection()
+		s.sendCall(1)
+		s.sendPayload(toClient, "HTTP/1.1 200 OK\r\n"+test.header+"\r\n\r\n")
+		for range tileCount {
+			tap.sendBulk(s, toClient, chunk, segmentsPerTile)
+		}
+		s.sendPayload(toClient, test.end)
+		s.closeConnection(toClient)
+		head := tap.decodeAt(0)
+		events := slices.Concat(head.Events, tap.decodeAt(s.now).Events)
+		isAborted := slices.ContainsFunc(events, func(event wire.Event) bool { return event.ConnectionError == wire.ConnectionAborted })
+		if len(events) != 2 || isAborted != test.isAborted || len(head.Causes) > 0 || tap.peakHeap > maxReplayHeap {
+			t.Errorf("%+v: %d events, aborted is %t, the causes are %q, and the heap reaches %d MiB", test, len(events), isAborted, head.Causes, tap.peakHeap>>20)
+		}
+	}
+}

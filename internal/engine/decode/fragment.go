@@ -1,6 +1,8 @@
 package decode
 
 import (
+	"slices"
+
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
@@ -32,13 +34,45 @@ func (j *fragmentJoiner) readJoined(tile timeline.Tile) *flow.Packets {
 	return j.joined[tile]
 }
 
+// collectFragments returns fragments, which are those of tile, after the earlier ones of their datagrams. It goes beyond
+// packet.MaxUnorderedFragmentSpan only for a datagram whose last fragment lies in tile, until the first one or the end of the coverage.
+func (j *fragmentJoiner) collectFragments(tile timeline.Tile, fragments packet.Frames) packet.Frames {
+	lacksStart := map[packet.DatagramKey]bool{}
+	for i := range fragments {
+		if identity := packet.IdentifyFragment(&fragments[i]); identity.IsLast {
+			lacksStart[identity.DatagramKey] = true
+		}
+	}
+	var collected packet.Frames // latest first
+	for distance := 0; distance <= timeline.CountTiles(packet.MaxFragmentSpan); distance++ {
+		isNear := distance <= timeline.CountTiles(packet.MaxUnorderedFragmentSpan)
+		if !isNear && len(lacksStart) == 0 {
+			break
+		}
+		earlier := j.read(tile - timeline.Tile(distance))
+		for i := range slices.Backward(earlier.Fragments) {
+			var identity packet.FragmentIdentity
+			if len(lacksStart) > 0 {
+				identity = packet.IdentifyFragment(&earlier.Fragments[i])
+			}
+			if isNear || lacksStart[identity.DatagramKey] {
+				collected = append(collected, earlier.Fragments[i])
+			}
+			if identity.IsFirst {
+				delete(lacksStart, identity.DatagramKey)
+			}
+		}
+		if !isNear && len(earlier.Missing) > 0 {
+			break
+		}
+	}
+	slices.Reverse(collected)
+	return collected
+}
+
 // joinFragments returns packets, which are those of tile, with the segments that its fragments complete.
 func (j *fragmentJoiner) joinFragments(tile timeline.Tile, packets *flow.Packets) *flow.Packets {
-	var fragments packet.Frames
-	for earlier := tile - timeline.Tile(timeline.CountTiles(packet.MaxFragmentSpan)); earlier < tile; earlier++ {
-		fragments = append(fragments, j.read(earlier).Fragments...)
-	}
-	completed, err := j.ParseWindow(j.host, capture.Window{Frames: append(fragments, packets.Fragments...)})
+	completed, err := j.ParseWindow(j.host, capture.Window{Frames: j.collectFragments(tile, packets.Fragments)})
 	var sources []flow.Connection
 	for _, source := range completed.Connections {
 		for direction, segments := range source.Segments {

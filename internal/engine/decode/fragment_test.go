@@ -15,7 +15,7 @@ import (
 
 func TestFragmentsInSeveralTilesAreOneDatagram(t *testing.T) {
 	const fragmentSize, fragmentCount = 1480, 3
-	for _, interval := range []time.Duration{190 * millisecond, 400 * millisecond, 900 * millisecond} {
+	for _, interval := range []time.Duration{190 * millisecond, 400 * millisecond, 900 * millisecond, 1300 * millisecond, 14 * time.Second} {
 		tap, at := newServerTap(t, datagramPort), capturetest.StartTime
 		for number := range 5 {
 			tap.addPacket(0, flow.Inbound, 0, 0, encodeReport(number, make([]byte, 3000)))

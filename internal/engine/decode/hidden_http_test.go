@@ -32,6 +32,12 @@ func TestJSONFieldsAreReadInAnyDeclaredEncoding(t *testing.T) {
 	encodeRequest := func(headers, body string) string {
 		return fmt.Sprintf("POST / HTTP/1.1\r\n%s\r\nContent-Length: %d\r\n\r\n%s", headers, len(body), body)
 	}
+	encodeWide := func(format string) (body string) {
+		for _, character := range `{"ok": "no"}` {
+			body += fmt.Sprintf(format, character)
+		}
+		return body
+	}
 	var deflated bytes.Buffer
 	writer := zlib.NewWriter(&deflated)
 	writer.Write([]byte(jsonDocument))
@@ -44,6 +50,11 @@ func TestJSONFieldsAreReadInAnyDeclaredEncoding(t *testing.T) {
 		encodeRequest("Content-Type: text/plain\r\nContent-Encoding: deflate", deflated.String()):       "1207,Zürich,false,true false 0",
 		encodeJSONRequest(compressText("\ufeff" + jsonDocument)):                                        "1207,Zürich,false,true false 0",
 		encodeJSONRequest(compressText(jsonDocument)[:12]):                                              ",,,false false 1",
+		encodeRequest("Content-Type: text/plain; charset=utf-16le", encodeWide("%c\x00")):               ",,no,false false 0",
+		encodeRequest("Content-Type: text/plain; charset=UTF-16BE", encodeWide("\x00%c")):               ",,no,false false 0",
+		encodeRequest("Content-Type: application/json; charset=utf-16", encodeWide("%c\x00")):           ",,no,false false 0",
+		encodeRequest("Content-Type: application/json; charset=utf-32", encodeWide("\x00\x00\x00%c")):   ",,no,false false 0",
+		encodeRequest("Content-Type: text/plain; charset=ISO-2022-JP", "{\"ok\": \"\x1b$BH]\x1b(B\"}"):  ",,否,false false 0",
 		encodeJSONRequest("42"):   ",,,false false 0",
 		chunkedHead + "0\r\n\r\n": ",,,false false 0",
 	} {

@@ -26,8 +26,9 @@ func (c *Connection) Detach() *Connection {
 }
 
 // Condense is Detach for a TCP connection without the bodies of its messages. A turn is the bytes that a side sends under one
-// acknowledgement number. All but the first turnHeadSize of them are cut, as by a snapshot length. Successive cut segments are merged,
-// and so are successive acknowledgements, except for the last one before a pause of more than maxGap.
+// acknowledgement number. All but the first turnHeadSize of them and the last segment are cut, as by a snapshot length.
+// Successive cut segments are merged, and so are successive acknowledgements,
+// except for the last one before a pause of more than maxGap.
 func (c *Connection) Condense(maxGap int64) *Connection {
 	condensed := *c
 	for direction, segments := range c.Segments {
@@ -40,12 +41,16 @@ func (c *Connection) Condense(maxGap int64) *Connection {
 func condenseSegments(segments []Segment, maxGap int64) (kept []Segment) {
 	var turn *Segment // the first one with a payload
 	isMerging := false
+	lastPayloadIndex := len(segments) - 1 // that payload may show whether a chunked body has ended
+	for lastPayloadIndex > 0 && segments[lastPayloadIndex].Length == 0 {
+		lastPayloadIndex--
+	}
 	for i := range segments {
 		segment := segments[i]
 		if segment.Length > 0 && (turn == nil || turn.Acknowledgement != segment.Acknowledgement) {
 			turn = &segments[i]
 		}
-		isBody := segment.Length > 0 && !segment.Recovered && Subtract(segment.Sequence, turn.Sequence) >= turnHeadSize
+		isBody := segment.Length > 0 && i != lastPayloadIndex && !segment.Recovered && Subtract(segment.Sequence, turn.Sequence) >= turnHeadSize
 		if isBody {
 			segment.setPayload(0, 0, segment.GetNetwork())
 		}

@@ -12,10 +12,11 @@ const (
 	maxDatagramSize     = 65535
 	maxPendingDatagrams = 256
 	maxFragmentCount    = 1024 // per datagram, duplicates included
-	// fragmentTimeout keeps a datagram that lost a fragment from absorbing a later one with the same id.
-	fragmentTimeout = MaxFragmentSpan
-	// MaxFragmentSpan is the longest time from the first fragment of a datagram to its last.
-	MaxFragmentSpan = int64(2 * time.Second)
+	// MaxUnorderedFragmentSpan is the time from the first fragment of a datagram within which the others may have any order. A later one
+	// must continue the received bytes, so that a datagram that lost a fragment absorbs no later one with the same id.
+	MaxUnorderedFragmentSpan = int64(2 * time.Second)
+	// MaxFragmentSpan is the longest time from the first fragment of a datagram to its last: the reassembly timeout of Linux.
+	MaxFragmentSpan = int64(30 * time.Second)
 )
 
 type fragmentHeader struct {
@@ -25,12 +26,30 @@ type fragmentHeader struct {
 	isLast   bool
 }
 
+// DatagramKey is what the IP fragments of one datagram share.
+type DatagramKey struct {
+	addresses string
+	protocol  Protocol
+	id        uint32
+}
+
+// FragmentIdentity describes one IP fragment.
+type FragmentIdentity struct {
+	DatagramKey
+	IsFirst, IsLast bool
+}
+
+// IdentifyFragment describes frame, for which Parser.DatagramNumber is not 0.
+func IdentifyFragment(frame *Frame) (identity FragmentIdentity) {
+	parser := Parser{identity: &identity}
+	parser.parseFrame(frame, new(Packet))
+	return identity
+}
+
 // datagram is a fragmented IP payload under reassembly. Ranges are byte offsets.
 type datagram struct {
+	DatagramKey
 	number        uint64 // see Parser.DatagramNumber
-	addresses     string
-	protocol      Protocol
-	id            uint32
 	firstTime     int64
 	fragmentCount int
 	length        int              // 0 until the last fragment has arrived
@@ -46,7 +65,12 @@ func (p *Parser) parseFragment(header fragmentHeader, addresses []byte, rest lay
 	if result.Unreachable || header.offset+rest.length > maxDatagramSize {
 		return Malformed
 	}
-	index := p.findDatagram(header, addresses)
+	key := DatagramKey{string(addresses), header.protocol, header.id}
+	if p.identity != nil {
+		*p.identity = FragmentIdentity{key, header.offset == 0, header.isLast}
+		return Fragment
+	}
+	index := p.findDatagram(key, header.offset)
 	pending := p.datagrams[index]
 	p.DatagramNumber = cmp.Or(p.DatagramNumber, pending.number)
 	pending.fragmentCount++
@@ -62,22 +86,26 @@ func (p *Parser) parseFragment(header fragmentHeader, addresses []byte, rest lay
 	return p.parseIPPayload(header.protocol, addresses, whole, result)
 }
 
-// findDatagram returns the index of the fragment's datagram, which it adds if necessary.
-func (p *Parser) findDatagram(header fragmentHeader, addresses []byte) int {
-	p.datagrams = slices.DeleteFunc(p.datagrams, func(d *datagram) bool { return p.frameTime-d.firstTime > fragmentTimeout })
-	for index, d := range p.datagrams {
-		if d.id == header.id && d.protocol == header.protocol && d.addresses == string(addresses) {
-			return index
-		}
+// findDatagram returns the index of the datagram of the fragment at offset, which it adds if necessary.
+func (p *Parser) findDatagram(key DatagramKey, offset int) int {
+	p.datagrams = slices.DeleteFunc(p.datagrams, func(d *datagram) bool {
+		age := p.frameTime - d.firstTime
+		return age > MaxFragmentSpan || age > MaxUnorderedFragmentSpan && d.DatagramKey == key && !d.isContinuedAt(offset)
+	})
+	if index := slices.IndexFunc(p.datagrams, func(d *datagram) bool { return d.DatagramKey == key }); index >= 0 {
+		return index
 	}
 	if len(p.datagrams) == maxPendingDatagrams {
 		p.datagrams = slices.Delete(p.datagrams, 0, 1)
 	}
 	p.datagramCount++
-	p.datagrams = append(p.datagrams, &datagram{
-		number: p.datagramCount, addresses: string(addresses), protocol: header.protocol, id: header.id, firstTime: p.frameTime,
-	})
+	p.datagrams = append(p.datagrams, &datagram{DatagramKey: key, number: p.datagramCount, firstTime: p.frameTime})
 	return len(p.datagrams) - 1
+}
+
+// isContinuedAt reports whether a fragment at offset, other than the first, follows or repeats the bytes that d has from its start on.
+func (d *datagram) isContinuedAt(offset int) bool {
+	return offset > 0 && offset <= getPrefixLength(d.received)
 }
 
 func (d *datagram) addFragment(header fragmentHeader, rest layer) {

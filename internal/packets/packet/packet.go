@@ -134,6 +134,8 @@ type Parser struct {
 	datagrams      []*datagram // incomplete, oldest first
 	ipHeaderCount  int         // in the current frame
 	frameTime      int64       // of the current frame
+	// identity, unless nil, receives the description of a fragment, which is then not reassembled.
+	identity *FragmentIdentity
 	// addressSuffixes holds the last 4 bytes of both addresses of the latest packet, for hashing.
 	addressSuffixes uint64
 }

@@ -249,6 +249,17 @@ func TestParseReassemblesFragments(t *testing.T) {
 	late := fragments[2]
 	late.Time += int64(time.Minute)
 	addIncomplete(fragments[0], fragments[1], late)
+
+	// A datagram that has lost its first fragment does not absorb that of the next one with its id.
+	parser = packet.Parser{}
+	addIncomplete(fragments[1], fragments[2])
+	for index := range fragments {
+		fragments[index].Time += int64(time.Duration(index+1) * 5 * time.Second)
+	}
+	addIncomplete(fragments[0], fragments[1])
+	if !parser.Parse(&fragments[2], new(packet.Packet)) {
+		t.Error("fragments 5 s apart give no packet")
+	}
 }
 
 func FuzzParse(f *testing.F) {

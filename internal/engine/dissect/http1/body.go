@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// maxAwaitedBodySize is the number of bytes of a response up to which its end is awaited.
-	maxAwaitedBodySize = 1 << 28
 	// minStallDuration is the silence within a body after which the caller's close is a timeout. A caller that does not
 	// want the body closes sooner.
 	minStallDuration = int64(100 * time.Millisecond)
@@ -88,8 +86,7 @@ func (m *machine) getResponseDeadline() int64 {
 	switch server := session.GetSender(m.ToClient); {
 	case s.Limit < s.GetEnd():
 		return session.Window.End
-	case server.Close != nil || m.findCallerEnd(response) != nil || s.GetEnd()-response.Start > maxAwaitedBodySize ||
-		response.phase == inBody && server.Acknowledged >= response.End:
+	case server.Close != nil || m.findCallerEnd(response) != nil || response.phase == inBody && server.Acknowledged >= response.End:
 		return 0
 	case response.isEventStream():
 		return response.time + maxBodyDuration

@@ -16,8 +16,10 @@ import (
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
+	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/ianaindex"
 	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/encoding/unicode/utf32"
 
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/protocol"
@@ -115,18 +117,35 @@ func (r *jsonReader) decodeContent(framed *message, data []byte) (content []byte
 }
 
 // convertCharset returns content, of framed, in UTF-8. It trusts valid UTF-8 more than the declaration, which is often a default.
+// JSON in UTF-8 has no NUL or ESC byte, which wide and stateful charsets add to ASCII.
 func convertCharset(framed *message, content []byte) []byte {
-	if utf8.Valid(content) {
+	if utf8.Valid(content) && bytes.IndexByte(content, 0) < 0 && bytes.IndexByte(content, '\x1b') < 0 {
 		return content
 	}
 	mediaType, _ := framed.findHeader("Content-Type")
 	_, parameters, _ := mime.ParseMediaType(string(mediaType))
-	if charset, _ := ianaindex.IANA.Encoding(parameters["charset"]); charset != nil && charset != unicode.UTF8 {
+	if charset := findCharset(parameters["charset"], content); charset != nil && charset != unicode.UTF8 {
 		if converted, err := charset.NewDecoder().Bytes(content); err == nil {
-			return converted
+			// content may end within a character.
+			return bytes.TrimRight(bytes.TrimPrefix(converted, []byte("\ufeff")), string(utf8.RuneError))
 		}
 	}
 	return content
+}
+
+// findCharset returns the charset with name, or nil. The first character of JSON is ASCII, so content shows a byte order that name omits.
+func findCharset(name string, content []byte) encoding.Encoding {
+	isBigEndian := content[0] == 0
+	switch name = strings.ToLower(name); {
+	case name == "utf-16" && !isBigEndian:
+		return unicode.UTF16(unicode.LittleEndian, unicode.UseBOM)
+	case strings.HasPrefix(name, "utf-32") && isBigEndian:
+		return utf32.UTF32(utf32.BigEndian, utf32.UseBOM)
+	case strings.HasPrefix(name, "utf-32"):
+		return utf32.UTF32(utf32.LittleEndian, utf32.UseBOM)
+	}
+	charset, _ := ianaindex.IANA.Encoding(name)
+	return charset
 }
 
 // hasInvalidText reports whether a field with failure values has bytes of document that are not UTF-8, and so may be one of those.
