@@ -12,3 +12,13 @@ Uncovering the whole host instead of the error was the alternative; it gives the
 **Tests.** `TestUnreadableFileIsAnErrorUnlessItContinuesARotation` and `TestFileOfAnInterfaceThatIsCutEarlyEndsTheCoverage` failed before. The case holds.
 
 **Cost.** `cap1.pcap` beside an empty `cap2.pcap` is now an error, which asks to remove the latter.
+
+## Interfaces with longer numbers
+
+An independent tester (a model) of decoding found `decoding-damaged-file-of-numbered-interface-ignored`: any two digits counted as a counter, so an empty `ens224.pcap` continued `ens192.pcap`.
+The rule was also too strict: an empty `dump.pcap` beside dated files, or `dump-Wed.pcap` beside `dump-Mon.pcap` and `dump-Tue.pcap`, was an error, which it was not in the release.
+
+**Fix.** Names are compared by token, without their dates and times. A token may differ if two successive files of one series differ in it, or if it is a separate number that differs by 1. The name may also lack the rotated tokens.
+Requiring only successive numbers, as the case suggests, would accept `ens33` and `ens34`.
+
+**Test.** `TestUnreadableFileIsAnErrorUnlessItContinuesARotation` has 13 more rows, and failed before. **Left.** `eth-0` and `eth-1` equal a rotation. An empty `d10.pcap` beside only `d9.pcap` is an error.

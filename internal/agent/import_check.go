@@ -42,9 +42,10 @@ func (i *importer) checkHost(ctx context.Context, description api.HostDescriptio
 			"as is right for a standby that used only an address of another host",
 			i.Host, description.Addresses, forceAdvice)
 	}
-	// The capture of a peer holds packets of the host too, but only those that the two exchanged.
+	// The capture of a peer holds packets of the host too, but only those that the two exchanged. Beside packets with a second
+	// peer, a minority of foreign ones is what a switch floods.
 	for _, peer := range counts.peers {
-		if count := counts.foreign[peer]; 2*count > counts.total {
+		if count := counts.foreign[peer]; 2*count > counts.total || len(counts.peers) == 1 && counts.hasThirdParty(peer) {
 			return input.Errorf("%[2]d of %[3]d packets are between %[1]v and hosts other than %[4]q, so this is a capture of %[1]v, "+
 				"or of a standby that has used that address; %[5]s", peer, count, counts.total, i.Host, forceAdvice)
 		}
@@ -97,12 +98,20 @@ type addressCounts struct {
 	total, own int
 	peers      []netip.Addr       // the other addresses of the own packets
 	foreign    map[netip.Addr]int // the other packets, under both of their addresses
+	// foreignSent holds the number of those by their source, and sendsDatagrams the sources of those that are UDP.
+	foreignSent    map[netip.Addr]int
+	sendsDatagrams map[netip.Addr]bool
+}
+
+// hasThirdParty reports whether peer has foreign packets as in its own capture. A switch floods only one direction of a TCP connection.
+func (c *addressCounts) hasThirdParty(peer netip.Addr) bool {
+	return c.sendsDatagrams[peer] || c.foreignSent[peer] > 0 && c.foreignSent[peer] < c.foreign[peer]
 }
 
 func countAddresses(
 	ctx context.Context, recording *capture.Recording, span timeline.Range, ownAddresses []netip.Addr,
 ) (addressCounts, error) {
-	counts := addressCounts{foreign: map[netip.Addr]int{}}
+	counts := addressCounts{foreign: map[netip.Addr]int{}, foreignSent: map[netip.Addr]int{}, sendsDatagrams: map[netip.Addr]bool{}}
 	peers, isOwn := map[netip.Addr]bool{}, map[netip.Addr]bool{}
 	for _, address := range ownAddresses {
 		isOwn[normalizeEndpoint(netip.AddrPortFrom(address, 0)).Addr()] = true
@@ -130,6 +139,8 @@ func countAddresses(
 			default:
 				counts.foreign[source]++
 				counts.foreign[destination]++
+				counts.foreignSent[source]++
+				counts.sendsDatagrams[source] = counts.sendsDatagrams[source] || parsed.Protocol == packet.UDP
 			}
 			counts.total++
 		}

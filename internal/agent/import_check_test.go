@@ -66,3 +66,12 @@ func TestImportRefusesTheBroadcastsOfAnotherHostsCapture(t *testing.T) {
 		}
 	})
 }
+
+func TestImportRefusesTheCaptureOfTheSolePeer(t *testing.T) {
+	pairs := [][2]byte{{4, 3}, {3, 4}, {4, 3}, {3, 4}, {3, 9}}
+	if err := importDatagrams(t, "198.51.100.4", pairs...); err == nil || !strings.Contains(err.Error(), "a capture of 198.51.100.3") {
+		t.Errorf("the import gives the error %v, expected a refusal that names the peer", err)
+	}
+	requireNoError(t, importDatagrams(t, "198.51.100.4", [2]byte{4, 3}, [2]byte{3, 4}, [2]byte{9, 3}))
+	requireNoError(t, importDatagrams(t, "198.51.100.4", append(pairs, [2]byte{4, 8})...)) // a switch has flooded one datagram
+}

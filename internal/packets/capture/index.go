@@ -20,7 +20,7 @@ import (
 // chunkSize is the granularity of random access. The index takes about 0.3% of a file's size in memory.
 const chunkSize = 32 << 10
 
-// maxCoveredSilence is the longest time without a packet that a file covers, unless a statistics block declares it.
+// maxCoveredSilence is the longest time without a packet that a file covers, even within the range of its statistics.
 // A longer one is a clock that was set during the capture, or a corrupt timestamp.
 const maxCoveredSilence = int64(24 * time.Hour)
 
@@ -226,8 +226,10 @@ func (x *fileIndex) applyMetadata(metadata *fileMetadata) {
 	x.recorded, x.isDeclared = x.covered, metadata.declared.Start > x.covered.Start/2
 	if x.isDeclared {
 		x.covered = x.covered.Hull(metadata.declared)
-	} else {
-		x.silences = findLongSilences(x.busyTiles)
+	}
+	if !x.covered.IsEmpty() {
+		edges := []timeline.Range{timeline.TileAt(x.covered.Start).Range(), timeline.TileAt(x.covered.End - 1).Range()}
+		x.silences = findLongSilences(append(edges, x.busyTiles...))
 	}
 	if x.recorded.IsEmpty() {
 		x.recorded = x.covered

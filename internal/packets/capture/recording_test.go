@@ -178,6 +178,20 @@ func TestStatisticsBlocksWidenCoverageAndReportDrops(t *testing.T) {
 	requireCoverage(t, recording, getSpan(frames))
 }
 
+func TestStatisticsDoNotCoverAClockStep(t *testing.T) {
+	const step = 7 * 365 * maxCoveredSilence
+	for _, earlyCount := range []int{0, 1} {
+		frames := capturetest.GenerateTraffic(t, 3, 1000)
+		declared := timeline.Range{Start: frames[0].Time - step, End: getSpan(frames).End}
+		for index := range earlyCount {
+			frames[index].Time -= step
+		}
+		recording := openTestRecording(t, capturetest.WriteFile(t, filepath.Join(t.TempDir(), "a.pcapng"), encodePcapng(t, frames, Drop{Range: declared})))
+		requireCoverage(t, recording, timeline.Range{Start: declared.Start, End: timeline.TileAt(declared.Start).Range().End},
+			timeline.Range{Start: timeline.TileAt(frames[earlyCount].Time).Range().Start, End: declared.End})
+	}
+}
+
 func TestTruncatedFileYieldsWholePacketsThenAnError(t *testing.T) {
 	frames := capturetest.GenerateTraffic(t, 3, 1000)
 	frames[1].Data, frames[1].Length = make([]byte, readBufferSize+1), readBufferSize+1

@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 
 	"kilntrace/internal/base/input"
 )
@@ -13,9 +14,10 @@ var (
 	otherCompression = regexp.MustCompile(`(?i)\.(?:pcap|pcapng|cap)\.?\d*\.(?:xz|bz2|lz4|zip)$`)
 	// nameSuffix matches the extensions of a capture, with the counter of tcpdump -C.
 	nameSuffix = regexp.MustCompile(`(?i)\.(?:pcap|pcapng|cap)\.?\d*(?:\.\w+)?$`)
-	// rotationNumber matches a counter or a part of a time. One digit after a letter rather names an interface, such as eth1.
-	rotationNumber = regexp.MustCompile(`\d\d+|(?:^|[^\pL\d])\d`)
-	anyNumber      = regexp.MustCompile(`\d+`)
+	// nameTime matches a date or a time in a name, with the counter of dumpcap.
+	nameTime = regexp.MustCompile(`_\d{5}_\d{14}|(?:\d{4}[-_.]\d\d[-_.]\d\d|\d{6,}|(?:\b|_)\d\d(?:[-_:]\d\d)+\b)(?:T?[-_:]?\d\d)*Z?`)
+	// nameToken matches a word or a number. A number after a letter or an address's dot names an interface, as in ens33 or bond0.100.
+	nameToken = regexp.MustCompile(`(\pL*)(\d+(?:\.\d+)*)|\pL+`)
 )
 
 // checkUnreadableFiles returns an error if one of unreadable, the paths of captures from which no packet can be read, may be that
@@ -25,23 +27,52 @@ func checkUnreadableFiles(unreadable []string, files []*fileIndex) error {
 	if len(unreadable) == 0 || len(files) == 0 {
 		return nil
 	}
-	removeNumbers := func(path string, pattern *regexp.Regexp) string {
-		return pattern.ReplaceAllString(nameSuffix.ReplaceAllString(filepath.ToSlash(path), ""), "")
-	}
-	stems, rotatedStems := map[string]bool{}, map[string]bool{}
+	var names [][2][]string // of each file and of its predecessor in its series, or of itself
 	for _, next := range groupSeries(files) {
 		for index, file := range next.files {
-			stems[removeNumbers(file.path, rotationNumber)] = true
-			if stem := removeNumbers(file.path, anyNumber); index > 0 && removeNumbers(next.files[index-1].path, rotationNumber) != removeNumbers(file.path, rotationNumber) {
-				rotatedStems[stem] = true
-			}
+			names = append(names, [2][]string{splitName(file.path), splitName(next.files[max(0, index-1)].path)})
 		}
 	}
 	for _, path := range unreadable {
-		if !stems[removeNumbers(path, rotationNumber)] && !rotatedStems[removeNumbers(path, anyNumber)] {
+		name := splitName(path)
+		if !slices.ContainsFunc(names, func(pair [2][]string) bool { return continuesRotation(name, pair[0], pair[1]) }) {
 			return input.Errorf("%s is empty, damaged or in an unsupported compression, and may be the capture of another interface; "+
 				"copy it again, unpack it, or remove it", path)
 		}
 	}
 	return nil
+}
+
+// splitName returns the tokens of path, without its extensions and times.
+func splitName(path string) []string {
+	return nameToken.FindAllString(nameTime.ReplaceAllString(nameSuffix.ReplaceAllString(filepath.ToSlash(path), ""), " "), -1)
+}
+
+// continuesRotation reports whether name belongs to the rotation of other, which follows previous. All are results of splitName.
+// It may differ from other in the tokens in which previous does, or lack all of those. A counter may also differ by 1.
+func continuesRotation(name, other, previous []string) bool {
+	if len(previous) != len(other) {
+		previous = other
+	}
+	var constant []string
+	isMatch := len(name) == len(other)
+	for index, token := range other {
+		isRotated := token != previous[index]
+		if !isRotated {
+			constant = append(constant, token)
+		}
+		isMatch = isMatch && (name[index] == token || areSuccessive(name[index], token) ||
+			isRotated && getNumberPrefix(name[index]) == getNumberPrefix(token))
+	}
+	return isMatch || slices.Equal(name, constant)
+}
+
+// getNumberPrefix returns the letters before the number of token, or "" if it has none.
+func getNumberPrefix(token string) string { return nameToken.FindStringSubmatch(token)[1] }
+
+// areSuccessive reports whether the tokens a and b are numbers that differ by 1.
+func areSuccessive(a, b string) bool {
+	first, firstErr := strconv.Atoi(a)
+	second, secondErr := strconv.Atoi(b)
+	return firstErr == nil && secondErr == nil && max(first-second, second-first) == 1
 }
