@@ -77,9 +77,11 @@ func (b *Builder) executeMessage(f *frame, instruction *program.Instruction, sta
 	}
 	states = b.sendWithRetries(f, instruction, b.beginMessage(f, instruction, states))
 	states = b.concatenateStates(joined, states)
-	if instruction.Operation == program.Call && b.findUnprofiledType(f) >= 0 {
+	switch {
+	case instruction.Operation != program.Call || !b.mayFail:
+	case b.findUnprofiledType(f) >= 0:
 		skipped = b.concatenateStates(skipped, b.exitUnprofiled(f, states))
-	} else if b.mayFail {
+	default:
 		for index := range states {
 			states[index].hasUnprofiledFailure = false // it has no effect, and would keep states from merging
 		}

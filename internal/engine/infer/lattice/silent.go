@@ -50,7 +50,8 @@ func (b *Builder) writeToSilentPeers(at *sendInstruction, states, result []state
 			if isOverdue && !isBlocked && (at.instruction.Timeout > 0 || mayWait && (at.instruction.IsMined || b.Beam.AssumesWaits)) {
 				result = b.writeToRoute(at, *s, &route, result)
 			}
-			if isOverdue && mayWait && (isBlocked || b.Beam.AssumesWaits) {
+			// A timeout that the model lacks already stands for an abort at any time.
+			if isOverdue && mayWait && at.instruction.Timeout > 0 && !at.instruction.IsTimeoutRevealed && (isBlocked || b.Beam.AssumesWaits) {
 				result = b.abortUnsentCall(at, *s, to, route.score+lateAbortScore, true, result)
 			} else if !isOverdue && promptScore.IsPossible() {
 				result = b.abortUnsentCall(at, *s, to, promptScore, false, result)
@@ -78,10 +79,7 @@ func (b *Builder) abortUnsentCall(at *sendInstruction, s state, to deployment.Co
 	label := b.beginWrite(at, &s, to)
 	label.Outcome = program.Aborted
 	if start, end := s.clock.estimateTime(), b.findWaitLimit(&s.registers); isLate {
-		if timeout := at.instruction.LongestWait; timeout > 0 && end-start > timeout && !at.instruction.IsTimeoutRevealed {
-			end = start + timeout
-		}
-		b.waitWithin(&s.registers, start, end)
+		b.waitWithin(&s.registers, start, start+min(end-start, at.instruction.LongestWait))
 		s.hasWaited, s.hasAssumedTimeout = true, true // this wait stands for all unsent attempts
 	}
 	for index := range at.instruction.Aborts {
