@@ -12,8 +12,8 @@ With a Redis client that reconnects on a timer, the caller was the cause.
 | It ends | If | Prior |
 |---|---|--:|
 | By its timeout | The run took long enough. If the model lacks that timeout, the window must have three late failures. | 2^-12 |
-| By an abort at any time | A flow to that receiver is blocked. | 2^-6 |
-| By an abort at any time | The window has three late failures, and the last search is reached. | 2^-13 |
+| By an abort at any time | The model states its timeout, and a flow to that receiver is blocked. | 2^-6 |
+| By an abort at any time | The model states its timeout, the window has three late failures, and the last search is reached. | 2^-13 |
 | By an abort at once | The neighboring requests show a [downtime](bug-unprofiled-failures.md). | 1/16 of that |
 
 Captured messages before the call decide for it. Without those, such a run is still probed for a stalled hidden callee, which is the likelier explanation. The failure index attributes an unsent call without a block to

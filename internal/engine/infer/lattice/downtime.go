@@ -53,7 +53,9 @@ func (w *Window) isUnexplainedFailure(trigger int32, handler *program.Program) b
 			return false
 		}
 	}
-	return !w.IsOverdue(&w.Events[trigger], handler)
+	// An abort only shortens a run. The margin allows for the spread of its usual duration, and for queueing.
+	wait := w.Events[w.Events[trigger].Partner].Time - w.Events[trigger].Time
+	return wait-handler.Duration <= handler.Duration/2+minPause/2
 }
 
 // findNeighbors fills b.neighbors for the current run.
