@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"path/filepath"
 	"slices"
+	"strconv"
 
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/interval"
@@ -159,10 +160,29 @@ func Load(path string) (*Description, error) {
 	if err := loadProtoFiles(d, filepath.Dir(path)).LocateErr(path, text); err != nil {
 		return nil, err
 	}
+	addJSONBooleans(d)
 	if err := resolveDescription(d).LocateErr(path, text); err != nil {
 		return nil, err
 	}
 	return d, nil
+}
+
+// addJSONBooleans adds to the failure values of each json field the JSON spelling of those that are YAML booleans, such as False.
+// The original stays, since the field can also be a string.
+func addJSONBooleans(d *Description) {
+	for _, p := range d.Protocols {
+		for _, message := range p.Messages {
+			for i := range message.Fields {
+				field := &message.Fields[i]
+				for _, text := range field.FailureValues {
+					value, err := input.ParseBoolean(text)
+					if spelling := strconv.FormatBool(value); err == nil && field.JSON != "" && !slices.Contains(field.FailureValues, spelling) {
+						field.FailureValues = append(field.FailureValues, spelling)
+					}
+				}
+			}
+		}
+	}
 }
 
 // UnmarshalJSON implements json.Unmarshaler, with the validation of Load.
@@ -177,6 +197,20 @@ func (d *Description) UnmarshalJSON(data []byte) error {
 
 // Types returns the distinct message types in file order, by wire.TypeIndex.
 func (d *Description) Types() []wire.Type { return slices.Clone(d.types) }
+
+// ListEntryTypes returns the type of each message that protocol.yaml lists, in file order and with repetitions. The types that are
+// derived from .proto files appear once.
+func (d *Description) ListEntryTypes() (types []wire.Type) {
+	isListed := make([]bool, len(d.types))
+	for i := range d.Protocols {
+		for _, message := range d.Protocols[i].Messages {
+			if d.Protocols[i].Codec != GRPC || !isListed[message.Type] {
+				types, isListed[message.Type] = append(types, d.types[message.Type]), true
+			}
+		}
+	}
+	return types
+}
 
 // CheckComponentIDs returns an input.Error if the id of a component of site fits no binary header of d.
 func (d *Description) CheckComponentIDs(site *deployment.Deployment) error {

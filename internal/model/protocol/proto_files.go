@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,7 +14,10 @@ import (
 	"strings"
 
 	"github.com/bufbuild/protocompile"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protodesc"
 	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/descriptorpb"
 
 	"kilntrace/internal/base/input"
 )
@@ -55,44 +59,114 @@ func compileMethods(p *Protocol, directory string) (methods []protoreflect.Metho
 		}
 		return filepath.Join(directory, path)
 	}
-	var roots, names []string
+	var importRoots, fileRoots []string
 	for _, path := range p.ImportPaths {
-		roots = append(roots, locate(path))
+		importRoots = append(importRoots, locate(path))
 	}
-	roots = append(roots, directory)
 	for _, file := range p.ProtoFiles {
-		if _, err := os.Stat(locate(file)); err != nil {
+		fileRoots = append(fileRoots, filepath.Dir(locate(file)))
+	}
+	messages := messageSet{}
+	sources := map[protoreflect.FullName]string{} // the file of each service
+	for _, file := range p.ProtoFiles {
+		path := locate(file)
+		roots := slices.Concat(sortRoots(importRoots, path), []string{directory, filepath.Dir(path)}, sortRoots(fileRoots, path))
+		compiled, err := compileFile(file, path, roots)
+		if err != nil {
 			return nil, err
 		}
-		roots = append(roots, filepath.Dir(locate(file)))
-	}
-	// A file must have the name by which others import it, or it would be compiled twice.
-	for _, file := range p.ProtoFiles {
-		for _, root := range roots {
-			if name, err := filepath.Rel(root, locate(file)); err == nil && filepath.IsLocal(name) {
-				names = append(names, filepath.ToSlash(name))
-				break
+		services := compiled.Services()
+		for i := range services.Len() {
+			service := services.Get(i)
+			if earlier, found := sources[service.FullName()]; found && isSameFile(locate(earlier), path) {
+				continue
+			} else if found {
+				return nil, fmt.Errorf("%s: service %q is already defined in %s", file, service.FullName(), earlier)
+			}
+			sources[service.FullName()] = file
+			for j := range service.Methods().Len() {
+				method := service.Methods().Get(j)
+				if err := cmp.Or(messages.addMessage(method.Input()), messages.addMessage(method.Output())); err != nil {
+					return nil, fmt.Errorf("%s: %w", file, err)
+				}
+				methods = append(methods, method)
 			}
 		}
 	}
-	compiler := protocompile.Compiler{
-		Resolver: protocompile.WithStandardImports(&protocompile.SourceResolver{ImportPaths: roots, Accessor: openProtoFile}), MaxParallelism: 1,
+	return methods, nil
+}
+
+// messageSet holds the latest descriptor of each message type. Every compilation makes its own.
+type messageSet map[protoreflect.FullName]protoreflect.MessageDescriptor
+
+// addMessage adds message and the types of its fields. It returns an error if one has another definition in s.
+func (s messageSet) addMessage(message protoreflect.MessageDescriptor) error {
+	earlier := s[message.FullName()]
+	if earlier == message {
+		return nil
+	} else if earlier != nil && !proto.Equal(describeWithoutOptions(earlier), describeWithoutOptions(message)) {
+		return fmt.Errorf("message %q is already defined, with other fields, in %s", message.FullName(), earlier.ParentFile().Path())
 	}
-	files, err := compiler.Compile(context.Background(), names...)
+	s[message.FullName()] = message
+	for i := range message.Fields().Len() {
+		if nested := message.Fields().Get(i).Message(); nested != nil {
+			if err := s.addMessage(nested); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// describeWithoutOptions returns the fields of message. Custom options are not comparable between compilations.
+func describeWithoutOptions(message protoreflect.MessageDescriptor) *descriptorpb.DescriptorProto {
+	fields := protodesc.ToDescriptorProto(message).GetField()
+	for _, field := range fields {
+		field.Options = nil
+	}
+	return &descriptorpb.DescriptorProto{Field: fields}
+}
+
+// sortRoots returns roots with those first that contain path.
+func sortRoots(roots []string, path string) []string {
+	var containing, others []string
+	for _, root := range roots {
+		if name, err := filepath.Rel(root, path); err == nil && filepath.IsLocal(name) {
+			containing = append(containing, root)
+		} else {
+			others = append(others, root)
+		}
+	}
+	return append(containing, others...)
+}
+
+func isSameFile(firstPath, secondPath string) bool {
+	first, firstErr := os.Stat(firstPath)
+	second, secondErr := os.Stat(secondPath)
+	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
+}
+
+// compileFile compiles the file at path, which errors call name. Its imports are searched in roots. A compiler
+// identifies files by name, so each listed file has its own: two may have one name, and another may import one by a second name.
+func compileFile(name, path string, roots []string) (protoreflect.FileDescriptor, error) {
+	source, err := openProtoFile(path)
+	if err != nil {
+		return nil, err
+	}
+	imports := protocompile.WithStandardImports(&protocompile.SourceResolver{ImportPaths: roots, Accessor: openProtoFile})
+	compiler := protocompile.Compiler{MaxParallelism: 1, Resolver: protocompile.ResolverFunc(func(imported string) (protocompile.SearchResult, error) {
+		if imported == name {
+			return protocompile.SearchResult{Source: source}, nil
+		}
+		return imports.FindFileByPath(imported)
+	})}
+	files, err := compiler.Compile(context.Background(), name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w; add the directory of that import to import_paths", err)
+	} else if err != nil {
+		return nil, err
 	}
-	for i := 0; i < len(files) && err == nil; i++ {
-		for j := range files[i].Services().Len() {
-			service := files[i].Services().Get(j)
-			for k := range service.Methods().Len() {
-				if method := service.Methods().Get(k); !slices.Contains(methods, method) {
-					methods = append(methods, method)
-				}
-			}
-		}
-	}
-	return methods, err
+	return files[0], nil
 }
 
 func openProtoFile(path string) (io.ReadCloser, error) {
