@@ -3,6 +3,7 @@ package profile
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"kilntrace/internal/base/input"
@@ -56,11 +57,13 @@ type batchContext struct {
 }
 
 func (l *loader) convertSpans() (*spanConverter, error) {
-	c := &spanConverter{loader: l, endpoints: newEndpointResolver(l), types: newTypeResolver(l), senders: map[*span]*senderContext{}}
+	types := newTypeResolver(l)
+	c := &spanConverter{loader: l, endpoints: newEndpointResolver(l, types), types: types, senders: map[*span]*senderContext{}}
 	for _, s := range l.spans {
 		if s.isIngress() {
 			s.kind = serverSpan
 		}
+		types.normalizeGRPCSpan(s)
 	}
 	for _, root := range linkSpans(l.spans, &l.warnings) {
 		if err := c.convertTree(root, spanContext{}); err != nil {
@@ -91,6 +94,7 @@ func (c *spanConverter) convertTree(s *span, outer spanContext) error {
 	}
 	inner.depth = outer.depth + 1
 	if s.isSender() {
+		s.copyGRPCOutcome()
 		inner.sender = &senderContext{spanContext: inner, span: s}
 		c.senders[s] = inner.sender
 		c.unreceived = append(c.unreceived, inner.sender)
@@ -160,25 +164,44 @@ func (c *spanConverter) convertBatches() error {
 // sender spans, such as a request with its attempts and their DNS lookups, the innermost ones with a known
 // receiver and type count.
 func (c *spanConverter) convertUnreceived() error {
-	for index := len(c.unreceived) - 1; index >= 0; index-- { // descendants first
-		sender := c.unreceived[index]
-		if sender.isReceived {
-			continue
+	var calls []unreceivedCall
+	for _, sender := range slices.Backward(c.unreceived) { // descendants first
+		if !sender.isReceived {
+			calls = append(calls, c.resolveCall(sender))
 		}
-		sides, isNested := exchange{sender: sender.span}, sender.sender != nil
-		receiver := c.endpoints.findPeer(sender.endpoint, sender.span)
-		if receiver == nil && !isNested {
-			c.warnings.addName("client or producer spans that are ignored because their receiver is unknown", sender.span.name)
+	}
+	var selected []unreceivedCall
+	for _, call := range removeLocalOperations(calls) {
+		isNested := call.sender != nil
+		switch {
+		case call.isReceived:
+		case call.receiver == nil && !isNested:
+			c.warnings.addName("client or producer spans that are ignored because their receiver is unknown", call.span.name)
+		case call.receiver == nil:
+		case !isNested || call.isOpaque && call.span.hasOperation() || c.types.isDescribed(exchange{sender: call.span}):
+			call.markReceived()
+			selected = append(selected, call)
 		}
-		if receiver == nil || isNested && !c.types.isDescribed(sides) {
-			continue
-		}
-		sender.markReceived()
-		if _, err := c.addExchange(sender.spanContext, sides, receiver); err != nil {
-			return locateError(sender.span, err)
+	}
+	for _, call := range mergePipelines(selected) {
+		if _, err := c.addExchange(call.spanContext, exchange{sender: call.span}, call.receiver); err != nil {
+			return locateError(call.span, err)
 		}
 	}
 	return nil
+}
+
+// unreceivedCall is a sender span without a receiver span.
+type unreceivedCall struct {
+	*senderContext
+	receiver *Endpoint // nil if it is unknown
+	isOpaque bool
+}
+
+func (c *spanConverter) resolveCall(sender *senderContext) unreceivedCall {
+	receiver := c.endpoints.findPeer(sender.endpoint, sender.span)
+	isOpaque := receiver != nil && c.types.findOpaqueType(exchange{sender: sender.span, receiverClass: receiver.Class}, wire.KindCall) != nil
+	return unreceivedCall{sender, receiver, isOpaque}
 }
 
 // addExchange adds an event, or a call and its reply.

@@ -2,6 +2,7 @@ package profile
 
 import (
 	"cmp"
+	"encoding/binary"
 	"net"
 	"net/netip"
 	"net/url"
@@ -25,6 +26,7 @@ const (
 // endpointResolver finds the components that spans belong to, and those that they address.
 type endpointResolver struct {
 	*loader
+	types           *typeResolver
 	classes         map[string]string // by normalized class or component name
 	capturedClasses map[string]bool
 	// receivers holds where each sender's messages to an address arrived. An entry is nil if they arrived
@@ -38,9 +40,10 @@ type destination struct {
 	address string
 }
 
-func newEndpointResolver(l *loader) *endpointResolver {
+func newEndpointResolver(l *loader, types *typeResolver) *endpointResolver {
 	r := &endpointResolver{
 		loader:          l,
+		types:           types,
 		classes:         map[string]string{},
 		capturedClasses: map[string]bool{},
 		receivers:       map[destination]*Endpoint{},
@@ -120,7 +123,7 @@ func (r *endpointResolver) selectDeployedName(names ...string) string {
 	return ""
 }
 
-var peerNameKeys = []string{"peer.service", "service.peer.name", "server.address", "net.peer.name"}
+var peerNameKeys = []string{"peer.service", "service.peer.name", "server.address", "net.peer.name", "peer.hostname"}
 
 // findAddress returns the host and port that a sender span addresses; either may be empty.
 func findAddress(sender *span) (host, port string) {
@@ -132,38 +135,68 @@ func findAddress(sender *span) (host, port string) {
 		cmp.Or(sender.findAttribute("server.port", "net.peer.port"), port)
 }
 
-// makeDestination identifies the target of a sender span by its address, or else by its name.
-func makeDestination(from *Endpoint, sender *span) destination {
-	if host, port := findAddress(sender); host != "" {
-		return destination{from, net.JoinHostPort(host, port)}
+// The attributes of the other end of a span's connection.
+const (
+	socketAddressKey = "network.peer.address"
+	socketPortKey    = "network.peer.port"
+)
+
+// findSocketAddress returns the IP address and the port of the other end of a sender span's connection; either may be empty.
+func findSocketAddress(sender *span) (address, port string) {
+	address = sender.findAttribute(socketAddressKey, "net.sock.peer.addr", "net.peer.ip", "peer.ipv4", "peer.ipv6")
+	if number, err := strconv.ParseInt(address, 10, 64); err == nil { // Jaeger's clients write peer.ipv4 as an integer
+		address = net.IP(binary.BigEndian.AppendUint32(nil, uint32(number))).String()
 	}
-	return destination{from, sender.findAttribute(peerNameKeys...) + " " + sender.name}
+	_, port = findAddress(sender)
+	return address, cmp.Or(sender.findAttribute(socketPortKey, "net.sock.peer.port", "peer.port"), port)
+}
+
+// makeDestinations identifies the target of a sender span by its address, and by its name and type. The latter is the zero value if
+// the span has the address that the application asked for. That of a socket is one replica's, and a failed call may lack it.
+func (r *endpointResolver) makeDestinations(from *Endpoint, sender *span) (byAddress, byName destination) {
+	if host, port := findAddress(sender); host != "" {
+		return destination{from, net.JoinHostPort(host, port)}, byName
+	}
+	peerName := sender.findAttribute(peerNameKeys...)
+	if address, port := findSocketAddress(sender); address != "" {
+		byAddress = destination{from, net.JoinHostPort(address, port) + " " + peerName}
+	}
+	request, _ := r.types.matchHTTPRequest(exchange{sender: sender}) // the name of an HTTP span is often only its method
+	return byAddress, destination{from, peerName + " " + sender.name + " " + request}
 }
 
 // recordReceiver notes that the message of a sender span of from arrived at to.
 func (r *endpointResolver) recordReceiver(from *Endpoint, sender *span, to *Endpoint) {
 	r.traced[to.Class] = cmp.Or(r.traced[to.Class], to)
-	key := makeDestination(from, sender)
-	if earlier, found := r.receivers[key]; !found {
-		r.receivers[key] = to
-	} else if earlier != nil && earlier.Class != to.Class {
-		r.receivers[key] = nil
+	byAddress, byName := r.makeDestinations(from, sender)
+	for _, key := range [...]destination{byAddress, byName} {
+		if earlier, found := r.receivers[key]; !found && key != (destination{}) {
+			r.receivers[key] = to
+		} else if earlier != nil && earlier.Class != to.Class {
+			r.receivers[key] = nil
+		}
 	}
 }
 
 // findPeer returns the receiver of a sender span without a receiver span, or nil: that of the sender's other
-// messages to the address, else the service that the span names, else the component at the address.
+// messages to the address, else the service that the span names, else the component at the address. Without
+// such a component, the receiver of other messages with the span's name precedes the named service.
 func (r *endpointResolver) findPeer(from *Endpoint, sender *span) *Endpoint {
-	if receiver := r.receivers[makeDestination(from, sender)]; receiver != nil {
+	byAddress, byName := r.makeDestinations(from, sender)
+	if receiver := r.receivers[byAddress]; receiver != nil {
+		return receiver
+	}
+	host, port := findAddress(sender)
+	listener := cmp.Or(r.findListener(host, port), r.findListener(findSocketAddress(sender)))
+	if receiver := r.receivers[byName]; receiver != nil && listener == "" {
 		return receiver
 	}
 	names := make([]string, 0, len(peerNameKeys)+2)
 	for _, key := range peerNameKeys {
 		names = append(names, sender.attributes[key])
 	}
-	host, port := findAddress(sender)
-	firstLabel, _, _ := strings.Cut(host, ".")
-	name := r.selectDeployedName(append(names, firstLabel, r.findListener(host, port))...)
+	firstLabel, _, _ := strings.Cut(cmp.Or(host, sender.attributes["peer.hostname"]), ".")
+	name := r.selectDeployedName(append(names, firstLabel, listener)...)
 	if name == "" {
 		return nil
 	}

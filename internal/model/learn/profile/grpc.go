@@ -2,6 +2,7 @@ package profile
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -26,7 +27,7 @@ var grpcStatuses = func() (names []string) {
 }()
 
 // grpcStatusKeys are the attributes of the status in each version of the OpenTelemetry conventions.
-var grpcStatusKeys = []string{"rpc.status_code", "rpc.response.status_code", "rpc.grpc.status_code", "grpc.status_code"}
+var grpcStatusKeys = []string{"rpc.status_code", "rpc.response.status_code", "rpc.grpc.status_code", "grpc.status_code", "grpc.code", "grpc.status"}
 
 // parseGRPCStatus returns the element of grpcStatuses with the number or name text, or "".
 func parseGRPCStatus(text string) string {
@@ -62,6 +63,9 @@ func listGRPCCalls(description *protocol.Description) (byPath map[string]string,
 // matchGRPCMethod returns the call of the method that the spans name, or "".
 func (r *typeResolver) matchGRPCMethod(e exchange) string {
 	method, name := e.findAttribute("rpc.method"), e.listSpans()[0].name
+	if prefix, rest, _ := strings.Cut(name, "."); slices.Contains([]string{"sent", "attempt", "recv"}, strings.ToLower(prefix)) {
+		name = rest // as gRPC's own tracing names spans
+	}
 	return cmp.Or(r.grpcCalls[NormalizeName(e.findAttribute("rpc.service")+method)], r.grpcCalls[NormalizeName(method)], r.grpcCalls[NormalizeName(name)])
 }
 
@@ -73,4 +77,55 @@ func (r *typeResolver) findGRPCReply(e exchange, isFailed bool) *wire.Type {
 		code = unknownCode
 	}
 	return r.described[protocol.GRPCStatuses[max(code, 0)]]
+}
+
+// statusText captures the status with which gRPC libraries start the description of an error.
+var statusText = regexp.MustCompile(`^\s*(?:rpc error: code = (\w+)|(?:\d+ |StatusCode\.)?([A-Z_]+)\b|(\w+)(?:[:,]|\s*$))`)
+
+// normalizeGRPCSpan gives a span of a described method the kind and the status attribute of the OpenTelemetry conventions.
+func (r *typeResolver) normalizeGRPCSpan(s *span) {
+	isAttempt := s.kind == internalSpan && strings.HasPrefix(strings.ToLower(s.name), "attempt.")
+	if !isAttempt && !s.failed || r.matchGRPCMethod(exchange{sender: s}) == "" {
+		return
+	}
+	if isAttempt {
+		s.kind = clientSpan
+	}
+	if match := statusText.FindStringSubmatch(s.errorText); match != nil && s.findGRPCStatus() == "" {
+		if status := parseGRPCStatus(cmp.Or(match[1:]...)); status != "" && status != grpcOK {
+			s.attributes[grpcStatusKeys[0]] = status
+		}
+	}
+}
+
+// copyGRPCOutcome gives the method and the outcome of s, a sender span, to the last HTTP client span within it that carries its call.
+// That span has the status 200 for any gRPC status.
+func (s *span) copyGRPCOutcome() {
+	status := s.findGRPCStatus()
+	if status == "" && s.findAttribute("rpc.system", "rpc.system.name") != "grpc" {
+		return
+	}
+	method := NormalizeName(cmp.Or(s.attributes["rpc.method"], s.name))
+	var last *span
+	for _, child := range s.listMessageSpans() {
+		path := NormalizeName(exchange{sender: child}.findTarget().Path)
+		if child.kind == clientSpan && child.isInSameProcess(s) && child.findAttribute(httpMethodKeys...) != "" &&
+			(path == "" || strings.HasSuffix(path, method)) && (last == nil || child.end > last.end) {
+			last = child
+		}
+	}
+	if last == nil || last.findGRPCStatus() != "" {
+		return
+	}
+	last.attributes[grpcStatusKeys[0]] = status
+	for _, key := range []string{"rpc.service", "rpc.method", "rpc.system", "rpc.system.name"} {
+		last.attributes[key] = cmp.Or(last.attributes[key], s.attributes[key])
+	}
+	last.failed, last.errorText = last.failed || s.failed, s.errorText+" "+last.errorText
+	if status == grpcDeadlineExceeded || status == grpcCancelled { // a response header was no reply
+		last.end = max(last.end, s.end)
+		for _, key := range httpStatusKeys {
+			delete(last.attributes, key)
+		}
+	}
 }

@@ -77,6 +77,9 @@ func (r *typeResolver) selectProtocols(e exchange) []protocol.Protocol {
 func (e exchange) listPorts() (ports []uint16) {
 	for _, s := range e.listSpans() {
 		_, text := findAddress(s)
+		if text == "" && s.isSender() {
+			_, text = findSocketAddress(s)
+		}
 		if port, err := strconv.ParseUint(cmp.Or(s.attributes["net.host.port"], text), 10, 16); err == nil {
 			ports = append(ports, uint16(port))
 		}

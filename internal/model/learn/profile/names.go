@@ -30,7 +30,7 @@ func NormalizeName(name string) string {
 }
 
 // ListFollowingReplies returns the names of the first reply after call in types, and of those from there
-// to the next call.
+// to the next call. types must repeat a reply wherever it is listed; see protocol.Description.ListEntryTypes.
 func ListFollowingReplies(types []wire.Type, call string) (replies []string) {
 	isAfterCall := false
 	for _, candidate := range types {
@@ -75,6 +75,7 @@ type typeResolver struct {
 	classPorts map[string][]uint16   // of the components of each class
 	grpcCalls  map[string]string     // see listGRPCCalls
 	isGRPCCall map[string]bool
+	entryTypes []wire.Type
 }
 
 func newTypeResolver(l *loader) *typeResolver {
@@ -82,6 +83,7 @@ func newTypeResolver(l *loader) *typeResolver {
 		loader:     l,
 		triggers:   map[string]*wire.Type{},
 		fieldNames: map[string]bool{},
+		entryTypes: l.description.ListEntryTypes(),
 		headerKeys: listHeaderKeys(l.description),
 	}
 	r.grpcCalls, r.isGRPCCall = listGRPCCalls(l.description)
@@ -235,7 +237,7 @@ func (r *typeResolver) guessReplyType(call, status string, isFailed bool) *wire.
 			candidates = append(candidates, candidate.Name)
 		}
 	}
-	candidates = append(candidates, ListFollowingReplies(r.types, call)...)
+	candidates = append(candidates, ListFollowingReplies(r.entryTypes, call)...)
 	if len(candidates) == 0 {
 		return nil
 	}

@@ -18,8 +18,8 @@ func compareStarts(a, b *span) int {
 	return cmp.Or(cmp.Compare(a.start, b.start), cmp.Compare(a.end, b.end))
 }
 
-// refineStarts removes the overlaps that the truncation of a service's start times explains.
-func refineStarts(spans []*span, warnings *warningSet) {
+// refineStarts estimates the start times that a service has truncated.
+func refineStarts(spans, roots []*span, warnings *warningSet) {
 	type resolution struct {
 		count                       int
 		hasFineStart, hasFineLength bool
@@ -32,11 +32,21 @@ func refineStarts(spans []*span, warnings *warningSet) {
 			seen.count + 1, seen.hasFineStart || s.start%coarseResolution != 0, seen.hasFineLength || s.end%coarseResolution != 0,
 		}
 	}
+	hasCoarseStarts := false
 	for _, s := range spans {
-		name := s.process[serviceNameKey]
-		if seen := services[name]; seen.count >= minCoarseCount && !seen.hasFineStart && seen.hasFineLength && s.orderCalls() {
+		seen := services[s.process[serviceNameKey]]
+		s.reportedStart, s.hasCoarseStart = s.start, seen.count >= minCoarseCount && !seen.hasFineStart && seen.hasFineLength
+		hasCoarseStarts = hasCoarseStarts || s.hasCoarseStart
+	}
+	if !hasCoarseStarts {
+		return
+	}
+	layouts := listLayouts(roots)
+	estimateGaps(layouts)
+	for _, current := range layouts {
+		if current.moveChildren() {
 			warnings.addName("services whose spans start at whole milliseconds, so that calls which overlap by less are "+
-				"taken to be in sequence", name)
+				"taken to be in sequence", current.parent.process[serviceNameKey])
 		}
 	}
 }

@@ -37,6 +37,8 @@ type span struct {
 	name, scope, path   string
 	kind                spanKind
 	start, end          int64
+	reportedStart       int64 // start before refineStarts
+	hasCoarseStart      bool  // its SDK truncates starts to coarseResolution
 	failed              bool
 	isSampled           bool   // a sampler has dropped other traces of its kind
 	errorText           string // the status description and the exceptions
@@ -53,6 +55,8 @@ type span struct {
 func (s *span) isSender() bool   { return s.kind == clientSpan || s.kind == producerSpan }
 func (s *span) isReceiver() bool { return s.kind == serverSpan || s.kind == consumerSpan }
 
+func (s *span) getDuration() int64 { return s.end - s.start }
+
 // findAttribute returns the value of the first of keys that the span has.
 func (s *span) findAttribute(keys ...string) string {
 	for _, key := range keys {
@@ -65,6 +69,18 @@ func (s *span) findAttribute(keys ...string) string {
 
 func (s *span) isInSameProcess(other *span) bool {
 	return s.process[serviceNameKey] == other.process[serviceNameKey] && findInstance(s.process) == findInstance(other.process)
+}
+
+// listMessageSpans returns the children of s, with each internal span of its component replaced by that span's own.
+func (s *span) listMessageSpans() (spans []*span) {
+	for pending := slices.Clone(s.children); len(pending) > 0; pending = pending[1:] {
+		if child := pending[0]; child.kind == internalSpan && child.isInSameProcess(s) && child.findAttribute(componentKey, classKey) == "" {
+			pending = append(pending, child.children...)
+		} else {
+			spans = append(spans, child)
+		}
+	}
+	return spans
 }
 
 // convertMicroseconds returns nanoseconds. It saturates outside (0, maxTime] instead of overflowing.
@@ -114,7 +130,7 @@ func linkSpans(spans []*span, warnings *warningSet) (roots []*span) {
 		}
 	}
 	warnOfCycles(spans, roots, warnings)
-	refineStarts(spans, warnings)
+	refineStarts(spans, roots, warnings)
 	estimateSenderShifts(spans, warnings)
 	samples := collectOffsetSamples(spans)
 	for _, s := range spans {

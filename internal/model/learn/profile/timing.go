@@ -53,7 +53,28 @@ func listExcessTransits(route []tracedMessage) []int64 {
 	for index := range excesses {
 		excesses[index] -= floors[index]
 	}
+	boundTruncatedExcesses(route, excesses)
 	return excesses
+}
+
+// boundTruncatedExcesses removes from excesses what the truncation of start times can explain. The network time of a call is exact.
+func boundTruncatedExcesses(route []tracedMessage, excesses []int64) {
+	if !route[0].sender.hasCoarseStart && !route[0].receiver.hasCoarseStart {
+		return
+	}
+	leastTime := int64(maxTime)
+	for _, message := range route {
+		if message.IsAnswered() && message.computeNetworkTime() > 0 {
+			leastTime = min(leastTime, message.computeNetworkTime())
+		}
+	}
+	for index, message := range route {
+		if message.IsAnswered() && message.computeNetworkTime() > 0 {
+			excesses[index] = min(excesses[index], message.computeNetworkTime()-leastTime)
+		} else {
+			excesses[index] = max(excesses[index]-2*coarseResolution, 0)
+		}
+	}
 }
 
 // computeNetworkTime returns the duration of a call's client span less the time from its receipt to the end

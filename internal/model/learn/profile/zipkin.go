@@ -22,9 +22,10 @@ type zipkinSpan struct {
 }
 
 type zipkinEndpoint struct {
-	ServiceName string `json:"serviceName"`
-	IPv4        string `json:"ipv4"`
-	IPv6        string `json:"ipv6"`
+	ServiceName string          `json:"serviceName"`
+	IPv4        string          `json:"ipv4"`
+	IPv6        string          `json:"ipv6"`
+	Port        json.RawMessage `json:"port"`
 }
 
 func (r *spanReader) parseZipkinSpan(document json.RawMessage) error {
@@ -44,6 +45,12 @@ func (r *spanReader) parseZipkinSpan(document json.RawMessage) error {
 		result.attributes[key] = formatScalar(value)
 	}
 	result.process = maps.Clone(result.attributes) // Zipkin keeps resource attributes among the tags
+	if address := cmp.Or(source.RemoteEndpoint.IPv4, source.RemoteEndpoint.IPv6); address != "" {
+		result.attributes[socketAddressKey] = address
+	}
+	if len(source.RemoteEndpoint.Port) > 0 {
+		result.attributes[socketPortKey] = formatScalar(source.RemoteEndpoint.Port)
+	}
 	result.process[serviceNameKey] = source.LocalEndpoint.ServiceName
 	result.process["ip"] = cmp.Or(source.LocalEndpoint.IPv4, source.LocalEndpoint.IPv6)
 	result.setMicrosecondTimes(source.Timestamp, source.Duration)

@@ -1,0 +1,56 @@
+# Spans of common libraries gave wrong models
+
+Independent testers (models) of field use, connectors and clients found these with the real programs. Each case and its control hold
+after the fix. The tests are in `internal/model/learn/profile/libraries_test.go`, and failed before it.
+
+| Case | How it showed | Cause | Fix |
+|---|---|---|---|
+| `clients-zipkin-remote-address-ignored` | Calls to an untraced depot went to the timetable | `remoteEndpoint`'s address was dropped, and the fallback identified a receiver by the span name, which is `get` for every request | The socket address is read in the spellings of Zipkin, Jaeger (also as an integer) and OpenTelemetry. The fallback includes the matched request type. |
+| `clients-shared-reply-name-not-found-in-spans` | The hidden type `GetTrain reply` replaced `Success` | "Listed after the call" walked the distinct types, where a name appears only at its first entry | It walks the entries (`ListEntryTypes`). |
+| `field-grpc-status-of-outer-span-ignored` | `NotFound` was learned as `OK`, and the caller blamed at 1.0 | Only the innermost client span was read, and an HTTP span has 200 for any gRPC status | The last HTTP span that carries the call takes the method, status and error of the gRPC span. |
+| `field-grpc-plugin-spans-invent-unknown-status` | Every failure was `Unknown` | The status is only in the error description | It is read there, for spans of described methods. `Sent.`, `Attempt.` and `Recv.` names match their method, and an attempt is a client span. |
+| `field-pool-spans-give-false-mismatch` | Two calls in the rule, one on the wire | Every client span to an opaque server was a call | See below. |
+| `field-pipeline-spans-become-several-calls` | Three calls in the rule, one on the wire | The same | See below. |
+| `connectors-millisecond-spans-give-false-mismatch` | A median of 16 ns for 400 µs; 300 of 320 healthy traces were doubted | Truncated starts were taken as exact | See below. |
+
+Only the chosen designs were built. The alternatives were rejected by argument, not by measurement.
+
+## Addresses
+
+Using the socket address like a URL's host would lose the failed calls: a refused connection has no `remoteEndpoint`, and a dead replica
+has an address that no server span shows. So a receiver is recorded under both the socket address and the name with the request type.
+The deployment's listener at the address outranks the name.
+
+## Pools
+
+The case suggests ignoring every span without a statement if others have one. That also drops `COMMIT` and `BEGIN`, which `otelsql`
+names only in the span name. A duration limit does not separate them: taking a connection in Node can last as long as a `COMMIT`.
+So a span without an operation is dropped unless it failed or its name is a command, and only if its instrumentation scope records
+operations on other spans to that receiver. In reverse, query spans within another client span now count one by one.
+
+## Pipelines
+
+The case suggests merging spans that overlap and end together. Parallel queries on a pool do that too, and ioredis truncates starts, so
+its ends are off by up to 1 ms. Durations are exact. Spans that share a round trip have durations that vary together, while calls on
+separate connections differ from each other as much as from those of another request. Each call site is judged over the whole profile:
+the median absolute deviation of the differences must be under half that of the durations, and the median difference under half the
+median duration. A site with one sample, or with constant durations, stays parallel. The test has both kinds, at both resolutions.
+
+## Truncated starts
+
+The time that a span spends outside its children is exact, and the mean of each reported gap is unbiased. So each activation's idle
+time is divided in proportion to the mean gaps of the activations with the same span names, within the ±1 ms that its own times allow.
+The tenth with the most idle time is left out of the means; that selection does not depend on the truncation. A mean is at least its
+standard error, so a small profile gives an even division and not zero. Across hosts, the queue wait is bounded by the exact network
+time, so the truncation no longer counts as a wait.
+
+The test draws medians from 0.2 to 3.3 ms with seeds 0 to 7, none of them tuned on, with the server on the same or another host and
+with either resolution. All 96 medians are within 25%. Before, the first delay had a median of 0 or 1,000 µs.
+
+Limits: the gaps of one activation are proportional, so their spread is understated, by √n for n equal independent gaps. Of a handler
+with parallel calls, only the first gap is estimated.
+
+## Cost
+
+Only `model build` and `model draft` do more, and the estimate runs only if a service truncates its starts. No format changes. A model
+must be rebuilt to gain from these fixes.
