@@ -29,14 +29,42 @@ type ProtoSources struct {
 	OutputDirectory    string // of the drafted protocol.yaml, to which that refers them
 }
 
-// listGRPCPorts returns the ports with requests of HTTP/2, and none of HTTP/1.
+// listGRPCPorts returns the ports with HTTP/2, and without a request of HTTP/1.
 func listGRPCPorts(services serviceSet) (ports []string) {
 	for _, port := range slices.Sorted(maps.Keys(services)) {
-		if found := services[port]; found.isHTTP2 && len(found.requests) == 0 {
+		if found := services[port]; len(found.http2Servers) > 0 && len(found.requests) == 0 {
 			ports = append(ports, fmt.Sprint(port))
 		}
 	}
 	return ports
+}
+
+// describeSharedPorts returns a sentence for each port that carries both HTTP/1 and HTTP/2.
+func describeSharedPorts(services serviceSet) (sentences []string) {
+	for _, port := range slices.Sorted(maps.Keys(services)) {
+		if found := services[port]; len(found.http2Servers) > 0 && len(found.requests) > 0 {
+			sentences = append(sentences, fmt.Sprintf("port %d carries HTTP/1 at %v and HTTP/2 at %v, but a port can have only one protocol", port,
+				slices.SortedFunc(maps.Keys(found.http1Servers), netip.Addr.Compare), slices.SortedFunc(maps.Keys(found.http2Servers), netip.Addr.Compare)))
+		}
+	}
+	return sentences
+}
+
+// listTypeNames returns the names of the types on ports, in the spelling of formatTypeName.
+func (s ProtoSources) listTypeNames(ports []string) (nameSet, error) {
+	names := nameSet{}
+	text, err := s.formatProtocol(ports, "")
+	if err != nil || len(ports) == 0 || len(s.Files) == 0 {
+		return names, err
+	}
+	description, err := parseDescription("protocols:\n" + text)
+	if err != nil {
+		return nil, err
+	}
+	for _, described := range description.Types() {
+		names[formatTypeName(described.Name)] = true
+	}
+	return names, nil
 }
 
 // formatProtocol returns the entry of protocol.yaml for ports. Its paths are relative to directory, or absolute if that is empty.

@@ -62,7 +62,7 @@ func placeComponents(hosts *hostSet, exchanges []exchange, profiled *application
 	}
 	for _, current := range hosts.list {
 		s.addHiddenCallees(current)
-		for _, messageType := range slices.Sorted(maps.Keys(s.anonymousSends[current])) {
+		for _, messageType := range s.sortProfiledFirst(s.anonymousSends[current]) {
 			s.addSender(current, messageType)
 			s.addHiddenCallees(current)
 		}
@@ -203,6 +203,19 @@ func (s *site) mayRunUnseen(owner *host, name string) bool {
 	return !slices.ContainsFunc(s.classes[name].listCalls(), func(current call) bool {
 		return s.isCaptured[current.messageType] && s.isUnexplained(&component{host: owner}, s.classes[name], current)
 	})
+}
+
+// sortProfiledFirst returns the types that a profiled class sends, and then the others, which any component can have sent.
+func (s *site) sortProfiledFirst(types map[string]bool) []string {
+	var profiled, others []string
+	for _, messageType := range slices.Sorted(maps.Keys(types)) {
+		if len(s.listMatchingClasses(nil, map[string]bool{messageType: true})) > 0 {
+			profiled = append(profiled, messageType)
+		} else {
+			others = append(others, messageType)
+		}
+	}
+	return append(profiled, others...)
 }
 
 // addSender places a class that sends messageType on owner, unless that has one.

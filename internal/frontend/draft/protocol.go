@@ -24,9 +24,18 @@ var proxyStatuses = map[string]bool{"502": true, "503": true, "504": true}
 // draftProtocol returns a description of services, and its text.
 func draftProtocol(services serviceSet, proto ProtoSources) (*protocol.Description, string, error) {
 	var httpText, otherText strings.Builder
-	writeHTTPProtocol(&httpText, services)
-	grpcPorts := listGRPCPorts(services)
+	grpcPorts, sharedPorts := listGRPCPorts(services), describeSharedPorts(services)
+	names, err := proto.listTypeNames(grpcPorts)
+	if err != nil {
+		return nil, "", err
+	}
+	writeHTTPProtocol(&httpText, services, names)
+	for _, sentence := range sharedPorts {
+		fmt.Fprintf(&httpText, "%s; its HTTP/2 is left out\n", formatGuess(sentence))
+	}
 	switch hasProtoFiles := len(proto.Files) > 0; {
+	case hasProtoFiles && len(grpcPorts) == 0 && len(sharedPorts) > 0:
+		return nil, "", input.Errorf("--proto: %s", strings.Join(sharedPorts, "; "))
 	case hasProtoFiles && len(grpcPorts) == 0:
 		return nil, "", input.Errorf("--proto: the captures hold no request of HTTP/2 without TLS")
 	case !hasProtoFiles && httpText.Len() == 0 && len(grpcPorts) > 0:
@@ -48,8 +57,8 @@ func draftProtocol(services serviceSet, proto ProtoSources) (*protocol.Descripti
 	return description, texts[1], err
 }
 
-// writeHTTPProtocol writes nothing if no port has an HTTP/1 request.
-func writeHTTPProtocol(text *strings.Builder, services serviceSet) {
+// writeHTTPProtocol writes nothing if no port has an HTTP/1 request. Its routes get names that are not in names.
+func writeHTTPProtocol(text *strings.Builder, services serviceSet, names nameSet) {
 	var ports []string
 	requests, statuses := map[request]bool{}, maps.Clone(proxyStatuses)
 	for _, port := range slices.Sorted(maps.Keys(services)) {
@@ -63,7 +72,7 @@ func writeHTTPProtocol(text *strings.Builder, services serviceSet) {
 		return
 	}
 	fmt.Fprintf(text, "  - name: http\n    codec: http1\n    transport: tcp\n    ports: %s\n    messages:\n", formatFlow(ports))
-	for _, found := range listRoutes(requests) {
+	for _, found := range listRoutes(requests, names) {
 		writeRoute(text, found)
 	}
 	writeReplies(text, statuses)
@@ -73,7 +82,7 @@ func writeOpaqueProtocols(text *strings.Builder, services serviceSet) {
 	for _, port := range slices.Sorted(maps.Keys(services)) {
 		found := services[port]
 		name, isKnown := serviceNames[port]
-		if len(found.requests) > 0 || found.isHTTP2 || !found.hasCalls || !found.hasReplies || isKnown && name == "" {
+		if len(found.requests) > 0 || len(found.http2Servers) > 0 || !found.hasCalls || !found.hasReplies || isKnown && name == "" {
 			continue
 		}
 		name = cmp.Or(name, fmt.Sprint("Port", port))

@@ -36,8 +36,8 @@ type parsedRequest struct {
 	query    url.Values
 }
 
-// listRoutes generalizes requests, in the order of their paths.
-func listRoutes(requests map[request]bool) []route {
+// listRoutes generalizes requests, in the order of their paths. It adds their names to names.
+func listRoutes(requests map[request]bool, names nameSet) []route {
 	var parsed []*parsedRequest
 	for line := range requests {
 		path, rawQuery, _ := strings.Cut(line.target, "?")
@@ -58,7 +58,6 @@ func listRoutes(requests map[request]bool) []route {
 		}
 	}
 	var routes []route
-	names := nameSet{}
 	// A brace sorts after letters, so a literal segment precedes the parameter that would match it too.
 	for _, key := range slices.SortedFunc(maps.Keys(queryKeys), func(a, b request) int {
 		return cmp.Or(cmp.Compare(a.target, b.target), cmp.Compare(a.method, b.method))

@@ -2,6 +2,7 @@ package draft
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -16,7 +17,7 @@ func TestRequestsAreGeneralizedToRoutes(t *testing.T) {
 		requests[request{"POST", fmt.Sprintf("/stations/%c/stops", 'a'+letter)}] = true
 	}
 	var actual []string
-	for _, found := range listRoutes(requests) {
+	for _, found := range listRoutes(requests, nameSet{}) {
 		actual = append(actual, fmt.Sprint(found.name, " ", found.path, found.queryKeys))
 	}
 	expected := []string{
@@ -48,7 +49,7 @@ func TestHTTPAndGRPCPortsShareADescription(t *testing.T) {
 	services := serviceSet{}
 	services.getService(80).requests[request{"GET", "/trains/1"}] = true
 	services.getService(80).statuses["404"] = true // NotFound is a status of gRPC too
-	services.getService(9000).isHTTP2 = true
+	services.getService(9000).http2Servers[netip.IPv6Loopback()] = true
 	const example = "../../../examples/grpc"
 	description, text, err := draftProtocol(services, ProtoSources{Files: []string{example + "/routes.proto"}, ImportPaths: []string{example}, OutputDirectory: example + "/site"})
 	if err != nil || len(description.Protocols) != 2 || !strings.Contains(text, "proto_files: [\"../routes.proto\"]\n    import_paths: [\"..\"]") {

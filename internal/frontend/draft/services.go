@@ -34,14 +34,18 @@ type service struct {
 	requests map[request]bool
 	statuses map[string]bool
 	// hasCalls and hasReplies say that the port has received and sent payload.
-	hasCalls, hasReplies, isHTTP2 bool
+	hasCalls, hasReplies bool
+	// http1Servers and http2Servers hold the addresses that serve each version on the port.
+	http1Servers, http2Servers map[netip.Addr]bool
 }
 
 type serviceSet map[uint16]*service
 
 func (s serviceSet) getService(port uint16) *service {
 	if s[port] == nil {
-		s[port] = &service{requests: map[request]bool{}, statuses: map[string]bool{}}
+		s[port] = &service{
+			requests: map[request]bool{}, statuses: map[string]bool{}, http1Servers: map[netip.Addr]bool{}, http2Servers: map[netip.Addr]bool{},
+		}
 	}
 	return s[port]
 }
@@ -65,7 +69,8 @@ func listServices(ctx context.Context, captures *capture.Directory) (serviceSet,
 			maps.Copy(merged.requests, found.requests)
 			maps.Copy(merged.statuses, found.statuses)
 			merged.hasCalls, merged.hasReplies = merged.hasCalls || found.hasCalls, merged.hasReplies || found.hasReplies
-			merged.isHTTP2 = merged.isHTTP2 || found.isHTTP2
+			maps.Copy(merged.http1Servers, found.http1Servers)
+			maps.Copy(merged.http2Servers, found.http2Servers)
 		}
 	}
 	return all, err
@@ -85,14 +90,18 @@ func (s serviceSet) addSegment(segment *packet.Packet, isServer map[netip.AddrPo
 	}
 	if isServer[segment.Destination] || !isServer[segment.Source] && segment.Destination.Port() < segment.Source.Port() {
 		found := s.getService(segment.Destination.Port())
-		found.hasCalls, found.isHTTP2 = true, found.isHTTP2 || isHTTP2Request
+		if found.hasCalls = true; isHTTP2Request {
+			found.http2Servers[segment.Destination.Addr()] = true
+		}
 		if line != (request{}) && len(found.requests) < maxRequestCount {
-			found.requests[line] = true
+			found.requests[line], found.http1Servers[segment.Destination.Addr()] = true, true
 		}
 		return
 	}
 	found := s.getService(segment.Source.Port())
 	if found.hasReplies = true; status != nil {
 		found.statuses[string(status[1])] = true
+	} else if isHTTP2Response { // the pseudo-headers of a request can have any order, but a response has only one
+		found.http2Servers[segment.Source.Addr()] = true
 	}
 }
