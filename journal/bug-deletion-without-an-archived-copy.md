@@ -25,3 +25,6 @@ Tests: `archive/deletion_test.go` and `catalog/archive_deletion_test.go`. Also f
 
 Cost: the commands `Rewrite` and `Fill` of protocol 6, so the fixes apply only once every collector is upgraded. Disputed time takes twice the space in the archive.
 Time that a preference under protocol 5 has dropped returns only if its objects' epoch is the owner at the upgrade.
+
+`TestGeneratedHistoriesDeleteNoServedImport` was added later. It generates imports, repeated imports, removals, holds and losses of all objects, and passed on seeds 71000 to 71023 without a new find.
+Without `cancelEviction`, 2 of its 4 default seeds fail. It has no live epochs, preferences or expiry.

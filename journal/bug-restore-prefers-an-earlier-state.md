@@ -21,6 +21,9 @@ Found by an independent tester (a model) of the archive, after the change in bug
 - **Nothing unreadable is forgotten.** `Ancestry.Skipped` keeps the cluster's own backups from rotation until one is read. `Ancestry.Unscanned` does the same for the periods of a scan, which had the same mistake.
 - `Restoration.MayBeStored` is set for a scan of the cluster's own objects. The listing precedes the state. A live epoch is restored as an open span from the time of the restore.
 
+A lead of the same tester was confirmed by `TestUnreachableNewArchiveLocksOutNoUserOfARunningCluster`: a running cluster with credentials that got an unreachable `--archive` refused every user without a time limit.
+The refusal protects only a cluster that has never served a user, so one with a client's change in its catalog now waits 10 s, like a recovered one.
+
 ## Options
 
 These were decided by counterexample, not by measurement.

@@ -62,3 +62,30 @@ func TestRestoreBringsBackRevocationsAndTheAuditLog(t *testing.T) {
 		}
 	})
 }
+
+func TestUnreachableNewArchiveLocksOutNoUserOfARunningCluster(t *testing.T) {
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		directory := t.TempDir()
+		_, err := credentials.Initialize(directory, credentials.Request{})
+		testutil.NoError(t, err)
+		identity, err := credentials.Load(filepath.Join(directory, "collector.pem"))
+		testutil.NoError(t, err)
+		admin, err := credentials.Load(filepath.Join(directory, "admin.pem"))
+		testutil.NoError(t, err)
+		f := startFixture(t, newMemoryBucket(), func(config *collector.Config) { config.Identity, config.Archive = identity, nil })
+		client, err := api.NewClient(f.Addresses[0], admin)
+		testutil.NoError(t, err)
+		client.SetNetwork(f.User)
+		t.Cleanup(client.Close)
+		_, err = client.AddHold(t.Context(), api.Hold{Start: time.Unix(0, baseTime), End: time.Unix(1, baseTime)})
+		testutil.NoError(t, err)
+
+		f.bucket.failRequests(errOutage)
+		f.configure = func(config *collector.Config) { config.Identity = identity }
+		f.restartAll()
+		time.Sleep(time.Minute)
+		if holds, err := client.ListHolds(t.Context()); err != nil || len(holds) != 1 {
+			t.Errorf("holds %v (%v), expected 1", holds, err)
+		}
+	})
+}

@@ -18,7 +18,7 @@ import (
 	"kilntrace/internal/packets/capture/capturetest"
 )
 
-var scheduleCount = flag.Uint64("schedule-count", 4, "number of seeds of TestFaultSchedulesLoseNothing")
+var scheduleCount = flag.Uint64("schedule-count", 4, "number of seeds of each generated test")
 
 const (
 	firstSeed = 70000

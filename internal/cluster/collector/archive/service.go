@@ -141,13 +141,13 @@ func (s *Service) CheckAttachment() error {
 }
 
 // CheckRestored fails while the archive may have revocations and epochs that the catalog lacks. An outage of the archive delays uploads,
-// and the clients of a recovered catalog, only as it does queries.
+// and the clients of a catalog that is recovered or that a client has changed before, only as it does queries.
 func (s *Service) CheckRestored(isUpload bool) error {
 	state := s.cluster.GetState()
 	switch {
 	case s.Bucket == nil || s.hasNoBackups.Load() || state.IsAttached() && !state.IsRecovering():
 		return nil
-	case (isUpload || state.IsAttached()) && time.Since(s.startedAt) >= attachTimeout:
+	case (isUpload || state.IsAttached() || len(state.Changes) > 0) && time.Since(s.startedAt) >= attachTimeout:
 		return nil
 	}
 	return errNotRestored
