@@ -218,3 +218,13 @@ func TestTruncatedStartsKeepTheMedianDelays(t *testing.T) {
 		}
 	}
 }
+
+func TestCallsOfAnInternalSpanStayInSequenceBesideAParallelCall(t *testing.T) {
+	const store = " server.address=store"
+	result := loadLibrarySpans(t, formatZipkinSpans(1, "1 0 gateway server Plan 1000 9500", "2 1 gateway client get 1000 9200"+store,
+		"3 1 gateway internal load 2000 5300", "4 3 gateway client GetTrain 2000 3400 peer.service=trains",
+		"5 3 gateway client GetDepot 3000 4400 peer.service=depot"))
+	if calls := result.Messages[0].Children; calls[2].SendTime <= calls[1].Reply.ReceiveTime {
+		t.Errorf("the messages are %q, expected GetDepot after the reply to GetTrain", formatLastTrace(result))
+	}
+}

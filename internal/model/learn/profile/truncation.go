@@ -123,7 +123,13 @@ func (l *layout) moveOverlappingChildren() (hasOrdered bool) {
 		start := l.limitStart(child, l.parent.start+offset)
 		child.start, child.end = start, start+child.getDuration()
 	}
-	return l.parent.hasCoarseStart && l.parent.orderCalls()
+	isVisited := map[*span]bool{}
+	for _, child := range l.children {
+		if enclosing := child.parent; enclosing.hasCoarseStart && !isVisited[enclosing] { // l.parent or an internal span
+			isVisited[enclosing], hasOrdered = true, enclosing.orderCalls() || hasOrdered
+		}
+	}
+	return hasOrdered
 }
 
 // limitStart returns the start nearest to estimate that agrees with the reported starts of child and the parent.
