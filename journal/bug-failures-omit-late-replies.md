@@ -4,6 +4,8 @@ An independent tester (a model), who checked the clients, found `clients-failure
 
 **Cause.** The selection took every plain captured reply for a success, without the verdict. The summaries of the deltas and the failure index did the same, so a fix of the selection alone would have changed only answers from files.
 
+**The fix below was undone**; `2cd4cfa1` has it. The last section says why.
+
 **Fix.** A reply that may follow a timeout, and a call from a backlog, pass the screens, and the caller's run decides. A query for the callee's host asks that run too.
 
 | Option for the screens | Outcome |
@@ -19,3 +21,12 @@ It now requires that the screen passes such a call, and still that it excludes e
 **Cost.** A model in which such a timeout crosses such a step (12 to 25%) needs new deltas. A failure query reads the tiles with a reply that took over 72 to 90% of that timeout.
 
 **Remains.** A stalled caller that times out although its reply was prompt is a finding of `search`, and is not selected by that call: only the solver shows it.
+
+## Why it was undone
+
+The accuracy gate then failed: 2 of 45 confident traces of `real-program` counted as wrong, against a limit of 1%. The first guess was the other half of that commit, which replaced a rule for `possible_loss`.
+But the two traces were only new: each has a recovered timeout with a late reply, and the release gives one of them, opened by its id, the same confidence. The ground truth selects a call only if no reply reached its caller, "in time or not",
+and holds no other traces. The manual and the flag's help say the same: unanswered calls.
+
+So the fix changed what a documented filter selects. Keeping it would have meant changing the ground truth after a failure, and it tied the deltas to the model's timeouts. The old bug is milder: `search` lists these calls, and each trace states them.
+It stays open as `late-timeouts`, with the test marked. A fix has to change the manual, the simulator's selection and the product together.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sort"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/model"
@@ -129,4 +130,14 @@ func (r *reader) areRunning(hosts []deployment.HostIndex, tile timeline.Tile) bo
 		}
 	}
 	return true
+}
+
+// findCall returns the call of reply among events, which are sorted by time, or nil.
+func findCall(events []wire.Event, reply *wire.Event) *wire.Event {
+	for i := sort.Search(len(events), func(i int) bool { return events[i].Time >= reply.Call.Time }); i < len(events) && events[i].Time == reply.Call.Time; i++ {
+		if events[i].ID == reply.Call.ID {
+			return &events[i]
+		}
+	}
+	return nil
 }

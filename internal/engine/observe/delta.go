@@ -68,7 +68,7 @@ func (o *Observer) Fingerprint() uint64 {
 	hash := xxhash.New()
 	_ = json.NewEncoder(hash).Encode([]any{ // cannot fail
 		deltaRevision, model.SolverRevision, o.model.Protocol, o.model.Deployment, o.model.Parameters.MaxActivation,
-		o.getNeighbours(), requirements, o.getCaseRequirements(), o.replyLimits,
+		o.getNeighbours(), requirements, o.getCaseRequirements(),
 	})
 	return hash.Sum64()
 }
@@ -101,8 +101,7 @@ func (o *Observer) EncodeDelta(store Store, host deployment.HostIndex, tile time
 	outlined.linkedCalls = make([]linkedCall, 0, len(unpaired))
 	for _, reply := range unpaired {
 		if reply.Call != nil {
-			isObserved := reply.Origin != wire.Lost && !ledger.IsDerived(reply.Call.ID) && !reply.MayEndCallInFailure() &&
-				!o.mayBeLateIn(reply, func(tile timeline.Tile) []wire.Event { return r.readMessages(tile).Events })
+			isObserved := reply.Origin != wire.Lost && !ledger.IsDerived(reply.Call.ID) && !reply.MayEndCallInFailure()
 			outlined.linkedCalls = append(outlined.linkedCalls, linkedCall{reply.Call.Time, isObserved})
 		}
 	}

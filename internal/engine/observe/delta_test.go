@@ -106,7 +106,7 @@ func checkScreens(
 			lookup, err := finder.FindReply(event)
 			testutil.NoError(t, err)
 			reply := lookup.Reply
-			screen.Failures = lookup.Status != ledger.Found || reply.MayEndCallInFailure() || observer.MayBeLate(event.Type, reply)
+			screen.Failures = lookup.Status != ledger.Found || reply.MayEndCallInFailure()
 			hasFailure = hasFailure || screen.Failures || reply.Time > event.Time+timeline.TileLength
 		}
 		hasFailure = hasFailure || event.Failure || event.Origin == wire.Lost

@@ -124,7 +124,6 @@ type Observer struct {
 	primaryHosts                    []deployment.HostIndex // by component
 	hasSecondaryAddresses, hasRaSTA bool
 	protocolsOfType                 map[wire.TypeIndex][]int32
-	replyLimits                     []int64 // see findReplyLimits
 	// getRequirements returns, by component, the messages without which it does not succeed.
 	getRequirements     func() [][]requirement
 	getCaseRequirements func() [][]caseRequirement // by host
@@ -148,7 +147,6 @@ func NewObserver(m *model.Model) *Observer {
 		hasSecondaryAddresses: hasSecondaryAddresses(m.Deployment),
 		hasRaSTA:              slices.ContainsFunc(m.Protocol.Protocols, func(p protocol.Protocol) bool { return p.Codec == protocol.RaSTA }),
 		protocolsOfType:       listProtocolsOfTypes(m.Protocol),
-		replyLimits:           findReplyLimits(m),
 		getRequirements:       sync.OnceValue(func() [][]requirement { return findRequirements(m) }),
 		getCaseRequirements:   sync.OnceValue(func() [][]caseRequirement { return findCaseRequirements(m) }),
 		getLimits:             sync.OnceValue(func() *ledger.Limits { return ledger.NewLimits(m) }),

@@ -50,10 +50,10 @@ func (o *Observer) summarizeObservation(observation *wire.Observation, openCalls
 	result := summary{tapMissing: observation.TapMissing, isAwaiting: len(observation.Awaited) > 0}
 	// The sets are offset by one, for the unknown type and component.
 	hasType, hasComponent := make([]byte, len(o.model.Types)+1), make([]byte, len(o.primaryHosts)+1)
-	mayHaveFailed, listEvents := map[wire.Ref]bool{}, func(timeline.Tile) []wire.Event { return observation.Events }
+	var failedCalls []wire.Ref
 	for i := range observation.Events {
-		if event := &observation.Events[i]; event.Call != nil && (event.MayEndCallInFailure() || o.mayBeLateIn(event, listEvents)) {
-			mayHaveFailed[*event.Call] = true
+		if event := &observation.Events[i]; event.MayEndCallInFailure() && event.Call != nil {
+			failedCalls = append(failedCalls, *event.Call)
 		}
 	}
 	for i := range observation.Events {
@@ -63,7 +63,7 @@ func (o *Observer) summarizeObservation(observation *wire.Observation, openCalls
 			hasComponent[event.From+1] = 1
 			hasComponent[event.To+1] = 1
 			if event.Failure || event.LostFailure != 0 || event.IsConnectionAttempt() ||
-				event.Kind == wire.KindCall && (event.MaxQueueDelay > 0 || len(mayHaveFailed) > 0 && mayHaveFailed[event.Ref()]) {
+				len(failedCalls) > 0 && slices.Contains(failedCalls, event.Ref()) {
 				result.failures = append(result.failures, failureSummary{
 					part:        getTilePart(event.Time),
 					messageType: messageType,

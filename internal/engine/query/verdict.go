@@ -9,7 +9,6 @@ import (
 	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/engine/verdict"
-	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
 
@@ -49,28 +48,11 @@ func (r *hostReader) addEndings(match *stitch.Match) error {
 func (r *hostReader) mayLackReply(call *wire.Event) (bool, error) {
 	lookup, err := r.getLedger().FindReply(call)
 	r.addMissing(lookup.Missing, false)
-	if err != nil {
+	if err != nil || lookup.Status == ledger.Found && !lookup.Reply.MayEndCallInFailure() {
 		return false, err
 	}
-	isPlain := lookup.Status == ledger.Found && !lookup.Reply.MayEndCallInFailure()
-	if isPlain && !r.mayBeLate(call, lookup.Reply) {
-		return false, nil
-	}
-	if isPlain && !call.Outbound { // only the caller's run shows whether it has waited
-		reader, sent, err := callWitness{r.tileLoader, r.host, map[deployment.HostIndex]*hostReader{}}.findEnd(call, true)
-		if err != nil {
-			return false, err
-		} else if reader != nil {
-			hasFailed := false
-			if sent != nil {
-				hasFailed, err = reader.mayLackReply(sent)
-			}
-			r.addMissing(reader.missing, false)
-			return hasFailed, err
-		}
-	}
 	decided := r.engine.site.DecideCall(verdict.NewCall(call, lookup, nil, 0))
-	if call.Outbound && (isPlain || decided.MayHaveFailed() && decided.Outcome == "") { // the caller's run decides
+	if decided.MayHaveFailed() && decided.Outcome == "" && call.Outbound { // the caller's run can rule the failure out
 		match, err := r.newHostReader(r.host).FindRun(r.ctx, stitch.NewProbe(r.host, call))
 		if r.addMissing(match.Missing, false); err != nil || match.Run == nil {
 			return false, err
@@ -78,11 +60,6 @@ func (r *hostReader) mayLackReply(call *wire.Event) (bool, error) {
 		decided = r.engine.site.DecideCall(verdict.NewCall(call, lookup, match.Run, match.Step))
 	}
 	return decided.MayHaveFailed(), nil
-}
-
-// mayBeLate reports whether the caller of call can have timed out before reply. The screens of failures pass every such call.
-func (r *hostReader) mayBeLate(call, reply *wire.Event) bool {
-	return call.MaxQueueDelay > 0 || r.engine.observer.MayBeLate(call.Type, reply)
 }
 
 // listIrregularCalls is infer.Solution.ListIrregularCalls, with the absent coverage on which that depends.
