@@ -24,7 +24,7 @@ type Summary []byte
 const (
 	summaryHeaderSize = 4
 	summaryEntrySize  = 5
-	stateBitCount     = 3
+	stateBitCount     = 4
 )
 
 // ConnectionState holds the flags of a ConnectionSummary.
@@ -38,6 +38,8 @@ const (
 	StateClosed
 	// StateReceiving marks one with an inbound segment.
 	StateReceiving
+	// StateSending marks one with an outbound segment.
+	StateSending
 )
 
 // ConnectionSummary is one connection of a Summary.
@@ -58,6 +60,9 @@ func (c *Connection) Summarize() ConnectionSummary {
 	}
 	if len(c.Segments[Inbound]) > 0 {
 		summary.State |= StateReceiving
+	}
+	if len(c.Segments[Outbound]) > 0 {
+		summary.State |= StateSending
 	}
 	return summary
 }
