@@ -37,12 +37,12 @@ type anchor struct {
 	peerTime  int64
 	offset    int64          // the host's time minus the peer's
 	direction flow.Direction // relative to the host
-	// mayBeRepeated marks an outbound TCP segment, of which each tap can hold another transmission.
+	// mayBeRepeated marks a TCP segment with content, of which each tap can hold another transmission.
 	mayBeRepeated bool
 }
 
 func newAnchor(atPeer, own *flow.Segment, direction flow.Direction) anchor {
-	return anchor{atPeer.Time, own.Time - atPeer.Time, direction, direction == flow.Outbound && own.Flags != 0 && own.HasContent()}
+	return anchor{atPeer.Time, own.Time - atPeer.Time, direction, own.Flags != 0 && own.HasContent()}
 }
 
 // Clock converts capture times at a peer's tap to capture times at the host's.
@@ -217,6 +217,14 @@ func (c *Clock) GetOffset() int64 {
 
 // GetUncertainty returns the greatest error of GetOffset that c, which must not be nil, can show.
 func (c *Clock) GetUncertainty() int64 { return AssumedSkew + max(c.latency, 0) + c.jitter }
+
+// allowsAnchors reports whether delay explains other under the offset of c: no anchor is received before it is sent. Without the
+// other direction, the sender's copy of a TCP segment can be a retransmission that was lost.
+func (c *Clock) allowsAnchors(other *Clock) bool {
+	return c != nil && !slices.ContainsFunc(other.anchors, func(a anchor) bool {
+		return !(other.isOneSided && a.mayBeRepeated) && applySign(a.offset-c.GetOffset(), a.direction)+other.latency < -c.GetUncertainty()
+	})
+}
 
 // GetTileShift returns GetOffset in tiles, rounded.
 func (c *Clock) GetTileShift() timeline.Tile {

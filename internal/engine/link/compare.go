@@ -86,7 +86,7 @@ func (p *Pair) measureAround(tile, center timeline.Tile) *Clock {
 			}
 		}
 	}
-	if !slices.ContainsFunc(anchors, func(a anchor) bool { return !a.mayBeRepeated }) {
+	if !slices.ContainsFunc(anchors, func(a anchor) bool { return !a.mayBeRepeated || a.direction == flow.Inbound }) {
 		return nil
 	}
 	if clock := newClock(anchors); center == tile || hasDatagrams || clock.HasLatency() && clock.latency >= 0 {

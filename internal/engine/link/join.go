@@ -97,6 +97,11 @@ func (p *Pair) listMissed(tile timeline.Tile, span timeline.Range) []Segment {
 		for later := tile + 2; later <= tile+SearchRadius && clock == nil; later++ {
 			clock = p.compareTile(later).clock
 		}
+		if measureDistance(clock.GetOffset(), 0) > unmeasuredMargin { // the anchors may have waited for the end of an interruption
+			if earlier := p.Context.FindEarlierClock(tile); earlier.allowsAnchors(clock) {
+				clock = earlier
+			}
+		}
 		if measureDistance(clock.GetOffset(), 0) > unmeasuredMargin { // the tile to which the segment belongs does not read this one
 			if len(p.selectMissed(tile, span.Widen(wire.MaxCopyDistance), clock)) > 0 { // otherwise the copies lie in absent coverage
 				p.Context.NameSkew()

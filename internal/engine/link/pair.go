@@ -37,6 +37,8 @@ type Tap interface {
 type Context interface {
 	// EstimateClock returns the latest result of Pair.MeasureClock up to tile, or nil.
 	EstimateClock(tile timeline.Tile) *Clock
+	// FindEarlierClock is EstimateClock without a limit on the tiles in which the taps share no packet, as during an interruption.
+	FindEarlierClock(tile timeline.Tile) *Clock
 	// VerifyClocks reports whether the clocks can agree within wire.MaxSkew at instant, around which the taps share no packet.
 	VerifyClocks(instant int64) bool
 	// NameSkew records that the clocks differ by too much to date a missed segment of the tile that is being joined.

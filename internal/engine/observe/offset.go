@@ -95,8 +95,8 @@ func (r *repair) iterateTraffic(peer deployment.HostIndex, last timeline.Tile) i
 func (p *peerTap) EstimateClock(last timeline.Tile) *link.Clock {
 	clock, found := p.clocks[last]
 	if !found {
-		if clock = p.findLatestClock(last, false); clock == nil {
-			clock = p.findLatestClock(last, true)
+		if clock = p.findLatestClock(last, false, maxOffsetAttempts); clock == nil {
+			clock = p.findLatestClock(last, true, maxOffsetAttempts)
 		}
 		if p.clocks[last] = clock; clock.GetTileShift() != 0 {
 			p.prefetchAroundSkew()
@@ -105,15 +105,20 @@ func (p *peerTap) EstimateClock(last timeline.Tile) *link.Clock {
 	return clock
 }
 
-// findLatestClock merges the results of measureClock for the latest maxOffsetAttempts tiles that can have one, until the latency is known.
-func (p *peerTap) findLatestClock(last timeline.Tile, isWide bool) (clock *link.Clock) {
+// FindEarlierClock implements link.Context. A clock that needs a wide search dates no segment of the join.
+func (p *peerTap) FindEarlierClock(last timeline.Tile) *link.Clock {
+	return p.findLatestClock(last, false, int(maxOffsetAge))
+}
+
+// findLatestClock merges the results of measureClock for the latest maxAttempts tiles that can have one, until the latency is known.
+func (p *peerTap) findLatestClock(last timeline.Tile, isWide bool, maxAttempts int) (clock *link.Clock) {
 	attemptCount, attempted := 0, last+1
 	for tile, connection := range p.iterateTraffic(p.peer, last) {
 		if tile == attempted || connection.State&(flow.StateReceiving|flow.StateDatagram) == 0 {
 			continue
 		}
 		attemptCount, attempted = attemptCount+1, tile
-		if clock = link.MergeClocks(clock, p.measureClock(tile, isWide)); clock.HasLatency() || attemptCount == maxOffsetAttempts {
+		if clock = link.MergeClocks(clock, p.measureClock(tile, isWide)); clock.HasLatency() || attemptCount == maxAttempts {
 			break
 		}
 	}

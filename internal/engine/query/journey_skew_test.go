@@ -87,23 +87,21 @@ func TestSkewThatPassesTheLimitDuringACallDoublesNoReply(t *testing.T) {
 
 // Both hosts send datagrams during a link interruption from 55 s to 59 s. One waits in a queue, and arrives when that ends.
 func TestDatagramDelayedByALinkInterruptionIsNoClockSkew(t *testing.T) {
-	testutil.ExpectFailure(t, "false-skew", func(t testing.TB) {
-		site, _, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
-		for _, journey := range listJourneys(600, 20*millisecond, 0) {
-			taps, alarm := BothTaps, Message{Type: "Alarm", Train: journey.Train}
-			if journey.Time > 55*second && journey.Time < 59*second {
-				taps = SenderTap
-			}
-			if inner.Send(journey.Time, Server, alarm, taps); journey.Time == 57100*millisecond {
-				inner.SendWithLatency(journey.Time, 1900*millisecond, Client, alarm)
-			} else {
-				inner.Send(journey.Time, Client, alarm, taps)
-			}
+	site, _, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
+	for _, journey := range listJourneys(600, 20*millisecond, 0) {
+		taps, alarm := BothTaps, Message{Type: "Alarm", Train: journey.Train}
+		if journey.Time > 55*second && journey.Time < 59*second {
+			taps = SenderTap
 		}
-		for _, missing := range site.Explain(55*second, 59*second, trace.Query{}).Missing {
-			if missing.Reason == string(timeline.ClockSkew) {
-				t.Fatalf("the answer lacks %+v, expected no clock skew", missing)
-			}
+		if inner.Send(journey.Time, Server, alarm, taps); journey.Time == 57100*millisecond {
+			inner.SendWithLatency(journey.Time, 1900*millisecond, Client, alarm)
+		} else {
+			inner.Send(journey.Time, Client, alarm, taps)
 		}
-	})
+	}
+	for _, missing := range site.Explain(55*second, 59*second, trace.Query{}).Missing {
+		if missing.Reason == string(timeline.ClockSkew) {
+			t.Fatalf("the answer lacks %+v, expected no clock skew", missing)
+		}
+	}
 }

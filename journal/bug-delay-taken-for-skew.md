@@ -1,0 +1,21 @@
+# Delay was taken for skew, and skew for delay
+
+Bug 17.3. Independent testers (models) found these cases among the known issues, and in field traffic.
+
+## `known-link-interruption-named-clock-skew`
+
+**How it showed.** With clocks within 5 ms, an answer about two overlapping link interruptions was partial with `clock_skew`.
+
+**Cause.** `EstimateClock` gives up after three tiles without a packet in common. The join then took its clock from the next 2 s, where the only anchor was 1.8 s off.
+
+**Fix.** Before it names skew, the join searches the clock from before the interruption, up to 32 s back. It uses that clock if delay explains the later anchors under it.
+
+| Option | Outcome |
+|---|---|
+| Lift the limit of three tiles in `EstimateClock` | Not built: under a real skew every tile would first search 32 s in vain |
+| Accept the earlier clock if no later anchor is received before it is sent | The constructed test passed, and the case still failed. The guess that its anchor was a delayed datagram was wrong: it was a TCP segment that seemed to arrive 1.8 s before it was sent, as a first transmission and a lost retransmission do |
+| Also let one-sided TCP anchors refute nothing | Both hold |
+
+**Tests.** `TestDatagramDelayedByALinkInterruptionIsNoClockSkew` was an expected failure. `TestLinkInterruptionIsNoClockSkew` is the case. Both fail without the fix. Tuned on seed 53401.
+
+**Cost.** The search runs only where the answer would have named skew. A clock that steps during an interruption, in the direction of delay and with one-way traffic after it, now passes for delay, as it already did in a short interruption.
