@@ -19,3 +19,19 @@ Bug 17.3. Independent testers (models) found these cases among the known issues,
 **Tests.** `TestDatagramDelayedByALinkInterruptionIsNoClockSkew` was an expected failure. `TestLinkInterruptionIsNoClockSkew` is the case. Both fail without the fix. Tuned on seed 53401.
 
 **Cost.** The search runs only where the answer would have named skew. A clock that steps during an interruption, in the direction of delay and with one-way traffic after it, now passes for delay, as it already did in a short interruption.
+
+## `field-sequence-randomization-named-clock-skew`
+
+**How it showed.** Behind a firewall that adds an offset to the TCP sequence numbers, both hosts were named `clock_skew`. The new test found a worse form: if a second connection bypasses the firewall, the clocks agree,
+each tap "recovers" the other's segments, and a `complete` answer has every message twice.
+
+**Cause.** Segments are identified by sequence number, and nothing tested for the same bytes under other numbers.
+
+**Fix.** `link.IsRenumbered` holds if the two ends of a connection have an equal payload, and neither has a segment within 4 MiB of the other's. The join then recovers nothing, and the time is `not_understood`
+with the firewall as its cause. An absent message that would be named skew is tested likewise, within 2 s. Testing only there fixed the case, but not the worse form.
+
+**Test.** `TestRandomizedSequenceNumbersAreNamed`, with two codecs and three skews. It fails without the fix.
+
+**Cost.** Only a missed segment without a neighbour in the host's tap is tested.
+
+**What remains.** The traces are not joined across the firewall: that needs translated numbers in every message identity. An offset below 4 MiB (1 in 512) hides a direction from the test.

@@ -123,6 +123,11 @@ func (p *Pair) selectMissed(tile timeline.Tile, span timeline.Range, clock *Cloc
 		if search.isHeld() || !p.Context.IsRecoverable(&segment) || !p.hasPassedHost(&segment) {
 			continue
 		}
+		if !search.isPreceded && !search.isFollowed && IsRenumbered(readNearby(p.Host, segment.Flow, segment.getHostTile()),
+			readNearby(p.Peer, segment.Source.Flow, tile), segment.Direction) {
+			p.Context.NameRenumbering()
+			continue
+		}
 		if search.searchFurther(); search.isHeld() {
 			hasStep = hasStep || search.showsStep
 			continue

@@ -43,6 +43,8 @@ type Context interface {
 	VerifyClocks(instant int64) bool
 	// NameSkew records that the clocks differ by too much to date a missed segment of the tile that is being joined.
 	NameSkew()
+	// NameRenumbering records that IsRenumbered holds for a connection in the tile that is being joined.
+	NameRenumbering()
 	// IsRecoverable reports whether segment belongs to the host, whose tap was capturing and holds no altered copy of it.
 	IsRecoverable(segment *Segment) bool
 	// ShowsLoss reports whether the host's tap alone shows that it was missing packets at instant.

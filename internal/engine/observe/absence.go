@@ -27,6 +27,10 @@ func (o *Observer) ExplainAbsence(
 		missing = append(missing, o.convertCauses(host, tile, r.diagnoseUnicast(peer, flow.Reverse(), instant))...)
 		verdict, absent := r.testSkew(peer, instant)
 		missing = append(missing, absent...)
+		if verdict >= skewUnproved && r.isRenumbered(peer, flow, tile) {
+			missing = append(missing, o.convertCauses(host, tile, renumberingCause)...)
+			continue
+		}
 		skewed := timeline.Missing{Host: o.model.Deployment.Hosts[host].Name, Range: tile.Range(), Reason: timeline.ClockSkew}
 		if verdict == skewBeyondLimit {
 			missing = append(missing, skewed)
