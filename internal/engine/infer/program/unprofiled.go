@@ -1,7 +1,6 @@
 package program
 
 import (
-	"net/http"
 	"slices"
 
 	"kilntrace/internal/model"
@@ -79,12 +78,14 @@ func (l *Library) describeReplies() {
 	}
 }
 
+const internalServerErrorStatus = 500 // net/http would bring I/O into the solver
+
 // findGenericFailure returns the type with which described reports a failure of no particular kind, or wire.UnknownType.
 func (l *Library) findGenericFailure(described *protocol.Protocol) wire.TypeIndex {
 	if described.Codec == protocol.GRPC {
 		return l.findType(protocol.GRPCError)
 	}
-	if reply := described.MatchStatus(http.StatusInternalServerError); reply != nil && reply.Failure {
+	if reply := described.MatchStatus(internalServerErrorStatus); reply != nil && reply.Failure {
 		return reply.Type
 	}
 	return wire.UnknownType
