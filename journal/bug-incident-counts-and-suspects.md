@@ -27,8 +27,8 @@ Stated over true requests, for the exact incidents of seeds 1 and 2, which were 
 That misses the target of 5% for each incident. The truth counts only traces with a failure message, whereas an incident also counts a timeout that its caller tolerates. It counts a trace once for each interruption of a flapping link.
 Those probably explain the two ends, but that was not measured. On recordings of kernel TCP, 167 failed requests are now stated as 175, and the worst is 334 for 277, whose extra requests were not examined.
 
-Test: `TestRequestCountsOnceAndOnlyInItsWindow`. Its two faults have 78 and 99 requests for a truth of 54 and 96. Its first bound, 1.4 times the truth, was a guess and failed; it is 1.5.
-The truth file holds only the traces of its queries, so the test cannot count the tolerated timeouts.
+Test: `TestRequestCountsOnceAndOnlyInItsWindow`. Its two faults have 78 and 99 requests for a truth of 54 and 96. Its first bound, 1.4 times the truth, failed, and was wrongly raised to 1.5.
+`bug-incident-counts-ambiguous-requests.md` has the cause of the excess, and the present bound.
 The test also found that two hosts were joined in a window that cut their faults, as in WEB2: the error of an onset divided a whole block by the requests of the window.
 
 ## Suspects

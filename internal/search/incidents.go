@@ -221,6 +221,10 @@ func (b *resultBuilder) addSymptoms(part modelPart, tally *index.Tally, scanned 
 		if named.Component != deployment.UnknownComponent {
 			named.ComponentName, named.ClassName = site.Components[named.Component].Name, site.Components[named.Component].Class
 		}
+		named.PreviousHostName = getEndpointName(site, deployment.UnknownComponent, named.Previous.Host)
+		if component := named.Previous.Component; component != deployment.UnknownComponent {
+			named.PreviousComponentName = site.Components[component].Name
+		}
 		for caller, component := range named.Callers {
 			if component != deployment.UnknownComponent {
 				named.CallerNames[caller], named.CallerClasses[caller] = site.Components[component].Name, site.Components[component].Class

@@ -35,11 +35,11 @@ func TestRequestCountsOnceAndOnlyInItsWindow(t *testing.T) {
 		host, start, end := fault.Hosts[0], fault.Start-int64(time.Second), *fault.End+3*int64(time.Second)
 		whole := countRequests(host, start, end)
 		// The truth lacks the requests that met the fault without sending a failure message.
-		if ratio := float64(whole) / float64(fault.FailedRequests); ratio < 0.9 || ratio > 1.5 {
+		if ratio := float64(whole) / float64(fault.FailedRequests); ratio < 0.9 || ratio > 1.1 {
 			t.Errorf("%s has %d failed requests, expected about %d", host, whole, fault.FailedRequests)
 		}
 		cut := (fault.Start+*fault.End)/2/int64(time.Second)*int64(time.Second) + int64(time.Second/2)
-		if sum := countRequests(host, start, cut) + countRequests(host, cut, end); sum > whole {
+		if sum := countRequests(host, start, cut) + countRequests(host, cut, end); sum != whole {
 			t.Errorf("%s has %d failed requests in the two halves of a window with %d", host, sum, whole)
 		}
 	}

@@ -93,7 +93,10 @@ func (i *Incident) ListHosts() []string {
 type Symptom struct {
 	*index.Symptom
 	HostName, WitnessName, ComponentName, ClassName string
+	PreviousHostName, PreviousComponentName         string
 	CallerNames, CallerClasses                      [2]string
+
+	isExchanged bool // see attributeToSenders
 }
 
 // Site is what Group needs besides the symptoms.
@@ -121,7 +124,11 @@ type Site struct {
 // if ctx ends.
 func Group(ctx context.Context, symptoms []*Symptom, site *Site) ([]Incident, error) {
 	slices.SortFunc(symptoms, compareSymptoms)
-	faults, err := findFaults(ctx, listSuspects(symptoms, site))
+	suspects := listSuspects(symptoms, site)
+	if attributeToSenders(suspects, site) {
+		suspects = listSuspects(symptoms, site)
+	}
+	faults, err := findFaults(ctx, suspects)
 	if err != nil {
 		return nil, err
 	}
@@ -155,9 +162,9 @@ func compareSymptoms(a, b *Symptom) int {
 
 func describeFault(found *fault) Incident {
 	all := slices.Concat(found.symptoms, found.consequences)
-	hosts, span := found.hosts, found.span
+	hosts, span, distinct := found.hosts, found.span, listDistinctSymptoms(all)
 	described := Incident{
-		ID: found.computeID(), Kind: found.classify(), Start: trace.Time(span.Start), MayStartEarlier: found.mayStartEarlier(), FailedRequests: countDistinctRequests(all),
+		ID: found.computeID(), Kind: found.classify(), Start: trace.Time(span.Start), MayStartEarlier: found.mayStartEarlier(), FailedRequests: countRequests(distinct),
 		Components: found.listComponents(), Evidence: found.listEvidence(), Examples: chooseExamples(found.symptoms),
 	}
 	if described.Hosts = hosts; len(hosts) == 1 {
@@ -172,7 +179,7 @@ func describeFault(found *fault) Incident {
 	described.Confidence = float64(1000*countRequests(naming)/(total+1)) / 1000
 	described.WaitingComponents = slices.Compact(slices.Sorted(slices.Values(found.waitingComponents)))
 	described.Spread = listSpread(all, described.FailedRequests)
-	described.Shared = listSharedValues(all, described.FailedRequests)
+	described.Shared = listSharedValues(distinct, described.FailedRequests)
 	described.AffectedHosts = slices.DeleteFunc(slices.Sorted(maps.Keys(found.isInvolved)), func(host string) bool { return slices.Contains(hosts, host) })
 	return described
 }
@@ -182,17 +189,19 @@ func (f *fault) computeID() string {
 	return fmt.Sprintf("%08x", xxhash.Sum64String(fmt.Sprint(strings.Join(f.hosts, " "), f.suspect.component, f.category, getInterval(f.span.Start)))>>32)
 }
 
-// countDistinctRequests returns the number of requests in symptoms. It omits those that have met a suspect of another incident first,
-// unless one suspect alone has more.
-func countDistinctRequests(symptoms []*Symptom) int64 {
-	var distinctCount, largestCount int64
-	counts := map[[2]string]int64{}
+// listDistinctSymptoms omits the symptoms whose requests have met another suspect of symptoms before, and so are counted there.
+func listDistinctSymptoms(symptoms []*Symptom) []*Symptom {
+	isSuspect := map[[2]string]bool{}
 	for _, symptom := range symptoms {
-		key := [2]string{symptom.HostName, symptom.ComponentName}
-		counts[key] += symptom.RequestCount
-		distinctCount, largestCount = distinctCount+symptom.DistinctCount, max(largestCount, counts[key])
+		isSuspect[[2]string{symptom.HostName, symptom.ComponentName}] = true
+		if symptom.isExchanged {
+			isSuspect[[2]string{symptom.WitnessName}] = true
+		}
 	}
-	return max(distinctCount, largestCount)
+	delete(isSuspect, [2]string{})
+	return slices.DeleteFunc(slices.Clone(symptoms), func(symptom *Symptom) bool {
+		return isSuspect[[2]string{symptom.PreviousHostName, symptom.PreviousComponentName}]
+	})
 }
 
 func listSpread(symptoms []*Symptom, requestCount int64) []Spread {
@@ -224,7 +233,7 @@ func listSharedValues(symptoms []*Symptom, requestCount int64) (shared []SharedV
 	counts := map[index.FieldValue]int64{}
 	for _, symptom := range symptoms {
 		for _, value := range symptom.Values {
-			counts[value.FieldValue] += max(0, value.Count-(symptom.RequestCount-symptom.DistinctCount))
+			counts[value.FieldValue] += value.Count
 		}
 	}
 	for _, value := range slices.SortedFunc(maps.Keys(counts), index.FieldValue.Compare) {

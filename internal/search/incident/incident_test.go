@@ -25,7 +25,7 @@ func makeSeries(sign index.Sign, host, witness, component string, first, end, re
 		last := start + second - 1
 		symptoms = append(symptoms, &Symptom{
 			Symptom: &index.Symptom{
-				Suspect: index.Suspect{Sign: sign}, RequestCount: requestCount, DistinctCount: requestCount,
+				Suspect: index.Suspect{Sign: sign}, RequestCount: requestCount,
 				Start: start, End: last, LastStart: last, FirstTime: start, LastTime: last,
 				Example: stitch.Locator{Time: start}, Values: []index.FieldCount{{FieldValue: index.FieldValue{Name: "route", Value: "7"}, Count: requestCount - 1}},
 			},

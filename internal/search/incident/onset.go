@@ -11,13 +11,14 @@ func (f *fault) startsWith(other *fault) bool {
 	if f.category != pathCategory || !f.span.Widen(maxPause).Overlaps(other.span) || f.separatesFrom(other.hosts) || other.separatesFrom(f.hosts) {
 		return false
 	}
-	fewer, more := f.listOnsets(), other.listOnsets()
-	if len(fewer) > len(more) {
-		fewer, more = more, fewer
+	if len(f.listOnsets()) > len(other.listOnsets()) {
+		f, other = other, f
 	}
-	tolerance, matchCount := max(f.estimateOnsetError(), other.estimateOnsetError()), 0
+	fewer, more := f.listOnsets(), other.listOnsets()
+	// A common start precedes both onsets, so only the error of the later one can explain their distance.
+	ownError, otherError, matchCount := f.estimateOnsetError(), other.estimateOnsetError(), 0
 	for _, onset := range fewer {
-		if position, _ := slices.BinarySearch(more, onset-tolerance); position < len(more) && more[position] <= onset+tolerance {
+		if position, _ := slices.BinarySearch(more, onset-ownError); position < len(more) && more[position] <= onset+otherError {
 			matchCount++
 		}
 	}

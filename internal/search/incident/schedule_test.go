@@ -22,10 +22,11 @@ type schedule struct {
 	fault           timeline.Range
 	// If period is not 0, the fault lasts for only the first quarter of each.
 	period int64
-	// getRate returns the calls a second. Outside the fault, 5% are refused and timeoutShare are late.
-	getRate      func(time int64) float64
-	timeoutShare float64
-	skew         int64 // of the second caller's clock
+	// getRate returns the calls a second. Outside the fault, refusalShare are refused and timeoutShare are late.
+	getRate                    func(time int64) float64
+	refusalShare, timeoutShare float64
+	sparedShare                float64 // of the calls during the fault, which do not meet it
+	skew                       int64   // of the second caller's clock
 }
 
 // generateSymptoms adds the work of s in the window of site, and returns its symptoms and the number of calls that met the fault.
@@ -42,12 +43,13 @@ func (s *schedule) generateSymptoms(random *rand.Rand, site *testSite) (symptoms
 		if random.IntN(2) == 0 {
 			witness, skew = "b", s.skew
 		}
-		isFaulty := s.kind != "" && s.fault.Contains(sent) && (s.period == 0 || (sent-s.fault.Start)%s.period < s.period/4)
+		isFaulty := s.kind != "" && s.fault.Contains(sent) && (s.period == 0 || (sent-s.fault.Start)%s.period < s.period/4) &&
+			(s.sparedShare == 0 || random.Float64() >= s.sparedShare)
 		sign, component, start, end, isAnswered := index.NoSign, s.component, sent, sent, true
 		switch draw := random.Float64(); {
-		case !isFaulty && draw < 0.05, isFaulty && s.kind == Failing:
+		case !isFaulty && draw < s.refusalShare, isFaulty && s.kind == Failing:
 			sign, witness, skew = index.Refusal, "", 0
-		case !isFaulty && draw < 0.05+s.timeoutShare, isFaulty && s.kind == Slow:
+		case !isFaulty && draw < s.refusalShare+s.timeoutShare, isFaulty && s.kind == Slow:
 			sign, end = index.NoReply, sent+2*timeout
 		case !isFaulty:
 		case s.kind == Refusing:
@@ -74,7 +76,7 @@ func (s *schedule) generateSymptoms(random *rand.Rand, site *testSite) (symptoms
 			symptoms = append(symptoms, byKey[key])
 		}
 		symptom := byKey[key]
-		symptom.RequestCount, symptom.DistinctCount, symptom.LastStart, symptom.LastTime = symptom.RequestCount+1, symptom.DistinctCount+1, start+skew, found
+		symptom.RequestCount, symptom.LastStart, symptom.LastTime = symptom.RequestCount+1, start+skew, found
 		if end == wire.OpenEnd {
 			symptom.OpenCount++
 		} else {
@@ -95,7 +97,7 @@ func TestRateWindowAndSkewChangeNoIncident(t *testing.T) {
 	kinds := []Kind{HostUnreachable, LinkInterrupted, Refusing, Stalled, Slow, Failing}
 	for seed := range uint64(1200) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		s := schedule{host: "h", component: "c0", kind: kinds[seed%6], timeoutShare: 0.001, skew: drawBetween(random, -2, 2)}
+		s := schedule{host: "h", component: "c0", kind: kinds[seed%6], refusalShare: 0.05, timeoutShare: 0.001, skew: drawBetween(random, -2, 2)}
 		rate := math.Pow(10, 2.7*random.Float64()-0.2) // 0.6 to 300 calls a second
 		if s.kind == HostUnreachable {
 			s.host = "dead"
@@ -104,36 +106,60 @@ func TestRateWindowAndSkewChangeNoIncident(t *testing.T) {
 		} else if s.kind == Refusing && seed%12 < 6 {
 			s.period, rate = 3*second, rate+20
 		}
-		s.getRate = func(int64) float64 { return rate }
-		s.fault.Start = origin + drawBetween(random, 30, 40)
-		s.fault.End = s.fault.Start + drawBetween(random, 90, 120)
-		window := timeline.Range{Start: origin + drawBetween(random, 2, 15), End: s.fault.End + 30*second}
-		startsInFault, endsInFault := random.IntN(3) == 0, random.IntN(3) == 0
-		if startsInFault {
-			window.Start = s.fault.Start + drawBetween(random, 5, 30)
+		s.checkIncident(t, seed, random, rate)
+	}
+}
+
+func TestFaultOfAShareOfTheCallsIsOneIncident(t *testing.T) {
+	kinds := []Kind{Failing, Failing, Failing, LinkInterrupted, Refusing, Slow}
+	for seed := range uint64(600) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		s := schedule{host: "h", component: "c0", kind: kinds[seed%6], skew: drawBetween(random, -2, 2), sparedShare: 0.2 + 0.6*random.Float64()}
+		failureRate := 13 + 30*random.Float64() // fewer than 10 refusals a second are ordinary
+		if seed%6 == 0 {
+			s.refusalShare = 0.005
 		}
-		if endsInFault {
-			window.End = s.fault.End - drawBetween(random, 3, 10)
+		s.checkIncident(t, seed, random, failureRate/(1-s.sparedShare))
+	}
+}
+
+// checkIncident draws the fault of s and a window, and checks that their symptoms are exactly that incident.
+func (s *schedule) checkIncident(t *testing.T, seed uint64, random *rand.Rand, rate float64) {
+	s.getRate = func(int64) float64 { return rate }
+	s.fault.Start = origin + drawBetween(random, 30, 40)
+	s.fault.End = s.fault.Start + drawBetween(random, 90, 120)
+	window := timeline.Range{Start: origin + drawBetween(random, 2, 15), End: s.fault.End + 30*second}
+	startsInFault, endsInFault := random.IntN(3) == 0, random.IntN(3) == 0
+	if startsInFault {
+		window.Start = s.fault.Start + drawBetween(random, 5, 30)
+	}
+	if endsInFault {
+		window.End = s.fault.End - drawBetween(random, 3, 10)
+	}
+	site := newTestSite(window)
+	site.GetProfiledShares = func(string) index.ProfiledShares { return index.ProfiledShares{Refusal: s.refusalShare} }
+	if startsInFault && endsInFault && s.sparedShare > 0 { // without healthy time, only other instances show that a minority is unusual
+		for instance := 1; instance < classSize; instance++ {
+			site.addWork("peer", fmt.Sprint("c", instance), window.Start, 1000, int64(1000*s.refusalShare))
 		}
-		site := newTestSite(window)
-		symptoms, failedCount := s.generateSymptoms(random, site)
-		incidents := site.groupSymptoms(symptoms)
-		name := fmt.Sprintf("seed %d, %.1f calls a second, %s with %d failed requests", seed, rate, s.kind, failedCount)
-		if len(incidents) != 1 || incidents[0].Kind != s.kind || incidents[0].Host != s.host {
-			t.Errorf("%s: the incidents are %+v", name, incidents)
-			continue
-		}
-		found, tolerance := incidents[0], wire.MaxSkew+second+s.period+int64(8/rate*float64(second))
-		isNear := func(actual, expected int64) bool { return max(actual-expected, expected-actual) <= tolerance }
-		if found.MayStartEarlier != startsInFault || !startsInFault && !isNear(int64(found.Start), s.fault.Start) {
-			t.Errorf("%s: the start is %v late, with MayStartEarlier %t", name, time.Duration(int64(found.Start)-s.fault.Start), found.MayStartEarlier)
-		}
-		if (found.End == nil) != endsInFault || !endsInFault && !isNear(int64(*found.End), s.fault.End) {
-			t.Errorf("%s: the end is %v, expected %d with the window's at %d", name, found.End, s.fault.End, window.End)
-		}
-		if math.Abs(float64(found.FailedRequests-failedCount)) > 0.05*float64(failedCount)+2 {
-			t.Errorf("%s: FailedRequests is %d", name, found.FailedRequests)
-		}
+	}
+	symptoms, failedCount := s.generateSymptoms(random, site)
+	incidents := site.groupSymptoms(symptoms)
+	name := fmt.Sprintf("seed %d, %.1f calls a second, a share of %.2f, %s with %d failed requests", seed, rate, 1-s.sparedShare, s.kind, failedCount)
+	if len(incidents) != 1 || incidents[0].Kind != s.kind || incidents[0].Host != s.host {
+		t.Errorf("%s: the incidents are %+v", name, incidents)
+		return
+	}
+	found, tolerance := incidents[0], wire.MaxSkew+second+s.period+int64(8/rate/(1-s.sparedShare)*float64(second))
+	isNear := func(actual, expected int64) bool { return max(actual-expected, expected-actual) <= tolerance }
+	if found.MayStartEarlier != startsInFault || !startsInFault && !isNear(int64(found.Start), s.fault.Start) {
+		t.Errorf("%s: the start is %v late, with MayStartEarlier %t", name, time.Duration(int64(found.Start)-s.fault.Start), found.MayStartEarlier)
+	}
+	if (found.End == nil) != endsInFault || !endsInFault && !isNear(int64(*found.End), s.fault.End) {
+		t.Errorf("%s: the end is %v, expected %d with the window's at %d", name, found.End, s.fault.End, window.End)
+	}
+	if math.Abs(float64(found.FailedRequests-failedCount)) > 0.05*float64(failedCount)+2 {
+		t.Errorf("%s: FailedRequests is %d", name, found.FailedRequests)
 	}
 }
 
@@ -142,7 +168,7 @@ func TestHourOfUnevenHealthyTrafficHasNoIncident(t *testing.T) {
 	var symptoms []*Symptom
 	for instance := range classSize {
 		base := math.Pow(2.2, float64(instance)) // 1 to 250 calls a second, with peaks of 20 times that up to 500
-		s := schedule{host: fmt.Sprint("h", instance), component: fmt.Sprint("c", instance), timeoutShare: 0.005, getRate: func(time int64) float64 {
+		s := schedule{host: fmt.Sprint("h", instance), component: fmt.Sprint("c", instance), refusalShare: 0.05, timeoutShare: 0.005, getRate: func(time int64) float64 {
 			if (time-origin)%(600*second) < 40*second {
 				return min(20*base, 500)
 			}
@@ -239,10 +265,37 @@ func TestTimeoutsAtTheShareOfTheProfileAreNoIncident(t *testing.T) {
 	for profiledShare, expected := range map[float64]int{0: 1, 0.08: 0} {
 		site := newTestSite(timeline.Range{Start: origin, End: origin + 600*second})
 		site.GetProfiledShares = func(string) index.ProfiledShares { return index.ProfiledShares{Refusal: 0.05, NoReply: profiledShare} }
-		s := schedule{host: "h", component: "c0", timeoutShare: 0.08, getRate: func(int64) float64 { return 100 }}
+		s := schedule{host: "h", component: "c0", refusalShare: 0.05, timeoutShare: 0.08, getRate: func(int64) float64 { return 100 }}
 		symptoms, _ := s.generateSymptoms(rand.New(rand.NewPCG(1, 1)), site)
 		if incidents := site.groupSymptoms(symptoms); len(incidents) != expected {
 			t.Errorf("with a share of %v in the profile the incidents are %q, expected %d", profiledShare, describeIncidents(incidents), expected)
+		}
+	}
+}
+
+func TestBlockedFlowsOfOneSenderNameIt(t *testing.T) {
+	block := func(host, witness string, requestCount int64) []*Symptom {
+		return makeSeries(index.Unacknowledged, host, witness, "", 10, 20, requestCount)
+	}
+	stray := makeSeries(index.Unacknowledged, "y", "server", "", 12, 13, 1)
+	stray[0].End += 5 * second
+	for name, c := range map[string]struct {
+		symptoms []*Symptom
+		expected string
+	}{
+		"two receivers":                  {slices.Concat(block("x", "server", 15), block("y", "server", 15)), "server"},
+		"three rare receivers":           {slices.Concat(block("x", "server", 1), block("y", "server", 1), block("z", "server", 1)), "server"},
+		"one receiver and a lost packet": {slices.Concat(block("x", "server", 15), stray), "x"},
+		"two senders":                    {slices.Concat(block("x", "server", 15), block("x", "y", 15)), "x"},
+	} {
+		site := newTestSite(timeline.Range{Start: origin, End: origin + 60*second})
+		for _, host := range []string{"server", "x", "y", "z"} {
+			for interval := range int64(60) {
+				site.addWork(host, "", origin+interval*second, 30, 0)
+			}
+		}
+		if incidents := site.groupSymptoms(c.symptoms); len(incidents) != 1 || incidents[0].Host != c.expected {
+			t.Errorf("%s: the incidents are %+v, expected one of %s", name, incidents, c.expected)
 		}
 	}
 }

@@ -139,7 +139,7 @@ func (s *suspect) endAbandonedBlocks() {
 func (s *suspect) sumTolerated(first, end int64) (sum float64) {
 	for _, work := range s.iterateWork(first, end) {
 		if s.category == refusalCategory {
-			sum += s.computeToleratedRefusals(work, s.usualOdds)
+			sum += s.computeUsualRefusals(work, s.usualOdds)
 		} else {
 			sum += min(max(minToleratedOdds, profileFactor*s.profiledOdds), maxToleratedOdds) * float64(work.ReplyCount)
 		}
@@ -206,6 +206,9 @@ func (s *suspect) listEpisodes(symptoms []*Symptom) (episodes []*fault) {
 // findFaults returns the incidents among symptoms, which are some of those of s, in their order.
 func (s *suspect) findFaults(symptoms []*Symptom) (faults []*fault) {
 	for _, episode := range s.listEpisodes(symptoms) {
+		if s.category == refusalCategory && !episode.hasUnusualRefusals() {
+			continue
+		}
 		episode = s.trimEpisode(episode)
 		if last := len(faults) - 1; last >= 0 && !s.hasRecovered(faults[last], episode.span.Start) {
 			faults[last].addSymptoms(episode.symptoms...)

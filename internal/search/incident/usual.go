@@ -2,6 +2,7 @@ package incident
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"kilntrace/internal/search/index"
@@ -14,6 +15,10 @@ const (
 	minPeerCount = 3
 	// unseenRefusalCount bounds, at 95%, the mean number of refusals in a sample that has none.
 	unseenRefusalCount = 3
+	// minChangeEvidence is the least log-likelihood ratio that shows a change in the share of refusals.
+	minChangeEvidence = 8
+	// maxSegmentLength, in intervals, bounds the time of the search for changes.
+	maxSegmentLength = 300
 )
 
 func countNonRefusals(work index.Work) int64 {
@@ -25,12 +30,27 @@ func computeOdds(work index.Work, extraCount int64) float64 {
 	return float64(work.RefusalCount+extraCount) / float64(max(1, countNonRefusals(work)))
 }
 
+// computeUsualRefusals returns the number of refusals that usualOdds allow beside the work of one interval. So does the profile's
+// share, whatever other traffic the window has.
+func (s *suspect) computeUsualRefusals(work index.Work, usualOdds float64) float64 {
+	return max(unusualFactor*usualOdds*float64(countNonRefusals(work)), profileFactor*s.profiledOdds*float64(work.ReplyCount-work.RefusalCount))
+}
+
 // computeToleratedRefusals returns the number of refusals that are ordinary beside the work of one interval. Fewer than minRequestCount
-// are ordinary unless they outnumber the successes. So are those near the profile's share, whatever other traffic the window has.
+// are ordinary unless they outnumber the successes.
 func (s *suspect) computeToleratedRefusals(work index.Work, usualOdds float64) float64 {
-	successCount := float64(countNonRefusals(work))
-	return max(unusualFactor*usualOdds*successCount, min(successCount, minRequestCount-1),
-		profileFactor*s.profiledOdds*float64(work.ReplyCount-work.RefusalCount))
+	return max(s.computeUsualRefusals(work, usualOdds), float64(min(countNonRefusals(work), minRequestCount-1)))
+}
+
+// hasUnusualRefusals reports whether the refusals of f, in some part of it, exceed the tolerated ones by minRequestCount.
+func (f *fault) hasUnusualRefusals() bool {
+	s, excess := f.suspect, 0.0
+	for _, work := range s.iterateWork(getInterval(f.symptoms[0].FirstTime), getInterval(f.symptoms[len(f.symptoms)-1].LastTime)+1) {
+		if excess = max(0, excess+float64(work.RefusalCount)-s.computeToleratedRefusals(work, s.usualOdds)); excess > minRequestCount-1 {
+			return true
+		}
+	}
+	return false
 }
 
 // estimateUsualOdds sets suspect.usualOdds. They are those of the component's own healthy time in the window, however short. A window can
@@ -64,7 +84,8 @@ func estimateUsualOdds(suspects []*suspect, site *Site) {
 	}
 }
 
-// addUsualIntervals returns usual with the ordinary intervals of the blocks in which s has symptoms. It adds those with the lowest odds first.
+// addUsualIntervals returns usual with the ordinary intervals of the blocks in which s has symptoms. It adds the segments with the lowest
+// odds first, and omits those that are unusual as a whole: some intervals of a fault that fails a share of the calls are ordinary by chance.
 func (s *suspect) addUsualIntervals(usual index.Work) index.Work {
 	var intervals []index.Work
 	previous := int64(-1)
@@ -76,11 +97,61 @@ func (s *suspect) addUsualIntervals(usual index.Work) index.Work {
 			previous = block
 		}
 	}
-	slices.SortStableFunc(intervals, func(a, b index.Work) int { return cmp.Compare(computeOdds(a, 0), computeOdds(b, 0)) })
-	for _, work := range intervals {
-		if float64(work.RefusalCount) <= s.computeToleratedRefusals(work, computeOdds(usual, unseenRefusalCount)) {
-			usual.Add(work)
+	var segments []segment
+	for chunk := range slices.Chunk(intervals, maxSegmentLength) {
+		segments = appendSegments(segments, chunk)
+	}
+	slices.SortStableFunc(segments, func(a, b segment) int { return cmp.Compare(computeOdds(a.total, 0), computeOdds(b.total, 0)) })
+	for _, next := range segments {
+		var ordinary index.Work
+		var toleratedSum float64
+		for _, work := range next.intervals {
+			tolerated := s.computeToleratedRefusals(work, computeOdds(usual, unseenRefusalCount))
+			if toleratedSum += tolerated; float64(work.RefusalCount) <= tolerated {
+				ordinary.Add(work)
+			}
+		}
+		if float64(next.total.RefusalCount) <= toleratedSum {
+			usual.Add(ordinary)
 		}
 	}
 	return usual
+}
+
+// segment is a series of intervals with one share of refusals.
+type segment struct {
+	intervals []index.Work
+	total     index.Work
+}
+
+// appendSegments splits intervals at each change in their share of refusals, by binary segmentation.
+func appendSegments(segments []segment, intervals []index.Work) []segment {
+	var total, before index.Work
+	for _, work := range intervals {
+		total.Add(work)
+	}
+	split, bestLikelihood := 0, computeLogLikelihood(total)+minChangeEvidence
+	for position, work := range intervals[:len(intervals)-1] {
+		before.Add(work)
+		after := index.Work{
+			ReplyCount: total.ReplyCount - before.ReplyCount, IndirectCount: total.IndirectCount - before.IndirectCount,
+			RefusalCount: total.RefusalCount - before.RefusalCount,
+		}
+		if likelihood := computeLogLikelihood(before) + computeLogLikelihood(after); likelihood > bestLikelihood {
+			split, bestLikelihood = position+1, likelihood
+		}
+	}
+	if split == 0 {
+		return append(segments, segment{intervals, total})
+	}
+	return appendSegments(appendSegments(segments, intervals[:split]), intervals[split:])
+}
+
+// computeLogLikelihood returns that of the refusals and successes of work, at their own share.
+func computeLogLikelihood(work index.Work) float64 {
+	refusalCount, successCount := float64(work.RefusalCount), float64(countNonRefusals(work))
+	if refusalCount == 0 || successCount == 0 {
+		return 0
+	}
+	return refusalCount*math.Log(refusalCount/(refusalCount+successCount)) + successCount*math.Log(successCount/(refusalCount+successCount))
 }

@@ -113,7 +113,7 @@ func (b *entryBuilder) attributeStep(run *infer.Run, index int) (Attribution, er
 		attribution.Sign, attribution.End = Abort, step.SendTime
 	}
 	if event := step.Event; connectionError == wire.ConnectionTimeout && event.Outbound {
-		if isAnswered, err := b.hasInboundSegment(event); err != nil {
+		if isAnswered, err := b.hasSYNAnswer(event); err != nil {
 			return attribution, err
 		} else if isAnswered { // the answer has reached this host, which has dropped it
 			attribution.Sign, attribution.Host, attribution.Witness = Disconnected, host, event.Peer
@@ -122,16 +122,32 @@ func (b *entryBuilder) attributeStep(run *infer.Run, index int) (Attribution, er
 	return attribution, nil
 }
 
-// hasInboundSegment reports whether the tap has received a segment of the connection of event in its tile.
-func (b *entryBuilder) hasInboundSegment(event *wire.Event) (bool, error) {
+// hasSYNAnswer reports whether the tile of event, a connection attempt, has a segment from its callee.
+func (b *entryBuilder) hasSYNAnswer(event *wire.Event) (bool, error) {
 	summary, err := b.observer.ReadFlowSummary(b.ctx, b.host, timeline.TileAt(event.Time))
-	ports := flow.HashPorts(event.ID.Flow)
+	ports, state := flow.HashPorts(event.ID.Flow), flow.StateReceiving
+	if !event.Outbound {
+		ports, state = flow.HashPorts(event.ID.Flow.Reverse()), flow.StateSending
+	}
 	for connection := range summary.IterateConnections() {
-		if connection.Ports == ports && connection.Peer == event.Peer && connection.State&flow.StateReceiving != 0 {
+		if connection.Ports == ports && connection.Peer == event.Peer && connection.State&state != 0 {
 			return true, err
 		}
 	}
 	return false, err
+}
+
+// findFirstBlockedCall returns the first call that has timed out on a blocked flow in the activation of the unsent step at index, or
+// else index. No packet shows whether that activation went on to another callee or repeated the call, but it has met the first block either way.
+func findFirstBlockedCall(run *infer.Run, index int) int {
+	if unsent := &run.Steps[index]; unsent.IsUnsent {
+		if first := slices.IndexFunc(run.Steps[:index], func(step infer.Step) bool {
+			return step.Parent == unsent.Parent && step.TimedOut && step.Block != nil
+		}); first >= 0 {
+			return first
+		}
+	}
+	return index
 }
 
 // findReplyTime returns when the reply to the call at index arrived, or wire.OpenEnd.
@@ -172,6 +188,15 @@ func (b *entryBuilder) findAwaitedCall(run *infer.Run, index int) int {
 func (b *entryBuilder) attributeCall(finding *Finding, call *wire.Event, isFinding bool) error {
 	if !isFinding && call.Outbound {
 		return nil
+	}
+	if isFinding && !call.Outbound && call.ConnectionError == wire.ConnectionTimeout && b.rules.hasTap(call.Peer) {
+		if isAnswered, err := b.hasSYNAnswer(call); err != nil {
+			return err
+		} else if isAnswered { // the SYN-ACK was lost; see locateHandshakeFault
+			suspect := Suspect{Disconnected, deployment.UnknownComponent, b.host, call.Peer, noCallers}
+			finding.Origin.Attribution = Attribution{Suspect: suspect, Start: call.Time, End: call.Time}
+			return nil
+		}
 	}
 	run, index, err := b.findRun(call)
 	if run == nil || err != nil {
@@ -254,7 +279,7 @@ func (x waitIndex) resolveAttribution(attribution Attribution) Attribution {
 	return attribution
 }
 
-// locateHandshakeFault returns attribution, with the listening component as its suspect if the SYN has reached a host that answers others.
+// locateHandshakeFault returns attribution, with the listening component as its suspect if a host that answers others has dropped the SYN.
 // Its accept queue is then full, or a firewall drops the packets to its port. A mirror port also shows the packets to a dead host.
 func (r *rollup) locateHandshakeFault(attribution Attribution, known tapFindingIndex) Attribution {
 	history := r.getHistory(attribution.Host)
@@ -263,7 +288,7 @@ func (r *rollup) locateHandshakeFault(attribution Attribution, known tapFindingI
 		return attribution
 	}
 	received := known.findNearest(tapFindingKey{attribution.CallKey, Unanswered}, attribution.Start, false)
-	if received == nil || received.isRecovered {
+	if received == nil || received.isRecovered || received.Origin.Attribution.Sign == Disconnected {
 		return attribution
 	}
 	// A host whose own packets are lost completes no further handshake, and so gets no call that it could answer.

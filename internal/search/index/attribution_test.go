@@ -9,6 +9,7 @@ import (
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/engine/infer"
 	"kilntrace/internal/engine/stitch"
+	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -18,6 +19,7 @@ type faultyTaps struct {
 	testTaps
 	blocks      []wire.Block
 	isReceiving bool
+	isSending   bool // at host 1
 }
 
 func (s *faultyTaps) ReadObservation(ctx context.Context, host deployment.HostIndex, tile timeline.Tile) (*wire.Observation, error) {
@@ -32,6 +34,9 @@ func (s *faultyTaps) ReadFlowSummary(_ context.Context, host deployment.HostInde
 	connection := flow.Connection{Peer: 1 - host}
 	if s.isReceiving {
 		connection.Segments[flow.Inbound] = make([]flow.Segment, 1)
+	}
+	if s.isSending && host == 1 {
+		connection.Segments[flow.Outbound] = make([]flow.Segment, 1)
 	}
 	return flow.SummarizeTile(&flow.Packets{Connections: []flow.Connection{connection}}), nil
 }
@@ -54,6 +59,20 @@ func (s *faultyTaps) attemptConnection(milliseconds int64) {
 	}
 }
 
+func (s *faultyTaps) buildContent(t *testing.T) *Content {
+	rules := NewRules(s.model)
+	content, err := Rollup(rules, testBlock, RollupSource{ReadEntries: func(slot timeline.Slot, hosts []deployment.HostIndex) (entries EntrySet, err error) {
+		entries = EntrySet{}
+		for _, host := range hosts {
+			entries[host], err = BuildEntry(t.Context(), rules, s, host, slot.Range())
+			testutil.NoError(t, err)
+		}
+		return entries, nil
+	}})
+	testutil.NoError(t, err)
+	return content
+}
+
 func TestSuspectAgreesWithBothTaps(t *testing.T) {
 	const unknown = deployment.UnknownComponent
 	for name, c := range map[string]struct {
@@ -66,6 +85,12 @@ func TestSuspectAgreesWithBothTaps(t *testing.T) {
 			s.recordMessage(moveType, 1200, 0, 1)
 			s.recordMessage(movedType, 1210, 0, 1)
 		}, Suspect{NoReply, 1, 1, 0, noCallers}},
+		"a lost SYN-ACK of a host that answers other calls": {func(s *faultyTaps) {
+			s.attemptConnection(100)
+			s.recordMessage(moveType, 1200, 0, 1)
+			s.recordMessage(movedType, 1210, 0, 1)
+			s.isSending = true
+		}, Suspect{PendingHandshake, unknown, 1, 0, noCallers}},
 		"a SYN-ACK that its receiver drops": {func(s *faultyTaps) {
 			s.attemptConnection(100)
 			s.isReceiving = true
@@ -79,16 +104,7 @@ func TestSuspectAgreesWithBothTaps(t *testing.T) {
 	} {
 		taps := &faultyTaps{testTaps: testTaps{model: newTestModel(t, 2)}}
 		c.record(taps)
-		rules := NewRules(taps.model)
-		content, err := Rollup(rules, testBlock, RollupSource{ReadEntries: func(slot timeline.Slot, hosts []deployment.HostIndex) (entries EntrySet, err error) {
-			entries = EntrySet{}
-			for _, host := range hosts {
-				entries[host], err = BuildEntry(t.Context(), rules, taps, host, slot.Range())
-				testutil.NoError(t, err)
-			}
-			return entries, nil
-		}})
-		testutil.NoError(t, err)
+		content := taps.buildContent(t)
 		if len(content.Symptoms) != 1 || content.Symptoms[0].Suspect != c.expected {
 			t.Errorf("%s: the symptoms are %+v, expected one of %+v", name, content.Symptoms, c.expected)
 		}
@@ -112,5 +128,45 @@ func TestHiddenCallIsAwaitedOnlyWithinItsTimeout(t *testing.T) {
 		if actual := b.findAwaitedCall(run, 0); actual != c.expected {
 			t.Errorf("%+v: the awaited step is %d", c, actual)
 		}
+	}
+}
+
+func TestAnswerOfAKernelIsARoundTrip(t *testing.T) {
+	for name, c := range map[string]struct {
+		record   func(s *faultyTaps)
+		expected bool
+	}{
+		"an unanswered SYN": {func(s *faultyTaps) { s.attemptConnection(100) }, false},
+		"a refused SYN": {func(s *faultyTaps) {
+			s.recordMessage(moveType, 100, 0, 1)
+			s.events[0][0].ConnectionError = wire.ConnectionRefused
+		}, true},
+		"a call to a paused process": {func(s *faultyTaps) { s.recordMessage(moveType, 100, 0, 1) }, true},
+		"a call that has not arrived": {func(s *faultyTaps) {
+			s.recordMessage(moveType, 100, 0)
+			s.events[1] = nil
+		}, false},
+	} {
+		taps := &faultyTaps{testTaps: testTaps{model: newTestModel(t, 2)}}
+		c.record(taps)
+		if work := taps.buildContent(t).Totals[getWorkIndex(2, Replier{1, deployment.UnknownComponent})]; work.IndirectCount > 0 != c.expected {
+			t.Errorf("%s: the callee's host has the work %+v, expected a round trip: %t", name, work, c.expected)
+		}
+	}
+}
+
+func TestProfiledRefusalsAreOnlyAComponentsOwn(t *testing.T) {
+	m := newTestModel(t, 2)
+	fail := func(count int) []model.Step {
+		return []model.Step{{Operation: model.Reply, Message: "Jammed", Count: count}}
+	}
+	m.Rules[0].Count, m.Rules[1].Count = 1000, 0
+	m.Rules[0].Steps[0].Cases = []model.Case{{When: "Jammed", Steps: fail(300)}, {When: model.TimeoutOutcome, Steps: fail(100)}, {When: "Moved", Steps: fail(10)}}
+	m.Rules[0].Steps = append(m.Rules[0].Steps, model.Step{
+		Operation: model.Choice, Branches: [][]model.Step{nil, fail(220)},
+		Decisions: []model.Decision{{Counts: []int{370, 20}}, {Failed: true, Counts: []int{0, 200}}},
+	})
+	if actual := NewRules(m).GetProfiledShares(0).Refusal; actual != 0.03 {
+		t.Errorf("the share of refusals is %v, expected 0.03", actual)
 	}
 }

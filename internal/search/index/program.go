@@ -10,7 +10,7 @@ import (
 
 // program summarizes the rules of one class and release.
 type program struct {
-	activationCount, failureCount int  // in the profile
+	activationCount, failureCount int  // in the profile; see countOwnFailures
 	hasOtherTriggers              bool // than calls
 	receiverClasses               map[string]bool
 }
@@ -42,10 +42,10 @@ func (r *Rules) describePrograms() {
 		if trigger, found := m.FindType(rule.Trigger); !found || m.Types[trigger].Kind != wire.KindCall {
 			described.hasOtherTriggers = true
 		}
+		if !isFailureOutcome(m, rule.Trigger) {
+			described.failureCount += countOwnFailures(m, rule.Steps)
+		}
 		for step := range model.WalkSteps(rule.Steps) {
-			if sent, found := m.FindType(step.Message); found && m.Types[sent].Failure {
-				described.failureCount += step.Count
-			}
 			if step.To != "" {
 				calls := r.classCalls[step.To]
 				calls.addOutcomes(step.Outcomes)
@@ -60,6 +60,49 @@ func (r *Rules) describePrograms() {
 				return slices.ContainsFunc(listPossibleComponents(site, host), func(sender deployment.ComponentIndex) bool { return r.maySend(sender, component) })
 			})
 	}
+}
+
+// isFailureOutcome reports whether outcome is a failure message, a timeout or an abort.
+func isFailureOutcome(m *model.Model, outcome string) bool {
+	typeIndex, found := m.FindType(outcome)
+	return found && m.Types[typeIndex].Failure || !model.IsReplyOutcome(outcome)
+}
+
+// countOwnFailures returns the failure messages that steps sent in the profile before their activation had taken in a failure. The
+// others have another origin, and so are no Refusal of their sender.
+func countOwnFailures(m *model.Model, steps []model.Step) (count int) {
+	for index := range steps {
+		step := &steps[index]
+		if isFailureOutcome(m, step.Message) {
+			count += step.Count
+		}
+		for _, outcomeCase := range step.Cases {
+			if !isFailureOutcome(m, outcomeCase.When) {
+				count += countOwnFailures(m, outcomeCase.Steps)
+			}
+		}
+		for branch, branchSteps := range step.Branches {
+			ownCount, totalCount := countBranchDecisions(step, branch)
+			count += countOwnFailures(m, branchSteps) * ownCount / totalCount
+		}
+	}
+	return count
+}
+
+// countBranchDecisions returns how often step took branch before any failure, and how often in all. Both are 1 without a decision.
+func countBranchDecisions(step *model.Step, branch int) (ownCount, totalCount int) {
+	if step.Operation == model.Loop {
+		branch = 1 // see model.Decision.Counts
+	}
+	for _, decision := range step.Decisions {
+		if totalCount += decision.Counts[branch]; !decision.Failed {
+			ownCount += decision.Counts[branch]
+		}
+	}
+	if totalCount == 0 {
+		return 1, 1
+	}
+	return ownCount, totalCount
 }
 
 func (r *Rules) getProgram(component deployment.ComponentIndex) program {
@@ -88,7 +131,7 @@ func (r *Rules) MayCall(from, to deployment.HostIndex) bool {
 
 // ProfiledShares is how often the profile has each sign for a component.
 type ProfiledShares struct {
-	// Refusal is the failures that its program sent for each activation. NoReply and Abort are shares of the calls to its class.
+	// Refusal is the failures of its own that its program sent for each activation. NoReply and Abort are shares of the calls to its class.
 	Refusal, NoReply, Abort float64
 }
 

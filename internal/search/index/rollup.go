@@ -78,7 +78,7 @@ func Rollup(rules *Rules, block Block, source RollupSource) (*Content, error) {
 		}
 	}
 	content := r.buildContent(findings)
-	work := r.countWork()
+	work := r.countWork(known)
 	content.Symptoms = r.summarizeSymptoms(findings, known, work)
 	content.Suspects, content.Totals = work.summarizeWork(content.Symptoms)
 	return content, nil

@@ -26,8 +26,9 @@ const (
 // Symptom summarizes the requests that met one Suspect, and whose first findings lie in one SymptomLength.
 type Symptom struct {
 	Suspect
-	// RequestCount counts a request once for each suspect that it met, and DistinctCount only for the first.
-	RequestCount, DistinctCount int64
+	// RequestCount counts a request once for each suspect that it met. Previous is the one that all of them met before, or else noReplier.
+	RequestCount int64
+	Previous     Replier
 	// Start and End are the least and the greatest of their attributions, without the open ends. OpenCount counts those.
 	Start, End, OpenCount int64
 	// LastStart is the greatest start of an attribution, and FirstTime and LastTime are those of the findings.
@@ -41,7 +42,7 @@ type Symptom struct {
 // countedRequest is the first finding that a request has for one suspect.
 type countedRequest struct {
 	*Finding
-	isDistinct bool // it has no earlier one for another suspect
+	previous Replier // see Symptom.Previous
 }
 
 // FieldValue is a value of the fields with one name, as a trace shows it.
@@ -53,32 +54,35 @@ type FieldCount struct {
 	Count int64
 }
 
-// requestKey identifies a request, and the suspect that it met. Refusals are apart, since the usual ones are no incident.
+// requestKey identifies a request. Refusals are apart, since the usual ones are no incident.
 type requestKey struct {
 	request   messageRef
-	suspect   Replier
 	isRefusal bool
 }
 
-// requestCounter counts each request once.
+// requestCounter counts each request once for each suspect.
 type requestCounter struct {
-	requests  requestIndex
-	isCounted map[requestKey]bool
+	requests requestIndex
+	suspects map[requestKey][]Replier // in time order
 }
 
-// countRequest reports whether the request of run meets suspect for the first time, and whether it has met no other one.
-func (c *requestCounter) countRequest(run *RunLinks, suspect Suspect) (isNew, isDistinct bool) {
-	own := requestKey{c.requests.findRequest(run.Trigger), Replier{suspect.Host, suspect.Component}, suspect.Sign == Refusal}
-	anySuspect := requestKey{own.request, Replier{deployment.UnknownHost, deployment.UnknownComponent}, own.isRefusal}
-	isNew, isDistinct = !c.isCounted[own], !c.isCounted[anySuspect]
-	c.isCounted[own], c.isCounted[anySuspect] = true, true
-	return isNew, isDistinct
+// countRequest reports whether the request of run meets suspect for the first time, and returns the one that it has met before.
+func (c *requestCounter) countRequest(run *RunLinks, suspect Suspect) (isNew bool, previous Replier) {
+	key, own := requestKey{c.requests.findRequest(run.Trigger), suspect.Sign == Refusal}, Replier{suspect.Host, suspect.Component}
+	earlier := c.suspects[key]
+	if slices.Contains(earlier, own) {
+		return false, noReplier
+	}
+	if c.suspects[key] = append(earlier, own); len(earlier) == 0 {
+		return true, noReplier
+	}
+	return true, earlier[len(earlier)-1]
 }
 
 // listRequests returns the first finding of each request and suspect, in time order, with its final attribution. A request that has
 // met its suspect before the block counts in that earlier block.
 func (r *rollup) listRequests(findings []Finding, known tapFindingIndex) (requests []countedRequest) {
-	waits, counter := r.indexWaits(), requestCounter{r.indexRequests(), map[requestKey]bool{}}
+	waits, counter := r.indexWaits(), requestCounter{r.indexRequests(), map[requestKey][]Replier{}}
 	resolve := func(attribution Attribution) Attribution {
 		if attribution = r.locateHandshakeFault(waits.resolveAttribution(attribution), known); attribution.Sign.IsOfPath() {
 			attribution.Component = deployment.UnknownComponent
@@ -86,23 +90,27 @@ func (r *rollup) listRequests(findings []Finding, known tapFindingIndex) (reques
 		return attribution
 	}
 	start := r.block.Range().Start
+	var earlier []Finding
 	for _, tapFindings := range known {
 		for _, tapFinding := range tapFindings {
 			origin := &tapFinding.Origin
 			if tapFinding.Time < start && !tapFinding.isRecovered && origin.Attribution.Sign != NoSign && !tapFinding.IsPossible &&
 				(tapFinding.Outbound || !r.rules.hasTap(tapFinding.Peer)) {
-				counter.countRequest(&origin.Run, resolve(origin.Attribution).Suspect)
+				earlier = append(earlier, *tapFinding.Finding)
 			}
 		}
+	}
+	for _, finding := range sortByPosition(earlier) {
+		counter.countRequest(&finding.Origin.Run, resolve(finding.Origin.Attribution).Suspect)
 	}
 	for _, finding := range sortByPosition(findings) {
 		origin := &finding.Origin
 		if origin.Attribution = resolve(origin.Attribution); origin.Attribution.Sign == NoSign || finding.IsPossible {
 			continue
 		}
-		isNew, isDistinct := counter.countRequest(&origin.Run, origin.Attribution.Suspect)
+		isNew, previous := counter.countRequest(&origin.Run, origin.Attribution.Suspect)
 		if isNew && origin.Run.FirstFailure >= start-wire.MaxSkew { // known has no earlier finding
-			requests = append(requests, countedRequest{finding, isDistinct})
+			requests = append(requests, countedRequest{finding, previous})
 		}
 	}
 	return requests
@@ -120,12 +128,13 @@ func (r *rollup) summarizeSymptoms(findings []Finding, known tapFindingIndex, wo
 	}
 	type symptomKey struct {
 		Suspect
+		previous Replier
 		interval int64
 	}
 	var keys []symptomKey
 	members := map[symptomKey][]countedRequest{}
 	for _, request := range requests {
-		key := symptomKey{request.Origin.Attribution.Suspect, request.Time / SymptomLength}
+		key := symptomKey{request.Origin.Attribution.Suspect, request.previous, request.Time / SymptomLength}
 		if key.Sign == Refusal && refusalCounts[key.Component] < MinRefusalCount {
 			continue
 		}
@@ -153,11 +162,11 @@ func sortByPosition(findings []Finding) []*Finding {
 	return sorted
 }
 
-// newSymptom summarizes requests, which are in time order and have one Suspect.
+// newSymptom summarizes requests, which are in time order and have one Suspect and one previous one.
 func newSymptom(m *model.Model, requests []countedRequest) Symptom {
 	first := &requests[0].Origin.Attribution
 	symptom := Symptom{
-		Suspect: first.Suspect, RequestCount: int64(len(requests)), Start: first.Start,
+		Suspect: first.Suspect, RequestCount: int64(len(requests)), Previous: requests[0].previous, Start: first.Start,
 		Example: requests[0].GetLocator(), requests: requests,
 	}
 	counts := map[FieldValue]int64{}
@@ -196,14 +205,14 @@ func (v FieldValue) Compare(other FieldValue) int {
 func encodeSymptoms(symptoms []Symptom, start int64) (section []byte) {
 	for _, symptom := range symptoms {
 		section = appendIntegers(appendSuspect(section, symptom.Suspect), symptom.RequestCount, symptom.Start-start, symptom.End-start,
-			symptom.OpenCount, symptom.LastStart-start,
+			symptom.OpenCount, symptom.LastStart-start, int64(symptom.Previous.Host), int64(symptom.Previous.Component),
 			int64(symptom.Example.Host), symptom.Example.Time-start, int64(symptom.Example.Hash), int64(len(symptom.Values)))
 		for _, value := range symptom.Values {
 			section = appendIntegers(appendString(appendString(appendString(section, value.Name), value.Value), value.ValueName), value.Count)
 		}
 		previous := symptom.Example.Time
 		for _, request := range symptom.requests {
-			section, previous = appendIntegers(section, (request.Time-previous)<<1|convertFlag(request.isDistinct)), request.Time
+			section, previous = appendIntegers(section, request.Time-previous), request.Time
 		}
 	}
 	return section
@@ -215,7 +224,7 @@ func decodeSymptoms(section []byte, start int64, span timeline.Range, limits *di
 	for d.Len() > 0 {
 		symptom := Symptom{
 			Suspect: d.readSuspect(limits), RequestCount: int64(d.readLength()), Start: start + d.ReadSigned(), End: start + d.ReadSigned(),
-			OpenCount: d.ReadSigned(), LastStart: start + d.ReadSigned(),
+			OpenCount: d.ReadSigned(), LastStart: start + d.ReadSigned(), Previous: d.readReplier(limits),
 			Example: stitch.Locator{
 				Host: deployment.HostIndex(max(0, d.readIndex(limits.hostCount))), Time: start + d.ReadSigned(), Hash: uint64(d.ReadSigned()),
 			},
@@ -235,9 +244,8 @@ func (d *decoder) readRequests(symptom *Symptom, span timeline.Range) {
 	storedCount, time := symptom.RequestCount, symptom.Example.Time
 	symptom.RequestCount = 0
 	for range storedCount {
-		value := d.ReadSigned()
-		if time += value >> 1; span.Contains(time) {
-			symptom.RequestCount, symptom.DistinctCount = symptom.RequestCount+1, symptom.DistinctCount+value&1
+		if time += d.ReadSigned(); span.Contains(time) {
+			symptom.RequestCount++
 			symptom.FirstTime, symptom.LastTime = cmp.Or(symptom.FirstTime, time), time
 		}
 	}
@@ -254,11 +262,12 @@ func (d *decoder) readRequests(symptom *Symptom, span timeline.Range) {
 func joinBlockedSymptoms(symptoms []Symptom) []Symptom {
 	type intervalKey struct {
 		Suspect
+		previous   Replier
 		start, end int64
 	}
 	joined, positions := symptoms[:0], map[intervalKey]int{}
 	for _, symptom := range symptoms {
-		key, isOneInterval := intervalKey{symptom.Suspect, symptom.Start, symptom.End}, symptom.Sign.IsOfPath() && symptom.Start == symptom.LastStart
+		key, isOneInterval := intervalKey{symptom.Suspect, symptom.Previous, symptom.Start, symptom.End}, symptom.Sign.IsOfPath() && symptom.Start == symptom.LastStart
 		position, found := positions[key]
 		if !found || !isOneInterval {
 			if isOneInterval {
@@ -269,7 +278,6 @@ func joinBlockedSymptoms(symptoms []Symptom) []Symptom {
 		}
 		first := &joined[position]
 		first.RequestCount, first.OpenCount = first.RequestCount+symptom.RequestCount, first.OpenCount+symptom.OpenCount
-		first.DistinctCount += symptom.DistinctCount
 		first.LastTime, first.Values = symptom.LastTime, append(first.Values, symptom.Values...)
 	}
 	return joined

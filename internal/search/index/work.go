@@ -38,12 +38,14 @@ type Replier struct {
 	Component deployment.ComponentIndex
 }
 
+var noReplier = Replier{deployment.UnknownHost, deployment.UnknownComponent}
+
 // Work measures what a Replier has done in some time.
 type Work struct {
 	// ReplyCount counts the replies of a component. It is 0 for a host.
 	ReplyCount int64
 	// IndirectCount stands for the work that no reply shows. If timers, events or hidden calls trigger a component, it counts the other
-	// messages of its host. For a host, it counts the round trips with any peer.
+	// messages of its host. For a host, it counts the round trips with any peer, also those of its kernel alone.
 	IndirectCount int64
 	// RefusalCount counts the requests that the component has refused, also if they are too few for a Symptom.
 	RefusalCount int64
@@ -149,7 +151,7 @@ func getCount(counts map[Replier]*[IntervalsPerBlock]int64, replier Replier) [In
 }
 
 // countWork returns the counts of the block, without refusals.
-func (r *rollup) countWork() *workCounter {
+func (r *rollup) countWork(known tapFindingIndex) *workCounter {
 	c := &workCounter{
 		rules: r.rules, sent: map[Replier]*[IntervalsPerBlock]int64{}, received: map[Replier]*[IntervalsPerBlock]int64{},
 		refusals: map[Replier]*[IntervalsPerBlock]int64{},
@@ -161,6 +163,11 @@ func (r *rollup) countWork() *workCounter {
 			continue
 		}
 		for slot, entry := range history.listEntries(span.Start, span.End) {
+			for index := range entry.TapFindings {
+				if call := &entry.TapFindings[index]; isAcknowledged(call, known) {
+					c.addRoundTrips(history.host, call.Peer, call.Time/SymptomLength%IntervalsPerBlock, 1)
+				}
+			}
 			for offset := range intervalsPerSlot {
 				interval := int64(slot)*intervalsPerSlot + offset
 				c.messages[history.host][interval] = entry.Intervals[offset].MessageCount
@@ -183,10 +190,27 @@ func (c *workCounter) addReplies(host deployment.HostIndex, replies replyFlow, i
 	} else {
 		addCount(c.received, Replier{replies.Peer, replies.Component}, interval, count)
 	}
+	c.addRoundTrips(host, replies.Peer, interval, count)
+}
+
+func (c *workCounter) addRoundTrips(host, peer deployment.HostIndex, interval, count int64) {
 	c.roundTrips[host][interval] += count
-	if replies.Peer != deployment.UnknownHost {
-		c.roundTrips[replies.Peer][interval] += count
+	if peer != deployment.UnknownHost {
+		c.roundTrips[peer][interval] += count
 	}
+}
+
+// isAcknowledged reports whether call is a failed one that the callee's kernel has answered, so that the path works although no reply shows it:
+// an RST has refused it, or the callee's tap holds it and nothing has blocked its TCP flow.
+func isAcknowledged(call *Finding, known tapFindingIndex) bool {
+	if !call.Outbound || call.Kind != Unanswered && call.Kind != Timeout || isDatagramKey(call.Key) {
+		return false
+	} else if call.ConnectionError == wire.ConnectionRefused {
+		return true
+	}
+	sign := call.Origin.Attribution.Sign
+	return sign != NoSign && !sign.IsOfPath() && call.ConnectionError != wire.ConnectionTimeout &&
+		known.findNearest(call.getTapFindingKey(), call.Time, false) != nil
 }
 
 func (c *workCounter) getSeries(replier Replier) (series WorkSeries) {
@@ -218,7 +242,7 @@ func (c *workCounter) summarizeWork(symptoms []Symptom) (suspects []SuspectWork,
 	for _, symptom := range symptoms {
 		isSuspect[Replier{symptom.Host, symptom.Component}] = true
 	}
-	delete(isSuspect, Replier{deployment.UnknownHost, deployment.UnknownComponent})
+	delete(isSuspect, noReplier)
 	for _, replier := range slices.SortedFunc(maps.Keys(isSuspect), compareRepliers) {
 		suspects = append(suspects, SuspectWork{replier, c.getSeries(replier)})
 	}
@@ -247,6 +271,10 @@ func appendWork(buffer []byte, work ...Work) []byte {
 	return buffer
 }
 
+func (d *decoder) readReplier(limits *dimensions) Replier {
+	return Replier{deployment.HostIndex(d.readIndex(limits.hostCount)), deployment.ComponentIndex(d.readIndex(limits.componentCount))}
+}
+
 func (d *decoder) readWork() Work { return Work{d.ReadSigned(), d.ReadSigned(), d.ReadSigned()} }
 
 func encodeWork(suspects []SuspectWork, totals []Work) []byte {
@@ -263,7 +291,7 @@ func decodeWork(section []byte, block Block, span timeline.Range, limits *dimens
 	d := decoder{varint.NewReader(section)}
 	work = BlockWork{Block: block, Active: make([]byte, (limits.componentCount+limits.hostCount+3)/4)}
 	for range d.readLength() {
-		suspect := SuspectWork{Replier: Replier{deployment.HostIndex(d.readIndex(limits.hostCount)), deployment.ComponentIndex(d.readIndex(limits.componentCount))}}
+		suspect := SuspectWork{Replier: d.readReplier(limits)}
 		for interval := range suspect.Series {
 			start := block.Range().Start + int64(interval)*SymptomLength
 			overlap, counts := span.Intersect(timeline.Range{Start: start, End: start + SymptomLength}), d.readWork()
