@@ -59,6 +59,7 @@ type fault struct {
 
 	// span, longestPause, requestCount and hosts summarize symptoms. The maps cover consequences too.
 	span                       timeline.Range
+	hostSpan                   timeline.Range // span on the clock of the suspect, which is that of its own calls
 	longestPause, requestCount int64
 	hosts                      []string
 	byCaller                   map[string][]*Symptom
@@ -74,7 +75,9 @@ func (f *fault) addSymptoms(symptoms ...*Symptom) {
 		if len(f.symptoms) > 0 {
 			f.longestPause = max(f.longestPause, symptom.Start-f.span.End)
 		}
-		f.symptoms, f.span, f.requestCount = append(f.symptoms, symptom), f.span.Hull(getExtent(symptom)), f.requestCount+symptom.RequestCount
+		extent := getExtent(symptom)
+		f.symptoms, f.span, f.requestCount = append(f.symptoms, symptom), f.span.Hull(extent), f.requestCount+symptom.RequestCount
+		f.hostSpan = f.hostSpan.Hull(timeline.Range{Start: extent.Start + symptom.ClockOffset, End: extent.End + symptom.ClockOffset})
 		if position, found := slices.BinarySearch(f.hosts, symptom.HostName); !found && symptom.HostName != "" {
 			f.hosts = slices.Insert(f.hosts, position, symptom.HostName)
 		}

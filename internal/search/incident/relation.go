@@ -168,7 +168,7 @@ func absorbWaitingCallers(faults []*fault) []*fault {
 // hung itself makes no calls.
 func (f *fault) delays(waiting *fault) bool {
 	const minCallShare = 4 // the inverse of the least number of such calls for each request that has failed in the queue
-	span, bounds, component := waiting.span, f.span, waiting.suspect.component
+	span, bounds, component := waiting.hostSpan, f.span, waiting.suspect.component
 	if component == "" || span.Start < bounds.Start-spanTolerance || span.End > bounds.End+2*maxPause {
 		return false
 	}

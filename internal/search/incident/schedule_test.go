@@ -199,6 +199,10 @@ func TestRelatedFaults(t *testing.T) {
 	for _, symptom := range blocked {
 		symptom.CallerNames[0] = "caller"
 	}
+	skewedQueue := makeSeries(index.NoReply, "a", "b", "caller", 10, 20, 30)
+	for _, symptom := range skewedQueue {
+		symptom.ClockOffset = 2 * second
+	}
 	for name, c := range map[string]struct {
 		symptoms []*Symptom
 		expected []string
@@ -222,6 +226,10 @@ func TestRelatedFaults(t *testing.T) {
 		"a queue behind a stalled component is no dissent": {
 			slices.Concat(setCaller(makeSeries(index.NoReply, "h", "a", "c", 10, 20, 30), "caller"), makeSeries(index.NoReply, "a", "b", "caller", 11, 20, 30)),
 			[]string{"slow h at 10: 570, follows 0, confident true"},
+		},
+		"a queue on a host whose clock is ahead": {
+			slices.Concat(setCaller(makeSeries(index.NoReply, "h", "a", "c", 12, 22, 30), "caller"), skewedQueue),
+			[]string{"slow h at 12: 600, follows 0, confident true"},
 		},
 		"a skewed capture continues": {
 			makeSeries(index.Unacknowledged, "skewed", "a", "", 10, 20, 30), []string{"link_interrupted skewed at 10: 300, follows 0, confident true"},

@@ -170,3 +170,11 @@ func TestProfiledRefusalsAreOnlyAComponentsOwn(t *testing.T) {
 		t.Errorf("the share of refusals is %v, expected 0.03", actual)
 	}
 }
+
+func TestSymptomHasTheClockOffsetOfItsSuspect(t *testing.T) {
+	taps := &faultyTaps{testTaps: testTaps{model: newTestModel(t, 2), skew: 1500}}
+	taps.recordMessage(moveType, 100, 0, 1)
+	if symptoms := taps.buildContent(t).Symptoms; len(symptoms) != 1 || symptoms[0].ClockOffset != 1503*millisecond {
+		t.Errorf("the symptoms are %+v, expected one with a ClockOffset of 1503 ms", symptoms)
+	}
+}

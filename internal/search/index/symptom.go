@@ -33,8 +33,10 @@ type Symptom struct {
 	Start, End, OpenCount int64
 	// LastStart is the greatest start of an attribution, and FirstTime and LastTime are those of the findings.
 	LastStart, FirstTime, LastTime int64
-	Example                        stitch.Locator // the first finding
-	Values                         []FieldCount   // may repeat a value
+	// ClockOffset, for NoReply, is by how much the clock of Host is ahead of that of Start and End. It is 0 if that host has no finding.
+	ClockOffset int64
+	Example     stitch.Locator // the first finding
+	Values      []FieldCount   // may repeat a value
 
 	requests []countedRequest // only until it is stored
 }
@@ -145,12 +147,27 @@ func (r *rollup) summarizeSymptoms(findings []Finding, known tapFindingIndex, wo
 	}
 	var symptoms []Symptom
 	for _, key := range keys {
-		symptoms = append(symptoms, newSymptom(r.rules.Model, members[key]))
+		symptom := newSymptom(r.rules.Model, members[key])
+		symptom.ClockOffset = measureClockOffset(members[key], known)
+		symptoms = append(symptoms, symptom)
 	}
 	for index := range findings {
 		findings[index].Origin.Attribution, findings[index].Origin.Run = Attribution{}, RunLinks{}
 	}
 	return symptoms
+}
+
+// measureClockOffset returns Symptom.ClockOffset from the first of requests whose unanswered call both taps have. Nothing has blocked its
+// flow, so its two times differ by little more than the clocks do.
+func measureClockOffset(requests []countedRequest, known tapFindingIndex) int64 {
+	for _, request := range requests {
+		if call := &request.Origin.Attribution; call.Sign == NoReply && call.CallKey != 0 {
+			if received := known.findNearest(tapFindingKey{call.CallKey, Unanswered}, call.Start, false); received != nil {
+				return received.Time - call.Start
+			}
+		}
+	}
+	return 0
 }
 
 func sortByPosition(findings []Finding) []*Finding {
@@ -205,7 +222,7 @@ func (v FieldValue) Compare(other FieldValue) int {
 func encodeSymptoms(symptoms []Symptom, start int64) (section []byte) {
 	for _, symptom := range symptoms {
 		section = appendIntegers(appendSuspect(section, symptom.Suspect), symptom.RequestCount, symptom.Start-start, symptom.End-start,
-			symptom.OpenCount, symptom.LastStart-start, int64(symptom.Previous.Host), int64(symptom.Previous.Component),
+			symptom.OpenCount, symptom.LastStart-start, int64(symptom.Previous.Host), int64(symptom.Previous.Component), symptom.ClockOffset,
 			int64(symptom.Example.Host), symptom.Example.Time-start, int64(symptom.Example.Hash), int64(len(symptom.Values)))
 		for _, value := range symptom.Values {
 			section = appendIntegers(appendString(appendString(appendString(section, value.Name), value.Value), value.ValueName), value.Count)
@@ -224,7 +241,7 @@ func decodeSymptoms(section []byte, start int64, span timeline.Range, limits *di
 	for d.Len() > 0 {
 		symptom := Symptom{
 			Suspect: d.readSuspect(limits), RequestCount: int64(d.readLength()), Start: start + d.ReadSigned(), End: start + d.ReadSigned(),
-			OpenCount: d.ReadSigned(), LastStart: start + d.ReadSigned(), Previous: d.readReplier(limits),
+			OpenCount: d.ReadSigned(), LastStart: start + d.ReadSigned(), Previous: d.readReplier(limits), ClockOffset: d.ReadSigned(),
 			Example: stitch.Locator{
 				Host: deployment.HostIndex(max(0, d.readIndex(limits.hostCount))), Time: start + d.ReadSigned(), Hash: uint64(d.ReadSigned()),
 			},
