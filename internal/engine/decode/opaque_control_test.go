@@ -12,8 +12,19 @@ import (
 
 // sendTLSHandshake is a handshake of TLS 1.3 whose ServerHello has extensions, and whose Finished is followed by the records of tail.
 func (s *session) sendTLSHandshake(extensions, tail string) {
+	s.sendTLSHellos(encodeRecord(22, 300), extensions, tail)
+}
+
+// encodeClientHello returns a record whose ClientHello has extensions.
+func encodeClientHello(extensions string) string {
+	hello := "\x01\x00\x00\x00\x03\x03" + strings.Repeat("r", 32) + "\x00\x00\x02\x13\x01\x01\x00\x00" + string([]byte{byte(len(extensions))}) + extensions
+	return encodeRecord(22, len(hello))[:5] + hello
+}
+
+// sendTLSHellos is sendTLSHandshake with the record of the ClientHello.
+func (s *session) sendTLSHellos(clientHello, extensions, tail string) {
 	hello := "\x02\x00\x00\x00\x03\x03" + strings.Repeat("r", 32) + "\x00\x13\x01\x00\x00" + string([]byte{byte(len(extensions))}) + extensions
-	s.sendWrite(toServer, encodeRecord(22, 300))
+	s.sendWrite(toServer, clientHello)
 	s.advanceTime(300 * millisecond)
 	s.sendWrite(toClient, encodeRecord(22, len(hello))[:5]+hello+encodeRecord(20, 1)+encodeRecord(23, 900)+encodeRecord(23, 53)+tail)
 	s.sendWrite(toServer, encodeRecord(20, 1)+encodeRecord(23, 53))
@@ -106,6 +117,14 @@ var controlConversations = map[string]struct {
 		s.sendTLSHandshake("", "")
 		s.sendRecords(90, 250)
 	}, "call:reply 255?"},
+	"sole record for a client that accepts tickets": {func(s *session) {
+		s.sendTLSHellos(encodeClientHello("\x00\x2b\x00\x00\x00\x2d\x00\x00"), "", "")
+		s.sendRecords(90, 250)
+	}, "call:reply 255?"},
+	"sole record for a client that accepts no ticket": {func(s *session) {
+		s.sendTLSHellos(encodeClientHello("\x00\x2b\x00\x00"), "", "")
+		s.sendRecords(90, 250)
+	}, "call:reply 255"},
 	"missed response between the tickets and the alert": {func(s *session) {
 		s.sendTLSHandshake("", "")
 		s.sendRecords(90, 250)

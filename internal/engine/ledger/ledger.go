@@ -46,6 +46,8 @@ type Ending struct {
 	MayStayOpen, IsOneWay bool
 	// IsAbandoned marks a call without a reply that was cancelled, or whose connection was closed.
 	IsAbandoned bool
+	// IsCloseIgnored marks a call without a reply whose callee has not reacted to the caller's FIN either, as one does that reads its socket.
+	IsCloseIgnored bool
 }
 
 // Lookup is the result of the search for a reply.

@@ -39,12 +39,12 @@ type replySearch struct {
 	// closeTime is 0, or the time of a signal after which a reply is improbable but possible. See readSignals.
 	closeTime         int64
 	callerCloseTime   int64 // of the caller's FIN, or 0
-	hasCalleeClosed   bool
-	hasUnfinishedBody bool // see dissect.UnfinishedBody
-	mayStayOpen       bool // see dissect.OpenStream
-	isOneWay          bool // see dissect.OneWayCall
-	isClosed          bool // a signal has ended the search
-	isUndelivered     bool // see Witness.IsUndelivered
+	calleeCloseTime   int64 // of the callee's FIN or RST, or 0
+	hasUnfinishedBody bool  // see dissect.UnfinishedBody
+	mayStayOpen       bool  // see dissect.OpenStream
+	isOneWay          bool  // see dissect.OneWayCall
+	isClosed          bool  // a signal has ended the search
+	isUndelivered     bool  // see Witness.IsUndelivered
 	hasReadRun        bool
 	waitEnd           int64 // when the caller has stopped waiting at the latest, or 0; see boundByRun
 	witnessMissing    []timeline.Missing
@@ -72,11 +72,19 @@ func (s *replySearch) findReply() Lookup {
 	lookup.Missing, lookup.MayBeIdleFeed = s.listMissing(s.isSettled(lookup)), s.hasUnfinishedBody
 	lookup.Missing, lookup.IsUndelivered = append(lookup.Missing, s.witnessMissing...), s.isUndelivered
 	lookup.MayStayOpen, lookup.IsOneWay, lookup.IsAbandoned = s.mayStayOpen, s.isOneWay, s.isClosed || s.callerCloseTime != 0
-	lookup.MayBeHalfClosed = lookup.Reply == nil && s.hasCalleeClosed && s.callerCloseTime != 0 && s.callerCloseTime <= s.call.GetLatestReadTime()+dissect.MaxWriteGap
+	lookup.MayBeHalfClosed = lookup.Reply == nil && s.calleeCloseTime != 0 && s.callerCloseTime != 0 && s.callerCloseTime <= s.call.GetLatestReadTime()+dissect.MaxWriteGap
+	lookup.IsCloseIgnored = s.isCloseIgnored(lookup.Missing)
 	if lookup.Status == Absent && len(lookup.Missing) > 0 {
 		lookup.Status = Uncovered
 	}
 	return lookup
+}
+
+// isCloseIgnored returns Ending.IsCloseIgnored. missing is Lookup.Missing.
+func (s *replySearch) isCloseIgnored(missing []timeline.Missing) bool {
+	deadline := s.callerCloseTime + closeGracePeriod
+	return s.callerCloseTime != 0 && deadline <= s.searched.End && (s.calleeCloseTime == 0 || s.calleeCloseTime > deadline) &&
+		!slices.ContainsFunc(missing, func(absent timeline.Missing) bool { return absent.Start < deadline })
 }
 
 // getDueTime returns when the profile has the reply at the latest.
@@ -202,7 +210,9 @@ func (s *replySearch) readSignals(signals []Signal) {
 	call := s.call
 	for _, signal := range signals {
 		isFromCaller, isFromCallee := signal.Flow == s.callerFlow, signal.Flow == s.calleeFlow
-		s.hasCalleeClosed = s.hasCalleeClosed || isFromCallee && (signal.Kind == dissect.Close || signal.Kind == dissect.Reset)
+		if isFromCallee && (signal.Kind == dissect.Close || signal.Kind == dissect.Reset) {
+			s.calleeCloseTime = cmp.Or(s.calleeCloseTime, signal.Time)
+		}
 		isRejected := signal.Kind == dissect.Unreachable && isFromCaller && call.ID.Flow.Transport != wire.TCP
 		switch {
 		case signal.Kind == UndescribedMessage:

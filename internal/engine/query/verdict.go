@@ -9,6 +9,7 @@ import (
 	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/engine/verdict"
+	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
 
@@ -52,7 +53,18 @@ func (r *hostReader) mayLackReply(call *wire.Event) (bool, error) {
 		return false, err
 	}
 	decided := r.engine.site.DecideCall(verdict.NewCall(call, lookup, nil, 0))
-	if decided.MayHaveFailed() && decided.Outcome == "" && call.Outbound { // the caller's run can rule the failure out
+	isDoubted := decided.MayHaveFailed() && decided.Outcome == "" // the caller's run can rule the failure out
+	if isDoubted && !call.Outbound && lookup.Status == ledger.Found && lookup.Reply.IsBodyUnfinished {
+		reader, sent, err := callWitness{r.tileLoader, r.host, map[deployment.HostIndex]*hostReader{}}.findEnd(call, true)
+		if err != nil {
+			return false, err
+		} else if reader != nil && sent != nil {
+			hasFailed, err := reader.mayLackReply(sent)
+			r.addMissing(reader.missing, false)
+			return hasFailed, err
+		}
+	}
+	if isDoubted && call.Outbound {
 		match, err := r.newHostReader(r.host).FindRun(r.ctx, stitch.NewProbe(r.host, call))
 		if r.addMissing(match.Missing, false); err != nil || match.Run == nil {
 			return false, err

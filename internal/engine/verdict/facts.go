@@ -179,7 +179,7 @@ func (t *Timeouts) getReplyFacts(view *View) facts {
 		sent := step.Event
 		return sent != nil && sent.Outbound && sent.Origin != wire.Lost && step.Rule != infer.UnmodeledRule &&
 			sent.Time > max(call.Time, reply.Time-reply.Uncertainty) && sent.Time <= reply.Time+reply.Uncertainty+ledger.PromptDelay &&
-			followsEvent(view.Run, &step, reply)
+			followsEvent(view.Run, &step, reply) && !(sent.Failure && reply.IsBodyUnfinished) // it may have waited for the rest
 	}
 	ignoresReply := func(step infer.Step) bool {
 		sent := step.Event

@@ -21,6 +21,7 @@ func (t *Timeouts) getOptionalReplyFacts(call *Call) facts {
 	isAbandoned := caller.IsAbandoned || callee.IsAbandoned
 	switch {
 	case t.awaitsReply(caller):
+	case (caller.IsCloseIgnored || callee.IsCloseIgnored) && !isOneWay: // the callee does not read
 	case (caller.MayStayOpen || callee.MayStayOpen) && !isAborted: // a cancellation is the usual end of a watch
 		return replyOptional
 	case t.description != nil && t.description.IsOpaque(sent.ID.Flow) && (sent.Size <= maxLastCommandSize || !isAbandoned && !isAborted):

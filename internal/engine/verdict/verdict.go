@@ -32,6 +32,11 @@ func (v Verdict) MayHaveSucceeded() bool {
 	return v.Outcome == "" || slices.ContainsFunc(v.Candidates, func(c trace.OutcomeCandidate) bool { return c.Outcome == trace.Answered })
 }
 
+// IsConfidentFailure reports whether the call has an Outcome, and a success is at most as probable as trace.Confident allows.
+func (v Verdict) IsConfidentFailure() bool {
+	return v.Outcome != "" && (!v.MayHaveSucceeded() || v.Candidates[0].Confidence >= trace.Confident)
+}
+
 // maxAmbiguousConfidence is the greatest confidence of a cause that rests on one of several outcomes.
 const maxAmbiguousConfidence = 0.98
 

@@ -42,6 +42,9 @@ func (b *entryBuilder) addCall(call *wire.Event) error {
 	if err := b.attributeCall(&finding, call, isFinding); err != nil {
 		return err
 	}
+	if finding.IsPossible && !decided.IsConfidentFailure() {
+		finding.Origin.Attribution = Attribution{} // it is no symptom
+	}
 	switch {
 	case isFinding && call.Origin == wire.Recovered && call.IsConnectionAttempt():
 		b.entry.Recovered = append(b.entry.Recovered, finding) // gives the callee's finding its type
@@ -49,7 +52,7 @@ func (b *entryBuilder) addCall(call *wire.Event) error {
 		b.entry.RecoveredCalls = append(b.entry.RecoveredCalls, RecoveredCall{finding, call.PeerTime})
 	case isFinding:
 		b.entry.TapFindings = append(b.entry.TapFindings, finding)
-	case reply != nil && isSlowReply(call, reply):
+	case reply != nil && (isSlowReply(call, reply) || isAmbiguous && reply.IsBodyUnfinished): // overrules the callee's finding
 		b.entry.Recovered = append(b.entry.Recovered, finding)
 	}
 	return b.addDependencies(&finding, call, lookup)

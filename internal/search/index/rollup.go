@@ -312,6 +312,9 @@ func (r *rollup) mergeTapFindings(known tapFindingIndex, inBlock []*Finding) (fi
 			continue
 		} else if answered != nil {
 			finding.Kind, finding.Duration, finding.IsPossible = Timeout, answered.Duration, answered.IsPossible
+			if finding.IsPossible {
+				finding.Origin.Attribution = Attribution{} // it is no symptom
+			}
 		}
 		if (min(finding.From, finding.To) == deployment.UnknownComponent || finding.Type == wire.UnknownType) && finding.Kind != Reset {
 			r.completeFromOtherTap(&finding, known)

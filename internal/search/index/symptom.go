@@ -96,7 +96,7 @@ func (r *rollup) listRequests(findings []Finding, known tapFindingIndex) (reques
 	for _, tapFindings := range known {
 		for _, tapFinding := range tapFindings {
 			origin := &tapFinding.Origin
-			if tapFinding.Time < start && !tapFinding.isRecovered && origin.Attribution.Sign != NoSign && !tapFinding.IsPossible &&
+			if tapFinding.Time < start && !tapFinding.isRecovered && origin.Attribution.Sign != NoSign &&
 				(tapFinding.Outbound || !r.rules.hasTap(tapFinding.Peer)) {
 				earlier = append(earlier, *tapFinding.Finding)
 			}
@@ -107,7 +107,7 @@ func (r *rollup) listRequests(findings []Finding, known tapFindingIndex) (reques
 	}
 	for _, finding := range sortByPosition(findings) {
 		origin := &finding.Origin
-		if origin.Attribution = resolve(origin.Attribution); origin.Attribution.Sign == NoSign || finding.IsPossible {
+		if origin.Attribution = resolve(origin.Attribution); origin.Attribution.Sign == NoSign {
 			continue
 		}
 		isNew, previous := counter.countRequest(&origin.Run, origin.Attribution.Suspect)

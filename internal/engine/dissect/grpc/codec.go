@@ -74,7 +74,7 @@ func NewCodec(described *protocol.Protocol, environment dissect.Environment) *Co
 
 // GetTraits implements dissect.Codec.
 func (c *Codec) GetTraits() dissect.Traits {
-	return dissect.Traits{HasRoles: true, HasBodies: true, BacksOff: true, MinMessageSize: minMessageSize}
+	return dissect.Traits{JudgeSender: JudgeSender, HasRoles: true, HasBodies: true, BacksOff: true, MinMessageSize: minMessageSize}
 }
 
 // NewMachine implements dissect.Codec.

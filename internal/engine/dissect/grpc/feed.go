@@ -40,6 +40,12 @@ func (own *call) isStalledAt(end int64) bool {
 	return end-own.lastProgress > 2*max(own.longestPause, dissect.MaxWriteGap)
 }
 
+// mayHaveTimedOutAt reports whether own has no known deadline, and has stalled at end for as long as a client's timer can take.
+func (own *call) mayHaveTimedOutAt(end int64) bool {
+	const minTimeout = int64(100 * time.Millisecond)
+	return own.timeout == 0 && own.isStalledAt(end) && end-own.lastProgress >= minTimeout
+}
+
 // hasExpiredAt reports whether end is about the deadline of own, or later. The client's timer starts before its request is sent.
 func (own *call) hasExpiredAt(end int64) bool {
 	return own.timeout > 0 && end-own.opening.time >= own.timeout-max(own.timeout/10, dissect.MaxWriteGap)
@@ -66,14 +72,14 @@ func (m *machine) mayBeFeed(own *call) bool {
 }
 
 // hasHeaderAsReply reports whether the response header of own stands for its reply: the stream outlasts MaxReplyDelay, or its client
-// leaves it before its deadline and while it flows. The input must reach that far.
+// leaves it before its timeout. The input must reach that far.
 func (m *machine) hasHeaderAsReply(own *call) bool {
 	if !m.mayBeFeed(own) {
 		return false
 	}
 	deadline := own.response.time + m.session.MaxReplyDelay
 	if cancellation := m.findCancellation(own); cancellation != nil {
-		return cancellation.time > deadline || !own.hasExpiredAt(cancellation.time) && !own.isStalledAt(cancellation.time)
+		return cancellation.time > deadline || !own.hasExpiredAt(cancellation.time) && !own.mayHaveTimedOutAt(cancellation.time)
 	} else if abort := m.findAbort(own); abort != nil {
 		return abort.time > deadline
 	} else if own.trailers.exists() {

@@ -1,6 +1,8 @@
 package grpc
 
 import (
+	"slices"
+
 	"kilntrace/internal/model/wire"
 )
 
@@ -21,18 +23,22 @@ const (
 	maxAmbiguousOdds = 128
 )
 
+// evenDoubt is the wire.Event.TypeDoubt of a status that is as probably wrong as right.
+const evenDoubt = wire.MaxTypeDoubt / 2
+
 // minStatusSampleCount is the number of calls that are replayed to compare the entries of statuses.
 const minStatusSampleCount = 32
 
 // statusIdentity is the calls that end with one entry.
 type statusIdentity struct {
-	table       *statusTable
-	entry       int
-	first, last int // the positions of their trailers
-	count       uint64
-	evidence    uint64 // the greatest weight among them
-	isKnown     bool   // the value is that of OK
-	isFailure   bool   // one of them is a unary call without a response
+	table        *statusTable
+	entry        int
+	first, last  int // the positions of their trailers
+	count        uint64
+	payloadCount uint64 // of all their responses
+	evidence     uint64 // the greatest weight among them
+	isKnown      bool   // the value is that of OK
+	isFailure    bool   // one of them is a unary call without a response
 }
 
 // statusTable is the identities whose entries can be compared, since no hole lies between their blocks.
@@ -69,6 +75,7 @@ func (m *machine) addStatusSample(own *call) {
 	evidence := m.weighResponse(own)
 	s.shared.isKnown, s.shared.isFailure = s.isKnown, s.shared.isFailure || evidence == 0
 	s.shared.last, s.shared.count, s.shared.evidence = own.trailers.Start, s.shared.count+1, max(s.shared.evidence, evidence)
+	s.shared.payloadCount += uint64(own.payloads[server].count)
 	m.statuses.sampleCount++
 }
 
@@ -113,16 +120,40 @@ func (i *statusIdentity) estimateFailure() uint16 {
 	}
 	for _, other := range i.table.identities {
 		if other != i && (!other.isKnown || other.first < i.last) { // a later entry can replace i after its eviction
-			others += other.getWeight()
+			others += other.getRelativeWeight(i)
 		}
 	}
-	return uint16(max(1, others*wire.MaxTypeDoubt/(own+others)))
+	failure := uint16(max(1, others*wire.MaxTypeDoubt/(own+others)))
+	if i.isLongerThanOthers() {
+		return min(failure, evenDoubt)
+	}
+	return failure
+}
+
+// isAmbiguous reports whether the calls of i have responses that a success and a failure both give.
+func (i *statusIdentity) isAmbiguous() bool {
+	return i.evidence == ambiguousWeight && !i.isKnown && !i.isFailure
+}
+
+// getRelativeWeight is getWeight for the comparison with base. If only their counts tell them apart, the odds are the ratio of those.
+func (i *statusIdentity) getRelativeWeight(base *statusIdentity) uint64 {
+	if i.isAmbiguous() && base.isAmbiguous() {
+		return base.getWeight() * i.count / base.count
+	}
+	return i.getWeight()
+}
+
+// isLongerThanOthers reports whether the streams of i have more responses on average than those of every identity that outweighs it. A
+// failure cuts its stream short, so the majority may then be the failures.
+func (i *statusIdentity) isLongerThanOthers() bool {
+	return i.isAmbiguous() && !slices.ContainsFunc(i.table.identities, func(other *statusIdentity) bool {
+		return other.getWeight() > i.getWeight() && (!other.isAmbiguous() || other.payloadCount*i.count >= i.payloadCount*other.count)
+	})
 }
 
 // identifyStatus returns the type of the reply of own, which has trailers.
 func (m *machine) identifyStatus(own *call) (replyType wire.TypeIndex, doubt uint16) {
 	// Some libraries put the application's trailers first, so the field at the usual position alone makes no response with content a failure.
-	const evenDoubt = wire.MaxTypeDoubt / 2
 	s := &own.status
 	switch {
 	case s.isKnown && (s.doubt == 0 || s.code == statusOK):

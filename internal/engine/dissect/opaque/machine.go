@@ -99,13 +99,13 @@ func (m *machine) getBurstDeadline(bursts []burst) int64 {
 func (m *machine) listCalls() {
 	m.exchanges, m.awaitsHandshake, m.lacksHello = m.exchanges[:0], false, false
 	m.tickets = tickets{Extent: dissect.Extent{Start: dissect.MaxPosition, End: dissect.MaxPosition}}
-	handshakeEnd, hello := dissect.MinPosition, dissect.MinPosition
+	handshakeEnd, offer, hello := dissect.MinPosition, dissect.MinPosition, dissect.MinPosition
 	for index, call := range m.sent {
 		if isAlert(m.requests, call.Extent) {
 			continue
 		}
 		if isClientHello(m.requests, call.Start) {
-			if hello = call.received; !m.continuesAfter(index) { // the handshake has failed or hangs
+			if offer, hello = call.Start, call.received; !m.continuesAfter(index) { // the handshake has failed or hangs
 				m.exchanges, m.awaitsHandshake = append(m.exchanges, exchange{call: call}), m.session.Span.Contains(call.time)
 				continue
 			}
@@ -113,7 +113,7 @@ func (m *machine) listCalls() {
 		if call.Start >= handshakeEnd {
 			var isEncrypted bool
 			if handshakeEnd, isEncrypted = skipClientHandshake(m.requests, call.Start); isEncrypted {
-				m.tickets, m.lacksHello = m.findTickets(hello, handshakeEnd), hello == dissect.MinPosition
+				m.tickets, m.lacksHello = m.findTickets(offer, hello, handshakeEnd), hello == dissect.MinPosition
 			}
 		}
 		if handshakeEnd >= call.End {

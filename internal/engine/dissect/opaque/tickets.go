@@ -1,6 +1,8 @@
 package opaque
 
 import (
+	"slices"
+
 	"golang.org/x/crypto/cryptobyte"
 
 	"kilntrace/internal/engine/dissect"
@@ -18,8 +20,9 @@ type tickets struct {
 	mayFollow bool
 }
 
-// findTickets returns the tickets of a handshake whose ServerHello is at hello, or before the input, and that the client ends at handshakeEnd.
-func (m *machine) findTickets(hello, handshakeEnd int) tickets {
+// findTickets returns the tickets of a handshake whose hellos are at offer and hello, or before the input, and that the client ends at
+// handshakeEnd.
+func (m *machine) findTickets(offer, hello, handshakeEnd int) tickets {
 	start := m.requests.GetAcknowledged(min(handshakeEnd, m.requests.GetEnd())-1, m.responses)
 	end, hasTicket := m.skipServerHandshake(hello, start)
 	found := tickets{Extent: dissect.Extent{Start: start, End: end}}
@@ -36,7 +39,7 @@ func (m *machine) findTickets(hello, handshakeEnd int) tickets {
 	if next > end+size || received <= handshakeEnd || isResumption(m.responses, hello) {
 		found.End = next
 	} else {
-		found.mayFollow = true
+		found.mayFollow = !refusesTickets(m.requests, offer)
 	}
 	return found
 }
@@ -55,24 +58,45 @@ func (m *machine) skipServerHandshake(hello, start int) (end int, hasTicket bool
 	return max(start, end), hasTicket
 }
 
-// isResumption reports whether the record at position is a ServerHello with the extension pre_shared_key (RFC 8446, section 4.1.3).
+// isResumption reports whether the record at position is a ServerHello with the extension pre_shared_key.
 func isResumption(stream *dissect.Stream, position int) bool {
-	const lengthVersionAndRandomSize, cipherAndCompressionSize, preSharedKey = 3 + 2 + 32, 3, 41
+	const preSharedKey = 41
+	extensions, _ := listExtensions(stream, position, serverHello)
+	return slices.Contains(extensions, preSharedKey)
+}
+
+// refusesTickets reports whether the record at position is a ClientHello without the extension psk_key_exchange_modes. Only OpenSSL sends
+// tickets to such a client, and it sends two (RFC 8446, section 4.2.9).
+func refusesTickets(stream *dissect.Stream, position int) bool {
+	const keyExchangeModes = 45
+	extensions, isValid := listExtensions(stream, position, clientHello)
+	return isValid && !slices.Contains(extensions, keyExchangeModes)
+}
+
+// listExtensions returns the types of the extensions of the hello at position (RFC 8446, sections 4.1.2 and 4.1.3). isValid is false if
+// the record is incomplete, or no message of helloType.
+func listExtensions(stream *dissect.Stream, position int, helloType uint8) (types []uint16, isValid bool) {
+	const lengthVersionAndRandomSize, cipherAndCompressionSize = 3 + 2 + 32, 3
 	contentType, size := readRecord(stream, position)
 	record := cryptobyte.String(stream.Peek(position, size))
 	var messageType uint8
 	var skipped, extensions cryptobyte.String
-	if contentType != handshake || !record.Skip(recordHeaderSize) || !record.ReadUint8(&messageType) || messageType != serverHello ||
-		!record.Skip(lengthVersionAndRandomSize) || !record.ReadUint8LengthPrefixed(&skipped) || !record.Skip(cipherAndCompressionSize) ||
-		!record.ReadUint16LengthPrefixed(&extensions) {
-		return false
+	if contentType != handshake || !record.Skip(recordHeaderSize) || !record.ReadUint8(&messageType) || messageType != helloType ||
+		!record.Skip(lengthVersionAndRandomSize) || !record.ReadUint8LengthPrefixed(&skipped) {
+		return nil, false
+	}
+	if helloType == clientHello {
+		isValid = record.ReadUint16LengthPrefixed(&skipped) && record.ReadUint8LengthPrefixed(&skipped)
+	} else {
+		isValid = record.Skip(cipherAndCompressionSize)
+	}
+	if !isValid || !record.ReadUint16LengthPrefixed(&extensions) {
+		return nil, false
 	}
 	for extension := uint16(0); extensions.ReadUint16(&extension) && extensions.ReadUint16LengthPrefixed(&skipped); {
-		if extension == preSharedKey {
-			return true
-		}
+		types = append(types, extension)
 	}
-	return false
+	return types, len(types) > 0 && extensions.Empty()
 }
 
 // mayBeTicket reports whether reply is the server's first record after a handshake without other tickets, and the client neither closes at
