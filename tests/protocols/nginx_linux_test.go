@@ -55,13 +55,18 @@ func recordClients(t *testing.T, seed uint64) []capture.Packet {
 // recordPackets runs sendTraffic, and returns the packets of the namespace's loopback interface. They
 // include each packet twice, as it leaves and as it arrives.
 func recordPackets(t *testing.T, sendTraffic func()) (frames []capture.Packet) {
-	ring, err := afpacket.NewTPacket(afpacket.OptInterface("lo"), afpacket.OptNumBlocks(512), afpacket.OptPollTimeout(300*time.Millisecond))
+	// The kernel retires a block after its timeout however empty it is, so the ring holds at most 128 s.
+	ring, err := afpacket.NewTPacket(afpacket.OptInterface("lo"), afpacket.OptNumBlocks(512), afpacket.OptBlockTimeout(250*time.Millisecond),
+		afpacket.OptPollTimeout(time.Second))
 	testutil.NoError(t, err)
 	defer ring.Close()
 	sendTraffic()
 	for {
 		data, info, err := ring.ReadPacketData()
 		if errors.Is(err, afpacket.ErrTimeout) {
+			if _, statistics, err := ring.SocketStats(); err != nil || statistics.Drops() > 0 {
+				t.Fatalf("the test's ring has dropped %d packets; error: %v", statistics.Drops(), err)
+			}
 			capture.SortPackets(frames)
 			return frames
 		}
