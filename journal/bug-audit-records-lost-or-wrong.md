@@ -14,3 +14,5 @@ Denials count as equal by certificate and route, no longer by message, since an 
 A change now runs without its client's cancellation, for at most 2 minutes. An error after a proposal is recorded with the new outcome `unknown`.
 
 **Open.** A reader can still push old records out with three million queries. A quota for each certificate would have to refuse queries or drop records, and was not tried. A record is on one disk for up to a second.
+Deleting the records of the heaviest certificate first was considered, and not built. It needs files for each certificate, and still lets a reader push out the record of its own export.
+With a bounded disk and a record for each query, only a refusal prevents that.

@@ -17,3 +17,15 @@ With `--max-disk 56MiB`, 1,500 s of idle time and a wait for the end of its back
 Without that wait, on an overloaded machine, all 10 were `not_indexed`: the backfill still derives the records that the store then drops.
 
 **Cost.** Queries of the evicted time compute their records again. The backfill's wasted work remains.
+
+**A second reader's check of the variant.** It fails on the release: 9 of 10 searches were `not_indexed`, the metric reached 104, and records were dropped throughout the outage.
+It is not a reliable test, though. On a loaded machine it also failed twice with the fix (7 and 8 of 10), and so did its control (8 of 10, and the metric 223, as in the run beside it).
+The index gets little processor time there, and the script's guard reads only the lag of the passes. Only the counter of dropped records told the builds apart: with the fix it was constant until the last sample.
+
+The original script's control, which never fills the store, also shows that the index of this version suffers more from a shortage of cores. Each row ran side by side; the cause was not found.
+
+| Load average | Release: `not_indexed` of 10, and the metric | This version |
+|--:|---|---|
+| 88 | 4, 502 | 9, 118 |
+| 64 | 2, 400 | 6, 234 |
+| 95 | 7, 311 | 8, 176; already 8, 144 at `66ca84d8` |
