@@ -107,6 +107,21 @@ var controlConversations = map[string]struct {
 		s.advanceTime(700 * millisecond)
 		s.sendWrite(toClient, encodeRecord(23, 70))
 	}, "call:reply 75"},
+	"resumed session without a ticket": {func(s *session) {
+		s.sendTLSHandshake(preSharedKeyExtension, "")
+		s.sendRecords(90, 250)
+		s.advanceTime(1500 * millisecond)
+		s.sendRecords(90, 250)
+	}, "call:reply call:reply 255 255"},
+	"upload with more blocks than its reply has bytes": {func(s *session) {
+		s.sendRecords(90, 70)
+		for range 4 {
+			s.advanceTime(100 * millisecond)
+			s.sendWrite(toServer, strings.Repeat("d", 200))
+		}
+		s.sendWrite(toClient, "OK\n")
+		s.closeConnection(toServer)
+	}, "call:reply call call call call:reply 75 3 one-way one-way one-way"},
 	"login without tickets, and a later query": {func(s *session) {
 		s.sendTLSHandshake("", "")
 		s.sendRecords(90, 250)

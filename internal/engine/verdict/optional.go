@@ -24,7 +24,7 @@ func (t *Timeouts) getOptionalReplyFacts(call *Call) facts {
 	case (caller.IsCloseIgnored || callee.IsCloseIgnored) && !isOneWay: // the callee does not read
 	case (caller.MayStayOpen || callee.MayStayOpen) && !isAborted: // a cancellation is the usual end of a watch
 		return replyOptional
-	case t.description != nil && t.description.IsOpaque(sent.ID.Flow) && (sent.Size <= maxLastCommandSize || !isAbandoned && !isAborted):
+	case t.description != nil && t.description.IsOpaque(sent.ID.Flow) && (isOneWay || sent.Size <= maxLastCommandSize || !isAbandoned && !isAborted):
 		return replyOptional | selectFact(oneWay, isOneWay) | selectFact(abandoned, isAbandoned)
 	}
 	return 0

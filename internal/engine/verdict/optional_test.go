@@ -75,6 +75,7 @@ func TestOpaqueCallThatItsCallerAbandonsIsACertainFailureUnlessItIsShort(t *test
 		{ledger.Ending{IsAbandoned: true}, 200, true, false},
 		{ledger.Ending{IsAbandoned: true}, 9, true, true},
 		{ledger.Ending{IsAbandoned: true, IsCloseIgnored: true}, 9, true, false},
+		{ledger.Ending{IsAbandoned: true, IsOneWay: true}, 8000, false, true},
 		{ledger.Ending{}, 200, true, true},
 		{ledger.Ending{IsAbandoned: true, IsOneWay: true}, 9, false, true},
 	} {

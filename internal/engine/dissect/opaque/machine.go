@@ -19,7 +19,7 @@ type exchange struct {
 	isShared bool
 	// isReplyMissed says that the server has sent bytes after the call that the tap lacks.
 	isReplyMissed bool
-	// passedTime is that of a reply to the next call alone, or 0.
+	// passedTime is that of a reply to a later call alone, or 0.
 	passedTime int64
 }
 
@@ -159,7 +159,12 @@ func (m *machine) pairReplies() {
 		if next-first == 2 && m.isOneWay(m.exchanges[first].call, m.exchanges[first+1].call, reply) {
 			m.exchanges[first].passedTime, first = reply.time, first+1
 		}
-		for offset := range min(next-first, m.responses.FindHole(reply.Start)-reply.Start, reply.End-reply.Start) {
+		if next-first > reply.End-reply.Start { // too short to answer each call, so the earlier ones are the blocks of an upload
+			for ; first < next-1; first++ {
+				m.exchanges[first].passedTime = reply.time
+			}
+		}
+		for offset := range min(next-first, m.responses.FindHole(reply.Start)-reply.Start) {
 			own := &m.exchanges[first+offset]
 			own.reply, own.isShared = reply, next-first > 1
 			own.reply.Start += offset // each message needs a sequence number of its own

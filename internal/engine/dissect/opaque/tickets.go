@@ -18,6 +18,8 @@ type tickets struct {
 	dissect.Extent // empty if there are none
 	// mayFollow says that none were found, so that the first record can be a sole ticket or a response.
 	mayFollow bool
+	// unconfirmedTime is 0, or that of a sole ticket of a resumed session that the client's next call can still show to be a response.
+	unconfirmedTime int64
 }
 
 // findTickets returns the tickets of a handshake whose hellos are at offer and hello, or before the input, and that the client ends at
@@ -36,12 +38,29 @@ func (m *machine) findTickets(offer, hello, handshakeEnd int) tickets {
 	for _, nextSize := readRecord(m.responses, next); nextSize == size && !isNextTurn && next < end+2*size; _, nextSize = readRecord(m.responses, next) {
 		next += size
 	}
-	if next > end+size || received <= handshakeEnd || isResumption(m.responses, hello) {
+	switch {
+	case next > end+size || received <= handshakeEnd:
 		found.End = next
-	} else {
+	case !isResumption(m.responses, hello):
 		found.mayFollow = !refusesTickets(m.requests, offer)
+	case !m.isAnsweredByCall(next): // a server with a ticket callback can omit the ticket
+		if found.End = next; m.responses.GetEnd() == next {
+			found.unconfirmedTime = m.responses.GetSegment(end).Time
+		}
 	}
 	return found
+}
+
+// isAnsweredByCall reports whether the client's first burst after the server's bytes up to end is a call that acknowledges no others. One
+// within dissect.MaxWriteGap of the client's previous burst can be the rest of that request.
+func (m *machine) isAnsweredByCall(end int) bool {
+	index := slices.IndexFunc(m.sent, func(b burst) bool { return b.received >= end })
+	if index < 1 {
+		return false
+	}
+	call := m.sent[index]
+	return call.received == end && call.time > m.sent[index-1].lastTime+dissect.MaxWriteGap && measureContent(m.requests, call.Extent) > maxBareCommandSize &&
+		!isAlert(m.requests, call.Extent)
 }
 
 // skipServerHandshake returns the end of the server's records from hello on that it has sent before it received the client's Finished,
@@ -120,6 +139,9 @@ func (m *machine) mayBeTicket(reply burst) bool {
 
 // getTicketDeadline returns until when the client can show that a possible ticket of the session's Span is a reply, or 0.
 func (m *machine) getTicketDeadline() int64 {
+	if sent := m.tickets.unconfirmedTime; m.session.Span.Contains(sent) && len(m.session.ListClosings()) == 0 {
+		return sent + m.session.MaxReplyDelay
+	}
 	for i := 0; m.tickets.mayFollow && i < len(m.exchanges); i++ {
 		if reply := m.exchanges[i].reply; m.session.Span.Contains(reply.time) && m.mayBeTicket(reply) {
 			return reply.lastTime + dissect.MaxFragmentDelay
