@@ -23,18 +23,25 @@ The deployment's listener at the address outranks the name.
 
 ## Pools
 
-The case suggests ignoring every span without a statement if others have one. That also drops `COMMIT` and `BEGIN`, which `otelsql`
-names only in the span name. A duration limit does not separate them: taking a connection in Node can last as long as a `COMMIT`.
-So a span without an operation is dropped unless it failed or its name is a command, and only if its instrumentation scope records
-operations on other spans to that receiver. In reverse, query spans within another client span now count one by one.
+The case suggests ignoring every span without a statement if others have one. The first fix did that, except for names of commands such
+as `commit`. An independent tester (a model) showed that this was a regression: `inputs-connect-span-dropped-splits-traces` has a real
+login in a span `pg.connect`, and gave 80 traces for 40 requests. A missing statement is no evidence that nothing was sent. Now a span is
+dropped only on positive evidence: it is named like taking a connection from a pool, succeeds, has no operation and no client span
+within it, and is shorter than every operation on that receiver. Both cases hold. In reverse, query spans within another client span
+now count one by one.
 
 ## Pipelines
 
 The case suggests merging spans that overlap and end together. Parallel queries on a pool do that too, and ioredis truncates starts, so
-its ends are off by up to 1 ms. Durations are exact. Spans that share a round trip have durations that vary together, while calls on
-separate connections differ from each other as much as from those of another request. Each call site is judged over the whole profile:
-the median absolute deviation of the differences must be under half that of the durations, and the median difference under half the
-median duration. A site with one sample, or with constant durations, stays parallel. The test has both kinds, at both resolutions.
+its ends are off by up to 1 ms. Durations are exact, and those of one round trip vary together. Each call site is judged over the whole
+profile: the median absolute deviation of the differences must be under half that of the durations, and the median difference under half
+the median duration.
+
+The first fix merged all spans of such a site, on the wrong guess that calls on separate connections have independent durations. An
+independent tester (a model) refuted that with a real Redis, in `inputs-parallel-queries-learned-as-one-call`: simultaneous calls share
+the server's load, and every trace lost one of its two calls. The spans of the two situations are equal, but their captures are not. So
+every second activation of such a site is now merged, the rule learns both forms, and the solver takes the one that the captures show.
+Both cases hold, the pipeline with requests 3 ms apart. The unit test's expectation changed with this: half of the traces have one call.
 
 ## Truncated starts
 

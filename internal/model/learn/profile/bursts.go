@@ -1,6 +1,7 @@
 package profile
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 )
@@ -13,32 +14,36 @@ func (s *span) hasOperation() bool {
 		s.findAttribute(httpMethodKeys...) != ""
 }
 
-// commandName matches the names of spans that have a round trip, although drivers record no statement for them.
-var commandName = regexp.MustCompile(`(?i)begin|commit|rollback|savepoint|prepare|ping|exec|query|batch|pipeline|flush`)
+// poolSpanName matches the names of the spans that take a connection from a pool.
+var poolSpanName = regexp.MustCompile(`(?i)pool|acquire|check.?out|get.?connection`)
 
-// removeLocalOperations removes the successful spans to an opaque receiver that name no operation, although others of their
-// instrumentation scope do. They stand for local work, such as taking a connection from a pool.
+// removeLocalOperations removes the spans that take an idle connection to an opaque receiver from a pool. Such a span succeeds, has no
+// operation and no client span within it, and is shorter than any round trip to that receiver. One that logs in remains a call.
 func removeLocalOperations(calls []unreceivedCall) []unreceivedCall {
-	type route struct{ from, to, scope string }
-	makeRoute := func(call unreceivedCall) route {
-		return route{call.endpoint.Class, call.receiver.Class, call.span.scope}
-	}
-	namesOperations := map[route]bool{}
+	type route struct{ from, to string }
+	leastRoundTrips := map[route]int64{}
 	for _, call := range calls {
-		if call.isOpaque && call.span.hasOperation() {
-			namesOperations[makeRoute(call)] = true
+		if s := call.span; call.isOpaque && s.hasOperation() && !s.failed {
+			key := route{call.endpoint.Class, call.receiver.Class}
+			leastRoundTrips[key] = min(cmp.Or(leastRoundTrips[key], maxTime), s.getDuration())
 		}
 	}
 	return slices.DeleteFunc(calls, func(call unreceivedCall) bool {
 		s := call.span
-		return call.isOpaque && !s.failed && !s.hasOperation() && namesOperations[makeRoute(call)] && !commandName.MatchString(s.name)
+		return call.isOpaque && !s.failed && !s.hasOperation() && s.getDuration() < leastRoundTrips[route{call.endpoint.Class, call.receiver.Class}] &&
+			poolSpanName.MatchString(s.name) && !slices.ContainsFunc(s.children, (*span).isSender)
 	})
 }
 
 // overlap is two successive spans of one activation to one opaque receiver, of which the second starts before the first ends.
-type overlap struct{ first, second *span }
+type overlap struct {
+	first, second *span
+	activation    *Message
+}
 
-// mergePipelines replaces the spans of each pipeline by the first, which then ends with the last and has any failure.
+// mergePipelines replaces the spans of each pipeline by the first, which then ends with the last and has any failure. Spans cannot
+// tell a pipeline from parallel calls that share the load of their server. So only every second activation is merged, and the rule
+// allows both; the captures then show which it is.
 func mergePipelines(calls []unreceivedCall) []unreceivedCall {
 	type connection struct {
 		activation *Message
@@ -54,18 +59,27 @@ func mergePipelines(calls []unreceivedCall) []unreceivedCall {
 	slices.Reverse(opaqueCalls)
 	slices.SortStableFunc(opaqueCalls, func(a, b unreceivedCall) int { return compareStarts(a.span, b.span) })
 	latest, overlaps := map[connection]*span{}, map[callSite][]overlap{}
+	isMerged, activationCounts := map[*Message]bool{}, map[callSite]int{}
 	for _, call := range opaqueCalls {
 		key := connection{call.activation, call.receiver}
 		if first := latest[key]; first != nil && call.span.reportedStart < first.reportedStart+first.getDuration() {
 			site := callSite{call.endpoint.Class, call.activation.Type, call.receiver.Class, first.name, call.span.name}
-			overlaps[site] = append(overlaps[site], overlap{first, call.span})
+			overlaps[site] = append(overlaps[site], overlap{first, call.span, call.activation})
+			if _, found := isMerged[call.activation]; !found {
+				trigger := callSite{from: site.from, trigger: site.trigger}
+				isMerged[call.activation] = activationCounts[trigger]%2 == 1
+				activationCounts[trigger]++
+			}
 		}
 		latest[key] = call.span
 	}
 	predecessors := map[*span]*span{}
 	for _, ofSite := range overlaps {
-		if isPipelined(ofSite) {
-			for _, pair := range ofSite {
+		if !mayBePipelined(ofSite) {
+			continue
+		}
+		for _, pair := range ofSite {
+			if isMerged[pair.activation] {
 				predecessors[pair.second] = pair.first
 			}
 		}
@@ -84,9 +98,8 @@ func mergePipelines(calls []unreceivedCall) []unreceivedCall {
 	return slices.DeleteFunc(calls, func(call unreceivedCall) bool { return predecessors[call.span] != nil })
 }
 
-// isPipelined reports whether the spans of each of pairs share one round trip. Their durations then vary together. Those of calls on
-// separate connections differ from each other as much as from the calls of another activation.
-func isPipelined(pairs []overlap) bool {
+// mayBePipelined reports whether the spans of each of pairs can share one round trip. Their durations then vary together.
+func mayBePipelined(pairs []overlap) bool {
 	var durations, differences []int64
 	for _, pair := range pairs {
 		durations = append(durations, min(pair.first.getDuration(), pair.second.getDuration()))

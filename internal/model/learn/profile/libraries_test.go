@@ -118,6 +118,8 @@ func TestSpansOfLibraries(t *testing.T) {
 			[]string{"2 1 gateway client select 100 900" + statement, "3 1 gateway client pg-pool.connect 1000 1500 error=ECONNREFUSED" + store},
 			"Store.Query=Rows Store.Query=aborted",
 		},
+		{"a fast login", []string{"2 1 gateway client pg.connect 100 400" + store, "3 1 gateway client select 500 9000" + statement}, "Store.Query=Rows Store.Query=Rows"},
+		{"a pool that logs in", []string{"2 1 gateway client pg-pool.connect 100 3000" + store, "3 1 gateway client select 3100 4000" + statement}, "Store.Query=Rows Store.Query=Rows"},
 		{"no span has a statement", []string{"2 1 gateway client get 100 900" + store}, "Store.Query=Rows"},
 		{
 			"a client span around two queries",
@@ -151,9 +153,9 @@ func formatTimes(start, end, resolution int) string {
 	return fmt.Sprint(start-start%resolution, " ", end-start%resolution)
 }
 
-func TestPipelineIsOneCallAndParallelQueriesAreSeveral(t *testing.T) {
+func TestCallsThatMayBePipelinedAreLearnedInBothForms(t *testing.T) {
 	for _, resolution := range []int{1, 1000} {
-		for isPipeline, expectedCount := range map[bool]int{true: 1, false: 3} {
+		for isPipeline, expectedMergedCount := range map[bool]int{true: 50, false: 0} {
 			random := rand.New(rand.NewPCG(1, 2))
 			var traces []string
 			for trace := 1; trace <= 100; trace++ {
@@ -168,14 +170,15 @@ func TestPipelineIsOneCallAndParallelQueriesAreSeveral(t *testing.T) {
 				}
 				traces = append(traces, formatZipkinSpans(trace, lines...))
 			}
-			wrongCount := 0
+			traceCounts := map[int]int{} // by the number of calls
 			for _, message := range loadLibrarySpans(t, traces...).Messages {
-				if message.Parent == nil && len(message.Children) != expectedCount+1 {
-					wrongCount++
+				if message.Parent == nil {
+					traceCounts[len(message.Children)-1]++
 				}
 			}
-			if wrongCount > 1 { // the truncation can hide the overlap of round trips below 1 ms
-				t.Errorf("resolution %d µs, pipeline %v: %d traces do not have %d calls", resolution, isPipeline, wrongCount, expectedCount)
+			if traceCounts[1] != expectedMergedCount || traceCounts[3] != 100-expectedMergedCount {
+				t.Errorf("resolution %d µs, shared round trip %v: the traces by their calls are %v, expected %d with 1 and the rest with 3",
+					resolution, isPipeline, traceCounts, expectedMergedCount)
 			}
 		}
 	}
