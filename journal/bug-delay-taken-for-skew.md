@@ -35,3 +35,28 @@ with the firewall as its cause. An absent message that would be named skew is te
 **Cost.** Only a missed segment without a neighbour in the host's tap is tested.
 
 **What remains.** The traces are not joined across the firewall: that needs translated numbers in every message identity. An offset below 4 MiB (1 in 512) hides a direction from the test.
+
+## Two attempts that are not in the product
+
+Together they passed the tests of `observe`, `query`, `stitch`, `tests/outages` and `tests/causes`, both cases and both controls. But `TestLiveIncidentReachesAlertmanager` got no alert within 30 s in 3 of 3 runs, against
+21 and 22 s without them. Which of the two delays it was not determined. The first is suspected, since it makes a live answer await 2.1 s more coverage for an absent datagram.
+
+**`known-brief-skew-doubles-messages`.** The join finds each segment held, but the lookup ends at 2.1 s, and the test of the clocks clears the pair by its other packets. The attempt searches a message that has passed the host, and is neither
+captured nor recovered, at twice that distance. If the two ends are each other's nearest, it names `clock_skew` where the receipt precedes the send, and else `not_understood`. Doubled messages fell from 56 to 0, and 2 of 6 answers
+became partial. A reply must be left to its call, or `TestSkewThatPassesTheLimitDuringACallDoublesNoReply` fails.
+
+**`known-clock-offset-exceeds-uncertainty`.** If the raw times of a message are over 10 ms apart, its lookup also returns its transit under the offset of the pair's round trips. Without any, the distance is added to the uncertainty.
+A reply gets none, since it is mostly joined without a lookup.
+
+| Step | Wrong traces of seed 70105 (167 before) |
+|---|--:|
+| Events only | 3 |
+| Calls too, since a recovered end leaves a call as the only sample | 1 |
+| A reply that is the only sample takes the link's latency from its retransmitted call | 0 |
+
+On the unused seeds 72101 to 72108 (random applications, `field-links`), wrong traces fell from 785 of 2,923 (13 to 377 a seed) to 1. Processor time was equal within the noise.
+
+## `decoding-capture-started-in-outage-blames-healthy-host` is not fixed
+
+The block ends 4.4 s after the capture starts, and until then the host's calls pass for hidden timeouts. Letting `requireBlockHistory` name the time before the capture too cut the wrong causes
+from 8 to 2, and the complete answers from 33 to 27. All 60 answers of `hidden-hang` (seed 72120) stayed complete. It was not tested further.
