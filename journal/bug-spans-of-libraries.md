@@ -54,6 +54,10 @@ time, so the truncation no longer counts as a wait.
 The test draws medians from 0.2 to 3.3 ms with seeds 0 to 7, none of them tuned on, with the server on the same or another host and
 with either resolution. All 96 medians are within 25%. Before, the first delay had a median of 0 or 1,000 µs.
 
+The first fix let 1 ms explain an overlap of any two spans, so one truncating service put the short parallel calls of an exact one in
+sequence. An independent tester (a model) probed that in `inputs-exact-parallel-spans-are-serialized`. An overlap is now explained only
+by the errors of its own two spans.
+
 Limits: the gaps of one activation are proportional, so their spread is understated, by √n for n equal independent gaps. Of a handler
 with parallel calls, only the first gap is estimated.
 

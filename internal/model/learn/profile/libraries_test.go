@@ -231,3 +231,15 @@ func TestCallsOfAnInternalSpanStayInSequenceBesideAParallelCall(t *testing.T) {
 		t.Errorf("the messages are %q, expected GetDepot after the reply to GetTrain", formatLastTrace(result))
 	}
 }
+
+func TestExactSpansKeepTheirTimesBesideATruncatingService(t *testing.T) {
+	var traces []string
+	for trace := 1; trace <= 4; trace++ {
+		traces = append(traces, formatZipkinSpans(trace, gatewaySpan, "2 1 gateway client GetTrain 100 600", "3 2 trains server GetTrain 0 400",
+			"4 1 gateway client GetTrain 150 650", "5 4 trains server GetTrain 0 400"))
+	}
+	result := loadLibrarySpans(t, traces...)
+	if calls := result.Messages[0].Children; calls[1].SendTime-calls[0].SendTime != 50_000 {
+		t.Errorf("the messages are %q, expected calls that are 50 µs apart", formatLastTrace(result))
+	}
+}

@@ -22,13 +22,16 @@ type layout struct {
 	isSequence bool
 }
 
-// getExpectedStart returns the middle of the times at which s can have started.
-func (s *span) getExpectedStart() int64 {
+// getStartError returns the greatest difference between the true start of s and its expected start.
+func (s *span) getStartError() int64 {
 	if s.hasCoarseStart {
-		return s.reportedStart + coarseResolution/2
+		return coarseResolution / 2
 	}
-	return s.reportedStart
+	return 0
 }
+
+// getExpectedStart returns the middle of the times at which s can have started.
+func (s *span) getExpectedStart() int64 { return s.reportedStart + s.getStartError() }
 
 // listLayouts returns the layouts of the trees of roots, ancestors first.
 func listLayouts(roots []*span) (layouts []*layout) {
@@ -41,16 +44,18 @@ func listLayouts(roots []*span) (layouts []*layout) {
 			continue
 		}
 		slices.SortStableFunc(children, compareStarts)
-		current, busyUntil := &layout{parent: parent, children: children}, parent.getExpectedStart()
+		current, previous, busyUntil := &layout{parent: parent, children: children, isSequence: true}, parent, parent.getExpectedStart()
+		addGap := func(next *span, until int64) {
+			gap := until - busyUntil
+			current.gaps, current.idleTime = append(current.gaps, gap), current.idleTime+gap
+			current.isSequence = current.isSequence && (gap >= 0 || -gap < previous.getStartError()+next.getStartError())
+		}
 		for _, child := range children {
-			current.gaps = append(current.gaps, child.getExpectedStart()-busyUntil)
-			busyUntil = child.getExpectedStart() + child.getDuration()
+			addGap(child, child.getExpectedStart())
+			previous, busyUntil = child, child.getExpectedStart()+child.getDuration()
 		}
-		current.gaps = append(current.gaps, parent.getExpectedStart()+parent.getDuration()-busyUntil)
-		for _, gap := range current.gaps {
-			current.idleTime += gap
-		}
-		current.isSequence = current.idleTime >= 0 && slices.Min(current.gaps) > -coarseResolution
+		addGap(parent, parent.getExpectedStart()+parent.getDuration())
+		current.isSequence = current.isSequence && current.idleTime >= 0
 		layouts = append(layouts, current)
 	}
 	return layouts
@@ -135,6 +140,6 @@ func (l *layout) moveOverlappingChildren() (hasOrdered bool) {
 // limitStart returns the start nearest to estimate that agrees with the reported starts of child and the parent.
 func (l *layout) limitStart(child *span, estimate int64) int64 {
 	expected := l.parent.start + child.getExpectedStart() - l.parent.getExpectedStart()
-	tolerance := child.getExpectedStart() - child.reportedStart + l.parent.getExpectedStart() - l.parent.reportedStart
+	tolerance := child.getStartError() + l.parent.getStartError()
 	return min(max(estimate, expected-tolerance), expected+tolerance)
 }
