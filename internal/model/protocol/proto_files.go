@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/bufbuild/protocompile"
 	"google.golang.org/protobuf/proto"
@@ -66,12 +67,12 @@ func compileMethods(p *Protocol, directory string) (methods []protoreflect.Metho
 	for _, file := range p.ProtoFiles {
 		fileRoots = append(fileRoots, filepath.Dir(locate(file)))
 	}
-	messages := messageSet{}
+	messages, imports := messageSet{}, map[importKey]protoreflect.FileDescriptor{}
 	sources := map[protoreflect.FullName]string{} // the file of each service
 	for _, file := range p.ProtoFiles {
 		path := locate(file)
-		roots := slices.Concat(sortRoots(importRoots, path), []string{directory, filepath.Dir(path)}, sortRoots(fileRoots, path))
-		compiled, err := compileFile(file, path, roots)
+		roots := slices.Concat(importRoots, []string{directory, filepath.Dir(path)}, sortRoots(fileRoots, path))
+		compiled, err := compileFile(file, path, &importResolver{roots, imports, map[string]protoreflect.FileDescriptor{}})
 		if err != nil {
 			return nil, err
 		}
@@ -96,7 +97,7 @@ func compileMethods(p *Protocol, directory string) (methods []protoreflect.Metho
 	return methods, nil
 }
 
-// messageSet holds the latest descriptor of each message type. Every compilation makes its own.
+// messageSet holds the latest descriptor of each message type. Several compilations can define one.
 type messageSet map[protoreflect.FullName]protoreflect.MessageDescriptor
 
 // addMessage adds message and the types of its fields. It returns an error if one has another definition in s.
@@ -146,17 +147,22 @@ func isSameFile(firstPath, secondPath string) bool {
 	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
 }
 
-// compileFile compiles the file at path, which errors call name. Its imports are searched in roots. A compiler
+// compileFile compiles the file at path, which errors call name. A compiler
 // identifies files by name, so each listed file has its own: two may have one name, and another may import one by a second name.
-func compileFile(name, path string, roots []string) (protoreflect.FileDescriptor, error) {
+func compileFile(name, path string, resolver *importResolver) (protoreflect.FileDescriptor, error) {
 	source, err := openProtoFile(path)
 	if err != nil {
 		return nil, err
 	}
-	imports := protocompile.WithStandardImports(&protocompile.SourceResolver{ImportPaths: roots, Accessor: openProtoFile})
+	imports := protocompile.WithStandardImports(&protocompile.SourceResolver{ImportPaths: resolver.roots, Accessor: openProtoFile})
+	var mutex sync.Mutex // the compiler resolves on several goroutines
 	compiler := protocompile.Compiler{MaxParallelism: 1, Resolver: protocompile.ResolverFunc(func(imported string) (protocompile.SearchResult, error) {
+		mutex.Lock()
+		defer mutex.Unlock()
 		if imported == name {
 			return protocompile.SearchResult{Source: source}, nil
+		} else if compiled := resolver.findCompiled(imported); compiled != nil {
+			return protocompile.SearchResult{Desc: compiled}, nil
 		}
 		return imports.FindFileByPath(imported)
 	})}
@@ -166,6 +172,7 @@ func compileFile(name, path string, roots []string) (protoreflect.FileDescriptor
 	} else if err != nil {
 		return nil, err
 	}
+	resolver.addImports(files[0])
 	return files[0], nil
 }
 

@@ -36,7 +36,8 @@ func TestEveryListedProtoFileIsReadOnce(t *testing.T) {
 	}
 	for keys, expected := range map[string]string{
 		"[../fleet/service.proto, ../rail/service.proto]":                                    "GetVehicle GetTrain",
-		"[../fleet/service.proto, ../rail/service.proto], import_paths: [../fleet, ../rail]": "GetVehicle GetTrain",
+		"[../rail/service.proto], import_paths: [../fleet, ../rail]":                         "unknown request type Train", // the first import path wins
+		"[../fleet/service.proto, ../copy/service.proto], import_paths: [../fleet, ../copy]": "GetVehicle Find",
 		"[protos/depot.proto, protos/types.proto, ../site/protos/types.proto]":               "GetDepot GetKey",
 		"[../rail/service.proto, ../other/service.proto]":                                    `message "Train" is already defined`,
 		"[../rail/service.proto, ../copy/service.proto]":                                     `service "Rail" is already defined`,
@@ -58,6 +59,24 @@ func TestEveryListedProtoFileIsReadOnce(t *testing.T) {
 		if actual := strings.Join(calls, " "); actual != expected {
 			t.Errorf("%s: the calls are %s, expected %s", keys, actual, expected)
 		}
+	}
+}
+
+func TestSharedImportIsCompiledOnce(t *testing.T) {
+	const syntax = `syntax = "proto3"; `
+	directory := t.TempDir()
+	for name, text := range map[string]string{
+		"common.proto": syntax + `import "google/protobuf/timestamp.proto"; import "key.proto"; message Item { google.protobuf.Timestamp time = 1; Key key = 2; }`,
+		"key.proto":    syntax + `message Key { int32 id = 1; }`,
+		"a.proto":      syntax + `import "common.proto"; service A { rpc Get(Item) returns (Item); }`,
+		"b.proto":      syntax + `import "google/protobuf/timestamp.proto"; import "key.proto"; import "common.proto"; service B { rpc Put(Item) returns (Key); }`,
+	} {
+		testutil.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(text), 0o600))
+	}
+	methods, err := compileMethods(&Protocol{ProtoFiles: []string{"a.proto", "b.proto"}}, directory)
+	testutil.NoError(t, err)
+	if methods[0].Input() != methods[1].Input() {
+		t.Error("the methods have two descriptors of Item, expected one")
 	}
 }
 
