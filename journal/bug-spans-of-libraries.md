@@ -43,6 +43,12 @@ the server's load, and every trace lost one of its two calls. The spans of the t
 every second activation of such a site is now merged, the rule learns both forms, and the solver takes the one that the captures show.
 Both cases hold, the pipeline with requests 3 ms apart. The unit test's expectation changed with this: half of the traces have one call.
 
+Allowing both forms has a price, which that tester showed in `inputs-parallel-queries-lose-confidence`: with one branch optional, two
+equal parallel calls are no longer interchangeable, and their traces fell from confidence 1 to 0.55. So it is limited to the spans that
+can be a pipeline: Redis commands whose instrumentation scope is a client with one shared connection, or is absent. Other servers and
+pooled clients are learned as in the release. Parallel Redis calls without a scope still pay that price, and batches of SQL statements
+with a span for each remain several calls.
+
 ## Truncated starts
 
 The time that a span spends outside its children is exact, and the mean of each reported gap is unbiased. So each activation's idle

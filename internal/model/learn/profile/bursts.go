@@ -35,6 +35,16 @@ func removeLocalOperations(calls []unreceivedCall) []unreceivedCall {
 	})
 }
 
+// pipeliningScope matches the Redis clients that send concurrent commands on one connection, with a span for each. Those with a pool
+// write one span for a pipeline.
+var pipeliningScope = regexp.MustCompile(`(?i)ioredis|iovalkey|@opentelemetry/instrumentation-redis|lettuce|redisson|stackexchange`)
+
+// mayShareConnection reports whether s is a Redis command of a client that pipelines, or of an unknown client.
+func (s *span) mayShareConnection() bool {
+	system := s.findAttribute("db.system", "db.system.name", "db.type")
+	return (system == "redis" || system == "valkey") && (s.scope == "" || pipeliningScope.MatchString(s.scope))
+}
+
 // overlap is two successive spans of one activation to one opaque receiver, of which the second starts before the first ends.
 type overlap struct {
 	first, second *span
@@ -52,7 +62,7 @@ func mergePipelines(calls []unreceivedCall) []unreceivedCall {
 	type callSite struct{ from, trigger, to, firstName, secondName string }
 	var opaqueCalls []unreceivedCall
 	for _, call := range calls {
-		if call.isOpaque && call.activation != nil {
+		if call.isOpaque && call.activation != nil && call.span.mayShareConnection() {
 			opaqueCalls = append(opaqueCalls, call)
 		}
 	}

@@ -155,18 +155,28 @@ func formatTimes(start, end, resolution int) string {
 
 func TestCallsThatMayBePipelinedAreLearnedInBothForms(t *testing.T) {
 	for _, resolution := range []int{1, 1000} {
-		for isPipeline, expectedMergedCount := range map[bool]int{true: 50, false: 0} {
+		for _, test := range []struct {
+			attributes          string
+			sharesRoundTrip     bool
+			expectedMergedCount int
+		}{
+			{"db.system=redis", true, 50},
+			{"db.system=redis otel.scope.name=@opentelemetry/instrumentation-ioredis", true, 50},
+			{"db.system=redis", false, 0},
+			{"db.system=redis otel.scope.name=io.opentelemetry.jedis-4.0", true, 0},
+			{"db.system=postgresql", true, 0},
+		} {
 			random := rand.New(rand.NewPCG(1, 2))
 			var traces []string
 			for trace := 1; trace <= 100; trace++ {
 				start, roundTrip := 1000+random.IntN(1000), drawDelay(random, 2000)
 				lines := []string{"1 0 gateway server Plan " + formatTimes(start, start+20000, resolution)}
 				for index := range 3 {
-					if start += drawDelay(random, 40); !isPipeline {
+					if start += drawDelay(random, 40); !test.sharesRoundTrip {
 						roundTrip = drawDelay(random, 2000)
 					}
 					lines = append(lines, fmt.Sprint(index+2, " 1 gateway client get ", formatTimes(start, start+roundTrip+drawDelay(random, 30), resolution),
-						" server.address=store db.statement=get"))
+						" server.address=store db.statement=get ", test.attributes))
 				}
 				traces = append(traces, formatZipkinSpans(trace, lines...))
 			}
@@ -176,9 +186,9 @@ func TestCallsThatMayBePipelinedAreLearnedInBothForms(t *testing.T) {
 					traceCounts[len(message.Children)-1]++
 				}
 			}
-			if traceCounts[1] != expectedMergedCount || traceCounts[3] != 100-expectedMergedCount {
-				t.Errorf("resolution %d µs, shared round trip %v: the traces by their calls are %v, expected %d with 1 and the rest with 3",
-					resolution, isPipeline, traceCounts, expectedMergedCount)
+			if traceCounts[1] != test.expectedMergedCount || traceCounts[3] != 100-test.expectedMergedCount {
+				t.Errorf("resolution %d µs, %+v: the traces by their number of calls are %v",
+					resolution, test, traceCounts)
 			}
 		}
 	}
