@@ -25,6 +25,8 @@ type Backup struct {
 	ListsAllObjects bool `json:"lists_all_objects,omitempty"`
 	// LiveSpans is the open span of each host that has one. After MergeBackups, it starts at the time of the restore.
 	LiveSpans map[string]Span `json:"live_spans,omitempty"`
+	// UnarchivedSpans is, by host, the owned part of Host.Unarchived with its owners. MergeBackups omits it.
+	UnarchivedSpans map[string][]Span `json:"unarchived_spans,omitempty"`
 	// Revised is, by host, the time that Hosts replaces in the catalog. Only State.AddRevised sets it, so no stored backup has it.
 	Revised map[string][]timeline.Range `json:"revised,omitempty"`
 }
@@ -46,6 +48,7 @@ func (s *State) MakeBackup() Backup {
 	backup := Backup{
 		Hosts: map[string]Host{}, Periods: archive.Periods, Holds: s.Holds, Models: s.Models, Revocations: s.Revocations,
 		Ancestry: archive.Ancestry, ListsAllObjects: archive.RestoredIndex > 0, LiveSpans: map[string]Span{},
+		UnarchivedSpans: map[string][]Span{},
 	}
 	for name, host := range s.Hosts {
 		described := timeline.MergeRanges(slices.Concat(host.Archived, host.Expired))
@@ -56,6 +59,9 @@ func (s *State) MakeBackup() Backup {
 		}
 		for _, r := range described {
 			saved.Spans = append(saved.Spans, host.ClipSpans(r)...)
+		}
+		if spans := subtractFromSpans(host.Spans, described); len(spans) > 0 {
+			backup.UnarchivedSpans[name] = spans
 		}
 		if last := len(host.Spans) - 1; last >= 0 && host.Spans[last].End == api.OpenEnd {
 			backup.LiveSpans[name] = host.Spans[last]
@@ -136,14 +142,18 @@ func (b StoredBackup) getPrecedence(all []StoredBackup) int {
 	return currentPrecedence
 }
 
+func sortByPrecedence(backups []StoredBackup) []StoredBackup {
+	return slices.SortedFunc(slices.Values(backups), func(a, b StoredBackup) int {
+		return cmp.Or(cmp.Compare(a.getPrecedence(backups), b.getPrecedence(backups)), cmp.Compare(b.WrittenAt, a.WrittenAt),
+			cmp.Compare(a.ClusterID, b.ClusterID))
+	})
+}
+
 // MergeBackups returns the union of backups, whatever their order. No expiry cancels archived time, except that of every cluster which
 // has written its objects. The unarchived time of a live epoch ends at now, in Unix nanoseconds, where its open span starts.
 func MergeBackups(backups []StoredBackup, now int64) Backup {
-	merged := makeEmptyBackup()
-	for _, next := range slices.SortedFunc(slices.Values(backups), func(a, b StoredBackup) int {
-		return cmp.Or(cmp.Compare(a.getPrecedence(backups), b.getPrecedence(backups)), cmp.Compare(b.WrittenAt, a.WrittenAt),
-			cmp.Compare(a.ClusterID, b.ClusterID))
-	}) {
+	merged, disputes := makeEmptyBackup(), KnownDisputes{}
+	for _, next := range sortByPrecedence(backups) {
 		isSuperseded, inherited := next.getPrecedence(backups) == supersededPrecedence, next.groupInherited(backups)
 		for name, host := range next.Hosts {
 			host = host.dropDeleted(name, inherited)
@@ -161,8 +171,9 @@ func MergeBackups(backups []StoredBackup, now int64) Backup {
 					merged.LiveSpans[name] = Span{Range: timeline.Range{Start: max(now, live.Start, host.Unarchived[last].Start), End: api.OpenEnd}, Epoch: live.Epoch}
 				}
 			}
-			merged.Hosts[name] = merged.Hosts[name].mergeTime(host, false, nil)
+			merged.Hosts[name] = merged.Hosts[name].mergeTime(host.dropRejected(name, disputes), false, nil)
 		}
+		disputes.addHosts(next.Hosts)
 		for start, period := range next.Periods {
 			merged.Periods[start] = merged.Periods[start].merge(period)
 		}
@@ -265,16 +276,4 @@ func (s *State) SelectRevivable(backup Backup) Backup {
 		}
 	}
 	return revivable
-}
-
-// AddFound adds time of which a scan has found objects. A later call takes no time of an earlier one. b must have its maps.
-func (b *Backup) AddFound(found EpochRanges, period Period) {
-	host := b.Hosts[found.Host]
-	added := timeline.SubtractRanges(found.Ranges, host.Archived)
-	host.Spans, host.Archived = host.assignRanges(added, found.Epoch), timeline.MergeRanges(slices.Concat(host.Archived, added))
-	host.Unarchived = host.listEpochGaps()
-	b.Hosts[found.Host] = host
-	for _, part := range SplitByPeriod(added...) {
-		b.Periods[GetPeriod(part.Start).Start] = b.Periods[GetPeriod(part.Start).Start].merge(period)
-	}
 }

@@ -93,6 +93,7 @@ func (s *State) applyRestoration(restoration Restoration) {
 		for _, span := range stored {
 			unevicted = append(unevicted, host.listOwned(span.Epoch, []timeline.Range{span.Range})...)
 		}
+		unevicted = append(unevicted, host.listUnverified(s.Hosts[name], restoration.IsOwn || restoration.MayBeStored)...)
 		host.Evicted = timeline.SubtractRanges(host.Archived, unevicted)
 		host.Fenced, host.Version = false, s.Index // the new version invalidates a takeover in progress
 		s.Hosts[name], s.CoverageIndex = host, s.Index
@@ -116,6 +117,19 @@ func (s *State) applyRestoration(restoration Restoration) {
 	if restoration.Result != nil {
 		s.Archive.RestoredIndex, s.Archive.Ancestry = s.Index, *restoration.Result
 	}
+}
+
+// listUnverified returns the disputed time of h that previous has not evicted under the same owner, and of which the collectors may have
+// segments. It counts as archived once either capture has objects, so only an eviction shows that the owner's has them.
+func (h Host) listUnverified(previous Host, mayBeStored bool) (unverified []timeline.Range) {
+	for _, dispute := range h.Disputes {
+		owned := h.clipDispute(dispute, timeline.Range{End: api.OpenEnd})
+		if !mayBeStored {
+			owned = previous.ListRivalRanges(dispute.Owner, owned)
+		}
+		unverified = append(unverified, timeline.SubtractRanges(owned, previous.listOwned(dispute.Owner, intersectRanges(owned, previous.Evicted)))...)
+	}
+	return unverified
 }
 
 // mergeTime returns h with the time of other, a host of a Backup. It does not maintain Evicted. isOwn is Restoration.IsOwn.

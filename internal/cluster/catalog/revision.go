@@ -27,7 +27,8 @@ func (o decisionOrder) isNew(backupIndex uint64) bool {
 	return !o.isOwn || o.recoveryIndex > 0 && backupIndex >= o.recoveryIndex-1
 }
 
-// AddRevised adds to merged.Revised the time for which later has a decision that s lacks, and that s has not changed since.
+// AddRevised adds to merged.Revised the time for which later has a decision that s lacks, and that s has not changed since. If later is the
+// cluster's own, it also drops from merged the captures that s has replaced since.
 func (s *State) AddRevised(merged *Backup, later StoredBackup) {
 	order := decisionOrder{later.ClusterID == s.ClusterID, s.RecoveryIndex}
 	var rewritten []timeline.Range // the periods that have got objects in the discarded part of the log
@@ -55,7 +56,8 @@ func (s *State) AddRevised(merged *Backup, later StoredBackup) {
 			if knowsPreferences {
 				replaced = append(replaced, intersectRanges(intersectRanges(clipRanges(host.Archived, span.Range), captured), rewritten)...)
 			}
-			revised = append(revised, timeline.SubtractRanges(intersectRanges(ranges, replaced), other.listOwned(span.Epoch, ranges))...)
+			kept := append(other.listOwned(span.Epoch, ranges), Host{Spans: later.UnarchivedSpans[name]}.listOwned(span.Epoch, ranges)...)
+			revised = append(revised, timeline.SubtractRanges(intersectRanges(ranges, replaced), kept)...)
 		}
 		for _, hold := range s.Holds {
 			// Only another capture replaces what this cluster holds.
@@ -68,10 +70,26 @@ func (s *State) AddRevised(merged *Backup, later StoredBackup) {
 				revised = append(revised, timeline.SubtractRanges(clipRanges(removed.Ranges, span.Range), listRanges(host.ClipSpans(span.Range)))...)
 			}
 		}
+		if order.isOwn && order.recoveryIndex > 0 {
+			merged.Hosts[name] = merged.Hosts[name].dropOutdated(host, slices.Concat(rewritten, revised))
+		}
 		if len(revised) > 0 {
 			merged.Revised[name] = timeline.MergeRanges(append(revised, merged.Revised[name]...))
 		}
 	}
+}
+
+// dropOutdated returns h, a host of the cluster's own backup, without the time outside changed that a bounded span of another epoch has
+// in current. The catalog has seen that time archived, so the other epoch came later, such as an import after an expiry.
+func (h Host) dropOutdated(current Host, changed []timeline.Range) Host {
+	var outdated []timeline.Range
+	for _, span := range current.Spans {
+		if ranges := []timeline.Range{span.Range}; span.End != api.OpenEnd {
+			outdated = append(outdated, timeline.SubtractRanges(ranges, h.listOwned(span.Epoch, ranges))...)
+		}
+	}
+	h.Spans = subtractFromSpans(h.Spans, timeline.SubtractRanges(outdated, slices.Concat(changed, current.Expired, current.Downtime)))
+	return h
 }
 
 // mergeRemovals returns the removals of epoch and its forks as one. A fork that a Preference has rejected leaves with the preferred one.

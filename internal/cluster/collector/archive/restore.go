@@ -176,16 +176,12 @@ func (r *restoration) readPredecessors(ctx context.Context, isFirst bool) (prede
 // reviveExpired repairs a catalog that was attached under protocol 5, in which an expiry could cancel another cluster's archived time.
 func (r *restoration) reviveExpired(ctx context.Context) error {
 	state := r.cluster.GetState()
-	backups := []catalog.StoredBackup{{Backup: state.MakeBackup(), ClusterID: state.ClusterID, WrittenAt: r.now}}
-	for id := range r.listing.byCluster {
-		if id == state.ClusterID {
-			continue
-		} else if backup, err := r.readLatest(ctx, id); err == nil {
-			backups = append(backups, backup)
-		} else if !errors.Is(err, ErrDamaged) {
-			return err
-		}
+	backups, err := r.readAllLatest(ctx)
+	if err != nil {
+		return err
 	}
+	backups = slices.DeleteFunc(backups, func(backup catalog.StoredBackup) bool { return backup.ClusterID == state.ClusterID })
+	backups = append(backups, catalog.StoredBackup{Backup: state.MakeBackup(), ClusterID: state.ClusterID, WrittenAt: r.now})
 	r.scannedIDs = append(r.scannedIDs, state.ClusterID)
 	return r.commitBackup(ctx, catalog.Restoration{Backup: state.SelectRevivable(catalog.MergeBackups(backups, r.now))})
 }
@@ -195,6 +191,18 @@ func (r *restoration) noteUnlisted(backup catalog.StoredBackup) {
 	if !backup.ListsAllObjects || len(backup.Ancestry.Unscanned[backup.ClusterID]) > 0 || backup.WrittenAt != r.listing.byCluster[backup.ClusterID][0].writtenAt {
 		r.scannedIDs = append(r.scannedIDs, backup.ClusterID)
 	}
+}
+
+// readAllLatest returns the latest readable backup of each cluster that has one.
+func (r *restoration) readAllLatest(ctx context.Context) (backups []catalog.StoredBackup, _ error) {
+	for id := range r.listing.byCluster {
+		if backup, err := r.readLatest(ctx, id); err == nil {
+			backups = append(backups, backup)
+		} else if !errors.Is(err, ErrDamaged) {
+			return nil, err
+		}
+	}
+	return backups, nil
 }
 
 // readLatest returns the latest readable backup of a cluster. If there is none, the result is empty, and the error is ErrDamaged.

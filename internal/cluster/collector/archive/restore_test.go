@@ -87,10 +87,12 @@ func TestRecoveredCatalogTakesOverItsOwnBackup(t *testing.T) {
 }
 
 // emptyBackups replaces the backups with one that lists no object.
-func (f *fixture) emptyBackups() {
+func (f *fixture) emptyBackups() { f.replaceBackups(catalog.Backup{}) }
+
+func (f *fixture) replaceBackups(backup catalog.Backup) {
 	prefix, _, _ := strings.Cut(f.bucket.findLatestBackup(), ".")
 	f.bucket.damageObjects("catalogs/", damages["absent"])
-	encoded, err := json.Marshal(catalog.Backup{})
+	encoded, err := json.Marshal(backup)
 	testutil.NoError(f.t, err)
 	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
 	testutil.NoError(f.t, err)

@@ -21,14 +21,14 @@ import (
 
 // restoreUnlisted adds the time of a cluster's objects that the catalog lacks. It lists every period, but reads only such objects.
 // Unless periods is nil, it scans only those. It returns the cluster's catalog.Ancestry.Unscanned.
-func (r *restoration) restoreUnlisted(ctx context.Context, clusterID string, periods []int64) (unscanned []int64, _ error) {
+func (r *restoration) restoreUnlisted(ctx context.Context, clusterID string, periods []int64, disputes catalog.KnownDisputes) (unscanned []int64, _ error) {
 	directories, err := r.listNames(ctx, path.Join(segmentDirectory, clusterID))
 	if err != nil {
 		return nil, err
 	}
 	state, reader := r.cluster.GetState(), r.newVerificationReader()
 	hostNames := replica.IndexHostNames(state)
-	unlisted := catalog.Backup{Hosts: map[string]catalog.Host{}, Periods: map[int64]catalog.Period{}}
+	unlisted := state.NewFoundObjects(disputes)
 	var mutex sync.Mutex
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(verifierCount)
@@ -65,9 +65,7 @@ func (r *restoration) restoreUnlisted(ctx context.Context, clusterID string, per
 					unscanned = append(unscanned, start.UnixNano())
 				}
 				for _, next := range found {
-					if next.Ranges = timeline.SubtractRanges(next.Ranges, host.FindRemoved(next.Epoch).Ranges); len(next.Ranges) > 0 {
-						unlisted.AddFound(next, period)
-					}
+					unlisted.AddFound(next, period)
 				}
 				mutex.Unlock()
 			}
@@ -78,7 +76,7 @@ func (r *restoration) restoreUnlisted(ctx context.Context, clusterID string, per
 		return nil, err
 	}
 	// It is not IsOwn, since an object does not show that its epoch has replaced another.
-	err = r.commitBackup(ctx, catalog.Restoration{Backup: unlisted, MayBeStored: clusterID == r.state.ClusterID})
+	err = r.commitBackup(ctx, catalog.Restoration{Backup: unlisted.MakeBackup(), MayBeStored: clusterID == r.state.ClusterID})
 	return slices.Compact(slices.Sorted(slices.Values(unscanned))), err
 }
 
@@ -89,8 +87,16 @@ func (r *restoration) scanObjects(ctx context.Context) error {
 	for _, id := range r.scannedIDs {
 		periodsByID[id] = nil
 	}
+	var disputes catalog.KnownDisputes
+	if len(periodsByID) > 0 {
+		backups, err := r.readAllLatest(ctx)
+		if err != nil {
+			return err
+		}
+		disputes = r.cluster.GetState().CollectDisputes(backups)
+	}
 	for _, id := range slices.Sorted(maps.Keys(periodsByID)) {
-		if unscanned, err := r.restoreUnlisted(ctx, id, periodsByID[id]); err != nil {
+		if unscanned, err := r.restoreUnlisted(ctx, id, periodsByID[id], disputes); err != nil {
 			return err
 		} else if len(unscanned) > 0 {
 			remaining[id] = unscanned
