@@ -20,7 +20,7 @@ func (f *fixture) startSlowRequest(owner uint64, replyType wire.TypeIndex) (*tes
 	}
 }
 
-func expectHolder(t *testing.T, name, links, holder, confidence string) {
+func expectHolder(t testing.TB, name, links, holder, confidence string) {
 	t.Helper()
 	if !strings.HasPrefix(links, "held_by owner "+holder) || !strings.Contains(links, " "+confidence+", ") {
 		t.Errorf("%s: links %q, expected owner %s with confidence %s", name, links, holder, confidence)
