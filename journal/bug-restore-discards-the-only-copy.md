@@ -17,10 +17,11 @@ The generated histories had missed the first two because each of their imports a
 - `KnownDisputes` has the disputes of the catalog and of all backups, in order of precedence. The scan takes no rejected capture, and leaves its time `unavailable` or `expired`. It carries over an unresolved
   dispute, and records one where two forks have the same time.
 
-Two more bugs of the same kind, without a case:
+Three more bugs of the same kind, without a case:
 
 - The new generated test failed at seed 54 with the first two fixes in place. After a recovery, a backup that was older than the survivor replaced an unarchived import with a capture that had expired before it,
   and whose objects were gone. The rule for takeovers did not ask which side is later. `dropOutdated` now keeps a bounded span in each period whose archiving the survivor has seen.
+- At seed 1, the same test showed an acknowledged import as `not_captured`: the survivor had seen a removal of that time, but not the unarchived import that followed. It is now `unavailable`, unless the survivor's removal is the later one.
 - From reading: if a successor under protocol 5 had rejected a capture, its source's backup still supplied it, without any scan. `MergeBackups` now applies the same rejections.
 
 ## Options
@@ -36,7 +37,7 @@ None of these was built.
 Each was seen to fail without its fix.
 
 - `TestRecoveryKeepsTheOnlyCopyInGeneratedHistories` (seeds 0 to 2,999) makes import, dispute, preference, archiving, eviction and expiry separate steps, and tracks which captures have objects. A recovery must neither clear
-  nor evict a capture without one that the latest state serves.
+  nor evict a capture without one that the latest state serves, nor call its time `not_captured`. It also passed once on seeds 0 to 59,999.
 - `TestLateBackupEvictsNoRivalThatThisClusterHasReceived`, `TestSourceRestoresNoCaptureThatItsSuccessorHasRejected`, `TestScanServesNoRejectedCapture`, `TestScanRecordsADisputeBetweenTheObjectsOfTwoForks`.
 
 ## Costs

@@ -52,7 +52,7 @@ func (m *copyModel) runStep(random *rand.Rand) {
 }
 
 // checkOnlyCopies checks each capture that latest reads from the collectors, and that has no object. If survivor serves it too, restored
-// does. If restored gives it the time, that is not evicted.
+// does. If restored gives it the time, that is not evicted. Its loss is never reported as time that was not captured.
 func (m *copyModel) checkOnlyCopies(t *testing.T, name string, restored, survivor, latest *State) {
 	for index, epoch := range listServedEpochs(latest) {
 		span := getModelPeriod(index)
@@ -64,6 +64,9 @@ func (m *copyModel) checkOnlyCopies(t *testing.T, name string, restored, survivo
 		wasEvicted := listServedEpochs(survivor)[index] == epoch && !wasReadable
 		if wasReadable && !isServed || isServed && !wasEvicted && len(host.ClipArchive(span).Evicted) > 0 {
 			t.Errorf("%s: period %d of epoch %x is cleared or evicted: spans %v, evicted %v", name, index, epoch, host.Spans, host.Evicted)
+		}
+		if missing := restored.ListUnreadable("host", span); timeline.HasReason(missing, timeline.NotCaptured) {
+			t.Errorf("%s: period %d of epoch %x lacks %v", name, index, epoch, missing)
 		}
 	}
 }
@@ -80,7 +83,19 @@ func TestRecoveryKeepsTheOnlyCopyInGeneratedHistories(t *testing.T) {
 		recovered := takeOverLater(t, recoverState(earlier), storeBackup(later, 1))
 		model.checkOnlyCopies(t, "stale survivor", recovered, earlier, later)
 		model.checkOnlyCopies(t, "repetition", takeOverLater(t, recovered, storeBackup(later, 1)), earlier, later)
-		model.checkOnlyCopies(t, "stale backup", takeOverLater(t, recoverState(later), storeBackup(earlier, 1)), later, later)
+		stale := takeOverLater(t, recoverState(later), storeBackup(earlier, 1))
+		model.checkOnlyCopies(t, "stale backup", stale, later, later)
+		for index, epoch := range listServedEpochs(later) {
+			if served := listServedEpochs(recovered)[index]; served != 0 && epoch != 0 && served&^forkBit != epoch&^forkBit &&
+				later.Hosts["host"].mergeRemovals(served).Index > earlier.Index {
+				t.Errorf("period %d has the removed epoch %x, expected %x or none", index, served, epoch)
+			}
+		}
+		for index, epoch := range listServedEpochs(later) {
+			if missing := stale.ListUnreadable("host", getModelPeriod(index)); epoch == 0 && timeline.HasReason(missing, timeline.Unavailable) {
+				t.Errorf("stale backup: period %d lacks %v, although nothing was lost", index, missing)
+			}
+		}
 		if t.Failed() {
 			t.Logf("seed %d", seed)
 		}

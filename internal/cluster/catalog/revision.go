@@ -70,6 +70,14 @@ func (s *State) AddRevised(merged *Backup, later StoredBackup) {
 				revised = append(revised, timeline.SubtractRanges(clipRanges(removed.Ranges, span.Range), listRanges(host.ClipSpans(span.Range)))...)
 			}
 		}
+		// Time that was imported after its removal, but not archived, is lost rather than not captured.
+		lost := intersectRanges(timeline.MergeRanges(host.ListRemovedRanges()), listRanges(later.UnarchivedSpans[name]))
+		for _, removed := range host.Removed {
+			if !order.isKnown(removed.Index, other.FindRemoved(removed.Epoch).Index) {
+				lost = timeline.SubtractRanges(lost, removed.Ranges)
+			}
+		}
+		revised = append(revised, timeline.SubtractRanges(lost, listRanges(host.Spans))...)
 		if order.isOwn && order.recoveryIndex > 0 {
 			merged.Hosts[name] = merged.Hosts[name].dropOutdated(host, slices.Concat(rewritten, revised))
 		}
