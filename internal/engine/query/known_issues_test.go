@@ -2,11 +2,15 @@ package query_test
 
 import (
 	"testing"
+	"time"
 
 	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/model/wire"
 	. "kilntrace/internal/sim/journeytest"
+	"kilntrace/internal/sim/scenario"
+	"kilntrace/internal/sim/workload/workloadtest"
 )
 
 func TestOnlyDatagramOfARestartedSenderIsAStepOrNamed(t *testing.T) {
@@ -37,4 +41,26 @@ func TestLiveAnswerIsCompleteTenSecondsAfterACallThatHangs(t *testing.T) {
 	}
 	answer := site.Explain(50*second, 51*second, trace.Query{})
 	testutil.ExpectFailure(t, "awaited-reply", func(t testing.TB) { checkStatus(t, answer, "complete") })
+}
+
+// The agent of the host whose clock is ahead has stopped. It later resumes, and leaves a hole.
+func TestCompleteObservationStaysCompleteWhenASkewedAgentResumes(t *testing.T) {
+	t.Parallel()
+	const skewedHost, skew = "ctl-001", 1900 * millisecond
+	w := workloadtest.Simulate(t, scenario.Options{Scenario: "full", Seed: 1, HostRate: 300, HostCount: 6, ProfileMessages: 20_000})
+	span := getSpan(t, w)
+	covered := timeline.Range{Start: span.Start - int64(500*millisecond), End: span.End + int64(skew)}
+	site := generatedSite{Workload: w, source: idleSource{workloadtest.ShiftClocks(w.Captures, []string{skewedHost}, int64(skew)), covered}, span: span}
+	observeWithout := func(start, end time.Duration) []*wire.Observation {
+		absent := timeline.Range{Start: span.Start + int64(start), End: span.Start + int64(end)}
+		return site.observeAll(t, []timeline.Missing{{Host: skewedHost, Range: absent, Reason: timeline.NotFlushed}})
+	}
+	stopped, resumed := observeWithout(880*millisecond, time.Hour), observeWithout(1095*millisecond, 1405*millisecond)
+	testutil.ExpectFailure(t, "skewed-hole", func(t testing.TB) {
+		for index, earlier := range stopped {
+			if len(earlier.Missing) == 0 && len(resumed[index].Missing) > 0 {
+				t.Fatalf("a complete observation later lacks %v", resumed[index].Missing)
+			}
+		}
+	})
 }

@@ -77,3 +77,16 @@ func TestHoldThatWasAcknowledgedJustBeforeTheLossIsRestored(t *testing.T) {
 		})
 	})
 }
+
+func TestSuccessorDeletesTheExpiredObjectsOfALostCluster(t *testing.T) {
+	runWithEvicted(t, func(first *fixture) {
+		first.Stop(0, 1, 2)
+		startFixture(first.t, first.bucket, nil).checkComplete(imported, 0, 16)
+		time.Sleep(2 * archiveRetention)
+		testutil.ExpectFailure(first.t, "archive", func(t testing.TB) {
+			if count := len(first.bucket.getObjects("segments/")); count > 0 {
+				t.Errorf("%d objects remain after twice the archive's retention, expected none", count)
+			}
+		})
+	})
+}
