@@ -88,7 +88,7 @@ type Service struct {
 	backedUpIndex uint64
 	// verifyAfter keeps retention from waiting for an archive that is down once for each batch of partitions.
 	verifyAfter time.Time
-	// checkedDisputes is the disputed time of each epoch that a round of this process has found or put in the archive.
+	// checkedDisputes is the disputed time of each epoch that a round of this process has found in the archive.
 	checkedDisputes map[store.EpochKey][]timeline.Range
 	// sweptSizes is, by period, the archived time for which the leader has last deleted the other objects.
 	sweptSizes map[catalog.PeriodVersion]int64

@@ -118,8 +118,8 @@ func (s *Service) listOwnedHosts(state *catalog.State) []string {
 	return slices.DeleteFunc(state.ListHostNames(), func(name string) bool { return !s.cluster.IsSelf(s.cluster.GetOwner(name)) })
 }
 
-// archiveDisputes puts both captures of the disputed, archived time of the named hosts in the archive. A rival's later backlog follows
-// before retention deletes it.
+// archiveDisputes puts both captures of the disputed, archived time of the named hosts in the archive. Each round tries again the time that
+// has no object, since a rival may still deliver it.
 func (s *Service) archiveDisputes(ctx context.Context, names []string) (failure error) {
 	state, reader := s.cluster.GetState(), s.newVerificationReader()
 	for _, name := range names {
@@ -130,11 +130,8 @@ func (s *Service) archiveDisputes(ctx context.Context, names []string) (failure 
 				key := store.EpochKey{Host: store.HashHost(name), Epoch: epoch}
 				candidate := catalog.EpochRanges{Host: name, Epoch: epoch, Ranges: timeline.SubtractRanges(disputed, s.checkedDisputes[key])}
 				candidate.Ranges, _ = listUnreadable(ctx, reader, candidate, getOwnPeriod(state)) // a new rival has no object yet
-				if err := s.rewriteRanges(ctx, state, candidate); err != nil {
-					failure = cmp.Or(failure, err)
-				} else {
-					s.checkedDisputes[key] = timeline.MergeRanges(slices.Concat(s.checkedDisputes[key], disputed))
-				}
+				s.checkedDisputes[key] = timeline.MergeRanges(slices.Concat(s.checkedDisputes[key], timeline.SubtractRanges(disputed, candidate.Ranges)))
+				failure = cmp.Or(failure, s.rewriteRanges(ctx, state, candidate))
 			}
 		}
 	}
