@@ -197,8 +197,8 @@ func (e *estimate) addVotes(votes []originVote, moves []move, probability float6
 			continue
 		}
 		counted = append(counted, r.hashPath(failure))
-		share, index := 1.0, failure
-		for ; r.details[index].isLinked; index = r.steps[index].Cause {
+		share, index, effect := 1.0, failure, NoStep
+		for ; r.details[index].isLinked; index, effect = r.steps[index].Cause, index {
 			link := &r.details[index].causeLink
 			if link.alternativeCause == index {
 				addVote(failure, index, share*link.alternativeProbability)
@@ -209,6 +209,10 @@ func (e *estimate) addVotes(votes []originVote, moves []move, probability float6
 			if r.steps[index].Cause == NoStep {
 				break
 			}
+		}
+		if effect != NoStep && r.steps[effect].Failure && r.isAssumedWait(index) {
+			share /= 2 // the caller can have waited for anything else, and then failed by itself
+			addVote(failure, effect, share)
 		}
 		addVote(failure, index, share)
 	}
@@ -251,6 +255,24 @@ func (r *replayer) isGuess(origin int) bool {
 func (r *replayer) isAssumedAbort(origin int) bool {
 	step := &r.steps[origin]
 	return step.Aborted && step.Event == nil && !step.IsUnsent && !r.details[origin].instruction.HiddenAbort.Score.IsPossible()
+}
+
+// isAssumedWait reports whether origin is a failed call that fits a wait of any length, and that no packet and no blocked flow shows.
+func (r *replayer) isAssumedWait(origin int) bool {
+	step, call := &r.steps[origin], r.details[origin].instruction
+	if call == nil || step.Event != nil || step.Block != nil || !(step.TimedOut && call.Timeout == 0 || step.Aborted && step.IsUnsent) {
+		return false
+	}
+	for index := origin + 1; index < len(r.steps); index++ {
+		ancestor := index
+		for r.steps[index].Event != nil && ancestor > origin {
+			ancestor = r.steps[ancestor].Parent
+		}
+		if ancestor == origin {
+			return false
+		}
+	}
+	return true
 }
 
 // mayHaveOtherPeriod reports whether origin is a revealed timeout in the run of a timer. Any wait that differs from it by whole periods

@@ -20,6 +20,11 @@ func (a *assembly) reconcileParts() (partialRun, error) {
 	if err != nil {
 		return partialRun{}, err
 	}
+	firstTiles, err := a.readTilesOfFailedRun()
+	if err != nil {
+		return partialRun{}, err
+	}
+	hostTiles = append(hostTiles, firstTiles...)
 	blocks, err := a.listMemberBlocks()
 	if err != nil {
 		return partialRun{}, err
@@ -65,6 +70,24 @@ func (a *assembly) readTilesAfterReplies() (tiles [][]wire.Event, err error) {
 			}
 			tiles = append(tiles, solution.events)
 		}
+	}
+	return tiles, nil
+}
+
+// readTilesOfFailedRun returns the events of the first and the last tiles of a run whose reply is a failure. They show which of its
+// callees other runs have reached.
+func (a *assembly) readTilesOfFailedRun() (tiles [][]wire.Event, err error) {
+	start := &a.members[0]
+	if start.event == nil || start.event.Outbound || start.reply == nil || !start.reply.Failure {
+		return nil, nil
+	}
+	first, last := timeline.TileAt(start.event.Time), timeline.TileAt(start.reply.Time)
+	for _, tile := range slices.Compact([]timeline.Tile{first, min(first+1, last), last}) {
+		observation, err := a.solutions.ReadObservation(tile, true)
+		if err != nil {
+			return nil, err
+		}
+		tiles = append(tiles, observation.Events)
 	}
 	return tiles, nil
 }

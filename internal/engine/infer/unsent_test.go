@@ -22,12 +22,18 @@ func TestOriginBesideAWaitOfATimeoutIsUncertain(t *testing.T) {
 		}
 	}
 	for delay, isPlausible := range map[int64]bool{600: true, 50_800: false} {
-		h := newOriginHost(t, func(front, _ *model.Rule) {
+		allowAbort := func(front, _ *model.Rule) {
 			check := &front.Steps[0]
 			check.Outcomes = append(check.Outcomes[:1:1], model.Outcome{Reply: model.AbortedOutcome})
 			check.Cases = []model.Case{{When: model.AbortedOutcome, Steps: check.Cases[0].Steps}}
-		})
+		}
+		h := newOriginHost(t, allowAbort)
 		trigger := h.addEvent(0, request, nil, 7)
+		h.addGrant(100_000, 600, 1000, 8) // the point is not silent
+		expectConfidence(h.expectRun(t, "Request (Check) Refused:cause=1", trigger, h.addEvent(delay, refused, trigger)), isPlausible)
+
+		h = newOriginHost(t, allowAbort)
+		trigger = h.addEvent(0, request, nil, 7)
 		if failure := h.addEvent(delay, refused, trigger); isPlausible {
 			expectConfidence(h.expectRun(t, "Request (Check) Refused:cause=1", trigger, failure), true)
 		} else if run := newBlockedHost(h, wire.Unacknowledged, 60_000_000, 61_000_000).expectRun(t, "Request (Check) (Free) (Move):timeout Refused:cause=3", trigger, failure); !run.Steps[3].IsUnsent ||

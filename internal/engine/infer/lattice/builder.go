@@ -159,9 +159,9 @@ type frame struct {
 	iteration  uint8
 	// reachShare is the share of the runs of the root's handler that have this activation.
 	reachShare float64
-	// downtimeScore is the log probability that it fails for all those runs, and abortScore that its component aborts call. Both may be
+	// lastingFaultScore is the log probability that it keeps failing for those runs, and abortScore that its component aborts call. Both may be
 	// logspace.Impossible.
-	downtimeScore, abortScore logspace.Score
+	lastingFaultScore, abortScore logspace.Score
 	// detached: steps that come later in program order need not wait for this activation.
 	detached bool
 	// future holds the streams of the instructions that follow the activation in program order.
@@ -215,7 +215,7 @@ func (b *Builder) Build(root Root, workLimit int) (assign.Lattice, []*Label) {
 	}
 	for _, rootProgram := range root.Programs {
 		activation := b.newFrame(rootProgram, mixSignature(0, rootProgram.Trigger, rootProgram.Component), 0)
-		activation.downtimeScore = b.neighbors.scoreDowntime(1)
+		activation.lastingFaultScore = b.neighbors.scoreLastingFault(1)
 		states := b.startRun(activation, root)
 		states = b.executeHandler(activation, states)
 		for index := range states {

@@ -21,6 +21,8 @@ type neighborhood struct {
 	failureShare float64
 	// hasFaultCode: the failure has the code of a profiled fault.
 	hasFaultCode bool
+	// rootFaultOdds is computeFaultOdds for the handler of the requests.
+	rootFaultOdds logspace.Score
 }
 
 // failedCall is a sent call with its Message.Stream, which the followers of a burst lose.
@@ -42,20 +44,25 @@ func (w *Window) indexFailedCalls() {
 	}
 }
 
-// isUnexplainedFailure reports whether the failure that answers the event trigger is prompt, like the abort by a process that is down,
-// and follows no failed call on the wire that handler can have sent for it.
-func (w *Window) isUnexplainedFailure(trigger int32, handler *program.Program) bool {
+// mayFollowFailedCall reports whether the reply to the event trigger follows a failed call on the wire that handler can have sent for it.
+func (w *Window) mayFollowFailedCall(trigger int32, handler *program.Program) bool {
 	first, _ := slices.BinarySearchFunc(w.failedCalls, trigger, func(call failedCall, event int32) int { return cmp.Compare(call.event, event) })
 	for _, call := range w.failedCalls[first:] {
 		if call.event > w.Events[trigger].Partner {
 			break
 		} else if handler.Summary.Sends[call.stream] > 0 {
-			return false
+			return true
 		}
 	}
+	return false
+}
+
+// isUnexplainedFailure reports whether the failure that answers the event trigger is prompt, like the abort by a process that is down,
+// and follows no failed call.
+func (w *Window) isUnexplainedFailure(trigger int32, handler *program.Program) bool {
 	// An abort only shortens a run. The margin allows for the spread of its usual duration, and for queueing.
 	wait := w.Events[w.Events[trigger].Partner].Time - w.Events[trigger].Time
-	return wait-handler.Duration <= handler.Duration/2+minPause/2
+	return wait-handler.Duration <= handler.Duration/2+minPause/2 && !w.mayFollowFailedCall(trigger, handler)
 }
 
 // findNeighbors fills b.neighbors for the current run.
@@ -67,7 +74,7 @@ func (b *Builder) findNeighbors() {
 	}
 	trigger := &events[b.trigger]
 	handler := b.Window.Host.Programs[trigger.Handler]
-	if b.Window.MayBeBlocked(handler) || !b.Window.isUnexplainedFailure(b.trigger, handler) {
+	if b.Window.MayBeBlocked(handler) || b.Window.mayFollowFailedCall(b.trigger, handler) { // the lattice weighs the run's own delay
 		return
 	}
 	n.hasFaultCode = b.Window.Library.HasFaultCode(events[b.reply].Source)
@@ -83,20 +90,45 @@ func (b *Builder) findNeighbors() {
 			index += direction
 		}
 	}
+	n.rootFaultOdds = n.computeFaultOdds(1)
 }
 
 // scoreDowntime returns the log probability that a callee is down for the current run, if reachShare of the requests call it.
 // It returns logspace.Impossible if that is negligible.
 func (n *neighborhood) scoreDowntime(reachShare float64) logspace.Score {
-	if len(n.sides[0])+len(n.sides[1]) == 0 {
+	if n.isEmpty() {
 		return logspace.Impossible
 	}
-	reachShare = min(reachShare, maxReachShare)
-	failureScore := logspace.Log(1 + float64(reachShare*(1-n.failureShare))/n.failureShare)
-	successScore := logspace.Log(1 - reachShare)
-	score := downtimeScore
+	return n.normalizeOdds(n.computeOdds(reachShare))
+}
+
+// scoreLastingFault is scoreDowntime for a component that answers all or some of its calls with a failure.
+func (n *neighborhood) scoreLastingFault(reachShare float64) logspace.Score {
+	if n.isEmpty() {
+		return logspace.Impossible
+	}
+	return n.normalizeOdds(n.computeFaultOdds(reachShare))
+}
+
+func (n *neighborhood) isEmpty() bool { return len(n.sides[0])+len(n.sides[1]) == 0 }
+
+// computeFaultOdds returns the greatest computeOdds over the shares of its calls that a component with reachShare can fail.
+func (n *neighborhood) computeFaultOdds(reachShare float64) logspace.Score {
+	odds := n.computeOdds(reachShare)
+	for step := 1; step < faultShareSteps; step++ {
+		odds = max(odds, n.computeOdds(float64(reachShare*float64(step))/faultShareSteps))
+	}
+	return odds
+}
+
+// computeOdds returns the log odds that the current run has met a fault which fails faultShare of the requests while it lasts.
+func (n *neighborhood) computeOdds(faultShare float64) logspace.Score {
+	faultShare = min(faultShare, maxReachShare)
+	failureScore := logspace.Log(1 + float64(faultShare*(1-n.failureShare))/n.failureShare)
+	successScore := logspace.Log(1 - faultShare)
+	odds := downtimeScore
 	for _, outcomes := range n.sides {
-		// The downtime ends before one of the outcomes, or covers them all.
+		// The fault ends before one of the outcomes, or covers them all.
 		total, best := logspace.Score(0), logspace.Impossible
 		for _, hasFailed := range outcomes {
 			if best = max(best, total+downtimeEndScore); hasFailed {
@@ -105,9 +137,16 @@ func (n *neighborhood) scoreDowntime(reachShare float64) logspace.Score {
 				total += successScore
 			}
 		}
-		score += max(best, total)
+		odds += max(best, total)
 	}
-	if score = min(score, maxDowntimeScore); n.hasFaultCode {
+	return odds
+}
+
+// normalizeOdds turns a result of computeOdds into a log probability. A fault of the root's handler competes with every other one, so
+// that failures of requests which do not reach a callee, and successes of those that do, count against its downtime.
+func (n *neighborhood) normalizeOdds(odds logspace.Score) logspace.Score {
+	score := odds - max(max(odds, n.rootFaultOdds)-maxDowntimeScore, 0)
+	if n.hasFaultCode {
 		score += borrowedCodeScore
 	}
 	if score < minDowntimeScore {

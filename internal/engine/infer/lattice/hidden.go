@@ -24,10 +24,11 @@ func (b *Builder) sendHidden(f *frame, instruction *program.Instruction, receive
 	if !instruction.FanoutAll {
 		callee.reachShare /= float64(len(targets.Remote) + len(targets.Hidden))
 	}
-	callee.downtimeScore, callee.abortScore = b.neighbors.scoreDowntime(callee.reachShare), logspace.Impossible
+	callee.lastingFaultScore, callee.abortScore = b.neighbors.scoreLastingFault(callee.reachShare), logspace.Impossible
 	if abort := instruction.HiddenAbort; abort != nil {
 		if callee.abortScore = abort.Score; !abort.Score.IsPossible() { // otherwise the tile calibrates the profiled rate
-			callee.abortScore, label.IsDowntime = callee.downtimeScore, callee.downtimeScore.IsPossible()
+			callee.abortScore = b.neighbors.scoreDowntime(callee.reachShare)
+			label.IsDowntime = callee.abortScore.IsPossible()
 		}
 	}
 	callee.future = f.future | targets.Future

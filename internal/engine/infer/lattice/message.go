@@ -70,6 +70,9 @@ func (b *Builder) executeMessage(f *frame, instruction *program.Instruction, sta
 		}
 		skipped = b.copyStates(states, 0)
 	}
+	if len(targets.Hidden) > 0 && f.lastingFaultScore.IsPossible() {
+		skipped = b.concatenateStates(skipped, b.exitBeforeHiddenCall(f, instruction, states))
+	}
 	if instruction.Sharing != nil {
 		joined = b.joinCall(f, instruction, states)
 	} else if b.mayFail && instruction.Operation == program.Call && !instruction.FanoutAll {

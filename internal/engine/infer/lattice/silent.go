@@ -8,6 +8,7 @@ import (
 	"kilntrace/internal/engine/infer/logspace"
 	"kilntrace/internal/engine/infer/program"
 	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
 )
 
 // A call can fail without a packet for a reason that no flow shows: the address of its receiver does not resolve, a local firewall drops
@@ -27,7 +28,8 @@ func (b *Builder) writeToSilentPeers(at *sendInstruction, states, result []state
 	}
 	later := target.candidates[findFirstCandidate(target.candidates, trigger.Time):]
 	for _, to := range at.targets.Remote {
-		if !at.targets.IsRemote(to) || slices.ContainsFunc(later, func(entry candidate) bool { return entry.to == to }) {
+		if !at.targets.IsRemote(to) || slices.ContainsFunc(later, func(entry candidate) bool { return entry.to == to }) ||
+			b.Window.hasOtherCall(to, trigger.Time) {
 			continue
 		}
 		// writeToBlockedFlows has the timeouts on a blocked route. That route makes a failure of the resolution likely.
@@ -59,6 +61,18 @@ func (b *Builder) writeToSilentPeers(at *sendInstruction, states, result []state
 		}
 	}
 	return result
+}
+
+// hasOtherCall reports whether HostTiles has a call to receiver after start.
+func (w *Window) hasOtherCall(receiver deployment.ComponentIndex, start delay.Ticks) bool {
+	for _, events := range w.HostTiles {
+		for index := len(events) - 1; index >= 0 && w.ToTicks(events[index].Time) > start; index-- {
+			if event := &events[index]; event.Outbound && event.Kind == wire.KindCall && event.To == receiver {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // hasLateFailures reports whether the window has minLateFailureCount failures like the run's reply, each late enough for a timeout of call.

@@ -127,10 +127,16 @@ const (
 	downtimeScore    = -14 * logspace.Bit
 	downtimeEndScore = -4 * logspace.Bit
 	maxDowntimeScore = -1 * logspace.Bit
+	// faultShareSteps is the number of evenly spaced shares of its calls that a lasting fault is tried with.
+	faultShareSteps = 4
 	// lastingFaultScore is the log odds that a component which fails all its calls replies with a failure, rather than aborts them.
 	// lateLastingFaultScore replaces it for a reply that follows successful calls.
 	lastingFaultScore     = -1 * logspace.Bit
 	lateLastingFaultScore = -5 * logspace.Bit
+	// preemptingFaultScore is the log odds of such a fault just before a hidden call, against the downtime of that callee. No packet tells
+	// them apart, so it only breaks the tie. minedPreemptingFaultScore replaces it for a mined rule, which has other paths for that fault too.
+	preemptingFaultScore      = logspace.Bit / 8
+	minedPreemptingFaultScore = -3 * logspace.Bit
 	// silentRouteScore is the log probability that the calls to a receiver leave no packet, although no flow is blocked.
 	// unresolvedRouteScore replaces it beside a blocked flow. lateAbortScore is the log odds that such a call is aborted after a wait, and
 	// silentRejectionScore those that it is at once, relative to the abort by a hidden callee.
