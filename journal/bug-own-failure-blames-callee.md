@@ -19,6 +19,7 @@
 | `normalizeOdds` | A lasting fault can fail 1/4, 1/2, 3/4 or all of the calls. The odds of a downtime are divided by those of the best such fault of the root's handler, where they used to saturate. |
 | `isAssumedWait` | A failed call that no packet shows, and that fits any wait, shares its probability equally with its caller's own failure. A stated or revealed timeout does not. |
 | `hasOtherCall` | A run that is parsed alone sees the host's other calls. Its window had made every receiver silent. |
+| `findCertainFailure` | Such a call is evidence against its callee only if it is 4 times as probable as the caller's own failure. Otherwise the request counts for the caller, which has failed either way. |
 | `findNeighbors` | The run's own failure need not be prompt. On a loaded machine, 28 of 280 aborts had been late, and so their caller's own failure at confidence 1. |
 
 ## Options
@@ -37,11 +38,12 @@ Measured on two recordings of real processes (126 own failures; 280 aborts by a 
 The wrong guess was that the delays decide. Neither delay is in the profile, and no prior that was tried separated the two recordings. The choice is therefore only which of two candidates is stated first. The -3 bits were tuned
 on these inputs (seeds 0 to 19). Nothing was measured on unused seeds, nor was the processor time. Only a run whose reply is a failure has the new paths.
 
-**Cost.** A killed hidden callee in a model whose profile has no abort is now a candidate at about 0.5, and under a stated rule the second one.
+**Cost.** A killed hidden callee in a model whose profile has no abort is now a candidate at about 0.5, and under a stated rule the second one. Its incident is `failing` for its caller, as in the release, and no longer `refusing`.
 
 ## Tests
 
-These failed before: `TestOwnFailureIsACandidateBesideAnAssumedFailureOfAHiddenCall`, `TestSuccessesThroughAHiddenCalleeRuleOutItsDowntime` (14 of 79 aborts), `TestCallIsNotUnsentWhileOthersReachItsReceiver`. `TestOriginBesideAWaitOfATimeoutIsUncertain` has its hidden origin beside an unexplained wait again, with both bounds of 0.5.
+These failed before: `TestOwnFailureIsACandidateBesideAnAssumedFailureOfAHiddenCall`, `TestSuccessesThroughAHiddenCalleeRuleOutItsDowntime` (14 of 79 aborts), `TestCallIsNotUnsentWhileOthersReachItsReceiver` and
+`TestUncertainHiddenCallIsNoEvidenceAgainstItsCallee`. `TestOriginBesideAWaitOfATimeoutIsUncertain` has its hidden origin beside an unexplained wait again, with both bounds of 0.5.
 
 ## Left
 

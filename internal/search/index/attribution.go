@@ -6,6 +6,7 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/engine/infer"
+	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -32,6 +33,9 @@ const (
 	Disconnected
 	signCount
 )
+
+// minOriginOdds is the least odds against a failure of its caller at which a failed call without a packet is evidence against its callee.
+const minOriginOdds = 4
 
 // IsOfPath reports whether s concerns the path between two hosts.
 func (s Sign) IsOfPath() bool { return s >= Unacknowledged }
@@ -148,6 +152,21 @@ func findFirstBlockedCall(run *infer.Run, index int) int {
 		}
 	}
 	return index
+}
+
+// findCertainFailure returns origin, the index of that of failure, unless no packet shows that failed call and it is less than
+// minOriginOdds times as probable as its caller's own failure. It then returns the index of that failure, which happened either way.
+func findCertainFailure(run *infer.Run, failure *infer.Step, origin int) int {
+	if call := &run.Steps[origin]; call.Event != nil || call.Block != nil || !call.TimedOut && !call.Aborted {
+		return origin
+	}
+	for _, other := range failure.AlternativeOrigins {
+		if other.Step != infer.NoStep && other.Step < len(run.Steps) && other.Probability*minOriginOdds > failure.CauseConfidence &&
+			run.Steps[other.Step].Failure && stitch.FindLocalOrigin(run, other.Step) == origin {
+			return other.Step
+		}
+	}
+	return origin
 }
 
 // findReplyTime returns when the reply to the call at index arrived, or wire.OpenEnd.

@@ -154,7 +154,7 @@ func (b *entryBuilder) findOrigin(failure *Finding, event *wire.Event) (Origin, 
 
 // followCauses returns the origin on the host of the failure at index in run, through a shared call too.
 func (b *entryBuilder) followCauses(run *infer.Run, index int) (Origin, error) {
-	links, isAmbiguous := describeRun(run), len(run.Steps[index].AlternativeOrigins) > 0
+	links, failure := describeRun(run), &run.Steps[index]
 	index = stitch.FindLocalOrigin(run, index)
 	if shared := run.Steps[index].SharedCause; shared != nil {
 		other, call, err := b.findRun(shared)
@@ -167,8 +167,8 @@ func (b *entryBuilder) followCauses(run *infer.Run, index int) (Origin, error) {
 		}
 	}
 	origin := describeOrigin(run, index)
-	if isAmbiguous {
-		index = findFirstBlockedCall(run, index)
+	if len(failure.AlternativeOrigins) > 0 {
+		index = findCertainFailure(run, failure, findFirstBlockedCall(run, index))
 	}
 	attribution, err := b.attributeStep(run, index)
 	origin.Attribution, origin.Run = attribution, links
