@@ -23,7 +23,13 @@ The figures are of seeds 72011 and 72012, with 12 hosts. The other outage scenar
 **Tests.** `TestClockSkewChangesNoFaultyHost` and `TestCompleteAnswerHasTheStepsAfterTheEndOfASkewedCapture` shift one host by 0.3 to 1.95 s in six workloads (seed 72001, used for tuning).
 With `TestQuietHostIsConnectedIfItHearsAPeerDuringItsBlock`, each failed without its fix.
 
+**A regression.** An independent tester (a model) of the incidents found `followup-two-isolated-servers-blame-their-callers`. A handshake that its caller abandons has no real end, so its "first half" lasted 6 s and reached past the recovery.
+The isolated servers then seemed to hear their peers. Ending the range at the connection's last packet fixed that, and broke the quiet caller's case again (11 of 31 causes): its handshakes end before a retransmission.
+The range now also reaches to the start of a later block with the same peer. Both cases hold, the faulty hosts of three scenarios are unchanged, and `TestAbandonedHandshakeProvesAnInterruptionOnlyUntilTheLastAttempt` fails without it. Nobody else has tested this change.
+
 **Cost.** One clock estimate for each tile and peer with a blocked flow whose sender may be disconnected, or with an absent message within 2 s of a capture's end. Healthy traffic takes neither path.
+
+`review-skew-blames-waiting-caller` had the same mistake in the incidents, and is fixed there.
 
 **What remains.** The join, the skew test and a trace's clocks still estimate separately (17.3). With ten variations of each workload, one complete answer 1.2 s before a peer's capture ended had another
 observed step than the whole capture gives, and as many. That was not traced.

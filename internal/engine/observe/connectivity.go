@@ -13,12 +13,40 @@ func (o *Observer) isLocalFault(store Store, host deployment.HostIndex, block *w
 	if !block.IsOfPath() {
 		return false, nil, nil
 	}
-	own, missing, err := o.measureConnectivity(store, host, blocked.GetProvenRange(block))
+	interruption, err := o.findProvenRange(store, host, block)
+	if err != nil {
+		return false, nil, err
+	}
+	own, missing, err := o.measureConnectivity(store, host, interruption)
 	if err != nil || !own.MayBeDisconnected() {
 		return false, missing, err
 	}
-	peer, peerMissing, err := o.measurePeerConnectivity(store, host, block.Peer, blocked.GetProvenRange(block))
+	peer, peerMissing, err := o.measurePeerConnectivity(store, host, block.Peer, interruption)
 	return own.IsWorseThan(&peer), append(missing, peerMissing...), err
+}
+
+// findProvenRange is blocked.GetProvenRange. If the peer has made no progress, the end of block dates no retransmission, since its sender
+// may have given up long before. The range then ends at the connection's last packet in it, or at the start of a later block with that peer.
+func (o *Observer) findProvenRange(store Store, host deployment.HostIndex, block *wire.Block) (timeline.Range, error) {
+	span := blocked.GetProvenRange(block)
+	if span.IsEmpty() || !block.IsOpen() && !block.IsAborted {
+		return span, nil
+	}
+	r := o.acquireReader(store, host)
+	defer r.returnToPool()
+	proven, first, last := timeline.Range{Start: span.Start, End: span.Start}, timeline.TileAt(span.Start), timeline.TileAt(span.End-1)
+	for tile := first; tile <= last && r.err == nil; tile++ {
+		blocks, _, _ := r.readBlocks(tile)
+		for _, other := range blocks {
+			if other.Peer == block.Peer && other.IsOfPath() && span.Contains(other.Start) {
+				proven.End = max(proven.End, other.Start)
+			}
+		}
+	}
+	if tile, found := (connectionScan{reader: r, flow: block.Flow}).findPreviousTile(first, last); found {
+		proven.End = max(proven.End, tile.Range().Start)
+	}
+	return proven, r.err
 }
 
 // measurePeerConnectivity is measureConnectivity of peer, for an interruption on the clock of host.
