@@ -35,8 +35,12 @@ func makeSeries(sign index.Sign, host, witness, component string, first, end, re
 	return symptoms
 }
 
-// groupMinute has 200 calls a second for each host and component, except while that has a symptom other than a refusal.
 func groupMinute(symptoms []*Symptom) []Incident {
+	return newMinuteSite(symptoms).groupSymptoms(symptoms)
+}
+
+// newMinuteSite has 200 calls a second for each host and component, except while that has a symptom other than a refusal.
+func newMinuteSite(symptoms []*Symptom) *testSite {
 	const callCount = 200
 	site := newTestSite(timeline.Range{Start: origin, End: origin + 60*second})
 	for _, symptom := range symptoms {
@@ -55,7 +59,7 @@ func groupMinute(symptoms []*Symptom) []Incident {
 			}
 		}
 	}
-	return site.groupSymptoms(symptoms)
+	return site
 }
 
 func TestGroup(t *testing.T) {

@@ -182,19 +182,29 @@ func (f *fault) delays(waiting *fault) bool {
 	return minCallShare*callCount >= waiting.requestCount
 }
 
+// mayMeetByUnseenCall reports whether calls of the host of f can have met other, and no capture of that host shows whether they did.
+func (f *fault) mayMeetByUnseenCall(other *fault) bool {
+	site := f.suspect.site
+	if f.category < silenceCategory || f.span.Start <= other.span.Start-bucketMargin || f.span.Start > other.span.End+maxPause ||
+		site.HasTap(f.suspect.host) && !f.mayAwaitUnseenCall() {
+		return false
+	}
+	for host := range other.isInvolved {
+		if host == f.suspect.host || site.MayCall(f.suspect.host, host) {
+			return true
+		}
+	}
+	return false
+}
+
 // mayFollow reports whether f can be a consequence of other.
 func (f *fault) mayFollow(other *fault) bool {
 	if f.span.Start > other.span.End+maxPause || other == f {
 		return false
 	}
-	// The calls of f would show whether they meet other, but are missing. Two such faults do not follow each other.
-	if f.mayAwaitUnseenCall() && f.span.Start > other.span.Start-bucketMargin &&
-		(!other.mayAwaitUnseenCall() || compareSymptoms(other.symptoms[0], f.symptoms[0]) < 0) {
-		for host := range other.isInvolved {
-			if host == f.suspect.host || f.suspect.site.MayCall(f.suspect.host, host) {
-				return true
-			}
-		}
+	// Of two faults that can each have met the other, only the later one follows.
+	if f.mayMeetByUnseenCall(other) && (!other.mayMeetByUnseenCall(f) || compareSymptoms(other.symptoms[0], f.symptoms[0]) < 0) {
+		return true
 	}
 	// The requests that a fault has held up arrive together when it ends or pauses, and a component that they overload gives the
 	// captures of a slow or failing one.
