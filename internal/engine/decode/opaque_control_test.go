@@ -122,6 +122,37 @@ var controlConversations = map[string]struct {
 		s.sendWrite(toClient, "OK\n")
 		s.closeConnection(toServer)
 	}, "call:reply call call call call:reply 75 3 one-way one-way one-way"},
+	"upload with fewer blocks than its reply has bytes": {func(s *session) {
+		s.sendRecords(90, 70)
+		s.sendUnansweredCalls(3, 200)
+		s.sendWrite(toClient, strings.Repeat("r", 23))
+	}, "call:reply call:reply call:reply call:reply 75 23? 22? 21?"},
+	"upload whose reply an alert follows": {func(s *session) {
+		s.sendRecords(90, 70)
+		s.sendUnansweredCalls(4, 200)
+		s.sendWrite(toClient, "OK\n")
+		s.advanceTime(15 * millisecond)
+		s.sendWrite(toClient, closeNotice)
+	}, "call:reply call call call call:reply 75 3 one-way one-way one-way"},
+	"backlog in one write": {func(s *session) {
+		s.sendRecords(90, 70)
+		s.sendUnansweredCalls(3, 200)
+		s.advanceTime(40 * millisecond)
+		s.sendWrite(toClient, strings.Repeat("r", 23))
+	}, "call:reply call:reply call:reply call:reply 75 23 22 21"},
+	"backlog of short calls with replies of the usual size": {func(s *session) {
+		s.sendRecords(90, 70)
+		s.sendUnansweredCalls(3, 30)
+		s.sendWrite(toClient, strings.Repeat("r", 3*75))
+	}, "call:reply call:reply call:reply call:reply 75 225 224 223"},
+	"backlog with a write for each reply": {func(s *session) {
+		s.sendRecords(90, 70)
+		s.sendUnansweredCalls(5, 200)
+		for range 5 {
+			s.advanceTime(15 * millisecond)
+			s.sendWrite(toClient, "K\n")
+		}
+	}, "call:reply call:reply call:reply call:reply call:reply call:reply 75 2 1 2 1 2"},
 	"login without tickets, and a later query": {func(s *session) {
 		s.sendTLSHandshake("", "")
 		s.sendRecords(90, 250)
@@ -148,6 +179,14 @@ var controlConversations = map[string]struct {
 		s.sendWrite(toClient, closeNotice)
 		s.closeConnection(toClient)
 	}, "call hole"},
+}
+
+// sendUnansweredCalls sends count writes of size bytes, 100 ms apart.
+func (s *session) sendUnansweredCalls(count, size int) {
+	for range count {
+		s.advanceTime(100 * millisecond)
+		s.sendWrite(toServer, strings.Repeat("d", size))
+	}
 }
 
 func TestOpaqueTellsControlDataFromMessages(t *testing.T) {

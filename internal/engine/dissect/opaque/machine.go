@@ -15,7 +15,7 @@ import (
 // exchange is a call with its reply.
 type exchange struct {
 	call, reply burst // an absent one is empty
-	// isShared says that reply follows several calls, so it need not answer them all.
+	// isShared says that reply follows several calls that are no evident backlog, so it need not answer them all.
 	isShared bool
 	// isReplyMissed says that the server has sent bytes after the call that the tap lacks.
 	isReplyMissed bool
@@ -35,6 +35,7 @@ type machine struct {
 	lacksHello          bool    // the stream starts within a handshake
 	awaitsHandshake     bool    // a handshake of Span has not continued yet
 	lacksCall           bool    // a burst of the server in Span may answer a call before the stream
+	backlogDeadline     int64   // until when further bursts of the server can show that one in Span answers a backlog, or 0
 }
 
 func (m *machine) Reset(session *dissect.Session) {
@@ -51,7 +52,7 @@ func (m *machine) Advance() (demand dissect.Demand) {
 	if demand.LacksCall = m.lacksCall; !session.IsOpened() && m.needsHistory() {
 		demand.History, demand.IsRequired = session.MaxPause, true
 	}
-	demand.Deadline = max(m.getBurstDeadline(m.sent), m.getBurstDeadline(m.returned), m.getTicketDeadline())
+	demand.Deadline = max(m.getBurstDeadline(m.sent), m.getBurstDeadline(m.returned), m.getTicketDeadline(), m.backlogDeadline)
 	if m.awaitsHandshake && len(session.ListClosings()) == 0 {
 		demand.Deadline = session.Span.End + session.MaxReplyDelay
 	}
@@ -72,6 +73,7 @@ func (m *machine) needsHistory() bool {
 	if index < 0 {
 		index = len(m.returned)
 	}
+	index = m.findBacklogStart(index)
 	return index == 0 || m.lacksHello || len(m.sent) > 0 && m.sent[0].Start > m.returned[index-1].received || index == 1 && m.mayFollowHandshake()
 }
 
@@ -143,30 +145,43 @@ func (m *machine) continuesAfter(index int) bool {
 // lacks is appended as an exchange without a call.
 func (m *machine) pairReplies() {
 	callCount, next, answered := len(m.exchanges), 0, dissect.MinPosition
-	m.lacksCall = false
+	m.lacksCall, m.backlogDeadline = false, 0
+	deferredCount, backlogTime := 0, int64(0) // the calls before next that the following burst answers, and the first reply to their backlog
 	for index, reply := range m.returned {
 		if reply.Start >= m.tickets.Start && reply.End <= m.tickets.End || isAlert(m.responses, reply.Extent) {
 			continue
 		} else if reply.Start >= m.tickets.Start {
 			reply = trimBurst(m.responses, m.requests, reply, m.tickets.End)
 		}
-		first := next
+		first := next - deferredCount
 		for ; next < callCount && m.exchanges[next].call.Start < reply.received; next++ {
 			if m.exchanges[next].isReplyMissed = m.responses.FindHole(m.exchanges[next].call.received) < reply.Start; m.exchanges[next].isReplyMissed {
 				first = next + 1
 			}
 		}
-		if next-first == 2 && m.isOneWay(m.exchanges[first].call, m.exchanges[first+1].call, reply) {
+		if deferredCount == 0 && next-first == 2 && m.isOneWay(m.exchanges[first].call, m.exchanges[first+1].call, reply) {
 			m.exchanges[first].passedTime, first = reply.time, first+1
 		}
-		if next-first > reply.End-reply.Start { // too short to answer each call, so the earlier ones are the blocks of an upload
+		size, isBacklog := reply.End-reply.Start, deferredCount > 0
+		if !isBacklog {
+			isBacklog, backlogTime = m.isBacklog(m.exchanges[first:next], reply, index), reply.time
+		}
+		if (isBacklog || next-first > 2) && size < minReplySize*(next-first) && m.session.Span.Contains(reply.time) && !m.continuesReplies(index+1) {
+			m.backlogDeadline = reply.lastTime + 2*maxBacklogGap
+		}
+		deferredCount = 0
+		switch {
+		case next-first <= size:
+		case isBacklog && m.continuesReplies(index+1) && m.returned[index+1].time-backlogTime <= maxBacklogDuration:
+			deferredCount = next - first - size
+		default: // too short to answer each call, so the earlier ones are the blocks of an upload
 			for ; first < next-1; first++ {
 				m.exchanges[first].passedTime = reply.time
 			}
 		}
-		for offset := range min(next-first, m.responses.FindHole(reply.Start)-reply.Start) {
+		for offset := range min(next-first, size, m.responses.FindHole(reply.Start)-reply.Start) {
 			own := &m.exchanges[first+offset]
-			own.reply, own.isShared = reply, next-first > 1
+			own.reply, own.isShared = reply, next-first > 1 && !isBacklog
 			own.reply.Start += offset // each message needs a sequence number of its own
 		}
 		if first == next && reply.received > answered && m.followsMissedCall(reply, index) {
